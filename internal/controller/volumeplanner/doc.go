@@ -15,7 +15,7 @@
 //  7. A new volume has a vacant slot only if every reachable node holds a member or has failed to create one.
 //  8. No gateway gets a volume with a re-encoding uptime, and every later record of it has the same one.
 //  9. Archive volumes (see package archivestore) open only once a writer has asked for them, and are offered to no gateway.
-//  10. A replicated volume with fewer slots than a new one counts as degraded, and gets the missing slots.
+//  10. From cluster version 4, a replicated volume with fewer slots than a new one counts as degraded, and gets the missing slots.
 //
 // Periodic work is proportional to the disks and open volumes. A sealed volume is evaluated only
 // when one of its disks changes, its task ends or its timer expires.

@@ -199,20 +199,21 @@ func (v *volume) getOtherMembers(slot int) []*disk {
 func (p *Planner) chooseRepairTarget(v *volume, slot int, isMove bool) *disk {
 	failed := p.failedTargets[v]
 	for start := range len(failed) + 1 {
-		if target := p.chooseTargetOutside(v, slot, isMove, append(slices.Clone(failed[start:]), v.disks[slot])); target != nil {
+		isExcluded := func(d *disk) bool { return d == v.disks[slot] || slices.Contains(failed[start:], d) }
+		if target := p.chooseTargetOutside(v, slot, isMove, isExcluded); target != nil {
 			return target
 		}
 	}
 	return nil
 }
 
-// chooseTargetOutside is chooseRepairTarget without the disks in excluded.
-func (p *Planner) chooseTargetOutside(v *volume, slot int, isMove bool, excluded []*disk) *disk {
+// chooseTargetOutside is chooseRepairTarget without the disks that isExcluded selects.
+func (p *Planner) chooseTargetOutside(v *volume, slot int, isMove bool, isExcluded func(*disk) bool) *disk {
 	others, domainLimit := v.getOtherMembers(slot), noDomainLimit
 	if p.canSpread(v) {
 		domainLimit = v.getDomainLimit()
 	}
-	isAllowed := func(d *disk) bool { return d.canTakeMember(p.now) && !slices.Contains(excluded, d) }
+	isAllowed := func(d *disk) bool { return d.canTakeMember(p.now) && !isExcluded(d) }
 	candidates := filterNodes(p.listWritableNodes(nil), func(n *node) bool {
 		isLeft := isMove && n == v.disks[slot].node && !v.disks[slot].isDraining
 		return !isLeft && slices.ContainsFunc(n.disks, isAllowed)

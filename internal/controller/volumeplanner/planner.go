@@ -69,6 +69,7 @@ type Planner struct {
 	rebalancer
 	spreader
 	reencoder
+	widener
 	adopter
 }
 
@@ -97,6 +98,7 @@ func newPlanner(options Options, storage storageClient, seed uint64) *Planner {
 			failedTargets: map[*volume][]*disk{},
 		},
 		adopter:    adopter{recovery: options.Recovery, candidates: map[uint64][]*disk{}},
+		widener:    widener{wideningTargets: map[*disk]bool{}},
 		rebalancer: rebalancer{moves: map[*volume]move{}},
 		reencoder:  reencoder{copiedVolumes: map[*volume]*reencoding{}},
 	}

@@ -68,7 +68,7 @@ func (p *Planner) canReencode() bool {
 }
 
 func (p *Planner) planReencodings() {
-	if len(p.copiedVolumes) == 0 || p.now < p.planReencodingsAt || p.runningRepairCount > 0 || !p.canReencode() {
+	if len(p.copiedVolumes) == 0 || p.now < p.planReencodingsAt || p.runningRepairCount > len(p.wideningTargets) || !p.canReencode() {
 		return
 	}
 	maxCount := p.countNodes(conditionOnline) / nodesPerReencoding
@@ -122,6 +122,10 @@ func (p *Planner) finishScan(v *volume, result *pb.VolumeTaskResult) {
 		delete(p.copiedVolumes, v)
 	default:
 		p.finishReencoding(v, false)
+	}
+	if v.isNarrow && !p.awaitsReencoding(v) {
+		v.widenAt = 0
+		p.evaluateVolume(v)
 	}
 }
 

@@ -16,8 +16,6 @@ const (
 	checkTaskLoad   = 1
 	// maxDispatchCount bounds the time for which one round holds the mutex.
 	maxDispatchCount = 512
-	// maxWideningCount bounds the concurrent changes of records after the cluster has grown.
-	maxWideningCount = 64
 	minRetryDelay    = 250 * time.Millisecond
 	maxRetryDelay    = 30 * time.Second
 )
@@ -32,9 +30,6 @@ type scheduler struct {
 	failedTargets map[*volume][]*disk
 	// sweepCancels interrupts running sweeps, which must not delay a seal or a repair.
 	sweepCancels map[*volume]context.CancelFunc
-	// waitingWidenings holds the volumes that found wideningCount at its limit.
-	waitingWidenings volumeQueue
-	wideningCount    int
 
 	degradedCount, unavailableCount, runningRepairCount int
 	repairedBytes                                       int64
@@ -54,7 +49,7 @@ const (
 	actionSweep
 	// actionRetire turns a lost archive volume into a tombstone.
 	actionRetire
-	// actionWiden adds vacant slots.
+	// actionWiden adds a copy.
 	actionWiden
 )
 
@@ -64,6 +59,8 @@ type action struct {
 	slot     int
 	// target is set for a replacement whose disk is already chosen.
 	target *disk
+	// isWidening is set for the replacement that ends a widening.
+	isWidening bool
 	// dueAt is, for actionNone, the time at which an action becomes due, or 0.
 	dueAt time.Duration
 }
@@ -75,9 +72,10 @@ func (v *volume) getUsableSlots() slotset.Set {
 // evaluateVolume updates the health of v, and queues it if it needs a task.
 func (p *Planner) evaluateVolume(v *volume) {
 	usable := v.getUsableSlots()
-	setCountedFlag(&v.isDegraded, &p.degradedCount, usable.GetCount() < p.getRequiredSlotCount(v))
+	setCountedFlag(&v.isDegraded, &p.degradedCount, usable.GetCount() < len(v.disks))
 	p.risks.updateVolume(v, usable)
 	p.evaluatePlacement(v)
+	setCountedFlag(&v.isNarrow, &p.narrowCount, !v.isDegraded && !v.isMisplaced && len(v.disks) < p.getRequiredSlotCount(v))
 	// A member that is damaged or not yet compared still serves reads.
 	readable := v.getSlotsIn(conditionOnline) | v.getSlotsIn(conditionUnknown)
 	setCountedFlag(&v.isUnavailable, &p.unavailableCount, readable.GetCount() < int(v.dataCount))
@@ -140,6 +138,9 @@ func (p *Planner) planAction(v *volume) action {
 	if !v.isSwept && v.getSlotsIn(conditionOnline) != 0 && isDue(v.sweepAt) {
 		return action{kind: actionSweep, priority: prioritySweep}
 	}
+	if v.isNarrow && v.isSealed && !p.awaitsAdoption(v.id) && isDue(v.widenAt) {
+		return action{kind: actionWiden, priority: priorityMove}
+	}
 	return action{dueAt: dueAt}
 }
 
@@ -175,9 +176,6 @@ func (p *Planner) listRepairs(v *volume) []action {
 		for slot := range slots.ListSlots() {
 			repairs = append(repairs, action{kind: actionReplace, priority: level, slot: slot})
 		}
-	}
-	if len(v.disks) < p.getRequiredSlotCount(v) {
-		repairs = append(repairs, action{kind: actionWiden, priority: priorityLowestRepair})
 	}
 	evacuated := v.selectSlots((*disk).isEvacuating)
 	for slot := range (evacuated &^ replaced).ListSlots() {
@@ -238,11 +236,7 @@ func (p *Planner) dispatchVolume(v *volume) {
 		p.startRetirement(v)
 		return
 	case actionWiden:
-		if p.wideningCount < maxWideningCount {
-			p.startWidening(v)
-		} else {
-			p.waitingWidenings.pushVolume(v, next.priority)
-		}
+		p.dispatchWidening(v)
 		return
 	case actionSweep:
 		next.target = v.chooseExecutor()

@@ -20,7 +20,7 @@ func (p *Planner) GetStatus() *pb.VolumeStatus {
 		status.IsLoaded, status.QuarantinedBytes = p.isLoaded, p.quarantinedBytes
 		status.LastVolumeId, status.AreMembersAdopted = p.nextVolumeID-1, p.distrustsComparisons() && p.areMembersAdopted()
 		status.VolumeCount = uint64(len(p.volumes) - p.tombstoneCount)
-		status.DegradedCount, status.UnavailableCount = uint64(p.degradedCount+p.misplacedCount), uint64(p.unavailableCount)
+		status.DegradedCount, status.UnavailableCount = uint64(p.degradedCount+p.misplacedCount+p.narrowCount), uint64(p.unavailableCount)
 		status.MisplacedCount, status.ErasureCodeProblem = uint64(p.misplacedCount), p.describeCodeProblem()
 		status.ExposedCount, status.WeakCount = uint64(p.exposedCount-p.misplacedCount), uint64(p.weakCount)
 		status.RunningRepairCount, status.RepairedBytes = uint64(p.runningRepairCount), p.repairedBytes
@@ -37,7 +37,7 @@ func (p *Planner) GetStatus() *pb.VolumeStatus {
 		status.WriteFailure, status.Redundancy = p.describeWriteFailure(), p.risks.getRedundancy()
 		isCounted := map[*volume]bool{}
 		countVolume := func(v *volume) {
-			if !v.isDegraded && !v.isMisplaced && !isCounted[v] {
+			if !v.isDegraded && !v.isMisplaced && !v.isNarrow && !isCounted[v] {
 				isCounted[v] = true
 				status.DegradedCount++
 			}
@@ -95,6 +95,9 @@ func (p *Planner) getBlockingCause() string {
 			delay := time.Duration(p.settings.GetRepairDelayUs()) * time.Microsecond
 			return fmt.Sprintf("storage node %s is offline; its members are rebuilt after the repair delay of %s", n.address, delay)
 		}
+	}
+	if p.narrowCount > 0 {
+		return p.wideningCause
 	}
 	return ""
 }

@@ -40,7 +40,11 @@ func (p *Planner) finishTask(v *volume, records ...*pb.Volume) {
 // sweeping seal or check every member that they list.
 func (p *Planner) startSeal(v *volume) {
 	v.isBusy = true
-	record := makeRecord(v.id, v.generation+1, int(v.dataCount), p.getRequiredSlotCount(v), v.disks)
+	slotCount := len(v.disks)
+	if v.dataCount == 1 {
+		slotCount = max(slotCount, p.redundancy.copyCount) // The cluster may have grown since the volume opened.
+	}
+	record := makeRecord(v.id, v.generation+1, int(v.dataCount), slotCount, v.disks)
 	record.IsSealed, record.ReencodingUptimeUs = true, v.reencodingUptime
 	record.HasLargeCopies = p.copiedVolumes[v] != nil && p.allowsReencoding
 	online := v.getSlotsIn(conditionOnline)
@@ -133,7 +137,9 @@ func (p *Planner) startRepair(v *volume, next action) {
 				v.unhealable &^= 1 << next.slot
 				v.memberSize, v.partialTarget, v.repairedAt, v.checkedDigest = result.MemberSize, nil, p.now, 0
 			}
-			p.evaluateVolume(v)
+			if p.evaluateVolume(v); next.isWidening {
+				p.finishWidening(target)
+			}
 		}
 	})
 }

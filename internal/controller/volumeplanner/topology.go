@@ -176,7 +176,7 @@ func (p *Planner) observeCluster() {
 	statuses, settings := p.cluster.ListStorageNodes(), p.cluster.GetSettings()
 	version := p.cluster.GetClusterVersion()
 	p.runLocked(func() {
-		p.allowsReencoding = version >= clusterversion.Third
+		p.allowsReencoding, p.allowsWidening = version >= clusterversion.Third, version >= clusterversion.Fourth
 		p.settings = cmp.Or(settings, p.settings)
 		statusByNode := make(map[*node]*pb.NodeStatus, len(statuses))
 		for _, status := range statuses {

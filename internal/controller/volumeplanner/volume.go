@@ -20,7 +20,9 @@ type volume struct {
 	isDegraded, isUnavailable bool
 	// isMisplaced is false while isDegraded is set, because repair comes first.
 	isExposed, isMisplaced, isWeak bool
-	risk                           volumeRisk
+	// isNarrow means that the only defect is to have fewer copies than a new volume.
+	isNarrow bool
+	risk     volumeRisk
 	// isBusy is set while the volume's one task runs.
 	isBusy       bool
 	failureCount uint8
@@ -44,7 +46,7 @@ type volume struct {
 	// reencodingUptime is pb.Volume.ReencodingUptimeUs.
 	reencodingUptime int64
 
-	retryAt, repairedAt, sweepAt, timerAt time.Duration
+	retryAt, repairedAt, sweepAt, widenAt, timerAt time.Duration
 }
 
 func (v *volume) selectSlots(isSelected func(*disk) bool) (slots slotset.Set) {

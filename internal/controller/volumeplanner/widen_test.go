@@ -1,6 +1,7 @@
 package volumeplanner
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -13,7 +14,7 @@ func TestSealedVolumesGetAFourthCopyWhenTheClusterGrows(t *testing.T) {
 	for name, isPlannerRunning := range map[string]bool{"during the term": true, "before the term": false} {
 		t.Run(name, func(t *testing.T) {
 			runSimulation(t, 7, 1, func(s *simulator) {
-				for index := range 3 * maxWideningCount {
+				for index := range 192 {
 					s.addSealedVolume(1<<20, index%7, (index+1)%7, (index+2)%7)
 				}
 				if isPlannerRunning {
@@ -31,4 +32,55 @@ func TestSealedVolumesGetAFourthCopyWhenTheClusterGrows(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestFourthCopiesFillNoDisk(t *testing.T) {
+	runSimulation(t, 7, 1, func(s *simulator) {
+		for index := range 7 * 28 {
+			s.addSealedVolume(simulatedCapacity/100, index%7, (index+1)%7, (index+2)%7)
+		}
+		s.startPlanner()
+		s.addNode(1)
+		advanceTime(10 * time.Minute)
+		require.Less(t, slices.Max(s.listStoredBytes()), int64(simulatedCapacity/100*90))
+		status := s.planner.GetStatus()
+		require.Positive(t, status.DegradedCount)
+		require.Contains(t, status.BlockingCause, "has 3 of 4 copies")
+
+		s.addNode(1)
+		s.addNode(1)
+		advanceTime(10 * time.Minute)
+		s.requireFullRedundancy()
+	})
+}
+
+func TestLargeChunksAreReencodedBeforeTheirVolumeGetsACopy(t *testing.T) {
+	runSimulation(t, 8, 1, func(s *simulator) {
+		id := s.addSealedVolume(1<<20, 0, 1, 2)
+		s.records[id].HasLargeCopies, s.copiedBytes[id] = true, 1<<20
+		s.stopNode(7)
+		s.startPlanner()
+		advanceTime(time.Minute)
+		require.Len(t, s.listRecords(func(record *pb.Volume) bool { return record.Id == id })[0].Members, 3)
+
+		s.restartNode(7)
+		advanceTime(time.Minute)
+		s.requireFullRedundancy()
+		require.Positive(t, s.planner.GetStatus().ReencodedBytes)
+	})
+}
+
+func TestMissingCopiesHoldUpNoRollingUpgrade(t *testing.T) {
+	runSimulation(t, 8, 1, func(s *simulator) {
+		s.addSealedVolume(1<<20, 0, 1, 2)
+		s.isUpgrading = true
+		s.startPlanner()
+		s.requireFullRedundancy()
+		require.NoError(t, s.planner.CheckStop("storage-0"))
+		require.Empty(t, s.takeRepairs())
+
+		s.changeNode(0, func(*simulatedNode) { s.isUpgrading = false })
+		advanceTime(time.Minute)
+		require.Len(t, s.takeRepairs(), 1)
+	})
 }
