@@ -40,7 +40,11 @@ func (n *Node) startStorage(options StorageOptions, gatewayOptions GatewayOption
 		}
 		return err
 	}
-	n.joinCluster(membership.Options{CheckDisks: checkDisks, OnConfig: func(*pb.ClusterConfig) { service.SetClusterKey(n.keyring.GetWrappedKey()) }},
+	applyConfig := func(config *pb.ClusterConfig) {
+		service.SetClusterKey(n.keyring.GetWrappedKey())
+		service.SetClusterVersion(config.ClusterVersion)
+	}
+	n.joinCluster(membership.Options{CheckDisks: checkDisks, OnConfig: applyConfig},
 		func(report *pb.NodeReport) {
 			report.Disks, report.Secret.HasSupersededKey = service.ListDisks(), !service.IsClusterKeySaved()
 		},

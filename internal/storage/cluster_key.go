@@ -81,7 +81,9 @@ func (d *disk) runStateWriter(ctx context.Context) {
 		case <-d.stateChanged:
 		case <-retry:
 		}
-		d.saveNodeState()
+		if d.saveNodeState(); d.isIdentityUnsaved.Swap(false) && d.store.GetFailure() == nil {
+			d.checkIdentity()
+		}
 	}
 }
 

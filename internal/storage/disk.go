@@ -63,6 +63,8 @@ type disk struct {
 	// identityFileMutex serializes the writers of the identity files. identityMutex is never held during I/O.
 	identityFileMutex, identityMutex sync.Mutex
 	identity                         diskIdentity
+	// isIdentityUnsaved has the state writer save the identity before the monitor does.
+	isIdentityUnsaved atomic.Bool
 }
 
 type spaceSample struct {

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/object"
 )
 
@@ -22,6 +23,8 @@ type diskIdentity struct {
 	DiskID    uint64 `json:"disk_id"`
 	ClusterID uint64 `json:"cluster_id"`
 	Address   string `json:"address"`
+	// IsFinalized means that the cluster has reached clusterversion.Fourth.
+	IsFinalized bool `json:"is_finalized,omitempty"`
 }
 
 func (d *disk) getIdentityPath() string { return filepath.Join(d.directory, identityFileName) }
@@ -116,6 +119,27 @@ func (d *disk) setClusterID(clusterID uint64) (previousID uint64) {
 	defer d.identityMutex.Unlock()
 	previousID, d.identity.ClusterID = d.identity.ClusterID, clusterID
 	return previousID
+}
+
+// SetClusterVersion makes every disk refuse earlier releases, in the background, once the cluster does.
+func (s *Service) SetClusterVersion(version clusterversion.Version) {
+	s.slotMutex.Lock()
+	defer s.slotMutex.Unlock()
+	if s.isFinalized = s.isFinalized || version >= clusterversion.Fourth; s.isFinalized {
+		for _, d := range s.listDisks() {
+			d.finalizeIdentity()
+		}
+	}
+}
+
+func (d *disk) finalizeIdentity() {
+	d.identityMutex.Lock()
+	defer d.identityMutex.Unlock()
+	if !d.identity.IsFinalized {
+		d.identity.IsFinalized = true
+		d.isIdentityUnsaved.Store(true)
+		d.notifyStateWriter()
+	}
 }
 
 // joinCluster durably sets the cluster ID. After an error the disk has its previous one.

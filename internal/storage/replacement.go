@@ -206,7 +206,9 @@ func (s *Service) addDisk(slot *diskSlot, d *disk) error {
 			other.current.Store(nil) // The disk has moved, and no two reports may have its ID.
 		}
 	}
-	d.clusterKey.Store(s.clusterKey)
+	if d.clusterKey.Store(s.clusterKey); s.isFinalized {
+		d.finalizeIdentity()
+	}
 	slot.setDisk(d)
 	s.publishMounts()
 	return nil

@@ -67,9 +67,10 @@ type Service struct {
 	mutex   sync.Mutex
 	workers sync.WaitGroup
 
-	// slotMutex serializes the changes of slots with those of clusterKey. It is never held during I/O.
-	slotMutex  sync.Mutex
-	clusterKey *clusterKeyState
+	// slotMutex serializes the changes of slots with those of clusterKey and isFinalized. It is never held during I/O.
+	slotMutex   sync.Mutex
+	clusterKey  *clusterKeyState
+	isFinalized bool
 	// openDirectories maps the ID of each disk that is not closed to its directory.
 	openDirectories sync.Map
 	historyMutex    sync.Mutex

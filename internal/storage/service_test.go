@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/buffer"
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
@@ -237,4 +238,23 @@ func TestScrubberReportsDamageUntilRepaired(t *testing.T) {
 	require.NoError(t, writeShard(t, node, member, 1, 5000, true))
 	require.Empty(t, node.Service.ListDisks()[0].DamagedVolumeIds)
 	require.NoError(t, readShard(t, node, member, 1, 5000))
+}
+
+func TestIdentityKeepsEarlierReleasesAwayOnceTheUpgradeIsFinalized(t *testing.T) {
+	node := storagetest.Start(t, storage.Options{Directories: []string{t.TempDir()}})
+	hasVersion := func(version int) bool {
+		content, _ := os.ReadFile(filepath.Join(node.Options.Directories[0], "disk-identity"))
+		return bytes.Contains(content, fmt.Appendf(nil, `{"version":%d,`, version))
+	}
+	diskID := node.Service.ListDisks()[0].DiskId
+	node.Service.SetClusterVersion(clusterversion.Third)
+	require.NoError(t, node.Service.SetClusterID(5))
+	require.True(t, hasVersion(2))
+	node.Service.SetClusterVersion(clusterversion.Fourth)
+	waitUntil(t, func() bool { return hasVersion(4) })
+	node.Stop(t)
+
+	node = storagetest.Start(t, node.Options)
+	require.Equal(t, diskID, node.Service.ListDisks()[0].DiskId)
+	require.True(t, hasVersion(4))
 }

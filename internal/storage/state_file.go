@@ -20,6 +20,8 @@ const (
 	stateCopyCount = 2
 	// Version 2 has the layout of version 1. It keeps the first release away from a disk that this one has written.
 	stateVersion = 2
+	// finalizedStateVersion is that of an identity from clusterversion.Fourth. It has the same layout, and keeps earlier releases away.
+	finalizedStateVersion = 4
 )
 
 var errStateDamaged = errors.New("no copy in the file is intact")
@@ -40,9 +42,13 @@ func isStateLost(err error) bool {
 
 // encodeStateBlock returns one copy of the content of the state file at path.
 func encodeStateBlock(path string, state any) ([]byte, error) {
+	version := stateVersion
+	if identity, isIdentity := state.(diskIdentity); isIdentity && identity.IsFinalized {
+		version = finalizedStateVersion
+	}
 	encoded, err := json.Marshal(state)
 	if err == nil {
-		encoded, err = json.Marshal(stateEnvelope{stateVersion, encoded})
+		encoded, err = json.Marshal(stateEnvelope{version, encoded})
 	}
 	if err != nil {
 		return nil, err
@@ -121,8 +127,8 @@ func visitStateFile(fileSystem volumefile.FS, path string, visit func(stateEnvel
 		if !bytes.Equal(line, formatStateLine(encoded)) || json.Unmarshal(encoded, &envelope) != nil {
 			continue
 		}
-		if envelope.Version > stateVersion {
-			return fmt.Errorf("file %q has format version %d, and this program reads up to version %d", path, envelope.Version, stateVersion)
+		if envelope.Version > finalizedStateVersion {
+			return fmt.Errorf("file %q has format version %d, and this program reads up to version %d", path, envelope.Version, finalizedStateVersion)
 		}
 		return visit(envelope)
 	}

@@ -47,7 +47,7 @@
 //	DATA_DIR/witness                                    progress and boots of the metadata tier
 //
 // The first four hold the same line twice, each padded to a block: a CRC-32 in hexadecimal, a space, and
-// {"version":2,"state":{...}}.
+// {"version":2,"state":{...}}. An identity has version 4 once its cluster has.
 //
 // A member file starts with one block: RSMEMBER, the version (4 bytes) and a CRC-32C of both. Batches follow. A batch starts on
 // a block boundary and holds records, zero padding, and a trailer record that ends on a block boundary.
