@@ -9,6 +9,7 @@ removed `bucket list` and every bucket metric.
 
 **Fix.** A query gives up its slot after 50 ms, or sooner if that is needed to start all queries within 2 s. Skipping the ranges without a leader was rejected as the only
 measure, because a hung range looks healthy. A list marks the affected buckets as `unavailable`, and the metrics omit them and report `usage_complete` 0.
+The rerun still overshot by about 20 s of writes, because the timeout delays both a reading and its result. It is now 5 s, which keeps the documented 10 s.
 
 **Test.** `TestUnavailableRangesHideOnlyTheUsageOfTheirBuckets`.
 

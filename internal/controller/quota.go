@@ -19,8 +19,9 @@ import (
 
 const (
 	// quotaInterval is part of the documented bound on the overshoot of a quota.
-	quotaInterval     = 2 * time.Second
-	quotaUsageTimeout = 10 * time.Second
+	quotaInterval = 2 * time.Second
+	// An unavailable range delays both the next reading and its result by quotaUsageTimeout. The documented delay is their sum.
+	quotaUsageTimeout = 5 * time.Second
 )
 
 // runQuotaMonitor compares the usage of buckets with their quotas, and writes each change of the result to their ranges.
