@@ -109,11 +109,10 @@ func (c *Client) checkClusterCreation(ctx context.Context) error {
 	}
 }
 
-// checkErasedNodes fails within seconds if the bootstrap has left a join node empty, and no controller answers. A cluster
+// checkErasedNodes fails within seconds if erased nodes have left ranges without a majority, and no controller answers. A cluster
 // then exists, which `init` cannot repair.
 func (c *Client) checkErasedNodes(ctx context.Context) error {
-	isEmpty := func(result probe) bool { return !result.isUnresponsive() && !result.status.GetIsInitialized() }
-	if !slices.ContainsFunc(c.probeNodes(ctx, c.joinAddresses), isEmpty) {
+	if !slices.ContainsFunc(assessRanges(c.probeCluster(ctx)), (*probedRange).isBlockedByErasure) {
 		return nil
 	}
 	if missing, isMissing := errors.AsType[MissingControllerError](c.CheckController(ctx)); isMissing {

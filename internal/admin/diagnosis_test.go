@@ -91,3 +91,16 @@ func TestWitnessesAreBlamedOnlyIfTheSystemRangeWaitsForThem(t *testing.T) {
 		require.Equal(t, expectedCode, diagnoseProbes(probes).Checks[0].Code)
 	}
 }
+
+// An erased node can have the cluster ID again, from a controller that has not stepped down yet.
+func TestErasureIsRecognizedByTheStoreID(t *testing.T) {
+	for states, expected := range map[string]bool{"ree": true, "rre": false, "rss": false} {
+		probes := makeProbes(states)
+		for _, result := range probes {
+			if result.status != nil {
+				result.status.IsInitialized = true
+			}
+		}
+		require.Equal(t, expected, assessRanges(probes)[0].isBlockedByErasure(), states)
+	}
+}

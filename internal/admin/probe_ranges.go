@@ -20,6 +20,8 @@ type probedRange struct {
 	absences []string
 	// hasMajority is set if enough voters answer with their stores to elect a leader, once they have recovered.
 	hasMajority bool
+	// hasErasedVoter is set if the node of a voter answers with another store.
+	hasErasedVoter bool
 }
 
 // describeAbsence returns why a replica cannot take part, or "".
@@ -58,6 +60,9 @@ func assessRanges(probes []probe) []*probedRange {
 		isPresent := map[uint64]bool{}
 		for _, voter := range listVoters(assessed.descriptor) {
 			absence := describeAbsence(voter, statuses[voter.Address])
+			if status := statuses[voter.Address]; status != nil && status.StoreId != voter.StoreId {
+				assessed.hasErasedVoter = true
+			}
 			if isPresent[voter.StoreId] = absence == ""; absence != "" {
 				assessed.absences = append(assessed.absences, absence)
 			}
@@ -93,6 +98,8 @@ func hasMajority(descriptor *pb.RangeDescriptor, isPresent map[uint64]bool) bool
 }
 
 func (r *probedRange) lacksMajority() bool { return !r.hasMajority }
+
+func (r *probedRange) isBlockedByErasure() bool { return !r.hasMajority && r.hasErasedVoter }
 
 // canResumeByConfirmation reports whether only restart recovery keeps the range from using the voters that answer.
 func (r *probedRange) canResumeByConfirmation() bool {
