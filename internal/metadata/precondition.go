@@ -8,6 +8,7 @@ import (
 
 	"github.com/rangestore/rangestore/internal/admission"
 	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/objectstate"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/replica"
@@ -66,6 +67,9 @@ func (s *service) previewPrecondition(key keys.RangeKey, command *pb.Command) (w
 
 // logRejection proposes a check that is expected to fail, and returns its outcome.
 func (s *service) logRejection(ctx context.Context, label admission.Label, key keys.RangeKey, command []byte) ([]byte, error) {
+	if refusal := s.checkSample(key, command); refusal != nil {
+		return (&pb.Outcome{Error: object.EncodeError(refusal)}).MarshalVT()
+	}
 	type outcome struct {
 		result []byte
 		err    error

@@ -25,6 +25,7 @@ import (
 	"github.com/rangestore/rangestore/internal/slownode"
 	"github.com/rangestore/rangestore/internal/systemstate"
 	"github.com/rangestore/rangestore/internal/wakeup"
+	"github.com/rangestore/rangestore/internal/witness"
 )
 
 const handOverTimeout = 3 * time.Second
@@ -180,6 +181,14 @@ func (n *Node) joinAsMetadataNode(m *metadataComponents) {
 	}, store.SetClusterID)
 }
 
+// getRecoveredTime implements metadata.Options.GetRecoveredTime. A recovery raises the configuration version to its epoch.
+func (n *Node) getRecoveredTime() *pb.CommandTime {
+	if witness.GetRebuildEpoch(n.config.Load().GetVersion()) == 0 {
+		return nil
+	}
+	return n.member.GetTime()
+}
+
 func (n *Node) sendArchiveAudit(ctx context.Context, request *pb.ArchiveAuditRequest) (*pb.ArchiveAuditResponse, error) {
 	return archive.AuditMethod.Call(ctx, n.client, n.metadata.GetLeaderAddress(keys.MakeSystemKey()), request)
 }
@@ -203,7 +212,7 @@ func (n *Node) registerMetadataServices(m *metadataComponents) {
 	metadata.RegisterService(metadata.Options{Server: n.server, Client: n.client, Logger: n.options.Logger, Admission: n.admission,
 		Credentials: n.credentials, Store: m.store, FailureDomain: n.options.FailureDomain, WaitUntilArchived: waitUntilArchived,
 		AuditLogger: auditlog.DeriveLogger(n.options.Logger), HandleControl: handleControl,
-		GetSystemLocation: n.metadata.GetSystemLocation, GetDisk: m.disk.Load})
+		GetSystemLocation: n.metadata.GetSystemLocation, GetDisk: m.disk.Load, GetRecoveredTime: n.getRecoveredTime})
 	admin.RegisterService(admin.ServiceOptions{Server: n.server, Credentials: n.credentials, Metadata: n.metadata,
 		NodeName: n.options.Name, Store: m.store, GetBootObstacle: m.store.GetBoot().GetObstacle})
 }
