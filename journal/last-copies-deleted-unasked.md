@@ -14,3 +14,5 @@ every quarantined store, and those were also pruned once all ranges were intact,
 `TestNodesThatMissARotationReturnWithTheNewSecret`, `TestNodeReplacesItsDamagedStoreAndKeepsEveryQuarantine`.
 
 **Cost.** A node whose disk cannot hold its quarantined store beside a new one is not refilled completely until an operator removes that.
+
+**A failed attempt.** At first a survivor's unapplied registrations of nodes were exported too, so most rotations after a recovery waited for an operator.

@@ -92,7 +92,7 @@ func (c *Client) WaitForKeyPurge(ctx context.Context) (absentNames, failedDisks 
 			return absentNames, listFailedDisks(status.Cluster.Nodes), nil
 		}
 		if paths := listKeptKeyPaths(status.Cluster.Nodes); len(paths) > 0 && time.Since(startedAt) > keptFileTimeout {
-			return nil, nil, fmt.Errorf("the secret is rotated, but these files may hold the old wrapped key, and also the last copy of lost writes:\n%s\n"+
+			return nil, nil, fmt.Errorf("these files may hold the old wrapped key, and also the last copy of lost writes:\n%s\n"+
 				"Delete them, or move them off the hosts, and repeat the command", strings.Join(paths, "\n"))
 		}
 		if time.Since(startedAt) > purgeTimeout || clock.WaitForDuration(ctx, rotationPollInterval) != nil {

@@ -115,10 +115,19 @@ func (s *Service) fenceSpans(ctx context.Context, request *pb.FenceRequest) (*pb
 	return s.surveyStore(ctx, nil)
 }
 
-// isWorthExporting excludes the time samples and the times of key use, which the system range commits without a request.
+// isWorthExporting excludes the commands that a controller proposes without a request, and proposes again after the rebuild.
+// A leader logs some of them as it loses its quorum, and their export would delay the next rotation of the secret.
 func isWorthExporting(key keys.RangeKey, encoded []byte) bool {
 	command := &pb.SystemCommand{}
-	return key.GetSpace() != keys.SpaceSystem || command.UnmarshalVT(encoded) != nil || command.GetPutSample() == nil && command.GetRecordKeyUses() == nil
+	if key.GetSpace() != keys.SpaceSystem || command.UnmarshalVT(encoded) != nil {
+		return true
+	}
+	switch command.Operation.(type) {
+	case *pb.SystemCommand_PutSample, *pb.SystemCommand_RecordKeyUses, *pb.SystemCommand_BeginTerm, *pb.SystemCommand_RegisterNode:
+		return false
+	default:
+		return true
+	}
 }
 
 // discardingBuilder makes a restoration only read its blobs.

@@ -326,3 +326,15 @@ func TestFencedReplicaIsDeletedOnlyWhenAllItsKeysHaveLeaders(t *testing.T) {
 	require.Equal(t, 1, countFencedReplicas(right))
 	require.Equal(t, 0, countFencedReplicas(left, right))
 }
+
+func TestOnlyRequestedChangesOfTheSystemRangeAreWorthAnExport(t *testing.T) {
+	for command, expected := range map[*pb.SystemCommand]bool{
+		{Operation: &pb.SystemCommand_PutSample{PutSample: &pb.TimeSample{}}}:                  false,
+		{Operation: &pb.SystemCommand_RegisterNode{RegisterNode: &pb.NodeReport{}}}:            false,
+		{Operation: &pb.SystemCommand_ChangeAccessKey{ChangeAccessKey: &pb.AccessKeyChange{}}}: true,
+	} {
+		encoded, err := clusterversion.EncodeCommand(command)
+		require.NoError(t, err)
+		require.Equal(t, expected, isWorthExporting(keys.MakeSystemKey(), encoded), command)
+	}
+}
