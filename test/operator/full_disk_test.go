@@ -22,12 +22,19 @@ import (
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
-// mountSmallFileSystem mounts a tmpfs of size at directory, or skips the test.
+// requireMount takes the error of a mount at directory. It skips the test of a user without that privilege, but fails in CI.
+func requireMount(t *testing.T, directory string, err error) {
+	t.Helper()
+	if err != nil && os.Getenv("CI") != "true" {
+		t.Skipf("mount at %s: %v", directory, err)
+	}
+	require.NoError(t, err, "mount at %s", directory)
+}
+
+// mountSmallFileSystem mounts a tmpfs of size at directory.
 func mountSmallFileSystem(t *testing.T, directory, size string) {
 	require.NoError(t, os.MkdirAll(directory, 0o700))
-	if err := syscall.Mount("tmpfs", directory, "tmpfs", 0, "size="+size); err != nil {
-		t.Skipf("mount a tmpfs at %s: %v", directory, err)
-	}
+	requireMount(t, directory, syscall.Mount("tmpfs", directory, "tmpfs", 0, "size="+size))
 	t.Cleanup(func() { require.NoError(t, syscall.Unmount(directory, syscall.MNT_DETACH)) })
 }
 

@@ -23,9 +23,7 @@ func TestNodeWithoutItsBindMountFormatsNothing(t *testing.T) {
 		require.NoError(t, os.Rename(node.DataDirectory, source))
 		require.NoError(t, os.Mkdir(node.DataDirectory, 0o700))
 		runOnMount := func() {
-			if err := syscall.Mount(source, node.DataDirectory, "", syscall.MS_BIND, ""); err != nil {
-				t.Skipf("bind %s to %s: %v", source, node.DataDirectory, err)
-			}
+			requireMount(t, node.DataDirectory, syscall.Mount(source, node.DataDirectory, "", syscall.MS_BIND, ""))
 			defer func() {
 				node.Kill()
 				require.NoError(t, syscall.Unmount(node.DataDirectory, syscall.MNT_DETACH))

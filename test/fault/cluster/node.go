@@ -10,6 +10,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -25,6 +27,8 @@ type Node struct {
 	Role Role
 	// FailureDomain takes effect at the next start.
 	FailureDomain string
+	// HasStalledLog makes the standard error of the next process a full pipe that is never read.
+	HasStalledLog bool
 
 	binary, pathPrefix          string
 	arguments, environment      []string
@@ -63,6 +67,16 @@ func (n *Node) Start() error {
 		command.Args = append(command.Args, "--failure-domain", n.FailureDomain)
 	}
 	command.Stdout, command.Stderr = logFile, logFile
+	if n.HasStalledLog {
+		reader, writer, err := openFullPipe()
+		if err != nil {
+			return err
+		}
+		defer reader.Close()
+		defer writer.Close()
+		// The process keeps the read end open, so that its writes block and do not fail.
+		command.Stderr, command.ExtraFiles = writer, []*os.File{reader}
+	}
 	command.Env = append(os.Environ(), fmt.Sprintf("GOMAXPROCS=%d", min(runtime.GOMAXPROCS(0), maxThreadCount)))
 	command.Env = append(command.Env, n.environment...)
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
@@ -82,6 +96,20 @@ func (n *Node) Start() error {
 		close(exited)
 	}()
 	return nil
+}
+
+func openFullPipe() (reader, writer *os.File, err error) {
+	if reader, writer, err = os.Pipe(); err != nil {
+		return nil, nil, err
+	}
+	capacity, err := unix.FcntlInt(writer.Fd(), unix.F_GETPIPE_SZ, 0)
+	if err == nil {
+		_, err = writer.Write(make([]byte, capacity))
+	}
+	if err != nil {
+		return nil, nil, errors.Join(err, reader.Close(), writer.Close())
+	}
+	return reader, writer, nil
 }
 
 // ExpectExit permits the running process to exit on its own.
