@@ -3,5 +3,7 @@
 - **Found by** an independent check of the operator's procedures: restored metadata images served stale data when the `witness` files gave `EIO` as the storage nodes started.
 - **Cause.** The keeper took an unreadable file for an empty one, answered without objection, and replaced it. So did a node whose disk with the file had failed or hung.
 - **Fix.** It abstains, and reads again every second. It gives the file up 30 s after it has reached a controller: that one has passed the other witnesses, and its leaders send their marks again.
+- **A mistake in the first version.** An independent check restarted a cluster in which the first disk of two nodes was not mounted. Their only files were there, so they abstained, and nothing served.
+  A node now writes the file to two disks; `TestWitnessKeepsItsMarksWhenItsFirstDiskFailsWhileItIsDown` shows it.
 - **Cost.** If most witness files are unreadable for good when the whole cluster starts, the ranges wait for them as for absent nodes. Removing the files ends that.
 - **Test.** `TestWitnessAbstainsWhileItsFileIsUnreadable`.

@@ -105,3 +105,20 @@ func TestWitnessAbstainsWhileItsFileIsUnreadable(t *testing.T) {
 		})
 	}
 }
+
+// failedFirstDisk reports its first directory as failed.
+type failedFirstDisk struct{ fakeDisks }
+
+func (d failedFirstDisk) ListDisks() []*pb.DiskReport {
+	reports := d.fakeDisks.ListDisks()
+	reports[0].IsFailed = true
+	return reports
+}
+
+func TestWitnessKeepsItsMarksWhenItsFirstDiskFailsWhileItIsDown(t *testing.T) {
+	disks := fakeDisks{1, []string{t.TempDir(), t.TempDir(), t.TempDir()}}
+	runKeeper(t, disks, makeClaims(1, 1, 10)...)
+	options := makeOptions(t, nil, disks)
+	options.Disks = failedFirstDisk{disks}
+	require.Len(t, runKeeperWithOptions(t, options, makeClaims(1, 1, 9)), 1)
+}

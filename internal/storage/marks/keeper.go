@@ -16,9 +16,7 @@ package marks
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"log/slog"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -86,14 +84,12 @@ type Keeper struct {
 	plainDirectories map[string]bool
 	hasUnopenedFrame bool
 
-	// These belong to the goroutine of Run. Each failure moves the file to the next disk.
-	file *markFile
-	// fileDisk holds file.
-	fileDisk *pb.DiskReport
+	// These belong to the goroutine of Run.
+	copies [2]fileCopy
 	// encoding is that of the last write.
-	encoding     nameEncoding
-	failureCount int
-	isFailing    bool
+	encoding nameEncoding
+	// isFailing means that the table may be in no file.
+	isFailing bool
 }
 
 // New registers the handler of a Keeper, which answers once Run has read the disks.
@@ -232,7 +228,7 @@ func (k *Keeper) Run(ctx context.Context) {
 		case request := <-k.syncRequests:
 			k.syncForRequests(request)
 		case <-diskChecks.C:
-			if k.closeFileOnFailedDisk(); (k.isFailing || k.selectEncoding() != k.encoding) && syncDue == nil {
+			if k.closeFilesOnFailedDisks(); (k.isFailing || k.selectEncoding() != k.encoding) && syncDue == nil {
 				syncDue = time.After(0)
 			}
 		case <-syncDue:
@@ -244,113 +240,9 @@ func (k *Keeper) Run(ctx context.Context) {
 		}
 	}
 	k.writeMarks(true)
-	k.closeFile()
+	k.closeFiles()
 }
 
 func (k *Keeper) listWorkingDisks() []*pb.DiskReport {
 	return slices.DeleteFunc(slices.Clone(k.options.Disks.ListDisks()), (*pb.DiskReport).GetIsFailed)
-}
-
-// closeFileOnFailedDisk lets that disk be unmounted, and has the table written to another.
-func (k *Keeper) closeFileOnFailedDisk() {
-	if k.file != nil && !slices.ContainsFunc(k.listWorkingDisks(), func(disk *pb.DiskReport) bool {
-		return disk.DiskId == k.fileDisk.DiskId && disk.BootId == k.fileDisk.BootId
-	}) {
-		k.closeFile()
-		k.isFailing = true
-	}
-}
-
-// writeMarks appends the changed marks, or rewrites the whole table if the file is new, large, outdated or has failed.
-func (k *Keeper) writeMarks(shouldSync bool) {
-	encoding := k.selectEncoding()
-	isOutdated := encoding != k.encoding
-	needsRewrite := k.file == nil || k.file.needsRewrite() || isOutdated
-	k.encoding = encoding
-	k.mutex.Lock()
-	marks, boots := slices.Collect(maps.Values(k.unwritten)), slices.Collect(maps.Values(k.unwrittenBoots))
-	clear(k.unwrittenBoots)
-	if clear(k.unwritten); needsRewrite && (len(marks)+len(boots) > 0 || k.isFailing || isOutdated) {
-		marks, boots = k.table.ListMarks(), k.table.ListBoots()
-	}
-	k.mutex.Unlock()
-
-	var err error
-	disks := slices.DeleteFunc(k.listWorkingDisks(), func(disk *pb.DiskReport) bool {
-		_, isBusy := k.busyDisks.Load(getDiskKey(disk))
-		return isBusy
-	})
-	if frames := k.encodeFrames(marks, boots); len(disks) == 0 {
-		k.closeFile()
-		k.isFailing = true
-		return
-	} else if needsRewrite && len(marks)+len(boots) > 0 {
-		k.closeFile()
-		disk := disks[k.failureCount%len(disks)]
-		k.fileDisk = disk
-		err = k.runWrite(func(ctx context.Context) (*markFile, error) { return createFile(ctx, k.options.FS, disk.Path, frames) })
-		if err == nil {
-			k.removePlainFiles(disks)
-		}
-	} else if file := k.file; file != nil {
-		err = k.runWrite(func(context.Context) (*markFile, error) {
-			if err := file.appendFrames(frames); err != nil || !shouldSync {
-				return file, err
-			}
-			return file, file.Sync()
-		})
-	}
-	if err != nil {
-		if !k.isFailing {
-			k.options.Logger.Warn("writing the witness file failed, and will be retried", "error", err)
-		}
-		k.failureCount++
-		k.closeFile()
-	}
-	k.isFailing = err != nil
-}
-
-type diskKey struct {
-	id   uint64
-	path string
-}
-
-func getDiskKey(disk *pb.DiskReport) diskKey { return diskKey{disk.DiskId, disk.Path} }
-
-// runWrite makes the result of write, which uses fileDisk, the current file. After writeTimeout it abandons write and its file.
-func (k *Keeper) runWrite(write func(context.Context) (*markFile, error)) error {
-	ctx, cancel := context.WithTimeout(context.Background(), writeTimeout)
-	defer cancel()
-	type outcome struct {
-		file *markFile
-		err  error
-	}
-	finished, key := make(chan outcome), getDiskKey(k.fileDisk)
-	k.busyDisks.Store(key, true)
-	go func() {
-		file, err := write(ctx)
-		k.busyDisks.Delete(key)
-		select {
-		case finished <- outcome{file, err}:
-		case <-ctx.Done():
-			if file != nil {
-				_ = file.Close() // Another file replaces it.
-			}
-		}
-	}()
-	select {
-	case result := <-finished:
-		k.file = result.file
-		return result.err
-	case <-ctx.Done():
-		k.file = nil
-		return fmt.Errorf("a write in %q has not finished within %v", key.path, writeTimeout)
-	}
-}
-
-func (k *Keeper) closeFile() {
-	if k.file != nil {
-		_ = k.file.Close() // The file is synced, or is about to be replaced.
-		k.file = nil
-	}
 }

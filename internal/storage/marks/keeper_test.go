@@ -112,8 +112,8 @@ func TestFileStaysSmallAndMovesOffAFailingDisk(t *testing.T) {
 		require.NoError(t, err)
 		k.writeMarks(false)
 	}
-	require.LessOrEqual(t, k.file.size, int64(minRewriteSize+2*volumefile.BlockSize))
-	k.closeFile()
+	require.LessOrEqual(t, max(k.copies[0].getSize(), k.copies[1].getSize()), int64(minRewriteSize+2*volumefile.BlockSize))
+	k.closeFiles()
 	require.Len(t, runKeeper(t, disks, makeClaims(1, 1, lastProgress-1)...), 1)
 }
 
@@ -138,4 +138,11 @@ func TestBootIsSyncedBeforeItIsAcknowledged(t *testing.T) {
 	fileSystem.SetInterceptor(func(volumefile.Operation, string) error { return os.ErrPermission })
 	_, err = k.registerBoot(t.Context(), &pb.BootRequest{Entry: &pb.BootEntry{StoreId: 5, Number: 3, BootId: 12}})
 	require.ErrorContains(t, err, "cannot write its witness file")
+}
+
+func (c *fileCopy) getSize() int64 {
+	if c.file == nil {
+		return 0
+	}
+	return c.file.size
 }

@@ -77,7 +77,7 @@ func (k *Keeper) loadMarks(ctx context.Context) bool {
 func isReadFailure(err error) bool { return err != nil && !errors.Is(err, fs.ErrNotExist) }
 
 // isLoadComplete is true if every directory has been read. One that has failed or hangs is ignored if another has a file,
-// since a node writes one file at a time.
+// since a node writes the same table to two disks.
 func (k *Keeper) isLoadComplete(load *fileLoad) bool {
 	hasFile, hasUnreadDirectory := false, false
 	for _, disk := range k.options.Disks.ListDisks() {

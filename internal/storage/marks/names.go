@@ -82,11 +82,14 @@ func (k *Keeper) decodeMarks(directory string, frame *pb.WitnessFrame) []*pb.Mar
 }
 
 // removePlainFiles follows the creation of a file, which supersedes those on the other disks.
-func (k *Keeper) removePlainFiles(disks []*pb.DiskReport) {
+func (k *Keeper) removePlainFiles() {
+	disks := k.listWorkingDisks()
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	k.plainDirectories[k.fileDisk.Path] = k.encoding == namesPlain
 	for _, disk := range disks {
+		if k.hasFileIn(disk.Path) {
+			k.plainDirectories[disk.Path] = k.encoding == namesPlain
+		}
 		if k.encoding != namesSealed || !k.plainDirectories[disk.Path] {
 			continue
 		}
