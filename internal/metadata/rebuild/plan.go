@@ -162,7 +162,8 @@ func (p *planner) getTrust(c *candidate, span keys.Span, candidates []*candidate
 	}
 	// The disks have the volumes of the history that has served last, and the controller adopts any others.
 	hasServedLater := func(other *candidate) bool {
-		return c.hasDivergedFrom(other.makeMark()) && other.wallUs > c.findLastArchived(candidates).wallUs
+		return c.hasDivergedFrom(other.makeMark()) && !c.isUnarchivedFork(other, candidates) &&
+			(other.isUnarchivedFork(c, candidates) || other.wallUs > c.findLastArchived(candidates).wallUs)
 	}
 	switch isVolumeSpan := span.Start.GetSpace() == keys.SpaceVolume; {
 	case isVolumeSpan && slices.ContainsFunc(candidates, hasServedLater),
@@ -193,6 +194,14 @@ func (c *candidate) findLastArchived(candidates []*candidate) *candidate {
 		}
 	}
 	return last
+}
+
+// isUnarchivedFork reports whether c is a replica of whose history the archive has only what it shares with other. Such a history
+// has served for a moment, and no time says when. It is on the disks, so it is taken for the last.
+func (c *candidate) isUnarchivedFork(other *candidate, candidates []*candidate) bool {
+	return c.source.Position == nil && !slices.ContainsFunc(candidates, func(archived *candidate) bool {
+		return archived.source.Position != nil && other.hasDivergedFrom(archived.makeMark()) && !c.hasDivergedFrom(archived.makeMark())
+	})
 }
 
 // isWithinLag compares both clocks, because a step of the cluster time or a rollback of the uptime can cancel a difference in one.

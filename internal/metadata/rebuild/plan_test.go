@@ -302,3 +302,16 @@ func TestVolumeRangeKeepsTheHistoryThatServedLast(t *testing.T) {
 	require.Equal(t, current.Progress, plans[0].Progress)
 	require.Len(t, plans[0].Defects, 1)
 }
+
+func TestVolumeRangeKeepsASurvivingHistoryThatWasNotArchivedYet(t *testing.T) {
+	span := keys.SpaceVolume.GetSpan()
+	in := &planInput{request: pb.PlanRequest{Spans: []*pb.Mark{witness.MakeFence(span, 0)}}}
+	abandoned, current, mark := in.addState("az", 28), in.addSurvivor("x", "az", 13, 13, 6), in.addMark("az", 28, 5)
+	abandoned.Span, mark.StartKey, mark.EndKey = span, span.Start, span.End
+	current.Range.StartKey, current.Range.EndKey, current.History.Eras = span.Start, span.End, forkedEras
+	require.Equal(t, current.Progress, in.planRanges()[0].Progress)
+
+	archived := in.addState("az", 12)
+	archived.Span, archived.History.Eras, archived.WallUs = span, forkedEras, testWallUs-1
+	require.Equal(t, abandoned.Progress, in.planRanges()[0].Progress, "the archive shows that the other history has served later")
+}
