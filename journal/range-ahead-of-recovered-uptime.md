@@ -12,4 +12,5 @@ Raising the uptime when the range returns was rejected: the jump would shorten t
 
 **Test.** `TestGatewayReceivesNoUptimeBehindARangeThatDoesNotAnswer`.
 
-**Limit.** A range none of whose replicas answers is still missed, and refuses writes for as long as it is ahead.
+**Limit.** A range none of whose replicas answers is still missed, and refuses writes for as long as it is ahead:
+`TestKnownIssueRecoveredUptimeIsBehindARangeWithoutAnAnsweringReplica`.

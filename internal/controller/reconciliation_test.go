@@ -16,6 +16,7 @@ import (
 
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/knownissue"
 	"github.com/rangestore/rangestore/internal/metadataclient"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -303,27 +304,40 @@ func TestGatewayReceivesNoUptimeBehindARangeOrANode(t *testing.T) {
 	}
 }
 
+// recoverBesideSilentRange rebuilds the system range 10 minutes behind an object range without a leader, after a restart of all nodes.
+// It reports whether a gateway then gets an uptime behind that range's.
+func (c *testCluster) recoverBesideSilentRange() (isBehind bool) {
+	bucket, system := c.createBucket(1), c.archiveRange(keys.MakeSystemKey())
+	time.Sleep(10 * time.Minute)
+	lost := c.nodes[0].GetTime()
+	_, err := c.putEmptyObject(makeTestKey(bucket, 0))
+	require.NoError(c.T, err)
+	c.setLeader(-1)
+	time.Sleep(time.Second)
+	for _, node := range c.nodes {
+		node.stop()
+		synctest.Wait()
+		node.report.BootId++
+		node.startMember(nil)
+	}
+	c.failsObjectQueries.Store(true)
+	c.recoverRanges(system)
+	gateway := c.startGateway("gateway", "")
+	require.NoError(c.T, gateway.WaitUntilReady(c.ctx))
+	return gateway.GetTime().UptimeUs < lost.UptimeUs
+}
+
 func TestGatewayReceivesNoUptimeBehindARangeThatDoesNotAnswer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) { require.False(t, newTestCluster(t).recoverBesideSilentRange()) })
+}
+
+func TestKnownIssueRecoveredUptimeIsBehindARangeWithoutAnAnsweringReplica(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t)
-		bucket, system := c.createBucket(1), c.archiveRange(keys.MakeSystemKey())
-		time.Sleep(10 * time.Minute)
-		lost := c.nodes[0].GetTime()
-		_, err := c.putEmptyObject(makeTestKey(bucket, 0))
-		require.NoError(t, err)
-		c.setLeader(-1)
-		time.Sleep(time.Second)
 		for _, node := range c.nodes {
-			node.stop()
-			synctest.Wait()
-			node.report.BootId++
-			node.startMember(nil)
+			node.controller.surveyStore = func(context.Context, string) (*pb.StoreSurvey, error) { return nil, object.ServiceUnavailable }
 		}
-		c.failsObjectQueries.Store(true)
-		c.recoverRanges(system)
-		gateway := c.startGateway("gateway", "")
-		require.NoError(t, gateway.WaitUntilReady(c.ctx))
-		require.GreaterOrEqual(t, gateway.GetTime().UptimeUs, lost.UptimeUs)
+		knownissue.RequireSymptom(t, c.recoverBesideSilentRange(), "a range that was absent during a recovery is ahead of the uptime, and refuses writes")
 	})
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/rangestore/rangestore/internal/archivestore/archivetest"
 	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/knownissue"
 	"github.com/rangestore/rangestore/internal/packed"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -145,4 +146,17 @@ func BenchmarkCollection(b *testing.B) {
 		require.NoError(b, c.collectBlobs(b.Context(), blobs, true))
 		c.answerAudits(nil, blobs, true)
 	}
+}
+
+func TestKnownIssueCollectorHoldsEveryBlobInMemory(t *testing.T) {
+	const blobCount = 5000
+	c := &testCluster{T: t}
+	for index := range blobCount {
+		_, err := c.blobs.WriteBlob(t.Context(), Name{Kind: KindPiece, Index: uint64(index)}.String(), nil)
+		require.NoError(t, err)
+	}
+	collecting := newCollector(NewWriter(Options{Blobs: &c.blobs, Cluster: c}))
+	_, err := collecting.runPass(t.Context(), nil)
+	require.NoError(t, err)
+	knownissue.RequireSymptom(t, len(collecting.summaries) >= blobCount, "the memory of the archive's collector grows with the blob count")
 }
