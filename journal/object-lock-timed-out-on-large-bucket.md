@@ -11,4 +11,4 @@
 **Test.** `TestSlowRangesDoNotUseUpTheWaitForTheArchiveOfTheSystemRange`.
 
 **Not changed.** Recreating a bucket with millions of unexpired request tokens can take longer than one request. The controller continues the copy, and a
-retry succeeds once it has ended.
+retry succeeds once it has ended: `TestKnownIssueInheritingManyTokensOutlastsARequest`.

@@ -15,6 +15,7 @@ import (
 
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/knownissue"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/objectstate"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -129,5 +130,27 @@ func TestRecreatedBucketSharesNoSecondWithItsPredecessor(t *testing.T) {
 			require.NoError(t, err)
 			require.Greater(t, getSecond(), lastSecond)
 		}
+	})
+}
+
+// The pages of 2,048 outcomes are copied one by one while CreateBucket waits. Each delay stands for hundreds of them.
+func TestKnownIssueInheritingManyTokensOutlastsARequest(t *testing.T) {
+	const requestTimeout = 30 * time.Second
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t)
+		predecessor := c.createBucket(1)
+		for index := range 2100 {
+			require.ErrorIs(t, c.proposeRejection(makeTestKey(predecessor, 0), index, object.NoSuchKey), object.NoSuchKey)
+		}
+		require.NoError(t, c.deleteBucket())
+		c.interceptObject.Store(new(func(_ keys.RangeKey, command *pb.Command) error {
+			if command.GetInheritTokens() != nil {
+				time.Sleep(requestTimeout * 2 / 3)
+			}
+			return c.ctx.Err()
+		}))
+		startedAt := time.Now()
+		c.createBucket(1)
+		knownissue.RequireSymptom(t, time.Since(startedAt) > requestTimeout, "recreating a bucket with millions of request tokens times out")
 	})
 }
