@@ -12,3 +12,7 @@
   `TestUnreadableMemberIsKeptWhileNoOtherIsKnownToBeComplete`. `TestUnreadableFileIsReportedAsLostAndKept` asserted the wrong answer, and was replaced.
 - **A mistake in the first version.** The successor was visible before its file existed, so a concurrent read left it reported as damaged for good, and a failed creation left
   it looking empty. A review of the change found both; the last two tests of `unread_test.go` show them.
+- **Found by the damage suite.** A bad sector under a loaded member's footer record or last trailer was never scrubbed, so it became unread records at a restart, when the other members
+  were gone. The scrubber now reads both, and only bad blocks after the footer count; see `TestScrubReplacesAnUnreadableFooterRecordOrTrailer`.
+- **Leads of an independent check.** A reload that missed a record which only moves a shard had the same digest, and wrote a footer with the deallocated offset
+  (`TestReloadThatMissesAReplacementWritesNoFooter`). A former file of another slot could get a member's name (`TestFormerFileOfAnotherSlotStaysAside`).

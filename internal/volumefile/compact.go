@@ -104,6 +104,8 @@ func (m *Member) moveShards(source *memberFile, entries []entry, start, end int6
 	}
 	if err := m.store.GetFailure(); err != nil {
 		return err
+	} else if source.unsavedMarks != nil {
+		return object.NewError(object.StorageFull, "deletions of %q are not durable yet", m.path)
 	}
 	group, reader := m.store.takeGroup(), source.newReader()
 	defer m.store.recycleGroup(group)

@@ -225,8 +225,9 @@ func (m *Member) loadFile(useFooter bool) error {
 	if err == nil {
 		m.hasUnreadBlocks = loaded.hasUnreadBlocks
 	}
-	if err == nil && m.hasUnreadBlocks && !m.hasTotals {
-		lostDigest = unknownDigest // The trailer that would show a loss may be unreadable itself.
+	if err == nil && m.hasUnreadBlocks && (!m.hasTotals || loaded.footer.offset > 0) {
+		// The trailer that would show a loss may be unreadable itself, and no digest shows a record that replaces one of the footer.
+		lostDigest = unknownDigest
 	}
 	if err == nil && lostDigest != 0 {
 		if !m.hasLostRecords {

@@ -33,6 +33,8 @@ type sequentialReader struct {
 	// unreadableCount counts the blocks that salvaging has lost, the last of them to readErr.
 	unreadableCount int
 	readErr         error
+	// unreadableEnd is the end of the highest of those blocks.
+	unreadableEnd int64
 	// err is the first failure that is not confined to some blocks. Results are invalid once it is set.
 	err error
 }
@@ -98,6 +100,7 @@ func (r *sequentialReader) salvageBlocks(destination []byte, offset int64) {
 		r.salvageBlocks(destination[:half], offset)
 		r.salvageBlocks(destination[half:], offset+int64(half))
 	default:
+		r.unreadableEnd = max(r.unreadableEnd, offset+BlockSize)
 		if r.unreadableCount++; r.unreadableCount > maxUnreadableBlocks {
 			r.reportUnreadable()
 		}
@@ -199,7 +202,7 @@ func recoverFile(file File, seed checksumSeed, useFooter bool) (f *memberFile, l
 	if errors.Is(err, errFooterDamaged) {
 		return recoverFile(file, seed, false)
 	}
-	f.hasUnreadBlocks = reader.unreadableCount > 0 && f.footer.end < size
+	f.hasUnreadBlocks = reader.unreadableEnd > max(f.footer.end, BlockSize)
 	f.isTailTorn = f.isTailTorn || f.hasUnreadBlocks
 	if err == nil && !isComplete && f.footer.offset > 0 {
 		// A deletion record may be lost. The footer then lists deallocated shards, which a scan does not find.

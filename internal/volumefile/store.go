@@ -99,17 +99,21 @@ func Open(options Options) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	slices.Sort(names) // A former file follows its successor.
-	for _, name := range names {
-		if err := s.addFile(name); err != nil {
-			return nil, err
+	for _, isFormer := range []bool{false, true} {
+		for _, name := range names {
+			if strings.HasSuffix(name, unreadableSuffix) != isFormer {
+				continue
+			}
+			if err := s.addFile(name); err != nil {
+				return nil, err
+			}
 		}
 	}
 	// After a process crash a creation or rename may be visible and still not durable.
 	return s, options.FS.SyncDirectory(options.Directory)
 }
 
-// addFile handles one directory entry during Open.
+// addFile handles one directory entry during Open. Former files come last.
 func (s *Store) addFile(name string) error {
 	path := filepath.Join(s.options.Directory, name)
 	if strings.HasSuffix(name, temporarySuffix) {

@@ -160,3 +160,44 @@ func TestUnreadableFileStaysTheMemberIfItsSuccessorCannotBeCreated(t *testing.T)
 	require.NoError(t, err)
 	require.NoError(t, readShard(t, member, shards[0]))
 }
+
+// The next load would not know what the bad sector hides, and the other members may be gone by then.
+func TestScrubReplacesAnUnreadableFooterRecordOrTrailer(t *testing.T) {
+	for distance := int64(1); distance <= 2; distance++ {
+		fileSystem := &faultyFS{FS: NewMemoryFS()}
+		member, shards := createMember(t, newTestOptions(fileSystem)), makeShards(0, 3, 100)
+		require.NoError(t, errors.Join(writeShards(member, false, shards...), sealWithFooter(member)))
+		start := member.file.end - distance*BlockSize
+		fileSystem.badRange.Store(&badRange{start, start + BlockSize, syscall.EIO})
+		require.NoError(t, errors.Join(member.ScrubShards(t.Context(), skipThrottle), member.DeleteShards(getIDs(shards[:1]))))
+		member.store.Close()
+		requireShards(t, reopenMember(t, member.store.options), shards[1:])
+	}
+}
+
+// The hidden record has moved a shard, so the digests are the same with and without it.
+func TestReloadThatMissesAReplacementWritesNoFooter(t *testing.T) {
+	fileSystem := &faultyFS{FS: NewMemoryFS()}
+	member, shards := createMember(t, newTestOptions(fileSystem)), makeShards(0, 3, 20_000)
+	require.NoError(t, errors.Join(writeShards(member, false, shards...), sealWithFooter(member)))
+	require.NoError(t, errors.Join(writeShards(member, true, shards[1]), sealWithFooter(member), member.file.punchHoles()))
+	offset := findEntry(t, member, shards[1]).offset
+	fileSystem.badRange.Store(&badRange{offset, offset + BlockSize, syscall.EIO})
+	member.commitMutex.Lock()
+	require.NoError(t, member.reloadFile(true))
+	member.commitMutex.Unlock()
+
+	fileSystem.badRange.Store(nil)
+	require.NoError(t, member.RereadRecords(t.Context(), skipThrottle))
+	require.NoError(t, readShard(t, member, shards[1]))
+}
+
+func TestFormerFileOfAnotherSlotStaysAside(t *testing.T) {
+	options := newTestOptions(NewMemoryFS())
+	createMember(t, options).store.Close()
+	path := options.Directory + "/" + formatMemberName(testVolumeID, 1)
+	overwriteFile(t, options.FS, path+unreadableSuffix, nil)
+	require.EqualValues(t, 2, reopenMember(t, options).GetSlot())
+	_, err := options.FS.OpenFile(path)
+	require.ErrorIs(t, err, fs.ErrNotExist)
+}
