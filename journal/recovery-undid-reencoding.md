@@ -13,7 +13,10 @@ re-encodings, whose shards are quarantined and name their parts, and repeats eac
 
 Comparing the time of a mark with that of the archive was rejected: a write just after an election would look like a loss.
 
-**Tests.** `TestPlanRanges`, `TestLostReencodingIsRepeatedOnlyIfItsSourceWasReclaimed`.
+An independent check of this fix found that a new leader's first claim erased the archived progress, so a failover just before the disaster brought the bug back.
+A witness now keeps the highest value of an epoch, and the plan asks every witness.
+
+**Tests.** `TestPlanRanges`, `TestArchivedProgressOutlastsAFailoverAndASplitButNoRebuild`, `TestLostReencodingIsRepeatedOnlyIfItsSourceWasReclaimed`.
 
 **Cost.** One more claim per range after its last write is archived, and one query per re-encoded chunk of the ranges with an accepted loss.
 A version whose deletion is lost after its bytes were reclaimed still returns unreadable; that needs the flag, and `verify` names it.

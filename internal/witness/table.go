@@ -35,11 +35,23 @@ func (t *Table) SubmitClaims(request *pb.WitnessRequest) (conflicts, raised []*p
 	for _, claim := range request.Claims {
 		if conflict := t.findConflict(claim); conflict != nil {
 			conflicts = append(conflicts, conflict)
-		} else if mark := MakeMark(claim); !request.IsReadOnly && mark.Progress+mark.Index > 0 && t.MergeMark(mark) {
+		} else if mark := t.makeSuccessorMark(claim); !request.IsReadOnly && mark.Progress+mark.Index > 0 && t.MergeMark(mark) {
 			raised = append(raised, mark)
 		}
 	}
 	return conflicts, raised
+}
+
+// makeSuccessorMark returns the mark of a claim without a conflict. It keeps the archived progress of the marks that it replaces,
+// which a new leader, or the right side of a split, does not know at first.
+func (t *Table) makeSuccessorMark(claim *pb.Claim) *pb.Mark {
+	mark := MakeMark(claim)
+	for _, stored := range t.marks.ListOverlapping(GetSpan(claim)) {
+		if stored.Epoch == mark.Epoch {
+			mark.ArchivedProgress = max(mark.ArchivedProgress, stored.ArchivedProgress)
+		}
+	}
+	return mark
 }
 
 // findConflict returns a mark that claim lacks, or nil.

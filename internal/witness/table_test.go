@@ -29,3 +29,18 @@ func TestTableKeepsTheHighestMarkOfEveryKey(t *testing.T) {
 		require.Equal(t, expected, actual)
 	}
 }
+
+func TestArchivedProgressOutlastsAFailoverAndASplitButNoRebuild(t *testing.T) {
+	var table Table
+	submitClaim := func(startKey string, epoch, term, archivedProgress uint64) uint64 {
+		claim := &pb.Claim{StartKey: []byte(startKey), EndKey: []byte("z"), History: &pb.History{Epoch: epoch}, Progress: 20,
+			RangeId: 1, Term: term, Index: term, ArchivedProgress: archivedProgress}
+		_, raised := table.SubmitClaims(&pb.WitnessRequest{Claims: []*pb.Claim{claim}})
+		require.Len(t, raised, 1)
+		return raised[0].ArchivedProgress
+	}
+	require.EqualValues(t, 15, submitClaim("a", 0, 1, 15))
+	require.EqualValues(t, 15, submitClaim("a", 0, 2, 0))
+	require.EqualValues(t, 15, submitClaim("m", 0, 3, 0))
+	require.Zero(t, submitClaim("m", GetNextRebuildEpoch(0), 1, 0))
+}

@@ -290,9 +290,15 @@ func (p *planner) extendPlan(plan *pb.RangePlan, span keys.Span, chosen *candida
 		} else if mark.Epoch >= epoch && mark.Progress > commonProgress {
 			if plan.LostEntryCount = max(plan.LostEntryCount, mark.Progress-commonProgress); mark.Epoch > epoch {
 				addDefect("no source has the writes since an earlier recovery")
-			} else if mark.ArchivedProgress > plan.Progress {
-				addDefect("later writes were archived, but their blobs are missing or unreadable")
 			}
+		}
+	}
+	// The witness with the highest mark may have missed the highest archived progress.
+	for _, witnessed := range p.witnesses {
+		if slices.ContainsFunc(witnessed.ListOverlapping(span), func(mark *pb.Mark) bool {
+			return mark.Epoch == epoch && mark.ArchivedProgress > plan.Progress && !chosen.hasDivergedFrom(mark)
+		}) {
+			addDefect("later writes were archived, but their blobs are missing or unreadable")
 		}
 	}
 	for _, gap := range p.cover.Gaps {

@@ -196,6 +196,12 @@ func TestPlanRanges(t *testing.T) {
 			in.addMark("am", 30, 5).ArchivedProgress = 20
 			in.addMark("mz", 30, 5).ArchivedProgress = 21
 		}, []string{"am archive 20 lost=10", "mz archive 20 lost=10 defects=1"}},
+		"any witness can prove that later writes were archived": {func(in *planInput) {
+			in.addState("az", 20)
+			earlier := in.addMark("az", 30, 6).CloneVT()
+			earlier.Term, earlier.ArchivedProgress = 5, 30
+			in.otherAnswers = []*pb.WitnessFenceResponse{{Marks: []*pb.Mark{earlier}}}
+		}, []string{"az archive 20 lost=10 defects=1"}},
 		"two absent storage nodes may have served alone": {func(in *planInput) {
 			in.addState("az", 20)
 			in.addMark("az", 20, 5)
