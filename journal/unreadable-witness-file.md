@@ -5,5 +5,8 @@
 - **Fix.** It abstains, and reads again every second. It gives the file up 30 s after it has reached a controller: that one has passed the other witnesses, and its leaders send their marks again.
 - **A mistake in the first version.** An independent check restarted a cluster in which the first disk of two nodes was not mounted. Their only files were there, so they abstained, and nothing served.
   A node now writes the file to two disks; `TestWitnessKeepsItsMarksWhenItsFirstDiskFailsWhileItIsDown` shows it.
+- **An outdated file passed for a current one,** as a review suspected. After a write error a boot was acknowledged on one disk, although a third worked, and any readable file ended the
+  abstention. A sync now moves a failed copy at once, and a node with two failed disks abstains: `TestBootIsOnTwoDisksAfterAWriteErrorOnAThird`, `TestWitnessAbstainsWhileBothCurrentFilesMayBeOnFailedDisks`.
+  If a node's only working disk fails and another returns, nothing on that one shows its age. The node then counts as one restored witness.
 - **Cost.** If most witness files are unreadable for good when the whole cluster starts, the ranges wait for them as for absent nodes. Removing the files ends that.
 - **Test.** `TestWitnessAbstainsWhileItsFileIsUnreadable`.

@@ -2,6 +2,7 @@ package marks
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -106,12 +107,12 @@ func TestWitnessAbstainsWhileItsFileIsUnreadable(t *testing.T) {
 	}
 }
 
-// failedFirstDisk reports its first directory as failed.
-type failedFirstDisk struct{ fakeDisks }
+// failedFirstDisk reports the first working directory as failed.
+type failedFirstDisk struct{ Disks }
 
 func (d failedFirstDisk) ListDisks() []*pb.DiskReport {
-	reports := d.fakeDisks.ListDisks()
-	reports[0].IsFailed = true
+	reports := d.Disks.ListDisks()
+	reports[slices.IndexFunc(reports, func(disk *pb.DiskReport) bool { return !disk.IsFailed })].IsFailed = true
 	return reports
 }
 
@@ -121,4 +122,42 @@ func TestWitnessKeepsItsMarksWhenItsFirstDiskFailsWhileItIsDown(t *testing.T) {
 	options := makeOptions(t, nil, disks)
 	options.Disks = failedFirstDisk{disks}
 	require.Len(t, runKeeperWithOptions(t, options, makeClaims(1, 1, 9)), 1)
+}
+
+// registerBootsAroundWriteErrors leaves boot 1 in failingDirectory, and registers boot 2. It returns the disks after a crash.
+func registerBootsAroundWriteErrors(t *testing.T, disks fakeDisks, failingDirectory string) (image *volumefile.MemoryFS) {
+	fileSystem := volumefile.NewMemoryFS()
+	runInBubble(t, makeOptions(t, fileSystem, disks), func(t *testing.T, k *Keeper) {
+		require.NoError(t, registerBootNumber(t, k, 1))
+		fileSystem.SetInterceptor(func(_ volumefile.Operation, path string) error {
+			if strings.HasPrefix(path, failingDirectory) {
+				return syscall.EIO
+			}
+			return nil
+		})
+		require.NoError(t, registerBootNumber(t, k, 2))
+		image = fileSystem.CloneAfterCrash(nil)
+	})
+	return image
+}
+
+func TestBootIsOnTwoDisksAfterAWriteErrorOnAThird(t *testing.T) {
+	disks := fakeDisks{1, []string{"/first", "/second", "/third"}}
+	options := makeOptions(t, registerBootsAroundWriteErrors(t, disks, "/second"), disks)
+	options.Disks = failedFirstDisk{disks}
+	runInBubble(t, options, func(t *testing.T, k *Keeper) {
+		require.NoError(t, k.waitForLoad(t.Context()))
+		require.EqualValues(t, 2, k.table.ListBoots()[0].Number)
+	})
+}
+
+func TestWitnessAbstainsWhileBothCurrentFilesMayBeOnFailedDisks(t *testing.T) {
+	image := registerBootsAroundWriteErrors(t, fakeDisks{1, []string{"/first", "/second", "/third"}}, "/second")
+	disks := fakeDisks{1, []string{"/first", "/third", "/second"}}
+	options := makeOptions(t, image, disks)
+	options.Disks = failedFirstDisk{failedFirstDisk{disks}}
+	options.GetClusterVersion = func() clusterversion.Version { return 0 }
+	runInBubble(t, options, func(t *testing.T, k *Keeper) {
+		require.ErrorContains(t, k.waitForLoad(t.Context()), "cannot read its witness file")
+	})
 }

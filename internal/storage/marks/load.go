@@ -77,17 +77,19 @@ func (k *Keeper) loadMarks(ctx context.Context) bool {
 func isReadFailure(err error) bool { return err != nil && !errors.Is(err, fs.ErrNotExist) }
 
 // isLoadComplete is true if every directory has been read. One that has failed or hangs is ignored if another has a file,
-// since a node writes the same table to two disks.
+// since a node writes the same table to two disks. Two are not, because the files on the other disks may be outdated.
 func (k *Keeper) isLoadComplete(load *fileLoad) bool {
-	hasFile, hasUnreadDirectory := false, false
+	hasFile, unreadCount := false, 0
 	for _, disk := range k.options.Disks.ListDisks() {
 		err, isRead := load.outcomes[disk.Path]
 		if isReadFailure(err) {
 			return k.options.Disks.GetClusterID() == 0
 		}
-		hasFile, hasUnreadDirectory = hasFile || isRead && err == nil, hasUnreadDirectory || !isRead
+		if hasFile = hasFile || isRead && err == nil; !isRead {
+			unreadCount++
+		}
 	}
-	return hasFile || !hasUnreadDirectory || k.options.Disks.GetClusterID() == 0
+	return unreadCount == 0 || hasFile && unreadCount < len(k.copies) || k.options.Disks.GetClusterID() == 0
 }
 
 // readFiles reads the working disks that have not been read yet, and waits for them for at most timeout.

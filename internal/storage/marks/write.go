@@ -88,6 +88,9 @@ func (k *Keeper) writeMarks(shouldSync bool) {
 				return file, file.Sync()
 			})
 		}
+		for retryCount := 0; shouldSync && c.isFailing && retryCount < len(k.listWorkingDisks()); retryCount++ {
+			hasNewFile = k.rewriteCopy(c, encodeTable) || hasNewFile
+		}
 		hasFile = hasFile || c.file != nil
 	}
 	if k.isFailing = (isDue || hadFile) && !hasFile; hasNewFile {
