@@ -16,3 +16,4 @@
   were gone. The scrubber now reads both, and only bad blocks after the footer count; see `TestScrubReplacesAnUnreadableFooterRecordOrTrailer`.
 - **Leads of an independent check.** A reload that missed a record which only moves a shard had the same digest, and wrote a footer with the deallocated offset
   (`TestReloadThatMissesAReplacementWritesNoFooter`). A former file of another slot could get a member's name (`TestFormerFileOfAnotherSlotStaysAside`).
+  The first fix omitted the scan that follows an unreadable footer page. That scan now reports unread records too, unless all unreadable blocks are in the footer.

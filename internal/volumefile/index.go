@@ -54,6 +54,8 @@ type memberFile struct {
 	isTailTorn bool
 	// hasUnreadBlocks means that recovery skipped unreadable blocks of the log.
 	hasUnreadBlocks bool
+	// [unreadableStart, unreadableEnd) contains those blocks.
+	unreadableStart, unreadableEnd int64
 	// isSettled means that no further shards are expected, so a footer is due after a shorter log.
 	isSettled bool
 	// prefetchedEnd is the end of the range that PrefetchNeighbors has loaded last.

@@ -44,6 +44,8 @@ type Member struct {
 	changedIDs map[ChunkID]struct{}
 	// isNameUnsynced, guarded by commitMutex, means that a crash could bring back an earlier file.
 	isNameUnsynced bool
+	// [formerFooterStart, formerFooterEnd), guarded by commitMutex, is the footer of the index that was discarded last.
+	formerFooterStart, formerFooterEnd int64
 	// changedBytes is the size of the shards written since the rewrite began.
 	changedBytes atomic.Int64
 	// fileMutex is held shared during reads, and exclusively, in addition to commitMutex, to replace
@@ -225,8 +227,9 @@ func (m *Member) loadFile(useFooter bool) error {
 	if err == nil {
 		m.hasUnreadBlocks = loaded.hasUnreadBlocks
 	}
-	if err == nil && m.hasUnreadBlocks && (!m.hasTotals || loaded.footer.offset > 0) {
-		// The trailer that would show a loss may be unreadable itself, and no digest shows a record that replaces one of the footer.
+	if err == nil && m.hasUnreadBlocks && (!m.hasTotals || loaded.footer.offset > 0 ||
+		lostDigest == 0 && (loaded.unreadableStart < m.formerFooterStart || loaded.unreadableEnd > m.formerFooterEnd)) {
+		// The trailer that would show a loss may be unreadable itself, and no digest shows a record that replaces another.
 		lostDigest = unknownDigest
 	}
 	if err == nil && lostDigest != 0 {
@@ -292,6 +295,7 @@ func (m *Member) replaceFile(next *memberFile) {
 	if previous != nil {
 		// Everything acknowledged is synced, so a failure to close loses nothing.
 		_ = previous.file.Close()
+		m.formerFooterStart, m.formerFooterEnd = previous.footer.start, previous.footer.end
 	}
 	if next != nil {
 		m.publishTotals()

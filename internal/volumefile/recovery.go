@@ -33,8 +33,8 @@ type sequentialReader struct {
 	// unreadableCount counts the blocks that salvaging has lost, the last of them to readErr.
 	unreadableCount int
 	readErr         error
-	// unreadableEnd is the end of the highest of those blocks.
-	unreadableEnd int64
+	// [unreadableStart, unreadableEnd) is the smallest range with all those blocks.
+	unreadableStart, unreadableEnd int64
 	// err is the first failure that is not confined to some blocks. Results are invalid once it is set.
 	err error
 }
@@ -100,6 +100,9 @@ func (r *sequentialReader) salvageBlocks(destination []byte, offset int64) {
 		r.salvageBlocks(destination[:half], offset)
 		r.salvageBlocks(destination[half:], offset+int64(half))
 	default:
+		if r.unreadableCount == 0 || offset < r.unreadableStart {
+			r.unreadableStart = offset
+		}
 		r.unreadableEnd = max(r.unreadableEnd, offset+BlockSize)
 		if r.unreadableCount++; r.unreadableCount > maxUnreadableBlocks {
 			r.reportUnreadable()
@@ -203,6 +206,7 @@ func recoverFile(file File, seed checksumSeed, useFooter bool) (f *memberFile, l
 		return recoverFile(file, seed, false)
 	}
 	f.hasUnreadBlocks = reader.unreadableEnd > max(f.footer.end, BlockSize)
+	f.unreadableStart, f.unreadableEnd = reader.unreadableStart, reader.unreadableEnd
 	f.isTailTorn = f.isTailTorn || f.hasUnreadBlocks
 	if err == nil && !isComplete && f.footer.offset > 0 {
 		// A deletion record may be lost. The footer then lists deallocated shards, which a scan does not find.

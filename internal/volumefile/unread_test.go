@@ -177,19 +177,21 @@ func TestScrubReplacesAnUnreadableFooterRecordOrTrailer(t *testing.T) {
 
 // The hidden record has moved a shard, so the digests are the same with and without it.
 func TestReloadThatMissesAReplacementWritesNoFooter(t *testing.T) {
-	fileSystem := &faultyFS{FS: NewMemoryFS()}
-	member, shards := createMember(t, newTestOptions(fileSystem)), makeShards(0, 3, 20_000)
-	require.NoError(t, errors.Join(writeShards(member, false, shards...), sealWithFooter(member)))
-	require.NoError(t, errors.Join(writeShards(member, true, shards[1]), sealWithFooter(member), member.file.punchHoles()))
-	offset := findEntry(t, member, shards[1]).offset
-	fileSystem.badRange.Store(&badRange{offset, offset + BlockSize, syscall.EIO})
-	member.commitMutex.Lock()
-	require.NoError(t, member.reloadFile(true))
-	member.commitMutex.Unlock()
+	for _, useFooter := range []bool{true, false} {
+		fileSystem := &faultyFS{FS: NewMemoryFS()}
+		member, shards := createMember(t, newTestOptions(fileSystem)), makeShards(0, 3, 20_000)
+		require.NoError(t, errors.Join(writeShards(member, false, shards...), sealWithFooter(member)))
+		require.NoError(t, errors.Join(writeShards(member, true, shards[1]), sealWithFooter(member), member.file.punchHoles()))
+		offset := findEntry(t, member, shards[1]).offset
+		fileSystem.badRange.Store(&badRange{offset, offset + BlockSize, syscall.EIO})
+		member.commitMutex.Lock()
+		require.NoError(t, member.reloadFile(useFooter))
+		member.commitMutex.Unlock()
 
-	fileSystem.badRange.Store(nil)
-	require.NoError(t, member.RereadRecords(t.Context(), skipThrottle))
-	require.NoError(t, readShard(t, member, shards[1]))
+		fileSystem.badRange.Store(nil)
+		require.NoError(t, member.RereadRecords(t.Context(), skipThrottle))
+		require.NoError(t, readShard(t, member, shards[1]))
+	}
 }
 
 func TestFormerFileOfAnotherSlotStaysAside(t *testing.T) {

@@ -38,12 +38,12 @@ func (c *cluster) repairSlotUntilSuccess(slot, index int) (result *pb.VolumeTask
 
 func TestReadErrorsThatReachOneMemberAfterAnotherLoseNothing(t *testing.T) {
 	t.Parallel()
-	for _, code := range []struct{ dataCount, size int }{{1, smallSize}, {2, codedSize}} {
+	for _, code := range []struct{ dataCount, parityCount, size int }{{1, 2, smallSize}, {2, 2, codedSize}, {4, 3, codedSize}} {
 		t.Run(fmt.Sprint("dataCount=", code.dataCount), func(t *testing.T) {
 			t.Parallel()
-			memberCount := code.dataCount + 2
+			memberCount := code.dataCount + code.parityCount
 			c := newCluster(t, memberCount)
-			c.openVolume(code.dataCount, 2)
+			c.openVolume(code.dataCount, code.parityCount)
 			chunks := c.storeChunks(5, code.size)
 			c.restartAllNodes()
 			// The first member was set aside, and its rebuild has been interrupted.
