@@ -1,13 +1,9 @@
 package volumefile
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/rangestore/rangestore/internal/knownissue"
-	"github.com/rangestore/rangestore/internal/pb"
 )
 
 // createSparseMember returns a sealed member that has lost every second shard, on a disk with availableSize bytes left.
@@ -72,22 +68,4 @@ func TestRewriteRunsOnceTheDiskHasSpace(t *testing.T) {
 	size, _ := getFileSize(t, member)
 	require.Less(t, size, int64(420_000))
 	requireShards(t, member, kept)
-}
-
-// The sender of an object's deletion repeats it. The archive's collector finds its blobs by their headers, so it cannot.
-func TestKnownIssueCrashDuringADeletionOnAFullDiskLeavesAShardWithoutAHeader(t *testing.T) {
-	fileSystem := NewMemoryFS()
-	member, shards := createMember(t, newTestOptions(fileSystem)), makeShards(0, 6, 20_000)
-	writeOneByOne(t, member, shards)
-	require.NoError(t, sealWithFooter(member))
-	fillDisk(fileSystem)
-	recorder := recordCrashes(fileSystem, nil, 1)
-	require.NoError(t, member.DeleteShards(getIDs(shards[3:])))
-	member.store.Close()
-	isPresent := slices.ContainsFunc(recorder.images, func(image crashImage) bool {
-		listed, err := reopenMember(t, newTestOptions(image.fileSystem)).ListShards(nil, len(shards))
-		require.NoError(t, err)
-		return slices.ContainsFunc(listed.Shards, func(shard *pb.ShardInfo) bool { return shard.Header.Chunk.Owner == nil })
-	})
-	knownissue.RequireSymptom(t, isPresent, "after a crash on disks with no free block, an archive volume can stay degraded over a shard without a header")
 }

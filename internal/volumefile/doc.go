@@ -91,4 +91,5 @@
 //     lacks its trailer or they have a sector of zeros. Otherwise they are damage, since the batch may have been acknowledged.
 //   - Damage in the middle. The scan resumes at the next intact header. The trailer's digest reveals that records are missing,
 //     and the member is reported as damaged until repair has compared its inventory.
+//   - Interrupted deletion on a full disk. Its sender repeats it. An archive member is scanned when a listing finds a deallocated header.
 package volumefile

@@ -68,9 +68,16 @@ func (m *Member) ListShards(after *ChunkID, limit int) (*pb.ListShardsResponse, 
 		}
 	}
 	response := &pb.ListShardsResponse{HasMore: count < len(entries)}
-	if response.Shards, err = m.describeShards(entries[:count], descriptors); err != nil {
+	var damaged []entry
+	if response.Shards, damaged, err = m.describeShards(entries[:count], descriptors); err != nil {
 		return nil, err
 	}
+	if isRebuilt, err := m.dropDeallocatedShards(damaged); err != nil {
+		return nil, err
+	} else if isRebuilt {
+		return m.ListShards(after, limit)
+	}
+	m.markDamaged(damaged)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	response.HasFullHistory, response.HasLostRecords = m.hasFullHistory, m.hasLostRecords
@@ -131,8 +138,7 @@ func (f *memberFile) readDescriptors(span []entry, descriptors map[int64][]byte)
 
 // describeShards decodes the descriptors of entries. It looks up again each shard that has none: that shard is
 // damaged, or was deleted or moved since it was listed.
-func (m *Member) describeShards(entries []entry, descriptors map[int64][]byte) (shards []*pb.ShardInfo, err error) {
-	var damaged []entry
+func (m *Member) describeShards(entries []entry, descriptors map[int64][]byte) (shards []*pb.ShardInfo, damaged []entry, err error) {
 	for _, found := range entries {
 		header, id, err := recordHeader{descriptor: descriptors[found.offset]}.decodeShardHeader()
 		if err != nil || id != found.id {
@@ -148,12 +154,11 @@ func (m *Member) describeShards(entries []entry, descriptors map[int64][]byte) (
 		case errors.Is(err, object.NoSuchShard):
 			continue
 		case err != nil:
-			return nil, err
+			return nil, nil, err
 		}
 		shards = append(shards, &pb.ShardInfo{Header: header, IsDamaged: err != nil || found.isDamaged()})
 	}
-	m.markDamaged(damaged)
-	return shards, nil
+	return shards, damaged, nil
 }
 
 func (f *memberFile) readShardHeader(found entry) (*pb.ShardHeader, error) {
