@@ -119,8 +119,8 @@ func (g *Gateway) ReplayDeleteBucket(ctx context.Context, caller Caller, name st
 	return denial
 }
 
-// renameRepeatedToken gives the first attempt of an SDK call another token if a request with another date has made the same
-// change with its own.
+// renameRepeatedToken gives the first attempt of an SDK call another token if another call has made the same change with its own:
+// a first attempt with another date, or a retry with an earlier one.
 func (g *Gateway) renameRepeatedToken(ctx context.Context, caller *Caller, change *pb.BucketChange) error {
 	if !caller.mayRepeatToken() || caller.AttemptNumber != 1 {
 		return nil
@@ -135,15 +135,25 @@ func (g *Gateway) renameRepeatedToken(ctx context.Context, caller *Caller, chang
 	if !errors.Is(err, object.NotFound) {
 		return err
 	}
+	retry, err := g.findChangeRecord(ctx, deriveRetryTokenID(identified))
+	isOfEarlierCall := err == nil && retry.TokenSignedAtUs != 0 && retry.TokenSignedAtUs < caller.SignedAt
+	if !isOfEarlierCall && !errors.Is(err, object.NotFound) {
+		return err
+	}
 	caller.InvocationID, caller.AttemptNumber = fmt.Sprint(caller.InvocationID, " ", caller.SignedAt), 0
 	return nil
 }
 
 // findChangeOutcome returns the recorded outcome of a bucket change, or NotFound.
 func (g *Gateway) findChangeOutcome(ctx context.Context, requestID []byte) error {
-	query := &pb.SystemQuery{Operation: &pb.SystemQuery_FindOutcome{FindOutcome: requestID}}
-	_, err := g.metadata.QuerySystem(ctx, keys.MakeSystemKey(), query)
-	return convertMetadataError(err)
+	_, err := g.findChangeRecord(ctx, requestID)
+	return err
+}
+
+// findChangeRecord returns the record of a request ID or a token ID.
+func (g *Gateway) findChangeRecord(ctx context.Context, id []byte) (*pb.SystemResult, error) {
+	result, err := g.metadata.QuerySystem(ctx, keys.MakeSystemKey(), &pb.SystemQuery{Operation: &pb.SystemQuery_FindOutcome{FindOutcome: id}})
+	return result, convertMetadataError(err)
 }
 
 // abortUploadsOfEmptyBucket does nothing once it sees a version, or an outcome of requestID. S3 counts

@@ -62,6 +62,17 @@ func TestBucketChangeGetsOnlyTheOutcomeOfItsOwnCall(t *testing.T) {
 	}
 }
 
+func TestDelayedFirstAttemptOfABucketChangeGetsTheOutcomeOfItsRetry(t *testing.T) {
+	cluster, g := newFakeCluster(t)
+	retry := makeAttempt(2, 5)
+	requestID := deriveChangeID(&retry, makeBucketDeletion(testBucket))
+	cluster.recordedChangeIDs = [][]byte{requestID, deriveChangeTokenID(&retry, &pb.BucketChange{RequestId: requestID})}
+	cluster.recordedSignedAt = retry.SignedAt
+	for signedAt, expectsReplay := range map[int64]bool{4: true, 5: true, 6: false} {
+		require.Equal(t, expectsReplay, g.ReplayDeleteBucket(t.Context(), makeAttempt(1, signedAt), testBucket, object.AccessDenied) == nil, signedAt)
+	}
+}
+
 // The two calls have the same bytes as one call that was sent twice.
 func TestKnownIssueEqualCallsWithinOneSecondShareAnOutcome(t *testing.T) {
 	cluster, g := newFakeCluster(t)

@@ -160,7 +160,10 @@ func deriveChangeTokenID(caller *Caller, change *pb.BucketChange) []byte {
 		return nil
 	}
 	if caller.mayRepeatToken() {
-		// This ID excludes no other request. It records that one with this date has been seen; see renameRepeatedToken.
+		// These IDs exclude no other request. They record which attempt has made the change; see renameRepeatedToken.
+		if caller.AttemptNumber > 1 {
+			return deriveRetryTokenID(change)
+		}
 		return digestFields(string(change.RequestId), strconv.FormatInt(caller.SignedAt, 10))[:tokenIDSize]
 	}
 	message := change.ProtoReflect()
@@ -173,6 +176,10 @@ func deriveChangeTokenID(caller *Caller, change *pb.BucketChange) []byte {
 		}
 	}
 	return digestFields(token, window.String(), caller.AccessKeyID, change.Name, strconv.Itoa(int(operation)))[:tokenIDSize]
+}
+
+func deriveRetryTokenID(change *pb.BucketChange) []byte {
+	return digestFields(string(change.RequestId), "retry")[:tokenIDSize]
 }
 
 func newRandomToken() []byte {

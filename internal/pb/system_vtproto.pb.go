@@ -1416,6 +1416,7 @@ func (m *SystemResult) CloneVT() *SystemResult {
 	r.Node = m.Node.CloneVT()
 	r.PendingChange = m.PendingChange.CloneVT()
 	r.IsDeposed = m.IsDeposed
+	r.TokenSignedAtUs = m.TokenSignedAtUs
 	r.DeletedBucketId = m.DeletedBucketId
 	r.RecoveryEpoch = m.RecoveryEpoch
 	if rhs := m.Buckets; rhs != nil {
@@ -4199,6 +4200,9 @@ func (this *SystemResult) EqualVT(that *SystemResult) bool {
 		return false
 	}
 	if this.DeletedBucketId != that.DeletedBucketId {
+		return false
+	}
+	if this.TokenSignedAtUs != that.TokenSignedAtUs {
 		return false
 	}
 	if this.RecoveryEpoch != that.RecoveryEpoch {
@@ -7903,6 +7907,13 @@ func (m *SystemResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if m.TokenSignedAtUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TokenSignedAtUs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.DeletedBucketId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.DeletedBucketId))
@@ -9730,6 +9741,9 @@ func (m *SystemResult) SizeVT() (n int) {
 	}
 	if m.DeletedBucketId != 0 {
 		n += 10
+	}
+	if m.TokenSignedAtUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TokenSignedAtUs))
 	}
 	if m.RecoveryEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecoveryEpoch))
@@ -18877,6 +18891,25 @@ func (m *SystemResult) UnmarshalVT(dAtA []byte) error {
 			}
 			m.DeletedBucketId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TokenSignedAtUs", wireType)
+			}
+			m.TokenSignedAtUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TokenSignedAtUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 140:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryEpoch", wireType)

@@ -7,21 +7,17 @@ import (
 	"github.com/rangestore/rangestore/internal/httpserver"
 )
 
-// uniqueInvocationAgents are parts of the User-Agent of the SDKs that take each invocation ID from the operating system. Others may use
-// a generator in process memory, which repeats its sequence after a fork or a restored snapshot.
-var uniqueInvocationAgents = [...]string{"Botocore/", "botocore/", "aws-cli/", "aws-sdk-go"}
+// mayRepeatInvocationIDs reports whether userAgent is that of the SDK for C++, whose generator repeats its sequence after a fork.
+// The S3 client of the Common Runtime is excluded: it signs each retry again, and keeps the attempt number.
+func mayRepeatInvocationIDs(userAgent string) bool {
+	return strings.Contains(userAgent, "aws-sdk-cpp/") && !strings.Contains(userAgent, "CRTS3NativeClient/")
+}
 
 // parseAttemptNumber returns gateway.Caller.AttemptNumber from a header such as "amz-sdk-request: attempt=1; max=3".
 func parseAttemptNumber(header httpserver.Fields) uint32 {
 	text := header.Get("amz-sdk-request")
-	if text == "" || !header.Has("amz-sdk-invocation-id") {
+	if text == "" || !header.Has("amz-sdk-invocation-id") || !mayRepeatInvocationIDs(header.Get("user-agent")) {
 		return 0
-	}
-	agent := header.Get("user-agent")
-	for _, name := range uniqueInvocationAgents {
-		if strings.Contains(agent, name) {
-			return 0
-		}
 	}
 	for parameter := range strings.SplitSeq(text, ";") {
 		if value, found := strings.CutPrefix(strings.TrimSpace(parameter), "attempt="); found {

@@ -83,7 +83,11 @@ func (t *transaction) claimToken(change *pb.BucketChange) error {
 	if claim != nil && !bytes.Equal(claim.TokenRequestId, change.RequestId) {
 		return object.NewError(object.IdempotentParameterMismatch, "the request token was used for a request with other parameters")
 	}
-	t.putOutcome(change.TokenId, &pb.SystemResult{TokenRequestId: change.RequestId})
+	claim = &pb.SystemResult{TokenRequestId: change.RequestId}
+	if t.state.ClusterVersion >= clusterversion.Fourth {
+		claim.TokenSignedAtUs = change.SignedAtUs
+	}
+	t.putOutcome(change.TokenId, claim)
 	return nil
 }
 
