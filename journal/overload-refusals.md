@@ -1,12 +1,26 @@
 # Under overload, new connections time out or are reset instead of getting SlowDown
 
-**Found by** independent checks with stress and of clients and connectors. Open: no fix has been tried yet.
+**Found by** independent checks with stress and of clients and connectors. Fixed, except for HTTPS on a gateway whose own CPU is saturated.
 
-| Symptom | Cause | Expected failure |
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| A refusal took 1.5 s | Refusals beyond their budget waited for `OverloadQueueTimeout` | They wait 1 s | `TestExcessConnectionsAreRefusedWithinASecond` |
+| On a saturated CPU it took up to 5 s | The intake accepted 1,024 sockets for each 64 that it refused, even beyond its length, and started a goroutine to drain each client that had left | It stops accepting at its length, and closes such a socket at once | `TestIntakeStopsAcceptingBeyondItsLength` |
+| Excess HTTPS connections were reset, behind a proxy also those of other tenants | A response and the tenant both need the handshake | While the intake waits under 2 ms for a processor, it serves them, and the limiter refuses their requests by tenant | `TestExcessHTTPSConnectionsGetAResponse` |
+
+Results on real processes, one run each, with a gateway on one CPU, PUTs of 256 KiB and a client timeout of 2 s. Another tenant opened 81 connections from the same address.
+A slow cluster has its storage nodes paused for 40 of every 50 ms. The waits of 5 s were not reproduced.
+
+| Load | Before | After |
 |---|---|---|
-| A refusal takes 1.5 s, and up to 5 s on a saturated CPU | Refusals beyond their budget wait, and one goroutine accepts 1,024 sockets for each 64 that it refuses | `TestKnownIssueExcessConnectionsWaitOverASecondForTheirRefusal` |
-| A refused HTTPS connection is reset | A response needs a handshake, which costs more than serving a small request | `TestKnownIssueRefusedHTTPSConnectionIsReset` |
-| Behind a proxying load balancer, one tenant's flood reset half of another's new HTTPS connections | The tenant of a TLS socket is unknown before its handshake, so sockets share by address | `TestKnownIssueFloodRefusesOtherTenantsOfItsAddress` |
+| HTTP, 4,000 requests/s, slow cluster | `SlowDown` p99 1.51 s, 28 timeouts | 1.05 s, none |
+| HTTPS, 500 connections/s, slow cluster | 1,710 resets, and 53 for the other tenant | None |
+| HTTPS, 4,000 requests/s, saturated gateway | 10,196 and 40 resets | 9,524 and 48 |
+| 3,000 clients at once, each with 64 KiB; either protocol and speed | No refusal | No refusal |
 
-No request is answered wrongly, and SDKs retry all three. To try, on an idle machine: closing sockets whose input has ended without draining them; refusing on arrival once the queue holds
-0.25 s of refusals; keeping the connection of a refused upload, so that its client needs no new handshake; and labeling by the server name of the handshake.
+**Cost.** Handshakes take the gateway's spare CPU time. The first three rows had 4 to 12% fewer successes.
+
+**Open.** A saturated gateway still resets: `TestKnownIssueRefusedHTTPSConnectionIsReset`, `TestKnownIssueFloodRefusesOtherTenantsOfItsAddress`. SDKs retry a reset.
+
+**Failed attempt.** Serving every HTTPS connection after 0.25 s, whatever the CPU load, turned the third row's resets into timeouts: successes fell from 3,363 to 346,
+all requests of the other tenant timed out, and the load ran out of descriptors.

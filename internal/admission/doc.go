@@ -41,4 +41,5 @@
 //
 // During a backlog or a burst, new connections wait in an IntakeQueue, in fair order. Those of a tenant whose calls wait are served in
 // proportion to the work, and an overload refuses the rest unread, so that refusals leave the CPU time to that work.
+// A TLS connection cannot be answered unread, so it is served while there is CPU time to spare, and otherwise reset.
 package admission

@@ -84,6 +84,9 @@ func NewIntakeQueue(limiter *Limiter, maxLength int, hasInputEnded func(descript
 // IsEmpty reports whether the queue has no socket.
 func (q *IntakeQueue) IsEmpty() bool { return q.all.Len() == 0 }
 
+// IsOverfull reports whether the queue exceeds maxLength, so that the caller must add no socket.
+func (q *IntakeQueue) IsOverfull() bool { return q.all.Len() > q.maxLength }
+
 // AddSocket adds a socket. label is not authenticated, so it affects only the order of new connections.
 func (q *IntakeQueue) AddSocket(descriptor int, label Label) { q.appendSocket(descriptor, label, true) }
 
@@ -117,6 +120,20 @@ func (q *IntakeQueue) TakeAdmitted() (descriptor int, found bool) {
 	return socket.descriptor, true
 }
 
+// TakeExcess is TakeAdmitted without pacing, for a caller that has CPU time to spare. The Limiter then refuses the socket's request by
+// its tenant. It finds a socket only in an overload, since a burst that is not paced could start one.
+func (q *IntakeQueue) TakeExcess() (descriptor int, found bool) {
+	calls := &q.limiter.queue
+	calls.mutex.Lock()
+	defer calls.mutex.Unlock()
+	if q.IsEmpty() || !calls.isOverloaded {
+		return 0, false
+	}
+	f := q.scheduler.getNextFlow()
+	q.scheduler.chargeNextFlow(1)
+	return q.removeSocket(f, true).descriptor, true
+}
+
 // selectFlow returns nil if the sockets have to wait. A flow that gets no token loses its turn.
 func (q *IntakeQueue) selectFlow() (_ *flow[[]*list.Element], isOverloaded bool) {
 	calls, now := &q.limiter.queue, time.Now()
@@ -135,7 +152,7 @@ func (q *IntakeQueue) selectFlow() (_ *flow[[]*list.Element], isOverloaded bool)
 	return nil, calls.isOverloaded
 }
 
-// TakeRefused removes a socket that must get SlowDown. In an overload it has waited for OverloadQueueTimeout or, within the
+// TakeRefused removes a socket that must get SlowDown. In an overload it has waited for RefusalDelay or, within the
 // RefusalBudget, for intakeTimeout.
 func (q *IntakeQueue) TakeRefused() (descriptor int, found bool) {
 	if q.IsEmpty() {
@@ -145,8 +162,8 @@ func (q *IntakeQueue) TakeRefused() (descriptor int, found bool) {
 	calls.mutex.Lock()
 	defer calls.mutex.Unlock()
 	switch {
-	case q.all.Len() > q.maxLength, wait >= QueueTimeout:
-	case calls.isOverloaded && wait >= intakeTimeout && (calls.refusalBudget.TakeToken() || wait >= OverloadQueueTimeout):
+	case q.IsOverfull(), wait >= QueueTimeout:
+	case calls.isOverloaded && wait >= intakeTimeout && (calls.refusalBudget.TakeToken() || wait >= RefusalDelay):
 	default:
 		return 0, false
 	}

@@ -67,7 +67,7 @@ func TestConnectionsOfOtherTenantsWaitForNoFlood(t *testing.T) {
 
 func TestIntakeRefusesItsOldestSockets(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		for isOverloaded, timeout := range map[bool]time.Duration{true: OverloadQueueTimeout, false: QueueTimeout} {
+		for isOverloaded, timeout := range map[bool]time.Duration{true: RefusalDelay, false: QueueTimeout} {
 			queue := newFloodedQueue(2002, isOverloaded)
 			time.Sleep(timeout - time.Nanosecond)
 			require.Equal(t, []int{0, 1}, takeAll(queue.TakeRefused), "they exceed the length")
@@ -105,7 +105,7 @@ func TestClientsThatLeaveTheIntakeStartAnOverload(t *testing.T) {
 	})
 }
 
-// Behind a proxy, the HTTPS connections of all tenants have one address, and so one flow.
+// Behind a proxy, the HTTPS connections of all tenants have one address, and so one flow. A saturated gateway omits TakeExcess.
 func TestKnownIssueFloodRefusesOtherTenantsOfItsAddress(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const otherTenant = 500
@@ -120,12 +120,17 @@ func TestKnownIssueFloodRefusesOtherTenantsOfItsAddress(t *testing.T) {
 	})
 }
 
-func TestKnownIssueExcessConnectionsWaitOverASecondForTheirRefusal(t *testing.T) {
+func TestExcessConnectionsAreTakenOnlyInAnOverload(t *testing.T) {
+	require.Empty(t, takeAll(newFloodedQueue(3, false).TakeExcess))
+	require.Equal(t, []int{2, 1, 0}, takeAll(newFloodedQueue(3, true).TakeExcess))
+}
+
+func TestExcessConnectionsAreRefusedWithinASecond(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		queue := newFloodedQueue(1000, true)
-		time.Sleep(RefusalDelay)
+		time.Sleep(time.Second)
 		takeAll(queue.TakeAdmitted)
 		takeAll(queue.TakeRefused)
-		knownissue.RequireSymptom(t, !queue.IsEmpty(), "an overloaded gateway has neither served nor refused a connection after 1 s")
+		require.True(t, queue.IsEmpty())
 	})
 }

@@ -25,6 +25,10 @@ const (
 	refusalBatchSize = 64
 	pollInterval     = 5 * time.Millisecond
 	peekSize         = 2 << 10
+	// maxSchedulingDelay is the wait for a processor from which a gateway has no CPU time for the TLS handshakes of excess connections.
+	maxSchedulingDelay = 2 * time.Millisecond
+	// schedulingSampleCount is the inverse weight of one wait in their moving average.
+	schedulingSampleCount = 8
 )
 
 // intake replaces Accept during a backlog or a burst of connections. It holds sockets as bare descriptors, so refusing one costs
@@ -62,20 +66,29 @@ func (i *intake) serveBacklog() {
 	// The kernel holds a connection until its first bytes, which name the tenant.
 	i.setAcceptDeferral(1)
 	defer i.setAcceptDeferral(0)
+	var schedulingDelay time.Duration
 	for i.isNeeded() && !i.server.isStopping.Load() {
 		hasMore := i.acceptSockets()
-		i.startSockets()
-		switch {
-		case i.refuseSockets() || hasMore:
-		case i.isRunQueueFull():
-			runtime.Gosched()
-		case i.isNeeded():
-			time.Sleep(pollInterval)
+		i.startSockets(schedulingDelay < maxSchedulingDelay)
+		if !i.refuseSockets() && !hasMore {
+			schedulingDelay += (i.yieldProcessor() - schedulingDelay) / schedulingSampleCount
 		}
 	}
 	for !i.queue.IsEmpty() {
 		i.refuseSocket(i.queue.TakeOldest())
 	}
+}
+
+// yieldProcessor returns how long the intake has waited for a processor afterwards.
+func (i *intake) yieldProcessor() time.Duration {
+	runnableAt := time.Now()
+	if i.isRunQueueFull() {
+		runtime.Gosched()
+	} else if i.isNeeded() {
+		runnableAt = runnableAt.Add(pollInterval)
+		time.Sleep(pollInterval)
+	}
+	return time.Since(runnableAt)
 }
 
 func (i *intake) setAcceptDeferral(seconds int) {
@@ -84,10 +97,13 @@ func (i *intake) setAcceptDeferral(seconds int) {
 	})
 }
 
-// acceptSockets reports whether it stopped at acceptBatchSize. After any error, the next call tries again.
+// acceptSockets reports whether it stopped at acceptBatchSize or at the length of the queue. After any error, the next call tries again.
 func (i *intake) acceptSockets() (hasMore bool) {
 	useDescriptor(i.listener, func(listener uintptr) {
 		for range acceptBatchSize {
+			if i.queue.IsOverfull() {
+				break
+			}
 			descriptor, address, err := unix.Accept4(int(listener), unix.SOCK_CLOEXEC)
 			if err != nil {
 				return
@@ -143,9 +159,13 @@ func (i *intake) refuseSockets() (hasMore bool) {
 	return true
 }
 
-func (i *intake) startSockets() {
+// startSockets with hasSpareCPU also starts the excess sockets of TLS, which can get SlowDown only after their handshake.
+func (i *intake) startSockets(hasSpareCPU bool) {
 	for !i.isRunQueueFull() {
 		descriptor, found := i.queue.TakeAdmitted()
+		if !found && hasSpareCPU && i.server.options.TLS != nil {
+			descriptor, found = i.queue.TakeExcess()
+		}
 		if !found {
 			return
 		}
@@ -166,7 +186,7 @@ func (i *intake) refuseSocket(descriptor int) {
 	}
 	peeked := i.peekBytes(descriptor)
 	refusal := i.formatRefusal(bytes.HasPrefix(peeked, []byte("HEAD ")))
-	if i.hasWholeRequest(descriptor, peeked) {
+	if i.hasWholeRequest(descriptor, peeked) || hasInputEnded(descriptor) {
 		// Without unread input, closing sends no reset, and the response shares a segment with the FIN.
 		_, _, _ = unix.Recvfrom(descriptor, discardedBytes[:], unix.MSG_TRUNC|unix.MSG_DONTWAIT)
 		_ = unix.Send(descriptor, refusal, sendFlags|unix.MSG_MORE)

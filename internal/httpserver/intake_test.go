@@ -114,23 +114,84 @@ func TestIntakeRefusalHasCommonFieldsAndNoBodyForHead(t *testing.T) {
 	}
 }
 
-func TestKnownIssueRefusedHTTPSConnectionIsReset(t *testing.T) {
+// startOverload makes calls wait in limiter until the test ends, and reports clients that have given up.
+func startOverload(t *testing.T, limiter *admission.Limiter) {
+	abandoned := admission.NewIntakeQueue(limiter, math.MaxInt, func(int) bool { return true })
+	for descriptor := range 32 {
+		abandoned.AddSocket(descriptor, admission.Label{})
+		go func() {
+			ctx := admission.WithRequest(t.Context(), admission.Owner{}, admission.ClassBulk)
+			_, _ = limiter.AdmitCall(ctx, admission.OperationChunkWrite, 1<<30)
+		}()
+	}
+	time.Sleep(admission.LongWait + time.Millisecond)
+	for !abandoned.IsEmpty() {
+		abandoned.TakeAdmitted()
+	}
+}
+
+// countFailedHTTPSRequests sends more requests on new connections than the pacing of an overloaded server admits.
+func countFailedHTTPSRequests(t *testing.T, hasSpareCPU bool) (failedCount int) {
+	const requestCount = 200
 	reference := httptest.NewTLSServer(nil)
 	defer reference.Close()
-	i, _ := newTestIntake(t, Options{SlowDownDocument: "slow down", TLS: &tls.Config{Certificates: reference.TLS.Certificates}})
-	results := make(chan error, 1)
-	go func() {
-		response, err := reference.Client().Get("https://" + i.listener.Addr().String())
-		if err == nil {
-			_ = response.Body.Close()
+	i, _ := newTestIntake(t, Options{TLS: &tls.Config{Certificates: reference.TLS.Certificates}, Handler: func(response ResponseWriter, _ *Request) {
+		response.WriteHeader(http.StatusServiceUnavailable, 0)
+	}})
+	i.queue, i.maxStartingCount = admission.NewIntakeQueue(i.server.options.Limiter, 0, hasInputEnded), math.MaxInt64
+	results := make(chan error, requestCount)
+	var descriptors []int
+	for range requestCount {
+		go func() {
+			response, err := reference.Client().Get("https://" + i.listener.Addr().String())
+			if err == nil {
+				_ = response.Body.Close()
+			}
+			results <- err
+		}()
+		for deadline := time.Now().Add(testTimeout); i.queue.IsEmpty(); i.acceptSockets() {
+			require.Positive(t, time.Until(deadline))
 		}
-		results <- err
-	}()
-	for deadline := time.Now().Add(testTimeout); i.queue.IsEmpty(); i.acceptSockets() {
+		descriptors = append(descriptors, i.queue.TakeOldest())
+	}
+	startOverload(t, i.server.options.Limiter)
+	for _, descriptor := range descriptors {
+		i.addSocket(descriptor, nil)
+	}
+	i.startSockets(hasSpareCPU)
+	for !i.queue.IsEmpty() {
+		i.refuseSockets()
+	}
+	for range requestCount {
+		if <-results != nil {
+			failedCount++
+		}
+	}
+	return failedCount
+}
+
+func TestExcessHTTPSConnectionsGetAResponse(t *testing.T) {
+	require.Zero(t, countFailedHTTPSRequests(t, true))
+}
+
+func TestKnownIssueRefusedHTTPSConnectionIsReset(t *testing.T) {
+	knownissue.RequireSymptom(t, countFailedHTTPSRequests(t, false) > 0, "a gateway without spare CPU time resets an excess HTTPS connection")
+}
+
+func TestIntakeStopsAcceptingBeyondItsLength(t *testing.T) {
+	const maxLength = 2
+	i, _ := newTestIntake(t, Options{})
+	i.queue = admission.NewIntakeQueue(i.server.options.Limiter, maxLength, hasInputEnded)
+	for range 10 {
+		connectClient(t, i.listener).sendText(formatPut("/", 0, ""))
+	}
+	for deadline := time.Now().Add(testTimeout); !i.queue.IsOverfull(); i.acceptSockets() {
 		require.Positive(t, time.Until(deadline))
 	}
-	i.refuseSocket(i.queue.TakeOldest())
-	knownissue.RequireSymptom(t, <-results != nil, "a refused HTTPS connection gets no SlowDown")
+	for range maxLength + 1 {
+		i.refuseSocket(i.queue.TakeOldest())
+	}
+	require.True(t, i.queue.IsEmpty())
 }
 
 func TestConnectionsFitTheDescriptorLimit(t *testing.T) {
