@@ -7,4 +7,4 @@
   other members have. Object volumes keep such entries: their deletions are repeated, and the entry may be the only sign of a loss. The audits notice a lost blob.
 - **Rejected.** Removing every archive shard whose header no member can read: seconds of read errors on all members look the same.
 - **Cost.** One scan of the member.
-- **Tests.** `TestCrashDuringADeletionOnAFullDiskLeavesNoArchiveShardWithoutAHeader`, `TestArchiveShardWithAnUnreadableHeaderStaysListed`.
+- **Tests.** `TestCrashDuringADeletionOnAFullDiskLeavesNoArchiveShardWithoutAHeader`, `TestArchiveShardWithAnUnreadableHeaderStaysListed`, `TestDeallocatedShardsAreRestoredOrDropped`.

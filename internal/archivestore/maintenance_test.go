@@ -1,6 +1,7 @@
 package archivestore_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -133,4 +134,32 @@ func TestMemberThatIsNeverIdleStaysSmall(t *testing.T) {
 		require.Zero(t, report.StoredBytes)
 		require.InDelta(t, smallSize, report.ArchiveBytes, 200)
 	})
+}
+
+// A crash during a deletion on a full disk leaves deallocated shards in the footer.
+func TestDeallocatedShardsAreRestoredOrDropped(t *testing.T) {
+	for name, memberCount := range map[string]int{"two members": 2, "all members": 3} {
+		t.Run(name, func(t *testing.T) {
+			runInSimulatedTime(t, 3, func(t *testing.T, c *testCluster) {
+				deleted, kept := c.writeBlob("deleted", smallSize), c.writeBlob("kept", smallSize)
+				for _, address := range c.addresses {
+					c.stopNode(address)
+				}
+				for slot, member := range deleted.members[:memberCount] {
+					file, err := c.nodes[member.Address].fileSystem.OpenFile(deleted.getMemberPath(slot))
+					require.NoError(t, err)
+					require.NoError(t, errors.Join(file.PunchHole(volumefile.BlockSize, volumefile.BlockSize), file.Sync(), file.Close()))
+				}
+				for _, address := range c.addresses {
+					c.restartNode(address, nil)
+				}
+				listBlobs(t, c.newReader())
+				c.requireHealthyAfter(time.Minute)
+				requireReadable(t, c.newReader(), kept)
+				if memberCount < len(c.addresses) {
+					require.True(t, findBlob(t, c.store, deleted).IsFullyStored)
+				}
+			})
+		})
+	}
 }
