@@ -14,6 +14,15 @@ const (
 // IsMetadataDiskFull reports whether a metadata node with this disk refuses new objects, uploads and
 // parts. It is false for a disk that is nil or has an unknown capacity.
 func IsMetadataDiskFull(disk *pb.DiskReport) bool {
+	return isDiskAtLimit(disk, FullDiskPercent, metadataReserveSize)
+}
+
+// IsMetadataDiskFilling is IsMetadataDiskFull with a margin.
+func IsMetadataDiskFilling(disk *pb.DiskReport) bool {
+	return isDiskAtLimit(disk, FillingDiskPercent, 2*metadataReserveSize)
+}
+
+func isDiskAtLimit(disk *pb.DiskReport, fillPercent, reserveSize int64) bool {
 	capacity := disk.GetCapacityBytes()
-	return capacity > 0 && disk.AvailableBytes <= max(metadataReserveSize, capacity/100*(100-FullDiskPercent))
+	return capacity > 0 && disk.AvailableBytes <= max(reserveSize, capacity/100*(100-fillPercent))
 }

@@ -65,9 +65,28 @@ func (p *pass) spreadOverDomains(placed *placement) bool {
 
 func (p *pass) canMoveReplica(placed *placement, source, target *store) bool {
 	weight := placed.getWeight()
-	return target.isStable && !target.hasFailed && !target.isFull && max(placed.leader.sentWeight, target.receivedWeight)+weight <= balanceWeightLimit &&
+	return target.isStable && !target.hasFailed && !target.isFilling && max(placed.leader.sentWeight, target.receivedWeight)+weight <= balanceWeightLimit &&
 		!slices.Contains(placed.voters, target) &&
 		countInDomain(placed.voters, target.domain, source) <= countInDomain(placed.voters, source.domain, source)
+}
+
+// relieveFullStore moves replicas from source to stores that are not filling. The margin between those two states keeps
+// balancing from moving them back.
+func (p *pass) relieveFullStore(source *store) {
+	for _, placed := range source.replicas.movable {
+		if !p.canStartChange(placed) {
+			continue
+		}
+		var best *store
+		for _, target := range p.stores {
+			if (best == nil || target.replicas.count < best.replicas.count) && p.canMoveReplica(placed, source, target) {
+				best = target
+			}
+		}
+		if best != nil {
+			p.startReplacement(placed, source, best, "full disk")
+		}
+	}
 }
 
 // balancer evens out one kind of assignment, first by count and then by load.
@@ -93,6 +112,11 @@ type balancer struct {
 }
 
 func (p *pass) planBalancing() {
+	for _, source := range p.stores {
+		if source.isFull {
+			p.relieveFullStore(source)
+		}
+	}
 	loadAge := p.computeLoadAge()
 	for _, b := range []*balancer{{
 		name: "replica", loadTolerance: 0.25, loadCooldown: 5 * time.Minute,

@@ -9,8 +9,8 @@
 //  3. Repairs come before balancing, and only ranges whose replicas are all current are balanced.
 //  4. Balancing moves only from a store to one that has less, by less than the difference, and never
 //     spreads a range over fewer failure domains. With constant load it therefore ends.
-//  5. Balancing gives no leadership to a store that has recently refused transfers, and neither
-//     leadership nor replicas to one with a full disk.
+//  5. Balancing gives no leadership to a store that has recently refused transfers or has a full
+//     disk, and no replicas to one with a filling disk.
 //  6. A misplaced range (see package failuredomain) is spread before it is balanced.
 //
 // # Replica placement
@@ -39,6 +39,6 @@
 //   - Sends heartbeats, but a range's leader cannot reach it or its disk hangs: That replica is replaced like one on a dead node.
 //   - Was the target of a failed move: It is the last choice for repair, and none for balancing, for 2 s to 1 minute or twice
 //     the duration of that move.
-//   - Has a full disk: Its leaderships move to replicas with space. It gets a replica only to repair or grow a range that no
-//     other node can take.
+//   - Has a full disk: Its leaderships move to replicas with space, and its replicas to stores whose disks are not filling,
+//     whatever the counts. It gets a replica only to repair or grow a range that no other node can take.
 package rangeplanner

@@ -2,16 +2,43 @@ package rangeplanner
 
 import (
 	"testing"
+	"time"
 
-	"github.com/rangestore/rangestore/internal/knownissue"
+	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/pb"
 )
 
-func TestKnownIssueFullStoreKeepsItsReplicas(t *testing.T) {
+// runWithSmallDisks gives nodes disks that their current replicas fill to 96%, and reports their fill for 5 minutes.
+func (s *simulation) runWithSmallDisks(nodes ...*pb.NodeStatus) {
+	var replicaSizes []float64
+	for _, node := range nodes {
+		fillDisk(node)
+		replicaSizes = append(replicaSizes, (96<<30)/s.getTotals(node).replicaCount)
+	}
+	for range 3000 {
+		for index, node := range nodes {
+			node.Report.Disks[0].AvailableBytes = 100<<30 - int64(replicaSizes[index]*s.getTotals(node).replicaCount)
+		}
+		s.runFor(100 * time.Millisecond)
+	}
+}
+
+func TestFullStoreGivesUpReplicasUntilItHasSpace(t *testing.T) {
 	s := newSimulation(t, 2, 4, 120)
 	s.runUntilIdle()
-	replicaCount := s.getTotals(s.nodes[0]).replicaCount
-	fillDisk(s.nodes[0])
+	s.runWithSmallDisks(s.nodes[0])
+	require.InDelta(t, 13<<30, s.nodes[0].Report.Disks[0].AvailableBytes, 7<<30)
+	require.Zero(t, s.runUntilIdle(), "balancing moves no replica back")
+	s.requireFullReplication(3)
+}
+
+func TestFillingStoreGetsNoReplicaOfAFullOne(t *testing.T) {
+	s := newSimulation(t, 2, 3, 120)
 	s.runUntilIdle()
-	knownissue.RequireSymptom(t, s.getTotals(s.nodes[0]).replicaCount >= replicaCount,
-		"a metadata node with a full disk keeps its replicas, and applies their writes until it has no space left")
+	s.addNodes(1)
+	fillDisk(s.nodes[0])
+	s.nodes[3].Report.Disks = []*pb.DiskReport{{CapacityBytes: 100 << 30, AvailableBytes: 10 << 30}}
+	s.runUntilIdle()
+	require.Zero(t, s.getTotals(s.nodes[3]).replicaCount)
 }

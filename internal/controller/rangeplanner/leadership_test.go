@@ -54,6 +54,7 @@ func TestAddedNodesTakeReplicasFromFullStores(t *testing.T) {
 	}
 	require.Zero(t, s.runUntilIdle(), "no store can take over")
 	s.addNodes(3)
+	s.runWithSmallDisks(s.nodes[:3]...)
 	s.runUntilIdle()
 	s.requireFullReplication(3)
 	s.requireEven(func(totals nodeTotals) float64 { return totals.replicaCount })

@@ -29,8 +29,8 @@ const (
 type store struct {
 	node *pb.NodeStatus
 	// domain is equal for the stores of one failure domain.
-	domain           int
-	isStable, isFull bool
+	domain                      int
+	isStable, isFilling, isFull bool
 	// hasFailed is set after a move to the store has failed, and while a leader reports it as failed.
 	hasFailed bool
 	// acceptsLeadership means eligible, not slow, not full, and not suspended after refused transfers.
@@ -101,6 +101,7 @@ func (p *pass) loadStores() {
 		report := node.Report
 		loaded := &store{node: node, domain: index + 1, isFull: slices.ContainsFunc(report.Disks, object.IsMetadataDiskFull)}
 		loaded.acceptsLeadership = isEligible(node) && !isSlow(node) && !loaded.isFull && !p.refusals[report.StoreId].isSuspended(p.now)
+		loaded.isFilling = slices.ContainsFunc(report.Disks, object.IsMetadataDiskFilling)
 		loaded.hasFailed = p.now < p.targetFailures[report.BootId].retryAt
 		if report.FailureDomain != "" {
 			loaded.domain = cmp.Or(domains[report.FailureDomain], loaded.domain)
