@@ -2,6 +2,8 @@ package objectstate
 
 import (
 	"bytes"
+	"encoding/binary"
+	"hash/fnv"
 	"slices"
 
 	"github.com/rangestore/rangestore/internal/keys"
@@ -29,6 +31,16 @@ type lifecycleAction struct {
 	sequence uint64
 	isNull   bool
 	ruleID   string
+}
+
+// computeHash returns a value that is part of logged commands, and so must never change.
+func (a *lifecycleAction) computeHash() uint64 {
+	hash := fnv.New64a()
+	hash.Write(a.key)
+	hash.Write(a.uploadID)
+	hash.Write(binary.BigEndian.AppendUint64(nil, a.sequence))
+	hash.Write([]byte(a.ruleID))
+	return hash.Sum64()
 }
 
 // lifecycleScan finds the due actions among the uploads or the versions of one bucket. The leader
@@ -218,6 +230,9 @@ func (t *transaction) applyLifecycle(request *pb.ApplyLifecycle) *pb.Outcome {
 	bucket, outcome := t.getBucket(), &pb.Outcome{}
 	actions, _ := t.findLifecycleActions(t.key, request.Cursor, t.now, request.DayUs)
 	for _, action := range actions {
+		if len(request.PlannedActionHashes) > 0 && !slices.Contains(request.PlannedActionHashes, action.computeHash()) {
+			continue
+		}
 		// A refused action changes nothing and does not affect the others.
 		if effect := (&pb.LifecycleEffect{RuleId: action.ruleID, RangeKey: action.key}); t.executeLifecycleAction(bucket, action, effect) {
 			outcome.LifecycleEffects = append(outcome.LifecycleEffects, effect)
@@ -264,7 +279,9 @@ func ScanLifecycle(view statemachine.View, cursor []byte, now *pb.CommandTime, d
 		var actions []lifecycleAction
 		step.Key, _ = r.parseRecordKey(nil, start)
 		actions, step.NextCursor = r.findLifecycleActions(step.Key, start, observeTime(r.state, now), day)
+		request := &pb.ApplyLifecycle{Cursor: start, DayUs: day}
 		for _, action := range actions {
+			request.PlannedActionHashes = append(request.PlannedActionHashes, action.computeHash())
 			effect := &pb.LifecycleEffect{RuleId: action.ruleID, RangeKey: action.key, UploadId: action.uploadID}
 			if action.kind != actionAbortUpload {
 				effect.Version = &pb.Version{Id: &pb.VersionID{Sequence: action.sequence, IsNull: action.isNull}}
@@ -272,7 +289,7 @@ func ScanLifecycle(view statemachine.View, cursor []byte, now *pb.CommandTime, d
 			step.PlannedEffects = append(step.PlannedEffects, effect)
 		}
 		if len(actions) > 0 {
-			step.Command = &pb.Command{Time: now, Operation: &pb.Command_ApplyLifecycle{ApplyLifecycle: &pb.ApplyLifecycle{Cursor: start, DayUs: day}}}
+			step.Command = &pb.Command{Time: now, Operation: &pb.Command_ApplyLifecycle{ApplyLifecycle: request}}
 		}
 		break
 	}

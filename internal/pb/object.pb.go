@@ -2593,11 +2593,14 @@ func (x *ExpireRecords) GetFloorLagUs() int64 {
 // ApplyLifecycle evaluates the bucket's rules for a bounded number of uploads or versions from
 // cursor, and executes the actions that are due.
 type ApplyLifecycle struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cursor        []byte                 `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	DayUs         int64                  `protobuf:"varint,2,opt,name=day_us,json=dayUs,proto3" json:"day_us,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Cursor []byte                 `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	DayUs  int64                  `protobuf:"varint,2,opt,name=day_us,json=dayUs,proto3" json:"day_us,omitempty"`
+	// Unless it is empty, only the actions with these hashes are executed, because a proposer that gets
+	// no outcome audits only those. From cluster version 4.
+	PlannedActionHashes []uint64 `protobuf:"fixed64,3,rep,packed,name=planned_action_hashes,json=plannedActionHashes,proto3" json:"planned_action_hashes,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ApplyLifecycle) Reset() {
@@ -2642,6 +2645,13 @@ func (x *ApplyLifecycle) GetDayUs() int64 {
 		return x.DayUs
 	}
 	return 0
+}
+
+func (x *ApplyLifecycle) GetPlannedActionHashes() []uint64 {
+	if x != nil {
+		return x.PlannedActionHashes
+	}
+	return nil
 }
 
 type Outcome struct {
@@ -4583,10 +4593,11 @@ const file_object_proto_rawDesc = "" +
 	"\rExpireRecords\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\fR\x06cursor\x12 \n" +
 	"\ffloor_lag_us\x18\x02 \x01(\x03R\n" +
-	"floorLagUs\"?\n" +
+	"floorLagUs\"s\n" +
 	"\x0eApplyLifecycle\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\fR\x06cursor\x12\x15\n" +
-	"\x06day_us\x18\x02 \x01(\x03R\x05dayUs\"\xaf\x03\n" +
+	"\x06day_us\x18\x02 \x01(\x03R\x05dayUs\x122\n" +
+	"\x15planned_action_hashes\x18\x03 \x03(\x06R\x13plannedActionHashes\"\xaf\x03\n" +
 	"\aOutcome\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.rangestore.ErrorR\x05error\x12-\n" +
 	"\aversion\x18\x02 \x01(\v2\x13.rangestore.VersionR\aversion\x126\n" +

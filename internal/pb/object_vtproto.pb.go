@@ -929,6 +929,11 @@ func (m *ApplyLifecycle) CloneVT() *ApplyLifecycle {
 		copy(tmpBytes, rhs)
 		r.Cursor = tmpBytes
 	}
+	if rhs := m.PlannedActionHashes; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.PlannedActionHashes = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3096,6 +3101,15 @@ func (this *ApplyLifecycle) EqualVT(that *ApplyLifecycle) bool {
 	}
 	if this.DayUs != that.DayUs {
 		return false
+	}
+	if len(this.PlannedActionHashes) != len(that.PlannedActionHashes) {
+		return false
+	}
+	for i, vx := range this.PlannedActionHashes {
+		vy := that.PlannedActionHashes[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -6345,6 +6359,15 @@ func (m *ApplyLifecycle) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.PlannedActionHashes) > 0 {
+		for iNdEx := len(m.PlannedActionHashes) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.PlannedActionHashes[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PlannedActionHashes)*8))
+		i--
+		dAtA[i] = 0x1a
+	}
 	if m.DayUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DayUs))
 		i--
@@ -9026,6 +9049,9 @@ func (m *ApplyLifecycle) SizeVT() (n int) {
 	}
 	if m.DayUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DayUs))
+	}
+	if len(m.PlannedActionHashes) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.PlannedActionHashes)*8)) + len(m.PlannedActionHashes)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -15076,6 +15102,58 @@ func (m *ApplyLifecycle) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 3:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.PlannedActionHashes = append(m.PlannedActionHashes, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.PlannedActionHashes) == 0 {
+					m.PlannedActionHashes = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.PlannedActionHashes = append(m.PlannedActionHashes, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field PlannedActionHashes", wireType)
 			}
 		default:
 			iNdEx = preIndex

@@ -38,7 +38,11 @@ func (w *Worker) makeLifecycleJob() job {
 func (w *Worker) runLifecyclePass(ctx context.Context, startKey keys.RangeKey) (passResult, error) {
 	return passResult{}, w.runSteps(ctx, startKey, func(view statemachine.View, cursor []byte) (objectstate.Step, error) {
 		step, err := objectstate.ScanLifecycle(view, cursor, w.options.Cluster.GetTime(), w.options.Cluster.GetSettings().LifecycleDayUs)
-		if version := w.options.Cluster.GetClusterVersion(); step.Command != nil && version >= clusterversion.Third {
+		version := w.options.Cluster.GetClusterVersion()
+		if step.Command != nil && version < clusterversion.Fourth {
+			step.Command.GetApplyLifecycle().PlannedActionHashes = nil
+		}
+		if step.Command != nil && version >= clusterversion.Third {
 			step.Command.RequiredVersion = min(version, clusterversion.Latest)
 		}
 		return step, err

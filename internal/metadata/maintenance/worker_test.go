@@ -48,6 +48,8 @@ type fixture struct {
 	deleted sync.Map
 	// unknownEffects has the range key of every lifecycle effect with an unknown outcome.
 	unknownEffects sync.Map
+	// droppedProposal is the last proposal under dropsProposals.
+	droppedProposal atomic.Pointer[objectstatetest.Request]
 }
 
 func runWithWorker(t *testing.T, lifecycle *pb.Lifecycle, test func(*testing.T, *fixture)) {
@@ -89,6 +91,7 @@ func (f *fixture) ListReplicas() (reports []*pb.RangeReport) {
 
 func (f *fixture) Propose(key keys.RangeKey, command []byte, done func([]byte, error)) {
 	if f.proposalCount.Add(1); f.dropsProposals.Load() {
+		f.droppedProposal.Store(&objectstatetest.Request{Key: key, Command: command})
 		done(nil, &replica.RedirectError{})
 		return
 	}
@@ -258,6 +261,24 @@ func TestLifecycleStepDuringAChangeOfLeaderIsReported(t *testing.T) {
 		_, isReported := f.unknownEffects.Load(string(makeKey("a")))
 		require.True(t, isReported)
 	})
+}
+
+func TestLifecycleStepExecutesOnlyItsReportedActionsFromVersion4(t *testing.T) {
+	for version, expectedVersionCount := range map[clusterversion.Version]int{clusterversion.Third: 1, clusterversion.Fourth: 2} {
+		runWithWorker(t, &pb.Lifecycle{Rules: []*pb.LifecycleRule{{IsEnabled: true, ExpirationDays: 1}}}, func(t *testing.T, f *fixture) {
+			f.clusterVersion.Store(version)
+			f.putObject("a")
+			f.dropsProposals.Store(true)
+			advanceTime(2 * lifecycleDay)
+			proposal := *f.droppedProposal.Load()
+			// Key b becomes due after the scan: the write of key c advances the range's time.
+			f.putObject("b")
+			advanceTime(2 * lifecycleDay)
+			f.putObject("c")
+			f.ApplyBatch(proposal)
+			require.Equal(t, expectedVersionCount, f.CountRecords(keys.ColumnVersion), "cluster version %d", version)
+		})
+	}
 }
 
 func TestExpirationKeepsAFutureDate(t *testing.T) {
