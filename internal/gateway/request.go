@@ -221,6 +221,8 @@ type CopyObjectRequest struct {
 	// Attributes supplies retention and legal hold, headers if ReplaceHeaders, and tags if ReplaceTags.
 	Attributes                  *pb.ObjectAttributes
 	ReplaceHeaders, ReplaceTags bool
+	// LacksTagGrant refuses a copy that would inherit tags.
+	LacksTagGrant bool
 	// Each of these permits a copy onto the source that changes nothing else.
 	NamesStorageClass, NamesEncryption bool
 	// ChecksumAlgorithm defaults to that of the source.

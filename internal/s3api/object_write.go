@@ -53,6 +53,7 @@ func (c *call) copyObject() error {
 	if request.ReplaceTags, err = c.parseDirective("x-amz-tagging-directive"); err != nil {
 		return err
 	}
+	request.LacksTagGrant = !request.ReplaceTags && !c.useOptionalGrant(auth.Tag, c.key)
 	if request.ChecksumAlgorithm, err = c.parseChecksumAlgorithm(); err != nil {
 		return err
 	}

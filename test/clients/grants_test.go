@@ -324,3 +324,17 @@ func TestRevocationReachesEveryGatewayInTime(t *testing.T) {
 		}
 	}
 }
+
+func TestCopyInheritsTagsOnlyWithTheTagAction(t *testing.T) {
+	t.Parallel()
+	root := cluster.NewS3Client(0)
+	bucket := createLockedBucket(t, root)
+	_, err := root.PutObject(t.Context(), &s3.PutObjectInput{Bucket: bucket, Key: new("source"), Tagging: new("a=b")})
+	require.NoError(t, err)
+	input := &s3.CopyObjectInput{Bucket: bucket, Key: new("copy"), CopySource: new(*bucket + "/source")}
+	require.Equal(t, "OK", getErrorCode(connectWithGrant(t, *bucket, "", "read", "write", "tag").CopyObject(t.Context(), input)))
+	client := connectWithGrant(t, *bucket, "", "read", "write")
+	require.Equal(t, "AccessDenied", getErrorCode(client.CopyObject(t.Context(), input)))
+	input.TaggingDirective = types.TaggingDirectiveReplace
+	require.Equal(t, "OK", getErrorCode(client.CopyObject(t.Context(), input)))
+}
