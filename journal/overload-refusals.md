@@ -6,6 +6,7 @@
 |---|---|---|---|
 | A refusal took 1.5 s | Refusals beyond their budget waited for `OverloadQueueTimeout` | They wait 1 s | `TestExcessConnectionsAreRefusedWithinASecond` |
 | On a saturated CPU it took up to 5 s | The intake accepted 1,024 sockets for each 64 that it refused, even beyond its length, and started a goroutine to drain each client that had left | It stops accepting at its length, and closes such a socket at once | `TestIntakeStopsAcceptingBeyondItsLength` |
+| A client that pipelined was reset while it sent | The socket was closed once its first request was whole | It is drained if more input follows | `TestIntakeRefusalReachesAClientThatIsStillSending` |
 | Excess HTTPS connections were reset, behind a proxy also those of other tenants | A response and the tenant both need the handshake | While the intake waits under 2 ms for a processor, it serves them, and the limiter refuses their requests by tenant | `TestExcessHTTPSConnectionsGetAResponse` |
 
 Results on real processes, one run each, with a gateway on one CPU, PUTs of 256 KiB and a client timeout of 2 s. Another tenant opened 81 connections from the same address.

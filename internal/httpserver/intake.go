@@ -222,7 +222,8 @@ type endedSource struct{}
 func (endedSource) Read([]byte) (int, error)            { return 0, io.EOF }
 func (endedSource) readBuffer() (*buffer.Buffer, error) { return nil, io.EOF }
 
-// hasWholeRequest reports whether a header and its body have arrived, and fit in discardedBytes.
+// hasWholeRequest reports whether a header and its body have arrived, and fit in discardedBytes. It is false if more
+// input follows, since a client that pipelines may still be sending.
 func (i *intake) hasWholeRequest(descriptor int, peeked []byte) bool {
 	source := input{source: endedSource{}, unread: peeked}
 	if _, err := readHeader(&source, &i.peekedRequest); err != nil {
@@ -230,7 +231,7 @@ func (i *intake) hasWholeRequest(descriptor int, peeked []byte) bool {
 	}
 	unreadSize, _ := unix.IoctlGetInt(descriptor, unix.SIOCINQ)
 	headerSize, bodySize := len(peeked)-len(source.unread), i.peekedRequest.ContentLength
-	return bodySize >= 0 && bodySize <= int64(min(unreadSize, len(discardedBytes))-headerSize)
+	return bodySize == int64(unreadSize-headerSize) && unreadSize <= len(discardedBytes)
 }
 
 // peekBytes returns the start of the input, which stays in the socket. The result is valid until the next call.

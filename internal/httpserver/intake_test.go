@@ -208,6 +208,7 @@ func TestIntakeRefusalReachesAClientThatIsStillSending(t *testing.T) {
 	for _, request := range []struct{ beforeRefusal, afterRefusal string }{
 		{header[:10], header[10:] + body},
 		{header, body},
+		{formatPut("/pipelined", 0, "") + header, body},
 		{header + body[:maxDiscardSize], body[maxDiscardSize:]},
 		{formatPut("/", len(body), "Expect: 100-continue\r\n"), body},
 		{"PUT / HTTP/1.1\r\nHost: h\r\nTransfer-Encoding: chunked\r\n\r\n", fmt.Sprintf("%x\r\n%s\r\n0\r\n\r\n", len(body), body)},
