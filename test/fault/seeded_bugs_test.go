@@ -29,14 +29,16 @@ type seededBug struct {
 func listSeededBugs() []seededBug {
 	return []seededBug{{
 		name: "no token check", path: "internal/objectstate/token.go",
-		original:    "r.getOutcomeRecord(key, kindToken, token.Id)",
-		replacement: "nil",
+		original:    "return evaluateToken(token, record, bodyMD5, uptime)",
+		replacement: "return evaluateToken(token, nil, bodyMD5, uptime)",
 		scenario:    "TestManifest", expected: checker.ChangedOutcome,
 	}, {
+		// It also skips the wait for the key's pending writes, which need a quorum too.
 		name: "read without a quorum", path: "internal/replica/request.go",
-		original:    "isPosted = s.prober.tryAddRead(r, request)",
-		replacement: "isPosted = true; s.queueRead(confirmedRead{read: request, replica: r})",
-		scenario:    "TestManifest", expected: checker.StaleRead,
+		original: "if stamper := s.options.Stamper; stamper == nil || !stamper.TryDeferRead",
+		replacement: "if r, err := s.admitRequest(key, 0); err == nil { s.queueRead(confirmedRead{read: read{key, done, s.getTick(), label}, replica: r}) } else " +
+			"if stamper := s.options.Stamper; stamper == nil || !stamper.TryDeferRead",
+		scenario: "TestManifest", expected: checker.StaleRead,
 	}, {
 		// An abort that lost against a completion still releases the parts.
 		name: "early reclaiming", path: "internal/objectstate/upload.go",
