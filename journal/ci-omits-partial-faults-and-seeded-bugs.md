@@ -9,3 +9,5 @@
 | The tests of full and unmounted disks could be skipped unnoticed | Any error of `mount` skipped them | They fail with `CI=true` |
 
 **Cost.** About 35 s beside the other scenarios, and 70 to 110 s for the seeded bugs. CI needs the privilege to mount.
+
+Two seeded bugs needed new substitutions. One no longer compiled. The read without a quorum went unnoticed, because a read first waits for the pending writes of its key, so the substitution now skips that wait too.

@@ -3,6 +3,7 @@ package s3api
 import (
 	"cmp"
 	"net/http"
+	"strings"
 
 	"github.com/rangestore/rangestore/internal/auth"
 	"github.com/rangestore/rangestore/internal/gateway"
@@ -69,7 +70,8 @@ func (c *call) executeDeletions() (items []gateway.DeleteItem, results []gateway
 	defer release()
 	root, err := parseXML(content, "Delete")
 	if err == nil {
-		items, isQuiet, err = parseDeleteItems(root)
+		// The MinIO client for JavaScript writes an absent version ID as an empty element.
+		items, isQuiet, err = parseDeleteItems(root, strings.Contains(c.Header.Get("user-agent"), "minio-js/"))
 	}
 	if err != nil {
 		return nil, nil, false, err
@@ -85,7 +87,7 @@ func (c *call) executeDeletions() (items []gateway.DeleteItem, results []gateway
 	return items, results, isQuiet, err
 }
 
-func parseDeleteItems(root *xmlElement) (items []gateway.DeleteItem, isQuiet bool, err error) {
+func parseDeleteItems(root *xmlElement, allowsEmptyVersionID bool) (items []gateway.DeleteItem, isQuiet bool, err error) {
 	entries := root.allowChildren("Object", "Quiet").listChildren("Object")
 	if len(entries) == 0 || len(entries) > maxDeleteCount {
 		return nil, false, object.NewError(malformedXML, "Delete must list 1 to %d objects, not %d.", maxDeleteCount, len(entries))
@@ -96,7 +98,7 @@ func parseDeleteItems(root *xmlElement) (items []gateway.DeleteItem, isQuiet boo
 		if item.Key == "" {
 			entry.recordError(malformedXML, "Every Object requires a Key that is not empty.")
 		}
-		if item.VersionID == "" && entry.getChild("VersionId") != nil {
+		if item.VersionID == "" && entry.getChild("VersionId") != nil && !allowsEmptyVersionID {
 			item.Refusal = object.NewError(object.InvalidArgument, "The element VersionId is empty.")
 		}
 		if etag := entry.getChild("ETag"); len(etag.getText()) > maxETagTextSize {

@@ -191,6 +191,15 @@ func TestDeleteObjectsRefusesAnEmptyVersionID(t *testing.T) {
 	f.requireContent("key", nil, "content")
 }
 
+func TestDeleteObjectsOfMinioJSOmitsAVersionIDWithAnEmptyElement(t *testing.T) {
+	f := newFixture(t, unversionedBucket)
+	f.putObject("key", "content")
+	f.requireSuccess(f.writer.DeleteObjects(f.ctx, &s3.DeleteObjectsInput{Bucket: f.bucket,
+		Delete: &types.Delete{Objects: []types.ObjectIdentifier{{Key: new("key"), VersionId: new("")}}}},
+		withHeader("User-Agent", "MinIO (linux; x64) minio-js/8.0.7")))
+	f.expectError(404, "NoSuchKey")(f.reader.GetObject(f.ctx, &s3.GetObjectInput{Bucket: f.bucket, Key: new("key")}))
+}
+
 func TestObjectAttributesEvaluateConditions(t *testing.T) {
 	f := newFixture(t, unversionedBucket)
 	etag := *f.putObject("key", "content").ETag
