@@ -54,3 +54,11 @@ func TestTenantBeyondItsShareSendsNoFurtherDocument(t *testing.T) {
 	}
 	require.Equal(t, "MalformedXML", server.sendRequest("root", "PUT /bucket?tagging", strings.NewReader(" ")).Code)
 }
+
+func TestDeleteObjectsIsRefusedIfOnlyItsBodyFitsTheShare(t *testing.T) {
+	server, owner := startServer(t, Options{}), admission.MakeOwner("other", "other")
+	body := "<Delete>" + strings.Repeat("<Object><Key>"+strings.Repeat("k", 1000)+"</Key></Object>", maxDeleteCount) + "</Delete>"
+	server.documentMemory.AddSize(owner, int64(documentMemorySize-2*len(body)))
+	require.Equal(t, "MalformedXML", server.sendRequest("root", "POST /bucket?delete", strings.NewReader(body[:len(body)-1])).Code)
+	require.Equal(t, "SlowDown", server.sendRequest("root", "POST /bucket?delete", strings.NewReader(body)).Code)
+}

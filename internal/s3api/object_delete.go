@@ -76,6 +76,10 @@ func (c *call) executeDeletions() (items []gateway.DeleteItem, results []gateway
 	if err != nil {
 		return nil, nil, false, err
 	}
+	// Unread responses may have filled the share during the waits. The result of an item has its key up to twice.
+	if err := c.chargeDocumentMemory(int64(2 * len(content))); err != nil {
+		return nil, nil, false, err
+	}
 	for index := range items {
 		item := &items[index]
 		item.BypassGovernance, item.KeepsNullVersion = c.bypassesGovernance, !c.useOptionalGrant(auth.DeleteVersion, item.Key)
