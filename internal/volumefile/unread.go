@@ -30,8 +30,11 @@ func (m *Member) markRecordsLost(hasFormerFile bool) *Member {
 func (s *Store) replaceLostMember(lost *Member, slot uint32) (*Member, error) {
 	lost.mutex.Lock()
 	hasFormerFile, isUnreadable := lost.hasFormerFile, errors.Is(lost.loadErr, errFileUnreadable)
+	isMissing := errors.Is(lost.loadErr, object.NoSuchMember)
 	lost.mutex.Unlock()
 	switch {
+	case !isUnreadable && !isMissing:
+		return nil, object.NewError(object.ServiceUnavailable, "file %q was loaded again during its replacement", lost.path)
 	case (hasFormerFile || isUnreadable) && lost.slot != slot:
 		return nil, object.NewError(object.Conflict, "the unreadable member of volume %d has slot %d, expected %d", lost.volumeID, lost.slot, slot)
 	case hasFormerFile && isUnreadable:
@@ -100,10 +103,15 @@ func (m *Member) RereadRecords(ctx context.Context, throttle Throttle) error {
 	return m.removeFormerFile()
 }
 
-// mergeFormerFile copies the shards that only the former file has intact, and reports whether that has no other left.
-func (m *Member) mergeFormerFile(ctx context.Context, throttle Throttle) (isMerged bool, err error) {
+func (m *Member) newFormerMember() *Member {
 	former := m.store.newMember(m.volumeID, m.slot, true)
 	former.path += unreadableSuffix
+	return former
+}
+
+// mergeFormerFile copies the shards that only the former file has intact, and reports whether that has no other left.
+func (m *Member) mergeFormerFile(ctx context.Context, throttle Throttle) (isMerged bool, err error) {
+	former := m.newFormerMember()
 	defer former.closeFile(m.store.newMissingError(m.volumeID))
 	if err := former.LoadIndex(); err != nil {
 		return errors.Is(err, object.NoSuchMember), err
@@ -138,9 +146,17 @@ func (m *Member) hasIntactShard(id ChunkID) bool {
 
 // coversMember reports whether m has an intact shard for every record of other.
 func (m *Member) coversMember(other *Member) (bool, error) {
+	isCovered, err := other.matchEveryShard(m.hasIntactShard)
+	other.mutex.Lock()
+	defer other.mutex.Unlock()
+	return isCovered && !other.hasUnreadRecords(), err
+}
+
+// matchEveryShard reports whether predicate is true for each chunk ID in the index.
+func (m *Member) matchEveryShard(predicate func(ChunkID) bool) (bool, error) {
 	for position := (cursor{}); !position.isDone; {
 		var entries []entry
-		err := other.useFile(func(f *memberFile) (err error) {
+		err := m.useFile(func(f *memberFile) (err error) {
 			entries, err = f.readEntries(&position)
 			return err
 		})
@@ -148,12 +164,10 @@ func (m *Member) coversMember(other *Member) (bool, error) {
 			return false, err
 		}
 		for _, found := range entries {
-			if !m.hasIntactShard(found.id) {
+			if !predicate(found.id) {
 				return false, nil
 			}
 		}
 	}
-	other.mutex.Lock()
-	defer other.mutex.Unlock()
-	return !other.hasUnreadRecords(), nil
+	return true, nil
 }
