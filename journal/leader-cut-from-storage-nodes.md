@@ -9,9 +9,14 @@ and `status` blamed the storage nodes. During `recover`, its ranges waited for w
 
 **Fix.** Storage nodes and gateways ping every metadata node, which probes them back. Stores exchange the number of their contacts in Raft heartbeats. One that has at most half as many as a peer
 transfers its leaderships and campaigns last. A loss of storage nodes that all stores see moves nothing.
+The first version counted storage nodes and gateways together. An independent check of the core showed that 4 gateways then hid the loss of all 3 storage nodes. Stores now compare the storage nodes first,
+and the sum only with peers that pass that comparison, so that one store always remains eligible.
 
 **Rejected.** Reports to the controller: it may be the node that is cut off, or not exist yet. Forwarding through followers: the leader needs the storage nodes itself, for witnesses and the archive.
 
-**Tests.** `TestStoreThatLosesItsClientsGivesUpLeadership`, `TestIsolatedStoreLeadsIfNoOtherCan`, `TestPingCountsOnlyIfTheSenderCanBeReached`.
+**Tests.** `TestStoreThatLosesItsClientsGivesUpLeadership`, `TestGatewaysDoNotCompensateForStorageNodes`, `TestIsolatedStoreLeadsIfNoOtherCan`, `TestPingCountsOnlyIfTheSenderCanBeReached`.
 
-**Cost.** One ping and one probe per 300 ms for each pair of a storage node and a metadata node, from cluster version 4. A node that lacks fewer than half of its links keeps its ranges; those gateways answer 503 for them.
+**Cost.** One ping and one probe per 300 ms for each pair of a storage node and a metadata node, from cluster version 4.
+
+**Open.** A node that lacks fewer than half of its links keeps its ranges; those gateways answer 503 for them, and `status` is healthy (`TestKnownIssueLeaderWithoutAMinorityOfItsClientsKeepsItsRanges`).
+No threshold closes this: if each replica lacks a different client, no leader serves them all. That needs forwarding through followers, which has not been attempted.

@@ -91,14 +91,24 @@ func (l *checkList) checkReachability(node *pb.NodeStatus, planner *rangeplanner
 	}
 	causes := planner.ListFailures(report)
 	if isolation := report.Latency.GetIsolation(); isolation != nil {
-		causes = append(causes, fmt.Sprintf("it is in contact with %d storage nodes and gateways, and a peer with %d",
-			isolation.ClientCount, isolation.PeerClientCount))
+		causes = append(causes, describeIsolation(isolation))
 		// The ranges that it still leads are unavailable.
 		l.isDegraded = l.isDegraded || report.LeaderCount > 0
 	}
 	if len(causes) > 0 {
 		l.addFinding(checkNodesUnreachable, 1, "%s: %s", report.Name, strings.Join(causes, "; "))
 	}
+}
+
+func describeIsolation(isolation *pb.Isolation) string {
+	if isolation.IsControllerUnreachable {
+		return "the controller's node does not answer its Raft heartbeats"
+	}
+	roles := "storage nodes and gateways"
+	if isolation.ExcludesGateways {
+		roles = "storage nodes"
+	}
+	return fmt.Sprintf("it is in contact with %d %s, and a peer with %d", isolation.ClientCount, roles, isolation.PeerClientCount)
 }
 
 func describeExclusion(report *pb.NodeReport, exclusion *pb.Exclusion) string {

@@ -804,7 +804,7 @@ type RaftBatch struct {
 	// The sender's tick count, and the last one that it received from the recipient.
 	Tick       uint64 `protobuf:"varint,6,opt,name=tick,proto3" json:"tick,omitempty"`
 	EchoedTick uint64 `protobuf:"varint,7,opt,name=echoed_tick,json=echoedTick,proto3" json:"echoed_tick,omitempty"`
-	// The sender has a replica of a range that lists the recipient, and expects heartbeats.
+	// The sender has a replica of a range that lists the recipient, or takes it for the controller, and expects heartbeats.
 	SharesRange bool `protobuf:"varint,8,opt,name=shares_range,json=sharesRange,proto3" json:"shares_range,omitempty"`
 	// Raft messages, in the encoding of internal/replica/message.go.
 	Messages          []byte             `protobuf:"bytes,9,opt,name=messages,proto3" json:"messages,omitempty"`
@@ -820,9 +820,13 @@ type RaftBatch struct {
 	IsDiskStalled bool `protobuf:"varint,15,opt,name=is_disk_stalled,json=isDiskStalled,proto3" json:"is_disk_stalled,omitempty"`
 	// A file read of the sender has not finished in time. It can probably vote, but should not lead.
 	IsReadStalled bool `protobuf:"varint,17,opt,name=is_read_stalled,json=isReadStalled,proto3" json:"is_read_stalled,omitempty"`
-	// The storage nodes and gateways that are in contact with the sender, and whether a peer has at least twice as many.
-	ClientCount      uint32             `protobuf:"varint,18,opt,name=client_count,json=clientCount,proto3" json:"client_count,omitempty"`
-	IsIsolated       bool               `protobuf:"varint,19,opt,name=is_isolated,json=isIsolated,proto3" json:"is_isolated,omitempty"`
+	// The storage nodes and gateways that are in contact with the sender, and whether it has an Isolation.
+	ClientCount uint32 `protobuf:"varint,18,opt,name=client_count,json=clientCount,proto3" json:"client_count,omitempty"`
+	IsIsolated  bool   `protobuf:"varint,19,opt,name=is_isolated,json=isIsolated,proto3" json:"is_isolated,omitempty"`
+	// The storage nodes among client_count.
+	StorageNodeCount uint32 `protobuf:"varint,50,opt,name=storage_node_count,json=storageNodeCount,proto3" json:"storage_node_count,omitempty"`
+	// The store ID and address of the system range's leader, if the sender is that store or is in contact with it. From cluster version 4.
+	Controller       *ReplicaDescriptor `protobuf:"bytes,51,opt,name=controller,proto3" json:"controller,omitempty"`
 	IntegrityReports []*IntegrityReport `protobuf:"bytes,30,rep,name=integrity_reports,json=integrityReports,proto3" json:"integrity_reports,omitempty"`
 	// The sender is about to discard damaged files. Stores with a higher ID wait for it.
 	IsDiscarding bool `protobuf:"varint,31,opt,name=is_discarding,json=isDiscarding,proto3" json:"is_discarding,omitempty"`
@@ -1008,6 +1012,20 @@ func (x *RaftBatch) GetIsIsolated() bool {
 		return x.IsIsolated
 	}
 	return false
+}
+
+func (x *RaftBatch) GetStorageNodeCount() uint32 {
+	if x != nil {
+		return x.StorageNodeCount
+	}
+	return 0
+}
+
+func (x *RaftBatch) GetController() *ReplicaDescriptor {
+	if x != nil {
+		return x.Controller
+	}
+	return nil
 }
 
 func (x *RaftBatch) GetIntegrityReports() []*IntegrityReport {
@@ -1569,8 +1587,7 @@ const file_replica_proto_rawDesc = "" +
 	"\fCommitReport\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\"\xb8\n" +
-	"\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"\xa5\v\n" +
 	"\tRaftBatch\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\"\n" +
@@ -1595,7 +1612,11 @@ const file_replica_proto_rawDesc = "" +
 	"\x0fis_read_stalled\x18\x11 \x01(\bR\risReadStalled\x12!\n" +
 	"\fclient_count\x18\x12 \x01(\rR\vclientCount\x12\x1f\n" +
 	"\vis_isolated\x18\x13 \x01(\bR\n" +
-	"isIsolated\x12H\n" +
+	"isIsolated\x12,\n" +
+	"\x12storage_node_count\x182 \x01(\rR\x10storageNodeCount\x12=\n" +
+	"\n" +
+	"controller\x183 \x01(\v2\x1d.rangestore.ReplicaDescriptorR\n" +
+	"controller\x12H\n" +
 	"\x11integrity_reports\x18\x1e \x03(\v2\x1b.rangestore.IntegrityReportR\x10integrityReports\x12#\n" +
 	"\ris_discarding\x18\x1f \x01(\bR\fisDiscarding\x12*\n" +
 	"\x11replaced_store_id\x18\x18 \x01(\x06R\x0freplacedStoreId\x12$\n" +
@@ -1681,8 +1702,9 @@ var file_replica_proto_goTypes = []any{
 	(*RangeDescriptor)(nil),         // 17: rangestore.RangeDescriptor
 	(*History)(nil),                 // 18: rangestore.History
 	(*ArchiveCheckpoint)(nil),       // 19: rangestore.ArchiveCheckpoint
-	(*IntegrityReport)(nil),         // 20: rangestore.IntegrityReport
-	(*RangeLocation)(nil),           // 21: rangestore.RangeLocation
+	(*ReplicaDescriptor)(nil),       // 20: rangestore.ReplicaDescriptor
+	(*IntegrityReport)(nil),         // 21: rangestore.IntegrityReport
+	(*RangeLocation)(nil),           // 22: rangestore.RangeLocation
 }
 var file_replica_proto_depIdxs = []int32{
 	16, // 0: rangestore.StoreRecord.identity:type_name -> rangestore.StoreIdentity
@@ -1697,19 +1719,20 @@ var file_replica_proto_depIdxs = []int32{
 	7,  // 9: rangestore.RaftBatch.descriptor_queries:type_name -> rangestore.DescriptorQuery
 	17, // 10: rangestore.RaftBatch.descriptors:type_name -> rangestore.RangeDescriptor
 	8,  // 11: rangestore.RaftBatch.commit_reports:type_name -> rangestore.CommitReport
-	20, // 12: rangestore.RaftBatch.integrity_reports:type_name -> rangestore.IntegrityReport
-	10, // 13: rangestore.RaftBatch.term_probes:type_name -> rangestore.TermProbe
-	10, // 14: rangestore.RaftBatch.term_answers:type_name -> rangestore.TermProbe
-	1,  // 15: rangestore.SnapshotHeader.record:type_name -> rangestore.RangeRecord
-	2,  // 16: rangestore.SnapshotHeader.applied:type_name -> rangestore.AppliedRecord
-	11, // 17: rangestore.SnapshotRequest.header:type_name -> rangestore.SnapshotHeader
-	21, // 18: rangestore.ForwardedChangeResponse.location:type_name -> rangestore.RangeLocation
-	17, // 19: rangestore.TombstoneRecord.range:type_name -> rangestore.RangeDescriptor
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	20, // 12: rangestore.RaftBatch.controller:type_name -> rangestore.ReplicaDescriptor
+	21, // 13: rangestore.RaftBatch.integrity_reports:type_name -> rangestore.IntegrityReport
+	10, // 14: rangestore.RaftBatch.term_probes:type_name -> rangestore.TermProbe
+	10, // 15: rangestore.RaftBatch.term_answers:type_name -> rangestore.TermProbe
+	1,  // 16: rangestore.SnapshotHeader.record:type_name -> rangestore.RangeRecord
+	2,  // 17: rangestore.SnapshotHeader.applied:type_name -> rangestore.AppliedRecord
+	11, // 18: rangestore.SnapshotRequest.header:type_name -> rangestore.SnapshotHeader
+	22, // 19: rangestore.ForwardedChangeResponse.location:type_name -> rangestore.RangeLocation
+	17, // 20: rangestore.TombstoneRecord.range:type_name -> rangestore.RangeDescriptor
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_replica_proto_init() }

@@ -242,6 +242,8 @@ func (m *RaftBatch) CloneVT() *RaftBatch {
 	r.IsReadStalled = m.IsReadStalled
 	r.ClientCount = m.ClientCount
 	r.IsIsolated = m.IsIsolated
+	r.StorageNodeCount = m.StorageNodeCount
+	r.Controller = m.Controller.CloneVT()
 	r.IsDiscarding = m.IsDiscarding
 	r.ReplacedStoreId = m.ReplacedStoreId
 	r.ProvenBootId = m.ProvenBootId
@@ -955,6 +957,12 @@ func (this *RaftBatch) EqualVT(that *RaftBatch) bool {
 				return false
 			}
 		}
+	}
+	if this.StorageNodeCount != that.StorageNodeCount {
+		return false
+	}
+	if !this.Controller.EqualVT(that.Controller) {
+		return false
 	}
 	if this.SchedulingDelayUs != that.SchedulingDelayUs {
 		return false
@@ -1841,6 +1849,25 @@ func (m *RaftBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x7
 		i--
 		dAtA[i] = 0xc0
+	}
+	if m.Controller != nil {
+		size, err := m.Controller.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x9a
+	}
+	if m.StorageNodeCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StorageNodeCount))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
 	}
 	if len(m.TermAnswers) > 0 {
 		for iNdEx := len(m.TermAnswers) - 1; iNdEx >= 0; iNdEx-- {
@@ -2828,6 +2855,13 @@ func (m *RaftBatch) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.StorageNodeCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StorageNodeCount))
+	}
+	if m.Controller != nil {
+		l = m.Controller.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.SchedulingDelayUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SchedulingDelayUs))
@@ -5202,6 +5236,61 @@ func (m *RaftBatch) UnmarshalVT(dAtA []byte) error {
 			}
 			m.TermAnswers = append(m.TermAnswers, &TermProbe{})
 			if err := m.TermAnswers[len(m.TermAnswers)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StorageNodeCount", wireType)
+			}
+			m.StorageNodeCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StorageNodeCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 51:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Controller", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Controller == nil {
+				m.Controller = &ReplicaDescriptor{}
+			}
+			if err := m.Controller.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -349,7 +349,7 @@ type LatencyReport struct {
 	// The node's version of the ExclusionList, and its own entries, which a new controller adopts.
 	ExclusionVersion uint64       `protobuf:"fixed64,4,opt,name=exclusion_version,json=exclusionVersion,proto3" json:"exclusion_version,omitempty"`
 	OwnExclusions    []*Exclusion `protobuf:"bytes,5,rep,name=own_exclusions,json=ownExclusions,proto3" json:"own_exclusions,omitempty"`
-	// Set by a metadata node that is cut off from the storage nodes and gateways.
+	// Set by a metadata node that is cut off from the storage nodes, the gateways or the controller.
 	Isolation     *Isolation `protobuf:"bytes,6,opt,name=isolation,proto3" json:"isolation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -432,8 +432,12 @@ type Isolation struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	ClientCount     uint32                 `protobuf:"varint,1,opt,name=client_count,json=clientCount,proto3" json:"client_count,omitempty"`
 	PeerClientCount uint32                 `protobuf:"varint,2,opt,name=peer_client_count,json=peerClientCount,proto3" json:"peer_client_count,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Both counts are of storage nodes only.
+	ExcludesGateways bool `protobuf:"varint,3,opt,name=excludes_gateways,json=excludesGateways,proto3" json:"excludes_gateways,omitempty"`
+	// A peer is in contact with the controller, and the node is not. The counts are unset.
+	IsControllerUnreachable bool `protobuf:"varint,4,opt,name=is_controller_unreachable,json=isControllerUnreachable,proto3" json:"is_controller_unreachable,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *Isolation) Reset() {
@@ -478,6 +482,20 @@ func (x *Isolation) GetPeerClientCount() uint32 {
 		return x.PeerClientCount
 	}
 	return 0
+}
+
+func (x *Isolation) GetExcludesGateways() bool {
+	if x != nil {
+		return x.ExcludesGateways
+	}
+	return false
+}
+
+func (x *Isolation) GetIsControllerUnreachable() bool {
+	if x != nil {
+		return x.IsControllerUnreachable
+	}
+	return false
 }
 
 // ClientPing goes from every storage node and gateway to every metadata node, from cluster version 4.
@@ -571,10 +589,12 @@ const file_slow_node_proto_rawDesc = "" +
 	"\x05peers\x18\x03 \x03(\v2\x17.rangestore.PeerLatencyR\x05peers\x12+\n" +
 	"\x11exclusion_version\x18\x04 \x01(\x06R\x10exclusionVersion\x12<\n" +
 	"\x0eown_exclusions\x18\x05 \x03(\v2\x15.rangestore.ExclusionR\rownExclusions\x123\n" +
-	"\tisolation\x18\x06 \x01(\v2\x15.rangestore.IsolationR\tisolation\"Z\n" +
+	"\tisolation\x18\x06 \x01(\v2\x15.rangestore.IsolationR\tisolation\"\xc3\x01\n" +
 	"\tIsolation\x12!\n" +
 	"\fclient_count\x18\x01 \x01(\rR\vclientCount\x12*\n" +
-	"\x11peer_client_count\x18\x02 \x01(\rR\x0fpeerClientCount\":\n" +
+	"\x11peer_client_count\x18\x02 \x01(\rR\x0fpeerClientCount\x12+\n" +
+	"\x11excludes_gateways\x18\x03 \x01(\bR\x10excludesGateways\x12:\n" +
+	"\x19is_controller_unreachable\x18\x04 \x01(\bR\x17isControllerUnreachable\":\n" +
 	"\n" +
 	"ClientPing\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +

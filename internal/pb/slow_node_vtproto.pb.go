@@ -145,6 +145,8 @@ func (m *Isolation) CloneVT() *Isolation {
 	r := new(Isolation)
 	r.ClientCount = m.ClientCount
 	r.PeerClientCount = m.PeerClientCount
+	r.ExcludesGateways = m.ExcludesGateways
+	r.IsControllerUnreachable = m.IsControllerUnreachable
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -366,6 +368,12 @@ func (this *Isolation) EqualVT(that *Isolation) bool {
 		return false
 	}
 	if this.PeerClientCount != that.PeerClientCount {
+		return false
+	}
+	if this.ExcludesGateways != that.ExcludesGateways {
+		return false
+	}
+	if this.IsControllerUnreachable != that.IsControllerUnreachable {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -734,6 +742,26 @@ func (m *Isolation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsControllerUnreachable {
+		i--
+		if m.IsControllerUnreachable {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.ExcludesGateways {
+		i--
+		if m.ExcludesGateways {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.PeerClientCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PeerClientCount))
 		i--
@@ -927,6 +955,12 @@ func (m *Isolation) SizeVT() (n int) {
 	}
 	if m.PeerClientCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PeerClientCount))
+	}
+	if m.ExcludesGateways {
+		n += 2
+	}
+	if m.IsControllerUnreachable {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1705,6 +1739,46 @@ func (m *Isolation) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExcludesGateways", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ExcludesGateways = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsControllerUnreachable", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsControllerUnreachable = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

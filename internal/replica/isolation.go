@@ -1,7 +1,7 @@
 package replica
 
 import (
-	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -20,52 +20,93 @@ const (
 // clientTable finds out whether the store is cut off from its clients, the storage nodes and gateways, while it reaches its peers.
 // Raft sees no failure then, and the controller may be the node that is cut off, so the stores compare their counts themselves.
 type clientTable struct {
-	count atomic.Uint32
-	// isolation is nil unless a peer has at least twice as many clients.
+	count, storageNodeCount atomic.Uint32
+	// isolation is nil unless a peer has at least twice as many clients or storage nodes, or the controller is unreachable.
 	isolation atomic.Pointer[pb.Isolation]
 	// deficitTickCount belongs to updateIsolation.
 	deficitTickCount int
 
 	mutex        sync.Mutex
-	contactTicks map[string]uint64
+	contactTicks map[clientIdentity]uint64
+}
+
+type clientIdentity struct {
+	name          string
+	isStorageNode bool
 }
 
 // RecordClientContact notes that the storage node or gateway with this name and the store reach each other. It does not block.
-func (s *Store) RecordClientContact(name string) {
+func (s *Store) RecordClientContact(name string, isStorageNode bool) {
 	c := &s.clients
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.contactTicks == nil {
-		c.contactTicks = map[string]uint64{}
+		c.contactTicks = map[clientIdentity]uint64{}
 	}
-	c.contactTicks[name] = s.getTick()
+	c.contactTicks[clientIdentity{name, isStorageNode}] = s.getTick()
 }
 
-// GetIsolation returns nil unless the store is cut off from its clients. The result must not be modified.
+// GetIsolation returns nil unless the store is cut off from its clients or the controller. The result must not be modified.
 func (s *Store) GetIsolation() *pb.Isolation { return s.clients.isolation.Load() }
 
 // updateIsolation runs once per tick, and reports whether the isolation has begun or ended.
 func (s *Store) updateIsolation(tick uint64) (hasChanged bool) {
 	c := &s.clients
-	c.mutex.Lock()
-	maps.DeleteFunc(c.contactTicks, func(_ string, contactTick uint64) bool { return tick > contactTick+clientTimeoutTicks })
-	count, peerCount := uint32(len(c.contactTicks)), uint32(0)
-	c.mutex.Unlock()
-	c.count.Store(count)
-	for _, p := range s.transport.listPeers() {
-		if p.referenceCount.Load() > 0 && !p.isSuspect() {
-			peerCount = max(peerCount, p.clientCount.Load())
-		}
-	}
-	if c.deficitTickCount++; peerCount == 0 || 2*count > peerCount || tick < isolationGraceTicks {
+	c.updateCounts(tick)
+	next := s.findClientDeficit()
+	if c.deficitTickCount++; next == nil || tick < isolationGraceTicks {
 		c.deficitTickCount = 0
 	}
-	var next *pb.Isolation
-	if c.deficitTickCount >= isolationTicks {
-		next = &pb.Isolation{ClientCount: count, PeerClientCount: peerCount}
+	if c.deficitTickCount < isolationTicks {
+		next = nil
+	}
+	if s.updateControllerLink() && next == nil {
+		next = &pb.Isolation{IsControllerUnreachable: true}
 	}
 	if hasChanged = (c.isolation.Swap(next) == nil) != (next == nil); hasChanged {
-		s.logger.Info("contact with the storage nodes changed", "is_isolated", next != nil, "client_count", count, "peer_client_count", peerCount)
+		s.logger.Info("contact with the cluster changed", "is_isolated", next != nil, "client_count", c.count.Load(),
+			"storage_node_count", c.storageNodeCount.Load(), "peer_client_count", next.GetPeerClientCount(),
+			"is_controller_unreachable", next.GetIsControllerUnreachable())
 	}
 	return hasChanged
 }
+
+func (c *clientTable) updateCounts(tick uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	var storageNodeCount uint32
+	for client, contactTick := range c.contactTicks {
+		if tick > contactTick+clientTimeoutTicks {
+			delete(c.contactTicks, client)
+		} else if client.isStorageNode {
+			storageNodeCount++
+		}
+	}
+	c.count.Store(uint32(len(c.contactTicks)))
+	c.storageNodeCount.Store(storageNodeCount)
+}
+
+// findClientDeficit compares the storage nodes first, which a leader needs however many gateways reach it. The gateways of a peer
+// that lacks storage nodes do not count, or every store could have a deficit.
+func (s *Store) findClientDeficit() *pb.Isolation {
+	peers := slices.DeleteFunc(slices.Clone(s.transport.listPeers()), func(p *peer) bool { return p.referenceCount.Load() == 0 || p.isSuspect() })
+	count, storageNodeCount := s.clients.count.Load(), s.clients.storageNodeCount.Load()
+	maxCount, maxStorageNodeCount := count, storageNodeCount
+	for _, p := range peers {
+		maxStorageNodeCount = max(maxStorageNodeCount, p.storageNodeCount.Load())
+	}
+	if hasDeficit(storageNodeCount, maxStorageNodeCount) {
+		return &pb.Isolation{ClientCount: storageNodeCount, PeerClientCount: maxStorageNodeCount, ExcludesGateways: true}
+	}
+	for _, p := range peers {
+		if !hasDeficit(p.storageNodeCount.Load(), maxStorageNodeCount) {
+			maxCount = max(maxCount, p.clientCount.Load())
+		}
+	}
+	if hasDeficit(count, maxCount) {
+		return &pb.Isolation{ClientCount: count, PeerClientCount: maxCount}
+	}
+	return nil
+}
+
+func hasDeficit(count, maxCount uint32) bool { return maxCount > 0 && 2*count <= maxCount }

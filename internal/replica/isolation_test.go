@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/knownissue"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -15,7 +16,7 @@ func (s *simulation) runTicksWithClients(tickCount uint64, clientCounts ...int) 
 	for range tickCount {
 		for index, clientCount := range clientCounts {
 			for client := range clientCount {
-				s.nodes[index].RecordClientContact(fmt.Sprint("storage-", client))
+				s.nodes[index].RecordClientContact(fmt.Sprint("storage-", client), true)
 			}
 		}
 		s.runTicks(1, s.listAll()...)
@@ -35,6 +36,36 @@ func TestStoreThatLosesItsClientsGivesUpLeadership(t *testing.T) {
 		require.Equal(t, 30, s.nodes[2].countLeaderships())
 		s.runTicksWithClients(1, 4, 4, 4)
 		require.Nil(t, s.nodes[0].GetIsolation())
+	})
+}
+
+func TestGatewaysDoNotCompensateForStorageNodes(t *testing.T) {
+	for _, testCase := range []struct {
+		storageNodeCounts, gatewayCounts []int
+	}{
+		{[]int{0, 3, 3}, []int{4, 4, 4}},
+		{[]int{0, 3, 3}, []int{8, 0, 0}},
+		{[]int{3, 3, 3}, []int{0, 4, 4}},
+	} {
+		runManyRanges(t, func(s *simulation) {
+			for range isolationGraceTicks + 2*isolationTicks {
+				for index, gatewayCount := range testCase.gatewayCounts {
+					for gateway := range gatewayCount {
+						s.nodes[index].RecordClientContact(fmt.Sprint("gateway-", gateway), false)
+					}
+				}
+				s.runTicksWithClients(1, testCase.storageNodeCounts...)
+			}
+			require.Equal(t, 30, s.nodes[1].countLeaderships()+s.nodes[2].countLeaderships(), "%+v", testCase)
+		})
+	}
+}
+
+func TestKnownIssueLeaderWithoutAMinorityOfItsClientsKeepsItsRanges(t *testing.T) {
+	runManyRanges(t, func(s *simulation) {
+		s.runTicksWithClients(2*isolationGraceTicks, 3, 5, 5)
+		knownissue.RequireSymptom(t, s.nodes[0].countLeaderships() > 0 && s.nodes[0].GetIsolation() == nil,
+			"a leader that 2 of 5 storage nodes cannot reach keeps its ranges, and reports no isolation")
 	})
 }
 

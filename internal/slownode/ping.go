@@ -28,15 +28,15 @@ func SendPings(ctx context.Context, client *rpc.Client, ping *pb.ClientPing, lis
 
 // ServePings calls recordContact for each ping, once the sender has answered a probe: a leader has to connect to
 // the storage nodes too. recordContact must not block.
-func ServePings(server *rpc.Server, client *rpc.Client, recordContact func(name string)) {
+func ServePings(server *rpc.Server, client *rpc.Client, recordContact func(name string, isStorageNode bool)) {
 	var probedAddresses sync.Map
 	methodPing.HandleAsync(server, func(ping *pb.ClientPing, payload buffer.Slice, _ rpc.Reply[*pb.Empty]) {
 		if payload.Release(); ping.Address == "" {
-			recordContact(ping.Name)
+			recordContact(ping.Name, false)
 		} else if _, isInFlight := probedAddresses.LoadOrStore(ping.Address, true); !isInFlight {
 			methodProbe.Start(client, ping.Address, &pb.Empty{}, buffer.Slice{}, func(_ *pb.Empty, _ buffer.Slice, err error) {
 				if probedAddresses.Delete(ping.Address); err == nil {
-					recordContact(ping.Name)
+					recordContact(ping.Name, true)
 				}
 			})
 		}
