@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/wakeup"
 )
@@ -16,6 +17,8 @@ const (
 	entryKindCheckpoint byte = 17
 	// checkpointTimeoutTicks bounds the time for which the archive delays a move.
 	checkpointTimeoutTicks = 3 * ticksPerSecond
+	// maxArchiveHoldTicks bounds the time for which a filling disk keeps entries for the archive. A working archive needs half of it.
+	maxArchiveHoldTicks = 10 * 60 * ticksPerSecond
 )
 
 var checkpointSchema = clusterversion.NewSchema(&pb.ArchiveCheckpoint{})
@@ -107,9 +110,33 @@ func (r *replica) getCheckpointIndex() uint64 {
 	return r.applied.Index
 }
 
-// getArchiveTruncationLimit stops holding a log that is too large. The archive then needs a new base.
+// sampleDiskSpace wakes the replicas on a filling disk, because an idle one would keep its log.
+func (s *Store) sampleDiskSpace() {
+	isFilling := object.IsMetadataDiskFilling(s.DescribeDisk())
+	if s.isDiskFilling.Store(isFilling); isFilling {
+		s.scheduleAllReplicas()
+	}
+}
+
+// archiveHold records since which tick the archive has needed the entries after index. It is zero while it needs none.
+type archiveHold struct{ index, startTick uint64 }
+
+// updateArchiveHold returns for how many ticks the archive has needed the same first entry.
+func (r *replica) updateArchiveHold() uint64 {
+	hold, tick := &r.log.archiveHold, r.store.getTick()
+	if index := max(r.getCheckpointIndex(), r.applied.TruncatedIndex); index >= r.applied.Index {
+		*hold = archiveHold{}
+		return 0
+	} else if index != hold.index {
+		*hold = archiveHold{index, tick}
+	}
+	return tick - hold.startTick
+}
+
+// getArchiveTruncationLimit stops holding a log that is too large, or too old for a filling disk. The archive then needs a new base.
 func (r *replica) getArchiveTruncationLimit() uint64 {
-	if r.log.size > liveLogFactor*maxLogSize || r.log.getEntryCount() > liveLogFactor*maxLogCount {
+	isExpired := r.updateArchiveHold() > maxArchiveHoldTicks && r.store.isDiskFilling.Load()
+	if isExpired || r.log.size > liveLogFactor*maxLogSize || r.log.getEntryCount() > liveLogFactor*maxLogCount {
 		return r.applied.Index
 	}
 	// A purge does not wait for a first base, which a cluster without storage nodes cannot write.

@@ -24,8 +24,9 @@ const (
 	maxApplyRateRatio = 4
 
 	// From maxL0SublevelCount on, apply leaves half of the processors to compactions.
-	maxL0SublevelCount = 12
-	lsmSampleInterval  = 500 * time.Millisecond
+	maxL0SublevelCount  = 12
+	lsmSampleInterval   = 500 * time.Millisecond
+	spaceSampleInterval = time.Minute
 )
 
 // applyRate measures the entry data that a store applies, in bytes per second.
@@ -132,7 +133,9 @@ func (s *Store) sampleLSM() {
 }
 
 func (s *Store) runLSMSampler() {
-	for clock.WaitForDuration(s.ctx, lsmSampleInterval) == nil {
-		s.sampleLSM()
+	for sampleCount := 1; clock.WaitForDuration(s.ctx, lsmSampleInterval) == nil; sampleCount++ {
+		if s.sampleLSM(); sampleCount%int(spaceSampleInterval/lsmSampleInterval) == 0 {
+			s.sampleDiskSpace()
+		}
 	}
 }

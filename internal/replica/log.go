@@ -26,7 +26,8 @@ type raftLog struct {
 	// Every entry from lastTermStart on has the term of the last one.
 	lastTermStart uint64
 	// size estimates the bytes appended in this boot and not yet truncated.
-	size int64
+	size        int64
+	archiveHold archiveHold
 	// cache is a suffix of the log.
 	cache     []*raftpb.Entry
 	cacheSize int64

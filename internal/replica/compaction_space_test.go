@@ -1,0 +1,74 @@
+package replica
+
+import (
+	"errors"
+	"log/slog"
+	"runtime"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+)
+
+func flushTestKey(e *engine) error {
+	return errors.Join(e.db.Set([]byte("key"), nil, pebble.Sync), e.db.Flush())
+}
+
+// The disk passes the check at startup, and nothing but a pending compaction writes a table.
+func TestCompactionThatDoesNotFitIsDeferred(t *testing.T) {
+	var isFull atomic.Bool
+	isFull.Store(true)
+	for name, limitSpace := range map[string]func(vfs.FS) vfs.FS{
+		"failed write": func(disk vfs.FS) vfs.FS { return failOperations(disk, &isFull, errorfs.OpFileWrite, ".sst") },
+		"reserve":      func(disk vfs.FS) vfs.FS { return usageFS{disk, minOpenSpace} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			disk := vfs.NewMem()
+			e, err := lockEngine(Options{FS: disk, Directory: "/store", Logger: slog.New(slog.DiscardHandler)}, func(err error) { t.Error(err) })
+			require.NoError(t, err)
+			e.options.DisableAutomaticCompactions = true
+			require.NoError(t, e.openDatabase())
+			for range 2 * e.options.L0CompactionThreshold {
+				require.NoError(t, flushTestKey(e))
+			}
+			require.NoError(t, e.closeEngine())
+
+			e, err = openTestEngine(limitSpace(disk), func(error) {})
+			require.NoError(t, err)
+			for !e.isHalted() && e.compactionFS.retryTime.Load() == nil {
+				runtime.Gosched()
+			}
+			require.False(t, e.isHalted())
+			require.NoError(t, errors.Join(e.db.Set([]byte("later"), nil, pebble.Sync), e.closeEngine()))
+
+			e, err = openTestEngine(disk, func(err error) { t.Error(err) })
+			require.NoError(t, err)
+			require.NoError(t, e.db.Compact(t.Context(), []byte("a"), []byte("z"), false))
+			for _, key := range []string{"key", "later"} {
+				_, closer, err := e.db.Get([]byte(key))
+				require.NoError(t, err)
+				require.NoError(t, closer.Close())
+			}
+			require.NoError(t, e.closeEngine())
+		})
+	}
+}
+
+func TestWritesThatWaitForADeferredCompactionHaltTheEngine(t *testing.T) {
+	options := Options{FS: usageFS{vfs.NewMem(), minOpenSpace}, Directory: "/store", Logger: slog.New(slog.DiscardHandler)}
+	e, err := lockEngine(options, func(error) {})
+	require.NoError(t, err)
+	e.options.L0StopWritesThreshold = e.options.L0CompactionThreshold
+	require.NoError(t, e.openDatabase())
+	go func() { // It never ends, and the engine cannot be closed.
+		for err := error(nil); err == nil; {
+			err = flushTestKey(e)
+		}
+	}()
+	<-e.halted
+	require.ErrorContains(t, e.haltCause, fullDiskMessage)
+}
