@@ -48,6 +48,10 @@ func TestKnownIssueReadErrorsDuringASplitInvalidateEveryReplica(t *testing.T) {
 		s.nodes[1].startSplit(key)
 		s.deliverOneWay(1, 0)
 		blockReplicas(s, key)
+		// deliverAll would not return, because invalid replicas keep transferring the leadership.
+		for range 10 {
+			s.deliverSome(20, false, s.listAll()...)
+		}
 	})
 	knownissue.RequireSymptom(t, strings.Contains(fmt.Sprint(failure), "no write succeeded"), "the range never accepts a write again")
 }
