@@ -6,8 +6,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
+	"github.com/rangestore/rangestore/internal/crashfs"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/replica/evidence"
@@ -46,7 +45,7 @@ func (n *simulatedNode) confirmDisk() {
 }
 
 // stopCleanly returns the disk after a clean shutdown. The caller restarts the node.
-func (n *simulatedNode) stopCleanly() *vfs.MemFS {
+func (n *simulatedNode) stopCleanly() *crashfs.FS {
 	requireNoError(n.Close())
 	return n.takeImage()
 }
@@ -140,7 +139,7 @@ func (m *modelRun) restartCleanly(*simulatedNode, keys.RangeKey) {
 // writeAndRestoreStoppedDisks is writeAndRestore with images that have a shutdown marker, on hosts without a mark. Only the boot
 // numbers show that they are stale.
 func (m *modelRun) writeAndRestoreStoppedDisks(key keys.RangeKey) {
-	images := map[int]*vfs.MemFS{}
+	images := map[int]*crashfs.FS{}
 	for _, index := range m.victims {
 		images[index] = m.nodes[index].stopCleanly()
 		m.nodes[index].restartFrom(images[index])

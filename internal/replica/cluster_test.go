@@ -20,6 +20,7 @@ import (
 
 	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/crashfs"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
@@ -87,7 +88,7 @@ func newTestCluster(t testing.TB, nodeCount int, newFS func() vfs.FS) *testClust
 	return c
 }
 
-func newMemoryFS() vfs.FS { return vfs.NewCrashableMem() }
+func newMemoryFS() vfs.FS { return crashfs.NewFS() }
 
 // startTestCluster bootstraps rangeCount ranges of 100 keys on the first three stores.
 func startTestCluster(t testing.TB, nodeCount, rangeCount int) *testCluster {
@@ -176,7 +177,7 @@ func (n *testNode) stopStore() {
 // crashStore stops the node as in a power loss, which keeps keptPercent of the unsynced blocks.
 func (n *testNode) crashStore(keptPercent int, random *rand.Rand) {
 	n.getStore().stopped.Store(true) // Nothing that becomes durable after the clone may be acknowledged.
-	image := n.fs.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: keptPercent, RNG: random})
+	image := n.fs.(*crashfs.FS).CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: keptPercent, RNG: random})
 	n.stopStore()
 	n.fs = image
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/crashfs"
 	"github.com/rangestore/rangestore/internal/keys"
 )
 
@@ -52,7 +53,7 @@ func TestFullDiskHaltsTheEngineAndLosesNoSyncedWrite(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			var isFull atomic.Bool
-			disk, failures := vfs.NewCrashableMem(), make(chan error, 1)
+			disk, failures := crashfs.NewFS(), make(chan error, 1)
 			e, err := openTestEngine(failOperations(disk, &isFull, fault.kind, fault.suffix), func(err error) {
 				select {
 				case failures <- err:

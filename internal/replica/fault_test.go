@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/crashfs"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
@@ -128,8 +129,8 @@ func injectFaults(c *testCluster, successCount *atomic.Int64) {
 		}
 		return fault
 	})
-	takeImage := func() *vfs.MemFS { return c.nodes[0].fs.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{}) }
-	images := []*vfs.MemFS{takeImage()}
+	takeImage := func() *crashfs.FS { return c.nodes[0].fs.(*crashfs.FS).CrashClone(vfs.CrashCloneCfg{}) }
+	images := []*crashfs.FS{takeImage()}
 	for range *faultCount {
 		for _, s := range c.getStores() {
 			s.SetRangeMaxSize(32 << 10)

@@ -17,6 +17,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/crashfs"
 )
 
 const testPebblePath = "/store/pebble/"
@@ -54,7 +56,7 @@ func listFiles(t *testing.T, disk vfs.FS, pattern string) []string {
 }
 
 // copyDisk is a killed process's view: it keeps unsynced data.
-func copyDisk(disk *vfs.MemFS) *vfs.MemFS {
+func copyDisk(disk *crashfs.FS) *crashfs.FS {
 	return disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 0))})
 }
 
@@ -89,9 +91,9 @@ func countKeys(t *testing.T, disk vfs.FS) (count int, err error) {
 }
 
 // buildImages returns copies of one store: after a flush, after a restart, with one unflushed WAL, and with three.
-func buildImages(t *testing.T) (images []*vfs.MemFS) {
+func buildImages(t *testing.T) (images []*crashfs.FS) {
 	var flushGate sync.RWMutex
-	disk, writer := vfs.NewCrashableMem(), &sequenceWriter{t: t}
+	disk, writer := crashfs.NewFS(), &sequenceWriter{t: t}
 	gated := errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind == errorfs.OpCreate && strings.HasSuffix(operation.Path, ".sst") {
 			flushGate.RLock()
@@ -166,7 +168,7 @@ func TestDamagedFileIsDetectedOrLeavesNoGap(t *testing.T) {
 	}
 }
 
-func checkFileDamages(t *testing.T, image *vfs.MemFS, olderImages []*vfs.MemFS, name string, expectedCount int, hasInventory bool) {
+func checkFileDamages(t *testing.T, image *crashfs.FS, olderImages []*crashfs.FS, name string, expectedCount int, hasInventory bool) {
 	var older [][]byte
 	for _, olderImage := range olderImages {
 		if slices.Contains(listFiles(t, olderImage, ""), name) {
@@ -202,7 +204,7 @@ func TestOlderManifestMarkerIsDetected(t *testing.T) {
 // The tables differ only in one key, so each block of one is valid at the same offset of the other.
 func TestTableWithTheContentOfAnotherIsDamage(t *testing.T) {
 	for _, isOpen := range []bool{true, false} {
-		disk := vfs.NewCrashableMem()
+		disk := crashfs.NewFS()
 		e, err := openTestEngine(disk, func(err error) { t.Error(err) })
 		require.NoError(t, err)
 		var contents [][]byte
@@ -245,38 +247,20 @@ func TestFailedReadAtOpenIsDamageUnlessItsCauseIsHarmless(t *testing.T) {
 	}
 }
 
-// cloneSafeFS excludes CrashClone, which deadlocks with the recursive locks in ReuseForWrite and Link of vfs.MemFS.
-type cloneSafeFS struct {
-	vfs.FS
-	mutex *sync.Mutex
-}
-
-func (l cloneSafeFS) ReuseForWrite(oldPath, newPath string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.FS.ReuseForWrite(oldPath, newPath, category)
-}
-
-func (l cloneSafeFS) Link(oldPath, newPath string) error {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.FS.Link(oldPath, newPath)
-}
-
 // The disk is copied before every write of a store's creation, flushes, ingestions and restarts, with none,
 // some or all of the unsynced data. Some copies are then interrupted again while they open.
 func TestCrashIsNeverMistakenForDamage(t *testing.T) {
 	t.Parallel()
 	type crashImage struct {
-		disk        *vfs.MemFS
+		disk        *crashfs.FS
 		syncedCount int
 	}
 	var mutex sync.Mutex
 	var images []crashImage
 	var syncedCount atomic.Int64
 	random := rand.New(rand.NewPCG(1, 0))
-	recordCrashes := func(disk *vfs.MemFS) vfs.FS {
-		return errorfs.Wrap(cloneSafeFS{disk, &mutex}, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+	recordCrashes := func(disk *crashfs.FS) vfs.FS {
+		return errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 			if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && operation.Kind != errorfs.OpFileWriteAt {
 				mutex.Lock()
 				defer mutex.Unlock()
@@ -286,7 +270,7 @@ func TestCrashIsNeverMistakenForDamage(t *testing.T) {
 			return nil
 		}))
 	}
-	disk, writer := recordCrashes(vfs.NewCrashableMem()), &sequenceWriter{t: t}
+	disk, writer := recordCrashes(crashfs.NewFS()), &sequenceWriter{t: t}
 	for _, flushCount := range []int{0, 3, 0, 2} {
 		e, err := openTestEngine(disk, func(err error) { t.Error(err) })
 		require.NoError(t, err)
@@ -323,7 +307,7 @@ func TestCrashIsNeverMistakenForDamage(t *testing.T) {
 func TestLossOfAShortWALIsDetectedWithoutACurrentInventory(t *testing.T) {
 	for _, hasFlushed := range []bool{false, true} {
 		var flushGate sync.RWMutex
-		disk, writer := vfs.NewCrashableMem(), &sequenceWriter{t: t}
+		disk, writer := crashfs.NewFS(), &sequenceWriter{t: t}
 		gated := errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 			if operation.Kind == errorfs.OpCreate && strings.HasSuffix(operation.Path, ".sst") {
 				flushGate.RLock()

@@ -9,10 +9,10 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/crashfs"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -33,9 +33,9 @@ type modelRun struct {
 	voterCount int
 	keys       []keys.RangeKey
 	// images has the disk images of each node.
-	images [][]*vfs.MemFS
+	images [][]*crashfs.FS
 	// tierImages has images of all nodes, each set from one instant.
-	tierImages []map[int]*vfs.MemFS
+	tierImages []map[int]*crashfs.FS
 	// witnessImages has the former states of unreliableWitness.
 	witnessImages      []*simulatedWitness
 	mayEnableNumbering bool
@@ -60,7 +60,7 @@ func runSchedule(seed uint64, defect recoveryDefect, coverage *modelCoverage) an
 	voterCount := 3 + 2*int(seed%2)
 	m := &modelRun{simulation: newSimulation(seed, voterCount+1), voterCount: voterCount}
 	m.defect, m.coverage, m.hasFixedVictim = defect, coverage, seed%8 < 2
-	m.images, m.victims = make([][]*vfs.MemFS, len(m.nodes)), []int{0, 1}[:voterCount/2]
+	m.images, m.victims = make([][]*crashfs.FS, len(m.nodes)), []int{0, 1}[:voterCount/2]
 	if m.hasFixedVictim {
 		m.victims = []int{0}
 	}

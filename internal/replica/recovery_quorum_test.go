@@ -3,9 +3,9 @@ package replica
 import (
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/crashfs"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -13,8 +13,8 @@ import (
 // recoveryTestTicks is enough for any recovery and election that can finish.
 const recoveryTestTicks = 50
 
-func (s *simulation) takeImages(indexes ...int) map[int]*vfs.MemFS {
-	images := map[int]*vfs.MemFS{}
+func (s *simulation) takeImages(indexes ...int) map[int]*crashfs.FS {
+	images := map[int]*crashfs.FS{}
 	for _, index := range indexes {
 		images[index] = s.nodes[index].takeImage()
 	}
@@ -22,7 +22,7 @@ func (s *simulation) takeImages(indexes ...int) map[int]*vfs.MemFS {
 }
 
 // restartNodes restarts each node from its image, or from its disk if it has none. Undelivered batches are lost.
-func (s *simulation) restartNodes(images map[int]*vfs.MemFS, indexes ...int) {
+func (s *simulation) restartNodes(images map[int]*crashfs.FS, indexes ...int) {
 	s.inFlight = nil
 	for _, index := range indexes {
 		if image := images[index]; image != nil {
@@ -101,7 +101,7 @@ func TestReportsFromSuccessiveRestoresDoNotFormQuorum(t *testing.T) {
 	requireDefectViolatesSafety(t, 5, 5, defectNoBootComparison, func(s *simulation, key keys.RangeKey) {
 		images := s.takeImages(0, 1, 2)
 		require.True(t, s.writeAmong(key, 1, 0, 2).isSuccess())
-		s.restartNodes(map[int]*vfs.MemFS{0: images[0], 2: images[2]}, 0, 1, 2)
+		s.restartNodes(map[int]*crashfs.FS{0: images[0], 2: images[2]}, 0, 1, 2)
 		s.isRequestLost = func(from, to int, request *pb.RecoveryRequest) bool {
 			return from != 0 || to == 1 && request.FenceTerm != 0
 		}
@@ -170,7 +170,7 @@ func TestConfirmedDiskDoesNotWaitForReportedPosition(t *testing.T) {
 func TestRestartOfFiveDoesNotWaitForReplacedStore(t *testing.T) {
 	requireScriptPasses(t, 5, 5, func(s *simulation, key keys.RangeKey) {
 		images := s.takeImages(0)
-		images[2] = vfs.NewCrashableMem()
+		images[2] = crashfs.NewFS()
 		require.True(t, s.writeAmong(key, 1, 0, 2).isSuccess())
 		s.restartNodes(images, s.listAll()...)
 		require.False(t, s.tryWriteAmong(key, 0, 2, 3, 4))

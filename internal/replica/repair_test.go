@@ -5,9 +5,9 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/crashfs"
 	"github.com/rangestore/rangestore/internal/keys"
 )
 
@@ -37,7 +37,7 @@ func TestModelCheckWithDamagedReplicas(t *testing.T) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			m := &modelRun{simulation: newSimulation(seed, 4), voterCount: 3, victims: []int{0}, hasFixedVictim: true, coverage: &modelCoverage{}}
-			m.images, m.keys = make([][]*vfs.MemFS, len(m.nodes)), []keys.RangeKey{makeTestKey(0), makeTestKey(1), makeTestKey(2)}
+			m.images, m.keys = make([][]*crashfs.FS, len(m.nodes)), []keys.RangeKey{makeTestKey(0), makeTestKey(1), makeTestKey(2)}
 			events := []func(*simulatedNode, keys.RangeKey){
 				m.writeKey, m.writeKey, m.writeKey, m.readKey, m.damageReplica, m.damageReplica, m.startRandomCampaign, m.crashNodes,
 				m.advanceTicks, m.advanceTicks, m.dropOrDuplicateBatches, m.splitRange, m.changeVoters, m.transferLeadership,

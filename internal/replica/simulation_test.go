@@ -13,6 +13,7 @@ import (
 	"github.com/rangestore/rangestore/internal/admission"
 	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/crashfs"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/packed"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -104,7 +105,7 @@ type simulatedNode struct {
 	*Store
 	simulation *simulation
 	index      int
-	fs         *vfs.MemFS
+	fs         *crashfs.FS
 	// isDiskSlow leaves log writes queued.
 	isDiskSlow bool
 	// isRoundLong leaves bulk commands held.
@@ -148,7 +149,7 @@ func newSimulation(seed uint64, nodeCount int) *simulation {
 	s.witnessTier = newWitnessTier(seed)
 	s.pathRandom = rand.New(rand.NewPCG(seed, 2))
 	for index := range nodeCount {
-		node := &simulatedNode{simulation: s, index: index, fs: vfs.NewCrashableMem(), host: simulatedHost{}, otherHost: simulatedHost{}}
+		node := &simulatedNode{simulation: s, index: index, fs: crashfs.NewFS(), host: simulatedHost{}, otherHost: simulatedHost{}}
 		s.nodes = append(s.nodes, node)
 		node.openStore()
 	}
@@ -233,9 +234,9 @@ func checkSameValue[Key, Value comparable](values map[Key]Value, key Key, value 
 }
 
 // takeImage copies the durable state of the disk.
-func (n *simulatedNode) takeImage() *vfs.MemFS { return n.fs.CrashClone(vfs.CrashCloneCfg{}) }
+func (n *simulatedNode) takeImage() *crashfs.FS { return n.fs.CrashClone(vfs.CrashCloneCfg{}) }
 
-func (n *simulatedNode) restartFrom(image *vfs.MemFS) {
+func (n *simulatedNode) restartFrom(image *crashfs.FS) {
 	n.fs = image.CrashClone(vfs.CrashCloneCfg{})
 	requireNoError(n.Close())
 	n.openStore()
@@ -249,7 +250,7 @@ func (n *simulatedNode) restartStore() { n.restartFrom(n.fs) }
 // eraseDisk restarts the node as a new store of the same cluster.
 func (n *simulatedNode) eraseDisk() {
 	clusterID := n.clusterID.Load()
-	n.restartFrom(vfs.NewCrashableMem())
+	n.restartFrom(crashfs.NewFS())
 	requireNoError(n.SetClusterID(clusterID))
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/crashfs"
 	"github.com/rangestore/rangestore/internal/node"
 	"github.com/rangestore/rangestore/internal/rpc"
 	"github.com/rangestore/rangestore/internal/volumefile"
@@ -27,13 +28,13 @@ const (
 
 // disk is the file system of a machine. Exactly one field is set.
 type disk struct {
-	metadata *vfs.MemFS
+	metadata *crashfs.FS
 	storage  *volumefile.MemoryFS
 }
 
 func newDisk(isMetadata bool) disk {
 	if isMetadata {
-		return disk{metadata: vfs.NewCrashableMem()}
+		return disk{metadata: crashfs.NewFS()}
 	}
 	return disk{storage: volumefile.NewMemoryFS()}
 }

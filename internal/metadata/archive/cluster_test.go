@@ -18,6 +18,7 @@ import (
 	"github.com/rangestore/rangestore/internal/archivestore/archivetest"
 	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/crashfs"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/replica"
@@ -61,7 +62,7 @@ type acknowledgment struct {
 }
 
 type testNode struct {
-	fs       *vfs.MemFS
+	fs       *crashfs.FS
 	endpoint *rpctest.Endpoint
 	// store and writer keep their last values while the node is down.
 	store   atomic.Pointer[replica.Store]
@@ -84,7 +85,7 @@ func runCluster(t *testing.T, version clusterversion.Version, test func(*testClu
 		defer time.Sleep(time.Second) // Closed connections may be in their redial delay.
 		var voters []*pb.ReplicaDescriptor
 		for index := range 4 {
-			n := &testNode{fs: vfs.NewCrashableMem(), endpoint: &rpctest.Endpoint{}}
+			n := &testNode{fs: crashfs.NewFS(), endpoint: &rpctest.Endpoint{}}
 			c.startNode(n)
 			defer c.stopNode(n)
 			c.nodes, voters = append(c.nodes, n), append(voters, n.makeVoter())
