@@ -13,5 +13,5 @@ Raising the cluster's uptime to the range's was rejected, because the jump would
 
 **Test.** `TestSampleOfAReplacedTierStaysOutOfTheLog`.
 
-**Cost.** The leaders of a recovered cluster decode the time of each command. The replaced tier itself still serves behind its partition; see
-`TestKnownIssueReplacedTierServesBehindAPartition`.
+**Cost.** The leaders of a recovered cluster decode the time of each command. The replaced tier itself kept serving behind its partition, which was
+[a separate bug](replaced-tier-kept-serving.md), since fixed.

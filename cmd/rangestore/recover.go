@@ -13,9 +13,10 @@ import (
 )
 
 type recoverCommand struct {
-	SkipAbsentNodes bool `env:"-" help:"Do not wait for metadata nodes that do not answer. Their unarchived writes are lost."`
-	AcceptLoss      bool `env:"-" help:"Use the newest state that remains of an incomplete archive. All later writes are lost."`
-	adminFlags      `embed:""`
+	SkipAbsentNodes       bool     `env:"-" help:"Do not wait for metadata nodes that do not answer. Their unarchived writes are lost."`
+	AcceptLoss            bool     `env:"-" help:"Use the newest state that remains of an incomplete archive. All later writes are lost."`
+	DestroyedStorageNodes []string `env:"-" placeholder:"ADDRESS" help:"Storage nodes that need no fence. They must never start with their disks again."`
+	adminFlags            `embed:""`
 }
 
 func (c *recoverCommand) Run(ctx context.Context) error {
@@ -24,7 +25,7 @@ func (c *recoverCommand) Run(ctx context.Context) error {
 		return err
 	}
 	result, err := client.RecoverRanges(ctx, admin.RecoverOptions{SkipsAbsentNodes: c.SkipAbsentNodes, AcceptsLoss: c.AcceptLoss,
-		OnProgress: func(text string) { fmt.Fprintln(os.Stderr, text) }})
+		DestroyedAddresses: c.DestroyedStorageNodes, OnProgress: func(text string) { fmt.Fprintln(os.Stderr, text) }})
 	if err != nil && len(result.Ranges) == 0 {
 		return err
 	}

@@ -8,12 +8,13 @@ import (
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
-// rangeFailureFormats describes, by check code, a number of ranges that serve neither reads nor writes.
+// rangeFailureFormats describes, by check code, a number of ranges or nodes for which both reads and writes fail.
 var rangeFailureFormats = map[string]string{
 	"ranges_unavailable":        "ranges have no quorum (%d)",
 	"ranges_rolled_back":        "ranges were rolled back (%d)",
 	"ranges_unconfirmed":        "ranges await a majority with equal checksums (%d)",
 	"ranges_awaiting_witnesses": "ranges await the storage nodes after a restart (%d)",
+	"storage_quorum_lost":       "too many storage nodes are absent (%d)",
 }
 
 // minLostReplicaCount is the number of dead metadata nodes from which an unreported span counts as lost, not as a recent split.

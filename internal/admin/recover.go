@@ -39,6 +39,8 @@ type RecoverOptions struct {
 	SkipsAbsentNodes bool
 	// AcceptsLoss rebuilds a range although its newest archived state may be unreadable.
 	AcceptsLoss bool
+	// DestroyedAddresses is that field of rebuild.FenceOptions.
+	DestroyedAddresses []string
 	// OnProgress receives one line of text at a time.
 	OnProgress func(string)
 }
@@ -331,7 +333,7 @@ func (r *recovery) checkAbsentMetadataNodes(ctx context.Context) error {
 	}
 	if countSpans(r.spans, spanUnreachable) > 0 && !r.SkipsAbsentNodes {
 		return fmt.Errorf("ranges wait for metadata nodes that do not answer: %s\nStart them, with their disks or else with empty "+
-			"directories, and repeat the command. If they cannot return, make sure that they are stopped, and add --skip-absent-nodes: "+
+			"directories, and repeat the command. If they cannot return, add --skip-absent-nodes: "+
 			"the last writes that only they hold, normally those of a few seconds, are then lost", absent)
 	}
 	return nil

@@ -12,6 +12,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/metadata"
 	"github.com/rangestore/rangestore/internal/metadata/rebuild"
@@ -55,11 +56,21 @@ func (r *recovery) runRound(ctx context.Context, spans []keys.Span) error {
 	}
 	round, err := rebuild.FenceSpans(ctx, r.Transport, rebuild.FenceOptions{ClusterID: r.nodes.getClusterID(),
 		StorageAddresses: storageAddresses, IsMinority: !r.nodes.hasStorageMajority(),
+		SkipsMetadataNodes: r.SkipsAbsentNodes && r.tier.absentCount > 0, DestroyedAddresses: r.DestroyedAddresses,
 		MetadataAddresses: slices.Sorted(maps.Keys(r.tier.stores)), Spans: spans, CurrentRanges: r.tier.listDescriptorsOutside(spans)})
-	if err != nil {
+	if errors.Is(err, rebuild.ErrUnfencedQuorum) {
+		return makeRefusal(err.Error(), nil, "Start or reconnect them, and repeat the command. Name those that will never start with their "+
+			"disks again in --destroyed-storage-nodes ADDRESS,...")
+	} else if err != nil {
 		return err
 	}
 	r.epochs = append(r.epochs, round.Epoch)
+	if delay := time.Until(round.LeaseExpiry); delay > 0 {
+		r.reportProgress("Waiting %s for the lease of the skipped metadata nodes to expire.", delay.Round(time.Second))
+		if err := clock.WaitForDuration(ctx, delay); err != nil {
+			return err
+		}
+	}
 	plans, err := r.planAcceptedRanges(ctx, round.MakePlanRequest())
 	if err != nil {
 		return err

@@ -43,6 +43,7 @@ const testClusterID = 77
 // testCluster runs real controllers, members and state machines on one database that stands in for
 // Raft. It lives in a synctest bubble, so its time is simulated.
 type testCluster struct {
+	fakeGrantors
 	*testing.T
 	ctx   context.Context
 	tasks sync.WaitGroup
@@ -139,7 +140,8 @@ func newUninitializedCluster(t *testing.T, storedCommands ...*pb.SystemCommand) 
 		node := c.makeNode(&pb.NodeReport{Name: fmt.Sprint("metadata-", index), Role: pb.NodeRole_NODE_ROLE_METADATA, Address: replica.Address, StoreId: replica.StoreId,
 			Archive: &pb.ArchiveStatus{RangeCount: 1}})
 		node.index = index
-		node.controller = New(Options{Store: node, Clock: &node.clock, Logger: c.logger, Keyring: newTestKeyring(c.logger)})
+		node.controller = New(Options{Store: node, Clock: &node.clock, Logger: c.logger, Keyring: newTestKeyring(c.logger),
+			GrantLease: c.grantLease, ListDestroyedAddresses: c.listDestroyedAddresses})
 		node.controller.proposeObject, node.controller.queryObject = c.proposeObject, c.queryObject
 		node.controller.querySystem, node.controller.waitUntilArchived = c.querySystem, c.waitUntilArchived
 		node.controller.archiveRange = func(ctx context.Context, _ keys.RangeKey) (keys.RangeKey, error) {

@@ -35,10 +35,8 @@ func (t *term) publishContacts() {
 			contacts.DeadMetadataAddresses = append(contacts.DeadMetadataAddresses, node.Report.Address)
 		}
 	}
-	for _, node := range t.nodes.listNodes(pb.NodeRole_NODE_ROLE_STORAGE) {
-		if node.State != pb.NodeState_NODE_STATE_DECOMMISSIONED && t.GetClusterVersion() >= clusterversion.Third {
-			contacts.StorageNodes = append(contacts.StorageNodes, &pb.NamedAddress{Name: node.Report.Name, Address: node.Report.Address})
-		}
+	if t.GetClusterVersion() >= clusterversion.Third {
+		contacts.StorageNodes = makeStorageSet(t.ListStorageNodes()).Nodes
 	}
 	t.contacts.Store(&publishedContacts{contacts, membership.ComputeDigest(contacts)})
 }

@@ -44,6 +44,10 @@ type Options struct {
 	Meter *starvation.Meter
 	// CheckWitness fails unless the storage node at address has witnessed nothing that the system range lacks.
 	CheckWitness func(ctx context.Context, address string) error
+	// ListDestroyedAddresses returns the storage nodes that an operator has named as destroyed.
+	ListDestroyedAddresses func() []string
+	// GrantLease calls witness.GrantLease. If it is nil, the controller obtains no lease.
+	GrantLease func(ctx context.Context, address string, request *pb.TierLeaseRequest) (*pb.TierLease, error)
 	// WaitUntilArchived returns nil once the archive has everything that the range has applied.
 	WaitUntilArchived func(context.Context, *pb.RangeDescriptor) error
 	// AnnounceContacts sends contacts to a node that sends no heartbeats. It may block, and may be nil.
@@ -82,6 +86,9 @@ type Controller struct {
 	archiveRange      func(context.Context, keys.RangeKey) (endKey keys.RangeKey, err error)
 	newVolumePlanner  func(volumeplanner.Cluster, *pb.ClusterRecovery) volumePlanner
 
+	grantLease             func(context.Context, string, *pb.TierLeaseRequest) (*pb.TierLease, error)
+	listDestroyedAddresses func() []string
+
 	leadershipChanged chan struct{}
 	current           atomic.Pointer[term]
 }
@@ -91,7 +98,7 @@ func New(options Options) *Controller {
 	return &Controller{
 		store: options.Store, clock: options.Clock, logger: options.Logger, announceContacts: options.AnnounceContacts,
 		querySystem: options.Metadata.QuerySystem, waitUntilArchived: options.WaitUntilArchived, archiveRange: options.Metadata.WaitUntilArchived,
-		keyring: options.Keyring, meter: options.Meter,
+		keyring: options.Keyring, meter: options.Meter, grantLease: options.GrantLease, listDestroyedAddresses: options.ListDestroyedAddresses,
 		proposeObject: options.Metadata.Propose, queryObject: options.Metadata.Query, checkWitness: options.CheckWitness,
 		changeRange: func(ctx context.Context, address string, request *pb.ChangeRangeRequest) error {
 			_, err := rpc.ChangeRange.Call(ctx, options.Client, address, request)

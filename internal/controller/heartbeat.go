@@ -3,6 +3,7 @@ package controller
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -23,6 +24,8 @@ type confirmedState struct {
 	recovery *pb.ClusterRecovery
 	// config is nil until the cluster is initialized.
 	config *pb.ClusterConfig
+	// nodeRecords is set only for runWithNodeRecords, and is its to modify.
+	nodeRecords []*pb.NodeRecord
 }
 
 // readRounds lets all requests that arrive before a read begins share it.
@@ -95,6 +98,11 @@ func (t *term) loadConfirmedState(view statemachine.View) error {
 			return err
 		}
 	}
+	if t.lease.needsRecords.Load() {
+		if next.nodeRecords, err = systemstate.ReadNodes(view); err != nil {
+			return err
+		}
+	}
 	t.confirmed.Store(next)
 	return nil
 }
@@ -113,16 +121,18 @@ func (t *term) handleHeartbeat(ctx context.Context, heartbeat *pb.Heartbeat) (*p
 	if err := t.checkNewWitness(ctx, heartbeat.Node); err != nil {
 		return nil, err
 	}
-	admission, err := t.nodes.admitHeartbeat(heartbeat)
-	if err != nil {
-		return nil, err
-	}
+	var admission admission
 	needsRepeat := false
-	if admission.isLatest {
-		t.directory.mergeReports(heartbeat.ChangedRanges, heartbeat.Node.StoreId)
-		needsRepeat = t.recordClockReport(heartbeat)
-	}
-	if err := t.storeRegistration(admission); err != nil {
+	if err := t.guardRegistration(ctx, heartbeat.Node, func() (err error) {
+		if admission, err = t.nodes.admitHeartbeat(heartbeat); err != nil {
+			return err
+		}
+		if admission.isLatest {
+			t.directory.mergeReports(heartbeat.ChangedRanges, heartbeat.Node.StoreId)
+			needsRepeat = t.recordClockReport(heartbeat)
+		}
+		return t.storeRegistration(admission)
+	}); err != nil {
 		return nil, err
 	}
 	if needsRepeat {
@@ -140,7 +150,7 @@ func (t *term) handleHeartbeat(ctx context.Context, heartbeat *pb.Heartbeat) (*p
 	}
 	response := &pb.HeartbeatResponse{
 		ClusterId: t.clusterID, ControllerId: t.id, State: admission.state,
-		Sample: confirmed.sample, SampleAgeUs: t.getTime(confirmed.sample).ElapsedUs,
+		Sample: confirmed.sample, SampleAgeUs: t.getTime(confirmed.sample).ElapsedUs, TierLease: t.shareTierLease(),
 	}
 	if published := t.contacts.Load(); heartbeat.ContactsDigest != published.digest || heartbeat.ConfigVersion == 0 {
 		response.Contacts = published.contacts
@@ -155,6 +165,23 @@ func (t *term) handleHeartbeat(ctx context.Context, heartbeat *pb.Heartbeat) (*p
 	}
 	t.addExclusions(response, heartbeat.Node, receivedAt)
 	return response, nil
+}
+
+// guardRegistration calls register, through changeStorageSet if report can add, move or displace a storage node.
+func (t *term) guardRegistration(ctx context.Context, report *pb.NodeReport, register func() error) error {
+	if !t.nodes.mayChangeStorageSet(report) {
+		return register()
+	}
+	return t.changeStorageSet(ctx, func(records []*pb.NodeRecord) []*pb.NodeRecord {
+		records = slices.DeleteFunc(records, func(record *pb.NodeRecord) bool {
+			return record.Report.Address == report.Address && record.Report.Name != report.Name
+		})
+		if record := findNodeRecord(records, report.Name); record != nil {
+			record.Report = report
+			return records
+		}
+		return append(records, &pb.NodeRecord{Report: report})
+	}, register)
 }
 
 func (t *term) storeRegistration(admission admission) error {

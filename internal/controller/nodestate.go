@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"context"
 	"errors"
 	"sync"
 	"time"
@@ -78,7 +79,7 @@ func (t *term) findAwaitedNode(role pb.NodeRole) string {
 // storeNodeState reads the states back, because a replayed outcome need not be the current state.
 // The caller holds nodeStateMutex.
 func (t *term) storeNodeState(change *pb.SetNodeState, requestID []byte) error {
-	if _, err := t.proposeCommand(&pb.SystemCommand{RequestId: requestID, Operation: &pb.SystemCommand_SetNodeState{SetNodeState: change}}); err != nil {
+	if err := t.proposeNodeState(change, requestID); err != nil {
 		return err
 	}
 	if change.DiskId != 0 {
@@ -96,6 +97,39 @@ func (t *term) storeNodeState(change *pb.SetNodeState, requestID []byte) error {
 		t.cancel(err)
 	}
 	return err
+}
+
+func (t *term) proposeNodeState(change *pb.SetNodeState, requestID []byte) error {
+	propose := func() error {
+		_, err := t.proposeCommand(&pb.SystemCommand{RequestId: requestID, Operation: &pb.SystemCommand_SetNodeState{SetNodeState: change}})
+		return err
+	}
+	node, err := t.nodes.getNode(change.Name)
+	if err != nil || change.DiskId != 0 || node.Report.Role != pb.NodeRole_NODE_ROLE_STORAGE ||
+		(node.State == pb.NodeState_NODE_STATE_DECOMMISSIONED) == (change.State == pb.NodeState_NODE_STATE_DECOMMISSIONED) {
+		return propose()
+	}
+	// The status waits for nodeStateMutex, so no round begins that is expected to time out.
+	if addresses := t.lease.silentAddresses.Load(); addresses != nil {
+		return makeStorageSetError(*addresses)
+	}
+	ctx, cancel := context.WithTimeout(t.ctx, leaseRenewalAge)
+	defer cancel()
+	return t.changeStorageSet(ctx, func(records []*pb.NodeRecord) []*pb.NodeRecord {
+		if record := findNodeRecord(records, change.Name); record != nil {
+			record.State = change.State
+		}
+		return records
+	}, propose)
+}
+
+func findNodeRecord(records []*pb.NodeRecord, name string) *pb.NodeRecord {
+	for _, record := range records {
+		if record.Report.Name == name {
+			return record
+		}
+	}
+	return nil
 }
 
 func (t *term) removeNode(name string) error {

@@ -146,6 +146,19 @@ func (r *registry) admitHeartbeat(heartbeat *pb.Heartbeat) (admission, error) {
 	return result, nil
 }
 
+// mayChangeStorageSet reports whether the registration of report can change the result of makeStorageSet.
+func (r *registry) mayChangeStorageSet(report *pb.NodeReport) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	current := r.byName[report.Name]
+	if current != nil && current.registration.GetRole() == report.Role && current.registration.GetAddress() == report.Address &&
+		current.registration.GetFailureDomain() == report.FailureDomain {
+		return false
+	}
+	return report.Role == pb.NodeRole_NODE_ROLE_STORAGE || slices.ContainsFunc([]*node{current, r.byAddress[report.Address]},
+		func(holder *node) bool { return holder != nil && holder.report.Role == pb.NodeRole_NODE_ROLE_STORAGE })
+}
+
 func (n *node) getTakeoverSilence(successor *pb.NodeReport) time.Duration {
 	isSameAddress := n.report.Address == successor.Address
 	switch {

@@ -25,6 +25,7 @@ func (t *term) getStatus() *pb.ClusterStatus {
 	var checks checkList
 	status.RangeRedundancy = checks.checkRanges(topology, t.ranges)
 	checks.checkVolumes(status.Volumes)
+	checks.checkTierLease(&t.lease)
 	checks.checkLeaderSpace(status.Nodes, topology.Ranges)
 	checks.checkDiskDrains(status.Volumes)
 	checks.checkPlacement(status, topology)
@@ -104,6 +105,8 @@ func (t *term) checkSafeToStop(name string) (*pb.StopSafety, error) {
 	case pb.NodeRole_NODE_ROLE_STORAGE:
 		if err := t.volumes.CheckStop(node.Report.Address); err != nil {
 			checks.addFinding(checkDataUnderReplicated, 1, "%s", object.EncodeError(err).Message)
+		} else if t.usesTierLease() && node.IsLive && node.State != pb.NodeState_NODE_STATE_DECOMMISSIONED {
+			checks.checkQuorumWithout(t.ListStorageNodes(), node.Report.Address)
 		}
 	}
 	results := checks.getResults()

@@ -17,6 +17,7 @@ import (
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/statemachine"
 	"github.com/rangestore/rangestore/internal/systemstate"
+	"github.com/rangestore/rangestore/internal/wakeup"
 )
 
 // term is one period in which a Controller is active, with all its in-memory state.
@@ -42,6 +43,7 @@ type term struct {
 	ranges     *rangeplanner.Planner
 	volumes    volumePlanner
 	buckets    bucketQueues
+	lease      tierLease
 	// isTimeUnreconciled is that field of pb.ClusterRecovery. The term ends when it is cleared.
 	isTimeUnreconciled bool
 	// passSlot is held during a reconciliation pass.
@@ -70,7 +72,7 @@ func startTerm(ctx context.Context, controller *Controller) *term {
 		Controller: controller, id: object.NewRandomID(), startedAt: time.Now(), ranges: rangeplanner.New(),
 		loaded: make(chan struct{}), sampled: make(chan struct{}), readingArrived: make(chan struct{}, 1),
 		reads: readRounds{requested: make(chan struct{}, 1)}, removalStarts: make(map[string]removalStart),
-		passSlot: make(chan struct{}, 1),
+		passSlot: make(chan struct{}, 1), lease: tierLease{renewalDue: wakeup.NewSignal(), roundSlot: make(chan struct{}, 1)},
 	}
 	t.ctx, t.cancel = context.WithCancelCause(ctx)
 	t.startTask(func() {
@@ -121,6 +123,7 @@ func (t *term) loadState() error {
 	close(t.loaded)
 	t.logger.Info("controller term began", "controller_id", formatID(t.id), "pending_bucket_changes", len(pendingChanges))
 	t.startTask(t.runReadRounds)
+	t.startTask(t.runLeaseRenewals)
 	t.startTask(t.runSampler)
 	t.startTask(t.runContactPublisher)
 	t.startTask(t.runPlanners)

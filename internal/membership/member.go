@@ -8,7 +8,7 @@
 //  2. The node accepts nothing from a cluster, and is not registered there, until OnClusterID has
 //     accepted the cluster's ID.
 //  3. An access key is served only from a configuration that was current less than maxConfigAge ago,
-//     and whose cluster version this build supports.
+//     and whose cluster version this build supports. From cluster version 4 that also takes a witness.Lease.
 package membership
 
 import (
@@ -24,6 +24,7 @@ import (
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/starvation"
 	"github.com/rangestore/rangestore/internal/wakeup"
+	"github.com/rangestore/rangestore/internal/witness"
 )
 
 // HeartbeatInterval is the time between two heartbeats, unless one is requested earlier.
@@ -96,6 +97,7 @@ type snapshot struct {
 	contacts       *pb.Contacts
 	contactsDigest uint32
 	settledUptime  int64
+	tierLease      *witness.Lease
 	// confirmedAt is a local monotonic time at or after which config was current.
 	confirmedAt time.Duration
 	// refusal is the error of OnClusterID.
@@ -238,6 +240,11 @@ func (m *Member) acceptResponse(response *pb.HeartbeatResponse, requestedAt cloc
 	}
 	next.state, next.confirmedAt, next.refusal = response.State, requestedAt.Monotonic, nil
 	next.settledUptime = response.Sample.SettledUptimeUs
+	// A new controller has no lease yet.
+	lease := witness.NewLease(m.options.Clock, requestedAt, response.TierLease)
+	if lease.GetRemainingDuration() > 0 {
+		next.tierLease = lease
+	}
 	if response.Contacts != nil {
 		next.contacts, next.contactsDigest = response.Contacts, ComputeDigest(response.Contacts)
 	}
@@ -344,16 +351,19 @@ func (m *Member) yieldToHeartbeat(ctx context.Context) {
 func (m *Member) GetAccessKey(ctx context.Context, id string) (*pb.AccessKey, error) {
 	m.yieldToHeartbeat(ctx)
 	latest, calledAt := m.latest.Load(), m.options.Clock.GetMonotonic()
-	if key := latest.accessKeys[id]; key != nil && calledAt-latest.confirmedAt < maxConfigAge {
+	if key := latest.accessKeys[id]; key != nil && calledAt-latest.confirmedAt < maxConfigAge && !latest.lacksTierLease() {
 		return key, nil
 	}
 	m.SendHeartbeatSoon()
 	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 	defer cancel()
 	latest, err := m.waitForSnapshot(ctx, func(s *snapshot) bool {
-		return s.config != nil && (s.confirmedAt >= calledAt || s.accessKeys[id] != nil && calledAt-s.confirmedAt < maxConfigAge)
+		return s.config != nil && !s.lacksTierLease() &&
+			(s.confirmedAt >= calledAt || s.accessKeys[id] != nil && calledAt-s.confirmedAt < maxConfigAge)
 	})
-	if err != nil {
+	if err != nil && m.IsReady() && m.latest.Load().lacksTierLease() {
+		return nil, errNoTierLease
+	} else if err != nil {
 		return nil, object.NewError(object.ServiceUnavailable, "the controller has not confirmed the access keys: %v", err)
 	}
 	if key := latest.accessKeys[id]; key != nil {

@@ -52,6 +52,7 @@ func (s *service) executeCommands(request *pb.CommandBatch, _ buffer.Slice, repl
 	}
 	commands, arrivedAt := make([]batchedCommand, count), time.Now()
 	batch.waitingCount, batch.unsent.Results = len(commands), make([]byte, 0, 4*count)
+	batch.unsent.Generations = make([]uint64, 0, count)
 	for index := range commands {
 		label, key, body := readCommand(&input, arrivedAt)
 		label.Class, commands[index] = reply.GetLabel().Class, batchedCommand{batch, uint32(index), key}
@@ -73,12 +74,12 @@ func (c *batchedCommand) ReceiveResult(result []byte, err error) {
 			failure.Error = object.EncodeError(err)
 		}
 	}
-	b.addResult(c.index, result, failure)
+	b.addResult(c.index, result, b.service.Store.GetGeneration(c.key), failure)
 	b.service.contention.unlockKey(c.key)
 }
 
 // addResult sends under the mutex, so that the final response is the last one.
-func (b *commandBatch) addResult(index uint32, result []byte, failure *pb.CommandFailure) {
+func (b *commandBatch) addResult(index uint32, result []byte, generation uint64, failure *pb.CommandFailure) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	wasEmpty := b.isEmpty()
@@ -86,6 +87,7 @@ func (b *commandBatch) addResult(index uint32, result []byte, failure *pb.Comman
 		b.unsent.Failures = append(b.unsent.Failures, failure)
 	} else {
 		b.unsent.Results = packed.AppendField(binary.AppendUvarint(b.unsent.Results, uint64(index)), result)
+		b.unsent.Generations = append(b.unsent.Generations, generation)
 	}
 	switch b.waitingCount--; {
 	case b.waitingCount == 0:
@@ -114,5 +116,5 @@ func (b *commandBatch) sendDelayedResults() {
 
 func (b *commandBatch) sendPartialResults() {
 	b.reply.SendPartial(&b.unsent)
-	b.unsent.Results, b.unsent.Failures = b.unsent.Results[:0], nil
+	b.unsent.Results, b.unsent.Generations, b.unsent.Failures = b.unsent.Results[:0], b.unsent.Generations[:0], nil
 }

@@ -74,7 +74,7 @@ func TestSlowCommandDelaysTheOthersOfItsBatchOnlyBriefly(t *testing.T) {
 				func(response *pb.CommandResults, _ buffer.Slice, _ error) { responses <- response.GetResults() })
 			for index, expected := range []time.Duration{expectedDelay, expectedDelay, 0} {
 				start := time.Now()
-				batch.addResult(uint32(index), []byte("a"), nil)
+				batch.addResult(uint32(index), []byte("a"), 0, nil)
 				require.Equal(t, []byte{byte(index), 1, 'a'}, <-responses)
 				require.Equal(t, expected, time.Since(start))
 			}

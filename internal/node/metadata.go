@@ -97,7 +97,7 @@ func (n *Node) startMetadata(options MetadataOptions) error {
 		Controller: n.metadata, Cluster: n.member, GetArchivedProgress: m.archiver.GetArchivedProgress, Logger: logger})
 	control := controller.New(controller.Options{Store: store, Metadata: n.metadata, Client: n.client, Clock: n.options.Clock, Logger: logger,
 		Meter: n.meter, AnnounceContacts: n.announceContacts, Keyring: n.keyring, CheckWitness: m.witnessed.CheckWitness,
-		WaitUntilArchived: m.archiver.WaitUntilArchived})
+		WaitUntilArchived: m.archiver.WaitUntilArchived, GrantLease: n.requestTierLease, ListDestroyedAddresses: store.GetBoot().ListDestroyedAddresses})
 	m.control.Store(control)
 	control.NotifyLeadershipChange()
 	n.registerMetadataServices(m)
@@ -165,6 +165,9 @@ func (n *Node) joinAsMetadataNode(m *metadataComponents) {
 	store, identity := m.store, m.store.GetIdentity()
 	n.joinCluster(membership.Options{
 		ListRanges: store.ListReplicas, OnNewerRanges: store.LearnDescriptors,
+		OnResponse: func(response *pb.HeartbeatResponse, _ time.Duration) {
+			store.LearnFences(response.TierLease.GetFences())
+		},
 		OnConfig: func(config *pb.ClusterConfig) {
 			store.SetClusterVersion(config.ClusterVersion)
 			store.SetRangeMaxSize(config.Settings.RangeMaxSize)
@@ -187,6 +190,10 @@ func (n *Node) getRecoveredTime() *pb.CommandTime {
 		return nil
 	}
 	return n.member.GetTime()
+}
+
+func (n *Node) requestTierLease(ctx context.Context, address string, request *pb.TierLeaseRequest) (*pb.TierLease, error) {
+	return witness.GrantLease.Call(ctx, n.client, address, request)
 }
 
 func (n *Node) sendArchiveAudit(ctx context.Context, request *pb.ArchiveAuditRequest) (*pb.ArchiveAuditResponse, error) {

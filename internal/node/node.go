@@ -26,6 +26,7 @@ import (
 	"github.com/rangestore/rangestore/internal/diskerror"
 	"github.com/rangestore/rangestore/internal/gateway"
 	"github.com/rangestore/rangestore/internal/keyring"
+	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/membership"
 	"github.com/rangestore/rangestore/internal/metadataclient"
 	"github.com/rangestore/rangestore/internal/mountpoint"
@@ -191,10 +192,14 @@ func (n *Node) openListener(purpose, address string) (net.Listener, error) {
 func (n *Node) joinCluster(options membership.Options, addToReport func(*pb.NodeReport), storeClusterID func(uint64) error) {
 	options.Metadata, options.Clock, options.Logger = n.metadata, n.options.Clock, n.options.Logger
 	options.OnContacts, options.Meter = n.metadata.SetContacts, n.meter
+	onResponse := options.OnResponse
 	options.OnResponse = func(response *pb.HeartbeatResponse, roundTrip time.Duration) {
 		// A recovery raises the version of the configuration to its epoch.
 		n.metadata.SetRebuildEpoch(witness.GetRebuildEpoch(response.Config.GetVersion()))
 		n.slowNodes.HandleResponse(response, roundTrip)
+		if onResponse != nil {
+			onResponse(response, roundTrip)
+		}
 	}
 	options.Report = func() *pb.NodeReport {
 		report := &pb.NodeReport{Name: n.options.Name, Role: n.role, Address: n.address, AdminUrl: n.adminURL,
@@ -236,6 +241,10 @@ func (n *Node) joinCluster(options membership.Options, addToReport func(*pb.Node
 		}
 	}
 	n.member = membership.New(options)
+	n.metadata.SetAnswerCheck(func(key keys.RangeKey, generation uint64, needsLease bool) error {
+		// A metadata node has no gateway.
+		return n.member.CheckAnswer(key, generation, needsLease && n.role != pb.NodeRole_NODE_ROLE_METADATA)
+	})
 	n.metrics.MustRegister(n.member.ListCollectors()...)
 }
 

@@ -105,9 +105,11 @@ func (x *Contacts) GetDeadMetadataAddresses() []string {
 }
 
 type NamedAddress struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Address string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	// Only for a storage node. Empty means that the node is its own failure domain.
+	FailureDomain string `protobuf:"bytes,3,opt,name=failure_domain,json=failureDomain,proto3" json:"failure_domain,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -156,6 +158,13 @@ func (x *NamedAddress) GetAddress() string {
 	return ""
 }
 
+func (x *NamedAddress) GetFailureDomain() string {
+	if x != nil {
+		return x.FailureDomain
+	}
+	return ""
+}
+
 var File_contacts_proto protoreflect.FileDescriptor
 
 const file_contacts_proto_rawDesc = "" +
@@ -168,10 +177,11 @@ const file_contacts_proto_rawDesc = "" +
 	"\x0fsystem_location\x18\x02 \x01(\v2\x19.rangestore.RangeLocationR\x0esystemLocation\x12-\n" +
 	"\x12metadata_addresses\x18\x03 \x03(\tR\x11metadataAddresses\x12=\n" +
 	"\rstorage_nodes\x18\x04 \x03(\v2\x18.rangestore.NamedAddressR\fstorageNodes\x126\n" +
-	"\x17dead_metadata_addresses\x18\x05 \x03(\tR\x15deadMetadataAddresses\"<\n" +
+	"\x17dead_metadata_addresses\x18\x05 \x03(\tR\x15deadMetadataAddresses\"c\n" +
 	"\fNamedAddress\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddressB.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12%\n" +
+	"\x0efailure_domain\x18\x03 \x01(\tR\rfailureDomainB.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
 
 var (
 	file_contacts_proto_rawDescOnce sync.Once

@@ -537,7 +537,9 @@ type RangeResponse struct {
 	IsRedirect bool             `protobuf:"varint,2,opt,name=is_redirect,json=isRedirect,proto3" json:"is_redirect,omitempty"`
 	Hints      []*RangeLocation `protobuf:"bytes,3,rep,name=hints,proto3" json:"hints,omitempty"`
 	// With is_redirect: the live replicas differ and form no majority, so a prompt retry cannot succeed.
-	IsDiverged    bool `protobuf:"varint,15,opt,name=is_diverged,json=isDiverged,proto3" json:"is_diverged,omitempty"`
+	IsDiverged bool `protobuf:"varint,15,opt,name=is_diverged,json=isDiverged,proto3" json:"is_diverged,omitempty"`
+	// With body: the generation of the range at the answering node. Callers rely on it from cluster version 4.
+	Generation    uint64 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -600,6 +602,13 @@ func (x *RangeResponse) GetIsDiverged() bool {
 	return false
 }
 
+func (x *RangeResponse) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
 // CommandBatch is the commands of one class that a caller has for one node. It requires cluster version 3.
 type CommandBatch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -651,8 +660,10 @@ func (x *CommandBatch) GetCommands() []byte {
 type CommandResults struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// For each command with a result: its index as a varint, then the result with a varint length.
-	Results       []byte            `protobuf:"bytes,1,opt,name=results,proto3" json:"results,omitempty"`
-	Failures      []*CommandFailure `protobuf:"bytes,2,rep,name=failures,proto3" json:"failures,omitempty"`
+	Results  []byte            `protobuf:"bytes,1,opt,name=results,proto3" json:"results,omitempty"`
+	Failures []*CommandFailure `protobuf:"bytes,2,rep,name=failures,proto3" json:"failures,omitempty"`
+	// RangeResponse.generation for each element of results.
+	Generations   []uint64 `protobuf:"varint,3,rep,packed,name=generations,proto3" json:"generations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -697,6 +708,13 @@ func (x *CommandResults) GetResults() []byte {
 func (x *CommandResults) GetFailures() []*CommandFailure {
 	if x != nil {
 		return x.Failures
+	}
+	return nil
+}
+
+func (x *CommandResults) GetGenerations() []uint64 {
+	if x != nil {
+		return x.Generations
 	}
 	return nil
 }
@@ -1101,19 +1119,23 @@ const file_range_proto_rawDesc = "" +
 	"\fRangeRequest\x12+\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x17.rangestore.RequestKindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x12\n" +
-	"\x04body\x18\x03 \x01(\fR\x04body\"\x96\x01\n" +
+	"\x04body\x18\x03 \x01(\fR\x04body\"\xb6\x01\n" +
 	"\rRangeResponse\x12\x12\n" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12\x1f\n" +
 	"\vis_redirect\x18\x02 \x01(\bR\n" +
 	"isRedirect\x12/\n" +
 	"\x05hints\x18\x03 \x03(\v2\x19.rangestore.RangeLocationR\x05hints\x12\x1f\n" +
 	"\vis_diverged\x18\x0f \x01(\bR\n" +
-	"isDiverged\"*\n" +
+	"isDiverged\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x04 \x01(\x04R\n" +
+	"generation\"*\n" +
 	"\fCommandBatch\x12\x1a\n" +
-	"\bcommands\x18\x01 \x01(\fR\bcommands\"b\n" +
+	"\bcommands\x18\x01 \x01(\fR\bcommands\"\x84\x01\n" +
 	"\x0eCommandResults\x12\x18\n" +
 	"\aresults\x18\x01 \x01(\fR\aresults\x126\n" +
-	"\bfailures\x18\x02 \x03(\v2\x1a.rangestore.CommandFailureR\bfailures\"\x86\x01\n" +
+	"\bfailures\x18\x02 \x03(\v2\x1a.rangestore.CommandFailureR\bfailures\x12 \n" +
+	"\vgenerations\x18\x03 \x03(\x04R\vgenerations\"\x86\x01\n" +
 	"\x0eCommandFailure\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x125\n" +
 	"\bredirect\x18\x02 \x01(\v2\x19.rangestore.RangeResponseR\bredirect\x12'\n" +

@@ -102,9 +102,13 @@ type WitnessFenceResponse struct {
 	// The highest epoch of any mark or fence before the request. The fences are stored only if theirs is higher.
 	HighestEpoch uint64 `protobuf:"varint,1,opt,name=highest_epoch,json=highestEpoch,proto3" json:"highest_epoch,omitempty"`
 	// The progress that the node has witnessed.
-	Marks         []*Mark `protobuf:"bytes,2,rep,name=marks,proto3" json:"marks,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Marks []*Mark `protobuf:"bytes,2,rep,name=marks,proto3" json:"marks,omitempty"`
+	// The sets from which a controller may obtain a lease, as far as the node knows.
+	StorageSets []*StorageSet `protobuf:"bytes,3,rep,name=storage_sets,json=storageSets,proto3" json:"storage_sets,omitempty"`
+	// After this time, every lease that the node has granted before the request has expired.
+	LeaseExpiryDelayUs int64 `protobuf:"varint,4,opt,name=lease_expiry_delay_us,json=leaseExpiryDelayUs,proto3" json:"lease_expiry_delay_us,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *WitnessFenceResponse) Reset() {
@@ -149,6 +153,20 @@ func (x *WitnessFenceResponse) GetMarks() []*Mark {
 		return x.Marks
 	}
 	return nil
+}
+
+func (x *WitnessFenceResponse) GetStorageSets() []*StorageSet {
+	if x != nil {
+		return x.StorageSets
+	}
+	return nil
+}
+
+func (x *WitnessFenceResponse) GetLeaseExpiryDelayUs() int64 {
+	if x != nil {
+		return x.LeaseExpiryDelayUs
+	}
+	return 0
 }
 
 // FenceRecord holds the fences that a metadata store knows, with disjoint spans in key order.
@@ -1058,16 +1076,18 @@ var File_rebuild_proto protoreflect.FileDescriptor
 const file_rebuild_proto_rawDesc = "" +
 	"\n" +
 	"\rrebuild.proto\x12\n" +
-	"rangestore\x1a\rarchive.proto\x1a\x0eevidence.proto\x1a\vrange.proto\x1a\rreplica.proto\x1a\rwitness.proto\"\xc8\x01\n" +
+	"rangestore\x1a\rarchive.proto\x1a\x0eevidence.proto\x1a\vrange.proto\x1a\rreplica.proto\x1a\x10tier_lease.proto\x1a\rwitness.proto\"\xc8\x01\n" +
 	"\fFenceRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12(\n" +
 	"\x06fences\x18\x02 \x03(\v2\x10.rangestore.MarkR\x06fences\x12+\n" +
 	"\x11witness_addresses\x18\x14 \x03(\tR\x10witnessAddresses\x12B\n" +
-	"\x0ecurrent_ranges\x18\x15 \x03(\v2\x1b.rangestore.RangeDescriptorR\rcurrentRanges\"c\n" +
+	"\x0ecurrent_ranges\x18\x15 \x03(\v2\x1b.rangestore.RangeDescriptorR\rcurrentRanges\"\xd1\x01\n" +
 	"\x14WitnessFenceResponse\x12#\n" +
 	"\rhighest_epoch\x18\x01 \x01(\x04R\fhighestEpoch\x12&\n" +
-	"\x05marks\x18\x02 \x03(\v2\x10.rangestore.MarkR\x05marks\"7\n" +
+	"\x05marks\x18\x02 \x03(\v2\x10.rangestore.MarkR\x05marks\x129\n" +
+	"\fstorage_sets\x18\x03 \x03(\v2\x16.rangestore.StorageSetR\vstorageSets\x121\n" +
+	"\x15lease_expiry_delay_us\x18\x04 \x01(\x03R\x12leaseExpiryDelayUs\"7\n" +
 	"\vFenceRecord\x12(\n" +
 	"\x06fences\x18\x01 \x03(\v2\x10.rangestore.MarkR\x06fences\"\xd4\x02\n" +
 	"\x13FencedReplicaRecord\x121\n" +
@@ -1176,43 +1196,45 @@ var file_rebuild_proto_goTypes = []any{
 	(*RebuildResponse)(nil),      // 12: rangestore.RebuildResponse
 	(*Mark)(nil),                 // 13: rangestore.Mark
 	(*RangeDescriptor)(nil),      // 14: rangestore.RangeDescriptor
-	(*AppliedRecord)(nil),        // 15: rangestore.AppliedRecord
-	(*History)(nil),              // 16: rangestore.History
-	(*StoreIdentity)(nil),        // 17: rangestore.StoreIdentity
-	(BootObstacle)(0),            // 18: rangestore.BootObstacle
-	(*RangeReport)(nil),          // 19: rangestore.RangeReport
-	(*ArchivePosition)(nil),      // 20: rangestore.ArchivePosition
-	(*RangeLoss)(nil),            // 21: rangestore.RangeLoss
+	(*StorageSet)(nil),           // 15: rangestore.StorageSet
+	(*AppliedRecord)(nil),        // 16: rangestore.AppliedRecord
+	(*History)(nil),              // 17: rangestore.History
+	(*StoreIdentity)(nil),        // 18: rangestore.StoreIdentity
+	(BootObstacle)(0),            // 19: rangestore.BootObstacle
+	(*RangeReport)(nil),          // 20: rangestore.RangeReport
+	(*ArchivePosition)(nil),      // 21: rangestore.ArchivePosition
+	(*RangeLoss)(nil),            // 22: rangestore.RangeLoss
 }
 var file_rebuild_proto_depIdxs = []int32{
 	13, // 0: rangestore.FenceRequest.fences:type_name -> rangestore.Mark
 	14, // 1: rangestore.FenceRequest.current_ranges:type_name -> rangestore.RangeDescriptor
 	13, // 2: rangestore.WitnessFenceResponse.marks:type_name -> rangestore.Mark
-	13, // 3: rangestore.FenceRecord.fences:type_name -> rangestore.Mark
-	14, // 4: rangestore.FencedReplicaRecord.range:type_name -> rangestore.RangeDescriptor
-	15, // 5: rangestore.FencedReplicaRecord.applied:type_name -> rangestore.AppliedRecord
-	14, // 6: rangestore.SurvivingReplica.range:type_name -> rangestore.RangeDescriptor
-	16, // 7: rangestore.SurvivingReplica.history:type_name -> rangestore.History
-	5,  // 8: rangestore.SurvivingReplica.splits:type_name -> rangestore.UnappliedSplit
-	17, // 9: rangestore.StoreSurvey.identity:type_name -> rangestore.StoreIdentity
-	18, // 10: rangestore.StoreSurvey.obstacle:type_name -> rangestore.BootObstacle
-	19, // 11: rangestore.StoreSurvey.reports:type_name -> rangestore.RangeReport
-	4,  // 12: rangestore.StoreSurvey.replicas:type_name -> rangestore.SurvivingReplica
-	20, // 13: rangestore.RebuildSource.position:type_name -> rangestore.ArchivePosition
-	13, // 14: rangestore.PlanRequest.spans:type_name -> rangestore.Mark
-	6,  // 15: rangestore.PlanRequest.stores:type_name -> rangestore.StoreSurvey
-	7,  // 16: rangestore.PlanRequest.failed_sources:type_name -> rangestore.RebuildSource
-	7,  // 17: rangestore.RangePlan.source:type_name -> rangestore.RebuildSource
-	21, // 18: rangestore.RangePlan.earlier_loss:type_name -> rangestore.RangeLoss
-	9,  // 19: rangestore.PlanResponse.ranges:type_name -> rangestore.RangePlan
-	9,  // 20: rangestore.RebuildRequest.plan:type_name -> rangestore.RangePlan
-	6,  // 21: rangestore.RebuildRequest.targets:type_name -> rangestore.StoreSurvey
-	14, // 22: rangestore.RebuildResponse.range:type_name -> rangestore.RangeDescriptor
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	15, // 3: rangestore.WitnessFenceResponse.storage_sets:type_name -> rangestore.StorageSet
+	13, // 4: rangestore.FenceRecord.fences:type_name -> rangestore.Mark
+	14, // 5: rangestore.FencedReplicaRecord.range:type_name -> rangestore.RangeDescriptor
+	16, // 6: rangestore.FencedReplicaRecord.applied:type_name -> rangestore.AppliedRecord
+	14, // 7: rangestore.SurvivingReplica.range:type_name -> rangestore.RangeDescriptor
+	17, // 8: rangestore.SurvivingReplica.history:type_name -> rangestore.History
+	5,  // 9: rangestore.SurvivingReplica.splits:type_name -> rangestore.UnappliedSplit
+	18, // 10: rangestore.StoreSurvey.identity:type_name -> rangestore.StoreIdentity
+	19, // 11: rangestore.StoreSurvey.obstacle:type_name -> rangestore.BootObstacle
+	20, // 12: rangestore.StoreSurvey.reports:type_name -> rangestore.RangeReport
+	4,  // 13: rangestore.StoreSurvey.replicas:type_name -> rangestore.SurvivingReplica
+	21, // 14: rangestore.RebuildSource.position:type_name -> rangestore.ArchivePosition
+	13, // 15: rangestore.PlanRequest.spans:type_name -> rangestore.Mark
+	6,  // 16: rangestore.PlanRequest.stores:type_name -> rangestore.StoreSurvey
+	7,  // 17: rangestore.PlanRequest.failed_sources:type_name -> rangestore.RebuildSource
+	7,  // 18: rangestore.RangePlan.source:type_name -> rangestore.RebuildSource
+	22, // 19: rangestore.RangePlan.earlier_loss:type_name -> rangestore.RangeLoss
+	9,  // 20: rangestore.PlanResponse.ranges:type_name -> rangestore.RangePlan
+	9,  // 21: rangestore.RebuildRequest.plan:type_name -> rangestore.RangePlan
+	6,  // 22: rangestore.RebuildRequest.targets:type_name -> rangestore.StoreSurvey
+	14, // 23: rangestore.RebuildResponse.range:type_name -> rangestore.RangeDescriptor
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_rebuild_proto_init() }
@@ -1224,6 +1246,7 @@ func file_rebuild_proto_init() {
 	file_evidence_proto_init()
 	file_range_proto_init()
 	file_replica_proto_init()
+	file_tier_lease_proto_init()
 	file_witness_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

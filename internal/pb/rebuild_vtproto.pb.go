@@ -62,12 +62,20 @@ func (m *WitnessFenceResponse) CloneVT() *WitnessFenceResponse {
 	}
 	r := new(WitnessFenceResponse)
 	r.HighestEpoch = m.HighestEpoch
+	r.LeaseExpiryDelayUs = m.LeaseExpiryDelayUs
 	if rhs := m.Marks; rhs != nil {
 		tmpContainer := make([]*Mark, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Marks = tmpContainer
+	}
+	if rhs := m.StorageSets; rhs != nil {
+		tmpContainer := make([]*StorageSet, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.StorageSets = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -488,6 +496,26 @@ func (this *WitnessFenceResponse) EqualVT(that *WitnessFenceResponse) bool {
 				return false
 			}
 		}
+	}
+	if len(this.StorageSets) != len(that.StorageSets) {
+		return false
+	}
+	for i, vx := range this.StorageSets {
+		vy := that.StorageSets[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &StorageSet{}
+			}
+			if q == nil {
+				q = &StorageSet{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if this.LeaseExpiryDelayUs != that.LeaseExpiryDelayUs {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1107,6 +1135,23 @@ func (m *WitnessFenceResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LeaseExpiryDelayUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaseExpiryDelayUs))
+		i--
+		dAtA[i] = 0x20
+	}
+	if len(m.StorageSets) > 0 {
+		for iNdEx := len(m.StorageSets) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.StorageSets[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1a
+		}
 	}
 	if len(m.Marks) > 0 {
 		for iNdEx := len(m.Marks) - 1; iNdEx >= 0; iNdEx-- {
@@ -2005,6 +2050,15 @@ func (m *WitnessFenceResponse) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.StorageSets) > 0 {
+		for _, e := range m.StorageSets {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.LeaseExpiryDelayUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeaseExpiryDelayUs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2593,6 +2647,59 @@ func (m *WitnessFenceResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StorageSets", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StorageSets = append(m.StorageSets, &StorageSet{})
+			if err := m.StorageSets[len(m.StorageSets)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaseExpiryDelayUs", wireType)
+			}
+			m.LeaseExpiryDelayUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeaseExpiryDelayUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

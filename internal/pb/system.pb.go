@@ -1190,8 +1190,10 @@ type HeartbeatResponse struct {
 	HandlingUs int64 `protobuf:"varint,132,opt,name=handling_us,json=handlingUs,proto3" json:"handling_us,omitempty"`
 	// With only cluster_id set: the disks that are registered at the node's address.
 	RegisteredDisks []*DiskReport `protobuf:"bytes,240,rep,name=registered_disks,json=registeredDisks,proto3" json:"registered_disks,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// From cluster version 4. Absent until the controller has obtained one.
+	TierLease     *TierLease `protobuf:"bytes,250,opt,name=tier_lease,json=tierLease,proto3" json:"tier_lease,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HeartbeatResponse) Reset() {
@@ -1304,6 +1306,13 @@ func (x *HeartbeatResponse) GetHandlingUs() int64 {
 func (x *HeartbeatResponse) GetRegisteredDisks() []*DiskReport {
 	if x != nil {
 		return x.RegisteredDisks
+	}
+	return nil
+}
+
+func (x *HeartbeatResponse) GetTierLease() *TierLease {
+	if x != nil {
+		return x.TierLease
 	}
 	return nil
 }
@@ -4012,7 +4021,7 @@ var File_system_proto protoreflect.FileDescriptor
 const file_system_proto_rawDesc = "" +
 	"\n" +
 	"\fsystem.proto\x12\n" +
-	"rangestore\x1a\rarchive.proto\x1a\fbucket.proto\x1a\vclock.proto\x1a\fcommon.proto\x1a\x0econtacts.proto\x1a\x0eevidence.proto\x1a\x0fintegrity.proto\x1a\vrange.proto\x1a\x14reconciliation.proto\x1a\x0erollback.proto\x1a\fsecret.proto\x1a\x0fslow_node.proto\x1a\rstorage.proto\x1a\x14volume_control.proto\x1a\rwitness.proto\"\x8f\x01\n" +
+	"rangestore\x1a\rarchive.proto\x1a\fbucket.proto\x1a\vclock.proto\x1a\fcommon.proto\x1a\x0econtacts.proto\x1a\x0eevidence.proto\x1a\x0fintegrity.proto\x1a\vrange.proto\x1a\x14reconciliation.proto\x1a\x0erollback.proto\x1a\fsecret.proto\x1a\x0fslow_node.proto\x1a\rstorage.proto\x1a\x10tier_lease.proto\x1a\x14volume_control.proto\x1a\rwitness.proto\"\x8f\x01\n" +
 	"\x05Grant\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x18\n" +
@@ -4116,7 +4125,7 @@ const file_system_proto_rawDesc = "" +
 	"\vroot_key_id\x18\x10 \x01(\tR\trootKeyId\x121\n" +
 	"\x14rewrap_controller_id\x18\xe6\x01 \x01(\x06R\x12rewrapControllerId\x12'\n" +
 	"\x0fcluster_version\x18\x0e \x01(\rR\x0eclusterVersion\x12.\n" +
-	"\x13wrapped_cluster_key\x18\x0f \x01(\fR\x11wrappedClusterKey\"\xc9\x04\n" +
+	"\x13wrapped_cluster_key\x18\x0f \x01(\fR\x11wrappedClusterKey\"\x80\x05\n" +
 	"\x11HeartbeatResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12#\n" +
@@ -4133,7 +4142,9 @@ const file_system_proto_rawDesc = "" +
 	"\x0fprobe_addresses\x18\x83\x01 \x03(\tR\x0eprobeAddresses\x12 \n" +
 	"\vhandling_us\x18\x84\x01 \x01(\x03R\n" +
 	"handlingUs\x12B\n" +
-	"\x10registered_disks\x18\xf0\x01 \x03(\v2\x16.rangestore.DiskReportR\x0fregisteredDisks\"6\n" +
+	"\x10registered_disks\x18\xf0\x01 \x03(\v2\x16.rangestore.DiskReportR\x0fregisteredDisks\x125\n" +
+	"\n" +
+	"tier_lease\x18\xfa\x01 \x01(\v2\x15.rangestore.TierLeaseR\ttierLease\"6\n" +
 	"\fLookupRanges\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"\xe1\v\n" +
@@ -4438,29 +4449,30 @@ var file_system_proto_goTypes = []any{
 	(*RangeDescriptor)(nil),       // 47: rangestore.RangeDescriptor
 	(*Contacts)(nil),              // 48: rangestore.Contacts
 	(*ExclusionList)(nil),         // 49: rangestore.ExclusionList
-	(*BucketChange)(nil),          // 50: rangestore.BucketChange
-	(*VolumeControlRequest)(nil),  // 51: rangestore.VolumeControlRequest
-	(*Empty)(nil),                 // 52: rangestore.Empty
-	(*ConfirmClock)(nil),          // 53: rangestore.ConfirmClock
-	(*RollbackRequest)(nil),       // 54: rangestore.RollbackRequest
-	(*RotateSecret)(nil),          // 55: rangestore.RotateSecret
-	(*BucketRequester)(nil),       // 56: rangestore.BucketRequester
-	(*VolumeStatus)(nil),          // 57: rangestore.VolumeStatus
-	(*Redundancy)(nil),            // 58: rangestore.Redundancy
-	(*Error)(nil),                 // 59: rangestore.Error
-	(*RangeLocation)(nil),         // 60: rangestore.RangeLocation
-	(*Bucket)(nil),                // 61: rangestore.Bucket
-	(*VolumeControlResponse)(nil), // 62: rangestore.VolumeControlResponse
-	(*WitnessList)(nil),           // 63: rangestore.WitnessList
-	(*RollbackOutcome)(nil),       // 64: rangestore.RollbackOutcome
-	(*ClockConfirmation)(nil),     // 65: rangestore.ClockConfirmation
-	(*Reconciliation)(nil),        // 66: rangestore.Reconciliation
-	(*ClusterRecovery)(nil),       // 67: rangestore.ClusterRecovery
-	(*CommandTime)(nil),           // 68: rangestore.CommandTime
-	(*Volume)(nil),                // 69: rangestore.Volume
-	(*MarkRecovered)(nil),         // 70: rangestore.MarkRecovered
-	(*AdvanceRecovery)(nil),       // 71: rangestore.AdvanceRecovery
-	(*ReconcileBucket)(nil),       // 72: rangestore.ReconcileBucket
+	(*TierLease)(nil),             // 50: rangestore.TierLease
+	(*BucketChange)(nil),          // 51: rangestore.BucketChange
+	(*VolumeControlRequest)(nil),  // 52: rangestore.VolumeControlRequest
+	(*Empty)(nil),                 // 53: rangestore.Empty
+	(*ConfirmClock)(nil),          // 54: rangestore.ConfirmClock
+	(*RollbackRequest)(nil),       // 55: rangestore.RollbackRequest
+	(*RotateSecret)(nil),          // 56: rangestore.RotateSecret
+	(*BucketRequester)(nil),       // 57: rangestore.BucketRequester
+	(*VolumeStatus)(nil),          // 58: rangestore.VolumeStatus
+	(*Redundancy)(nil),            // 59: rangestore.Redundancy
+	(*Error)(nil),                 // 60: rangestore.Error
+	(*RangeLocation)(nil),         // 61: rangestore.RangeLocation
+	(*Bucket)(nil),                // 62: rangestore.Bucket
+	(*VolumeControlResponse)(nil), // 63: rangestore.VolumeControlResponse
+	(*WitnessList)(nil),           // 64: rangestore.WitnessList
+	(*RollbackOutcome)(nil),       // 65: rangestore.RollbackOutcome
+	(*ClockConfirmation)(nil),     // 66: rangestore.ClockConfirmation
+	(*Reconciliation)(nil),        // 67: rangestore.Reconciliation
+	(*ClusterRecovery)(nil),       // 68: rangestore.ClusterRecovery
+	(*CommandTime)(nil),           // 69: rangestore.CommandTime
+	(*Volume)(nil),                // 70: rangestore.Volume
+	(*MarkRecovered)(nil),         // 71: rangestore.MarkRecovered
+	(*AdvanceRecovery)(nil),       // 72: rangestore.AdvanceRecovery
+	(*ReconcileBucket)(nil),       // 73: rangestore.ReconcileBucket
 }
 var file_system_proto_depIdxs = []int32{
 	3,   // 0: rangestore.AccessKey.grants:type_name -> rangestore.Grant
@@ -4491,100 +4503,101 @@ var file_system_proto_depIdxs = []int32{
 	48,  // 25: rangestore.HeartbeatResponse.contacts:type_name -> rangestore.Contacts
 	49,  // 26: rangestore.HeartbeatResponse.exclusions:type_name -> rangestore.ExclusionList
 	38,  // 27: rangestore.HeartbeatResponse.registered_disks:type_name -> rangestore.DiskReport
-	10,  // 28: rangestore.ControlRequest.heartbeat:type_name -> rangestore.Heartbeat
-	13,  // 29: rangestore.ControlRequest.lookup_ranges:type_name -> rangestore.LookupRanges
-	50,  // 30: rangestore.ControlRequest.change_bucket:type_name -> rangestore.BucketChange
-	51,  // 31: rangestore.ControlRequest.volume:type_name -> rangestore.VolumeControlRequest
-	15,  // 32: rangestore.ControlRequest.initialize:type_name -> rangestore.Initialize
-	52,  // 33: rangestore.ControlRequest.finalize_upgrade:type_name -> rangestore.Empty
-	52,  // 34: rangestore.ControlRequest.get_settings:type_name -> rangestore.Empty
-	45,  // 35: rangestore.ControlRequest.update_settings:type_name -> rangestore.Settings
-	16,  // 36: rangestore.ControlRequest.change_access_key:type_name -> rangestore.AccessKeyChange
-	52,  // 37: rangestore.ControlRequest.list_access_keys:type_name -> rangestore.Empty
-	52,  // 38: rangestore.ControlRequest.get_status:type_name -> rangestore.Empty
-	17,  // 39: rangestore.ControlRequest.list_ranges:type_name -> rangestore.ListRanges
-	18,  // 40: rangestore.ControlRequest.set_node_state:type_name -> rangestore.SetNodeState
-	53,  // 41: rangestore.ControlRequest.confirm_clock:type_name -> rangestore.ConfirmClock
-	54,  // 42: rangestore.ControlRequest.roll_back_keys:type_name -> rangestore.RollbackRequest
-	5,   // 43: rangestore.ControlRequest.record_key_uses:type_name -> rangestore.KeyUses
-	52,  // 44: rangestore.ControlRequest.reconcile:type_name -> rangestore.Empty
-	52,  // 45: rangestore.ControlRequest.resume_deletions:type_name -> rangestore.Empty
-	55,  // 46: rangestore.ControlRequest.rotate_secret:type_name -> rangestore.RotateSecret
-	56,  // 47: rangestore.ControlRequest.bucket_requester:type_name -> rangestore.BucketRequester
-	45,  // 48: rangestore.Initialize.settings:type_name -> rangestore.Settings
-	4,   // 49: rangestore.Initialize.root_key:type_name -> rangestore.AccessKey
-	4,   // 50: rangestore.AccessKeyChange.create:type_name -> rangestore.AccessKey
-	3,   // 51: rangestore.AccessKeyChange.grant:type_name -> rangestore.Grant
-	3,   // 52: rangestore.AccessKeyChange.revoke:type_name -> rangestore.Grant
-	1,   // 53: rangestore.SetNodeState.state:type_name -> rangestore.NodeState
-	2,   // 54: rangestore.HealthCheck.severity:type_name -> rangestore.Severity
-	1,   // 55: rangestore.NodeProgress.state:type_name -> rangestore.NodeState
-	2,   // 56: rangestore.ClusterStatus.severity:type_name -> rangestore.Severity
-	19,  // 57: rangestore.ClusterStatus.checks:type_name -> rangestore.HealthCheck
-	9,   // 58: rangestore.ClusterStatus.nodes:type_name -> rangestore.NodeStatus
-	57,  // 59: rangestore.ClusterStatus.volumes:type_name -> rangestore.VolumeStatus
-	20,  // 60: rangestore.ClusterStatus.progress:type_name -> rangestore.NodeProgress
-	46,  // 61: rangestore.ClusterStatus.time:type_name -> rangestore.TimeSample
-	58,  // 62: rangestore.ClusterStatus.range_redundancy:type_name -> rangestore.Redundancy
-	36,  // 63: rangestore.ClusterStatus.archive:type_name -> rangestore.ArchiveStatus
-	19,  // 64: rangestore.StopSafety.checks:type_name -> rangestore.HealthCheck
-	59,  // 65: rangestore.ControlResponse.error:type_name -> rangestore.Error
-	12,  // 66: rangestore.ControlResponse.heartbeat:type_name -> rangestore.HeartbeatResponse
-	60,  // 67: rangestore.ControlResponse.ranges:type_name -> rangestore.RangeLocation
-	61,  // 68: rangestore.ControlResponse.bucket:type_name -> rangestore.Bucket
-	62,  // 69: rangestore.ControlResponse.volume:type_name -> rangestore.VolumeControlResponse
-	45,  // 70: rangestore.ControlResponse.settings:type_name -> rangestore.Settings
-	4,   // 71: rangestore.ControlResponse.access_keys:type_name -> rangestore.AccessKey
-	21,  // 72: rangestore.ControlResponse.status:type_name -> rangestore.ClusterStatus
-	43,  // 73: rangestore.ControlResponse.range_reports:type_name -> rangestore.RangeReport
-	22,  // 74: rangestore.ControlResponse.stop_safety:type_name -> rangestore.StopSafety
-	63,  // 75: rangestore.ControlResponse.witnesses:type_name -> rangestore.WitnessList
-	64,  // 76: rangestore.ControlResponse.rollback:type_name -> rangestore.RollbackOutcome
-	65,  // 77: rangestore.ControlResponse.clock_confirmation:type_name -> rangestore.ClockConfirmation
-	66,  // 78: rangestore.ControlResponse.reconciliation:type_name -> rangestore.Reconciliation
-	46,  // 79: rangestore.SystemState.sample:type_name -> rangestore.TimeSample
-	45,  // 80: rangestore.SystemState.settings:type_name -> rangestore.Settings
-	67,  // 81: rangestore.SystemState.recovery:type_name -> rangestore.ClusterRecovery
-	6,   // 82: rangestore.NodeRecord.report:type_name -> rangestore.NodeReport
-	1,   // 83: rangestore.NodeRecord.state:type_name -> rangestore.NodeState
-	61,  // 84: rangestore.PendingBucketChange.target:type_name -> rangestore.Bucket
-	59,  // 85: rangestore.PendingBucketChange.error:type_name -> rangestore.Error
-	50,  // 86: rangestore.BeginBucketChange.change:type_name -> rangestore.BucketChange
-	68,  // 87: rangestore.BeginBucketChange.time:type_name -> rangestore.CommandTime
-	56,  // 88: rangestore.BeginBucketChange.requester:type_name -> rangestore.BucketRequester
-	4,   // 89: rangestore.SealAccessSecrets.keys:type_name -> rangestore.AccessKey
-	69,  // 90: rangestore.SystemCommand.put_volume:type_name -> rangestore.Volume
-	52,  // 91: rangestore.SystemCommand.begin_term:type_name -> rangestore.Empty
-	46,  // 92: rangestore.SystemCommand.put_sample:type_name -> rangestore.TimeSample
-	15,  // 93: rangestore.SystemCommand.initialize:type_name -> rangestore.Initialize
-	45,  // 94: rangestore.SystemCommand.put_settings:type_name -> rangestore.Settings
-	16,  // 95: rangestore.SystemCommand.change_access_key:type_name -> rangestore.AccessKeyChange
-	29,  // 96: rangestore.SystemCommand.seal_access_secrets:type_name -> rangestore.SealAccessSecrets
-	6,   // 97: rangestore.SystemCommand.register_node:type_name -> rangestore.NodeReport
-	18,  // 98: rangestore.SystemCommand.set_node_state:type_name -> rangestore.SetNodeState
-	27,  // 99: rangestore.SystemCommand.begin_bucket_change:type_name -> rangestore.BeginBucketChange
-	28,  // 100: rangestore.SystemCommand.advance_bucket_change:type_name -> rangestore.AdvanceBucketChange
-	5,   // 101: rangestore.SystemCommand.record_key_uses:type_name -> rangestore.KeyUses
-	70,  // 102: rangestore.SystemCommand.mark_recovered:type_name -> rangestore.MarkRecovered
-	71,  // 103: rangestore.SystemCommand.advance_recovery:type_name -> rangestore.AdvanceRecovery
-	72,  // 104: rangestore.SystemCommand.reconcile_bucket:type_name -> rangestore.ReconcileBucket
-	27,  // 105: rangestore.SystemCommand.queue_bucket_change:type_name -> rangestore.BeginBucketChange
-	50,  // 106: rangestore.SystemCommand.dequeue_bucket_change:type_name -> rangestore.BucketChange
-	32,  // 107: rangestore.SystemQuery.list_buckets:type_name -> rangestore.ListBuckets
-	52,  // 108: rangestore.SystemQuery.get_wrapped_cluster_key:type_name -> rangestore.Empty
-	52,  // 109: rangestore.SystemQuery.get_recovery_epoch:type_name -> rangestore.Empty
-	59,  // 110: rangestore.SystemResult.error:type_name -> rangestore.Error
-	61,  // 111: rangestore.SystemResult.buckets:type_name -> rangestore.Bucket
-	69,  // 112: rangestore.SystemResult.volumes:type_name -> rangestore.Volume
-	24,  // 113: rangestore.SystemResult.state:type_name -> rangestore.SystemState
-	4,   // 114: rangestore.SystemResult.access_key:type_name -> rangestore.AccessKey
-	25,  // 115: rangestore.SystemResult.node:type_name -> rangestore.NodeRecord
-	26,  // 116: rangestore.SystemResult.pending_change:type_name -> rangestore.PendingBucketChange
-	117, // [117:117] is the sub-list for method output_type
-	117, // [117:117] is the sub-list for method input_type
-	117, // [117:117] is the sub-list for extension type_name
-	117, // [117:117] is the sub-list for extension extendee
-	0,   // [0:117] is the sub-list for field type_name
+	50,  // 28: rangestore.HeartbeatResponse.tier_lease:type_name -> rangestore.TierLease
+	10,  // 29: rangestore.ControlRequest.heartbeat:type_name -> rangestore.Heartbeat
+	13,  // 30: rangestore.ControlRequest.lookup_ranges:type_name -> rangestore.LookupRanges
+	51,  // 31: rangestore.ControlRequest.change_bucket:type_name -> rangestore.BucketChange
+	52,  // 32: rangestore.ControlRequest.volume:type_name -> rangestore.VolumeControlRequest
+	15,  // 33: rangestore.ControlRequest.initialize:type_name -> rangestore.Initialize
+	53,  // 34: rangestore.ControlRequest.finalize_upgrade:type_name -> rangestore.Empty
+	53,  // 35: rangestore.ControlRequest.get_settings:type_name -> rangestore.Empty
+	45,  // 36: rangestore.ControlRequest.update_settings:type_name -> rangestore.Settings
+	16,  // 37: rangestore.ControlRequest.change_access_key:type_name -> rangestore.AccessKeyChange
+	53,  // 38: rangestore.ControlRequest.list_access_keys:type_name -> rangestore.Empty
+	53,  // 39: rangestore.ControlRequest.get_status:type_name -> rangestore.Empty
+	17,  // 40: rangestore.ControlRequest.list_ranges:type_name -> rangestore.ListRanges
+	18,  // 41: rangestore.ControlRequest.set_node_state:type_name -> rangestore.SetNodeState
+	54,  // 42: rangestore.ControlRequest.confirm_clock:type_name -> rangestore.ConfirmClock
+	55,  // 43: rangestore.ControlRequest.roll_back_keys:type_name -> rangestore.RollbackRequest
+	5,   // 44: rangestore.ControlRequest.record_key_uses:type_name -> rangestore.KeyUses
+	53,  // 45: rangestore.ControlRequest.reconcile:type_name -> rangestore.Empty
+	53,  // 46: rangestore.ControlRequest.resume_deletions:type_name -> rangestore.Empty
+	56,  // 47: rangestore.ControlRequest.rotate_secret:type_name -> rangestore.RotateSecret
+	57,  // 48: rangestore.ControlRequest.bucket_requester:type_name -> rangestore.BucketRequester
+	45,  // 49: rangestore.Initialize.settings:type_name -> rangestore.Settings
+	4,   // 50: rangestore.Initialize.root_key:type_name -> rangestore.AccessKey
+	4,   // 51: rangestore.AccessKeyChange.create:type_name -> rangestore.AccessKey
+	3,   // 52: rangestore.AccessKeyChange.grant:type_name -> rangestore.Grant
+	3,   // 53: rangestore.AccessKeyChange.revoke:type_name -> rangestore.Grant
+	1,   // 54: rangestore.SetNodeState.state:type_name -> rangestore.NodeState
+	2,   // 55: rangestore.HealthCheck.severity:type_name -> rangestore.Severity
+	1,   // 56: rangestore.NodeProgress.state:type_name -> rangestore.NodeState
+	2,   // 57: rangestore.ClusterStatus.severity:type_name -> rangestore.Severity
+	19,  // 58: rangestore.ClusterStatus.checks:type_name -> rangestore.HealthCheck
+	9,   // 59: rangestore.ClusterStatus.nodes:type_name -> rangestore.NodeStatus
+	58,  // 60: rangestore.ClusterStatus.volumes:type_name -> rangestore.VolumeStatus
+	20,  // 61: rangestore.ClusterStatus.progress:type_name -> rangestore.NodeProgress
+	46,  // 62: rangestore.ClusterStatus.time:type_name -> rangestore.TimeSample
+	59,  // 63: rangestore.ClusterStatus.range_redundancy:type_name -> rangestore.Redundancy
+	36,  // 64: rangestore.ClusterStatus.archive:type_name -> rangestore.ArchiveStatus
+	19,  // 65: rangestore.StopSafety.checks:type_name -> rangestore.HealthCheck
+	60,  // 66: rangestore.ControlResponse.error:type_name -> rangestore.Error
+	12,  // 67: rangestore.ControlResponse.heartbeat:type_name -> rangestore.HeartbeatResponse
+	61,  // 68: rangestore.ControlResponse.ranges:type_name -> rangestore.RangeLocation
+	62,  // 69: rangestore.ControlResponse.bucket:type_name -> rangestore.Bucket
+	63,  // 70: rangestore.ControlResponse.volume:type_name -> rangestore.VolumeControlResponse
+	45,  // 71: rangestore.ControlResponse.settings:type_name -> rangestore.Settings
+	4,   // 72: rangestore.ControlResponse.access_keys:type_name -> rangestore.AccessKey
+	21,  // 73: rangestore.ControlResponse.status:type_name -> rangestore.ClusterStatus
+	43,  // 74: rangestore.ControlResponse.range_reports:type_name -> rangestore.RangeReport
+	22,  // 75: rangestore.ControlResponse.stop_safety:type_name -> rangestore.StopSafety
+	64,  // 76: rangestore.ControlResponse.witnesses:type_name -> rangestore.WitnessList
+	65,  // 77: rangestore.ControlResponse.rollback:type_name -> rangestore.RollbackOutcome
+	66,  // 78: rangestore.ControlResponse.clock_confirmation:type_name -> rangestore.ClockConfirmation
+	67,  // 79: rangestore.ControlResponse.reconciliation:type_name -> rangestore.Reconciliation
+	46,  // 80: rangestore.SystemState.sample:type_name -> rangestore.TimeSample
+	45,  // 81: rangestore.SystemState.settings:type_name -> rangestore.Settings
+	68,  // 82: rangestore.SystemState.recovery:type_name -> rangestore.ClusterRecovery
+	6,   // 83: rangestore.NodeRecord.report:type_name -> rangestore.NodeReport
+	1,   // 84: rangestore.NodeRecord.state:type_name -> rangestore.NodeState
+	62,  // 85: rangestore.PendingBucketChange.target:type_name -> rangestore.Bucket
+	60,  // 86: rangestore.PendingBucketChange.error:type_name -> rangestore.Error
+	51,  // 87: rangestore.BeginBucketChange.change:type_name -> rangestore.BucketChange
+	69,  // 88: rangestore.BeginBucketChange.time:type_name -> rangestore.CommandTime
+	57,  // 89: rangestore.BeginBucketChange.requester:type_name -> rangestore.BucketRequester
+	4,   // 90: rangestore.SealAccessSecrets.keys:type_name -> rangestore.AccessKey
+	70,  // 91: rangestore.SystemCommand.put_volume:type_name -> rangestore.Volume
+	53,  // 92: rangestore.SystemCommand.begin_term:type_name -> rangestore.Empty
+	46,  // 93: rangestore.SystemCommand.put_sample:type_name -> rangestore.TimeSample
+	15,  // 94: rangestore.SystemCommand.initialize:type_name -> rangestore.Initialize
+	45,  // 95: rangestore.SystemCommand.put_settings:type_name -> rangestore.Settings
+	16,  // 96: rangestore.SystemCommand.change_access_key:type_name -> rangestore.AccessKeyChange
+	29,  // 97: rangestore.SystemCommand.seal_access_secrets:type_name -> rangestore.SealAccessSecrets
+	6,   // 98: rangestore.SystemCommand.register_node:type_name -> rangestore.NodeReport
+	18,  // 99: rangestore.SystemCommand.set_node_state:type_name -> rangestore.SetNodeState
+	27,  // 100: rangestore.SystemCommand.begin_bucket_change:type_name -> rangestore.BeginBucketChange
+	28,  // 101: rangestore.SystemCommand.advance_bucket_change:type_name -> rangestore.AdvanceBucketChange
+	5,   // 102: rangestore.SystemCommand.record_key_uses:type_name -> rangestore.KeyUses
+	71,  // 103: rangestore.SystemCommand.mark_recovered:type_name -> rangestore.MarkRecovered
+	72,  // 104: rangestore.SystemCommand.advance_recovery:type_name -> rangestore.AdvanceRecovery
+	73,  // 105: rangestore.SystemCommand.reconcile_bucket:type_name -> rangestore.ReconcileBucket
+	27,  // 106: rangestore.SystemCommand.queue_bucket_change:type_name -> rangestore.BeginBucketChange
+	51,  // 107: rangestore.SystemCommand.dequeue_bucket_change:type_name -> rangestore.BucketChange
+	32,  // 108: rangestore.SystemQuery.list_buckets:type_name -> rangestore.ListBuckets
+	53,  // 109: rangestore.SystemQuery.get_wrapped_cluster_key:type_name -> rangestore.Empty
+	53,  // 110: rangestore.SystemQuery.get_recovery_epoch:type_name -> rangestore.Empty
+	60,  // 111: rangestore.SystemResult.error:type_name -> rangestore.Error
+	62,  // 112: rangestore.SystemResult.buckets:type_name -> rangestore.Bucket
+	70,  // 113: rangestore.SystemResult.volumes:type_name -> rangestore.Volume
+	24,  // 114: rangestore.SystemResult.state:type_name -> rangestore.SystemState
+	4,   // 115: rangestore.SystemResult.access_key:type_name -> rangestore.AccessKey
+	25,  // 116: rangestore.SystemResult.node:type_name -> rangestore.NodeRecord
+	26,  // 117: rangestore.SystemResult.pending_change:type_name -> rangestore.PendingBucketChange
+	118, // [118:118] is the sub-list for method output_type
+	118, // [118:118] is the sub-list for method input_type
+	118, // [118:118] is the sub-list for extension type_name
+	118, // [118:118] is the sub-list for extension extendee
+	0,   // [0:118] is the sub-list for field type_name
 }
 
 func init() { file_system_proto_init() }
@@ -4605,6 +4618,7 @@ func file_system_proto_init() {
 	file_secret_proto_init()
 	file_slow_node_proto_init()
 	file_storage_proto_init()
+	file_tier_lease_proto_init()
 	file_volume_control_proto_init()
 	file_witness_proto_init()
 	file_system_proto_msgTypes[11].OneofWrappers = []any{

@@ -333,6 +333,7 @@ func (m *HeartbeatResponse) CloneVT() *HeartbeatResponse {
 	r.Contacts = m.Contacts.CloneVT()
 	r.Exclusions = m.Exclusions.CloneVT()
 	r.HandlingUs = m.HandlingUs
+	r.TierLease = m.TierLease.CloneVT()
 	if rhs := m.NewerRanges; rhs != nil {
 		tmpContainer := make([]*RangeDescriptor, len(rhs))
 		for k, v := range rhs {
@@ -2044,6 +2045,9 @@ func (this *HeartbeatResponse) EqualVT(that *HeartbeatResponse) bool {
 				return false
 			}
 		}
+	}
+	if !this.TierLease.EqualVT(that.TierLease) {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -5193,6 +5197,18 @@ func (m *HeartbeatResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TierLease != nil {
+		size, err := m.TierLease.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0xd2
 	}
 	if len(m.RegisteredDisks) > 0 {
 		for iNdEx := len(m.RegisteredDisks) - 1; iNdEx >= 0; iNdEx-- {
@@ -8466,6 +8482,10 @@ func (m *HeartbeatResponse) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.TierLease != nil {
+		l = m.TierLease.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12689,6 +12709,42 @@ func (m *HeartbeatResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RegisteredDisks = append(m.RegisteredDisks, &DiskReport{})
 			if err := m.RegisteredDisks[len(m.RegisteredDisks)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 250:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TierLease", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.TierLease == nil {
+				m.TierLease = &TierLease{}
+			}
+			if err := m.TierLease.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

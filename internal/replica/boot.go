@@ -301,6 +301,11 @@ func (b *Boot) ApplyRequest(request *pb.StoreRequest) {
 	b.store.notifyHistoryChange()
 }
 
+// ListDestroyedAddresses returns the storage nodes that an operator has named as destroyed, and that have not answered since.
+func (b *Boot) ListDestroyedAddresses() []string {
+	return b.getVerdict().DestroyedAddresses
+}
+
 // getRequest returns the operator's request if it still applies, or nil.
 func (b *Boot) getRequest() *pb.StoreRequest {
 	b.mutex.Lock()

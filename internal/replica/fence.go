@@ -90,6 +90,21 @@ func (s *Store) FenceSpans(fences []*pb.Mark) error {
 	return nil
 }
 
+// GetGeneration returns the generation of the local replica for key, or 0. Callers compare it with the fences that they know.
+func (s *Store) GetGeneration(key keys.RangeKey) uint64 {
+	if r := s.registry.findByKey(key); r != nil {
+		return r.getStatus().descriptor.GetGeneration()
+	}
+	return 0
+}
+
+// LearnFences calls learnFence for each element.
+func (s *Store) LearnFences(fences []*pb.Mark) {
+	for _, fence := range fences {
+		s.learnFence(fence)
+	}
+}
+
 // learnFence is FenceSpans for the existing replicas. It does not block, and may have to be repeated.
 func (s *Store) learnFence(fence *pb.Mark) {
 	for _, entry := range s.registry.findRoutesFrom(fence.StartKey) {

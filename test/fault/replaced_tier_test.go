@@ -3,6 +3,7 @@
 package fault
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -19,17 +20,18 @@ import (
 )
 
 // Two metadata nodes and a gateway keep running behind a partition while `recover` skips those nodes.
-func TestKnownIssueReplacedTierServesBehindAPartition(t *testing.T) {
+func TestReplacedTierServesNothingBehindAPartition(t *testing.T) {
 	t.Parallel()
 	s := startScenario(t, cluster.Options{MetadataCount: 3, StorageCount: 3, GatewayCount: 2})
-	newClient := func(gatewayIndex int) *client.Client {
+	newClient := func(gatewayIndex int, operationTimeout time.Duration) *client.Client {
 		options := s.getWorkloadConfig().Client
 		options.Endpoints, options.DropProbability = options.Endpoints[gatewayIndex:][:1], 0
+		options.OperationTimeout = cmp.Or(operationTimeout, options.OperationTimeout)
 		created := client.New(options)
 		t.Cleanup(created.Close)
 		return created
 	}
-	formerClient, currentClient := newClient(0), newClient(1)
+	formerClient, currentClient := newClient(0, 0), newClient(1, 0)
 	sendRequest := func(sender *client.Client, kind history.Kind, key string) history.Response {
 		return sender.Send(0, history.Request{Kind: kind, Bucket: "backups", Key: key}).Response
 	}
@@ -76,8 +78,9 @@ func TestKnownIssueReplacedTierServesBehindAPartition(t *testing.T) {
 	requireSuccess(sendRequest(currentClient, history.DeleteObject, "manifest"))
 	require.Equal(t, "NoSuchKey", sendRequest(currentClient, history.GetObject, "manifest").Code)
 
-	staleRead := sendRequest(formerClient, history.GetObject, "manifest")
-	// This suite imports no package of the product, so it cannot use knownissue.RequireSymptom.
-	require.True(t, staleRead.IsSuccess(), "the known issue no longer shows: assert the correct behavior, and remove the issue from the README")
-	t.Log("expected failure: a gateway of a replaced metadata tier returns a deleted object")
+	for _, kind := range []history.Kind{history.GetObject, history.PutObject} {
+		// The client repeats a refused request until its timeout, which exceeds the time for which a gateway holds one.
+		response := sendRequest(newClient(0, 5*time.Second), kind, "manifest")
+		require.False(t, response.IsSuccess(), "%+v", response)
+	}
 }

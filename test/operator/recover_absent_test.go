@@ -83,3 +83,10 @@ func TestNewTierNeedsBothFlagsIfTwoStorageNodesAreAbsentToo(t *testing.T) {
 	d.runRecover(flags...)
 	d.requireRecovered()
 }
+
+// The absent nodes cannot be told from a part of the cluster that still serves.
+func TestAcceptedLossWaivesNoFence(t *testing.T) {
+	d := startDisaster(t, devtest.Options{})
+	killNodes(d.cluster, "storage-2", "storage-3", "metadata-0", "metadata-1")
+	d.requireRefusal("--destroyed-storage-nodes", "--skip-absent-nodes", "--accept-loss")
+}

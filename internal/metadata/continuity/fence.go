@@ -12,7 +12,7 @@ import (
 )
 
 // CheckFence returns nil if no recovery had fenced the range when the call began. A fence is on a majority of the storage nodes,
-// so half of the witnesses must answer. A recovery lists the archive after its fence, and so finds what was archived before the call.
+// so half of them must answer. A recovery lists the archive after its fence, and so finds what was archived before the call.
 func (w *Worker) CheckFence(ctx context.Context, descriptor *pb.RangeDescriptor) error {
 	if version := w.Cluster.GetClusterVersion(); version != 0 && version < clusterversion.Third {
 		return nil
@@ -23,6 +23,14 @@ func (w *Worker) CheckFence(ctx context.Context, descriptor *pb.RangeDescriptor)
 	claim := &pb.Claim{StartKey: descriptor.StartKey, EndKey: descriptor.EndKey, Progress: math.MaxUint64,
 		History: &pb.History{Epoch: witness.GetRebuildEpoch(descriptor.Generation)}}
 	addresses := listAddresses(w.witnesses.Load().GetWitnesses())
+	if len(addresses) == witness.MaxCount {
+		// The fenced majority is one of all storage nodes, and may have none of those that receive marks.
+		complete, err := w.fetchWitnesses(ctx, math.MaxInt32)
+		if err != nil {
+			return err
+		}
+		addresses = listAddresses(complete.GetWitnesses())
+	}
 	requiredCount := max(1, (len(addresses)+1)/2)
 	var answerCount atomic.Int64
 	responses := callWitnesses(ctx, addresses, requiredCount, func(ctx context.Context, address string) (*pb.WitnessResponse, error) {

@@ -2,6 +2,8 @@ package continuity
 
 import (
 	"context"
+	"errors"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -55,4 +57,39 @@ func TestCheckFenceNeedsHalfOfTheWitnessesAndNoLaterEpoch(t *testing.T) {
 	require.NoError(t, checkFence(epoch+1))
 	endpoints[1].Close()
 	require.ErrorContains(t, checkFence(1), "1 of 4 witnesses")
+}
+
+type listingController struct{ list *pb.WitnessList }
+
+func (c listingController) CallController(context.Context, *pb.ControlRequest) (*pb.ControlResponse, error) {
+	return &pb.ControlResponse{Witnesses: c.list}, nil
+}
+
+func TestChecksCountAllStorageNodesAboveMaxCount(t *testing.T) {
+	const nodeCount = 64
+	var firstIndex, endIndex atomic.Int64
+	list := &pb.WitnessList{}
+	for index := range int64(nodeCount) {
+		endpoint := rpctest.Start(t, "", nil)
+		witness.SubmitClaims.Handle(endpoint.Server, func(context.Context, *pb.WitnessRequest) (*pb.WitnessResponse, error) {
+			if index < firstIndex.Load() || index >= endIndex.Load() {
+				return nil, errors.New("the node is partitioned")
+			}
+			return &pb.WitnessResponse{}, nil
+		})
+		list.Witnesses = append(list.Witnesses, &pb.Witness{Address: endpoint.Address})
+	}
+	endpoint := rpctest.Start(t, "", nil)
+	w := New(Options{Server: endpoint.Server, Client: endpoint.Client, Cluster: latestCluster{}, Controller: listingController{list}})
+	w.witnesses.Store(&pb.WitnessList{Witnesses: list.Witnesses[:witness.MaxCount]})
+	histories := []replica.RangeHistory{{Range: &pb.RangeDescriptor{}}}
+	for _, c := range []struct {
+		firstIndex, endIndex       int64
+		excludesFence, hasMajority bool
+	}{{0, 31, false, false}, {0, 32, true, true}, {16, nodeCount, true, false}} {
+		firstIndex.Store(c.firstIndex)
+		endIndex.Store(c.endIndex)
+		require.Equal(t, c.excludesFence, w.CheckFence(t.Context(), histories[0].Range) == nil, "%+v", c)
+		require.Equal(t, c.hasMajority, w.collectWitnessAnswers(t.Context(), list, histories).HasMajority, "%+v", c)
+	}
 }

@@ -118,7 +118,7 @@ func (r *resumer) readNodes(ctx context.Context, system *replica.RangeHistory) (
 	return nodes, errors.Join(err, view.Iterator.Close())
 }
 
-// collectWitnessAnswers asks the nodes that receive marks. If most of them are down, a majority of all nodes decides.
+// collectWitnessAnswers needs a majority of the nodes that receive marks, and half of all nodes, of which a majority has any fence.
 func (w *Worker) collectWitnessAnswers(ctx context.Context, list *pb.WitnessList, histories []replica.RangeHistory) *answerSet {
 	claims := make([]*pb.Claim, len(histories))
 	for index := range histories {
@@ -126,8 +126,8 @@ func (w *Worker) collectWitnessAnswers(ctx context.Context, list *pb.WitnessList
 	}
 	addresses, answers := listAddresses(list.GetWitnesses()), &answerSet{}
 	firstCount := min(len(addresses), witness.MaxCount)
-	answers.HasMajority = len(addresses) == 0 || w.askWitnesses(ctx, addresses[:firstCount], claims, firstCount/2+1, answers) ||
-		w.askWitnesses(ctx, addresses[firstCount:], claims, len(addresses)/2+1, answers)
+	answers.HasMajority = len(addresses) == 0 || w.askWitnesses(ctx, addresses[:firstCount], claims, firstCount/2+1, answers) &&
+		w.askWitnesses(ctx, addresses[firstCount:], claims, (len(addresses)+1)/2, answers)
 	answers.IsComplete = len(answers.silentAddresses) == 0
 	answers.highestVolumeID += skippedVolumeCount * uint64(len(addresses)-answers.answerCount)
 	return answers
@@ -135,6 +135,9 @@ func (w *Worker) collectWitnessAnswers(ctx context.Context, list *pb.WitnessList
 
 // askWitnesses adds the answers of addresses to answers, and reports whether that has requiredCount of them.
 func (w *Worker) askWitnesses(ctx context.Context, addresses []string, claims []*pb.Claim, requiredCount int, answers *answerSet) bool {
+	if answers.answerCount >= requiredCount {
+		return true
+	}
 	var mutex sync.Mutex
 	responses := callWitnesses(ctx, addresses, requiredCount-answers.answerCount, func(ctx context.Context, address string) (uint64, error) {
 		// An incomplete answer may have conflicts too.

@@ -15,6 +15,7 @@
 //     another outcome from its successor.
 //  6. Every replica of a rebuilt range has its loss, which a later rebuild includes until deletions are resumed. So the
 //     report depends on no response and no run.
+//  7. A round that skips metadata nodes fences a member of every serving quorum; see witness.Lease.
 package rebuild
 
 import (
@@ -23,6 +24,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -40,6 +42,9 @@ const (
 	minSkippedEpochCount = 1024
 )
 
+// ErrUnfencedQuorum means that skipped metadata nodes could renew their lease.
+var ErrUnfencedQuorum = errors.New("the skipped metadata nodes could keep serving with storage nodes that cannot be fenced")
+
 // FenceOptions are the arguments of FenceSpans.
 type FenceOptions struct {
 	ClusterID uint64
@@ -47,6 +52,10 @@ type FenceOptions struct {
 	StorageAddresses []string
 	// IsMinority is set if StorageAddresses are only the nodes that answer, and no majority.
 	IsMinority bool
+	// SkipsMetadataNodes is set if nodes outside MetadataAddresses may still serve Spans.
+	SkipsMetadataNodes bool
+	// DestroyedAddresses are storage nodes that never start with their disks again, and so grant no lease.
+	DestroyedAddresses []string
 	// MetadataAddresses are the running metadata nodes. All must answer, and the empty ones join the cluster.
 	MetadataAddresses []string
 	// Spans are disjoint. A range is fenced if its first key is in one of them.
@@ -60,6 +69,8 @@ type Round struct {
 	Epoch uint64
 	// Stores describes the metadata nodes after the fence, in the order of FenceOptions.MetadataAddresses.
 	Stores []*pb.StoreSurvey
+	// LeaseExpiry is when no gateway accepts the answers of skipped nodes any more. No range may be planned or rebuilt earlier.
+	LeaseExpiry time.Time
 
 	options FenceOptions
 	fences  []*pb.Mark
@@ -75,17 +86,18 @@ func FenceSpans(ctx context.Context, client *rpc.Client, options FenceOptions) (
 		round.fences = append(round.fences, witness.MakeFence(span, round.Epoch))
 	}
 	request := &pb.FenceRequest{ClusterId: options.ClusterID, Fences: round.fences}
-	responses, err := callNodes(ctx, client, witness.StoreFences, options.StorageAddresses, request, witnessTimeout)
-	storedCount := 0
-	for _, response := range responses {
-		if response.HighestEpoch < round.Epoch {
-			storedCount++
-		} else {
+	responses, err := callNodesByAddress(ctx, client, witness.StoreFences, options.StorageAddresses, request, witnessTimeout)
+	for address, response := range responses {
+		if response.HighestEpoch >= round.Epoch {
+			delete(responses, address)
 			err = fmt.Errorf("another recovery has taken epoch %x", response.HighestEpoch)
 		}
 	}
-	if err := round.checkMajority(storedCount, err); err != nil {
+	if err := round.checkFenceHolders(responses, err); err != nil {
 		return nil, err
+	}
+	if options.SkipsMetadataNodes {
+		round.LeaseExpiry = time.Now().Add(witness.GetLeaseExpiryDelay(responses))
 	}
 	request = &pb.FenceRequest{ClusterId: options.ClusterID, Fences: round.fences, CurrentRanges: options.CurrentRanges}
 	if !options.IsMinority {
@@ -120,7 +132,7 @@ func (r *Round) chooseEpoch(ctx context.Context, client *rpc.Client) error {
 		}
 		highestEpoch = max(highestEpoch, store.HighestEpoch)
 	}
-	responses, err := callNodes(ctx, client, witness.StoreFences, r.options.StorageAddresses, &pb.FenceRequest{}, witnessTimeout)
+	responses, err := callNodesByAddress(ctx, client, witness.StoreFences, r.options.StorageAddresses, &pb.FenceRequest{}, witnessTimeout)
 	for _, response := range responses {
 		highestEpoch = max(highestEpoch, response.HighestEpoch)
 	}
@@ -128,7 +140,18 @@ func (r *Round) chooseEpoch(ctx context.Context, client *rpc.Client) error {
 	if r.options.IsMinority {
 		r.Epoch += (minSkippedEpochCount + rand.Uint64N(minSkippedEpochCount)) * witness.GetNextRebuildEpoch(0)
 	}
-	return r.checkMajority(len(responses), err)
+	return r.checkFenceHolders(responses, err)
+}
+
+// checkFenceHolders fails unless a fence on the nodes of responses suffices. cause has the errors of the others.
+func (r *Round) checkFenceHolders(responses map[string]*pb.WitnessFenceResponse, cause error) error {
+	if err := r.checkMajority(len(responses), cause); err != nil || !r.options.SkipsMetadataNodes {
+		return err
+	}
+	if addresses := witness.FindUnfencedQuorum(responses, r.options.DestroyedAddresses); addresses != nil {
+		return fmt.Errorf("%w: %s", ErrUnfencedQuorum, strings.Join(addresses, ", "))
+	}
+	return nil
 }
 
 func (r *Round) checkMajority(count int, cause error) error {
@@ -142,6 +165,18 @@ func (r *Round) checkMajority(count int, cause error) error {
 func callNodes[Request, Response rpc.Message](ctx context.Context, client *rpc.Client, method rpc.Method[Request, Response],
 	addresses []string, request Request, timeout time.Duration,
 ) (answered []Response, _ error) {
+	responses, err := callNodesByAddress(ctx, client, method, addresses, request, timeout)
+	for _, address := range addresses {
+		if response, hasAnswered := responses[address]; hasAnswered {
+			answered = append(answered, response)
+		}
+	}
+	return answered, err
+}
+
+func callNodesByAddress[Request, Response rpc.Message](ctx context.Context, client *rpc.Client, method rpc.Method[Request, Response],
+	addresses []string, request Request, timeout time.Duration,
+) (map[string]Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	responses, failures := make([]Response, len(addresses)), make([]error, len(addresses))
@@ -150,9 +185,10 @@ func callNodes[Request, Response rpc.Message](ctx context.Context, client *rpc.C
 		calls.Go(func() { responses[index], failures[index] = method.Call(ctx, client, address, request) })
 	}
 	calls.Wait()
+	answered := map[string]Response{}
 	for index, err := range failures {
 		if err == nil {
-			answered = append(answered, responses[index])
+			answered[addresses[index]] = responses[index]
 		} else {
 			failures[index] = fmt.Errorf("node %s: %w", addresses[index], err)
 		}

@@ -84,6 +84,8 @@ type Verdict struct {
 	// ProvenBootIDs are the preceding boots whose recovered replicas stay recovered, latest first.
 	ProvenBootIDs    []uint64
 	WitnessAddresses []string
+	// DestroyedAddresses is that field of Override, without the witnesses that have answered since.
+	DestroyedAddresses []string
 	// Floors has the highest witnessed mark of each range, by range ID.
 	Floors map[uint64]*pb.Mark
 }
@@ -319,6 +321,7 @@ func (t *Tracker) MakeClosedRecord() *pb.BootRecord {
 func (t *Tracker) RecordAnswers(round *Round, answers map[string]*pb.BootResponse) {
 	for _, address := range slices.Sorted(maps.Keys(answers)) {
 		t.answered[address] = true
+		t.override.DestroyedAddresses = slices.DeleteFunc(t.override.DestroyedAddresses, func(named string) bool { return named == address })
 		t.recordEntry(address, answers[address].Entry)
 		if t.isConfirmation(answers[address].Entry) {
 			t.confirmed[address] = true
@@ -394,6 +397,7 @@ func (t *Tracker) GetVerdict() *Verdict {
 		DefersRecovery: t.hasLocalEvidence() && (!t.isChecked || t.isProven() && !t.isRegistered), WitnessAddresses: t.namedAddresses}
 	verdict.IsTrusted = verdict.MayVote && (t.IsFormatted || t.override.IsConfirmed && !t.isStale)
 	verdict.AwaitsWitnesses = !verdict.MayVote && (!t.isChecked || t.entry != nil)
+	verdict.DestroyedAddresses = slices.Clone(t.override.DestroyedAddresses)
 	if verdict.MayVote {
 		verdict.ProvenBootIDs = t.record.GetProvenBootIds()
 	}

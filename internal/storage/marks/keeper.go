@@ -21,6 +21,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/clusterkey"
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/object"
@@ -58,7 +59,9 @@ type Options struct {
 	GetKey func() *clusterkey.Key
 	// GetClusterVersion returns 0 until the node has joined.
 	GetClusterVersion func() clusterversion.Version
-	Logger            *slog.Logger
+	// ListStorageNodes, if set, returns the storage nodes of the last contacts, which outlast a restart.
+	ListStorageNodes func() []*pb.NamedAddress
+	Logger           *slog.Logger
 }
 
 // Keeper serves the methods of package witness.
@@ -73,8 +76,9 @@ type Keeper struct {
 	// busyDisks has the diskKey of each disk with a write in progress, which may have been abandoned.
 	busyDisks sync.Map
 
-	mutex sync.Mutex
-	table witness.Table
+	mutex   sync.Mutex
+	table   witness.Table
+	grantor *witness.Grantor
 	// unwritten holds the marks that are not in the file, by start key and end key.
 	unwritten map[[2]string]*pb.Mark
 	// unwrittenBoots holds the entries that are not in the file, by store ID.
@@ -95,13 +99,23 @@ type Keeper struct {
 // New registers the handler of a Keeper, which answers once Run has read the disks.
 func New(options Options) *Keeper {
 	options.FS = cmp.Or[volumefile.FS](options.FS, volumefile.OSFS{})
-	k := &Keeper{options: options, loaded: make(chan struct{}), loadFailed: make(chan struct{}),
+	k := &Keeper{options: options, loaded: make(chan struct{}), loadFailed: make(chan struct{}), grantor: witness.NewGrantor(new(clock.Local)),
 		changed: make(chan struct{}, 1), unwritten: map[[2]string]*pb.Mark{},
 		syncRequests: make(chan chan bool), unwrittenBoots: map[uint64]*pb.BootEntry{}, plainDirectories: map[string]bool{}}
 	witness.SubmitClaims.Handle(options.Server, k.submitClaims)
 	witness.RegisterBoot.Handle(options.Server, k.registerBoot)
 	witness.StoreFences.Handle(options.Server, k.storeFences)
+	witness.GrantLease.Handle(options.Server, k.grantLease)
 	return k
+}
+
+func (k *Keeper) grantLease(ctx context.Context, request *pb.TierLeaseRequest) (*pb.TierLease, error) {
+	if err := k.waitForLoad(ctx); err != nil {
+		return nil, err
+	}
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	return k.grantor.GrantLease(request.CloneVT(), &k.table), nil
 }
 
 func (k *Keeper) submitClaims(ctx context.Context, request *pb.WitnessRequest) (*pb.WitnessResponse, error) {
@@ -154,6 +168,9 @@ func (k *Keeper) storeFences(ctx context.Context, request *pb.FenceRequest) (*pb
 	}
 	k.mutex.Lock()
 	response, isStored := k.table.StoreFences(request)
+	if k.grantor.DescribeLeases(response); k.options.ListStorageNodes != nil {
+		response.StorageSets = append(response.StorageSets, &pb.StorageSet{Nodes: k.options.ListStorageNodes()})
+	}
 	if isStored {
 		k.loadedEncoding = namesSealed // A fence proves cluster version 3, which no controller may be left to announce.
 		for _, fence := range request.Fences {

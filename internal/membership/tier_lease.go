@@ -1,0 +1,29 @@
+package membership
+
+import (
+	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/object"
+)
+
+var (
+	errNoTierLease = object.NewError(object.ServiceUnavailable, "too few storage nodes have confirmed the metadata tier; see `rangestore status`")
+	errFencedRange = object.NewError(object.ServiceUnavailable, "the answer is from a range that a recovery has replaced")
+)
+
+func (s *snapshot) lacksTierLease() bool {
+	return s.config.GetClusterVersion() >= clusterversion.Fourth && s.tierLease.GetRemainingDuration() == 0
+}
+
+// CheckAnswer fails if a recovery has replaced the range of key with that generation or, with needsLease, may have done so.
+func (m *Member) CheckAnswer(key keys.RangeKey, generation uint64, needsLease bool) error {
+	// In this order, a lease that expires between the two checks fails the second.
+	switch latest := m.latest.Load(); {
+	case latest.tierLease.IsFenced(key, generation):
+		return errFencedRange
+	case needsLease && latest.lacksTierLease():
+		return errNoTierLease
+	default:
+		return nil
+	}
+}
