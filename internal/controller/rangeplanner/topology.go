@@ -172,7 +172,7 @@ func (t *Topology) AssessRange(report *pb.RangeReport, stoppedStoreID uint64) Ra
 	}
 	health.SpareCount = max(0, min(outgoing.usable-outgoing.total/2, incoming.usable-incoming.total/2)-1)
 	health.HasQuorum = 2*outgoing.usable > outgoing.total && 2*incoming.usable > incoming.total
-	health.IsFullyReplicated = currentCount >= requiredCount
+	health.IsFullyReplicated = currentCount >= requiredCount && outgoing.usable >= min(outgoing.total, requiredCount)
 	return health
 }
 
