@@ -10,3 +10,5 @@
   If a node's only working disk fails and another returns, nothing on that one shows its age. The node then counts as one restored witness.
 - **Cost.** If most witness files are unreadable for good when the whole cluster starts, the ranges wait for them as for absent nodes. Removing the files ends that.
 - **Test.** `TestWitnessAbstainsWhileItsFileIsUnreadable`.
+- **Open: that rule causes an outage,** as an independent check found. Disks that failed long ago count too, so such a cluster does not resume after a clean stop. The rule stays, because an outdated
+  witness can lose writes. `TestKnownIssueWitnessWithTwoFailedDisksAbstainsDespiteCurrentFiles`.

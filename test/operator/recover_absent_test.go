@@ -80,6 +80,7 @@ func TestNewTierNeedsBothFlagsIfTwoStorageNodesAreAbsentToo(t *testing.T) {
 	flags := append(d.makeJoinFlags(d.addReplacementNode("metadata-0"), d.getAddress("storage-1")), "--skip-absent-nodes")
 	d.requireRefusal("--accept-loss", flags...)
 	startNodes(t, d.cluster, "storage-3")
+	d.requireRefusal("--skip-absent-nodes", flags[:len(flags)-1]...)
 	d.runRecover(flags...)
 	d.requireRecovered()
 }
