@@ -48,7 +48,7 @@ type fixture struct {
 	deleted sync.Map
 	// unknownEffects has the range key of every lifecycle effect with an unknown outcome.
 	unknownEffects sync.Map
-	// droppedProposal is the last proposal under dropsProposals.
+	// droppedProposal is the last lifecycle step of the first range under dropsProposals.
 	droppedProposal atomic.Pointer[objectstatetest.Request]
 }
 
@@ -91,7 +91,9 @@ func (f *fixture) ListReplicas() (reports []*pb.RangeReport) {
 
 func (f *fixture) Propose(key keys.RangeKey, command []byte, done func([]byte, error)) {
 	if f.proposalCount.Add(1); f.dropsProposals.Load() {
-		f.droppedProposal.Store(&objectstatetest.Request{Key: key, Command: command})
+		if decoded := (&pb.Command{}); decoded.UnmarshalVT(command) == nil && decoded.GetApplyLifecycle() != nil && string(key) < string(makeKey("m")) {
+			f.droppedProposal.Store(&objectstatetest.Request{Key: key, Command: command})
+		}
 		done(nil, &replica.RedirectError{})
 		return
 	}
