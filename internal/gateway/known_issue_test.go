@@ -40,19 +40,6 @@ func TestKnownIssueRetryOfALostAttemptGetsAnotherCallsOutcome(t *testing.T) {
 	knownissue.RequireSymptom(t, countVersions(t, g) == 1, "a forked client's retry gets the outcome of an earlier call with its invocation ID")
 }
 
-func TestKnownIssuePartIgnoresItsInvocationID(t *testing.T) {
-	_, g := newFakeCluster(t)
-	complete := uploadOnePart(t, g, &CreateUploadRequest{ObjectName: testName}, "newer")
-	for _, step := range []struct{ invocationID, content string }{{"first", "older"}, {"second", "newer"}, {"first", "older"}} {
-		_, err := g.UploadPart(t.Context(), &UploadPartRequest{
-			Caller: Caller{InvocationID: step.invocationID}, UploadName: complete.UploadName, PartNumber: 1, Body: makeBody([]byte(step.content)),
-		})
-		require.NoError(t, err)
-	}
-	_, err := g.CompleteUpload(t.Context(), complete)
-	knownissue.RequireSymptom(t, errors.Is(err, object.InvalidPart), "an SDK's retry of a part replaces a newer part")
-}
-
 func TestKnownIssueRejectedTokenAcceptsAnotherUndeclaredBody(t *testing.T) {
 	_, g := newFakeCluster(t)
 	putBytes(t, g, testName.Key, nil)

@@ -68,12 +68,21 @@ func TestListedPartIsTheOneThatItsNumberReads(t *testing.T) {
 }
 
 func TestRetriedPartReplacesNoNewerPart(t *testing.T) {
+	t.Run("client token", func(t *testing.T) {
+		checkRetriedPart(t, func(token string) Caller { return Caller{ClientToken: token} })
+	})
+	t.Run("invocation ID", func(t *testing.T) {
+		checkRetriedPart(t, func(token string) Caller { return Caller{InvocationID: token} })
+	})
+}
+
+func checkRetriedPart(t *testing.T, makeCaller func(token string) Caller) {
 	_, g := newFakeCluster(t)
 	complete := uploadOnePart(t, g, &CreateUploadRequest{ObjectName: testName}, "initial")
 	uploadPart := func(token, content string) (StoredPart, error) {
 		body := makeBody([]byte(content))
 		body.IsDeferred = true
-		return g.UploadPart(t.Context(), &UploadPartRequest{Caller: Caller{ClientToken: token}, UploadName: complete.UploadName, PartNumber: 1, Body: body})
+		return g.UploadPart(t.Context(), &UploadPartRequest{Caller: makeCaller(token), UploadName: complete.UploadName, PartNumber: 1, Body: body})
 	}
 	older, err := uploadPart("first", "older")
 	require.NoError(t, err)

@@ -37,6 +37,23 @@ func TestCallsWithOneInvocationIDEachTakeEffectOnce(t *testing.T) {
 	}
 }
 
+func TestPartsWithOneInvocationIDEachTakeEffectOnce(t *testing.T) {
+	_, g := newFakeCluster(t)
+	complete := uploadOnePart(t, g, &CreateUploadRequest{ObjectName: testName}, "b")
+	// Two calls have the same signed date, and the second one is retried after its part was replaced.
+	for _, step := range []struct {
+		caller  Caller
+		content string
+	}{{makeAttempt(1, 1), "a"}, {makeAttempt(1, 1), "c"}, {Caller{}, "b"}, {makeAttempt(2, 2), "c"}} {
+		_, err := g.UploadPart(t.Context(), &UploadPartRequest{
+			Caller: step.caller, UploadName: complete.UploadName, PartNumber: 1, Body: makeBody([]byte(step.content)),
+		})
+		require.NoError(t, err)
+	}
+	_, err := g.CompleteUpload(t.Context(), complete)
+	require.NoError(t, err)
+}
+
 func TestDuplicateCommandFindsItsOutcomeAfterAnotherCall(t *testing.T) {
 	cluster, g := newFakeCluster(t)
 	deleteOnce := func(signedAt int64) (*pb.Command, *pb.Outcome) {

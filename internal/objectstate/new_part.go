@@ -9,7 +9,7 @@ import (
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
-// Nearly every command is a CommitPart that adds a new part number to an open upload. This file applies it in one pass
+// This file applies a CommitPart without a request token that adds a new part number to an open upload, in one pass
 // over its encoding and without allocation. Any other command, encoding or outcome is left to the general path.
 
 // The field numbers of pb.Command that such a command has. Those of the nested messages are consecutive from 1.
