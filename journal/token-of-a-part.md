@@ -4,10 +4,17 @@
 
 **Cause.** UploadPart proposed its command without a token.
 
-**Fix.** An `x-amz-client-token` is recorded as that of a copied part is, and the gateway compares the recorded MD5 with the body's. The commands are those of earlier releases, so this needs no `upgrade finalize`.
+**Fix.** The token is recorded as that of a copied part is, and the gateway compares the recorded MD5 with the body's. An `x-amz-client-token` needs no `upgrade finalize`. An invocation ID is recorded from cluster version 4, before which its window would limit a part to one hour.
 
-**Test.** `TestRetriedPartReplacesNoNewerPart` in `internal/gateway`.
+**Test.** `TestRetriedPartReplacesNoNewerPart` and `TestPartsWithOneInvocationIDEachTakeEffectOnce` in `internal/gateway`.
 
-**Cost.** A part with that header leaves the fast path of apply, and stores a token record.
+**Cost.** A part with a token leaves the fast path of apply, and stores a token record: for 2 hours with an invocation ID, or 26 above 1 MiB. SDKs send one with every part. With 4 KiB parts, 600 agents and 3 shared cores, the servers used 351 and 411 µs per part, against 372 and 236 µs before.
 
-`amz-sdk-invocation-id` is still not recorded for parts. An SDK sends it with every part, so it would add a record to each. It repeats one only while the call has not returned, and a newer part with the same number is then concurrent. The completion compares the ETags, so no object gets the wrong part.
+**Rejected.**
+
+| Option | Reason |
+|---|---|
+| Ignore invocation IDs, as at first | A delayed attempt also replaces a part that its client has sent after the call returned. |
+| Record only retries | A retry cannot tell whether its first attempt has committed. |
+| Recognize a retry by the MD5 of a replaced part | A new call may restore earlier content. |
+| Keep the token in the part record, and write a token record only at a replacement | It changes the part format, and loses the outcome once an aborted upload is reclaimed. |
