@@ -12,5 +12,9 @@ Raising the uptime when the range returns was rejected: the jump would shorten t
 
 **Test.** `TestGatewayReceivesNoUptimeBehindARangeThatDoesNotAnswer`.
 
-**Limit.** A range none of whose replicas answers is still missed, and refuses writes for as long as it is ahead:
-`TestKnownIssueRecoveredUptimeIsBehindARangeWithoutAnAnsweringReplica`.
+**A range none of whose replicas answers** was still missed. But `recover` has either seen a replica of each range, or has rebuilt it. It now surveys the nodes again just before it builds
+the system range, and stores the newest sample in that range's `RangeLoss`, where the controller finds it. Apply is unchanged. The archive's times were rejected as the source, because a state that
+is not chosen may be from the timeline before an earlier recovery, and its uptime would shorten locks.
+Tests: `TestGatewayReceivesNoUptimeBehindARangeWithoutAnAnsweringReplica`, `TestRebuiltSystemRangeHasTheUptimeOfTheObjectRanges`.
+
+**Cost.** One more survey, and an optional field in the stored history. A metadata node that fails before that survey makes `recover` repeat the round for the system range.

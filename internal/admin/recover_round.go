@@ -185,6 +185,11 @@ func (r *recovery) rebuildRanges(ctx context.Context, round *rebuild.Round, plan
 	r.reportProgress("Rebuilding %d ranges (%s) on %d metadata nodes.", len(plans), humanize.IBytes(uint64(totalSize)), len(round.Stores))
 	for finishedCount, reportedAt := 0, time.Now(); finishedCount < len(plans); finishedCount++ {
 		if finishedCount == len(requests) {
+			for _, request := range systemRequests {
+				if err == nil {
+					request.Plan.NewestSample, err = round.ReadNewestSample(ctx, r.Transport)
+				}
+			}
 			if err != nil {
 				break
 			}

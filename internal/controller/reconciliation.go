@@ -9,9 +9,8 @@ import (
 	"time"
 
 	"github.com/rangestore/rangestore/internal/clusterversion"
-	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/metadata/rebuild"
 	"github.com/rangestore/rangestore/internal/object"
-	"github.com/rangestore/rangestore/internal/objectstate"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/statemachine"
 	"github.com/rangestore/rangestore/internal/systemstate"
@@ -149,8 +148,9 @@ func (t *term) resolveDifferences(inspection *clusterInspection) error {
 	return t.advanceRecovery(&pb.AdvanceRecovery{ReconciledVolumeEpoch: recovery.VolumeEpoch})
 }
 
-// addReplicaSamples takes the samples of the ranges that do not answer from their replicas, which need no quorum. The uptime cannot
-// be raised later without shortening locks, and a range that is ahead of it refuses writes.
+// addReplicaSamples takes the samples of the ranges that do not answer from their replicas, which need no quorum, and from the
+// record of the system range's rebuild. The uptime cannot be raised later without shortening locks, and a range that is ahead of it
+// refuses writes.
 func (t *term) addReplicaSamples(inspection *clusterInspection) {
 	ctx, cancel := context.WithTimeout(t.ctx, rangeRequestTimeout)
 	defer cancel()
@@ -162,15 +162,8 @@ func (t *term) addReplicaSamples(inspection *clusterInspection) {
 		calls.Go(func() { surveys[index], _ = t.surveyStore(ctx, node.Report.Address) })
 	}
 	calls.Wait()
-	for _, survey := range surveys {
-		for _, replica := range survey.GetReplicas() {
-			if replica.IsFenced || keys.RangeKey(replica.Range.StartKey).GetSpace() != keys.SpaceObject {
-				continue
-			}
-			if state, err := objectstate.DecodeState(replica.MachineState); err == nil && state.UptimeUs > inspection.newestSample.GetUptimeUs() {
-				inspection.newestSample = &pb.TimeSample{WallUs: state.WallUs, UptimeUs: state.UptimeUs}
-			}
-		}
+	if sample := rebuild.FindNewestSample(surveys); sample.GetUptimeUs() > inspection.newestSample.GetUptimeUs() {
+		inspection.newestSample = sample
 	}
 }
 

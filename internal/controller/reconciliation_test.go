@@ -16,7 +16,7 @@ import (
 
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
-	"github.com/rangestore/rangestore/internal/knownissue"
+	"github.com/rangestore/rangestore/internal/metadata/rebuild"
 	"github.com/rangestore/rangestore/internal/metadataclient"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -331,13 +331,19 @@ func TestGatewayReceivesNoUptimeBehindARangeThatDoesNotAnswer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) { require.False(t, newTestCluster(t).recoverBesideSilentRange()) })
 }
 
-func TestKnownIssueRecoveredUptimeIsBehindARangeWithoutAnAnsweringReplica(t *testing.T) {
+// The replicas of the object range have answered only the survey of `recover`, whose result is in the rebuilt system range.
+func TestGatewayReceivesNoUptimeBehindARangeWithoutAnAnsweringReplica(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t)
 		for _, node := range c.nodes {
-			node.controller.surveyStore = func(context.Context, string) (*pb.StoreSurvey, error) { return nil, object.ServiceUnavailable }
+			node.controller.surveyStore = func(ctx context.Context, address string) (*pb.StoreSurvey, error) {
+				survey, err := c.surveyStore(ctx, address)
+				loss := rebuild.MakeLoss(&pb.RangePlan{NewestSample: rebuild.FindNewestSample([]*pb.StoreSurvey{survey})}, testEpoch)
+				system := &pb.SurvivingReplica{Range: &pb.RangeDescriptor{StartKey: keys.SpaceSystem.GetSpan().Start}, History: &pb.History{Loss: loss}}
+				return &pb.StoreSurvey{Replicas: []*pb.SurvivingReplica{system}}, err
+			}
 		}
-		knownissue.RequireSymptom(t, c.recoverBesideSilentRange(), "a range that was absent during a recovery is ahead of the uptime, and refuses writes")
+		require.False(t, c.recoverBesideSilentRange())
 	})
 }
 

@@ -758,7 +758,9 @@ type RangePlan struct {
 	// How many steps beyond progress are in the log of a surviving replica. They may have been acknowledged.
 	UnprovenEntryCount uint64 `protobuf:"varint,10,opt,name=unproven_entry_count,json=unprovenEntryCount,proto3" json:"unproven_entry_count,omitempty"`
 	// History.loss of the source.
-	EarlierLoss   *RangeLoss `protobuf:"bytes,11,opt,name=earlier_loss,json=earlierLoss,proto3" json:"earlier_loss,omitempty"`
+	EarlierLoss *RangeLoss `protobuf:"bytes,11,opt,name=earlier_loss,json=earlierLoss,proto3" json:"earlier_loss,omitempty"`
+	// Only for the system range, and set by the coordinator: the sample with the highest uptime in any object range.
+	NewestSample  *TimeSample `protobuf:"bytes,12,opt,name=newest_sample,json=newestSample,proto3" json:"newest_sample,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -866,6 +868,13 @@ func (x *RangePlan) GetUnprovenEntryCount() uint64 {
 func (x *RangePlan) GetEarlierLoss() *RangeLoss {
 	if x != nil {
 		return x.EarlierLoss
+	}
+	return nil
+}
+
+func (x *RangePlan) GetNewestSample() *TimeSample {
+	if x != nil {
+		return x.NewestSample
 	}
 	return nil
 }
@@ -1076,7 +1085,7 @@ var File_rebuild_proto protoreflect.FileDescriptor
 const file_rebuild_proto_rawDesc = "" +
 	"\n" +
 	"\rrebuild.proto\x12\n" +
-	"rangestore\x1a\rarchive.proto\x1a\x0eevidence.proto\x1a\vrange.proto\x1a\rreplica.proto\x1a\x10tier_lease.proto\x1a\rwitness.proto\"\xc8\x01\n" +
+	"rangestore\x1a\rarchive.proto\x1a\fcommon.proto\x1a\x0eevidence.proto\x1a\vrange.proto\x1a\rreplica.proto\x1a\x10tier_lease.proto\x1a\rwitness.proto\"\xc8\x01\n" +
 	"\fFenceRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12(\n" +
@@ -1137,7 +1146,7 @@ const file_rebuild_proto_rawDesc = "" +
 	"\x11storage_addresses\x18\x01 \x03(\tR\x10storageAddresses\x12&\n" +
 	"\x05spans\x18\x02 \x03(\v2\x10.rangestore.MarkR\x05spans\x12/\n" +
 	"\x06stores\x18\x03 \x03(\v2\x17.rangestore.StoreSurveyR\x06stores\x12@\n" +
-	"\x0efailed_sources\x18\x04 \x03(\v2\x19.rangestore.RebuildSourceR\rfailedSources\"\xb4\x03\n" +
+	"\x0efailed_sources\x18\x04 \x03(\v2\x19.rangestore.RebuildSourceR\rfailedSources\"\xf1\x03\n" +
 	"\tRangePlan\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x02 \x01(\fR\x06endKey\x121\n" +
@@ -1150,7 +1159,8 @@ const file_rebuild_proto_rawDesc = "" +
 	"\x18first_uncertain_progress\x18\t \x01(\x04R\x16firstUncertainProgress\x120\n" +
 	"\x14unproven_entry_count\x18\n" +
 	" \x01(\x04R\x12unprovenEntryCount\x128\n" +
-	"\fearlier_loss\x18\v \x01(\v2\x15.rangestore.RangeLossR\vearlierLoss\"h\n" +
+	"\fearlier_loss\x18\v \x01(\v2\x15.rangestore.RangeLossR\vearlierLoss\x12;\n" +
+	"\rnewest_sample\x18\f \x01(\v2\x16.rangestore.TimeSampleR\fnewestSample\"h\n" +
 	"\fPlanResponse\x12-\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x15.rangestore.RangePlanR\x06ranges\x12)\n" +
 	"\x10listing_failures\x18\x02 \x03(\tR\x0flistingFailures\"\xd0\x01\n" +
@@ -1204,6 +1214,7 @@ var file_rebuild_proto_goTypes = []any{
 	(*RangeReport)(nil),          // 20: rangestore.RangeReport
 	(*ArchivePosition)(nil),      // 21: rangestore.ArchivePosition
 	(*RangeLoss)(nil),            // 22: rangestore.RangeLoss
+	(*TimeSample)(nil),           // 23: rangestore.TimeSample
 }
 var file_rebuild_proto_depIdxs = []int32{
 	13, // 0: rangestore.FenceRequest.fences:type_name -> rangestore.Mark
@@ -1226,15 +1237,16 @@ var file_rebuild_proto_depIdxs = []int32{
 	7,  // 17: rangestore.PlanRequest.failed_sources:type_name -> rangestore.RebuildSource
 	7,  // 18: rangestore.RangePlan.source:type_name -> rangestore.RebuildSource
 	22, // 19: rangestore.RangePlan.earlier_loss:type_name -> rangestore.RangeLoss
-	9,  // 20: rangestore.PlanResponse.ranges:type_name -> rangestore.RangePlan
-	9,  // 21: rangestore.RebuildRequest.plan:type_name -> rangestore.RangePlan
-	6,  // 22: rangestore.RebuildRequest.targets:type_name -> rangestore.StoreSurvey
-	14, // 23: rangestore.RebuildResponse.range:type_name -> rangestore.RangeDescriptor
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	23, // 20: rangestore.RangePlan.newest_sample:type_name -> rangestore.TimeSample
+	9,  // 21: rangestore.PlanResponse.ranges:type_name -> rangestore.RangePlan
+	9,  // 22: rangestore.RebuildRequest.plan:type_name -> rangestore.RangePlan
+	6,  // 23: rangestore.RebuildRequest.targets:type_name -> rangestore.StoreSurvey
+	14, // 24: rangestore.RebuildResponse.range:type_name -> rangestore.RangeDescriptor
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_rebuild_proto_init() }
@@ -1243,6 +1255,7 @@ func file_rebuild_proto_init() {
 		return
 	}
 	file_archive_proto_init()
+	file_common_proto_init()
 	file_evidence_proto_init()
 	file_range_proto_init()
 	file_replica_proto_init()

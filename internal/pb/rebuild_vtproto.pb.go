@@ -304,6 +304,7 @@ func (m *RangePlan) CloneVT() *RangePlan {
 	r.FirstUncertainProgress = m.FirstUncertainProgress
 	r.UnprovenEntryCount = m.UnprovenEntryCount
 	r.EarlierLoss = m.EarlierLoss.CloneVT()
+	r.NewestSample = m.NewestSample.CloneVT()
 	if rhs := m.StartKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -897,6 +898,9 @@ func (this *RangePlan) EqualVT(that *RangePlan) bool {
 		return false
 	}
 	if !this.EarlierLoss.EqualVT(that.EarlierLoss) {
+		return false
+	}
+	if !this.NewestSample.EqualVT(that.NewestSample) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1741,6 +1745,16 @@ func (m *RangePlan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NewestSample != nil {
+		size, err := m.NewestSample.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x62
+	}
 	if m.EarlierLoss != nil {
 		size, err := m.EarlierLoss.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2321,6 +2335,10 @@ func (m *RangePlan) SizeVT() (n int) {
 	}
 	if m.EarlierLoss != nil {
 		l = m.EarlierLoss.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.NewestSample != nil {
+		l = m.NewestSample.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -4336,6 +4354,42 @@ func (m *RangePlan) UnmarshalVT(dAtA []byte) error {
 				m.EarlierLoss = &RangeLoss{}
 			}
 			if err := m.EarlierLoss.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NewestSample", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.NewestSample == nil {
+				m.NewestSample = &TimeSample{}
+			}
+			if err := m.NewestSample.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -228,7 +228,9 @@ type RangeLoss struct {
 	UnprovenEntryCount uint64   `protobuf:"varint,4,opt,name=unproven_entry_count,json=unprovenEntryCount,proto3" json:"unproven_entry_count,omitempty"`
 	Defects            []string `protobuf:"bytes,5,rep,name=defects,proto3" json:"defects,omitempty"`
 	// The source of the last rebuild: "archive", "replica" or "none".
-	Source        string `protobuf:"bytes,6,opt,name=source,proto3" json:"source,omitempty"`
+	Source string `protobuf:"bytes,6,opt,name=source,proto3" json:"source,omitempty"`
+	// RangePlan.newest_sample of the last rebuild.
+	NewestSample  *TimeSample `protobuf:"bytes,7,opt,name=newest_sample,json=newestSample,proto3" json:"newest_sample,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -303,6 +305,13 @@ func (x *RangeLoss) GetSource() string {
 		return x.Source
 	}
 	return ""
+}
+
+func (x *RangeLoss) GetNewestSample() *TimeSample {
+	if x != nil {
+		return x.NewestSample
+	}
+	return nil
 }
 
 // Mark states that the keys of a span have durably reached a progress.
@@ -1218,7 +1227,7 @@ var File_witness_proto protoreflect.FileDescriptor
 const file_witness_proto_rawDesc = "" +
 	"\n" +
 	"\rwitness.proto\x12\n" +
-	"rangestore\x1a\x0eevidence.proto\"<\n" +
+	"rangestore\x1a\fcommon.proto\x1a\x0eevidence.proto\"<\n" +
 	"\x03Era\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12%\n" +
 	"\x0estart_progress\x18\x02 \x01(\x04R\rstartProgress\"\xc4\x01\n" +
@@ -1227,14 +1236,15 @@ const file_witness_proto_rawDesc = "" +
 	"\x04eras\x18\x02 \x03(\v2\x0f.rangestore.EraR\x04eras\x12\x19\n" +
 	"\bboot_ids\x18\x03 \x03(\x06R\abootIds\x127\n" +
 	"\x0eforgotten_mark\x18\x04 \x01(\v2\x10.rangestore.MarkR\rforgottenMark\x12*\n" +
-	"\x04loss\x18\x8c\x01 \x01(\v2\x15.rangestore.RangeLossR\x04loss\"\xdb\x01\n" +
+	"\x04loss\x18\x8c\x01 \x01(\v2\x15.rangestore.RangeLossR\x04loss\"\x98\x02\n" +
 	"\tRangeLoss\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12*\n" +
 	"\x11complete_until_us\x18\x02 \x01(\x03R\x0fcompleteUntilUs\x12(\n" +
 	"\x10lost_entry_count\x18\x03 \x01(\x04R\x0elostEntryCount\x120\n" +
 	"\x14unproven_entry_count\x18\x04 \x01(\x04R\x12unprovenEntryCount\x12\x18\n" +
 	"\adefects\x18\x05 \x03(\tR\adefects\x12\x16\n" +
-	"\x06source\x18\x06 \x01(\tR\x06source\"\xcd\x02\n" +
+	"\x06source\x18\x06 \x01(\tR\x06source\x12;\n" +
+	"\rnewest_sample\x18\a \x01(\v2\x16.rangestore.TimeSampleR\fnewestSample\"\xcd\x02\n" +
 	"\x04Mark\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x02 \x01(\fR\x06endKey\x12\x14\n" +
@@ -1347,31 +1357,33 @@ var file_witness_proto_goTypes = []any{
 	(*RangeCheck)(nil),      // 14: rangestore.RangeCheck
 	(*ResumeRange)(nil),     // 15: rangestore.ResumeRange
 	(*UptimeInterval)(nil),  // 16: rangestore.UptimeInterval
-	(*BootEntry)(nil),       // 17: rangestore.BootEntry
+	(*TimeSample)(nil),      // 17: rangestore.TimeSample
+	(*BootEntry)(nil),       // 18: rangestore.BootEntry
 }
 var file_witness_proto_depIdxs = []int32{
 	1,  // 0: rangestore.History.eras:type_name -> rangestore.Era
 	4,  // 1: rangestore.History.forgotten_mark:type_name -> rangestore.Mark
 	3,  // 2: rangestore.History.loss:type_name -> rangestore.RangeLoss
-	1,  // 3: rangestore.Mark.eras:type_name -> rangestore.Era
-	4,  // 4: rangestore.HistoryChange.forgotten_mark:type_name -> rangestore.Mark
-	2,  // 5: rangestore.Claim.history:type_name -> rangestore.History
-	6,  // 6: rangestore.WitnessRequest.claims:type_name -> rangestore.Claim
-	4,  // 7: rangestore.WitnessResponse.conflicts:type_name -> rangestore.Mark
-	17, // 8: rangestore.BootRequest.entry:type_name -> rangestore.BootEntry
-	6,  // 9: rangestore.BootRequest.spans:type_name -> rangestore.Claim
-	17, // 10: rangestore.BootResponse.entry:type_name -> rangestore.BootEntry
-	4,  // 11: rangestore.BootResponse.marks:type_name -> rangestore.Mark
-	4,  // 12: rangestore.BootResponse.fences:type_name -> rangestore.Mark
-	4,  // 13: rangestore.WitnessFrame.marks:type_name -> rangestore.Mark
-	17, // 14: rangestore.WitnessFrame.boots:type_name -> rangestore.BootEntry
-	12, // 15: rangestore.WitnessList.witnesses:type_name -> rangestore.Witness
-	16, // 16: rangestore.ResumeRange.quarantine:type_name -> rangestore.UptimeInterval
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	17, // 3: rangestore.RangeLoss.newest_sample:type_name -> rangestore.TimeSample
+	1,  // 4: rangestore.Mark.eras:type_name -> rangestore.Era
+	4,  // 5: rangestore.HistoryChange.forgotten_mark:type_name -> rangestore.Mark
+	2,  // 6: rangestore.Claim.history:type_name -> rangestore.History
+	6,  // 7: rangestore.WitnessRequest.claims:type_name -> rangestore.Claim
+	4,  // 8: rangestore.WitnessResponse.conflicts:type_name -> rangestore.Mark
+	18, // 9: rangestore.BootRequest.entry:type_name -> rangestore.BootEntry
+	6,  // 10: rangestore.BootRequest.spans:type_name -> rangestore.Claim
+	18, // 11: rangestore.BootResponse.entry:type_name -> rangestore.BootEntry
+	4,  // 12: rangestore.BootResponse.marks:type_name -> rangestore.Mark
+	4,  // 13: rangestore.BootResponse.fences:type_name -> rangestore.Mark
+	4,  // 14: rangestore.WitnessFrame.marks:type_name -> rangestore.Mark
+	18, // 15: rangestore.WitnessFrame.boots:type_name -> rangestore.BootEntry
+	12, // 16: rangestore.WitnessList.witnesses:type_name -> rangestore.Witness
+	16, // 17: rangestore.ResumeRange.quarantine:type_name -> rangestore.UptimeInterval
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_witness_proto_init() }
@@ -1379,6 +1391,7 @@ func file_witness_proto_init() {
 	if File_witness_proto != nil {
 		return
 	}
+	file_common_proto_init()
 	file_evidence_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

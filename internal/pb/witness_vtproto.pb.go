@@ -79,6 +79,7 @@ func (m *RangeLoss) CloneVT() *RangeLoss {
 	r.LostEntryCount = m.LostEntryCount
 	r.UnprovenEntryCount = m.UnprovenEntryCount
 	r.Source = m.Source
+	r.NewestSample = m.NewestSample.CloneVT()
 	if rhs := m.Defects; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -545,6 +546,9 @@ func (this *RangeLoss) EqualVT(that *RangeLoss) bool {
 		}
 	}
 	if this.Source != that.Source {
+		return false
+	}
+	if !this.NewestSample.EqualVT(that.NewestSample) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1210,6 +1214,16 @@ func (m *RangeLoss) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NewestSample != nil {
+		size, err := m.NewestSample.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3a
 	}
 	if len(m.Source) > 0 {
 		i -= len(m.Source)
@@ -2165,6 +2179,10 @@ func (m *RangeLoss) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.NewestSample != nil {
+		l = m.NewestSample.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2968,6 +2986,42 @@ func (m *RangeLoss) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Source = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NewestSample", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.NewestSample == nil {
+				m.NewestSample = &TimeSample{}
+			}
+			if err := m.NewestSample.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -20,7 +20,7 @@ const (
 // MakeLoss returns what the rebuild of plan under epoch loses, without regard to earlier rebuilds.
 func MakeLoss(plan *pb.RangePlan, epoch uint64) *pb.RangeLoss {
 	loss := &pb.RangeLoss{Epoch: epoch, CompleteUntilUs: plan.ArchivedAtUs, LostEntryCount: plan.LostEntryCount,
-		UnprovenEntryCount: plan.UnprovenEntryCount, Defects: slices.Clone(plan.Defects), Source: sourceArchive}
+		UnprovenEntryCount: plan.UnprovenEntryCount, Defects: slices.Clone(plan.Defects), Source: sourceArchive, NewestSample: plan.NewestSample}
 	if plan.Source == nil {
 		loss.Source = sourceNone
 	} else if plan.Source.Position == nil {
