@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -125,18 +126,25 @@ func (g *Gateway) renameRepeatedToken(ctx context.Context, caller *Caller, chang
 	if !caller.mayRepeatToken() || caller.AttemptNumber != 1 {
 		return nil
 	}
+	now, err := g.getTime(caller.SignedAt)
+	if err != nil {
+		return err
+	}
 	identified := &pb.BucketChange{RequestId: deriveChangeID(caller, change)}
 	if err := g.findChangeOutcome(ctx, identified.RequestId); errors.Is(err, object.NotFound) {
 		return nil
 	} else if err != nil && !isRejection(err) {
 		return err
 	}
-	err := g.findChangeOutcome(ctx, deriveChangeTokenID(caller, identified))
-	if !errors.Is(err, object.NotFound) {
-		return err
+	// A gateway of the third release records the second ID, without a date.
+	for _, id := range [][]byte{deriveChangeTokenID(caller, identified), deriveOperationTokenID(caller, change.Name, getChangeField(change).Number())} {
+		if err := g.findChangeOutcome(ctx, id); !errors.Is(err, object.NotFound) {
+			return err
+		}
 	}
 	retry, err := g.findChangeRecord(ctx, deriveRetryTokenID(identified))
-	isOfEarlierCall := err == nil && retry.TokenSignedAtUs != 0 && retry.TokenSignedAtUs < caller.SignedAt
+	isOfEarlierCall := err == nil && retry.TokenSignedAtUs != 0 &&
+		object.IsSignedAfter(caller.newSDKAttempt(now), &pb.SDKAttempt{SignedAtUs: retry.TokenSignedAtUs, ClockOffsetUs: &retry.TokenClockOffsetUs})
 	if !isOfEarlierCall && !errors.Is(err, object.NotFound) {
 		return err
 	}
@@ -240,6 +248,13 @@ func (g *Gateway) changeBucket(ctx context.Context, caller *Caller, change *pb.B
 	change.RequestId = deriveChangeID(caller, change)
 	change.TokenId = deriveChangeTokenID(caller, change)
 	change.SignedAtUs = caller.SignedAt
+	if caller.mayRepeatToken() && g.cluster.GetClusterVersion() >= clusterversion.Fourth {
+		now, err := g.getTime(caller.SignedAt)
+		if err != nil {
+			return err
+		}
+		change.ClockOffsetUs = caller.newSDKAttempt(now).GetClockOffsetUs()
+	}
 	requester := &pb.BucketRequester{AccessKeyId: caller.AccessKeyID}
 	if grant, found := FindNamedGrant(ctx, change.Name); found {
 		change.ConfigVersion, requester.GrantedBucketId = grant.ConfigVersion, &grant.BucketID

@@ -2,9 +2,11 @@ package gateway
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/knownissue"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -85,9 +87,52 @@ func TestDelayedFirstAttemptOfABucketChangeGetsTheOutcomeOfItsRetry(t *testing.T
 	requestID := deriveChangeID(&retry, makeBucketDeletion(testBucket))
 	cluster.recordedChangeIDs = [][]byte{requestID, deriveChangeTokenID(&retry, &pb.BucketChange{RequestId: requestID})}
 	cluster.recordedSignedAt = retry.SignedAt
-	for signedAt, expectsReplay := range map[int64]bool{4: true, 5: true, 6: false} {
+	for signedAt, expectsReplay := range map[int64]bool{4: true, 5: true, 6: false, 5 * time.Minute.Microseconds(): true} {
 		require.Equal(t, expectsReplay, g.ReplayDeleteBucket(t.Context(), makeAttempt(1, signedAt), testBucket, object.AccessDenied) == nil, signedAt)
 	}
+}
+
+func putAttempt(t *testing.T, g *Gateway, number uint32, signedAt int64) {
+	_, err := g.PutObject(t.Context(), &PutObjectRequest{Caller: makeAttempt(number, signedAt), ObjectName: testName, Body: makeBody([]byte("a"))})
+	require.NoError(t, err)
+}
+
+func TestAttemptThatIsResentAcrossTheUpgradeKeepsItsOutcome(t *testing.T) {
+	cluster, g := newFakeCluster(t)
+	signedAt := cluster.GetTime().WallUs
+	for _, cluster.clusterVersion = range []clusterversion.Version{clusterversion.Third, clusterversion.Fourth} {
+		putAttempt(t, g, 1, signedAt)
+	}
+	require.Equal(t, 1, countVersions(t, g))
+}
+
+func TestResentBucketChangeGetsTheOutcomeOfTheThirdRelease(t *testing.T) {
+	cluster, g := newFakeCluster(t)
+	// That release reads no attempt number.
+	former, change := makeAttempt(0, 1), makeBucketDeletion(testBucket)
+	cluster.recordedChangeIDs = [][]byte{deriveChangeID(&former, change), deriveChangeTokenID(&former, change)}
+	require.NoError(t, g.ReplayDeleteBucket(t.Context(), makeAttempt(1, 1), testBucket, object.AccessDenied))
+}
+
+// sendFirstAttemptAfterItsRetry returns the number of versions. The client's clock is ahead by clockOffset until it signs the retry.
+func sendFirstAttemptAfterItsRetry(t *testing.T, clockOffset, delay time.Duration) int {
+	cluster, g := newFakeCluster(t)
+	now := cluster.GetTime().WallUs
+	putAttempt(t, g, 2, now)
+	cluster.uptime.Add(delay.Microseconds())
+	putAttempt(t, g, 1, now+clockOffset.Microseconds())
+	return countVersions(t, g)
+}
+
+func TestDelayedFirstAttemptFromAnUncorrectedClockGetsTheOutcomeOfItsRetry(t *testing.T) {
+	for _, delay := range []time.Duration{2 * time.Second, 10 * time.Minute} {
+		require.Equal(t, 1, sendFirstAttemptAfterItsRetry(t, 5*time.Minute, delay), delay)
+	}
+}
+
+// The delayed attempt has the same bytes and arrival time as a forked client's new call.
+func TestKnownIssueAttemptDelayedByItsClockStepAppliesAgain(t *testing.T) {
+	knownissue.RequireSymptom(t, sendFirstAttemptAfterItsRetry(t, time.Minute, time.Minute) == 2, "a first attempt executes after its retry")
 }
 
 // The two calls have the same bytes as one call that was sent twice.

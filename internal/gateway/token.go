@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/object"
@@ -41,6 +42,13 @@ func (c *Caller) getToken() (token string, window time.Duration) {
 // mayRepeatToken reports whether another SDK call may have the caller's token.
 func (c *Caller) mayRepeatToken() bool { return c.ClientToken == "" && c.AttemptNumber != 0 }
 
+// newSDKAttempt describes a request that has arrived at now.
+func (c *Caller) newSDKAttempt(now *pb.CommandTime) *pb.SDKAttempt {
+	return &pb.SDKAttempt{
+		Number: c.AttemptNumber, SignedAtUs: c.SignedAt, Nonce: newRandomToken(), ClockOffsetUs: new(c.SignedAt - now.WallUs - now.ElapsedUs),
+	}
+}
+
 // newToken returns the request token of a command that has no time, token or part yet. copySource
 // describes the source of a copy. The record's key adds the bucket and object key to the scope.
 func (g *Gateway) newToken(caller *Caller, itemIndex int, command *pb.Command, copySource string) (*pb.RequestToken, error) {
@@ -55,7 +63,7 @@ func (g *Gateway) newToken(caller *Caller, itemIndex int, command *pb.Command, c
 	}
 	var attempt *pb.SDKAttempt
 	if caller.mayRepeatToken() && g.cluster.GetClusterVersion() >= clusterversion.Fourth {
-		attempt = &pb.SDKAttempt{Number: caller.AttemptNumber, SignedAtUs: caller.SignedAt, Nonce: newRandomToken()}
+		attempt = caller.newSDKAttempt(now)
 	}
 	var operationID []byte
 	id, isShared := deriveTokenID(caller, itemIndex, command), command.GetPutObject() != nil || command.GetPutTags() != nil
@@ -155,8 +163,7 @@ func deriveChangeID(caller *Caller, change *pb.BucketChange) []byte {
 
 // deriveChangeTokenID returns the ID of the client's token in the scope of a bucket change, or nil.
 func deriveChangeTokenID(caller *Caller, change *pb.BucketChange) []byte {
-	token, window := caller.getToken()
-	if token == "" {
+	if token, _ := caller.getToken(); token == "" {
 		return nil
 	}
 	if caller.mayRepeatToken() {
@@ -166,16 +173,26 @@ func deriveChangeTokenID(caller *Caller, change *pb.BucketChange) []byte {
 		}
 		return digestFields(string(change.RequestId), strconv.FormatInt(caller.SignedAt, 10))[:tokenIDSize]
 	}
-	message := change.ProtoReflect()
-	field := message.WhichOneof(message.Descriptor().Oneofs().ByName("change"))
+	field := getChangeField(change)
 	operation := field.Number()
 	switch change.Change.(type) {
 	case *pb.BucketChange_SetTags, *pb.BucketChange_SetLifecycle, *pb.BucketChange_SetEncryption:
-		if proto.Size(message.Get(field).Message().Interface()) == 0 {
+		if proto.Size(change.ProtoReflect().Get(field).Message().Interface()) == 0 {
 			operation = -operation // The Delete call of a setting stores an empty one.
 		}
 	}
-	return digestFields(token, window.String(), caller.AccessKeyID, change.Name, strconv.Itoa(int(operation)))[:tokenIDSize]
+	return deriveOperationTokenID(caller, change.Name, operation)
+}
+
+func getChangeField(change *pb.BucketChange) protoreflect.FieldDescriptor {
+	message := change.ProtoReflect()
+	return message.WhichOneof(message.Descriptor().Oneofs().ByName("change"))
+}
+
+// deriveOperationTokenID returns the ID of the client's token in the scope of one operation on a bucket.
+func deriveOperationTokenID(caller *Caller, bucketName string, operation protoreflect.FieldNumber) []byte {
+	token, window := caller.getToken()
+	return digestFields(token, window.String(), caller.AccessKeyID, bucketName, strconv.Itoa(int(operation)))[:tokenIDSize]
 }
 
 func deriveRetryTokenID(change *pb.BucketChange) []byte {

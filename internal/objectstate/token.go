@@ -87,9 +87,14 @@ func isOfAnotherCall(record *pb.OutcomeRecord, token *pb.RequestToken, bodyMD5 [
 	if bytes.Equal(own.Nonce, recorded.GetNonce()) {
 		return false
 	}
-	recordedNumber := max(recorded.GetNumber(), 1)
-	return hasOtherParameters(record, token, bodyMD5) || own.Number == recordedNumber && own.SignedAtUs != recorded.GetSignedAtUs() ||
-		own.Number < recordedNumber && own.SignedAtUs > recorded.GetSignedAtUs()
+	if hasOtherParameters(record, token, bodyMD5) {
+		return true
+	}
+	if recorded == nil {
+		// A record from below cluster version 4 has no date to compare. A command without a clock offset keeps its logged effect.
+		return own.ClockOffsetUs == nil && own.Number == 1 && own.SignedAtUs != 0
+	}
+	return own.Number == recorded.Number && own.SignedAtUs != recorded.SignedAtUs || own.Number < recorded.Number && object.IsSignedAfter(own, recorded)
 }
 
 // findOwnToken is findToken for the command's key. It reads nothing for a new generated token.

@@ -994,6 +994,8 @@ type BucketChange struct {
 	//	*BucketChange_SetEncryption
 	Change     isBucketChange_Change `protobuf_oneof:"change"`
 	SignedAtUs int64                 `protobuf:"varint,9,opt,name=signed_at_us,json=signedAtUs,proto3" json:"signed_at_us,omitempty"`
+	// As in SDKAttempt, and set only for such an SDK. Cluster version 4.
+	ClockOffsetUs int64 `protobuf:"zigzag64,14,opt,name=clock_offset_us,json=clockOffsetUs,proto3" json:"clock_offset_us,omitempty"`
 	// Digest of the client's request token, if any, and its scope. A token ID admits one request_id.
 	TokenId []byte `protobuf:"bytes,11,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
 	// Unless 0, the change is refused for a bucket with a higher min_config_version.
@@ -1155,6 +1157,13 @@ func (x *BucketChange) GetSetEncryption() *BucketEncryption {
 func (x *BucketChange) GetSignedAtUs() int64 {
 	if x != nil {
 		return x.SignedAtUs
+	}
+	return 0
+}
+
+func (x *BucketChange) GetClockOffsetUs() int64 {
+	if x != nil {
+		return x.ClockOffsetUs
 	}
 	return 0
 }
@@ -1480,7 +1489,7 @@ const file_bucket_proto_rawDesc = "" +
 	"\x04tags\x18\x05 \x03(\v2\x15.rangestore.AttributeR\x04tags\x12,\n" +
 	"\x12min_config_version\x18\x06 \x01(\x04R\x10minConfigVersion\x12$\n" +
 	"\x0ecreator_key_id\x18\a \x01(\tR\fcreatorKeyId\x12\x16\n" +
-	"\x06tenant\x18\b \x01(\tR\x06tenant\"\x99\x06\n" +
+	"\x06tenant\x18\b \x01(\tR\x06tenant\"\xc1\x06\n" +
 	"\fBucketChange\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -1499,7 +1508,8 @@ const file_bucket_proto_rawDesc = "" +
 	"\x0fset_quota_state\x18\x1f \x01(\v2\x16.rangestore.QuotaStateH\x00R\rsetQuotaState\x12F\n" +
 	"\x0eset_encryption\x18\xf0\x01 \x01(\v2\x1c.rangestore.BucketEncryptionH\x00R\rsetEncryption\x12 \n" +
 	"\fsigned_at_us\x18\t \x01(\x03R\n" +
-	"signedAtUs\x12\x19\n" +
+	"signedAtUs\x12&\n" +
+	"\x0fclock_offset_us\x18\x0e \x01(\x12R\rclockOffsetUs\x12\x19\n" +
 	"\btoken_id\x18\v \x01(\fR\atokenId\x12%\n" +
 	"\x0econfig_version\x18\f \x01(\x04R\rconfigVersionB\b\n" +
 	"\x06change\"|\n" +

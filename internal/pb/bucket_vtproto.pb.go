@@ -294,6 +294,7 @@ func (m *BucketChange) CloneVT() *BucketChange {
 	r := new(BucketChange)
 	r.Name = m.Name
 	r.SignedAtUs = m.SignedAtUs
+	r.ClockOffsetUs = m.ClockOffsetUs
 	r.ConfigVersion = m.ConfigVersion
 	if rhs := m.RequestId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -887,6 +888,9 @@ func (this *BucketChange) EqualVT(that *BucketChange) bool {
 		return false
 	}
 	if this.ConfigVersion != that.ConfigVersion {
+		return false
+	}
+	if this.ClockOffsetUs != that.ClockOffsetUs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1984,6 +1988,11 @@ func (m *BucketChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.ClockOffsetUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.ClockOffsetUs)<<1)^uint64((m.ClockOffsetUs>>63))))
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.ConfigVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfigVersion))
 		i--
@@ -2662,6 +2671,9 @@ func (m *BucketChange) SizeVT() (n int) {
 	}
 	if m.ConfigVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConfigVersion))
+	}
+	if m.ClockOffsetUs != 0 {
+		n += 1 + protohelpers.SizeOfZigzag(uint64(m.ClockOffsetUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5041,6 +5053,27 @@ func (m *BucketChange) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Change = &BucketChange_SetTenant{SetTenant: string(dAtA[iNdEx:postIndex])}
 			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockOffsetUs", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
+			m.ClockOffsetUs = int64(v)
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SetQuotaBytes", wireType)

@@ -1004,7 +1004,9 @@ type SDKAttempt struct {
 	Number     uint32 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
 	SignedAtUs int64  `protobuf:"varint,2,opt,name=signed_at_us,json=signedAtUs,proto3" json:"signed_at_us,omitempty"`
 	// 16 random bytes, equal in all commands of this HTTP request.
-	Nonce         []byte `protobuf:"bytes,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Nonce []byte `protobuf:"bytes,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// signed_at_us less the gateway's wall time when the request arrived.
+	ClockOffsetUs *int64 `protobuf:"zigzag64,4,opt,name=clock_offset_us,json=clockOffsetUs,proto3,oneof" json:"clock_offset_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1058,6 +1060,13 @@ func (x *SDKAttempt) GetNonce() []byte {
 		return x.Nonce
 	}
 	return nil
+}
+
+func (x *SDKAttempt) GetClockOffsetUs() int64 {
+	if x != nil && x.ClockOffsetUs != nil {
+		return *x.ClockOffsetUs
+	}
+	return 0
 }
 
 // Precondition holds unquoted ETags or "*".
@@ -4476,13 +4485,15 @@ const file_object_proto_rawDesc = "" +
 	"\tformer_id\x18\x06 \x01(\fR\bformerId\x12#\n" +
 	"\rdeclared_body\x18\a \x01(\fR\fdeclaredBody\x120\n" +
 	"\aattempt\x18\b \x01(\v2\x16.rangestore.SDKAttemptR\aattempt\x12!\n" +
-	"\foperation_id\x18\t \x01(\fR\voperationId\"\\\n" +
+	"\foperation_id\x18\t \x01(\fR\voperationId\"\x9d\x01\n" +
 	"\n" +
 	"SDKAttempt\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12 \n" +
 	"\fsigned_at_us\x18\x02 \x01(\x03R\n" +
 	"signedAtUs\x12\x14\n" +
-	"\x05nonce\x18\x03 \x01(\fR\x05nonce\"M\n" +
+	"\x05nonce\x18\x03 \x01(\fR\x05nonce\x12+\n" +
+	"\x0fclock_offset_us\x18\x04 \x01(\x12H\x00R\rclockOffsetUs\x88\x01\x01B\x12\n" +
+	"\x10_clock_offset_us\"M\n" +
 	"\fPrecondition\x12\x19\n" +
 	"\bif_match\x18\x01 \x03(\tR\aifMatch\x12\"\n" +
 	"\rif_none_match\x18\x02 \x03(\tR\vifNoneMatch\"\xc1\x0f\n" +
@@ -5009,6 +5020,7 @@ func file_object_proto_init() {
 	file_rollback_proto_init()
 	file_usage_proto_init()
 	file_witness_proto_init()
+	file_object_proto_msgTypes[8].OneofWrappers = []any{}
 	file_object_proto_msgTypes[10].OneofWrappers = []any{
 		(*Command_PutObject)(nil),
 		(*Command_CreateUpload)(nil),

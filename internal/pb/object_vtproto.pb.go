@@ -271,6 +271,10 @@ func (m *SDKAttempt) CloneVT() *SDKAttempt {
 		copy(tmpBytes, rhs)
 		r.Nonce = tmpBytes
 	}
+	if rhs := m.ClockOffsetUs; rhs != nil {
+		tmpVal := *rhs
+		r.ClockOffsetUs = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1942,6 +1946,9 @@ func (this *SDKAttempt) EqualVT(that *SDKAttempt) bool {
 		return false
 	}
 	if string(this.Nonce) != string(that.Nonce) {
+		return false
+	}
+	if p, q := this.ClockOffsetUs, that.ClockOffsetUs; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4761,6 +4768,11 @@ func (m *SDKAttempt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ClockOffsetUs != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(*m.ClockOffsetUs)<<1)^uint64((*m.ClockOffsetUs>>63))))
+		i--
+		dAtA[i] = 0x20
 	}
 	if len(m.Nonce) > 0 {
 		i -= len(m.Nonce)
@@ -8350,6 +8362,9 @@ func (m *SDKAttempt) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ClockOffsetUs != nil {
+		n += 1 + protohelpers.SizeOfZigzag(uint64(*m.ClockOffsetUs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -11535,6 +11550,28 @@ func (m *SDKAttempt) UnmarshalVT(dAtA []byte) error {
 				m.Nonce = []byte{}
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockOffsetUs", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
+			v2 := int64(v)
+			m.ClockOffsetUs = &v2
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

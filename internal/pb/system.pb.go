@@ -3885,8 +3885,9 @@ type SystemResult struct {
 	IsDeposed bool `protobuf:"varint,9,opt,name=is_deposed,json=isDeposed,proto3" json:"is_deposed,omitempty"`
 	// Only in the record of a token ID: the request that has used the token.
 	TokenRequestId []byte `protobuf:"bytes,20,opt,name=token_request_id,json=tokenRequestId,proto3" json:"token_request_id,omitempty"`
-	// With token_request_id, from cluster version 4: the signed date of the attempt.
-	TokenSignedAtUs int64 `protobuf:"varint,22,opt,name=token_signed_at_us,json=tokenSignedAtUs,proto3" json:"token_signed_at_us,omitempty"`
+	// With token_request_id, from cluster version 4: the signed date and the clock offset of the attempt.
+	TokenSignedAtUs    int64 `protobuf:"varint,22,opt,name=token_signed_at_us,json=tokenSignedAtUs,proto3" json:"token_signed_at_us,omitempty"`
+	TokenClockOffsetUs int64 `protobuf:"zigzag64,23,opt,name=token_clock_offset_us,json=tokenClockOffsetUs,proto3" json:"token_clock_offset_us,omitempty"`
 	// get_bucket with NoSuchBucket: the last deleted bucket of that name, or 0.
 	DeletedBucketId uint64 `protobuf:"fixed64,21,opt,name=deleted_bucket_id,json=deletedBucketId,proto3" json:"deleted_bucket_id,omitempty"`
 	// 0 unless the range or an ancestor was rebuilt.
@@ -3998,6 +3999,13 @@ func (x *SystemResult) GetTokenRequestId() []byte {
 func (x *SystemResult) GetTokenSignedAtUs() int64 {
 	if x != nil {
 		return x.TokenSignedAtUs
+	}
+	return 0
+}
+
+func (x *SystemResult) GetTokenClockOffsetUs() int64 {
+	if x != nil {
+		return x.TokenClockOffsetUs
 	}
 	return 0
 }
@@ -4353,7 +4361,7 @@ const file_system_proto_rawDesc = "" +
 	"after_name\x18\x01 \x01(\tR\tafterName\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x16\n" +
 	"\x06prefix\x18\x03 \x01(\tR\x06prefix\x12\x14\n" +
-	"\x05names\x18\x04 \x03(\tR\x05names\"\xda\x04\n" +
+	"\x05names\x18\x04 \x03(\tR\x05names\"\x8d\x05\n" +
 	"\fSystemResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.rangestore.ErrorR\x05error\x12,\n" +
 	"\abuckets\x18\x02 \x03(\v2\x12.rangestore.BucketR\abuckets\x12,\n" +
@@ -4367,7 +4375,8 @@ const file_system_proto_rawDesc = "" +
 	"\n" +
 	"is_deposed\x18\t \x01(\bR\tisDeposed\x12(\n" +
 	"\x10token_request_id\x18\x14 \x01(\fR\x0etokenRequestId\x12+\n" +
-	"\x12token_signed_at_us\x18\x16 \x01(\x03R\x0ftokenSignedAtUs\x12*\n" +
+	"\x12token_signed_at_us\x18\x16 \x01(\x03R\x0ftokenSignedAtUs\x121\n" +
+	"\x15token_clock_offset_us\x18\x17 \x01(\x12R\x12tokenClockOffsetUs\x12*\n" +
 	"\x11deleted_bucket_id\x18\x15 \x01(\x06R\x0fdeletedBucketId\x12&\n" +
 	"\x0erecovery_epoch\x18\x8c\x01 \x01(\x04R\rrecoveryEpoch*P\n" +
 	"\bNodeRole\x12\x15\n" +

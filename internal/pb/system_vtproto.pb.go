@@ -1418,6 +1418,7 @@ func (m *SystemResult) CloneVT() *SystemResult {
 	r.PendingChange = m.PendingChange.CloneVT()
 	r.IsDeposed = m.IsDeposed
 	r.TokenSignedAtUs = m.TokenSignedAtUs
+	r.TokenClockOffsetUs = m.TokenClockOffsetUs
 	r.DeletedBucketId = m.DeletedBucketId
 	r.RecoveryEpoch = m.RecoveryEpoch
 	if rhs := m.Buckets; rhs != nil {
@@ -4207,6 +4208,9 @@ func (this *SystemResult) EqualVT(that *SystemResult) bool {
 		return false
 	}
 	if this.TokenSignedAtUs != that.TokenSignedAtUs {
+		return false
+	}
+	if this.TokenClockOffsetUs != that.TokenClockOffsetUs {
 		return false
 	}
 	if this.RecoveryEpoch != that.RecoveryEpoch {
@@ -7923,6 +7927,13 @@ func (m *SystemResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if m.TokenClockOffsetUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.TokenClockOffsetUs)<<1)^uint64((m.TokenClockOffsetUs>>63))))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.TokenSignedAtUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TokenSignedAtUs))
 		i--
@@ -9764,6 +9775,9 @@ func (m *SystemResult) SizeVT() (n int) {
 	}
 	if m.TokenSignedAtUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TokenSignedAtUs))
+	}
+	if m.TokenClockOffsetUs != 0 {
+		n += 2 + protohelpers.SizeOfZigzag(uint64(m.TokenClockOffsetUs))
 	}
 	if m.RecoveryEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecoveryEpoch))
@@ -18966,6 +18980,27 @@ func (m *SystemResult) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TokenClockOffsetUs", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
+			m.TokenClockOffsetUs = int64(v)
 		case 140:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryEpoch", wireType)

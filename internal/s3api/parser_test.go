@@ -87,6 +87,10 @@ func TestETagListKeepsOnlyEntriesThatCanMatch(t *testing.T) {
 	require.Equal(t, []string{"", etag, "*", etag + "-2"}, parseETags(filler+etag+strings.Repeat(",*,b", 1000)+`, W/"`+etag+`-2"`, weakComparison))
 }
 
+func TestShortETagListKeepsTheEntriesOfItsStoredFingerprint(t *testing.T) {
+	require.Equal(t, []string{"a", "b", "*", "*"}, parseETags(`"a", "b", *, *`, strongComparison))
+}
+
 // FuzzCompleteBody checks that the fast path agrees with the general parser on all that it accepts.
 func FuzzCompleteBody(f *testing.F) {
 	for _, body := range listCompleteVariants() {

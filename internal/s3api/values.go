@@ -83,11 +83,14 @@ const (
 	weakComparison
 )
 
+// maxVerbatimETagCount is the length up to which a list keeps all entries, and so the fingerprint that it has in the third release.
+const maxVerbatimETagCount = 16
+
 // parseETags splits a list of ETags, with or without quotes. An empty text gives one ETag that matches nothing,
-// and so does an ETag that keeps its prefix W/. Entries after the first that are too short to match are dropped, so
-// that the result is no larger than text.
+// and so does an ETag that keeps its prefix W/. In a long list, entries after the first that are too short to match are
+// dropped, so that the result is no larger than text.
 func parseETags(text string, comparison etagComparison) (etags []string) {
-	hasWildcard := false
+	hasWildcard, isVerbatim := false, strings.Count(text, ",") < maxVerbatimETagCount
 	for start, end, isQuoted := 0, 0, false; end <= len(text); end++ {
 		if end < len(text) && (isQuoted || text[end] != ',') {
 			isQuoted = isQuoted != (text[end] == '"')
@@ -98,7 +101,7 @@ func parseETags(text string, comparison etagComparison) (etags []string) {
 			etag = opaque
 		}
 		etag, start = strings.Trim(etag, `"`), end+1
-		if len(etags) == 0 || len(etag) >= hex.EncodedLen(md5.Size) || etag == "*" && !hasWildcard {
+		if isVerbatim || len(etags) == 0 || len(etag) >= hex.EncodedLen(md5.Size) || etag == "*" && !hasWildcard {
 			etags, hasWildcard = append(etags, etag), hasWildcard || etag == "*"
 		}
 	}

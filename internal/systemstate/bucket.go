@@ -85,7 +85,7 @@ func (t *transaction) claimToken(change *pb.BucketChange) error {
 	}
 	claim = &pb.SystemResult{TokenRequestId: change.RequestId}
 	if t.state.ClusterVersion >= clusterversion.Fourth {
-		claim.TokenSignedAtUs = change.SignedAtUs
+		claim.TokenSignedAtUs, claim.TokenClockOffsetUs = change.SignedAtUs, change.ClockOffsetUs
 	}
 	t.putOutcome(change.TokenId, claim)
 	return nil

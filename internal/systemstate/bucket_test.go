@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -177,4 +178,20 @@ func TestBucketsAreListedInPages(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, result.Buckets, 2)
 	require.Equal(t, []string{"a-b", "ab"}, []string{result.Buckets[0].Name, result.Buckets[1].Name})
+}
+
+func TestOutcomeQueryReturnsTheSignedDateOfAToken(t *testing.T) {
+	r, create := newTestRange(t), makeCreate("b")
+	_, err := r.applyCommand(&pb.SystemCommand{
+		RequiredVersion: clusterversion.Fourth, Operation: &pb.SystemCommand_RaiseClusterVersion{RaiseClusterVersion: clusterversion.Fourth},
+	})
+	require.NoError(t, err)
+	create.Requester = &pb.BucketRequester{}
+	create.Change.TokenId, create.Change.SignedAtUs, create.Change.ClockOffsetUs = []byte("token"), 7, -3
+	_, err = r.beginChange(create)
+	require.NoError(t, err)
+	query := &pb.SystemQuery{Operation: &pb.SystemQuery_FindOutcome{FindOutcome: create.Change.TokenId}}
+	result, err := r.runQuery(keys.SpaceSystem.GetSpan(), keys.MakeSystemKey(), query)
+	require.NoError(t, err)
+	require.Equal(t, []int64{7, -3}, []int64{result.TokenSignedAtUs, result.TokenClockOffsetUs})
 }

@@ -35,6 +35,7 @@ func RunQuery(view statemachine.View, key keys.RangeKey, encoded []byte) ([]byte
 			rejection = object.NewError(object.NotFound, "request %x has no outcome", query.GetFindOutcome())
 		}
 		result.Error = outcome.GetError()
+		result.TokenSignedAtUs, result.TokenClockOffsetUs = outcome.GetTokenSignedAtUs(), outcome.GetTokenClockOffsetUs()
 	case query.GetGetWrappedClusterKey() != nil:
 		var state *pb.SystemState
 		state, err = ReadState(view)
