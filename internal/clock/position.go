@@ -16,27 +16,33 @@ const PeriodMargin = 5 * time.Second
 type period struct {
 	firstWall, lastWall                int64
 	startUptime, endUptime, lastUptime int64
-	// correction is what later steps show to be missing from the wall times of the period.
-	correction int64
+	// The corrections bound what later steps show to be missing from the wall times of the period.
+	minCorrection, maxCorrection int64
 }
 
 func (p period) makePosition(wall int64) *pb.TimePosition {
 	return &pb.TimePosition{WallUs: wall, StartUptimeUs: p.startUptime, EndUptimeUs: p.endUptime, LastWallUs: p.lastWall, LastUptimeUs: p.lastUptime}
 }
 
-// listPeriods returns the newest period first. It assumes that the present time is correct, and that a time which was ahead
-// had got there by the stops before its correction.
+// listPeriods returns the newest period first. It assumes that the present time is correct, and that every error was corrected by
+// a step. An error can have begun at init or at any earlier stop, because no node measures the duration of a stop.
 func listPeriods(sample *pb.TimeSample) []period {
 	periods := []period{{firstWall: sample.GetPeriodStartWallUs(), lastWall: sample.GetWallUs(), endUptime: math.MaxInt64, lastUptime: sample.GetUptimeUs()}}
 	for _, past := range slices.Backward(sample.GetPastPeriods()) {
 		next := &periods[len(periods)-1]
 		next.startUptime = past.EndUptimeUs
 		p := period{firstWall: past.FirstWallUs, lastWall: past.LastWallUs - PeriodMargin.Microseconds(),
-			endUptime: past.EndUptimeUs, lastUptime: past.EndUptimeUs, correction: next.correction}
-		if step := next.firstWall - p.lastWall; step < 0 || past.WasCorrected {
-			p.correction += step
-		} else if p.correction < 0 {
-			p.correction = min(0, p.correction+step)
+			endUptime: past.EndUptimeUs, lastUptime: past.EndUptimeUs, minCorrection: next.minCorrection, maxCorrection: next.maxCorrection}
+		switch step := next.firstWall - p.lastWall; {
+		case past.WasCorrected:
+			// A stop with clocks that are behind ends no period, so a lag can begin anywhere in p.
+			p.minCorrection, p.maxCorrection = min(0, p.minCorrection+step), p.maxCorrection+step
+		case step < 0:
+			// The downtime hides a part of the error, which is at most the time that the uptime has not measured.
+			unmeasured := p.lastWall - sample.PastPeriods[0].FirstWallUs - p.endUptime
+			p.minCorrection, p.maxCorrection = min(p.minCorrection+step, -unmeasured), p.maxCorrection+step
+		case p.maxCorrection < 0:
+			p.maxCorrection = min(0, p.maxCorrection+step)
 		}
 		periods = append(periods, p)
 	}
@@ -44,13 +50,17 @@ func listPeriods(sample *pb.TimeSample) []period {
 }
 
 // LocateTime returns the first and the last moment that an operator can mean by wall. They differ only if wall precedes a
-// correction of the cluster time: it may then be the true time, or a date that the cluster has issued.
+// correction of the cluster time: it may then be the true time, which is known within bounds, or a date that the cluster has issued.
 func LocateTime(sample *pb.TimeSample, wall int64) (first, last *pb.TimePosition) {
 	periods := listPeriods(sample)
-	trueIndex := slices.IndexFunc(periods, func(p period) bool { return p.startUptime == 0 || p.firstWall+p.correction <= wall })
-	positions := []*pb.TimePosition{periods[trueIndex].makePosition(wall - periods[trueIndex].correction)}
+	firstIndex := slices.IndexFunc(periods, func(p period) bool { return p.startUptime == 0 || p.firstWall+p.maxCorrection <= wall })
+	lastIndex := slices.IndexFunc(periods, func(p period) bool { return p.startUptime == 0 || p.firstWall+p.minCorrection <= wall })
+	positions := []*pb.TimePosition{
+		periods[firstIndex].makePosition(wall - periods[firstIndex].maxCorrection),
+		periods[lastIndex].makePosition(wall - periods[lastIndex].minCorrection),
+	}
 	for _, p := range periods {
-		if trueIndex > 0 && p.firstWall <= wall && wall <= p.lastWall+PeriodMargin.Microseconds() {
+		if firstIndex > 0 && p.firstWall <= wall && wall <= p.lastWall+PeriodMargin.Microseconds() {
 			positions = append(positions, p.makePosition(wall))
 		}
 	}
@@ -60,13 +70,13 @@ func LocateTime(sample *pb.TimeSample, wall int64) (first, last *pb.TimePosition
 	return slices.MinFunc(positions, comparePositions), slices.MaxFunc(positions, comparePositions)
 }
 
-// CorrectFutureDate returns the true time of a stored date that is in the future because the cluster time was ahead.
+// CorrectFutureDate returns the latest true time of a stored date that is in the future because the cluster time was ahead.
 // It returns any other date unchanged. A stored date may exceed the time of its command by margin.
 func CorrectFutureDate(sample *pb.TimeSample, date int64, margin time.Duration) int64 {
 	if margin += PeriodMargin; date > sample.GetWallUs()+margin.Microseconds() {
 		for _, p := range listPeriods(sample) {
 			if p.firstWall <= date && date <= p.lastWall+margin.Microseconds() {
-				return date + p.correction
+				return date + p.maxCorrection
 			}
 		}
 	}
