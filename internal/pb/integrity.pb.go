@@ -248,7 +248,11 @@ type IntegrityReport struct {
 	// The sender needs a comparison of checksums.
 	IsUnconfirmed bool `protobuf:"varint,10,opt,name=is_unconfirmed,json=isUnconfirmed,proto3" json:"is_unconfirmed,omitempty"`
 	// The operator has accepted the sender's records, so its checksum decides if there is no majority.
-	IsAccepted    bool `protobuf:"varint,11,opt,name=is_accepted,json=isAccepted,proto3" json:"is_accepted,omitempty"`
+	IsAccepted bool `protobuf:"varint,11,opt,name=is_accepted,json=isAccepted,proto3" json:"is_accepted,omitempty"`
+	// The end of the sender's span, if it is blocked and waits for a reply before it applies a split or a membership change.
+	PostponedEndKey []byte `protobuf:"bytes,12,opt,name=postponed_end_key,json=postponedEndKey,proto3" json:"postponed_end_key,omitempty"`
+	// Set only in that reply. Earlier releases send none.
+	Source        *SourceState `protobuf:"bytes,13,opt,name=source,proto3" json:"source,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -360,6 +364,82 @@ func (x *IntegrityReport) GetIsAccepted() bool {
 	return false
 }
 
+func (x *IntegrityReport) GetPostponedEndKey() []byte {
+	if x != nil {
+		return x.PostponedEndKey
+	}
+	return nil
+}
+
+func (x *IntegrityReport) GetSource() *SourceState {
+	if x != nil {
+		return x.Source
+	}
+	return nil
+}
+
+// SourceState describes an undamaged voter to a blocked replica, which may come to depend on its snapshot.
+type SourceState struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Generation   uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	AppliedIndex uint64                 `protobuf:"varint,2,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	// The voter has applied every entry that it knows to be committed, and has no leader.
+	NeedsLeader   bool `protobuf:"varint,3,opt,name=needs_leader,json=needsLeader,proto3" json:"needs_leader,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SourceState) Reset() {
+	*x = SourceState{}
+	mi := &file_integrity_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SourceState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SourceState) ProtoMessage() {}
+
+func (x *SourceState) ProtoReflect() protoreflect.Message {
+	mi := &file_integrity_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SourceState.ProtoReflect.Descriptor instead.
+func (*SourceState) Descriptor() ([]byte, []int) {
+	return file_integrity_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *SourceState) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *SourceState) GetAppliedIndex() uint64 {
+	if x != nil {
+		return x.AppliedIndex
+	}
+	return 0
+}
+
+func (x *SourceState) GetNeedsLeader() bool {
+	if x != nil {
+		return x.NeedsLeader
+	}
+	return false
+}
+
 // IntegrityStatus is the part of a heartbeat that describes the damage in a store.
 type IntegrityStatus struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -382,7 +462,7 @@ type IntegrityStatus struct {
 
 func (x *IntegrityStatus) Reset() {
 	*x = IntegrityStatus{}
-	mi := &file_integrity_proto_msgTypes[3]
+	mi := &file_integrity_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -394,7 +474,7 @@ func (x *IntegrityStatus) String() string {
 func (*IntegrityStatus) ProtoMessage() {}
 
 func (x *IntegrityStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_integrity_proto_msgTypes[3]
+	mi := &file_integrity_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -407,7 +487,7 @@ func (x *IntegrityStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntegrityStatus.ProtoReflect.Descriptor instead.
 func (*IntegrityStatus) Descriptor() ([]byte, []int) {
-	return file_integrity_proto_rawDescGZIP(), []int{3}
+	return file_integrity_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *IntegrityStatus) GetDamagedFiles() []string {
@@ -477,7 +557,7 @@ type AcceptReplicasRequest struct {
 
 func (x *AcceptReplicasRequest) Reset() {
 	*x = AcceptReplicasRequest{}
-	mi := &file_integrity_proto_msgTypes[4]
+	mi := &file_integrity_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -489,7 +569,7 @@ func (x *AcceptReplicasRequest) String() string {
 func (*AcceptReplicasRequest) ProtoMessage() {}
 
 func (x *AcceptReplicasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_integrity_proto_msgTypes[4]
+	mi := &file_integrity_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -502,7 +582,7 @@ func (x *AcceptReplicasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptReplicasRequest.ProtoReflect.Descriptor instead.
 func (*AcceptReplicasRequest) Descriptor() ([]byte, []int) {
-	return file_integrity_proto_rawDescGZIP(), []int{4}
+	return file_integrity_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *AcceptReplicasRequest) GetRangeId() uint64 {
@@ -521,7 +601,7 @@ type AcceptReplicasResponse struct {
 
 func (x *AcceptReplicasResponse) Reset() {
 	*x = AcceptReplicasResponse{}
-	mi := &file_integrity_proto_msgTypes[5]
+	mi := &file_integrity_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -533,7 +613,7 @@ func (x *AcceptReplicasResponse) String() string {
 func (*AcceptReplicasResponse) ProtoMessage() {}
 
 func (x *AcceptReplicasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_integrity_proto_msgTypes[5]
+	mi := &file_integrity_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -546,7 +626,7 @@ func (x *AcceptReplicasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptReplicasResponse.ProtoReflect.Descriptor instead.
 func (*AcceptReplicasResponse) Descriptor() ([]byte, []int) {
-	return file_integrity_proto_rawDescGZIP(), []int{5}
+	return file_integrity_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AcceptReplicasResponse) GetRangeIds() []uint64 {
@@ -578,7 +658,7 @@ const file_integrity_proto_rawDesc = "" +
 	"\n" +
 	"next_table\x18\x02 \x01(\x04R\tnextTable\x12\x1b\n" +
 	"\tend_table\x18\x03 \x01(\x04R\bendTable\x12%\n" +
-	"\x0edamaged_tables\x18\x04 \x03(\x04R\rdamagedTables\"\x9e\x03\n" +
+	"\x0edamaged_tables\x18\x04 \x03(\x04R\rdamagedTables\"\xfb\x03\n" +
 	"\x0fIntegrityReport\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12\x1d\n" +
 	"\n" +
@@ -595,7 +675,15 @@ const file_integrity_proto_rawDesc = "" +
 	"\x0eis_unconfirmed\x18\n" +
 	" \x01(\bR\risUnconfirmed\x12\x1f\n" +
 	"\vis_accepted\x18\v \x01(\bR\n" +
-	"isAccepted\"\x86\x03\n" +
+	"isAccepted\x12*\n" +
+	"\x11postponed_end_key\x18\f \x01(\fR\x0fpostponedEndKey\x12/\n" +
+	"\x06source\x18\r \x01(\v2\x17.rangestore.SourceStateR\x06source\"u\n" +
+	"\vSourceState\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\x04R\n" +
+	"generation\x12#\n" +
+	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12!\n" +
+	"\fneeds_leader\x18\x03 \x01(\bR\vneedsLeader\"\x86\x03\n" +
 	"\x0fIntegrityStatus\x12#\n" +
 	"\rdamaged_files\x18\x01 \x03(\tR\fdamagedFiles\x122\n" +
 	"\x15damaged_replica_count\x18\x02 \x01(\rR\x13damagedReplicaCount\x12,\n" +
@@ -628,25 +716,27 @@ func file_integrity_proto_rawDescGZIP() []byte {
 }
 
 var file_integrity_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_integrity_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_integrity_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_integrity_proto_goTypes = []any{
 	(ReplicaCondition)(0),          // 0: rangestore.ReplicaCondition
 	(*InventoryRecord)(nil),        // 1: rangestore.InventoryRecord
 	(*ScrubRecord)(nil),            // 2: rangestore.ScrubRecord
 	(*IntegrityReport)(nil),        // 3: rangestore.IntegrityReport
-	(*IntegrityStatus)(nil),        // 4: rangestore.IntegrityStatus
-	(*AcceptReplicasRequest)(nil),  // 5: rangestore.AcceptReplicasRequest
-	(*AcceptReplicasResponse)(nil), // 6: rangestore.AcceptReplicasResponse
-	nil,                            // 7: rangestore.InventoryRecord.TableFingerprintsEntry
+	(*SourceState)(nil),            // 4: rangestore.SourceState
+	(*IntegrityStatus)(nil),        // 5: rangestore.IntegrityStatus
+	(*AcceptReplicasRequest)(nil),  // 6: rangestore.AcceptReplicasRequest
+	(*AcceptReplicasResponse)(nil), // 7: rangestore.AcceptReplicasResponse
+	nil,                            // 8: rangestore.InventoryRecord.TableFingerprintsEntry
 }
 var file_integrity_proto_depIdxs = []int32{
-	7, // 0: rangestore.InventoryRecord.table_fingerprints:type_name -> rangestore.InventoryRecord.TableFingerprintsEntry
+	8, // 0: rangestore.InventoryRecord.table_fingerprints:type_name -> rangestore.InventoryRecord.TableFingerprintsEntry
 	0, // 1: rangestore.IntegrityReport.condition:type_name -> rangestore.ReplicaCondition
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	4, // 2: rangestore.IntegrityReport.source:type_name -> rangestore.SourceState
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_integrity_proto_init() }
@@ -660,7 +750,7 @@ func file_integrity_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_integrity_proto_rawDesc), len(file_integrity_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

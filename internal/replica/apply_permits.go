@@ -74,7 +74,9 @@ func (r *replica) isApplyUrgent() bool {
 	}
 }
 
-func (r *replica) hasPendingApply() bool { return len(r.applying.pending) > 0 }
+func (r *replica) hasPendingApply() bool {
+	return len(r.applying.pending) > 0 && !r.applying.isPostponed
+}
 
 // canApply reports whether there are committed entries that the replica may apply now.
 func (r *replica) canApply() bool {
@@ -84,10 +86,14 @@ func (r *replica) canApply() bool {
 // applyPendingEntries handles the oldest MsgStorageApply.
 func (r *replica) applyPendingEntries() error {
 	m := r.applying.pending[0]
-	r.applying.pending = slices.Delete(r.applying.pending, 0, 1)
 	if err := r.applyOrSkipEntries(m.Entries); err != nil {
 		return err
 	}
+	if r.applying.isPostponed {
+		m.Entries = m.Entries[r.applied.Index+1-m.Entries[0].GetIndex():]
+		return nil
+	}
+	r.applying.pending = slices.Delete(r.applying.pending, 0, 1)
 	r.stepRaft(m.Responses[0])
 	return nil
 }

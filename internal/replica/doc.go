@@ -204,7 +204,8 @@
 //   - A table of range records: The replicas that it overlaps hand over leadership. Once another voter can restore each, the
 //     store drops the table's keys, and snapshots replace those replicas in place. A sole intact voter first has to read all of
 //     its records.
-//   - A read fails in apply: The replica stops serving, and retries every 5 s until a snapshot has replaced it.
+//   - A read fails in apply: The replica stops serving, and retries every 5 s until a snapshot has replaced it. It applies
+//     a split or a membership change, which ends the retries, only once an undamaged voter has answered it.
 //   - A checksum differs from the majority's: The replica stops serving, and a snapshot replaces it.
 //   - Checksums differ, and no majority agrees: replicas_diverged. The replicas are unconfirmed.
 //   - The WAL of a running store: It is flushed.

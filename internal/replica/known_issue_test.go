@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"fmt"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -33,25 +31,4 @@ func TestKnownIssueRollingRestartWithoutAMajorityOfTheWitnessesStopsTheRange(t *
 		s.reconnectWitnesses()
 		require.True(t, s.tryWriteAmong(key, s.listAll()...))
 	}))
-}
-
-// A blocked replica skips the records of a split, and can then no longer return to its intact state.
-func TestKnownIssueReadErrorsDuringASplitInvalidateEveryReplica(t *testing.T) {
-	blockReplicas := func(s *simulation, key keys.RangeKey) {
-		for _, node := range s.nodes {
-			r := node.findReplica(key)
-			r.updateUnderMutex(func() { requireNoError(r.markDamaged(r.applied.CloneVT())) })
-		}
-	}
-	requireScriptPasses(t, 3, 3, blockReplicas)
-	failure := runScript(3, 3, defectNone, func(s *simulation, key keys.RangeKey) {
-		s.nodes[1].startSplit(key)
-		s.deliverOneWay(1, 0)
-		blockReplicas(s, key)
-		// deliverAll would not return, because invalid replicas keep transferring the leadership.
-		for range 10 {
-			s.deliverSome(20, false, s.listAll()...)
-		}
-	})
-	knownissue.RequireSymptom(t, strings.Contains(fmt.Sprint(failure), "no write succeeded"), "the range never accepts a write again")
 }

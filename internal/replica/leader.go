@@ -51,6 +51,9 @@ func (r *replica) handleLeadershipChange() {
 	if r.isLeader() {
 		r.store.metrics.leadershipChanges.Inc()
 	}
+	if r.isLeader() && r.applied.IsDamaged {
+		r.sendIntegrityReports() // A successor without a report would return the leadership.
+	}
 	control := r.leadership.control
 	r.leadership = leadershipState{activityTick: r.store.getTick()}
 	r.election = electionState{leaderContactTick: r.store.getTick(), lastCampaignTick: r.election.lastCampaignTick}
@@ -104,6 +107,10 @@ func (r *replica) handleResponse(sender *member, m message) {
 			sender.heldResponse = m.Message
 		}
 		r.releaseHeartbeatResponse(sender)
+		return
+	}
+	if m.GetType() == raftpb.MsgAppResp && m.GetIndex() == 0 {
+		// This answers a message of an earlier term. Raft would take it for an empty log, and a damaged leader can send no snapshot.
 		return
 	}
 	r.recordAcknowledgment(sender, m)

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 
@@ -31,7 +32,7 @@ const (
 // A damaged replica, which is blocked or invalid, stays a full Raft member: it votes, appends and applies
 // control entries, so it costs no quorum. It skips commands and keeps its whole log, so that it can
 // continue from any snapshot of its generation. It opens no view, sends no snapshot, proposes nothing,
-// and leads only to pass its log on.
+// and leads only to pass its log on. A blocked one postpones splits and membership changes; see postponeApply.
 type repairState struct {
 	isSuspect bool
 	// damageVersion is the last damageMap for which the replica has queued a scan.
@@ -166,6 +167,44 @@ func (r *replica) applyOrSkipEntries(entries []*raftpb.Entry) error {
 	return r.applyEntries(entries[intact.Index+1-entries[0].GetIndex():])
 }
 
+// postponeApply stops a blocked replica before an entry that changes its generation. Beyond that entry it cannot return to its
+// intact state, and the same read error may have blocked every other replica. It continues after a retry, or the
+// reply of a voter that can repair it.
+func (r *replica) postponeApply() {
+	r.applying.isPostponed = true
+	r.sendIntegrityReports()
+}
+
+// makeSourceState returns nil unless the replica is undamaged, and may receive the leadership from a damaged one.
+// The store must also have the ranges that were split off before endKey, which a snapshot of the left side does not contain.
+func (r *replica) makeSourceState(endKey keys.RangeKey) *pb.SourceState {
+	role := findStoreReplica(r.record.Range, r.store.storeID).Role
+	if r.applied.IsDamaged || role == roleLearner || role == roleOutgoing {
+		return nil
+	}
+	for key := r.span.End; bytes.Compare(key, endKey) < 0; {
+		right := r.store.registry.findByKey(key)
+		if right == nil {
+			return nil
+		}
+		current := right.getStatus()
+		if key = current.descriptor.EndKey; current.hasDamage {
+			return nil
+		}
+	}
+	return &pb.SourceState{
+		Generation: r.record.Range.Generation, AppliedIndex: r.applied.Index,
+		NeedsLeader: r.applied.Index == r.log.commit && !r.isLeader() && !r.hasUsableLeader(),
+	}
+}
+
+// canRelyOn reports whether source has applied the postponed entry, or may depend on this replica for it: a replica
+// campaigns only once it has applied its committed entries, and can then pass its log on, but send no snapshot.
+func (r *replica) canRelyOn(source *pb.SourceState) bool {
+	return source.GetGeneration() > r.record.Range.Generation ||
+		source.GetNeedsLeader() && source.AppliedIndex >= r.applied.TruncatedIndex && !r.isLeader() && !r.hasUsableLeader()
+}
+
 // invalidateRecords makes the replica wait for a snapshot.
 func (r *replica) invalidateRecords() {
 	if err := r.markDamaged(nil); err != nil {
@@ -177,6 +216,7 @@ func (r *replica) invalidateRecords() {
 func (r *replica) markDamaged(intact *pb.AppliedRecord) error {
 	r.applied.IsDamaged, r.applied.Intact, r.applied.IntactGeneration = true, intact, r.record.Range.Generation
 	r.applied.IsUnconfirmed, r.comparison, r.confirmation = false, comparisonState{}, confirmationState{}
+	r.applying.isPostponed = false
 	if err := r.resetMachine(); err != nil {
 		return err
 	}
@@ -299,6 +339,9 @@ func (r *replica) sendIntegrityReports() {
 		if m.isListed && m.peer != nil && !m.peer.isUnresponsive() {
 			report := r.makeIntegrityReport()
 			report.NeedsChecksum, report.NeedsScan = r.isAwaitingChecksums() && r.comparison.checksums[m.replicaID] == "", r.needsScanOfSource()
+			if r.applying.isPostponed {
+				report.PostponedEndKey = r.span.End
+			}
 			m.peer.sendIntegrityReport(report)
 		}
 	}
@@ -335,8 +378,17 @@ func (r *replica) handleIntegrityReport(report *pb.IntegrityReport) {
 	if report.NeedsScan {
 		r.scanAllRecords()
 	}
-	if report.NeedsChecksum && r.comparison.checksums[r.replicaID] != "" || report.NeedsScan && r.isScanned() {
-		sender.peer.sendIntegrityReport(r.makeIntegrityReport())
+	var source *pb.SourceState
+	if len(report.PostponedEndKey) > 0 {
+		source = r.makeSourceState(report.PostponedEndKey)
+	}
+	if source != nil || report.NeedsChecksum && r.comparison.checksums[r.replicaID] != "" || report.NeedsScan && r.isScanned() {
+		reply := r.makeIntegrityReport()
+		reply.Source = source
+		sender.peer.sendIntegrityReport(reply)
+	}
+	if r.applying.isPostponed && r.canRelyOn(report.Source) {
+		r.invalidateRecords()
 	}
 }
 

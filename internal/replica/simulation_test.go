@@ -556,9 +556,9 @@ func (s *simulation) describeReplicas() (text string) {
 	for _, node := range s.nodes {
 		for _, entry := range node.registry.listRoutes() {
 			r := entry.replica
-			text += fmt.Sprintf("node %d range %x replica %d: generation %d (newest %d) {%v} %v leader %d log %+v applied %d recovery %+v election %+v\n",
+			text += fmt.Sprintf("node %d range %x replica %d: generation %d (newest %d) {%v} %v leader %d log %+v applied %d %v recovery %+v election %+v\n",
 				node.index, r.rangeID, r.replicaID, r.record.Range.Generation, r.newest.Generation, makeConfState(r.record.Range), r.role, r.leaderID,
-				r.log.logState, r.applied.Index, r.recovery, r.election)
+				r.log.logState, r.applied.Index, r.getCondition(), r.recovery, r.election)
 		}
 	}
 	return text
