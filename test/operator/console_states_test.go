@@ -65,7 +65,11 @@ func TestConsoleShowsWhatIsUnknown(t *testing.T) {
 	c := openScriptedConsole(t, []jsonObject{
 		{"name": "empty", "tenant": "empty", "complete": true, "version_bytes": 0, "upload_bytes": 60 << 20},
 		{"name": "filled", "tenant": "filled", "complete": true, "version_bytes": 55 << 20, "upload_bytes": 0},
+		{"name": "upgraded", "tenant": "upgraded", "version_bytes": 0, "upload_bytes": 0},
+		{"name": "leaderless", "tenant": "leaderless", "unavailable": true, "version_bytes": 0, "upload_bytes": 0},
 	})
+	c.waitForText("#buckets", `upgraded\tnot counted yet`)
+	c.waitForText("#buckets", `leaderless\tunavailable`)
 	c.waitForText("#buckets", `(?s)filled\t55.0 MiB.*empty\t0 B`)
 	c.waitForText("#errors", "^None in 0 requests since .*; earlier ones are unknown")
 

@@ -38,7 +38,9 @@ function describeRanges({ name }) {
 
 function renderBuckets() {
   if (!buckets) return;
-  const getUsageCell = (format, property) => (bucket) => (bucket.complete ? format(bucket[property]) : createText("muted", "not counted yet"));
+  const getUsageCell = (format, property) => (bucket) => (bucket.complete
+    ? format(bucket[property])
+    : bucket.unavailable ? createText("critical", "unavailable") : createText("muted", "not counted yet"));
   renderTable("bucket", [
     ["Name", "", (bucket) => bucket.name],
     ["Size", "number", getUsageCell(formatBytes, "version_bytes")],
