@@ -177,6 +177,7 @@ func (f *nodeFlags) runNode(ctx context.Context, member memberFlags, configuredM
 		if clock.WaitForDuration(ctx, minRestartInterval-time.Since(startedAt)) != nil {
 			return nil
 		}
+		options.PreviousKeyring = running.GetKeyring()
 		logger.Warn("node restarts after a failure of its store")
 	}
 }

@@ -5,7 +5,7 @@
 //
 // Invariants:
 //
-//  1. A secret is retired only by a wrapped key that a later secret unwraps, and is not accepted again until a restart.
+//  1. A secret is retired only by a wrapped key that a later secret unwraps, and is not accepted again until the process restarts.
 //  2. The wrapped key never goes back to a predecessor, whatever a disk or the system range holds.
 //  3. A stored key that no secret unwraps is trusted only as the predecessor of one that a secret does unwrap. That key may
 //     come from another disk or any node, so neither a controller nor a particular node is needed.
@@ -33,6 +33,8 @@ type Options struct {
 	Client        *rpc.Client
 	JoinAddresses []string
 	Logger        *slog.Logger
+	// Predecessor is the Keyring of a node that this process has closed, or nil. Its secret and its retired ones are taken over.
+	Predecessor *Keyring
 }
 
 // Keyring is safe for concurrent use. Its getters never wait for an unwrapping, which is deliberately slow.
@@ -56,8 +58,14 @@ type state struct {
 
 // New returns a Keyring that has read the secret files.
 func New(options Options) *Keyring {
+	initial := state{secret: options.Credentials.GetSecret()}
+	if options.Predecessor != nil {
+		previous := options.Predecessor.current.Load()
+		initial, options.Predecessor = state{secret: previous.secret, retired: previous.retired, files: previous.files}, nil
+	}
+	initial.files = readSecretFiles(options.SecretFile, initial.files)
 	k := &Keyring{options: options}
-	k.publishState(state{secret: options.Credentials.GetSecret(), files: readSecretFiles(options.SecretFile, nil)})
+	k.publishState(initial)
 	return k
 }
 

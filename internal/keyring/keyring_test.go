@@ -145,3 +145,20 @@ func TestNodeWithoutAKeyWaitsLongerThanAJoinNodeWithAWrongSecret(t *testing.T) {
 		require.NoError(t, gateway.CheckJoinNodes(t.Context()))
 	})
 }
+
+func TestRestartWithinTheProcessAcceptsNoRetiredSecret(t *testing.T) {
+	runRotationTest(t, func(t *testing.T, r *testRotation) {
+		for _, texts := range [][2]string{{r.oldText, r.newText}, {r.newText, ""}, {"", ""}} {
+			node := r.startNode(t, r.oldSecret)
+			node.writeFiles(t, r.oldText, r.newText)
+			require.NoError(t, node.CheckKey(r.newKey))
+			node.writeFiles(t, texts[0], texts[1])
+			credentials, err := rpc.NewCredentials([]byte(r.oldText))
+			require.NoError(t, err)
+			restarted := keyring.New(keyring.Options{Credentials: credentials, SecretFile: node.secretPath,
+				Logger: slog.New(slog.DiscardHandler), Predecessor: node.Keyring})
+			require.Equal(t, []clusterkey.Secret{r.newSecret}, credentials.ListSecrets())
+			require.NoError(t, restarted.CheckKey(r.newKey))
+		}
+	})
+}

@@ -52,7 +52,9 @@ type Options struct {
 	// Secret is the content of SecretFile at the start. If that path is set, the node follows a rotation of the secret.
 	Secret     []byte
 	SecretFile string
-	Clock      clock.Clock
+	// PreviousKeyring is that of a node that this process has closed, or nil. It supersedes Secret, which a rotation may have retired.
+	PreviousKeyring *keyring.Keyring
+	Clock           clock.Clock
 	// Logger receives the audit records too, and must not block. LogMetrics are those of its destination.
 	Logger     *slog.Logger
 	LogMetrics []prometheus.Collector
@@ -134,6 +136,11 @@ func (n *Node) startTransport() (err error) {
 	if n.credentials, err = rpc.NewCredentials(options.Secret); err != nil {
 		return err
 	}
+	if options.PreviousKeyring != nil {
+		if err := n.credentials.SetSecrets(options.PreviousKeyring.GetSecret()); err != nil {
+			return err
+		}
+	}
 	if options.ListenAddress != "" {
 		listener, err := n.openListener("internal traffic", options.ListenAddress)
 		if err != nil {
@@ -166,7 +173,7 @@ func (n *Node) startTransport() (err error) {
 	n.slowNodes = slownode.NewMonitor(n.client, n.server, n.address)
 	n.slowNodes.AddListener(n.metadata.SetExclusions)
 	n.keyring = keyring.New(keyring.Options{Credentials: n.credentials, SecretFile: options.SecretFile, Client: n.client,
-		JoinAddresses: options.JoinAddresses, Logger: options.Logger})
+		JoinAddresses: options.JoinAddresses, Logger: options.Logger, Predecessor: options.PreviousKeyring})
 	if n.server != nil {
 		n.keyring.ServeKeys(n.server)
 		n.metadata.ServeContacts(n.server)

@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 
+	"github.com/rangestore/rangestore/internal/keyring"
 	"github.com/rangestore/rangestore/internal/replica"
 )
 
@@ -10,3 +11,6 @@ import (
 func IsRestartable(err error) bool {
 	return errors.Is(err, replica.ErrQuarantined) || errors.Is(err, replica.ErrReadableAgain)
 }
+
+// GetKeyring returns Options.PreviousKeyring for the restart of the node.
+func (n *Node) GetKeyring() *keyring.Keyring { return n.keyring }
