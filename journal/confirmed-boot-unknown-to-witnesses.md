@@ -17,6 +17,4 @@ Its first schedules were uniformly random and missed three of five such mutation
 **Cost.** Below half of the storage nodes the flag alone no longer resumes a restarted node. With an even number of storage nodes, a rebooted host needs one more of them
 (4 of 4) to skip restart recovery, which matters only while another metadata node is down too.
 
-**Left.** With even N, a confirmed boot on *another host* that lacks exactly half of the witnesses is missed if the old image returns to its first host, whose memory still has its mark,
-and one of the informed witnesses is restored while the others are down. Closing that would take all 4 of 4 witnesses after every crash of all processes.
-`TestKnownIssueSkippedHalfOfTheWitnessesProvesAnImageOnItsFormerHost` shows it.
+[A boot on another host](confirmed-boot-on-another-host.md) needs more than half.

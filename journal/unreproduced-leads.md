@@ -1,7 +1,5 @@
 # Leads that are not reproduced yet
 
-- `recover` failed four times in one random run, after 4 of 5 metadata nodes were restored from images two recoveries old, with one storage node down.
-- `continuity/boot.go` does not pass the witnesses' fences to `FinishRound`. It may explain the first lead.
 - One run of `TestManifest` in 20, on contended cores, had no write for 2.5 s while the leader was isolated.
 - A rollback audits each batch, but not each new lock. A restart within the process reuses the secret from its start.
 - A read error on one witness file makes a node abstain although the other is intact.

@@ -118,8 +118,8 @@ func (c *nodeActivateCommand) Run(ctx context.Context) error {
 type nodeConfirmDiskCommand struct {
 	Name                  string   `arg:"" optional:"" help:"Name of the node."`
 	All                   bool     `help:"Confirm every metadata node that answers."`
-	SkipAbsentWitnesses   bool     `help:"Wait for half of the storage nodes instead of a majority."`
-	DestroyedStorageNodes []string `placeholder:"ADDRESS" help:"Count these storage nodes toward that half. They must never start with their disks again."`
+	SkipAbsentWitnesses   bool     `help:"Wait for half of the storage nodes instead of a majority. After a reboot or on another host, a majority must run or be destroyed."`
+	DestroyedStorageNodes []string `placeholder:"ADDRESS" help:"Count these storage nodes as present. They must never start with their disks again."`
 	adminFlags            `embed:""`
 }
 

@@ -175,9 +175,11 @@ type BootRecord struct {
 	// The disk was found to be behind, and not all of its replicas have recovered since.
 	IsStale bool `protobuf:"varint,5,opt,name=is_stale,json=isStale,proto3" json:"is_stale,omitempty"`
 	// The boot ended with a clean shutdown.
-	IsClosed      bool `protobuf:"varint,6,opt,name=is_closed,json=isClosed,proto3" json:"is_closed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsClosed bool `protobuf:"varint,6,opt,name=is_closed,json=isClosed,proto3" json:"is_closed,omitempty"`
+	// Another host may have the mark of an earlier boot, and too few witnesses are known to have synced a later one to refute it.
+	MayHaveForeignMark bool `protobuf:"varint,7,opt,name=may_have_foreign_mark,json=mayHaveForeignMark,proto3" json:"may_have_foreign_mark,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *BootRecord) Reset() {
@@ -248,6 +250,13 @@ func (x *BootRecord) GetIsStale() bool {
 func (x *BootRecord) GetIsClosed() bool {
 	if x != nil {
 		return x.IsClosed
+	}
+	return false
+}
+
+func (x *BootRecord) GetMayHaveForeignMark() bool {
+	if x != nil {
+		return x.MayHaveForeignMark
 	}
 	return false
 }
@@ -370,7 +379,7 @@ const file_evidence_proto_rawDesc = "" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x17\n" +
 	"\aboot_id\x18\x03 \x01(\x06R\x06bootId\x12+\n" +
 	"\x11witness_addresses\x18\x04 \x03(\tR\x10witnessAddresses\x12(\n" +
-	"\x10replaced_boot_id\x18\x05 \x01(\x06R\x0ereplacedBootId\"\xca\x01\n" +
+	"\x10replaced_boot_id\x18\x05 \x01(\x06R\x0ereplacedBootId\"\xfd\x01\n" +
 	"\n" +
 	"BootRecord\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x17\n" +
@@ -378,7 +387,8 @@ const file_evidence_proto_rawDesc = "" +
 	"\x11witness_addresses\x18\x03 \x03(\tR\x10witnessAddresses\x12&\n" +
 	"\x0fproven_boot_ids\x18\x04 \x03(\x06R\rprovenBootIds\x12\x19\n" +
 	"\bis_stale\x18\x05 \x01(\bR\aisStale\x12\x1b\n" +
-	"\tis_closed\x18\x06 \x01(\bR\bisClosed\",\n" +
+	"\tis_closed\x18\x06 \x01(\bR\bisClosed\x121\n" +
+	"\x15may_have_foreign_mark\x18\a \x01(\bR\x12mayHaveForeignMark\",\n" +
 	"\x0eSequenceRecord\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\"r\n" +
 	"\x0fRecoveredRecord\x12\x1d\n" +

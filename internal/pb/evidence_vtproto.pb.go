@@ -54,6 +54,7 @@ func (m *BootRecord) CloneVT() *BootRecord {
 	r.BootId = m.BootId
 	r.IsStale = m.IsStale
 	r.IsClosed = m.IsClosed
+	r.MayHaveForeignMark = m.MayHaveForeignMark
 	if rhs := m.WitnessAddresses; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -182,6 +183,9 @@ func (this *BootRecord) EqualVT(that *BootRecord) bool {
 		return false
 	}
 	if this.IsClosed != that.IsClosed {
+		return false
+	}
+	if this.MayHaveForeignMark != that.MayHaveForeignMark {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -332,6 +336,16 @@ func (m *BootRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MayHaveForeignMark {
+		i--
+		if m.MayHaveForeignMark {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.IsClosed {
 		i--
@@ -525,6 +539,9 @@ func (m *BootRecord) SizeVT() (n int) {
 		n += 2
 	}
 	if m.IsClosed {
+		n += 2
+	}
+	if m.MayHaveForeignMark {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -877,6 +894,26 @@ func (m *BootRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsClosed = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayHaveForeignMark", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayHaveForeignMark = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -192,7 +192,7 @@ func (b *Boot) PlanRound() (*BootRound, error) {
 	var record *pb.BootRecord
 	var round *evidence.Round
 	var progress evidence.Progress
-	if verdict := b.getVerdict(); !verdict.MayVote || verdict.IsStale {
+	if verdict := b.getVerdict(); !verdict.MayVote || verdict.WasStale {
 		progress = b.summarizeReplicas(verdict)
 	}
 	b.updateTracker(func(tracker *evidence.Tracker) { record, round = tracker.PlanRound(progress) })

@@ -229,7 +229,12 @@ func TestAbsentWitnessesAreExcusedByAMarkOrExplicitly(t *testing.T) {
 		s.applyRequest(&pb.StoreRequest{ConfirmDisk: true}, 0, 2)
 		require.False(t, s.tryWriteAmong(key, 0, 2))
 		require.Equal(t, pb.BootObstacle_BOOT_OBSTACLE_ABSENT_WITNESSES, s.nodes[0].boot.GetObstacle())
-		s.applyRequest(&pb.StoreRequest{ConfirmDisk: true, SkipAbsentWitnesses: true}, 0, 2)
+		// Without a mark the stores may have changed hosts, and the absent half could confirm their images on the former ones.
+		request := &pb.StoreRequest{ConfirmDisk: true, SkipAbsentWitnesses: true}
+		s.applyRequest(request, 0, 2)
+		require.False(t, s.tryWriteAmong(key, 0, 2))
+		request.DestroyedWitnessAddresses = []string{getWitnessAddress(0)}
+		s.applyRequest(request, 0, 2)
 		require.True(t, s.tryWriteAmong(key, 0, 2))
 	}))
 }
@@ -517,6 +522,31 @@ func TestConfirmationDoesNotOverrideTheWitnessedBoot(t *testing.T) {
 		s.restartNodes(images, 0)
 		s.nodes[0].confirmDisk()
 		require.False(t, s.tryWriteAmong(key, 0, 2))
+	}))
+}
+
+// The image has no replica, so all of them have recovered at once. The one that the leader then sends has forgotten its votes.
+func TestRestoredDiskIsStaleWhileAReplicaThatItLackedRecovers(t *testing.T) {
+	requireScriptPasses(t, 3, 4, withNumbering(func(s *simulation, key keys.RangeKey) {
+		images, stores := s.takeImages(3), s.getStores()
+		outcome := s.nodes[1].startChange(key, &pb.ChangeRangeRequest{Voters: makeVoters(stores[0], stores[1], stores[3])})
+		s.runTicks(recoveryTestTicks, s.listAll()...)
+		require.Equal(t, changeOutcome{isFinished: true}, *outcome)
+		s.restartNodes(images, 3)
+		s.runTicks(1, 3)
+		require.False(t, s.nodes[3].boot.getVerdict().IsStale)
+		s.isRequestLost = func(_, to int, _ *pb.RecoveryRequest) bool { return to == 0 }
+		s.runTicks(recoveryTestTicks, s.listAll()...)
+		require.NotNil(t, s.nodes[3].findReplica(key))
+		for range 2 {
+			s.nodes[3].confirmDisk()
+			require.False(t, s.tryWriteAmong(key, 1, 3))
+			require.Equal(t, pb.BootObstacle_BOOT_OBSTACLE_STALE_DISK, s.nodes[3].boot.GetObstacle())
+			s.restartNodes(nil, 3)
+		}
+		s.isRequestLost = nil
+		s.runTicks(recoveryTestTicks, s.listAll()...)
+		require.False(t, s.nodes[3].boot.getVerdict().IsStale)
 	}))
 }
 

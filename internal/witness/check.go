@@ -48,6 +48,6 @@ func DescribeSuspension(suspension pb.Suspension) *pb.HealthCheck {
 		Summary: "Restarted ranges that wait for the storage nodes to confirm that they have not been rolled back",
 		Remedy: "Start or reconnect a majority of the storage nodes with their disks. " +
 			"If they cannot return, run `rangestore node confirm-disk --all --skip-absent-witnesses`, which states that no metadata disk " +
-			"was restored from an image or a copy, and then decommission them. If fewer than half of the storage nodes run, that command names " +
+			"was restored from an image or a copy, and then decommission them. If too few storage nodes run, that command names " +
 			"the absent ones, and needs the addresses of those that are destroyed."}
 }

@@ -184,7 +184,10 @@ func TestRemediesForAbsentWitnesses(t *testing.T) {
 
 	killNodes(o.cluster, append(slices.Clone(metadataNames), "storage-1")...)
 	startNodes(t, o.cluster, "metadata-0", "metadata-1")
-	o.runLastCommand("ranges_awaiting_witnesses")
+	// Without their marks the nodes may have changed hosts, so half of the witnesses is too few.
+	command := o.getLastCommand("ranges_awaiting_witnesses")
+	requireFailure(t, "--destroyed-storage-nodes", command...)
+	startProcess(t, append(command, "--destroyed-storage-nodes", o.getAddress("storage-0"))...).requireSuccess(t)
 	o.requireService("old")
 }
 

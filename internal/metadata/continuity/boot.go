@@ -42,7 +42,7 @@ func (w *Worker) runBootRounds(ctx context.Context) {
 func (w *Worker) registerBoot(ctx context.Context, address string, round *replica.BootRound) (*pb.BootResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	var marks []*pb.Mark
+	var marks, fences []*pb.Mark
 	for spans := round.Request.Spans; ; {
 		count := min(len(spans), maxSpanCount)
 		request := &pb.BootRequest{Entry: round.Request.Entry, IsReadOnly: round.Request.IsReadOnly, Spans: spans[:count]}
@@ -50,8 +50,10 @@ func (w *Worker) registerBoot(ctx context.Context, address string, round *replic
 		if err != nil {
 			return nil, err
 		}
-		if marks, spans = slices.Concat(marks, response.Marks), spans[count:]; len(spans) == 0 {
-			return &pb.BootResponse{Entry: response.Entry, Marks: marks, ObservedBootIds: response.ObservedBootIds}, nil
+		marks, fences = slices.Concat(marks, response.Marks), slices.Concat(fences, response.Fences)
+		if spans = spans[count:]; len(spans) == 0 {
+			response.Marks, response.Fences = marks, fences
+			return response, nil
 		}
 	}
 }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rangestore/rangestore/internal/knownissue"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/witness"
 )
@@ -126,6 +125,11 @@ func (m *bootModel) runSchedule(random *rand.Rand) {
 	for range 2 {
 		m.runBoot(modelBoot{hostIndex: random.IntN(hostCount), rounds: repeatRounds(m.addresses), canRecover: true, isClosed: true})
 		image, witnessImage := m.disk, reloadTable(m.tables[m.addresses[0]])
+		if random.IntN(4) == 0 {
+			// The image is that of a boot that stops before its registration, and the disk does not descend from it.
+			m.runBoot(modelBoot{hostIndex: random.IntN(hostCount), rounds: [][]string{m.addresses, nil}})
+			image, m.disk = m.disk, image
+		}
 		// The boots after the restore tend to reach the witnesses that those before it have missed.
 		before, after := slices.Clone(m.addresses), slices.Clone(m.addresses)
 		slices.Reverse(after[1:])
@@ -150,9 +154,7 @@ func (m *bootModel) runRandomBoots(random *rand.Rand, hostCount int, addresses [
 		case 2:
 			m.destroyed = append(m.destroyed, address)
 		}
-		// See TestKnownIssueSkippedHalfOfTheWitnessesProvesAnImageOnItsFormerHost.
-		mayConfirm := hostCount == 1 || len(addresses)%2 == 1
-		if mayConfirm && m.disk.lastWriteID == m.lastWriteID && random.IntN(2) == 0 {
+		if m.disk.lastWriteID == m.lastWriteID && random.IntN(2) == 0 {
 			boot.override = Override{IsConfirmed: true, SkipsAbsentWitnesses: random.IntN(2) == 0, DestroyedAddresses: m.destroyed}
 		}
 		reachable := addresses[random.IntN(4)/3:]
@@ -179,12 +181,48 @@ func TestModelCheckProvesNoOutdatedImage(t *testing.T) {
 	}
 }
 
-// Requiring all 4 witnesses here would keep every cluster of 4 from resuming after a crash of all processes with one witness down.
-func TestKnownIssueSkippedHalfOfTheWitnessesProvesAnImageOnItsFormerHost(t *testing.T) {
-	m := newBootModel(4)
-	image, witnessImage := m.disk, reloadTable(m.tables[m.addresses[1]])
-	m.runBoot(modelBoot{hostIndex: 1, override: Override{IsConfirmed: true, SkipsAbsentWitnesses: true}, rounds: repeatRounds(m.addresses[:2])})
+// restoreImage starts image on a host while the first witness is down and the second has the disks of witnessImage.
+func (m *bootModel) restoreImage(image modelDisk, witnessImage *witness.Table, hostIndex int) {
 	m.disk, m.tables[m.addresses[1]] = image, witnessImage
-	m.runBoot(modelBoot{rounds: repeatRounds(m.addresses[1:])})
-	knownissue.RequireSymptom(t, m.hasLostWrite, "a restored witness and the skipped half prove an image whose host still has its mark")
+	m.runBoot(modelBoot{hostIndex: hostIndex, rounds: repeatRounds(m.addresses[1:])})
+}
+
+func (m *bootModel) runBootWithHalf(hostIndex int) {
+	m.runBoot(modelBoot{hostIndex: hostIndex, override: Override{IsConfirmed: true, SkipsAbsentWitnesses: true}, rounds: repeatRounds(m.addresses[:2])})
+}
+
+// The second boot on the new host has a mark, but the first one was not registered.
+func TestSkippedHalfOfTheWitnessesProvesNoImageOnItsFormerHost(t *testing.T) {
+	for bootCount := 1; bootCount <= 3; bootCount++ {
+		m := newBootModel(4)
+		image, witnessImage := m.disk, reloadTable(m.tables[m.addresses[1]])
+		for range bootCount {
+			m.runBootWithHalf(1)
+		}
+		m.restoreImage(image, witnessImage, 0)
+		require.False(t, m.hasLostWrite, "%d boots", bootCount)
+	}
+}
+
+// A copy is numbered on another host, and stops before its registration. The original disk then votes with half of the witnesses.
+func TestMarkOfAnUnregisteredBootProvesNoImage(t *testing.T) {
+	m := newBootModel(4)
+	original, witnessImage := m.disk, reloadTable(m.tables[m.addresses[1]])
+	m.runBoot(modelBoot{hostIndex: 1, rounds: [][]string{m.addresses, nil}})
+	image, previousWriteID := m.disk, m.lastWriteID
+	m.disk = original
+	m.runBootWithHalf(0)
+	require.Greater(t, m.lastWriteID, previousWriteID)
+	m.restoreImage(image, witnessImage, 1)
+	require.False(t, m.hasLostWrite)
+}
+
+func TestHalfOfTheWitnessesSufficesAfterARegisteredBootOnTheNewHost(t *testing.T) {
+	m := newBootModel(4)
+	m.runBoot(modelBoot{hostIndex: 1, rounds: repeatRounds(m.addresses[:3]), canRecover: true})
+	for range 2 {
+		previousWriteID := m.lastWriteID
+		m.runBootWithHalf(1)
+		require.Greater(t, m.lastWriteID, previousWriteID)
+	}
 }

@@ -6,12 +6,14 @@
 // Invariants:
 //
 //  1. The successor of a numbered boot votes only after a majority of that boot's witnesses has synced a higher number.
-//     An operator lowers that to half, and further only by naming the witnesses that are destroyed.
+//     An operator lowers that to half if the store has not changed hosts, and otherwise only by naming the witnesses that are destroyed.
 //  2. A boot changes no evidence before it is numbered. Starting an old disk that cannot recover thus harms no newer one.
 //  3. Evidence needs no objection, and two confirmations in every half of its witnesses, so that one may be restored. With a mark,
-//     two in every majority suffice, or one in every half from a witness that has not restarted since the confirmed boot.
+//     one in every half suffices from a witness that has not restarted since the confirmed boot. So do two in every majority,
+//     once a boot on that host has been registered: no boot on another host then votes with only half.
 //  4. A record names other witnesses only after a majority of the former ones points to them.
 //  5. A disk that is behind its mark or its witnesses is stale until all its replicas have recovered, across restarts.
+//     It is stale again while one recovers that arrives later in that boot, since the image may have lacked it.
 package evidence
 
 import (
@@ -40,7 +42,7 @@ type Start struct {
 type Override struct {
 	// IsConfirmed states that the disk was not restored. It has no effect on a stale disk.
 	IsConfirmed bool
-	// SkipsAbsentWitnesses lets half of the witnesses stand for a majority.
+	// SkipsAbsentWitnesses lets half of the witnesses, with the destroyed ones, stand for a majority; see canAbsentWitnessesProve.
 	SkipsAbsentWitnesses bool
 	// DestroyedAddresses are witnesses that never answer from their disks again, and so count toward that half.
 	DestroyedAddresses []string
@@ -78,7 +80,8 @@ type Verdict struct {
 	DefersRecovery bool
 	// IsTrusted exempts every replica from recovery.
 	IsTrusted bool
-	IsStale   bool
+	// WasStale is set if IsStale has been set in this boot.
+	IsStale, WasStale bool
 	// AwaitsWitnesses is set while too few witnesses have answered for the store to vote.
 	AwaitsWitnesses bool
 	// ProvenBootIDs are the preceding boots whose recovered replicas stay recovered, latest first.
@@ -97,8 +100,8 @@ type Tracker struct {
 	// hasMark and isClosed are the two forms of local evidence.
 	hasMark, isClosed bool
 	// needsNumber is set if an earlier boot may have been numbered.
-	needsNumber           bool
-	isStale, hasObjection bool
+	needsNumber                     bool
+	isStale, wasStale, hasObjection bool
 	// isChecked is set once majorities have answered, and isRegistered once they have synced this boot.
 	isChecked, isRegistered bool
 
@@ -131,6 +134,7 @@ func NewTracker(start Start) *Tracker {
 		t.hasObjection = !t.hasMark
 	}
 	t.isStale = t.hasObjection || previous.GetIsStale()
+	t.wasStale = t.isStale
 	t.AdoptWitnesses(previous.GetWitnessAddresses())
 	return t
 }
@@ -170,42 +174,51 @@ func (t *Tracker) isForced() bool {
 
 func (t *Tracker) hasLocalEvidence() bool { return (t.hasMark || t.isClosed) && !t.hasObjection }
 
-func (t *Tracker) isProven() bool {
-	addresses := t.Previous.GetWitnessAddresses()
-	confirmedCount := countMembers(addresses, t.confirmed)
-	switch {
-	case !t.hasLocalEvidence():
-		return false
-	case !t.hasMark:
-		return confirmedCount >= getProofCount(addresses)
-	default:
-		return t.override.IsConfirmed || confirmedCount >= min(len(addresses), len(addresses)-getMajority(addresses)+2) ||
-			countMembers(addresses, t.uninterrupted) >= getMajority(addresses)
-	}
+// hasExclusiveMark reports whether the store has stayed on this host since a registered boot, which has outdated the marks on all others.
+// A reboot erases the mark, and so is indistinguishable from a change of hosts.
+func (t *Tracker) hasExclusiveMark() bool {
+	return t.hasMark && !t.hasObjection && !t.Previous.MayHaveForeignMark
 }
 
-// getProofCount returns how many of addresses must confirm a boot that has no mark.
-func getProofCount(addresses []string) int { return min(len(addresses), len(addresses)/2+2) }
+func (t *Tracker) isProven() bool {
+	addresses := t.Previous.GetWitnessAddresses()
+	return t.hasLocalEvidence() && (countMembers(addresses, t.confirmed) >= getProofCount(addresses, t.hasExclusiveMark()) ||
+		t.hasMark && (t.override.IsConfirmed || countMembers(addresses, t.uninterrupted) >= getMajority(addresses)))
+}
 
-// listAbsentWitnesses returns those of addresses that lack this boot and may return with their disks.
+// getProofCount returns how many of addresses must confirm a boot if they may have restarted.
+func getProofCount(addresses []string, hasExclusiveMark bool) int {
+	if hasExclusiveMark {
+		return min(len(addresses), len(addresses)-getMajority(addresses)+2)
+	}
+	return min(len(addresses), len(addresses)/2+2)
+}
+
+// listAbsentWitnesses returns those of addresses that lack this boot and may return with their disks. Until the boot is
+// numbered, an answer suffices.
 func (t *Tracker) listAbsentWitnesses(addresses []string) []string {
+	present := t.acknowledged
+	if t.entry == nil {
+		present = t.answered
+	}
 	return slices.DeleteFunc(slices.Clone(addresses), func(address string) bool {
-		return t.acknowledged[address] || !t.answered[address] && slices.Contains(t.override.DestroyedAddresses, address)
+		return present[address] || !t.answered[address] && slices.Contains(t.override.DestroyedAddresses, address)
 	})
 }
 
 // canAbsentWitnessesProve reports whether the witnesses that lack this boot, with one that is restored, suffice to prove an
-// image of an earlier one.
+// image of an earlier one. This boot overwrites the mark of its own host, but an image may still find one on another.
 func (t *Tracker) canAbsentWitnessesProve() bool {
 	return slices.ContainsFunc(t.requiredSets, func(addresses []string) bool {
 		absentCount := len(t.listAbsentWitnesses(addresses))
-		return absentCount > 0 && absentCount+1 >= getProofCount(addresses)
+		return absentCount > 0 && absentCount+1 >= getProofCount(addresses, !t.hasExclusiveMark())
 	})
 }
 
 // ListAwaitedWitnesses returns the witnesses that keep the store from voting.
 func (t *Tracker) ListAwaitedWitnesses() []string {
-	if !t.GetVerdict().AwaitsWitnesses {
+	// A boot whose check has skipped witnesses is about to await them again for its registration.
+	if verdict := t.GetVerdict(); !verdict.AwaitsWitnesses && (verdict.MayVote || t.hasMajorities(t.answered) || !t.canAbsentWitnessesProve()) {
 		return nil
 	}
 	return t.listAbsentWitnesses(t.listAddresses())
@@ -281,7 +294,7 @@ func (t *Tracker) PlanRound(progress Progress) (record *pb.BootRecord, round *Ro
 			round.Entry = t.entry
 			clear(t.acknowledged)
 		}
-		t.isStale = t.isStale && (!t.isRegistered || !progress.IsRecovered)
+		t.isStale = t.wasStale && (!t.isRegistered || !progress.IsRecovered)
 		if record = t.makeRecord(); record.EqualVT(t.record) {
 			record = nil
 		}
@@ -297,7 +310,8 @@ func (t *Tracker) makeRecord() *pb.BootRecord {
 	if t.namedAddresses == nil {
 		t.namedAddresses, t.requiredSets = t.entry.WitnessAddresses, append(t.requiredSets, t.entry.WitnessAddresses)
 	}
-	record := &pb.BootRecord{Number: t.entry.Number, BootId: t.BootID, WitnessAddresses: t.namedAddresses, IsStale: t.isStale}
+	record := &pb.BootRecord{Number: t.entry.Number, BootId: t.BootID, WitnessAddresses: t.namedAddresses, IsStale: t.isStale,
+		MayHaveForeignMark: t.needsNumber && !t.isRegistered && !t.hasExclusiveMark()}
 	if t.isProven() {
 		earlier := t.Previous.ProvenBootIds
 		record.ProvenBootIds = append([]uint64{t.Previous.BootId}, earlier[:min(len(earlier), maxProvenBootCount-1)]...)
@@ -376,7 +390,7 @@ func (t *Tracker) recordEntry(address string, stored *pb.BootEntry) {
 	switch hasVoted := t.isRegistered || !t.needsNumber; {
 	case stored.BootId == t.Previous.GetBootId():
 	case !hasVoted:
-		t.hasObjection, t.isStale = true, true
+		t.hasObjection, t.isStale, t.wasStale = true, true, true
 	case len(t.record.GetProvenBootIds()) == 0:
 		t.hasObjection = true
 	}
@@ -387,15 +401,19 @@ func (t *Tracker) recordEntry(address string, stored *pb.BootEntry) {
 }
 
 // GetAcknowledgedCount returns how many of the witnesses that the synced record names have synced the boot's current number.
+// It returns 0 until that record lets the next boot rely on the mark.
 func (t *Tracker) GetAcknowledgedCount() int {
+	if t.record.GetMayHaveForeignMark() {
+		return 0
+	}
 	return countMembers(t.record.GetWitnessAddresses(), t.acknowledged)
 }
 
 // GetVerdict returns the current verdict.
 func (t *Tracker) GetVerdict() *Verdict {
-	verdict := &Verdict{MayVote: t.isRegistered || !t.needsNumber, IsNumbered: t.record != nil, IsStale: t.isStale,
+	verdict := &Verdict{MayVote: t.isRegistered || !t.needsNumber, IsNumbered: t.record != nil, IsStale: t.isStale, WasStale: t.wasStale,
 		DefersRecovery: t.hasLocalEvidence() && (!t.isChecked || t.isProven() && !t.isRegistered), WitnessAddresses: t.namedAddresses}
-	verdict.IsTrusted = verdict.MayVote && (t.IsFormatted || t.override.IsConfirmed && !t.isStale)
+	verdict.IsTrusted = verdict.MayVote && (t.IsFormatted || t.override.IsConfirmed && !t.wasStale)
 	verdict.AwaitsWitnesses = !verdict.MayVote && (!t.isChecked || t.entry != nil)
 	verdict.DestroyedAddresses = slices.Clone(t.override.DestroyedAddresses)
 	if verdict.MayVote {

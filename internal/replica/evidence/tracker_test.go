@@ -56,3 +56,12 @@ func TestAddedWitnessCountsOnceTheRecordNamesIt(t *testing.T) {
 		require.Equal(t, len(addresses), tracker.GetAcknowledgedCount())
 	}
 }
+
+// `confirm-disk` reports success as soon as no witness is awaited.
+func TestSkippedWitnessesAreAwaitedBetweenTheCheckAndTheRegistration(t *testing.T) {
+	tracker := NewTracker(Start{BootID: 9, Previous: &pb.BootRecord{BootId: 7, Number: 3, WitnessAddresses: []string{"a", "b", "c"}}})
+	tracker.ApplyOverride(Override{IsConfirmed: true, SkipsAbsentWitnesses: true})
+	_, round := tracker.PlanRound(Progress{})
+	tracker.RecordAnswers(round, map[string]*pb.BootResponse{"a": {}})
+	require.Equal(t, []string{"b", "c"}, tracker.ListAwaitedWitnesses())
+}
