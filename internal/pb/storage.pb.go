@@ -734,8 +734,10 @@ func (x *ListShardsRequest) GetLimit() uint32 {
 type ShardInfo struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If the stored header is unreadable, only write_id and chunk_index are set.
-	Header        *ShardHeader `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
-	IsDamaged     bool         `protobuf:"varint,2,opt,name=is_damaged,json=isDamaged,proto3" json:"is_damaged,omitempty"`
+	Header    *ShardHeader `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
+	IsDamaged bool         `protobuf:"varint,2,opt,name=is_damaged,json=isDamaged,proto3" json:"is_damaged,omitempty"`
+	// The header is missing because its read failed, so a later listing may have it.
+	HasReadError  bool `protobuf:"varint,3,opt,name=has_read_error,json=hasReadError,proto3" json:"has_read_error,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -780,6 +782,13 @@ func (x *ShardInfo) GetHeader() *ShardHeader {
 func (x *ShardInfo) GetIsDamaged() bool {
 	if x != nil {
 		return x.IsDamaged
+	}
+	return false
+}
+
+func (x *ShardInfo) GetHasReadError() bool {
+	if x != nil {
+		return x.HasReadError
 	}
 	return false
 }
@@ -1464,11 +1473,12 @@ const file_storage_proto_rawDesc = "" +
 	"\x11ListShardsRequest\x12,\n" +
 	"\x06member\x18\x01 \x01(\v2\x14.rangestore.MemberIDR\x06member\x12)\n" +
 	"\x05after\x18\x02 \x01(\v2\x13.rangestore.ChunkIDR\x05after\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"[\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\"\x81\x01\n" +
 	"\tShardInfo\x12/\n" +
 	"\x06header\x18\x01 \x01(\v2\x17.rangestore.ShardHeaderR\x06header\x12\x1d\n" +
 	"\n" +
-	"is_damaged\x18\x02 \x01(\bR\tisDamaged\"\xcb\x01\n" +
+	"is_damaged\x18\x02 \x01(\bR\tisDamaged\x12$\n" +
+	"\x0ehas_read_error\x18\x03 \x01(\bR\fhasReadError\"\xcb\x01\n" +
 	"\x12ListShardsResponse\x12-\n" +
 	"\x06shards\x18\x01 \x03(\v2\x15.rangestore.ShardInfoR\x06shards\x12\x19\n" +
 	"\bhas_more\x18\x02 \x01(\bR\ahasMore\x12(\n" +

@@ -252,6 +252,7 @@ func (m *ShardInfo) CloneVT() *ShardInfo {
 	r := new(ShardInfo)
 	r.Header = m.Header.CloneVT()
 	r.IsDamaged = m.IsDamaged
+	r.HasReadError = m.HasReadError
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -782,6 +783,9 @@ func (this *ShardInfo) EqualVT(that *ShardInfo) bool {
 		return false
 	}
 	if this.IsDamaged != that.IsDamaged {
+		return false
+	}
+	if this.HasReadError != that.HasReadError {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1775,6 +1779,16 @@ func (m *ShardInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasReadError {
+		i--
+		if m.HasReadError {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.IsDamaged {
 		i--
 		if m.IsDamaged {
@@ -2633,6 +2647,9 @@ func (m *ShardInfo) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.IsDamaged {
+		n += 2
+	}
+	if m.HasReadError {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -4457,6 +4474,26 @@ func (m *ShardInfo) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDamaged = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasReadError", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasReadError = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -156,7 +156,7 @@ func (m *Member) describeShards(entries []entry, descriptors map[int64][]byte) (
 		case err != nil:
 			return nil, nil, err
 		}
-		shards = append(shards, &pb.ShardInfo{Header: header, IsDamaged: err != nil || found.isDamaged()})
+		shards = append(shards, &pb.ShardInfo{Header: header, IsDamaged: err != nil || found.isDamaged(), HasReadError: errors.Is(err, errReadFailed)})
 	}
 	return shards, damaged, nil
 }

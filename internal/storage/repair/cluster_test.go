@@ -57,10 +57,11 @@ type storageNode struct {
 }
 
 // faultyFS fails every open of an existing member file while isOutOfDescriptors is set, and every read
-// of a member file while isUnreadable is.
+// of a member file while isUnreadable is. A read also fails if it returns unreadableBytes.
 type faultyFS struct {
 	volumefile.OSFS
 	isOutOfDescriptors, isUnreadable atomic.Bool
+	unreadableBytes                  atomic.Pointer[[]byte]
 }
 
 func (f *faultyFS) OpenFile(path string) (volumefile.File, error) {
@@ -92,14 +93,23 @@ func (f faultyFile) ReadAt(destination []byte, offset int64) (int, error) {
 	if f.fileSystem.isUnreadable.Load() {
 		return 0, syscall.EIO
 	}
-	return f.File.ReadAt(destination, offset)
+	count, err := f.File.ReadAt(destination, offset)
+	return f.checkContent(destination[:count], err)
 }
 
 func (f faultyFile) ReadDirectAt(destination []byte, offset int64) (int, error) {
 	if f.fileSystem.isUnreadable.Load() {
 		return 0, syscall.ENODATA
 	}
-	return f.File.ReadDirectAt(destination, offset)
+	count, err := f.File.ReadDirectAt(destination, offset)
+	return f.checkContent(destination[:count], err)
+}
+
+func (f faultyFile) checkContent(content []byte, err error) (int, error) {
+	if pattern := f.fileSystem.unreadableBytes.Load(); pattern != nil && bytes.Contains(content, *pattern) {
+		return 0, syscall.EIO
+	}
+	return len(content), err
 }
 
 // sharedListener hands the connections of one socket to the server of the current boot, if any.

@@ -179,6 +179,8 @@ type listedChunk struct {
 	// isUnacknowledged means that a complete member lacks the chunk. If that member is
 	// sealed, the chunk is either deleted already or can never be committed.
 	isUnacknowledged bool
+	// hasReadError means that no header was read, and that a later attempt may read one.
+	hasReadError bool
 }
 
 func (c *listedChunk) hasHeader() bool {
@@ -206,12 +208,14 @@ func (w *Worker) readNextChunk(ctx context.Context, cursors []*cursor) (*listedC
 		return nil, nil
 	}
 	chunk := &listedChunk{header: lowest}
+	isAbsentFromFullHistory := false
 	for index, c := range cursors {
 		if c == nil {
 			continue
 		}
 		if len(c.page.Shards) == 0 || compareChunks(c.page.Shards[0].Header.GetChunk(), lowest.Chunk) != 0 {
 			chunk.isUnacknowledged = chunk.isUnacknowledged || c.isComplete
+			isAbsentFromFullHistory = isAbsentFromFullHistory || c.isComplete && c.page.HasFullHistory
 			continue
 		}
 		shard := c.page.Shards[0]
@@ -223,6 +227,11 @@ func (w *Worker) readNextChunk(ctx context.Context, cursors []*cursor) (*listedC
 		if !chunk.hasHeader() {
 			chunk.header = shard.Header
 		}
+		chunk.hasReadError = (chunk.hasReadError || shard.HasReadError) && !chunk.hasHeader()
+	}
+	if chunk.hasReadError {
+		// A comparison may have missed the only holder, and without the header no owner range can correct it.
+		chunk.isUnacknowledged = isAbsentFromFullHistory
 	}
 	return chunk, nil
 }

@@ -7,9 +7,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/buffer"
 	"github.com/rangestore/rangestore/internal/controller/volumeplanner"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/rpc"
 	"github.com/rangestore/rangestore/internal/volume"
 )
 
@@ -206,4 +208,39 @@ func TestVolumeIsDegradedAfterAReadFindsAChunkOnNoMember(t *testing.T) {
 	c.releaseChunk(lost)
 	c.waitUntilHealthy(planner)
 	c.requireComplete(chunks[1])
+}
+
+// failHeaderReads makes the header of chunk unreadable on the node at index, which notices it.
+func (c *cluster) failHeaderReads(index int, chunk *testChunk) {
+	c.waitUntil("the member is loaded", func() bool { return c.countShards(index) > 0 })
+	c.nodes[index].fileSystem.unreadableBytes.Store(&chunk.reference.Owner.RangeKey)
+	request := &pb.ReadShardRequest{Member: c.getMemberID(index), Chunk: chunk.getID()}
+	_, _, err := rpc.ReadShard.CallWithPayload(c.t.Context(), c.client, c.nodes[index].address, request, buffer.Slice{})
+	require.ErrorIs(c.t, err, object.ShardDamaged)
+}
+
+func TestReadErrorInTheHeaderOfALastCopyLosesNothing(t *testing.T) {
+	t.Parallel()
+	view, chunks := startWithOldMajority(t)
+	view.reconnectNode()
+	view.failHeaderReads(absentIndex, chunks[len(chunks)-1])
+	view.repairSlotUntilSuccess(absentIndex, absentIndex)
+	view.nodes[absentIndex].fileSystem.unreadableBytes.Store(nil)
+	planner, _ := view.startPlanner(view)
+	view.waitUntilHealthy(planner)
+	view.requireComplete(chunks...)
+}
+
+func TestUncheckedMemberWithAReadErrorInAHeaderIsKept(t *testing.T) {
+	t.Parallel()
+	view, chunks := startWithOldMajority(t)
+	view.repairSlotUntilSuccess(absentIndex, 3)
+	view.requireUnchecked(absentIndex)
+	view.reconnectNode()
+	view.failHeaderReads(absentIndex, chunks[len(chunks)-1])
+	require.ErrorIs(t, view.dropStaleMember(absentIndex), object.ShardDamaged)
+	view.nodes[absentIndex].fileSystem.unreadableBytes.Store(nil)
+	planner, _ := view.startPlanner(view)
+	view.waitUntilHealthy(planner)
+	view.requireComplete(chunks...)
 }

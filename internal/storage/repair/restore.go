@@ -72,7 +72,8 @@ func (p *restorePass) restoreAll(ctx context.Context, cursors []*cursor) error {
 		case !chunk.present.HasSlot(p.staleIndex) || (chunk.intact&p.members.present).GetCount() >= requiredCount:
 		case chunk.hasHeader():
 			missing = append(missing, chunk)
-		case p.members.record.HasSkippedChunks && !chunk.isUnacknowledged && !p.isRepairTarget:
+		case chunk.isUnacknowledged:
+		case p.members.record.HasSkippedChunks && !p.isRepairTarget, chunk.hasReadError && isUnchecked(p.members.record, p.stale.DiskId):
 			p.keepMember(chunk, "may be referenced", errors.New("its header is unreadable"))
 		}
 		if len(missing) == checkBatchSize {

@@ -59,9 +59,10 @@ func (p *rebuildPass) resolveUnrebuildable(ctx context.Context) error {
 
 // isProvenAbsent reports whether the members that lack a chunk show that nothing references it. That is
 // the only evidence for an index entry whose header no member can read, and which is of no use to a reader.
+// A majority may be old images, so it proves nothing against a shard that may become readable again.
 func (p *rebuildPass) isProvenAbsent(chunk *listedChunk) bool {
 	lacking := p.members.getWholeSlots() &^ chunk.present
-	return chunk.isUnacknowledged || !p.record.HasSkippedChunks && 2*lacking.GetCount() > len(p.record.Members)
+	return chunk.isUnacknowledged || !chunk.hasReadError && !p.record.HasSkippedChunks && 2*lacking.GetCount() > len(p.record.Members)
 }
 
 // explainNeed returns why the target is incomplete without a chunk that is not reclaimable, or "".
