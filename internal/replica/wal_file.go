@@ -48,6 +48,10 @@ type walFile struct {
 	syncedOffset, lastSyncSize int64
 }
 
+// Preallocate allocates nothing. Pebble asks for a full memtable's size for each WAL, also for the small memtables that follow a
+// start, and their sum exceeds the space that a full disk keeps for deletions.
+func (f *walFile) Preallocate(_, _ int64) error { return nil }
+
 // SyncData is what Pebble calls after the writes of a commit, on the same goroutine.
 func (f *walFile) SyncData() error {
 	f.syncedOffset, f.lastSyncSize = f.offset, f.offset-f.syncedOffset

@@ -4,9 +4,13 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"log/slog"
+	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 )
@@ -62,4 +66,26 @@ func TestWALWithLargeSyncsIsNotFilled(t *testing.T) {
 		require.True(t, bytes.Equal(expected, bytes.TrimRight(content, "\x00")))
 		require.Equal(t, index == 4, len(content) > len(expected), "record %d", index)
 	}
+}
+
+func TestWALsAfterAStartAllocateLittleMoreThanTheirRecords(t *testing.T) {
+	const recordCount, recordSize = 64, 64 << 10
+	directory := t.TempDir()
+	e, err := lockEngine(Options{FS: vfs.Default, Directory: directory, Logger: slog.New(slog.DiscardHandler)}, func(err error) { t.Error(err) })
+	require.NoError(t, err)
+	require.NoError(t, e.openDatabase())
+	defer func() { require.NoError(t, e.closeEngine()) }()
+	for index := range byte(recordCount) {
+		require.NoError(t, e.db.Set([]byte{'k', index}, make([]byte, recordSize), pebble.Sync))
+	}
+	paths, err := filepath.Glob(filepath.Join(directory, "*", "*.log"))
+	require.NoError(t, err)
+	require.Greater(t, len(paths), 1)
+	var allocatedSize int64
+	for _, path := range paths {
+		var info syscall.Stat_t
+		require.NoError(t, syscall.Stat(path, &info))
+		allocatedSize += 512 * info.Blocks
+	}
+	require.Less(t, allocatedSize, int64(memTableSize))
 }
