@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/rangestore/rangestore/internal/checksum"
 	"github.com/rangestore/rangestore/internal/clusterversion"
@@ -31,9 +32,7 @@ func (g *Gateway) CopyObject(ctx context.Context, request *CopyObjectRequest) (C
 		return CopyObjectResult{}, err
 	}
 	attempt := &copyAttempt{gateway: g, target: request.ObjectName, token: token, source: source}
-	outcome, err := g.copyOnce(ctx, &request.Caller, attempt, func() (*pb.Outcome, error) {
-		return g.copyUnchangedSource(ctx, request, *attempt)
-	})
+	outcome, err := g.copyWithGuardRetries(ctx, request, attempt)
 	if err != nil {
 		return CopyObjectResult{}, err
 	}
@@ -70,18 +69,43 @@ func (g *Gateway) copyOnce(
 	return g.proposeInBucket(ctx, caller, target, rejection)
 }
 
-// copyUnchangedSource repeats a copy onto the key of its source until that has not changed between the read and the commit.
-func (g *Gateway) copyUnchangedSource(ctx context.Context, request *CopyObjectRequest, attempt copyAttempt) (*pb.Outcome, error) {
-	for range maxSelfCopyCount {
-		// The release of the previous claim may still read its copyAttempt.
-		next := attempt
-		outcome, err := g.copyObject(ctx, request, &next)
-		if !errors.Is(err, object.Conflict) {
+// copyWithGuardRetries repeats a copy that has lost against the If-Match of guardSource. That rejection is the outcome of its
+// token, so the next attempt has a derived token, which a retry by the client reaches in the same way.
+func (g *Gateway) copyWithGuardRetries(ctx context.Context, request *CopyObjectRequest, attempt *copyAttempt) (*pb.Outcome, error) {
+	for copyCount := 0; copyCount < maxSelfCopyCount; attempt.token = deriveNextToken(attempt.token) {
+		outcome, err := g.copyOnce(ctx, &request.Caller, attempt, func() (*pb.Outcome, error) {
+			copyCount++
+			return g.copyUnchangedSource(ctx, request, attempt)
+		})
+		if !request.isGuardRejection(err) {
 			return outcome, err
 		}
-		attempt = next
 	}
-	return nil, object.NewError(object.SlowDown, "key %q changed during each of %d attempts to copy it onto itself", request.Key, maxSelfCopyCount)
+	return nil, newBusySourceError(request.Key)
+}
+
+// isGuardRejection reports whether err is the failure of an If-Match that the client has not sent.
+func (r *CopyObjectRequest) isGuardRejection(err error) bool {
+	rejection, isCoded := errors.AsType[*object.Error](err)
+	ifMatch := r.Precondition.GetIfMatch()
+	return isCoded && rejection.Message == object.IfMatchFailureMessage && (len(ifMatch) == 0 || slices.Contains(ifMatch, "*"))
+}
+
+func newBusySourceError(key string) error {
+	return object.NewError(object.SlowDown, "key %q changed during each of %d attempts to copy it onto itself", key, maxSelfCopyCount)
+}
+
+// copyUnchangedSource repeats a copy onto the key of its source until that has not changed between the read and the commit.
+func (g *Gateway) copyUnchangedSource(ctx context.Context, request *CopyObjectRequest, attempt *copyAttempt) (*pb.Outcome, error) {
+	for range maxSelfCopyCount {
+		// The release of the previous claim may still read its copyAttempt.
+		next := *attempt
+		outcome, err := g.copyObject(ctx, request, &next)
+		if *attempt = next; !errors.Is(err, object.Conflict) {
+			return outcome, err
+		}
+	}
+	return nil, newBusySourceError(request.Key)
 }
 
 // guardSource returns the conditions under which a copy of version commits. For a copy onto the key of its source they exclude a change
@@ -105,7 +129,7 @@ func (g *Gateway) guardSource(ctx context.Context, request *CopyObjectRequest, v
 	}
 	// Below cluster version 4 only If-Match can protect the current version. It gives the copy a unique ETag.
 	if ifMatch := precondition.GetIfMatch(); len(ifMatch) > 0 && !matchesETag(ifMatch, version.Etag) {
-		return nil, nil, object.NewError(object.PreconditionFailed, "If-Match does not name the object's ETag")
+		return nil, nil, object.NewError(object.PreconditionFailed, object.IfMatchFailureMessage)
 	}
 	etag := string(object.AppendETag(nil, version.Etag.Digest, version.Etag.PartCount))
 	return &pb.Precondition{IfMatch: []string{etag}, IfNoneMatch: precondition.GetIfNoneMatch()}, nil, nil
@@ -136,9 +160,11 @@ func (g *Gateway) copyObject(ctx context.Context, request *CopyObjectRequest, at
 	}
 	outcome, err := attempt.transferBytes(ctx, &source, func(ctx context.Context, body Body) (*pb.Outcome, error) {
 		body.ChecksumAlgorithm = cmp.Or(request.ChecksumAlgorithm, source.Version.Checksum.GetAlgorithm())
-		return g.putObject(ctx, &PutObjectRequest{
-			Caller: request.Caller, ObjectName: request.ObjectName, Attributes: attributes, Precondition: precondition, Body: body,
-		}, attempt.token, source.VersionID, expectedSource)
+		put := &PutObjectRequest{Caller: request.Caller, ObjectName: request.ObjectName, Attributes: attributes, Precondition: precondition, Body: body}
+		if err := g.checkPrecondition(ctx, put, attempt.token); err != nil {
+			return nil, err
+		}
+		return g.putObject(ctx, put, attempt.token, source.VersionID, expectedSource)
 	})
 	if err == nil && attempt.token.IsGenerated {
 		// No record holds this outcome, so a repeated proposal gets it without the source.

@@ -75,11 +75,19 @@ func TestSelfCopyEvaluatesItsSourceConditionAgain(t *testing.T) {
 }
 
 func TestSelfCopyOfABusyKeyCanBeRetried(t *testing.T) {
+	checkSelfCopyOfABusyKey(t, clusterversion.Third)
+	checkSelfCopyOfABusyKey(t, clusterversion.Fourth)
+}
+
+func checkSelfCopyOfABusyKey(t *testing.T, version clusterversion.Version) {
 	cluster, g := newFakeCluster(t)
+	cluster.clusterVersion = version
 	putBytes(t, g, testName.Key, []byte("old"))
 	var overwriteKey func()
+	var content []byte
 	overwriteKey = func() {
-		putBytes(t, cluster.newGateway(0), testName.Key, []byte("new"))
+		content = append(content, 'a')
+		putBytes(t, cluster.newGateway(0), testName.Key, content)
 		cluster.runBeforeNextWrite(overwriteKey)
 	}
 	cluster.runBeforeNextWrite(overwriteKey)
@@ -88,10 +96,10 @@ func TestSelfCopyOfABusyKeyCanBeRetried(t *testing.T) {
 	cluster.beforeWrite = nil
 	_, err = g.CopyObject(t.Context(), makeSelfCopy(testCaller, ""))
 	require.NoError(t, err)
-	requireContent(t, g, nil, []byte("new"))
+	requireContent(t, g, nil, content)
 }
 
-func TestSelfCopyBeforeVersion4SucceedsUnlessItLosesARace(t *testing.T) {
+func TestSelfCopyBeforeVersion4IsRepeatedAfterALostRace(t *testing.T) {
 	for _, sourceVersionID := range []string{"", nullVersionID} {
 		cluster, g := newFakeCluster(t)
 		cluster.clusterVersion = clusterversion.Third
@@ -99,10 +107,40 @@ func TestSelfCopyBeforeVersion4SucceedsUnlessItLosesARace(t *testing.T) {
 		putBytes(t, g, testName.Key, []byte("old"))
 		_, err := g.CopyObject(t.Context(), makeSelfCopy(Caller{}, sourceVersionID))
 		require.NoError(t, err)
+		var copied CopyObjectResult
+		caller := Caller{ClientToken: "token"}
+		for _, racingCaller := range []Caller{{}, testCaller, caller} {
+			cluster.runBeforeNextWrite(func() { putBytes(t, cluster.newGateway(0), testName.Key, []byte("new")) })
+			copied, err = g.CopyObject(t.Context(), makeSelfCopy(racingCaller, sourceVersionID))
+			require.NoError(t, err)
+			requireContent(t, g, nil, []byte("new"))
+		}
+		putBytes(t, g, testName.Key, []byte("later"))
+		for _, cluster.clusterVersion = range []clusterversion.Version{clusterversion.Third, clusterversion.Fourth} {
+			retried, err := g.CopyObject(t.Context(), makeSelfCopy(caller, sourceVersionID))
+			require.NoError(t, err)
+			require.Equal(t, formatETag(copied.Version.Etag), formatETag(retried.Version.Etag))
+		}
+	}
+}
+
+func TestSelfCopyBeforeVersion4KeepsTheClientsConditions(t *testing.T) {
+	for _, isSourceCondition := range []bool{false, true} {
+		cluster, g := newFakeCluster(t)
+		cluster.clusterVersion = clusterversion.Third
+		request, etags := makeSelfCopy(testCaller, ""), []string{formatETag(putBytes(t, g, testName.Key, []byte("old")).Version.Etag)}
+		if isSourceCondition {
+			request.Source.Conditions.IfMatch = etags
+		} else {
+			request.Precondition = &pb.Precondition{IfMatch: etags}
+		}
 		cluster.runBeforeNextWrite(func() { putBytes(t, cluster.newGateway(0), testName.Key, []byte("new")) })
-		_, err = g.CopyObject(t.Context(), makeSelfCopy(testCaller, sourceVersionID))
-		require.ErrorIs(t, err, object.PreconditionFailed)
-		requireContent(t, g, nil, []byte("new"))
+		// The retry finds the first ETag again, and must still get the first outcome.
+		for range 2 {
+			_, err := g.CopyObject(t.Context(), request)
+			require.ErrorIs(t, err, object.PreconditionFailed)
+			putBytes(t, g, testName.Key, []byte("old"))
+		}
 	}
 }
 

@@ -40,18 +40,6 @@ func TestKnownIssueRetryOfALostAttemptGetsAnotherCallsOutcome(t *testing.T) {
 	knownissue.RequireSymptom(t, countVersions(t, g) == 1, "a forked client's retry gets the outcome of an earlier call with its invocation ID")
 }
 
-func TestKnownIssueRejectedTokenAcceptsAnotherUndeclaredBody(t *testing.T) {
-	_, g := newFakeCluster(t)
-	putBytes(t, g, testName.Key, nil)
-	var err error
-	for _, content := range []string{"a", "b"} {
-		_, err = g.PutObject(t.Context(), &PutObjectRequest{
-			Caller: testCaller, ObjectName: testName, Precondition: &pb.Precondition{IfNoneMatch: []string{"*"}}, Body: makeBody([]byte(content)),
-		})
-	}
-	knownissue.RequireSymptom(t, errors.Is(err, object.PreconditionFailed), "other content gets the token's 412 instead of IdempotentParameterMismatch")
-}
-
 func TestKnownIssueMarkerOfAReplacedNullVersionRepeatsVersions(t *testing.T) {
 	cluster, g := newFakeCluster(t)
 	// Before the third write, a listing would have ended with the null version.

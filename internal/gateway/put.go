@@ -13,11 +13,24 @@ func (g *Gateway) PutObject(ctx context.Context, request *PutObjectRequest) (Ver
 	if err != nil {
 		return VersionResult{}, err
 	}
-	outcome, err := g.putObject(ctx, request, token, "", nil)
+	var outcome *pb.Outcome
+	if !request.needsRecordedMD5() {
+		err = g.checkPrecondition(ctx, request, token)
+	}
+	if err == nil {
+		outcome, err = g.putObject(ctx, request, token, "", nil)
+	}
 	if outcome, err = g.replayWithoutBucket(ctx, request.ObjectName, token, outcome, err); err != nil {
 		return VersionResult{}, err
 	}
 	return request.CustomerKey.unmaskVersion(describeNewVersion(outcome)), nil
+}
+
+// needsRecordedMD5 reports whether even a losing writer must send its body, so that its token refuses another one. The attempts
+// of an SDK declare their body in one way, which is compared without reading it; a large body is not worth the transfer.
+func (r *PutObjectRequest) needsRecordedMD5() bool {
+	kind, _ := r.Body.getDeclaredDigest(&r.Caller)
+	return r.ClientToken != "" || r.InvocationID != "" && kind == declaresSize && r.Body.Size != UnknownSize && r.Body.Size <= maxGroupedChunkSize
 }
 
 // makePutCommand returns the fields of a PutObject that its fingerprint covers.
@@ -28,11 +41,6 @@ func makePutCommand(attributes *pb.ObjectAttributes, precondition *pb.Preconditi
 func (g *Gateway) putObject(
 	ctx context.Context, request *PutObjectRequest, token *pb.RequestToken, sourceVersionID string, expectedSource *pb.ExpectedSource,
 ) (*pb.Outcome, error) {
-	if len(request.Precondition.GetIfMatch())+len(request.Precondition.GetIfNoneMatch()) > 0 {
-		if err := g.checkPrecondition(ctx, request, token); err != nil {
-			return nil, err
-		}
-	}
 	write := g.takePartWrite(&request.Caller, request.ObjectName, &request.Body)
 	write.part.Number = 1
 	write.command.Token, write.command.Precondition = token, request.Precondition
@@ -46,6 +54,9 @@ func (g *Gateway) putObject(
 
 // checkPrecondition keeps a writer that has already lost from storing its bytes.
 func (g *Gateway) checkPrecondition(ctx context.Context, request *PutObjectRequest, token *pb.RequestToken) error {
+	if len(request.Precondition.GetIfMatch())+len(request.Precondition.GetIfNoneMatch()) == 0 {
+		return nil
+	}
 	command := &pb.Command{Token: token, Precondition: request.Precondition, Operation: &pb.Command_CheckPrecondition{CheckPrecondition: &pb.Empty{}}}
 	return g.runInBucket(ctx, request.Bucket, func(bucketID uint64) error {
 		if err := g.stampCommand(&request.Caller, command, nil); err != nil {

@@ -103,24 +103,41 @@ func (g *Gateway) newBodyToken(caller *Caller, itemIndex int, command *pb.Comman
 	if body.Size == UnknownSize {
 		return token, nil
 	}
-	kind, digest := declaresSize, ""
-	switch {
-	case caller.CustomerKey != nil: // The range must not hold a digest of the plaintext.
-	case body.ExpectedMD5 != nil:
-		kind, digest = declaresMD5, string(body.ExpectedMD5)
-	case body.DeclaredSHA256 != "":
-		kind, digest = declaresSHA256, body.DeclaredSHA256
-	case body.ExpectedChecksum != nil:
-		kind, digest = declaresChecksum+byte(body.ChecksumAlgorithm), string(body.ExpectedChecksum)
-	}
+	kind, digest := body.getDeclaredDigest(caller)
 	token.DeclaredBody = append([]byte{kind}, digestFields(strconv.FormatInt(body.Size, 10), digest)[:fingerprintSize]...)
 	return token, nil
+}
+
+// getDeclaredDigest returns the digest in the request's headers that a token may record, or declaresSize.
+func (b *Body) getDeclaredDigest(caller *Caller) (kind byte, digest string) {
+	switch {
+	case caller.CustomerKey != nil: // The range must not hold a digest of the plaintext.
+	case b.ExpectedMD5 != nil:
+		return declaresMD5, string(b.ExpectedMD5)
+	case b.DeclaredSHA256 != "":
+		return declaresSHA256, b.DeclaredSHA256
+	case b.ExpectedChecksum != nil:
+		return declaresChecksum + byte(b.ChecksumAlgorithm), string(b.ExpectedChecksum)
+	}
+	return declaresSize, ""
 }
 
 // deriveTokenID returns the ID of the client's token in the scope of one item of an operation.
 func deriveTokenID(caller *Caller, itemIndex int, command *pb.Command) []byte {
 	token, window := caller.getToken()
 	return digestFields(token, window.String(), caller.AccessKeyID, getOperationName(command), strconv.Itoa(itemIndex))[:tokenIDSize]
+}
+
+// deriveNextToken returns a token without the outcome of token. A generated token of a PutObject has none.
+func deriveNextToken(token *pb.RequestToken) *pb.RequestToken {
+	next := token.CloneVT()
+	if !token.IsGenerated {
+		next.Id = digestFields(string(token.Id), "next")[:tokenIDSize]
+	}
+	if len(token.OperationId) > 0 {
+		next.OperationId = digestFields(string(token.OperationId), "next")[:tokenIDSize]
+	}
+	return next
 }
 
 // deleteScope distinguishes the tokens of the deletions in one request. DeleteObject has the zero value.

@@ -243,6 +243,26 @@ func TestRetryGetsItsOutcomeWhileNoBucketHasTheName(t *testing.T) {
 	}
 }
 
+func TestTokenOfARejectedWriteRefusesAnotherUndeclaredBody(t *testing.T) {
+	for caller, size := range map[Caller]int{testCaller: 1, {ClientToken: "token"}: maxGroupedChunkSize + 1} {
+		cluster, g := newFakeCluster(t)
+		putBytes(t, g, testName.Key, nil)
+		putLosingBody := func(firstByte byte) error {
+			content := make([]byte, size)
+			content[0] = firstByte
+			_, err := g.PutObject(t.Context(), &PutObjectRequest{
+				Caller: caller, ObjectName: testName, Precondition: &pb.Precondition{IfNoneMatch: []string{"*"}}, Body: makeBody(content),
+			})
+			return err
+		}
+		require.ErrorIs(t, putLosingBody('a'), object.PreconditionFailed)
+		require.ErrorIs(t, putLosingBody('b'), object.IdempotentParameterMismatch)
+		require.ErrorIs(t, putLosingBody('a'), object.PreconditionFailed)
+		cluster.sweepChunks()
+		require.Empty(t, cluster.chunks)
+	}
+}
+
 func TestLargeBodyMayTakeLongerThanTheRetryWindow(t *testing.T) {
 	cluster, g := newFakeCluster(t)
 	// The second request is a retry that starts at the end of the window, and is as slow.

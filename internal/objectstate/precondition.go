@@ -29,7 +29,7 @@ func evaluatePrecondition(precondition *pb.Precondition, target *summary) (consu
 	actual := string(object.AppendETag(nil, target.etag.digest[:], target.etag.partCount))
 	consumesETag = slices.Contains(ifMatch, actual)
 	if len(ifMatch) > 0 && !consumesETag && !slices.Contains(ifMatch, anyETag) {
-		return false, object.NewError(object.PreconditionFailed, "If-Match does not name the object's ETag")
+		return false, object.NewError(object.PreconditionFailed, object.IfMatchFailureMessage)
 	}
 	if slices.Contains(ifNoneMatch, anyETag) || slices.Contains(ifNoneMatch, actual) {
 		return false, object.NewError(object.PreconditionFailed, "If-None-Match matches the existing object")
