@@ -29,8 +29,44 @@ func (t *term) inheritTokens(predecessorID uint64, bucket *pb.Bucket) error {
 		}
 		page = result.TokenPage
 	}
+	if err := t.inheritSequence(predecessorID, bucket); err != nil {
+		return err
+	}
 	t.waitForUnusedDate(bucket)
 	return nil
+}
+
+// inheritSequence keeps the version IDs of a deleted bucket from naming versions of the bucket that takes its name.
+func (t *term) inheritSequence(predecessorID uint64, bucket *pb.Bucket) error {
+	if t.GetClusterVersion() < clusterversion.Fourth {
+		return nil
+	}
+	// A query could see an older range state, so a command reads the sequence.
+	sequence, err := t.raiseSequence(bucket, keys.GetBucketSpan(predecessorID), 0)
+	if err == nil {
+		_, err = t.raiseSequence(bucket, keys.GetBucketSpan(bucket.Id), sequence)
+	}
+	return err
+}
+
+// raiseSequence returns the highest sequence among the ranges of span, each of which then has at least minSequence.
+func (t *term) raiseSequence(bucket *pb.Bucket, span keys.Span, minSequence uint64) (highestSequence uint64, _ error) {
+	for key := span.Start; bytes.Compare(key, span.End) < 0; {
+		if err := t.ctx.Err(); err != nil {
+			return 0, err
+		}
+		outcome, err := t.proposeObject(t.ctx, key, &pb.Command{
+			Time:            t.getTime(t.confirmed.Load().sample),
+			RequiredVersion: clusterversion.Fourth,
+			Operation:       &pb.Command_RaiseSequence{RaiseSequence: minSequence},
+		})
+		if err != nil {
+			t.waitForBucketRetry(t.ctx, bucket, key, err)
+			continue
+		}
+		key, highestSequence = outcome.RangeEndKey, max(highestSequence, outcome.Sequence)
+	}
+	return highestSequence, nil
 }
 
 // storeTokens continues at the end key that each range had when it applied the command.

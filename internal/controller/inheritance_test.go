@@ -3,6 +3,7 @@ package controller
 import (
 	"context"
 	"crypto/md5"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"strings"
@@ -130,6 +131,27 @@ func TestRecreatedBucketSharesNoSecondWithItsPredecessor(t *testing.T) {
 			require.NoError(t, err)
 			require.Greater(t, getSecond(), lastSecond)
 		}
+	})
+}
+
+func TestRecreatedBucketRepeatsNoVersionID(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t)
+		// Uploads and versions share the sequence of their range. These commands leave no token to inherit.
+		allocateSequence := func(key keys.RangeKey) uint64 {
+			outcome, err := c.proposeObject(c.ctx, key, &pb.Command{Time: c.nodes[0].GetTime(), Operation: &pb.Command_CreateUpload{CreateUpload: &pb.CreateUpload{}}})
+			require.NoError(t, err)
+			abort := &pb.Command_AbortUpload{AbortUpload: &pb.AbortUpload{UploadId: outcome.UploadId}}
+			_, err = c.proposeObject(c.ctx, key, &pb.Command{Time: c.nodes[0].GetTime(), Operation: abort})
+			require.NoError(t, err)
+			return binary.BigEndian.Uint64(outcome.UploadId)
+		}
+		// No other bucket can have a key in the middle one of three ranges.
+		predecessor := c.createBucket(3)
+		allocateSequence(makeTestKey(predecessor, 1))
+		lastSequence := allocateSequence(makeTestKey(predecessor, 1))
+		require.NoError(t, c.deleteBucket())
+		require.Greater(t, allocateSequence(makeTestKey(c.createBucket(1), 1)), lastSequence)
 	})
 }
 

@@ -89,6 +89,7 @@ func (g *Gateway) lookUpVersion(ctx context.Context, request *GetObjectRequest, 
 		return ObjectResult{}, nil, selectionErr
 	}
 	result := ObjectResult{VersionResult: describeVersion(version, layout.Versioning), IsLockEnabled: layout.IsLockEnabled, key: key}
+	result.HasUniqueDate = layout.DateUniqueness == pb.DateUniqueness_DATE_UNIQUENESS_UNIQUE
 	if version.IsDeleteMarker {
 		if versionID == nil {
 			return result, nil, object.NewError(object.NoSuchKey, "the current version of key %q is a delete marker", request.Key)

@@ -51,10 +51,3 @@ func TestKnownIssueMarkerOfAReplacedNullVersionRepeatsVersions(t *testing.T) {
 	require.NoError(t, err)
 	knownissue.RequireSymptom(t, len(page.Entries) > 0, "a plain marker null names the new null version")
 }
-
-func TestKnownIssueSmallBodyMustArriveWithinItsTokenWindow(t *testing.T) {
-	cluster, g := newFakeCluster(t)
-	body := cluster.makeSlowBody(maxGroupedChunkSize, invocationIDWindow+time.Minute)
-	_, err := g.PutObject(t.Context(), &PutObjectRequest{Caller: testCaller, ObjectName: testName, Body: body})
-	knownissue.RequireSymptom(t, errors.Is(err, object.ServiceUnavailable), "an SDK's PUT of up to 1 MiB gets 503 after an hour")
-}

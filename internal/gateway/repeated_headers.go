@@ -26,7 +26,7 @@ func (g *Gateway) CheckRepeatedPrecondition(ctx context.Context, name UploadName
 	return nil
 }
 
-// CheckRepeatedMetadata refuses the user metadata of a completion, unless the upload has it.
+// CheckRepeatedMetadata refuses the user metadata of a part or a completion, unless the upload has it.
 func (g *Gateway) CheckRepeatedMetadata(ctx context.Context, name UploadName, metadata []*pb.Attribute) error {
 	upload, err := g.findOpenUpload(ctx, name)
 	if upload.GetHeaders() == nil {
@@ -34,7 +34,7 @@ func (g *Gateway) CheckRepeatedMetadata(ctx context.Context, name UploadName, me
 	}
 	for _, header := range metadata {
 		if !slices.ContainsFunc(upload.Headers.Attributes, header.EqualVT) {
-			return object.NewError(object.NotImplemented, "the header %s on a completion must repeat that of CreateMultipartUpload", header.Name)
+			return object.NewError(object.NotImplemented, "the header %s on a part or a completion must repeat that of CreateMultipartUpload", header.Name)
 		}
 	}
 	return nil

@@ -185,6 +185,24 @@ func (t *transaction) executeOnce(token *pb.RequestToken, bodyMD5 []byte,
 	return outcome, true
 }
 
+// renewToken keeps the record of token, if it has one, for one window from startedUptime. A record that another attempt
+// writes later lasts that long too, because the range has reached startedUptime and that attempt has not passed its deadline.
+func (t *transaction) renewToken(token *pb.RequestToken, startedUptime int64) error {
+	record, err := t.findToken(t.key, token, nil, t.now.uptime)
+	if record == nil && err != nil {
+		return err
+	}
+	// The successor of a deleted bucket would not get the longer lifetime.
+	if err := t.checkBucketWritable(t.getBucket()); err != nil {
+		return err
+	}
+	if deadline := startedUptime + token.GetWindowUs(); record != nil && record.ExpiryUptimeUs < deadline {
+		record.ExpiryUptimeUs = deadline
+		t.saveTokenRecord(token, record)
+	}
+	return nil
+}
+
 // getPutToken returns the token that PutObject and its precondition check record. A generated token
 // always comes with the same write ID, whose part record or fence already holds the outcome.
 func getPutToken(command *pb.Command) *pb.RequestToken {

@@ -92,6 +92,11 @@ func (t *transaction) applyCommand(command *pb.Command) *pb.Outcome {
 		return t.configureBucket(operation.ConfigureBucket)
 	case *pb.Command_InheritTokens:
 		return t.inheritTokens(operation.InheritTokens)
+	case *pb.Command_RenewToken:
+		return makeRejection(t.renewToken(command.Token, command.Time.GetUptimeUs()))
+	case *pb.Command_RaiseSequence:
+		t.state.Sequence = max(t.state.Sequence, operation.RaiseSequence)
+		return &pb.Outcome{Sequence: t.state.Sequence, RangeEndKey: t.span.End}
 	case *pb.Command_RollBackKeys:
 		return t.rollBackKeys(operation.RollBackKeys)
 	case *pb.Command_BackfillUsage:

@@ -1146,6 +1146,8 @@ type Command struct {
 	//	*Command_ApplyLifecycle
 	//	*Command_RejectRequest
 	//	*Command_InheritTokens
+	//	*Command_RenewToken
+	//	*Command_RaiseSequence
 	//	*Command_BackfillUsage
 	//	*Command_RollBackKeys
 	//	*Command_ResumeRange
@@ -1380,6 +1382,24 @@ func (x *Command) GetInheritTokens() *TokenRecords {
 	return nil
 }
 
+func (x *Command) GetRenewToken() *Empty {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_RenewToken); ok {
+			return x.RenewToken
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetRaiseSequence() uint64 {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_RaiseSequence); ok {
+			return x.RaiseSequence
+		}
+	}
+	return 0
+}
+
 func (x *Command) GetBackfillUsage() *Empty {
 	if x != nil {
 		if x, ok := x.Operation.(*Command_BackfillUsage); ok {
@@ -1568,6 +1588,16 @@ type Command_InheritTokens struct {
 	InheritTokens *TokenRecords `protobuf:"bytes,20,opt,name=inherit_tokens,json=inheritTokens,proto3,oneof"`
 }
 
+type Command_RenewToken struct {
+	// Cluster version 4. Unless it fails, the attempt of the token may execute as if it had started at the command's uptime sample.
+	RenewToken *Empty `protobuf:"bytes,21,opt,name=renew_token,json=renewToken,proto3,oneof"`
+}
+
+type Command_RaiseSequence struct {
+	// Cluster version 4. Makes the range's sequence at least this value, and returns sequence and range_end_key.
+	RaiseSequence uint64 `protobuf:"varint,22,opt,name=raise_sequence,json=raiseSequence,proto3,oneof"`
+}
+
 type Command_BackfillUsage struct {
 	// Cluster version 3. Adds a bounded number of older records to the usage counters.
 	BackfillUsage *Empty `protobuf:"bytes,70,opt,name=backfill_usage,json=backfillUsage,proto3,oneof"`
@@ -1637,6 +1667,10 @@ func (*Command_ApplyLifecycle) isCommand_Operation() {}
 func (*Command_RejectRequest) isCommand_Operation() {}
 
 func (*Command_InheritTokens) isCommand_Operation() {}
+
+func (*Command_RenewToken) isCommand_Operation() {}
+
+func (*Command_RaiseSequence) isCommand_Operation() {}
 
 func (*Command_BackfillUsage) isCommand_Operation() {}
 
@@ -2678,8 +2712,10 @@ type Outcome struct {
 	Rollback *RollbackOutcome `protobuf:"bytes,71,opt,name=rollback,proto3" json:"rollback,omitempty"`
 	// apply_lifecycle: what was executed.
 	LifecycleEffects []*LifecycleEffect `protobuf:"bytes,12,rep,name=lifecycle_effects,json=lifecycleEffects,proto3" json:"lifecycle_effects,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// raise_sequence: the last sequence that the range has used.
+	Sequence      uint64 `protobuf:"varint,13,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Outcome) Reset() {
@@ -2773,6 +2809,13 @@ func (x *Outcome) GetLifecycleEffects() []*LifecycleEffect {
 		return x.LifecycleEffects
 	}
 	return nil
+}
+
+func (x *Outcome) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
 }
 
 // LifecycleEffect has either version or upload_id.
@@ -4496,7 +4539,7 @@ const file_object_proto_rawDesc = "" +
 	"\x10_clock_offset_us\"M\n" +
 	"\fPrecondition\x12\x19\n" +
 	"\bif_match\x18\x01 \x03(\tR\aifMatch\x12\"\n" +
-	"\rif_none_match\x18\x02 \x03(\tR\vifNoneMatch\"\xc1\x0f\n" +
+	"\rif_none_match\x18\x02 \x03(\tR\vifNoneMatch\"\xa0\x10\n" +
 	"\aCommand\x12+\n" +
 	"\x04time\x18\x01 \x01(\v2\x17.rangestore.CommandTimeR\x04time\x12.\n" +
 	"\x05token\x18\x02 \x01(\v2\x18.rangestore.RequestTokenR\x05token\x12<\n" +
@@ -4520,7 +4563,10 @@ const file_object_proto_rawDesc = "" +
 	"\x0eexpire_records\x18\x11 \x01(\v2\x19.rangestore.ExpireRecordsH\x00R\rexpireRecords\x12E\n" +
 	"\x0fapply_lifecycle\x18\x12 \x01(\v2\x1a.rangestore.ApplyLifecycleH\x00R\x0eapplyLifecycle\x12:\n" +
 	"\x0ereject_request\x18\x13 \x01(\v2\x11.rangestore.ErrorH\x00R\rrejectRequest\x12A\n" +
-	"\x0einherit_tokens\x18\x14 \x01(\v2\x18.rangestore.TokenRecordsH\x00R\rinheritTokens\x12:\n" +
+	"\x0einherit_tokens\x18\x14 \x01(\v2\x18.rangestore.TokenRecordsH\x00R\rinheritTokens\x124\n" +
+	"\vrenew_token\x18\x15 \x01(\v2\x11.rangestore.EmptyH\x00R\n" +
+	"renewToken\x12'\n" +
+	"\x0eraise_sequence\x18\x16 \x01(\x04H\x00R\rraiseSequence\x12:\n" +
 	"\x0ebackfill_usage\x18F \x01(\v2\x11.rangestore.EmptyH\x00R\rbackfillUsage\x12@\n" +
 	"\x0eroll_back_keys\x18G \x01(\v2\x18.rangestore.RollBackKeysH\x00R\frollBackKeys\x12<\n" +
 	"\fresume_range\x182 \x01(\v2\x17.rangestore.ResumeRangeH\x00R\vresumeRange\x126\n" +
@@ -4608,7 +4654,7 @@ const file_object_proto_rawDesc = "" +
 	"\x0eApplyLifecycle\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\fR\x06cursor\x12\x15\n" +
 	"\x06day_us\x18\x02 \x01(\x03R\x05dayUs\x122\n" +
-	"\x15planned_action_hashes\x18\x03 \x03(\x06R\x13plannedActionHashes\"\xaf\x03\n" +
+	"\x15planned_action_hashes\x18\x03 \x03(\x06R\x13plannedActionHashes\"\xcb\x03\n" +
 	"\aOutcome\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.rangestore.ErrorR\x05error\x12-\n" +
 	"\aversion\x18\x02 \x01(\v2\x13.rangestore.VersionR\aversion\x126\n" +
@@ -4621,7 +4667,8 @@ const file_object_proto_rawDesc = "" +
 	" \x01(\tR\x0fsourceVersionId\x12$\n" +
 	"\x04part\x18\v \x01(\v2\x10.rangestore.PartR\x04part\x127\n" +
 	"\brollback\x18G \x01(\v2\x1b.rangestore.RollbackOutcomeR\brollback\x12H\n" +
-	"\x11lifecycle_effects\x18\f \x03(\v2\x1b.rangestore.LifecycleEffectR\x10lifecycleEffects\"\xb4\x01\n" +
+	"\x11lifecycle_effects\x18\f \x03(\v2\x1b.rangestore.LifecycleEffectR\x10lifecycleEffects\x12\x1a\n" +
+	"\bsequence\x18\r \x01(\x04R\bsequence\"\xb4\x01\n" +
 	"\x0fLifecycleEffect\x12\x17\n" +
 	"\arule_id\x18\x01 \x01(\tR\x06ruleId\x12\x1b\n" +
 	"\trange_key\x18\x02 \x01(\fR\brangeKey\x12-\n" +
@@ -4929,84 +4976,85 @@ var file_object_proto_depIdxs = []int32{
 	33,  // 30: rangestore.Command.apply_lifecycle:type_name -> rangestore.ApplyLifecycle
 	60,  // 31: rangestore.Command.reject_request:type_name -> rangestore.Error
 	37,  // 32: rangestore.Command.inherit_tokens:type_name -> rangestore.TokenRecords
-	58,  // 33: rangestore.Command.backfill_usage:type_name -> rangestore.Empty
-	61,  // 34: rangestore.Command.roll_back_keys:type_name -> rangestore.RollBackKeys
-	62,  // 35: rangestore.Command.resume_range:type_name -> rangestore.ResumeRange
-	31,  // 36: rangestore.Command.move_chunk:type_name -> rangestore.MoveChunk
-	63,  // 37: rangestore.Command.mark_recovered:type_name -> rangestore.MarkRecovered
-	64,  // 38: rangestore.Command.reconcile_range:type_name -> rangestore.ReconcileRange
-	65,  // 39: rangestore.Command.commit_time:type_name -> rangestore.CommitTime
-	9,   // 40: rangestore.PutObject.attributes:type_name -> rangestore.ObjectAttributes
-	10,  // 41: rangestore.PutObject.part:type_name -> rangestore.Part
-	18,  // 42: rangestore.PutObject.expected_source:type_name -> rangestore.ExpectedSource
-	11,  // 43: rangestore.ExpectedSource.selector:type_name -> rangestore.VersionID
-	7,   // 44: rangestore.ExpectedSource.etag:type_name -> rangestore.ETag
-	9,   // 45: rangestore.CreateUpload.attributes:type_name -> rangestore.ObjectAttributes
-	6,   // 46: rangestore.CreateUpload.checksum:type_name -> rangestore.Checksum
-	10,  // 47: rangestore.CommitPart.part:type_name -> rangestore.Part
-	21,  // 48: rangestore.CompleteUpload.parts:type_name -> rangestore.PartRun
-	21,  // 49: rangestore.CompleteUpload.checksum_parts:type_name -> rangestore.PartRun
-	6,   // 50: rangestore.CompleteUpload.expected_checksum:type_name -> rangestore.Checksum
-	6,   // 51: rangestore.CompleteUpload.masked_checksum:type_name -> rangestore.Checksum
-	11,  // 52: rangestore.DeleteObject.version:type_name -> rangestore.VersionID
-	11,  // 53: rangestore.PutRetention.version:type_name -> rangestore.VersionID
-	8,   // 54: rangestore.PutRetention.retention:type_name -> rangestore.Retention
-	11,  // 55: rangestore.PutLegalHold.version:type_name -> rangestore.VersionID
-	1,   // 56: rangestore.PutLegalHold.legal_hold:type_name -> rangestore.LegalHold
-	11,  // 57: rangestore.PutTags.version:type_name -> rangestore.VersionID
-	56,  // 58: rangestore.PutTags.tags:type_name -> rangestore.Attribute
-	29,  // 59: rangestore.RemoveGarbage.records:type_name -> rangestore.GarbageID
-	51,  // 60: rangestore.MoveChunk.chunk:type_name -> rangestore.ChunkReference
-	60,  // 61: rangestore.Outcome.error:type_name -> rangestore.Error
-	12,  // 62: rangestore.Outcome.version:type_name -> rangestore.Version
-	66,  // 63: rangestore.Outcome.versioning:type_name -> rangestore.Versioning
-	10,  // 64: rangestore.Outcome.part:type_name -> rangestore.Part
-	67,  // 65: rangestore.Outcome.rollback:type_name -> rangestore.RollbackOutcome
-	35,  // 66: rangestore.Outcome.lifecycle_effects:type_name -> rangestore.LifecycleEffect
-	12,  // 67: rangestore.LifecycleEffect.version:type_name -> rangestore.Version
-	36,  // 68: rangestore.TokenRecords.records:type_name -> rangestore.TokenRecord
-	36,  // 69: rangestore.TokenPage.records:type_name -> rangestore.TokenRecord
-	44,  // 70: rangestore.Query.get_object:type_name -> rangestore.GetObject
-	45,  // 71: rangestore.Query.get_parts:type_name -> rangestore.GetParts
-	47,  // 72: rangestore.Query.list:type_name -> rangestore.List
-	52,  // 73: rangestore.Query.check_chunks:type_name -> rangestore.CheckChunks
-	38,  // 74: rangestore.Query.scan_tokens:type_name -> rangestore.ScanTokens
-	68,  // 75: rangestore.Query.get_usage:type_name -> rangestore.GetUsage
-	69,  // 76: rangestore.Query.plan_rollback:type_name -> rangestore.PlanRollback
-	70,  // 77: rangestore.Query.inspect_range:type_name -> rangestore.InspectRange
-	53,  // 78: rangestore.Query.check_garbage:type_name -> rangestore.CheckGarbage
-	13,  // 79: rangestore.Query.find_outcome:type_name -> rangestore.RequestToken
-	60,  // 80: rangestore.CopyClaimResult.error:type_name -> rangestore.Error
-	11,  // 81: rangestore.GetObject.version:type_name -> rangestore.VersionID
-	43,  // 82: rangestore.GetObject.range:type_name -> rangestore.ByteRange
-	6,   // 83: rangestore.Upload.checksum:type_name -> rangestore.Checksum
-	15,  // 84: rangestore.Upload.precondition:type_name -> rangestore.Precondition
-	71,  // 85: rangestore.Upload.headers:type_name -> rangestore.AttributeList
-	3,   // 86: rangestore.List.kind:type_name -> rangestore.ListKind
-	11,  // 87: rangestore.List.after_version:type_name -> rangestore.VersionID
-	0,   // 88: rangestore.ListEntry.checksum_algorithm:type_name -> rangestore.ChecksumAlgorithm
-	48,  // 89: rangestore.ListResult.entries:type_name -> rangestore.ListEntry
-	50,  // 90: rangestore.ChunkReference.owner:type_name -> rangestore.ChunkOwner
-	51,  // 91: rangestore.CheckChunks.chunks:type_name -> rangestore.ChunkReference
-	29,  // 92: rangestore.CheckGarbage.records:type_name -> rangestore.GarbageID
-	60,  // 93: rangestore.QueryResult.error:type_name -> rangestore.Error
-	12,  // 94: rangestore.QueryResult.version:type_name -> rangestore.Version
-	66,  // 95: rangestore.QueryResult.versioning:type_name -> rangestore.Versioning
-	10,  // 96: rangestore.QueryResult.parts:type_name -> rangestore.Part
-	5,   // 97: rangestore.QueryResult.date_uniqueness:type_name -> rangestore.DateUniqueness
-	46,  // 98: rangestore.QueryResult.upload:type_name -> rangestore.Upload
-	49,  // 99: rangestore.QueryResult.list:type_name -> rangestore.ListResult
-	4,   // 100: rangestore.QueryResult.chunk_states:type_name -> rangestore.ChunkState
-	39,  // 101: rangestore.QueryResult.token_page:type_name -> rangestore.TokenPage
-	72,  // 102: rangestore.QueryResult.usage_page:type_name -> rangestore.UsagePage
-	73,  // 103: rangestore.QueryResult.rollback_plan:type_name -> rangestore.RollbackPlan
-	74,  // 104: rangestore.QueryResult.inspection:type_name -> rangestore.RangeInspection
-	34,  // 105: rangestore.QueryResult.outcome:type_name -> rangestore.Outcome
-	106, // [106:106] is the sub-list for method output_type
-	106, // [106:106] is the sub-list for method input_type
-	106, // [106:106] is the sub-list for extension type_name
-	106, // [106:106] is the sub-list for extension extendee
-	0,   // [0:106] is the sub-list for field type_name
+	58,  // 33: rangestore.Command.renew_token:type_name -> rangestore.Empty
+	58,  // 34: rangestore.Command.backfill_usage:type_name -> rangestore.Empty
+	61,  // 35: rangestore.Command.roll_back_keys:type_name -> rangestore.RollBackKeys
+	62,  // 36: rangestore.Command.resume_range:type_name -> rangestore.ResumeRange
+	31,  // 37: rangestore.Command.move_chunk:type_name -> rangestore.MoveChunk
+	63,  // 38: rangestore.Command.mark_recovered:type_name -> rangestore.MarkRecovered
+	64,  // 39: rangestore.Command.reconcile_range:type_name -> rangestore.ReconcileRange
+	65,  // 40: rangestore.Command.commit_time:type_name -> rangestore.CommitTime
+	9,   // 41: rangestore.PutObject.attributes:type_name -> rangestore.ObjectAttributes
+	10,  // 42: rangestore.PutObject.part:type_name -> rangestore.Part
+	18,  // 43: rangestore.PutObject.expected_source:type_name -> rangestore.ExpectedSource
+	11,  // 44: rangestore.ExpectedSource.selector:type_name -> rangestore.VersionID
+	7,   // 45: rangestore.ExpectedSource.etag:type_name -> rangestore.ETag
+	9,   // 46: rangestore.CreateUpload.attributes:type_name -> rangestore.ObjectAttributes
+	6,   // 47: rangestore.CreateUpload.checksum:type_name -> rangestore.Checksum
+	10,  // 48: rangestore.CommitPart.part:type_name -> rangestore.Part
+	21,  // 49: rangestore.CompleteUpload.parts:type_name -> rangestore.PartRun
+	21,  // 50: rangestore.CompleteUpload.checksum_parts:type_name -> rangestore.PartRun
+	6,   // 51: rangestore.CompleteUpload.expected_checksum:type_name -> rangestore.Checksum
+	6,   // 52: rangestore.CompleteUpload.masked_checksum:type_name -> rangestore.Checksum
+	11,  // 53: rangestore.DeleteObject.version:type_name -> rangestore.VersionID
+	11,  // 54: rangestore.PutRetention.version:type_name -> rangestore.VersionID
+	8,   // 55: rangestore.PutRetention.retention:type_name -> rangestore.Retention
+	11,  // 56: rangestore.PutLegalHold.version:type_name -> rangestore.VersionID
+	1,   // 57: rangestore.PutLegalHold.legal_hold:type_name -> rangestore.LegalHold
+	11,  // 58: rangestore.PutTags.version:type_name -> rangestore.VersionID
+	56,  // 59: rangestore.PutTags.tags:type_name -> rangestore.Attribute
+	29,  // 60: rangestore.RemoveGarbage.records:type_name -> rangestore.GarbageID
+	51,  // 61: rangestore.MoveChunk.chunk:type_name -> rangestore.ChunkReference
+	60,  // 62: rangestore.Outcome.error:type_name -> rangestore.Error
+	12,  // 63: rangestore.Outcome.version:type_name -> rangestore.Version
+	66,  // 64: rangestore.Outcome.versioning:type_name -> rangestore.Versioning
+	10,  // 65: rangestore.Outcome.part:type_name -> rangestore.Part
+	67,  // 66: rangestore.Outcome.rollback:type_name -> rangestore.RollbackOutcome
+	35,  // 67: rangestore.Outcome.lifecycle_effects:type_name -> rangestore.LifecycleEffect
+	12,  // 68: rangestore.LifecycleEffect.version:type_name -> rangestore.Version
+	36,  // 69: rangestore.TokenRecords.records:type_name -> rangestore.TokenRecord
+	36,  // 70: rangestore.TokenPage.records:type_name -> rangestore.TokenRecord
+	44,  // 71: rangestore.Query.get_object:type_name -> rangestore.GetObject
+	45,  // 72: rangestore.Query.get_parts:type_name -> rangestore.GetParts
+	47,  // 73: rangestore.Query.list:type_name -> rangestore.List
+	52,  // 74: rangestore.Query.check_chunks:type_name -> rangestore.CheckChunks
+	38,  // 75: rangestore.Query.scan_tokens:type_name -> rangestore.ScanTokens
+	68,  // 76: rangestore.Query.get_usage:type_name -> rangestore.GetUsage
+	69,  // 77: rangestore.Query.plan_rollback:type_name -> rangestore.PlanRollback
+	70,  // 78: rangestore.Query.inspect_range:type_name -> rangestore.InspectRange
+	53,  // 79: rangestore.Query.check_garbage:type_name -> rangestore.CheckGarbage
+	13,  // 80: rangestore.Query.find_outcome:type_name -> rangestore.RequestToken
+	60,  // 81: rangestore.CopyClaimResult.error:type_name -> rangestore.Error
+	11,  // 82: rangestore.GetObject.version:type_name -> rangestore.VersionID
+	43,  // 83: rangestore.GetObject.range:type_name -> rangestore.ByteRange
+	6,   // 84: rangestore.Upload.checksum:type_name -> rangestore.Checksum
+	15,  // 85: rangestore.Upload.precondition:type_name -> rangestore.Precondition
+	71,  // 86: rangestore.Upload.headers:type_name -> rangestore.AttributeList
+	3,   // 87: rangestore.List.kind:type_name -> rangestore.ListKind
+	11,  // 88: rangestore.List.after_version:type_name -> rangestore.VersionID
+	0,   // 89: rangestore.ListEntry.checksum_algorithm:type_name -> rangestore.ChecksumAlgorithm
+	48,  // 90: rangestore.ListResult.entries:type_name -> rangestore.ListEntry
+	50,  // 91: rangestore.ChunkReference.owner:type_name -> rangestore.ChunkOwner
+	51,  // 92: rangestore.CheckChunks.chunks:type_name -> rangestore.ChunkReference
+	29,  // 93: rangestore.CheckGarbage.records:type_name -> rangestore.GarbageID
+	60,  // 94: rangestore.QueryResult.error:type_name -> rangestore.Error
+	12,  // 95: rangestore.QueryResult.version:type_name -> rangestore.Version
+	66,  // 96: rangestore.QueryResult.versioning:type_name -> rangestore.Versioning
+	10,  // 97: rangestore.QueryResult.parts:type_name -> rangestore.Part
+	5,   // 98: rangestore.QueryResult.date_uniqueness:type_name -> rangestore.DateUniqueness
+	46,  // 99: rangestore.QueryResult.upload:type_name -> rangestore.Upload
+	49,  // 100: rangestore.QueryResult.list:type_name -> rangestore.ListResult
+	4,   // 101: rangestore.QueryResult.chunk_states:type_name -> rangestore.ChunkState
+	39,  // 102: rangestore.QueryResult.token_page:type_name -> rangestore.TokenPage
+	72,  // 103: rangestore.QueryResult.usage_page:type_name -> rangestore.UsagePage
+	73,  // 104: rangestore.QueryResult.rollback_plan:type_name -> rangestore.RollbackPlan
+	74,  // 105: rangestore.QueryResult.inspection:type_name -> rangestore.RangeInspection
+	34,  // 106: rangestore.QueryResult.outcome:type_name -> rangestore.Outcome
+	107, // [107:107] is the sub-list for method output_type
+	107, // [107:107] is the sub-list for method input_type
+	107, // [107:107] is the sub-list for extension type_name
+	107, // [107:107] is the sub-list for extension extendee
+	0,   // [0:107] is the sub-list for field type_name
 }
 
 func init() { file_object_proto_init() }
@@ -5039,6 +5087,8 @@ func file_object_proto_init() {
 		(*Command_ApplyLifecycle)(nil),
 		(*Command_RejectRequest)(nil),
 		(*Command_InheritTokens)(nil),
+		(*Command_RenewToken)(nil),
+		(*Command_RaiseSequence)(nil),
 		(*Command_BackfillUsage)(nil),
 		(*Command_RollBackKeys)(nil),
 		(*Command_ResumeRange)(nil),

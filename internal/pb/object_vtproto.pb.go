@@ -492,6 +492,24 @@ func (m *Command_InheritTokens) CloneVT() isCommand_Operation {
 	return r
 }
 
+func (m *Command_RenewToken) CloneVT() isCommand_Operation {
+	if m == nil {
+		return (*Command_RenewToken)(nil)
+	}
+	r := new(Command_RenewToken)
+	r.RenewToken = m.RenewToken.CloneVT()
+	return r
+}
+
+func (m *Command_RaiseSequence) CloneVT() isCommand_Operation {
+	if m == nil {
+		return (*Command_RaiseSequence)(nil)
+	}
+	r := new(Command_RaiseSequence)
+	r.RaiseSequence = m.RaiseSequence
+	return r
+}
+
 func (m *Command_BackfillUsage) CloneVT() isCommand_Operation {
 	if m == nil {
 		return (*Command_BackfillUsage)(nil)
@@ -960,6 +978,7 @@ func (m *Outcome) CloneVT() *Outcome {
 	r.SourceVersionId = m.SourceVersionId
 	r.Part = m.Part.CloneVT()
 	r.Rollback = m.Rollback.CloneVT()
+	r.Sequence = m.Sequence
 	if rhs := m.UploadId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2472,6 +2491,48 @@ func (this *Command_InheritTokens) EqualVT(thatIface isCommand_Operation) bool {
 	return true
 }
 
+func (this *Command_RenewToken) EqualVT(thatIface isCommand_Operation) bool {
+	that, ok := thatIface.(*Command_RenewToken)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.RenewToken, that.RenewToken; p != q {
+		if p == nil {
+			p = &Empty{}
+		}
+		if q == nil {
+			q = &Empty{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Command_RaiseSequence) EqualVT(thatIface isCommand_Operation) bool {
+	that, ok := thatIface.(*Command_RaiseSequence)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.RaiseSequence != that.RaiseSequence {
+		return false
+	}
+	return true
+}
+
 func (this *Command_ResumeRange) EqualVT(thatIface isCommand_Operation) bool {
 	that, ok := thatIface.(*Command_ResumeRange)
 	if !ok {
@@ -3171,6 +3232,9 @@ func (this *Outcome) EqualVT(that *Outcome) bool {
 				return false
 			}
 		}
+	}
+	if this.Sequence != that.Sequence {
+		return false
 	}
 	if !this.Rollback.EqualVT(that.Rollback) {
 		return false
@@ -5302,6 +5366,41 @@ func (m *Command_InheritTokens) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Command_RenewToken) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_RenewToken) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.RenewToken != nil {
+		size, err := m.RenewToken.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xaa
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Command_RaiseSequence) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_RaiseSequence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RaiseSequence))
+	i--
+	dAtA[i] = 0x1
+	i--
+	dAtA[i] = 0xb0
+	return len(dAtA) - i, nil
+}
 func (m *Command_ResumeRange) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -6436,6 +6535,11 @@ func (m *Outcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xba
+	}
+	if m.Sequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Sequence))
+		i--
+		dAtA[i] = 0x68
 	}
 	if len(m.LifecycleEffects) > 0 {
 		for iNdEx := len(m.LifecycleEffects) - 1; iNdEx >= 0; iNdEx-- {
@@ -8637,6 +8741,27 @@ func (m *Command_InheritTokens) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Command_RenewToken) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.RenewToken != nil {
+		l = m.RenewToken.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Command_RaiseSequence) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2 + protohelpers.SizeOfVarint(uint64(m.RaiseSequence))
+	return n
+}
 func (m *Command_ResumeRange) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -9110,6 +9235,9 @@ func (m *Outcome) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Sequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Sequence))
 	}
 	if m.Rollback != nil {
 		l = m.Rollback.SizeVT()
@@ -12543,6 +12671,67 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				m.Operation = &Command_InheritTokens{InheritTokens: v}
 			}
 			iNdEx = postIndex
+		case 21:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RenewToken", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*Command_RenewToken); ok {
+				if err := oneof.RenewToken.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &Empty{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &Command_RenewToken{RenewToken: v}
+			}
+			iNdEx = postIndex
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RaiseSequence", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Operation = &Command_RaiseSequence{RaiseSequence: v}
 		case 25:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsRetentionBounded", wireType)
@@ -15504,6 +15693,25 @@ func (m *Outcome) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Sequence", wireType)
+			}
+			m.Sequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Sequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 71:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Rollback", wireType)

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/rangestore/rangestore/internal/gateway"
+	"github.com/rangestore/rangestore/internal/httpserver"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -49,8 +50,12 @@ func (c *call) checkRepeatedPrecondition() error {
 	return c.server.gateway.CheckRepeatedPrecondition(c.Context, c.getUploadName(), precondition)
 }
 
-// checkRepeatedMetadata admits the x-amz-meta-* headers that minio-go's Core API also sends with the completion.
+// checkRepeatedMetadata admits the x-amz-meta-* headers that minio-go's Core API also sends with the completion, and MinIO's
+// library for .NET with each part.
 func (c *call) checkRepeatedMetadata() error {
+	if !slices.ContainsFunc(c.Header, func(field httpserver.Field) bool { return strings.HasPrefix(field.Name, metadataPrefix) }) {
+		return nil
+	}
 	headers, err := parseStoredHeaders(c.Header)
 	metadata := slices.DeleteFunc(headers, func(header *pb.Attribute) bool { return !strings.HasPrefix(header.Name, metadataPrefix) })
 	if err != nil || len(metadata) == 0 {
@@ -69,6 +74,9 @@ func (c *call) uploadPart() error {
 		return err
 	}
 	if err := c.checkRepeatedPrecondition(); err != nil {
+		return err
+	}
+	if err := c.checkRepeatedMetadata(); err != nil {
 		return err
 	}
 	part, err := c.server.gateway.UploadPart(c.Context, &request)
@@ -97,6 +105,9 @@ func (c *call) copyPart() error {
 		}
 	}
 	if err := c.checkRepeatedPrecondition(); err != nil {
+		return err
+	}
+	if err := c.checkRepeatedMetadata(); err != nil {
 		return err
 	}
 	keepAlive := c.newKeepAlive()

@@ -29,7 +29,7 @@ func (c *call) getObject() error {
 		}
 	}
 	result, err := c.readObject(&request)
-	if validator := c.Header.Get("if-range"); validator != "" && request.Range != nil && result.Version != nil && validator != formatVersionETag(result.Version) {
+	if validator := c.Header.Get("if-range"); validator != "" && request.Range != nil && result.Version != nil && !matchesRangeValidator(validator, &result) {
 		result.Body.Close()
 		request.Range = nil
 		result, err = c.readObject(&request)
@@ -61,6 +61,14 @@ func (c *call) getObject() error {
 	sentSize, err := result.Body.SendTo(client)
 	c.countUnmeteredBytes(c.server.metrics.sentBytes, sentSize)
 	return err
+}
+
+// matchesRangeValidator evaluates If-Range, which RFC 9110 limits to strong validators. A date is one only if it identifies the content.
+func matchesRangeValidator(validator string, result *gateway.ObjectResult) bool {
+	if date, err := http.ParseTime(validator); err == nil {
+		return result.HasUniqueDate && date.Unix() == time.UnixMicro(result.Version.LastModifiedUs).Unix()
+	}
+	return strings.EqualFold(strings.Trim(validator, `"`), strings.Trim(formatVersionETag(result.Version), `"`))
 }
 
 func (c *call) readObject(request *gateway.GetObjectRequest) (gateway.ObjectResult, error) {

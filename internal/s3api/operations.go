@@ -62,13 +62,16 @@ func listObjectOperations() []*operation {
 		"x-amz-copy-source-if-modified-since", "x-amz-copy-source-if-unmodified-since",
 	}, listCustomerKeyHeaders(sourceKeyPrefix)...)
 	directives := []string{"x-amz-metadata-directive", "x-amz-tagging-directive", "x-amz-object-annotation-directive"}
+	// s3cmd builds a copy, also a multipart one, from the source's response headers and a directive. Neither of these changes an upload.
+	copiedHeaders := []string{"x-amz-metadata-directive", "x-amz-tagging-count"}
 	return []*operation{
 		{
 			name: "UploadPartCopy", route: "PUT /bucket/key?uploadId", isCopy: true, action: auth.Write, handle: (*call).copyPart,
 			parameters: []string{"partNumber"}, headers: slices.Concat(source, encryption, []string{"x-amz-copy-source-range"}), isConditional: true,
+			storesMetadata: true,
 		},
 		{name: "UploadPart", route: "PUT /bucket/key?uploadId", action: auth.Write, handle: (*call).uploadPart,
-			parameters: []string{"partNumber"}, headers: encryption, isConditional: true},
+			parameters: []string{"partNumber"}, headers: encryption, isConditional: true, storesMetadata: true},
 		{name: "PutObjectRetention", route: "PUT /bucket/key?retention", action: auth.SetRetention, handle: (*call).putRetention,
 			setsRetention: true, parameters: version, headers: bypass, isAudited: true},
 		{name: "PutObjectLegalHold", route: "PUT /bucket/key?legal-hold", action: auth.SetLegalHold, handle: (*call).putLegalHold,
@@ -76,12 +79,12 @@ func listObjectOperations() []*operation {
 		{name: "PutObjectTagging", route: "PUT /bucket/key?tagging", action: auth.Tag, handle: (*call).putObjectTags, parameters: version},
 		{name: "PutObjectAcl", route: "PUT /bucket/key?acl", action: auth.Write, handle: (*call).putObjectACL, parameters: version},
 		{name: "CopyObject", route: "PUT /bucket/key", isCopy: true, action: auth.Write, handle: (*call).copyObject, setsRetention: true,
-			isConditional: true, storesMetadata: true, headers: slices.Concat(source, directives, attributes)},
+			isConditional: true, storesMetadata: true, headers: slices.Concat(source, directives, attributes, copiedHeaders)},
 		{name: "PutObject", route: "PUT /bucket/key", action: auth.Write, handle: (*call).putObject, setsRetention: true,
 			isConditional: true, storesMetadata: true, headers: attributes},
 
 		{name: "CreateMultipartUpload", route: "POST /bucket/key?uploads", action: auth.Write, handle: (*call).createUpload,
-			setsRetention: true, isConditional: true, storesMetadata: true, headers: attributes},
+			setsRetention: true, isConditional: true, storesMetadata: true, headers: slices.Concat(attributes, copiedHeaders)},
 		{name: "CompleteMultipartUpload", route: "POST /bucket/key?uploadId", action: auth.Write, handle: (*call).completeUpload,
 			setsRetention: true, isConditional: true, storesMetadata: true, headers: append([]string{"x-amz-mp-object-size"}, encryption...)},
 

@@ -2,6 +2,7 @@ package s3_test
 
 import (
 	"fmt"
+	"net/http"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -146,4 +147,13 @@ func TestCompareAndSwapLosesNoUpdate(t *testing.T) {
 	require.NoError(t, err)
 	require.ElementsMatch(t, expected, strings.Fields(string(content)))
 	f.requireEntryCounts(1+len(expected), 0)
+}
+
+func TestIfRangeAcceptsTheDateOfAVersion(t *testing.T) {
+	f := newFixture(t, versionedBucket)
+	get := f.makeGet("key", f.putObject("key", "0123").VersionId)
+	get.Range = new("bytes=3-")
+	_, content, err := readObject(f.ctx, s3.New(f.reader.Options(), withHeader("If-Range", f.headObject("key").LastModified.Format(http.TimeFormat))), get)
+	require.NoError(t, err)
+	require.Equal(t, "3", string(content))
 }

@@ -150,3 +150,26 @@ func TestUploadOfTenThousandParts(t *testing.T) {
 	get.Range, get.PartNumber = nil, new(int32(9999))
 	f.requireBytes(get, parts[9998])
 }
+
+func TestPartsMayOnlyRepeatTheMetadataOfTheirUpload(t *testing.T) {
+	f := newFixture(t, versionedBucket)
+	f.putObject("source", "content")
+	upload := f.uploadParts(&s3.CreateMultipartUploadInput{Key: new("key"), Metadata: map[string]string{"host": "db-1"}})
+	part := &s3.UploadPartInput{Bucket: f.bucket, Key: upload.Key, UploadId: upload.UploadId, PartNumber: new(int32(1))}
+	copied := &s3.UploadPartCopyInput{
+		Bucket: f.bucket, Key: upload.Key, UploadId: upload.UploadId, PartNumber: new(int32(2)), CopySource: new(*f.bucket + "/source"),
+	}
+	repeated, other := withHeader("X-Amz-Meta-Host", "db-1"), withHeader("X-Amz-Meta-Host", "db-2")
+	f.requireSuccess(f.writer.UploadPart(f.ctx, part, repeated))
+	f.requireSuccess(f.writer.UploadPartCopy(f.ctx, copied, repeated))
+	f.expectError(501, "NotImplemented")(f.writer.UploadPart(f.ctx, part, other))
+	f.expectError(501, "NotImplemented")(f.writer.UploadPartCopy(f.ctx, copied, other))
+}
+
+func TestCopiesAcceptTheHeadersOfS3cmd(t *testing.T) {
+	f := newFixture(t, versionedBucket)
+	f.putObject("source", "content")
+	options := []func(*s3.Options){withHeader("X-Amz-Metadata-Directive", "COPY"), withHeader("X-Amz-Tagging-Count", "1")}
+	f.requireSuccess(f.writer.CreateMultipartUpload(f.ctx, &s3.CreateMultipartUploadInput{Bucket: f.bucket, Key: new("key")}, options...))
+	f.requireSuccess(f.writer.CopyObject(f.ctx, f.makeCopy("key", "source"), options...))
+}
