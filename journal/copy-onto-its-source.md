@@ -8,6 +8,8 @@
 
 **Test.** The `TestSelfCopy` tests in `internal/gateway`.
 
-**Cost.** A copy that loses the race 4 times gets `503 SlowDown`. Before `upgrade finalize` the gateway uses that `If-Match` instead: the copy gets a unique ETag, or 412 if it loses the race, and can still undo a concurrent change of tags or metadata.
+**Cost.** A copy that loses the race 4 times gets `503 SlowDown`. Before `upgrade finalize` the gateway uses that `If-Match` instead: the copy gets a unique ETag, and can still undo a concurrent change of tags or metadata.
 
 At first such a copy got 501 until then. An independent check showed that this failed every `rclone sync` of a file with a new modification time, for as long as an operator kept the way back open.
+
+Then it got a false 412 when it lost the race, because a range of version 3 records the failed `If-Match` as the token's outcome. The gateway now recognizes that outcome and repeats the copy under a token derived from the first; a retry follows the same chain. `TestSelfCopyBeforeVersion4IsRepeatedAfterALostRace` shows it. A gateway of the third release does not follow the chain, so it answers such a retry with the 412.

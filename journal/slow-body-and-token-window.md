@@ -6,6 +6,8 @@
 
 **Fix.** From cluster version 4, the window of a body above 1 MiB, or of unknown size, is longer by the commit floor. Its record lives longer to match, so a slow retry still finds it.
 
-**Test.** `TestLargeBodyMayTakeLongerThanTheRetryWindow` in `internal/gateway`.
+That left bodies of up to 1 MiB, for which a longer window would have multiplied the tokens of small objects. Now a gateway renews the token after each half of its window while it reads the body. The command extends the token's record, if another attempt has written one, and fails once the window has passed. It is logged because a query would not advance the range's time, so a delayed attempt could still write a record that expires too early.
 
-**Cost.** The token of such a write stays for 26 hours instead of 2. Doing that for all writes would have multiplied the tokens of small objects, so a body of up to 1 MiB must still arrive within the window.
+**Test.** `TestLargeBodyMayTakeLongerThanTheRetryWindow` and the tests in `token_renewal_test.go` of `internal/gateway`.
+
+**Cost.** The token of a large write stays for 26 hours instead of 2. A slow small one takes one command per 30 minutes.

@@ -35,3 +35,9 @@ never replaces an outcome, so a deposed controller's delayed command is harmless
   command. The controller would have repeated that command until the outcomes expired. A page now also ends at 1 MiB.
 - A version ID is a sequence number of its range, and the new bucket is usually in another range. A retry could return an ID that the new
   bucket had given to another version of the key. The range's sequence now starts above each inherited ID.
+
+## Why the copy still outlasts a request
+
+Parts from SDKs now leave tokens too, so the limit is reached sooner. Copying in parallel only moves it by a constant factor. Publishing the bucket before the copy
+ends needs every write to ask the predecessor meanwhile, and one that did not could execute twice. The creation completes by itself, so the 503 stays:
+`TestKnownIssueInheritingManyTokensOutlastsARequest`.

@@ -3,4 +3,3 @@
 - One run of `TestManifest` in 20, on contended cores, had no write for 2.5 s while the leader was isolated.
 - A rollback audits each batch, but not each new lock. A restart within the process reuses the secret from its start.
 - A read error on one witness file makes a node abstain although the other is intact.
-- A recreated bucket may repeat version IDs. `If-Range` with a date or an unquoted ETag returns the whole object.
