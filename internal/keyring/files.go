@@ -19,6 +19,8 @@ type secretFile struct {
 	secret clusterkey.Secret
 	// errorMessage is empty if secret can be the target of a rotation.
 	errorMessage string
+	// isMissing marks a secret file, other than the new one, that does not exist. The other fields are then empty.
+	isMissing bool
 }
 
 // readStrongSecret returns a guessable secret together with the error.
@@ -36,15 +38,19 @@ func readStrongSecret(path string) (secret clusterkey.Secret, err error) {
 	return secret, nil
 }
 
-// readSecretFiles returns those of the two files that exist, the new one last. It reads that one first, so that
+// readSecretFiles returns the secret file and, if it exists, the new one. It reads that one first, so that
 // it sees the new secret during a rename too. An error that says nothing about the files leaves the result at previous.
 func readSecretFiles(secretPath string, previous []secretFile) (files []secretFile) {
 	if secretPath == "" {
 		return nil
 	}
 	for _, path := range []string{secretPath + NewFileSuffix, secretPath} {
+		info, err := os.Stat(path)
+		if errors.Is(err, fs.ErrNotExist) && path == secretPath {
+			files = append(files, secretFile{isMissing: true})
+		}
 		// A pipe can be read only once.
-		if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
+		if err != nil || !info.Mode().IsRegular() {
 			continue
 		}
 		switch secret, err := readStrongSecret(path); {
@@ -53,7 +59,7 @@ func readSecretFiles(secretPath string, previous []secretFile) (files []secretFi
 		case diskerror.ClassifyError(err) == diskerror.Transient:
 			return previous
 		case !errors.Is(err, fs.ErrNotExist):
-			files = append(files, secretFile{secret, err.Error()})
+			files = append(files, secretFile{secret: secret, errorMessage: err.Error()})
 		}
 	}
 	slices.Reverse(files)

@@ -79,7 +79,7 @@ func (k *Keyring) publishState(next state) {
 	secrets := []clusterkey.Secret{next.secret}
 	for _, file := range next.files {
 		switch {
-		case slices.Contains(secrets, file.secret):
+		case file.isMissing, slices.Contains(secrets, file.secret):
 		case slices.Contains(next.retired, file.secret):
 			next.report.HasRetiredSecret = true
 		case file.errorMessage != "":

@@ -162,3 +162,16 @@ func TestRestartWithinTheProcessAcceptsNoRetiredSecret(t *testing.T) {
 		}
 	})
 }
+
+func TestMissingSecretFileIsReportedButAPipeIsNot(t *testing.T) {
+	runRotationTest(t, func(t *testing.T, r *testRotation) {
+		node := r.startNode(t, r.oldSecret)
+		node.writeFiles(t, r.oldText, "")
+		require.False(t, node.MakeReport().LacksCurrentSecret)
+		node.writeFiles(t, "", "")
+		require.True(t, node.MakeReport().LacksCurrentSecret)
+		require.NoError(t, syscall.Mkfifo(node.secretPath, 0o600))
+		node.ReloadFiles()
+		require.False(t, node.MakeReport().LacksCurrentSecret)
+	})
+}
