@@ -91,7 +91,7 @@ func (r *response) WriteHeader(status int, contentLength int64) {
 		r.output = append(append(append(r.output, ' '), http.StatusText(status)...), "\r\n"...)
 	}
 	r.output = append(r.output, r.fields...)
-	if r.closesConnection = r.closesConnection || !c.body.canDiscardRest() || c.server.isStopping.Load(); r.closesConnection {
+	if r.closesConnection = r.closesConnection || !c.body.canDiscardRest() || c.server.isKeepAliveDisabled.Load(); r.closesConnection {
 		r.output = append(r.output, "Connection: close\r\n"...)
 	}
 	switch {

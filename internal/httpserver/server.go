@@ -66,7 +66,9 @@ type Server struct {
 	// maxQueuedCount limits the sockets in an intake.
 	maxQueuedCount int
 	isStopping     atomic.Bool
-	unfinished     unfinishedHeaders
+	// isKeepAliveDisabled is set before isStopping.
+	isKeepAliveDisabled atomic.Bool
+	unfinished          unfinishedHeaders
 	// startingCount counts the goroutines of new connections that have not run yet.
 	startingCount atomic.Int64
 
@@ -198,9 +200,14 @@ func (s *Server) takeIdleConnection() *connection {
 	return nil
 }
 
+// DisableKeepAlive closes each connection after its next response, so that fewer are idle when Shutdown closes those.
+// A request that is in transit on an idle connection then gets no response.
+func (s *Server) DisableKeepAlive() { s.isKeepAliveDisabled.Store(true) }
+
 // Shutdown stops accepting connections and waits for the requests in progress. When ctx ends, it closes
 // their connections and cancels their contexts.
 func (s *Server) Shutdown(ctx context.Context) error {
+	s.DisableKeepAlive()
 	s.mutex.Lock()
 	s.isStopping.Store(true)
 	for _, listener := range s.listeners {

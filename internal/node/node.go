@@ -104,6 +104,8 @@ type Node struct {
 	failures      chan error
 	// stopping is closed by DrainRequests.
 	stopping chan struct{}
+	// disableKeepAlive is nil without an S3 server.
+	disableKeepAlive func()
 	// drainSteps finish the work in progress; stopSteps release resources.
 	drainSteps []func(context.Context) error
 	stopSteps  []func() error
@@ -314,6 +316,10 @@ func (n *Node) WaitUntilReady(ctx context.Context) error { return n.member.WaitU
 // DrainRequests fails the readiness probe, serves for Options.StopDelay, finishes the S3 requests in progress
 // and hands over leadership. Close must follow.
 func (n *Node) DrainRequests(ctx context.Context) (err error) {
+	// A TCP load balancer cannot move an established connection.
+	if n.disableKeepAlive != nil {
+		n.disableKeepAlive()
+	}
 	close(n.stopping)
 	n.member.SendHeartbeatSoon()
 	time.Sleep(n.options.StopDelay)

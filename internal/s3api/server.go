@@ -131,6 +131,9 @@ func (s *Server) GetAuthenticator() *auth.Authenticator { return s.authenticator
 // Serve accepts connections until Shutdown, and then returns nil.
 func (s *Server) Serve(listener net.Listener) error { return s.http.Serve(listener) }
 
+// DisableKeepAlive closes each connection after its next response.
+func (s *Server) DisableKeepAlive() { s.http.DisableKeepAlive() }
+
 // Shutdown stops accepting requests, and waits for those in progress until ctx ends.
 func (s *Server) Shutdown(ctx context.Context) error {
 	defer s.refusals.EndWindow()
