@@ -33,6 +33,8 @@ type Network struct {
 
 	// identifyMutex serializes the scans of /proc.
 	identifyMutex sync.Mutex
+	// hasSocketLookup is set once the kernel has answered lookUpDialerInode.
+	hasSocketLookup bool
 }
 
 // connection is one proxied connection. Identifying its dialer is slow, so that is deferred until a link is blocked or delayed.
@@ -210,7 +212,15 @@ func (n *Network) identifyDialers() {
 	if len(pending) == 0 {
 		return
 	}
-	inodes := findSocketInodes(pending)
+	inodes := map[string]string{}
+	for pair, c := range pending {
+		if inode, err := lookUpDialerInode(c.inbound); err == nil {
+			inodes[pair], n.hasSocketLookup = inode, true
+		}
+	}
+	if !n.hasSocketLookup {
+		inodes = findSocketInodes(pending)
+	}
 	owners := n.findSocketOwners()
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
@@ -224,7 +234,8 @@ func formatSocketPair(inbound net.Conn) string {
 	return fmt.Sprintf("0100007F:%04X 0100007F:%04X", inbound.RemoteAddr().(*net.TCPAddr).Port, inbound.LocalAddr().(*net.TCPAddr).Port)
 }
 
-// findSocketInodes maps socket pairs to inodes. The kernel can skip rows while the table changes, so it is read up to three times.
+// findSocketInodes maps socket pairs to inodes, for a kernel without sock_diag. On a busy host that stalls new connections for seconds.
+// The kernel can skip rows while the table changes, so it is read up to three times.
 func findSocketInodes(pairs map[string]*connection) map[string]string {
 	const pairLength, inodeColumn = 27, 9
 	inodes := map[string]string{}
