@@ -22,15 +22,18 @@ const adoptionRounds = 6
 type publishedExclusions struct {
 	list           *pb.ExclusionList
 	probeAddresses map[string][]string
+	links          *slownode.LinkVerdict
 }
 
 // runSlowNodeDetector publishes the exclusions to the planners and to the nodes.
 func (t *term) runSlowNodeDetector() {
 	var detector slownode.Detector
+	var linkDetector slownode.LinkDetector
 	var list *pb.ExclusionList
 	previous := &slownode.Verdict{}
 	for round := 1; t.sleepFor(slownode.EvaluationInterval); round++ {
-		verdict := detector.EvaluateNodes(t.nodes.listNodes(), t.store.GetIdentity().GetStoreId(), t.clock.GetMonotonic())
+		nodes, now := t.nodes.listNodes(), t.clock.GetMonotonic()
+		verdict := detector.EvaluateNodes(nodes, t.store.GetIdentity().GetStoreId(), now)
 		hasChanged := !maps.EqualFunc(previous.Exclusions, verdict.Exclusions, slices.Equal)
 		if hasChanged {
 			t.nodes.setExclusions(verdict.Exclusions)
@@ -39,7 +42,7 @@ func (t *term) runSlowNodeDetector() {
 		if round == adoptionRounds || round > adoptionRounds && hasChanged {
 			list = &pb.ExclusionList{Version: object.NewRandomID(), Exclusions: slices.Concat(slices.Collect(maps.Values(verdict.Exclusions))...)}
 		}
-		t.exclusions.Store(&publishedExclusions{list: list, probeAddresses: verdict.ProbeAddresses})
+		t.exclusions.Store(&publishedExclusions{list: list, probeAddresses: verdict.ProbeAddresses, links: linkDetector.EvaluateLinks(nodes, now)})
 		previous = verdict
 	}
 }
@@ -64,11 +67,19 @@ func (t *term) logExclusions(previous, current *slownode.Verdict) {
 func (t *term) addExclusions(response *pb.HeartbeatResponse, report *pb.NodeReport, receivedAt time.Duration) {
 	response.HandlingUs = (t.clock.GetMonotonic() - receivedAt).Microseconds()
 	if published := t.exclusions.Load(); published != nil {
-		response.ProbeAddresses = published.probeAddresses[report.Name]
+		response.ProbeAddresses, response.IsCutFromLeader = published.probeAddresses[report.Name], published.links.IsCutFromLeader[report.Name]
 		if published.list.GetVersion() != report.Latency.GetExclusionVersion() {
 			response.Exclusions = published.list
 		}
 	}
+}
+
+// listCutClients names the storage nodes and gateways that cannot reach a metadata node.
+func (t *term) listCutClients(node *pb.NodeStatus) []string {
+	if published := t.exclusions.Load(); published != nil {
+		return published.links.CutClientNames[node.Report.Name]
+	}
+	return nil
 }
 
 func (r *registry) setExclusions(byName map[string][]*pb.Exclusion) {
@@ -84,17 +95,23 @@ func (l *checkList) checkExclusions(node *pb.NodeStatus) {
 }
 
 // checkReachability reports a live metadata node that its clients or its peers cannot use.
-func (l *checkList) checkReachability(node *pb.NodeStatus, planner *rangeplanner.Planner) {
+func (l *checkList) checkReachability(node *pb.NodeStatus, planner *rangeplanner.Planner, cutClientNames []string) {
 	report := node.Report
 	if !node.IsLive || report.Role != pb.NodeRole_NODE_ROLE_METADATA || node.State == pb.NodeState_NODE_STATE_DECOMMISSIONED {
 		return
 	}
 	causes := planner.ListFailures(report)
-	if isolation := report.Latency.GetIsolation(); isolation != nil {
+	isolation := report.Latency.GetIsolation()
+	if isolation != nil {
 		causes = append(causes, describeIsolation(isolation))
-		// The ranges that it still leads are unavailable.
-		l.isDegraded = l.isDegraded || report.LeaderCount > 0
 	}
+	if count := len(cutClientNames); count == 1 {
+		causes = append(causes, cutClientNames[0]+" cannot reach it")
+	} else if count > 1 {
+		causes = append(causes, fmt.Sprintf("%d nodes cannot reach it, among them %s", count, cutClientNames[0]))
+	}
+	// The ranges that it still leads are unavailable to those nodes.
+	l.isDegraded = l.isDegraded || report.LeaderCount > 0 && (isolation != nil || len(cutClientNames) > 0)
 	if len(causes) > 0 {
 		l.addFinding(checkNodesUnreachable, 1, "%s: %s", report.Name, strings.Join(causes, "; "))
 	}

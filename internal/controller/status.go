@@ -66,7 +66,7 @@ func (t *term) getStatus() *pb.ClusterStatus {
 			node.ClockSkewUs = report.WallUs + node.SilenceUs - now.WallUs - now.ElapsedUs
 		}
 		checks.checkNode(node, topology)
-		checks.checkReachability(node, t.ranges)
+		checks.checkReachability(node, t.ranges, t.listCutClients(node))
 		if node.State == pb.NodeState_NODE_STATE_DRAINING || node.State == pb.NodeState_NODE_STATE_DECOMMISSIONING {
 			progress, _ := t.getProgress(node, topology)
 			status.Progress = append(status.Progress, progress)

@@ -38,6 +38,9 @@ func (n *Node) startContactExchange(locateSystemRange func() *pb.RangeLocation) 
 	}
 	n.startWorker(func(ctx context.Context) {
 		for ; ctx.Err() == nil; _ = clock.WaitForDuration(ctx, contactsInterval) {
+			if n.role != pb.NodeRole_NODE_ROLE_METADATA {
+				n.slowNodes.ProbeLinks(n.listPingedAddresses())
+			}
 			if n.member.IsReady() {
 				n.metadata.AnnounceToJoinNodes(omitStorageNodes(n.member.GetContacts()))
 			} else if location := locateSystemRange(); location != nil {

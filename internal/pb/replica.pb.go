@@ -825,6 +825,8 @@ type RaftBatch struct {
 	IsIsolated  bool   `protobuf:"varint,19,opt,name=is_isolated,json=isIsolated,proto3" json:"is_isolated,omitempty"`
 	// The storage nodes among client_count.
 	StorageNodeCount uint32 `protobuf:"varint,50,opt,name=storage_node_count,json=storageNodeCount,proto3" json:"storage_node_count,omitempty"`
+	// The sender's Isolation is partial, so is_isolated is unset.
+	IsPartiallyIsolated bool `protobuf:"varint,52,opt,name=is_partially_isolated,json=isPartiallyIsolated,proto3" json:"is_partially_isolated,omitempty"`
 	// The store ID and address of the system range's leader, if the sender is that store or is in contact with it. From cluster version 4.
 	Controller       *ReplicaDescriptor `protobuf:"bytes,51,opt,name=controller,proto3" json:"controller,omitempty"`
 	IntegrityReports []*IntegrityReport `protobuf:"bytes,30,rep,name=integrity_reports,json=integrityReports,proto3" json:"integrity_reports,omitempty"`
@@ -1019,6 +1021,13 @@ func (x *RaftBatch) GetStorageNodeCount() uint32 {
 		return x.StorageNodeCount
 	}
 	return 0
+}
+
+func (x *RaftBatch) GetIsPartiallyIsolated() bool {
+	if x != nil {
+		return x.IsPartiallyIsolated
+	}
+	return false
 }
 
 func (x *RaftBatch) GetController() *ReplicaDescriptor {
@@ -1587,7 +1596,7 @@ const file_replica_proto_rawDesc = "" +
 	"\fCommitReport\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\"\xa5\v\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"\xd9\v\n" +
 	"\tRaftBatch\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\"\n" +
@@ -1613,7 +1622,8 @@ const file_replica_proto_rawDesc = "" +
 	"\fclient_count\x18\x12 \x01(\rR\vclientCount\x12\x1f\n" +
 	"\vis_isolated\x18\x13 \x01(\bR\n" +
 	"isIsolated\x12,\n" +
-	"\x12storage_node_count\x182 \x01(\rR\x10storageNodeCount\x12=\n" +
+	"\x12storage_node_count\x182 \x01(\rR\x10storageNodeCount\x122\n" +
+	"\x15is_partially_isolated\x184 \x01(\bR\x13isPartiallyIsolated\x12=\n" +
 	"\n" +
 	"controller\x183 \x01(\v2\x1d.rangestore.ReplicaDescriptorR\n" +
 	"controller\x12H\n" +

@@ -243,6 +243,7 @@ func (m *RaftBatch) CloneVT() *RaftBatch {
 	r.ClientCount = m.ClientCount
 	r.IsIsolated = m.IsIsolated
 	r.StorageNodeCount = m.StorageNodeCount
+	r.IsPartiallyIsolated = m.IsPartiallyIsolated
 	r.Controller = m.Controller.CloneVT()
 	r.IsDiscarding = m.IsDiscarding
 	r.ReplacedStoreId = m.ReplacedStoreId
@@ -962,6 +963,9 @@ func (this *RaftBatch) EqualVT(that *RaftBatch) bool {
 		return false
 	}
 	if !this.Controller.EqualVT(that.Controller) {
+		return false
+	}
+	if this.IsPartiallyIsolated != that.IsPartiallyIsolated {
 		return false
 	}
 	if this.SchedulingDelayUs != that.SchedulingDelayUs {
@@ -1849,6 +1853,18 @@ func (m *RaftBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x7
 		i--
 		dAtA[i] = 0xc0
+	}
+	if m.IsPartiallyIsolated {
+		i--
+		if m.IsPartiallyIsolated {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.Controller != nil {
 		size, err := m.Controller.MarshalToSizedBufferVT(dAtA[:i])
@@ -2862,6 +2878,9 @@ func (m *RaftBatch) SizeVT() (n int) {
 	if m.Controller != nil {
 		l = m.Controller.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsPartiallyIsolated {
+		n += 3
 	}
 	if m.SchedulingDelayUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SchedulingDelayUs))
@@ -5294,6 +5313,26 @@ func (m *RaftBatch) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 52:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPartiallyIsolated", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPartiallyIsolated = bool(v != 0)
 		case 120:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SchedulingDelayUs", wireType)

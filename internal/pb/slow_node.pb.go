@@ -350,9 +350,11 @@ type LatencyReport struct {
 	ExclusionVersion uint64       `protobuf:"fixed64,4,opt,name=exclusion_version,json=exclusionVersion,proto3" json:"exclusion_version,omitempty"`
 	OwnExclusions    []*Exclusion `protobuf:"bytes,5,rep,name=own_exclusions,json=ownExclusions,proto3" json:"own_exclusions,omitempty"`
 	// Set by a metadata node that is cut off from the storage nodes, the gateways or the controller.
-	Isolation     *Isolation `protobuf:"bytes,6,opt,name=isolation,proto3" json:"isolation,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Isolation *Isolation `protobuf:"bytes,6,opt,name=isolation,proto3" json:"isolation,omitempty"`
+	// The metadata nodes that have not answered the probes of a storage node or gateway, from cluster version 4.
+	UnreachableAddresses []string `protobuf:"bytes,7,rep,name=unreachable_addresses,json=unreachableAddresses,proto3" json:"unreachable_addresses,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *LatencyReport) Reset() {
@@ -427,6 +429,13 @@ func (x *LatencyReport) GetIsolation() *Isolation {
 	return nil
 }
 
+func (x *LatencyReport) GetUnreachableAddresses() []string {
+	if x != nil {
+		return x.UnreachableAddresses
+	}
+	return nil
+}
+
 // Isolation compares the storage nodes and gateways that are in contact with a metadata node, and with its best peer.
 type Isolation struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -436,8 +445,10 @@ type Isolation struct {
 	ExcludesGateways bool `protobuf:"varint,3,opt,name=excludes_gateways,json=excludesGateways,proto3" json:"excludes_gateways,omitempty"`
 	// A peer is in contact with the controller, and the node is not. The counts are unset.
 	IsControllerUnreachable bool `protobuf:"varint,4,opt,name=is_controller_unreachable,json=isControllerUnreachable,proto3" json:"is_controller_unreachable,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// The node has more than half of the peer's count.
+	IsPartial     bool `protobuf:"varint,5,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Isolation) Reset() {
@@ -494,6 +505,13 @@ func (x *Isolation) GetExcludesGateways() bool {
 func (x *Isolation) GetIsControllerUnreachable() bool {
 	if x != nil {
 		return x.IsControllerUnreachable
+	}
+	return false
+}
+
+func (x *Isolation) GetIsPartial() bool {
+	if x != nil {
+		return x.IsPartial
 	}
 	return false
 }
@@ -582,19 +600,22 @@ const file_slow_node_proto_rawDesc = "" +
 	"exclusions\"K\n" +
 	"\vPeerLatency\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\"\n" +
-	"\rround_trip_us\x18\x02 \x01(\x03R\vroundTripUs\"\xab\x02\n" +
+	"\rround_trip_us\x18\x02 \x01(\x03R\vroundTripUs\"\xe0\x02\n" +
 	"\rLatencyReport\x12!\n" +
 	"\fheartbeat_us\x18\x01 \x01(\x03R\vheartbeatUs\x12(\n" +
 	"\x10is_cpu_saturated\x18\x02 \x01(\bR\x0eisCpuSaturated\x12-\n" +
 	"\x05peers\x18\x03 \x03(\v2\x17.rangestore.PeerLatencyR\x05peers\x12+\n" +
 	"\x11exclusion_version\x18\x04 \x01(\x06R\x10exclusionVersion\x12<\n" +
 	"\x0eown_exclusions\x18\x05 \x03(\v2\x15.rangestore.ExclusionR\rownExclusions\x123\n" +
-	"\tisolation\x18\x06 \x01(\v2\x15.rangestore.IsolationR\tisolation\"\xc3\x01\n" +
+	"\tisolation\x18\x06 \x01(\v2\x15.rangestore.IsolationR\tisolation\x123\n" +
+	"\x15unreachable_addresses\x18\a \x03(\tR\x14unreachableAddresses\"\xe2\x01\n" +
 	"\tIsolation\x12!\n" +
 	"\fclient_count\x18\x01 \x01(\rR\vclientCount\x12*\n" +
 	"\x11peer_client_count\x18\x02 \x01(\rR\x0fpeerClientCount\x12+\n" +
 	"\x11excludes_gateways\x18\x03 \x01(\bR\x10excludesGateways\x12:\n" +
-	"\x19is_controller_unreachable\x18\x04 \x01(\bR\x17isControllerUnreachable\":\n" +
+	"\x19is_controller_unreachable\x18\x04 \x01(\bR\x17isControllerUnreachable\x12\x1d\n" +
+	"\n" +
+	"is_partial\x18\x05 \x01(\bR\tisPartial\":\n" +
 	"\n" +
 	"ClientPing\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +

@@ -127,6 +127,11 @@ func (m *LatencyReport) CloneVT() *LatencyReport {
 		}
 		r.OwnExclusions = tmpContainer
 	}
+	if rhs := m.UnreachableAddresses; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.UnreachableAddresses = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -147,6 +152,7 @@ func (m *Isolation) CloneVT() *Isolation {
 	r.PeerClientCount = m.PeerClientCount
 	r.ExcludesGateways = m.ExcludesGateways
 	r.IsControllerUnreachable = m.IsControllerUnreachable
+	r.IsPartial = m.IsPartial
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -348,6 +354,15 @@ func (this *LatencyReport) EqualVT(that *LatencyReport) bool {
 	if !this.Isolation.EqualVT(that.Isolation) {
 		return false
 	}
+	if len(this.UnreachableAddresses) != len(that.UnreachableAddresses) {
+		return false
+	}
+	for i, vx := range this.UnreachableAddresses {
+		vy := that.UnreachableAddresses[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -374,6 +389,9 @@ func (this *Isolation) EqualVT(that *Isolation) bool {
 		return false
 	}
 	if this.IsControllerUnreachable != that.IsControllerUnreachable {
+		return false
+	}
+	if this.IsPartial != that.IsPartial {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -654,6 +672,15 @@ func (m *LatencyReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.UnreachableAddresses) > 0 {
+		for iNdEx := len(m.UnreachableAddresses) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.UnreachableAddresses[iNdEx])
+			copy(dAtA[i:], m.UnreachableAddresses[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnreachableAddresses[iNdEx])))
+			i--
+			dAtA[i] = 0x3a
+		}
+	}
 	if m.Isolation != nil {
 		size, err := m.Isolation.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -741,6 +768,16 @@ func (m *Isolation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsPartial {
+		i--
+		if m.IsPartial {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.IsControllerUnreachable {
 		i--
@@ -940,6 +977,12 @@ func (m *LatencyReport) SizeVT() (n int) {
 		l = m.Isolation.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if len(m.UnreachableAddresses) > 0 {
+		for _, s := range m.UnreachableAddresses {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -960,6 +1003,9 @@ func (m *Isolation) SizeVT() (n int) {
 		n += 2
 	}
 	if m.IsControllerUnreachable {
+		n += 2
+	}
+	if m.IsPartial {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -1650,6 +1696,38 @@ func (m *LatencyReport) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreachableAddresses", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnreachableAddresses = append(m.UnreachableAddresses, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1779,6 +1857,26 @@ func (m *Isolation) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsControllerUnreachable = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPartial", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPartial = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

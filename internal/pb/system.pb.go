@@ -1188,6 +1188,8 @@ type HeartbeatResponse struct {
 	ProbeAddresses []string `protobuf:"bytes,131,rep,name=probe_addresses,json=probeAddresses,proto3" json:"probe_addresses,omitempty"`
 	// The time between the arrival of the heartbeat and this response.
 	HandlingUs int64 `protobuf:"varint,132,opt,name=handling_us,json=handlingUs,proto3" json:"handling_us,omitempty"`
+	// The node cannot reach a metadata node that leads ranges, and another node of its role reaches all of those.
+	IsCutFromLeader bool `protobuf:"varint,133,opt,name=is_cut_from_leader,json=isCutFromLeader,proto3" json:"is_cut_from_leader,omitempty"`
 	// With only cluster_id set: the disks that are registered at the node's address.
 	RegisteredDisks []*DiskReport `protobuf:"bytes,240,rep,name=registered_disks,json=registeredDisks,proto3" json:"registered_disks,omitempty"`
 	// From cluster version 4. Absent until the controller has obtained one.
@@ -1301,6 +1303,13 @@ func (x *HeartbeatResponse) GetHandlingUs() int64 {
 		return x.HandlingUs
 	}
 	return 0
+}
+
+func (x *HeartbeatResponse) GetIsCutFromLeader() bool {
+	if x != nil {
+		return x.IsCutFromLeader
+	}
+	return false
 }
 
 func (x *HeartbeatResponse) GetRegisteredDisks() []*DiskReport {
@@ -4133,7 +4142,7 @@ const file_system_proto_rawDesc = "" +
 	"\vroot_key_id\x18\x10 \x01(\tR\trootKeyId\x121\n" +
 	"\x14rewrap_controller_id\x18\xe6\x01 \x01(\x06R\x12rewrapControllerId\x12'\n" +
 	"\x0fcluster_version\x18\x0e \x01(\rR\x0eclusterVersion\x12.\n" +
-	"\x13wrapped_cluster_key\x18\x0f \x01(\fR\x11wrappedClusterKey\"\x80\x05\n" +
+	"\x13wrapped_cluster_key\x18\x0f \x01(\fR\x11wrappedClusterKey\"\xae\x05\n" +
 	"\x11HeartbeatResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12#\n" +
@@ -4149,7 +4158,8 @@ const file_system_proto_rawDesc = "" +
 	"exclusions\x12(\n" +
 	"\x0fprobe_addresses\x18\x83\x01 \x03(\tR\x0eprobeAddresses\x12 \n" +
 	"\vhandling_us\x18\x84\x01 \x01(\x03R\n" +
-	"handlingUs\x12B\n" +
+	"handlingUs\x12,\n" +
+	"\x12is_cut_from_leader\x18\x85\x01 \x01(\bR\x0fisCutFromLeader\x12B\n" +
 	"\x10registered_disks\x18\xf0\x01 \x03(\v2\x16.rangestore.DiskReportR\x0fregisteredDisks\x125\n" +
 	"\n" +
 	"tier_lease\x18\xfa\x01 \x01(\v2\x15.rangestore.TierLeaseR\ttierLease\"6\n" +

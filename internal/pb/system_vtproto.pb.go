@@ -333,6 +333,7 @@ func (m *HeartbeatResponse) CloneVT() *HeartbeatResponse {
 	r.Contacts = m.Contacts.CloneVT()
 	r.Exclusions = m.Exclusions.CloneVT()
 	r.HandlingUs = m.HandlingUs
+	r.IsCutFromLeader = m.IsCutFromLeader
 	r.TierLease = m.TierLease.CloneVT()
 	if rhs := m.NewerRanges; rhs != nil {
 		tmpContainer := make([]*RangeDescriptor, len(rhs))
@@ -2028,6 +2029,9 @@ func (this *HeartbeatResponse) EqualVT(that *HeartbeatResponse) bool {
 		}
 	}
 	if this.HandlingUs != that.HandlingUs {
+		return false
+	}
+	if this.IsCutFromLeader != that.IsCutFromLeader {
 		return false
 	}
 	if len(this.RegisteredDisks) != len(that.RegisteredDisks) {
@@ -5227,6 +5231,18 @@ func (m *HeartbeatResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0x82
 		}
+	}
+	if m.IsCutFromLeader {
+		i--
+		if m.IsCutFromLeader {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.HandlingUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HandlingUs))
@@ -8487,6 +8503,9 @@ func (m *HeartbeatResponse) SizeVT() (n int) {
 	}
 	if m.HandlingUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HandlingUs))
+	}
+	if m.IsCutFromLeader {
+		n += 3
 	}
 	if len(m.RegisteredDisks) > 0 {
 		for _, e := range m.RegisteredDisks {
@@ -12692,6 +12711,26 @@ func (m *HeartbeatResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 133:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCutFromLeader", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCutFromLeader = bool(v != 0)
 		case 240:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RegisteredDisks", wireType)

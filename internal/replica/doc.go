@@ -64,6 +64,7 @@
 //     stalled too.
 //   - One of the leader's file reads takes over 2 s: Its heartbeats announce that, and the replicas whose reads work take over.
 //   - The leader's store has contact with at most half as many storage nodes and gateways as a peer: It transfers its leaderships.
+//     With a smaller difference it does so after 2.5 s.
 //   - A follower's store is silent, or returns: Nothing wakes, except the ranges in which it lags. After a restart it lags in
 //     every range until it has responded there, because its disk may lack the replica.
 //   - A process resumes from a pause: Nothing: timeouts count its own ticks.

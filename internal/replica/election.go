@@ -65,7 +65,7 @@ func (r *replica) getRank() (rank uint64) {
 		if listed.ReplicaId == r.replicaID {
 			break
 		}
-		if p := r.findMember(listed.ReplicaId).peer; listed.Role != roleLearner && !p.isSuspect() && !p.isFailed() && p.getPenalty() == penaltyNone {
+		if p := r.findMember(listed.ReplicaId).peer; listed.Role != roleLearner && !p.isSuspect() && !p.isFailed() && p.getPenalty() < penaltySlow {
 			rank++
 		}
 	}
@@ -120,7 +120,7 @@ func (r *replica) campaignIfDue(tick uint64) bool {
 	if e.campaignTick == 0 {
 		e.campaignTick = tick + r.getRank()*campaignStaggerTicks
 		switch {
-		case r.store.getPenalty() != penaltyNone && len(r.members) > 1:
+		case r.store.getPenalty() >= penaltySlow && len(r.members) > 1:
 			e.campaignTick += slowCampaignDelayTicks
 		case !hasLeader && len(r.members) > 1:
 			// A deposed leader, or the leader of a split's left side, is probably campaigning.
@@ -129,7 +129,7 @@ func (r *replica) campaignIfDue(tick uint64) bool {
 			e.campaignTick += r.getJitter(1 + uint64(len(r.store.registry.listRoutes())/idleCampaignsPerTick))
 		}
 	}
-	isUrgent := e.shouldCampaign || hasLeader && r.requests.hasQueued() && e.attemptCount == 0 && r.store.getPenalty() == penaltyNone
+	isUrgent := e.shouldCampaign || hasLeader && r.requests.hasQueued() && e.attemptCount == 0 && r.store.getPenalty() < penaltySlow
 	// A candidate's vote may not be durable yet, and Raft refuses to campaign with an
 	// unapplied membership change.
 	if !isUrgent && tick < e.campaignTick || r.role == raft.StateCandidate && r.pendingWriteCount > 0 || r.applied.Index < r.log.commit {

@@ -13,6 +13,8 @@ const (
 	clientTimeoutTicks = 11
 	// isolationTicks is for how long a peer must have more clients. It covers the delay of the peer's count.
 	isolationTicks = 4
+	// partialIsolationTicks applies instead to a smaller difference, which each start or stop of a client causes for a moment.
+	partialIsolationTicks = 25
 	// isolationGraceTicks lets the clients find a store that has started.
 	isolationGraceTicks = 4 * ticksPerSecond
 )
@@ -21,7 +23,7 @@ const (
 // Raft sees no failure then, and the controller may be the node that is cut off, so the stores compare their counts themselves.
 type clientTable struct {
 	count, storageNodeCount atomic.Uint32
-	// isolation is nil unless a peer has at least twice as many clients or storage nodes, or the controller is unreachable.
+	// isolation is nil unless a peer has more clients or storage nodes, or the controller is unreachable.
 	isolation atomic.Pointer[pb.Isolation]
 	// deficitTickCount belongs to updateIsolation.
 	deficitTickCount int
@@ -49,7 +51,13 @@ func (s *Store) RecordClientContact(name string, isStorageNode bool) {
 // GetIsolation returns nil unless the store is cut off from its clients or the controller. The result must not be modified.
 func (s *Store) GetIsolation() *pb.Isolation { return s.clients.isolation.Load() }
 
-// updateIsolation runs once per tick, and reports whether the isolation has begun or ended.
+// isIsolated is false for a partial isolation.
+func (s *Store) isIsolated() bool {
+	isolation := s.GetIsolation()
+	return isolation != nil && !isolation.IsPartial
+}
+
+// updateIsolation runs once per tick, and reports whether the isolation has begun, ended or changed its degree.
 func (s *Store) updateIsolation(tick uint64) (hasChanged bool) {
 	c := &s.clients
 	c.updateCounts(tick)
@@ -63,7 +71,11 @@ func (s *Store) updateIsolation(tick uint64) (hasChanged bool) {
 	if s.updateControllerLink() && next == nil {
 		next = &pb.Isolation{IsControllerUnreachable: true}
 	}
-	if hasChanged = (c.isolation.Swap(next) == nil) != (next == nil); hasChanged {
+	if partial := s.updatePartialIsolation(tick); next == nil {
+		next = partial
+	}
+	previous := c.isolation.Swap(next)
+	if hasChanged = (previous == nil) != (next == nil) || previous.GetIsPartial() != next.GetIsPartial(); hasChanged {
 		s.logger.Info("contact with the cluster changed", "is_isolated", next != nil, "client_count", c.count.Load(),
 			"storage_node_count", c.storageNodeCount.Load(), "peer_client_count", next.GetPeerClientCount(),
 			"is_controller_unreachable", next.GetIsControllerUnreachable())
@@ -107,6 +119,26 @@ func (s *Store) findClientDeficit() *pb.Isolation {
 		return &pb.Isolation{ClientCount: count, PeerClientCount: maxCount}
 	}
 	return nil
+}
+
+// updatePartialIsolation returns nil unless one peer has had more storage nodes, or as many and more gateways, for partialIsolationTicks.
+// An isolated peer does not count, so the best usable store has no penalty. Nor does a starved one, whose contacts expire late.
+func (s *Store) updatePartialIsolation(tick uint64) (isolation *pb.Isolation) {
+	for _, p := range s.transport.listPeers() {
+		count, peerCount := s.clients.storageNodeCount.Load(), p.storageNodeCount.Load()
+		excludesGateways := count != peerCount
+		if !excludesGateways {
+			count, peerCount = s.clients.count.Load(), p.clientCount.Load()
+		}
+		isComparable := p.referenceCount.Load() > 0 && !p.isSuspect() && !p.isIsolated.Load() && p.getTimeoutFactor() == 1
+		if p.surplusTickCount++; !isComparable || peerCount <= count || tick < isolationGraceTicks {
+			p.surplusTickCount = 0
+		}
+		if p.surplusTickCount >= partialIsolationTicks {
+			isolation = &pb.Isolation{ClientCount: count, PeerClientCount: peerCount, ExcludesGateways: excludesGateways, IsPartial: true}
+		}
+	}
+	return isolation
 }
 
 func hasDeficit(count, maxCount uint32) bool { return maxCount > 0 && 2*count <= maxCount }

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/keys"
-	"github.com/rangestore/rangestore/internal/knownissue"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -42,13 +41,16 @@ func TestStoreThatLosesItsClientsGivesUpLeadership(t *testing.T) {
 func TestGatewaysDoNotCompensateForStorageNodes(t *testing.T) {
 	for _, testCase := range []struct {
 		storageNodeCounts, gatewayCounts []int
+		delayTicks                       uint64
 	}{
-		{[]int{0, 3, 3}, []int{4, 4, 4}},
-		{[]int{0, 3, 3}, []int{8, 0, 0}},
-		{[]int{3, 3, 3}, []int{0, 4, 4}},
+		{[]int{0, 3, 3}, []int{4, 4, 4}, isolationTicks},
+		{[]int{0, 3, 3}, []int{8, 0, 0}, isolationTicks},
+		{[]int{3, 3, 3}, []int{0, 4, 4}, isolationTicks},
+		{[]int{2, 3, 3}, []int{2, 1, 1}, partialIsolationTicks},
+		{[]int{3, 3, 3}, []int{3, 4, 4}, partialIsolationTicks},
 	} {
 		runManyRanges(t, func(s *simulation) {
-			for range isolationGraceTicks + 2*isolationTicks {
+			for range isolationGraceTicks + testCase.delayTicks + isolationTicks {
 				for index, gatewayCount := range testCase.gatewayCounts {
 					for gateway := range gatewayCount {
 						s.nodes[index].RecordClientContact(fmt.Sprint("gateway-", gateway), false)
@@ -61,11 +63,26 @@ func TestGatewaysDoNotCompensateForStorageNodes(t *testing.T) {
 	}
 }
 
-func TestKnownIssueLeaderWithoutAMinorityOfItsClientsKeepsItsRanges(t *testing.T) {
+func TestLeaderWithoutAMinorityOfItsClientsTransfersLeadership(t *testing.T) {
 	runManyRanges(t, func(s *simulation) {
 		s.runTicksWithClients(2*isolationGraceTicks, 3, 5, 5)
-		knownissue.RequireSymptom(t, s.nodes[0].countLeaderships() > 0 && s.nodes[0].GetIsolation() == nil,
-			"a leader that 2 of 5 storage nodes cannot reach keeps its ranges, and reports no isolation")
+		require.Equal(t, 30, s.nodes[1].countLeaderships()+s.nodes[2].countLeaderships())
+		require.True(t, s.nodes[0].GetIsolation().GetIsPartial())
+		s.runTicksWithClients(clientTimeoutTicks+partialIsolationTicks+2, 3, 4, 5)
+		require.Equal(t, 30, s.nodes[2].countLeaderships())
+		s.runTicksWithClients(1, 5, 5, 5)
+		require.Nil(t, s.nodes[0].GetIsolation())
+	})
+}
+
+// One link fails after another, each for less than partialIsolationTicks beyond the timeout of its contact.
+func TestShortLossesOfAClientMoveNoLeadership(t *testing.T) {
+	runManyRanges(t, func(s *simulation) {
+		s.runTicksWithClients(isolationGraceTicks, 5, 5, 5)
+		for _, clientCounts := range [][]int{{4, 5, 5}, {5, 4, 5}, {4, 5, 4}, {5, 5, 5}, {4, 5, 5}, {5, 4, 4}} {
+			s.runTicksWithClients(clientTimeoutTicks+partialIsolationTicks-3, clientCounts...)
+		}
+		require.Zero(t, s.messageCount)
 	})
 }
 

@@ -34,28 +34,32 @@ type leadershipPenalty int
 
 const (
 	penaltyNone leadershipPenalty = iota
+	// penaltyPartial is that of a store that fewer clients reach than a peer. It does not delay a campaign.
+	penaltyPartial
 	penaltySlow
 	// penaltyUnusable is that of a store that cannot answer requests: it is isolated from its clients, or its reads hang.
 	penaltyUnusable
 )
 
-func computePenalty(isSlow, isUnusable bool) leadershipPenalty {
+func computePenalty(isPartiallyIsolated, isSlow, isUnusable bool) leadershipPenalty {
 	switch {
 	case isUnusable:
 		return penaltyUnusable
 	case isSlow:
 		return penaltySlow
+	case isPartiallyIsolated:
+		return penaltyPartial
 	default:
 		return penaltyNone
 	}
 }
 
 func (s *Store) getPenalty() leadershipPenalty {
-	return computePenalty(s.isSlow(), s.GetIsolation() != nil || s.isReadStalled())
+	return computePenalty(s.GetIsolation().GetIsPartial(), s.isSlow(), s.isIsolated() || s.isReadStalled())
 }
 
 func (p *peer) getPenalty() leadershipPenalty {
-	return computePenalty(p.isSlow(), p != nil && (p.isIsolated.Load() || p.isReadStalled.Load()))
+	return computePenalty(p != nil && p.isPartiallyIsolated.Load(), p.isSlow(), p != nil && (p.isIsolated.Load() || p.isReadStalled.Load()))
 }
 
 // yieldSlowLeadership starts a transfer if a successor has a lower penalty than the store.

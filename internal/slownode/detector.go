@@ -7,7 +7,7 @@
 //  2. The nodes with an exclusion, silent ones included, are a minority of their role.
 //  3. A disk is judged by its own node. Round trips are judged by a majority of at least two other nodes.
 //  4. No exclusion begins while the median of the role is high.
-//  5. Nodes send probes only while a heartbeat's round trip is an outlier, and a bounded number of them.
+//  5. Nodes measure round trips with probes only while a heartbeat's round trip is an outlier, and a bounded number of them.
 package slownode
 
 import (

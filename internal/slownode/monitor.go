@@ -25,10 +25,11 @@ var methodProbe = rpc.NewMethod[pb.Empty, pb.Empty](215, rpc.LaneCommand)
 
 // Monitor is a node's side of the detection. MakeReport and HandleResponse belong to the heartbeat goroutine.
 type Monitor struct {
-	client     *rpc.Client
-	address    string
-	exclusions atomic.Pointer[Set]
-	listeners  []func(*Set)
+	client          *rpc.Client
+	address         string
+	exclusions      atomic.Pointer[Set]
+	listeners       []func(*Set)
+	isCutFromLeader atomic.Bool
 
 	version        uint64
 	roundTrip      time.Duration
@@ -38,6 +39,7 @@ type Monitor struct {
 
 	mutex  sync.Mutex
 	probes map[string]*probe
+	links  map[string]*link
 }
 
 type probe struct {
@@ -54,7 +56,7 @@ func NewMonitor(client *rpc.Client, server *rpc.Server, address string) *Monitor
 			reply.Send(&pb.Empty{}, nil)
 		})
 	}
-	return &Monitor{client: client, address: address, probes: map[string]*probe{}}
+	return &Monitor{client: client, address: address, probes: map[string]*probe{}, links: map[string]*link{}}
 }
 
 // AddListener has listen called with the current exclusions and with each change. listen must not block.
@@ -86,6 +88,7 @@ func (m *Monitor) MakeReport() *pb.LatencyReport {
 		ExclusionVersion: m.version, OwnExclusions: m.exclusions.Load().ListExclusions(m.address)}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	report.UnreachableAddresses = m.listUnreachableAddresses(time.Now())
 	for address, p := range m.probes {
 		roundTrip := p.roundTrip
 		if !p.startedAt.IsZero() {
@@ -112,6 +115,7 @@ func (m *Monitor) sampleCPU() {
 // HandleResponse takes the response to a heartbeat whose call lasted for duration.
 func (m *Monitor) HandleResponse(response *pb.HeartbeatResponse, duration time.Duration) {
 	m.roundTrip = max(time.Microsecond, duration-clock.ConvertMicroseconds(response.HandlingUs))
+	m.isCutFromLeader.Store(response.IsCutFromLeader)
 	m.mutex.Lock()
 	if list := response.Exclusions; list != nil {
 		m.version = list.Version

@@ -3,6 +3,7 @@
 package fault
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 
@@ -24,6 +25,30 @@ func TestPartialFaults(t *testing.T) {
 	s.injectFaults(partition, s.findController, selectSize(1, 5), 0)
 	s.injectFaults([]fault{{"stall every log, and kill the controller, at first", (*scenario).stallLogs}}, s.findController, 1, 0)
 	s.verifyAfterRestart()
+}
+
+func TestSingleLinksOfMetadataNodesFail(t *testing.T) {
+	t.Parallel()
+	s := startSmallCluster(t)
+	storageNodes, controller := s.cluster.ListNodes(cluster.Storage), s.findController()
+	waitForStatus := func(description string, isReached func(*cluster.Status) bool) {
+		require.NoError(t, s.cluster.WaitUntil(func() error {
+			status, err := s.cluster.GetStatus()
+			if err == nil && !isReached(status) {
+				err = fmt.Errorf("expected %s, got controller %s and checks %s", description, status.Controller, status.Checks)
+			}
+			return err
+		}))
+	}
+	// The leaderships move to the metadata nodes that all storage nodes reach.
+	s.cluster.Network.Partition([]*cluster.Node{controller}, storageNodes[:1])
+	waitForStatus("another controller and a warning", func(status *cluster.Status) bool {
+		return status.Controller != controller.Name && status.Healthy && storageNodes[0].IsReady() &&
+			bytes.Contains(status.Checks, []byte(storageNodes[0].Name+" cannot reach it"))
+	})
+	s.cluster.Network.Heal()
+	waitForStatus("no warning", func(status *cluster.Status) bool { return !bytes.Contains(status.Checks, []byte("nodes_unreachable")) })
+	require.NoError(t, s.cluster.WaitUntilHealthy())
 }
 
 func (s *scenario) findController() (controller *cluster.Node) {

@@ -143,6 +143,9 @@ func (c *Cluster) WaitUntilDead(expectsDegraded bool, nodes ...*Node) error {
 	})
 }
 
+// IsReady reports whether the node's readiness probe passes.
+func (n *Node) IsReady() bool { return n.checkReadiness() == nil }
+
 func (n *Node) checkReadiness() error {
 	client := http.Client{Timeout: commandTimeout, Transport: &http.Transport{DisableKeepAlives: true}}
 	response, err := client.Get("http://" + n.adminAddress + "/health/ready")
