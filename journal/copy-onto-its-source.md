@@ -13,3 +13,5 @@
 At first such a copy got 501 until then. An independent check showed that this failed every `rclone sync` of a file with a new modification time, for as long as an operator kept the way back open.
 
 Then it got a false 412 when it lost the race, because a range of version 3 records the failed `If-Match` as the token's outcome. The gateway now recognizes that outcome and repeats the copy under a token derived from the first; a retry follows the same chain. `TestSelfCopyBeforeVersion4IsRepeatedAfterALostRace` shows it. A gateway of the third release does not follow the chain, so it answers such a retry with the 412.
+
+A later check showed that `aws s3 cp` onto the same key still replaces a concurrent write from 8 MiB, where it uses UploadPartCopy. Each of those requests is linearizable, and the completion is an unconditional write. Guarding it would answer 412 to a request without a condition, so only the manual changed, which had not named CopyObject.
