@@ -18,5 +18,4 @@ and the sum only with peers that pass that comparison, so that one store always 
 
 **Cost.** One ping and one probe per 300 ms for each pair of a storage node and a metadata node, from cluster version 4.
 
-**Open.** A node that lacks fewer than half of its links keeps its ranges; those gateways answer 503 for them, and `status` is healthy (`TestKnownIssueLeaderWithoutAMinorityOfItsClientsKeepsItsRanges`).
-No threshold closes this: if each replica lacks a different client, no leader serves them all. That needs forwarding through followers, which has not been attempted.
+A smaller loss has [its own rule](leader-cut-from-a-few-clients.md).
