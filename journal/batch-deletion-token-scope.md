@@ -8,4 +8,6 @@
 
 **Test.** `TestRetriedBatchDeletionDoesNotDependOnItemOrder` and `TestBatchDeletionAppliesOnceAcrossTheUpgradeToVersion4` in `internal/gateway`.
 
-**Cost.** One more point read per entry with a token. A deletion with a token can get 503 during the heartbeat interval after `upgrade finalize`. A first attempt from before that still needs its retry in the same order.
+**Cost.** One more point read per entry with a token. A first attempt from before `upgrade finalize` still needs its retry in the same order.
+
+**Follow-up.** An independent check of the upgrade saw that refusal reach clients as 503: 15 of 765 deletions during `upgrade finalize`. The gateway now waits up to 2 s for the version, and builds the command again. Found while fixing it: a version that rose between the token and the stamp gave a command of version 4 with only the former ID, which deleted again. The rank is now also set after the stamp. Test: `TestDeletionKeepsItsOutcomeWhileItsGatewayLearnsVersion4`.

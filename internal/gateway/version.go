@@ -6,12 +6,21 @@ import (
 	"errors"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
+)
+
+const (
+	// versionTimeout allows for several heartbeat intervals.
+	versionTimeout      = 2 * time.Second
+	versionPollInterval = 20 * time.Millisecond
 )
 
 const (
@@ -98,18 +107,10 @@ func (g *Gateway) deleteItem(ctx context.Context, caller *Caller, bucket string,
 	if err != nil {
 		return VersionResult{}, err
 	}
-	command := &pb.Command{
-		Precondition: item.Precondition, KeepsNullVersion: item.KeepsNullVersion,
-		Operation: &pb.Command_DeleteObject{DeleteObject: &pb.DeleteObject{Version: versionID, BypassGovernance: item.BypassGovernance}},
+	outcome, err := g.proposeDeletion(ctx, caller, bucket, scope, item, versionID)
+	if coded, ok := errors.AsType[*object.Error](err); ok && coded.Message == object.VersionRaisedMessage && g.waitForVersion4(ctx) {
+		outcome, err = g.proposeDeletion(ctx, caller, bucket, scope, item, versionID)
 	}
-	if err := g.prepareMutation(caller, scope.position, command); err != nil {
-		return VersionResult{}, err
-	}
-	if token := command.Token; scope.rank != 0 && !token.IsGenerated && g.cluster.GetClusterVersion() >= clusterversion.Fourth {
-		// The sign keeps a rank from having the ID of a position.
-		token.Id, token.FormerId = deriveTokenID(caller, -scope.rank, command), token.Id
-	}
-	outcome, err := g.proposeInBucket(ctx, caller, ObjectName{Bucket: bucket, Key: item.Key}, command)
 	if err != nil {
 		return VersionResult{}, err
 	}
@@ -117,6 +118,48 @@ func (g *Gateway) deleteItem(ctx context.Context, caller *Caller, bucket string,
 		return VersionResult{Version: outcome.Version, VersionID: item.VersionID}, nil
 	}
 	return describeVersion(outcome.Version, outcome.Versioning), nil
+}
+
+func (g *Gateway) proposeDeletion(ctx context.Context, caller *Caller, bucket string, scope deleteScope, item *DeleteItem,
+	versionID *pb.VersionID,
+) (outcome *pb.Outcome, err error) {
+	command := &pb.Command{
+		Precondition: item.Precondition, KeepsNullVersion: item.KeepsNullVersion,
+		Operation: &pb.Command_DeleteObject{DeleteObject: &pb.DeleteObject{Version: versionID, BypassGovernance: item.BypassGovernance}},
+	}
+	if err := g.prepareMutation(caller, scope.position, command); err != nil {
+		return nil, err
+	}
+	token := command.Token
+	rankToken := func(version clusterversion.Version) {
+		if scope.rank != 0 && !token.IsGenerated && token.FormerId == nil && version >= clusterversion.Fourth {
+			// The sign keeps a rank from having the ID of a position.
+			token.Id, token.FormerId = deriveTokenID(caller, -scope.rank, command), token.Id
+		}
+	}
+	rankToken(g.cluster.GetClusterVersion())
+	err = g.runInBucket(ctx, bucket, func(bucketID uint64) (err error) {
+		if err := g.stampCommand(caller, command, nil); err != nil {
+			return err
+		}
+		// The version may have risen meanwhile, and the range expects the rank in every command of version 4.
+		rankToken(command.RequiredVersion)
+		outcome, err = g.metadata.Propose(ctx, keys.MakeObjectKey(bucketID, item.Key), command)
+		return convertMetadataError(err)
+	})
+	return g.replayWithoutBucket(ctx, ObjectName{Bucket: bucket, Key: item.Key}, token, outcome, err)
+}
+
+// waitForVersion4 reports whether a heartbeat has brought that cluster version within versionTimeout.
+func (g *Gateway) waitForVersion4(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, versionTimeout)
+	defer cancel()
+	for g.cluster.GetClusterVersion() < clusterversion.Fourth {
+		if clock.WaitForDuration(ctx, versionPollInterval) != nil {
+			return false
+		}
+	}
+	return true
 }
 
 // PutRetention sets the retention of a version, or removes it if retention is nil.

@@ -68,6 +68,9 @@ const (
 	ShardDamaged Code = "ShardDamaged"
 )
 
+// VersionRaisedMessage is the message of the SlowDown with which a range refuses a deletion whose token is from below cluster version 4.
+const VersionRaisedMessage = "the cluster version was raised during the deletion"
+
 // Error is a failure with a Code. It keeps its code across RPCs.
 type Error struct {
 	Code    Code

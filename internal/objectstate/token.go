@@ -174,7 +174,7 @@ func (t *transaction) executeOnce(token *pb.RequestToken, bodyMD5 []byte,
 	}
 	if t.state.HasRenumberedTokens && t.predatesVersion4() && t.command.GetDeleteObject() != nil && token != nil && !token.IsGenerated {
 		// Another attempt may have its outcome under an ID that this command does not know.
-		return makeRejection(object.NewError(object.SlowDown, "the cluster version was raised during the deletion")), false
+		return makeRejection(object.NewError(object.SlowDown, object.VersionRaisedMessage)), false
 	}
 	if outcome, err = execute(bucket); err != nil {
 		outcome = makeRejection(err)
