@@ -13,6 +13,8 @@ import (
 
 // CheckFence returns nil if no recovery had fenced the range when the call began. A fence is on a majority of the storage nodes,
 // so half of them must answer. A recovery lists the archive after its fence, and so finds what was archived before the call.
+// The witnesses omit nodes that are being decommissioned, and their list may be old, so the node must also have a tier lease: a
+// recovery that skips it lists the archive only after that has expired.
 func (w *Worker) CheckFence(ctx context.Context, descriptor *pb.RangeDescriptor) error {
 	if version := w.Cluster.GetClusterVersion(); version != 0 && version < clusterversion.Third {
 		return nil
@@ -49,5 +51,5 @@ func (w *Worker) CheckFence(ctx context.Context, descriptor *pb.RangeDescriptor)
 	if len(responses) < requiredCount {
 		return fmt.Errorf("%d of %d witnesses answer, and %d are required", len(responses), len(addresses), requiredCount)
 	}
-	return nil
+	return w.Cluster.CheckAnswer(descriptor.StartKey, descriptor.Generation, true)
 }

@@ -18,7 +18,17 @@ import (
 	"github.com/rangestore/rangestore/internal/witness"
 )
 
-type latestCluster struct{ Cluster }
+type latestCluster struct {
+	Cluster
+	leaseErr error
+}
+
+func (c latestCluster) CheckAnswer(_ keys.RangeKey, _ uint64, needsLease bool) error {
+	if needsLease {
+		return c.leaseErr
+	}
+	return nil
+}
 
 func (latestCluster) GetClusterVersion() clusterversion.Version { return clusterversion.Latest }
 
@@ -55,6 +65,9 @@ func TestCheckFenceNeedsHalfOfTheWitnessesAndNoLaterEpoch(t *testing.T) {
 	endpoints[3].Close()
 	require.ErrorContains(t, checkFence(1), "knows a fence")
 	require.NoError(t, checkFence(epoch+1))
+	leaseErr := errors.New("the lease has expired")
+	w.Cluster = latestCluster{leaseErr: leaseErr}
+	require.ErrorIs(t, checkFence(epoch+1), leaseErr, "the fence may be on nodes that are no witnesses")
 	endpoints[1].Close()
 	require.ErrorContains(t, checkFence(1), "1 of 4 witnesses")
 }

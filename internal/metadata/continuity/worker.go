@@ -41,6 +41,7 @@ type Cluster interface {
 	GetSettings() *pb.Settings
 	GetSettledUptime() int64
 	GetClusterVersion() clusterversion.Version
+	CheckAnswer(key keys.RangeKey, generation uint64, needsLease bool) error
 }
 
 // Controller is the part of *metadataclient.Client that the worker uses.
