@@ -36,7 +36,7 @@ func readHeader(source *input, request *Request) (framing, error) {
 		colonIndex := strings.IndexByte(line, ':')
 		header = append(header, Field{line[:colonIndex], trimSpace(line[colonIndex+1:])})
 	}
-	request.Header = header
+	request.Header, request.IsHTTP10 = header, isHTTP10
 	return parseFraming(request, isHTTP10)
 }
 

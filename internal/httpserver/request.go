@@ -115,6 +115,8 @@ type Request struct {
 	// Body sends 100 Continue on its first read, if the client expects that.
 	Body          io.Reader
 	RemoteAddress string
+	// IsHTTP10 means that the client knows no chunked encoding, so a response of UnknownLength ends with the connection.
+	IsHTTP10 bool
 }
 
 // ResponseWriter takes header fields, then one call of WriteHeader, then the body.

@@ -185,7 +185,9 @@ func (c *call) sendDocument() error {
 func (c *call) sendDocumentWithStatus(status int) {
 	body := c.document.finishDocument()
 	if c.hasStartedDocument {
-		body = body[len(xmlDeclaration):]
+		if body = body[len(xmlDeclaration):]; c.IsHTTP10 {
+			body = append([]byte("-->"), body...)
+		}
 	} else {
 		c.response.AddHeader("Content-Type", "application/xml")
 		c.sendHeader(status, int64(len(body)))

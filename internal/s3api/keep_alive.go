@@ -33,6 +33,11 @@ func (k *keepAlive) startSending(sourceVersionID string) {
 	go func() {
 		defer close(k.stopped)
 		c, text := k.call, xmlDeclaration+"\n"
+		if c.IsHTTP10 {
+			// A TCP proxy turns the reset of an aborted response into its end, and some SDKs take a declaration alone for a success.
+			// The white space is therefore in a comment, which is malformed if it is cut.
+			text += "<!--"
+		}
 		for delay := time.Until(k.dueAt); ; delay, text = keepAliveInterval, " " {
 			select {
 			case <-k.stopping:
