@@ -19,7 +19,7 @@ A copy sent status 200 after 3 s, and white space until its outcome, as S3 does.
 
 After 25 s the version IDs are in the result document, and in the headers of a retry.
 
-The abort sends no `Error` document first, because a streaming decoder would return before it saw the abort. With `Connection: close` or HTTP/1.0
+The abort sends no `Error` document first, because a streaming decoder would return before it saw the abort. With HTTP/1.0
 the body ends with the connection, so a FIN would complete it. The socket therefore has a zero `SO_LINGER` from the header until the last byte,
 which also turns a crash of the gateway into a reset.
 

@@ -36,11 +36,11 @@ type response struct {
 	*responseBuffers
 	// remainingSize is the number of body bytes still to be written, or -1 before WriteHeader.
 	remainingSize int64
-	// A body of unknown length is chunked, or ends with the connection, since the client may speak HTTP/1.0.
-	hasUnknownLength bool
-	discardsBody     bool
-	closesConnection bool
-	err              error
+	// A body of unknown length is chunked, so that its abort is visible through a TCP proxy. For HTTP/1.0 it ends with the connection.
+	hasUnknownLength, isChunked bool
+	discardsBody                bool
+	closesConnection            bool
+	err                         error
 }
 
 func (r *response) startResponse(discardsBody, closesConnection bool) {
@@ -94,12 +94,13 @@ func (r *response) WriteHeader(status int, contentLength int64) {
 	if r.closesConnection = r.closesConnection || !c.body.canDiscardRest() || c.server.isKeepAliveDisabled.Load(); r.closesConnection {
 		r.output = append(r.output, "Connection: close\r\n"...)
 	}
+	r.isChunked = contentLength == UnknownLength && !c.request.IsHTTP10
 	switch {
 	case status == http.StatusNoContent || status == http.StatusNotModified:
 		r.discardsBody = true
 	case contentLength != UnknownLength:
 		r.output = append(strconv.AppendInt(append(r.output, "Content-Length: "...), contentLength, 10), "\r\n"...)
-	case !r.closesConnection:
+	case r.isChunked:
 		r.output = append(r.output, "Transfer-Encoding: chunked\r\n"...)
 	default:
 		// A FIN would complete this body, so until finishResponse any close must send a RST, even that of a crash.
@@ -119,7 +120,7 @@ func (r *response) WriteWithin(data []byte, timeout time.Duration) (int, error) 
 	count := len(data)
 	switch {
 	case r.discardsBody || r.err != nil || count == 0:
-	case r.hasUnknownLength && r.closesConnection:
+	case r.hasUnknownLength && !r.isChunked:
 		r.output = append(r.output, data...)
 		r.flushOutput()
 	case r.hasUnknownLength:
@@ -165,7 +166,7 @@ func (r *response) flushOutput() {
 // finishResponse sends the buffered bytes, and reports whether the client got a complete response.
 func (r *response) finishResponse() bool {
 	r.acquireBuffers()
-	if r.hasUnknownLength && !r.closesConnection {
+	if r.hasUnknownLength && r.isChunked {
 		r.output = append(r.output, "0\r\n\r\n"...)
 	} else if r.hasUnknownLength && r.err == nil {
 		r.connection.socket.setResetOnClose(false)

@@ -196,6 +196,8 @@ func TestAbortedResponseFailsInEveryFraming(t *testing.T) {
 			response, err := http.ReadResponse(client.reader, nil)
 			close(received)
 			require.NoError(t, err)
+			// A TCP proxy hides a reset, so only the framing is reliable.
+			require.Equal(t, strings.Contains(requestStart, "HTTP/1.1"), len(response.TransferEncoding) > 0, requestStart)
 			_, err = io.ReadAll(response.Body)
 			require.Error(t, err, requestStart)
 			require.False(t, isTimeout(err), requestStart)
