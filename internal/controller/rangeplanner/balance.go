@@ -28,15 +28,17 @@ const (
 	maxExchangeCount = 8
 )
 
-// listAsMovable offers a healthy range for balancing. The system range is left out: moving its
+// listAsMovable offers a healthy range for balancing. The system range leaves only full stores: moving its
 // leader restarts the controller, and every node has to find its replicas.
 func (p *pass) listAsMovable(placed *placement) {
-	if p.spreadOverDomains(placed) || p.splitWideRange(placed) || placed.isSystemRange() {
+	if p.spreadOverDomains(placed) || p.splitWideRange(placed) {
 		return
 	}
-	placed.leader.leaders.movable = append(placed.leader.leaders.movable, placed)
+	if !placed.isSystemRange() {
+		placed.leader.leaders.movable = append(placed.leader.leaders.movable, placed)
+	}
 	for _, voter := range placed.voters {
-		if voter != placed.leader || len(placed.voters) == 1 {
+		if (voter != placed.leader || len(placed.voters) == 1) && (voter.isFull || !placed.isSystemRange()) {
 			voter.replicas.movable = append(voter.replicas.movable, placed)
 		}
 	}

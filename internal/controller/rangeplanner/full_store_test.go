@@ -42,3 +42,22 @@ func TestFillingStoreGetsNoReplicaOfAFullOne(t *testing.T) {
 	s.runUntilIdle()
 	require.Zero(t, s.getTotals(s.nodes[3]).replicaCount)
 }
+
+func TestSystemRangeLeavesFullStores(t *testing.T) {
+	s := newSimulation(t, 2, 3, 14)
+	s.runUntilIdle()
+	controllerID := s.ranges[0].Location.LeaderStoreId
+	fillDisk(s.getTopology().byStoreID[controllerID])
+	s.runUntilIdle()
+	require.Equal(t, controllerID, s.ranges[0].Location.LeaderStoreId, "no store can take the replica")
+
+	for _, node := range s.nodes {
+		fillDisk(node)
+	}
+	s.addNodes(3)
+	s.runUntilIdle()
+	for _, node := range s.nodes[:3] {
+		require.Nil(t, findReplica(s.ranges[0].Location.Range.Replicas, node.Report.StoreId))
+	}
+	s.requireFullReplication(3)
+}

@@ -38,9 +38,11 @@ func (p *Planner) recordTransfer(storeID uint64, err error, now time.Duration) {
 }
 
 // evacuateFullLeader reports whether the range's leader refuses writes for lack of space, and another
-// voter can take over. It starts the transfer if the limits allow.
+// voter can take over. It starts the transfer if the limits allow. The system range refuses no writes, so its
+// leadership moves only to let the replica follow.
 func (p *pass) evacuateFullLeader(placed *placement) bool {
-	return placed.leader.isFull && !placed.isSystemRange() &&
+	canTakeReplica := func(target *store) bool { return p.canMoveReplica(placed, placed.leader, target) }
+	return placed.leader.isFull && (!placed.isSystemRange() || slices.ContainsFunc(p.stores, canTakeReplica)) &&
 		slices.ContainsFunc(placed.voters, func(voter *store) bool { return voter.acceptsLeadership }) &&
 		p.evacuateLeader(placed, placed.report.Location.Range.Replicas, "full disk")
 }
