@@ -16,5 +16,10 @@ had no fence. A controller now keeps the fences of its earlier rounds.
 **Cost.** With 1 of 3, 1 of 4 or 2 of 5 storage nodes, all requests fail after about 22 s, unless at least 2 run and the others are one failure domain. Listings and some reads worked before.
 A recovery that skips nodes takes up to 30 s longer, and refuses while the absent storage nodes are a serving quorum. Each storage node gets one more message every 2 s.
 
-**Not modeled.** A new controller whose quorum has only newly joined nodes relies on the marks of the rebuilt ranges there. A restarted storage node knows only the set
-in its contacts file, which lags a change by about a second. A storage node that is erased or restored forgets its fence.
+**Three gaps of the first model.**
+
+- A new controller whose quorum had only newly joined nodes knew no fence. Each change of the set now stores the fences in the system range first, for one more command
+  after a recovery: `TestNextControllerKnowsTheFencesThatAJoinedNodeLacks`, and failovers in the model check.
+- An [erased storage node](lost-fence-holder.md) is fixed, and a restored one is open.
+- Open: a restarted storage node knows only the set in its contacts file, which lags a change by about a second. A sync at a quorum before each change would close that. But changes are serialized
+  with the renewals, so the joins of a large cluster on slow disks could let the lease expire. `TestKnownIssueRestartedNodeForgetsAChangeOfTheStorageSet`.

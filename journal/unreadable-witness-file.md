@@ -10,5 +10,9 @@
   If a node's only working disk fails and another returns, nothing on that one shows its age. The node then counts as one restored witness.
 - **Cost.** If most witness files are unreadable for good when the whole cluster starts, the ranges wait for them as for absent nodes. Removing the files ends that.
 - **Test.** `TestWitnessAbstainsWhileItsFileIsUnreadable`.
-- **Open: that rule causes an outage,** as an independent check found. Disks that failed long ago count too, so such a cluster does not resume after a clean stop. The rule stays, because an outdated
-  witness can lose writes. `TestKnownIssueWitnessWithTwoFailedDisksAbstainsDespiteCurrentFiles`.
+- **That rule caused an outage,** as an independent check found. Disks that had failed long ago counted too, so such a cluster did not resume after a clean stop. A read error on one file did the same
+  although the other was intact. Every working disk now gets a `witness-placement` file whenever the disks or the copies change. A file is current if most disks of the latest placement agree on it:
+  `TestWitnessWithFailedDisksAnswersOnlyFromACurrentFile`, `TestReadErrorOnOneWitnessFileLeavesTheOther`. That costs one small file and 40 KiB on each disk, and one sync of each at every start.
+  Naming the copies only in the two files would not do: both can be abandoned at once. Writing the marks to all disks would sync each of them every second.
+- **Open: a node whose working disks all fail, or most of them at once, and return in place of the others.** With two disks, the one that returns looks as if the other had failed while the node was down. The node would
+  have to refuse boots, or to abstain, whenever one disk is missing, which was the first mistake above. `TestKnownIssueReturnedDiskPassesForACurrentWitness`.

@@ -66,7 +66,7 @@ func (r *recovery) runRound(ctx context.Context, spans []keys.Span) error {
 	}
 	r.epochs = append(r.epochs, round.Epoch)
 	if delay := time.Until(round.LeaseExpiry); delay > 0 {
-		r.reportProgress("Waiting %s for the lease of the skipped metadata nodes to expire.", delay.Round(time.Second))
+		r.reportProgress("Waiting %s for the lease of the former ranges to expire.", delay.Round(time.Second))
 		if err := clock.WaitForDuration(ctx, delay); err != nil {
 			return err
 		}

@@ -38,6 +38,9 @@ func (t *term) publishContacts() {
 	if t.GetClusterVersion() >= clusterversion.Third {
 		contacts.StorageNodes = makeStorageSet(t.ListStorageNodes()).Nodes
 	}
+	if version := t.GetClusterVersion(); version >= clusterversion.Fourth {
+		contacts.ClusterVersion, contacts.HasGateways = version, len(t.nodes.listNodes(pb.NodeRole_NODE_ROLE_GATEWAY)) > 0
+	}
 	t.contacts.Store(&publishedContacts{contacts, membership.ComputeDigest(contacts)})
 }
 

@@ -197,6 +197,9 @@ func (t *term) handleRequest(ctx context.Context, request *pb.ControlRequest) (r
 		if err != nil {
 			return nil, err
 		}
+		if needsTierLease(request) {
+			return t.handleLeasedRequest(ctx, request, confirmed.config)
+		}
 		return t.handleConfirmedRequest(ctx, request, confirmed.config)
 	}
 	return response, err

@@ -26,6 +26,8 @@ type confirmedState struct {
 	config *pb.ClusterConfig
 	// nodeRecords is set only for runWithNodeRecords, and is its to modify.
 	nodeRecords []*pb.NodeRecord
+	// fences is set with nodeRecords.
+	fences []*pb.Mark
 }
 
 // readRounds lets all requests that arrive before a read begins share it.
@@ -99,6 +101,7 @@ func (t *term) loadConfirmedState(view statemachine.View) error {
 		}
 	}
 	if t.lease.needsRecords.Load() {
+		next.fences = state.Fences
 		if next.nodeRecords, err = systemstate.ReadNodes(view); err != nil {
 			return err
 		}
@@ -167,7 +170,7 @@ func (t *term) handleHeartbeat(ctx context.Context, heartbeat *pb.Heartbeat) (*p
 	return response, nil
 }
 
-// guardRegistration calls register, through changeStorageSet if report can add, move or displace a storage node.
+// guardRegistration calls register, through changeStorageSet if report can add, move, displace or erase a storage node.
 func (t *term) guardRegistration(ctx context.Context, report *pb.NodeReport, register func() error) error {
 	if !t.nodes.mayChangeStorageSet(report) {
 		return register()

@@ -11,6 +11,7 @@ import (
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/starvation"
+	"github.com/rangestore/rangestore/internal/witness"
 )
 
 const (
@@ -152,7 +153,8 @@ func (r *registry) mayChangeStorageSet(report *pb.NodeReport) bool {
 	defer r.mutex.Unlock()
 	current := r.byName[report.Name]
 	if current != nil && current.registration.GetRole() == report.Role && current.registration.GetAddress() == report.Address &&
-		current.registration.GetFailureDomain() == report.FailureDomain {
+		current.registration.GetFailureDomain() == report.FailureDomain &&
+		!witness.HasLostAllDisks(current.registration.GetDisks(), witness.ListDiskIDs(report.Disks)) {
 		return false
 	}
 	return report.Role == pb.NodeRole_NODE_ROLE_STORAGE || slices.ContainsFunc([]*node{current, r.byAddress[report.Address]},

@@ -51,18 +51,59 @@ func (t *term) shareTierLease() *pb.TierLease {
 
 func (t *term) runLeaseRenewals() {
 	for t.shareTierLease(); t.waitForEvent(t.ctx, t.lease.renewalDue) == nil; t.sleepFor(leaseRetryInterval) {
-		start := clock.TakeReading(t.clock)
-		// After a failure, the next heartbeat requests another renewal.
-		_ = t.runWithNodeRecords(t.ctx, func(records []*pb.NodeRecord) error {
-			if granted, silentAddresses := t.collectGrants(t.ctx, makeStorageSet(records)); granted == nil {
-				t.lease.silentAddresses.Store(&silentAddresses)
-			} else {
-				t.lease.current.Store(witness.NewLease(t.clock, start, granted))
-				t.lease.silentAddresses.Store(nil)
-			}
-			return nil
-		})
+		_ = t.renewTierLease(t.ctx) // After a failure, the next heartbeat requests another renewal.
 	}
+}
+
+func (t *term) renewTierLease(ctx context.Context) error {
+	start := clock.TakeReading(t.clock)
+	return t.runWithNodeRecords(ctx, func(records []*pb.NodeRecord) error {
+		if granted, silentAddresses := t.collectGrants(t.ctx, listRegisteredDisks(records), makeStorageSet(records)); granted == nil {
+			t.lease.silentAddresses.Store(&silentAddresses)
+		} else {
+			t.lease.current.Store(witness.NewLease(t.clock, start, granted))
+			t.lease.silentAddresses.Store(nil)
+		}
+		return nil
+	})
+}
+
+// requireTierLease fails if a recovery may have replaced the system range.
+func (t *term) requireTierLease(ctx context.Context) error {
+	hasLease := func() bool { return !t.usesTierLease() || t.lease.current.Load().GetRemainingDuration() > 0 }
+	if !hasLease() && t.lease.silentAddresses.Load() == nil {
+		// The term is new, or no heartbeat has requested a renewal.
+		if err := t.renewTierLease(ctx); err != nil {
+			return err
+		}
+	}
+	if !hasLease() {
+		t.lease.renewalDue.NotifyWaiter()
+		return object.NewError(object.ServiceUnavailable, "too few storage nodes have confirmed the metadata tier; see `rangestore status`")
+	}
+	return nil
+}
+
+// needsTierLease reports whether request changes what a client is promised, so that a replaced tier must not acknowledge it.
+func needsTierLease(request *pb.ControlRequest) bool {
+	switch request.Operation.(type) {
+	case *pb.ControlRequest_ChangeAccessKey, *pb.ControlRequest_ChangeBucket, *pb.ControlRequest_UpdateSettings, *pb.ControlRequest_RollBackKeys:
+		return true
+	default:
+		return false
+	}
+}
+
+// handleLeasedRequest is handleConfirmedRequest under a lease, which may expire during the change.
+func (t *term) handleLeasedRequest(ctx context.Context, request *pb.ControlRequest, config *pb.ClusterConfig) (*pb.ControlResponse, error) {
+	if err := t.requireTierLease(ctx); err != nil {
+		return nil, err
+	}
+	response, err := t.handleConfirmedRequest(ctx, request, config)
+	if err == nil {
+		err = t.requireTierLease(ctx)
+	}
+	return response, err
 }
 
 // runWithNodeRecords calls run with the committed records, while it holds roundSlot.
@@ -78,7 +119,19 @@ func (t *term) runWithNodeRecords(ctx context.Context, run func([]*pb.NodeRecord
 	if t.lease.needsRecords.Store(false); err != nil {
 		return err
 	}
+	t.lease.combiner.AddFences(confirmed.fences)
 	return run(confirmed.nodeRecords)
+}
+
+// listRegisteredDisks returns the disks of the storage nodes, by address.
+func listRegisteredDisks(records []*pb.NodeRecord) map[string][]*pb.DiskReport {
+	disks := map[string][]*pb.DiskReport{}
+	for _, record := range records {
+		if record.Report.Role == pb.NodeRole_NODE_ROLE_STORAGE && record.State != pb.NodeState_NODE_STATE_DECOMMISSIONED {
+			disks[record.Report.Address] = record.Report.Disks
+		}
+	}
+	return disks
 }
 
 // describedNode is a *pb.NodeRecord or a *pb.NodeStatus.
@@ -98,16 +151,17 @@ func makeStorageSet[Node describedNode](nodes []Node) *pb.StorageSet {
 }
 
 // collectGrants returns a lease as soon as every set has a serving quorum, or else the nodes that have not answered.
-// Destroyed nodes do not count. The other calls continue, so that their nodes learn the sets too.
+// Destroyed nodes are not asked. The other calls continue, so that their nodes learn the sets too.
 // The caller holds roundSlot.
-func (t *term) collectGrants(ctx context.Context, sets ...*pb.StorageSet) (_ *pb.TierLease, silentAddresses []string) {
+func (t *term) collectGrants(ctx context.Context, registeredDisks map[string][]*pb.DiskReport,
+	sets ...*pb.StorageSet,
+) (_ *pb.TierLease, silentAddresses []string) {
 	t.lease.sequence++
-	request := &pb.TierLeaseRequest{ControllerId: t.id, Sequence: t.lease.sequence}
+	request := &pb.TierLeaseRequest{ControllerId: t.id, Sequence: t.lease.sequence, StorageSets: sets}
+	lostAddresses := slices.Clone(t.listDestroyedAddresses())
 	var addresses []string
 	for _, set := range sets {
-		set = witness.OmitNodes(set, t.listDestroyedAddresses())
-		request.StorageSets = append(request.StorageSets, set)
-		for _, node := range set.Nodes {
+		for _, node := range witness.OmitNodes(set, lostAddresses).Nodes {
 			addresses = append(addresses, node.Address)
 		}
 	}
@@ -133,14 +187,17 @@ func (t *term) collectGrants(ctx context.Context, sets ...*pb.StorageSet) (_ *pb
 		case received := <-answers:
 			if received.err == nil {
 				grants[received.address] = received.grant
+				if witness.HasLostAllDisks(registeredDisks[received.address], received.grant.DiskIds) {
+					lostAddresses = append(lostAddresses, received.address)
+				}
 			}
 		case <-ctx.Done():
 		}
-		if granted := t.lease.combiner.CombineGrants(request, grants, generation); granted != nil {
+		if granted := t.lease.combiner.CombineGrants(request, grants, lostAddresses, generation); granted != nil {
 			return granted, nil
 		}
 	}
-	return t.lease.combiner.CombineGrants(request, grants, generation),
+	return t.lease.combiner.CombineGrants(request, grants, lostAddresses, generation),
 		slices.DeleteFunc(addresses, func(address string) bool { return grants[address] != nil })
 }
 
@@ -150,18 +207,30 @@ func makeStorageSetError(silentAddresses []string) error {
 }
 
 // changeStorageSet calls commit, which must have the effect of update on the node records. If that changes the set of storage
-// nodes, serving quorums of the old and the new set learn both first. Otherwise a tier behind a partition could gain a quorum
-// that no recovery knows of.
+// nodes or all disks of one, serving quorums of the old and the new set learn both first. Otherwise a tier behind a partition could
+// gain a quorum that no recovery knows of.
 func (t *term) changeStorageSet(ctx context.Context, update func([]*pb.NodeRecord) []*pb.NodeRecord, commit func() error) error {
 	if !t.usesTierLease() {
 		return commit()
 	}
 	return t.runWithNodeRecords(ctx, func(records []*pb.NodeRecord) error {
-		current := makeStorageSet(records)
-		if next := makeStorageSet(update(records)); !next.EqualVT(current) {
-			defer t.lease.renewalDue.NotifyWaiter()
-			if granted, silentAddresses := t.collectGrants(ctx, current, next); granted.GetDurationUs() == 0 {
-				return makeStorageSetError(silentAddresses)
+		current, registeredDisks := makeStorageSet(records), listRegisteredDisks(records)
+		records = update(records)
+		next := makeStorageSet(records)
+		if next.EqualVT(current) && !slices.ContainsFunc(records, func(record *pb.NodeRecord) bool {
+			return witness.HasLostAllDisks(registeredDisks[record.Report.Address], witness.ListDiskIDs(record.Report.Disks))
+		}) {
+			return commit()
+		}
+		defer t.lease.renewalDue.NotifyWaiter()
+		granted, silentAddresses := t.collectGrants(ctx, registeredDisks, current, next)
+		if granted.GetDurationUs() == 0 {
+			return makeStorageSetError(silentAddresses)
+		}
+		if len(granted.Fences) > 0 {
+			operation := &pb.SystemCommand_PutFences{PutFences: &pb.FenceList{Fences: granted.Fences}}
+			if _, err := t.proposeCommand(&pb.SystemCommand{RequiredVersion: clusterversion.Fourth, Operation: operation}); err != nil {
+				return err
 			}
 		}
 		return commit()

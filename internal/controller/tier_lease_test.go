@@ -15,12 +15,15 @@ import (
 	"github.com/rangestore/rangestore/internal/witness"
 )
 
-// fakeGrantors are the storage nodes of a testCluster. The keys of both maps are addresses.
-type fakeGrantors struct{ silentGrantors, destroyedGrantors sync.Map }
+// fakeGrantors are the storage nodes of a testCluster. The keys of the maps are addresses.
+type fakeGrantors struct{ silentGrantors, destroyedGrantors, grants sync.Map }
 
 func (g *fakeGrantors) grantLease(_ context.Context, address string, _ *pb.TierLeaseRequest) (*pb.TierLease, error) {
 	if _, isSilent := g.silentGrantors.Load(address); isSilent {
 		return nil, errors.New("the node is partitioned")
+	}
+	if grant, isSet := g.grants.Load(address); isSet {
+		return grant.(*pb.TierLease).CloneVT(), nil
 	}
 	return &pb.TierLease{}, nil
 }
@@ -57,5 +60,73 @@ func TestTierLeaseOutlastsAFailoverAndExpiresWithoutAQuorum(t *testing.T) {
 		c.destroyedGrantors.Store("storage:1", true)
 		require.NoError(t, registerNode())
 		require.NoError(t, checkAnswerAfter(time.Second))
+	})
+}
+
+// registerStorageNode sends the first heartbeat of a process with one disk to the controller on node 0.
+func (c *testCluster) registerStorageNode(address string, diskID uint64) error {
+	c.grants.Store(address, &pb.TierLease{DiskIds: []uint64{diskID}})
+	report := &pb.NodeReport{Name: address, Address: address, Role: pb.NodeRole_NODE_ROLE_STORAGE, BootId: diskID, Disks: []*pb.DiskReport{{DiskId: diskID}}}
+	_, err := c.nodes[0].controller.HandleRequest(c.ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_Heartbeat{
+		Heartbeat: &pb.Heartbeat{ClusterId: c.getStatus().ClusterId, Sequence: 1, Node: report}}})
+	return err
+}
+
+// Nodes b and c may have the fence of a recovery elsewhere.
+func TestNodeThatLostItsDisksCompletesNoServingQuorum(t *testing.T) {
+	for _, isDestroyed := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newTestCluster(t)
+			node := c.startStorageNode()
+			checkAnswer := func() error {
+				time.Sleep(time.Minute)
+				return node.CheckAnswer(keys.MakeSystemKey(), 1, true)
+			}
+			require.NoError(t, errors.Join(c.registerStorageNode("b:1", 1), c.registerStorageNode("c:1", 2)))
+			c.silentGrantors.Store("c:1", true)
+			require.NoError(t, checkAnswer())
+			if isDestroyed {
+				c.destroyedGrantors.Store("b:1", true)
+			} else {
+				require.ErrorContains(t, c.registerStorageNode("b:1", 3), "do not answer: c:1")
+			}
+			require.Error(t, checkAnswer())
+			c.silentGrantors.Clear()
+			require.NoError(t, checkAnswer())
+			if !isDestroyed {
+				require.NoError(t, c.registerStorageNode("b:1", 3))
+				c.silentGrantors.Store("c:1", true)
+				require.NoError(t, checkAnswer())
+			}
+		})
+	}
+}
+
+func TestNextControllerKnowsTheFencesThatAJoinedNodeLacks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, span := newTestCluster(t), keys.SpaceObject.GetSpan()
+		node := c.startStorageNode()
+		c.grants.Store("storage:1", &pb.TierLease{Fences: []*pb.Mark{witness.MakeFence(span, witness.GetNextRebuildEpoch(0))}})
+		require.NoError(t, c.registerStorageNode("joined:1", 1))
+		c.silentGrantors.Store("storage:1", true)
+		c.setLeader(1)
+		time.Sleep(time.Minute)
+		require.ErrorContains(t, node.CheckAnswer(span.Start, 1, true), "a recovery has replaced")
+	})
+}
+
+func TestControllerWithoutALeaseAcknowledgesNoChange(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t)
+		c.startStorageNode()
+		createBucket := func(name string) error {
+			_, err := c.nodes[0].controller.HandleRequest(c.ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_ChangeBucket{
+				ChangeBucket: &pb.BucketChange{Name: name, RequestId: []byte(name), Change: &pb.BucketChange_Create{Create: &pb.CreateBucket{}}}}})
+			return err
+		}
+		require.NoError(t, createBucket("first"))
+		c.silentGrantors.Store("storage:1", true)
+		time.Sleep(time.Minute)
+		require.ErrorContains(t, createBucket("second"), "too few storage nodes have confirmed")
 	})
 }

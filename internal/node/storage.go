@@ -70,7 +70,7 @@ func (n *Node) startStorage(options StorageOptions, gatewayOptions GatewayOption
 		Cluster: n.member, ListDisks: service.ListDisks, GetKey: n.clusterKey.Load, Logger: n.options.Logger})
 	n.startWorker(service.Run)
 	n.startWorker(marks.New(marks.Options{Server: n.server, FS: options.FS, Disks: service, Logger: n.options.Logger,
-		GetKey: n.keyring.GetKey, ListStorageNodes: n.listStorageNodes,
+		GetKey: n.keyring.GetKey, GetContacts: n.getLastContacts,
 		GetClusterVersion: n.member.GetClusterVersion}).Run)
 	n.startWorker(n.member.Run)
 	n.startContactExchange(locateNoReplica)

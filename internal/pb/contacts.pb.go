@@ -35,8 +35,12 @@ type Contacts struct {
 	StorageNodes []*NamedAddress `protobuf:"bytes,4,rep,name=storage_nodes,json=storageNodes,proto3" json:"storage_nodes,omitempty"`
 	// Likewise: the other metadata nodes that are not decommissioned, which may hold replicas that a recovery needs.
 	DeadMetadataAddresses []string `protobuf:"bytes,5,rep,name=dead_metadata_addresses,json=deadMetadataAddresses,proto3" json:"dead_metadata_addresses,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// Likewise, from cluster version 4: a standalone gateway is registered.
+	HasGateways bool `protobuf:"varint,6,opt,name=has_gateways,json=hasGateways,proto3" json:"has_gateways,omitempty"`
+	// Likewise.
+	ClusterVersion uint32 `protobuf:"varint,7,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Contacts) Reset() {
@@ -102,6 +106,20 @@ func (x *Contacts) GetDeadMetadataAddresses() []string {
 		return x.DeadMetadataAddresses
 	}
 	return nil
+}
+
+func (x *Contacts) GetHasGateways() bool {
+	if x != nil {
+		return x.HasGateways
+	}
+	return false
+}
+
+func (x *Contacts) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
 }
 
 type NamedAddress struct {
@@ -170,14 +188,16 @@ var File_contacts_proto protoreflect.FileDescriptor
 const file_contacts_proto_rawDesc = "" +
 	"\n" +
 	"\x0econtacts.proto\x12\n" +
-	"rangestore\x1a\vrange.proto\"\x93\x02\n" +
+	"rangestore\x1a\vrange.proto\"\xdf\x02\n" +
 	"\bContacts\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12B\n" +
 	"\x0fsystem_location\x18\x02 \x01(\v2\x19.rangestore.RangeLocationR\x0esystemLocation\x12-\n" +
 	"\x12metadata_addresses\x18\x03 \x03(\tR\x11metadataAddresses\x12=\n" +
 	"\rstorage_nodes\x18\x04 \x03(\v2\x18.rangestore.NamedAddressR\fstorageNodes\x126\n" +
-	"\x17dead_metadata_addresses\x18\x05 \x03(\tR\x15deadMetadataAddresses\"c\n" +
+	"\x17dead_metadata_addresses\x18\x05 \x03(\tR\x15deadMetadataAddresses\x12!\n" +
+	"\fhas_gateways\x18\x06 \x01(\bR\vhasGateways\x12'\n" +
+	"\x0fcluster_version\x18\a \x01(\rR\x0eclusterVersion\"c\n" +
 	"\fNamedAddress\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12%\n" +

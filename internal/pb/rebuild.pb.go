@@ -34,8 +34,10 @@ type FenceRequest struct {
 	// in rank order, or none, and the newest descriptors of the ranges that are not fenced.
 	WitnessAddresses []string           `protobuf:"bytes,20,rep,name=witness_addresses,json=witnessAddresses,proto3" json:"witness_addresses,omitempty"`
 	CurrentRanges    []*RangeDescriptor `protobuf:"bytes,21,rep,name=current_ranges,json=currentRanges,proto3" json:"current_ranges,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// For a storage node, with fences: the latest cluster version that the caller knows, or 0 before version 4.
+	CallerVersion uint32 `protobuf:"varint,22,opt,name=caller_version,json=callerVersion,proto3" json:"caller_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FenceRequest) Reset() {
@@ -96,6 +98,13 @@ func (x *FenceRequest) GetCurrentRanges() []*RangeDescriptor {
 	return nil
 }
 
+func (x *FenceRequest) GetCallerVersion() uint32 {
+	if x != nil {
+		return x.CallerVersion
+	}
+	return 0
+}
+
 // WitnessFenceResponse is a storage node's answer to a FenceRequest.
 type WitnessFenceResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -107,8 +116,10 @@ type WitnessFenceResponse struct {
 	StorageSets []*StorageSet `protobuf:"bytes,3,rep,name=storage_sets,json=storageSets,proto3" json:"storage_sets,omitempty"`
 	// After this time, every lease that the node has granted before the request has expired.
 	LeaseExpiryDelayUs int64 `protobuf:"varint,4,opt,name=lease_expiry_delay_us,json=leaseExpiryDelayUs,proto3" json:"lease_expiry_delay_us,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Contacts.has_gateways.
+	HasGateways   bool `protobuf:"varint,5,opt,name=has_gateways,json=hasGateways,proto3" json:"has_gateways,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WitnessFenceResponse) Reset() {
@@ -167,6 +178,13 @@ func (x *WitnessFenceResponse) GetLeaseExpiryDelayUs() int64 {
 		return x.LeaseExpiryDelayUs
 	}
 	return 0
+}
+
+func (x *WitnessFenceResponse) GetHasGateways() bool {
+	if x != nil {
+		return x.HasGateways
+	}
+	return false
 }
 
 // FenceRecord holds the fences that a metadata store knows, with disjoint spans in key order.
@@ -1085,18 +1103,20 @@ var File_rebuild_proto protoreflect.FileDescriptor
 const file_rebuild_proto_rawDesc = "" +
 	"\n" +
 	"\rrebuild.proto\x12\n" +
-	"rangestore\x1a\rarchive.proto\x1a\fcommon.proto\x1a\x0eevidence.proto\x1a\vrange.proto\x1a\rreplica.proto\x1a\x10tier_lease.proto\x1a\rwitness.proto\"\xc8\x01\n" +
+	"rangestore\x1a\rarchive.proto\x1a\fcommon.proto\x1a\x0eevidence.proto\x1a\vrange.proto\x1a\rreplica.proto\x1a\x10tier_lease.proto\x1a\rwitness.proto\"\xef\x01\n" +
 	"\fFenceRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12(\n" +
 	"\x06fences\x18\x02 \x03(\v2\x10.rangestore.MarkR\x06fences\x12+\n" +
 	"\x11witness_addresses\x18\x14 \x03(\tR\x10witnessAddresses\x12B\n" +
-	"\x0ecurrent_ranges\x18\x15 \x03(\v2\x1b.rangestore.RangeDescriptorR\rcurrentRanges\"\xd1\x01\n" +
+	"\x0ecurrent_ranges\x18\x15 \x03(\v2\x1b.rangestore.RangeDescriptorR\rcurrentRanges\x12%\n" +
+	"\x0ecaller_version\x18\x16 \x01(\rR\rcallerVersion\"\xf4\x01\n" +
 	"\x14WitnessFenceResponse\x12#\n" +
 	"\rhighest_epoch\x18\x01 \x01(\x04R\fhighestEpoch\x12&\n" +
 	"\x05marks\x18\x02 \x03(\v2\x10.rangestore.MarkR\x05marks\x129\n" +
 	"\fstorage_sets\x18\x03 \x03(\v2\x16.rangestore.StorageSetR\vstorageSets\x121\n" +
-	"\x15lease_expiry_delay_us\x18\x04 \x01(\x03R\x12leaseExpiryDelayUs\"7\n" +
+	"\x15lease_expiry_delay_us\x18\x04 \x01(\x03R\x12leaseExpiryDelayUs\x12!\n" +
+	"\fhas_gateways\x18\x05 \x01(\bR\vhasGateways\"7\n" +
 	"\vFenceRecord\x12(\n" +
 	"\x06fences\x18\x01 \x03(\v2\x10.rangestore.MarkR\x06fences\"\xd4\x02\n" +
 	"\x13FencedReplicaRecord\x121\n" +

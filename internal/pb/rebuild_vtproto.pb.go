@@ -26,6 +26,7 @@ func (m *FenceRequest) CloneVT() *FenceRequest {
 	}
 	r := new(FenceRequest)
 	r.ClusterId = m.ClusterId
+	r.CallerVersion = m.CallerVersion
 	if rhs := m.Fences; rhs != nil {
 		tmpContainer := make([]*Mark, len(rhs))
 		for k, v := range rhs {
@@ -63,6 +64,7 @@ func (m *WitnessFenceResponse) CloneVT() *WitnessFenceResponse {
 	r := new(WitnessFenceResponse)
 	r.HighestEpoch = m.HighestEpoch
 	r.LeaseExpiryDelayUs = m.LeaseExpiryDelayUs
+	r.HasGateways = m.HasGateways
 	if rhs := m.Marks; rhs != nil {
 		tmpContainer := make([]*Mark, len(rhs))
 		for k, v := range rhs {
@@ -462,6 +464,9 @@ func (this *FenceRequest) EqualVT(that *FenceRequest) bool {
 			}
 		}
 	}
+	if this.CallerVersion != that.CallerVersion {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -516,6 +521,9 @@ func (this *WitnessFenceResponse) EqualVT(that *WitnessFenceResponse) bool {
 		}
 	}
 	if this.LeaseExpiryDelayUs != that.LeaseExpiryDelayUs {
+		return false
+	}
+	if this.HasGateways != that.HasGateways {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1064,6 +1072,13 @@ func (m *FenceRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CallerVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CallerVersion))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
+	}
 	if len(m.CurrentRanges) > 0 {
 		for iNdEx := len(m.CurrentRanges) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.CurrentRanges[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1139,6 +1154,16 @@ func (m *WitnessFenceResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasGateways {
+		i--
+		if m.HasGateways {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.LeaseExpiryDelayUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaseExpiryDelayUs))
@@ -2045,6 +2070,9 @@ func (m *FenceRequest) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.CallerVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CallerVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2072,6 +2100,9 @@ func (m *WitnessFenceResponse) SizeVT() (n int) {
 	}
 	if m.LeaseExpiryDelayUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeaseExpiryDelayUs))
+	}
+	if m.HasGateways {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2561,6 +2592,25 @@ func (m *FenceRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CallerVersion", wireType)
+			}
+			m.CallerVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CallerVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2718,6 +2768,26 @@ func (m *WitnessFenceResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasGateways", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasGateways = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -2730,7 +2730,9 @@ type SystemState struct {
 	// Every bucket has a header record. Format 1 has none.
 	HasBucketHeaders bool `protobuf:"varint,20,opt,name=has_bucket_headers,json=hasBucketHeaders,proto3" json:"has_bucket_headers,omitempty"`
 	// Absent unless a range was rebuilt.
-	Recovery      *ClusterRecovery `protobuf:"bytes,140,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	Recovery *ClusterRecovery `protobuf:"bytes,140,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	// From cluster version 4: TierLease.fences as of the last change of the storage nodes.
+	Fences        []*Mark `protobuf:"bytes,141,rep,name=fences,proto3" json:"fences,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2831,6 +2833,13 @@ func (x *SystemState) GetHasBucketHeaders() bool {
 func (x *SystemState) GetRecovery() *ClusterRecovery {
 	if x != nil {
 		return x.Recovery
+	}
+	return nil
+}
+
+func (x *SystemState) GetFences() []*Mark {
+	if x != nil {
+		return x.Fences
 	}
 	return nil
 }
@@ -3197,6 +3206,7 @@ type SystemCommand struct {
 	//	*SystemCommand_QueueBucketChange
 	//	*SystemCommand_DequeueBucketChange
 	//	*SystemCommand_AcknowledgeLoss
+	//	*SystemCommand_PutFences
 	Operation isSystemCommand_Operation `protobuf_oneof:"operation"`
 	// System range: every command but begin_term is refused unless this is the current controller.
 	ControllerId uint64 `protobuf:"fixed64,20,opt,name=controller_id,json=controllerId,proto3" json:"controller_id,omitempty"`
@@ -3452,6 +3462,15 @@ func (x *SystemCommand) GetAcknowledgeLoss() uint64 {
 	return 0
 }
 
+func (x *SystemCommand) GetPutFences() *FenceList {
+	if x != nil {
+		if x, ok := x.Operation.(*SystemCommand_PutFences); ok {
+			return x.PutFences
+		}
+	}
+	return nil
+}
+
 func (x *SystemCommand) GetControllerId() uint64 {
 	if x != nil {
 		return x.ControllerId
@@ -3586,6 +3605,11 @@ type SystemCommand_AcknowledgeLoss struct {
 	AcknowledgeLoss uint64 `protobuf:"varint,144,opt,name=acknowledge_loss,json=acknowledgeLoss,proto3,oneof"`
 }
 
+type SystemCommand_PutFences struct {
+	// From cluster version 4. Replaces SystemState.fences.
+	PutFences *FenceList `protobuf:"bytes,145,opt,name=put_fences,json=putFences,proto3,oneof"`
+}
+
 func (*SystemCommand_PutVolume) isSystemCommand_Operation() {}
 
 func (*SystemCommand_BeginTerm) isSystemCommand_Operation() {}
@@ -3631,6 +3655,8 @@ func (*SystemCommand_QueueBucketChange) isSystemCommand_Operation() {}
 func (*SystemCommand_DequeueBucketChange) isSystemCommand_Operation() {}
 
 func (*SystemCommand_AcknowledgeLoss) isSystemCommand_Operation() {}
+
+func (*SystemCommand_PutFences) isSystemCommand_Operation() {}
 
 type SystemQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -4278,7 +4304,7 @@ const file_system_proto_rawDesc = "" +
 	"\twitnesses\x182 \x01(\v2\x17.rangestore.WitnessListR\twitnesses\x128\n" +
 	"\brollback\x18\xb5\x01 \x01(\v2\x1b.rangestore.RollbackOutcomeR\brollback\x12L\n" +
 	"\x12clock_confirmation\x18( \x01(\v2\x1d.rangestore.ClockConfirmationR\x11clockConfirmation\x12C\n" +
-	"\x0ereconciliation\x18\x8c\x01 \x01(\v2\x1a.rangestore.ReconciliationR\x0ereconciliation\"\xcf\x03\n" +
+	"\x0ereconciliation\x18\x8c\x01 \x01(\v2\x1a.rangestore.ReconciliationR\x0ereconciliation\"\xfa\x03\n" +
 	"\vSystemState\x12.\n" +
 	"\x06sample\x18\x02 \x01(\v2\x16.rangestore.TimeSampleR\x06sample\x12#\n" +
 	"\rcontroller_id\x18\x03 \x01(\x06R\fcontrollerId\x12%\n" +
@@ -4289,7 +4315,8 @@ const file_system_proto_rawDesc = "" +
 	"\x13wrapped_cluster_key\x18\x0f \x01(\fR\x11wrappedClusterKey\x121\n" +
 	"\x14rewrap_controller_id\x18\xe6\x01 \x01(\x06R\x12rewrapControllerId\x12,\n" +
 	"\x12has_bucket_headers\x18\x14 \x01(\bR\x10hasBucketHeaders\x128\n" +
-	"\brecovery\x18\x8c\x01 \x01(\v2\x1b.rangestore.ClusterRecoveryR\brecovery\"\x96\x01\n" +
+	"\brecovery\x18\x8c\x01 \x01(\v2\x1b.rangestore.ClusterRecoveryR\brecovery\x12)\n" +
+	"\x06fences\x18\x8d\x01 \x03(\v2\x10.rangestore.MarkR\x06fences\"\x96\x01\n" +
 	"\n" +
 	"NodeRecord\x12.\n" +
 	"\x06report\x18\x01 \x01(\v2\x16.rangestore.NodeReportR\x06report\x12+\n" +
@@ -4317,7 +4344,7 @@ const file_system_proto_rawDesc = "" +
 	"\fis_not_empty\x18\x04 \x01(\bR\n" +
 	"isNotEmpty\">\n" +
 	"\x11SealAccessSecrets\x12)\n" +
-	"\x04keys\x18\x01 \x03(\v2\x15.rangestore.AccessKeyR\x04keys\"\xb8\f\n" +
+	"\x04keys\x18\x01 \x03(\v2\x15.rangestore.AccessKeyR\x04keys\"\xf1\f\n" +
 	"\rSystemCommand\x123\n" +
 	"\n" +
 	"put_volume\x18\x01 \x01(\v2\x12.rangestore.VolumeH\x00R\tputVolume\x122\n" +
@@ -4348,7 +4375,9 @@ const file_system_proto_rawDesc = "" +
 	"\x0fdelete_findings\x18\x8f\x01 \x01(\x04H\x00R\x0edeleteFindings\x12O\n" +
 	"\x13queue_bucket_change\x18\f \x01(\v2\x1d.rangestore.BeginBucketChangeH\x00R\x11queueBucketChange\x12N\n" +
 	"\x15dequeue_bucket_change\x18\r \x01(\v2\x18.rangestore.BucketChangeH\x00R\x13dequeueBucketChange\x12,\n" +
-	"\x10acknowledge_loss\x18\x90\x01 \x01(\x04H\x00R\x0facknowledgeLoss\x12#\n" +
+	"\x10acknowledge_loss\x18\x90\x01 \x01(\x04H\x00R\x0facknowledgeLoss\x127\n" +
+	"\n" +
+	"put_fences\x18\x91\x01 \x01(\v2\x15.rangestore.FenceListH\x00R\tputFences\x12#\n" +
 	"\rcontroller_id\x18\x14 \x01(\x06R\fcontrollerId\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x15 \x01(\fR\trequestId\x12)\n" +
@@ -4487,11 +4516,13 @@ var file_system_proto_goTypes = []any{
 	(*ClockConfirmation)(nil),     // 66: rangestore.ClockConfirmation
 	(*Reconciliation)(nil),        // 67: rangestore.Reconciliation
 	(*ClusterRecovery)(nil),       // 68: rangestore.ClusterRecovery
-	(*CommandTime)(nil),           // 69: rangestore.CommandTime
-	(*Volume)(nil),                // 70: rangestore.Volume
-	(*MarkRecovered)(nil),         // 71: rangestore.MarkRecovered
-	(*AdvanceRecovery)(nil),       // 72: rangestore.AdvanceRecovery
-	(*ReconcileBucket)(nil),       // 73: rangestore.ReconcileBucket
+	(*Mark)(nil),                  // 69: rangestore.Mark
+	(*CommandTime)(nil),           // 70: rangestore.CommandTime
+	(*Volume)(nil),                // 71: rangestore.Volume
+	(*MarkRecovered)(nil),         // 72: rangestore.MarkRecovered
+	(*AdvanceRecovery)(nil),       // 73: rangestore.AdvanceRecovery
+	(*ReconcileBucket)(nil),       // 74: rangestore.ReconcileBucket
+	(*FenceList)(nil),             // 75: rangestore.FenceList
 }
 var file_system_proto_depIdxs = []int32{
 	3,   // 0: rangestore.AccessKey.grants:type_name -> rangestore.Grant
@@ -4577,46 +4608,48 @@ var file_system_proto_depIdxs = []int32{
 	46,  // 80: rangestore.SystemState.sample:type_name -> rangestore.TimeSample
 	45,  // 81: rangestore.SystemState.settings:type_name -> rangestore.Settings
 	68,  // 82: rangestore.SystemState.recovery:type_name -> rangestore.ClusterRecovery
-	6,   // 83: rangestore.NodeRecord.report:type_name -> rangestore.NodeReport
-	1,   // 84: rangestore.NodeRecord.state:type_name -> rangestore.NodeState
-	62,  // 85: rangestore.PendingBucketChange.target:type_name -> rangestore.Bucket
-	60,  // 86: rangestore.PendingBucketChange.error:type_name -> rangestore.Error
-	51,  // 87: rangestore.BeginBucketChange.change:type_name -> rangestore.BucketChange
-	69,  // 88: rangestore.BeginBucketChange.time:type_name -> rangestore.CommandTime
-	57,  // 89: rangestore.BeginBucketChange.requester:type_name -> rangestore.BucketRequester
-	4,   // 90: rangestore.SealAccessSecrets.keys:type_name -> rangestore.AccessKey
-	70,  // 91: rangestore.SystemCommand.put_volume:type_name -> rangestore.Volume
-	53,  // 92: rangestore.SystemCommand.begin_term:type_name -> rangestore.Empty
-	46,  // 93: rangestore.SystemCommand.put_sample:type_name -> rangestore.TimeSample
-	15,  // 94: rangestore.SystemCommand.initialize:type_name -> rangestore.Initialize
-	45,  // 95: rangestore.SystemCommand.put_settings:type_name -> rangestore.Settings
-	16,  // 96: rangestore.SystemCommand.change_access_key:type_name -> rangestore.AccessKeyChange
-	29,  // 97: rangestore.SystemCommand.seal_access_secrets:type_name -> rangestore.SealAccessSecrets
-	6,   // 98: rangestore.SystemCommand.register_node:type_name -> rangestore.NodeReport
-	18,  // 99: rangestore.SystemCommand.set_node_state:type_name -> rangestore.SetNodeState
-	27,  // 100: rangestore.SystemCommand.begin_bucket_change:type_name -> rangestore.BeginBucketChange
-	28,  // 101: rangestore.SystemCommand.advance_bucket_change:type_name -> rangestore.AdvanceBucketChange
-	5,   // 102: rangestore.SystemCommand.record_key_uses:type_name -> rangestore.KeyUses
-	71,  // 103: rangestore.SystemCommand.mark_recovered:type_name -> rangestore.MarkRecovered
-	72,  // 104: rangestore.SystemCommand.advance_recovery:type_name -> rangestore.AdvanceRecovery
-	73,  // 105: rangestore.SystemCommand.reconcile_bucket:type_name -> rangestore.ReconcileBucket
-	27,  // 106: rangestore.SystemCommand.queue_bucket_change:type_name -> rangestore.BeginBucketChange
-	51,  // 107: rangestore.SystemCommand.dequeue_bucket_change:type_name -> rangestore.BucketChange
-	32,  // 108: rangestore.SystemQuery.list_buckets:type_name -> rangestore.ListBuckets
-	53,  // 109: rangestore.SystemQuery.get_wrapped_cluster_key:type_name -> rangestore.Empty
-	53,  // 110: rangestore.SystemQuery.get_recovery_epoch:type_name -> rangestore.Empty
-	60,  // 111: rangestore.SystemResult.error:type_name -> rangestore.Error
-	62,  // 112: rangestore.SystemResult.buckets:type_name -> rangestore.Bucket
-	70,  // 113: rangestore.SystemResult.volumes:type_name -> rangestore.Volume
-	24,  // 114: rangestore.SystemResult.state:type_name -> rangestore.SystemState
-	4,   // 115: rangestore.SystemResult.access_key:type_name -> rangestore.AccessKey
-	25,  // 116: rangestore.SystemResult.node:type_name -> rangestore.NodeRecord
-	26,  // 117: rangestore.SystemResult.pending_change:type_name -> rangestore.PendingBucketChange
-	118, // [118:118] is the sub-list for method output_type
-	118, // [118:118] is the sub-list for method input_type
-	118, // [118:118] is the sub-list for extension type_name
-	118, // [118:118] is the sub-list for extension extendee
-	0,   // [0:118] is the sub-list for field type_name
+	69,  // 83: rangestore.SystemState.fences:type_name -> rangestore.Mark
+	6,   // 84: rangestore.NodeRecord.report:type_name -> rangestore.NodeReport
+	1,   // 85: rangestore.NodeRecord.state:type_name -> rangestore.NodeState
+	62,  // 86: rangestore.PendingBucketChange.target:type_name -> rangestore.Bucket
+	60,  // 87: rangestore.PendingBucketChange.error:type_name -> rangestore.Error
+	51,  // 88: rangestore.BeginBucketChange.change:type_name -> rangestore.BucketChange
+	70,  // 89: rangestore.BeginBucketChange.time:type_name -> rangestore.CommandTime
+	57,  // 90: rangestore.BeginBucketChange.requester:type_name -> rangestore.BucketRequester
+	4,   // 91: rangestore.SealAccessSecrets.keys:type_name -> rangestore.AccessKey
+	71,  // 92: rangestore.SystemCommand.put_volume:type_name -> rangestore.Volume
+	53,  // 93: rangestore.SystemCommand.begin_term:type_name -> rangestore.Empty
+	46,  // 94: rangestore.SystemCommand.put_sample:type_name -> rangestore.TimeSample
+	15,  // 95: rangestore.SystemCommand.initialize:type_name -> rangestore.Initialize
+	45,  // 96: rangestore.SystemCommand.put_settings:type_name -> rangestore.Settings
+	16,  // 97: rangestore.SystemCommand.change_access_key:type_name -> rangestore.AccessKeyChange
+	29,  // 98: rangestore.SystemCommand.seal_access_secrets:type_name -> rangestore.SealAccessSecrets
+	6,   // 99: rangestore.SystemCommand.register_node:type_name -> rangestore.NodeReport
+	18,  // 100: rangestore.SystemCommand.set_node_state:type_name -> rangestore.SetNodeState
+	27,  // 101: rangestore.SystemCommand.begin_bucket_change:type_name -> rangestore.BeginBucketChange
+	28,  // 102: rangestore.SystemCommand.advance_bucket_change:type_name -> rangestore.AdvanceBucketChange
+	5,   // 103: rangestore.SystemCommand.record_key_uses:type_name -> rangestore.KeyUses
+	72,  // 104: rangestore.SystemCommand.mark_recovered:type_name -> rangestore.MarkRecovered
+	73,  // 105: rangestore.SystemCommand.advance_recovery:type_name -> rangestore.AdvanceRecovery
+	74,  // 106: rangestore.SystemCommand.reconcile_bucket:type_name -> rangestore.ReconcileBucket
+	27,  // 107: rangestore.SystemCommand.queue_bucket_change:type_name -> rangestore.BeginBucketChange
+	51,  // 108: rangestore.SystemCommand.dequeue_bucket_change:type_name -> rangestore.BucketChange
+	75,  // 109: rangestore.SystemCommand.put_fences:type_name -> rangestore.FenceList
+	32,  // 110: rangestore.SystemQuery.list_buckets:type_name -> rangestore.ListBuckets
+	53,  // 111: rangestore.SystemQuery.get_wrapped_cluster_key:type_name -> rangestore.Empty
+	53,  // 112: rangestore.SystemQuery.get_recovery_epoch:type_name -> rangestore.Empty
+	60,  // 113: rangestore.SystemResult.error:type_name -> rangestore.Error
+	62,  // 114: rangestore.SystemResult.buckets:type_name -> rangestore.Bucket
+	71,  // 115: rangestore.SystemResult.volumes:type_name -> rangestore.Volume
+	24,  // 116: rangestore.SystemResult.state:type_name -> rangestore.SystemState
+	4,   // 117: rangestore.SystemResult.access_key:type_name -> rangestore.AccessKey
+	25,  // 118: rangestore.SystemResult.node:type_name -> rangestore.NodeRecord
+	26,  // 119: rangestore.SystemResult.pending_change:type_name -> rangestore.PendingBucketChange
+	120, // [120:120] is the sub-list for method output_type
+	120, // [120:120] is the sub-list for method input_type
+	120, // [120:120] is the sub-list for extension type_name
+	120, // [120:120] is the sub-list for extension extendee
+	0,   // [0:120] is the sub-list for field type_name
 }
 
 func init() { file_system_proto_init() }
@@ -4695,6 +4728,7 @@ func file_system_proto_init() {
 		(*SystemCommand_QueueBucketChange)(nil),
 		(*SystemCommand_DequeueBucketChange)(nil),
 		(*SystemCommand_AcknowledgeLoss)(nil),
+		(*SystemCommand_PutFences)(nil),
 	}
 	file_system_proto_msgTypes[28].OneofWrappers = []any{
 		(*SystemQuery_GetBucket)(nil),

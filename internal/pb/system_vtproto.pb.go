@@ -935,6 +935,13 @@ func (m *SystemState) CloneVT() *SystemState {
 		copy(tmpBytes, rhs)
 		r.WrappedClusterKey = tmpBytes
 	}
+	if rhs := m.Fences; rhs != nil {
+		tmpContainer := make([]*Mark, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Fences = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1298,6 +1305,15 @@ func (m *SystemCommand_AcknowledgeLoss) CloneVT() isSystemCommand_Operation {
 	}
 	r := new(SystemCommand_AcknowledgeLoss)
 	r.AcknowledgeLoss = m.AcknowledgeLoss
+	return r
+}
+
+func (m *SystemCommand_PutFences) CloneVT() isSystemCommand_Operation {
+	if m == nil {
+		return (*SystemCommand_PutFences)(nil)
+	}
+	r := new(SystemCommand_PutFences)
+	r.PutFences = m.PutFences.CloneVT()
 	return r
 }
 
@@ -3216,6 +3232,23 @@ func (this *SystemState) EqualVT(that *SystemState) bool {
 	if !this.Recovery.EqualVT(that.Recovery) {
 		return false
 	}
+	if len(this.Fences) != len(that.Fences) {
+		return false
+	}
+	for i, vx := range this.Fences {
+		vy := that.Fences[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Mark{}
+			}
+			if q == nil {
+				q = &Mark{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	if this.RewrapControllerId != that.RewrapControllerId {
 		return false
 	}
@@ -3926,6 +3959,31 @@ func (this *SystemCommand_AcknowledgeLoss) EqualVT(thatIface isSystemCommand_Ope
 	}
 	if this.AcknowledgeLoss != that.AcknowledgeLoss {
 		return false
+	}
+	return true
+}
+
+func (this *SystemCommand_PutFences) EqualVT(thatIface isSystemCommand_Operation) bool {
+	that, ok := thatIface.(*SystemCommand_PutFences)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.PutFences, that.PutFences; p != q {
+		if p == nil {
+			p = &FenceList{}
+		}
+		if q == nil {
+			q = &FenceList{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
 	}
 	return true
 }
@@ -6788,6 +6846,20 @@ func (m *SystemState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb1
 	}
+	if len(m.Fences) > 0 {
+		for iNdEx := len(m.Fences) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Fences[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x8
+			i--
+			dAtA[i] = 0xea
+		}
+	}
 	if m.Recovery != nil {
 		size, err := m.Recovery.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -7648,6 +7720,27 @@ func (m *SystemCommand_AcknowledgeLoss) MarshalToSizedBufferVT(dAtA []byte) (int
 	dAtA[i] = 0x9
 	i--
 	dAtA[i] = 0x80
+	return len(dAtA) - i, nil
+}
+func (m *SystemCommand_PutFences) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *SystemCommand_PutFences) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.PutFences != nil {
+		size, err := m.PutFences.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0x8a
+	}
 	return len(dAtA) - i, nil
 }
 func (m *SystemCommand_ReplaceWrappedKey) MarshalToVT(dAtA []byte) (int, error) {
@@ -9219,6 +9312,12 @@ func (m *SystemState) SizeVT() (n int) {
 		l = m.Recovery.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if len(m.Fences) > 0 {
+		for _, e := range m.Fences {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	if m.RewrapControllerId != 0 {
 		n += 10
 	}
@@ -9614,6 +9713,18 @@ func (m *SystemCommand_AcknowledgeLoss) SizeVT() (n int) {
 	var l int
 	_ = l
 	n += 2 + protohelpers.SizeOfVarint(uint64(m.AcknowledgeLoss))
+	return n
+}
+func (m *SystemCommand_PutFences) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.PutFences != nil {
+		l = m.PutFences.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	return n
 }
 func (m *SystemCommand_ReplaceWrappedKey) SizeVT() (n int) {
@@ -16377,6 +16488,40 @@ func (m *SystemState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 141:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Fences", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Fences = append(m.Fences, &Mark{})
+			if err := m.Fences[len(m.Fences)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 230:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RewrapControllerId", wireType)
@@ -18085,6 +18230,47 @@ func (m *SystemCommand) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Operation = &SystemCommand_AcknowledgeLoss{AcknowledgeLoss: v}
+		case 145:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PutFences", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*SystemCommand_PutFences); ok {
+				if err := oneof.PutFences.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &FenceList{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &SystemCommand_PutFences{PutFences: v}
+			}
+			iNdEx = postIndex
 		case 230:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReplaceWrappedKey", wireType)

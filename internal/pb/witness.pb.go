@@ -900,7 +900,9 @@ type WitnessFrame struct {
 	Marks     []*Mark                `protobuf:"bytes,2,rep,name=marks,proto3" json:"marks,omitempty"`
 	Boots     []*BootEntry           `protobuf:"bytes,3,rep,name=boots,proto3" json:"boots,omitempty"`
 	// From cluster version 3: an encrypted WitnessFrame with marks whose spans name objects.
-	SealedMarks   []byte `protobuf:"bytes,9,opt,name=sealed_marks,json=sealedMarks,proto3" json:"sealed_marks,omitempty"`
+	SealedMarks []byte `protobuf:"bytes,9,opt,name=sealed_marks,json=sealedMarks,proto3" json:"sealed_marks,omitempty"`
+	// Only in the file witness-placement, which earlier releases ignore.
+	Placement     *WitnessPlacement `protobuf:"bytes,10,opt,name=placement,proto3" json:"placement,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -963,6 +965,76 @@ func (x *WitnessFrame) GetSealedMarks() []byte {
 	return nil
 }
 
+func (x *WitnessFrame) GetPlacement() *WitnessPlacement {
+	if x != nil {
+		return x.Placement
+	}
+	return nil
+}
+
+// WitnessPlacement is written to all working disks of a node whenever they, or those with its witness files, have changed.
+type WitnessPlacement struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Generation uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The number of disks to which this generation was written.
+	DiskCount uint32 `protobuf:"varint,2,opt,name=disk_count,json=diskCount,proto3" json:"disk_count,omitempty"`
+	// The witness file of this disk is kept current until a later generation.
+	HasCopy       bool `protobuf:"varint,3,opt,name=has_copy,json=hasCopy,proto3" json:"has_copy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WitnessPlacement) Reset() {
+	*x = WitnessPlacement{}
+	mi := &file_witness_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WitnessPlacement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WitnessPlacement) ProtoMessage() {}
+
+func (x *WitnessPlacement) ProtoReflect() protoreflect.Message {
+	mi := &file_witness_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WitnessPlacement.ProtoReflect.Descriptor instead.
+func (*WitnessPlacement) Descriptor() ([]byte, []int) {
+	return file_witness_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *WitnessPlacement) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *WitnessPlacement) GetDiskCount() uint32 {
+	if x != nil {
+		return x.DiskCount
+	}
+	return 0
+}
+
+func (x *WitnessPlacement) GetHasCopy() bool {
+	if x != nil {
+		return x.HasCopy
+	}
+	return false
+}
+
 type Witness struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
@@ -974,7 +1046,7 @@ type Witness struct {
 
 func (x *Witness) Reset() {
 	*x = Witness{}
-	mi := &file_witness_proto_msgTypes[11]
+	mi := &file_witness_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -986,7 +1058,7 @@ func (x *Witness) String() string {
 func (*Witness) ProtoMessage() {}
 
 func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_witness_proto_msgTypes[11]
+	mi := &file_witness_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -999,7 +1071,7 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witness.ProtoReflect.Descriptor instead.
 func (*Witness) Descriptor() ([]byte, []int) {
-	return file_witness_proto_rawDescGZIP(), []int{11}
+	return file_witness_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Witness) GetAddress() string {
@@ -1033,7 +1105,7 @@ type WitnessList struct {
 
 func (x *WitnessList) Reset() {
 	*x = WitnessList{}
-	mi := &file_witness_proto_msgTypes[12]
+	mi := &file_witness_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1045,7 +1117,7 @@ func (x *WitnessList) String() string {
 func (*WitnessList) ProtoMessage() {}
 
 func (x *WitnessList) ProtoReflect() protoreflect.Message {
-	mi := &file_witness_proto_msgTypes[12]
+	mi := &file_witness_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1058,7 +1130,7 @@ func (x *WitnessList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessList.ProtoReflect.Descriptor instead.
 func (*WitnessList) Descriptor() ([]byte, []int) {
-	return file_witness_proto_rawDescGZIP(), []int{12}
+	return file_witness_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *WitnessList) GetWitnesses() []*Witness {
@@ -1081,7 +1153,7 @@ type RangeCheck struct {
 
 func (x *RangeCheck) Reset() {
 	*x = RangeCheck{}
-	mi := &file_witness_proto_msgTypes[13]
+	mi := &file_witness_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1093,7 +1165,7 @@ func (x *RangeCheck) String() string {
 func (*RangeCheck) ProtoMessage() {}
 
 func (x *RangeCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_witness_proto_msgTypes[13]
+	mi := &file_witness_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1106,7 +1178,7 @@ func (x *RangeCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeCheck.ProtoReflect.Descriptor instead.
 func (*RangeCheck) Descriptor() ([]byte, []int) {
-	return file_witness_proto_rawDescGZIP(), []int{13}
+	return file_witness_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RangeCheck) GetIsRolledBack() bool {
@@ -1134,7 +1206,7 @@ type ResumeRange struct {
 
 func (x *ResumeRange) Reset() {
 	*x = ResumeRange{}
-	mi := &file_witness_proto_msgTypes[14]
+	mi := &file_witness_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1146,7 +1218,7 @@ func (x *ResumeRange) String() string {
 func (*ResumeRange) ProtoMessage() {}
 
 func (x *ResumeRange) ProtoReflect() protoreflect.Message {
-	mi := &file_witness_proto_msgTypes[14]
+	mi := &file_witness_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1159,7 +1231,7 @@ func (x *ResumeRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeRange.ProtoReflect.Descriptor instead.
 func (*ResumeRange) Descriptor() ([]byte, []int) {
-	return file_witness_proto_rawDescGZIP(), []int{14}
+	return file_witness_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ResumeRange) GetQuarantine() *UptimeInterval {
@@ -1180,7 +1252,7 @@ type UptimeInterval struct {
 
 func (x *UptimeInterval) Reset() {
 	*x = UptimeInterval{}
-	mi := &file_witness_proto_msgTypes[15]
+	mi := &file_witness_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1192,7 +1264,7 @@ func (x *UptimeInterval) String() string {
 func (*UptimeInterval) ProtoMessage() {}
 
 func (x *UptimeInterval) ProtoReflect() protoreflect.Message {
-	mi := &file_witness_proto_msgTypes[15]
+	mi := &file_witness_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1205,7 +1277,7 @@ func (x *UptimeInterval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UptimeInterval.ProtoReflect.Descriptor instead.
 func (*UptimeInterval) Descriptor() ([]byte, []int) {
-	return file_witness_proto_rawDescGZIP(), []int{15}
+	return file_witness_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *UptimeInterval) GetStartUs() int64 {
@@ -1293,13 +1365,22 @@ const file_witness_proto_rawDesc = "" +
 	"\x05entry\x18\x01 \x01(\v2\x15.rangestore.BootEntryR\x05entry\x12&\n" +
 	"\x05marks\x18\x02 \x03(\v2\x10.rangestore.MarkR\x05marks\x12(\n" +
 	"\x06fences\x18\x03 \x03(\v2\x10.rangestore.MarkR\x06fences\x12*\n" +
-	"\x11observed_boot_ids\x18\x04 \x03(\x06R\x0fobservedBootIds\"\xa5\x01\n" +
+	"\x11observed_boot_ids\x18\x04 \x03(\x06R\x0fobservedBootIds\"\xe1\x01\n" +
 	"\fWitnessFrame\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12&\n" +
 	"\x05marks\x18\x02 \x03(\v2\x10.rangestore.MarkR\x05marks\x12+\n" +
 	"\x05boots\x18\x03 \x03(\v2\x15.rangestore.BootEntryR\x05boots\x12!\n" +
-	"\fsealed_marks\x18\t \x01(\fR\vsealedMarks\"U\n" +
+	"\fsealed_marks\x18\t \x01(\fR\vsealedMarks\x12:\n" +
+	"\tplacement\x18\n" +
+	" \x01(\v2\x1c.rangestore.WitnessPlacementR\tplacement\"l\n" +
+	"\x10WitnessPlacement\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\x04R\n" +
+	"generation\x12\x1d\n" +
+	"\n" +
+	"disk_count\x18\x02 \x01(\rR\tdiskCount\x12\x19\n" +
+	"\bhas_copy\x18\x03 \x01(\bR\ahasCopy\"U\n" +
 	"\aWitness\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x17\n" +
@@ -1338,52 +1419,54 @@ func file_witness_proto_rawDescGZIP() []byte {
 }
 
 var file_witness_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_witness_proto_goTypes = []any{
-	(Suspension)(0),         // 0: rangestore.Suspension
-	(*Era)(nil),             // 1: rangestore.Era
-	(*History)(nil),         // 2: rangestore.History
-	(*RangeLoss)(nil),       // 3: rangestore.RangeLoss
-	(*Mark)(nil),            // 4: rangestore.Mark
-	(*HistoryChange)(nil),   // 5: rangestore.HistoryChange
-	(*Claim)(nil),           // 6: rangestore.Claim
-	(*WitnessRequest)(nil),  // 7: rangestore.WitnessRequest
-	(*WitnessResponse)(nil), // 8: rangestore.WitnessResponse
-	(*BootRequest)(nil),     // 9: rangestore.BootRequest
-	(*BootResponse)(nil),    // 10: rangestore.BootResponse
-	(*WitnessFrame)(nil),    // 11: rangestore.WitnessFrame
-	(*Witness)(nil),         // 12: rangestore.Witness
-	(*WitnessList)(nil),     // 13: rangestore.WitnessList
-	(*RangeCheck)(nil),      // 14: rangestore.RangeCheck
-	(*ResumeRange)(nil),     // 15: rangestore.ResumeRange
-	(*UptimeInterval)(nil),  // 16: rangestore.UptimeInterval
-	(*TimeSample)(nil),      // 17: rangestore.TimeSample
-	(*BootEntry)(nil),       // 18: rangestore.BootEntry
+	(Suspension)(0),          // 0: rangestore.Suspension
+	(*Era)(nil),              // 1: rangestore.Era
+	(*History)(nil),          // 2: rangestore.History
+	(*RangeLoss)(nil),        // 3: rangestore.RangeLoss
+	(*Mark)(nil),             // 4: rangestore.Mark
+	(*HistoryChange)(nil),    // 5: rangestore.HistoryChange
+	(*Claim)(nil),            // 6: rangestore.Claim
+	(*WitnessRequest)(nil),   // 7: rangestore.WitnessRequest
+	(*WitnessResponse)(nil),  // 8: rangestore.WitnessResponse
+	(*BootRequest)(nil),      // 9: rangestore.BootRequest
+	(*BootResponse)(nil),     // 10: rangestore.BootResponse
+	(*WitnessFrame)(nil),     // 11: rangestore.WitnessFrame
+	(*WitnessPlacement)(nil), // 12: rangestore.WitnessPlacement
+	(*Witness)(nil),          // 13: rangestore.Witness
+	(*WitnessList)(nil),      // 14: rangestore.WitnessList
+	(*RangeCheck)(nil),       // 15: rangestore.RangeCheck
+	(*ResumeRange)(nil),      // 16: rangestore.ResumeRange
+	(*UptimeInterval)(nil),   // 17: rangestore.UptimeInterval
+	(*TimeSample)(nil),       // 18: rangestore.TimeSample
+	(*BootEntry)(nil),        // 19: rangestore.BootEntry
 }
 var file_witness_proto_depIdxs = []int32{
 	1,  // 0: rangestore.History.eras:type_name -> rangestore.Era
 	4,  // 1: rangestore.History.forgotten_mark:type_name -> rangestore.Mark
 	3,  // 2: rangestore.History.loss:type_name -> rangestore.RangeLoss
-	17, // 3: rangestore.RangeLoss.newest_sample:type_name -> rangestore.TimeSample
+	18, // 3: rangestore.RangeLoss.newest_sample:type_name -> rangestore.TimeSample
 	1,  // 4: rangestore.Mark.eras:type_name -> rangestore.Era
 	4,  // 5: rangestore.HistoryChange.forgotten_mark:type_name -> rangestore.Mark
 	2,  // 6: rangestore.Claim.history:type_name -> rangestore.History
 	6,  // 7: rangestore.WitnessRequest.claims:type_name -> rangestore.Claim
 	4,  // 8: rangestore.WitnessResponse.conflicts:type_name -> rangestore.Mark
-	18, // 9: rangestore.BootRequest.entry:type_name -> rangestore.BootEntry
+	19, // 9: rangestore.BootRequest.entry:type_name -> rangestore.BootEntry
 	6,  // 10: rangestore.BootRequest.spans:type_name -> rangestore.Claim
-	18, // 11: rangestore.BootResponse.entry:type_name -> rangestore.BootEntry
+	19, // 11: rangestore.BootResponse.entry:type_name -> rangestore.BootEntry
 	4,  // 12: rangestore.BootResponse.marks:type_name -> rangestore.Mark
 	4,  // 13: rangestore.BootResponse.fences:type_name -> rangestore.Mark
 	4,  // 14: rangestore.WitnessFrame.marks:type_name -> rangestore.Mark
-	18, // 15: rangestore.WitnessFrame.boots:type_name -> rangestore.BootEntry
-	12, // 16: rangestore.WitnessList.witnesses:type_name -> rangestore.Witness
-	16, // 17: rangestore.ResumeRange.quarantine:type_name -> rangestore.UptimeInterval
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	19, // 15: rangestore.WitnessFrame.boots:type_name -> rangestore.BootEntry
+	12, // 16: rangestore.WitnessFrame.placement:type_name -> rangestore.WitnessPlacement
+	13, // 17: rangestore.WitnessList.witnesses:type_name -> rangestore.Witness
+	17, // 18: rangestore.ResumeRange.quarantine:type_name -> rangestore.UptimeInterval
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_witness_proto_init() }
@@ -1399,7 +1482,7 @@ func file_witness_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_witness_proto_rawDesc), len(file_witness_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -161,6 +161,10 @@ func (t *transaction) applyOperation(command *pb.SystemCommand) (*pb.SystemResul
 	case *pb.SystemCommand_RemoveNode:
 		t.deleteRecord(makeRecordKey(kindNode, operation.RemoveNode))
 		return nil, nil
+	case *pb.SystemCommand_PutFences:
+		t.state.Fences = operation.PutFences.GetFences()
+		t.putState()
+		return nil, nil
 	case *pb.SystemCommand_SetNodeState:
 		return t.setNodeState(operation.SetNodeState)
 	case *pb.SystemCommand_BeginBucketChange:

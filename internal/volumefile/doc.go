@@ -45,6 +45,7 @@
 //	DATA_DIR/members-DISK_ID/VOLUME_ID-SLOT.archive     a member of an archive volume, in the same format
 //	DATA_DIR/members-DISK_ID/*.unreadable               a member's former file, while it is being rebuilt
 //	DATA_DIR/witness                                    progress and boots of the metadata tier
+//	DATA_DIR/witness-placement                          whether that file is current
 //
 // The first four hold the same line twice, each padded to a block: a CRC-32 in hexadecimal, a space, and
 // {"version":2,"state":{...}}. An identity has version 4 once its cluster has.

@@ -46,7 +46,8 @@ func DescribeSuspension(suspension pb.Suspension) *pb.HealthCheck {
 	}
 	return &pb.HealthCheck{Code: "ranges_awaiting_witnesses", Severity: pb.Severity_SEVERITY_CRITICAL,
 		Summary: "Restarted ranges that wait for the storage nodes to confirm that they have not been rolled back",
-		Remedy: "Start or reconnect a majority of the storage nodes with their disks. " +
+		Remedy: "Start or reconnect a majority of the storage nodes with their disks. Those that are leaving do not count, and above 31 " +
+			"a majority of the first 31 is required too. " +
 			"If they cannot return, run `rangestore node confirm-disk --all --skip-absent-witnesses`, which states that no metadata disk " +
 			"was restored from an image or a copy, and then decommission them. If too few storage nodes run, that command names " +
 			"the absent ones, and needs the addresses of those that are destroyed."}

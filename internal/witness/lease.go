@@ -28,10 +28,13 @@ var GrantLease = rpc.NewMethod[pb.TierLeaseRequest, pb.TierLease](184, rpc.LaneC
 //
 //  1. A gateway accepts an answer only under a lease, and only from a range that its fences have not ended.
 //  2. A lease has the fences of a serving quorum, as of a time after its start.
-//  3. A recovery that skips metadata nodes fences a member of every serving quorum, and rebuilds only after the leases
-//     that those members had granted have expired.
+//  3. A recovery fences a member of every serving quorum. Unless it reaches all holders of leases, it rebuilds only after those
+//     that these members had granted have expired.
 //  4. The set of storage nodes changes only after serving quorums of the old and the new set know both. So a recovery
 //     that satisfies 3 for every set that its fenced nodes know also does so for the current one.
+//     The system range stores the fences of those quorums, because the new set may have a quorum that lacks them.
+//  5. A destroyed or erased node may have been a quorum's only member with a fence. It belongs to no quorum until its new disks
+//     are registered, which is a change as in 4. The grants of all other nodes replace a quorum.
 type Lease struct {
 	clock     clock.Clock
 	start     clock.Reading
@@ -82,11 +85,23 @@ func findFenceEpoch(fences []*pb.Mark, key keys.RangeKey) uint64 {
 // GrantCombiner keeps the fences of earlier rounds, which the nodes that have joined since may lack. It is not safe for concurrent use.
 type GrantCombiner struct{ fences []*pb.Mark }
 
+// AddFences takes the fences that the system range has stored.
+func (c *GrantCombiner) AddFences(fences []*pb.Mark) {
+	c.fences = deriveFences(slices.Concat(c.fences, fences))
+}
+
 // CombineGrants returns the lease that grants, by address, give the controller of a system range with systemGeneration,
-// or nil if they lack a serving quorum. A fenced system range may have an outdated set, so its lease has only the fences.
-func (c *GrantCombiner) CombineGrants(request *pb.TierLeaseRequest, grants map[string]*pb.TierLease, systemGeneration uint64) *pb.TierLease {
+// or nil if they lack a serving quorum. lostAddresses are the nodes that are destroyed, or have lost their registered disks.
+// A fenced system range may have an outdated set, so its lease has only the fences.
+func (c *GrantCombiner) CombineGrants(request *pb.TierLeaseRequest, grants map[string]*pb.TierLease, lostAddresses []string,
+	systemGeneration uint64,
+) *pb.TierLease {
+	isMember := func(address string) bool { return grants[address] != nil && !slices.Contains(lostAddresses, address) }
+	isSilent := func(node *pb.NamedAddress) bool {
+		return grants[node.Address] == nil && !slices.Contains(lostAddresses, node.Address)
+	}
 	for _, set := range request.StorageSets {
-		if !HasServingQuorum(set, func(address string) bool { return grants[address] != nil }) {
+		if !HasServingQuorum(set, isMember) && slices.ContainsFunc(set.Nodes, isSilent) {
 			return nil
 		}
 	}
@@ -100,6 +115,20 @@ func (c *GrantCombiner) CombineGrants(request *pb.TierLeaseRequest, grants map[s
 		combined.DurationUs = LeaseDuration.Microseconds()
 	}
 	return combined
+}
+
+// HasLostAllDisks reports whether a node with diskIDs has none of the registered disks. It is false if either is unknown.
+func HasLostAllDisks(registered []*pb.DiskReport, diskIDs []uint64) bool {
+	registeredIDs := slices.DeleteFunc(ListDiskIDs(registered), func(id uint64) bool { return id == 0 })
+	return len(registeredIDs) > 0 && len(diskIDs) > 0 && !slices.ContainsFunc(diskIDs, func(id uint64) bool { return slices.Contains(registeredIDs, id) })
+}
+
+// ListDiskIDs has 0 for a disk that could not be opened.
+func ListDiskIDs(disks []*pb.DiskReport) (ids []uint64) {
+	for _, disk := range disks {
+		ids = append(ids, disk.DiskId)
+	}
+	return ids
 }
 
 // deriveFences returns the fences that marks are or imply, with adjacent ones of one epoch joined.
@@ -171,11 +200,18 @@ type Grantor struct {
 	clock       clock.Clock
 	grantedAt   time.Duration
 	lastRequest *pb.TierLeaseRequest
+	// diskIDs is immutable. It keeps the disks that were replaced while the process ran, and so has kept their fences.
+	diskIDs []uint64
 }
 
 // NewGrantor assumes that the node's previous process has just granted a lease.
 func NewGrantor(local clock.Clock) *Grantor {
 	return &Grantor{clock: local, grantedAt: local.GetMonotonic()}
+}
+
+// RecordDisks takes the current disks of the node.
+func (g *Grantor) RecordDisks(disks []*pb.DiskReport) {
+	g.diskIDs = slices.Compact(slices.Sorted(slices.Values(slices.Concat(g.diskIDs, ListDiskIDs(disks)))))
 }
 
 // GrantLease answers request with the fences of table.
@@ -184,7 +220,7 @@ func (g *Grantor) GrantLease(request *pb.TierLeaseRequest, table *Table) *pb.Tie
 		g.lastRequest = request
 	}
 	g.grantedAt = g.clock.GetMonotonic()
-	return &pb.TierLease{Fences: deriveFences(table.ListMarks())}
+	return &pb.TierLease{Fences: deriveFences(table.ListMarks()), DiskIds: g.diskIDs}
 }
 
 // DescribeLeases adds the granted leases to response.

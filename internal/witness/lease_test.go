@@ -36,6 +36,9 @@ func runLeaseSchedule(seed uint64, seededBug string) bool {
 	}
 	var sequence uint64
 	var combiner GrantCombiner
+	var storedFences []*pb.Mark
+	// lostAddresses has at most one node, which is erased or destroyed.
+	var lostAddresses []string
 	collectGrants := func(reachProbability float64, sets ...*pb.StorageSet) *pb.TierLease {
 		sequence++
 		request, grants := &pb.TierLeaseRequest{StorageSets: sets, Sequence: sequence}, map[string]*pb.TierLease{}
@@ -46,7 +49,15 @@ func runLeaseSchedule(seed uint64, seededBug string) bool {
 				grants[node.Address] = grantors[node.Address].GrantLease(request, tables[node.Address])
 			}
 		}
-		return combiner.CombineGrants(request, grants, 1)
+		switch seededBug {
+		case "erased member":
+			return combiner.CombineGrants(request, grants, nil, 1)
+		case "omitted member":
+			remaining := []*pb.StorageSet{OmitNodes(sets[0], lostAddresses), OmitNodes(sets[len(sets)-1], lostAddresses)}
+			return combiner.CombineGrants(&pb.TierLeaseRequest{StorageSets: remaining}, grants, nil, 1)
+		default:
+			return combiner.CombineGrants(request, grants, lostAddresses, 1)
+		}
 	}
 	initial := &pb.StorageSet{Nodes: nodes[:2+random.IntN(4)]}
 	collectGrants(1, initial)
@@ -54,10 +65,10 @@ func runLeaseSchedule(seed uint64, seededBug string) bool {
 	fence := MakeFence([]keys.Span{keys.GetFullSpan(), keys.SpaceObject.GetSpan()}[random.IntN(2)], GetNextRebuildEpoch(0))
 	var controllerLease, gatewayLease *Lease
 	rebuildTime := 24 * time.Hour
-	for range 40 {
+	for range 60 {
 		// A lease can be delayed in transit.
 		start, delay := clock.TakeReading(now), time.Duration(random.IntN(2)*random.IntN(20))*time.Second
-		switch random.IntN(4) {
+		switch random.IntN(6) {
 		case 0:
 			granted := collectGrants(0.6, current)
 			if now.elapsed += delay; granted != nil {
@@ -76,10 +87,25 @@ func runLeaseSchedule(seed uint64, seededBug string) bool {
 			if len(next.Nodes) == len(current.Nodes) || len(next.Nodes) == 0 {
 				next.Nodes = append(next.Nodes, node)
 			}
-			if seededBug == "unannounced change" || collectGrants(0.6, current, next).GetDurationUs() > 0 {
+			if seededBug == "unannounced change" {
 				current = next
+			} else if granted := collectGrants(0.6, current, next); granted.GetDurationUs() > 0 {
+				current, storedFences = next, granted.Fences
 			}
 		case 3:
+			if combiner = (GrantCombiner{}); seededBug != "unstored fences" {
+				combiner.AddFences(storedFences)
+			}
+		case 4:
+			// A node loses its disks while another of the set has the fence.
+			holders := slices.DeleteFunc(slices.Clone(current.Nodes), func(node *pb.NamedAddress) bool { return len(tables[node.Address].ListMarks()) == 0 })
+			if lostAddresses == nil && len(holders) > 1 {
+				lostAddresses, tables[holders[0].Address] = []string{holders[0].Address}, &Table{}
+			}
+		case 5:
+			if lostAddresses != nil {
+				continue
+			}
 			responses := map[string]*pb.WitnessFenceResponse{}
 			for _, node := range nodes {
 				if random.IntN(2) == 0 {
@@ -110,7 +136,8 @@ func runLeaseSchedule(seed uint64, seededBug string) bool {
 }
 
 func TestModelCheckFindsNoAnswerOfAReplacedRange(t *testing.T) {
-	for _, seededBug := range []string{"", "no wait", "any majority", "unannounced change", "ignored fences"} {
+	for _, seededBug := range []string{"", "no wait", "any majority", "unannounced change", "ignored fences", "unstored fences",
+		"erased member", "omitted member"} {
 		var seed uint64
 		hasViolation := false
 		for ; seed < 5000 && !hasViolation; seed++ {

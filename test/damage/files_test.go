@@ -87,6 +87,7 @@ func listFileClasses() []fileClass {
 		{roleStorage, "cluster-key", regexp.MustCompile(`^cluster-key$`), nil, []region{{"first-copy", selectHead(64)}}},
 		{roleStorage, "mounts", regexp.MustCompile(`^mounts$`), nil, []region{{"first-copy", selectHead(64)}}},
 		{roleStorage, "witness", regexp.MustCompile(`^witness$`), nil, append(anywhere, region{"first-frame", selectHead(32)})},
+		{roleStorage, "witness-placement", regexp.MustCompile(`^witness-placement$`), nil, []region{{"first-frame", selectHead(32)}}},
 		{roleStorage, "scrub-state", regexp.MustCompile(`^scrub-state$`), nil, anywhere},
 		{roleStorage, "archive-member", regexp.MustCompile(`^members-[0-9a-f]{16}/\d+-\d+\.archive$`), nil, memberRegions},
 		{roleStorage, "open-member", memberPattern, selectMembers(true), memberRegions},

@@ -87,7 +87,9 @@ func TestRecoverWithoutAMajorityOfTheStorageNodes(t *testing.T) {
 	d := startDisaster(t, devtest.Options{})
 	killNodes(d.cluster, "storage-0", "storage-1")
 	eraseNodes(t, d.cluster, metadataNames...)
-	output := requireFailure(t, "--skip-absent-witnesses", "recover", "--accept-loss", "--dir", d.cluster.Directory)
+	d.requireRefusal("--destroyed-storage-nodes", "--accept-loss")
+	output := requireFailure(t, "--skip-absent-witnesses", "recover", "--accept-loss", "--destroyed-storage-nodes", d.getAddress("storage-0"),
+		"--dir", d.cluster.Directory)
 	require.Regexp(t, `(?m)^backups +2 +20\d\d-`, string(output))
 	d.cluster.RunCommand(t, "node", "confirm-disk", "--all", "--skip-absent-witnesses")
 	d.runRecover()

@@ -15,19 +15,22 @@
 //     another outcome from its successor.
 //  6. Every replica of a rebuilt range has its loss, which a later rebuild includes until deletions are resumed. So the
 //     report depends on no response and no run.
-//  7. A round that skips metadata nodes fences a member of every serving quorum; see witness.Lease.
+//  7. A round fences a member of every serving quorum; see witness.Lease. It does so even if every metadata address answers,
+//     because new hosts may have taken the addresses of nodes that still run behind a partition.
 package rebuild
 
 import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
@@ -42,8 +45,8 @@ const (
 	minSkippedEpochCount = 1024
 )
 
-// ErrUnfencedQuorum means that skipped metadata nodes could renew their lease.
-var ErrUnfencedQuorum = errors.New("the skipped metadata nodes could keep serving with storage nodes that cannot be fenced")
+// ErrUnfencedQuorum means that former metadata nodes could renew their lease.
+var ErrUnfencedQuorum = errors.New("former metadata nodes could keep serving with storage nodes that cannot be fenced")
 
 // FenceOptions are the arguments of FenceSpans.
 type FenceOptions struct {
@@ -69,7 +72,7 @@ type Round struct {
 	Epoch uint64
 	// Stores describes the metadata nodes after the fence, in the order of FenceOptions.MetadataAddresses.
 	Stores []*pb.StoreSurvey
-	// LeaseExpiry is when no gateway accepts the answers of skipped nodes any more. No range may be planned or rebuilt earlier.
+	// LeaseExpiry is when no gateway accepts the answers of former nodes any more. No range may be planned or rebuilt earlier.
 	LeaseExpiry time.Time
 
 	options FenceOptions
@@ -85,7 +88,7 @@ func FenceSpans(ctx context.Context, client *rpc.Client, options FenceOptions) (
 	for _, span := range options.Spans {
 		round.fences = append(round.fences, witness.MakeFence(span, round.Epoch))
 	}
-	request := &pb.FenceRequest{ClusterId: options.ClusterID, Fences: round.fences}
+	request := &pb.FenceRequest{ClusterId: options.ClusterID, Fences: round.fences, CallerVersion: clusterversion.Latest}
 	responses, err := callNodesByAddress(ctx, client, witness.StoreFences, options.StorageAddresses, request, witnessTimeout)
 	for address, response := range responses {
 		if response.HighestEpoch >= round.Epoch {
@@ -96,7 +99,7 @@ func FenceSpans(ctx context.Context, client *rpc.Client, options FenceOptions) (
 	if err := round.checkFenceHolders(responses, err); err != nil {
 		return nil, err
 	}
-	if options.SkipsMetadataNodes {
+	if round.mayMissLeaseHolder(responses) {
 		round.LeaseExpiry = time.Now().Add(witness.GetLeaseExpiryDelay(responses))
 	}
 	request = &pb.FenceRequest{ClusterId: options.ClusterID, Fences: round.fences, CurrentRanges: options.CurrentRanges}
@@ -107,6 +110,13 @@ func FenceSpans(ctx context.Context, client *rpc.Client, options FenceOptions) (
 		return nil, fmt.Errorf("fence the metadata nodes: %w", err)
 	}
 	return round, nil
+}
+
+// mayMissLeaseHolder reports whether a gateway could use former ranges unnoticed. The caller has found the storage nodes of
+// responses without contact to another tier, but it reaches no standalone gateway.
+func (r *Round) mayMissLeaseHolder(responses map[string]*pb.WitnessFenceResponse) bool {
+	return r.options.SkipsMetadataNodes || r.options.IsMinority || len(responses) < len(r.options.StorageAddresses) ||
+		slices.ContainsFunc(slices.Collect(maps.Values(responses)), (*pb.WitnessFenceResponse).GetHasGateways)
 }
 
 func rankAddresses(addresses []string) (ranked []string) {
@@ -145,7 +155,7 @@ func (r *Round) chooseEpoch(ctx context.Context, client *rpc.Client) error {
 
 // checkFenceHolders fails unless a fence on the nodes of responses suffices. cause has the errors of the others.
 func (r *Round) checkFenceHolders(responses map[string]*pb.WitnessFenceResponse, cause error) error {
-	if err := r.checkMajority(len(responses), cause); err != nil || !r.options.SkipsMetadataNodes {
+	if err := r.checkMajority(len(responses), cause); err != nil {
 		return err
 	}
 	if addresses := witness.FindUnfencedQuorum(responses, r.options.DestroyedAddresses); addresses != nil {

@@ -27,6 +27,7 @@ import (
 	"github.com/rangestore/rangestore/internal/rpc/rpctest"
 	"github.com/rangestore/rangestore/internal/statemachine"
 	"github.com/rangestore/rangestore/internal/storage/marks"
+	"github.com/rangestore/rangestore/internal/witness"
 )
 
 const testClusterID, testBucketID = 77, 1
@@ -337,4 +338,25 @@ func TestOnlyRequestedChangesOfTheSystemRangeAreWorthAnExport(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expected, isWorthExporting(keys.MakeSystemKey(), encoded), command)
 	}
+}
+
+// New hosts may answer at the addresses of metadata nodes that still run beside the absent storage nodes.
+func TestRoundThatSkipsNoAddressRespectsTheLease(t *testing.T) {
+	c := startCluster(t, 1)
+	round, err := c.fenceSpans(keys.GetFullSpan())
+	require.NoError(t, err)
+	require.Zero(t, round.LeaseExpiry)
+	require.True(t, round.mayMissLeaseHolder(map[string]*pb.WitnessFenceResponse{"a": {}, "b": {}, "c": {HasGateways: true}}))
+
+	c.stopWitnesses[2]()
+	round, err = c.fenceSpans(keys.GetFullSpan())
+	require.NoError(t, err)
+	require.NotZero(t, round.LeaseExpiry)
+
+	set := &pb.StorageSet{Nodes: []*pb.NamedAddress{{Address: c.options.StorageAddresses[0]}, {Address: c.options.StorageAddresses[2]}}}
+	_, err = witness.GrantLease.Call(t.Context(), c.services[0].Client, set.Nodes[0].Address,
+		&pb.TierLeaseRequest{Sequence: 1, StorageSets: []*pb.StorageSet{set}})
+	require.NoError(t, err)
+	_, err = c.fenceSpans(keys.GetFullSpan())
+	require.ErrorIs(t, err, ErrUnfencedQuorum)
 }

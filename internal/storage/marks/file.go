@@ -31,9 +31,9 @@ type markFile struct {
 	size, initialSize int64
 }
 
-// readFrames returns the intact frames in directory. After an error it returns those that it could read too.
-func readFrames(fileSystem volumefile.FS, directory string) (frames []*pb.WitnessFrame, err error) {
-	file, err := fileSystem.OpenFile(filepath.Join(directory, fileName))
+// readFrames returns the intact frames at path. After an error it returns those that it could read too.
+func readFrames(fileSystem volumefile.FS, path string) (frames []*pb.WitnessFrame, err error) {
+	file, err := fileSystem.OpenFile(path)
 	if err != nil {
 		return nil, err
 	}
@@ -56,17 +56,16 @@ func readFrames(fileSystem volumefile.FS, directory string) (frames []*pb.Witnes
 	return frames, err
 }
 
-// createFile atomically and durably replaces the file in directory by one with frames. Once ctx has ended it changes
+// createFile atomically and durably replaces the file at path by one with frames. Once ctx has ended it changes
 // no name, because another disk may be mounted there by now.
-func createFile(ctx context.Context, fileSystem volumefile.FS, directory string, frames []*pb.WitnessFrame) (*markFile, error) {
-	path := filepath.Join(directory, fileName)
+func createFile(ctx context.Context, fileSystem volumefile.FS, path string, frames []*pb.WitnessFrame) (*markFile, error) {
 	created, err := fileSystem.CreateFile(path + ".new")
 	if err != nil {
 		return nil, err
 	}
 	file := &markFile{File: created}
 	if err = errors.Join(file.appendFrames(frames), file.Sync(), ctx.Err()); err == nil {
-		err = errors.Join(fileSystem.RenameFile(path+".new", path), fileSystem.SyncDirectory(directory))
+		err = errors.Join(fileSystem.RenameFile(path+".new", path), fileSystem.SyncDirectory(filepath.Dir(path)))
 	}
 	if err != nil {
 		return nil, errors.Join(err, file.Close())

@@ -9,7 +9,7 @@
 //  3. Answers come from memory. A slow, full or failed disk does not delay them, except that a boot or a fence is synced
 //     before it is acknowledged.
 //  4. From cluster version 3, no file has an object key in plain text.
-//  5. A witness whose file may exist but cannot be read neither answers nor writes, until it has read the file, or has been
+//  5. A witness whose current files may all be unreadable neither answers nor writes, until it has read one, or has been
 //     part of a serving cluster for abstentionTimeout.
 package marks
 
@@ -59,9 +59,9 @@ type Options struct {
 	GetKey func() *clusterkey.Key
 	// GetClusterVersion returns 0 until the node has joined.
 	GetClusterVersion func() clusterversion.Version
-	// ListStorageNodes, if set, returns the storage nodes of the last contacts, which outlast a restart.
-	ListStorageNodes func() []*pb.NamedAddress
-	Logger           *slog.Logger
+	// GetContacts, if set, returns the last contacts, which outlast a restart, or nil.
+	GetContacts func() *pb.Contacts
+	Logger      *slog.Logger
 }
 
 // Keeper serves the methods of package witness.
@@ -87,9 +87,13 @@ type Keeper struct {
 	loadedEncoding   nameEncoding
 	plainDirectories map[string]bool
 	hasUnopenedFrame bool
+	// placementGeneration is the highest that was read or written.
+	placementGeneration uint64
 
 	// These belong to the goroutine of Run.
 	copies [2]fileCopy
+	// placement is the result of getPlacement that was last written.
+	placement map[placementKey]bool
 	// encoding is that of the last write.
 	encoding nameEncoding
 	// isFailing means that the table may be in no file.
@@ -113,8 +117,10 @@ func (k *Keeper) grantLease(ctx context.Context, request *pb.TierLeaseRequest) (
 	if err := k.waitForLoad(ctx); err != nil {
 		return nil, err
 	}
+	disks := k.options.Disks.ListDisks()
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
+	k.grantor.RecordDisks(disks)
 	return k.grantor.GrantLease(request.CloneVT(), &k.table), nil
 }
 
@@ -166,11 +172,20 @@ func (k *Keeper) storeFences(ctx context.Context, request *pb.FenceRequest) (*pb
 	if k.options.GetKey() == nil {
 		return nil, object.NewError(object.ServiceUnavailable, "the node has no cluster key to seal the fences with")
 	}
+	var contacts *pb.Contacts
+	if k.options.GetContacts != nil {
+		contacts = k.options.GetContacts()
+	}
+	// The caller enforces the rules of a recovery, such as the wait for the lease.
+	version := max(k.options.GetClusterVersion(), contacts.GetClusterVersion())
+	if len(request.Fences) > 0 && version >= clusterversion.Fourth && request.CallerVersion < version {
+		return nil, object.NewError(object.InvalidRequest, "the cluster has version %d; run `rangestore recover` of the nodes' release", version)
+	}
 	k.mutex.Lock()
 	response, isStored := k.table.StoreFences(request)
-	if k.grantor.DescribeLeases(response); k.options.ListStorageNodes != nil {
-		response.StorageSets = append(response.StorageSets, &pb.StorageSet{Nodes: k.options.ListStorageNodes()})
-	}
+	k.grantor.DescribeLeases(response)
+	response.StorageSets = append(response.StorageSets, &pb.StorageSet{Nodes: contacts.GetStorageNodes()})
+	response.HasGateways = contacts.GetHasGateways()
 	if isStored {
 		k.loadedEncoding = namesSealed // A fence proves cluster version 3, which no controller may be left to announce.
 		for _, fence := range request.Fences {
@@ -245,7 +260,7 @@ func (k *Keeper) Run(ctx context.Context) {
 		case request := <-k.syncRequests:
 			k.syncForRequests(request)
 		case <-diskChecks.C:
-			if k.closeFilesOnFailedDisks(); (k.isFailing || k.selectEncoding() != k.encoding) && syncDue == nil {
+			if k.closeFilesOnFailedDisks(); (k.isFailing || k.selectEncoding() != k.encoding || k.hasPlacementChanged()) && syncDue == nil {
 				syncDue = time.After(0)
 			}
 		case <-syncDue:

@@ -6,19 +6,51 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/knownissue"
+	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/volumefile"
+	"github.com/rangestore/rangestore/internal/witness"
 )
 
-func TestKnownIssueWitnessWithTwoFailedDisksAbstainsDespiteCurrentFiles(t *testing.T) {
-	fileSystem, disks := volumefile.NewMemoryFS(), fakeDisks{1, []string{"/first", "/second", "/third", "/fourth"}}
-	options := makeOptions(t, fileSystem, disks)
-	options.Disks = failedFirstDisk{failedFirstDisk{disks}}
-	runInBubble(t, makeOptions(t, fileSystem, fakeDisks{1, []string{"/third", "/fourth"}}), func(t *testing.T, k *Keeper) {
+// The second disk looks as if the first had failed while the node was down, after which the node must answer.
+func TestKnownIssueReturnedDiskPassesForACurrentWitness(t *testing.T) {
+	number := startWithMask(t, registerBootsWithMasks(t, "..", ".x"), "x.")
+	knownissue.RequireSymptom(t, number == 1, "the witness answers without the boot that it has acknowledged")
+}
+
+// A recovery has fenced a and b, and the former tier reaches c and the restored b.
+func TestKnownIssueRestoredFenceHolderRevivesAReplacedTier(t *testing.T) {
+	var image *volumefile.MemoryFS
+	fileSystem := volumefile.NewMemoryFS()
+	runFenceHolder(t, fileSystem, func(t *testing.T, k *Keeper) {
 		require.NoError(t, registerBootNumber(t, k, 1))
+		image = fileSystem.CloneAfterCrash(nil)
+		_, err := k.storeFences(t.Context(), &pb.FenceRequest{ClusterId: 1, CallerVersion: clusterversion.Latest,
+			Fences: []*pb.Mark{witness.MakeFence(keys.GetFullSpan(), witness.GetNextRebuildEpoch(0))}})
+		require.NoError(t, err)
 	})
-	options.GetClusterVersion = func() clusterversion.Version { return 0 }
-	runInBubble(t, options, func(t *testing.T, k *Keeper) {
-		knownissue.RequireSymptom(t, k.waitForLoad(t.Context()) != nil, "the witness abstains until the cluster serves")
+	runFenceHolder(t, image, func(t *testing.T, k *Keeper) {
+		request := &pb.TierLeaseRequest{Sequence: 1, StorageSets: []*pb.StorageSet{makeStorageSet("a", "b", "c")}}
+		grant, err := k.grantLease(t.Context(), request)
+		require.NoError(t, err)
+		lease := new(witness.GrantCombiner).CombineGrants(request, map[string]*pb.TierLease{"b": grant, "c": {}}, nil, 1)
+		knownissue.RequireSymptom(t, lease.GetDurationUs() > 0, "the replaced tier obtains a lease")
+	})
+}
+
+// Node d joins with the grants of b and c. A recovery then reaches a and the restarted b, while c and d are half of the new set.
+func TestKnownIssueRestartedNodeForgetsAChangeOfTheStorageSet(t *testing.T) {
+	fileSystem := volumefile.NewMemoryFS()
+	runFenceHolder(t, fileSystem, func(t *testing.T, k *Keeper) {
+		_, err := k.grantLease(t.Context(), &pb.TierLeaseRequest{Sequence: 1,
+			StorageSets: []*pb.StorageSet{makeStorageSet("a", "b", "c"), makeStorageSet("a", "b", "c", "d")}})
+		require.NoError(t, err)
+	})
+	runFenceHolder(t, fileSystem, func(t *testing.T, k *Keeper) {
+		response, err := k.storeFences(t.Context(), &pb.FenceRequest{})
+		require.NoError(t, err)
+		unfenced := witness.FindUnfencedQuorum(map[string]*pb.WitnessFenceResponse{"a": {}, "b": response}, nil)
+		knownissue.RequireSymptom(t, unfenced == nil, "the recovery overlooks the quorum of c and d")
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -21,15 +22,17 @@ const (
 
 // fileLoad is the state of the files of a starting node, by directory.
 type fileLoad struct {
-	// running has the reads in progress, and outcomes the error of the last one that has ended.
+	// running has the reads in progress, and outcomes the last one that has ended.
 	running  map[string]bool
-	outcomes map[string]error
+	outcomes map[string]readOutcome
 	finished chan readOutcome
 }
 
 type readOutcome struct {
 	directory string
+	// err is that of the witness file.
 	err       error
+	placement *pb.WitnessPlacement
 }
 
 func (k *Keeper) waitForLoad(ctx context.Context) error {
@@ -49,7 +52,7 @@ func (k *Keeper) waitForLoad(ctx context.Context) error {
 
 // loadMarks returns true once the witness answers, and false if ctx ends first.
 func (k *Keeper) loadMarks(ctx context.Context) bool {
-	load := &fileLoad{running: map[string]bool{}, outcomes: map[string]error{}, finished: make(chan readOutcome, len(k.options.Disks.ListDisks()))}
+	load := &fileLoad{running: map[string]bool{}, outcomes: map[string]readOutcome{}, finished: make(chan readOutcome, len(k.options.Disks.ListDisks()))}
 	k.readFiles(ctx, load, loadTimeout)
 	if !k.isLoadComplete(load) && ctx.Err() == nil {
 		k.options.Logger.Error("the witness file is unreadable or on a failed disk; the node abstains as a witness")
@@ -76,28 +79,45 @@ func (k *Keeper) loadMarks(ctx context.Context) bool {
 
 func isReadFailure(err error) bool { return err != nil && !errors.Is(err, fs.ErrNotExist) }
 
-// isLoadComplete is true if every directory has been read. One that has failed or hangs is ignored if another has a file,
-// since a node writes the same table to two disks. Two are not, because the files on the other disks may be outdated.
+// isLoadComplete is true if every directory has been read, or a current file has. A node writes the same table to two disks, so any
+// file is current if one directory is unread. If more are, most disks of the latest placement must name it: had the copies moved,
+// one of those would have a later one. A read error is ignored only with a placement, since earlier releases kept one copy.
 func (k *Keeper) isLoadComplete(load *fileLoad) bool {
-	hasFile, unreadCount := false, 0
-	for _, disk := range k.options.Disks.ListDisks() {
-		err, isRead := load.outcomes[disk.Path]
-		if isReadFailure(err) {
-			return k.options.Disks.GetClusterID() == 0
-		}
-		if hasFile = hasFile || isRead && err == nil; !isRead {
-			unreadCount++
+	var latest *pb.WitnessPlacement
+	for _, outcome := range load.outcomes {
+		if outcome.placement.GetGeneration() > latest.GetGeneration() {
+			latest = outcome.placement
 		}
 	}
-	return unreadCount == 0 || hasFile && unreadCount < len(k.copies) || k.options.Disks.GetClusterID() == 0
+	var hasFile, hasReadFailure bool
+	var unreadCount, latestCount int
+	for _, disk := range k.options.Disks.ListDisks() {
+		outcome, isRead := load.outcomes[disk.Path]
+		if hasReadFailure = hasReadFailure || isReadFailure(outcome.err); !isRead || isReadFailure(outcome.err) {
+			unreadCount++
+		}
+		isLatest := latest != nil && outcome.placement.GetGeneration() == latest.Generation
+		if isLatest {
+			latestCount++
+		}
+		hasFile = hasFile || isRead && outcome.err == nil && (latest == nil || isLatest && outcome.placement.HasCopy)
+	}
+	switch {
+	case unreadCount == 0 || k.options.Disks.GetClusterID() == 0:
+		return true
+	case !hasFile || latest == nil && hasReadFailure:
+		return false
+	default:
+		return unreadCount < len(k.copies) || 2*latestCount > int(latest.GetDiskCount())
+	}
 }
 
 // readFiles reads the working disks that have not been read yet, and waits for them for at most timeout.
 func (k *Keeper) readFiles(ctx context.Context, load *fileLoad, timeout time.Duration) {
 	for _, disk := range k.listWorkingDisks() {
-		if err, isRead := load.outcomes[disk.Path]; !load.running[disk.Path] && (!isRead || isReadFailure(err)) {
+		if outcome, isRead := load.outcomes[disk.Path]; !load.running[disk.Path] && (!isRead || isReadFailure(outcome.err)) {
 			load.running[disk.Path] = true
-			go func() { load.finished <- readOutcome{disk.Path, k.mergeFile(disk.Path)} }()
+			go func() { load.finished <- readOutcome{disk.Path, k.mergeFile(disk.Path), k.readPlacement(disk.Path)} }()
 		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
@@ -106,7 +126,7 @@ func (k *Keeper) readFiles(ctx context.Context, load *fileLoad, timeout time.Dur
 		select {
 		case outcome := <-load.finished:
 			delete(load.running, outcome.directory)
-			load.outcomes[outcome.directory] = outcome.err
+			load.outcomes[outcome.directory] = outcome
 		case <-ctx.Done():
 			return
 		}
@@ -115,7 +135,7 @@ func (k *Keeper) readFiles(ctx context.Context, load *fileLoad, timeout time.Dur
 
 // mergeFile adds the readable frames of the file in directory to the table.
 func (k *Keeper) mergeFile(directory string) error {
-	frames, err := readFrames(k.options.FS, directory)
+	frames, err := readFrames(k.options.FS, filepath.Join(directory, fileName))
 	clusterID := k.options.Disks.GetClusterID()
 	k.mutex.Lock()
 	defer k.mutex.Unlock()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"path/filepath"
 	"slices"
 	"sync"
 
@@ -96,6 +97,9 @@ func (k *Keeper) writeMarks(shouldSync bool) {
 	if k.isFailing = (isDue || hadFile) && !hasFile; hasNewFile {
 		k.removePlainFiles()
 	}
+	if shouldSync {
+		k.writePlacement()
+	}
 }
 
 // rewriteCopy reports whether it has created a file. It does nothing without a disk that the other copy does not use.
@@ -110,7 +114,9 @@ func (k *Keeper) rewriteCopy(c *fileCopy, encodeTable func() []*pb.WitnessFrame)
 	}
 	disk, frames := disks[c.failureCount%len(disks)], encodeTable()
 	c.disk = disk
-	k.runWrite(c, func(ctx context.Context) (*markFile, error) { return createFile(ctx, k.options.FS, disk.Path, frames) })
+	k.runWrite(c, func(ctx context.Context) (*markFile, error) {
+		return createFile(ctx, k.options.FS, filepath.Join(disk.Path, fileName), frames)
+	})
 	return c.file != nil
 }
 

@@ -1,0 +1,46 @@
+package marks
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/clusterkey"
+	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/volumefile"
+	"github.com/rangestore/rangestore/internal/witness"
+)
+
+func makeStorageSet(addresses ...string) *pb.StorageSet {
+	set := &pb.StorageSet{}
+	for _, address := range addresses {
+		set.Nodes = append(set.Nodes, &pb.NamedAddress{Address: address})
+	}
+	return set
+}
+
+// runFenceHolder runs a node whose contacts name the storage nodes a, b and c.
+func runFenceHolder(t *testing.T, fileSystem volumefile.FS, test func(*testing.T, *Keeper)) {
+	secret, err := clusterkey.ParseSecret([]byte("0123456789abcdef"))
+	require.NoError(t, err)
+	key, err := secret.UnwrapKey(secret.CreateUnsaltedKey())
+	require.NoError(t, err)
+	options := makeOptions(t, fileSystem, fakeDisks{1, []string{"/"}})
+	options.GetKey = func() *clusterkey.Key { return key }
+	options.GetContacts = func() *pb.Contacts {
+		return &pb.Contacts{StorageNodes: makeStorageSet("a", "b", "c").Nodes, ClusterVersion: clusterversion.Fourth}
+	}
+	runInBubble(t, options, test)
+}
+
+// The node has restarted without a controller, so only its contacts have the cluster version.
+func TestFenceOfAnEarlierReleaseIsRefused(t *testing.T) {
+	runFenceHolder(t, volumefile.NewMemoryFS(), func(t *testing.T, k *Keeper) {
+		fence := witness.MakeFence(keys.GetFullSpan(), witness.GetNextRebuildEpoch(0))
+		_, err := k.storeFences(t.Context(), &pb.FenceRequest{ClusterId: 1, Fences: []*pb.Mark{fence}})
+		require.ErrorContains(t, err, "the cluster has version 4")
+		require.Empty(t, k.table.ListMarks())
+	})
+}

@@ -1,0 +1,75 @@
+package marks
+
+import (
+	"context"
+	"maps"
+	"path/filepath"
+	"sync"
+
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// placementFileName is on every working disk. Its one frame tells a current witness file from one that the node has abandoned.
+const placementFileName = "witness-placement"
+
+// placementKey changes if the disk needs a new placement file.
+type placementKey struct {
+	diskKey
+	clusterID uint64
+}
+
+// getPlacement returns the disks that accept writes, and for each whether it holds a copy. It returns nil if none does.
+func (k *Keeper) getPlacement() map[placementKey]bool {
+	if k.copies[0].file == nil && k.copies[1].file == nil {
+		return nil
+	}
+	placement, clusterID := map[placementKey]bool{}, k.options.Disks.GetClusterID()
+	for _, disk := range k.listWorkingDisks() {
+		if _, isBusy := k.busyDisks.Load(getDiskKey(disk)); !isBusy {
+			placement[placementKey{getDiskKey(disk), clusterID}] = k.hasFileIn(disk.Path)
+		}
+	}
+	return placement
+}
+
+func (k *Keeper) hasPlacementChanged() bool {
+	placement := k.getPlacement()
+	return placement != nil && !maps.Equal(placement, k.placement)
+}
+
+// writePlacement follows a sync of the copies. A disk that fails keeps an earlier generation, and so does not count at the next start.
+func (k *Keeper) writePlacement() {
+	if !k.hasPlacementChanged() {
+		return
+	}
+	k.placement = k.getPlacement()
+	k.mutex.Lock()
+	k.placementGeneration++
+	generation := k.placementGeneration
+	k.mutex.Unlock()
+	var writes sync.WaitGroup
+	for key, hasCopy := range k.placement {
+		frames := []*pb.WitnessFrame{{ClusterId: key.clusterID,
+			Placement: &pb.WitnessPlacement{Generation: generation, DiskCount: uint32(len(k.placement)), HasCopy: hasCopy}}}
+		writes.Go(func() {
+			c := &fileCopy{disk: &pb.DiskReport{DiskId: key.id, Path: key.path}}
+			k.runWrite(c, func(ctx context.Context) (*markFile, error) {
+				return createFile(ctx, k.options.FS, filepath.Join(key.path, placementFileName), frames)
+			})
+			c.closeFile()
+		})
+	}
+	writes.Wait()
+}
+
+// readPlacement returns nil if directory has no readable placement of this cluster.
+func (k *Keeper) readPlacement(directory string) *pb.WitnessPlacement {
+	frames, _ := readFrames(k.options.FS, filepath.Join(directory, placementFileName)) // The disk then vouches for no file.
+	if len(frames) == 0 || frames[0].ClusterId != k.options.Disks.GetClusterID() {
+		return nil
+	}
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	k.placementGeneration = max(k.placementGeneration, frames[0].Placement.GetGeneration())
+	return frames[0].Placement
+}

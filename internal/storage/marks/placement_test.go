@@ -1,0 +1,97 @@
+package marks
+
+import (
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/volumefile"
+)
+
+// maskedDisks has one disk for each character of its mask, which is "x" for a failed one.
+type maskedDisks struct {
+	fakeDisks
+	mask atomic.Value
+}
+
+func (d *maskedDisks) ListDisks() (reports []*pb.DiskReport) {
+	for index, state := range d.mask.Load().(string) {
+		reports = append(reports, &pb.DiskReport{Path: fmt.Sprint("/disk-", index), DiskId: uint64(index + 1), IsFailed: state == 'x'})
+	}
+	return reports
+}
+
+// startWithMask returns the boot number that a witness knows after a start, or 0 if it abstains.
+func startWithMask(t *testing.T, fileSystem volumefile.FS, mask string) (number uint64) {
+	options, disks := makeOptions(t, fileSystem, fakeDisks{}), &maskedDisks{fakeDisks: fakeDisks{clusterID: 1}}
+	disks.mask.Store(mask)
+	options.Disks = disks
+	runInBubble(t, options, func(t *testing.T, k *Keeper) {
+		if k.waitForLoad(t.Context()) == nil {
+			number = k.table.ListBoots()[0].Number
+		}
+	})
+	return number
+}
+
+// registerBootsWithMasks registers one more boot after each change of the disks of a running node, and returns the disks after a crash.
+func registerBootsWithMasks(t *testing.T, masks ...string) (image *volumefile.MemoryFS) {
+	fileSystem, disks := volumefile.NewMemoryFS(), &maskedDisks{fakeDisks: fakeDisks{clusterID: 1}}
+	options := makeOptions(t, fileSystem, fakeDisks{})
+	disks.mask.Store(strings.Repeat(".", len(masks[0])))
+	options.Disks = disks
+	runInBubble(t, options, func(t *testing.T, k *Keeper) {
+		require.NoError(t, k.waitForLoad(t.Context()))
+		for index, mask := range masks {
+			disks.mask.Store(mask)
+			time.Sleep(2 * diskCheckInterval)
+			require.NoError(t, registerBootNumber(t, k, uint64(index+1)))
+		}
+		image = fileSystem.CloneAfterCrash(nil)
+	})
+	return image
+}
+
+func TestWitnessWithFailedDisksAnswersOnlyFromACurrentFile(t *testing.T) {
+	for _, c := range []struct {
+		history, maskAtStart string
+		isAnswering          bool
+	}{
+		{"xx..", "xx..", true},
+		{".... xx..", "xx..", true},
+		{".... ..xx", "..xx", true},
+		{"... xx.", "xx.", true},
+		{".... x...", "xx..", true},
+		{".....", "...xx", true},
+		{".....", "x..x.", true},
+		{".....", "xx...", false},
+		{".... xx..", "..xx", false},
+		{"..... xx...", "..xx.", false},
+		{"... x.. .x.", ".xx", false},
+	} {
+		masks, expected := strings.Fields(c.history), uint64(0)
+		if c.isAnswering {
+			expected = uint64(len(masks))
+		}
+		require.Equal(t, expected, startWithMask(t, registerBootsWithMasks(t, masks...), c.maskAtStart), "%+v", c)
+	}
+}
+
+func TestReadErrorOnOneWitnessFileLeavesTheOther(t *testing.T) {
+	for unreadablePrefix, expected := range map[string]uint64{"/disk-0": 1, "/disk-1": 1, "/disk-": 0} {
+		image := registerBootsWithMasks(t, "..")
+		image.SetInterceptor(func(operation volumefile.Operation, path string) error {
+			if operation == volumefile.OperationRead && strings.HasPrefix(path, unreadablePrefix) {
+				return syscall.EIO
+			}
+			return nil
+		})
+		require.Equal(t, expected, startWithMask(t, image, ".."), unreadablePrefix)
+	}
+}
