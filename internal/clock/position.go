@@ -30,9 +30,9 @@ func listPeriods(sample *pb.TimeSample) []period {
 	periods := []period{{firstWall: sample.GetPeriodStartWallUs(), lastWall: sample.GetWallUs(), endUptime: math.MaxInt64, lastUptime: sample.GetUptimeUs()}}
 	for _, past := range slices.Backward(sample.GetPastPeriods()) {
 		next := &periods[len(periods)-1]
-		next.startUptime = past.EndUptimeUs
+		next.startUptime = cmp.Or(past.MergedEndUptimeUs, past.EndUptimeUs)
 		p := period{firstWall: past.FirstWallUs, lastWall: past.LastWallUs - PeriodMargin.Microseconds(),
-			endUptime: past.EndUptimeUs, lastUptime: past.EndUptimeUs, minCorrection: next.minCorrection, maxCorrection: next.maxCorrection}
+			endUptime: next.startUptime, lastUptime: next.startUptime, minCorrection: next.minCorrection, maxCorrection: next.maxCorrection}
 		switch step := next.firstWall - p.lastWall; {
 		case past.WasCorrected:
 			// A stop with clocks that are behind ends no period, so a lag can begin anywhere in p.
@@ -43,6 +43,9 @@ func listPeriods(sample *pb.TimeSample) []period {
 			p.minCorrection, p.maxCorrection = min(p.minCorrection+step, -unmeasured), p.maxCorrection+step
 		case p.maxCorrection < 0:
 			p.maxCorrection = min(0, p.maxCorrection+step)
+		}
+		if past.MergedEndUptimeUs != 0 {
+			p.minCorrection, p.maxCorrection = min(0, p.minCorrection)-past.MergedCorrectionUs, max(0, p.maxCorrection)+past.MergedCorrectionUs
 		}
 		periods = append(periods, p)
 	}

@@ -419,6 +419,31 @@ func TestIssuedDatesSurviveMergesOfPeriods(t *testing.T) {
 	}
 }
 
+func TestTrueTimeIsLocatedAfterMergesOfPeriods(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for _, maxError := range []time.Duration{time.Second, time.Minute, 10 * time.Hour} {
+		trueTime := tenYears.Microseconds()
+		sample := &pb.TimeSample{WallUs: trueTime}
+		moments := map[int64]*pb.TimeSample{}
+		for index := range 4 * maxPastPeriodCount {
+			for range 2 {
+				sample, trueTime = extrapolateSample(sample, sample.UptimeUs+time.Hour.Microseconds()), trueTime+time.Hour.Microseconds()
+				moments[trueTime] = sample.CloneVT()
+			}
+			sample, trueTime = extrapolateSample(sample, sample.UptimeUs+time.Hour.Microseconds()), trueTime+time.Hour.Microseconds()
+			// Every second confirmation is wrong.
+			previousWall, clockError := sample.WallUs, maxError.Microseconds()/2+random.Int64N(maxError.Microseconds()/2)
+			confirmSample(sample, trueTime+clockError*int64(1-index%2)*(2*random.Int64N(2)-1), true)
+			recordCorrection(sample, previousWall, clusterversion.Fourth)
+		}
+		for trueTime, moment := range moments {
+			first, last := clock.LocateTime(sample, trueTime)
+			require.True(t, first.EndUptimeUs <= moment.UptimeUs || first.StartUptimeUs <= moment.UptimeUs && first.WallUs <= moment.WallUs, "%v, %v", first, moment)
+			require.True(t, last.StartUptimeUs > moment.UptimeUs || last.EndUptimeUs > moment.UptimeUs && last.WallUs >= moment.WallUs, "%v, %v", last, moment)
+		}
+	}
+}
+
 func TestStepBackAtClusterVersion2UsesNoNewField(t *testing.T) {
 	sample := &pb.TimeSample{WallUs: 1}
 	recordStep(sample, time.Hour.Microseconds(), clusterversion.Base)

@@ -132,7 +132,7 @@ func recordStep(sample *pb.TimeSample, previousWall int64, version clusterversio
 	switch step := clock.ConvertMicroseconds(sample.WallUs - previousWall); {
 	case step > -time.Second && step <= maxUncheckedGap:
 	case version >= clusterversion.Third:
-		endPeriod(sample, previousWall, false)
+		endPeriod(sample, previousWall, false, version)
 	case step < 0:
 		sample.RetractedWallUs = max(sample.RetractedWallUs, previousWall+clock.PeriodMargin.Microseconds())
 	}
@@ -143,34 +143,48 @@ func recordCorrection(sample *pb.TimeSample, previousWall int64, version cluster
 	if version < clusterversion.Fourth {
 		recordStep(sample, previousWall, version)
 	} else if clock.ConvertMicroseconds(sample.WallUs-previousWall).Abs() > minRecordedCorrection {
-		endPeriod(sample, previousWall, true)
+		endPeriod(sample, previousWall, true, version)
 	}
 }
 
-func endPeriod(sample *pb.TimeSample, previousWall int64, wasCorrected bool) {
+func endPeriod(sample *pb.TimeSample, previousWall int64, wasCorrected bool, version clusterversion.Version) {
 	period := &pb.DatePeriod{
 		FirstWallUs: cmp.Or(sample.PeriodStartWallUs, previousWall-sample.UptimeUs), LastWallUs: previousWall + clock.PeriodMargin.Microseconds(),
 		EndUptimeUs: sample.UptimeUs, WasCorrected: wasCorrected,
 	}
-	sample.PeriodStartWallUs, sample.PastPeriods = sample.WallUs, limitPeriods(append(sample.PastPeriods, period))
+	sample.PeriodStartWallUs, sample.PastPeriods = sample.WallUs, limitPeriods(append(sample.PastPeriods, period), version)
 }
 
 // limitPeriods merges two adjacent periods if there are too many. A merge only adds to what clock.WasIssuedBefore
 // reports for dates from a version's LastModified on, and adds least where a step forward separates the periods.
-func limitPeriods(periods []*pb.DatePeriod) []*pb.DatePeriod {
+func limitPeriods(periods []*pb.DatePeriod, version clusterversion.Version) []*pb.DatePeriod {
 	if len(periods) <= maxPastPeriodCount {
 		return periods
 	}
 	for index, older := range periods[:len(periods)-1] {
 		if newer := periods[index+1]; older.LastWallUs < newer.FirstWallUs {
+			recordMerge(older, newer, version)
 			newer.FirstWallUs = older.FirstWallUs
 			return slices.Delete(periods, index, index+1)
 		}
 	}
 	older, newer := periods[0], periods[1]
+	recordMerge(older, newer, version)
 	newer.FirstWallUs, newer.LastWallUs = min(older.FirstWallUs, newer.FirstWallUs), max(older.LastWallUs, newer.LastWallUs)
 	newer.EndUptimeUs = older.EndUptimeUs
 	return periods[1:]
+}
+
+// recordMerge keeps in newer what clock.LocateTime needs of the step from older.
+func recordMerge(older, newer *pb.DatePeriod, version clusterversion.Version) {
+	if version < clusterversion.Fourth {
+		return
+	}
+	newer.MergedEndUptimeUs = cmp.Or(newer.MergedEndUptimeUs, newer.EndUptimeUs)
+	newer.MergedCorrectionUs += older.MergedCorrectionUs + max(0, older.LastWallUs-newer.LastWallUs)
+	if step := newer.FirstWallUs - older.LastWallUs + clock.PeriodMargin.Microseconds(); step < 0 || older.WasCorrected {
+		newer.MergedCorrectionUs += max(step, -step)
+	}
 }
 
 // chooseWall returns the median of the voters' clocks, or expected if readings are no majority.

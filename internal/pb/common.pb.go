@@ -236,9 +236,13 @@ type DatePeriod struct {
 	// The uptime of the step that ended the period.
 	EndUptimeUs int64 `protobuf:"varint,3,opt,name=end_uptime_us,json=endUptimeUs,proto3" json:"end_uptime_us,omitempty"`
 	// `clock confirm` made that step. From cluster version 4.
-	WasCorrected  bool `protobuf:"varint,4,opt,name=was_corrected,json=wasCorrected,proto3" json:"was_corrected,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WasCorrected bool `protobuf:"varint,4,opt,name=was_corrected,json=wasCorrected,proto3" json:"was_corrected,omitempty"`
+	// From cluster version 4, a period that was merged from several has the uptime of the last one's end, and a bound of
+	// the corrections between them. Its end_uptime_us may be that of the first.
+	MergedEndUptimeUs  int64 `protobuf:"varint,5,opt,name=merged_end_uptime_us,json=mergedEndUptimeUs,proto3" json:"merged_end_uptime_us,omitempty"`
+	MergedCorrectionUs int64 `protobuf:"varint,6,opt,name=merged_correction_us,json=mergedCorrectionUs,proto3" json:"merged_correction_us,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *DatePeriod) Reset() {
@@ -297,6 +301,20 @@ func (x *DatePeriod) GetWasCorrected() bool {
 		return x.WasCorrected
 	}
 	return false
+}
+
+func (x *DatePeriod) GetMergedEndUptimeUs() int64 {
+	if x != nil {
+		return x.MergedEndUptimeUs
+	}
+	return 0
+}
+
+func (x *DatePeriod) GetMergedCorrectionUs() int64 {
+	if x != nil {
+		return x.MergedCorrectionUs
+	}
+	return 0
 }
 
 // CommandTime is the time that a command carries. wall_us and uptime_us are a committed sample: a
@@ -738,14 +756,16 @@ const file_common_proto_rawDesc = "" +
 	"\x14period_start_wall_us\x18\x06 \x01(\x03R\x11periodStartWallUs\x129\n" +
 	"\fpast_periods\x18\a \x03(\v2\x16.rangestore.DatePeriodR\vpastPeriods\x12,\n" +
 	"\x12accepted_offset_us\x18\b \x01(\x03R\x10acceptedOffsetUs\x12*\n" +
-	"\x11settled_uptime_us\x182 \x01(\x03R\x0fsettledUptimeUs\"\x9b\x01\n" +
+	"\x11settled_uptime_us\x182 \x01(\x03R\x0fsettledUptimeUs\"\xfe\x01\n" +
 	"\n" +
 	"DatePeriod\x12\"\n" +
 	"\rfirst_wall_us\x18\x01 \x01(\x03R\vfirstWallUs\x12 \n" +
 	"\flast_wall_us\x18\x02 \x01(\x03R\n" +
 	"lastWallUs\x12\"\n" +
 	"\rend_uptime_us\x18\x03 \x01(\x03R\vendUptimeUs\x12#\n" +
-	"\rwas_corrected\x18\x04 \x01(\bR\fwasCorrected\"\xe2\x01\n" +
+	"\rwas_corrected\x18\x04 \x01(\bR\fwasCorrected\x12/\n" +
+	"\x14merged_end_uptime_us\x18\x05 \x01(\x03R\x11mergedEndUptimeUs\x120\n" +
+	"\x14merged_correction_us\x18\x06 \x01(\x03R\x12mergedCorrectionUs\"\xe2\x01\n" +
 	"\vCommandTime\x12\x17\n" +
 	"\awall_us\x18\x01 \x01(\x03R\x06wallUs\x12\x1b\n" +
 	"\tuptime_us\x18\x02 \x01(\x03R\buptimeUs\x12\x1d\n" +

@@ -93,6 +93,8 @@ func (m *DatePeriod) CloneVT() *DatePeriod {
 	r.LastWallUs = m.LastWallUs
 	r.EndUptimeUs = m.EndUptimeUs
 	r.WasCorrected = m.WasCorrected
+	r.MergedEndUptimeUs = m.MergedEndUptimeUs
+	r.MergedCorrectionUs = m.MergedCorrectionUs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -323,6 +325,12 @@ func (this *DatePeriod) EqualVT(that *DatePeriod) bool {
 		return false
 	}
 	if this.WasCorrected != that.WasCorrected {
+		return false
+	}
+	if this.MergedEndUptimeUs != that.MergedEndUptimeUs {
+		return false
+	}
+	if this.MergedCorrectionUs != that.MergedCorrectionUs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -695,6 +703,16 @@ func (m *DatePeriod) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MergedCorrectionUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MergedCorrectionUs))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.MergedEndUptimeUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MergedEndUptimeUs))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.WasCorrected {
 		i--
@@ -1121,6 +1139,12 @@ func (m *DatePeriod) SizeVT() (n int) {
 	}
 	if m.WasCorrected {
 		n += 2
+	}
+	if m.MergedEndUptimeUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MergedEndUptimeUs))
+	}
+	if m.MergedCorrectionUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MergedCorrectionUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1771,6 +1795,44 @@ func (m *DatePeriod) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.WasCorrected = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MergedEndUptimeUs", wireType)
+			}
+			m.MergedEndUptimeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MergedEndUptimeUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MergedCorrectionUs", wireType)
+			}
+			m.MergedCorrectionUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MergedCorrectionUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
