@@ -14,4 +14,6 @@ for 1.2 s while a peer still announces it, the store transfers its leaderships a
 **Tests.** `TestStoreThatCannotReachTheControllerTransfersLeadership`, `TestControllerFailureIsolatesNoStore`.
 
 **Cost.** A store ID and an address in each Raft batch, and heartbeats between the controller and stores that share no range with it, from cluster version 4.
-The announcement travels between stores that share ranges, so it does not reach a group of stores that shares none with the others.
+
+**Disjoint groups.** The announcement did not reach a group of stores that shares no range with the others. A store without an announcement now sends heartbeats to the store that last
+answered its node as the controller. That store's silence alone isolates no one. Test: `TestDisjointGroupOfStoresMonitorsASuggestedController`.

@@ -167,6 +167,12 @@ func (n *Node) joinAsMetadataNode(m *metadataComponents) {
 		ListRanges: store.ListReplicas, OnNewerRanges: store.LearnDescriptors,
 		OnResponse: func(response *pb.HeartbeatResponse, _ time.Duration) {
 			store.LearnFences(response.TierLease.GetFences())
+			system := n.metadata.GetSystemLocation()
+			for _, listed := range system.GetRange().GetReplicas() {
+				if listed.StoreId == system.LeaderStoreId {
+					store.SuggestController(listed)
+				}
+			}
 		},
 		OnConfig: func(config *pb.ClusterConfig) {
 			store.SetClusterVersion(config.ClusterVersion)

@@ -22,8 +22,16 @@ type controllerLink struct {
 	announcement atomic.Pointer[pb.ReplicaDescriptor]
 	// monitoredPeer is the controller's store, which gets heartbeats even if it shares no range with this one.
 	monitoredPeer atomic.Pointer[peer]
+	// suggestion is the argument of SuggestController.
+	suggestion atomic.Pointer[pb.ReplicaDescriptor]
 	// partitionTickCount belongs to updateControllerLink.
 	partitionTickCount int
+}
+
+// SuggestController names the store that has last answered as the controller. Announcements travel only between stores that exchange
+// heartbeats, so a group of stores that shares no range with the others would get none. The argument must not be modified.
+func (s *Store) SuggestController(controller *pb.ReplicaDescriptor) {
+	s.transport.controller.suggestion.Store(controller)
 }
 
 // updateControllerLink runs once per tick.
@@ -31,15 +39,18 @@ func (s *Store) updateControllerLink() (isControllerUnreachable bool) {
 	link := &s.transport.controller
 	controller, isDirect := s.findController()
 	var monitored *peer
-	if controller != nil {
+	isAnnounced := controller != nil
+	if isAnnounced {
 		monitored = s.getPeer(controller)
+	} else if suggestion := link.suggestion.Load(); suggestion != nil && s.clusterVersion.Load() >= clusterversion.Fourth {
+		monitored = s.getPeer(suggestion)
 	}
 	link.monitoredPeer.Store(monitored)
 	if !isDirect {
 		controller = nil
 	}
 	link.announcement.Store(controller)
-	if link.partitionTickCount++; !monitored.isUnresponsive() {
+	if link.partitionTickCount++; !isAnnounced || !monitored.isUnresponsive() {
 		link.partitionTickCount = 0
 	}
 	return link.partitionTickCount >= controllerPartitionTicks

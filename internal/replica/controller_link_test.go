@@ -79,3 +79,26 @@ func TestControllerFailureIsolatesNoStore(t *testing.T) {
 		}
 	})
 }
+
+// With 6 nodes, no store of the object ranges shares a range with a store of the system range.
+func TestDisjointGroupOfStoresMonitorsASuggestedController(t *testing.T) {
+	runWithController(t, 6, func(s *simulation) {
+		for _, node := range s.nodes {
+			node.SuggestController(makeVoters(s.getStores()[0])[0])
+		}
+		partitioned := s.nodes[5]
+		s.runTicks(controllerDetectionTicks, s.listAll()...)
+		require.NotZero(t, partitioned.countLeaderships())
+		s.runTicksWithoutLink(controllerDetectionTicks, 0, partitioned.index)
+		require.Zero(t, partitioned.countLeaderships())
+		s.runTicks(4, s.listAll()...)
+
+		// The suggestion outlives its controller.
+		for range 2 * controllerDetectionTicks {
+			s.runTicks(1, 1, 2, 3, 4, 5)
+			for _, node := range s.nodes[1:] {
+				require.Nil(t, node.GetIsolation())
+			}
+		}
+	})
+}
