@@ -12,4 +12,7 @@ sequences also abort earlier uploads.
 
 **Test.** `TestCheckRecoveryOfUploads`; both recovery scenarios use the stricter rules.
 
-**Not changed.** The other workloads still pause for 10 s before the failure, because their checkers permit no loss. Only the sequences run through it.
+**Concurrent writers.** The registers now run through the failure too, so an unversioned bucket with several writers for each key is covered. A key without a mutation in the reported interval
+must still be linearizable. On the others, a read must return written bytes that no earlier write had replaced (`TestCheckRecoveredRegisters`).
+
+**Not changed.** The other workloads still pause for 10 s before the failure, because their checkers permit no loss. The sequences send their kinds of requests, with one client for each key.

@@ -46,10 +46,11 @@ func TestRecoveryOfSomeRanges(t *testing.T) {
 	})
 }
 
-// disaster is one loss of disks, and the workload that runs through it.
+// disaster is one loss of disks, and the workloads that run through it.
 type disaster struct {
 	*scenario
 	sequences *workload.Sequences
+	registers *workload.Registers
 	// losslessWorkloads pause for checker.MaxArchiveLag before the failure, so their checkers permit no loss.
 	losslessWorkloads []workload.Workload
 	// keyPrefix starts each range bound that is in the bucket of sequences.
@@ -63,13 +64,15 @@ type disaster struct {
 // runDisasters calls injectFailure under load, once or in the long run several times. Ranges split until each failure.
 func (s *scenario) runDisasters(injectFailure func(*disaster)) {
 	config := s.getWorkloadConfig()
-	lossless := []workload.Workload{workload.NewManifest(config, 10), workload.NewRegisters(config), workload.NewListings(config, 2000),
+	lossless := []workload.Workload{workload.NewManifest(config, 10), workload.NewListings(config, 2000),
 		workload.NewLocks(config, true), workload.NewObjects(config, true), workload.NewLongUploads(config),
 		workload.NewUploads(config, workload.UploadOptions{RatePerMinute: 1000, PartSize: partSize})}
-	s.setUpWorkloads(lossless...)
+	registers := workload.NewRegisters(config)
+	s.setUpWorkloads(append(slices.Clip(lossless), registers)...)
 	var disasters []*disaster
 	for index := range selectSize(1, 5) {
-		d := &disaster{scenario: s, sequences: workload.NewSequences(fmt.Sprint("sequences-", index), config), losslessWorkloads: lossless}
+		d := &disaster{scenario: s, sequences: workload.NewSequences(fmt.Sprint("sequences-", index), config), registers: registers,
+			losslessWorkloads: lossless}
 		d.runUnderLoad(injectFailure)
 		disasters = append(disasters, d)
 	}
@@ -82,9 +85,9 @@ func (s *scenario) runDisasters(injectFailure func(*disaster)) {
 func (d *disaster) runUnderLoad(injectFailure func(*disaster)) {
 	require.NoError(d, d.sequences.Setup())
 	d.workloads = append(d.workloads, d.sequences)
-	running := append(slices.Clip(d.losslessWorkloads), d.sequences)
+	running := append(slices.Clip(d.losslessWorkloads), d.sequences, d.registers)
 	d.splitBucket()
-	stopSequences := d.startTasks(d.sequences.Run)
+	stopSequences := d.startTasks(d.sequences.Run, d.registers.Run)
 	d.startSelectedWorkloads(d.losslessWorkloads)
 	d.waitForSelectedWrites(running)
 	time.Sleep(selectSize(2*time.Second, 20*time.Second))
@@ -224,6 +227,13 @@ func (d *disaster) eraseAndRecover(nodes []*cluster.Node) {
 		require.NotZero(d, rebuilt.CompleteUntil, "complete_until of %+v", rebuilt)
 		if *isLongRun {
 			assert.Less(d, recorded.GetWallTime(recovery.FailureStart).Sub(rebuilt.CompleteUntil), checker.MaxArchiveLag, "lag of %+v", rebuilt)
+		}
+		if slices.Contains(rebuilt.Buckets, d.registers.GetBucket()) {
+			start := d.registers.GetClient().GetHistory().GetWallTime(0)
+			d.registers.LossWindows = append(d.registers.LossWindows, checker.LossWindow{
+				CompleteUntil: max(rebuilt.CompleteUntil.Sub(start), d.failedAt.Sub(start)-checker.MaxArchiveLag),
+				FailureEnd:    recorded.GetWallTime(recovery.FailureEnd).Sub(start),
+			})
 		}
 		if slices.Contains(rebuilt.Buckets, d.sequences.GetBucket()) {
 			span := checker.RebuiltSpan{Span: d.convertBounds(rebuilt.Bounds), CompleteUntil: rebuilt.CompleteUntil.Sub(recorded.GetWallTime(0))}

@@ -23,6 +23,8 @@ const (
 // listings on shared keys of an unversioned bucket. Contents repeat.
 type Registers struct {
 	*base
+	// LossWindows has one element for each recovery that has rebuilt the bucket. It must be set before Check.
+	LossWindows    []checker.LossWindow
 	operationCount atomic.Int64
 }
 
@@ -79,6 +81,5 @@ func (r *Registers) Verify() error {
 
 // Check implements Workload.
 func (r *Registers) Check() checker.Violations {
-	operations := r.listOperations()
-	return append(checker.CheckResponses(operations), checker.CheckRegisters(operations)...)
+	return checker.CheckRecoveredRegisters(r.listOperations(), r.LossWindows)
 }
