@@ -20,4 +20,6 @@ which keeps a clone from overlapping them. `TestCloneDoesNotDeadlockWithWrites` 
 - One run of `TestManifest` had a write gap of 2.5 s, against a bound of 2 s. It began 0.4 s after the leader's isolation and lasted as long as that fault, so a missing
   failover is not excluded. The other 19 had 0.55 to 1.47 s.
 - Each run had its own network namespace, so none could show a port collision.
-- `TestUncommittedDeletionKeepsANullVersionThatWasLockedLater` still depends on timing.
+
+`TestUncommittedDeletionKeepsANullVersionThatWasLockedLater` could fail if a pause took over 20 ms, or if the gateway still retried a canceled deletion after the restart.
+It now waits for the pause and kills that gateway. Timing only decides how many deletions reach the survivor's log.

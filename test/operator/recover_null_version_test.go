@@ -2,7 +2,9 @@ package operator
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -13,9 +15,23 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
+	"github.com/rangestore/rangestore/internal/admin"
+	"github.com/rangestore/rangestore/internal/devcluster"
 	"github.com/rangestore/rangestore/internal/devcluster/devtest"
 )
+
+// pauseNode returns once every thread of the node's process has stopped.
+func pauseNode(t *testing.T, node *devcluster.Node) {
+	node.SendSignal(syscall.SIGSTOP)
+	var info unix.Siginfo
+	err := error(unix.EINTR)
+	for errors.Is(err, unix.EINTR) {
+		err = unix.Waitid(unix.P_PID, node.PID, &info, unix.WSTOPPED|unix.WNOWAIT, nil)
+	}
+	require.NoError(t, err)
+}
 
 func TestUncommittedDeletionKeepsANullVersionThatWasLockedLater(t *testing.T) {
 	o := startOutageWithOptions(t, devtest.Options{})
@@ -39,24 +55,30 @@ func TestUncommittedDeletionKeepsANullVersionThatWasLockedLater(t *testing.T) {
 		_, err := c.PutObject(ctx, &s3.PutObjectInput{Bucket: name, Key: key, Body: strings.NewReader("content")})
 		assert.NoError(t, err)
 	})
-	time.Sleep(3 * time.Second)
 	o.waitUntilArchived()
+	waitUntil(t, "the survivor leads a range with a key", func() bool {
+		return slices.ContainsFunc(runJSON[[]admin.Range](t, o.cluster, "range", "list"), func(listed admin.Range) bool {
+			return listed.Leader == metadataNames[0] && strings.HasSuffix(listed.StartKey, `"a"`)
+		})
+	})
 	visitBuckets(func(name *string) {
 		_, err := c.HeadObject(ctx, &s3.HeadObjectInput{Bucket: name, Key: key})
 		assert.NoError(t, err)
 	})
 	for _, name := range metadataNames[1:] {
-		o.cluster.GetNode(name).SendSignal(syscall.SIGSTOP)
+		pauseNode(t, o.cluster.GetNode(name))
 	}
-	time.Sleep(20 * time.Millisecond)
+	// No deletion can commit, and none outlives the gateway. The timeout only decides how many reach the survivor's log.
 	visitBuckets(func(name *string) {
 		limited, cancel := context.WithTimeout(ctx, 300*time.Millisecond)
 		defer cancel()
 		_, err := c.DeleteObject(limited, &s3.DeleteObjectInput{Bucket: name, Key: key})
 		assert.Error(t, err)
 	})
-	killNodes(o.cluster, metadataNames...)
-	startNodes(t, o.cluster, metadataNames[1:]...)
+	gatewayName := storageNames[len(storageNames)-2]
+	killNodes(o.cluster, append(slices.Clone(metadataNames), gatewayName)...)
+	startNodes(t, o.cluster, append(slices.Clone(metadataNames[1:]), gatewayName)...)
+	waitUntil(t, "the gateway is ready", func() bool { return passesProbe(o.cluster.GetNode(gatewayName), "ready") })
 	visitBuckets(func(name *string) {
 		_, err := c.HeadObject(ctx, &s3.HeadObjectInput{Bucket: name, Key: key})
 		assert.NoError(t, err)
