@@ -64,7 +64,7 @@ func checkRecoveredRead(read *history.Operation, operations []*history.Operation
 		}
 	}
 	isAbsent := !read.Response.IsSuccess()
-	if !(isAbsent && replacedUntil < 0) && !slices.ContainsFunc(operations, func(write *history.Operation) bool {
+	if (!isAbsent || replacedUntil >= 0) && !slices.ContainsFunc(operations, func(write *history.Operation) bool {
 		isSource := isAbsent && write.Request.Kind == history.DeleteObject ||
 			!isAbsent && write.Request.Kind == history.PutObject && write.Request.Content == read.Response.Content
 		isRefused := write.Response.IsDefinitive() && !write.Response.IsSuccess() && len(write.OtherAttempts) == 0
