@@ -804,8 +804,10 @@ type ListShardsResponse struct {
 	BootId uint64 `protobuf:"fixed64,4,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
 	// The member has lost records since its last repair, and does not know their chunk IDs.
 	HasLostRecords bool `protobuf:"varint,5,opt,name=has_lost_records,json=hasLostRecords,proto3" json:"has_lost_records,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// MemberInfo.has_unread_records after this listing.
+	HasUnreadRecords bool `protobuf:"varint,6,opt,name=has_unread_records,json=hasUnreadRecords,proto3" json:"has_unread_records,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ListShardsResponse) Reset() {
@@ -869,6 +871,13 @@ func (x *ListShardsResponse) GetBootId() uint64 {
 func (x *ListShardsResponse) GetHasLostRecords() bool {
 	if x != nil {
 		return x.HasLostRecords
+	}
+	return false
+}
+
+func (x *ListShardsResponse) GetHasUnreadRecords() bool {
+	if x != nil {
+		return x.HasUnreadRecords
 	}
 	return false
 }
@@ -1478,13 +1487,14 @@ const file_storage_proto_rawDesc = "" +
 	"\x06header\x18\x01 \x01(\v2\x17.rangestore.ShardHeaderR\x06header\x12\x1d\n" +
 	"\n" +
 	"is_damaged\x18\x02 \x01(\bR\tisDamaged\x12$\n" +
-	"\x0ehas_read_error\x18\x03 \x01(\bR\fhasReadError\"\xcb\x01\n" +
+	"\x0ehas_read_error\x18\x03 \x01(\bR\fhasReadError\"\xf9\x01\n" +
 	"\x12ListShardsResponse\x12-\n" +
 	"\x06shards\x18\x01 \x03(\v2\x15.rangestore.ShardInfoR\x06shards\x12\x19\n" +
 	"\bhas_more\x18\x02 \x01(\bR\ahasMore\x12(\n" +
 	"\x10has_full_history\x18\x03 \x01(\bR\x0ehasFullHistory\x12\x17\n" +
 	"\aboot_id\x18\x04 \x01(\x06R\x06bootId\x12(\n" +
-	"\x10has_lost_records\x18\x05 \x01(\bR\x0ehasLostRecords\"\xda\x02\n" +
+	"\x10has_lost_records\x18\x05 \x01(\bR\x0ehasLostRecords\x12,\n" +
+	"\x12has_unread_records\x18\x06 \x01(\bR\x10hasUnreadRecords\"\xda\x02\n" +
 	"\n" +
 	"MemberInfo\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x04R\bvolumeId\x12\x12\n" +

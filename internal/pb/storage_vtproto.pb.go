@@ -273,6 +273,7 @@ func (m *ListShardsResponse) CloneVT() *ListShardsResponse {
 	r.HasFullHistory = m.HasFullHistory
 	r.BootId = m.BootId
 	r.HasLostRecords = m.HasLostRecords
+	r.HasUnreadRecords = m.HasUnreadRecords
 	if rhs := m.Shards; rhs != nil {
 		tmpContainer := make([]*ShardInfo, len(rhs))
 		for k, v := range rhs {
@@ -831,6 +832,9 @@ func (this *ListShardsResponse) EqualVT(that *ListShardsResponse) bool {
 		return false
 	}
 	if this.HasLostRecords != that.HasLostRecords {
+		return false
+	}
+	if this.HasUnreadRecords != that.HasUnreadRecords {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1842,6 +1846,16 @@ func (m *ListShardsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasUnreadRecords {
+		i--
+		if m.HasUnreadRecords {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.HasLostRecords {
 		i--
 		if m.HasLostRecords {
@@ -2678,6 +2692,9 @@ func (m *ListShardsResponse) SizeVT() (n int) {
 		n += 9
 	}
 	if m.HasLostRecords {
+		n += 2
+	}
+	if m.HasUnreadRecords {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -4649,6 +4666,26 @@ func (m *ListShardsResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasLostRecords = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasUnreadRecords", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasUnreadRecords = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

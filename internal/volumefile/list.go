@@ -80,7 +80,7 @@ func (m *Member) ListShards(after *ChunkID, limit int) (*pb.ListShardsResponse, 
 	m.markDamaged(damaged)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	response.HasFullHistory, response.HasLostRecords = m.hasFullHistory, m.hasLostRecords
+	response.HasFullHistory, response.HasLostRecords, response.HasUnreadRecords = m.hasFullHistory, m.hasLostRecords, m.hasUnreadRecords()
 	return response, nil
 }
 

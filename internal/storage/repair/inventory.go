@@ -89,11 +89,15 @@ func (w *Worker) collectMemberStatuses(ctx context.Context, record *pb.Volume, o
 	return result
 }
 
+func mayHaveLostRecords(info *pb.MemberInfo) bool {
+	return info.GetLossCount() > 0 && info.GetIsDamaged()
+}
+
 // getWholeSlots returns the present members that know of no lost record. Their shards may be damaged.
 func (s *memberStatusSet) getWholeSlots() slotset.Set {
 	whole := s.present
 	for slot, info := range s.infos {
-		if info.GetLossCount() > 0 && info.GetIsDamaged() {
+		if mayHaveLostRecords(info) {
 			whole &^= 1 << slot
 		}
 	}
@@ -116,6 +120,8 @@ type cursor struct {
 	address string
 	request *pb.ListShardsRequest
 	page    *pb.ListShardsResponse
+	// info is the status on which the task relies, or nil for a member that supplies no evidence.
+	info *pb.MemberInfo
 	// completeBootID is a boot in which the member was compared and found complete, or 0.
 	completeBootID uint64
 	// isComplete is true while every page has come from that boot, or from the process that created the
@@ -128,7 +134,8 @@ func newCursor(address string, member *pb.MemberID, info *pb.MemberInfo) *cursor
 		address:    address,
 		request:    &pb.ListShardsRequest{Member: member, Limit: minPageSize},
 		page:       &pb.ListShardsResponse{HasMore: true},
-		isComplete: !info.IsDamaged,
+		info:       info,
+		isComplete: info != nil && !info.IsDamaged,
 	}
 }
 
@@ -151,6 +158,10 @@ func (c *cursor) fetchPage(ctx context.Context, client *rpc.Client) error {
 	page, err := rpc.ListShards.Call(ctx, client, c.address, c.request)
 	if err != nil {
 		return object.NewError(object.ServiceUnavailable, "list volume %d on %s: %v", c.request.Member.VolumeId, c.address, err)
+	}
+	// The listing itself can find the loss. A repeated task begins with a status that has it.
+	if c.info != nil && (page.HasLostRecords && !mayHaveLostRecords(c.info) || page.HasUnreadRecords && !c.info.HasUnreadRecords) {
+		return object.NewError(object.ServiceUnavailable, "the member of volume %d on %s lost records during its listing", c.request.Member.VolumeId, c.address)
 	}
 	c.page = page
 	c.isComplete = c.isComplete && (page.HasFullHistory || page.BootId == c.completeBootID && !page.HasLostRecords)

@@ -61,9 +61,8 @@ func (p *rebuildPass) rebuildUnion(ctx context.Context) error {
 		p.cursors, p.targetIndex = append(p.cursors, nil), len(p.cursors)
 	}
 	if p.cursors[p.targetIndex] == nil {
-		p.cursors[p.targetIndex] = newCursor(p.address, p.target, &pb.MemberInfo{})
 		// A reused target may be the empty member of a volume that never opened.
-		p.cursors[p.targetIndex].isComplete = false
+		p.cursors[p.targetIndex] = newCursor(p.address, p.target, nil)
 	}
 	if err := p.rebuildMissingChunks(ctx); err != nil {
 		return err
