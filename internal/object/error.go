@@ -66,6 +66,8 @@ const (
 	// MemberSealed is a client write to a member that is sealed, full or from another boot.
 	MemberSealed Code = "MemberSealed"
 	ShardDamaged Code = "ShardDamaged"
+	// ShardUnreadable replaces ShardDamaged after a failed read, for a request that asks for the difference.
+	ShardUnreadable Code = "ShardUnreadable"
 )
 
 // VersionRaisedMessage is the message of the SlowDown with which a range refuses a deletion whose token is from below cluster version 4.

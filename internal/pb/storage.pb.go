@@ -532,6 +532,8 @@ type ReadShardRequest struct {
 	// If set, a member in another slot answers NoSuchMember. A disk can leave a coded volume and return
 	// in another slot, and a stale record would then take its shard for the former one.
 	Slot *uint32 `protobuf:"varint,6,opt,name=slot,proto3,oneof" json:"slot,omitempty"`
+	// A read error, which may pass, is answered with ShardUnreadable instead of ShardDamaged.
+	ReportsReadErrors bool `protobuf:"varint,7,opt,name=reports_read_errors,json=reportsReadErrors,proto3" json:"reports_read_errors,omitempty"`
 	// The caller will read the following bytes in small steps, so the member loads them with the same seek.
 	IsSequential  bool `protobuf:"varint,100,opt,name=is_sequential,json=isSequential,proto3" json:"is_sequential,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -608,6 +610,13 @@ func (x *ReadShardRequest) GetSlot() uint32 {
 		return *x.Slot
 	}
 	return 0
+}
+
+func (x *ReadShardRequest) GetReportsReadErrors() bool {
+	if x != nil {
+		return x.ReportsReadErrors
+	}
+	return false
 }
 
 func (x *ReadShardRequest) GetIsSequential() bool {
@@ -1466,14 +1475,15 @@ const file_storage_proto_rawDesc = "" +
 	"\x06member\x18\x01 \x01(\v2\x14.rangestore.MemberIDR\x06member\x12/\n" +
 	"\x06header\x18\x02 \x01(\v2\x17.rangestore.ShardHeaderR\x06header\x12\x1b\n" +
 	"\tis_repair\x18\x03 \x01(\bR\bisRepair\x12#\n" +
-	"\ris_background\x18< \x01(\bR\fisBackground\"\xff\x01\n" +
+	"\ris_background\x18< \x01(\bR\fisBackground\"\xaf\x02\n" +
 	"\x10ReadShardRequest\x12,\n" +
 	"\x06member\x18\x01 \x01(\v2\x14.rangestore.MemberIDR\x06member\x12)\n" +
 	"\x05chunk\x18\x02 \x01(\v2\x13.rangestore.ChunkIDR\x05chunk\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\rR\x06offset\x12\x16\n" +
 	"\x06length\x18\x04 \x01(\rR\x06length\x12\x1b\n" +
 	"\tis_repair\x18\x05 \x01(\bR\bisRepair\x12\x17\n" +
-	"\x04slot\x18\x06 \x01(\rH\x00R\x04slot\x88\x01\x01\x12#\n" +
+	"\x04slot\x18\x06 \x01(\rH\x00R\x04slot\x88\x01\x01\x12.\n" +
+	"\x13reports_read_errors\x18\a \x01(\bR\x11reportsReadErrors\x12#\n" +
 	"\ris_sequential\x18d \x01(\bR\fisSequentialB\a\n" +
 	"\x05_slot\"p\n" +
 	"\x13DeleteShardsRequest\x12,\n" +

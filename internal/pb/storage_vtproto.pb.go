@@ -186,6 +186,7 @@ func (m *ReadShardRequest) CloneVT() *ReadShardRequest {
 	r.Offset = m.Offset
 	r.Length = m.Length
 	r.IsRepair = m.IsRepair
+	r.ReportsReadErrors = m.ReportsReadErrors
 	r.IsSequential = m.IsSequential
 	if rhs := m.Slot; rhs != nil {
 		tmpVal := *rhs
@@ -698,6 +699,9 @@ func (this *ReadShardRequest) EqualVT(that *ReadShardRequest) bool {
 		return false
 	}
 	if p, q := this.Slot, that.Slot; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.ReportsReadErrors != that.ReportsReadErrors {
 		return false
 	}
 	if this.IsSequential != that.IsSequential {
@@ -1591,6 +1595,16 @@ func (m *ReadShardRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x6
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.ReportsReadErrors {
+		i--
+		if m.ReportsReadErrors {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.Slot != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Slot))
@@ -2601,6 +2615,9 @@ func (m *ReadShardRequest) SizeVT() (n int) {
 	}
 	if m.Slot != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.Slot))
+	}
+	if m.ReportsReadErrors {
+		n += 2
 	}
 	if m.IsSequential {
 		n += 3
@@ -4101,6 +4118,26 @@ func (m *ReadShardRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Slot = &v
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReportsReadErrors", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReportsReadErrors = bool(v != 0)
 		case 100:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsSequential", wireType)

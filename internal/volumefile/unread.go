@@ -87,6 +87,9 @@ func (m *Member) RereadRecords(ctx context.Context, throttle Throttle) error {
 		m.commitMutex.Lock()
 		err := m.reloadFile(true)
 		m.commitMutex.Unlock()
+		if err == nil { // A load reads no index page, and the loss returns with the first that is still unreadable.
+			_, err = m.matchEveryShard(func(ChunkID) bool { return true })
+		}
 		if err != nil {
 			return err
 		}

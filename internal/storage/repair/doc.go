@@ -55,7 +55,7 @@
 // file may hold the last copy, even if it is damaged now. A member that has shards and no record at all is kept, and so is one
 // that cannot be listed, for example because the node has too many open files or the file has a newer format. If the target
 // disk of a repair still has a member of another slot, that member is dropped once the members that answer have or can rebuild
-// its intact shards.
+// its shards, apart from those with a wrong checksum.
 //
 // Once a volume range has been recovered, such a member is first offered to its record. It takes its slot if that has no member
 // that answers. A lost record is rebuilt: the ratio of chunk size to shard size gives the number of data shards.

@@ -277,7 +277,7 @@ func (r *memberRepair) dropOtherSlot(ctx context.Context, info *pb.MemberInfo) (
 			return err
 		}
 	}
-	if info.HasUnreadRecords && (r.record.HasSkippedChunks || !r.hasSources() || !r.mayDiscardUnreadRecords(ctx)) {
+	if info.HasUnreadRecords && (r.record.HasSkippedChunks || !r.members.hasUndamagedSources() || !r.mayDiscardUnreadRecords(ctx)) {
 		return object.NewError(object.InternalError, "%s", describeUnreadRecords(r.address, r.target))
 	}
 	r.record, err = r.fenceAndDrop(ctx, r.record, r.target)

@@ -8,6 +8,7 @@ import (
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
+	"github.com/rangestore/rangestore/internal/slotset"
 )
 
 var errShardNotCopied = errors.New("only the stale member has the shard of its slot")
@@ -20,7 +21,7 @@ type restorePass struct {
 	// staleSlot is the slot that the stale member had. Its cursor is at staleIndex.
 	staleSlot, staleIndex int
 	// isRepairTarget means that a repair waits for the disk. The member is then kept only for a shard
-	// that is intact and could not be copied, and not for one that is damaged.
+	// that is intact or has a read error, and not for one with a wrong checksum.
 	isRepairTarget bool
 	restoredCount  int
 	// keepErr is the first reason to keep the stale member.
@@ -73,7 +74,7 @@ func (p *restorePass) restoreAll(ctx context.Context, cursors []*cursor) error {
 		case chunk.hasHeader():
 			missing = append(missing, chunk)
 		case chunk.isUnacknowledged:
-		case p.members.record.HasSkippedChunks && !p.isRepairTarget, chunk.hasReadError && isUnchecked(p.members.record, p.stale.DiskId):
+		case p.members.record.HasSkippedChunks && !p.isRepairTarget, chunk.hasReadError:
 			p.keepMember(chunk, "may be referenced", errors.New("its header is unreadable"))
 		}
 		if len(missing) == checkBatchSize {
@@ -104,7 +105,7 @@ func (p *restorePass) restoreBatch(ctx context.Context, chunks []*listedChunk) e
 		}
 		switch err := p.restoreChunk(ctx, chunk); {
 		case err == nil, isQuarantined && errors.Is(err, errShardNotCopied):
-		case errors.Is(err, errShardNotCopied):
+		case errors.Is(err, errShardNotCopied), errors.Is(err, object.ShardUnreadable):
 			p.keepMember(chunk, "is referenced or may be committed", err)
 		case !errors.Is(err, object.ShardDamaged):
 			return err
@@ -123,31 +124,43 @@ func (p *restorePass) keepMember(chunk *listedChunk, state string, cause error) 
 }
 
 // restoreChunk writes the stale member's shard to the members that need that shard, and then reconstructs
-// those of the others. The error is ShardDamaged if the chunk has too few shards for that.
+// those of the others. If the chunk has too few shards for that, the error is errShardNotCopied or ShardUnreadable while the
+// stale shard may add one, and ShardDamaged otherwise.
 func (p *restorePass) restoreChunk(ctx context.Context, chunk *listedChunk) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	record, holders := p.members.record, chunk.intact&p.members.present
 	dataCount := int(record.Code.GetDataCount())
 	// A shard that is marked as damaged is read too: the failure may have been transient.
-	read := &pb.ReadShardRequest{Member: p.stale, Chunk: getChunkID(chunk.header.Chunk), IsRepair: true}
-	_, shard, err := rpc.ReadShard.CallWithPayload(ctx, p.options.Client, p.address, read, buffer.Slice{})
-	if err != nil && !errors.Is(err, object.ShardDamaged) {
-		return err
+	read := &pb.ReadShardRequest{Member: p.stale, Chunk: getChunkID(chunk.header.Chunk), IsRepair: true, ReportsReadErrors: true}
+	_, shard, readErr := rpc.ReadShard.CallWithPayload(ctx, p.options.Client, p.address, read, buffer.Slice{})
+	if readErr != nil && !errors.Is(readErr, object.ShardDamaged) && !errors.Is(readErr, object.ShardUnreadable) {
+		return readErr
 	}
 	defer shard.Release()
 	for slot := range record.Members {
-		if err == nil && (p.members.present &^ holders).HasSlot(slot) && (dataCount == 1 || slot == p.staleSlot) {
+		if readErr == nil && (p.members.present &^ holders).HasSlot(slot) && (dataCount == 1 || slot == p.staleSlot) {
 			if err := p.writeShard(ctx, chunk, slot, shard); err != nil {
 				return err
 			}
 			holders |= 1 << slot
 		}
 	}
-	if holders.GetCount() < dataCount {
-		if err == nil && !holders.HasSlot(p.staleSlot) {
-			return errShardNotCopied
-		}
+	err := p.reconstructMissingShards(ctx, chunk, holders)
+	switch {
+	case !errors.Is(err, object.ShardDamaged):
+	case errors.Is(readErr, object.ShardUnreadable):
+		return readErr
+	case readErr == nil && !holders.HasSlot(p.staleSlot):
+		return errShardNotCopied
+	}
+	return err
+}
+
+// reconstructMissingShards writes the shard of each present member that is not in holders.
+func (p *restorePass) reconstructMissingShards(ctx context.Context, chunk *listedChunk, holders slotset.Set) error {
+	record := p.members.record
+	if dataCount := int(record.Code.GetDataCount()); holders.GetCount() < dataCount {
 		return object.NewError(object.ShardDamaged, "it has %d of %d required shards", holders.GetCount(), dataCount)
 	}
 	for slot := range record.Members {
