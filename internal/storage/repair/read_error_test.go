@@ -21,7 +21,9 @@ func startWithFooterOnFirstNode(t *testing.T) (*cluster, []*testChunk) {
 	c := newCluster(t, 3)
 	c.openVolume(1, 2)
 	chunks := c.storeChunks(3, 16*smallSize)
-	slices.SortFunc(chunks, func(left, right *testChunk) int { return bytes.Compare(left.reference.WriteId, right.reference.WriteId) })
+	slices.SortFunc(chunks, func(left, right *testChunk) int {
+		return bytes.Compare(left.reference.WriteId, right.reference.WriteId)
+	})
 	_, err := rpc.SealMember.Call(t.Context(), c.client, c.nodes[0].address, c.getMemberID(0))
 	require.NoError(t, err)
 	// ConfirmRepair returns after the footer is written.
