@@ -831,8 +831,10 @@ type BootResponse struct {
 	Fences []*Mark `protobuf:"bytes,3,rep,name=fences,proto3" json:"fences,omitempty"`
 	// The latest boots of the store that have registered with the witness's current process. It has forgotten no later boot.
 	ObservedBootIds []uint64 `protobuf:"fixed64,4,rep,packed,name=observed_boot_ids,json=observedBootIds,proto3" json:"observed_boot_ids,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The witnesses of entry that the witness's last contacts omit, because they were decommissioned. Earlier releases send none.
+	DepartedAddresses []string `protobuf:"bytes,10,rep,name=departed_addresses,json=departedAddresses,proto3" json:"departed_addresses,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *BootResponse) Reset() {
@@ -889,6 +891,13 @@ func (x *BootResponse) GetFences() []*Mark {
 func (x *BootResponse) GetObservedBootIds() []uint64 {
 	if x != nil {
 		return x.ObservedBootIds
+	}
+	return nil
+}
+
+func (x *BootResponse) GetDepartedAddresses() []string {
+	if x != nil {
+		return x.DepartedAddresses
 	}
 	return nil
 }
@@ -1360,12 +1369,14 @@ const file_witness_proto_rawDesc = "" +
 	"\x05entry\x18\x01 \x01(\v2\x15.rangestore.BootEntryR\x05entry\x12 \n" +
 	"\fis_read_only\x18\x02 \x01(\bR\n" +
 	"isReadOnly\x12'\n" +
-	"\x05spans\x18\x03 \x03(\v2\x11.rangestore.ClaimR\x05spans\"\xb9\x01\n" +
+	"\x05spans\x18\x03 \x03(\v2\x11.rangestore.ClaimR\x05spans\"\xe8\x01\n" +
 	"\fBootResponse\x12+\n" +
 	"\x05entry\x18\x01 \x01(\v2\x15.rangestore.BootEntryR\x05entry\x12&\n" +
 	"\x05marks\x18\x02 \x03(\v2\x10.rangestore.MarkR\x05marks\x12(\n" +
 	"\x06fences\x18\x03 \x03(\v2\x10.rangestore.MarkR\x06fences\x12*\n" +
-	"\x11observed_boot_ids\x18\x04 \x03(\x06R\x0fobservedBootIds\"\xe1\x01\n" +
+	"\x11observed_boot_ids\x18\x04 \x03(\x06R\x0fobservedBootIds\x12-\n" +
+	"\x12departed_addresses\x18\n" +
+	" \x03(\tR\x11departedAddresses\"\xe1\x01\n" +
 	"\fWitnessFrame\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12&\n" +

@@ -303,6 +303,11 @@ func (m *BootResponse) CloneVT() *BootResponse {
 		copy(tmpContainer, rhs)
 		r.ObservedBootIds = tmpContainer
 	}
+	if rhs := m.DepartedAddresses; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.DepartedAddresses = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -889,6 +894,15 @@ func (this *BootResponse) EqualVT(that *BootResponse) bool {
 	}
 	for i, vx := range this.ObservedBootIds {
 		vy := that.ObservedBootIds[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.DepartedAddresses) != len(that.DepartedAddresses) {
+		return false
+	}
+	for i, vx := range this.DepartedAddresses {
+		vy := that.DepartedAddresses[i]
 		if vx != vy {
 			return false
 		}
@@ -1797,6 +1811,15 @@ func (m *BootResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.DepartedAddresses) > 0 {
+		for iNdEx := len(m.DepartedAddresses) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.DepartedAddresses[iNdEx])
+			copy(dAtA[i:], m.DepartedAddresses[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DepartedAddresses[iNdEx])))
+			i--
+			dAtA[i] = 0x52
+		}
+	}
 	if len(m.ObservedBootIds) > 0 {
 		for iNdEx := len(m.ObservedBootIds) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -2505,6 +2528,12 @@ func (m *BootResponse) SizeVT() (n int) {
 	}
 	if len(m.ObservedBootIds) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.ObservedBootIds)*8)) + len(m.ObservedBootIds)*8
+	}
+	if len(m.DepartedAddresses) > 0 {
+		for _, s := range m.DepartedAddresses {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4536,6 +4565,38 @@ func (m *BootResponse) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ObservedBootIds", wireType)
 			}
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DepartedAddresses", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DepartedAddresses = append(m.DepartedAddresses, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -10,6 +10,7 @@ import (
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/replica/evidence"
+	"github.com/rangestore/rangestore/internal/witness"
 )
 
 // simulatedHost is the memory of a host, by store ID.
@@ -64,6 +65,7 @@ func (n *simulatedNode) runBootRounds() (hasWorked bool) {
 	if s.isNumberingEnabled && hasController && !slices.Equal(n.listedWitnesses, s.listedWitnesses) {
 		n.listedWitnesses = s.listedWitnesses
 		n.boot.SetWitnesses(n.listedWitnesses)
+		s.publishStorageNodes()
 	}
 	verdict := n.boot.getVerdict()
 	round, err := n.boot.PlanRound()
@@ -88,6 +90,19 @@ func (n *simulatedNode) runBootRounds() (hasWorked bool) {
 	return len(answers) > 0 && !s.areAnswersLost || verdict != n.boot.getVerdict()
 }
 
+// publishStorageNodes gives the witnesses that run the contacts of a controller.
+func (s *simulation) publishStorageNodes() {
+	var nodes []*pb.NamedAddress
+	for _, address := range s.listedWitnesses {
+		nodes = append(nodes, &pb.NamedAddress{Address: address})
+	}
+	for _, w := range s.witnesses {
+		if !w.isDown {
+			w.storageNodes = nodes
+		}
+	}
+}
+
 func (n *simulatedNode) isRecovered() bool {
 	return !slices.ContainsFunc(n.registry.listRoutes(), func(entry route) bool { return entry.replica.isRecovering() })
 }
@@ -95,6 +110,7 @@ func (n *simulatedNode) isRecovered() bool {
 func (n *simulatedNode) askWitness(w *simulatedWitness, request *pb.BootRequest) *pb.BootResponse {
 	response, _ := w.RegisterBoot(request.CloneVT())
 	response = response.CloneVT()
+	response.DepartedAddresses = witness.ListDepartedAddresses(response.Entry, w.storageNodes)
 	switch previous := n.boot.tracker.Previous; n.simulation.defect {
 	case defectNoBootNumbers:
 		if request.IsReadOnly && previous != nil {

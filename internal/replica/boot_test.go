@@ -565,6 +565,24 @@ func TestBootKeepsItsWitnessesUntilTheirMajorityPointsToTheNewOnes(t *testing.T)
 }
 
 // A false confirmation at cluster version 2 has let nodes 0 and 2 replace entries that node 1 has committed.
+// All witnesses of node 0 are decommissioned while it is stopped, and miss its next boot. Then they start again beside its image.
+func TestDecommissionedWitnessesProveNoImage(t *testing.T) {
+	requireScriptPasses(t, 3, 3, withNumbering(func(s *simulation, key keys.RangeKey) {
+		image := s.nodes[0].stopCleanly()
+		s.listedWitnesses = slices.Sorted(maps.Keys(s.witnesses))[listedWitnessCount:]
+		s.runTicks(1, 1, 2)
+		s.setWitnessesDown(0, 1, 2, 3, 4)
+		s.isControllerUp = true
+		s.nodes[0].restartFrom(image)
+		s.commitOnTwoNodes(t, key)
+
+		s.reconnectWitnesses()
+		s.nodes[0].host, s.inFlight, s.isControllerUp = simulatedHost{}, nil, false
+		s.nodes[0].restartFrom(image)
+		require.False(t, s.tryWriteAmong(key, 0, 2))
+	}))
+}
+
 func TestFollowerDoesNotAcknowledgeEntriesThatContradictItsOwn(t *testing.T) {
 	requireScriptPasses(t, 3, 3, func(s *simulation, key keys.RangeKey) {
 		s.areMarksLost, s.isRolledBack = true, true

@@ -38,10 +38,12 @@ type witnessTier struct {
 type simulatedWitness struct {
 	witness.Table
 	isDown bool
+	// storageNodes is the list in its last contacts.
+	storageNodes []*pb.NamedAddress
 }
 
 func (w *simulatedWitness) cloneWitness() *simulatedWitness {
-	clone := &simulatedWitness{}
+	clone := &simulatedWitness{storageNodes: w.storageNodes}
 	for _, mark := range w.ListMarks() {
 		clone.MergeMark(mark)
 	}

@@ -43,6 +43,16 @@ func (t *Table) RegisterBoot(request *pb.BootRequest) (response *pb.BootResponse
 	return response, hasChanged
 }
 
+// ListDepartedAddresses returns the witnesses of entry that are not among storageNodes, or none if those are unknown.
+func ListDepartedAddresses(entry *pb.BootEntry, storageNodes []*pb.NamedAddress) []string {
+	if len(storageNodes) == 0 {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(entry.GetWitnessAddresses()), func(address string) bool {
+		return slices.ContainsFunc(storageNodes, func(node *pb.NamedAddress) bool { return node.Address == address })
+	})
+}
+
 func (t *Table) observeBoot(entry *pb.BootEntry) {
 	if t.observedBootIDs == nil {
 		t.observedBootIDs = map[uint64][]uint64{}

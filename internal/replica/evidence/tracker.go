@@ -11,6 +11,7 @@
 //  3. Evidence needs no objection, and two confirmations in every half of its witnesses, so that one may be restored. With a mark,
 //     one in every half suffices from a witness that has not restarted since the confirmed boot. So do two in every majority,
 //     once a boot on that host has been registered: no boot on another host then votes with only half.
+//     A boot does not wait for decommissioned witnesses, so there is no proof once they, with a restored one, could give it.
 //  4. A record names other witnesses only after a majority of the former ones points to them.
 //  5. A disk that is behind its mark or its witnesses is stale until all its replicas have recovered, across restarts.
 //     It is stale again while one recovers that arrives later in that boot, since the image may have lacked it.
@@ -119,7 +120,9 @@ type Tracker struct {
 	answered, confirmed, acknowledged map[string]bool
 	// uninterrupted are the confirming witnesses whose process has run since the boot that they confirm, and so was not restored.
 	uninterrupted map[string]bool
-	floors        map[uint64]*pb.Mark
+	// departed are the witnesses that any answer before the registration has reported as decommissioned.
+	departed map[string]bool
+	floors   map[uint64]*pb.Mark
 }
 
 // NewTracker compares the disk with the mark.
@@ -127,7 +130,7 @@ func NewTracker(start Start) *Tracker {
 	previous, mark := start.Previous, start.Mark
 	t := &Tracker{Start: start, isClosed: previous.GetIsClosed(), highestNumber: max(previous.GetNumber(), mark.Number),
 		answered: map[string]bool{}, confirmed: map[string]bool{}, acknowledged: map[string]bool{}, uninterrupted: map[string]bool{},
-		floors: map[uint64]*pb.Mark{}}
+		departed: map[string]bool{}, floors: map[uint64]*pb.Mark{}}
 	// The mark of an earlier boot proves nothing. That of the same boot may predate its last change of witnesses.
 	if mark.BootID != 0 && (mark.BootID == previous.GetBootId() || mark.Number >= previous.GetNumber()) {
 		t.hasMark = mark.BootID == previous.GetBootId() && start.Sequence >= mark.Sequence
@@ -182,7 +185,9 @@ func (t *Tracker) hasExclusiveMark() bool {
 
 func (t *Tracker) isProven() bool {
 	addresses := t.Previous.GetWitnessAddresses()
-	return t.hasLocalEvidence() && (countMembers(addresses, t.confirmed) >= getProofCount(addresses, t.hasExclusiveMark()) ||
+	proofCount, departedCount := getProofCount(addresses, t.hasExclusiveMark()), countMembers(addresses, t.departed)
+	mayHaveMissedBoot := departedCount > 0 && departedCount+1 >= proofCount
+	return t.hasLocalEvidence() && (countMembers(addresses, t.confirmed) >= proofCount && !mayHaveMissedBoot ||
 		t.hasMark && (t.override.IsConfirmed || countMembers(addresses, t.uninterrupted) >= getMajority(addresses)))
 }
 
@@ -340,6 +345,9 @@ func (t *Tracker) RecordAnswers(round *Round, answers map[string]*pb.BootRespons
 		if t.isConfirmation(answers[address].Entry) {
 			t.confirmed[address] = true
 			t.uninterrupted[address] = t.uninterrupted[address] || slices.ContainsFunc(answers[address].ObservedBootIds, t.isDiskBoot)
+		}
+		for _, departed := range answers[address].DepartedAddresses {
+			t.departed[departed] = t.departed[departed] || !t.isRegistered
 		}
 		for _, mark := range answers[address].Marks {
 			if known := t.floors[mark.RangeId]; known == nil || witness.CompareMarks(mark, known) > 0 {

@@ -155,6 +155,9 @@ func (k *Keeper) registerBoot(ctx context.Context, request *pb.BootRequest) (*pb
 		k.unwrittenBoots[response.Entry.StoreId] = response.Entry
 	}
 	k.mutex.Unlock()
+	if k.options.GetContacts != nil {
+		response.DepartedAddresses = witness.ListDepartedAddresses(response.Entry, k.options.GetContacts().GetStorageNodes())
+	}
 	// A node that has not joined has no earlier entry on its disks, so it cannot confirm an old boot if it loses this one.
 	if request.IsReadOnly || k.options.Disks.GetClusterID() == 0 {
 		return response, nil
