@@ -14,11 +14,11 @@ which keeps a clone from overlapping them. `TestCloneDoesNotDeadlockWithWrites` 
 | `TestClusterResumesWithoutOneNodeOfEachTierAfterACrash` | 501 of 501 |
 | `TestManifest`, `TestUploads`, `TestErasureCoding`, without `-long` | 20 of 20 each |
 
+One run of `TestManifest` had [a write gap of 2.5 s](write-gap-in-the-fault-proxy.md).
+
 **Open.**
 
 - Only `-long` asserts the write gap and the upload rate, and it was not run.
-- One run of `TestManifest` had a write gap of 2.5 s, against a bound of 2 s. It began 0.4 s after the leader's isolation and lasted as long as that fault, so a missing
-  failover is not excluded. The other 19 had 0.55 to 1.47 s.
 - Each run had its own network namespace, so none could show a port collision.
 
 `TestUncommittedDeletionKeepsANullVersionThatWasLockedLater` could fail if a pause took over 20 ms, or if the gateway still retried a canceled deletion after the restart.
