@@ -53,6 +53,8 @@ type Options struct {
 	// AnnounceContacts sends contacts to a node that sends no heartbeats. It may block, and may be nil.
 	AnnounceContacts func(ctx context.Context, target *pb.NodeReport, contacts *pb.Contacts)
 	Keyring          *keyring.Keyring
+	// AuditRollback is called for each key of a rollback. added is nil if it is unknown whether the key got a version.
+	AuditRollback func(request *pb.RollbackRequest, objectKey []byte, added *pb.Version)
 }
 
 // volumePlanner is *volumeplanner.Planner.
@@ -88,6 +90,7 @@ type Controller struct {
 
 	grantLease             func(context.Context, string, *pb.TierLeaseRequest) (*pb.TierLease, error)
 	listDestroyedAddresses func() []string
+	auditRollback          func(*pb.RollbackRequest, []byte, *pb.Version)
 
 	leadershipChanged chan struct{}
 	current           atomic.Pointer[term]
@@ -98,7 +101,7 @@ func New(options Options) *Controller {
 	return &Controller{
 		store: options.Store, clock: options.Clock, logger: options.Logger, announceContacts: options.AnnounceContacts,
 		querySystem: options.Metadata.QuerySystem, waitUntilArchived: options.WaitUntilArchived, archiveRange: options.Metadata.WaitUntilArchived,
-		keyring: options.Keyring, meter: options.Meter, grantLease: options.GrantLease, listDestroyedAddresses: options.ListDestroyedAddresses,
+		keyring: options.Keyring, auditRollback: options.AuditRollback, meter: options.Meter, grantLease: options.GrantLease, listDestroyedAddresses: options.ListDestroyedAddresses,
 		proposeObject: options.Metadata.Propose, queryObject: options.Metadata.Query, checkWitness: options.CheckWitness,
 		changeRange: func(ctx context.Context, address string, request *pb.ChangeRangeRequest) error {
 			_, err := rpc.ChangeRange.Call(ctx, options.Client, address, request)

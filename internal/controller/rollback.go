@@ -28,5 +28,13 @@ func (t *term) rollBackKeys(ctx context.Context, request *pb.RollbackRequest, ve
 		Operation: &pb.Command_RollBackKeys{RollBackKeys: request.Keys},
 	}
 	outcome, err := t.proposeObject(worklabel.WithRollback(ctx), keys.MakeObjectKey(request.BucketId, actions[0].ObjectKey), command)
+	// An action without an effect may have had one in an earlier attempt of the proposal, whose response was lost.
+	added := map[string]*pb.Version{}
+	for _, effect := range outcome.GetRollbackEffects() {
+		added[string(effect.ObjectKey)] = effect.Version
+	}
+	for _, action := range actions {
+		t.auditRollback(request, action.ObjectKey, added[string(action.ObjectKey)])
+	}
 	return outcome.GetRollback(), err
 }

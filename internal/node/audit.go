@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/rangestore/rangestore/internal/auditlog"
 	"github.com/rangestore/rangestore/internal/gateway"
@@ -88,5 +89,20 @@ func (n *Node) makeLifecycleAuditor() func(*pb.LifecycleEffect, bool) {
 			details = append(details, "replaced_version_id", "null")
 		}
 		logger.Info("Lifecycle", details...)
+	}
+}
+
+// makeRollbackAuditor returns controller.Options.AuditRollback.
+func (n *Node) makeRollbackAuditor() func(*pb.RollbackRequest, []byte, *pb.Version) {
+	logger := n.getAuditLogger()
+	return func(request *pb.RollbackRequest, objectKey []byte, added *pb.Version) {
+		details, effectName := []any{"bucket", request.BucketName, "to", time.UnixMicro(request.TimeUs).UTC(), "key", string(objectKey)}, "unknown"
+		if added != nil {
+			details = append(details, "version_id", string(gateway.AppendVersionID(nil, added.Id.Sequence, added.Id.IsNull)))
+			if details, effectName = append(details, s3api.DescribeStoredLock(added)...), "version_restored"; added.IsDeleteMarker {
+				effectName = s3api.DescribeDeletion(true)
+			}
+		}
+		logger.Info("Rollback", append(details, "effect", effectName)...)
 	}
 }

@@ -96,7 +96,8 @@ func (n *Node) startMetadata(options MetadataOptions) error {
 	m.witnessed = continuity.New(continuity.Options{Store: store, Changes: m.historyChanges, Server: n.server, Client: n.client,
 		Controller: n.metadata, Cluster: n.member, GetArchivedProgress: m.archiver.GetArchivedProgress, Logger: logger})
 	control := controller.New(controller.Options{Store: store, Metadata: n.metadata, Client: n.client, Clock: n.options.Clock, Logger: logger,
-		Meter: n.meter, AnnounceContacts: n.announceContacts, Keyring: n.keyring, CheckWitness: m.witnessed.CheckWitness,
+		Meter: n.meter, AnnounceContacts: n.announceContacts, Keyring: n.keyring, AuditRollback: n.makeRollbackAuditor(),
+		CheckWitness:      m.witnessed.CheckWitness,
 		WaitUntilArchived: m.archiver.WaitUntilArchived, GrantLease: n.requestTierLease, ListDestroyedAddresses: store.GetBoot().ListDestroyedAddresses})
 	m.control.Store(control)
 	control.NotifyLeadershipChange()

@@ -14,28 +14,34 @@ func (t *transaction) rollBackKeys(request *pb.RollBackKeys) *pb.Outcome {
 		return makeRejection(err)
 	}
 	bucketID, _, _ := t.key.ParseObjectKey()
-	outcome := &pb.RollbackOutcome{}
+	outcome := &pb.Outcome{Rollback: &pb.RollbackOutcome{}}
 	for _, action := range request.GetActions() {
 		switch key := keys.MakeObjectKey(bucketID, action.ObjectKey); {
-		case !t.span.Contains(key) || !t.rollBackKey(bucket, key, action):
+		case !t.span.Contains(key) || !t.rollBackKey(bucket, key, action, outcome):
 		case action.SourceSequence == 0:
-			outcome.DeletedCount++
+			outcome.Rollback.DeletedCount++
 		default:
-			outcome.RestoredCount++
+			outcome.Rollback.RestoredCount++
 		}
 	}
-	return &pb.Outcome{Rollback: outcome}
+	return outcome
 }
 
-// rollBackKey reports whether the key is in the state that action asks for afterward.
-func (t *transaction) rollBackKey(bucket *pb.BucketConfig, key keys.RangeKey, action *pb.RollbackAction) bool {
+// rollBackKey reports whether the key is in the state that action asks for afterward. It adds its effect to outcome.
+func (t *transaction) rollBackKey(bucket *pb.BucketConfig, key keys.RangeKey, action *pb.RollbackAction, outcome *pb.Outcome) bool {
 	h := t.getHead(key)
+	addVersion := func(v *version) (isAdded bool) {
+		if isAdded = t.addVersion(bucket, &h, v, false) == nil; isAdded {
+			outcome.RollbackEffects = append(outcome.RollbackEffects, &pb.RollbackEffect{ObjectKey: action.ObjectKey, Version: v.describeOutcome()})
+		}
+		return isAdded
+	}
 	isUnchanged := h.current.sequence == action.CurrentSequence && !t.hasTraceAfter(key, action.PlanSequence)
 	if action.SourceSequence == 0 {
 		if !h.hasObject() || !isUnchanged {
 			return !h.hasObject()
 		}
-		return t.addVersion(bucket, &h, &version{summary: summary{isDeleteMarker: true}}, false) == nil
+		return addVersion(&version{summary: summary{isDeleteMarker: true}})
 	}
 	v := t.getVersion(key, action.SourceSequence)
 	if v == nil || v.isDeleteMarker {
@@ -51,7 +57,7 @@ func (t *transaction) rollBackKey(bucket *pb.BucketConfig, key keys.RangeKey, ac
 		CustomerKeyVerifier: v.details.Attributes.GetCustomerKeyVerifier(),
 	}}
 	applyDefaultRetention(bucket, v.details, t.now)
-	if t.addVersion(bucket, &h, v, false) != nil {
+	if !addVersion(v) {
 		return false
 	}
 	t.retainContent(key, v.contentID)

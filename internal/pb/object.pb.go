@@ -2710,6 +2710,8 @@ type Outcome struct {
 	// commit_part with a token: the part, without its write ID and volumes.
 	Part     *Part            `protobuf:"bytes,11,opt,name=part,proto3" json:"part,omitempty"`
 	Rollback *RollbackOutcome `protobuf:"bytes,71,opt,name=rollback,proto3" json:"rollback,omitempty"`
+	// roll_back_keys: the versions and delete markers that this execution has added, in the order of the actions.
+	RollbackEffects []*RollbackEffect `protobuf:"bytes,72,rep,name=rollback_effects,json=rollbackEffects,proto3" json:"rollback_effects,omitempty"`
 	// apply_lifecycle: what was executed.
 	LifecycleEffects []*LifecycleEffect `protobuf:"bytes,12,rep,name=lifecycle_effects,json=lifecycleEffects,proto3" json:"lifecycle_effects,omitempty"`
 	// raise_sequence: the last sequence that the range has used.
@@ -2804,6 +2806,13 @@ func (x *Outcome) GetRollback() *RollbackOutcome {
 	return nil
 }
 
+func (x *Outcome) GetRollbackEffects() []*RollbackEffect {
+	if x != nil {
+		return x.RollbackEffects
+	}
+	return nil
+}
+
 func (x *Outcome) GetLifecycleEffects() []*LifecycleEffect {
 	if x != nil {
 		return x.LifecycleEffects
@@ -2816,6 +2825,60 @@ func (x *Outcome) GetSequence() uint64 {
 		return x.Sequence
 	}
 	return 0
+}
+
+// RollbackEffect is the subject of one audit record.
+type RollbackEffect struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ObjectKey []byte                 `protobuf:"bytes,1,opt,name=object_key,json=objectKey,proto3" json:"object_key,omitempty"`
+	// As Outcome.version.
+	Version       *Version `protobuf:"bytes,2,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RollbackEffect) Reset() {
+	*x = RollbackEffect{}
+	mi := &file_object_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RollbackEffect) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RollbackEffect) ProtoMessage() {}
+
+func (x *RollbackEffect) ProtoReflect() protoreflect.Message {
+	mi := &file_object_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RollbackEffect.ProtoReflect.Descriptor instead.
+func (*RollbackEffect) Descriptor() ([]byte, []int) {
+	return file_object_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *RollbackEffect) GetObjectKey() []byte {
+	if x != nil {
+		return x.ObjectKey
+	}
+	return nil
+}
+
+func (x *RollbackEffect) GetVersion() *Version {
+	if x != nil {
+		return x.Version
+	}
+	return nil
 }
 
 // LifecycleEffect has either version or upload_id.
@@ -2833,7 +2896,7 @@ type LifecycleEffect struct {
 
 func (x *LifecycleEffect) Reset() {
 	*x = LifecycleEffect{}
-	mi := &file_object_proto_msgTypes[29]
+	mi := &file_object_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2845,7 +2908,7 @@ func (x *LifecycleEffect) String() string {
 func (*LifecycleEffect) ProtoMessage() {}
 
 func (x *LifecycleEffect) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[29]
+	mi := &file_object_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2858,7 +2921,7 @@ func (x *LifecycleEffect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LifecycleEffect.ProtoReflect.Descriptor instead.
 func (*LifecycleEffect) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{29}
+	return file_object_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *LifecycleEffect) GetRuleId() string {
@@ -2909,7 +2972,7 @@ type TokenRecord struct {
 
 func (x *TokenRecord) Reset() {
 	*x = TokenRecord{}
-	mi := &file_object_proto_msgTypes[30]
+	mi := &file_object_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2921,7 +2984,7 @@ func (x *TokenRecord) String() string {
 func (*TokenRecord) ProtoMessage() {}
 
 func (x *TokenRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[30]
+	mi := &file_object_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2934,7 +2997,7 @@ func (x *TokenRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenRecord.ProtoReflect.Descriptor instead.
 func (*TokenRecord) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{30}
+	return file_object_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *TokenRecord) GetObjectKey() []byte {
@@ -2968,7 +3031,7 @@ type TokenRecords struct {
 
 func (x *TokenRecords) Reset() {
 	*x = TokenRecords{}
-	mi := &file_object_proto_msgTypes[31]
+	mi := &file_object_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2980,7 +3043,7 @@ func (x *TokenRecords) String() string {
 func (*TokenRecords) ProtoMessage() {}
 
 func (x *TokenRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[31]
+	mi := &file_object_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2993,7 +3056,7 @@ func (x *TokenRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenRecords.ProtoReflect.Descriptor instead.
 func (*TokenRecords) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{31}
+	return file_object_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *TokenRecords) GetRecords() []*TokenRecord {
@@ -3014,7 +3077,7 @@ type ScanTokens struct {
 
 func (x *ScanTokens) Reset() {
 	*x = ScanTokens{}
-	mi := &file_object_proto_msgTypes[32]
+	mi := &file_object_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3026,7 +3089,7 @@ func (x *ScanTokens) String() string {
 func (*ScanTokens) ProtoMessage() {}
 
 func (x *ScanTokens) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[32]
+	mi := &file_object_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3039,7 +3102,7 @@ func (x *ScanTokens) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanTokens.ProtoReflect.Descriptor instead.
 func (*ScanTokens) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{32}
+	return file_object_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ScanTokens) GetStartSuffix() []byte {
@@ -3061,7 +3124,7 @@ type TokenPage struct {
 
 func (x *TokenPage) Reset() {
 	*x = TokenPage{}
-	mi := &file_object_proto_msgTypes[33]
+	mi := &file_object_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3073,7 +3136,7 @@ func (x *TokenPage) String() string {
 func (*TokenPage) ProtoMessage() {}
 
 func (x *TokenPage) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[33]
+	mi := &file_object_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3086,7 +3149,7 @@ func (x *TokenPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenPage.ProtoReflect.Descriptor instead.
 func (*TokenPage) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{33}
+	return file_object_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *TokenPage) GetRecords() []*TokenRecord {
@@ -3131,7 +3194,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_object_proto_msgTypes[34]
+	mi := &file_object_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3143,7 +3206,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[34]
+	mi := &file_object_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3156,7 +3219,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{34}
+	return file_object_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Query) GetOperation() isQuery_Operation {
@@ -3335,7 +3398,7 @@ type CopyClaim struct {
 
 func (x *CopyClaim) Reset() {
 	*x = CopyClaim{}
-	mi := &file_object_proto_msgTypes[35]
+	mi := &file_object_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3347,7 +3410,7 @@ func (x *CopyClaim) String() string {
 func (*CopyClaim) ProtoMessage() {}
 
 func (x *CopyClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[35]
+	mi := &file_object_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3360,7 +3423,7 @@ func (x *CopyClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyClaim.ProtoReflect.Descriptor instead.
 func (*CopyClaim) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{35}
+	return file_object_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *CopyClaim) GetRequestId() []byte {
@@ -3396,7 +3459,7 @@ type CopyClaimResult struct {
 
 func (x *CopyClaimResult) Reset() {
 	*x = CopyClaimResult{}
-	mi := &file_object_proto_msgTypes[36]
+	mi := &file_object_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3408,7 +3471,7 @@ func (x *CopyClaimResult) String() string {
 func (*CopyClaimResult) ProtoMessage() {}
 
 func (x *CopyClaimResult) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[36]
+	mi := &file_object_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3421,7 +3484,7 @@ func (x *CopyClaimResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyClaimResult.ProtoReflect.Descriptor instead.
 func (*CopyClaimResult) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{36}
+	return file_object_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *CopyClaimResult) GetError() *Error {
@@ -3456,7 +3519,7 @@ type ByteRange struct {
 
 func (x *ByteRange) Reset() {
 	*x = ByteRange{}
-	mi := &file_object_proto_msgTypes[37]
+	mi := &file_object_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3468,7 +3531,7 @@ func (x *ByteRange) String() string {
 func (*ByteRange) ProtoMessage() {}
 
 func (x *ByteRange) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[37]
+	mi := &file_object_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3481,7 +3544,7 @@ func (x *ByteRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ByteRange.ProtoReflect.Descriptor instead.
 func (*ByteRange) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{37}
+	return file_object_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ByteRange) GetFirst() int64 {
@@ -3514,7 +3577,7 @@ type GetObject struct {
 
 func (x *GetObject) Reset() {
 	*x = GetObject{}
-	mi := &file_object_proto_msgTypes[38]
+	mi := &file_object_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3526,7 +3589,7 @@ func (x *GetObject) String() string {
 func (*GetObject) ProtoMessage() {}
 
 func (x *GetObject) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[38]
+	mi := &file_object_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3539,7 +3602,7 @@ func (x *GetObject) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetObject.ProtoReflect.Descriptor instead.
 func (*GetObject) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{38}
+	return file_object_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetObject) GetVersion() *VersionID {
@@ -3585,7 +3648,7 @@ type GetParts struct {
 
 func (x *GetParts) Reset() {
 	*x = GetParts{}
-	mi := &file_object_proto_msgTypes[39]
+	mi := &file_object_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3597,7 +3660,7 @@ func (x *GetParts) String() string {
 func (*GetParts) ProtoMessage() {}
 
 func (x *GetParts) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[39]
+	mi := &file_object_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3610,7 +3673,7 @@ func (x *GetParts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetParts.ProtoReflect.Descriptor instead.
 func (*GetParts) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{39}
+	return file_object_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *GetParts) GetContentId() []byte {
@@ -3663,7 +3726,7 @@ type Upload struct {
 
 func (x *Upload) Reset() {
 	*x = Upload{}
-	mi := &file_object_proto_msgTypes[40]
+	mi := &file_object_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3675,7 +3738,7 @@ func (x *Upload) String() string {
 func (*Upload) ProtoMessage() {}
 
 func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[40]
+	mi := &file_object_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3688,7 +3751,7 @@ func (x *Upload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload.ProtoReflect.Descriptor instead.
 func (*Upload) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{40}
+	return file_object_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Upload) GetUploadId() []byte {
@@ -3749,7 +3812,7 @@ type List struct {
 
 func (x *List) Reset() {
 	*x = List{}
-	mi := &file_object_proto_msgTypes[41]
+	mi := &file_object_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3761,7 +3824,7 @@ func (x *List) String() string {
 func (*List) ProtoMessage() {}
 
 func (x *List) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[41]
+	mi := &file_object_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3774,7 +3837,7 @@ func (x *List) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use List.ProtoReflect.Descriptor instead.
 func (*List) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{41}
+	return file_object_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *List) GetKind() ListKind {
@@ -3842,7 +3905,7 @@ type ListEntry struct {
 
 func (x *ListEntry) Reset() {
 	*x = ListEntry{}
-	mi := &file_object_proto_msgTypes[42]
+	mi := &file_object_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3854,7 +3917,7 @@ func (x *ListEntry) String() string {
 func (*ListEntry) ProtoMessage() {}
 
 func (x *ListEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[42]
+	mi := &file_object_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3867,7 +3930,7 @@ func (x *ListEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEntry.ProtoReflect.Descriptor instead.
 func (*ListEntry) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{42}
+	return file_object_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ListEntry) GetKey() []byte {
@@ -3973,7 +4036,7 @@ type ListResult struct {
 
 func (x *ListResult) Reset() {
 	*x = ListResult{}
-	mi := &file_object_proto_msgTypes[43]
+	mi := &file_object_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3985,7 +4048,7 @@ func (x *ListResult) String() string {
 func (*ListResult) ProtoMessage() {}
 
 func (x *ListResult) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[43]
+	mi := &file_object_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3998,7 +4061,7 @@ func (x *ListResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResult.ProtoReflect.Descriptor instead.
 func (*ListResult) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{43}
+	return file_object_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ListResult) GetEntries() []*ListEntry {
@@ -4029,7 +4092,7 @@ type ChunkOwner struct {
 
 func (x *ChunkOwner) Reset() {
 	*x = ChunkOwner{}
-	mi := &file_object_proto_msgTypes[44]
+	mi := &file_object_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4041,7 +4104,7 @@ func (x *ChunkOwner) String() string {
 func (*ChunkOwner) ProtoMessage() {}
 
 func (x *ChunkOwner) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[44]
+	mi := &file_object_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4054,7 +4117,7 @@ func (x *ChunkOwner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkOwner.ProtoReflect.Descriptor instead.
 func (*ChunkOwner) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{44}
+	return file_object_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ChunkOwner) GetRangeKey() []byte {
@@ -4096,7 +4159,7 @@ type ChunkReference struct {
 
 func (x *ChunkReference) Reset() {
 	*x = ChunkReference{}
-	mi := &file_object_proto_msgTypes[45]
+	mi := &file_object_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4108,7 +4171,7 @@ func (x *ChunkReference) String() string {
 func (*ChunkReference) ProtoMessage() {}
 
 func (x *ChunkReference) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[45]
+	mi := &file_object_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4121,7 +4184,7 @@ func (x *ChunkReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkReference.ProtoReflect.Descriptor instead.
 func (*ChunkReference) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{45}
+	return file_object_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ChunkReference) GetOwner() *ChunkOwner {
@@ -4159,7 +4222,7 @@ type CheckChunks struct {
 
 func (x *CheckChunks) Reset() {
 	*x = CheckChunks{}
-	mi := &file_object_proto_msgTypes[46]
+	mi := &file_object_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4171,7 +4234,7 @@ func (x *CheckChunks) String() string {
 func (*CheckChunks) ProtoMessage() {}
 
 func (x *CheckChunks) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[46]
+	mi := &file_object_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4184,7 +4247,7 @@ func (x *CheckChunks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckChunks.ProtoReflect.Descriptor instead.
 func (*CheckChunks) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{46}
+	return file_object_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *CheckChunks) GetVolumeId() uint64 {
@@ -4218,7 +4281,7 @@ type CheckGarbage struct {
 
 func (x *CheckGarbage) Reset() {
 	*x = CheckGarbage{}
-	mi := &file_object_proto_msgTypes[47]
+	mi := &file_object_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4230,7 +4293,7 @@ func (x *CheckGarbage) String() string {
 func (*CheckGarbage) ProtoMessage() {}
 
 func (x *CheckGarbage) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[47]
+	mi := &file_object_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4243,7 +4306,7 @@ func (x *CheckGarbage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckGarbage.ProtoReflect.Descriptor instead.
 func (*CheckGarbage) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{47}
+	return file_object_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *CheckGarbage) GetRecords() []*GarbageID {
@@ -4286,7 +4349,7 @@ type QueryResult struct {
 
 func (x *QueryResult) Reset() {
 	*x = QueryResult{}
-	mi := &file_object_proto_msgTypes[48]
+	mi := &file_object_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4298,7 +4361,7 @@ func (x *QueryResult) String() string {
 func (*QueryResult) ProtoMessage() {}
 
 func (x *QueryResult) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[48]
+	mi := &file_object_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4311,7 +4374,7 @@ func (x *QueryResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryResult.ProtoReflect.Descriptor instead.
 func (*QueryResult) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{48}
+	return file_object_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *QueryResult) GetError() *Error {
@@ -4654,7 +4717,7 @@ const file_object_proto_rawDesc = "" +
 	"\x0eApplyLifecycle\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\fR\x06cursor\x12\x15\n" +
 	"\x06day_us\x18\x02 \x01(\x03R\x05dayUs\x122\n" +
-	"\x15planned_action_hashes\x18\x03 \x03(\x06R\x13plannedActionHashes\"\xcb\x03\n" +
+	"\x15planned_action_hashes\x18\x03 \x03(\x06R\x13plannedActionHashes\"\x92\x04\n" +
 	"\aOutcome\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.rangestore.ErrorR\x05error\x12-\n" +
 	"\aversion\x18\x02 \x01(\v2\x13.rangestore.VersionR\aversion\x126\n" +
@@ -4666,9 +4729,14 @@ const file_object_proto_rawDesc = "" +
 	"\x11source_version_id\x18\n" +
 	" \x01(\tR\x0fsourceVersionId\x12$\n" +
 	"\x04part\x18\v \x01(\v2\x10.rangestore.PartR\x04part\x127\n" +
-	"\brollback\x18G \x01(\v2\x1b.rangestore.RollbackOutcomeR\brollback\x12H\n" +
+	"\brollback\x18G \x01(\v2\x1b.rangestore.RollbackOutcomeR\brollback\x12E\n" +
+	"\x10rollback_effects\x18H \x03(\v2\x1a.rangestore.RollbackEffectR\x0frollbackEffects\x12H\n" +
 	"\x11lifecycle_effects\x18\f \x03(\v2\x1b.rangestore.LifecycleEffectR\x10lifecycleEffects\x12\x1a\n" +
-	"\bsequence\x18\r \x01(\x04R\bsequence\"\xb4\x01\n" +
+	"\bsequence\x18\r \x01(\x04R\bsequence\"^\n" +
+	"\x0eRollbackEffect\x12\x1d\n" +
+	"\n" +
+	"object_key\x18\x01 \x01(\fR\tobjectKey\x12-\n" +
+	"\aversion\x18\x02 \x01(\v2\x13.rangestore.VersionR\aversion\"\xb4\x01\n" +
 	"\x0fLifecycleEffect\x12\x17\n" +
 	"\arule_id\x18\x01 \x01(\tR\x06ruleId\x12\x1b\n" +
 	"\trange_key\x18\x02 \x01(\fR\brangeKey\x12-\n" +
@@ -4864,7 +4932,7 @@ func file_object_proto_rawDescGZIP() []byte {
 }
 
 var file_object_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_object_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
+var file_object_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
 var file_object_proto_goTypes = []any{
 	(ChecksumAlgorithm)(0),   // 0: rangestore.ChecksumAlgorithm
 	(LegalHold)(0),           // 1: rangestore.LegalHold
@@ -4901,52 +4969,53 @@ var file_object_proto_goTypes = []any{
 	(*ExpireRecords)(nil),    // 32: rangestore.ExpireRecords
 	(*ApplyLifecycle)(nil),   // 33: rangestore.ApplyLifecycle
 	(*Outcome)(nil),          // 34: rangestore.Outcome
-	(*LifecycleEffect)(nil),  // 35: rangestore.LifecycleEffect
-	(*TokenRecord)(nil),      // 36: rangestore.TokenRecord
-	(*TokenRecords)(nil),     // 37: rangestore.TokenRecords
-	(*ScanTokens)(nil),       // 38: rangestore.ScanTokens
-	(*TokenPage)(nil),        // 39: rangestore.TokenPage
-	(*Query)(nil),            // 40: rangestore.Query
-	(*CopyClaim)(nil),        // 41: rangestore.CopyClaim
-	(*CopyClaimResult)(nil),  // 42: rangestore.CopyClaimResult
-	(*ByteRange)(nil),        // 43: rangestore.ByteRange
-	(*GetObject)(nil),        // 44: rangestore.GetObject
-	(*GetParts)(nil),         // 45: rangestore.GetParts
-	(*Upload)(nil),           // 46: rangestore.Upload
-	(*List)(nil),             // 47: rangestore.List
-	(*ListEntry)(nil),        // 48: rangestore.ListEntry
-	(*ListResult)(nil),       // 49: rangestore.ListResult
-	(*ChunkOwner)(nil),       // 50: rangestore.ChunkOwner
-	(*ChunkReference)(nil),   // 51: rangestore.ChunkReference
-	(*CheckChunks)(nil),      // 52: rangestore.CheckChunks
-	(*CheckGarbage)(nil),     // 53: rangestore.CheckGarbage
-	(*QueryResult)(nil),      // 54: rangestore.QueryResult
-	(RetentionMode)(0),       // 55: rangestore.RetentionMode
-	(*Attribute)(nil),        // 56: rangestore.Attribute
-	(*CommandTime)(nil),      // 57: rangestore.CommandTime
-	(*Empty)(nil),            // 58: rangestore.Empty
-	(*BucketConfig)(nil),     // 59: rangestore.BucketConfig
-	(*Error)(nil),            // 60: rangestore.Error
-	(*RollBackKeys)(nil),     // 61: rangestore.RollBackKeys
-	(*ResumeRange)(nil),      // 62: rangestore.ResumeRange
-	(*MarkRecovered)(nil),    // 63: rangestore.MarkRecovered
-	(*ReconcileRange)(nil),   // 64: rangestore.ReconcileRange
-	(*CommitTime)(nil),       // 65: rangestore.CommitTime
-	(Versioning)(0),          // 66: rangestore.Versioning
-	(*RollbackOutcome)(nil),  // 67: rangestore.RollbackOutcome
-	(*GetUsage)(nil),         // 68: rangestore.GetUsage
-	(*PlanRollback)(nil),     // 69: rangestore.PlanRollback
-	(*InspectRange)(nil),     // 70: rangestore.InspectRange
-	(*AttributeList)(nil),    // 71: rangestore.AttributeList
-	(*UsagePage)(nil),        // 72: rangestore.UsagePage
-	(*RollbackPlan)(nil),     // 73: rangestore.RollbackPlan
-	(*RangeInspection)(nil),  // 74: rangestore.RangeInspection
+	(*RollbackEffect)(nil),   // 35: rangestore.RollbackEffect
+	(*LifecycleEffect)(nil),  // 36: rangestore.LifecycleEffect
+	(*TokenRecord)(nil),      // 37: rangestore.TokenRecord
+	(*TokenRecords)(nil),     // 38: rangestore.TokenRecords
+	(*ScanTokens)(nil),       // 39: rangestore.ScanTokens
+	(*TokenPage)(nil),        // 40: rangestore.TokenPage
+	(*Query)(nil),            // 41: rangestore.Query
+	(*CopyClaim)(nil),        // 42: rangestore.CopyClaim
+	(*CopyClaimResult)(nil),  // 43: rangestore.CopyClaimResult
+	(*ByteRange)(nil),        // 44: rangestore.ByteRange
+	(*GetObject)(nil),        // 45: rangestore.GetObject
+	(*GetParts)(nil),         // 46: rangestore.GetParts
+	(*Upload)(nil),           // 47: rangestore.Upload
+	(*List)(nil),             // 48: rangestore.List
+	(*ListEntry)(nil),        // 49: rangestore.ListEntry
+	(*ListResult)(nil),       // 50: rangestore.ListResult
+	(*ChunkOwner)(nil),       // 51: rangestore.ChunkOwner
+	(*ChunkReference)(nil),   // 52: rangestore.ChunkReference
+	(*CheckChunks)(nil),      // 53: rangestore.CheckChunks
+	(*CheckGarbage)(nil),     // 54: rangestore.CheckGarbage
+	(*QueryResult)(nil),      // 55: rangestore.QueryResult
+	(RetentionMode)(0),       // 56: rangestore.RetentionMode
+	(*Attribute)(nil),        // 57: rangestore.Attribute
+	(*CommandTime)(nil),      // 58: rangestore.CommandTime
+	(*Empty)(nil),            // 59: rangestore.Empty
+	(*BucketConfig)(nil),     // 60: rangestore.BucketConfig
+	(*Error)(nil),            // 61: rangestore.Error
+	(*RollBackKeys)(nil),     // 62: rangestore.RollBackKeys
+	(*ResumeRange)(nil),      // 63: rangestore.ResumeRange
+	(*MarkRecovered)(nil),    // 64: rangestore.MarkRecovered
+	(*ReconcileRange)(nil),   // 65: rangestore.ReconcileRange
+	(*CommitTime)(nil),       // 66: rangestore.CommitTime
+	(Versioning)(0),          // 67: rangestore.Versioning
+	(*RollbackOutcome)(nil),  // 68: rangestore.RollbackOutcome
+	(*GetUsage)(nil),         // 69: rangestore.GetUsage
+	(*PlanRollback)(nil),     // 70: rangestore.PlanRollback
+	(*InspectRange)(nil),     // 71: rangestore.InspectRange
+	(*AttributeList)(nil),    // 72: rangestore.AttributeList
+	(*UsagePage)(nil),        // 73: rangestore.UsagePage
+	(*RollbackPlan)(nil),     // 74: rangestore.RollbackPlan
+	(*RangeInspection)(nil),  // 75: rangestore.RangeInspection
 }
 var file_object_proto_depIdxs = []int32{
 	0,   // 0: rangestore.Checksum.algorithm:type_name -> rangestore.ChecksumAlgorithm
-	55,  // 1: rangestore.Retention.mode:type_name -> rangestore.RetentionMode
-	56,  // 2: rangestore.ObjectAttributes.headers:type_name -> rangestore.Attribute
-	56,  // 3: rangestore.ObjectAttributes.tags:type_name -> rangestore.Attribute
+	56,  // 1: rangestore.Retention.mode:type_name -> rangestore.RetentionMode
+	57,  // 2: rangestore.ObjectAttributes.headers:type_name -> rangestore.Attribute
+	57,  // 3: rangestore.ObjectAttributes.tags:type_name -> rangestore.Attribute
 	8,   // 4: rangestore.ObjectAttributes.retention:type_name -> rangestore.Retention
 	1,   // 5: rangestore.ObjectAttributes.legal_hold:type_name -> rangestore.LegalHold
 	6,   // 6: rangestore.Part.checksum:type_name -> rangestore.Checksum
@@ -4956,7 +5025,7 @@ var file_object_proto_depIdxs = []int32{
 	9,   // 10: rangestore.Version.attributes:type_name -> rangestore.ObjectAttributes
 	6,   // 11: rangestore.Version.checksum:type_name -> rangestore.Checksum
 	14,  // 12: rangestore.RequestToken.attempt:type_name -> rangestore.SDKAttempt
-	57,  // 13: rangestore.Command.time:type_name -> rangestore.CommandTime
+	58,  // 13: rangestore.Command.time:type_name -> rangestore.CommandTime
 	13,  // 14: rangestore.Command.token:type_name -> rangestore.RequestToken
 	15,  // 15: rangestore.Command.precondition:type_name -> rangestore.Precondition
 	17,  // 16: rangestore.Command.put_object:type_name -> rangestore.PutObject
@@ -4968,22 +5037,22 @@ var file_object_proto_depIdxs = []int32{
 	25,  // 22: rangestore.Command.put_retention:type_name -> rangestore.PutRetention
 	26,  // 23: rangestore.Command.put_legal_hold:type_name -> rangestore.PutLegalHold
 	27,  // 24: rangestore.Command.put_tags:type_name -> rangestore.PutTags
-	58,  // 25: rangestore.Command.check_precondition:type_name -> rangestore.Empty
-	59,  // 26: rangestore.Command.configure_bucket:type_name -> rangestore.BucketConfig
+	59,  // 25: rangestore.Command.check_precondition:type_name -> rangestore.Empty
+	60,  // 26: rangestore.Command.configure_bucket:type_name -> rangestore.BucketConfig
 	28,  // 27: rangestore.Command.advance_floor:type_name -> rangestore.AdvanceFloor
 	30,  // 28: rangestore.Command.remove_garbage:type_name -> rangestore.RemoveGarbage
 	32,  // 29: rangestore.Command.expire_records:type_name -> rangestore.ExpireRecords
 	33,  // 30: rangestore.Command.apply_lifecycle:type_name -> rangestore.ApplyLifecycle
-	60,  // 31: rangestore.Command.reject_request:type_name -> rangestore.Error
-	37,  // 32: rangestore.Command.inherit_tokens:type_name -> rangestore.TokenRecords
-	58,  // 33: rangestore.Command.renew_token:type_name -> rangestore.Empty
-	58,  // 34: rangestore.Command.backfill_usage:type_name -> rangestore.Empty
-	61,  // 35: rangestore.Command.roll_back_keys:type_name -> rangestore.RollBackKeys
-	62,  // 36: rangestore.Command.resume_range:type_name -> rangestore.ResumeRange
+	61,  // 31: rangestore.Command.reject_request:type_name -> rangestore.Error
+	38,  // 32: rangestore.Command.inherit_tokens:type_name -> rangestore.TokenRecords
+	59,  // 33: rangestore.Command.renew_token:type_name -> rangestore.Empty
+	59,  // 34: rangestore.Command.backfill_usage:type_name -> rangestore.Empty
+	62,  // 35: rangestore.Command.roll_back_keys:type_name -> rangestore.RollBackKeys
+	63,  // 36: rangestore.Command.resume_range:type_name -> rangestore.ResumeRange
 	31,  // 37: rangestore.Command.move_chunk:type_name -> rangestore.MoveChunk
-	63,  // 38: rangestore.Command.mark_recovered:type_name -> rangestore.MarkRecovered
-	64,  // 39: rangestore.Command.reconcile_range:type_name -> rangestore.ReconcileRange
-	65,  // 40: rangestore.Command.commit_time:type_name -> rangestore.CommitTime
+	64,  // 38: rangestore.Command.mark_recovered:type_name -> rangestore.MarkRecovered
+	65,  // 39: rangestore.Command.reconcile_range:type_name -> rangestore.ReconcileRange
+	66,  // 40: rangestore.Command.commit_time:type_name -> rangestore.CommitTime
 	9,   // 41: rangestore.PutObject.attributes:type_name -> rangestore.ObjectAttributes
 	10,  // 42: rangestore.PutObject.part:type_name -> rangestore.Part
 	18,  // 43: rangestore.PutObject.expected_source:type_name -> rangestore.ExpectedSource
@@ -5002,59 +5071,61 @@ var file_object_proto_depIdxs = []int32{
 	11,  // 56: rangestore.PutLegalHold.version:type_name -> rangestore.VersionID
 	1,   // 57: rangestore.PutLegalHold.legal_hold:type_name -> rangestore.LegalHold
 	11,  // 58: rangestore.PutTags.version:type_name -> rangestore.VersionID
-	56,  // 59: rangestore.PutTags.tags:type_name -> rangestore.Attribute
+	57,  // 59: rangestore.PutTags.tags:type_name -> rangestore.Attribute
 	29,  // 60: rangestore.RemoveGarbage.records:type_name -> rangestore.GarbageID
-	51,  // 61: rangestore.MoveChunk.chunk:type_name -> rangestore.ChunkReference
-	60,  // 62: rangestore.Outcome.error:type_name -> rangestore.Error
+	52,  // 61: rangestore.MoveChunk.chunk:type_name -> rangestore.ChunkReference
+	61,  // 62: rangestore.Outcome.error:type_name -> rangestore.Error
 	12,  // 63: rangestore.Outcome.version:type_name -> rangestore.Version
-	66,  // 64: rangestore.Outcome.versioning:type_name -> rangestore.Versioning
+	67,  // 64: rangestore.Outcome.versioning:type_name -> rangestore.Versioning
 	10,  // 65: rangestore.Outcome.part:type_name -> rangestore.Part
-	67,  // 66: rangestore.Outcome.rollback:type_name -> rangestore.RollbackOutcome
-	35,  // 67: rangestore.Outcome.lifecycle_effects:type_name -> rangestore.LifecycleEffect
-	12,  // 68: rangestore.LifecycleEffect.version:type_name -> rangestore.Version
-	36,  // 69: rangestore.TokenRecords.records:type_name -> rangestore.TokenRecord
-	36,  // 70: rangestore.TokenPage.records:type_name -> rangestore.TokenRecord
-	44,  // 71: rangestore.Query.get_object:type_name -> rangestore.GetObject
-	45,  // 72: rangestore.Query.get_parts:type_name -> rangestore.GetParts
-	47,  // 73: rangestore.Query.list:type_name -> rangestore.List
-	52,  // 74: rangestore.Query.check_chunks:type_name -> rangestore.CheckChunks
-	38,  // 75: rangestore.Query.scan_tokens:type_name -> rangestore.ScanTokens
-	68,  // 76: rangestore.Query.get_usage:type_name -> rangestore.GetUsage
-	69,  // 77: rangestore.Query.plan_rollback:type_name -> rangestore.PlanRollback
-	70,  // 78: rangestore.Query.inspect_range:type_name -> rangestore.InspectRange
-	53,  // 79: rangestore.Query.check_garbage:type_name -> rangestore.CheckGarbage
-	13,  // 80: rangestore.Query.find_outcome:type_name -> rangestore.RequestToken
-	60,  // 81: rangestore.CopyClaimResult.error:type_name -> rangestore.Error
-	11,  // 82: rangestore.GetObject.version:type_name -> rangestore.VersionID
-	43,  // 83: rangestore.GetObject.range:type_name -> rangestore.ByteRange
-	6,   // 84: rangestore.Upload.checksum:type_name -> rangestore.Checksum
-	15,  // 85: rangestore.Upload.precondition:type_name -> rangestore.Precondition
-	71,  // 86: rangestore.Upload.headers:type_name -> rangestore.AttributeList
-	3,   // 87: rangestore.List.kind:type_name -> rangestore.ListKind
-	11,  // 88: rangestore.List.after_version:type_name -> rangestore.VersionID
-	0,   // 89: rangestore.ListEntry.checksum_algorithm:type_name -> rangestore.ChecksumAlgorithm
-	48,  // 90: rangestore.ListResult.entries:type_name -> rangestore.ListEntry
-	50,  // 91: rangestore.ChunkReference.owner:type_name -> rangestore.ChunkOwner
-	51,  // 92: rangestore.CheckChunks.chunks:type_name -> rangestore.ChunkReference
-	29,  // 93: rangestore.CheckGarbage.records:type_name -> rangestore.GarbageID
-	60,  // 94: rangestore.QueryResult.error:type_name -> rangestore.Error
-	12,  // 95: rangestore.QueryResult.version:type_name -> rangestore.Version
-	66,  // 96: rangestore.QueryResult.versioning:type_name -> rangestore.Versioning
-	10,  // 97: rangestore.QueryResult.parts:type_name -> rangestore.Part
-	5,   // 98: rangestore.QueryResult.date_uniqueness:type_name -> rangestore.DateUniqueness
-	46,  // 99: rangestore.QueryResult.upload:type_name -> rangestore.Upload
-	49,  // 100: rangestore.QueryResult.list:type_name -> rangestore.ListResult
-	4,   // 101: rangestore.QueryResult.chunk_states:type_name -> rangestore.ChunkState
-	39,  // 102: rangestore.QueryResult.token_page:type_name -> rangestore.TokenPage
-	72,  // 103: rangestore.QueryResult.usage_page:type_name -> rangestore.UsagePage
-	73,  // 104: rangestore.QueryResult.rollback_plan:type_name -> rangestore.RollbackPlan
-	74,  // 105: rangestore.QueryResult.inspection:type_name -> rangestore.RangeInspection
-	34,  // 106: rangestore.QueryResult.outcome:type_name -> rangestore.Outcome
-	107, // [107:107] is the sub-list for method output_type
-	107, // [107:107] is the sub-list for method input_type
-	107, // [107:107] is the sub-list for extension type_name
-	107, // [107:107] is the sub-list for extension extendee
-	0,   // [0:107] is the sub-list for field type_name
+	68,  // 66: rangestore.Outcome.rollback:type_name -> rangestore.RollbackOutcome
+	35,  // 67: rangestore.Outcome.rollback_effects:type_name -> rangestore.RollbackEffect
+	36,  // 68: rangestore.Outcome.lifecycle_effects:type_name -> rangestore.LifecycleEffect
+	12,  // 69: rangestore.RollbackEffect.version:type_name -> rangestore.Version
+	12,  // 70: rangestore.LifecycleEffect.version:type_name -> rangestore.Version
+	37,  // 71: rangestore.TokenRecords.records:type_name -> rangestore.TokenRecord
+	37,  // 72: rangestore.TokenPage.records:type_name -> rangestore.TokenRecord
+	45,  // 73: rangestore.Query.get_object:type_name -> rangestore.GetObject
+	46,  // 74: rangestore.Query.get_parts:type_name -> rangestore.GetParts
+	48,  // 75: rangestore.Query.list:type_name -> rangestore.List
+	53,  // 76: rangestore.Query.check_chunks:type_name -> rangestore.CheckChunks
+	39,  // 77: rangestore.Query.scan_tokens:type_name -> rangestore.ScanTokens
+	69,  // 78: rangestore.Query.get_usage:type_name -> rangestore.GetUsage
+	70,  // 79: rangestore.Query.plan_rollback:type_name -> rangestore.PlanRollback
+	71,  // 80: rangestore.Query.inspect_range:type_name -> rangestore.InspectRange
+	54,  // 81: rangestore.Query.check_garbage:type_name -> rangestore.CheckGarbage
+	13,  // 82: rangestore.Query.find_outcome:type_name -> rangestore.RequestToken
+	61,  // 83: rangestore.CopyClaimResult.error:type_name -> rangestore.Error
+	11,  // 84: rangestore.GetObject.version:type_name -> rangestore.VersionID
+	44,  // 85: rangestore.GetObject.range:type_name -> rangestore.ByteRange
+	6,   // 86: rangestore.Upload.checksum:type_name -> rangestore.Checksum
+	15,  // 87: rangestore.Upload.precondition:type_name -> rangestore.Precondition
+	72,  // 88: rangestore.Upload.headers:type_name -> rangestore.AttributeList
+	3,   // 89: rangestore.List.kind:type_name -> rangestore.ListKind
+	11,  // 90: rangestore.List.after_version:type_name -> rangestore.VersionID
+	0,   // 91: rangestore.ListEntry.checksum_algorithm:type_name -> rangestore.ChecksumAlgorithm
+	49,  // 92: rangestore.ListResult.entries:type_name -> rangestore.ListEntry
+	51,  // 93: rangestore.ChunkReference.owner:type_name -> rangestore.ChunkOwner
+	52,  // 94: rangestore.CheckChunks.chunks:type_name -> rangestore.ChunkReference
+	29,  // 95: rangestore.CheckGarbage.records:type_name -> rangestore.GarbageID
+	61,  // 96: rangestore.QueryResult.error:type_name -> rangestore.Error
+	12,  // 97: rangestore.QueryResult.version:type_name -> rangestore.Version
+	67,  // 98: rangestore.QueryResult.versioning:type_name -> rangestore.Versioning
+	10,  // 99: rangestore.QueryResult.parts:type_name -> rangestore.Part
+	5,   // 100: rangestore.QueryResult.date_uniqueness:type_name -> rangestore.DateUniqueness
+	47,  // 101: rangestore.QueryResult.upload:type_name -> rangestore.Upload
+	50,  // 102: rangestore.QueryResult.list:type_name -> rangestore.ListResult
+	4,   // 103: rangestore.QueryResult.chunk_states:type_name -> rangestore.ChunkState
+	40,  // 104: rangestore.QueryResult.token_page:type_name -> rangestore.TokenPage
+	73,  // 105: rangestore.QueryResult.usage_page:type_name -> rangestore.UsagePage
+	74,  // 106: rangestore.QueryResult.rollback_plan:type_name -> rangestore.RollbackPlan
+	75,  // 107: rangestore.QueryResult.inspection:type_name -> rangestore.RangeInspection
+	34,  // 108: rangestore.QueryResult.outcome:type_name -> rangestore.Outcome
+	109, // [109:109] is the sub-list for method output_type
+	109, // [109:109] is the sub-list for method input_type
+	109, // [109:109] is the sub-list for extension type_name
+	109, // [109:109] is the sub-list for extension extendee
+	0,   // [0:109] is the sub-list for field type_name
 }
 
 func init() { file_object_proto_init() }
@@ -5099,7 +5170,7 @@ func file_object_proto_init() {
 		(*Command_RecountUsage)(nil),
 	}
 	file_object_proto_msgTypes[16].OneofWrappers = []any{}
-	file_object_proto_msgTypes[34].OneofWrappers = []any{
+	file_object_proto_msgTypes[35].OneofWrappers = []any{
 		(*Query_GetObject)(nil),
 		(*Query_GetParts)(nil),
 		(*Query_List)(nil),
@@ -5111,14 +5182,14 @@ func file_object_proto_init() {
 		(*Query_CheckGarbage)(nil),
 		(*Query_FindOutcome)(nil),
 	}
-	file_object_proto_msgTypes[37].OneofWrappers = []any{}
+	file_object_proto_msgTypes[38].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_object_proto_rawDesc), len(file_object_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   49,
+			NumMessages:   50,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -121,6 +121,11 @@ func (c *call) auditLifecycleRules(rules []*pb.LifecycleRule, err error) {
 	c.auditDetails = []any{"rule_count", len(rules), "rules", rules[start:]}
 }
 
+// DescribeStoredLock returns the fields of an audit record for the lock of version.
+func DescribeStoredLock(version *pb.Version) []any {
+	return appendLock(nil, "stored_", version.Attributes)
+}
+
 // DescribeDeletion returns the effect in the audit record of a deletion that has changed something.
 func DescribeDeletion(addsMarker bool) string {
 	if addsMarker {

@@ -1,6 +1,8 @@
 package operator
 
 import (
+	"fmt"
+	"regexp"
 	"testing"
 	"time"
 
@@ -67,6 +69,10 @@ func TestBucketRollback(t *testing.T) {
 	expected.RestoredCount, expected.DeletedCount = 0, 0
 	require.Equal(t, expected, runRollback("--yes"))
 
+	waitForAuditRecord := func(pattern string) {
+		record := regexp.MustCompile(`"msg":"Rollback".*"log":"audit","bucket":"` + bucket + `".*` + pattern)
+		waitUntil(t, "the audit log has "+pattern, func() bool { return record.MatchString(readLogs(t, cluster.Nodes)) })
+	}
 	for _, key := range []string{"in/deleted", "in/encrypted"} {
 		restored := headObject(key, nil)
 		require.Equal(t, originals[key].ETag, restored.ETag)
@@ -74,7 +80,10 @@ func TestBucketRollback(t *testing.T) {
 		require.WithinDuration(t, restored.LastModified.Add(24*time.Hour), *restored.ObjectLockRetainUntilDate, 2*time.Second)
 		require.Empty(t, headObject(key, originals[key].VersionId).ObjectLockMode)
 		requireObject(t, client, key, "good "+key)
+		waitForAuditRecord(fmt.Sprintf(`"key":%q,"version_id":%q,"stored_mode":"COMPLIANCE","stored_retain_until":"%s[^"]*","effect":"version_restored"`,
+			key, *restored.VersionId, restored.ObjectLockRetainUntilDate.Format("2006-01-02T15:04:05")))
 	}
+	waitForAuditRecord(`"key":"in/ransom-note","version_id":"[^"]+","effect":"marker_added"`)
 	require.Equal(t, originals["in/intact"].VersionId, headObject("in/intact", nil).VersionId)
 	requireObject(t, client, "in/lost", "bad")
 	requireObject(t, client, "out/encrypted", "bad")
