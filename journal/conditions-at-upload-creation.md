@@ -9,3 +9,6 @@
 **Test.** `TestPreconditionOfAnUploadDecidesItsCompletion` in `internal/gateway`.
 
 **Cost.** One field in the upload record. Before `upgrade finalize` the request gets 501.
+
+**A retry across the upgrade** gets 501, and `IdempotentParameterMismatch` after `upgrade finalize`, as an independent check of the upgrade found. This is kept. The recorded upload has no precondition,
+so returning its ID would acknowledge a condition that its completion does not enforce. The refusal leaves only an empty upload open.
