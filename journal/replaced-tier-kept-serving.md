@@ -21,5 +21,6 @@ A recovery that skips nodes takes up to 30 s longer, and refuses while the absen
 - A new controller whose quorum had only newly joined nodes knew no fence. Each change of the set now stores the fences in the system range first, for one more command
   after a recovery: `TestNextControllerKnowsTheFencesThatAJoinedNodeLacks`, and failovers in the model check.
 - An [erased storage node](lost-fence-holder.md) is fixed, and a restored one is open.
-- Open: a restarted storage node knows only the set in its contacts file, which lags a change by about a second. A sync at a quorum before each change would close that. But changes are serialized
-  with the renewals, so the joins of a large cluster on slow disks could let the lease expire. `TestKnownIssueRestartedNodeForgetsAChangeOfTheStorageSet`.
+- A restarted storage node knew only the set in its contacts file. The lag was taken for a second, until an independent check of the lease cut off the heartbeat responses and made both tiers serve.
+  A node now syncs the sets into its witness file before it grants a change: `TestRestartedNodeKnowsAChangeOfTheStorageSet`. Each join or decommission thus waits for one sync on a serving quorum.
+  Changes are serialized with the renewals, so each of them also renews the lease.

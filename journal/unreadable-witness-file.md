@@ -14,5 +14,6 @@
   although the other was intact. Every working disk now gets a `witness-placement` file whenever the disks or the copies change. A file is current if most disks of the latest placement agree on it:
   `TestWitnessWithFailedDisksAnswersOnlyFromACurrentFile`, `TestReadErrorOnOneWitnessFileLeavesTheOther`. That costs one small file and 40 KiB on each disk, and one sync of each at every start.
   Naming the copies only in the two files would not do: both can be abandoned at once. Writing the marks to all disks would sync each of them every second.
+- **A stop right after the load dropped the first marks,** which made `TestDamageLosesOneFrameAndInventsNoMark` fail once on contended cores. The load checked its context again after it had begun to answer.
 - **Open: a node whose working disks all fail, or most of them at once, and return in place of the others.** With two disks, the one that returns looks as if the other had failed while the node was down. The node would
   have to refuse boots, or to abstain, whenever one disk is missing, which was the first mistake above. `TestKnownIssueReturnedDiskPassesForACurrentWitness`.

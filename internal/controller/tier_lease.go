@@ -223,10 +223,13 @@ func (t *term) changeStorageSet(ctx context.Context, update func([]*pb.NodeRecor
 			return commit()
 		}
 		defer t.lease.renewalDue.NotifyWaiter()
+		start := clock.TakeReading(t.clock)
 		granted, silentAddresses := t.collectGrants(ctx, registeredDisks, current, next)
 		if granted.GetDurationUs() == 0 {
 			return makeStorageSetError(silentAddresses)
 		}
+		// A renewal may be queued behind many changes, each of which waits for disks.
+		t.lease.current.Store(witness.NewLease(t.clock, start, granted))
 		if len(granted.Fences) > 0 {
 			operation := &pb.SystemCommand_PutFences{PutFences: &pb.FenceList{Fences: granted.Fences}}
 			if _, err := t.proposeCommand(&pb.SystemCommand{RequiredVersion: clusterversion.Fourth, Operation: operation}); err != nil {

@@ -911,7 +911,9 @@ type WitnessFrame struct {
 	// From cluster version 3: an encrypted WitnessFrame with marks whose spans name objects.
 	SealedMarks []byte `protobuf:"bytes,9,opt,name=sealed_marks,json=sealedMarks,proto3" json:"sealed_marks,omitempty"`
 	// Only in the file witness-placement, which earlier releases ignore.
-	Placement     *WitnessPlacement `protobuf:"bytes,10,opt,name=placement,proto3" json:"placement,omitempty"`
+	Placement *WitnessPlacement `protobuf:"bytes,10,opt,name=placement,proto3" json:"placement,omitempty"`
+	// From cluster version 4: an encoded StorageSetRecord.
+	StorageSets   []byte `protobuf:"bytes,11,opt,name=storage_sets,json=storageSets,proto3" json:"storage_sets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -977,6 +979,13 @@ func (x *WitnessFrame) GetSealedMarks() []byte {
 func (x *WitnessFrame) GetPlacement() *WitnessPlacement {
 	if x != nil {
 		return x.Placement
+	}
+	return nil
+}
+
+func (x *WitnessFrame) GetStorageSets() []byte {
+	if x != nil {
+		return x.StorageSets
 	}
 	return nil
 }
@@ -1376,7 +1385,7 @@ const file_witness_proto_rawDesc = "" +
 	"\x06fences\x18\x03 \x03(\v2\x10.rangestore.MarkR\x06fences\x12*\n" +
 	"\x11observed_boot_ids\x18\x04 \x03(\x06R\x0fobservedBootIds\x12-\n" +
 	"\x12departed_addresses\x18\n" +
-	" \x03(\tR\x11departedAddresses\"\xe1\x01\n" +
+	" \x03(\tR\x11departedAddresses\"\x84\x02\n" +
 	"\fWitnessFrame\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12&\n" +
@@ -1384,7 +1393,8 @@ const file_witness_proto_rawDesc = "" +
 	"\x05boots\x18\x03 \x03(\v2\x15.rangestore.BootEntryR\x05boots\x12!\n" +
 	"\fsealed_marks\x18\t \x01(\fR\vsealedMarks\x12:\n" +
 	"\tplacement\x18\n" +
-	" \x01(\v2\x1c.rangestore.WitnessPlacementR\tplacement\"l\n" +
+	" \x01(\v2\x1c.rangestore.WitnessPlacementR\tplacement\x12!\n" +
+	"\fstorage_sets\x18\v \x01(\fR\vstorageSets\"l\n" +
 	"\x10WitnessPlacement\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +

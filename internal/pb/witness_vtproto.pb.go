@@ -345,6 +345,11 @@ func (m *WitnessFrame) CloneVT() *WitnessFrame {
 		copy(tmpBytes, rhs)
 		r.SealedMarks = tmpBytes
 	}
+	if rhs := m.StorageSets; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.StorageSets = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -964,6 +969,9 @@ func (this *WitnessFrame) EqualVT(that *WitnessFrame) bool {
 		return false
 	}
 	if !this.Placement.EqualVT(that.Placement) {
+		return false
+	}
+	if string(this.StorageSets) != string(that.StorageSets) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1896,6 +1904,13 @@ func (m *WitnessFrame) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.StorageSets) > 0 {
+		i -= len(m.StorageSets)
+		copy(dAtA[i:], m.StorageSets)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.StorageSets)))
+		i--
+		dAtA[i] = 0x5a
+	}
 	if m.Placement != nil {
 		size, err := m.Placement.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2566,6 +2581,10 @@ func (m *WitnessFrame) SizeVT() (n int) {
 	}
 	if m.Placement != nil {
 		l = m.Placement.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.StorageSets)
+	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -4794,6 +4813,40 @@ func (m *WitnessFrame) UnmarshalVT(dAtA []byte) error {
 			}
 			if err := m.Placement.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StorageSets", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StorageSets = append(m.StorageSets[:0], dAtA[iNdEx:postIndex]...)
+			if m.StorageSets == nil {
+				m.StorageSets = []byte{}
 			}
 			iNdEx = postIndex
 		default:

@@ -30,7 +30,7 @@ var GrantLease = rpc.NewMethod[pb.TierLeaseRequest, pb.TierLease](184, rpc.LaneC
 //  2. A lease has the fences of a serving quorum, as of a time after its start.
 //  3. A recovery fences a member of every serving quorum. Unless it reaches all holders of leases, it rebuilds only after those
 //     that these members had granted have expired.
-//  4. The set of storage nodes changes only after serving quorums of the old and the new set know both. So a recovery
+//  4. The set of storage nodes changes only after serving quorums of the old and the new set have synced both. So a recovery
 //     that satisfies 3 for every set that its fenced nodes know also does so for the current one.
 //     The system range stores the fences of those quorums, because the new set may have a quorum that lacks them.
 //  5. A destroyed or erased node may have been a quorum's only member with a fence. It belongs to no quorum until its new disks
@@ -223,8 +223,11 @@ func (g *Grantor) GrantLease(request *pb.TierLeaseRequest, table *Table) *pb.Tie
 	return &pb.TierLease{Fences: deriveFences(table.ListMarks()), DiskIds: g.diskIDs}
 }
 
+// GetStorageSets returns the immutable sets of the latest request.
+func (g *Grantor) GetStorageSets() []*pb.StorageSet { return g.lastRequest.GetStorageSets() }
+
 // DescribeLeases adds the granted leases to response.
 func (g *Grantor) DescribeLeases(response *pb.WitnessFenceResponse) {
-	response.StorageSets = append(response.StorageSets, g.lastRequest.GetStorageSets()...)
+	response.StorageSets = append(response.StorageSets, g.GetStorageSets()...)
 	response.LeaseExpiryDelayUs = max(0, g.grantedAt+leaseExpiryDelay-g.clock.GetMonotonic()).Microseconds()
 }

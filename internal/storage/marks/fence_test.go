@@ -44,3 +44,26 @@ func TestFenceOfAnEarlierReleaseIsRefused(t *testing.T) {
 		require.Empty(t, k.table.ListMarks())
 	})
 }
+
+// Node d joins with the grants of b and c, and b crashes at once. A recovery then reaches a and b, while c and d are half of the new set.
+func TestRestartedNodeKnowsAChangeOfTheStorageSet(t *testing.T) {
+	fileSystem := volumefile.NewMemoryFS()
+	current, next := makeStorageSet("a", "b", "c"), makeStorageSet("a", "b", "c", "d")
+	findUnfencedQuorum := func(t *testing.T, k *Keeper) []string {
+		response, err := k.storeFences(t.Context(), &pb.FenceRequest{})
+		require.NoError(t, err)
+		return witness.FindUnfencedQuorum(map[string]*pb.WitnessFenceResponse{"a": {}, "b": response}, nil)
+	}
+	runFenceHolder(t, fileSystem, func(t *testing.T, k *Keeper) {
+		_, err := k.grantLease(t.Context(), &pb.TierLeaseRequest{Sequence: 1, StorageSets: []*pb.StorageSet{current, next}})
+		require.NoError(t, err)
+		fileSystem = fileSystem.CloneAfterCrash(nil)
+	})
+	runFenceHolder(t, fileSystem, func(t *testing.T, k *Keeper) {
+		require.Equal(t, []string{"c", "d"}, findUnfencedQuorum(t, k))
+		// The change has failed.
+		_, err := k.grantLease(t.Context(), &pb.TierLeaseRequest{Sequence: 2, StorageSets: []*pb.StorageSet{current}})
+		require.NoError(t, err)
+	})
+	runFenceHolder(t, fileSystem, func(t *testing.T, k *Keeper) { require.Nil(t, findUnfencedQuorum(t, k)) })
+}

@@ -6,8 +6,8 @@
 //  1. A mark is replaced only by a claim whose history contains it or has a later epoch, so a rolled-back range erases no evidence.
 //  2. Losing marks, to damage or an old disk, can hide a rollback but never reports one. Leaders send
 //     all marks again after the node restarts.
-//  3. Answers come from memory. A slow, full or failed disk does not delay them, except that a boot or a fence is synced
-//     before it is acknowledged.
+//  3. Answers come from memory. A slow, full or failed disk does not delay them, except that a boot, a fence or a change
+//     of the storage nodes is synced before it is acknowledged.
 //  4. From cluster version 3, no file has an object key in plain text.
 //  5. A witness whose current files may all be unreadable neither answers nor writes, until it has read one, or has been
 //     part of a serving cluster for abstentionTimeout.
@@ -83,6 +83,8 @@ type Keeper struct {
 	unwritten map[[2]string]*pb.Mark
 	// unwrittenBoots holds the entries that are not in the file, by store ID.
 	unwrittenBoots map[uint64]*pb.BootEntry
+	// storageSets is immutable, and nil before the first lease. unwrittenSets is that record until it is in the file.
+	storageSets, unwrittenSets *pb.StorageSetRecord
 	// loadedEncoding is the highest that a file had, and plainDirectories have a file with namesPlain.
 	loadedEncoding   nameEncoding
 	plainDirectories map[string]bool
@@ -117,11 +119,20 @@ func (k *Keeper) grantLease(ctx context.Context, request *pb.TierLeaseRequest) (
 	if err := k.waitForLoad(ctx); err != nil {
 		return nil, err
 	}
-	disks := k.options.Disks.ListDisks()
+	disks, hasJoined := k.options.Disks.ListDisks(), k.options.Disks.GetClusterID() != 0
 	k.mutex.Lock()
-	defer k.mutex.Unlock()
 	k.grantor.RecordDisks(disks)
-	return k.grantor.GrantLease(request.CloneVT(), &k.table), nil
+	grant := k.grantor.GrantLease(request.CloneVT(), &k.table)
+	hasChanged := hasJoined && k.updateStorageSets()
+	k.mutex.Unlock()
+	if hasJoined && len(request.StorageSets) > 1 {
+		// The set may change after this answer, and the node may never get the new contacts.
+		return grant, k.waitForSync(ctx)
+	}
+	if hasChanged {
+		wakeup.NotifyWaiter(k.changed)
+	}
+	return grant, nil
 }
 
 func (k *Keeper) submitClaims(ctx context.Context, request *pb.WitnessRequest) (*pb.WitnessResponse, error) {
@@ -187,7 +198,7 @@ func (k *Keeper) storeFences(ctx context.Context, request *pb.FenceRequest) (*pb
 	k.mutex.Lock()
 	response, isStored := k.table.StoreFences(request)
 	k.grantor.DescribeLeases(response)
-	response.StorageSets = append(response.StorageSets, &pb.StorageSet{Nodes: contacts.GetStorageNodes()})
+	response.StorageSets = slices.Concat(response.StorageSets, k.storageSets.GetSets(), []*pb.StorageSet{{Nodes: contacts.GetStorageNodes()}})
 	response.HasGateways = contacts.GetHasGateways()
 	if isStored {
 		k.loadedEncoding = namesSealed // A fence proves cluster version 3, which no controller may be left to announce.

@@ -38,19 +38,3 @@ func TestKnownIssueRestoredFenceHolderRevivesAReplacedTier(t *testing.T) {
 		knownissue.RequireSymptom(t, lease.GetDurationUs() > 0, "the replaced tier obtains a lease")
 	})
 }
-
-// Node d joins with the grants of b and c. A recovery then reaches a and the restarted b, while c and d are half of the new set.
-func TestKnownIssueRestartedNodeForgetsAChangeOfTheStorageSet(t *testing.T) {
-	fileSystem := volumefile.NewMemoryFS()
-	runFenceHolder(t, fileSystem, func(t *testing.T, k *Keeper) {
-		_, err := k.grantLease(t.Context(), &pb.TierLeaseRequest{Sequence: 1,
-			StorageSets: []*pb.StorageSet{makeStorageSet("a", "b", "c"), makeStorageSet("a", "b", "c", "d")}})
-		require.NoError(t, err)
-	})
-	runFenceHolder(t, fileSystem, func(t *testing.T, k *Keeper) {
-		response, err := k.storeFences(t.Context(), &pb.FenceRequest{})
-		require.NoError(t, err)
-		unfenced := witness.FindUnfencedQuorum(map[string]*pb.WitnessFenceResponse{"a": {}, "b": response}, nil)
-		knownissue.RequireSymptom(t, unfenced == nil, "the recovery overlooks the quorum of c and d")
-	})
-}

@@ -71,10 +71,11 @@ func (k *Keeper) loadMarks(ctx context.Context) bool {
 			joinedDuration += loadRetryInterval
 		}
 	}
-	if ctx.Err() == nil {
-		close(k.loaded)
+	if ctx.Err() != nil {
+		return false
 	}
-	return ctx.Err() == nil
+	close(k.loaded) // From here on Run must write what the handlers store, even if ctx ends.
+	return true
 }
 
 func isReadFailure(err error) bool { return err != nil && !errors.Is(err, fs.ErrNotExist) }
@@ -146,6 +147,7 @@ func (k *Keeper) mergeFile(directory string) error {
 		for _, entry := range frame.Boots {
 			k.table.MergeBoot(entry)
 		}
+		k.mergeStorageSets(frame.StorageSets)
 	}
 	return err
 }

@@ -37,7 +37,7 @@ func (k *Keeper) selectEncoding() nameEncoding {
 	return max(k.loadedEncoding, k.encoding)
 }
 
-func (k *Keeper) encodeFrames(marks []*pb.Mark, boots []*pb.BootEntry) (frames []*pb.WitnessFrame) {
+func (k *Keeper) encodeFrames(marks []*pb.Mark, boots []*pb.BootEntry, sets *pb.StorageSetRecord) (frames []*pb.WitnessFrame) {
 	var plain, sealed []*pb.Mark
 	for _, mark := range marks {
 		if k.encoding == namesPlain || !hasObjectKey(mark) {
@@ -56,6 +56,10 @@ func (k *Keeper) encodeFrames(marks []*pb.Mark, boots []*pb.BootEntry) (frames [
 	}
 	for batch := range slices.Chunk(boots, maxFrameMarkCount) {
 		frames = append(frames, &pb.WitnessFrame{ClusterId: clusterID, Boots: batch})
+	}
+	if sets != nil {
+		encoded, _ := sets.MarshalVT() // Cannot fail, as above.
+		frames = append(frames, &pb.WitnessFrame{ClusterId: clusterID, StorageSets: encoded})
 	}
 	return frames
 }

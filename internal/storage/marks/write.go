@@ -59,18 +59,20 @@ func (k *Keeper) writeMarks(shouldSync bool) {
 	k.encoding = encoding
 	k.mutex.Lock()
 	marks, boots := slices.Collect(maps.Values(k.unwritten)), slices.Collect(maps.Values(k.unwrittenBoots))
+	sets := k.unwrittenSets
+	k.unwrittenSets = nil
 	clear(k.unwrittenBoots)
 	clear(k.unwritten)
 	k.mutex.Unlock()
 	if isOutdated {
 		k.closeFiles()
 	}
-	isDue, changes := len(marks)+len(boots) > 0 || k.isFailing || isOutdated, k.encodeFrames(marks, boots)
+	isDue, changes := len(marks)+len(boots) > 0 || sets != nil || k.isFailing || isOutdated, k.encodeFrames(marks, boots, sets)
 	encodeTable := sync.OnceValue(func() []*pb.WitnessFrame {
 		k.mutex.Lock()
-		marks, boots := k.table.ListMarks(), k.table.ListBoots()
+		marks, boots, sets := k.table.ListMarks(), k.table.ListBoots(), k.storageSets
 		k.mutex.Unlock()
-		return k.encodeFrames(marks, boots)
+		return k.encodeFrames(marks, boots, sets)
 	})
 	if isDue && len(changes) == 0 && len(encodeTable()) == 0 {
 		k.isFailing = false // There is nothing to store.
