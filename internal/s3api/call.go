@@ -1,6 +1,7 @@
 package s3api
 
 import (
+	"bytes"
 	"context"
 	"math/rand/v2"
 	"net/http"
@@ -186,7 +187,7 @@ func (c *call) sendDocumentWithStatus(status int) {
 	body := c.document.finishDocument()
 	if c.hasStartedDocument {
 		if body = body[len(xmlDeclaration):]; c.IsHTTP10 {
-			body = append([]byte("-->"), body...)
+			_, body, _ = bytes.Cut(body, []byte(">")) // keepAlive has sent the start tag too.
 		}
 	} else {
 		c.response.AddHeader("Content-Type", "application/xml")

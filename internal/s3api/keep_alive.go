@@ -19,13 +19,15 @@ const (
 // proxy times out. It owns the call's response from startSending to stopSending.
 type keepAlive struct {
 	call *call
+	// root is the root element of the result.
+	root string
 	// dueAt is the earliest time of the header.
 	dueAt             time.Time
 	stopping, stopped chan struct{}
 }
 
-func (c *call) newKeepAlive() *keepAlive {
-	return &keepAlive{call: c, dueAt: time.Now().Add(keepAliveDelay)}
+func (c *call) newKeepAlive(root string) *keepAlive {
+	return &keepAlive{call: c, root: root, dueAt: time.Now().Add(keepAliveDelay)}
 }
 
 func (k *keepAlive) startSending(sourceVersionID string) {
@@ -35,8 +37,8 @@ func (k *keepAlive) startSending(sourceVersionID string) {
 		c, text := k.call, xmlDeclaration+"\n"
 		if c.IsHTTP10 {
 			// A TCP proxy turns the reset of an aborted response into its end, and some SDKs take a declaration alone for a success.
-			// The white space is therefore in a comment, which is malformed if it is cut.
-			text += "<!--"
+			// With the start tag, a document that is cut is malformed.
+			text += "<" + k.root + xmlNamespace + ">"
 		}
 		for delay := time.Until(k.dueAt); ; delay, text = keepAliveInterval, " " {
 			select {

@@ -31,17 +31,18 @@ func TestUnfinishedCopyResponseWithoutFramingIsMalformed(t *testing.T) {
 		response := new(bodyRecorder)
 		c := &call{response: response}
 		c.Request.Request = &httpserver.Request{IsHTTP10: true}
-		keepAlive := c.newKeepAlive()
+		keepAlive := c.newKeepAlive("CopyObjectResult")
 		keepAlive.startSending("")
 		time.Sleep(keepAliveDelay + 3*keepAliveInterval)
 		keepAlive.stopSending()
-		require.True(t, strings.HasPrefix(response.body.String(), xmlDeclaration))
+		// s3cmd finds the root element only after white space.
+		require.True(t, strings.HasPrefix(response.body.String(), xmlDeclaration+"\n<CopyObjectResult"+xmlNamespace+">"))
 		var result struct{ ETag string }
 		err := xml.Unmarshal(response.body.Bytes(), &result)
 		require.Error(t, err)
 		require.NotErrorIs(t, err, io.EOF, "the body is well-formed so far")
 
-		c.document.startPlainDocument("CopyObjectResult")
+		c.document.startDocument("CopyObjectResult")
 		c.document.writeOptionalText("ETag", "etag")
 		c.sendDocumentWithStatus(http.StatusOK)
 		require.NoError(t, xml.Unmarshal(response.body.Bytes(), &result))

@@ -110,7 +110,7 @@ func (c *call) copyPart() error {
 	if err := c.checkRepeatedMetadata(); err != nil {
 		return err
 	}
-	keepAlive := c.newKeepAlive()
+	keepAlive := c.newKeepAlive("CopyPartResult")
 	defer keepAlive.stopSending()
 	request.Source.OnStart = keepAlive.startSending
 	result, err := c.server.gateway.CopyPart(c.Context, &request)

@@ -57,7 +57,7 @@ func (c *call) copyObject() error {
 	if request.ChecksumAlgorithm, err = c.parseChecksumAlgorithm(); err != nil {
 		return err
 	}
-	keepAlive := c.newKeepAlive()
+	keepAlive := c.newKeepAlive("CopyObjectResult")
 	defer keepAlive.stopSending()
 	request.Source.OnStart = keepAlive.startSending
 	result, err := c.server.gateway.CopyObject(c.Context, &request)
