@@ -28,6 +28,8 @@ type connection struct {
 	cancel context.CancelFunc
 	// isIdle is true from a response until the next request. Whoever resets it owns the connection: a request, or Shutdown.
 	isIdle atomic.Bool
+	// hasUnreadBody means that the client may still be sending, and may read its response only afterwards. Shutdown waits for that.
+	hasUnreadBody atomic.Bool
 	// hasServed is set by the first request. Until then, and within a later header of several reads, unfinished is set.
 	hasServed  atomic.Bool
 	unfinished *unfinishedHeader
@@ -127,6 +129,8 @@ func (c *connection) serveRequest() bool {
 	if !isComplete {
 		return false
 	}
+	c.hasUnreadBody.Store(c.body.err == nil)
+	defer c.hasUnreadBody.Store(false)
 	if c.response.closesConnection {
 		c.closeGracefully()
 		return false

@@ -236,7 +236,7 @@ func (s *Server) closeConnections(includesActive bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for c := range s.connections {
-		if includesActive || c.isIdle.CompareAndSwap(true, false) {
+		if includesActive || !c.hasUnreadBody.Load() && c.isIdle.CompareAndSwap(true, false) {
 			c.closeSocket()
 		}
 	}

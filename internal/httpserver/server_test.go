@@ -362,6 +362,24 @@ func TestShutdownWaitsForActiveRequestsOnly(t *testing.T) {
 	require.NoError(t, <-result)
 }
 
+func TestShutdownWaitsForTheBodyOfARefusedRequest(t *testing.T) {
+	server, dial := startServer(t, Options{Handler: func(response ResponseWriter, _ *Request) { response.WriteHeader(http.StatusPreconditionFailed, 0) }})
+	sendingClient := dial()
+	sendingClient.sendText(formatPut("/", 3, "") + "a")
+	sendingClient.readResponse("PUT")
+	require.Eventually(t, func() bool {
+		server.mutex.Lock()
+		defer server.mutex.Unlock()
+		for c := range server.connections {
+			return c.isIdle.Load()
+		}
+		return false
+	}, testTimeout, time.Millisecond)
+	server.closeConnections(false)
+	sendingClient.sendText("bc" + formatPut("/", 0, ""))
+	require.Equal(t, http.StatusPreconditionFailed, sendingClient.readResponse("PUT").status)
+}
+
 func TestDisconnectCancelsRequestDuringShutdown(t *testing.T) {
 	started := make(chan struct{})
 	server, dial := startServer(t, Options{Handler: func(_ ResponseWriter, request *Request) {
