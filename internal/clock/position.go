@@ -12,6 +12,9 @@ import (
 // PeriodMargin is added to the last wall time of a pb.DatePeriod, because a node's time exceeds its sample by the sample's age.
 const PeriodMargin = 5 * time.Second
 
+// unboundedCorrection is below every real correction, and leaves room for sums.
+const unboundedCorrection = math.MinInt64 / 4
+
 // period is an interval without a step of the cluster time.
 type period struct {
 	firstWall, lastWall                int64
@@ -38,7 +41,7 @@ func listPeriods(sample *pb.TimeSample) []period {
 			// A stop with clocks that are behind ends no period, so a lag can begin anywhere in p.
 			p.minCorrection, p.maxCorrection = min(0, p.minCorrection+step), p.maxCorrection+step
 		case step < 0:
-			// The downtime hides a part of the error, which is at most the time that the uptime has not measured.
+			// Below cluster version 4, this may be a stop too. An error that began after init is at most the unmeasured time.
 			unmeasured := p.lastWall - sample.PastPeriods[0].FirstWallUs - p.endUptime
 			p.minCorrection, p.maxCorrection = min(p.minCorrection+step, -unmeasured), p.maxCorrection+step
 		case p.maxCorrection < 0:
@@ -46,6 +49,9 @@ func listPeriods(sample *pb.TimeSample) []period {
 		}
 		if past.MergedEndUptimeUs != 0 {
 			p.minCorrection, p.maxCorrection = min(0, p.minCorrection)-past.MergedCorrectionUs, max(0, p.maxCorrection)+past.MergedCorrectionUs
+		}
+		if past.HidesDowntime && p.minCorrection < 0 {
+			p.minCorrection = unboundedCorrection // The time was ahead by that downtime too.
 		}
 		periods = append(periods, p)
 	}

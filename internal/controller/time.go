@@ -106,7 +106,7 @@ func (t *term) runSampler() {
 // commitSample requires the timeline's mutex. The system range ignores a sample that adds no uptime.
 func (t *term) commitSample(sample *pb.TimeSample) error {
 	command := &pb.SystemCommand{Operation: &pb.SystemCommand_PutSample{PutSample: sample}}
-	if sample.AcceptedOffsetUs != 0 || slices.ContainsFunc(sample.PastPeriods, (*pb.DatePeriod).GetWasCorrected) {
+	if sample.AcceptedOffsetUs != 0 || slices.ContainsFunc(sample.PastPeriods, hasFieldOfVersion4) {
 		command.RequiredVersion = clusterversion.Fourth
 	} else if len(sample.PastPeriods) > 0 {
 		command.RequiredVersion = clusterversion.Third
@@ -190,7 +190,7 @@ func (t *term) chooseFirstSample(stored *pb.TimeSample) (sample *pb.TimeSample, 
 	}
 	storedWall := sample.WallUs
 	resumeAfterStop(sample, clockWall)
-	recordStep(sample, storedWall, t.confirmed.Load().config.GetClusterVersion())
+	recordStop(sample, storedWall, clockWall, t.confirmed.Load().config.GetClusterVersion())
 	return sample, true
 }
 

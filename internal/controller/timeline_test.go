@@ -138,6 +138,28 @@ func TestShortCorrectionMovesEarlierDates(t *testing.T) {
 	}
 }
 
+func TestDowntimeThatWrongClocksHideIsNoPartOfACorrection(t *testing.T) {
+	// The clocks at init define the cluster time, and the true time is 10 minutes earlier.
+	const trueOffset = -10 * time.Minute
+	for _, restartOffset := range []time.Duration{trueOffset, -tenYears} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newTestCluster(t)
+			time.Sleep(time.Minute)
+			date := time.Now()
+			time.Sleep(time.Minute)
+			c.setMetadataClocks(restartOffset)
+			c.restartNodes(45 * time.Second)
+			c.setMetadataClocks(trueOffset)
+			time.Sleep(3 * time.Second)
+			require.NoError(t, c.sendConfirmation(trueOffset, false))
+			first, last := clock.LocateTime(c.getStatus().Time, date.Add(trueOffset).UnixMicro())
+			require.Zero(t, first.StartUptimeUs)
+			require.LessOrEqual(t, first.WallUs, date.UnixMicro())
+			require.GreaterOrEqual(t, last.WallUs, date.UnixMicro())
+		})
+	}
+}
+
 func TestRestartsWithWrongAndCorrectedClocks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t)

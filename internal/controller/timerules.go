@@ -138,6 +138,16 @@ func recordStep(sample *pb.TimeSample, previousWall int64, version clusterversio
 	}
 }
 
+// recordStop is recordStep for resumeAfterStop. If the clocks are behind the stored time, the step says nothing of the downtime.
+func recordStop(sample *pb.TimeSample, storedWall, clockWall int64, version clusterversion.Version) {
+	if version < clusterversion.Fourth || clock.ConvertMicroseconds(storedWall-clockWall) <= maxClockSkew {
+		recordStep(sample, storedWall, version)
+		return
+	}
+	endPeriod(sample, storedWall, false, version)
+	sample.PastPeriods[len(sample.PastPeriods)-1].HidesDowntime = true
+}
+
 // recordCorrection is recordStep for a confirmation. A rollback needs even a short one, by which all earlier dates were wrong.
 func recordCorrection(sample *pb.TimeSample, previousWall int64, version clusterversion.Version) {
 	if version < clusterversion.Fourth {
@@ -153,6 +163,10 @@ func endPeriod(sample *pb.TimeSample, previousWall int64, wasCorrected bool, ver
 		EndUptimeUs: sample.UptimeUs, WasCorrected: wasCorrected,
 	}
 	sample.PeriodStartWallUs, sample.PastPeriods = sample.WallUs, limitPeriods(append(sample.PastPeriods, period), version)
+}
+
+func hasFieldOfVersion4(period *pb.DatePeriod) bool {
+	return period.WasCorrected || period.MergedEndUptimeUs != 0 || period.HidesDowntime
 }
 
 // limitPeriods merges two adjacent periods if there are too many. A merge only adds to what clock.WasIssuedBefore
@@ -180,6 +194,7 @@ func recordMerge(older, newer *pb.DatePeriod, version clusterversion.Version) {
 	if version < clusterversion.Fourth {
 		return
 	}
+	newer.HidesDowntime = newer.HidesDowntime || older.HidesDowntime
 	newer.MergedEndUptimeUs = cmp.Or(newer.MergedEndUptimeUs, newer.EndUptimeUs)
 	newer.MergedCorrectionUs += older.MergedCorrectionUs + max(0, older.LastWallUs-newer.LastWallUs)
 	if step := newer.FirstWallUs - older.LastWallUs + clock.PeriodMargin.Microseconds(); step < 0 || older.WasCorrected {

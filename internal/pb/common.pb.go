@@ -241,8 +241,10 @@ type DatePeriod struct {
 	// the corrections between them. Its end_uptime_us may be that of the first.
 	MergedEndUptimeUs  int64 `protobuf:"varint,5,opt,name=merged_end_uptime_us,json=mergedEndUptimeUs,proto3" json:"merged_end_uptime_us,omitempty"`
 	MergedCorrectionUs int64 `protobuf:"varint,6,opt,name=merged_correction_us,json=mergedCorrectionUs,proto3" json:"merged_correction_us,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// A stop ended the period, and the wall time did not advance by its duration. From cluster version 4.
+	HidesDowntime bool `protobuf:"varint,7,opt,name=hides_downtime,json=hidesDowntime,proto3" json:"hides_downtime,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DatePeriod) Reset() {
@@ -315,6 +317,13 @@ func (x *DatePeriod) GetMergedCorrectionUs() int64 {
 		return x.MergedCorrectionUs
 	}
 	return 0
+}
+
+func (x *DatePeriod) GetHidesDowntime() bool {
+	if x != nil {
+		return x.HidesDowntime
+	}
+	return false
 }
 
 // CommandTime is the time that a command carries. wall_us and uptime_us are a committed sample: a
@@ -756,7 +765,7 @@ const file_common_proto_rawDesc = "" +
 	"\x14period_start_wall_us\x18\x06 \x01(\x03R\x11periodStartWallUs\x129\n" +
 	"\fpast_periods\x18\a \x03(\v2\x16.rangestore.DatePeriodR\vpastPeriods\x12,\n" +
 	"\x12accepted_offset_us\x18\b \x01(\x03R\x10acceptedOffsetUs\x12*\n" +
-	"\x11settled_uptime_us\x182 \x01(\x03R\x0fsettledUptimeUs\"\xfe\x01\n" +
+	"\x11settled_uptime_us\x182 \x01(\x03R\x0fsettledUptimeUs\"\xa5\x02\n" +
 	"\n" +
 	"DatePeriod\x12\"\n" +
 	"\rfirst_wall_us\x18\x01 \x01(\x03R\vfirstWallUs\x12 \n" +
@@ -765,7 +774,8 @@ const file_common_proto_rawDesc = "" +
 	"\rend_uptime_us\x18\x03 \x01(\x03R\vendUptimeUs\x12#\n" +
 	"\rwas_corrected\x18\x04 \x01(\bR\fwasCorrected\x12/\n" +
 	"\x14merged_end_uptime_us\x18\x05 \x01(\x03R\x11mergedEndUptimeUs\x120\n" +
-	"\x14merged_correction_us\x18\x06 \x01(\x03R\x12mergedCorrectionUs\"\xe2\x01\n" +
+	"\x14merged_correction_us\x18\x06 \x01(\x03R\x12mergedCorrectionUs\x12%\n" +
+	"\x0ehides_downtime\x18\a \x01(\bR\rhidesDowntime\"\xe2\x01\n" +
 	"\vCommandTime\x12\x17\n" +
 	"\awall_us\x18\x01 \x01(\x03R\x06wallUs\x12\x1b\n" +
 	"\tuptime_us\x18\x02 \x01(\x03R\buptimeUs\x12\x1d\n" +

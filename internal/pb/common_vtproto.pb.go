@@ -95,6 +95,7 @@ func (m *DatePeriod) CloneVT() *DatePeriod {
 	r.WasCorrected = m.WasCorrected
 	r.MergedEndUptimeUs = m.MergedEndUptimeUs
 	r.MergedCorrectionUs = m.MergedCorrectionUs
+	r.HidesDowntime = m.HidesDowntime
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -331,6 +332,9 @@ func (this *DatePeriod) EqualVT(that *DatePeriod) bool {
 		return false
 	}
 	if this.MergedCorrectionUs != that.MergedCorrectionUs {
+		return false
+	}
+	if this.HidesDowntime != that.HidesDowntime {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -703,6 +707,16 @@ func (m *DatePeriod) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HidesDowntime {
+		i--
+		if m.HidesDowntime {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.MergedCorrectionUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MergedCorrectionUs))
@@ -1145,6 +1159,9 @@ func (m *DatePeriod) SizeVT() (n int) {
 	}
 	if m.MergedCorrectionUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MergedCorrectionUs))
+	}
+	if m.HidesDowntime {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1833,6 +1850,26 @@ func (m *DatePeriod) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HidesDowntime", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HidesDowntime = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
