@@ -29,7 +29,7 @@ type budget struct {
 
 type poolPair struct{ small, large *memoryPool }
 
-func newBudget(size int64, metrics *admission.Metrics) budget {
+func newBudget(size int64, limiter *admission.Limiter, metrics *admission.Metrics) budget {
 	if size <= 0 {
 		size = DefaultBufferSize
 	}
@@ -42,6 +42,7 @@ func newBudget(size int64, metrics *admission.Metrics) budget {
 	}
 	// An upload that fails has wasted its chunks. Downloads take turns, because one may last for hours.
 	b.writes.large.prefersContinuations = true
+	b.writes.small.limiter, b.writes.large.limiter = limiter, limiter
 	for _, pool := range b.listPools() {
 		pool.metrics = metrics
 	}

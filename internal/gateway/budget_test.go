@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/admission"
@@ -149,6 +150,56 @@ func TestMemoryBacklogIsRefusedAtOnce(t *testing.T) {
 	}
 }
 
+// 600 uploads arrive at once at a pool for 63, which is below the limit, so that no commit waits in the limiter.
+func TestUploadBacklogIsRefusedOnlyWhileCommitsAreSlow(t *testing.T) {
+	const uploadCount, slowDuration, fastDuration = 600, 2 * time.Second, 10 * time.Millisecond
+	for name, testCase := range map[string]struct {
+		// Commits that begin within slowPeriod take slowDuration, if the index of their upload is a multiple of slowStride.
+		slowPeriod, receiveDuration time.Duration
+		slowStride                  int
+		isRefusalExpected           bool
+	}{
+		"slow storage":  {slowPeriod: time.Hour, slowStride: 1, isRefusalExpected: true},
+		"slow clients":  {receiveDuration: time.Second, slowStride: 1},
+		"slow minority": {slowPeriod: time.Hour, slowStride: 3},
+		"failover":      {slowPeriod: slowDuration, receiveDuration: 700 * time.Millisecond, slowStride: 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				limiter, start := admission.NewLimiter(8, nil), time.Now()
+				pool := newBudget(128*testUnitSize, limiter, nil).writes.large
+				var refusedCount, lateRefusalCount atomic.Int64
+				var uploads sync.WaitGroup
+				for index := range uploadCount {
+					uploads.Go(func() {
+						ctx := withOwner(t, "flood", "a")
+						memory, err := pool.reserveMemory(ctx, memoryRequest{size: testUnitSize})
+						if err != nil {
+							if refusedCount.Add(1); time.Since(start) > admission.QueueTimeout/2 {
+								lateRefusalCount.Add(1)
+							}
+							return
+						}
+						defer memory.releaseMemory()
+						time.Sleep(testCase.receiveDuration + time.Duration(index%50)*fastDuration)
+						permit, err := limiter.AdmitCall(ctx, admission.OperationChunkCommit, 0)
+						assert.NoError(t, err)
+						if time.Since(start) < testCase.slowPeriod && index%testCase.slowStride == 0 {
+							time.Sleep(slowDuration)
+						}
+						time.Sleep(fastDuration)
+						permit.FinishCall(true)
+					})
+					synctest.Wait()
+				}
+				uploads.Wait()
+				require.Zero(t, lateRefusalCount.Load())
+				require.Equal(t, testCase.isRefusalExpected, refusedCount.Load() > 0, "%d refusals", refusedCount.Load())
+			})
+		})
+	}
+}
+
 func TestDeletionBatchesAreBoundedAcrossTenants(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		_, g := newFakeCluster(t)
@@ -192,7 +243,7 @@ func TestBucketsThatHoldNothingTakeTurns(t *testing.T) {
 
 func TestUploadThatHasBegunPrecedesNewOnesAndWaitsLonger(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		pool := newBudget(1, nil).writes.large
+		pool := newBudget(1, nil, nil).writes.large
 		started, continued := make(chan reservation, 3), make(chan reservation, 2)
 		startReservations(t.Context(), pool, memoryRequest{}, 3, started)
 		startReservations(t.Context(), pool, memoryRequest{isContinuation: true}, 2, continued)

@@ -21,6 +21,8 @@ const (
 	bypassDivisor = 32
 	// workUnitSize is the granted memory that counts as one unit of work in a RefusalBudget.
 	workUnitSize = 32 << 10
+	// congestionCheckInterval applies to a new request that has waited for OverloadQueueTimeout.
+	congestionCheckInterval = 500 * time.Millisecond
 )
 
 // memoryPool shares memory between tenants, and then between their buckets: at each level the one that holds the least is
@@ -30,6 +32,8 @@ type memoryPool struct {
 	size                 int64
 	prefersContinuations bool
 	metrics              *admission.Metrics
+	// limiter is set for the pools of uploads. While it is congested, a new request waits only for OverloadQueueTimeout.
+	limiter *admission.Limiter
 
 	mutex         sync.Mutex
 	root          memoryShare
@@ -132,14 +136,23 @@ func (p *memoryPool) waitForMemory(share *memoryShare, w *memoryWaiter) error {
 	p.grantMemory()
 	p.mutex.Unlock()
 
-	select {
-	case err := <-w.result:
-		return err
-	case <-ctx.Done():
-	case <-time.After(timeout):
+	delay := timeout
+	if p.limiter != nil && !request.isContinuation {
+		delay = admission.OverloadQueueTimeout
 	}
-	p.withdrawWaiter(share, w)
-	return <-w.result
+	for {
+		select {
+		case err := <-w.result:
+			return err
+		case <-ctx.Done():
+		case <-time.After(delay):
+			if delay = min(timeout-time.Since(w.enqueuedAt), congestionCheckInterval); delay > 0 && !p.limiter.IsCongested() {
+				continue
+			}
+		}
+		p.withdrawWaiter(share, w)
+		return <-w.result
+	}
 }
 
 func (p *memoryPool) refuseRequest() error {
