@@ -11,7 +11,9 @@ contents:
   - {src: deploy/systemd/rangestore.sysusers, dst: /usr/lib/sysusers.d/rangestore.conf}
   - {src: deploy/config, dst: /usr/share/rangestore/config}
   - {src: deploy/monitoring, dst: /usr/share/rangestore/monitoring}
-  - {src: docs, dst: /usr/share/doc/rangestore}
+  - {src: docs, dst: /usr/share/doc/rangestore/docs}
+  - {src: README.md, dst: /usr/share/doc/rangestore/README.md}
+  - {src: CHANGELOG.md, dst: /usr/share/doc/rangestore/CHANGELOG.md}
   - {dst: /etc/rangestore, type: dir}
 scripts:
   postinstall: deploy/postinstall
