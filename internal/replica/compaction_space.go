@@ -17,7 +17,9 @@ const (
 	// A compaction checks the free space after each spaceCheckSize bytes. compactionReserveSize covers the WAL, a flush and a restart.
 	spaceCheckSize        = 1 << 20
 	compactionReserveSize = minOpenSpace + 16*spaceCheckSize
-	compactionRetryDelay  = 2 * time.Second
+	// stalledReserveSize applies instead while writes wait for a compaction, because the engine halts if that fails.
+	stalledReserveSize   = 16 * spaceCheckSize
+	compactionRetryDelay = 2 * time.Second
 )
 
 var errCompactionDeferred = errors.New("a compaction exceeds the free space, and will be retried")
@@ -29,6 +31,8 @@ type compactionFS struct {
 	retryTime atomic.Pointer[time.Time]
 	// isL0Stalled means that writes wait for a compaction.
 	isL0Stalled atomic.Bool
+	// hasFailedInStall means that an output that was created in the current stall did not fit.
+	hasFailedInStall atomic.Bool
 }
 
 func (c *compactionFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -38,26 +42,30 @@ func (c *compactionFS) Create(path string, category vfs.DiskWriteCategory) (vfs.
 	if retryTime := c.retryTime.Load(); retryTime != nil {
 		time.Sleep(time.Until(*retryTime))
 	}
-	file, err := c.FS.Create(path, category)
-	if err != nil {
-		return nil, c.convertError(err)
+	file := &compactionFile{fs: c, directory: c.PathDir(path), isStalled: c.isL0Stalled.Load()}
+	var err error
+	if file.File, err = c.FS.Create(path, category); err != nil {
+		return nil, file.convertError(err)
 	}
-	return &compactionFile{File: file, fs: c, directory: c.PathDir(path)}, nil
+	return file, nil
 }
 
 // convertError hides a lack of space from observeError, which would halt the engine.
-func (c *compactionFS) convertError(err error) error {
+func (f *compactionFile) convertError(err error) error {
 	if !diskerror.IsOutOfSpace(err) {
 		return err
 	}
-	c.retryTime.Store(new(time.Now().Add(compactionRetryDelay)))
+	if f.isStalled {
+		f.fs.hasFailedInStall.Store(true)
+	}
+	f.fs.retryTime.Store(new(time.Now().Add(compactionRetryDelay)))
 	return errCompactionDeferred
 }
 
 // failIfStalledForSpace stops a store whose writes wait for a compaction that does not fit.
 func (e *engine) failIfStalledForSpace() {
-	if e.compactionFS.isL0Stalled.Load() && e.compactionFS.retryTime.Load() != nil {
-		e.haltEngine(fmt.Errorf("%w: writes wait for a compaction that exceeds the free space", syscall.ENOSPC))
+	if e.compactionFS.isL0Stalled.Load() && e.compactionFS.hasFailedInStall.Load() {
+		e.haltEngine(fmt.Errorf("%w: writes wait for a compaction that exceeds the free space, and may need more than the minimum for a start", syscall.ENOSPC))
 	}
 }
 
@@ -65,28 +73,34 @@ type compactionFile struct {
 	vfs.File
 	fs        *compactionFS
 	directory string
+	// isStalled is the value of isL0Stalled when the file was created.
+	isStalled bool
 	// permittedSize is the number of bytes until the next check.
 	permittedSize int
 }
 
 func (f *compactionFile) Write(content []byte) (int, error) {
 	if f.permittedSize -= len(content); f.permittedSize < 0 {
-		if usage, err := f.fs.GetDiskUsage(f.directory); err == nil && usage.AvailBytes < compactionReserveSize {
-			return 0, f.fs.convertError(syscall.ENOSPC)
+		reserveSize := uint64(compactionReserveSize)
+		if f.isStalled {
+			reserveSize = stalledReserveSize
+		}
+		if usage, err := f.fs.GetDiskUsage(f.directory); err == nil && usage.AvailBytes < reserveSize {
+			return 0, f.convertError(syscall.ENOSPC)
 		}
 		f.permittedSize = spaceCheckSize
 	}
 	count, err := f.File.Write(content)
-	return count, f.fs.convertError(err)
+	return count, f.convertError(err)
 }
 
-func (f *compactionFile) Sync() error { return f.fs.convertError(f.File.Sync()) }
+func (f *compactionFile) Sync() error { return f.convertError(f.File.Sync()) }
 
-func (f *compactionFile) SyncData() error { return f.fs.convertError(f.File.SyncData()) }
+func (f *compactionFile) SyncData() error { return f.convertError(f.File.SyncData()) }
 
 func (f *compactionFile) SyncTo(length int64) (bool, error) {
 	isFullSync, err := f.File.SyncTo(length)
-	return isFullSync, f.fs.convertError(err)
+	return isFullSync, f.convertError(err)
 }
 
-func (f *compactionFile) Close() error { return f.fs.convertError(f.File.Close()) }
+func (f *compactionFile) Close() error { return f.convertError(f.File.Close()) }

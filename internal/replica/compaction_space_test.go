@@ -58,12 +58,41 @@ func TestCompactionThatDoesNotFitIsDeferred(t *testing.T) {
 	}
 }
 
-func TestWritesThatWaitForADeferredCompactionHaltTheEngine(t *testing.T) {
+// openStallingEngine opens an engine with minOpenSpace, whose writes stall as soon as a compaction is due.
+// Compactions find availableSize bytes.
+func openStallingEngine(t *testing.T, availableSize uint64) *engine {
 	options := Options{FS: usageFS{vfs.NewMem(), minOpenSpace}, Directory: "/store", Logger: slog.New(slog.DiscardHandler)}
 	e, err := lockEngine(options, func(error) {})
 	require.NoError(t, err)
+	e.compactionFS.FS = usageFS{e.compactionFS.FS, availableSize}
 	e.options.L0StopWritesThreshold = e.options.L0CompactionThreshold
 	require.NoError(t, e.openDatabase())
+	return e
+}
+
+// The message of a full disk names minOpenSpace as the remedy.
+func TestStalledWritesResumeWithTheMinimumSpace(t *testing.T) {
+	t.Parallel()
+	e, finished := openStallingEngine(t, minOpenSpace), make(chan error, 1)
+	go func() {
+		var err error
+		for range e.options.L0StopWritesThreshold + 2 {
+			err = errors.Join(err, flushTestKey(e))
+		}
+		finished <- err
+	}()
+	select {
+	case <-e.halted:
+		require.NoError(t, e.haltCause)
+	case err := <-finished:
+		require.NoError(t, errors.Join(err, e.closeEngine()))
+	}
+	require.Positive(t, e.writeStallCount.Load())
+}
+
+func TestWritesThatWaitForADeferredCompactionHaltTheEngine(t *testing.T) {
+	t.Parallel()
+	e := openStallingEngine(t, spaceCheckSize)
 	go func() { // It never ends, and the engine cannot be closed.
 		for err := error(nil); err == nil; {
 			err = flushTestKey(e)
