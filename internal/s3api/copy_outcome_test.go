@@ -42,7 +42,7 @@ func simulateCopy(t *testing.T, duration time.Duration, err error) *recordedResp
 	synctest.Test(t, func(t *testing.T) {
 		c := &call{server: &Server{logger: slog.New(slog.DiscardHandler)}, response: response, operation: &operation{}}
 		c.Request.Request = &httpserver.Request{}
-		keepAlive := c.newKeepAlive()
+		keepAlive := c.newKeepAlive("CopyObjectResult")
 		keepAlive.startSending("")
 		time.Sleep(duration)
 		if keepAlive.stopSending(); err != nil {
