@@ -14,4 +14,13 @@ At first such a copy got 501 until then. An independent check showed that this f
 
 Then it got a false 412 when it lost the race, because a range of version 3 records the failed `If-Match` as the token's outcome. The gateway now recognizes that outcome and repeats the copy under a token derived from the first; a retry follows the same chain. `TestSelfCopyBeforeVersion4IsRepeatedAfterALostRace` shows it. A gateway of the third release does not follow the chain, so it answers such a retry with the 412.
 
+That stays open while such gateways run: `TestKnownIssueFormerGatewayAnswersARepeatedSelfCopyWith412`. An independent check of the rolling upgrade got the 412 for a third of such retries beside a busy writer, and also saw a delayed attempt commit after that 412. The former gateway reads only the client's token, and apply at version 3, which former replicas share, records every failed condition under the command's token and never replaces an unexpired outcome. The alternatives are worse:
+
+| Alternative | Effect |
+|---|---|
+| No `If-Match` | The copy reverts an acknowledged write |
+| The first 412 is final | Every copy that loses a race fails, through any gateway, until `upgrade finalize` |
+| Copy under another token, then store the outcome with `inherit_tokens` | Between the two commands, or after a crash there, a former gateway copies again without a guard |
+| Refuse such copies | `rclone sync` fails, as above |
+
 A later check showed that `aws s3 cp` onto the same key still replaces a concurrent write from 8 MiB, where it uses UploadPartCopy. Each of those requests is linearizable, and the completion is an unconditional write. Guarding it would answer 412 to a request without a condition, so only the manual changed, which had not named CopyObject.

@@ -25,9 +25,7 @@ func (g *Gateway) CopyObject(ctx context.Context, request *CopyObjectRequest) (C
 		return CopyObjectResult{}, object.NewError(object.InvalidRequest,
 			"a copy of key %q onto itself must replace its metadata, checksum, encryption or storage class", request.Key)
 	}
-	description := fmt.Sprintf("%s %t %t %d", source.describeRequest(&request.Caller),
-		request.ReplaceHeaders, request.ReplaceTags, request.ChecksumAlgorithm)
-	token, err := g.newToken(&request.Caller, 0, makePutCommand(request.Attributes, request.Precondition), description)
+	token, err := g.newCopyToken(request)
 	if err != nil {
 		return CopyObjectResult{}, err
 	}
@@ -40,6 +38,16 @@ func (g *Gateway) CopyObject(ctx context.Context, request *CopyObjectRequest) (C
 	sourceVersionID := cmp.Or(outcome.SourceVersionId, source.VersionID)
 	return CopyObjectResult{VersionResult: request.CustomerKey.unmaskVersion(describeNewVersion(outcome)),
 		SourceVersionID: sourceVersionID}, nil
+}
+
+func (g *Gateway) newCopyToken(request *CopyObjectRequest) (*pb.RequestToken, error) {
+	description := fmt.Sprintf("%s %t %t %d", request.Source.describeRequest(&request.Caller),
+		request.ReplaceHeaders, request.ReplaceTags, request.ChecksumAlgorithm)
+	token, err := g.newToken(&request.Caller, 0, makePutCommand(request.Attributes, request.Precondition), description)
+	if attempt := token.GetAttempt(); attempt != nil {
+		attempt.IsCopy = true
+	}
+	return token, err
 }
 
 // describeRequest returns text that is part of stored fingerprints, and so must never change.

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -24,6 +25,13 @@ func (g *Gateway) findOutcome(ctx context.Context, name ObjectName, token *pb.Re
 func (g *Gateway) replayWithoutBucket(
 	ctx context.Context, name ObjectName, token *pb.RequestToken, outcome *pb.Outcome, err error,
 ) (*pb.Outcome, error) {
+	return g.replayBodyWithoutBucket(ctx, name, token, outcome, err, nil)
+}
+
+// replayBodyWithoutBucket is replayWithoutBucket for a request with a body. checkBody, unless nil, gets the MD5 of the record, if it has one.
+func (g *Gateway) replayBodyWithoutBucket(
+	ctx context.Context, name ObjectName, token *pb.RequestToken, outcome *pb.Outcome, err error, checkBody func(recordedMD5 []byte) error,
+) (*pb.Outcome, error) {
 	if !errors.Is(err, object.NoSuchBucket) || token.IsGenerated {
 		return outcome, err
 	}
@@ -35,7 +43,30 @@ func (g *Gateway) replayWithoutBucket(
 	if outcome, queryErr = decodeFoundOutcome(result, convertMetadataError(queryErr)); outcome == nil {
 		return nil, cmp.Or(queryErr, err)
 	}
+	if checkBody != nil && len(result.BodyMd5) > 0 {
+		if err := checkBody(result.BodyMd5); err != nil {
+			return nil, err
+		}
+	}
 	return outcome, queryErr
+}
+
+// checkReplayedBody returns otherBodyError unless body has recordedMD5. It is for a write that no range has compared with its record.
+func (g *Gateway) checkReplayedBody(caller *Caller, name ObjectName, body *Body, recordedMD5 []byte, otherBodyError error) error {
+	bodyMD5, err := g.computeStoredMD5(caller, name, body)
+	if err == nil && !bytes.Equal(bodyMD5, recordedMD5) {
+		return otherBodyError
+	}
+	return err
+}
+
+// getOtherBodyError returns the answer to a request that has met refusal, and whose token has an outcome for another body.
+func getOtherBodyError(token *pb.RequestToken, refusal error) error {
+	if token.Attempt != nil {
+		// Another body identifies another call with the same invocation ID.
+		return refusal
+	}
+	return object.NewError(object.IdempotentParameterMismatch, "the request token was used for a request with another body")
 }
 
 // findLastBucketID returns the ID of the bucket that has or last had a name, or 0. It checks no grant: the ID serves only to find

@@ -20,7 +20,11 @@ func (g *Gateway) PutObject(ctx context.Context, request *PutObjectRequest) (Ver
 	if err == nil {
 		outcome, err = g.putObject(ctx, request, token, "", nil)
 	}
-	if outcome, err = g.replayWithoutBucket(ctx, request.ObjectName, token, outcome, err); err != nil {
+	refusal := err
+	outcome, err = g.replayBodyWithoutBucket(ctx, request.ObjectName, token, outcome, err, func(recordedMD5 []byte) error {
+		return g.checkReplayedBody(&request.Caller, request.ObjectName, &request.Body, recordedMD5, getOtherBodyError(token, refusal))
+	})
+	if err != nil {
 		return VersionResult{}, err
 	}
 	return request.CustomerKey.unmaskVersion(describeNewVersion(outcome)), nil
@@ -48,6 +52,9 @@ func (g *Gateway) putObject(
 	write.command.Operation = &pb.Command_PutObject{PutObject: &pb.PutObject{Attributes: attributes, Part: &write.part, ExpectedSource: expectedSource}}
 	write.command.IsRetentionBounded, write.command.SourceVersionId = !request.MayConfigureLock, sourceVersionID
 	outcome, err := write.storeAndCommitPart(ctx)
+	if err != nil {
+		write.saveBodyState(&request.Body)
+	}
 	write.releaseWrite()
 	return outcome, err
 }

@@ -56,6 +56,10 @@ type Body struct {
 	ExpectedChecksum []byte
 	// Trailer, unless nil, supplies the expected checksum in place of ExpectedChecksum.
 	Trailer ChecksumTrailer
+
+	// isRead means that a failed write has read from Reader. storedMD5 is the MD5 of its part, or nil if it has failed earlier.
+	isRead    bool
+	storedMD5 []byte
 }
 
 // ChecksumTrailer is a checksum that follows the body.

@@ -145,3 +145,51 @@ func TestKnownIssueEqualCallsWithinOneSecondShareAnOutcome(t *testing.T) {
 	}
 	knownissue.RequireSymptom(t, countVersions(t, g) == 1, "the second of two forked clients gets the first one's outcome")
 }
+
+// The first attempt reads the source, and commits after its retry has copied other bytes.
+func TestOverlappingAttemptsOfACopyApplyOnceAfterTheSourceChanges(t *testing.T) {
+	for _, sourceKey := range []string{"source", testName.Key} {
+		cluster, g := newFakeCluster(t)
+		other := cluster.newGateway(0)
+		makeRequest := func(number uint32) *CopyObjectRequest {
+			request := makeSelfCopy(makeAttempt(number, int64(number)), "")
+			request.Source.Key = sourceKey
+			return request
+		}
+		putBytes(t, g, sourceKey, []byte("old"))
+		var retried CopyObjectResult
+		cluster.runBeforeNextWrite(func() {
+			putBytes(t, other, sourceKey, []byte("new"))
+			var err error
+			retried, err = other.CopyObject(t.Context(), makeRequest(2))
+			require.NoError(t, err)
+			putBytes(t, other, testName.Key, []byte("acknowledged"))
+		})
+		first, err := g.CopyObject(t.Context(), makeRequest(1))
+		require.NoError(t, err)
+		require.Equal(t, retried.VersionID, first.VersionID)
+		require.Equal(t, retried.SourceVersionID, first.SourceVersionID)
+		require.Equal(t, 4, countVersions(t, g))
+		cluster.sweepChunks()
+		requireContent(t, g, nil, []byte("acknowledged"))
+	}
+}
+
+func TestOverlappingAttemptsOfAPartCopyApplyOnceAfterTheSourceChanges(t *testing.T) {
+	cluster, g := newFakeCluster(t)
+	other, complete := cluster.newGateway(0), uploadOnePart(t, g, &CreateUploadRequest{ObjectName: testName}, "new")
+	copyPart := func(g *Gateway, number uint32) {
+		_, err := g.CopyPart(t.Context(), &CopyPartRequest{
+			Caller: makeAttempt(number, int64(number)), UploadName: complete.UploadName, PartNumber: 1, Source: CopySource{VersionName: currentTestVersion},
+		})
+		require.NoError(t, err)
+	}
+	putBytes(t, g, testName.Key, []byte("old"))
+	cluster.runBeforeNextWrite(func() {
+		putBytes(t, other, testName.Key, []byte("new"))
+		copyPart(other, 2)
+	})
+	copyPart(g, 1)
+	_, err := g.CompleteUpload(t.Context(), complete)
+	require.NoError(t, err)
+}

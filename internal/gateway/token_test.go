@@ -300,3 +300,45 @@ func TestClientTokenHasOneOutcomeForEachOperation(t *testing.T) {
 	}
 	require.NotEqual(t, deriveTagsTokenID(), deriveTagsTokenID(&pb.Attribute{Name: "a"}))
 }
+
+func TestTokenRefusesAnotherBodyWhileNoBucketHasTheName(t *testing.T) {
+	for caller, expectedError := range map[Caller]error{
+		testCaller:        object.IdempotentParameterMismatch,
+		makeAttempt(1, 1): object.NoSuchBucket,
+		{ClientToken: "token", CustomerKey: testCustomerKey}: object.IdempotentParameterMismatch,
+	} {
+		for _, size := range []int{1, maxUnreservedSize, maxGroupedChunkSize + 1} {
+			cluster, g := newFakeCluster(t)
+			cluster.changeConfig(func(config *pb.BucketConfig) { config.Versioning = pb.Versioning_VERSIONING_NEVER_ENABLED })
+			uploadID, err := g.CreateUpload(t.Context(), &CreateUploadRequest{
+				Caller: Caller{CustomerKey: caller.CustomerKey}, ObjectName: testName, Checksum: &pb.Checksum{Algorithm: pb.ChecksumAlgorithm_CHECKSUM_ALGORITHM_CRC32},
+			})
+			require.NoError(t, err)
+			upload := UploadName{ObjectName: testName, UploadID: uploadID}
+			// A gateway that has cached the bucket reads a small body before it is refused.
+			var gateways []*Gateway
+			for range 4 {
+				gateways = append(gateways, cluster.newGateway(0))
+				_, err := gateways[len(gateways)-1].resolveBucket(t.Context(), testBucket)
+				require.NoError(t, err)
+			}
+			requireAnswers := func(putGateway, partGateway *Gateway, lastByte byte, expectedError error) {
+				content := append(make([]byte, size-1), lastByte)
+				_, err := putGateway.PutObject(t.Context(), &PutObjectRequest{Caller: caller, ObjectName: testName, Body: makeBody(content)})
+				require.ErrorIs(t, err, expectedError, "object of %d bytes", size)
+				_, err = partGateway.UploadPart(t.Context(), &UploadPartRequest{Caller: caller, UploadName: upload, PartNumber: 1, Body: makeBody(content)})
+				require.ErrorIs(t, err, expectedError, "part of %d bytes", size)
+			}
+			requireAnswers(g, g, 'a', nil)
+			require.NoError(t, g.AbortUpload(t.Context(), Caller{}, upload))
+			_, err = g.DeleteObject(t.Context(), &DeleteObjectRequest{VersionName: currentTestVersion})
+			require.NoError(t, err)
+			cluster.deleteBucket()
+			requireAnswers(gateways[0], gateways[1], 'b', expectedError)
+			requireAnswers(gateways[2], gateways[3], 'a', nil)
+			g = cluster.newGateway(0)
+			requireAnswers(g, g, 'b', expectedError)
+			requireAnswers(g, g, 'a', nil)
+		}
+	}
+}

@@ -17,9 +17,13 @@ func (t *transaction) putObject(request *pb.PutObject) *pb.Outcome {
 		return makeRejection(object.NewError(object.InvalidArgument, "PutObject has part number %d, expected 1", part.Number))
 	}
 	writeID, token := object.WriteID(part.WriteId), getPutToken(t.command)
+	bodyMD5 := part.Md5
+	if token.GetAttempt().GetIsCopy() {
+		bodyMD5 = nil
+	}
 	if outcome, found := t.findPutOutcome(writeID); found {
 		// The record of a token is exact even if the version has changed since.
-		if record, err := t.findToken(t.key, token, part.Md5, t.now.uptime); record != nil && err == nil {
+		if record, err := t.findToken(t.key, token, bodyMD5, t.now.uptime); record != nil && err == nil {
 			return record.Outcome
 		}
 		return outcome
@@ -28,7 +32,7 @@ func (t *transaction) putObject(request *pb.PutObject) *pb.Outcome {
 		return makeRejection(err)
 	}
 	isCommitted := false
-	outcome, isFinal := t.executeOnce(token, part.Md5, func(bucket *pb.BucketConfig) (*pb.Outcome, error) {
+	outcome, isFinal := t.executeOnce(token, bodyMD5, func(bucket *pb.BucketConfig) (*pb.Outcome, error) {
 		v, err := t.addPutVersion(bucket, request)
 		if err != nil {
 			return nil, err

@@ -52,7 +52,7 @@ func (r *reader) answerQuery(key keys.RangeKey, encodedQuery []byte) (result *pb
 	// A deleted bucket keeps its outcomes.
 	if token := query.GetFindOutcome(); token != nil {
 		if record, err := r.findToken(key, token, nil, max(r.state.UptimeUs, token.StartedUptimeUs)); record != nil {
-			return &pb.QueryResult{Outcome: record.Outcome, Error: object.EncodeError(err)}, nil
+			return &pb.QueryResult{Outcome: record.Outcome, BodyMd5: record.BodyMd5, Error: object.EncodeError(err)}, nil
 		}
 	}
 	// It also keeps the part records of its versions until they are reclaimed, for the reads in progress.

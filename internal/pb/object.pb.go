@@ -1007,6 +1007,8 @@ type SDKAttempt struct {
 	Nonce []byte `protobuf:"bytes,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// signed_at_us less the gateway's wall time when the request arrived.
 	ClockOffsetUs *int64 `protobuf:"zigzag64,4,opt,name=clock_offset_us,json=clockOffsetUs,proto3,oneof" json:"clock_offset_us,omitempty"`
+	// The request is a CopyObject. Its bytes are no parameter, so they can differ between the attempts of one call.
+	IsCopy        bool `protobuf:"varint,5,opt,name=is_copy,json=isCopy,proto3" json:"is_copy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1067,6 +1069,13 @@ func (x *SDKAttempt) GetClockOffsetUs() int64 {
 		return *x.ClockOffsetUs
 	}
 	return 0
+}
+
+func (x *SDKAttempt) GetIsCopy() bool {
+	if x != nil {
+		return x.IsCopy
+	}
+	return false
 }
 
 // Precondition holds unquoted ETags or "*".
@@ -4343,8 +4352,10 @@ type QueryResult struct {
 	// check_garbage: the digest of each record and its chunks, or an empty one if there is no such record.
 	GarbageDigests [][]byte `protobuf:"bytes,50,rep,name=garbage_digests,json=garbageDigests,proto3" json:"garbage_digests,omitempty"`
 	Outcome        *Outcome `protobuf:"bytes,20,opt,name=outcome,proto3" json:"outcome,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// find_outcome: the MD5 of the body that got the outcome, if the record has one.
+	BodyMd5       []byte `protobuf:"bytes,22,opt,name=body_md5,json=bodyMd5,proto3" json:"body_md5,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *QueryResult) Reset() {
@@ -4524,6 +4535,13 @@ func (x *QueryResult) GetOutcome() *Outcome {
 	return nil
 }
 
+func (x *QueryResult) GetBodyMd5() []byte {
+	if x != nil {
+		return x.BodyMd5
+	}
+	return nil
+}
+
 var File_object_proto protoreflect.FileDescriptor
 
 const file_object_proto_rawDesc = "" +
@@ -4591,14 +4609,15 @@ const file_object_proto_rawDesc = "" +
 	"\tformer_id\x18\x06 \x01(\fR\bformerId\x12#\n" +
 	"\rdeclared_body\x18\a \x01(\fR\fdeclaredBody\x120\n" +
 	"\aattempt\x18\b \x01(\v2\x16.rangestore.SDKAttemptR\aattempt\x12!\n" +
-	"\foperation_id\x18\t \x01(\fR\voperationId\"\x9d\x01\n" +
+	"\foperation_id\x18\t \x01(\fR\voperationId\"\xb6\x01\n" +
 	"\n" +
 	"SDKAttempt\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12 \n" +
 	"\fsigned_at_us\x18\x02 \x01(\x03R\n" +
 	"signedAtUs\x12\x14\n" +
 	"\x05nonce\x18\x03 \x01(\fR\x05nonce\x12+\n" +
-	"\x0fclock_offset_us\x18\x04 \x01(\x12H\x00R\rclockOffsetUs\x88\x01\x01B\x12\n" +
+	"\x0fclock_offset_us\x18\x04 \x01(\x12H\x00R\rclockOffsetUs\x88\x01\x01\x12\x17\n" +
+	"\ais_copy\x18\x05 \x01(\bR\x06isCopyB\x12\n" +
 	"\x10_clock_offset_us\"M\n" +
 	"\fPrecondition\x12\x19\n" +
 	"\bif_match\x18\x01 \x03(\tR\aifMatch\x12\"\n" +
@@ -4859,7 +4878,7 @@ const file_object_proto_rawDesc = "" +
 	"\x06chunks\x18\x02 \x03(\v2\x1a.rangestore.ChunkReferenceR\x06chunks\x120\n" +
 	"\x14reencoding_uptime_us\x18\x03 \x01(\x03R\x12reencodingUptimeUs\"?\n" +
 	"\fCheckGarbage\x12/\n" +
-	"\arecords\x18\x01 \x03(\v2\x15.rangestore.GarbageIDR\arecords\"\xd8\a\n" +
+	"\arecords\x18\x01 \x03(\v2\x15.rangestore.GarbageIDR\arecords\"\xf3\a\n" +
 	"\vQueryResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.rangestore.ErrorR\x05error\x12-\n" +
 	"\aversion\x18\x02 \x01(\v2\x13.rangestore.VersionR\aversion\x126\n" +
@@ -4888,7 +4907,8 @@ const file_object_proto_rawDesc = "" +
 	"inspection\x18\x8c\x01 \x01(\v2\x1b.rangestore.RangeInspectionR\n" +
 	"inspection\x12'\n" +
 	"\x0fgarbage_digests\x182 \x03(\fR\x0egarbageDigests\x12-\n" +
-	"\aoutcome\x18\x14 \x01(\v2\x13.rangestore.OutcomeR\aoutcome*\xcb\x01\n" +
+	"\aoutcome\x18\x14 \x01(\v2\x13.rangestore.OutcomeR\aoutcome\x12\x19\n" +
+	"\bbody_md5\x18\x16 \x01(\fR\abodyMd5*\xcb\x01\n" +
 	"\x11ChecksumAlgorithm\x12\x1b\n" +
 	"\x17CHECKSUM_ALGORITHM_NONE\x10\x00\x12\x1c\n" +
 	"\x18CHECKSUM_ALGORITHM_CRC32\x10\x01\x12\x1d\n" +

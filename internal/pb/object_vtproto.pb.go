@@ -266,6 +266,7 @@ func (m *SDKAttempt) CloneVT() *SDKAttempt {
 	r := new(SDKAttempt)
 	r.Number = m.Number
 	r.SignedAtUs = m.SignedAtUs
+	r.IsCopy = m.IsCopy
 	if rhs := m.Nonce; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1673,6 +1674,11 @@ func (m *QueryResult) CloneVT() *QueryResult {
 		}
 		r.GarbageDigests = tmpContainer
 	}
+	if rhs := m.BodyMd5; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.BodyMd5 = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1997,6 +2003,9 @@ func (this *SDKAttempt) EqualVT(that *SDKAttempt) bool {
 		return false
 	}
 	if p, q := this.ClockOffsetUs, that.ClockOffsetUs; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.IsCopy != that.IsCopy {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4226,6 +4235,9 @@ func (this *QueryResult) EqualVT(that *QueryResult) bool {
 	if this.CreatedUptimeUs != that.CreatedUptimeUs {
 		return false
 	}
+	if string(this.BodyMd5) != string(that.BodyMd5) {
+		return false
+	}
 	if this.ChangedAtUs != that.ChangedAtUs {
 		return false
 	}
@@ -4900,6 +4912,16 @@ func (m *SDKAttempt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsCopy {
+		i--
+		if m.IsCopy {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.ClockOffsetUs != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(*m.ClockOffsetUs)<<1)^uint64((*m.ClockOffsetUs>>63))))
@@ -8195,6 +8217,15 @@ func (m *QueryResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if len(m.BodyMd5) > 0 {
+		i -= len(m.BodyMd5)
+		copy(dAtA[i:], m.BodyMd5)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.BodyMd5)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb2
+	}
 	if m.CreatedUptimeUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CreatedUptimeUs))
 		i--
@@ -8600,6 +8631,9 @@ func (m *SDKAttempt) SizeVT() (n int) {
 	}
 	if m.ClockOffsetUs != nil {
 		n += 1 + protohelpers.SizeOfZigzag(uint64(*m.ClockOffsetUs))
+	}
+	if m.IsCopy {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10031,6 +10065,10 @@ func (m *QueryResult) SizeVT() (n int) {
 	}
 	if m.CreatedUptimeUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CreatedUptimeUs))
+	}
+	l = len(m.BodyMd5)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.ChangedAtUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ChangedAtUs))
@@ -11856,6 +11894,26 @@ func (m *SDKAttempt) UnmarshalVT(dAtA []byte) error {
 			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
 			v2 := int64(v)
 			m.ClockOffsetUs = &v2
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCopy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCopy = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19825,6 +19883,40 @@ func (m *QueryResult) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 22:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BodyMd5", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BodyMd5 = append(m.BodyMd5[:0], dAtA[iNdEx:postIndex]...)
+			if m.BodyMd5 == nil {
+				m.BodyMd5 = []byte{}
+			}
+			iNdEx = postIndex
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ChangedAtUs", wireType)
