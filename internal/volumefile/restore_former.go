@@ -32,7 +32,8 @@ func (m *Member) restoreFormerFileIfDue(ctx context.Context, throttle Throttle) 
 	m.commitMutex.Lock()
 	defer m.commitMutex.Unlock()
 	m.mutex.Lock()
-	isUnchanged := m.hasFormerFile && m.closeErr == nil && m.loadErr == nil && m.changedAt.Equal(verifiedChangeTime)
+	// Unread blocks may hold shards that were not compared.
+	isUnchanged := m.hasFormerFile && m.closeErr == nil && m.loadErr == nil && !m.hasUnreadBlocks && m.changedAt.Equal(verifiedChangeTime)
 	m.mutex.Unlock()
 	if !isUnchanged {
 		return nil

@@ -52,3 +52,26 @@ func TestFileThatIsLoadedDuringItsReplacementIsKept(t *testing.T) {
 	requireShards(t, reopenMember(t, member.store.options), shards)
 	require.ErrorIs(t, err, object.ServiceUnavailable)
 }
+
+func TestFormerFileReplacesNoMemberWithUnreadRecords(t *testing.T) {
+	runWithEachReadError(t, func(t *testing.T, fileSystem *faultyFS, setBadRange func(start, end int64)) {
+		options, shards := newTestOptions(fileSystem), makeShards(0, 2, 40_000)
+		member := replaceUnreadableMember(t, options, shards[:1], setBadRange)
+		fileSystem.badRange.Store(nil)
+		padding := testShard{shards[0].number, 200_000} // It moves the next record beyond the end of the former file.
+		for _, shard := range []testShard{padding, shards[1], shards[0]} {
+			require.NoError(t, writeShards(member, true, shard))
+		}
+		offset := findEntry(t, member, shards[1]).offset
+		member.store.Close()
+		setBadRange(offset, offset+1)
+		member = reopenMember(t, options)
+		require.NoError(t, member.LoadIndex())
+		fillDisk(fileSystem.FS.(*MemoryFS))
+		require.NoError(t, member.ReclaimSpace(t.Context(), skipThrottle))
+
+		fileSystem.badRange.Store(nil)
+		member.store.Close()
+		require.NoError(t, readShard(t, reopenMember(t, options), shards[1]))
+	})
+}

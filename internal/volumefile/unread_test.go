@@ -203,3 +203,19 @@ func TestFormerFileOfAnotherSlotStaysAside(t *testing.T) {
 	_, err := options.FS.OpenFile(path)
 	require.ErrorIs(t, err, fs.ErrNotExist)
 }
+
+func TestRewriteKeepsARecordThatItsOwnScanHasLost(t *testing.T) {
+	runWithEachReadError(t, func(t *testing.T, fileSystem *faultyFS, setBadRange func(start, end int64)) {
+		member, shards := createMember(t, newTestOptions(fileSystem)), makeShards(0, 3, 20_000)
+		writeOneByOne(t, member, shards)
+		require.NoError(t, sealWithFooter(member))
+		// The range covers the last record and the index page. The copy is shorter.
+		setBadRange(findEntry(t, member, shards[2]).offset, member.file.footer.offset)
+		err := member.rewriteFile(t.Context(), skipThrottle)
+
+		fileSystem.badRange.Store(nil)
+		require.NoError(t, member.RereadRecords(t.Context(), skipThrottle))
+		requireShards(t, member, shards)
+		require.Error(t, err)
+	})
+}

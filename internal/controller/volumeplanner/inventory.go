@@ -256,6 +256,10 @@ func (p *Planner) startDrop(d *disk, v *volume, member staleMember) {
 	}
 	p.startNodeTask(d.node, checkTaskLoad, func(ctx context.Context) func() {
 		result, err := p.storage.DropStaleMember(ctx, d.node.address, &pb.MemberID{DiskId: d.id, VolumeId: member.volumeID})
+		record := result.GetVolume()
+		if err != nil && v != nil { // A drop that keeps its member may have restored chunks, which changes the record.
+			record = p.reloadAfterError(ctx, member.volumeID, err)
+		}
 		return func() {
 			if err != nil {
 				p.logger.Debug("stale member was not dropped", "address", d.node.address, "volume_id", member.volumeID, "error", err)
@@ -271,8 +275,8 @@ func (p *Planner) startDrop(d *disk, v *volume, member staleMember) {
 			if v != nil {
 				v.isBusy = false
 			}
-			if result.GetVolume() != nil {
-				v = p.applyRecord(result.Volume)
+			if record != nil {
+				v = p.applyRecord(record)
 			}
 			if v != nil {
 				p.evaluateVolume(v)

@@ -1,10 +1,14 @@
 package volumeplanner
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
 )
 
 // The target that fails is the only node in the failure domain of the dead one, so its placement is the best.
@@ -36,5 +40,26 @@ func TestMemberThatItsDiskCannotCompleteMovesWithinItsNode(t *testing.T) {
 		s.restartNode(0)
 		advanceTime(time.Minute)
 		s.requireFullRedundancy()
+	})
+}
+
+func TestRepairDoesNotConflictWithTheRecordOfAFailedDrop(t *testing.T) {
+	runSimulation(t, 4, 1, func(s *simulator) {
+		id := s.addSealedVolume(1, 0, 1, 2)
+		s.changeNode(3, func(n *simulatedNode) {
+			n.dropErr = object.NewError(object.ShardDamaged, "a recorded member lacks a chunk")
+			for _, d := range n.disks {
+				d.members[id] = &pb.MemberInfo{VolumeId: id, IsSealed: true, ShardCount: 1}
+			}
+		})
+		s.startPlanner()
+		advanceTime(failedDropDelay / 2)
+		record, err := s.GetVolume(t.Context(), id)
+		require.NoError(t, err)
+		require.Greater(t, record.Generation, uint64(1), "the drop has changed the record")
+		s.restartNode(0)
+		advanceTime(time.Minute)
+		isOtherVolume := func(request *pb.RepairMemberRequest) bool { return request.Target.VolumeId != id }
+		require.Len(t, slices.DeleteFunc(s.takeRepairs(), isOtherVolume), 1)
 	})
 }

@@ -48,6 +48,8 @@ type simulatedNode struct {
 	openErr error
 	// repairErrs holds the answer to every RepairMember request for some disks.
 	repairErrs map[uint64]error
+	// dropErr is the answer to every DropStaleMember request, which first changes the record, as after a restored chunk.
+	dropErr error
 	// report is nil after a change, until the next heartbeat is built.
 	report *pb.NodeReport
 }
@@ -437,6 +439,12 @@ func (s *simulator) SweepVolume(_ context.Context, _ string, request *pb.SweepVo
 func (s *simulator) DropStaleMember(_ context.Context, address string, member *pb.MemberID) (*pb.VolumeTaskResult, error) {
 	return serveRequest(s, address, member.DiskId, func(d *simulatedDisk) (*pb.VolumeTaskResult, error) {
 		record := s.records[member.VolumeId]
+		if err := s.byAddress[address].dropErr; err != nil {
+			updated := record.CloneVT()
+			updated.Generation, updated.IsSwept = record.Generation+1, false
+			s.records[record.Id] = updated
+			return nil, err
+		}
 		if !slices.ContainsFunc(record.GetMembers(), func(named *pb.VolumeMember) bool { return named.DiskId == member.DiskId }) {
 			delete(d.members, member.VolumeId)
 		} else if info := d.members[member.VolumeId]; info != nil && record.IsSealed {

@@ -104,8 +104,9 @@ func (s *memberStatusSet) getWholeSlots() slotset.Set {
 	return whole
 }
 
+// hasWholeMajority is false after a skip: the members that were rebuilt then have no trace of the skipped chunk.
 func (s *memberStatusSet) hasWholeMajority() bool {
-	return 2*s.getWholeSlots().GetCount() > len(s.record.Members)
+	return !s.record.HasSkippedChunks && 2*s.getWholeSlots().GetCount() > len(s.record.Members)
 }
 
 // hasUndamagedSources reports whether the present members without known damage suffice for a rebuild.

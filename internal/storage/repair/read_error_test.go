@@ -133,3 +133,47 @@ func TestReplacedMemberWithAReadErrorInTheHeaderOfALastCopyIsKept(t *testing.T) 
 	c.waitUntil("the member is dropped", func() bool { return c.dropStaleMember(0) == nil })
 	c.requireComplete(chunks...)
 }
+
+// The new members skip the chunk for its header. Then the index page fails too, and no member lists it.
+func TestSkippedChunkThatReadErrorsHideLaterIsKept(t *testing.T) {
+	t.Parallel()
+	for name, slots := range map[string][]int{"holder first": {0}, "others first": {1, 2, 0}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, chunks := startWithFooterOnFirstNode(t)
+			c.failHeaderReads(0, chunks[0])
+			c.restartNode(1, "")
+			c.restartNode(2, "")
+			for slot := 1; slot < 3; slot++ {
+				require.Contains(t, c.repairSlotUntilSuccess(slot, slot).SkippedCause, "has no readable header")
+			}
+			c.nodes[0].fileSystem.unreadableBytes.Store(&chunks[0].reference.WriteId)
+			for _, slot := range slots {
+				c.repairSlotUntilSuccess(slot, slot)
+			}
+
+			c.nodes[0].fileSystem.unreadableBytes.Store(nil)
+			planner, _ := c.startPlanner(c)
+			c.waitUntilHealthy(planner)
+			c.requireComplete(chunks...)
+		})
+	}
+}
+
+// A refused discard is no skipped chunk, which would keep the member damaged as long as the errors last.
+func TestUnreadRecordIsDiscardedOnceAWholeMajorityAnswers(t *testing.T) {
+	t.Parallel()
+	c, chunks := startWithFooterOnFirstNode(t)
+	for index := range c.nodes {
+		c.deleteShard(index, chunks[1])
+	}
+	c.restartAllNodes()
+	c.nodes[0].fileSystem.unreadableBytes.Store(&chunks[1].reference.WriteId)
+	c.restartNode(0, c.nodes[0].directory)
+	c.setUnreachable(2)
+	require.Contains(t, c.repairSlotUntilSuccess(0, 0).SkippedCause, "has unreadable records")
+	require.False(t, c.getRecord().HasSkippedChunks)
+
+	c.setUnreachable()
+	c.waitUntil("the repair skips nothing", func() bool { return c.repairSlotUntilSuccess(0, 0).SkippedCause == "" })
+}

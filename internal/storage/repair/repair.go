@@ -184,7 +184,8 @@ func (r *memberRepair) completeTarget(ctx context.Context) error {
 		return object.NewError(object.ShardDamaged, "%s", r.skippedCause)
 	}
 	r.unchecked = r.findUncheckedSlots(ctx)
-	hasSkippedChunks := r.skippedCause != "" || r.record.HasSkippedChunks && (pass.hasUnreadableChunk || r.members.unreachable != 0)
+	// Unread records can hide a chunk that was skipped before.
+	hasSkippedChunks := pass.skippedCount > 0 || r.record.HasSkippedChunks && (pass.hasUnreadableChunk || r.members.unreachable|r.unchecked != 0)
 	message := "rebuilt volume member"
 	if !r.isInPlace() && r.record.Members[r.slot].GetDiskId() != 0 && (r.members.lost|r.members.unreachable)&(1<<r.slot) == 0 {
 		message = "moved volume member"
