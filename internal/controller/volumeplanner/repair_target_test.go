@@ -63,3 +63,27 @@ func TestRepairDoesNotConflictWithTheRecordOfAFailedDrop(t *testing.T) {
 		require.Len(t, slices.DeleteFunc(s.takeRepairs(), isOtherVolume), 1)
 	})
 }
+
+func TestNodeWithAVolumeWithoutAnyDiskIsRemovedOnceAllItsNodesReportThat(t *testing.T) {
+	runSimulation(t, 6, 1, func(s *simulator) {
+		s.addSealedVolume(1, 0, 1, 2)
+		s.startPlanner()
+		for index := range 3 {
+			s.stopNode(index)
+			s.changeNode(index, func(n *simulatedNode) { n.state = pb.NodeState_NODE_STATE_DECOMMISSIONING })
+		}
+		s.wipeNode(0)
+		s.wipeNode(1)
+		advanceTime(simulatedDelay + time.Minute)
+		for _, address := range []string{"storage-0", "storage-2"} {
+			require.ErrorContains(t, s.planner.CheckRemoval(address), "members remain")
+		}
+
+		s.wipeNode(2)
+		advanceTime(time.Minute)
+		for _, n := range s.nodes[:3] {
+			require.NoError(t, s.planner.CheckRemoval(n.address))
+		}
+		require.EqualValues(t, 1, s.planner.GetStatus().UnavailableCount)
+	})
+}

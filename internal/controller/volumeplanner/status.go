@@ -182,7 +182,7 @@ func (p *Planner) checkRemainingPlacement(leaving *node, remaining []*node) erro
 // marked DECOMMISSIONED and its disks erased. Otherwise the error gives the progress and any blocking cause.
 func (p *Planner) CheckRemoval(address string) error {
 	return p.checkNode(address, func(n *node) error {
-		memberCount := n.getMemberCount() + p.countPendingChecks(n)
+		memberCount := n.getMemberCount() - p.countUnrecoverableMembers(n) + p.countPendingChecks(n)
 		for _, open := range p.openVolumes {
 			if open.record == nil && open.hasMemberOn(n) {
 				memberCount++
@@ -200,6 +200,17 @@ func (p *Planner) CheckRemoval(address string) error {
 		}
 		return object.NewError(object.Conflict, "%d volume members remain on %s", memberCount, address)
 	})
+}
+
+// countUnrecoverableMembers returns the number of members on n of volumes that have no disk left, so that no repair can move them.
+func (p *Planner) countUnrecoverableMembers(n *node) (memberCount int) {
+	mayExist := func(d *disk) bool { return d != nil && d.mayStillExist() }
+	for _, d := range n.disks {
+		for _, v := range d.volumes {
+			memberCount += convertBool(!slices.ContainsFunc(v.disks, mayExist) && !slices.ContainsFunc(p.uncheckedDisks[v], mayExist))
+		}
+	}
+	return memberCount
 }
 
 // CheckStop returns nil if the storage node at address can stop for a while: all other members of
