@@ -19,6 +19,7 @@ import (
 	"github.com/rangestore/rangestore/internal/metadata/continuity"
 	"github.com/rangestore/rangestore/internal/metadata/maintenance"
 	"github.com/rangestore/rangestore/internal/metadata/rebuild"
+	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/replica"
 	"github.com/rangestore/rangestore/internal/replica/evidence"
@@ -188,6 +189,9 @@ func (n *Node) joinAsMetadataNode(m *metadataComponents) {
 		report.Secret.HasSupersededKey = !m.keyCopy.isPurged(n.config.Load())
 		report.Archive = m.archiver.GetStatus()
 		m.disk.Store(report.Disks[0])
+		state := n.member.GetState()
+		store.SetEvacuated(object.IsMetadataDiskFull(report.Disks[0]) ||
+			state == pb.NodeState_NODE_STATE_DRAINING || state == pb.NodeState_NODE_STATE_DECOMMISSIONING)
 	}, store.SetClusterID)
 }
 

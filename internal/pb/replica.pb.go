@@ -825,7 +825,7 @@ type RaftBatch struct {
 	IsIsolated  bool   `protobuf:"varint,19,opt,name=is_isolated,json=isIsolated,proto3" json:"is_isolated,omitempty"`
 	// The storage nodes among client_count.
 	StorageNodeCount uint32 `protobuf:"varint,50,opt,name=storage_node_count,json=storageNodeCount,proto3" json:"storage_node_count,omitempty"`
-	// The sender's Isolation is partial, so is_isolated is unset.
+	// The sender's Isolation is partial, so is_isolated is unset. A full or draining store sets it too, so that none of those yields to it.
 	IsPartiallyIsolated bool `protobuf:"varint,52,opt,name=is_partially_isolated,json=isPartiallyIsolated,proto3" json:"is_partially_isolated,omitempty"`
 	// The store ID and address of the system range's leader, if the sender is that store or is in contact with it. From cluster version 4.
 	Controller       *ReplicaDescriptor `protobuf:"bytes,51,opt,name=controller,proto3" json:"controller,omitempty"`

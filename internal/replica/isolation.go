@@ -25,6 +25,8 @@ type clientTable struct {
 	count, storageNodeCount atomic.Uint32
 	// isolation is nil unless a peer has more clients or storage nodes, or the controller is unreachable.
 	isolation atomic.Pointer[pb.Isolation]
+	// isEvacuated is the value of SetEvacuated.
+	isEvacuated atomic.Bool
 	// deficitTickCount belongs to updateIsolation.
 	deficitTickCount int
 
@@ -50,6 +52,10 @@ func (s *Store) RecordClientContact(name string, isStorageNode bool) {
 
 // GetIsolation returns nil unless the store is cut off from its clients or the controller. The result must not be modified.
 func (s *Store) GetIsolation() *pb.Isolation { return s.clients.isolation.Load() }
+
+// SetEvacuated states whether the controller moves leaderships off this store, because it is full or draining. Partially
+// isolated peers then keep theirs, however many clients this store has.
+func (s *Store) SetEvacuated(isEvacuated bool) { s.clients.isEvacuated.Store(isEvacuated) }
 
 // isIsolated is false for a partial isolation.
 func (s *Store) isIsolated() bool {

@@ -75,6 +75,21 @@ func TestLeaderWithoutAMinorityOfItsClientsTransfersLeadership(t *testing.T) {
 	})
 }
 
+func TestPartiallyIsolatedLeaderDoesNotYieldToAnEvacuatedStore(t *testing.T) {
+	runManyRanges(t, func(s *simulation) {
+		s.nodes[2].SetEvacuated(true)
+		s.runTicksWithClients(2*isolationGraceTicks, 4, 4, 5)
+		require.Equal(t, 10, s.nodes[2].countLeaderships())
+		// Stores whose isolation begins in the same tick may exchange leaderships once.
+		s.messageCount = 0
+		s.runTicksWithClients(2*partialIsolationTicks, 4, 4, 5)
+		require.Zero(t, s.messageCount)
+		s.nodes[2].SetEvacuated(false)
+		s.runTicksWithClients(2, 4, 4, 5)
+		require.Equal(t, 30, s.nodes[2].countLeaderships())
+	})
+}
+
 // One link fails after another, each for less than partialIsolationTicks beyond the timeout of its contact.
 func TestShortLossesOfAClientMoveNoLeadership(t *testing.T) {
 	runManyRanges(t, func(s *simulation) {

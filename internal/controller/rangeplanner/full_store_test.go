@@ -61,3 +61,17 @@ func TestSystemRangeLeavesFullStores(t *testing.T) {
 	}
 	s.requireFullReplication(3)
 }
+
+func TestPartiallyIsolatedStoresRelieveFullOnes(t *testing.T) {
+	s := newSimulation(t, 2, 3, 14)
+	s.runUntilIdle()
+	s.addNodes(3)
+	for index, node := range s.nodes[:3] {
+		fillDisk(node)
+		s.nodes[3+index].Report.Latency = &pb.LatencyReport{Isolation: &pb.Isolation{IsPartial: true}}
+	}
+	s.runUntilIdle()
+	for _, node := range s.nodes[:3] {
+		require.Zero(t, s.getTotals(node).replicaCount)
+	}
+}

@@ -47,4 +47,6 @@ func (p *pass) evacuateFullLeader(placed *placement) bool {
 		p.evacuateLeader(placed, placed.report.Location.Range.Replicas, "full disk")
 }
 
-func (s *store) canBalanceLeaders() bool { return s.isStable && s.acceptsLeadership }
+func (s *store) canBalanceLeaders() bool {
+	return s.isStable && s.acceptsLeadership && !isPartiallyIsolated(s.node)
+}

@@ -70,7 +70,12 @@ func isEligible(node *pb.NodeStatus) bool {
 // isSlow reports whether package slownode has excluded node, or its clients cannot reach it. Such a store hands over its
 // leaderships by itself.
 func isSlow(node *pb.NodeStatus) bool {
-	return len(node.GetExclusions()) > 0 || node.GetReport().GetLatency().GetIsolation() != nil
+	return len(node.GetExclusions()) > 0 || node.GetReport().GetLatency().GetIsolation() != nil && !isPartiallyIsolated(node)
+}
+
+// isPartiallyIsolated reports whether only a few clients cannot reach node. It is a better leader than a full or draining store.
+func isPartiallyIsolated(node *pb.NodeStatus) bool {
+	return node.GetReport().GetLatency().GetIsolation().GetIsPartial()
 }
 
 // isLost reports whether another store has taken the address of the replica's store.
