@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net"
 	"os"
-	"strings"
 	"sync"
 	"time"
 )
@@ -33,8 +32,6 @@ type Network struct {
 
 	// identifyMutex serializes the scans of /proc.
 	identifyMutex sync.Mutex
-	// hasSocketLookup is set once the kernel has answered lookUpDialerInode.
-	hasSocketLookup bool
 }
 
 // connection is one proxied connection. Identifying its dialer is slow, so that is deferred until a link is blocked or delayed.
@@ -201,53 +198,26 @@ func (n *Network) waitUntilOpen(c *connection, isFromDialer bool) time.Duration 
 func (n *Network) identifyDialers() {
 	n.identifyMutex.Lock()
 	defer n.identifyMutex.Unlock()
-	pending := map[string]*connection{}
+	inodes := map[*connection]string{}
 	n.mutex.Lock()
 	for c := range n.connections {
 		if !c.isIdentified {
-			pending[formatSocketPair(c.inbound)] = c
+			inodes[c] = ""
 		}
 	}
 	n.mutex.Unlock()
-	if len(pending) == 0 {
+	if len(inodes) == 0 {
 		return
 	}
-	inodes := map[string]string{}
-	for pair, c := range pending {
-		if inode, err := lookUpDialerInode(c.inbound); err == nil {
-			inodes[pair], n.hasSocketLookup = inode, true
-		}
-	}
-	if !n.hasSocketLookup {
-		inodes = findSocketInodes(pending)
+	for c := range inodes {
+		inodes[c], _ = lookUpDialerInode(c.inbound) // The dialer may have closed it. The network's unit test fails if no lookup works.
 	}
 	owners := n.findSocketOwners()
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	for pair, c := range pending {
-		c.dialer, c.isIdentified = owners["socket:["+inodes[pair]+"]"], true
+	for c, inode := range inodes {
+		c.dialer, c.isIdentified = owners["socket:["+inode+"]"], true
 	}
-}
-
-// formatSocketPair returns the addresses of the dialing socket as /proc/net/tcp prints them on a little-endian machine.
-func formatSocketPair(inbound net.Conn) string {
-	return fmt.Sprintf("0100007F:%04X 0100007F:%04X", inbound.RemoteAddr().(*net.TCPAddr).Port, inbound.LocalAddr().(*net.TCPAddr).Port)
-}
-
-// findSocketInodes maps socket pairs to inodes, for a kernel without sock_diag. On a busy host that stalls new connections for seconds.
-// The kernel can skip rows while the table changes, so it is read up to three times.
-func findSocketInodes(pairs map[string]*connection) map[string]string {
-	const pairLength, inodeColumn = 27, 9
-	inodes := map[string]string{}
-	for pass := 0; pass < 3 && len(inodes) < len(pairs); pass++ {
-		table, _ := os.ReadFile("/proc/net/tcp") // the network's unit test fails if the table is unreadable
-		for line := range strings.Lines(string(table)) {
-			if _, row, _ := strings.Cut(line, ": "); len(row) > pairLength && pairs[row[:pairLength]] != nil {
-				inodes[row[:pairLength]] = strings.Fields(line)[inodeColumn]
-			}
-		}
-	}
-	return inodes
 }
 
 // findSocketOwners maps the target of each file descriptor of the running nodes to its node.
