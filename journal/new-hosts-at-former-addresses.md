@@ -12,3 +12,6 @@ has a controller that the command cannot reach. The contacts tell the storage no
 **Tests.** `TestRoundThatSkipsNoAddressRespectsTheLease`. `TestRecoverWithoutAMajorityOfTheStorageNodes` expected a rebuild beside two absent nodes of four; it now expects a refusal, and the rebuild once one is named as destroyed.
 
 **Cost.** Up to 30 s more with an absent or erased storage node, or with standalone gateways. `--accept-loss` no longer suffices while the absent storage nodes are a serving quorum.
+
+**A gap in that fix,** found by a second check: a fenced storage node regained contact with the former controller within its lease, and its gateway served from there.
+A storage node's gateway now also checks the node's own fences: `TestNodeRefusesAnswersOfARangeThatItHasFenced`.

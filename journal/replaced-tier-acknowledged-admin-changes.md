@@ -6,7 +6,7 @@
 
 **Cause.** Only nodes checked the lease when an answer arrived, and commands hold none.
 
-**Fix.** The controller checks its own lease before and after a change of keys, buckets or settings, and a rollback.
+**Fix.** The controller checks its own lease before and after a change of keys, buckets or settings, and a rollback. A second check found `secret rotate` missing from that list.
 
 **Test.** `TestControllerWithoutALeaseAcknowledgesNoChange`.
 

@@ -17,3 +17,6 @@
 - **A stop right after the load dropped the first marks,** which made `TestDamageLosesOneFrameAndInventsNoMark` fail once on contended cores. The load checked its context again after it had begun to answer.
 - **Open: a node whose working disks all fail, or most of them at once, and return in place of the others.** With two disks, the one that returns looks as if the other had failed while the node was down. The node would
   have to refuse boots, or to abstain, whenever one disk is missing, which was the first mistake above. `TestKnownIssueReturnedDiskPassesForACurrentWitness`.
+- **A read error on `cluster-key` dropped the sealed marks,** and an independent check made a rolled-back range serve that way. The load now reads the key again, and treats its read error
+  as one of the witness file: `TestWitnessAbstainsWhileTheKeyOfItsMarksIsUnreadable`. A key that is missing or damaged still loses those marks, like a damaged frame.
+- **Open: half of the disks fail while the node is down.** They could hold a later placement, so it abstains. `TestKnownIssueWitnessAbstainsAfterLosingHalfOfItsDisksWhileDown`.

@@ -156,8 +156,13 @@ func (n foundNode) isAbsent() bool { return n.err != nil }
 
 func (n foundNode) isStarting() bool { return errors.Is(n.err, object.SlowDown) }
 
+// selectStorageWithData returns the storage nodes that can store a fence. An erased one cannot.
+func (s nodeSet) selectStorageWithData() nodeSet {
+	return slices.DeleteFunc(s.selectNodes(pb.NodeRole_NODE_ROLE_STORAGE, true), func(node foundNode) bool { return !node.hasCluster() })
+}
+
 func (s nodeSet) hasStorageMajority() bool {
-	return len(s.selectNodes(pb.NodeRole_NODE_ROLE_STORAGE, true)) > len(s.selectNodes(pb.NodeRole_NODE_ROLE_STORAGE, false))
+	return 2*len(s.selectStorageWithData()) > len(s.listStorageAddresses())
 }
 
 func (s nodeSet) hasController() bool {

@@ -91,8 +91,11 @@ func (r *recovery) listFenceHolders() ([]string, error) {
 	case !slices.ContainsFunc(answering, foundNode.hasStorageList):
 		return nil, fmt.Errorf("there is no archive on %s: a cluster keeps one only after `rangestore upgrade finalize`. "+
 			"Start the metadata nodes with their original data directories", answering)
+	case !r.nodes.hasStorageMajority() && !r.AcceptsLoss:
+		return nil, fmt.Errorf("a majority of the storage nodes is required, and only these have their disks: %s\n%s",
+			r.nodes.selectStorageWithData(), remedyIncompleteArchive)
 	case !r.nodes.hasStorageMajority():
-		return answering.listAddresses(), nil
+		return r.nodes.selectStorageWithData().listAddresses(), nil
 	default:
 		return r.nodes.listStorageAddresses(), nil
 	}

@@ -87,7 +87,8 @@ func (t *term) requireTierLease(ctx context.Context) error {
 // needsTierLease reports whether request changes what a client is promised, so that a replaced tier must not acknowledge it.
 func needsTierLease(request *pb.ControlRequest) bool {
 	switch request.Operation.(type) {
-	case *pb.ControlRequest_ChangeAccessKey, *pb.ControlRequest_ChangeBucket, *pb.ControlRequest_UpdateSettings, *pb.ControlRequest_RollBackKeys:
+	case *pb.ControlRequest_ChangeAccessKey, *pb.ControlRequest_ChangeBucket, *pb.ControlRequest_UpdateSettings, *pb.ControlRequest_RollBackKeys,
+		*pb.ControlRequest_RotateSecret:
 		return true
 	default:
 		return false

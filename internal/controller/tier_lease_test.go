@@ -128,5 +128,7 @@ func TestControllerWithoutALeaseAcknowledgesNoChange(t *testing.T) {
 		c.silentGrantors.Store("storage:1", true)
 		time.Sleep(time.Minute)
 		require.ErrorContains(t, createBucket("second"), "too few storage nodes have confirmed")
+		_, err := c.nodes[0].controller.HandleRequest(c.ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_RotateSecret{}})
+		require.ErrorContains(t, err, "too few storage nodes have confirmed")
 	})
 }

@@ -35,6 +35,7 @@ import (
 	"github.com/rangestore/rangestore/internal/rpc"
 	"github.com/rangestore/rangestore/internal/slownode"
 	"github.com/rangestore/rangestore/internal/starvation"
+	"github.com/rangestore/rangestore/internal/storage/marks"
 	"github.com/rangestore/rangestore/internal/witness"
 )
 
@@ -90,6 +91,8 @@ type Node struct {
 	metrics, trafficMetrics *prometheus.Registry
 	traffic                 trafficSummary
 	admission               *admission.Metrics
+	// keeper is nil except on a storage node.
+	keeper atomic.Pointer[marks.Keeper]
 	// clusterKey and config are nil until the first configuration has arrived.
 	clusterKey atomic.Pointer[clusterkey.Key]
 	config     atomic.Pointer[pb.ClusterConfig]
@@ -251,6 +254,11 @@ func (n *Node) joinCluster(options membership.Options, addToReport func(*pb.Node
 	}
 	n.member = membership.New(options)
 	n.metadata.SetAnswerCheck(func(key keys.RangeKey, generation uint64, needsLease bool) error {
+		if keeper := n.keeper.Load(); keeper != nil && needsLease {
+			if err := keeper.CheckAnswer(key, generation); err != nil {
+				return err
+			}
+		}
 		// A metadata node has no gateway.
 		return n.member.CheckAnswer(key, generation, needsLease && n.role != pb.NodeRole_NODE_ROLE_METADATA)
 	})

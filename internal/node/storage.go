@@ -69,9 +69,11 @@ func (n *Node) startStorage(options StorageOptions, gatewayOptions GatewayOption
 	repairer := repair.New(repair.Options{Server: n.server, Client: n.client, Metadata: n.metadata.RequireMajority(), Volumes: volumes,
 		Cluster: n.member, ListDisks: service.ListDisks, GetKey: n.clusterKey.Load, Logger: n.options.Logger})
 	n.startWorker(service.Run)
-	n.startWorker(marks.New(marks.Options{Server: n.server, FS: options.FS, Disks: service, Logger: n.options.Logger,
-		GetKey: n.keyring.GetKey, GetContacts: n.getLastContacts,
-		GetClusterVersion: n.member.GetClusterVersion}).Run)
+	keeper := marks.New(marks.Options{Server: n.server, FS: options.FS, Disks: service, Logger: n.options.Logger,
+		GetKey: n.keyring.GetKey, ReloadKey: service.ReloadClusterKey, GetContacts: n.getLastContacts,
+		GetClusterVersion: n.member.GetClusterVersion})
+	n.keeper.Store(keeper)
+	n.startWorker(keeper.Run)
 	n.startWorker(n.member.Run)
 	n.startContactExchange(locateNoReplica)
 	for _, directory := range options.Directories {

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/rangestore/rangestore/internal/clusterkey"
+	"github.com/rangestore/rangestore/internal/diskerror"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/volumefile"
 	"github.com/rangestore/rangestore/internal/wakeup"
@@ -45,6 +46,15 @@ func checkClusterKey(options Options, directory string) error {
 		return fmt.Errorf("open %q: %w", path, err)
 	}
 	return nil
+}
+
+// ReloadClusterKey passes the key in directory to Options.CheckClusterKey again. It fails if the file exists but cannot be read.
+func (s *Service) ReloadClusterKey(directory string) error {
+	err := readStateFile(s.options.FS, filepath.Join(directory, clusterKeyFileName), &clusterKeyState{})
+	if diskerror.IsSystemError(err) && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return checkClusterKey(s.options, directory)
 }
 
 // SetClusterKey makes every disk store the wrapped key in the background.

@@ -74,6 +74,17 @@ func (l *Lease) IsFenced(key keys.RangeKey, generation uint64) bool {
 	return l != nil && generation < findFenceEpoch(l.fences, key) && l.GetRemainingDuration() > 0
 }
 
+// FenceSet is immutable, and nil is an empty one.
+type FenceSet struct{ fences []*pb.Mark }
+
+// GetFenceSet returns the fences that recoveries have stored in t.
+func (t *Table) GetFenceSet() *FenceSet { return &FenceSet{deriveFences(t.fences.ListMarks())} }
+
+// IsFenced reports whether a fence ends the range of key with that generation.
+func (s *FenceSet) IsFenced(key keys.RangeKey, generation uint64) bool {
+	return s != nil && generation < findFenceEpoch(s.fences, key)
+}
+
 func findFenceEpoch(fences []*pb.Mark, key keys.RangeKey) uint64 {
 	index := sort.Search(len(fences), func(index int) bool { return bytes.Compare(fences[index].EndKey, key) > 0 })
 	if index == len(fences) || !GetSpan(fences[index]).Contains(key) {

@@ -1,7 +1,10 @@
 package marks
 
 import (
+	"sync/atomic"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -66,4 +69,49 @@ func TestRestartedNodeKnowsAChangeOfTheStorageSet(t *testing.T) {
 		require.NoError(t, err)
 	})
 	runFenceHolder(t, fileSystem, func(t *testing.T, k *Keeper) { require.Nil(t, findUnfencedQuorum(t, k)) })
+}
+
+func TestNodeRefusesAnswersOfARangeThatItHasFenced(t *testing.T) {
+	fileSystem, epoch := volumefile.NewMemoryFS(), witness.GetNextRebuildEpoch(0)
+	runFenceHolder(t, fileSystem, func(t *testing.T, k *Keeper) {
+		_, err := k.storeFences(t.Context(), &pb.FenceRequest{ClusterId: 1, CallerVersion: clusterversion.Latest,
+			Fences: []*pb.Mark{witness.MakeFence(keys.GetFullSpan(), epoch)}})
+		require.NoError(t, err)
+		require.Error(t, k.CheckAnswer(keys.MakeSystemKey(), 1))
+	})
+	runFenceHolder(t, fileSystem, func(t *testing.T, k *Keeper) {
+		require.NoError(t, k.waitForLoad(t.Context()))
+		require.Error(t, k.CheckAnswer(keys.MakeSystemKey(), 1))
+		require.NoError(t, k.CheckAnswer(keys.MakeSystemKey(), epoch))
+	})
+}
+
+func TestWitnessAbstainsWhileTheKeyOfItsMarksIsUnreadable(t *testing.T) {
+	var key *clusterkey.Key
+	fileSystem, claims := volumefile.NewMemoryFS(), makeClaims(1, 1, 10)
+	claims[0].StartKey, claims[0].EndKey = keys.MakeObjectKey(1, "a"), keys.MakeObjectKey(1, "b")
+	options := makeOptions(t, fileSystem, fakeDisks{1, []string{"/"}})
+	runFenceHolder(t, fileSystem, func(_ *testing.T, k *Keeper) { key = k.options.GetKey() })
+	options.GetKey, options.GetClusterVersion = func() *clusterkey.Key { return key }, func() clusterversion.Version { return clusterversion.Latest }
+	runKeeperWithOptions(t, options, claims)
+
+	var loadedKey atomic.Pointer[clusterkey.Key]
+	var isReadable atomic.Bool
+	options.GetKey, options.GetClusterVersion = loadedKey.Load, func() clusterversion.Version { return 0 }
+	options.ReloadKey = func(string) error {
+		if !isReadable.Load() {
+			return syscall.EIO
+		}
+		loadedKey.Store(key)
+		return nil
+	}
+	runInBubble(t, options, func(t *testing.T, k *Keeper) {
+		require.Error(t, k.waitForLoad(t.Context()))
+		isReadable.Store(true)
+		time.Sleep(2 * loadRetryInterval)
+		claims[0].Progress--
+		response, err := k.submitClaims(t.Context(), &pb.WitnessRequest{Claims: claims})
+		require.NoError(t, err)
+		require.Len(t, response.Conflicts, 1)
+	})
 }

@@ -19,11 +19,13 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/clusterkey"
 	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
@@ -57,6 +59,8 @@ type Options struct {
 	Disks Disks
 	// GetKey returns the cluster key, or nil. If a disk holds the key, it does so before Run.
 	GetKey func() *clusterkey.Key
+	// ReloadKey, if set, reads the key in a directory again for GetKey, and fails if that read does.
+	ReloadKey func(directory string) error
 	// GetClusterVersion returns 0 until the node has joined.
 	GetClusterVersion func() clusterversion.Version
 	// GetContacts, if set, returns the last contacts, which outlast a restart, or nil.
@@ -75,6 +79,9 @@ type Keeper struct {
 
 	// busyDisks has the diskKey of each disk with a write in progress, which may have been abandoned.
 	busyDisks sync.Map
+
+	// fences are those of the table as of the load or the last recovery.
+	fences atomic.Pointer[witness.FenceSet]
 
 	mutex   sync.Mutex
 	table   witness.Table
@@ -201,6 +208,7 @@ func (k *Keeper) storeFences(ctx context.Context, request *pb.FenceRequest) (*pb
 	response.StorageSets = slices.Concat(response.StorageSets, k.storageSets.GetSets(), []*pb.StorageSet{{Nodes: contacts.GetStorageNodes()}})
 	response.HasGateways = contacts.GetHasGateways()
 	if isStored {
+		k.fences.Store(k.table.GetFenceSet())
 		k.loadedEncoding = namesSealed // A fence proves cluster version 3, which no controller may be left to announce.
 		for _, fence := range request.Fences {
 			k.unwritten[[2]string{string(fence.StartKey), string(fence.EndKey)}] = fence
@@ -211,6 +219,14 @@ func (k *Keeper) storeFences(ctx context.Context, request *pb.FenceRequest) (*pb
 		return response, nil
 	}
 	return response, k.waitForSync(ctx)
+}
+
+// CheckAnswer fails if the node has fenced the range of key with that generation. The node's gateway may still have a lease of that range's tier.
+func (k *Keeper) CheckAnswer(key keys.RangeKey, generation uint64) error {
+	if k.fences.Load().IsFenced(key, generation) {
+		return object.NewError(object.ServiceUnavailable, "the answer is from a range that this storage node has fenced")
+	}
+	return nil
 }
 
 // waitForSync returns nil once the table is durable.

@@ -38,3 +38,8 @@ func TestKnownIssueRestoredFenceHolderRevivesAReplacedTier(t *testing.T) {
 		knownissue.RequireSymptom(t, lease.GetDurationUs() > 0, "the replaced tier obtains a lease")
 	})
 }
+
+// The other two disks could hold a later placement.
+func TestKnownIssueWitnessAbstainsAfterLosingHalfOfItsDisksWhileDown(t *testing.T) {
+	knownissue.RequireSymptom(t, startWithMask(t, registerBootsWithMasks(t, "...."), "..xx") == 0, "the witness abstains despite two current files")
+}

@@ -138,6 +138,10 @@ func (k *Keeper) readFiles(ctx context.Context, load *fileLoad, timeout time.Dur
 func (k *Keeper) mergeFile(directory string) error {
 	frames, err := readFrames(k.options.FS, filepath.Join(directory, fileName))
 	clusterID := k.options.Disks.GetClusterID()
+	hasSealedMarks := slices.ContainsFunc(frames, func(frame *pb.WitnessFrame) bool { return len(frame.SealedMarks) > 0 })
+	if err == nil && hasSealedMarks && k.options.GetKey() == nil && k.options.ReloadKey != nil {
+		err = k.options.ReloadKey(directory) // The marks are unreadable while the key is.
+	}
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	for _, frame := range slices.DeleteFunc(frames, func(frame *pb.WitnessFrame) bool { return frame.ClusterId != clusterID }) {
@@ -149,5 +153,6 @@ func (k *Keeper) mergeFile(directory string) error {
 		}
 		k.mergeStorageSets(frame.StorageSets)
 	}
+	k.fences.Store(k.table.GetFenceSet())
 	return err
 }
