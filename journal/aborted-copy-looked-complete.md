@@ -6,6 +6,7 @@
 
 **Cause.** A response with `Connection: close` had no chunked framing, so only a reset showed its failure. HAProxy passes a reset on as an ordinary close, and the SDK accepts a body with only an XML declaration.
 
-**Fix.** Every HTTP/1.1 response of unknown length is chunked. For HTTP/1.0, the start tag of the result precedes the white space, so an unfinished body is malformed. An XML comment came first; an independent check found that s3cmd then misreads the result. Sending no early header to HTTP/1.0 would have failed long copies behind nginx.
+**Fix.** Every HTTP/1.1 response of unknown length is chunked. For HTTP/1.0, the white space is in a comment after the start tag of the result, so an unfinished body is malformed.
+Independent checks broke each half alone: s3cmd misreads a comment before the root, and the JavaScript SDK 3.509 accepts an open root. Sending no early header to HTTP/1.0 would have failed long copies behind nginx.
 
 **Tests.** `TestAbortedResponseFailsInEveryFraming`, `TestUnfinishedCopyResponseWithoutFramingIsMalformed`.

@@ -187,7 +187,9 @@ func (c *call) sendDocumentWithStatus(status int) {
 	body := c.document.finishDocument()
 	if c.hasStartedDocument {
 		if body = body[len(xmlDeclaration):]; c.IsHTTP10 {
-			_, body, _ = bytes.Cut(body, []byte(">")) // keepAlive has sent the start tag too.
+			// keepAlive has also sent the start tag, and opened a comment.
+			_, body, _ = bytes.Cut(body, []byte(">"))
+			body = append([]byte("-->"), body...)
 		}
 	} else {
 		c.response.AddHeader("Content-Type", "application/xml")

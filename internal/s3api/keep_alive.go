@@ -37,8 +37,8 @@ func (k *keepAlive) startSending(sourceVersionID string) {
 		c, text := k.call, xmlDeclaration+"\n"
 		if c.IsHTTP10 {
 			// A TCP proxy turns the reset of an aborted response into its end, and some SDKs take a declaration alone for a success.
-			// With the start tag, a document that is cut is malformed.
-			text += "<" + k.root + xmlNamespace + ">"
+			// Even lenient parsers refuse an open comment. It follows the start tag, which s3cmd expects after the declaration.
+			text += "<" + k.root + xmlNamespace + "><!--"
 		}
 		for delay := time.Until(k.dueAt); ; delay, text = keepAliveInterval, " " {
 			select {

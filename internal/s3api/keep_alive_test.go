@@ -35,8 +35,8 @@ func TestUnfinishedCopyResponseWithoutFramingIsMalformed(t *testing.T) {
 		keepAlive.startSending("")
 		time.Sleep(keepAliveDelay + 3*keepAliveInterval)
 		keepAlive.stopSending()
-		// s3cmd finds the root element only after white space.
-		require.True(t, strings.HasPrefix(response.body.String(), xmlDeclaration+"\n<CopyObjectResult"+xmlNamespace+">"))
+		// s3cmd finds the root element only after white space, and some JavaScript SDKs accept an open element.
+		require.True(t, strings.HasPrefix(response.body.String(), xmlDeclaration+"\n<CopyObjectResult"+xmlNamespace+"><!--"))
 		var result struct{ ETag string }
 		err := xml.Unmarshal(response.body.Bytes(), &result)
 		require.Error(t, err)
