@@ -150,17 +150,34 @@ func makeRefusal(summary string, details []string, remedy string) error {
 	return refusalError{fmt.Errorf("%s\n%s", strings.Join(append([]string{summary}, details...), "\n  "), remedy)}
 }
 
+// selectCandidateStores omits the stores of decommissioned nodes, which the operator may remove at any time. It keeps the one
+// at sourceAddress, and as many others as a range needs for its replica count.
+func (r *recovery) selectCandidateStores(stores []*pb.StoreSurvey, sourceAddress string) []*pb.StoreSurvey {
+	var candidates, decommissioned []*pb.StoreSurvey
+	for _, store := range stores {
+		address := store.Identity.Address
+		if address != sourceAddress && slices.ContainsFunc(r.nodes, func(node foundNode) bool { return node.IsDecommissioned && node.Address == address }) {
+			decommissioned = append(decommissioned, store)
+		} else {
+			candidates = append(candidates, store)
+		}
+	}
+	missingCount := max(0, metadata.InitialReplicaCount-len(candidates))
+	return append(candidates, decommissioned[:min(missingCount, len(decommissioned))]...)
+}
+
 // placeRange returns the request for plan. The node of a surviving source gets a replica, and so sends one copy less.
 func (r *recovery) placeRange(round *rebuild.Round, plan *pb.RangePlan, firstIndex int) *pb.RebuildRequest {
-	identities := make([]*pb.StoreIdentity, len(round.Stores))
-	for index, store := range round.Stores {
+	stores := r.selectCandidateStores(round.Stores, plan.Source.GetAddress())
+	identities := make([]*pb.StoreIdentity, len(stores))
+	for index, store := range stores {
 		if identities[index] = store.Identity; store.Identity.Address == plan.Source.GetAddress() {
 			firstIndex = index
 		}
 	}
 	var targets []*pb.StoreSurvey
 	for _, chosen := range metadata.ChooseStores(identities, firstIndex) {
-		targets = append(targets, round.Stores[slices.Index(identities, chosen)])
+		targets = append(targets, stores[slices.Index(identities, chosen)])
 	}
 	return round.MakeRebuildRequest(plan, targets)
 }

@@ -31,6 +31,9 @@ func (t *term) publishContacts() {
 	for _, node := range t.nodes.listNodes(pb.NodeRole_NODE_ROLE_METADATA) {
 		if node.IsLive {
 			contacts.MetadataAddresses = append(contacts.MetadataAddresses, node.Report.Address)
+			if node.State == pb.NodeState_NODE_STATE_DECOMMISSIONED && t.GetClusterVersion() >= clusterversion.Fourth {
+				contacts.DecommissionedMetadataAddresses = append(contacts.DecommissionedMetadataAddresses, node.Report.Address)
+			}
 		} else if node.State != pb.NodeState_NODE_STATE_DECOMMISSIONED && t.GetClusterVersion() >= clusterversion.Third {
 			contacts.DeadMetadataAddresses = append(contacts.DeadMetadataAddresses, node.Report.Address)
 		}

@@ -19,8 +19,8 @@ import (
 const (
 	// initialRangesPerStore pre-splits the object key space, so that new buckets spread over all nodes.
 	initialRangesPerStore = 4
-	// initialReplicaCount is raised by the controller where the cluster is large enough.
-	initialReplicaCount = 3
+	// InitialReplicaCount is raised by the controller where the cluster is large enough.
+	InitialReplicaCount = 3
 	startupPollInterval = 100 * time.Millisecond
 )
 
@@ -104,7 +104,7 @@ func planRanges(stores []*pb.StoreIdentity) *pb.BootstrapPlan {
 func ChooseStores(stores []*pb.StoreIdentity, firstIndex int) (voters []*pb.StoreIdentity) {
 	candidates := slices.Concat(stores[firstIndex%len(stores):], stores[:firstIndex%len(stores)])
 	usedDomains := map[string]bool{}
-	for len(candidates) > 0 && len(voters) < initialReplicaCount {
+	for len(candidates) > 0 && len(voters) < InitialReplicaCount {
 		index := max(0, slices.IndexFunc(candidates, func(store *pb.StoreIdentity) bool { return !usedDomains[store.FailureDomain] }))
 		chosen := candidates[index]
 		usedDomains[chosen.FailureDomain] = chosen.FailureDomain != ""

@@ -153,7 +153,7 @@ func TestPlanCoversTheKeySpacesAcrossFailureDomains(t *testing.T) {
 			for _, listed := range descriptor.Replicas {
 				domains[stores[listed.StoreId-1].FailureDomain] = true
 			}
-			require.Len(t, descriptor.Replicas, min(storeCount, initialReplicaCount))
+			require.Len(t, descriptor.Replicas, min(storeCount, InitialReplicaCount))
 			require.Len(t, domains, len(descriptor.Replicas))
 		}
 	}

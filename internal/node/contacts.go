@@ -78,6 +78,7 @@ func (n *Node) describeNode() *pb.NodeDescription {
 	registered := slices.Concat(contacts.GetMetadataAddresses(), contacts.GetDeadMetadataAddresses())
 	return &pb.NodeDescription{Name: n.options.Name, Role: n.role, Address: n.address,
 		ClusterId: n.credentials.GetClusterID(), HasController: n.member.IsReady(), RegisteredMetadataAddresses: registered,
+		IsDecommissioned:  slices.Contains(contacts.GetDecommissionedMetadataAddresses(), n.address),
 		MetadataAddresses: slices.Concat(n.options.JoinAddresses, metadataclient.ListAddresses(n.metadata.GetContacts()), registered),
 		StorageNodes:      slices.Concat(n.listStorageNodes(), n.heartbeats.ListNodes())}
 }

@@ -39,8 +39,10 @@ type Contacts struct {
 	HasGateways bool `protobuf:"varint,6,opt,name=has_gateways,json=hasGateways,proto3" json:"has_gateways,omitempty"`
 	// Likewise.
 	ClusterVersion uint32 `protobuf:"varint,7,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Likewise: the members of metadata_addresses that are decommissioned.
+	DecommissionedMetadataAddresses []string `protobuf:"bytes,8,rep,name=decommissioned_metadata_addresses,json=decommissionedMetadataAddresses,proto3" json:"decommissioned_metadata_addresses,omitempty"`
+	unknownFields                   protoimpl.UnknownFields
+	sizeCache                       protoimpl.SizeCache
 }
 
 func (x *Contacts) Reset() {
@@ -122,6 +124,13 @@ func (x *Contacts) GetClusterVersion() uint32 {
 	return 0
 }
 
+func (x *Contacts) GetDecommissionedMetadataAddresses() []string {
+	if x != nil {
+		return x.DecommissionedMetadataAddresses
+	}
+	return nil
+}
+
 type NamedAddress struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -188,7 +197,7 @@ var File_contacts_proto protoreflect.FileDescriptor
 const file_contacts_proto_rawDesc = "" +
 	"\n" +
 	"\x0econtacts.proto\x12\n" +
-	"rangestore\x1a\vrange.proto\"\xdf\x02\n" +
+	"rangestore\x1a\vrange.proto\"\xab\x03\n" +
 	"\bContacts\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12B\n" +
@@ -197,7 +206,8 @@ const file_contacts_proto_rawDesc = "" +
 	"\rstorage_nodes\x18\x04 \x03(\v2\x18.rangestore.NamedAddressR\fstorageNodes\x126\n" +
 	"\x17dead_metadata_addresses\x18\x05 \x03(\tR\x15deadMetadataAddresses\x12!\n" +
 	"\fhas_gateways\x18\x06 \x01(\bR\vhasGateways\x12'\n" +
-	"\x0fcluster_version\x18\a \x01(\rR\x0eclusterVersion\"c\n" +
+	"\x0fcluster_version\x18\a \x01(\rR\x0eclusterVersion\x12J\n" +
+	"!decommissioned_metadata_addresses\x18\b \x03(\tR\x1fdecommissionedMetadataAddresses\"c\n" +
 	"\fNamedAddress\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12%\n" +

@@ -46,6 +46,11 @@ func (m *Contacts) CloneVT() *Contacts {
 		copy(tmpContainer, rhs)
 		r.DeadMetadataAddresses = tmpContainer
 	}
+	if rhs := m.DecommissionedMetadataAddresses; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.DecommissionedMetadataAddresses = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -129,6 +134,15 @@ func (this *Contacts) EqualVT(that *Contacts) bool {
 	if this.ClusterVersion != that.ClusterVersion {
 		return false
 	}
+	if len(this.DecommissionedMetadataAddresses) != len(that.DecommissionedMetadataAddresses) {
+		return false
+	}
+	for i, vx := range this.DecommissionedMetadataAddresses {
+		vy := that.DecommissionedMetadataAddresses[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -193,6 +207,15 @@ func (m *Contacts) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.DecommissionedMetadataAddresses) > 0 {
+		for iNdEx := len(m.DecommissionedMetadataAddresses) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.DecommissionedMetadataAddresses[iNdEx])
+			copy(dAtA[i:], m.DecommissionedMetadataAddresses[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DecommissionedMetadataAddresses[iNdEx])))
+			i--
+			dAtA[i] = 0x42
+		}
 	}
 	if m.ClusterVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterVersion))
@@ -348,6 +371,12 @@ func (m *Contacts) SizeVT() (n int) {
 	}
 	if m.ClusterVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClusterVersion))
+	}
+	if len(m.DecommissionedMetadataAddresses) > 0 {
+		for _, s := range m.DecommissionedMetadataAddresses {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -587,6 +616,38 @@ func (m *Contacts) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DecommissionedMetadataAddresses", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DecommissionedMetadataAddresses = append(m.DecommissionedMetadataAddresses, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -36,10 +36,12 @@ type NodeDescription struct {
 	MetadataAddresses []string `protobuf:"bytes,7,rep,name=metadata_addresses,json=metadataAddresses,proto3" json:"metadata_addresses,omitempty"`
 	// The registered storage nodes, and those that have recently looked for the controller here.
 	StorageNodes []*NamedAddress `protobuf:"bytes,8,rep,name=storage_nodes,json=storageNodes,proto3" json:"storage_nodes,omitempty"`
-	// According to the last controller that the node has reached, without the decommissioned nodes.
+	// According to the last controller that the node has reached, without the decommissioned nodes that were dead.
 	RegisteredMetadataAddresses []string `protobuf:"bytes,9,rep,name=registered_metadata_addresses,json=registeredMetadataAddresses,proto3" json:"registered_metadata_addresses,omitempty"`
-	unknownFields               protoimpl.UnknownFields
-	sizeCache                   protoimpl.SizeCache
+	// According to the same controller, this is a decommissioned metadata node. Set from cluster version 4.
+	IsDecommissioned bool `protobuf:"varint,10,opt,name=is_decommissioned,json=isDecommissioned,proto3" json:"is_decommissioned,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeDescription) Reset() {
@@ -128,12 +130,19 @@ func (x *NodeDescription) GetRegisteredMetadataAddresses() []string {
 	return nil
 }
 
+func (x *NodeDescription) GetIsDecommissioned() bool {
+	if x != nil {
+		return x.IsDecommissioned
+	}
+	return false
+}
+
 var File_recover_proto protoreflect.FileDescriptor
 
 const file_recover_proto_rawDesc = "" +
 	"\n" +
 	"\rrecover.proto\x12\n" +
-	"rangestore\x1a\x0econtacts.proto\x1a\fsystem.proto\"\xe1\x02\n" +
+	"rangestore\x1a\x0econtacts.proto\x1a\fsystem.proto\"\x8e\x03\n" +
 	"\x0fNodeDescription\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x14.rangestore.NodeRoleR\x04role\x12\x18\n" +
@@ -143,7 +152,9 @@ const file_recover_proto_rawDesc = "" +
 	"\x0ehas_controller\x18\x06 \x01(\bR\rhasController\x12-\n" +
 	"\x12metadata_addresses\x18\a \x03(\tR\x11metadataAddresses\x12=\n" +
 	"\rstorage_nodes\x18\b \x03(\v2\x18.rangestore.NamedAddressR\fstorageNodes\x12B\n" +
-	"\x1dregistered_metadata_addresses\x18\t \x03(\tR\x1bregisteredMetadataAddressesB.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
+	"\x1dregistered_metadata_addresses\x18\t \x03(\tR\x1bregisteredMetadataAddresses\x12+\n" +
+	"\x11is_decommissioned\x18\n" +
+	" \x01(\bR\x10isDecommissionedB.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
 
 var (
 	file_recover_proto_rawDescOnce sync.Once

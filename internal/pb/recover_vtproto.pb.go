@@ -30,6 +30,7 @@ func (m *NodeDescription) CloneVT() *NodeDescription {
 	r.Address = m.Address
 	r.ClusterId = m.ClusterId
 	r.HasController = m.HasController
+	r.IsDecommissioned = m.IsDecommissioned
 	if rhs := m.MetadataAddresses; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -114,6 +115,9 @@ func (this *NodeDescription) EqualVT(that *NodeDescription) bool {
 			return false
 		}
 	}
+	if this.IsDecommissioned != that.IsDecommissioned {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -153,6 +157,16 @@ func (m *NodeDescription) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsDecommissioned {
+		i--
+		if m.IsDecommissioned {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
 	}
 	if len(m.RegisteredMetadataAddresses) > 0 {
 		for iNdEx := len(m.RegisteredMetadataAddresses) - 1; iNdEx >= 0; iNdEx-- {
@@ -262,6 +276,9 @@ func (m *NodeDescription) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.IsDecommissioned {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -507,6 +524,26 @@ func (m *NodeDescription) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RegisteredMetadataAddresses = append(m.RegisteredMetadataAddresses, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDecommissioned", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDecommissioned = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
