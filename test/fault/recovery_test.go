@@ -64,10 +64,10 @@ type disaster struct {
 // runDisasters calls injectFailure under load, once or in the long run several times. Ranges split until each failure.
 func (s *scenario) runDisasters(injectFailure func(*disaster)) {
 	config := s.getWorkloadConfig()
-	lossless := []workload.Workload{workload.NewManifest(config, 10), workload.NewListings(config, 2000),
+	lossless := []workload.Workload{workload.NewManifest(config, 10), workload.NewRegisters(config), workload.NewListings(config, 2000),
 		workload.NewLocks(config, true), workload.NewObjects(config, true), workload.NewLongUploads(config),
 		workload.NewUploads(config, workload.UploadOptions{RatePerMinute: 1000, PartSize: partSize})}
-	registers := workload.NewRegisters(config)
+	registers := workload.NewLossyRegisters(config)
 	s.setUpWorkloads(append(slices.Clip(lossless), registers)...)
 	var disasters []*disaster
 	for index := range selectSize(1, 5) {
@@ -233,6 +233,7 @@ func (d *disaster) eraseAndRecover(nodes []*cluster.Node) {
 			d.registers.LossWindows = append(d.registers.LossWindows, checker.LossWindow{
 				CompleteUntil: max(rebuilt.CompleteUntil.Sub(start), d.failedAt.Sub(start)-checker.MaxArchiveLag),
 				FailureEnd:    recorded.GetWallTime(recovery.FailureEnd).Sub(start),
+				RecoveryEnd:   recorded.GetWallTime(recovery.RecoveryEnd).Sub(start),
 			})
 		}
 		if slices.Contains(rebuilt.Buckets, d.sequences.GetBucket()) {

@@ -31,6 +31,11 @@ type Registers struct {
 // NewRegisters returns the workload.
 func NewRegisters(config Config) *Registers { return &Registers{base: newBase("registers", config)} }
 
+// NewLossyRegisters returns the workload with another name and bucket, for a client that writes during a loss of metadata.
+func NewLossyRegisters(config Config) *Registers {
+	return &Registers{base: newBase("lossy-registers", config)}
+}
+
 // Setup implements Workload.
 func (r *Registers) Setup() error { return r.createBucket(r.bucket) }
 
