@@ -12,6 +12,9 @@ import (
 // PeriodMargin is added to the last wall time of a pb.DatePeriod, because a node's time exceeds its sample by the sample's age.
 const PeriodMargin = 5 * time.Second
 
+// SlewDivisor limits the slewing of the cluster time to 500 ppm, or 43 s per day.
+const SlewDivisor = 2000
+
 // unboundedCorrection is below every real correction, and leaves room for sums.
 const unboundedCorrection = math.MinInt64 / 4
 
@@ -62,6 +65,28 @@ func listPeriods(sample *pb.TimeSample) []period {
 // correction of the cluster time: it may then be the true time, which is known within bounds, or a date that the cluster has issued.
 func LocateTime(sample *pb.TimeSample, wall int64) (first, last *pb.TimePosition) {
 	periods := listPeriods(sample)
+	forward, backward := boundLaterSlews(sample, periods, wall)
+	positions := slices.Concat(listPositions(periods, wall), listPositions(periods, wall-forward), listPositions(periods, wall+backward))
+	return slices.MinFunc(positions, comparePositions), slices.MaxFunc(positions, comparePositions)
+}
+
+// boundLaterSlews returns how much of an error at wall slewing can have removed, which the step of a confirmation then lacks.
+// It returns zeros unless a confirmation follows wall.
+func boundLaterSlews(sample *pb.TimeSample, periods []period, wall int64) (forward, backward int64) {
+	totals := sample.GetSlewTotals()
+	earliest := slices.MinFunc(listPositions(periods, wall-totals.GetForwardUs()), comparePositions)
+	if !slices.ContainsFunc(sample.GetPastPeriods(), func(past *pb.DatePeriod) bool {
+		return past.WasCorrected && past.EndUptimeUs > earliest.StartUptimeUs || past.MergedEndUptimeUs > earliest.StartUptimeUs
+	}) {
+		return 0, 0
+	}
+	earliestUptime := max(earliest.StartUptimeUs, earliest.LastUptimeUs-max(0, earliest.LastWallUs-earliest.WallUs)-totals.GetBackwardUs())
+	limit := max(0, totals.GetLastUptimeUs()-earliestUptime) / SlewDivisor
+	return min(totals.GetForwardUs(), limit), min(totals.GetBackwardUs(), limit)
+}
+
+// listPositions returns the extreme meanings of wall that the steps allow.
+func listPositions(periods []period, wall int64) []*pb.TimePosition {
 	firstIndex := slices.IndexFunc(periods, func(p period) bool { return p.startUptime == 0 || p.firstWall+p.maxCorrection <= wall })
 	lastIndex := slices.IndexFunc(periods, func(p period) bool { return p.startUptime == 0 || p.firstWall+p.minCorrection <= wall })
 	positions := []*pb.TimePosition{
@@ -73,10 +98,11 @@ func LocateTime(sample *pb.TimeSample, wall int64) (first, last *pb.TimePosition
 			positions = append(positions, p.makePosition(wall))
 		}
 	}
-	comparePositions := func(left, right *pb.TimePosition) int {
-		return cmp.Or(cmp.Compare(left.StartUptimeUs, right.StartUptimeUs), cmp.Compare(left.WallUs, right.WallUs))
-	}
-	return slices.MinFunc(positions, comparePositions), slices.MaxFunc(positions, comparePositions)
+	return positions
+}
+
+func comparePositions(left, right *pb.TimePosition) int {
+	return cmp.Or(cmp.Compare(left.StartUptimeUs, right.StartUptimeUs), cmp.Compare(left.WallUs, right.WallUs))
 }
 
 // CorrectFutureDate returns the latest true time of a stored date that is in the future because the cluster time was ahead.

@@ -106,7 +106,7 @@ func (t *term) runSampler() {
 // commitSample requires the timeline's mutex. The system range ignores a sample that adds no uptime.
 func (t *term) commitSample(sample *pb.TimeSample) error {
 	command := &pb.SystemCommand{Operation: &pb.SystemCommand_PutSample{PutSample: sample}}
-	if sample.AcceptedOffsetUs != 0 || slices.ContainsFunc(sample.PastPeriods, hasFieldOfVersion4) {
+	if sample.AcceptedOffsetUs != 0 || sample.SlewTotals != nil || slices.ContainsFunc(sample.PastPeriods, hasFieldOfVersion4) {
 		command.RequiredVersion = clusterversion.Fourth
 	} else if len(sample.PastPeriods) > 0 {
 		command.RequiredVersion = clusterversion.Third
@@ -202,7 +202,9 @@ func (t *term) commitNextSample() {
 	readings, voterCount := t.collectReadings(sample.UptimeUs)
 	if clockWall, hasMajority := chooseWall(readings, voterCount, sample.WallUs); hasMajority {
 		catchUpSample(sample, line.reports.getFurthestCarriedTime(sample.UptimeUs), clockWall)
+		previousWall := sample.WallUs
 		slewSample(sample, clockWall, sample.UptimeUs-line.latest.UptimeUs)
+		recordSlew(sample, previousWall, clockWall, t.GetClusterVersion())
 		isSkewed := clock.ConvertMicroseconds(clockWall-sample.WallUs).Abs() > maxClockSkew
 		if isSkewed && !line.isSkewed {
 			t.logger.Warn("the clocks of the metadata nodes differ from the cluster time",

@@ -471,3 +471,26 @@ func TestStepBackAtClusterVersion2UsesNoNewField(t *testing.T) {
 	recordStep(sample, time.Hour.Microseconds(), clusterversion.Base)
 	require.True(t, sample.EqualVT(&pb.TimeSample{WallUs: 1, RetractedWallUs: (time.Hour + maxClockSkew).Microseconds()}))
 }
+
+func TestSlewedPartOfACorrectionMovesEarlierDates(t *testing.T) {
+	// Slewing removes 150 ms before the confirmation.
+	for _, offset := range []time.Duration{2 * time.Second, -2 * time.Second, 130 * time.Millisecond, -130 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newTestCluster(t)
+			time.Sleep(time.Minute)
+			date := time.Now()
+			time.Sleep(5 * time.Second)
+			c.setMetadataClocks(offset)
+			time.Sleep(5 * time.Minute)
+			lateTrueTime := time.Now().Add(offset - 10*time.Second)
+			require.NoError(t, c.sendConfirmation(offset, false))
+			sample, tolerance := c.getStatus().Time, float64((minRecordedCorrection + 5*time.Millisecond).Microseconds())
+			first, last := clock.LocateTime(sample, date.Add(offset).UnixMicro())
+			require.InDelta(t, date.Add(min(0, offset)).UnixMicro(), first.WallUs, tolerance)
+			require.InDelta(t, date.Add(max(0, offset)).UnixMicro(), last.WallUs, tolerance)
+
+			first, last = clock.LocateTime(sample, lateTrueTime.UnixMicro())
+			require.InDelta(t, max(0, offset.Abs()-150*time.Millisecond).Microseconds(), last.WallUs-first.WallUs, tolerance, "earlier slews add nothing")
+		})
+	}
+}

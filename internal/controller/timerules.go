@@ -15,8 +15,7 @@ import (
 // does not pass the true time, whatever wall clocks do. Only an operator who clears the offset advances it further.
 
 const (
-	// slewDivisor limits slewing to 500 ppm, or 43 s per day.
-	slewDivisor = 2000
+	slewDivisor = clock.SlewDivisor
 	// maxSlewedDifference is the largest difference from the voters' clocks that slewing reduces. SigV4 accepts the same skew.
 	maxSlewedDifference = 15 * time.Minute
 	// maxUnreportedOffset is the largest growth of the unverified offset since a confirmation of which status does not warn.
@@ -64,6 +63,25 @@ func slewSample(sample *pb.TimeSample, clockWall, elapsed int64) {
 	if difference, limit := clockWall-sample.WallUs, elapsed/slewDivisor; clock.ConvertMicroseconds(difference).Abs() <= maxSlewedDifference {
 		moveWall(sample, sample.WallUs+min(max(difference, -limit), limit))
 	}
+}
+
+// recordSlew adds the slew from previousWall to the totals of sample, unless the difference from clockWall was within its error.
+func recordSlew(sample *pb.TimeSample, previousWall, clockWall int64, version clusterversion.Version) {
+	slew, totals := sample.WallUs-previousWall, sample.SlewTotals
+	if version >= clusterversion.Fourth && slew != 0 && clock.ConvertMicroseconds(clockWall-previousWall).Abs() > minRecordedCorrection {
+		sample.SlewTotals = &pb.SlewTotals{
+			ForwardUs: totals.GetForwardUs() + max(0, slew), BackwardUs: totals.GetBackwardUs() + max(0, -slew), LastUptimeUs: sample.UptimeUs,
+		}
+	}
+}
+
+// hasUnconfirmedSlew reports whether slewing has reduced an error since the last recorded confirmation.
+func hasUnconfirmedSlew(sample *pb.TimeSample) bool {
+	totals := sample.SlewTotals
+	return clock.ConvertMicroseconds(max(totals.GetForwardUs(), totals.GetBackwardUs())) > minRecordedCorrection &&
+		!slices.ContainsFunc(sample.PastPeriods, func(period *pb.DatePeriod) bool {
+			return period.WasCorrected && period.EndUptimeUs >= totals.LastUptimeUs
+		})
 }
 
 // catchUpSample adds the time that the controller's monotonic clock has missed, as in a frozen virtual
@@ -152,7 +170,7 @@ func recordStop(sample *pb.TimeSample, storedWall, clockWall int64, version clus
 func recordCorrection(sample *pb.TimeSample, previousWall int64, version clusterversion.Version) {
 	if version < clusterversion.Fourth {
 		recordStep(sample, previousWall, version)
-	} else if clock.ConvertMicroseconds(sample.WallUs-previousWall).Abs() > minRecordedCorrection {
+	} else if clock.ConvertMicroseconds(sample.WallUs-previousWall).Abs() > minRecordedCorrection || hasUnconfirmedSlew(sample) {
 		endPeriod(sample, previousWall, true, version)
 	}
 }

@@ -129,6 +129,8 @@ type TimeSample struct {
 	PastPeriods       []*DatePeriod `protobuf:"bytes,7,rep,name=past_periods,json=pastPeriods,proto3" json:"past_periods,omitempty"`
 	// The unverified offset that the last confirmation has left, of which status does not warn. From cluster version 4.
 	AcceptedOffsetUs int64 `protobuf:"varint,8,opt,name=accepted_offset_us,json=acceptedOffsetUs,proto3" json:"accepted_offset_us,omitempty"`
+	// From cluster version 4.
+	SlewTotals *SlewTotals `protobuf:"bytes,9,opt,name=slew_totals,json=slewTotals,proto3" json:"slew_totals,omitempty"`
 	// Every write that began before this uptime has ended, and its range has had time to tell the witnesses.
 	SettledUptimeUs int64 `protobuf:"varint,50,opt,name=settled_uptime_us,json=settledUptimeUs,proto3" json:"settled_uptime_us,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -221,9 +223,78 @@ func (x *TimeSample) GetAcceptedOffsetUs() int64 {
 	return 0
 }
 
+func (x *TimeSample) GetSlewTotals() *SlewTotals {
+	if x != nil {
+		return x.SlewTotals
+	}
+	return nil
+}
+
 func (x *TimeSample) GetSettledUptimeUs() int64 {
 	if x != nil {
 		return x.SettledUptimeUs
+	}
+	return 0
+}
+
+// SlewTotals sums the slews that have reduced an error of the cluster time, as opposed to following the drift of a clock.
+type SlewTotals struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	ForwardUs  int64                  `protobuf:"varint,1,opt,name=forward_us,json=forwardUs,proto3" json:"forward_us,omitempty"`
+	BackwardUs int64                  `protobuf:"varint,2,opt,name=backward_us,json=backwardUs,proto3" json:"backward_us,omitempty"`
+	// The uptime of the last such slew.
+	LastUptimeUs  int64 `protobuf:"varint,3,opt,name=last_uptime_us,json=lastUptimeUs,proto3" json:"last_uptime_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SlewTotals) Reset() {
+	*x = SlewTotals{}
+	mi := &file_common_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SlewTotals) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SlewTotals) ProtoMessage() {}
+
+func (x *SlewTotals) ProtoReflect() protoreflect.Message {
+	mi := &file_common_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SlewTotals.ProtoReflect.Descriptor instead.
+func (*SlewTotals) Descriptor() ([]byte, []int) {
+	return file_common_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *SlewTotals) GetForwardUs() int64 {
+	if x != nil {
+		return x.ForwardUs
+	}
+	return 0
+}
+
+func (x *SlewTotals) GetBackwardUs() int64 {
+	if x != nil {
+		return x.BackwardUs
+	}
+	return 0
+}
+
+func (x *SlewTotals) GetLastUptimeUs() int64 {
+	if x != nil {
+		return x.LastUptimeUs
 	}
 	return 0
 }
@@ -249,7 +320,7 @@ type DatePeriod struct {
 
 func (x *DatePeriod) Reset() {
 	*x = DatePeriod{}
-	mi := &file_common_proto_msgTypes[3]
+	mi := &file_common_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -261,7 +332,7 @@ func (x *DatePeriod) String() string {
 func (*DatePeriod) ProtoMessage() {}
 
 func (x *DatePeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[3]
+	mi := &file_common_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -274,7 +345,7 @@ func (x *DatePeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DatePeriod.ProtoReflect.Descriptor instead.
 func (*DatePeriod) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{3}
+	return file_common_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *DatePeriod) GetFirstWallUs() int64 {
@@ -345,7 +416,7 @@ type CommandTime struct {
 
 func (x *CommandTime) Reset() {
 	*x = CommandTime{}
-	mi := &file_common_proto_msgTypes[4]
+	mi := &file_common_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -357,7 +428,7 @@ func (x *CommandTime) String() string {
 func (*CommandTime) ProtoMessage() {}
 
 func (x *CommandTime) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[4]
+	mi := &file_common_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -370,7 +441,7 @@ func (x *CommandTime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandTime.ProtoReflect.Descriptor instead.
 func (*CommandTime) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{4}
+	return file_common_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CommandTime) GetWallUs() int64 {
@@ -429,7 +500,7 @@ type CommitTime struct {
 
 func (x *CommitTime) Reset() {
 	*x = CommitTime{}
-	mi := &file_common_proto_msgTypes[5]
+	mi := &file_common_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -441,7 +512,7 @@ func (x *CommitTime) String() string {
 func (*CommitTime) ProtoMessage() {}
 
 func (x *CommitTime) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[5]
+	mi := &file_common_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -454,7 +525,7 @@ func (x *CommitTime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitTime.ProtoReflect.Descriptor instead.
 func (*CommitTime) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{5}
+	return file_common_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CommitTime) GetSampleUptimeUs() int64 {
@@ -501,7 +572,7 @@ type TimePosition struct {
 
 func (x *TimePosition) Reset() {
 	*x = TimePosition{}
-	mi := &file_common_proto_msgTypes[6]
+	mi := &file_common_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -513,7 +584,7 @@ func (x *TimePosition) String() string {
 func (*TimePosition) ProtoMessage() {}
 
 func (x *TimePosition) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[6]
+	mi := &file_common_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -526,7 +597,7 @@ func (x *TimePosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimePosition.ProtoReflect.Descriptor instead.
 func (*TimePosition) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{6}
+	return file_common_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TimePosition) GetWallUs() int64 {
@@ -575,7 +646,7 @@ type RedundancyCode struct {
 
 func (x *RedundancyCode) Reset() {
 	*x = RedundancyCode{}
-	mi := &file_common_proto_msgTypes[7]
+	mi := &file_common_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -587,7 +658,7 @@ func (x *RedundancyCode) String() string {
 func (*RedundancyCode) ProtoMessage() {}
 
 func (x *RedundancyCode) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[7]
+	mi := &file_common_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -600,7 +671,7 @@ func (x *RedundancyCode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RedundancyCode.ProtoReflect.Descriptor instead.
 func (*RedundancyCode) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{7}
+	return file_common_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RedundancyCode) GetDataCount() uint32 {
@@ -640,7 +711,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_common_proto_msgTypes[8]
+	mi := &file_common_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -652,7 +723,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[8]
+	mi := &file_common_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -665,7 +736,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{8}
+	return file_common_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Settings) GetRegion() string {
@@ -754,7 +825,7 @@ const file_common_proto_rawDesc = "" +
 	"\x05Empty\"5\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"\xfc\x02\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\xb5\x03\n" +
 	"\n" +
 	"TimeSample\x12\x17\n" +
 	"\awall_us\x18\x01 \x01(\x03R\x06wallUs\x12\x1b\n" +
@@ -764,8 +835,17 @@ const file_common_proto_rawDesc = "" +
 	"\x11retracted_wall_us\x18\x05 \x01(\x03R\x0fretractedWallUs\x12/\n" +
 	"\x14period_start_wall_us\x18\x06 \x01(\x03R\x11periodStartWallUs\x129\n" +
 	"\fpast_periods\x18\a \x03(\v2\x16.rangestore.DatePeriodR\vpastPeriods\x12,\n" +
-	"\x12accepted_offset_us\x18\b \x01(\x03R\x10acceptedOffsetUs\x12*\n" +
-	"\x11settled_uptime_us\x182 \x01(\x03R\x0fsettledUptimeUs\"\xa5\x02\n" +
+	"\x12accepted_offset_us\x18\b \x01(\x03R\x10acceptedOffsetUs\x127\n" +
+	"\vslew_totals\x18\t \x01(\v2\x16.rangestore.SlewTotalsR\n" +
+	"slewTotals\x12*\n" +
+	"\x11settled_uptime_us\x182 \x01(\x03R\x0fsettledUptimeUs\"r\n" +
+	"\n" +
+	"SlewTotals\x12\x1d\n" +
+	"\n" +
+	"forward_us\x18\x01 \x01(\x03R\tforwardUs\x12\x1f\n" +
+	"\vbackward_us\x18\x02 \x01(\x03R\n" +
+	"backwardUs\x12$\n" +
+	"\x0elast_uptime_us\x18\x03 \x01(\x03R\flastUptimeUs\"\xa5\x02\n" +
 	"\n" +
 	"DatePeriod\x12\"\n" +
 	"\rfirst_wall_us\x18\x01 \x01(\x03R\vfirstWallUs\x12 \n" +
@@ -828,26 +908,28 @@ func file_common_proto_rawDescGZIP() []byte {
 	return file_common_proto_rawDescData
 }
 
-var file_common_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_common_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_common_proto_goTypes = []any{
 	(*Empty)(nil),          // 0: rangestore.Empty
 	(*Error)(nil),          // 1: rangestore.Error
 	(*TimeSample)(nil),     // 2: rangestore.TimeSample
-	(*DatePeriod)(nil),     // 3: rangestore.DatePeriod
-	(*CommandTime)(nil),    // 4: rangestore.CommandTime
-	(*CommitTime)(nil),     // 5: rangestore.CommitTime
-	(*TimePosition)(nil),   // 6: rangestore.TimePosition
-	(*RedundancyCode)(nil), // 7: rangestore.RedundancyCode
-	(*Settings)(nil),       // 8: rangestore.Settings
+	(*SlewTotals)(nil),     // 3: rangestore.SlewTotals
+	(*DatePeriod)(nil),     // 4: rangestore.DatePeriod
+	(*CommandTime)(nil),    // 5: rangestore.CommandTime
+	(*CommitTime)(nil),     // 6: rangestore.CommitTime
+	(*TimePosition)(nil),   // 7: rangestore.TimePosition
+	(*RedundancyCode)(nil), // 8: rangestore.RedundancyCode
+	(*Settings)(nil),       // 9: rangestore.Settings
 }
 var file_common_proto_depIdxs = []int32{
-	3, // 0: rangestore.TimeSample.past_periods:type_name -> rangestore.DatePeriod
-	7, // 1: rangestore.Settings.erasure_code:type_name -> rangestore.RedundancyCode
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	4, // 0: rangestore.TimeSample.past_periods:type_name -> rangestore.DatePeriod
+	3, // 1: rangestore.TimeSample.slew_totals:type_name -> rangestore.SlewTotals
+	8, // 2: rangestore.Settings.erasure_code:type_name -> rangestore.RedundancyCode
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_common_proto_init() }
@@ -861,7 +943,7 @@ func file_common_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_common_proto_rawDesc), len(file_common_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -65,6 +65,7 @@ func (m *TimeSample) CloneVT() *TimeSample {
 	r.RetractedWallUs = m.RetractedWallUs
 	r.PeriodStartWallUs = m.PeriodStartWallUs
 	r.AcceptedOffsetUs = m.AcceptedOffsetUs
+	r.SlewTotals = m.SlewTotals.CloneVT()
 	r.SettledUptimeUs = m.SettledUptimeUs
 	if rhs := m.PastPeriods; rhs != nil {
 		tmpContainer := make([]*DatePeriod, len(rhs))
@@ -81,6 +82,25 @@ func (m *TimeSample) CloneVT() *TimeSample {
 }
 
 func (m *TimeSample) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *SlewTotals) CloneVT() *SlewTotals {
+	if m == nil {
+		return (*SlewTotals)(nil)
+	}
+	r := new(SlewTotals)
+	r.ForwardUs = m.ForwardUs
+	r.BackwardUs = m.BackwardUs
+	r.LastUptimeUs = m.LastUptimeUs
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *SlewTotals) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -297,6 +317,9 @@ func (this *TimeSample) EqualVT(that *TimeSample) bool {
 	if this.AcceptedOffsetUs != that.AcceptedOffsetUs {
 		return false
 	}
+	if !this.SlewTotals.EqualVT(that.SlewTotals) {
+		return false
+	}
 	if this.SettledUptimeUs != that.SettledUptimeUs {
 		return false
 	}
@@ -305,6 +328,31 @@ func (this *TimeSample) EqualVT(that *TimeSample) bool {
 
 func (this *TimeSample) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*TimeSample)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *SlewTotals) EqualVT(that *SlewTotals) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.ForwardUs != that.ForwardUs {
+		return false
+	}
+	if this.BackwardUs != that.BackwardUs {
+		return false
+	}
+	if this.LastUptimeUs != that.LastUptimeUs {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *SlewTotals) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*SlewTotals)
 	if !ok {
 		return false
 	}
@@ -628,6 +676,16 @@ func (m *TimeSample) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
+	if m.SlewTotals != nil {
+		size, err := m.SlewTotals.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4a
+	}
 	if m.AcceptedOffsetUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AcceptedOffsetUs))
 		i--
@@ -672,6 +730,54 @@ func (m *TimeSample) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.WallUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WallUs))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *SlewTotals) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *SlewTotals) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *SlewTotals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LastUptimeUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastUptimeUs))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.BackwardUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BackwardUs))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.ForwardUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForwardUs))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -1129,8 +1235,31 @@ func (m *TimeSample) SizeVT() (n int) {
 	if m.AcceptedOffsetUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AcceptedOffsetUs))
 	}
+	if m.SlewTotals != nil {
+		l = m.SlewTotals.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.SettledUptimeUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SettledUptimeUs))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *SlewTotals) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.ForwardUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ForwardUs))
+	}
+	if m.BackwardUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BackwardUs))
+	}
+	if m.LastUptimeUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastUptimeUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1665,6 +1794,42 @@ func (m *TimeSample) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SlewTotals", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.SlewTotals == nil {
+				m.SlewTotals = &SlewTotals{}
+			}
+			if err := m.SlewTotals.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SettledUptimeUs", wireType)
@@ -1680,6 +1845,114 @@ func (m *TimeSample) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SettledUptimeUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *SlewTotals) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: SlewTotals: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: SlewTotals: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForwardUs", wireType)
+			}
+			m.ForwardUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ForwardUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BackwardUs", wireType)
+			}
+			m.BackwardUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BackwardUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastUptimeUs", wireType)
+			}
+			m.LastUptimeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastUptimeUs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
