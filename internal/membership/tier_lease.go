@@ -15,6 +15,14 @@ func (s *snapshot) lacksTierLease() bool {
 	return s.config.GetClusterVersion() >= clusterversion.Fourth && s.tierLease.GetRemainingDuration() == 0
 }
 
+// CheckTierLease fails if a recovery may have replaced the tier that answers the node's heartbeats, or if none has answered.
+func (m *Member) CheckTierLease() error {
+	if latest := m.latest.Load(); latest.config == nil || latest.lacksTierLease() {
+		return errNoTierLease
+	}
+	return nil
+}
+
 // CheckAnswer fails if a recovery has replaced the range of key with that generation or, with needsLease, may have done so.
 func (m *Member) CheckAnswer(key keys.RangeKey, generation uint64, needsLease bool) error {
 	// In this order, a lease that expires between the two checks fails the second.

@@ -160,6 +160,7 @@ type cluster struct {
 	nodes       []*storageNode
 	// repairRequestCount counts the RepairMember requests of the test and its planners.
 	repairRequestCount atomic.Int64
+	lacksTierLease     atomic.Bool
 	// recovery is for the next planner.
 	recovery *pb.ClusterRecovery
 
@@ -219,7 +220,7 @@ func (c *cluster) startNode(index int) {
 	volumes := volume.NewClient(volume.Options{Client: client, Metadata: readOnlyMetadata{c.metadata}, LocalAddress: n.address, Logger: discardLogger})
 	worker := repair.New(repair.Options{
 		Server: server, Client: client, Metadata: c.metadata, Volumes: volumes, Cluster: c.metadata, ListDisks: service.ListDisks, Logger: discardLogger,
-		GetKey: c.key.Load,
+		GetKey: c.key.Load, CheckTierLease: c.checkTierLease,
 	})
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup

@@ -102,8 +102,12 @@ func (s *memberStatusSet) hasNoKnownDamage() bool {
 // fenceAndDrop drops a local member that holds no slot of record, provided that record is current.
 // The caller holds the volume's lock.
 func (w *Worker) fenceAndDrop(ctx context.Context, record *pb.Volume, member *pb.MemberID) (*pb.Volume, error) {
+	// Answers about volumes need no lease, and the record of a replaced tier says nothing of the current one.
+	if err := w.checkTierLease(); err != nil {
+		return nil, err
+	}
 	record, err := w.markChecked(ctx, record, member.DiskId)
-	if err != nil {
+	if err := cmp.Or(err, w.checkTierLease()); err != nil {
 		return nil, err
 	}
 	// The drop must end before the lock is released, so it cannot be abandoned. It ends when its disk fails.
@@ -112,4 +116,11 @@ func (w *Worker) fenceAndDrop(ctx context.Context, record *pb.Volume, member *pb
 	}
 	w.options.Logger.Debug("dropped stale volume member", "volume_id", member.VolumeId, "disk_id", member.DiskId)
 	return record, nil
+}
+
+func (w *Worker) checkTierLease() error {
+	if w.options.CheckTierLease == nil {
+		return nil
+	}
+	return w.options.CheckTierLease()
 }

@@ -39,6 +39,27 @@ func TestMemberIsDroppedOnlyWhenReplacedAndAllOthersAnswer(t *testing.T) {
 	c.requireComplete(chunks...)
 }
 
+func (c *cluster) checkTierLease() error {
+	if c.lacksTierLease.Load() {
+		return object.NewError(object.ServiceUnavailable, "no tier lease")
+	}
+	return nil
+}
+
+// The record of the current tier may still name the member that a replaced tier has moved.
+func TestMemberIsNotDroppedWithoutATierLease(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	c.openVolume(1, 2)
+	c.storeChunks(3, smallSize)
+	c.lacksTierLease.Store(true)
+	c.requireRepair(0, 3)
+	require.ErrorContains(t, c.dropStaleMember(0), "no tier lease")
+	require.Equal(t, 3, c.countShards(0))
+	c.lacksTierLease.Store(false)
+	require.NoError(t, c.dropStaleMember(0))
+}
+
 // startWithLastCopyOnStaleMember replaces the member at absentIndex from a majority of old disks, which
 // lack the last chunk. That is more than repair tolerates, but the last copy must survive it.
 func startWithLastCopyOnStaleMember(t *testing.T) (*cluster, []*testChunk) {

@@ -66,7 +66,9 @@ type Options struct {
 	ListDisks func() []*pb.DiskReport
 	// GetKey returns the cluster key, or nil until the node has it. Shards are rebuilt without it.
 	GetKey func() *clusterkey.Key
-	Logger *slog.Logger
+	// CheckTierLease fails if a recovery may have replaced the ranges that answer Metadata. It may be nil.
+	CheckTierLease func() error
+	Logger         *slog.Logger
 }
 
 // Worker serves the tasks for one storage node.
