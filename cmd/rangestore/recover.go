@@ -104,8 +104,8 @@ func printNextSteps(result admin.Recovery) {
 		steps = slices.Insert(steps, 0, "Repeat the changes of keys, grants, buckets, settings and node states since that time: "+
 			"a key that was revoked then works again.")
 	}
-	if len(result.AbsentNodes) > 0 {
-		steps = append(steps, "Start or decommission the nodes at "+strings.Join(result.AbsentNodes, ", ")+".")
+	if len(result.AbsentMembers) > 0 {
+		steps = append(steps, "Start or decommission the nodes at "+strings.Join(result.AbsentMembers, ", ")+".")
 	}
 	fmt.Println("The cluster serves again. Next steps:")
 	for index, step := range steps {

@@ -69,6 +69,8 @@ type recovery struct {
 	reconciliation        *pb.Reconciliation
 	unreadableVolumeCount uint64
 	lastProgress          string
+	// registeredNodes is set by isServing.
+	registeredNodes []*pb.NodeStatus
 }
 
 // refusalError is a failure that another round would repeat.
@@ -289,7 +291,7 @@ func (r *recovery) isServing(ctx context.Context) bool {
 	if err != nil {
 		return false
 	}
-	r.unreadableVolumeCount = status.takeUnreadableVolumeCount()
+	r.unreadableVolumeCount, r.registeredNodes = status.takeUnreadableVolumeCount(), status.Cluster.GetNodes()
 	return r.reconciliation.GetPendingCause() == "" && len(status.ReadFailures)+len(status.WriteFailures) == 0 &&
 		!slices.ContainsFunc(status.Checks, func(check Check) bool { return check.Code == "controller_starting" }) &&
 		!slices.ContainsFunc(r.nodes.selectNodes(pb.NodeRole_NODE_ROLE_STORAGE, true), func(node foundNode) bool { return !node.HasController })

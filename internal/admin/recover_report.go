@@ -32,6 +32,8 @@ type Recovery struct {
 	UnreadableVolumeCount uint64 `json:"unreadable_volume_count"`
 	// AbsentNodes are the addresses of the nodes that did not answer.
 	AbsentNodes []string `json:"absent_nodes"`
+	// AbsentMembers omits those of AbsentNodes that are decommissioned or not registered.
+	AbsentMembers []string `json:"-"`
 }
 
 // RecoveredRange states what a rebuilt range may lack.
@@ -129,6 +131,11 @@ func (r *recovery) makeReport(ctx context.Context) Recovery {
 	for _, node := range r.nodes {
 		if node.err != nil {
 			report.AbsentNodes = append(report.AbsentNodes, node.Address)
+			if slices.ContainsFunc(r.registeredNodes, func(registered *pb.NodeStatus) bool {
+				return registered.Report.Address == node.Address && registered.State != pb.NodeState_NODE_STATE_DECOMMISSIONED
+			}) {
+				report.AbsentMembers = append(report.AbsentMembers, node.Address)
+			}
 		}
 	}
 	losses := r.listLosses()

@@ -41,3 +41,17 @@ func TestStorageNodeThatOnlyRestoredDisksNameIsNotAbsent(t *testing.T) {
 	r.omitFormerStorageNodes()
 	require.Equal(t, []string{"current", "down"}, r.nodes.listStorageAddresses())
 }
+
+func TestDecommissionedNodeIsNoAbsentMember(t *testing.T) {
+	r := &recovery{registeredNodes: []*pb.NodeStatus{
+		{Report: &pb.NodeReport{Address: "active:1"}},
+		{Report: &pb.NodeReport{Address: "decommissioned:1"}, State: pb.NodeState_NODE_STATE_DECOMMISSIONED},
+	}}
+	addresses := []string{"active:1", "decommissioned:1", "unregistered:1"}
+	for _, address := range addresses {
+		r.nodes = append(r.nodes, foundNode{&pb.NodeDescription{Address: address}, errNoMetadataNode})
+	}
+	report := r.makeReport(t.Context())
+	require.Equal(t, addresses, report.AbsentNodes)
+	require.Equal(t, addresses[:1], report.AbsentMembers)
+}
