@@ -141,6 +141,11 @@ func (t *term) handleHeartbeat(ctx context.Context, heartbeat *pb.Heartbeat) (*p
 	if needsRepeat {
 		return &pb.HeartbeatResponse{ClusterId: t.clusterID, ControllerId: t.id}, nil
 	}
+	if heartbeat.ConfigVersion < t.confirmed.Load().recovery.GetSystemEpoch() {
+		if err := t.restoreClusterVersion(heartbeat.ClusterVersion); err != nil {
+			return nil, err
+		}
+	}
 	confirmed, err := t.confirmState(ctx)
 	if err != nil {
 		return nil, err

@@ -28,6 +28,8 @@ type clusterInspection struct {
 	// epoch is the highest of any range.
 	epoch, volumeEpoch uint64
 	newestSample       *pb.TimeSample
+	// formatVersion is the highest of any object range.
+	formatVersion clusterversion.Version
 	// ranges are the object ranges in key order.
 	ranges  []inspectedRange
 	buckets map[uint64]*bucketCopies
@@ -98,6 +100,7 @@ func (t *term) inspectRange(ctx context.Context, key keys.RangeKey, request *pb.
 
 func (i *clusterInspection) addPage(span keys.Span, page *pb.RangeInspection) {
 	i.epoch, i.ranges = max(i.epoch, page.Recovery.GetEpoch()), append(i.ranges, inspectedRange{span, page.Recovery})
+	i.formatVersion = max(i.formatVersion, page.FormatVersion)
 	if page.Sample.GetUptimeUs() > i.newestSample.GetUptimeUs() {
 		i.newestSample = page.Sample
 	}

@@ -93,6 +93,9 @@ func (t *term) runInspectedPass(ctx context.Context, pass inspectedPass) (*pb.Re
 
 // resolveDifferences returns what remains to be done. Every step can be repeated, also by a later term.
 func (t *term) resolveDifferences(inspection *clusterInspection) error {
+	if err := t.restoreClusterVersion(inspection.formatVersion); err != nil {
+		return err
+	}
 	if t.isTimeUnreconciled {
 		if inspection.err != nil && time.Since(t.startedAt) < uptimeInspectionTimeout {
 			return inspection.err

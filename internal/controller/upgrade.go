@@ -78,6 +78,19 @@ func (t *term) raiseClusterVersion(version clusterversion.Version) (*pb.SystemRe
 	return t.proposeCommand(&pb.SystemCommand{RequiredVersion: version, Operation: raise})
 }
 
+// restoreClusterVersion repeats a finalization that a recovery of the system range has lost. A range or a node has used
+// version, and commands of a lower one would miss its request tokens.
+func (t *term) restoreClusterVersion(version clusterversion.Version) error {
+	if version <= t.GetClusterVersion() || version > clusterversion.Latest {
+		return nil
+	}
+	_, err := t.raiseClusterVersion(version)
+	if err == nil {
+		t.logAudit("cluster version restored after a recovery", "cluster_version", version)
+	}
+	return err
+}
+
 // finalizeUpgrade raises the cluster version to the highest that any node supports, if every node does. A node that is
 // down counts with the build that it ran last, unless it holds no data.
 func (t *term) finalizeUpgrade(ctx context.Context, current clusterversion.Version, keepsAmbiguousGrants bool) (clusterversion.Version, error) {

@@ -5,10 +5,12 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -51,4 +53,29 @@ func TestNodeOfAnOlderReleaseGetsNoAccessKey(t *testing.T) {
 		require.Equal(t, clusterversion.Latest, config.ClusterVersion, "the node exits at this version")
 		require.Empty(t, config.AccessKeys)
 	})
+}
+
+func TestRecoveryDoesNotLowerTheClusterVersion(t *testing.T) {
+	// Either the running nodes or the object range show the version, and not both.
+	for _, areNodesRestarted := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newVersion2Cluster(t)
+			bucket := c.createBucket(1)
+			archived := c.archiveRange(keys.MakeSystemKey())
+			c.requireControlResponse(&pb.ControlRequest{Operation: &pb.ControlRequest_FinalizeUpgrade{FinalizeUpgrade: &pb.Empty{}}})
+			if areNodesRestarted {
+				_, err := c.proposeObject(c.ctx, makeTestKey(bucket, 0), &pb.Command{Time: c.nodes[0].GetTime(), RequiredVersion: clusterversion.Latest,
+					Operation: &pb.Command_CreateUpload{CreateUpload: &pb.CreateUpload{}}})
+				require.NoError(t, err)
+				for _, node := range c.nodes {
+					node.stop()
+				}
+			}
+			if c.recoverRanges(archived); areNodesRestarted {
+				c.restartNodes(time.Second)
+			}
+			c.waitForReconciliation()
+			assert.Equal(t, clusterversion.Latest, c.nodes[0].GetClusterVersion(), "areNodesRestarted is %v", areNodesRestarted)
+		})
+	}
 }

@@ -159,7 +159,7 @@ func (m *Member) sendHeartbeat(ctx context.Context) error {
 	previous := m.latest.Load()
 	m.sequence++
 	heartbeat := &pb.Heartbeat{
-		Node: m.options.Report(), ConfigVersion: previous.config.GetVersion(),
+		Node: m.options.Report(), ConfigVersion: previous.config.GetVersion(), ClusterVersion: previous.config.GetClusterVersion(),
 		ClusterId: m.clusterID, ControllerId: m.controllerID, Sequence: m.sequence, ContactsDigest: previous.contactsDigest,
 	}
 	if m.options.ListRanges != nil && m.clusterID != 0 {

@@ -88,6 +88,7 @@ func (r *reader) mayHaveLostCompletion(uploadID []byte) bool {
 func (r *reader) inspectRange(key keys.RangeKey, request *pb.InspectRange) *pb.RangeInspection {
 	page := &pb.RangeInspection{
 		Recovery: r.state.Recovery, Sample: &pb.TimeSample{WallUs: r.state.WallUs, UptimeUs: r.state.UptimeUs}, NextKey: r.span.End,
+		FormatVersion: r.state.FormatVersion,
 	}
 	if bucketKey, ok := r.getBucketKey(key); ok {
 		key = bucketKey

@@ -283,7 +283,9 @@ type RangeInspection struct {
 	Sample *TimeSample   `protobuf:"bytes,2,opt,name=sample,proto3" json:"sample,omitempty"`
 	Copies []*BucketCopy `protobuf:"bytes,3,rep,name=copies,proto3" json:"copies,omitempty"`
 	// The end of the keys that the page covers.
-	NextKey       []byte `protobuf:"bytes,4,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
+	NextKey []byte `protobuf:"bytes,4,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
+	// The highest cluster version that a command of the range has required.
+	FormatVersion uint32 `protobuf:"varint,5,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -344,6 +346,13 @@ func (x *RangeInspection) GetNextKey() []byte {
 		return x.NextKey
 	}
 	return nil
+}
+
+func (x *RangeInspection) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
 }
 
 type BucketCopy struct {
@@ -930,12 +939,13 @@ const file_reconciliation_proto_rawDesc = "" +
 	"\ffloor_lag_us\x18\x03 \x01(\x03R\n" +
 	"floorLagUs\"=\n" +
 	"\fInspectRange\x12-\n" +
-	"\x12includes_lifecycle\x18\x01 \x01(\bR\x11includesLifecycle\"\xc3\x01\n" +
+	"\x12includes_lifecycle\x18\x01 \x01(\bR\x11includesLifecycle\"\xea\x01\n" +
 	"\x0fRangeInspection\x125\n" +
 	"\brecovery\x18\x01 \x01(\v2\x19.rangestore.RangeRecoveryR\brecovery\x12.\n" +
 	"\x06sample\x18\x02 \x01(\v2\x16.rangestore.TimeSampleR\x06sample\x12.\n" +
 	"\x06copies\x18\x03 \x03(\v2\x16.rangestore.BucketCopyR\x06copies\x12\x19\n" +
-	"\bnext_key\x18\x04 \x01(\fR\anextKey\"[\n" +
+	"\bnext_key\x18\x04 \x01(\fR\anextKey\x12%\n" +
+	"\x0eformat_version\x18\x05 \x01(\rR\rformatVersion\"[\n" +
 	"\n" +
 	"BucketCopy\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x06R\bbucketId\x120\n" +

@@ -103,6 +103,7 @@ func (m *RangeInspection) CloneVT() *RangeInspection {
 	r := new(RangeInspection)
 	r.Recovery = m.Recovery.CloneVT()
 	r.Sample = m.Sample.CloneVT()
+	r.FormatVersion = m.FormatVersion
 	if rhs := m.Copies; rhs != nil {
 		tmpContainer := make([]*BucketCopy, len(rhs))
 		for k, v := range rhs {
@@ -433,6 +434,9 @@ func (this *RangeInspection) EqualVT(that *RangeInspection) bool {
 		}
 	}
 	if string(this.NextKey) != string(that.NextKey) {
+		return false
+	}
+	if this.FormatVersion != that.FormatVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -920,6 +924,11 @@ func (m *RangeInspection) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FormatVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FormatVersion))
+		i--
+		dAtA[i] = 0x28
 	}
 	if len(m.NextKey) > 0 {
 		i -= len(m.NextKey)
@@ -1539,6 +1548,9 @@ func (m *RangeInspection) SizeVT() (n int) {
 	l = len(m.NextKey)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.FormatVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FormatVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2328,6 +2340,25 @@ func (m *RangeInspection) UnmarshalVT(dAtA []byte) error {
 				m.NextKey = []byte{}
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FormatVersion", wireType)
+			}
+			m.FormatVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FormatVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -983,9 +983,11 @@ type Heartbeat struct {
 	// Of the contacts that the node last received.
 	ContactsDigest uint32 `protobuf:"fixed32,40,opt,name=contacts_digest,json=contactsDigest,proto3" json:"contacts_digest,omitempty"`
 	// Absent unless the node has run continuously since it received a sample.
-	CarriedTime   *CarriedTime `protobuf:"bytes,41,opt,name=carried_time,json=carriedTime,proto3" json:"carried_time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CarriedTime *CarriedTime `protobuf:"bytes,41,opt,name=carried_time,json=carriedTime,proto3" json:"carried_time,omitempty"`
+	// The cluster_version of the ClusterConfig that the node has.
+	ClusterVersion uint32 `protobuf:"varint,42,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -1072,6 +1074,13 @@ func (x *Heartbeat) GetCarriedTime() *CarriedTime {
 		return x.CarriedTime
 	}
 	return nil
+}
+
+func (x *Heartbeat) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
 }
 
 type ClusterConfig struct {
@@ -4149,7 +4158,7 @@ const file_system_proto_rawDesc = "" +
 	"\n" +
 	"exclusions\x18\x82\x01 \x03(\v2\x15.rangestore.ExclusionR\n" +
 	"exclusions\x12+\n" +
-	"\x11draining_disk_ids\x18\x8c\x01 \x03(\x06R\x0fdrainingDiskIds\"\xe3\x02\n" +
+	"\x11draining_disk_ids\x18\x8c\x01 \x03(\x06R\x0fdrainingDiskIds\"\x8c\x03\n" +
 	"\tHeartbeat\x12*\n" +
 	"\x04node\x18\x01 \x01(\v2\x16.rangestore.NodeReportR\x04node\x12%\n" +
 	"\x0econfig_version\x18\x02 \x01(\x04R\rconfigVersion\x12#\n" +
@@ -4159,7 +4168,8 @@ const file_system_proto_rawDesc = "" +
 	"cluster_id\x18\x05 \x01(\x06R\tclusterId\x12\x1a\n" +
 	"\bsequence\x18\x06 \x01(\x04R\bsequence\x12'\n" +
 	"\x0fcontacts_digest\x18( \x01(\aR\x0econtactsDigest\x12:\n" +
-	"\fcarried_time\x18) \x01(\v2\x17.rangestore.CarriedTimeR\vcarriedTime\"\xbf\x02\n" +
+	"\fcarried_time\x18) \x01(\v2\x17.rangestore.CarriedTimeR\vcarriedTime\x12'\n" +
+	"\x0fcluster_version\x18* \x01(\rR\x0eclusterVersion\"\xbf\x02\n" +
 	"\rClusterConfig\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x120\n" +
 	"\bsettings\x18\x02 \x01(\v2\x14.rangestore.SettingsR\bsettings\x126\n" +
