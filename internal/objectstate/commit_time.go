@@ -3,6 +3,7 @@ package objectstate
 import (
 	"encoding/binary"
 	"math"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -14,6 +15,9 @@ import (
 
 // checkPreconditionField is, like commitPartField, a frequent operation of pb.Command that changes no version.
 const checkPreconditionField = 13
+
+// maxUnstoredUptime bounds by how much a change before a stop exceeds the stored uptime, from which the next period continues.
+const maxUnstoredUptime = time.Minute
 
 // commitTime bounds the wall time at which a command took effect, in whole milliseconds. It is zero below cluster version 4.
 type commitTime struct {
@@ -129,8 +133,11 @@ func (c cutoff) includesCommit(commit commitTime) bool {
 func (c cutoff) includesChange(commit commitTime, date, uptime int64) bool {
 	if !commit.isKnown() {
 		age := c.LastUptimeUs - uptime
-		if estimate := c.LastWallUs - age; date > estimate+age/clock.DriftDivisor+clock.PeriodMargin.Microseconds() {
+		switch estimate, margin := c.LastWallUs-age, clock.PeriodMargin.Microseconds(); {
+		case date > estimate+age/clock.DriftDivisor+margin:
 			date = estimate
+		case date >= estimate-margin && uptime-maxUnstoredUptime.Microseconds() < c.EndUptimeUs:
+			uptime = min(uptime, c.EndUptimeUs-1) // The date continues this period.
 		}
 		commit = commitTime{uptime, date, date}
 	}
@@ -143,9 +150,14 @@ func (c cutoff) includesVersion(v *version) bool {
 
 // includesTracedVersion reports whether the version of trace had been created and not removed.
 func (c cutoff) includesTracedVersion(trace *pb.VersionTrace) bool {
-	if c.includesChange(decodeCommitTime(trace.Removed), trace.RemovedAtUs, trace.ExpiryUptimeUs-traceLifetime) {
-		return false
-	}
+	return c.includesCreation(trace) && !c.includesRemoval(trace)
+}
+
+func (c cutoff) includesRemoval(trace *pb.VersionTrace) bool {
+	return c.includesChange(decodeCommitTime(trace.Removed), trace.RemovedAtUs, trace.ExpiryUptimeUs-traceLifetime)
+}
+
+func (c cutoff) includesCreation(trace *pb.VersionTrace) bool {
 	if trace.Removed == nil {
 		// The third release recorded no uptime of the creation.
 		return trace.LastModifiedUs <= c.WallUs

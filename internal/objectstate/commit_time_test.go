@@ -44,6 +44,12 @@ func (k *stampedKey) putAt(offset int64) *pb.Version {
 	return k.applyAt(offset, objectstatetest.NewPut(nil, objectstatetest.NewPart(1, 1, startUptime, testVolumeID), nil)).Version
 }
 
+func (k *stampedKey) putOfVersion3At(offset int64) *pb.Version {
+	put := objectstatetest.NewPut(makeTime(offset), objectstatetest.NewPart(1, 1, startUptime, testVolumeID), nil)
+	put.Time.WallUs, put.RequiredVersion = put.Time.WallUs+k.wallOffset, clusterversion.Third
+	return applySuccessfully(k.t, k.store, "key", put).Version
+}
+
 func (k *stampedKey) deleteAt(offset int64, id *pb.VersionID) {
 	k.applyAt(offset, objectstatetest.NewDelete(nil, id))
 }
@@ -121,6 +127,42 @@ func TestRollbackNamesAKeyThatChangedAtItsTime(t *testing.T) {
 	k.requireRestored(first, k.planRollback(now, 3*minute, false))
 }
 
+func TestRollbackNamesAKeyThatExistedOnlyWithinTheBoundsOfItsTime(t *testing.T) {
+	// The time was an hour behind until minute 100, so minute 70 may be anywhere from minute 10 on.
+	now := makeSample(2 * hour)
+	now.WallUs, now.PeriodStartWallUs = now.WallUs+hour, startWall+hour+100*minute
+	now.PastPeriods = []*pb.DatePeriod{{FirstWallUs: startWall, LastWallUs: startWall + 100*minute + clock.PeriodMargin.Microseconds(),
+		EndUptimeUs: startUptime + 100*minute, WasCorrected: true}}
+	for name, deletesVersion := range map[string]bool{"delete marker": false, "deleted version": true} {
+		t.Run(name, func(t *testing.T) {
+			k := newStampedKey(t, pb.Versioning_VERSIONING_ENABLED)
+			id := k.putAt(30 * minute).Id
+			if !deletesVersion {
+				id = nil
+			}
+			k.deleteAt(40*minute, id)
+			k.requireUncertain(k.planRollback(now, 70*minute, false))
+			for _, plan := range []*pb.RollbackPlan{k.planRollback(now, 70*minute, true), k.planRollback(now, 20*minute, false), k.planRollback(now, 101*minute, false)} {
+				require.Empty(t, plan.UncertainKeys)
+				require.Empty(t, plan.Actions)
+			}
+		})
+	}
+}
+
+func TestRollbackIntoAStopKeepsTheLastWritesOfVersion3(t *testing.T) {
+	// The last stored sample is of minute 10, and the cluster resumes its uptime an hour later.
+	k, now := newStampedKey(t, pb.Versioning_VERSIONING_ENABLED), makeSample(hour)
+	now.WallUs, now.PeriodStartWallUs = now.WallUs+hour, startWall+hour+10*minute
+	now.PastPeriods = []*pb.DatePeriod{{FirstWallUs: startWall, LastWallUs: startWall + 10*minute + clock.PeriodMargin.Microseconds(), EndUptimeUs: startUptime + 10*minute}}
+	beforeStop := k.putOfVersion3At(10*minute + 500*millisecond)
+	k.wallOffset = hour
+	afterStop := k.putOfVersion3At(10*minute + 600*millisecond)
+	k.putOfVersion3At(20 * minute)
+	k.requireRestored(beforeStop, k.planRollback(now, 30*minute, false))
+	k.requireRestored(afterStop, k.planRollback(now, hour+11*minute, false))
+}
+
 func TestRollbackSelectsByCommitTimeAcrossClockSteps(t *testing.T) {
 	// The cluster restarts a day ahead at minute 10, and is corrected at minute 20.
 	margin, now := clock.PeriodMargin.Microseconds(), makeSample(hour)
@@ -139,9 +181,7 @@ func TestRollbackSelectsByCommitTimeAcrossClockSteps(t *testing.T) {
 				versions = append(versions, k.putAt(offset))
 				continue
 			}
-			put := objectstatetest.NewPut(makeTime(offset), objectstatetest.NewPart(1, 1, startUptime, testVolumeID), nil)
-			put.Time.WallUs, put.RequiredVersion = put.Time.WallUs+k.wallOffset, version
-			versions = append(versions, applySuccessfully(t, k.store, "key", put).Version)
+			versions = append(versions, k.putOfVersion3At(offset))
 		}
 		require.Greater(t, versions[2].LastModifiedUs, startWall+day)
 		for offset, index := range map[int64]int{6 * minute: 0, 14 * minute: 0, 16 * minute: 1, 24 * minute: 1, 30 * minute: 2} {

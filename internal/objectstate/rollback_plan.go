@@ -34,6 +34,8 @@ type keyState struct {
 type keyTrace struct {
 	key    keys.RangeKey
 	states [2]keyState
+	// hasTransientVersion is set if a version was both created and removed between the cutoffs.
+	hasTransientVersion bool
 }
 
 func (r *reader) checkRollbackAllowed(bucket *pb.BucketConfig) error {
@@ -60,15 +62,19 @@ func (r *reader) findTraces(span keys.Span, cutoffs [2]cutoff) (traces []keyTrac
 		var trace pb.VersionTrace
 		r.decodeMessage(&trace, value)
 		r.checkDecoded(len(suffix) == versionSuffixSize, "trace", recordKey)
-		for index, c := range cutoffs {
-			if r.err != nil || !c.includesTracedVersion(&trace) {
-				continue
-			}
-			if len(traces) == 0 || !bytes.Equal(traces[len(traces)-1].key, key) {
-				traces = append(traces, keyTrace{key: bytes.Clone(key)})
-			}
-			if state := &traces[len(traces)-1].states[index]; state.sequence == 0 {
-				*state = keyState{^binary.BigEndian.Uint64(suffix), trace.ContentId, true}
+		existed := [2]bool{cutoffs[0].includesTracedVersion(&trace), cutoffs[1].includesTracedVersion(&trace)}
+		isTransient := cutoffs[1].includesUncertain && !cutoffs[0].includesCreation(&trace) && !cutoffs[0].includesRemoval(&trace) && cutoffs[1].includesRemoval(&trace)
+		if r.err != nil || !existed[0] && !existed[1] && !isTransient {
+			continue
+		}
+		if len(traces) == 0 || !bytes.Equal(traces[len(traces)-1].key, key) {
+			traces = append(traces, keyTrace{key: bytes.Clone(key)})
+		}
+		found := &traces[len(traces)-1]
+		found.hasTransientVersion = found.hasTransientVersion || isTransient
+		for index, state := range found.states {
+			if existed[index] && state.sequence == 0 {
+				found.states[index] = keyState{^binary.BigEndian.Uint64(suffix), trace.ContentId, true}
 			}
 		}
 	}
@@ -117,12 +123,12 @@ func (v *version) getContentID() []byte {
 	return v.contentID[:]
 }
 
-// planKey adds what one key needs to plan. states has its state at each cutoff.
-func (r *reader) planKey(plan *pb.RollbackPlan, key keys.RangeKey, current *version, states [2]keyState) {
-	_, objectKey, _ := key.ParseObjectKey()
-	target := states[0]
+// planKey adds what one key needs to plan. history has its state at each cutoff.
+func (r *reader) planKey(plan *pb.RollbackPlan, current *version, history keyTrace) {
+	_, objectKey, _ := history.key.ParseObjectKey()
+	target := history.states[0]
 	switch plan.ScannedKeyCount++; {
-	case !bytes.Equal(target.contentID, states[1].contentID):
+	case target.sequence != history.states[1].sequence || history.hasTransientVersion:
 		plan.UncertainKeys = append(plan.UncertainKeys, objectKey)
 	case bytes.Equal(target.contentID, current.getContentID()):
 	case target.isRemoved && len(target.contentID) > 0:
@@ -151,7 +157,7 @@ func (r *reader) planRollback(startKey keys.RangeKey, bucket *pb.BucketConfig, r
 		_, _, possible := r.findVersionsAt(lower, upper, cutoffs[1])
 		// These keys have no version any more.
 		for ; len(traces) > 0 && (key == nil || bytes.Compare(traces[0].key, key) < 0); traces = traces[1:] {
-			r.planKey(plan, traces[0].key, &version{}, traces[0].states)
+			r.planKey(plan, &version{}, traces[0])
 		}
 		if key == nil {
 			plan.NextKey = span.End
@@ -161,16 +167,16 @@ func (r *reader) planRollback(startKey keys.RangeKey, bucket *pb.BucketConfig, r
 			plan.NextKey = key
 			return plan, nil
 		}
-		var states [2]keyState
+		history := keyTrace{key: key}
 		if len(traces) > 0 && bytes.Equal(traces[0].key, key) {
-			states, traces = traces[0].states, traces[1:]
+			history, traces = traces[0], traces[1:]
 		}
 		for index, v := range [...]*version{&certain, &possible} {
-			if v.sequence > states[index].sequence {
-				states[index] = keyState{sequence: v.sequence, contentID: v.getContentID()}
+			if v.sequence > history.states[index].sequence {
+				history.states[index] = keyState{sequence: v.sequence, contentID: v.getContentID()}
 			}
 		}
-		r.planKey(plan, key, &current, states)
+		r.planKey(plan, &current, history)
 		_, lower = getKeyBounds(keys.ColumnVersion, key)
 	}
 }
