@@ -127,6 +127,9 @@ func (t *term) finishPendingChange(pending *pb.PendingBucketChange) {
 	for pending != nil && t.ctx.Err() == nil {
 		target := pending.Target
 		err := t.configureRanges(target)
+		if err == nil && target.Config.Generation == 1 {
+			err = t.skipLostSequences(target)
+		}
 		if err == nil && pending.PredecessorId != 0 {
 			err = t.inheritTokens(pending.PredecessorId, target)
 		}

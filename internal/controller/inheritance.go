@@ -7,6 +7,7 @@ import (
 
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/objectstate"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -46,6 +47,16 @@ func (t *term) inheritSequence(predecessorID uint64, bucket *pb.Bucket) error {
 	if err == nil {
 		_, err = t.raiseSequence(bucket, keys.GetBucketSpan(bucket.Id), sequence)
 	}
+	return err
+}
+
+// skipLostSequences is inheritSequence for a predecessor that no record names, because a recovery has lost its creation.
+func (t *term) skipLostSequences(bucket *pb.Bucket) error {
+	epoch := t.confirmed.Load().recovery.GetSystemEpoch()
+	if epoch == 0 || t.GetClusterVersion() < clusterversion.Fourth {
+		return nil
+	}
+	_, err := t.raiseSequence(bucket, keys.GetBucketSpan(bucket.Id), objectstate.GetRecoverySequence(epoch))
 	return err
 }
 

@@ -155,6 +155,23 @@ func TestRecreatedBucketRepeatsNoVersionID(t *testing.T) {
 	})
 }
 
+func TestBucketWhoseCreationWasLostRepeatsNoVersionID(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t)
+		allocateSequence := func(key keys.RangeKey) uint64 {
+			outcome, err := c.proposeObject(c.ctx, key, &pb.Command{Time: c.nodes[0].GetTime(), Operation: &pb.Command_CreateUpload{CreateUpload: &pb.CreateUpload{}}})
+			require.NoError(t, err)
+			return binary.BigEndian.Uint64(outcome.UploadId)
+		}
+		archived := c.archiveRange(keys.MakeSystemKey())
+		// No other bucket can have a key in the middle one of three ranges.
+		lastSequence := allocateSequence(makeTestKey(c.createBucket(3), 1))
+		c.recoverRanges(archived)
+		c.waitForReconciliation()
+		require.Greater(t, allocateSequence(makeTestKey(c.createBucket(1), 1)), lastSequence)
+	})
+}
+
 // The pages of 2,048 outcomes are copied one by one while CreateBucket waits. Each delay stands for hundreds of them.
 func TestKnownIssueInheritingManyTokensOutlastsARequest(t *testing.T) {
 	const requestTimeout = 30 * time.Second

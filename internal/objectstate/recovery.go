@@ -16,6 +16,11 @@ const (
 	maxInspectedBucketCount = 4096
 )
 
+// GetRecoverySequence returns a sequence above all that any range had allocated before the recovery with epoch.
+func GetRecoverySequence(epoch uint64) uint64 {
+	return object.GetRecoveryNumber(epoch) * sequencesPerRecovery
+}
+
 // markRecovered makes the loss of any number of commands harmless. It needs no cluster time: the uptime of the lost
 // commands is unknown, so the quarantine ends at a volume ID.
 func (t *transaction) markRecovered(epoch uint64) *pb.Outcome {
