@@ -34,7 +34,7 @@ func (p period) makePosition(wall int64) *pb.TimePosition {
 // a step. An error can have begun at init or at any earlier stop, because no node measures the duration of a stop.
 func listPeriods(sample *pb.TimeSample) []period {
 	periods := []period{{firstWall: sample.GetPeriodStartWallUs(), lastWall: sample.GetWallUs(), endUptime: math.MaxInt64, lastUptime: sample.GetUptimeUs()}}
-	for _, past := range slices.Backward(sample.GetPastPeriods()) {
+	for index, past := range slices.Backward(sample.GetPastPeriods()) {
 		next := &periods[len(periods)-1]
 		next.startUptime = cmp.Or(past.MergedEndUptimeUs, past.EndUptimeUs)
 		p := period{firstWall: past.FirstWallUs, lastWall: past.LastWallUs - PeriodMargin.Microseconds(),
@@ -49,6 +49,14 @@ func listPeriods(sample *pb.TimeSample) []period {
 			p.minCorrection, p.maxCorrection = min(p.minCorrection+step, -unmeasured), p.maxCorrection+step
 		case p.maxCorrection < 0:
 			p.maxCorrection = min(0, p.maxCorrection+step)
+		}
+		if p.maxCorrection < 0 {
+			// A lead can also begin at a short stop within p. Below cluster version 4, only the uptime shows such stops.
+			unmeasured := p.lastWall - p.firstWall - p.endUptime
+			if index > 0 {
+				unmeasured += cmp.Or(sample.PastPeriods[index-1].MergedEndUptimeUs, sample.PastPeriods[index-1].EndUptimeUs)
+			}
+			p.maxCorrection = min(0, p.maxCorrection+max(past.ShortStepsUs, unmeasured))
 		}
 		if past.MergedEndUptimeUs != 0 {
 			p.minCorrection, p.maxCorrection = min(0, p.minCorrection)-past.MergedCorrectionUs, max(0, p.maxCorrection)+past.MergedCorrectionUs

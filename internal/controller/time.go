@@ -106,7 +106,7 @@ func (t *term) runSampler() {
 // commitSample requires the timeline's mutex. The system range ignores a sample that adds no uptime.
 func (t *term) commitSample(sample *pb.TimeSample) error {
 	command := &pb.SystemCommand{Operation: &pb.SystemCommand_PutSample{PutSample: sample}}
-	if sample.AcceptedOffsetUs != 0 || sample.SlewTotals != nil || slices.ContainsFunc(sample.PastPeriods, hasFieldOfVersion4) {
+	if sample.AcceptedOffsetUs != 0 || sample.SlewTotals != nil || sample.ShortStepsUs != 0 || slices.ContainsFunc(sample.PastPeriods, hasFieldOfVersion4) {
 		command.RequiredVersion = clusterversion.Fourth
 	} else if len(sample.PastPeriods) > 0 {
 		command.RequiredVersion = clusterversion.Third

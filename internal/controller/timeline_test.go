@@ -494,3 +494,31 @@ func TestSlewedPartOfACorrectionMovesEarlierDates(t *testing.T) {
 		})
 	}
 }
+
+func TestCorrectedErrorMayHaveBegunAtAShortStop(t *testing.T) {
+	// The clocks at init are correct.
+	for _, earlierError := range []time.Duration{0, 10 * time.Minute} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newTestCluster(t)
+			correctClocks := func() {
+				c.setMetadataClocks(0)
+				time.Sleep(3 * time.Second)
+				require.NoError(t, c.sendConfirmation(0, false))
+			}
+			if earlierError != 0 {
+				c.setMetadataClocks(earlierError)
+				c.restartNodes(time.Second)
+			}
+			time.Sleep(5 * time.Second)
+			trueTime, moment := time.Now(), c.nodes[0].GetTime()
+			time.Sleep(5 * time.Second)
+			correctClocks()
+			c.setMetadataClocks(30 * time.Second)
+			c.restartNodes(time.Second)
+			correctClocks()
+			first, _ := clock.LocateTime(c.getStatus().Time, trueTime.UnixMicro())
+			require.LessOrEqual(t, first.StartUptimeUs, moment.UptimeUs)
+			require.LessOrEqual(t, first.WallUs, trueTime.Add(earlierError).UnixMicro())
+		})
+	}
+}

@@ -159,6 +159,9 @@ func recordStep(sample *pb.TimeSample, previousWall int64, version clusterversio
 // recordStop is recordStep for resumeAfterStop. If the clocks are behind the stored time, the step says nothing of the downtime.
 func recordStop(sample *pb.TimeSample, storedWall, clockWall int64, version clusterversion.Version) {
 	if version < clusterversion.Fourth || clock.ConvertMicroseconds(storedWall-clockWall) <= maxClockSkew {
+		if step := sample.WallUs - storedWall; version >= clusterversion.Fourth && clock.ConvertMicroseconds(step) <= maxUncheckedGap {
+			sample.ShortStepsUs += max(0, step)
+		}
 		recordStep(sample, storedWall, version)
 		return
 	}
@@ -177,14 +180,15 @@ func recordCorrection(sample *pb.TimeSample, previousWall int64, version cluster
 
 func endPeriod(sample *pb.TimeSample, previousWall int64, wasCorrected bool, version clusterversion.Version) {
 	period := &pb.DatePeriod{
-		FirstWallUs: cmp.Or(sample.PeriodStartWallUs, previousWall-sample.UptimeUs), LastWallUs: previousWall + clock.PeriodMargin.Microseconds(),
-		EndUptimeUs: sample.UptimeUs, WasCorrected: wasCorrected,
+		FirstWallUs: cmp.Or(sample.PeriodStartWallUs, previousWall-sample.UptimeUs-sample.ShortStepsUs), LastWallUs: previousWall + clock.PeriodMargin.Microseconds(),
+		EndUptimeUs: sample.UptimeUs, WasCorrected: wasCorrected, ShortStepsUs: sample.ShortStepsUs,
 	}
+	sample.ShortStepsUs = 0
 	sample.PeriodStartWallUs, sample.PastPeriods = sample.WallUs, limitPeriods(append(sample.PastPeriods, period), version)
 }
 
 func hasFieldOfVersion4(period *pb.DatePeriod) bool {
-	return period.WasCorrected || period.MergedEndUptimeUs != 0 || period.HidesDowntime
+	return period.WasCorrected || period.MergedEndUptimeUs != 0 || period.HidesDowntime || period.ShortStepsUs != 0
 }
 
 // limitPeriods merges two adjacent periods if there are too many. A merge only adds to what clock.WasIssuedBefore

@@ -131,6 +131,8 @@ type TimeSample struct {
 	AcceptedOffsetUs int64 `protobuf:"varint,8,opt,name=accepted_offset_us,json=acceptedOffsetUs,proto3" json:"accepted_offset_us,omitempty"`
 	// From cluster version 4.
 	SlewTotals *SlewTotals `protobuf:"bytes,9,opt,name=slew_totals,json=slewTotals,proto3" json:"slew_totals,omitempty"`
+	// The sum of the steps forward at the stops that were too short to end the current period. From cluster version 4.
+	ShortStepsUs int64 `protobuf:"varint,10,opt,name=short_steps_us,json=shortStepsUs,proto3" json:"short_steps_us,omitempty"`
 	// Every write that began before this uptime has ended, and its range has had time to tell the witnesses.
 	SettledUptimeUs int64 `protobuf:"varint,50,opt,name=settled_uptime_us,json=settledUptimeUs,proto3" json:"settled_uptime_us,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -230,6 +232,13 @@ func (x *TimeSample) GetSlewTotals() *SlewTotals {
 	return nil
 }
 
+func (x *TimeSample) GetShortStepsUs() int64 {
+	if x != nil {
+		return x.ShortStepsUs
+	}
+	return 0
+}
+
 func (x *TimeSample) GetSettledUptimeUs() int64 {
 	if x != nil {
 		return x.SettledUptimeUs
@@ -314,6 +323,8 @@ type DatePeriod struct {
 	MergedCorrectionUs int64 `protobuf:"varint,6,opt,name=merged_correction_us,json=mergedCorrectionUs,proto3" json:"merged_correction_us,omitempty"`
 	// A stop ended the period, and the wall time did not advance by its duration. From cluster version 4.
 	HidesDowntime bool `protobuf:"varint,7,opt,name=hides_downtime,json=hidesDowntime,proto3" json:"hides_downtime,omitempty"`
+	// That field of the last sample of the period. From cluster version 4.
+	ShortStepsUs  int64 `protobuf:"varint,8,opt,name=short_steps_us,json=shortStepsUs,proto3" json:"short_steps_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -395,6 +406,13 @@ func (x *DatePeriod) GetHidesDowntime() bool {
 		return x.HidesDowntime
 	}
 	return false
+}
+
+func (x *DatePeriod) GetShortStepsUs() int64 {
+	if x != nil {
+		return x.ShortStepsUs
+	}
+	return 0
 }
 
 // CommandTime is the time that a command carries. wall_us and uptime_us are a committed sample: a
@@ -825,7 +843,7 @@ const file_common_proto_rawDesc = "" +
 	"\x05Empty\"5\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"\xb5\x03\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\xdb\x03\n" +
 	"\n" +
 	"TimeSample\x12\x17\n" +
 	"\awall_us\x18\x01 \x01(\x03R\x06wallUs\x12\x1b\n" +
@@ -837,7 +855,9 @@ const file_common_proto_rawDesc = "" +
 	"\fpast_periods\x18\a \x03(\v2\x16.rangestore.DatePeriodR\vpastPeriods\x12,\n" +
 	"\x12accepted_offset_us\x18\b \x01(\x03R\x10acceptedOffsetUs\x127\n" +
 	"\vslew_totals\x18\t \x01(\v2\x16.rangestore.SlewTotalsR\n" +
-	"slewTotals\x12*\n" +
+	"slewTotals\x12$\n" +
+	"\x0eshort_steps_us\x18\n" +
+	" \x01(\x03R\fshortStepsUs\x12*\n" +
 	"\x11settled_uptime_us\x182 \x01(\x03R\x0fsettledUptimeUs\"r\n" +
 	"\n" +
 	"SlewTotals\x12\x1d\n" +
@@ -845,7 +865,7 @@ const file_common_proto_rawDesc = "" +
 	"forward_us\x18\x01 \x01(\x03R\tforwardUs\x12\x1f\n" +
 	"\vbackward_us\x18\x02 \x01(\x03R\n" +
 	"backwardUs\x12$\n" +
-	"\x0elast_uptime_us\x18\x03 \x01(\x03R\flastUptimeUs\"\xa5\x02\n" +
+	"\x0elast_uptime_us\x18\x03 \x01(\x03R\flastUptimeUs\"\xcb\x02\n" +
 	"\n" +
 	"DatePeriod\x12\"\n" +
 	"\rfirst_wall_us\x18\x01 \x01(\x03R\vfirstWallUs\x12 \n" +
@@ -855,7 +875,8 @@ const file_common_proto_rawDesc = "" +
 	"\rwas_corrected\x18\x04 \x01(\bR\fwasCorrected\x12/\n" +
 	"\x14merged_end_uptime_us\x18\x05 \x01(\x03R\x11mergedEndUptimeUs\x120\n" +
 	"\x14merged_correction_us\x18\x06 \x01(\x03R\x12mergedCorrectionUs\x12%\n" +
-	"\x0ehides_downtime\x18\a \x01(\bR\rhidesDowntime\"\xe2\x01\n" +
+	"\x0ehides_downtime\x18\a \x01(\bR\rhidesDowntime\x12$\n" +
+	"\x0eshort_steps_us\x18\b \x01(\x03R\fshortStepsUs\"\xe2\x01\n" +
 	"\vCommandTime\x12\x17\n" +
 	"\awall_us\x18\x01 \x01(\x03R\x06wallUs\x12\x1b\n" +
 	"\tuptime_us\x18\x02 \x01(\x03R\buptimeUs\x12\x1d\n" +

@@ -66,6 +66,7 @@ func (m *TimeSample) CloneVT() *TimeSample {
 	r.PeriodStartWallUs = m.PeriodStartWallUs
 	r.AcceptedOffsetUs = m.AcceptedOffsetUs
 	r.SlewTotals = m.SlewTotals.CloneVT()
+	r.ShortStepsUs = m.ShortStepsUs
 	r.SettledUptimeUs = m.SettledUptimeUs
 	if rhs := m.PastPeriods; rhs != nil {
 		tmpContainer := make([]*DatePeriod, len(rhs))
@@ -116,6 +117,7 @@ func (m *DatePeriod) CloneVT() *DatePeriod {
 	r.MergedEndUptimeUs = m.MergedEndUptimeUs
 	r.MergedCorrectionUs = m.MergedCorrectionUs
 	r.HidesDowntime = m.HidesDowntime
+	r.ShortStepsUs = m.ShortStepsUs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -320,6 +322,9 @@ func (this *TimeSample) EqualVT(that *TimeSample) bool {
 	if !this.SlewTotals.EqualVT(that.SlewTotals) {
 		return false
 	}
+	if this.ShortStepsUs != that.ShortStepsUs {
+		return false
+	}
 	if this.SettledUptimeUs != that.SettledUptimeUs {
 		return false
 	}
@@ -383,6 +388,9 @@ func (this *DatePeriod) EqualVT(that *DatePeriod) bool {
 		return false
 	}
 	if this.HidesDowntime != that.HidesDowntime {
+		return false
+	}
+	if this.ShortStepsUs != that.ShortStepsUs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -676,6 +684,11 @@ func (m *TimeSample) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
+	if m.ShortStepsUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShortStepsUs))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.SlewTotals != nil {
 		size, err := m.SlewTotals.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -813,6 +826,11 @@ func (m *DatePeriod) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ShortStepsUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShortStepsUs))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.HidesDowntime {
 		i--
@@ -1239,6 +1257,9 @@ func (m *TimeSample) SizeVT() (n int) {
 		l = m.SlewTotals.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ShortStepsUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ShortStepsUs))
+	}
 	if m.SettledUptimeUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SettledUptimeUs))
 	}
@@ -1291,6 +1312,9 @@ func (m *DatePeriod) SizeVT() (n int) {
 	}
 	if m.HidesDowntime {
 		n += 2
+	}
+	if m.ShortStepsUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ShortStepsUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1830,6 +1854,25 @@ func (m *TimeSample) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShortStepsUs", wireType)
+			}
+			m.ShortStepsUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShortStepsUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SettledUptimeUs", wireType)
@@ -2143,6 +2186,25 @@ func (m *DatePeriod) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HidesDowntime = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShortStepsUs", wireType)
+			}
+			m.ShortStepsUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShortStepsUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
