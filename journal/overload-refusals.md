@@ -22,6 +22,7 @@ A slow cluster has its storage nodes paused for 40 of every 50 ms. The waits of 
 **Cost.** Handshakes take the gateway's spare CPU time. The first three rows had 4 to 12% fewer successes.
 
 **Open.** A saturated gateway still resets: `TestKnownIssueRefusedHTTPSConnectionIsReset`, `TestKnownIssueFloodRefusesOtherTenantsOfItsAddress`. SDKs retry a reset.
+The server name in the ClientHello would give the tenant without a handshake, but not for path-style requests, and no response.
 
 **Failed attempt.** Serving every HTTPS connection after 0.25 s, whatever the CPU load, turned the third row's resets into timeouts: successes fell from 3,363 to 346,
 all requests of the other tenant timed out, and the load ran out of descriptors.

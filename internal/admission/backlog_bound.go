@@ -7,6 +7,11 @@ const (
 	targetWaitDivisor = 4
 	// boundLifetime lets a flow whose clients have changed find its longest acceptable wait again.
 	boundLifetime = 30 * time.Second
+	// A bound ends early after minFastIntervalCount consecutive intervals of at least rateInterval in which its flow was served
+	// minRateFactor times as fast as during the slowest wait that set or renewed the bound.
+	rateInterval         = OverloadQueueTimeout
+	minFastIntervalCount = 2
+	minRateFactor        = 1.5
 	// maxRefusalCredit is the largest burst of immediate refusals.
 	maxRefusalCredit = 1024
 	// A flow's clients time out if, of its waits over LongWait, minAbandonedCount more are abandoned than not.
@@ -17,11 +22,36 @@ const (
 // until a request has waited too long. The zero value is an empty flow. It is not safe for concurrent use.
 type BacklogBound struct {
 	queuedCost, grantedCost int64
+	// workCost also counts the grants to started requests. New ones are granted in bursts, so grantedCost is no measure of capacity.
+	workCost int64
 	// maxCost applies until expiresAt, and moves to where half of the waits exceed targetWait.
 	maxCost      int64
 	targetWait   time.Duration
 	expiresAt    time.Time
 	abandonments abandonmentCounter
+	rate         rateMonitor
+}
+
+// rateMonitor detects that the capacity of a flow has grown, as it does when a stall ends. The flow's bound would otherwise
+// keep refusing a load whose waits are acceptable, but exceed targetWait.
+type rateMonitor struct {
+	// An interval is fast if its cost per second exceeds threshold.
+	threshold         float64
+	intervalStart     time.Time
+	intervalCost      int64
+	fastIntervalCount int
+}
+
+// recordCost reports whether the capacity has grown.
+func (m *rateMonitor) recordCost(cost int64, now time.Time) bool {
+	m.intervalCost += cost
+	if elapsed := now.Sub(m.intervalStart); elapsed >= rateInterval {
+		if m.fastIntervalCount++; float64(m.intervalCost) <= m.threshold*elapsed.Seconds() {
+			m.fastIntervalCount = 0
+		}
+		m.intervalStart, m.intervalCost = now, 0
+	}
+	return m.fastIntervalCount >= minFastIntervalCount
 }
 
 // abandonmentCounter counts how many more waits over LongWait were abandoned than not.
@@ -38,7 +68,7 @@ func (c *abandonmentCounter) recordOutcome(isAbandoned bool) bool {
 }
 
 // BacklogEntry is a request in a BacklogBound.
-type BacklogEntry struct{ cost, earlierGrantedCost int64 }
+type BacklogEntry struct{ cost, earlierGrantedCost, earlierWorkCost int64 }
 
 // IsExceeded reports whether additionalCost would wait too long. An empty flow accepts any cost.
 func (b *BacklogBound) IsExceeded(additionalCost int64, now time.Time) bool {
@@ -48,11 +78,18 @@ func (b *BacklogBound) IsExceeded(additionalCost int64, now time.Time) bool {
 // AddEntry counts a request until RemoveEntry.
 func (b *BacklogBound) AddEntry(cost int64) BacklogEntry {
 	b.queuedCost += cost
-	return BacklogEntry{cost: cost, earlierGrantedCost: b.grantedCost}
+	return BacklogEntry{cost: cost, earlierGrantedCost: b.grantedCost, earlierWorkCost: b.workCost}
 }
 
 // RemoveEntry ends the wait of a request, whatever its result.
 func (b *BacklogBound) RemoveEntry(entry BacklogEntry) { b.queuedCost -= entry.cost }
+
+// RecordWork follows each grant to a waiter of the flow, new or started.
+func (b *BacklogBound) RecordWork(cost int64, now time.Time) {
+	if b.workCost += cost; now.Before(b.expiresAt) && b.rate.recordCost(cost, now) {
+		b.expiresAt = now
+	}
+}
 
 // RecordGrant records that entry was served after wait.
 func (b *BacklogBound) RecordGrant(entry BacklogEntry, wait time.Duration) {
@@ -72,15 +109,24 @@ func (b *BacklogBound) RecordGrant(entry BacklogEntry, wait time.Duration) {
 type WaitSample struct {
 	Duration    time.Duration
 	grantedCost int64
+	// workRate is the growth of workCost per second.
+	workRate float64
 }
 
 // TakeSample describes the wait of entry, which ends now.
 func (b *BacklogBound) TakeSample(entry BacklogEntry, wait time.Duration) WaitSample {
-	return WaitSample{Duration: wait, grantedCost: b.grantedCost - entry.earlierGrantedCost}
+	workRate := float64(b.workCost-entry.earlierWorkCost) / max(wait, 1).Seconds()
+	return WaitSample{Duration: wait, grantedCost: b.grantedCost - entry.earlierGrantedCost, workRate: workRate}
 }
 
 // RecordTimeout bounds the flow by the rate of a wait that was too long.
 func (b *BacklogBound) RecordTimeout(sample WaitSample, now time.Time) {
+	threshold := minRateFactor * sample.workRate
+	if now.Before(b.expiresAt) {
+		// The backlog of a stall still causes timeouts while it drains at the full rate.
+		threshold = min(threshold, b.rate.threshold)
+	}
+	b.rate = rateMonitor{threshold: threshold, intervalStart: now}
 	b.maxCost, b.targetWait = sample.grantedCost/targetWaitDivisor, sample.Duration/targetWaitDivisor
 	b.expiresAt, b.abandonments = now.Add(boundLifetime), 0
 }

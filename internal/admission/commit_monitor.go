@@ -21,8 +21,9 @@ type commitMonitor struct {
 func (m *commitMonitor) recordCommit(duration time.Duration, now time.Time) {
 	if elapsed := now.Sub(m.intervalStart); elapsed >= commitInterval {
 		next := commitMonitor{intervalStart: now}
-		if 2*m.slowCount > m.totalCount && elapsed < overloadInterval {
-			next.congestedCount = m.congestedCount + 1
+		// No commit ends during a stall, so the time for which this one was in progress is congested, and only the rest is idle.
+		if busyDuration := min(duration, elapsed); 2*m.slowCount > m.totalCount && elapsed-busyDuration < overloadInterval {
+			next.congestedCount = m.congestedCount + max(int(busyDuration/commitInterval), 1)
 		}
 		*m = next
 	}

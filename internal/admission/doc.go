@@ -37,7 +37,8 @@
 // then queues only what it can serve in a quarter of that wait, and the excess is refused on arrival, or after 1 s if refusals
 // outnumber the work. The queues for buffers and DeleteObjects do the same after a wait of 20 s, or once their clients give up.
 // New uploads wait only 1.5 s for buffers while Limiter.IsCongested.
-// A bound ends after 30 s. A large upload or a copy is refused before its body is read; work that has begun waits up to 20 s. A
+// A bound ends after 30 s, or once its bucket has been served 1.5 times as fast for 3 s.
+// A large upload or a copy is refused before its body is read; work that has begun waits up to 20 s. A
 // request is canceled 0.25 s after its client has closed the connection, but not after a half-close.
 //
 // During a backlog or a burst, new connections wait in an IntakeQueue, in fair order. Those of a tenant whose calls wait are served in

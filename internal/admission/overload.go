@@ -26,7 +26,9 @@ func (q *waitQueue) startInterval(isOverloaded bool, now time.Time) {
 func (q *waitQueue) boundLateFlows(now time.Time) {
 	for w := q.all.fresh.first; w != nil && now.Sub(w.enqueuedAt) > OverloadQueueTimeout; w = q.all.fresh.first {
 		backlog := &w.flow.backlog
-		backlog.bound.RecordTimeout(backlog.bound.TakeSample(w.entry, OverloadQueueTimeout), now)
+		sample := backlog.bound.TakeSample(w.entry, now.Sub(w.enqueuedAt))
+		sample.Duration = OverloadQueueTimeout // The target wait does not depend on when the overload was detected.
+		backlog.bound.RecordTimeout(sample, now)
 		q.refuseWaiter(w, q.newBacklogError(), now)
 		q.refuseExcess(backlog, now)
 	}

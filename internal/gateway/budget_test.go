@@ -150,6 +150,29 @@ func TestMemoryBacklogIsRefusedAtOnce(t *testing.T) {
 	}
 }
 
+// The pool serves 70 requests per second, so each of the 500 clients waits 7 s. The stall exceeds QueueTimeout.
+func TestMemoryRefusalsEndAfterAStall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool, stallEnd := newMemoryPool("test", 8*testUnitSize), time.Now().Add(admission.QueueTimeout+time.Second)
+		var lateRefusalCount atomic.Int64
+		var clients sync.WaitGroup
+		for range 500 {
+			clients.Go(func() {
+				for time.Since(stallEnd) < 20*time.Second {
+					memory, err := pool.reserveMemory(t.Context(), memoryRequest{size: testUnitSize})
+					if err != nil && time.Since(stallEnd) > 6*time.Second {
+						lateRefusalCount.Add(1)
+					}
+					time.Sleep(max(100*time.Millisecond, time.Until(stallEnd)))
+					memory.releaseMemory()
+				}
+			})
+		}
+		clients.Wait()
+		require.Zero(t, lateRefusalCount.Load())
+	})
+}
+
 // 600 uploads arrive at once at a pool for 63, which is below the limit, so that no commit waits in the limiter.
 func TestUploadBacklogIsRefusedOnlyWhileCommitsAreSlow(t *testing.T) {
 	const uploadCount, slowDuration, fastDuration = 600, 2 * time.Second, 10 * time.Millisecond

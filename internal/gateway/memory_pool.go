@@ -288,8 +288,10 @@ func (p *memoryPool) grantMemory() {
 		if !p.canGrant(share, w.request.getSize()) {
 			return
 		}
+		now := time.Now()
+		share.bound.RecordWork(w.request.getSize(), now)
 		if !w.request.isContinuation {
-			share.bound.RecordGrant(w.entry, time.Since(w.enqueuedAt))
+			share.bound.RecordGrant(w.entry, now.Sub(w.enqueuedAt))
 		}
 		p.bypassedSize = 0
 		p.refusalBudget.AddWork(1 + w.request.getSize()/workUnitSize)
