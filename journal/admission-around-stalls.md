@@ -14,8 +14,8 @@ The rate includes started requests, because new transfers are granted in bursts.
 
 | PUTs of 1.1 MB to slow storage | Before | After |
 |---|---|---|
-| 40 clients, one stall of 9 s | `SlowDown` until the run ended, 21 s after the stall | For about 3 s after the stall |
-| 300 clients for 33 s, no stall | 717 successes, 6,625 `SlowDown` | 892 and 7,166 |
+| 40 clients, one stall of 9 s | `SlowDown` until the run ended, 21 s after the stall | For about 3 s after the stall (30 clients for the final version) |
+| 300 clients for 33 s, no stall | 717 successes, 6,625 `SlowDown` | 1,225 and 8,275; the capacity varied between runs |
 
 **Cost.** Under a lasting overload, such a rise in capacity lets the backlog grow once more, to a wait of 1.5 s, or 20 s in a memory pool without congestion. After a smaller rise, a bound still lasts 30 s.
 
