@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
@@ -54,13 +55,14 @@ func (w *Writer) takePendingAudits() (audits []pendingAudit, leadsSystemRange bo
 
 // answerAudits follows collectBlobs, which reads the tails.
 func (c *collector) answerAudits(audits []pendingAudit, blobs catalog, isComplete bool) {
-	readable, tailSegments := blobs.findRestorableProgress(isReadable), c.groupTailSegments(blobs)
+	tailSegments, hasUnreadTail := c.groupTailSegments(blobs)
+	readable := blobs.findRestorableProgress(isReadable, tailSegments)
 	auditRange := func(audited *pb.AuditedRange) pb.ArchiveAuditResult {
 		checkpoint := ConvertPosition(audited.Checkpoint)
 		end, isRestorable := findRestorableEnd(readable, checkpoint)
 		if !isRestorable {
 			// In a complete listing, the absent nodes alone cannot make a blob unreadable.
-			if !isComplete {
+			if !isComplete || hasUnreadTail {
 				return pb.ArchiveAuditResult_ARCHIVE_AUDIT_RESULT_UNAVAILABLE
 			}
 			return pb.ArchiveAuditResult_ARCHIVE_AUDIT_RESULT_LOST
@@ -93,10 +95,11 @@ func findRestorableEnd(highest map[Position]uint64, checkpoint Position) (end Po
 }
 
 // groupTailSegments returns the segments of the readable tails, in the order of their start progress.
-func (c *collector) groupTailSegments(blobs catalog) map[chainID][]Name {
-	groups := map[chainID][]Name{}
+func (c *collector) groupTailSegments(blobs catalog) (groups map[chainID][]Name, hasUnreadTail bool) {
+	groups = map[chainID][]Name{}
 	for name, summary := range c.summaries {
 		if name.Kind == KindTail && blobs.hasBlob(name, isReadable) {
+			hasUnreadTail = hasUnreadTail || !summary.isRead
 			for _, segment := range summary.segments {
 				groups[segment.name.getChainID()] = append(groups[segment.name.getChainID()], segment.name)
 			}
@@ -105,7 +108,7 @@ func (c *collector) groupTailSegments(blobs catalog) map[chainID][]Name {
 	for _, segments := range groups {
 		slices.SortFunc(segments, func(left, right Name) int { return cmp.Compare(left.StartProgress, right.StartProgress) })
 	}
-	return groups
+	return groups, hasUnreadTail
 }
 
 // runAudits has the collector check the ranges of this store, and replaces what is unreadable.
@@ -125,12 +128,15 @@ func (w *Writer) runAudits(ctx context.Context) {
 }
 
 func (w *Writer) makeAuditRequest() (ranges []*trackedRange, request *pb.ArchiveAuditRequest) {
+	// The collector of an earlier release follows no split, and would report a range without its own base as lost.
+	followsSplits := w.Cluster.GetClusterVersion() >= clusterversion.Fourth
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	request = &pb.ArchiveAuditRequest{}
 	for _, r := range w.ranges {
-		// The checkpoint of a range that has just split or begun an era may depend on a tail.
-		if r.isRestorable() && r.checkpoint.BaseSize != 0 && r.checkpoint.Cursor.Position.EraId == r.state.Applied.Position.EraId {
+		// The checkpoint of a range that has just begun an era may depend on a tail.
+		if r.isRestorable() && (followsSplits || r.checkpoint.BaseSize != 0) &&
+			r.checkpoint.Cursor.Position.EraId == r.state.Applied.Position.EraId {
 			ranges = append(ranges, r)
 			request.Ranges = append(request.Ranges,
 				&pb.AuditedRange{Checkpoint: r.checkpoint.Cursor.Position, TailProgress: r.tail.Position.Progress})

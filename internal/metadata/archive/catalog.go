@@ -1,6 +1,8 @@
 package archive
 
 import (
+	"slices"
+
 	"github.com/rangestore/rangestore/internal/archivestore"
 )
 
@@ -63,9 +65,15 @@ func (c catalog) groupNames(kind Kind, filter blobFilter) map[chainID][]Name {
 	return groups
 }
 
-// findRestorableProgress returns the highest progress that a range's own bases and logs restore, by position without progress.
-func (c catalog) findRestorableProgress(filter blobFilter) map[Position]uint64 {
+// findRestorableProgress returns the highest progress that bases and logs restore, by position without progress. The tailSegments
+// of a range count only if they include a split, because the checkpoint of the right side then depends on them.
+func (c catalog) findRestorableProgress(filter blobFilter, tailSegments map[chainID][]Name) map[Position]uint64 {
 	logs, isVisited, highest := c.groupNames(KindLog, filter), map[Position]bool{}, map[Position]uint64{}
+	for id, segments := range tailSegments {
+		if slices.ContainsFunc(segments, func(segment Name) bool { return segment.RightRangeID != 0 }) {
+			logs[id] = append(logs[id], segments...)
+		}
+	}
 	var visitPosition func(Position)
 	visitPosition = func(position Position) {
 		if isVisited[position] {
@@ -74,8 +82,11 @@ func (c catalog) findRestorableProgress(filter blobFilter) map[Position]uint64 {
 		era := Position{position.RangeID, position.Epoch, position.EraID, 0}
 		isVisited[position], highest[era] = true, max(highest[era], position.Progress)
 		for _, log := range logs[position.getChainID()] {
-			if log.CanAdvance(position) {
-				visitPosition(log.Position)
+			if !log.CanAdvance(position) {
+				continue
+			}
+			if visitPosition(log.Position); log.RightRangeID != 0 {
+				visitPosition(Position{log.RightRangeID, log.Epoch, log.EraID, log.Progress})
 			}
 		}
 	}

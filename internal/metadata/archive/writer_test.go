@@ -278,3 +278,29 @@ func TestSmallLogsAreMerged(t *testing.T) {
 		require.Less(c, len(c.listBlobs().groupNames(KindLog, isReadable)[chainID{rangeID: objectRangeID}]), mergeCount)
 	})
 }
+
+// Both sides of a split depend on the parent's base until their own are due, which can take minutes on a busy store.
+func TestLostBlobOfASplitRangeLeadsToNewBases(t *testing.T) {
+	runCluster(t, clusterversion.Latest, func(c *testCluster) {
+		for _, n := range c.nodes {
+			n.writer.mutex.Lock()
+			n.writer.limits.minRenewalInterval = time.Hour
+			n.writer.mutex.Unlock()
+		}
+		name, baseCount := c.listBlobs().groupNames(KindBase, isReadable)[chainID{rangeID: objectRangeID}][0], c.getWriteCount(KindBase)
+		c.refuseWrites(KindLog)
+		for index := 1; index <= 2; index++ {
+			require.NoError(c, c.changeRange(makeTestKey(index), &pb.ChangeRangeRequest{SplitKey: makeTestKey(index)}))
+			c.writeCommand(makeTestKey(index), nil)
+		}
+		time.Sleep(3 * collectionInterval)
+		require.Equal(c, baseCount, c.getWriteCount(KindBase), "tails have the splits")
+		c.setFault(nil)
+		time.Sleep(6 * collectionInterval)
+		require.Equal(c, baseCount, c.getWriteCount(KindBase), "logs have the splits")
+
+		c.blobs.SetState(name.String(), archivestore.Lost)
+		time.Sleep(collectionInterval + auditPause + time.Second)
+		c.verifyLag(0)
+	})
+}
