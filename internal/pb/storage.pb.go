@@ -100,8 +100,11 @@ type Volume struct {
 	HasLargeCopies bool `protobuf:"varint,60,opt,name=has_large_copies,json=hasLargeCopies,proto3" json:"has_large_copies,omitempty"`
 	// If not 0, the volume takes only re-encoded chunks, and this is their start for the commit floor. It never changes.
 	ReencodingUptimeUs int64 `protobuf:"varint,61,opt,name=reencoding_uptime_us,json=reencodingUptimeUs,proto3" json:"reencoding_uptime_us,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// From cluster version 4. Disks that were unchecked, or had failed or were missing while no member was known to be complete.
+	// The volume can be healthy without them, but no member proves that the unread records of one that returns are redundant.
+	UncomparedDiskIds []uint64 `protobuf:"fixed64,70,rep,packed,name=uncompared_disk_ids,json=uncomparedDiskIds,proto3" json:"uncompared_disk_ids,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Volume) Reset() {
@@ -209,6 +212,13 @@ func (x *Volume) GetReencodingUptimeUs() int64 {
 		return x.ReencodingUptimeUs
 	}
 	return 0
+}
+
+func (x *Volume) GetUncomparedDiskIds() []uint64 {
+	if x != nil {
+		return x.UncomparedDiskIds
+	}
+	return nil
 }
 
 type MemberID struct {
@@ -1440,7 +1450,7 @@ const file_storage_proto_rawDesc = "" +
 	"rangestore\x1a\fcommon.proto\x1a\fobject.proto\x1a\x0fslow_node.proto\"A\n" +
 	"\fVolumeMember\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x04R\x06diskId\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xd2\x03\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"\x82\x04\n" +
 	"\x06Volume\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
@@ -1454,7 +1464,8 @@ const file_storage_proto_rawDesc = "" +
 	"\x12has_skipped_chunks\x18\b \x01(\bR\x10hasSkippedChunks\x12+\n" +
 	"\x11quarantined_bytes\x182 \x01(\x03R\x10quarantinedBytes\x12(\n" +
 	"\x10has_large_copies\x18< \x01(\bR\x0ehasLargeCopies\x120\n" +
-	"\x14reencoding_uptime_us\x18= \x01(\x03R\x12reencodingUptimeUs\"@\n" +
+	"\x14reencoding_uptime_us\x18= \x01(\x03R\x12reencodingUptimeUs\x12.\n" +
+	"\x13uncompared_disk_ids\x18F \x03(\x06R\x11uncomparedDiskIds\"@\n" +
 	"\bMemberID\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x1b\n" +
 	"\tvolume_id\x18\x02 \x01(\x04R\bvolumeId\":\n" +

@@ -66,6 +66,11 @@ func (m *Volume) CloneVT() *Volume {
 		}
 		r.UncheckedMembers = tmpContainer
 	}
+	if rhs := m.UncomparedDiskIds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.UncomparedDiskIds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -541,6 +546,15 @@ func (this *Volume) EqualVT(that *Volume) bool {
 	}
 	if this.ReencodingUptimeUs != that.ReencodingUptimeUs {
 		return false
+	}
+	if len(this.UncomparedDiskIds) != len(that.UncomparedDiskIds) {
+		return false
+	}
+	for i, vx := range this.UncomparedDiskIds {
+		vy := that.UncomparedDiskIds[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1165,6 +1179,17 @@ func (m *Volume) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.UncomparedDiskIds) > 0 {
+		for iNdEx := len(m.UncomparedDiskIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.UncomparedDiskIds[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UncomparedDiskIds)*8))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb2
 	}
 	if m.ReencodingUptimeUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReencodingUptimeUs))
@@ -2485,6 +2510,9 @@ func (m *Volume) SizeVT() (n int) {
 	if m.ReencodingUptimeUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReencodingUptimeUs))
 	}
+	if len(m.UncomparedDiskIds) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.UncomparedDiskIds)*8)) + len(m.UncomparedDiskIds)*8
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3295,6 +3323,58 @@ func (m *Volume) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 70:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.UncomparedDiskIds = append(m.UncomparedDiskIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.UncomparedDiskIds) == 0 {
+					m.UncomparedDiskIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.UncomparedDiskIds = append(m.UncomparedDiskIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field UncomparedDiskIds", wireType)
 			}
 		default:
 			iNdEx = preIndex

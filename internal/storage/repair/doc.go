@@ -19,8 +19,8 @@
 //  6. Only a request to the owner range decrypts a shard header. A chunk whose header fails authentication is kept and repaired.
 //  7. The blobs of an archive volume have no owner range. Every intact shard of one is kept, and is restored if it can be.
 //  8. Records that read errors hide may be any chunk. They are read again before each repair or drop of their member, and are
-//     discarded only if that member is not unchecked, and another is known to be complete or a majority has lost no record
-//     and skipped no chunk. A member that is rebuilt without such a source makes the members with unread records unchecked.
+//     discarded only if another member is known to be complete, and the record lists their disk as neither unchecked nor
+//     uncompared. A member that is rebuilt without such a source makes the members with unread records unchecked.
 //
 // A task trusts its request only for what to try, and for facts about named boots, which stay true: a
 // stale or repeated request is harmless.
@@ -36,7 +36,7 @@
 //  4. It swaps the member in the record, unless too few members answer to rebuild anything.
 //
 // In step 3, the new member does not need a chunk that is:
-//   - reclaimable or quarantined;
+//   - reclaimable, or quarantined and without a shard on that member that may be intact;
 //   - undecided, if a complete member lacks it, or it would have too few shards even if every member returned;
 //   - without a readable header on any member, if a complete member or a majority lacks it. Its index entry is deleted.
 //

@@ -19,9 +19,10 @@ func isUnchecked(record *pb.Volume, diskID uint64) bool {
 	return slices.ContainsFunc(record.UncheckedMembers, func(member *pb.VolumeMember) bool { return member.DiskId == diskID })
 }
 
-// markChecked raises the generation of record, and removes diskID from its unchecked members.
+// markChecked raises the generation of record, and removes diskID from its unchecked members and uncompared disks.
 func (w *Worker) markChecked(ctx context.Context, record *pb.Volume, diskID uint64) (*pb.Volume, error) {
 	return w.updateRecord(ctx, record, func(updated *pb.Volume) {
+		updated.UncomparedDiskIds = slices.DeleteFunc(updated.UncomparedDiskIds, func(listedID uint64) bool { return listedID == diskID })
 		updated.UncheckedMembers = slices.DeleteFunc(updated.UncheckedMembers, func(member *pb.VolumeMember) bool { return member.DiskId == diskID })
 	})
 }
@@ -74,7 +75,7 @@ func (w *Worker) copyStaleShards(ctx context.Context, record *pb.Volume, member 
 	if presentCount == 0 || presentCount < len(record.Members) {
 		keepErr = object.NewError(object.ServiceUnavailable, "keeping %d shards of volume %d on disk %x: %d of its %d recorded members answer",
 			info.ShardCount, record.Id, member.DiskId, presentCount, len(record.Members))
-	} else if info.HasUnreadRecords && (isUnchecked(record, member.DiskId) || !members.hasNoKnownDamage()) {
+	} else if info.HasUnreadRecords && (mayHoldUnknownChunks(record, member.DiskId) || !members.hasNoKnownDamage()) {
 		keepErr = object.NewError(object.ShardDamaged, "%s", describeUnreadRecords(w.address, member))
 	}
 	if info.IsUnreadable || presentCount == 0 || presentCount < len(record.Members) && !record.HasSkippedChunks {

@@ -33,6 +33,8 @@ type memberStatusSet struct {
 	present slotset.Set
 	// lost members certainly have no shards of their slot: their node answered that it lacks them.
 	lost slotset.Set
+	// failed members are the lost ones whose disk has failed or is missing. It may return.
+	failed slotset.Set
 	// unreachable members may hold any shard.
 	unreachable slotset.Set
 	// unread members have answered that read errors hide records, which may be any shard. They are also present or unreachable.
@@ -73,7 +75,9 @@ func (w *Worker) collectMemberStatuses(ctx context.Context, record *pb.Volume, o
 	for slot, err := range memberErrors {
 		switch {
 		case record.Members[slot].DiskId == 0:
-		case errors.Is(err, object.NoSuchDisk), errors.Is(err, object.NoSuchMember):
+		case errors.Is(err, object.NoSuchDisk):
+			result.lost, result.failed = result.lost|1<<slot, result.failed|1<<slot
+		case errors.Is(err, object.NoSuchMember):
 			result.lost |= 1 << slot
 		case err != nil || offline.HasSlot(slot):
 			result.unreachable |= 1 << slot
@@ -102,11 +106,6 @@ func (s *memberStatusSet) getWholeSlots() slotset.Set {
 		}
 	}
 	return whole
-}
-
-// hasWholeMajority is false after a skip: the members that were rebuilt then have no trace of the skipped chunk.
-func (s *memberStatusSet) hasWholeMajority() bool {
-	return !s.record.HasSkippedChunks && 2*s.getWholeSlots().GetCount() > len(s.record.Members)
 }
 
 // hasUndamagedSources reports whether the present members without known damage suffice for a rebuild.

@@ -22,6 +22,8 @@ type metadata struct {
 	records    map[uint64]*pb.Volume
 	floors     [rangeCount]int64
 	referenced map[object.WriteID]uint64
+	// isQuarantining makes every reclaimable chunk quarantined.
+	isQuarantining bool
 	// control answers the gateway's requests for open volumes.
 	control func(context.Context, *pb.VolumeControlRequest) (*pb.VolumeControlResponse, error)
 	// beforePut, if set, runs before a record is stored, and may fail the request.
@@ -115,7 +117,9 @@ func (m *metadata) Query(_ context.Context, key keys.RangeKey, query *pb.Query) 
 		if writeID := object.WriteID(chunk.WriteId); m.referenced[writeID] == query.GetCheckChunks().VolumeId {
 			state = pb.ChunkState_CHUNK_STATE_REFERENCED
 		} else if max(writeID.GetStartUptime(), query.GetCheckChunks().ReencodingUptimeUs) < m.floors[getRangeIndex(key)] {
-			state = pb.ChunkState_CHUNK_STATE_RECLAIMABLE
+			if state = pb.ChunkState_CHUNK_STATE_RECLAIMABLE; m.isQuarantining {
+				state = pb.ChunkState_CHUNK_STATE_QUARANTINED
+			}
 		}
 		result.ChunkStates = append(result.ChunkStates, state)
 	}

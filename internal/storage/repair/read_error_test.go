@@ -9,10 +9,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/buffer"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
 	"github.com/rangestore/rangestore/internal/storage"
+	"github.com/rangestore/rangestore/internal/storage/repair"
 )
 
 // startWithFooterOnFirstNode returns chunks in ID order. The write ID of each is in its header and in the index page of the first
@@ -161,13 +163,13 @@ func TestSkippedChunkThatReadErrorsHideLaterIsKept(t *testing.T) {
 }
 
 // A refused discard is no skipped chunk, which would keep the member damaged as long as the errors last.
-func TestUnreadRecordIsDiscardedOnceAWholeMajorityAnswers(t *testing.T) {
+func TestUnreadRecordIsDiscardedOnceACompleteMemberAnswers(t *testing.T) {
 	t.Parallel()
 	c, chunks := startWithFooterOnFirstNode(t)
 	for index := range c.nodes {
 		c.deleteShard(index, chunks[1])
 	}
-	c.restartAllNodes()
+	c.restartNode(1, c.nodes[1].directory)
 	c.nodes[0].fileSystem.unreadableBytes.Store(&chunks[1].reference.WriteId)
 	c.restartNode(0, c.nodes[0].directory)
 	c.setUnreachable(2)
@@ -176,4 +178,109 @@ func TestUnreadRecordIsDiscardedOnceAWholeMajorityAnswers(t *testing.T) {
 
 	c.setUnreachable()
 	c.waitUntil("the repair skips nothing", func() bool { return c.repairSlotUntilSuccess(0, 0).SkippedCause == "" })
+}
+
+// startWithUnreadLastCopy restores the first two nodes from old images. It returns an image of the third, whose only copy of one
+// chunk has a read error.
+func startWithUnreadLastCopy(t *testing.T, nodeCount int) (_ *cluster, _ []*testChunk, crashImage string) {
+	c := newCluster(t, nodeCount)
+	c.openVolume(1, 2)
+	chunks := c.storeChunks(3, smallSize)
+	firstImage, secondImage := c.saveImage(0), c.saveImage(1)
+	hidden := c.storeChunks(1, smallSize)[0]
+	chunks = append(append(chunks, hidden), c.storeChunks(1, smallSize)...)
+	crashImage = c.saveImage(2)
+	c.restartNode(0, firstImage)
+	c.restartNode(1, secondImage)
+	c.nodes[2].fileSystem.unreadableBytes.Store(&hidden.reference.Owner.RangeKey)
+	return c, chunks, crashImage
+}
+
+func TestOldMajorityDoesNotOutvoteAnUnreadRecord(t *testing.T) {
+	t.Parallel()
+	c, chunks, crashImage := startWithUnreadLastCopy(t, 3)
+	c.restartNode(2, crashImage)
+	for _, slot := range []int{2, 0, 1} {
+		result := c.repairSlotUntilSuccess(slot, slot)
+		require.Contains(t, result.SkippedCause, c.nodes[2].address+" has unreadable records")
+		require.Zero(t, result.CompleteSlots)
+		require.Equal(t, len(chunks)-1, c.countShards(slot), "the readable chunks regain their copies")
+	}
+
+	c.nodes[2].fileSystem.unreadableBytes.Store(nil)
+	c.restartAllNodes()
+	planner, _ := c.startPlanner(c)
+	c.waitUntilHealthy(planner)
+	c.requireComplete(chunks...)
+}
+
+// The old images are compared while the only current disk is missing, so they count as complete.
+func TestMissingDiskThatReturnsKeepsItsUnreadRecord(t *testing.T) {
+	t.Parallel()
+	c, chunks, crashImage := startWithUnreadLastCopy(t, 3)
+	c.restartNode(2, "")
+	c.waitUntil("a member is compared", func() bool { return c.repairSlotUntilSuccess(0, 0).UnreachableSlots == 0 })
+	c.restartNode(2, crashImage)
+	request := &pb.RepairMemberRequest{
+		Target: c.getMemberID(2), Generation: c.getRecord().Generation, Slot: 2, CompleteBootIds: []uint64{c.nodes[0].bootID},
+	}
+	result, err := repair.RepairMember.Call(t.Context(), c.client, c.nodes[2].address, request)
+	require.NoError(t, err)
+	require.Contains(t, result.SkippedCause, "has unreadable records")
+
+	c.nodes[2].fileSystem.unreadableBytes.Store(nil)
+	planner, stop := c.startPlanner(c)
+	c.waitUntilHealthy(planner)
+	stop()
+	c.requireComplete(chunks...)
+	c.waitUntil("equal members clear the record", func() bool { return len(c.repairSlotUntilSuccess(0, 0).Volume.UncomparedDiskIds) == 0 })
+}
+
+func TestReplacedDiskThatReturnsKeepsItsUnreadRecord(t *testing.T) {
+	t.Parallel()
+	for name, isUnreachable := range map[string]bool{"missing": false, "unreachable, then missing": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, chunks, crashImage := startWithUnreadLastCopy(t, 4)
+			c.restartNode(2, "")
+			if isUnreachable {
+				c.setUnreachable(2)
+			}
+			c.repairSlotUntilSuccess(2, 3)
+			c.setUnreachable()
+			planner, stop := c.startPlanner(c)
+			c.waitUntilHealthy(planner)
+			stop()
+			c.restartNode(2, crashImage)
+			require.ErrorContains(t, c.dropStaleMember(2), "has unreadable records")
+
+			c.nodes[2].fileSystem.unreadableBytes.Store(nil)
+			require.NoError(t, c.dropStaleMember(2))
+			c.requireComplete(chunks...)
+			require.Empty(t, c.getRecord().UncomparedDiskIds)
+		})
+	}
+}
+
+func TestLastShardOfAQuarantinedChunkSurvivesAReadError(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	c.openVolume(1, 2)
+	unreadable, corrupt := c.storePartialChunk(codedSize, 0), c.storePartialChunk(codedSize, 0)
+	c.runLocked(func() { c.isQuarantining = true })
+	c.releaseChunk(unreadable)
+	c.restartAllNodes()
+	require.Equal(t, 2, c.countShards(0))
+	c.flipShardBit(0, corrupt, payloadDistance)
+	c.nodes[0].fileSystem.unreadableBytes.Store(new(unreadable.content[codedSize/2:][:64]))
+	request := &pb.ReadShardRequest{Member: c.getMemberID(0), Chunk: unreadable.getID()}
+	_, _, err := rpc.ReadShard.CallWithPayload(t.Context(), c.client, c.nodes[0].address, request, buffer.Slice{})
+	require.ErrorIs(t, err, object.ShardDamaged)
+	require.Contains(t, c.requireRepair(0, 0).SkippedCause, "is quarantined")
+	require.Equal(t, 1, c.countShards(0), "only the shard with a wrong checksum is deleted")
+
+	c.nodes[0].fileSystem.unreadableBytes.Store(nil)
+	planner, _ := c.startPlanner(c)
+	c.waitUntilHealthy(planner)
+	c.requireComplete(unreadable)
 }

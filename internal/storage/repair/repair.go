@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -64,11 +65,20 @@ func (w *Worker) repairMember(ctx context.Context, request *pb.RepairMemberReque
 		return nil, object.NewError(object.ServiceUnavailable, "none of the %d members answers, and %d are unreachable",
 			len(record.Members), r.members.unreachable.GetCount())
 	}
+	if err := r.recordUncomparedDisks(ctx); err != nil {
+		return nil, err
+	}
 	if r.isInPlace() && r.members.present.HasSlot(r.slot) && !record.HasSkippedChunks &&
 		r.members.countEqualInventories(r.members.infos[r.slot]) == r.members.present.GetCount() {
 		result.CompleteSlots, r.unchecked = uint64(r.members.present), r.findUncheckedSlots(ctx)
 	} else if err := r.completeTarget(ctx); err != nil {
 		return nil, err
+	}
+	// Read errors can last. As a skip, the comparison is repeated after all other repairs, and the status names the disk.
+	for slot := range (r.unchecked & r.members.unread &^ (1 << r.slot)).ListSlots() {
+		r.unchecked &^= 1 << slot
+		r.skippedCause = cmp.Or(r.skippedCause, describeUnreadRecords(record.Members[slot].Address, getMemberID(record, slot)))
+		r.areSkippedChunksUnreferenced = false
 	}
 	result.Volume, result.WrittenBytes, result.SkippedCause = r.record, r.writtenBytes, r.skippedCause
 	result.IncompleteSlots, result.AreSkippedChunksUnreferenced = uint64(r.incomplete), r.areSkippedChunksUnreferenced
@@ -119,13 +129,10 @@ func (r *memberRepair) openCursors() []*cursor {
 	return cursors
 }
 
-// findUncheckedSlots returns the slots that may hold chunks that the listed ones lack. Unread records may be lost for good,
-// so they count only while no majority is whole.
+// findUncheckedSlots returns the slots that may hold chunks that the listed ones lack. A majority proves nothing, because
+// an old disk image knows of no loss.
 func (r *memberRepair) findUncheckedSlots(ctx context.Context) slotset.Set {
 	unknown := r.members.unreachable | r.members.unread
-	if r.members.hasWholeMajority() {
-		unknown &^= r.members.unread
-	}
 	if unknown == 0 || r.hasCompleteMember(ctx) {
 		return 0
 	}
@@ -145,7 +152,7 @@ func (r *memberRepair) hasCompleteMember(ctx context.Context) bool {
 
 // mayDiscardUnreadRecords reports whether the listed chunks are known to include every chunk that the target could hide.
 func (r *memberRepair) mayDiscardUnreadRecords(ctx context.Context) bool {
-	return !isUnchecked(r.record, r.target.DiskId) && (r.members.hasWholeMajority() || r.hasCompleteMember(ctx))
+	return !mayHoldUnknownChunks(r.record, r.target.DiskId) && r.hasCompleteMember(ctx)
 }
 
 // hasSources reports whether the present members can supply shards of the slot.
@@ -221,6 +228,7 @@ func (r *memberRepair) changeRecord(ctx context.Context, hasSkippedChunks bool) 
 		for slot := range mayBeNeeded.ListSlots() {
 			if member := updated.Members[slot]; member.DiskId != 0 && !isUnchecked(updated, member.DiskId) {
 				updated.UncheckedMembers = append(updated.UncheckedMembers, member)
+				updated.UncomparedDiskIds = r.addUncomparedDisk(updated.UncomparedDiskIds, member.DiskId)
 			}
 		}
 		updated.Members[r.slot] = &pb.VolumeMember{DiskId: r.target.DiskId, Address: r.address}

@@ -2,10 +2,14 @@ package repair
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
+	"github.com/rangestore/rangestore/internal/buffer"
 	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/rpc"
 )
 
 // resolveUnrebuildable decides which of the chunks with too few intact shards the target needs. Most are
@@ -45,8 +49,8 @@ func (p *rebuildPass) resolveUnrebuildable(ctx context.Context) error {
 				continue
 			}
 		}
-		if state == pb.ChunkState_CHUNK_STATE_QUARANTINED {
-			garbage = append(garbage, chunk) // Only the target's shard is deleted, which is not intact.
+		if state == pb.ChunkState_CHUNK_STATE_QUARANTINED && !p.mayTargetShardBeIntact(ctx, chunk) {
+			garbage = append(garbage, chunk) // Only the target's shard is deleted.
 		} else if reason := p.explainNeed(chunk, state, checkErr); reason != "" {
 			p.skipChunk(chunk, reason, state == pb.ChunkState_CHUNK_STATE_REFERENCED || checkErr != nil)
 		}
@@ -55,6 +59,19 @@ func (p *rebuildPass) resolveUnrebuildable(ctx context.Context) error {
 		return err
 	}
 	return p.deleteShards(ctx, p.cursors, p.targetIndex, garbage)
+}
+
+// mayTargetShardBeIntact is false if the target has no shard of chunk, or one that was read and has a wrong checksum.
+func (p *rebuildPass) mayTargetShardBeIntact(ctx context.Context, chunk *listedChunk) bool {
+	if !chunk.present.HasSlot(p.targetIndex) {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	request := &pb.ReadShardRequest{Member: p.target, Chunk: getChunkID(chunk.header.Chunk), IsRepair: true, ReportsReadErrors: true}
+	_, shard, err := rpc.ReadShard.CallWithPayload(ctx, p.options.Client, p.address, request, buffer.Slice{})
+	shard.Release()
+	return !errors.Is(err, object.ShardDamaged) && !errors.Is(err, object.NoSuchShard)
 }
 
 // isProvenAbsent reports whether the members that lack a chunk show that nothing references it. That is
@@ -71,6 +88,8 @@ func (p *rebuildPass) explainNeed(chunk *listedChunk, state pb.ChunkState, check
 	switch {
 	case state == pb.ChunkState_CHUNK_STATE_REFERENCED:
 		return "is referenced"
+	case state == pb.ChunkState_CHUNK_STATE_QUARANTINED:
+		return fmt.Sprintf("is quarantined; if the read errors on disk %016x of %s are permanent, replace that disk", p.target.DiskId, p.address)
 	case p.isInPlace() && chunk.present.HasSlot(p.targetIndex) && checkErr == nil:
 		return "is unreferenced, but its damaged shard stays until it is reclaimable"
 	case chunk.isUnacknowledged:

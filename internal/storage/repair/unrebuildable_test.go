@@ -290,15 +290,27 @@ func TestLiveNodeIsNotRemovedBeforeItsUncheckedMemberIsCopied(t *testing.T) {
 
 func TestMemberThatStaysUnreadableMovesToAnotherDisk(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 4)
-	c.openVolume(1, 2)
-	chunks := c.storeChunks(5, smallSize)
-	c.nodes[0].fileSystem.isUnreadable.Store(true)
-	c.restartAllNodes()
-	planner, _ := c.startPlanner(c)
-	c.waitUntilMovedOff(0)
-	c.waitUntilHealthy(planner)
-	c.requireComplete(chunks...)
+	for _, hasCompleteMember := range []bool{false, true} {
+		t.Run(fmt.Sprint("hasCompleteMember=", hasCompleteMember), func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 4)
+			c.openVolume(1, 2)
+			chunks := c.storeChunks(5, smallSize)
+			if c.restartUnreadable(0); !hasCompleteMember {
+				c.restartAllNodes()
+			}
+			planner, _ := c.startPlanner(c)
+			c.waitUntilMovedOff(0)
+			if !hasCompleteMember { // The others may be old images.
+				c.requireComplete(chunks...)
+				c.waitForCause(planner, "has unreadable records")
+				c.requireUnchecked(0)
+				c.restartNode(0, "")
+			}
+			c.waitUntilHealthy(planner)
+			c.requireComplete(chunks...)
+		})
+	}
 }
 
 func TestMemberFileReplacedByAnOlderCopyIsCompleted(t *testing.T) {

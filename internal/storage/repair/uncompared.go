@@ -1,0 +1,39 @@
+package repair
+
+import (
+	"context"
+	"slices"
+
+	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// mayHoldUnknownChunks reports whether the member on diskID may have chunks that even a compared member lacks.
+func mayHoldUnknownChunks(record *pb.Volume, diskID uint64) bool {
+	return isUnchecked(record, diskID) || slices.Contains(record.UncomparedDiskIds, diskID)
+}
+
+// addUncomparedDisk returns diskIDs with diskID, if the cluster version has pb.Volume.UncomparedDiskIds.
+func (w *Worker) addUncomparedDisk(diskIDs []uint64, diskID uint64) []uint64 {
+	if w.options.Cluster.GetClusterVersion() < clusterversion.Fourth || slices.Contains(diskIDs, diskID) {
+		return diskIDs
+	}
+	return append(diskIDs, diskID)
+}
+
+// recordUncomparedDisks adds the failed disks to the record before the target can count as complete without them, unless a
+// complete member answers. It removes the disks of the recorded members once all of those are equal.
+func (r *memberRepair) recordUncomparedDisks(ctx context.Context) (err error) {
+	diskIDs := slices.Clone(r.record.UncomparedDiskIds)
+	if r.members.failed != 0 && !r.hasCompleteMember(ctx) {
+		for slot := range r.members.failed.ListSlots() {
+			diskIDs = r.addUncomparedDisk(diskIDs, r.record.Members[slot].DiskId)
+		}
+	} else if r.members.present.HasSlot(r.slot) && r.members.countEqualInventories(r.members.infos[r.slot]) == len(r.record.Members) {
+		diskIDs = slices.DeleteFunc(diskIDs, func(diskID uint64) bool { return findSlot(r.record, diskID) >= 0 })
+	}
+	if !slices.Equal(diskIDs, r.record.UncomparedDiskIds) {
+		r.record, err = r.updateRecord(ctx, r.record, func(updated *pb.Volume) { updated.UncomparedDiskIds = diskIDs })
+	}
+	return err
+}
