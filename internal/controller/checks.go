@@ -94,9 +94,9 @@ func getCheckDefinition(code string) checkDefinition {
 		checkDataUnavailable: {critical, true, "Volumes with too few members to be read",
 			"Start or reconnect the dead storage nodes with their disks. Erase and discard no disk, failed or not."},
 		checkStorageQuorumLost: {critical, true, "Absent storage nodes without which gateways cannot rule out a recovery elsewhere",
-			"Start or reconnect half of the storage nodes, or all outside one failure domain. One with new disks does not count yet. " +
+			"Start or reconnect half of the storage nodes, or all outside one failure domain. One with only new disks is absent. " +
 				"If no absent node will start with its disks again, name all of them in " +
-				"`rangestore node confirm-disk --all --destroyed-storage-nodes ADDRESS,...`, and then decommission them."},
+				"`rangestore node confirm-disk --all --destroyed-storage-nodes ADDRESS,...`, and then decommission those that do not run."},
 		checkWritesFailing: {critical, false, "Causes for which new objects and parts are refused",
 			"Start or add storage nodes, replace failed disks, or add space, as the cause requires. Writes then resume by themselves."},
 		checkDataUnderReplicated: {warning, true, "Volumes with too few usable members",

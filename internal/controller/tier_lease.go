@@ -151,7 +151,7 @@ func makeStorageSet[Node describedNode](nodes []Node) *pb.StorageSet {
 	return set
 }
 
-// collectGrants returns a lease as soon as every set has a serving quorum, or else the nodes that have not answered.
+// collectGrants returns a lease as soon as every set has a serving quorum, or else the nodes that have not answered with their disks.
 // Destroyed nodes are not asked. The other calls continue, so that their nodes learn the sets too.
 // The caller holds roundSlot.
 func (t *term) collectGrants(ctx context.Context, registeredDisks map[string][]*pb.DiskReport,
@@ -159,10 +159,10 @@ func (t *term) collectGrants(ctx context.Context, registeredDisks map[string][]*
 ) (_ *pb.TierLease, silentAddresses []string) {
 	t.lease.sequence++
 	request := &pb.TierLeaseRequest{ControllerId: t.id, Sequence: t.lease.sequence, StorageSets: sets}
-	lostAddresses := slices.Clone(t.listDestroyedAddresses())
+	destroyedAddresses := t.listDestroyedAddresses()
 	var addresses []string
 	for _, set := range sets {
-		for _, node := range witness.OmitNodes(set, lostAddresses).Nodes {
+		for _, node := range witness.OmitNodes(set, destroyedAddresses).Nodes {
 			addresses = append(addresses, node.Address)
 		}
 	}
@@ -187,18 +187,18 @@ func (t *term) collectGrants(ctx context.Context, registeredDisks map[string][]*
 		select {
 		case received := <-answers:
 			if received.err == nil {
-				grants[received.address] = received.grant
-				if witness.HasLostAllDisks(registeredDisks[received.address], received.grant.DiskIds) {
-					lostAddresses = append(lostAddresses, received.address)
+				t.lease.combiner.AddFences(received.grant.Fences)
+				if owner := witness.FindGrantOwner(registeredDisks, received.address, received.grant); owner != "" {
+					grants[owner] = received.grant
 				}
 			}
 		case <-ctx.Done():
 		}
-		if granted := t.lease.combiner.CombineGrants(request, grants, lostAddresses, generation); granted != nil {
+		if granted := t.lease.combiner.CombineGrants(request, grants, destroyedAddresses, generation); granted != nil {
 			return granted, nil
 		}
 	}
-	return t.lease.combiner.CombineGrants(request, grants, lostAddresses, generation),
+	return t.lease.combiner.CombineGrants(request, grants, destroyedAddresses, generation),
 		slices.DeleteFunc(addresses, func(address string) bool { return grants[address] != nil })
 }
 
@@ -245,7 +245,7 @@ func (t *term) changeStorageSet(ctx context.Context, update func([]*pb.NodeRecor
 func (l *checkList) checkTierLease(lease *tierLease) {
 	if addresses := lease.silentAddresses.Load(); addresses != nil && lease.current.Load().GetRemainingDuration() == 0 {
 		for _, address := range *addresses {
-			l.addFinding(checkStorageQuorumLost, 1, "%s does not answer the controller", address)
+			l.addFinding(checkStorageQuorumLost, 1, "%s does not answer the controller with its registered disks", address)
 		}
 	}
 }

@@ -88,7 +88,7 @@ func TestNodeThatLostItsDisksCompletesNoServingQuorum(t *testing.T) {
 			if isDestroyed {
 				c.destroyedGrantors.Store("b:1", true)
 			} else {
-				require.ErrorContains(t, c.registerStorageNode("b:1", 3), "do not answer: c:1")
+				require.ErrorContains(t, c.registerStorageNode("b:1", 3), "do not answer: b:1, c:1")
 			}
 			require.Error(t, checkAnswer())
 			c.silentGrantors.Clear()
@@ -130,5 +130,31 @@ func TestControllerWithoutALeaseAcknowledgesNoChange(t *testing.T) {
 		require.ErrorContains(t, createBucket("second"), "too few storage nodes have confirmed")
 		_, err := c.nodes[0].controller.HandleRequest(c.ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_RotateSecret{}})
 		require.ErrorContains(t, err, "too few storage nodes have confirmed")
+	})
+}
+
+// A recovery elsewhere may have fenced the disks of b and c, unless those answer at each other's addresses.
+func TestEmptyHostsReviveNoReplacedTier(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t)
+		node := c.startStorageNode()
+		checkAnswer := func() error {
+			time.Sleep(time.Minute)
+			return node.CheckAnswer(keys.MakeSystemKey(), 1, true)
+		}
+		require.NoError(t, errors.Join(c.registerStorageNode("b:1", 1), c.registerStorageNode("c:1", 2)))
+		c.grants.Store("b:1", &pb.TierLease{DiskIds: []uint64{2}})
+		c.grants.Store("c:1", &pb.TierLease{DiskIds: []uint64{1}})
+		require.NoError(t, checkAnswer())
+
+		c.grants.Store("c:1", &pb.TierLease{DiskIds: []uint64{4}})
+		require.ErrorContains(t, c.registerStorageNode("b:1", 3), "b:1, c:1")
+		require.Error(t, checkAnswer())
+		c.destroyedGrantors.Store("b:1", true)
+		require.Error(t, checkAnswer())
+		c.destroyedGrantors.Store("c:1", true)
+		require.NoError(t, c.registerStorageNode("b:1", 3))
+		c.destroyedGrantors.Clear()
+		require.NoError(t, checkAnswer())
 	})
 }

@@ -833,8 +833,10 @@ type BootResponse struct {
 	ObservedBootIds []uint64 `protobuf:"fixed64,4,rep,packed,name=observed_boot_ids,json=observedBootIds,proto3" json:"observed_boot_ids,omitempty"`
 	// The witnesses of entry that the witness's last contacts omit, because they were decommissioned. Earlier releases send none.
 	DepartedAddresses []string `protobuf:"bytes,10,rep,name=departed_addresses,json=departedAddresses,proto3" json:"departed_addresses,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// No controller has accepted a heartbeat of the witness's process yet.
+	IsUnregistered bool `protobuf:"varint,11,opt,name=is_unregistered,json=isUnregistered,proto3" json:"is_unregistered,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *BootResponse) Reset() {
@@ -900,6 +902,13 @@ func (x *BootResponse) GetDepartedAddresses() []string {
 		return x.DepartedAddresses
 	}
 	return nil
+}
+
+func (x *BootResponse) GetIsUnregistered() bool {
+	if x != nil {
+		return x.IsUnregistered
+	}
+	return false
 }
 
 // WitnessFrame is one record of a storage disk's witness file.
@@ -1378,14 +1387,15 @@ const file_witness_proto_rawDesc = "" +
 	"\x05entry\x18\x01 \x01(\v2\x15.rangestore.BootEntryR\x05entry\x12 \n" +
 	"\fis_read_only\x18\x02 \x01(\bR\n" +
 	"isReadOnly\x12'\n" +
-	"\x05spans\x18\x03 \x03(\v2\x11.rangestore.ClaimR\x05spans\"\xe8\x01\n" +
+	"\x05spans\x18\x03 \x03(\v2\x11.rangestore.ClaimR\x05spans\"\x91\x02\n" +
 	"\fBootResponse\x12+\n" +
 	"\x05entry\x18\x01 \x01(\v2\x15.rangestore.BootEntryR\x05entry\x12&\n" +
 	"\x05marks\x18\x02 \x03(\v2\x10.rangestore.MarkR\x05marks\x12(\n" +
 	"\x06fences\x18\x03 \x03(\v2\x10.rangestore.MarkR\x06fences\x12*\n" +
 	"\x11observed_boot_ids\x18\x04 \x03(\x06R\x0fobservedBootIds\x12-\n" +
 	"\x12departed_addresses\x18\n" +
-	" \x03(\tR\x11departedAddresses\"\x84\x02\n" +
+	" \x03(\tR\x11departedAddresses\x12'\n" +
+	"\x0fis_unregistered\x18\v \x01(\bR\x0eisUnregistered\"\x84\x02\n" +
 	"\fWitnessFrame\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12&\n" +

@@ -284,6 +284,7 @@ func (m *BootResponse) CloneVT() *BootResponse {
 	}
 	r := new(BootResponse)
 	r.Entry = m.Entry.CloneVT()
+	r.IsUnregistered = m.IsUnregistered
 	if rhs := m.Marks; rhs != nil {
 		tmpContainer := make([]*Mark, len(rhs))
 		for k, v := range rhs {
@@ -911,6 +912,9 @@ func (this *BootResponse) EqualVT(that *BootResponse) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.IsUnregistered != that.IsUnregistered {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1819,6 +1823,16 @@ func (m *BootResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsUnregistered {
+		i--
+		if m.IsUnregistered {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+	}
 	if len(m.DepartedAddresses) > 0 {
 		for iNdEx := len(m.DepartedAddresses) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.DepartedAddresses[iNdEx])
@@ -2549,6 +2563,9 @@ func (m *BootResponse) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.IsUnregistered {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4616,6 +4633,26 @@ func (m *BootResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.DepartedAddresses = append(m.DepartedAddresses, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnregistered", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnregistered = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

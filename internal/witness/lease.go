@@ -34,7 +34,8 @@ var GrantLease = rpc.NewMethod[pb.TierLeaseRequest, pb.TierLease](184, rpc.LaneC
 //     that satisfies 3 for every set that its fenced nodes know also does so for the current one.
 //     The system range stores the fences of those quorums, because the new set may have a quorum that lacks them.
 //  5. A destroyed or erased node may have been a quorum's only member with a fence. It belongs to no quorum until its new disks
-//     are registered, which is a change as in 4. The grants of all other nodes replace a quorum.
+//     are registered, which is a change as in 4. The grants of all nodes that are not destroyed replace a quorum.
+//     An erased node is silent until then, because its disks may run on another host behind a partition.
 type Lease struct {
 	clock     clock.Clock
 	start     clock.Reading
@@ -102,14 +103,14 @@ func (c *GrantCombiner) AddFences(fences []*pb.Mark) {
 }
 
 // CombineGrants returns the lease that grants, by address, give the controller of a system range with systemGeneration,
-// or nil if they lack a serving quorum. lostAddresses are the nodes that are destroyed, or have lost their registered disks.
+// or nil if they lack a serving quorum. The keys of grants are results of FindGrantOwner.
 // A fenced system range may have an outdated set, so its lease has only the fences.
-func (c *GrantCombiner) CombineGrants(request *pb.TierLeaseRequest, grants map[string]*pb.TierLease, lostAddresses []string,
+func (c *GrantCombiner) CombineGrants(request *pb.TierLeaseRequest, grants map[string]*pb.TierLease, destroyedAddresses []string,
 	systemGeneration uint64,
 ) *pb.TierLease {
-	isMember := func(address string) bool { return grants[address] != nil && !slices.Contains(lostAddresses, address) }
+	isMember := func(address string) bool { return grants[address] != nil && !slices.Contains(destroyedAddresses, address) }
 	isSilent := func(node *pb.NamedAddress) bool {
-		return grants[node.Address] == nil && !slices.Contains(lostAddresses, node.Address)
+		return grants[node.Address] == nil && !slices.Contains(destroyedAddresses, node.Address)
 	}
 	for _, set := range request.StorageSets {
 		if !HasServingQuorum(set, isMember) && slices.ContainsFunc(set.Nodes, isSilent) {
@@ -126,6 +127,19 @@ func (c *GrantCombiner) CombineGrants(request *pb.TierLeaseRequest, grants map[s
 		combined.DurationUs = LeaseDuration.Microseconds()
 	}
 	return combined
+}
+
+// FindGrantOwner returns the address under which the disks of grant are registered, or "" if the node at address is erased.
+func FindGrantOwner(registeredDisks map[string][]*pb.DiskReport, address string, grant *pb.TierLease) string {
+	if !HasLostAllDisks(registeredDisks[address], grant.DiskIds) {
+		return address
+	}
+	for formerAddress, disks := range registeredDisks {
+		if slices.ContainsFunc(ListDiskIDs(disks), func(id uint64) bool { return id != 0 && slices.Contains(grant.DiskIds, id) }) {
+			return formerAddress
+		}
+	}
+	return ""
 }
 
 // HasLostAllDisks reports whether a node with diskIDs has none of the registered disks. It is false if either is unknown.

@@ -34,24 +34,37 @@ func runLeaseSchedule(seed uint64, seededBug string) bool {
 		node := &pb.NamedAddress{Address: fmt.Sprint(index), FailureDomain: []string{"", "a", "a", "a"}[random.IntN(4)]}
 		nodes, tables[node.Address], grantors[node.Address] = append(nodes, node), &Table{}, NewGrantor(now)
 	}
+	registeredDisks := map[string][]*pb.DiskReport{}
+	for index, node := range nodes {
+		registeredDisks[node.Address] = []*pb.DiskReport{{DiskId: uint64(index + 1)}}
+	}
 	var sequence uint64
 	var combiner GrantCombiner
 	var storedFences []*pb.Mark
-	// lostAddresses has at most one node, which is erased or destroyed.
+	// lostAddresses has at most one node, which is erased and named as destroyed.
 	var lostAddresses []string
 	collectGrants := func(reachProbability float64, sets ...*pb.StorageSet) *pb.TierLease {
 		sequence++
+		var emptyAddresses []string
 		request, grants := &pb.TierLeaseRequest{StorageSets: sets, Sequence: sequence}, map[string]*pb.TierLease{}
 		for _, node := range nodes {
 			isListed := slices.ContainsFunc(sets, func(set *pb.StorageSet) bool { return slices.Contains(set.Nodes, node) })
 			isPartitioned := seed%4 < 2 && len(tables[node.Address].ListMarks()) > 0
 			if isListed && !isPartitioned && random.Float64() < reachProbability {
 				grants[node.Address] = grantors[node.Address].GrantLease(request, tables[node.Address])
+			} else if emptyGrant := (&pb.TierLease{DiskIds: []uint64{100}}); isListed && isPartitioned {
+				// An empty host has taken the address on the controller's side of the partition.
+				if owner := FindGrantOwner(registeredDisks, node.Address, emptyGrant); owner != "" {
+					grants[owner] = emptyGrant
+				}
+				emptyAddresses = append(emptyAddresses, node.Address)
 			}
 		}
 		switch seededBug {
 		case "erased member":
 			return combiner.CombineGrants(request, grants, nil, 1)
+		case "excused empty host":
+			return combiner.CombineGrants(request, grants, slices.Concat(lostAddresses, emptyAddresses), 1)
 		case "omitted member":
 			remaining := []*pb.StorageSet{OmitNodes(sets[0], lostAddresses), OmitNodes(sets[len(sets)-1], lostAddresses)}
 			return combiner.CombineGrants(&pb.TierLeaseRequest{StorageSets: remaining}, grants, nil, 1)
@@ -137,7 +150,7 @@ func runLeaseSchedule(seed uint64, seededBug string) bool {
 
 func TestModelCheckFindsNoAnswerOfAReplacedRange(t *testing.T) {
 	for _, seededBug := range []string{"", "no wait", "any majority", "unannounced change", "ignored fences", "unstored fences",
-		"erased member", "omitted member"} {
+		"erased member", "omitted member", "excused empty host"} {
 		var seed uint64
 		hasViolation := false
 		for ; seed < 5000 && !hasViolation; seed++ {

@@ -336,9 +336,26 @@ func (s *scenario) verifyAfterFurtherFailure() {
 		}
 	}
 	s.startNodes(append(lostNodes, s.metadataNodes[1])...)
+	if 2*len(lostNodes) > len(s.storageNodes) {
+		s.nameDestroyedNodes(lostNodes)
+	}
 	s.waitUntilHealthy()
 	s.verifyReads()
 	for _, p := range s.listNodes() {
 		s.mustReadFiles(p)
+	}
+}
+
+// nameDestroyedNodes follows the remedy of storage_quorum_lost.
+func (s *scenario) nameDestroyedNodes(nodes []*process) {
+	var options admin.ConfirmOptions
+	for _, p := range nodes {
+		options.DestroyedAddresses = append(options.DestroyedAddresses, p.Address)
+	}
+	for _, p := range s.metadataNodes {
+		s.waitUntil(p.Name+" knows the destroyed nodes", func() error {
+			_, err := s.admin.ConfirmDisks(s.Context(), p.Address, options)
+			return err
+		})
 	}
 }

@@ -33,8 +33,12 @@ func (w *Worker) runBootRounds(ctx context.Context) {
 		answers := callWitnesses(ctx, round.Addresses, 1, func(ctx context.Context, address string) (*pb.BootResponse, error) {
 			return w.registerBoot(ctx, address, round)
 		})
-		if boot.FinishRound(round, answers); len(answers) > 0 {
-			interval = 0
+		boot.FinishRound(round, answers)
+		for address := range answers {
+			// A node that is named as destroyed is asked in every round.
+			if !slices.Contains(boot.ListDestroyedAddresses(), address) {
+				interval = 0
+			}
 		}
 	}
 }

@@ -226,3 +226,21 @@ func TestHalfOfTheWitnessesSufficesAfterARegisteredBootOnTheNewHost(t *testing.T
 		require.Greater(t, m.lastWriteID, previousWriteID)
 	}
 }
+
+func TestErasedWitnessStaysDestroyedUntilItHasJoined(t *testing.T) {
+	tracker, addresses := NewTracker(Start{StoreID: 1, BootID: 1, IsFormatted: true}), []string{"erased"}
+	tracker.SetWitnesses(addresses)
+	runRounds := func(isUnregistered bool) {
+		for range 3 {
+			if _, round := tracker.PlanRound(Progress{}); round != nil {
+				tracker.RecordAnswers(round, map[string]*pb.BootResponse{"erased": {Entry: round.Entry, IsUnregistered: isUnregistered}})
+			}
+		}
+	}
+	runRounds(true)
+	tracker.ApplyOverride(Override{DestroyedAddresses: addresses})
+	runRounds(true)
+	require.Equal(t, addresses, tracker.GetVerdict().DestroyedAddresses)
+	runRounds(false)
+	require.Empty(t, tracker.GetVerdict().DestroyedAddresses)
+}

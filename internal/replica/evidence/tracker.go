@@ -88,7 +88,7 @@ type Verdict struct {
 	// ProvenBootIDs are the preceding boots whose recovered replicas stay recovered, latest first.
 	ProvenBootIDs    []uint64
 	WitnessAddresses []string
-	// DestroyedAddresses is that field of Override, without the witnesses that have answered since.
+	// DestroyedAddresses is that field of Override, without the witnesses that have answered since as registered nodes.
 	DestroyedAddresses []string
 	// Floors has the highest witnessed mark of each range, by range ID.
 	Floors map[uint64]*pb.Mark
@@ -304,7 +304,9 @@ func (t *Tracker) PlanRound(progress Progress) (record *pb.BootRecord, round *Ro
 			record = nil
 		}
 	}
-	round.Addresses = slices.DeleteFunc(t.listAddresses(), func(address string) bool { return finished[address] })
+	round.Addresses = slices.DeleteFunc(t.listAddresses(), func(address string) bool {
+		return finished[address] && !slices.Contains(t.override.DestroyedAddresses, address)
+	})
 	if len(round.Addresses) == 0 && t.isChecked && (t.entry == nil || t.isRegistered) {
 		round = nil
 	}
@@ -340,7 +342,10 @@ func (t *Tracker) MakeClosedRecord() *pb.BootRecord {
 func (t *Tracker) RecordAnswers(round *Round, answers map[string]*pb.BootResponse) {
 	for _, address := range slices.Sorted(maps.Keys(answers)) {
 		t.answered[address] = true
-		t.override.DestroyedAddresses = slices.DeleteFunc(t.override.DestroyedAddresses, func(named string) bool { return named == address })
+		// An erased node may need the statement for its registration.
+		if !answers[address].IsUnregistered {
+			t.override.DestroyedAddresses = slices.DeleteFunc(t.override.DestroyedAddresses, func(named string) bool { return named == address })
+		}
 		t.recordEntry(address, answers[address].Entry)
 		if t.isConfirmation(answers[address].Entry) {
 			t.confirmed[address] = true

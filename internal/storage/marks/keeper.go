@@ -173,6 +173,7 @@ func (k *Keeper) registerBoot(ctx context.Context, request *pb.BootRequest) (*pb
 		k.unwrittenBoots[response.Entry.StoreId] = response.Entry
 	}
 	k.mutex.Unlock()
+	response.IsUnregistered = k.options.GetClusterVersion() == 0
 	if k.options.GetContacts != nil {
 		response.DepartedAddresses = witness.ListDepartedAddresses(response.Entry, k.options.GetContacts().GetStorageNodes())
 	}

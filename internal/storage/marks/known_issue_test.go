@@ -39,13 +39,6 @@ func TestKnownIssueRestoredFenceHolderRevivesAReplacedTier(t *testing.T) {
 	})
 }
 
-// A recovery has fenced a and b. The former tier reaches c, and empty hosts at the addresses of a and b.
-func TestKnownIssueEmptyHostsReviveAReplacedTier(t *testing.T) {
-	request := &pb.TierLeaseRequest{Sequence: 1, StorageSets: []*pb.StorageSet{makeStorageSet("a", "b", "c")}}
-	lease := new(witness.GrantCombiner).CombineGrants(request, map[string]*pb.TierLease{"a": {}, "b": {}, "c": {}}, []string{"a", "b"}, 1)
-	knownissue.RequireSymptom(t, lease.GetDurationUs() > 0, "the replaced tier obtains a lease")
-}
-
 // The other two disks could hold a later placement.
 func TestKnownIssueWitnessAbstainsAfterLosingHalfOfItsDisksWhileDown(t *testing.T) {
 	knownissue.RequireSymptom(t, startWithMask(t, registerBootsWithMasks(t, "...."), "..xx") == 0, "the witness abstains despite two current files")
