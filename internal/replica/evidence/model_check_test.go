@@ -7,8 +7,10 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/knownissue"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/witness"
 )
@@ -29,7 +31,9 @@ type bootModel struct {
 	addresses []string
 	tables    map[string]*witness.Table
 	destroyed []string
-	disk      modelDisk
+	// departed are the decommissioned witnesses that the answers report.
+	departed []string
+	disk     modelDisk
 	// marks has the mark of each host.
 	marks                   [2]Mark
 	lastBootID, lastWriteID uint64
@@ -42,6 +46,8 @@ type bootModel struct {
 type modelBoot struct {
 	hostIndex int
 	override  Override
+	// listedAddresses are the storage nodes that a controller lists, if one runs.
+	listedAddresses []string
 	// rounds has the witnesses that each round reaches. The boot ends after the last one.
 	rounds [][]string
 	// canRecover is set if the other replicas answer.
@@ -82,6 +88,7 @@ func (m *bootModel) runBoot(boot modelBoot) {
 	if tracker.ApplyOverride(boot.override); tracker.IsFormatted {
 		tracker.SetWitnesses(m.addresses)
 	}
+	tracker.SetWitnesses(boot.listedAddresses)
 	for _, reachable := range boot.rounds {
 		record, round := tracker.PlanRound(Progress{CanVote: boot.canRecover, IsRecovered: m.disk.recoveredBootID == m.lastBootID})
 		if record != nil {
@@ -114,6 +121,7 @@ func (m *bootModel) askWitnesses(round *Round, reachable []string) map[string]*p
 	for _, address := range round.Addresses {
 		if slices.Contains(reachable, address) && !slices.Contains(m.destroyed, address) {
 			answers[address], _ = m.tables[address].RegisterBoot(&pb.BootRequest{Entry: round.Entry, IsReadOnly: round.IsReadOnly})
+			answers[address].DepartedAddresses = m.departed
 		}
 	}
 	return answers
@@ -243,4 +251,41 @@ func TestErasedWitnessStaysDestroyedUntilItHasJoined(t *testing.T) {
 	require.Equal(t, addresses, tracker.GetVerdict().DestroyedAddresses)
 	runRounds(false)
 	require.Empty(t, tracker.GetVerdict().DestroyedAddresses)
+}
+
+// runBootAfterDecommission runs a boot on the second host, which reaches a bare majority of the witnesses that remain after the
+// first departedCount. The image from before it then starts on the first host, and reaches the other witnesses.
+func (m *bootModel) runBootAfterDecommission(departedCount int, hasMark, restoresWitness bool) {
+	last := m.addresses[len(m.addresses)-1]
+	image, witnessImage, remaining := m.disk, reloadTable(m.tables[last]), m.addresses[departedCount:]
+	missedCount := len(m.addresses) - min(len(remaining), getMajority(remaining))
+	m.tables["added"] = &witness.Table{}
+	m.runBoot(modelBoot{hostIndex: 1, listedAddresses: append([]string{"added"}, remaining...), canRecover: true,
+		rounds: repeatRounds(append([]string{"added"}, m.addresses[missedCount:]...))})
+	reachable := slices.Clone(m.addresses[:missedCount])
+	if restoresWitness {
+		m.tables[last], reachable = witnessImage, append(reachable, last)
+	}
+	if m.disk = image; !hasMark {
+		m.marks[0] = Mark{}
+	}
+	m.runBoot(modelBoot{rounds: repeatRounds(reachable)})
+}
+
+func TestModelCheckProvesNoImageAfterKnownDecommissions(t *testing.T) {
+	for witnessCount := 2; witnessCount <= 9; witnessCount++ {
+		for variant := range 4 * (witnessCount + 1) {
+			m, departedCount, hasMark, restoresWitness := newBootModel(witnessCount), variant/4, variant&1 != 0, variant&2 != 0
+			m.departed = m.addresses[:departedCount]
+			m.runBootAfterDecommission(departedCount, hasMark, restoresWitness)
+			assert.False(t, m.hasLostWrite, "%d of %d departed, hasMark %v, restoresWitness %v", departedCount, witnessCount, hasMark, restoresWitness)
+		}
+	}
+}
+
+// Three witnesses in one failure domain are partitioned, and the other two decommission them.
+func TestKnownIssueWitnessesUnawareOfTheirDecommissionProveAnImage(t *testing.T) {
+	m := newBootModel(5)
+	m.runBootAfterDecommission(3, true, false)
+	knownissue.RequireSymptom(t, m.hasLostWrite, "an image that lacks an acknowledged write skips recovery")
 }

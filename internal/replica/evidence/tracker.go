@@ -11,7 +11,7 @@
 //  3. Evidence needs no objection, and two confirmations in every half of its witnesses, so that one may be restored. With a mark,
 //     one in every half suffices from a witness that has not restarted since the confirmed boot. So do two in every majority,
 //     once a boot on that host has been registered: no boot on another host then votes with only half.
-//     A boot does not wait for decommissioned witnesses, so there is no proof once they, with a restored one, could give it.
+//     A boot does not wait for decommissioned witnesses, so a proof must also hold in every majority of the others.
 //  4. A record names other witnesses only after a majority of the former ones points to them.
 //  5. A disk that is behind its mark or its witnesses is stale until all its replicas have recovered, across restarts.
 //     It is stale again while one recovers that arrives later in that boot, since the image may have lacked it.
@@ -186,9 +186,19 @@ func (t *Tracker) hasExclusiveMark() bool {
 func (t *Tracker) isProven() bool {
 	addresses := t.Previous.GetWitnessAddresses()
 	proofCount, departedCount := getProofCount(addresses, t.hasExclusiveMark()), countMembers(addresses, t.departed)
-	mayHaveMissedBoot := departedCount > 0 && departedCount+1 >= proofCount
+	mayHaveMissedBoot := departedCount > 0 && departedCount+1 >= proofCount || t.canRemainingWitnessesHideBoot(t.confirmed, 1)
+	hasUninterruptedMajority := countMembers(addresses, t.uninterrupted) >= getMajority(addresses) && !t.canRemainingWitnessesHideBoot(t.uninterrupted, 0)
 	return t.hasLocalEvidence() && (countMembers(addresses, t.confirmed) >= proofCount && !mayHaveMissedBoot ||
-		t.hasMark && (t.override.IsConfirmed || countMembers(addresses, t.uninterrupted) >= getMajority(addresses)))
+		t.hasMark && (t.override.IsConfirmed || hasUninterruptedMajority))
+}
+
+// canRemainingWitnessesHideBoot reports whether a later boot could have had a majority without confirmers, of which restoredCount
+// may have forgotten it, because it did not wait for the decommissioned ones.
+func (t *Tracker) canRemainingWitnessesHideBoot(confirmers map[string]bool, restoredCount int) bool {
+	addresses := t.Previous.GetWitnessAddresses()
+	remaining := slices.DeleteFunc(slices.Clone(addresses), func(address string) bool { return confirmers[address] && t.departed[address] })
+	confirmerCount := countMembers(remaining, confirmers) - restoredCount
+	return len(remaining) < len(addresses) && (confirmerCount <= 0 || len(remaining)-confirmerCount >= getMajority(remaining))
 }
 
 // getProofCount returns how many of addresses must confirm a boot if they may have restarted.
