@@ -15,8 +15,10 @@
   `TestWitnessWithFailedDisksAnswersOnlyFromACurrentFile`, `TestReadErrorOnOneWitnessFileLeavesTheOther`. That costs one small file and 40 KiB on each disk, and one sync of each at every start.
   Naming the copies only in the two files would not do: both can be abandoned at once. Writing the marks to all disks would sync each of them every second.
 - **A stop right after the load dropped the first marks,** which made `TestDamageLosesOneFrameAndInventsNoMark` fail once on contended cores. The load checked its context again after it had begun to answer.
-- **Open: a node whose working disks all fail, or most of them at once, and return in place of the others.** With two disks, the one that returns looks as if the other had failed while the node was down. The node would
-  have to refuse boots, or to abstain, whenever one disk is missing, which was the first mistake above. `TestKnownIssueReturnedDiskPassesForACurrentWitness`.
+- **A disk that returned in place of the others passed for a current witness,** and two such nodes could prove a restored metadata disk. With two disks, the one that returns looks as if the other had failed
+  while the node was down, and abstaining then was the first mistake above. So the node answers, but after a start with an unread, replaced or removed disk its boot entries have `may_be_outdated`:
+  they can object, and confirm nothing until their store registers again. If both tiers restart beside a failed storage disk, that node counts as absent for a proof, so the replicas of a small cluster
+  may need restart recovery. `TestReturnedDiskConfirmsNoOutdatedBoot`, `TestWitnessesWithReturnedDisksProveNoImage`. For marks and [fences](lost-fence-holder.md), the node still equals a restored one.
 - **A read error on `cluster-key` dropped the sealed marks,** and an independent check made a rolled-back range serve that way. The load now reads the key again, and treats its read error
   as one of the witness file: `TestWitnessAbstainsWhileTheKeyOfItsMarksIsUnreadable`. A key that is missing or damaged still loses those marks, like a damaged frame.
 - **Open: half of the disks fail while the node is down.** They could hold a later placement, so it abstains. `TestKnownIssueWitnessAbstainsAfterLosingHalfOfItsDisksWhileDown`.

@@ -94,8 +94,10 @@ type BootEntry struct {
 	WitnessAddresses []string `protobuf:"bytes,4,rep,name=witness_addresses,json=witnessAddresses,proto3" json:"witness_addresses,omitempty"`
 	// Set by the witness: the boot that it knew before this one.
 	ReplacedBootId uint64 `protobuf:"fixed64,5,opt,name=replaced_boot_id,json=replacedBootId,proto3" json:"replaced_boot_id,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set by the witness: a disk that it could not read may have a later entry, so this one confirms no boot.
+	MayBeOutdated bool `protobuf:"varint,6,opt,name=may_be_outdated,json=mayBeOutdated,proto3" json:"may_be_outdated,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BootEntry) Reset() {
@@ -161,6 +163,13 @@ func (x *BootEntry) GetReplacedBootId() uint64 {
 		return x.ReplacedBootId
 	}
 	return 0
+}
+
+func (x *BootEntry) GetMayBeOutdated() bool {
+	if x != nil {
+		return x.MayBeOutdated
+	}
+	return false
 }
 
 // BootRecord is the latest numbered boot that has used a store's disk.
@@ -373,13 +382,14 @@ var File_evidence_proto protoreflect.FileDescriptor
 const file_evidence_proto_rawDesc = "" +
 	"\n" +
 	"\x0eevidence.proto\x12\n" +
-	"rangestore\"\xae\x01\n" +
+	"rangestore\"\xd6\x01\n" +
 	"\tBootEntry\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x17\n" +
 	"\aboot_id\x18\x03 \x01(\x06R\x06bootId\x12+\n" +
 	"\x11witness_addresses\x18\x04 \x03(\tR\x10witnessAddresses\x12(\n" +
-	"\x10replaced_boot_id\x18\x05 \x01(\x06R\x0ereplacedBootId\"\xfd\x01\n" +
+	"\x10replaced_boot_id\x18\x05 \x01(\x06R\x0ereplacedBootId\x12&\n" +
+	"\x0fmay_be_outdated\x18\x06 \x01(\bR\rmayBeOutdated\"\xfd\x01\n" +
 	"\n" +
 	"BootRecord\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x17\n" +

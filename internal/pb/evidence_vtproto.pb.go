@@ -29,6 +29,7 @@ func (m *BootEntry) CloneVT() *BootEntry {
 	r.Number = m.Number
 	r.BootId = m.BootId
 	r.ReplacedBootId = m.ReplacedBootId
+	r.MayBeOutdated = m.MayBeOutdated
 	if rhs := m.WitnessAddresses; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -137,6 +138,9 @@ func (this *BootEntry) EqualVT(that *BootEntry) bool {
 		}
 	}
 	if this.ReplacedBootId != that.ReplacedBootId {
+		return false
+	}
+	if this.MayBeOutdated != that.MayBeOutdated {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -271,6 +275,16 @@ func (m *BootEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MayBeOutdated {
+		i--
+		if m.MayBeOutdated {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.ReplacedBootId != 0 {
 		i -= 8
@@ -510,6 +524,9 @@ func (m *BootEntry) SizeVT() (n int) {
 	if m.ReplacedBootId != 0 {
 		n += 9
 	}
+	if m.MayBeOutdated {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -690,6 +707,26 @@ func (m *BootEntry) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ReplacedBootId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayBeOutdated", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayBeOutdated = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1006,9 +1006,11 @@ type WitnessPlacement struct {
 	// The number of disks to which this generation was written.
 	DiskCount uint32 `protobuf:"varint,2,opt,name=disk_count,json=diskCount,proto3" json:"disk_count,omitempty"`
 	// The witness file of this disk is kept current until a later generation.
-	HasCopy       bool `protobuf:"varint,3,opt,name=has_copy,json=hasCopy,proto3" json:"has_copy,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasCopy bool `protobuf:"varint,3,opt,name=has_copy,json=hasCopy,proto3" json:"has_copy,omitempty"`
+	// The number of the node's directories, with the failed ones.
+	DirectoryCount uint32 `protobuf:"varint,4,opt,name=directory_count,json=directoryCount,proto3" json:"directory_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *WitnessPlacement) Reset() {
@@ -1060,6 +1062,13 @@ func (x *WitnessPlacement) GetHasCopy() bool {
 		return x.HasCopy
 	}
 	return false
+}
+
+func (x *WitnessPlacement) GetDirectoryCount() uint32 {
+	if x != nil {
+		return x.DirectoryCount
+	}
+	return 0
 }
 
 type Witness struct {
@@ -1404,14 +1413,15 @@ const file_witness_proto_rawDesc = "" +
 	"\fsealed_marks\x18\t \x01(\fR\vsealedMarks\x12:\n" +
 	"\tplacement\x18\n" +
 	" \x01(\v2\x1c.rangestore.WitnessPlacementR\tplacement\x12!\n" +
-	"\fstorage_sets\x18\v \x01(\fR\vstorageSets\"l\n" +
+	"\fstorage_sets\x18\v \x01(\fR\vstorageSets\"\x95\x01\n" +
 	"\x10WitnessPlacement\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x1d\n" +
 	"\n" +
 	"disk_count\x18\x02 \x01(\rR\tdiskCount\x12\x19\n" +
-	"\bhas_copy\x18\x03 \x01(\bR\ahasCopy\"U\n" +
+	"\bhas_copy\x18\x03 \x01(\bR\ahasCopy\x12'\n" +
+	"\x0fdirectory_count\x18\x04 \x01(\rR\x0edirectoryCount\"U\n" +
 	"\aWitness\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x17\n" +

@@ -370,6 +370,7 @@ func (m *WitnessPlacement) CloneVT() *WitnessPlacement {
 	r.Generation = m.Generation
 	r.DiskCount = m.DiskCount
 	r.HasCopy = m.HasCopy
+	r.DirectoryCount = m.DirectoryCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1001,6 +1002,9 @@ func (this *WitnessPlacement) EqualVT(that *WitnessPlacement) bool {
 		return false
 	}
 	if this.HasCopy != that.HasCopy {
+		return false
+	}
+	if this.DirectoryCount != that.DirectoryCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2005,6 +2009,11 @@ func (m *WitnessPlacement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DirectoryCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DirectoryCount))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.HasCopy {
 		i--
 		if m.HasCopy {
@@ -2622,6 +2631,9 @@ func (m *WitnessPlacement) SizeVT() (n int) {
 	}
 	if m.HasCopy {
 		n += 2
+	}
+	if m.DirectoryCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DirectoryCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4995,6 +5007,25 @@ func (m *WitnessPlacement) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasCopy = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DirectoryCount", wireType)
+			}
+			m.DirectoryCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DirectoryCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

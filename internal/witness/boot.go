@@ -18,7 +18,11 @@ var RegisterBoot = rpc.NewMethod[pb.BootRequest, pb.BootResponse](183, rpc.LaneC
 // RegisterBoot answers request from memory, and reports whether that has changed the table.
 func (t *Table) RegisterBoot(request *pb.BootRequest) (response *pb.BootResponse, hasChanged bool) {
 	stored := t.boots[request.Entry.GetStoreId()]
-	if added := request.Entry.CloneVT(); !request.IsReadOnly && added.GetNumber() > stored.GetNumber() {
+	if added := request.Entry.CloneVT(); !request.IsReadOnly && isReplacement(added, stored) {
+		if stored.GetMayBeOutdated() {
+			stored = nil
+			delete(t.boots, added.StoreId)
+		}
 		if added.ReplacedBootId = stored.GetBootId(); added.ReplacedBootId == added.BootId {
 			added.ReplacedBootId = stored.GetReplacedBootId()
 		}
@@ -67,8 +71,22 @@ func (t *Table) MergeBoot(added *pb.BootEntry) {
 	if t.boots == nil {
 		t.boots = map[uint64]*pb.BootEntry{}
 	}
-	if added.Number > t.boots[added.StoreId].GetNumber() {
+	if number := t.boots[added.StoreId].GetNumber(); added.Number > number || added.Number == number && added.MayBeOutdated {
 		t.boots[added.StoreId] = added
+	}
+}
+
+// isReplacement reports whether added is later than stored, or is the same boot, which has registered again and so is still the latest.
+func isReplacement(added, stored *pb.BootEntry) bool {
+	return added.GetNumber() > stored.GetNumber() ||
+		stored.GetMayBeOutdated() && added.GetNumber() == stored.Number && added.GetBootId() == stored.BootId
+}
+
+// MarkBootsOutdated sets MayBeOutdated in every entry.
+func (t *Table) MarkBootsOutdated() {
+	for storeID, entry := range t.boots {
+		t.boots[storeID] = entry.CloneVT()
+		t.boots[storeID].MayBeOutdated = true
 	}
 }
 

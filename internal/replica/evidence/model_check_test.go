@@ -289,3 +289,30 @@ func TestKnownIssueWitnessesUnawareOfTheirDecommissionProveAnImage(t *testing.T)
 	m.runBootAfterDecommission(3, true, false)
 	knownissue.RequireSymptom(t, m.hasLostWrite, "an image that lacks an acknowledged write skips recovery")
 }
+
+// Two witnesses start with disks that had failed before the second boot, which the third has missed.
+func TestWitnessesWithReturnedDisksProveNoImage(t *testing.T) {
+	m := newBootModel(3)
+	image, returned := m.disk, []*witness.Table{reloadTable(m.tables[m.addresses[0]]), reloadTable(m.tables[m.addresses[1]])}
+	m.runBoot(modelBoot{hostIndex: 1, rounds: repeatRounds(m.addresses[:2]), canRecover: true})
+	for index, table := range returned {
+		table.MarkBootsOutdated()
+		m.tables[m.addresses[index]] = table
+	}
+	m.disk = image
+	for range 2 {
+		m.runBoot(modelBoot{rounds: repeatRounds(m.addresses)})
+	}
+	require.False(t, m.hasLostWrite)
+}
+
+func TestRepeatedRegistrationMakesAnEntryCurrent(t *testing.T) {
+	m := newBootModel(3)
+	for _, table := range m.tables {
+		entry := table.ListBoots()[0]
+		table.MarkBootsOutdated()
+		table.RegisterBoot(&pb.BootRequest{Entry: entry})
+	}
+	m.runBoot(modelBoot{rounds: repeatRounds(m.addresses)})
+	require.Positive(t, m.provenCount)
+}

@@ -393,6 +393,9 @@ func (t *Tracker) isDiskBoot(bootID uint64) bool {
 // isConfirmation reports whether a witness knows of no boot between the disk's and this one. It may lack the disk's last boot,
 // which can have ended before its registration.
 func (t *Tracker) isConfirmation(stored *pb.BootEntry) bool {
+	if stored.GetMayBeOutdated() {
+		return false
+	}
 	if stored.GetBootId() == t.BootID {
 		return t.isDiskBoot(stored.GetReplacedBootId())
 	}

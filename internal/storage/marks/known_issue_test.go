@@ -13,12 +13,6 @@ import (
 	"github.com/rangestore/rangestore/internal/witness"
 )
 
-// The second disk looks as if the first had failed while the node was down, after which the node must answer.
-func TestKnownIssueReturnedDiskPassesForACurrentWitness(t *testing.T) {
-	number := startWithMask(t, registerBootsWithMasks(t, "..", ".x"), "x.")
-	knownissue.RequireSymptom(t, number == 1, "the witness answers without the boot that it has acknowledged")
-}
-
 // A recovery has fenced a and b, and the former tier reaches c and the restored b.
 func TestKnownIssueRestoredFenceHolderRevivesAReplacedTier(t *testing.T) {
 	var image *volumefile.MemoryFS

@@ -74,22 +74,45 @@ func (k *Keeper) loadMarks(ctx context.Context) bool {
 	if ctx.Err() != nil {
 		return false
 	}
+	if !k.hasReadAllDisks(load) {
+		k.mutex.Lock()
+		k.table.MarkBootsOutdated()
+		k.mutex.Unlock()
+	}
 	close(k.loaded) // From here on Run must write what the handlers store, even if ctx ends.
 	return true
 }
 
 func isReadFailure(err error) bool { return err != nil && !errors.Is(err, fs.ErrNotExist) }
 
-// isLoadComplete is true if every directory has been read, or a current file has. A node writes the same table to two disks, so any
-// file is current if one directory is unread. If more are, most disks of the latest placement must name it: had the copies moved,
-// one of those would have a later one. A read error is ignored only with a placement, since earlier releases kept one copy.
-func (k *Keeper) isLoadComplete(load *fileLoad) bool {
-	var latest *pb.WitnessPlacement
-	for _, outcome := range load.outcomes {
+func (l *fileLoad) getLatestPlacement() (latest *pb.WitnessPlacement) {
+	for _, outcome := range l.outcomes {
 		if outcome.placement.GetGeneration() > latest.GetGeneration() {
 			latest = outcome.placement
 		}
 	}
+	return latest
+}
+
+// hasReadAllDisks is false if a disk is unread, replaced or removed. The node may have run with only that disk, and left no trace on the others.
+func (k *Keeper) hasReadAllDisks(load *fileLoad) bool {
+	placementCount := uint32(0)
+	for _, disk := range k.options.Disks.ListDisks() {
+		outcome, isRead := load.outcomes[disk.Path]
+		if !isRead || isReadFailure(outcome.err) {
+			return false
+		} else if outcome.placement != nil {
+			placementCount++
+		}
+	}
+	return placementCount >= load.getLatestPlacement().GetDirectoryCount()
+}
+
+// isLoadComplete is true if every directory has been read, or a current file has. A node writes the same table to two disks, so any
+// file is current if one directory is unread. If more are, most disks of the latest placement must name it: had the copies moved,
+// one of those would have a later one. A read error is ignored only with a placement, since earlier releases kept one copy.
+func (k *Keeper) isLoadComplete(load *fileLoad) bool {
+	latest := load.getLatestPlacement()
 	var hasFile, hasReadFailure bool
 	var unreadCount, latestCount int
 	for _, disk := range k.options.Disks.ListDisks() {

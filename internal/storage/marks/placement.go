@@ -47,10 +47,11 @@ func (k *Keeper) writePlacement() {
 	k.placementGeneration++
 	generation := k.placementGeneration
 	k.mutex.Unlock()
+	directoryCount := uint32(len(k.options.Disks.ListDisks()))
 	var writes sync.WaitGroup
 	for key, hasCopy := range k.placement {
 		frames := []*pb.WitnessFrame{{ClusterId: key.clusterID,
-			Placement: &pb.WitnessPlacement{Generation: generation, DiskCount: uint32(len(k.placement)), HasCopy: hasCopy}}}
+			Placement: &pb.WitnessPlacement{Generation: generation, DiskCount: uint32(len(k.placement)), HasCopy: hasCopy, DirectoryCount: directoryCount}}}
 		writes.Go(func() {
 			c := &fileCopy{disk: &pb.DiskReport{DiskId: key.id, Path: key.path}}
 			k.runWrite(c, func(ctx context.Context) (*markFile, error) {

@@ -95,3 +95,47 @@ func TestReadErrorOnOneWitnessFileLeavesTheOther(t *testing.T) {
 		require.Equal(t, expected, startWithMask(t, image, ".."), unreadablePrefix)
 	}
 }
+
+// runWithMask starts a node, which returns its entry and then registers the boot with number, unless that is 0. entry is nil if it abstains.
+func runWithMask(t *testing.T, fileSystem volumefile.FS, mask string, number uint64) (entry *pb.BootEntry) {
+	options, disks := makeOptions(t, fileSystem, fakeDisks{}), &maskedDisks{fakeDisks: fakeDisks{clusterID: 1}}
+	disks.mask.Store(mask)
+	options.Disks = disks
+	runInBubble(t, options, func(t *testing.T, k *Keeper) {
+		response, _ := k.registerBoot(t.Context(), &pb.BootRequest{Entry: &pb.BootEntry{StoreId: 5}, IsReadOnly: true})
+		if entry = response.GetEntry(); entry != nil && number != 0 {
+			require.NoError(t, registerBootNumber(t, k, number))
+		}
+	})
+	return entry
+}
+
+// Any disks fail while the node runs, and it then starts twice with any disks. A shorter mask omits a directory.
+func TestReturnedDiskConfirmsNoOutdatedBoot(t *testing.T) {
+	for _, masks := range [][]string{{"..", ".x", "x.", "."}, {"...", "..x", ".x.", "x..", ".xx", "x.x", "xx."}} {
+		for _, first := range masks {
+			if len(first) < len(masks[0]) {
+				continue // A running node keeps its directories.
+			}
+			image := registerBootsWithMasks(t, masks[0], first)
+			for index := range len(masks) * len(masks) {
+				fileSystem, number, starts := image.CloneAfterCrash(nil), uint64(2), []string{masks[index/len(masks)], masks[index%len(masks)]}
+				for _, mask := range starts {
+					if entry := runWithMask(t, fileSystem, mask, number+1); entry != nil {
+						require.True(t, entry.Number == number || entry.MayBeOutdated, "%s, then starts with %q", first, starts)
+						number++
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestEntryMayBeOutdatedUntilABootRegisters(t *testing.T) {
+	fileSystem := registerBootsWithMasks(t, "..")
+	require.False(t, runWithMask(t, fileSystem, "..", 0).MayBeOutdated)
+	require.True(t, runWithMask(t, fileSystem, ".", 0).MayBeOutdated)
+	runKeeperWithOptions(t, makeOptions(t, fileSystem, fakeDisks{1, []string{"/disk-0"}}), makeClaims(1, 1, 10))
+	require.True(t, runWithMask(t, fileSystem, ".", 2).MayBeOutdated, "the placement omits the second disk by now")
+	require.False(t, runWithMask(t, fileSystem, ".", 0).MayBeOutdated)
+}
