@@ -13,5 +13,12 @@ So that an exit remains, the grants of all nodes that are not destroyed replace 
 
 **Cost.** With 3 storage nodes, one that is down and one that is replaced stop the service, until the first returns or is named as destroyed. Below a quorum, every absent node must be named.
 
-**Open.** A node that is restored from an image, or keeps a disk but loses both witness files, looks like one that has restarted. Excluding restarted nodes would stop every cluster that restarts
-with one node down, and a margin of one would keep `recover` from running on 2 of 3. `TestKnownIssueRestoredFenceHolderRevivesAReplacedTier`.
+A node that keeps a disk but loses both witness files now [copies the fences of its peers](unreadable-witness-file.md) before it grants a lease.
+
+**Open.** No rule for the lease excludes a node that is restored from an image, or starts with only disks that had failed before the fence. With storage nodes a, b and c, a tier loses contact with a and b, and then b returns in a new process:
+
+1. No recovery has run. Node a is dead, and b had a power loss. The tier must serve, because only a minority has failed.
+2. A recovery has fenced a and b, and b starts from an image of the moment at which the contact ended.
+
+The tier, b and c have the same disks and messages in both. So only `recover` could prevent the second, by fencing one node more. That is all 3 of 3, and it could then never replace a tier behind a partition
+that has a storage node, nor run while one is down. `TestKnownIssueRestoredFenceHolderRevivesAReplacedTier`.

@@ -22,3 +22,7 @@
 - **A read error on `cluster-key` dropped the sealed marks,** and an independent check made a rolled-back range serve that way. The load now reads the key again, and treats its read error
   as one of the witness file: `TestWitnessAbstainsWhileTheKeyOfItsMarksIsUnreadable`. A key that is missing or damaged still loses those marks, like a damaged frame.
 - **Open: half of the disks fail while the node is down.** They could hold a later placement, so it abstains. `TestKnownIssueWitnessAbstainsAfterLosingHalfOfItsDisksWhileDown`.
+  The node that it must not be taken for has run on the other half alone, and its returned disks are identical.
+- **Giving the file up lost what no leader resends,** as a lead from reading suspected and a test showed: fences, and the marks of ranges that are down. The node now first copies both from half of the
+  storage nodes, which include another member of every majority. It does the same if a placement remains but no file has an intact frame. If most nodes lose their files, or the only one does,
+  they abstain until `witness*` is deleted on their disks. `TestWitnessWithoutItsFileAnswersOnlyWithTheMarksOfItsPeers`.

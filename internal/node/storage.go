@@ -71,7 +71,7 @@ func (n *Node) startStorage(options StorageOptions, gatewayOptions GatewayOption
 	n.startWorker(service.Run)
 	keeper := marks.New(marks.Options{Server: n.server, FS: options.FS, Disks: service, Logger: n.options.Logger,
 		GetKey: n.keyring.GetKey, ReloadKey: service.ReloadClusterKey, GetContacts: n.getLastContacts,
-		GetClusterVersion: n.member.GetClusterVersion})
+		GetClusterVersion: n.member.GetClusterVersion, FetchMarks: marks.NewMarkFetcher(n.client)})
 	n.keeper.Store(keeper)
 	n.startWorker(keeper.Run)
 	n.startWorker(n.member.Run)

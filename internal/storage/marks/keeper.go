@@ -10,7 +10,7 @@
 //     of the storage nodes is synced before it is acknowledged.
 //  4. From cluster version 3, no file has an object key in plain text.
 //  5. A witness whose current files may all be unreadable neither answers nor writes, until it has read one, or has been
-//     part of a serving cluster for abstentionTimeout.
+//     part of a serving cluster for abstentionTimeout and has copied the marks and fences of its peers. So does one whose files are lost.
 package marks
 
 import (
@@ -65,7 +65,9 @@ type Options struct {
 	GetClusterVersion func() clusterversion.Version
 	// GetContacts, if set, returns the last contacts, which outlast a restart, or nil.
 	GetContacts func() *pb.Contacts
-	Logger      *slog.Logger
+	// FetchMarks returns the marks and fences of another storage node; see NewMarkFetcher. GetContacts requires it.
+	FetchMarks func(ctx context.Context, address string) ([]*pb.Mark, error)
+	Logger     *slog.Logger
 }
 
 // Keeper serves the methods of package witness.

@@ -32,6 +32,7 @@ type readOutcome struct {
 	directory string
 	// err is that of the witness file.
 	err       error
+	hasFrames bool
 	placement *pb.WitnessPlacement
 }
 
@@ -55,12 +56,13 @@ func (k *Keeper) loadMarks(ctx context.Context) bool {
 	load := &fileLoad{running: map[string]bool{}, outcomes: map[string]readOutcome{}, finished: make(chan readOutcome, len(k.options.Disks.ListDisks()))}
 	k.readFiles(ctx, load, loadTimeout)
 	if !k.isLoadComplete(load) && ctx.Err() == nil {
-		k.options.Logger.Error("the witness file is unreadable or on a failed disk; the node abstains as a witness")
+		k.options.Logger.Error("the witness file is unreadable or on a failed disk; the node abstains as a witness",
+			"remedy", "start half of the storage nodes with their witness files, or else delete the files witness* and restart this node")
 		close(k.loadFailed)
 	}
 	for joinedDuration := time.Duration(0); !k.isLoadComplete(load) && ctx.Err() == nil; k.readFiles(ctx, load, loadRetryInterval) {
-		if joinedDuration >= abstentionTimeout {
-			k.options.Logger.Warn("replacing the witness file, which is still unreadable, because the cluster serves")
+		if joinedDuration >= abstentionTimeout && k.copyPeerMarks(ctx) {
+			k.options.Logger.Warn("replacing the witness file, which is still unreadable, by the marks of the other storage nodes")
 			break
 		}
 		select {
@@ -113,13 +115,14 @@ func (k *Keeper) hasReadAllDisks(load *fileLoad) bool {
 // one of those would have a later one. A read error is ignored only with a placement, since earlier releases kept one copy.
 func (k *Keeper) isLoadComplete(load *fileLoad) bool {
 	latest := load.getLatestPlacement()
-	var hasFile, hasReadFailure bool
+	var hasFile, hasFrames, hasReadFailure bool
 	var unreadCount, latestCount int
 	for _, disk := range k.options.Disks.ListDisks() {
 		outcome, isRead := load.outcomes[disk.Path]
 		if hasReadFailure = hasReadFailure || isReadFailure(outcome.err); !isRead || isReadFailure(outcome.err) {
 			unreadCount++
 		}
+		hasFrames = hasFrames || outcome.hasFrames
 		isLatest := latest != nil && outcome.placement.GetGeneration() == latest.Generation
 		if isLatest {
 			latestCount++
@@ -127,7 +130,11 @@ func (k *Keeper) isLoadComplete(load *fileLoad) bool {
 		hasFile = hasFile || isRead && outcome.err == nil && (latest == nil || isLatest && outcome.placement.HasCopy)
 	}
 	switch {
-	case unreadCount == 0 || k.options.Disks.GetClusterID() == 0:
+	case k.options.Disks.GetClusterID() == 0:
+		return true
+	case latest != nil && !hasFrames && k.options.GetContacts != nil:
+		return false // A placement follows a file, so the files are lost, and only peers have their marks.
+	case unreadCount == 0:
 		return true
 	case !hasFile || latest == nil && hasReadFailure:
 		return false
@@ -141,7 +148,10 @@ func (k *Keeper) readFiles(ctx context.Context, load *fileLoad, timeout time.Dur
 	for _, disk := range k.listWorkingDisks() {
 		if outcome, isRead := load.outcomes[disk.Path]; !load.running[disk.Path] && (!isRead || isReadFailure(outcome.err)) {
 			load.running[disk.Path] = true
-			go func() { load.finished <- readOutcome{disk.Path, k.mergeFile(disk.Path), k.readPlacement(disk.Path)} }()
+			go func() {
+				hasFrames, err := k.mergeFile(disk.Path)
+				load.finished <- readOutcome{disk.Path, err, hasFrames, k.readPlacement(disk.Path)}
+			}()
 		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
@@ -158,7 +168,7 @@ func (k *Keeper) readFiles(ctx context.Context, load *fileLoad, timeout time.Dur
 }
 
 // mergeFile adds the readable frames of the file in directory to the table.
-func (k *Keeper) mergeFile(directory string) error {
+func (k *Keeper) mergeFile(directory string) (hasFrames bool, _ error) {
 	frames, err := readFrames(k.options.FS, filepath.Join(directory, fileName))
 	clusterID := k.options.Disks.GetClusterID()
 	hasSealedMarks := slices.ContainsFunc(frames, func(frame *pb.WitnessFrame) bool { return len(frame.SealedMarks) > 0 })
@@ -177,5 +187,5 @@ func (k *Keeper) mergeFile(directory string) error {
 		k.mergeStorageSets(frame.StorageSets)
 	}
 	k.fences.Store(k.table.GetFenceSet())
-	return err
+	return len(frames) > 0, err
 }
