@@ -108,7 +108,9 @@ func (c *GrantCombiner) AddFences(fences []*pb.Mark) {
 func (c *GrantCombiner) CombineGrants(request *pb.TierLeaseRequest, grants map[string]*pb.TierLease, destroyedAddresses []string,
 	systemGeneration uint64,
 ) *pb.TierLease {
-	isMember := func(address string) bool { return grants[address] != nil && !slices.Contains(destroyedAddresses, address) }
+	isMember := func(address string) bool {
+		return grants[address] != nil && !slices.Contains(destroyedAddresses, address)
+	}
 	isSilent := func(node *pb.NamedAddress) bool {
 		return grants[node.Address] == nil && !slices.Contains(destroyedAddresses, node.Address)
 	}
