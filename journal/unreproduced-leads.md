@@ -1,8 +1,6 @@
 # Leads that are not reproduced yet
 
 
-- Witnesses that were partitioned from a node's later boot on another host, and then decommissioned, may still prove its old image.
-- A witness replaces a file that is unreadable for 30 s, although ranges that are down resend no marks.
 - `recover` just after `upgrade finalize` can return the cluster to version 3. Surviving ranges keep tokens of version 4.
 - A clock error that slewing has reduced before `clock confirm` is understated in a rollback.
 - A gateway that reaches both a replaced and the current metadata tier may stay with the former.
