@@ -55,3 +55,15 @@ func TestReleasedBodyIsNotStoredForARecreatedBucket(t *testing.T) {
 		require.Zero(t, countVersions(t, g))
 	})
 }
+
+func TestSlowPutIsDatedAtItsStart(t *testing.T) {
+	for _, size := range []int{1000, 2 * maxGroupedChunkSize} {
+		synctest.Test(t, func(t *testing.T) {
+			cluster, g := newFakeCluster(t)
+			body := Body{Reader: &slowReader{generateBytes(size), 0, size / 8}, Size: int64(size)}
+			result, err := g.PutObject(t.Context(), &PutObjectRequest{ObjectName: testName, Body: body})
+			require.NoError(t, err)
+			require.InDelta(t, cluster.GetTime().WallUs-(8*time.Second).Microseconds(), result.Version.LastModifiedUs, float64(time.Second.Microseconds()))
+		})
+	}
+}

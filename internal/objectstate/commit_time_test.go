@@ -8,6 +8,7 @@ import (
 	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/knownissue"
 	"github.com/rangestore/rangestore/internal/objectstate"
 	"github.com/rangestore/rangestore/internal/objectstate/objectstatetest"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -42,6 +43,12 @@ func (k *stampedKey) applyAt(offset int64, command *pb.Command) *pb.Outcome {
 
 func (k *stampedKey) putAt(offset int64) *pb.Version {
 	return k.applyAt(offset, objectstatetest.NewPut(nil, objectstatetest.NewPart(1, 1, startUptime, testVolumeID), nil)).Version
+}
+
+func (k *stampedKey) putBetween(startOffset, endOffset int64) {
+	put := objectstatetest.NewPut(nil, objectstatetest.NewPart(1, 1, startUptime, testVolumeID), nil)
+	put.GetPutObject().TransferDurationUs = endOffset - startOffset
+	k.applyAt(endOffset, put)
 }
 
 func (k *stampedKey) putOfVersion3At(offset int64) *pb.Version {
@@ -197,6 +204,10 @@ func TestDateNamesOneContentOrIsMarkedShared(t *testing.T) {
 		k.deleteAt(minute+millisecond, k.putAt(minute).Id)
 		k.putAt(minute + 2*millisecond)
 	}
+	outlastKey := func(k *stampedKey) {
+		k.deleteAt(2*minute, k.putAt(minute).Id)
+		k.putBetween(minute, hour)
+	}
 	for name, test := range map[string]struct {
 		versioning              pb.Versioning
 		changeKey               func(*stampedKey)
@@ -218,6 +229,13 @@ func TestDateNamesOneContentOrIsMarkedShared(t *testing.T) {
 			k.putAt(2 * minute)
 			completeAt(hour)
 		}, 2*minute + second, hour, unique},
+		"slow put": {unversioned, func(k *stampedKey) { k.putBetween(minute, hour) }, minute, hour, unique},
+		"slow put that a write overtakes": {enabled, func(k *stampedKey) {
+			k.putAt(2 * minute)
+			k.putBetween(minute, hour)
+		}, 2*minute + second, hour, unique},
+		"slow put that outlasts its key":                    {enabled, outlastKey, minute + second, hour, unique},
+		"slow put that outlasts its key without versioning": {unversioned, outlastKey, minute + second, hour, unique},
 		"upload that outlasts its key": {unversioned, func(k *stampedKey) {
 			k.putAt(minute)
 			completeAt := k.createUploadAt(minute)
@@ -251,4 +269,12 @@ func TestDateNamesOneContentOrIsMarkedShared(t *testing.T) {
 				[]any{result.Version.LastModifiedUs - startWall, result.ChangedAtUs - startWall, result.DateUniqueness})
 		})
 	}
+}
+
+func TestKnownIssueOvertakenUploadIsDatedAfterItsFileChanged(t *testing.T) {
+	const fileChangedAt = startWall + 2*minute
+	k := newStampedKey(t, pb.Versioning_VERSIONING_ENABLED)
+	completeAt := k.createUploadAt(second)
+	k.putAt(3 * minute)
+	knownissue.RequireSymptom(t, completeAt(hour).LastModifiedUs > fileChangedAt, "the current version has older content than the file, and a later date")
 }

@@ -50,6 +50,16 @@ func (t *transaction) dateVersion(h *head, v *version) {
 	}
 }
 
+// choosePutStart returns the wall time at which a body began that took transferDuration.
+func (t *transaction) choosePutStart(h *head, transferDuration int64) int64 {
+	start := t.now.commit.latest - transferDuration
+	if h.current.sequence == 0 && h.removedDate == 0 && t.getBucket().GetVersioning() == pb.Versioning_VERSIONING_NEVER_ENABLED {
+		// A version that was deleted meanwhile has left no trace of its date.
+		return max(start, roundDownToSecond(t.state.ForgottenDateUs)+microsecondsPerSecond)
+	}
+	return start
+}
+
 func (t *transaction) isInFuture(date int64) bool {
 	return date-t.now.commit.latest > microsecondsPerSecond
 }

@@ -85,6 +85,9 @@ func (t *transaction) addPutVersion(bucket *pb.BucketConfig, request *pb.PutObje
 		contentID: identifier(part.WriteId),
 		details:   details,
 	}
+	if request.TransferDurationUs > 0 {
+		v.initiatedAt = t.choosePutStart(&h, request.TransferDurationUs)
+	}
 	if err := t.addVersion(bucket, &h, v, consumesETag); err != nil {
 		return nil, err
 	}

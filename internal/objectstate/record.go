@@ -79,7 +79,7 @@ type version struct {
 	details   *pb.VersionDetails
 	// replacesObject is not stored; see pb.Version.
 	replacesObject bool
-	// initiatedAt, for a new version, is the wall time at which its upload was created. promotedAt, for a read of the current
+	// initiatedAt, for a new version, is the wall time at which its upload began. promotedAt, for a read of the current
 	// version, is the removedDate of its head. Neither is stored, and either may be 0.
 	initiatedAt, promotedAt int64
 }

@@ -591,6 +591,7 @@ func (m *PutObject) CloneVT() *PutObject {
 	r.Attributes = m.Attributes.CloneVT()
 	r.Part = m.Part.CloneVT()
 	r.ExpectedSource = m.ExpectedSource.CloneVT()
+	r.TransferDurationUs = m.TransferDurationUs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2768,6 +2769,9 @@ func (this *PutObject) EqualVT(that *PutObject) bool {
 		return false
 	}
 	if !this.ExpectedSource.EqualVT(that.ExpectedSource) {
+		return false
+	}
+	if this.TransferDurationUs != that.TransferDurationUs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5674,6 +5678,11 @@ func (m *PutObject) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TransferDurationUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TransferDurationUs))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.ExpectedSource != nil {
 		size, err := m.ExpectedSource.MarshalToSizedBufferVT(dAtA[:i])
@@ -9035,6 +9044,9 @@ func (m *PutObject) SizeVT() (n int) {
 	if m.ExpectedSource != nil {
 		l = m.ExpectedSource.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.TransferDurationUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TransferDurationUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13518,6 +13530,25 @@ func (m *PutObject) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TransferDurationUs", wireType)
+			}
+			m.TransferDurationUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TransferDurationUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
