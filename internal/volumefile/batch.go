@@ -126,7 +126,7 @@ func (b *batch) encodeSegments(seed checksumSeed, start int64, last *trailer) (s
 	b.reserveCapacity(0)
 	for _, record := range b.records {
 		header := b.staging[record.position:][:record.headerSize]
-		header[7] = record.flags
+		header[7] = record.flags & flagBatchEnd
 		seed.finishHeader(header, start+record.offset)
 	}
 	var encoded []byte

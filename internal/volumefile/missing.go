@@ -32,13 +32,11 @@ func (m *Member) AddMissingShard(header *pb.ShardHeader) error {
 		}
 		var shard commitGroup
 		shard.shards.addRecord(kindShard, id, descriptor, appendChecksums(nil, []byte{0}), buffer.Slice{Bytes: []byte{1}})
+		shard.shards.records[0].flags = flagDamaged // Listings do not wait for the second commit.
 		if err := m.commitGroup(&shard); err != nil {
 			return err
 		}
-		added, _, err := f.findEntry(id)
-		if err != nil {
-			return err
-		}
-		return m.commitGroup(&commitGroup{damagedEntries: []entry{added}})
+		f.unsavedMarks = map[recordKind][]ChunkID{kindDamage: {id}} // The first commit has saved all others.
+		return m.commitGroup(&commitGroup{})
 	})
 }
