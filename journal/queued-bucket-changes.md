@@ -13,3 +13,5 @@
 Enabling object lock is not stored if it fails its own wait for the archive: a stalled archive would then block every change of the bucket. Its client has to retry the 503; see `TestKnownIssueObjectLockIsNotEnabledAfterA503`.
 
 Storing it after that failure was tried. It then survives a stall of 12 s, blocks the bucket's other changes for that long, and is dropped at the 60th attempt as before. Without that limit, a stalled archive would keep a lifecycle rule from being deleted. Letting other changes pass would enable the lock, which cannot be undone, after later acknowledged changes.
+
+Retrying it until another change of the bucket arrives was considered, and not built. It would still be dropped then, and could otherwise enable the lock days after its 503.

@@ -84,11 +84,11 @@ func (t *term) requireTierLease(ctx context.Context) error {
 	return nil
 }
 
-// needsTierLease reports whether request changes what a client is promised, so that a replaced tier must not acknowledge it.
+// needsTierLease reports whether request changes what a client or an operator is promised, so that a replaced tier must not acknowledge it.
 func needsTierLease(request *pb.ControlRequest) bool {
 	switch request.Operation.(type) {
 	case *pb.ControlRequest_ChangeAccessKey, *pb.ControlRequest_ChangeBucket, *pb.ControlRequest_UpdateSettings, *pb.ControlRequest_RollBackKeys,
-		*pb.ControlRequest_RotateSecret:
+		*pb.ControlRequest_RotateSecret, *pb.ControlRequest_SetNodeState, *pb.ControlRequest_ConfirmClock, *pb.ControlRequest_ResumeDeletions:
 		return true
 	default:
 		return false

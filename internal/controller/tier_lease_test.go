@@ -158,3 +158,20 @@ func TestEmptyHostsReviveNoReplacedTier(t *testing.T) {
 		require.NoError(t, checkAnswer())
 	})
 }
+
+func TestControllerWithoutALeaseAcknowledgesNoMaintenanceCommand(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t)
+		c.startStorageNode()
+		c.silentGrantors.Store("storage:1", true)
+		time.Sleep(time.Minute)
+		for _, request := range []*pb.ControlRequest{
+			{Operation: &pb.ControlRequest_SetNodeState{SetNodeState: &pb.SetNodeState{Name: "storage", State: pb.NodeState_NODE_STATE_DRAINING}}},
+			{Operation: &pb.ControlRequest_ConfirmClock{ConfirmClock: &pb.ConfirmClock{WallUs: time.Now().UnixMicro()}}},
+			{Operation: &pb.ControlRequest_ResumeDeletions{ResumeDeletions: &pb.Empty{}}},
+		} {
+			_, err := c.nodes[0].controller.HandleRequest(c.ctx, request)
+			require.ErrorContains(t, err, "too few storage nodes have confirmed", "%T", request.Operation)
+		}
+	})
+}
