@@ -37,7 +37,7 @@
 //
 // In step 3, the new member does not need a chunk that is:
 //   - reclaimable, or quarantined and without a shard on that member that may be intact;
-//   - undecided, if a complete member lacks it, or it would have too few shards even if every member returned;
+//   - undecided, if a complete member lacks it, or if any member does and only failed disks could give it enough shards;
 //   - without a readable header on any member, if a complete member or a majority lacks it. Its index entry is deleted.
 //
 // Any other such chunk is skipped. Skipped chunks do not stop the swap. They keep the volume degraded, and one member tries

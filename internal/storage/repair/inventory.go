@@ -31,7 +31,7 @@ type memberStatusSet struct {
 	// infos has an entry for each slot in present.
 	infos   []*pb.MemberInfo
 	present slotset.Set
-	// lost members certainly have no shards of their slot: their node answered that it lacks them.
+	// lost members supply no shards of their slot: their node answered that it lacks them.
 	lost slotset.Set
 	// failed members are the lost ones whose disk has failed or is missing. It may return.
 	failed slotset.Set

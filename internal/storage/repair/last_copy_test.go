@@ -244,3 +244,35 @@ func TestUncheckedMemberWithAReadErrorInAHeaderIsKept(t *testing.T) {
 	view.waitUntilHealthy(planner)
 	view.requireComplete(chunks...)
 }
+
+// Two disks of a 2+1 volume fail between the write of a chunk and its commit.
+func TestFailedDisksMayHoldAChunkThatIsNotCommittedYet(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	c.openVolume(2, 1)
+	chunk := c.storePartialChunk(codedSize, 0, 1, 2)
+	c.restartNode(1, "")
+	c.restartNode(2, "")
+	_, err := c.repairSlot(1, 3)
+	require.ErrorContains(t, err, "may still be committed")
+
+	c.releaseChunk(chunk)
+	require.Empty(t, c.requireRepair(1, 3).SkippedCause)
+}
+
+// An old image makes the write look interrupted, so the failed disk is replaced without the chunk.
+func TestReplacedDiskRestoresAChunkThatIsNotCommittedYet(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	c.openVolume(2, 1)
+	oldImage := c.saveImage(1)
+	chunk := c.storePartialChunk(codedSize, 0, 1, 2)
+	currentImage := c.saveImage(2)
+	c.restartNode(1, oldImage)
+	c.restartNode(2, "")
+	c.requireRepair(2, 3)
+	c.restartNode(2, currentImage)
+	require.NoError(t, c.dropStaleMember(2))
+	c.commitChunk(chunk)
+	c.requireComplete(chunk)
+}

@@ -96,9 +96,10 @@ func (p *restorePass) restoreBatch(ctx context.Context, chunks []*listedChunk) e
 	}
 	for index, chunk := range chunks {
 		isReferenced := states[index] == pb.ChunkState_CHUNK_STATE_REFERENCED
-		// The members were completed with every chunk that may still be committed, unless this one is unchecked.
+		// A chunk that no recorded member has was deleted or never acknowledged, unless the comparisons omitted the stale member.
+		mayBeStored := chunk.present&p.members.present != 0 || mayHoldUnknownChunks(p.members.record, p.stale.DiskId)
 		mayBeCommitted := states[index] == pb.ChunkState_CHUNK_STATE_UNDECIDED && !chunk.isUnacknowledged &&
-			(isUnchecked(p.members.record, p.stale.DiskId) || object.IsArchiveVolume(p.stale.VolumeId)) // An undecided blob may be needed already.
+			(mayBeStored || object.IsArchiveVolume(p.stale.VolumeId)) // An undecided blob may be needed already.
 		isQuarantined := states[index] == pb.ChunkState_CHUNK_STATE_QUARANTINED
 		if !isReferenced && !mayBeCommitted && !isQuarantined {
 			continue

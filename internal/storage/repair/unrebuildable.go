@@ -97,12 +97,18 @@ func (p *rebuildPass) explainNeed(chunk *listedChunk, state pb.ChunkState, check
 		return ""
 	case checkErr != nil:
 		return "its owner range does not answer: " + checkErr.Error()
-	case possibleCount < int(p.record.Code.GetDataCount()):
-		// It is unreadable even if every member returns, so no member that is replaced can matter to it.
+	case possibleCount < int(p.record.Code.GetDataCount()) && !p.mayAllMembersHaveStored(chunk):
+		// It is unreadable unless a failed disk returns, whose member then restores it before its drop.
 		return ""
 	default:
 		return "may still be committed"
 	}
+}
+
+// mayAllMembersHaveStored reports whether each member of an object volume that lacks chunk is on a failed disk or in an unknown state.
+func (p *rebuildPass) mayAllMembersHaveStored(chunk *listedChunk) bool {
+	lacking := (p.members.present | p.members.lost) &^ (chunk.present | p.members.unread | p.members.failed)
+	return lacking == 0 && !object.IsArchiveVolume(p.record.Id)
 }
 
 func (p *rebuildPass) skipChunk(chunk *listedChunk, reason string, mayBeReferenced bool) {
