@@ -17,9 +17,9 @@ From cluster version 4, `uncompared_disk_ids` in the volume record lists the dis
 |---|---|
 | Count no member that lacks a referenced chunk | It misses a chunk that is the only difference |
 | Trust a majority after the errors have lasted for hours | A cable or an enclosure can be repaired later than that |
-| Compare with the digest in the file's last trailer | That can be unreadable too, and later batches have the digest of the reduced index |
 
-**Cost.** If read errors hide records permanently, and all members of the volume have restarted since its last comparison, the volume is degraded until that disk is replaced. It serves, and has all its readable chunks on every member.
+**Cost.** If read errors hide records permanently, and all members of the volume have restarted since its last comparison, the volume is degraded until that disk is replaced,
+unless [the file's trailer](bad-sector-after-a-crash-of-all-nodes.md) proves them redundant. It serves, and has all its readable chunks on every member.
 A disk that fails across such a restart costs one more write of each of its volume records, and 8 bytes in each.
 
 **Tests.** `TestOldMajorityDoesNotOutvoteAnUnreadRecord`, `TestMissingDiskThatReturnsKeepsItsUnreadRecord`, `TestReplacedDiskThatReturnsKeepsItsUnreadRecord`.

@@ -149,7 +149,7 @@ func (b *batch) encodeSegments(seed checksumSeed, start int64, last *trailer) (s
 // trailer fills the last bytes of a batch's last block.
 type trailer struct {
 	batchStart int64
-	// footerOffset locates the latest footer record; 0 if there is none.
+	// footerOffset locates the latest footer record; 0 if there is none. See also encodeFooterOffset.
 	footerOffset int64
 	// These are totals.PresentDigest before and after the batch.
 	digestBefore, digestAfter uint64

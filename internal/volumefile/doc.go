@@ -71,7 +71,7 @@
 //   - 4 footer. Descriptor: 8 bytes each: shard count, damaged count, stored bytes, digest of all shards, digest of intact
 //     shards; then, if there is a header table, its size (4). Payload: The first chunk ID of each index page.
 //   - 5 trailer. Descriptor: 8 bytes each: start of the batch, offset of the latest footer record, digest of all shards before
-//     and after the batch.
+//     and after the batch. The offset is complemented if the digests may omit records in unreadable blocks.
 //   - 6 header table. Descriptor: Its version, 1 (1 byte). Payload: For shards from 64 KiB: record offset (8), descriptor size
 //     (2), descriptor.
 //

@@ -54,6 +54,8 @@ type memberFile struct {
 	isTailTorn bool
 	// hasUnreadBlocks means that recovery skipped unreadable blocks of the log.
 	hasUnreadBlocks bool
+	// fullDigest is the PresentDigest that the file had with the records in those blocks, or nil if no trailer proves it.
+	fullDigest *uint64
 	// [unreadableStart, unreadableEnd) contains those blocks.
 	unreadableStart, unreadableEnd int64
 	// isSettled means that no further shards are expected, so a footer is due after a shorter log.

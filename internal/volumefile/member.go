@@ -153,6 +153,7 @@ func (m *Member) ConfirmRepair(lossCount uint64) error {
 	}
 	if m.file != nil { // Every later load would replay the rebuilt shards.
 		m.file.isSettled = true
+		m.file.hasUnreadBlocks = m.file.hasUnreadBlocks && !isCurrent
 		m.writeFooterIfDue()
 	}
 	return nil

@@ -187,8 +187,8 @@ func recoverFile(file File, seed checksumSeed, useFooter bool) (f *memberFile, l
 	if lastEnd == BlockSize && reader.unreadableCount > 0 {
 		reader.reportUnreadable() // An empty index would hide every shard permanently.
 	}
-	if useFooter && last.footerOffset > 0 {
-		err = f.loadFooter(reader, last.footerOffset)
+	if footerOffset := max(last.footerOffset, ^last.footerOffset); useFooter && footerOffset > 0 {
+		err = f.loadFooter(reader, footerOffset)
 	}
 	f.end = max(BlockSize, alignUp(size))
 	f.isSettled = true
@@ -208,6 +208,9 @@ func recoverFile(file File, seed checksumSeed, useFooter bool) (f *memberFile, l
 	f.hasUnreadBlocks = reader.unreadableEnd > max(f.footer.end, BlockSize)
 	f.unreadableStart, f.unreadableEnd = reader.unreadableStart, reader.unreadableEnd
 	f.isTailTorn = f.isTailTorn || f.hasUnreadBlocks
+	if f.hasUnreadBlocks && reader.unreadableEnd <= lastEnd && last.footerOffset >= 0 {
+		f.fullDigest = &last.digestAfter
+	}
 	if err == nil && !isComplete && f.footer.offset > 0 {
 		// A deletion record may be lost. The footer then lists deallocated shards, which a scan does not find.
 		if scanned, scannedDigest, err := recoverFile(file, seed, false); err == nil {

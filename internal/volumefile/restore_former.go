@@ -55,13 +55,5 @@ func (m *Member) isCoveredByFormerFile(ctx context.Context, throttle Throttle) b
 	if info, err := former.GetInfo(); err != nil || info.HasUnreadRecords || former.LoadIndex() != nil {
 		return false
 	}
-	isCovered, err := m.matchEveryShard(func(id ChunkID) bool {
-		payload, err := former.ReadShard(id, 0, 0)
-		if err != nil {
-			return false
-		}
-		defer payload.Release()
-		return throttle(ctx, int64(len(payload.Bytes))) == nil
-	})
-	return isCovered && err == nil
+	return m.areShardsReadableFrom(ctx, former, throttle)
 }

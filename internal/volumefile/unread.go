@@ -84,11 +84,12 @@ func (m *Member) RereadRecords(ctx context.Context, throttle Throttle) error {
 	hasUnreadBlocks, hasFormerFile := m.hasLostRecords && m.hasUnreadBlocks, m.hasFormerFile
 	m.mutex.Unlock()
 	if hasUnreadBlocks {
-		m.commitMutex.Lock()
-		err := m.reloadFile(true)
-		m.commitMutex.Unlock()
+		err := m.reloadUnreadBlocks()
 		if err == nil { // A load reads no index page, and the loss returns with the first that is still unreadable.
 			_, err = m.matchEveryShard(func(ChunkID) bool { return true })
+		}
+		if err == nil && !hasFormerFile {
+			m.releaseRedundantBlocks(ctx, throttle)
 		}
 		if err != nil {
 			return err
@@ -104,6 +105,58 @@ func (m *Member) RereadRecords(ctx context.Context, throttle Throttle) error {
 	}
 	m.store.options.Logger.Warn("merged a member file that has become readable again", "path", m.path+unreadableSuffix)
 	return m.removeFormerFile()
+}
+
+// encodeFooterOffset returns trailer.footerOffset for a new batch. It is the complement if the digests omit unread records.
+func (f *memberFile) encodeFooterOffset() int64 {
+	if f.hasUnreadBlocks {
+		return ^f.footer.offset
+	}
+	return f.footer.offset
+}
+
+// reloadUnreadBlocks keeps fullDigest if the same records stay unread.
+func (m *Member) reloadUnreadBlocks() error {
+	m.commitMutex.Lock()
+	defer m.commitMutex.Unlock()
+	previous := m.file
+	err := m.reloadFile(true)
+	if err == nil && previous != nil && previous.totals.PresentDigest == m.file.totals.PresentDigest {
+		m.file.fullDigest = cmp.Or(m.file.fullDigest, previous.fullDigest)
+	}
+	return err
+}
+
+// releaseRedundantBlocks stops reporting the unread blocks if the member has an intact shard of every chunk in fullDigest.
+func (m *Member) releaseRedundantBlocks(ctx context.Context, throttle Throttle) {
+	m.commitMutex.Lock()
+	verified := m.file
+	hasFullDigest := verified != nil && verified.hasUnreadBlocks && verified.fullDigest != nil && *verified.fullDigest == verified.totals.PresentDigest
+	m.commitMutex.Unlock()
+	// An unread record may have replaced a damaged one, which leaves the digest unchanged.
+	if !hasFullDigest || !m.areShardsReadableFrom(ctx, m, throttle) {
+		return
+	}
+	m.commitMutex.Lock()
+	defer m.commitMutex.Unlock()
+	if m.file == verified {
+		m.mutex.Lock()
+		m.hasUnreadBlocks, verified.hasUnreadBlocks = false, false
+		m.mutex.Unlock()
+	}
+}
+
+// areShardsReadableFrom reports whether source returns each shard in the index of m.
+func (m *Member) areShardsReadableFrom(ctx context.Context, source *Member, throttle Throttle) bool {
+	isCovered, err := m.matchEveryShard(func(id ChunkID) bool {
+		payload, err := source.ReadShard(id, 0, 0)
+		if err != nil {
+			return false
+		}
+		defer payload.Release()
+		return throttle(ctx, int64(len(payload.Bytes))) == nil
+	})
+	return isCovered && err == nil
 }
 
 func (m *Member) newFormerMember() *Member {

@@ -219,3 +219,42 @@ func TestRewriteKeepsARecordThatItsOwnScanHasLost(t *testing.T) {
 		require.Error(t, err)
 	})
 }
+
+func TestTrailerProvesThatRestoredRecordsWereAllThatWasUnread(t *testing.T) {
+	for name, test := range map[string]struct {
+		hidden, restored      []int
+		isRestarted, isProven bool
+	}{
+		"all restored":              {hidden: []int{3, 4}, restored: []int{3, 4}, isProven: true},
+		"one restored":              {hidden: []int{3, 4}, restored: []int{3}},
+		"one restored, and restart": {hidden: []int{3, 4}, restored: []int{3}, isRestarted: true},
+		"unreadable last trailer":   {hidden: []int{9}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithEachReadError(t, func(t *testing.T, fileSystem *faultyFS, setBadRange func(start, end int64)) {
+				memory, shards := fileSystem.FS.(*MemoryFS), makeShards(0, 10, 1000)
+				member := createMember(t, newTestOptions(memory))
+				writeOneByOne(t, member, shards)
+				first, last := findEntry(t, member, shards[test.hidden[0]]), findEntry(t, member, shards[test.hidden[len(test.hidden)-1]])
+				fileSystem.FS = memory.CloneAfterCrash(nil)
+				setBadRange(first.offset, last.offset+1)
+				member.store.Close()
+				member = reopenMember(t, newTestOptions(fileSystem))
+				require.True(t, getInfo(t, member).HasUnreadRecords)
+				for _, index := range test.restored {
+					require.NoError(t, member.RereadRecords(t.Context(), skipThrottle))
+					require.NoError(t, writeShards(member, true, shards[index]))
+				}
+				if test.isRestarted {
+					member.store.Close()
+					member = reopenMember(t, newTestOptions(fileSystem))
+					require.True(t, getInfo(t, member).HasUnreadRecords)
+				}
+				for range 2 {
+					require.NoError(t, member.RereadRecords(t.Context(), skipThrottle))
+					require.Equal(t, !test.isProven, getInfo(t, member).HasUnreadRecords)
+				}
+			})
+		})
+	}
+}

@@ -21,6 +21,7 @@
 //  8. Records that read errors hide may be any chunk. They are read again before each repair or drop of their member, and are
 //     discarded only if another member is known to be complete, and the record lists their disk as neither unchecked nor
 //     uncompared. A member that is rebuilt without such a source makes the members with unread records unchecked.
+//     A member itself stops reporting them once it has every chunk in the digest of its last trailer again.
 //
 // A task trusts its request only for what to try, and for facts about named boots, which stay true: a
 // stale or repeated request is harmless.

@@ -3,6 +3,7 @@ package repair_test
 import (
 	"bytes"
 	"errors"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -15,6 +16,7 @@ import (
 	"github.com/rangestore/rangestore/internal/rpc"
 	"github.com/rangestore/rangestore/internal/storage"
 	"github.com/rangestore/rangestore/internal/storage/repair"
+	"github.com/rangestore/rangestore/internal/volumefile"
 )
 
 // startWithFooterOnFirstNode returns chunks in ID order. The write ID of each is in its header and in the index page of the first
@@ -283,4 +285,26 @@ func TestLastShardOfAQuarantinedChunkSurvivesAReadError(t *testing.T) {
 	planner, _ := c.startPlanner(c)
 	c.waitUntilHealthy(planner)
 	c.requireComplete(unreadable)
+}
+
+func TestBadSectorIsRebuiltAfterACrashOfAllNodes(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	c.openVolume(2, 1)
+	chunks := append(c.storeChunks(1, codedSize), c.storeChunks(2, codedSize)...)
+	c.storePartialChunk(codedSize, 1)
+	crashImage := c.saveImage(0)
+	c.restartAllNodes()
+	// The rebuilt record has another header checksum, so it is readable.
+	content, err := os.ReadFile(c.getMemberPath(0))
+	require.NoError(t, err)
+	c.nodes[0].fileSystem.unreadableBytes.Store(new(content[volumefile.BlockSize:][:64]))
+	c.restartNode(0, crashImage)
+	info, err := c.getMemberInfo(0)
+	require.NoError(t, err)
+	require.True(t, info.HasUnreadRecords)
+	require.Empty(t, c.repairSlotUntilSuccess(0, 0).SkippedCause)
+	planner, _ := c.startPlanner(c)
+	c.waitUntilHealthy(planner)
+	c.requireComplete(chunks...)
 }

@@ -73,6 +73,8 @@ func (w *Worker) repairMember(ctx context.Context, request *pb.RepairMemberReque
 		result.CompleteSlots, r.unchecked = uint64(r.members.present), r.findUncheckedSlots(ctx)
 	} else if err := r.completeTarget(ctx); err != nil {
 		return nil, err
+	} else if err := r.recheckUnreadRecords(ctx, slotset.Set(request.OfflineSlots)); err != nil {
+		return nil, err
 	}
 	// Read errors can last. As a skip, the comparison is repeated after all other repairs, and the status names the disk.
 	for slot := range (r.unchecked & r.members.unread &^ (1 << r.slot)).ListSlots() {
@@ -206,6 +208,20 @@ func (r *memberRepair) completeTarget(ctx context.Context) error {
 		r.options.Logger.Info(message, "volume_id", r.record.Id, "slot", r.slot, "written_bytes", r.writtenBytes)
 	}
 	return nil
+}
+
+// recheckUnreadRecords completes the target again if the rebuilt shards have ended its unread records. A later repair may come
+// after a deletion, when the member can no longer prove that.
+func (r *memberRepair) recheckUnreadRecords(ctx context.Context, offline slotset.Set) error {
+	wasInPlace := r.members.record.Members[r.slot].DiskId == r.target.DiskId
+	if !wasInPlace || !(r.members.present & r.members.unread).HasSlot(r.slot) || r.skippedCause == "" || r.writtenBytes == 0 {
+		return nil
+	}
+	if info, err := r.rereadMember(ctx, r.target); err != nil || info.HasUnreadRecords {
+		return err
+	}
+	r.members = r.collectMemberStatuses(ctx, r.record, offline, rpc.SealMember)
+	return r.completeTarget(ctx)
 }
 
 func describeUnreadRecords(address string, member *pb.MemberID) string {
