@@ -29,6 +29,6 @@ rotate the WAL. Restarted on the full disk, it hung in `pebble.Open`, which retr
 ## Limits
 
 - A halted store cannot be closed; the process exits without that.
-- A full follower keeps applying the writes of a leader with space, so it can still reach `ENOSPC`. Replicas are balanced by count, not by free space.
+- A full follower keeps applying the writes of a leader with space, so it can still reach `ENOSPC`, [unless a quorum needs it](full-followers-ran-out-of-space.md). Replicas are balanced by count, not by free space.
 - A compaction whose output exceeds the free space stops the node again after each start, until the disk is enlarged.
 - An exceeded quota (`EDQUOT`) is not treated as a full disk.

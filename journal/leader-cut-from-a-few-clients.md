@@ -14,7 +14,7 @@
   answered for 2 s. After 3 s of such reports the controller names the link in `nodes_unreachable`. While that metadata node leads, the cluster is not healthy, and the client is not ready.
 - If every node of a role lacks some leader, they all stay ready. Otherwise a load balancer would turn a partial outage into a total one.
 
-**A regression.** An independent check showed that the first version gave every range to a full disk, if only that node had all clients, so that all writes failed. A full or draining store now
+**A regression.** An independent check showed that the first version gave every range to a full disk, if only that node had all clients, so that all writes failed. A full or decommissioning store now
 announces the same penalty as a partially isolated one, and the planner keeps only leader balancing away from the latter.
 `TestPartiallyIsolatedLeaderDoesNotYieldToAnEvacuatedStore` and `TestPartiallyIsolatedStoresRelieveFullOnes` cover both parts.
 

@@ -226,19 +226,22 @@ func (l *checkList) checkRanges(topology *rangeplanner.Topology, planner *rangep
 
 // checkLeaderSpace reports the object ranges whose leaders refuse new records.
 func (l *checkList) checkLeaderSpace(nodes []*pb.NodeStatus, ranges []*pb.RangeReport) {
-	isFull, fullCount := map[uint64]bool{}, 0
+	isFull, refusesNewData, fullCount := map[uint64]bool{}, map[uint64]bool{}, 0
 	for _, node := range nodes {
 		if node.IsLive && node.Report.Role == pb.NodeRole_NODE_ROLE_METADATA {
 			isFull[node.Report.StoreId] = slices.ContainsFunc(node.Report.Disks, object.IsMetadataDiskFull)
+			refusesNewData[node.Report.StoreId] = node.Report.RefusesNewData
 		}
 	}
 	for _, report := range ranges {
-		if isFull[report.Location.LeaderStoreId] && keys.RangeKey(report.Location.Range.StartKey).GetSpace() == keys.SpaceObject {
+		isRefusing := isFull[report.Location.LeaderStoreId] ||
+			slices.ContainsFunc(report.Location.Range.Replicas, func(replica *pb.ReplicaDescriptor) bool { return refusesNewData[replica.StoreId] })
+		if isRefusing && keys.RangeKey(report.Location.Range.StartKey).GetSpace() == keys.SpaceObject {
 			fullCount++
 		}
 	}
 	if fullCount > 0 {
-		l.addFinding(checkWritesFailing, 1, "metadata disks are full (on the leaders of %d of %d ranges)", fullCount, len(ranges))
+		l.addFinding(checkWritesFailing, 1, "metadata disks are full (for %d of %d ranges)", fullCount, len(ranges))
 	}
 }
 

@@ -7,23 +7,19 @@ import (
 )
 
 // checkSpace returns object.StorageFull for a command that adds an object, an upload or a part to a range
-// that this node leads on a full disk. The remaining space is for deletions, completions and locks.
+// for which FindFullStore names a store. The remaining space is for deletions, completions and locks.
 func (s *service) checkSpace(key keys.RangeKey, body []byte) error {
-	if s.GetDisk == nil {
+	if s.FindFullStore == nil || key.GetSpace() != keys.SpaceObject {
 		return nil
 	}
-	disk := s.GetDisk()
-	if !object.IsMetadataDiskFull(disk) || key.GetSpace() != keys.SpaceObject {
-		return nil
-	}
-	if _, isLeader := s.Store.LocateRange(key); !isLeader {
+	address := s.FindFullStore(key)
+	if address == "" {
 		return nil
 	}
 	// Apply rejects a command that cannot be decoded.
 	if command := new(pb.Command); command.UnmarshalVT(body) == nil &&
 		(command.GetPutObject() != nil || command.GetCreateUpload() != nil || command.GetCommitPart() != nil) {
-		return object.NewError(object.StorageFull, "the metadata disk of %s has %d of %d bytes available",
-			s.Server.GetAddress(), disk.AvailableBytes, disk.CapacityBytes)
+		return object.NewError(object.StorageFull, "the metadata disk of %s is full", address)
 	}
 	return nil
 }

@@ -65,8 +65,6 @@ type metadataComponents struct {
 	archiveRequests chan struct{}
 	// control is nil at first, because the store reports leadership changes from the moment that it opens.
 	control atomic.Pointer[controller.Controller]
-	// disk is the report of the last heartbeat.
-	disk atomic.Pointer[pb.DiskReport]
 }
 
 func (o MetadataOptions) getFile(name string) metadataFile {
@@ -188,10 +186,8 @@ func (n *Node) joinAsMetadataNode(m *metadataComponents) {
 		report.RecoveredRanges = m.maintainer.GetRecoveredRanges()
 		report.Secret.HasSupersededKey = !m.keyCopy.isPurged(n.config.Load())
 		report.Archive = m.archiver.GetStatus()
-		m.disk.Store(report.Disks[0])
-		state := n.member.GetState()
-		store.SetEvacuated(object.IsMetadataDiskFull(report.Disks[0]) ||
-			state == pb.NodeState_NODE_STATE_DRAINING || state == pb.NodeState_NODE_STATE_DECOMMISSIONING)
+		report.RefusesNewData = store.UpdateSpace(report.Disks[0])
+		store.SetEvacuated(object.IsMetadataDiskFull(report.Disks[0]) || n.member.GetState() == pb.NodeState_NODE_STATE_DECOMMISSIONING)
 	}, store.SetClusterID)
 }
 
@@ -230,7 +226,7 @@ func (n *Node) registerMetadataServices(m *metadataComponents) {
 	metadata.RegisterService(metadata.Options{Server: n.server, Client: n.client, Logger: n.options.Logger, Admission: n.admission,
 		Credentials: n.credentials, Store: m.store, FailureDomain: n.options.FailureDomain, WaitUntilArchived: waitUntilArchived,
 		AuditLogger: auditlog.DeriveLogger(n.options.Logger), HandleControl: handleControl,
-		GetSystemLocation: n.metadata.GetSystemLocation, GetDisk: m.disk.Load, GetRecoveredTime: n.getRecoveredTime})
+		GetSystemLocation: n.metadata.GetSystemLocation, FindFullStore: m.store.FindFullStore, GetRecoveredTime: n.getRecoveredTime})
 	admin.RegisterService(admin.ServiceOptions{Server: n.server, Credentials: n.credentials, Metadata: n.metadata,
 		NodeName: n.options.Name, Store: m.store, GetBootObstacle: m.store.GetBoot().GetObstacle})
 }

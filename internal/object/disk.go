@@ -9,6 +9,9 @@ const (
 	FillingDiskPercent = 85
 	// metadataReserveSize is the least space that a small metadata disk keeps for deletions and compactions.
 	metadataReserveSize = 256 << 20
+	// The limits of IsMetadataDiskCritical. criticalReserveSize leaves a WAL file more than a start needs.
+	criticalDiskPercent = 98
+	criticalReserveSize = 208 << 20
 )
 
 // IsMetadataDiskFull reports whether a metadata node with this disk refuses new objects, uploads and
@@ -20,6 +23,11 @@ func IsMetadataDiskFull(disk *pb.DiskReport) bool {
 // IsMetadataDiskFilling is IsMetadataDiskFull with a margin.
 func IsMetadataDiskFilling(disk *pb.DiskReport) bool {
 	return isDiskAtLimit(disk, FillingDiskPercent, 2*metadataReserveSize)
+}
+
+// IsMetadataDiskCritical reports whether a full disk has also used the margin for writes that other leaders accept.
+func IsMetadataDiskCritical(disk *pb.DiskReport) bool {
+	return isDiskAtLimit(disk, criticalDiskPercent, criticalReserveSize)
 }
 
 func isDiskAtLimit(disk *pb.DiskReport, fillPercent, reserveSize int64) bool {

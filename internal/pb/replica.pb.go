@@ -825,8 +825,11 @@ type RaftBatch struct {
 	IsIsolated  bool   `protobuf:"varint,19,opt,name=is_isolated,json=isIsolated,proto3" json:"is_isolated,omitempty"`
 	// The storage nodes among client_count.
 	StorageNodeCount uint32 `protobuf:"varint,50,opt,name=storage_node_count,json=storageNodeCount,proto3" json:"storage_node_count,omitempty"`
-	// The sender's Isolation is partial, so is_isolated is unset. A full or draining store sets it too, so that none of those yields to it.
+	// The sender's Isolation is partial, so is_isolated is unset. A full or leaving store sets it too, so that none of those yields to it.
 	IsPartiallyIsolated bool `protobuf:"varint,52,opt,name=is_partially_isolated,json=isPartiallyIsolated,proto3" json:"is_partially_isolated,omitempty"`
+	IsDiskFull          bool `protobuf:"varint,55,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
+	// As in NodeReport.
+	RefusesNewData bool `protobuf:"varint,56,opt,name=refuses_new_data,json=refusesNewData,proto3" json:"refuses_new_data,omitempty"`
 	// The store ID and address of the system range's leader, if the sender is that store or is in contact with it. From cluster version 4.
 	Controller       *ReplicaDescriptor `protobuf:"bytes,51,opt,name=controller,proto3" json:"controller,omitempty"`
 	IntegrityReports []*IntegrityReport `protobuf:"bytes,30,rep,name=integrity_reports,json=integrityReports,proto3" json:"integrity_reports,omitempty"`
@@ -1026,6 +1029,20 @@ func (x *RaftBatch) GetStorageNodeCount() uint32 {
 func (x *RaftBatch) GetIsPartiallyIsolated() bool {
 	if x != nil {
 		return x.IsPartiallyIsolated
+	}
+	return false
+}
+
+func (x *RaftBatch) GetIsDiskFull() bool {
+	if x != nil {
+		return x.IsDiskFull
+	}
+	return false
+}
+
+func (x *RaftBatch) GetRefusesNewData() bool {
+	if x != nil {
+		return x.RefusesNewData
 	}
 	return false
 }
@@ -1596,7 +1613,7 @@ const file_replica_proto_rawDesc = "" +
 	"\fCommitReport\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\"\xd9\v\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"\xa5\f\n" +
 	"\tRaftBatch\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\"\n" +
@@ -1623,7 +1640,10 @@ const file_replica_proto_rawDesc = "" +
 	"\vis_isolated\x18\x13 \x01(\bR\n" +
 	"isIsolated\x12,\n" +
 	"\x12storage_node_count\x182 \x01(\rR\x10storageNodeCount\x122\n" +
-	"\x15is_partially_isolated\x184 \x01(\bR\x13isPartiallyIsolated\x12=\n" +
+	"\x15is_partially_isolated\x184 \x01(\bR\x13isPartiallyIsolated\x12 \n" +
+	"\fis_disk_full\x187 \x01(\bR\n" +
+	"isDiskFull\x12(\n" +
+	"\x10refuses_new_data\x188 \x01(\bR\x0erefusesNewData\x12=\n" +
 	"\n" +
 	"controller\x183 \x01(\v2\x1d.rangestore.ReplicaDescriptorR\n" +
 	"controller\x12H\n" +

@@ -244,6 +244,8 @@ func (m *RaftBatch) CloneVT() *RaftBatch {
 	r.IsIsolated = m.IsIsolated
 	r.StorageNodeCount = m.StorageNodeCount
 	r.IsPartiallyIsolated = m.IsPartiallyIsolated
+	r.IsDiskFull = m.IsDiskFull
+	r.RefusesNewData = m.RefusesNewData
 	r.Controller = m.Controller.CloneVT()
 	r.IsDiscarding = m.IsDiscarding
 	r.ReplacedStoreId = m.ReplacedStoreId
@@ -966,6 +968,12 @@ func (this *RaftBatch) EqualVT(that *RaftBatch) bool {
 		return false
 	}
 	if this.IsPartiallyIsolated != that.IsPartiallyIsolated {
+		return false
+	}
+	if this.IsDiskFull != that.IsDiskFull {
+		return false
+	}
+	if this.RefusesNewData != that.RefusesNewData {
 		return false
 	}
 	if this.SchedulingDelayUs != that.SchedulingDelayUs {
@@ -1853,6 +1861,30 @@ func (m *RaftBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x7
 		i--
 		dAtA[i] = 0xc0
+	}
+	if m.RefusesNewData {
+		i--
+		if m.RefusesNewData {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xc0
+	}
+	if m.IsDiskFull {
+		i--
+		if m.IsDiskFull {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xb8
 	}
 	if m.IsPartiallyIsolated {
 		i--
@@ -2880,6 +2912,12 @@ func (m *RaftBatch) SizeVT() (n int) {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.IsPartiallyIsolated {
+		n += 3
+	}
+	if m.IsDiskFull {
+		n += 3
+	}
+	if m.RefusesNewData {
 		n += 3
 	}
 	if m.SchedulingDelayUs != 0 {
@@ -5333,6 +5371,46 @@ func (m *RaftBatch) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsPartiallyIsolated = bool(v != 0)
+		case 55:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDiskFull", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDiskFull = bool(v != 0)
+		case 56:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefusesNewData", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RefusesNewData = bool(v != 0)
 		case 120:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SchedulingDelayUs", wireType)

@@ -459,8 +459,10 @@ type NodeReport struct {
 	Archive        *ArchiveStatus   `protobuf:"bytes,200,opt,name=archive,proto3" json:"archive,omitempty"`
 	// Absent unless the node leads a recovered range.
 	RecoveredRanges *RecoveredRanges `protobuf:"bytes,140,opt,name=recovered_ranges,json=recoveredRanges,proto3" json:"recovered_ranges,omitempty"`
-	Disks           []*DiskReport    `protobuf:"bytes,20,rep,name=disks,proto3" json:"disks,omitempty"`
-	Traffic         *TrafficReport   `protobuf:"bytes,30,opt,name=traffic,proto3" json:"traffic,omitempty"`
+	// The metadata disk is full, and a range has no quorum without full disks. No range with a replica on it accepts new data.
+	RefusesNewData bool           `protobuf:"varint,145,opt,name=refuses_new_data,json=refusesNewData,proto3" json:"refuses_new_data,omitempty"`
+	Disks          []*DiskReport  `protobuf:"bytes,20,rep,name=disks,proto3" json:"disks,omitempty"`
+	Traffic        *TrafficReport `protobuf:"bytes,30,opt,name=traffic,proto3" json:"traffic,omitempty"`
 	// How long the node's goroutines wait for a CPU.
 	SchedulingDelayUs int64 `protobuf:"varint,120,opt,name=scheduling_delay_us,json=schedulingDelayUs,proto3" json:"scheduling_delay_us,omitempty"`
 	// A graceful stop has begun.
@@ -631,6 +633,13 @@ func (x *NodeReport) GetRecoveredRanges() *RecoveredRanges {
 		return x.RecoveredRanges
 	}
 	return nil
+}
+
+func (x *NodeReport) GetRefusesNewData() bool {
+	if x != nil {
+		return x.RefusesNewData
+	}
+	return false
 }
 
 func (x *NodeReport) GetDisks() []*DiskReport {
@@ -4095,7 +4104,7 @@ const file_system_proto_rawDesc = "" +
 	"\rexpires_at_us\x18\a \x01(\x03R\vexpiresAtUs\x12%\n" +
 	"\x0flast_used_at_us\x18\b \x01(\x03R\flastUsedAtUs\"4\n" +
 	"\aKeyUses\x12)\n" +
-	"\x04keys\x18\x01 \x03(\v2\x15.rangestore.AccessKeyR\x04keys\"\xc5\t\n" +
+	"\x04keys\x18\x01 \x03(\v2\x15.rangestore.AccessKeyR\x04keys\"\xf0\t\n" +
 	"\n" +
 	"NodeReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
@@ -4117,7 +4126,8 @@ const file_system_proto_rawDesc = "" +
 	"\x0freclaim_backlog\x18\x0f \x01(\x04R\x0ereclaimBacklog\x129\n" +
 	"\tintegrity\x18F \x01(\v2\x1b.rangestore.IntegrityStatusR\tintegrity\x124\n" +
 	"\aarchive\x18\xc8\x01 \x01(\v2\x19.rangestore.ArchiveStatusR\aarchive\x12G\n" +
-	"\x10recovered_ranges\x18\x8c\x01 \x01(\v2\x1b.rangestore.RecoveredRangesR\x0frecoveredRanges\x12,\n" +
+	"\x10recovered_ranges\x18\x8c\x01 \x01(\v2\x1b.rangestore.RecoveredRangesR\x0frecoveredRanges\x12)\n" +
+	"\x10refuses_new_data\x18\x91\x01 \x01(\bR\x0erefusesNewData\x12,\n" +
 	"\x05disks\x18\x14 \x03(\v2\x16.rangestore.DiskReportR\x05disks\x123\n" +
 	"\atraffic\x18\x1e \x01(\v2\x19.rangestore.TrafficReportR\atraffic\x12.\n" +
 	"\x13scheduling_delay_us\x18x \x01(\x03R\x11schedulingDelayUs\x12 \n" +

@@ -129,6 +129,7 @@ func (m *NodeReport) CloneVT() *NodeReport {
 	r.Integrity = m.Integrity.CloneVT()
 	r.Archive = m.Archive.CloneVT()
 	r.RecoveredRanges = m.RecoveredRanges.CloneVT()
+	r.RefusesNewData = m.RefusesNewData
 	r.Traffic = m.Traffic.CloneVT()
 	r.SchedulingDelayUs = m.SchedulingDelayUs
 	r.IsStopping = m.IsStopping
@@ -1711,6 +1712,9 @@ func (this *NodeReport) EqualVT(that *NodeReport) bool {
 		return false
 	}
 	if !this.RecoveredRanges.EqualVT(that.RecoveredRanges) {
+		return false
+	}
+	if this.RefusesNewData != that.RefusesNewData {
 		return false
 	}
 	if !this.Archive.EqualVT(that.Archive) {
@@ -4594,6 +4598,18 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xc
 		i--
 		dAtA[i] = 0xc2
+	}
+	if m.RefusesNewData {
+		i--
+		if m.RefusesNewData {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.RecoveredRanges != nil {
 		size, err := m.RecoveredRanges.MarshalToSizedBufferVT(dAtA[:i])
@@ -8361,6 +8377,9 @@ func (m *NodeReport) SizeVT() (n int) {
 		l = m.RecoveredRanges.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.RefusesNewData {
+		n += 3
+	}
 	if m.Archive != nil {
 		l = m.Archive.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -11153,6 +11172,26 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 145:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefusesNewData", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RefusesNewData = bool(v != 0)
 		case 200:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Archive", wireType)

@@ -57,6 +57,14 @@ func (r *replica) canElect() bool {
 	return !r.store.logWriter.isStalled() && hasQuorum(r.record.Range, func(replicaID uint64) bool { return !r.findMember(replicaID).peer.isFailed() })
 }
 
+func (s *Store) delaysCampaigns() bool {
+	return s.getPenalty() >= penaltySlow || s.space.prefersOtherLeader()
+}
+
+func (p *peer) delaysCampaigns() bool {
+	return p.getPenalty() >= penaltySlow || p != nil && p.space.prefersOtherLeader()
+}
+
 // getRank orders the live voters, differently for each range, so that leaders spread evenly.
 func (r *replica) getRank() (rank uint64) {
 	replicas := r.record.Range.Replicas
@@ -65,7 +73,7 @@ func (r *replica) getRank() (rank uint64) {
 		if listed.ReplicaId == r.replicaID {
 			break
 		}
-		if p := r.findMember(listed.ReplicaId).peer; listed.Role != roleLearner && !p.isSuspect() && !p.isFailed() && p.getPenalty() < penaltySlow {
+		if p := r.findMember(listed.ReplicaId).peer; listed.Role != roleLearner && !p.isSuspect() && !p.isFailed() && !p.delaysCampaigns() {
 			rank++
 		}
 	}
@@ -120,7 +128,7 @@ func (r *replica) campaignIfDue(tick uint64) bool {
 	if e.campaignTick == 0 {
 		e.campaignTick = tick + r.getRank()*campaignStaggerTicks
 		switch {
-		case r.store.getPenalty() >= penaltySlow && len(r.members) > 1:
+		case r.store.delaysCampaigns() && len(r.members) > 1:
 			e.campaignTick += slowCampaignDelayTicks
 		case !hasLeader && len(r.members) > 1:
 			// A deposed leader, or the leader of a split's left side, is probably campaigning.
@@ -129,7 +137,7 @@ func (r *replica) campaignIfDue(tick uint64) bool {
 			e.campaignTick += r.getJitter(1 + uint64(len(r.store.registry.listRoutes())/idleCampaignsPerTick))
 		}
 	}
-	isUrgent := e.shouldCampaign || hasLeader && r.requests.hasQueued() && e.attemptCount == 0 && r.store.getPenalty() < penaltySlow
+	isUrgent := e.shouldCampaign || hasLeader && r.requests.hasQueued() && e.attemptCount == 0 && !r.store.delaysCampaigns()
 	// A candidate's vote may not be durable yet, and Raft refuses to campaign with an
 	// unapplied membership change.
 	if !isUrgent && tick < e.campaignTick || r.role == raft.StateCandidate && r.pendingWriteCount > 0 || r.applied.Index < r.log.commit {

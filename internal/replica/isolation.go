@@ -53,7 +53,7 @@ func (s *Store) RecordClientContact(name string, isStorageNode bool) {
 // GetIsolation returns nil unless the store is cut off from its clients or the controller. The result must not be modified.
 func (s *Store) GetIsolation() *pb.Isolation { return s.clients.isolation.Load() }
 
-// SetEvacuated states whether the controller moves leaderships off this store, because it is full or draining. Partially
+// SetEvacuated states whether the controller moves leaderships off this store, because it is full or leaving. Partially
 // isolated peers then keep theirs, however many clients this store has.
 func (s *Store) SetEvacuated(isEvacuated bool) { s.clients.isEvacuated.Store(isEvacuated) }
 

@@ -68,7 +68,7 @@ func (p *pass) spreadOverDomains(placed *placement) bool {
 func (p *pass) canMoveReplica(placed *placement, source, target *store) bool {
 	weight := placed.getWeight()
 	return target.isStable && !target.hasFailed && !target.isFilling && max(placed.leader.sentWeight, target.receivedWeight)+weight <= balanceWeightLimit &&
-		!slices.Contains(placed.voters, target) &&
+		!slices.Contains(placed.voters, target) && target.hasSpaceFor(placed) &&
 		countInDomain(placed.voters, target.domain, source) <= countInDomain(placed.voters, source.domain, source)
 }
 

@@ -40,5 +40,6 @@
 //   - Was the target of a failed move: It is the last choice for repair, and none for balancing, for 2 s to 1 minute or twice
 //     the duration of that move.
 //   - Has a full disk: Its leaderships move to replicas with space, and its replicas to stores whose disks are not filling,
-//     whatever the counts. It gets a replica only to repair or grow a range that no other node can take.
+//     whatever the counts. It gets a replica only to repair or grow a range that no other node can take, and only
+//     if that does not make its disk critical.
 package rangeplanner

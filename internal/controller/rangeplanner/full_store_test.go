@@ -75,3 +75,60 @@ func TestPartiallyIsolatedStoresRelieveFullOnes(t *testing.T) {
 		require.Zero(t, s.getTotals(node).replicaCount)
 	}
 }
+
+func TestFullStoreGivesUpLeadershipWhileAReplicaIsDown(t *testing.T) {
+	for _, silence := range []time.Duration{0, maxReplacementDelay} {
+		s := newSimulation(t, 2, 3, 30)
+		s.updateRange(0, func(report *pb.RangeReport) { report.Location.LeaderStoreId = s.nodes[2].Report.StoreId })
+		s.runUntilIdle()
+		fillDisk(s.nodes[0])
+		s.nodes[1].IsLive, s.nodes[1].SilenceUs = false, silence.Microseconds()
+		s.runFor(5 * time.Second)
+		require.Zero(t, s.getTotals(s.nodes[0]).leaderCount, "silence %v", silence)
+	}
+}
+
+func TestFullStoresExchangeNoLeadershipWhileTheOtherReplicaLags(t *testing.T) {
+	s := newSimulation(t, 2, 3, 30)
+	s.runUntilIdle()
+	for index := range s.ranges {
+		s.updateRange(index, func(report *pb.RangeReport) { report.LaggingStoreIds = []uint64{s.nodes[2].Report.StoreId} })
+	}
+	s.runFor(time.Second)
+	fillDisk(s.nodes[0])
+	fillDisk(s.nodes[1])
+	require.Zero(t, s.runUntilIdle())
+}
+
+func TestRepairLeavesFullStoresTheirReserve(t *testing.T) {
+	const initialAvailableSize = 2100 << 20
+	s := newSimulation(t, 2, 4, 120)
+	s.runUntilIdle()
+	getStoredSize := func(node *pb.NodeStatus) (size int64) {
+		for _, report := range s.ranges {
+			if findReplica(report.Location.Range.Replicas, node.Report.StoreId) != nil {
+				size += report.Size
+			}
+		}
+		return size
+	}
+	var initialSizes []int64
+	for _, node := range s.nodes {
+		fillDisk(node)
+		initialSizes = append(initialSizes, getStoredSize(node))
+	}
+	s.nodes[3].IsLive, s.nodes[3].SilenceUs, s.moveCount = false, maxReplacementDelay.Microseconds(), 0
+	for range 60 {
+		for index, node := range s.nodes {
+			disk := node.Report.Disks[0]
+			disk.AvailableBytes = initialAvailableSize + initialSizes[index] - getStoredSize(node)
+			require.Greater(t, disk.AvailableBytes, int64(2<<30))
+		}
+		s.runFor(time.Second)
+	}
+	require.Positive(t, s.moveCount, "the replicas that fit are repaired")
+
+	s.addNodes(1)
+	s.runUntilIdle()
+	s.requireFullReplication(3)
+}

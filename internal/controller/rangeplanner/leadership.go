@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
 )
 
 const (
@@ -42,9 +43,12 @@ func (p *Planner) recordTransfer(storeID uint64, err error, now time.Duration) {
 // leadership moves only to let the replica follow.
 func (p *pass) evacuateFullLeader(placed *placement) bool {
 	canTakeReplica := func(target *store) bool { return p.canMoveReplica(placed, placed.leader, target) }
+	canTakeLeadership := func(replica *pb.ReplicaDescriptor) bool {
+		return p.topology.canLead(placed.report, replica) && p.byStoreID[replica.StoreId].acceptsLeadership
+	}
+	replicas := placed.report.Location.Range.Replicas
 	return placed.leader.isFull && (!placed.isSystemRange() || slices.ContainsFunc(p.stores, canTakeReplica)) &&
-		slices.ContainsFunc(placed.voters, func(voter *store) bool { return voter.acceptsLeadership }) &&
-		p.evacuateLeader(placed, placed.report.Location.Range.Replicas, "full disk")
+		slices.ContainsFunc(replicas, canTakeLeadership) && p.evacuateLeader(placed, replicas, "full disk")
 }
 
 func (s *store) canBalanceLeaders() bool {

@@ -77,3 +77,17 @@ func TestExcludedStoreIsOfferedNoLeadership(t *testing.T) {
 	s.runUntilIdle()
 	s.requireEvenCounts()
 }
+
+func TestDrainingStoreKeepsLeadershipWhileTheOthersArePartiallyIsolated(t *testing.T) {
+	s := newSimulation(t, 2, 3, 30)
+	s.runUntilIdle()
+	s.nodes[0].State = pb.NodeState_NODE_STATE_DRAINING
+	for _, node := range s.nodes[1:] {
+		node.Report.Latency = &pb.LatencyReport{Isolation: &pb.Isolation{IsPartial: true}}
+	}
+	require.Zero(t, s.runUntilIdle())
+
+	s.nodes[1].Report.Latency = nil
+	s.runUntilIdle()
+	require.Zero(t, s.getTotals(s.nodes[0]).leaderCount)
+}

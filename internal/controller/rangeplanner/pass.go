@@ -37,6 +37,16 @@ type store struct {
 	acceptsLeadership                         bool
 	replicas, leaders                         assignment
 	sentWeight, receivedWeight, transferCount int
+	// incomingSize is the size of the added replicas that the node's disk report may not include yet.
+	incomingSize int64
+}
+
+// hasSpaceFor reports whether the store's disk is not critical after it has received a replica of placed.
+func (s *store) hasSpaceFor(placed *placement) bool {
+	return !slices.ContainsFunc(s.node.Report.Disks, func(disk *pb.DiskReport) bool {
+		availableBytes := disk.AvailableBytes - s.incomingSize - placed.report.Size
+		return object.IsMetadataDiskCritical(&pb.DiskReport{CapacityBytes: disk.CapacityBytes, AvailableBytes: availableBytes})
+	})
 }
 
 // assignment is the replicas or the leaderships of a store.
@@ -131,6 +141,11 @@ func (p *pass) assignStores(placed *placement) {
 		leaderStoreID = cmp.Or(request.TransferToStoreId, leaderStoreID)
 		if request.Voters != nil {
 			replicas = request.Voters
+		}
+		for _, storeID := range placed.change.addedStoreIDs {
+			if added := p.byStoreID[storeID]; added != nil {
+				added.incomingSize += placed.report.Size
+			}
 		}
 	}
 	placed.voters = make([]*store, 0, len(replicas))

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -169,7 +170,7 @@ func (p *Planner) FillProgress(topology *Topology, node *pb.NodeStatus, progress
 		case known != nil && known.failureCount > 1:
 			progress.BlockingCause = fmt.Sprintf("range %016x: %d changes failed: %v", descriptor.RangeId, known.failureCount, known.lastFailure)
 		case !isLeaving && !slices.ContainsFunc(descriptor.Replicas, func(replica *pb.ReplicaDescriptor) bool { return topology.canLead(report, replica) }):
-			progress.BlockingCause = fmt.Sprintf("range %016x has no current replica on a live, active node", descriptor.RangeId)
+			progress.BlockingCause = fmt.Sprintf("range %016x has no current replica on a live, active node that all clients reach", descriptor.RangeId)
 		}
 	}
 	if progress.RemainingReplicaCount > 0 {
@@ -180,6 +181,12 @@ func (p *Planner) FillProgress(topology *Topology, node *pb.NodeStatus, progress
 }
 
 func (t *Topology) canLead(report *pb.RangeReport, replica *pb.ReplicaDescriptor) bool {
+	// A partially isolated store would return the leadership to a draining one that serves every client.
+	if leader := t.byStoreID[report.Location.LeaderStoreId]; isPartiallyIsolated(t.byStoreID[replica.StoreId]) &&
+		leader.GetState() == pb.NodeState_NODE_STATE_DRAINING && !isSlow(leader) && !isPartiallyIsolated(leader) &&
+		!slices.ContainsFunc(leader.Report.Disks, object.IsMetadataDiskFull) {
+		return false
+	}
 	return replica.Role == pb.ReplicaRole_REPLICA_ROLE_VOTER && isEligible(t.byStoreID[replica.StoreId]) &&
 		!isSlow(t.byStoreID[replica.StoreId]) && !slices.Contains(report.LaggingStoreIds, replica.StoreId)
 }

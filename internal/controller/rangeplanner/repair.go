@@ -58,6 +58,10 @@ func (p *pass) planRepairs() {
 		if !p.canStartChange(placed) {
 			continue
 		}
+		// After failures the transfer and the repair alternate, so that neither blocks the other.
+		if placed.failureCount%2 == 0 && p.evacuateFullLeader(placed) {
+			continue
+		}
 		replicas := placed.report.Location.Range.Replicas
 		currentCount, worst, isChanging := 0, conditionCurrent, false
 		for _, replica := range replicas {
@@ -71,7 +75,7 @@ func (p *pass) planRepairs() {
 		case worst >= conditionLeaving || isChanging || !isEligible(placed.leader.node) ||
 			len(replicas) != p.topology.getRequiredCount(len(replicas), p.topology.memberCount):
 			repairs = append(repairs, repair{placed, currentCount})
-		case worst == conditionCurrent && !p.fixMisplacement(placed) && !p.evacuateFullLeader(placed):
+		case worst == conditionCurrent && !p.fixMisplacement(placed):
 			p.listAsMovable(placed)
 		}
 	}
@@ -79,6 +83,11 @@ func (p *pass) planRepairs() {
 	for _, repair := range repairs {
 		if p.canStartChange(repair.placed) {
 			p.repairRange(repair.placed)
+		}
+	}
+	for index := range p.placements {
+		if placed := &p.placements[index]; placed.failureCount > 0 && p.canStartChange(placed) {
+			p.evacuateFullLeader(placed)
 		}
 	}
 }
@@ -227,7 +236,7 @@ func (p *pass) chooseTarget(placed *placement, kept []*store, domainLimit int, i
 			continue
 		}
 		// A voter that is being replaced may send heartbeats.
-		if slices.Contains(placed.voters, candidate) {
+		if slices.Contains(placed.voters, candidate) || !candidate.hasSpaceFor(placed) {
 			continue
 		}
 		hasNoLearner := findReplica(placed.report.Location.Range.Replicas, node.Report.StoreId) == nil

@@ -1,0 +1,71 @@
+package replica
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// reportSpace gives the first nodes disks with availableMebibytes, and runs only those until their announcements are stable.
+func (s *simulation) reportSpace(availableMebibytes ...int64) {
+	for range 2 {
+		for index, available := range availableMebibytes {
+			s.nodes[index].UpdateSpace(&pb.DiskReport{CapacityBytes: 1 << 30, AvailableBytes: available << 20})
+		}
+		s.runTicks(2, s.listAll()[:len(availableMebibytes)]...)
+	}
+}
+
+func TestRangeRefusesNewDataWithoutAQuorumThatHasSpace(t *testing.T) {
+	requireScriptPasses(t, 3, 3, func(s *simulation, key keys.RangeKey) {
+		s.moveLeader(key, 0)
+		s.reportSpace(900, 10, 900)
+		require.Empty(t, s.nodes[0].FindFullStore(key))
+		s.reportSpace(900, 250, 250)
+		require.NotEmpty(t, s.nodes[0].FindFullStore(key))
+		require.Empty(t, s.nodes[1].FindFullStore(key), "a follower redirects")
+		s.reportSpace(900, 900, 250)
+		require.Empty(t, s.nodes[0].FindFullStore(key))
+		s.reportSpace(250, 900, 900)
+		require.Equal(t, s.nodes[0].options.Address, s.nodes[0].FindFullStore(key))
+	})
+}
+
+func TestCriticalStoreRefusesNewDataWhileItsPeerIsDown(t *testing.T) {
+	requireScriptPasses(t, 3, 3, func(s *simulation, key keys.RangeKey) {
+		s.moveLeader(key, 0)
+		s.runTicks(2*silenceTicks, 0, 1)
+		s.reportSpace(900, 250)
+		require.Empty(t, s.nodes[0].FindFullStore(key))
+		s.reportSpace(900, 190)
+		require.Equal(t, s.nodes[1].options.Address, s.nodes[0].FindFullStore(key))
+	})
+}
+
+// The first range needs node 1 or 2. The second has only node 1 of those, and would fill its disk.
+func TestFullStoreThatAQuorumNeedsRefusesNewDataInAllItsRanges(t *testing.T) {
+	s := newSimulation(1, 4)
+	require.Nil(t, s.runScript(func() {
+		s.bootstrapRanges(3, 2)
+		key := makeTestKey(100)
+		s.moveLeader(key, 0)
+		s.nodes[0].startChange(key, &pb.ChangeRangeRequest{Voters: makeVoters(s.nodes[0].Store, s.nodes[1].Store, s.nodes[3].Store)})
+		s.runTicks(2*quiesceTicks, s.listAll()...)
+		require.Nil(t, s.nodes[2].findReplica(key))
+		s.reportSpace(900, 250, 250, 900)
+		require.Equal(t, s.nodes[1].options.Address, s.nodes[0].FindFullStore(key))
+		s.runTicks(2*silenceTicks, 0, 2, 3)
+		require.Empty(t, s.nodes[0].FindFullStore(key), "node 1 has stopped")
+	}))
+}
+
+func TestFullStoreCampaignsLast(t *testing.T) {
+	runManyRanges(t, func(s *simulation) {
+		s.reportSpace(900, 250, 900)
+		s.runTicks(silenceTicks+2*slowCampaignDelayTicks, 1, 2)
+		require.Equal(t, 20, s.nodes[2].countLeaderships())
+	})
+}
