@@ -3,6 +3,7 @@ package volumefile
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 
 	"github.com/rangestore/rangestore/internal/buffer"
@@ -85,7 +86,7 @@ func (m *Member) planCompaction() (source *memberFile, entries []entry, limit in
 			f.isTailTorn = true
 			m.writeFooterIfDue()
 		}
-		if entries, err = f.listEntries(nil, int(f.totals.ShardCount)); err == nil {
+		if entries, err = f.listEntries(nil, math.MaxInt); err == nil {
 			source, limit = f, f.footer.start
 		}
 		return err

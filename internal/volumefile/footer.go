@@ -195,6 +195,7 @@ func (f *memberFile) loadFooter(reader *sequentialReader, offset int64) error {
 		return errFooterDamaged
 	}
 	f.totals = stored
+	f.hasUnverifiedTotals.Store(true)
 	f.footer = footer{pagesOffset - tableSize, pagesOffset, offset, alignUp(header.getEnd()) + BlockSize, firstIDs}
 	return nil
 }

@@ -50,6 +50,8 @@ type memberFile struct {
 	size   atomic.Int64
 	footer footer
 	totals totals
+	// hasUnverifiedTotals means that totals derives from a stored footer, and that verifyTotals has not checked it.
+	hasUnverifiedTotals atomic.Bool
 	// isTailTorn means that recovery or a scrub found an incomplete batch, and that no footer follows it yet.
 	isTailTorn bool
 	// hasUnreadBlocks means that recovery skipped unreadable blocks of the log.
@@ -91,14 +93,21 @@ func (f *memberFile) findEntry(id ChunkID) (entry, bool, error) {
 	return f.findFooterEntry(id)
 }
 
-// putEntry adds or replaces an entry, or with flagDeleted removes one.
+// putEntry adds or replaces an entry, or with flagDeleted removes one. After an error the index is unchanged.
 func (f *memberFile) putEntry(next entry) error {
+	original, _, err := f.findEntry(next.id)
+	if err == nil {
+		f.replaceEntry(original, next)
+	}
+	return err
+}
+
+// replaceEntry is putEntry without I/O, so that indexing a durable batch cannot fail. original is the result
+// of findEntry for next.id at any time since the footer was installed.
+func (f *memberFile) replaceEntry(original, next entry) {
 	previous, exists := f.delta.putEntry(next)
 	if !exists {
-		var err error
-		if previous, exists, err = f.findFooterEntry(next.id); err != nil {
-			return err
-		}
+		previous, exists = original, original != entry{}
 	}
 	if exists && !previous.isDeleted() {
 		f.totals.addEntry(previous, -1)
@@ -109,7 +118,6 @@ func (f *memberFile) putEntry(next entry) error {
 	if !next.isDeleted() {
 		f.totals.addEntry(next, 1)
 	}
-	return nil
 }
 
 // applyID applies one ID of a record of kindDeletion or kindDamage.

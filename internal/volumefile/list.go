@@ -78,6 +78,9 @@ func (m *Member) ListShards(after *ChunkID, limit int) (*pb.ListShardsResponse, 
 		return m.ListShards(after, limit)
 	}
 	m.markDamaged(damaged)
+	if !response.HasMore {
+		m.verifyTotals()
+	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	response.HasFullHistory, response.HasLostRecords, response.HasUnreadRecords = m.hasFullHistory, m.hasLostRecords, m.hasUnreadRecords()

@@ -101,8 +101,9 @@ func (m *Member) isFileLost() bool {
 	return isLost(loadErr) && isLost(m.LoadIndex())
 }
 
+// isDamaged includes a negative DamagedCount, which the listing of a repair corrects.
 func (m *Member) isDamaged() bool {
-	return m.totals.DamagedCount > 0 || m.hasLostRecords || m.loadErr != nil
+	return m.totals.DamagedCount != 0 || m.hasLostRecords || m.loadErr != nil
 }
 
 // LoadTotals recovers the member unless that has succeeded before.
