@@ -6,7 +6,7 @@
 
 **Cause.** Only multipart uploads were dated at their start. A PutObject had the date of its commit, which followed the file's.
 
-**Fix.** The gateway sends the duration of a body that took a second or more, and the range subtracts it from the commit time. Quicker writes keep the date of their commit.
+**Fix.** The gateway sends the start of a body that took a second or more, and the range dates the version like a multipart upload. Quicker writes keep the date of their commit.
 
 **Cost.** As with a multipart upload, a rollback to the `LastModified` of such a version precedes its commit, and a client that polls by date must allow for its longest upload.
 

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -57,13 +58,31 @@ func TestReleasedBodyIsNotStoredForARecreatedBucket(t *testing.T) {
 }
 
 func TestSlowPutIsDatedAtItsStart(t *testing.T) {
-	for _, size := range []int{1000, 2 * maxGroupedChunkSize} {
+	const transferDuration, commitDelay = 8 * time.Second, 2 * time.Second
+	for name, test := range map[string]struct {
+		size                         int
+		isUpgrading, recreatesBucket bool
+		expectedOffset               time.Duration
+	}{
+		"small":            {size: 1000},
+		"large":            {size: 2 * maxGroupedChunkSize},
+		"before finalize":  {size: 1000, isUpgrading: true, expectedOffset: transferDuration},
+		"recreated bucket": {size: 1000, recreatesBucket: true, expectedOffset: transferDuration + commitDelay},
+	} {
 		synctest.Test(t, func(t *testing.T) {
 			cluster, g := newFakeCluster(t)
-			body := Body{Reader: &slowReader{generateBytes(size), 0, size / 8}, Size: int64(size)}
+			cluster.isUpgrading = test.isUpgrading
+			cluster.beforePropose = func(keys.RangeKey) { cluster.uptime.Add(commitDelay.Microseconds()) }
+			startWall, body := cluster.GetTime().WallUs, makeBody(generateBytes(test.size))
+			body.Reader = &hookReader{Reader: body.Reader, hook: sync.OnceFunc(func() {
+				time.Sleep(transferDuration)
+				if cluster.uptime.Add(transferDuration.Microseconds()); test.recreatesBucket {
+					cluster.replaceBucket()
+				}
+			})}
 			result, err := g.PutObject(t.Context(), &PutObjectRequest{ObjectName: testName, Body: body})
-			require.NoError(t, err)
-			require.InDelta(t, cluster.GetTime().WallUs-(8*time.Second).Microseconds(), result.Version.LastModifiedUs, float64(time.Second.Microseconds()))
+			require.NoError(t, err, name)
+			require.InDelta(t, test.expectedOffset.Microseconds(), result.Version.LastModifiedUs-startWall, float64(time.Millisecond.Microseconds()), name)
 		})
 	}
 }

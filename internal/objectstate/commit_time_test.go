@@ -47,7 +47,7 @@ func (k *stampedKey) putAt(offset int64) *pb.Version {
 
 func (k *stampedKey) putBetween(startOffset, endOffset int64) {
 	put := objectstatetest.NewPut(nil, objectstatetest.NewPart(1, 1, startUptime, testVolumeID), nil)
-	put.GetPutObject().TransferDurationUs = endOffset - startOffset
+	put.GetPutObject().StartedAtUs = startWall + startOffset
 	k.applyAt(endOffset, put)
 }
 
@@ -229,13 +229,18 @@ func TestDateNamesOneContentOrIsMarkedShared(t *testing.T) {
 			k.putAt(2 * minute)
 			completeAt(hour)
 		}, 2*minute + second, hour, unique},
-		"slow put": {unversioned, func(k *stampedKey) { k.putBetween(minute, hour) }, minute, hour, unique},
+		"slow put": {unversioned, func(k *stampedKey) { k.putBetween(2*minute, 3*minute) }, 2 * minute, 3 * minute, unique},
 		"slow put that a write overtakes": {enabled, func(k *stampedKey) {
 			k.putAt(2 * minute)
 			k.putBetween(minute, hour)
 		}, 2*minute + second, hour, unique},
 		"slow put that outlasts its key":                    {enabled, outlastKey, minute + second, hour, unique},
 		"slow put that outlasts its key without versioning": {unversioned, outlastKey, minute + second, hour, unique},
+		"slow put across the start of versioning": {unversioned, func(k *stampedKey) {
+			k.deleteAt(2*minute, k.putAt(minute).Id)
+			k.applyAt(3*minute, &pb.Command{Operation: &pb.Command_ConfigureBucket{ConfigureBucket: &pb.BucketConfig{Generation: 2, Versioning: enabled}}})
+			k.putBetween(minute, hour)
+		}, minute + second, hour, unique},
 		"upload that outlasts its key": {unversioned, func(k *stampedKey) {
 			k.putAt(minute)
 			completeAt := k.createUploadAt(minute)

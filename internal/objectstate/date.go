@@ -50,14 +50,16 @@ func (t *transaction) dateVersion(h *head, v *version) {
 	}
 }
 
-// choosePutStart returns the wall time at which a body began that took transferDuration.
-func (t *transaction) choosePutStart(h *head, transferDuration int64) int64 {
-	start := t.now.commit.latest - transferDuration
-	if h.current.sequence == 0 && h.removedDate == 0 && t.getBucket().GetVersioning() == pb.Versioning_VERSIONING_NEVER_ENABLED {
-		// A version that was deleted meanwhile has left no trace of its date.
-		return max(start, roundDownToSecond(t.state.ForgottenDateUs)+microsecondsPerSecond)
+// choosePutStart raises the start of a slow PutObject above the dates that were deleted without versioning, and so without a trace.
+func (t *transaction) choosePutStart(h *head, startedAt int64) int64 {
+	if h.current.sequence != 0 || h.removedDate != 0 {
+		return startedAt
 	}
-	return start
+	untraced := t.state.ForgottenDateUs
+	if bucket := t.getBucket(); bucket.GetVersioning() != pb.Versioning_VERSIONING_NEVER_ENABLED {
+		untraced = min(untraced, bucket.VersionedSinceUs)
+	}
+	return max(startedAt, roundDownToSecond(untraced)+microsecondsPerSecond)
 }
 
 func (t *transaction) isInFuture(date int64) bool {

@@ -85,8 +85,8 @@ func (t *transaction) addPutVersion(bucket *pb.BucketConfig, request *pb.PutObje
 		contentID: identifier(part.WriteId),
 		details:   details,
 	}
-	if request.TransferDurationUs > 0 {
-		v.initiatedAt = t.choosePutStart(&h, request.TransferDurationUs)
+	if request.StartedAtUs != 0 {
+		v.initiatedAt = t.choosePutStart(&h, request.StartedAtUs)
 	}
 	if err := t.addVersion(bucket, &h, v, consumesETag); err != nil {
 		return nil, err

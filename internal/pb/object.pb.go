@@ -1704,10 +1704,10 @@ type PutObject struct {
 	Part       *Part                  `protobuf:"bytes,2,opt,name=part,proto3" json:"part,omitempty"`
 	// Set for a copy whose source has the same key. From cluster version 4.
 	ExpectedSource *ExpectedSource `protobuf:"bytes,3,opt,name=expected_source,json=expectedSource,proto3" json:"expected_source,omitempty"`
-	// How long the body took, if that is at least a second. From cluster version 4, LastModified precedes the commit by as much.
-	TransferDurationUs int64 `protobuf:"varint,4,opt,name=transfer_duration_us,json=transferDurationUs,proto3" json:"transfer_duration_us,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The wall time at which a body began that took at least a second. From cluster version 4.
+	StartedAtUs   int64 `protobuf:"varint,4,opt,name=started_at_us,json=startedAtUs,proto3" json:"started_at_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PutObject) Reset() {
@@ -1761,9 +1761,9 @@ func (x *PutObject) GetExpectedSource() *ExpectedSource {
 	return nil
 }
 
-func (x *PutObject) GetTransferDurationUs() int64 {
+func (x *PutObject) GetStartedAtUs() int64 {
 	if x != nil {
-		return x.TransferDurationUs
+		return x.StartedAtUs
 	}
 	return 0
 }
@@ -4673,14 +4673,14 @@ const file_object_proto_rawDesc = "" +
 	"\x10required_version\x18\x1f \x01(\rR\x0frequiredVersion\x127\n" +
 	"\vcommit_time\x18( \x01(\v2\x16.rangestore.CommitTimeR\n" +
 	"commitTimeB\v\n" +
-	"\toperation\"\xe6\x01\n" +
+	"\toperation\"\xd8\x01\n" +
 	"\tPutObject\x12<\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x1c.rangestore.ObjectAttributesR\n" +
 	"attributes\x12$\n" +
 	"\x04part\x18\x02 \x01(\v2\x10.rangestore.PartR\x04part\x12C\n" +
-	"\x0fexpected_source\x18\x03 \x01(\v2\x1a.rangestore.ExpectedSourceR\x0eexpectedSource\x120\n" +
-	"\x14transfer_duration_us\x18\x04 \x01(\x03R\x12transferDurationUs\"\xad\x01\n" +
+	"\x0fexpected_source\x18\x03 \x01(\v2\x1a.rangestore.ExpectedSourceR\x0eexpectedSource\x12\"\n" +
+	"\rstarted_at_us\x18\x04 \x01(\x03R\vstartedAtUs\"\xad\x01\n" +
 	"\x0eExpectedSource\x121\n" +
 	"\bselector\x18\x01 \x01(\v2\x15.rangestore.VersionIDR\bselector\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12$\n" +

@@ -591,7 +591,7 @@ func (m *PutObject) CloneVT() *PutObject {
 	r.Attributes = m.Attributes.CloneVT()
 	r.Part = m.Part.CloneVT()
 	r.ExpectedSource = m.ExpectedSource.CloneVT()
-	r.TransferDurationUs = m.TransferDurationUs
+	r.StartedAtUs = m.StartedAtUs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2771,7 +2771,7 @@ func (this *PutObject) EqualVT(that *PutObject) bool {
 	if !this.ExpectedSource.EqualVT(that.ExpectedSource) {
 		return false
 	}
-	if this.TransferDurationUs != that.TransferDurationUs {
+	if this.StartedAtUs != that.StartedAtUs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5679,8 +5679,8 @@ func (m *PutObject) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.TransferDurationUs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TransferDurationUs))
+	if m.StartedAtUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartedAtUs))
 		i--
 		dAtA[i] = 0x20
 	}
@@ -9045,8 +9045,8 @@ func (m *PutObject) SizeVT() (n int) {
 		l = m.ExpectedSource.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.TransferDurationUs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.TransferDurationUs))
+	if m.StartedAtUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StartedAtUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13532,9 +13532,9 @@ func (m *PutObject) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TransferDurationUs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field StartedAtUs", wireType)
 			}
-			m.TransferDurationUs = 0
+			m.StartedAtUs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -13544,7 +13544,7 @@ func (m *PutObject) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.TransferDurationUs |= int64(b&0x7F) << shift
+				m.StartedAtUs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
