@@ -15,6 +15,12 @@ const PeriodMargin = 5 * time.Second
 // SlewDivisor limits the slewing of the cluster time to 500 ppm, or 43 s per day.
 const SlewDivisor = 2000
 
+// MaxShortStep is the longest step forward at a stop that ends no period.
+const MaxShortStep = time.Minute
+
+// FirstBoundedEpoch is added once to the epoch of a sample, which otherwise counts the stops and confirmations.
+const FirstBoundedEpoch = 1 << 32
+
 // unboundedCorrection is below every real correction, and leaves room for sums.
 const unboundedCorrection = math.MinInt64 / 4
 
@@ -30,37 +36,89 @@ func (p period) makePosition(wall int64) *pb.TimePosition {
 	return &pb.TimePosition{WallUs: wall, StartUptimeUs: p.startUptime, EndUptimeUs: p.endUptime, LastWallUs: p.lastWall, LastUptimeUs: p.lastUptime}
 }
 
-// listPeriods returns the newest period first. It assumes that the present time is correct, and that every error was corrected by
-// a step. An error can have begun at init or at any earlier stop, because no node measures the duration of a stop.
+// clockConflict lasts from a stop that finds the clocks behind the stored time until the next confirmation. Either time can be the wrong one.
+type clockConflict struct {
+	isOpen bool
+	// maxLead is the lead of the cluster time if those clocks were correct.
+	maxLead int64
+}
+
+// findConflict returns the conflict at the start of the period that follows the first pastCount past periods.
+func findConflict(sample *pb.TimeSample, pastCount int) (conflict clockConflict) {
+	for index, past := range sample.GetPastPeriods()[:pastCount] {
+		if past.WasCorrected {
+			conflict = clockConflict{}
+		} else if past.HidesDowntime || getStep(sample, index) < 0 {
+			conflict = clockConflict{true, max(conflict.maxLead, past.RemainingLeadUs)}
+		}
+	}
+	return conflict
+}
+
+// HasUnconfirmedConflict reports whether a stop has found the clocks behind the stored time since the last recorded confirmation.
+func HasUnconfirmedConflict(sample *pb.TimeSample) bool {
+	return findConflict(sample, len(sample.GetPastPeriods())).isOpen
+}
+
+// getStep returns the step that ended the past period at index.
+func getStep(sample *pb.TimeSample, index int) int64 {
+	nextWall := sample.PeriodStartWallUs
+	if index+1 < len(sample.PastPeriods) {
+		nextWall = sample.PastPeriods[index+1].FirstWallUs
+	}
+	return nextWall - sample.PastPeriods[index].LastWallUs + PeriodMargin.Microseconds()
+}
+
+// includeStops extends the corrections to the time before stops whose steps forward add up to steps. An error can have begun at
+// any of them, and during a conflict it can have ended there. The correction was at most steps higher, because no downtime is negative.
+func (p *period) includeStops(steps int64, conflict clockConflict) {
+	if conflict.isOpen {
+		p.minCorrection, p.maxCorrection = min(p.minCorrection, -conflict.maxLead), p.maxCorrection+steps
+	} else if p.maxCorrection < 0 {
+		p.maxCorrection = min(0, p.maxCorrection+steps)
+	}
+}
+
+// listPeriods returns the newest period first. The correction before a step is the one after it, plus the step, minus the downtime,
+// which no node measures. It assumes that the present time is correct, and that no stop outside a clockConflict has reduced an error.
 func listPeriods(sample *pb.TimeSample) []period {
+	pastCount := len(sample.GetPastPeriods())
 	periods := []period{{firstWall: sample.GetPeriodStartWallUs(), lastWall: sample.GetWallUs(), endUptime: math.MaxInt64, lastUptime: sample.GetUptimeUs()}}
+	// maxLead is left out: it can be years, and would apply to every time until the next confirmation.
+	periods[0].includeStops(sample.GetShortStepsUs(), clockConflict{isOpen: HasUnconfirmedConflict(sample)})
+	// Below cluster version 4, the recorded start of the first period is late by its short steps. Each of them began an epoch.
+	maxUnrecordedSteps := max(0, int64(sample.GetEpoch()%FirstBoundedEpoch)-int64(pastCount)) * MaxShortStep.Microseconds()
 	for index, past := range slices.Backward(sample.GetPastPeriods()) {
 		next := &periods[len(periods)-1]
 		next.startUptime = cmp.Or(past.MergedEndUptimeUs, past.EndUptimeUs)
 		p := period{firstWall: past.FirstWallUs, lastWall: past.LastWallUs - PeriodMargin.Microseconds(),
 			endUptime: next.startUptime, lastUptime: next.startUptime, minCorrection: next.minCorrection, maxCorrection: next.maxCorrection}
-		switch step := next.firstWall - p.lastWall; {
+		conflict, initialWall := findConflict(sample, index), sample.PastPeriods[0].FirstWallUs-maxUnrecordedSteps
+		switch step := getStep(sample, index); {
 		case past.WasCorrected:
 			// A stop with clocks that are behind ends no period, so a lag can begin anywhere in p.
 			p.minCorrection, p.maxCorrection = min(0, p.minCorrection+step), p.maxCorrection+step
 		case step < 0:
 			// Below cluster version 4, this may be a stop too. An error that began after init is at most the unmeasured time.
-			unmeasured := p.lastWall - sample.PastPeriods[0].FirstWallUs - p.endUptime
+			unmeasured := p.lastWall - initialWall - p.endUptime
 			p.minCorrection, p.maxCorrection = min(p.minCorrection+step, -unmeasured), p.maxCorrection+step
-		case p.maxCorrection < 0:
-			p.maxCorrection = min(0, p.maxCorrection+step)
-		}
-		if p.maxCorrection < 0 {
-			// A lead can also begin at a short stop within p. Below cluster version 4, only the uptime shows such stops.
-			unmeasured := p.lastWall - p.firstWall - p.endUptime
-			if index > 0 {
-				unmeasured += cmp.Or(sample.PastPeriods[index-1].MergedEndUptimeUs, sample.PastPeriods[index-1].EndUptimeUs)
-			}
-			p.maxCorrection = min(0, p.maxCorrection+max(past.ShortStepsUs, unmeasured))
+		default:
+			p.includeStops(step, conflict)
 		}
 		if past.MergedEndUptimeUs != 0 {
 			p.minCorrection, p.maxCorrection = min(0, p.minCorrection)-past.MergedCorrectionUs, max(0, p.maxCorrection)+past.MergedCorrectionUs
+			conflict = clockConflict{conflict.isOpen || past.HidesDowntime, max(conflict.maxLead, past.RemainingLeadUs) + past.MergedCorrectionUs}
 		}
+		// Below cluster version 4, only the uptime shows the short stops within p.
+		unmeasured := p.lastWall - initialWall - p.endUptime
+		if index > 0 {
+			previous := sample.PastPeriods[index-1]
+			unmeasured = p.lastWall - p.firstWall - p.endUptime + cmp.Or(previous.MergedEndUptimeUs, previous.EndUptimeUs)
+		}
+		if past.ShortStepsUs == 0 {
+			conflict.maxLead = 0 // maxLead exists only from cluster version 4, so p has no stop.
+		}
+		p.includeStops(max(past.ShortStepsUs, unmeasured), conflict)
 		if past.HidesDowntime && p.minCorrection < 0 {
 			p.minCorrection = unboundedCorrection // The time was ahead by that downtime too.
 		}

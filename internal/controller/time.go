@@ -24,7 +24,7 @@ const (
 	// if it would otherwise step the time by more than maxUncheckedGap or from a minority of the clocks.
 	reportTimeout     = 2 * time.Second
 	longReportTimeout = 6 * time.Second
-	maxUncheckedGap   = time.Minute
+	maxUncheckedGap   = clock.MaxShortStep
 	// maxConfirmationError is how far the time that an operator states may be from the voters' clocks.
 	maxConfirmationError = time.Minute
 )

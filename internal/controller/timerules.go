@@ -22,7 +22,7 @@ const (
 	maxUnreportedOffset = 15 * time.Minute
 	// firstBoundedEpoch is the lowest epoch whose verified time has passed boundInheritedTime or began at init. The
 	// second release preserves this mark, so that a confirmation during a rolling upgrade lasts.
-	firstBoundedEpoch  = 1 << 32
+	firstBoundedEpoch  = clock.FirstBoundedEpoch
 	maxPastPeriodCount = 16
 	// minRecordedCorrection exceeds the error with which heartbeats report the clocks.
 	minRecordedCorrection = 50 * time.Millisecond
@@ -160,20 +160,22 @@ func recordStep(sample *pb.TimeSample, previousWall int64, version clusterversio
 func recordStop(sample *pb.TimeSample, storedWall, clockWall int64, version clusterversion.Version) {
 	if version < clusterversion.Fourth || clock.ConvertMicroseconds(storedWall-clockWall) <= maxClockSkew {
 		if step := sample.WallUs - storedWall; version >= clusterversion.Fourth && clock.ConvertMicroseconds(step) <= maxUncheckedGap {
-			sample.ShortStepsUs += max(0, step)
+			sample.ShortStepsUs += max(1, step) // A stop without a step counts too.
 		}
 		recordStep(sample, storedWall, version)
 		return
 	}
 	endPeriod(sample, storedWall, false, version)
-	sample.PastPeriods[len(sample.PastPeriods)-1].HidesDowntime = true
+	ended := sample.PastPeriods[len(sample.PastPeriods)-1]
+	ended.HidesDowntime, ended.RemainingLeadUs = true, sample.WallUs-clockWall
 }
 
 // recordCorrection is recordStep for a confirmation. A rollback needs even a short one, by which all earlier dates were wrong.
 func recordCorrection(sample *pb.TimeSample, previousWall int64, version clusterversion.Version) {
 	if version < clusterversion.Fourth {
 		recordStep(sample, previousWall, version)
-	} else if clock.ConvertMicroseconds(sample.WallUs-previousWall).Abs() > minRecordedCorrection || hasUnconfirmedSlew(sample) {
+	} else if clock.ConvertMicroseconds(sample.WallUs-previousWall).Abs() > minRecordedCorrection ||
+		hasUnconfirmedSlew(sample) || clock.HasUnconfirmedConflict(sample) {
 		endPeriod(sample, previousWall, true, version)
 	}
 }
@@ -217,10 +219,14 @@ func recordMerge(older, newer *pb.DatePeriod, version clusterversion.Version) {
 		return
 	}
 	newer.HidesDowntime = newer.HidesDowntime || older.HidesDowntime
+	newer.RemainingLeadUs = max(newer.RemainingLeadUs, older.RemainingLeadUs)
+	newer.ShortStepsUs += older.ShortStepsUs
 	newer.MergedEndUptimeUs = cmp.Or(newer.MergedEndUptimeUs, newer.EndUptimeUs)
 	newer.MergedCorrectionUs += older.MergedCorrectionUs + max(0, older.LastWallUs-newer.LastWallUs)
 	if step := newer.FirstWallUs - older.LastWallUs + clock.PeriodMargin.Microseconds(); step < 0 || older.WasCorrected {
 		newer.MergedCorrectionUs += max(step, -step)
+	} else {
+		newer.ShortStepsUs += step
 	}
 }
 

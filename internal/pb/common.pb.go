@@ -323,10 +323,12 @@ type DatePeriod struct {
 	MergedCorrectionUs int64 `protobuf:"varint,6,opt,name=merged_correction_us,json=mergedCorrectionUs,proto3" json:"merged_correction_us,omitempty"`
 	// A stop ended the period, and the wall time did not advance by its duration. From cluster version 4.
 	HidesDowntime bool `protobuf:"varint,7,opt,name=hides_downtime,json=hidesDowntime,proto3" json:"hides_downtime,omitempty"`
-	// That field of the last sample of the period. From cluster version 4.
-	ShortStepsUs  int64 `protobuf:"varint,8,opt,name=short_steps_us,json=shortStepsUs,proto3" json:"short_steps_us,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// That field of the last sample of the period, plus the steps forward at the stops that were merged into it. From cluster version 4.
+	ShortStepsUs int64 `protobuf:"varint,8,opt,name=short_steps_us,json=shortStepsUs,proto3" json:"short_steps_us,omitempty"`
+	// With hides_downtime: how far the wall time stayed ahead of the clocks after that stop.
+	RemainingLeadUs int64 `protobuf:"varint,9,opt,name=remaining_lead_us,json=remainingLeadUs,proto3" json:"remaining_lead_us,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *DatePeriod) Reset() {
@@ -411,6 +413,13 @@ func (x *DatePeriod) GetHidesDowntime() bool {
 func (x *DatePeriod) GetShortStepsUs() int64 {
 	if x != nil {
 		return x.ShortStepsUs
+	}
+	return 0
+}
+
+func (x *DatePeriod) GetRemainingLeadUs() int64 {
+	if x != nil {
+		return x.RemainingLeadUs
 	}
 	return 0
 }
@@ -865,7 +874,7 @@ const file_common_proto_rawDesc = "" +
 	"forward_us\x18\x01 \x01(\x03R\tforwardUs\x12\x1f\n" +
 	"\vbackward_us\x18\x02 \x01(\x03R\n" +
 	"backwardUs\x12$\n" +
-	"\x0elast_uptime_us\x18\x03 \x01(\x03R\flastUptimeUs\"\xcb\x02\n" +
+	"\x0elast_uptime_us\x18\x03 \x01(\x03R\flastUptimeUs\"\xf7\x02\n" +
 	"\n" +
 	"DatePeriod\x12\"\n" +
 	"\rfirst_wall_us\x18\x01 \x01(\x03R\vfirstWallUs\x12 \n" +
@@ -876,7 +885,8 @@ const file_common_proto_rawDesc = "" +
 	"\x14merged_end_uptime_us\x18\x05 \x01(\x03R\x11mergedEndUptimeUs\x120\n" +
 	"\x14merged_correction_us\x18\x06 \x01(\x03R\x12mergedCorrectionUs\x12%\n" +
 	"\x0ehides_downtime\x18\a \x01(\bR\rhidesDowntime\x12$\n" +
-	"\x0eshort_steps_us\x18\b \x01(\x03R\fshortStepsUs\"\xe2\x01\n" +
+	"\x0eshort_steps_us\x18\b \x01(\x03R\fshortStepsUs\x12*\n" +
+	"\x11remaining_lead_us\x18\t \x01(\x03R\x0fremainingLeadUs\"\xe2\x01\n" +
 	"\vCommandTime\x12\x17\n" +
 	"\awall_us\x18\x01 \x01(\x03R\x06wallUs\x12\x1b\n" +
 	"\tuptime_us\x18\x02 \x01(\x03R\buptimeUs\x12\x1d\n" +

@@ -118,6 +118,7 @@ func (m *DatePeriod) CloneVT() *DatePeriod {
 	r.MergedCorrectionUs = m.MergedCorrectionUs
 	r.HidesDowntime = m.HidesDowntime
 	r.ShortStepsUs = m.ShortStepsUs
+	r.RemainingLeadUs = m.RemainingLeadUs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -391,6 +392,9 @@ func (this *DatePeriod) EqualVT(that *DatePeriod) bool {
 		return false
 	}
 	if this.ShortStepsUs != that.ShortStepsUs {
+		return false
+	}
+	if this.RemainingLeadUs != that.RemainingLeadUs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -826,6 +830,11 @@ func (m *DatePeriod) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RemainingLeadUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RemainingLeadUs))
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.ShortStepsUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShortStepsUs))
@@ -1315,6 +1324,9 @@ func (m *DatePeriod) SizeVT() (n int) {
 	}
 	if m.ShortStepsUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ShortStepsUs))
+	}
+	if m.RemainingLeadUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RemainingLeadUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2201,6 +2213,25 @@ func (m *DatePeriod) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ShortStepsUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemainingLeadUs", wireType)
+			}
+			m.RemainingLeadUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RemainingLeadUs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
