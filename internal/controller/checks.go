@@ -95,6 +95,7 @@ func getCheckDefinition(code string) checkDefinition {
 			"Start or reconnect the dead storage nodes with their disks. Erase and discard no disk, failed or not."},
 		checkStorageQuorumLost: {critical, true, "Absent storage nodes without which gateways cannot rule out a recovery elsewhere",
 			"Start or reconnect half of the storage nodes, or all outside one failure domain. One with only new disks is absent. " +
+				"One that logs that it abstains as a witness is not destroyed; its log has the remedy. " +
 				"If no absent node will start with its disks again, name all of them in " +
 				"`rangestore node confirm-disk --all --destroyed-storage-nodes ADDRESS,...`, and then decommission those that do not run."},
 		checkWritesFailing: {critical, false, "Causes for which new objects and parts are refused",

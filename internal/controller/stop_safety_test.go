@@ -48,3 +48,23 @@ func TestNodeWithoutAFileOfItsSecretIsNotSafeToStop(t *testing.T) {
 		require.False(t, c.requireControlResponse(request).StopSafety.IsSafe)
 	})
 }
+
+func TestStorageNodeIsNotSafeToStopWhileARequiredPeerAbstains(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t)
+		for _, name := range []string{"a", "b", "c"} {
+			node := c.makeNode(&pb.NodeReport{Name: name, Address: name + ":1", Role: pb.NodeRole_NODE_ROLE_STORAGE})
+			node.startMember(nil)
+			require.NoError(t, node.WaitUntilReady(c.ctx))
+		}
+		isSafeToStop := func(name string) bool {
+			return c.requireControlResponse(&pb.ControlRequest{Operation: &pb.ControlRequest_CheckSafeToStop{CheckSafeToStop: name}}).StopSafety.IsSafe
+		}
+		require.True(t, isSafeToStop("b"))
+		c.silentGrantors.Store("a:1", true)
+		require.False(t, isSafeToStop("b"))
+		require.True(t, isSafeToStop("a"))
+		c.silentGrantors.Delete("a:1")
+		require.True(t, isSafeToStop("b"))
+	})
+}

@@ -151,14 +151,19 @@ func makeStorageSet[Node describedNode](nodes []Node) *pb.StorageSet {
 	return set
 }
 
+// makeLeaseRequest requires roundSlot.
+func (t *term) makeLeaseRequest(sets ...*pb.StorageSet) *pb.TierLeaseRequest {
+	t.lease.sequence++
+	return &pb.TierLeaseRequest{ControllerId: t.id, Sequence: t.lease.sequence, StorageSets: sets}
+}
+
 // collectGrants returns a lease as soon as every set has a serving quorum, or else the nodes that have not answered with their disks.
 // Destroyed nodes are not asked. The other calls continue, so that their nodes learn the sets too.
 // The caller holds roundSlot.
 func (t *term) collectGrants(ctx context.Context, registeredDisks map[string][]*pb.DiskReport,
 	sets ...*pb.StorageSet,
 ) (_ *pb.TierLease, silentAddresses []string) {
-	t.lease.sequence++
-	request := &pb.TierLeaseRequest{ControllerId: t.id, Sequence: t.lease.sequence, StorageSets: sets}
+	request := t.makeLeaseRequest(sets...)
 	destroyedAddresses := t.listDestroyedAddresses()
 	var addresses []string
 	for _, set := range sets {

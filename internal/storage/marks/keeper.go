@@ -305,6 +305,7 @@ func (k *Keeper) Run(ctx context.Context) {
 		}
 	}
 	k.writeMarks(true)
+	k.copyTableToAllDisks()
 	k.closeFiles()
 }
 

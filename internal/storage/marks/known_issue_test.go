@@ -37,3 +37,10 @@ func TestKnownIssueRestoredFenceHolderRevivesAReplacedTier(t *testing.T) {
 func TestKnownIssueWitnessAbstainsAfterLosingHalfOfItsDisksWhileDown(t *testing.T) {
 	knownissue.RequireSymptom(t, startWithMask(t, registerBootsWithMasks(t, "...."), "..xx") == 0, "the witness abstains despite two current files")
 }
+
+// The node may have run on only the failed disk since. With 3 storage nodes, the proof of a clean shutdown needs every confirmation.
+func TestKnownIssueWitnessWithAFailedDiskConfirmsNoShutdown(t *testing.T) {
+	entry := runWithMask(t, registerBootsWithMasks(t, ".x"), ".x", 0)
+	require.EqualValues(t, 1, entry.GetNumber())
+	knownissue.RequireSymptom(t, entry.MayBeOutdated, "the current boot entry confirms nothing")
+}

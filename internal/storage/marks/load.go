@@ -57,7 +57,8 @@ func (k *Keeper) loadMarks(ctx context.Context) bool {
 	k.readFiles(ctx, load, loadTimeout)
 	if !k.isLoadComplete(load) && ctx.Err() == nil {
 		k.options.Logger.Error("the witness file is unreadable or on a failed disk; the node abstains as a witness",
-			"remedy", "start half of the storage nodes with their witness files, or else delete the files witness* and restart this node")
+			"remedy", "start half of the storage nodes with their witness files, or restart this node with all its disks, omitting only "+
+				"those that never return; as a last resort, which loses its fences, delete the files witness* and restart it")
 		close(k.loadFailed)
 	}
 	for joinedDuration := time.Duration(0); !k.isLoadComplete(load) && ctx.Err() == nil; k.readFiles(ctx, load, loadRetryInterval) {
@@ -110,19 +111,35 @@ func (k *Keeper) hasReadAllDisks(load *fileLoad) bool {
 	return placementCount >= load.getLatestPlacement().GetDirectoryCount()
 }
 
+// hasCurrentFrames reports whether a file that latest names has an intact frame. An abandoned file lacks the later fences.
+func (k *Keeper) hasCurrentFrames(load *fileLoad, latest *pb.WitnessPlacement) bool {
+	var hasNamedFile, hasOtherFrames bool
+	for _, outcome := range load.outcomes {
+		switch {
+		case outcome.placement.GetGeneration() != latest.Generation:
+			hasOtherFrames = hasOtherFrames || outcome.hasFrames
+		case outcome.placement.HasCopy && outcome.hasFrames:
+			return true
+		case outcome.placement.HasCopy:
+			hasNamedFile = true
+		}
+	}
+	// After a crash in writePlacement, the disks with the files can have the previous generation, or none before the first.
+	return !hasNamedFile && hasOtherFrames && (latest.Generation == 1 || k.hasReadAllDisks(load))
+}
+
 // isLoadComplete is true if every directory has been read, or a current file has. A node writes the same table to two disks, so any
 // file is current if one directory is unread. If more are, most disks of the latest placement must name it: had the copies moved,
 // one of those would have a later one. A read error is ignored only with a placement, since earlier releases kept one copy.
 func (k *Keeper) isLoadComplete(load *fileLoad) bool {
 	latest := load.getLatestPlacement()
-	var hasFile, hasFrames, hasReadFailure bool
+	var hasFile, hasReadFailure bool
 	var unreadCount, latestCount int
 	for _, disk := range k.options.Disks.ListDisks() {
 		outcome, isRead := load.outcomes[disk.Path]
 		if hasReadFailure = hasReadFailure || isReadFailure(outcome.err); !isRead || isReadFailure(outcome.err) {
 			unreadCount++
 		}
-		hasFrames = hasFrames || outcome.hasFrames
 		isLatest := latest != nil && outcome.placement.GetGeneration() == latest.Generation
 		if isLatest {
 			latestCount++
@@ -131,8 +148,8 @@ func (k *Keeper) isLoadComplete(load *fileLoad) bool {
 	}
 	switch {
 	case k.options.Disks.GetClusterID() == 0:
-		return true
-	case latest != nil && !hasFrames && k.options.GetContacts != nil:
+		return unreadCount == 0 // An unread directory may belong to the cluster.
+	case latest != nil && !k.hasCurrentFrames(load, latest) && k.options.GetContacts != nil:
 		return false // A placement follows a file, so the files are lost, and only peers have their marks.
 	case unreadCount == 0:
 		return true

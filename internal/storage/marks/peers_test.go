@@ -61,3 +61,55 @@ func TestWitnessWithoutItsFileAnswersOnlyWithTheMarksOfItsPeers(t *testing.T) {
 		})
 	}
 }
+
+// runWithoutPeers starts a node that reaches no peer, and registers the next boot. It returns the boot number that the node
+// had loaded, and its disks after a crash. image is nil if it abstains. fileSystem is left as after a clean stop.
+func runWithoutPeers(t *testing.T, fileSystem *volumefile.MemoryFS, directories ...string) (number uint64, image *volumefile.MemoryFS) {
+	options := makeOptions(t, fileSystem, fakeDisks{1, directories})
+	options.GetContacts = func() *pb.Contacts { return &pb.Contacts{} }
+	runInBubble(t, options, func(t *testing.T, k *Keeper) {
+		if response, err := k.registerBoot(t.Context(), &pb.BootRequest{Entry: &pb.BootEntry{StoreId: 5}, IsReadOnly: true}); err == nil {
+			number = response.Entry.GetNumber()
+			require.NoError(t, registerBootNumber(t, k, number+1))
+			image = fileSystem.CloneAfterCrash(nil)
+		}
+	})
+	return number, image
+}
+
+func TestEveryDiskHasACurrentFileAfterACleanStop(t *testing.T) {
+	directories := []string{"/a", "/b", "/c", "/d"}
+	for _, remaining := range directories {
+		fileSystem := volumefile.NewMemoryFS()
+		runWithoutPeers(t, fileSystem, directories...)
+		number, _ := runWithoutPeers(t, fileSystem, remaining)
+		require.EqualValues(t, 1, number, remaining)
+	}
+}
+
+func TestWitnessWithOnlyAnAbandonedFileAbstains(t *testing.T) {
+	fileSystem := volumefile.NewMemoryFS()
+	runWithoutPeers(t, fileSystem, "/b", "/c")
+	_, image := runWithoutPeers(t, fileSystem, "/a", "/b", "/c")
+	number, image := runWithoutPeers(t, image, "/new-a", "/new-b", "/c")
+	require.Zero(t, number)
+	require.Nil(t, image)
+}
+
+func TestWitnessAnswersAfterAPartialWriteOfItsPlacement(t *testing.T) {
+	for earlierStartCount := range uint64(2) {
+		fileSystem := volumefile.NewMemoryFS()
+		for range earlierStartCount {
+			runWithoutPeers(t, fileSystem, "/a", "/b", "/c")
+		}
+		fileSystem.SetInterceptor(func(_ volumefile.Operation, path string) error {
+			if path == "/a/witness-placement.new" || path == "/b/witness-placement.new" {
+				return syscall.EIO
+			}
+			return nil
+		})
+		_, image := runWithoutPeers(t, fileSystem, "/a", "/b", "/c")
+		number, _ := runWithoutPeers(t, image, "/a", "/b", "/c")
+		require.Equal(t, earlierStartCount+1, number)
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"path/filepath"
+	"slices"
 	"sync"
 
 	"github.com/rangestore/rangestore/internal/pb"
@@ -39,10 +40,46 @@ func (k *Keeper) hasPlacementChanged() bool {
 
 // writePlacement follows a sync of the copies. A disk that fails keeps an earlier generation, and so does not count at the next start.
 func (k *Keeper) writePlacement() {
-	if !k.hasPlacementChanged() {
+	if k.hasPlacementChanged() {
+		k.storePlacement(k.getPlacement())
+	}
+}
+
+// copyTableToAllDisks follows the last sync of a process, so that the next one has a current file whichever directories it omits.
+// That one writes a later placement before it acknowledges a sync.
+func (k *Keeper) copyTableToAllDisks() {
+	placement := k.getPlacement()
+	targets := slices.DeleteFunc(slices.Collect(maps.Keys(placement)), func(key placementKey) bool { return placement[key] })
+	if len(targets) == 0 {
 		return
 	}
-	k.placement = k.getPlacement()
+	frames, isWritten := k.encodeTable(), make([]bool, len(targets))
+	var writes sync.WaitGroup
+	for index, key := range targets {
+		writes.Go(func() { isWritten[index] = k.replaceFile(key.diskKey, fileName, frames) })
+	}
+	writes.Wait()
+	for index, key := range targets {
+		placement[key] = isWritten[index]
+		if _, isBusy := k.busyDisks.Load(key.diskKey); isBusy {
+			delete(placement, key)
+		}
+	}
+	k.storePlacement(placement)
+}
+
+// replaceFile reports whether the file with name on disk durably holds frames.
+func (k *Keeper) replaceFile(disk diskKey, name string, frames []*pb.WitnessFrame) bool {
+	c := &fileCopy{disk: &pb.DiskReport{DiskId: disk.id, Path: disk.path}}
+	k.runWrite(c, func(ctx context.Context) (*markFile, error) {
+		return createFile(ctx, k.options.FS, filepath.Join(disk.path, name), frames)
+	})
+	c.closeFile()
+	return !c.isFailing
+}
+
+func (k *Keeper) storePlacement(placement map[placementKey]bool) {
+	k.placement = placement
 	k.mutex.Lock()
 	k.placementGeneration++
 	generation := k.placementGeneration
@@ -52,13 +89,7 @@ func (k *Keeper) writePlacement() {
 	for key, hasCopy := range k.placement {
 		frames := []*pb.WitnessFrame{{ClusterId: key.clusterID,
 			Placement: &pb.WitnessPlacement{Generation: generation, DiskCount: uint32(len(k.placement)), HasCopy: hasCopy, DirectoryCount: directoryCount}}}
-		writes.Go(func() {
-			c := &fileCopy{disk: &pb.DiskReport{DiskId: key.id, Path: key.path}}
-			k.runWrite(c, func(ctx context.Context) (*markFile, error) {
-				return createFile(ctx, k.options.FS, filepath.Join(key.path, placementFileName), frames)
-			})
-			c.closeFile()
-		})
+		writes.Go(func() { k.replaceFile(key.diskKey, placementFileName, frames) })
 	}
 	writes.Wait()
 }

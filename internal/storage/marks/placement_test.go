@@ -139,3 +139,27 @@ func TestEntryMayBeOutdatedUntilABootRegisters(t *testing.T) {
 	require.True(t, runWithMask(t, fileSystem, ".", 2).MayBeOutdated, "the placement omits the second disk by now")
 	require.False(t, runWithMask(t, fileSystem, ".", 0).MayBeOutdated)
 }
+
+// joiningDisks has no cluster ID until the test sets one.
+type joiningDisks struct {
+	maskedDisks
+	joinedClusterID atomic.Uint64
+}
+
+func (d *joiningDisks) GetClusterID() uint64 { return d.joinedClusterID.Load() }
+
+func TestWitnessWithAnEmptyDiskWaitsForItsOtherDisks(t *testing.T) {
+	options, disks := makeOptions(t, registerBootsWithMasks(t, ".."), fakeDisks{}), &joiningDisks{}
+	disks.mask.Store("xx.")
+	options.Disks = disks
+	runInBubble(t, options, func(t *testing.T, k *Keeper) {
+		require.Error(t, k.waitForLoad(t.Context()))
+		disks.joinedClusterID.Store(1)
+		time.Sleep(2 * loadRetryInterval)
+		require.Error(t, k.waitForLoad(t.Context()))
+		disks.mask.Store("...")
+		time.Sleep(2 * loadRetryInterval)
+		require.NoError(t, k.waitForLoad(t.Context()))
+		require.Len(t, k.table.ListBoots(), 1)
+	})
+}

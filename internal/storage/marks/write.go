@@ -68,12 +68,7 @@ func (k *Keeper) writeMarks(shouldSync bool) {
 		k.closeFiles()
 	}
 	isDue, changes := len(marks)+len(boots) > 0 || sets != nil || k.isFailing || isOutdated, k.encodeFrames(marks, boots, sets)
-	encodeTable := sync.OnceValue(func() []*pb.WitnessFrame {
-		k.mutex.Lock()
-		marks, boots, sets := k.table.ListMarks(), k.table.ListBoots(), k.storageSets
-		k.mutex.Unlock()
-		return k.encodeFrames(marks, boots, sets)
-	})
+	encodeTable := sync.OnceValue(k.encodeTable)
 	if isDue && len(changes) == 0 && len(encodeTable()) == 0 {
 		k.isFailing = false // There is nothing to store.
 		return
@@ -102,6 +97,13 @@ func (k *Keeper) writeMarks(shouldSync bool) {
 	if shouldSync {
 		k.writePlacement()
 	}
+}
+
+func (k *Keeper) encodeTable() []*pb.WitnessFrame {
+	k.mutex.Lock()
+	marks, boots, sets := k.table.ListMarks(), k.table.ListBoots(), k.storageSets
+	k.mutex.Unlock()
+	return k.encodeFrames(marks, boots, sets)
 }
 
 // rewriteCopy reports whether it has created a file. It does nothing without a disk that the other copy does not use.
