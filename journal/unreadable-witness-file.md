@@ -26,3 +26,6 @@
 - **Giving the file up lost what no leader resends,** as a lead from reading suspected and a test showed: fences, and the marks of ranges that are down. The node now first copies both from half of the
   storage nodes, which include another member of every majority. It does the same if a placement remains but no file has an intact frame. If most nodes lose their files, or the only one does,
   they abstain until `witness*` is deleted on their disks. `TestWitnessWithoutItsFileAnswersOnlyWithTheMarksOfItsPeers`.
+- **Open: a disk that failed long ago also sets `may_be_outdated`.** An independent check stopped a cluster with 3 storage nodes and one such disk, and it did not resume with 2 of 3 metadata nodes.
+  Exempting a disk that the latest placement knows as failed is unsafe: that disk keeps the earlier placement, so the node can have run on it alone since, and the other disks would be identical.
+  Undoing the rule would let restored images lose writes. `TestKnownIssueWitnessWithAFailedDiskConfirmsNoShutdown`.
