@@ -17,6 +17,7 @@ import (
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/metadata/rebuild"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/rpc"
 	"github.com/rangestore/rangestore/internal/witness"
 )
 
@@ -39,7 +40,7 @@ type RecoverOptions struct {
 	SkipsAbsentNodes bool
 	// AcceptsLoss rebuilds a range although its newest archived state may be unreadable.
 	AcceptsLoss bool
-	// DestroyedAddresses is that field of rebuild.FenceOptions.
+	// DestroyedAddresses is that field of rebuild.FenceOptions, and also applies to the lease of the rebuilt tier.
 	DestroyedAddresses []string
 	// OnProgress receives one line of text at a time.
 	OnProgress func(string)
@@ -225,6 +226,7 @@ func (s obstacleSet) recordObstacle(pendingCause string, unreadableVolumeCount u
 // waitForServiceOrLoss returns the spans to rebuild, or none once the cluster serves.
 func (r *recovery) waitForServiceOrLoss(ctx context.Context) ([]keys.Span, error) {
 	var lost []keys.Span
+	hasDestroyedAddresses := map[string]bool{}
 	changedAt, maxServingCount, obstacles := time.Now(), 0, obstacleSet{}
 	for ; ; _ = clock.WaitForDuration(ctx, surveyInterval) {
 		if err := r.surveyCluster(ctx); err != nil {
@@ -233,6 +235,9 @@ func (r *recovery) waitForServiceOrLoss(ctx context.Context) ([]keys.Span, error
 		current, servingCount := mergeSpans(r.spans, assessedSpan.needsRebuild), countSpans(r.spans, spanServing)
 		if !reflect.DeepEqual(current, lost) || servingCount > maxServingCount {
 			lost, changedAt, maxServingCount = current, time.Now(), max(maxServingCount, servingCount)
+		}
+		if len(lost) == 0 {
+			r.sendDestroyedAddresses(ctx, hasDestroyedAddresses)
 		}
 		isServing := servingCount == len(r.spans) && r.isServing(ctx)
 		if isServing && r.unreadableVolumeCount == 0 {
@@ -269,6 +274,21 @@ func (r *recovery) waitForServiceOrLoss(ctx context.Context) ([]keys.Span, error
 			return nil, r.describeOutage(ctx)
 		}
 		return lost, nil
+	}
+}
+
+// sendDestroyedAddresses passes DestroyedAddresses to the metadata nodes that are not in hasReceived, which is keyed by address.
+// It confirms no disk and skips no other witness.
+func (r *recovery) sendDestroyedAddresses(ctx context.Context, hasReceived map[string]bool) {
+	if len(r.DestroyedAddresses) == 0 {
+		return
+	}
+	addresses := slices.DeleteFunc(slices.Collect(maps.Keys(r.tier.stores)), func(address string) bool { return hasReceived[address] })
+	for index, err := range callConcurrently(ctx, addresses, func(ctx context.Context, address string) error {
+		_, err := rpc.ManageStore.Call(ctx, r.Transport, address, &pb.StoreRequest{DestroyedWitnessAddresses: r.DestroyedAddresses})
+		return err
+	}) {
+		hasReceived[addresses[index]] = err == nil
 	}
 }
 

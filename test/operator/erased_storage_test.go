@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/devcluster/devtest"
 )
 
 // The erased nodes look like empty hosts at the addresses of nodes that a recovery has fenced behind a partition.
@@ -22,4 +24,14 @@ func TestErasedStorageMajorityJoinsOnceNamedAsDestroyed(t *testing.T) {
 	}
 	waitUntil(t, "a write succeeds", func() bool { return putObject(t.Context(), o.client, "new", "new") == nil })
 	requireObject(t, o.client, "new", "new")
+}
+
+func TestRecoverPassesDestroyedStorageNodesToTheRebuiltTier(t *testing.T) {
+	o := startOutageWithOptions(t, devtest.Options{StorageNodeCount: 3})
+	o.waitUntilArchived()
+	addresses := o.getAddress("storage-1") + "," + o.getAddress("storage-2")
+	eraseNodes(t, o.cluster, append([]string{"storage-1", "storage-2"}, metadataNames...)...)
+	o.runRecover("--accept-loss", "--destroyed-storage-nodes", addresses)
+	require.NoError(t, putObject(t.Context(), o.client, "new", "new"))
+	requireObject(t, o.client, "old", "old")
 }
