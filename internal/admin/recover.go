@@ -226,6 +226,7 @@ func (s obstacleSet) recordObstacle(pendingCause string, unreadableVolumeCount u
 // waitForServiceOrLoss returns the spans to rebuild, or none once the cluster serves.
 func (r *recovery) waitForServiceOrLoss(ctx context.Context) ([]keys.Span, error) {
 	var lost []keys.Span
+	var absences absenceTracker
 	hasDestroyedAddresses := map[string]bool{}
 	changedAt, maxServingCount, obstacles := time.Now(), 0, obstacleSet{}
 	for ; ; _ = clock.WaitForDuration(ctx, surveyInterval) {
@@ -233,7 +234,7 @@ func (r *recovery) waitForServiceOrLoss(ctx context.Context) ([]keys.Span, error
 			return nil, err
 		}
 		current, servingCount := mergeSpans(r.spans, assessedSpan.needsRebuild), countSpans(r.spans, spanServing)
-		if !reflect.DeepEqual(current, lost) || servingCount > maxServingCount {
+		if absences.recordAbsences(r.nodes) || !reflect.DeepEqual(current, lost) || servingCount > maxServingCount {
 			lost, changedAt, maxServingCount = current, time.Now(), max(maxServingCount, servingCount)
 		}
 		if len(lost) == 0 {

@@ -191,3 +191,23 @@ func (s nodeSet) checkClusterIDs() error {
 	}
 	return nil
 }
+
+// maxNewAbsenceCount bounds how often nodes that answer intermittently prolong one wait.
+const maxNewAbsenceCount = 5
+
+// absenceTracker compares the absent metadata nodes of consecutive surveys.
+type absenceTracker struct {
+	addresses       []string
+	newAbsenceCount int
+}
+
+// recordAbsences reports whether the wait must begin again, because a node has only just stopped answering, as during a disk stall.
+func (a *absenceTracker) recordAbsences(nodes nodeSet) (isNew bool) {
+	previous := a.addresses
+	a.addresses = nodes.selectNodes(pb.NodeRole_NODE_ROLE_METADATA, false).listAddresses()
+	if !slices.ContainsFunc(a.addresses, func(address string) bool { return !slices.Contains(previous, address) }) {
+		return false
+	}
+	a.newAbsenceCount++
+	return a.newAbsenceCount <= maxNewAbsenceCount
+}

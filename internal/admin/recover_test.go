@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -54,4 +55,20 @@ func TestDecommissionedNodeIsNoAbsentMember(t *testing.T) {
 	report := r.makeReport(t.Context())
 	require.Equal(t, addresses, report.AbsentNodes)
 	require.Equal(t, addresses[:1], report.AbsentMembers)
+}
+
+func TestNodeThatMissesOneSurveyProlongsTheWait(t *testing.T) {
+	makeNodes := func(stalledErr error) nodeSet {
+		return nodeSet{
+			{&pb.NodeDescription{Role: pb.NodeRole_NODE_ROLE_METADATA, Address: "stalled"}, stalledErr},
+			{&pb.NodeDescription{Role: pb.NodeRole_NODE_ROLE_METADATA, Address: "stopped"}, context.DeadlineExceeded},
+		}
+	}
+	var absences absenceTracker
+	require.True(t, absences.recordAbsences(makeNodes(nil)))
+	for count := 2; count <= maxNewAbsenceCount+1; count++ {
+		require.False(t, absences.recordAbsences(makeNodes(nil)))
+		require.Equal(t, count <= maxNewAbsenceCount, absences.recordAbsences(makeNodes(context.DeadlineExceeded)))
+		require.False(t, absences.recordAbsences(makeNodes(context.DeadlineExceeded)))
+	}
 }
