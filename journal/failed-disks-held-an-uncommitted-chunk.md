@@ -10,8 +10,33 @@ because only an unchecked member restored undecided chunks.
 **Fix.** An undecided chunk is skipped, and keeps the volume degraded, if every member that lacks it has failed or is in an unknown state. Every stale member restores an undecided chunk
 of which a recorded member has a shard, and an uncompared one restores all.
 
-**Rejected.** A fence for the write needs a new command and a lookup in every commit, and would not stop a re-encoding. Restoring all undecided chunks from every stale member brings deleted ones back.
+**Rejected.** A fence for the write needs a new command and a lookup in every commit, and would not stop a re-encoding.
 
 **Cost.** If more disks than the parity are lost for good during such a write, the volume is degraded until the commit floor. The write can still commit, and `status` then names its version.
 
 **Tests.** `TestFailedDisksMayHoldAChunkThatIsNotCommittedYet`, `TestReplacedDiskRestoresAChunkThatIsNotCommittedYet`. The original case passes with 9 and 12 nodes.
+
+## With old disk images
+
+**Found by** an independent check of that fix. A test for these forms found the third.
+
+**Symptom.** During a slow PUT, some holders of a chunk start from old images, and the disks of the others fail and return.
+
+1. At cluster version 3, the failed disks are replaced and then dropped. The PUT gets 200 with no copy left.
+2. Without a spare disk they return in place. The PUT gets 200 with 1 of 3 copies, and `status` stays healthy.
+3. The same happens to a coded chunk if a complete member survives, with too few shards for a rebuild.
+
+**Cause.** The old images became complete by a comparison that omitted the failed disks, and then counted as proof that the write was interrupted.
+The record lists such disks only from version 4, did so only if no member was complete, and a comparison in place ignored the list.
+
+**Fix.** Only a member with a full history is evidence against an undecided chunk of a dropped or an uncompared member. Before version 4, every disk counts as uncompared for this.
+A comparison withdraws the completeness of members that lack such a chunk, if it may have enough shards. A repair that gives a chunk up records the failed disks as uncompared.
+
+**Rejected.** Withdrawing for every undecided chunk never ends for an interrupted coded write, and repeats comparisons whenever a node has missed a deletion.
+
+**Cost.** A deleted chunk that is younger than the commit floor can be copied back if all other members have restarted; the next sweep deletes it.
+Before version 4, that also makes those members compare the volume again.
+
+**Remaining.** If `upgrade finalize` runs during that PUT, between the comparison and a return in place, nothing lists the disk. The chunk keeps the shards of the returned disks, and gets no more until another member is compared.
+
+**Tests.** `undecided_test.go` in `internal/storage/repair`, at both versions.

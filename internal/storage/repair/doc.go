@@ -32,7 +32,8 @@
 //
 //  1. It seals every member that it can reach. From then on, a chunk that one of them lacks can never be acknowledged.
 //  2. It merges their inventories, and copies or reconstructs each shard that its own disk lacks. Another member that lacks a
-//     referenced chunk stops counting as complete.
+//     referenced chunk stops counting as complete. So does one that lacks an undecided chunk that may be rebuilt, if a holder
+//     is uncompared. Before cluster version 4, any may be. Only a member with a full history is evidence against such a chunk.
 //  3. It asks the owner ranges about chunks with too few intact shards, and reads their damaged shards again.
 //  4. It swaps the member in the record, unless too few members answer to rebuild anything.
 //
@@ -56,7 +57,7 @@
 // file may hold the last copy, even if it is damaged now. A member that has shards and no record at all is kept, and so is one
 // that cannot be listed, for example because the node has too many open files or the file has a newer format. If the target
 // disk of a repair still has a member of another slot, that member is dropped once the members that answer have or can rebuild
-// its shards, apart from those with a wrong checksum.
+// its shards, apart from those with a wrong checksum. Undecided chunks are copied back too, unless a member with a full history lacks them.
 //
 // Once a volume range has been recovered, such a member is first offered to its record. It takes its slot if that has no member
 // that answers. A lost record is rebuilt: the ratio of chunk size to shard size gives the number of data shards.

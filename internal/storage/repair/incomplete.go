@@ -23,17 +23,20 @@ func (p *rebuildPass) findDisputedSlots(chunk *listedChunk) (slots slotset.Set) 
 	return slots
 }
 
-// checkOtherMembers adds to p.incomplete the members that lack a referenced chunk. It takes each chunk of the union, and then nil.
+// checkOtherMembers adds to p.incomplete the members that lack a chunk that is referenced or may be committed. It takes each
+// chunk of the union, and then nil.
 func (p *rebuildPass) checkOtherMembers(ctx context.Context, chunk *listedChunk) {
 	if chunk != nil && chunk.hasHeader() && !object.IsArchiveVolume(p.record.Id) && p.findDisputedSlots(chunk) != 0 {
-		p.disputed = append(p.disputed, &listedChunk{header: chunk.header, present: chunk.present})
+		p.disputed = append(p.disputed, &listedChunk{header: chunk.header, present: chunk.present, isUnacknowledged: chunk.isUnacknowledged})
 	}
 	if len(p.disputed) == 0 || chunk != nil && len(p.disputed) < checkBatchSize {
 		return
 	}
 	states, err := p.checkChunks(ctx, p.record, p.disputed)
 	for index, disputed := range p.disputed {
-		if err != nil || states[index] == pb.ChunkState_CHUNK_STATE_REFERENCED {
+		// The repair of such a member rebuilds or skips the chunk. Any other would make the members dispute each other repeatedly.
+		mayBeRebuilt := !disputed.isUnacknowledged && p.mayHaveEnoughShards(disputed)
+		if err != nil || states[index] == pb.ChunkState_CHUNK_STATE_REFERENCED || states[index] == pb.ChunkState_CHUNK_STATE_UNDECIDED && mayBeRebuilt {
 			p.incomplete |= p.findDisputedSlots(disputed)
 		}
 	}

@@ -201,6 +201,8 @@ type listedChunk struct {
 	// isUnacknowledged means that a complete member lacks the chunk. If that member is
 	// sealed, the chunk is either deleted already or can never be committed.
 	isUnacknowledged bool
+	// isAbsentFromFullHistory is isUnacknowledged without the members that are complete only by a comparison.
+	isAbsentFromFullHistory bool
 	// hasReadError means that no header was read, and that a later attempt may read one.
 	hasReadError bool
 }
@@ -230,14 +232,13 @@ func (w *Worker) readNextChunk(ctx context.Context, cursors []*cursor) (*listedC
 		return nil, nil
 	}
 	chunk := &listedChunk{header: lowest}
-	isAbsentFromFullHistory := false
 	for index, c := range cursors {
 		if c == nil {
 			continue
 		}
 		if len(c.page.Shards) == 0 || compareChunks(c.page.Shards[0].Header.GetChunk(), lowest.Chunk) != 0 {
 			chunk.isUnacknowledged = chunk.isUnacknowledged || c.isComplete
-			isAbsentFromFullHistory = isAbsentFromFullHistory || c.isComplete && c.page.HasFullHistory
+			chunk.isAbsentFromFullHistory = chunk.isAbsentFromFullHistory || c.isComplete && c.page.HasFullHistory
 			continue
 		}
 		shard := c.page.Shards[0]
@@ -253,7 +254,7 @@ func (w *Worker) readNextChunk(ctx context.Context, cursors []*cursor) (*listedC
 	}
 	if chunk.hasReadError {
 		// A comparison may have missed the only holder, and without the header no owner range can correct it.
-		chunk.isUnacknowledged = isAbsentFromFullHistory
+		chunk.isUnacknowledged = chunk.isAbsentFromFullHistory
 	}
 	return chunk, nil
 }

@@ -33,6 +33,8 @@ type metadata struct {
 	beforeMove func(*pb.MoveChunk)
 	// key is the cluster key of all nodes, or nil.
 	key atomic.Pointer[clusterkey.Key]
+	// isThirdVersion selects cluster version 3 instead of the latest.
+	isThirdVersion atomic.Bool
 }
 
 func (m *metadata) runLocked(function func()) {
@@ -59,7 +61,12 @@ func (*metadata) GetSettings() *pb.Settings {
 	}
 }
 
-func (*metadata) GetClusterVersion() clusterversion.Version { return clusterversion.Latest }
+func (m *metadata) GetClusterVersion() clusterversion.Version {
+	if m.isThirdVersion.Load() {
+		return clusterversion.Third
+	}
+	return clusterversion.Latest
+}
 
 func (m *metadata) GetVolume(_ context.Context, id uint64) (record *pb.Volume, err error) {
 	if m.runLocked(func() { record = m.records[id].CloneVT() }); record == nil {

@@ -41,6 +41,8 @@ type rebuildPass struct {
 	firstSkipCause string
 	// hasSkippedReferenced means that one of them may belong to a stored version or part.
 	hasSkippedReferenced bool
+	// hasOmittedChunk means that the target counts as complete without an undecided chunk that failed disks may make readable.
+	hasOmittedChunk bool
 	// disputed holds chunks that a supposedly complete member lacks until their owners are asked.
 	disputed []*listedChunk
 
@@ -95,6 +97,9 @@ func (p *rebuildPass) rebuildMissingChunks(ctx context.Context) error {
 func (p *rebuildPass) listMissingChunks(ctx context.Context, rebuild func(*listedChunk)) error {
 	for ctx.Err() == nil {
 		chunk, err := p.readNextChunk(ctx, p.cursors)
+		if chunk != nil && chunk.isUnacknowledged && chunk.hasHeader() && !object.IsArchiveVolume(p.record.Id) && p.hasUncomparedHolder(chunk) {
+			chunk.isUnacknowledged = chunk.isAbsentFromFullHistory
+		}
 		if err == nil {
 			p.checkOtherMembers(ctx, chunk)
 		}

@@ -65,7 +65,7 @@ func (w *Worker) repairMember(ctx context.Context, request *pb.RepairMemberReque
 		return nil, object.NewError(object.ServiceUnavailable, "none of the %d members answers, and %d are unreachable",
 			len(record.Members), r.members.unreachable.GetCount())
 	}
-	if err := r.recordUncomparedDisks(ctx); err != nil {
+	if err := r.recordUncomparedDisks(ctx, false); err != nil {
 		return nil, err
 	}
 	if r.isInPlace() && r.members.present.HasSlot(r.slot) && !record.HasSkippedChunks &&
@@ -176,6 +176,11 @@ func (r *memberRepair) completeTarget(ctx context.Context) error {
 			return err
 		}
 		r.writtenBytes += pass.writtenBytes
+	}
+	if pass.hasOmittedChunk {
+		if err := r.recordUncomparedDisks(ctx, true); err != nil {
+			return err
+		}
 	}
 	if err := r.withdrawIncompleteComparisons(ctx); err != nil {
 		return err

@@ -13,6 +13,21 @@ func mayHoldUnknownChunks(record *pb.Volume, diskID uint64) bool {
 	return isUnchecked(record, diskID) || slices.Contains(record.UncomparedDiskIds, diskID)
 }
 
+// mayBeUncompared is mayHoldUnknownChunks, and true for every disk while the cluster version has no pb.Volume.UncomparedDiskIds.
+func (w *Worker) mayBeUncompared(record *pb.Volume, diskID uint64) bool {
+	return w.options.Cluster.GetClusterVersion() < clusterversion.Fourth || mayHoldUnknownChunks(record, diskID)
+}
+
+// hasUncomparedHolder reports whether a member with chunk may have been omitted from the comparisons of the others.
+func (p *rebuildPass) hasUncomparedHolder(chunk *listedChunk) bool {
+	for slot := range (chunk.present & p.members.present).ListSlots() {
+		if p.mayBeUncompared(p.record, p.record.Members[slot].DiskId) {
+			return true
+		}
+	}
+	return false
+}
+
 // addUncomparedDisk returns diskIDs with diskID, if the cluster version has pb.Volume.UncomparedDiskIds.
 func (w *Worker) addUncomparedDisk(diskIDs []uint64, diskID uint64) []uint64 {
 	if w.options.Cluster.GetClusterVersion() < clusterversion.Fourth || slices.Contains(diskIDs, diskID) {
@@ -22,10 +37,10 @@ func (w *Worker) addUncomparedDisk(diskIDs []uint64, diskID uint64) []uint64 {
 }
 
 // recordUncomparedDisks adds the failed disks to the record before the target can count as complete without them, unless a
-// complete member answers. It removes the disks of the recorded members once all of those are equal.
-func (r *memberRepair) recordUncomparedDisks(ctx context.Context) (err error) {
+// complete member answers and hasOmittedChunk is false. It removes the disks of the recorded members once all of those are equal.
+func (r *memberRepair) recordUncomparedDisks(ctx context.Context, hasOmittedChunk bool) (err error) {
 	diskIDs := slices.Clone(r.record.UncomparedDiskIds)
-	if r.members.failed != 0 && !r.hasCompleteMember(ctx) {
+	if r.members.failed != 0 && (hasOmittedChunk || !r.hasCompleteMember(ctx)) {
 		for slot := range r.members.failed.ListSlots() {
 			diskIDs = r.addUncomparedDisk(diskIDs, r.record.Members[slot].DiskId)
 		}

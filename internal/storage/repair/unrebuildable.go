@@ -53,6 +53,8 @@ func (p *rebuildPass) resolveUnrebuildable(ctx context.Context) error {
 			garbage = append(garbage, chunk) // Only the target's shard is deleted.
 		} else if reason := p.explainNeed(chunk, state, checkErr); reason != "" {
 			p.skipChunk(chunk, reason, state == pb.ChunkState_CHUNK_STATE_REFERENCED || checkErr != nil)
+		} else if !chunk.isUnacknowledged && p.members.failed != 0 && !object.IsArchiveVolume(p.record.Id) {
+			p.hasOmittedChunk = true
 		}
 	}
 	if err := ctx.Err(); err != nil {
@@ -84,7 +86,6 @@ func (p *rebuildPass) isProvenAbsent(chunk *listedChunk) bool {
 
 // explainNeed returns why the target is incomplete without a chunk that is not reclaimable, or "".
 func (p *rebuildPass) explainNeed(chunk *listedChunk, state pb.ChunkState, checkErr error) string {
-	possibleCount := (chunk.present&p.members.present | p.members.unreachable | p.members.unread).GetCount() + len(p.record.UncheckedMembers)
 	switch {
 	case state == pb.ChunkState_CHUNK_STATE_REFERENCED:
 		return "is referenced"
@@ -97,12 +98,18 @@ func (p *rebuildPass) explainNeed(chunk *listedChunk, state pb.ChunkState, check
 		return ""
 	case checkErr != nil:
 		return "its owner range does not answer: " + checkErr.Error()
-	case possibleCount < int(p.record.Code.GetDataCount()) && !p.mayAllMembersHaveStored(chunk):
-		// It is unreadable unless a failed disk returns, whose member then restores it before its drop.
+	case !p.mayHaveEnoughShards(chunk) && !p.mayAllMembersHaveStored(chunk):
+		// It is unreadable unless a failed disk returns, whose comparison or drop then restores it.
 		return ""
 	default:
 		return "may still be committed"
 	}
+}
+
+// mayHaveEnoughShards reports whether chunk may become readable without the return of a failed disk.
+func (p *rebuildPass) mayHaveEnoughShards(chunk *listedChunk) bool {
+	possibleCount := (chunk.present&p.members.present | p.members.unreachable | p.members.unread).GetCount() + len(p.record.UncheckedMembers)
+	return possibleCount >= int(p.record.Code.GetDataCount())
 }
 
 // mayAllMembersHaveStored reports whether each member of an object volume that lacks chunk is on a failed disk or in an unknown state.
