@@ -163,3 +163,21 @@ func TestDeallocatedShardsAreRestoredOrDropped(t *testing.T) {
 		})
 	}
 }
+
+// A damaged deletion record revives a blob whose payload is deallocated. After a restart, no member is known to be complete.
+func TestDamagedShardOfADeletedBlobDoesNotBlockRepair(t *testing.T) {
+	runInSimulatedTime(t, 3, func(t *testing.T, c *testCluster) {
+		deleted, kept := c.writeBlob("deleted", smallSize), c.writeBlob("kept", smallSize)
+		c.deleteShards(deleted, 1, 2)
+		for _, address := range c.addresses {
+			c.stopNode(address)
+		}
+		c.nodes[deleted.members[0].Address].fileSystem.FlipBit(deleted.getMemberPath(0), volumefile.BlockSize+smallSize/2, 0)
+		for _, address := range c.addresses {
+			c.restartNode(address, nil)
+		}
+		c.requireHealthyAfter(time.Minute)
+		requireReadable(t, c.newReader(), kept)
+		require.Len(t, listBlobs(t, c.newReader()).Blobs, 1)
+	})
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -20,6 +21,18 @@ func classifyBlobs(chunks []*listedChunk) []pb.ChunkState {
 		}
 	}
 	return states
+}
+
+// isPartialBlob reports whether all members of an archive volume answer, and a majority of them is undamaged and lacks chunk.
+// Those may be old images, so this justifies only the deletion of a shard with a wrong checksum.
+func (p *rebuildPass) isPartialBlob(chunk *listedChunk) bool {
+	lackingCount, memberCount := 0, len(p.record.Members)
+	for slot := range (p.members.present &^ chunk.present).ListSlots() {
+		if !p.members.infos[slot].IsDamaged {
+			lackingCount++
+		}
+	}
+	return object.IsArchiveVolume(p.record.Id) && p.members.present.GetCount() == memberCount && 2*lackingCount > memberCount
 }
 
 // retireIfEmpty is the sweep of an archive volume. It turns the record of a sealed, empty one into a tombstone, so that the members

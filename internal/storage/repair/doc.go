@@ -18,6 +18,7 @@
 //     after every member has synced its shard, and its copies are left to the owner range.
 //  6. Only a request to the owner range decrypts a shard header. A chunk whose header fails authentication is kept and repaired.
 //  7. The blobs of an archive volume have no owner range. Every intact shard of one is kept, and is restored if it can be.
+//     A shard with a wrong checksum that cannot be rebuilt is deleted if an undamaged majority lacks its blob.
 //  8. Records that read errors hide may be any chunk. They are read again before each repair or drop of their member, and are
 //     discarded only if another member is known to be complete, and the record lists their disk as neither unchecked nor
 //     uncompared. A member that is rebuilt without such a source makes the members with unread records unchecked.

@@ -49,7 +49,7 @@ func (p *rebuildPass) resolveUnrebuildable(ctx context.Context) error {
 				continue
 			}
 		}
-		if state == pb.ChunkState_CHUNK_STATE_QUARANTINED && !p.mayTargetShardBeIntact(ctx, chunk) {
+		if (state == pb.ChunkState_CHUNK_STATE_QUARANTINED || p.isPartialBlob(chunk)) && !p.mayTargetShardBeIntact(ctx, chunk) {
 			garbage = append(garbage, chunk) // Only the target's shard is deleted.
 		} else if reason := p.explainNeed(chunk, state, checkErr); reason != "" {
 			p.skipChunk(chunk, reason, state == pb.ChunkState_CHUNK_STATE_REFERENCED || checkErr != nil)
