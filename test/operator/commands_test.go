@@ -12,7 +12,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/aws-sdk-go-v2/credentials"
@@ -161,7 +160,8 @@ func TestCommands(t *testing.T) {
 }
 
 func TestCommandsWithoutACluster(t *testing.T) {
-	secretFile, address := writeSecret(t, "a secret of sufficient length"), fmt.Sprintf("127.0.0.1:%d", reservePorts(t))
+	const secret = "a secret of sufficient length"
+	secretFile, address := writeSecret(t, secret), fmt.Sprintf("127.0.0.1:%d", reservePorts(t))
 	requireFailure(t, "name the cluster", "status")
 	requireFailure(t, "is not a directory of `rangestore dev`", "status", "--dir", t.TempDir())
 	requireFailure(t, "HOST:PORT", "status", "--join", "http://"+address, "--secret-file", secretFile)
@@ -186,15 +186,13 @@ func TestCommandsWithoutACluster(t *testing.T) {
 	})
 	t.Run("before init", func(t *testing.T) {
 		startProcess(t, "metadata", "--name", "first", "--data-dir", t.TempDir(), "--listen", address, "--join", address, "--secret-file", secretFile)
-		waitUntil(t, "the node listens", func() bool { return isListening(address) })
+		client, err := admin.NewClient([]byte(secret), []string{address}, nil)
+		require.NoError(t, err)
+		defer client.Close()
+		require.NoError(t, client.WaitForNodes(t.Context(), 1, testTimeout))
 		output := requireFailure(t, "needs `rangestore init`", "status", "--join", address, "--secret-file", secretFile)
 		require.Contains(t, string(output), "first is empty")
 	})
-}
-
-func isListening(address string) bool {
-	connection, err := net.DialTimeout("tcp", address, time.Second)
-	return err == nil && connection.Close() == nil
 }
 
 // With one of 3 replicas dead, one that has lost power cannot finish recovery, so no range has a quorum.

@@ -70,8 +70,9 @@ func TestFillingStorageDisksGetFewVolumesAndNoCopies(t *testing.T) {
 		status = runJSON[admin.Status](t, cluster, "status")
 		return strings.Contains(status.Description, "the storage disks are full")
 	})
+	addedCount := int(status.Volumes.Count) - int(initialCount) // Negative if more empty volumes were deleted.
 	// A disk that fills closes about 6 volumes, and a narrower code replaces the coded ones.
-	require.Less(t, status.Volumes.Count-initialCount, uint64(10*nodeCount))
+	require.Less(t, addedCount, 10*nodeCount)
 	// The last record of a batch has kind 1 and flags 1, and its payload size follows.
 	copyHeader := binary.LittleEndian.AppendUint32([]byte{1, 1}, objectSize+objectSize/object.CipherBlockSize*16)
 	paths, err := filepath.Glob(filepath.Join(cluster.GetNode("storage-9").DataDirectory, "*", "*.member"))
@@ -82,6 +83,6 @@ func TestFillingStorageDisksGetFewVolumesAndNoCopies(t *testing.T) {
 		content, _ := os.ReadFile(path) // A member may have moved.
 		copyCount += bytes.Count(content, copyHeader)
 	}
-	t.Logf("%d MiB written to %d new volumes, with %d copies on the largest disk", writtenSize.Load()>>20, status.Volumes.Count-initialCount, copyCount)
+	t.Logf("%d MiB written to %d new volumes, with %d copies on the largest disk", writtenSize.Load()>>20, addedCount, copyCount)
 	require.Zero(t, copyCount)
 }
