@@ -38,5 +38,6 @@ A comparison withdraws the completeness of members that lack such a chunk, if it
 Before version 4, that also makes those members compare the volume again.
 
 **Remaining.** If `upgrade finalize` runs during that PUT, between the comparison and a return in place, nothing lists the disk. The chunk keeps the shards of the returned disks, and gets no more until another member is compared.
+The record cannot get the field earlier, because the previous release exits on it. `TestKnownIssueFinalizationDuringAWriteHidesAFailedDisk` shows this.
 
 **Tests.** `undecided_test.go` in `internal/storage/repair`, at both versions.

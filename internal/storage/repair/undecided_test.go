@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/knownissue"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/storage/repair"
 )
@@ -124,4 +125,18 @@ func TestInterruptedWriteWithTooFewShardsWithdrawsNoComparison(t *testing.T) {
 		require.Zero(t, result.IncompleteSlots)
 		require.Empty(t, result.SkippedCause)
 	})
+}
+
+func TestKnownIssueFinalizationDuringAWriteHidesAFailedDisk(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	c.isThirdVersion.Store(true)
+	c.openVolume(1, 2)
+	_, image := c.storeChunkAndFailLastDisk(smallSize)
+	require.EqualValues(t, 0b11, c.compareSlot(0).CompleteSlots)
+	c.isThirdVersion.Store(false)
+	c.restartNode(2, image)
+	result := c.compareSlot(2, 0, 1)
+	require.Equal(t, 1, c.countShards(2))
+	knownissue.RequireSymptom(t, result.IncompleteSlots == 0 && c.countShards(0) == 0, "members that lack an uncommitted chunk stay complete")
 }
