@@ -29,7 +29,8 @@ func startService(t *testing.T, endpoint *rpctest.Endpoint) *replica.Store {
 		require.NoError(t, store.Close())
 	})
 	startResumer(t, store)
-	RegisterService(Options{Server: endpoint.Server, Credentials: endpoint.Credentials, Store: store, AuditLogger: slog.New(slog.DiscardHandler)})
+	RegisterService(Options{Server: endpoint.Server, Credentials: endpoint.Credentials, Store: store, AuditLogger: slog.New(slog.DiscardHandler),
+		FindFullStore: store.FindFullStore})
 	return store
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/replica"
 	"github.com/rangestore/rangestore/internal/rpc"
 	"github.com/rangestore/rangestore/internal/rpc/rpctest"
 )
@@ -23,6 +24,7 @@ import (
 type singleNode struct {
 	t        *testing.T
 	endpoint *rpctest.Endpoint
+	store    *replica.Store
 }
 
 func runWithSingleNode(t *testing.T, test func(*testing.T, *singleNode)) {
@@ -30,9 +32,9 @@ func runWithSingleNode(t *testing.T, test func(*testing.T, *singleNode)) {
 		credentials, err := rpc.NewCredentials([]byte(rpctest.Secret))
 		require.NoError(t, err)
 		server := rpc.NewServer("local", credentials, slog.New(slog.DiscardHandler))
-		n := &singleNode{t, &rpctest.Endpoint{Address: server.GetAddress(), Credentials: credentials, Server: server,
+		n := &singleNode{t: t, endpoint: &rpctest.Endpoint{Address: server.GetAddress(), Credentials: credentials, Server: server,
 			Client: rpc.NewClient(rpc.ClientOptions{Credentials: credentials, LocalServer: server})}}
-		startService(t, n.endpoint)
+		n.store = startService(t, n.endpoint)
 		require.NoError(t, BootstrapStores(t.Context(), n.endpoint.Client, []string{n.endpoint.Address}))
 		time.Sleep(time.Second) // The ranges elect their leaders.
 		configure := &pb.Command{Operation: &pb.Command_ConfigureBucket{ConfigureBucket: &pb.BucketConfig{Generation: 1}}}

@@ -830,6 +830,9 @@ type RaftBatch struct {
 	IsDiskFull          bool `protobuf:"varint,55,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
 	// As in NodeReport.
 	RefusesNewData bool `protobuf:"varint,56,opt,name=refuses_new_data,json=refusesNewData,proto3" json:"refuses_new_data,omitempty"`
+	IsDiskCritical bool `protobuf:"varint,57,opt,name=is_disk_critical,json=isDiskCritical,proto3" json:"is_disk_critical,omitempty"`
+	// Only for a recipient with a full disk: the sender's live peers whose disks are not full.
+	WritableStoreIds []uint64 `protobuf:"fixed64,58,rep,packed,name=writable_store_ids,json=writableStoreIds,proto3" json:"writable_store_ids,omitempty"`
 	// The store ID and address of the system range's leader, if the sender is that store or is in contact with it. From cluster version 4.
 	Controller       *ReplicaDescriptor `protobuf:"bytes,51,opt,name=controller,proto3" json:"controller,omitempty"`
 	IntegrityReports []*IntegrityReport `protobuf:"bytes,30,rep,name=integrity_reports,json=integrityReports,proto3" json:"integrity_reports,omitempty"`
@@ -1045,6 +1048,20 @@ func (x *RaftBatch) GetRefusesNewData() bool {
 		return x.RefusesNewData
 	}
 	return false
+}
+
+func (x *RaftBatch) GetIsDiskCritical() bool {
+	if x != nil {
+		return x.IsDiskCritical
+	}
+	return false
+}
+
+func (x *RaftBatch) GetWritableStoreIds() []uint64 {
+	if x != nil {
+		return x.WritableStoreIds
+	}
+	return nil
 }
 
 func (x *RaftBatch) GetController() *ReplicaDescriptor {
@@ -1613,7 +1630,7 @@ const file_replica_proto_rawDesc = "" +
 	"\fCommitReport\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\"\xa5\f\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"\xfd\f\n" +
 	"\tRaftBatch\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\"\n" +
@@ -1643,7 +1660,9 @@ const file_replica_proto_rawDesc = "" +
 	"\x15is_partially_isolated\x184 \x01(\bR\x13isPartiallyIsolated\x12 \n" +
 	"\fis_disk_full\x187 \x01(\bR\n" +
 	"isDiskFull\x12(\n" +
-	"\x10refuses_new_data\x188 \x01(\bR\x0erefusesNewData\x12=\n" +
+	"\x10refuses_new_data\x188 \x01(\bR\x0erefusesNewData\x12(\n" +
+	"\x10is_disk_critical\x189 \x01(\bR\x0eisDiskCritical\x12,\n" +
+	"\x12writable_store_ids\x18: \x03(\x06R\x10writableStoreIds\x12=\n" +
 	"\n" +
 	"controller\x183 \x01(\v2\x1d.rangestore.ReplicaDescriptorR\n" +
 	"controller\x12H\n" +

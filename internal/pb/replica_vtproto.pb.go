@@ -246,6 +246,7 @@ func (m *RaftBatch) CloneVT() *RaftBatch {
 	r.IsPartiallyIsolated = m.IsPartiallyIsolated
 	r.IsDiskFull = m.IsDiskFull
 	r.RefusesNewData = m.RefusesNewData
+	r.IsDiskCritical = m.IsDiskCritical
 	r.Controller = m.Controller.CloneVT()
 	r.IsDiscarding = m.IsDiscarding
 	r.ReplacedStoreId = m.ReplacedStoreId
@@ -293,6 +294,11 @@ func (m *RaftBatch) CloneVT() *RaftBatch {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.CommitReports = tmpContainer
+	}
+	if rhs := m.WritableStoreIds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.WritableStoreIds = tmpContainer
 	}
 	if rhs := m.IntegrityReports; rhs != nil {
 		tmpContainer := make([]*IntegrityReport, len(rhs))
@@ -975,6 +981,18 @@ func (this *RaftBatch) EqualVT(that *RaftBatch) bool {
 	}
 	if this.RefusesNewData != that.RefusesNewData {
 		return false
+	}
+	if this.IsDiskCritical != that.IsDiskCritical {
+		return false
+	}
+	if len(this.WritableStoreIds) != len(that.WritableStoreIds) {
+		return false
+	}
+	for i, vx := range this.WritableStoreIds {
+		vy := that.WritableStoreIds[i]
+		if vx != vy {
+			return false
+		}
 	}
 	if this.SchedulingDelayUs != that.SchedulingDelayUs {
 		return false
@@ -1861,6 +1879,29 @@ func (m *RaftBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x7
 		i--
 		dAtA[i] = 0xc0
+	}
+	if len(m.WritableStoreIds) > 0 {
+		for iNdEx := len(m.WritableStoreIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.WritableStoreIds[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.WritableStoreIds)*8))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xd2
+	}
+	if m.IsDiskCritical {
+		i--
+		if m.IsDiskCritical {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.RefusesNewData {
 		i--
@@ -2919,6 +2960,12 @@ func (m *RaftBatch) SizeVT() (n int) {
 	}
 	if m.RefusesNewData {
 		n += 3
+	}
+	if m.IsDiskCritical {
+		n += 3
+	}
+	if len(m.WritableStoreIds) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.WritableStoreIds)*8)) + len(m.WritableStoreIds)*8
 	}
 	if m.SchedulingDelayUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SchedulingDelayUs))
@@ -5411,6 +5458,78 @@ func (m *RaftBatch) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RefusesNewData = bool(v != 0)
+		case 57:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDiskCritical", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDiskCritical = bool(v != 0)
+		case 58:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.WritableStoreIds = append(m.WritableStoreIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.WritableStoreIds) == 0 {
+					m.WritableStoreIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.WritableStoreIds = append(m.WritableStoreIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field WritableStoreIds", wireType)
+			}
 		case 120:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SchedulingDelayUs", wireType)

@@ -14,7 +14,55 @@ import (
 // A follower appends whatever its leader accepts, and stops when its disk has no space left. Full stores may stop while every range
 // keeps a quorum without them. Otherwise they refuse new data in all their ranges, because all of those fill the same disk.
 type spaceState struct {
-	isFull, refusesNewData atomic.Bool
+	isFull, isCritical, refusesNewData atomic.Bool
+	// writableStoreIDs are the store's live peers whose disks are not full. The slice is immutable.
+	writableStoreIDs atomic.Pointer[[]uint64]
+}
+
+func (s *spaceState) getWritableStoreIDs() []uint64 {
+	if storeIDs := s.writableStoreIDs.Load(); storeIDs != nil {
+		return *storeIDs
+	}
+	return nil
+}
+
+func (s *spaceState) setWritableStoreIDs(storeIDs []uint64) {
+	if !slices.Equal(storeIDs, s.getWritableStoreIDs()) {
+		cloned := slices.Clone(storeIDs)
+		s.writableStoreIDs.Store(&cloned)
+	}
+}
+
+func (s *spaceState) stampBatch(batch *pb.RaftBatch, recipient *peer) {
+	batch.IsDiskFull, batch.IsDiskCritical, batch.RefusesNewData = s.isFull.Load(), s.isCritical.Load(), s.refusesNewData.Load()
+	if recipient.space.isFull.Load() {
+		batch.WritableStoreIds = s.getWritableStoreIDs()
+	}
+}
+
+func (s *spaceState) recordBatch(batch *pb.RaftBatch) {
+	s.isFull.Store(batch.IsDiskFull)
+	s.isCritical.Store(batch.IsDiskCritical)
+	s.refusesNewData.Store(batch.RefusesNewData)
+	s.setWritableStoreIDs(batch.WritableStoreIds)
+}
+
+func (t *transport) updateWritablePeers() {
+	var storeIDs []uint64
+	for _, p := range t.listPeers() {
+		if p.isMonitored() && !p.isFailed() && !p.space.isFull.Load() {
+			storeIDs = append(storeIDs, p.storeID)
+		}
+	}
+	t.store.space.setWritableStoreIDs(storeIDs)
+}
+
+// isWritableThroughPeer reports whether a live replica of descriptor announces storeID as live and not full.
+func (s *Store) isWritableThroughPeer(descriptor *pb.RangeDescriptor, storeID uint64) bool {
+	return slices.ContainsFunc(descriptor.Replicas, func(listed *pb.ReplicaDescriptor) bool {
+		p := s.getPeer(listed)
+		return p != nil && !p.isFailed() && slices.Contains(p.space.getWritableStoreIDs(), storeID)
+	})
 }
 
 // prefersOtherLeader reports whether only this store's leadership would make its ranges refuse new data.
@@ -27,11 +75,15 @@ func (s *Store) UpdateSpace(disk *pb.DiskReport) (refusesNewData bool) {
 		descriptor := entry.replica.getStatus().descriptor
 		return !hasQuorum(descriptor, func(replicaID uint64) bool {
 			p := s.getPeer(descriptor.Replicas[findReplicaIndex(descriptor, replicaID)])
+			if p.isUnresponsive() && s.isWritableThroughPeer(descriptor, p.storeID) {
+				return true
+			}
 			// A failed peer counts until disk is critical, so that its restart interrupts no writes.
 			return p != nil && !p.space.isFull.Load() && (!isCritical || !p.isFailed())
 		})
 	})
 	s.space.isFull.Store(isFull)
+	s.space.isCritical.Store(isCritical)
 	if s.space.refusesNewData.Swap(refusesNewData) != refusesNewData {
 		s.logger.Info("disk space changed", "refuses_new_data", refusesNewData, "available_bytes", disk.GetAvailableBytes())
 	}
@@ -58,6 +110,17 @@ func (s *Store) FindFullStore(key keys.RangeKey) (address string) {
 		}
 	}
 	return ""
+}
+
+// HasCriticalStore reports whether this store leads the range of key, and a replica's store refuses new data with a critical disk.
+func (s *Store) HasCriticalStore(key keys.RangeKey) bool {
+	location, isLeader := s.LocateRange(key)
+	return isLeader && slices.ContainsFunc(location.Range.Replicas, func(listed *pb.ReplicaDescriptor) bool {
+		if p := s.getPeer(listed); p != nil {
+			return p.refusesNewData() && p.space.isCritical.Load()
+		}
+		return s.space.refusesNewData.Load() && s.space.isCritical.Load()
+	})
 }
 
 // refusesNewData is false for a nil peer, and for an unresponsive one, whose announcement is outdated.

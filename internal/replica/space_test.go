@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -67,5 +68,35 @@ func TestFullStoreCampaignsLast(t *testing.T) {
 		s.reportSpace(900, 250, 900)
 		s.runTicks(silenceTicks+2*slowCampaignDelayTicks, 1, 2)
 		require.Equal(t, 20, s.nodes[2].countLeaderships())
+	})
+}
+
+func TestCriticalStoreCountsAPeerThatAnotherReplicaReaches(t *testing.T) {
+	requireScriptPasses(t, 3, 3, func(s *simulation, key keys.RangeKey) {
+		s.moveLeader(key, 0)
+		s.reportSpace(900, 190, 900)
+		s.isConnectionReset = func(from, to int) bool {
+			s.inFlight = slices.DeleteFunc(s.inFlight, func(batch simulatedBatch) bool { return batch.from != 0 && batch.to != 0 })
+			return from != 0 && to != 0
+		}
+		defer func() { s.isConnectionReset = nil }()
+		s.runTicks(2*silenceTicks, s.listAll()...)
+		s.reportSpace(900, 190, 900)
+		require.Empty(t, s.nodes[0].FindFullStore(key))
+		s.runTicks(2*silenceTicks, 0, 1)
+		s.reportSpace(900, 190)
+		require.NotEmpty(t, s.nodes[0].FindFullStore(key), "node 2 has stopped")
+	})
+}
+
+func TestLeaderLearnsThatARequiredFollowerIsCritical(t *testing.T) {
+	requireScriptPasses(t, 3, 3, func(s *simulation, key keys.RangeKey) {
+		s.moveLeader(key, 0)
+		s.reportSpace(900, 190, 900)
+		require.False(t, s.nodes[0].HasCriticalStore(key))
+		s.reportSpace(900, 250, 250)
+		require.False(t, s.nodes[0].HasCriticalStore(key))
+		s.reportSpace(900, 190, 250)
+		require.True(t, s.nodes[0].HasCriticalStore(key))
 	})
 }

@@ -13,7 +13,6 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
-	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/admin"
@@ -73,28 +72,34 @@ func TestFullMetadataDiskRefusesWritesThenStopsAndRecovers(t *testing.T) {
 	createBucket(t, client)
 	require.NoError(t, putObject(t.Context(), client, "kept", "content"))
 	require.NoError(t, putObject(t.Context(), client, "deleted", "content"))
+	deleted, err := client.HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: new(bucket), Key: new("deleted")})
+	require.NoError(t, err)
 
 	filler := filepath.Join(node.DataDirectory, "filler")
-	fillFileSystem(t, filler, 40<<20)
+	fillFileSystem(t, filler, 240<<20)
 	waitUntil(t, "status reports the disk", func() bool { return findCheck(runJSON[admin.Status](t, cluster, "status"), "disks_full") != nil })
+	_, err = client.DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: new(bucket), Key: new("deleted")})
+	require.NoError(t, err)
+
+	fillFileSystem(t, filler, 40<<20)
+	waitUntil(t, "the critical disk refuses delete markers", func() bool {
+		_, err := client.DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: new(bucket), Key: new("deleted")})
+		return strings.Contains(fmt.Sprint(err), "InsufficientStorage")
+	})
 	t.Run("nearly full", func(t *testing.T) {
 		require.ErrorContains(t, putObject(t.Context(), client, "refused", "content"), "InsufficientStorage")
 		require.Contains(t, runJSON[admin.Status](t, cluster, "status").Description, "writes fail because metadata disks are full")
 		requireObject(t, client, "kept", "content")
-		_, err := client.DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: new(bucket), Key: new("deleted")})
+		_, err := client.DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: new(bucket), Key: new("deleted"), VersionId: deleted.VersionId})
 		require.NoError(t, err)
 	})
 
-	// Tags are still accepted, and make Pebble create files.
+	// Deletions of tags are still accepted, and their token records make Pebble create files.
 	fillFileSystem(t, filler, 0)
 	ctx, cancel := context.WithCancel(t.Context())
 	go func() { node.WaitForExit(); cancel() }()
-	tagging := &types.Tagging{}
-	for index := range 10 {
-		tagging.TagSet = append(tagging.TagSet, types.Tag{Key: new(fmt.Sprint("tag-", index)), Value: new(strings.Repeat("v", 256))})
-	}
 	for ctx.Err() == nil {
-		_, _ = client.PutObjectTagging(ctx, &s3.PutObjectTaggingInput{Bucket: new(bucket), Key: new("kept"), Tagging: tagging})
+		_, _ = client.DeleteObjectTagging(ctx, &s3.DeleteObjectTaggingInput{Bucket: new(bucket), Key: new(strings.Repeat("k", 1024))})
 	}
 	log := string(readFile(t, node.LogFile))
 	require.NotContains(t, log, "goroutine ")

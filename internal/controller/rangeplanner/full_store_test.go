@@ -132,3 +132,49 @@ func TestRepairLeavesFullStoresTheirReserve(t *testing.T) {
 	s.runUntilIdle()
 	s.requireFullReplication(3)
 }
+
+func TestDrainingStoreLeadsInsteadOfAFullOne(t *testing.T) {
+	for name, impairNode := range map[string]func(*pb.NodeStatus){
+		"dead": func(node *pb.NodeStatus) { node.IsLive = false },
+		"slow": func(node *pb.NodeStatus) { node.Report.Latency = &pb.LatencyReport{Isolation: &pb.Isolation{}} },
+	} {
+		s := newSimulation(t, 2, 3, 30)
+		s.runUntilIdle()
+		s.updateRange(0, func(report *pb.RangeReport) { report.Location.LeaderStoreId = s.nodes[1].Report.StoreId })
+		fillDisk(s.nodes[0])
+		s.nodes[1].State = pb.NodeState_NODE_STATE_DRAINING
+		impairNode(s.nodes[2])
+		s.runFor(5 * time.Second)
+		require.Zero(t, s.getTotals(s.nodes[0]).leaderCount, name)
+		require.Zero(t, s.runUntilIdle(), name)
+	}
+}
+
+func TestDrainGivesAFullStoreOnlyRangesThatRefuseNewDataAnyway(t *testing.T) {
+	s := newSimulation(t, 2, 3, 30)
+	s.runUntilIdle()
+	fillDisk(s.nodes[0])
+	s.runUntilIdle()
+	s.nodes[1].State = pb.NodeState_NODE_STATE_DRAINING
+	s.nodes[2].Report.Latency = &pb.LatencyReport{Isolation: &pb.Isolation{IsPartial: true}}
+	require.Zero(t, s.runUntilIdle())
+
+	s.nodes[0].Report.RefusesNewData = true
+	s.runUntilIdle()
+	require.Zero(t, s.getTotals(s.nodes[1]).leaderCount)
+}
+
+func TestDecommissionReportsThatNoDiskHasSpace(t *testing.T) {
+	s := newSimulation(t, 2, 4, 30)
+	s.runUntilIdle()
+	s.nodes[3].State = pb.NodeState_NODE_STATE_DECOMMISSIONING
+	progress := &pb.NodeProgress{}
+	s.planner.FillProgress(s.getTopology(), s.nodes[3], progress)
+	require.Empty(t, progress.BlockingCause)
+	for _, node := range s.nodes[:3] {
+		node.Report.Disks = []*pb.DiskReport{{CapacityBytes: 100 << 30, AvailableBytes: 1 << 30}}
+	}
+	s.planner.FillProgress(s.getTopology(), s.nodes[3], progress)
+	require.Contains(t, progress.BlockingCause, "disk space")
+	require.ErrorContains(t, s.getTopology().CheckDecommission(s.nodes[3].Report.Name), "disk space")
+}

@@ -47,8 +47,31 @@ func (p *pass) evacuateFullLeader(placed *placement) bool {
 		return p.topology.canLead(placed.report, replica) && p.byStoreID[replica.StoreId].acceptsLeadership
 	}
 	replicas := placed.report.Location.Range.Replicas
-	return placed.leader.isFull && (!placed.isSystemRange() || slices.ContainsFunc(p.stores, canTakeReplica)) &&
-		slices.ContainsFunc(replicas, canTakeLeadership) && p.evacuateLeader(placed, replicas, "full disk")
+	if !placed.leader.isFull || placed.isSystemRange() && !slices.ContainsFunc(p.stores, canTakeReplica) {
+		return false
+	}
+	if slices.ContainsFunc(replicas, canTakeLeadership) {
+		return p.evacuateLeader(placed, replicas, "full disk")
+	}
+	return !placed.isSystemRange() && prefersOtherLeader(placed.leader.node) && p.transferToDrainingStore(placed)
+}
+
+// transferToDrainingStore reports whether a draining store can lead. It starts the transfer if the limits allow.
+func (p *pass) transferToDrainingStore(placed *placement) bool {
+	var target *store
+	for _, replica := range placed.report.Location.Range.Replicas {
+		if replica.Role != pb.ReplicaRole_REPLICA_ROLE_VOTER {
+			return false
+		}
+		if canLeadWhileDraining(p.topology.byStoreID[replica.StoreId]) && isCurrentVoter(placed.report, replica) &&
+			!p.refusals[replica.StoreId].isSuspended(p.now) {
+			target = p.byStoreID[replica.StoreId]
+		}
+	}
+	if target != nil && max(placed.leader.transferCount, target.transferCount) < maxTransfersPerStore {
+		p.startTransfer(placed, target, "full disk")
+	}
+	return target != nil
 }
 
 func (s *store) canBalanceLeaders() bool {

@@ -170,7 +170,8 @@ func (p *Planner) FillProgress(topology *Topology, node *pb.NodeStatus, progress
 		case known != nil && known.failureCount > 1:
 			progress.BlockingCause = fmt.Sprintf("range %016x: %d changes failed: %v", descriptor.RangeId, known.failureCount, known.lastFailure)
 		case !isLeaving && !slices.ContainsFunc(descriptor.Replicas, func(replica *pb.ReplicaDescriptor) bool { return topology.canLead(report, replica) }):
-			progress.BlockingCause = fmt.Sprintf("range %016x has no current replica on a live, active node that all clients reach", descriptor.RangeId)
+			progress.BlockingCause = fmt.Sprintf("range %016x has no current replica on a live, active node that all clients reach and that has disk space",
+				descriptor.RangeId)
 		}
 	}
 	if progress.RemainingReplicaCount > 0 {
@@ -181,14 +182,40 @@ func (p *Planner) FillProgress(topology *Topology, node *pb.NodeStatus, progress
 }
 
 func (t *Topology) canLead(report *pb.RangeReport, replica *pb.ReplicaDescriptor) bool {
-	// A partially isolated store would return the leadership to a draining one that serves every client.
-	if leader := t.byStoreID[report.Location.LeaderStoreId]; isPartiallyIsolated(t.byStoreID[replica.StoreId]) &&
-		leader.GetState() == pb.NodeState_NODE_STATE_DRAINING && !isSlow(leader) && !isPartiallyIsolated(leader) &&
-		!slices.ContainsFunc(leader.Report.Disks, object.IsMetadataDiskFull) {
+	// A full or partially isolated target would return the leadership to a draining store that serves more requests.
+	leader, target := t.byStoreID[report.Location.LeaderStoreId], t.byStoreID[replica.StoreId]
+	if canLeadWhileDraining(leader) && (prefersOtherLeader(target) || isPartiallyIsolated(target) && !isPartiallyIsolated(leader)) {
 		return false
 	}
-	return replica.Role == pb.ReplicaRole_REPLICA_ROLE_VOTER && isEligible(t.byStoreID[replica.StoreId]) &&
-		!isSlow(t.byStoreID[replica.StoreId]) && !slices.Contains(report.LaggingStoreIds, replica.StoreId)
+	return isCurrentVoter(report, replica) && isEligible(target) && !isSlow(target)
+}
+
+func isCurrentVoter(report *pb.RangeReport, replica *pb.ReplicaDescriptor) bool {
+	return replica.Role == pb.ReplicaRole_REPLICA_ROLE_VOTER && !slices.Contains(report.LaggingStoreIds, replica.StoreId)
+}
+
+// canLeadWhileDraining reports whether node is draining, and would serve reads and writes as a leader.
+func canLeadWhileDraining(node *pb.NodeStatus) bool {
+	return node.GetState() == pb.NodeState_NODE_STATE_DRAINING && isResponsive(node) && !isSlow(node) &&
+		!slices.ContainsFunc(node.Report.Disks, object.IsMetadataDiskFull)
+}
+
+// prefersOtherLeader reports whether the disk of node makes a range refuse new data only while node leads it.
+func prefersOtherLeader(node *pb.NodeStatus) bool {
+	return slices.ContainsFunc(node.GetReport().GetDisks(), object.IsMetadataDiskFull) && !node.Report.RefusesNewData
+}
+
+// lacksSpaceFor reports whether there are eligible stores without a replica of the range, and it fits on none of them.
+func (t *Topology) lacksSpaceFor(report *pb.RangeReport) (lacksSpace bool) {
+	for _, node := range t.nodes {
+		if isEligible(node) && findReplica(report.Location.Range.Replicas, node.Report.StoreId) == nil {
+			if (&store{node: node}).hasSpaceFor(&placement{report: report}) {
+				return false
+			}
+			lacksSpace = true
+		}
+	}
+	return lacksSpace
 }
 
 // observeRange returns the history of a range, updated with its report.

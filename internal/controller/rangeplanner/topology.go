@@ -220,6 +220,13 @@ func (t *Topology) CheckDecommission(name string) error {
 		return fmt.Errorf("ranges need %d replicas, but only %d other metadata nodes are live and active; add a metadata node first",
 			requiredCount, eligibleCount)
 	}
+	for _, report := range t.Ranges {
+		descriptor := report.Location.Range
+		if voterCount := countVoters(descriptor); findReplica(descriptor.Replicas, leaving.GetReport().GetStoreId()) != nil &&
+			voterCount <= t.getRequiredCount(voterCount, memberCount) && t.lacksSpaceFor(report) {
+			return fmt.Errorf("no other metadata node has disk space for range %016x; add a metadata node first", descriptor.RangeId)
+		}
+	}
 	return t.checkRemainingDomains(leaving, requiredCount)
 }
 

@@ -1,0 +1,71 @@
+package metadata
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/knownissue"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/objectstate/objectstatetest"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+const fullMebibytes, criticalMebibytes = 250, 200
+
+func (n *singleNode) reportSpace(availableMebibytes int64) {
+	n.store.UpdateSpace(&pb.DiskReport{CapacityBytes: 1 << 30, AvailableBytes: availableMebibytes << 20})
+}
+
+func (n *singleNode) deleteVersion(version *pb.VersionID) error {
+	return n.sendCommand(pb.RequestKind_REQUEST_KIND_COMMAND, testKey, objectstatetest.NewDelete(nil, version))
+}
+
+func TestCriticalDiskRefusesDeleteMarkersAndTags(t *testing.T) {
+	runWithSingleNode(t, func(t *testing.T, n *singleNode) {
+		const kind = pb.RequestKind_REQUEST_KIND_COMMAND
+		require.NoError(t, n.createObject("first"))
+		configure := &pb.Command_ConfigureBucket{ConfigureBucket: &pb.BucketConfig{Generation: 2, Versioning: pb.Versioning_VERSIONING_ENABLED}}
+		require.NoError(t, n.sendCommand(kind, keys.GetBucketSpan(testBucketID).Start, &pb.Command{Operation: configure}))
+		putTags := func(tags ...*pb.Attribute) error {
+			return n.sendCommand(kind, testKey, &pb.Command{Operation: &pb.Command_PutTags{PutTags: &pb.PutTags{Tags: tags}}})
+		}
+		n.reportSpace(criticalMebibytes)
+		require.ErrorIs(t, n.deleteVersion(nil), object.StorageFull)
+		require.ErrorIs(t, putTags(&pb.Attribute{}), object.StorageFull)
+		require.NoError(t, putTags())
+		require.NoError(t, n.deleteVersion(&pb.VersionID{IsNull: true}))
+		n.reportSpace(fullMebibytes)
+		require.NoError(t, n.deleteVersion(nil))
+	})
+}
+
+func TestCriticalDiskDeletesOnlyExistingUnversionedObjects(t *testing.T) {
+	runWithSingleNode(t, func(t *testing.T, n *singleNode) {
+		require.NoError(t, n.createObject("first"))
+		n.reportSpace(criticalMebibytes)
+		require.NoError(t, n.deleteVersion(nil))
+		require.ErrorIs(t, n.deleteVersion(nil), object.StorageFull)
+	})
+}
+
+func TestRetryGetsItsOutcomeOnAFullDisk(t *testing.T) {
+	runWithSingleNode(t, func(t *testing.T, n *singleNode) {
+		require.NoError(t, n.createObject("first"))
+		n.reportSpace(fullMebibytes)
+		require.NoError(t, n.createObject("first"))
+		require.ErrorIs(t, n.createObject("second"), object.StorageFull)
+	})
+}
+
+// A rejection that apply returns has been logged, and has stored a token record.
+func TestKnownIssueTokenRecordsUseTheLastMetadataSpace(t *testing.T) {
+	var err error
+	runWithSingleNode(t, func(_ *testing.T, n *singleNode) {
+		n.reportSpace(1)
+		command := &pb.Command{Token: makeCreation("hold").Token, Operation: &pb.Command_PutLegalHold{PutLegalHold: &pb.PutLegalHold{}}}
+		err = n.sendCommand(pb.RequestKind_REQUEST_KIND_COMMAND, testKey, command)
+	})
+	knownissue.RequireSymptom(t, object.GetCode(err) == object.InvalidRequest, "a disk with 1 MiB free stores the outcome of a rejected request")
+}

@@ -1,0 +1,30 @@
+package objectstate
+
+import (
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/statemachine"
+)
+
+// WouldOnlyAddRecords reports whether command neither repeats a request with a recorded outcome nor deletes a version in the
+// state of view. It is a hint, and does not close the view.
+func WouldOnlyAddRecords(view statemachine.View, key keys.RangeKey, command *pb.Command) (bool, error) {
+	r, err := newViewReader(view)
+	if err != nil {
+		return false, err
+	}
+	record, _ := r.findToken(key, command.Token, command.GetPutObject().GetPart().GetMd5(), observeTime(r.state, command.Time).uptime)
+	deletion := command.GetDeleteObject()
+	wouldOnlyAdd := record == nil && (deletion == nil || !r.wouldRemoveVersion(key, deletion.Version))
+	return wouldOnlyAdd, r.releaseView()
+}
+
+// wouldRemoveVersion reports whether a deletion of id, unless it is rejected, does more than add or replace a delete marker.
+func (r *reader) wouldRemoveVersion(key keys.RangeKey, id *pb.VersionID) bool {
+	if !selectsCurrent(id) {
+		v, _ := r.findVersion(key, id)
+		return v != nil
+	}
+	v := r.getVersion(key, r.getHead(key).nullSequence)
+	return v != nil && !v.isDeleteMarker && r.readBucket(key).GetVersioning() != pb.Versioning_VERSIONING_ENABLED
+}
