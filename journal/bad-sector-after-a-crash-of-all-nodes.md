@@ -14,3 +14,10 @@ Earlier releases take such an offset for no footer, and scan the file. `status` 
 Without a complete member, the volume is then degraded until the disk is replaced.
 
 **Tests.** `TestBadSectorIsRebuiltAfterACrashOfAllNodes`, `TestTrailerProvesThatRestoredRecordsWereAllThatWasUnread`.
+`TestKnownIssueUnreadableTrailerKeepsAVolumeDegraded` shows the cost.
+
+**The first test failed under load,** for two reasons in the test code.
+
+- It took the bytes of its bad sector from the restarted node, which rewrites the file after a second. No read failed then: 30 of 152 runs on contended cores.
+- The test listener closed a connection that a running node had not accepted within 200 ms. A 2+1 volume then lacks a source, and the repair skips, as it did in CI.
+  That is inferred: the late accepts were reproduced, the skip was not. The listener now closes connections only for a stopped node.

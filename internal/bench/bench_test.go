@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -62,6 +63,25 @@ func changeLastByte(pathPart string) responseChange {
 			body[len(body)-1]++
 		}
 		return body
+	}
+}
+
+// blockAgentUntilRestore wraps change, and withholds the responses to the first agent's parts until a range of an image was read.
+// Readers run while any agent does, so the run includes a restore even if no image commits within Options.Duration.
+func blockAgentUntilRestore(change responseChange) responseChange {
+	restored := make(chan struct{})
+	releaseAgent := sync.OnceFunc(func() { close(restored) })
+	return func(response *http.Response, body []byte) []byte {
+		request := response.Request
+		if response.StatusCode == http.StatusPartialContent && strings.Contains(request.URL.Path, imagePrefix) {
+			releaseAgent()
+		} else if request.Method == http.MethodPut && strings.Contains(request.URL.Path, "/host-000000/") {
+			select {
+			case <-restored:
+			case <-request.Context().Done():
+			}
+		}
+		return change(response, body)
 	}
 }
 
@@ -139,8 +159,9 @@ func TestWorkloadAgainstCluster(t *testing.T) {
 		compiled := regexp.MustCompile(pattern)
 		return func(_ *http.Response, body []byte) []byte { return compiled.ReplaceAll(body, []byte(replacement)) }
 	}
+	// Each agent completes its first image at any speed, so no change may depend on a later one.
 	for expectedKind, change := range map[string]responseChange{
-		"missing entry":     replaceText(`<Contents><Key>[^<]*/0+1\.img</Key>.*?</Contents>`, ""),
+		"missing entry":     replaceText(`<Contents><Key>[^<]*/host-0+3/0+\.img</Key>.*?</Contents>`, ""),
 		"unexpected entry":  replaceText(`\.img</Key>`, ".open</Key>"),
 		"listing order":     replaceText(`<Contents>.*?</Contents>`, "$0$0"),
 		"listed attributes": replaceText(`<Size>`, "<Size>1"),
@@ -162,7 +183,7 @@ func TestWorkloadAgainstCluster(t *testing.T) {
 	} {
 		t.Run("detects "+expectedKind, func(t *testing.T) {
 			t.Parallel()
-			options := makeOptions(cluster, startProxy(t, cluster.Endpoints[0], change))
+			options := makeOptions(cluster, startProxy(t, cluster.Endpoints[0], blockAgentUntilRestore(change)))
 			options.Duration = 4 * time.Second
 			if strings.HasPrefix(expectedKind, "tenant") || expectedKind == "downloaded bytes" {
 				options = addRealLoad(options)

@@ -116,6 +116,7 @@ func (f faultyFile) checkContent(content []byte, err error) (int, error) {
 type sharedListener struct {
 	net.Listener
 	connections chan net.Conn
+	isServing   atomic.Bool
 }
 
 type bootListener struct {
@@ -129,10 +130,21 @@ func (l *sharedListener) forwardConnections() {
 		if err != nil {
 			return
 		}
+		l.forwardConnection(connection)
+	}
+}
+
+// forwardConnection closes connection only if the node is stopped. A running server may accept it arbitrarily late.
+func (l *sharedListener) forwardConnection(connection net.Conn) {
+	for {
 		select {
 		case l.connections <- connection:
+			return
 		case <-time.After(200 * time.Millisecond):
-			_ = connection.Close()
+			if !l.isServing.Load() {
+				_ = connection.Close()
+				return
+			}
 		}
 	}
 }
@@ -147,6 +159,7 @@ func (l bootListener) Accept() (net.Conn, error) {
 }
 
 func (l bootListener) Close() error {
+	l.isServing.Store(false)
 	close(l.closed)
 	return nil
 }
@@ -226,6 +239,7 @@ func (c *cluster) startNode(index int) {
 	var running sync.WaitGroup
 	running.Go(func() { worker.Run(ctx) })
 	running.Go(func() { service.Run(ctx) })
+	n.listener.isServing.Store(true)
 	server.Start(bootListener{n.listener, make(chan struct{})})
 	c.nodeMutex.Lock()
 	n.bootID, n.diskID, n.service = bootID, service.ListDisks()[0].DiskId, service

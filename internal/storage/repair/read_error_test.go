@@ -294,10 +294,10 @@ func TestBadSectorIsRebuiltAfterACrashOfAllNodes(t *testing.T) {
 	chunks := append(c.storeChunks(1, codedSize), c.storeChunks(2, codedSize)...)
 	c.storePartialChunk(codedSize, 1)
 	crashImage := c.saveImage(0)
+	content, err := os.ReadFile(c.getMemberPath(0)) // After a restart, the reclaimer rewrites the file.
+	require.NoError(t, err)
 	c.restartAllNodes()
 	// The rebuilt record has another header checksum, so it is readable.
-	content, err := os.ReadFile(c.getMemberPath(0))
-	require.NoError(t, err)
 	c.nodes[0].fileSystem.unreadableBytes.Store(new(content[volumefile.BlockSize:][:64]))
 	c.restartNode(0, crashImage)
 	info, err := c.getMemberInfo(0)
