@@ -149,8 +149,8 @@ func (s *Store) ResumeRange(checked *RangeHistory, key keys.RangeKey, command []
 func (s *Store) ReportConflict(mark *pb.Mark) {
 	s.learnFence(witness.MakeFence(witness.GetSpan(mark), mark.Epoch))
 	// The entry has the fields of cluster version 2.
-	mark = mark.CloneVT()
-	mark.RangeId, mark.Term, mark.Index, mark.Eras = 0, 0, 0, nil
+	mark = (&pb.Mark{StartKey: mark.StartKey, EndKey: mark.EndKey, Epoch: mark.Epoch, EraId: mark.EraId, Progress: mark.Progress,
+		BlocksSystemRange: mark.BlocksSystemRange}).CloneVT()
 	for _, entry := range s.registry.findRoutesFrom(mark.StartKey) {
 		if !entry.span.Overlaps(witness.GetSpan(mark)) {
 			return

@@ -209,6 +209,26 @@ func TestFenceEndsRightSideOfLaterSplit(t *testing.T) {
 	}
 }
 
+func TestLoggedConflictHasOnlyTheFieldsOfVersion2(t *testing.T) {
+	c := startFilledCluster(t, 3)
+	expected := &pb.Mark{StartKey: objectSpan.Start, EndKey: objectSpan.End, EraId: 1, Progress: 1 << 40, BlocksSystemRange: true}
+	reported := expected.CloneVT()
+	reported.RangeId, reported.Term, reported.Index, reported.ArchivedProgress = 1, 2, 3, 4
+	var logged *pb.Mark
+	waitUntil(t, func() error {
+		for _, s := range c.getStores() {
+			s.ReportConflict(reported)
+			for _, listed := range s.ListHistories() {
+				if logged = listed.History.GetForgottenMark(); logged != nil {
+					return nil
+				}
+			}
+		}
+		return errors.New("no range has a forgotten mark")
+	})
+	require.True(t, expected.EqualVT(logged), "%v", logged)
+}
+
 func TestRunningMajorityLearnsOfFence(t *testing.T) {
 	for name, inform := range map[string]func(*testing.T, *Store){
 		"from a fenced member": func(t *testing.T, s *Store) { fenceStores(t, objectSpan, firstEpoch, s) },
