@@ -86,3 +86,21 @@ func TestSlowPutIsDatedAtItsStart(t *testing.T) {
 		})
 	}
 }
+
+func TestPutThatWaitsForItsRangeIsDatedAtItsArrival(t *testing.T) {
+	const rangeDelay = 3 * time.Second
+	synctest.Test(t, func(t *testing.T) {
+		cluster, g := newFakeCluster(t)
+		require.Zero(t, countVersions(t, g))
+		cluster.beforeQuery = func(keys.RangeKey) {
+			time.Sleep(rangeDelay)
+			cluster.uptime.Add(rangeDelay.Microseconds())
+		}
+		arrivalWall := cluster.GetTime().WallUs
+		result, err := g.PutObject(t.Context(), &PutObjectRequest{
+			Caller: Caller{ArrivedAt: time.Now()}, ObjectName: testName, Body: makeBody(generateBytes(2 * maxGroupedChunkSize)),
+		})
+		require.NoError(t, err)
+		require.InDelta(t, arrivalWall, result.Version.LastModifiedUs, float64(time.Millisecond.Microseconds()))
+	})
+}

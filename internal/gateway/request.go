@@ -3,6 +3,7 @@ package gateway
 import (
 	"crypto/md5"
 	"io"
+	"time"
 
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -27,6 +28,8 @@ type Caller struct {
 	MayConfigureLock bool
 	// CustomerKey, unless nil, encrypts what the request writes.
 	CustomerKey *CustomerKey
+	// ArrivedAt, unless zero, precedes every wait of the request.
+	ArrivedAt time.Time
 }
 
 // ObjectName names an object key in a bucket.

@@ -45,6 +45,7 @@ type call struct {
 	responseSize int64
 	// minCommandVersion is a lower bound of the cluster version of the call's commands. While it is 0, the call has changed nothing.
 	minCommandVersion clusterversion.Version
+	arrivedAt         time.Time
 	// auditDetails, if set, holds further key-value pairs, and causes an audit record.
 	auditDetails                         []any
 	document                             xmlWriter
@@ -126,7 +127,7 @@ func (c *call) getCaller() gateway.Caller {
 		AccessKeyID: c.identity.AccessKey.Id, SignedAt: c.identity.SignedAt.UnixMicro(),
 		ClientToken: c.Header.Get("x-amz-client-token"), InvocationID: c.Header.Get("amz-sdk-invocation-id"),
 		AttemptNumber:    parseAttemptNumber(c.Header),
-		MayConfigureLock: c.mayConfigureLock, CustomerKey: c.customerKey,
+		MayConfigureLock: c.mayConfigureLock, CustomerKey: c.customerKey, ArrivedAt: c.arrivedAt,
 	}
 }
 

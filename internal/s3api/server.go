@@ -145,7 +145,7 @@ func (s *Server) serveRequest(response httpserver.ResponseWriter, request *https
 	c := s.calls.Get().(*call)
 	defer c.releaseCall()
 	c.startCall(s, response, request)
-	c.Context = request.Context
+	c.Context, c.arrivedAt = request.Context, s.startedAt.Add(start)
 	err := c.executeOperation()
 	c.transfer.finishTransfer()
 	if err != nil {
