@@ -60,6 +60,11 @@ func HasUnconfirmedConflict(sample *pb.TimeSample) bool {
 	return findConflict(sample, len(sample.GetPastPeriods())).isOpen
 }
 
+// HasConflictWithoutLead is HasUnconfirmedConflict for a conflict that has no recorded lead of the cluster time.
+func HasConflictWithoutLead(sample *pb.TimeSample) bool {
+	return findConflict(sample, len(sample.GetPastPeriods())) == clockConflict{isOpen: true}
+}
+
 // getStep returns the step that ended the past period at index.
 func getStep(sample *pb.TimeSample, index int) int64 {
 	nextWall := sample.PeriodStartWallUs

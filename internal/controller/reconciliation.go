@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/metadata/rebuild"
 	"github.com/rangestore/rangestore/internal/object"
@@ -181,6 +182,11 @@ func (t *term) reconcileTime(inspection *clusterInspection) error {
 		moveWall(sample, newest.WallUs)
 	}
 	sample.UptimeUs = max(sample.UptimeUs, newest.GetUptimeUs(), t.timeline.reports.getHighestUptime())
+	// newest precedes this term, so the margin shortens no lock once the term has lasted as long.
+	if t.GetClusterVersion() >= clusterversion.Fourth && extendRecoveredPeriods(sample, newest) &&
+		clock.ConvertMicroseconds(t.getUptime()-t.uptime.base) < clock.PeriodMargin {
+		return fmt.Errorf("the uptime is reconciled %v after the start of the controller's term", clock.PeriodMargin)
+	}
 	request := &pb.AdvanceRecovery{ReconciledSample: sample, Epoch: inspection.epoch, VolumeEpoch: inspection.volumeEpoch}
 	if err := t.advanceRecovery(request); err != nil {
 		return err

@@ -160,6 +160,11 @@ func recordStep(sample *pb.TimeSample, previousWall int64, version clusterversio
 func recordStop(sample *pb.TimeSample, storedWall, clockWall int64, version clusterversion.Version) {
 	if version < clusterversion.Fourth || clock.ConvertMicroseconds(storedWall-clockWall) <= maxClockSkew {
 		if step := sample.WallUs - storedWall; version >= clusterversion.Fourth && clock.ConvertMicroseconds(step) <= maxUncheckedGap {
+			if clock.HasConflictWithoutLead(sample) {
+				// In ShortStepsUs, the step would also widen the bounds of the times after the stop.
+				endPeriod(sample, storedWall, false, version)
+				return
+			}
 			sample.ShortStepsUs += max(1, step) // A stop without a step counts too.
 		}
 		recordStep(sample, storedWall, version)
@@ -168,6 +173,23 @@ func recordStop(sample *pb.TimeSample, storedWall, clockWall int64, version clus
 	endPeriod(sample, storedWall, false, version)
 	ended := sample.PastPeriods[len(sample.PastPeriods)-1]
 	ended.HidesDowntime, ended.RemainingLeadUs = true, sample.WallUs-clockWall
+}
+
+// extendRecoveredPeriods moves the stops that follow newest, the last sample of the object ranges, to a later uptime than that.
+// A system range from the archive has recorded them at its own, older uptime. The sample of a commit time can be newer than
+// newest, so the uptime of sample may be raised to clock.PeriodMargin beyond it.
+func extendRecoveredPeriods(sample, newest *pb.TimeSample) (isExtended bool) {
+	margin := clock.PeriodMargin.Microseconds()
+	endUptime, nextWall := newest.GetUptimeUs()+margin, sample.PeriodStartWallUs
+	for _, period := range slices.Backward(sample.PastPeriods) {
+		isDowntime := period.LastWallUs < nextWall && !period.WasCorrected && period.MergedEndUptimeUs == 0
+		if !isDowntime || newest.GetUptimeUs() == 0 || newest.WallUs >= nextWall || period.EndUptimeUs >= endUptime {
+			break
+		}
+		period.EndUptimeUs, period.LastWallUs = endUptime, max(period.LastWallUs, min(newest.WallUs+margin, nextWall)+margin)
+		sample.UptimeUs, nextWall, isExtended = max(sample.UptimeUs, endUptime), period.FirstWallUs, true
+	}
+	return isExtended
 }
 
 // recordCorrection is recordStep for a confirmation. A rollback needs even a short one, by which all earlier dates were wrong.

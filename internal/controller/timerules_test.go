@@ -182,3 +182,64 @@ func TestKnownIssueErrorThatEndsAtAStopLeavesNoTrace(t *testing.T) {
 		knownissue.RequireSymptom(t, !wrong.isLocated(wrong.moments[1]), "a true time between the stops is taken as a cluster time")
 	}
 }
+
+// makeHistoryWithVersion3Confirmation corrects clockError at cluster version 3, finalizes, and then stops with correct clocks.
+func makeHistoryWithVersion3Confirmation(clockError time.Duration, stopCount int) *timeHistory {
+	h := newTimeHistory(clockError)
+	h.version = clusterversion.Third
+	h.runCluster(time.Minute)
+	h.confirmClock(0)
+	h.version = clusterversion.Fourth
+	h.runCluster(time.Minute)
+	for range stopCount {
+		h.restartCluster(20*time.Second, 0)
+		h.runCluster(time.Minute)
+	}
+	return h
+}
+
+func TestTimeAfterTheLastStopIsExactDespiteAVersion3Confirmation(t *testing.T) {
+	for stopCount := range 2 * maxPastPeriodCount {
+		h := makeHistoryWithVersion3Confirmation(2*time.Second, stopCount)
+		moment := h.moments[len(h.moments)-1]
+		first, last := clock.LocateTime(h.sample, moment.trueTime)
+		require.True(t, h.isLocated(moment), h.events)
+		require.Equal(t, [2]int64{moment.wall, moment.wall}, [2]int64{first.WallUs, last.WallUs}, h.events)
+	}
+}
+
+func TestKnownIssueVersion3StepBackWidensTimesBeforeAStop(t *testing.T) {
+	h := makeHistoryWithVersion3Confirmation(2*time.Second, 1)
+	first, last := clock.LocateTime(h.sample, h.moments[1].trueTime)
+	require.True(t, h.isLocated(h.moments[1]))
+	knownissue.RequireSymptom(t, first.WallUs < last.WallUs, "a time before a stop with correct clocks is uncertain by the downtime")
+}
+
+func TestKnownIssueVersion3StepForwardIsTakenForDowntime(t *testing.T) {
+	for _, lag := range []time.Duration{20 * time.Second, 10 * time.Minute} {
+		h := makeHistoryWithVersion3Confirmation(-lag, 0)
+		knownissue.RequireSymptom(t, !h.isLocated(h.moments[0]), "a true time before the confirmation is taken as a cluster time")
+	}
+}
+
+func TestCommitsAfterTheArchivedSamplePrecedeTheOutage(t *testing.T) {
+	for _, stopCount := range []int{1, 2} {
+		h := newTimeHistory(0)
+		h.runCluster(time.Minute)
+		newest := extrapolateSample(h.sample, h.sample.UptimeUs+(12*time.Second).Microseconds())
+		for range stopCount {
+			h.restartCluster(2*time.Minute, 0)
+			h.runCluster(time.Second)
+		}
+		require.True(t, extendRecoveredPeriods(h.sample, newest))
+		outageWall := newest.WallUs + (30 * time.Second).Microseconds()
+		first, last := clock.LocateTime(h.sample, outageWall)
+		require.True(t, first.EqualVT(last))
+		require.Equal(t, outageWall, first.WallUs)
+		require.Greater(t, first.EndUptimeUs, newest.UptimeUs+sampleInterval.Microseconds())
+		require.LessOrEqual(t, first.EndUptimeUs, h.sample.UptimeUs)
+		require.False(t, clock.HasUnconfirmedConflict(h.sample))
+		require.False(t, extendRecoveredPeriods(h.sample, h.sample.CloneVT()), "a sample after the stop")
+		require.False(t, extendRecoveredPeriods(h.sample, nil))
+	}
+}
