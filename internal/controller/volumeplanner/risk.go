@@ -46,12 +46,22 @@ func (t *riskTotals) getRedundancy() *pb.Redundancy {
 	return nil
 }
 
-// estimateMemberSize takes the mean member size of a disk for an open volume, which is measured only rarely.
+// estimateMemberSize adds a share of the unmeasured bytes of a disk for an open volume, which is measured only rarely.
 func (v *volume) estimateMemberSize() int64 {
 	for _, d := range v.disks {
 		if d != nil && !v.isSealed {
-			return max(v.memberSize, d.report.GetStoredBytes()/int64(max(1, len(d.volumes))))
+			return v.memberSize + d.getUnmeasuredBytesPerMember()
 		}
 	}
 	return v.memberSize
+}
+
+func (d *disk) getUnmeasuredBytesPerMember() int64 {
+	unmeasuredBytes, memberCount := d.report.GetStoredBytes(), int64(0)
+	for _, v := range d.volumes {
+		if unmeasuredBytes -= v.memberSize; !v.isSealed || v.memberSize == 0 {
+			memberCount++
+		}
+	}
+	return max(0, unmeasuredBytes) / max(1, memberCount)
 }
