@@ -655,7 +655,9 @@ type WitnessRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Claims []*Claim               `protobuf:"bytes,1,rep,name=claims,proto3" json:"claims,omitempty"`
 	// Compare the claims, but store no mark of them.
-	IsReadOnly    bool `protobuf:"varint,2,opt,name=is_read_only,json=isReadOnly,proto3" json:"is_read_only,omitempty"`
+	IsReadOnly bool `protobuf:"varint,2,opt,name=is_read_only,json=isReadOnly,proto3" json:"is_read_only,omitempty"`
+	// The controller has no record of the node at this address, and admits it after the answer. Set only with is_read_only.
+	IsAdmission   bool `protobuf:"varint,3,opt,name=is_admission,json=isAdmission,proto3" json:"is_admission,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -700,6 +702,13 @@ func (x *WitnessRequest) GetClaims() []*Claim {
 func (x *WitnessRequest) GetIsReadOnly() bool {
 	if x != nil {
 		return x.IsReadOnly
+	}
+	return false
+}
+
+func (x *WitnessRequest) GetIsAdmission() bool {
+	if x != nil {
+		return x.IsAdmission
 	}
 	return false
 }
@@ -1384,11 +1393,12 @@ const file_witness_proto_rawDesc = "" +
 	"\brange_id\x18\x05 \x01(\x04R\arangeId\x12\x12\n" +
 	"\x04term\x18\x06 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\a \x01(\x04R\x05index\x12,\n" +
-	"\x11archived_progress\x18\x8c\x01 \x01(\x04R\x10archivedProgress\"]\n" +
+	"\x11archived_progress\x18\x8c\x01 \x01(\x04R\x10archivedProgress\"\x80\x01\n" +
 	"\x0eWitnessRequest\x12)\n" +
 	"\x06claims\x18\x01 \x03(\v2\x11.rangestore.ClaimR\x06claims\x12 \n" +
 	"\fis_read_only\x18\x02 \x01(\bR\n" +
-	"isReadOnly\"m\n" +
+	"isReadOnly\x12!\n" +
+	"\fis_admission\x18\x03 \x01(\bR\visAdmission\"m\n" +
 	"\x0fWitnessResponse\x12.\n" +
 	"\tconflicts\x18\x01 \x03(\v2\x10.rangestore.MarkR\tconflicts\x12*\n" +
 	"\x11highest_volume_id\x18\x02 \x01(\x04R\x0fhighestVolumeId\"\x85\x01\n" +

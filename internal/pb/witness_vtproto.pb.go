@@ -211,6 +211,7 @@ func (m *WitnessRequest) CloneVT() *WitnessRequest {
 	}
 	r := new(WitnessRequest)
 	r.IsReadOnly = m.IsReadOnly
+	r.IsAdmission = m.IsAdmission
 	if rhs := m.Claims; rhs != nil {
 		tmpContainer := make([]*Claim, len(rhs))
 		for k, v := range rhs {
@@ -766,6 +767,9 @@ func (this *WitnessRequest) EqualVT(that *WitnessRequest) bool {
 		}
 	}
 	if this.IsReadOnly != that.IsReadOnly {
+		return false
+	}
+	if this.IsAdmission != that.IsAdmission {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1657,6 +1661,16 @@ func (m *WitnessRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsAdmission {
+		i--
+		if m.IsAdmission {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.IsReadOnly {
 		i--
 		if m.IsReadOnly {
@@ -2494,6 +2508,9 @@ func (m *WitnessRequest) SizeVT() (n int) {
 		}
 	}
 	if m.IsReadOnly {
+		n += 2
+	}
+	if m.IsAdmission {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -4161,6 +4178,26 @@ func (m *WitnessRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsReadOnly = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsAdmission", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsAdmission = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

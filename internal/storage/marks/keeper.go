@@ -11,6 +11,7 @@
 //  4. From cluster version 3, no file has an object key in plain text.
 //  5. A witness whose current files may all be unreadable neither answers nor writes, until it has read one, or has been
 //     part of a serving cluster for abstentionTimeout and has copied the marks and fences of its peers. So does one whose files are lost.
+//     An unregistered node whose readable disks are empty answers once the controller admits it, and reads each other disk before using it.
 package marks
 
 import (
@@ -79,6 +80,11 @@ type Keeper struct {
 	// syncRequests receives channels for the outcome of the next sync.
 	syncRequests chan chan bool
 
+	// hasAdmissionRequest is set by a controller that has no record of the node.
+	hasAdmissionRequest atomic.Bool
+	// unreadDirectories has the paths that a newly admitted node has not read yet. They get no file, and grants omit their disk IDs.
+	unreadDirectories sync.Map
+
 	// busyDisks has the diskKey of each disk with a write in progress, which may have been abandoned.
 	busyDisks sync.Map
 
@@ -128,7 +134,7 @@ func (k *Keeper) grantLease(ctx context.Context, request *pb.TierLeaseRequest) (
 	if err := k.waitForLoad(ctx); err != nil {
 		return nil, err
 	}
-	disks, hasJoined := k.options.Disks.ListDisks(), k.options.Disks.GetClusterID() != 0
+	disks, hasJoined := k.listUsableDisks(), k.options.Disks.GetClusterID() != 0
 	k.mutex.Lock()
 	k.grantor.RecordDisks(disks)
 	grant := k.grantor.GrantLease(request.CloneVT(), &k.table)
@@ -145,6 +151,9 @@ func (k *Keeper) grantLease(ctx context.Context, request *pb.TierLeaseRequest) (
 }
 
 func (k *Keeper) submitClaims(ctx context.Context, request *pb.WitnessRequest) (*pb.WitnessResponse, error) {
+	if request.IsAdmission {
+		k.hasAdmissionRequest.Store(true) // loadMarks reads it within loadRetryInterval, and each heartbeat repeats the request.
+	}
 	if err := k.waitForLoad(ctx); err != nil {
 		return nil, err
 	}
@@ -309,6 +318,14 @@ func (k *Keeper) Run(ctx context.Context) {
 	k.closeFiles()
 }
 
+// listUsableDisks omits unreadDirectories, but no other failed disk.
+func (k *Keeper) listUsableDisks() []*pb.DiskReport {
+	return slices.DeleteFunc(slices.Clone(k.options.Disks.ListDisks()), func(disk *pb.DiskReport) bool {
+		_, isUnread := k.unreadDirectories.Load(disk.Path)
+		return isUnread
+	})
+}
+
 func (k *Keeper) listWorkingDisks() []*pb.DiskReport {
-	return slices.DeleteFunc(slices.Clone(k.options.Disks.ListDisks()), (*pb.DiskReport).GetIsFailed)
+	return slices.DeleteFunc(k.listUsableDisks(), (*pb.DiskReport).GetIsFailed)
 }

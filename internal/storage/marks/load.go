@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -61,7 +62,13 @@ func (k *Keeper) loadMarks(ctx context.Context) bool {
 				"those that never return; as a last resort, which loses its fences, delete the files witness* and restart it")
 		close(k.loadFailed)
 	}
+	hasDeferredReads := false
 	for joinedDuration := time.Duration(0); !k.isLoadComplete(load) && ctx.Err() == nil; k.readFiles(ctx, load, loadRetryInterval) {
+		if k.hasAdmissionRequest.Load() && k.hasOnlyEmptyDisks(load) {
+			k.options.Logger.Info("the controller admits the node as a new one; it is a witness without its unread directories")
+			hasDeferredReads = true
+			break
+		}
 		if joinedDuration >= abstentionTimeout && k.copyPeerMarks(ctx) {
 			k.options.Logger.Warn("replacing the witness file, which is still unreadable, by the marks of the other storage nodes")
 			break
@@ -82,8 +89,44 @@ func (k *Keeper) loadMarks(ctx context.Context) bool {
 		k.table.MarkBootsOutdated()
 		k.mutex.Unlock()
 	}
+	if hasDeferredReads {
+		k.updateUnreadDirectories(load)
+		go k.readRemainingFiles(ctx, load)
+	}
 	close(k.loaded) // From here on Run must write what the handlers store, even if ctx ends.
 	return true
+}
+
+// hasOnlyEmptyDisks reports whether a directory has been read, and none has a witness file, a placement or a volume.
+func (k *Keeper) hasOnlyEmptyDisks(load *fileLoad) bool {
+	hasEmptyDisk := false
+	for _, outcome := range load.outcomes {
+		if outcome.err == nil || outcome.hasFrames || outcome.placement != nil {
+			return false
+		}
+		hasEmptyDisk = hasEmptyDisk || !isReadFailure(outcome.err)
+	}
+	return hasEmptyDisk && k.options.Disks.GetHighestVolumeID() == 0
+}
+
+// updateUnreadDirectories reports whether any directory is unread.
+func (k *Keeper) updateUnreadDirectories(load *fileLoad) (hasUnread bool) {
+	for _, disk := range k.options.Disks.ListDisks() {
+		if outcome, isRead := load.outcomes[disk.Path]; isRead && !isReadFailure(outcome.err) {
+			k.unreadDirectories.Delete(disk.Path)
+		} else {
+			k.unreadDirectories.Store(disk.Path, true)
+			hasUnread = true
+		}
+	}
+	return hasUnread
+}
+
+// readRemainingFiles merges the marks and fences of disks that open after the admission. The node may have had another name or address.
+func (k *Keeper) readRemainingFiles(ctx context.Context, load *fileLoad) {
+	for k.updateUnreadDirectories(load) && clock.WaitForDuration(ctx, loadRetryInterval) == nil {
+		k.readFiles(ctx, load, loadRetryInterval)
+	}
 }
 
 func isReadFailure(err error) bool { return err != nil && !errors.Is(err, fs.ErrNotExist) }
@@ -162,8 +205,8 @@ func (k *Keeper) isLoadComplete(load *fileLoad) bool {
 
 // readFiles reads the working disks that have not been read yet, and waits for them for at most timeout.
 func (k *Keeper) readFiles(ctx context.Context, load *fileLoad, timeout time.Duration) {
-	for _, disk := range k.listWorkingDisks() {
-		if outcome, isRead := load.outcomes[disk.Path]; !load.running[disk.Path] && (!isRead || isReadFailure(outcome.err)) {
+	for _, disk := range k.options.Disks.ListDisks() {
+		if outcome, isRead := load.outcomes[disk.Path]; !disk.IsFailed && !load.running[disk.Path] && (!isRead || isReadFailure(outcome.err)) {
 			load.running[disk.Path] = true
 			go func() {
 				hasFrames, err := k.mergeFile(disk.Path)
@@ -197,6 +240,9 @@ func (k *Keeper) mergeFile(directory string) (hasFrames bool, _ error) {
 	for _, frame := range slices.DeleteFunc(frames, func(frame *pb.WitnessFrame) bool { return frame.ClusterId != clusterID }) {
 		for _, mark := range k.decodeMarks(directory, frame) {
 			k.table.MergeMark(mark)
+		}
+		if _, isDeferred := k.unreadDirectories.Load(directory); isDeferred {
+			continue // Its boot entries and storage sets may be outdated.
 		}
 		for _, entry := range frame.Boots {
 			k.table.MergeBoot(entry)

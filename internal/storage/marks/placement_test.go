@@ -10,8 +10,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/volumefile"
+	"github.com/rangestore/rangestore/internal/witness"
 )
 
 // maskedDisks has one disk for each character of its mask, which is "x" for a failed one.
@@ -161,5 +163,65 @@ func TestWitnessWithAnEmptyDiskWaitsForItsOtherDisks(t *testing.T) {
 		time.Sleep(2 * loadRetryInterval)
 		require.NoError(t, k.waitForLoad(t.Context()))
 		require.Len(t, k.table.ListBoots(), 1)
+	})
+}
+
+// volumeDisks reports highestVolumeID, which is 0 without a volume.
+type volumeDisks struct {
+	Disks
+	highestVolumeID uint64
+}
+
+func (d volumeDisks) GetHighestVolumeID() uint64 { return d.highestVolumeID }
+
+func TestAdmissionEndsOnlyTheAbstentionOfANodeWithEmptyDisks(t *testing.T) {
+	for _, c := range []struct {
+		fileSystem               *volumefile.MemoryFS
+		highestVolumeID          uint64
+		isAdmission, isAnswering bool
+	}{
+		{volumefile.NewMemoryFS(), 0, true, true},
+		{volumefile.NewMemoryFS(), 0, false, false},
+		{volumefile.NewMemoryFS(), 7, true, false},
+		{registerBootsWithMasks(t, "..."), 0, true, false},
+	} {
+		options, disks := makeOptions(t, c.fileSystem, fakeDisks{}), &maskedDisks{fakeDisks: fakeDisks{clusterID: 1}}
+		disks.mask.Store("xx.")
+		options.Disks = volumeDisks{disks, c.highestVolumeID}
+		runInBubble(t, options, func(t *testing.T, k *Keeper) {
+			require.Error(t, k.waitForLoad(t.Context()))
+			request := &pb.WitnessRequest{IsReadOnly: true, IsAdmission: c.isAdmission}
+			_, _ = k.submitClaims(t.Context(), request) // The first request may precede the end of the load.
+			time.Sleep(2 * loadRetryInterval)
+			_, err := k.submitClaims(t.Context(), request)
+			require.Equal(t, c.isAnswering, err == nil, "%+v", c)
+		})
+	}
+}
+
+func TestAdmittedNodeReadsALateDiskBeforeItGrantsWithItsID(t *testing.T) {
+	fileSystem, disks := volumefile.NewMemoryFS(), &joiningDisks{}
+	fence := witness.MakeFence(keys.GetFullSpan(), witness.GetNextRebuildEpoch(0))
+	file, err := createFile(t.Context(), fileSystem, "/disk-0/witness",
+		[]*pb.WitnessFrame{{ClusterId: 1, Marks: []*pb.Mark{fence}, Boots: []*pb.BootEntry{{StoreId: 5, Number: 1}}}})
+	require.NoError(t, err)
+	require.NoError(t, file.Close())
+	options := makeOptions(t, fileSystem, fakeDisks{})
+	disks.mask.Store("x.")
+	options.Disks = volumeDisks{disks, 0}
+	runInBubble(t, options, func(t *testing.T, k *Keeper) {
+		_, _ = k.submitClaims(t.Context(), &pb.WitnessRequest{IsReadOnly: true, IsAdmission: true}) // It may precede the end of the load.
+		time.Sleep(5 * loadRetryInterval / 2)
+		disks.joinedClusterID.Store(1)
+		disks.mask.Store("..")
+		grant, err := k.grantLease(t.Context(), &pb.TierLeaseRequest{})
+		require.NoError(t, err)
+		require.Equal(t, []uint64{2}, grant.DiskIds)
+		time.Sleep(loadRetryInterval)
+		grant, err = k.grantLease(t.Context(), &pb.TierLeaseRequest{})
+		require.NoError(t, err)
+		require.Equal(t, []uint64{1, 2}, grant.DiskIds)
+		require.Len(t, grant.Fences, 1)
+		require.Empty(t, k.table.ListBoots())
 	})
 }
