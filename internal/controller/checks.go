@@ -236,7 +236,10 @@ func (l *checkList) checkLeaderSpace(nodes []*pb.NodeStatus, ranges []*pb.RangeR
 	}
 	for _, report := range ranges {
 		isRefusing := isFull[report.Location.LeaderStoreId] ||
-			slices.ContainsFunc(report.Location.Range.Replicas, func(replica *pb.ReplicaDescriptor) bool { return refusesNewData[replica.StoreId] })
+			slices.ContainsFunc(report.Location.Range.Replicas, func(replica *pb.ReplicaDescriptor) bool {
+				// A leader ignores the refusal of a store that does not answer it.
+				return refusesNewData[replica.StoreId] && !slices.Contains(report.FailedStoreIds, replica.StoreId)
+			})
 		if isRefusing && keys.RangeKey(report.Location.Range.StartKey).GetSpace() == keys.SpaceObject {
 			fullCount++
 		}

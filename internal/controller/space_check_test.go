@@ -20,3 +20,12 @@ func TestFollowerThatRefusesNewDataIsReported(t *testing.T) {
 	checks.checkLeaderSpace([]*pb.NodeStatus{follower}, ranges)
 	require.NotEmpty(t, checks)
 }
+
+func TestRefusalOfAnUnreachableFollowerIsNotReported(t *testing.T) {
+	follower := &pb.NodeStatus{IsLive: true, Report: &pb.NodeReport{Role: pb.NodeRole_NODE_ROLE_METADATA, StoreId: 2, RefusesNewData: true}}
+	descriptor := &pb.RangeDescriptor{StartKey: keys.MakeObjectKey(1, ""), Replicas: []*pb.ReplicaDescriptor{{StoreId: 1}, {StoreId: 2}}}
+	ranges := []*pb.RangeReport{{Location: &pb.RangeLocation{Range: descriptor, LeaderStoreId: 1}, FailedStoreIds: []uint64{2}}}
+	var checks checkList
+	checks.checkLeaderSpace([]*pb.NodeStatus{follower}, ranges)
+	require.Empty(t, checks)
+}

@@ -75,7 +75,8 @@ func (g *Gateway) DeleteObjects(ctx context.Context, caller Caller, bucket strin
 					continue
 				}
 				result.VersionResult, result.Err = g.deleteItem(ctx, &caller, bucket, scopes[index], &items[index])
-				if result.Err != nil && !isRejection(result.Err) {
+				// A critical metadata disk refuses only the items that remove no version. The others free its space.
+				if result.Err != nil && !isRejection(result.Err) && !errors.Is(result.Err, object.StorageFull) {
 					return result.Err
 				}
 			}
@@ -85,8 +86,13 @@ func (g *Gateway) DeleteObjects(ctx context.Context, caller Caller, bucket strin
 		return results[:min(int(startedCount.Load()), len(results))], err
 	}
 	// A 404 means that nothing has changed. If the bucket was deleted after some items, only the others report that.
-	index := slices.IndexFunc(results, func(result DeleteResult) bool { return errors.Is(result.Err, object.NoSuchBucket) })
-	if index >= 0 && !slices.ContainsFunc(results, func(result DeleteResult) bool { return result.Err == nil }) {
+	if slices.ContainsFunc(results, func(result DeleteResult) bool { return result.Err == nil }) {
+		return results, nil
+	}
+	if index := slices.IndexFunc(results, func(result DeleteResult) bool { return errors.Is(result.Err, object.StorageFull) }); index >= 0 {
+		return results, results[index].Err
+	}
+	if index := slices.IndexFunc(results, func(result DeleteResult) bool { return errors.Is(result.Err, object.NoSuchBucket) }); index >= 0 {
 		return nil, results[index].Err
 	}
 	return results, nil

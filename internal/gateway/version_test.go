@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"testing"
@@ -159,4 +160,32 @@ func checkListingAfterDeletedNullVersion(t *testing.T, version clusterversion.Ve
 	putBytes(t, g, request.KeyMarker, nil)
 	_, err = g.ListVersions(t.Context(), request)
 	require.ErrorIs(t, err, object.InvalidArgument)
+}
+
+// refusingMetadata returns object.StorageFull for the commands of refusedKey.
+type refusingMetadata struct {
+	Metadata
+	refusedKey keys.RangeKey
+}
+
+func (m refusingMetadata) Propose(ctx context.Context, key keys.RangeKey, command *pb.Command) (*pb.Outcome, error) {
+	if slices.Equal(key, m.refusedKey) {
+		return nil, object.NewError(object.StorageFull, "the metadata disk is full")
+	}
+	return m.Metadata.Propose(ctx, key, command)
+}
+
+func TestBatchDeletionContinuesAfterAFullDiskRefusesAnItem(t *testing.T) {
+	cluster, g := newFakeCluster(t)
+	items := []DeleteItem{{Key: "absent"}}
+	for range 2 * maxDeleteConcurrency {
+		items = append(items, DeleteItem{Key: "a", VersionID: putBytes(t, g, "a", nil).VersionID})
+	}
+	g.metadata = refusingMetadata{g.metadata, cluster.makeKey("absent")}
+	results, err := g.DeleteObjects(t.Context(), testCaller, testBucket, items)
+	require.NoError(t, err)
+	require.ErrorIs(t, results[0].Err, object.StorageFull)
+	require.Zero(t, countVersions(t, g))
+	_, err = g.DeleteObjects(t.Context(), testCaller, testBucket, items[:1])
+	require.ErrorIs(t, err, object.StorageFull)
 }

@@ -178,3 +178,32 @@ func TestDecommissionReportsThatNoDiskHasSpace(t *testing.T) {
 	require.Contains(t, progress.BlockingCause, "disk space")
 	require.ErrorContains(t, s.getTopology().CheckDecommission(s.nodes[3].Report.Name), "disk space")
 }
+
+func TestFullStoreLeadsInsteadOfAPartiallyIsolatedDrainingOne(t *testing.T) {
+	s := newSimulation(t, 2, 3, 30)
+	s.runUntilIdle()
+	s.updateRange(0, func(report *pb.RangeReport) { report.Location.LeaderStoreId = s.nodes[1].Report.StoreId })
+	fillDisk(s.nodes[0])
+	s.nodes[1].State = pb.NodeState_NODE_STATE_DRAINING
+	s.nodes[1].Report.Latency = &pb.LatencyReport{Isolation: &pb.Isolation{IsPartial: true}}
+	s.nodes[2].IsLive = false
+	s.runFor(5 * time.Second)
+	require.Zero(t, s.getTotals(s.nodes[1]).leaderCount)
+	require.Zero(t, s.runUntilIdle())
+
+	s.nodes[0].Report.Latency = s.nodes[1].Report.Latency
+	s.runUntilIdle()
+	require.EqualValues(t, 1, s.getTotals(s.nodes[0]).leaderCount, "an equally isolated full store keeps only the system range")
+}
+
+func TestMoveInProgressDoesNotLackSpace(t *testing.T) {
+	s := newSimulation(t, 2, 3, 1)
+	s.runUntilIdle()
+	s.addNodes(2)
+	s.nodes[4].Report.Disks = []*pb.DiskReport{{CapacityBytes: 100 << 30, AvailableBytes: 1 << 30}}
+	s.updateRange(0, func(report *pb.RangeReport) {
+		learner := &pb.ReplicaDescriptor{StoreId: s.nodes[3].Report.StoreId, Role: pb.ReplicaRole_REPLICA_ROLE_LEARNER}
+		report.Location.Range.Replicas = append(report.Location.Range.Replicas, learner)
+	})
+	require.NoError(t, s.getTopology().CheckDecommission(s.nodes[0].Report.Name))
+}

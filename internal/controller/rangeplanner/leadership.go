@@ -63,7 +63,7 @@ func (p *pass) transferToDrainingStore(placed *placement) bool {
 		if replica.Role != pb.ReplicaRole_REPLICA_ROLE_VOTER {
 			return false
 		}
-		if canLeadWhileDraining(p.topology.byStoreID[replica.StoreId]) && isCurrentVoter(placed.report, replica) &&
+		if canLeadWhileDraining(p.topology.byStoreID[replica.StoreId], placed.leader.node) && isCurrentVoter(placed.report, replica) &&
 			!p.refusals[replica.StoreId].isSuspended(p.now) {
 			target = p.byStoreID[replica.StoreId]
 		}

@@ -184,7 +184,7 @@ func (p *Planner) FillProgress(topology *Topology, node *pb.NodeStatus, progress
 func (t *Topology) canLead(report *pb.RangeReport, replica *pb.ReplicaDescriptor) bool {
 	// A full or partially isolated target would return the leadership to a draining store that serves more requests.
 	leader, target := t.byStoreID[report.Location.LeaderStoreId], t.byStoreID[replica.StoreId]
-	if canLeadWhileDraining(leader) && (prefersOtherLeader(target) || isPartiallyIsolated(target) && !isPartiallyIsolated(leader)) {
+	if canLeadWhileDraining(leader, target) && (prefersOtherLeader(target) || isPartiallyIsolated(target) && !isPartiallyIsolated(leader)) {
 		return false
 	}
 	return isCurrentVoter(report, replica) && isEligible(target) && !isSlow(target)
@@ -194,10 +194,11 @@ func isCurrentVoter(report *pb.RangeReport, replica *pb.ReplicaDescriptor) bool 
 	return replica.Role == pb.ReplicaRole_REPLICA_ROLE_VOTER && !slices.Contains(report.LaggingStoreIds, replica.StoreId)
 }
 
-// canLeadWhileDraining reports whether node is draining, and would serve reads and writes as a leader.
-func canLeadWhileDraining(node *pb.NodeStatus) bool {
+// canLeadWhileDraining reports whether node is draining, and would serve reads and writes as a leader. A partially isolated
+// node does not replace an alternative that all clients reach, which serves their reads even with a full disk.
+func canLeadWhileDraining(node, alternative *pb.NodeStatus) bool {
 	return node.GetState() == pb.NodeState_NODE_STATE_DRAINING && isResponsive(node) && !isSlow(node) &&
-		!slices.ContainsFunc(node.Report.Disks, object.IsMetadataDiskFull)
+		!slices.ContainsFunc(node.Report.Disks, object.IsMetadataDiskFull) && (!isPartiallyIsolated(node) || isPartiallyIsolated(alternative))
 }
 
 // prefersOtherLeader reports whether the disk of node makes a range refuse new data only while node leads it.
@@ -206,7 +207,13 @@ func prefersOtherLeader(node *pb.NodeStatus) bool {
 }
 
 // lacksSpaceFor reports whether there are eligible stores without a replica of the range, and it fits on none of them.
+// It is false during a membership change, whose target already has a replica.
 func (t *Topology) lacksSpaceFor(report *pb.RangeReport) (lacksSpace bool) {
+	for _, replica := range report.Location.Range.Replicas {
+		if replica.Role != pb.ReplicaRole_REPLICA_ROLE_VOTER {
+			return false
+		}
+	}
 	for _, node := range t.nodes {
 		if isEligible(node) && findReplica(report.Location.Range.Replicas, node.Report.StoreId) == nil {
 			if (&store{node: node}).hasSpaceFor(&placement{report: report}) {
