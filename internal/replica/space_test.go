@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/knownissue"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -99,4 +100,22 @@ func TestLeaderLearnsThatARequiredFollowerIsCritical(t *testing.T) {
 		s.reportSpace(900, 190, 250)
 		require.True(t, s.nodes[0].HasCriticalStore(key))
 	})
+}
+
+func TestKnownIssueFailedLinkBetweenPeersFillsACriticalDisk(t *testing.T) {
+	acceptsNewData := false
+	requireScriptPasses(t, 3, 3, func(s *simulation, key keys.RangeKey) {
+		s.moveLeader(key, 0)
+		s.reportSpace(900, 190, 900)
+		s.isConnectionReset = func(from, to int) bool {
+			s.inFlight = slices.DeleteFunc(s.inFlight, func(batch simulatedBatch) bool { return batch.from != 1 && batch.to != 1 })
+			return from != 1 && to != 1
+		}
+		defer func() { s.isConnectionReset = nil }()
+		s.runTicks(2*silenceTicks, s.listAll()...)
+		s.reportSpace(900, 190, 900)
+		status := s.nodes[0].findReplica(key).getStatus()
+		acceptsNewData = status.isLeader && len(status.failedStoreIDs) == 1 && s.nodes[0].FindFullStore(key) == ""
+	})
+	knownissue.RequireSymptom(t, acceptsNewData, "a leader that commits only through a critical store accepts new data")
 }
