@@ -47,8 +47,12 @@ func TestCommands(t *testing.T) {
 	}
 
 	t.Run("status", func(t *testing.T) {
-		cluster.WaitUntilHealthy(t)
-		require.Regexp(t, `^Healthy.*\n7 nodes`, string(cluster.RunCommand(t, "status")))
+		var output string
+		waitUntil(t, "the cluster is healthy", func() bool {
+			output = string(cluster.RunCommand(t, "status"))
+			return strings.HasPrefix(output, "Healthy")
+		})
+		require.Regexp(t, `^Healthy.*\n7 nodes`, output)
 		windowsSecret := writeSecret(t, "\ufeff"+secret+"\r\n")
 		startProcess(t, "status", "--join", " "+metadataAddress+" ", "--secret-file", windowsSecret).requireSuccess(t)
 	})
