@@ -47,10 +47,11 @@ func TestCommands(t *testing.T) {
 	}
 
 	t.Run("status", func(t *testing.T) {
+		cluster.WaitUntilHealthy(t)
 		var output string
-		waitUntil(t, "the cluster is healthy", func() bool {
+		waitUntil(t, "no leadership is moving", func() bool {
 			output = string(cluster.RunCommand(t, "status"))
-			return strings.HasPrefix(output, "Healthy")
+			return !strings.Contains(output, "ranges_electing")
 		})
 		require.Regexp(t, `^Healthy.*\n7 nodes`, output)
 		windowsSecret := writeSecret(t, "\ufeff"+secret+"\r\n")
