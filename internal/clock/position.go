@@ -55,23 +55,32 @@ func findConflict(sample *pb.TimeSample, pastCount int) (conflict clockConflict)
 	return conflict
 }
 
+func findCurrentConflict(sample *pb.TimeSample) clockConflict {
+	sample = DecodeCorrections(sample)
+	return findConflict(sample, len(sample.GetPastPeriods()))
+}
+
 // HasUnconfirmedConflict reports whether a stop has found the clocks behind the stored time since the last recorded confirmation.
 func HasUnconfirmedConflict(sample *pb.TimeSample) bool {
-	return findConflict(sample, len(sample.GetPastPeriods())).isOpen
+	return findCurrentConflict(sample).isOpen
 }
 
 // HasConflictWithoutLead is HasUnconfirmedConflict for a conflict that has no recorded lead of the cluster time.
 func HasConflictWithoutLead(sample *pb.TimeSample) bool {
-	return findConflict(sample, len(sample.GetPastPeriods())) == clockConflict{isOpen: true}
+	return findCurrentConflict(sample) == clockConflict{isOpen: true}
 }
 
 // getStep returns the step that ended the past period at index.
 func getStep(sample *pb.TimeSample, index int) int64 {
-	nextWall := sample.PeriodStartWallUs
+	return getNextWall(sample, index) - sample.PastPeriods[index].LastWallUs + PeriodMargin.Microseconds()
+}
+
+// getNextWall returns the wall time after the step that ended the past period at index.
+func getNextWall(sample *pb.TimeSample, index int) int64 {
 	if index+1 < len(sample.PastPeriods) {
-		nextWall = sample.PastPeriods[index+1].FirstWallUs
+		return sample.PastPeriods[index+1].FirstWallUs
 	}
-	return nextWall - sample.PastPeriods[index].LastWallUs + PeriodMargin.Microseconds()
+	return sample.PeriodStartWallUs
 }
 
 // includeStops extends the corrections to the time before stops whose steps forward add up to steps. An error can have begun at
@@ -135,6 +144,7 @@ func listPeriods(sample *pb.TimeSample) []period {
 // LocateTime returns the first and the last moment that an operator can mean by wall. They differ only if wall precedes a
 // correction of the cluster time: it may then be the true time, which is known within bounds, or a date that the cluster has issued.
 func LocateTime(sample *pb.TimeSample, wall int64) (first, last *pb.TimePosition) {
+	sample = DecodeCorrections(sample)
 	periods := listPeriods(sample)
 	forward, backward := boundLaterSlews(sample, periods, wall)
 	positions := slices.Concat(listPositions(periods, wall), listPositions(periods, wall-forward), listPositions(periods, wall+backward))
@@ -180,7 +190,7 @@ func comparePositions(left, right *pb.TimePosition) int {
 // It returns any other date unchanged. A stored date may exceed the time of its command by margin.
 func CorrectFutureDate(sample *pb.TimeSample, date int64, margin time.Duration) int64 {
 	if margin += PeriodMargin; date > sample.GetWallUs()+margin.Microseconds() {
-		for _, p := range listPeriods(sample) {
+		for _, p := range listPeriods(DecodeCorrections(sample)) {
 			if p.firstWall <= date && date <= p.lastWall+margin.Microseconds() {
 				return date + p.maxCorrection
 			}

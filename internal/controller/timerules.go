@@ -182,7 +182,7 @@ func extendRecoveredPeriods(sample, newest *pb.TimeSample) (isExtended bool) {
 	margin := clock.PeriodMargin.Microseconds()
 	endUptime, nextWall := newest.GetUptimeUs()+margin, sample.PeriodStartWallUs
 	for _, period := range slices.Backward(sample.PastPeriods) {
-		isDowntime := period.LastWallUs < nextWall && !period.WasCorrected && period.MergedEndUptimeUs == 0
+		isDowntime := period.LastWallUs < nextWall && !period.WasCorrected && !clock.IsCorrectionMarker(period) && period.MergedEndUptimeUs == 0
 		if !isDowntime || newest.GetUptimeUs() == 0 || newest.WallUs >= nextWall || period.EndUptimeUs >= endUptime {
 			break
 		}
@@ -194,7 +194,7 @@ func extendRecoveredPeriods(sample, newest *pb.TimeSample) (isExtended bool) {
 
 // recordCorrection is recordStep for a confirmation. A rollback needs even a short one, by which all earlier dates were wrong.
 func recordCorrection(sample *pb.TimeSample, previousWall int64, version clusterversion.Version) {
-	if version < clusterversion.Fourth {
+	if version < clusterversion.Third {
 		recordStep(sample, previousWall, version)
 	} else if clock.ConvertMicroseconds(sample.WallUs-previousWall).Abs() > minRecordedCorrection ||
 		hasUnconfirmedSlew(sample) || clock.HasUnconfirmedConflict(sample) {
@@ -208,7 +208,10 @@ func endPeriod(sample *pb.TimeSample, previousWall int64, wasCorrected bool, ver
 		EndUptimeUs: sample.UptimeUs, WasCorrected: wasCorrected, ShortStepsUs: sample.ShortStepsUs,
 	}
 	sample.ShortStepsUs = 0
-	sample.PeriodStartWallUs, sample.PastPeriods = sample.WallUs, limitPeriods(append(sample.PastPeriods, period), version)
+	sample.PeriodStartWallUs, sample.PastPeriods = sample.WallUs, limitPeriods(append(clock.DecodeCorrections(sample).PastPeriods, period), version)
+	if version < clusterversion.Fourth {
+		sample.PastPeriods = clock.EncodeCorrections(sample)
+	}
 }
 
 func hasFieldOfVersion4(period *pb.DatePeriod) bool {
@@ -222,6 +225,9 @@ func limitPeriods(periods []*pb.DatePeriod, version clusterversion.Version) []*p
 		return periods
 	}
 	for index, older := range periods[:len(periods)-1] {
+		if older.WasCorrected && version < clusterversion.Fourth {
+			continue // recordMerge cannot keep the correction.
+		}
 		if newer := periods[index+1]; older.LastWallUs < newer.FirstWallUs {
 			recordMerge(older, newer, version)
 			newer.FirstWallUs = older.FirstWallUs

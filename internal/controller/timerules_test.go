@@ -3,6 +3,7 @@ package controller
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -83,6 +84,14 @@ func (h *timeHistory) confirmClock(clockError time.Duration) {
 	recordCorrection(h.sample, previousWall, h.version)
 }
 
+func (h *timeHistory) confirmClockWithThirdRelease(clockError time.Duration) {
+	h.events = append(h.events, fmt.Sprintf("confirmWithThirdRelease(%v)", clockError))
+	previousWall := h.sample.WallUs
+	h.clockError = clockError.Microseconds()
+	confirmSample(h.sample, h.trueTime+h.clockError, true)
+	recordStep(h.sample, previousWall, h.version)
+}
+
 func (h *timeHistory) isLocated(moment historyMoment) bool {
 	first, last := clock.LocateTime(h.sample, moment.trueTime)
 	return (first.EndUptimeUs <= moment.uptime || first.StartUptimeUs <= moment.uptime && first.WallUs <= moment.wall+slewToleranceUs) &&
@@ -99,6 +108,14 @@ func chooseClockError(random *rand.Rand) time.Duration {
 }
 
 func TestTrueTimeIsLocatedInRandomHistories(t *testing.T) {
+	checkRandomHistories(t, clusterversion.Fourth)
+}
+
+func TestTrueTimeIsLocatedInRandomHistoriesWithVersion3Confirmations(t *testing.T) {
+	checkRandomHistories(t, clusterversion.Third)
+}
+
+func checkRandomHistories(t *testing.T, minConfirmationVersion clusterversion.Version) {
 	for _, eventCount := range []int{1, 2, 3, 4, 6, 10, 4 * maxPastPeriodCount} {
 		random := rand.New(rand.NewPCG(1, uint64(eventCount)))
 		for range 10_000 / eventCount {
@@ -110,7 +127,7 @@ func TestTrueTimeIsLocatedInRandomHistories(t *testing.T) {
 					h.version, duration = clusterversion.Third, min(duration, 30*time.Second)
 				}
 				h.runCluster(duration)
-				if restarted := *h; h.version >= clusterversion.Fourth && random.IntN(4) == 0 {
+				if restarted := *h; h.version >= minConfirmationVersion && random.IntN(4) == 0 {
 					h.confirmClock(chooseClockError(random))
 				} else if !restarted.restartCluster(chooseDuration(random), chooseClockError(random)) {
 					*h = restarted
@@ -183,12 +200,18 @@ func TestKnownIssueErrorThatEndsAtAStopLeavesNoTrace(t *testing.T) {
 	}
 }
 
-// makeHistoryWithVersion3Confirmation corrects clockError at cluster version 3, finalizes, and then stops with correct clocks.
+// makeHistoryWithVersion3Confirmation corrects clockError with the third release, finalizes, and then stops with correct clocks.
 func makeHistoryWithVersion3Confirmation(clockError time.Duration, stopCount int) *timeHistory {
+	return makeHistoryWithConfirmation(clusterversion.Third, (*timeHistory).confirmClockWithThirdRelease, clockError, stopCount)
+}
+
+func makeHistoryWithConfirmation(
+	version clusterversion.Version, confirmClock func(*timeHistory, time.Duration), clockError time.Duration, stopCount int,
+) *timeHistory {
 	h := newTimeHistory(clockError)
-	h.version = clusterversion.Third
+	h.version = version
 	h.runCluster(time.Minute)
-	h.confirmClock(0)
+	confirmClock(h, 0)
 	h.version = clusterversion.Fourth
 	h.runCluster(time.Minute)
 	for range stopCount {
@@ -208,6 +231,40 @@ func TestTimeAfterTheLastStopIsExactDespiteAVersion3Confirmation(t *testing.T) {
 	}
 }
 
+func TestVersion3ConfirmationGivesThePositionsOfVersion4(t *testing.T) {
+	for _, clockError := range []time.Duration{-10 * time.Minute, -20 * time.Second, -time.Second / 2, time.Second / 2, 2 * time.Second, time.Hour} {
+		for stopCount := range 2 * maxPastPeriodCount {
+			h := makeHistoryWithConfirmation(clusterversion.Third, (*timeHistory).confirmClock, clockError, stopCount)
+			expected := makeHistoryWithConfirmation(clusterversion.Fourth, (*timeHistory).confirmClock, clockError, stopCount)
+			for _, moment := range h.moments {
+				first, last := clock.LocateTime(h.sample, moment.trueTime)
+				expectedFirst, expectedLast := clock.LocateTime(expected.sample, moment.trueTime)
+				require.True(t, h.isLocated(moment), h.events)
+				require.InDelta(t, expectedFirst.WallUs, first.WallUs, float64(slewToleranceUs), h.events)
+				require.InDelta(t, expectedLast.WallUs, last.WallUs, float64(slewToleranceUs), h.events)
+			}
+		}
+	}
+}
+
+func TestVersion3ConfirmationSurvivesMergesWithoutFieldsOfVersion4(t *testing.T) {
+	h := newTimeHistory(-20 * time.Second)
+	h.version = clusterversion.Third
+	h.runCluster(time.Minute)
+	h.confirmClock(0)
+	for offset := -2 * time.Second; offset <= 2*time.Second; offset += time.Second / 2 {
+		require.False(t, clock.WasIssuedBefore(h.sample, h.sample.WallUs+offset.Microseconds(), h.sample.UptimeUs), offset)
+	}
+	require.False(t, extendRecoveredPeriods(h.sample, &pb.TimeSample{WallUs: h.sample.WallUs - 1, UptimeUs: h.sample.UptimeUs}))
+	for range 2 * maxPastPeriodCount {
+		require.False(t, slices.ContainsFunc(h.sample.PastPeriods, hasFieldOfVersion4))
+		require.True(t, h.isLocated(h.moments[0]), h.events)
+		h.runCluster(time.Minute)
+		h.restartCluster(time.Hour, 0)
+	}
+	require.Len(t, h.sample.PastPeriods, maxPastPeriodCount+1)
+}
+
 func TestKnownIssueVersion3StepBackWidensTimesBeforeAStop(t *testing.T) {
 	h := makeHistoryWithVersion3Confirmation(2*time.Second, 1)
 	first, last := clock.LocateTime(h.sample, h.moments[1].trueTime)
@@ -219,6 +276,23 @@ func TestKnownIssueVersion3StepForwardIsTakenForDowntime(t *testing.T) {
 	for _, lag := range []time.Duration{20 * time.Second, 10 * time.Minute} {
 		h := makeHistoryWithVersion3Confirmation(-lag, 0)
 		knownissue.RequireSymptom(t, !h.isLocated(h.moments[0]), "a true time before the confirmation is taken as a cluster time")
+	}
+}
+
+func TestThirdReleaseStoresEqualSamplesForALagAndAStop(t *testing.T) {
+	for _, step := range []time.Duration{20 * time.Second, 10 * time.Minute} {
+		lagging, stopped := newTimeHistory(0), newTimeHistory(0)
+		lagging.trueTime, lagging.clockError = lagging.trueTime+step.Microseconds(), -step.Microseconds()
+		for _, h := range []*timeHistory{lagging, stopped} {
+			h.version = clusterversion.Third
+			if h.runCluster(time.Minute); h == lagging {
+				h.confirmClockWithThirdRelease(0)
+			} else {
+				h.restartCluster(step, 0)
+			}
+			h.confirmClockWithThirdRelease(0)
+		}
+		require.True(t, lagging.sample.EqualVT(stopped.sample), step)
 	}
 }
 
