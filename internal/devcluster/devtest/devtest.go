@@ -26,6 +26,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/admin"
+	"github.com/rangestore/rangestore/internal/admission"
 	"github.com/rangestore/rangestore/internal/devcluster"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -169,7 +170,8 @@ func (c *Cluster) WaitUntilHealthy(t testing.TB) {
 // NewS3Client returns a path-style client with the root key for one endpoint. changes can replace
 // its credentials, retryer and so on.
 func (c *Cluster) NewS3Client(endpointIndex int, changes ...func(*s3.Options)) *s3.Client {
-	transport := &http.Transport{MaxIdleConnsPerHost: 256, DisableCompression: true}
+	// The pool also holds connections that were dialed but never used. A gateway closes those after ClientHeaderTimeout.
+	transport := &http.Transport{MaxIdleConnsPerHost: 256, DisableCompression: true, IdleConnTimeout: admission.ClientHeaderTimeout / 2}
 	if content, err := os.ReadFile(c.CAFile); err == nil {
 		transport.TLSClientConfig = &tls.Config{RootCAs: x509.NewCertPool()}
 		transport.TLSClientConfig.RootCAs.AppendCertsFromPEM(content)

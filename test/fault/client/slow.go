@@ -40,7 +40,8 @@ type slowTransport struct {
 
 func newSlowTransport(expectContinueTimeout time.Duration) *slowTransport {
 	t := &slowTransport{}
-	t.Transport = &http.Transport{DialContext: t.dialEndpoint, MaxIdleConnsPerHost: 256, IdleConnTimeout: 20 * time.Second,
+	// A gateway closes a connection that has sent no request after 20 s.
+	t.Transport = &http.Transport{DialContext: t.dialEndpoint, MaxIdleConnsPerHost: 256, IdleConnTimeout: 10 * time.Second,
 		ExpectContinueTimeout: expectContinueTimeout}
 	return t
 }
