@@ -831,7 +831,7 @@ type RaftBatch struct {
 	// As in NodeReport.
 	RefusesNewData bool `protobuf:"varint,56,opt,name=refuses_new_data,json=refusesNewData,proto3" json:"refuses_new_data,omitempty"`
 	IsDiskCritical bool `protobuf:"varint,57,opt,name=is_disk_critical,json=isDiskCritical,proto3" json:"is_disk_critical,omitempty"`
-	// Only for a recipient with a full disk: the sender's live peers whose disks are not full.
+	// Only for a recipient with a full disk: the sender and its live peers, without those whose disks are full.
 	WritableStoreIds []uint64 `protobuf:"fixed64,58,rep,packed,name=writable_store_ids,json=writableStoreIds,proto3" json:"writable_store_ids,omitempty"`
 	// The store ID and address of the system range's leader, if the sender is that store or is in contact with it. From cluster version 4.
 	Controller       *ReplicaDescriptor `protobuf:"bytes,51,opt,name=controller,proto3" json:"controller,omitempty"`

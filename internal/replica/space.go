@@ -15,7 +15,7 @@ import (
 // keeps a quorum without them. Otherwise they refuse new data in all their ranges, because all of those fill the same disk.
 type spaceState struct {
 	isFull, isCritical, refusesNewData atomic.Bool
-	// writableStoreIDs are the store's live peers whose disks are not full. The slice is immutable.
+	// writableStoreIDs are the store and its live peers, without those whose disks are full. The slice is immutable.
 	writableStoreIDs atomic.Pointer[[]uint64]
 }
 
@@ -49,6 +49,9 @@ func (s *spaceState) recordBatch(batch *pb.RaftBatch) {
 
 func (t *transport) updateWritablePeers() {
 	var storeIDs []uint64
+	if !t.store.space.isFull.Load() {
+		storeIDs = append(storeIDs, t.store.storeID)
+	}
 	for _, p := range t.listPeers() {
 		if p.isMonitored() && !p.isFailed() && !p.space.isFull.Load() {
 			storeIDs = append(storeIDs, p.storeID)
@@ -65,6 +68,28 @@ func (s *Store) isWritableThroughPeer(descriptor *pb.RangeDescriptor, storeID ui
 	})
 }
 
+// hasWritableQuorum reports whether the peers whose disks are not full are a quorum of descriptor. With isCritical they must
+// also be live, and one must reach the others. Until then, a restart of a peer interrupts no writes.
+func (s *Store) hasWritableQuorum(descriptor *pb.RangeDescriptor, isCritical bool) bool {
+	isWritable := func(p *peer) bool {
+		return p.isUnresponsive() && s.isWritableThroughPeer(descriptor, p.storeID) ||
+			p != nil && !p.space.isFull.Load() && (!isCritical || !p.isFailed())
+	}
+	return slices.ContainsFunc(descriptor.Replicas, func(listed *pb.ReplicaDescriptor) bool {
+		leader := s.getPeer(listed)
+		return listed.Role != roleLearner && isWritable(leader) && hasQuorum(descriptor, func(replicaID uint64) bool {
+			p := s.getPeer(descriptor.Replicas[findReplicaIndex(descriptor, replicaID)])
+			return isWritable(p) && (!isCritical || leader.mayReachStore(p.storeID))
+		})
+	})
+}
+
+// mayReachStore is false only if a current announcement of p omits storeID. The previous release announces no stores.
+func (p *peer) mayReachStore(storeID uint64) bool {
+	storeIDs := p.space.getWritableStoreIDs()
+	return p.storeID == storeID || p.isUnresponsive() || len(storeIDs) == 0 || slices.Contains(storeIDs, storeID)
+}
+
 // prefersOtherLeader reports whether only this store's leadership would make its ranges refuse new data.
 func (s *spaceState) prefersOtherLeader() bool { return s.isFull.Load() && !s.refusesNewData.Load() }
 
@@ -72,15 +97,7 @@ func (s *spaceState) prefersOtherLeader() bool { return s.isFull.Load() && !s.re
 func (s *Store) UpdateSpace(disk *pb.DiskReport) (refusesNewData bool) {
 	isFull, isCritical := object.IsMetadataDiskFull(disk), object.IsMetadataDiskCritical(disk)
 	refusesNewData = isFull && slices.ContainsFunc(s.registry.listRoutes(), func(entry route) bool {
-		descriptor := entry.replica.getStatus().descriptor
-		return !hasQuorum(descriptor, func(replicaID uint64) bool {
-			p := s.getPeer(descriptor.Replicas[findReplicaIndex(descriptor, replicaID)])
-			if p.isUnresponsive() && s.isWritableThroughPeer(descriptor, p.storeID) {
-				return true
-			}
-			// A failed peer counts until disk is critical, so that its restart interrupts no writes.
-			return p != nil && !p.space.isFull.Load() && (!isCritical || !p.isFailed())
-		})
+		return !s.hasWritableQuorum(entry.replica.getStatus().descriptor, isCritical)
 	})
 	s.space.isFull.Store(isFull)
 	s.space.isCritical.Store(isCritical)

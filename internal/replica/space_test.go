@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/keys"
-	"github.com/rangestore/rangestore/internal/knownissue"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -102,8 +101,7 @@ func TestLeaderLearnsThatARequiredFollowerIsCritical(t *testing.T) {
 	})
 }
 
-func TestKnownIssueFailedLinkBetweenPeersFillsACriticalDisk(t *testing.T) {
-	acceptsNewData := false
+func TestCriticalStoreRefusesNewDataWhileItsPeersAreDisconnected(t *testing.T) {
 	requireScriptPasses(t, 3, 3, func(s *simulation, key keys.RangeKey) {
 		s.moveLeader(key, 0)
 		s.reportSpace(900, 190, 900)
@@ -115,7 +113,25 @@ func TestKnownIssueFailedLinkBetweenPeersFillsACriticalDisk(t *testing.T) {
 		s.runTicks(2*silenceTicks, s.listAll()...)
 		s.reportSpace(900, 190, 900)
 		status := s.nodes[0].findReplica(key).getStatus()
-		acceptsNewData = status.isLeader && len(status.failedStoreIDs) == 1 && s.nodes[0].FindFullStore(key) == ""
+		require.True(t, status.isLeader)
+		require.Len(t, status.failedStoreIDs, 1)
+		require.Equal(t, s.nodes[1].options.Address, s.nodes[0].FindFullStore(key))
+		s.reportSpace(900, 250, 900)
+		require.Empty(t, s.nodes[0].FindFullStore(key), "the disk is not critical")
+		s.isConnectionReset = nil
+		s.runTicks(2*silenceTicks, s.listAll()...)
+		s.reportSpace(900, 190, 900)
+		require.Empty(t, s.nodes[0].FindFullStore(key), "the link is restored")
 	})
-	knownissue.RequireSymptom(t, acceptsNewData, "a leader that commits only through a critical store accepts new data")
+}
+
+func TestCriticalStoreCountsPeersThatAnnounceNoWritableStores(t *testing.T) {
+	requireScriptPasses(t, 3, 3, func(s *simulation, key keys.RangeKey) {
+		s.moveLeader(key, 0)
+		s.reportSpace(900, 190, 900)
+		for _, p := range s.nodes[1].transport.listPeers() {
+			p.space.recordBatch(&pb.RaftBatch{})
+		}
+		require.False(t, s.nodes[1].UpdateSpace(&pb.DiskReport{CapacityBytes: 1 << 30, AvailableBytes: 190 << 20}))
+	})
 }
