@@ -296,7 +296,10 @@ func (b *Boot) ApplyRequest(request *pb.StoreRequest) {
 	b.updateTracker(func(tracker *evidence.Tracker) {
 		tracker.ApplyOverride(evidence.Override{IsConfirmed: request.ConfirmDisk, SkipsAbsentWitnesses: request.SkipAbsentWitnesses,
 			DestroyedAddresses: request.DestroyedWitnessAddresses})
-		b.request, b.requestExpiryTick = request, b.store.getTick()+overrideTicks
+		// The request of `recover` only names destroyed witnesses, and must not replace a pending confirmation.
+		if request.ConfirmDisk || request.RecheckWitnesses || request.SkipAbsentWitnesses {
+			b.request, b.requestExpiryTick = request, b.store.getTick()+overrideTicks
+		}
 	})
 	b.store.notifyHistoryChange()
 }

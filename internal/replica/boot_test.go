@@ -601,3 +601,13 @@ func TestFollowerDoesNotAcknowledgeEntriesThatContradictItsOwn(t *testing.T) {
 		s.nodes[leader].startChange(key, &pb.ChangeRangeRequest{Voters: makeVoters(s.getStores()...)})
 	})
 }
+
+func TestDestroyedWitnessesOfARecoveryKeepAPendingConfirmation(t *testing.T) {
+	requireScriptPasses(t, 3, 3, withNumbering(func(s *simulation, key keys.RangeKey) {
+		s.moveLeader(key, 0)
+		s.applyRequest(&pb.StoreRequest{ConfirmDisk: true, SkipAbsentWitnesses: true}, 0)
+		s.applyRequest(&pb.StoreRequest{DestroyedWitnessAddresses: []string{"destroyed:1"}}, 0)
+		require.True(t, s.nodes[0].ListHistories()[0].MayResume(WitnessAnswers{}))
+		require.Equal(t, []string{"destroyed:1"}, s.nodes[0].boot.ListDestroyedAddresses())
+	}))
+}
