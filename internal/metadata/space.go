@@ -12,6 +12,7 @@ import (
 // checkSpace returns object.StorageFull for a command that adds an object, an upload or a part to a range for which FindFullStore
 // names a store. If that disk is critical, it also refuses tags, and deletions that remove no version. The remaining space is for
 // other deletions, completions and locks. A retry whose token has an outcome is never refused.
+// Any other error is that of the read, such as a *replica.RedirectError.
 func (s *service) checkSpace(key keys.RangeKey, body []byte) error {
 	if s.FindFullStore == nil || key.GetSpace() != keys.SpaceObject {
 		return nil
@@ -31,7 +32,10 @@ func (s *service) checkSpace(key keys.RangeKey, body []byte) error {
 		wouldOnlyAdd, err = objectstate.WouldOnlyAddRecords(view, key, command)
 		err = errors.Join(err, view.Iterator.Close())
 	}
-	if err != nil || wouldOnlyAdd {
+	if err != nil {
+		return err
+	}
+	if wouldOnlyAdd {
 		return object.NewError(object.StorageFull, "the metadata disk of %s is full", address)
 	}
 	return nil

@@ -5,11 +5,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/admission"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/knownissue"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/objectstate/objectstatetest"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/replica"
+	"github.com/rangestore/rangestore/internal/rpc/rpctest"
 )
 
 const fullMebibytes, criticalMebibytes = 250, 200
@@ -57,6 +60,15 @@ func TestRetryGetsItsOutcomeOnAFullDisk(t *testing.T) {
 		require.NoError(t, n.createObject("first"))
 		require.ErrorIs(t, n.createObject("second"), object.StorageFull)
 	})
+}
+
+// FindFullStore has named a store, and the replica is removed before the read of the token.
+func TestFullDiskRedirectsAfterALossOfLeadership(t *testing.T) {
+	s := &service{Options: Options{Store: startService(t, rpctest.Start(t, "", nil)), FindFullStore: func(keys.RangeKey) string { return "full:1" }}}
+	body, err := (&pb.Command{Operation: &pb.Command_PutObject{PutObject: &pb.PutObject{}}}).MarshalVT()
+	require.NoError(t, err)
+	s.startCommand(admission.Label{}, testKey, body, replica.ResultFunc(func(_ []byte, resultErr error) { err = resultErr }))
+	require.ErrorAs(t, err, new(*replica.RedirectError))
 }
 
 // A rejection that apply returns has been logged, and has stored a token record.
