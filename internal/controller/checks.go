@@ -54,6 +54,7 @@ const (
 	checkSecretWeak                 = "secret_weak"
 	checkSecretRotating             = "secret_rotating"
 	checkStorageQuorumLost          = "storage_quorum_lost"
+	checkWitnessesAbstaining        = "witnesses_abstaining"
 	checkWritesFailing              = "writes_failing"
 	checkRecoveryUnreconciled       = "recovery_unreconciled"
 	checkDeletionsHeld              = "deletions_held"
@@ -98,6 +99,8 @@ func getCheckDefinition(code string) checkDefinition {
 				"One that logs that it abstains as a witness is not destroyed; its log has the remedy. " +
 				"If no absent node will start with its disks again, name all of them in " +
 				"`rangestore node confirm-disk --all --destroyed-storage-nodes ADDRESS,...`, and then decommission those that do not run."},
+		checkWitnessesAbstaining: {warning, true, "Storage nodes that count as absent because their witness files are unreadable or lost",
+			"Keep the other storage nodes running. Such a node copies their marks after 30 s, if half of all answer; otherwise its log has the remedy."},
 		checkWritesFailing: {critical, false, "Causes for which new objects and parts are refused",
 			"Start or add storage nodes, replace failed disks, or add space, as the cause requires. Writes then resume by themselves."},
 		checkDataUnderReplicated: {warning, true, "Volumes with too few usable members",
@@ -300,6 +303,9 @@ func (l *checkList) checkNode(node *pb.NodeStatus, topology *rangeplanner.Topolo
 			cause = "waiting for " + strings.Join(names, ", ")
 		}
 		l.addFinding(checkReplicasRecovering, uint64(report.RecoveringCount), "%s: %d replicas, %s", report.Name, report.RecoveringCount, cause)
+	}
+	if report.IsAbstaining {
+		l.addFinding(checkWitnessesAbstaining, 1, "%s", report.Name)
 	}
 	for _, cluster := range report.ForeignClusters {
 		l.addFinding(checkForeignCluster, 1, "%s: cluster %s at %s", report.Name, formatID(cluster.ClusterId), strings.Join(cluster.Peers, ", "))

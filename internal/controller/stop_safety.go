@@ -50,12 +50,15 @@ func (t *term) confirmSafeToStop(ctx context.Context, name string) (*pb.StopSafe
 			return !peer.HasReported || clock.ConvertMicroseconds(peer.SilenceUs) >= elapsed
 		})
 		if index < 0 {
+			if !t.usesTierLease() {
+				abstainingNames = t.findReportedAbstentions(node, peers)
+			}
 			// A node may have timed out since the last check.
 			if safety, err := t.checkSafeToStop(name); err != nil || !safety.IsSafe || len(abstainingNames) == 0 {
 				return safety, err
 			}
 			var checks checkList
-			checks.addFinding(checkStorageQuorumLost, 1, "fewer than half of the storage nodes would grant the tier lease without %s; these do not: %s",
+			checks.addFinding(checkStorageQuorumLost, 1, "fewer than half of the storage nodes would answer as witnesses without %s; these do not: %s",
 				name, strings.Join(abstainingNames, ", "))
 			return &pb.StopSafety{Checks: checks.getResults()}, nil
 		}
@@ -63,6 +66,21 @@ func (t *term) confirmSafeToStop(ctx context.Context, name string) (*pb.StopSafe
 			return nil, object.NewError(object.ServiceUnavailable, "node %q has sent no heartbeat since the check began", peers[index].Report.Name)
 		}
 	}
+}
+
+// findReportedAbstentions is findAbstainingPeers for a cluster without the tier lease. It uses the heartbeats of livePeers.
+func (t *term) findReportedAbstentions(node *pb.NodeStatus, livePeers []*pb.NodeStatus) (names []string) {
+	for _, peer := range livePeers {
+		if peer.Report.IsAbstaining {
+			names = append(names, peer.Report.Name)
+		}
+	}
+	isDecommissioned := func(member *pb.NodeStatus) bool { return member.State == pb.NodeState_NODE_STATE_DECOMMISSIONED }
+	members := slices.DeleteFunc(t.nodes.listNodes(node.Report.Role), isDecommissioned)
+	if !node.IsLive || isDecommissioned(node) || node.Report.IsAbstaining || 2*(len(livePeers)-len(names)) >= len(members) {
+		return nil
+	}
+	return names
 }
 
 // findAbstainingPeers returns the names of the live peers of node that grant no tier lease, or nil if half of the storage nodes

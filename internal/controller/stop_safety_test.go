@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -67,4 +68,27 @@ func TestStorageNodeIsNotSafeToStopWhileARequiredPeerAbstains(t *testing.T) {
 		c.silentGrantors.Delete("a:1")
 		require.True(t, isSafeToStop("b"))
 	})
+}
+
+func TestReportedAbstentionCountsWithoutTheTierLease(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newVersion2Cluster(t)
+		for _, name := range []string{"a", "b", "c"} {
+			node := c.makeNode(&pb.NodeReport{Name: name, Address: name + ":1", Role: pb.NodeRole_NODE_ROLE_STORAGE, IsAbstaining: name == "a"})
+			node.startMember(nil)
+			require.NoError(t, node.WaitUntilReady(c.ctx))
+			require.Less(t, node.GetClusterVersion(), clusterversion.Fourth)
+		}
+		for name, expected := range map[string]bool{"a": true, "b": false} {
+			request := &pb.ControlRequest{Operation: &pb.ControlRequest_CheckSafeToStop{CheckSafeToStop: name}}
+			require.Equal(t, expected, c.requireControlResponse(request).StopSafety.IsSafe, name)
+		}
+	})
+}
+
+func TestAbstainingWitnessDegradesTheCluster(t *testing.T) {
+	var checks checkList
+	checks.checkNode(&pb.NodeStatus{IsLive: true, HasReported: true, Report: &pb.NodeReport{Name: "a", IsAbstaining: true}}, nil)
+	require.True(t, checks.isDegraded)
+	require.Contains(t, checks.byCode, checkWitnessesAbstaining)
 }

@@ -47,6 +47,9 @@ func (n *Node) startStorage(options StorageOptions, gatewayOptions GatewayOption
 	n.joinCluster(membership.Options{CheckDisks: checkDisks, OnConfig: applyConfig},
 		func(report *pb.NodeReport) {
 			report.Disks, report.Secret.HasSupersededKey = service.ListDisks(), !service.IsClusterKeySaved()
+			if keeper := n.keeper.Load(); keeper != nil {
+				report.IsAbstaining = keeper.IsAbstaining()
+			}
 		},
 		func(id uint64) error { return service.SetClusterID(id) })
 	service, err := storage.Open(storage.Options{Directories: options.Directories, FS: options.FS, Address: n.address, Server: n.server,

@@ -466,7 +466,9 @@ type NodeReport struct {
 	// How long the node's goroutines wait for a CPU.
 	SchedulingDelayUs int64 `protobuf:"varint,120,opt,name=scheduling_delay_us,json=schedulingDelayUs,proto3" json:"scheduling_delay_us,omitempty"`
 	// A graceful stop has begun.
-	IsStopping      bool              `protobuf:"varint,410,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
+	IsStopping bool `protobuf:"varint,410,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
+	// The storage node answers no request as a witness, because its witness files are unreadable or lost.
+	IsAbstaining    bool              `protobuf:"varint,411,opt,name=is_abstaining,json=isAbstaining,proto3" json:"is_abstaining,omitempty"`
 	ForeignClusters []*ForeignCluster `protobuf:"bytes,35,rep,name=foreign_clusters,json=foreignClusters,proto3" json:"foreign_clusters,omitempty"`
 	Latency         *LatencyReport    `protobuf:"bytes,130,opt,name=latency,proto3" json:"latency,omitempty"`
 	// Gateways and storage nodes: no write that the node may still commit began before this uptime. 0 if unknown.
@@ -666,6 +668,13 @@ func (x *NodeReport) GetSchedulingDelayUs() int64 {
 func (x *NodeReport) GetIsStopping() bool {
 	if x != nil {
 		return x.IsStopping
+	}
+	return false
+}
+
+func (x *NodeReport) GetIsAbstaining() bool {
+	if x != nil {
+		return x.IsAbstaining
 	}
 	return false
 }
@@ -4104,7 +4113,8 @@ const file_system_proto_rawDesc = "" +
 	"\rexpires_at_us\x18\a \x01(\x03R\vexpiresAtUs\x12%\n" +
 	"\x0flast_used_at_us\x18\b \x01(\x03R\flastUsedAtUs\"4\n" +
 	"\aKeyUses\x12)\n" +
-	"\x04keys\x18\x01 \x03(\v2\x15.rangestore.AccessKeyR\x04keys\"\xf0\t\n" +
+	"\x04keys\x18\x01 \x03(\v2\x15.rangestore.AccessKeyR\x04keys\"\x96\n" +
+	"\n" +
 	"\n" +
 	"NodeReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
@@ -4132,7 +4142,8 @@ const file_system_proto_rawDesc = "" +
 	"\atraffic\x18\x1e \x01(\v2\x19.rangestore.TrafficReportR\atraffic\x12.\n" +
 	"\x13scheduling_delay_us\x18x \x01(\x03R\x11schedulingDelayUs\x12 \n" +
 	"\vis_stopping\x18\x9a\x03 \x01(\bR\n" +
-	"isStopping\x12E\n" +
+	"isStopping\x12$\n" +
+	"\ris_abstaining\x18\x9b\x03 \x01(\bR\fisAbstaining\x12E\n" +
 	"\x10foreign_clusters\x18# \x03(\v2\x1a.rangestore.ForeignClusterR\x0fforeignClusters\x124\n" +
 	"\alatency\x18\x82\x01 \x01(\v2\x19.rangestore.LatencyReportR\alatency\x123\n" +
 	"\x16oldest_write_uptime_us\x182 \x01(\x03R\x13oldestWriteUptimeUs\x12=\n" +

@@ -133,6 +133,7 @@ func (m *NodeReport) CloneVT() *NodeReport {
 	r.Traffic = m.Traffic.CloneVT()
 	r.SchedulingDelayUs = m.SchedulingDelayUs
 	r.IsStopping = m.IsStopping
+	r.IsAbstaining = m.IsAbstaining
 	r.Latency = m.Latency.CloneVT()
 	r.OldestWriteUptimeUs = m.OldestWriteUptimeUs
 	r.BootObstacle = m.BootObstacle
@@ -1727,6 +1728,9 @@ func (this *NodeReport) EqualVT(that *NodeReport) bool {
 		return false
 	}
 	if this.IsStopping != that.IsStopping {
+		return false
+	}
+	if this.IsAbstaining != that.IsAbstaining {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4555,6 +4559,18 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsAbstaining {
+		i--
+		if m.IsAbstaining {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0xd8
 	}
 	if m.IsStopping {
 		i--
@@ -8394,6 +8410,9 @@ func (m *NodeReport) SizeVT() (n int) {
 	if m.IsStopping {
 		n += 3
 	}
+	if m.IsAbstaining {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -11303,6 +11322,26 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsStopping = bool(v != 0)
+		case 411:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsAbstaining", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsAbstaining = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -52,6 +52,16 @@ func (k *Keeper) waitForLoad(ctx context.Context) error {
 	}
 }
 
+// IsAbstaining reports whether the witness refuses requests for lack of its files. It is false during the first read, which they wait for.
+func (k *Keeper) IsAbstaining() bool {
+	select {
+	case <-k.loadFailed:
+		return k.waitForLoad(context.Background()) != nil
+	default:
+		return false
+	}
+}
+
 // loadMarks returns true once the witness answers, and false if ctx ends first.
 func (k *Keeper) loadMarks(ctx context.Context) bool {
 	load := &fileLoad{running: map[string]bool{}, outcomes: map[string]readOutcome{}, finished: make(chan readOutcome, len(k.options.Disks.ListDisks()))}
