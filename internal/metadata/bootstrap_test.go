@@ -22,7 +22,7 @@ import (
 func startService(t *testing.T, endpoint *rpctest.Endpoint) *replica.Store {
 	store, err := replica.Open(replica.Options{Directory: "store", FS: vfs.NewMem(), Address: endpoint.Address,
 		Server: endpoint.Server, Client: endpoint.Client, Clock: new(clock.Local), NewMachine: NewMachine,
-		Stamper: &CommitStamper{GetTime: makeCommitTime}})
+		Stamper: newTestStamper()})
 	require.NoError(t, err)
 	t.Cleanup(func() {
 		endpoint.Close()

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/objectstate"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -16,6 +17,8 @@ import (
 type CommitStamper struct {
 	// GetTime is set before the first proposal. It returns nil while the node has no time.
 	GetTime func() *pb.CommitTime
+	// GetClusterVersion is set together with GetTime.
+	GetClusterVersion func() clusterversion.Version
 
 	mutex sync.Mutex
 	// commands holds those that have a stamp and no outcome, by key, oldest first.
@@ -32,7 +35,7 @@ type stampedCommand struct {
 
 // StampCommand implements replica.Stamper.
 func (s *CommitStamper) StampCommand(key keys.RangeKey, command []byte, receiver replica.ResultReceiver) ([]byte, replica.ResultReceiver) {
-	if key.GetSpace() != keys.SpaceObject || !objectstate.NeedsCommitTime(command) {
+	if key.GetSpace() != keys.SpaceObject || !objectstate.NeedsCommitTime(command, s.GetClusterVersion()) {
 		return nil, receiver
 	}
 	// The command is registered first, so that no read which arrives after its time can pass it.

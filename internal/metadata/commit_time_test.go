@@ -20,6 +20,10 @@ func makeCommitTime() *pb.CommitTime {
 	return &pb.CommitTime{EarliestWallUs: now, LatestWallUs: now, LatestUptimeUs: time.Hour.Microseconds()}
 }
 
+func newTestStamper() *CommitStamper {
+	return &CommitStamper{GetTime: makeCommitTime, GetClusterVersion: func() clusterversion.Version { return clusterversion.Fourth }}
+}
+
 func makeStampablePut() *pb.Command {
 	command := objectstatetest.NewPut(&pb.CommandTime{WallUs: time.Now().UnixMicro()}, objectstatetest.NewPart(1, 0, 1, 1), nil)
 	command.RequiredVersion = clusterversion.Fourth
@@ -45,7 +49,7 @@ func TestDelayedCommandHasTheTimeOfItsLeader(t *testing.T) {
 
 func TestReadWaitsForTheEarlierStampedCommandsOfItsKey(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		stamper, command := &CommitStamper{GetTime: makeCommitTime}, objectstatetest.NewRequest(t, nil, makeStampablePut()).Command
+		stamper, command := newTestStamper(), objectstatetest.NewRequest(t, nil, makeStampablePut()).Command
 		stampCommand := func() replica.ResultReceiver {
 			_, receiver := stamper.StampCommand(testKey, command, replica.ResultFunc(func([]byte, error) {}))
 			return receiver

@@ -27,7 +27,8 @@ type commitTime struct {
 }
 
 // NeedsCommitTime reports whether the leader must append a pb.CommitTime to an encoded command.
-func NeedsCommitTime(command []byte) bool {
+// From clusterVersion 4 that includes a command of version 3, whose sender has not learned of the finalization yet.
+func NeedsCommitTime(command []byte, clusterVersion clusterversion.Version) bool {
 	var version uint64
 	for len(command) > 0 {
 		number, wireType, tagSize := protowire.ConsumeTag(command)
@@ -43,7 +44,7 @@ func NeedsCommitTime(command []byte) bool {
 		}
 		command = command[valueSize:]
 	}
-	return version >= uint64(clusterversion.Fourth)
+	return version >= uint64(clusterversion.Fourth) || version == uint64(clusterversion.Third) && clusterVersion >= clusterversion.Fourth
 }
 
 // observeCommitTime sets now.commit, and raises the upper bounds of a command that was delayed. Without a stamp, or with one from a

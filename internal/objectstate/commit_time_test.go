@@ -99,12 +99,35 @@ func TestOnlyCommandsThatCanChangeAVersionNeedACommitTime(t *testing.T) {
 	part := objectstatetest.NewPart(1, 1, startUptime, testVolumeID)
 	needsTime := func(version clusterversion.Version, command *pb.Command) bool {
 		command.RequiredVersion = version
-		return objectstate.NeedsCommitTime(objectstatetest.NewRequest(t, nil, command).Command)
+		return objectstate.NeedsCommitTime(objectstatetest.NewRequest(t, nil, command).Command, version)
 	}
 	require.True(t, needsTime(clusterversion.Fourth, objectstatetest.NewPut(makeTime(0), part, nil)))
 	require.False(t, needsTime(clusterversion.Third, objectstatetest.NewPut(makeTime(0), part, nil)))
 	require.False(t, needsTime(clusterversion.Fourth, objectstatetest.NewCommitPart(makeTime(0), nil, part)))
 	require.False(t, needsTime(clusterversion.Fourth, &pb.Command{Operation: &pb.Command_CheckPrecondition{CheckPrecondition: &pb.Empty{}}}))
+}
+
+func TestCommandOfVersion3RepeatsNoUniqueDateAfterFinalization(t *testing.T) {
+	for _, versioning := range []pb.Versioning{pb.Versioning_VERSIONING_NEVER_ENABLED, pb.Versioning_VERSIONING_ENABLED} {
+		for _, isDeletion := range []bool{true, false} {
+			k := newStampedKey(t, versioning)
+			first := k.putAt(minute)
+			command := objectstatetest.NewPut(makeTime(minute), objectstatetest.NewPart(1, 1, startUptime, testVolumeID), nil)
+			if isDeletion {
+				command = objectstatetest.NewDelete(makeTime(minute), first.Id)
+			}
+			command.RequiredVersion = clusterversion.Third
+			require.True(t, objectstate.NeedsCommitTime(objectstatetest.NewRequest(t, nil, command).Command, clusterversion.Fourth))
+			command.CommitTime = &pb.CommitTime{SampleUptimeUs: startUptime + minute, LatestUptimeUs: startUptime + minute,
+				EarliestWallUs: startWall + minute, LatestWallUs: startWall + minute}
+			if applySuccessfully(t, k.store, "key", command); isDeletion {
+				k.putAt(minute + 100*millisecond)
+			}
+			result := k.store.RunQuery(makeKey("key"), &pb.Query{Operation: &pb.Query_GetObject{GetObject: &pb.GetObject{}}})
+			require.Equal(t, first.LastModifiedUs/second, result.Version.LastModifiedUs/second)
+			require.Equal(t, pb.DateUniqueness_DATE_UNIQUENESS_SHARED, result.DateUniqueness, "%v, deletion: %t", versioning, isDeletion)
+		}
+	}
 }
 
 func TestTimeOfTheSenderDatesNoVersion(t *testing.T) {

@@ -22,7 +22,7 @@ func roundDownToSecond(microseconds int64) int64 {
 
 // dateVersion sets the date of v, which follows h.current.
 func (t *transaction) dateVersion(h *head, v *version) {
-	if v.commit, v.dateUniqueness = t.now.commit, dateUnknown; t.predatesVersion4() {
+	if v.commit, v.dateUniqueness = t.now.commit, dateUnknown; !t.usesCommitTime() {
 		v.lastModified = t.chooseLastModified(h)
 		return
 	}

@@ -46,7 +46,7 @@ func (t *transaction) storeTrace(key keys.RangeKey, v *version) {
 		ExpiryUptimeUs: t.now.latestUptime + traceLifetime, LastModifiedUs: v.lastModified, RemovedAtUs: t.getLatestDate(),
 	}
 	trace.IsNull = v.isNull && t.state.FormatVersion >= clusterversion.Fourth
-	if !t.predatesVersion4() {
+	if t.usesCommitTime() {
 		trace.CreatedUptimeUs, trace.Created, trace.Removed = v.createdUptime, v.commit.describeTime(), t.now.commit.describeTime()
 	}
 	if !v.isDeleteMarker {

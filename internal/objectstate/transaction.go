@@ -51,8 +51,12 @@ func (t *transaction) isFormat1Command() bool { return t.version == 0 }
 // predatesVersion3 reports whether the command must have exactly the effect that it has in the second release.
 func (t *transaction) predatesVersion3() bool { return t.version < clusterversion.Third }
 
-// predatesVersion4 reports whether the command must have exactly the effect that it has in the third release.
+// predatesVersion4 reports whether the command must have the effect that it has in the third release, except for usesCommitTime.
 func (t *transaction) predatesVersion4() bool { return t.version < clusterversion.Fourth }
+
+// usesCommitTime reports whether the command follows the date rules of cluster version 4. A command of version 3 does if its
+// leader has stamped it, which happens only after the finalization.
+func (t *transaction) usesCommitTime() bool { return !t.predatesVersion4() || t.now.commit.isKnown() }
 
 // beginCommand merges the version and the time of a command into the range state.
 func (t *transaction) beginCommand(version clusterversion.Version, sample *pb.CommandTime) {
@@ -78,7 +82,7 @@ func (t *transaction) applyEncodedCommand(encoded []byte) *pb.Outcome {
 
 func (t *transaction) applyCommand(command *pb.Command) *pb.Outcome {
 	t.command = command
-	if t.beginCommand(command.RequiredVersion, command.Time); !t.predatesVersion4() {
+	if t.beginCommand(command.RequiredVersion, command.Time); !t.predatesVersion4() || command.CommitTime != nil {
 		t.now.observeCommitTime(command.CommitTime)
 	}
 	switch operation := command.Operation.(type) {

@@ -180,7 +180,7 @@ func (t *transaction) deleteVersion(h *head, v *version, bypassGovernance, consu
 		if consumesETag {
 			t.consumeETag(h)
 		}
-		if t.promoteOlderVersion(h); !t.predatesVersion4() {
+		if t.promoteOlderVersion(h); t.usesCommitTime() {
 			t.recordRemovedDate(h, v)
 		} else if !t.predatesVersion3() && t.isDateAhead(v.lastModified, func() int64 { return v.createdUptime }) {
 			h.removedDate = max(h.removedDate, v.lastModified)
