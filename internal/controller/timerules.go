@@ -225,8 +225,8 @@ func limitPeriods(periods []*pb.DatePeriod, version clusterversion.Version) []*p
 		return periods
 	}
 	for index, older := range periods[:len(periods)-1] {
-		if older.WasCorrected && version < clusterversion.Fourth {
-			continue // recordMerge cannot keep the correction.
+		if older.WasCorrected && (version < clusterversion.Fourth || !periods[index+1].WasCorrected) {
+			continue // recordMerge cannot keep that the correction has ended a conflict, nor its size below cluster version 4.
 		}
 		if newer := periods[index+1]; older.LastWallUs < newer.FirstWallUs {
 			recordMerge(older, newer, version)

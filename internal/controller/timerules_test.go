@@ -169,6 +169,24 @@ func TestCorrectClocksGiveOnePosition(t *testing.T) {
 	}
 }
 
+func TestMergeOfPeriodsReopensNoConfirmedConflict(t *testing.T) {
+	h := newTimeHistory(0)
+	h.runCluster(time.Minute)
+	h.restartCluster(10*time.Minute, -time.Hour)
+	h.runCluster(2 * time.Second)
+	h.confirmClock(0)
+	h.moments = nil
+	for range 2 * maxPastPeriodCount {
+		h.runCluster(time.Hour)
+		h.restartCluster(10*time.Minute, 0)
+	}
+	for index, moment := range h.moments {
+		first, last := clock.LocateTime(h.sample, moment.trueTime)
+		require.Equal(t, [2]int64{moment.wall, moment.wall}, [2]int64{first.WallUs, last.WallUs}, "moment %d", index)
+	}
+	require.False(t, clock.HasUnconfirmedConflict(h.sample))
+}
+
 func TestStepBackThatAStopHasUndoneNeedsNoConfirmation(t *testing.T) {
 	h := newTimeHistory(-40 * time.Second)
 	h.runCluster(2 * time.Minute)
