@@ -1,8 +1,9 @@
-# A failed link between its peers fills a critical metadata disk (open)
+# A failed link between its peers filled a critical metadata disk
 
 - **Found by** an independent check of the fixes for full metadata disks. The previous release has it too.
-- **Symptom.** One of three disks is critical, and the link between the other two nodes fails. PUTs fill that disk until its node exits, and then every GET gets 503.
-- **Cause.** `UpdateSpace` counts both peers as a quorum because it hears both, although they do not reach each other.
-- **Fix to try** (not attempted). From the critical level, count a quorum only if one member lists the others in `WritableStoreIds`; the previous release sends no list, which must differ from an empty one.
-  Alternatively, `FindFullStore` names a critical peer without which the leader has no live quorum.
-- **Test.** `TestKnownIssueFailedLinkBetweenPeersFillsACriticalDisk`.
+- **Symptom.** One of three disks was critical, and the link between the other two nodes failed. PUTs filled that disk until its node exited, and then every GET got 503.
+- **Cause.** `UpdateSpace` counted both peers as a quorum because it heard both, although they did not reach each other.
+- **Fix.** From the critical level, a quorum counts only if one voter lists the other members in `WritableStoreIds`. A sender now lists itself too, so an empty list means the previous release, which counts as before.
+  A check in the leader's `FindFullStore` was rejected: `status` and the store's other ranges would not learn of the refusal.
+- **Cost.** PUTs get 507 until the link returns. In the original case the disk now keeps its 190 MiB, and all GETs succeed.
+- **Tests.** `TestCriticalStoreRefusesNewDataWhileItsPeersAreDisconnected`, `TestCriticalStoreCountsPeersThatAnnounceNoWritableStores`.
