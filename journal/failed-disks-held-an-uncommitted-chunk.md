@@ -37,7 +37,21 @@ A comparison withdraws the completeness of members that lack such a chunk, if it
 **Cost.** A deleted chunk that is younger than the commit floor can be copied back if all other members have restarted; the next sweep deletes it.
 Before version 4, that also makes those members compare the volume again.
 
-**Remaining.** If `upgrade finalize` runs during that PUT, between the comparison and a return in place, nothing lists the disk. The chunk keeps the shards of the returned disks, and gets no more until another member is compared.
-The record cannot get the field earlier, because the previous release exits on it. `TestKnownIssueFinalizationDuringAWriteHidesAFailedDisk` shows this.
-
 **Tests.** `undecided_test.go` in `internal/storage/repair`, at both versions.
+
+## Across `upgrade finalize`
+
+**Found by** a test of the previous fix.
+
+**Symptom.** The finalization runs during that PUT, between the comparison and a return in place. The old images stay without the chunk, and `status` is healthy.
+
+**Cause.** Repair trusted the list of uncompared disks as soon as the cluster had version 4, although earlier comparisons could not write to it: the previous release exits on that field.
+
+**Fix.** From version 4, the planner sets `tracks_uncompared_disks` when it seals a volume, which precedes every comparison. In any other volume, every disk counts as uncompared until the commit floor passes the chunk.
+A node that has not received version 4 yet maintains the list of such a record too.
+
+**Rejected.** Without the limit of the commit floor, every missed deletion in an old volume would repeat its comparisons, forever.
+
+**Cost.** One field in the volume record. The costs before version 4 last for one more commit floor, for the volumes that were sealed by then.
+
+**Tests.** `TestDiskThatReturnsAfterFinalizationRestoresAnUncommittedChunk`, `TestNodeWithAStaleClusterVersionRecordsUncomparedDisks`, `TestSealSetsTracksUncomparedDisksOnlyAfterFinalization`.

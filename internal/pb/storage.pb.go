@@ -103,8 +103,10 @@ type Volume struct {
 	// From cluster version 4. Disks that were unchecked, or had failed or were missing while no member was known to be complete.
 	// The volume can be healthy without them, but no member proves that the unread records of one that returns are redundant.
 	UncomparedDiskIds []uint64 `protobuf:"fixed64,70,rep,packed,name=uncompared_disk_ids,json=uncomparedDiskIds,proto3" json:"uncompared_disk_ids,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The planner sealed the volume at cluster version 4 or later, so uncompared_disk_ids covers all its comparisons.
+	TracksUncomparedDisks bool `protobuf:"varint,71,opt,name=tracks_uncompared_disks,json=tracksUncomparedDisks,proto3" json:"tracks_uncompared_disks,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Volume) Reset() {
@@ -219,6 +221,13 @@ func (x *Volume) GetUncomparedDiskIds() []uint64 {
 		return x.UncomparedDiskIds
 	}
 	return nil
+}
+
+func (x *Volume) GetTracksUncomparedDisks() bool {
+	if x != nil {
+		return x.TracksUncomparedDisks
+	}
+	return false
 }
 
 type MemberID struct {
@@ -825,8 +834,10 @@ type ListShardsResponse struct {
 	HasLostRecords bool `protobuf:"varint,5,opt,name=has_lost_records,json=hasLostRecords,proto3" json:"has_lost_records,omitempty"`
 	// MemberInfo.has_unread_records after this listing.
 	HasUnreadRecords bool `protobuf:"varint,6,opt,name=has_unread_records,json=hasUnreadRecords,proto3" json:"has_unread_records,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// In this boot, a repair has compared the member with all recorded members, and it has lost no records since.
+	HasFullComparison bool `protobuf:"varint,7,opt,name=has_full_comparison,json=hasFullComparison,proto3" json:"has_full_comparison,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ListShardsResponse) Reset() {
@@ -897,6 +908,13 @@ func (x *ListShardsResponse) GetHasLostRecords() bool {
 func (x *ListShardsResponse) GetHasUnreadRecords() bool {
 	if x != nil {
 		return x.HasUnreadRecords
+	}
+	return false
+}
+
+func (x *ListShardsResponse) GetHasFullComparison() bool {
+	if x != nil {
+		return x.HasFullComparison
 	}
 	return false
 }
@@ -1025,9 +1043,11 @@ type ConfirmRepairRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Member *MemberID              `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
 	// MemberInfo.loss_count from before the repair listed the member.
-	LossCount     uint64 `protobuf:"varint,2,opt,name=loss_count,json=lossCount,proto3" json:"loss_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LossCount uint64 `protobuf:"varint,2,opt,name=loss_count,json=lossCount,proto3" json:"loss_count,omitempty"`
+	// The repair has listed every recorded member, all without damage, and the record has no unchecked member.
+	IsFullComparison bool `protobuf:"varint,3,opt,name=is_full_comparison,json=isFullComparison,proto3" json:"is_full_comparison,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ConfirmRepairRequest) Reset() {
@@ -1072,6 +1092,13 @@ func (x *ConfirmRepairRequest) GetLossCount() uint64 {
 		return x.LossCount
 	}
 	return 0
+}
+
+func (x *ConfirmRepairRequest) GetIsFullComparison() bool {
+	if x != nil {
+		return x.IsFullComparison
+	}
+	return false
 }
 
 // ListMembersRequest pages through a disk in volume ID order.
@@ -1450,7 +1477,7 @@ const file_storage_proto_rawDesc = "" +
 	"rangestore\x1a\fcommon.proto\x1a\fobject.proto\x1a\x0fslow_node.proto\"A\n" +
 	"\fVolumeMember\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x04R\x06diskId\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"\x82\x04\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xba\x04\n" +
 	"\x06Volume\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
@@ -1465,7 +1492,8 @@ const file_storage_proto_rawDesc = "" +
 	"\x11quarantined_bytes\x182 \x01(\x03R\x10quarantinedBytes\x12(\n" +
 	"\x10has_large_copies\x18< \x01(\bR\x0ehasLargeCopies\x120\n" +
 	"\x14reencoding_uptime_us\x18= \x01(\x03R\x12reencodingUptimeUs\x12.\n" +
-	"\x13uncompared_disk_ids\x18F \x03(\x06R\x11uncomparedDiskIds\"@\n" +
+	"\x13uncompared_disk_ids\x18F \x03(\x06R\x11uncomparedDiskIds\x126\n" +
+	"\x17tracks_uncompared_disks\x18G \x01(\bR\x15tracksUncomparedDisks\"@\n" +
 	"\bMemberID\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x1b\n" +
 	"\tvolume_id\x18\x02 \x01(\x04R\bvolumeId\":\n" +
@@ -1508,14 +1536,15 @@ const file_storage_proto_rawDesc = "" +
 	"\x06header\x18\x01 \x01(\v2\x17.rangestore.ShardHeaderR\x06header\x12\x1d\n" +
 	"\n" +
 	"is_damaged\x18\x02 \x01(\bR\tisDamaged\x12$\n" +
-	"\x0ehas_read_error\x18\x03 \x01(\bR\fhasReadError\"\xf9\x01\n" +
+	"\x0ehas_read_error\x18\x03 \x01(\bR\fhasReadError\"\xa9\x02\n" +
 	"\x12ListShardsResponse\x12-\n" +
 	"\x06shards\x18\x01 \x03(\v2\x15.rangestore.ShardInfoR\x06shards\x12\x19\n" +
 	"\bhas_more\x18\x02 \x01(\bR\ahasMore\x12(\n" +
 	"\x10has_full_history\x18\x03 \x01(\bR\x0ehasFullHistory\x12\x17\n" +
 	"\aboot_id\x18\x04 \x01(\x06R\x06bootId\x12(\n" +
 	"\x10has_lost_records\x18\x05 \x01(\bR\x0ehasLostRecords\x12,\n" +
-	"\x12has_unread_records\x18\x06 \x01(\bR\x10hasUnreadRecords\"\xda\x02\n" +
+	"\x12has_unread_records\x18\x06 \x01(\bR\x10hasUnreadRecords\x12.\n" +
+	"\x13has_full_comparison\x18\a \x01(\bR\x11hasFullComparison\"\xda\x02\n" +
 	"\n" +
 	"MemberInfo\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x04R\bvolumeId\x12\x12\n" +
@@ -1531,11 +1560,12 @@ const file_storage_proto_rawDesc = "" +
 	"loss_count\x18\b \x01(\x04R\tlossCount\x12,\n" +
 	"\x12has_unread_records\x18\t \x01(\bR\x10hasUnreadRecords\x12#\n" +
 	"\ris_unreadable\x18\n" +
-	" \x01(\bR\fisUnreadable\"c\n" +
+	" \x01(\bR\fisUnreadable\"\x91\x01\n" +
 	"\x14ConfirmRepairRequest\x12,\n" +
 	"\x06member\x18\x01 \x01(\v2\x14.rangestore.MemberIDR\x06member\x12\x1d\n" +
 	"\n" +
-	"loss_count\x18\x02 \x01(\x04R\tlossCount\"k\n" +
+	"loss_count\x18\x02 \x01(\x04R\tlossCount\x12,\n" +
+	"\x12is_full_comparison\x18\x03 \x01(\bR\x10isFullComparison\"k\n" +
 	"\x12ListMembersRequest\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12&\n" +
 	"\x0ffirst_volume_id\x18\x02 \x01(\x04R\rfirstVolumeId\x12\x14\n" +

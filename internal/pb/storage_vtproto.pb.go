@@ -52,6 +52,7 @@ func (m *Volume) CloneVT() *Volume {
 	r.QuarantinedBytes = m.QuarantinedBytes
 	r.HasLargeCopies = m.HasLargeCopies
 	r.ReencodingUptimeUs = m.ReencodingUptimeUs
+	r.TracksUncomparedDisks = m.TracksUncomparedDisks
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]*VolumeMember, len(rhs))
 		for k, v := range rhs {
@@ -280,6 +281,7 @@ func (m *ListShardsResponse) CloneVT() *ListShardsResponse {
 	r.BootId = m.BootId
 	r.HasLostRecords = m.HasLostRecords
 	r.HasUnreadRecords = m.HasUnreadRecords
+	r.HasFullComparison = m.HasFullComparison
 	if rhs := m.Shards; rhs != nil {
 		tmpContainer := make([]*ShardInfo, len(rhs))
 		for k, v := range rhs {
@@ -331,6 +333,7 @@ func (m *ConfirmRepairRequest) CloneVT() *ConfirmRepairRequest {
 	r := new(ConfirmRepairRequest)
 	r.Member = m.Member.CloneVT()
 	r.LossCount = m.LossCount
+	r.IsFullComparison = m.IsFullComparison
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -555,6 +558,9 @@ func (this *Volume) EqualVT(that *Volume) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.TracksUncomparedDisks != that.TracksUncomparedDisks {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -855,6 +861,9 @@ func (this *ListShardsResponse) EqualVT(that *ListShardsResponse) bool {
 	if this.HasUnreadRecords != that.HasUnreadRecords {
 		return false
 	}
+	if this.HasFullComparison != that.HasFullComparison {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -921,6 +930,9 @@ func (this *ConfirmRepairRequest) EqualVT(that *ConfirmRepairRequest) bool {
 		return false
 	}
 	if this.LossCount != that.LossCount {
+		return false
+	}
+	if this.IsFullComparison != that.IsFullComparison {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1179,6 +1191,18 @@ func (m *Volume) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TracksUncomparedDisks {
+		i--
+		if m.TracksUncomparedDisks {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
 	}
 	if len(m.UncomparedDiskIds) > 0 {
 		for iNdEx := len(m.UncomparedDiskIds) - 1; iNdEx >= 0; iNdEx-- {
@@ -1885,6 +1909,16 @@ func (m *ListShardsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasFullComparison {
+		i--
+		if m.HasFullComparison {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.HasUnreadRecords {
 		i--
 		if m.HasUnreadRecords {
@@ -2079,6 +2113,16 @@ func (m *ConfirmRepairRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsFullComparison {
+		i--
+		if m.IsFullComparison {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.LossCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LossCount))
@@ -2513,6 +2557,9 @@ func (m *Volume) SizeVT() (n int) {
 	if len(m.UncomparedDiskIds) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.UncomparedDiskIds)*8)) + len(m.UncomparedDiskIds)*8
 	}
+	if m.TracksUncomparedDisks {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2742,6 +2789,9 @@ func (m *ListShardsResponse) SizeVT() (n int) {
 	if m.HasUnreadRecords {
 		n += 2
 	}
+	if m.HasFullComparison {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2798,6 +2848,9 @@ func (m *ConfirmRepairRequest) SizeVT() (n int) {
 	}
 	if m.LossCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LossCount))
+	}
+	if m.IsFullComparison {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3376,6 +3429,26 @@ func (m *Volume) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field UncomparedDiskIds", wireType)
 			}
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TracksUncomparedDisks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TracksUncomparedDisks = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4803,6 +4876,26 @@ func (m *ListShardsResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasUnreadRecords = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasFullComparison", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasFullComparison = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5145,6 +5238,26 @@ func (m *ConfirmRepairRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsFullComparison", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsFullComparison = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

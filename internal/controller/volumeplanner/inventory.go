@@ -61,6 +61,8 @@ type inventory struct {
 	keptMembers map[memberKey]string
 	// uncheckedDisks holds the disks of pb.Volume.UncheckedMembers, for the volumes that have any.
 	uncheckedDisks map[*volume][]*disk
+	// tracksUncomparedDisks means that the cluster version has pb.Volume.TracksUncomparedDisks.
+	tracksUncomparedDisks bool
 }
 
 // startRecordScan reads all volume records if that is due.

@@ -47,6 +47,7 @@ func (p *Planner) startSeal(v *volume) {
 	record := makeRecord(v.id, v.generation+1, int(v.dataCount), slotCount, v.disks)
 	record.IsSealed, record.ReencodingUptimeUs = true, v.reencodingUptime
 	record.HasLargeCopies = p.copiedVolumes[v] != nil && p.allowsReencoding
+	record.TracksUncomparedDisks = p.tracksUncomparedDisks // Only a sealed volume is compared.
 	online := v.getSlotsIn(conditionOnline)
 	p.startTask(func(ctx context.Context) func() {
 		var group sync.WaitGroup

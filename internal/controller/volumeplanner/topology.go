@@ -177,6 +177,7 @@ func (p *Planner) observeCluster() {
 	version := p.cluster.GetClusterVersion()
 	p.runLocked(func() {
 		p.allowsReencoding, p.allowsWidening = version >= clusterversion.Third, version >= clusterversion.Fourth
+		p.tracksUncomparedDisks = version >= clusterversion.Fourth
 		p.settings = cmp.Or(settings, p.settings)
 		statusByNode := make(map[*node]*pb.NodeStatus, len(statuses))
 		for _, status := range statuses {

@@ -326,6 +326,7 @@ func (c *cluster) openMember(index, slot int) {
 // openVolume creates the test's volume on the first nodes, and a gateway that writes to it.
 func (c *cluster) openVolume(dataCount, parityCount int) {
 	record := &pb.Volume{Id: volumeID, Generation: 1, Code: &pb.RedundancyCode{DataCount: uint32(dataCount), ParityCount: uint32(parityCount)}}
+	record.TracksUncomparedDisks = !c.isThirdVersion.Load() // Most tests have no planner that seals the volume.
 	for slot, n := range c.nodes[:dataCount+parityCount] {
 		c.openMember(slot, slot)
 		record.Members = append(record.Members, &pb.VolumeMember{DiskId: n.diskID, Address: n.address})

@@ -34,7 +34,8 @@
 //  1. It seals every member that it can reach. From then on, a chunk that one of them lacks can never be acknowledged.
 //  2. It merges their inventories, and copies or reconstructs each shard that its own disk lacks. Another member that lacks a
 //     referenced chunk stops counting as complete. So does one that lacks an undecided chunk that may be rebuilt, if a holder
-//     is uncompared. Before cluster version 4, any may be. Only a member with a full history is evidence against such a chunk.
+//     is uncompared. In a volume that was sealed before cluster version 4, any may be. The only evidence against such a chunk is a
+//     member with a full history or, if the members that answer have too few shards, one that was compared with all recorded members.
 //  3. It asks the owner ranges about chunks with too few intact shards, and reads their damaged shards again.
 //  4. It swaps the member in the record, unless too few members answer to rebuild anything.
 //

@@ -22,6 +22,8 @@ type metadata struct {
 	records    map[uint64]*pb.Volume
 	floors     [rangeCount]int64
 	referenced map[object.WriteID]uint64
+	// chunkStates overrides the pb.ChunkState of an object.WriteID.
+	chunkStates sync.Map
 	// isQuarantining makes every reclaimable chunk quarantined.
 	isQuarantining bool
 	// control answers the gateway's requests for open volumes.
@@ -45,6 +47,10 @@ func (m *metadata) runLocked(function func()) {
 
 func (m *metadata) advanceUptime(duration time.Duration) {
 	m.runLocked(func() { m.uptime += duration })
+}
+
+func (m *metadata) setChunkState(chunk *testChunk, state pb.ChunkState) {
+	m.chunkStates.Store(object.WriteID(chunk.reference.WriteId), state)
 }
 
 func (m *metadata) GetTime() (now *pb.CommandTime) {
@@ -127,6 +133,9 @@ func (m *metadata) Query(_ context.Context, key keys.RangeKey, query *pb.Query) 
 			if state = pb.ChunkState_CHUNK_STATE_RECLAIMABLE; m.isQuarantining {
 				state = pb.ChunkState_CHUNK_STATE_QUARANTINED
 			}
+		}
+		if override, found := m.chunkStates.Load(object.WriteID(chunk.WriteId)); found {
+			state = override.(pb.ChunkState)
 		}
 		result.ChunkStates = append(result.ChunkStates, state)
 	}

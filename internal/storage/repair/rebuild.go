@@ -98,7 +98,9 @@ func (p *rebuildPass) listMissingChunks(ctx context.Context, rebuild func(*liste
 	for ctx.Err() == nil {
 		chunk, err := p.readNextChunk(ctx, p.cursors)
 		if chunk != nil && chunk.isUnacknowledged && chunk.hasHeader() && !object.IsArchiveVolume(p.record.Id) && p.hasUncomparedHolder(chunk) {
-			chunk.isUnacknowledged = chunk.isAbsentFromFullHistory
+			// A full comparison rules out only the shards of absent members: a present one may have been an old image then.
+			hasEnoughShards := (chunk.present & p.members.present).GetCount() >= int(p.record.Code.GetDataCount())
+			chunk.isUnacknowledged = chunk.isAbsentFromFullHistory || chunk.isAbsentFromFullComparison && !hasEnoughShards
 		}
 		if err == nil {
 			p.checkOtherMembers(ctx, chunk)

@@ -190,7 +190,7 @@ func (r *memberRepair) completeTarget(ctx context.Context) error {
 		r.skippedCause, r.areSkippedChunksUnreferenced = describeUnreadRecords(r.address, r.target), false
 	}
 	if r.skippedCause == "" {
-		request := &pb.ConfirmRepairRequest{Member: r.target, LossCount: info.LossCount}
+		request := &pb.ConfirmRepairRequest{Member: r.target, LossCount: info.LossCount, IsFullComparison: pass.isFullComparison()}
 		if _, err := callLocal(ctx, r.Worker, storage.ConfirmRepair, request); err != nil {
 			return err
 		}

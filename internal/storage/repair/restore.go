@@ -98,7 +98,7 @@ func (p *restorePass) restoreBatch(ctx context.Context, chunks []*listedChunk) e
 		isReferenced := states[index] == pb.ChunkState_CHUNK_STATE_REFERENCED
 		// A chunk that no recorded member has was deleted or never acknowledged, unless the comparisons omitted the stale member.
 		// The record lacks the omissions from before cluster version 4, so only a waiting repair relies on it.
-		mayBeStored := !p.isRepairTarget || chunk.present&p.members.present != 0 || p.mayBeUncompared(p.members.record, p.stale.DiskId)
+		mayBeStored := !p.isRepairTarget || chunk.present&p.members.present != 0 || p.mayBeUncompared(p.members.record, p.stale.DiskId, chunk)
 		mayBeCommitted := states[index] == pb.ChunkState_CHUNK_STATE_UNDECIDED && !chunk.isUnacknowledged &&
 			(mayBeStored || object.IsArchiveVolume(p.stale.VolumeId)) // An undecided blob may be needed already.
 		isQuarantined := states[index] == pb.ChunkState_CHUNK_STATE_QUARANTINED

@@ -13,24 +13,36 @@ func mayHoldUnknownChunks(record *pb.Volume, diskID uint64) bool {
 	return isUnchecked(record, diskID) || slices.Contains(record.UncomparedDiskIds, diskID)
 }
 
-// mayBeUncompared is mayHoldUnknownChunks, and true for every disk while the cluster version has no pb.Volume.UncomparedDiskIds.
-func (w *Worker) mayBeUncompared(record *pb.Volume, diskID uint64) bool {
-	return w.options.Cluster.GetClusterVersion() < clusterversion.Fourth || mayHoldUnknownChunks(record, diskID)
+// mayBeUncompared is mayHoldUnknownChunks, and true for every disk of a volume that may have been compared before cluster version 4.
+// From that version, the latter ends when the commit floor passes chunk, so that a missed deletion withdraws no comparison.
+func (w *Worker) mayBeUncompared(record *pb.Volume, diskID uint64, chunk *listedChunk) bool {
+	if w.options.Cluster.GetClusterVersion() < clusterversion.Fourth || mayHoldUnknownChunks(record, diskID) {
+		return true
+	}
+	floor, err := w.getCommitFloor()
+	return !record.TracksUncomparedDisks && (err != nil || max(chunk.getStartUptime(), record.ReencodingUptimeUs) >= floor.uptime)
+}
+
+// isFullComparison reports whether the finished pass has listed every member of the record, and none had known damage.
+func (p *rebuildPass) isFullComparison() bool {
+	return p.members.present.GetCount() == len(p.record.Members) && len(p.record.UncheckedMembers) == 0 && !p.hasReadFailure &&
+		p.members.unread == 0 && !slices.ContainsFunc(p.members.infos, (*pb.MemberInfo).GetIsDamaged)
 }
 
 // hasUncomparedHolder reports whether a member with chunk may have been omitted from the comparisons of the others.
 func (p *rebuildPass) hasUncomparedHolder(chunk *listedChunk) bool {
 	for slot := range (chunk.present & p.members.present).ListSlots() {
-		if p.mayBeUncompared(p.record, p.record.Members[slot].DiskId) {
+		if p.mayBeUncompared(p.record, p.record.Members[slot].DiskId, chunk) {
 			return true
 		}
 	}
 	return false
 }
 
-// addUncomparedDisk returns diskIDs with diskID, if the cluster version has pb.Volume.UncomparedDiskIds.
-func (w *Worker) addUncomparedDisk(diskIDs []uint64, diskID uint64) []uint64 {
-	if w.options.Cluster.GetClusterVersion() < clusterversion.Fourth || slices.Contains(diskIDs, diskID) {
+// addUncomparedDisk returns diskIDs with diskID, if the cluster version has pb.Volume.UncomparedDiskIds. The record can show
+// that version before this node has received it.
+func (r *memberRepair) addUncomparedDisk(diskIDs []uint64, diskID uint64) []uint64 {
+	if !r.record.TracksUncomparedDisks && r.options.Cluster.GetClusterVersion() < clusterversion.Fourth || slices.Contains(diskIDs, diskID) {
 		return diskIDs
 	}
 	return append(diskIDs, diskID)

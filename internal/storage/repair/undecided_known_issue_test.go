@@ -1,44 +1,13 @@
 package repair_test
 
 import (
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/knownissue"
 	"github.com/rangestore/rangestore/internal/object"
-	"github.com/rangestore/rangestore/internal/pb"
-	"github.com/rangestore/rangestore/internal/storage/repair"
 )
-
-// The subtest at the latest cluster version is the control.
-func TestKnownIssueInterruptedWriteStallsRepairBeforeFinalization(t *testing.T) {
-	t.Parallel()
-	runBeforeAndAfterFinalization(t, 8, func(t *testing.T, c *cluster) {
-		const deadSlot, targetIndex = 6, 7
-		c.openVolume(4, 3)
-		c.storePartialChunk(codedSize, 0, 1, 2)
-		request := &pb.RepairMemberRequest{Target: c.getMemberID(targetIndex), Slot: deadSlot, CompleteBootIds: make([]uint64, len(c.nodes))}
-		for slot := range deadSlot { // After a rolling upgrade, the members are complete only by a comparison.
-			c.restartNode(slot, c.nodes[slot].directory)
-			request.CompleteBootIds[slot] = c.nodes[slot].bootID
-		}
-		c.setUnreachable(deadSlot)
-		var result *pb.VolumeTaskResult
-		c.waitUntil("a repair reaches the members", func() bool {
-			request.Generation = c.getRecord().Generation
-			result, _ = repair.RepairMember.Call(t.Context(), c.client, c.nodes[targetIndex].address, request)
-			return result != nil
-		})
-		if !c.isThirdVersion.Load() {
-			require.Empty(t, result.SkippedCause)
-			return
-		}
-		isDegraded := strings.Contains(result.SkippedCause, "has 3 of 4 required shards and may still be committed")
-		knownissue.RequireSymptom(t, isDegraded, "a chunk that 3 complete members lack keeps the volume degraded")
-	})
-}
 
 func TestKnownIssueStaleMemberRestoresDeletedParts(t *testing.T) {
 	t.Parallel()

@@ -2,12 +2,14 @@ package repair_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/knownissue"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/rpc"
 	"github.com/rangestore/rangestore/internal/storage/repair"
 )
 
@@ -127,16 +129,110 @@ func TestInterruptedWriteWithTooFewShardsWithdrawsNoComparison(t *testing.T) {
 	})
 }
 
-func TestKnownIssueFinalizationDuringAWriteHidesAFailedDisk(t *testing.T) {
+func TestDiskThatReturnsAfterFinalizationRestoresAnUncommittedChunk(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3)
 	c.isThirdVersion.Store(true)
 	c.openVolume(1, 2)
-	_, image := c.storeChunkAndFailLastDisk(smallSize)
+	chunk, image := c.storeChunkAndFailLastDisk(smallSize)
 	require.EqualValues(t, 0b11, c.compareSlot(0).CompleteSlots)
 	c.isThirdVersion.Store(false)
 	c.restartNode(2, image)
-	result := c.compareSlot(2, 0, 1)
-	require.Equal(t, 1, c.countShards(2))
-	knownissue.RequireSymptom(t, result.IncompleteSlots == 0 && c.countShards(0) == 0, "members that lack an uncommitted chunk stay complete")
+	require.EqualValues(t, 0b11, c.compareSlot(2, 0, 1).IncompleteSlots)
+	planner, _ := c.startPlanner(c)
+	c.waitUntilHealthy(planner)
+	c.commitChunk(chunk)
+	c.requireComplete(chunk)
+}
+
+func TestMissedDeletionOfAnOldChunkWithdrawsNoComparisonAfterFinalization(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	c.isThirdVersion.Store(true)
+	c.openVolume(1, 2)
+	chunk := c.newChunk(smallSize)
+	require.NoError(t, c.writeChunk(t.Context(), chunk))
+	c.isThirdVersion.Store(false)
+	c.advanceUptime(2 * commitFloor)
+	c.setChunkState(chunk, pb.ChunkState_CHUNK_STATE_UNDECIDED) // A garbage record owns it.
+	for slot := range 2 {
+		c.deleteShard(slot, chunk)
+		c.restartNode(slot, c.nodes[slot].directory)
+	}
+	require.Zero(t, c.compareSlot(2, 0, 1).IncompleteSlots)
+}
+
+func TestNodeWithAStaleClusterVersionRecordsUncomparedDisks(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	c.openVolume(1, 2)
+	c.isThirdVersion.Store(true)
+	diskID := c.nodes[2].diskID
+	c.storeChunkAndFailLastDisk(smallSize)
+	c.compareSlot(0)
+	require.Equal(t, []uint64{diskID}, c.getRecord().UncomparedDiskIds)
+}
+
+// compareWithAllMembers repairs slot in place until every member has answered.
+func (c *cluster) compareWithAllMembers(slot int) {
+	c.waitUntil("all members answer a comparison", func() bool {
+		c.compareSlot(slot)
+		page, _ := rpc.ListShards.Call(c.t.Context(), c.client, c.nodes[slot].address, &pb.ListShardsRequest{Member: c.getMemberID(slot)})
+		return page.GetHasFullComparison()
+	})
+}
+
+func TestKnownIssueInterruptedWriteStallsRepairWithoutAFullComparison(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 7)
+	c.isThirdVersion.Store(true)
+	c.openVolume(4, 3)
+	c.storePartialChunk(codedSize, 0, 1, 2)
+	for slot := 3; slot < 6; slot++ {
+		c.restartNode(slot, c.nodes[slot].directory)
+	}
+	c.setUnreachable(6)
+	isDegraded := strings.Contains(c.compareSlot(5, 0, 1, 2, 3, 4).SkippedCause, "has 3 of 4 required shards and may still be committed")
+	knownissue.RequireSymptom(t, isDegraded, "a chunk that 2 complete members lack keeps the volume degraded")
+}
+
+func TestFullComparisonOfOldImagesIsNoEvidenceAgainstAReadableChunk(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	c.isThirdVersion.Store(true)
+	c.openVolume(1, 2)
+	c.storePartialChunk(smallSize, 2) // Equal inventories are not listed.
+	oldImage := c.saveImage(2)
+	_, currentImage := c.storeChunkAndFailLastDisk(smallSize)
+	c.restartNode(2, oldImage)
+	c.compareWithAllMembers(0)
+	c.restartNode(2, currentImage)
+	require.EqualValues(t, 0b01, c.compareSlot(2, 0).IncompleteSlots)
+}
+
+func TestInterruptedWriteDoesNotStallARepairAfterARollingRestart(t *testing.T) {
+	t.Parallel()
+	runBeforeAndAfterFinalization(t, 8, func(t *testing.T, c *cluster) {
+		const deadSlot, targetIndex = 6, 7
+		c.openVolume(4, 3)
+		c.storePartialChunk(codedSize, 0, 1, 2)
+		request := &pb.RepairMemberRequest{Target: c.getMemberID(targetIndex), Slot: deadSlot, CompleteBootIds: make([]uint64, len(c.nodes))}
+		for slot := range deadSlot { // After a rolling upgrade, the members are complete only by a comparison.
+			c.restartNode(slot, c.nodes[slot].directory)
+			request.CompleteBootIds[slot] = c.nodes[slot].bootID
+		}
+		for slot := range deadSlot {
+			c.compareWithAllMembers(slot)
+		}
+		c.setUnreachable(deadSlot)
+		var result *pb.VolumeTaskResult
+		c.waitUntil("a repair reaches the members", func() bool {
+			request.Generation = c.getRecord().Generation
+			result, _ = repair.RepairMember.Call(t.Context(), c.client, c.nodes[targetIndex].address, request)
+			return result != nil
+		})
+		require.Empty(t, result.SkippedCause)
+		require.Zero(t, result.IncompleteSlots)
+		c.requireUnchecked()
+	})
 }
