@@ -12,4 +12,6 @@
 
 **Rejected.** Ending the report once the range serves, as the third release does, would hide the loss of an interrupted `recover`.
 
+**No safe fix remains,** by a reading of the code. Surveys and rebuilds see only a range's state, and the only command of version 3 that could mark it is `mark_recovered` with a higher epoch. That seals every volume, and withholds the cluster time until another reconciliation. Giving `delete_findings` this effect would make the replicas of the two releases diverge.
+
 **Tests.** `TestResumedObjectRangeEndsTheLossOfTheSystemRange`, `TestKnownIssueSystemLossStaysReportedAtClusterVersion3`.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
 )
 
 func TestLargeWriteHoldsNoMemoryWhileItWaitsForItsRange(t *testing.T) {
@@ -84,6 +85,30 @@ func TestSlowPutIsDatedAtItsStart(t *testing.T) {
 			require.NoError(t, err, name)
 			require.InDelta(t, test.expectedOffset.Microseconds(), result.Version.LastModifiedUs-startWall, float64(time.Millisecond.Microseconds()), name)
 		})
+	}
+}
+
+func TestShortTransferIsDatedAtItsStartIfItsCommitIsDelayed(t *testing.T) {
+	for commitDelay, expectedOffset := range map[time.Duration]time.Duration{time.Second / 2: time.Second / 2, 3 * time.Second: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			cluster, g := newFakeCluster(t)
+			startWall, body := cluster.GetTime().WallUs, makeBody(generateBytes(1000))
+			// Only the cluster time advances, so the transfer stays short.
+			body.Reader = &hookReader{Reader: body.Reader, hook: sync.OnceFunc(func() { cluster.uptime.Add(commitDelay.Microseconds()) })}
+			result, err := g.PutObject(t.Context(), &PutObjectRequest{ObjectName: testName, Body: body})
+			require.NoError(t, err)
+			require.InDelta(t, expectedOffset.Microseconds(), result.Version.LastModifiedUs-startWall, float64(time.Millisecond.Microseconds()))
+		})
+	}
+}
+
+func TestDeletionListsItsDateFromVersion4(t *testing.T) {
+	for _, isUpgrading := range []bool{false, true} {
+		cluster, g := newFakeCluster(t)
+		cluster.isUpgrading = isUpgrading
+		deletion := &pb.DeleteObject{}
+		require.NoError(t, g.stampCommand(&Caller{}, &pb.Command{Operation: &pb.Command_DeleteObject{DeleteObject: deletion}}, nil))
+		require.Equal(t, !isUpgrading, deletion.ListsDeletedDate)
 	}
 }
 

@@ -1,6 +1,7 @@
 package objectstate_test
 
 import (
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -33,12 +34,16 @@ func newStampedKey(t *testing.T, versioning pb.Versioning) *stampedKey {
 
 // applyAt commits command within the 4 ms up to offset.
 func (k *stampedKey) applyAt(offset int64, command *pb.Command) *pb.Outcome {
+	return k.applyToKeyAt("key", offset, command)
+}
+
+func (k *stampedKey) applyToKeyAt(key string, offset int64, command *pb.Command) *pb.Outcome {
 	wall := startWall + k.wallOffset + offset
 	command.Time, command.RequiredVersion = makeTime(offset+min(0, k.senderOffset)), clusterversion.Fourth
 	command.Time.WallUs, command.Time.ElapsedUs = command.Time.WallUs+k.wallOffset, max(0, k.senderOffset)
 	command.CommitTime = &pb.CommitTime{SampleUptimeUs: startUptime + offset, EarliestWallUs: wall - 4*millisecond, LatestWallUs: wall,
 		LatestUptimeUs: startUptime + offset}
-	return applySuccessfully(k.t, k.store, "key", command)
+	return applySuccessfully(k.t, k.store, key, command)
 }
 
 func (k *stampedKey) putAt(offset int64) *pb.Version {
@@ -296,6 +301,38 @@ func TestDateNamesOneContentOrIsMarkedShared(t *testing.T) {
 			require.Equal(t, []any{test.lastModified, test.changedAt, test.uniqueness},
 				[]any{result.Version.LastModifiedUs - startWall, result.ChangedAtUs - startWall, result.DateUniqueness})
 		})
+	}
+}
+
+func TestSlowPutIsNotDatedAfterDeletionsOfOtherKeys(t *testing.T) {
+	const maxDeletedDateCount = 16
+	for name, test := range map[string]struct {
+		deletesOwnKey, listsOwnKey bool
+		otherKeyCount              int
+		expectedOffset             int64
+	}{
+		"other keys":                 {false, false, maxDeletedDateCount, minute},
+		"listed key":                 {true, true, maxDeletedDateCount - 1, 2*minute + second},
+		"evicted key":                {true, true, maxDeletedDateCount, 2*minute + second},
+		"deletion without the field": {true, false, maxDeletedDateCount, 2*minute + second},
+		"too many keys":              {false, false, maxDeletedDateCount + 1, 3*minute + second},
+	} {
+		k := newStampedKey(t, pb.Versioning_VERSIONING_NEVER_ENABLED)
+		createAndDelete := func(key string, offset int64, listsDate bool) {
+			put, deletion := objectstatetest.NewPut(nil, objectstatetest.NewPart(1, 1, startUptime, testVolumeID), nil), objectstatetest.NewDelete(nil, nil)
+			deletion.GetDeleteObject().ListsDeletedDate = listsDate
+			k.applyToKeyAt(key, offset, put)
+			k.applyToKeyAt(key, offset+10*second, deletion)
+		}
+		if test.deletesOwnKey {
+			createAndDelete("key", minute, test.listsOwnKey)
+			createAndDelete("key", 2*minute, test.listsOwnKey)
+		}
+		for index := range test.otherKeyCount {
+			createAndDelete(strconv.Itoa(index), int64(3+index)*minute, true)
+		}
+		k.putBetween(minute, hour)
+		require.Equal(t, test.expectedOffset, k.store.RunQuery(makeKey("key"), makeGetQuery(&pb.GetObject{})).Version.LastModifiedUs-startWall, name)
 	}
 }
 

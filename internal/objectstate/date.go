@@ -1,7 +1,9 @@
 package objectstate
 
 import (
+	"hash/crc32"
 	"math"
+	"slices"
 
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -15,6 +17,9 @@ const (
 	dateUnique  = pb.DateUniqueness_DATE_UNIQUENESS_UNIQUE
 	dateShared  = pb.DateUniqueness_DATE_UNIQUENESS_SHARED
 )
+
+// maxDeletedDateCount bounds pb.DeletedDates, which is written with every range state. It is part of the effect of logged commands.
+const maxDeletedDateCount = 16
 
 func roundDownToSecond(microseconds int64) int64 {
 	return microseconds / microsecondsPerSecond * microsecondsPerSecond
@@ -55,7 +60,7 @@ func (t *transaction) choosePutStart(h *head, startedAt int64) int64 {
 	if h.current.sequence != 0 || h.removedDate != 0 {
 		return startedAt
 	}
-	untraced := t.state.ForgottenDateUs
+	untraced := t.getForgottenDate(h.key)
 	if bucket := t.getBucket(); bucket.GetVersioning() != pb.Versioning_VERSIONING_NEVER_ENABLED {
 		untraced = min(untraced, bucket.VersionedSinceUs)
 	}
@@ -94,12 +99,47 @@ func (t *transaction) recordRemovedDate(h *head, v *version) {
 		h.removedDate = date
 	default:
 		// The key loses its head. With versioning v has left a trace. Without, it needs one only if a later version can get its date.
-		h.removedDate, t.state.ForgottenDateUs = 0, max(t.state.ForgottenDateUs, date)
+		h.removedDate = 0
+		t.recordForgottenDate(h.key, date)
 		if t.getBucket().GetVersioning() == pb.Versioning_VERSIONING_NEVER_ENABLED &&
 			(date >= roundDownToSecond(t.now.commit.earliest) || t.findFirstRecordKey(getKeyBounds(keys.ColumnUpload, h.key)) != nil) {
 			t.storeTrace(h.key, v)
 		}
 	}
+}
+
+// recordForgottenDate raises getForgottenDate(key) to at least date.
+func (t *transaction) recordForgottenDate(key keys.RangeKey, date int64) {
+	if t.state.DeletedDates == nil && t.command.GetDeleteObject().GetListsDeletedDate() {
+		t.state.DeletedDates = &pb.DeletedDates{UnlistedDateUs: t.state.ForgottenDateUs}
+	}
+	t.state.ForgottenDateUs = max(t.state.ForgottenDateUs, date)
+	deleted, keyHash := t.state.DeletedDates, crc32.ChecksumIEEE(key)
+	if deleted == nil {
+		return
+	}
+	if index := slices.Index(deleted.KeyHashes, keyHash); index >= 0 {
+		deleted.DatesUs[index] = max(deleted.DatesUs[index], date)
+		return
+	}
+	deleted.KeyHashes, deleted.DatesUs = append(deleted.KeyHashes, keyHash), append(deleted.DatesUs, date)
+	if len(deleted.DatesUs) > maxDeletedDateCount {
+		index := slices.Index(deleted.DatesUs, slices.Min(deleted.DatesUs))
+		deleted.UnlistedDateUs = max(deleted.UnlistedDateUs, deleted.DatesUs[index])
+		deleted.KeyHashes, deleted.DatesUs = slices.Delete(deleted.KeyHashes, index, index+1), slices.Delete(deleted.DatesUs, index, index+1)
+	}
+}
+
+// getForgottenDate returns an upper bound of the dates that key has lost with its head record.
+func (r *reader) getForgottenDate(key keys.RangeKey) int64 {
+	deleted := r.state.DeletedDates
+	if deleted == nil {
+		return r.state.ForgottenDateUs
+	}
+	if index := slices.Index(deleted.KeyHashes, crc32.ChecksumIEEE(key)); index >= 0 {
+		return max(deleted.UnlistedDateUs, deleted.DatesUs[index])
+	}
+	return deleted.UnlistedDateUs
 }
 
 // findTracedDate returns the date of the newest removed version of key, or 0.

@@ -85,7 +85,7 @@ func (t *transaction) addPutVersion(bucket *pb.BucketConfig, request *pb.PutObje
 		contentID: identifier(part.WriteId),
 		details:   details,
 	}
-	if request.StartedAtUs != 0 {
+	if request.StartedAtUs != 0 && (!request.IsShortTransfer || t.now.commit.earliest-request.StartedAtUs >= microsecondsPerSecond) {
 		v.initiatedAt = t.choosePutStart(&h, request.StartedAtUs)
 	}
 	if err := t.addVersion(bucket, &h, v, consumesETag); err != nil {

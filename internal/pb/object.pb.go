@@ -1704,10 +1704,12 @@ type PutObject struct {
 	Part       *Part                  `protobuf:"bytes,2,opt,name=part,proto3" json:"part,omitempty"`
 	// Set for a copy whose source has the same key. From cluster version 4.
 	ExpectedSource *ExpectedSource `protobuf:"bytes,3,opt,name=expected_source,json=expectedSource,proto3" json:"expected_source,omitempty"`
-	// The wall time at which a body began that took at least a second. From cluster version 4.
-	StartedAtUs   int64 `protobuf:"varint,4,opt,name=started_at_us,json=startedAtUs,proto3" json:"started_at_us,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The wall time at which the request began. From cluster version 4.
+	StartedAtUs int64 `protobuf:"varint,4,opt,name=started_at_us,json=startedAtUs,proto3" json:"started_at_us,omitempty"`
+	// The body ended within a second of started_at_us, which then dates the version only if the commit is later than that. From cluster version 4.
+	IsShortTransfer bool `protobuf:"varint,5,opt,name=is_short_transfer,json=isShortTransfer,proto3" json:"is_short_transfer,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PutObject) Reset() {
@@ -1766,6 +1768,13 @@ func (x *PutObject) GetStartedAtUs() int64 {
 		return x.StartedAtUs
 	}
 	return 0
+}
+
+func (x *PutObject) GetIsShortTransfer() bool {
+	if x != nil {
+		return x.IsShortTransfer
+	}
+	return false
 }
 
 // ExpectedSource is the version that a copy has read. If selector now finds another one, the command gets Conflict, which
@@ -2168,6 +2177,8 @@ type DeleteObject struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Version          *VersionID             `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"`
 	BypassGovernance bool                   `protobuf:"varint,2,opt,name=bypass_governance,json=bypassGovernance,proto3" json:"bypass_governance,omitempty"`
+	// The range lists the key in ObjectRangeState.deleted_dates if it loses its head record. From cluster version 4.
+	ListsDeletedDate bool `protobuf:"varint,3,opt,name=lists_deleted_date,json=listsDeletedDate,proto3" json:"lists_deleted_date,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -2212,6 +2223,13 @@ func (x *DeleteObject) GetVersion() *VersionID {
 func (x *DeleteObject) GetBypassGovernance() bool {
 	if x != nil {
 		return x.BypassGovernance
+	}
+	return false
+}
+
+func (x *DeleteObject) GetListsDeletedDate() bool {
+	if x != nil {
+		return x.ListsDeletedDate
 	}
 	return false
 }
@@ -4673,14 +4691,15 @@ const file_object_proto_rawDesc = "" +
 	"\x10required_version\x18\x1f \x01(\rR\x0frequiredVersion\x127\n" +
 	"\vcommit_time\x18( \x01(\v2\x16.rangestore.CommitTimeR\n" +
 	"commitTimeB\v\n" +
-	"\toperation\"\xd8\x01\n" +
+	"\toperation\"\x84\x02\n" +
 	"\tPutObject\x12<\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x1c.rangestore.ObjectAttributesR\n" +
 	"attributes\x12$\n" +
 	"\x04part\x18\x02 \x01(\v2\x10.rangestore.PartR\x04part\x12C\n" +
 	"\x0fexpected_source\x18\x03 \x01(\v2\x1a.rangestore.ExpectedSourceR\x0eexpectedSource\x12\"\n" +
-	"\rstarted_at_us\x18\x04 \x01(\x03R\vstartedAtUs\"\xad\x01\n" +
+	"\rstarted_at_us\x18\x04 \x01(\x03R\vstartedAtUs\x12*\n" +
+	"\x11is_short_transfer\x18\x05 \x01(\bR\x0fisShortTransfer\"\xad\x01\n" +
 	"\x0eExpectedSource\x121\n" +
 	"\bselector\x18\x01 \x01(\v2\x15.rangestore.VersionIDR\bselector\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12$\n" +
@@ -4712,10 +4731,11 @@ const file_object_proto_rawDesc = "" +
 	"\x0fmasked_checksum\x18\xf0\x01 \x01(\v2\x14.rangestore.ChecksumR\x0emaskedChecksumB\x10\n" +
 	"\x0e_expected_size\"*\n" +
 	"\vAbortUpload\x12\x1b\n" +
-	"\tupload_id\x18\x01 \x01(\fR\buploadId\"l\n" +
+	"\tupload_id\x18\x01 \x01(\fR\buploadId\"\x9a\x01\n" +
 	"\fDeleteObject\x12/\n" +
 	"\aversion\x18\x01 \x01(\v2\x15.rangestore.VersionIDR\aversion\x12+\n" +
-	"\x11bypass_governance\x18\x02 \x01(\bR\x10bypassGovernance\"\xa1\x01\n" +
+	"\x11bypass_governance\x18\x02 \x01(\bR\x10bypassGovernance\x12,\n" +
+	"\x12lists_deleted_date\x18\x03 \x01(\bR\x10listsDeletedDate\"\xa1\x01\n" +
 	"\fPutRetention\x12/\n" +
 	"\aversion\x18\x01 \x01(\v2\x15.rangestore.VersionIDR\aversion\x123\n" +
 	"\tretention\x18\x02 \x01(\v2\x15.rangestore.RetentionR\tretention\x12+\n" +

@@ -62,6 +62,8 @@ type ObjectRangeState struct {
 	HasRenumberedTokens bool `protobuf:"varint,17,opt,name=has_renumbered_tokens,json=hasRenumberedTokens,proto3" json:"has_renumbered_tokens,omitempty"`
 	// The highest date of a version whose key has lost its head record with it. From cluster version 4.
 	ForgottenDateUs int64 `protobuf:"varint,42,opt,name=forgotten_date_us,json=forgottenDateUs,proto3" json:"forgotten_date_us,omitempty"`
+	// Absent until a DeleteObject with lists_deleted_date removes a head record. From cluster version 4.
+	DeletedDates *DeletedDates `protobuf:"bytes,43,opt,name=deleted_dates,json=deletedDates,proto3" json:"deleted_dates,omitempty"`
 	// For write IDs that began in these intervals, a missing record proves nothing. Sorted and disjoint.
 	Quarantines []*UptimeInterval `protobuf:"bytes,50,rep,name=quarantines,proto3" json:"quarantines,omitempty"`
 	// Absent unless the range or an ancestor was rebuilt.
@@ -242,6 +244,13 @@ func (x *ObjectRangeState) GetForgottenDateUs() int64 {
 	return 0
 }
 
+func (x *ObjectRangeState) GetDeletedDates() *DeletedDates {
+	if x != nil {
+		return x.DeletedDates
+	}
+	return nil
+}
+
 func (x *ObjectRangeState) GetQuarantines() []*UptimeInterval {
 	if x != nil {
 		return x.Quarantines
@@ -263,6 +272,69 @@ func (x *ObjectRangeState) GetUsageEpoch() uint64 {
 	return 0
 }
 
+// DeletedDates attributes the highest dates up to ObjectRangeState.forgotten_date_us to their keys.
+type DeletedDates struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The CRC-32 of each range key, and at the same index the highest date of the keys with that hash.
+	KeyHashes []uint32 `protobuf:"fixed32,1,rep,packed,name=key_hashes,json=keyHashes,proto3" json:"key_hashes,omitempty"`
+	DatesUs   []int64  `protobuf:"varint,2,rep,packed,name=dates_us,json=datesUs,proto3" json:"dates_us,omitempty"`
+	// The highest date that the lists omit.
+	UnlistedDateUs int64 `protobuf:"varint,3,opt,name=unlisted_date_us,json=unlistedDateUs,proto3" json:"unlisted_date_us,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *DeletedDates) Reset() {
+	*x = DeletedDates{}
+	mi := &file_object_record_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeletedDates) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeletedDates) ProtoMessage() {}
+
+func (x *DeletedDates) ProtoReflect() protoreflect.Message {
+	mi := &file_object_record_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeletedDates.ProtoReflect.Descriptor instead.
+func (*DeletedDates) Descriptor() ([]byte, []int) {
+	return file_object_record_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *DeletedDates) GetKeyHashes() []uint32 {
+	if x != nil {
+		return x.KeyHashes
+	}
+	return nil
+}
+
+func (x *DeletedDates) GetDatesUs() []int64 {
+	if x != nil {
+		return x.DatesUs
+	}
+	return nil
+}
+
+func (x *DeletedDates) GetUnlistedDateUs() int64 {
+	if x != nil {
+		return x.UnlistedDateUs
+	}
+	return 0
+}
+
 // VersionDetails are the fields of a version that listings do not need.
 type VersionDetails struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -280,7 +352,7 @@ type VersionDetails struct {
 
 func (x *VersionDetails) Reset() {
 	*x = VersionDetails{}
-	mi := &file_object_record_proto_msgTypes[1]
+	mi := &file_object_record_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -292,7 +364,7 @@ func (x *VersionDetails) String() string {
 func (*VersionDetails) ProtoMessage() {}
 
 func (x *VersionDetails) ProtoReflect() protoreflect.Message {
-	mi := &file_object_record_proto_msgTypes[1]
+	mi := &file_object_record_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -305,7 +377,7 @@ func (x *VersionDetails) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionDetails.ProtoReflect.Descriptor instead.
 func (*VersionDetails) Descriptor() ([]byte, []int) {
-	return file_object_record_proto_rawDescGZIP(), []int{1}
+	return file_object_record_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *VersionDetails) GetAttributes() *ObjectAttributes {
@@ -361,7 +433,7 @@ type UploadRecord struct {
 
 func (x *UploadRecord) Reset() {
 	*x = UploadRecord{}
-	mi := &file_object_record_proto_msgTypes[2]
+	mi := &file_object_record_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -373,7 +445,7 @@ func (x *UploadRecord) String() string {
 func (*UploadRecord) ProtoMessage() {}
 
 func (x *UploadRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_object_record_proto_msgTypes[2]
+	mi := &file_object_record_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -386,7 +458,7 @@ func (x *UploadRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadRecord.ProtoReflect.Descriptor instead.
 func (*UploadRecord) Descriptor() ([]byte, []int) {
-	return file_object_record_proto_rawDescGZIP(), []int{2}
+	return file_object_record_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *UploadRecord) GetInitiatedAtUs() int64 {
@@ -449,7 +521,7 @@ type OutcomeRecord struct {
 
 func (x *OutcomeRecord) Reset() {
 	*x = OutcomeRecord{}
-	mi := &file_object_record_proto_msgTypes[3]
+	mi := &file_object_record_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -461,7 +533,7 @@ func (x *OutcomeRecord) String() string {
 func (*OutcomeRecord) ProtoMessage() {}
 
 func (x *OutcomeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_object_record_proto_msgTypes[3]
+	mi := &file_object_record_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -474,7 +546,7 @@ func (x *OutcomeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeRecord.ProtoReflect.Descriptor instead.
 func (*OutcomeRecord) Descriptor() ([]byte, []int) {
-	return file_object_record_proto_rawDescGZIP(), []int{3}
+	return file_object_record_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *OutcomeRecord) GetExpiryUptimeUs() int64 {
@@ -540,7 +612,7 @@ type GarbageRecord struct {
 
 func (x *GarbageRecord) Reset() {
 	*x = GarbageRecord{}
-	mi := &file_object_record_proto_msgTypes[4]
+	mi := &file_object_record_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -552,7 +624,7 @@ func (x *GarbageRecord) String() string {
 func (*GarbageRecord) ProtoMessage() {}
 
 func (x *GarbageRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_object_record_proto_msgTypes[4]
+	mi := &file_object_record_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -565,7 +637,7 @@ func (x *GarbageRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GarbageRecord.ProtoReflect.Descriptor instead.
 func (*GarbageRecord) Descriptor() ([]byte, []int) {
-	return file_object_record_proto_rawDescGZIP(), []int{4}
+	return file_object_record_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GarbageRecord) GetCreatedUptimeUs() int64 {
@@ -600,7 +672,7 @@ type MovedChunk struct {
 
 func (x *MovedChunk) Reset() {
 	*x = MovedChunk{}
-	mi := &file_object_record_proto_msgTypes[5]
+	mi := &file_object_record_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -612,7 +684,7 @@ func (x *MovedChunk) String() string {
 func (*MovedChunk) ProtoMessage() {}
 
 func (x *MovedChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_object_record_proto_msgTypes[5]
+	mi := &file_object_record_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -625,7 +697,7 @@ func (x *MovedChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MovedChunk.ProtoReflect.Descriptor instead.
 func (*MovedChunk) Descriptor() ([]byte, []int) {
-	return file_object_record_proto_rawDescGZIP(), []int{5}
+	return file_object_record_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *MovedChunk) GetVolumeId() uint64 {
@@ -654,7 +726,7 @@ var File_object_record_proto protoreflect.FileDescriptor
 const file_object_record_proto_rawDesc = "" +
 	"\n" +
 	"\x13object_record.proto\x12\n" +
-	"rangestore\x1a\fobject.proto\x1a\x14reconciliation.proto\x1a\rwitness.proto\"\x80\b\n" +
+	"rangestore\x1a\fobject.proto\x1a\x14reconciliation.proto\x1a\rwitness.proto\"\xbf\b\n" +
 	"\x10ObjectRangeState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12&\n" +
@@ -676,11 +748,17 @@ const file_object_record_proto_rawDesc = "" +
 	"\x0etrace_start_us\x18\x0f \x01(\x03R\ftraceStartUs\x12*\n" +
 	"\x11trace_write_count\x18\x10 \x01(\x04R\x0ftraceWriteCount\x122\n" +
 	"\x15has_renumbered_tokens\x18\x11 \x01(\bR\x13hasRenumberedTokens\x12*\n" +
-	"\x11forgotten_date_us\x18* \x01(\x03R\x0fforgottenDateUs\x12<\n" +
+	"\x11forgotten_date_us\x18* \x01(\x03R\x0fforgottenDateUs\x12=\n" +
+	"\rdeleted_dates\x18+ \x01(\v2\x18.rangestore.DeletedDatesR\fdeletedDates\x12<\n" +
 	"\vquarantines\x182 \x03(\v2\x1a.rangestore.UptimeIntervalR\vquarantines\x126\n" +
 	"\brecovery\x18\x8c\x01 \x01(\v2\x19.rangestore.RangeRecoveryR\brecovery\x12 \n" +
 	"\vusage_epoch\x18\x8d\x01 \x01(\x04R\n" +
-	"usageEpoch\"\xa0\x02\n" +
+	"usageEpoch\"r\n" +
+	"\fDeletedDates\x12\x1d\n" +
+	"\n" +
+	"key_hashes\x18\x01 \x03(\aR\tkeyHashes\x12\x19\n" +
+	"\bdates_us\x18\x02 \x03(\x03R\adatesUs\x12(\n" +
+	"\x10unlisted_date_us\x18\x03 \x01(\x03R\x0eunlistedDateUs\"\xa0\x02\n" +
 	"\x0eVersionDetails\x12<\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x1c.rangestore.ObjectAttributesR\n" +
@@ -729,39 +807,41 @@ func file_object_record_proto_rawDescGZIP() []byte {
 	return file_object_record_proto_rawDescData
 }
 
-var file_object_record_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_object_record_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_object_record_proto_goTypes = []any{
 	(*ObjectRangeState)(nil), // 0: rangestore.ObjectRangeState
-	(*VersionDetails)(nil),   // 1: rangestore.VersionDetails
-	(*UploadRecord)(nil),     // 2: rangestore.UploadRecord
-	(*OutcomeRecord)(nil),    // 3: rangestore.OutcomeRecord
-	(*GarbageRecord)(nil),    // 4: rangestore.GarbageRecord
-	(*MovedChunk)(nil),       // 5: rangestore.MovedChunk
-	(*UptimeInterval)(nil),   // 6: rangestore.UptimeInterval
-	(*RangeRecovery)(nil),    // 7: rangestore.RangeRecovery
-	(*ObjectAttributes)(nil), // 8: rangestore.ObjectAttributes
-	(*Checksum)(nil),         // 9: rangestore.Checksum
-	(*Retention)(nil),        // 10: rangestore.Retention
-	(*Precondition)(nil),     // 11: rangestore.Precondition
-	(*Outcome)(nil),          // 12: rangestore.Outcome
-	(*SDKAttempt)(nil),       // 13: rangestore.SDKAttempt
+	(*DeletedDates)(nil),     // 1: rangestore.DeletedDates
+	(*VersionDetails)(nil),   // 2: rangestore.VersionDetails
+	(*UploadRecord)(nil),     // 3: rangestore.UploadRecord
+	(*OutcomeRecord)(nil),    // 4: rangestore.OutcomeRecord
+	(*GarbageRecord)(nil),    // 5: rangestore.GarbageRecord
+	(*MovedChunk)(nil),       // 6: rangestore.MovedChunk
+	(*UptimeInterval)(nil),   // 7: rangestore.UptimeInterval
+	(*RangeRecovery)(nil),    // 8: rangestore.RangeRecovery
+	(*ObjectAttributes)(nil), // 9: rangestore.ObjectAttributes
+	(*Checksum)(nil),         // 10: rangestore.Checksum
+	(*Retention)(nil),        // 11: rangestore.Retention
+	(*Precondition)(nil),     // 12: rangestore.Precondition
+	(*Outcome)(nil),          // 13: rangestore.Outcome
+	(*SDKAttempt)(nil),       // 14: rangestore.SDKAttempt
 }
 var file_object_record_proto_depIdxs = []int32{
-	6,  // 0: rangestore.ObjectRangeState.quarantines:type_name -> rangestore.UptimeInterval
-	7,  // 1: rangestore.ObjectRangeState.recovery:type_name -> rangestore.RangeRecovery
-	8,  // 2: rangestore.VersionDetails.attributes:type_name -> rangestore.ObjectAttributes
-	9,  // 3: rangestore.VersionDetails.checksum:type_name -> rangestore.Checksum
-	10, // 4: rangestore.VersionDetails.requested_retention:type_name -> rangestore.Retention
-	1,  // 5: rangestore.UploadRecord.details:type_name -> rangestore.VersionDetails
-	11, // 6: rangestore.UploadRecord.precondition:type_name -> rangestore.Precondition
-	12, // 7: rangestore.OutcomeRecord.outcome:type_name -> rangestore.Outcome
-	13, // 8: rangestore.OutcomeRecord.attempt:type_name -> rangestore.SDKAttempt
-	5,  // 9: rangestore.GarbageRecord.moved_chunk:type_name -> rangestore.MovedChunk
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	1,  // 0: rangestore.ObjectRangeState.deleted_dates:type_name -> rangestore.DeletedDates
+	7,  // 1: rangestore.ObjectRangeState.quarantines:type_name -> rangestore.UptimeInterval
+	8,  // 2: rangestore.ObjectRangeState.recovery:type_name -> rangestore.RangeRecovery
+	9,  // 3: rangestore.VersionDetails.attributes:type_name -> rangestore.ObjectAttributes
+	10, // 4: rangestore.VersionDetails.checksum:type_name -> rangestore.Checksum
+	11, // 5: rangestore.VersionDetails.requested_retention:type_name -> rangestore.Retention
+	2,  // 6: rangestore.UploadRecord.details:type_name -> rangestore.VersionDetails
+	12, // 7: rangestore.UploadRecord.precondition:type_name -> rangestore.Precondition
+	13, // 8: rangestore.OutcomeRecord.outcome:type_name -> rangestore.Outcome
+	14, // 9: rangestore.OutcomeRecord.attempt:type_name -> rangestore.SDKAttempt
+	6,  // 10: rangestore.GarbageRecord.moved_chunk:type_name -> rangestore.MovedChunk
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_object_record_proto_init() }
@@ -778,7 +858,7 @@ func file_object_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_object_record_proto_rawDesc), len(file_object_record_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

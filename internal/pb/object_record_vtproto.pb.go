@@ -5,6 +5,7 @@
 package pb
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -43,6 +44,7 @@ func (m *ObjectRangeState) CloneVT() *ObjectRangeState {
 	r.TraceWriteCount = m.TraceWriteCount
 	r.HasRenumberedTokens = m.HasRenumberedTokens
 	r.ForgottenDateUs = m.ForgottenDateUs
+	r.DeletedDates = m.DeletedDates.CloneVT()
 	r.Recovery = m.Recovery.CloneVT()
 	r.UsageEpoch = m.UsageEpoch
 	if rhs := m.UsageCursor; rhs != nil {
@@ -65,6 +67,33 @@ func (m *ObjectRangeState) CloneVT() *ObjectRangeState {
 }
 
 func (m *ObjectRangeState) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *DeletedDates) CloneVT() *DeletedDates {
+	if m == nil {
+		return (*DeletedDates)(nil)
+	}
+	r := new(DeletedDates)
+	r.UnlistedDateUs = m.UnlistedDateUs
+	if rhs := m.KeyHashes; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.KeyHashes = tmpContainer
+	}
+	if rhs := m.DatesUs; rhs != nil {
+		tmpContainer := make([]int64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.DatesUs = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *DeletedDates) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -262,6 +291,9 @@ func (this *ObjectRangeState) EqualVT(that *ObjectRangeState) bool {
 	if this.ForgottenDateUs != that.ForgottenDateUs {
 		return false
 	}
+	if !this.DeletedDates.EqualVT(that.DeletedDates) {
+		return false
+	}
 	if len(this.Quarantines) != len(that.Quarantines) {
 		return false
 	}
@@ -290,6 +322,43 @@ func (this *ObjectRangeState) EqualVT(that *ObjectRangeState) bool {
 
 func (this *ObjectRangeState) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*ObjectRangeState)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *DeletedDates) EqualVT(that *DeletedDates) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if len(this.KeyHashes) != len(that.KeyHashes) {
+		return false
+	}
+	for i, vx := range this.KeyHashes {
+		vy := that.KeyHashes[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.DatesUs) != len(that.DatesUs) {
+		return false
+	}
+	for i, vx := range this.DatesUs {
+		vy := that.DatesUs[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.UnlistedDateUs != that.UnlistedDateUs {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *DeletedDates) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*DeletedDates)
 	if !ok {
 		return false
 	}
@@ -510,6 +579,18 @@ func (m *ObjectRangeState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x92
 		}
 	}
+	if m.DeletedDates != nil {
+		size, err := m.DeletedDates.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xda
+	}
 	if m.ForgottenDateUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForgottenDateUs))
 		i--
@@ -641,6 +722,74 @@ func (m *ObjectRangeState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FormatVersion))
 		i--
 		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *DeletedDates) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *DeletedDates) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *DeletedDates) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UnlistedDateUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnlistedDateUs))
+		i--
+		dAtA[i] = 0x18
+	}
+	if len(m.DatesUs) > 0 {
+		var pksize2 int
+		for _, num := range m.DatesUs {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num1 := range m.DatesUs {
+			num := uint64(num1)
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x12
+	}
+	if len(m.KeyHashes) > 0 {
+		for iNdEx := len(m.KeyHashes) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 4
+			binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.KeyHashes[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.KeyHashes)*4))
+		i--
+		dAtA[i] = 0xa
 	}
 	return len(dAtA) - i, nil
 }
@@ -1066,6 +1215,10 @@ func (m *ObjectRangeState) SizeVT() (n int) {
 	if m.ForgottenDateUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ForgottenDateUs))
 	}
+	if m.DeletedDates != nil {
+		l = m.DeletedDates.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if len(m.Quarantines) > 0 {
 		for _, e := range m.Quarantines {
 			l = e.SizeVT()
@@ -1078,6 +1231,29 @@ func (m *ObjectRangeState) SizeVT() (n int) {
 	}
 	if m.UsageEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UsageEpoch))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *DeletedDates) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if len(m.KeyHashes) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.KeyHashes)*4)) + len(m.KeyHashes)*4
+	}
+	if len(m.DatesUs) > 0 {
+		l = 0
+		for _, e := range m.DatesUs {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.UnlistedDateUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnlistedDateUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1647,6 +1823,42 @@ func (m *ObjectRangeState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 43:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeletedDates", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.DeletedDates == nil {
+				m.DeletedDates = &DeletedDates{}
+			}
+			if err := m.DeletedDates.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Quarantines", wireType)
@@ -1732,6 +1944,204 @@ func (m *ObjectRangeState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UsageEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *DeletedDates) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: DeletedDates: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: DeletedDates: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType == 5 {
+				var v uint32
+				if (iNdEx + 4) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+				iNdEx += 4
+				m.KeyHashes = append(m.KeyHashes, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 4
+				if elementCount != 0 && len(m.KeyHashes) == 0 {
+					m.KeyHashes = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					if (iNdEx + 4) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+					iNdEx += 4
+					m.KeyHashes = append(m.KeyHashes, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyHashes", wireType)
+			}
+		case 2:
+			if wireType == 0 {
+				var v int64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= int64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.DatesUs = append(m.DatesUs, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.DatesUs) == 0 {
+					m.DatesUs = make([]int64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v int64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= int64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.DatesUs = append(m.DatesUs, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field DatesUs", wireType)
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnlistedDateUs", wireType)
+			}
+			m.UnlistedDateUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnlistedDateUs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

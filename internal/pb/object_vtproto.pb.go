@@ -592,6 +592,7 @@ func (m *PutObject) CloneVT() *PutObject {
 	r.Part = m.Part.CloneVT()
 	r.ExpectedSource = m.ExpectedSource.CloneVT()
 	r.StartedAtUs = m.StartedAtUs
+	r.IsShortTransfer = m.IsShortTransfer
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -762,6 +763,7 @@ func (m *DeleteObject) CloneVT() *DeleteObject {
 	r := new(DeleteObject)
 	r.Version = m.Version.CloneVT()
 	r.BypassGovernance = m.BypassGovernance
+	r.ListsDeletedDate = m.ListsDeletedDate
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2774,6 +2776,9 @@ func (this *PutObject) EqualVT(that *PutObject) bool {
 	if this.StartedAtUs != that.StartedAtUs {
 		return false
 	}
+	if this.IsShortTransfer != that.IsShortTransfer {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2981,6 +2986,9 @@ func (this *DeleteObject) EqualVT(that *DeleteObject) bool {
 		return false
 	}
 	if this.BypassGovernance != that.BypassGovernance {
+		return false
+	}
+	if this.ListsDeletedDate != that.ListsDeletedDate {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5679,6 +5687,16 @@ func (m *PutObject) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsShortTransfer {
+		i--
+		if m.IsShortTransfer {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.StartedAtUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartedAtUs))
 		i--
@@ -6116,6 +6134,16 @@ func (m *DeleteObject) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ListsDeletedDate {
+		i--
+		if m.ListsDeletedDate {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.BypassGovernance {
 		i--
@@ -9048,6 +9076,9 @@ func (m *PutObject) SizeVT() (n int) {
 	if m.StartedAtUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StartedAtUs))
 	}
+	if m.IsShortTransfer {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9204,6 +9235,9 @@ func (m *DeleteObject) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.BypassGovernance {
+		n += 2
+	}
+	if m.ListsDeletedDate {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -13549,6 +13583,26 @@ func (m *PutObject) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsShortTransfer", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsShortTransfer = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14578,6 +14632,26 @@ func (m *DeleteObject) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.BypassGovernance = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ListsDeletedDate", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ListsDeletedDate = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

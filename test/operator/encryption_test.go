@@ -109,7 +109,7 @@ func TestRollbackKeepsTheCustomerKey(t *testing.T) {
 	require.NoError(t, putObject(t.Context(), keyedClient, "key", "original"))
 	original, err := keyedClient.HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: new(bucket), Key: new("key")})
 	require.NoError(t, err)
-	rollbackTime := original.LastModified.Add(2 * time.Second)
+	rollbackTime := chooseRollbackTime(t, cluster, *original.LastModified)
 	waitUntil(t, "the cluster time passes the rollback time", func() bool {
 		return runJSON[admin.Status](t, cluster, "status").ClusterTime.After(rollbackTime)
 	})

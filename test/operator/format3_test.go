@@ -92,7 +92,7 @@ func writeFixtureRollback(t *testing.T, cluster *devtest.Cluster) (rollbackTime 
 		require.NoError(t, putObject(t.Context(), client, key, "original"))
 		head, err := client.HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: new(bucket), Key: &key})
 		require.NoError(t, err)
-		versionIDs[key], rollbackTime = *head.VersionId, head.LastModified.Add(2*time.Second)
+		versionIDs[key], rollbackTime = *head.VersionId, chooseRollbackTime(t, cluster, *head.LastModified)
 	}
 	waitUntil(t, "the cluster time passes the rollback time", func() bool {
 		return runJSON[admin.Status](t, cluster, "status").ClusterTime.After(rollbackTime)

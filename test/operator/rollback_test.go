@@ -36,7 +36,7 @@ func TestBucketRollback(t *testing.T) {
 		originals[key] = headObject(key, nil)
 		lastModified = *originals[key].LastModified
 	}
-	rollbackTime := lastModified.Add(2 * time.Second)
+	rollbackTime := chooseRollbackTime(t, cluster, lastModified)
 	waitUntil(t, "the cluster time passes the rollback time", func() bool {
 		return runJSON[admin.Status](t, cluster, "status").ClusterTime.After(rollbackTime)
 	})
@@ -91,4 +91,9 @@ func TestBucketRollback(t *testing.T) {
 	require.ErrorContains(t, err, "NoSuchKey")
 	requireListedUsage(t, cluster)
 	require.Contains(t, readLogs(t, cluster.Nodes), "rollback requested")
+}
+
+// chooseRollbackTime returns a whole second after the commit of the last write, whose lastModified is its start if it was slow.
+func chooseRollbackTime(t *testing.T, cluster *devtest.Cluster, lastModified time.Time) time.Time {
+	return time.Unix(max(lastModified.Unix(), runJSON[admin.Status](t, cluster, "status").ClusterTime.Unix())+2, 0).UTC()
 }
