@@ -50,6 +50,7 @@ func (c *bucketCache) setBucket(name string, bucket *pb.Bucket) {
 	// configVersion is 0, because this lookup may be older than the entry that it replaces.
 	c.entries[name] = cachedBucket{bucket: &pb.Bucket{
 		Name: name, Id: bucket.Id, MinConfigVersion: bucket.MinConfigVersion, CreatorKeyId: bucket.CreatorKeyId, Tenant: bucket.Tenant,
+		CreatedAtUs: bucket.CreatedAtUs,
 	}}
 }
 

@@ -112,6 +112,23 @@ func TestDeletionListsItsDateFromVersion4(t *testing.T) {
 	}
 }
 
+func TestPutThatArrivedEarlyIsDatedAfterTheSecondOfItsBucketsCreation(t *testing.T) {
+	// The bucket is created 2.2 s after a whole second.
+	for _, arrivalOffset := range []time.Duration{0, 2500 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			cluster, g := newFakeCluster(t)
+			now := time.UnixMicro(cluster.GetTime().WallUs)
+			origin := now.Truncate(time.Second).Add(-10 * time.Second)
+			cluster.buckets[testBucket].CreatedAtUs = origin.Add(2200 * time.Millisecond).UnixMicro()
+			result, err := g.PutObject(t.Context(), &PutObjectRequest{
+				Caller: Caller{ArrivedAt: time.Now().Add(origin.Sub(now) + arrivalOffset)}, ObjectName: testName, Body: makeBody(generateBytes(1000)),
+			})
+			require.NoError(t, err)
+			require.Equal(t, origin.Add(3*time.Second).UnixMicro(), result.Version.LastModifiedUs)
+		})
+	}
+}
+
 func TestPutThatWaitsForItsRangeIsDatedAtItsArrival(t *testing.T) {
 	const rangeDelay = 3 * time.Second
 	synctest.Test(t, func(t *testing.T) {
