@@ -43,7 +43,7 @@ type Options struct {
 	// Meter, if set, keeps the starvation of this process from counting as the silence of other nodes.
 	Meter *starvation.Meter
 	// CheckWitness fails unless the storage node at address has witnessed nothing that the system range lacks.
-	CheckWitness func(ctx context.Context, address string) error
+	CheckWitness func(ctx context.Context, address string, isNewNode bool) error
 	// ListDestroyedAddresses returns the storage nodes that an operator has named as destroyed.
 	ListDestroyedAddresses func() []string
 	// GrantLease calls witness.GrantLease. If it is nil, the controller obtains no lease.
@@ -82,7 +82,7 @@ type Controller struct {
 	querySystem       func(context.Context, keys.RangeKey, *pb.SystemQuery) (*pb.SystemResult, error)
 	changeRange       func(ctx context.Context, address string, request *pb.ChangeRangeRequest) error
 	announceContacts  func(context.Context, *pb.NodeReport, *pb.Contacts)
-	checkWitness      func(ctx context.Context, address string) error
+	checkWitness      func(ctx context.Context, address string, isNewNode bool) error
 	waitUntilArchived func(context.Context, *pb.RangeDescriptor) error
 	surveyStore       func(ctx context.Context, address string) (*pb.StoreSurvey, error)
 	archiveRange      func(context.Context, keys.RangeKey) (endKey keys.RangeKey, err error)

@@ -1,6 +1,8 @@
 package controller
 
 import (
+	"context"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -48,4 +50,33 @@ func TestNodeWithEmptyDirectoriesLearnsItsMountPositions(t *testing.T) {
 		require.Len(t, response.Heartbeat.RegisteredDisks, 1)
 		require.True(t, disk.EqualVT(response.Heartbeat.RegisteredDisks[0]))
 	})
+}
+
+// The unread disks of a renamed or moved node may hold fences.
+func TestRenamedOrMovedWitnessIsNotAdmittedAsNew(t *testing.T) {
+	for _, test := range []struct {
+		name, address string
+		isNewNode     bool
+	}{{"other", "other:1", true}, {"other", "storage:1", false}, {"storage", "other:1", false}} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newUninitializedCluster(t)
+			var lastIsNewNode atomic.Pointer[bool]
+			synctest.Wait()
+			for _, node := range c.nodes {
+				node.controller.checkWitness = func(_ context.Context, _ string, isNewNode bool) error {
+					lastIsNewNode.Store(&isNewNode)
+					return nil
+				}
+			}
+			c.requireControlResponse(&pb.ControlRequest{Operation: &pb.ControlRequest_Initialize{Initialize: &pb.Initialize{}}})
+			c.startStorageNode().stop()
+			time.Sleep(renameSilence)
+			lastIsNewNode.Store(nil)
+
+			node := c.makeNode(&pb.NodeReport{Name: test.name, Role: pb.NodeRole_NODE_ROLE_STORAGE, Address: test.address})
+			node.startMember(nil)
+			time.Sleep(time.Minute)
+			require.Equal(t, &test.isNewNode, lastIsNewNode.Load(), "name %q, address %q", test.name, test.address)
+		})
+	}
 }

@@ -198,6 +198,15 @@ func (r *registry) listRegisteredDisks(address string) []*pb.DiskReport {
 	return nil
 }
 
+// hasPredecessor reports whether the name or the address of report belongs to a node of its role that may still hold data.
+func (r *registry) hasPredecessor(report *pb.NodeReport) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.ContainsFunc([]*node{r.byName[report.Name], r.byAddress[report.Address]}, func(holder *node) bool {
+		return holder != nil && holder.report.Role == report.Role && !holder.isDisposable()
+	})
+}
+
 func (r *registry) setStates(records []*pb.NodeRecord) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

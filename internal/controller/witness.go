@@ -17,7 +17,7 @@ func (t *term) checkNewWitness(ctx context.Context, report *pb.NodeReport) error
 	if node, err := t.nodes.getNode(report.Name); err == nil && node.Report.Address == report.Address {
 		return nil
 	}
-	return t.checkWitness(ctx, report.Address)
+	return t.checkWitness(ctx, report.Address, !t.nodes.hasPredecessor(report))
 }
 
 func (l *checkList) addSuspendedRange(report *pb.RangeReport) {

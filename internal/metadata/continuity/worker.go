@@ -103,14 +103,15 @@ func (w *Worker) Run(ctx context.Context) {
 }
 
 // CheckWitness fails unless the storage node at address has witnessed nothing that the system range lacks.
-func (w *Worker) CheckWitness(ctx context.Context, address string) error {
+// With isNewNode, a node whose readable disks are empty answers without its other disks.
+func (w *Worker) CheckWitness(ctx context.Context, address string, isNewNode bool) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	for _, history := range w.Store.ListHistories() {
 		if !isSystemRange(&history) {
 			continue
 		}
-		request := &pb.WitnessRequest{Claims: []*pb.Claim{history.MakeClaim()}, IsReadOnly: true, IsAdmission: true}
+		request := &pb.WitnessRequest{Claims: []*pb.Claim{history.MakeClaim()}, IsReadOnly: true, IsAdmission: isNewNode}
 		response, err := witness.SubmitClaims.Call(ctx, w.Client, address, request)
 		if err != nil {
 			return object.NewError(object.ServiceUnavailable, "the controller cannot reach storage node %s: %v", address, err)
