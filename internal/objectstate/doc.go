@@ -49,6 +49,7 @@
 //   - 16 part. Suffix: content ID (16 bytes), part number (2 bytes). Value: Part record or pack; number 0 is the offset index.
 //   - 17 token. Suffix: 01, token ID. Value: OutcomeRecord of a request token.
 //   - 17 token. Suffix: 02, write ID. Value: OutcomeRecord of a fence.
+//   - 17 token. Suffix: 03, upload ID. Value: OutcomeRecord with only an expiry: the tombstone of an upload whose parts are reclaimed.
 //   - 18 etag. Suffix: none. Value: Head record, while the key has a current delete marker or only consumed ETags.
 //   - 18 etag. Suffix: digest (16 bytes), part count (2 bytes). Value: Empty: an If-Match write has consumed this ETag.
 //   - 19 garbage. Suffix: content ID, write ID, or digest of a moved chunk's former address. Value: GarbageRecord.

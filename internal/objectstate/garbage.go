@@ -95,8 +95,19 @@ func (t *transaction) removeGarbage(request *pb.RemoveGarbage) {
 		}
 		t.deleteRecord(keys.ColumnGarbage, target.RangeKey, target.Id)
 		if len(record.Part) == 0 && record.MovedChunk == nil {
+			if request.TombstoneLifetimeUs > 0 && !t.predatesVersion4() {
+				t.addUploadTombstone(target.RangeKey, identifier(target.Id), request.TombstoneLifetimeUs)
+			}
 			t.deleteContent(target.RangeKey, identifier(target.Id))
 		}
+	}
+}
+
+// addUploadTombstone keeps reclaimed parts from looking like writes in progress, which repair would copy back from a member
+// that has missed their deletion. It skips the contentID of a PutObject, which has a fence.
+func (t *transaction) addUploadTombstone(key keys.RangeKey, contentID identifier, lifetime int64) {
+	if part, found := t.openParts(key, contentID).getPart(1); !found || part.writeID != contentID {
+		t.setOutcomeRecord(key, kindTombstone, contentID[:], &pb.OutcomeRecord{ExpiryUptimeUs: t.now.latestUptime + lifetime})
 	}
 }
 
@@ -265,7 +276,8 @@ func (r *reader) getWriteState(volumeID uint64, chunk *pb.ChunkReference) pb.Chu
 	switch isBehindFloor := r.isBehindFloor(writeID); {
 	case isBehindFloor && r.isQuarantined(volumeID, writeID.GetStartUptime()):
 		return pb.ChunkState_CHUNK_STATE_QUARANTINED
-	case isBehindFloor || r.hasRecord(keys.ColumnToken, owner.RangeKey, makeTokenSuffix(kindFence, chunk.WriteId)):
+	case isBehindFloor || r.hasRecord(keys.ColumnToken, owner.RangeKey, makeTokenSuffix(kindFence, chunk.WriteId)),
+		!r.isQuarantined(volumeID, writeID.GetStartUptime()) && r.hasRecord(keys.ColumnToken, owner.RangeKey, makeTokenSuffix(kindTombstone, owner.ContentId)):
 		return pb.ChunkState_CHUNK_STATE_RECLAIMABLE
 	default:
 		return pb.ChunkState_CHUNK_STATE_UNDECIDED

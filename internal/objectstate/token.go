@@ -14,6 +14,7 @@ import (
 const (
 	kindToken byte = 1 + iota
 	kindFence
+	kindTombstone
 )
 
 // tokenExpiryMargin covers the amount by which the start uptime of a retry, an upper bound, can

@@ -2501,10 +2501,12 @@ func (x *GarbageID) GetId() []byte {
 // RemoveGarbage drops garbage records whose chunks every volume member has deleted. Records outside
 // the range are skipped.
 type RemoveGarbage struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Records       []*GarbageID           `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Records []*GarbageID           `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
+	// From cluster version 4. If not 0, the content of a multipart upload leaves a tombstone for this time.
+	TombstoneLifetimeUs int64 `protobuf:"varint,2,opt,name=tombstone_lifetime_us,json=tombstoneLifetimeUs,proto3" json:"tombstone_lifetime_us,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *RemoveGarbage) Reset() {
@@ -2542,6 +2544,13 @@ func (x *RemoveGarbage) GetRecords() []*GarbageID {
 		return x.Records
 	}
 	return nil
+}
+
+func (x *RemoveGarbage) GetTombstoneLifetimeUs() int64 {
+	if x != nil {
+		return x.TombstoneLifetimeUs
+	}
+	return 0
 }
 
 // MoveChunk changes the volume of one chunk of the request's key, from cluster version 3. Every member of the target
@@ -4751,9 +4760,10 @@ const file_object_proto_rawDesc = "" +
 	"\x06lag_us\x18\x01 \x01(\x03R\x05lagUs\"8\n" +
 	"\tGarbageID\x12\x1b\n" +
 	"\trange_key\x18\x01 \x01(\fR\brangeKey\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\fR\x02id\"@\n" +
+	"\x02id\x18\x02 \x01(\fR\x02id\"t\n" +
 	"\rRemoveGarbage\x12/\n" +
-	"\arecords\x18\x01 \x03(\v2\x15.rangestore.GarbageIDR\arecords\"\xc3\x01\n" +
+	"\arecords\x18\x01 \x03(\v2\x15.rangestore.GarbageIDR\arecords\x122\n" +
+	"\x15tombstone_lifetime_us\x18\x02 \x01(\x03R\x13tombstoneLifetimeUs\"\xc3\x01\n" +
 	"\tMoveChunk\x120\n" +
 	"\x05chunk\x18\x01 \x01(\v2\x1a.rangestore.ChunkReferenceR\x05chunk\x12(\n" +
 	"\x10source_volume_id\x18\x02 \x01(\x04R\x0esourceVolumeId\x12(\n" +

@@ -884,6 +884,7 @@ func (m *RemoveGarbage) CloneVT() *RemoveGarbage {
 		return (*RemoveGarbage)(nil)
 	}
 	r := new(RemoveGarbage)
+	r.TombstoneLifetimeUs = m.TombstoneLifetimeUs
 	if rhs := m.Records; rhs != nil {
 		tmpContainer := make([]*GarbageID, len(rhs))
 		for k, v := range rhs {
@@ -3147,6 +3148,9 @@ func (this *RemoveGarbage) EqualVT(that *RemoveGarbage) bool {
 				return false
 			}
 		}
+	}
+	if this.TombstoneLifetimeUs != that.TombstoneLifetimeUs {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -6449,6 +6453,11 @@ func (m *RemoveGarbage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TombstoneLifetimeUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TombstoneLifetimeUs))
+		i--
+		dAtA[i] = 0x10
+	}
 	if len(m.Records) > 0 {
 		for iNdEx := len(m.Records) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Records[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -9344,6 +9353,9 @@ func (m *RemoveGarbage) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.TombstoneLifetimeUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TombstoneLifetimeUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -15296,6 +15308,25 @@ func (m *RemoveGarbage) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TombstoneLifetimeUs", wireType)
+			}
+			m.TombstoneLifetimeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TombstoneLifetimeUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/objectstate"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -64,7 +65,11 @@ func (w *Worker) runReclaimPass(ctx context.Context, startKey keys.RangeKey) (pa
 		}
 		result.pendingCount += uint64(page.WaitingCount + len(page.Due) - len(deleted))
 		if len(deleted) > 0 {
-			command := &pb.Command{Time: now, Operation: &pb.Command_RemoveGarbage{RemoveGarbage: &pb.RemoveGarbage{Records: deleted}}}
+			removal := &pb.RemoveGarbage{Records: deleted}
+			command := &pb.Command{Time: now, Operation: &pb.Command_RemoveGarbage{RemoveGarbage: removal}}
+			if w.options.Cluster.GetClusterVersion() >= clusterversion.Fourth {
+				command.RequiredVersion, removal.TombstoneLifetimeUs = clusterversion.Fourth, w.options.Cluster.GetSettings().CommitFloorUs
+			}
 			if err := w.proposeCommand(ctx, deleted[0].RangeKey, command); err != nil {
 				return result, err
 			}

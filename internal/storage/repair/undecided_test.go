@@ -236,3 +236,25 @@ func TestInterruptedWriteDoesNotStallARepairAfterARollingRestart(t *testing.T) {
 		c.requireUnchecked()
 	})
 }
+
+func TestStaleMemberRestoresNoDeletedParts(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	c.openVolume(1, 2)
+	chunk := c.storeChunks(1, smallSize)[0]
+	c.setUnreachable(2)
+	c.requireRepair(2, 3)
+	c.requireUnchecked()
+	c.setChunkState(chunk, pb.ChunkState_CHUNK_STATE_RECLAIMABLE) // Its upload has a tombstone.
+	memberIndexes := []int{0, 1, 3}
+	for _, index := range memberIndexes {
+		c.deleteShard(index, chunk)
+		require.Zero(t, c.countShards(index))
+		c.restartNode(index, c.nodes[index].directory)
+	}
+	c.setUnreachable()
+	c.waitUntil("the stale member is dropped", func() bool { return c.dropStaleMember(2) == nil })
+	for _, index := range memberIndexes {
+		require.Zero(t, c.countShards(index))
+	}
+}

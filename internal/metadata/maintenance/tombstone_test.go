@@ -1,0 +1,68 @@
+package maintenance_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/objectstate/objectstatetest"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+func (f *fixture) getChunkState(uploadID []byte, part *pb.Part) pb.ChunkState {
+	owner := &pb.ChunkOwner{RangeKey: makeKey("a"), ContentId: uploadID, PartNumber: part.Number}
+	check := &pb.CheckChunks{VolumeId: healthyVolumeID, Chunks: []*pb.ChunkReference{{Owner: owner, WriteId: part.WriteId}}}
+	return f.RunQuery(owner.RangeKey, &pb.Query{Operation: &pb.Query_CheckChunks{CheckChunks: check}}).ChunkStates[0]
+}
+
+func TestReclaimedPartsAreReclaimableBeforeTheCommitFloor(t *testing.T) {
+	runWithWorker(t, nil, func(t *testing.T, f *fixture) {
+		f.clusterVersion.Store(clusterversion.Fourth)
+		abortedID, aborted := f.startUpload("a", healthyVolumeID)
+		f.applyCommand("a", objectstatetest.NewAbort(f.GetTime(), abortedID))
+		overwrittenID, overwritten := f.startUpload("a", healthyVolumeID)
+		f.applyCommand("a", objectstatetest.NewComplete(f.GetTime(), overwrittenID, []*pb.Part{overwritten}))
+		currentID, current := f.startUpload("a", healthyVolumeID)
+		omitted := objectstatetest.NewPart(2, 1, f.GetTime().UptimeUs, healthyVolumeID)
+		f.applyCommand("a", objectstatetest.NewCommitPart(f.GetTime(), currentID, omitted))
+		f.applyCommand("a", objectstatetest.NewComplete(f.GetTime(), currentID, []*pb.Part{current}))
+		openID, committed := f.startUpload("a", healthyVolumeID)
+		uncommitted := objectstatetest.NewPart(2, 1, f.GetTime().UptimeUs, healthyVolumeID)
+
+		advanceTime(commitFloor - reclaimDelay)
+		require.Zero(t, f.CountRecords(keys.ColumnGarbage))
+		require.Equal(t, pb.ChunkState_CHUNK_STATE_RECLAIMABLE, f.getChunkState(abortedID, aborted))
+		require.Equal(t, pb.ChunkState_CHUNK_STATE_RECLAIMABLE, f.getChunkState(overwrittenID, overwritten))
+		require.Equal(t, pb.ChunkState_CHUNK_STATE_RECLAIMABLE, f.getChunkState(currentID, omitted))
+		require.Equal(t, pb.ChunkState_CHUNK_STATE_REFERENCED, f.getChunkState(currentID, current))
+		require.Equal(t, pb.ChunkState_CHUNK_STATE_REFERENCED, f.getChunkState(openID, committed))
+		require.Equal(t, pb.ChunkState_CHUNK_STATE_UNDECIDED, f.getChunkState(openID, uncommitted))
+
+		advanceTime(2 * commitFloor)
+		require.Zero(t, f.CountRecords(keys.ColumnToken))
+		require.Equal(t, pb.ChunkState_CHUNK_STATE_RECLAIMABLE, f.getChunkState(abortedID, aborted))
+	})
+}
+
+func TestReclaimerWritesNoTombstoneBeforeFinalization(t *testing.T) {
+	runWithWorker(t, nil, func(t *testing.T, f *fixture) {
+		f.clusterVersion.Store(clusterversion.Third)
+		part := f.abortUpload("a", healthyVolumeID)
+		advanceTime(2 * reclaimDelay)
+		require.True(t, f.isDeleted(part))
+		require.Zero(t, f.CountRecords(keys.ColumnToken))
+	})
+}
+
+func TestFencedWriteGetsNoTombstone(t *testing.T) {
+	runWithWorker(t, nil, func(t *testing.T, f *fixture) {
+		f.clusterVersion.Store(clusterversion.Fourth)
+		overwritten := f.putObject("a")
+		f.putObject("a")
+		advanceTime(2 * reclaimDelay)
+		require.True(t, f.isDeleted(overwritten))
+		require.Equal(t, 1, f.CountRecords(keys.ColumnToken))
+	})
+}
