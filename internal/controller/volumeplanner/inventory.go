@@ -233,6 +233,8 @@ func (p *Planner) dispatchStaleMembers() {
 		isGone := d.condition == conditionLost || d.condition != conditionOnline && d.node.state == pb.NodeState_NODE_STATE_DECOMMISSIONED
 		isCandidate := slices.Contains(p.candidates[member.volumeID], d)
 		isUnchecked := slices.Contains(p.uncheckedDisks[v], d)
+		// The empty member of a failed repair must not block a removal. The node keeps a member that has shards.
+		blocksRemoval := v != nil && v.isUnavailable && !isUnchecked && d.isEvacuating()
 		switch {
 		case d.condition == conditionOnline && isCandidate:
 			p.dispatchCandidate(d, v, member)
@@ -243,7 +245,7 @@ func (p *Planner) dispatchStaleMembers() {
 		case p.now < member.dueAt, d.condition != conditionOnline, d.node.isSaturated(),
 			p.recovery.GetVolumeEpoch() != 0 && d.isAwaitingInspection(),
 			open != nil && open.record == nil,
-			v != nil && (v.isBusy || v.isDegraded && (!isNamed || isUnchecked) && p.skippedChunks[v].slots == 0):
+			v != nil && (v.isBusy || v.isDegraded && (!isNamed || isUnchecked) && p.skippedChunks[v].slots == 0 && !blocksRemoval):
 			p.staleMembers = append(p.staleMembers, member)
 		default:
 			p.startDrop(d, v, member)

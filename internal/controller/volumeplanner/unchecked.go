@@ -43,7 +43,16 @@ func (p *Planner) startRelease(v *volume, member staleMember) {
 
 // mayLackReferencedChunks is false if every member of v is known to have the chunks of all stored versions and parts.
 func (p *Planner) mayLackReferencedChunks(v *volume) bool {
-	return (v.getUsableSlots() | p.skippedChunks[v].unreferencedSlots&v.getSlotsIn(conditionOnline)).GetCount() < len(v.disks)
+	return p.countCompleteMembers(v) < len(v.disks)
+}
+
+// mayLackSources is false if the online members of v are known to suffice for every referenced chunk, and for a tombstone.
+func (p *Planner) mayLackSources(v *volume) bool {
+	return len(v.disks) > 0 && p.countCompleteMembers(v) < int(v.dataCount)
+}
+
+func (p *Planner) countCompleteMembers(v *volume) int {
+	return (v.getUsableSlots() | p.skippedChunks[v].unreferencedSlots&v.getSlotsIn(conditionOnline)).GetCount()
 }
 
 // countPendingChecks returns the number of replaced members on n that may have the last copy of a chunk. An unchecked member
@@ -59,7 +68,7 @@ func (p *Planner) countPendingChecks(n *node) (pendingCount int) {
 			isNeeded = isNeeded || d.condition == conditionOnline || p.mayLackReferencedChunks(v)
 		}
 		skipped := p.skippedChunks[v]
-		pendingCount += convertBool(isNeeded || skipped.slots != skipped.unreferencedSlots)
+		pendingCount += convertBool(isNeeded || skipped.slots != skipped.unreferencedSlots || p.mayLackSources(v))
 	}
 	return pendingCount
 }

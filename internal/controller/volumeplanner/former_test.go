@@ -1,0 +1,54 @@
+package volumeplanner
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+func TestNodeWithAFormerMemberIsNotRemovedWhileItsVolumeLacksSources(t *testing.T) {
+	runSimulation(t, 4, 1, func(s *simulator) {
+		s.addSealedVolume(1, 0, 1, 2)
+		s.startPlanner()
+		s.stopNode(0)
+		advanceTime(simulatedDelay + time.Minute)
+		s.changeNode(0, func(n *simulatedNode) { n.state = pb.NodeState_NODE_STATE_DECOMMISSIONING })
+		s.stopNode(1)
+		advanceTime(time.Minute)
+		require.NoError(t, s.planner.CheckRemoval("storage-0"), "two complete copies are online")
+
+		for index := 1; index < 4; index++ {
+			s.wipeNode(index)
+		}
+		advanceTime(time.Minute)
+		require.ErrorContains(t, s.planner.CheckRemoval("storage-0"), "members remain")
+
+		s.wipeNode(0)
+		advanceTime(time.Minute)
+		require.NoError(t, s.planner.CheckRemoval("storage-0"))
+	})
+}
+
+func TestFailedRepairTargetOfAVolumeWithoutAnyDiskIsRemoved(t *testing.T) {
+	runSimulation(t, 3, 1, func(s *simulator) {
+		s.addSealedVolume(1, 0, 1, 2)
+		s.startPlanner()
+		s.addNode(1)
+		s.changeNode(3, func(n *simulatedNode) {
+			n.openErr = object.NewError(object.InternalError, "the disk refuses members")
+			n.repairErrs = map[uint64]error{4: n.openErr}
+		})
+		s.stopNode(0)
+		advanceTime(simulatedDelay + time.Minute)
+		for index := range 3 {
+			s.wipeNode(index)
+		}
+		s.changeNode(3, func(n *simulatedNode) { n.state = pb.NodeState_NODE_STATE_DECOMMISSIONING })
+		advanceTime(time.Minute)
+		require.NoError(t, s.planner.CheckRemoval("storage-3"))
+	})
+}
