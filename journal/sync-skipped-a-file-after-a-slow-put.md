@@ -20,6 +20,8 @@ A PutObject command has 11 more bytes, and a range state about 220.
 - *A second run uploads the changed file before the first has finished.* The server sees the same requests as from two independent writers. The last write must be current, and its date
   must not precede its predecessor's, which follows the file's. An attempt kept the earlier date and marked it as shared. That removed the symptom, but `LastModified` decreased within the key,
   so any client that takes the later date for the newer content would keep the predecessor. Ordering the upload before its predecessor hides an acknowledged write. Refusing it starves slow writers of a busy key.
+- *The key gets a delete marker after the file has changed.* An independent check of real clients showed it with a lifecycle rule. A date before the marker's would decrease within the key.
+  Listings return markers and versions separately, so a client that merges them by date would take the object for deleted. `TestKnownIssueDeleteMarkerPostponesTheDateOfAnUpload` shows it.
 - *The PUT commits within a second.* Dating it at its arrival only narrows the interval, because a client reads a small file before it sends the request. It would also put every `LastModified` before its commit.
 - *The range deletes over 16 keys that are newer than the PUT.* Exact dates need a record for each deletion, which would stay until the next 12-hourly expiry of traces and can fill the metadata disks.
   Ignoring the bound lets the date of a key that was itself deleted decrease.

@@ -343,3 +343,11 @@ func TestKnownIssueOvertakenUploadIsDatedAfterItsFileChanged(t *testing.T) {
 	k.putAt(3 * minute)
 	knownissue.RequireSymptom(t, completeAt(hour).LastModifiedUs > fileChangedAt, "the current version has older content than the file, and a later date")
 }
+
+func TestKnownIssueDeleteMarkerPostponesTheDateOfAnUpload(t *testing.T) {
+	const fileChangedAt = startWall + 2*minute
+	k := newStampedKey(t, pb.Versioning_VERSIONING_ENABLED)
+	completeAt := k.createUploadAt(second)
+	k.deleteAt(3*minute, nil)
+	knownissue.RequireSymptom(t, completeAt(hour).LastModifiedUs > fileChangedAt, "the current version has older content than the file, and a later date")
+}
