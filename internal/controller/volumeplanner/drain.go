@@ -1,6 +1,7 @@
 package volumeplanner
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -84,7 +85,21 @@ func (p *Planner) listDrains() (drains []*pb.DiskDrain) {
 	return drains
 }
 
+// describeDrain counts the unreported disks of the node for a failed d. A directory that has not opened since its node's start
+// reports a random ID, and may hold any of them.
 func (p *Planner) describeDrain(d *disk) *pb.DiskDrain {
+	drain := p.describeRemainingMembers(d)
+	for _, other := range d.node.disks {
+		if d.report.GetIsFailed() && other.report == nil {
+			unreported := p.describeRemainingMembers(other)
+			drain.RemainingMemberCount += unreported.RemainingMemberCount
+			drain.BlockingCause, drain.IsDrained = cmp.Or(drain.BlockingCause, unreported.BlockingCause), drain.IsDrained && unreported.IsDrained
+		}
+	}
+	return drain
+}
+
+func (p *Planner) describeRemainingMembers(d *disk) *pb.DiskDrain {
 	// A member that has moved stays until its successor is known to have every chunk.
 	remaining := map[uint64]bool{}
 	for key := range p.isStale {

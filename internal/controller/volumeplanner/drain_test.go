@@ -107,3 +107,28 @@ func TestWritesKeepTheirCopiesBesideADrainedDiskAndADeadNode(t *testing.T) {
 		s.requireFullRedundancy()
 	})
 }
+
+func TestUnopenedDirectoryIsDrainedOnlyOnceItsMembersAreRebuilt(t *testing.T) {
+	const placeholderID = 1000
+	runSimulation(t, 4, 1, func(s *simulator) {
+		s.addSealedVolume(1, 0, 1, 2)
+		s.startPlanner()
+		s.stopNode(1)
+		s.stopNode(2)
+		s.changeNode(0, func(n *simulatedNode) {
+			n.bootID, n.disks = n.bootID+1, map[uint64]*simulatedDisk{placeholderID: {isFailed: true}}
+		})
+		s.setDrainingDisks(placeholderID)
+		for range 2 {
+			advanceTime(time.Minute)
+			require.False(t, s.getDrain().IsDrained)
+			require.Positive(t, s.getDrain().RemainingMemberCount)
+			s.startPlanner()
+		}
+
+		s.restartNode(1)
+		s.restartNode(2)
+		advanceTime(simulatedDelay + time.Minute)
+		require.True(t, s.getDrain().IsDrained, s.getDrain())
+	})
+}

@@ -28,6 +28,7 @@ type simulatedDisk struct {
 	members      map[uint64]*pb.MemberInfo
 	usedBytes    int64
 	comparedBoot uint64
+	isFailed     bool
 	// bootID is 0 for the boot of the node.
 	bootID uint64
 }
@@ -267,7 +268,7 @@ func (s *simulator) ListStorageNodes() (statuses []*pb.NodeStatus) {
 			n.report = &pb.NodeReport{Name: n.address, Address: n.address, FailureDomain: n.domain, BootId: n.bootID,
 				SchedulingDelayUs: n.schedulingDelay.Microseconds()}
 			for _, id := range slices.Sorted(maps.Keys(n.disks)) {
-				report := &pb.DiskReport{DiskId: id, BootId: n.disks[id].bootID, CapacityBytes: simulatedCapacity}
+				report := &pb.DiskReport{DiskId: id, BootId: n.disks[id].bootID, CapacityBytes: simulatedCapacity, IsFailed: n.disks[id].isFailed}
 				for _, member := range n.disks[id].members {
 					report.StoredBytes += member.StoredBytes
 					if !member.IsSealed {

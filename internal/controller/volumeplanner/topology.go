@@ -228,7 +228,7 @@ func (p *Planner) observeNode(n *node, status *pb.NodeStatus) {
 			d.report = nil
 		}
 		for _, report := range n.report.Disks {
-			if report.DiskId != 0 { // A directory that failed at startup has no ID.
+			if report.DiskId != 0 {
 				p.getOrAddDisk(report.DiskId, n.address).report = report
 			}
 		}
