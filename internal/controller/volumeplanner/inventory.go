@@ -57,6 +57,8 @@ type inventory struct {
 	inspectionCount int
 	staleMembers    []staleMember
 	isStale         map[memberKey]bool
+	// formerMembers holds, by volume ID, the stale members that were recorded or have shards.
+	formerMembers map[uint64][]formerMember
 	// keptMembers holds the cause for each stale member with a referenced shard that a recorded member lacks.
 	keptMembers map[memberKey]string
 	// uncheckedDisks holds the disks of pb.Volume.UncheckedMembers, for the volumes that have any.
@@ -175,6 +177,9 @@ func (p *Planner) inspectDisk(ctx context.Context, d *disk, bootID uint64) error
 					v.memberSize = member.StoredBytes
 				} else {
 					p.addUnrecordedMember(d, member.VolumeId)
+					if member.ShardCount > 0 || member.IsDamaged {
+						p.addFormerMember(d, member.VolumeId, int(member.Slot))
+					}
 				}
 			}
 		})
@@ -206,6 +211,7 @@ func (p *Planner) finishInspection(d *disk, wasCompared bool, missing map[uint64
 		}
 		p.evaluateVolume(v)
 	}
+	p.evaluateFormerVolumes(d)
 }
 
 func (p *Planner) addStaleMember(d *disk, volumeID uint64) {
@@ -219,6 +225,7 @@ func (p *Planner) addStaleMember(d *disk, volumeID uint64) {
 func (p *Planner) removeStaleMember(key memberKey) {
 	delete(p.isStale, key)
 	delete(p.keptMembers, key)
+	p.removeFormerMember(key)
 	p.removeCandidate(key)
 }
 

@@ -147,12 +147,15 @@ func (p *Planner) planAction(v *volume) action {
 // listRepairs returns the heals, replacements and moves that v needs now, cheapest first.
 func (p *Planner) listRepairs(v *volume) []action {
 	online := v.getSlotsIn(conditionOnline)
-	if !v.isSealed || online == 0 || v.getSlotsIn(conditionUnknown) != 0 || p.awaitsAdoption(v.id) {
+	if !v.isSealed || v.getSlotsIn(conditionUnknown) != 0 || p.awaitsAdoption(v.id) {
 		return nil
+	}
+	repairs := p.listFormerMemberRepairs(v)
+	if online == 0 {
+		return repairs
 	}
 	spareCount := online.GetCount() - int(v.dataCount)
 	level := priorityHighestRepair - priority(min(max(spareCount, 0), int(priorityHighestRepair-priorityLowestRepair)))
-	var repairs []action
 	incomplete := v.uncompared | v.damaged
 	if v.getOfflineSlots() != 0 {
 		incomplete = v.uncompared&^v.provisional | v.damaged

@@ -275,6 +275,7 @@ func (p *Planner) observeDisk(d *disk, isStateChanged bool) {
 	}
 	if current == conditionOnline {
 		p.retryBlockedVolumes()
+		p.evaluateFormerVolumes(d)
 	}
 }
 

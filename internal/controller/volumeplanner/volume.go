@@ -172,6 +172,7 @@ func (p *Planner) removeMember(v *volume, slot int) {
 		index := slices.Index(former.volumes, v)
 		former.volumes = slices.Delete(former.volumes, index, index+1)
 		p.addStaleMember(former, v.id)
+		p.addFormerMember(former, v.id, slot)
 	}
 }
 

@@ -37,7 +37,8 @@
 //     is uncompared. In a volume that was sealed before cluster version 4, any may be. The only evidence against such a chunk is a
 //     member with a full history or, if the members that answer have too few shards, one that was compared with all recorded members.
 //  3. It asks the owner ranges about chunks with too few intact shards, and reads their damaged shards again.
-//  4. It swaps the member in the record, unless too few members answer to rebuild anything.
+//  4. It swaps the member in the record, unless too few members answer to rebuild anything. A disk that still has shards of a
+//     lost slot needs no such source.
 //
 // In step 3, the new member does not need a chunk that is:
 //   - reclaimable, or quarantined and without a shard on that member that may be intact;

@@ -28,6 +28,8 @@ type memberRepair struct {
 	completeBootIDs []uint64
 	// unchecked members are unreachable or have unread records, and may hold chunks that the others lack.
 	unchecked slotset.Set
+	// hasFormerShards means that the target already had shards of the slot, and the recorded member of the slot is not unreachable.
+	hasFormerShards bool
 	// These three are the fields of pb.VolumeTaskResult.
 	incomplete                   slotset.Set
 	skippedCause                 string
@@ -53,7 +55,8 @@ func (w *Worker) repairMember(ctx context.Context, request *pb.RepairMemberReque
 	if err := r.checkRequest(request.Generation); err != nil {
 		return nil, err
 	}
-	if _, err := w.rereadMember(ctx, r.target); err != nil && !errors.Is(err, object.NoSuchMember) {
+	targetInfo, err := w.rereadMember(ctx, r.target)
+	if err != nil && !errors.Is(err, object.NoSuchMember) {
 		return nil, err
 	}
 	r.members = w.collectMemberStatuses(ctx, record, slotset.Set(request.OfflineSlots), rpc.SealMember)
@@ -61,7 +64,9 @@ func (w *Worker) repairMember(ctx context.Context, request *pb.RepairMemberReque
 	if r.isInPlace() && (r.members.unreachable &^ r.members.unread).HasSlot(r.slot) {
 		return nil, object.NewError(object.InternalError, "the member of volume %d on disk %x is unreadable", record.Id, r.target.DiskId)
 	}
-	if r.members.present == 0 {
+	r.hasFormerShards = targetInfo.GetShardCount() > 0 && !targetInfo.IsUnreadable && holdsSlot(record, r.slot, targetInfo) &&
+		!r.members.unreachable.HasSlot(r.slot)
+	if r.members.present == 0 && (!r.hasFormerShards || r.members.unreachable != 0) {
 		return nil, object.NewError(object.ServiceUnavailable, "none of the %d members answers, and %d are unreachable",
 			len(record.Members), r.members.unreachable.GetCount())
 	}
@@ -194,7 +199,7 @@ func (r *memberRepair) completeTarget(ctx context.Context) error {
 		if _, err := callLocal(ctx, r.Worker, storage.ConfirmRepair, request); err != nil {
 			return err
 		}
-	} else if !r.hasSources() {
+	} else if !r.hasSources() && !r.hasFormerShards {
 		return object.NewError(object.ShardDamaged, "%s", r.skippedCause)
 	}
 	r.unchecked = r.findUncheckedSlots(ctx)
