@@ -48,12 +48,8 @@ func TestCommands(t *testing.T) {
 
 	t.Run("status", func(t *testing.T) {
 		cluster.WaitUntilHealthy(t)
-		var output string
-		waitUntil(t, "no leadership is moving", func() bool {
-			output = string(cluster.RunCommand(t, "status"))
-			return !strings.Contains(output, "ranges_electing")
-		})
-		require.Regexp(t, `^Healthy.*\n7 nodes`, output)
+		waitForLeaderBalance(t, cluster)
+		require.Regexp(t, `^Healthy.*\n7 nodes`, string(cluster.RunCommand(t, "status")))
 		windowsSecret := writeSecret(t, "\ufeff"+secret+"\r\n")
 		startProcess(t, "status", "--join", " "+metadataAddress+" ", "--secret-file", windowsSecret).requireSuccess(t)
 	})

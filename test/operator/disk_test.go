@@ -49,6 +49,7 @@ func TestDiskIsDrainedAndReplacedWithoutARestart(t *testing.T) {
 	controller.Kill()
 	require.NoError(t, controller.Start())
 	cluster.WaitUntilHealthy(t)
+	waitForLeaderBalance(t, cluster)
 	waitForState(node.DataDirectory, admin.DiskDrained)
 	members, err := filepath.Glob(node.DataDirectory + "/members-*/*.member")
 	require.NoError(t, err)
