@@ -293,13 +293,21 @@ func TestCrashIsNeverMistakenForDamage(t *testing.T) {
 			require.NoError(t, err)
 		}
 	}
-	for index, image := range images {
-		if index%2 == 0 {
-			require.NoError(t, image.disk.RemoveAll(testPebblePath+inventoryName))
-		}
-		count, err := countKeys(t, image.disk)
-		require.NoError(t, err, "image %d", index)
-		require.GreaterOrEqual(t, count, image.syncedCount)
+	// Opening all images takes about 100 s of CPU time under the race detector.
+	const shardCount = 3
+	for shardIndex := range shardCount {
+		t.Run(fmt.Sprintf("shard=%d", shardIndex), func(t *testing.T) {
+			t.Parallel()
+			for index := shardIndex; index < len(images); index += shardCount {
+				image := images[index]
+				if index%2 == 0 {
+					require.NoError(t, image.disk.RemoveAll(testPebblePath+inventoryName))
+				}
+				count, err := countKeys(t, image.disk)
+				require.NoError(t, err, "image %d", index)
+				require.GreaterOrEqual(t, count, image.syncedCount)
+			}
+		})
 	}
 }
 
