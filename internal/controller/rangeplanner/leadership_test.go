@@ -78,6 +78,19 @@ func TestExcludedStoreIsOfferedNoLeadership(t *testing.T) {
 	s.requireEvenCounts()
 }
 
+// A store keeps the previous controller's exclusions until the new controller publishes its own.
+func TestDrainWaitsWhileTheTargetReportsItsOwnExclusion(t *testing.T) {
+	s := newSimulation(t, 2, 3, 30)
+	s.runUntilIdle()
+	s.nodes[0].Report.Latency = &pb.LatencyReport{OwnExclusions: []*pb.Exclusion{{Address: s.nodes[0].Report.Address}}}
+	s.nodes[1].State, s.nodes[2].State = pb.NodeState_NODE_STATE_DRAINING, pb.NodeState_NODE_STATE_DRAINING
+	require.Zero(t, s.runUntilIdle())
+
+	s.nodes[0].Report.Latency = nil
+	s.runUntilIdle()
+	require.EqualValues(t, len(s.ranges), s.getTotals(s.nodes[0]).leaderCount)
+}
+
 func TestDrainingStoreKeepsLeadershipWhileTheOthersArePartiallyIsolated(t *testing.T) {
 	s := newSimulation(t, 2, 3, 30)
 	s.runUntilIdle()

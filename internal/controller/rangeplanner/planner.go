@@ -187,6 +187,10 @@ func (t *Topology) canLead(report *pb.RangeReport, replica *pb.ReplicaDescriptor
 	if canLeadWhileDraining(leader, target) && (prefersOtherLeader(target) || isPartiallyIsolated(target) && !isPartiallyIsolated(leader)) {
 		return false
 	}
+	// So would a target with an outdated exclusion. Moving the system range there ends each term before it publishes a new list.
+	if len(target.GetReport().GetLatency().GetOwnExclusions()) > 0 {
+		return false
+	}
 	return isCurrentVoter(report, replica) && isEligible(target) && !isSlow(target)
 }
 
