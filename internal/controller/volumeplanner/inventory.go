@@ -98,10 +98,19 @@ func (p *Planner) mergeRecord(record *pb.Volume) {
 	})
 }
 
-// checkDisks inspects the disks that have appeared or restarted, and records finished comparisons.
+// checkDisks inspects the disks that have appeared or restarted, and records finished comparisons. The first inspection of a boot
+// has priority, because repairs wait for it.
 func (p *Planner) checkDisks() {
+	canStartStep := func(d *disk) bool {
+		return d.condition == conditionOnline && !d.isInspecting && p.inspectionCount < maxInspectionCount
+	}
 	for _, d := range p.disks {
-		if d.condition != conditionOnline || d.isInspecting || p.inspectionCount >= maxInspectionCount {
+		if canStartStep(d) && p.now >= d.inspectAt && d.isAwaitingInspection() {
+			p.startInspection(d, p.inspectDisk)
+		}
+	}
+	for _, d := range p.disks {
+		if !canStartStep(d) {
 			continue
 		}
 		if p.now >= d.inspectAt {
