@@ -299,3 +299,21 @@ func BenchmarkPlanChanges(b *testing.B) {
 		}
 	}
 }
+
+func TestFormerHostsCanBeDecommissionedAfterARecoveryOntoFewer(t *testing.T) {
+	for _, counts := range []struct{ former, current int }{{5, 3}, {5, 4}, {7, 3}} {
+		s := newSimulation(t, 3, counts.current, 20)
+		s.addNodes(counts.former)
+		formerNodes := s.nodes[counts.current:]
+		for _, node := range formerNodes {
+			node.IsLive = false
+		}
+		require.ErrorContains(t, s.getTopology().CheckDecommission("metadata-0"), "ranges need 5 replicas")
+		for _, node := range formerNodes {
+			require.NoError(t, s.getTopology().CheckDecommission(node.Report.Name))
+			node.State = pb.NodeState_NODE_STATE_DECOMMISSIONED
+		}
+		s.runUntilIdle()
+		s.requireFullReplication(3)
+	}
+}

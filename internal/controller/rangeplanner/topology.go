@@ -212,6 +212,12 @@ func (t *Topology) CheckDecommission(name string) error {
 			}
 		}
 	}
+	if !isResponsive(leaving) && !slices.ContainsFunc(t.Ranges, func(report *pb.RangeReport) bool {
+		return findReplica(report.Location.Range.Replicas, leaving.GetReport().GetStoreId()) != nil
+	}) {
+		// Such nodes count toward largeClusterSize until they leave, so their removal cannot require voters that no range has yet.
+		memberCount = min(memberCount, largeClusterSize-1)
+	}
 	requiredCount := t.getRequiredCount(min(len(t.nodes), defaultReplicaCount), memberCount)
 	for _, report := range t.Ranges {
 		requiredCount = max(requiredCount, t.getRequiredCount(countVoters(report.Location.Range), memberCount))
