@@ -6,10 +6,12 @@
 
 **Cause.** The rebuilt system range ended the period at its archived uptime. `reconcileTime` raised the uptime but not that end, so later commits belonged to the period after the outage.
 
-**Fix.** From cluster version 4, `extendRecoveredPeriods` ends that period 5 s after the newest sample of the object ranges. The margin covers a leader whose sample was newer than its commands'.
+**Fix.** `extendRecoveredPeriods` ends that period 5 s after the newest sample of the object ranges. The margin covers a leader whose sample was newer than its commands'.
 
 **Cost.** That reconciliation waits until the term has lasted 5 s, so that the margin shortens no lock.
 
 **Not covered,** by reading: a recovery whose clocks are behind the newest sample, and a stop that the archive lacks altogether.
 
 **Test.** `TestCommitsAfterTheArchivedSamplePrecedeTheOutage`.
+
+The first fix missed [maintenance during the recovery](maintenance-during-a-recovery-misplaced-the-outage.md) and [cluster version 3](version-3-recovery-misplaced-the-outage.md).

@@ -10,6 +10,7 @@ import (
 
 	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/metadata/rebuild"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -104,7 +105,11 @@ func (t *term) resolveDifferences(inspection *clusterInspection) error {
 		if inspection.err != nil {
 			t.addReplicaSamples(inspection)
 		}
-		return t.reconcileTime(inspection)
+		rebuildSample, err := t.readRebuildSample()
+		if err != nil && time.Since(t.startedAt) < uptimeInspectionTimeout {
+			return err
+		}
+		return t.reconcileTime(inspection, rebuildSample)
 	}
 	confirmed, err := t.confirmState(t.ctx)
 	if err != nil {
@@ -171,10 +176,28 @@ func (t *term) addReplicaSamples(inspection *clusterInspection) {
 	}
 }
 
+// readRebuildSample returns the newest sample that the object ranges had when the system range was rebuilt, or nil if none was
+// recorded. Their present samples may follow the outage, because maintenance commands run before the time is reconciled.
+func (t *term) readRebuildSample() (*pb.TimeSample, error) {
+	ctx, cancel := context.WithTimeout(t.ctx, rangeRequestTimeout)
+	defer cancel()
+	location, _ := t.store.LocateRange(keys.MakeSystemKey())
+	for _, replica := range location.GetRange().GetReplicas() {
+		if replica.StoreId == t.store.GetIdentity().GetStoreId() {
+			survey, err := t.surveyStore(ctx, replica.Address)
+			if err != nil {
+				return nil, fmt.Errorf("read the sample of the system range's rebuild from %s: %w", replica.Address, err)
+			}
+			return rebuild.FindRecordedSample(survey), nil
+		}
+	}
+	return nil, errors.New("the controller's store has no replica of the system range")
+}
+
 // reconcileTime continues from the highest uptime that was committed before the recovery, which shortens no lock: the
 // old ones count from samples of that same timeline, and no gateway has received a sample for a new one. The next
 // term starts from there.
-func (t *term) reconcileTime(inspection *clusterInspection) error {
+func (t *term) reconcileTime(inspection *clusterInspection, rebuildSample *pb.TimeSample) error {
 	t.timeline.mutex.Lock()
 	defer t.timeline.mutex.Unlock()
 	sample, newest := extrapolateSample(t.timeline.latest, t.getUptime()), inspection.newestSample
@@ -182,10 +205,15 @@ func (t *term) reconcileTime(inspection *clusterInspection) error {
 		moveWall(sample, newest.WallUs)
 	}
 	sample.UptimeUs = max(sample.UptimeUs, newest.GetUptimeUs(), t.timeline.reports.getHighestUptime())
-	// newest precedes this term, so the margin shortens no lock once the term has lasted as long.
-	if t.GetClusterVersion() >= clusterversion.Fourth && extendRecoveredPeriods(sample, newest) &&
-		clock.ConvertMicroseconds(t.getUptime()-t.uptime.base) < clock.PeriodMargin {
+	isExtended := extendRecoveredPeriods(sample, rebuildSample)
+	isExtended = extendRecoveredPeriods(sample, newest) || isExtended
+	// A sample that extends a period precedes a stop, and so this term. The margin shortens no lock once the term has lasted as long.
+	if isExtended && clock.ConvertMicroseconds(t.getUptime()-t.uptime.base) < clock.PeriodMargin {
 		return fmt.Errorf("the uptime is reconciled %v after the start of the controller's term", clock.PeriodMargin)
+	}
+	if isExtended && sample.UptimeUs <= t.timeline.latest.UptimeUs {
+		// The system range would end the reconciliation, and ignore the sample.
+		return fmt.Errorf("a time sample at uptime %d µs is committed already", sample.UptimeUs)
 	}
 	request := &pb.AdvanceRecovery{ReconciledSample: sample, Epoch: inspection.epoch, VolumeEpoch: inspection.volumeEpoch}
 	if err := t.advanceRecovery(request); err != nil {

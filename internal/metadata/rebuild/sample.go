@@ -38,3 +38,13 @@ func FindNewestSample(surveys []*pb.StoreSurvey) (newest *pb.TimeSample) {
 	}
 	return newest
 }
+
+// FindRecordedSample returns the sample that the rebuild of the store's unfenced system replica has recorded, or nil.
+func FindRecordedSample(survey *pb.StoreSurvey) *pb.TimeSample {
+	for _, replica := range survey.GetReplicas() {
+		if sample := replica.History.GetLoss().GetNewestSample(); sample != nil && !replica.IsFenced {
+			return sample
+		}
+	}
+	return nil
+}
