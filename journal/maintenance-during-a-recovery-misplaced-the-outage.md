@@ -14,4 +14,6 @@
 
 **Not covered,** by reading: a lifecycle action before the reconciliation can fall in the extended period. A rollback to a time between the rebuild and that action then keeps it, and at cluster version 3 so does one to a time within the outage. No client writes in that interval. The previous release's `recover` records no sample.
 
-**Test.** `TestMaintenanceBeforeReconciliationDoesNotMoveTheOutage`.
+**To try.** A field in the heartbeat response that suspends maintenance until the time is reconciled.
+
+**Tests.** `TestMaintenanceBeforeReconciliationDoesNotMoveTheOutage`, `TestKnownIssueLifecycleActionDuringARecoveryIsBackdated`.

@@ -11,6 +11,7 @@ import (
 	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/knownissue"
 	"github.com/rangestore/rangestore/internal/metadata/rebuild"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -75,4 +76,16 @@ func TestMaintenanceBeforeReconciliationDoesNotMoveTheOutage(t *testing.T) {
 
 func TestSurvivingCommitsPrecedeTheOutageAtVersion3(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) { checkRecoveredOutage(t, clusterversion.Third, false) })
+}
+
+func TestKnownIssueLifecycleActionDuringARecoveryIsBackdated(t *testing.T) {
+	h := newTimeHistory(0)
+	h.runCluster(time.Minute)
+	rebuildSample := extrapolateSample(h.sample, h.sample.UptimeUs+time.Second.Microseconds())
+	h.restartCluster(2*time.Minute, 0)
+	sample := extrapolateSample(h.sample, h.sample.UptimeUs+(3*time.Second).Microseconds())
+	actionUptime, rollbackWall := sample.UptimeUs, sample.WallUs-time.Second.Microseconds()
+	require.True(t, extendRecoveredPeriods(sample, rebuildSample))
+	first, _ := clock.LocateTime(sample, rollbackWall)
+	knownissue.RequireSymptom(t, actionUptime < first.StartUptimeUs, "an action before the reconciliation precedes an earlier time")
 }
