@@ -49,8 +49,25 @@ func GetEarliestWall(now *pb.CommandTime) int64 {
 // uptime. A version that was committed at uptime is then newer than date, whatever its LastModified.
 func WasIssuedBefore(sample *pb.TimeSample, date, uptime int64) bool {
 	return slices.ContainsFunc(sample.GetPastPeriods(), func(period *pb.DatePeriod) bool {
-		return period.EndUptimeUs <= uptime && period.FirstWallUs < date+time.Second.Microseconds() && date <= period.LastWallUs
+		return hasIssuedDateBefore(period, date, uptime)
 	})
+}
+
+// WasRetractedBefore is WasIssuedBefore for the steps of `clock confirm` alone.
+func WasRetractedBefore(sample *pb.TimeSample, date, uptime int64) bool {
+	lastCorrectedIndex := -1
+	for index, period := range sample.GetPastPeriods() {
+		if period.WasCorrected && period.EndUptimeUs <= uptime {
+			lastCorrectedIndex = index
+		}
+	}
+	return slices.ContainsFunc(sample.GetPastPeriods()[:lastCorrectedIndex+1], func(period *pb.DatePeriod) bool {
+		return hasIssuedDateBefore(period, date, uptime)
+	})
+}
+
+func hasIssuedDateBefore(period *pb.DatePeriod, date, uptime int64) bool {
+	return period.EndUptimeUs <= uptime && period.FirstWallUs < date+time.Second.Microseconds() && date <= period.LastWallUs
 }
 
 // Cluster extrapolates the latest committed time sample that the node has received.

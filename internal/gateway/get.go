@@ -89,6 +89,9 @@ func (g *Gateway) lookUpVersion(ctx context.Context, request *GetObjectRequest, 
 		return ObjectResult{}, nil, selectionErr
 	}
 	result := ObjectResult{VersionResult: describeVersion(version, layout.Versioning), IsLockEnabled: layout.IsLockEnabled, key: key}
+	if g.mayRepeatForgottenDate(request.Bucket, layout) {
+		layout.DateUniqueness = pb.DateUniqueness_DATE_UNIQUENESS_SHARED
+	}
 	result.HasUniqueDate = layout.DateUniqueness == pb.DateUniqueness_DATE_UNIQUENESS_UNIQUE
 	if version.IsDeleteMarker {
 		if versionID == nil {
@@ -134,6 +137,17 @@ func (g *Gateway) lookUpVersion(ctx context.Context, request *GetObjectRequest, 
 	}
 	result.IsEncrypted, err = g.isContentEncrypted(ctx, key, uploadID(version.ContentId), version.PartCount, layout.Parts)
 	return result, layout, err
+}
+
+// mayRepeatForgottenDate reports whether a step back may have given the version of layout the date of a deleted object, or of one in
+// a former bucket. A range assumes that the time has passed such dates.
+func (g *Gateway) mayRepeatForgottenDate(bucketName string, layout *pb.QueryResult) bool {
+	date := time.UnixMicro(layout.Version.LastModifiedUs).Truncate(time.Second).UnixMicro()
+	if g.cluster == nil || !clock.WasRetractedBefore(g.cluster.GetTimeSample(), date, layout.DatedUptimeUs) {
+		return false
+	}
+	entry, found := g.bucketIDs.getEntry(bucketName)
+	return !found || date <= max(layout.ForgottenDateUs, entry.bucket.CreatedAtUs)
 }
 
 // evaluateVersion follows RFC 9110: an ETag condition overrides the date condition of the same sense.

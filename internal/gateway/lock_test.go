@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/objectstate/objectstatetest"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -91,6 +93,44 @@ func TestDateConditionsFollowTheLastChange(t *testing.T) {
 	}
 	layout.DateUniqueness = pb.DateUniqueness_DATE_UNIQUENESS_SHARED
 	require.True(t, mayBeModifiedSince(100*second, layout, nil))
+}
+
+func TestDeletedObjectsDateIsNotUniqueAfterAStepBack(t *testing.T) {
+	for name, test := range map[string]struct{ isDeleted, isBucketNewer, wasCorrected, expectsUnique bool }{
+		"deleted key":      {isDeleted: true, wasCorrected: true},
+		"recreated bucket": {isBucketNewer: true, wasCorrected: true},
+		"new key":          {wasCorrected: true, expectsUnique: true},
+		"only a stop":      {isDeleted: true, isBucketNewer: true, expectsUnique: true},
+	} {
+		c, g := newFakeCluster(t)
+		c.buckets[testBucket] = &pb.Bucket{Name: testBucket, Id: object.NewRandomID(), Config: &pb.BucketConfig{}}
+		c.changeConfig(func(*pb.BucketConfig) {})
+		bucket, date := c.buckets[testBucket], c.GetTime().WallUs
+		newPut := func() *pb.Command {
+			return objectstatetest.NewPut(nil, objectstatetest.NewPart(1, 1, c.GetTime().UptimeUs, 1), nil)
+		}
+		applyAt := func(wall int64, command *pb.Command) {
+			command.Time, command.RequiredVersion = c.GetTime(), clusterversion.Fourth
+			uptime := command.Time.UptimeUs
+			command.CommitTime = &pb.CommitTime{SampleUptimeUs: uptime, LatestUptimeUs: uptime, EarliestWallUs: wall, LatestWallUs: wall}
+			require.Nil(t, c.store.ApplyCommand(keys.MakeObjectKey(bucket.Id, testName.Key), command).Error)
+		}
+		if test.isDeleted {
+			applyAt(date, newPut())
+			applyAt(date+time.Minute.Microseconds(), objectstatetest.NewDelete(nil, nil))
+		}
+		if test.isBucketNewer {
+			bucket.CreatedAtUs = date + time.Minute.Microseconds()
+		}
+		c.pastPeriods = []*pb.DatePeriod{{LastWallUs: date + time.Hour.Microseconds(), EndUptimeUs: c.GetTime().UptimeUs, WasCorrected: test.wasCorrected}}
+		applyAt(date, newPut())
+		result, err := g.HeadObject(t.Context(), &GetObjectRequest{
+			VersionName: VersionName{ObjectName: testName}, Conditions: ReadConditions{IfModifiedSince: time.UnixMicro(date).Truncate(time.Second).UnixMicro()},
+		})
+		require.NoError(t, err, name)
+		require.Equal(t, test.expectsUnique, result.HasUniqueDate, name)
+		require.Equal(t, test.expectsUnique, result.IsNotModified, name)
+	}
 }
 
 func TestRetryOfARetentionChangeKeepsItsOutcomeDuringAnUpgrade(t *testing.T) {

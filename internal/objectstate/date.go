@@ -153,13 +153,14 @@ func (r *reader) findTracedDate(key keys.RangeKey) int64 {
 }
 
 // describeChange sets what date conditions need to know of v, which id has selected.
-func describeChange(result *pb.QueryResult, id *pb.VersionID, v *version) {
+func (r *reader) describeChange(result *pb.QueryResult, key keys.RangeKey, id *pb.VersionID, v *version) {
 	result.CreatedUptimeUs = v.createdUptime
 	if !selectsCurrent(id) && !id.GetIsNull() {
 		result.DateUniqueness = dateUnique
 		return
 	}
 	result.DateUniqueness, result.ChangedAtUs = v.dateUniqueness, max(v.commit.latest, v.promotedAt)
+	result.ForgottenDateUs, result.DatedUptimeUs = r.getForgottenDate(key), v.createdUptime
 	if v.promotedAt != 0 {
 		// The promotion may have followed any step of the cluster time.
 		result.CreatedUptimeUs = math.MaxInt64

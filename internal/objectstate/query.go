@@ -105,7 +105,7 @@ func (r *reader) getObject(result *pb.QueryResult, key keys.RangeKey, request *p
 	if err != nil {
 		return err
 	}
-	describeChange(result, request.Version, v)
+	r.describeChange(result, key, request.Version, v)
 	if result.Version = v.describeVersion(); v.isDeleteMarker {
 		return nil
 	}

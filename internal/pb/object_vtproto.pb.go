@@ -1650,6 +1650,8 @@ func (m *QueryResult) CloneVT() *QueryResult {
 	r.CreatedUptimeUs = m.CreatedUptimeUs
 	r.ChangedAtUs = m.ChangedAtUs
 	r.DateUniqueness = m.DateUniqueness
+	r.ForgottenDateUs = m.ForgottenDateUs
+	r.DatedUptimeUs = m.DatedUptimeUs
 	r.Upload = m.Upload.CloneVT()
 	r.List = m.List.CloneVT()
 	r.TokenPage = m.TokenPage.CloneVT()
@@ -4258,6 +4260,12 @@ func (this *QueryResult) EqualVT(that *QueryResult) bool {
 		return false
 	}
 	if this.DateUniqueness != that.DateUniqueness {
+		return false
+	}
+	if this.ForgottenDateUs != that.ForgottenDateUs {
+		return false
+	}
+	if this.DatedUptimeUs != that.DatedUptimeUs {
 		return false
 	}
 	if len(this.GarbageDigests) != len(that.GarbageDigests) {
@@ -8249,6 +8257,20 @@ func (m *QueryResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x92
 		}
 	}
+	if m.DatedUptimeUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DatedUptimeUs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd8
+	}
+	if m.ForgottenDateUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForgottenDateUs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.DateUniqueness != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DateUniqueness))
 		i--
@@ -10133,6 +10155,12 @@ func (m *QueryResult) SizeVT() (n int) {
 	}
 	if m.DateUniqueness != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DateUniqueness))
+	}
+	if m.ForgottenDateUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ForgottenDateUs))
+	}
+	if m.DatedUptimeUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DatedUptimeUs))
 	}
 	if len(m.GarbageDigests) > 0 {
 		for _, b := range m.GarbageDigests {
@@ -20087,6 +20115,44 @@ func (m *QueryResult) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DateUniqueness |= DateUniqueness(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 42:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForgottenDateUs", wireType)
+			}
+			m.ForgottenDateUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ForgottenDateUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 43:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DatedUptimeUs", wireType)
+			}
+			m.DatedUptimeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DatedUptimeUs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
