@@ -12,9 +12,12 @@ import (
 	"github.com/rangestore/rangestore/internal/systemstate"
 )
 
-// distributionTimeout bounds the wait for nodes to report a new configuration. A node that misses
-// it stops using its old one after 5 s at the latest.
-const distributionTimeout = 3 * membership.HeartbeatInterval
+const (
+	// distributionTimeout bounds the wait for nodes to report a new configuration.
+	distributionTimeout = 3 * membership.HeartbeatInterval
+	// configExpiryDelay is the silence after which a node has stopped using its configuration.
+	configExpiryDelay = 5 * time.Second
+)
 
 // logAudit records a change that an operator asked for.
 func (t *term) logAudit(message string, attributes ...any) {
@@ -168,8 +171,13 @@ func (t *term) requireThirdVersion(command *pb.SystemCommand, feature string) er
 
 // waitForDistribution lets the operator rely on a change as soon as the command returns.
 func (t *term) waitForDistribution(ctx context.Context, version uint64) {
-	deadline := time.Now().Add(distributionTimeout)
-	for !t.nodes.isConfigDistributed(version) && time.Now().Before(deadline) && ctx.Err() == nil {
+	t.waitForConfigReports(ctx, version, livenessTimeout, distributionTimeout)
+}
+
+// waitForConfigReports waits, for at most timeout, until every node has reported version or has been silent for maxSilence.
+func (t *term) waitForConfigReports(ctx context.Context, version uint64, maxSilence, timeout time.Duration) {
+	deadline := time.Now().Add(timeout)
+	for !t.nodes.isConfigDistributed(version, maxSilence) && time.Now().Before(deadline) && ctx.Err() == nil {
 		if !t.sleepFor(20 * time.Millisecond) {
 			return
 		}

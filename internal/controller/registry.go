@@ -281,13 +281,13 @@ func (n *node) getStatus(now, lostTime time.Duration) *pb.NodeStatus {
 	}
 }
 
-// isConfigDistributed reports whether every node that sends heartbeats has at least this version.
-func (r *registry) isConfigDistributed(version uint64) bool {
+// isConfigDistributed reports whether every node with a heartbeat within maxSilence has at least this version.
+func (r *registry) isConfigDistributed(version uint64, maxSilence time.Duration) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	now := r.clock.GetMonotonic()
 	for _, current := range r.byName {
-		if current.configVersion < version && now-current.receivedAt < livenessTimeout {
+		if current.configVersion < version && now-current.receivedAt < maxSilence {
 			return false
 		}
 	}

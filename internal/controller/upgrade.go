@@ -102,6 +102,8 @@ func (t *term) finalizeUpgrade(ctx context.Context, current clusterversion.Versi
 		target = max(target, node.Report.MaxClusterVersion)
 	}
 	if target == current {
+		// This may be a retry of the request that has raised the version.
+		t.waitForConfigReports(ctx, t.confirmed.Load().config.GetVersion(), configExpiryDelay, configExpiryDelay)
 		return current, nil
 	}
 	var outdatedNames []string
@@ -124,6 +126,6 @@ func (t *term) finalizeUpgrade(ctx context.Context, current clusterversion.Versi
 		return 0, err
 	}
 	t.logAudit("cluster version raised", "cluster_version", target)
-	t.waitForDistribution(ctx, result.State.ConfigVersion)
+	t.waitForConfigReports(ctx, result.State.ConfigVersion, configExpiryDelay, configExpiryDelay)
 	return target, nil
 }

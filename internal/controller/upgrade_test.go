@@ -79,3 +79,17 @@ func TestRecoveryDoesNotLowerTheClusterVersion(t *testing.T) {
 		})
 	}
 }
+
+func TestFinalizationOutlastsTheConfigurationOfAnUnreachableGateway(t *testing.T) {
+	for _, silence := range []time.Duration{0, livenessTimeout} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newVersion2Cluster(t)
+			gateway := c.startGateway("gateway", "")
+			require.NoError(t, gateway.WaitUntilReady(c.ctx))
+			gateway.isCutOff.Store(true)
+			time.Sleep(silence)
+			c.requireControlResponse(&pb.ControlRequest{Operation: &pb.ControlRequest_FinalizeUpgrade{FinalizeUpgrade: &pb.Empty{}}})
+			require.False(t, gateway.IsReady(), "the gateway still writes with the previous cluster version")
+		})
+	}
+}
