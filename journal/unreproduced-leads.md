@@ -7,7 +7,13 @@
 - A crash during a sweep on a full disk may leave entries without headers, which keep the volume degraded. Reads that hang on one file may block a repair.
 - `copyPeerMarks` may pass without contacts. Above 31 storage nodes, a statement that nodes are destroyed may never end.
 - A restart of the metadata nodes just after two of three destroyed storage nodes were decommissioned once left no controller for 38 s.
-- A write from a gateway that has not yet learned of `upgrade finalize` may give a false 304 if its leader has not either, or if the former cluster version was 2.
+- A write that begins before `upgrade finalize` returns may give a false 304 if its leader lags too, or if the former cluster version was 2.
 - If 17 clock periods have no other step forward to merge at, the merge drops `was_corrected`, which may widen the bounds of a rollback.
 - The snapshot for a lagging replica keeps no reserve on a nearly full disk.
 - On a loaded machine, writes once paused for 15 s while disks were changed, and `init` once failed in seven clusters at the same moment.
+- Before `upgrade finalize`, a copy of version `null` onto its key may get `NoSuchKey` if it races a delete marker.
+- `recover` once asked for `--skip-absent-nodes` because of a decommissioned node.
+- With a full metadata disk, a dead node and a drained one, all PUTs twice got 507. A full disk and two failed links left one gateway without reads.
+- Sweeps stalled while no storage disk had a free byte, probably because the archive could not be written.
+- 7 of 419 starts of metadata nodes briefly used 1 GiB, probably because the runtime cleared the allocation of `tuneRuntime`.
+- With saturated storage links, quiet tenants got `SlowDown` too.

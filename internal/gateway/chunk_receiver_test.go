@@ -1,0 +1,37 @@
+package gateway
+
+import (
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/admission"
+	"github.com/rangestore/rangestore/internal/knownissue"
+	"github.com/rangestore/rangestore/internal/object"
+)
+
+func TestKnownIssueSpooledUploadIsRefusedLongAfterItsBody(t *testing.T) {
+	const size = 2 << 20
+	synctest.Test(t, func(t *testing.T) {
+		_, g := newFakeCluster(t)
+		receiver := &chunkReceiver{gateway: g, request: memoryRequest{size: size}}
+		defer receiver.discardChunk()
+		require.True(t, receiver.tryStartInSpool())
+		_, err := receiver.appendBytes(t.Context(), make([]byte, size))
+		require.NoError(t, err)
+
+		// The earlier bodies of the burst hold all memory.
+		pool := g.budget.writes.selectPool(size)
+		memory, err := pool.reserveMemory(t.Context(), memoryRequest{size: size, bufferCount: int(pool.size / memoryRequest{size: size}.getSize())})
+		require.NoError(t, err)
+		defer memory.releaseMemory()
+
+		start := time.Now()
+		_, err = receiver.takeChunk(t.Context())
+		knownissue.RequireSymptom(t, errors.Is(err, object.SlowDown) && time.Since(start) > admission.QueueTimeout,
+			"SlowDown follows the end of the body by more than QueueTimeout")
+	})
+}
