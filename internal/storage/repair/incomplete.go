@@ -3,10 +3,12 @@ package repair
 import (
 	"context"
 
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/slotset"
 	"github.com/rangestore/rangestore/internal/storage"
+	"github.com/rangestore/rangestore/internal/volume"
 )
 
 // WithdrawnBootID replaces the ComparedBoot of a disk that must be compared again.
@@ -56,7 +58,33 @@ func (r *memberRepair) withdrawIncompleteComparisons(ctx context.Context) error 
 	return nil
 }
 
-// checkMissingShard makes a loss that only a reader has seen the damage of a member. Repair then restores the chunk, or keeps the
+// hasTooFewShards reports whether every slot has a fully listed member, and too few of them hold chunk for a read.
+// A volume in any other state is repaired or swept again.
+func (s *memberStatusSet) hasTooFewShards(chunk *listedChunk) bool {
+	return chunk.present.GetCount() < int(s.record.Code.GetDataCount()) && (s.present&^s.unread).GetCount() == len(s.infos)
+}
+
+// reportUnreadableChunks has the members that lack one of the referenced chunks record it as damaged. Repair takes an
+// uncommitted chunk with too few shards for an interrupted write, so only a sweep notices its commit.
+func (w *Worker) reportUnreadableChunks(ctx context.Context, members *memberStatusSet, chunks []*listedChunk) error {
+	if w.options.Cluster.GetClusterVersion() < clusterversion.Fourth {
+		return nil
+	}
+	for _, chunk := range chunks {
+		for slot := range (members.present &^ chunk.present).ListSlots() {
+			ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+			request := &pb.WriteShardRequest{Member: getMemberID(members.record, slot), Header: chunk.header}
+			_, err := volume.CheckMissingShard.Call(ctx, w.options.Client, members.record.Members[slot].Address, request)
+			cancel()
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// checkMissingShard makes a loss that only a reader or a sweep has seen the damage of a member. Repair then restores the chunk, or keeps the
 // volume degraded until it is deleted.
 func (w *Worker) checkMissingShard(ctx context.Context, request *pb.WriteShardRequest) (*pb.Empty, error) {
 	if request.Member == nil || request.Header.GetChunk().GetOwner() == nil || object.IsArchiveVolume(request.Member.VolumeId) {

@@ -105,7 +105,7 @@ func (w *Worker) runSweepPass(ctx context.Context, members *memberStatusSet, flo
 			batch = append(batch, chunk)
 		}
 		if len(batch) == checkBatchSize || isFinished && len(batch) > 0 {
-			if err := w.sweepBatch(ctx, members.record, cursors, batch, &pass); err != nil {
+			if err := w.sweepBatch(ctx, members, cursors, batch, &pass); err != nil {
 				return pass, err
 			}
 			batch = batch[:0]
@@ -114,18 +114,21 @@ func (w *Worker) runSweepPass(ctx context.Context, members *memberStatusSet, flo
 	return pass, nil
 }
 
-func (w *Worker) sweepBatch(ctx context.Context, record *pb.Volume, cursors []*cursor, batch []*listedChunk, pass *sweepPass) error {
-	states, err := w.checkChunks(ctx, record, batch)
+func (w *Worker) sweepBatch(ctx context.Context, members *memberStatusSet, cursors []*cursor, batch []*listedChunk, pass *sweepPass) error {
+	states, err := w.checkChunks(ctx, members.record, batch)
 	if err != nil {
 		return err
 	}
-	var reclaimable []*listedChunk
+	var reclaimable, unreadable []*listedChunk
 	for index, state := range states {
 		switch state {
 		case pb.ChunkState_CHUNK_STATE_RECLAIMABLE:
 			reclaimable = append(reclaimable, batch[index])
 		case pb.ChunkState_CHUNK_STATE_REFERENCED:
-			pass.hasLargeCopies = pass.hasLargeCopies || batch[index].reference != nil && isLargeCopy(record, batch[index])
+			pass.hasLargeCopies = pass.hasLargeCopies || batch[index].reference != nil && isLargeCopy(members.record, batch[index])
+			if batch[index].reference != nil && members.hasTooFewShards(batch[index]) {
+				unreadable = append(unreadable, batch[index])
+			}
 		case pb.ChunkState_CHUNK_STATE_UNDECIDED:
 			pass.hasUndecided = true
 		case pb.ChunkState_CHUNK_STATE_QUARANTINED:
@@ -138,5 +141,5 @@ func (w *Worker) sweepBatch(ctx context.Context, record *pb.Volume, cursors []*c
 			return err
 		}
 	}
-	return nil
+	return w.reportUnreadableChunks(ctx, members, unreadable)
 }

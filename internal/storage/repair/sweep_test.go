@@ -94,3 +94,47 @@ func TestSweepIsRecordedOnlyWhenEveryMemberAndChunkIsChecked(t *testing.T) {
 	require.Equal(t, len(chunks), c.countShards(0))
 	c.requireComplete(chunks...)
 }
+
+// commitChunkAfterItsLoss commits a chunk with 1 of 2 required shards, after repair has found every member complete.
+func (c *cluster) commitChunkAfterItsLoss() *testChunk {
+	c.openVolume(2, 2)
+	chunk := c.storePartialChunk(codedSize, 0)
+	c.restartAllNodes()
+	for slot := range c.nodes {
+		c.waitUntil("a repair omits the chunk", func() bool {
+			result := c.repairSlotUntilSuccess(slot, slot)
+			return result.SkippedCause == "" && result.UnreachableSlots == 0
+		})
+	}
+	c.commitChunk(chunk)
+	return chunk
+}
+
+func TestSweepReportsAChunkThatWasCommittedAfterItsLoss(t *testing.T) {
+	t.Parallel()
+	runBeforeAndAfterFinalization(t, 4, func(t *testing.T, c *cluster) {
+		chunk := c.commitChunkAfterItsLoss()
+		c.advanceUptime(commitFloor + time.Second)
+		c.waitUntil("a sweep reaches the members", func() bool { return c.sweepVolume(0).Volume.IsSwept })
+		for index := range c.nodes {
+			info, err := c.getMemberInfo(index)
+			require.NoError(t, err)
+			require.Equal(t, index > 0 && !c.isThirdVersion.Load(), info.IsDamaged, "slot %d", index)
+		}
+		planner, _ := c.startPlanner(c)
+		c.waitForCause(planner, "is referenced")
+		c.releaseChunk(chunk)
+		c.waitUntilHealthy(planner)
+	})
+}
+
+func TestSweepDoesNotReportAChunkWithUnreachableShards(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	c.openVolume(2, 2)
+	c.commitChunk(c.storePartialChunk(codedSize, 0, 2, 3))
+	c.advanceUptime(commitFloor + time.Second)
+	c.setUnreachable(2, 3)
+	c.sweepVolume(0)
+	require.Zero(t, c.countShards(1))
+}
