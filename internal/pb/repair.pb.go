@@ -262,6 +262,8 @@ type VolumeTaskResult struct {
 	AreSkippedChunksUnreferenced bool `protobuf:"varint,9,opt,name=are_skipped_chunks_unreferenced,json=areSkippedChunksUnreferenced,proto3" json:"are_skipped_chunks_unreferenced,omitempty"`
 	// Repair: members of RepairMemberRequest.complete_boot_ids that lack a referenced chunk.
 	IncompleteSlots uint64 `protobuf:"varint,10,opt,name=incomplete_slots,json=incompleteSlots,proto3" json:"incomplete_slots,omitempty"`
+	// Repair: read errors hide records of a member. Only a repair of that member reads them again.
+	HasUnreadRecords bool `protobuf:"varint,11,opt,name=has_unread_records,json=hasUnreadRecords,proto3" json:"has_unread_records,omitempty"`
 	// Sweep: the size of the quarantined chunks.
 	QuarantinedBytes int64 `protobuf:"varint,50,opt,name=quarantined_bytes,json=quarantinedBytes,proto3" json:"quarantined_bytes,omitempty"`
 	// Sweep: the volume is replicated, and has a referenced large chunk.
@@ -375,6 +377,13 @@ func (x *VolumeTaskResult) GetIncompleteSlots() uint64 {
 		return x.IncompleteSlots
 	}
 	return 0
+}
+
+func (x *VolumeTaskResult) GetHasUnreadRecords() bool {
+	if x != nil {
+		return x.HasUnreadRecords
+	}
+	return false
 }
 
 func (x *VolumeTaskResult) GetQuarantinedBytes() int64 {
@@ -567,7 +576,7 @@ const file_repair_proto_rawDesc = "" +
 	"\x14records_large_copies\x18< \x01(\bR\x12recordsLargeCopies\"^\n" +
 	"\x15ReencodeVolumeRequest\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x04R\bvolumeId\x12(\n" +
-	"\x10target_volume_id\x18\x02 \x01(\x04R\x0etargetVolumeId\"\xb7\x05\n" +
+	"\x10target_volume_id\x18\x02 \x01(\x04R\x0etargetVolumeId\"\xe5\x05\n" +
 	"\x10VolumeTaskResult\x12*\n" +
 	"\x06volume\x18\x01 \x01(\v2\x12.rangestore.VolumeR\x06volume\x12\x1f\n" +
 	"\vmember_size\x18\x02 \x01(\x03R\n" +
@@ -580,7 +589,8 @@ const file_repair_proto_rawDesc = "" +
 	"\rskipped_cause\x18\b \x01(\tR\fskippedCause\x12E\n" +
 	"\x1fare_skipped_chunks_unreferenced\x18\t \x01(\bR\x1careSkippedChunksUnreferenced\x12)\n" +
 	"\x10incomplete_slots\x18\n" +
-	" \x01(\x04R\x0fincompleteSlots\x12+\n" +
+	" \x01(\x04R\x0fincompleteSlots\x12,\n" +
+	"\x12has_unread_records\x18\v \x01(\bR\x10hasUnreadRecords\x12+\n" +
 	"\x11quarantined_bytes\x182 \x01(\x03R\x10quarantinedBytes\x12(\n" +
 	"\x10has_large_copies\x18@ \x01(\bR\x0ehasLargeCopies\x12!\n" +
 	"\fcopied_bytes\x18< \x01(\x03R\vcopiedBytes\x12'\n" +

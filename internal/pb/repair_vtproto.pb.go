@@ -99,6 +99,7 @@ func (m *VolumeTaskResult) CloneVT() *VolumeTaskResult {
 	r.SkippedCause = m.SkippedCause
 	r.AreSkippedChunksUnreferenced = m.AreSkippedChunksUnreferenced
 	r.IncompleteSlots = m.IncompleteSlots
+	r.HasUnreadRecords = m.HasUnreadRecords
 	r.QuarantinedBytes = m.QuarantinedBytes
 	r.HasLargeCopies = m.HasLargeCopies
 	r.CopiedBytes = m.CopiedBytes
@@ -278,6 +279,9 @@ func (this *VolumeTaskResult) EqualVT(that *VolumeTaskResult) bool {
 		return false
 	}
 	if this.IncompleteSlots != that.IncompleteSlots {
+		return false
+	}
+	if this.HasUnreadRecords != that.HasUnreadRecords {
 		return false
 	}
 	if this.QuarantinedBytes != that.QuarantinedBytes {
@@ -618,6 +622,16 @@ func (m *VolumeTaskResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
+	if m.HasUnreadRecords {
+		i--
+		if m.HasUnreadRecords {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.IncompleteSlots != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IncompleteSlots))
 		i--
@@ -891,6 +905,9 @@ func (m *VolumeTaskResult) SizeVT() (n int) {
 	}
 	if m.IncompleteSlots != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.IncompleteSlots))
+	}
+	if m.HasUnreadRecords {
+		n += 2
 	}
 	if m.QuarantinedBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.QuarantinedBytes))
@@ -1617,6 +1634,26 @@ func (m *VolumeTaskResult) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasUnreadRecords", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasUnreadRecords = bool(v != 0)
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field QuarantinedBytes", wireType)

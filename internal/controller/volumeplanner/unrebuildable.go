@@ -35,6 +35,9 @@ func (p *Planner) recordSkippedChunks(v *volume, slot int, result *pb.VolumeTask
 		}
 		skipped.delay = min(max(2*skipped.delay, minRetryDelay), maxRetryDelay)
 		skipped.slots, skipped.lastSlot, skipped.cause, skipped.retryAt = skipped.slots|1<<slot, slot, cause, p.now+skipped.delay
+		if result.HasUnreadRecords { // Read errors can end at any time, so every slot is healed once per delay.
+			skipped.retryAt = p.now + max(skipped.delay/time.Duration(skipped.slots.GetCount()), minRetryDelay)
+		}
 	}
 	if p.skippedChunks[v] = skipped; skipped.slots == 0 {
 		delete(p.skippedChunks, v)

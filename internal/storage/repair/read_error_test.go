@@ -238,6 +238,13 @@ func TestMissingDiskThatReturnsKeepsItsUnreadRecord(t *testing.T) {
 	c.waitUntil("equal members clear the record", func() bool { return len(c.repairSlotUntilSuccess(0, 0).Volume.UncomparedDiskIds) == 0 })
 }
 
+func TestRepairReportsTheUnreadRecordsOfAnotherMember(t *testing.T) {
+	t.Parallel()
+	c, _, crashImage := startWithUnreadLastCopy(t, 3)
+	c.restartNode(2, crashImage)
+	c.waitUntil("the repair of slot 0 reports unread records", func() bool { return c.repairSlotUntilSuccess(0, 0).HasUnreadRecords })
+}
+
 func TestReplacedDiskThatReturnsKeepsItsUnreadRecord(t *testing.T) {
 	t.Parallel()
 	for name, isUnreachable := range map[string]bool{"missing": false, "unreachable, then missing": true} {

@@ -89,6 +89,7 @@ func (w *Worker) repairMember(ctx context.Context, request *pb.RepairMemberReque
 	}
 	result.Volume, result.WrittenBytes, result.SkippedCause = r.record, r.writtenBytes, r.skippedCause
 	result.IncompleteSlots, result.AreSkippedChunksUnreferenced = uint64(r.incomplete), r.areSkippedChunksUnreferenced
+	result.HasUnreadRecords = r.members.unread != 0
 	if r.skippedCause != "" {
 		result.CompleteSlots = 0
 	}

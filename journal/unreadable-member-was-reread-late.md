@@ -1,0 +1,15 @@
+# An object stayed unreadable for two minutes after read errors had ended
+
+**Found by** an independent check of the storage tier.
+
+**Symptom.** Three member files of a 4+3 volume were truncated, and a fourth was renamed to `*.unreadable` during read errors. GETs failed for 119 s after the errors ended.
+
+**Cause.** Only the repair of a member reads its file again. Heals that have skipped chunks alternate, one per 30 s, so each of the four ran every 120 s.
+
+**Fix.** A repair reports whether any member has unread records. The planner then divides the delay by the number of incomplete slots. The same case now takes 30 s.
+
+**Cost.** While read errors last, such a volume gets one heal per incomplete slot every 30 s. Workers of the previous release keep the former rate.
+
+**Rejected on paper.** That rate for all volumes would multiply the listings of permanently damaged ones. Rereading the other members in each repair would make it wait for a remote file copy, which has no timeout.
+
+**Tests.** `TestEverySlotIsHealedOncePerDelayWhileRecordsAreUnread`, `TestRepairReportsTheUnreadRecordsOfAnotherMember`.
