@@ -262,6 +262,9 @@ func (l *checkList) checkVolumes(volumes *pb.VolumeStatus) {
 	}
 	if volumes.UnavailableCount > 0 {
 		l.addFinding(checkDataUnavailable, volumes.UnavailableCount, "%d of %d volumes", volumes.UnavailableCount, volumes.VolumeCount)
+		if volumes.UnavailableCause != "" {
+			l.addFinding(checkDataUnavailable, 0, "%s", volumes.UnavailableCause)
+		}
 	}
 	if count := volumes.DegradedCount - volumes.MisplacedCount; count > 0 {
 		l.addFinding(checkDataUnderReplicated, count, "%d of %d volumes, with %d repairs running",

@@ -347,6 +347,8 @@ type VolumeStatus struct {
 	MemberCounts map[string]uint64 `protobuf:"bytes,8,rep,name=member_counts,json=memberCounts,proto3" json:"member_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Why repairs or moves make no progress, if they do not.
 	BlockingCause string `protobuf:"bytes,9,opt,name=blocking_cause,json=blockingCause,proto3" json:"blocking_cause,omitempty"`
+	// Names a volume of unavailable_count that has lost all disks, if any. It blocks no repair or move.
+	UnavailableCause string `protobuf:"bytes,10,opt,name=unavailable_cause,json=unavailableCause,proto3" json:"unavailable_cause,omitempty"`
 	// The part of degraded_count whose only defect is that the loss of one failure domain would make
 	// the volume unreadable, although the nodes allow a placement where it would not.
 	MisplacedCount uint64 `protobuf:"varint,20,opt,name=misplaced_count,json=misplacedCount,proto3" json:"misplaced_count,omitempty"`
@@ -463,6 +465,13 @@ func (x *VolumeStatus) GetMemberCounts() map[string]uint64 {
 func (x *VolumeStatus) GetBlockingCause() string {
 	if x != nil {
 		return x.BlockingCause
+	}
+	return ""
+}
+
+func (x *VolumeStatus) GetUnavailableCause() string {
+	if x != nil {
+		return x.UnavailableCause
 	}
 	return ""
 }
@@ -715,7 +724,7 @@ const file_volume_control_proto_rawDesc = "" +
 	"\x10get_open_volumes\x18\x01 \x01(\v2\x1a.rangestore.GetOpenVolumesH\x00R\x0egetOpenVolumesB\v\n" +
 	"\toperation\"S\n" +
 	"\x15VolumeControlResponse\x12:\n" +
-	"\fopen_volumes\x18\x01 \x01(\v2\x17.rangestore.OpenVolumesR\vopenVolumes\"\xe5\a\n" +
+	"\fopen_volumes\x18\x01 \x01(\v2\x17.rangestore.OpenVolumesR\vopenVolumes\"\x92\b\n" +
 	"\fVolumeStatus\x12\x1b\n" +
 	"\tis_loaded\x18\x01 \x01(\bR\bisLoaded\x12!\n" +
 	"\fvolume_count\x18\x02 \x01(\x04R\vvolumeCount\x12\x1d\n" +
@@ -726,7 +735,9 @@ const file_volume_control_proto_rawDesc = "" +
 	"\x14running_repair_count\x18\x06 \x01(\x04R\x12runningRepairCount\x12%\n" +
 	"\x0erepaired_bytes\x18\a \x01(\x03R\rrepairedBytes\x12O\n" +
 	"\rmember_counts\x18\b \x03(\v2*.rangestore.VolumeStatus.MemberCountsEntryR\fmemberCounts\x12%\n" +
-	"\x0eblocking_cause\x18\t \x01(\tR\rblockingCause\x12'\n" +
+	"\x0eblocking_cause\x18\t \x01(\tR\rblockingCause\x12+\n" +
+	"\x11unavailable_cause\x18\n" +
+	" \x01(\tR\x10unavailableCause\x12'\n" +
 	"\x0fmisplaced_count\x18\x14 \x01(\x04R\x0emisplacedCount\x12#\n" +
 	"\rexposed_count\x18\x15 \x01(\x04R\fexposedCount\x120\n" +
 	"\x14erasure_code_problem\x18\x16 \x01(\tR\x12erasureCodeProblem\x12\x1d\n" +

@@ -164,6 +164,7 @@ func (m *VolumeStatus) CloneVT() *VolumeStatus {
 	r.RunningRepairCount = m.RunningRepairCount
 	r.RepairedBytes = m.RepairedBytes
 	r.BlockingCause = m.BlockingCause
+	r.UnavailableCause = m.UnavailableCause
 	r.MisplacedCount = m.MisplacedCount
 	r.ExposedCount = m.ExposedCount
 	r.ErasureCodeProblem = m.ErasureCodeProblem
@@ -497,6 +498,9 @@ func (this *VolumeStatus) EqualVT(that *VolumeStatus) bool {
 		}
 	}
 	if this.BlockingCause != that.BlockingCause {
+		return false
+	}
+	if this.UnavailableCause != that.UnavailableCause {
 		return false
 	}
 	if this.MisplacedCount != that.MisplacedCount {
@@ -1084,6 +1088,13 @@ func (m *VolumeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if len(m.UnavailableCause) > 0 {
+		i -= len(m.UnavailableCause)
+		copy(dAtA[i:], m.UnavailableCause)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnavailableCause)))
+		i--
+		dAtA[i] = 0x52
+	}
 	if len(m.BlockingCause) > 0 {
 		i -= len(m.BlockingCause)
 		copy(dAtA[i:], m.BlockingCause)
@@ -1422,6 +1433,10 @@ func (m *VolumeStatus) SizeVT() (n int) {
 		}
 	}
 	l = len(m.BlockingCause)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.UnavailableCause)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -2615,6 +2630,38 @@ func (m *VolumeStatus) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.BlockingCause = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnavailableCause", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnavailableCause = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		case 20:
 			if wireType != 0 {

@@ -53,6 +53,9 @@ func (p *Planner) GetStatus() *pb.VolumeStatus {
 				status.BlockingCause = describeUncheckedMember(v, disks[0])
 			}
 		}
+		if p.unavailableCount > 0 {
+			status.UnavailableCause = p.describeLostVolume()
+		}
 	})
 	return status
 }
@@ -204,17 +207,41 @@ func (p *Planner) CheckRemoval(address string) error {
 
 // countUnrecoverableMembers returns the number of members on n of volumes that have no disk left, so that no repair can move them.
 func (p *Planner) countUnrecoverableMembers(n *node) (memberCount int) {
-	mayExist := func(d *disk) bool { return d != nil && d.mayStillExist() }
 	for _, d := range n.disks {
 		for _, v := range d.volumes {
-			memberCount += convertBool(!slices.ContainsFunc(v.disks, mayExist) && !slices.ContainsFunc(p.uncheckedDisks[v], mayExist))
+			memberCount += convertBool(p.hasLostAllDisks(v))
 		}
 	}
 	return memberCount
 }
 
+// hasLostAllDisks reports whether the nodes of all recorded and unchecked members of v run without those disks.
+func (p *Planner) hasLostAllDisks(v *volume) bool {
+	mayExist := func(d *disk) bool { return d != nil && d.mayStillExist() }
+	return !slices.ContainsFunc(v.disks, mayExist) && !slices.ContainsFunc(p.uncheckedDisks[v], mayExist)
+}
+
+// describeLostVolume returns the cause for the first volume that has lost all disks, or "".
+func (p *Planner) describeLostVolume() string {
+	var first *volume
+	for _, d := range p.disks {
+		if d.mayStillExist() {
+			continue
+		}
+		for _, v := range d.volumes {
+			if v.isUnavailable && (first == nil || v.id < first.id) && p.hasLostAllDisks(v) {
+				first = v
+			}
+		}
+	}
+	if first == nil {
+		return ""
+	}
+	return fmt.Sprintf("volume %d has lost all of its disks; rangestore verify names the affected versions, if any", first.id)
+}
+
 // CheckStop returns nil if the storage node at address can stop for a while: all other members of
-// its volumes are usable, and enough nodes remain to accept writes.
+// its volumes are usable, and enough nodes remain to accept writes. A volume that has no disk left does not depend on the node.
 func (p *Planner) CheckStop(address string) error {
 	return p.checkNode(address, func(n *node) error {
 		if count := len(p.listWritableNodes(map[*node]bool{n: true})); count < minCopyCount && n.weight > 0 {
@@ -222,6 +249,9 @@ func (p *Planner) CheckStop(address string) error {
 		}
 		for _, d := range n.disks {
 			for _, v := range d.volumes {
+				if p.hasLostAllDisks(v) && len(p.listFormerMemberRepairs(v)) == 0 {
+					continue
+				}
 				if count, required := (v.getUsableSlots() &^ v.getSlotsOn(d)).GetCount(), p.getRequiredSlotCount(v); count < required-1 {
 					return object.NewError(object.Conflict, "volume %d would have %d of %d members without %s", v.id, count, required, address)
 				}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/knownissue"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -76,4 +77,40 @@ func TestStatusGivesTheToleratedFailuresAndTheBytesAtRisk(t *testing.T) {
 		s.restartNode(1)
 		requireRedundancy(2, 0)
 	})
+}
+
+func TestVolumeWithoutAnyDiskIsNamedAndBlocksNoStop(t *testing.T) {
+	runSimulation(t, 6, 1, func(s *simulator) {
+		s.addSealedVolume(1, 0, 1, 2)
+		s.stopNode(2)
+		s.wipeNode(0)
+		s.wipeNode(1)
+		s.startPlanner()
+		advanceTime(time.Minute)
+		require.ErrorContains(t, s.planner.CheckStop("storage-0"), "volume 1 would have 0 of 3 members", "the third disk may return")
+
+		s.wipeNode(2)
+		advanceTime(time.Minute)
+		for _, n := range s.nodes {
+			require.NoError(t, s.planner.CheckStop(n.address))
+		}
+		status := s.planner.GetStatus()
+		require.Contains(t, status.UnavailableCause, "volume 1 has lost all of its disks")
+		require.Empty(t, status.BlockingCause)
+		require.EqualValues(t, 1, status.UnavailableCount)
+	})
+}
+
+func TestKnownIssueEmptyVolumeWithoutAnyDiskStaysUnavailable(t *testing.T) {
+	var unavailableCount uint64
+	runSimulation(t, 6, 1, func(s *simulator) {
+		s.addSealedVolume(0, 0, 1, 2)
+		for index := range 3 {
+			s.wipeNode(index)
+		}
+		s.startPlanner()
+		advanceTime(simulatedDelay + time.Minute)
+		unavailableCount = s.planner.GetStatus().UnavailableCount
+	})
+	knownissue.RequireSymptom(t, unavailableCount == 1, "a volume without chunks counts as unavailable")
 }

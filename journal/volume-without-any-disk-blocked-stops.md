@@ -1,0 +1,21 @@
+# A volume without any disk blocked stops, and keeps the status critical
+
+**Found by** an independent check of the storage tier.
+
+**Symptom.** All three holders of a volume restarted with empty disks. `status` stayed critical without naming a volume, even if the volume was empty,
+and `safe-to-stop` failed on those nodes, also after their decommission.
+
+**Cause.** Without a member, no repair or sweep runs, and only archive volumes are retired. The stop check counted members on disks that the node no longer had.
+
+**Fix.** The stop check ignores a volume whose nodes all run without its recorded and unchecked disks, unless former members are about to restore it.
+`data_unavailable` names the volume.
+
+**Cost.** While a volume is unavailable, a status visits the members of the lost disks.
+
+**Failed attempt.** Reported as the blocking cause, the volume made every decommission look blocked. It has its own field.
+
+**Open.** The status stays critical. Only shard headers lead from a volume to the owners of its chunks, and they are gone. Proving that nothing references the volume
+needs a scan of every range after its commit floor has passed the loss. The last known member size is no proof: it is held in memory, and can predate writes.
+Retiring the record without a proof would report lost versions as healthy, and let the drop of a returning former member delete the last copy.
+
+**Tests.** `TestVolumeWithoutAnyDiskIsNamedAndBlocksNoStop`, `TestKnownIssueEmptyVolumeWithoutAnyDiskStaysUnavailable`.
