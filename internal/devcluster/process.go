@@ -24,7 +24,7 @@ type Node struct {
 
 	// environment is added to that of this process.
 	environment []string
-	process     *os.Process
+	command     *exec.Cmd
 	exited      chan struct{}
 }
 
@@ -43,7 +43,7 @@ func (n *Node) Start() error {
 		return fmt.Errorf("start node %s: %w", n.Name, err)
 	}
 	exited := make(chan struct{})
-	n.PID, n.process, n.exited = command.Process.Pid, command.Process, exited
+	n.PID, n.command, n.exited = command.Process.Pid, command, exited
 	go func() {
 		_ = command.Wait()
 		close(exited)
@@ -52,7 +52,7 @@ func (n *Node) Start() error {
 }
 
 // SendSignal signals the node's process, unless it has exited.
-func (n *Node) SendSignal(signal syscall.Signal) { _ = n.process.Signal(signal) }
+func (n *Node) SendSignal(signal syscall.Signal) { _ = n.command.Process.Signal(signal) }
 
 // WaitForExit returns once the node's process has exited.
 func (n *Node) WaitForExit() { <-n.exited }
@@ -61,6 +61,16 @@ func (n *Node) WaitForExit() { <-n.exited }
 func (n *Node) Kill() {
 	n.SendSignal(syscall.SIGKILL)
 	n.WaitForExit()
+}
+
+// DescribeProcess returns the PID of the node's latest process, and its exit status or that it has not exited.
+func (n *Node) DescribeProcess() string {
+	select {
+	case <-n.exited:
+		return fmt.Sprintf("PID %d, %v", n.PID, n.command.ProcessState)
+	default:
+		return fmt.Sprintf("PID %d, not exited", n.PID)
+	}
 }
 
 func (n *Node) readLogTail() []byte {

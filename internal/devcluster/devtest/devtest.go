@@ -122,7 +122,7 @@ func Start(t testing.TB, options Options) *Cluster {
 		if t.Failed() {
 			for _, node := range cluster.Nodes {
 				content, _ := os.ReadFile(node.LogFile)
-				t.Logf("end of %s:\n%s", filepath.Base(node.LogFile), content[max(0, len(content)-4096):])
+				t.Logf("end of %s (%s):\n%s", filepath.Base(node.LogFile), node.DescribeProcess(), content[max(0, len(content)-4096):])
 			}
 		}
 		cluster.Close()
