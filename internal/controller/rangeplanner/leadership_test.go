@@ -85,6 +85,9 @@ func TestDrainWaitsWhileTheTargetReportsItsOwnExclusion(t *testing.T) {
 	s.nodes[0].Report.Latency = &pb.LatencyReport{OwnExclusions: []*pb.Exclusion{{Address: s.nodes[0].Report.Address}}}
 	s.nodes[1].State, s.nodes[2].State = pb.NodeState_NODE_STATE_DRAINING, pb.NodeState_NODE_STATE_DRAINING
 	require.Zero(t, s.runUntilIdle())
+	progress := &pb.NodeProgress{}
+	s.planner.FillProgress(s.getTopology(), s.nodes[1], progress)
+	require.Contains(t, progress.BlockingCause, "avoided after a restart")
 
 	s.nodes[0].Report.Latency = nil
 	s.runUntilIdle()

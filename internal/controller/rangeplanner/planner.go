@@ -170,8 +170,8 @@ func (p *Planner) FillProgress(topology *Topology, node *pb.NodeStatus, progress
 		case known != nil && known.failureCount > 1:
 			progress.BlockingCause = fmt.Sprintf("range %016x: %d changes failed: %v", descriptor.RangeId, known.failureCount, known.lastFailure)
 		case !isLeaving && !slices.ContainsFunc(descriptor.Replicas, func(replica *pb.ReplicaDescriptor) bool { return topology.canLead(report, replica) }):
-			progress.BlockingCause = fmt.Sprintf("range %016x has no current replica on a live, active node that all clients reach and that has disk space",
-				descriptor.RangeId)
+			progress.BlockingCause = fmt.Sprintf("range %016x has no current replica on a live, active node that all clients reach, "+
+				"that has disk space, and that is not still avoided after a restart or as slow", descriptor.RangeId)
 		}
 	}
 	if progress.RemainingReplicaCount > 0 {
