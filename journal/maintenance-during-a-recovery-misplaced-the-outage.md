@@ -12,8 +12,23 @@
 
 **Cost.** One survey of the controller's store per pass, until the time is reconciled.
 
-**Not covered,** by reading: a lifecycle action before the reconciliation can fall in the extended period. A rollback to a time between the rebuild and that action then keeps it, and at cluster version 3 so does one to a time within the outage. No client writes in that interval. The previous release's `recover` records no sample.
+**Test.** `TestMaintenanceBeforeReconciliationDoesNotMoveTheOutage`.
 
-**To try.** A field in the heartbeat response that suspends maintenance until the time is reconciled.
+## Lifecycle actions were backdated
 
-**Tests.** `TestMaintenanceBeforeReconciliationDoesNotMoveTheOutage`, `TestKnownIssueLifecycleActionDuringARecoveryIsBackdated`.
+**Found by** reading that fix.
+
+**Symptom.** At cluster version 3, a rollback to a time within the outage kept 26 of 261 delete markers that lifecycle rules had added after it.
+At version 4 only a unit test showed it, for a time between the rebuild and the action.
+
+**Cause.** An action before the reconciliation had an uptime within the period that was then extended.
+
+**Fix.** The heartbeat response marks an unreconciled sample, and each step of lifecycle, expiry and reclamation takes its time from `GetReconciledTime`, which withholds such a sample.
+The reconciliation needs no maintenance command, and the worker still reports recovered ranges. No logged command changes, so the fix also applies before `upgrade finalize`.
+In the same case no action precedes the reconciliation, and the rollback undoes all 288 markers.
+
+**Cost.** One field in the heartbeat response. Maintenance waits as long as the gateways do: about 5 s, or 30 s if a range does not answer.
+
+**Not covered.** A metadata node of the previous release neither sends nor reads the field. That release's `recover` records no sample.
+
+**Tests.** `TestLifecycleActionDuringARecoveryIsNotBackdated`, `TestMaintenanceWaitsForTheReconciledTime`.

@@ -159,6 +159,7 @@ func (t *term) handleHeartbeat(ctx context.Context, heartbeat *pb.Heartbeat) (*p
 	response := &pb.HeartbeatResponse{
 		ClusterId: t.clusterID, ControllerId: t.id, State: admission.state,
 		Sample: confirmed.sample, SampleAgeUs: t.getTime(confirmed.sample).ElapsedUs, TierLease: t.shareTierLease(),
+		IsTimeUnreconciled: t.isTimeUnreconciled,
 	}
 	if published := t.contacts.Load(); heartbeat.ContactsDigest != published.digest || heartbeat.ConfigVersion == 0 {
 		response.Contacts = published.contacts

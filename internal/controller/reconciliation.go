@@ -177,7 +177,7 @@ func (t *term) addReplicaSamples(inspection *clusterInspection) {
 }
 
 // readRebuildSample returns the newest sample that the object ranges had when the system range was rebuilt, or nil if none was
-// recorded. Their present samples may follow the outage, because maintenance commands run before the time is reconciled.
+// recorded. Their present samples may follow the outage, because an earlier release runs maintenance before the time is reconciled.
 func (t *term) readRebuildSample() (*pb.TimeSample, error) {
 	ctx, cancel := context.WithTimeout(t.ctx, rangeRequestTimeout)
 	defer cancel()

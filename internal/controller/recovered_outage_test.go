@@ -11,32 +11,31 @@ import (
 	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
-	"github.com/rangestore/rangestore/internal/knownissue"
 	"github.com/rangestore/rangestore/internal/metadata/rebuild"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
-// checkRecoveredOutage rebuilds the system range 2 minutes behind an object range, after an outage of all nodes.
-// The last commit before the outage must precede a time within it.
-func checkRecoveredOutage(t *testing.T, version clusterversion.Version, runsMaintenance bool) {
+func applyMaintenance(t *testing.T, c *testCluster) *pb.CommandTime {
+	now := c.nodes[1].GetTime()
+	encoded, err := clusterversion.EncodeCommand(&pb.Command{Time: now, Operation: &pb.Command_ExpireRecords{ExpireRecords: &pb.ExpireRecords{}}})
+	require.NoError(t, err)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	_, err = c.applyCommand(keys.SpaceObject.GetSpan().Start, encoded)
+	require.NoError(t, err)
+	return now
+}
+
+// recoverAfterOutage rebuilds the system range 2 minutes behind an object range, after an outage of all nodes.
+func recoverAfterOutage(t *testing.T, version clusterversion.Version, failsObjectQueries bool) (_ *testCluster, lastCommit *pb.CommandTime) {
 	c := newVersion2Cluster(t)
 	_, err := c.nodes[0].controller.current.Load().raiseClusterVersion(version)
 	require.NoError(t, err)
 	time.Sleep(5 * time.Second)
 	require.Equal(t, version, c.nodes[0].GetClusterVersion())
-	applyMaintenance := func() *pb.CommandTime {
-		now := c.nodes[1].GetTime()
-		encoded, err := clusterversion.EncodeCommand(&pb.Command{Time: now, Operation: &pb.Command_ExpireRecords{ExpireRecords: &pb.ExpireRecords{}}})
-		require.NoError(t, err)
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		_, err = c.applyCommand(keys.SpaceObject.GetSpan().Start, encoded)
-		require.NoError(t, err)
-		return now
-	}
 	system := c.archiveRange(keys.MakeSystemKey())
 	time.Sleep(2 * time.Minute)
-	lastCommit := applyMaintenance()
+	lastCommit = applyMaintenance(t, c)
 	c.setLeader(-1)
 	time.Sleep(2 * time.Minute)
 	loss := rebuild.MakeLoss(&pb.RangePlan{NewestSample: &pb.TimeSample{WallUs: lastCommit.WallUs, UptimeUs: lastCommit.UptimeUs}}, testEpoch)
@@ -50,16 +49,22 @@ func checkRecoveredOutage(t *testing.T, version clusterversion.Version, runsMain
 		}
 		node.startMember(nil)
 	}
-	c.failsObjectQueries.Store(runsMaintenance)
+	c.failsObjectQueries.Store(failsObjectQueries)
 	c.recoverRanges(system)
+	return c, lastCommit
+}
+
+// checkRecoveredOutage requires that the last commit before the outage precedes a time within it.
+func checkRecoveredOutage(t *testing.T, version clusterversion.Version, runsMaintenance bool) {
+	c, lastCommit := recoverAfterOutage(t, version, runsMaintenance)
 	// Each term ends before uptimeInspectionTimeout, so the uptime passes that of the object range without a reconciliation.
 	for index := 0; runsMaintenance && index < 10; index++ {
 		time.Sleep(uptimeInspectionTimeout / 2)
-		applyMaintenance()
+		applyMaintenance(t, c)
 		c.setLeader(index % 2)
 	}
 	if runsMaintenance {
-		require.Greater(t, applyMaintenance().UptimeUs, lastCommit.UptimeUs)
+		require.Greater(t, applyMaintenance(t, c).UptimeUs, lastCommit.UptimeUs)
 	}
 	c.failsObjectQueries.Store(false)
 	require.NoError(t, c.startGateway("gateway", "").WaitUntilReady(c.ctx))
@@ -78,14 +83,26 @@ func TestSurvivingCommitsPrecedeTheOutageAtVersion3(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) { checkRecoveredOutage(t, clusterversion.Third, false) })
 }
 
-func TestKnownIssueLifecycleActionDuringARecoveryIsBackdated(t *testing.T) {
-	h := newTimeHistory(0)
-	h.runCluster(time.Minute)
-	rebuildSample := extrapolateSample(h.sample, h.sample.UptimeUs+time.Second.Microseconds())
-	h.restartCluster(2*time.Minute, 0)
-	sample := extrapolateSample(h.sample, h.sample.UptimeUs+(3*time.Second).Microseconds())
-	actionUptime, rollbackWall := sample.UptimeUs, sample.WallUs-time.Second.Microseconds()
-	require.True(t, extendRecoveredPeriods(sample, rebuildSample))
-	first, _ := clock.LocateTime(sample, rollbackWall)
-	knownissue.RequireSymptom(t, actionUptime < first.StartUptimeUs, "an action before the reconciliation precedes an earlier time")
+func TestLifecycleActionDuringARecoveryIsNotBackdated(t *testing.T) {
+	for _, version := range []clusterversion.Version{clusterversion.Third, clusterversion.Fourth} {
+		synctest.Test(t, func(t *testing.T) {
+			c, _ := recoverAfterOutage(t, version, false)
+			var actionTimes []*pb.CommandTime
+			for range 100 {
+				time.Sleep(100 * time.Millisecond)
+				for _, node := range c.nodes {
+					if now := node.GetReconciledTime(); now != nil {
+						actionTimes = append(actionTimes, now)
+					}
+				}
+			}
+			require.NotEmpty(t, actionTimes)
+			require.NoError(t, c.startGateway("gateway", "").WaitUntilReady(c.ctx))
+			sample := c.getStatus().Time
+			for _, actionTime := range actionTimes {
+				first, _ := clock.LocateTime(sample, actionTime.WallUs-time.Second.Microseconds())
+				require.GreaterOrEqual(t, actionTime.UptimeUs, first.StartUptimeUs, "cluster version %d", version)
+			}
+		})
+	}
 }

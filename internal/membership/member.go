@@ -15,6 +15,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -82,6 +83,10 @@ type Member struct {
 	latest      atomic.Pointer[snapshot]
 	wakeup      chan struct{}
 	metrics     metrics
+
+	// sampleMutex keeps isTimeUnreconciled consistent with the sample of clusterTime.
+	sampleMutex        sync.Mutex
+	isTimeUnreconciled bool
 
 	// These belong to the goroutine of Run.
 	clusterID, controllerID, sequence uint64
@@ -233,7 +238,10 @@ func (m *Member) acceptClusterID(clusterID uint64) error {
 }
 
 func (m *Member) acceptResponse(response *pb.HeartbeatResponse, requestedAt clock.Reading) {
+	m.sampleMutex.Lock()
 	m.clusterTime.SetSample(response.Sample, time.Duration(response.SampleAgeUs)*time.Microsecond, requestedAt)
+	m.isTimeUnreconciled = response.IsTimeUnreconciled
+	m.sampleMutex.Unlock()
 	next := *m.latest.Load()
 	if next.config != nil && !m.IsReady() {
 		m.metrics.leaseExpirations.Inc()
@@ -305,6 +313,16 @@ func (m *Member) IsReady() bool {
 
 // GetTime returns the time for a new command, or nil until the Member is ready.
 func (m *Member) GetTime() *pb.CommandTime { return m.clusterTime.GetTime() }
+
+// GetReconciledTime is GetTime, but also returns nil until the controller has reconciled the time of a rebuilt system range.
+func (m *Member) GetReconciledTime() *pb.CommandTime {
+	m.sampleMutex.Lock()
+	defer m.sampleMutex.Unlock()
+	if m.isTimeUnreconciled {
+		return nil
+	}
+	return m.GetTime()
+}
 
 // GetWall returns the cluster's wall time, which is known whenever GetTime is.
 func (m *Member) GetWall() (microseconds int64, isKnown bool) { return m.clusterTime.GetWall() }

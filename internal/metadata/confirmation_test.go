@@ -144,6 +144,8 @@ func (d *damagedRange) waitForReplicas(key keys.RangeKey) (leader *damagedNode, 
 	return leader, followers
 }
 
+func (d *damagedRange) GetReconciledTime() *pb.CommandTime { return d.GetTime() }
+
 func (*damagedRange) GetTime() *pb.CommandTime {
 	return &pb.CommandTime{UptimeUs: time.Hour.Microseconds()}
 }

@@ -1220,9 +1220,11 @@ type HeartbeatResponse struct {
 	// With only cluster_id set: the disks that are registered at the node's address.
 	RegisteredDisks []*DiskReport `protobuf:"bytes,240,rep,name=registered_disks,json=registeredDisks,proto3" json:"registered_disks,omitempty"`
 	// From cluster version 4. Absent until the controller has obtained one.
-	TierLease     *TierLease `protobuf:"bytes,250,opt,name=tier_lease,json=tierLease,proto3" json:"tier_lease,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TierLease *TierLease `protobuf:"bytes,250,opt,name=tier_lease,json=tierLease,proto3" json:"tier_lease,omitempty"`
+	// The sample is from a rebuilt system range, and the reconciliation may assign its uptime to the period before the outage.
+	IsTimeUnreconciled bool `protobuf:"varint,251,opt,name=is_time_unreconciled,json=isTimeUnreconciled,proto3" json:"is_time_unreconciled,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *HeartbeatResponse) Reset() {
@@ -1351,6 +1353,13 @@ func (x *HeartbeatResponse) GetTierLease() *TierLease {
 		return x.TierLease
 	}
 	return nil
+}
+
+func (x *HeartbeatResponse) GetIsTimeUnreconciled() bool {
+	if x != nil {
+		return x.IsTimeUnreconciled
+	}
+	return false
 }
 
 type LookupRanges struct {
@@ -4199,7 +4208,7 @@ const file_system_proto_rawDesc = "" +
 	"\vroot_key_id\x18\x10 \x01(\tR\trootKeyId\x121\n" +
 	"\x14rewrap_controller_id\x18\xe6\x01 \x01(\x06R\x12rewrapControllerId\x12'\n" +
 	"\x0fcluster_version\x18\x0e \x01(\rR\x0eclusterVersion\x12.\n" +
-	"\x13wrapped_cluster_key\x18\x0f \x01(\fR\x11wrappedClusterKey\"\xae\x05\n" +
+	"\x13wrapped_cluster_key\x18\x0f \x01(\fR\x11wrappedClusterKey\"\xe1\x05\n" +
 	"\x11HeartbeatResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12#\n" +
@@ -4219,7 +4228,8 @@ const file_system_proto_rawDesc = "" +
 	"\x12is_cut_from_leader\x18\x85\x01 \x01(\bR\x0fisCutFromLeader\x12B\n" +
 	"\x10registered_disks\x18\xf0\x01 \x03(\v2\x16.rangestore.DiskReportR\x0fregisteredDisks\x125\n" +
 	"\n" +
-	"tier_lease\x18\xfa\x01 \x01(\v2\x15.rangestore.TierLeaseR\ttierLease\"6\n" +
+	"tier_lease\x18\xfa\x01 \x01(\v2\x15.rangestore.TierLeaseR\ttierLease\x121\n" +
+	"\x14is_time_unreconciled\x18\xfb\x01 \x01(\bR\x12isTimeUnreconciled\"6\n" +
 	"\fLookupRanges\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"\xe1\v\n" +

@@ -338,6 +338,7 @@ func (m *HeartbeatResponse) CloneVT() *HeartbeatResponse {
 	r.HandlingUs = m.HandlingUs
 	r.IsCutFromLeader = m.IsCutFromLeader
 	r.TierLease = m.TierLease.CloneVT()
+	r.IsTimeUnreconciled = m.IsTimeUnreconciled
 	if rhs := m.NewerRanges; rhs != nil {
 		tmpContainer := make([]*RangeDescriptor, len(rhs))
 		for k, v := range rhs {
@@ -2080,6 +2081,9 @@ func (this *HeartbeatResponse) EqualVT(that *HeartbeatResponse) bool {
 		}
 	}
 	if !this.TierLease.EqualVT(that.TierLease) {
+		return false
+	}
+	if this.IsTimeUnreconciled != that.IsTimeUnreconciled {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5306,6 +5310,18 @@ func (m *HeartbeatResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsTimeUnreconciled {
+		i--
+		if m.IsTimeUnreconciled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0xd8
 	}
 	if m.TierLease != nil {
 		size, err := m.TierLease.MarshalToSizedBufferVT(dAtA[:i])
@@ -8661,6 +8677,9 @@ func (m *HeartbeatResponse) SizeVT() (n int) {
 	if m.TierLease != nil {
 		l = m.TierLease.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsTimeUnreconciled {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13023,6 +13042,26 @@ func (m *HeartbeatResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 251:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsTimeUnreconciled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsTimeUnreconciled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

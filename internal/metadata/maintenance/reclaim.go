@@ -42,7 +42,10 @@ func (w *Worker) makeReclaimJob() job {
 // chunk on a failing volume stays for a later pass, and does not hold up the others.
 func (w *Worker) runReclaimPass(ctx context.Context, startKey keys.RangeKey) (passResult, error) {
 	result := passResult{dueUptime: noDueUptime}
-	now, delay := w.options.Cluster.GetTime(), w.options.Cluster.GetSettings().ReclaimDelayUs
+	now, delay := w.options.Cluster.GetReconciledTime(), w.options.Cluster.GetSettings().ReclaimDelayUs
+	if now == nil {
+		return passResult{}, errTimeUnreconciled
+	}
 	var page objectstate.GarbagePage
 	failedVolumes := map[uint64]bool{}
 	for ctx.Err() == nil {

@@ -37,7 +37,11 @@ func (w *Worker) makeLifecycleJob() job {
 // runLifecyclePass is due again after every interval, because versions age without any write.
 func (w *Worker) runLifecyclePass(ctx context.Context, startKey keys.RangeKey) (passResult, error) {
 	return passResult{}, w.runSteps(ctx, startKey, func(view statemachine.View, cursor []byte) (objectstate.Step, error) {
-		step, err := objectstate.ScanLifecycle(view, cursor, w.options.Cluster.GetTime(), w.options.Cluster.GetSettings().LifecycleDayUs)
+		now := w.options.Cluster.GetReconciledTime()
+		if now == nil {
+			return objectstate.Step{}, errTimeUnreconciled
+		}
+		step, err := objectstate.ScanLifecycle(view, cursor, now, w.options.Cluster.GetSettings().LifecycleDayUs)
 		version := w.options.Cluster.GetClusterVersion()
 		if step.Command != nil && version < clusterversion.Fourth {
 			step.Command.GetApplyLifecycle().PlannedActionHashes = nil
@@ -79,7 +83,11 @@ func (w *Worker) makeExpiryPass(scan expiryScan) func(context.Context, keys.Rang
 	return func(ctx context.Context, startKey keys.RangeKey) (passResult, error) {
 		result := passResult{dueUptime: noDueUptime}
 		err := w.runSteps(ctx, startKey, func(view statemachine.View, cursor []byte) (objectstate.Step, error) {
-			step, dueUptime, err := scan(view, cursor, w.options.Cluster.GetTime(), w.options.Cluster.GetSettings().CommitFloorUs)
+			now := w.options.Cluster.GetReconciledTime()
+			if now == nil {
+				return objectstate.Step{}, errTimeUnreconciled
+			}
+			step, dueUptime, err := scan(view, cursor, now, w.options.Cluster.GetSettings().CommitFloorUs)
 			result.dueUptime = min(result.dueUptime, dueUptime)
 			return step, err
 		})

@@ -8,6 +8,8 @@
 //  2. Only chunks of a garbage record are deleted, after the grace period, and once a majority of the
 //     range has confirmed the record. The record is removed only after every member has acknowledged.
 //  3. A range without due work gets no proposal, so it stays quiescent.
+//  4. No command carries an unreconciled time, which a rollback could date before the outage. Polls
+//     continue meanwhile, because the reconciliation uses their reports.
 package maintenance
 
 import (
@@ -34,6 +36,9 @@ const (
 	noDueUptime = math.MaxInt64
 )
 
+// errTimeUnreconciled ends a pass, which the next poll starts again.
+var errTimeUnreconciled = errors.New("the recovered cluster time is not reconciled yet")
+
 // RangeStore is the part of *replica.Store that the worker uses.
 type RangeStore interface {
 	GetIdentity() *pb.StoreIdentity
@@ -55,6 +60,8 @@ type MajorityReader interface {
 // Cluster provides the cluster time and settings. Both are nil until the node is ready.
 type Cluster interface {
 	GetTime() *pb.CommandTime
+	// GetReconciledTime is also nil until the time of a rebuilt system range is reconciled.
+	GetReconciledTime() *pb.CommandTime
 	GetSettings() *pb.Settings
 	GetClusterVersion() clusterversion.Version
 }
@@ -260,9 +267,9 @@ func (w *Worker) runTask(ctx context.Context, j *job, t *task, startKey keys.Ran
 	t.lastEnd, t.delayFraction = time.Now(), 1
 }
 
-// logFailure ignores the errors of a lost leadership, a split and a shutdown.
+// logFailure ignores the errors of a lost leadership, a split, an unreconciled time and a shutdown.
 func (w *Worker) logFailure(ctx context.Context, jobName string, startKey keys.RangeKey, err error) {
-	if _, isRedirect := errors.AsType[*replica.RedirectError](err); !isRedirect && ctx.Err() == nil {
+	if _, isRedirect := errors.AsType[*replica.RedirectError](err); !isRedirect && !errors.Is(err, errTimeUnreconciled) && ctx.Err() == nil {
 		w.options.Logger.Warn("range maintenance failed and will be retried", "job", jobName, "start_key", startKey.String(), "error", err)
 	}
 }

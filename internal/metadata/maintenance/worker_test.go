@@ -26,6 +26,7 @@ const (
 	bucketID, storeID = 1, 1
 	healthyVolumeID   = 1
 	pausedVolumeID    = 2
+	recoveryEpoch     = 1 << 32
 
 	reclaimDelay = time.Minute
 	commitFloor  = 10 * time.Minute
@@ -42,6 +43,7 @@ type fixture struct {
 	isFollower, isVolumePaused, hasDeadMember, dropsProposals atomic.Bool
 	proposalCount, deleteCallCount                            atomic.Int64
 	clusterVersion                                            atomic.Uint32
+	isTimeUnreconciled                                        atomic.Bool
 	// reclaimDelayUs is the current setting.
 	reclaimDelayUs atomic.Int64
 	// deleted has the write ID of every deleted chunk.
@@ -108,6 +110,13 @@ func (f *fixture) GetTime() *pb.CommandTime {
 	return &pb.CommandTime{WallUs: time.Now().UnixMicro(), UptimeUs: time.Since(f.start).Microseconds()}
 }
 
+func (f *fixture) GetReconciledTime() *pb.CommandTime {
+	if f.isTimeUnreconciled.Load() {
+		return nil
+	}
+	return f.GetTime()
+}
+
 func (f *fixture) GetClusterVersion() clusterversion.Version {
 	return max(clusterversion.Base, f.clusterVersion.Load())
 }
@@ -158,6 +167,11 @@ func (f *fixture) abortUpload(objectKey string, volumeID uint64) *pb.Part {
 	uploadID, part := f.startUpload(objectKey, volumeID)
 	f.applyCommand(objectKey, objectstatetest.NewAbort(f.GetTime(), uploadID))
 	return part
+}
+
+func (f *fixture) markRecovered(objectKey string) {
+	operation := &pb.Command_MarkRecovered{MarkRecovered: &pb.MarkRecovered{Epoch: recoveryEpoch}}
+	f.applyCommand(objectKey, &pb.Command{RequiredVersion: clusterversion.Third, Operation: operation})
 }
 
 func advanceTime(duration time.Duration) {
@@ -325,5 +339,24 @@ func TestLifecycleAndExpiryLeaveIdleRangesAlone(t *testing.T) {
 		proposalCount := f.proposalCount.Load()
 		advanceTime(2 * lifecycleDay)
 		require.Equal(t, proposalCount, f.proposalCount.Load())
+	})
+}
+
+func TestMaintenanceWaitsForTheReconciledTime(t *testing.T) {
+	runWithWorker(t, &pb.Lifecycle{Rules: []*pb.LifecycleRule{{IsEnabled: true, ExpirationDays: 1}}}, func(t *testing.T, f *fixture) {
+		overwritten, expired := f.putObject("a"), f.putObject("a")
+		f.markRecovered("z")
+		f.isTimeUnreconciled.Store(true)
+		advanceTime(2 * lifecycleDay)
+		require.Zero(t, f.proposalCount.Load())
+		require.EqualValues(t, 1, f.worker.GetRecoveredRanges().GetUnreconciledCount())
+
+		f.isTimeUnreconciled.Store(false)
+		advanceTime(2 * time.Second)
+		require.Zero(t, f.CountRecords(keys.ColumnVersion))
+		require.True(t, f.isDeleted(overwritten))
+		advanceTime(2 * commitFloor)
+		require.True(t, f.isDeleted(expired))
+		require.Zero(t, f.CountRecords(keys.ColumnToken))
 	})
 }
