@@ -17,4 +17,5 @@ Removing `!p.isRepairTarget` loses the last copy of a chunk whose disk was repla
 **Cost.** One field in `RemoveGarbage`, one read per reclaimed content, and one record per reclaimed upload for `commit-floor`. Parts that are reclaimed before `upgrade finalize` can still be copied back.
 
 **Tests.** `TestReclaimedPartsAreReclaimableBeforeTheCommitFloor` fails without the fix. `TestStaleMemberRestoresNoDeletedParts` gives that answer to repair.
+`TestTombstoneDoesNotReleaseAQuarantinedPart` fails without the exception for the quarantine.
 In the original case, no deleted bytes return and every PUT gets 200.

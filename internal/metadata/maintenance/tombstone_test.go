@@ -13,7 +13,7 @@ import (
 
 func (f *fixture) getChunkState(uploadID []byte, part *pb.Part) pb.ChunkState {
 	owner := &pb.ChunkOwner{RangeKey: makeKey("a"), ContentId: uploadID, PartNumber: part.Number}
-	check := &pb.CheckChunks{VolumeId: healthyVolumeID, Chunks: []*pb.ChunkReference{{Owner: owner, WriteId: part.WriteId}}}
+	check := &pb.CheckChunks{VolumeId: part.VolumeIds[0], Chunks: []*pb.ChunkReference{{Owner: owner, WriteId: part.WriteId}}}
 	return f.RunQuery(owner.RangeKey, &pb.Query{Operation: &pb.Query_CheckChunks{CheckChunks: check}}).ChunkStates[0]
 }
 
@@ -64,5 +64,28 @@ func TestFencedWriteGetsNoTombstone(t *testing.T) {
 		advanceTime(2 * reclaimDelay)
 		require.True(t, f.isDeleted(overwritten))
 		require.Equal(t, 1, f.CountRecords(keys.ColumnToken))
+	})
+}
+
+// Lost commands may have committed a part and completed its upload, which the recovered range then aborts.
+func TestTombstoneDoesNotReleaseAQuarantinedPart(t *testing.T) {
+	runWithWorker(t, nil, func(t *testing.T, f *fixture) {
+		f.clusterVersion.Store(clusterversion.Fourth)
+		uploadID, _ := f.startUpload("a", healthyVolumeID)
+		lost := objectstatetest.NewPart(2, 1, f.GetTime().UptimeUs, healthyVolumeID)
+		f.markRecovered("a")
+		request := &pb.ReconcileRange{Epoch: recoveryEpoch, LastVolumeId: healthyVolumeID, FloorLagUs: commitFloor.Microseconds()}
+		f.applyCommand("a", &pb.Command{
+			Time: f.GetTime(), RequiredVersion: clusterversion.Third, Operation: &pb.Command_ReconcileRange{ReconcileRange: request},
+		})
+		f.applyCommand("a", &pb.Command{RequiredVersion: clusterversion.Third, Operation: &pb.Command_ResumeDeletions{ResumeDeletions: recoveryEpoch}})
+		unquarantined := objectstatetest.NewPart(3, 1, f.GetTime().UptimeUs, request.LastVolumeId+1)
+		f.applyCommand("a", objectstatetest.NewAbort(f.GetTime(), uploadID))
+
+		advanceTime(2 * reclaimDelay)
+		require.Equal(t, pb.ChunkState_CHUNK_STATE_RECLAIMABLE, f.getChunkState(uploadID, unquarantined))
+		require.Equal(t, pb.ChunkState_CHUNK_STATE_UNDECIDED, f.getChunkState(uploadID, lost))
+		advanceTime(2 * commitFloor)
+		require.Equal(t, pb.ChunkState_CHUNK_STATE_QUARANTINED, f.getChunkState(uploadID, lost))
 	})
 }
