@@ -17,7 +17,4 @@ left it; only reads and `rangestore verify` find what it lacks. A volume without
 
 **Rejected on paper.** Adoption, as after a recovery, replaces a failed disk without making it unchecked. Blocking a removal beside every degraded volume would let one dead node block the decommission of another.
 
-**Not covered.** The planner knows a former member that no record lists only while it remembers the replacement or has inspected the disk: not on a failed disk, or on a silent node after a change of controller.
-Recorded disks that are online without their member files do not make a volume unavailable, so the former member is then kept but not used.
-
 **Tests.** `TestNodeWithAFormerMemberIsNotRemovedWhileItsVolumeLacksSources`, `TestFormerMembersRestoreAVolumeWithTooFewRecordedMembers`, `TestFormerMemberThatLacksAChunkSuppliesTheOthers`.

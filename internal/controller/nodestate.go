@@ -190,7 +190,10 @@ func (t *term) getProgress(node *pb.NodeStatus, topology *rangeplanner.Topology)
 		if node.State == pb.NodeState_NODE_STATE_DECOMMISSIONING {
 			volumes := t.volumes.GetStatus()
 			progress.RemainingMemberCount, progress.BlockingCause = volumes.MemberCounts[node.Report.Address], volumes.BlockingCause
-			isEmpty = t.volumes.CheckRemoval(node.Report.Address) == nil
+			err := t.volumes.CheckRemoval(node.Report.Address)
+			if isEmpty = err == nil; errors.Is(err, object.ShardDamaged) {
+				progress.BlockingCause = object.EncodeError(err).Message
+			}
 		}
 	default:
 		isEmpty = true

@@ -128,5 +128,9 @@ func (p *Planner) describeRemainingMembers(d *disk) *pb.DiskDrain {
 	// Only the inspection finds the stale members that an earlier controller has left.
 	isInspected := d.condition == conditionLost || d.inspection != inspectionPending
 	drain.IsDrained = p.isLoaded && isInspected && len(remaining) == 0 && d.repairCount == 0
+	if drain.IsDrained && d.mayHoldUnknownMembers() {
+		drain.BlockingCause = p.describeUnknownMembers(d.node)
+		drain.IsDrained = drain.BlockingCause == ""
+	}
 	return drain
 }

@@ -25,21 +25,23 @@ func (p *Planner) removeFormerMember(key memberKey) {
 	}
 }
 
-// evaluateFormerVolumes evaluates the unavailable volumes that have a former member on d.
+// evaluateFormerVolumes evaluates the degraded volumes that have a former member on d.
 func (p *Planner) evaluateFormerVolumes(d *disk) {
 	for id, members := range p.formerMembers {
-		if v := p.volumes[id]; v != nil && v.isUnavailable && slices.ContainsFunc(members, func(member formerMember) bool { return member.disk == d }) {
+		if v := p.volumes[id]; v != nil && v.isDegraded && slices.ContainsFunc(members, func(member formerMember) bool { return member.disk == d }) {
 			p.evaluateVolume(v)
 		}
 	}
 }
 
-// listFormerMemberRepairs returns the replacements that put former members back into the record of v, if v is unavailable and they
-// would end that. They need no space, and disregard placement and evacuation, which later moves restore.
+// listFormerMemberRepairs returns the replacements that put former members back into the record of v, if too few of its member files
+// are online and they would end that. They need no space, and disregard placement and evacuation, which later moves restore.
 func (p *Planner) listFormerMemberRepairs(v *volume) (repairs []action) {
-	online := v.getSlotsIn(conditionOnline)
+	online := v.getSlotsIn(conditionOnline) &^ v.missing
+	isReadable := (online | v.getSlotsIn(conditionUnknown)).GetCount() >= int(v.dataCount)
+	mayReturn := func(d *disk) bool { return d != nil && d.condition != conditionOnline && d.mayStillExist() }
 	// Without an online member, the target of an interrupted repair would count as complete although a complete disk may return.
-	if !v.isUnavailable || online == 0 && slices.ContainsFunc(v.disks, func(d *disk) bool { return d != nil && d.mayStillExist() }) {
+	if isReadable || online == 0 && slices.ContainsFunc(v.disks, mayReturn) {
 		return nil
 	}
 	var restored slotset.Set

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/object"
@@ -51,4 +52,56 @@ func TestFailedRepairTargetOfAVolumeWithoutAnyDiskIsRemoved(t *testing.T) {
 		advanceTime(time.Minute)
 		require.NoError(t, s.planner.CheckRemoval("storage-3"))
 	})
+}
+
+func TestUninspectedDiskIsKeptWhileAVolumeLacksSources(t *testing.T) {
+	for name, test := range map[string]struct{ isFailed, hasFailover bool }{
+		"failed disk":                  {true, false},
+		"failed disk after a failover": {true, true},
+		"silent node after a failover": {false, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSimulation(t, 4, 1, func(s *simulator) {
+				s.addSealedVolume(1, 0, 1, 2)
+				s.startPlanner()
+				s.changeNode(0, func(n *simulatedNode) {
+					n.isLive, n.disks[firstDiskID].isFailed, n.isUnreportedInTerm = test.isFailed, test.isFailed, true
+				})
+				s.setDrainingDisks(firstDiskID)
+				advanceTime(simulatedDelay + time.Minute)
+				if test.hasFailover {
+					s.startPlanner()
+				}
+				assertRemovable := func(expected bool) {
+					advanceTime(time.Minute)
+					err := s.planner.CheckRemoval("storage-0")
+					assert.Equal(t, expected, err == nil, "CheckRemoval: %v", err)
+					if test.isFailed {
+						assert.Equal(t, expected, s.getDrain().IsDrained, "drain: %v", s.getDrain())
+					}
+				}
+				s.stopNode(1)
+				assertRemovable(true)
+
+				s.stopNode(2)
+				s.stopNode(3)
+				assertRemovable(false)
+
+				for index := 1; index < 4; index++ {
+					s.restartNode(index)
+				}
+				assertRemovable(true)
+
+				for index := 1; index < 4; index++ {
+					s.wipeNode(index)
+				}
+				assertRemovable(false)
+
+				s.wipeNode(0)
+				s.changeNode(0, func(n *simulatedNode) { n.state = pb.NodeState_NODE_STATE_DECOMMISSIONING })
+				advanceTime(time.Minute)
+				require.NoError(t, s.planner.CheckRemoval("storage-0"))
+			})
+		})
+	}
 }

@@ -210,9 +210,12 @@ func (p *Planner) finishInspection(d *disk, wasCompared bool, missing map[uint64
 	if d.inspection = inspectionComparing; wasCompared {
 		d.inspection = inspectionRecorded
 	}
+	d.hasUntrackedMembers = false
 	for _, v := range d.volumes {
+		v.missing &^= v.getSlotsOn(d)
 		if missing[v.id] {
 			v.setUncompared(v.uncompared | v.getSlotsOn(d))
+			v.missing |= v.getSlotsOn(d)
 			v.provisional &^= v.getSlotsOn(d)
 			p.closeVolume(v.id, 0)
 		} else if isInherited {
@@ -255,6 +258,7 @@ func (p *Planner) dispatchStaleMembers() {
 		case d.condition == conditionOnline && isCandidate:
 			p.dispatchCandidate(d, v, member)
 		case !isUnchecked && (isGone || isNamed && (!v.isSealed || !isReportedOpen)):
+			d.hasUntrackedMembers = d.hasUntrackedMembers || isGone
 			p.removeStaleMember(member.memberKey)
 		case isGone && p.now >= member.dueAt && !v.isBusy && !p.mayLackReferencedChunks(v):
 			p.startRelease(v, member)

@@ -183,6 +183,7 @@ func (p *Planner) checkRemainingPlacement(leaving *node, remaining []*node) erro
 
 // CheckRemoval returns nil once no volume uses the storage node at address, so that it can be
 // marked DECOMMISSIONED and its disks erased. Otherwise the error gives the progress and any blocking cause.
+// It is ShardDamaged if only an unread disk blocks the removal.
 func (p *Planner) CheckRemoval(address string) error {
 	return p.checkNode(address, func(n *node) error {
 		memberCount := n.getMemberCount() - p.countUnrecoverableMembers(n) + p.countPendingChecks(n)
@@ -194,6 +195,9 @@ func (p *Planner) CheckRemoval(address string) error {
 		// A running task may be about to put one of the node's disks into a record, and only an inspection finds the stale
 		// members that an earlier controller has left.
 		if memberCount == 0 && n.taskLoad == 0 && n.condition != conditionUnknown && !slices.ContainsFunc(n.disks, (*disk).isAwaitingInspection) {
+			if cause := p.describeUnknownMembers(n); cause != "" {
+				return object.NewError(object.ShardDamaged, "%s", cause)
+			}
 			return nil
 		}
 		for v, cause := range p.blockingCauses {

@@ -135,6 +135,7 @@ func (p *Planner) startRepair(v *volume, next action) {
 						slices.Collect(slotset.Set(silent).ListSlots()), target.node.address))
 				}
 				v.damaged &^= 1 << next.slot
+				v.missing &^= 1 << next.slot
 				v.unhealable &^= 1 << next.slot
 				v.memberSize, v.partialTarget, v.repairedAt, v.checkedDigest = result.MemberSize, nil, p.now, 0
 			}

@@ -102,6 +102,8 @@ type disk struct {
 	isInspecting    bool
 	// hasInspectionFailed keeps a disk that cannot be inspected from delaying repairs.
 	hasInspectionFailed bool
+	// hasUntrackedMembers means that a stale member was removed from the queue unread since the last inspection.
+	hasUntrackedMembers bool
 }
 
 // isAwaitingInspection reports whether the first inspection of the current boot is about to end. d may be nil.
@@ -119,6 +121,11 @@ func (d *disk) withdrawComparison() {
 // mayStillExist is false once the node of d has reported that all its directories work, and hold other disks.
 func (d *disk) mayStillExist() bool {
 	return d.condition != conditionLost || slices.ContainsFunc(d.node.report.GetDisks(), (*pb.DiskReport).GetIsFailed)
+}
+
+// mayHoldUnknownMembers reports whether d may have former members that inventory.isStale lacks.
+func (d *disk) mayHoldUnknownMembers() bool {
+	return d.mayStillExist() && (d.inspection == inspectionPending || d.hasUntrackedMembers)
 }
 
 func (n *node) getMemberCount() (memberCount int) {

@@ -67,10 +67,34 @@ func (p *Planner) countPendingChecks(n *node) (pendingCount int) {
 		if slices.Contains(p.uncheckedDisks[v], d) {
 			isNeeded = isNeeded || d.condition == conditionOnline || p.mayLackReferencedChunks(v)
 		}
-		skipped := p.skippedChunks[v]
-		pendingCount += convertBool(isNeeded || skipped.slots != skipped.unreferencedSlots || p.mayLackSources(v))
+		pendingCount += convertBool(isNeeded || p.mayNeedFormerMembers(v))
 	}
 	return pendingCount
+}
+
+// mayNeedFormerMembers reports whether a former member of v may have the last copy of a referenced chunk.
+func (p *Planner) mayNeedFormerMembers(v *volume) bool {
+	skipped := p.skippedChunks[v]
+	return skipped.slots != skipped.unreferencedSlots || p.mayLackSources(v)
+}
+
+// describeUnknownMembers returns why a disk of n that may hold unknown former members must be kept, or "". No record lists such
+// members, so any sealed volume may have one.
+func (p *Planner) describeUnknownMembers(n *node) string {
+	if p.degradedCount == 0 || n.report != nil && !slices.ContainsFunc(n.disks, (*disk).mayHoldUnknownMembers) {
+		return ""
+	}
+	var first *volume
+	for _, v := range p.volumes {
+		if v.isDegraded && v.isSealed && (first == nil || v.id < first.id) && p.mayNeedFormerMembers(v) {
+			first = v
+		}
+	}
+	if first == nil {
+		return ""
+	}
+	return fmt.Sprintf("volume %d may lack chunks, and an unread disk of %s may hold their last copy; "+
+		"start that node with the disk, or with an empty directory to discard it", first.id, n.address)
 }
 
 func describeUncheckedMember(v *volume, d *disk) string {

@@ -35,6 +35,8 @@ type volume struct {
 	// provisional members are uncompared, but equal to the union of the members that answered. If those
 	// were all old disks, the union lacks chunks, so the comparison is repeated once no member is offline.
 	provisional slotset.Set
+	// missing members are uncompared, and their files were absent at the last inspection of their disks.
+	missing slotset.Set
 	// unhealable members have failed to take rebuilt shards, so they may move instead.
 	unhealable slotset.Set
 	// memberSize is the last known number of bytes in one member.
@@ -87,6 +89,7 @@ func (v *volume) setUncompared(slots slotset.Set) {
 	}
 	v.uncompared = slots
 	v.provisional &= slots
+	v.missing &= slots
 }
 
 // makeRecord leaves the slots after disks vacant.

@@ -30,7 +30,7 @@ func TestFormerMembersRestoreAVolumeWithTooFewRecordedMembers(t *testing.T) {
 				c.restartNode(index, "")
 			}
 			planner, _ := c.startPlanner(&decommissionView{deadNodeView{cluster: c}})
-			c.waitUntilRemovable(planner, 0)
+			c.waitUntilRemovable(planner)
 			c.waitUntilHealthy(planner)
 			c.requireComplete(chunks...)
 		})
@@ -74,4 +74,34 @@ func TestVolumeWithoutAnAnsweringMemberKeepsItsRecord(t *testing.T) {
 	_, err = c.repairSlot(0, 4)
 	require.ErrorIs(t, err, object.ServiceUnavailable, "the target has no shard")
 	require.Equal(t, generation, c.getRecord().Generation)
+}
+
+func TestFormerMemberRestoresAVolumeWhoseDisksLackTheirMemberFiles(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		dataCount, parityCount, chunkSize int
+		restoredIndexes                   []int
+	}{
+		"copies": {1, 2, smallSize, []int{1, 2, 3}},
+		"code":   {2, 1, codedSize, []int{1, 3}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 5)
+			emptyImages := map[int]string{}
+			for _, index := range test.restoredIndexes {
+				emptyImages[index] = c.saveImage(index)
+			}
+			c.openVolume(test.dataCount, test.parityCount)
+			chunks := c.storeChunks(2, test.chunkSize)
+			c.requireRepair(0, 3)
+			for index, image := range emptyImages {
+				c.restartNode(index, image)
+			}
+			planner, _ := c.startPlanner(&decommissionView{deadNodeView{cluster: c}})
+			c.waitUntilRemovable(planner)
+			c.waitUntilHealthy(planner)
+			c.requireComplete(chunks...)
+		})
+	}
 }

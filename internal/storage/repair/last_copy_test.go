@@ -127,8 +127,9 @@ func startWithLastCopyOnFirstNode(t *testing.T) (*cluster, []*testChunk) {
 	return c, chunks
 }
 
-func (c *cluster) waitUntilRemovable(planner *volumeplanner.Planner, index int) {
-	c.waitUntil("the node can be removed", func() bool { return planner.CheckRemoval(c.nodes[index].address) == nil })
+// waitUntilRemovable waits until the node at index 0 can be removed.
+func (c *cluster) waitUntilRemovable(planner *volumeplanner.Planner) {
+	c.waitUntil("the node can be removed", func() bool { return planner.CheckRemoval(c.nodes[0].address) == nil })
 }
 
 // decommissionView is a cluster whose first node is being decommissioned.
@@ -153,7 +154,7 @@ func TestSilentNodeWithTheLastCopyIsNotRemoved(t *testing.T) {
 	require.ErrorContains(t, planner.CheckRemoval(c.nodes[0].address), "1 volume members remain")
 
 	view.setDead()
-	c.waitUntilRemovable(planner, 0)
+	c.waitUntilRemovable(planner)
 	c.requireComplete(chunks...)
 }
 
@@ -165,7 +166,7 @@ func TestDeadNodeIsRemovedOnceItsLostChunkIsDeleted(t *testing.T) {
 	planner, _ := c.startPlanner(view)
 	c.waitUntilMovedOff(0)
 	c.releaseChunk(chunks[0])
-	c.waitUntilRemovable(planner, 0)
+	c.waitUntilRemovable(planner)
 	view.isDecommissioned.Store(true)
 	c.waitUntilHealthy(planner)
 }
