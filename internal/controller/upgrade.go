@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -103,8 +104,7 @@ func (t *term) finalizeUpgrade(ctx context.Context, current clusterversion.Versi
 	}
 	if target == current {
 		// This may be a retry of the request that has raised the version.
-		t.waitForConfigReports(ctx, t.confirmed.Load().config.GetVersion(), configExpiryDelay, configExpiryDelay)
-		return current, nil
+		return current, t.waitForConfigExpiry(ctx, t.confirmed.Load().config.GetVersion())
 	}
 	var outdatedNames []string
 	for _, node := range nodes {
@@ -126,6 +126,11 @@ func (t *term) finalizeUpgrade(ctx context.Context, current clusterversion.Versi
 		return 0, err
 	}
 	t.logAudit("cluster version raised", "cluster_version", target)
-	t.waitForConfigReports(ctx, result.State.ConfigVersion, configExpiryDelay, configExpiryDelay)
-	return target, nil
+	return target, t.waitForConfigExpiry(ctx, result.State.ConfigVersion)
+}
+
+// waitForConfigExpiry waits until no gateway accepts requests with a configuration below version. It fails if ctx or the term ends.
+func (t *term) waitForConfigExpiry(ctx context.Context, version uint64) error {
+	t.waitForConfigReports(ctx, version, configExpiryDelay, configExpiryDelay)
+	return cmp.Or(t.ctx.Err(), ctx.Err())
 }

@@ -93,3 +93,16 @@ func TestFinalizationOutlastsTheConfigurationOfAnUnreachableGateway(t *testing.T
 		})
 	}
 }
+
+func TestFinalizationContinuesItsWaitInTheNextTerm(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newVersion2Cluster(t)
+		gateway := c.startGateway("gateway", "")
+		require.NoError(t, gateway.WaitUntilReady(c.ctx))
+		gateway.isCutOff.Store(true)
+		time.AfterFunc(500*time.Millisecond, func() { c.setLeader(1) })
+		time.AfterFunc(2*time.Second, func() { c.setLeader(2) })
+		c.requireControlResponse(&pb.ControlRequest{Operation: &pb.ControlRequest_FinalizeUpgrade{FinalizeUpgrade: &pb.Empty{}}})
+		require.False(t, gateway.IsReady(), "the gateway still writes with the previous cluster version")
+	})
+}
