@@ -1,6 +1,7 @@
 package clock
 
 import (
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -53,17 +54,31 @@ func WasIssuedBefore(sample *pb.TimeSample, date, uptime int64) bool {
 	})
 }
 
-// WasRetractedBefore is WasIssuedBefore for the steps of `clock confirm` alone.
-func WasRetractedBefore(sample *pb.TimeSample, date, uptime int64) bool {
-	lastCorrectedIndex := -1
+// Retraction describes the steps back that followed the first issue of a date.
+type Retraction struct {
+	// MinWall is a lower bound of the wall times after those steps.
+	MinWall int64
+	// PredatesVersion4 means that one of them was recorded below cluster version 4.
+	PredatesVersion4 bool
+}
+
+// FindRetraction is WasIssuedBefore for the steps back alone.
+func FindRetraction(sample *pb.TimeSample, date, uptime int64) (retraction Retraction, found bool) {
+	retraction.MinWall = math.MaxInt64
+	wasIssued := false
 	for index, period := range sample.GetPastPeriods() {
-		if period.WasCorrected && period.EndUptimeUs <= uptime {
-			lastCorrectedIndex = index
+		if wasIssued = wasIssued || hasIssuedDateBefore(period, date, uptime); !wasIssued || period.EndUptimeUs > uptime {
+			continue
+		}
+		if getStep(sample, index) < 0 {
+			retraction.MinWall, found = min(retraction.MinWall, getNextWall(sample, index)), true
+			retraction.PredatesVersion4 = retraction.PredatesVersion4 || !period.WasCorrected && !period.HidesDowntime
+		}
+		if period.MergedCorrectionUs != 0 {
+			retraction.MinWall, found = min(retraction.MinWall, period.FirstWallUs), true
 		}
 	}
-	return slices.ContainsFunc(sample.GetPastPeriods()[:lastCorrectedIndex+1], func(period *pb.DatePeriod) bool {
-		return hasIssuedDateBefore(period, date, uptime)
-	})
+	return retraction, found
 }
 
 func hasIssuedDateBefore(period *pb.DatePeriod, date, uptime int64) bool {

@@ -142,12 +142,17 @@ func (g *Gateway) lookUpVersion(ctx context.Context, request *GetObjectRequest, 
 // mayRepeatForgottenDate reports whether a step back may have given the version of layout the date of a deleted object, or of one in
 // a former bucket. A range assumes that the time has passed such dates.
 func (g *Gateway) mayRepeatForgottenDate(bucketName string, layout *pb.QueryResult) bool {
-	date := time.UnixMicro(layout.Version.LastModifiedUs).Truncate(time.Second).UnixMicro()
-	if g.cluster == nil || !clock.WasRetractedBefore(g.cluster.GetTimeSample(), date, layout.DatedUptimeUs) {
+	if g.cluster == nil {
 		return false
 	}
+	date := time.UnixMicro(layout.Version.LastModifiedUs).Truncate(time.Second).UnixMicro()
+	retraction, wasRetracted := clock.FindRetraction(g.cluster.GetTimeSample(), date, layout.DatedUptimeUs)
+	if !wasRetracted {
+		return false
+	}
+	// ForgottenDateUs omits deletions below cluster version 4, and former buckets. From MinWall on, a creation may have followed the step.
 	entry, found := g.bucketIDs.getEntry(bucketName)
-	return !found || date <= max(layout.ForgottenDateUs, entry.bucket.CreatedAtUs)
+	return date <= layout.ForgottenDateUs || retraction.PredatesVersion4 || !found || entry.bucket.CreatedAtUs >= min(date, retraction.MinWall)
 }
 
 // evaluateVersion follows RFC 9110: an ETag condition overrides the date condition of the same sense.

@@ -7,8 +7,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/knownissue"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/objectstate/objectstatetest"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -95,42 +97,71 @@ func TestDateConditionsFollowTheLastChange(t *testing.T) {
 	require.True(t, mayBeModifiedSince(100*second, layout, nil))
 }
 
-func TestDeletedObjectsDateIsNotUniqueAfterAStepBack(t *testing.T) {
-	for name, test := range map[string]struct{ isDeleted, isBucketNewer, wasCorrected, expectsUnique bool }{
-		"deleted key":      {isDeleted: true, wasCorrected: true},
-		"recreated bucket": {isBucketNewer: true, wasCorrected: true},
-		"new key":          {wasCorrected: true, expectsUnique: true},
-		"only a stop":      {isDeleted: true, isBucketNewer: true, expectsUnique: true},
-	} {
-		c, g := newFakeCluster(t)
-		c.buckets[testBucket] = &pb.Bucket{Name: testBucket, Id: object.NewRandomID(), Config: &pb.BucketConfig{}}
-		c.changeConfig(func(*pb.BucketConfig) {})
-		bucket, date := c.buckets[testBucket], c.GetTime().WallUs
-		newPut := func() *pb.Command {
-			return objectstatetest.NewPut(nil, objectstatetest.NewPart(1, 1, c.GetTime().UptimeUs, 1), nil)
-		}
-		applyAt := func(wall int64, command *pb.Command) {
-			command.Time, command.RequiredVersion = c.GetTime(), clusterversion.Fourth
+// repeatedDateCase is the history of a key that is written at a date that was issued before a step of the cluster time.
+type repeatedDateCase struct {
+	// deletionVersion, unless 0, is the cluster version at which an object with that date was deleted.
+	deletionVersion clusterversion.Version
+	// bucketOffset is the bucket's creation relative to that date. The step back ends an hour before the date.
+	bucketOffset                                             time.Duration
+	wasCorrected, hidesDowntime, stepsForward, expectsUnique bool
+}
+
+func (test repeatedDateCase) readWithOwnDate(t *testing.T) ObjectResult {
+	c, g := newFakeCluster(t)
+	c.buckets[testBucket] = &pb.Bucket{Name: testBucket, Id: object.NewRandomID(), Config: &pb.BucketConfig{}}
+	c.changeConfig(func(*pb.BucketConfig) {})
+	bucket, date := c.buckets[testBucket], c.GetTime().WallUs
+	newPut := func() *pb.Command {
+		return objectstatetest.NewPut(nil, objectstatetest.NewPart(1, 1, c.GetTime().UptimeUs, 1), nil)
+	}
+	applyAt := func(wall int64, version clusterversion.Version, command *pb.Command) {
+		if command.Time, command.RequiredVersion = c.GetTime(), version; version >= clusterversion.Fourth {
 			uptime := command.Time.UptimeUs
 			command.CommitTime = &pb.CommitTime{SampleUptimeUs: uptime, LatestUptimeUs: uptime, EarliestWallUs: wall, LatestWallUs: wall}
-			require.Nil(t, c.store.ApplyCommand(keys.MakeObjectKey(bucket.Id, testName.Key), command).Error)
 		}
-		if test.isDeleted {
-			applyAt(date, newPut())
-			applyAt(date+time.Minute.Microseconds(), objectstatetest.NewDelete(nil, nil))
-		}
-		if test.isBucketNewer {
-			bucket.CreatedAtUs = date + time.Minute.Microseconds()
-		}
-		c.pastPeriods = []*pb.DatePeriod{{LastWallUs: date + time.Hour.Microseconds(), EndUptimeUs: c.GetTime().UptimeUs, WasCorrected: test.wasCorrected}}
-		applyAt(date, newPut())
-		result, err := g.HeadObject(t.Context(), &GetObjectRequest{
-			VersionName: VersionName{ObjectName: testName}, Conditions: ReadConditions{IfModifiedSince: time.UnixMicro(date).Truncate(time.Second).UnixMicro()},
-		})
-		require.NoError(t, err, name)
-		require.Equal(t, test.expectsUnique, result.HasUniqueDate, name)
-		require.Equal(t, test.expectsUnique, result.IsNotModified, name)
+		require.Nil(t, c.store.ApplyCommand(keys.MakeObjectKey(bucket.Id, testName.Key), command).Error)
 	}
+	if test.deletionVersion != 0 {
+		applyAt(date, test.deletionVersion, newPut())
+		applyAt(date+time.Minute.Microseconds(), test.deletionVersion, objectstatetest.NewDelete(nil, nil))
+	}
+	bucket.CreatedAtUs, c.periodStartWall = date+test.bucketOffset.Microseconds(), date-time.Hour.Microseconds()
+	if test.stepsForward {
+		c.periodStartWall = date
+	}
+	c.pastPeriods = []*pb.DatePeriod{{
+		LastWallUs: date + clock.PeriodMargin.Microseconds(), EndUptimeUs: c.GetTime().UptimeUs, WasCorrected: test.wasCorrected, HidesDowntime: test.hidesDowntime,
+	}}
+	applyAt(date, clusterversion.Fourth, newPut())
+	result, err := g.HeadObject(t.Context(), &GetObjectRequest{
+		VersionName: VersionName{ObjectName: testName}, Conditions: ReadConditions{IfModifiedSince: time.UnixMicro(date).Truncate(time.Second).UnixMicro()},
+	})
+	require.NoError(t, err)
+	return result
+}
+
+func TestDeletedObjectsDateIsNotUniqueAfterAStepBack(t *testing.T) {
+	for name, test := range map[string]repeatedDateCase{
+		"deleted key":              {deletionVersion: clusterversion.Fourth, bucketOffset: -2 * time.Hour, wasCorrected: true},
+		"step at a restart":        {deletionVersion: clusterversion.Fourth, bucketOffset: -2 * time.Hour, hidesDowntime: true},
+		"step at version 3":        {deletionVersion: clusterversion.Third, bucketOffset: -2 * time.Hour},
+		"recreated bucket":         {bucketOffset: time.Minute, wasCorrected: true},
+		"recreated after the step": {bucketOffset: -time.Minute, wasCorrected: true},
+		"new key":                  {bucketOffset: -2 * time.Hour, wasCorrected: true, expectsUnique: true},
+		"new key after a restart":  {bucketOffset: -2 * time.Hour, hidesDowntime: true, expectsUnique: true},
+		"only a stop":              {deletionVersion: clusterversion.Fourth, bucketOffset: time.Minute, stepsForward: true, expectsUnique: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			result := test.readWithOwnDate(t)
+			require.Equal(t, test.expectsUnique, result.HasUniqueDate)
+			require.Equal(t, test.expectsUnique, result.IsNotModified)
+		})
+	}
+}
+
+func TestKnownIssueStepBackRepeatsADateDeletedAtVersion3(t *testing.T) {
+	result := repeatedDateCase{deletionVersion: clusterversion.Third, bucketOffset: -2 * time.Hour, wasCorrected: true}.readWithOwnDate(t)
+	knownissue.RequireSymptom(t, result.IsNotModified, "the date of an object that was deleted at cluster version 3 gets 304 after a step back")
 }
 
 func TestRetryOfARetentionChangeKeepsItsOutcomeDuringAnUpgrade(t *testing.T) {
