@@ -146,6 +146,9 @@ func (t *term) proposeToRanges(ranges []inspectedRange, makeCommand func(epoch u
 			return t.visitRangesInOrder(target.span, func(ctx context.Context, remaining keys.Span) (keys.RangeKey, error) {
 				command := makeCommand(target.recovery.GetEpoch())
 				command.Time, command.RequiredVersion = t.getTime(t.confirmed.Load().sample), clusterversion.Third
+				if request := command.GetReconcileRange(); request != nil && t.GetClusterVersion() >= clusterversion.Fourth {
+					request.RecordsTime, command.RequiredVersion = true, clusterversion.Fourth
+				}
 				outcome, err := t.proposeObject(ctx, remaining.Start, command)
 				return outcome.GetRangeEndKey(), err
 			})

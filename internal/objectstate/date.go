@@ -165,4 +165,13 @@ func (r *reader) describeChange(result *pb.QueryResult, key keys.RangeKey, id *p
 		// The promotion may have followed any step of the cluster time.
 		result.CreatedUptimeUs = math.MaxInt64
 	}
+	// A recovery may have lost a newer version, which promotes v like a deletion.
+	recovery := r.state.Recovery
+	if result.ChangedAtUs = max(result.ChangedAtUs, recovery.GetReconciledWallUs()); recovery.GetIsUnreconciled() {
+		result.ChangedAtUs = math.MaxInt64
+	}
+	// With dateUnknown, a higher uptime would make the version's own date count as modified.
+	if v.dateUniqueness != dateUnknown {
+		result.CreatedUptimeUs = max(result.CreatedUptimeUs, recovery.GetReconciledUptimeUs())
+	}
 }

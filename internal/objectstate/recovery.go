@@ -44,6 +44,9 @@ func (t *transaction) reconcileRange(request *pb.ReconcileRange) *pb.Outcome {
 			return makeRejection(err)
 		}
 		recovery.IsUnreconciled, recovery.LastQuarantinedVolumeId = false, request.LastVolumeId
+		if request.RecordsTime {
+			recovery.ReconciledWallUs, recovery.ReconciledUptimeUs = t.now.latestWall, t.now.latestUptime
+		}
 	}
 	return &pb.Outcome{RangeEndKey: t.span.End}
 }

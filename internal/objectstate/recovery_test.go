@@ -7,6 +7,7 @@ import (
 
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/knownissue"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/objectstate/objectstatetest"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -59,6 +60,38 @@ func TestRecoveriesFromOneStateIssueDistinctVersionIDs(t *testing.T) {
 		require.Greater(t, sequence, previous+1e13)
 		previous = sequence
 	}
+}
+
+func (k *stampedKey) reconcileAt(offset int64, recordsTime bool) *pb.QueryResult {
+	request := &pb.ReconcileRange{Epoch: firstEpoch, LastVolumeId: testVolumeID, FloorLagUs: hour, RecordsTime: recordsTime}
+	applyToAllRanges(k.t, k.store, &pb.Command{Time: makeTime(offset), Operation: &pb.Command_ReconcileRange{ReconcileRange: request}})
+	return k.store.RunQuery(makeKey("key"), makeGetQuery(&pb.GetObject{}))
+}
+
+func TestRecoveryCountsAsAChangeOfTheCurrentVersion(t *testing.T) {
+	for recordsTime, expectedOffset := range map[bool]int64{false: 0, true: minute} {
+		k := newStampedKey(t, pb.Versioning_VERSIONING_ENABLED)
+		id := k.putAt(0).Id
+		markRecovered(t, k.store, firstEpoch)
+		require.Greater(t, k.store.RunQuery(makeKey("key"), makeGetQuery(&pb.GetObject{})).ChangedAtUs-startWall, int64(day))
+		result := k.reconcileAt(minute, recordsTime)
+		require.Equal(t, startWall+expectedOffset, result.ChangedAtUs)
+		require.Equal(t, startUptime+expectedOffset, result.CreatedUptimeUs)
+		require.Equal(t, pb.DateUniqueness_DATE_UNIQUENESS_UNIQUE, result.DateUniqueness)
+		require.Zero(t, k.store.RunQuery(makeKey("key"), makeGetQuery(&pb.GetObject{Version: id})).ChangedAtUs)
+	}
+}
+
+func TestKnownIssueRecoveryForgetsThatADateWasShared(t *testing.T) {
+	original, recovered := newStampedKey(t, pb.Versioning_VERSIONING_ENABLED), newStampedKey(t, pb.Versioning_VERSIONING_ENABLED)
+	original.putAt(0)
+	recovered.putAt(0)
+	lost := original.putAt(millisecond)
+	markRecovered(t, recovered.store, firstEpoch)
+	result := recovered.reconcileAt(minute, true)
+	knownissue.RequireSymptom(t,
+		result.Version.LastModifiedUs/second == lost.LastModifiedUs/second && result.DateUniqueness == pb.DateUniqueness_DATE_UNIQUENESS_UNIQUE,
+		"the date that a lost version shared with the current one counts as unique")
 }
 
 func TestUnreconciledRangeRefusesWritesWithoutAnOutcome(t *testing.T) {

@@ -91,8 +91,11 @@ type RangeRecovery struct {
 	// An unreferenced chunk is quarantined if its write began at or after the uptime, and its volume ID is at most the ID.
 	QuarantineStartUptimeUs int64  `protobuf:"varint,5,opt,name=quarantine_start_uptime_us,json=quarantineStartUptimeUs,proto3" json:"quarantine_start_uptime_us,omitempty"`
 	LastQuarantinedVolumeId uint64 `protobuf:"varint,6,opt,name=last_quarantined_volume_id,json=lastQuarantinedVolumeId,proto3" json:"last_quarantined_volume_id,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// The time of a ReconcileRange with records_time, which follows every lost command. From cluster version 4.
+	ReconciledWallUs   int64 `protobuf:"varint,7,opt,name=reconciled_wall_us,json=reconciledWallUs,proto3" json:"reconciled_wall_us,omitempty"`
+	ReconciledUptimeUs int64 `protobuf:"varint,8,opt,name=reconciled_uptime_us,json=reconciledUptimeUs,proto3" json:"reconciled_uptime_us,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RangeRecovery) Reset() {
@@ -167,6 +170,20 @@ func (x *RangeRecovery) GetLastQuarantinedVolumeId() uint64 {
 	return 0
 }
 
+func (x *RangeRecovery) GetReconciledWallUs() int64 {
+	if x != nil {
+		return x.ReconciledWallUs
+	}
+	return 0
+}
+
+func (x *RangeRecovery) GetReconciledUptimeUs() int64 {
+	if x != nil {
+		return x.ReconciledUptimeUs
+	}
+	return 0
+}
+
 // ReconcileRange lets an object range accept client writes again, unless a later epoch has recovered it.
 type ReconcileRange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -174,7 +191,9 @@ type ReconcileRange struct {
 	// No volume that existed before the recovery has a higher ID.
 	LastVolumeId uint64 `protobuf:"varint,2,opt,name=last_volume_id,json=lastVolumeId,proto3" json:"last_volume_id,omitempty"`
 	// As in AdvanceFloor.
-	FloorLagUs    int64 `protobuf:"varint,3,opt,name=floor_lag_us,json=floorLagUs,proto3" json:"floor_lag_us,omitempty"`
+	FloorLagUs int64 `protobuf:"varint,3,opt,name=floor_lag_us,json=floorLagUs,proto3" json:"floor_lag_us,omitempty"`
+	// RangeRecovery keeps the time of this command. From cluster version 4.
+	RecordsTime   bool `protobuf:"varint,4,opt,name=records_time,json=recordsTime,proto3" json:"records_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -228,6 +247,13 @@ func (x *ReconcileRange) GetFloorLagUs() int64 {
 		return x.FloorLagUs
 	}
 	return 0
+}
+
+func (x *ReconcileRange) GetRecordsTime() bool {
+	if x != nil {
+		return x.RecordsTime
+	}
+	return false
 }
 
 // InspectRange reads the state of an object range, and one page of its bucket configurations from the request's key.
@@ -925,19 +951,22 @@ const file_reconciliation_proto_rawDesc = "" +
 	"rangestore\x1a\fbucket.proto\x1a\fcommon.proto\"Q\n" +
 	"\rMarkRecovered\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12*\n" +
-	"\x11highest_volume_id\x18\x02 \x01(\x04R\x0fhighestVolumeId\"\x96\x02\n" +
+	"\x11highest_volume_id\x18\x02 \x01(\x04R\x0fhighestVolumeId\"\xf6\x02\n" +
 	"\rRangeRecovery\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12'\n" +
 	"\x0fis_unreconciled\x18\x02 \x01(\bR\x0eisUnreconciled\x12'\n" +
 	"\x0fholds_deletions\x18\x03 \x01(\bR\x0eholdsDeletions\x12#\n" +
 	"\rlast_sequence\x18\x04 \x01(\x04R\flastSequence\x12;\n" +
 	"\x1aquarantine_start_uptime_us\x18\x05 \x01(\x03R\x17quarantineStartUptimeUs\x12;\n" +
-	"\x1alast_quarantined_volume_id\x18\x06 \x01(\x04R\x17lastQuarantinedVolumeId\"n\n" +
+	"\x1alast_quarantined_volume_id\x18\x06 \x01(\x04R\x17lastQuarantinedVolumeId\x12,\n" +
+	"\x12reconciled_wall_us\x18\a \x01(\x03R\x10reconciledWallUs\x120\n" +
+	"\x14reconciled_uptime_us\x18\b \x01(\x03R\x12reconciledUptimeUs\"\x91\x01\n" +
 	"\x0eReconcileRange\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12$\n" +
 	"\x0elast_volume_id\x18\x02 \x01(\x04R\flastVolumeId\x12 \n" +
 	"\ffloor_lag_us\x18\x03 \x01(\x03R\n" +
-	"floorLagUs\"=\n" +
+	"floorLagUs\x12!\n" +
+	"\frecords_time\x18\x04 \x01(\bR\vrecordsTime\"=\n" +
 	"\fInspectRange\x12-\n" +
 	"\x12includes_lifecycle\x18\x01 \x01(\bR\x11includesLifecycle\"\xea\x01\n" +
 	"\x0fRangeInspection\x125\n" +

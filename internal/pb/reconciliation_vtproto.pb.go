@@ -49,6 +49,8 @@ func (m *RangeRecovery) CloneVT() *RangeRecovery {
 	r.LastSequence = m.LastSequence
 	r.QuarantineStartUptimeUs = m.QuarantineStartUptimeUs
 	r.LastQuarantinedVolumeId = m.LastQuarantinedVolumeId
+	r.ReconciledWallUs = m.ReconciledWallUs
+	r.ReconciledUptimeUs = m.ReconciledUptimeUs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -68,6 +70,7 @@ func (m *ReconcileRange) CloneVT() *ReconcileRange {
 	r.Epoch = m.Epoch
 	r.LastVolumeId = m.LastVolumeId
 	r.FloorLagUs = m.FloorLagUs
+	r.RecordsTime = m.RecordsTime
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -350,6 +353,12 @@ func (this *RangeRecovery) EqualVT(that *RangeRecovery) bool {
 	if this.LastQuarantinedVolumeId != that.LastQuarantinedVolumeId {
 		return false
 	}
+	if this.ReconciledWallUs != that.ReconciledWallUs {
+		return false
+	}
+	if this.ReconciledUptimeUs != that.ReconciledUptimeUs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -373,6 +382,9 @@ func (this *ReconcileRange) EqualVT(that *ReconcileRange) bool {
 		return false
 	}
 	if this.FloorLagUs != that.FloorLagUs {
+		return false
+	}
+	if this.RecordsTime != that.RecordsTime {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -761,6 +773,16 @@ func (m *RangeRecovery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReconciledUptimeUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReconciledUptimeUs))
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.ReconciledWallUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReconciledWallUs))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.LastQuarantinedVolumeId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastQuarantinedVolumeId))
 		i--
@@ -833,6 +855,16 @@ func (m *ReconcileRange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RecordsTime {
+		i--
+		if m.RecordsTime {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.FloorLagUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FloorLagUs))
@@ -1489,6 +1521,12 @@ func (m *RangeRecovery) SizeVT() (n int) {
 	if m.LastQuarantinedVolumeId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastQuarantinedVolumeId))
 	}
+	if m.ReconciledWallUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReconciledWallUs))
+	}
+	if m.ReconciledUptimeUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReconciledUptimeUs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1507,6 +1545,9 @@ func (m *ReconcileRange) SizeVT() (n int) {
 	}
 	if m.FloorLagUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FloorLagUs))
+	}
+	if m.RecordsTime {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1970,6 +2011,44 @@ func (m *RangeRecovery) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReconciledWallUs", wireType)
+			}
+			m.ReconciledWallUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReconciledWallUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReconciledUptimeUs", wireType)
+			}
+			m.ReconciledUptimeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReconciledUptimeUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2078,6 +2157,26 @@ func (m *ReconcileRange) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordsTime", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RecordsTime = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
