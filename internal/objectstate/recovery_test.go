@@ -73,7 +73,7 @@ func TestRecoveryCountsAsAChangeOfTheCurrentVersion(t *testing.T) {
 		k := newStampedKey(t, pb.Versioning_VERSIONING_ENABLED)
 		id := k.putAt(0).Id
 		markRecovered(t, k.store, firstEpoch)
-		require.Greater(t, k.store.RunQuery(makeKey("key"), makeGetQuery(&pb.GetObject{})).ChangedAtUs-startWall, int64(day))
+		require.Greater(t, k.store.RunQuery(makeKey("key"), makeGetQuery(&pb.GetObject{})).ChangedAtUs-startWall, day)
 		result := k.reconcileAt(minute, recordsTime)
 		require.Equal(t, startWall+expectedOffset, result.ChangedAtUs)
 		require.Equal(t, startUptime+expectedOffset, result.CreatedUptimeUs)
