@@ -11,7 +11,8 @@
 //  4. From cluster version 3, no file has an object key in plain text.
 //  5. A witness whose current files may all be unreadable neither answers nor writes, until it has read one, or has been
 //     part of a serving cluster for abstentionTimeout and has copied the marks and fences of its peers. So does one whose files are lost.
-//     An unregistered node whose readable disks are empty answers once the controller admits it, and reads each other disk before using it.
+//     An unregistered node whose readable disks are empty answers once the controller admits it.
+//  6. A disk gets no file, and grants omit its ID, until the table has its fences or those of the node's peers.
 package marks
 
 import (
@@ -82,8 +83,9 @@ type Keeper struct {
 
 	// hasAdmissionRequest is set by a controller that has no record of the node.
 	hasAdmissionRequest atomic.Bool
-	// unreadDirectories has the paths that a newly admitted node has not read yet. They get no file, and grants omit their disk IDs.
-	unreadDirectories sync.Map
+	// mergedDisks has the diskKey of each disk whose fences are in the table. hasPeerMarks implies that for every disk.
+	mergedDisks  sync.Map
+	hasPeerMarks atomic.Bool
 
 	// busyDisks has the diskKey of each disk with a write in progress, which may have been abandoned.
 	busyDisks sync.Map
@@ -104,6 +106,8 @@ type Keeper struct {
 	loadedEncoding   nameEncoding
 	plainDirectories map[string]bool
 	hasUnopenedFrame bool
+	// isLoadFinished makes mergeFile skip boot entries and storage sets.
+	isLoadFinished bool
 	// placementGeneration is the highest that was read or written.
 	placementGeneration uint64
 
@@ -318,11 +322,11 @@ func (k *Keeper) Run(ctx context.Context) {
 	k.closeFiles()
 }
 
-// listUsableDisks omits unreadDirectories, but no other failed disk.
+// listUsableDisks returns the disks that satisfy invariant 6, including failed ones.
 func (k *Keeper) listUsableDisks() []*pb.DiskReport {
 	return slices.DeleteFunc(slices.Clone(k.options.Disks.ListDisks()), func(disk *pb.DiskReport) bool {
-		_, isUnread := k.unreadDirectories.Load(disk.Path)
-		return isUnread
+		_, isMerged := k.mergedDisks.Load(getDiskKey(disk))
+		return !isMerged && !k.hasPeerMarks.Load()
 	})
 }
 

@@ -31,6 +31,7 @@ type fileLoad struct {
 
 type readOutcome struct {
 	directory string
+	diskID    uint64
 	// err is that of the witness file.
 	err       error
 	hasFrames bool
@@ -72,15 +73,14 @@ func (k *Keeper) loadMarks(ctx context.Context) bool {
 				"those that never return; as a last resort, which loses its fences, delete the files witness* and restart it")
 		close(k.loadFailed)
 	}
-	hasDeferredReads := false
 	for joinedDuration := time.Duration(0); !k.isLoadComplete(load) && ctx.Err() == nil; k.readFiles(ctx, load, loadRetryInterval) {
 		if k.hasAdmissionRequest.Load() && k.hasOnlyEmptyDisks(load) {
 			k.options.Logger.Info("the controller admits the node as a new one; it is a witness without its unread directories")
-			hasDeferredReads = true
 			break
 		}
 		if joinedDuration >= abstentionTimeout && k.copyPeerMarks(ctx) {
 			k.options.Logger.Warn("replacing the witness file, which is still unreadable, by the marks of the other storage nodes")
+			k.hasPeerMarks.Store(true)
 			break
 		}
 		select {
@@ -94,13 +94,16 @@ func (k *Keeper) loadMarks(ctx context.Context) bool {
 	if ctx.Err() != nil {
 		return false
 	}
-	if !k.hasReadAllDisks(load) {
-		k.mutex.Lock()
+	k.updateMergedDisks(load)
+	disks, hasReadAllDisks := k.listUsableDisks(), k.hasReadAllDisks(load)
+	k.mutex.Lock()
+	k.isLoadFinished = true
+	k.grantor.RecordDisks(disks) // A grant without disk IDs would count for any registered node.
+	if !hasReadAllDisks {
 		k.table.MarkBootsOutdated()
-		k.mutex.Unlock()
 	}
-	if hasDeferredReads {
-		k.updateUnreadDirectories(load)
+	k.mutex.Unlock()
+	if !k.hasPeerMarks.Load() {
 		go k.readRemainingFiles(ctx, load)
 	}
 	close(k.loaded) // From here on Run must write what the handlers store, even if ctx ends.
@@ -119,23 +122,47 @@ func (k *Keeper) hasOnlyEmptyDisks(load *fileLoad) bool {
 	return hasEmptyDisk && k.options.Disks.GetHighestVolumeID() == 0
 }
 
-// updateUnreadDirectories reports whether any directory is unread.
-func (k *Keeper) updateUnreadDirectories(load *fileLoad) (hasUnread bool) {
-	for _, disk := range k.options.Disks.ListDisks() {
-		if outcome, isRead := load.outcomes[disk.Path]; isRead && !isReadFailure(outcome.err) {
-			k.unreadDirectories.Delete(disk.Path)
-		} else {
-			k.unreadDirectories.Store(disk.Path, true)
-			hasUnread = true
+// updateMergedDisks adds the disks whose fences are in the table. Those of a disk without a copy are on the other disks of its placement,
+// which may be unread. A later generation does not imply them, because a run on only empty disks numbers its placements independently.
+func (k *Keeper) updateMergedDisks(load *fileLoad) {
+	hasUnread := slices.ContainsFunc(k.options.Disks.ListDisks(), func(disk *pb.DiskReport) bool {
+		outcome, isRead := load.outcomes[disk.Path]
+		return !isRead || isReadFailure(outcome.err)
+	})
+	for directory, outcome := range load.outcomes {
+		if outcome.isMergedCopy() || load.hasMergedCopy(outcome.placement) || !isReadFailure(outcome.err) && (outcome.placement == nil || !hasUnread) {
+			k.mergedDisks.Store(diskKey{outcome.diskID, directory}, true)
 		}
 	}
-	return hasUnread
 }
 
-// readRemainingFiles merges the marks and fences of disks that open after the admission. The node may have had another name or address.
+func (o readOutcome) isMergedCopy() bool {
+	return o.placement.GetHasCopy() && o.hasFrames && o.err == nil
+}
+
+// hasMergedCopy reports whether a witness file that placement names has been read. placement may be nil.
+func (l *fileLoad) hasMergedCopy(placement *pb.WitnessPlacement) bool {
+	hasCopy, diskCount := false, uint32(0)
+	for _, outcome := range l.outcomes {
+		if other := outcome.placement; other != nil && other.Generation == placement.GetGeneration() &&
+			other.DiskCount == placement.GetDiskCount() && other.DirectoryCount == placement.GetDirectoryCount() {
+			hasCopy = hasCopy || outcome.isMergedCopy()
+			diskCount++
+		}
+	}
+	return hasCopy && diskCount <= placement.GetDiskCount() // More disks belong to two placements with equal fields.
+}
+
+// readRemainingFiles merges the marks and fences of disks that open after the load, until ctx ends. The node may have run without them.
 func (k *Keeper) readRemainingFiles(ctx context.Context, load *fileLoad) {
-	for k.updateUnreadDirectories(load) && clock.WaitForDuration(ctx, loadRetryInterval) == nil {
+	for clock.WaitForDuration(ctx, loadRetryInterval) == nil {
+		for _, disk := range k.options.Disks.ListDisks() {
+			if !disk.IsFailed && load.outcomes[disk.Path].diskID != disk.DiskId {
+				delete(load.outcomes, disk.Path)
+			}
+		}
 		k.readFiles(ctx, load, loadRetryInterval)
+		k.updateMergedDisks(load)
 	}
 }
 
@@ -220,7 +247,7 @@ func (k *Keeper) readFiles(ctx context.Context, load *fileLoad, timeout time.Dur
 			load.running[disk.Path] = true
 			go func() {
 				hasFrames, err := k.mergeFile(disk.Path)
-				load.finished <- readOutcome{disk.Path, err, hasFrames, k.readPlacement(disk.Path)}
+				load.finished <- readOutcome{disk.Path, disk.DiskId, err, hasFrames, k.readPlacement(disk.Path)}
 			}()
 		}
 	}
@@ -251,7 +278,7 @@ func (k *Keeper) mergeFile(directory string) (hasFrames bool, _ error) {
 		for _, mark := range k.decodeMarks(directory, frame) {
 			k.table.MergeMark(mark)
 		}
-		if _, isDeferred := k.unreadDirectories.Load(directory); isDeferred {
+		if k.isLoadFinished {
 			continue // Its boot entries and storage sets may be outdated.
 		}
 		for _, entry := range frame.Boots {
