@@ -1,7 +1,10 @@
 package marks
 
 import (
+	"context"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -43,4 +46,22 @@ func TestKnownIssueWitnessWithAFailedDiskConfirmsNoShutdown(t *testing.T) {
 	entry := runWithMask(t, registerBootsWithMasks(t, ".x"), ".x", 0)
 	require.EqualValues(t, 1, entry.GetNumber())
 	knownissue.RequireSymptom(t, entry.MayBeOutdated, "the current boot entry confirms nothing")
+}
+
+// The previous release wrote no placement. The peers were upgraded in the same state, so they abstain too.
+func TestKnownIssueWitnessesUpgradedFirstAllAbstain(t *testing.T) {
+	fileSystem, disks := registerBootsWithMasks(t, "...xx"), &maskedDisks{fakeDisks: fakeDisks{clusterID: 1}}
+	disks.mask.Store("...xx")
+	for _, disk := range disks.ListDisks()[:3] {
+		require.NoError(t, fileSystem.RemoveFile(disk.Path+"/"+placementFileName))
+	}
+	options := makeOptions(t, fileSystem, fakeDisks{})
+	options.Disks = disks
+	options.GetClusterVersion = func() clusterversion.Version { return clusterversion.Third }
+	options.GetContacts = func() *pb.Contacts { return &pb.Contacts{StorageNodes: makeStorageSet("a", "b", "c").Nodes} }
+	options.FetchMarks = func(context.Context, string) ([]*pb.Mark, error) { return nil, syscall.EAGAIN }
+	runInBubble(t, options, func(t *testing.T, k *Keeper) {
+		time.Sleep(3 * abstentionTimeout)
+		knownissue.RequireSymptom(t, k.IsAbstaining(), "the witness abstains despite a current file")
+	})
 }
