@@ -30,10 +30,13 @@ type period struct {
 	startUptime, endUptime, lastUptime int64
 	// The corrections bound what later steps show to be missing from the wall times of the period.
 	minCorrection, maxCorrection int64
+	// minLaterWall is the lowest firstWall of the later periods, or 0 without one.
+	minLaterWall int64
 }
 
 func (p period) makePosition(wall int64) *pb.TimePosition {
-	return &pb.TimePosition{WallUs: wall, StartUptimeUs: p.startUptime, EndUptimeUs: p.endUptime, LastWallUs: p.lastWall, LastUptimeUs: p.lastUptime}
+	return &pb.TimePosition{WallUs: wall, StartUptimeUs: p.startUptime, EndUptimeUs: p.endUptime, LastWallUs: p.lastWall, LastUptimeUs: p.lastUptime,
+		MinLaterWallUs: p.minLaterWall}
 }
 
 // clockConflict lasts from a stop that finds the clocks behind the stored time until the next confirmation. Either time can be the wrong one.
@@ -107,6 +110,7 @@ func listPeriods(sample *pb.TimeSample) []period {
 		next.startUptime = cmp.Or(past.MergedEndUptimeUs, past.EndUptimeUs)
 		p := period{firstWall: past.FirstWallUs, lastWall: past.LastWallUs - PeriodMargin.Microseconds(),
 			endUptime: next.startUptime, lastUptime: next.startUptime, minCorrection: next.minCorrection, maxCorrection: next.maxCorrection}
+		p.minLaterWall = min(next.firstWall, cmp.Or(next.minLaterWall, next.firstWall))
 		conflict, initialWall := findConflict(sample, index), sample.PastPeriods[0].FirstWallUs-maxUnrecordedSteps
 		switch step := getStep(sample, index); {
 		case past.WasCorrected:

@@ -135,6 +135,9 @@ func (c cutoff) includesChange(commit commitTime, date, uptime int64) bool {
 	if !commit.isKnown() {
 		age := c.LastUptimeUs - uptime
 		switch estimate, margin := c.LastWallUs-age, clock.PeriodMargin.Microseconds(); {
+		case uptime >= c.EndUptimeUs && date < roundDownToMillisecond(c.MinLaterWallUs):
+			// No later period has this date. A recovery by the third release ends a period at the archived uptime, which can be of any age.
+			uptime = c.EndUptimeUs - 1
 		case date > estimate+age/clock.DriftDivisor+margin:
 			date = estimate
 		case date >= estimate-margin && uptime-maxUnstoredUptime.Microseconds() < c.EndUptimeUs:

@@ -591,10 +591,12 @@ type TimePosition struct {
 	StartUptimeUs int64 `protobuf:"varint,2,opt,name=start_uptime_us,json=startUptimeUs,proto3" json:"start_uptime_us,omitempty"`
 	EndUptimeUs   int64 `protobuf:"varint,3,opt,name=end_uptime_us,json=endUptimeUs,proto3" json:"end_uptime_us,omitempty"`
 	// The last known moment of the period.
-	LastWallUs    int64 `protobuf:"varint,4,opt,name=last_wall_us,json=lastWallUs,proto3" json:"last_wall_us,omitempty"`
-	LastUptimeUs  int64 `protobuf:"varint,5,opt,name=last_uptime_us,json=lastUptimeUs,proto3" json:"last_uptime_us,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LastWallUs   int64 `protobuf:"varint,4,opt,name=last_wall_us,json=lastWallUs,proto3" json:"last_wall_us,omitempty"`
+	LastUptimeUs int64 `protobuf:"varint,5,opt,name=last_uptime_us,json=lastUptimeUs,proto3" json:"last_uptime_us,omitempty"`
+	// The lowest wall time of all later periods, or 0 without one.
+	MinLaterWallUs int64 `protobuf:"varint,6,opt,name=min_later_wall_us,json=minLaterWallUs,proto3" json:"min_later_wall_us,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *TimePosition) Reset() {
@@ -658,6 +660,13 @@ func (x *TimePosition) GetLastWallUs() int64 {
 func (x *TimePosition) GetLastUptimeUs() int64 {
 	if x != nil {
 		return x.LastUptimeUs
+	}
+	return 0
+}
+
+func (x *TimePosition) GetMinLaterWallUs() int64 {
+	if x != nil {
+		return x.MinLaterWallUs
 	}
 	return 0
 }
@@ -901,14 +910,15 @@ const file_common_proto_rawDesc = "" +
 	"\x10sample_uptime_us\x18\x01 \x01(\x03R\x0esampleUptimeUs\x12(\n" +
 	"\x10earliest_wall_us\x18\x02 \x01(\x03R\x0eearliestWallUs\x12$\n" +
 	"\x0elatest_wall_us\x18\x03 \x01(\x03R\flatestWallUs\x12(\n" +
-	"\x10latest_uptime_us\x18\x04 \x01(\x03R\x0elatestUptimeUs\"\xbb\x01\n" +
+	"\x10latest_uptime_us\x18\x04 \x01(\x03R\x0elatestUptimeUs\"\xe6\x01\n" +
 	"\fTimePosition\x12\x17\n" +
 	"\awall_us\x18\x01 \x01(\x03R\x06wallUs\x12&\n" +
 	"\x0fstart_uptime_us\x18\x02 \x01(\x03R\rstartUptimeUs\x12\"\n" +
 	"\rend_uptime_us\x18\x03 \x01(\x03R\vendUptimeUs\x12 \n" +
 	"\flast_wall_us\x18\x04 \x01(\x03R\n" +
 	"lastWallUs\x12$\n" +
-	"\x0elast_uptime_us\x18\x05 \x01(\x03R\flastUptimeUs\"R\n" +
+	"\x0elast_uptime_us\x18\x05 \x01(\x03R\flastUptimeUs\x12)\n" +
+	"\x11min_later_wall_us\x18\x06 \x01(\x03R\x0eminLaterWallUs\"R\n" +
 	"\x0eRedundancyCode\x12\x1d\n" +
 	"\n" +
 	"data_count\x18\x01 \x01(\rR\tdataCount\x12!\n" +

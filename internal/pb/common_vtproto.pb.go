@@ -182,6 +182,7 @@ func (m *TimePosition) CloneVT() *TimePosition {
 	r.EndUptimeUs = m.EndUptimeUs
 	r.LastWallUs = m.LastWallUs
 	r.LastUptimeUs = m.LastUptimeUs
+	r.MinLaterWallUs = m.MinLaterWallUs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -488,6 +489,9 @@ func (this *TimePosition) EqualVT(that *TimePosition) bool {
 		return false
 	}
 	if this.LastUptimeUs != that.LastUptimeUs {
+		return false
+	}
+	if this.MinLaterWallUs != that.MinLaterWallUs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1035,6 +1039,11 @@ func (m *TimePosition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MinLaterWallUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinLaterWallUs))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.LastUptimeUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastUptimeUs))
 		i--
@@ -1402,6 +1411,9 @@ func (m *TimePosition) SizeVT() (n int) {
 	}
 	if m.LastUptimeUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastUptimeUs))
+	}
+	if m.MinLaterWallUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinLaterWallUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2670,6 +2682,25 @@ func (m *TimePosition) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastUptimeUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinLaterWallUs", wireType)
+			}
+			m.MinLaterWallUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinLaterWallUs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
