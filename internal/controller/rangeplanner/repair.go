@@ -188,6 +188,11 @@ func (p *pass) chooseVoters(placed *placement) (voters []*pb.ReplicaDescriptor, 
 		return voters, reason
 	}
 
+	// A silent voter of the grown range would have no replacement, so CheckDecommission would refuse its node.
+	if requiredCount == largeReplicaCount && p.topology.settings.GetReplicaCount() == 0 && p.topology.responsiveCount < requiredCount {
+		return voters, reason
+	}
+
 	// An even number of voters tolerates no more failures than one less, so growth is all or nothing.
 	grown := voters
 	for len(grown) < requiredCount {

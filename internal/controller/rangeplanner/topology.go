@@ -30,6 +30,8 @@ type Topology struct {
 	settings  *pb.Settings
 	// memberCount is the number of nodes that are not leaving, live or not.
 	memberCount int
+	// responsiveCount is the number of those nodes with isResponsive.
+	responsiveCount int
 	// targetCounts counts the nodes with canTakeReplica.
 	targetCounts failuredomain.Counts
 }
@@ -44,6 +46,7 @@ func NewTopology(nodes []*pb.NodeStatus, ranges []*pb.RangeReport, settings *pb.
 		t.byStoreID[node.Report.StoreId], t.byAddress[node.Report.Address] = node, node
 		if !IsLeaving(node) {
 			t.memberCount++
+			t.responsiveCount += convertBool(isResponsive(node))
 		}
 	}
 	t.targetCounts = t.countByDomain(t.canTakeReplica)
@@ -212,10 +215,8 @@ func (t *Topology) CheckDecommission(name string) error {
 			}
 		}
 	}
-	if !isResponsive(leaving) && !slices.ContainsFunc(t.Ranges, func(report *pb.RangeReport) bool {
-		return findReplica(report.Location.Range.Replicas, leaving.GetReport().GetStoreId()) != nil
-	}) {
-		// Such nodes count toward largeClusterSize until they leave, so their removal cannot require voters that no range has yet.
+	if !isResponsive(leaving) {
+		// Silent nodes count toward largeClusterSize until they leave, so their removal cannot require voters that no range has yet.
 		memberCount = min(memberCount, largeClusterSize-1)
 	}
 	requiredCount := t.getRequiredCount(min(len(t.nodes), defaultReplicaCount), memberCount)
