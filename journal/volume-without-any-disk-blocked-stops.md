@@ -19,3 +19,21 @@ needs a scan of every range after its commit floor has passed the loss. The last
 Retiring the record without a proof would report lost versions as healthy, and let the drop of a returning former member delete the last copy.
 
 **Tests.** `TestVolumeWithoutAnyDiskIsNamedAndBlocksNoStop`, `TestKnownIssueEmptyVolumeWithoutAnyDiskStaysUnavailable`.
+
+## After a decommission and a change of controller
+
+**Found by** an independent check of that fix.
+
+**Symptom.** One of the three nodes was decommissioned and stopped. After a rolling restart of the metadata nodes, the other two failed `safe-to-stop`,
+their decommission did not finish, and `status` no longer named the volume.
+
+**Cause.** Only a heartbeat of the current term marks a disk as lost, and the stopped node sent none.
+
+**Fix.** The stop check, the removal check and `status` count the disks of a decommissioned node without such a heartbeat as lost. It has passed the removal check already.
+Repair decisions are unchanged, and a former member still blocks the removal of its node. No cost is known.
+
+**Open.** In that state a returning former member with the last copy is kept, but not put back into the record until the decommissioned node starts. This was seen in the simulator only.
+Left to try: use `isPermanentlyLost` in `listFormerMemberRepairs`. That changes records, so it first needs a test with an offline replacement node at the decommissioned node's address,
+because the planner identifies nodes by address.
+
+**Tests.** `TestVolumeWithoutAnyDiskBlocksNoStopAfterADecommissionAndAFailover`, `TestKnownIssueStoppedDecommissionedNodeKeepsAFormerMemberUnused`.

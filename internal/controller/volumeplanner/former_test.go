@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/knownissue"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -104,4 +105,34 @@ func TestUninspectedDiskIsKeptWhileAVolumeLacksSources(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestKnownIssueStoppedDecommissionedNodeKeepsAFormerMemberUnused(t *testing.T) {
+	var isUnused bool
+	runSimulation(t, 4, 1, func(s *simulator) {
+		id := s.addSealedVolume(1, 0, 1, 2)
+		s.changeNode(0, func(n *simulatedNode) { n.disks[firstDiskID].members[id].ShardCount = 1 })
+		hasFormerMember := func(record *pb.Volume) bool { return record.Id == id && getAddresses(record)["storage-0"] }
+		s.startPlanner()
+		s.stopNode(0)
+		advanceTime(simulatedDelay + time.Minute)
+		for index := 1; index < 4; index++ {
+			s.wipeNode(index)
+		}
+		s.addNode(1)
+		s.changeNode(3, func(n *simulatedNode) { n.state = pb.NodeState_NODE_STATE_DECOMMISSIONING })
+		advanceTime(time.Minute)
+		require.NoError(t, s.planner.CheckRemoval("storage-3"))
+		s.stopDecommissionedNode(3)
+		s.startPlanner()
+		s.restartNode(0)
+		advanceTime(simulatedDelay + time.Minute)
+		isUnused = len(s.listRecords(hasFormerMember)) == 0
+		require.Error(t, s.planner.CheckRemoval("storage-0"), "the former member has the last copy")
+
+		s.restartNode(3)
+		advanceTime(time.Minute)
+		require.NotEmpty(t, s.listRecords(hasFormerMember))
+	})
+	knownissue.RequireSymptom(t, isUnused, "an online former member with the last copy is not put back into the record")
 }

@@ -219,9 +219,14 @@ func (p *Planner) countUnrecoverableMembers(n *node) (memberCount int) {
 	return memberCount
 }
 
-// hasLostAllDisks reports whether the nodes of all recorded and unchecked members of v run without those disks.
+// isPermanentlyLost reports whether the node of d runs without it, or is decommissioned and has not reported in this term.
+func (d *disk) isPermanentlyLost() bool {
+	return !d.mayStillExist() || d.node.report == nil && d.node.state == pb.NodeState_NODE_STATE_DECOMMISSIONED
+}
+
+// hasLostAllDisks reports whether the disks of all recorded and unchecked members of v are permanently lost.
 func (p *Planner) hasLostAllDisks(v *volume) bool {
-	mayExist := func(d *disk) bool { return d != nil && d.mayStillExist() }
+	mayExist := func(d *disk) bool { return d != nil && !d.isPermanentlyLost() }
 	return !slices.ContainsFunc(v.disks, mayExist) && !slices.ContainsFunc(p.uncheckedDisks[v], mayExist)
 }
 
@@ -229,7 +234,7 @@ func (p *Planner) hasLostAllDisks(v *volume) bool {
 func (p *Planner) describeLostVolume() string {
 	var first *volume
 	for _, d := range p.disks {
-		if d.mayStillExist() {
+		if !d.isPermanentlyLost() {
 			continue
 		}
 		for _, v := range d.volumes {

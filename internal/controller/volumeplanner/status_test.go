@@ -114,3 +114,35 @@ func TestKnownIssueEmptyVolumeWithoutAnyDiskStaysUnavailable(t *testing.T) {
 	})
 	knownissue.RequireSymptom(t, unavailableCount == 1, "a volume without chunks counts as unavailable")
 }
+
+// stopDecommissionedNode leaves the node at index as a later controller finds it: decommissioned, and without a heartbeat.
+func (s *simulator) stopDecommissionedNode(index int) {
+	s.changeNode(index, func(n *simulatedNode) {
+		n.state, n.isLive, n.isUnreportedInTerm = pb.NodeState_NODE_STATE_DECOMMISSIONED, false, true
+	})
+}
+
+func TestVolumeWithoutAnyDiskBlocksNoStopAfterADecommissionAndAFailover(t *testing.T) {
+	runSimulation(t, 6, 1, func(s *simulator) {
+		s.addSealedVolume(1, 0, 1, 2)
+		for index := range 3 {
+			s.wipeNode(index)
+		}
+		s.changeNode(2, func(n *simulatedNode) {
+			n.state, n.isLive, n.isUnreportedInTerm = pb.NodeState_NODE_STATE_DECOMMISSIONING, false, true
+		})
+		s.startPlanner()
+		advanceTime(time.Minute)
+		require.ErrorContains(t, s.planner.CheckStop("storage-0"), "volume 1 would have 0 of 3 members", "the third disk may return")
+
+		s.stopDecommissionedNode(2)
+		s.changeNode(0, func(n *simulatedNode) { n.state = pb.NodeState_NODE_STATE_DECOMMISSIONING })
+		s.startPlanner()
+		for _, duration := range []time.Duration{time.Minute, simulatedDelay} {
+			advanceTime(duration)
+			require.NoError(t, s.planner.CheckStop("storage-0"))
+			require.NoError(t, s.planner.CheckRemoval("storage-0"))
+			require.Contains(t, s.planner.GetStatus().UnavailableCause, "volume 1 has lost all of its disks")
+		}
+	})
+}
