@@ -18,3 +18,18 @@ Each asks the owner range again first. The volume is degraded until the version 
 Counting a truncated member as a possible holder is not enough: the first rebuilt member lacks the chunk without any known loss, so the next pass omits it.
 
 **Tests.** `TestSweepReportsAChunkThatWasCommittedAfterItsLoss`, `TestSweepDoesNotReportAChunkWithUnreachableShards`, `TestKnownIssueChunkLostBeforeItsCommitIsReportedLate`.
+
+## Open: a chunk without any copy
+
+**Found by** an independent check of that fix.
+
+**Symptom.** Two holders of a chunk with 3 copies restarted with empty disks, and the third with a truncated member file, during the PUT or after it.
+`status` was healthy after 3.5 commit floors and 10 scrub intervals, until a GET got 503. The previous release does the same.
+
+**Cause.** Sweeps and repairs see only the union of the members' inventories, which lacks the chunk. `completeTarget` confirms the repair of the truncated member
+although no member is complete, which erases the only evidence of the loss.
+
+**Left to try.** Keep the volume degraded, with advice to run `verify`, if no complete member remains. No fix was attempted: the lost chunks are unknown, so no deletion
+would end that state. It needs a durable flag, and a scan of the owner ranges or an operator's command to clear it.
+
+**Test.** `TestKnownIssueChunkWithoutAnyCopyIsNotReported`.

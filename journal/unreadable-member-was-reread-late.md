@@ -13,3 +13,17 @@
 **Rejected on paper.** That rate for all volumes would multiply the listings of permanently damaged ones. Rereading the other members in each repair would make it wait for a remote file copy, which has no timeout.
 
 **Tests.** `TestEverySlotIsHealedOncePerDelayWhileRecordsAreUnread`, `TestRepairReportsTheUnreadRecordsOfAnotherMember`.
+
+## Open: beside a blocked replacement
+
+**Found by** an independent check of that fix.
+
+**Symptom.** At 4+3 on 8 nodes, two holders stayed down, one had a truncated file, and a fourth had read errors. GETs failed for 95 to 96 s after the errors ended, in 3 runs.
+With 11 nodes, where both replacements have a target, it took 29 s. In the simulator the member is reread 4 times in 10 minutes instead of 20.
+
+**Cause.** In `planAction` a due heal also waits for `v.retryAt`, the backoff of the blocked replacement, and for its turn in `failureCount % len(repairs)`.
+
+**Left to try.** Schedule these heals by `skippedChunks.retryAt` alone, and keep their results out of the replacement's backoff. A heal that fails then needs a backoff of its own,
+and slow heals must not starve replacements. No fix was attempted: it changes the order of all repairs of such a volume, and needs fault tests.
+
+**Test.** `TestKnownIssueBlockedReplacementDelaysARereadAfterReadErrors`.

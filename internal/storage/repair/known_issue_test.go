@@ -1,13 +1,16 @@
 package repair_test
 
 import (
+	"bytes"
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/knownissue"
+	"github.com/rangestore/rangestore/internal/pb"
 )
 
 func TestKnownIssueUnreadableTrailerKeepsAVolumeDegraded(t *testing.T) {
@@ -44,4 +47,39 @@ func TestKnownIssueChunkLostBeforeItsCommitIsReportedLate(t *testing.T) {
 	info, err := c.getMemberInfo(1)
 	require.NoError(t, err)
 	knownissue.RequireSymptom(t, !info.IsDamaged, "before the commit floor, a member that lacks an unreadable referenced chunk counts as complete")
+}
+
+func TestKnownIssueChunkWithoutAnyCopyIsNotReported(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	c.openVolume(1, 2)
+	chunk := c.storeChunks(1, smallSize)[0]
+	for index := range c.nodes {
+		c.stopNode(index)
+	}
+	content, err := os.ReadFile(c.getMemberPath(0))
+	require.NoError(t, err)
+	require.NoError(t, os.Truncate(c.getMemberPath(0), int64(bytes.Index(content, chunk.reference.Owner.RangeKey))))
+	c.startNode(0)
+	c.restartNode(1, "")
+	c.restartNode(2, "")
+	c.sealRecord()
+	c.advanceUptime(commitFloor + time.Second)
+	for _, slot := range []int{0, 1, 2, 0} {
+		c.repairSlotUntilSuccess(slot, slot)
+	}
+	c.waitUntil("a sweep reaches the members", func() bool { return c.sweepVolume(0).Volume.IsSwept })
+	isReported := false
+	for slot := range c.nodes {
+		var result *pb.VolumeTaskResult
+		c.waitUntil("a repair reaches the members", func() bool {
+			result = c.repairSlotUntilSuccess(slot, slot)
+			return result.UnreachableSlots == 0
+		})
+		require.Zero(t, c.countShards(slot))
+		info, err := c.getMemberInfo(slot)
+		require.NoError(t, err)
+		isReported = isReported || info.IsDamaged || result.SkippedCause != ""
+	}
+	knownissue.RequireSymptom(t, !isReported, "every member counts as complete, although a referenced chunk has no copy")
 }
