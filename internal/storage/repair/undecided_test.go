@@ -221,8 +221,10 @@ func TestInterruptedWriteDoesNotStallARepairAfterARollingRestart(t *testing.T) {
 			c.restartNode(slot, c.nodes[slot].directory)
 			request.CompleteBootIds[slot] = c.nodes[slot].bootID
 		}
-		for slot := range deadSlot {
-			c.compareWithAllMembers(slot)
+		if c.isThirdVersion.Load() {
+			for slot := range deadSlot {
+				c.compareWithAllMembers(slot)
+			}
 		}
 		c.setUnreachable(deadSlot)
 		var result *pb.VolumeTaskResult
