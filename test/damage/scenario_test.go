@@ -327,6 +327,10 @@ func (s *scenario) verifyAfterFurtherFailure() {
 	lostNodes = lostNodes[:s.toleratedLossCount]
 	s.stopNodes(syscall.SIGKILL, slices.Concat(s.storageNodes[:1], lostNodes)...)
 	s.startNodes(s.storageNodes[0])
+	lacksServingQuorum := 2*len(lostNodes) > len(s.storageNodes)
+	if lacksServingQuorum {
+		s.nameDestroyedNodes(lostNodes, s.metadataNodes[0], s.metadataNodes[2])
+	}
 	s.verifyReads()
 
 	// What the damage has left behind must not block the repair of other disks.
@@ -336,8 +340,8 @@ func (s *scenario) verifyAfterFurtherFailure() {
 		}
 	}
 	s.startNodes(append(lostNodes, s.metadataNodes[1])...)
-	if 2*len(lostNodes) > len(s.storageNodes) {
-		s.nameDestroyedNodes(lostNodes)
+	if lacksServingQuorum {
+		s.nameDestroyedNodes(lostNodes, s.metadataNodes[1])
 	}
 	s.waitUntilHealthy()
 	s.verifyReads()
@@ -347,12 +351,12 @@ func (s *scenario) verifyAfterFurtherFailure() {
 }
 
 // nameDestroyedNodes follows the remedy of storage_quorum_lost.
-func (s *scenario) nameDestroyedNodes(nodes []*process) {
+func (s *scenario) nameDestroyedNodes(nodes []*process, metadataNodes ...*process) {
 	var options admin.ConfirmOptions
 	for _, p := range nodes {
 		options.DestroyedAddresses = append(options.DestroyedAddresses, p.Address)
 	}
-	for _, p := range s.metadataNodes {
+	for _, p := range metadataNodes {
 		s.waitUntil(p.Name+" knows the destroyed nodes", func() error {
 			_, err := s.admin.ConfirmDisks(s.Context(), p.Address, options)
 			return err
