@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -181,6 +182,10 @@ func mayBeModifiedSince(date int64, layout *pb.QueryResult, sample *pb.TimeSampl
 		return true
 	case date == lastModified && layout.DateUniqueness != pb.DateUniqueness_DATE_UNIQUENESS_UNKNOWN:
 		return layout.DateUniqueness == pb.DateUniqueness_DATE_UNIQUENESS_SHARED
+	// A recovery raises CreatedUptimeUs, but unlike a promotion (math.MaxInt64) leaves the version's own date valid.
+	// DatedUptimeUs is 0 from an earlier release.
+	case date == lastModified && layout.DatedUptimeUs != 0 && layout.CreatedUptimeUs != math.MaxInt64:
+		return clock.WasIssuedBefore(sample, date, layout.DatedUptimeUs)
 	}
 	return clock.WasIssuedBefore(sample, date, layout.CreatedUptimeUs)
 }

@@ -170,8 +170,5 @@ func (r *reader) describeChange(result *pb.QueryResult, key keys.RangeKey, id *p
 	if result.ChangedAtUs = max(result.ChangedAtUs, recovery.GetReconciledWallUs()); recovery.GetIsUnreconciled() {
 		result.ChangedAtUs = math.MaxInt64
 	}
-	// With dateUnknown, a higher uptime would make the version's own date count as modified.
-	if v.dateUniqueness != dateUnknown {
-		result.CreatedUptimeUs = max(result.CreatedUptimeUs, recovery.GetReconciledUptimeUs())
-	}
+	result.CreatedUptimeUs = max(result.CreatedUptimeUs, recovery.GetReconciledUptimeUs())
 }
