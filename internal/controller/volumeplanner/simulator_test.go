@@ -31,6 +31,8 @@ type simulatedDisk struct {
 	isFailed     bool
 	// bootID is 0 for the boot of the node.
 	bootID uint64
+	// damagedVolumeIDs is sent in each heartbeat.
+	damagedVolumeIDs []uint64
 }
 
 type simulatedNode struct {
@@ -76,6 +78,8 @@ type simulator struct {
 	// copiedBytes has the size of the large chunks in replicated volumes, by volume ID.
 	copiedBytes map[uint64]int64
 	isUpgrading bool
+	// reportsUnreachableSlots makes each repair return its OfflineSlots as UnreachableSlots.
+	reportsUnreachableSlots bool
 }
 
 func runSimulation(t *testing.T, nodeCount, diskCount int, run func(*simulator)) {
@@ -269,6 +273,7 @@ func (s *simulator) ListStorageNodes() (statuses []*pb.NodeStatus) {
 				SchedulingDelayUs: n.schedulingDelay.Microseconds()}
 			for _, id := range slices.Sorted(maps.Keys(n.disks)) {
 				report := &pb.DiskReport{DiskId: id, BootId: n.disks[id].bootID, CapacityBytes: simulatedCapacity, IsFailed: n.disks[id].isFailed}
+				report.DamagedVolumeIds = n.disks[id].damagedVolumeIDs
 				for _, member := range n.disks[id].members {
 					report.StoredBytes += member.StoredBytes
 					if !member.IsSealed {
@@ -410,6 +415,9 @@ func (s *simulator) RepairMember(_ context.Context, address string, request *pb.
 		}
 		target.members[record.Id] = rebuilt
 		result := &pb.VolumeTaskResult{Volume: record, MemberSize: rebuilt.StoredBytes, CompleteSlots: 1 << request.Slot}
+		if s.reportsUnreachableSlots {
+			result.UnreachableSlots = request.OfflineSlots
+		}
 		if record.Members[request.Slot].DiskId == request.Target.DiskId {
 			return result, nil
 		}

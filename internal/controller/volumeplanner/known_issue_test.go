@@ -1,0 +1,79 @@
+package volumeplanner
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/knownissue"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+func TestKnownIssueAbsentNodeBlocksADrainAfterAClusterRestart(t *testing.T) {
+	for _, hasRestarted := range []bool{false, true} {
+		runSimulation(t, 6, 1, func(s *simulator) {
+			s.reportsUnreachableSlots = true
+			s.addSealedVolume(1, 1, 2, 3)
+			s.addSealedVolume(1, 0, 2, 3)
+			s.changeNode(1, func(n *simulatedNode) { n.isLive, n.isUnreportedInTerm = false, true })
+			s.changeNode(0, func(n *simulatedNode) { n.disks[firstDiskID].isFailed = true })
+			if hasRestarted {
+				for _, index := range []int{0, 2, 3, 4, 5} {
+					s.restartNode(index)
+				}
+			}
+			s.startPlanner()
+			s.setDrainingDisks(firstDiskID)
+			advanceTime(simulatedDelay / 2)
+			if drain := s.getDrain(); hasRestarted {
+				isBlocked := !drain.IsDrained && strings.Contains(drain.BlockingCause, "an unread disk of storage-0")
+				knownissue.RequireSymptom(s.t, isBlocked, "the drain waits for storage-1, and its blocking cause names storage-0")
+				s.restartNode(1)
+				advanceTime(time.Minute)
+			}
+			require.True(s.t, s.getDrain().IsDrained, "hasRestarted=%t, drain: %v", hasRestarted, s.getDrain())
+		})
+	}
+}
+
+func TestKnownIssueFilesDeletedFromRunningNodesKeepAFormerMemberUnused(t *testing.T) {
+	runSimulation(t, 4, 1, func(s *simulator) {
+		volumeID := s.addSealedVolume(1, 0, 1, 2)
+		s.changeNode(0, func(n *simulatedNode) { n.disks[firstDiskID].members[volumeID].ShardCount = 1 })
+		s.startPlanner()
+		s.stopNode(0)
+		advanceTime(simulatedDelay + time.Minute)
+		s.requireFullRedundancy()
+		s.takeRepairs()
+		isFormerMemberUsed := func() bool {
+			return slices.ContainsFunc(s.takeRepairs(), func(request *pb.RepairMemberRequest) bool { return request.Target.DiskId == firstDiskID })
+		}
+
+		for index := 1; index < 4; index++ {
+			s.changeNode(index, func(n *simulatedNode) {
+				for diskID, d := range n.disks {
+					delete(d.members, volumeID)
+					d.damagedVolumeIDs = []uint64{volumeID}
+					// A repair without an answering member fails.
+					n.repairErrs = map[uint64]error{diskID: object.ServiceUnavailable}
+				}
+			})
+		}
+		// A node refuses to drop the last copy.
+		s.changeNode(0, func(n *simulatedNode) { n.dropErr = object.ServiceUnavailable })
+		s.restartNode(0)
+		advanceTime(simulatedDelay)
+		knownissue.RequireSymptom(s.t, !isFormerMemberUsed() && s.planner.GetStatus().UnavailableCount == 0,
+			"a volume without any recorded member file is not reported as unavailable, and its former member is unused")
+
+		for index := 1; index < 4; index++ {
+			s.restartNode(index)
+		}
+		advanceTime(simulatedDelay)
+		require.True(s.t, isFormerMemberUsed(), "the inspections after the restarts must find the missing files")
+	})
+}
