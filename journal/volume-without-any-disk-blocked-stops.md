@@ -37,3 +37,17 @@ Left to try: use `isPermanentlyLost` in `listFormerMemberRepairs`. That changes 
 because the planner identifies nodes by address.
 
 **Tests.** `TestVolumeWithoutAnyDiskBlocksNoStopAfterADecommissionAndAFailover`, `TestKnownIssueStoppedDecommissionedNodeKeepsAFormerMemberUnused`.
+
+## After the decommissioned node is unregistered (open)
+
+**Found by** an independent check of the second fix, on real processes.
+
+**Symptom.** A new host took the decommissioned node's name at another address, and the metadata nodes restarted. In 2 of 2 runs, the other two nodes failed `safe-to-stop` for the 40 s observed,
+and a decommission did not finish in 25 s. With a new name, neither was blocked.
+
+**Cause**, from reading. `isPermanentlyLost` needs the decommissioned state, which only a registered node has. `runNodeMaintenance` also unregisters a decommissioned node after an hour of silence,
+so any later change of controller should have the same effect. That case was not run.
+
+**Fix left to try.** None was attempted. Also count the disks of an unregistered node without a report as permanently lost.
+
+**Test.** `TestKnownIssueLostVolumeBlocksStopsAfterItsNodeIsUnregistered`.

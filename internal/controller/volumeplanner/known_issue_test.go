@@ -77,3 +77,28 @@ func TestKnownIssueFilesDeletedFromRunningNodesKeepAFormerMemberUnused(t *testin
 		require.True(s.t, isFormerMemberUsed(), "the inspections after the restarts must find the missing files")
 	})
 }
+
+func TestKnownIssueLostVolumeBlocksStopsAfterItsNodeIsUnregistered(t *testing.T) {
+	runSimulation(t, 6, 1, func(s *simulator) {
+		s.addSealedVolume(1, 0, 1, 2)
+		for index := range 3 {
+			s.wipeNode(index)
+		}
+		s.stopDecommissionedNode(2)
+		s.changeNode(0, func(n *simulatedNode) { n.state = pb.NodeState_NODE_STATE_DECOMMISSIONING })
+		s.startPlanner()
+		advanceTime(time.Minute)
+		require.NoError(t, s.planner.CheckStop("storage-0"))
+		require.NoError(t, s.planner.CheckRemoval("storage-0"))
+
+		s.mutex.Lock()
+		s.nodes = slices.Delete(s.nodes, 2, 3)
+		s.mutex.Unlock()
+		s.startPlanner()
+		advanceTime(simulatedDelay + time.Minute)
+		err := s.planner.CheckStop("storage-0")
+		isBlocked := err != nil && strings.Contains(err.Error(), "volume 1 would have 0 of 3 members")
+		knownissue.RequireSymptom(t, isBlocked && s.planner.CheckRemoval("storage-0") != nil,
+			"a volume without any disk blocks the stop and the removal of storage-0")
+	})
+}
