@@ -19,3 +19,13 @@
 - **Rejected.** Accepting a disk once the latest placement has a current file: the run on the empty disk can have the highest generation.
 - **Not covered, and not reproduced.** After such a run, the node starts with a former disk that has no witness file, and both disks that have one are omitted or replaced by empty ones.
 - **Test.** `TestGrantOmitsTheIDOfADiskUntilItsFencesAreMerged`.
+
+## Merged fences were not durable
+
+- **Found by** an independent check of the second fix. The fenced node ran on two added disks, and its own opened late. It crashed, and restarted without the two disks that had the fences.
+  The replaced tier returned a stale ETag and acknowledged a write, which was lost.
+- **Cause.** The late disks' fences were merged only in memory, but their new placement named the files on the added disks as current.
+- **Fix.** The first write after such a merge appends all marks. A sync during which a disk was merged is repeated before the placement is written.
+- **Cost.** One more write of the marks for each late disk that has a witness file.
+- **Rejected.** Only queueing the merged marks: a disk that is merged during a sync would get its placement first.
+- **Test.** `TestFencesOfALateDiskAreDurableBeforeItsPlacement`.

@@ -13,6 +13,7 @@
 //     part of a serving cluster for abstentionTimeout and has copied the marks and fences of its peers. So does one whose files are lost.
 //     An unregistered node whose readable disks are empty answers once the controller admits it.
 //  6. A disk gets no file, and grants omit its ID, until the table has its fences or those of the node's peers.
+//     It gets no placement until they are durable in the files that the placement names.
 package marks
 
 import (
@@ -86,6 +87,8 @@ type Keeper struct {
 	// mergedDisks has the diskKey of each disk whose fences are in the table. hasPeerMarks implies that for every disk.
 	mergedDisks  sync.Map
 	hasPeerMarks atomic.Bool
+	// hasUnwrittenMerge makes writeMarks append all marks. A merge after the load sets it before mergedDisks changes.
+	hasUnwrittenMerge atomic.Bool
 
 	// busyDisks has the diskKey of each disk with a write in progress, which may have been abandoned.
 	busyDisks sync.Map

@@ -74,3 +74,50 @@ func TestGrantOmitsTheIDOfADiskUntilItsFencesAreMerged(t *testing.T) {
 		})
 	}
 }
+
+// Disks 1 and 2 have the fence, and open after a load from disks 4 and 5. They are inaccessible after the next crash.
+func TestFencesOfALateDiskAreDurableBeforeItsPlacement(t *testing.T) {
+	for _, isMergedDuringWrite := range []bool{false, true} {
+		t.Run(fmt.Sprint("isMergedDuringWrite=", isMergedDuringWrite), func(t *testing.T) {
+			fileSystem := registerBootsWithMasks(t, "...")
+			fence := witness.MakeFence(keys.GetFullSpan(), witness.GetNextRebuildEpoch(0))
+			for _, path := range []string{"/disk-0/witness", "/disk-1/witness"} {
+				file, err := createFile(t.Context(), fileSystem, path, []*pb.WitnessFrame{{ClusterId: 1, Marks: []*pb.Mark{fence}}})
+				require.NoError(t, err)
+				require.NoError(t, file.Close())
+			}
+			runWithoutPeers(t, fileSystem, "/disk-3", "/disk-4")
+			options, disks := makeOptions(t, fileSystem, fakeDisks{}), &mountedDisks{fakeDisks: fakeDisks{clusterID: 1}}
+			disks.diskIDs.Store("00045")
+			options.Disks = disks
+			var image *volumefile.MemoryFS
+			runInBubble(t, options, func(t *testing.T, k *Keeper) {
+				require.NoError(t, registerBootNumber(t, k, 2))
+				if isMergedDuringWrite {
+					fileSystem.SetInterceptor(func(volumefile.Operation, string) error {
+						if disks.diskIDs.CompareAndSwap("00045", "12345") {
+							time.Sleep(loadRetryInterval / 5)
+						}
+						return nil
+					})
+					time.Sleep(loadRetryInterval * 9 / 10)
+				} else {
+					disks.diskIDs.Store("12345")
+					time.Sleep(2 * loadRetryInterval)
+				}
+				require.NoError(t, registerBootNumber(t, k, 3))
+				require.Len(t, k.listUsableDisks(), 5)
+				image = fileSystem.CloneAfterCrash(nil)
+			})
+			options = makeOptions(t, image, fakeDisks{})
+			disks.diskIDs.Store("00345")
+			options.Disks = disks
+			runInBubble(t, options, func(t *testing.T, k *Keeper) {
+				grant, err := k.grantLease(t.Context(), &pb.TierLeaseRequest{})
+				require.NoError(t, err)
+				require.Contains(t, grant.DiskIds, uint64(3))
+				require.Len(t, grant.Fences, 1)
+			})
+		})
+	}
+}

@@ -287,5 +287,8 @@ func (k *Keeper) mergeFile(directory string) (hasFrames bool, _ error) {
 		k.mergeStorageSets(frame.StorageSets)
 	}
 	k.fences.Store(k.table.GetFenceSet())
+	if k.isLoadFinished && len(frames) > 0 && !isReadFailure(err) {
+		k.hasUnwrittenMerge.Store(true)
+	}
 	return len(frames) > 0, err
 }

@@ -40,15 +40,25 @@ func (k *Keeper) hasPlacementChanged() bool {
 
 // writePlacement follows a sync of the copies. A disk that fails keeps an earlier generation, and so does not count at the next start.
 func (k *Keeper) writePlacement() {
-	if k.hasPlacementChanged() {
-		k.storePlacement(k.getPlacement())
+	if placement := k.syncMergesAndGetPlacement(); placement != nil && !maps.Equal(placement, k.placement) {
+		k.storePlacement(placement)
+	}
+}
+
+// syncMergesAndGetPlacement follows a sync of the copies, and repeats it if a disk has been merged since that began.
+func (k *Keeper) syncMergesAndGetPlacement() map[placementKey]bool {
+	for {
+		if placement := k.getPlacement(); !k.hasUnwrittenMerge.Load() {
+			return placement
+		}
+		k.writeMarks(true)
 	}
 }
 
 // copyTableToAllDisks follows the last sync of a process, so that the next one has a current file whichever directories it omits.
 // That one writes a later placement before it acknowledges a sync.
 func (k *Keeper) copyTableToAllDisks() {
-	placement := k.getPlacement()
+	placement := k.syncMergesAndGetPlacement()
 	targets := slices.DeleteFunc(slices.Collect(maps.Keys(placement)), func(key placementKey) bool { return placement[key] })
 	if len(targets) == 0 {
 		return

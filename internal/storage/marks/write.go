@@ -54,11 +54,15 @@ func (k *Keeper) closeFilesOnFailedDisks() {
 
 // writeMarks appends the changed marks to each file, or rewrites the whole table if that is new, large, outdated or has failed.
 func (k *Keeper) writeMarks(shouldSync bool) {
+	hasUnwrittenMerge := k.hasUnwrittenMerge.Swap(false)
 	encoding := k.selectEncoding()
 	isOutdated := encoding != k.encoding
 	k.encoding = encoding
 	k.mutex.Lock()
 	marks, boots := slices.Collect(maps.Values(k.unwritten)), slices.Collect(maps.Values(k.unwrittenBoots))
+	if hasUnwrittenMerge {
+		marks = k.table.ListMarks()
+	}
 	sets := k.unwrittenSets
 	k.unwrittenSets = nil
 	clear(k.unwrittenBoots)
@@ -115,6 +119,9 @@ func (k *Keeper) rewriteCopy(c *fileCopy, encodeTable func() []*pb.WitnessFrame)
 	})
 	if len(disks) == 0 {
 		return false
+	}
+	if k.hasUnwrittenMerge.Load() {
+		encodeTable = k.encodeTable // The cached frames may lack the fences of the file that they replace.
 	}
 	disk, frames := disks[c.failureCount%len(disks)], encodeTable()
 	c.disk = disk
