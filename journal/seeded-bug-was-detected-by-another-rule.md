@@ -3,5 +3,7 @@
 - **Found by** a run of the simulation's `TestSeededBugs` on a loaded machine.
 - **Symptom.** Without the sync of the Raft log, the simulation reported a lost upload and a version that listings skipped. The test required a lost version.
 - **Cause.** A replica of that build never caught up, so the run ended before its final reads. Thread scheduling then decides which request observes a lost write.
-- **Fix.** For that bug, the test accepts the three rules that mean a missing acknowledged write. This is wider than before, but a timeout or any other violation still does not count. The simulation is unchanged.
+- **Fix.** For that bug, the test accepts the three rules that mean a missing acknowledged write. That is slightly weaker than before. The simulation is unchanged, and 15 of 15 runs passed.
+- **Limits,** from a second reader. The checker has always counted a version as lost if it stays unreadable for the whole timeout, and in 13 of those runs that was the first evidence.
+  A run may also lose nothing, or report only stale entries, and then still fails the test.
 - **Test.** `TestSeededBugs`.

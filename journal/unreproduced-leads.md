@@ -17,3 +17,8 @@
 - Sweeps stalled while no storage disk had a free byte, probably because the archive could not be written.
 - 7 of 419 starts of metadata nodes briefly used 1 GiB, probably because the runtime cleared the allocation of `tuneRuntime`.
 - With saturated storage links, quiet tenants got `SlowDown` too.
+- A change of a key or a setting returns at once if the controller's term ends during its distribution, so it may take effect up to 5 s later.
+- `recover` may lose a recent `clock confirm` with its periods. A request to recheck the witnesses may replace a pending `confirm-disk`.
+- A witness whose read hangs is not reported as abstaining for up to 10 s. A peer that runs c72b3e0 defeats the link check of a critical metadata disk.
+- `safe-to-stop` ignores a node that holds only a former member. A volume with 4 of 7 disks lost may block it until its locks end.
+- `disk drain` twice ended with `NotFound` after the node of an unopened disk had restarted, because the directory reported a new ID.
