@@ -170,5 +170,6 @@ func (r *reader) describeChange(result *pb.QueryResult, key keys.RangeKey, id *p
 	if result.ChangedAtUs = max(result.ChangedAtUs, recovery.GetReconciledWallUs()); recovery.GetIsUnreconciled() {
 		result.ChangedAtUs = math.MaxInt64
 	}
-	result.CreatedUptimeUs = max(result.CreatedUptimeUs, recovery.GetReconciledUptimeUs())
+	result.ReconciledUptimeUs = recovery.GetReconciledUptimeUs()
+	result.CreatedUptimeUs = max(result.CreatedUptimeUs, result.ReconciledUptimeUs)
 }
