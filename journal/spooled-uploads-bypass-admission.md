@@ -2,5 +2,15 @@
 
 - **Found by** an independent check of real clients. 360 agents each sent 5 MiB at 1 MiB/s to one gateway, with storage links of 100 Mbit/s. 227 got `SlowDown` 50 s after their last byte. c72b3e0 does the same. No data is lost.
 - **Cause.** A spooled chunk holds no memory and no permit, so the gateway looks idle until the bodies end. Each then waits for memory as begun work.
-- **No fix was tried.** When such a burst starts, no write has shown the capacity yet. A bound on spooled bytes would refuse thousands of slow agents that a faster cluster can serve, and a shorter wait would discard more received bodies.
+- **Two attempts failed,** because both refuse uploads that succeed today. When such a burst starts, no write has shown the capacity yet, so the gateway cannot tell it from one that the cluster can serve.
 - **Test.** `TestKnownIssueSpooledUploadIsRefusedLongAfterItsBody`.
+
+One run each, on real processes and a shared machine:
+
+| Variant | 360 agents, 100 Mbit/s: stored / refused before the body / after it | 200 agents, 10 Gbit/s |
+|---|---|---|
+| Unchanged | 131 / 0 / 229, after 50 s | 200 / 0 / 0 |
+| Refuse new uploads while the spool exceeds the pool `large_writes` (144 MiB) | 135 / 171 / 54, after 50 s. All 7 parts of another tenant were refused too | 134 / **66** / 0 |
+| Continuations wait for `QueueTimeout` | **61** / 0 / 299, after 20 s | Not run |
+
+Left to try: count spooled bytes in the bucket's `BacklogBound`, once a wait has measured its rate. That would refuse later arrivals early, but not the first burst.
