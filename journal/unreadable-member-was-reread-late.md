@@ -14,16 +14,20 @@
 
 **Tests.** `TestEverySlotIsHealedOncePerDelayWhileRecordsAreUnread`, `TestRepairReportsTheUnreadRecordsOfAnotherMember`.
 
-## Open: beside a blocked replacement
+## Beside a blocked replacement
 
 **Found by** an independent check of that fix.
 
 **Symptom.** At 4+3 on 8 nodes, two holders stayed down, one had a truncated file, and a fourth had read errors. GETs failed for 95 to 96 s after the errors ended, in 3 runs.
-With 11 nodes, where both replacements have a target, it took 29 s. In the simulator the member is reread 4 times in 10 minutes instead of 20.
+With 11 nodes, where both replacements have a target, it took 29 s. In the simulator the member was reread 4 times in 10 minutes instead of 20.
 
-**Cause.** In `planAction` a due heal also waits for `v.retryAt`, the backoff of the blocked replacement, and for its turn in `failureCount % len(repairs)`.
+**Cause.** In `planAction` a due heal also waited for `v.retryAt`, the backoff of the blocked replacement, and for its turn in `failureCount % len(repairs)`.
 
-**Left to try.** Schedule these heals by `skippedChunks.retryAt` alone, and keep their results out of the replacement's backoff. A heal that fails then needs a backoff of its own,
-and slow heals must not starve replacements. No fix was attempted: it changes the order of all repairs of such a volume, and needs fault tests.
+**Fix.** While repairs report unread records, a due heal also runs during the volume's backoff. If it still finds them, it changes neither that backoff nor the turn of the other repairs,
+which go first when due. A heal that fails ends the exception until a repair succeeds. These heals are at least `damageReportLag` apart, because a damage report extends the backoff
+by that time after each. The same case takes 28 s in 2 runs, against 96 s without the fix.
 
-**Test.** `TestKnownIssueBlockedReplacementDelaysARereadAfterReadErrors`.
+**Cost.** Such a volume gets as many heals as one without a blocked replacement. They no longer reset the backoff, so two failing replacements get 10 attempts each in 10 simulated minutes, instead of 20.
+A disk that comes online still ends the backoff.
+
+**Tests.** `TestBlockedReplacementDoesNotDelayAReread`, `TestRereadsKeepTheRetryRateOfFailingReplacements`, `TestFailedRereadsBackOff`.

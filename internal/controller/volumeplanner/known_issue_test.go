@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/knownissue"
-	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -38,44 +37,6 @@ func TestKnownIssueAbsentNodeBlocksADrainAfterAClusterRestart(t *testing.T) {
 			require.True(s.t, s.getDrain().IsDrained, "hasRestarted=%t, drain: %v", hasRestarted, s.getDrain())
 		})
 	}
-}
-
-func TestKnownIssueFilesDeletedFromRunningNodesKeepAFormerMemberUnused(t *testing.T) {
-	runSimulation(t, 4, 1, func(s *simulator) {
-		volumeID := s.addSealedVolume(1, 0, 1, 2)
-		s.changeNode(0, func(n *simulatedNode) { n.disks[firstDiskID].members[volumeID].ShardCount = 1 })
-		s.startPlanner()
-		s.stopNode(0)
-		advanceTime(simulatedDelay + time.Minute)
-		s.requireFullRedundancy()
-		s.takeRepairs()
-		isFormerMemberUsed := func() bool {
-			return slices.ContainsFunc(s.takeRepairs(), func(request *pb.RepairMemberRequest) bool { return request.Target.DiskId == firstDiskID })
-		}
-
-		for index := 1; index < 4; index++ {
-			s.changeNode(index, func(n *simulatedNode) {
-				for diskID, d := range n.disks {
-					delete(d.members, volumeID)
-					d.damagedVolumeIDs = []uint64{volumeID}
-					// A repair without an answering member fails.
-					n.repairErrs = map[uint64]error{diskID: object.ServiceUnavailable}
-				}
-			})
-		}
-		// A node refuses to drop the last copy.
-		s.changeNode(0, func(n *simulatedNode) { n.dropErr = object.ServiceUnavailable })
-		s.restartNode(0)
-		advanceTime(simulatedDelay)
-		knownissue.RequireSymptom(s.t, !isFormerMemberUsed() && s.planner.GetStatus().UnavailableCount == 0,
-			"a volume without any recorded member file is not reported as unavailable, and its former member is unused")
-
-		for index := 1; index < 4; index++ {
-			s.restartNode(index)
-		}
-		advanceTime(simulatedDelay)
-		require.True(s.t, isFormerMemberUsed(), "the inspections after the restarts must find the missing files")
-	})
 }
 
 func TestKnownIssueLostVolumeBlocksStopsAfterItsNodeIsUnregistered(t *testing.T) {

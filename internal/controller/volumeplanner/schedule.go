@@ -61,6 +61,8 @@ type action struct {
 	target *disk
 	// isWidening is set for the replacement that ends a widening.
 	isWidening bool
+	// isReread is set for a heal that runs during the volume's backoff, because a member has unread records.
+	isReread bool
 	// dueAt is, for actionNone, the time at which an action becomes due, or 0.
 	dueAt time.Duration
 }
@@ -131,9 +133,16 @@ func (p *Planner) planAction(v *volume) action {
 	if p.isLostArchiveVolume(v) && isDue(v.retryAt) {
 		return action{kind: actionRetire, priority: prioritySeal}
 	}
-	// After a failure the next slot gets a turn, so that one blocked slot does not starve the others.
-	if repairs := p.postponeSkippedHeals(v, p.listRepairs(v), isDue); len(repairs) > 0 && isDue(v.retryAt) {
-		return repairs[int(v.failureCount)%len(repairs)]
+	if repairs := p.postponeSkippedHeals(v, p.listRepairs(v), isDue); len(repairs) > 0 {
+		// After a failure the next slot gets a turn, so that one blocked slot does not starve the others.
+		if isDue(v.retryAt) {
+			return repairs[int(v.failureCount)%len(repairs)]
+		}
+		// A damage report extends the backoff to damageReportLag after a heal, so more frequent rereads would starve the other repairs.
+		if last := repairs[len(repairs)-1]; p.isRereadAllowed(v, last) && isDue(v.repairedAt+damageReportLag) {
+			last.isReread = true
+			return last
+		}
 	}
 	if !v.isSwept && v.getSlotsIn(conditionOnline) != 0 && isDue(v.sweepAt) {
 		return action{kind: actionSweep, priority: prioritySweep}

@@ -128,9 +128,12 @@ func (p *Planner) startRepair(v *volume, next action) {
 				} else {
 					v.provisional |= v.uncompared & slotset.Set(result.CompleteSlots) & v.getUnchangedSlots(disks, bootIDs)
 				}
-				if silent := result.UnreachableSlots &^ request.OfflineSlots; silent == 0 {
+				switch silent := result.UnreachableSlots &^ request.OfflineSlots; {
+				case next.isReread && result.HasUnreadRecords && result.SkippedCause != "":
+					// The other repairs keep their backoff and their order.
+				case silent == 0:
 					p.clearFailure(v)
-				} else {
+				default:
 					p.recordFailure(v, fmt.Sprintf("slots %v did not answer %s, or have unreadable records",
 						slices.Collect(slotset.Set(silent).ListSlots()), target.node.address))
 				}
@@ -152,6 +155,9 @@ func (p *Planner) handleRepairError(v *volume, failed action, err error) {
 		p.logger.Warn("volume repair failed", "volume_id", v.id, "slot", failed.slot, "target", failed.target.node.address, "error", err)
 	}
 	p.recordFailure(v, cause)
+	if p.isRereadAllowed(v, failed) {
+		p.suspendRereads(v)
+	}
 	code := object.GetCode(err)
 	if code == object.StorageFull {
 		p.markFullDisks([]uint64{failed.target.id})
@@ -171,6 +177,9 @@ func (p *Planner) handleRepairError(v *volume, failed action, err error) {
 		}
 	} else if _, isAnswer := errors.AsType[*object.Error](err); isAnswer && isTargetAtFault {
 		v.unhealable |= 1 << failed.slot
+	}
+	if code == object.ShardDamaged || code == object.ServiceUnavailable {
+		p.startMissingMemberCheck(v)
 	}
 }
 

@@ -19,6 +19,8 @@ type skippedChunks struct {
 	cause             string
 	delay             time.Duration
 	retryAt           time.Duration
+	// allowsRereads means that the last successful repair reported unread records, and no repeated heal has failed since.
+	allowsRereads bool
 }
 
 // recordSkippedChunks notes the result of a repair of slot.
@@ -27,6 +29,7 @@ func (p *Planner) recordSkippedChunks(v *volume, slot int, result *pb.VolumeTask
 	if skipped.unreferencedSlots &^= 1 << slot; result.AreSkippedChunksUnreferenced {
 		skipped.unreferencedSlots |= 1 << slot
 	}
+	skipped.allowsRereads = result.HasUnreadRecords
 	if cause == "" {
 		skipped.slots, skipped.retryAt = skipped.slots&^(1<<slot), 0
 	} else {
@@ -62,6 +65,20 @@ func (p *Planner) postponeSkippedHeals(v *volume, repairs []action, isDue func(t
 		return others
 	}
 	return append(others, heals[max(0, slices.IndexFunc(heals, func(heal action) bool { return heal.slot > skipped.lastSlot }))])
+}
+
+// isRereadAllowed reports whether repair is a repeated heal that may run during the backoff of v.
+func (p *Planner) isRereadAllowed(v *volume, repair action) bool {
+	skipped := p.skippedChunks[v]
+	return skipped.allowsRereads && repair.kind == actionHeal && skipped.slots.HasSlot(repair.slot)
+}
+
+// suspendRereads makes the heals of v wait for its backoff until a repair succeeds.
+func (p *Planner) suspendRereads(v *volume) {
+	if skipped, exists := p.skippedChunks[v]; exists {
+		skipped.allowsRereads = false
+		p.skippedChunks[v] = skipped
+	}
 }
 
 // describeSkippedChunks returns the cause for the first volume with skipped chunks, or "".

@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rangestore/rangestore/internal/knownissue"
+	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -49,32 +49,58 @@ func (c unreadRecordsClient) RepairMember(ctx context.Context, address string, r
 	return result, err
 }
 
-func TestKnownIssueBlockedReplacementDelaysARereadAfterReadErrors(t *testing.T) {
-	const delayCount = 20
-	countRereads := func(nodeCount int) (rereadCount int) {
-		runSimulation(t, nodeCount, 1, func(s *simulator) {
-			s.records[s.addSealedVolume(1, 0, 1, 2, 3, 4, 5, 6)].Code = s.settings.ErasureCode
-			s.restartNode(0)
-			s.restartNode(1)
-			s.stopNode(5)
-			s.stopNode(6)
-			s.planner = newPlanner(Options{Cluster: s, Metadata: s, Clock: s, Logger: slog.New(slog.DiscardHandler)}, unreadRecordsClient{s}, 1)
-			ctx, cancel := context.WithCancel(context.Background())
-			var running sync.WaitGroup
-			running.Go(func() { s.planner.Run(ctx) })
-			s.stop = func() { cancel(); running.Wait() }
-			advanceTime(2 * simulatedDelay)
-			s.takeRepairs()
-			advanceTime(delayCount * maxRetryDelay)
-			for _, request := range s.takeRepairs() {
-				rereadCount += convertBool(request.Slot == 0)
-			}
-		})
-		t.Logf("%d nodes: %d rereads in %d retry delays", nodeCount, rereadCount, delayCount)
-		return rereadCount
+// startPlannerWithUnreadRecords adds a 4+3 volume with unread records in slot 0 and with slots 5 and 6 offline. It returns once
+// all retry delays are at their maximum.
+func (s *simulator) startPlannerWithUnreadRecords() {
+	s.records[s.addSealedVolume(1, 0, 1, 2, 3, 4, 5, 6)].Code = s.settings.ErasureCode
+	s.restartNode(0)
+	s.restartNode(1)
+	s.stopNode(5)
+	s.stopNode(6)
+	s.planner = newPlanner(Options{Cluster: s, Metadata: s, Clock: s, Logger: slog.New(slog.DiscardHandler)}, unreadRecordsClient{s}, 1)
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() { s.planner.Run(ctx) })
+	s.stop = func() { cancel(); running.Wait() }
+	advanceTime(2 * simulatedDelay)
+	s.takeRepairs()
+}
+
+func (s *simulator) countRepairsBySlot(duration time.Duration) map[uint32]int {
+	advanceTime(duration)
+	counts := map[uint32]int{}
+	for _, request := range s.takeRepairs() {
+		counts[request.Slot]++
 	}
-	require.GreaterOrEqual(t, countRereads(9), delayCount-1, "both replacements have a target")
-	rereadCount := countRereads(8)
-	require.Positive(t, rereadCount)
-	knownissue.RequireSymptom(t, rereadCount <= delayCount/2, "beside a blocked replacement, an unreadable member is reread at most every second delay")
+	return counts
+}
+
+func TestBlockedReplacementDoesNotDelayAReread(t *testing.T) {
+	const delayCount = 20
+	for _, nodeCount := range []int{9, 8, 7} { // 0, 1 and 2 replacements have no target.
+		runSimulation(t, nodeCount, 1, func(s *simulator) {
+			s.startPlannerWithUnreadRecords()
+			require.InDelta(s.t, delayCount, s.countRepairsBySlot(delayCount * maxRetryDelay)[0], 1, "nodeCount=%d", nodeCount)
+		})
+	}
+}
+
+func TestFailedRereadsBackOff(t *testing.T) {
+	runSimulation(t, 7, 1, func(s *simulator) {
+		s.startPlannerWithUnreadRecords()
+		s.changeNode(0, func(n *simulatedNode) { n.repairErrs = map[uint64]error{firstDiskID: object.ServiceUnavailable} })
+		require.LessOrEqual(s.t, s.countRepairsBySlot(20 * maxRetryDelay)[0], 20)
+	})
+}
+
+func TestRereadsKeepTheRetryRateOfFailingReplacements(t *testing.T) {
+	const delayCount = 20
+	runSimulation(t, 8, 1, func(s *simulator) {
+		s.changeNode(7, func(n *simulatedNode) { n.repairErrs = map[uint64]error{firstDiskID + 7: object.ShardDamaged} })
+		s.startPlannerWithUnreadRecords()
+		counts := s.countRepairsBySlot(delayCount * maxRetryDelay)
+		require.InDelta(s.t, delayCount, counts[0], 1, "repairs by slot: %v", counts)
+		require.InDelta(s.t, delayCount/2, counts[5], 1, "repairs by slot: %v", counts)
+		require.InDelta(s.t, delayCount/2, counts[6], 1, "repairs by slot: %v", counts)
+	})
 }

@@ -35,7 +35,7 @@ type volume struct {
 	// provisional members are uncompared, but equal to the union of the members that answered. If those
 	// were all old disks, the union lacks chunks, so the comparison is repeated once no member is offline.
 	provisional slotset.Set
-	// missing members are uncompared, and their files were absent at the last inspection of their disks.
+	// missing members are uncompared, and their files were absent at the last inspection of their disks or after a failed repair.
 	missing slotset.Set
 	// unhealable members have failed to take rebuilt shards, so they may move instead.
 	unhealable slotset.Set

@@ -1,0 +1,43 @@
+package volumeplanner
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// startMissingMemberCheck finds the recorded members of v whose files have vanished since the inspection of their disks, if a
+// former member could take their slots. v must be sealed, so that SealMember is only a query, and not busy.
+func (p *Planner) startMissingMemberCheck(v *volume) {
+	if !slices.ContainsFunc(p.formerMembers[v.id], func(member formerMember) bool { return member.disk.isReachable() }) {
+		return
+	}
+	v.isBusy = true
+	disks, bootIDs := slices.Clone(v.disks), getBootIDs(v.disks)
+	queried := v.getSlotsIn(conditionOnline) &^ v.missing
+	p.startTask(func(ctx context.Context) func() {
+		var group sync.WaitGroup
+		memberErrors := make([]error, len(disks))
+		for slot := range queried.ListSlots() {
+			group.Go(func() {
+				_, memberErrors[slot] = p.storage.SealMember(ctx, disks[slot].node.address, &pb.MemberID{DiskId: disks[slot].id, VolumeId: v.id})
+			})
+		}
+		group.Wait()
+		return func() {
+			for slot := range v.getUnchangedSlots(disks, bootIDs).ListSlots() {
+				if errors.Is(memberErrors[slot], object.NoSuchMember) {
+					v.setUncompared(v.uncompared | 1<<slot)
+					v.missing |= 1 << slot
+					v.provisional &^= 1 << slot
+				}
+			}
+			p.finishTask(v)
+			p.evaluateVolume(v)
+		}
+	})
+}

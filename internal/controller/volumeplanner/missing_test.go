@@ -1,0 +1,47 @@
+package volumeplanner
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+func TestFormerMemberIsUsedAfterFilesAreDeletedFromRunningNodes(t *testing.T) {
+	for _, deletedCount := range []int{0, 2, 3} {
+		runSimulation(t, 4, 1, func(s *simulator) {
+			volumeID := s.addSealedVolume(1, 0, 1, 2)
+			s.changeNode(0, func(n *simulatedNode) { n.disks[firstDiskID].members[volumeID].ShardCount = 1 })
+			s.startPlanner()
+			s.stopNode(0)
+			advanceTime(simulatedDelay + time.Minute)
+			s.requireFullRedundancy()
+			s.takeRepairs()
+			isFormerMemberUsed := func() bool {
+				return slices.ContainsFunc(s.takeRepairs(), func(request *pb.RepairMemberRequest) bool { return request.Target.DiskId == firstDiskID })
+			}
+
+			for index := 1; index < 4; index++ {
+				s.changeNode(index, func(n *simulatedNode) {
+					for diskID, d := range n.disks {
+						if index <= deletedCount {
+							delete(d.members, volumeID)
+						}
+						d.damagedVolumeIDs = []uint64{volumeID}
+						// A repair without an answering member fails.
+						n.repairErrs = map[uint64]error{diskID: object.ServiceUnavailable}
+					}
+				})
+			}
+			// A node refuses to drop the last copy.
+			s.changeNode(0, func(n *simulatedNode) { n.dropErr = object.ServiceUnavailable })
+			s.restartNode(0)
+			advanceTime(10 * time.Second)
+			require.Equal(s.t, deletedCount == 3, isFormerMemberUsed(), "deletedCount=%d", deletedCount)
+		})
+	}
+}
