@@ -12,24 +12,36 @@ Each asks the owner range again first. The volume is degraded until the version 
 
 **Cost.** One request and one query per missing shard.
 
-**Open.** The PUT is still acknowledged, and without a read the loss shows only one to two commit floors after the write began.
+**Second fix.** The sweep came one to two commit floors after the write began, 12 to 24 hours by default. A node now remembers each chunk that its repair has omitted,
+unless a member with a full history lacks it, and asks the owner range every 10 s until it is decided. It records a referenced one as damaged, as a sweep would.
+Only that answer has an effect, so an interrupted write raises no alarm, and no repair or removal waits for the query. With the default commit floor, the original case
+is degraded after the PUT, and healthy again once the version is deleted. The PUT is still acknowledged: every member had synced its shard.
+
+**Its cost.** After a crash of all members, one query per affected member and range every 10 to 60 s, for up to a commit floor. The list is in memory, and holds 32,768 chunks;
+the comparison after a restart fills it again, and the sweep covers the rest.
 
 **Rejected on paper.** Keeping every such chunk needed would let an ordinary interrupted write degrade its volume, and block `safe-to-stop`, for a commit floor.
 Counting a truncated member as a possible holder is not enough: the first rebuilt member lacks the chunk without any known loss, so the next pass omits it.
 
-**Tests.** `TestSweepReportsAChunkThatWasCommittedAfterItsLoss`, `TestSweepDoesNotReportAChunkWithUnreachableShards`, `TestKnownIssueChunkLostBeforeItsCommitIsReportedLate`.
+**Tests.** `TestSweepReportsAChunkThatWasCommittedAfterItsLoss`, `TestSweepDoesNotReportAChunkWithUnreachableShards`, `TestChunkLostBeforeItsCommitIsReportedBeforeTheCommitFloor`.
 
-## Open: a chunk without any copy
+## Partly open: a chunk without any copy
 
 **Found by** an independent check of that fix.
 
 **Symptom.** Two holders of a chunk with 3 copies restarted with empty disks, and the third with a truncated member file, during the PUT or after it.
 `status` was healthy after 3.5 commit floors and 10 scrub intervals, until a GET got 503. The previous release does the same.
 
-**Cause.** Sweeps and repairs see only the union of the members' inventories, which lacks the chunk. `completeTarget` confirms the repair of the truncated member
-although no member is complete, which erases the only evidence of the loss.
+**Cause.** Sweeps and repairs see only the union of the members' inventories, which lacks the chunk. A truncation leaves the same bytes as a crash before the acknowledgment,
+so the load drops the cut record as a torn write, and the member knows of no loss.
 
-**Left to try.** Keep the volume degraded, with advice to run `verify`, if no complete member remains. No fix was attempted: the lost chunks are unknown, so no deletion
-would end that state. It needs a durable flag, and a scan of the owner ranges or an operator's command to clear it.
+**Fix.** The header of a torn record names its owner. The load passes it to the same list, and the owner range tells the two cases apart. The original case is degraded in both orders.
+Six kills of all storage nodes under PUTs and DELETEs, four of them with one node's files truncated, raised no alarm after the repair.
 
-**Test.** `TestKnownIssueChunkWithoutAnyCopyIsNotReported`.
+**Open.** A chunk whose every header is cut off has left no trace on any disk. Only the record at the cut is reported, not those behind it, and a restart before
+the report can forget it. Finding these needs a scan from the metadata to the volumes, which only `verify` does: no index leads from a volume to its owners.
+
+**Rejected on paper.** Keeping a volume degraded if no complete member remains: that is true after every restart of the whole cluster, a power failure can tear every
+member's tail, and no deletion would end the state.
+
+**Tests.** `TestTruncatedLastCopyIsReportedOnlyOnceItIsReferenced`, `TestReportedTruncatedCopyIsRebuiltFromTheOthers`, and `TestKnownIssueChunkWithoutAnyCopyIsNotReported`, which cuts inside the header.

@@ -70,7 +70,8 @@ func (n *Node) startStorage(options StorageOptions, gatewayOptions GatewayOption
 	n.credentials.SetClusterID(service.GetClusterID())
 	volumes := n.startVolumeClient(n.address, gatewayOptions.CacheSize)
 	repairer := repair.New(repair.Options{Server: n.server, Client: n.client, Metadata: n.metadata.RequireMajority(), Volumes: volumes,
-		Cluster: n.member, ListDisks: service.ListDisks, GetKey: n.clusterKey.Load, CheckTierLease: n.member.CheckTierLease, Logger: n.options.Logger})
+		Cluster: n.member, ListDisks: service.ListDisks, GetKey: n.clusterKey.Load, CheckTierLease: n.member.CheckTierLease, Logger: n.options.Logger,
+		DrainTornShards: service.DrainTornShards})
 	n.startWorker(service.Run)
 	keeper := marks.New(marks.Options{Server: n.server, FS: options.FS, Disks: service, Logger: n.options.Logger,
 		GetKey: n.keyring.GetKey, ReloadKey: service.ReloadClusterKey, GetContacts: n.getLastContacts,

@@ -257,6 +257,7 @@ func (m *Member) loadFile(useFooter bool) error {
 	if err != nil {
 		return err
 	}
+	m.publishTornShards(loaded)
 	m.replaceFile(loaded)
 	m.writeFooterIfDue()
 	return nil

@@ -76,6 +76,8 @@ type Store struct {
 	mutex   sync.RWMutex
 	members map[uint64]*Member
 	loaded  map[*Member]struct{}
+	// tornShards is the next result of TakeTornShards.
+	tornShards []TornShard
 }
 
 // Open lists the members in a directory, which it creates if necessary. Each is recovered on first use.

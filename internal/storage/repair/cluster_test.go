@@ -2,6 +2,7 @@ package repair_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -176,6 +177,8 @@ type cluster struct {
 	lacksTierLease     atomic.Bool
 	// recovery is for the next planner.
 	recovery *pb.ClusterRecovery
+	// missingShardInterval is for the nodes that start next. By default no background query runs during a test.
+	missingShardInterval time.Duration
 
 	// nodeMutex guards the nodes against a planner's reads, and unreachable against the workers'.
 	nodeMutex sync.Mutex
@@ -234,6 +237,7 @@ func (c *cluster) startNode(index int) {
 	worker := repair.New(repair.Options{
 		Server: server, Client: client, Metadata: c.metadata, Volumes: volumes, Cluster: c.metadata, ListDisks: service.ListDisks, Logger: discardLogger,
 		GetKey: c.key.Load, CheckTierLease: c.checkTierLease,
+		DrainTornShards: service.DrainTornShards, MissingShardInterval: cmp.Or(c.missingShardInterval, time.Hour),
 	})
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup

@@ -48,6 +48,10 @@
 // Any other such chunk is skipped. Skipped chunks do not stop the swap. They keep the volume degraded, and one member tries
 // them again at least every 30 s. After a skip, a majority that lacks a chunk proves nothing.
 //
+// The node remembers each undecided chunk that it has omitted, unless a member with a full history lacks it, and each shard that
+// a load has dropped as torn. From cluster version 4 it asks their owner ranges every 10 s, or up to 60 s if they are slow, until
+// they are decided. A member that still lacks a referenced one records it as damaged.
+//
 // A member is known to be complete if, since its node last started, it was opened, or was compared with all other members or
 // with a complete one. If no member is, all that answer may be old disk images, and an unreachable one may have the only copy
 // of a chunk. It is replaced all the same, but the record keeps it as unchecked, like a member whose replacement skipped a

@@ -39,16 +39,6 @@ func TestKnownIssueUnreadableTrailerKeepsAVolumeDegraded(t *testing.T) {
 	c.requireComplete(chunks...)
 }
 
-func TestKnownIssueChunkLostBeforeItsCommitIsReportedLate(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 4)
-	c.commitChunkAfterItsLoss()
-	c.sweepVolume(0)
-	info, err := c.getMemberInfo(1)
-	require.NoError(t, err)
-	knownissue.RequireSymptom(t, !info.IsDamaged, "before the commit floor, a member that lacks an unreadable referenced chunk counts as complete")
-}
-
 func TestKnownIssueChunkWithoutAnyCopyIsNotReported(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3)

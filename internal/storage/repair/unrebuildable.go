@@ -53,14 +53,24 @@ func (p *rebuildPass) resolveUnrebuildable(ctx context.Context) error {
 			garbage = append(garbage, chunk) // Only the target's shard is deleted.
 		} else if reason := p.explainNeed(chunk, state, checkErr); reason != "" {
 			p.skipChunk(chunk, reason, state == pb.ChunkState_CHUNK_STATE_REFERENCED || checkErr != nil)
-		} else if !chunk.isUnacknowledged && p.members.failed != 0 && !object.IsArchiveVolume(p.record.Id) {
-			p.hasOmittedChunk = true
+		} else {
+			p.omitChunk(chunk)
 		}
 	}
 	if err := ctx.Err(); err != nil {
 		return err
 	}
 	return p.deleteShards(ctx, p.cursors, p.targetIndex, garbage)
+}
+
+// omitChunk lets the target count as complete without a chunk that no owner range is known to reference.
+func (p *rebuildPass) omitChunk(chunk *listedChunk) {
+	if !chunk.isUnacknowledged && p.members.failed != 0 && !object.IsArchiveVolume(p.record.Id) {
+		p.hasOmittedChunk = true
+	}
+	if !chunk.isAbsentFromFullHistory { // A member that is complete only by a comparison may have omitted it too.
+		p.watchMissingShard(p.target, chunk.header)
+	}
 }
 
 // mayTargetShardBeIntact is false if the target has no shard of chunk, or one that was read and has a wrong checksum.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -69,6 +70,10 @@ type Options struct {
 	// CheckTierLease fails if a recovery may have replaced the ranges that answer Metadata. It may be nil.
 	CheckTierLease func() error
 	Logger         *slog.Logger
+	// DrainTornShards is storage.Service.DrainTornShards. It may be nil.
+	DrainTornShards func(visit func(*pb.MemberID, *pb.ShardHeader))
+	// MissingShardInterval is the minimum time between queries about torn and omitted shards. The default is 10 seconds.
+	MissingShardInterval time.Duration
 }
 
 // Worker serves the tasks for one storage node.
@@ -84,6 +89,8 @@ type Worker struct {
 	// volumeLocks has, for each locked volume, a channel that is closed on unlock.
 	volumeLocks   map[uint64]chan struct{}
 	comparedBoots map[uint64]uint64
+	// missingShards holds the arguments of watchMissingShard until their chunks are decided.
+	missingShards map[shardKey]*pb.ShardHeader
 }
 
 // New registers the handlers of a Worker with options.Server.
@@ -94,6 +101,7 @@ func New(options Options) *Worker {
 		bufferedBytes: semaphore.NewWeighted(maxBufferedSize),
 		volumeLocks:   map[uint64]chan struct{}{},
 		comparedBoots: map[uint64]uint64{},
+		missingShards: map[shardKey]*pb.ShardHeader{},
 	}
 	w.lifetime, w.stop = context.WithCancel(context.Background())
 	RepairMember.Handle(options.Server, bindToLifetime(w, w.repairMember))
@@ -106,9 +114,9 @@ func New(options Options) *Worker {
 	return w
 }
 
-// Run returns when ctx ends, and cancels the running tasks.
+// Run checks missing shards until ctx ends, and then cancels the running tasks.
 func (w *Worker) Run(ctx context.Context) {
-	<-ctx.Done()
+	w.pollMissingShards(ctx)
 	w.stop()
 }
 
