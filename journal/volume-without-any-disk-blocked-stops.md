@@ -32,13 +32,14 @@ their decommission did not finish, and `status` no longer named the volume.
 **Fix.** The stop check, the removal check and `status` count the disks of a decommissioned node without such a heartbeat as lost. It has passed the removal check already.
 Repair decisions are unchanged, and a former member still blocks the removal of its node. No cost is known.
 
-**Open.** In that state a returning former member with the last copy is kept, but not put back into the record until the decommissioned node starts. This was seen in the simulator only.
-Left to try: use `isPermanentlyLost` in `listFormerMemberRepairs`. That changes records, so it first needs a test with an offline replacement node at the decommissioned node's address,
-because the planner identifies nodes by address.
+**Open.** In that state a returning former member with the last copy is kept, but not put back into the record until the decommissioned node starts. Real processes show it without a change of controller too.
+
+**Failed attempt.** With `isPermanentlyLost` in `listFormerMemberRepairs`, the repair starts, but the worker refuses it: "none of the 3 members answers, and 1 are unreachable".
+The request cannot tell the worker that an offline slot will not return. A fix needs a field for that, set only for decommissioned nodes: an unregistered one may still have its disk.
 
 **Tests.** `TestVolumeWithoutAnyDiskBlocksNoStopAfterADecommissionAndAFailover`, `TestKnownIssueStoppedDecommissionedNodeKeepsAFormerMemberUnused`.
 
-## After the decommissioned node is unregistered (open)
+## After the decommissioned node is unregistered
 
 **Found by** an independent check of the second fix, on real processes.
 
@@ -48,6 +49,10 @@ and a decommission did not finish in 25 s. With a new name, neither was blocked.
 **Cause**, from reading. `isPermanentlyLost` needs the decommissioned state, which only a registered node has. `runNodeMaintenance` also unregisters a decommissioned node after an hour of silence,
 so any later change of controller should have the same effect. That case was not run.
 
-**Fix left to try.** None was attempted. Also count the disks of an unregistered node without a report as permanently lost.
+**Fix.** The disks of an unregistered node without a report in this term count as lost too. Only the stop check, the removal check and `status` use that. They release only nodes that run
+without their own recorded disks, and a former member still blocks the removal of its node.
 
-**Test.** `TestKnownIssueLostVolumeBlocksStopsAfterItsNodeIsUnregistered`.
+**Cost.** A node can be unregistered without a decommission, for example when another host takes its name. If it has the last disk of a volume, `status` reports all disks as lost until it returns.
+The record keeps that member.
+
+**Test.** `TestVolumeWithoutAnyDiskBlocksNoStopAfterANodeIsUnregistered`.

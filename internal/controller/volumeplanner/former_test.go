@@ -107,6 +107,26 @@ func TestUninspectedDiskIsKeptWhileAVolumeLacksSources(t *testing.T) {
 	}
 }
 
+// Restarted members that agree with each other may all be old disk images.
+func TestFailedDiskIsKeptBesideProvisionalMembersAndNamesTheOfflineNode(t *testing.T) {
+	runSimulation(t, 6, 1, func(s *simulator) {
+		s.reportsUnreachableSlots = true
+		s.addSealedVolume(1, 0, 1, 2)
+		s.changeNode(0, func(n *simulatedNode) { n.disks[firstDiskID].isFailed = true })
+		s.changeNode(1, func(n *simulatedNode) { n.isLive, n.isUnreportedInTerm = false, true })
+		s.restartNode(2)
+		s.startPlanner()
+		s.setDrainingDisks(firstDiskID)
+		advanceTime(simulatedDelay / 2)
+		require.False(t, s.getDrain().IsDrained)
+		require.Contains(t, s.getDrain().BlockingCause, "start storage node storage-1")
+
+		s.restartNode(1)
+		advanceTime(time.Minute)
+		require.True(t, s.getDrain().IsDrained, "drain: %v", s.getDrain())
+	})
+}
+
 func TestKnownIssueStoppedDecommissionedNodeKeepsAFormerMemberUnused(t *testing.T) {
 	var isUnused bool
 	runSimulation(t, 4, 1, func(s *simulator) {

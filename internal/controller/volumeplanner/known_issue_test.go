@@ -1,7 +1,6 @@
 package volumeplanner
 
 import (
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -9,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/knownissue"
-	"github.com/rangestore/rangestore/internal/pb"
 )
 
 func TestKnownIssueAbsentNodeBlocksADrainAfterAClusterRestart(t *testing.T) {
@@ -37,29 +35,4 @@ func TestKnownIssueAbsentNodeBlocksADrainAfterAClusterRestart(t *testing.T) {
 			require.True(s.t, s.getDrain().IsDrained, "hasRestarted=%t, drain: %v", hasRestarted, s.getDrain())
 		})
 	}
-}
-
-func TestKnownIssueLostVolumeBlocksStopsAfterItsNodeIsUnregistered(t *testing.T) {
-	runSimulation(t, 6, 1, func(s *simulator) {
-		s.addSealedVolume(1, 0, 1, 2)
-		for index := range 3 {
-			s.wipeNode(index)
-		}
-		s.stopDecommissionedNode(2)
-		s.changeNode(0, func(n *simulatedNode) { n.state = pb.NodeState_NODE_STATE_DECOMMISSIONING })
-		s.startPlanner()
-		advanceTime(time.Minute)
-		require.NoError(t, s.planner.CheckStop("storage-0"))
-		require.NoError(t, s.planner.CheckRemoval("storage-0"))
-
-		s.mutex.Lock()
-		s.nodes = slices.Delete(s.nodes, 2, 3)
-		s.mutex.Unlock()
-		s.startPlanner()
-		advanceTime(simulatedDelay + time.Minute)
-		err := s.planner.CheckStop("storage-0")
-		isBlocked := err != nil && strings.Contains(err.Error(), "volume 1 would have 0 of 3 members")
-		knownissue.RequireSymptom(t, isBlocked && s.planner.CheckRemoval("storage-0") != nil,
-			"a volume without any disk blocks the stop and the removal of storage-0")
-	})
 }

@@ -219,9 +219,10 @@ func (p *Planner) countUnrecoverableMembers(n *node) (memberCount int) {
 	return memberCount
 }
 
-// isPermanentlyLost reports whether the node of d runs without it, or is decommissioned and has not reported in this term.
+// isPermanentlyLost reports whether the node of d runs without it, or is decommissioned or unregistered and has not reported in this term.
+// A node that lost its name to another host is unregistered too, and may still have d, so the result must not decide a repair.
 func (d *disk) isPermanentlyLost() bool {
-	return !d.mayStillExist() || d.node.report == nil && d.node.state == pb.NodeState_NODE_STATE_DECOMMISSIONED
+	return !d.mayStillExist() || d.node.report == nil && (!d.node.isRegistered || d.node.state == pb.NodeState_NODE_STATE_DECOMMISSIONED)
 }
 
 // hasLostAllDisks reports whether the disks of all recorded and unchecked members of v are permanently lost.

@@ -1,6 +1,7 @@
 package volumeplanner
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -137,6 +138,30 @@ func TestVolumeWithoutAnyDiskBlocksNoStopAfterADecommissionAndAFailover(t *testi
 
 		s.stopDecommissionedNode(2)
 		s.changeNode(0, func(n *simulatedNode) { n.state = pb.NodeState_NODE_STATE_DECOMMISSIONING })
+		s.startPlanner()
+		for _, duration := range []time.Duration{time.Minute, simulatedDelay} {
+			advanceTime(duration)
+			require.NoError(t, s.planner.CheckStop("storage-0"))
+			require.NoError(t, s.planner.CheckRemoval("storage-0"))
+			require.Contains(t, s.planner.GetStatus().UnavailableCause, "volume 1 has lost all of its disks")
+		}
+	})
+}
+
+func TestVolumeWithoutAnyDiskBlocksNoStopAfterANodeIsUnregistered(t *testing.T) {
+	runSimulation(t, 6, 1, func(s *simulator) {
+		s.addSealedVolume(1, 0, 1, 2)
+		s.wipeNode(0)
+		s.changeNode(0, func(n *simulatedNode) { n.state = pb.NodeState_NODE_STATE_DECOMMISSIONING })
+		s.changeNode(1, func(n *simulatedNode) { n.isLive, n.isUnreportedInTerm = false, true })
+		s.stopDecommissionedNode(2)
+		s.nodes = slices.Delete(s.nodes, 2, 3)
+		s.startPlanner()
+		advanceTime(simulatedDelay + time.Minute)
+		require.ErrorContains(t, s.planner.CheckStop("storage-0"), "volume 1 would have 0 of 3 members", "the disk of storage-1 may return")
+		require.ErrorContains(t, s.planner.CheckRemoval("storage-0"), "1 volume members remain")
+
+		s.wipeNode(1)
 		s.startPlanner()
 		for _, duration := range []time.Duration{time.Minute, simulatedDelay} {
 			advanceTime(duration)

@@ -93,8 +93,13 @@ func (p *Planner) describeUnknownMembers(n *node) string {
 	if first == nil {
 		return ""
 	}
-	return fmt.Sprintf("volume %d may lack chunks, and an unread disk of %s may hold their last copy; "+
-		"start that node with the disk, or with an empty directory to discard it", first.id, n.address)
+	remedy := "start that node with the disk, or with an empty directory to discard it"
+	offline := first.getOfflineSlots() & first.selectSlots(func(d *disk) bool { return d != nil && !d.isPermanentlyLost() })
+	if slots := slices.Collect(offline.ListSlots()); len(slots) > 0 {
+		remedy = fmt.Sprintf("start storage node %s, which has a member of the volume; failing that, "+
+			"start %s with the disk, or with an empty directory to discard it", first.disks[slots[0]].node.address, n.address)
+	}
+	return fmt.Sprintf("volume %d may lack chunks, and an unread disk of %s may hold their last copy; %s", first.id, n.address, remedy)
 }
 
 func describeUncheckedMember(v *volume, d *disk) string {
