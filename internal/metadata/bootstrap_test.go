@@ -20,9 +20,13 @@ import (
 
 // startService opens an empty store in memory, and serves it on endpoint.
 func startService(t *testing.T, endpoint *rpctest.Endpoint) *replica.Store {
+	return startServiceWithStamper(t, endpoint, newTestStamper())
+}
+
+func startServiceWithStamper(t *testing.T, endpoint *rpctest.Endpoint, stamper *CommitStamper) *replica.Store {
 	store, err := replica.Open(replica.Options{Directory: "store", FS: vfs.NewMem(), Address: endpoint.Address,
 		Server: endpoint.Server, Client: endpoint.Client, Clock: new(clock.Local), NewMachine: NewMachine,
-		Stamper: newTestStamper()})
+		Stamper: stamper})
 	require.NoError(t, err)
 	t.Cleanup(func() {
 		endpoint.Close()

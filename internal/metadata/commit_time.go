@@ -3,6 +3,7 @@ package metadata
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
@@ -11,7 +12,7 @@ import (
 	"github.com/rangestore/rangestore/internal/replica"
 )
 
-// CommitStamper gives a command the time at which it enters the log. A read of its key that arrives later waits for its
+// CommitStamper gives a command the time at which it enters the log. A read or listing of its keys that arrives later waits for its
 // outcome, and a later leader applies or discards it before serving. So the command takes effect at that time, however long
 // the request or the commit has taken.
 type CommitStamper struct {
@@ -23,6 +24,8 @@ type CommitStamper struct {
 	mutex sync.Mutex
 	// commands holds those that have a stamp and no outcome, by key, oldest first.
 	commands map[string][]*stampedCommand
+	// multiKeyCommands holds those of them that can change any key of their range.
+	multiKeyCommands []*stampedCommand
 }
 
 type stampedCommand struct {
@@ -40,7 +43,11 @@ func (s *CommitStamper) StampCommand(key keys.RangeKey, command []byte, receiver
 	}
 	// The command is registered first, so that no read which arrives after its time can pass it.
 	stamped := &stampedCommand{stamper: s, key: string(key), receiver: receiver}
+	changesSeveralKeys := objectstate.ChangesSeveralKeys(command)
 	s.mutex.Lock()
+	if changesSeveralKeys {
+		s.multiKeyCommands = append(s.multiKeyCommands, stamped)
+	}
 	if s.commands == nil {
 		s.commands = map[string][]*stampedCommand{}
 	}
@@ -65,6 +72,7 @@ func (c *stampedCommand) ReceiveResult(result []byte, err error) {
 func (s *CommitStamper) removeCommand(command *stampedCommand) (waiters []func()) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.multiKeyCommands = slices.DeleteFunc(s.multiKeyCommands, func(other *stampedCommand) bool { return other == command })
 	commands := s.commands[command.key]
 	index := slices.Index(commands, command)
 	if index == 0 {
@@ -81,14 +89,42 @@ func (s *CommitStamper) removeCommand(command *stampedCommand) (waiters []func()
 }
 
 // TryDeferRead implements replica.Stamper.
-func (s *CommitStamper) TryDeferRead(key keys.RangeKey, startRead func()) bool {
+func (s *CommitStamper) TryDeferRead(scope replica.ReadScope, startRead func()) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	commands := s.commands[string(key)]
-	if len(commands) == 0 {
+	awaited := s.listConflictingCommands(scope)
+	if len(awaited) == 0 {
 		return false
 	}
-	last := commands[len(commands)-1]
-	last.waiters = append(last.waiters, startRead)
+	var endedCount atomic.Int64
+	waiter := func() {
+		if endedCount.Add(1) == int64(len(awaited)) {
+			startRead()
+		}
+	}
+	for _, command := range awaited {
+		command.waiters = append(command.waiters, waiter)
+	}
 	return true
+}
+
+// listConflictingCommands returns the last command of each key in scope, and the multi-key commands of its range.
+func (s *CommitStamper) listConflictingCommands(scope replica.ReadScope) (conflicting []*stampedCommand) {
+	for _, command := range s.multiKeyCommands {
+		if scope.Range.Contains(keys.RangeKey(command.key)) {
+			conflicting = append(conflicting, command)
+		}
+	}
+	if scope.Scanned == nil {
+		if commands := s.commands[string(scope.Key)]; len(commands) > 0 {
+			conflicting = append(conflicting, commands[len(commands)-1])
+		}
+		return conflicting
+	}
+	for key, commands := range s.commands {
+		if scope.Scanned.Contains(keys.RangeKey(key)) && scope.Range.Contains(keys.RangeKey(key)) {
+			conflicting = append(conflicting, commands[len(commands)-1])
+		}
+	}
+	return conflicting
 }

@@ -57,8 +57,8 @@ func TestReadWaitsForTheEarlierStampedCommandsOfItsKey(t *testing.T) {
 		started := make(chan struct{}, 1)
 		startRead := func() { started <- struct{}{} }
 		first, second := stampCommand(), stampCommand()
-		require.False(t, stamper.TryDeferRead(keys.MakeObjectKey(testBucketID, "other"), startRead))
-		require.True(t, stamper.TryDeferRead(testKey, startRead))
+		require.False(t, stamper.TryDeferRead(replica.ReadScope{Key: keys.MakeObjectKey(testBucketID, "other")}, startRead))
+		require.True(t, stamper.TryDeferRead(replica.ReadScope{Key: testKey}, startRead))
 		later := stampCommand()
 		second.ReceiveResult(nil, nil)
 		synctest.Wait()
@@ -68,4 +68,65 @@ func TestReadWaitsForTheEarlierStampedCommandsOfItsKey(t *testing.T) {
 		later.ReceiveResult(nil, nil)
 		require.Empty(t, stamper.commands)
 	})
+}
+
+func stampPendingCommand(t *testing.T, stamper *CommitStamper, objectKey string, command *pb.Command) replica.ResultReceiver {
+	command.RequiredVersion = clusterversion.Fourth
+	encoded, err := clusterversion.EncodeCommand(command)
+	require.NoError(t, err)
+	_, receiver := stamper.StampCommand(keys.MakeObjectKey(testBucketID, objectKey), encoded, replica.ResultFunc(func([]byte, error) {}))
+	return receiver
+}
+
+func TestQueryWaitsOnlyForStampedCommandsThatCanChangeItsResult(t *testing.T) {
+	listing := &pb.Query{Operation: &pb.Query_List{List: &pb.List{Kind: pb.ListKind_LIST_KIND_VERSIONS, Prefix: []byte("m/"), Limit: 10}}}
+	lookup := &pb.Query{Operation: &pb.Query_GetObject{GetObject: &pb.GetObject{}}}
+	rollback := &pb.Command{Operation: &pb.Command_RollBackKeys{RollBackKeys: &pb.RollBackKeys{}}}
+	lifecycle := &pb.Command{Operation: &pb.Command_ApplyLifecycle{ApplyLifecycle: &pb.ApplyLifecycle{}}}
+	for name, test := range map[string]struct {
+		command     *pb.Command
+		commandKeys []string
+		query       *pb.Query
+		queryKey    string
+		isDeferred  bool
+	}{
+		"listing of written keys":     {makeStampablePut(), []string{"m/1", "m/2"}, listing, "", true},
+		"listing of another prefix":   {makeStampablePut(), []string{"a", "n"}, listing, "", false},
+		"listing after a written key": {makeStampablePut(), []string{"m/1"}, listing, "m/2", false},
+		"listing during a rollback":   {rollback, []string{"a"}, listing, "m/", true},
+		"lookup of another key":       {makeStampablePut(), []string{"a", "n"}, lookup, "m/1", false},
+		"lookup during a rollback":    {rollback, []string{"a"}, lookup, "m/1", true},
+		"lookup during an expiration": {lifecycle, []string{"", "m/1"}, lookup, "m/1", true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithSingleNode(t, func(t *testing.T, n *singleNode) {
+				var receivers []replica.ResultReceiver
+				for _, key := range test.commandKeys {
+					receivers = append(receivers, stampPendingCommand(t, n.stamper, key, test.command))
+				}
+				query, err := test.query.MarshalVT()
+				require.NoError(t, err)
+				results := make(chan error, 1)
+				go func() {
+					request := &pb.RangeRequest{Kind: pb.RequestKind_REQUEST_KIND_QUERY, Key: keys.MakeObjectKey(testBucketID, test.queryKey), Body: query}
+					_, err := rpc.ExecuteRange.Call(t.Context(), n.endpoint.Client, n.endpoint.Address, request)
+					results <- err
+				}()
+				for _, receiver := range receivers {
+					time.Sleep(100 * time.Millisecond)
+					require.Equal(t, test.isDeferred, len(results) == 0)
+					receiver.ReceiveResult(nil, nil)
+				}
+				require.NoError(t, <-results)
+				require.Empty(t, n.stamper.multiKeyCommands)
+			})
+		})
+	}
+}
+
+func TestReadIgnoresTheStampedCommandsOfOtherRanges(t *testing.T) {
+	stamper, bucketSpan := newTestStamper(), keys.GetBucketSpan(testBucketID)
+	stampPendingCommand(t, stamper, "n", &pb.Command{Operation: &pb.Command_RollBackKeys{RollBackKeys: &pb.RollBackKeys{}}})
+	scope := replica.ReadScope{Key: bucketSpan.Start, Scanned: &bucketSpan, Range: keys.Span{Start: bucketSpan.Start, End: keys.MakeObjectKey(testBucketID, "n")}}
+	require.False(t, stamper.TryDeferRead(scope, func() {}))
 }

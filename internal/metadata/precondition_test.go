@@ -22,6 +22,7 @@ import (
 // singleNode is a cluster of one store with one bucket. It has no listener, so it runs on the fake
 // clock of synctest.
 type singleNode struct {
+	stamper  *CommitStamper
 	t        *testing.T
 	endpoint *rpctest.Endpoint
 	store    *replica.Store
@@ -34,7 +35,8 @@ func runWithSingleNode(t *testing.T, test func(*testing.T, *singleNode)) {
 		server := rpc.NewServer("local", credentials, slog.New(slog.DiscardHandler))
 		n := &singleNode{t: t, endpoint: &rpctest.Endpoint{Address: server.GetAddress(), Credentials: credentials, Server: server,
 			Client: rpc.NewClient(rpc.ClientOptions{Credentials: credentials, LocalServer: server})}}
-		n.store = startService(t, n.endpoint)
+		n.stamper = newTestStamper()
+		n.store = startServiceWithStamper(t, n.endpoint, n.stamper)
 		require.NoError(t, BootstrapStores(t.Context(), n.endpoint.Client, []string{n.endpoint.Address}))
 		time.Sleep(time.Second) // The ranges elect their leaders.
 		configure := &pb.Command{Operation: &pb.Command_ConfigureBucket{ConfigureBucket: &pb.BucketConfig{Generation: 1}}}

@@ -1,8 +1,6 @@
 package objectstate
 
 import (
-	"google.golang.org/protobuf/encoding/protowire"
-
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
@@ -17,14 +15,8 @@ var putRetentionFieldNumber = (&pb.Command{}).ProtoReflect().Descriptor().Fields
 
 // DecodeOldRetentionChange returns nil unless encoded is a bounded PutRetention below cluster version 3. It decodes no other operation.
 func DecodeOldRetentionChange(encoded []byte) *pb.Command {
-	for remaining := encoded; ; {
-		number, _, size := protowire.ConsumeField(remaining)
-		if size < 0 {
-			return nil
-		} else if number == putRetentionFieldNumber {
-			break
-		}
-		remaining = remaining[size:]
+	if !hasAnyField(encoded, putRetentionFieldNumber) {
+		return nil
 	}
 	command := &pb.Command{}
 	if command.UnmarshalVT(encoded) != nil || !command.IsRetentionBounded || command.RequiredVersion >= clusterversion.Third {

@@ -45,12 +45,15 @@ func (g *registry) findRoutesFrom(key keys.RangeKey) []route {
 	return routes[sort.Search(len(routes), func(index int) bool { return bytes.Compare(key, routes[index].span.End) < 0 }):]
 }
 
-func (g *registry) findByKey(key keys.RangeKey) *replica {
+// findRoute returns the zero value if no replica contains key.
+func (g *registry) findRoute(key keys.RangeKey) route {
 	if routes := g.findRoutesFrom(key); len(routes) > 0 && bytes.Compare(routes[0].span.Start, key) <= 0 {
-		return routes[0].replica
+		return routes[0]
 	}
-	return nil
+	return route{}
 }
+
+func (g *registry) findByKey(key keys.RangeKey) *replica { return g.findRoute(key).replica }
 
 // findOverlap returns a replica that overlaps span, or nil.
 func (g *registry) findOverlap(span keys.Span) *replica {

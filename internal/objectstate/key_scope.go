@@ -1,0 +1,47 @@
+package objectstate
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// Field numbers of Command.apply_lifecycle, Command.roll_back_keys and Query.list.
+const (
+	applyLifecycleField = 18
+	rollBackKeysField   = 71
+	queryListField      = 3
+)
+
+// ChangesSeveralKeys reports whether an encoded command can change the versions of other keys than the one it is sent to.
+func ChangesSeveralKeys(command []byte) bool {
+	return hasAnyField(command, applyLifecycleField, rollBackKeysField)
+}
+
+// GetListedSpan returns the keys that an encoded listing from startKey can return, or nil for any other query.
+func GetListedSpan(startKey keys.RangeKey, encoded []byte) *keys.Span {
+	bucketID, _, isObjectKey := startKey.ParseObjectKey()
+	if !isObjectKey || !hasAnyField(encoded, queryListField) {
+		return nil
+	}
+	query := &pb.Query{}
+	if query.UnmarshalVT(encoded) != nil {
+		return nil // RunQuery reports the error.
+	}
+	prefix := keys.MakeObjectKey(bucketID, query.GetList().GetPrefix())
+	return &keys.Span{Start: selectGreater(startKey, prefix), End: keys.GetPrefixEnd(prefix)}
+}
+
+// hasAnyField reports whether an encoded message has one of numbers before its first malformed field.
+func hasAnyField(encoded []byte, numbers ...protowire.Number) bool {
+	for {
+		number, _, size := protowire.ConsumeField(encoded)
+		if size < 0 || slices.Contains(numbers, number) {
+			return size >= 0
+		}
+		encoded = encoded[size:]
+	}
+}
