@@ -12,7 +12,7 @@ so the stamp is a valid point of linearization. It also raises the upper bounds 
 Rejected: one stamp per entry would save bytes, but a rebuild of part of a range would skip its key. A stamp at the arrival of the request would precede a wait for an election. Refusing old commands
 would still trust the gateway's clock.
 
-**Limits.** Listings [did not wait at first](listing-overtook-a-stamped-write.md). A leader that has had no heartbeat since its start uses the sender's time.
+**Limits.** Listings [did not wait at first](listing-overtook-a-stamped-write.md). A leader without a heartbeat since its start [used the sender's time](leader-without-a-time-backdated-writes.md).
 
 **Cost.** About 35 bytes in the log for each command but a part, and 5 in a version record. A GET or HEAD waits for the commit of a write to the same key.
 

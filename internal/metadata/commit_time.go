@@ -7,6 +7,7 @@ import (
 
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/objectstate"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/replica"
@@ -36,6 +37,15 @@ type stampedCommand struct {
 	waiters []func()
 }
 
+// CheckTime returns a retriable error for a change of versions that could get no stamp. Its sender's time may be many attempts old.
+func (s *CommitStamper) CheckTime(key keys.RangeKey, command []byte) error {
+	if key.GetSpace() == keys.SpaceObject && objectstate.NeedsCommitTime(command, s.GetClusterVersion()) &&
+		s.GetTime() == nil && objectstate.ChangesVersions(command) {
+		return object.NewError(object.ServiceUnavailable, "the node has not received the cluster time since its start")
+	}
+	return nil
+}
+
 // StampCommand implements replica.Stamper.
 func (s *CommitStamper) StampCommand(key keys.RangeKey, command []byte, receiver replica.ResultReceiver) ([]byte, replica.ResultReceiver) {
 	if key.GetSpace() != keys.SpaceObject || !objectstate.NeedsCommitTime(command, s.GetClusterVersion()) {
@@ -53,7 +63,8 @@ func (s *CommitStamper) StampCommand(key keys.RangeKey, command []byte, receiver
 	}
 	s.commands[stamped.key] = append(s.commands[stamped.key], stamped)
 	s.mutex.Unlock()
-	// Without a time, apply uses that of the sender. Concatenated messages merge. Marshaling into a buffer of the computed size cannot fail.
+	// Without a time, which CheckTime permits for other commands, apply uses that of the sender.
+	// Concatenated messages merge. Marshaling into a buffer of the computed size cannot fail.
 	suffix, _ := (&pb.Command{CommitTime: s.GetTime()}).MarshalVT()
 	return suffix, stamped
 }

@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/objectstate/objectstatetest"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/replica"
@@ -129,4 +131,32 @@ func TestReadIgnoresTheStampedCommandsOfOtherRanges(t *testing.T) {
 	stampPendingCommand(t, stamper, "n", &pb.Command{Operation: &pb.Command_RollBackKeys{RollBackKeys: &pb.RollBackKeys{}}})
 	scope := replica.ReadScope{Key: bucketSpan.Start, Scanned: &bucketSpan, Range: keys.Span{Start: bucketSpan.Start, End: keys.MakeObjectKey(testBucketID, "n")}}
 	require.False(t, stamper.TryDeferRead(scope, func() {}))
+}
+
+func TestLeaderWithoutATimeChangesNoVersion(t *testing.T) {
+	runWithSingleNode(t, func(t *testing.T, n *singleNode) {
+		var hasTime atomic.Bool
+		synctest.Wait()
+		n.stamper.GetClusterVersion = func() clusterversion.Version { return 0 }
+		n.stamper.GetTime = func() *pb.CommitTime {
+			if !hasTime.Load() {
+				return nil
+			}
+			return makeCommitTime()
+		}
+		put := makeStampablePut()
+		for _, command := range []*pb.Command{put,
+			{RequiredVersion: clusterversion.Fourth, Operation: &pb.Command_DeleteObject{DeleteObject: &pb.DeleteObject{}}},
+			{RequiredVersion: clusterversion.Fourth, Operation: &pb.Command_CompleteUpload{CompleteUpload: &pb.CompleteUpload{}}},
+			{RequiredVersion: clusterversion.Fourth, Operation: &pb.Command_RollBackKeys{RollBackKeys: &pb.RollBackKeys{}}},
+		} {
+			body, err := clusterversion.EncodeCommand(command)
+			require.NoError(t, err)
+			request := &pb.RangeRequest{Kind: pb.RequestKind_REQUEST_KIND_COMMAND, Key: testKey, Body: body}
+			_, err = rpc.ExecuteRange.Call(t.Context(), n.endpoint.Client, n.endpoint.Address, request)
+			require.ErrorIs(t, err, object.ServiceUnavailable, "%T", command.Operation)
+		}
+		hasTime.Store(true)
+		require.NoError(t, n.sendCommand(pb.RequestKind_REQUEST_KIND_COMMAND, testKey, put))
+	})
 }

@@ -226,7 +226,8 @@ func (n *Node) registerMetadataServices(m *metadataComponents) {
 	metadata.RegisterService(metadata.Options{Server: n.server, Client: n.client, Logger: n.options.Logger, Admission: n.admission,
 		Credentials: n.credentials, Store: m.store, FailureDomain: n.options.FailureDomain, WaitUntilArchived: waitUntilArchived,
 		AuditLogger: auditlog.DeriveLogger(n.options.Logger), HandleControl: handleControl,
-		GetSystemLocation: n.metadata.GetSystemLocation, FindFullStore: m.store.FindFullStore, GetRecoveredTime: n.getRecoveredTime})
+		GetSystemLocation: n.metadata.GetSystemLocation, FindFullStore: m.store.FindFullStore, GetRecoveredTime: n.getRecoveredTime,
+		CheckCommitTime: m.stamper.CheckTime})
 	admin.RegisterService(admin.ServiceOptions{Server: n.server, Credentials: n.credentials, Metadata: n.metadata,
 		NodeName: n.options.Name, Store: m.store, GetBootObstacle: m.store.GetBoot().GetObstacle})
 }

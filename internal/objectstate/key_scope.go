@@ -9,12 +9,20 @@ import (
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
-// Field numbers of Command.apply_lifecycle, Command.roll_back_keys and Query.list.
+// Field numbers of operations of pb.Command, and of Query.list.
 const (
+	putObjectField      = 4
+	completeUploadField = 7
+	deleteObjectField   = 9
 	applyLifecycleField = 18
 	rollBackKeysField   = 71
 	queryListField      = 3
 )
+
+// ChangesVersions reports whether an encoded command can change the current version of a key.
+func ChangesVersions(command []byte) bool {
+	return hasAnyField(command, putObjectField, completeUploadField, deleteObjectField) || ChangesSeveralKeys(command)
+}
 
 // ChangesSeveralKeys reports whether an encoded command can change the versions of other keys than the one it is sent to.
 func ChangesSeveralKeys(command []byte) bool {
