@@ -328,7 +328,13 @@ func (m *Member) GetReconciledTime() *pb.CommandTime {
 func (m *Member) GetWall() (microseconds int64, isKnown bool) { return m.clusterTime.GetWall() }
 
 // GetCommitTime returns the bounds with which a leader stamps a command, or nil until the Member is ready.
-func (m *Member) GetCommitTime() *pb.CommitTime { return m.clusterTime.GetCommitTime() }
+func (m *Member) GetCommitTime() *pb.CommitTime {
+	stamp := m.clusterTime.GetCommitTime()
+	if stamp != nil {
+		stamp.ChecksLegacyDates = true
+	}
+	return stamp
+}
 
 // GetTimeSample returns the read-only sample behind GetTime.
 func (m *Member) GetTimeSample() *pb.TimeSample { return m.clusterTime.GetSample() }

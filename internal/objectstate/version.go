@@ -176,6 +176,7 @@ func (t *transaction) deleteVersion(h *head, v *version, bypassGovernance, consu
 	if err := t.removeVersion(h, v, bypassGovernance); err != nil {
 		return err
 	}
+	t.shareLegacyDate(h.key, v)
 	if v.sequence == h.current.sequence {
 		if consumesETag {
 			t.consumeETag(h)
@@ -297,4 +298,17 @@ func (r *reader) findVersionUpTo(key keys.RangeKey, maxSequence uint64) *version
 		return r.decodeVersion(recordKey[len(prefix):], value)
 	}
 	return nil
+}
+
+// shareLegacyDate does the work of shareDate for a version that was written below cluster version 4, when it is deleted.
+func (t *transaction) shareLegacyDate(key keys.RangeKey, deleted *version) {
+	if deleted.commit.isKnown() || !t.command.GetCommitTime().GetChecksLegacyDates() ||
+		t.getBucket().GetVersioning() == pb.Versioning_VERSIONING_NEVER_ENABLED {
+		return
+	}
+	older := t.findVersionUpTo(key, deleted.sequence-1)
+	if older != nil && roundDownToSecond(older.lastModified) == roundDownToSecond(deleted.lastModified) {
+		older.dateUniqueness = dateShared
+		t.saveVersion(key, older)
+	}
 }

@@ -521,8 +521,11 @@ type CommitTime struct {
 	EarliestWallUs int64 `protobuf:"varint,2,opt,name=earliest_wall_us,json=earliestWallUs,proto3" json:"earliest_wall_us,omitempty"`
 	LatestWallUs   int64 `protobuf:"varint,3,opt,name=latest_wall_us,json=latestWallUs,proto3" json:"latest_wall_us,omitempty"`
 	LatestUptimeUs int64 `protobuf:"varint,4,opt,name=latest_uptime_us,json=latestUptimeUs,proto3" json:"latest_uptime_us,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Selects the date rules for uploads and versions that were created below cluster version 4. It is part of the leader's stamp,
+	// so that it also covers the commands of a gateway that lags behind the finalization.
+	ChecksLegacyDates bool `protobuf:"varint,15,opt,name=checks_legacy_dates,json=checksLegacyDates,proto3" json:"checks_legacy_dates,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *CommitTime) Reset() {
@@ -581,6 +584,13 @@ func (x *CommitTime) GetLatestUptimeUs() int64 {
 		return x.LatestUptimeUs
 	}
 	return 0
+}
+
+func (x *CommitTime) GetChecksLegacyDates() bool {
+	if x != nil {
+		return x.ChecksLegacyDates
+	}
+	return false
 }
 
 // TimePosition is a wall time within one period between steps of the cluster time.
@@ -904,13 +914,14 @@ const file_common_proto_rawDesc = "" +
 	"\fsigned_at_us\x18\x04 \x01(\x03R\n" +
 	"signedAtUs\x120\n" +
 	"\x14unverified_offset_us\x18\x05 \x01(\x03R\x12unverifiedOffsetUs\x12*\n" +
-	"\x11retracted_wall_us\x18\x06 \x01(\x03R\x0fretractedWallUs\"\xb0\x01\n" +
+	"\x11retracted_wall_us\x18\x06 \x01(\x03R\x0fretractedWallUs\"\xe0\x01\n" +
 	"\n" +
 	"CommitTime\x12(\n" +
 	"\x10sample_uptime_us\x18\x01 \x01(\x03R\x0esampleUptimeUs\x12(\n" +
 	"\x10earliest_wall_us\x18\x02 \x01(\x03R\x0eearliestWallUs\x12$\n" +
 	"\x0elatest_wall_us\x18\x03 \x01(\x03R\flatestWallUs\x12(\n" +
-	"\x10latest_uptime_us\x18\x04 \x01(\x03R\x0elatestUptimeUs\"\xe6\x01\n" +
+	"\x10latest_uptime_us\x18\x04 \x01(\x03R\x0elatestUptimeUs\x12.\n" +
+	"\x13checks_legacy_dates\x18\x0f \x01(\bR\x11checksLegacyDates\"\xe6\x01\n" +
 	"\fTimePosition\x12\x17\n" +
 	"\awall_us\x18\x01 \x01(\x03R\x06wallUs\x12&\n" +
 	"\x0fstart_uptime_us\x18\x02 \x01(\x03R\rstartUptimeUs\x12\"\n" +

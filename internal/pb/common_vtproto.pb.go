@@ -161,6 +161,7 @@ func (m *CommitTime) CloneVT() *CommitTime {
 	r.EarliestWallUs = m.EarliestWallUs
 	r.LatestWallUs = m.LatestWallUs
 	r.LatestUptimeUs = m.LatestUptimeUs
+	r.ChecksLegacyDates = m.ChecksLegacyDates
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -458,6 +459,9 @@ func (this *CommitTime) EqualVT(that *CommitTime) bool {
 		return false
 	}
 	if this.LatestUptimeUs != that.LatestUptimeUs {
+		return false
+	}
+	if this.ChecksLegacyDates != that.ChecksLegacyDates {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -986,6 +990,16 @@ func (m *CommitTime) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ChecksLegacyDates {
+		i--
+		if m.ChecksLegacyDates {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.LatestUptimeUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LatestUptimeUs))
 		i--
@@ -1386,6 +1400,9 @@ func (m *CommitTime) SizeVT() (n int) {
 	}
 	if m.LatestUptimeUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LatestUptimeUs))
+	}
+	if m.ChecksLegacyDates {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2540,6 +2557,26 @@ func (m *CommitTime) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChecksLegacyDates", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ChecksLegacyDates = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -129,6 +129,7 @@ func (m *UploadRecord) CloneVT() *UploadRecord {
 	r.IsRetentionBounded = m.IsRetentionBounded
 	r.HasPackedParts = m.HasPackedParts
 	r.Precondition = m.Precondition.CloneVT()
+	r.TracksDeletedDates = m.TracksDeletedDates
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -417,6 +418,9 @@ func (this *UploadRecord) EqualVT(that *UploadRecord) bool {
 		return false
 	}
 	if !this.Precondition.EqualVT(that.Precondition) {
+		return false
+	}
+	if this.TracksDeletedDates != that.TracksDeletedDates {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -904,6 +908,16 @@ func (m *UploadRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TracksDeletedDates {
+		i--
+		if m.TracksDeletedDates {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.Precondition != nil {
 		size, err := m.Precondition.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1312,6 +1326,9 @@ func (m *UploadRecord) SizeVT() (n int) {
 	if m.Precondition != nil {
 		l = m.Precondition.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.TracksDeletedDates {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2545,6 +2562,26 @@ func (m *UploadRecord) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TracksDeletedDates", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TracksDeletedDates = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

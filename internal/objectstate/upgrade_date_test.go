@@ -1,0 +1,77 @@
+package objectstate_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/objectstate/objectstatetest"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// applyStampedAt commits command, whose sender knows of senderVersion, at offset.
+func (k *stampedKey) applyStampedAt(offset int64, senderVersion clusterversion.Version, checksLegacyDates bool, command *pb.Command) *pb.Outcome {
+	command.Time, command.RequiredVersion = makeTime(offset), senderVersion
+	command.CommitTime = &pb.CommitTime{SampleUptimeUs: startUptime + offset, LatestUptimeUs: startUptime + offset,
+		EarliestWallUs: startWall + offset, LatestWallUs: startWall + offset, ChecksLegacyDates: checksLegacyDates}
+	return applySuccessfully(k.t, k.store, "key", command)
+}
+
+func TestUploadAcrossFinalizationRepeatsNoDeletedDate(t *testing.T) {
+	for name, test := range map[string]struct {
+		isCreatedAtVersion4, checksLegacyDates bool
+		senderVersion                          clusterversion.Version
+		expectedOffset                         int64
+	}{
+		"created at version 3":         {false, true, clusterversion.Fourth, hour},
+		"lagging gateway":              {false, true, clusterversion.Third, hour},
+		"created at version 4":         {true, true, clusterversion.Fourth, 3 * minute},
+		"completion without the field": {false, false, clusterversion.Fourth, minute},
+	} {
+		for _, versioning := range []pb.Versioning{pb.Versioning_VERSIONING_ENABLED, pb.Versioning_VERSIONING_NEVER_ENABLED} {
+			k := newStampedKey(t, versioning)
+			applyAtVersion3 := func(command *pb.Command) *pb.Outcome {
+				command.RequiredVersion = clusterversion.Third
+				return applySuccessfully(t, k.store, "key", command)
+			}
+			uploadID := applyAtVersion3(objectstatetest.NewCreateUpload(makeTime(minute), nil)).UploadId
+			applyAtVersion3(objectstatetest.NewDelete(makeTime(2*minute), k.putOfVersion3At(minute).Id))
+			if test.isCreatedAtVersion4 {
+				uploadID = k.applyStampedAt(3*minute, clusterversion.Fourth, true, objectstatetest.NewCreateUpload(nil, nil)).UploadId
+			}
+			part := objectstatetest.NewPart(1, 1, startUptime, testVolumeID)
+			k.applyAt(3*minute, objectstatetest.NewCommitPart(nil, uploadID, part))
+			outcome := k.applyStampedAt(hour, test.senderVersion, test.checksLegacyDates, objectstatetest.NewComplete(nil, uploadID, []*pb.Part{part}))
+			require.Equal(t, test.expectedOffset/second, (outcome.Version.LastModifiedUs-startWall)/second, "%s, %v", name, versioning)
+		}
+	}
+}
+
+func TestDeletionOfAVersion3ObjectSharesItsDate(t *testing.T) {
+	const unknown, shared = pb.DateUniqueness_DATE_UNIQUENESS_UNKNOWN, pb.DateUniqueness_DATE_UNIQUENESS_SHARED
+	for name, test := range map[string]struct {
+		deletedOffsets    []int64
+		checksLegacyDates bool
+		expected          pb.DateUniqueness
+	}{
+		"same second":                {[]int64{millisecond}, true, shared},
+		"deleted while noncurrent":   {[]int64{millisecond, minute}, true, shared},
+		"later second":               {[]int64{minute}, true, unknown},
+		"deletion without the field": {[]int64{millisecond}, false, unknown},
+	} {
+		k := newStampedKey(t, pb.Versioning_VERSIONING_ENABLED)
+		k.putOfVersion3At(minute)
+		original := k.store.RunQuery(makeKey("key"), makeGetQuery(&pb.GetObject{})).Version
+		var ids []*pb.VersionID
+		for _, offset := range test.deletedOffsets {
+			ids = append(ids, k.putOfVersion3At(minute+offset).Id)
+		}
+		for _, id := range ids {
+			k.applyStampedAt(hour, clusterversion.Fourth, test.checksLegacyDates, objectstatetest.NewDelete(nil, id))
+		}
+		result := k.store.RunQuery(makeKey("key"), makeGetQuery(&pb.GetObject{}))
+		require.Equal(t, test.expected, result.DateUniqueness, name)
+		require.True(t, original.EqualVT(result.Version), name)
+	}
+}
