@@ -98,7 +98,7 @@ func TestQueryWaitsOnlyForStampedCommandsThatCanChangeItsResult(t *testing.T) {
 		"listing during a rollback":   {rollback, []string{"a"}, listing, "m/", true},
 		"lookup of another key":       {makeStampablePut(), []string{"a", "n"}, lookup, "m/1", false},
 		"lookup during a rollback":    {rollback, []string{"a"}, lookup, "m/1", true},
-		"lookup during an expiration": {lifecycle, []string{"", "m/1"}, lookup, "m/1", true},
+		"lookup during an expiration": {lifecycle, []string{"m/1", ""}, lookup, "m/1", true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithSingleNode(t, func(t *testing.T, n *singleNode) {
