@@ -58,10 +58,11 @@ func (s *Store) updateControllerLink() (isControllerUnreachable bool) {
 
 // findController returns the controller's store, or nil. isDirect is false if only another peer announces it.
 func (s *Store) findController() (controller *pb.ReplicaDescriptor, isDirect bool) {
-	if s.clusterVersion.Load() < clusterversion.Fourth {
-		return nil, false
-	}
 	if r := s.registry.findByKey(keys.MakeSystemKey()); r != nil && r.getStatus().isLeader {
+		// So an announcement proves the cluster version to a store that has had no heartbeat since its start.
+		if s.clusterVersion.Load() < clusterversion.Fourth {
+			return nil, false
+		}
 		return &pb.ReplicaDescriptor{StoreId: s.storeID, Address: s.options.Address}, true
 	}
 	for _, p := range s.transport.listPeers() {

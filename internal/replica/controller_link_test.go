@@ -102,3 +102,15 @@ func TestDisjointGroupOfStoresMonitorsASuggestedController(t *testing.T) {
 		}
 	})
 }
+
+// A store that restarts behind the partition gets neither the cluster version nor the time, so it can change no version.
+func TestStoreWithoutAClusterVersionTransfersLeadershipIfItCannotReachTheController(t *testing.T) {
+	runWithController(t, 3, func(s *simulation) {
+		partitioned := s.nodes[2]
+		partitioned.SetClusterVersion(0)
+		s.runTicks(controllerDetectionTicks, s.listAll()...)
+		require.NotZero(t, partitioned.countLeaderships())
+		s.runTicksWithoutLink(controllerDetectionTicks, 0, partitioned.index)
+		require.Zero(t, partitioned.countLeaderships())
+	})
+}
