@@ -1,7 +1,6 @@
 package clock
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -53,22 +52,6 @@ func WasIssuedBefore(sample *pb.TimeSample, date, uptime int64) bool {
 	return slices.ContainsFunc(sample.GetPastPeriods(), func(period *pb.DatePeriod) bool {
 		return hasIssuedDateBefore(period, date, uptime)
 	})
-}
-
-// MayBeLostDate reports whether a range whose recovery was reconciled at reconciledUptime may have issued the HTTP date before a stop
-// that found the clocks behind the stored time. If that time came from the archive, its period lasted longer than recorded, by at most
-// the time since init that the uptime has not counted. That bound requires correct clocks at init and after the stop.
-func MayBeLostDate(sample *pb.TimeSample, date, reconciledUptime int64) bool {
-	for index, period := range sample.GetPastPeriods() {
-		if !period.HidesDowntime || !hasIssuedDateBefore(period, min(date, period.LastWallUs), reconciledUptime) {
-			continue
-		}
-		maxArchiveLag := getNextWall(sample, index) - getInitialWall(sample) - cmp.Or(period.MergedEndUptimeUs, period.EndUptimeUs)
-		if date <= period.LastWallUs+max(0, maxArchiveLag+maxArchiveLag/SlewDivisor) {
-			return true
-		}
-	}
-	return false
 }
 
 // Retraction describes the steps back that followed the first issue of a date.

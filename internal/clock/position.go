@@ -86,13 +86,6 @@ func getNextWall(sample *pb.TimeSample, index int) int64 {
 	return sample.PeriodStartWallUs
 }
 
-// getInitialWall returns a lower bound of the wall time at uptime 0. sample has a past period.
-func getInitialWall(sample *pb.TimeSample) int64 {
-	// Below cluster version 4, the recorded start of the first period is late by its short steps. Each of them began an epoch.
-	maxUnrecordedSteps := max(0, int64(sample.GetEpoch()%FirstBoundedEpoch)-int64(len(sample.PastPeriods))) * MaxShortStep.Microseconds()
-	return sample.PastPeriods[0].FirstWallUs - maxUnrecordedSteps
-}
-
 // includeStops extends the corrections to the time before stops whose steps forward add up to steps. An error can have begun at
 // any of them, and during a conflict it can have ended there. The correction was at most steps higher, because no downtime is negative.
 func (p *period) includeStops(steps int64, conflict clockConflict) {
@@ -106,16 +99,19 @@ func (p *period) includeStops(steps int64, conflict clockConflict) {
 // listPeriods returns the newest period first. The correction before a step is the one after it, plus the step, minus the downtime,
 // which no node measures. It assumes that the present time is correct, and that no stop outside a clockConflict has reduced an error.
 func listPeriods(sample *pb.TimeSample) []period {
+	pastCount := len(sample.GetPastPeriods())
 	periods := []period{{firstWall: sample.GetPeriodStartWallUs(), lastWall: sample.GetWallUs(), endUptime: math.MaxInt64, lastUptime: sample.GetUptimeUs()}}
 	// maxLead is left out: it can be years, and would apply to every time until the next confirmation.
 	periods[0].includeStops(sample.GetShortStepsUs(), clockConflict{isOpen: HasUnconfirmedConflict(sample)})
+	// Below cluster version 4, the recorded start of the first period is late by its short steps. Each of them began an epoch.
+	maxUnrecordedSteps := max(0, int64(sample.GetEpoch()%FirstBoundedEpoch)-int64(pastCount)) * MaxShortStep.Microseconds()
 	for index, past := range slices.Backward(sample.GetPastPeriods()) {
 		next := &periods[len(periods)-1]
 		next.startUptime = cmp.Or(past.MergedEndUptimeUs, past.EndUptimeUs)
 		p := period{firstWall: past.FirstWallUs, lastWall: past.LastWallUs - PeriodMargin.Microseconds(),
 			endUptime: next.startUptime, lastUptime: next.startUptime, minCorrection: next.minCorrection, maxCorrection: next.maxCorrection}
 		p.minLaterWall = min(next.firstWall, cmp.Or(next.minLaterWall, next.firstWall))
-		conflict, initialWall := findConflict(sample, index), getInitialWall(sample)
+		conflict, initialWall := findConflict(sample, index), sample.PastPeriods[0].FirstWallUs-maxUnrecordedSteps
 		switch step := getStep(sample, index); {
 		case past.WasCorrected:
 			// A stop with clocks that are behind ends no period, so a lag can begin anywhere in p.

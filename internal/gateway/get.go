@@ -180,8 +180,6 @@ func mayBeModifiedSince(date int64, layout *pb.QueryResult, sample *pb.TimeSampl
 	// A step back before cluster version 3 has left only the highest date. Any lower one may have been issued before it.
 	case date != lastModified && date <= max(lastModified, layout.ChangedAtUs, sample.GetRetractedWallUs()):
 		return true
-	case date != lastModified && clock.MayBeLostDate(sample, date, layout.ReconciledUptimeUs):
-		return true
 	case date == lastModified && layout.DateUniqueness != pb.DateUniqueness_DATE_UNIQUENESS_UNKNOWN:
 		return layout.DateUniqueness == pb.DateUniqueness_DATE_UNIQUENESS_SHARED
 	// A recovery raises CreatedUptimeUs, but unlike a promotion (math.MaxInt64) leaves the version's own date valid.

@@ -170,6 +170,5 @@ func (r *reader) describeChange(result *pb.QueryResult, key keys.RangeKey, id *p
 	if result.ChangedAtUs = max(result.ChangedAtUs, recovery.GetReconciledWallUs()); recovery.GetIsUnreconciled() {
 		result.ChangedAtUs = math.MaxInt64
 	}
-	result.ReconciledUptimeUs = recovery.GetReconciledUptimeUs()
-	result.CreatedUptimeUs = max(result.CreatedUptimeUs, result.ReconciledUptimeUs)
+	result.CreatedUptimeUs = max(result.CreatedUptimeUs, recovery.GetReconciledUptimeUs())
 }

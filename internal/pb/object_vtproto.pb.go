@@ -1652,7 +1652,6 @@ func (m *QueryResult) CloneVT() *QueryResult {
 	r.DateUniqueness = m.DateUniqueness
 	r.ForgottenDateUs = m.ForgottenDateUs
 	r.DatedUptimeUs = m.DatedUptimeUs
-	r.ReconciledUptimeUs = m.ReconciledUptimeUs
 	r.Upload = m.Upload.CloneVT()
 	r.List = m.List.CloneVT()
 	r.TokenPage = m.TokenPage.CloneVT()
@@ -4267,9 +4266,6 @@ func (this *QueryResult) EqualVT(that *QueryResult) bool {
 		return false
 	}
 	if this.DatedUptimeUs != that.DatedUptimeUs {
-		return false
-	}
-	if this.ReconciledUptimeUs != that.ReconciledUptimeUs {
 		return false
 	}
 	if len(this.GarbageDigests) != len(that.GarbageDigests) {
@@ -8261,13 +8257,6 @@ func (m *QueryResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x92
 		}
 	}
-	if m.ReconciledUptimeUs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReconciledUptimeUs))
-		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0xe0
-	}
 	if m.DatedUptimeUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DatedUptimeUs))
 		i--
@@ -10172,9 +10161,6 @@ func (m *QueryResult) SizeVT() (n int) {
 	}
 	if m.DatedUptimeUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DatedUptimeUs))
-	}
-	if m.ReconciledUptimeUs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReconciledUptimeUs))
 	}
 	if len(m.GarbageDigests) > 0 {
 		for _, b := range m.GarbageDigests {
@@ -20167,25 +20153,6 @@ func (m *QueryResult) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DatedUptimeUs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 44:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReconciledUptimeUs", wireType)
-			}
-			m.ReconciledUptimeUs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ReconciledUptimeUs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
