@@ -38,7 +38,7 @@
 //     member with a full history or, if the members that answer have too few shards, one that was compared with all recorded members.
 //  3. It asks the owner ranges about chunks with too few intact shards, and reads their damaged shards again.
 //  4. It swaps the member in the record, unless too few members answer to rebuild anything. A disk that still has shards of a
-//     lost slot needs no such source.
+//     lost slot needs no such source. Neither does one with the shards of all referenced chunks of an unreachable slot.
 //
 // In step 3, the new member does not need a chunk that is:
 //   - reclaimable, or quarantined and without a shard on that member that may be intact;
@@ -50,7 +50,8 @@
 //
 // The node remembers each undecided chunk that it has omitted, unless a member with a full history lacks it, and each shard that
 // a load has dropped as torn. From cluster version 4 it asks their owner ranges every 10 s, or up to 60 s if they are slow, until
-// they are decided. A member that still lacks a referenced one records it as damaged.
+// they are decided. A member that still lacks a referenced one records it as damaged. If that member has left the record, the
+// recorded members check their shards instead.
 //
 // A member is known to be complete if, since its node last started, it was opened, or was compared with all other members or
 // with a complete one. If no member is, all that answer may be old disk images, and an unreachable one may have the only copy

@@ -105,3 +105,25 @@ func TestFormerMemberRestoresAVolumeWhoseDisksLackTheirMemberFiles(t *testing.T)
 		})
 	}
 }
+
+func TestUncommittedChunkDoesNotKeepAFormerMemberOutOfItsSlot(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	c.openVolume(2, 1)
+	chunks := c.storeChunks(2, codedSize)
+	uncommitted := c.storePartialChunk(codedSize, 0, 1, 2)
+	c.requireRepair(0, 3)
+	c.deleteShard(0, uncommitted)
+	c.restartNode(1, "")
+	c.setUnreachable(3)
+	require.Contains(t, c.requireRepair(0, 0).SkippedCause, "may still be committed")
+	c.requireUnchecked(3)
+	c.repairSlotUntilSuccess(1, 1)
+	c.requireComplete(chunks...)
+
+	c.commitChunk(uncommitted) // The replaced member has one of its last two shards.
+	c.setUnreachable()
+	planner, _ := c.startPlanner(c)
+	c.waitUntilHealthy(planner)
+	c.requireComplete(append(chunks, uncommitted)...)
+}

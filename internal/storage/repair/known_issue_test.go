@@ -2,6 +2,7 @@ package repair_test
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"strings"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/knownissue"
+	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -72,4 +74,41 @@ func TestKnownIssueChunkWithoutAnyCopyIsNotReported(t *testing.T) {
 		isReported = isReported || info.IsDamaged || result.SkippedCause != ""
 	}
 	knownissue.RequireSymptom(t, !isReported, "every member counts as complete, although a referenced chunk has no copy")
+}
+
+func TestKnownIssueIncompleteFormerMemberAwaitsItsSuccessor(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	c.openVolume(2, 1)
+	chunks := c.storeChunks(2, codedSize)
+	c.requireRepair(0, 3)
+	c.deleteShard(0, chunks[0])
+	c.setUnreachable(1, 3)
+	_, err := c.repairSlot(0, 0)
+	isRefused := errors.Is(err, object.ShardDamaged) && strings.Contains(err.Error(), "is referenced")
+	knownissue.RequireSymptom(t, isRefused, "a former member stays out of the record, although it would make the other chunk readable")
+}
+
+func TestKnownIssueTruncatedDeletionRecordKeepsAVolumeDegraded(t *testing.T) {
+	t.Parallel()
+	const cause = "has no readable header"
+	c := newCluster(t, 3)
+	c.openVolume(1, 2)
+	chunks := c.storeChunks(2, smallSize)
+	c.restartAllNodes()
+	c.sealRecord()
+	// The state after such a truncation: the footer lists a deleted shard, whose header is gone.
+	c.deleteShard(1, chunks[0])
+	c.deleteShard(2, chunks[0])
+	c.flipShardBit(0, chunks[0], headerDistance)
+	c.setUnreachable(2)
+	require.Contains(t, c.repairSlotUntilSuccess(0, 0).SkippedCause, cause)
+
+	c.setUnreachable()
+	for _, slot := range []int{0, 1, 2} {
+		c.waitUntil("a repair reaches the members", func() bool { return c.repairSlotUntilSuccess(slot, slot).UnreachableSlots == 0 })
+	}
+	c.requireComplete(chunks[1])
+	isDegraded := strings.Contains(c.repairSlotUntilSuccess(0, 0).SkippedCause, cause)
+	knownissue.RequireSymptom(t, isDegraded, "a deleted chunk keeps the volume degraded, although every member answers")
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/volume"
 )
 
 const (
@@ -101,9 +102,32 @@ func (w *Worker) resolveMissingShards(ctx context.Context, member memberKey, chu
 			if _, err := w.checkMissingShard(ctx, request); err != nil && !errors.Is(err, object.NoSuchDisk) && !errors.Is(err, object.NoSuchMember) {
 				return err
 			}
+			if err := w.forwardMissingShard(ctx, member, chunk.header); err != nil {
+				return err
+			}
 		}
 		if states[index] != pb.ChunkState_CHUNK_STATE_UNDECIDED {
 			w.unwatchMissingShards(member, chunk)
+		}
+	}
+	return nil
+}
+
+// forwardMissingShard has the recorded members check their shards of a chunk if member has left the record. A move copies only
+// listed shards, so the successor does not know of the chunk.
+func (w *Worker) forwardMissingShard(ctx context.Context, member memberKey, header *pb.ShardHeader) error {
+	record, err := w.options.Metadata.GetVolume(ctx, member.volumeID)
+	if err != nil || findSlot(record, member.diskID) >= 0 {
+		return err
+	}
+	for slot, recorded := range record.Members {
+		if recorded.DiskId == 0 {
+			continue
+		}
+		request := &pb.WriteShardRequest{Member: getMemberID(record, slot), Header: header}
+		_, err := volume.CheckMissingShard.Call(ctx, w.options.Client, recorded.Address, request)
+		if err != nil && !errors.Is(err, object.NoSuchDisk) && !errors.Is(err, object.NoSuchMember) {
+			return err
 		}
 	}
 	return nil

@@ -95,3 +95,30 @@ func TestReportedTruncatedCopyIsRebuiltFromTheOthers(t *testing.T) {
 	c.waitUntilHealthy(planner)
 	c.requireComplete(chunk)
 }
+
+func TestTruncatedCopyIsReportedAfterItsMemberHasMoved(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	c.missingShardInterval = shortMissingShardInterval
+	c.openVolume(1, 2)
+	intact := c.storeChunks(1, smallSize)
+	chunk := c.newChunk(smallSize)
+	require.NoError(t, c.writeCopy(0, chunk))
+	c.stopNode(0)
+	c.truncatePayload(0, chunk)
+	c.startNode(0)
+	c.sealRecord()
+	c.repairSlotUntilSuccess(0, 3)
+	c.waitForQueries(3)
+	require.False(t, c.hasDamagedMember(1, 2, 3), "an uncommitted torn shard is an interrupted write")
+
+	c.commitChunk(chunk)
+	for _, index := range []int{1, 2, 3} {
+		c.waitUntil("the recorded member reports the chunk", func() bool { return c.hasDamagedMember(index) })
+	}
+	planner, _ := c.startPlanner(c)
+	c.waitForCause(planner, "is referenced")
+	c.releaseChunk(chunk)
+	c.waitUntilHealthy(planner)
+	c.requireComplete(intact...)
+}

@@ -28,7 +28,7 @@ type memberRepair struct {
 	completeBootIDs []uint64
 	// unchecked members are unreachable or have unread records, and may hold chunks that the others lack.
 	unchecked slotset.Set
-	// hasFormerShards means that the target already had shards of the slot, and the recorded member of the slot is not unreachable.
+	// hasFormerShards means that the target already had shards of the slot.
 	hasFormerShards bool
 	// These three are the fields of pb.VolumeTaskResult.
 	incomplete                   slotset.Set
@@ -64,8 +64,7 @@ func (w *Worker) repairMember(ctx context.Context, request *pb.RepairMemberReque
 	if r.isInPlace() && (r.members.unreachable &^ r.members.unread).HasSlot(r.slot) {
 		return nil, object.NewError(object.InternalError, "the member of volume %d on disk %x is unreadable", record.Id, r.target.DiskId)
 	}
-	r.hasFormerShards = targetInfo.GetShardCount() > 0 && !targetInfo.IsUnreadable && holdsSlot(record, r.slot, targetInfo) &&
-		!r.members.unreachable.HasSlot(r.slot)
+	r.hasFormerShards = targetInfo.GetShardCount() > 0 && !targetInfo.IsUnreadable && holdsSlot(record, r.slot, targetInfo)
 	if r.members.present == 0 && (!r.hasFormerShards || r.members.unreachable != 0) {
 		return nil, object.NewError(object.ServiceUnavailable, "none of the %d members answers, and %d are unreachable",
 			len(record.Members), r.members.unreachable.GetCount())
@@ -168,6 +167,12 @@ func (r *memberRepair) hasSources() bool {
 	return r.members.present.HasSlot(r.slot) || r.members.present.GetCount() >= int(r.record.Code.GetDataCount())
 }
 
+// mayUseIncompleteFormerMember reports whether the target may take the slot without sources, despite r.skippedCause. An unreachable
+// recorded member may be complete, so it is replaced only if no skipped chunk is referenced. It then stays in the record as unchecked.
+func (r *memberRepair) mayUseIncompleteFormerMember() bool {
+	return r.hasFormerShards && (!r.members.unreachable.HasSlot(r.slot) || !r.isInPlace() && r.areSkippedChunksUnreferenced)
+}
+
 // completeTarget rebuilds what the target lacks, and then puts it into the record. Chunks that cannot be
 // rebuilt do not stop that, because all others would stay without their redundancy.
 func (r *memberRepair) completeTarget(ctx context.Context) error {
@@ -200,7 +205,7 @@ func (r *memberRepair) completeTarget(ctx context.Context) error {
 		if _, err := callLocal(ctx, r.Worker, storage.ConfirmRepair, request); err != nil {
 			return err
 		}
-	} else if !r.hasSources() && !r.hasFormerShards {
+	} else if !r.hasSources() && !r.mayUseIncompleteFormerMember() {
 		return object.NewError(object.ShardDamaged, "%s", r.skippedCause)
 	}
 	r.unchecked = r.findUncheckedSlots(ctx)
