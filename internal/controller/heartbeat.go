@@ -124,6 +124,9 @@ func (t *term) handleHeartbeat(ctx context.Context, heartbeat *pb.Heartbeat) (*p
 	if err := t.checkNewWitness(ctx, heartbeat.Node); err != nil {
 		return nil, err
 	}
+	if err := t.nodes.checkNameTakeover(heartbeat.Node); err != nil {
+		return nil, err
+	}
 	var admission admission
 	needsRepeat := false
 	if err := t.guardRegistration(ctx, heartbeat.Node, func() (err error) {

@@ -80,3 +80,38 @@ func TestRenamedOrMovedWitnessIsNotAdmittedAsNew(t *testing.T) {
 		})
 	}
 }
+
+// Only a registered node can be decommissioned, and only its decommission checks the disks at its address.
+func TestEmptyHostCannotTakeTheNameOfAStorageNodeAtAnotherAddress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t)
+		startSuccessor := func(address string, storedBytes int64) *testNode {
+			node := c.makeNode(&pb.NodeReport{Name: "storage", Role: pb.NodeRole_NODE_ROLE_STORAGE, Address: address,
+				Disks: []*pb.DiskReport{{DiskId: 2, StoredBytes: storedBytes}}})
+			node.startMember(nil)
+			return node
+		}
+		c.startStorageNode().stop()
+		empty := startSuccessor("other:1", 0)
+		for index := range 2 {
+			c.setLeader(index)
+			time.Sleep(2 * renameSilence)
+			require.Equal(t, "storage:1", c.findNode("storage").Report.Address)
+			require.False(t, empty.IsReady())
+		}
+		empty.stop()
+		require.NoError(t, startSuccessor("other:2", 1).WaitUntilReady(c.ctx), "a recovery may have lost the registration of a node with data")
+	})
+}
+
+func TestNameOfADecommissionedStorageNodeIsFreeForANewProcess(t *testing.T) {
+	report := &pb.NodeReport{Name: "storage", Role: pb.NodeRole_NODE_ROLE_STORAGE, Address: "storage:1", BootId: 1}
+	holder := &node{report: report, state: pb.NodeState_NODE_STATE_DECOMMISSIONING}
+	nodes := &registry{byName: map[string]*node{report.Name: holder}}
+	successor := &pb.NodeReport{Name: report.Name, Role: report.Role, Address: "other:1", BootId: 2}
+	require.ErrorContains(t, nodes.checkNameTakeover(successor), "under a new name")
+	holder.state = pb.NodeState_NODE_STATE_DECOMMISSIONED
+	require.ErrorContains(t, nodes.checkNameTakeover(successor), "under a new name")
+	successor.BootId++
+	require.NoError(t, nodes.checkNameTakeover(successor))
+}

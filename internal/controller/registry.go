@@ -62,6 +62,8 @@ type node struct {
 	// and the node is not live.
 	conflictingBootID uint64
 	hasBootConflict   bool
+	// refusedBootID is the last process that checkNameTakeover refused this node's name.
+	refusedBootID uint64
 }
 
 // admission is what remains to be done for an accepted heartbeat.
@@ -107,6 +109,25 @@ func (r *registry) getIdentity(report *pb.NodeReport) *pb.NodeReport {
 		}
 	}
 	return identity
+}
+
+// checkNameTakeover refuses a process without data that has the name of a storage node at another address. Disks are bound to
+// their address, so the takeover would unregister them without the removal check of a decommission. A process with data passes,
+// because a recovery may have lost its registration. A refused process stays refused after the decommission: it would
+// otherwise unregister the address before the volume planner has observed the state DECOMMISSIONED.
+func (r *registry) checkNameTakeover(report *pb.NodeReport) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	holder := r.byName[report.Name]
+	hasData := func(disk *pb.DiskReport) bool { return disk.StoredBytes > 0 || disk.ArchiveBytes > 0 }
+	if holder == nil || holder.report.Role != pb.NodeRole_NODE_ROLE_STORAGE || holder.report.Address == report.Address ||
+		holder.isDisposable() && holder.refusedBootID != report.BootId || slices.ContainsFunc(report.Disks, hasData) {
+		return nil
+	}
+	holder.refusedBootID = report.BootId
+	return object.NewError(object.Conflict,
+		"node %q at %s cannot register: the name belongs to the storage node at %s; restart this node under a new name",
+		report.Name, report.Address, holder.report.Address)
 }
 
 // admitHeartbeat refuses a process whose name or address belongs to another that may be alive.
