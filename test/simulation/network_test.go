@@ -5,6 +5,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/rangestore/rangestore/internal/rpc"
@@ -168,3 +169,6 @@ func (l *bootListener) Close() error {
 }
 
 func (l *bootListener) Addr() net.Addr { return l.address }
+
+// SyscallConn withholds the port's descriptor, so during a backlog new connections wait for Accept.
+func (l *bootListener) SyscallConn() (syscall.RawConn, error) { return nil, syscall.ENOTSUP }

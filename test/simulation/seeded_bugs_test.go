@@ -24,7 +24,8 @@ func TestSeededBugs(t *testing.T) {
 		{"no sync of volume files", "../../internal/volumefile/append.go", "return f.file.Sync()", "return nil", []checker.Rule{checker.LostVersion}},
 		// This bug can stop a range before the final reads. Any kind of request may then be the only one that observes the loss.
 		{"no sync of the Raft log", "../../internal/replica/log_store.go", "return l.syncs.commitSynced(batch)",
-			"return batch.Commit(pebble.NoSync)", []checker.Rule{checker.LostVersion, checker.LostUpload, checker.SkippedEntry}},
+			"return batch.Commit(pebble.NoSync)",
+			[]checker.Rule{checker.LostVersion, checker.LostUpload, checker.SkippedEntry, checker.UnexpectedVersion}},
 	} {
 		t.Run(bug.name, func(t *testing.T) {
 			overlayPath := seededbug.WriteOverlay(t, bug.path, bug.original, bug.replacement)
