@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
@@ -12,6 +13,9 @@ import (
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/replica"
 )
+
+// maxTimeWait outlasts the retries of every request that a gateway has accepted up to its loss of the controller.
+const maxTimeWait = 35 * time.Second
 
 // CommitStamper gives a command the time at which it enters the log. A read or listing of its keys that arrives later waits for its
 // outcome, and a later leader applies or discards it before serving. So the command takes effect at that time, however long
@@ -27,6 +31,8 @@ type CommitStamper struct {
 	commands map[string][]*stampedCommand
 	// multiKeyCommands holds those of them that can change any key of their range.
 	multiKeyCommands []*stampedCommand
+	// firstRefusalAt is when CheckTime first refused a command, or zero.
+	firstRefusalAt time.Time
 }
 
 type stampedCommand struct {
@@ -38,12 +44,23 @@ type stampedCommand struct {
 }
 
 // CheckTime returns a retriable error for a change of versions that could get no stamp. Its sender's time may be many attempts old.
+// The refusals end after maxTimeWait, because a node that never reaches the controller may be the only possible leader.
 func (s *CommitStamper) CheckTime(key keys.RangeKey, command []byte) error {
 	if key.GetSpace() == keys.SpaceObject && objectstate.NeedsCommitTime(command, s.GetClusterVersion()) &&
-		s.GetTime() == nil && objectstate.ChangesVersions(command) {
+		s.GetTime() == nil && objectstate.DatesVersions(command) && s.startTimeWait() < maxTimeWait {
 		return object.NewError(object.ServiceUnavailable, "the node has not received the cluster time since its start")
 	}
 	return nil
+}
+
+// startTimeWait returns the time since its first call.
+func (s *CommitStamper) startTimeWait() time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.firstRefusalAt.IsZero() {
+		s.firstRefusalAt = time.Now()
+	}
+	return time.Since(s.firstRefusalAt)
 }
 
 // StampCommand implements replica.Stamper.
@@ -63,8 +80,7 @@ func (s *CommitStamper) StampCommand(key keys.RangeKey, command []byte, receiver
 	}
 	s.commands[stamped.key] = append(s.commands[stamped.key], stamped)
 	s.mutex.Unlock()
-	// Without a time, which CheckTime permits for other commands, apply uses that of the sender.
-	// Concatenated messages merge. Marshaling into a buffer of the computed size cannot fail.
+	// Without a time, apply uses that of the sender. Concatenated messages merge. Marshaling into a buffer of the computed size cannot fail.
 	suffix, _ := (&pb.Command{CommitTime: s.GetTime()}).MarshalVT()
 	return suffix, stamped
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/knownissue"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/objectstate/objectstatetest"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -32,20 +33,52 @@ func makeStampablePut() *pb.Command {
 	return command
 }
 
+// sendDelayedPut sends a PutObject 14 s after its creation.
+func (n *singleNode) sendDelayedPut() (sentAt, lastModified time.Time) {
+	command := makeStampablePut()
+	time.Sleep(14 * time.Second)
+	sentAt = time.Now()
+	require.NoError(n.t, n.sendCommand(pb.RequestKind_REQUEST_KIND_COMMAND, testKey, command))
+	query, err := (&pb.Query{Operation: &pb.Query_GetObject{GetObject: &pb.GetObject{}}}).MarshalVT()
+	require.NoError(n.t, err)
+	request := &pb.RangeRequest{Kind: pb.RequestKind_REQUEST_KIND_QUERY, Key: testKey, Body: query}
+	response, err := rpc.ExecuteRange.Call(n.t.Context(), n.endpoint.Client, n.endpoint.Address, request)
+	require.NoError(n.t, err)
+	var result pb.QueryResult
+	require.NoError(n.t, result.UnmarshalVT(response.Body))
+	return sentAt, time.UnixMicro(result.Version.LastModifiedUs)
+}
+
 func TestDelayedCommandHasTheTimeOfItsLeader(t *testing.T) {
 	runWithSingleNode(t, func(t *testing.T, n *singleNode) {
-		command := makeStampablePut()
-		time.Sleep(14 * time.Second)
-		sentAt := time.Now()
-		require.NoError(t, n.sendCommand(pb.RequestKind_REQUEST_KIND_COMMAND, testKey, command))
-		query, err := (&pb.Query{Operation: &pb.Query_GetObject{GetObject: &pb.GetObject{}}}).MarshalVT()
-		require.NoError(t, err)
-		request := &pb.RangeRequest{Kind: pb.RequestKind_REQUEST_KIND_QUERY, Key: testKey, Body: query}
-		response, err := rpc.ExecuteRange.Call(t.Context(), n.endpoint.Client, n.endpoint.Address, request)
-		require.NoError(t, err)
-		var result pb.QueryResult
-		require.NoError(t, result.UnmarshalVT(response.Body))
-		require.WithinRange(t, time.UnixMicro(result.Version.LastModifiedUs), sentAt.Truncate(time.Millisecond), time.Now())
+		sentAt, lastModified := n.sendDelayedPut()
+		require.WithinRange(t, lastModified, sentAt.Truncate(time.Millisecond), time.Now())
+	})
+}
+
+// exhaustTimeWait removes the node's time, and returns once it has refused commands for maxTimeWait.
+func (n *singleNode) exhaustTimeWait() {
+	synctest.Wait()
+	n.stamper.GetTime = func() *pb.CommitTime { return nil }
+	command := objectstatetest.NewRequest(n.t, nil, makeStampablePut()).Command
+	for range maxTimeWait / time.Second {
+		require.ErrorIs(n.t, n.stamper.CheckTime(testKey, command), object.ServiceUnavailable)
+		time.Sleep(time.Second)
+	}
+}
+
+func TestLeaderThatNeverGetsATimeResumesWrites(t *testing.T) {
+	runWithSingleNode(t, func(t *testing.T, n *singleNode) {
+		n.exhaustTimeWait()
+		require.NoError(t, n.sendCommand(pb.RequestKind_REQUEST_KIND_COMMAND, testKey, makeStampablePut()))
+	})
+}
+
+func TestKnownIssueLeaderThatNeverGetsATimeBackdatesADelayedWrite(t *testing.T) {
+	runWithSingleNode(t, func(t *testing.T, n *singleNode) {
+		n.exhaustTimeWait()
+		sentAt, lastModified := n.sendDelayedPut()
+		knownissue.RequireSymptom(t, sentAt.Sub(lastModified) > 10*time.Second, "the version is dated at the creation of its command")
 	})
 }
 
@@ -147,6 +180,7 @@ func TestLeaderWithoutATimeChangesNoVersion(t *testing.T) {
 		put := makeStampablePut()
 		for _, command := range []*pb.Command{put,
 			{RequiredVersion: clusterversion.Fourth, Operation: &pb.Command_DeleteObject{DeleteObject: &pb.DeleteObject{}}},
+			{RequiredVersion: clusterversion.Fourth, Operation: &pb.Command_CreateUpload{CreateUpload: &pb.CreateUpload{}}},
 			{RequiredVersion: clusterversion.Fourth, Operation: &pb.Command_CompleteUpload{CompleteUpload: &pb.CompleteUpload{}}},
 			{RequiredVersion: clusterversion.Fourth, Operation: &pb.Command_RollBackKeys{RollBackKeys: &pb.RollBackKeys{}}},
 		} {

@@ -12,6 +12,7 @@ import (
 // Field numbers of operations of pb.Command, and of Query.list.
 const (
 	putObjectField      = 4
+	createUploadField   = 5
 	completeUploadField = 7
 	deleteObjectField   = 9
 	applyLifecycleField = 18
@@ -19,9 +20,9 @@ const (
 	queryListField      = 3
 )
 
-// ChangesVersions reports whether an encoded command can change the current version of a key.
-func ChangesVersions(command []byte) bool {
-	return hasAnyField(command, putObjectField, completeUploadField, deleteObjectField) || ChangesSeveralKeys(command)
+// DatesVersions reports whether the time of an encoded command can become that of a version or of its removal.
+func DatesVersions(command []byte) bool {
+	return hasAnyField(command, putObjectField, createUploadField, completeUploadField, deleteObjectField) || ChangesSeveralKeys(command)
 }
 
 // ChangesSeveralKeys reports whether an encoded command can change the versions of other keys than the one it is sent to.
