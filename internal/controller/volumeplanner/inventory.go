@@ -63,6 +63,8 @@ type inventory struct {
 	keptMembers map[memberKey]string
 	// uncheckedDisks holds the disks of pb.Volume.UncheckedMembers, for the volumes that have any.
 	uncheckedDisks map[*volume][]*disk
+	// uncomparedDiskIDs holds pb.Volume.UncomparedDiskIds, for the volumes that have any.
+	uncomparedDiskIDs map[*volume][]uint64
 	// tracksUncomparedDisks means that the cluster version has pb.Volume.TracksUncomparedDisks.
 	tracksUncomparedDisks bool
 }
@@ -254,6 +256,8 @@ func (p *Planner) dispatchStaleMembers() {
 		isUnchecked := slices.Contains(p.uncheckedDisks[v], d)
 		// The empty member of a failed repair must not block a removal. The node keeps a member that has shards.
 		blocksRemoval := v != nil && v.isUnavailable && !isUnchecked && d.isEvacuating()
+		// An uncompared disk may have the only online copy of a chunk that no repair has listed. Its node copies that, and keeps the member.
+		mayRestoreChunks := !isNamed && slices.Contains(p.uncomparedDiskIDs[v], d.id) && !v.isUnavailable && v.getOfflineSlots() != 0
 		switch {
 		case d.condition == conditionOnline && isCandidate:
 			p.dispatchCandidate(d, v, member)
@@ -265,7 +269,7 @@ func (p *Planner) dispatchStaleMembers() {
 		case p.now < member.dueAt, d.condition != conditionOnline, d.node.isSaturated(),
 			p.recovery.GetVolumeEpoch() != 0 && d.isAwaitingInspection(),
 			open != nil && open.record == nil,
-			v != nil && (v.isBusy || v.isDegraded && (!isNamed || isUnchecked) && p.skippedChunks[v].slots == 0 && !blocksRemoval):
+			v != nil && (v.isBusy || v.isDegraded && (!isNamed || isUnchecked) && p.skippedChunks[v].slots == 0 && !blocksRemoval && !mayRestoreChunks):
 			p.staleMembers = append(p.staleMembers, member)
 		default:
 			p.startDrop(d, v, member)

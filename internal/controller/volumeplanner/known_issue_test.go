@@ -36,3 +36,11 @@ func TestKnownIssueAbsentNodeBlocksADrainAfterAClusterRestart(t *testing.T) {
 		})
 	}
 }
+
+func TestKnownIssueDiskRebuiltBeforeFinalizationIsDrainedUncompared(t *testing.T) {
+	runSimulation(t, 6, 1, func(s *simulator) {
+		s.isUpgrading = true
+		s.startDrainOfRebuiltDisk()
+		knownissue.RequireSymptom(s.t, s.getDrain().IsDrained, "the failed disk is drained although its volume has an unchecked member")
+	})
+}

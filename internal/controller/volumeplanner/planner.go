@@ -90,7 +90,8 @@ func newPlanner(options Options, storage storageClient, seed uint64) *Planner {
 		topology: topology{nodes: map[string]*node{}, disks: map[uint64]*disk{}},
 		inventory: inventory{
 			volumes: map[uint64]*volume{}, isStale: map[memberKey]bool{}, keptMembers: map[memberKey]string{}, uncheckedDisks: map[*volume][]*disk{},
-			formerMembers: map[uint64][]formerMember{},
+			uncomparedDiskIDs: map[*volume][]uint64{},
+			formerMembers:     map[uint64][]formerMember{},
 		},
 		allocator: allocator{openVolumes: map[uint64]*openVolume{}, nextVolumeID: 1, poolChanged: make(chan struct{}),
 			lacksVolumeSince: map[string]time.Duration{}},

@@ -8,9 +8,12 @@ import (
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
-// adoptUncheckedMembers makes the unchecked members of record those of v, and queues their checks.
+// adoptUncheckedMembers makes the unchecked members and uncompared disks of record those of v, and queues the members' checks.
 func (p *Planner) adoptUncheckedMembers(v *volume, record *pb.Volume) {
 	delete(p.uncheckedDisks, v)
+	if p.uncomparedDiskIDs[v] = slices.Clone(record.UncomparedDiskIds); len(record.UncomparedDiskIds) == 0 {
+		delete(p.uncomparedDiskIDs, v)
+	}
 	for _, member := range record.UncheckedMembers {
 		d := p.getOrAddDisk(member.DiskId, member.Address)
 		p.uncheckedDisks[v] = append(p.uncheckedDisks[v], d)
@@ -81,6 +84,9 @@ func (p *Planner) mayNeedFormerMembers(v *volume) bool {
 // describeUnknownMembers returns why a disk of n that may hold unknown former members must be kept, or "". No record lists such
 // members, so any sealed volume may have one.
 func (p *Planner) describeUnknownMembers(n *node) string {
+	if cause := p.describeUncomparedDisk(n); cause != "" {
+		return cause
+	}
 	if p.degradedCount == 0 || n.report != nil && !slices.ContainsFunc(n.disks, (*disk).mayHoldUnknownMembers) {
 		return ""
 	}
@@ -100,6 +106,39 @@ func (p *Planner) describeUnknownMembers(n *node) string {
 			"start %s with the disk, or with an empty directory to discard it", first.disks[slots[0]].node.address, n.address)
 	}
 	return fmt.Sprintf("volume %d may lack chunks, and an unread disk of %s may hold their last copy; %s", first.id, n.address, remedy)
+}
+
+// describeUncomparedDisk returns why a failed disk of n must be kept although its volumes may count as complete, or "".
+// The decommission of a node that is absent past the repair delay gives up its disks.
+func (p *Planner) describeUncomparedDisk(n *node) string {
+	if !slices.ContainsFunc(n.report.GetDisks(), (*pb.DiskReport).GetIsFailed) || n.condition == conditionOverdue && n.isEvacuating() {
+		return ""
+	}
+	// A directory that has not opened reports a random ID, so it may hold any disk that this term does not know.
+	mayHoldUnknownDisk := slices.ContainsFunc(n.disks, func(d *disk) bool { return d.report.GetIsFailed() && d.inspection == inspectionPending })
+	mayBeFailedDisk := func(diskID uint64) bool {
+		d := p.disks[diskID]
+		return d == nil && mayHoldUnknownDisk || d != nil && d.node == n && d.condition == conditionLost
+	}
+	var first *volume
+	for v, diskIDs := range p.uncomparedDiskIDs {
+		// An acknowledged chunk reached minCopyCount disks, so comparisons that omitted fewer included one of them.
+		if len(diskIDs) >= minCopyCount && len(v.disks) > 0 && (first == nil || v.id < first.id) && slices.ContainsFunc(diskIDs, mayBeFailedDisk) {
+			first = v
+		}
+	}
+	if first == nil {
+		return ""
+	}
+	remedy := fmt.Sprintf("start %s with the disk, or run `rangestore verify` and then start it with an empty directory to discard the disk", n.address)
+	for _, d := range p.uncheckedDisks[first] {
+		if d.node.condition != conditionOnline && !d.isPermanentlyLost() {
+			remedy = fmt.Sprintf("start storage node %s, which has a member of the volume; failing that, %s", d.node.address, remedy)
+			break
+		}
+	}
+	return fmt.Sprintf("volume %d was rebuilt from members that may be old disk images, and an unread disk of %s may hold the last copy of a chunk; %s",
+		first.id, n.address, remedy)
 }
 
 func describeUncheckedMember(v *volume, d *disk) string {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -25,4 +26,67 @@ func TestSealSetsTracksUncomparedDisksOnlyAfterFinalization(t *testing.T) {
 			}
 		})
 	}
+}
+
+// startDrainOfRebuiltDisk drains the failed disk of storage-0. A volume was rebuilt without it and without the absent storage-1.
+func (s *simulator) startDrainOfRebuiltDisk(uncomparedDiskIDs ...uint64) {
+	record := s.records[s.addSealedVolume(1, 2, 3, 4)]
+	record.UncomparedDiskIds = uncomparedDiskIDs
+	record.UncheckedMembers = []*pb.VolumeMember{{DiskId: firstDiskID + 1, Address: "storage-1"}}
+	s.changeNode(1, func(n *simulatedNode) { n.isLive, n.isUnreportedInTerm = false, true })
+	s.changeNode(0, func(n *simulatedNode) { n.disks[firstDiskID].isFailed = true })
+	s.startPlanner()
+	s.setDrainingDisks(firstDiskID)
+	advanceTime(time.Minute)
+}
+
+func TestFailedDiskIsKeptIfComparisonsOmittedItAndAnotherDisk(t *testing.T) {
+	const unknownDiskID = 1000
+	for _, failedDiskID := range []uint64{firstDiskID, unknownDiskID} {
+		runSimulation(t, 6, 1, func(s *simulator) {
+			s.startDrainOfRebuiltDisk(failedDiskID, firstDiskID+1)
+			require.False(s.t, s.getDrain().IsDrained)
+			require.Contains(s.t, s.getDrain().BlockingCause, "start storage node storage-1")
+			require.NoError(s.t, s.planner.CheckRemoval("storage-1"))
+
+			s.changeNode(1, func(n *simulatedNode) { n.state = pb.NodeState_NODE_STATE_DECOMMISSIONED })
+			advanceTime(time.Minute)
+			s.requireFullRedundancy()
+			require.False(s.t, s.getDrain().IsDrained)
+			require.ErrorContains(s.t, s.planner.CheckRemoval("storage-0"), "old disk images")
+
+			s.wipeNode(0)
+			s.changeNode(0, func(n *simulatedNode) { n.state = pb.NodeState_NODE_STATE_DECOMMISSIONING })
+			advanceTime(time.Minute)
+			require.NoError(s.t, s.planner.CheckRemoval("storage-0"))
+		})
+	}
+}
+
+func TestFailedDiskIsDrainedIfComparisonsOmittedNoOtherDisk(t *testing.T) {
+	runSimulation(t, 6, 1, func(s *simulator) {
+		s.records[s.addSealedVolume(1, 2, 3, 4)].UncomparedDiskIds = []uint64{firstDiskID}
+		s.changeNode(0, func(n *simulatedNode) { n.disks[firstDiskID].isFailed = true })
+		s.startPlanner()
+		s.setDrainingDisks(firstDiskID)
+		advanceTime(time.Minute)
+		require.True(s.t, s.getDrain().IsDrained)
+	})
+}
+
+func TestUncomparedFormerMemberIsSearchedBesideAnOfflineMember(t *testing.T) {
+	runSimulation(t, 6, 1, func(s *simulator) {
+		id := s.addSealedVolume(1, 1, 2, 3)
+		s.records[id].UncomparedDiskIds = []uint64{firstDiskID}
+		s.changeNode(1, func(n *simulatedNode) { n.isLive, n.isUnreportedInTerm = false, true })
+		s.changeNode(0, func(n *simulatedNode) {
+			n.disks[firstDiskID].members[id] = &pb.MemberInfo{VolumeId: id, IsSealed: true, ShardCount: 1}
+			n.dropErr = object.ServiceUnavailable
+		})
+		s.startPlanner()
+		advanceTime(time.Minute)
+		record, err := s.GetVolume(s.t.Context(), id)
+		require.NoError(s.t, err)
+		require.Greater(s.t, record.Generation, uint64(1), "DropStaleMember changes the record")
+	})
 }

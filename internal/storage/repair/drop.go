@@ -78,7 +78,8 @@ func (w *Worker) copyStaleShards(ctx context.Context, record *pb.Volume, member 
 	} else if info.HasUnreadRecords && (mayHoldUnknownChunks(record, member.DiskId) || !members.hasNoKnownDamage()) {
 		keepErr = object.NewError(object.ShardDamaged, "%s", describeUnreadRecords(w.address, member))
 	}
-	if info.IsUnreadable || presentCount == 0 || presentCount < len(record.Members) && !record.HasSkippedChunks {
+	mayHaveLastCopy := record.HasSkippedChunks || slices.Contains(record.UncomparedDiskIds, member.DiskId)
+	if info.IsUnreadable || presentCount == 0 || presentCount < len(record.Members) && !mayHaveLastCopy {
 		return record, keepErr
 	}
 	restoredCount, restoreErr := w.restoreChunks(ctx, members, member, info, false)

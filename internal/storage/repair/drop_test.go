@@ -196,3 +196,22 @@ func TestDropOfAnUnrecordedEmptyMemberFencesItsRecord(t *testing.T) {
 	delayed := &pb.Volume{Id: volumeID, Generation: 1, Members: []*pb.VolumeMember{{DiskId: c.nodes[0].diskID}}}
 	require.ErrorIs(t, c.PutVolume(t.Context(), delayed), object.Conflict)
 }
+
+func TestUncomparedStaleMemberRestoresChunksWhileAMemberIsAbsent(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	c.openVolume(1, 2)
+	chunks := c.storeChunks(3, smallSize)
+	c.requireRepair(0, 3)
+	c.deleteShard(2, chunks[0])
+	c.deleteShard(3, chunks[0])
+	record := c.getRecord().CloneVT()
+	record.Generation++
+	record.UncomparedDiskIds = []uint64{c.getMemberID(0).DiskId}
+	require.NoError(t, c.PutVolume(t.Context(), record))
+	c.setUnreachable(1)
+	require.ErrorContains(t, c.dropStaleMember(0), "2 of its 3 recorded members answer")
+	for _, index := range []int{0, 2, 3} {
+		require.Equal(t, 3, c.countShards(index), "node %d", index)
+	}
+}
