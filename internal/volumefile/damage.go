@@ -23,6 +23,20 @@ func (f *memberFile) isChanged(path string, isWriter bool) bool {
 	return diskerror.IsDamage(err) || err == nil && (size < expectedSize || isWriter && size > expectedSize)
 }
 
+// isLockedFileChanged is isChanged for the holder of commitMutex. It counts toward Store.GetCommitAge, because on
+// a hung file system it blocks the member's batches before they acquire a commit slot.
+func (m *Member) isLockedFileChanged() bool {
+	s := m.store
+	s.pathCheckMutex.Lock()
+	s.pathCheckStarts[m] = time.Since(s.openedAt)
+	s.pathCheckMutex.Unlock()
+	isChanged := m.file.isChanged(m.path, true)
+	s.pathCheckMutex.Lock()
+	delete(s.pathCheckStarts, m)
+	s.pathCheckMutex.Unlock()
+	return isChanged
+}
+
 // checkPath is reloadIfChanged for readers. It waits for the running batch only if the file has changed, or is being reloaded.
 func (m *Member) checkPath() {
 	m.fileMutex.RLock()
@@ -45,7 +59,7 @@ func (m *Member) checkPathIfDue() {
 // reloadIfChanged makes the member what a restart would find, if that differs from its open file. The
 // load reports the records that are missing. It needs commitMutex.
 func (m *Member) reloadIfChanged() {
-	if m.file == nil || m.store.GetFailure() != nil || !m.file.isChanged(m.path, true) {
+	if m.file == nil || m.store.GetFailure() != nil || !m.isLockedFileChanged() {
 		return
 	}
 	m.store.options.Logger.Warn("a member file was removed, replaced or resized", "path", m.path)

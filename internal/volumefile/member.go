@@ -352,7 +352,7 @@ func (m *Member) tryUnload() bool {
 	if !isIdle || m.changedIDs != nil || m.file == nil || m.file.unsavedMarks != nil {
 		return false
 	}
-	if m.file.isChanged(m.path, true) {
+	if m.isLockedFileChanged() {
 		m.hasGarbage.Store(true) // ReclaimSpace reloads it. Unloaded, it would keep the totals of its former file.
 		return false
 	}

@@ -64,6 +64,10 @@ type Store struct {
 	creationStart atomic.Int64
 	syncs         syncmeter.Meter
 
+	// pathCheckStarts holds the time since openedAt at which each running Member.isLockedFileChanged began.
+	pathCheckMutex  sync.Mutex
+	pathCheckStarts map[*Member]time.Duration
+
 	pacer writePacer
 
 	// spareGroups keeps staging buffers for reuse.
@@ -89,6 +93,7 @@ func Open(options Options) (*Store, error) {
 	s := &Store{
 		options: options, openedAt: time.Now(), spareGroups: make(chan *commitGroup, maxSpareGroups),
 		members: map[uint64]*Member{}, loaded: map[*Member]struct{}{}, failed: make(chan struct{}),
+		pathCheckStarts: map[*Member]time.Duration{},
 	}
 	s.pacer.semaphore = make(chan struct{}, 1)
 	for slot := range commitSlotCount {
@@ -356,13 +361,18 @@ func (s *Store) releaseCommitSlot(slot int) {
 	s.commitSlots.releaseSlot(slot)
 }
 
-// GetCommitAge returns for how long the oldest running batch has been running. Time in the queue
+// GetCommitAge returns for how long the oldest running batch, or the path check before one, has been running. Time in the queue
 // does not count, so the result is low on a busy disk and high on a stalled one.
 func (s *Store) GetCommitAge() (age time.Duration) {
 	for slot := range s.commitStarts {
 		if start := s.commitStarts[slot].Load(); start != 0 {
 			age = max(age, time.Since(s.openedAt)-time.Duration(start))
 		}
+	}
+	s.pathCheckMutex.Lock()
+	defer s.pathCheckMutex.Unlock()
+	for _, start := range s.pathCheckStarts {
+		age = max(age, time.Since(s.openedAt)-start)
 	}
 	return age
 }
