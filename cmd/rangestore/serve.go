@@ -26,6 +26,8 @@ const (
 	minCacheSize  = 1 << 20
 	// defaultSpoolDirectory is on a disk by convention, whereas /tmp may be memory.
 	defaultSpoolDirectory = "/var/tmp"
+	// storageCloseTimeout ends a stop that waits for a hung disk. With drainTimeout it is below the systemd unit's TimeoutStopSec.
+	storageCloseTimeout = 45 * time.Second
 
 	drainTimeout            = 30 * time.Second
 	minRestartInterval      = 2 * time.Second
@@ -40,6 +42,9 @@ type nodeFlags struct {
 	LogLevel            slog.Level    `default:"info" help:"debug, info, warn or error."`
 	StopDelay           time.Duration `default:"0s" help:"Time that a stopping node keeps serving after its readiness probe fails, for load balancers."`
 	TestClockOffsetFile string        `type:"path" placeholder:"FILE" help:"For tests only: file with a duration that is added to the wall clock."`
+
+	// closeTimeout limits the last step of a graceful stop, unless it is 0.
+	closeTimeout time.Duration
 }
 
 type memberFlags struct {
@@ -121,6 +126,7 @@ type storageCommand struct {
 }
 
 func (c *storageCommand) Run(ctx context.Context) error {
+	c.closeTimeout = storageCloseTimeout
 	return c.runNode(ctx, c.memberFlags, c.BufferSize+c.CacheSize, func(options node.Options) (*node.Node, error) {
 		return node.StartStorage(options, node.StorageOptions{Directories: c.DataDir}, c.getOptions(c.DataDir...))
 	})
@@ -216,7 +222,23 @@ func (f *nodeFlags) stopNode(running *node.Node, logger *slog.Logger) error {
 	if err := running.DrainRequests(drainContext); err != nil {
 		logger.Warn("node stops without a complete handover", "error", err)
 	}
-	return running.Close()
+	return closeWithTimeout(running.Close, f.closeTimeout)
+}
+
+// closeWithTimeout abandons closeNode after a timeout other than 0, and the process must then exit. That unlocks no
+// directory early: the kernel releases the locks only once the last thread has left its system call.
+func closeWithTimeout(closeNode func() error, timeout time.Duration) error {
+	if timeout == 0 {
+		return closeNode()
+	}
+	closed := make(chan error, 1)
+	go func() { closed <- closeNode() }()
+	select {
+	case err := <-closed:
+		return err
+	case <-time.After(timeout):
+		return fmt.Errorf("the node did not close within %v, so a disk may hang; acknowledged writes are durable", timeout)
+	}
 }
 
 // readClockOffset keeps the previous offset while the file is missing or half written.

@@ -56,14 +56,19 @@ func decodePaths(ctx *kong.DecodeContext, target reflect.Value) error {
 	})(ctx, target)
 }
 
+// statPath is replaced in tests.
+var statPath = os.Lstat
+
 // parsePath keeps the white space of a path that exists as written, because it may hold a node's data.
 func parsePath(text string) (string, error) {
 	trimmed := strings.TrimSpace(text)
 	if trimmed == "" {
 		return "", errors.New("a path is empty")
 	}
-	if _, err := os.Lstat(text); err != nil {
-		text = trimmed
+	if text != trimmed { // The path may be on a hung disk.
+		if _, err := statPath(text); err != nil {
+			text = trimmed
+		}
 	}
 	return kong.ExpandPath(text), nil
 }

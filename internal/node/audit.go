@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/rangestore/rangestore/internal/auditlog"
@@ -42,11 +43,41 @@ func resolveLinks(path string, remainingLinkCount int) string {
 	return resolveLinks(target, remainingLinkCount-1)
 }
 
+// resolveTimeout equals the time after which a disk that hangs at startup has failed.
+const resolveTimeout = 20 * time.Second
+
+// resolveDirectories applies resolvePath to all directories at once. Those that exceed resolveTimeout stay unchanged.
+func resolveDirectories(directories []string, resolvePath func(string) string) []string {
+	resolved, results := slices.Clone(directories), make([]string, len(directories))
+	finishedIndexes := make(chan int, len(directories))
+	for index, directory := range directories {
+		go func() {
+			results[index] = resolvePath(directory)
+			finishedIndexes <- index
+		}()
+	}
+	timeout := time.After(resolveTimeout)
+	for range directories {
+		select {
+		case index := <-finishedIndexes:
+			resolved[index] = results[index]
+		case <-timeout:
+			return resolved
+		}
+	}
+	return resolved
+}
+
 // checkAccessLogPath keeps the names in the access log off the storage disks.
 func checkAccessLogPath(path string, dataDirectories []string) error {
-	for _, directory := range dataDirectories {
-		relative, err := filepath.Rel(resolveLinks(directory, maxLinkCount), resolveLinks(path, maxLinkCount))
-		if path != "" && err == nil && filepath.IsLocal(relative) {
+	if path == "" {
+		return nil
+	}
+	resolvePath := func(path string) string { return resolveLinks(path, maxLinkCount) }
+	resolvedDirectories := resolveDirectories(dataDirectories, resolvePath)
+	for index, directory := range dataDirectories {
+		relative, err := filepath.Rel(resolvedDirectories[index], resolvePath(path))
+		if err == nil && filepath.IsLocal(relative) {
 			return fmt.Errorf("the access log %q has bucket names and object keys, and must be outside the data directory %q", path, directory)
 		}
 	}

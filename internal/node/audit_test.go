@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 )
@@ -23,4 +24,16 @@ func TestAccessLogReachesNoDataDirectoryThroughALink(t *testing.T) {
 	for _, path := range []string{"", getPath("access.log"), getPath("cycle")} {
 		require.NoError(t, checkAccessLogPath(path, []string{getPath("disk")}), path)
 	}
+}
+
+func TestHungDataDirectoryIsComparedUnresolved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		resolved := resolveDirectories([]string{"/hung", "/intact"}, func(path string) string {
+			if path == "/hung" {
+				<-t.Context().Done()
+			}
+			return "/target" + path
+		})
+		require.Equal(t, []string{"/hung", "/target/intact"}, resolved)
+	})
 }
