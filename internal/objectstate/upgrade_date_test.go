@@ -75,3 +75,31 @@ func TestDeletionOfAVersion3ObjectSharesItsDate(t *testing.T) {
 		require.True(t, original.EqualVT(result.Version), name)
 	}
 }
+
+func TestReplacementOfAVersion3NullVersionSharesItsDate(t *testing.T) {
+	const unknown, shared = pb.DateUniqueness_DATE_UNIQUENESS_UNKNOWN, pb.DateUniqueness_DATE_UNIQUENESS_SHARED
+	for name, test := range map[string]struct {
+		replacement       *pb.Command
+		replacedOffset    int64
+		checksLegacyDates bool
+		expected          pb.DateUniqueness
+	}{
+		"object":                  {newSmallPut(), millisecond, true, shared},
+		"delete marker":           {objectstatetest.NewDelete(nil, nil), millisecond, true, shared},
+		"later second":            {newSmallPut(), minute, true, unknown},
+		"write without the field": {newSmallPut(), millisecond, false, unknown},
+	} {
+		t.Run(name, func(t *testing.T) {
+			k := newStampedKey(t, pb.Versioning_VERSIONING_ENABLED)
+			k.putOfVersion3At(minute)
+			original := k.store.RunQuery(makeKey("key"), makeGetQuery(&pb.GetObject{})).Version
+			configureBucket(t, k.store, &pb.BucketConfig{Generation: 2, Versioning: pb.Versioning_VERSIONING_SUSPENDED})
+			k.putOfVersion3At(minute + test.replacedOffset)
+			k.applyStampedAt(hour, clusterversion.Fourth, test.checksLegacyDates, test.replacement)
+			k.applyStampedAt(2*hour, clusterversion.Fourth, true, objectstatetest.NewDelete(nil, &pb.VersionID{IsNull: true}))
+			result := k.store.RunQuery(makeKey("key"), makeGetQuery(&pb.GetObject{}))
+			require.Equal(t, test.expected, result.DateUniqueness)
+			require.True(t, original.EqualVT(result.Version))
+		})
+	}
+}

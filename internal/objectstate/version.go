@@ -129,6 +129,7 @@ func (t *transaction) addVersion(bucket *pb.BucketConfig, h *head, v *version, c
 			if err := t.removeVersion(h, replaced, false); err != nil {
 				return err
 			}
+			t.shareLegacyDate(h.key, replaced)
 			v.replacesObject = !replaced.isDeleteMarker && !t.predatesVersion3()
 		}
 	}
@@ -300,7 +301,7 @@ func (r *reader) findVersionUpTo(key keys.RangeKey, maxSequence uint64) *version
 	return nil
 }
 
-// shareLegacyDate does the work of shareDate for a version that was written below cluster version 4, when it is deleted.
+// shareLegacyDate does the work of shareDate for a version that was written below cluster version 4, when it is deleted or replaced.
 func (t *transaction) shareLegacyDate(key keys.RangeKey, deleted *version) {
 	if deleted.commit.isKnown() || !t.command.GetCommitTime().GetChecksLegacyDates() ||
 		t.getBucket().GetVersioning() == pb.Versioning_VERSIONING_NEVER_ENABLED {
