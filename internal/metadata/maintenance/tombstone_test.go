@@ -7,6 +7,7 @@ import (
 
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/knownissue"
 	"github.com/rangestore/rangestore/internal/objectstate/objectstatetest"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -87,5 +88,26 @@ func TestTombstoneDoesNotReleaseAQuarantinedPart(t *testing.T) {
 		require.Equal(t, pb.ChunkState_CHUNK_STATE_UNDECIDED, f.getChunkState(uploadID, lost))
 		advanceTime(2 * commitFloor)
 		require.Equal(t, pb.ChunkState_CHUNK_STATE_QUARANTINED, f.getChunkState(uploadID, lost))
+	})
+}
+
+// TestKnownIssueStaleMemberRestoresDeletedQuarantinedParts passes this chunk state to the drop of a stale member.
+func TestKnownIssueReclaimedPartStaysQuarantined(t *testing.T) {
+	runWithWorker(t, nil, func(t *testing.T, f *fixture) {
+		f.clusterVersion.Store(clusterversion.Fourth)
+		uploadID, part := f.startUpload("a", healthyVolumeID)
+		version := f.applyCommand("a", objectstatetest.NewComplete(f.GetTime(), uploadID, []*pb.Part{part})).Version
+		f.markRecovered("a")
+		request := &pb.ReconcileRange{Epoch: recoveryEpoch, LastVolumeId: healthyVolumeID, FloorLagUs: commitFloor.Microseconds()}
+		f.applyCommand("a", &pb.Command{
+			Time: f.GetTime(), RequiredVersion: clusterversion.Third, Operation: &pb.Command_ReconcileRange{ReconcileRange: request},
+		})
+		f.applyCommand("a", &pb.Command{RequiredVersion: clusterversion.Third, Operation: &pb.Command_ResumeDeletions{ResumeDeletions: recoveryEpoch}})
+		f.applyCommand("a", objectstatetest.NewDelete(f.GetTime(), version.Id))
+
+		advanceTime(2*reclaimDelay + 2*commitFloor)
+		require.True(t, f.isDeleted(part))
+		knownissue.RequireSymptom(t, f.getChunkState(uploadID, part) == pb.ChunkState_CHUNK_STATE_QUARANTINED,
+			"a reclaimed part is quarantined after ResumeDeletions and the commit floor")
 	})
 }
