@@ -177,8 +177,9 @@ func (t *transaction) deleteVersion(h *head, v *version, bypassGovernance, consu
 	if err := t.removeVersion(h, v, bypassGovernance); err != nil {
 		return err
 	}
-	t.shareLegacyDate(h.key, v)
 	if v.sequence == h.current.sequence {
+		// For a noncurrent version, the seek would cross the tombstones of all older deleted ones.
+		t.shareLegacyDate(h.key, v)
 		if consumesETag {
 			t.consumeETag(h)
 		}
