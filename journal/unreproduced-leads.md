@@ -22,7 +22,7 @@
 - A witness whose read hangs is not reported as abstaining for up to 10 s. A peer that runs c72b3e0 defeats the link check of a critical metadata disk.
 - `safe-to-stop` ignores a node that holds only a former member. A volume with 4 of 7 disks lost may block it until its locks end.
 - `disk drain` twice ended with `NotFound` after the node of an unopened disk had restarted, because the directory reported a new ID.
-- With 3 storage nodes and one hung file system, the slowest PUT of one run took 5.2 s. Dropping only large packets to one storage node twice gave PUTs of 5 s while `status` was healthy.
+- With 3 storage nodes and one hung file system, the slowest PUT still took 5 to 8 s in four runs on a busy host, against 3 s for a paused node. Dropping only large packets to one storage node twice gave PUTs of 5 s while `status` was healthy.
 - A failed disk is unlocked while a write may still hang on it. Only the same process is kept from opening it again.
 - A bucket change sends all lifecycle rules to every range at once. With 3.9 MB of rules and 64 ranges, that replaced the controller in one of two runs.
 - A command of version 3 from a gateway that lags behind the finalization may pass a leader without a time unstamped.

@@ -18,7 +18,10 @@ One run of `TestManifest` had [a write gap of 2.5 s](write-gap-in-the-fault-prox
 
 **Open.**
 
-- Only `-long` asserts the write gap and the upload rate, and it was not run.
+- Only `-long` asserts the write gap and the upload rate, and it has not passed. A run on 16 cores of a busy host, with all scenarios at once, was stopped after 20 minutes: 11 tests had passed, 3 had failed, and 6 had not ended.
+  `TestManifest` had a write gap of 32 s, and in both recovery scenarios `recover` exceeded its minute while it was still making progress. The load average was over 200.
+- On the same host, three short tests failed once each: `TestRecoveryOfAllRanges` on 2 cores (no restarted node answered `recover`), `TestAcceptedReplicasRestoreRangesWithoutAMajority` (no system leader 30 s after a start),
+  and `TestFullStorageDiskReportsDamageAndDeletionFreesSpace` (the test could not fill its tmpfs). Soon after the last two, the hypervisor was taking 60% of the CPU time.
 - Each run had its own network namespace, so none could show a port collision.
 
 `TestUncommittedDeletionKeepsANullVersionThatWasLockedLater` could fail if a pause took over 20 ms, or if the gateway still retried a canceled deletion after the restart.
