@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/knownissue"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -88,5 +89,31 @@ func TestUncomparedFormerMemberIsSearchedBesideAnOfflineMember(t *testing.T) {
 		record, err := s.GetVolume(s.t.Context(), id)
 		require.NoError(s.t, err)
 		require.Greater(s.t, record.Generation, uint64(1), "DropStaleMember changes the record")
+	})
+}
+
+func TestKnownIssueDecommissionOfAStoppedNodeReleasesAnUncomparedDisk(t *testing.T) {
+	runSimulation(t, 6, 1, func(s *simulator) {
+		s.records[s.addSealedVolume(1, 2, 3, 4)].UncomparedDiskIds = []uint64{firstDiskID, firstDiskID + 1}
+		s.changeNode(0, func(n *simulatedNode) {
+			n.disks[firstDiskID].isFailed, n.state = true, pb.NodeState_NODE_STATE_DECOMMISSIONING
+			n.isLive, n.isUnreportedInTerm = false, true
+		})
+		s.startPlanner()
+		advanceTime(time.Minute)
+		knownissue.RequireSymptom(s.t, s.planner.CheckRemoval("storage-0") == nil, "the node of an uncompared disk can be removed")
+	})
+}
+
+func TestKnownIssueReplacedDiskBlocksALaterDrain(t *testing.T) {
+	const replacedDiskID = 1000
+	runSimulation(t, 6, 1, func(s *simulator) {
+		s.records[s.addSealedVolume(1, 2, 3, 4)].UncomparedDiskIds = []uint64{replacedDiskID, firstDiskID}
+		s.changeNode(0, func(n *simulatedNode) { n.disks[firstDiskID].isFailed = true })
+		s.startPlanner()
+		s.setDrainingDisks(firstDiskID)
+		advanceTime(time.Minute)
+		s.requireFullRedundancy()
+		knownissue.RequireSymptom(s.t, !s.getDrain().IsDrained, "the drain of the only failed disk waits in a fully redundant cluster")
 	})
 }
