@@ -279,6 +279,9 @@ func TestRestoredMetadataTierWaitsForAMajorityOfItsWitnesses(t *testing.T) {
 
 func TestRestoredMajorityOfSomeRangesRefusesAfterConfirmation(t *testing.T) {
 	r := startRollback(t, fourNodeTopologySeed)
+	// A scrub logs entries that raise no mark. In an idle range, the confirmed images would elect a leader that lacks one.
+	_, err := r.admin.UpdateSettings(t.Context(), func(settings *pb.Settings) { settings.ScrubIntervalUs = (30 * 24 * time.Hour).Microseconds() })
+	require.NoError(t, err)
 	systemMachines := r.listRangeMachines(keys.MakeSystemKey())
 	for index := 0; slices.Equal(r.listRangeMachines(r.getObjectKey()), systemMachines); index++ {
 		r.createBucket(fmt.Sprintf("vault-%d", index))
@@ -297,7 +300,7 @@ func TestRestoredMajorityOfSomeRangesRefusesAfterConfirmation(t *testing.T) {
 	newer := r.restartWithDisks(restored, images)
 	r.confirmDisks(restored...)
 	r.waitForCheck(codeRolledBack)
-	_, err := r.admin.ConfirmDisks(t.Context(), "", admin.ConfirmOptions{})
+	_, err = r.admin.ConfirmDisks(t.Context(), "", admin.ConfirmOptions{})
 	require.ErrorContains(t, err, "some were restored")
 	r.requireRefusal(newest)
 
