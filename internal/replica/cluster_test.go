@@ -77,6 +77,9 @@ func newTestCluster(t testing.TB, nodeCount int, newFS func() vfs.FS) *testClust
 		c.nodes = append(c.nodes, node)
 	}
 	t.Cleanup(func() {
+		if t.Failed() {
+			c.logReplicas()
+		}
 		for _, node := range c.nodes {
 			node.stopStore()
 			node.listener.Close()
@@ -86,6 +89,21 @@ func newTestCluster(t testing.TB, nodeCount int, newFS func() vfs.FS) *testClust
 		node.startStore()
 	}
 	return c
+}
+
+// logReplicas logs the last published status of each replica.
+func (c *testCluster) logReplicas() {
+	for index, s := range c.getStores() {
+		if s == nil {
+			continue
+		}
+		c.t.Logf("store %d: tick %d, stopped %t, integrity {%v}", index, s.getTick(), s.isStopped(), s.DescribeIntegrity())
+		for _, entry := range s.registry.listRoutes() {
+			current := entry.replica.getStatus()
+			c.t.Logf("  range %x: generation %d, term %d, applied %v, leader %t, serving %t, recovering %t, %v", entry.replica.rangeID,
+				current.descriptor.Generation, current.term, current.applied, current.isLeader, current.history.isServing, current.isRecovering, current.condition)
+		}
+	}
 }
 
 func newMemoryFS() vfs.FS { return crashfs.NewFS() }

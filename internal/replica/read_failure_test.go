@@ -32,6 +32,7 @@ func (c *damageCluster) failLocalRecords(node *testNode, isAllowed bool) (startE
 func TestReadErrorsAtOpenQuarantineOnlyIfAllowed(t *testing.T) {
 	c := startDamageCluster(t, newMemoryFS)
 	for index, isAllowed := range []bool{false, true} {
+		c.waitForLeaders() // A restarted store needs both others for its recovery, and checkKeys passes without it.
 		node := c.nodes[index]
 		storeID, startErrors := node.getStore().storeID, c.failLocalRecords(node, isAllowed)
 		node.stopStore()
