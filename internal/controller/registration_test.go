@@ -52,6 +52,18 @@ func TestNodeWithEmptyDirectoriesLearnsItsMountPositions(t *testing.T) {
 	})
 }
 
+func TestFailedDiskOfAStoppedNodeOutlastsTheTerm(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t)
+		for index, isFailed := range []bool{true, false} {
+			c.startStorageNode(&pb.DiskReport{DiskId: 1, IsFailed: isFailed}, &pb.DiskReport{DiskId: 2}).stop()
+			c.setLeader(index + 1)
+			time.Sleep(time.Minute)
+			require.Equal(t, isFailed, c.findNode("storage").Report.Disks[0].IsFailed)
+		}
+	})
+}
+
 // The unread disks of a renamed or moved node may hold fences.
 func TestRenamedOrMovedWitnessIsNotAdmittedAsNew(t *testing.T) {
 	for _, test := range []struct {

@@ -104,6 +104,8 @@ func (r *registry) getIdentity(report *pb.NodeReport) *pb.NodeReport {
 	}
 	for _, disk := range report.Disks {
 		registered := &pb.DiskReport{DiskId: disk.DiskId, Path: disk.Path}
+		// The volume planner of a later term needs IsFailed for the decommission of a stopped node.
+		registered.IsFailed = disk.IsFailed && report.Role == pb.NodeRole_NODE_ROLE_STORAGE
 		if identity.Disks = append(identity.Disks, registered); r.hasFourthVersion {
 			registered.MountPosition = disk.MountPosition
 		}

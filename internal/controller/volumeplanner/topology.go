@@ -53,6 +53,8 @@ type node struct {
 	exclusions    []*pb.Exclusion
 	// isRegistered is false for an address that only volume records name, or that its node has left.
 	isRegistered bool
+	// hasFailedDisk comes from report, or from the registration of a node that has not reported in this term.
+	hasFailedDisk bool
 	// isEligible means that the node can take members, now or when it returns within the repair delay.
 	isEligible bool
 	// lastLiveAt is the last time that the node was live, or the time at which it became known.
@@ -219,6 +221,7 @@ func (p *Planner) observeNode(n *node, status *pb.NodeStatus) {
 	}
 	// The registration has the domain of a node that has not reported in this term.
 	n.isRegistered, n.exclusions = status != nil, status.GetExclusions()
+	n.hasFailedDisk = slices.ContainsFunc(status.GetReport().GetDisks(), (*pb.DiskReport).GetIsFailed)
 	isStateChanged := n.isRegistered && (status.State != n.state || failuredomain.GetName(status.Report) != n.failureDomain)
 	if isStateChanged {
 		n.state, n.failureDomain = status.State, failuredomain.GetName(status.Report)

@@ -109,16 +109,16 @@ func (p *Planner) describeUnknownMembers(n *node) string {
 }
 
 // describeUncomparedDisk returns why a failed disk of n must be kept although its volumes may count as complete, or "".
-// The decommission of a node that is absent past the repair delay gives up its disks.
 func (p *Planner) describeUncomparedDisk(n *node) string {
-	if !slices.ContainsFunc(n.report.GetDisks(), (*pb.DiskReport).GetIsFailed) || n.condition == conditionOverdue && n.isEvacuating() {
+	if !n.hasFailedDisk {
 		return ""
 	}
 	// A directory that has not opened reports a random ID, so it may hold any disk that this term does not know.
-	mayHoldUnknownDisk := slices.ContainsFunc(n.disks, func(d *disk) bool { return d.report.GetIsFailed() && d.inspection == inspectionPending })
+	mayHoldUnknownDisk := n.report == nil ||
+		slices.ContainsFunc(n.disks, func(d *disk) bool { return d.report.GetIsFailed() && d.inspection == inspectionPending })
 	mayBeFailedDisk := func(diskID uint64) bool {
 		d := p.disks[diskID]
-		return d == nil && mayHoldUnknownDisk || d != nil && d.node == n && d.condition == conditionLost
+		return d == nil && mayHoldUnknownDisk || d != nil && d.node == n && (d.condition == conditionLost || n.report == nil)
 	}
 	var first *volume
 	for v, diskIDs := range p.uncomparedDiskIDs {

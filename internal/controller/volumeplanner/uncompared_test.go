@@ -92,17 +92,41 @@ func TestUncomparedFormerMemberIsSearchedBesideAnOfflineMember(t *testing.T) {
 	})
 }
 
-func TestKnownIssueDecommissionOfAStoppedNodeReleasesAnUncomparedDisk(t *testing.T) {
-	runSimulation(t, 6, 1, func(s *simulator) {
-		s.records[s.addSealedVolume(1, 2, 3, 4)].UncomparedDiskIds = []uint64{firstDiskID, firstDiskID + 1}
-		s.changeNode(0, func(n *simulatedNode) {
-			n.disks[firstDiskID].isFailed, n.state = true, pb.NodeState_NODE_STATE_DECOMMISSIONING
-			n.isLive, n.isUnreportedInTerm = false, true
+func TestDecommissionOfAStoppedNodeKeepsOnlyAFailedUncomparedDisk(t *testing.T) {
+	const unknownDiskID = 1000
+	for name, test := range map[string]struct {
+		uncomparedDiskIDs []uint64
+		isFailed, isKept  bool
+	}{
+		"failed disk":         {[]uint64{firstDiskID, firstDiskID + 1}, true, true},
+		"unopened directory":  {[]uint64{unknownDiskID, firstDiskID + 1}, true, true},
+		"one uncompared disk": {[]uint64{firstDiskID}, true, false},
+		"no failed disk":      {[]uint64{firstDiskID, firstDiskID + 1}, false, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSimulation(t, 6, 1, func(s *simulator) {
+				s.records[s.addSealedVolume(1, 2, 3, 4)].UncomparedDiskIds = test.uncomparedDiskIDs
+				s.changeNode(0, func(n *simulatedNode) { n.disks[firstDiskID].isFailed = test.isFailed })
+				s.startPlanner()
+				s.changeNode(0, func(n *simulatedNode) {
+					n.isLive, n.isUnreportedInTerm, n.state = false, true, pb.NodeState_NODE_STATE_DECOMMISSIONING
+				})
+				for termIndex := range 2 {
+					advanceTime(simulatedDelay + time.Minute)
+					if err := s.planner.CheckRemoval("storage-0"); test.isKept {
+						require.ErrorContains(s.t, err, "old disk images", "term %d", termIndex)
+					} else {
+						require.NoError(s.t, err, "term %d", termIndex)
+					}
+					s.startPlanner()
+				}
+
+				s.wipeNode(0)
+				advanceTime(time.Minute)
+				require.NoError(s.t, s.planner.CheckRemoval("storage-0"))
+			})
 		})
-		s.startPlanner()
-		advanceTime(time.Minute)
-		knownissue.RequireSymptom(s.t, s.planner.CheckRemoval("storage-0") == nil, "the node of an uncompared disk can be removed")
-	})
+	}
 }
 
 func TestKnownIssueReplacedDiskBlocksALaterDrain(t *testing.T) {
