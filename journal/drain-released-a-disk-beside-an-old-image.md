@@ -4,5 +4,5 @@
 - **Cause.** The copies of the image counted as complete, and the drain ignored which disks the comparisons had omitted.
 - **Fix.** A failed disk is kept if it may be one of two or more uncompared disks of a volume. One is harmless, because a write reaches two disks.
 - **Cost.** Without any image, the same history also blocks the drain and the decommission of the disk's node, until the disk is restored or replaced. Records keep the IDs of lost disks, and an unopened directory has no known ID, so later failed disks of that cluster can wait too.
-- **Open.** Repairs before cluster version 4 record no uncompared disks, because the previous release exits on that field. No other fix was tried. `TestKnownIssueDiskRebuiltBeforeFinalizationIsDrainedUncompared` shows it.
+- **Open.** Repairs before cluster version 4 record no uncompared disks, because the previous release exits on that field. That is [partly fixed](drain-before-finalization-released-a-failed-disk.md).
 - **Tests.** `TestFailedDiskIsKeptIfComparisonsOmittedItAndAnotherDisk`, `TestFailedDiskIsDrainedIfComparisonsOmittedNoOtherDisk`.

@@ -41,6 +41,8 @@ func TestKnownIssueDiskRebuiltBeforeFinalizationIsDrainedUncompared(t *testing.T
 	runSimulation(t, 6, 1, func(s *simulator) {
 		s.isUpgrading = true
 		s.startDrainOfRebuiltDisk()
-		knownissue.RequireSymptom(s.t, s.getDrain().IsDrained, "the failed disk is drained although its volume has an unchecked member")
+		s.wipeNode(1)
+		advanceTime(time.Minute)
+		knownissue.RequireSymptom(s.t, s.getDrain().IsDrained, "the failed disk is drained after the unchecked member of its volume was erased")
 	})
 }

@@ -1,6 +1,7 @@
 package volumeplanner
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -84,7 +85,7 @@ func (p *Planner) mayNeedFormerMembers(v *volume) bool {
 // describeUnknownMembers returns why a disk of n that may hold unknown former members must be kept, or "". No record lists such
 // members, so any sealed volume may have one.
 func (p *Planner) describeUnknownMembers(n *node) string {
-	if cause := p.describeUncomparedDisk(n); cause != "" {
+	if cause := cmp.Or(p.describeUncomparedDisk(n), p.describeUntrackedRebuild(n)); cause != "" {
 		return cause
 	}
 	if p.degradedCount == 0 || n.report != nil && !slices.ContainsFunc(n.disks, (*disk).mayHoldUnknownMembers) {
@@ -139,6 +140,32 @@ func (p *Planner) describeUncomparedDisk(n *node) string {
 	}
 	return fmt.Sprintf("volume %d was rebuilt from members that may be old disk images, and an unread disk of %s may hold the last copy of a chunk; %s",
 		first.id, n.address, remedy)
+}
+
+// describeUntrackedRebuild is describeUncomparedDisk for rebuilds before cluster version 4, which record no uncompared disks. One that
+// left an unchecked member may also have omitted any failed disk. That member is the only evidence, so its node is kept too.
+func (p *Planner) describeUntrackedRebuild(n *node) (cause string) {
+	failedNodes := filterNodes(p.nodeList, func(other *node) bool {
+		return other.hasFailedDisk && other.state != pb.NodeState_NODE_STATE_DECOMMISSIONED &&
+			(other.report == nil || slices.ContainsFunc(other.disks, (*disk).mayHoldUnknownMembers))
+	})
+	var first *volume
+	for _, failed := range failedNodes {
+		for v, disks := range p.uncheckedDisks {
+			for _, d := range disks {
+				isUntracked := len(v.disks) > 0 && !slices.Contains(v.disks, d) && !slices.Contains(p.uncomparedDiskIDs[v], d.id)
+				if !isUntracked || d.node == failed || n != failed && n != d.node || first != nil && first.id <= v.id {
+					continue
+				}
+				first = v
+				cause = fmt.Sprintf("volume %d was rebuilt from members that may be old disk images, and an unread disk of %s may hold the last copy "+
+					"of a chunk; start storage node %s, which has a member of the volume; failing that, start %s with the disk, "+
+					"or run `rangestore verify` and then start it with an empty directory to discard the disk",
+					v.id, failed.address, d.node.address, failed.address)
+			}
+		}
+	}
+	return cause
 }
 
 func describeUncheckedMember(v *volume, d *disk) string {

@@ -64,6 +64,33 @@ func TestFailedDiskIsKeptIfComparisonsOmittedItAndAnotherDisk(t *testing.T) {
 	}
 }
 
+func TestFailedDiskAndAbsentNodeAreKeptAfterARebuildBeforeFinalization(t *testing.T) {
+	runSimulation(t, 6, 1, func(s *simulator) {
+		s.isUpgrading = true
+		s.startDrainOfRebuiltDisk()
+		s.changeNode(1, func(n *simulatedNode) { n.state = pb.NodeState_NODE_STATE_DECOMMISSIONING })
+		advanceTime(simulatedDelay)
+		require.False(s.t, s.getDrain().IsDrained)
+		require.Contains(s.t, s.getDrain().BlockingCause, "start storage node storage-1")
+		require.ErrorContains(s.t, s.planner.CheckRemoval("storage-0"), "an unread disk of storage-0")
+		require.ErrorContains(s.t, s.planner.CheckRemoval("storage-1"), "an unread disk of storage-0")
+
+		s.wipeNode(0)
+		s.changeNode(0, func(n *simulatedNode) { n.state = pb.NodeState_NODE_STATE_DECOMMISSIONING })
+		advanceTime(time.Minute)
+		require.NoError(s.t, s.planner.CheckRemoval("storage-0"))
+		require.NoError(s.t, s.planner.CheckRemoval("storage-1"))
+	})
+}
+
+func TestUncheckedMemberFromAfterFinalizationKeepsNoOtherDisk(t *testing.T) {
+	runSimulation(t, 6, 1, func(s *simulator) {
+		s.startDrainOfRebuiltDisk(firstDiskID + 1)
+		require.True(s.t, s.getDrain().IsDrained)
+		require.NoError(s.t, s.planner.CheckRemoval("storage-1"))
+	})
+}
+
 func TestFailedDiskIsDrainedIfComparisonsOmittedNoOtherDisk(t *testing.T) {
 	runSimulation(t, 6, 1, func(s *simulator) {
 		s.records[s.addSealedVolume(1, 2, 3, 4)].UncomparedDiskIds = []uint64{firstDiskID}
