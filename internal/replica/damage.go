@@ -152,7 +152,7 @@ func (m *damageMonitor) runStep() error {
 	}
 	s.startDueChecksum()
 	switch {
-	case damage.localCause != nil && m.canDiscard(nil):
+	case damage.localCause != nil && m.canDiscard(nil) && m.confirmVoterRecovery():
 		if m.tryAcquireDiscardPermit() {
 			return damage.localCause
 		}
@@ -245,6 +245,15 @@ func (m *damageMonitor) canDiscard(damage *damageMap) bool {
 		}
 	}
 	return !m.store.fenced.hasUsableReplica(damage)
+}
+
+// confirmVoterRecovery reports whether the other voters of all ranges have recovered. One that has not may need this store's report.
+func (m *damageMonitor) confirmVoterRecovery() bool {
+	isConfirmed := true
+	for _, entry := range m.store.registry.listRoutes() {
+		entry.replica.updateUnderMutex(func() { isConfirmed = entry.replica.confirmVoterRecovery() && isConfirmed })
+	}
+	return isConfirmed
 }
 
 // tryAcquireDiscardPermit announces the intent to discard, and reports whether the store may do so now.

@@ -380,6 +380,27 @@ func TestUnconfinedDamageQuarantinesOnceThatIsSafe(t *testing.T) {
 	}
 }
 
+// Node 2 is live, but can finish its restart recovery only while the store of node 0 exists.
+func TestQuarantineWaitsForTheRecoveryOfOtherVoters(t *testing.T) {
+	requireScriptPasses(t, 3, 3, func(s *simulation, key keys.RangeKey) {
+		damaged := s.nodes[0]
+		damaged.engine.damage.addFile(damaged.engine.inventory.manifest.Load().name, errCorrupt)
+		s.runTicks(discardDelayTicks/2, s.listAll()...)
+		require.NotZero(t, damaged.monitor.discardTick.Load())
+
+		s.isRequestLost = func(from, _ int, _ *pb.RecoveryRequest) bool { return from == 2 }
+		s.nodes[2].restartStore()
+		s.runTicks(2*discardDelayTicks, s.listAll()...) // A quarantine fails the script.
+		require.True(t, s.nodes[2].findReplica(key).isRecovering())
+
+		s.isRequestLost = nil
+		s.runTicks(discardDelayTicks/2, s.listAll()...)
+		require.NotZero(t, damaged.monitor.discardTick.Load())
+		damaged.eraseDisk()
+		require.True(t, s.tryWriteAmong(key, s.listAll()...))
+	})
+}
+
 func TestDamagedWALOfRunningStoreIsFlushed(t *testing.T) {
 	c := startDamageCluster(t, newMemoryFS)
 	node, s := c.nodes[0], c.nodes[0].getStore()

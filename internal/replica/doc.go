@@ -210,8 +210,8 @@
 //   - A checksum differs from the majority's: The replica stops serving, and a snapshot replaces it.
 //   - Checksums differ, and no majority agrees: replicas_diverged. The replicas are unconfirmed.
 //   - The WAL of a running store: It is flushed.
-//   - The MANIFEST or a table of local records, while the store runs: The store is quarantined once all its peers are live, or
-//     at once if it needs the damaged log entry.
+//   - The MANIFEST or a table of local records, while the store runs: The store is quarantined once all its peers are live and
+//     have finished restart recovery, or at once if it needs the damaged log entry.
 //   - A gap, a missing table or an unreadable local record at startup: The store is quarantined.
 //
 // If the operating system has failed a read, a quarantine waits for Options.MayQuarantine, and is dropped once the file can be read.

@@ -17,6 +17,8 @@ type member struct {
 	// The peer's state at the last liveness change.
 	bootID    uint64
 	wasSilent bool
+	// recoveredBootID is the last boot in which the member has reported the end of its restart recovery, or 0.
+	recoveredBootID uint64
 
 	// snapshotIndex, if not 0, keeps the log from being truncated past a snapshot in progress.
 	snapshotIndex    uint64

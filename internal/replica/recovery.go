@@ -219,6 +219,19 @@ func (r *replica) sendRecoveryRequest(listed *pb.ReplicaDescriptor, nonce, fence
 	}
 }
 
+// confirmVoterRecovery reports whether every other voter is known to have recovered in its current boot, and asks those that are not.
+func (r *replica) confirmVoterRecovery() bool {
+	isConfirmed := true
+	for _, listed := range r.record.Range.Replicas {
+		m := r.findMember(listed.ReplicaId)
+		if m.peer != nil && listed.Role != roleLearner && (m.recoveredBootID == 0 || m.recoveredBootID != m.peer.bootID.Load()) {
+			isConfirmed = false
+			r.sendRecoveryRequest(listed, 0, 0) // No round counts a report with nonce 0.
+		}
+	}
+	return isConfirmed
+}
+
 // restartRecoveryRound discards the reports of an older configuration. An unfinished recovery
 // returns to step 1, because the new voters may have higher terms.
 func (c *recoveryState) restartRecoveryRound() {
@@ -231,6 +244,9 @@ func (c *recoveryState) restartRecoveryRound() {
 func (r *replica) handleRecoveryReport(report *pb.RecoveryReport) {
 	if report.Range != nil {
 		r.learnDescriptor(report.Range)
+	}
+	if sender := r.findMember(report.ReplicaId); sender != nil && report.IsRecovered {
+		sender.recoveredBootID = report.BootId
 	}
 	c := &r.recovery
 	c.floor.recordReport(report)
