@@ -50,11 +50,12 @@ type cluster struct {
 	joinAddresses                     []string
 	admin                             *admin.Client
 	rootKey                           *pb.AccessKey
+	initialSettings                   *pb.Settings
 	// hasLostReplicas is set from the loss of a metadata disk until the cluster is healthy again.
 	hasLostReplicas bool
 }
 
-func startCluster(t *testing.T, seed uint64, logger *slog.Logger) *cluster {
+func startCluster(t *testing.T, seed uint64, logger *slog.Logger, settingsOverrides ...func(*pb.Settings)) *cluster {
 	c := &cluster{T: t, topology: selectTopology(seed), random: rand.New(rand.NewPCG(seed, 1)), logger: logger,
 		network: &network{random: rand.New(rand.NewPCG(seed, 2)), blockedLinks: map[link]bool{}}}
 	t.Cleanup(c.stopCluster)
@@ -66,12 +67,12 @@ func startCluster(t *testing.T, seed uint64, logger *slog.Logger) *cluster {
 		c.storageMachines = append(c.storageMachines, c.createMachine(fmt.Sprintf("storage-%d", index), false))
 	}
 	c.startMachines(c.listMachines()...)
-	c.initializeCluster()
+	c.initializeCluster(settingsOverrides...)
 	c.waitUntilHealthy()
 	return c
 }
 
-func (c *cluster) initializeCluster() {
+func (c *cluster) initializeCluster(settingsOverrides ...func(*pb.Settings)) {
 	var err error
 	c.admin, err = admin.NewClient([]byte(clusterSecret), c.joinAddresses, nil)
 	require.NoError(c, err)
@@ -81,6 +82,10 @@ func (c *cluster) initializeCluster() {
 	settings.ReplicaCount, settings.MinPartSize, settings.RangeMaxSize = uint32(c.replicaCount), 1<<10, 128<<10
 	settings.LifecycleDayUs, settings.CommitFloorUs, settings.ReclaimDelayUs = lifecycleDay.Microseconds(), commitFloor.Microseconds(), 0
 	settings.RepairDelayUs, settings.ScrubIntervalUs = time.Second.Microseconds(), (10 * time.Second).Microseconds()
+	for _, overrideSettings := range settingsOverrides {
+		overrideSettings(settings)
+	}
+	c.initialSettings = settings
 	c.waitUntil(func() (err error) {
 		_, c.rootKey, err = c.admin.InitializeCluster(c.Context(), settings)
 		return err

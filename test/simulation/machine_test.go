@@ -42,7 +42,11 @@ func newDisk(isMetadata bool) disk {
 // cloneAfterCrash returns what a power loss would leave: the synced data, and a random share of the rest.
 func (d disk) cloneAfterCrash(random *rand.Rand) disk {
 	// The clone gets its own stream, because the number of values that it draws depends on timing.
-	keptPercent, cloneRandom := selectOne(random, 0, 0, 50, 100), rand.New(rand.NewPCG(random.Uint64(), 0))
+	return d.cloneWithUnsyncedData(selectOne(random, 0, 0, 50, 100), rand.New(rand.NewPCG(random.Uint64(), 0)))
+}
+
+// cloneWithUnsyncedData uses cloneRandom only if keptPercent is above 0.
+func (d disk) cloneWithUnsyncedData(keptPercent int, cloneRandom *rand.Rand) disk {
 	if d.metadata != nil {
 		return disk{metadata: d.metadata.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: keptPercent, RNG: cloneRandom})}
 	}
@@ -69,6 +73,8 @@ type machine struct {
 	internalPort, s3Port *port
 	clock                clock.Local
 	disk                 disk
+	// losesAllUnsyncedData makes a power loss keep no unsynced data, instead of a random share.
+	losesAllUnsyncedData bool
 	// syncGate is write-locked while no sync may complete.
 	syncGate sync.RWMutex
 	// node and isDisconnected belong to the current boot. node is nil while the power is off.
@@ -151,7 +157,11 @@ func cutPower(random *rand.Rand, machines []*machine) error {
 	errs := make([]error, len(machines))
 	var group sync.WaitGroup
 	for index, m := range machines {
-		m.disk = m.disk.cloneAfterCrash(random)
+		if m.losesAllUnsyncedData {
+			m.disk = m.disk.cloneWithUnsyncedData(0, nil)
+		} else {
+			m.disk = m.disk.cloneAfterCrash(random)
+		}
 		m.syncGate.Unlock()
 		group.Go(func() { errs[index] = m.stopNode() })
 	}

@@ -16,6 +16,7 @@ import (
 
 	"github.com/rangestore/rangestore/internal/admin"
 	"github.com/rangestore/rangestore/internal/buffer"
+	"github.com/rangestore/rangestore/internal/controller/rangeplanner"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -42,13 +43,13 @@ type rollback struct {
 	contentID uint64
 }
 
-func startRollback(t *testing.T, seed uint64) *rollback {
+func startRollback(t *testing.T, seed uint64, settingsOverrides ...func(*pb.Settings)) *rollback {
 	t.Parallel()
 	acquireClusterSemaphore(t)
 	logFile, err := os.Create(filepath.Join(t.ArtifactDir(), logName))
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = logFile.Close() })
-	r := &rollback{cluster: startCluster(t, seed, slog.New(slog.NewTextHandler(logFile, nil)))}
+	r := &rollback{cluster: startCluster(t, seed, slog.New(slog.NewTextHandler(logFile, nil)), settingsOverrides...)}
 	options := client.Options{Region: "us-east-1", AccessKey: r.rootKey.Id, SecretKey: r.rootKey.Secret,
 		AttemptTimeout: 20 * time.Second, OperationTimeout: *progressTimeout}
 	for _, m := range r.storageMachines {
@@ -149,6 +150,28 @@ func (r *rollback) listRangeMachines(key keys.RangeKey) []*machine {
 		return !slices.ContainsFunc(response.Ranges[0].Range.Replicas, func(replica *pb.ReplicaDescriptor) bool {
 			return replica.Address == m.address
 		})
+	})
+}
+
+// waitUntilBalanced returns once the controller has no range left to change. A leadership transfer logs an entry in an idle
+// range, and during a power loss that entry may reach only some of the replicas and witnesses.
+func (r *rollback) waitUntilBalanced() {
+	r.waitUntil(func() error {
+		status := r.waitUntilHealthy().Cluster
+		response, err := r.admin.Metadata.CallController(r.Context(), &pb.ControlRequest{Operation: &pb.ControlRequest_ListRanges{
+			ListRanges: &pb.ListRanges{Key: keys.MakeSystemKey()}}})
+		if err != nil {
+			return err
+		}
+		nodes := slices.DeleteFunc(status.Nodes, func(node *pb.NodeStatus) bool { return node.Report.Role != pb.NodeRole_NODE_ROLE_METADATA })
+		planner, reported := rangeplanner.New(), rangeplanner.NewTopology(nodes, response.RangeReports, r.initialSettings)
+		// A planner balances only among stores that it has observed for some time.
+		for _, now := range []time.Duration{time.Second, time.Hour} {
+			if changes := planner.PlanChanges(reported, now, true); len(changes) > 0 {
+				return fmt.Errorf("%d range changes remain, the first for %s: %s", len(changes), changes[0].Reason, changes[0].Description)
+			}
+		}
+		return nil
 	})
 }
 
@@ -278,13 +301,13 @@ func TestRestoredMetadataTierWaitsForAMajorityOfItsWitnesses(t *testing.T) {
 }
 
 func TestRestoredMajorityOfSomeRangesRefusesAfterConfirmation(t *testing.T) {
-	r := startRollback(t, fourNodeTopologySeed)
 	// A scrub logs entries that raise no mark. In an idle range, the confirmed images would elect a leader that lacks one.
-	_, err := r.admin.UpdateSettings(t.Context(), func(settings *pb.Settings) { settings.ScrubIntervalUs = (30 * 24 * time.Hour).Microseconds() })
-	require.NoError(t, err)
+	r := startRollback(t, fourNodeTopologySeed, func(settings *pb.Settings) { settings.ScrubIntervalUs = (30 * 24 * time.Hour).Microseconds() })
+	r.waitUntilBalanced()
 	systemMachines := r.listRangeMachines(keys.MakeSystemKey())
 	for index := 0; slices.Equal(r.listRangeMachines(r.getObjectKey()), systemMachines); index++ {
 		r.createBucket(fmt.Sprintf("vault-%d", index))
+		r.waitUntilBalanced()
 	}
 	key := r.getObjectKey()
 	holders := r.listRangeMachines(key)
@@ -300,7 +323,7 @@ func TestRestoredMajorityOfSomeRangesRefusesAfterConfirmation(t *testing.T) {
 	newer := r.restartWithDisks(restored, images)
 	r.confirmDisks(restored...)
 	r.waitForCheck(codeRolledBack)
-	_, err = r.admin.ConfirmDisks(t.Context(), "", admin.ConfirmOptions{})
+	_, err := r.admin.ConfirmDisks(t.Context(), "", admin.ConfirmOptions{})
 	require.ErrorContains(t, err, "some were restored")
 	r.requireRefusal(newest)
 

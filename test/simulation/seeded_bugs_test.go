@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"flag"
-	"fmt"
 	"os/exec"
 	"strings"
 	"testing"
@@ -15,17 +14,13 @@ import (
 
 var runsSeededBugs = flag.Bool("seeded-bugs", false, "build the simulation with known bugs and check that it detects them")
 
-// Each missing sync must make one seed fail with a lost write.
+// Each missing sync must make the checkers report a lost version after a power loss.
 func TestSeededBugs(t *testing.T) {
-	for _, bug := range []struct {
-		name, path, original, replacement string
-		lossRules                         []checker.Rule
-	}{
-		{"no sync of volume files", "../../internal/volumefile/append.go", "return f.file.Sync()", "return nil", []checker.Rule{checker.LostVersion}},
-		// This bug can stop a range before the final reads. Any kind of request may then be the only one that observes the loss.
+	const testName = "TestAcknowledgedVersionsSurviveTheLossOfAllUnsyncedData"
+	for _, bug := range []struct{ name, path, original, replacement string }{
+		{"no sync of volume files", "../../internal/volumefile/append.go", "return f.file.Sync()", "return nil"},
 		{"no sync of the Raft log", "../../internal/replica/log_store.go", "return l.syncs.commitSynced(batch)",
-			"return batch.Commit(pebble.NoSync)",
-			[]checker.Rule{checker.LostVersion, checker.LostUpload, checker.SkippedEntry, checker.UnexpectedVersion}},
+			"return batch.Commit(pebble.NoSync)"},
 	} {
 		t.Run(bug.name, func(t *testing.T) {
 			overlayPath := seededbug.WriteOverlay(t, bug.path, bug.original, bug.replacement)
@@ -33,17 +28,12 @@ func TestSeededBugs(t *testing.T) {
 				t.Skip("the substitution applies; running it requires -seeded-bugs")
 			}
 			t.Parallel()
-			output, err := exec.Command("go", "test", "-count=1", "-overlay", overlayPath,
-				"-run=^TestPromisesHoldUnderFaults$", ".", fmt.Sprintf("-seed=%d", *firstSeed), "-seed-count=1",
+			output, err := exec.Command("go", "test", "-count=1", "-overlay", overlayPath, "-run=^"+testName+"$", ".",
 				"-progress-timeout=20s", "-output-directory="+t.TempDir()).CombinedOutput()
-			require.Error(t, err, "seed %d passed", *firstSeed)
-			for _, rule := range bug.lossRules {
-				if _, evidence, isReported := strings.Cut(string(output), string(rule)); isReported {
-					t.Logf("reported %s%.300s", rule, evidence)
-					return
-				}
-			}
-			t.Fatalf("seed %d failed without reporting any of %q:\n%s", *firstSeed, bug.lossRules, output)
+			require.Error(t, err, "%s passed", testName)
+			_, evidence, isReported := strings.Cut(string(output), string(checker.LostVersion))
+			require.True(t, isReported, "%s failed without reporting %q:\n%s", testName, checker.LostVersion, output)
+			t.Logf("reported %s%.300s", checker.LostVersion, evidence)
 		})
 	}
 }

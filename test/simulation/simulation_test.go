@@ -50,6 +50,7 @@ type simulation struct {
 	*cluster
 	faultProbability float64
 	listings         *workload.Listings
+	objects          *workload.Objects
 	workloads        []workload.Workload
 	stopLoad         func()
 	rangeChangeCount atomic.Int64
@@ -88,9 +89,9 @@ func startSimulation(t *testing.T, seed uint64) *simulation {
 	for _, m := range s.storageMachines {
 		config.Client.Endpoints = append(config.Client.Endpoints, "http://"+m.s3Port.Addr().String())
 	}
-	s.listings = workload.NewListings(config, 300)
+	s.listings, s.objects = workload.NewListings(config, 300), workload.NewObjects(config, true)
 	s.workloads = []workload.Workload{s.listings, workload.NewManifest(config, 4), workload.NewRegisters(config),
-		workload.NewLocks(config, true), workload.NewObjects(config, true),
+		workload.NewLocks(config, true), s.objects,
 		workload.NewUploads(config, workload.UploadOptions{RatePerMinute: 600, PartSize: 4 << 10, LifecycleDay: lifecycleDay})}
 	t.Cleanup(func() {
 		for _, current := range s.workloads {
