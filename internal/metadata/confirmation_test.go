@@ -226,8 +226,9 @@ func TestLeaderWithWrongGarbageRecordDeletesNoChunk(t *testing.T) {
 
 	d.startMaintenance(leader)
 	require.Eventually(t, func() bool { return d.isDeleted(replaced) }, confirmationTimeout, 10*time.Millisecond)
+	// Only answers from one log index prove damage, and the first pass runs beside other proposals of the maintenance.
+	require.Eventually(t, func() bool { return leader.disagreementCount.Load() > 0 }, confirmationTimeout, 10*time.Millisecond)
 	require.False(t, d.isDeleted(live))
-	require.NotZero(t, leader.disagreementCount.Load())
 }
 
 func TestUnarchivedRecordsReleaseNoChunk(t *testing.T) {
