@@ -11,3 +11,8 @@
 
   The planner cannot tell the two histories apart, so a fix needs a new field that the storage nodes' repairs maintain. That was not tried.
 - **Too narrow.** The wait omitted stopped nodes, which is [fixed](decommission-of-a-stopped-node-released-a-failed-disk.md).
+
+**An independent check of the two later fixes** found three more limits on real processes. There was no time to attempt a fix.
+
+- A node whose only disk fails exits without reporting it, and a controller of the previous release stores no such report. Both decommissions release the last copy. `TestKnownIssueUnreportedDiskFailureReleasesAnUncomparedDisk`.
+- A regression: `describeUntrackedRebuild` counts every failed disk, also one that never held data, so it can block a decommission and with it the finalization. The fix stays, because the old bug lost data. `TestKnownIssueUnrelatedFailedDiskBlocksADecommission`.

@@ -27,3 +27,11 @@
 - A bucket change sends all lifecycle rules to every range at once. With 3.9 MB of rules and 64 ranges, that replaced the controller in one of two runs.
 - A command of version 3 from a gateway that lags behind the finalization may pass a leader without a time unstamped.
 - With two of five metadata nodes cut from the others, `status` said that reads and writes fail while they succeeded.
+
+More leads, from reading or seen once:
+
+- `shareLegacyDate` marks only the immediate predecessor, even a delete marker, so an older version of that second may get a false 304.
+- A quarantine at startup, or for a needed log entry, does not wait for the restart recovery of the other voters.
+- `safe-to-stop` passes while a peer's disk hangs. A node that takes a decommissioned name inherits that state.
+- An instant swap of a directory gave the empty disk the drained identity. After growth and `recover`, `status` stayed degraded for 90 s without a cause.
+- `key grant --prefix ""` appears to grant the whole bucket, and `parseDuration` reads `1 2h` as 12 hours.

@@ -22,7 +22,8 @@ One run of `TestManifest` had [a write gap of 2.5 s](write-gap-in-the-fault-prox
   `TestManifest` had a write gap of 32 s, and in both recovery scenarios `recover` exceeded its minute while it was still making progress. The load average was over 200.
 - On the same host, three short tests failed once each: `TestRecoveryOfAllRanges` on 2 cores (no restarted node answered `recover`), `TestAcceptedReplicasRestoreRangesWithoutAMajority` (no system leader 30 s after a start),
   and `TestFullStorageDiskReportsDamageAndDeletionFreesSpace` (the test could not fill its tmpfs). Soon after the last two, the hypervisor was taking 60% of the CPU time.
-- Each run had its own network namespace, so none could show a port collision.
+- `TestStarvationCausesNoFailoverOrRepair` failed 1 of 56 runs under heavy contention, with an EOF from a storage node. The RPC server's `handshakeTimeout` may count the starved time.
+- The `last-flush` cells of the damage test need a MANIFEST that ends with a flush, and the test cannot force that. One cell missed it in all 12 rounds at a load average over 200. With 104 such clusters at once, 4 cells failed.
 
 `TestUncommittedDeletionKeepsANullVersionThatWasLockedLater` could fail if a pause took over 20 ms, or if the gateway still retried a canceled deletion after the restart.
 It now waits for the pause and kills that gateway. Timing only decides how many deletions reach the survivor's log.

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/knownissue"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -91,4 +92,18 @@ func TestAbstainingWitnessDegradesTheCluster(t *testing.T) {
 	checks.checkNode(&pb.NodeStatus{IsLive: true, HasReported: true, Report: &pb.NodeReport{Name: "a", IsAbstaining: true}}, nil)
 	require.True(t, checks.isDegraded)
 	require.Contains(t, checks.byCode, checkWitnessesAbstaining)
+}
+
+func TestKnownIssueStorageNodeThatAnswersNoCallCountsAsHealthy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t)
+		for _, name := range []string{"a", "b", "c", "d", "e"} {
+			node := c.makeNode(&pb.NodeReport{Name: name, Address: name + ":1", Role: pb.NodeRole_NODE_ROLE_STORAGE})
+			node.startMember(nil)
+			require.NoError(t, node.WaitUntilReady(c.ctx))
+		}
+		c.silentGrantors.Store("a:1", true)
+		time.Sleep(time.Minute)
+		knownissue.RequireSymptom(t, c.getStatus().IsHealthy, "the status is healthy although a storage node only sends heartbeats")
+	})
 }

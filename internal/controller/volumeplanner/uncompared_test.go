@@ -68,6 +68,7 @@ func TestFailedDiskAndAbsentNodeAreKeptAfterARebuildBeforeFinalization(t *testin
 	runSimulation(t, 6, 1, func(s *simulator) {
 		s.isUpgrading = true
 		s.startDrainOfRebuiltDisk()
+		require.False(s.t, s.getDrain().IsDrained)
 		s.changeNode(1, func(n *simulatedNode) { n.state = pb.NodeState_NODE_STATE_DECOMMISSIONING })
 		advanceTime(simulatedDelay)
 		require.False(s.t, s.getDrain().IsDrained)
