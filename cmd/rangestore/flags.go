@@ -130,7 +130,7 @@ func (f *adminFlags) newClient() (*admin.Client, error) {
 		if len(f.Join) > 0 || f.SecretFile != "" {
 			return nil, errors.New("--dir cannot be combined with --join or --secret-file")
 		}
-		return devcluster.Connect(f.Dir)
+		return devcluster.ConnectAdmin(f.Dir)
 	}
 	if len(f.Join) == 0 && f.SecretFile == "" {
 		return nil, errors.New("name the cluster with --join and --secret-file, with --config, or with --dir")

@@ -101,7 +101,9 @@ func (c *Client) waitForBootRegistration(ctx context.Context, addresses []string
 // back first get time to compare themselves again, since the witness that objected may have been erased.
 func (c *Client) refuseRestoredDisks(ctx context.Context, targets []probe, isAll bool) error {
 	errRolledBack := errors.New("no disk was confirmed, because the storage nodes show that some were restored; see `rangestore status`")
-	if slices.ContainsFunc(targets, func(p probe) bool { return p.status.BootObstacle == pb.BootObstacle_BOOT_OBSTACLE_ROLLED_BACK }) {
+	if slices.ContainsFunc(targets, func(p probe) bool {
+		return p.status.BootBlockReason == pb.BootBlockReason_BOOT_BLOCK_REASON_ROLLED_BACK
+	}) {
 		return errRolledBack
 	}
 	if !isAll || !slices.ContainsFunc(targets, probe.leadsRolledBackRange) {

@@ -42,7 +42,7 @@ func listForeignContacts(probes []probe) (contacts []string) {
 func (p probe) isUnresponsive() bool { return p.err != nil }
 
 func (p probe) hasObstacle() bool {
-	return p.status.GetBootObstacle() != pb.BootObstacle_BOOT_OBSTACLE_NONE
+	return p.status.GetBootBlockReason() != pb.BootBlockReason_BOOT_BLOCK_REASON_NONE
 }
 
 func hasInitializedNode(probes []probe) bool {

@@ -40,12 +40,12 @@ type Store interface {
 
 // ServiceOptions are the parts of a metadata node that its local status describes.
 type ServiceOptions struct {
-	Server          *rpc.Server
-	Credentials     *rpc.Credentials
-	Metadata        *metadataclient.Client
-	NodeName        string
-	Store           Store
-	GetBootObstacle func() pb.BootObstacle
+	Server             *rpc.Server
+	Credentials        *rpc.Credentials
+	Metadata           *metadataclient.Client
+	NodeName           string
+	Store              Store
+	GetBootBlockReason func() pb.BootBlockReason
 }
 
 // RegisterService makes a metadata node describe itself, which it can do without a quorum.
@@ -72,7 +72,7 @@ func RegisterService(options ServiceOptions) {
 			status.Replicas = append(status.Replicas, &pb.RangeReport{IsRecovering: report.IsRecovering, Suspension: report.Suspension,
 				Location: &pb.RangeLocation{Range: descriptor}})
 		}
-		status.SuspendedCounts, status.BootObstacle = countSuspensions(reports), options.GetBootObstacle()
+		status.SuspendedCounts, status.BootBlockReason = countSuspensions(reports), options.GetBootBlockReason()
 		if len(reports) == 0 {
 			status.QuarantinePath = options.Store.GetNewestQuarantine()
 		}

@@ -31,9 +31,9 @@ func describeAbsence(replica *pb.ReplicaDescriptor, status *pb.LocalStatus) stri
 		return describeSilence(replica.Address).Error()
 	case status.StoreId != replica.StoreId:
 		return status.Name + " has lost its store"
-	case status.BootObstacle == pb.BootObstacle_BOOT_OBSTACLE_STALE_DISK:
+	case status.BootBlockReason == pb.BootBlockReason_BOOT_BLOCK_REASON_STALE_DISK:
 		return status.Name + " has a stale disk"
-	case status.BootObstacle == pb.BootObstacle_BOOT_OBSTACLE_DIVERGED_DISK:
+	case status.BootBlockReason == pb.BootBlockReason_BOOT_BLOCK_REASON_DIVERGED_DISK:
 		return status.Name + " has a diverged disk"
 	default:
 		return ""

@@ -28,7 +28,7 @@ func (c *Client) ResumeDeletions(ctx context.Context) (rangeCount uint64, err er
 // acknowledgeLosses ends the report of the loss in the system range and the volume ranges, which hold no deletions.
 func (c *Client) acknowledgeLosses(ctx context.Context) error {
 	status, err := GetStatus(ctx, c.Metadata)
-	if err != nil || status.ClusterVersion < clusterversion.Fourth {
+	if err != nil || status.ClusterVersion < clusterversion.Version4 {
 		return err
 	}
 	query := &pb.SystemQuery{Operation: &pb.SystemQuery_GetRecoveryEpoch{GetRecoveryEpoch: &pb.Empty{}}}
@@ -36,7 +36,7 @@ func (c *Client) acknowledgeLosses(ctx context.Context) error {
 		result, err := c.Metadata.QuerySystem(ctx, key, query)
 		if epoch := result.GetRecoveryEpoch(); err == nil && epoch != 0 {
 			operation := &pb.SystemCommand_AcknowledgeLoss{AcknowledgeLoss: epoch}
-			result, err = c.Metadata.ProposeSystem(ctx, key, &pb.SystemCommand{RequiredVersion: clusterversion.Fourth, Operation: operation})
+			result, err = c.Metadata.ProposeSystem(ctx, key, &pb.SystemCommand{RequiredVersion: clusterversion.Version4, Operation: operation})
 		}
 		if err != nil {
 			return fmt.Errorf("acknowledge the loss in the range of key %v: %w", key, err)

@@ -184,9 +184,9 @@ func (r *recovery) surveyKnownNodes(ctx context.Context) (err error) {
 		return err
 	}
 	r.readMarks(ctx)
-	r.tier = tierSurvey{stores: map[string]*pb.StoreSurvey{}, marks: &r.marks}
+	r.tier = tierSurvey{stores: map[string]*pb.StoreInventory{}, marks: &r.marks}
 	type answer struct {
-		store *pb.StoreSurvey
+		store *pb.StoreInventory
 		err   error
 	}
 	for index, received := range callConcurrently(ctx, r.nodes, func(ctx context.Context, node foundNode) answer {
@@ -302,7 +302,7 @@ func (r *recovery) getStatus(ctx context.Context) (*Status, error) {
 // isServing sets unreadableVolumeCount, and disregards it: no rebuild makes a volume readable.
 func (r *recovery) isServing(ctx context.Context) bool {
 	status, err := r.getStatus(ctx)
-	if err == nil && status.ClusterVersion >= clusterversion.Third {
+	if err == nil && status.ClusterVersion >= clusterversion.Version3 {
 		var reconciliation *pb.Reconciliation
 		if reconciliation, err = r.ReconcileRanges(ctx); err == nil {
 			r.reconciliation = reconciliation

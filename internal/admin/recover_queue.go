@@ -17,7 +17,7 @@ type rebuildQueue struct {
 }
 
 // startRebuilds calls execute once for each of requests, in the background. stores must include every target and surviving source.
-func startRebuilds(stores []*pb.StoreSurvey, requests []*pb.RebuildRequest, execute func(address string, _ *pb.RebuildRequest) error) {
+func startRebuilds(stores []*pb.StoreInventory, requests []*pb.RebuildRequest, execute func(address string, _ *pb.RebuildRequest) error) {
 	queue := &rebuildQueue{requests: slices.Clone(requests)}
 	// The first requests are assigned round-robin, so that a few large ranges are built on different nodes.
 	for range rebuildsPerNode {
@@ -43,7 +43,7 @@ func (q *rebuildQueue) takeRequest(address string, allowsNonTarget bool) *pb.Reb
 		if source := request.Plan.Source.GetAddress(); source != "" {
 			return source == address
 		}
-		return slices.ContainsFunc(request.Targets, func(target *pb.StoreSurvey) bool { return target.Identity.Address == address })
+		return slices.ContainsFunc(request.Targets, func(target *pb.StoreInventory) bool { return target.Identity.Address == address })
 	})
 	if index < 0 && allowsNonTarget {
 		index = slices.IndexFunc(q.requests, func(request *pb.RebuildRequest) bool { return request.Plan.Source.GetAddress() == "" })

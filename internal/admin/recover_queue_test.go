@@ -18,14 +18,14 @@ import (
 // the source of 20. The other nodes take 1 s for a range.
 func countFirstNodeRebuilds(t *testing.T, hasSurvivors bool, firstNodeDelay time.Duration, firstNodeError error) (count int) {
 	const nodeCount, rangeCount = 6, 120
-	var stores []*pb.StoreSurvey
+	var stores []*pb.StoreInventory
 	for index := range nodeCount {
-		stores = append(stores, &pb.StoreSurvey{Identity: &pb.StoreIdentity{Address: fmt.Sprint(index)}})
+		stores = append(stores, &pb.StoreInventory{Identity: &pb.StoreIdentity{Address: fmt.Sprint(index)}})
 	}
 	var requests []*pb.RebuildRequest
 	for index := range rangeCount {
 		request := &pb.RebuildRequest{Plan: &pb.RangePlan{Source: &pb.RebuildSource{}},
-			Targets: []*pb.StoreSurvey{stores[index%nodeCount], stores[(index+1)%nodeCount], stores[(index+2)%nodeCount]}}
+			Targets: []*pb.StoreInventory{stores[index%nodeCount], stores[(index+1)%nodeCount], stores[(index+2)%nodeCount]}}
 		if hasSurvivors {
 			request.Plan.Source.Address = request.Targets[0].Identity.Address
 		}

@@ -208,7 +208,7 @@ func (l *relinker) moveChunk(ctx context.Context, chunk *pb.ChunkReference, sour
 	move := &pb.MoveChunk{Chunk: chunk, SourceVolumeId: sourceID, TargetVolumeId: target.Id, ReencodingUptimeUs: now.GetUptimeUs()}
 	_, err = l.metadata.Propose(ctx, chunk.Owner.RangeKey, &pb.Command{
 		Time:            &pb.CommandTime{WallUs: now.GetWallUs(), UptimeUs: now.GetUptimeUs(), UnverifiedOffsetUs: max(0, now.GetUnverifiedOffsetUs())},
-		RequiredVersion: clusterversion.Third, Operation: &pb.Command_MoveChunk{MoveChunk: move},
+		RequiredVersion: clusterversion.Version3, Operation: &pb.Command_MoveChunk{MoveChunk: move},
 	})
 	if errors.Is(err, object.Conflict) {
 		return false, nil // The version is deleted, or the chunk has moved.

@@ -66,8 +66,8 @@ func TestLostReencodingIsRepeatedOnlyIfItsSourceWasReclaimed(t *testing.T) {
 			part := objectstatetest.NewPart(1, object.ChunkSize, now.UptimeUs, 1)
 			later := &pb.CommandTime{WallUs: now.WallUs + 100e6, UptimeUs: now.UptimeUs + 100e6}
 			for _, command := range []*pb.Command{objectstatetest.NewPut(now, part, nil),
-				{RequiredVersion: clusterversion.Third, Operation: &pb.Command_MarkRecovered{MarkRecovered: &pb.MarkRecovered{Epoch: 1 << 32}}},
-				{Time: later, RequiredVersion: clusterversion.Third,
+				{RequiredVersion: clusterversion.Version3, Operation: &pb.Command_MarkRecovered{MarkRecovered: &pb.MarkRecovered{Epoch: 1 << 32}}},
+				{Time: later, RequiredVersion: clusterversion.Version3,
 					Operation: &pb.Command_ReconcileRange{ReconcileRange: &pb.ReconcileRange{Epoch: 1 << 32, LastVolumeId: 2, FloorLagUs: 10e6}}},
 			} {
 				require.Nil(t, c.store.ApplyCommand(key, command).Error)

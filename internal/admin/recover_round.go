@@ -152,8 +152,8 @@ func makeRefusal(summary string, details []string, remedy string) error {
 
 // selectCandidateStores omits the stores of decommissioned nodes, which the operator may remove at any time. It keeps the one
 // at sourceAddress, and as many others as a range needs for its replica count.
-func (r *recovery) selectCandidateStores(stores []*pb.StoreSurvey, sourceAddress string) []*pb.StoreSurvey {
-	var candidates, decommissioned []*pb.StoreSurvey
+func (r *recovery) selectCandidateStores(stores []*pb.StoreInventory, sourceAddress string) []*pb.StoreInventory {
+	var candidates, decommissioned []*pb.StoreInventory
 	for _, store := range stores {
 		address := store.Identity.Address
 		if address != sourceAddress && slices.ContainsFunc(r.nodes, func(node foundNode) bool { return node.IsDecommissioned && node.Address == address }) {
@@ -175,7 +175,7 @@ func (r *recovery) placeRange(round *rebuild.Round, plan *pb.RangePlan, firstInd
 			firstIndex = index
 		}
 	}
-	var targets []*pb.StoreSurvey
+	var targets []*pb.StoreInventory
 	for _, chosen := range metadata.ChooseStores(identities, firstIndex) {
 		targets = append(targets, stores[slices.Index(identities, chosen)])
 	}

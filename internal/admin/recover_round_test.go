@@ -36,7 +36,7 @@ func TestRebuildTargetsOmitDecommissionedNodes(t *testing.T) {
 			for _, address := range strings.Fields(testCase.addresses) {
 				r.nodes = append(r.nodes, foundNode{NodeDescription: &pb.NodeDescription{Address: address,
 					IsDecommissioned: strings.Contains(testCase.decommissioned, address)}})
-				round.Stores = append(round.Stores, &pb.StoreSurvey{Identity: &pb.StoreIdentity{Address: address}})
+				round.Stores = append(round.Stores, &pb.StoreInventory{Identity: &pb.StoreIdentity{Address: address}})
 			}
 			for firstIndex := range round.Stores {
 				var addresses []string

@@ -59,7 +59,7 @@ func (r *surveyedRange) getNewestReplica() (newest *pb.SurvivingReplica) {
 // tierSurvey is the state of the metadata tier according to its stores.
 type tierSurvey struct {
 	// stores is keyed by address.
-	stores map[string]*pb.StoreSurvey
+	stores map[string]*pb.StoreInventory
 	// absentCount is the number of known metadata nodes that do not answer.
 	absentCount int
 	// absentEmptyAddress is one of them whose last answer to this run had no replica that has served, or "".
@@ -175,8 +175,8 @@ func (s *tierSurvey) assessRange(surveyed *surveyedRange, gapState spanState) sp
 		case report == nil:
 			// The replica is not created yet, or the descriptor is that of a removed one.
 		default:
-			isBlocked := store.Obstacle != pb.BootObstacle_BOOT_OBSTACLE_NONE && store.Obstacle != pb.BootObstacle_BOOT_OBSTACLE_ABSENT_WITNESSES
-			if store.Obstacle == pb.BootObstacle_BOOT_OBSTACLE_ABSENT_WITNESSES && s.lacksWitnessedEntry(replica) {
+			isBlocked := store.Obstacle != pb.BootBlockReason_BOOT_BLOCK_REASON_NONE && store.Obstacle != pb.BootBlockReason_BOOT_BLOCK_REASON_ABSENT_WITNESSES
+			if store.Obstacle == pb.BootBlockReason_BOOT_BLOCK_REASON_ABSENT_WITNESSES && s.lacksWitnessedEntry(replica) {
 				outdatedCount++
 			}
 			reportCount++

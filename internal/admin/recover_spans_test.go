@@ -17,9 +17,9 @@ import (
 
 // makeTier returns the stores "1" to "5", of which the first 3 hold one range with all keys. Store 1 leads it.
 func makeTier() *tierSurvey {
-	tier := &tierSurvey{stores: map[string]*pb.StoreSurvey{}, marks: &witness.MarkMap{}}
+	tier := &tierSurvey{stores: map[string]*pb.StoreInventory{}, marks: &witness.MarkMap{}}
 	for storeID := uint64(1); storeID <= 5; storeID++ {
-		tier.stores[fmt.Sprint(storeID)] = &pb.StoreSurvey{Identity: &pb.StoreIdentity{StoreId: storeID}}
+		tier.stores[fmt.Sprint(storeID)] = &pb.StoreInventory{Identity: &pb.StoreIdentity{StoreId: storeID}}
 	}
 	tier.addRange(keys.GetFullSpan(), 1, 1, 2, 3)
 	return tier
@@ -44,11 +44,11 @@ func (s *tierSurvey) stopNodes(addresses ...string) {
 
 func (s *tierSurvey) eraseNodes(addresses ...string) {
 	for _, address := range addresses {
-		s.stores[address] = &pb.StoreSurvey{Identity: &pb.StoreIdentity{StoreId: 100 + s.stores[address].Identity.StoreId}}
+		s.stores[address] = &pb.StoreInventory{Identity: &pb.StoreIdentity{StoreId: 100 + s.stores[address].Identity.StoreId}}
 	}
 }
 
-func (s *tierSurvey) restartNodes(obstacle pb.BootObstacle, addresses ...string) {
+func (s *tierSurvey) restartNodes(obstacle pb.BootBlockReason, addresses ...string) {
 	for _, address := range addresses {
 		store := s.stores[address]
 		store.Obstacle, store.Reports[0].IsRecovering, store.Reports[0].Location.LeaderStoreId = obstacle, true, 0
@@ -68,17 +68,19 @@ func TestAssessSpans(t *testing.T) {
 		spanServing: {
 			"a minority is erased": func(s *tierSurvey) { s.eraseNodes("2", "4", "5") },
 			"a minority is down":   func(s *tierSurvey) { s.stopNodes("2", "4", "5") },
-			"a minority is stale":  func(s *tierSurvey) { s.restartNodes(pb.BootObstacle_BOOT_OBSTACLE_STALE_DISK, "2") },
+			"a minority is stale":  func(s *tierSurvey) { s.restartNodes(pb.BootBlockReason_BOOT_BLOCK_REASON_STALE_DISK, "2") },
 		},
 		spanWaiting: {
 			"the leader is down": func(s *tierSurvey) { s.stopNodes("1") },
 			"a confirmation is due": func(s *tierSurvey) {
-				s.restartNodes(pb.BootObstacle_BOOT_OBSTACLE_NONE, "1", "2")
+				s.restartNodes(pb.BootBlockReason_BOOT_BLOCK_REASON_NONE, "1", "2")
 				s.stopNodes("3")
 			},
-			"witnesses are absent": func(s *tierSurvey) { s.restartNodes(pb.BootObstacle_BOOT_OBSTACLE_ABSENT_WITNESSES, "1", "2", "3") },
+			"witnesses are absent": func(s *tierSurvey) {
+				s.restartNodes(pb.BootBlockReason_BOOT_BLOCK_REASON_ABSENT_WITNESSES, "1", "2", "3")
+			},
 			"one log has the witnessed entry": func(s *tierSurvey) {
-				s.restartNodes(pb.BootObstacle_BOOT_OBSTACLE_ABSENT_WITNESSES, "1", "2", "3")
+				s.restartNodes(pb.BootBlockReason_BOOT_BLOCK_REASON_ABSENT_WITNESSES, "1", "2", "3")
 				s.addLaterMark()
 				s.stores["3"].Replicas[0].LastIndex = 1
 			},
@@ -95,14 +97,14 @@ func TestAssessSpans(t *testing.T) {
 			},
 		},
 		spanRefusing: {
-			"all disks are restored": func(s *tierSurvey) { s.restartNodes(pb.BootObstacle_BOOT_OBSTACLE_ROLLED_BACK, "1", "2", "3") },
+			"all disks are restored": func(s *tierSurvey) { s.restartNodes(pb.BootBlockReason_BOOT_BLOCK_REASON_ROLLED_BACK, "1", "2", "3") },
 			"a witness objects":      func(s *tierSurvey) { suspendLeader(s, pb.Suspension_SUSPENSION_ROLLED_BACK, false) },
 			"a restored leader awaits former witnesses": func(s *tierSurvey) {
 				suspendLeader(s, pb.Suspension_SUSPENSION_AWAITING_WITNESSES, false)
 				s.addLaterMark()
 			},
 			"restored disks await former witnesses": func(s *tierSurvey) {
-				s.restartNodes(pb.BootObstacle_BOOT_OBSTACLE_ABSENT_WITNESSES, "1", "2", "3")
+				s.restartNodes(pb.BootBlockReason_BOOT_BLOCK_REASON_ABSENT_WITNESSES, "1", "2", "3")
 				s.addLaterMark()
 			},
 			"checksums differ": func(s *tierSurvey) { suspendLeader(s, pb.Suspension_SUSPENSION_UNCONFIRMED, true) },
@@ -119,7 +121,7 @@ func TestAssessSpans(t *testing.T) {
 			"only empty nodes answer":                         func(s *tierSurvey) { s.eraseNodes("1"); s.stopNodes("2", "3") },
 			"the range may have moved to nodes that are down": func(s *tierSurvey) { s.eraseNodes("2", "3"); s.stopNodes("4", "5") },
 			"restored disks predate a move to nodes that are down": func(s *tierSurvey) {
-				s.restartNodes(pb.BootObstacle_BOOT_OBSTACLE_ROLLED_BACK, "1", "2", "3")
+				s.restartNodes(pb.BootBlockReason_BOOT_BLOCK_REASON_ROLLED_BACK, "1", "2", "3")
 				s.stopNodes("4", "5")
 			},
 			"only a removed replica answers": func(s *tierSurvey) {
@@ -152,11 +154,11 @@ func TestLaterGenerationKeepsItsKeysFromARebuild(t *testing.T) {
 func isSystemLossReported(t *testing.T, systemEpoch uint64, objectRecovery *pb.RangeRecovery) bool {
 	objectState, err := (&pb.ObjectRangeState{Recovery: objectRecovery}).MarshalVT()
 	require.NoError(t, err)
-	store := &pb.StoreSurvey{Identity: &pb.StoreIdentity{StoreId: 1}}
-	tier := &tierSurvey{stores: map[string]*pb.StoreSurvey{"1": store}, marks: &witness.MarkMap{}}
+	store := &pb.StoreInventory{Identity: &pb.StoreIdentity{StoreId: 1}}
+	tier := &tierSurvey{stores: map[string]*pb.StoreInventory{"1": store}, marks: &witness.MarkMap{}}
 	for index, span := range []keys.Span{keys.SpaceSystem.GetSpan(), keys.SpaceVolume.GetSpan(), keys.SpaceObject.GetSpan()} {
 		tier.addRange(span, uint64(index+1), 1)
-		epoch, state := systemEpoch, binary.AppendUvarint([]byte{byte(clusterversion.Third)}, systemEpoch)
+		epoch, state := systemEpoch, binary.AppendUvarint([]byte{byte(clusterversion.Version3)}, systemEpoch)
 		if span.Start.GetSpace() == keys.SpaceObject {
 			epoch, state = objectRecovery.GetEpoch(), objectState
 		}

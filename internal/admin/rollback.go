@@ -94,9 +94,9 @@ func (r *rollbackRun) prepareSpans(ctx context.Context) ([]keys.Span, error) {
 	switch {
 	case err != nil:
 		return nil, err
-	case status.ClusterVersion < clusterversion.Third:
+	case status.ClusterVersion < clusterversion.Version3:
 		return nil, fmt.Errorf("a rollback needs cluster version %d, but the cluster has version %d: run `rangestore upgrade finalize`",
-			clusterversion.Third, status.ClusterVersion)
+			clusterversion.Version3, status.ClusterVersion)
 	// The reported time is that of a sample, which can be seconds old.
 	case r.options.Time.After(status.ClusterTime.Add(time.Minute)):
 		return nil, fmt.Errorf("the time %s is after the cluster time %s", formatTime(r.options.Time), formatTime(status.ClusterTime))

@@ -36,13 +36,13 @@ func makeEmptyCheck(definition *pb.HealthCheck) Check {
 
 // diagnoseObstacles reports the first of these that any store has. The later ones follow from it.
 func diagnoseObstacles(probes []probe) []Check {
-	for _, obstacle := range []pb.BootObstacle{
-		pb.BootObstacle_BOOT_OBSTACLE_DIVERGED_DISK, pb.BootObstacle_BOOT_OBSTACLE_ROLLED_BACK,
-		pb.BootObstacle_BOOT_OBSTACLE_ABSENT_WITNESSES, pb.BootObstacle_BOOT_OBSTACLE_STALE_DISK,
+	for _, obstacle := range []pb.BootBlockReason{
+		pb.BootBlockReason_BOOT_BLOCK_REASON_DIVERGED_DISK, pb.BootBlockReason_BOOT_BLOCK_REASON_ROLLED_BACK,
+		pb.BootBlockReason_BOOT_BLOCK_REASON_ABSENT_WITNESSES, pb.BootBlockReason_BOOT_BLOCK_REASON_STALE_DISK,
 	} {
 		check := makeEmptyCheck(witness.DescribeObstacle(obstacle))
 		for _, result := range probes {
-			if result.status.GetBootObstacle() == obstacle {
+			if result.status.GetBootBlockReason() == obstacle {
 				check.Count, check.Details = check.Count+1, append(check.Details, "the store of "+result.status.Name)
 			}
 		}

@@ -97,7 +97,7 @@ func readUsage(ctx context.Context, metadata Reader, buckets []*pb.Bucket) ([]Bu
 	}
 	span := keys.Span{Start: keys.GetBucketSpan(buckets[0].Id).Start, End: keys.GetBucketSpan(buckets[len(buckets)-1].Id).End}
 	sums := &metadataclient.UsageSums{IncompleteSpans: []keys.Span{span}}
-	if status.ClusterVersion >= clusterversion.Third {
+	if status.ClusterVersion >= clusterversion.Version3 {
 		var spans []keys.Span
 		if spans, err = divideSpan(ctx, metadata, span); err != nil {
 			return nil, err

@@ -59,12 +59,12 @@ func (c *Client) WriteBlob(ctx context.Context, name string, data []byte) (Blob,
 	if err = cmp.Or(ValidateBlob(name, len(data)), err); err != nil {
 		return Blob{}, err
 	}
-	if version := c.options.GetClusterVersion(); version < clusterversion.Third {
-		return Blob{}, object.NewError(object.ServiceUnavailable, "the cluster version is %d, and blobs need %d", version, clusterversion.Third)
+	if version := c.options.GetClusterVersion(); version < clusterversion.Version3 {
+		return Blob{}, object.NewError(object.ServiceUnavailable, "the cluster version is %d, and blobs need %d", version, clusterversion.Version3)
 	}
 	// The time only keeps a member's index in the order of its file.
 	writeID := object.NewWriteID(time.Now().UnixMicro())
-	chunk := buffer.Get(len(data) + cipherOverhead)
+	chunk := buffer.GetBuffer(len(data) + cipherOverhead)
 	defer chunk.Release()
 	key.NewBlobCipher(writeID[:]).Seal(chunk.Bytes[:0], nil, data, []byte(name))
 	header := &pb.ShardHeader{Chunk: &pb.ChunkReference{WriteId: writeID[:]}, ChunkSize: uint32(len(chunk.Bytes)), BlobName: name}

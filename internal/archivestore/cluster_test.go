@@ -164,9 +164,9 @@ func (c *testCluster) GetSettings() *pb.Settings { return systemstate.GetDefault
 
 func (c *testCluster) GetClusterVersion() clusterversion.Version {
 	if c.isUpgradePending.Load() {
-		return clusterversion.Base
+		return clusterversion.Version2
 	}
-	return clusterversion.Third
+	return clusterversion.Version3
 }
 
 func (c *testCluster) ListStorageNodes() (statuses []*pb.NodeStatus) {
@@ -234,7 +234,7 @@ func (c *testCluster) newReader() archivestore.Reader {
 
 // listArchiveVolumes returns the IDs of those that have a member on a running node.
 func (c *testCluster) listArchiveVolumes() (ids []uint64) {
-	discovery, err := archivestore.Discover(c.t.Context(), c.transport, c.addresses)
+	discovery, err := archivestore.DiscoverStorageNodes(c.t.Context(), c.transport, c.addresses)
 	require.NoError(c.t, err)
 	for _, node := range discovery.Nodes {
 		for _, member := range node.Disks[0].Members {

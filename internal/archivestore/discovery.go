@@ -26,8 +26,8 @@ type Discovery struct {
 	Unreachable map[string]error
 }
 
-// Discover asks the storage nodes at addresses. client needs no cluster ID. It fails unless those that answer name exactly one cluster.
-func Discover(ctx context.Context, client *rpc.Client, addresses []string) (*Discovery, error) {
+// DiscoverStorageNodes asks the storage nodes at addresses. client needs no cluster ID. It fails unless those that answer name exactly one cluster.
+func DiscoverStorageNodes(ctx context.Context, client *rpc.Client, addresses []string) (*Discovery, error) {
 	addresses = slices.Compact(slices.Sorted(slices.Values(addresses)))
 	nodes, failures := make([]*pb.StorageDescription, len(addresses)), make([]error, len(addresses))
 	callContext, cancel := context.WithTimeout(ctx, starvation.ExtendTimeout(describeTimeout, client.GetSchedulingDelay()))

@@ -78,7 +78,7 @@ func (r *DiskReader) locateMembers(ctx context.Context) (*memberLocations, error
 		return current, nil
 	}
 	sequence := r.discoveryCount.Add(1)
-	discovery, err := Discover(ctx, r.client, r.listAddresses())
+	discovery, err := DiscoverStorageNodes(ctx, r.client, r.listAddresses())
 	if err != nil {
 		return nil, err
 	}

@@ -82,7 +82,7 @@ func TestRestartedStorageNodesSufficeAfterThreeAreErased(t *testing.T) {
 				for _, member := range blob.members[:3] {
 					c.restartNode(member.Address, volumefile.NewMemoryFS())
 				}
-				discovery, err := archivestore.Discover(t.Context(), c.transport, c.addresses)
+				discovery, err := archivestore.DiscoverStorageNodes(t.Context(), c.transport, c.addresses)
 				require.NoError(t, err)
 				_, wrappedKey := getClusterKey()
 				require.Equal(t, [][]byte{wrappedKey}, discovery.WrappedKeys)
@@ -105,7 +105,7 @@ func TestRestartedStorageNodesSufficeAfterThreeAreErased(t *testing.T) {
 				require.ErrorIs(t, err, archivestore.ErrUnreadable)
 
 				require.NoError(t, c.nodes[blob.members[3].Address].Service.SetClusterID(clusterID+1))
-				_, err = archivestore.Discover(t.Context(), c.transport, c.addresses)
+				_, err = archivestore.DiscoverStorageNodes(t.Context(), c.transport, c.addresses)
 				require.ErrorIs(t, err, object.Conflict)
 			})
 		})

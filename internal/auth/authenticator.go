@@ -84,7 +84,7 @@ type Identity struct {
 // request.Query to request.Header, and those of the signature are removed.
 func (a *Authenticator) Authenticate(request *Request, now time.Time, identity *Identity) error {
 	authorization, hasHeader := request.Header.Lookup("authorization")
-	isV4URL, isV2URL := request.Query.Has("X-Amz-Algorithm"), request.Query.Has("AWSAccessKeyId")
+	isV4URL, isV2URL := request.Query.HasField("X-Amz-Algorithm"), request.Query.HasField("AWSAccessKeyId")
 	var signature signatureV4
 	var err error
 	switch {

@@ -20,7 +20,7 @@ func appendCanonicalRequest(text []byte, request *Request, signature *signatureV
 	text = append(appendCanonicalQuery(text, request.Query, signature.isPresigned), '\n')
 	for name := range strings.SplitSeq(signature.signedHeaders, ";") {
 		value := request.Header.Join(name)
-		if value == "" && name == "expect" && !request.Header.Has(name) {
+		if value == "" && name == "expect" && !request.Header.HasField(name) {
 			// A proxy that answers the expectation itself removes the header, for which HTTP defines only this value.
 			value = "100-continue"
 		}

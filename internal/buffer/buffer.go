@@ -27,8 +27,8 @@ type Buffer struct {
 	referenceCount atomic.Int32
 }
 
-// Get returns a buffer of size bytes, at most 64 MiB, with undefined content and one reference.
-func Get(size int) *Buffer {
+// GetBuffer returns a buffer of size bytes, at most 64 MiB, with undefined content and one reference.
+func GetBuffer(size int) *Buffer {
 	class := selectClass(size)
 	var pooled *Buffer
 	if class >= minLargeClassBits {

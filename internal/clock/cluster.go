@@ -72,7 +72,7 @@ func FindRetraction(sample *pb.TimeSample, date, uptime int64) (retraction Retra
 		}
 		if getStep(sample, index) < 0 {
 			retraction.MinWall, found = min(retraction.MinWall, getNextWall(sample, index)), true
-			retraction.PredatesVersion4 = retraction.PredatesVersion4 || !period.WasCorrected && !period.HidesDowntime
+			retraction.PredatesVersion4 = retraction.PredatesVersion4 || !period.WasCorrected && !period.HasUnmeasuredDowntime
 		}
 		if period.MergedCorrectionUs != 0 {
 			retraction.MinWall, found = min(retraction.MinWall, period.FirstWallUs), true

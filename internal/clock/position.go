@@ -51,7 +51,7 @@ func findConflict(sample *pb.TimeSample, pastCount int) (conflict clockConflict)
 	for index, past := range sample.GetPastPeriods()[:pastCount] {
 		if past.WasCorrected {
 			conflict = clockConflict{}
-		} else if past.HidesDowntime || getStep(sample, index) < 0 {
+		} else if past.HasUnmeasuredDowntime || getStep(sample, index) < 0 {
 			conflict = clockConflict{true, max(conflict.maxLead, past.RemainingLeadUs)}
 		}
 	}
@@ -125,7 +125,7 @@ func listPeriods(sample *pb.TimeSample) []period {
 		}
 		if past.MergedEndUptimeUs != 0 {
 			p.minCorrection, p.maxCorrection = min(0, p.minCorrection)-past.MergedCorrectionUs, max(0, p.maxCorrection)+past.MergedCorrectionUs
-			conflict = clockConflict{conflict.isOpen || past.HidesDowntime, max(conflict.maxLead, past.RemainingLeadUs) + past.MergedCorrectionUs}
+			conflict = clockConflict{conflict.isOpen || past.HasUnmeasuredDowntime, max(conflict.maxLead, past.RemainingLeadUs) + past.MergedCorrectionUs}
 		}
 		// Below cluster version 4, only the uptime shows the short stops within p.
 		unmeasured := p.lastWall - initialWall - p.endUptime
@@ -137,7 +137,7 @@ func listPeriods(sample *pb.TimeSample) []period {
 			conflict.maxLead = 0 // maxLead exists only from cluster version 4, so p has no stop.
 		}
 		p.includeStops(max(past.ShortStepsUs, unmeasured), conflict)
-		if past.HidesDowntime && p.minCorrection < 0 {
+		if past.HasUnmeasuredDowntime && p.minCorrection < 0 {
 			p.minCorrection = unboundedCorrection // The time was ahead by that downtime too.
 		}
 		periods = append(periods, p)

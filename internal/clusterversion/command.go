@@ -19,7 +19,7 @@ type Command interface {
 // MaxEncodingOverhead is how much longer than its SizeVT an encoded command can be.
 const MaxEncodingOverhead = 3
 
-// EncodeCommand marshals a command for the log. It requires version Base unless it names a version itself.
+// EncodeCommand marshals a command for the log. It requires version Version2 unless it names a version itself.
 func EncodeCommand(command Command) ([]byte, error) {
 	_, encoded, err := AppendCommandField(nil, command)
 	return encoded, err
@@ -29,7 +29,7 @@ func EncodeCommand(command Command) ([]byte, error) {
 func AppendCommandField(destination []byte, command Command) (extended, encoded []byte, err error) {
 	prefix := make([]byte, 0, MaxEncodingOverhead)
 	if command.GetRequiredVersion() == 0 {
-		prefix = protowire.AppendVarint(protowire.AppendTag(prefix, requiredVersionField, protowire.VarintType), uint64(Base))
+		prefix = protowire.AppendVarint(protowire.AppendTag(prefix, requiredVersionField, protowire.VarintType), uint64(Version2))
 	}
 	size := len(prefix) + command.SizeVT()
 	extended = protowire.AppendVarint(slices.Grow(destination, protowire.SizeBytes(size)), uint64(size))

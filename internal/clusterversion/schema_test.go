@@ -46,7 +46,7 @@ func TestShortFieldsChangeNoVerdict(t *testing.T) {
 }
 
 func TestAppendedCommandNamesItsVersion(t *testing.T) {
-	for version, expected := range map[Version]Version{0: Base, Third: Third} {
+	for version, expected := range map[Version]Version{0: Version2, Version3: Version3} {
 		command, decoded := makeCommitPart(), new(pb.Command)
 		command.RequiredVersion = version
 		extended, encoded, err := AppendCommandField([]byte{9}, command)

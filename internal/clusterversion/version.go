@@ -13,18 +13,17 @@ import "errors"
 // Version numbers the commands, the stored formats and the internal protocol together.
 type Version = uint32
 
+// The versions of the releases. Logs and archives can hold commands of each; those of Version1 name no version.
 const (
-	// First is the version of the first release. Its commands name no version, and can still be in a log.
-	First Version = 1
-	// Base is the lowest cluster version at which this build runs. A cluster of version First is raised to it at startup.
-	Base Version = 2
-	// Third is the version of the third release. A cluster of version Base reaches it through `upgrade finalize`.
-	Third Version = 3
-	// Fourth is the version of the fourth release, which an older cluster reaches through `upgrade finalize`.
-	Fourth Version = 4
-	// Latest is the highest version that this build supports, and that of a new cluster.
-	Latest Version = Fourth
+	Version1 Version = 1 + iota
+	Version2
+	Version3
+	Version4
+	Version5
 )
+
+// Latest is the highest version that this build supports, and that of a new cluster.
+const Latest Version = Version5
 
 // ErrUnsupported marks a command or a record of a newer build. It is not damage.
 var ErrUnsupported = errors.New("a newer release of rangestore is required")

@@ -72,8 +72,8 @@ func (t *term) beginBucketChange(change *pb.BucketChange, requester *pb.BucketRe
 	err := t.checkUnboundGrant(change, requester)
 	switch {
 	case err != nil:
-	case t.confirmed.Load().config.GetClusterVersion() >= clusterversion.Third:
-		command.RequiredVersion, begin.Requester = clusterversion.Third, cmp.Or(requester, &pb.BucketRequester{})
+	case t.confirmed.Load().config.GetClusterVersion() >= clusterversion.Version3:
+		command.RequiredVersion, begin.Requester = clusterversion.Version3, cmp.Or(requester, &pb.BucketRequester{})
 		if change.GetCreate() != nil || change.GetSetObjectLock() != nil {
 			err = t.waitForArchiveIfRequired(change)
 		}
@@ -172,7 +172,7 @@ func (t *term) configureSpan(ctx context.Context, bucket *pb.Bucket, span keys.S
 			Operation: &pb.Command_ConfigureBucket{ConfigureBucket: bucket.Config},
 		}
 		if bucket.Config.Quota != nil || bucket.Config.Encryption != nil {
-			command.RequiredVersion = clusterversion.Third
+			command.RequiredVersion = clusterversion.Version3
 		} else if bucket.Config.Generation == 1 {
 			command.RequiredVersion = t.getTracingVersion()
 		}

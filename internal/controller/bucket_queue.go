@@ -116,7 +116,7 @@ func (t *term) changeBucket(ctx context.Context, change *pb.BucketChange, reques
 		}
 	})()
 	// The quota monitor repeats its own changes.
-	mayStore := t.GetClusterVersion() >= clusterversion.Fourth && change.GetSetQuotaState() == nil
+	mayStore := t.GetClusterVersion() >= clusterversion.Version4 && change.GetSetQuotaState() == nil
 	if mayStore && !t.isDoneWithin(done, bucketStoreDelay) && !isClaimed.Load() {
 		switch err := t.storeBucketChange(change, requester); {
 		case err == nil:
@@ -141,7 +141,7 @@ func (t *term) isDoneWithin(done <-chan struct{}, timeout time.Duration) bool {
 func (t *term) storeBucketChange(change *pb.BucketChange, requester *pb.BucketRequester) error {
 	queued := &pb.BeginBucketChange{Change: change, Requester: cmp.Or(requester, &pb.BucketRequester{})}
 	_, err := t.proposeCommand(&pb.SystemCommand{
-		RequiredVersion: clusterversion.Fourth, Operation: &pb.SystemCommand_QueueBucketChange{QueueBucketChange: queued},
+		RequiredVersion: clusterversion.Version4, Operation: &pb.SystemCommand_QueueBucketChange{QueueBucketChange: queued},
 	})
 	if err == nil {
 		t.resumeStoredChanges(change.Name)
@@ -168,7 +168,7 @@ func (t *term) resumeStoredChanges(name string) {
 
 // runStoredChanges runs in the queue of the bucket, before any newer change. It fails with SlowDown, or because the term has ended.
 func (t *term) runStoredChanges(name string) error {
-	for t.GetClusterVersion() >= clusterversion.Fourth {
+	for t.GetClusterVersion() >= clusterversion.Version4 {
 		var queued *pb.BeginBucketChange
 		if err := t.readView(func(view statemachine.View) (err error) {
 			queued, err = systemstate.ReadFirstQueuedChange(view, name)
@@ -189,7 +189,7 @@ func (t *term) runStoredChanges(name string) error {
 		}
 		identity := &pb.BucketChange{Name: name, RequestId: queued.Change.RequestId}
 		if _, err := t.proposeCommand(&pb.SystemCommand{
-			RequiredVersion: clusterversion.Fourth, Operation: &pb.SystemCommand_DequeueBucketChange{DequeueBucketChange: identity},
+			RequiredVersion: clusterversion.Version4, Operation: &pb.SystemCommand_DequeueBucketChange{DequeueBucketChange: identity},
 		}); err != nil {
 			return err
 		}

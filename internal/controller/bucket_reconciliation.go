@@ -123,7 +123,7 @@ func (t *term) reconcileBucket(name string, id uint64) error {
 	}
 	request := &pb.ReconcileBucket{Name: name, BucketId: id, Config: copies.newest, DeletedGeneration: copies.deletedGeneration}
 	result, err := t.proposeCommand(&pb.SystemCommand{
-		RequiredVersion: clusterversion.Third, Operation: &pb.SystemCommand_ReconcileBucket{ReconcileBucket: request},
+		RequiredVersion: clusterversion.Version3, Operation: &pb.SystemCommand_ReconcileBucket{ReconcileBucket: request},
 	})
 	if err != nil {
 		return err

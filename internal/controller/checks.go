@@ -307,7 +307,7 @@ func (l *checkList) checkNode(node *pb.NodeStatus, topology *rangeplanner.Topolo
 		}
 		l.addFinding(checkReplicasRecovering, uint64(report.RecoveringCount), "%s: %d replicas, %s", report.Name, report.RecoveringCount, cause)
 	}
-	if report.IsAbstaining {
+	if report.IsWitnessUnavailable {
 		l.addFinding(checkWitnessesAbstaining, 1, "%s", report.Name)
 	}
 	for _, cluster := range report.ForeignClusters {

@@ -273,10 +273,10 @@ func (c *testCluster) querySystem(_ context.Context, key keys.RangeKey, query *p
 	return result, errors.Join(encodeErr, queryErr, view.Iterator.Close(), result.UnmarshalVT(encodedResult), object.DecodeError(result.Error))
 }
 
-func (c *testCluster) surveyStore(context.Context, string) (*pb.StoreSurvey, error) {
+func (c *testCluster) surveyStore(context.Context, string) (*pb.StoreInventory, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	survey := &pb.StoreSurvey{}
+	survey := &pb.StoreInventory{}
 	for _, surveyed := range c.ranges {
 		survey.Replicas = append(survey.Replicas,
 			&pb.SurvivingReplica{Range: &pb.RangeDescriptor{StartKey: surveyed.getSpan().Start}, MachineState: surveyed.machine.EncodeState()})

@@ -161,11 +161,11 @@ func (t *term) recordKeyUses(uses *pb.KeyUses) error {
 
 // requireThirdVersion sets the required version of a command that uses feature, or refuses it.
 func (t *term) requireThirdVersion(command *pb.SystemCommand, feature string) error {
-	if version := t.confirmed.Load().config.GetClusterVersion(); version < clusterversion.Third {
+	if version := t.confirmed.Load().config.GetClusterVersion(); version < clusterversion.Version3 {
 		return object.NewError(object.InvalidRequest,
-			"%s needs cluster version %d, but the cluster has version %d: run `rangestore upgrade finalize`", feature, clusterversion.Third, version)
+			"%s needs cluster version %d, but the cluster has version %d: run `rangestore upgrade finalize`", feature, clusterversion.Version3, version)
 	}
-	command.RequiredVersion = clusterversion.Third
+	command.RequiredVersion = clusterversion.Version3
 	return nil
 }
 

@@ -31,17 +31,17 @@ func (t *term) publishContacts() {
 	for _, node := range t.nodes.listNodes(pb.NodeRole_NODE_ROLE_METADATA) {
 		if node.IsLive {
 			contacts.MetadataAddresses = append(contacts.MetadataAddresses, node.Report.Address)
-			if node.State == pb.NodeState_NODE_STATE_DECOMMISSIONED && t.GetClusterVersion() >= clusterversion.Fourth {
+			if node.State == pb.NodeState_NODE_STATE_DECOMMISSIONED && t.GetClusterVersion() >= clusterversion.Version4 {
 				contacts.DecommissionedMetadataAddresses = append(contacts.DecommissionedMetadataAddresses, node.Report.Address)
 			}
-		} else if node.State != pb.NodeState_NODE_STATE_DECOMMISSIONED && t.GetClusterVersion() >= clusterversion.Third {
+		} else if node.State != pb.NodeState_NODE_STATE_DECOMMISSIONED && t.GetClusterVersion() >= clusterversion.Version3 {
 			contacts.DeadMetadataAddresses = append(contacts.DeadMetadataAddresses, node.Report.Address)
 		}
 	}
-	if t.GetClusterVersion() >= clusterversion.Third {
+	if t.GetClusterVersion() >= clusterversion.Version3 {
 		contacts.StorageNodes = makeStorageSet(t.ListStorageNodes()).Nodes
 	}
-	if version := t.GetClusterVersion(); version >= clusterversion.Fourth {
+	if version := t.GetClusterVersion(); version >= clusterversion.Version4 {
 		contacts.ClusterVersion, contacts.HasGateways = version, len(t.nodes.listNodes(pb.NodeRole_NODE_ROLE_GATEWAY)) > 0
 	}
 	t.contacts.Store(&publishedContacts{contacts, membership.ComputeDigest(contacts)})

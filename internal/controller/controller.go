@@ -84,7 +84,7 @@ type Controller struct {
 	announceContacts  func(context.Context, *pb.NodeReport, *pb.Contacts)
 	checkWitness      func(ctx context.Context, address string, isNewNode bool) error
 	waitUntilArchived func(context.Context, *pb.RangeDescriptor) error
-	surveyStore       func(ctx context.Context, address string) (*pb.StoreSurvey, error)
+	surveyStore       func(ctx context.Context, address string) (*pb.StoreInventory, error)
 	archiveRange      func(context.Context, keys.RangeKey) (endKey keys.RangeKey, err error)
 	newVolumePlanner  func(volumeplanner.Cluster, *pb.ClusterRecovery) volumePlanner
 
@@ -107,7 +107,7 @@ func New(options Options) *Controller {
 			_, err := rpc.ChangeRange.Call(ctx, options.Client, address, request)
 			return err
 		},
-		surveyStore: func(ctx context.Context, address string) (*pb.StoreSurvey, error) {
+		surveyStore: func(ctx context.Context, address string) (*pb.StoreInventory, error) {
 			return rebuild.SurveyStore.Call(ctx, options.Client, address, &pb.Empty{})
 		},
 		newVolumePlanner: func(cluster volumeplanner.Cluster, recovery *pb.ClusterRecovery) volumePlanner {

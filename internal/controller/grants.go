@@ -37,8 +37,8 @@ func (t *term) listAccessKeys() ([]*pb.AccessKey, error) {
 // prepareGrant sets the required version of a command that adds a grant. Before cluster version 3 the system range accepts
 // a grant on any name, so it is checked here.
 func (t *term) prepareGrant(command *pb.SystemCommand) error {
-	if t.confirmed.Load().config.GetClusterVersion() >= clusterversion.Third {
-		command.RequiredVersion = clusterversion.Third
+	if t.confirmed.Load().config.GetClusterVersion() >= clusterversion.Version3 {
+		command.RequiredVersion = clusterversion.Version3
 		return nil
 	}
 	var rejection error

@@ -21,7 +21,7 @@ func newVersion2Cluster(t *testing.T) *testCluster {
 		&pb.SystemCommand{ControllerId: 1, Operation: &pb.SystemCommand_BeginTerm{BeginTerm: &pb.Empty{}}},
 		&pb.SystemCommand{ControllerId: 1, Operation: &pb.SystemCommand_Initialize{Initialize: request}})
 	time.Sleep(5 * time.Second)
-	require.Equal(t, clusterversion.Base, c.nodes[0].GetClusterVersion())
+	require.Equal(t, clusterversion.Version2, c.nodes[0].GetClusterVersion())
 	return c
 }
 
@@ -119,7 +119,7 @@ func TestFinalizeIsRefusedWhileAGrantMayBeForAnEarlierBucket(t *testing.T) {
 		_, err = c.sendControlRequest(c.ctx, request)
 		require.ErrorContains(t, err, former.Id)
 		time.Sleep(time.Second)
-		require.Equal(t, clusterversion.Base, c.nodes[0].GetClusterVersion())
+		require.Equal(t, clusterversion.Version2, c.nodes[0].GetClusterVersion())
 		request.KeepsAmbiguousGrants = true
 		require.Equal(t, clusterversion.Latest, c.requireControlResponse(request).ClusterVersion)
 	})

@@ -39,7 +39,7 @@ func (t *term) inheritTokens(predecessorID uint64, bucket *pb.Bucket) error {
 
 // inheritSequence keeps the version IDs of a deleted bucket from naming versions of the bucket that takes its name.
 func (t *term) inheritSequence(predecessorID uint64, bucket *pb.Bucket) error {
-	if t.GetClusterVersion() < clusterversion.Fourth {
+	if t.GetClusterVersion() < clusterversion.Version4 {
 		return nil
 	}
 	// A query could see an older range state, so a command reads the sequence.
@@ -53,7 +53,7 @@ func (t *term) inheritSequence(predecessorID uint64, bucket *pb.Bucket) error {
 // skipLostSequences is inheritSequence for a predecessor that no record names, because a recovery has lost its creation.
 func (t *term) skipLostSequences(bucket *pb.Bucket) error {
 	epoch := t.confirmed.Load().recovery.GetSystemEpoch()
-	if epoch == 0 || t.GetClusterVersion() < clusterversion.Fourth {
+	if epoch == 0 || t.GetClusterVersion() < clusterversion.Version4 {
 		return nil
 	}
 	_, err := t.raiseSequence(bucket, keys.GetBucketSpan(bucket.Id), objectstate.GetRecoverySequence(epoch))
@@ -68,7 +68,7 @@ func (t *term) raiseSequence(bucket *pb.Bucket, span keys.Span, minSequence uint
 		}
 		outcome, err := t.proposeObject(t.ctx, key, &pb.Command{
 			Time:            t.getTime(t.confirmed.Load().sample),
-			RequiredVersion: clusterversion.Fourth,
+			RequiredVersion: clusterversion.Version4,
 			Operation:       &pb.Command_RaiseSequence{RaiseSequence: minSequence},
 		})
 		if err != nil {
@@ -101,7 +101,7 @@ func (t *term) storeTokens(bucketID uint64, records []*pb.TokenRecord) error {
 // getTracingVersion returns the version for a command that prepares a range for a new bucket. Below version 3 a range keeps
 // no traces, and counts the sequence and the time of such a command as history that a rollback cannot know.
 func (t *term) getTracingVersion() clusterversion.Version {
-	return min(t.GetClusterVersion(), clusterversion.Third)
+	return min(t.GetClusterVersion(), clusterversion.Version3)
 }
 
 // waitForUnusedDate waits for the second after the creation of a bucket whose name is reused. It inherits no dates, so its

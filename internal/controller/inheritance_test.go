@@ -112,7 +112,7 @@ func TestRecreatedBucketIsPreparedWithTraces(t *testing.T) {
 			return c.ctx.Err()
 		}))
 		c.createBucket(1)
-		require.Equal(t, []clusterversion.Version{clusterversion.Third, clusterversion.Third}, versions)
+		require.Equal(t, []clusterversion.Version{clusterversion.Version3, clusterversion.Version3}, versions)
 	})
 }
 

@@ -145,9 +145,9 @@ func (t *term) proposeToRanges(ranges []inspectedRange, makeCommand func(epoch u
 		group.Go(func() error {
 			return t.visitRangesInOrder(target.span, func(ctx context.Context, remaining keys.Span) (keys.RangeKey, error) {
 				command := makeCommand(target.recovery.GetEpoch())
-				command.Time, command.RequiredVersion = t.getTime(t.confirmed.Load().sample), clusterversion.Third
-				if request := command.GetReconcileRange(); request != nil && t.GetClusterVersion() >= clusterversion.Fourth {
-					request.RecordsTime, command.RequiredVersion = true, clusterversion.Fourth
+				command.Time, command.RequiredVersion = t.getTime(t.confirmed.Load().sample), clusterversion.Version3
+				if request := command.GetReconcileRange(); request != nil && t.GetClusterVersion() >= clusterversion.Version4 {
+					request.RecordsTime, command.RequiredVersion = true, clusterversion.Version4
 				}
 				outcome, err := t.proposeObject(ctx, remaining.Start, command)
 				return outcome.GetRangeEndKey(), err

@@ -38,7 +38,7 @@ func (t *term) runRangePlanner() {
 		startedAt, now := time.Now(), t.clock.GetMonotonic()
 		nodes, topology := t.nodes.listNodes(), t.getTopology()
 		t.settlement.observeCluster(nodes, topology, now)
-		if t.confirmed.Load().config.GetClusterVersion() >= clusterversion.Third {
+		if t.confirmed.Load().config.GetClusterVersion() >= clusterversion.Version3 {
 			t.archive.observeCluster(nodes, topology, now)
 		}
 		for _, change := range t.ranges.PlanChanges(topology, t.clock.GetMonotonic(), len(findGaps(topology.Ranges)) == 0) {

@@ -69,7 +69,7 @@ type inspectedPass func(*clusterInspection) (*pb.Reconciliation, error)
 
 // runInspectedPass calls pass with a new inspection of all ranges. Passes do not overlap.
 func (t *term) runInspectedPass(ctx context.Context, pass inspectedPass) (*pb.Reconciliation, error) {
-	if version := t.GetClusterVersion(); version < clusterversion.Third {
+	if version := t.GetClusterVersion(); version < clusterversion.Version3 {
 		return nil, object.NewError(object.InvalidRequest, "no range can be recovered at cluster version %d", version)
 	}
 	select {
@@ -164,7 +164,7 @@ func (t *term) addReplicaSamples(inspection *clusterInspection) {
 	ctx, cancel := context.WithTimeout(t.ctx, rangeRequestTimeout)
 	defer cancel()
 	nodes := t.nodes.listNodes(pb.NodeRole_NODE_ROLE_METADATA)
-	surveys := make([]*pb.StoreSurvey, len(nodes))
+	surveys := make([]*pb.StoreInventory, len(nodes))
 	var calls sync.WaitGroup
 	for index, node := range nodes {
 		// A node that does not answer has no sample to add.
@@ -232,7 +232,7 @@ func (t *term) checkTimeReconciled() error {
 
 func (t *term) advanceRecovery(request *pb.AdvanceRecovery) error {
 	operation := &pb.SystemCommand_AdvanceRecovery{AdvanceRecovery: request}
-	_, err := t.proposeCommand(&pb.SystemCommand{RequiredVersion: clusterversion.Third, Operation: operation})
+	_, err := t.proposeCommand(&pb.SystemCommand{RequiredVersion: clusterversion.Version3, Operation: operation})
 	return err
 }
 
@@ -249,7 +249,7 @@ func (t *term) resumeDeletions(ctx context.Context) (*pb.Reconciliation, error) 
 		})
 		if err == nil {
 			operation := &pb.SystemCommand_DeleteFindings{DeleteFindings: t.confirmed.Load().recovery.GetEpoch()}
-			_, err = t.proposeCommand(&pb.SystemCommand{RequiredVersion: clusterversion.Third, Operation: operation})
+			_, err = t.proposeCommand(&pb.SystemCommand{RequiredVersion: clusterversion.Version3, Operation: operation})
 		}
 		return &pb.Reconciliation{HeldRangeCount: uint64(len(held))}, err
 	})

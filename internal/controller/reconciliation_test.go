@@ -73,10 +73,10 @@ func (c *testCluster) recoverRanges(archive ...archivedRange) {
 		index, mark := c.findRange(archived.span.Start), &pb.MarkRecovered{Epoch: testEpoch}
 		c.ranges[index] = c.makeRange(c.ranges[index].descriptor.CloneVT(), archived.state)
 		var command clusterversion.Command = &pb.SystemCommand{
-			RequiredVersion: clusterversion.Third, Operation: &pb.SystemCommand_MarkRecovered{MarkRecovered: mark},
+			RequiredVersion: clusterversion.Version3, Operation: &pb.SystemCommand_MarkRecovered{MarkRecovered: mark},
 		}
 		if archived.span.Start.GetSpace() == keys.SpaceObject {
-			command = &pb.Command{RequiredVersion: clusterversion.Third, Operation: &pb.Command_MarkRecovered{MarkRecovered: mark}}
+			command = &pb.Command{RequiredVersion: clusterversion.Version3, Operation: &pb.Command_MarkRecovered{MarkRecovered: mark}}
 		}
 		encoded, encodeErr := clusterversion.EncodeCommand(command)
 		_, applyErr := c.applyCommand(archived.span.Start, encoded)
@@ -336,11 +336,11 @@ func TestGatewayReceivesNoUptimeBehindARangeWithoutAnAnsweringReplica(t *testing
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t)
 		for _, node := range c.nodes {
-			node.controller.surveyStore = func(ctx context.Context, address string) (*pb.StoreSurvey, error) {
+			node.controller.surveyStore = func(ctx context.Context, address string) (*pb.StoreInventory, error) {
 				survey, err := c.surveyStore(ctx, address)
-				loss := rebuild.MakeLoss(&pb.RangePlan{NewestSample: rebuild.FindNewestSample([]*pb.StoreSurvey{survey})}, testEpoch)
+				loss := rebuild.MakeLoss(&pb.RangePlan{NewestSample: rebuild.FindNewestSample([]*pb.StoreInventory{survey})}, testEpoch)
 				system := &pb.SurvivingReplica{Range: &pb.RangeDescriptor{StartKey: keys.SpaceSystem.GetSpan().Start}, History: &pb.History{Loss: loss}}
-				return &pb.StoreSurvey{Replicas: []*pb.SurvivingReplica{system}}, err
+				return &pb.StoreInventory{Replicas: []*pb.SurvivingReplica{system}}, err
 			}
 		}
 		require.False(t, c.recoverBesideSilentRange())
@@ -402,7 +402,7 @@ func TestUsageIsRecountedAcrossASplitInTheLag(t *testing.T) {
 		c := newTestCluster(t)
 		bucket := c.createBucket(1)
 		backfillUsage := func(index int) {
-			command := &pb.Command{RequiredVersion: clusterversion.Third, Operation: &pb.Command_BackfillUsage{BackfillUsage: &pb.Empty{}}}
+			command := &pb.Command{RequiredVersion: clusterversion.Version3, Operation: &pb.Command_BackfillUsage{BackfillUsage: &pb.Empty{}}}
 			_, err := c.proposeObject(c.ctx, makeTestKey(bucket, index), command)
 			require.NoError(t, err)
 		}

@@ -43,9 +43,9 @@ func recoverAfterOutage(t *testing.T, version clusterversion.Version, failsObjec
 		node.stop()
 		synctest.Wait()
 		node.report.BootId++
-		node.controller.surveyStore = func(context.Context, string) (*pb.StoreSurvey, error) {
+		node.controller.surveyStore = func(context.Context, string) (*pb.StoreInventory, error) {
 			replica := &pb.SurvivingReplica{Range: &pb.RangeDescriptor{StartKey: system.span.Start}, History: &pb.History{Loss: loss}}
-			return &pb.StoreSurvey{Replicas: []*pb.SurvivingReplica{replica}}, nil
+			return &pb.StoreInventory{Replicas: []*pb.SurvivingReplica{replica}}, nil
 		}
 		node.startMember(nil)
 	}
@@ -76,15 +76,15 @@ func checkRecoveredOutage(t *testing.T, version clusterversion.Version, runsMain
 }
 
 func TestMaintenanceBeforeReconciliationDoesNotMoveTheOutage(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) { checkRecoveredOutage(t, clusterversion.Fourth, true) })
+	synctest.Test(t, func(t *testing.T) { checkRecoveredOutage(t, clusterversion.Version4, true) })
 }
 
 func TestSurvivingCommitsPrecedeTheOutageAtVersion3(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) { checkRecoveredOutage(t, clusterversion.Third, false) })
+	synctest.Test(t, func(t *testing.T) { checkRecoveredOutage(t, clusterversion.Version3, false) })
 }
 
 func TestLifecycleActionDuringARecoveryIsNotBackdated(t *testing.T) {
-	for _, version := range []clusterversion.Version{clusterversion.Third, clusterversion.Fourth} {
+	for _, version := range []clusterversion.Version{clusterversion.Version3, clusterversion.Version4} {
 		synctest.Test(t, func(t *testing.T) {
 			c, _ := recoverAfterOutage(t, version, false)
 			var actionTimes []*pb.CommandTime

@@ -38,7 +38,7 @@ type registry struct {
 	byAddress map[string]*node
 	// exclusions is immutable, and keyed by node name.
 	exclusions map[string][]*pb.Exclusion
-	// hasFourthVersion means that registrations may have the fields of clusterversion.Fourth.
+	// hasFourthVersion means that registrations may have the fields of clusterversion.Version4.
 	hasFourthVersion bool
 }
 

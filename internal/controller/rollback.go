@@ -14,9 +14,9 @@ import (
 // rollBackKeys proposes one batch of a rollback. Its new retentions start from the controller's time, not from the operator's.
 func (t *term) rollBackKeys(ctx context.Context, request *pb.RollbackRequest, version clusterversion.Version) (*pb.RollbackOutcome, error) {
 	actions := request.GetKeys().GetActions()
-	if version < clusterversion.Third || len(actions) == 0 {
+	if version < clusterversion.Version3 || len(actions) == 0 {
 		return nil, object.NewError(object.InvalidRequest, "a rollback needs cluster version %d and an action, but has version %d and %d actions",
-			clusterversion.Third, version, len(actions))
+			clusterversion.Version3, version, len(actions))
 	}
 	if err := t.checkTimeReconciled(); err != nil {
 		return nil, err

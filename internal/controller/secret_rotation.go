@@ -61,7 +61,7 @@ func (t *term) revertRotation(unfinished []byte, addresses []string) (reverted [
 		return nil, err
 	}
 	replacement := &pb.SystemCommand_ReplaceWrappedKey{ReplaceWrappedKey: reverted}
-	if _, err := t.proposeCommand(&pb.SystemCommand{RequiredVersion: clusterversion.Third, Operation: replacement}); err != nil {
+	if _, err := t.proposeCommand(&pb.SystemCommand{RequiredVersion: clusterversion.Version3, Operation: replacement}); err != nil {
 		return nil, err
 	}
 	t.logAudit("rotation of the cluster secret reverted", "secret_id", rpc.ComputeSecretID(t.keyring.GetSecret()))
@@ -71,7 +71,7 @@ func (t *term) revertRotation(unfinished []byte, addresses []string) (reverted [
 // restoreWrappedKey repeats a rotation that the system range has lost.
 func (t *term) restoreWrappedKey() error {
 	config, newest := t.confirmed.Load().config, t.keyring.GetWrappedKey()
-	if config.ClusterVersion < clusterversion.Third || !clusterkey.IsSuperseded(config.WrappedClusterKey, newest) {
+	if config.ClusterVersion < clusterversion.Version3 || !clusterkey.IsSuperseded(config.WrappedClusterKey, newest) {
 		return nil
 	}
 	return t.replaceWrappedKey(t.ctx, newest, "rotation of the cluster secret restored", "secret_id", rpc.ComputeSecretID(t.keyring.GetSecret()))
@@ -79,7 +79,7 @@ func (t *term) restoreWrappedKey() error {
 
 func (t *term) replaceWrappedKey(ctx context.Context, wrapped []byte, auditMessage string, auditAttributes ...any) error {
 	replacement := &pb.SystemCommand_ReplaceWrappedKey{ReplaceWrappedKey: wrapped}
-	result, err := t.proposeCommand(&pb.SystemCommand{RequiredVersion: clusterversion.Third, Operation: replacement})
+	result, err := t.proposeCommand(&pb.SystemCommand{RequiredVersion: clusterversion.Version3, Operation: replacement})
 	if err != nil {
 		return err
 	}
@@ -92,9 +92,9 @@ func (t *term) replaceWrappedKey(ctx context.Context, wrapped []byte, auditMessa
 
 // rotateSecret rewraps the cluster key once every node holds the new secret, which is never sent. Repeating it changes nothing.
 func (t *term) rotateSecret(ctx context.Context, request *pb.RotateSecret, config *pb.ClusterConfig) error {
-	if config.ClusterVersion < clusterversion.Third {
+	if config.ClusterVersion < clusterversion.Version3 {
 		return object.NewError(object.InvalidRequest, "rotating the secret needs cluster version %d: run `rangestore upgrade finalize`",
-			clusterversion.Third)
+			clusterversion.Version3)
 	}
 	current := t.keyring.GetSecret()
 	successor, isFound := t.keyring.FindSecret(request.SecretId)

@@ -11,7 +11,7 @@ import (
 // recordSilences stores since when each dead storage node has been silent, so that the next term does not restart its repair delay.
 // The node's next heartbeat replaces that registration.
 func (t *term) recordSilences() error {
-	if !t.isSampled() || t.GetClusterVersion() < clusterversion.Fourth {
+	if !t.isSampled() || t.GetClusterVersion() < clusterversion.Version4 {
 		return nil
 	}
 	for _, name := range t.nodes.observeSilences(t.getUptime()) {
@@ -34,7 +34,7 @@ func (t *term) recordSilence(name string) error {
 }
 
 // observeSilences adopts the silences of earlier terms, and returns the nodes whose silence is not recorded. It requires
-// clusterversion.Fourth.
+// clusterversion.Version4.
 func (r *registry) observeSilences(uptimeUs int64) (names []string) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

@@ -22,7 +22,7 @@ const adoptionRounds = 6
 type publishedExclusions struct {
 	list           *pb.ExclusionList
 	probeAddresses map[string][]string
-	links          *slownode.LinkVerdict
+	links          *slownode.LinkStatus
 }
 
 // runSlowNodeDetector publishes the exclusions to the planners and to the nodes.
@@ -67,7 +67,7 @@ func (t *term) logExclusions(previous, current *slownode.Verdict) {
 func (t *term) addExclusions(response *pb.HeartbeatResponse, report *pb.NodeReport, receivedAt time.Duration) {
 	response.HandlingUs = (t.clock.GetMonotonic() - receivedAt).Microseconds()
 	if published := t.exclusions.Load(); published != nil {
-		response.ProbeAddresses, response.IsCutFromLeader = published.probeAddresses[report.Name], published.links.IsCutFromLeader[report.Name]
+		response.ProbeAddresses, response.IsLeaderUnreachable = published.probeAddresses[report.Name], published.links.IsLeaderUnreachable[report.Name]
 		if published.list.GetVersion() != report.Latency.GetExclusionVersion() {
 			response.Exclusions = published.list
 		}

@@ -30,16 +30,16 @@ func (t *term) getStatus() *pb.ClusterStatus {
 	checks.checkDiskDrains(status.Volumes)
 	checks.checkPlacement(status, topology)
 	checks.checkClusterTime(sample)
-	if status.ClusterVersion >= clusterversion.Third {
+	if status.ClusterVersion >= clusterversion.Version3 {
 		status.Archive = t.archive.observeCluster(status.Nodes, topology, t.clock.GetMonotonic())
 		checks.checkArchive(status)
 	} else {
 		checks.addFinding(checkUpgradeUnfinalized, 1, "cluster version %d has no metadata archive, so lost metadata disks cannot be recovered",
 			status.ClusterVersion)
 	}
-	if status.ClusterVersion == clusterversion.Third {
+	if status.ClusterVersion == clusterversion.Version3 {
 		checks.addFinding(checkUpgradeUnfinalized, 1, "cluster version %d lacks the corrections that the changelog lists for version %d",
-			status.ClusterVersion, clusterversion.Fourth)
+			status.ClusterVersion, clusterversion.Version4)
 	}
 	if t.needsReconciliation() {
 		checks.addFinding(checkRecoveryUnreconciled, 1, "requests may fail with 503 meanwhile")

@@ -71,13 +71,13 @@ func (t *term) confirmSafeToStop(ctx context.Context, name string) (*pb.StopSafe
 // findReportedAbstentions is findAbstainingPeers for a cluster without the tier lease. It uses the heartbeats of livePeers.
 func (t *term) findReportedAbstentions(node *pb.NodeStatus, livePeers []*pb.NodeStatus) (names []string) {
 	for _, peer := range livePeers {
-		if peer.Report.IsAbstaining {
+		if peer.Report.IsWitnessUnavailable {
 			names = append(names, peer.Report.Name)
 		}
 	}
 	isDecommissioned := func(member *pb.NodeStatus) bool { return member.State == pb.NodeState_NODE_STATE_DECOMMISSIONED }
 	members := slices.DeleteFunc(t.nodes.listNodes(node.Report.Role), isDecommissioned)
-	if !node.IsLive || isDecommissioned(node) || node.Report.IsAbstaining || 2*(len(livePeers)-len(names)) >= len(members) {
+	if !node.IsLive || isDecommissioned(node) || node.Report.IsWitnessUnavailable || 2*(len(livePeers)-len(names)) >= len(members) {
 		return nil
 	}
 	return names

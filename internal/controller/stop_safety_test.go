@@ -75,10 +75,10 @@ func TestReportedAbstentionCountsWithoutTheTierLease(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newVersion2Cluster(t)
 		for _, name := range []string{"a", "b", "c"} {
-			node := c.makeNode(&pb.NodeReport{Name: name, Address: name + ":1", Role: pb.NodeRole_NODE_ROLE_STORAGE, IsAbstaining: name == "a"})
+			node := c.makeNode(&pb.NodeReport{Name: name, Address: name + ":1", Role: pb.NodeRole_NODE_ROLE_STORAGE, IsWitnessUnavailable: name == "a"})
 			node.startMember(nil)
 			require.NoError(t, node.WaitUntilReady(c.ctx))
-			require.Less(t, node.GetClusterVersion(), clusterversion.Fourth)
+			require.Less(t, node.GetClusterVersion(), clusterversion.Version4)
 		}
 		for name, expected := range map[string]bool{"a": true, "b": false} {
 			request := &pb.ControlRequest{Operation: &pb.ControlRequest_CheckSafeToStop{CheckSafeToStop: name}}
@@ -89,7 +89,7 @@ func TestReportedAbstentionCountsWithoutTheTierLease(t *testing.T) {
 
 func TestAbstainingWitnessDegradesTheCluster(t *testing.T) {
 	var checks checkList
-	checks.checkNode(&pb.NodeStatus{IsLive: true, HasReported: true, Report: &pb.NodeReport{Name: "a", IsAbstaining: true}}, nil)
+	checks.checkNode(&pb.NodeStatus{IsLive: true, HasReported: true, Report: &pb.NodeReport{Name: "a", IsWitnessUnavailable: true}}, nil)
 	require.True(t, checks.isDegraded)
 	require.Contains(t, checks.byCode, checkWitnessesAbstaining)
 }

@@ -37,7 +37,7 @@ type tierLease struct {
 }
 
 func (t *term) usesTierLease() bool {
-	return t.grantLease != nil && t.GetClusterVersion() >= clusterversion.Fourth
+	return t.grantLease != nil && t.GetClusterVersion() >= clusterversion.Version4
 }
 
 // shareTierLease returns the lease for a heartbeat response, and requests its renewal if that is due. It never blocks.
@@ -238,7 +238,7 @@ func (t *term) changeStorageSet(ctx context.Context, update func([]*pb.NodeRecor
 		t.lease.current.Store(witness.NewLease(t.clock, start, granted))
 		if len(granted.Fences) > 0 {
 			operation := &pb.SystemCommand_PutFences{PutFences: &pb.FenceList{Fences: granted.Fences}}
-			if _, err := t.proposeCommand(&pb.SystemCommand{RequiredVersion: clusterversion.Fourth, Operation: operation}); err != nil {
+			if _, err := t.proposeCommand(&pb.SystemCommand{RequiredVersion: clusterversion.Version4, Operation: operation}); err != nil {
 				return err
 			}
 		}

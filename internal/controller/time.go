@@ -107,9 +107,9 @@ func (t *term) runSampler() {
 func (t *term) commitSample(sample *pb.TimeSample) error {
 	command := &pb.SystemCommand{Operation: &pb.SystemCommand_PutSample{PutSample: sample}}
 	if sample.AcceptedOffsetUs != 0 || sample.SlewTotals != nil || sample.ShortStepsUs != 0 || slices.ContainsFunc(sample.PastPeriods, hasFieldOfVersion4) {
-		command.RequiredVersion = clusterversion.Fourth
+		command.RequiredVersion = clusterversion.Version4
 	} else if len(sample.PastPeriods) > 0 {
-		command.RequiredVersion = clusterversion.Third
+		command.RequiredVersion = clusterversion.Version3
 	}
 	result, err := t.proposeCommand(command)
 	if err != nil {
@@ -283,7 +283,7 @@ func (t *term) commitConfirmedSample(request *pb.ConfirmClock) (*pb.ClockConfirm
 	sample := previous.CloneVT()
 	confirmSample(sample, clockWall, request.GetClearsUnverifiedOffset())
 	version := t.confirmed.Load().config.GetClusterVersion()
-	if version >= clusterversion.Fourth {
+	if version >= clusterversion.Version4 {
 		sample.AcceptedOffsetUs = sample.UnverifiedOffsetUs
 	}
 	recordCorrection(sample, previous.WallUs, version)

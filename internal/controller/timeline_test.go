@@ -433,7 +433,7 @@ func TestIssuedDatesSurviveMergesOfPeriods(t *testing.T) {
 		issuedDates = append(issuedDates, sample.WallUs-time.Hour.Microseconds(), sample.WallUs)
 		previousWall := sample.WallUs
 		confirmSample(sample, previousWall+(random.Int64N(20)-10)*time.Hour.Microseconds()+time.Hour.Microseconds()/2, true)
-		recordStep(sample, previousWall, clusterversion.Third)
+		recordStep(sample, previousWall, clusterversion.Version3)
 		require.LessOrEqual(t, len(sample.PastPeriods), maxPastPeriodCount)
 		for _, date := range issuedDates {
 			require.True(t, clock.WasIssuedBefore(sample, date, sample.UptimeUs))
@@ -456,7 +456,7 @@ func TestTrueTimeIsLocatedAfterMergesOfPeriods(t *testing.T) {
 			// Every second confirmation is wrong.
 			previousWall, clockError := sample.WallUs, maxError.Microseconds()/2+random.Int64N(maxError.Microseconds()/2)
 			confirmSample(sample, trueTime+clockError*int64(1-index%2)*(2*random.Int64N(2)-1), true)
-			recordCorrection(sample, previousWall, clusterversion.Fourth)
+			recordCorrection(sample, previousWall, clusterversion.Version4)
 		}
 		for trueTime, moment := range moments {
 			first, last := clock.LocateTime(sample, trueTime)
@@ -468,7 +468,7 @@ func TestTrueTimeIsLocatedAfterMergesOfPeriods(t *testing.T) {
 
 func TestStepBackAtClusterVersion2UsesNoNewField(t *testing.T) {
 	sample := &pb.TimeSample{WallUs: 1}
-	recordStep(sample, time.Hour.Microseconds(), clusterversion.Base)
+	recordStep(sample, time.Hour.Microseconds(), clusterversion.Version2)
 	require.True(t, sample.EqualVT(&pb.TimeSample{WallUs: 1, RetractedWallUs: (time.Hour + maxClockSkew).Microseconds()}))
 }
 

@@ -68,7 +68,7 @@ func slewSample(sample *pb.TimeSample, clockWall, elapsed int64) {
 // recordSlew adds the slew from previousWall to the totals of sample, unless the difference from clockWall was within its error.
 func recordSlew(sample *pb.TimeSample, previousWall, clockWall int64, version clusterversion.Version) {
 	slew, totals := sample.WallUs-previousWall, sample.SlewTotals
-	if version >= clusterversion.Fourth && slew != 0 && clock.ConvertMicroseconds(clockWall-previousWall).Abs() > minRecordedCorrection {
+	if version >= clusterversion.Version4 && slew != 0 && clock.ConvertMicroseconds(clockWall-previousWall).Abs() > minRecordedCorrection {
 		sample.SlewTotals = &pb.SlewTotals{
 			ForwardUs: totals.GetForwardUs() + max(0, slew), BackwardUs: totals.GetBackwardUs() + max(0, -slew), LastUptimeUs: sample.UptimeUs,
 		}
@@ -149,7 +149,7 @@ func confirmSample(sample *pb.TimeSample, clockWall int64, clearsOffset bool) {
 func recordStep(sample *pb.TimeSample, previousWall int64, version clusterversion.Version) {
 	switch step := clock.ConvertMicroseconds(sample.WallUs - previousWall); {
 	case step > -time.Second && step <= maxUncheckedGap:
-	case version >= clusterversion.Third:
+	case version >= clusterversion.Version3:
 		endPeriod(sample, previousWall, false, version)
 	case step < 0:
 		sample.RetractedWallUs = max(sample.RetractedWallUs, previousWall+clock.PeriodMargin.Microseconds())
@@ -158,8 +158,8 @@ func recordStep(sample *pb.TimeSample, previousWall int64, version clusterversio
 
 // recordStop is recordStep for resumeAfterStop. If the clocks are behind the stored time, the step says nothing of the downtime.
 func recordStop(sample *pb.TimeSample, storedWall, clockWall int64, version clusterversion.Version) {
-	if version < clusterversion.Fourth || clock.ConvertMicroseconds(storedWall-clockWall) <= maxClockSkew {
-		if step := sample.WallUs - storedWall; version >= clusterversion.Fourth && clock.ConvertMicroseconds(step) <= maxUncheckedGap {
+	if version < clusterversion.Version4 || clock.ConvertMicroseconds(storedWall-clockWall) <= maxClockSkew {
+		if step := sample.WallUs - storedWall; version >= clusterversion.Version4 && clock.ConvertMicroseconds(step) <= maxUncheckedGap {
 			if clock.HasConflictWithoutLead(sample) {
 				// In ShortStepsUs, the step would also widen the bounds of the times after the stop.
 				endPeriod(sample, storedWall, false, version)
@@ -172,7 +172,7 @@ func recordStop(sample *pb.TimeSample, storedWall, clockWall int64, version clus
 	}
 	endPeriod(sample, storedWall, false, version)
 	ended := sample.PastPeriods[len(sample.PastPeriods)-1]
-	ended.HidesDowntime, ended.RemainingLeadUs = true, sample.WallUs-clockWall
+	ended.HasUnmeasuredDowntime, ended.RemainingLeadUs = true, sample.WallUs-clockWall
 }
 
 // extendRecoveredPeriods moves the stops that follow newest, the last sample of the object ranges, to a later uptime than that.
@@ -194,7 +194,7 @@ func extendRecoveredPeriods(sample, newest *pb.TimeSample) (isExtended bool) {
 
 // recordCorrection is recordStep for a confirmation. A rollback needs even a short one, by which all earlier dates were wrong.
 func recordCorrection(sample *pb.TimeSample, previousWall int64, version clusterversion.Version) {
-	if version < clusterversion.Third {
+	if version < clusterversion.Version3 {
 		recordStep(sample, previousWall, version)
 	} else if clock.ConvertMicroseconds(sample.WallUs-previousWall).Abs() > minRecordedCorrection ||
 		hasUnconfirmedSlew(sample) || clock.HasUnconfirmedConflict(sample) {
@@ -209,13 +209,13 @@ func endPeriod(sample *pb.TimeSample, previousWall int64, wasCorrected bool, ver
 	}
 	sample.ShortStepsUs = 0
 	sample.PeriodStartWallUs, sample.PastPeriods = sample.WallUs, limitPeriods(append(clock.DecodeCorrections(sample).PastPeriods, period), version)
-	if version < clusterversion.Fourth {
+	if version < clusterversion.Version4 {
 		sample.PastPeriods = clock.EncodeCorrections(sample)
 	}
 }
 
 func hasFieldOfVersion4(period *pb.DatePeriod) bool {
-	return period.WasCorrected || period.MergedEndUptimeUs != 0 || period.HidesDowntime || period.ShortStepsUs != 0
+	return period.WasCorrected || period.MergedEndUptimeUs != 0 || period.HasUnmeasuredDowntime || period.ShortStepsUs != 0
 }
 
 // limitPeriods merges two adjacent periods if there are too many. A merge only adds to what clock.WasIssuedBefore
@@ -225,7 +225,7 @@ func limitPeriods(periods []*pb.DatePeriod, version clusterversion.Version) []*p
 		return periods
 	}
 	for index, older := range periods[:len(periods)-1] {
-		if older.WasCorrected && (version < clusterversion.Fourth || !periods[index+1].WasCorrected) {
+		if older.WasCorrected && (version < clusterversion.Version4 || !periods[index+1].WasCorrected) {
 			continue // recordMerge cannot keep that the correction has ended a conflict, nor its size below cluster version 4.
 		}
 		if newer := periods[index+1]; older.LastWallUs < newer.FirstWallUs {
@@ -243,10 +243,10 @@ func limitPeriods(periods []*pb.DatePeriod, version clusterversion.Version) []*p
 
 // recordMerge keeps in newer what clock.LocateTime needs of the step from older.
 func recordMerge(older, newer *pb.DatePeriod, version clusterversion.Version) {
-	if version < clusterversion.Fourth {
+	if version < clusterversion.Version4 {
 		return
 	}
-	newer.HidesDowntime = newer.HidesDowntime || older.HidesDowntime
+	newer.HasUnmeasuredDowntime = newer.HasUnmeasuredDowntime || older.HasUnmeasuredDowntime
 	newer.RemainingLeadUs = max(newer.RemainingLeadUs, older.RemainingLeadUs)
 	newer.ShortStepsUs += older.ShortStepsUs
 	newer.MergedEndUptimeUs = cmp.Or(newer.MergedEndUptimeUs, newer.EndUptimeUs)

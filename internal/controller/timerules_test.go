@@ -33,7 +33,7 @@ type timeHistory struct {
 }
 
 func newTimeHistory(clockError time.Duration) *timeHistory {
-	h := &timeHistory{version: clusterversion.Fourth, trueTime: 5 * tenYears.Microseconds(), clockError: clockError.Microseconds()}
+	h := &timeHistory{version: clusterversion.Version4, trueTime: 5 * tenYears.Microseconds(), clockError: clockError.Microseconds()}
 	h.sample = &pb.TimeSample{WallUs: h.trueTime + h.clockError, Epoch: firstBoundedEpoch}
 	h.events = []string{fmt.Sprintf("init(%v)", clockError)}
 	return h
@@ -65,11 +65,11 @@ func (h *timeHistory) restartCluster(downtime, clockError time.Duration) (hidesE
 	clockWall := h.trueTime + h.clockError
 	resumeAfterStop(h.sample, clockWall)
 	recordStop(h.sample, storedWall, clockWall, h.version)
-	isRecorded := h.version >= clusterversion.Fourth || h.sample.WallUs < storedWall
+	isRecorded := h.version >= clusterversion.Version4 || h.sample.WallUs < storedWall
 	hidesLag := previousLead < 0 && h.getLead() > previousLead && !h.hasSeenClocksBehind
-	hidesLead := previousLead > max(h.getLead(), h.visibleLead) && (h.sample.WallUs >= storedWall || h.version < clusterversion.Fourth)
+	hidesLead := previousLead > max(h.getLead(), h.visibleLead) && (h.sample.WallUs >= storedWall || h.version < clusterversion.Version4)
 	if isRecorded && storedWall-clockWall > maxClockSkew.Microseconds() {
-		if h.hasSeenClocksBehind = true; h.version >= clusterversion.Fourth {
+		if h.hasSeenClocksBehind = true; h.version >= clusterversion.Version4 {
 			h.visibleLead = max(h.visibleLead, h.sample.WallUs-clockWall)
 		}
 	}
@@ -108,11 +108,11 @@ func chooseClockError(random *rand.Rand) time.Duration {
 }
 
 func TestTrueTimeIsLocatedInRandomHistories(t *testing.T) {
-	checkRandomHistories(t, clusterversion.Fourth)
+	checkRandomHistories(t, clusterversion.Version4)
 }
 
 func TestTrueTimeIsLocatedInRandomHistoriesWithVersion3Confirmations(t *testing.T) {
-	checkRandomHistories(t, clusterversion.Third)
+	checkRandomHistories(t, clusterversion.Version3)
 }
 
 func checkRandomHistories(t *testing.T, minConfirmationVersion clusterversion.Version) {
@@ -122,9 +122,9 @@ func checkRandomHistories(t *testing.T, minConfirmationVersion clusterversion.Ve
 			h, finalizeIndex := newTimeHistory(chooseClockError(random)), random.IntN(6)-3
 			for index := range eventCount {
 				duration := chooseDuration(random)
-				if h.version = clusterversion.Fourth; index <= finalizeIndex {
+				if h.version = clusterversion.Version4; index <= finalizeIndex {
 					// Cluster version 3 records no slews, so they have to stay within slewToleranceUs.
-					h.version, duration = clusterversion.Third, min(duration, 30*time.Second)
+					h.version, duration = clusterversion.Version3, min(duration, 30*time.Second)
 				}
 				h.runCluster(duration)
 				if restarted := *h; h.version >= minConfirmationVersion && random.IntN(4) == 0 {
@@ -133,7 +133,7 @@ func checkRandomHistories(t *testing.T, minConfirmationVersion clusterversion.Ve
 					*h = restarted
 				}
 			}
-			h.version = clusterversion.Fourth
+			h.version = clusterversion.Version4
 			h.runCluster(chooseDuration(random))
 			h.confirmClock(0)
 			for index, moment := range h.moments {
@@ -220,7 +220,7 @@ func TestKnownIssueErrorThatEndsAtAStopLeavesNoTrace(t *testing.T) {
 
 // makeHistoryWithVersion3Confirmation corrects clockError with the third release, finalizes, and then stops with correct clocks.
 func makeHistoryWithVersion3Confirmation(clockError time.Duration, stopCount int) *timeHistory {
-	return makeHistoryWithConfirmation(clusterversion.Third, (*timeHistory).confirmClockWithThirdRelease, clockError, stopCount)
+	return makeHistoryWithConfirmation(clusterversion.Version3, (*timeHistory).confirmClockWithThirdRelease, clockError, stopCount)
 }
 
 func makeHistoryWithConfirmation(
@@ -230,7 +230,7 @@ func makeHistoryWithConfirmation(
 	h.version = version
 	h.runCluster(time.Minute)
 	confirmClock(h, 0)
-	h.version = clusterversion.Fourth
+	h.version = clusterversion.Version4
 	h.runCluster(time.Minute)
 	for range stopCount {
 		h.restartCluster(20*time.Second, 0)
@@ -252,8 +252,8 @@ func TestTimeAfterTheLastStopIsExactDespiteAVersion3Confirmation(t *testing.T) {
 func TestVersion3ConfirmationGivesThePositionsOfVersion4(t *testing.T) {
 	for _, clockError := range []time.Duration{-10 * time.Minute, -20 * time.Second, -time.Second / 2, time.Second / 2, 2 * time.Second, time.Hour} {
 		for stopCount := range 2 * maxPastPeriodCount {
-			h := makeHistoryWithConfirmation(clusterversion.Third, (*timeHistory).confirmClock, clockError, stopCount)
-			expected := makeHistoryWithConfirmation(clusterversion.Fourth, (*timeHistory).confirmClock, clockError, stopCount)
+			h := makeHistoryWithConfirmation(clusterversion.Version3, (*timeHistory).confirmClock, clockError, stopCount)
+			expected := makeHistoryWithConfirmation(clusterversion.Version4, (*timeHistory).confirmClock, clockError, stopCount)
 			for _, moment := range h.moments {
 				first, last := clock.LocateTime(h.sample, moment.trueTime)
 				expectedFirst, expectedLast := clock.LocateTime(expected.sample, moment.trueTime)
@@ -267,7 +267,7 @@ func TestVersion3ConfirmationGivesThePositionsOfVersion4(t *testing.T) {
 
 func TestVersion3ConfirmationSurvivesMergesWithoutFieldsOfVersion4(t *testing.T) {
 	h := newTimeHistory(-20 * time.Second)
-	h.version = clusterversion.Third
+	h.version = clusterversion.Version3
 	h.runCluster(time.Minute)
 	h.confirmClock(0)
 	for offset := -2 * time.Second; offset <= 2*time.Second; offset += time.Second / 2 {
@@ -302,7 +302,7 @@ func TestThirdReleaseStoresEqualSamplesForALagAndAStop(t *testing.T) {
 		lagging, stopped := newTimeHistory(0), newTimeHistory(0)
 		lagging.trueTime, lagging.clockError = lagging.trueTime+step.Microseconds(), -step.Microseconds()
 		for _, h := range []*timeHistory{lagging, stopped} {
-			h.version = clusterversion.Third
+			h.version = clusterversion.Version3
 			if h.runCluster(time.Minute); h == lagging {
 				h.confirmClockWithThirdRelease(0)
 			} else {

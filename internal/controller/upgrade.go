@@ -28,13 +28,13 @@ func (t *term) prepareSystemRange(state *pb.SystemState) (err error) {
 	if err := t.loadClusterKey(state.WrappedClusterKey); err != nil {
 		return err
 	}
-	if state.ClusterVersion >= clusterversion.Base {
+	if state.ClusterVersion >= clusterversion.Version2 {
 		return nil
 	}
 	if err := t.sealStoredSecrets(); err != nil {
 		return err
 	}
-	_, err = t.raiseClusterVersion(clusterversion.Base)
+	_, err = t.raiseClusterVersion(clusterversion.Version2)
 	return err
 }
 
@@ -48,7 +48,7 @@ func (t *term) createClusterKey(isNewCluster bool) (*pb.SystemResult, error) {
 		return nil, err
 	}
 	creation := &pb.SystemCommand_CreateClusterKey{CreateClusterKey: t.keyring.GetSecret().CreateWrappedKey()}
-	return t.proposeCommand(&pb.SystemCommand{RequiredVersion: clusterversion.Third, Operation: creation})
+	return t.proposeCommand(&pb.SystemCommand{RequiredVersion: clusterversion.Version3, Operation: creation})
 }
 
 func (t *term) sealStoredSecrets() error {
@@ -116,7 +116,7 @@ func (t *term) finalizeUpgrade(ctx context.Context, current clusterversion.Versi
 		return 0, object.NewError(object.InvalidRequest, "cluster version %d is not supported by %s: upgrade or decommission them first",
 			target, strings.Join(outdatedNames, ", "))
 	}
-	if current < clusterversion.Fourth {
+	if current < clusterversion.Version4 {
 		if err := t.checkAmbiguousGrants(keepsAmbiguousGrants); err != nil {
 			return 0, err
 		}

@@ -28,8 +28,8 @@ func (l *checkList) addSuspendedRange(report *pb.RangeReport) {
 
 // checkBoot reports whether the node's store waits for more than absent voters.
 func (l *checkList) checkBoot(report *pb.NodeReport) bool {
-	check := witness.DescribeObstacle(report.BootObstacle)
-	if report.BootObstacle == pb.BootObstacle_BOOT_OBSTACLE_ABSENT_WITNESSES {
+	check := witness.DescribeObstacle(report.BootBlockReason)
+	if report.BootBlockReason == pb.BootBlockReason_BOOT_BLOCK_REASON_ABSENT_WITNESSES {
 		// The ranges of the node may serve without it. Those that cannot are reported as unavailable.
 		check.Code, check.Severity = "replicas_awaiting_witnesses", pb.Severity_SEVERITY_WARNING
 		check.Summary = "Restarted metadata nodes that do not vote until a majority of the storage nodes has recorded their start"

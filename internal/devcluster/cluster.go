@@ -80,8 +80,8 @@ type Cluster struct {
 // GetSecretPath returns the secret file of the cluster in directory.
 func GetSecretPath(directory string) string { return filepath.Join(directory, secretFileName) }
 
-// Connect returns an admin client for the cluster in directory.
-func Connect(directory string) (*admin.Client, error) {
+// ConnectAdmin returns an admin client for the cluster in directory.
+func ConnectAdmin(directory string) (*admin.Client, error) {
 	stored, err := readLayout(directory)
 	if err != nil {
 		return nil, fmt.Errorf("%s is not a directory of `rangestore dev`: %w", directory, err)
@@ -114,7 +114,7 @@ func Start(ctx context.Context, options Options) (_ *Cluster, err error) {
 	if err := cluster.prepareDirectory(options, nodes); err != nil {
 		return nil, err
 	}
-	if cluster.Admin, err = Connect(options.Directory); err != nil {
+	if cluster.Admin, err = ConnectAdmin(options.Directory); err != nil {
 		return nil, err
 	}
 	if options.IsTemporary {

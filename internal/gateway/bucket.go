@@ -248,7 +248,7 @@ func (g *Gateway) changeBucket(ctx context.Context, caller *Caller, change *pb.B
 	change.RequestId = deriveChangeID(caller, change)
 	change.TokenId = deriveChangeTokenID(caller, change)
 	change.SignedAtUs = caller.SignedAt
-	if caller.mayRepeatToken() && g.cluster.GetClusterVersion() >= clusterversion.Fourth {
+	if caller.mayRepeatToken() && g.cluster.GetClusterVersion() >= clusterversion.Version4 {
 		now, err := g.getTime(caller.SignedAt)
 		if err != nil {
 			return err

@@ -39,7 +39,7 @@ type chunkReceiver struct {
 func (r *chunkReceiver) startInMemory(memory reservation) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.data = reservedBuffer{buffer.Get(r.request.size), memory}
+	r.data = reservedBuffer{buffer.GetBuffer(r.request.size), memory}
 	r.timer = time.AfterFunc(paceInterval, r.checkPace)
 }
 
@@ -105,7 +105,7 @@ func (r *chunkReceiver) loadFile(ctx context.Context, capacity int) error {
 	if err != nil {
 		return err
 	}
-	r.data = reservedBuffer{buffer.Get(capacity), memory}
+	r.data = reservedBuffer{buffer.GetBuffer(capacity), memory}
 	err = r.file.ReadBytes(r.data.Bytes)
 	r.file.Close()
 	if r.file = nil; err != nil {

@@ -124,7 +124,7 @@ func (g *Gateway) guardSource(ctx context.Context, request *CopyObjectRequest, v
 	switch {
 	case err != nil || request.Source.ObjectName != request.ObjectName:
 		return precondition, nil, err
-	case g.cluster.GetClusterVersion() >= clusterversion.Fourth:
+	case g.cluster.GetClusterVersion() >= clusterversion.Version4:
 		return precondition, &pb.ExpectedSource{Selector: selector, Sequence: version.Id.Sequence, Etag: version.Etag, HasCopiedTags: !request.ReplaceTags}, nil
 	case selector.GetSequence() != 0:
 		// No write replaces the content of a numbered version.

@@ -75,8 +75,8 @@ func TestSelfCopyEvaluatesItsSourceConditionAgain(t *testing.T) {
 }
 
 func TestSelfCopyOfABusyKeyCanBeRetried(t *testing.T) {
-	checkSelfCopyOfABusyKey(t, clusterversion.Third)
-	checkSelfCopyOfABusyKey(t, clusterversion.Fourth)
+	checkSelfCopyOfABusyKey(t, clusterversion.Version3)
+	checkSelfCopyOfABusyKey(t, clusterversion.Version4)
 }
 
 func checkSelfCopyOfABusyKey(t *testing.T, version clusterversion.Version) {
@@ -102,7 +102,7 @@ func checkSelfCopyOfABusyKey(t *testing.T, version clusterversion.Version) {
 func TestSelfCopyBeforeVersion4IsRepeatedAfterALostRace(t *testing.T) {
 	for _, sourceVersionID := range []string{"", nullVersionID} {
 		cluster, g := newFakeCluster(t)
-		cluster.clusterVersion = clusterversion.Third
+		cluster.clusterVersion = clusterversion.Version3
 		cluster.changeConfig(func(config *pb.BucketConfig) { config.Versioning = pb.Versioning_VERSIONING_SUSPENDED })
 		putBytes(t, g, testName.Key, []byte("old"))
 		_, err := g.CopyObject(t.Context(), makeSelfCopy(Caller{}, sourceVersionID))
@@ -116,7 +116,7 @@ func TestSelfCopyBeforeVersion4IsRepeatedAfterALostRace(t *testing.T) {
 			requireContent(t, g, nil, []byte("new"))
 		}
 		putBytes(t, g, testName.Key, []byte("later"))
-		for _, cluster.clusterVersion = range []clusterversion.Version{clusterversion.Third, clusterversion.Fourth} {
+		for _, cluster.clusterVersion = range []clusterversion.Version{clusterversion.Version3, clusterversion.Version4} {
 			retried, err := g.CopyObject(t.Context(), makeSelfCopy(caller, sourceVersionID))
 			require.NoError(t, err)
 			require.Equal(t, formatETag(copied.Version.Etag), formatETag(retried.Version.Etag))
@@ -127,7 +127,7 @@ func TestSelfCopyBeforeVersion4IsRepeatedAfterALostRace(t *testing.T) {
 func TestSelfCopyBeforeVersion4KeepsTheClientsConditions(t *testing.T) {
 	for _, isSourceCondition := range []bool{false, true} {
 		cluster, g := newFakeCluster(t)
-		cluster.clusterVersion = clusterversion.Third
+		cluster.clusterVersion = clusterversion.Version3
 		request, etags := makeSelfCopy(testCaller, ""), []string{formatETag(putBytes(t, g, testName.Key, []byte("old")).Version.Etag)}
 		if isSourceCondition {
 			request.Source.Conditions.IfMatch = etags

@@ -17,8 +17,8 @@ type CustomerKey struct{ key *clusterkey.CustomerKey }
 
 // BindCustomerKey returns the CustomerKey for the key that a client has supplied.
 func (g *Gateway) BindCustomerKey(supplied [clusterkey.CustomerKeySize]byte) (*CustomerKey, error) {
-	if g.cluster.GetClusterVersion() < clusterversion.Third {
-		return nil, object.NewError(object.NotImplemented, "customer-provided keys need cluster version %d", clusterversion.Third)
+	if g.cluster.GetClusterVersion() < clusterversion.Version3 {
+		return nil, object.NewError(object.NotImplemented, "customer-provided keys need cluster version %d", clusterversion.Version3)
 	}
 	key, err := g.requireKey()
 	if err != nil {

@@ -18,7 +18,7 @@ func (g *Gateway) ReceiveDocument(ctx context.Context, reader io.Reader, maxSize
 	if err != nil {
 		return err
 	}
-	receiver, block := &chunkReceiver{gateway: g, owner: admission.GetOwner(ctx), request: request}, buffer.Get(spool.BlockSize)
+	receiver, block := &chunkReceiver{gateway: g, owner: admission.GetOwner(ctx), request: request}, buffer.GetBuffer(spool.BlockSize)
 	defer block.Release()
 	defer receiver.discardChunk()
 	receiver.startInMemory(memory)

@@ -151,9 +151,9 @@ func (g *Gateway) mayRepeatForgottenDate(bucketName string, layout *pb.QueryResu
 	if !wasRetracted {
 		return false
 	}
-	// ForgottenDateUs omits deletions below cluster version 4, and former buckets. From MinWall on, a creation may have followed the step.
+	// MaxDeletedDateUs omits deletions below cluster version 4, and former buckets. From MinWall on, a creation may have followed the step.
 	entry, found := g.bucketIDs.getEntry(bucketName)
-	return date <= layout.ForgottenDateUs || retraction.PredatesVersion4 || !found || entry.bucket.CreatedAtUs >= min(date, retraction.MinWall)
+	return date <= layout.MaxDeletedDateUs || retraction.PredatesVersion4 || !found || entry.bucket.CreatedAtUs >= min(date, retraction.MinWall)
 }
 
 // evaluateVersion follows RFC 9110: an ETag condition overrides the date condition of the same sense.

@@ -25,7 +25,7 @@ func TestHashingKeepsChunkOrderAndAddsNoWait(t *testing.T) {
 				digests[index] = newDigester(checksum.CRC32)
 				var previous *hashTask
 				for _, size := range []int{256 << 10, 256 << 10, 100_000 + index} {
-					data := buffer.Get(size)
+					data := buffer.GetBuffer(size)
 					_, _ = random.Read(data.Bytes)
 					previous = hasher.startTask(digests[index], data, previous)
 					contents[index], tasks[index] = append(contents[index], data.Bytes...), append(tasks[index], previous)
@@ -51,7 +51,7 @@ func TestChunksOfALoneBodyStopWaitingForOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var hasher chunkHasher
 		hasher.writeTime.Store(int64(time.Hour))
-		digests, data := newDigester(checksum.CRC32), buffer.Get(256<<10)
+		digests, data := newDigester(checksum.CRC32), buffer.GetBuffer(256<<10)
 		var previous *hashTask
 		for range maxChunksInFlight {
 			previous = hasher.startTask(digests, data, previous)

@@ -84,7 +84,7 @@ const (
 
 func (g *Gateway) newUploadNonce(request *CreateUploadRequest) uint64 {
 	nonce := rand.Uint64()<<8 | uint64(request.Checksum.GetAlgorithm())
-	if g.cluster.GetClusterVersion() >= clusterversion.Third {
+	if g.cluster.GetClusterVersion() >= clusterversion.Version3 {
 		nonce |= uploadIsEncrypted
 	}
 	if request.CustomerKey != nil {

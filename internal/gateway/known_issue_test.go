@@ -55,7 +55,7 @@ func TestKnownIssueMarkerOfAReplacedNullVersionRepeatsVersions(t *testing.T) {
 
 func TestKnownIssueFormerGatewayAnswersARepeatedSelfCopyWith412(t *testing.T) {
 	cluster, g := newFakeCluster(t)
-	cluster.clusterVersion = clusterversion.Third
+	cluster.clusterVersion = clusterversion.Version3
 	putBytes(t, g, testName.Key, []byte("old"))
 	cluster.runBeforeNextWrite(func() { putBytes(t, cluster.newGateway(0), testName.Key, []byte("new")) })
 	request := makeSelfCopy(testCaller, "")

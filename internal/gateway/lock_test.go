@@ -115,7 +115,7 @@ func (test repeatedDateCase) readWithOwnDate(t *testing.T) ObjectResult {
 		return objectstatetest.NewPut(nil, objectstatetest.NewPart(1, 1, c.GetTime().UptimeUs, 1), nil)
 	}
 	applyAt := func(wall int64, version clusterversion.Version, command *pb.Command) {
-		if command.Time, command.RequiredVersion = c.GetTime(), version; version >= clusterversion.Fourth {
+		if command.Time, command.RequiredVersion = c.GetTime(), version; version >= clusterversion.Version4 {
 			uptime := command.Time.UptimeUs
 			command.CommitTime = &pb.CommitTime{SampleUptimeUs: uptime, LatestUptimeUs: uptime, EarliestWallUs: wall, LatestWallUs: wall}
 		}
@@ -130,9 +130,9 @@ func (test repeatedDateCase) readWithOwnDate(t *testing.T) ObjectResult {
 		c.periodStartWall = date
 	}
 	c.pastPeriods = []*pb.DatePeriod{{
-		LastWallUs: date + clock.PeriodMargin.Microseconds(), EndUptimeUs: c.GetTime().UptimeUs, WasCorrected: test.wasCorrected, HidesDowntime: test.hidesDowntime,
+		LastWallUs: date + clock.PeriodMargin.Microseconds(), EndUptimeUs: c.GetTime().UptimeUs, WasCorrected: test.wasCorrected, HasUnmeasuredDowntime: test.hidesDowntime,
 	}}
-	applyAt(date, clusterversion.Fourth, newPut())
+	applyAt(date, clusterversion.Version4, newPut())
 	result, err := g.HeadObject(t.Context(), &GetObjectRequest{
 		VersionName: VersionName{ObjectName: testName}, Conditions: ReadConditions{IfModifiedSince: time.UnixMicro(date).Truncate(time.Second).UnixMicro()},
 	})
@@ -142,14 +142,14 @@ func (test repeatedDateCase) readWithOwnDate(t *testing.T) ObjectResult {
 
 func TestDeletedObjectsDateIsNotUniqueAfterAStepBack(t *testing.T) {
 	for name, test := range map[string]repeatedDateCase{
-		"deleted key":              {deletionVersion: clusterversion.Fourth, bucketOffset: -2 * time.Hour, wasCorrected: true},
-		"step at a restart":        {deletionVersion: clusterversion.Fourth, bucketOffset: -2 * time.Hour, hidesDowntime: true},
-		"step at version 3":        {deletionVersion: clusterversion.Third, bucketOffset: -2 * time.Hour},
+		"deleted key":              {deletionVersion: clusterversion.Version4, bucketOffset: -2 * time.Hour, wasCorrected: true},
+		"step at a restart":        {deletionVersion: clusterversion.Version4, bucketOffset: -2 * time.Hour, hidesDowntime: true},
+		"step at version 3":        {deletionVersion: clusterversion.Version3, bucketOffset: -2 * time.Hour},
 		"recreated bucket":         {bucketOffset: time.Minute, wasCorrected: true},
 		"recreated after the step": {bucketOffset: -time.Minute, wasCorrected: true},
 		"new key":                  {bucketOffset: -2 * time.Hour, wasCorrected: true, expectsUnique: true},
 		"new key after a restart":  {bucketOffset: -2 * time.Hour, hidesDowntime: true, expectsUnique: true},
-		"only a stop":              {deletionVersion: clusterversion.Fourth, bucketOffset: time.Minute, stepsForward: true, expectsUnique: true},
+		"only a stop":              {deletionVersion: clusterversion.Version4, bucketOffset: time.Minute, stepsForward: true, expectsUnique: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			result := test.readWithOwnDate(t)
@@ -160,7 +160,7 @@ func TestDeletedObjectsDateIsNotUniqueAfterAStepBack(t *testing.T) {
 }
 
 func TestKnownIssueStepBackRepeatsADateDeletedAtVersion3(t *testing.T) {
-	result := repeatedDateCase{deletionVersion: clusterversion.Third, bucketOffset: -2 * time.Hour, wasCorrected: true}.readWithOwnDate(t)
+	result := repeatedDateCase{deletionVersion: clusterversion.Version3, bucketOffset: -2 * time.Hour, wasCorrected: true}.readWithOwnDate(t)
 	knownissue.RequireSymptom(t, result.IsNotModified, "the date of an object that was deleted at cluster version 3 gets 304 after a step back")
 }
 

@@ -45,7 +45,7 @@ func (h *dateHistory) stepTime(step time.Duration) {
 }
 
 func (h *dateHistory) applyCommand(command *pb.Command) *pb.Outcome {
-	command.Time, command.RequiredVersion = h.now.CloneVT(), clusterversion.Fourth
+	command.Time, command.RequiredVersion = h.now.CloneVT(), clusterversion.Version4
 	outcome := h.cluster.store.ApplyCommand(h.cluster.makeKey(testName.Key), command)
 	require.Nil(h.t, outcome.Error)
 	return outcome

@@ -26,7 +26,7 @@ func (c *fakeCluster) moveLargeChunks() {
 			Chunk:          &pb.ChunkReference{Owner: chunk.owner, WriteId: address.WriteID[:], ChunkIndex: address.Index},
 			SourceVolumeId: address.VolumeID, TargetVolumeId: address.VolumeID + 1000, ReencodingUptimeUs: c.uptime.Load(),
 		}
-		command := &pb.Command{Time: c.GetTime(), RequiredVersion: clusterversion.Third, Operation: &pb.Command_MoveChunk{MoveChunk: move}}
+		command := &pb.Command{Time: c.GetTime(), RequiredVersion: clusterversion.Version3, Operation: &pb.Command_MoveChunk{MoveChunk: move}}
 		require.Nil(c.t, c.store.ApplyCommand(chunk.owner.RangeKey, command).Error)
 		delete(c.chunks, address)
 		address.VolumeID = move.TargetVolumeId

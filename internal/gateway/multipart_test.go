@@ -29,7 +29,7 @@ func TestPreconditionOfAnUploadDecidesItsCompletion(t *testing.T) {
 	precondition := &pb.Precondition{IfNoneMatch: []string{"*"}}
 	// The second winner repeats the content, so it must consume the ETag.
 	for range 2 {
-		cluster.clusterVersion = clusterversion.Fourth
+		cluster.clusterVersion = clusterversion.Version4
 		create := &CreateUploadRequest{ObjectName: testName, Precondition: precondition}
 		winner, loser := uploadOnePart(t, g, create, "winner"), uploadOnePart(t, g, create, "loser")
 		result, err := g.CompleteUpload(t.Context(), winner)
@@ -40,7 +40,7 @@ func TestPreconditionOfAnUploadDecidesItsCompletion(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, result.VersionID, repeated.VersionID)
 
-		cluster.clusterVersion = clusterversion.Third // This gateway has not seen the upgrade yet.
+		cluster.clusterVersion = clusterversion.Version3 // This gateway has not seen the upgrade yet.
 		_, err = g.CompleteUpload(t.Context(), loser)
 		require.ErrorIs(t, err, object.PreconditionFailed)
 		requireContent(t, g, nil, []byte("winner"))

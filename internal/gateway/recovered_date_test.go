@@ -28,13 +28,13 @@ func isNotModifiedAfterRecovery(t *testing.T, dateOffset time.Duration) bool {
 			Epoch: epoch, LastVolumeId: 1, FloorLagUs: time.Hour.Microseconds(), RecordsTime: true,
 		}}},
 	} {
-		if command.RequiredVersion = clusterversion.Third; command.GetReconcileRange() != nil {
-			command.RequiredVersion = clusterversion.Fourth
+		if command.RequiredVersion = clusterversion.Version3; command.GetReconcileRange() != nil {
+			command.RequiredVersion = clusterversion.Version4
 		}
 		require.Nil(t, c.store.ApplyCommand(c.makeKey(testName.Key), command).Error)
 	}
 	c.periodStartWall, c.pastPeriods = now.WallUs, []*pb.DatePeriod{{
-		LastWallUs: now.WallUs + time.Minute.Microseconds(), EndUptimeUs: reconciledAt.UptimeUs, HidesDowntime: true,
+		LastWallUs: now.WallUs + time.Minute.Microseconds(), EndUptimeUs: reconciledAt.UptimeUs, HasUnmeasuredDowntime: true,
 	}}
 	request := &GetObjectRequest{VersionName: VersionName{ObjectName: testName}}
 	result, err := g.HeadObject(t.Context(), request)

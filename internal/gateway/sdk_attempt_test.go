@@ -100,7 +100,7 @@ func putAttempt(t *testing.T, g *Gateway, number uint32, signedAt int64) {
 func TestAttemptThatIsResentAcrossTheUpgradeKeepsItsOutcome(t *testing.T) {
 	cluster, g := newFakeCluster(t)
 	signedAt := cluster.GetTime().WallUs
-	for _, cluster.clusterVersion = range []clusterversion.Version{clusterversion.Third, clusterversion.Fourth} {
+	for _, cluster.clusterVersion = range []clusterversion.Version{clusterversion.Version3, clusterversion.Version4} {
 		putAttempt(t, g, 1, signedAt)
 	}
 	require.Equal(t, 1, countVersions(t, g))

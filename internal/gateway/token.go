@@ -62,12 +62,12 @@ func (g *Gateway) newToken(caller *Caller, itemIndex int, command *pb.Command, c
 		return &pb.RequestToken{Id: id[:], WindowUs: generatedTokenWindow.Microseconds(), IsGenerated: true}, nil
 	}
 	var attempt *pb.SDKAttempt
-	if caller.mayRepeatToken() && g.cluster.GetClusterVersion() >= clusterversion.Fourth {
+	if caller.mayRepeatToken() && g.cluster.GetClusterVersion() >= clusterversion.Version4 {
 		attempt = caller.newSDKAttempt(now)
 	}
 	var operationID []byte
 	id, isShared := deriveTokenID(caller, itemIndex, command), command.GetPutObject() != nil || command.GetPutTags() != nil
-	if isShared && caller.ClientToken != "" && g.cluster.GetClusterVersion() >= clusterversion.Fourth {
+	if isShared && caller.ClientToken != "" && g.cluster.GetClusterVersion() >= clusterversion.Version4 {
 		// CopyObject has the ID of PutObject, and DeleteObjectTagging that of PutObjectTagging.
 		operationID = digestFields(string(id), strconv.FormatBool(copySource != "" || len(command.GetPutTags().GetTags()) > 0))[:tokenIDSize]
 	}
@@ -93,7 +93,7 @@ const (
 // newBodyToken is newToken for a request with a body, which an attempt that gets a recorded rejection does not read.
 func (g *Gateway) newBodyToken(caller *Caller, itemIndex int, command *pb.Command, description string, body *Body) (*pb.RequestToken, error) {
 	token, err := g.newToken(caller, itemIndex, command, description)
-	if err != nil || token.IsGenerated || g.cluster.GetClusterVersion() < clusterversion.Fourth {
+	if err != nil || token.IsGenerated || g.cluster.GetClusterVersion() < clusterversion.Version4 {
 		return token, err
 	}
 	if body.Size == UnknownSize || body.Size > maxGroupedChunkSize {

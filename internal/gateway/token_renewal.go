@@ -27,7 +27,7 @@ type tokenRenewer struct {
 func (w *partWrite) enableTokenRenewal(ctx context.Context) {
 	token := w.command.Token
 	_, isCopy := w.body.Reader.(*copySourceReader)
-	if token == nil || token.IsGenerated || isCopy || w.gateway.cluster.GetClusterVersion() < clusterversion.Fourth {
+	if token == nil || token.IsGenerated || isCopy || w.gateway.cluster.GetClusterVersion() < clusterversion.Version4 {
 		return
 	}
 	w.renewer = tokenRenewer{reader: w.body.Reader, ctx: ctx, write: w, renewalUptime: token.StartedUptimeUs + token.WindowUs/2}

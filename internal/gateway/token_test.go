@@ -291,7 +291,7 @@ func TestClientTokenHasOneOutcomeForEachOperation(t *testing.T) {
 		require.NoError(t, errors.Join(copyErr, tagErr, untagErr))
 	}
 	require.ErrorIs(t, putContent("other"), object.IdempotentParameterMismatch)
-	cluster.clusterVersion = clusterversion.Third // This gateway has not seen the upgrade yet.
+	cluster.clusterVersion = clusterversion.Version3 // This gateway has not seen the upgrade yet.
 	require.NoError(t, putContent("a"))
 	require.Equal(t, 3, countVersions(t, g))
 

@@ -138,7 +138,7 @@ func (g *Gateway) proposeDeletion(ctx context.Context, caller *Caller, bucket st
 	}
 	token := command.Token
 	rankToken := func(version clusterversion.Version) {
-		if scope.rank != 0 && !token.IsGenerated && token.FormerId == nil && version >= clusterversion.Fourth {
+		if scope.rank != 0 && !token.IsGenerated && token.FormerId == nil && version >= clusterversion.Version4 {
 			// The sign keeps a rank from having the ID of a position.
 			token.Id, token.FormerId = deriveTokenID(caller, -scope.rank, command), token.Id
 		}
@@ -160,7 +160,7 @@ func (g *Gateway) proposeDeletion(ctx context.Context, caller *Caller, bucket st
 func (g *Gateway) waitForVersion4(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, versionTimeout)
 	defer cancel()
-	for g.cluster.GetClusterVersion() < clusterversion.Fourth {
+	for g.cluster.GetClusterVersion() < clusterversion.Version4 {
 		if clock.WaitForDuration(ctx, versionPollInterval) != nil {
 			return false
 		}
@@ -180,7 +180,7 @@ func (g *Gateway) PutRetention(ctx context.Context, caller Caller, name VersionN
 	if command.Token, err = g.newToken(&caller, 0, command, ""); err != nil {
 		return VersionResult{}, err
 	}
-	if !caller.MayConfigureLock && retention != nil && g.cluster.GetClusterVersion() < clusterversion.Third {
+	if !caller.MayConfigureLock && retention != nil && g.cluster.GetClusterVersion() < clusterversion.Version3 {
 		if err := g.boundRetention(ctx, &caller, name.Bucket, operation); err != nil && isRejection(err) {
 			// An earlier attempt may have an outcome.
 			command.Operation = &pb.Command_RejectRequest{RejectRequest: object.EncodeError(err)}

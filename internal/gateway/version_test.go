@@ -39,13 +39,13 @@ func TestRetriedBatchDeletionDoesNotDependOnItemOrder(t *testing.T) {
 func TestBatchDeletionAppliesOnceAcrossTheUpgradeToVersion4(t *testing.T) {
 	cluster, g := newFakeCluster(t)
 	earlier, later := []DeleteItem{{Key: "a"}, {Key: "b"}}, []DeleteItem{{Key: "c"}, {Key: "d"}}
-	cluster.clusterVersion = clusterversion.Third
+	cluster.clusterVersion = clusterversion.Version3
 	expected := deleteItems(t, g, earlier)
-	cluster.clusterVersion = clusterversion.Fourth
+	cluster.clusterVersion = clusterversion.Version4
 	require.Equal(t, expected, deleteItems(t, g, earlier))
 	deleteItems(t, g, later)
 
-	cluster.clusterVersion = clusterversion.Third // This gateway has not seen the upgrade yet.
+	cluster.clusterVersion = clusterversion.Version3 // This gateway has not seen the upgrade yet.
 	require.Equal(t, expected, deleteItems(t, g, earlier))
 	_, err := g.DeleteObjects(t.Context(), testCaller, testBucket, later)
 	require.ErrorIs(t, err, object.SlowDown)
@@ -125,7 +125,7 @@ func TestBatchDeletionReportsTheItemsBeforeItsBucketWasDeleted(t *testing.T) {
 }
 
 func TestListingContinuesAfterADeletedNullVersion(t *testing.T) {
-	for _, version := range []clusterversion.Version{clusterversion.Third, clusterversion.Fourth} {
+	for _, version := range []clusterversion.Version{clusterversion.Version3, clusterversion.Version4} {
 		checkListingAfterDeletedNullVersion(t, version)
 	}
 }
@@ -150,7 +150,7 @@ func checkListingAfterDeletedNullVersion(t *testing.T, version clusterversion.Ve
 	_, err = deleteVersion(t, g, putBytes(t, g, testName.Key, nil).VersionID)
 	require.NoError(t, err)
 	page, err = g.ListVersions(t.Context(), request)
-	if version == clusterversion.Third {
+	if version == clusterversion.Version3 {
 		require.ErrorIs(t, err, object.InvalidArgument, "either trace may be that of the null version")
 	} else {
 		require.Len(t, page.Entries, 1)

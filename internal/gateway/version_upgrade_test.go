@@ -15,7 +15,7 @@ import (
 type upgradingCluster struct{ *fakeCluster }
 
 func (c upgradingCluster) QuerySystem(ctx context.Context, key keys.RangeKey, query *pb.SystemQuery) (*pb.SystemResult, error) {
-	c.clusterVersion = clusterversion.Fourth
+	c.clusterVersion = clusterversion.Version4
 	return c.fakeCluster.QuerySystem(ctx, key, query)
 }
 
@@ -27,10 +27,10 @@ func TestDeletionKeepsItsOutcomeWhileItsGatewayLearnsVersion4(t *testing.T) {
 			items := []DeleteItem{{Key: "a"}}
 			expected := deleteItems(t, g, items)
 
-			cluster.clusterVersion = clusterversion.Third
+			cluster.clusterVersion = clusterversion.Version3
 			lagging := cluster.newGateway(0)
 			if moment == "refusal" {
-				cluster.beforePropose = func(keys.RangeKey) { cluster.clusterVersion = clusterversion.Fourth }
+				cluster.beforePropose = func(keys.RangeKey) { cluster.clusterVersion = clusterversion.Version4 }
 			} else {
 				lagging.metadata = upgradingCluster{cluster}
 			}

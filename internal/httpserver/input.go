@@ -73,7 +73,7 @@ func (i *input) Read(destination []byte) (int, error) {
 // readIntoBuffer implements inputSource.readBuffer for a reader that needs its destination while it waits.
 // Such a reader must repeat an error that accompanies bytes.
 func readIntoBuffer(reader io.Reader) (*buffer.Buffer, error) {
-	received := buffer.Get(readBufferSize)
+	received := buffer.GetBuffer(readBufferSize)
 	count, err := io.ReadAtLeast(reader, received.Bytes, 1)
 	if err != nil {
 		received.Release()

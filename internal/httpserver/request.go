@@ -55,8 +55,8 @@ func (f Fields) Get(name string) string {
 	return value
 }
 
-// Has reports whether name is present, possibly with an empty value.
-func (f Fields) Has(name string) bool {
+// HasField reports whether name is present, possibly with an empty value.
+func (f Fields) HasField(name string) bool {
 	_, found := f.Lookup(name)
 	return found
 }

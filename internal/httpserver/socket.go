@@ -50,7 +50,7 @@ type socket struct {
 }
 
 func newSocket(accepted net.Conn, controlTimeout time.Duration) *socket {
-	s := &socket{Conn: rawsocket.Wrap(accepted), controlTimeout: controlTimeout}
+	s := &socket{Conn: rawsocket.WrapConnection(accepted), controlTimeout: controlTimeout}
 	s.useDescriptor(func(descriptor int) {
 		_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentSize) // It affects only memory.
 	})

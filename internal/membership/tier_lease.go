@@ -12,7 +12,7 @@ var (
 )
 
 func (s *snapshot) lacksTierLease() bool {
-	return s.config.GetClusterVersion() >= clusterversion.Fourth && s.tierLease.GetRemainingDuration() == 0
+	return s.config.GetClusterVersion() >= clusterversion.Version4 && s.tierLease.GetRemainingDuration() == 0
 }
 
 // CheckTierLease fails if a recovery may have replaced the tier that answers the node's heartbeats, or if none has answered.

@@ -24,12 +24,12 @@ func makeCommitTime() *pb.CommitTime {
 }
 
 func newTestStamper() *CommitStamper {
-	return &CommitStamper{GetTime: makeCommitTime, GetClusterVersion: func() clusterversion.Version { return clusterversion.Fourth }}
+	return &CommitStamper{GetTime: makeCommitTime, GetClusterVersion: func() clusterversion.Version { return clusterversion.Version4 }}
 }
 
 func makeStampablePut() *pb.Command {
 	command := objectstatetest.NewPut(&pb.CommandTime{WallUs: time.Now().UnixMicro()}, objectstatetest.NewPart(1, 0, 1, 1), nil)
-	command.RequiredVersion = clusterversion.Fourth
+	command.RequiredVersion = clusterversion.Version4
 	return command
 }
 
@@ -106,7 +106,7 @@ func TestReadWaitsForTheEarlierStampedCommandsOfItsKey(t *testing.T) {
 }
 
 func stampPendingCommand(t *testing.T, stamper *CommitStamper, objectKey string, command *pb.Command) replica.ResultReceiver {
-	command.RequiredVersion = clusterversion.Fourth
+	command.RequiredVersion = clusterversion.Version4
 	encoded, err := clusterversion.EncodeCommand(command)
 	require.NoError(t, err)
 	_, receiver := stamper.StampCommand(keys.MakeObjectKey(testBucketID, objectKey), encoded, replica.ResultFunc(func([]byte, error) {}))
@@ -179,10 +179,10 @@ func TestLeaderWithoutATimeChangesNoVersion(t *testing.T) {
 		}
 		put := makeStampablePut()
 		for _, command := range []*pb.Command{put,
-			{RequiredVersion: clusterversion.Fourth, Operation: &pb.Command_DeleteObject{DeleteObject: &pb.DeleteObject{}}},
-			{RequiredVersion: clusterversion.Fourth, Operation: &pb.Command_CreateUpload{CreateUpload: &pb.CreateUpload{}}},
-			{RequiredVersion: clusterversion.Fourth, Operation: &pb.Command_CompleteUpload{CompleteUpload: &pb.CompleteUpload{}}},
-			{RequiredVersion: clusterversion.Fourth, Operation: &pb.Command_RollBackKeys{RollBackKeys: &pb.RollBackKeys{}}},
+			{RequiredVersion: clusterversion.Version4, Operation: &pb.Command_DeleteObject{DeleteObject: &pb.DeleteObject{}}},
+			{RequiredVersion: clusterversion.Version4, Operation: &pb.Command_CreateUpload{CreateUpload: &pb.CreateUpload{}}},
+			{RequiredVersion: clusterversion.Version4, Operation: &pb.Command_CompleteUpload{CompleteUpload: &pb.CompleteUpload{}}},
+			{RequiredVersion: clusterversion.Version4, Operation: &pb.Command_RollBackKeys{RollBackKeys: &pb.RollBackKeys{}}},
 		} {
 			body, err := clusterversion.EncodeCommand(command)
 			require.NoError(t, err)

@@ -260,7 +260,7 @@ func TestUnarchivedReencodingKeepsTheSourceChunk(t *testing.T) {
 	d.isArchiveStalled.Store(true)
 	move := &pb.MoveChunk{Chunk: query.GetCheckChunks().Chunks[0], SourceVolumeId: 1, TargetVolumeId: 2, ReencodingUptimeUs: 1}
 	d.proposeCommand("image",
-		&pb.Command{Time: &pb.CommandTime{}, RequiredVersion: clusterversion.Third, Operation: &pb.Command_MoveChunk{MoveChunk: move}})
+		&pb.Command{Time: &pb.CommandTime{}, RequiredVersion: clusterversion.Version3, Operation: &pb.Command_MoveChunk{MoveChunk: move}})
 	d.advanceFloor("image")
 	leader, _ := d.waitForReplicas(key)
 	d.startMaintenance(leader)

@@ -31,8 +31,8 @@ func TestLeaderRefusesARetentionChangeThatApplyWouldRaise(t *testing.T) {
 				Time: now, RequiredVersion: version, IsRetentionBounded: true, Operation: &pb.Command_PutRetention{PutRetention: change},
 			})
 		}
-		require.ErrorIs(t, extendRetention(clusterversion.Base, governance, 4*day), object.ServiceUnavailable)
-		require.NoError(t, extendRetention(clusterversion.Third, governance, 4*day))
-		require.NoError(t, extendRetention(clusterversion.Base, compliance, 40*day))
+		require.ErrorIs(t, extendRetention(clusterversion.Version2, governance, 4*day), object.ServiceUnavailable)
+		require.NoError(t, extendRetention(clusterversion.Version3, governance, 4*day))
+		require.NoError(t, extendRetention(clusterversion.Version2, compliance, 40*day))
 	})
 }

@@ -16,7 +16,7 @@ type AnswerCheck func(key keys.RangeKey, generation uint64, needsLease bool) err
 func (c *Client) SetAnswerCheck(check AnswerCheck) { c.answerCheck.Store(&check) }
 
 func (c *Client) checkAnswer(key keys.RangeKey, generation uint64, needsLease bool) error {
-	if generation == 0 && c.clusterVersion.Load() < clusterversion.Fourth {
+	if generation == 0 && c.clusterVersion.Load() < clusterversion.Version4 {
 		generation = math.MaxUint64 // The third release sends none.
 	}
 	if check := c.answerCheck.Load(); check != nil {

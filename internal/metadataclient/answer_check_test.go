@@ -20,10 +20,10 @@ func TestAnswerWithoutAGenerationPassesAFenceOnlyBelowVersion4(t *testing.T) {
 		}
 		return nil
 	})
-	c.SetClusterVersion(clusterversion.Third)
+	c.SetClusterVersion(clusterversion.Version3)
 	require.NoError(t, c.checkAnswer(keys.MakeSystemKey(), 0, true))
 	require.ErrorIs(t, c.checkAnswer(keys.MakeSystemKey(), fenceEpoch-1, true), errFenced)
-	c.SetClusterVersion(clusterversion.Fourth)
+	c.SetClusterVersion(clusterversion.Version4)
 	require.ErrorIs(t, c.checkAnswer(keys.MakeSystemKey(), 0, true), errFenced)
 	require.NoError(t, c.checkAnswer(keys.MakeSystemKey(), fenceEpoch, true))
 }

@@ -34,7 +34,7 @@ func getVolume(ctx context.Context, querySystem systemReader, volumeID uint64) (
 func (c *Client) PutVolume(ctx context.Context, volume *pb.Volume) error {
 	command := &pb.SystemCommand{Operation: &pb.SystemCommand_PutVolume{PutVolume: volume}}
 	if volume.HasLargeCopies || volume.ReencodingUptimeUs != 0 {
-		command.RequiredVersion = clusterversion.Third
+		command.RequiredVersion = clusterversion.Version3
 	}
 	_, err := c.ProposeSystem(ctx, keys.MakeVolumeKey(volume.Id), command)
 	return err

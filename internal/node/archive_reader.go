@@ -10,7 +10,7 @@ import (
 
 // openArchive takes the cluster key from the storage nodes, because an empty metadata node has none.
 func (n *Node) openArchive(ctx context.Context, storageAddresses []string) (archivestore.Reader, error) {
-	discovery, err := archivestore.Discover(ctx, n.client, storageAddresses)
+	discovery, err := archivestore.DiscoverStorageNodes(ctx, n.client, storageAddresses)
 	if err != nil {
 		return nil, err
 	}

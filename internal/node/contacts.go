@@ -52,7 +52,7 @@ func (n *Node) startContactExchange(locateSystemRange func() *pb.RangeLocation) 
 
 // listPingedAddresses returns none while the cluster is known to predate the pings. A node without a controller knows no version.
 func (n *Node) listPingedAddresses() []string {
-	if version := n.member.GetClusterVersion(); version != 0 && version < clusterversion.Fourth {
+	if version := n.member.GetClusterVersion(); version != 0 && version < clusterversion.Version4 {
 		return nil
 	}
 	return n.describeNode().MetadataAddresses

@@ -18,7 +18,7 @@ const (
 
 func (n *Node) reportKeyUses(ctx context.Context, authenticator *auth.Authenticator) {
 	for clock.WaitForDuration(ctx, keyUseReportInterval) == nil {
-		if n.member.GetClusterVersion() < clusterversion.Third {
+		if n.member.GetClusterVersion() < clusterversion.Version3 {
 			continue
 		}
 		if err := authenticator.ReportKeyUses(maxKeyUseCount, func(uses *pb.KeyUses) error {

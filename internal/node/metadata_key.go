@@ -86,7 +86,7 @@ func (n *Node) runSecretPurges(ctx context.Context, store *replica.Store, file *
 	n.purgeFormat1Secrets(ctx, store)
 	for clock.WaitForDuration(ctx, keySaveInterval) == nil {
 		config := n.config.Load()
-		if config.GetClusterVersion() < clusterversion.Third || file.isPurged(config) ||
+		if config.GetClusterVersion() < clusterversion.Version3 || file.isPurged(config) ||
 			!bytes.Equal(config.WrappedClusterKey, n.keyring.GetWrappedKey()) {
 			continue
 		}
@@ -130,7 +130,7 @@ func checkKeptFiles(store *replica.Store) error {
 func (n *Node) purgeFormat1Secrets(ctx context.Context, store *replica.Store) {
 	err := store.PurgeFormat1Values(ctx, func(view statemachine.View) (bool, error) {
 		state, err := systemstate.ReadState(view)
-		return state.ClusterVersion >= clusterversion.Base, err
+		return state.ClusterVersion >= clusterversion.Version2, err
 	})
 	if err != nil && ctx.Err() == nil {
 		n.options.Logger.Warn("purging the secrets of format 1 failed, and is repeated at the next start", "error", err)

@@ -288,7 +288,7 @@ func (n *Node) startAdminServer() {
 // isReady is false on a storage node with a slow network, and on a node that cannot reach a range's leader, so that
 // load balancers send its clients elsewhere.
 func (n *Node) isReady() bool {
-	return n.member.IsReady() && !n.slowNodes.IsCutFromLeader() && (n.role != pb.NodeRole_NODE_ROLE_STORAGE || !n.slowNodes.HasSlowNetwork())
+	return n.member.IsReady() && !n.slowNodes.IsLeaderUnreachable() && (n.role != pb.NodeRole_NODE_ROLE_STORAGE || !n.slowNodes.HasSlowNetwork())
 }
 
 func (n *Node) closeOnStop(closeComponent func()) {

@@ -48,7 +48,7 @@ func (n *Node) startStorage(options StorageOptions, gatewayOptions GatewayOption
 		func(report *pb.NodeReport) {
 			report.Disks, report.Secret.HasSupersededKey = service.ListDisks(), !service.IsClusterKeySaved()
 			if keeper := n.keeper.Load(); keeper != nil {
-				report.IsAbstaining = keeper.IsAbstaining()
+				report.IsWitnessUnavailable = keeper.IsWitnessUnavailable()
 			}
 		},
 		func(id uint64) error { return service.SetClusterID(id) })

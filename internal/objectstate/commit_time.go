@@ -44,7 +44,7 @@ func NeedsCommitTime(command []byte, clusterVersion clusterversion.Version) bool
 		}
 		command = command[valueSize:]
 	}
-	return version >= uint64(clusterversion.Fourth) || version == uint64(clusterversion.Third) && clusterVersion >= clusterversion.Fourth
+	return version >= uint64(clusterversion.Version4) || version == uint64(clusterversion.Version3) && clusterVersion >= clusterversion.Version4
 }
 
 // observeCommitTime sets now.commit, and raises the upper bounds of a command that was delayed. Without a stamp, or with one from a

@@ -39,7 +39,7 @@ func (k *stampedKey) applyAt(offset int64, command *pb.Command) *pb.Outcome {
 
 func (k *stampedKey) applyToKeyAt(key string, offset int64, command *pb.Command) *pb.Outcome {
 	wall := startWall + k.wallOffset + offset
-	command.Time, command.RequiredVersion = makeTime(offset+min(0, k.senderOffset)), clusterversion.Fourth
+	command.Time, command.RequiredVersion = makeTime(offset+min(0, k.senderOffset)), clusterversion.Version4
 	command.Time.WallUs, command.Time.ElapsedUs = command.Time.WallUs+k.wallOffset, max(0, k.senderOffset)
 	command.CommitTime = &pb.CommitTime{SampleUptimeUs: startUptime + offset, EarliestWallUs: wall - 4*millisecond, LatestWallUs: wall,
 		LatestUptimeUs: startUptime + offset}
@@ -58,7 +58,7 @@ func (k *stampedKey) putBetween(startOffset, endOffset int64) {
 
 func (k *stampedKey) putOfVersion3At(offset int64) *pb.Version {
 	put := objectstatetest.NewPut(makeTime(offset), objectstatetest.NewPart(1, 1, startUptime, testVolumeID), nil)
-	put.Time.WallUs, put.RequiredVersion = put.Time.WallUs+k.wallOffset, clusterversion.Third
+	put.Time.WallUs, put.RequiredVersion = put.Time.WallUs+k.wallOffset, clusterversion.Version3
 	return applySuccessfully(k.t, k.store, "key", put).Version
 }
 
@@ -106,10 +106,10 @@ func TestOnlyCommandsThatCanChangeAVersionNeedACommitTime(t *testing.T) {
 		command.RequiredVersion = version
 		return objectstate.NeedsCommitTime(objectstatetest.NewRequest(t, nil, command).Command, version)
 	}
-	require.True(t, needsTime(clusterversion.Fourth, objectstatetest.NewPut(makeTime(0), part, nil)))
-	require.False(t, needsTime(clusterversion.Third, objectstatetest.NewPut(makeTime(0), part, nil)))
-	require.False(t, needsTime(clusterversion.Fourth, objectstatetest.NewCommitPart(makeTime(0), nil, part)))
-	require.False(t, needsTime(clusterversion.Fourth, &pb.Command{Operation: &pb.Command_CheckPrecondition{CheckPrecondition: &pb.Empty{}}}))
+	require.True(t, needsTime(clusterversion.Version4, objectstatetest.NewPut(makeTime(0), part, nil)))
+	require.False(t, needsTime(clusterversion.Version3, objectstatetest.NewPut(makeTime(0), part, nil)))
+	require.False(t, needsTime(clusterversion.Version4, objectstatetest.NewCommitPart(makeTime(0), nil, part)))
+	require.False(t, needsTime(clusterversion.Version4, &pb.Command{Operation: &pb.Command_CheckPrecondition{CheckPrecondition: &pb.Empty{}}}))
 }
 
 func TestCommandOfVersion3RepeatsNoUniqueDateAfterFinalization(t *testing.T) {
@@ -121,8 +121,8 @@ func TestCommandOfVersion3RepeatsNoUniqueDateAfterFinalization(t *testing.T) {
 			if isDeletion {
 				command = objectstatetest.NewDelete(makeTime(minute), first.Id)
 			}
-			command.RequiredVersion = clusterversion.Third
-			require.True(t, objectstate.NeedsCommitTime(objectstatetest.NewRequest(t, nil, command).Command, clusterversion.Fourth))
+			command.RequiredVersion = clusterversion.Version3
+			require.True(t, objectstate.NeedsCommitTime(objectstatetest.NewRequest(t, nil, command).Command, clusterversion.Version4))
 			command.CommitTime = &pb.CommitTime{SampleUptimeUs: startUptime + minute, LatestUptimeUs: startUptime + minute,
 				EarliestWallUs: startWall + minute, LatestWallUs: startWall + minute}
 			if applySuccessfully(t, k.store, "key", command); isDeletion {
@@ -205,14 +205,14 @@ func TestRollbackSelectsByCommitTimeAcrossClockSteps(t *testing.T) {
 		{FirstWallUs: startWall, LastWallUs: startWall + 10*minute + margin, EndUptimeUs: startUptime + 10*minute},
 		{FirstWallUs: startWall + day + 10*minute, LastWallUs: startWall + day + 20*minute + margin, EndUptimeUs: startUptime + 20*minute},
 	}
-	for _, version := range []clusterversion.Version{clusterversion.Third, clusterversion.Fourth} {
+	for _, version := range []clusterversion.Version{clusterversion.Version3, clusterversion.Version4} {
 		k := newStampedKey(t, pb.Versioning_VERSIONING_ENABLED)
 		var versions []*pb.Version
 		for _, offset := range []int64{5 * minute, 15 * minute, 25 * minute, 35 * minute} {
 			if k.wallOffset = 0; offset == 15*minute {
 				k.wallOffset = day
 			}
-			if version == clusterversion.Fourth {
+			if version == clusterversion.Version4 {
 				versions = append(versions, k.putAt(offset))
 				continue
 			}

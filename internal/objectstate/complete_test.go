@@ -19,7 +19,7 @@ func TestBlockOfCustomerKeysCoversOpenUploads(t *testing.T) {
 	applySuccessfully(t, store, "key", objectstatetest.NewCommitPart(now, uploadID, part))
 	configureBucket(t, store, &pb.BucketConfig{Generation: 2, Encryption: &pb.BucketEncryption{BlocksCustomerKeys: new(true)}})
 	complete := objectstatetest.NewComplete(now, uploadID, []*pb.Part{part})
-	complete.RequiredVersion = clusterversion.Fourth
+	complete.RequiredVersion = clusterversion.Version4
 	require.ErrorIs(t, object.DecodeError(store.ApplyCommand(makeKey("key"), complete).Error), object.AccessDenied)
 	applySuccessfully(t, store, "key", objectstatetest.NewAbort(now, uploadID))
 }

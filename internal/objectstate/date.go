@@ -35,7 +35,7 @@ func (t *transaction) dateVersion(h *head, v *version) {
 	if v.initiatedAt != 0 {
 		date = min(date, roundDownToMillisecond(v.initiatedAt))
 	}
-	previous, forgotten := max(h.current.lastModified, h.removedDate), roundDownToSecond(t.state.ForgottenDateUs)
+	previous, forgotten := max(h.current.lastModified, h.removedDate), roundDownToSecond(t.state.MaxDeletedDateUs)
 	if previous != 0 || roundDownToSecond(date) >= forgotten {
 		v.dateUniqueness = dateUnique
 	}
@@ -111,9 +111,9 @@ func (t *transaction) recordRemovedDate(h *head, v *version) {
 // recordForgottenDate raises getForgottenDate(key) to at least date.
 func (t *transaction) recordForgottenDate(key keys.RangeKey, date int64) {
 	if t.state.DeletedDates == nil && t.command.GetDeleteObject().GetListsDeletedDate() {
-		t.state.DeletedDates = &pb.DeletedDates{UnlistedDateUs: t.state.ForgottenDateUs}
+		t.state.DeletedDates = &pb.DeletedDates{UnlistedDateUs: t.state.MaxDeletedDateUs}
 	}
-	t.state.ForgottenDateUs = max(t.state.ForgottenDateUs, date)
+	t.state.MaxDeletedDateUs = max(t.state.MaxDeletedDateUs, date)
 	deleted, keyHash := t.state.DeletedDates, crc32.ChecksumIEEE(key)
 	if deleted == nil {
 		return
@@ -134,7 +134,7 @@ func (t *transaction) recordForgottenDate(key keys.RangeKey, date int64) {
 func (r *reader) getForgottenDate(key keys.RangeKey) int64 {
 	deleted := r.state.DeletedDates
 	if deleted == nil {
-		return r.state.ForgottenDateUs
+		return r.state.MaxDeletedDateUs
 	}
 	if index := slices.Index(deleted.KeyHashes, crc32.ChecksumIEEE(key)); index >= 0 {
 		return max(deleted.UnlistedDateUs, deleted.DatesUs[index])
@@ -160,7 +160,7 @@ func (r *reader) describeChange(result *pb.QueryResult, key keys.RangeKey, id *p
 		return
 	}
 	result.DateUniqueness, result.ChangedAtUs = v.dateUniqueness, max(v.commit.latest, v.promotedAt)
-	result.ForgottenDateUs, result.DatedUptimeUs = r.getForgottenDate(key), v.createdUptime
+	result.MaxDeletedDateUs, result.DatedUptimeUs = r.getForgottenDate(key), v.createdUptime
 	if v.promotedAt != 0 {
 		// The promotion may have followed any step of the cluster time.
 		result.CreatedUptimeUs = math.MaxInt64

@@ -117,7 +117,7 @@ func ScanExpiredRecords(view statemachine.View, cursor []byte, now *pb.CommandTi
 		step.Key, _ = r.parseRecordKey(nil, window.start)
 		step.Command = &pb.Command{Time: now, Operation: &pb.Command_ExpireRecords{ExpireRecords: &pb.ExpireRecords{Cursor: window.start, FloorLagUs: floorLag}}}
 		if selectExpiryColumn(cursor) == keys.ColumnTrace {
-			step.Command.RequiredVersion = clusterversion.Third
+			step.Command.RequiredVersion = clusterversion.Version3
 		}
 	}
 	return step, window.survivorExpiry, r.releaseView()

@@ -187,7 +187,7 @@ func (b *modelBucket) raiseRetention(retention *pb.Retention, createdAt, now int
 func (b *modelBucket) lockBoundedVersion(v *modelVersion, command *pb.Command, now int64) {
 	requested := v.attributes.Retention
 	v.attributes.Retention = b.raiseRetention(requested, now, now)
-	if command.RequiredVersion >= clusterversion.Third && !requested.EqualVT(v.attributes.Retention) {
+	if command.RequiredVersion >= clusterversion.Version3 && !requested.EqualVT(v.attributes.Retention) {
 		v.requested = requested
 	}
 }
@@ -264,7 +264,7 @@ func (b *modelBucket) putRetention(k *modelKey, command *pb.Command, now int64) 
 	request, issuedAt := command.GetPutRetention(), command.Time.WallUs
 	return k.updateVersion(request.Version, func(v *modelVersion) object.Code {
 		old, requested := v.attributes.Retention, request.Retention
-		isRetained, isVersion3 := v.isRetained(now, false), command.RequiredVersion >= clusterversion.Third
+		isRetained, isVersion3 := v.isRetained(now, false), command.RequiredVersion >= clusterversion.Version3
 		// COMPLIANCE is the greater mode.
 		extendsRequest := isVersion3 && command.IsRetentionBounded && isRetained && v.requested != nil &&
 			requested.GetMode() >= v.requested.Mode && requested.RetainUntilUs >= v.requested.RetainUntilUs

@@ -70,7 +70,7 @@ func splitCommitPart(command []byte) (time, operation []byte, version clusterver
 			return nil, nil, 0, false
 		}
 	}
-	return time, operation, version, time != nil && operation != nil && version >= clusterversion.Base && !f.IsMalformed
+	return time, operation, version, time != nil && operation != nil && version >= clusterversion.Version2 && !f.IsMalformed
 }
 
 // tryCommitNewPart applies command if it adds a new part number to an open upload, and otherwise changes nothing.

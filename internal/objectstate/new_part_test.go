@@ -68,7 +68,7 @@ func compareWithGeneralPath(t *testing.T, db *pebble.DB, command []byte) (isAppl
 	var machines [2]*machine
 	var batches [2]*pebble.Batch
 	for index := range machines {
-		machines[index], batches[index] = newMachineWithUpload(t, db, clusterversion.Base+clusterversion.Version(len(command)%2))
+		machines[index], batches[index] = newMachineWithUpload(t, db, clusterversion.Version2+clusterversion.Version(len(command)%2))
 		defer batches[index].Close()
 	}
 	actual, expected := machines[0].beginTransaction(batches[0], newPartKey), machines[1].beginTransaction(batches[1], newPartKey)
@@ -87,7 +87,7 @@ func compareWithGeneralPath(t *testing.T, db *pebble.DB, command []byte) (isAppl
 
 func TestNewPartPathEqualsGeneralPath(t *testing.T) {
 	db, random := openMemoryDB(t), rand.New(rand.NewPCG(1, 0))
-	for _, version := range []clusterversion.Version{0, clusterversion.Third} {
+	for _, version := range []clusterversion.Version{0, clusterversion.Version3} {
 		original := encodeCommand(t, makeNewPart(version, 2))
 		require.True(t, compareWithGeneralPath(t, db, original))
 		require.False(t, compareWithGeneralPath(t, db, encodeCommand(t, makeNewPart(version, 1))), "a duplicate")
@@ -107,17 +107,17 @@ func TestNewPartPathEqualsGeneralPath(t *testing.T) {
 func FuzzNewPartPath(f *testing.F) {
 	db := openMemoryDB(f)
 	f.Add(encodeCommand(f, makeNewPart(0, 2)))
-	f.Add(encodeCommand(f, makeNewPart(clusterversion.Third, 200)))
+	f.Add(encodeCommand(f, makeNewPart(clusterversion.Version3, 200)))
 	f.Fuzz(func(t *testing.T, command []byte) { compareWithGeneralPath(t, db, command) })
 }
 
 func TestNewPartAllocatesNothing(t *testing.T) {
 	const partCount = 1000
-	m, batch := newMachineWithUpload(t, openMemoryDB(t), clusterversion.Third)
+	m, batch := newMachineWithUpload(t, openMemoryDB(t), clusterversion.Version3)
 	defer batch.Close()
 	var commands [][]byte
 	for number := range uint32(partCount) {
-		commands = append(commands, encodeCommand(t, makeNewPart(clusterversion.Third, number+2)))
+		commands = append(commands, encodeCommand(t, makeNewPart(clusterversion.Version3, number+2)))
 	}
 	// The average is rounded down, so it ignores the growth of buffers.
 	require.Zero(t, testing.AllocsPerRun(partCount-1, func() {

@@ -151,12 +151,12 @@ func TestManyUploadsInOneRangeWriteFewBytesPerPart(t *testing.T) {
 func TestUploadOfVersion2HasOneRecordPerPart(t *testing.T) {
 	store, now := newLockedBucket(t, objectstatetest.NewStore(t)), makeTime(0)
 	create := objectstatetest.NewCreateUpload(now, nil)
-	create.RequiredVersion = clusterversion.Base
+	create.RequiredVersion = clusterversion.Version2
 	upload := &trackedUpload{"k", applySuccessfully(t, store, "k", create).UploadId, map[uint32]*pb.Part{}}
 	for number := uint32(1); number <= 200; number++ {
 		upload.parts[number] = objectstatetest.NewPart(number, 1, startUptime, testVolumeID)
 		command := objectstatetest.NewCommitPart(now, upload.id, upload.parts[number])
-		command.RequiredVersion = clusterversion.Base + number%2
+		command.RequiredVersion = clusterversion.Version2 + number%2
 		applySuccessfully(t, store, "k", command)
 	}
 	require.Equal(t, 200, store.CountRecords(keys.ColumnPart))

@@ -165,7 +165,7 @@ func (s *simulation) startMove(chunks []*pb.ChunkReference) {
 
 func (s *simulation) deliverMove(m *move) {
 	command := &pb.Command{
-		Time: makeTime(m.ReencodingUptimeUs - startUptime), RequiredVersion: clusterversion.Third, Operation: &pb.Command_MoveChunk{MoveChunk: m.MoveChunk},
+		Time: makeTime(m.ReencodingUptimeUs - startUptime), RequiredVersion: clusterversion.Version3, Operation: &pb.Command_MoveChunk{MoveChunk: m.MoveChunk},
 	}
 	part, volumeID := m.findPart()
 	if volumeID == m.SourceVolumeId && m.ReencodingUptimeUs >= startUptime+s.elapsed-propertyFloorLag {

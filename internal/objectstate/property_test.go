@@ -245,8 +245,8 @@ func (s *simulation) addAttempt(bucket *modelBucket, name string, command *pb.Co
 		command.Token.StartedUptimeUs = command.Time.UptimeUs
 	}
 	// Gateways learn of a new cluster version one by one.
-	if command.RequiredVersion = clusterversion.Third; len(s.attempts)%3 == 0 {
-		command.RequiredVersion = clusterversion.Base
+	if command.RequiredVersion = clusterversion.Version3; len(s.attempts)%3 == 0 {
+		command.RequiredVersion = clusterversion.Version2
 	}
 	if part := getPart(command); part != nil {
 		writeID := object.NewWriteID(command.Time.UptimeUs)

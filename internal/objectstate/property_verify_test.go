@@ -154,7 +154,7 @@ func (s *simulation) verifyFinalState() {
 	addContent := func(uploadID string, parts []*pb.Part) {
 		recordNumbers := map[uint32]bool{}
 		for _, part := range parts {
-			if referenced[string(part.WriteId)] = true; s.uploadVersions[uploadID] >= clusterversion.Third {
+			if referenced[string(part.WriteId)] = true; s.uploadVersions[uploadID] >= clusterversion.Version3 {
 				recordNumbers[(part.Number-1)/64] = true
 			} else {
 				recordNumbers[part.Number] = true

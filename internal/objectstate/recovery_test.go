@@ -16,7 +16,7 @@ import (
 const firstEpoch, secondEpoch = 1 << 32, 2 << 32
 
 func applyToAllRanges(t *testing.T, store *objectstatetest.Store, command *pb.Command) {
-	command.RequiredVersion = clusterversion.Third
+	command.RequiredVersion = clusterversion.Version3
 	for _, span := range store.ListSpans() {
 		require.Nil(t, store.ApplyCommand(span.Start, command).Error)
 	}

@@ -19,7 +19,7 @@ func DecodeOldRetentionChange(encoded []byte) *pb.Command {
 		return nil
 	}
 	command := &pb.Command{}
-	if command.UnmarshalVT(encoded) != nil || !command.IsRetentionBounded || command.RequiredVersion >= clusterversion.Third {
+	if command.UnmarshalVT(encoded) != nil || !command.IsRetentionBounded || command.RequiredVersion >= clusterversion.Version3 {
 		return nil
 	}
 	return command

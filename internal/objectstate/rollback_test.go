@@ -75,7 +75,7 @@ func planRollback(t testing.TB, store *objectstatetest.Store, bucketID uint64, t
 		plan := result.RollbackPlan
 		if len(plan.Actions) > 0 {
 			operation := &pb.Command_RollBackKeys{RollBackKeys: &pb.RollBackKeys{Actions: plan.Actions}}
-			command := &pb.Command{Time: now, RequiredVersion: clusterversion.Third, Operation: operation}
+			command := &pb.Command{Time: now, RequiredVersion: clusterversion.Version3, Operation: operation}
 			commands = append(commands, objectstatetest.NewRequest(t, key, command))
 		}
 		joined.Actions, joined.LostKeys = append(joined.Actions, plan.Actions...), append(joined.LostKeys, plan.LostKeys...)
@@ -118,7 +118,7 @@ func newVersionedStore(t *testing.T) *objectstatetest.Store {
 
 func newPutAt(offset int64) *pb.Command {
 	command := objectstatetest.NewPut(makeTime(offset), objectstatetest.NewPart(1, 5, startUptime+offset, testVolumeID), nil)
-	command.RequiredVersion = clusterversion.Third
+	command.RequiredVersion = clusterversion.Version3
 	return command
 }
 
@@ -218,7 +218,7 @@ func TestHistoryStartsWithVersioningAndClusterVersion3(t *testing.T) {
 		return plan.HistoryStartUs
 	}
 	store, put := newVersionedStore(t), newPutAt(hour)
-	put.RequiredVersion = clusterversion.Base
+	put.RequiredVersion = clusterversion.Version2
 	applySuccessfully(t, store, "a", newDeleteAt(2*hour, applySuccessfully(t, store, "a", put).Version.Id))
 	require.Zero(t, store.CountRecords(keys.ColumnTrace))
 	require.Equal(t, startWall+2*hour+60*second, getHistoryStart(store))

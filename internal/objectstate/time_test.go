@@ -117,13 +117,13 @@ func TestRewrittenKeyPassesItsFutureLastModified(t *testing.T) {
 		isDeleted, hasOldVersion bool
 		offset, expected         int64
 	}{
-		"deleted":                           {clusterversion.Third, true, false, second, lead + second},
-		"deleted above an older version":    {clusterversion.Third, true, true, second, lead + second},
-		"overwritten at that date":          {clusterversion.Third, false, false, lead, lead + second},
-		"deleted at that date":              {clusterversion.Third, true, false, lead, lead + second},
-		"deleted after that date":           {clusterversion.Third, true, false, 2 * lead, 2 * lead},
-		"deleted by the second release":     {clusterversion.Base, true, false, second, second},
-		"overwritten by the second release": {clusterversion.Base, false, false, lead, lead},
+		"deleted":                           {clusterversion.Version3, true, false, second, lead + second},
+		"deleted above an older version":    {clusterversion.Version3, true, true, second, lead + second},
+		"overwritten at that date":          {clusterversion.Version3, false, false, lead, lead + second},
+		"deleted at that date":              {clusterversion.Version3, true, false, lead, lead + second},
+		"deleted after that date":           {clusterversion.Version3, true, false, 2 * lead, 2 * lead},
+		"deleted by the second release":     {clusterversion.Version2, true, false, second, second},
+		"overwritten by the second release": {clusterversion.Version2, false, false, lead, lead},
 	} {
 		t.Run(name, func(t *testing.T) {
 			store, ahead := newLockEnabledStore(t), makeTime(0)

@@ -15,7 +15,7 @@ import (
 // traceLifetime has a margin for a rollback that starts at the end of the window.
 const traceLifetime = int64((object.RollbackWindow + 24*time.Hour) / time.Microsecond)
 
-func (r *reader) keepsTraces() bool { return r.state.FormatVersion >= clusterversion.Third }
+func (r *reader) keepsTraces() bool { return r.state.FormatVersion >= clusterversion.Version3 }
 
 // getTraceStart returns the wall time before which a version may have been removed without a trace.
 func (r *reader) getTraceStart() int64 {
@@ -45,7 +45,7 @@ func (t *transaction) storeTrace(key keys.RangeKey, v *version) {
 	trace := &pb.VersionTrace{
 		ExpiryUptimeUs: t.now.latestUptime + traceLifetime, LastModifiedUs: v.lastModified, RemovedAtUs: t.getLatestDate(),
 	}
-	trace.IsNull = v.isNull && t.state.FormatVersion >= clusterversion.Fourth
+	trace.IsNull = v.isNull && t.state.FormatVersion >= clusterversion.Version4
 	if t.usesCommitTime() {
 		trace.CreatedUptimeUs, trace.Created, trace.Removed = v.createdUptime, v.commit.describeTime(), t.now.commit.describeTime()
 	}

@@ -49,10 +49,10 @@ func (t *transaction) endTransaction() error {
 func (t *transaction) isFormat1Command() bool { return t.version == 0 }
 
 // predatesVersion3 reports whether the command must have exactly the effect that it has in the second release.
-func (t *transaction) predatesVersion3() bool { return t.version < clusterversion.Third }
+func (t *transaction) predatesVersion3() bool { return t.version < clusterversion.Version3 }
 
 // predatesVersion4 reports whether the command must have the effect that it has in the third release, except for usesCommitTime.
-func (t *transaction) predatesVersion4() bool { return t.version < clusterversion.Fourth }
+func (t *transaction) predatesVersion4() bool { return t.version < clusterversion.Version4 }
 
 // usesCommitTime reports whether the command follows the date rules of cluster version 4. A command of version 3 does if its
 // leader has stamped it, which happens only after the finalization.
@@ -60,7 +60,7 @@ func (t *transaction) usesCommitTime() bool { return !t.predatesVersion4() || t.
 
 // beginCommand merges the version and the time of a command into the range state.
 func (t *transaction) beginCommand(version clusterversion.Version, sample *pb.CommandTime) {
-	if version >= clusterversion.Third && !t.keepsTraces() {
+	if version >= clusterversion.Version3 && !t.keepsTraces() {
 		t.state.TraceStartUs = t.getTraceStart()
 	}
 	t.version, t.state.FormatVersion = version, max(t.state.FormatVersion, version)

@@ -25,21 +25,21 @@ func TestUploadAcrossFinalizationRepeatsNoDeletedDate(t *testing.T) {
 		senderVersion                          clusterversion.Version
 		expectedOffset                         int64
 	}{
-		"created at version 3":         {false, true, clusterversion.Fourth, hour},
-		"lagging gateway":              {false, true, clusterversion.Third, hour},
-		"created at version 4":         {true, true, clusterversion.Fourth, 3 * minute},
-		"completion without the field": {false, false, clusterversion.Fourth, minute},
+		"created at version 3":         {false, true, clusterversion.Version4, hour},
+		"lagging gateway":              {false, true, clusterversion.Version3, hour},
+		"created at version 4":         {true, true, clusterversion.Version4, 3 * minute},
+		"completion without the field": {false, false, clusterversion.Version4, minute},
 	} {
 		for _, versioning := range []pb.Versioning{pb.Versioning_VERSIONING_ENABLED, pb.Versioning_VERSIONING_NEVER_ENABLED} {
 			k := newStampedKey(t, versioning)
 			applyAtVersion3 := func(command *pb.Command) *pb.Outcome {
-				command.RequiredVersion = clusterversion.Third
+				command.RequiredVersion = clusterversion.Version3
 				return applySuccessfully(t, k.store, "key", command)
 			}
 			uploadID := applyAtVersion3(objectstatetest.NewCreateUpload(makeTime(minute), nil)).UploadId
 			applyAtVersion3(objectstatetest.NewDelete(makeTime(2*minute), k.putOfVersion3At(minute).Id))
 			if test.isCreatedAtVersion4 {
-				uploadID = k.applyStampedAt(3*minute, clusterversion.Fourth, true, objectstatetest.NewCreateUpload(nil, nil)).UploadId
+				uploadID = k.applyStampedAt(3*minute, clusterversion.Version4, true, objectstatetest.NewCreateUpload(nil, nil)).UploadId
 			}
 			part := objectstatetest.NewPart(1, 1, startUptime, testVolumeID)
 			k.applyAt(3*minute, objectstatetest.NewCommitPart(nil, uploadID, part))
@@ -68,7 +68,7 @@ func TestDeletionOfAVersion3ObjectSharesItsDate(t *testing.T) {
 			ids = append(ids, k.putOfVersion3At(minute+offset).Id)
 		}
 		for _, id := range ids {
-			k.applyStampedAt(hour, clusterversion.Fourth, test.checksLegacyDates, objectstatetest.NewDelete(nil, id))
+			k.applyStampedAt(hour, clusterversion.Version4, test.checksLegacyDates, objectstatetest.NewDelete(nil, id))
 		}
 		result := k.store.RunQuery(makeKey("key"), makeGetQuery(&pb.GetObject{}))
 		require.Equal(t, test.expected, result.DateUniqueness, name)
@@ -95,8 +95,8 @@ func TestReplacementOfAVersion3NullVersionSharesItsDate(t *testing.T) {
 			original := k.store.RunQuery(makeKey("key"), makeGetQuery(&pb.GetObject{})).Version
 			configureBucket(t, k.store, &pb.BucketConfig{Generation: 2, Versioning: pb.Versioning_VERSIONING_SUSPENDED})
 			k.putOfVersion3At(minute + test.replacedOffset)
-			k.applyStampedAt(hour, clusterversion.Fourth, test.checksLegacyDates, test.replacement)
-			k.applyStampedAt(2*hour, clusterversion.Fourth, true, objectstatetest.NewDelete(nil, &pb.VersionID{IsNull: true}))
+			k.applyStampedAt(hour, clusterversion.Version4, test.checksLegacyDates, test.replacement)
+			k.applyStampedAt(2*hour, clusterversion.Version4, true, objectstatetest.NewDelete(nil, &pb.VersionID{IsNull: true}))
 			result := k.store.RunQuery(makeKey("key"), makeGetQuery(&pb.GetObject{}))
 			require.Equal(t, test.expected, result.DateUniqueness)
 			require.True(t, original.EqualVT(result.Version))
@@ -108,7 +108,7 @@ func TestKnownIssueDeletedNoncurrentVersion3ObjectSharesNoDate(t *testing.T) {
 	k := newStampedKey(t, pb.Versioning_VERSIONING_ENABLED)
 	k.putOfVersion3At(minute)
 	for _, id := range []*pb.VersionID{k.putOfVersion3At(minute + millisecond).Id, k.putOfVersion3At(2 * minute).Id} {
-		k.applyStampedAt(hour, clusterversion.Fourth, true, objectstatetest.NewDelete(nil, id))
+		k.applyStampedAt(hour, clusterversion.Version4, true, objectstatetest.NewDelete(nil, id))
 	}
 	result := k.store.RunQuery(makeKey("key"), makeGetQuery(&pb.GetObject{}))
 	knownissue.RequireSymptom(t, result.DateUniqueness != pb.DateUniqueness_DATE_UNIQUENESS_SHARED, "a date that named two contents is not shared")

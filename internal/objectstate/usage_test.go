@@ -25,7 +25,7 @@ func sumUsage(t testing.TB, store *objectstatetest.Store, span keys.Span) *metad
 }
 
 func backfillUsage(t testing.TB, store *objectstatetest.Store, key keys.RangeKey) {
-	command := &pb.Command{RequiredVersion: clusterversion.Third, Operation: &pb.Command_BackfillUsage{BackfillUsage: &pb.Empty{}}}
+	command := &pb.Command{RequiredVersion: clusterversion.Version3, Operation: &pb.Command_BackfillUsage{BackfillUsage: &pb.Empty{}}}
 	require.Nil(t, store.ApplyCommand(key, command).Error)
 }
 
@@ -107,7 +107,7 @@ func TestBackfillUnderWritesAndSplits(t *testing.T) {
 			for index := range keyCount {
 				name := fmt.Sprint(index)
 				command := makeCommand(name, choice)
-				command.RequiredVersion = clusterversion.Base
+				command.RequiredVersion = clusterversion.Version2
 				if uploadID := applySuccessfully(t, store, name, command).UploadId; uploadID != nil {
 					uploadIDs[name] = uploadID
 				}

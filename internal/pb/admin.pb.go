@@ -44,7 +44,7 @@ type LocalStatus struct {
 	UptimeUs        int64             `protobuf:"varint,11,opt,name=uptime_us,json=uptimeUs,proto3" json:"uptime_us,omitempty"`
 	// The local replicas by Suspension.
 	SuspendedCounts map[int32]uint32 `protobuf:"bytes,50,rep,name=suspended_counts,json=suspendedCounts,proto3" json:"suspended_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	BootObstacle    BootObstacle     `protobuf:"varint,51,opt,name=boot_obstacle,json=bootObstacle,proto3,enum=rangestore.BootObstacle" json:"boot_obstacle,omitempty"`
+	BootBlockReason BootBlockReason  `protobuf:"varint,51,opt,name=boot_block_reason,json=bootBlockReason,proto3,enum=rangestore.BootBlockReason" json:"boot_block_reason,omitempty"`
 	// The storage nodes that have not recorded the store's boot, while it cannot vote without them.
 	AwaitedWitnessAddresses []string `protobuf:"bytes,30,rep,name=awaited_witness_addresses,json=awaitedWitnessAddresses,proto3" json:"awaited_witness_addresses,omitempty"`
 	// Set by a store that has no replica: the newest store that its node has quarantined.
@@ -167,11 +167,11 @@ func (x *LocalStatus) GetSuspendedCounts() map[int32]uint32 {
 	return nil
 }
 
-func (x *LocalStatus) GetBootObstacle() BootObstacle {
+func (x *LocalStatus) GetBootBlockReason() BootBlockReason {
 	if x != nil {
-		return x.BootObstacle
+		return x.BootBlockReason
 	}
-	return BootObstacle_BOOT_OBSTACLE_NONE
+	return BootBlockReason_BOOT_BLOCK_REASON_NONE
 }
 
 func (x *LocalStatus) GetAwaitedWitnessAddresses() []string {
@@ -193,7 +193,7 @@ var File_admin_proto protoreflect.FileDescriptor
 const file_admin_proto_rawDesc = "" +
 	"\n" +
 	"\vadmin.proto\x12\n" +
-	"rangestore\x1a\x0eevidence.proto\x1a\vrange.proto\x1a\fsystem.proto\"\xf1\x05\n" +
+	"rangestore\x1a\x0eevidence.proto\x1a\vrange.proto\x1a\fsystem.proto\"\xfb\x05\n" +
 	"\vLocalStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0eis_initialized\x18\x02 \x01(\bR\risInitialized\x12#\n" +
@@ -207,8 +207,8 @@ const file_admin_proto_rawDesc = "" +
 	"\x10foreign_clusters\x18\n" +
 	" \x03(\v2\x1a.rangestore.ForeignClusterR\x0fforeignClusters\x12\x1b\n" +
 	"\tuptime_us\x18\v \x01(\x03R\buptimeUs\x12W\n" +
-	"\x10suspended_counts\x182 \x03(\v2,.rangestore.LocalStatus.SuspendedCountsEntryR\x0fsuspendedCounts\x12=\n" +
-	"\rboot_obstacle\x183 \x01(\x0e2\x18.rangestore.BootObstacleR\fbootObstacle\x12:\n" +
+	"\x10suspended_counts\x182 \x03(\v2,.rangestore.LocalStatus.SuspendedCountsEntryR\x0fsuspendedCounts\x12G\n" +
+	"\x11boot_block_reason\x183 \x01(\x0e2\x1b.rangestore.BootBlockReasonR\x0fbootBlockReason\x12:\n" +
 	"\x19awaited_witness_addresses\x18\x1e \x03(\tR\x17awaitedWitnessAddresses\x12'\n" +
 	"\x0fquarantine_path\x18\x1f \x01(\tR\x0equarantinePath\x1aB\n" +
 	"\x14SuspendedCountsEntry\x12\x10\n" +
@@ -233,13 +233,13 @@ var file_admin_proto_goTypes = []any{
 	nil,                    // 1: rangestore.LocalStatus.SuspendedCountsEntry
 	(*RangeReport)(nil),    // 2: rangestore.RangeReport
 	(*ForeignCluster)(nil), // 3: rangestore.ForeignCluster
-	(BootObstacle)(0),      // 4: rangestore.BootObstacle
+	(BootBlockReason)(0),   // 4: rangestore.BootBlockReason
 }
 var file_admin_proto_depIdxs = []int32{
 	2, // 0: rangestore.LocalStatus.replicas:type_name -> rangestore.RangeReport
 	3, // 1: rangestore.LocalStatus.foreign_clusters:type_name -> rangestore.ForeignCluster
 	1, // 2: rangestore.LocalStatus.suspended_counts:type_name -> rangestore.LocalStatus.SuspendedCountsEntry
-	4, // 3: rangestore.LocalStatus.boot_obstacle:type_name -> rangestore.BootObstacle
+	4, // 3: rangestore.LocalStatus.boot_block_reason:type_name -> rangestore.BootBlockReason
 	4, // [4:4] is the sub-list for method output_type
 	4, // [4:4] is the sub-list for method input_type
 	4, // [4:4] is the sub-list for extension type_name

@@ -33,7 +33,7 @@ func (m *LocalStatus) CloneVT() *LocalStatus {
 	r.Address = m.Address
 	r.StoreId = m.StoreId
 	r.UptimeUs = m.UptimeUs
-	r.BootObstacle = m.BootObstacle
+	r.BootBlockReason = m.BootBlockReason
 	r.QuarantinePath = m.QuarantinePath
 	if rhs := m.PeerAddresses; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
@@ -174,7 +174,7 @@ func (this *LocalStatus) EqualVT(that *LocalStatus) bool {
 			return false
 		}
 	}
-	if this.BootObstacle != that.BootObstacle {
+	if this.BootBlockReason != that.BootBlockReason {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -217,8 +217,8 @@ func (m *LocalStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.BootObstacle != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BootObstacle))
+	if m.BootBlockReason != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BootBlockReason))
 		i--
 		dAtA[i] = 0x3
 		i--
@@ -415,8 +415,8 @@ func (m *LocalStatus) SizeVT() (n int) {
 			n += mapEntrySize + 2 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
 	}
-	if m.BootObstacle != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.BootObstacle))
+	if m.BootBlockReason != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BootBlockReason))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -886,9 +886,9 @@ func (m *LocalStatus) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 51:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field BootObstacle", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field BootBlockReason", wireType)
 			}
-			m.BootObstacle = 0
+			m.BootBlockReason = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -898,7 +898,7 @@ func (m *LocalStatus) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.BootObstacle |= BootObstacle(b&0x7F) << shift
+				m.BootBlockReason |= BootBlockReason(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

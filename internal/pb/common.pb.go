@@ -322,10 +322,10 @@ type DatePeriod struct {
 	MergedEndUptimeUs  int64 `protobuf:"varint,5,opt,name=merged_end_uptime_us,json=mergedEndUptimeUs,proto3" json:"merged_end_uptime_us,omitempty"`
 	MergedCorrectionUs int64 `protobuf:"varint,6,opt,name=merged_correction_us,json=mergedCorrectionUs,proto3" json:"merged_correction_us,omitempty"`
 	// A stop ended the period, and the wall time did not advance by its duration. From cluster version 4.
-	HidesDowntime bool `protobuf:"varint,7,opt,name=hides_downtime,json=hidesDowntime,proto3" json:"hides_downtime,omitempty"`
+	HasUnmeasuredDowntime bool `protobuf:"varint,7,opt,name=has_unmeasured_downtime,json=hasUnmeasuredDowntime,proto3" json:"has_unmeasured_downtime,omitempty"`
 	// That field of the last sample of the period, plus the steps forward at the stops that were merged into it. From cluster version 4.
 	ShortStepsUs int64 `protobuf:"varint,8,opt,name=short_steps_us,json=shortStepsUs,proto3" json:"short_steps_us,omitempty"`
-	// With hides_downtime: how far the wall time stayed ahead of the clocks after that stop.
+	// With has_unmeasured_downtime: how far the wall time stayed ahead of the clocks after that stop.
 	RemainingLeadUs int64 `protobuf:"varint,9,opt,name=remaining_lead_us,json=remainingLeadUs,proto3" json:"remaining_lead_us,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -403,9 +403,9 @@ func (x *DatePeriod) GetMergedCorrectionUs() int64 {
 	return 0
 }
 
-func (x *DatePeriod) GetHidesDowntime() bool {
+func (x *DatePeriod) GetHasUnmeasuredDowntime() bool {
 	if x != nil {
-		return x.HidesDowntime
+		return x.HasUnmeasuredDowntime
 	}
 	return false
 }
@@ -893,7 +893,7 @@ const file_common_proto_rawDesc = "" +
 	"forward_us\x18\x01 \x01(\x03R\tforwardUs\x12\x1f\n" +
 	"\vbackward_us\x18\x02 \x01(\x03R\n" +
 	"backwardUs\x12$\n" +
-	"\x0elast_uptime_us\x18\x03 \x01(\x03R\flastUptimeUs\"\xf7\x02\n" +
+	"\x0elast_uptime_us\x18\x03 \x01(\x03R\flastUptimeUs\"\x88\x03\n" +
 	"\n" +
 	"DatePeriod\x12\"\n" +
 	"\rfirst_wall_us\x18\x01 \x01(\x03R\vfirstWallUs\x12 \n" +
@@ -902,8 +902,8 @@ const file_common_proto_rawDesc = "" +
 	"\rend_uptime_us\x18\x03 \x01(\x03R\vendUptimeUs\x12#\n" +
 	"\rwas_corrected\x18\x04 \x01(\bR\fwasCorrected\x12/\n" +
 	"\x14merged_end_uptime_us\x18\x05 \x01(\x03R\x11mergedEndUptimeUs\x120\n" +
-	"\x14merged_correction_us\x18\x06 \x01(\x03R\x12mergedCorrectionUs\x12%\n" +
-	"\x0ehides_downtime\x18\a \x01(\bR\rhidesDowntime\x12$\n" +
+	"\x14merged_correction_us\x18\x06 \x01(\x03R\x12mergedCorrectionUs\x126\n" +
+	"\x17has_unmeasured_downtime\x18\a \x01(\bR\x15hasUnmeasuredDowntime\x12$\n" +
 	"\x0eshort_steps_us\x18\b \x01(\x03R\fshortStepsUs\x12*\n" +
 	"\x11remaining_lead_us\x18\t \x01(\x03R\x0fremainingLeadUs\"\xe2\x01\n" +
 	"\vCommandTime\x12\x17\n" +

@@ -116,7 +116,7 @@ func (m *DatePeriod) CloneVT() *DatePeriod {
 	r.WasCorrected = m.WasCorrected
 	r.MergedEndUptimeUs = m.MergedEndUptimeUs
 	r.MergedCorrectionUs = m.MergedCorrectionUs
-	r.HidesDowntime = m.HidesDowntime
+	r.HasUnmeasuredDowntime = m.HasUnmeasuredDowntime
 	r.ShortStepsUs = m.ShortStepsUs
 	r.RemainingLeadUs = m.RemainingLeadUs
 	if len(m.unknownFields) > 0 {
@@ -390,7 +390,7 @@ func (this *DatePeriod) EqualVT(that *DatePeriod) bool {
 	if this.MergedCorrectionUs != that.MergedCorrectionUs {
 		return false
 	}
-	if this.HidesDowntime != that.HidesDowntime {
+	if this.HasUnmeasuredDowntime != that.HasUnmeasuredDowntime {
 		return false
 	}
 	if this.ShortStepsUs != that.ShortStepsUs {
@@ -849,9 +849,9 @@ func (m *DatePeriod) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x40
 	}
-	if m.HidesDowntime {
+	if m.HasUnmeasuredDowntime {
 		i--
-		if m.HidesDowntime {
+		if m.HasUnmeasuredDowntime {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -1342,7 +1342,7 @@ func (m *DatePeriod) SizeVT() (n int) {
 	if m.MergedCorrectionUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MergedCorrectionUs))
 	}
-	if m.HidesDowntime {
+	if m.HasUnmeasuredDowntime {
 		n += 2
 	}
 	if m.ShortStepsUs != 0 {
@@ -2209,7 +2209,7 @@ func (m *DatePeriod) UnmarshalVT(dAtA []byte) error {
 			}
 		case 7:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HidesDowntime", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field HasUnmeasuredDowntime", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -2226,7 +2226,7 @@ func (m *DatePeriod) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.HidesDowntime = bool(v != 0)
+			m.HasUnmeasuredDowntime = bool(v != 0)
 		case 8:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ShortStepsUs", wireType)

@@ -23,63 +23,63 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// BootObstacle is what keeps the replicas of a restarted store from serving, besides absent voters.
-type BootObstacle int32
+// BootBlockReason is what keeps the replicas of a restarted store from serving, besides absent voters.
+type BootBlockReason int32
 
 const (
-	BootObstacle_BOOT_OBSTACLE_NONE BootObstacle = 0
+	BootBlockReason_BOOT_BLOCK_REASON_NONE BootBlockReason = 0
 	// No majority of the witnesses has answered.
-	BootObstacle_BOOT_OBSTACLE_ABSENT_WITNESSES BootObstacle = 1
+	BootBlockReason_BOOT_BLOCK_REASON_ABSENT_WITNESSES BootBlockReason = 1
 	// A majority of a range's voters answers, and none has the witnessed log position.
-	BootObstacle_BOOT_OBSTACLE_ROLLED_BACK BootObstacle = 2
+	BootBlockReason_BOOT_BLOCK_REASON_ROLLED_BACK BootBlockReason = 2
 	// The disk is proven to be old, so a confirmation does not end its recovery.
-	BootObstacle_BOOT_OBSTACLE_STALE_DISK BootObstacle = 3
+	BootBlockReason_BOOT_BLOCK_REASON_STALE_DISK BootBlockReason = 3
 	// The disk has committed other entries than the witnesses know, as in a copy of the cluster that has served.
-	BootObstacle_BOOT_OBSTACLE_DIVERGED_DISK BootObstacle = 4
+	BootBlockReason_BOOT_BLOCK_REASON_DIVERGED_DISK BootBlockReason = 4
 )
 
-// Enum value maps for BootObstacle.
+// Enum value maps for BootBlockReason.
 var (
-	BootObstacle_name = map[int32]string{
-		0: "BOOT_OBSTACLE_NONE",
-		1: "BOOT_OBSTACLE_ABSENT_WITNESSES",
-		2: "BOOT_OBSTACLE_ROLLED_BACK",
-		3: "BOOT_OBSTACLE_STALE_DISK",
-		4: "BOOT_OBSTACLE_DIVERGED_DISK",
+	BootBlockReason_name = map[int32]string{
+		0: "BOOT_BLOCK_REASON_NONE",
+		1: "BOOT_BLOCK_REASON_ABSENT_WITNESSES",
+		2: "BOOT_BLOCK_REASON_ROLLED_BACK",
+		3: "BOOT_BLOCK_REASON_STALE_DISK",
+		4: "BOOT_BLOCK_REASON_DIVERGED_DISK",
 	}
-	BootObstacle_value = map[string]int32{
-		"BOOT_OBSTACLE_NONE":             0,
-		"BOOT_OBSTACLE_ABSENT_WITNESSES": 1,
-		"BOOT_OBSTACLE_ROLLED_BACK":      2,
-		"BOOT_OBSTACLE_STALE_DISK":       3,
-		"BOOT_OBSTACLE_DIVERGED_DISK":    4,
+	BootBlockReason_value = map[string]int32{
+		"BOOT_BLOCK_REASON_NONE":             0,
+		"BOOT_BLOCK_REASON_ABSENT_WITNESSES": 1,
+		"BOOT_BLOCK_REASON_ROLLED_BACK":      2,
+		"BOOT_BLOCK_REASON_STALE_DISK":       3,
+		"BOOT_BLOCK_REASON_DIVERGED_DISK":    4,
 	}
 )
 
-func (x BootObstacle) Enum() *BootObstacle {
-	p := new(BootObstacle)
+func (x BootBlockReason) Enum() *BootBlockReason {
+	p := new(BootBlockReason)
 	*p = x
 	return p
 }
 
-func (x BootObstacle) String() string {
+func (x BootBlockReason) String() string {
 	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
 }
 
-func (BootObstacle) Descriptor() protoreflect.EnumDescriptor {
+func (BootBlockReason) Descriptor() protoreflect.EnumDescriptor {
 	return file_evidence_proto_enumTypes[0].Descriptor()
 }
 
-func (BootObstacle) Type() protoreflect.EnumType {
+func (BootBlockReason) Type() protoreflect.EnumType {
 	return &file_evidence_proto_enumTypes[0]
 }
 
-func (x BootObstacle) Number() protoreflect.EnumNumber {
+func (x BootBlockReason) Number() protoreflect.EnumNumber {
 	return protoreflect.EnumNumber(x)
 }
 
-// Deprecated: Use BootObstacle.Descriptor instead.
-func (BootObstacle) EnumDescriptor() ([]byte, []int) {
+// Deprecated: Use BootBlockReason.Descriptor instead.
+func (BootBlockReason) EnumDescriptor() ([]byte, []int) {
 	return file_evidence_proto_rawDescGZIP(), []int{0}
 }
 
@@ -405,13 +405,13 @@ const file_evidence_proto_rawDesc = "" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12'\n" +
-	"\x0fabstention_term\x18\x03 \x01(\x04R\x0eabstentionTerm*\xa8\x01\n" +
-	"\fBootObstacle\x12\x16\n" +
-	"\x12BOOT_OBSTACLE_NONE\x10\x00\x12\"\n" +
-	"\x1eBOOT_OBSTACLE_ABSENT_WITNESSES\x10\x01\x12\x1d\n" +
-	"\x19BOOT_OBSTACLE_ROLLED_BACK\x10\x02\x12\x1c\n" +
-	"\x18BOOT_OBSTACLE_STALE_DISK\x10\x03\x12\x1f\n" +
-	"\x1bBOOT_OBSTACLE_DIVERGED_DISK\x10\x04B.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
+	"\x0fabstention_term\x18\x03 \x01(\x04R\x0eabstentionTerm*\xbf\x01\n" +
+	"\x0fBootBlockReason\x12\x1a\n" +
+	"\x16BOOT_BLOCK_REASON_NONE\x10\x00\x12&\n" +
+	"\"BOOT_BLOCK_REASON_ABSENT_WITNESSES\x10\x01\x12!\n" +
+	"\x1dBOOT_BLOCK_REASON_ROLLED_BACK\x10\x02\x12 \n" +
+	"\x1cBOOT_BLOCK_REASON_STALE_DISK\x10\x03\x12#\n" +
+	"\x1fBOOT_BLOCK_REASON_DIVERGED_DISK\x10\x04B.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
 
 var (
 	file_evidence_proto_rawDescOnce sync.Once
@@ -428,7 +428,7 @@ func file_evidence_proto_rawDescGZIP() []byte {
 var file_evidence_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_evidence_proto_goTypes = []any{
-	(BootObstacle)(0),       // 0: rangestore.BootObstacle
+	(BootBlockReason)(0),    // 0: rangestore.BootBlockReason
 	(*BootEntry)(nil),       // 1: rangestore.BootEntry
 	(*BootRecord)(nil),      // 2: rangestore.BootRecord
 	(*SequenceRecord)(nil),  // 3: rangestore.SequenceRecord

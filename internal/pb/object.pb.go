@@ -4380,15 +4380,15 @@ type QueryResult struct {
 	DateUniqueness DateUniqueness `protobuf:"varint,41,opt,name=date_uniqueness,json=dateUniqueness,proto3,enum=rangestore.DateUniqueness" json:"date_uniqueness,omitempty"`
 	// get_object of the current or the null version: an upper bound of the dates of the key that date_uniqueness may not have
 	// considered, and the uptime at which the version got its date.
-	ForgottenDateUs int64            `protobuf:"varint,42,opt,name=forgotten_date_us,json=forgottenDateUs,proto3" json:"forgotten_date_us,omitempty"`
-	DatedUptimeUs   int64            `protobuf:"varint,43,opt,name=dated_uptime_us,json=datedUptimeUs,proto3" json:"dated_uptime_us,omitempty"`
-	Upload          *Upload          `protobuf:"bytes,10,opt,name=upload,proto3" json:"upload,omitempty"`
-	List            *ListResult      `protobuf:"bytes,11,opt,name=list,proto3" json:"list,omitempty"`
-	ChunkStates     []ChunkState     `protobuf:"varint,12,rep,packed,name=chunk_states,json=chunkStates,proto3,enum=rangestore.ChunkState" json:"chunk_states,omitempty"`
-	TokenPage       *TokenPage       `protobuf:"bytes,13,opt,name=token_page,json=tokenPage,proto3" json:"token_page,omitempty"`
-	UsagePage       *UsagePage       `protobuf:"bytes,70,opt,name=usage_page,json=usagePage,proto3" json:"usage_page,omitempty"`
-	RollbackPlan    *RollbackPlan    `protobuf:"bytes,71,opt,name=rollback_plan,json=rollbackPlan,proto3" json:"rollback_plan,omitempty"`
-	Inspection      *RangeInspection `protobuf:"bytes,140,opt,name=inspection,proto3" json:"inspection,omitempty"`
+	MaxDeletedDateUs int64            `protobuf:"varint,42,opt,name=max_deleted_date_us,json=maxDeletedDateUs,proto3" json:"max_deleted_date_us,omitempty"`
+	DatedUptimeUs    int64            `protobuf:"varint,43,opt,name=dated_uptime_us,json=datedUptimeUs,proto3" json:"dated_uptime_us,omitempty"`
+	Upload           *Upload          `protobuf:"bytes,10,opt,name=upload,proto3" json:"upload,omitempty"`
+	List             *ListResult      `protobuf:"bytes,11,opt,name=list,proto3" json:"list,omitempty"`
+	ChunkStates      []ChunkState     `protobuf:"varint,12,rep,packed,name=chunk_states,json=chunkStates,proto3,enum=rangestore.ChunkState" json:"chunk_states,omitempty"`
+	TokenPage        *TokenPage       `protobuf:"bytes,13,opt,name=token_page,json=tokenPage,proto3" json:"token_page,omitempty"`
+	UsagePage        *UsagePage       `protobuf:"bytes,70,opt,name=usage_page,json=usagePage,proto3" json:"usage_page,omitempty"`
+	RollbackPlan     *RollbackPlan    `protobuf:"bytes,71,opt,name=rollback_plan,json=rollbackPlan,proto3" json:"rollback_plan,omitempty"`
+	Inspection       *RangeInspection `protobuf:"bytes,140,opt,name=inspection,proto3" json:"inspection,omitempty"`
 	// check_garbage: the digest of each record and its chunks, or an empty one if there is no such record.
 	GarbageDigests [][]byte `protobuf:"bytes,50,rep,name=garbage_digests,json=garbageDigests,proto3" json:"garbage_digests,omitempty"`
 	Outcome        *Outcome `protobuf:"bytes,20,opt,name=outcome,proto3" json:"outcome,omitempty"`
@@ -4512,9 +4512,9 @@ func (x *QueryResult) GetDateUniqueness() DateUniqueness {
 	return DateUniqueness_DATE_UNIQUENESS_UNKNOWN
 }
 
-func (x *QueryResult) GetForgottenDateUs() int64 {
+func (x *QueryResult) GetMaxDeletedDateUs() int64 {
 	if x != nil {
-		return x.ForgottenDateUs
+		return x.MaxDeletedDateUs
 	}
 	return 0
 }
@@ -4936,7 +4936,7 @@ const file_object_proto_rawDesc = "" +
 	"\x06chunks\x18\x02 \x03(\v2\x1a.rangestore.ChunkReferenceR\x06chunks\x120\n" +
 	"\x14reencoding_uptime_us\x18\x03 \x01(\x03R\x12reencodingUptimeUs\"?\n" +
 	"\fCheckGarbage\x12/\n" +
-	"\arecords\x18\x01 \x03(\v2\x15.rangestore.GarbageIDR\arecords\"\xc7\b\n" +
+	"\arecords\x18\x01 \x03(\v2\x15.rangestore.GarbageIDR\arecords\"\xca\b\n" +
 	"\vQueryResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.rangestore.ErrorR\x05error\x12-\n" +
 	"\aversion\x18\x02 \x01(\v2\x13.rangestore.VersionR\aversion\x126\n" +
@@ -4951,8 +4951,8 @@ const file_object_proto_rawDesc = "" +
 	"\x0ehas_more_parts\x18\t \x01(\bR\fhasMoreParts\x12*\n" +
 	"\x11created_uptime_us\x18\x15 \x01(\x03R\x0fcreatedUptimeUs\x12\"\n" +
 	"\rchanged_at_us\x18( \x01(\x03R\vchangedAtUs\x12C\n" +
-	"\x0fdate_uniqueness\x18) \x01(\x0e2\x1a.rangestore.DateUniquenessR\x0edateUniqueness\x12*\n" +
-	"\x11forgotten_date_us\x18* \x01(\x03R\x0fforgottenDateUs\x12&\n" +
+	"\x0fdate_uniqueness\x18) \x01(\x0e2\x1a.rangestore.DateUniquenessR\x0edateUniqueness\x12-\n" +
+	"\x13max_deleted_date_us\x18* \x01(\x03R\x10maxDeletedDateUs\x12&\n" +
 	"\x0fdated_uptime_us\x18+ \x01(\x03R\rdatedUptimeUs\x12*\n" +
 	"\x06upload\x18\n" +
 	" \x01(\v2\x12.rangestore.UploadR\x06upload\x12*\n" +

@@ -61,7 +61,7 @@ type ObjectRangeState struct {
 	// A token with a former_id has been recorded.
 	HasRenumberedTokens bool `protobuf:"varint,17,opt,name=has_renumbered_tokens,json=hasRenumberedTokens,proto3" json:"has_renumbered_tokens,omitempty"`
 	// The highest date of a version whose key has lost its head record with it. From cluster version 4.
-	ForgottenDateUs int64 `protobuf:"varint,42,opt,name=forgotten_date_us,json=forgottenDateUs,proto3" json:"forgotten_date_us,omitempty"`
+	MaxDeletedDateUs int64 `protobuf:"varint,42,opt,name=max_deleted_date_us,json=maxDeletedDateUs,proto3" json:"max_deleted_date_us,omitempty"`
 	// Absent until a DeleteObject with lists_deleted_date removes a head record. From cluster version 4.
 	DeletedDates *DeletedDates `protobuf:"bytes,43,opt,name=deleted_dates,json=deletedDates,proto3" json:"deleted_dates,omitempty"`
 	// For write IDs that began in these intervals, a missing record proves nothing. Sorted and disjoint.
@@ -237,9 +237,9 @@ func (x *ObjectRangeState) GetHasRenumberedTokens() bool {
 	return false
 }
 
-func (x *ObjectRangeState) GetForgottenDateUs() int64 {
+func (x *ObjectRangeState) GetMaxDeletedDateUs() int64 {
 	if x != nil {
-		return x.ForgottenDateUs
+		return x.MaxDeletedDateUs
 	}
 	return 0
 }
@@ -272,7 +272,7 @@ func (x *ObjectRangeState) GetUsageEpoch() uint64 {
 	return 0
 }
 
-// DeletedDates attributes the highest dates up to ObjectRangeState.forgotten_date_us to their keys.
+// DeletedDates attributes the highest dates up to ObjectRangeState.max_deleted_date_us to their keys.
 type DeletedDates struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The CRC-32 of each range key, and at the same index the highest date of the keys with that hash.
@@ -735,7 +735,7 @@ var File_object_record_proto protoreflect.FileDescriptor
 const file_object_record_proto_rawDesc = "" +
 	"\n" +
 	"\x13object_record.proto\x12\n" +
-	"rangestore\x1a\fobject.proto\x1a\x14reconciliation.proto\x1a\rwitness.proto\"\xbf\b\n" +
+	"rangestore\x1a\fobject.proto\x1a\x14reconciliation.proto\x1a\rwitness.proto\"\xc2\b\n" +
 	"\x10ObjectRangeState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12&\n" +
@@ -756,8 +756,8 @@ const file_object_record_proto_rawDesc = "" +
 	"\x12has_shared_content\x18\x0e \x01(\bR\x10hasSharedContent\x12$\n" +
 	"\x0etrace_start_us\x18\x0f \x01(\x03R\ftraceStartUs\x12*\n" +
 	"\x11trace_write_count\x18\x10 \x01(\x04R\x0ftraceWriteCount\x122\n" +
-	"\x15has_renumbered_tokens\x18\x11 \x01(\bR\x13hasRenumberedTokens\x12*\n" +
-	"\x11forgotten_date_us\x18* \x01(\x03R\x0fforgottenDateUs\x12=\n" +
+	"\x15has_renumbered_tokens\x18\x11 \x01(\bR\x13hasRenumberedTokens\x12-\n" +
+	"\x13max_deleted_date_us\x18* \x01(\x03R\x10maxDeletedDateUs\x12=\n" +
 	"\rdeleted_dates\x18+ \x01(\v2\x18.rangestore.DeletedDatesR\fdeletedDates\x12<\n" +
 	"\vquarantines\x182 \x03(\v2\x1a.rangestore.UptimeIntervalR\vquarantines\x126\n" +
 	"\brecovery\x18\x8c\x01 \x01(\v2\x19.rangestore.RangeRecoveryR\brecovery\x12 \n" +

@@ -43,7 +43,7 @@ func (m *ObjectRangeState) CloneVT() *ObjectRangeState {
 	r.TraceStartUs = m.TraceStartUs
 	r.TraceWriteCount = m.TraceWriteCount
 	r.HasRenumberedTokens = m.HasRenumberedTokens
-	r.ForgottenDateUs = m.ForgottenDateUs
+	r.MaxDeletedDateUs = m.MaxDeletedDateUs
 	r.DeletedDates = m.DeletedDates.CloneVT()
 	r.Recovery = m.Recovery.CloneVT()
 	r.UsageEpoch = m.UsageEpoch
@@ -289,7 +289,7 @@ func (this *ObjectRangeState) EqualVT(that *ObjectRangeState) bool {
 	if this.SampleSequence != that.SampleSequence {
 		return false
 	}
-	if this.ForgottenDateUs != that.ForgottenDateUs {
+	if this.MaxDeletedDateUs != that.MaxDeletedDateUs {
 		return false
 	}
 	if !this.DeletedDates.EqualVT(that.DeletedDates) {
@@ -595,8 +595,8 @@ func (m *ObjectRangeState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xda
 	}
-	if m.ForgottenDateUs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForgottenDateUs))
+	if m.MaxDeletedDateUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxDeletedDateUs))
 		i--
 		dAtA[i] = 0x2
 		i--
@@ -1226,8 +1226,8 @@ func (m *ObjectRangeState) SizeVT() (n int) {
 	if m.SampleSequence != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SampleSequence))
 	}
-	if m.ForgottenDateUs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.ForgottenDateUs))
+	if m.MaxDeletedDateUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxDeletedDateUs))
 	}
 	if m.DeletedDates != nil {
 		l = m.DeletedDates.SizeVT()
@@ -1823,9 +1823,9 @@ func (m *ObjectRangeState) UnmarshalVT(dAtA []byte) error {
 			}
 		case 42:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ForgottenDateUs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxDeletedDateUs", wireType)
 			}
-			m.ForgottenDateUs = 0
+			m.MaxDeletedDateUs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1835,7 +1835,7 @@ func (m *ObjectRangeState) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.ForgottenDateUs |= int64(b&0x7F) << shift
+				m.MaxDeletedDateUs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1650,7 +1650,7 @@ func (m *QueryResult) CloneVT() *QueryResult {
 	r.CreatedUptimeUs = m.CreatedUptimeUs
 	r.ChangedAtUs = m.ChangedAtUs
 	r.DateUniqueness = m.DateUniqueness
-	r.ForgottenDateUs = m.ForgottenDateUs
+	r.MaxDeletedDateUs = m.MaxDeletedDateUs
 	r.DatedUptimeUs = m.DatedUptimeUs
 	r.Upload = m.Upload.CloneVT()
 	r.List = m.List.CloneVT()
@@ -4262,7 +4262,7 @@ func (this *QueryResult) EqualVT(that *QueryResult) bool {
 	if this.DateUniqueness != that.DateUniqueness {
 		return false
 	}
-	if this.ForgottenDateUs != that.ForgottenDateUs {
+	if this.MaxDeletedDateUs != that.MaxDeletedDateUs {
 		return false
 	}
 	if this.DatedUptimeUs != that.DatedUptimeUs {
@@ -8264,8 +8264,8 @@ func (m *QueryResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd8
 	}
-	if m.ForgottenDateUs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForgottenDateUs))
+	if m.MaxDeletedDateUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxDeletedDateUs))
 		i--
 		dAtA[i] = 0x2
 		i--
@@ -10156,8 +10156,8 @@ func (m *QueryResult) SizeVT() (n int) {
 	if m.DateUniqueness != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DateUniqueness))
 	}
-	if m.ForgottenDateUs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.ForgottenDateUs))
+	if m.MaxDeletedDateUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxDeletedDateUs))
 	}
 	if m.DatedUptimeUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DatedUptimeUs))
@@ -20121,9 +20121,9 @@ func (m *QueryResult) UnmarshalVT(dAtA []byte) error {
 			}
 		case 42:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ForgottenDateUs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxDeletedDateUs", wireType)
 			}
-			m.ForgottenDateUs = 0
+			m.MaxDeletedDateUs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -20133,7 +20133,7 @@ func (m *QueryResult) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.ForgottenDateUs |= int64(b&0x7F) << shift
+				m.MaxDeletedDateUs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

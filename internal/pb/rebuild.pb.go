@@ -526,15 +526,15 @@ func (x *UnappliedSplit) GetProgress() uint64 {
 	return 0
 }
 
-// StoreSurvey describes a metadata store.
-type StoreSurvey struct {
+// StoreInventory describes a metadata store.
+type StoreInventory struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Without the bootstrap plan.
 	Identity *StoreIdentity `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
 	BootId   uint64         `protobuf:"fixed64,2,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
 	// The highest epoch of any replica or fence.
-	HighestEpoch uint64       `protobuf:"varint,3,opt,name=highest_epoch,json=highestEpoch,proto3" json:"highest_epoch,omitempty"`
-	Obstacle     BootObstacle `protobuf:"varint,4,opt,name=obstacle,proto3,enum=rangestore.BootObstacle" json:"obstacle,omitempty"`
+	HighestEpoch uint64          `protobuf:"varint,3,opt,name=highest_epoch,json=highestEpoch,proto3" json:"highest_epoch,omitempty"`
+	Obstacle     BootBlockReason `protobuf:"varint,4,opt,name=obstacle,proto3,enum=rangestore.BootBlockReason" json:"obstacle,omitempty"`
 	// The replicas that are not fenced.
 	Reports       []*RangeReport      `protobuf:"bytes,5,rep,name=reports,proto3" json:"reports,omitempty"`
 	Replicas      []*SurvivingReplica `protobuf:"bytes,6,rep,name=replicas,proto3" json:"replicas,omitempty"`
@@ -542,20 +542,20 @@ type StoreSurvey struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *StoreSurvey) Reset() {
-	*x = StoreSurvey{}
+func (x *StoreInventory) Reset() {
+	*x = StoreInventory{}
 	mi := &file_rebuild_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *StoreSurvey) String() string {
+func (x *StoreInventory) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*StoreSurvey) ProtoMessage() {}
+func (*StoreInventory) ProtoMessage() {}
 
-func (x *StoreSurvey) ProtoReflect() protoreflect.Message {
+func (x *StoreInventory) ProtoReflect() protoreflect.Message {
 	mi := &file_rebuild_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -567,47 +567,47 @@ func (x *StoreSurvey) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use StoreSurvey.ProtoReflect.Descriptor instead.
-func (*StoreSurvey) Descriptor() ([]byte, []int) {
+// Deprecated: Use StoreInventory.ProtoReflect.Descriptor instead.
+func (*StoreInventory) Descriptor() ([]byte, []int) {
 	return file_rebuild_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *StoreSurvey) GetIdentity() *StoreIdentity {
+func (x *StoreInventory) GetIdentity() *StoreIdentity {
 	if x != nil {
 		return x.Identity
 	}
 	return nil
 }
 
-func (x *StoreSurvey) GetBootId() uint64 {
+func (x *StoreInventory) GetBootId() uint64 {
 	if x != nil {
 		return x.BootId
 	}
 	return 0
 }
 
-func (x *StoreSurvey) GetHighestEpoch() uint64 {
+func (x *StoreInventory) GetHighestEpoch() uint64 {
 	if x != nil {
 		return x.HighestEpoch
 	}
 	return 0
 }
 
-func (x *StoreSurvey) GetObstacle() BootObstacle {
+func (x *StoreInventory) GetObstacle() BootBlockReason {
 	if x != nil {
 		return x.Obstacle
 	}
-	return BootObstacle_BOOT_OBSTACLE_NONE
+	return BootBlockReason_BOOT_BLOCK_REASON_NONE
 }
 
-func (x *StoreSurvey) GetReports() []*RangeReport {
+func (x *StoreInventory) GetReports() []*RangeReport {
 	if x != nil {
 		return x.Reports
 	}
 	return nil
 }
 
-func (x *StoreSurvey) GetReplicas() []*SurvivingReplica {
+func (x *StoreInventory) GetReplicas() []*SurvivingReplica {
 	if x != nil {
 		return x.Replicas
 	}
@@ -689,8 +689,8 @@ type PlanRequest struct {
 	// All storage nodes that are not decommissioned.
 	StorageAddresses []string `protobuf:"bytes,1,rep,name=storage_addresses,json=storageAddresses,proto3" json:"storage_addresses,omitempty"`
 	// The spans to cover; only the keys are set.
-	Spans  []*Mark        `protobuf:"bytes,2,rep,name=spans,proto3" json:"spans,omitempty"`
-	Stores []*StoreSurvey `protobuf:"bytes,3,rep,name=stores,proto3" json:"stores,omitempty"`
+	Spans  []*Mark           `protobuf:"bytes,2,rep,name=spans,proto3" json:"spans,omitempty"`
+	Stores []*StoreInventory `protobuf:"bytes,3,rep,name=stores,proto3" json:"stores,omitempty"`
 	// Sources that RebuildRange has found unreadable.
 	FailedSources []*RebuildSource `protobuf:"bytes,4,rep,name=failed_sources,json=failedSources,proto3" json:"failed_sources,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -741,7 +741,7 @@ func (x *PlanRequest) GetSpans() []*Mark {
 	return nil
 }
 
-func (x *PlanRequest) GetStores() []*StoreSurvey {
+func (x *PlanRequest) GetStores() []*StoreInventory {
 	if x != nil {
 		return x.Stores
 	}
@@ -957,8 +957,8 @@ type RebuildRequest struct {
 	Epoch     uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Plan      *RangePlan             `protobuf:"bytes,3,opt,name=plan,proto3" json:"plan,omitempty"`
 	// The voters of the new range; only identity and boot_id are set.
-	Targets          []*StoreSurvey `protobuf:"bytes,4,rep,name=targets,proto3" json:"targets,omitempty"`
-	StorageAddresses []string       `protobuf:"bytes,5,rep,name=storage_addresses,json=storageAddresses,proto3" json:"storage_addresses,omitempty"`
+	Targets          []*StoreInventory `protobuf:"bytes,4,rep,name=targets,proto3" json:"targets,omitempty"`
+	StorageAddresses []string          `protobuf:"bytes,5,rep,name=storage_addresses,json=storageAddresses,proto3" json:"storage_addresses,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1014,7 +1014,7 @@ func (x *RebuildRequest) GetPlan() *RangePlan {
 	return nil
 }
 
-func (x *RebuildRequest) GetTargets() []*StoreSurvey {
+func (x *RebuildRequest) GetTargets() []*StoreInventory {
 	if x != nil {
 		return x.Targets
 	}
@@ -1149,23 +1149,23 @@ const file_rebuild_proto_rawDesc = "" +
 	"\x0eis_unconfirmed\x18\f \x01(\bR\risUnconfirmed\">\n" +
 	"\x0eUnappliedSplit\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1a\n" +
-	"\bprogress\x18\x02 \x01(\x04R\bprogress\"\xa5\x02\n" +
-	"\vStoreSurvey\x125\n" +
+	"\bprogress\x18\x02 \x01(\x04R\bprogress\"\xab\x02\n" +
+	"\x0eStoreInventory\x125\n" +
 	"\bidentity\x18\x01 \x01(\v2\x19.rangestore.StoreIdentityR\bidentity\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12#\n" +
-	"\rhighest_epoch\x18\x03 \x01(\x04R\fhighestEpoch\x124\n" +
-	"\bobstacle\x18\x04 \x01(\x0e2\x18.rangestore.BootObstacleR\bobstacle\x121\n" +
+	"\rhighest_epoch\x18\x03 \x01(\x04R\fhighestEpoch\x127\n" +
+	"\bobstacle\x18\x04 \x01(\x0e2\x1b.rangestore.BootBlockReasonR\bobstacle\x121\n" +
 	"\areports\x18\x05 \x03(\v2\x17.rangestore.RangeReportR\areports\x128\n" +
 	"\breplicas\x18\x06 \x03(\v2\x1c.rangestore.SurvivingReplicaR\breplicas\"\x98\x01\n" +
 	"\rRebuildSource\x127\n" +
 	"\bposition\x18\x01 \x01(\v2\x1b.rangestore.ArchivePositionR\bposition\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x19\n" +
 	"\bstore_id\x18\x03 \x01(\x06R\astoreId\x12\x19\n" +
-	"\brange_id\x18\x04 \x01(\x06R\arangeId\"\xd5\x01\n" +
+	"\brange_id\x18\x04 \x01(\x06R\arangeId\"\xd8\x01\n" +
 	"\vPlanRequest\x12+\n" +
 	"\x11storage_addresses\x18\x01 \x03(\tR\x10storageAddresses\x12&\n" +
-	"\x05spans\x18\x02 \x03(\v2\x10.rangestore.MarkR\x05spans\x12/\n" +
-	"\x06stores\x18\x03 \x03(\v2\x17.rangestore.StoreSurveyR\x06stores\x12@\n" +
+	"\x05spans\x18\x02 \x03(\v2\x10.rangestore.MarkR\x05spans\x122\n" +
+	"\x06stores\x18\x03 \x03(\v2\x1a.rangestore.StoreInventoryR\x06stores\x12@\n" +
 	"\x0efailed_sources\x18\x04 \x03(\v2\x19.rangestore.RebuildSourceR\rfailedSources\"\xf1\x03\n" +
 	"\tRangePlan\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x17\n" +
@@ -1183,13 +1183,13 @@ const file_rebuild_proto_rawDesc = "" +
 	"\rnewest_sample\x18\f \x01(\v2\x16.rangestore.TimeSampleR\fnewestSample\"h\n" +
 	"\fPlanResponse\x12-\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x15.rangestore.RangePlanR\x06ranges\x12)\n" +
-	"\x10listing_failures\x18\x02 \x03(\tR\x0flistingFailures\"\xd0\x01\n" +
+	"\x10listing_failures\x18\x02 \x03(\tR\x0flistingFailures\"\xd3\x01\n" +
 	"\x0eRebuildRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12)\n" +
-	"\x04plan\x18\x03 \x01(\v2\x15.rangestore.RangePlanR\x04plan\x121\n" +
-	"\atargets\x18\x04 \x03(\v2\x17.rangestore.StoreSurveyR\atargets\x12+\n" +
+	"\x04plan\x18\x03 \x01(\v2\x15.rangestore.RangePlanR\x04plan\x124\n" +
+	"\atargets\x18\x04 \x03(\v2\x1a.rangestore.StoreInventoryR\atargets\x12+\n" +
 	"\x11storage_addresses\x18\x05 \x03(\tR\x10storageAddresses\"\xa0\x01\n" +
 	"\x0fRebuildResponse\x121\n" +
 	"\x05range\x18\x01 \x01(\v2\x1b.rangestore.RangeDescriptorR\x05range\x12!\n" +
@@ -1217,7 +1217,7 @@ var file_rebuild_proto_goTypes = []any{
 	(*FencedReplicaRecord)(nil),  // 3: rangestore.FencedReplicaRecord
 	(*SurvivingReplica)(nil),     // 4: rangestore.SurvivingReplica
 	(*UnappliedSplit)(nil),       // 5: rangestore.UnappliedSplit
-	(*StoreSurvey)(nil),          // 6: rangestore.StoreSurvey
+	(*StoreInventory)(nil),       // 6: rangestore.StoreInventory
 	(*RebuildSource)(nil),        // 7: rangestore.RebuildSource
 	(*PlanRequest)(nil),          // 8: rangestore.PlanRequest
 	(*RangePlan)(nil),            // 9: rangestore.RangePlan
@@ -1230,7 +1230,7 @@ var file_rebuild_proto_goTypes = []any{
 	(*AppliedRecord)(nil),        // 16: rangestore.AppliedRecord
 	(*History)(nil),              // 17: rangestore.History
 	(*StoreIdentity)(nil),        // 18: rangestore.StoreIdentity
-	(BootObstacle)(0),            // 19: rangestore.BootObstacle
+	(BootBlockReason)(0),         // 19: rangestore.BootBlockReason
 	(*RangeReport)(nil),          // 20: rangestore.RangeReport
 	(*ArchivePosition)(nil),      // 21: rangestore.ArchivePosition
 	(*RangeLoss)(nil),            // 22: rangestore.RangeLoss
@@ -1247,20 +1247,20 @@ var file_rebuild_proto_depIdxs = []int32{
 	14, // 7: rangestore.SurvivingReplica.range:type_name -> rangestore.RangeDescriptor
 	17, // 8: rangestore.SurvivingReplica.history:type_name -> rangestore.History
 	5,  // 9: rangestore.SurvivingReplica.splits:type_name -> rangestore.UnappliedSplit
-	18, // 10: rangestore.StoreSurvey.identity:type_name -> rangestore.StoreIdentity
-	19, // 11: rangestore.StoreSurvey.obstacle:type_name -> rangestore.BootObstacle
-	20, // 12: rangestore.StoreSurvey.reports:type_name -> rangestore.RangeReport
-	4,  // 13: rangestore.StoreSurvey.replicas:type_name -> rangestore.SurvivingReplica
+	18, // 10: rangestore.StoreInventory.identity:type_name -> rangestore.StoreIdentity
+	19, // 11: rangestore.StoreInventory.obstacle:type_name -> rangestore.BootBlockReason
+	20, // 12: rangestore.StoreInventory.reports:type_name -> rangestore.RangeReport
+	4,  // 13: rangestore.StoreInventory.replicas:type_name -> rangestore.SurvivingReplica
 	21, // 14: rangestore.RebuildSource.position:type_name -> rangestore.ArchivePosition
 	13, // 15: rangestore.PlanRequest.spans:type_name -> rangestore.Mark
-	6,  // 16: rangestore.PlanRequest.stores:type_name -> rangestore.StoreSurvey
+	6,  // 16: rangestore.PlanRequest.stores:type_name -> rangestore.StoreInventory
 	7,  // 17: rangestore.PlanRequest.failed_sources:type_name -> rangestore.RebuildSource
 	7,  // 18: rangestore.RangePlan.source:type_name -> rangestore.RebuildSource
 	22, // 19: rangestore.RangePlan.earlier_loss:type_name -> rangestore.RangeLoss
 	23, // 20: rangestore.RangePlan.newest_sample:type_name -> rangestore.TimeSample
 	9,  // 21: rangestore.PlanResponse.ranges:type_name -> rangestore.RangePlan
 	9,  // 22: rangestore.RebuildRequest.plan:type_name -> rangestore.RangePlan
-	6,  // 23: rangestore.RebuildRequest.targets:type_name -> rangestore.StoreSurvey
+	6,  // 23: rangestore.RebuildRequest.targets:type_name -> rangestore.StoreInventory
 	14, // 24: rangestore.RebuildResponse.range:type_name -> rangestore.RangeDescriptor
 	25, // [25:25] is the sub-list for method output_type
 	25, // [25:25] is the sub-list for method input_type

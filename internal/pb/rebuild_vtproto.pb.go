@@ -197,11 +197,11 @@ func (m *UnappliedSplit) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *StoreSurvey) CloneVT() *StoreSurvey {
+func (m *StoreInventory) CloneVT() *StoreInventory {
 	if m == nil {
-		return (*StoreSurvey)(nil)
+		return (*StoreInventory)(nil)
 	}
-	r := new(StoreSurvey)
+	r := new(StoreInventory)
 	r.Identity = m.Identity.CloneVT()
 	r.BootId = m.BootId
 	r.HighestEpoch = m.HighestEpoch
@@ -227,7 +227,7 @@ func (m *StoreSurvey) CloneVT() *StoreSurvey {
 	return r
 }
 
-func (m *StoreSurvey) CloneMessageVT() proto.Message {
+func (m *StoreInventory) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -269,7 +269,7 @@ func (m *PlanRequest) CloneVT() *PlanRequest {
 		r.Spans = tmpContainer
 	}
 	if rhs := m.Stores; rhs != nil {
-		tmpContainer := make([]*StoreSurvey, len(rhs))
+		tmpContainer := make([]*StoreInventory, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
@@ -370,7 +370,7 @@ func (m *RebuildRequest) CloneVT() *RebuildRequest {
 	r.Epoch = m.Epoch
 	r.Plan = m.Plan.CloneVT()
 	if rhs := m.Targets; rhs != nil {
-		tmpContainer := make([]*StoreSurvey, len(rhs))
+		tmpContainer := make([]*StoreInventory, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
@@ -697,7 +697,7 @@ func (this *UnappliedSplit) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *StoreSurvey) EqualVT(that *StoreSurvey) bool {
+func (this *StoreInventory) EqualVT(that *StoreInventory) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -752,8 +752,8 @@ func (this *StoreSurvey) EqualVT(that *StoreSurvey) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *StoreSurvey) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*StoreSurvey)
+func (this *StoreInventory) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*StoreInventory)
 	if !ok {
 		return false
 	}
@@ -826,10 +826,10 @@ func (this *PlanRequest) EqualVT(that *PlanRequest) bool {
 		vy := that.Stores[i]
 		if p, q := vx, vy; p != q {
 			if p == nil {
-				p = &StoreSurvey{}
+				p = &StoreInventory{}
 			}
 			if q == nil {
-				q = &StoreSurvey{}
+				q = &StoreInventory{}
 			}
 			if !p.EqualVT(q) {
 				return false
@@ -985,10 +985,10 @@ func (this *RebuildRequest) EqualVT(that *RebuildRequest) bool {
 		vy := that.Targets[i]
 		if p, q := vx, vy; p != q {
 			if p == nil {
-				p = &StoreSurvey{}
+				p = &StoreInventory{}
 			}
 			if q == nil {
-				q = &StoreSurvey{}
+				q = &StoreInventory{}
 			}
 			if !p.EqualVT(q) {
 				return false
@@ -1517,7 +1517,7 @@ func (m *UnappliedSplit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *StoreSurvey) MarshalVT() (dAtA []byte, err error) {
+func (m *StoreInventory) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1530,12 +1530,12 @@ func (m *StoreSurvey) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *StoreSurvey) MarshalToVT(dAtA []byte) (int, error) {
+func (m *StoreInventory) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *StoreSurvey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *StoreInventory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -2229,7 +2229,7 @@ func (m *UnappliedSplit) SizeVT() (n int) {
 	return n
 }
 
-func (m *StoreSurvey) SizeVT() (n int) {
+func (m *StoreInventory) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -3585,7 +3585,7 @@ func (m *UnappliedSplit) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *StoreSurvey) UnmarshalVT(dAtA []byte) error {
+func (m *StoreInventory) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -3608,10 +3608,10 @@ func (m *StoreSurvey) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: StoreSurvey: wiretype end group for non-group")
+			return fmt.Errorf("proto: StoreInventory: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: StoreSurvey: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: StoreInventory: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -3693,7 +3693,7 @@ func (m *StoreSurvey) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Obstacle |= BootObstacle(b&0x7F) << shift
+				m.Obstacle |= BootBlockReason(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4051,7 +4051,7 @@ func (m *PlanRequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Stores = append(m.Stores, &StoreSurvey{})
+			m.Stores = append(m.Stores, &StoreInventory{})
 			if err := m.Stores[len(m.Stores)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -4725,7 +4725,7 @@ func (m *RebuildRequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Targets = append(m.Targets, &StoreSurvey{})
+			m.Targets = append(m.Targets, &StoreInventory{})
 			if err := m.Targets[len(m.Targets)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}

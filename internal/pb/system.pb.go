@@ -468,13 +468,13 @@ type NodeReport struct {
 	// A graceful stop has begun.
 	IsStopping bool `protobuf:"varint,410,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
 	// The storage node answers no request as a witness, because its witness files are unreadable or lost.
-	IsAbstaining    bool              `protobuf:"varint,411,opt,name=is_abstaining,json=isAbstaining,proto3" json:"is_abstaining,omitempty"`
-	ForeignClusters []*ForeignCluster `protobuf:"bytes,35,rep,name=foreign_clusters,json=foreignClusters,proto3" json:"foreign_clusters,omitempty"`
-	Latency         *LatencyReport    `protobuf:"bytes,130,opt,name=latency,proto3" json:"latency,omitempty"`
+	IsWitnessUnavailable bool              `protobuf:"varint,411,opt,name=is_witness_unavailable,json=isWitnessUnavailable,proto3" json:"is_witness_unavailable,omitempty"`
+	ForeignClusters      []*ForeignCluster `protobuf:"bytes,35,rep,name=foreign_clusters,json=foreignClusters,proto3" json:"foreign_clusters,omitempty"`
+	Latency              *LatencyReport    `protobuf:"bytes,130,opt,name=latency,proto3" json:"latency,omitempty"`
 	// Gateways and storage nodes: no write that the node may still commit began before this uptime. 0 if unknown.
-	OldestWriteUptimeUs int64         `protobuf:"varint,50,opt,name=oldest_write_uptime_us,json=oldestWriteUptimeUs,proto3" json:"oldest_write_uptime_us,omitempty"`
-	BootObstacle        BootObstacle  `protobuf:"varint,51,opt,name=boot_obstacle,json=bootObstacle,proto3,enum=rangestore.BootObstacle" json:"boot_obstacle,omitempty"`
-	Secret              *SecretReport `protobuf:"bytes,230,opt,name=secret,proto3" json:"secret,omitempty"`
+	OldestWriteUptimeUs int64           `protobuf:"varint,50,opt,name=oldest_write_uptime_us,json=oldestWriteUptimeUs,proto3" json:"oldest_write_uptime_us,omitempty"`
+	BootBlockReason     BootBlockReason `protobuf:"varint,51,opt,name=boot_block_reason,json=bootBlockReason,proto3,enum=rangestore.BootBlockReason" json:"boot_block_reason,omitempty"`
+	Secret              *SecretReport   `protobuf:"bytes,230,opt,name=secret,proto3" json:"secret,omitempty"`
 	// In the registration of a storage node only, from cluster version 4: the uptime of its last heartbeat, if it has been silent since.
 	SilentSinceUptimeUs int64 `protobuf:"varint,240,opt,name=silent_since_uptime_us,json=silentSinceUptimeUs,proto3" json:"silent_since_uptime_us,omitempty"`
 	unknownFields       protoimpl.UnknownFields
@@ -672,9 +672,9 @@ func (x *NodeReport) GetIsStopping() bool {
 	return false
 }
 
-func (x *NodeReport) GetIsAbstaining() bool {
+func (x *NodeReport) GetIsWitnessUnavailable() bool {
 	if x != nil {
-		return x.IsAbstaining
+		return x.IsWitnessUnavailable
 	}
 	return false
 }
@@ -700,11 +700,11 @@ func (x *NodeReport) GetOldestWriteUptimeUs() int64 {
 	return 0
 }
 
-func (x *NodeReport) GetBootObstacle() BootObstacle {
+func (x *NodeReport) GetBootBlockReason() BootBlockReason {
 	if x != nil {
-		return x.BootObstacle
+		return x.BootBlockReason
 	}
-	return BootObstacle_BOOT_OBSTACLE_NONE
+	return BootBlockReason_BOOT_BLOCK_REASON_NONE
 }
 
 func (x *NodeReport) GetSecret() *SecretReport {
@@ -1216,7 +1216,7 @@ type HeartbeatResponse struct {
 	// The time between the arrival of the heartbeat and this response.
 	HandlingUs int64 `protobuf:"varint,132,opt,name=handling_us,json=handlingUs,proto3" json:"handling_us,omitempty"`
 	// The node cannot reach a metadata node that leads ranges, and another node of its role reaches all of those.
-	IsCutFromLeader bool `protobuf:"varint,133,opt,name=is_cut_from_leader,json=isCutFromLeader,proto3" json:"is_cut_from_leader,omitempty"`
+	IsLeaderUnreachable bool `protobuf:"varint,133,opt,name=is_leader_unreachable,json=isLeaderUnreachable,proto3" json:"is_leader_unreachable,omitempty"`
 	// With only cluster_id set: the disks that are registered at the node's address.
 	RegisteredDisks []*DiskReport `protobuf:"bytes,240,rep,name=registered_disks,json=registeredDisks,proto3" json:"registered_disks,omitempty"`
 	// From cluster version 4. Absent until the controller has obtained one.
@@ -1334,9 +1334,9 @@ func (x *HeartbeatResponse) GetHandlingUs() int64 {
 	return 0
 }
 
-func (x *HeartbeatResponse) GetIsCutFromLeader() bool {
+func (x *HeartbeatResponse) GetIsLeaderUnreachable() bool {
 	if x != nil {
-		return x.IsCutFromLeader
+		return x.IsLeaderUnreachable
 	}
 	return false
 }
@@ -4122,7 +4122,7 @@ const file_system_proto_rawDesc = "" +
 	"\rexpires_at_us\x18\a \x01(\x03R\vexpiresAtUs\x12%\n" +
 	"\x0flast_used_at_us\x18\b \x01(\x03R\flastUsedAtUs\"4\n" +
 	"\aKeyUses\x12)\n" +
-	"\x04keys\x18\x01 \x03(\v2\x15.rangestore.AccessKeyR\x04keys\"\x96\n" +
+	"\x04keys\x18\x01 \x03(\v2\x15.rangestore.AccessKeyR\x04keys\"\xb1\n" +
 	"\n" +
 	"\n" +
 	"NodeReport\x12\x12\n" +
@@ -4151,12 +4151,12 @@ const file_system_proto_rawDesc = "" +
 	"\atraffic\x18\x1e \x01(\v2\x19.rangestore.TrafficReportR\atraffic\x12.\n" +
 	"\x13scheduling_delay_us\x18x \x01(\x03R\x11schedulingDelayUs\x12 \n" +
 	"\vis_stopping\x18\x9a\x03 \x01(\bR\n" +
-	"isStopping\x12$\n" +
-	"\ris_abstaining\x18\x9b\x03 \x01(\bR\fisAbstaining\x12E\n" +
+	"isStopping\x125\n" +
+	"\x16is_witness_unavailable\x18\x9b\x03 \x01(\bR\x14isWitnessUnavailable\x12E\n" +
 	"\x10foreign_clusters\x18# \x03(\v2\x1a.rangestore.ForeignClusterR\x0fforeignClusters\x124\n" +
 	"\alatency\x18\x82\x01 \x01(\v2\x19.rangestore.LatencyReportR\alatency\x123\n" +
-	"\x16oldest_write_uptime_us\x182 \x01(\x03R\x13oldestWriteUptimeUs\x12=\n" +
-	"\rboot_obstacle\x183 \x01(\x0e2\x18.rangestore.BootObstacleR\fbootObstacle\x121\n" +
+	"\x16oldest_write_uptime_us\x182 \x01(\x03R\x13oldestWriteUptimeUs\x12G\n" +
+	"\x11boot_block_reason\x183 \x01(\x0e2\x1b.rangestore.BootBlockReasonR\x0fbootBlockReason\x121\n" +
 	"\x06secret\x18\xe6\x01 \x01(\v2\x18.rangestore.SecretReportR\x06secret\x124\n" +
 	"\x16silent_since_uptime_us\x18\xf0\x01 \x01(\x03R\x13silentSinceUptimeUs\"E\n" +
 	"\x0eForeignCluster\x12\x1d\n" +
@@ -4208,7 +4208,7 @@ const file_system_proto_rawDesc = "" +
 	"\vroot_key_id\x18\x10 \x01(\tR\trootKeyId\x121\n" +
 	"\x14rewrap_controller_id\x18\xe6\x01 \x01(\x06R\x12rewrapControllerId\x12'\n" +
 	"\x0fcluster_version\x18\x0e \x01(\rR\x0eclusterVersion\x12.\n" +
-	"\x13wrapped_cluster_key\x18\x0f \x01(\fR\x11wrappedClusterKey\"\xe1\x05\n" +
+	"\x13wrapped_cluster_key\x18\x0f \x01(\fR\x11wrappedClusterKey\"\xe8\x05\n" +
 	"\x11HeartbeatResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12#\n" +
@@ -4224,8 +4224,8 @@ const file_system_proto_rawDesc = "" +
 	"exclusions\x12(\n" +
 	"\x0fprobe_addresses\x18\x83\x01 \x03(\tR\x0eprobeAddresses\x12 \n" +
 	"\vhandling_us\x18\x84\x01 \x01(\x03R\n" +
-	"handlingUs\x12,\n" +
-	"\x12is_cut_from_leader\x18\x85\x01 \x01(\bR\x0fisCutFromLeader\x12B\n" +
+	"handlingUs\x123\n" +
+	"\x15is_leader_unreachable\x18\x85\x01 \x01(\bR\x13isLeaderUnreachable\x12B\n" +
 	"\x10registered_disks\x18\xf0\x01 \x03(\v2\x16.rangestore.DiskReportR\x0fregisteredDisks\x125\n" +
 	"\n" +
 	"tier_lease\x18\xfa\x01 \x01(\v2\x15.rangestore.TierLeaseR\ttierLease\x121\n" +
@@ -4528,7 +4528,7 @@ var file_system_proto_goTypes = []any{
 	(*RecoveredRanges)(nil),       // 37: rangestore.RecoveredRanges
 	(*DiskReport)(nil),            // 38: rangestore.DiskReport
 	(*LatencyReport)(nil),         // 39: rangestore.LatencyReport
-	(BootObstacle)(0),             // 40: rangestore.BootObstacle
+	(BootBlockReason)(0),          // 40: rangestore.BootBlockReason
 	(*SecretReport)(nil),          // 41: rangestore.SecretReport
 	(*Exclusion)(nil),             // 42: rangestore.Exclusion
 	(*RangeReport)(nil),           // 43: rangestore.RangeReport
@@ -4576,7 +4576,7 @@ var file_system_proto_depIdxs = []int32{
 	8,   // 7: rangestore.NodeReport.traffic:type_name -> rangestore.TrafficReport
 	7,   // 8: rangestore.NodeReport.foreign_clusters:type_name -> rangestore.ForeignCluster
 	39,  // 9: rangestore.NodeReport.latency:type_name -> rangestore.LatencyReport
-	40,  // 10: rangestore.NodeReport.boot_obstacle:type_name -> rangestore.BootObstacle
+	40,  // 10: rangestore.NodeReport.boot_block_reason:type_name -> rangestore.BootBlockReason
 	41,  // 11: rangestore.NodeReport.secret:type_name -> rangestore.SecretReport
 	34,  // 12: rangestore.TrafficReport.error_counts:type_name -> rangestore.TrafficReport.ErrorCountsEntry
 	6,   // 13: rangestore.NodeStatus.report:type_name -> rangestore.NodeReport

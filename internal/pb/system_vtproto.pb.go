@@ -133,10 +133,10 @@ func (m *NodeReport) CloneVT() *NodeReport {
 	r.Traffic = m.Traffic.CloneVT()
 	r.SchedulingDelayUs = m.SchedulingDelayUs
 	r.IsStopping = m.IsStopping
-	r.IsAbstaining = m.IsAbstaining
+	r.IsWitnessUnavailable = m.IsWitnessUnavailable
 	r.Latency = m.Latency.CloneVT()
 	r.OldestWriteUptimeUs = m.OldestWriteUptimeUs
-	r.BootObstacle = m.BootObstacle
+	r.BootBlockReason = m.BootBlockReason
 	r.Secret = m.Secret.CloneVT()
 	r.SilentSinceUptimeUs = m.SilentSinceUptimeUs
 	if rhs := m.Disks; rhs != nil {
@@ -336,7 +336,7 @@ func (m *HeartbeatResponse) CloneVT() *HeartbeatResponse {
 	r.Contacts = m.Contacts.CloneVT()
 	r.Exclusions = m.Exclusions.CloneVT()
 	r.HandlingUs = m.HandlingUs
-	r.IsCutFromLeader = m.IsCutFromLeader
+	r.IsLeaderUnreachable = m.IsLeaderUnreachable
 	r.TierLease = m.TierLease.CloneVT()
 	r.IsTimeUnreconciled = m.IsTimeUnreconciled
 	if rhs := m.NewerRanges; rhs != nil {
@@ -1698,7 +1698,7 @@ func (this *NodeReport) EqualVT(that *NodeReport) bool {
 	if this.OldestWriteUptimeUs != that.OldestWriteUptimeUs {
 		return false
 	}
-	if this.BootObstacle != that.BootObstacle {
+	if this.BootBlockReason != that.BootBlockReason {
 		return false
 	}
 	if this.MaxClusterVersion != that.MaxClusterVersion {
@@ -1731,7 +1731,7 @@ func (this *NodeReport) EqualVT(that *NodeReport) bool {
 	if this.IsStopping != that.IsStopping {
 		return false
 	}
-	if this.IsAbstaining != that.IsAbstaining {
+	if this.IsWitnessUnavailable != that.IsWitnessUnavailable {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2060,7 +2060,7 @@ func (this *HeartbeatResponse) EqualVT(that *HeartbeatResponse) bool {
 	if this.HandlingUs != that.HandlingUs {
 		return false
 	}
-	if this.IsCutFromLeader != that.IsCutFromLeader {
+	if this.IsLeaderUnreachable != that.IsLeaderUnreachable {
 		return false
 	}
 	if len(this.RegisteredDisks) != len(that.RegisteredDisks) {
@@ -4564,9 +4564,9 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.IsAbstaining {
+	if m.IsWitnessUnavailable {
 		i--
-		if m.IsAbstaining {
+		if m.IsWitnessUnavailable {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -4681,8 +4681,8 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
-	if m.BootObstacle != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BootObstacle))
+	if m.BootBlockReason != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BootBlockReason))
 		i--
 		dAtA[i] = 0x3
 		i--
@@ -5349,9 +5349,9 @@ func (m *HeartbeatResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x82
 		}
 	}
-	if m.IsCutFromLeader {
+	if m.IsLeaderUnreachable {
 		i--
-		if m.IsCutFromLeader {
+		if m.IsLeaderUnreachable {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -8388,8 +8388,8 @@ func (m *NodeReport) SizeVT() (n int) {
 	if m.OldestWriteUptimeUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OldestWriteUptimeUs))
 	}
-	if m.BootObstacle != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.BootObstacle))
+	if m.BootBlockReason != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BootBlockReason))
 	}
 	if m.MaxClusterVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxClusterVersion))
@@ -8426,7 +8426,7 @@ func (m *NodeReport) SizeVT() (n int) {
 	if m.IsStopping {
 		n += 3
 	}
-	if m.IsAbstaining {
+	if m.IsWitnessUnavailable {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -8665,7 +8665,7 @@ func (m *HeartbeatResponse) SizeVT() (n int) {
 	if m.HandlingUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HandlingUs))
 	}
-	if m.IsCutFromLeader {
+	if m.IsLeaderUnreachable {
 		n += 3
 	}
 	if len(m.RegisteredDisks) > 0 {
@@ -11047,9 +11047,9 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 			}
 		case 51:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field BootObstacle", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field BootBlockReason", wireType)
 			}
-			m.BootObstacle = 0
+			m.BootBlockReason = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -11059,7 +11059,7 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.BootObstacle |= BootObstacle(b&0x7F) << shift
+				m.BootBlockReason |= BootBlockReason(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -11343,7 +11343,7 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 			m.IsStopping = bool(v != 0)
 		case 411:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsAbstaining", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IsWitnessUnavailable", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -11360,7 +11360,7 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.IsAbstaining = bool(v != 0)
+			m.IsWitnessUnavailable = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12954,7 +12954,7 @@ func (m *HeartbeatResponse) UnmarshalVT(dAtA []byte) error {
 			}
 		case 133:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsCutFromLeader", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLeaderUnreachable", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -12971,7 +12971,7 @@ func (m *HeartbeatResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.IsCutFromLeader = bool(v != 0)
+			m.IsLeaderUnreachable = bool(v != 0)
 		case 240:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RegisteredDisks", wireType)

@@ -36,8 +36,8 @@ type transfer struct {
 	received   *buffer.Buffer
 }
 
-// Wrap takes over a TCP connection.
-func Wrap(connection net.Conn) *Conn {
+// WrapConnection takes over a TCP connection.
+func WrapConnection(connection net.Conn) *Conn {
 	c := &Conn{TCPConn: connection.(*net.TCPConn)}
 	c.descriptor, _ = c.SyscallConn() // It fails only for a nil connection.
 	c.reading.run, c.writing.run = c.reading.tryRead, c.writing.writeRest
@@ -48,7 +48,7 @@ func (t *transfer) tryRead(descriptor uintptr) (isDone bool) {
 	if t.head != nil {
 		return t.readOnce(descriptor, t.head)
 	}
-	received := buffer.Get(t.bufferSize)
+	received := buffer.GetBuffer(t.bufferSize)
 	if isDone = t.readOnce(descriptor, received.Bytes); t.count > 0 {
 		t.received = received
 	} else {

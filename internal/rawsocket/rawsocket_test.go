@@ -26,7 +26,7 @@ func connectPair(t testing.TB) (dialed, accepted *Conn) {
 	second, err := listener.Accept()
 	require.NoError(t, err)
 	t.Cleanup(func() { _, _ = first.Close(), second.Close() })
-	return Wrap(first), Wrap(second)
+	return WrapConnection(first), WrapConnection(second)
 }
 
 func TestPartialWritesDeliverEveryByteInOrder(t *testing.T) {

@@ -34,7 +34,7 @@ type archiveStatus struct {
 // the limits for a live follower. It does not block, and may have to be repeated. The cluster version must be 3.
 func (s *Store) ProposeCheckpoint(rangeID, term uint64, checkpoint *pb.ArchiveCheckpoint) {
 	checkpoint = checkpoint.CloneVT()
-	checkpoint.RequiredVersion = clusterversion.Third
+	checkpoint.RequiredVersion = clusterversion.Version3
 	if r := s.registry.findByID(rangeID); r != nil {
 		r.postCall(func() {
 			data, err := checkpoint.MarshalVT()

@@ -80,7 +80,7 @@ func BenchmarkLoneRequest(b *testing.B) {
 			require.NoError(b, err)
 		}
 	})
-	for name, version := range map[string]clusterversion.Version{"ReadIndex": clusterversion.Base, "probe": clusterversion.Third} {
+	for name, version := range map[string]clusterversion.Version{"ReadIndex": clusterversion.Version2, "probe": clusterversion.Version3} {
 		b.Run(name, func(b *testing.B) {
 			s.SetClusterVersion(version)
 			for results := make(chan listResult, 1); b.Loop(); {

@@ -258,26 +258,26 @@ func (b *Boot) summarizeReplicas(verdict *evidence.Verdict) evidence.Progress {
 }
 
 // GetObstacle returns what the store's replicas wait for, besides absent voters.
-func (b *Boot) GetObstacle() pb.BootObstacle {
+func (b *Boot) GetObstacle() pb.BootBlockReason {
 	if b.isDiverged() {
-		return pb.BootObstacle_BOOT_OBSTACLE_DIVERGED_DISK
+		return pb.BootBlockReason_BOOT_BLOCK_REASON_DIVERGED_DISK
 	}
 	isRecovering := false
 	for _, entry := range b.store.registry.listRoutes() {
 		current := entry.replica.getStatus()
 		if isRecovering = isRecovering || current.isRecovering; current.floor == floorLost {
-			return pb.BootObstacle_BOOT_OBSTACLE_ROLLED_BACK
+			return pb.BootBlockReason_BOOT_BLOCK_REASON_ROLLED_BACK
 		}
 	}
 	switch verdict := b.getVerdict(); {
 	case b.store.getTick() < obstacleTicks:
-		return pb.BootObstacle_BOOT_OBSTACLE_NONE
+		return pb.BootBlockReason_BOOT_BLOCK_REASON_NONE
 	case verdict.AwaitsWitnesses:
-		return pb.BootObstacle_BOOT_OBSTACLE_ABSENT_WITNESSES
+		return pb.BootBlockReason_BOOT_BLOCK_REASON_ABSENT_WITNESSES
 	case verdict.IsStale && isRecovering:
-		return pb.BootObstacle_BOOT_OBSTACLE_STALE_DISK
+		return pb.BootBlockReason_BOOT_BLOCK_REASON_STALE_DISK
 	default:
-		return pb.BootObstacle_BOOT_OBSTACLE_NONE
+		return pb.BootBlockReason_BOOT_BLOCK_REASON_NONE
 	}
 }
 

@@ -101,7 +101,7 @@ func TestImageOfTheLatestBootIsBehindItsMark(t *testing.T) {
 			s.restartNodes(images, 0)
 			s.nodes[0].confirmDisk()
 			require.False(t, s.tryWriteAmong(key, 0, 2))
-			require.Equal(t, pb.BootObstacle_BOOT_OBSTACLE_STALE_DISK, s.nodes[0].boot.GetObstacle())
+			require.Equal(t, pb.BootBlockReason_BOOT_BLOCK_REASON_STALE_DISK, s.nodes[0].boot.GetObstacle())
 		}))
 	}
 }
@@ -195,7 +195,7 @@ func TestConfirmedMajorityWaitsForTheWitnessedLog(t *testing.T) {
 		s.cutPower(s.listAll()...)
 		s.applyRequest(&pb.StoreRequest{ConfirmDisk: true}, 0, 2)
 		require.False(t, s.tryWriteAmong(key, 0, 2))
-		require.Equal(t, pb.BootObstacle_BOOT_OBSTACLE_ROLLED_BACK, s.nodes[0].boot.GetObstacle())
+		require.Equal(t, pb.BootBlockReason_BOOT_BLOCK_REASON_ROLLED_BACK, s.nodes[0].boot.GetObstacle())
 	}))
 }
 
@@ -221,14 +221,14 @@ func TestAbsentWitnessesAreExcusedByAMarkOrExplicitly(t *testing.T) {
 		s.setWitnessesDown(0, 1)
 		s.restartNodes(nil, 0, 2)
 		require.False(t, s.tryWriteAmong(key, 0, 2))
-		require.Equal(t, pb.BootObstacle_BOOT_OBSTACLE_ABSENT_WITNESSES, s.nodes[0].boot.GetObstacle())
+		require.Equal(t, pb.BootBlockReason_BOOT_BLOCK_REASON_ABSENT_WITNESSES, s.nodes[0].boot.GetObstacle())
 		s.applyRequest(&pb.StoreRequest{ConfirmDisk: true}, 0, 2)
 		require.True(t, s.tryWriteAmong(key, 0, 2))
 
 		s.cutPower(0, 2)
 		s.applyRequest(&pb.StoreRequest{ConfirmDisk: true}, 0, 2)
 		require.False(t, s.tryWriteAmong(key, 0, 2))
-		require.Equal(t, pb.BootObstacle_BOOT_OBSTACLE_ABSENT_WITNESSES, s.nodes[0].boot.GetObstacle())
+		require.Equal(t, pb.BootBlockReason_BOOT_BLOCK_REASON_ABSENT_WITNESSES, s.nodes[0].boot.GetObstacle())
 		// Without a mark the stores may have changed hosts, and the absent half could confirm their images on the former ones.
 		request := &pb.StoreRequest{ConfirmDisk: true, SkipAbsentWitnesses: true}
 		s.applyRequest(request, 0, 2)
@@ -253,7 +253,7 @@ func TestConfirmationDoesNotExcuseWitnessesThatSufficeForAProof(t *testing.T) {
 		s.nodes[0].restartFrom(image)
 		require.True(t, s.tryWriteAmong(key, 0, 2))
 		require.False(t, hasVoted)
-		require.Equal(t, pb.BootObstacle_BOOT_OBSTACLE_ABSENT_WITNESSES, obstacle)
+		require.Equal(t, pb.BootBlockReason_BOOT_BLOCK_REASON_ABSENT_WITNESSES, obstacle)
 	}))
 }
 
@@ -427,7 +427,7 @@ func TestDiskOfACopyThatHasServedDoesNotVote(t *testing.T) {
 			s.restartNodes(disks, s.listAll()...)
 			s.nodes[2].confirmDisk()
 			require.True(t, s.tryWriteAmong(key, s.listAll()...), "%+v", c)
-			require.Equal(t, pb.BootObstacle_BOOT_OBSTACLE_DIVERGED_DISK, s.nodes[2].boot.GetObstacle(), "%+v", c)
+			require.Equal(t, pb.BootBlockReason_BOOT_BLOCK_REASON_DIVERGED_DISK, s.nodes[2].boot.GetObstacle(), "%+v", c)
 			s.nodes[2].eraseDisk()
 			s.findLeader(key).startChange(key, &pb.ChangeRangeRequest{Voters: makeVoters(s.getStores()...)})
 		}))
@@ -541,7 +541,7 @@ func TestRestoredDiskIsStaleWhileAReplicaThatItLackedRecovers(t *testing.T) {
 		for range 2 {
 			s.nodes[3].confirmDisk()
 			require.False(t, s.tryWriteAmong(key, 1, 3))
-			require.Equal(t, pb.BootObstacle_BOOT_OBSTACLE_STALE_DISK, s.nodes[3].boot.GetObstacle())
+			require.Equal(t, pb.BootBlockReason_BOOT_BLOCK_REASON_STALE_DISK, s.nodes[3].boot.GetObstacle())
 			s.restartNodes(nil, 3)
 		}
 		s.isRequestLost = nil

@@ -293,9 +293,9 @@ func (r *replica) continueHandOver() (isPending bool) {
 	})
 }
 
-// HandOverLeadership transfers every leadership that another replica can take, before a shutdown.
+// TransferLeaderships transfers every leadership that another replica can take, before a shutdown.
 // From then on the store seeks no leadership.
-func (s *Store) HandOverLeadership(ctx context.Context) error {
+func (s *Store) TransferLeaderships(ctx context.Context) error {
 	if err := s.beginUse(); err != nil {
 		return err
 	}

@@ -42,7 +42,7 @@ func (s *Store) updateControllerLink() (isControllerUnreachable bool) {
 	isAnnounced := controller != nil
 	if isAnnounced {
 		monitored = s.getPeer(controller)
-	} else if suggestion := link.suggestion.Load(); suggestion != nil && s.clusterVersion.Load() >= clusterversion.Fourth {
+	} else if suggestion := link.suggestion.Load(); suggestion != nil && s.clusterVersion.Load() >= clusterversion.Version4 {
 		monitored = s.getPeer(suggestion)
 	}
 	link.monitoredPeer.Store(monitored)
@@ -60,7 +60,7 @@ func (s *Store) updateControllerLink() (isControllerUnreachable bool) {
 func (s *Store) findController() (controller *pb.ReplicaDescriptor, isDirect bool) {
 	if r := s.registry.findByKey(keys.MakeSystemKey()); r != nil && r.getStatus().isLeader {
 		// So an announcement proves the cluster version to a store that has had no heartbeat since its start.
-		if s.clusterVersion.Load() < clusterversion.Fourth {
+		if s.clusterVersion.Load() < clusterversion.Version4 {
 			return nil, false
 		}
 		return &pb.ReplicaDescriptor{StoreId: s.storeID, Address: s.options.Address}, true

@@ -89,8 +89,8 @@ func (r *replica) forgetLeader() { _ = r.node.ForgetLeader() }
 // runFollowerStep takes the decisions of a replica that does not lead, and reports whether it stepped Raft.
 func (r *replica) runFollowerStep() (hasStepped bool) {
 	tick := r.store.getTick()
-	if leader := r.findMember(r.leaderID); r.owesAppliedReport && leader != nil && r.applied.Index == r.log.commit {
-		r.owesAppliedReport = false
+	if leader := r.findMember(r.leaderID); r.isAppliedReportPending && leader != nil && r.applied.Index == r.log.commit {
+		r.isAppliedReportPending = false
 		r.sendMessage(leader, newRaftMessage(raftpb.MsgHeartbeatResp, r.replicaID, r.leaderID, r.log.term), 0)
 	}
 	if m := r.election.transferMessage; m != nil && r.applied.Index == r.log.commit {

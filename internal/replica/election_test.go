@@ -13,7 +13,7 @@ import (
 
 // Heartbeat responses, or answers to a probe, for an earlier read arrive again after the leader has been deposed.
 func TestDelayedHeartbeatResponsesDoNotConfirmLaterRead(t *testing.T) {
-	for _, version := range []clusterversion.Version{clusterversion.Base, clusterversion.Third} {
+	for _, version := range []clusterversion.Version{clusterversion.Version2, clusterversion.Version3} {
 		requireScriptPasses(t, 3, 3, func(s *simulation, key keys.RangeKey) {
 			s.nodes[1].SetClusterVersion(version)
 			first := s.nodes[1].startRead(key)
@@ -89,7 +89,7 @@ func TestIdleRangesSendNothing(t *testing.T) {
 		require.Zero(t, s.messageCount)
 		for _, node := range s.nodes {
 			require.Equal(t, 10, node.countLeaderships())
-			require.False(t, slices.ContainsFunc(node.registry.listRoutes(), func(entry route) bool { return entry.replica.isAwake.Load() }))
+			require.False(t, slices.ContainsFunc(node.registry.listRoutes(), func(entry route) bool { return entry.replica.isTicking.Load() }))
 		}
 	})
 }

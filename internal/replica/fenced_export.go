@@ -28,8 +28,8 @@ const (
 )
 
 // MarkReplicasSurveyed records that the recovery with epoch has the replicas that it has fenced among its possible sources.
-// The log of such a replica is exported only if isWorthExporting accepts one of its unapplied commands.
-func (s *Store) MarkReplicasSurveyed(epoch uint64, isWorthExporting func(key keys.RangeKey, command []byte) bool) error {
+// The log of such a replica is exported only if needsExport accepts one of its unapplied commands.
+func (s *Store) MarkReplicasSurveyed(epoch uint64, needsExport func(key keys.RangeKey, command []byte) bool) error {
 	if err := s.beginUse(); err != nil {
 		return err
 	}
@@ -43,7 +43,7 @@ func (s *Store) MarkReplicasSurveyed(epoch uint64, isWorthExporting func(key key
 			fenced = fenced.CloneVT()
 			fenced.IsSurveyed = true
 			err := visitUnappliedSegments(s.db, fenced, func(segment *pb.ArchiveSegment) error {
-				fenced.HasUnappliedCommands = fenced.HasUnappliedCommands || containsCommand(segment.Steps, isWorthExporting)
+				fenced.HasUnappliedCommands = fenced.HasUnappliedCommands || containsCommand(segment.Steps, needsExport)
 				return nil
 			})
 			if err != nil && !isCorruption(err) {

@@ -138,7 +138,7 @@ func (s *Store) ResumeRange(checked *RangeHistory, key keys.RangeKey, command []
 		}
 		change := &pb.HistoryChange{BootIds: r.listAcknowledgedBoots(), EraId: s.newID(), CommandKey: key, Command: command}
 		if checked.History.GetForgottenMark() != nil {
-			change.ClearsForgottenMark, change.RequiredVersion = true, clusterversion.Third
+			change.ClearsForgottenMark, change.RequiredVersion = true, clusterversion.Version3
 		}
 		r.proposeHistoryChange(change)
 	})

@@ -85,7 +85,7 @@ func runSchedule(seed uint64, defect recoveryDefect, coverage *modelCoverage) an
 		events := []func(*simulatedNode, keys.RangeKey){
 			m.writeKey, m.writeKey, m.readKey, m.startRandomCampaign, m.startRandomCampaign, m.restoreImages, m.crashNodes, m.advanceTicks,
 			m.dropOrDuplicateBatches, m.splitRange, m.changeVoters, m.transferLeadership, (*simulatedNode).forceTruncation,
-			m.changeVictim, m.eraseVictim, m.writeAndRestore, m.disconnectWitnesses, m.restartCleanly, m.changeWitnesses,
+			m.selectFaultTarget, m.eraseVictim, m.writeAndRestore, m.disconnectWitnesses, m.restartCleanly, m.changeWitnesses,
 		}
 		for index := range events {
 			for range []int{0, 1, 1, 3}[m.random.IntN(4)] + 1 - min(1, index/6) {
@@ -142,8 +142,8 @@ func (m *modelRun) runPhase(startEvent func(*simulatedNode, keys.RangeKey)) {
 func (m *modelRun) chooseRequestPaths(node *simulatedNode) {
 	node.rounds.duration.Store(m.pathRandom.Int64N(2))
 	node.isRoundLong = m.pathRandom.IntN(8) == 0
-	if node.SetClusterVersion(clusterversion.Third); m.pathRandom.IntN(4) == 0 {
-		node.SetClusterVersion(clusterversion.Base)
+	if node.SetClusterVersion(clusterversion.Version3); m.pathRandom.IntN(4) == 0 {
+		node.SetClusterVersion(clusterversion.Version2)
 	}
 }
 
@@ -210,8 +210,8 @@ func (m *modelRun) writeAndRestore(node *simulatedNode, key keys.RangeKey) {
 	m.runTicks(m.random.IntN(4*silenceTicks), m.connected...)
 }
 
-// changeVictim replaces a victim that has recovered by any other node.
-func (m *modelRun) changeVictim(*simulatedNode, keys.RangeKey) {
+// selectFaultTarget replaces a victim that has recovered by any other node.
+func (m *modelRun) selectFaultTarget(*simulatedNode, keys.RangeKey) {
 	offset, next := m.random.IntN(len(m.victims)), m.random.IntN(len(m.nodes))
 	node := m.nodes[m.victims[offset]]
 	if !m.hasFixedVictim && node != m.erasedNode && !slices.Contains(m.victims, next) && m.hasRecovered(node) {

@@ -30,8 +30,8 @@ const (
 type replica struct {
 	store              *Store
 	rangeID, replicaID uint64
-	// isAwake is set while the replica needs ticks.
-	isAwake atomic.Bool
+	// isTicking is set while the replica needs ticks.
+	isTicking atomic.Bool
 	// needsMonitoring is set while the replica needs the steps of the store's damageMonitor.
 	needsMonitoring atomic.Bool
 	// isComparisonRequested is set from RequestComparison until the next checksum entry.
@@ -79,9 +79,9 @@ type replica struct {
 	// sentSnapshotIndex is the index of the last snapshot that the replica has sent. Its recipient lacks the earlier entries.
 	sentSnapshotIndex uint64
 	// isQuiescent is set while the leader sends no heartbeats.
-	isQuiescent       bool
-	owesAppliedReport bool
-	hasHadLeader      bool
+	isQuiescent            bool
+	isAppliedReportPending bool
+	hasHadLeader           bool
 	// removal, if set, is the tombstone that replaces the replica at the end of this wakeup.
 	removal *pb.TombstoneRecord
 	// isFenced makes the removal keep the records and the log.
@@ -252,7 +252,7 @@ func (r *replica) handleLeaderMessage(m message) {
 		r.election.leaderContactTick = r.store.getTick()
 		r.isQuiescent = m.flags&flagQuiesce != 0 && m.GetCommit() == r.log.last.index
 		r.truncationIndex = m.progress
-		r.owesAppliedReport = r.owesAppliedReport || m.flags&flagReportApplied != 0
+		r.isAppliedReportPending = r.isAppliedReportPending || m.flags&flagReportApplied != 0
 	}
 	r.stepRaft(m.Message)
 }
@@ -305,7 +305,7 @@ func (r *replica) runReadyLoop() error {
 		return r.destroyReplica()
 	}
 	r.recordBacklog(r.hasPendingApply() || hasYielded && r.applied.Index < r.log.commit)
-	r.isAwake.Store(r.needsTicks())
+	r.isTicking.Store(r.needsTicks())
 	r.publishStatus()
 	return r.trimLog()
 }
@@ -338,7 +338,7 @@ func (r *replica) needsTicks() bool {
 func (r *replica) stopReplica() {
 	if !r.isStopped {
 		r.isStopped = true
-		r.isAwake.Store(false)
+		r.isTicking.Store(false)
 		r.abandonLeadership()
 		r.releaseMembers()
 		r.log.evictEntries(r.log.last.index)

@@ -104,11 +104,11 @@ func TestChangeRangeMovesReplicasAndLeadership(t *testing.T) {
 	c.appendToKey(key, []byte("after restart"))
 }
 
-func TestHandOverLeadership(t *testing.T) {
+func TestTransferLeaderships(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, 3, 12)
 	c.waitForConvergence()
-	waitUntil(t, func() error { return c.nodes[0].getStore().HandOverLeadership(t.Context()) })
+	waitUntil(t, func() error { return c.nodes[0].getStore().TransferLeaderships(t.Context()) })
 	waitUntil(t, func() error {
 		for _, report := range c.nodes[0].getStore().ListReplicas() {
 			if leader := report.Location.LeaderStoreId; leader == 0 || leader == c.nodes[0].getStore().storeID {
@@ -121,7 +121,7 @@ func TestHandOverLeadership(t *testing.T) {
 	// When every store shuts down, none waits for another.
 	var group sync.WaitGroup
 	for _, s := range c.getStores() {
-		group.Go(func() { waitUntil(t, func() error { return s.HandOverLeadership(t.Context()) }) })
+		group.Go(func() { waitUntil(t, func() error { return s.TransferLeaderships(t.Context()) }) })
 	}
 	group.Wait()
 }

@@ -10,14 +10,14 @@ import (
 )
 
 // SurveyStore describes the store, and its running and fenced replicas. Only for a fenced one does it read the log.
-func (s *Store) SurveyStore() (*pb.StoreSurvey, error) {
+func (s *Store) SurveyStore() (*pb.StoreInventory, error) {
 	if err := s.beginUse(); err != nil {
 		return nil, err
 	}
 	defer s.endUse()
 	s.installMutex.Lock()
 	defer s.installMutex.Unlock()
-	survey := &pb.StoreSurvey{Identity: s.GetIdentity(), BootId: s.bootID, Obstacle: s.boot.GetObstacle(), Reports: s.ListReplicas()}
+	survey := &pb.StoreInventory{Identity: s.GetIdentity(), BootId: s.bootID, Obstacle: s.boot.GetObstacle(), Reports: s.ListReplicas()}
 	survey.Identity.Plan = nil
 	for _, entry := range s.registry.listRoutes() {
 		r := entry.replica

@@ -104,7 +104,7 @@ func TestLostProbeFallsBackToReadIndex(t *testing.T) {
 }
 
 func TestReadsUseHeartbeatsOnlyBelowClusterVersionThird(t *testing.T) {
-	for _, version := range []clusterversion.Version{clusterversion.Base, clusterversion.Third} {
+	for _, version := range []clusterversion.Version{clusterversion.Version2, clusterversion.Version3} {
 		requireScriptPasses(t, 3, 3, func(s *simulation, key keys.RangeKey) {
 			hasHeartbeat := false
 			s.isMessageLost = func(_ int, m message) bool {
@@ -115,7 +115,7 @@ func TestReadsUseHeartbeatsOnlyBelowClusterVersionThird(t *testing.T) {
 			outcome := s.nodes[1].startRead(key)
 			s.deliverAll(0, 1, 2)
 			require.True(t, outcome.isSuccess())
-			require.Equal(t, version == clusterversion.Base, hasHeartbeat)
+			require.Equal(t, version == clusterversion.Version2, hasHeartbeat)
 		})
 	}
 }

@@ -100,7 +100,7 @@ func startMirrorPair(t testing.TB, isFormerClient, isFormerServer bool, damagePa
 	t.Cleanup(pair.server.Close)
 	dialed, err := net.Dial("tcp", pair.server.address)
 	require.NoError(t, err)
-	pair.wire.stream = rawsocket.Wrap(dialed)
+	pair.wire.stream = rawsocket.WrapConnection(dialed)
 	dial := func(context.Context, string) (net.Conn, error) { return pair.wire, nil }
 	pair.client = NewClient(ClientOptions{Credentials: newTestCredentials(t, isFormerClient), Dial: dial})
 	t.Cleanup(pair.client.Close)

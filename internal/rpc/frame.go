@@ -141,7 +141,7 @@ func (r *frameReader) readFrame() (header frameHeader, message []byte, payload b
 	if _, err = io.ReadFull(r.secured, message); err != nil || payloadSize == 0 {
 		return header, message, payload, err
 	}
-	payload = buffer.Get(payloadSize).GetSlice()
+	payload = buffer.GetBuffer(payloadSize).GetSlice()
 	if err = r.readPayload(header.flags, payload.Bytes); err != nil {
 		payload.Release()
 		return header, nil, buffer.Slice{}, err

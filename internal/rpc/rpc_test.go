@@ -47,7 +47,7 @@ func TestConcurrentCallsKeepTheirMessagesAndPayloads(t *testing.T) {
 				callers.Go(func() {
 					source := rand.NewChaCha8([32]byte{seed})
 					for _, size := range []int{0, 1, 8 << 10, 8<<10 + 1, 300 << 10, 5, 2 << 20} {
-						sent := buffer.Get(size)
+						sent := buffer.GetBuffer(size)
 						_, _ = source.Read(sent.Bytes)
 						request := &pb.Attribute{Value: sent.Bytes[:min(size, 100)]}
 						response, received, err := echoMethod.WithLane(rpc.Lane(seed%5)).CallWithPayload(t.Context(), client, server.Address, request, sent.GetSlice())

@@ -47,7 +47,7 @@ func (c *call) sendOwnerACL(err error) error {
 }
 
 func (c *call) checkOwnerACL() error {
-	if c.identity.Payload.Size == 0 && c.Header.Has("x-amz-acl") {
+	if c.identity.Payload.Size == 0 && c.Header.HasField("x-amz-acl") {
 		return nil
 	}
 	root, err := c.readDocument("AccessControlPolicy")

@@ -79,7 +79,7 @@ func (c *call) resolveTenant() (string, error) {
 }
 
 func (c *call) getClass() admission.Class {
-	isConditional := c.Header.Has("if-match") || c.Header.Has("if-none-match")
+	isConditional := c.Header.HasField("if-match") || c.Header.HasField("if-none-match")
 	switch size := c.identity.Payload.Size; {
 	case isRead(c.Method):
 		return admission.ClassInteractive

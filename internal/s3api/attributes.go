@@ -65,7 +65,7 @@ func parseStoredHeaders(header httpserver.Fields) ([]*pb.Attribute, error) {
 	for index, field := range header {
 		metadataName, isMetadata := strings.CutPrefix(field.Name, metadataPrefix)
 		isStandard := slices.ContainsFunc(storedHeaders[:], func(candidate storedHeader) bool { return candidate.name == field.Name })
-		if !isMetadata && !isStandard || header[:index].Has(field.Name) {
+		if !isMetadata && !isStandard || header[:index].HasField(field.Name) {
 			continue
 		}
 		value := header.Join(field.Name)

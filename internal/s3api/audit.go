@@ -63,7 +63,7 @@ func (c *call) isOutcomeUnknown(err error) bool {
 // mayReplaceObject reports whether the call has added a null version before cluster version 3, when no outcome says what it replaced.
 func (c *call) mayReplaceObject(version *pb.Version) bool {
 	isAdded := c.operation.addsVersion() || c.operation.isDeletion && version.GetIsDeleteMarker()
-	return isAdded && version.GetId().GetIsNull() && c.minCommandVersion < clusterversion.Third
+	return isAdded && version.GetId().GetIsNull() && c.minCommandVersion < clusterversion.Version3
 }
 
 func (c *call) getLoggedKeyID() string {

@@ -71,13 +71,13 @@ func TestWriteThatMayHaveReplacedAnObjectIsAudited(t *testing.T) {
 		err            error
 		expected       string
 	}{
-		"timeout":                {clusterversion.Third, nil, object.ServiceUnavailable, "effect=unknown"},
-		"overload":               {clusterversion.Third, nil, object.SlowDown, "effect=unknown"},
+		"timeout":                {clusterversion.Version3, nil, object.ServiceUnavailable, "effect=unknown"},
+		"overload":               {clusterversion.Version3, nil, object.SlowDown, "effect=unknown"},
 		"refused before a start": {0, nil, object.SlowDown, ""},
-		"rejected":               {clusterversion.Third, nil, object.PreconditionFailed, ""},
-		"new key":                {clusterversion.Third, nullVersion, nil, ""},
-		"before version 3":       {clusterversion.Base, nullVersion, nil, "replaced_version_id=unknown"},
-		"response not sent":      {clusterversion.Third, &pb.Version{ReplacesObject: true}, object.SlowDown, "replaced_version_id=null"},
+		"rejected":               {clusterversion.Version3, nil, object.PreconditionFailed, ""},
+		"new key":                {clusterversion.Version3, nullVersion, nil, ""},
+		"before version 3":       {clusterversion.Version2, nullVersion, nil, "replaced_version_id=unknown"},
+		"response not sent":      {clusterversion.Version3, &pb.Version{ReplacesObject: true}, object.SlowDown, "replaced_version_id=null"},
 	} {
 		var log bytes.Buffer
 		c := &call{server: &Server{auditLogger: slog.New(slog.NewTextHandler(&log, nil))}, operation: &operation{setsRetention: true},

@@ -68,14 +68,14 @@ func (c *call) parseBodyWithoutChecksum() (gateway.Body, error) {
 
 // parseObjectBody is parseBody for the bytes of an object or part.
 func (c *call) parseObjectBody() (gateway.Body, error) {
-	if c.ContentLength == 0 && !c.Header.Has("content-length") {
+	if c.ContentLength == 0 && !c.Header.HasField("content-length") {
 		return gateway.Body{}, object.NewError(auth.MissingContentLength, "An upload requires Content-Length or chunked transfer encoding.")
 	}
 	body, err := c.parseBody()
 	if body.Size >= minMeteredSize || body.Size == gateway.UnknownSize {
 		body.Reader = c.meterUpload()
 	}
-	body.IsDeferred = (body.Size >= minDeferredSize || body.Size == gateway.UnknownSize) && c.Header.Has("expect")
+	body.IsDeferred = (body.Size >= minDeferredSize || body.Size == gateway.UnknownSize) && c.Header.HasField("expect")
 	if payloadHash := c.Header.Get("x-amz-content-sha256"); len(payloadHash) == 2*sha256.Size {
 		body.DeclaredSHA256 = strings.ToLower(payloadHash)
 	}

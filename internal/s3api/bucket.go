@@ -104,8 +104,8 @@ func (c *call) readCreationTags() ([]*pb.Attribute, error) {
 	if err := root.getError(); err != nil || tags == nil {
 		return nil, err
 	}
-	if c.server.cluster.GetClusterVersion() < clusterversion.Third {
-		return nil, object.NewError(object.NotImplemented, "Tags in CreateBucket need cluster version %d.", clusterversion.Third)
+	if c.server.cluster.GetClusterVersion() < clusterversion.Version3 {
+		return nil, object.NewError(object.NotImplemented, "Tags in CreateBucket need cluster version %d.", clusterversion.Version3)
 	}
 	return tags, cmp.Or(c.authorizeAction(auth.WriteBucketConfig, c.bucket, ""), normalizeTags(tags, maxBucketTagCount))
 }

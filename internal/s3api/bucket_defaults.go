@@ -56,7 +56,7 @@ func (f fixedFeature) sendState(c *call) error {
 	if _, err := c.getBucket(); err != nil {
 		return err
 	}
-	if f.root == "" || c.Query.Has("id") {
+	if f.root == "" || c.Query.HasField("id") {
 		return object.NewError(f.absentCode, "The bucket has no %s configuration.", f.subresource)
 	}
 	c.document.startDocument(f.root)

@@ -64,12 +64,12 @@ func (c *call) deleteBucketEncryption() error {
 }
 
 func (c *call) setBucketEncryption(encryption *pb.BucketEncryption) error {
-	if c.server.cluster.GetClusterVersion() >= clusterversion.Third {
+	if c.server.cluster.GetClusterVersion() >= clusterversion.Version3 {
 		return c.server.gateway.PutBucketEncryption(c.Context, c.getCaller(), c.bucket, encryption)
 	}
 	if encryption.IsBucketKeyEnabled || encryption.GetBlocksCustomerKeys() {
 		return object.NewError(object.NotImplemented, "BucketKeyEnabled and BlockedEncryptionTypes need cluster version %d.",
-			clusterversion.Third)
+			clusterversion.Version3)
 	}
 	_, err := c.getBucket() // It already has this configuration.
 	return err

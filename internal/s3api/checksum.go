@@ -77,7 +77,7 @@ func (c *call) findChecksumHeader() (kind *checksumKind, value string, err error
 
 // isPlaceholderChecksum reports whether value is the checksum of zero bytes, which a presigner without the body puts in the query.
 func (c *call) isPlaceholderChecksum(kind *checksumKind, value string) bool {
-	return c.Header[c.sentHeaderCount:].Has(kind.header) && value == base64.StdEncoding.EncodeToString(checksum.New(kind.algorithm).Sum(nil))
+	return c.Header[c.sentHeaderCount:].HasField(kind.header) && value == base64.StdEncoding.EncodeToString(checksum.New(kind.algorithm).Sum(nil))
 }
 
 // parseChecksumAlgorithm returns the algorithm that the client asks the server to compute, if any.

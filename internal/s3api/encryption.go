@@ -30,13 +30,13 @@ func listCustomerKeyHeaders(prefix string) []string {
 // parseEncryption checks the encryption headers of a request that has one, and sets c.customerKey.
 func (c *call) parseEncryption() (err error) {
 	mode := c.Header.Get(encryptionHeader)
-	if mode != "" && c.Header.Has(customerKeyPrefix+"algorithm") {
+	if mode != "" && c.Header.HasField(customerKeyPrefix+"algorithm") {
 		return object.NewError(object.InvalidArgument, "A request cannot have both %s and a customer-provided key.", encryptionHeader)
 	}
 	if err := encryptionModes.checkValue(encryptionHeader, mode); err != nil {
 		return err
 	}
-	if c.Header.Has(kmsKeyHeader) || c.Header.Has(kmsContextHeader) {
+	if c.Header.HasField(kmsKeyHeader) || c.Header.HasField(kmsContextHeader) {
 		return object.NewError(object.InvalidArgument, "A KMS key or context requires %s: aws:kms, which is not implemented.", encryptionHeader)
 	}
 	c.customerKey, err = c.parseCustomerKey(customerKeyPrefix)
@@ -48,7 +48,7 @@ func (c *call) parseCustomerKey(prefix string) (*gateway.CustomerKey, error) {
 	algorithm, encodedKey, encodedMD5 := c.Header.Get(prefix+"algorithm"), c.Header.Get(prefix+"key"), c.Header.Get(prefix+"key-md5")
 	key, err := base64.StdEncoding.DecodeString(encodedKey)
 	switch digest := md5.Sum(key); {
-	case algorithm == "" && encodedMD5 == "" && !c.Header.Has(prefix+"key"):
+	case algorithm == "" && encodedMD5 == "" && !c.Header.HasField(prefix+"key"):
 		return nil, nil
 	case !isConfidential(c.server.scheme, c.Header[:c.sentHeaderCount], c.RemoteAddress):
 		return nil, object.NewError(object.InvalidArgument,

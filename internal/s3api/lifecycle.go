@@ -35,7 +35,7 @@ func (c *call) putLifecycle() error {
 		return err
 	}
 	lifecycle := &pb.Lifecycle{Rules: rules, HasTransitionSizeByClass: strings.EqualFold(transitionSize, transitionSizeByClass) &&
-		c.server.cluster.GetClusterVersion() >= clusterversion.Third}
+		c.server.cluster.GetClusterVersion() >= clusterversion.Version3}
 	c.addTransitionSizeHeader(lifecycle)
 	err = c.server.gateway.PutBucketLifecycle(c.Context, c.getCaller(), c.bucket, lifecycle)
 	c.auditLifecycleRules(rules, err)

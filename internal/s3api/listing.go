@@ -72,7 +72,7 @@ func (c *call) listObjectsV2() error {
 	w.writeText("Name", c.bucket)
 	w.writeKey("Prefix", []byte(request.Prefix))
 	w.writeOptionalKey("StartAfter", request.KeyMarker)
-	if c.Query.Has("continuation-token") {
+	if c.Query.HasField("continuation-token") {
 		w.writeText("ContinuationToken", request.ContinuationToken)
 	}
 	w.writeOptionalText("NextContinuationToken", page.NextContinuationToken)

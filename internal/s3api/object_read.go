@@ -20,7 +20,7 @@ func (c *call) getObject() error {
 	request := gateway.GetObjectRequest{VersionName: c.getVersionName(), Conditions: c.parseReadConditions(""), Range: parseRange(c.Header.Get("range"))}
 	request.CustomerKey = c.customerKey
 	var err error
-	if c.Query.Has("partNumber") {
+	if c.Query.HasField("partNumber") {
 		if request.PartNumber, err = c.parsePartNumber(); err != nil {
 			return err
 		}

@@ -47,9 +47,9 @@ func (r *router) selectOperation(c *call) error {
 	} else if c.key == "" {
 		key.path = "/bucket"
 	}
-	candidates, isCopy := r.operations[key], c.Header.Has("x-amz-copy-source")
+	candidates, isCopy := r.operations[key], c.Header.HasField("x-amz-copy-source")
 	index := slices.IndexFunc(candidates, func(candidate *operation) bool {
-		return (isCopy || !candidate.isCopy) && (candidate.selector == "" || c.Query.Has(candidate.selector))
+		return (isCopy || !candidate.isCopy) && (candidate.selector == "" || c.Query.HasField(candidate.selector))
 	})
 	if index < 0 {
 		code := object.MethodNotAllowed
@@ -97,7 +97,7 @@ func checkParameters(c *call, selected *operation) error {
 			if isDefinedParameter(name) || parameter.Value == "" && selected.selector == "" {
 				return object.NewError(object.NotImplemented, "The query parameter %q is not implemented for this request.", name)
 			}
-		case c.Query[:index].Has(name):
+		case c.Query[:index].HasField(name):
 			return object.NewError(object.InvalidArgument, "The query parameter %q is repeated.", name)
 		case name == "versionId" && parameter.Value == "":
 			return object.NewError(object.InvalidArgument, "The query parameter versionId is empty.")

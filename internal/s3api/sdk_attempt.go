@@ -16,7 +16,7 @@ func mayRepeatInvocationIDs(userAgent string) bool {
 // parseAttemptNumber returns gateway.Caller.AttemptNumber from a header such as "amz-sdk-request: attempt=1; max=3".
 func parseAttemptNumber(header httpserver.Fields) uint32 {
 	text := header.Get("amz-sdk-request")
-	if text == "" || !header.Has("amz-sdk-invocation-id") || !mayRepeatInvocationIDs(header.Get("user-agent")) {
+	if text == "" || !header.HasField("amz-sdk-invocation-id") || !mayRepeatInvocationIDs(header.Get("user-agent")) {
 		return 0
 	}
 	for parameter := range strings.SplitSeq(text, ";") {

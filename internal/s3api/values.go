@@ -109,7 +109,7 @@ func parseETags(text string, comparison etagComparison) (etags []string) {
 }
 
 func parseETagHeader(header httpserver.Fields, name string, comparison etagComparison) []string {
-	if !header.Has(name) {
+	if !header.HasField(name) {
 		return nil
 	}
 	return parseETags(header.Join(name), comparison)
@@ -117,7 +117,7 @@ func parseETagHeader(header httpserver.Fields, name string, comparison etagCompa
 
 // parsePrecondition returns the conditions of a write, or nil.
 func (c *call) parsePrecondition() (*pb.Precondition, error) {
-	if c.Header.Has("if-unmodified-since") {
+	if c.Header.HasField("if-unmodified-since") {
 		return nil, object.NewError(object.NotImplemented, "If-Unmodified-Since is not implemented for %s; use If-Match.", c.operation.name)
 	}
 	ifMatch := parseETagHeader(c.Header, "if-match", strongComparison)

@@ -66,15 +66,15 @@ func (m *Monitor) listUnreachableAddresses(now time.Time) (addresses []string) {
 	return addresses
 }
 
-// IsCutFromLeader reports whether the controller has found that this node cannot reach the leader of a range, and that another can replace it.
-func (m *Monitor) IsCutFromLeader() bool { return m.isCutFromLeader.Load() }
+// IsLeaderUnreachable reports whether the controller has found that this node cannot reach the leader of a range, and that another can replace it.
+func (m *Monitor) IsLeaderUnreachable() bool { return m.isLeaderUnreachable.Load() }
 
-// LinkVerdict is the immutable result of one evaluation. Its maps are keyed by node name.
-type LinkVerdict struct {
+// LinkStatus is the immutable result of one evaluation. Its maps are keyed by node name.
+type LinkStatus struct {
 	// CutClientNames has the storage nodes and gateways that cannot reach a metadata node, in order.
 	CutClientNames map[string][]string
-	// IsCutFromLeader has those that cannot reach a leader, unless all of their role cannot: they still serve the other ranges.
-	IsCutFromLeader map[string]bool
+	// IsLeaderUnreachable has those that cannot reach a leader, unless all of their role cannot: they still serve the other ranges.
+	IsLeaderUnreachable map[string]bool
 }
 
 type linkNames struct{ client, metadataNode string }
@@ -83,7 +83,7 @@ type linkNames struct{ client, metadataNode string }
 type LinkDetector struct{ reportedSince map[linkNames]time.Duration }
 
 // EvaluateLinks takes one sample of every registered node. now is a monotonic time.
-func (d *LinkDetector) EvaluateLinks(statuses []*pb.NodeStatus, now time.Duration) *LinkVerdict {
+func (d *LinkDetector) EvaluateLinks(statuses []*pb.NodeStatus, now time.Duration) *LinkStatus {
 	var clients []*pb.NodeReport
 	metadataNodes := map[string]*pb.NodeReport{}
 	for _, status := range statuses {
@@ -95,7 +95,7 @@ func (d *LinkDetector) EvaluateLinks(statuses []*pb.NodeStatus, now time.Duratio
 			clients = append(clients, report)
 		}
 	}
-	verdict := &LinkVerdict{CutClientNames: map[string][]string{}, IsCutFromLeader: map[string]bool{}}
+	verdict := &LinkStatus{CutClientNames: map[string][]string{}, IsLeaderUnreachable: map[string]bool{}}
 	reportedSince, hasConnectedNode := map[linkNames]time.Duration{}, map[pb.NodeRole]bool{}
 	for _, client := range clients {
 		lacksLeader := false
@@ -112,14 +112,14 @@ func (d *LinkDetector) EvaluateLinks(statuses []*pb.NodeStatus, now time.Duratio
 			reportedSince[names], lacksLeader = since, lacksLeader || metadataNode.LeaderCount > 0
 			if now-since >= linkConfirmationTime {
 				verdict.CutClientNames[metadataNode.Name] = append(verdict.CutClientNames[metadataNode.Name], client.Name)
-				verdict.IsCutFromLeader[client.Name] = verdict.IsCutFromLeader[client.Name] || metadataNode.LeaderCount > 0
+				verdict.IsLeaderUnreachable[client.Name] = verdict.IsLeaderUnreachable[client.Name] || metadataNode.LeaderCount > 0
 			}
 		}
 		hasConnectedNode[client.Role] = hasConnectedNode[client.Role] || !lacksLeader
 	}
 	for _, client := range clients {
-		if !hasConnectedNode[client.Role] || !verdict.IsCutFromLeader[client.Name] {
-			delete(verdict.IsCutFromLeader, client.Name)
+		if !hasConnectedNode[client.Role] || !verdict.IsLeaderUnreachable[client.Name] {
+			delete(verdict.IsLeaderUnreachable, client.Name)
 		}
 	}
 	for _, names := range verdict.CutClientNames {

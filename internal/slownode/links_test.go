@@ -22,16 +22,16 @@ func TestLinkDetector(t *testing.T) {
 	}
 	var detector LinkDetector
 	require.Empty(t, detector.EvaluateLinks(statuses, 0).CutClientNames)
-	require.Equal(t, &LinkVerdict{
-		CutClientNames:  map[string][]string{"leader": {"gateway", "storage-1"}, "follower": {"storage-2"}},
-		IsCutFromLeader: map[string]bool{"storage-1": true}, // No other gateway can replace the only one.
+	require.Equal(t, &LinkStatus{
+		CutClientNames:      map[string][]string{"leader": {"gateway", "storage-1"}, "follower": {"storage-2"}},
+		IsLeaderUnreachable: map[string]bool{"storage-1": true}, // No other gateway can replace the only one.
 	}, detector.EvaluateLinks(statuses, linkConfirmationTime))
 
 	// A silent metadata node is no failure of a link, and the reports that precede its return do not count.
 	for _, silence := range []int64{2 * maxSilence.Microseconds(), 0} {
 		leader.SilenceUs = silence
 		verdict := detector.EvaluateLinks(statuses, 2*linkConfirmationTime)
-		require.Empty(t, verdict.IsCutFromLeader)
+		require.Empty(t, verdict.IsLeaderUnreachable)
 		require.Empty(t, verdict.CutClientNames["leader"])
 	}
 }

@@ -25,11 +25,11 @@ var methodProbe = rpc.NewMethod[pb.Empty, pb.Empty](215, rpc.LaneCommand)
 
 // Monitor is a node's side of the detection. MakeReport and HandleResponse belong to the heartbeat goroutine.
 type Monitor struct {
-	client          *rpc.Client
-	address         string
-	exclusions      atomic.Pointer[Set]
-	listeners       []func(*Set)
-	isCutFromLeader atomic.Bool
+	client              *rpc.Client
+	address             string
+	exclusions          atomic.Pointer[Set]
+	listeners           []func(*Set)
+	isLeaderUnreachable atomic.Bool
 
 	version        uint64
 	roundTrip      time.Duration
@@ -115,7 +115,7 @@ func (m *Monitor) sampleCPU() {
 // HandleResponse takes the response to a heartbeat whose call lasted for duration.
 func (m *Monitor) HandleResponse(response *pb.HeartbeatResponse, duration time.Duration) {
 	m.roundTrip = max(time.Microsecond, duration-clock.ConvertMicroseconds(response.HandlingUs))
-	m.isCutFromLeader.Store(response.IsCutFromLeader)
+	m.isLeaderUnreachable.Store(response.IsLeaderUnreachable)
 	m.mutex.Lock()
 	if list := response.Exclusions; list != nil {
 		m.version = list.Version

@@ -87,7 +87,7 @@ func (f *File) AppendBytes(data []byte) error {
 	}
 	end := f.size
 	for step := range slices.Chunk(data, blocksPerTransfer*BlockSize) {
-		scratch := buffer.Get(f.getStoredSize(len(step)))
+		scratch := buffer.GetBuffer(f.getStoredSize(len(step)))
 		stored, storedOffset := scratch.Bytes[:0], f.getStoredSize(end)
 		for block := range slices.Chunk(step, BlockSize) {
 			stored, end = f.aead.Seal(stored, f.makeNonce(end), block, nil), end+len(block)
@@ -110,7 +110,7 @@ func (f *File) AppendBytes(data []byte) error {
 
 // ReadBytes copies all bytes to the start of destination.
 func (f *File) ReadBytes(destination []byte) error {
-	scratch := buffer.Get(f.getStoredSize(blocksPerTransfer * BlockSize))
+	scratch := buffer.GetBuffer(f.getStoredSize(blocksPerTransfer * BlockSize))
 	for content := destination[:0:f.size]; len(content) < f.size; {
 		stored, storedOffset := scratch.Bytes[:f.getStoredSize(min(f.size-len(content), blocksPerTransfer*BlockSize))], f.getStoredSize(len(content))
 		err := f.directory.runOperation(f.directory.reads, func() error {

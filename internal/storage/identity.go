@@ -23,7 +23,7 @@ type diskIdentity struct {
 	DiskID    uint64 `json:"disk_id"`
 	ClusterID uint64 `json:"cluster_id"`
 	Address   string `json:"address"`
-	// IsFinalized means that the cluster has reached clusterversion.Fourth.
+	// IsFinalized means that the cluster has reached clusterversion.Version4.
 	IsFinalized bool `json:"is_finalized,omitempty"`
 }
 
@@ -125,7 +125,7 @@ func (d *disk) setClusterID(clusterID uint64) (previousID uint64) {
 func (s *Service) SetClusterVersion(version clusterversion.Version) {
 	s.slotMutex.Lock()
 	defer s.slotMutex.Unlock()
-	if s.isFinalized = s.isFinalized || version >= clusterversion.Fourth; s.isFinalized {
+	if s.isFinalized = s.isFinalized || version >= clusterversion.Version4; s.isFinalized {
 		for _, d := range s.listDisks() {
 			d.finalizeIdentity()
 		}

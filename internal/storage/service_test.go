@@ -247,10 +247,10 @@ func TestIdentityKeepsEarlierReleasesAwayOnceTheUpgradeIsFinalized(t *testing.T)
 		return bytes.Contains(content, fmt.Appendf(nil, `{"version":%d,`, version))
 	}
 	diskID := node.Service.ListDisks()[0].DiskId
-	node.Service.SetClusterVersion(clusterversion.Third)
+	node.Service.SetClusterVersion(clusterversion.Version3)
 	require.NoError(t, node.Service.SetClusterID(5))
 	require.True(t, hasVersion(2))
-	node.Service.SetClusterVersion(clusterversion.Fourth)
+	node.Service.SetClusterVersion(clusterversion.Version4)
 	waitUntil(t, func() bool { return hasVersion(4) })
 	node.Stop(t)
 

@@ -20,7 +20,7 @@ const (
 	stateCopyCount = 2
 	// Version 2 has the layout of version 1. It keeps the first release away from a disk that this one has written.
 	stateVersion = 2
-	// finalizedStateVersion is that of an identity from clusterversion.Fourth. It has the same layout, and keeps earlier releases away.
+	// finalizedStateVersion is that of an identity from clusterversion.Version4. It has the same layout, and keeps earlier releases away.
 	finalizedStateVersion = 4
 )
 

@@ -133,7 +133,7 @@ func (t *transaction) putAccessKey(key *pb.AccessKey) error {
 
 // storeGrant adds a grant to key, and from cluster version 3 binds it to the bucket that has its name.
 func (t *transaction) storeGrant(key *pb.AccessKey, added *pb.Grant) error {
-	if t.state.ClusterVersion < clusterversion.Third {
+	if t.state.ClusterVersion < clusterversion.Version3 {
 		return addGrant(key, added)
 	}
 	return addBoundGrant(key, added, t.getBucket(added.GetBucket(), false))

@@ -30,7 +30,7 @@ func (t *transaction) beginBucketChange(request *pb.BeginBucketChange) (*pb.Syst
 	if pending := (&pb.PendingBucketChange{}); t.getRecord(makeRecordKey(kindPendingChange, change.Name), pending) {
 		return &pb.SystemResult{PendingChange: pending}, nil
 	}
-	if request.Requester == nil && t.state.ClusterVersion >= clusterversion.Third {
+	if request.Requester == nil && t.state.ClusterVersion >= clusterversion.Version3 {
 		return nil, object.NewError(object.SlowDown, "the cluster version was raised during the change of bucket %q", change.Name)
 	}
 	if err := t.claimToken(change); err != nil {
@@ -84,7 +84,7 @@ func (t *transaction) claimToken(change *pb.BucketChange) error {
 		return object.NewError(object.IdempotentParameterMismatch, "the request token was used for a request with other parameters")
 	}
 	claim = &pb.SystemResult{TokenRequestId: change.RequestId}
-	if t.state.ClusterVersion >= clusterversion.Fourth {
+	if t.state.ClusterVersion >= clusterversion.Version4 {
 		claim.TokenSignedAtUs, claim.TokenClockOffsetUs = change.SignedAtUs, change.ClockOffsetUs
 	}
 	t.putOutcome(change.TokenId, claim)

@@ -183,7 +183,7 @@ func TestBucketsAreListedInPages(t *testing.T) {
 func TestOutcomeQueryReturnsTheSignedDateOfAToken(t *testing.T) {
 	r, create := newTestRange(t), makeCreate("b")
 	_, err := r.applyCommand(&pb.SystemCommand{
-		RequiredVersion: clusterversion.Fourth, Operation: &pb.SystemCommand_RaiseClusterVersion{RaiseClusterVersion: clusterversion.Fourth},
+		RequiredVersion: clusterversion.Version4, Operation: &pb.SystemCommand_RaiseClusterVersion{RaiseClusterVersion: clusterversion.Version4},
 	})
 	require.NoError(t, err)
 	create.Requester = &pb.BucketRequester{}

@@ -14,7 +14,7 @@ import (
 func (r *testRange) finalizeUpgrade() {
 	r.isFormat1 = false
 	_, err := r.applyCommand(&pb.SystemCommand{
-		RequiredVersion: clusterversion.Third, Operation: &pb.SystemCommand_RaiseClusterVersion{RaiseClusterVersion: clusterversion.Third},
+		RequiredVersion: clusterversion.Version3, Operation: &pb.SystemCommand_RaiseClusterVersion{RaiseClusterVersion: clusterversion.Version3},
 	})
 	require.NoError(r, err)
 }

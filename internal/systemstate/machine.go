@@ -47,7 +47,7 @@ type machine struct {
 // NewMachine is the statemachine.Factory of the system and volume key spaces. Commands are
 // marshaled pb.SystemCommand, and results pb.SystemResult.
 func NewMachine(span keys.Span, state []byte) (statemachine.Machine, error) {
-	formatVersion := clusterversion.First
+	formatVersion := clusterversion.Version1
 	if len(state) > 0 {
 		formatVersion = clusterversion.Version(state[0])
 	}

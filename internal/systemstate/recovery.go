@@ -66,7 +66,7 @@ func (t *transaction) markSystemRecovered(epoch uint64) {
 	t.getRecord(makeRecordKey(kindState, ""), t.state)
 	t.state.Recovery = cmp.Or(t.state.Recovery, &pb.ClusterRecovery{})
 	t.state.Recovery.SystemEpoch, t.state.Recovery.IsTimeUnreconciled, t.state.Recovery.AreBucketsUnreconciled = epoch, true, true
-	t.state.ClusterVersion = max(t.state.ClusterVersion, clusterversion.Third)
+	t.state.ClusterVersion = max(t.state.ClusterVersion, clusterversion.Version3)
 	t.advanceRecovery(&pb.AdvanceRecovery{Epoch: epoch})
 }
 

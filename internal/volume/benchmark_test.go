@@ -85,7 +85,7 @@ func (w workload) measureOperation(b *testing.B, clients []*volume.Client, opera
 func BenchmarkWriteChunk(b *testing.B) {
 	for _, w := range workloads {
 		b.Run(w.name, func(b *testing.B) {
-			data := buffer.Get(w.chunkSize)
+			data := buffer.GetBuffer(w.chunkSize)
 			_, _ = rand.NewChaCha8([32]byte{}).Read(data.Bytes)
 			w.measureOperation(b, w.startClients(b), func(client *volume.Client) error {
 				chunk := testChunk{address: volume.ChunkAddress{WriteID: object.NewWriteID(time.Now().UnixMicro() % 1e12)}}

@@ -35,7 +35,7 @@ type testCluster struct {
 	fileSystems []*volumefile.MemoryFS
 	// requestCounts counts by method the requests of the clients from newClient.
 	requestCounts [256]atomic.Int64
-	// isUpgradePending keeps those clients at clusterversion.Base.
+	// isUpgradePending keeps those clients at clusterversion.Version2.
 	isUpgradePending atomic.Bool
 
 	mutex            sync.Mutex
@@ -137,9 +137,9 @@ func (c *testCluster) newClient(cacheSize int64) *volume.Client {
 
 func (c *testCluster) getClusterVersion() clusterversion.Version {
 	if c.isUpgradePending.Load() {
-		return clusterversion.Base
+		return clusterversion.Version2
 	}
-	return clusterversion.Third
+	return clusterversion.Version3
 }
 
 func (c *testCluster) countWriteRequests() int64 {
@@ -176,7 +176,7 @@ func (c testChunk) getReference() *pb.ChunkReference {
 
 func tryWriteChunk(ctx context.Context, client *volume.Client, size int) (chunk testChunk, err error) {
 	chunk.address = volume.ChunkAddress{WriteID: object.NewWriteID(0), Index: 3, Size: size}
-	data := buffer.Get(size)
+	data := buffer.GetBuffer(size)
 	defer data.Release()
 	_, _ = rand.NewChaCha8([32]byte(slices.Repeat(chunk.address.WriteID[:], 2))).Read(data.Bytes)
 	chunk.content = slices.Clone(data.Bytes)

@@ -50,7 +50,7 @@ func (c *Coder) EncodeChunk(code *pb.RedundancyCode, data *buffer.Buffer) ([]buf
 			data.Retain()
 			shards[slot] = buffer.Slice{Bytes: remaining[:shardSize], Owner: data}
 		} else {
-			shards[slot] = buffer.Get(shardSize).GetSlice()
+			shards[slot] = buffer.GetBuffer(shardSize).GetSlice()
 			if slot < int(code.DataCount) {
 				clear(shards[slot].Bytes[copy(shards[slot].Bytes, remaining):])
 			}
@@ -88,7 +88,7 @@ func (c *Coder) decodeShard(code *pb.RedundancyCode, sources []buffer.Slice, slo
 		return buffer.Slice{}, err
 	}
 	// The library writes into a missing shard's spare capacity.
-	decoded := buffer.Get(size)
+	decoded := buffer.GetBuffer(size)
 	contents[slot] = decoded.Bytes[:0]
 	required := make([]bool, len(sources))
 	for index := range required {

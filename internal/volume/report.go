@@ -17,13 +17,13 @@ const (
 )
 
 // CheckMissingShard has a member record the chunk of a header as damaged, if it lacks the chunk although its owner references
-// it. The request has no payload. It requires clusterversion.Fourth.
+// it. The request has no payload. It requires clusterversion.Version4.
 var CheckMissingShard = rpc.NewMethod[pb.WriteShardRequest, pb.Empty](146, rpc.LaneBackground)
 
 // ReportUnreadableChunk tells the members of a volume in the background that a chunk has too few shards. A member notices damage
 // by itself, but not a shard that it has never had.
 func (c *Client) ReportUnreadableChunk(address ChunkAddress, owner *pb.ChunkOwner) {
-	if c.options.GetClusterVersion == nil || c.options.GetClusterVersion() < clusterversion.Fourth {
+	if c.options.GetClusterVersion == nil || c.options.GetClusterVersion() < clusterversion.Version4 {
 		return
 	}
 	if c.reportCount.Add(1) > maxReportCount {

@@ -81,7 +81,7 @@ func (b *batch) addRecord(kind recordKind, id ChunkID, descriptor, checksums []b
 	record, splicedSize := newLayout(b.size, len(descriptor), len(payload.Bytes), 0), 0
 	if len(payload.Bytes) >= alignedPayloadSize && getAddress(payload.Bytes)%BlockSize != 0 {
 		// A pooled copy keeps the staging buffers of all members small.
-		aligned := buffer.Get(len(payload.Bytes))
+		aligned := buffer.GetBuffer(len(payload.Bytes))
 		defer aligned.Release()
 		copy(aligned.Bytes, payload.Bytes)
 		payload = aligned.GetSlice()

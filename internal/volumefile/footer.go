@@ -67,7 +67,7 @@ func (f *memberFile) readPage(pageIndex int, destination []byte) ([]byte, error)
 }
 
 func (f *memberFile) readPageEntries(pageIndex int) ([]entry, error) {
-	page := buffer.Get(BlockSize)
+	page := buffer.GetBuffer(BlockSize)
 	defer page.Release()
 	content, err := f.readPage(pageIndex, page.Bytes)
 	entries := make([]entry, 0, entriesPerPage)
@@ -82,7 +82,7 @@ func (f *memberFile) findFooterEntry(id ChunkID) (entry, bool, error) {
 	if pageIndex < 0 {
 		return entry{}, false, nil
 	}
-	page := buffer.Get(BlockSize)
+	page := buffer.GetBuffer(BlockSize)
 	defer page.Release()
 	content, err := f.readPage(pageIndex, page.Bytes)
 	index, exists := sort.Find(len(content)/encodedEntrySize, func(index int) int {

@@ -60,7 +60,7 @@ func (s testShard) getHeader() *pb.ShardHeader {
 func (s testShard) getContent() *buffer.Buffer {
 	var seed [32]byte
 	binary.BigEndian.PutUint64(seed[:], uint64(s.number))
-	content := buffer.Get(s.size)
+	content := buffer.GetBuffer(s.size)
 	_, _ = rand.NewChaCha8(seed).Read(content.Bytes)
 	return content
 }

@@ -7,18 +7,18 @@ const RemedyRecover = "If the disks are lost, run `rangestore recover`, or `rang
 	"return. That loses the writes that are neither archived nor on a running node: normally at most those of the last 10 s."
 
 // DescribeObstacle returns the health check, without findings, that reports stores with obstacle, or nil.
-func DescribeObstacle(obstacle pb.BootObstacle) *pb.HealthCheck {
+func DescribeObstacle(obstacle pb.BootBlockReason) *pb.HealthCheck {
 	switch obstacle {
-	case pb.BootObstacle_BOOT_OBSTACLE_ABSENT_WITNESSES:
+	case pb.BootBlockReason_BOOT_BLOCK_REASON_ABSENT_WITNESSES:
 		return DescribeSuspension(pb.Suspension_SUSPENSION_AWAITING_WITNESSES)
-	case pb.BootObstacle_BOOT_OBSTACLE_ROLLED_BACK:
+	case pb.BootBlockReason_BOOT_BLOCK_REASON_ROLLED_BACK:
 		return DescribeSuspension(pb.Suspension_SUSPENSION_ROLLED_BACK)
-	case pb.BootObstacle_BOOT_OBSTACLE_STALE_DISK:
+	case pb.BootBlockReason_BOOT_BLOCK_REASON_STALE_DISK:
 		return &pb.HealthCheck{Code: "disks_stale", Severity: pb.Severity_SEVERITY_WARNING,
 			Summary: "Metadata disks that are older copies or have lost writes, and whose replicas wait for the others",
 			Remedy: "Start the absent metadata nodes with their data directories, or put back the newest copy of these disks. " +
 				"If that is impossible, run `rangestore node confirm-disk --all`, which counts only the other disks. " + RemedyRecover}
-	case pb.BootObstacle_BOOT_OBSTACLE_DIVERGED_DISK:
+	case pb.BootBlockReason_BOOT_BLOCK_REASON_DIVERGED_DISK:
 		return &pb.HealthCheck{Code: "disks_diverged", Severity: pb.Severity_SEVERITY_WARNING,
 			Summary: "Metadata disks that do not vote, because they have served another history than the storage nodes have witnessed",
 			Remedy: "Restart these nodes with their newest disks or, if the cluster serves without them, with empty directories. " +

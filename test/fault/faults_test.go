@@ -116,25 +116,25 @@ func (s *scenario) pauseNode(node *cluster.Node) {
 func (s *scenario) isolateNode(node *cluster.Node) {
 	s.cluster.Network.Partition([]*cluster.Node{node}, s.cluster.ListNodes())
 	s.holdFault()
-	s.cluster.Network.Heal()
+	s.cluster.Network.RemovePartitions()
 }
 
 func (s *scenario) blockOutbound(node *cluster.Node) {
 	s.cluster.Network.Block([]*cluster.Node{node}, s.cluster.ListNodes())
 	s.holdFault()
-	s.cluster.Network.Heal()
+	s.cluster.Network.RemovePartitions()
 }
 
 func (s *scenario) blockInbound(node *cluster.Node) {
 	s.cluster.Network.Block(s.cluster.ListNodes(), []*cluster.Node{node})
 	s.holdFault()
-	s.cluster.Network.Heal()
+	s.cluster.Network.RemovePartitions()
 }
 
 func (s *scenario) cutOneLink(node *cluster.Node) {
 	s.cluster.Network.Partition([]*cluster.Node{node}, s.selectNodes(cluster.Metadata, 1, node))
 	s.holdFault()
-	s.cluster.Network.Heal()
+	s.cluster.Network.RemovePartitions()
 }
 
 // isolateWithGateway leaves a deposed leader as the only metadata node that one
@@ -144,7 +144,7 @@ func (s *scenario) isolateWithGateway(node *cluster.Node) {
 	s.cluster.Network.Partition(append(s.selectNodes(cluster.Storage, 1), node), majority)
 	s.pauseNode(node)
 	time.Sleep(time.Second)
-	s.cluster.Network.Heal()
+	s.cluster.Network.RemovePartitions()
 }
 
 func (s *scenario) shiftClock(node *cluster.Node) {

@@ -227,7 +227,7 @@ func (s *scenario) checkHistories() {
 		if isAborted {
 			violations = violations.OmitIncomplete()
 		}
-		if s.Log(workload.Summarize(current)); len(violations) > 0 {
+		if s.Log(workload.SummarizeWorkload(current)); len(violations) > 0 {
 			s.Errorf("workload %s:\n%v", current.GetName(), violations)
 		}
 	}

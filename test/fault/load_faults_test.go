@@ -79,7 +79,7 @@ func combineFaults(foreground, background func(*scenario, *cluster.Node)) func(*
 func (s *scenario) delayTraffic(node *cluster.Node) {
 	s.cluster.Network.Delay(node, grayNetworkDelay)
 	time.Sleep(getLoadFaultTime())
-	s.cluster.Network.Heal()
+	s.cluster.Network.RemovePartitions()
 }
 
 func (s *scenario) throttleNode(node *cluster.Node) {

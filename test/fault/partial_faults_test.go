@@ -46,7 +46,7 @@ func TestSingleLinksOfMetadataNodesFail(t *testing.T) {
 		return status.Controller != controller.Name && status.Healthy && storageNodes[0].IsReady() &&
 			bytes.Contains(status.Checks, []byte(storageNodes[0].Name+" cannot reach it"))
 	})
-	s.cluster.Network.Heal()
+	s.cluster.Network.RemovePartitions()
 	waitForStatus("no warning", func(status *cluster.Status) bool { return !bytes.Contains(status.Checks, []byte("nodes_unreachable")) })
 	require.NoError(t, s.cluster.WaitUntilHealthy())
 }
@@ -74,7 +74,7 @@ func (s *scenario) cutStorageLinks(node *cluster.Node) {
 	s.holdFault()
 	s.holdFault()
 	s.waitForWrites()
-	s.cluster.Network.Heal()
+	s.cluster.Network.RemovePartitions()
 }
 
 // stallLogs restarts all nodes with a log that accepts no record, and kills the controller. The nodes log again from their next start.

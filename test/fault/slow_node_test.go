@@ -80,7 +80,7 @@ func TestSlowNodes(t *testing.T) {
 	s.logEvent("both are excluded")
 	s.waitForWrites()
 
-	s.cluster.Network.Heal()
+	s.cluster.Network.RemovePartitions()
 	s.waitForExclusionStatus(func(status *exclusionStatus) bool {
 		return !status.hasSlowNetwork(controller) && !status.hasSlowNetwork(storage) && status.getLeaderCount(controller) > 0
 	})

@@ -229,7 +229,7 @@ func TestOverload(t *testing.T) {
 	counts := s.sendBurst(objects, connectionCount, "SlowDown", connectionCount/2)
 	assert.Positive(t, counts["SlowDown"], "SlowDown responses")
 	assert.Zero(t, counts["OK"], "writes acknowledged without a storage node")
-	s.cluster.Network.Heal()
+	s.cluster.Network.RemovePartitions()
 	objects.WriteObjects(4)
 	counts = s.sendBurst(objects, connectionCount, "OK", selectSize(16, 300))
 	assert.Positive(t, counts["OK"], "writes acknowledged under overload")

@@ -24,7 +24,7 @@ const (
 func TestUpgradeFromFormat2(t *testing.T) {
 	expected := decodeJSON[killedFixtureRecord](t, readFile(t, format2FixtureRecordPath))
 	for name, version := range map[string]clusterversion.Version{
-		"before finalize": clusterversion.Base, "after finalize": clusterversion.Latest,
+		"before finalize": clusterversion.Version2, "after finalize": clusterversion.Latest,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -39,7 +39,7 @@ func TestUpgradeFromFormat2(t *testing.T) {
 			}
 			status := runJSON[admin.Status](t, cluster, "status")
 			require.Equal(t, version, status.ClusterVersion)
-			require.Equal(t, version == clusterversion.Base, findCheck(status, "upgrade_unfinalized") != nil)
+			require.Equal(t, version == clusterversion.Version2, findCheck(status, "upgrade_unfinalized") != nil)
 
 			// The replicas that applied the commands under this release answer from here on.
 			cluster.RunCommand(t, "node", "drain", "metadata-0")

@@ -151,7 +151,7 @@ func TestFormatFixture(t *testing.T) {
 			cluster.RunCommand(t, "verify", bucket)
 		})
 	}
-	for version := clusterversion.Third; version <= clusterversion.Latest; version++ {
+	for version := clusterversion.Version3; version <= clusterversion.Version4; version++ {
 		t.Run(fmt.Sprint("format ", version), func(t *testing.T) { testWrittenFixture(t, version) })
 	}
 }

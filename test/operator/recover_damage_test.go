@@ -28,7 +28,7 @@ func (o *outage) deleteBlobs(isSelected func(archive.Name) bool) {
 		addresses = append(addresses, o.getAddress(name))
 	}
 	client := o.cluster.Admin
-	tier, err := archivestore.Discover(o.Context(), client.Transport, addresses)
+	tier, err := archivestore.DiscoverStorageNodes(o.Context(), client.Transport, addresses)
 	require.NoError(o, err)
 	key, err := client.Credentials.UnwrapKey(tier.WrappedKeys[0])
 	require.NoError(o, err)

@@ -14,7 +14,7 @@ import (
 
 // readNewestSample is rebuild.FindNewestSample for the replicas in space.
 func (o *outage) readNewestSample(space keys.Space) *pb.TimeSample {
-	var surveys []*pb.StoreSurvey
+	var surveys []*pb.StoreInventory
 	for _, name := range metadataNames {
 		survey, err := rebuild.SurveyStore.Call(o.Context(), o.cluster.Admin.Transport, o.getAddress(name), &pb.Empty{})
 		require.NoError(o, err)

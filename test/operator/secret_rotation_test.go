@@ -60,7 +60,7 @@ func (r *secretRotation) requireRefusal(expectedMessage string) {
 // renameNewFile takes the last step, and gives the cluster an admin client with the new secret.
 func (r *secretRotation) renameNewFile() {
 	require.NoError(r.t, os.Rename(r.secretPath+".new", r.secretPath))
-	client, err := devcluster.Connect(r.cluster.Directory)
+	client, err := devcluster.ConnectAdmin(r.cluster.Directory)
 	require.NoError(r.t, err)
 	r.cluster.Admin.Close()
 	r.cluster.Admin = client

@@ -33,7 +33,7 @@ func TestVerifyResumesAndReportsEachVersionOnce(t *testing.T) {
 		require.NoError(t, err)
 	}
 	require.NoError(t, putObject(t.Context(), client, "other", "content"))
-	adminClient, err := devcluster.Connect(cluster.Directory)
+	adminClient, err := devcluster.ConnectAdmin(cluster.Directory)
 	require.NoError(t, err)
 	defer adminClient.Close()
 

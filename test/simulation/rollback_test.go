@@ -506,7 +506,7 @@ func (r *rollback) writeOrphan(size int) int64 {
 	status, err := r.getStatus()
 	require.NoError(r, err)
 	key, uptime := r.getObjectKey(), status.Cluster.Time.UptimeUs
-	writeID, data := object.NewWriteID(uptime), buffer.Get(size)
+	writeID, data := object.NewWriteID(uptime), buffer.GetBuffer(size)
 	defer data.Release()
 	chunk := &pb.ChunkReference{Owner: &pb.ChunkOwner{RangeKey: key, ContentId: writeID[:], PartNumber: 1}, WriteId: writeID[:]}
 	header := &pb.ShardHeader{Chunk: chunk, ChunkSize: uint32(len(data.Bytes))}

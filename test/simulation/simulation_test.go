@@ -204,7 +204,7 @@ func (s *simulation) checkHistories(t *testing.T, directory string) {
 		if isAborted {
 			violations = violations.OmitIncomplete()
 		}
-		if t.Log(workload.Summarize(current)); len(violations) > 0 {
+		if t.Log(workload.SummarizeWorkload(current)); len(violations) > 0 {
 			t.Errorf("workload %s:\n%v", current.GetName(), violations)
 		}
 	}

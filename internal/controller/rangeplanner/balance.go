@@ -72,9 +72,9 @@ func (p *pass) canMoveReplica(placed *placement, source, target *store) bool {
 		countInDomain(placed.voters, target.domain, source) <= countInDomain(placed.voters, source.domain, source)
 }
 
-// relieveFullStore moves replicas from source to stores that are not filling. The margin between those two states keeps
+// moveReplicasFromFullStore moves replicas from source to stores that are not filling. The margin between those two states keeps
 // balancing from moving them back.
-func (p *pass) relieveFullStore(source *store) {
+func (p *pass) moveReplicasFromFullStore(source *store) {
 	for _, placed := range source.replicas.movable {
 		if !p.canStartChange(placed) {
 			continue
@@ -116,7 +116,7 @@ type balancer struct {
 func (p *pass) planBalancing() {
 	for _, source := range p.stores {
 		if source.isFull {
-			p.relieveFullStore(source)
+			p.moveReplicasFromFullStore(source)
 		}
 	}
 	loadAge := p.computeLoadAge()
@@ -232,7 +232,7 @@ type candidate struct {
 // getGain is proportional to the decrease in the variance of the load when shiftedLoad moves.
 func (c candidate) getGain(shiftedLoad float64) float64 { return shiftedLoad * (c.gap - shiftedLoad) }
 
-func (b *balancer) isWorthShifting(c candidate, shiftedLoad float64) bool {
+func (b *balancer) reducesImbalance(c candidate, shiftedLoad float64) bool {
 	return shiftedLoad >= min(minLoadShare*c.gap, minRangeShare*b.meanLoad/float64(b.maxCount)) && shiftedLoad <= maxLoadShare*c.gap
 }
 
@@ -263,7 +263,7 @@ func (b *balancer) balanceLoad(source *store, leastAssigned []*store) bool {
 	})
 	for _, outgoing := range candidates[:min(len(candidates), maxExchangeCount)] {
 		placed, target := outgoing.placed, outgoing.target
-		if from.count <= b.minCount || b.getAssignment(target).count >= b.maxCount || !b.isWorthShifting(outgoing, placed.load) {
+		if from.count <= b.minCount || b.getAssignment(target).count >= b.maxCount || !b.reducesImbalance(outgoing, placed.load) {
 			incoming := b.chooseExchange(outgoing, source)
 			if incoming == nil {
 				continue
@@ -280,7 +280,7 @@ func (b *balancer) chooseExchange(outgoing candidate, source *store) (best *plac
 	bestGain := 0.0
 	for _, incoming := range b.getAssignment(outgoing.target).movable {
 		shiftedLoad := outgoing.placed.load - incoming.load
-		if gain := outgoing.getGain(shiftedLoad); gain > bestGain && b.isWorthShifting(outgoing, shiftedLoad) &&
+		if gain := outgoing.getGain(shiftedLoad); gain > bestGain && b.reducesImbalance(outgoing, shiftedLoad) &&
 			b.canMoveForLoad(incoming, outgoing.target, source) {
 			best, bestGain = incoming, gain
 		}

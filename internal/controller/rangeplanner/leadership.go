@@ -38,10 +38,10 @@ func (p *Planner) recordTransfer(storeID uint64, err error, now time.Duration) {
 	}
 }
 
-// evacuateFullLeader reports whether the range's leader refuses writes for lack of space, and another
+// transferFullLeader reports whether the range's leader refuses writes for lack of space, and another
 // voter can take over. It starts the transfer if the limits allow. The system range refuses no writes, so its
 // leadership moves only to let the replica follow.
-func (p *pass) evacuateFullLeader(placed *placement) bool {
+func (p *pass) transferFullLeader(placed *placement) bool {
 	canTakeReplica := func(target *store) bool { return p.canMoveReplica(placed, placed.leader, target) }
 	canTakeLeadership := func(replica *pb.ReplicaDescriptor) bool {
 		return p.topology.canLead(placed.report, replica) && p.byStoreID[replica.StoreId].acceptsLeadership

@@ -59,7 +59,7 @@ func (p *pass) planRepairs() {
 			continue
 		}
 		// After failures the transfer and the repair alternate, so that neither blocks the other.
-		if placed.failureCount%2 == 0 && p.evacuateFullLeader(placed) {
+		if placed.failureCount%2 == 0 && p.transferFullLeader(placed) {
 			continue
 		}
 		replicas := placed.report.Location.Range.Replicas
@@ -87,7 +87,7 @@ func (p *pass) planRepairs() {
 	}
 	for index := range p.placements {
 		if placed := &p.placements[index]; placed.failureCount > 0 && p.canStartChange(placed) {
-			p.evacuateFullLeader(placed)
+			p.transferFullLeader(placed)
 		}
 	}
 }
@@ -246,7 +246,7 @@ func (p *pass) chooseTarget(placed *placement, kept []*store, domainLimit int, i
 		}
 		hasNoLearner := findReplica(placed.report.Location.Range.Replicas, node.Report.StoreId) == nil
 		rank := [9]int{
-			convertBool(candidate.hasFailed || node.Report.BootObstacle != pb.BootObstacle_BOOT_OBSTACLE_NONE), convertBool(candidate.isFull),
+			convertBool(candidate.hasFailed || node.Report.BootBlockReason != pb.BootBlockReason_BOOT_BLOCK_REASON_NONE), convertBool(candidate.isFull),
 			convertBool(domainCount >= domainLimit), convertBool(isSlow(node)), convertBool(isDraining), domainCount,
 			convertBool(hasNoLearner), convertBool(candidate.receivedWeight+weight > repairWeightLimit), candidate.replicas.count,
 		}

@@ -75,7 +75,7 @@ func (p *Planner) assignVolumes(request *pb.GetOpenVolumes) *pb.OpenVolumes {
 	avoidsUnreachableNode := slices.ContainsFunc(request.AvoidedAddresses, func(address string) bool {
 		return avoided[p.nodes[address]] && !slices.Contains(request.SlowAddresses, address)
 	})
-	volumes.ForbidsCopies = !avoidsUnreachableNode && (!lacksCoded || p.openErr == nil || errors.Is(p.openErr, object.StorageFull)) && p.isSpaceScarce()
+	volumes.ForbidsCopies = !avoidsUnreachableNode && (!lacksCoded || p.openErr == nil || errors.Is(p.openErr, object.StorageFull)) && p.isFreeSpaceLow()
 	volumes.IsCodedOpening = volumes.IsCodedOpening || lacksCoded && volumes.ForbidsCopies
 	if len(volumes.Replicated) > 0 {
 		delete(p.lacksVolumeSince, request.NodeName)

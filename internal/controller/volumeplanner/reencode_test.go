@@ -19,7 +19,7 @@ func (s *simulator) GetClusterVersion() clusterversion.Version {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.isUpgrading {
-		return clusterversion.Base
+		return clusterversion.Version2
 	}
 	return clusterversion.Latest
 }

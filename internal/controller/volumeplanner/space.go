@@ -44,9 +44,9 @@ func (p *Planner) markFullDisks(diskIDs []uint64) {
 	}
 }
 
-// isSpaceScarce reports whether the cluster has enough nodes for a code, a node is full, and any copies would go to
+// isFreeSpaceLow reports whether the cluster has enough nodes for a code, a node is full, and any copies would go to
 // disks that are nearly full.
-func (p *Planner) isSpaceScarce() bool {
+func (p *Planner) isFreeSpaceLow() bool {
 	if p.countNodes(conditionOnline) < minCodedNodeCount || p.settings.GetErasureCode().GetDataCount() < 2 {
 		return false
 	}

@@ -72,7 +72,7 @@ func (p *Planner) describeWriteFailure() string {
 		return fmt.Sprintf("too few storage nodes are live (%d, and a write needs %d)", liveCount, minCopyCount)
 	case len(usable) < minCopyCount:
 		return fmt.Sprintf("too few storage nodes have a usable disk (%d, and a write needs %d)", len(usable), minCopyCount)
-	case p.isOutOfSpace(nil), !p.isCodingEnabled() && p.isSpaceScarce():
+	case p.isOutOfSpace(nil), !p.isCodingEnabled() && p.isFreeSpaceLow():
 		return fmt.Sprintf("the storage disks are full (%d of %d nodes have space)", len(filterNodes(usable, (*node).hasSpace)), len(usable))
 	case p.openErr != nil && !slices.ContainsFunc(p.pools[poolReplicated], isOpen) && !slices.ContainsFunc(p.pools[poolReduced], isOpen):
 		return fmt.Sprintf("no volume can be opened (%v)", p.openErr)

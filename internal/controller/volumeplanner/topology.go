@@ -185,8 +185,8 @@ func (p *Planner) observeCluster() {
 	statuses, settings := p.cluster.ListStorageNodes(), p.cluster.GetSettings()
 	version := p.cluster.GetClusterVersion()
 	p.runLocked(func() {
-		p.allowsReencoding, p.allowsWidening = version >= clusterversion.Third, version >= clusterversion.Fourth
-		p.tracksUncomparedDisks = version >= clusterversion.Fourth
+		p.allowsReencoding, p.allowsWidening = version >= clusterversion.Version3, version >= clusterversion.Version4
+		p.tracksUncomparedDisks = version >= clusterversion.Version4
 		p.settings = cmp.Or(settings, p.settings)
 		statusByNode := make(map[*node]*pb.NodeStatus, len(statuses))
 		for _, status := range statuses {

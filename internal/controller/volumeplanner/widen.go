@@ -20,7 +20,7 @@ const (
 // widener adds copies to replicated volumes. Unlike repair it waits for re-encoding, which frees space, and fills no disk
 // beyond object.FillingDiskPercent.
 type widener struct {
-	// requiredCopyCount is 0 before clusterversion.Fourth, so that no widening holds up a rolling upgrade.
+	// requiredCopyCount is 0 before clusterversion.Version4, so that no widening holds up a rolling upgrade.
 	requiredCopyCount int
 	allowsWidening    bool
 	// narrowCount counts the volumes with isNarrow.

@@ -129,7 +129,7 @@ func (w *Writer) runAudits(ctx context.Context) {
 
 func (w *Writer) makeAuditRequest() (ranges []*trackedRange, request *pb.ArchiveAuditRequest) {
 	// The collector of an earlier release follows no split, and would report a range without its own base as lost.
-	followsSplits := w.Cluster.GetClusterVersion() >= clusterversion.Fourth
+	followsSplits := w.Cluster.GetClusterVersion() >= clusterversion.Version4
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	request = &pb.ArchiveAuditRequest{}

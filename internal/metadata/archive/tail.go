@@ -50,7 +50,7 @@ func (w *Writer) runTailRounds(ctx context.Context) {
 	var idleStatedAt time.Time
 	var buffer []byte
 	for clock.WaitForDuration(ctx, minRoundPause) == nil {
-		if w.Cluster.GetClusterVersion() < clusterversion.Third {
+		if w.Cluster.GetClusterVersion() < clusterversion.Version3 {
 			continue
 		}
 		round := tailRound{Writer: w, startedAt: time.Now(), time: w.getTime(), tail: &pb.ArchiveTail{}}

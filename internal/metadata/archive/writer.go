@@ -211,7 +211,7 @@ func (w *Writer) handleRangeError(r *trackedRange, err error) {
 
 // GetStatus describes the ranges that the store leads. It returns nil below cluster version 3.
 func (w *Writer) GetStatus() *pb.ArchiveStatus {
-	if w.Cluster.GetClusterVersion() < clusterversion.Third {
+	if w.Cluster.GetClusterVersion() < clusterversion.Version3 {
 		return nil
 	}
 	w.mutex.Lock()
@@ -248,7 +248,7 @@ func (w *Writer) WaitUntilArchived(ctx context.Context, descriptor *pb.RangeDesc
 		return err
 	case !bytes.Equal(state.Range.EndKey, descriptor.EndKey):
 		return &replica.RedirectError{}
-	case state.Checkpoint == nil && version != 0 && version < clusterversion.Third:
+	case state.Checkpoint == nil && version != 0 && version < clusterversion.Version3:
 		return nil // The first base will be of a later state.
 	}
 	for isRequested := false; ; isRequested = true {

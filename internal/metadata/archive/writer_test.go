@@ -43,7 +43,7 @@ func (c *testCluster) waitUntilArchived(key keys.RangeKey) error {
 }
 
 func TestArchiveBeginsWithClusterVersion3(t *testing.T) {
-	runCluster(t, clusterversion.Third-1, func(c *testCluster) {
+	runCluster(t, clusterversion.Version3-1, func(c *testCluster) {
 		key := makeTestKey(0)
 		require.Empty(c, c.listBlobs())
 		require.Nil(c, c.getState(key).Checkpoint)
@@ -51,7 +51,7 @@ func TestArchiveBeginsWithClusterVersion3(t *testing.T) {
 		require.NoError(c, c.waitUntilArchived(key))
 
 		c.refuseWrites(KindBase)
-		c.version.Store(clusterversion.Third)
+		c.version.Store(clusterversion.Version3)
 		require.Error(c, c.waitUntilArchived(key))
 		time.Sleep(time.Minute)
 		require.NotZero(c, c.getStatus(key).IncompleteRangeCount)

@@ -16,7 +16,7 @@ import (
 // The witnesses omit nodes that are being decommissioned, and their list may be old, so the node must also have a tier lease: a
 // recovery that skips it lists the archive only after that has expired.
 func (w *Worker) CheckFence(ctx context.Context, descriptor *pb.RangeDescriptor) error {
-	if version := w.Cluster.GetClusterVersion(); version != 0 && version < clusterversion.Third {
+	if version := w.Cluster.GetClusterVersion(); version != 0 && version < clusterversion.Version3 {
 		return nil
 	}
 	ctx, cancel := context.WithCancel(ctx)

@@ -67,7 +67,7 @@ func (w *Worker) refreshWitnesses(ctx context.Context) {
 		if hasChanged {
 			w.Changes.NotifyWaiter()
 		}
-		if err == nil && !bootList.EqualVT(list) && w.Cluster.GetClusterVersion() >= clusterversion.Third {
+		if err == nil && !bootList.EqualVT(list) && w.Cluster.GetClusterVersion() >= clusterversion.Version3 {
 			// The complete list tells a decommissioned witness from one that has lost its rank.
 			if complete, err := w.fetchWitnesses(ctx, math.MaxInt32); err == nil {
 				bootList = list

@@ -198,8 +198,8 @@ func (r *resumer) makeResumeCommand(history *replica.RangeHistory, highestVolume
 func encodeRecoveryMark(space keys.Space, mark *pb.MarkRecovered) ([]byte, error) {
 	if space == keys.SpaceObject {
 		operation := &pb.Command_MarkRecovered{MarkRecovered: mark}
-		return clusterversion.EncodeCommand(&pb.Command{RequiredVersion: clusterversion.Third, Operation: operation})
+		return clusterversion.EncodeCommand(&pb.Command{RequiredVersion: clusterversion.Version3, Operation: operation})
 	}
 	operation := &pb.SystemCommand_MarkRecovered{MarkRecovered: mark}
-	return clusterversion.EncodeCommand(&pb.SystemCommand{RequiredVersion: clusterversion.Third, Operation: operation})
+	return clusterversion.EncodeCommand(&pb.SystemCommand{RequiredVersion: clusterversion.Version3, Operation: operation})
 }

@@ -70,8 +70,8 @@ func (w *Worker) runReclaimPass(ctx context.Context, startKey keys.RangeKey) (pa
 		if len(deleted) > 0 {
 			removal := &pb.RemoveGarbage{Records: deleted}
 			command := &pb.Command{Time: now, Operation: &pb.Command_RemoveGarbage{RemoveGarbage: removal}}
-			if w.options.Cluster.GetClusterVersion() >= clusterversion.Fourth {
-				command.RequiredVersion, removal.TombstoneLifetimeUs = clusterversion.Fourth, w.options.Cluster.GetSettings().CommitFloorUs
+			if w.options.Cluster.GetClusterVersion() >= clusterversion.Version4 {
+				command.RequiredVersion, removal.TombstoneLifetimeUs = clusterversion.Version4, w.options.Cluster.GetSettings().CommitFloorUs
 			}
 			if err := w.proposeCommand(ctx, deleted[0].RangeKey, command); err != nil {
 				return result, err

@@ -43,10 +43,10 @@ func (w *Worker) runLifecyclePass(ctx context.Context, startKey keys.RangeKey) (
 		}
 		step, err := objectstate.ScanLifecycle(view, cursor, now, w.options.Cluster.GetSettings().LifecycleDayUs)
 		version := w.options.Cluster.GetClusterVersion()
-		if step.Command != nil && version < clusterversion.Fourth {
+		if step.Command != nil && version < clusterversion.Version4 {
 			step.Command.GetApplyLifecycle().PlannedActionHashes = nil
 		}
-		if step.Command != nil && version >= clusterversion.Third {
+		if step.Command != nil && version >= clusterversion.Version3 {
 			step.Command.RequiredVersion = min(version, clusterversion.Latest)
 		}
 		return step, err

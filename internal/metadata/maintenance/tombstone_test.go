@@ -20,7 +20,7 @@ func (f *fixture) getChunkState(uploadID []byte, part *pb.Part) pb.ChunkState {
 
 func TestReclaimedPartsAreReclaimableBeforeTheCommitFloor(t *testing.T) {
 	runWithWorker(t, nil, func(t *testing.T, f *fixture) {
-		f.clusterVersion.Store(clusterversion.Fourth)
+		f.clusterVersion.Store(clusterversion.Version4)
 		abortedID, aborted := f.startUpload("a", healthyVolumeID)
 		f.applyCommand("a", objectstatetest.NewAbort(f.GetTime(), abortedID))
 		overwrittenID, overwritten := f.startUpload("a", healthyVolumeID)
@@ -49,7 +49,7 @@ func TestReclaimedPartsAreReclaimableBeforeTheCommitFloor(t *testing.T) {
 
 func TestReclaimerWritesNoTombstoneBeforeFinalization(t *testing.T) {
 	runWithWorker(t, nil, func(t *testing.T, f *fixture) {
-		f.clusterVersion.Store(clusterversion.Third)
+		f.clusterVersion.Store(clusterversion.Version3)
 		part := f.abortUpload("a", healthyVolumeID)
 		advanceTime(2 * reclaimDelay)
 		require.True(t, f.isDeleted(part))
@@ -59,7 +59,7 @@ func TestReclaimerWritesNoTombstoneBeforeFinalization(t *testing.T) {
 
 func TestFencedWriteGetsNoTombstone(t *testing.T) {
 	runWithWorker(t, nil, func(t *testing.T, f *fixture) {
-		f.clusterVersion.Store(clusterversion.Fourth)
+		f.clusterVersion.Store(clusterversion.Version4)
 		overwritten := f.putObject("a")
 		f.putObject("a")
 		advanceTime(2 * reclaimDelay)
@@ -71,15 +71,15 @@ func TestFencedWriteGetsNoTombstone(t *testing.T) {
 // Lost commands may have committed a part and completed its upload, which the recovered range then aborts.
 func TestTombstoneDoesNotReleaseAQuarantinedPart(t *testing.T) {
 	runWithWorker(t, nil, func(t *testing.T, f *fixture) {
-		f.clusterVersion.Store(clusterversion.Fourth)
+		f.clusterVersion.Store(clusterversion.Version4)
 		uploadID, _ := f.startUpload("a", healthyVolumeID)
 		lost := objectstatetest.NewPart(2, 1, f.GetTime().UptimeUs, healthyVolumeID)
 		f.markRecovered("a")
 		request := &pb.ReconcileRange{Epoch: recoveryEpoch, LastVolumeId: healthyVolumeID, FloorLagUs: commitFloor.Microseconds()}
 		f.applyCommand("a", &pb.Command{
-			Time: f.GetTime(), RequiredVersion: clusterversion.Third, Operation: &pb.Command_ReconcileRange{ReconcileRange: request},
+			Time: f.GetTime(), RequiredVersion: clusterversion.Version3, Operation: &pb.Command_ReconcileRange{ReconcileRange: request},
 		})
-		f.applyCommand("a", &pb.Command{RequiredVersion: clusterversion.Third, Operation: &pb.Command_ResumeDeletions{ResumeDeletions: recoveryEpoch}})
+		f.applyCommand("a", &pb.Command{RequiredVersion: clusterversion.Version3, Operation: &pb.Command_ResumeDeletions{ResumeDeletions: recoveryEpoch}})
 		unquarantined := objectstatetest.NewPart(3, 1, f.GetTime().UptimeUs, request.LastVolumeId+1)
 		f.applyCommand("a", objectstatetest.NewAbort(f.GetTime(), uploadID))
 
@@ -94,15 +94,15 @@ func TestTombstoneDoesNotReleaseAQuarantinedPart(t *testing.T) {
 // TestKnownIssueStaleMemberRestoresDeletedQuarantinedParts passes this chunk state to the drop of a stale member.
 func TestKnownIssueReclaimedPartStaysQuarantined(t *testing.T) {
 	runWithWorker(t, nil, func(t *testing.T, f *fixture) {
-		f.clusterVersion.Store(clusterversion.Fourth)
+		f.clusterVersion.Store(clusterversion.Version4)
 		uploadID, part := f.startUpload("a", healthyVolumeID)
 		version := f.applyCommand("a", objectstatetest.NewComplete(f.GetTime(), uploadID, []*pb.Part{part})).Version
 		f.markRecovered("a")
 		request := &pb.ReconcileRange{Epoch: recoveryEpoch, LastVolumeId: healthyVolumeID, FloorLagUs: commitFloor.Microseconds()}
 		f.applyCommand("a", &pb.Command{
-			Time: f.GetTime(), RequiredVersion: clusterversion.Third, Operation: &pb.Command_ReconcileRange{ReconcileRange: request},
+			Time: f.GetTime(), RequiredVersion: clusterversion.Version3, Operation: &pb.Command_ReconcileRange{ReconcileRange: request},
 		})
-		f.applyCommand("a", &pb.Command{RequiredVersion: clusterversion.Third, Operation: &pb.Command_ResumeDeletions{ResumeDeletions: recoveryEpoch}})
+		f.applyCommand("a", &pb.Command{RequiredVersion: clusterversion.Version3, Operation: &pb.Command_ResumeDeletions{ResumeDeletions: recoveryEpoch}})
 		f.applyCommand("a", objectstatetest.NewDelete(f.GetTime(), version.Id))
 
 		advanceTime(2*reclaimDelay + 2*commitFloor)

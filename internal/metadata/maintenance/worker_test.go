@@ -118,7 +118,7 @@ func (f *fixture) GetReconciledTime() *pb.CommandTime {
 }
 
 func (f *fixture) GetClusterVersion() clusterversion.Version {
-	return max(clusterversion.Base, f.clusterVersion.Load())
+	return max(clusterversion.Version2, f.clusterVersion.Load())
 }
 
 func (f *fixture) GetSettings() *pb.Settings {
@@ -171,7 +171,7 @@ func (f *fixture) abortUpload(objectKey string, volumeID uint64) *pb.Part {
 
 func (f *fixture) markRecovered(objectKey string) {
 	operation := &pb.Command_MarkRecovered{MarkRecovered: &pb.MarkRecovered{Epoch: recoveryEpoch}}
-	f.applyCommand(objectKey, &pb.Command{RequiredVersion: clusterversion.Third, Operation: operation})
+	f.applyCommand(objectKey, &pb.Command{RequiredVersion: clusterversion.Version3, Operation: operation})
 }
 
 func advanceTime(duration time.Duration) {
@@ -280,7 +280,7 @@ func TestLifecycleStepDuringAChangeOfLeaderIsReported(t *testing.T) {
 }
 
 func TestLifecycleStepExecutesOnlyItsReportedActionsFromVersion4(t *testing.T) {
-	for version, expectedVersionCount := range map[clusterversion.Version]int{clusterversion.Third: 1, clusterversion.Fourth: 2} {
+	for version, expectedVersionCount := range map[clusterversion.Version]int{clusterversion.Version3: 1, clusterversion.Version4: 2} {
 		runWithWorker(t, &pb.Lifecycle{Rules: []*pb.LifecycleRule{{IsEnabled: true, ExpirationDays: 1}}}, func(t *testing.T, f *fixture) {
 			f.clusterVersion.Store(version)
 			f.putObject("a")

@@ -46,12 +46,12 @@ func TestLossOfAnObjectRangeEndsWithItsHold(t *testing.T) {
 
 func TestLossOfTheSystemRangeEndsWithTheAcknowledgmentOfItsEpoch(t *testing.T) {
 	loss, span := &pb.RangeLoss{Epoch: 7}, keys.SpaceSystem.GetSpan()
-	state := []byte{byte(clusterversion.Third), byte(loss.Epoch)}
+	state := []byte{byte(clusterversion.Version3), byte(loss.Epoch)}
 	for _, epoch := range []uint64{6, 7} {
 		require.True(t, isLossPending(loss, span.Start, state))
 		machine, err := systemstate.NewMachine(span, state)
 		require.NoError(t, err)
-		command, err := clusterversion.EncodeCommand(&pb.SystemCommand{RequiredVersion: clusterversion.Fourth,
+		command, err := clusterversion.EncodeCommand(&pb.SystemCommand{RequiredVersion: clusterversion.Version4,
 			Operation: &pb.SystemCommand_AcknowledgeLoss{AcknowledgeLoss: epoch}})
 		require.NoError(t, err)
 		_, err = machine.Apply(nil, span.Start, command, false)

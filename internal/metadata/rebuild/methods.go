@@ -8,9 +8,9 @@ import (
 // Methods of metadata nodes. They need no controller, and work on a node that is empty, stale or rolled back.
 var (
 	// SurveyStore changes nothing.
-	SurveyStore = rpc.NewMethod[pb.Empty, pb.StoreSurvey](191, rpc.LaneBackground)
+	SurveyStore = rpc.NewMethod[pb.Empty, pb.StoreInventory](191, rpc.LaneBackground)
 	// fenceStore answers once the fenced replicas have durably stopped.
-	fenceStore = rpc.NewMethod[pb.FenceRequest, pb.StoreSurvey](192, rpc.LaneBackground)
+	fenceStore = rpc.NewMethod[pb.FenceRequest, pb.StoreInventory](192, rpc.LaneBackground)
 	// PlanRanges lists the archive and chooses the source of every key. It changes nothing.
 	PlanRanges = rpc.NewMethod[pb.PlanRequest, pb.PlanResponse](193, rpc.LaneBackground)
 	// RebuildRange fails with object.NotFound if the source is unreadable, and with object.Conflict if a later round has fenced

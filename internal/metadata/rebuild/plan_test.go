@@ -59,7 +59,7 @@ func (in *planInput) addSurvivor(address, span string, progress, lastProgress, l
 		StartKey: parseSpan(span).Start, EndKey: parseSpan(span).End},
 		History: &pb.History{Eras: firstEras}, Progress: progress, LastProgress: lastProgress, LastTerm: lastTerm}
 	in.request.Stores = append(in.request.Stores,
-		&pb.StoreSurvey{Identity: &pb.StoreIdentity{Address: address}, Replicas: []*pb.SurvivingReplica{survivor}})
+		&pb.StoreInventory{Identity: &pb.StoreIdentity{Address: address}, Replicas: []*pb.SurvivingReplica{survivor}})
 	return survivor
 }
 

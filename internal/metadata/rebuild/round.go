@@ -71,7 +71,7 @@ type FenceOptions struct {
 type Round struct {
 	Epoch uint64
 	// Stores describes the metadata nodes after the fence, in the order of FenceOptions.MetadataAddresses.
-	Stores []*pb.StoreSurvey
+	Stores []*pb.StoreInventory
 	// LeaseExpiry is when no gateway accepts the answers of former nodes any more. No range may be planned or rebuilt earlier.
 	LeaseExpiry time.Time
 
@@ -211,17 +211,17 @@ func (r *Round) MakePlanRequest() *pb.PlanRequest {
 	request := &pb.PlanRequest{StorageAddresses: r.options.StorageAddresses, Spans: r.fences}
 	for _, store := range r.Stores {
 		fenced := slices.DeleteFunc(slices.Clone(store.Replicas), func(survivor *pb.SurvivingReplica) bool { return !survivor.IsFenced })
-		request.Stores = append(request.Stores, &pb.StoreSurvey{Identity: store.Identity, Replicas: fenced})
+		request.Stores = append(request.Stores, &pb.StoreInventory{Identity: store.Identity, Replicas: fenced})
 	}
 	return request
 }
 
 // MakeRebuildRequest returns the argument of RebuildRange. targets are elements of r.Stores. Call it once for each plan:
 // other targets or another source require a new round.
-func (r *Round) MakeRebuildRequest(plan *pb.RangePlan, targets []*pb.StoreSurvey) *pb.RebuildRequest {
+func (r *Round) MakeRebuildRequest(plan *pb.RangePlan, targets []*pb.StoreInventory) *pb.RebuildRequest {
 	request := &pb.RebuildRequest{ClusterId: r.options.ClusterID, Epoch: r.Epoch, Plan: plan, StorageAddresses: r.options.StorageAddresses}
 	for _, target := range targets {
-		request.Targets = append(request.Targets, &pb.StoreSurvey{Identity: target.Identity, BootId: target.BootId})
+		request.Targets = append(request.Targets, &pb.StoreInventory{Identity: target.Identity, BootId: target.BootId})
 	}
 	return request
 }

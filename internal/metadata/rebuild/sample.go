@@ -22,7 +22,7 @@ func (r *Round) ReadNewestSample(ctx context.Context, client *rpc.Client) (*pb.T
 
 // FindNewestSample returns the sample with the highest uptime that an unfenced object replica has applied, or that the rebuild of
 // an unfenced system replica has recorded. It returns nil if there is none. Elements of surveys may be nil.
-func FindNewestSample(surveys []*pb.StoreSurvey) (newest *pb.TimeSample) {
+func FindNewestSample(surveys []*pb.StoreInventory) (newest *pb.TimeSample) {
 	for _, survey := range surveys {
 		for _, replica := range survey.GetReplicas() {
 			sample := replica.History.GetLoss().GetNewestSample()
@@ -40,7 +40,7 @@ func FindNewestSample(surveys []*pb.StoreSurvey) (newest *pb.TimeSample) {
 }
 
 // FindRecordedSample returns the sample that the rebuild of the store's unfenced system replica has recorded, or nil.
-func FindRecordedSample(survey *pb.StoreSurvey) *pb.TimeSample {
+func FindRecordedSample(survey *pb.StoreInventory) *pb.TimeSample {
 	for _, replica := range survey.GetReplicas() {
 		if sample := replica.History.GetLoss().GetNewestSample(); sample != nil && !replica.IsFenced {
 			return sample

@@ -75,7 +75,7 @@ func NewService(options Options) *Service {
 	return s
 }
 
-func (s *Service) surveyStore(context.Context, *pb.Empty) (*pb.StoreSurvey, error) {
+func (s *Service) surveyStore(context.Context, *pb.Empty) (*pb.StoreInventory, error) {
 	survey, err := s.Store.SurveyStore()
 	if err == nil {
 		survey.Identity.FailureDomain = s.FailureDomain
@@ -93,7 +93,7 @@ func (s *Service) listLocalBuckets(ctx context.Context, request *pb.ListBuckets)
 	return &pb.SystemResult{Buckets: buckets}, errors.Join(err, view.Iterator.Close())
 }
 
-func (s *Service) fenceSpans(ctx context.Context, request *pb.FenceRequest) (*pb.StoreSurvey, error) {
+func (s *Service) fenceSpans(ctx context.Context, request *pb.FenceRequest) (*pb.StoreInventory, error) {
 	if err := s.Store.SetClusterID(request.ClusterId); err != nil {
 		return nil, err
 	}
@@ -103,7 +103,7 @@ func (s *Service) fenceSpans(ctx context.Context, request *pb.FenceRequest) (*pb
 	}
 	// The fences of one request have one epoch.
 	if len(request.Fences) > 0 {
-		if err := s.Store.MarkReplicasSurveyed(request.Fences[0].Epoch, isWorthExporting); err != nil {
+		if err := s.Store.MarkReplicasSurveyed(request.Fences[0].Epoch, needsExport); err != nil {
 			return nil, err
 		}
 	}
@@ -115,9 +115,9 @@ func (s *Service) fenceSpans(ctx context.Context, request *pb.FenceRequest) (*pb
 	return s.surveyStore(ctx, nil)
 }
 
-// isWorthExporting excludes the commands that a controller proposes without a request, and proposes again after the rebuild.
+// needsExport excludes the commands that a controller proposes without a request, and proposes again after the rebuild.
 // A leader logs some of them as it loses its quorum, and their export would delay the next rotation of the secret.
-func isWorthExporting(key keys.RangeKey, encoded []byte) bool {
+func needsExport(key keys.RangeKey, encoded []byte) bool {
 	command := &pb.SystemCommand{}
 	if key.GetSpace() != keys.SpaceSystem || command.UnmarshalVT(encoded) != nil {
 		return true

@@ -336,7 +336,7 @@ func TestOnlyRequestedChangesOfTheSystemRangeAreWorthAnExport(t *testing.T) {
 	} {
 		encoded, err := clusterversion.EncodeCommand(command)
 		require.NoError(t, err)
-		require.Equal(t, expected, isWorthExporting(keys.MakeSystemKey(), encoded), command)
+		require.Equal(t, expected, needsExport(keys.MakeSystemKey(), encoded), command)
 	}
 }
 

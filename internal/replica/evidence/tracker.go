@@ -101,8 +101,8 @@ type Tracker struct {
 	// hasMark and isClosed are the two forms of local evidence.
 	hasMark, isClosed bool
 	// needsNumber is set if an earlier boot may have been numbered.
-	needsNumber                     bool
-	isStale, wasStale, hasObjection bool
+	needsNumber                    bool
+	isStale, wasStale, hasConflict bool
 	// isChecked is set once majorities have answered, and isRegistered once they have synced this boot.
 	isChecked, isRegistered bool
 
@@ -134,9 +134,9 @@ func NewTracker(start Start) *Tracker {
 	// The mark of an earlier boot proves nothing. That of the same boot may predate its last change of witnesses.
 	if mark.BootID != 0 && (mark.BootID == previous.GetBootId() || mark.Number >= previous.GetNumber()) {
 		t.hasMark = mark.BootID == previous.GetBootId() && start.Sequence >= mark.Sequence
-		t.hasObjection = !t.hasMark
+		t.hasConflict = !t.hasMark
 	}
-	t.isStale = t.hasObjection || previous.GetIsStale()
+	t.isStale = t.hasConflict || previous.GetIsStale()
 	t.wasStale = t.isStale
 	t.AdoptWitnesses(previous.GetWitnessAddresses())
 	return t
@@ -172,15 +172,15 @@ func (t *Tracker) ApplyOverride(added Override) {
 // isForced reports whether absent witnesses are excused. A mark can be outdated only by a boot on another
 // host, which a confirmation excludes.
 func (t *Tracker) isForced() bool {
-	return t.override.SkipsAbsentWitnesses || t.override.IsConfirmed && t.hasMark && !t.hasObjection
+	return t.override.SkipsAbsentWitnesses || t.override.IsConfirmed && t.hasMark && !t.hasConflict
 }
 
-func (t *Tracker) hasLocalEvidence() bool { return (t.hasMark || t.isClosed) && !t.hasObjection }
+func (t *Tracker) hasLocalEvidence() bool { return (t.hasMark || t.isClosed) && !t.hasConflict }
 
 // hasExclusiveMark reports whether the store has stayed on this host since a registered boot, which has outdated the marks on all others.
 // A reboot erases the mark, and so is indistinguishable from a change of hosts.
 func (t *Tracker) hasExclusiveMark() bool {
-	return t.hasMark && !t.hasObjection && !t.Previous.MayHaveForeignMark
+	return t.hasMark && !t.hasConflict && !t.Previous.MayHaveForeignMark
 }
 
 func (t *Tracker) isProven() bool {
@@ -371,16 +371,16 @@ func (t *Tracker) RecordAnswers(round *Round, answers map[string]*pb.BootRespons
 		}
 	}
 	// An entry may have pointed to witnesses that were not asked yet.
-	isExcused := round.isForced && !slices.ContainsFunc(t.listAddresses(), func(address string) bool {
+	isExempt := round.isForced && !slices.ContainsFunc(t.listAddresses(), func(address string) bool {
 		return !t.answered[address] && !slices.Contains(round.Addresses, address)
 	})
 	switch {
 	case round.IsReadOnly:
-		t.isChecked = t.isChecked || isExcused || t.hasMajorities(t.answered)
+		t.isChecked = t.isChecked || isExempt || t.hasMajorities(t.answered)
 	case t.entry.Number <= t.highestNumber || !slices.Equal(t.entry.WitnessAddresses, t.getTarget()):
 	case t.hasMajorities(t.acknowledged):
 		t.isRegistered, t.namedAddresses, t.requiredSets = true, t.entry.WitnessAddresses, [][]string{t.entry.WitnessAddresses}
-	case isExcused && !t.canAbsentWitnessesProve():
+	case isExempt && !t.canAbsentWitnessesProve():
 		t.isRegistered = true
 	}
 }
@@ -416,9 +416,9 @@ func (t *Tracker) recordEntry(address string, stored *pb.BootEntry) {
 	switch hasVoted := t.isRegistered || !t.needsNumber; {
 	case stored.BootId == t.Previous.GetBootId():
 	case !hasVoted:
-		t.hasObjection, t.isStale, t.wasStale = true, true, true
+		t.hasConflict, t.isStale, t.wasStale = true, true, true
 	case len(t.record.GetProvenBootIds()) == 0:
-		t.hasObjection = true
+		t.hasConflict = true
 	}
 	t.highestNumber = max(t.highestNumber, stored.Number)
 	if !slices.ContainsFunc(t.requiredSets, func(set []string) bool { return slices.Equal(set, stored.WitnessAddresses) }) {

@@ -93,7 +93,7 @@ func TestWitnessAbstainsWhileItsFileIsUnreadable(t *testing.T) {
 				rolledBack := &pb.WitnessRequest{Claims: makeClaims(1, 1, 9), IsReadOnly: true}
 				_, err := k.submitClaims(t.Context(), rolledBack)
 				require.ErrorContains(t, err, "cannot read its witness file")
-				require.True(t, k.IsAbstaining())
+				require.True(t, k.IsWitnessUnavailable())
 				if isPermanent {
 					version.Store(clusterversion.Latest)
 				} else {
@@ -103,7 +103,7 @@ func TestWitnessAbstainsWhileItsFileIsUnreadable(t *testing.T) {
 				response, err := k.submitClaims(t.Context(), rolledBack)
 				require.NoError(t, err)
 				require.Equal(t, isPermanent, len(response.Conflicts) == 0)
-				require.False(t, k.IsAbstaining())
+				require.False(t, k.IsWitnessUnavailable())
 			})
 		})
 	}

@@ -33,7 +33,7 @@ func runFenceHolder(t *testing.T, fileSystem volumefile.FS, test func(*testing.T
 	options := makeOptions(t, fileSystem, fakeDisks{1, []string{"/"}})
 	options.GetKey = func() *clusterkey.Key { return key }
 	options.GetContacts = func() *pb.Contacts {
-		return &pb.Contacts{StorageNodes: makeStorageSet("a", "b", "c").Nodes, ClusterVersion: clusterversion.Fourth}
+		return &pb.Contacts{StorageNodes: makeStorageSet("a", "b", "c").Nodes, ClusterVersion: clusterversion.Version4}
 	}
 	runInBubble(t, options, test)
 }

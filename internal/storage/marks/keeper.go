@@ -218,7 +218,7 @@ func (k *Keeper) storeFences(ctx context.Context, request *pb.FenceRequest) (*pb
 	}
 	// The caller enforces the rules of a recovery, such as the wait for the lease.
 	version := max(k.options.GetClusterVersion(), contacts.GetClusterVersion())
-	if len(request.Fences) > 0 && version >= clusterversion.Fourth && request.CallerVersion < version {
+	if len(request.Fences) > 0 && version >= clusterversion.Version4 && request.CallerVersion < version {
 		return nil, object.NewError(object.InvalidRequest, "the cluster has version %d; run `rangestore recover` of the nodes' release", version)
 	}
 	k.mutex.Lock()

@@ -57,11 +57,11 @@ func TestKnownIssueWitnessesUpgradedFirstAllAbstain(t *testing.T) {
 	}
 	options := makeOptions(t, fileSystem, fakeDisks{})
 	options.Disks = disks
-	options.GetClusterVersion = func() clusterversion.Version { return clusterversion.Third }
+	options.GetClusterVersion = func() clusterversion.Version { return clusterversion.Version3 }
 	options.GetContacts = func() *pb.Contacts { return &pb.Contacts{StorageNodes: makeStorageSet("a", "b", "c").Nodes} }
 	options.FetchMarks = func(context.Context, string) ([]*pb.Mark, error) { return nil, syscall.EAGAIN }
 	runInBubble(t, options, func(t *testing.T, k *Keeper) {
 		time.Sleep(3 * abstentionTimeout)
-		knownissue.RequireSymptom(t, k.IsAbstaining(), "the witness abstains despite a current file")
+		knownissue.RequireSymptom(t, k.IsWitnessUnavailable(), "the witness abstains despite a current file")
 	})
 }

@@ -53,8 +53,8 @@ func (k *Keeper) waitForLoad(ctx context.Context) error {
 	}
 }
 
-// IsAbstaining reports whether the witness refuses requests for lack of its files. It is false during the first read, which they wait for.
-func (k *Keeper) IsAbstaining() bool {
+// IsWitnessUnavailable reports whether the witness refuses requests for lack of its files. It is false during the first read, which they wait for.
+func (k *Keeper) IsWitnessUnavailable() bool {
 	select {
 	case <-k.loadFailed:
 		return k.waitForLoad(context.Background()) != nil

@@ -27,9 +27,9 @@ func hasObjectKey(mark *pb.Mark) bool {
 }
 
 func (k *Keeper) selectEncoding() nameEncoding {
-	if version := k.options.GetClusterVersion(); version >= clusterversion.Third && k.options.GetKey() != nil {
+	if version := k.options.GetClusterVersion(); version >= clusterversion.Version3 && k.options.GetKey() != nil {
 		return namesSealed
-	} else if version != 0 && version < clusterversion.Third {
+	} else if version != 0 && version < clusterversion.Version3 {
 		return namesPlain
 	}
 	k.mutex.Lock()

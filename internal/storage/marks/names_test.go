@@ -36,13 +36,13 @@ func TestObjectKeysAreSealedFromClusterVersion3(t *testing.T) {
 
 	require.Zero(t, countConflicts(0, key, 10))
 	require.False(t, hasPlainKey(disks.directories[0]), "the cluster version is unknown")
-	require.Zero(t, countConflicts(clusterversion.Base, key, 10))
+	require.Zero(t, countConflicts(clusterversion.Version2, key, 10))
 	require.Equal(t, 2, countConflicts(0, nil, 9))
 	require.Equal(t, 2, countConflicts(0, nil, 9))
 	require.True(t, hasPlainKey(disks.directories[0]), "the previous release can read the file")
 
 	disks.directories = []string{t.TempDir(), disks.directories[0]}
-	require.Zero(t, countConflicts(clusterversion.Third, key, 10))
+	require.Zero(t, countConflicts(clusterversion.Version3, key, 10))
 	require.Eventually(t, func() bool { return !hasPlainKey(disks.directories[1]) }, time.Minute, time.Millisecond)
 	require.Zero(t, countConflicts(0, key, 11))
 	require.Equal(t, 2, countConflicts(0, key, 10), "the marks are available before the node has joined")

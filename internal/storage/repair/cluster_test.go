@@ -375,7 +375,7 @@ func (c *cluster) newChunk(size int) *testChunk {
 
 // writeChunk stores a chunk on every member of a volume, without committing it.
 func (c *cluster) writeChunk(ctx context.Context, chunk *testChunk) (err error) {
-	data := buffer.Get(len(chunk.content))
+	data := buffer.GetBuffer(len(chunk.content))
 	defer data.Release()
 	copy(data.Bytes, chunk.content)
 	header := &pb.ShardHeader{Chunk: chunk.reference, ChunkSize: uint32(len(data.Bytes))}

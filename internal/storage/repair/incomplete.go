@@ -67,7 +67,7 @@ func (s *memberStatusSet) hasTooFewShards(chunk *listedChunk) bool {
 // reportUnreadableChunks has the members that lack one of the referenced chunks record it as damaged. Repair takes an
 // uncommitted chunk with too few shards for an interrupted write, and watches for its commit only in memory.
 func (w *Worker) reportUnreadableChunks(ctx context.Context, members *memberStatusSet, chunks []*listedChunk) error {
-	if w.options.Cluster.GetClusterVersion() < clusterversion.Fourth {
+	if w.options.Cluster.GetClusterVersion() < clusterversion.Version4 {
 		return nil
 	}
 	for _, chunk := range chunks {

@@ -69,7 +69,7 @@ func (*metadata) GetSettings() *pb.Settings {
 
 func (m *metadata) GetClusterVersion() clusterversion.Version {
 	if m.isThirdVersion.Load() {
-		return clusterversion.Third
+		return clusterversion.Version3
 	}
 	return clusterversion.Latest
 }

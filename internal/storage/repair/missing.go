@@ -56,7 +56,7 @@ func (w *Worker) pollMissingShards(ctx context.Context) {
 		if w.options.DrainTornShards != nil {
 			w.options.DrainTornShards(w.watchMissingShard)
 		}
-		if w.options.Cluster.GetClusterVersion() < clusterversion.Fourth {
+		if w.options.Cluster.GetClusterVersion() < clusterversion.Version4 {
 			continue
 		}
 		for member, chunks := range w.groupMissingShards() {

@@ -128,7 +128,7 @@ func (w *Worker) moveChunk(ctx context.Context, source, target *pb.Volume, chunk
 		Chunk: chunk.reference, SourceVolumeId: source.Id, TargetVolumeId: target.Id, ReencodingUptimeUs: target.ReencodingUptimeUs,
 	}
 	_, err = w.options.Metadata.Propose(ctx, move.Chunk.Owner.RangeKey, &pb.Command{
-		Time: w.options.Cluster.GetTime(), RequiredVersion: clusterversion.Third, Operation: &pb.Command_MoveChunk{MoveChunk: move},
+		Time: w.options.Cluster.GetTime(), RequiredVersion: clusterversion.Version3, Operation: &pb.Command_MoveChunk{MoveChunk: move},
 	})
 	if errors.Is(err, object.Conflict) {
 		return false, nil
@@ -148,7 +148,7 @@ func (w *Worker) readCopy(ctx context.Context, source *pb.Volume, chunk *listedC
 		_, content, err := rpc.ReadShard.WithLane(rpc.LaneBulk).
 			CallWithPayload(ctx, w.options.Client, source.Members[slot].Address, request, buffer.Slice{})
 		if err == nil && len(content.Bytes) == int(chunk.header.ChunkSize) {
-			data := buffer.Get(len(content.Bytes))
+			data := buffer.GetBuffer(len(content.Bytes))
 			copy(data.Bytes, content.Bytes)
 			content.Release()
 			return data

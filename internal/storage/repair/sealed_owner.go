@@ -29,7 +29,7 @@ func (w *Worker) openOwners(record *pb.Volume, chunks []*listedChunk) (failureCo
 // sealHeader returns the header for a new shard of a chunk. From cluster version 3 it has no object key in plain text.
 func (w *Worker) sealHeader(header *pb.ShardHeader) *pb.ShardHeader {
 	key, chunk := w.options.GetKey(), header.Chunk
-	if key == nil || w.options.Cluster.GetClusterVersion() < clusterversion.Third ||
+	if key == nil || w.options.Cluster.GetClusterVersion() < clusterversion.Version3 ||
 		keys.RangeKey(chunk.GetOwner().GetRangeKey()).GetSpace() != keys.SpaceObject {
 		return header
 	}

@@ -16,7 +16,7 @@ func mayHoldUnknownChunks(record *pb.Volume, diskID uint64) bool {
 // mayBeUncompared is mayHoldUnknownChunks, and true for every disk of a volume that may have been compared before cluster version 4.
 // From that version, the latter ends when the commit floor passes chunk, so that a missed deletion withdraws no comparison.
 func (w *Worker) mayBeUncompared(record *pb.Volume, diskID uint64, chunk *listedChunk) bool {
-	if w.options.Cluster.GetClusterVersion() < clusterversion.Fourth || mayHoldUnknownChunks(record, diskID) {
+	if w.options.Cluster.GetClusterVersion() < clusterversion.Version4 || mayHoldUnknownChunks(record, diskID) {
 		return true
 	}
 	floor, err := w.getCommitFloor()
@@ -42,7 +42,7 @@ func (p *rebuildPass) hasUncomparedHolder(chunk *listedChunk) bool {
 // addUncomparedDisk returns diskIDs with diskID, if the cluster version has pb.Volume.UncomparedDiskIds. The record can show
 // that version before this node has received it.
 func (r *memberRepair) addUncomparedDisk(diskIDs []uint64, diskID uint64) []uint64 {
-	if !r.record.TracksUncomparedDisks && r.options.Cluster.GetClusterVersion() < clusterversion.Fourth || slices.Contains(diskIDs, diskID) {
+	if !r.record.TracksUncomparedDisks && r.options.Cluster.GetClusterVersion() < clusterversion.Version4 || slices.Contains(diskIDs, diskID) {
 		return diskIDs
 	}
 	return append(diskIDs, diskID)

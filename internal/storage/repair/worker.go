@@ -27,9 +27,9 @@ var (
 	// It first copies the referenced chunks that only a stale or unchecked member has to the others.
 	DropStaleMember      = rpc.NewMethod[pb.MemberID, pb.VolumeTaskResult](142, rpc.LaneBackground)
 	ExchangeComparedBoot = rpc.NewMethod[pb.ComparedBoot, pb.ComparedBoot](143, rpc.LaneBackground)
-	// ReencodeVolume requires clusterversion.Third.
+	// ReencodeVolume requires clusterversion.Version3.
 	ReencodeVolume = rpc.NewMethod[pb.ReencodeVolumeRequest, pb.VolumeTaskResult](144, rpc.LaneBackground)
-	// AdoptMember requires clusterversion.Third.
+	// AdoptMember requires clusterversion.Version3.
 	AdoptMember = rpc.NewMethod[pb.AdoptMemberRequest, pb.VolumeTaskResult](145, rpc.LaneBackground)
 )
 

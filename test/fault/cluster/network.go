@@ -19,7 +19,7 @@ const (
 type link struct{ sender, receiver *Node }
 
 // Network is a TCP proxy on the advertised address of each node. A blocked link
-// stalls: its connections stay open, and its bytes arrive after Heal.
+// stalls: its connections stay open, and its bytes arrive after RemovePartitions.
 type Network struct {
 	nodes     []*Node
 	listeners []net.Listener
@@ -70,7 +70,7 @@ func (n *Network) closeProxies() {
 	for _, listener := range n.listeners {
 		listener.Close()
 	}
-	n.Heal()
+	n.RemovePartitions()
 }
 
 // Block stalls everything that senders send to receivers, whichever side opened the connection.
@@ -101,8 +101,8 @@ func (n *Network) Delay(sender *Node, delay time.Duration) {
 	n.delays[sender] = delay
 }
 
-// Heal unblocks all links and ends all delays.
-func (n *Network) Heal() {
+// RemovePartitions unblocks all links and ends all delays.
+func (n *Network) RemovePartitions() {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	clear(n.blocked)

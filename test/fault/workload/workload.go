@@ -247,8 +247,8 @@ func (b *base) waitUntil(description string, isDone func() bool) error {
 	return nil
 }
 
-// Summarize returns the operation counts of a workload's history on one line.
-func Summarize(workload Workload) string {
+// SummarizeWorkload returns the operation counts of a workload's history on one line.
+func SummarizeWorkload(workload Workload) string {
 	var retryCount, repeatedOutcomeCount, pageCount int
 	operations := workload.GetClient().GetHistory().ListOperations()
 	for _, operation := range operations {

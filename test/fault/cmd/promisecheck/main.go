@@ -136,7 +136,7 @@ func (c *command) checkWorkload(current workload.Workload) error {
 	if violations := current.Check(); len(violations) > 0 {
 		err = errors.Join(err, errors.New(violations.String()))
 	}
-	log.Print(workload.Summarize(current))
+	log.Print(workload.SummarizeWorkload(current))
 	if manifest, isManifest := current.(*workload.Manifest); isManifest {
 		gap, start := manifest.FindLongestWriteGap()
 		log.Printf("manifest: longest write gap %v from %s", gap, start.Format(time.StampMilli))

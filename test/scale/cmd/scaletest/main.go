@@ -45,7 +45,7 @@ type clusterFlags struct {
 
 func (f *clusterFlags) connectCluster() (*admin.Client, error) {
 	if f.Dir != "" {
-		return devcluster.Connect(f.Dir)
+		return devcluster.ConnectAdmin(f.Dir)
 	}
 	if len(f.Join) == 0 || f.SecretFile == "" {
 		return nil, errors.New("--dir, or --join and --secret-file, are required")
