@@ -14,6 +14,7 @@ contents:
   - {src: docs, dst: /usr/share/doc/rangestore/docs}
   - {src: README.md, dst: /usr/share/doc/rangestore/README.md}
   - {src: CHANGELOG.md, dst: /usr/share/doc/rangestore/CHANGELOG.md}
+  - {src: changelog.d, dst: /usr/share/doc/rangestore/changelog.d}
   - {dst: /etc/rangestore, type: dir}
 scripts:
   postinstall: deploy/postinstall
