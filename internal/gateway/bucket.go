@@ -3,11 +3,9 @@ package gateway
 import (
 	"context"
 	"errors"
-	"fmt"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -85,9 +83,6 @@ func (g *Gateway) CreateBucket(ctx context.Context, caller Caller, name string, 
 // If a write arrives meanwhile, it fails with BucketNotEmpty, and those uploads stay aborted.
 func (g *Gateway) DeleteBucket(ctx context.Context, caller Caller, name string) error {
 	defer g.bucketIDs.removeID(name)
-	if err := g.renameRepeatedToken(ctx, &caller, makeBucketDeletion(name)); err != nil {
-		return err
-	}
 	// These two refusals are left to the controller, which may have a recorded success for this request.
 	hasAborted, err := g.abortUploadsOfEmptyBucket(ctx, name, deriveChangeID(&caller, makeBucketDeletion(name)))
 	if err != nil && !errors.Is(err, object.NoSuchBucket) && !errors.Is(err, object.AccessDenied) {
@@ -111,57 +106,17 @@ func (g *Gateway) ReplayDeleteBucket(ctx context.Context, caller Caller, name st
 	if token, _ := caller.getToken(); token == "" {
 		return denial
 	}
-	if err := g.renameRepeatedToken(ctx, &caller, makeBucketDeletion(name)); err != nil {
-		return err
-	}
 	if err := g.findChangeOutcome(ctx, deriveChangeID(&caller, makeBucketDeletion(name))); !errors.Is(err, object.NotFound) {
 		return err
 	}
 	return denial
 }
 
-// renameRepeatedToken gives the first attempt of an SDK call another token if another call has made the same change with its own:
-// a first attempt with another date, or a retry with an earlier one.
-func (g *Gateway) renameRepeatedToken(ctx context.Context, caller *Caller, change *pb.BucketChange) error {
-	if !caller.mayRepeatToken() || caller.AttemptNumber != 1 {
-		return nil
-	}
-	now, err := g.getTime(caller.SignedAt)
-	if err != nil {
-		return err
-	}
-	identified := &pb.BucketChange{RequestId: deriveChangeID(caller, change)}
-	if err := g.findChangeOutcome(ctx, identified.RequestId); errors.Is(err, object.NotFound) {
-		return nil
-	} else if err != nil && !isRejection(err) {
-		return err
-	}
-	// A gateway of the third release records the second ID, without a date.
-	for _, id := range [][]byte{deriveChangeTokenID(caller, identified), deriveOperationTokenID(caller, change.Name, getChangeField(change).Number())} {
-		if err := g.findChangeOutcome(ctx, id); !errors.Is(err, object.NotFound) {
-			return err
-		}
-	}
-	retry, err := g.findChangeRecord(ctx, deriveRetryTokenID(identified))
-	isOfEarlierCall := err == nil && retry.TokenSignedAtUs != 0 &&
-		object.IsSignedAfter(caller.newSDKAttempt(now), &pb.SDKAttempt{SignedAtUs: retry.TokenSignedAtUs, ClockOffsetUs: &retry.TokenClockOffsetUs})
-	if !isOfEarlierCall && !errors.Is(err, object.NotFound) {
-		return err
-	}
-	caller.InvocationID, caller.AttemptNumber = fmt.Sprint(caller.InvocationID, " ", caller.SignedAt), 0
-	return nil
-}
-
 // findChangeOutcome returns the recorded outcome of a bucket change, or NotFound.
 func (g *Gateway) findChangeOutcome(ctx context.Context, requestID []byte) error {
-	_, err := g.findChangeRecord(ctx, requestID)
-	return err
-}
-
-// findChangeRecord returns the record of a request ID or a token ID.
-func (g *Gateway) findChangeRecord(ctx context.Context, id []byte) (*pb.SystemResult, error) {
-	result, err := g.metadata.QuerySystem(ctx, keys.MakeSystemKey(), &pb.SystemQuery{Operation: &pb.SystemQuery_FindOutcome{FindOutcome: id}})
-	return result, convertMetadataError(err)
+	query := &pb.SystemQuery{Operation: &pb.SystemQuery_FindOutcome{FindOutcome: requestID}}
+	_, err := g.metadata.QuerySystem(ctx, keys.MakeSystemKey(), query)
+	return convertMetadataError(err)
 }
 
 // abortUploadsOfEmptyBucket does nothing once it sees a version, or an outcome of requestID. S3 counts
@@ -215,7 +170,7 @@ func (g *Gateway) PutBucketLifecycle(ctx context.Context, caller Caller, name st
 	makeChange := func(lifecycle *pb.Lifecycle) *pb.BucketChange {
 		return &pb.BucketChange{Name: name, Change: &pb.BucketChange_SetLifecycle{SetLifecycle: lifecycle}}
 	}
-	if token, _ := caller.getToken(); token != "" && !caller.mayRepeatToken() && lifecycle.HasTransitionSizeByClass {
+	if token, _ := caller.getToken(); token != "" && lifecycle.HasTransitionSizeByClass {
 		// An attempt before cluster version 3 lacked that field, and so had another request ID.
 		formerID := deriveChangeID(&caller, makeChange(&pb.Lifecycle{Rules: lifecycle.Rules}))
 		if err := g.findChangeOutcome(ctx, formerID); !errors.Is(err, object.NotFound) {
@@ -242,19 +197,9 @@ func (g *Gateway) changeBucket(ctx context.Context, caller *Caller, change *pb.B
 	if object.CheckBucketName(change.Name) != nil {
 		return object.NewError(object.NoSuchBucket, "no bucket is named %.64q", change.Name)
 	}
-	if err := g.renameRepeatedToken(ctx, caller, change); err != nil {
-		return err
-	}
 	change.RequestId = deriveChangeID(caller, change)
 	change.TokenId = deriveChangeTokenID(caller, change)
 	change.SignedAtUs = caller.SignedAt
-	if caller.mayRepeatToken() && g.cluster.GetClusterVersion() >= clusterversion.Version4 {
-		now, err := g.getTime(caller.SignedAt)
-		if err != nil {
-			return err
-		}
-		change.ClockOffsetUs = caller.newSDKAttempt(now).GetClockOffsetUs()
-	}
 	requester := &pb.BucketRequester{AccessKeyId: caller.AccessKeyID}
 	if grant, found := FindNamedGrant(ctx, change.Name); found {
 		change.ConfigVersion, requester.GrantedBucketId = grant.ConfigVersion, &grant.BucketID

@@ -43,11 +43,7 @@ func (g *Gateway) CopyObject(ctx context.Context, request *CopyObjectRequest) (C
 func (g *Gateway) newCopyToken(request *CopyObjectRequest) (*pb.RequestToken, error) {
 	description := fmt.Sprintf("%s %t %t %d", request.Source.describeRequest(&request.Caller),
 		request.ReplaceHeaders, request.ReplaceTags, request.ChecksumAlgorithm)
-	token, err := g.newToken(&request.Caller, 0, makePutCommand(request.Attributes, request.Precondition), description)
-	if attempt := token.GetAttempt(); attempt != nil {
-		attempt.IsCopy = true
-	}
-	return token, err
+	return g.newToken(&request.Caller, 0, makePutCommand(request.Attributes, request.Precondition), description)
 }
 
 // describeRequest returns text that is part of stored fingerprints, and so must never change.

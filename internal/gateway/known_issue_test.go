@@ -30,17 +30,6 @@ func TestKnownIssueLockRaisedBeforeVersion3RefusesAnExtension(t *testing.T) {
 	knownissue.RequireSymptom(t, errors.Is(err, object.AccessDenied), "an extension from 7 to 8 days gets 403")
 }
 
-func TestKnownIssueRetryOfALostAttemptGetsAnotherCallsOutcome(t *testing.T) {
-	cluster, g := newFakeCluster(t)
-	now := cluster.GetTime().WallUs
-	// The first attempt of the second call never arrives.
-	for _, caller := range []Caller{makeAttempt(1, now), makeAttempt(2, now+time.Minute.Microseconds())} {
-		_, err := g.PutObject(t.Context(), &PutObjectRequest{Caller: caller, ObjectName: testName, Body: makeBody([]byte("a"))})
-		require.NoError(t, err)
-	}
-	knownissue.RequireSymptom(t, countVersions(t, g) == 1, "a forked client's retry gets the outcome of an earlier call with its invocation ID")
-}
-
 func TestKnownIssueMarkerOfAReplacedNullVersionRepeatsVersions(t *testing.T) {
 	cluster, g := newFakeCluster(t)
 	// Before the third write, a listing would have ended with the null version.

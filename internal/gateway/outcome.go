@@ -51,22 +51,14 @@ func (g *Gateway) replayBodyWithoutBucket(
 	return outcome, queryErr
 }
 
-// checkReplayedBody returns otherBodyError unless body has recordedMD5. It is for a write that no range has compared with its record.
-func (g *Gateway) checkReplayedBody(caller *Caller, name ObjectName, body *Body, recordedMD5 []byte, otherBodyError error) error {
+// checkReplayedBody fails unless body has recordedMD5. It is for a write that no range has compared with its record.
+func (g *Gateway) checkReplayedBody(caller *Caller, name ObjectName, body *Body, recordedMD5 []byte) error {
 	bodyMD5, err := g.computeStoredMD5(caller, name, body)
 	if err == nil && !bytes.Equal(bodyMD5, recordedMD5) {
-		return otherBodyError
+		return object.NewError(object.IdempotentParameterMismatch,
+			"the request token was used for a request with another body")
 	}
 	return err
-}
-
-// getOtherBodyError returns the answer to a request that has met refusal, and whose token has an outcome for another body.
-func getOtherBodyError(token *pb.RequestToken, refusal error) error {
-	if token.Attempt != nil {
-		// Another body identifies another call with the same invocation ID.
-		return refusal
-	}
-	return object.NewError(object.IdempotentParameterMismatch, "the request token was used for a request with another body")
 }
 
 // findLastBucketID returns the ID of the bucket that has or last had a name, or 0. It checks no grant: the ID serves only to find

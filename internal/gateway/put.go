@@ -20,9 +20,8 @@ func (g *Gateway) PutObject(ctx context.Context, request *PutObjectRequest) (Ver
 	if err == nil {
 		outcome, err = g.putObject(ctx, request, token, "", nil)
 	}
-	refusal := err
 	outcome, err = g.replayBodyWithoutBucket(ctx, request.ObjectName, token, outcome, err, func(recordedMD5 []byte) error {
-		return g.checkReplayedBody(&request.Caller, request.ObjectName, &request.Body, recordedMD5, getOtherBodyError(token, refusal))
+		return g.checkReplayedBody(&request.Caller, request.ObjectName, &request.Body, recordedMD5)
 	})
 	if err != nil {
 		return VersionResult{}, err

@@ -20,10 +20,9 @@ type Caller struct {
 	AccessKeyID string
 	// SignedAt is the SigV4 date in microseconds.
 	SignedAt int64
-	// ClientToken is x-amz-client-token and InvocationID is amz-sdk-invocation-id; both may be empty.
+	// ClientToken is x-amz-client-token. InvocationID is amz-sdk-invocation-id, if no other call can have it. Both may
+	// be empty.
 	ClientToken, InvocationID string
-	// AttemptNumber, unless 0, is that of the request within its SDK call, and means that another call may have the same InvocationID.
-	AttemptNumber uint32
 	// MayConfigureLock exempts the request from the bucket's default and maximum retention.
 	MayConfigureLock bool
 	// CustomerKey, unless nil, encrypts what the request writes.

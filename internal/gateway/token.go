@@ -13,7 +13,6 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
-	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -39,16 +38,6 @@ func (c *Caller) getToken() (token string, window time.Duration) {
 	return c.InvocationID, invocationIDWindow
 }
 
-// mayRepeatToken reports whether another SDK call may have the caller's token.
-func (c *Caller) mayRepeatToken() bool { return c.ClientToken == "" && c.AttemptNumber != 0 }
-
-// newSDKAttempt describes a request that has arrived at now.
-func (c *Caller) newSDKAttempt(now *pb.CommandTime) *pb.SDKAttempt {
-	return &pb.SDKAttempt{
-		Number: c.AttemptNumber, SignedAtUs: c.SignedAt, Nonce: newRandomToken(), ClockOffsetUs: new(c.SignedAt - now.WallUs - now.ElapsedUs),
-	}
-}
-
 // newToken returns the request token of a command that has no time, token or part yet. copySource
 // describes the source of a copy. The record's key adds the bucket and object key to the scope.
 func (g *Gateway) newToken(caller *Caller, itemIndex int, command *pb.Command, copySource string) (*pb.RequestToken, error) {
@@ -61,19 +50,14 @@ func (g *Gateway) newToken(caller *Caller, itemIndex int, command *pb.Command, c
 		id := object.NewWriteID(getLatestUptime(now))
 		return &pb.RequestToken{Id: id[:], WindowUs: generatedTokenWindow.Microseconds(), IsGenerated: true}, nil
 	}
-	var attempt *pb.SDKAttempt
-	if caller.mayRepeatToken() && g.cluster.GetClusterVersion() >= clusterversion.Version4 {
-		attempt = caller.newSDKAttempt(now)
-	}
 	var operationID []byte
 	id, isShared := deriveTokenID(caller, itemIndex, command), command.GetPutObject() != nil || command.GetPutTags() != nil
-	if isShared && caller.ClientToken != "" && g.cluster.GetClusterVersion() >= clusterversion.Version4 {
+	if isShared && caller.ClientToken != "" {
 		// CopyObject has the ID of PutObject, and DeleteObjectTagging that of PutObjectTagging.
 		operationID = digestFields(string(id), strconv.FormatBool(copySource != "" || len(command.GetPutTags().GetTags()) > 0))[:tokenIDSize]
 	}
 	return &pb.RequestToken{
 		OperationId:     operationID,
-		Attempt:         attempt,
 		Id:              id,
 		Fingerprint:     digestFields(encodeStableFields(command), copySource+caller.CustomerKey.getFingerprintText(caller))[:fingerprintSize],
 		WindowUs:        window.Microseconds(),
@@ -93,7 +77,7 @@ const (
 // newBodyToken is newToken for a request with a body, which an attempt that gets a recorded rejection does not read.
 func (g *Gateway) newBodyToken(caller *Caller, itemIndex int, command *pb.Command, description string, body *Body) (*pb.RequestToken, error) {
 	token, err := g.newToken(caller, itemIndex, command, description)
-	if err != nil || token.IsGenerated || g.cluster.GetClusterVersion() < clusterversion.Version4 {
+	if err != nil || token.IsGenerated {
 		return token, err
 	}
 	if body.Size == UnknownSize || body.Size > maxGroupedChunkSize {
@@ -183,13 +167,6 @@ func deriveChangeTokenID(caller *Caller, change *pb.BucketChange) []byte {
 	if token, _ := caller.getToken(); token == "" {
 		return nil
 	}
-	if caller.mayRepeatToken() {
-		// These IDs exclude no other request. They record which attempt has made the change; see renameRepeatedToken.
-		if caller.AttemptNumber > 1 {
-			return deriveRetryTokenID(change)
-		}
-		return digestFields(string(change.RequestId), strconv.FormatInt(caller.SignedAt, 10))[:tokenIDSize]
-	}
 	field := getChangeField(change)
 	operation := field.Number()
 	switch change.Change.(type) {
@@ -210,10 +187,6 @@ func getChangeField(change *pb.BucketChange) protoreflect.FieldDescriptor {
 func deriveOperationTokenID(caller *Caller, bucketName string, operation protoreflect.FieldNumber) []byte {
 	token, window := caller.getToken()
 	return digestFields(token, window.String(), caller.AccessKeyID, bucketName, strconv.Itoa(int(operation)))[:tokenIDSize]
-}
-
-func deriveRetryTokenID(change *pb.BucketChange) []byte {
-	return digestFields(string(change.RequestId), "retry")[:tokenIDSize]
 }
 
 func newRandomToken() []byte {

@@ -5,7 +5,6 @@ import (
 	"io"
 	"time"
 
-	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -27,7 +26,7 @@ type tokenRenewer struct {
 func (w *partWrite) enableTokenRenewal(ctx context.Context) {
 	token := w.command.Token
 	_, isCopy := w.body.Reader.(*copySourceReader)
-	if token == nil || token.IsGenerated || isCopy || w.gateway.cluster.GetClusterVersion() < clusterversion.Version4 {
+	if token == nil || token.IsGenerated || isCopy {
 		return
 	}
 	w.renewer = tokenRenewer{reader: w.body.Reader, ctx: ctx, write: w, renewalUptime: token.StartedUptimeUs + token.WindowUs/2}

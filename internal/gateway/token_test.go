@@ -10,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -276,7 +275,7 @@ func TestLargeBodyMayTakeLongerThanTheRetryWindow(t *testing.T) {
 }
 
 func TestClientTokenHasOneOutcomeForEachOperation(t *testing.T) {
-	cluster, g := newFakeCluster(t)
+	_, g := newFakeCluster(t)
 	caller, source := Caller{ClientToken: "job"}, VersionName{ObjectName: ObjectName{Bucket: testBucket, Key: "source"}}
 	putBytes(t, g, source.Key, []byte("b"))
 	putContent := func(content string) error {
@@ -291,7 +290,6 @@ func TestClientTokenHasOneOutcomeForEachOperation(t *testing.T) {
 		require.NoError(t, errors.Join(copyErr, tagErr, untagErr))
 	}
 	require.ErrorIs(t, putContent("other"), object.IdempotentParameterMismatch)
-	cluster.clusterVersion = clusterversion.Version3 // This gateway has not seen the upgrade yet.
 	require.NoError(t, putContent("a"))
 	require.Equal(t, 3, countVersions(t, g))
 
@@ -303,8 +301,7 @@ func TestClientTokenHasOneOutcomeForEachOperation(t *testing.T) {
 
 func TestTokenRefusesAnotherBodyWhileNoBucketHasTheName(t *testing.T) {
 	for caller, expectedError := range map[Caller]error{
-		testCaller:        object.IdempotentParameterMismatch,
-		makeAttempt(1, 1): object.NoSuchBucket,
+		testCaller: object.IdempotentParameterMismatch,
 		{ClientToken: "token", CustomerKey: testCustomerKey}: object.IdempotentParameterMismatch,
 	} {
 		for _, size := range []int{1, maxUnreservedSize, maxGroupedChunkSize + 1} {
@@ -340,5 +337,63 @@ func TestTokenRefusesAnotherBodyWhileNoBucketHasTheName(t *testing.T) {
 			requireAnswers(g, g, 'b', expectedError)
 			requireAnswers(g, g, 'a', nil)
 		}
+	}
+}
+
+// The first attempt reads the source, and commits after its retry has copied other bytes.
+func TestOverlappingAttemptsOfACopyApplyOnceAfterTheSourceChanges(t *testing.T) {
+	for _, sourceKey := range []string{"source", testName.Key} {
+		cluster, g := newFakeCluster(t)
+		other := cluster.newGateway(0)
+		makeRequest := func() *CopyObjectRequest {
+			request := makeSelfCopy(testCaller, "")
+			request.Source.Key = sourceKey
+			return request
+		}
+		putBytes(t, g, sourceKey, []byte("old"))
+		var retried CopyObjectResult
+		cluster.runBeforeNextWrite(func() {
+			putBytes(t, other, sourceKey, []byte("new"))
+			var err error
+			retried, err = other.CopyObject(t.Context(), makeRequest())
+			require.NoError(t, err)
+			putBytes(t, other, testName.Key, []byte("acknowledged"))
+		})
+		first, err := g.CopyObject(t.Context(), makeRequest())
+		require.NoError(t, err)
+		require.Equal(t, retried.VersionID, first.VersionID)
+		require.Equal(t, retried.SourceVersionID, first.SourceVersionID)
+		require.Equal(t, 4, countVersions(t, g))
+		cluster.sweepChunks()
+		requireContent(t, g, nil, []byte("acknowledged"))
+	}
+}
+
+func TestOverlappingAttemptsOfAPartCopyApplyOnceAfterTheSourceChanges(t *testing.T) {
+	cluster, g := newFakeCluster(t)
+	other, complete := cluster.newGateway(0), uploadOnePart(t, g, &CreateUploadRequest{ObjectName: testName}, "new")
+	copyPart := func(g *Gateway) {
+		_, err := g.CopyPart(t.Context(), &CopyPartRequest{
+			Caller: testCaller, UploadName: complete.UploadName, PartNumber: 1,
+			Source: CopySource{VersionName: currentTestVersion},
+		})
+		require.NoError(t, err)
+	}
+	putBytes(t, g, testName.Key, []byte("old"))
+	cluster.runBeforeNextWrite(func() {
+		putBytes(t, other, testName.Key, []byte("new"))
+		copyPart(other)
+	})
+	copyPart(g)
+	_, err := g.CompleteUpload(t.Context(), complete)
+	require.NoError(t, err)
+}
+
+func TestDeniedBucketDeletionGetsOnlyTheOutcomeOfItsToken(t *testing.T) {
+	cluster, g := newFakeCluster(t)
+	cluster.recordedChangeIDs = [][]byte{deriveChangeID(&testCaller, makeBucketDeletion(testBucket))}
+	require.NoError(t, g.ReplayDeleteBucket(t.Context(), testCaller, testBucket, object.AccessDenied))
+	for _, caller := range []Caller{{AccessKeyID: testCaller.AccessKeyID}, {InvocationID: testCaller.InvocationID}} {
+		require.ErrorIs(t, g.ReplayDeleteBucket(t.Context(), caller, testBucket, object.AccessDenied), object.AccessDenied)
 	}
 }

@@ -81,23 +81,6 @@ func (t *transaction) saveTokenRecord(token *pb.RequestToken, record *pb.Outcome
 	t.setOutcomeRecord(t.key, kindToken, id, record)
 }
 
-// isOfAnotherCall reports whether record cannot belong to the SDK call of token. The attempts of one call have the same
-// parameters, and are signed in the order of their numbers. An HTTP library or a proxy may send an attempt again, with its date.
-func isOfAnotherCall(record *pb.OutcomeRecord, token *pb.RequestToken, bodyMD5 []byte) bool {
-	own, recorded := token.Attempt, record.Attempt
-	if bytes.Equal(own.Nonce, recorded.GetNonce()) {
-		return false
-	}
-	if hasOtherParameters(record, token, bodyMD5) {
-		return true
-	}
-	if recorded == nil {
-		// A record from below cluster version 4 has no date to compare. A command without a clock offset keeps its logged effect.
-		return own.ClockOffsetUs == nil && own.Number == 1 && own.SignedAtUs != 0
-	}
-	return own.Number == recorded.Number && own.SignedAtUs != recorded.SignedAtUs || own.Number < recorded.Number && object.IsSignedAfter(own, recorded)
-}
-
 // findOwnToken is findToken for the command's key. It reads nothing for a new generated token.
 func (t *transaction) findOwnToken(token *pb.RequestToken, bodyMD5 []byte) (*pb.OutcomeRecord, error) {
 	if token.GetIsGenerated() && len(token.Id) == object.IDSize && t.registerWrite(object.WriteID(token.Id)) {

@@ -994,7 +994,7 @@ type BucketChange struct {
 	//	*BucketChange_SetEncryption
 	Change     isBucketChange_Change `protobuf_oneof:"change"`
 	SignedAtUs int64                 `protobuf:"varint,9,opt,name=signed_at_us,json=signedAtUs,proto3" json:"signed_at_us,omitempty"`
-	// As in SDKAttempt, and set only for such an SDK. Cluster version 4.
+	// As in SDKAttempt, and set only by the fourth release.
 	ClockOffsetUs int64 `protobuf:"zigzag64,14,opt,name=clock_offset_us,json=clockOffsetUs,proto3" json:"clock_offset_us,omitempty"`
 	// Digest of the client's request token, if any, and its scope. A token ID admits one request_id.
 	TokenId []byte `protobuf:"bytes,11,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`

@@ -896,7 +896,7 @@ type RequestToken struct {
 	// What the headers say about the body, for an outcome that is returned without reading it. The first byte names the kind of
 	// digest, and only equal kinds are compared. From cluster version 4.
 	DeclaredBody []byte `protobuf:"bytes,7,opt,name=declared_body,json=declaredBody,proto3" json:"declared_body,omitempty"`
-	// Set if id comes from an SDK that may repeat it for another call. From cluster version 4.
+	// Set only by the fourth release, if id comes from an SDK that may repeat it for another call.
 	Attempt *SDKAttempt `protobuf:"bytes,8,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	// Set if two S3 operations share id. The outcome is stored under this ID if the other one has taken that. From cluster version 4.
 	OperationId   []byte `protobuf:"bytes,9,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`

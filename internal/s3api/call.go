@@ -125,8 +125,7 @@ func (c *call) getCaller() gateway.Caller {
 	c.minCommandVersion = c.server.cluster.GetClusterVersion()
 	return gateway.Caller{
 		AccessKeyID: c.identity.AccessKey.Id, SignedAt: c.identity.SignedAt.UnixMicro(),
-		ClientToken: c.Header.Get("x-amz-client-token"), InvocationID: c.Header.Get("amz-sdk-invocation-id"),
-		AttemptNumber:    parseAttemptNumber(c.Header),
+		ClientToken: c.Header.Get("x-amz-client-token"), InvocationID: getUniqueInvocationID(c.Header),
 		MayConfigureLock: c.mayConfigureLock, CustomerKey: c.customerKey, ArrivedAt: c.arrivedAt,
 	}
 }
