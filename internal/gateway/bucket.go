@@ -84,7 +84,8 @@ func (g *Gateway) CreateBucket(ctx context.Context, caller Caller, name string, 
 func (g *Gateway) DeleteBucket(ctx context.Context, caller Caller, name string) error {
 	defer g.bucketIDs.removeID(name)
 	// These two refusals are left to the controller, which may have a recorded success for this request.
-	hasAborted, err := g.abortUploadsOfEmptyBucket(ctx, name, deriveChangeID(&caller, makeBucketDeletion(name)))
+	requestID := caller.getTokenBuilder().DeriveChangeID(makeBucketDeletion(name))
+	hasAborted, err := g.abortUploadsOfEmptyBucket(ctx, name, requestID)
 	if err != nil && !errors.Is(err, object.NoSuchBucket) && !errors.Is(err, object.AccessDenied) {
 		return err
 	}
@@ -103,10 +104,11 @@ func makeBucketDeletion(name string) *pb.BucketChange {
 // ReplayDeleteBucket answers a DeleteBucket that the caller's grants do not allow, with its recorded outcome or else with
 // denial. The first attempt of the same request may have ended those grants.
 func (g *Gateway) ReplayDeleteBucket(ctx context.Context, caller Caller, name string, denial error) error {
-	if token, _ := caller.getToken(); token == "" {
+	if !caller.hasToken() {
 		return denial
 	}
-	if err := g.findChangeOutcome(ctx, deriveChangeID(&caller, makeBucketDeletion(name))); !errors.Is(err, object.NotFound) {
+	requestID := caller.getTokenBuilder().DeriveChangeID(makeBucketDeletion(name))
+	if err := g.findChangeOutcome(ctx, requestID); !errors.Is(err, object.NotFound) {
 		return err
 	}
 	return denial
@@ -170,9 +172,9 @@ func (g *Gateway) PutBucketLifecycle(ctx context.Context, caller Caller, name st
 	makeChange := func(lifecycle *pb.Lifecycle) *pb.BucketChange {
 		return &pb.BucketChange{Name: name, Change: &pb.BucketChange_SetLifecycle{SetLifecycle: lifecycle}}
 	}
-	if token, _ := caller.getToken(); token != "" && lifecycle.HasTransitionSizeByClass {
+	if caller.hasToken() && lifecycle.HasTransitionSizeByClass {
 		// An attempt before cluster version 3 lacked that field, and so had another request ID.
-		formerID := deriveChangeID(&caller, makeChange(&pb.Lifecycle{Rules: lifecycle.Rules}))
+		formerID := caller.getTokenBuilder().DeriveChangeID(makeChange(&pb.Lifecycle{Rules: lifecycle.Rules}))
 		if err := g.findChangeOutcome(ctx, formerID); !errors.Is(err, object.NotFound) {
 			return err
 		}
@@ -197,8 +199,8 @@ func (g *Gateway) changeBucket(ctx context.Context, caller *Caller, change *pb.B
 	if object.CheckBucketName(change.Name) != nil {
 		return object.NewError(object.NoSuchBucket, "no bucket is named %.64q", change.Name)
 	}
-	change.RequestId = deriveChangeID(caller, change)
-	change.TokenId = deriveChangeTokenID(caller, change)
+	change.RequestId = caller.getTokenBuilder().DeriveChangeID(change)
+	change.TokenId = caller.getTokenBuilder().DeriveChangeTokenID(change)
 	change.SignedAtUs = caller.SignedAt
 	requester := &pb.BucketRequester{AccessKeyId: caller.AccessKeyID}
 	if grant, found := FindNamedGrant(ctx, change.Name); found {

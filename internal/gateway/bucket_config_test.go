@@ -49,7 +49,7 @@ func TestLifecycleRetryFindsItsOutcomeFromClusterVersion2(t *testing.T) {
 	cluster, g := newFakeCluster(t)
 	lifecycle := &pb.Lifecycle{Rules: []*pb.LifecycleRule{{Id: "a"}}}
 	change := &pb.BucketChange{Name: testBucket, Change: &pb.BucketChange_SetLifecycle{SetLifecycle: lifecycle}}
-	cluster.recordedChangeIDs = [][]byte{deriveChangeID(&testCaller, change)}
+	cluster.recordedChangeIDs = [][]byte{testCaller.getTokenBuilder().DeriveChangeID(change)}
 	lifecycle.HasTransitionSizeByClass = true
 	require.NoError(t, g.PutBucketLifecycle(t.Context(), testCaller, testBucket, lifecycle))
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/rangestore/rangestore/internal/checksum"
 	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/gateway/requesttoken"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -76,7 +77,7 @@ func (g *Gateway) copyOnce(
 // copyWithGuardRetries repeats a copy that has lost against the If-Match of guardSource. That rejection is the outcome of its
 // token, so the next attempt has a derived token, which a retry by the client reaches in the same way.
 func (g *Gateway) copyWithGuardRetries(ctx context.Context, request *CopyObjectRequest, attempt *copyAttempt) (*pb.Outcome, error) {
-	for copyCount := 0; copyCount < maxSelfCopyCount; attempt.token = deriveNextToken(attempt.token) {
+	for copyCount := 0; copyCount < maxSelfCopyCount; attempt.token = requesttoken.DeriveNextToken(attempt.token) {
 		outcome, err := g.copyOnce(ctx, &request.Caller, attempt, func() (*pb.Outcome, error) {
 			copyCount++
 			return g.copyUnchangedSource(ctx, request, attempt)

@@ -57,8 +57,8 @@ func (c *CustomerKey) addVerifier(attributes *pb.ObjectAttributes) *pb.ObjectAtt
 
 // getFingerprintText returns text that is part of stored fingerprints. It is secret, so they reveal nothing of their other fields.
 func (c *CustomerKey) getFingerprintText(caller *Caller) string {
-	if token, _ := caller.getToken(); c != nil {
-		return string(c.key.DeriveBytes("fingerprint", []byte(token)))
+	if c != nil {
+		return string(c.key.DeriveBytes("fingerprint", []byte(caller.getTokenBuilder().GetText())))
 	}
 	return ""
 }

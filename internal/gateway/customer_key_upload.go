@@ -5,10 +5,12 @@ import (
 	"cmp"
 	"context"
 	"crypto/md5"
+	"crypto/rand"
 	"errors"
 	"slices"
 
 	"github.com/rangestore/rangestore/internal/checksum"
+	"github.com/rangestore/rangestore/internal/gateway/requesttoken"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -20,7 +22,8 @@ func (g *Gateway) checkUpload(ctx context.Context, request *UploadPartRequest, i
 	key, needsQuery := request.CustomerKey, id.hasFlag(uploadHasCustomerKey)
 	var cacheID [16]byte
 	if key != nil {
-		cacheID = [16]byte(key.key.DeriveBytes("verified upload", digestFields(request.Bucket, request.Key, request.UploadID)))
+		nameDigest := requesttoken.DigestFields(request.Bucket, request.Key, request.UploadID)
+		cacheID = [16]byte(key.key.DeriveBytes("verified upload", nameDigest))
 		_, isVerified := g.verifiedUploads.getStatus(cacheID)
 		needsQuery = !isVerified
 	}
@@ -50,7 +53,8 @@ func selectListedParts(request *CompleteUploadRequest, id *uploadID) ([]Complete
 
 // maskCompletion checks the key of a Complete, and computes the checksum of the object, which the range cannot.
 func (g *Gateway) maskCompletion(ctx context.Context, request *CompleteUploadRequest, complete *pb.CompleteUpload) error {
-	key, salt := request.CustomerKey, newRandomToken()
+	key, salt := request.CustomerKey, make([]byte, md5.Size)
+	rand.Read(salt)
 	complete.ExpectedChecksum = key.applyMask(complete.ExpectedChecksum, salt)
 	page, err := g.ListParts(ctx, request.UploadName, key, object.MaxPartCount, 0)
 	if errors.Is(err, object.NoSuchUpload) || errors.Is(err, object.NoSuchBucket) {

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 
+	"github.com/rangestore/rangestore/internal/gateway/requesttoken"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -33,7 +34,8 @@ func (g *Gateway) PutObject(ctx context.Context, request *PutObjectRequest) (Ver
 // of an SDK declare their body in one way, which is compared without reading it; a large body is not worth the transfer.
 func (r *PutObjectRequest) needsRecordedMD5() bool {
 	kind, _ := r.Body.getDeclaredDigest(&r.Caller)
-	return r.ClientToken != "" || r.InvocationID != "" && kind == declaresSize && r.Body.Size != UnknownSize && r.Body.Size <= maxGroupedChunkSize
+	return r.ClientToken != "" || r.InvocationID != "" && kind == requesttoken.DigestNone &&
+		r.Body.Size != UnknownSize && r.Body.Size <= maxGroupedChunkSize
 }
 
 // makePutCommand returns the fields of a PutObject that its fingerprint covers.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/gateway/requesttoken"
 	"github.com/rangestore/rangestore/internal/object"
 )
 
@@ -55,7 +56,7 @@ func TestLateRenewalDoesNotExecuteAnExpiredTokenAgain(t *testing.T) {
 	require.NoError(t, err)
 	body := cluster.makeThrottledBody(func(index int) {
 		if index == 1 {
-			cluster.uptime.Add(3 * invocationIDWindow.Microseconds())
+			cluster.uptime.Add(3 * requesttoken.InvocationIDWindow.Microseconds())
 		}
 	})
 	_, err = g.PutObject(t.Context(), &PutObjectRequest{Caller: testCaller, ObjectName: testName, Body: body})

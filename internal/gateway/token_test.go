@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/gateway/requesttoken"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -97,7 +98,9 @@ func TestRetryThatStreamsPastItsWindowIsNotAppliedAgain(t *testing.T) {
 func TestSlowBodyWithoutClientTokenCommits(t *testing.T) {
 	cluster, g := newFakeCluster(t)
 	body := makeBody([]byte("a"))
-	body.Reader = &hookReader{Reader: body.Reader, hook: func() { cluster.uptime.Add((10 * generatedTokenWindow).Microseconds()) }}
+	body.Reader = &hookReader{Reader: body.Reader, hook: func() {
+		cluster.uptime.Add((10 * requesttoken.GeneratedTokenWindow).Microseconds())
+	}}
 	_, err := g.PutObject(t.Context(), &PutObjectRequest{ObjectName: testName, Body: body, Precondition: &pb.Precondition{IfNoneMatch: []string{"*"}}})
 	require.NoError(t, err)
 }
@@ -269,7 +272,7 @@ func TestLargeBodyMayTakeLongerThanTheRetryWindow(t *testing.T) {
 		body := cluster.makeSlowBody(maxGroupedChunkSize+1, testCommitFloor-time.Minute)
 		_, err := g.PutObject(t.Context(), &PutObjectRequest{Caller: testCaller, ObjectName: testName, Body: body})
 		require.NoError(t, err)
-		cluster.uptime.Add(invocationIDWindow.Microseconds())
+		cluster.uptime.Add(requesttoken.InvocationIDWindow.Microseconds())
 	}
 	require.Equal(t, 1, countVersions(t, g))
 }
@@ -294,7 +297,8 @@ func TestClientTokenHasOneOutcomeForEachOperation(t *testing.T) {
 	require.Equal(t, 3, countVersions(t, g))
 
 	deriveTagsTokenID := func(tags ...*pb.Attribute) []byte {
-		return deriveChangeTokenID(&caller, &pb.BucketChange{Change: &pb.BucketChange_SetTags{SetTags: &pb.AttributeList{Attributes: tags}}})
+		change := &pb.BucketChange_SetTags{SetTags: &pb.AttributeList{Attributes: tags}}
+		return caller.getTokenBuilder().DeriveChangeTokenID(&pb.BucketChange{Change: change})
 	}
 	require.NotEqual(t, deriveTagsTokenID(), deriveTagsTokenID(&pb.Attribute{Name: "a"}))
 }
@@ -391,7 +395,7 @@ func TestOverlappingAttemptsOfAPartCopyApplyOnceAfterTheSourceChanges(t *testing
 
 func TestDeniedBucketDeletionGetsOnlyTheOutcomeOfItsToken(t *testing.T) {
 	cluster, g := newFakeCluster(t)
-	cluster.recordedChangeIDs = [][]byte{deriveChangeID(&testCaller, makeBucketDeletion(testBucket))}
+	cluster.recordedChangeIDs = [][]byte{testCaller.getTokenBuilder().DeriveChangeID(makeBucketDeletion(testBucket))}
 	require.NoError(t, g.ReplayDeleteBucket(t.Context(), testCaller, testBucket, object.AccessDenied))
 	for _, caller := range []Caller{{AccessKeyID: testCaller.AccessKeyID}, {InvocationID: testCaller.InvocationID}} {
 		require.ErrorIs(t, g.ReplayDeleteBucket(t.Context(), caller, testBucket, object.AccessDenied), object.AccessDenied)

@@ -52,7 +52,7 @@ func (g *Gateway) DeleteObject(ctx context.Context, request *DeleteObjectRequest
 // It then returns the results of the first items, which are all that were started, with the error.
 func (g *Gateway) DeleteObjects(ctx context.Context, caller Caller, bucket string, items []DeleteItem) ([]DeleteResult, error) {
 	_, bucketErr := g.resolveBucket(ctx, bucket)
-	if token, _ := caller.getToken(); token != "" && errors.Is(bucketErr, object.NoSuchBucket) {
+	if caller.hasToken() && errors.Is(bucketErr, object.NoSuchBucket) {
 		// The items may have outcomes in a deleted bucket.
 		if lastID, err := g.findLastBucketID(ctx, bucket); lastID == 0 {
 			return nil, cmp.Or(err, bucketErr)
@@ -140,7 +140,7 @@ func (g *Gateway) proposeDeletion(ctx context.Context, caller *Caller, bucket st
 	rankToken := func(version clusterversion.Version) {
 		if scope.rank != 0 && !token.IsGenerated && token.FormerId == nil && version >= clusterversion.Version4 {
 			// The sign keeps a rank from having the ID of a position.
-			token.Id, token.FormerId = deriveTokenID(caller, -scope.rank, command), token.Id
+			token.Id, token.FormerId = caller.getTokenBuilder().DeriveID(-scope.rank, command), token.Id
 		}
 	}
 	rankToken(g.cluster.GetClusterVersion())
