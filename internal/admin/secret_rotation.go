@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/rangestore/rangestore/internal/clock"
-	"github.com/rangestore/rangestore/internal/controller"
+	"github.com/rangestore/rangestore/internal/controller/health"
 	"github.com/rangestore/rangestore/internal/keyring"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -85,7 +85,7 @@ func (c *Client) WaitForKeyPurge(ctx context.Context) (absentNames, failedDisks 
 				absentNames = append(absentNames, node.Report.Name)
 			}
 		}
-		if index := slices.IndexFunc(status.Checks, func(check Check) bool { return check.Code == controller.CheckSecretPurging }); index >= 0 {
+		if index := slices.IndexFunc(status.Checks, func(check Check) bool { return check.Code == health.CodeSecretPurging }); index >= 0 {
 			pending = append(pending, status.Checks[index].Details...)
 		}
 		if len(pending) == 0 {

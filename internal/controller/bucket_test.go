@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/controller/buckets"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/objectstate"
@@ -121,14 +122,16 @@ func TestSlowRangesDoNotUseUpTheWaitForTheArchiveOfTheSystemRange(t *testing.T) 
 		require.NoError(t, c.enableVersioning())
 		controller := c.nodes[0].controller
 		controller.archiveRange = func(context.Context, keys.RangeKey) (keys.RangeKey, error) {
-			time.Sleep(archiveTimeout)
+			time.Sleep(buckets.ArchiveTimeout)
 			return keys.SpaceObject.GetSpan().End, nil
 		}
 		controller.waitUntilArchived = func(ctx context.Context, _ *pb.RangeDescriptor) error {
 			return clock.WaitForDuration(ctx, time.Millisecond)
 		}
 		change := &pb.BucketChange{Name: bucket.Name, Change: &pb.BucketChange_SetObjectLock{SetObjectLock: &pb.SetObjectLock{}}}
-		require.NoError(t, controller.current.Load().waitForArchiveIfRequired(change))
+		change.RequestId = []byte("lock")
+		_, err := controller.current.Load().newBucketCoordinator().ChangeBucket(t.Context(), change, nil)
+		require.NoError(t, err)
 	})
 }
 

@@ -7,6 +7,9 @@ import (
 	"time"
 
 	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/controller/health"
+	"github.com/rangestore/rangestore/internal/controller/nodes"
+	"github.com/rangestore/rangestore/internal/controller/term"
 	"github.com/rangestore/rangestore/internal/controller/volumeplanner"
 	"github.com/rangestore/rangestore/internal/keyring"
 	"github.com/rangestore/rangestore/internal/keys"
@@ -17,7 +20,6 @@ import (
 	"github.com/rangestore/rangestore/internal/replica"
 	"github.com/rangestore/rangestore/internal/rpc"
 	"github.com/rangestore/rangestore/internal/starvation"
-	"github.com/rangestore/rangestore/internal/statemachine"
 	"github.com/rangestore/rangestore/internal/wakeup"
 	"github.com/rangestore/rangestore/internal/witness"
 )
@@ -25,17 +27,9 @@ import (
 // leadershipPollInterval is also the delay before a term that failed is begun again.
 const leadershipPollInterval = 250 * time.Millisecond
 
-// Store is the part of *replica.Store that the controller uses.
-type Store interface {
-	GetIdentity() *pb.StoreIdentity
-	LocateRange(key keys.RangeKey) (location *pb.RangeLocation, isLeader bool)
-	Propose(key keys.RangeKey, command []byte, done func(result []byte, err error))
-	Read(key keys.RangeKey, done func(statemachine.View, error))
-}
-
 // Options configures a Controller.
 type Options struct {
-	Store    Store
+	Store    term.Store
 	Metadata *metadataclient.Client
 	Client   *rpc.Client
 	Clock    clock.Clock
@@ -59,19 +53,16 @@ type Options struct {
 
 // volumePlanner is *volumeplanner.Planner.
 type volumePlanner interface {
+	nodes.VolumePlanner
+	health.VolumePlanner
 	Run(ctx context.Context)
 	HandleRequest(ctx context.Context, request *pb.VolumeControlRequest) (*pb.VolumeControlResponse, error)
-	GetStatus() *pb.VolumeStatus
-	CheckDecommission(address string) error
-	CheckDiskDrain(address string, diskID uint64) error
 	CheckErasureCode(code *pb.RedundancyCode) error
-	CheckRemoval(address string) error
-	CheckStop(address string) error
 }
 
 // Controller exists in every metadata node, and is active while its store leads the system range.
 type Controller struct {
-	store   Store
+	store   term.Store
 	clock   clock.Clock
 	meter   *starvation.Meter
 	logger  *slog.Logger
@@ -93,7 +84,7 @@ type Controller struct {
 	auditRollback          func(*pb.RollbackRequest, []byte, *pb.Version)
 
 	leadershipChanged chan struct{}
-	current           atomic.Pointer[term]
+	current           atomic.Pointer[controllerTerm]
 }
 
 // New returns a Controller that is inactive until Run is called.
@@ -129,9 +120,9 @@ func (c *Controller) Run(ctx context.Context) {
 	defer ticker.Stop()
 	for {
 		_, isLeader := c.store.LocateRange(keys.MakeSystemKey())
-		if current := c.current.Load(); current != nil && (!isLeader || current.ctx.Err() != nil) {
+		if current := c.current.Load(); current != nil && (!isLeader || current.term.GetContext().Err() != nil) {
 			c.current.Store(nil)
-			current.endTerm()
+			current.term.End()
 		}
 		if ctx.Err() != nil && c.current.Load() == nil {
 			return
@@ -155,16 +146,16 @@ func (c *Controller) HandleRequest(ctx context.Context, request *pb.ControlReque
 		return nil, c.makeRedirect()
 	}
 	var response *pb.ControlResponse
-	err := current.waitForEvent(ctx, current.loaded)
+	err := current.term.WaitForEvent(ctx, current.loaded)
 	if err == nil {
-		if response, err = current.handleRequest(ctx, request); err != nil && current.ctx.Err() != nil {
+		if response, err = current.handleRequest(ctx, request); err != nil && current.term.GetContext().Err() != nil {
 			current.logUnknownOutcome(request)
 		}
 	}
 	switch {
 	case err == nil:
 		return response, nil
-	case current.ctx.Err() != nil:
+	case current.term.GetContext().Err() != nil:
 		return nil, c.makeRedirect()
 	case ctx.Err() != nil:
 		return nil, object.NewError(object.ServiceUnavailable, "the controller did not finish %T: %v", request.Operation, ctx.Err())
@@ -181,47 +172,47 @@ func (c *Controller) makeRedirect() error {
 	return redirect
 }
 
-func (t *term) handleRequest(ctx context.Context, request *pb.ControlRequest) (response *pb.ControlResponse, err error) {
+func (t *controllerTerm) handleRequest(ctx context.Context, request *pb.ControlRequest) (response *pb.ControlResponse, err error) {
 	response = &pb.ControlResponse{}
 	switch operation := request.Operation.(type) {
 	case *pb.ControlRequest_Heartbeat:
 		response.Heartbeat, err = t.handleHeartbeat(ctx, operation.Heartbeat)
 	case *pb.ControlRequest_LookupRanges:
-		reports, _ := t.directory.listPage(operation.LookupRanges.GetKey(), operation.LookupRanges.GetLimit())
+		reports, _ := t.directory.ListPage(operation.LookupRanges.GetKey(), operation.LookupRanges.GetLimit())
 		for _, report := range reports {
 			response.Ranges = append(response.Ranges, report.Location)
 		}
 	case *pb.ControlRequest_ListRanges:
-		response.RangeReports, response.NextKey = t.directory.listPage(operation.ListRanges.GetKey(), operation.ListRanges.GetLimit())
+		response.RangeReports, response.NextKey = t.directory.ListPage(operation.ListRanges.GetKey(), operation.ListRanges.GetLimit())
 	case *pb.ControlRequest_Initialize:
 		return t.initializeCluster(ctx, operation.Initialize)
 	default:
-		confirmed, err := t.confirmState(ctx)
+		confirmed, err := t.term.ConfirmState(ctx)
 		if err != nil {
 			return nil, err
 		}
 		if needsTierLease(request) {
-			return t.handleLeasedRequest(ctx, request, confirmed.config)
+			return t.handleLeasedRequest(ctx, request, confirmed.Config)
 		}
-		return t.handleConfirmedRequest(ctx, request, confirmed.config)
+		return t.handleConfirmedRequest(ctx, request, confirmed.Config)
 	}
 	return response, err
 }
 
 // handleConfirmedRequest serves the operations that need an initialized cluster.
-func (t *term) handleConfirmedRequest(ctx context.Context, request *pb.ControlRequest, config *pb.ClusterConfig) (response *pb.ControlResponse, err error) {
+func (t *controllerTerm) handleConfirmedRequest(ctx context.Context, request *pb.ControlRequest, config *pb.ClusterConfig) (response *pb.ControlResponse, err error) {
 	response = &pb.ControlResponse{}
 	switch operation := request.Operation.(type) {
 	case *pb.ControlRequest_ChangeBucket:
-		response.Bucket, err = t.changeBucket(ctx, operation.ChangeBucket, request.BucketRequester)
+		response.Bucket, err = t.buckets.ChangeBucket(ctx, operation.ChangeBucket, request.BucketRequester)
 	case *pb.ControlRequest_RollBackKeys:
-		response.Rollback, err = t.rollBackKeys(ctx, operation.RollBackKeys, config.ClusterVersion)
+		response.Rollback, err = t.buckets.RollBackKeys(ctx, operation.RollBackKeys, config.ClusterVersion)
 	case *pb.ControlRequest_Volume:
 		response.Volume, err = t.volumes.HandleRequest(ctx, operation.Volume)
 	case *pb.ControlRequest_FinalizeUpgrade:
-		response.ClusterVersion, err = t.finalizeUpgrade(ctx, config.ClusterVersion, request.KeepsAmbiguousGrants)
+		response.ClusterVersion, err = t.upgrader.FinalizeUpgrade(ctx, config.ClusterVersion, request.KeepsAmbiguousGrants)
 	case *pb.ControlRequest_RotateSecret:
-		err = t.rotateSecret(ctx, operation.RotateSecret, config)
+		err = t.keys.RotateSecret(ctx, operation.RotateSecret, config)
 	case *pb.ControlRequest_GetSettings:
 		response.Settings = config.Settings
 	case *pb.ControlRequest_UpdateSettings:
@@ -229,27 +220,50 @@ func (t *term) handleConfirmedRequest(ctx context.Context, request *pb.ControlRe
 			response.Settings, err = t.updateSettings(ctx, operation.UpdateSettings, request.RequestId)
 		}
 	case *pb.ControlRequest_ChangeAccessKey:
-		response.AccessKeys, err = t.changeAccessKey(ctx, operation.ChangeAccessKey, request.RequestId)
+		response.AccessKeys, err = t.keys.ChangeAccessKey(ctx, operation.ChangeAccessKey, request.RequestId)
 	case *pb.ControlRequest_RecordKeyUses:
-		err = t.recordKeyUses(operation.RecordKeyUses)
+		err = t.keys.RecordKeyUses(operation.RecordKeyUses)
 	case *pb.ControlRequest_ListAccessKeys:
-		response.AccessKeys, err = t.listAccessKeys()
+		response.AccessKeys, err = t.keys.ListAccessKeys()
 	case *pb.ControlRequest_ListWitnesses:
 		response.Witnesses = witness.RankNodes(t.ListStorageNodes(), int(operation.ListWitnesses))
 	case *pb.ControlRequest_GetStatus:
-		response.Status = t.getStatus()
+		response.Status = t.health.GetStatus()
 	case *pb.ControlRequest_SetNodeState:
-		err = t.setNodeState(operation.SetNodeState, request.RequestId)
+		err = t.nodeStates.SetNodeState(operation.SetNodeState, request.RequestId)
 	case *pb.ControlRequest_ConfirmClock:
-		response.ClockConfirmation, err = t.confirmClock(ctx, operation.ConfirmClock)
+		response.ClockConfirmation, err = t.timeline.ConfirmClock(ctx, operation.ConfirmClock)
 	case *pb.ControlRequest_Reconcile:
-		response.Reconciliation, err = t.reconcileCluster(ctx)
+		response.Reconciliation, err = t.reconciler.ReconcileCluster(ctx)
 	case *pb.ControlRequest_ResumeDeletions:
-		response.Reconciliation, err = t.resumeDeletions(ctx)
+		response.Reconciliation, err = t.reconciler.ResumeDeletions(ctx)
 	case *pb.ControlRequest_CheckSafeToStop:
-		response.StopSafety, err = t.confirmSafeToStop(ctx, operation.CheckSafeToStop)
+		response.StopSafety, err = t.health.ConfirmSafeToStop(ctx, operation.CheckSafeToStop)
 	default:
 		err = object.NewError(object.NotImplemented, "the controller does not know operation %T", operation)
+	}
+	return response, err
+}
+
+// needsTierLease reports whether request changes what a client or an operator is promised, so that a replaced tier must not acknowledge it.
+func needsTierLease(request *pb.ControlRequest) bool {
+	switch request.Operation.(type) {
+	case *pb.ControlRequest_ChangeAccessKey, *pb.ControlRequest_ChangeBucket, *pb.ControlRequest_UpdateSettings, *pb.ControlRequest_RollBackKeys,
+		*pb.ControlRequest_RotateSecret, *pb.ControlRequest_SetNodeState, *pb.ControlRequest_ConfirmClock, *pb.ControlRequest_ResumeDeletions:
+		return true
+	default:
+		return false
+	}
+}
+
+// handleLeasedRequest is handleConfirmedRequest under a lease, which may expire during the change.
+func (t *controllerTerm) handleLeasedRequest(ctx context.Context, request *pb.ControlRequest, config *pb.ClusterConfig) (*pb.ControlResponse, error) {
+	if err := t.lease.RequireTierLease(ctx); err != nil {
+		return nil, err
+	}
+	response, err := t.handleConfirmedRequest(ctx, request, config)
+	if err == nil {
+		err = t.lease.RequireTierLease(ctx)
 	}
 	return response, err
 }

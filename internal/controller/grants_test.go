@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/controller/buckets"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/systemstate"
@@ -76,7 +77,7 @@ func TestCreationAfterAFailoverWaitsForRevocationsBeforeFinalize(t *testing.T) {
 		time.Sleep(time.Second)
 		_, err := c.changeBucket(&pb.BucketChange{Change: &pb.BucketChange_Create{Create: &pb.CreateBucket{}}})
 		require.NoError(t, err)
-		require.GreaterOrEqual(t, time.Since(failoverAt), revocationDelay, "the previous controller may have revoked a grant just before")
+		require.GreaterOrEqual(t, time.Since(failoverAt), buckets.RevocationDelay, "the previous controller may have revoked a grant just before")
 	})
 }
 

@@ -9,6 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/controller/health"
+	"github.com/rangestore/rangestore/internal/controller/nodes"
+	"github.com/rangestore/rangestore/internal/controller/term"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/systemstate"
@@ -147,10 +150,10 @@ func TestStatusAndStopSafetyNameTheCause(t *testing.T) {
 		require.ErrorContains(t, c.setNodeState("metadata-2", pb.NodeState_NODE_STATE_DECOMMISSIONING), "add a metadata node first")
 
 		c.nodes[2].stop()
-		time.Sleep(livenessTimeout + time.Second)
+		time.Sleep(nodes.LivenessTimeout + time.Second)
 		status = c.getStatus()
 		require.False(t, status.IsHealthy)
-		require.Equal(t, []string{checkNodesDead, checkRangesUnderReplicated}, listCodes(status.Checks))
+		require.Equal(t, []string{health.CodeNodesDead, health.CodeRangesUnderReplicated}, listCodes(status.Checks))
 		safety := checkStop("metadata-1")
 		require.False(t, safety.IsSafe)
 		require.Contains(t, safety.Checks[0].Details[0], "metadata-1 would be stopped, metadata-2 is silent")
@@ -163,7 +166,7 @@ func TestStatusAndStopSafetyNameTheCause(t *testing.T) {
 		require.NoError(t, wiped.WaitUntilReady(c.ctx))
 		status = c.getStatus()
 		require.Equal(t, pb.Severity_SEVERITY_CRITICAL, status.Severity)
-		require.Equal(t, []string{checkDisksFull, checkDisksFailed, checkDisksFilling, checkRangesUnderReplicated}, listCodes(status.Checks))
+		require.Equal(t, []string{health.CodeDisksFull, health.CodeDisksFailed, health.CodeDisksFilling, health.CodeRangesUnderReplicated}, listCodes(status.Checks))
 		require.Contains(t, status.Checks[3].Details[0], "metadata-2 has lost its store")
 		for _, check := range status.Checks {
 			require.NotEmpty(t, check.Remedy)
@@ -234,7 +237,7 @@ func TestHeartbeatsShareReads(t *testing.T) {
 		}
 		before := getReadCount()
 		time.Sleep(4 * time.Second)
-		require.LessOrEqual(t, getReadCount()-before, int(4*time.Second/minReadInterval)+1)
+		require.LessOrEqual(t, getReadCount()-before, int(4*time.Second/term.MinReadInterval)+1)
 		status := c.getStatus()
 		require.Len(t, status.Nodes, 1003)
 		require.Empty(t, status.Checks)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/controller/health"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/systemstate"
@@ -33,10 +34,10 @@ func TestRangeThatDependsOnOneRackIsUnhealthyOnceItCanBeSpread(t *testing.T) {
 		}
 		require.Empty(t, sendHeartbeats("a", "a", "a").Checks)
 		status := sendHeartbeats("a", "a", "b")
-		require.Equal(t, []string{checkFailureDomainsInsufficient}, listCodes(status.Checks))
+		require.Equal(t, []string{health.CodeFailureDomainsInsufficient}, listCodes(status.Checks))
 		require.True(t, status.IsHealthy)
 		status = sendHeartbeats("a", "a", "b", "c")
-		require.Contains(t, listCodes(status.Checks), checkRangesMisplaced)
+		require.Contains(t, listCodes(status.Checks), health.CodeRangesMisplaced)
 		require.False(t, status.IsHealthy)
 	})
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/controller/recovery"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/metadata/rebuild"
 	"github.com/rangestore/rangestore/internal/metadataclient"
@@ -457,7 +458,7 @@ func TestGatewayWaitsOnlyALimitedTimeForTheUptimeOfARange(t *testing.T) {
 		c.failsObjectQueries.Store(true)
 		c.recoverRanges(c.archiveRange(keys.MakeSystemKey()))
 		gateway := c.startGateway("gateway", "")
-		time.Sleep(uptimeInspectionTimeout - time.Second)
+		time.Sleep(recovery.UptimeInspectionTimeout - time.Second)
 		require.Nil(t, gateway.GetTime())
 		require.True(t, c.nodes[0].IsReady(), "a restarted range needs the time to resume")
 		time.Sleep(10 * time.Second)
@@ -482,7 +483,7 @@ func TestRecoveredVolumeRangeRestartsThePlannerWhileAnotherRangeIsUnavailable(t 
 		require.NotEmpty(t, response.Reconciliation.PendingCause)
 		time.Sleep(3 * time.Second)
 		current := c.nodes[0].controller.current.Load()
-		require.NotEqual(t, previous.id, current.id)
-		require.EqualValues(t, testEpoch, current.confirmed.Load().recovery.VolumeEpoch)
+		require.NotEqual(t, previous.term.GetID(), current.term.GetID())
+		require.EqualValues(t, testEpoch, current.term.GetState().Recovery.VolumeEpoch)
 	})
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/controller/recovery"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/metadata/rebuild"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -29,7 +30,7 @@ func applyMaintenance(t *testing.T, c *testCluster) *pb.CommandTime {
 // recoverAfterOutage rebuilds the system range 2 minutes behind an object range, after an outage of all nodes.
 func recoverAfterOutage(t *testing.T, version clusterversion.Version, failsObjectQueries bool) (_ *testCluster, lastCommit *pb.CommandTime) {
 	c := newVersion2Cluster(t)
-	_, err := c.nodes[0].controller.current.Load().raiseClusterVersion(version)
+	_, err := c.nodes[0].controller.current.Load().upgrader.RaiseClusterVersion(version)
 	require.NoError(t, err)
 	time.Sleep(5 * time.Second)
 	require.Equal(t, version, c.nodes[0].GetClusterVersion())
@@ -57,9 +58,9 @@ func recoverAfterOutage(t *testing.T, version clusterversion.Version, failsObjec
 // checkRecoveredOutage requires that the last commit before the outage precedes a time within it.
 func checkRecoveredOutage(t *testing.T, version clusterversion.Version, runsMaintenance bool) {
 	c, lastCommit := recoverAfterOutage(t, version, runsMaintenance)
-	// Each term ends before uptimeInspectionTimeout, so the uptime passes that of the object range without a reconciliation.
+	// Each term ends before recovery.UptimeInspectionTimeout, so the uptime passes that of the object range without a reconciliation.
 	for index := 0; runsMaintenance && index < 10; index++ {
-		time.Sleep(uptimeInspectionTimeout / 2)
+		time.Sleep(recovery.UptimeInspectionTimeout / 2)
 		applyMaintenance(t, c)
 		c.setLeader(index % 2)
 	}

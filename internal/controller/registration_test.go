@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/controller/nodes"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -80,9 +81,10 @@ func TestRenamedOrMovedWitnessIsNotAdmittedAsNew(t *testing.T) {
 					return nil
 				}
 			}
+			c.setLeader(1)
 			c.requireControlResponse(&pb.ControlRequest{Operation: &pb.ControlRequest_Initialize{Initialize: &pb.Initialize{}}})
 			c.startStorageNode().stop()
-			time.Sleep(renameSilence)
+			time.Sleep(nodes.RenameSilence)
 			lastIsNewNode.Store(nil)
 
 			node := c.makeNode(&pb.NodeReport{Name: test.name, Role: pb.NodeRole_NODE_ROLE_STORAGE, Address: test.address})
@@ -107,23 +109,11 @@ func TestEmptyHostCannotTakeTheNameOfAStorageNodeAtAnotherAddress(t *testing.T) 
 		empty := startSuccessor("other:1", 0)
 		for index := range 2 {
 			c.setLeader(index)
-			time.Sleep(2 * renameSilence)
+			time.Sleep(2 * nodes.RenameSilence)
 			require.Equal(t, "storage:1", c.findNode("storage").Report.Address)
 			require.False(t, empty.IsReady())
 		}
 		empty.stop()
 		require.NoError(t, startSuccessor("other:2", 1).WaitUntilReady(c.ctx), "a recovery may have lost the registration of a node with data")
 	})
-}
-
-func TestNameOfADecommissionedStorageNodeIsFreeForANewProcess(t *testing.T) {
-	report := &pb.NodeReport{Name: "storage", Role: pb.NodeRole_NODE_ROLE_STORAGE, Address: "storage:1", BootId: 1}
-	holder := &node{report: report, state: pb.NodeState_NODE_STATE_DECOMMISSIONING}
-	nodes := &registry{byName: map[string]*node{report.Name: holder}}
-	successor := &pb.NodeReport{Name: report.Name, Role: report.Role, Address: "other:1", BootId: 2}
-	require.ErrorContains(t, nodes.checkNameTakeover(successor), "under a new name")
-	holder.state = pb.NodeState_NODE_STATE_DECOMMISSIONED
-	require.ErrorContains(t, nodes.checkNameTakeover(successor), "under a new name")
-	successor.BootId++
-	require.NoError(t, nodes.checkNameTakeover(successor))
 }

@@ -56,7 +56,7 @@ func TestRotationThatCommitsAfterItsCancellationIsReverted(t *testing.T) {
 			require.NoError(t, err)
 			rotated, err := oldSecret.RewrapKey(oldKey, newSecret)
 			require.NoError(t, err)
-			_, err = c.nodes[0].controller.current.Load().proposeCommand(&pb.SystemCommand{Operation: &pb.SystemCommand_ReplaceWrappedKey{ReplaceWrappedKey: rotated}})
+			_, err = c.nodes[0].controller.current.Load().term.ProposeCommand(&pb.SystemCommand{Operation: &pb.SystemCommand_ReplaceWrappedKey{ReplaceWrappedKey: rotated}})
 			require.NoError(t, err)
 
 			endpoint := network.StartEndpoint(t, c.nodes[1].report.Address)
@@ -90,7 +90,7 @@ func TestControllerKnowsTheRotatedKeyAtTheCommit(t *testing.T) {
 		secret := current.keyring.GetSecret()
 		rotated, err := secret.RewrapKey(current.keyring.GetWrappedKey(), secret)
 		require.NoError(t, err)
-		require.NoError(t, current.replaceWrappedKey(c.ctx, rotated, "cluster secret rotated"))
+		require.NoError(t, current.keys.ReplaceWrappedKey(c.ctx, rotated, "cluster secret rotated"))
 		require.Equal(t, rotated, current.keyring.GetWrappedKey())
 	})
 }

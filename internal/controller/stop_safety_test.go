@@ -87,13 +87,6 @@ func TestReportedAbstentionCountsWithoutTheTierLease(t *testing.T) {
 	})
 }
 
-func TestAbstainingWitnessDegradesTheCluster(t *testing.T) {
-	var checks checkList
-	checks.checkNode(&pb.NodeStatus{IsLive: true, HasReported: true, Report: &pb.NodeReport{Name: "a", IsWitnessUnavailable: true}}, nil)
-	require.True(t, checks.isDegraded)
-	require.Contains(t, checks.byCode, checkWitnessesAbstaining)
-}
-
 func TestKnownIssueStorageNodeThatAnswersNoCallCountsAsHealthy(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t)

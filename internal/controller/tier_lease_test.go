@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/controller/health"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/knownissue"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -55,7 +56,7 @@ func TestTierLeaseOutlastsAFailoverAndExpiresWithoutAQuorum(t *testing.T) {
 		c.setLeader(1)
 		require.NoError(t, checkAnswerAfter(witness.LeaseDuration/2))
 		require.Error(t, checkAnswerAfter(witness.LeaseDuration/2))
-		require.Equal(t, checkStorageQuorumLost, c.getStatus().Checks[0].Code)
+		require.Equal(t, health.CodeStorageQuorumLost, c.getStatus().Checks[0].Code)
 		require.ErrorContains(t, registerNode(), "cannot change while these do not answer: storage:1")
 
 		c.destroyedGrantors.Store("storage:1", true)

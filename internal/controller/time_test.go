@@ -8,33 +8,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/controller/health"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
 const tenYears = 87600 * time.Hour
-
-func TestWallIsTheMedianOfAllVoters(t *testing.T) {
-	const expected = 100
-	for _, test := range []struct {
-		name       string
-		voterCount int
-		readings   []int64
-		wall       int64
-	}{
-		{"sole voter", 1, []int64{900}, 900},
-		{"one clock ahead", 3, []int64{900, 101, 102}, 102},
-		{"one ahead and one missing", 3, []int64{900, 101}, 101},
-		{"one behind and one missing", 3, []int64{-900, 101}, 101},
-		{"majority ahead", 3, []int64{900, 901, 101}, 900},
-		{"after downtime", 3, []int64{500, 501}, 500},
-		{"two of five ahead and two missing", 5, []int64{900, 901, 101}, 101},
-		{"no majority", 5, []int64{900, 901}, expected},
-	} {
-		wall, hasMajority := chooseWall(test.readings, test.voterCount, expected)
-		require.Equal(t, test.wall, wall, test.name)
-		require.Equal(t, test.name != "no majority", hasMajority, test.name)
-	}
-}
 
 func requireWallOffset(t *testing.T, node *testNode, offset time.Duration) {
 	t.Helper()
@@ -65,7 +43,7 @@ func TestClockStepsAreReportedAndMoveNeitherWallNorUptime(t *testing.T) {
 			requireWallOffset(t, gateway, 0)
 			require.InDelta(t, time.Since(startedAt).Microseconds(), gateway.GetTime().UptimeUs-startUptime, 2e6)
 			status := c.getStatus()
-			require.Equal(t, []string{checkClockSkew}, listCodes(status.Checks))
+			require.Equal(t, []string{health.CodeClockSkew}, listCodes(status.Checks))
 			require.Equal(t, step.skewedCount, status.Checks[0].Count)
 		}
 	})

@@ -12,13 +12,15 @@ import (
 
 	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/controller/health"
+	"github.com/rangestore/rangestore/internal/controller/timeline"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
 // settleDuration lets a new controller commit its first sample, and every node receive it.
-const settleDuration = longReportTimeout + 3*time.Second
+const settleDuration = timeline.LongReportTimeout + 3*time.Second
 
 func (c *testCluster) setMetadataClocks(offset time.Duration) {
 	for _, node := range c.nodes {
@@ -81,12 +83,12 @@ func TestRestartWithClocksAheadIsUnverifiedUntilConfirmed(t *testing.T) {
 		c.restartNodes(time.Second)
 		requireWallOffset(t, c.nodes[1], tenYears)
 		requireLockExtension(t, c.nodes[1], tenYears)
-		require.Equal(t, []string{checkClockUnverified}, listCodes(c.getStatus().Checks))
+		require.Equal(t, []string{health.CodeClockUnverified}, listCodes(c.getStatus().Checks))
 		require.ErrorIs(t, c.confirmClock(0), object.InvalidRequest)
 
 		c.setMetadataClocks(0)
 		time.Sleep(3 * time.Second)
-		require.Equal(t, []string{checkClockSkew, checkClockUnverified}, listCodes(c.getStatus().Checks))
+		require.Equal(t, []string{health.CodeClockSkew, health.CodeClockUnverified}, listCodes(c.getStatus().Checks))
 		toldDate, uptime := c.nodes[1].GetTime().WallUs, c.nodes[1].GetTime().UptimeUs
 		require.NoError(t, c.confirmClock(0))
 		requireWallOffset(t, c.nodes[1], 0)
@@ -118,7 +120,7 @@ func TestConfirmedTimeThatIsAheadShortensNoLaterLock(t *testing.T) {
 				require.Empty(t, c.getStatus().Checks)
 			}
 			c.restartNodes(time.Hour)
-			require.Equal(t, []string{checkClockUnverified}, listCodes(c.getStatus().Checks))
+			require.Equal(t, []string{health.CodeClockUnverified}, listCodes(c.getStatus().Checks))
 		})
 	}
 }
@@ -252,28 +254,6 @@ func TestTimeCatchesUpAfterAFrozenNodeHasCarriedIt(t *testing.T) {
 	})
 }
 
-// A time server that stays 10 minutes ahead of the cluster time causes the fastest slew.
-func TestSlewIsBoundedAndUnverified(t *testing.T) {
-	sample := &pb.TimeSample{Epoch: 1}
-	for range 30 * 24 * 60 {
-		sample = extrapolateSample(sample, sample.UptimeUs+time.Minute.Microseconds())
-		slewSample(sample, sample.WallUs+(10*time.Minute).Microseconds(), time.Minute.Microseconds())
-	}
-	const expectedSlew = 30 * 43200 * time.Millisecond
-	require.Equal(t, expectedSlew, clock.ConvertMicroseconds(sample.WallUs-sample.UptimeUs))
-	require.Equal(t, sample.UptimeUs, clock.GetEarliestWall(clock.MakeCommandTime(sample, 0)))
-}
-
-func TestSampleOfFormat1IsNotTrustedOverTheClocks(t *testing.T) {
-	ahead := &pb.TimeSample{WallUs: tenYears.Microseconds()}
-	resumeAfterStop(ahead, 100)
-	require.EqualValues(t, 100, ahead.WallUs)
-	require.EqualValues(t, 100, getVerifiedWall(ahead))
-	correct := &pb.TimeSample{WallUs: 100}
-	resumeAfterStop(correct, tenYears.Microseconds())
-	require.EqualValues(t, 100, getVerifiedWall(correct))
-}
-
 // storeSample replaces the sample as an earlier release would have left it, and stops the controller.
 func (c *testCluster) storeSample(t *testing.T, sample *pb.TimeSample) {
 	c.setLeader(-1)
@@ -395,15 +375,15 @@ func runTimeSimulation(t *testing.T, seed uint64) {
 		time.Sleep(4 * time.Second)
 		now, elapsed, sample := s.gateway.GetTime(), time.Since(previousAt), s.getStatus().Time
 		trueWall := time.Now().Add(confirmedError).UnixMicro()
-		require.LessOrEqual(t, getVerifiedWall(sample), trueWall, "step %d", stepIndex)
+		require.LessOrEqual(t, timeline.GetVerifiedWall(sample), trueWall, "step %d", stepIndex)
 		require.LessOrEqual(t, clock.GetEarliestWall(now), trueWall, "step %d", stepIndex)
 		require.GreaterOrEqual(t, now.UptimeUs, previous.UptimeUs, "step %d", stepIndex)
 		require.LessOrEqual(t, now.UptimeUs, previous.UptimeUs+previous.ElapsedUs+elapsed.Microseconds(), "step %d", stepIndex)
-		isReported := clock.ConvertMicroseconds(now.UnverifiedOffsetUs) > maxUnreportedOffset
-		require.Equal(t, isReported, slices.Contains(listCodes(s.getStatus().Checks), checkClockUnverified), "step %d", stepIndex)
+		isReported := clock.ConvertMicroseconds(now.UnverifiedOffsetUs) > timeline.MaxUnreportedOffset
+		require.Equal(t, isReported, slices.Contains(listCodes(s.getStatus().Checks), health.CodeClockUnverified), "step %d", stepIndex)
 		if !mayStep {
 			advance := clock.ConvertMicroseconds(now.WallUs + now.ElapsedUs - previous.WallUs - previous.ElapsedUs)
-			require.LessOrEqual(t, (advance - elapsed).Abs(), elapsed/slewDivisor+50*time.Millisecond, "step %d", stepIndex)
+			require.LessOrEqual(t, (advance - elapsed).Abs(), elapsed/timeline.SlewDivisor+50*time.Millisecond, "step %d", stepIndex)
 		}
 		previous, previousAt = s.gateway.GetTime(), time.Now()
 	}
@@ -423,55 +403,6 @@ func TestLeadAtInitAndLaterGapsAddUp(t *testing.T) {
 	})
 }
 
-// Dates that were issued before a step back stay recognized, however many steps follow.
-func TestIssuedDatesSurviveMergesOfPeriods(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 1))
-	sample := &pb.TimeSample{WallUs: tenYears.Microseconds()}
-	var issuedDates []int64
-	for range 10 * maxPastPeriodCount {
-		sample = extrapolateSample(sample, sample.UptimeUs+time.Hour.Microseconds())
-		issuedDates = append(issuedDates, sample.WallUs-time.Hour.Microseconds(), sample.WallUs)
-		previousWall := sample.WallUs
-		confirmSample(sample, previousWall+(random.Int64N(20)-10)*time.Hour.Microseconds()+time.Hour.Microseconds()/2, true)
-		recordStep(sample, previousWall, clusterversion.Version3)
-		require.LessOrEqual(t, len(sample.PastPeriods), maxPastPeriodCount)
-		for _, date := range issuedDates {
-			require.True(t, clock.WasIssuedBefore(sample, date, sample.UptimeUs))
-		}
-	}
-}
-
-func TestTrueTimeIsLocatedAfterMergesOfPeriods(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 1))
-	for _, maxError := range []time.Duration{time.Second, time.Minute, 10 * time.Hour} {
-		trueTime := tenYears.Microseconds()
-		sample := &pb.TimeSample{WallUs: trueTime}
-		moments := map[int64]*pb.TimeSample{}
-		for index := range 4 * maxPastPeriodCount {
-			for range 2 {
-				sample, trueTime = extrapolateSample(sample, sample.UptimeUs+time.Hour.Microseconds()), trueTime+time.Hour.Microseconds()
-				moments[trueTime] = sample.CloneVT()
-			}
-			sample, trueTime = extrapolateSample(sample, sample.UptimeUs+time.Hour.Microseconds()), trueTime+time.Hour.Microseconds()
-			// Every second confirmation is wrong.
-			previousWall, clockError := sample.WallUs, maxError.Microseconds()/2+random.Int64N(maxError.Microseconds()/2)
-			confirmSample(sample, trueTime+clockError*int64(1-index%2)*(2*random.Int64N(2)-1), true)
-			recordCorrection(sample, previousWall, clusterversion.Version4)
-		}
-		for trueTime, moment := range moments {
-			first, last := clock.LocateTime(sample, trueTime)
-			require.True(t, first.EndUptimeUs <= moment.UptimeUs || first.StartUptimeUs <= moment.UptimeUs && first.WallUs <= moment.WallUs, "%v, %v", first, moment)
-			require.True(t, last.StartUptimeUs > moment.UptimeUs || last.EndUptimeUs > moment.UptimeUs && last.WallUs >= moment.WallUs, "%v, %v", last, moment)
-		}
-	}
-}
-
-func TestStepBackAtClusterVersion2UsesNoNewField(t *testing.T) {
-	sample := &pb.TimeSample{WallUs: 1}
-	recordStep(sample, time.Hour.Microseconds(), clusterversion.Version2)
-	require.True(t, sample.EqualVT(&pb.TimeSample{WallUs: 1, RetractedWallUs: (time.Hour + maxClockSkew).Microseconds()}))
-}
-
 func TestSlewedPartOfACorrectionMovesEarlierDates(t *testing.T) {
 	// Slewing removes 150 ms before the confirmation.
 	for _, offset := range []time.Duration{2 * time.Second, -2 * time.Second, 130 * time.Millisecond, -130 * time.Millisecond} {
@@ -484,7 +415,7 @@ func TestSlewedPartOfACorrectionMovesEarlierDates(t *testing.T) {
 			time.Sleep(5 * time.Minute)
 			lateTrueTime := time.Now().Add(offset - 10*time.Second)
 			require.NoError(t, c.sendConfirmation(offset, false))
-			sample, tolerance := c.getStatus().Time, float64((minRecordedCorrection + 5*time.Millisecond).Microseconds())
+			sample, tolerance := c.getStatus().Time, float64((timeline.MinRecordedCorrection + 5*time.Millisecond).Microseconds())
 			first, last := clock.LocateTime(sample, date.Add(offset).UnixMicro())
 			require.InDelta(t, date.Add(min(0, offset)).UnixMicro(), first.WallUs, tolerance)
 			require.InDelta(t, date.Add(max(0, offset)).UnixMicro(), last.WallUs, tolerance)

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/controller/nodes"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -81,7 +82,7 @@ func TestRecoveryDoesNotLowerTheClusterVersion(t *testing.T) {
 }
 
 func TestFinalizationOutlastsTheConfigurationOfAnUnreachableGateway(t *testing.T) {
-	for _, silence := range []time.Duration{0, livenessTimeout} {
+	for _, silence := range []time.Duration{0, nodes.LivenessTimeout} {
 		synctest.Test(t, func(t *testing.T) {
 			c := newVersion2Cluster(t)
 			gateway := c.startGateway("gateway", "")

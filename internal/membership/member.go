@@ -31,6 +31,9 @@ import (
 // HeartbeatInterval is the time between two heartbeats, unless one is requested earlier.
 const HeartbeatInterval = 500 * time.Millisecond
 
+// DistributionTimeout bounds the wait for all nodes to receive a new configuration or time.
+const DistributionTimeout = 3 * HeartbeatInterval
+
 const (
 	// minHeartbeatInterval bounds the load that requests with unknown access keys can cause.
 	minHeartbeatInterval = 20 * time.Millisecond

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/rangestore/rangestore/internal/admin"
-	"github.com/rangestore/rangestore/internal/controller"
+	"github.com/rangestore/rangestore/internal/controller/health"
 )
 
 const (
@@ -27,5 +27,5 @@ func (n *Node) mayQuarantine(duration time.Duration) (bool, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), quarantineStatusTimeout)
 	defer cancel()
 	status, err := admin.GetStatus(ctx, n.metadata)
-	return err == nil && controller.ServesAllRanges(status.Cluster), nil
+	return err == nil && health.ServesAllRanges(status.Cluster), nil
 }

@@ -1,0 +1,201 @@
+package buckets
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/statemachine"
+	"github.com/rangestore/rangestore/internal/systemstate"
+)
+
+const (
+	// maxParallelRanges is the number of ranges of one bucket that are configured at once.
+	maxParallelRanges = 64
+	bucketRetryDelay  = 200 * time.Millisecond
+	// ArchiveTimeout bounds the wait for the archive of the system range.
+	ArchiveTimeout = 5 * time.Second
+)
+
+// runBucketChange runs in the queue of the bucket, and returns the outcome of change. It stops before the change has begun if ctx ends.
+func (c *Coordinator) runBucketChange(ctx context.Context, change *pb.BucketChange, requester *pb.BucketRequester) (*pb.Bucket, error) {
+	// A change is audited as soon as it has begun, because it then takes effect even if ctx or the term ends.
+	for hasBegun := false; ctx.Err() == nil; {
+		result, rejection := c.beginBucketChange(change, requester)
+		if rejection != nil {
+			return nil, rejection
+		}
+		if result.PendingChange == nil {
+			if !hasBegun {
+				c.auditBucketChange(change, result.Buckets[0])
+			}
+			return result.Buckets[0], nil
+		}
+		if hasBegun = bytes.Equal(result.PendingChange.RequestId, change.RequestId); hasBegun {
+			c.auditBucketChange(change, result.PendingChange.Target)
+		}
+		c.finishPendingChange(result.PendingChange)
+	}
+	return nil, ctx.Err()
+}
+
+// auditBucketChange logs an operator's change, whose result is bucket. Gateways audit the changes that come from S3 requests.
+func (c *Coordinator) auditBucketChange(change *pb.BucketChange, bucket *pb.Bucket) {
+	if maximum := change.GetSetMaxRetention(); maximum != nil {
+		c.term.LogAudit("maximum retention changed", "bucket", change.Name, "is_default", maximum.SizeVT() == 0,
+			"max_retention", object.FormatPeriod(object.GetMaxRetention(bucket.Config)))
+	}
+	if quota := bucket.Config.GetQuota(); IsQuotaChange(change) {
+		c.term.LogAudit("quota changed", "bucket", change.Name, "quota_bytes", quota.GetMaxBytes(), "is_exceeded", quota.GetIsExceeded())
+	}
+	if IsTenantChange(change) {
+		c.term.LogAudit("tenant changed", "bucket", change.Name, "tenant", object.GetTenantName(bucket))
+	}
+}
+
+// IsTenantChange reports whether change sets the tenant of a bucket.
+func IsTenantChange(change *pb.BucketChange) bool {
+	_, isTenantChange := change.GetChange().(*pb.BucketChange_SetTenant)
+	return isTenantChange
+}
+
+// beginBucketChange proposes change in the form that the cluster version allows. It runs in the queue of the bucket.
+func (c *Coordinator) beginBucketChange(change *pb.BucketChange, requester *pb.BucketRequester) (*pb.SystemResult, error) {
+	begin := &pb.BeginBucketChange{Change: change, NewBucketId: object.NewRandomID()}
+	command := &pb.SystemCommand{Operation: &pb.SystemCommand_BeginBucketChange{BeginBucketChange: begin}}
+	err := c.checkUnboundGrant(change, requester)
+	switch {
+	case err != nil:
+	case c.term.GetClusterVersion() >= clusterversion.Version3:
+		command.RequiredVersion, begin.Requester = clusterversion.Version3, cmp.Or(requester, &pb.BucketRequester{})
+		if change.GetCreate() != nil || change.GetSetObjectLock() != nil {
+			err = c.waitForArchiveIfRequired(change)
+		}
+	case IsTenantChange(change):
+		err = c.term.RequireThirdVersion(command, "a tenant")
+	case change.GetSetEncryption() != nil:
+		err = c.term.RequireThirdVersion(command, "an encryption configuration")
+	case IsQuotaChange(change):
+		err = c.term.RequireThirdVersion(command, "a quota")
+	case change.GetCreate() != nil:
+		err = c.revokeForeignGrants(change, requester.GetAccessKeyId())
+	}
+	if err != nil {
+		return nil, err
+	}
+	begin.Time = c.timeline.GetCommandTime()
+	begin.Time.SignedAtUs = change.GetSignedAtUs()
+	return c.term.ProposeCommand(command)
+}
+
+func (c *Coordinator) waitForArchiveIfRequired(change *pb.BucketChange) error {
+	var isRequired bool
+	var bucket *pb.Bucket
+	err := c.term.ReadView(func(view statemachine.View) (err error) {
+		if isRequired, err = systemstate.RequiresArchivedState(view, change); err == nil && isRequired && change.GetSetObjectLock() != nil {
+			bucket, err = systemstate.ReadBucketHeader(view, change.Name)
+		}
+		return err
+	})
+	if err != nil || !isRequired {
+		return err
+	}
+	if bucket != nil {
+		// Otherwise a rebuilt range could be unversioned again, and let a write remove a null version that is locked later.
+		err := c.visitor.VisitRanges(keys.GetBucketSpan(bucket.Id), func(ctx context.Context, remaining keys.Span) (keys.RangeKey, error) {
+			return c.archiveRange(ctx, remaining.Start)
+		})
+		if err != nil {
+			return object.NewError(object.ServiceUnavailable, "the versioning of bucket %q is not archived yet: %v", change.Name, err)
+		}
+	}
+	ctx, cancel := context.WithTimeout(c.term.GetContext(), ArchiveTimeout)
+	defer cancel()
+	span := keys.SpaceSystem.GetSpan()
+	return c.waitUntilArchived(ctx, &pb.RangeDescriptor{StartKey: span.Start, EndKey: span.End})
+}
+
+// finishPendingChange returns when the change is published or the term has ended.
+func (c *Coordinator) finishPendingChange(pending *pb.PendingBucketChange) {
+	defer c.haveQuotasChanged.Store(true)
+	for pending != nil && c.term.GetContext().Err() == nil {
+		target := pending.Target
+		err := c.configureRanges(target)
+		if err == nil && target.Config.Generation == 1 {
+			err = c.skipLostSequences(target)
+		}
+		if err == nil && pending.PredecessorId != 0 {
+			err = c.inheritTokens(pending.PredecessorId, target)
+		}
+		if err != nil && !errors.Is(err, object.BucketNotEmpty) {
+			return
+		}
+		result, _ := c.term.ProposeCommand(&pb.SystemCommand{Operation: &pb.SystemCommand_AdvanceBucketChange{
+			AdvanceBucketChange: &pb.AdvanceBucketChange{
+				Name: target.Name, BucketId: target.Id, Generation: target.Config.Generation, IsNotEmpty: err != nil,
+			},
+		}})
+		if result == nil {
+			c.term.SleepFor(bucketRetryDelay)
+			continue
+		}
+		pending = result.PendingChange
+	}
+}
+
+// configureRanges writes the configuration to every range of the bucket. It fails only with
+// BucketNotEmpty, or because the term has ended.
+func (c *Coordinator) configureRanges(bucket *pb.Bucket) error {
+	group, ctx := errgroup.WithContext(c.term.GetContext())
+	group.SetLimit(maxParallelRanges)
+	for _, span := range c.directory.SplitSpan(keys.GetBucketSpan(bucket.Id)) {
+		group.Go(func() error { return c.configureSpan(ctx, bucket, span) })
+	}
+	return group.Wait()
+}
+
+// configureSpan continues at the end key that each range had when it applied the command, so no
+// range is skipped during splits.
+func (c *Coordinator) configureSpan(ctx context.Context, bucket *pb.Bucket, span keys.Span) error {
+	for key := span.Start; bytes.Compare(key, span.End) < 0; {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		command := &pb.Command{
+			Time:      c.timeline.GetCommandTime(),
+			Operation: &pb.Command_ConfigureBucket{ConfigureBucket: bucket.Config},
+		}
+		if bucket.Config.Quota != nil || bucket.Config.Encryption != nil {
+			command.RequiredVersion = clusterversion.Version3
+		} else if bucket.Config.Generation == 1 {
+			command.RequiredVersion = c.getTracingVersion()
+		}
+		outcome, err := c.proposeObject(ctx, key, command)
+		switch {
+		case err == nil && bytes.Compare(outcome.RangeEndKey, key) > 0:
+			key = outcome.RangeEndKey
+		case errors.Is(err, object.BucketNotEmpty) && bucket.Config.State != pb.BucketState_BUCKET_STATE_ACTIVE:
+			// After the freeze, only a recovery brings versions back. Reconciliation then gives them a bucket.
+			return err
+		default:
+			c.waitForBucketRetry(ctx, bucket, key, err)
+		}
+	}
+	return nil
+}
+
+// waitForBucketRetry logs that a request for key failed with err and sleeps, unless ctx has ended.
+func (c *Coordinator) waitForBucketRetry(ctx context.Context, bucket *pb.Bucket, key keys.RangeKey, err error) {
+	if ctx.Err() == nil {
+		c.logger.Warn("bucket change will be retried", "bucket", bucket.Name, "key", key, "error", err)
+		c.term.SleepFor(bucketRetryDelay)
+	}
+}

@@ -1,0 +1,113 @@
+package buckets
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/objectstate"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// inheritTokens copies the outcomes of request tokens from a deleted bucket to the unpublished bucket
+// that takes its name, so that a retry is not executed again there. A deleted bucket records no new
+// outcome, so the copy is complete. It fails only because the term has ended.
+func (c *Coordinator) inheritTokens(predecessorID uint64, bucket *pb.Bucket) error {
+	for page := (&pb.TokenPage{NextKey: keys.GetBucketSpan(predecessorID).Start}); len(page.NextKey) > 0; {
+		if err := c.term.GetContext().Err(); err != nil {
+			return err
+		}
+		query := &pb.Query{Operation: &pb.Query_ScanTokens{ScanTokens: &pb.ScanTokens{StartSuffix: page.NextSuffix}}}
+		result, err := c.queryObject(c.term.GetContext(), page.NextKey, query)
+		if err == nil {
+			err = c.storeTokens(bucket.Id, result.TokenPage.GetRecords())
+		}
+		if err != nil {
+			c.waitForBucketRetry(c.term.GetContext(), bucket, page.NextKey, err)
+			continue
+		}
+		page = result.TokenPage
+	}
+	if err := c.inheritSequence(predecessorID, bucket); err != nil {
+		return err
+	}
+	c.waitForUnusedDate(bucket)
+	return nil
+}
+
+// inheritSequence keeps the version IDs of a deleted bucket from naming versions of the bucket that takes its name.
+func (c *Coordinator) inheritSequence(predecessorID uint64, bucket *pb.Bucket) error {
+	if c.term.GetClusterVersion() < clusterversion.Version4 {
+		return nil
+	}
+	// A query could see an older range state, so a command reads the sequence.
+	sequence, err := c.raiseSequence(bucket, keys.GetBucketSpan(predecessorID), 0)
+	if err == nil {
+		_, err = c.raiseSequence(bucket, keys.GetBucketSpan(bucket.Id), sequence)
+	}
+	return err
+}
+
+// skipLostSequences is inheritSequence for a predecessor that no record names, because a recovery has lost its creation.
+func (c *Coordinator) skipLostSequences(bucket *pb.Bucket) error {
+	epoch := c.term.GetState().Recovery.GetSystemEpoch()
+	if epoch == 0 || c.term.GetClusterVersion() < clusterversion.Version4 {
+		return nil
+	}
+	_, err := c.raiseSequence(bucket, keys.GetBucketSpan(bucket.Id), objectstate.GetRecoverySequence(epoch))
+	return err
+}
+
+// raiseSequence returns the highest sequence among the ranges of span, each of which then has at least minSequence.
+func (c *Coordinator) raiseSequence(bucket *pb.Bucket, span keys.Span, minSequence uint64) (highestSequence uint64, _ error) {
+	for key := span.Start; bytes.Compare(key, span.End) < 0; {
+		if err := c.term.GetContext().Err(); err != nil {
+			return 0, err
+		}
+		outcome, err := c.proposeObject(c.term.GetContext(), key, &pb.Command{
+			Time:            c.timeline.GetCommandTime(),
+			RequiredVersion: clusterversion.Version4,
+			Operation:       &pb.Command_RaiseSequence{RaiseSequence: minSequence},
+		})
+		if err != nil {
+			c.waitForBucketRetry(c.term.GetContext(), bucket, key, err)
+			continue
+		}
+		key, highestSequence = outcome.RangeEndKey, max(highestSequence, outcome.Sequence)
+	}
+	return highestSequence, nil
+}
+
+// storeTokens continues at the end key that each range had when it applied the command.
+func (c *Coordinator) storeTokens(bucketID uint64, records []*pb.TokenRecord) error {
+	for len(records) > 0 {
+		outcome, err := c.proposeObject(c.term.GetContext(), keys.MakeObjectKey(bucketID, records[0].ObjectKey), &pb.Command{
+			Time:            c.timeline.GetCommandTime(),
+			RequiredVersion: c.getTracingVersion(),
+			Operation:       &pb.Command_InheritTokens{InheritTokens: &pb.TokenRecords{Records: records}},
+		})
+		if err != nil {
+			return err
+		}
+		records = slices.DeleteFunc(records, func(record *pb.TokenRecord) bool {
+			return bytes.Compare(keys.MakeObjectKey(bucketID, record.ObjectKey), outcome.RangeEndKey) < 0
+		})
+	}
+	return nil
+}
+
+// getTracingVersion returns the version for a command that prepares a range for a new bucket. Below version 3 a range keeps
+// no traces, and counts the sequence and the time of such a command as history that a rollback cannot know.
+func (c *Coordinator) getTracingVersion() clusterversion.Version {
+	return min(c.term.GetClusterVersion(), clusterversion.Version3)
+}
+
+// waitForUnusedDate waits for the second after the creation of a bucket whose name is reused. It inherits no dates, so its
+// versions must not get one that the former bucket's had.
+func (c *Coordinator) waitForUnusedDate(bucket *pb.Bucket) {
+	now := c.timeline.GetCommandTime()
+	nextSecond := time.UnixMicro(bucket.CreatedAtUs).Truncate(time.Second).Add(time.Second)
+	c.term.SleepFor(min(time.Second, nextSecond.Sub(time.UnixMicro(now.WallUs+now.ElapsedUs))))
+}

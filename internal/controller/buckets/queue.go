@@ -1,0 +1,199 @@
+package buckets
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/statemachine"
+	"github.com/rangestore/rangestore/internal/systemstate"
+)
+
+const (
+	maxQueuedBucketChanges = 8192
+	// bucketChangeTimeout is as long as a gateway waits.
+	bucketChangeTimeout = 30 * time.Second
+	// A change that has waited for bucketStoreDelay is stored in the system range. If the bucket has too many of those, it is
+	// refused after a further bucketOverflowTimeout.
+	bucketStoreDelay      = time.Second
+	bucketOverflowTimeout = 5 * time.Second
+	// maxStoredChangeAttempts keeps a stored change that cannot begin from blocking its bucket for good.
+	maxStoredChangeAttempts = 60
+)
+
+// bucketQueues runs the changes to one bucket in arrival order. Safety does not depend on it: the
+// system range allows one pending change per bucket.
+type bucketQueues struct {
+	mutex sync.Mutex
+	// A bucket has an entry exactly while a task runs its changes.
+	byName      map[string][]*func()
+	changeCount int
+	// resumedNames has the buckets for which ResumeStoredChanges has an entry in the queue.
+	resumedNames sync.Map
+}
+
+// enqueueBucketChange returns a function that removes change from the queue, if it is still there.
+func (c *Coordinator) enqueueBucketChange(name string, change func()) (remove func()) {
+	queues := &c.queues
+	queues.mutex.Lock()
+	defer queues.mutex.Unlock()
+	if queues.byName == nil {
+		queues.byName = make(map[string][]*func())
+	}
+	queue, isRunning := queues.byName[name]
+	queues.byName[name] = append(queue, &change)
+	queues.changeCount++
+	if !isRunning {
+		c.term.StartTask(func() {
+			for next := queues.takeChange(name); next != nil; next = queues.takeChange(name) {
+				next()
+			}
+		})
+	}
+	return func() { queues.removeChange(name, &change) }
+}
+
+func (q *bucketQueues) takeChange(name string) func() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	queue := q.byName[name]
+	if len(queue) == 0 {
+		delete(q.byName, name)
+		return nil
+	}
+	q.byName[name] = queue[1:]
+	q.changeCount--
+	return *queue[0]
+}
+
+func (q *bucketQueues) removeChange(name string, change *func()) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if index := slices.Index(q.byName[name], change); index >= 0 {
+		q.byName[name] = slices.Delete(q.byName[name], index, index+1)
+		q.changeCount--
+	}
+}
+
+// getDepth returns the number of waiting changes plus the number of running ones.
+func (q *bucketQueues) getDepth() int {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.changeCount + len(q.byName)
+}
+
+// ResumeBucketChanges finishes the changes that an earlier term has begun.
+func (c *Coordinator) ResumeBucketChanges(pendingChanges []*pb.PendingBucketChange) {
+	for _, pending := range pendingChanges {
+		c.enqueueBucketChange(pending.Target.Name, func() { c.finishPendingChange(pending) })
+	}
+}
+
+// ChangeBucket returns once the change is published. A change that has begun or has been stored is finished even if
+// ctx or the term ends; any other is dropped.
+func (c *Coordinator) ChangeBucket(ctx context.Context, change *pb.BucketChange, requester *pb.BucketRequester) (*pb.Bucket, error) {
+	if c.queues.getDepth() >= maxQueuedBucketChanges {
+		return nil, object.NewError(object.SlowDown, "%d bucket changes are queued", maxQueuedBucketChanges)
+	}
+	// ctx may be that of a connection, which outlives the request.
+	ctx, cancel := context.WithTimeout(ctx, bucketChangeTimeout)
+	defer cancel()
+	var bucket *pb.Bucket
+	var rejection error
+	// isClaimed is set by the queue before it runs the change, or by the request to keep it from doing so.
+	var isClaimed atomic.Bool
+	done := make(chan struct{})
+	defer c.enqueueBucketChange(change.GetName(), func() {
+		defer close(done)
+		if rejection = c.runStoredChanges(change.GetName()); rejection == nil && !isClaimed.Swap(true) {
+			bucket, rejection = c.runBucketChange(ctx, change, requester)
+		}
+	})()
+	// The quota monitor repeats its own changes.
+	mayStore := c.term.GetClusterVersion() >= clusterversion.Version4 && change.GetSetQuotaState() == nil
+	if mayStore && !c.isDoneWithin(done, bucketStoreDelay) && !isClaimed.Load() {
+		switch err := c.storeBucketChange(change, requester); {
+		case err == nil:
+		case errors.Is(err, object.OperationAborted) && c.isDoneWithin(done, bucketOverflowTimeout):
+		case !isClaimed.Swap(true):
+			return nil, err
+		}
+	}
+	if err := c.term.WaitForEvent(ctx, done); err != nil {
+		return nil, object.NewError(object.ServiceUnavailable, "the change of bucket %q has not reached every range yet", change.GetName())
+	}
+	return bucket, rejection
+}
+
+func (c *Coordinator) isDoneWithin(done <-chan struct{}, timeout time.Duration) bool {
+	ctx, cancel := context.WithTimeout(c.term.GetContext(), timeout)
+	defer cancel()
+	return c.term.WaitForEvent(ctx, done) == nil
+}
+
+// storeBucketChange returns the rejection of a change that has one already, or that the system range does not store.
+func (c *Coordinator) storeBucketChange(change *pb.BucketChange, requester *pb.BucketRequester) error {
+	queued := &pb.BeginBucketChange{Change: change, Requester: cmp.Or(requester, &pb.BucketRequester{})}
+	_, err := c.term.ProposeCommand(&pb.SystemCommand{
+		RequiredVersion: clusterversion.Version4, Operation: &pb.SystemCommand_QueueBucketChange{QueueBucketChange: queued},
+	})
+	if err == nil {
+		c.ResumeStoredChanges(change.Name)
+	}
+	return err
+}
+
+// ResumeStoredChanges runs the stored changes of a bucket even if no request is left to wait for them.
+func (c *Coordinator) ResumeStoredChanges(name string) {
+	if _, isResumed := c.queues.resumedNames.LoadOrStore(name, true); isResumed {
+		return
+	}
+	c.enqueueBucketChange(name, func() {
+		if c.queues.resumedNames.Delete(name); c.runStoredChanges(name) != nil {
+			// The reconciliation after a recovery needs the queue first.
+			c.term.StartTask(func() {
+				if c.term.SleepFor(bucketStoreDelay) {
+					c.ResumeStoredChanges(name)
+				}
+			})
+		}
+	})
+}
+
+// runStoredChanges runs in the queue of the bucket, before any newer change. It fails with SlowDown, or because the term has ended.
+func (c *Coordinator) runStoredChanges(name string) error {
+	for c.term.GetClusterVersion() >= clusterversion.Version4 {
+		var queued *pb.BeginBucketChange
+		if err := c.term.ReadView(func(view statemachine.View) (err error) {
+			queued, err = systemstate.ReadFirstQueuedChange(view, name)
+			return err
+		}); err != nil || queued == nil {
+			return err
+		}
+		_, err := c.runBucketChange(c.term.GetContext(), queued.Change, queued.Requester)
+		for attemptCount := 1; errors.Is(err, object.ServiceUnavailable); attemptCount++ {
+			if attemptCount == maxStoredChangeAttempts || !c.term.SleepFor(bucketRetryDelay) {
+				c.logger.Warn("queued bucket change did not begin", "bucket", name, "error", err)
+				break
+			}
+			_, err = c.runBucketChange(c.term.GetContext(), queued.Change, queued.Requester)
+		}
+		if c.term.GetContext().Err() != nil || errors.Is(err, object.SlowDown) {
+			return cmp.Or(c.term.GetContext().Err(), err)
+		}
+		identity := &pb.BucketChange{Name: name, RequestId: queued.Change.RequestId}
+		if _, err := c.term.ProposeCommand(&pb.SystemCommand{
+			RequiredVersion: clusterversion.Version4, Operation: &pb.SystemCommand_DequeueBucketChange{DequeueBucketChange: identity},
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}

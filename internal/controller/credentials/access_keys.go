@@ -1,0 +1,102 @@
+package credentials
+
+import (
+	"context"
+
+	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/statemachine"
+	"github.com/rangestore/rangestore/internal/systemstate"
+)
+
+// ChangeAccessKey returns the changed key. Only a created key includes its secret.
+func (m *KeyManager) ChangeAccessKey(ctx context.Context, change *pb.AccessKeyChange, requestID []byte) ([]*pb.AccessKey, error) {
+	logged := change
+	if created := change.GetCreate(); created != nil {
+		sealed, err := m.SealAccessKey(created)
+		if err != nil {
+			return nil, err
+		}
+		logged = &pb.AccessKeyChange{Change: &pb.AccessKeyChange_Create{Create: sealed}}
+	}
+	command := &pb.SystemCommand{RequestId: requestID, Operation: &pb.SystemCommand_ChangeAccessKey{ChangeAccessKey: logged}}
+	if change.GetGrant() != nil {
+		if err := m.prepareGrant(command); err != nil {
+			return nil, err
+		}
+	}
+	if changesValidity(change) {
+		if err := m.term.RequireThirdVersion(command, "disabling or expiring a key"); err != nil {
+			return nil, err
+		}
+	}
+	result, err := m.term.ProposeCommand(command)
+	if err != nil {
+		return nil, err
+	}
+	key := result.AccessKey
+	m.term.LogAudit("access key changed", "access_key", key.Id, "name", key.Name, "is_created", change.GetCreate() != nil,
+		"granted", change.GetGrant(), "revoked", change.GetRevoke(), "is_deleted", change.GetDelete(), "is_disabled", key.IsDisabled,
+		"expires_at_us", key.ExpiresAtUs)
+	if created := change.GetCreate(); created != nil {
+		// A node asks the controller about a key that it does not know, so there is nothing to wait for.
+		key.Secret = created.Secret
+	} else {
+		m.configWaiter.WaitForDistribution(ctx, result.State.ConfigVersion)
+	}
+	return []*pb.AccessKey{key}, nil
+}
+
+func changesValidity(change *pb.AccessKeyChange) bool {
+	switch change.GetChange().(type) {
+	case *pb.AccessKeyChange_SetDisabled, *pb.AccessKeyChange_SetExpiresAtUs:
+		return true
+	default:
+		return change.GetCreate().GetExpiresAtUs() != 0 || change.GetCreate().GetIsDisabled()
+	}
+}
+
+// RecordKeyUses stores when a gateway last used each key.
+func (m *KeyManager) RecordKeyUses(uses *pb.KeyUses) error {
+	command := &pb.SystemCommand{Operation: &pb.SystemCommand_RecordKeyUses{RecordKeyUses: uses}}
+	err := m.term.RequireThirdVersion(command, "the last use of a key")
+	if err == nil {
+		_, err = m.term.ProposeCommand(command)
+	}
+	return err
+}
+
+// ListAccessKeys returns the keys without their secrets.
+func (m *KeyManager) ListAccessKeys() ([]*pb.AccessKey, error) {
+	var accessKeys []*pb.AccessKey
+	if err := m.term.ReadView(func(view statemachine.View) (err error) {
+		if accessKeys, err = systemstate.ReadAccessKeys(view); err != nil {
+			return err
+		}
+		return systemstate.MarkInactiveGrants(view, accessKeys)
+	}); err != nil {
+		return nil, err
+	}
+	for _, key := range accessKeys {
+		key.Secret, key.SealedSecret = "", nil
+	}
+	return accessKeys, nil
+}
+
+// prepareGrant sets the required version of a command that adds a grant. Before cluster version 3 the system range accepts
+// a grant on any name, so it is checked here.
+func (m *KeyManager) prepareGrant(command *pb.SystemCommand) error {
+	if m.term.GetClusterVersion() >= clusterversion.Version3 {
+		command.RequiredVersion = clusterversion.Version3
+		return nil
+	}
+	var rejection error
+	if err := m.term.ReadView(func(view statemachine.View) (err error) {
+		change := command.GetChangeAccessKey()
+		rejection, err = systemstate.CheckGrant(view, change.Id, change.GetGrant())
+		return err
+	}); err != nil {
+		return err
+	}
+	return rejection
+}

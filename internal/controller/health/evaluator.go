@@ -1,0 +1,194 @@
+package health
+
+import (
+	"slices"
+	"time"
+
+	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/controller/lease"
+	"github.com/rangestore/rangestore/internal/controller/nodes"
+	"github.com/rangestore/rangestore/internal/controller/rangeplanner"
+	"github.com/rangestore/rangestore/internal/controller/recovery"
+	"github.com/rangestore/rangestore/internal/controller/term"
+	"github.com/rangestore/rangestore/internal/controller/timeline"
+	"github.com/rangestore/rangestore/internal/keyring"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// Term is the part of *term.Term that this package uses.
+type Term interface {
+	GetClusterID() uint64
+	GetClusterVersion() clusterversion.Version
+	GetState() *term.State
+	GetStoreID() uint64
+	SleepFor(duration time.Duration) bool
+}
+
+// VolumePlanner is the part of *volumeplanner.Planner that this package uses.
+type VolumePlanner interface {
+	GetStatus() *pb.VolumeStatus
+	CheckStop(address string) error
+}
+
+// Options holds the dependencies of an Evaluator.
+type Options struct {
+	Term        Term
+	Clock       clock.Clock
+	Nodes       *nodes.Registry
+	Timeline    *timeline.Timeline
+	Lease       *lease.Renewer
+	Keyring     *keyring.Keyring
+	Reconciler  *recovery.Reconciler
+	NodeStates  *nodes.StateManager
+	SlowNodes   *nodes.SlowNodeMonitor
+	Ranges      *rangeplanner.Planner
+	Volumes     VolumePlanner
+	GetTopology func() *rangeplanner.Topology
+}
+
+// Evaluator computes the cluster status, and whether a node is safe to stop.
+type Evaluator struct {
+	term        Term
+	clock       clock.Clock
+	nodes       *nodes.Registry
+	timeline    *timeline.Timeline
+	lease       *lease.Renewer
+	keyring     *keyring.Keyring
+	reconciler  *recovery.Reconciler
+	nodeStates  *nodes.StateManager
+	slowNodes   *nodes.SlowNodeMonitor
+	ranges      *rangeplanner.Planner
+	volumes     VolumePlanner
+	getTopology func() *rangeplanner.Topology
+
+	archive archiveMonitor
+}
+
+// New returns the Evaluator of one term.
+func New(options Options) *Evaluator {
+	return &Evaluator{
+		term:        options.Term,
+		clock:       options.Clock,
+		nodes:       options.Nodes,
+		timeline:    options.Timeline,
+		lease:       options.Lease,
+		keyring:     options.Keyring,
+		reconciler:  options.Reconciler,
+		nodeStates:  options.NodeStates,
+		slowNodes:   options.SlowNodes,
+		ranges:      options.Ranges,
+		volumes:     options.Volumes,
+		getTopology: options.GetTopology,
+	}
+}
+
+// ObserveArchive updates the lag of the ranges that no leader reports.
+func (e *Evaluator) ObserveArchive(nodes []*pb.NodeStatus, topology *rangeplanner.Topology, now time.Duration) {
+	e.archive.observeCluster(nodes, topology, now)
+}
+
+// GetStatus runs all health checks.
+func (e *Evaluator) GetStatus() *pb.ClusterStatus {
+	sample := e.term.GetState().Sample
+	now, topology := e.timeline.GetTime(sample), e.getTopology()
+	status := &pb.ClusterStatus{
+		Nodes: e.nodes.ListNodes(), RangeCount: uint64(len(topology.Ranges)), Volumes: e.volumes.GetStatus(),
+		ClusterId: e.term.GetClusterID(), Time: sample,
+		RunningChangeCount: uint32(e.ranges.GetRunningCount()), ClusterVersion: e.term.GetClusterVersion(),
+	}
+	requestRates := make(map[uint64]uint64)
+	for _, report := range topology.Ranges {
+		requestRates[report.Location.LeaderStoreId] += uint64(report.RequestsPerSecond)
+	}
+	localStoreID := e.term.GetStoreID()
+
+	var checks checkList
+	status.RangeRedundancy = checks.checkRanges(topology, e.ranges)
+	checks.checkVolumes(status.Volumes)
+	checks.checkTierLease(e.lease)
+	checks.checkLeaderSpace(status.Nodes, topology.Ranges)
+	checks.checkDiskDrains(status.Volumes)
+	checks.checkPlacement(status, topology)
+	checks.checkClusterTime(sample)
+	if status.ClusterVersion >= clusterversion.Version3 {
+		status.Archive = e.archive.observeCluster(status.Nodes, topology, e.clock.GetMonotonic())
+		checks.checkArchive(status)
+	} else {
+		checks.addFinding(CodeUpgradeUnfinalized, 1, "cluster version %d has no metadata archive, so lost metadata disks cannot be recovered",
+			status.ClusterVersion)
+	}
+	if status.ClusterVersion == clusterversion.Version3 {
+		checks.addFinding(CodeUpgradeUnfinalized, 1, "cluster version %d lacks the corrections that the changelog lists for version %d",
+			status.ClusterVersion, clusterversion.Version4)
+	}
+	if e.reconciler.NeedsReconciliation() {
+		checks.addFinding(CodeRecoveryUnreconciled, 1, "requests may fail with 503 meanwhile")
+	}
+	checks.checkSecretRotation(status.Nodes, e.keyring.GetWrappedKey())
+	if err := e.keyring.GetSecret().CheckStrength(); err != nil {
+		checks.addFinding(CodeSecretWeak, 1, "%v", err)
+	}
+	for _, node := range status.Nodes {
+		report := node.Report
+		node.StoredBytes = report.StoreBytes
+		for _, disk := range report.Disks {
+			node.StoredBytes += disk.StoredBytes
+		}
+		if report.StoreId != 0 {
+			node.RequestsPerSecond = requestRates[report.StoreId]
+		}
+		if report.StoreId == localStoreID {
+			status.ControllerName = report.Name
+		}
+		if node.HasReported && node.IsLive {
+			node.ClockSkewUs = report.WallUs + node.SilenceUs - now.WallUs - now.ElapsedUs
+		}
+		checks.checkNode(node, topology)
+		checks.checkReachability(node, e.ranges, e.slowNodes.ListCutClients(node))
+		if node.State == pb.NodeState_NODE_STATE_DRAINING || node.State == pb.NodeState_NODE_STATE_DECOMMISSIONING {
+			progress := e.nodeStates.GetProgress(node, topology)
+			status.Progress = append(status.Progress, progress)
+			checks.checkProgress(progress)
+		}
+	}
+	status.Checks, status.IsHealthy = checks.getResults(), !checks.isDegraded
+	if len(status.Checks) > 0 {
+		status.Severity = status.Checks[0].Severity
+	}
+	return status
+}
+
+// checkSafeToStop runs the availability checks of GetStatus as if the node were stopped.
+func (e *Evaluator) checkSafeToStop(name string) (*pb.StopSafety, error) {
+	node, err := e.nodes.GetNode(name)
+	if err != nil {
+		return nil, err
+	}
+	var checks checkList
+	switch node.Report.Role {
+	case pb.NodeRole_NODE_ROLE_METADATA:
+		topology := e.getTopology()
+		checks.checkGaps(topology)
+		for _, report := range topology.Ranges {
+			isAffected := slices.ContainsFunc(report.Location.Range.Replicas, func(replica *pb.ReplicaDescriptor) bool {
+				return replica.StoreId == node.Report.StoreId
+			})
+			if !isAffected {
+				continue
+			}
+			if health := topology.AssessRange(report, node.Report.StoreId); !health.HasQuorum {
+				checks.addRange(CodeRangesUnavailable, report, health)
+			}
+		}
+	case pb.NodeRole_NODE_ROLE_STORAGE:
+		if err := e.volumes.CheckStop(node.Report.Address); err != nil {
+			checks.addFinding(CodeDataUnderReplicated, 1, "%s", object.EncodeError(err).Message)
+		} else if e.lease.UsesTierLease() && node.IsLive && node.State != pb.NodeState_NODE_STATE_DECOMMISSIONED {
+			checks.checkQuorumWithout(e.nodes.ListNodes(pb.NodeRole_NODE_ROLE_STORAGE), node.Report.Address)
+		}
+	}
+	results := checks.getResults()
+	return &pb.StopSafety{IsSafe: len(results) == 0, Checks: results}, nil
+}

@@ -1,0 +1,56 @@
+package health
+
+import (
+	"github.com/rangestore/rangestore/internal/controller/lease"
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/witness"
+)
+
+// checkTierLease reports the storage nodes without which the lease has expired.
+func (l *checkList) checkTierLease(renewer *lease.Renewer) {
+	for _, address := range renewer.ListBlockingAddresses() {
+		l.addFinding(CodeStorageQuorumLost, 1, "%s does not answer the controller with its registered disks", address)
+	}
+}
+
+// checkQuorumWithout reports a stop of the storage node at stoppedAddress that would leave no serving quorum.
+func (l *checkList) checkQuorumWithout(nodes []*pb.NodeStatus, stoppedAddress string) {
+	isLive := map[string]bool{}
+	for _, node := range nodes {
+		isLive[node.Report.Address] = node.IsLive
+	}
+	if !witness.HasServingQuorum(lease.MakeStorageSet(nodes), func(address string) bool { return isLive[address] && address != stoppedAddress }) {
+		l.addFinding(CodeStorageQuorumLost, 1, "fewer than half of the storage nodes would run without %s", stoppedAddress)
+	}
+}
+
+func (l *checkList) addSuspendedRange(report *pb.RangeReport) {
+	descriptor := report.Location.Range
+	l.addWitnessFinding(witness.DescribeSuspension(report.Suspension), "range %016x at %v", descriptor.RangeId,
+		keys.RangeKey(descriptor.StartKey))
+}
+
+// checkBoot reports whether the node's store waits for more than absent voters.
+func (l *checkList) checkBoot(report *pb.NodeReport) bool {
+	check := witness.DescribeObstacle(report.BootBlockReason)
+	if report.BootBlockReason == pb.BootBlockReason_BOOT_BLOCK_REASON_ABSENT_WITNESSES {
+		// The ranges of the node may serve without it. Those that cannot are reported as unavailable.
+		check.Code, check.Severity = "replicas_awaiting_witnesses", pb.Severity_SEVERITY_WARNING
+		check.Summary = "Restarted metadata nodes that do not vote until a majority of the storage nodes has recorded their start"
+	}
+	if check != nil {
+		l.addWitnessFinding(check, "the store of %s", report.Name)
+	}
+	return check != nil
+}
+
+func (l *checkList) addWitnessFinding(check *pb.HealthCheck, detailFormat string, arguments ...any) {
+	if l.byCode == nil {
+		l.byCode = make(map[string]*pb.HealthCheck)
+	}
+	if l.byCode[check.Code] == nil {
+		l.byCode[check.Code], l.isDegraded = check, true
+	}
+	l.addFinding(check.Code, 1, detailFormat, arguments...)
+}

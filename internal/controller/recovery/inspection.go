@@ -1,0 +1,122 @@
+package recovery
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/controller/buckets"
+	"github.com/rangestore/rangestore/internal/controller/directory"
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// clusterInspection is what the volume ranges and the object ranges have answered.
+type clusterInspection struct {
+	// err names a range that has not answered.
+	err error
+	// epoch is the highest of any range.
+	epoch, volumeEpoch uint64
+	newestSample       *pb.TimeSample
+	// formatVersion is the highest of any object range.
+	formatVersion clusterversion.Version
+	// ranges are the object ranges in key order.
+	ranges  []inspectedRange
+	buckets map[uint64]*buckets.Copies
+}
+
+type inspectedRange struct {
+	span keys.Span
+	// recovery may be nil.
+	recovery *pb.RangeRecovery
+}
+
+func (i *clusterInspection) listRanges(isSelected func(*pb.RangeRecovery) bool) (selected []inspectedRange) {
+	for _, inspected := range i.ranges {
+		if isSelected(inspected.recovery) {
+			selected = append(selected, inspected)
+		}
+	}
+	return selected
+}
+
+// listRecountedRanges returns each run of ranges that is connected by divided buckets and includes an unreconciled range. A split
+// leaves the usage of the divided bucket on its left side, so the terms add up only if both sides have the same split.
+func (i *clusterInspection) listRecountedRanges() (selected []inspectedRange) {
+	firstIndex, isAffected := 0, false
+	for index, inspected := range i.ranges {
+		isAffected = isAffected || inspected.recovery.GetIsUnreconciled()
+		if _, objectKey, _ := inspected.span.End.ParseObjectKey(); len(objectKey) > 0 {
+			continue
+		}
+		if isAffected && index > firstIndex {
+			selected = append(selected, i.ranges[firstIndex:index+1]...)
+		}
+		firstIndex, isAffected = index+1, false
+	}
+	return selected
+}
+
+func (r *Reconciler) inspectCluster() *clusterInspection {
+	var mutex sync.Mutex
+	inspection := &clusterInspection{buckets: map[uint64]*buckets.Copies{}}
+	span := keys.Span{Start: keys.SpaceVolume.GetSpan().Start, End: keys.SpaceObject.GetSpan().End}
+	inspection.err = r.visitor.VisitRanges(span, func(ctx context.Context, remaining keys.Span) (keys.RangeKey, error) {
+		if remaining.Start.GetSpace() == keys.SpaceVolume {
+			query := &pb.SystemQuery{Operation: &pb.SystemQuery_GetRecoveryEpoch{GetRecoveryEpoch: &pb.Empty{}}}
+			result, err := r.querySystem(ctx, remaining.Start, query)
+			mutex.Lock()
+			defer mutex.Unlock()
+			inspection.volumeEpoch = max(inspection.volumeEpoch, result.GetRecoveryEpoch())
+			return result.GetRangeEndKey(), err
+		}
+		page, err := r.visitor.InspectRange(ctx, remaining.Start, &pb.InspectRange{})
+		if err == nil {
+			mutex.Lock()
+			defer mutex.Unlock()
+			inspection.addPage(keys.Span{Start: remaining.Start, End: page.NextKey}, page)
+		}
+		return page.GetNextKey(), err
+	})
+	inspection.epoch = max(inspection.epoch, inspection.volumeEpoch)
+	slices.SortFunc(inspection.ranges, func(left, right inspectedRange) int { return bytes.Compare(left.span.Start, right.span.Start) })
+	return inspection
+}
+
+func (i *clusterInspection) addPage(span keys.Span, page *pb.RangeInspection) {
+	i.epoch, i.ranges = max(i.epoch, page.Recovery.GetEpoch()), append(i.ranges, inspectedRange{span, page.Recovery})
+	i.formatVersion = max(i.formatVersion, page.FormatVersion)
+	if page.Sample.GetUptimeUs() > i.newestSample.GetUptimeUs() {
+		i.newestSample = page.Sample
+	}
+	for _, copied := range page.Copies {
+		if i.buckets[copied.BucketId] == nil {
+			i.buckets[copied.BucketId] = &buckets.Copies{}
+		}
+		i.buckets[copied.BucketId].AddCopy(span, copied.Config)
+	}
+}
+
+// proposeToRanges reaches both sides of a range that has split since the inspection.
+func (r *Reconciler) proposeToRanges(ranges []inspectedRange, makeCommand func(epoch uint64) *pb.Command) error {
+	var group errgroup.Group
+	group.SetLimit(directory.MaxParallelRequests)
+	for _, target := range ranges {
+		group.Go(func() error {
+			return r.visitor.VisitRangesInOrder(target.span, func(ctx context.Context, remaining keys.Span) (keys.RangeKey, error) {
+				command := makeCommand(target.recovery.GetEpoch())
+				command.Time, command.RequiredVersion = r.timeline.GetCommandTime(), clusterversion.Version3
+				if request := command.GetReconcileRange(); request != nil && r.term.GetClusterVersion() >= clusterversion.Version4 {
+					request.RecordsTime, command.RequiredVersion = true, clusterversion.Version4
+				}
+				outcome, err := r.proposeObject(ctx, remaining.Start, command)
+				return outcome.GetRangeEndKey(), err
+			})
+		})
+	}
+	return group.Wait()
+}

@@ -1,0 +1,210 @@
+package controller
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/controller/buckets"
+	"github.com/rangestore/rangestore/internal/controller/credentials"
+	"github.com/rangestore/rangestore/internal/controller/directory"
+	"github.com/rangestore/rangestore/internal/controller/health"
+	"github.com/rangestore/rangestore/internal/controller/lease"
+	"github.com/rangestore/rangestore/internal/controller/nodes"
+	"github.com/rangestore/rangestore/internal/controller/rangeplanner"
+	"github.com/rangestore/rangestore/internal/controller/recovery"
+	"github.com/rangestore/rangestore/internal/controller/term"
+	"github.com/rangestore/rangestore/internal/controller/timeline"
+	"github.com/rangestore/rangestore/internal/controller/upgrade"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/statemachine"
+	"github.com/rangestore/rangestore/internal/systemstate"
+)
+
+const (
+	nodeMaintenanceInterval = 500 * time.Millisecond
+	// nodeExpiry is the silence after which a gateway or a decommissioned node is unregistered.
+	nodeExpiry = time.Hour
+)
+
+// controllerTerm holds the services of one term. All are set before loaded is closed.
+type controllerTerm struct {
+	*Controller
+	term   *term.Term
+	loaded chan struct{}
+
+	nodes            *nodes.Registry
+	registrar        *nodes.Registrar
+	nodeStates       *nodes.StateManager
+	configWaiter     *nodes.ConfigWaiter
+	contactPublisher *nodes.ContactPublisher
+	slowNodes        *nodes.SlowNodeMonitor
+	directory        *directory.Directory
+	visitor          *directory.Visitor
+	timeline         *timeline.Timeline
+	lease            *lease.Renewer
+	keys             *credentials.KeyManager
+	upgrader         *upgrade.Upgrader
+	buckets          *buckets.Coordinator
+	reconciler       *recovery.Reconciler
+	health           *health.Evaluator
+	ranges           *rangeplanner.Planner
+	volumes          volumePlanner
+}
+
+func startTerm(ctx context.Context, controller *Controller) *controllerTerm {
+	t := &controllerTerm{
+		Controller: controller, term: term.New(ctx, controller.store, controller.logger), loaded: make(chan struct{}),
+		nodes: nodes.NewRegistry(controller.clock, controller.meter), directory: &directory.Directory{},
+		ranges: rangeplanner.New(),
+	}
+	t.configWaiter = nodes.NewConfigWaiter(nodes.ConfigWaiterOptions{Term: t.term, Nodes: t.nodes})
+	t.keys = credentials.New(credentials.Options{
+		Term: t.term, Nodes: t.nodes, Keyring: t.keyring, ConfigWaiter: t.configWaiter,
+	})
+	t.upgrader = upgrade.New(upgrade.Options{
+		Term: t.term, Nodes: t.nodes, Keyring: t.keyring, Keys: t.keys, ConfigWaiter: t.configWaiter,
+	})
+	t.term.StartTask(func() {
+		if err := t.loadState(); err != nil {
+			t.term.Cancel(err)
+		}
+	})
+	return t
+}
+
+func (t *controllerTerm) loadState() error {
+	state, err := t.term.Begin(t.keys.OpenAccessKeys)
+	if err != nil {
+		return err
+	}
+	t.timeline = timeline.New(timeline.Options{
+		Term: t.term, Clock: t.clock, Logger: t.logger,
+		ListStatuses: func() []*pb.NodeStatus { return t.nodes.ListNodes() },
+		BaseUptimeUs: state.GetSample().GetUptimeUs(),
+	})
+	if err := t.upgrader.PrepareSystemRange(state); err != nil {
+		return err
+	}
+
+	var quotaBuckets []*pb.Bucket
+	var pendingChanges []*pb.PendingBucketChange
+	var queuedChanges []*pb.BeginBucketChange
+	err = t.term.ReadView(func(view statemachine.View) error {
+		records, nodesErr := systemstate.ReadNodes(view)
+		t.nodes.LoadRecords(records)
+		var changesErr, queueErr error
+		queuedChanges, queueErr = systemstate.ReadQueuedChanges(view)
+		pendingChanges, changesErr = systemstate.ReadPendingChanges(view)
+		var quotasErr error
+		quotaBuckets, quotasErr = buckets.ReadQuotaBuckets(view)
+		return errors.Join(nodesErr, changesErr, queueErr, quotasErr, t.term.LoadState(view))
+	})
+	if err != nil {
+		return err
+	}
+	t.createServices(state.Recovery)
+	if !state.Recovery.GetAreBucketsUnreconciled() {
+		t.buckets.ResumeBucketChanges(pendingChanges)
+	}
+	for _, queued := range queuedChanges {
+		t.buckets.ResumeStoredChanges(queued.Change.Name)
+	}
+	t.contactPublisher.PublishContacts()
+	close(t.loaded)
+	t.logger.Info("controller term began", "controller_id", term.FormatID(t.term.GetID()),
+		"pending_bucket_changes", len(pendingChanges))
+	t.term.StartTask(t.term.RunReadRounds)
+	t.term.StartTask(t.lease.Run)
+	t.term.StartTask(t.timeline.Run)
+	t.term.StartTask(t.contactPublisher.Run)
+	t.term.StartTask(t.runPlanners)
+	t.term.StartTask(func() { t.buckets.RunQuotaMonitor(quotaBuckets) })
+	return nil
+}
+
+// createServices creates the services that need the loaded state, each after those that it calls.
+func (t *controllerTerm) createServices(clusterRecovery *pb.ClusterRecovery) {
+	t.volumes = t.newVolumePlanner(t, clusterRecovery)
+	t.visitor = directory.NewVisitor(directory.VisitorOptions{
+		Term: t.term, Directory: t.directory, QueryObject: t.queryObject,
+	})
+	t.lease = lease.New(lease.Options{
+		Term: t.term, Clock: t.clock, GrantLease: t.grantLease, ListDestroyedAddresses: t.listDestroyedAddresses,
+	})
+	t.registrar = nodes.NewRegistrar(nodes.RegistrarOptions{
+		Term: t.term, Logger: t.logger, Nodes: t.nodes, Timeline: t.timeline, Lease: t.lease,
+		CheckWitness: t.checkWitness,
+	})
+	t.nodeStates = nodes.NewStateManager(nodes.StateManagerOptions{
+		Term: t.term, Clock: t.clock, Nodes: t.nodes, Lease: t.lease, Ranges: t.ranges, Volumes: t.volumes,
+		GetTopology: t.getTopology,
+	})
+	t.contactPublisher = nodes.NewContactPublisher(nodes.ContactPublisherOptions{
+		Term: t.term, Nodes: t.nodes, AnnounceContacts: t.announceContacts,
+	})
+	t.slowNodes = nodes.NewSlowNodeMonitor(nodes.SlowNodeMonitorOptions{
+		Term: t.term, Clock: t.clock, Logger: t.logger, Nodes: t.nodes,
+	})
+	t.buckets = t.newBucketCoordinator()
+	t.reconciler = recovery.New(recovery.Options{
+		Term: t.term, Logger: t.logger, Nodes: t.nodes, Timeline: t.timeline, Visitor: t.visitor,
+		ConfigWaiter: t.configWaiter, Buckets: t.buckets, Upgrader: t.upgrader, GetVolumeStatus: t.volumes.GetStatus,
+		ProposeObject: t.proposeObject, QuerySystem: t.querySystem, SurveyStore: t.surveyStore,
+	})
+	t.health = health.New(health.Options{
+		Term: t.term, Clock: t.clock, Nodes: t.nodes, Timeline: t.timeline, Lease: t.lease, Keyring: t.keyring,
+		Reconciler: t.reconciler, NodeStates: t.nodeStates, SlowNodes: t.slowNodes, Ranges: t.ranges,
+		Volumes: t.volumes, GetTopology: t.getTopology,
+	})
+}
+
+func (t *controllerTerm) newBucketCoordinator() *buckets.Coordinator {
+	return buckets.New(buckets.Options{
+		Term: t.term, Logger: t.logger, Timeline: t.timeline, Directory: t.directory, Visitor: t.visitor,
+		ProposeObject: t.proposeObject, QueryObject: t.queryObject, WaitUntilArchived: t.waitUntilArchived,
+		ArchiveRange: t.archiveRange, AuditRollback: t.auditRollback,
+	})
+}
+
+// runNodeMaintenance finishes decommissions and unregisters expired nodes. A failed step is repeated.
+func (t *controllerTerm) runNodeMaintenance() {
+	for t.term.SleepFor(nodeMaintenanceInterval) {
+		err := errors.Join(t.nodeStates.FinishDecommissions(), t.keys.RestoreWrappedKey(), t.registrar.RecordSilences())
+		for _, name := range t.nodes.ListExpiredNames(nodeExpiry) {
+			err = errors.Join(err, t.registrar.RemoveNode(name))
+		}
+		if err != nil && t.term.GetContext().Err() == nil {
+			t.logger.Warn("node maintenance failed", "error", err)
+		}
+	}
+}
+
+func (t *controllerTerm) runPlanners() {
+	for t.term.GetSettings() == nil {
+		if !t.term.SleepFor(10 * time.Millisecond) {
+			return
+		}
+	}
+	if !t.term.IsTimeUnreconciled() { // Otherwise the term ends before any gateway writes.
+		t.term.StartTask(func() { t.volumes.Run(t.term.GetContext()) })
+	}
+	t.term.StartTask(t.runNodeMaintenance)
+	t.term.StartTask(t.reconciler.Run)
+	t.term.StartTask(t.slowNodes.Run)
+	t.runRangePlanner()
+}
+
+// ListStorageNodes implements volumeplanner.Cluster.
+func (t *controllerTerm) ListStorageNodes() []*pb.NodeStatus {
+	return t.nodes.ListNodes(pb.NodeRole_NODE_ROLE_STORAGE)
+}
+
+// GetSettings implements volumeplanner.Cluster.
+func (t *controllerTerm) GetSettings() *pb.Settings { return t.term.GetSettings() }
+
+// GetClusterVersion implements volumeplanner.Cluster.
+func (t *controllerTerm) GetClusterVersion() clusterversion.Version {
+	return t.term.GetClusterVersion()
+}

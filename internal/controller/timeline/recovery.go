@@ -1,0 +1,48 @@
+package timeline
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+var errUptimeRaised = errors.New("the uptime was reconciled after a recovery")
+
+// ReconcileTime continues from the highest uptime that was committed before the recovery, which shortens no lock: the
+// old ones count from samples of that same timeline, and no gateway has received a sample for a new one. The next
+// term starts from there.
+func (t *Timeline) ReconcileTime(newest, rebuildSample *pb.TimeSample, commit func(*pb.TimeSample) error) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	sample := extrapolateSample(t.latest, t.GetUptime())
+	if newest.GetUptimeUs() > sample.UptimeUs && newest.WallUs > sample.WallUs {
+		moveWall(sample, newest.WallUs)
+	}
+	sample.UptimeUs = max(sample.UptimeUs, newest.GetUptimeUs(), t.reports.getHighestUptime())
+	isExtended := extendRecoveredPeriods(sample, rebuildSample)
+	isExtended = extendRecoveredPeriods(sample, newest) || isExtended
+	// A sample that extends a period precedes a stop, and so this term. The margin shortens no lock once the term has lasted as long.
+	if isExtended && clock.ConvertMicroseconds(t.GetUptime()-t.uptime.base) < clock.PeriodMargin {
+		return fmt.Errorf("the uptime is reconciled %v after the start of the controller's term", clock.PeriodMargin)
+	}
+	if isExtended && sample.UptimeUs <= t.latest.UptimeUs {
+		// The system range would end the reconciliation, and ignore the sample.
+		return fmt.Errorf("a time sample at uptime %d µs is committed already", sample.UptimeUs)
+	}
+	if err := commit(sample); err != nil {
+		return err
+	}
+	t.term.Cancel(errUptimeRaised)
+	return errUptimeRaised
+}
+
+// CheckTimeReconciled fails while a recovered uptime may be behind that of an object range.
+func (t *Timeline) CheckTimeReconciled() error {
+	if t.term.IsTimeUnreconciled() {
+		return object.NewError(object.ServiceUnavailable, "the recovered cluster time is not reconciled with the object ranges yet")
+	}
+	return nil
+}

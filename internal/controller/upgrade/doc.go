@@ -1,0 +1,2 @@
+// Package upgrade migrates the system range, and raises the cluster version.
+package upgrade
