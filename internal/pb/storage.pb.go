@@ -88,10 +88,9 @@ type Volume struct {
 	IsSealed   bool            `protobuf:"varint,5,opt,name=is_sealed,json=isSealed,proto3" json:"is_sealed,omitempty"`
 	// The volume is sealed, and the sweeper has checked every chunk since the last repair.
 	IsSwept bool `protobuf:"varint,6,opt,name=is_swept,json=isSwept,proto3" json:"is_swept,omitempty"`
-	// Members that were replaced when no other member was known to be complete, or a chunk could not be rebuilt, and
-	// members that had unread records when another was rebuilt without a complete source.
-	// Each may hold shards that the recorded members need, so the volume is degraded until the list is empty.
-	UncheckedMembers []*VolumeMember `protobuf:"bytes,7,rep,name=unchecked_members,json=uncheckedMembers,proto3" json:"unchecked_members,omitempty"`
+	// Disks that have left their slots, or were found with shards of the volume. Each may hold the last copy of a chunk, and
+	// stays listed until a reference scan has verified the members; see package volumestate. Only the disk knows its slot.
+	FormerMembers []*VolumeMember `protobuf:"bytes,7,rep,name=former_members,json=formerMembers,proto3" json:"former_members,omitempty"`
 	// A repair has skipped chunks that it could not rebuild, so members may lack chunks that are referenced.
 	HasSkippedChunks bool `protobuf:"varint,8,opt,name=has_skipped_chunks,json=hasSkippedChunks,proto3" json:"has_skipped_chunks,omitempty"`
 	// The size of the quarantined chunks, as of the sweep that set is_swept.
@@ -100,13 +99,15 @@ type Volume struct {
 	HasLargeCopies bool `protobuf:"varint,60,opt,name=has_large_copies,json=hasLargeCopies,proto3" json:"has_large_copies,omitempty"`
 	// If not 0, the volume takes only re-encoded chunks, and this is their start for the commit floor. It never changes.
 	ReencodingUptimeUs int64 `protobuf:"varint,61,opt,name=reencoding_uptime_us,json=reencodingUptimeUs,proto3" json:"reencoding_uptime_us,omitempty"`
-	// From cluster version 4. Disks that were unchecked, or had failed or were missing while no member was known to be complete.
-	// The volume can be healthy without them, but no member proves that the unread records of one that returns are redundant.
+	// From cluster version 4. Disks that a repair without RepairMemberRequest.relies_on_scan has omitted while no member was
+	// known to be complete. No comparison proves that the unread records of one that returns are redundant.
 	UncomparedDiskIds []uint64 `protobuf:"fixed64,70,rep,packed,name=uncompared_disk_ids,json=uncomparedDiskIds,proto3" json:"uncompared_disk_ids,omitempty"`
-	// The planner sealed the volume at cluster version 4 or later, so uncompared_disk_ids covers all its comparisons.
+	// Only releases of cluster version 4 set and use it.
 	TracksUncomparedDisks bool `protobuf:"varint,71,opt,name=tracks_uncompared_disks,json=tracksUncomparedDisks,proto3" json:"tracks_uncompared_disks,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// From cluster version 5. former_members has every replaced disk that the volume may need.
+	TracksFormerMembers bool `protobuf:"varint,500,opt,name=tracks_former_members,json=tracksFormerMembers,proto3" json:"tracks_former_members,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Volume) Reset() {
@@ -181,9 +182,9 @@ func (x *Volume) GetIsSwept() bool {
 	return false
 }
 
-func (x *Volume) GetUncheckedMembers() []*VolumeMember {
+func (x *Volume) GetFormerMembers() []*VolumeMember {
 	if x != nil {
-		return x.UncheckedMembers
+		return x.FormerMembers
 	}
 	return nil
 }
@@ -226,6 +227,13 @@ func (x *Volume) GetUncomparedDiskIds() []uint64 {
 func (x *Volume) GetTracksUncomparedDisks() bool {
 	if x != nil {
 		return x.TracksUncomparedDisks
+	}
+	return false
+}
+
+func (x *Volume) GetTracksFormerMembers() bool {
+	if x != nil {
+		return x.TracksFormerMembers
 	}
 	return false
 }
@@ -1477,7 +1485,7 @@ const file_storage_proto_rawDesc = "" +
 	"rangestore\x1a\fcommon.proto\x1a\fobject.proto\x1a\x0fslow_node.proto\"A\n" +
 	"\fVolumeMember\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x04R\x06diskId\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xba\x04\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xe9\x04\n" +
 	"\x06Volume\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
@@ -1486,14 +1494,15 @@ const file_storage_proto_rawDesc = "" +
 	"\x04code\x18\x03 \x01(\v2\x1a.rangestore.RedundancyCodeR\x04code\x122\n" +
 	"\amembers\x18\x04 \x03(\v2\x18.rangestore.VolumeMemberR\amembers\x12\x1b\n" +
 	"\tis_sealed\x18\x05 \x01(\bR\bisSealed\x12\x19\n" +
-	"\bis_swept\x18\x06 \x01(\bR\aisSwept\x12E\n" +
-	"\x11unchecked_members\x18\a \x03(\v2\x18.rangestore.VolumeMemberR\x10uncheckedMembers\x12,\n" +
+	"\bis_swept\x18\x06 \x01(\bR\aisSwept\x12?\n" +
+	"\x0eformer_members\x18\a \x03(\v2\x18.rangestore.VolumeMemberR\rformerMembers\x12,\n" +
 	"\x12has_skipped_chunks\x18\b \x01(\bR\x10hasSkippedChunks\x12+\n" +
 	"\x11quarantined_bytes\x182 \x01(\x03R\x10quarantinedBytes\x12(\n" +
 	"\x10has_large_copies\x18< \x01(\bR\x0ehasLargeCopies\x120\n" +
 	"\x14reencoding_uptime_us\x18= \x01(\x03R\x12reencodingUptimeUs\x12.\n" +
 	"\x13uncompared_disk_ids\x18F \x03(\x06R\x11uncomparedDiskIds\x126\n" +
-	"\x17tracks_uncompared_disks\x18G \x01(\bR\x15tracksUncomparedDisks\"@\n" +
+	"\x17tracks_uncompared_disks\x18G \x01(\bR\x15tracksUncomparedDisks\x123\n" +
+	"\x15tracks_former_members\x18\xf4\x03 \x01(\bR\x13tracksFormerMembers\"@\n" +
 	"\bMemberID\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x1b\n" +
 	"\tvolume_id\x18\x02 \x01(\x04R\bvolumeId\":\n" +
@@ -1635,7 +1644,7 @@ var file_storage_proto_goTypes = []any{
 var file_storage_proto_depIdxs = []int32{
 	19, // 0: rangestore.Volume.code:type_name -> rangestore.RedundancyCode
 	0,  // 1: rangestore.Volume.members:type_name -> rangestore.VolumeMember
-	0,  // 2: rangestore.Volume.unchecked_members:type_name -> rangestore.VolumeMember
+	0,  // 2: rangestore.Volume.former_members:type_name -> rangestore.VolumeMember
 	20, // 3: rangestore.ShardHeader.chunk:type_name -> rangestore.ChunkReference
 	2,  // 4: rangestore.OpenMemberRequest.member:type_name -> rangestore.MemberID
 	2,  // 5: rangestore.WriteShardRequest.member:type_name -> rangestore.MemberID

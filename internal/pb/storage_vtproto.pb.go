@@ -53,6 +53,7 @@ func (m *Volume) CloneVT() *Volume {
 	r.HasLargeCopies = m.HasLargeCopies
 	r.ReencodingUptimeUs = m.ReencodingUptimeUs
 	r.TracksUncomparedDisks = m.TracksUncomparedDisks
+	r.TracksFormerMembers = m.TracksFormerMembers
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]*VolumeMember, len(rhs))
 		for k, v := range rhs {
@@ -60,12 +61,12 @@ func (m *Volume) CloneVT() *Volume {
 		}
 		r.Members = tmpContainer
 	}
-	if rhs := m.UncheckedMembers; rhs != nil {
+	if rhs := m.FormerMembers; rhs != nil {
 		tmpContainer := make([]*VolumeMember, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
-		r.UncheckedMembers = tmpContainer
+		r.FormerMembers = tmpContainer
 	}
 	if rhs := m.UncomparedDiskIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
@@ -521,11 +522,11 @@ func (this *Volume) EqualVT(that *Volume) bool {
 	if this.IsSwept != that.IsSwept {
 		return false
 	}
-	if len(this.UncheckedMembers) != len(that.UncheckedMembers) {
+	if len(this.FormerMembers) != len(that.FormerMembers) {
 		return false
 	}
-	for i, vx := range this.UncheckedMembers {
-		vy := that.UncheckedMembers[i]
+	for i, vx := range this.FormerMembers {
+		vy := that.FormerMembers[i]
 		if p, q := vx, vy; p != q {
 			if p == nil {
 				p = &VolumeMember{}
@@ -560,6 +561,9 @@ func (this *Volume) EqualVT(that *Volume) bool {
 		}
 	}
 	if this.TracksUncomparedDisks != that.TracksUncomparedDisks {
+		return false
+	}
+	if this.TracksFormerMembers != that.TracksFormerMembers {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1192,6 +1196,18 @@ func (m *Volume) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TracksFormerMembers {
+		i--
+		if m.TracksFormerMembers {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.TracksUncomparedDisks {
 		i--
 		if m.TracksUncomparedDisks {
@@ -1251,9 +1267,9 @@ func (m *Volume) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x40
 	}
-	if len(m.UncheckedMembers) > 0 {
-		for iNdEx := len(m.UncheckedMembers) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.UncheckedMembers[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+	if len(m.FormerMembers) > 0 {
+		for iNdEx := len(m.FormerMembers) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.FormerMembers[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
 			if err != nil {
 				return 0, err
 			}
@@ -2536,8 +2552,8 @@ func (m *Volume) SizeVT() (n int) {
 	if m.IsSwept {
 		n += 2
 	}
-	if len(m.UncheckedMembers) > 0 {
-		for _, e := range m.UncheckedMembers {
+	if len(m.FormerMembers) > 0 {
+		for _, e := range m.FormerMembers {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -2558,6 +2574,9 @@ func (m *Volume) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.UncomparedDiskIds)*8)) + len(m.UncomparedDiskIds)*8
 	}
 	if m.TracksUncomparedDisks {
+		n += 3
+	}
+	if m.TracksFormerMembers {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -3267,7 +3286,7 @@ func (m *Volume) UnmarshalVT(dAtA []byte) error {
 			m.IsSwept = bool(v != 0)
 		case 7:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UncheckedMembers", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field FormerMembers", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -3294,8 +3313,8 @@ func (m *Volume) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.UncheckedMembers = append(m.UncheckedMembers, &VolumeMember{})
-			if err := m.UncheckedMembers[len(m.UncheckedMembers)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			m.FormerMembers = append(m.FormerMembers, &VolumeMember{})
+			if err := m.FormerMembers[len(m.FormerMembers)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -3449,6 +3468,26 @@ func (m *Volume) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.TracksUncomparedDisks = bool(v != 0)
+		case 500:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TracksFormerMembers", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TracksFormerMembers = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

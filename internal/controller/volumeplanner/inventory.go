@@ -61,7 +61,7 @@ type inventory struct {
 	formerMembers map[uint64][]formerMember
 	// keptMembers holds the cause for each stale member with a referenced shard that a recorded member lacks.
 	keptMembers map[memberKey]string
-	// uncheckedDisks holds the disks of pb.Volume.UncheckedMembers, for the volumes that have any.
+	// uncheckedDisks holds the disks of pb.Volume.FormerMembers, for the volumes that have any.
 	uncheckedDisks map[*volume][]*disk
 	// uncomparedDiskIDs holds pb.Volume.UncomparedDiskIds, for the volumes that have any.
 	uncomparedDiskIDs map[*volume][]uint64

@@ -64,7 +64,7 @@ func TestKnownIssueUnreportedDiskFailureReleasesAnUncomparedDisk(t *testing.T) {
 func TestKnownIssueUnrelatedFailedDiskBlocksADecommission(t *testing.T) {
 	runSimulation(t, 6, 1, func(s *simulator) {
 		s.isUpgrading = true
-		s.records[s.addSealedVolume(0, 2, 3, 4)].UncheckedMembers = []*pb.VolumeMember{{DiskId: firstDiskID + 1, Address: "storage-1"}}
+		s.records[s.addSealedVolume(0, 2, 3, 4)].FormerMembers = []*pb.VolumeMember{{DiskId: firstDiskID + 1, Address: "storage-1"}}
 		s.changeNode(1, func(n *simulatedNode) {
 			n.isLive, n.isUnreportedInTerm, n.state = false, true, pb.NodeState_NODE_STATE_DECOMMISSIONING
 		})

@@ -15,7 +15,7 @@ func (p *Planner) adoptUncheckedMembers(v *volume, record *pb.Volume) {
 	if p.uncomparedDiskIDs[v] = slices.Clone(record.UncomparedDiskIds); len(record.UncomparedDiskIds) == 0 {
 		delete(p.uncomparedDiskIDs, v)
 	}
-	for _, member := range record.UncheckedMembers {
+	for _, member := range record.FormerMembers {
 		d := p.getOrAddDisk(member.DiskId, member.Address)
 		p.uncheckedDisks[v] = append(p.uncheckedDisks[v], d)
 		p.addStaleMember(d, v.id)
@@ -30,7 +30,7 @@ func (p *Planner) startRelease(v *volume, member staleMember) {
 		record, err := p.records.GetVolume(ctx, id)
 		if err == nil {
 			record.Generation++
-			record.UncheckedMembers = slices.DeleteFunc(record.UncheckedMembers, func(listed *pb.VolumeMember) bool { return listed.DiskId == member.diskID })
+			record.FormerMembers = slices.DeleteFunc(record.FormerMembers, func(listed *pb.VolumeMember) bool { return listed.DiskId == member.diskID })
 			err = p.records.PutVolume(ctx, record)
 		}
 		return func() {

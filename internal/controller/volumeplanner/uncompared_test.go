@@ -33,7 +33,7 @@ func TestSealSetsTracksUncomparedDisksOnlyAfterFinalization(t *testing.T) {
 func (s *simulator) startDrainOfRebuiltDisk(uncomparedDiskIDs ...uint64) {
 	record := s.records[s.addSealedVolume(1, 2, 3, 4)]
 	record.UncomparedDiskIds = uncomparedDiskIDs
-	record.UncheckedMembers = []*pb.VolumeMember{{DiskId: firstDiskID + 1, Address: "storage-1"}}
+	record.FormerMembers = []*pb.VolumeMember{{DiskId: firstDiskID + 1, Address: "storage-1"}}
 	s.changeNode(1, func(n *simulatedNode) { n.isLive, n.isUnreportedInTerm = false, true })
 	s.changeNode(0, func(n *simulatedNode) { n.disks[firstDiskID].isFailed = true })
 	s.startPlanner()

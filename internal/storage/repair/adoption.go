@@ -112,7 +112,7 @@ func (s *memberStatusSet) placeMember(candidate *pb.VolumeMember, info *pb.Membe
 	}
 	addUnchecked := func(member *pb.VolumeMember) {
 		if !isUnchecked(record, member.DiskId) {
-			record.UncheckedMembers = append(record.UncheckedMembers, member)
+			record.FormerMembers = append(record.FormerMembers, member)
 		}
 	}
 	slot := s.findSlotOutside(s.present|s.unreachable, info)

@@ -39,7 +39,7 @@ func (p *rebuildPass) isPartialBlob(chunk *listedChunk) bool {
 // become stale. That deletes no blob: a stale member of a tombstone is dropped only if it has no shards.
 func (w *Worker) retireIfEmpty(ctx context.Context, members *memberStatusSet) (_ *pb.VolumeTaskResult, err error) {
 	record := members.record
-	isEmpty := members.unreachable == 0 && len(record.UncheckedMembers) == 0 &&
+	isEmpty := members.unreachable == 0 && len(record.FormerMembers) == 0 &&
 		members.countEqualInventories(&pb.MemberInfo{}) == members.present.GetCount()
 	if isEmpty && record.IsSealed && len(record.Members) > 0 {
 		record, err = w.updateRecord(ctx, record, func(updated *pb.Volume) {

@@ -464,7 +464,7 @@ func (c *cluster) requireUnchecked(indexes ...int) {
 	for _, index := range indexes {
 		expected = append(expected, c.nodes[index].diskID)
 	}
-	for _, member := range c.getRecord().UncheckedMembers {
+	for _, member := range c.getRecord().FormerMembers {
 		actual = append(actual, member.DiskId)
 	}
 	require.ElementsMatch(c.t, expected, actual)

@@ -16,14 +16,14 @@ func findSlot(record *pb.Volume, diskID uint64) int {
 }
 
 func isUnchecked(record *pb.Volume, diskID uint64) bool {
-	return slices.ContainsFunc(record.UncheckedMembers, func(member *pb.VolumeMember) bool { return member.DiskId == diskID })
+	return slices.ContainsFunc(record.FormerMembers, func(member *pb.VolumeMember) bool { return member.DiskId == diskID })
 }
 
 // markChecked raises the generation of record, and removes diskID from its unchecked members and uncompared disks.
 func (w *Worker) markChecked(ctx context.Context, record *pb.Volume, diskID uint64) (*pb.Volume, error) {
 	return w.updateRecord(ctx, record, func(updated *pb.Volume) {
 		updated.UncomparedDiskIds = slices.DeleteFunc(updated.UncomparedDiskIds, func(listedID uint64) bool { return listedID == diskID })
-		updated.UncheckedMembers = slices.DeleteFunc(updated.UncheckedMembers, func(member *pb.VolumeMember) bool { return member.DiskId == diskID })
+		updated.FormerMembers = slices.DeleteFunc(updated.FormerMembers, func(member *pb.VolumeMember) bool { return member.DiskId == diskID })
 	})
 }
 

@@ -83,7 +83,7 @@ func TestStaleMemberThatCannotBeListedIsKept(t *testing.T) {
 	stale.fileSystem.isOutOfDescriptors.Store(true)
 	c.restartNode(absentIndex, stale.directory)
 	require.ErrorContains(t, c.dropStaleMember(absentIndex), syscall.EMFILE.Error())
-	require.Len(t, c.getRecord().UncheckedMembers, 1)
+	require.Len(t, c.getRecord().FormerMembers, 1)
 
 	stale.fileSystem.isOutOfDescriptors.Store(false)
 	require.NoError(t, c.dropStaleMember(absentIndex))

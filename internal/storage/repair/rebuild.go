@@ -56,7 +56,7 @@ type rebuildPass struct {
 
 func (p *rebuildPass) rebuildUnion(ctx context.Context) error {
 	p.cursors, p.targetIndex = p.openCursors(), p.slot
-	if len(p.record.UncheckedMembers) > 0 { // The comparisons did not include those members.
+	if len(p.record.FormerMembers) > 0 { // The comparisons did not include those members.
 		p.cursors = p.members.openCursors()
 	}
 	if !p.isInPlace() {

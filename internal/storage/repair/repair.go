@@ -259,7 +259,7 @@ func (r *memberRepair) changeRecord(ctx context.Context, hasSkippedChunks bool) 
 	r.record, err = r.updateRecord(ctx, r.record, func(updated *pb.Volume) {
 		for slot := range mayBeNeeded.ListSlots() {
 			if member := updated.Members[slot]; member.DiskId != 0 && !isUnchecked(updated, member.DiskId) {
-				updated.UncheckedMembers = append(updated.UncheckedMembers, member)
+				updated.FormerMembers = append(updated.FormerMembers, member)
 				updated.UncomparedDiskIds = r.addUncomparedDisk(updated.UncomparedDiskIds, member.DiskId)
 			}
 		}

@@ -105,7 +105,7 @@ func TestUncheckedMemberThatReentersItsVolumeCompletesTheOthers(t *testing.T) {
 
 	require.NoError(t, view.dropStaleMember(absentIndex))
 	view.requireComplete(chunks...)
-	require.Empty(t, view.getRecord().UncheckedMembers)
+	require.Empty(t, view.getRecord().FormerMembers)
 }
 
 func TestUncheckedMemberIsReleasedWhenItsDiskCannotReturn(t *testing.T) {
@@ -124,7 +124,7 @@ func TestUncheckedMemberIsReleasedWhenItsDiskCannotReturn(t *testing.T) {
 			view.waitUntilReplaced(planner)
 			removeDisk(view)
 			view.waitUntilHealthy(planner)
-			require.Empty(t, view.getRecord().UncheckedMembers)
+			require.Empty(t, view.getRecord().FormerMembers)
 		})
 	}
 }
@@ -167,14 +167,14 @@ func TestRollingRestartBesideAnAbsentNodeKeepsACompleteMember(t *testing.T) {
 		require.Zero(t, repairSlot(index, index).UnreachableSlots)
 		completeBootIDs[index] = n.bootID
 	}
-	require.Empty(t, repairSlot(absentIndex, 3).Volume.UncheckedMembers)
+	require.Empty(t, repairSlot(absentIndex, 3).Volume.FormerMembers)
 	c.requireComplete(chunks...)
 
 	c.setUnreachable(3)
 	for index, n := range c.nodes[:2] {
 		c.restartNode(index, n.directory)
 	}
-	require.Len(t, repairSlot(absentIndex, absentIndex).Volume.UncheckedMembers, 1, "the boots in the request have ended")
+	require.Len(t, repairSlot(absentIndex, absentIndex).Volume.FormerMembers, 1, "the boots in the request have ended")
 }
 
 // A repair in place withdraws the comparison of its disk. Unless that is recorded again, the next

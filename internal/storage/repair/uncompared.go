@@ -25,7 +25,7 @@ func (w *Worker) mayBeUncompared(record *pb.Volume, diskID uint64, chunk *listed
 
 // isFullComparison reports whether the finished pass has listed every member of the record, and none had known damage.
 func (p *rebuildPass) isFullComparison() bool {
-	return p.members.present.GetCount() == len(p.record.Members) && len(p.record.UncheckedMembers) == 0 && !p.hasReadFailure &&
+	return p.members.present.GetCount() == len(p.record.Members) && len(p.record.FormerMembers) == 0 && !p.hasReadFailure &&
 		p.members.unread == 0 && !slices.ContainsFunc(p.members.infos, (*pb.MemberInfo).GetIsDamaged)
 }
 

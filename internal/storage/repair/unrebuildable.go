@@ -118,7 +118,7 @@ func (p *rebuildPass) explainNeed(chunk *listedChunk, state pb.ChunkState, check
 
 // mayHaveEnoughShards reports whether chunk may become readable without the return of a failed disk.
 func (p *rebuildPass) mayHaveEnoughShards(chunk *listedChunk) bool {
-	possibleCount := (chunk.present&p.members.present | p.members.unreachable | p.members.unread).GetCount() + len(p.record.UncheckedMembers)
+	possibleCount := (chunk.present&p.members.present | p.members.unreachable | p.members.unread).GetCount() + len(p.record.FormerMembers)
 	return possibleCount >= int(p.record.Code.GetDataCount())
 }
 

@@ -1,0 +1,18 @@
+// Package volumestate decides whether a volume is healthy, and whether a disk may be stopped or released. It does no I/O.
+//
+// A disk cannot prove that it is complete, and neither can disks that agree: all of them may be old images. Only the part
+// records can, through a reference scan. The rules:
+//
+//  1. A member is complete if it was opened in its current boot, was compared with a complete member and skipped no chunk,
+//     or was found to hold every referenced chunk by a scan. It has each chunk that is or can become referenced.
+//  2. A volume is healthy if every slot has a complete, undamaged member that is online.
+//  3. The record names each replaced disk as a former member until a scan has verified all current members.
+//  4. A scan verifies nothing while a range holds its deletions, because that range may have lost references.
+//  5. A disk is released only if no record names it. A disk that cannot be read may hold members that no record names any
+//     more, so it is also kept while any volume may lack chunks.
+//  6. A volume is tracked if rule 3 has held for all its replacements, or a scan has since found its chunks readable. An
+//     untracked volume may lack chunks.
+//
+// The blobs of an archive volume have no part records. Its members are also complete once all have been compared with
+// each other, and its record names only the disks that were replaced without a complete member.
+package volumestate

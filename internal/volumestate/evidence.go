@@ -1,0 +1,131 @@
+package volumestate
+
+import (
+	"fmt"
+
+	"github.com/rangestore/rangestore/internal/slotset"
+)
+
+// Evidence is what one controller term knows of the members of a volume. The caller invalidates each member that it adds.
+type Evidence struct {
+	// unproven members are not known to be complete. compared and refuted are subsets of it.
+	unproven slotset.Set
+	// compared members have all chunks that the members that answered could supply.
+	compared slotset.Set
+	// refuted members lacked a referenced chunk in a scan. Only another scan ends that.
+	refuted slotset.Set
+	// verified members had every referenced chunk in a scan. They are neither unproven nor damaged.
+	verified slotset.Set
+	damaged  slotset.Set
+	// scanning members have not been invalidated since the running scan began.
+	scanning slotset.Set
+
+	isTracked bool
+	// isUnreferenced means that no chunk of the volume is or can become referenced.
+	isUnreferenced bool
+}
+
+// ScanResult is the outcome of a reference scan for one sealed volume.
+type ScanResult struct {
+	// Complete members hold every referenced chunk intact, and Incomplete ones do not. The others did not answer.
+	Complete, Incomplete slotset.Set
+	// Damaged members have reported damage, which may concern unreferenced chunks only.
+	Damaged slotset.Set
+	// IsUnreferenced means that no part record references the volume, and that no member accepts writes.
+	IsUnreferenced   bool
+	AreDeletionsHeld bool
+}
+
+// GetUnprovenSlots returns the members that are not known to be complete.
+func (e *Evidence) GetUnprovenSlots() slotset.Set { return e.unproven }
+
+// GetDamagedSlots returns the members that have reported damage since their last repair.
+func (e *Evidence) GetDamagedSlots() slotset.Set { return e.damaged }
+
+// IsUnreferenced reports whether a scan has shown that no chunk of the volume is or can become referenced.
+func (e *Evidence) IsUnreferenced() bool { return e.isUnreferenced }
+
+// SetTracked records whether the record names every replaced disk that the volume may need.
+func (e *Evidence) SetTracked(isTracked bool) { e.isTracked = isTracked }
+
+// InvalidateMembers forgets all proofs for members that have restarted, or may have lost chunks.
+func (e *Evidence) InvalidateMembers(slots slotset.Set) {
+	e.unproven |= slots
+	e.compared &^= slots
+	e.verified &^= slots
+	e.scanning &^= slots
+}
+
+// ReplaceMember records that slot has another disk, or none.
+func (e *Evidence) ReplaceMember(slot int) {
+	e.InvalidateMembers(1 << slot)
+	e.damaged &^= 1 << slot
+	e.RepeatComparisons()
+}
+
+// RepeatComparisons follows the return of a member, which may have chunks that the compared ones lack.
+func (e *Evidence) RepeatComparisons() { e.compared = 0 }
+
+// RecordDamage notes members that have reported damage.
+func (e *Evidence) RecordDamage(slots slotset.Set) {
+	e.damaged |= slots
+	e.verified &^= slots
+}
+
+// BeginRepair precedes the repair of slot in place, which may leave it partial.
+func (e *Evidence) BeginRepair(slot int) {
+	if !e.unproven.HasSlot(slot) {
+		e.InvalidateMembers(1 << slot)
+	}
+}
+
+// ClearDamage follows a repair of slot. The member reports any damage that remains.
+func (e *Evidence) ClearDamage(slot int) { e.damaged &^= 1 << slot }
+
+// RecordCompleteMembers notes members that were opened in their current boot, or were compared with a complete member.
+func (e *Evidence) RecordCompleteMembers(slots slotset.Set) {
+	e.RecordComparedMembers(slots)
+	e.unproven &^= slots &^ e.refuted
+	e.compared &= e.unproven
+	e.assertInvariants()
+}
+
+// RecordComparedMembers notes members whose comparison had no complete member, or skipped chunks.
+func (e *Evidence) RecordComparedMembers(slots slotset.Set) { e.compared |= slots & e.unproven }
+
+// BeginScan precedes the first request of a scan of the slotCount members.
+func (e *Evidence) BeginScan(slotCount int) { e.scanning = getAllSlots(slotCount) }
+
+// RecordScan applies the result of the scan that BeginScan has announced. dataCount members suffice for a read.
+func (e *Evidence) RecordScan(result ScanResult, dataCount int) {
+	if result.Complete&result.Incomplete != 0 {
+		panic(fmt.Sprintf("volumestate: scan result %+v has a slot that is both complete and incomplete", result))
+	}
+	complete, incomplete := result.Complete&e.scanning, result.Incomplete&e.scanning
+	if !e.isTracked {
+		// The proofs of the members that did not answer may come from a release that trusted any full comparison.
+		e.InvalidateMembers(e.scanning &^ complete &^ e.unproven)
+	}
+	e.InvalidateMembers(incomplete)
+	e.refuted = e.refuted&^complete | incomplete
+	// The comparison comes first, because only it copies quarantined chunks.
+	proven := complete & (e.compared | ^e.unproven) &^ (e.damaged | result.Damaged)
+	e.RecordCompleteMembers(proven)
+	e.scanning = 0
+	if result.AreDeletionsHeld {
+		e.verified, e.isTracked, e.isUnreferenced = 0, false, false
+		return
+	}
+	e.verified |= proven
+	e.isUnreferenced = result.IsUnreferenced
+	e.isTracked = e.isTracked || result.IsUnreferenced || complete.GetCount() >= dataCount
+	e.assertInvariants()
+}
+
+func (e *Evidence) assertInvariants() {
+	if (e.compared|e.refuted)&^e.unproven != 0 || e.verified&(e.unproven|e.damaged) != 0 {
+		panic(fmt.Sprintf("volumestate: inconsistent evidence %+v", *e))
+	}
+}
+
+func getAllSlots(slotCount int) slotset.Set { return 1<<slotCount - 1 }
