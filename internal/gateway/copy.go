@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"github.com/rangestore/rangestore/internal/checksum"
-	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/gateway/requesttoken"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -31,7 +30,7 @@ func (g *Gateway) CopyObject(ctx context.Context, request *CopyObjectRequest) (C
 		return CopyObjectResult{}, err
 	}
 	attempt := &copyAttempt{gateway: g, target: request.ObjectName, token: token, source: source}
-	outcome, err := g.copyWithGuardRetries(ctx, request, attempt)
+	outcome, err := g.copyAfterGuardRejections(ctx, request, attempt)
 	if err != nil {
 		return CopyObjectResult{}, err
 	}
@@ -74,19 +73,20 @@ func (g *Gateway) copyOnce(
 	return g.proposeInBucket(ctx, caller, target, rejection)
 }
 
-// copyWithGuardRetries repeats a copy that has lost against the If-Match of guardSource. That rejection is the outcome of its
-// token, so the next attempt has a derived token, which a retry by the client reaches in the same way.
-func (g *Gateway) copyWithGuardRetries(ctx context.Context, request *CopyObjectRequest, attempt *copyAttempt) (*pb.Outcome, error) {
-	for copyCount := 0; copyCount < maxSelfCopyCount; attempt.token = requesttoken.DeriveNextToken(attempt.token) {
+// copyAfterGuardRejections skips the outcomes that a gateway below cluster version 4 has stored for the token. It
+// guarded a copy onto its source by If-Match, and repeated a lost one with a derived token.
+func (g *Gateway) copyAfterGuardRejections(
+	ctx context.Context, request *CopyObjectRequest, attempt *copyAttempt,
+) (*pb.Outcome, error) {
+	for {
 		outcome, err := g.copyOnce(ctx, &request.Caller, attempt, func() (*pb.Outcome, error) {
-			copyCount++
 			return g.copyUnchangedSource(ctx, request, attempt)
 		})
 		if !request.isGuardRejection(err) {
 			return outcome, err
 		}
+		attempt.token = requesttoken.DeriveNextToken(attempt.token)
 	}
-	return nil, newBusySourceError(request.Key)
 }
 
 // isGuardRejection reports whether err is the failure of an If-Match that the client has not sent.
@@ -113,31 +113,16 @@ func (g *Gateway) copyUnchangedSource(ctx context.Context, request *CopyObjectRe
 	return nil, newBusySourceError(request.Key)
 }
 
-// guardSource returns the conditions under which a copy of version commits. For a copy onto the key of its source they exclude a change
-// of that source.
-func (g *Gateway) guardSource(ctx context.Context, request *CopyObjectRequest, version *pb.Version) (*pb.Precondition, *pb.ExpectedSource, error) {
-	precondition := request.Precondition
-	selector, err := parseVersionID(request.Source.VersionID)
-	switch {
-	case err != nil || request.Source.ObjectName != request.ObjectName:
-		return precondition, nil, err
-	case g.cluster.GetClusterVersion() >= clusterversion.Version4:
-		return precondition, &pb.ExpectedSource{Selector: selector, Sequence: version.Id.Sequence, Etag: version.Etag, HasCopiedTags: !request.ReplaceTags}, nil
-	case selector.GetSequence() != 0:
-		// No write replaces the content of a numbered version.
-		return precondition, nil, nil
-	case selector != nil:
-		current, err := g.queryObject(ctx, request.ObjectName, &pb.Query{Operation: &pb.Query_GetObject{GetObject: &pb.GetObject{}}})
-		if err != nil || !current.Version.Id.IsNull {
-			return precondition, nil, err
-		}
+// describeExpectedSource returns nil unless the source has the key of the copy, which then commits only while the
+// source is still version.
+func (r *CopyObjectRequest) describeExpectedSource(version *pb.Version) (*pb.ExpectedSource, error) {
+	selector, err := parseVersionID(r.Source.VersionID)
+	if err != nil || r.Source.ObjectName != r.ObjectName {
+		return nil, err
 	}
-	// Below cluster version 4 only If-Match can protect the current version. It gives the copy a unique ETag.
-	if ifMatch := precondition.GetIfMatch(); len(ifMatch) > 0 && !matchesETag(ifMatch, version.Etag) {
-		return nil, nil, object.NewError(object.PreconditionFailed, object.IfMatchFailureMessage)
-	}
-	etag := string(object.AppendETag(nil, version.Etag.Digest, version.Etag.PartCount))
-	return &pb.Precondition{IfMatch: []string{etag}, IfNoneMatch: precondition.GetIfNoneMatch()}, nil, nil
+	return &pb.ExpectedSource{
+		Selector: selector, Sequence: version.Id.Sequence, Etag: version.Etag, HasCopiedTags: !r.ReplaceTags,
+	}, nil
 }
 
 func (g *Gateway) copyObject(ctx context.Context, request *CopyObjectRequest, attempt *copyAttempt) (*pb.Outcome, error) {
@@ -146,7 +131,7 @@ func (g *Gateway) copyObject(ctx context.Context, request *CopyObjectRequest, at
 		return nil, err
 	}
 	defer source.Body.Close()
-	precondition, expectedSource, err := g.guardSource(ctx, request, source.Version)
+	expectedSource, err := request.describeExpectedSource(source.Version)
 	if err != nil {
 		return nil, err
 	}
@@ -165,7 +150,10 @@ func (g *Gateway) copyObject(ctx context.Context, request *CopyObjectRequest, at
 	}
 	outcome, err := attempt.transferBytes(ctx, &source, func(ctx context.Context, body Body) (*pb.Outcome, error) {
 		body.ChecksumAlgorithm = cmp.Or(request.ChecksumAlgorithm, source.Version.Checksum.GetAlgorithm())
-		put := &PutObjectRequest{Caller: request.Caller, ObjectName: request.ObjectName, Attributes: attributes, Precondition: precondition, Body: body}
+		put := &PutObjectRequest{
+			Caller: request.Caller, ObjectName: request.ObjectName, Attributes: attributes,
+			Precondition: request.Precondition, Body: body,
+		}
 		if err := g.checkPrecondition(ctx, put, attempt.token); err != nil {
 			return nil, err
 		}

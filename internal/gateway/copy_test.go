@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/gateway/requesttoken"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -75,13 +75,7 @@ func TestSelfCopyEvaluatesItsSourceConditionAgain(t *testing.T) {
 }
 
 func TestSelfCopyOfABusyKeyCanBeRetried(t *testing.T) {
-	checkSelfCopyOfABusyKey(t, clusterversion.Version3)
-	checkSelfCopyOfABusyKey(t, clusterversion.Version4)
-}
-
-func checkSelfCopyOfABusyKey(t *testing.T, version clusterversion.Version) {
 	cluster, g := newFakeCluster(t)
-	cluster.clusterVersion = version
 	putBytes(t, g, testName.Key, []byte("old"))
 	var overwriteKey func()
 	var content []byte
@@ -99,35 +93,33 @@ func checkSelfCopyOfABusyKey(t *testing.T, version clusterversion.Version) {
 	requireContent(t, g, nil, content)
 }
 
-func TestSelfCopyBeforeVersion4IsRepeatedAfterALostRace(t *testing.T) {
-	for _, sourceVersionID := range []string{"", nullVersionID} {
-		cluster, g := newFakeCluster(t)
-		cluster.clusterVersion = clusterversion.Version3
-		cluster.changeConfig(func(config *pb.BucketConfig) { config.Versioning = pb.Versioning_VERSIONING_SUSPENDED })
+// A gateway below cluster version 4 has lost against its own If-Match, and has then copied with the next token.
+func TestRetriedSelfCopySkipsAStoredGuardRejection(t *testing.T) {
+	for _, caller := range []Caller{testCaller, {ClientToken: "token"}} {
+		_, g := newFakeCluster(t)
 		putBytes(t, g, testName.Key, []byte("old"))
-		_, err := g.CopyObject(t.Context(), makeSelfCopy(Caller{}, sourceVersionID))
+		request := makeSelfCopy(caller, "")
+		token, err := g.newCopyToken(request)
 		require.NoError(t, err)
-		var copied CopyObjectResult
-		caller := Caller{ClientToken: "token"}
-		for _, racingCaller := range []Caller{{}, testCaller, caller} {
-			cluster.runBeforeNextWrite(func() { putBytes(t, cluster.newGateway(0), testName.Key, []byte("new")) })
-			copied, err = g.CopyObject(t.Context(), makeSelfCopy(racingCaller, sourceVersionID))
-			require.NoError(t, err)
-			requireContent(t, g, nil, []byte("new"))
-		}
+		rejection := object.EncodeError(object.NewError(object.PreconditionFailed, object.IfMatchFailureMessage))
+		command := &pb.Command{Token: token, Operation: &pb.Command_RejectRequest{RejectRequest: rejection}}
+		_, err = g.proposeInBucket(t.Context(), &caller, testName, command)
+		require.ErrorIs(t, err, object.PreconditionFailed)
+		put := &PutObjectRequest{Caller: caller, ObjectName: testName, Body: makeBody([]byte("old"))}
+		copied, err := g.putObject(t.Context(), put, requesttoken.DeriveNextToken(token), "", nil)
+		require.NoError(t, err)
+
 		putBytes(t, g, testName.Key, []byte("later"))
-		for _, cluster.clusterVersion = range []clusterversion.Version{clusterversion.Version3, clusterversion.Version4} {
-			retried, err := g.CopyObject(t.Context(), makeSelfCopy(caller, sourceVersionID))
-			require.NoError(t, err)
-			require.Equal(t, formatETag(copied.Version.Etag), formatETag(retried.Version.Etag))
-		}
+		retried, err := g.CopyObject(t.Context(), request)
+		require.NoError(t, err)
+		require.Equal(t, formatVersionID(copied.Version.Id), retried.VersionID)
+		requireContent(t, g, nil, []byte("later"))
 	}
 }
 
-func TestSelfCopyBeforeVersion4KeepsTheClientsConditions(t *testing.T) {
+func TestSelfCopyKeepsTheClientsConditions(t *testing.T) {
 	for _, isSourceCondition := range []bool{false, true} {
 		cluster, g := newFakeCluster(t)
-		cluster.clusterVersion = clusterversion.Version3
 		request, etags := makeSelfCopy(testCaller, ""), []string{formatETag(putBytes(t, g, testName.Key, []byte("old")).Version.Etag)}
 		if isSourceCondition {
 			request.Source.Conditions.IfMatch = etags

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/knownissue"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -40,19 +39,4 @@ func TestKnownIssueMarkerOfAReplacedNullVersionRepeatsVersions(t *testing.T) {
 	page, err := g.ListVersions(t.Context(), &ListRequest{Bucket: testBucket, MaxEntries: MaxPageSize, KeyMarker: testName.Key, IDMarker: nullVersionID})
 	require.NoError(t, err)
 	knownissue.RequireSymptom(t, len(page.Entries) > 0, "a plain marker null names the new null version")
-}
-
-func TestKnownIssueFormerGatewayAnswersARepeatedSelfCopyWith412(t *testing.T) {
-	cluster, g := newFakeCluster(t)
-	cluster.clusterVersion = clusterversion.Version3
-	putBytes(t, g, testName.Key, []byte("old"))
-	cluster.runBeforeNextWrite(func() { putBytes(t, cluster.newGateway(0), testName.Key, []byte("new")) })
-	request := makeSelfCopy(testCaller, "")
-	_, err := g.CopyObject(t.Context(), request)
-	require.NoError(t, err)
-	// A gateway of the third release answers a retry with the outcome of the client's own token.
-	token, err := g.newCopyToken(request)
-	require.NoError(t, err)
-	_, err = g.findOutcome(t.Context(), testName, token)
-	knownissue.RequireSymptom(t, errors.Is(err, object.PreconditionFailed), "the retry of a copy that has succeeded gets 412")
 }

@@ -5,7 +5,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -25,11 +24,10 @@ func uploadOnePart(t *testing.T, g *Gateway, create *CreateUploadRequest, conten
 }
 
 func TestPreconditionOfAnUploadDecidesItsCompletion(t *testing.T) {
-	cluster, g := newFakeCluster(t)
+	_, g := newFakeCluster(t)
 	precondition := &pb.Precondition{IfNoneMatch: []string{"*"}}
 	// The second winner repeats the content, so it must consume the ETag.
 	for range 2 {
-		cluster.clusterVersion = clusterversion.Version4
 		create := &CreateUploadRequest{ObjectName: testName, Precondition: precondition}
 		winner, loser := uploadOnePart(t, g, create, "winner"), uploadOnePart(t, g, create, "loser")
 		result, err := g.CompleteUpload(t.Context(), winner)
@@ -40,14 +38,11 @@ func TestPreconditionOfAnUploadDecidesItsCompletion(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, result.VersionID, repeated.VersionID)
 
-		cluster.clusterVersion = clusterversion.Version3 // This gateway has not seen the upgrade yet.
 		_, err = g.CompleteUpload(t.Context(), loser)
 		require.ErrorIs(t, err, object.PreconditionFailed)
 		requireContent(t, g, nil, []byte("winner"))
 		precondition = &pb.Precondition{IfMatch: []string{formatETag(result.Version.Etag)}}
 	}
-	_, err := g.CreateUpload(t.Context(), &CreateUploadRequest{ObjectName: testName, Precondition: precondition})
-	require.ErrorIs(t, err, object.NotImplemented)
 }
 
 func TestListedPartIsTheOneThatItsNumberReads(t *testing.T) {
