@@ -19,10 +19,8 @@ func (s *Service) describeStorage(context.Context, *pb.Empty) (*pb.StorageDescri
 			described.Failure = err.Error()
 			continue
 		}
-		for _, member := range d.store.ListMembers() {
-			if member.IsArchive() {
-				described.Members = append(described.Members, &pb.MemberInfo{VolumeId: member.GetVolumeID(), Slot: member.GetSlot()})
-			}
+		for _, member := range d.store.ListArchiveMembers() {
+			described.Members = append(described.Members, &pb.MemberInfo{VolumeId: member.GetVolumeID(), Slot: member.GetSlot()})
 		}
 	}
 	return description, nil

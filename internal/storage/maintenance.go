@@ -55,7 +55,7 @@ func (d *disk) runReclaimer(ctx context.Context) {
 		d.reportError(ctx, "recover", members[index], members[index].LoadTotals())
 	}
 	d.runPeriodically(ctx, reclaimInterval, func() {
-		for _, member := range d.store.ListMembers() {
+		for _, member := range d.store.ListReclaimableMembers() {
 			if ctx.Err() == nil {
 				d.reportError(ctx, "reclaim", member, member.ReclaimSpace(ctx, d.throttleMaintenance))
 			}

@@ -39,7 +39,7 @@ func (m *Member) compactInPlace(ctx context.Context, throttle Throttle, availabl
 			end = alignDown(entries[count].offset)
 		}
 		if err := m.moveShards(source, entries[:count], punchedEnd, end); errors.Is(err, errFileReplaced) {
-			m.hasGarbage.Store(true)
+			m.markGarbage()
 			return nil
 		} else if errors.Is(err, object.StorageFull) {
 			return nil

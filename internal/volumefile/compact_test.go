@@ -33,7 +33,7 @@ func TestScatteredDeletionsFreeSpaceWithoutRoomForARewrite(t *testing.T) {
 	require.Less(t, allocated, int64(420_000))
 	requireShards(t, member, kept)
 
-	member.hasGarbage.Store(true)
+	member.markGarbage()
 	fillDisk(fileSystem)
 	capacity, _, _ := fileSystem.GetSpace("/")
 	fileSystem.SetCapacity(capacity + 128<<10)

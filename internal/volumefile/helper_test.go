@@ -24,7 +24,10 @@ func openStore(t testing.TB, options Options) *Store {
 	t.Helper()
 	store, err := Open(options)
 	require.NoError(t, err)
-	t.Cleanup(store.Close)
+	t.Cleanup(func() {
+		store.Close()
+		requireCurrentSummary(t, store)
+	})
 	return store
 }
 

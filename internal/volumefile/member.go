@@ -16,7 +16,7 @@ import (
 
 // Member holds one shard of each chunk of a volume. It is safe for concurrent use.
 //
-// Lock order: maintenanceMutex, commitMutex, fileMutex, then mutex or Store.mutex.
+// Lock order: maintenanceMutex, commitMutex, fileMutex, then Store.mutex, or mutex and memberTable.mutex.
 type Member struct {
 	store    *Store
 	volumeID uint64
@@ -26,7 +26,7 @@ type Member struct {
 	lastUse  atomic.Int64
 	// nextPathCheck is the time since Store.openedAt from which a read checks the path again.
 	nextPathCheck atomic.Int64
-	// hasGarbage means that the member may have space to reclaim.
+	// hasGarbage means that the member may have space to reclaim. Only markGarbage sets it.
 	hasGarbage atomic.Bool
 	// hasUrgentWrite means that the first group of queue has an urgent shard.
 	hasUrgentWrite atomic.Bool
@@ -56,7 +56,10 @@ type Member struct {
 	// file is nil while the member is not loaded.
 	file *memberFile
 
-	mutex sync.Mutex
+	// countedBytes is the member's share of the totals of its memberTable, whose mutex guards it.
+	countedBytes int64
+
+	mutex stateMutex
 	queue []*commitGroup
 	// isCommitting means that a goroutine is draining queue.
 	isCommitting bool
@@ -151,7 +154,7 @@ func (m *Member) ConfirmRepair(lossCount uint64) error {
 		}
 		m.mutex.Lock()
 		m.hasLostRecords = false
-		m.hasGarbage.Store(true) // A damaged member is not rewritten.
+		m.markGarbage() // A damaged member is not rewritten.
 		m.mutex.Unlock()
 	}
 	if m.file != nil { // Every later load would replay the rebuilt shards.
@@ -232,7 +235,7 @@ func (m *Member) loadFile(useFooter bool) error {
 	}
 	m.loadErr, m.isSealed = err, m.isSealed || err != nil
 	if err == nil && !m.hasTotals {
-		m.hasGarbage.Store(true)
+		m.markGarbage()
 	}
 	if err == nil && m.hasTotals && loaded.totals.PresentDigest != m.totals.PresentDigest {
 		lostDigest = loaded.totals.PresentDigest ^ m.totals.PresentDigest
@@ -337,7 +340,7 @@ func (m *Member) writeFooterIfDue() {
 	m.fileMutex.Lock()
 	m.file.installFooter(next)
 	m.fileMutex.Unlock()
-	m.hasGarbage.Store(true)
+	m.markGarbage()
 }
 
 // tryUnload closes the file of an idle sealed member.
@@ -353,7 +356,7 @@ func (m *Member) tryUnload() bool {
 		return false
 	}
 	if m.isLockedFileChanged() {
-		m.hasGarbage.Store(true) // ReclaimSpace reloads it. Unloaded, it would keep the totals of its former file.
+		m.markGarbage() // ReclaimSpace reloads it. Unloaded, it would keep the totals of its former file.
 		return false
 	}
 	_ = m.file.punchHoles() // A rewrite returns the space that remains.

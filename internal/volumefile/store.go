@@ -77,9 +77,10 @@ type Store struct {
 	directoryMutex sync.Mutex
 	isClosed       bool
 
-	mutex   sync.RWMutex
-	members map[uint64]*Member
-	loaded  map[*Member]struct{}
+	members *memberTable
+
+	mutex  sync.RWMutex
+	loaded map[*Member]struct{}
 	// tornShards is the next result of TakeTornShards.
 	tornShards []TornShard
 }
@@ -92,7 +93,7 @@ func Open(options Options) (*Store, error) {
 	options.IdleDelay = cmp.Or(options.IdleDelay, 5*time.Second)
 	s := &Store{
 		options: options, openedAt: time.Now(), spareGroups: make(chan *commitGroup, maxSpareGroups),
-		members: map[uint64]*Member{}, loaded: map[*Member]struct{}{}, failed: make(chan struct{}),
+		members: newMemberTable(), loaded: map[*Member]struct{}{}, failed: make(chan struct{}),
 		pathCheckStarts: map[*Member]time.Duration{},
 	}
 	s.pacer.semaphore = make(chan struct{}, 1)
@@ -132,12 +133,12 @@ func (s *Store) addFile(name string) error {
 	if _, err := fmt.Sscanf(name, "%d-%d.", &volumeID, &slot); err != nil || memberName != formatMemberName(volumeID, slot) {
 		return nil //nolint:nilerr // It is not a member file.
 	}
-	switch successor := s.members[volumeID]; {
+	switch successor := s.members.findMember(volumeID); {
 	case !isFormer:
-		s.members[volumeID] = s.newMember(volumeID, slot, true)
+		s.members.putMember(s.newMember(volumeID, slot, true))
 	case successor == nil:
-		s.members[volumeID] = s.newMember(volumeID, slot, true)
-		return s.options.FS.RenameFile(path, s.members[volumeID].path)
+		s.members.putMember(s.newMember(volumeID, slot, true))
+		return s.options.FS.RenameFile(path, strings.TrimSuffix(path, unreadableSuffix))
 	case successor.slot == slot:
 		successor.markRecordsLost(true)
 	}
@@ -152,10 +153,12 @@ func formatMemberName(volumeID uint64, slot uint32) string {
 }
 
 func (s *Store) newMember(volumeID uint64, slot uint32, isSealed bool) *Member {
-	return &Member{
+	member := &Member{
 		store: s, volumeID: volumeID, slot: slot, path: filepath.Join(s.options.Directory, formatMemberName(volumeID, slot)),
 		seed: newChecksumSeed(s.options.DiskID, volumeID, slot), isSealed: isSealed, hasFullHistory: !isSealed,
 	}
+	member.mutex.member = member
+	return member
 }
 
 // getClientWriteLimit leaves room below MaxMemberSize for the last writes and the footer.
@@ -221,7 +224,7 @@ func (s *Store) CreateMember(volumeID uint64, slot uint32, isSealed bool) (*Memb
 	if err := s.createMemberFile(member); err != nil {
 		return nil, err
 	}
-	s.setMember(member)
+	s.members.putMember(member)
 	return member, nil
 }
 
@@ -241,17 +244,9 @@ func (s *Store) createMemberFile(member *Member) error {
 	return nil
 }
 
-func (s *Store) setMember(member *Member) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.members[member.volumeID] = member
-}
-
 // GetMember returns a member, or object.NoSuchMember.
 func (s *Store) GetMember(volumeID uint64) (*Member, error) {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	if member := s.members[volumeID]; member != nil {
+	if member := s.members.findMember(volumeID); member != nil {
 		return member, nil
 	}
 	return nil, s.newMissingError(volumeID)
@@ -263,15 +258,6 @@ func (s *Store) newMissingError(volumeID uint64) error {
 
 func (s *Store) newClosedError() error {
 	return object.NewError(object.ServiceUnavailable, "directory %q is closed", s.options.Directory)
-}
-
-// ListMembers returns every member in volume ID order.
-func (s *Store) ListMembers() []*Member {
-	s.mutex.RLock()
-	members := slices.Collect(maps.Values(s.members))
-	s.mutex.RUnlock()
-	slices.SortFunc(members, func(left, right *Member) int { return cmp.Compare(left.volumeID, right.volumeID) })
-	return members
 }
 
 // RemoveMember durably deletes a member and its shards. An absent member is no error.
@@ -292,7 +278,7 @@ func (s *Store) RemoveMember(volumeID uint64) error {
 	_ = s.options.FS.RemoveFile(member.path + unreadableSuffix) // If it stays, it is a stale member after a restart.
 	if err := s.options.FS.RemoveFile(member.path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		if class := diskerror.ClassifyError(err); class == diskerror.Transient || class == diskerror.OutOfSpace {
-			s.setMember(s.newMember(volumeID, member.slot, true)) // The closed one would pass for removed.
+			s.members.putMember(s.newMember(volumeID, member.slot, true)) // The closed one would pass for removed.
 			return s.convertWriteError(err)
 		}
 		return s.FailDisk(err)
@@ -300,9 +286,7 @@ func (s *Store) RemoveMember(volumeID uint64) error {
 	if err := s.syncDirectory(); err != nil {
 		return err
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	delete(s.members, volumeID)
+	s.members.removeMember(volumeID)
 	return nil
 }
 
@@ -410,36 +394,6 @@ func (s *Store) GetFailure() error {
 		return failure
 	}
 	return nil
-}
-
-// Summary describes a Store without reading the disk.
-type Summary struct {
-	// These cover the members of object volumes and of archive volumes that were loaded at least once.
-	StoredBytes, ArchiveBytes int64
-	MemberCount               int
-	// OpenVolumeIDs and DamagedVolumeIDs are ascending.
-	OpenVolumeIDs, DamagedVolumeIDs []uint64
-}
-
-// GetSummary returns the current Summary.
-func (s *Store) GetSummary() (summary Summary) {
-	for _, member := range s.ListMembers() {
-		member.mutex.Lock()
-		summary.MemberCount++
-		if member.IsArchive() {
-			summary.ArchiveBytes += member.totals.StoredBytes
-		} else {
-			summary.StoredBytes += member.totals.StoredBytes
-		}
-		if !member.isSealed {
-			summary.OpenVolumeIDs = append(summary.OpenVolumeIDs, member.volumeID)
-		}
-		if member.isDamaged() {
-			summary.DamagedVolumeIDs = append(summary.DamagedVolumeIDs, member.volumeID)
-		}
-		member.mutex.Unlock()
-	}
-	return summary
 }
 
 // Close completes the queued writes, seals every member and closes its file.

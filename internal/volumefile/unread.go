@@ -21,6 +21,8 @@ func (m *Member) hasUnreadRecords() bool {
 
 // markRecordsLost initializes a member that is not in use yet as the successor of a missing or unreadable file.
 func (m *Member) markRecordsLost(hasFormerFile bool) *Member {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
 	m.hasLostRecords, m.expectedDigest, m.lossCount, m.hasFormerFile = true, unknownDigest, 1, hasFormerFile
 	return m
 }
@@ -49,7 +51,7 @@ func (s *Store) replaceLostMember(lost *Member, slot uint32) (*Member, error) {
 	successor := s.newMember(lost.volumeID, slot, true).markRecordsLost(hasFormerFile || isUnreadable)
 	successor.commitMutex.Lock() // A read must not load the file before it is complete.
 	defer successor.commitMutex.Unlock()
-	s.setMember(successor)
+	s.members.putMember(successor)
 	if err := s.createMemberFile(successor); err != nil {
 		if isUnreadable && s.options.FS.RenameFile(lost.path+unreadableSuffix, lost.path) == nil {
 			successor.mutex.Lock()
