@@ -1,0 +1,129 @@
+package scale
+
+import (
+	"fmt"
+	"net/http"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/prometheus/common/expfmt"
+	"github.com/prometheus/common/model"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/devcluster"
+	"github.com/rangestore/rangestore/internal/devcluster/devtest"
+)
+
+const (
+	firstAgedVolumeID = 1_000_000
+	agingTimeout      = 10 * time.Minute
+)
+
+func listNodes(cluster *devtest.Cluster, role string) (nodes []*devcluster.Node) {
+	for _, node := range cluster.Nodes {
+		if node.Role == role {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
+func restartNodes(t *testing.T, nodes ...*devcluster.Node) {
+	for _, node := range nodes {
+		node.Kill()
+	}
+	for _, node := range nodes {
+		require.NoError(t, node.Start())
+	}
+	for _, node := range nodes {
+		require.NoError(t, node.WaitUntilReady(t.Context()))
+	}
+}
+
+// loadVolumes restarts the metadata nodes, and returns the node whose controller has loaded at least minCount volumes.
+func loadVolumes(t *testing.T, cluster *devtest.Cluster, minCount int) (controller *devcluster.Node) {
+	restartNodes(t, listNodes(cluster, "metadata")...)
+	require.Eventually(t, func() bool {
+		status, _ := GetClusterStatus(t.Context(), cluster.Admin)
+		if !status.GetVolumes().GetIsLoaded() || status.Volumes.VolumeCount < uint64(minCount) {
+			return false
+		}
+		controller = cluster.GetNode(status.ControllerName)
+		return true
+	}, agingTimeout, time.Second)
+	return controller
+}
+
+func TestStorageNodesWithManyMembersRejoin(t *testing.T) {
+	t.Parallel()
+	const storageNodeCount, diskCount, memberCountPerNode, copyCount = 4, 36, 25_000, 3
+	cluster := devtest.Start(t, devtest.Options{StorageNodeCount: storageNodeCount})
+	storageNodes := listNodes(cluster, "storage")
+	for _, node := range storageNodes {
+		for index := 1; index < diskCount; index++ {
+			node.Arguments = append(node.Arguments, "--data-dir", filepath.Join(cluster.Directory, fmt.Sprint(node.Name, "-disk-", index)))
+		}
+	}
+	restartNodes(t, storageNodes...)
+	cluster.WaitUntilHealthy(t)
+	bucket, key := "aged", "image"
+	_, err := cluster.NewS3Client(0).CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: &bucket})
+	require.NoError(t, err)
+
+	volumes := AgedVolumes{
+		FirstID: firstAgedVolumeID, Count: memberCountPerNode*storageNodeCount/copyCount + 1, DataCount: 1, ParityCount: copyCount - 1,
+	}
+	start := time.Now()
+	require.NoError(t, AddVolumes(t.Context(), cluster.Admin, volumes))
+	loadVolumes(t, cluster, volumes.Count)
+	cluster.WaitUntilHealthy(t)
+	t.Logf("aging took %v", time.Since(start))
+
+	for _, nodes := range [][]*devcluster.Node{storageNodes[:1], storageNodes, cluster.Nodes} {
+		start = time.Now()
+		restartNodes(t, nodes...)
+		cluster.WaitUntilHealthy(t)
+		t.Logf("healthy %v after the restart of %d nodes", time.Since(start), len(nodes))
+		_, err = cluster.NewS3Client(0).PutObject(t.Context(), &s3.PutObjectInput{Bucket: &bucket, Key: &key, Body: strings.NewReader(key)})
+		require.NoError(t, err)
+	}
+	cluster.RunCommand(t, "verify", bucket)
+}
+
+func readHeapMetrics(t require.TestingT, node *devcluster.Node) (heapSize, memoryLimit float64) {
+	response, err := http.Get(node.AdminURL + "/metrics")
+	require.NoError(t, err)
+	defer response.Body.Close()
+	parser := expfmt.NewTextParser(model.UTF8Validation)
+	families, err := parser.TextToMetricFamilies(response.Body)
+	require.NoError(t, err)
+	getValue := func(name string) float64 { return families[name].Metric[0].Gauge.GetValue() }
+	return getValue("go_memstats_heap_alloc_bytes"), getValue("go_gc_gomemlimit_bytes")
+}
+
+// Above its memory limit, Go's collector runs without a pause.
+func TestControllerWithManyVolumesStaysBelowItsMemoryLimit(t *testing.T) {
+	t.Parallel()
+	const initialMemoryLimit = (1 + 768) << 20
+	cluster := devtest.Start(t, devtest.Options{StorageNodeCount: 3})
+	volumes := AgedVolumes{FirstID: firstAgedVolumeID, Count: 2_000_000, DataCount: 4, ParityCount: 3, RecordsOnly: true}
+	start := time.Now()
+	require.NoError(t, AddVolumes(t.Context(), cluster.Admin, volumes))
+	t.Logf("aging took %v", time.Since(start))
+	for _, node := range listNodes(cluster, "metadata") {
+		node.Arguments = append(node.Arguments, "--cache-size", "1MiB")
+	}
+	start = time.Now()
+	controller := loadVolumes(t, cluster, volumes.Count)
+	t.Logf("loading took %v", time.Since(start))
+	// The limit follows the heap after each collection, and a smaller heap per volume needs more volumes here.
+	require.EventuallyWithT(t, func(collector *assert.CollectT) {
+		heapSize, memoryLimit := readHeapMetrics(collector, controller)
+		require.Greater(collector, heapSize, float64(initialMemoryLimit))
+		require.Less(collector, heapSize, memoryLimit)
+	}, time.Minute, time.Second)
+}

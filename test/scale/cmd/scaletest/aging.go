@@ -1,0 +1,16 @@
+package main
+
+import (
+	"context"
+
+	"github.com/rangestore/rangestore/internal/admin"
+	"github.com/rangestore/rangestore/test/scale"
+)
+
+type addVolumesCommand struct {
+	scale.AgedVolumes `embed:""`
+}
+
+func (c *addVolumesCommand) Run(ctx context.Context, client *admin.Client) error {
+	return scale.AddVolumes(ctx, client, c.AgedVolumes)
+}
