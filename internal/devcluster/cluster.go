@@ -51,6 +51,8 @@ type Options struct {
 	UsesTLS                             bool
 	// IsTemporary makes Stop remove the marks that the metadata nodes keep in host memory.
 	IsTemporary bool
+	// Environment holds NAME=VALUE assignments that the nodes get in addition to those of this process.
+	Environment []string
 	// ChangeSettings is applied to the defaults, or to the settings of a reopened cluster.
 	ChangeSettings func(*pb.Settings)
 }
@@ -158,7 +160,7 @@ func (c *Cluster) getPath(elements ...string) string {
 func (c *Cluster) describeNode(options Options, nodes *layout, index int) *Node {
 	name, role := nodes.Nodes[index].Name, nodes.Nodes[index].getRole()
 	node := &Node{Name: name, Role: role, DataDirectory: c.getPath(name), AdminURL: "http://" + nodes.getAddress(index, adminPortOffset),
-		LogFile: c.getPath("logs", name+".log")}
+		LogFile: c.getPath("logs", name+".log"), environment: slices.Clone(options.Environment)}
 	node.Arguments = []string{options.Executable, role, "--name", name, "--data-dir", node.DataDirectory,
 		"--listen", nodes.getAddress(index, internalPortOffset), "--admin-listen", nodes.getAddress(index, adminPortOffset),
 		"--join", strings.Join(nodes.getJoinAddresses(), ","), "--secret-file", c.getPath(secretFileName),
@@ -171,7 +173,7 @@ func (c *Cluster) describeNode(options Options, nodes *layout, index int) *Node 
 		}
 	}
 	if role == roleMetadata && c.tmpfsDirectory != "" {
-		node.environment = []string{TmpfsVariable + "=" + c.tmpfsDirectory}
+		node.environment = append(node.environment, TmpfsVariable+"="+c.tmpfsDirectory)
 	}
 	if role == roleStorage {
 		scheme, address := "http://", nodes.getAddress(index, s3PortOffset)

@@ -20,6 +20,8 @@ import (
 )
 
 const (
+	clockOffsetVariable = "RANGESTORE_TEST_CLOCK_OFFSET_FILE"
+
 	sevenYears = 2557 * 24 * time.Hour
 	tenYears   = 3650 * 24 * time.Hour
 	// samplePropagation covers a time sample and the heartbeat that distributes it.
@@ -35,8 +37,8 @@ type clockCluster struct {
 
 func startClockCluster(t *testing.T) *clockCluster {
 	c := &clockCluster{t: t, offsetFile: filepath.Join(t.TempDir(), "offset")}
-	t.Setenv("RANGESTORE_TEST_CLOCK_OFFSET_FILE", c.offsetFile)
-	c.Cluster = devtest.Start(t, devtest.Options{StorageNodeCount: 3})
+	c.Cluster = devtest.Start(t, devtest.Options{StorageNodeCount: 3,
+		Environment: []string{clockOffsetVariable + "=" + c.offsetFile}})
 	createBucket(t, c.connectClient())
 	return c
 }
@@ -111,6 +113,7 @@ func (c *clockCluster) hasCheck(code string) bool {
 }
 
 func TestClockStepsAreInvisibleToClients(t *testing.T) {
+	t.Parallel()
 	c := startClockCluster(t)
 	t.Run("a new lock keeps its duration", func(t *testing.T) {
 		c.t = t
@@ -143,6 +146,7 @@ func TestClockStepsAreInvisibleToClients(t *testing.T) {
 }
 
 func TestRestartWithWrongClocks(t *testing.T) {
+	t.Parallel()
 	c := startClockCluster(t)
 	c.restartWithClocks(0)
 	shortLock := c.putLockedVersion(5 * time.Second)

@@ -31,6 +31,7 @@ func writeSecret(t *testing.T, content string) string {
 }
 
 func TestCommands(t *testing.T) {
+	t.Parallel()
 	cluster := devtest.Start(t, devtest.Options{})
 	root := cluster.NewS3Client(0)
 	createBucket(t, root)
@@ -48,7 +49,6 @@ func TestCommands(t *testing.T) {
 
 	t.Run("status", func(t *testing.T) {
 		cluster.WaitUntilHealthy(t)
-		waitForLeaderBalance(t, cluster)
 		require.Regexp(t, `^Healthy.*\n7 nodes`, string(cluster.RunCommand(t, "status")))
 		windowsSecret := writeSecret(t, "\ufeff"+secret+"\r\n")
 		startProcess(t, "status", "--join", " "+metadataAddress+" ", "--secret-file", windowsSecret).requireSuccess(t)
@@ -161,6 +161,7 @@ func TestCommands(t *testing.T) {
 }
 
 func TestCommandsWithoutACluster(t *testing.T) {
+	t.Parallel()
 	const secret = "a secret of sufficient length"
 	secretFile, address := writeSecret(t, secret), fmt.Sprintf("127.0.0.1:%d", reservePorts(t))
 	requireFailure(t, "name the cluster", "status")
@@ -198,6 +199,7 @@ func TestCommandsWithoutACluster(t *testing.T) {
 
 // With one of 3 replicas dead, one that has lost power cannot finish recovery, so no range has a quorum.
 func TestStatusWithoutQuorumLeadsToConfirmDisk(t *testing.T) {
+	t.Parallel()
 	cluster := devtest.Start(t, devtest.Options{StorageNodeCount: 3})
 	client := cluster.NewS3Client(0)
 	createBucket(t, client)
@@ -231,6 +233,7 @@ func TestStatusWithoutQuorumLeadsToConfirmDisk(t *testing.T) {
 }
 
 func TestDecommissionOfADeadNodeRestoresRedundancy(t *testing.T) {
+	t.Parallel()
 	cluster := devtest.Start(t, devtest.Options{MetadataNodeCount: 4})
 	createBucket(t, cluster.NewS3Client(0))
 	for index := range 16 {
@@ -248,6 +251,7 @@ func TestDecommissionOfADeadNodeRestoresRedundancy(t *testing.T) {
 }
 
 func TestVerifyFindsDamagedBytes(t *testing.T) {
+	t.Parallel()
 	cluster := devtest.Start(t, devtest.Options{MetadataNodeCount: 1, StorageNodeCount: 3})
 	client, content := cluster.NewS3Client(0), strings.Repeat("bytes that will be damaged ", 100)
 	createBucket(t, client)
@@ -296,6 +300,7 @@ func overwriteBytes(t *testing.T, path string, offset int64, content []byte) {
 }
 
 func TestLifecycleDayCannotBeShortened(t *testing.T) {
+	t.Parallel()
 	cluster := devtest.Start(t, devtest.Options{MetadataNodeCount: 1, StorageNodeCount: 3})
 	requireFailure(t, "only when a cluster is created", "settings", "--lifecycle-day", "1ms", "--dir", cluster.Directory)
 	require.Equal(t, "24h0m0s", runJSON[map[string]string](t, cluster, "settings", "--lifecycle-day", "1d")["lifecycle-day"])

@@ -62,6 +62,7 @@ func openScriptedConsole(t *testing.T, buckets []jsonObject) *scriptedConsole {
 }
 
 func TestConsoleShowsWhatIsUnknown(t *testing.T) {
+	t.Parallel()
 	c := openScriptedConsole(t, []jsonObject{
 		{"name": "empty", "tenant": "empty", "complete": true, "version_bytes": 0, "upload_bytes": 60 << 20},
 		{"name": "filled", "tenant": "filled", "complete": true, "version_bytes": 55 << 20, "upload_bytes": 0},
@@ -98,6 +99,7 @@ func TestConsoleShowsWhatIsUnknown(t *testing.T) {
 }
 
 func TestConsoleEstimatesALongTransferClosely(t *testing.T) {
+	t.Parallel()
 	c, bounds := openScriptedConsole(t, []jsonObject{}), s3api.GetDurationBounds()
 	// Each poll of the page sees the same counters, so its sample is read from the stored history.
 	counts := make([]int, len(bounds)+1)

@@ -27,9 +27,9 @@ import (
 )
 
 func TestConsoleShowsTrafficAndBuckets(t *testing.T) {
+	t.Parallel()
 	const markup = `<img src=x onerror=document.title='injected'>`
-	t.Setenv("RANGESTORE_FAILURE_DOMAIN", "<img src=rack>")
-	cluster := devtest.Start(t, devtest.Options{})
+	cluster := devtest.Start(t, devtest.Options{Environment: []string{"RANGESTORE_FAILURE_DOMAIN=<img src=rack>"}})
 	client := cluster.NewS3Client(0)
 	createBucket(t, client)
 	require.ErrorContains(t, createNamedBucket(t, client, "<b>bold<"), "InvalidBucketName")
@@ -96,6 +96,7 @@ func TestConsoleShowsTrafficAndBuckets(t *testing.T) {
 }
 
 func TestConsoleSeparatesTransferTimeFromLatency(t *testing.T) {
+	t.Parallel()
 	cluster := devtest.Start(t, devtest.Options{MetadataNodeCount: 1, StorageNodeCount: 3})
 	client := cluster.NewS3Client(0)
 	createBucket(t, client)
@@ -150,6 +151,7 @@ func TestConsoleSeparatesTransferTimeFromLatency(t *testing.T) {
 }
 
 func TestConsoleShowsHungNodesAndLostQuorum(t *testing.T) {
+	t.Parallel()
 	cluster := devtest.Start(t, devtest.Options{})
 	createBucket(t, cluster.NewS3Client(0))
 	page := openConsole(t, cluster)
@@ -189,6 +191,7 @@ func TestConsoleShowsHungNodesAndLostQuorum(t *testing.T) {
 }
 
 func TestConsoleShowsFailedDiskAndFailingWrites(t *testing.T) {
+	t.Parallel()
 	cluster := devtest.Start(t, devtest.Options{MetadataNodeCount: 1, StorageNodeCount: 3})
 	client := cluster.NewS3Client(0, func(options *s3.Options) { options.Retryer = aws.NopRetryer{} })
 	createBucket(t, client)
@@ -215,6 +218,7 @@ func TestConsoleShowsFailedDiskAndFailingWrites(t *testing.T) {
 }
 
 func TestConsoleShowsFullDisk(t *testing.T) {
+	t.Parallel()
 	cluster := devtest.Start(t, devtest.Options{Directory: t.TempDir(), MetadataNodeCount: 1, StorageNodeCount: 3})
 	node := cluster.GetNode("storage-1")
 	moveToSmallFileSystem(t, node, "1g")

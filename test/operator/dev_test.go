@@ -62,6 +62,7 @@ func requireListenersInRange(t *testing.T, nodes []*devcluster.Node, basePort in
 }
 
 func TestDevContract(t *testing.T) {
+	t.Parallel()
 	directory, basePort := filepath.Join(t.TempDir(), "new directory"), reservePorts(t)
 	dev, cluster := startDev(t, directory, basePort, "--erasure-code", "4+2", "--min-part-size", "4KiB", "--range-max-size", "64MiB",
 		"--lifecycle-day", "10s", "--reclaim-delay", "1m", "--commit-floor", "1h", "--repair-delay", "20m")
@@ -132,11 +133,10 @@ func listFieldNames(object any) (names []string) {
 }
 
 func TestDemoPassesAndRemovesItsDirectory(t *testing.T) {
+	t.Parallel()
 	temporaryDirectory := t.TempDir()
-	_, err := devtest.BuildExecutable()
-	require.NoError(t, err)
-	t.Setenv("TMPDIR", temporaryDirectory)
-	demo := startProcess(t, "dev", "--demo", "--tls", "--base-port", strconv.Itoa(reservePorts(t)))
+	demo := startProcessWithEnvironment(t, []string{"TMPDIR=" + temporaryDirectory},
+		"dev", "--demo", "--tls", "--base-port", strconv.Itoa(reservePorts(t)))
 	demo.requireSuccess(t)
 	require.Contains(t, demo.output.String(), "parts/s")
 	entries, err := os.ReadDir(temporaryDirectory)

@@ -15,6 +15,7 @@ import (
 )
 
 func TestDiskIsDrainedAndReplacedWithoutARestart(t *testing.T) {
+	t.Parallel()
 	cluster := devtest.Start(t, devtest.Options{MetadataNodeCount: 1, StorageNodeCount: 3})
 	client, node, added := cluster.NewS3Client(0), cluster.GetNode("storage-0"), filepath.Join(t.TempDir(), "added")
 	createBucket(t, client)
@@ -49,7 +50,7 @@ func TestDiskIsDrainedAndReplacedWithoutARestart(t *testing.T) {
 	controller.Kill()
 	require.NoError(t, controller.Start())
 	cluster.WaitUntilHealthy(t)
-	waitForLeaderBalance(t, cluster)
+	cluster.WaitForLeaderBalance(t)
 	waitForState(node.DataDirectory, admin.DiskDrained)
 	members, err := filepath.Glob(node.DataDirectory + "/members-*/*.member")
 	require.NoError(t, err)

@@ -44,6 +44,7 @@ func startMockPeer(t *testing.T, secretFile, protocol string, connectionCount *a
 }
 
 func TestNodeThatStartsBeforeTheUpgradeKeepsFormat1(t *testing.T) {
+	t.Parallel()
 	// The advertised addresses in the fixture. The address map redirects all peers to mocks.
 	const storageAddress = "127.0.0.1:31501"
 	metadataAddresses := []string{"127.0.0.1:31517", "127.0.0.1:31521", "127.0.0.1:31525"}

@@ -11,6 +11,7 @@ import (
 )
 
 func TestUnplaceableErasureCodeIsRefusedOrReported(t *testing.T) {
+	t.Parallel()
 	directory, basePort := t.TempDir(), reservePorts(t)
 
 	dev, cluster := startDev(t, directory, basePort)

@@ -24,6 +24,7 @@ import (
 // Clients keep writing while the disks fill one after another, and after all of them have. The disks are nearly full from the
 // start, because emptier ones take copies by design after a stall.
 func TestFillingStorageDisksGetFewVolumesAndNoCopies(t *testing.T) {
+	t.Parallel()
 	const nodeCount, writerCount, refusalCount, objectSize, diskSize = 10, 8, 30, 512 << 10, 64 << 20
 	cluster := devtest.Start(t, devtest.Options{Directory: t.TempDir(), MetadataNodeCount: 1, StorageNodeCount: nodeCount})
 	createBucket(t, cluster.NewS3Client(0))

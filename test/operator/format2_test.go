@@ -22,6 +22,7 @@ const (
 )
 
 func TestUpgradeFromFormat2(t *testing.T) {
+	t.Parallel()
 	expected := decodeJSON[killedFixtureRecord](t, readFile(t, format2FixtureRecordPath))
 	for name, version := range map[string]clusterversion.Version{
 		"before finalize": clusterversion.Version2, "after finalize": clusterversion.Latest,

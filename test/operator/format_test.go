@@ -127,8 +127,8 @@ func (s offsetSigner) SignHTTP(ctx context.Context, credentials aws.Credentials,
 func startFixture(t *testing.T, path string, offset time.Duration) (*devtest.Cluster, func(*s3.Options)) {
 	offsetFile := filepath.Join(t.TempDir(), "offset")
 	require.NoError(t, os.WriteFile(offsetFile, []byte(offset.String()), 0o600))
-	t.Setenv("RANGESTORE_TEST_CLOCK_OFFSET_FILE", offsetFile)
-	cluster := devtest.Start(t, devtest.Options{Directory: extractFixture(t, path)})
+	cluster := devtest.Start(t, devtest.Options{Directory: extractFixture(t, path),
+		Environment: []string{clockOffsetVariable + "=" + offsetFile}})
 	withOffset := func(options *s3.Options) {
 		options.HTTPSignerV4 = offsetSigner{v4.NewSigner(func(options *v4.SignerOptions) { options.DisableURIPathEscaping = true }), offset}
 	}
@@ -141,18 +141,23 @@ func startFixture(t *testing.T, path string, offset time.Duration) (*devtest.Clu
 }
 
 func TestFormatFixture(t *testing.T) {
+	t.Parallel()
 	if *updatesFixture {
 		writeFixture(t)
 	}
 	for name, offset := range map[string]time.Duration{"today": 0, "in 20 years": twentyYears} {
 		t.Run("format 1 "+name, func(t *testing.T) {
+			t.Parallel()
 			cluster, withOffset := startFixture(t, fixturePath, offset)
 			checkFixture(t, cluster.NewS3Client(0, withOffset), decodeJSON[[]versionDescription](t, readFile(t, fixtureVersionsPath)))
 			cluster.RunCommand(t, "verify", bucket)
 		})
 	}
 	for version := clusterversion.Version3; version <= clusterversion.Version4; version++ {
-		t.Run(fmt.Sprint("format ", version), func(t *testing.T) { testWrittenFixture(t, version) })
+		t.Run(fmt.Sprint("format ", version), func(t *testing.T) {
+			t.Parallel()
+			testWrittenFixture(t, version)
+		})
 	}
 }
 
@@ -173,6 +178,7 @@ func checkFixture(t *testing.T, client *s3.Client, expected []versionDescription
 }
 
 func TestNewerFormatIsRefused(t *testing.T) {
+	t.Parallel()
 	const newerVersion = 99
 	for name, raiseVersion := range map[string]func(t *testing.T, directory string){
 		"dev layout": func(t *testing.T, directory string) {

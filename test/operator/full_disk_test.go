@@ -63,6 +63,7 @@ func fillFileSystem(t *testing.T, path string, availableBytes int64) {
 }
 
 func TestFullMetadataDiskRefusesWritesThenStopsAndRecovers(t *testing.T) {
+	t.Parallel()
 	directory := t.TempDir()
 	cluster := devtest.Start(t, devtest.Options{Directory: directory, MetadataNodeCount: 1, StorageNodeCount: 3})
 	node := cluster.GetNode("metadata-0")
@@ -119,6 +120,7 @@ func TestFullMetadataDiskRefusesWritesThenStopsAndRecovers(t *testing.T) {
 }
 
 func TestRemedyForFullStorageDisks(t *testing.T) {
+	t.Parallel()
 	o := &outage{T: t, cluster: devtest.Start(t, devtest.Options{Directory: t.TempDir(), MetadataNodeCount: 1, StorageNodeCount: 3})}
 	o.client = o.cluster.NewS3Client(0, func(options *s3.Options) { options.Retryer = aws.NopRetryer{} })
 	createBucket(t, o.client)
@@ -145,6 +147,7 @@ func TestRemedyForFullStorageDisks(t *testing.T) {
 
 // Bytes are reclaimed only after their deletion is archived, in a volume that must open on the full disks.
 func TestDeletionFreesSpaceWhenAllStorageDisksRefuseWrites(t *testing.T) {
+	t.Parallel()
 	const objectSize, availableSize = 16 << 20, 4 << 20
 	options := devtest.Options{Directory: t.TempDir(), MetadataNodeCount: 1, StorageNodeCount: 3}
 	options.ChangeSettings = func(settings *pb.Settings) { settings.ReclaimDelayUs = time.Second.Microseconds() }
@@ -171,6 +174,7 @@ func TestDeletionFreesSpaceWhenAllStorageDisksRefuseWrites(t *testing.T) {
 }
 
 func TestFullStorageDiskReportsDamageAndDeletionFreesSpace(t *testing.T) {
+	t.Parallel()
 	options := devtest.Options{Directory: t.TempDir(), MetadataNodeCount: 1, StorageNodeCount: 3}
 	options.ChangeSettings = func(settings *pb.Settings) {
 		settings.ScrubIntervalUs, settings.ReclaimDelayUs = time.Second.Microseconds(), time.Second.Microseconds()
@@ -216,6 +220,7 @@ func TestFullStorageDiskReportsDamageAndDeletionFreesSpace(t *testing.T) {
 
 // Four nodes have space for copies, but not for the code.
 func TestNearlyFullStorageDisksRefuseLargeChunksInsteadOfCopyingThem(t *testing.T) {
+	t.Parallel()
 	const nodeCount, diskSize = 8, 32 << 20
 	cluster := devtest.Start(t, devtest.Options{Directory: t.TempDir(), MetadataNodeCount: 1, StorageNodeCount: nodeCount})
 	createBucket(t, cluster.NewS3Client(0))

@@ -20,7 +20,6 @@ import (
 	"github.com/rangestore/rangestore/internal/admin"
 	"github.com/rangestore/rangestore/internal/devcluster"
 	"github.com/rangestore/rangestore/internal/devcluster/devtest"
-	"github.com/rangestore/rangestore/internal/pb"
 )
 
 const (
@@ -37,15 +36,22 @@ type process struct {
 
 func startProcess(t *testing.T, arguments ...string) *process {
 	t.Helper()
+	return startProcessWithEnvironment(t, nil, arguments...)
+}
+
+// startProcessWithEnvironment adds the NAME=VALUE assignments of environment to those of the test process.
+func startProcessWithEnvironment(t *testing.T, environment []string, arguments ...string) *process {
+	t.Helper()
 	executable, err := devtest.BuildExecutable()
 	require.NoError(t, err)
 	ctx, cancel := context.WithTimeout(t.Context(), 5*testTimeout)
 	p := &process{Cmd: exec.CommandContext(ctx, executable, arguments...)}
 	p.Stdout, p.Stderr = &p.output, &p.diagnostics
+	p.Env = slices.Concat(os.Environ(), []string{devtest.GetStateAssignment()}, environment)
 	if len(arguments) > 0 && (arguments[0] == "dev" && !slices.Contains(arguments, "--demo") || arguments[0] == "metadata") {
 		tmpfsDirectory := devcluster.MakeTmpfsDirectory()
 		t.Cleanup(func() { _ = os.RemoveAll(tmpfsDirectory) })
-		p.Env = append(os.Environ(), devcluster.TmpfsVariable+"="+tmpfsDirectory)
+		p.Env = append(p.Env, devcluster.TmpfsVariable+"="+tmpfsDirectory)
 	}
 	require.NoError(t, p.Start())
 	t.Cleanup(func() { cancel(); _ = p.Wait() })
@@ -87,25 +93,6 @@ func waitUntil(t *testing.T, description string, condition func() bool) {
 	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(pollInterval) {
 		require.True(t, time.Now().Before(deadline), "timeout: %s", description)
 	}
-}
-
-// waitForLeaderBalance waits for the end of the leadership transfers that the controller starts 2 s after a metadata node's first
-// heartbeat. Each can degrade the status briefly. Below 10 ranges per node, balanced leader counts differ by at most 1.
-func waitForLeaderBalance(t *testing.T, cluster *devtest.Cluster) {
-	t.Helper()
-	waitUntil(t, "the leader counts are balanced and the cluster is healthy", func() bool {
-		status, err := admin.GetStatus(t.Context(), cluster.Admin.Metadata)
-		if err != nil || !status.Healthy {
-			return false
-		}
-		leaderCounts, totalCount := []uint64(nil), uint64(0)
-		for _, node := range status.Cluster.Nodes {
-			if count := uint64(node.Report.LeaderCount); node.Report.Role == pb.NodeRole_NODE_ROLE_METADATA {
-				leaderCounts, totalCount = append(leaderCounts, count), totalCount+count
-			}
-		}
-		return totalCount == status.RangeCount && slices.Max(leaderCounts)-slices.Min(leaderCounts) <= 1
-	})
 }
 
 func findCheck(status admin.Status, code string) *admin.Check {

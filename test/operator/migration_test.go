@@ -129,6 +129,7 @@ func checkKilledFixture(t *testing.T, cluster *devtest.Cluster, expected killedF
 }
 
 func TestMigrationFromFormat1(t *testing.T) {
+	t.Parallel()
 	expected := decodeJSON[killedFixtureRecord](t, readFile(t, killedFixtureRecordPath))
 	for name, prepare := range map[string]func(*testing.T, string){"at once": func(*testing.T, string) {}, "interrupted": interruptStarts} {
 		t.Run(name, func(t *testing.T) {

@@ -20,6 +20,7 @@ import (
 
 // Every metric and label that a query names must be in what the nodes export.
 func TestAlertsAndDashboardUseExportedMetrics(t *testing.T) {
+	t.Parallel()
 	cluster := devtest.Start(t, devtest.Options{MetadataNodeCount: 1, StorageNodeCount: 3})
 	// A queue's delay has a series only for the classes that have used it.
 	client := cluster.NewS3Client(0)
@@ -99,6 +100,7 @@ func listDashboardQueries(t *testing.T) (queries []string) {
 }
 
 func TestDashboardQueriesParse(t *testing.T) {
+	t.Parallel()
 	rules := "groups:\n- name: dashboard\n  rules:\n"
 	for index, query := range listDashboardQueries(t) {
 		rules += fmt.Sprintf("  - {record: query_%d, expr: %q}\n", index, strings.ReplaceAll(query, "$__rate_interval", "5m"))
@@ -110,12 +112,14 @@ func TestDashboardQueriesParse(t *testing.T) {
 }
 
 func TestAlertRules(t *testing.T) {
+	t.Parallel()
 	output, err := exec.CommandContext(t.Context(), devtest.FindProgram(t, "promtool"), "test", "rules", "testdata/alerts-test.yml").CombinedOutput()
 	require.NoError(t, err, "%s", output)
 }
 
 // A metadata node exits when its disk has no space left, so the fill checks need its disk too.
 func TestMetadataDiskFillIsReported(t *testing.T) {
+	t.Parallel()
 	cluster := devtest.Start(t, devtest.Options{MetadataNodeCount: 1, StorageNodeCount: 3})
 	cluster.WaitUntilHealthy(t)
 	diskFills := map[string]float64{}

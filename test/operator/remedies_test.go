@@ -290,6 +290,7 @@ func TestRemedyForARollbackWithoutNewerDisks(t *testing.T) {
 
 // All disks but that of storage-3 are restored, and the cluster has served again when that node returns.
 func TestRemediesForALateWitness(t *testing.T) {
+	t.Parallel()
 	for name, applyRemedy := range map[string]func(*outage){
 		"recover": func(o *outage) {
 			// Both histories have served, so the ranges that are suspended lose the writes of one.

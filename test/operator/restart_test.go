@@ -21,6 +21,9 @@ import (
 	"github.com/rangestore/rangestore/internal/devcluster/devtest"
 )
 
+// stopDelayAssignment makes a stopping node fail its readiness probe for a while before it stops serving.
+const stopDelayAssignment = "RANGESTORE_STOP_DELAY=3s"
+
 // loadBalancer sends each request to a gateway that has just passed its readiness probe, and repeats none.
 type loadBalancer struct {
 	node   *devcluster.Node
@@ -111,10 +114,12 @@ func restartGracefully(t *testing.T, node *devcluster.Node) {
 
 // The nodes restart as docs/operations.md describes, but without its wait for full redundancy, which safe-to-stop must not need.
 func TestRollingRestartFailsNoRequest(t *testing.T) {
-	t.Setenv("RANGESTORE_STOP_DELAY", "3s")
+	t.Parallel()
 	for name, storageNodeCount := range map[string]int{"copies": 4, "erasure code": 8} {
 		t.Run(name, func(t *testing.T) {
-			cluster := devtest.Start(t, devtest.Options{StorageNodeCount: storageNodeCount})
+			t.Parallel()
+			cluster := devtest.Start(t, devtest.Options{StorageNodeCount: storageNodeCount,
+				Environment: []string{stopDelayAssignment}})
 			createBucket(t, cluster.NewS3Client(0))
 			imageCount, stopLoad := startLoad(t, cluster)
 			for _, node := range cluster.Nodes {

@@ -17,6 +17,7 @@ func (o *outage) stopCleanly(name string) {
 
 // The object "new" is only on metadata-0, which is down, and on the disk of metadata-1 that a cleanly stopped image replaces.
 func TestRestoredDiskDoesNotFormAMajorityWithALaggingOne(t *testing.T) {
+	t.Parallel()
 	const name = "metadata-1"
 	for history, restore := range map[string]func(*outage){
 		"under the running process": func(o *outage) {

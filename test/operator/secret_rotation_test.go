@@ -114,8 +114,8 @@ func (r *secretRotation) findOldWrappedKey(nodes ...*devcluster.Node) []string {
 }
 
 func TestSecretRotationFailsNoRequest(t *testing.T) {
-	t.Setenv("RANGESTORE_STOP_DELAY", "3s")
-	cluster := devtest.Start(t, devtest.Options{})
+	t.Parallel()
+	cluster := devtest.Start(t, devtest.Options{Environment: []string{stopDelayAssignment}})
 	createBucket(t, cluster.NewS3Client(0))
 	// The recorded outcome of this command has a copy of the wrapped key.
 	cluster.RunCommand(t, "key", "create", "agent")
@@ -179,6 +179,7 @@ func readDirectoryFiles(t *testing.T, directory string) map[string][]byte {
 }
 
 func TestNodesThatMissARotationReturnWithTheNewSecret(t *testing.T) {
+	t.Parallel()
 	cluster := devtest.Start(t, devtest.Options{})
 	createBucket(t, cluster.NewS3Client(0))
 	require.NoError(t, putObject(t.Context(), cluster.NewS3Client(0), "key", "content"))
@@ -235,6 +236,7 @@ func TestNodesThatMissARotationReturnWithTheNewSecret(t *testing.T) {
 
 // The unsalted key of format 2 is in a table of each metadata node, and `dev` is restarted between the steps.
 func TestSecretRotationAfterUpgradeFromFormat2(t *testing.T) {
+	t.Parallel()
 	options := devtest.Options{Directory: extractFixture(t, format2FixturePath)}
 	var rotation *secretRotation
 	t.Run("rotate", func(t *testing.T) {
@@ -257,6 +259,7 @@ func TestSecretRotationAfterUpgradeFromFormat2(t *testing.T) {
 
 // Each node has its own secret file here, and the cluster began with a guessable secret.
 func TestSecretRotationWaitsForEveryHost(t *testing.T) {
+	t.Parallel()
 	const weakSecret = "correct horse battery staple"
 	address, newSecret := fmt.Sprintf("127.0.0.1:%d", reservePorts(t)), rand.Text()
 	metadataSecretPath, gatewaySecretPath := writeSecret(t, weakSecret), writeSecret(t, weakSecret)
@@ -301,6 +304,7 @@ func TestSecretRotationWaitsForEveryHost(t *testing.T) {
 }
 
 func TestRecoverNeedsOnlyTheNewSecret(t *testing.T) {
+	t.Parallel()
 	for name, isArchiveOlder := range map[string]bool{"current archive": false, "archive from before the rotation": true} {
 		t.Run(name, func(t *testing.T) {
 			d := startDisaster(t, devtest.Options{})

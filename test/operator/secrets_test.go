@@ -21,6 +21,7 @@ import (
 )
 
 func TestSecretsNeedTheClusterSecret(t *testing.T) {
+	t.Parallel()
 	cluster := devtest.Start(t, devtest.Options{MetadataNodeCount: 1, StorageNodeCount: 3})
 	created := runJSON[map[string]string](t, cluster, "key", "create", "agent")
 	_, err := newClientWithKey(cluster, created["access_key"], created["secret_key"]).ListBuckets(t.Context(), nil)
@@ -61,6 +62,7 @@ func TestSecretsNeedTheClusterSecret(t *testing.T) {
 }
 
 func TestOnlyAnExistingClusterMayHaveAWeakSecret(t *testing.T) {
+	t.Parallel()
 	const weakSecret = "correct horse battery staple"
 	startNode := func(t *testing.T, directory, address, secret string) (node *process, joinFlags []string) {
 		joinFlags = []string{"--join", address, "--secret-file", writeSecret(t, secret)}

@@ -14,6 +14,7 @@ import (
 )
 
 func TestAdminTokenReadsButChangesNothing(t *testing.T) {
+	t.Parallel()
 	cluster := devtest.Start(t, devtest.Options{MetadataNodeCount: 1, StorageNodeCount: 3})
 	createBucket(t, cluster.NewS3Client(0))
 	token, tokenFile := cluster.RunCommand(t, "admin-token"), filepath.Join(t.TempDir(), "token")

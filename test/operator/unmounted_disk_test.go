@@ -33,7 +33,9 @@ func TestNodeWithoutItsBindMountFormatsNothing(t *testing.T) {
 		}
 		runOnMount()
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-		output, err := exec.CommandContext(ctx, node.Arguments[0], node.Arguments[1:]...).CombinedOutput()
+		command := exec.CommandContext(ctx, node.Arguments[0], node.Arguments[1:]...)
+		command.Env = append(os.Environ(), devtest.GetStateAssignment())
+		output, err := command.CombinedOutput()
 		cancel()
 		require.Error(t, err)
 		require.Contains(t, string(output), "its file system is not mounted")

@@ -17,9 +17,9 @@ func buildNextRelease(t *testing.T) string {
 }
 
 func TestRollingUpgradeFailsNoRequest(t *testing.T) {
+	t.Parallel()
 	nextRelease := buildNextRelease(t)
-	t.Setenv("RANGESTORE_STOP_DELAY", "3s")
-	cluster := devtest.Start(t, devtest.Options{})
+	cluster := devtest.Start(t, devtest.Options{Environment: []string{stopDelayAssignment}})
 	createBucket(t, cluster.NewS3Client(0))
 	_, stopLoad := startLoad(t, cluster)
 	for _, node := range cluster.Nodes {

@@ -20,6 +20,7 @@ import (
 )
 
 func TestVerifyResumesAndReportsEachVersionOnce(t *testing.T) {
+	t.Parallel()
 	cluster := devtest.Start(t, devtest.Options{MetadataNodeCount: 1, StorageNodeCount: 3})
 	client, directory := cluster.NewS3Client(0), t.TempDir()
 	_, err := client.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: new(bucket), ObjectLockEnabledForBucket: new(true)})

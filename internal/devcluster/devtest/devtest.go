@@ -7,6 +7,7 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -47,6 +48,8 @@ type Options struct {
 	MetadataNodeCount, StorageNodeCount int
 	UsesTLS                             bool
 	ChangeSettings                      func(*pb.Settings)
+	// Environment holds NAME=VALUE assignments for the nodes. Unlike t.Setenv, it suits a parallel test.
+	Environment []string
 }
 
 // Cluster is a running cluster.
@@ -77,15 +80,17 @@ func ReservePorts() (basePort int, release func(), err error) {
 	return 0, nil, fmt.Errorf("reserve ports: %w", err)
 }
 
-// StartShared starts a cluster for a TestMain, which must call Close.
+// GetStateAssignment returns the environment assignment that keeps a node from writing to the home directory.
+func GetStateAssignment() string {
+	return "RANGESTORE_STATE_DIR=" + filepath.Join(os.TempDir(), fmt.Sprint("rangestore-test-state-", os.Getuid()))
+}
+
+// StartShared starts a cluster for a TestMain, which must call Close. A new cluster is returned only once its
+// leaderships are balanced, so that no transfer coincides with the test's first steps.
 func StartShared(options Options) (_ *Cluster, err error) {
 	cluster := new(Cluster)
 	if cluster.Executable, err = BuildExecutable(); err != nil {
 		return nil, fmt.Errorf("build rangestore: %w", err)
-	}
-	// The nodes inherit it, and so write nothing to the home directory.
-	if err := os.Setenv("RANGESTORE_STATE_DIR", filepath.Join(os.TempDir(), fmt.Sprint("rangestore-test-state-", os.Getuid()))); err != nil {
-		return nil, err
 	}
 	basePort, releasePorts, err := ReservePorts()
 	if err != nil {
@@ -96,10 +101,13 @@ func StartShared(options Options) (_ *Cluster, err error) {
 		releasePorts()
 		_ = os.RemoveAll(temporaryDirectory)
 	}
+	directory := cmp.Or(options.Directory, temporaryDirectory)
+	existingEntries, _ := os.ReadDir(directory)
 	if err == nil {
 		cluster.Cluster, err = devcluster.Start(context.Background(), devcluster.Options{
-			Executable: cluster.Executable, Directory: cmp.Or(options.Directory, temporaryDirectory), BasePort: basePort, UsesTLS: options.UsesTLS,
+			Executable: cluster.Executable, Directory: directory, BasePort: basePort, UsesTLS: options.UsesTLS,
 			MetadataNodeCount: cmp.Or(options.MetadataNodeCount, 3), StorageNodeCount: cmp.Or(options.StorageNodeCount, 4), IsTemporary: true,
+			Environment: append([]string{GetStateAssignment()}, options.Environment...),
 			ChangeSettings: func(settings *pb.Settings) {
 				if settings.MinPartSize = 1 << 10; options.ChangeSettings != nil {
 					options.ChangeSettings(settings)
@@ -109,6 +117,12 @@ func StartShared(options Options) (_ *Cluster, err error) {
 	if err != nil {
 		cluster.cleanup()
 		return nil, err
+	}
+	if len(existingEntries) == 0 {
+		if err := cluster.waitForStatus(context.Background(), hasBalancedLeaders); err != nil {
+			cluster.Close()
+			return nil, fmt.Errorf("wait for the first leader balancing: %w", err)
+		}
 	}
 	return cluster, nil
 }
@@ -158,12 +172,39 @@ func (c *Cluster) RunCommand(t testing.TB, arguments ...string) []byte {
 // WaitUntilHealthy waits until every node is live and everything has full redundancy.
 func (c *Cluster) WaitUntilHealthy(t testing.TB) {
 	t.Helper()
-	for deadline := time.Now().Add(healthTimeout); ; time.Sleep(100 * time.Millisecond) {
-		status, err := admin.GetStatus(t.Context(), c.Admin.Metadata)
-		if err == nil && status.Healthy && !slices.ContainsFunc(status.Nodes, func(node admin.NodeStatus) bool { return !node.Live }) {
-			return
+	require.NoError(t, c.waitForStatus(t.Context(), func(status *admin.Status) bool {
+		return status.Healthy && !slices.ContainsFunc(status.Nodes, func(node admin.NodeStatus) bool { return !node.Live })
+	}), "cluster is not healthy")
+}
+
+// WaitForLeaderBalance waits for the end of the leadership transfers that the controller starts 2 s after a metadata
+// node's first heartbeat.
+func (c *Cluster) WaitForLeaderBalance(t testing.TB) {
+	t.Helper()
+	require.NoError(t, c.waitForStatus(t.Context(), hasBalancedLeaders), "leaderships are not balanced")
+}
+
+// hasBalancedLeaders holds below 10 ranges per node, where balanced leader counts differ by at most 1.
+func hasBalancedLeaders(status *admin.Status) bool {
+	leaderCounts, totalCount := []uint64(nil), uint64(0)
+	for _, node := range status.Cluster.GetNodes() {
+		if node.Report.Role == pb.NodeRole_NODE_ROLE_METADATA {
+			leaderCounts = append(leaderCounts, uint64(node.Report.LeaderCount))
+			totalCount += uint64(node.Report.LeaderCount)
 		}
-		require.True(t, time.Now().Before(deadline), "cluster is not healthy: status %+v, error %v", status, err)
+	}
+	return status.Healthy && totalCount == status.RangeCount && slices.Max(leaderCounts)-slices.Min(leaderCounts) <= 1
+}
+
+func (c *Cluster) waitForStatus(ctx context.Context, condition func(*admin.Status) bool) error {
+	for deadline := time.Now().Add(healthTimeout); ; time.Sleep(100 * time.Millisecond) {
+		status, err := admin.GetStatus(ctx, c.Admin.Metadata)
+		if err == nil && condition(status) {
+			return nil
+		}
+		if time.Now().After(deadline) {
+			return errors.Join(fmt.Errorf("timeout after %s with status %+v", healthTimeout, status), err)
+		}
 	}
 }
 
