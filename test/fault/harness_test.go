@@ -3,6 +3,7 @@
 package fault
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
@@ -105,7 +106,8 @@ func startScenario(t *testing.T, options cluster.Options) *scenario {
 	nameHash.Write([]byte(t.Name()))
 	s := &scenario{T: t, cluster: &cluster.Cluster{}, directory: directory, random: rand.New(rand.NewPCG(*seed, nameHash.Sum64())), stopLoad: func() {}}
 	t.Cleanup(s.checkHistories)
-	options.Binary, options.Directory, options.Logf = *binaryPath, directory, s.logEvent
+	options.Binary = cmp.Or(options.Binary, *binaryPath)
+	options.Directory, options.Logf = directory, s.logEvent
 	options.InitFlags = append(options.InitFlags, "--min-part-size=1KiB", "--reclaim-delay=0s", "--repair-delay=2s",
 		"--lifecycle-day="+lifecycleDay.String(), "--commit-floor="+commitFloor.String())
 	require.NoError(t, s.cluster.Start(options))

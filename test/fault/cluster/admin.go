@@ -146,15 +146,17 @@ func (c *Cluster) WaitUntilDead(expectsDegraded bool, nodes ...*Node) error {
 // IsReady reports whether the node's readiness probe passes.
 func (n *Node) IsReady() bool { return n.checkReadiness() == nil }
 
-func (n *Node) checkReadiness() error {
+func (n *Node) checkReadiness() error { return n.checkProbe("ready") }
+
+func (n *Node) checkProbe(probe string) error {
 	client := http.Client{Timeout: commandTimeout, Transport: &http.Transport{DisableKeepAlives: true}}
-	response, err := client.Get("http://" + n.adminAddress + "/health/ready")
+	response, err := client.Get("http://" + n.adminAddress + "/health/" + probe)
 	if err != nil {
 		return err
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("readiness probe of %s returned status %d", n.Name, response.StatusCode)
+		return fmt.Errorf("probe %s of %s returned status %d", probe, n.Name, response.StatusCode)
 	}
 	return nil
 }
