@@ -22,6 +22,9 @@ const (
 	Version5
 )
 
+// MinServing is the version of the previous release, and the lowest at which this build serves requests.
+const MinServing Version = Version4
+
 // Latest is the highest version that this build supports, and that of a new cluster.
 const Latest Version = Version5
 

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/rangestore/rangestore/internal/clusterkey"
-	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -17,9 +16,6 @@ type CustomerKey struct{ key *clusterkey.CustomerKey }
 
 // BindCustomerKey returns the CustomerKey for the key that a client has supplied.
 func (g *Gateway) BindCustomerKey(supplied [clusterkey.CustomerKeySize]byte) (*CustomerKey, error) {
-	if g.cluster.GetClusterVersion() < clusterversion.Version3 {
-		return nil, object.NewError(object.NotImplemented, "customer-provided keys need cluster version %d", clusterversion.Version3)
-	}
 	key, err := g.requireKey()
 	if err != nil {
 		return nil, err

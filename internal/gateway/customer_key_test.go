@@ -50,22 +50,18 @@ func TestClusterKeyAloneRevealsNothingOfCustomerKeyContent(t *testing.T) {
 	require.ErrorContains(t, err, "fails authentication")
 }
 
-func TestCustomerKeyNeedsClusterVersion3(t *testing.T) {
-	cluster, g := newFakeCluster(t)
-	cluster.isUpgrading = true
-	_, err := g.BindCustomerKey([32]byte{})
-	require.ErrorIs(t, err, object.NotImplemented)
-}
-
 func TestVersionWithOnePartOfFormat1IsReportedAsUnencrypted(t *testing.T) {
 	const partCount = MaxPageSize + 2
 	for _, plainNumber := range []uint32{0, 1, partCount - 1} {
 		cluster, g := newFakeCluster(t)
 		cluster.isUpgrading = true
-		text, err := g.CreateUpload(t.Context(), &CreateUploadRequest{ObjectName: testName})
+		// The nonce of an upload from before cluster version 3 has no flags.
+		creation := &pb.Command{Operation: &pb.Command_CreateUpload{CreateUpload: &pb.CreateUpload{Nonce: 1 << 8}}}
+		outcome, err := g.mutateObject(t.Context(), &Caller{}, testName, creation)
 		require.NoError(t, err)
+		text := string(AppendUploadID(nil, outcome.UploadId))
 		id, _ := parseUploadID(text)
-		require.Zero(t, id[len(id)-1], "the previous release refuses an upload ID with flags")
+		require.Zero(t, id[len(id)-1])
 		complete := &CompleteUploadRequest{UploadName: UploadName{ObjectName: testName, UploadID: text}}
 		for number := uint32(1); number <= partCount; number++ {
 			part := objectstatetest.NewPart(number, 10, cluster.GetTime().UptimeUs, 7)

@@ -9,7 +9,6 @@ import (
 	"strings"
 
 	"github.com/rangestore/rangestore/internal/checksum"
-	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -75,7 +74,7 @@ func parseVersionMarker(text string) (*pb.VersionID, error) {
 // checksum algorithm and flags, so UploadPart knows them without reading the upload.
 type uploadID [object.IDSize]byte
 
-// The flags of an upload ID, from cluster version 3.
+// The flags of an upload ID. One from before cluster version 3 has none.
 const (
 	// uploadIsEncrypted means that the upload has no part of format 1.
 	uploadIsEncrypted    = 0x40
@@ -83,10 +82,7 @@ const (
 )
 
 func (g *Gateway) newUploadNonce(request *CreateUploadRequest) uint64 {
-	nonce := rand.Uint64()<<8 | uint64(request.Checksum.GetAlgorithm())
-	if g.cluster.GetClusterVersion() >= clusterversion.Version3 {
-		nonce |= uploadIsEncrypted
-	}
+	nonce := rand.Uint64()<<8 | uint64(request.Checksum.GetAlgorithm()) | uploadIsEncrypted
 	if request.CustomerKey != nil {
 		nonce |= uploadHasCustomerKey
 	}

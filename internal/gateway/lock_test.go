@@ -18,38 +18,35 @@ import (
 
 func TestDefaultRaisesNoRetentionChange(t *testing.T) {
 	const governance, compliance = pb.RetentionMode_RETENTION_MODE_GOVERNANCE, pb.RetentionMode_RETENTION_MODE_COMPLIANCE
-	for _, isUpgrading := range []bool{false, true} {
-		c, g := newFakeCluster(t)
-		c.isUpgrading = isUpgrading
-		c.changeConfig(func(config *pb.BucketConfig) {
-			config.IsLockEnabled, config.DefaultRetention = true, &pb.DefaultRetention{Mode: compliance, Days: 30}
-		})
-		now := c.GetTime()
-		makeRetention := func(mode pb.RetentionMode, dayCount uint32) *pb.Retention {
-			return &pb.Retention{Mode: mode, RetainUntilUs: object.AddPeriod(now.WallUs, &pb.RetentionPeriod{Days: dayCount})}
+	c, g := newFakeCluster(t)
+	c.changeConfig(func(config *pb.BucketConfig) {
+		config.IsLockEnabled, config.DefaultRetention = true, &pb.DefaultRetention{Mode: compliance, Days: 30}
+	})
+	now := c.GetTime()
+	makeRetention := func(mode pb.RetentionMode, dayCount uint32) *pb.Retention {
+		return &pb.Retention{Mode: mode, RetainUntilUs: object.AddPeriod(now.WallUs, &pb.RetentionPeriod{Days: dayCount})}
+	}
+	expected, name := makeRetention(governance, 3), VersionName{ObjectName: testName}
+	put := objectstatetest.NewPut(now, objectstatetest.NewPart(1, 0, now.UptimeUs, 1), &pb.ObjectAttributes{Retention: expected})
+	require.Nil(t, c.store.ApplyCommand(c.makeKey(testName.Key), put).Error)
+	for _, step := range []struct {
+		mode              pb.RetentionMode
+		dayCount          uint32
+		bypass, isAllowed bool
+	}{
+		{governance, 4, false, true}, {governance, 3, true, false}, {governance, 5000, false, false}, {governance, 50, false, true},
+		{governance, 40, true, true}, {compliance, 5000, true, false}, {compliance, 40, true, true},
+	} {
+		requested := makeRetention(step.mode, step.dayCount)
+		if _, err := g.PutRetention(t.Context(), Caller{}, name, requested, step.bypass); step.isAllowed {
+			require.NoError(t, err, "%+v", step)
+			expected = requested
+		} else {
+			require.ErrorIs(t, err, object.AccessDenied, "%+v", step)
 		}
-		expected, name := makeRetention(governance, 3), VersionName{ObjectName: testName}
-		put := objectstatetest.NewPut(now, objectstatetest.NewPart(1, 0, now.UptimeUs, 1), &pb.ObjectAttributes{Retention: expected})
-		require.Nil(t, c.store.ApplyCommand(c.makeKey(testName.Key), put).Error)
-		for _, step := range []struct {
-			mode              pb.RetentionMode
-			dayCount          uint32
-			bypass, isAllowed bool
-		}{
-			{governance, 4, false, true}, {governance, 3, true, false}, {governance, 5000, false, false}, {governance, 50, false, true},
-			{governance, 40, true, true}, {compliance, 5000, true, false}, {compliance, 40, true, true},
-		} {
-			requested := makeRetention(step.mode, step.dayCount)
-			if _, err := g.PutRetention(t.Context(), Caller{}, name, requested, step.bypass); step.isAllowed {
-				require.NoError(t, err, "%+v", step)
-				expected = requested
-			} else {
-				require.ErrorIs(t, err, object.AccessDenied, "%+v", step)
-			}
-			head, err := g.HeadObject(t.Context(), &GetObjectRequest{VersionName: name})
-			require.NoError(t, err)
-			require.True(t, expected.EqualVT(head.Version.Attributes.Retention), "isUpgrading %t, %+v", isUpgrading, step)
-		}
+		head, err := g.HeadObject(t.Context(), &GetObjectRequest{VersionName: name})
+		require.NoError(t, err)
+		require.True(t, expected.EqualVT(head.Version.Attributes.Retention), "%+v", step)
 	}
 }
 

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"sync/atomic"
 
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -16,9 +15,6 @@ type namedGrants struct {
 	bucket string
 	grant  object.NamedGrant
 	next   *namedGrants
-	// recheck may be nil. recheckedBucketID is the last bucket for which it has succeeded.
-	recheck           func(context.Context) error
-	recheckedBucketID atomic.Uint64
 }
 
 func getNamedGrants(ctx context.Context) *namedGrants {
@@ -29,14 +25,7 @@ func getNamedGrants(ctx context.Context) *namedGrants {
 // WithNamedGrant returns a context for a request that relies on a grant on the name of a bucket. Every lookup of that name
 // under the context refuses a bucket that the grant does not cover, however old the gateway's copy of the access key is.
 func WithNamedGrant(ctx context.Context, bucket string, grant object.NamedGrant) context.Context {
-	return WithRecheckedGrant(ctx, bucket, grant, nil)
-}
-
-// WithRecheckedGrant is WithNamedGrant for a grant without a bucket ID. Before cluster version 3, the creation of a bucket can only
-// revoke such a grant, and wait until every copy of the key has expired. So the request reaches a bucket from that time only
-// after recheck has found the grant in the current copy of the key.
-func WithRecheckedGrant(ctx context.Context, bucket string, grant object.NamedGrant, recheck func(context.Context) error) context.Context {
-	return context.WithValue(ctx, namedGrantKey{}, &namedGrants{bucket: bucket, grant: grant, next: getNamedGrants(ctx), recheck: recheck})
+	return context.WithValue(ctx, namedGrantKey{}, &namedGrants{bucket: bucket, grant: grant, next: getNamedGrants(ctx)})
 }
 
 func findGrantEntry(ctx context.Context, bucket string) *namedGrants {
@@ -60,14 +49,5 @@ func checkNamedGrant(ctx context.Context, name string, bucket *pb.Bucket) error 
 	if entry == nil {
 		return nil
 	}
-	if err := entry.grant.CheckBucket(bucket); err != nil {
-		return err
-	}
-	if entry.recheck != nil && bucket.CreatorKeyId == "" && entry.recheckedBucketID.Load() != bucket.Id {
-		if err := entry.recheck(ctx); err != nil {
-			return err
-		}
-		entry.recheckedBucketID.Store(bucket.Id)
-	}
-	return nil
+	return entry.grant.CheckBucket(bucket)
 }

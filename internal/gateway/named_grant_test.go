@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -28,28 +27,6 @@ func TestWriteInFlightDoesNotFollowItsBucketName(t *testing.T) {
 	require.ErrorIs(t, err, object.AccessDenied, "the new bucket is cached")
 	_, err = g.HeadObject(newGrant, head)
 	require.ErrorIs(t, err, object.NoSuchKey)
-}
-
-// Before cluster version 3, a grant of a key that may create the bucket names neither a bucket ID nor a configuration version.
-func TestWriteInFlightRechecksAnUnboundGrantOnlyForAnotherBucket(t *testing.T) {
-	for _, isRecreated := range []bool{false, true} {
-		cluster, g := newFakeCluster(t)
-		var revocation error
-		ctx := WithRecheckedGrant(t.Context(), testBucket, object.NamedGrant{}, func(context.Context) error { return revocation })
-		body := makeBody([]byte("a"))
-		body.Reader = &hookReader{Reader: body.Reader, hook: func() {
-			if revocation = object.AccessDenied; isRecreated {
-				cluster.replaceBucket()
-			}
-		}}
-		_, err := g.PutObject(ctx, &PutObjectRequest{ObjectName: testName, Body: body})
-		if isRecreated {
-			require.ErrorIs(t, err, object.AccessDenied)
-			require.Zero(t, countVersions(t, g))
-		} else {
-			require.NoError(t, err, "a transfer in progress outlasts a revocation")
-		}
-	}
 }
 
 func TestGrantForALaterBucketThanTheCachedOneIsAccepted(t *testing.T) {

@@ -61,18 +61,16 @@ func TestReleasedBodyIsNotStoredForARecreatedBucket(t *testing.T) {
 func TestSlowPutIsDatedAtItsStart(t *testing.T) {
 	const transferDuration, commitDelay = 8 * time.Second, 2 * time.Second
 	for name, test := range map[string]struct {
-		size                         int
-		isUpgrading, recreatesBucket bool
-		expectedOffset               time.Duration
+		size            int
+		recreatesBucket bool
+		expectedOffset  time.Duration
 	}{
 		"small":            {size: 1000},
 		"large":            {size: 2 * maxGroupedChunkSize},
-		"before finalize":  {size: 1000, isUpgrading: true, expectedOffset: transferDuration},
 		"recreated bucket": {size: 1000, recreatesBucket: true, expectedOffset: transferDuration + commitDelay},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			cluster, g := newFakeCluster(t)
-			cluster.isUpgrading = test.isUpgrading
 			cluster.beforePropose = func(keys.RangeKey) { cluster.uptime.Add(commitDelay.Microseconds()) }
 			startWall, body := cluster.GetTime().WallUs, makeBody(generateBytes(test.size))
 			body.Reader = &hookReader{Reader: body.Reader, hook: sync.OnceFunc(func() {
@@ -102,14 +100,12 @@ func TestShortTransferIsDatedAtItsStartIfItsCommitIsDelayed(t *testing.T) {
 	}
 }
 
-func TestDeletionListsItsDateFromVersion4(t *testing.T) {
-	for _, isUpgrading := range []bool{false, true} {
-		cluster, g := newFakeCluster(t)
-		cluster.isUpgrading = isUpgrading
-		deletion := &pb.DeleteObject{}
-		require.NoError(t, g.stampCommand(&Caller{}, &pb.Command{Operation: &pb.Command_DeleteObject{DeleteObject: deletion}}, nil))
-		require.Equal(t, !isUpgrading, deletion.ListsDeletedDate)
-	}
+func TestDeletionListsItsDate(t *testing.T) {
+	_, g := newFakeCluster(t)
+	deletion := &pb.DeleteObject{}
+	command := &pb.Command{Operation: &pb.Command_DeleteObject{DeleteObject: deletion}}
+	require.NoError(t, g.stampCommand(&Caller{}, command, nil))
+	require.True(t, deletion.ListsDeletedDate)
 }
 
 func TestPutThatArrivedEarlyIsDatedAfterTheSecondOfItsBucketsCreation(t *testing.T) {

@@ -6,21 +6,12 @@ import (
 	"errors"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/rangestore/rangestore/internal/clock"
-	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
-)
-
-const (
-	// versionTimeout allows for several heartbeat intervals.
-	versionTimeout      = 2 * time.Second
-	versionPollInterval = 20 * time.Millisecond
 )
 
 const (
@@ -114,9 +105,6 @@ func (g *Gateway) deleteItem(ctx context.Context, caller *Caller, bucket string,
 		return VersionResult{}, err
 	}
 	outcome, err := g.proposeDeletion(ctx, caller, bucket, scope, item, versionID)
-	if coded, ok := errors.AsType[*object.Error](err); ok && coded.Message == object.VersionRaisedMessage && g.waitForVersion4(ctx) {
-		outcome, err = g.proposeDeletion(ctx, caller, bucket, scope, item, versionID)
-	}
 	if err != nil {
 		return VersionResult{}, err
 	}
@@ -137,86 +125,25 @@ func (g *Gateway) proposeDeletion(ctx context.Context, caller *Caller, bucket st
 		return nil, err
 	}
 	token := command.Token
-	rankToken := func(version clusterversion.Version) {
-		if scope.rank != 0 && !token.IsGenerated && token.FormerId == nil && version >= clusterversion.Version4 {
-			// The sign keeps a rank from having the ID of a position.
-			token.Id, token.FormerId = caller.getTokenBuilder().DeriveID(-scope.rank, command), token.Id
-		}
+	if scope.rank != 0 && !token.IsGenerated && token.FormerId == nil {
+		// The sign keeps a rank from having the ID of a position.
+		token.Id, token.FormerId = caller.getTokenBuilder().DeriveID(-scope.rank, command), token.Id
 	}
-	rankToken(g.cluster.GetClusterVersion())
 	err = g.runInBucket(ctx, bucket, func(bucketID uint64) (err error) {
 		if err := g.stampCommand(caller, command, nil); err != nil {
 			return err
 		}
-		// The version may have risen meanwhile, and the range expects the rank in every command of version 4.
-		rankToken(command.RequiredVersion)
 		outcome, err = g.metadata.Propose(ctx, keys.MakeObjectKey(bucketID, item.Key), command)
 		return convertMetadataError(err)
 	})
 	return g.replayWithoutBucket(ctx, ObjectName{Bucket: bucket, Key: item.Key}, token, outcome, err)
 }
 
-// waitForVersion4 reports whether a heartbeat has brought that cluster version within versionTimeout.
-func (g *Gateway) waitForVersion4(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, versionTimeout)
-	defer cancel()
-	for g.cluster.GetClusterVersion() < clusterversion.Version4 {
-		if clock.WaitForDuration(ctx, versionPollInterval) != nil {
-			return false
-		}
-	}
-	return true
-}
-
 // PutRetention sets the retention of a version, or removes it if retention is nil.
 func (g *Gateway) PutRetention(ctx context.Context, caller Caller, name VersionName, retention *pb.Retention, bypassGovernance bool) (VersionResult, error) {
-	versionID, err := parseVersionID(name.VersionID)
-	if err != nil {
-		return VersionResult{}, err
-	}
-	operation := &pb.PutRetention{Version: versionID, Retention: retention, BypassGovernance: bypassGovernance}
+	operation := &pb.PutRetention{Retention: retention, BypassGovernance: bypassGovernance}
 	command := &pb.Command{Operation: &pb.Command_PutRetention{PutRetention: operation}}
-	// The token describes the client's request, which boundRetention may change.
-	if command.Token, err = g.newToken(&caller, 0, command, ""); err != nil {
-		return VersionResult{}, err
-	}
-	if !caller.MayConfigureLock && retention != nil && g.cluster.GetClusterVersion() < clusterversion.Version3 {
-		if err := g.boundRetention(ctx, &caller, name.Bucket, operation); err != nil && isRejection(err) {
-			// An earlier attempt may have an outcome.
-			command.Operation = &pb.Command_RejectRequest{RejectRequest: object.EncodeError(err)}
-		} else if err != nil {
-			return VersionResult{}, err
-		}
-	}
-	command.IsRetentionBounded = !caller.MayConfigureLock
-	outcome, err := g.proposeInBucket(ctx, &caller, name.ObjectName, command)
-	return describeVersion(outcome.GetVersion(), outcome.GetVersioning()), err
-}
-
-// boundRetention checks the retention bounds and exempts caller from those of apply, which raises operation to the
-// default below cluster version 3. It does not know the version's age, so it keeps a bypass only for a date
-// beyond the default of a new version.
-func (g *Gateway) boundRetention(ctx context.Context, caller *Caller, bucketName string, operation *pb.PutRetention) error {
-	bucket, err := g.GetBucket(ctx, bucketName)
-	if err != nil {
-		return err
-	}
-	now, err := g.getTime(caller.SignedAt)
-	if err != nil || !bucket.Config.GetIsLockEnabled() {
-		return err
-	}
-	start := max(now.WallUs+now.ElapsedUs, now.SignedAtUs)
-	const compliance = pb.RetentionMode_RETENTION_MODE_COMPLIANCE
-	isBeyondDefault := operation.Retention.RetainUntilUs >= object.AddPeriod(start, object.GetDefaultPeriod(bucket.Config))
-	if isBeyondDefault && operation.Retention.Mode == compliance {
-		// Apply has nothing to raise.
-		return nil
-	}
-	if !isBeyondDefault && bucket.Config.DefaultRetention.GetMode() == compliance {
-		operation.BypassGovernance = false
-	}
-	caller.MayConfigureLock = true
-	return object.CheckMaxRetention(bucket.Config, operation.Retention, start)
+	return g.updateVersion(ctx, &caller, name, &operation.Version, command)
 }
 
 // PutLegalHold sets the legal hold of a version.

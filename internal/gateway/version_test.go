@@ -36,20 +36,22 @@ func TestRetriedBatchDeletionDoesNotDependOnItemOrder(t *testing.T) {
 	require.Equal(t, 3, countVersions(t, g))
 }
 
-func TestBatchDeletionAppliesOnceAcrossTheUpgradeToVersion4(t *testing.T) {
+func TestBatchDeletionFindsItsOutcomesFromClusterVersion3(t *testing.T) {
 	cluster, g := newFakeCluster(t)
-	earlier, later := []DeleteItem{{Key: "a"}, {Key: "b"}}, []DeleteItem{{Key: "c"}, {Key: "d"}}
+	items := []DeleteItem{{Key: "a"}, {Key: "b"}}
 	cluster.clusterVersion = clusterversion.Version3
-	expected := deleteItems(t, g, earlier)
-	cluster.clusterVersion = clusterversion.Version4
-	require.Equal(t, expected, deleteItems(t, g, earlier))
-	deleteItems(t, g, later)
-
-	cluster.clusterVersion = clusterversion.Version3 // This gateway has not seen the upgrade yet.
-	require.Equal(t, expected, deleteItems(t, g, earlier))
-	_, err := g.DeleteObjects(t.Context(), testCaller, testBucket, later)
-	require.ErrorIs(t, err, object.SlowDown)
-	require.Equal(t, 4, countVersions(t, g))
+	var expected []string
+	for index, scope := range listDeleteScopes(items) {
+		scope.rank = 0 // That release identifies an item by its position.
+		result, err := g.deleteItem(t.Context(), &testCaller, testBucket, scope, &items[index])
+		require.NoError(t, err)
+		expected = append(expected, result.VersionID)
+	}
+	cluster.clusterVersion = clusterversion.Latest
+	results, err := g.DeleteObjects(t.Context(), testCaller, testBucket, items)
+	require.NoError(t, err)
+	require.Equal(t, expected, []string{results[0].VersionID, results[1].VersionID})
+	require.Equal(t, 2, countVersions(t, g))
 }
 
 func deleteVersion(t *testing.T, g *Gateway, versionID string, ifMatch ...string) (VersionResult, error) {

@@ -26,16 +26,6 @@ func MayCreateBucket(key *pb.AccessKey, name string) bool {
 	})
 }
 
-// RetainsGrants reports whether current, a later copy of the key previous, still has all its grants on name.
-func RetainsGrants(current, previous *pb.AccessKey, name string) bool {
-	return current == previous || !slices.ContainsFunc(previous.Grants, func(earlier *pb.Grant) bool {
-		return earlier.Bucket == name && !slices.ContainsFunc(current.Grants, func(later *pb.Grant) bool {
-			return later.Bucket == name && later.Prefix == earlier.Prefix &&
-				!slices.ContainsFunc(earlier.Actions, func(action string) bool { return !slices.Contains(later.Actions, action) })
-		})
-	})
-}
-
 // NamedGrant decides which of the successive buckets of one name the grants of an access key on that name cover.
 // The decision uses only immutable fields of the bucket, so a stale copy of the key never covers another key's later bucket.
 type NamedGrant struct {

@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/gateway"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -46,7 +45,7 @@ func (c *call) needsAuditRecord(err error) bool {
 		// A batch that has run has a record for each entry.
 		return c.key != "" || err != nil
 	case err == nil || version != nil && operation.addsVersion():
-		return operation.setsRetention && (hasLock(version.GetAttributes()) || version.GetReplacesObject() || c.mayReplaceObject(version))
+		return operation.setsRetention && (hasLock(version.GetAttributes()) || version.GetReplacesObject())
 	case c.isOutcomeUnknown(err):
 		return operation.setsRetention
 	default:
@@ -58,12 +57,6 @@ func (c *call) needsAuditRecord(err error) bool {
 // isOutcomeUnknown reports whether a call that has failed with err may still take effect. Even SlowDown can follow a command that timed out.
 func (c *call) isOutcomeUnknown(err error) bool {
 	return err != nil && c.minCommandVersion != 0 && getStatus(getClientCode(err)) >= http.StatusInternalServerError && !errors.Is(err, object.NotImplemented)
-}
-
-// mayReplaceObject reports whether the call has added a null version before cluster version 3, when no outcome says what it replaced.
-func (c *call) mayReplaceObject(version *pb.Version) bool {
-	isAdded := c.operation.addsVersion() || c.operation.isDeletion && version.GetIsDeleteMarker()
-	return isAdded && version.GetId().GetIsNull() && c.minCommandVersion < clusterversion.Version3
 }
 
 func (c *call) getLoggedKeyID() string {
@@ -97,8 +90,6 @@ func (c *call) writeAuditRecord(key, versionID string, result gateway.VersionRes
 		}
 		if version.ReplacesObject {
 			details = append(details, "replaced_version_id", "null")
-		} else if versionID == "" && c.mayReplaceObject(version) {
-			details = append(details, "replaced_version_id", "unknown")
 		}
 		details = appendLock(details, "stored_", version.Attributes)
 	} else if c.isOutcomeUnknown(err) {

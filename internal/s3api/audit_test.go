@@ -76,7 +76,6 @@ func TestWriteThatMayHaveReplacedAnObjectIsAudited(t *testing.T) {
 		"refused before a start": {0, nil, object.SlowDown, ""},
 		"rejected":               {clusterversion.Version3, nil, object.PreconditionFailed, ""},
 		"new key":                {clusterversion.Version3, nullVersion, nil, ""},
-		"before version 3":       {clusterversion.Version2, nullVersion, nil, "replaced_version_id=unknown"},
 		"response not sent":      {clusterversion.Version3, &pb.Version{ReplacesObject: true}, object.SlowDown, "replaced_version_id=null"},
 	} {
 		var log bytes.Buffer

@@ -1,7 +1,6 @@
 package s3api
 
 import (
-	"context"
 	"errors"
 	"slices"
 	"strconv"
@@ -65,22 +64,9 @@ func (c *call) isConfinementNeeded(action auth.Action, bucket, key string) bool 
 
 // confineToGrant keeps a request that relies on a grant on a name out of each bucket of that name that the grant does not cover.
 func (c *call) confineToGrant(action auth.Action, bucket, key string) {
-	if !c.isConfinementNeeded(action, bucket, key) {
-		return
+	if c.isConfinementNeeded(action, bucket, key) {
+		c.Context = gateway.WithNamedGrant(c.Context, bucket, object.GetNamedGrant(c.identity.AccessKey, bucket))
 	}
-	server, accessKey := c.server, c.identity.AccessKey
-	grant := object.GetNamedGrant(accessKey, bucket)
-	if grant.BucketID != 0 {
-		c.Context = gateway.WithNamedGrant(c.Context, bucket, grant)
-		return
-	}
-	c.Context = gateway.WithRecheckedGrant(c.Context, bucket, grant, func(ctx context.Context) error {
-		current, err := server.cluster.GetAccessKey(ctx, accessKey.Id)
-		if errors.Is(err, object.NotFound) || err == nil && !object.RetainsGrants(current, accessKey, bucket) {
-			return object.NewError(object.AccessDenied, "The grant of the access key on bucket %q has been revoked.", bucket)
-		}
-		return err
-	})
 }
 
 // useOptionalGrant reports whether the access key has an action on c.bucket that the request can do without. It changes c.Context.

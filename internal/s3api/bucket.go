@@ -10,7 +10,6 @@ import (
 	"strings"
 
 	"github.com/rangestore/rangestore/internal/auth"
-	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -103,9 +102,6 @@ func (c *call) readCreationTags() ([]*pb.Attribute, error) {
 	tags := parseTags(root.getChild("Tags").allowChildren("Tag"))
 	if err := root.getError(); err != nil || tags == nil {
 		return nil, err
-	}
-	if c.server.cluster.GetClusterVersion() < clusterversion.Version3 {
-		return nil, object.NewError(object.NotImplemented, "Tags in CreateBucket need cluster version %d.", clusterversion.Version3)
 	}
 	return tags, cmp.Or(c.authorizeAction(auth.WriteBucketConfig, c.bucket, ""), normalizeTags(tags, maxBucketTagCount))
 }

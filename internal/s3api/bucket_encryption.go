@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"net/http"
 
-	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -64,13 +63,5 @@ func (c *call) deleteBucketEncryption() error {
 }
 
 func (c *call) setBucketEncryption(encryption *pb.BucketEncryption) error {
-	if c.server.cluster.GetClusterVersion() >= clusterversion.Version3 {
-		return c.server.gateway.PutBucketEncryption(c.Context, c.getCaller(), c.bucket, encryption)
-	}
-	if encryption.IsBucketKeyEnabled || encryption.GetBlocksCustomerKeys() {
-		return object.NewError(object.NotImplemented, "BucketKeyEnabled and BlockedEncryptionTypes need cluster version %d.",
-			clusterversion.Version3)
-	}
-	_, err := c.getBucket() // It already has this configuration.
-	return err
+	return c.server.gateway.PutBucketEncryption(c.Context, c.getCaller(), c.bucket, encryption)
 }

@@ -8,7 +8,6 @@ import (
 	"time"
 	"unicode/utf8"
 
-	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -34,8 +33,7 @@ func (c *call) putLifecycle() error {
 	if err := transitionSizes.checkValue(transitionSizeHeader, transitionSize); err != nil {
 		return err
 	}
-	lifecycle := &pb.Lifecycle{Rules: rules, HasTransitionSizeByClass: strings.EqualFold(transitionSize, transitionSizeByClass) &&
-		c.server.cluster.GetClusterVersion() >= clusterversion.Version3}
+	lifecycle := &pb.Lifecycle{Rules: rules, HasTransitionSizeByClass: strings.EqualFold(transitionSize, transitionSizeByClass)}
 	c.addTransitionSizeHeader(lifecycle)
 	err = c.server.gateway.PutBucketLifecycle(c.Context, c.getCaller(), c.bucket, lifecycle)
 	c.auditLifecycleRules(rules, err)

@@ -26,6 +26,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/rangestore/rangestore/internal/auditlog"
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/gateway"
 	"github.com/rangestore/rangestore/internal/httpserver"
 	"github.com/rangestore/rangestore/internal/keys"
@@ -51,7 +52,7 @@ func (testCluster) GetAccessKey(_ context.Context, id string) (*pb.AccessKey, er
 
 func (c testCluster) GetTime() *pb.CommandTime { return &pb.CommandTime{WallUs: c.now.UnixMicro()} }
 func (c testCluster) GetWall() (int64, bool)   { return c.now.UnixMicro(), true }
-func (testCluster) GetClusterVersion() uint32  { return 2 }
+func (testCluster) GetClusterVersion() uint32  { return clusterversion.Latest }
 func (testCluster) GetSettings() *pb.Settings  { return &pb.Settings{} }
 
 type testServer struct {
@@ -174,7 +175,6 @@ func TestUnsupportedAndInvalidRequestsAreRefused(t *testing.T) {
 		{501, "NotImplemented", "GET /bucket/key?torrent", "", ""},
 		{501, "NotImplemented", "PUT /bucket/key", "x-amz-security-token: token", ""},
 		{501, "NotImplemented", "PUT /bucket/key", "x-amz-checksum-algorithm: SHA512", ""},
-		{501, "NotImplemented", "PUT /bucket", "", "<CreateBucketConfiguration><Tags><Tag><Key>a</Key></Tag></Tags></CreateBucketConfiguration>"},
 		{400, "InvalidStorageClass", "PUT /bucket/key", "x-amz-storage-class: STANDART", ""},
 		{400, "InvalidArgument", "PUT /bucket/key", "x-amz-acl: privat", ""},
 		{400, "InvalidArgument", "PUT /bucket/key", "x-amz-server-side-encryption: AES", ""},
