@@ -13,7 +13,6 @@ import (
 
 	"github.com/rangestore/rangestore/internal/buffer"
 	"github.com/rangestore/rangestore/internal/clusterkey"
-	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
@@ -25,7 +24,6 @@ const recordTimeout = 2 * time.Second
 
 // Options configures a Client.
 type Options struct {
-	// Volumes must have GetClusterVersion.
 	Volumes volume.Options
 	// GetKey returns nil until the node has the cluster key.
 	GetKey func() *clusterkey.Key
@@ -58,9 +56,6 @@ func (c *Client) WriteBlob(ctx context.Context, name string, data []byte) (Blob,
 	key, err := c.requireKey()
 	if err = cmp.Or(ValidateBlob(name, len(data)), err); err != nil {
 		return Blob{}, err
-	}
-	if version := c.options.GetClusterVersion(); version < clusterversion.Version3 {
-		return Blob{}, object.NewError(object.ServiceUnavailable, "the cluster version is %d, and blobs need %d", version, clusterversion.Version3)
 	}
 	// The time only keeps a member's index in the order of its file.
 	writeID := object.NewWriteID(time.Now().UnixMicro())

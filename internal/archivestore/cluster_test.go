@@ -66,8 +66,8 @@ type testCluster struct {
 	store     *archivestore.Client
 	addresses []string
 
-	isUpgradePending, isMetadataDown atomic.Bool
-	listRequestCount                 atomic.Int64
+	isMetadataDown   atomic.Bool
+	listRequestCount atomic.Int64
 	// All requests to pausedAddress, and the reads from delayedAddress, take requestDelay.
 	pausedAddress, delayedAddress atomic.Value
 
@@ -86,17 +86,15 @@ func (c *simulatedClock) GetMonotonic() time.Duration { return time.Since(c.orig
 func runInSimulatedTime(t *testing.T, nodeCount int, test func(*testing.T, *testCluster)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		c := startClusterBeforeUpgrade(t, nodeCount)
-		c.isUpgradePending.Store(false)
+		c := startCluster(t, nodeCount)
 		time.Sleep(3 * time.Second)
 		test(t, c)
 	})
 }
 
-func startClusterBeforeUpgrade(t *testing.T, nodeCount int) *testCluster {
+func startCluster(t *testing.T, nodeCount int) *testCluster {
 	t.Cleanup(func() { time.Sleep(2 * time.Hour) }) // Closed connections end after timers.
 	c := &testCluster{t: t, nodes: map[string]*storageNode{}, records: map[uint64]*pb.Volume{}}
-	c.isUpgradePending.Store(true)
 	key, wrappedKey := getClusterKey()
 	for range nodeCount {
 		node := c.startNode("", volumefile.NewMemoryFS())
@@ -118,7 +116,7 @@ func startClusterBeforeUpgrade(t *testing.T, nodeCount int) *testCluster {
 		Clock: &simulatedClock{origin: time.Now()}, Logger: discardLogger})
 	go c.planner.Run(t.Context())
 	c.store = archivestore.NewClient(archivestore.Options{
-		Volumes: volume.Options{Client: c.transport, Metadata: c, Logger: discardLogger, GetClusterVersion: c.GetClusterVersion},
+		Volumes: volume.Options{Client: c.transport, Metadata: c, Logger: discardLogger},
 		GetKey:  func() *clusterkey.Key { return key }, ListAddresses: func() []string { return c.addresses },
 	})
 	t.Cleanup(func() { c.store.Close(); c.transport.Close() })
@@ -163,10 +161,7 @@ func (c *testCluster) GetTime() *pb.CommandTime  { return &pb.CommandTime{} }
 func (c *testCluster) GetSettings() *pb.Settings { return systemstate.GetDefaultSettings() }
 
 func (c *testCluster) GetClusterVersion() clusterversion.Version {
-	if c.isUpgradePending.Load() {
-		return clusterversion.Version2
-	}
-	return clusterversion.Version3
+	return clusterversion.Latest
 }
 
 func (c *testCluster) ListStorageNodes() (statuses []*pb.NodeStatus) {

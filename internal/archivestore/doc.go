@@ -7,7 +7,6 @@
 //  2. ReadBlob returns only data that authenticates under the blob's name and write ID.
 //  3. Only DeleteBlobs deletes an intact shard. An old disk can bring a deleted blob back, and a failed or repeated write can leave
 //     one behind, so the owner of the names deletes what a listing shows and it does not need.
-//  4. Nothing is written below clusterversion.Version3.
 //
 // # Format
 //

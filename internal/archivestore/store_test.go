@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -56,15 +55,8 @@ func TestClientAndFakeHaveTheSameContract(t *testing.T) {
 	})
 }
 
-func TestNothingIsWrittenBeforeTheUpgrade(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := startClusterBeforeUpgrade(t, 4)
-		_, err := c.store.WriteBlob(t.Context(), "early", nil)
-		require.ErrorIs(t, err, object.ServiceUnavailable)
-		time.Sleep(15 * time.Second)
-		require.Empty(t, c.listArchiveVolumes())
-
-		c.isUpgradePending.Store(false)
+func TestArchiveVolumesDoNotRaiseTheHighestVolumeID(t *testing.T) {
+	runInSimulatedTime(t, 4, func(t *testing.T, c *testCluster) {
 		requireReadable(t, c.store, c.writeBlob("first", smallSize))
 		require.Less(t, c.nodes[c.addresses[0]].Service.GetHighestVolumeID(), uint64(100))
 	})

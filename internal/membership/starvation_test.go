@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/starvation"
@@ -21,9 +22,9 @@ import (
 type delayedController struct{ roundTrip atomic.Int64 }
 
 func (c *delayedController) CallController(ctx context.Context, request *pb.ControlRequest) (*pb.ControlResponse, error) {
-	response := &pb.HeartbeatResponse{ClusterId: 1, Sample: &pb.TimeSample{}}
+	response := &pb.HeartbeatResponse{TierLease: &pb.TierLease{DurationUs: 30_000_000}, ClusterId: 1, Sample: &pb.TimeSample{}}
 	if request.GetHeartbeat().ConfigVersion == 0 {
-		response.Config = &pb.ClusterConfig{Version: 1, AccessKeys: []*pb.AccessKey{{Id: "key"}}}
+		response.Config = &pb.ClusterConfig{ClusterVersion: clusterversion.Latest, Version: 1, AccessKeys: []*pb.AccessKey{{Id: "key"}}}
 	}
 	return &pb.ControlResponse{Heartbeat: response}, clock.WaitForDuration(ctx, time.Duration(c.roundTrip.Load()))
 }

@@ -1,7 +1,6 @@
 package membership
 
 import (
-	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 )
@@ -12,7 +11,7 @@ var (
 )
 
 func (s *snapshot) lacksTierLease() bool {
-	return s.config.GetClusterVersion() >= clusterversion.Version4 && s.tierLease.GetRemainingDuration() == 0
+	return s.config != nil && s.tierLease.GetRemainingDuration() == 0
 }
 
 // CheckTierLease fails if a recovery may have replaced the tier that answers the node's heartbeats, or if none has answered.

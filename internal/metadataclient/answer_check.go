@@ -1,9 +1,6 @@
 package metadataclient
 
 import (
-	"math"
-
-	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -16,9 +13,6 @@ type AnswerCheck func(key keys.RangeKey, generation uint64, needsLease bool) err
 func (c *Client) SetAnswerCheck(check AnswerCheck) { c.answerCheck.Store(&check) }
 
 func (c *Client) checkAnswer(key keys.RangeKey, generation uint64, needsLease bool) error {
-	if generation == 0 && c.clusterVersion.Load() < clusterversion.Version4 {
-		generation = math.MaxUint64 // The third release sends none.
-	}
 	if check := c.answerCheck.Load(); check != nil {
 		return (*check)(key, generation, needsLease)
 	}

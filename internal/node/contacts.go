@@ -10,7 +10,6 @@ import (
 
 	"github.com/rangestore/rangestore/internal/admin"
 	"github.com/rangestore/rangestore/internal/clock"
-	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/metadataclient"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/slownode"
@@ -50,13 +49,7 @@ func (n *Node) startContactExchange(locateSystemRange func() *pb.RangeLocation) 
 	})
 }
 
-// listPingedAddresses returns none while the cluster is known to predate the pings. A node without a controller knows no version.
-func (n *Node) listPingedAddresses() []string {
-	if version := n.member.GetClusterVersion(); version != 0 && version < clusterversion.Version4 {
-		return nil
-	}
-	return n.describeNode().MetadataAddresses
-}
+func (n *Node) listPingedAddresses() []string { return n.describeNode().MetadataAddresses }
 
 func locateNoReplica() *pb.RangeLocation { return nil }
 

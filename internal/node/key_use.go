@@ -6,7 +6,6 @@ import (
 
 	"github.com/rangestore/rangestore/internal/auth"
 	"github.com/rangestore/rangestore/internal/clock"
-	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -18,9 +17,6 @@ const (
 
 func (n *Node) reportKeyUses(ctx context.Context, authenticator *auth.Authenticator) {
 	for clock.WaitForDuration(ctx, keyUseReportInterval) == nil {
-		if n.member.GetClusterVersion() < clusterversion.Version3 {
-			continue
-		}
 		if err := authenticator.ReportKeyUses(maxKeyUseCount, func(uses *pb.KeyUses) error {
 			_, err := n.metadata.CallController(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_RecordKeyUses{RecordKeyUses: uses}})
 			return err

@@ -26,7 +26,7 @@ const (
 	purgeRetryInterval = 5 * time.Second
 )
 
-// keyFile is a metadata node's copy of the wrapped key, from cluster version 3: a pb.WrappedKey in the frame of a contacts file.
+// keyFile is a metadata node's copy of the wrapped key: a pb.WrappedKey in the frame of a contacts file.
 // With it a wrong secret is refused before the store opens, and a finished purge is not repeated. It may be lost.
 type keyFile struct {
 	metadataFile
@@ -86,8 +86,7 @@ func (n *Node) runSecretPurges(ctx context.Context, store *replica.Store, file *
 	n.purgeFormat1Secrets(ctx, store)
 	for clock.WaitForDuration(ctx, keySaveInterval) == nil {
 		config := n.config.Load()
-		if config.GetClusterVersion() < clusterversion.Version3 || file.isPurged(config) ||
-			!bytes.Equal(config.WrappedClusterKey, n.keyring.GetWrappedKey()) {
+		if config == nil || file.isPurged(config) || !bytes.Equal(config.WrappedClusterKey, n.keyring.GetWrappedKey()) {
 			continue
 		}
 		err := file.saveKey(&pb.WrappedKey{Content: config.WrappedClusterKey})

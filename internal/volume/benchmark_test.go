@@ -48,7 +48,7 @@ func (w workload) startClients(b *testing.B) (clients []*volume.Client) {
 	}
 	for _, node := range cluster.nodes {
 		client := volume.NewClient(volume.Options{Client: node.Client, Metadata: cluster, LocalAddress: node.Address,
-			GetClusterVersion: cluster.getClusterVersion, Logger: slog.New(slog.DiscardHandler)})
+			Logger: slog.New(slog.DiscardHandler)})
 		b.Cleanup(client.Close)
 		clients = append(clients, client)
 	}

@@ -15,7 +15,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/buffer"
-	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
@@ -35,8 +34,6 @@ type testCluster struct {
 	fileSystems []*volumefile.MemoryFS
 	// requestCounts counts by method the requests of the clients from newClient.
 	requestCounts [256]atomic.Int64
-	// isUpgradePending keeps those clients at clusterversion.Version2.
-	isUpgradePending atomic.Bool
 
 	mutex            sync.Mutex
 	records          map[uint64]*pb.Volume
@@ -129,17 +126,9 @@ func (c *testCluster) newClient(cacheSize int64) *volume.Client {
 	transport := rpc.NewClient(options)
 	client := volume.NewClient(volume.Options{
 		Client: transport, Metadata: c, LocalAddress: c.nodes[0].Address, CacheSize: cacheSize, Logger: slog.New(slog.DiscardHandler),
-		GetClusterVersion: c.getClusterVersion,
 	})
 	c.t.Cleanup(func() { client.Close(); transport.Close() })
 	return client
-}
-
-func (c *testCluster) getClusterVersion() clusterversion.Version {
-	if c.isUpgradePending.Load() {
-		return clusterversion.Version2
-	}
-	return clusterversion.Version3
 }
 
 func (c *testCluster) countWriteRequests() int64 {

@@ -78,9 +78,6 @@ func (c *Client) runRefresher() {
 }
 
 func (c *Client) refreshOpenVolumes() error {
-	if c.options.IsArchive && !c.hasThirdVersion() {
-		return nil
-	}
 	previous, stallCount := c.openVolumes.Load(), c.health.stallCount.Load()
 	request := &pb.GetOpenVolumes{NodeName: c.options.NodeName, LocalAddress: c.options.LocalAddress, IsArchive: c.options.IsArchive}
 	request.AvoidedAddresses, request.SlowAddresses = c.health.listStalledAddresses(c.listOpenDisks())

@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
 )
@@ -17,15 +16,12 @@ const (
 )
 
 // CheckMissingShard has a member record the chunk of a header as damaged, if it lacks the chunk although its owner references
-// it. The request has no payload. It requires clusterversion.Version4.
+// it. The request has no payload.
 var CheckMissingShard = rpc.NewMethod[pb.WriteShardRequest, pb.Empty](146, rpc.LaneBackground)
 
 // ReportUnreadableChunk tells the members of a volume in the background that a chunk has too few shards. A member notices damage
 // by itself, but not a shard that it has never had.
 func (c *Client) ReportUnreadableChunk(address ChunkAddress, owner *pb.ChunkOwner) {
-	if c.options.GetClusterVersion == nil || c.options.GetClusterVersion() < clusterversion.Version4 {
-		return
-	}
 	if c.reportCount.Add(1) > maxReportCount {
 		c.reportCount.Add(-1)
 		return

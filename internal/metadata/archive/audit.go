@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/rangestore/rangestore/internal/clock"
-	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
@@ -128,15 +127,12 @@ func (w *Writer) runAudits(ctx context.Context) {
 }
 
 func (w *Writer) makeAuditRequest() (ranges []*trackedRange, request *pb.ArchiveAuditRequest) {
-	// The collector of an earlier release follows no split, and would report a range without its own base as lost.
-	followsSplits := w.Cluster.GetClusterVersion() >= clusterversion.Version4
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	request = &pb.ArchiveAuditRequest{}
 	for _, r := range w.ranges {
 		// The checkpoint of a range that has just begun an era may depend on a tail.
-		if r.isRestorable() && (followsSplits || r.checkpoint.BaseSize != 0) &&
-			r.checkpoint.Cursor.Position.EraId == r.state.Applied.Position.EraId {
+		if r.isRestorable() && r.checkpoint.Cursor.Position.EraId == r.state.Applied.Position.EraId {
 			ranges = append(ranges, r)
 			request.Ranges = append(request.Ranges,
 				&pb.AuditedRange{Checkpoint: r.checkpoint.Cursor.Position, TailProgress: r.tail.Position.Progress})

@@ -7,7 +7,6 @@ import (
 
 	"github.com/rangestore/rangestore/internal/archivestore"
 	"github.com/rangestore/rangestore/internal/clock"
-	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/replica"
 )
@@ -50,7 +49,7 @@ func (w *Writer) runTailRounds(ctx context.Context) {
 	var idleStatedAt time.Time
 	var buffer []byte
 	for clock.WaitForDuration(ctx, minRoundPause) == nil {
-		if w.Cluster.GetClusterVersion() < clusterversion.Version3 {
+		if w.Cluster.GetClusterVersion() == 0 {
 			continue
 		}
 		round := tailRound{Writer: w, startedAt: time.Now(), time: w.getTime(), tail: &pb.ArchiveTail{}}

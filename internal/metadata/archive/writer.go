@@ -209,9 +209,9 @@ func (w *Writer) handleRangeError(r *trackedRange, err error) {
 	}
 }
 
-// GetStatus describes the ranges that the store leads. It returns nil below cluster version 3.
+// GetStatus describes the ranges that the store leads. It returns nil until the node has a configuration.
 func (w *Writer) GetStatus() *pb.ArchiveStatus {
-	if w.Cluster.GetClusterVersion() < clusterversion.Version3 {
+	if w.Cluster.GetClusterVersion() == 0 {
 		return nil
 	}
 	w.mutex.Lock()
@@ -241,15 +241,12 @@ func (w *Writer) GetArchivedProgress(rangeID uint64) uint64 {
 
 // WaitUntilArchived returns once the archive restores everything that the range has applied so far, for all keys of descriptor.
 func (w *Writer) WaitUntilArchived(ctx context.Context, descriptor *pb.RangeDescriptor) error {
-	version := w.Cluster.GetClusterVersion()
 	state, err := w.Store.GetArchiveState(descriptor.StartKey)
 	switch {
 	case err != nil:
 		return err
 	case !bytes.Equal(state.Range.EndKey, descriptor.EndKey):
 		return &replica.RedirectError{}
-	case state.Checkpoint == nil && version != 0 && version < clusterversion.Version3:
-		return nil // The first base will be of a later state.
 	}
 	for isRequested := false; ; isRequested = true {
 		w.mutex.Lock()

@@ -42,16 +42,16 @@ func (c *testCluster) waitUntilArchived(key keys.RangeKey) error {
 	return leader.writer.WaitUntilArchived(ctx, descriptor)
 }
 
-func TestArchiveBeginsWithClusterVersion3(t *testing.T) {
-	runCluster(t, clusterversion.Version3-1, func(c *testCluster) {
+func TestArchiveBeginsWithTheFirstConfiguration(t *testing.T) {
+	runCluster(t, 0, func(c *testCluster) {
 		key := makeTestKey(0)
 		require.Empty(c, c.listBlobs())
 		require.Nil(c, c.getState(key).Checkpoint)
 		require.Nil(c, c.getStatus(key))
-		require.NoError(c, c.waitUntilArchived(key))
+		require.Error(c, c.waitUntilArchived(key))
 
 		c.refuseWrites(KindBase)
-		c.version.Store(clusterversion.Version3)
+		c.version.Store(clusterversion.Latest)
 		require.Error(c, c.waitUntilArchived(key))
 		time.Sleep(time.Minute)
 		require.NotZero(c, c.getStatus(key).IncompleteRangeCount)

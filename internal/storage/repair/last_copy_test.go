@@ -197,7 +197,7 @@ func TestVolumeIsDegradedAfterAReadFindsAChunkOnNoMember(t *testing.T) {
 	planner, _ := c.startPlanner(c)
 	c.waitUntilHealthy(planner)
 	reader := volume.NewClient(volume.Options{
-		Client: c.client, Metadata: readOnlyMetadata{c.metadata}, Logger: discardLogger, GetClusterVersion: c.GetClusterVersion,
+		Client: c.client, Metadata: readOnlyMetadata{c.metadata}, Logger: discardLogger,
 	})
 	defer reader.Close()
 	address := volume.ChunkAddress{VolumeID: volumeID, WriteID: object.WriteID(lost.reference.WriteId), Size: len(lost.content)}
