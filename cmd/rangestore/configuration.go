@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"encoding"
 	"errors"
 	"fmt"
 	"maps"
@@ -37,7 +38,7 @@ func (configurationFile) BeforeResolve(parsed *kong.Context, trace *kong.Path) e
 		if slices.ContainsFunc(flag.Envs, func(variable string) bool { return os.Getenv(variable) != "" }) {
 			return nil, nil
 		}
-		return values[flag.Name], nil
+		return convertSetting(values[flag.Name], flag)
 	}))
 	return nil
 }
@@ -68,20 +69,52 @@ func readConfiguration(path string, scope *kong.Node) (map[string]any, error) {
 		if stored[key] == "" {
 			return nil, fmt.Errorf("%q is empty", key)
 		}
-		switch value := stored[key].(type) {
-		case []any:
-			elements := make([]string, len(value))
-			for index, element := range value {
-				elements[index] = fmt.Sprint(element)
-			}
-			values[name] = kong.JoinEscaped(elements, ',')
-		case map[string]any:
-			values[name] = value
-		default:
-			values[name] = fmt.Sprint(value)
-		}
+		values[name] = stored[key]
 	}
 	return values, nil
+}
+
+// convertSetting returns a value of the file in the form that it has on the command line, or nil if the flag is not set.
+func convertSetting(value any, flag *kong.Flag) (any, error) {
+	if _, isTable := value.(map[string]any); value == nil || isTable && flag.IsMap() {
+		return value, nil
+	}
+	array, isArray := value.([]any)
+	if !isArray {
+		return formatScalar(value)
+	}
+	elements := make([]string, len(array))
+	for index, element := range array {
+		var err error
+		if elements[index], err = formatScalar(element); err != nil {
+			return nil, err
+		}
+	}
+	switch {
+	case flag.IsCumulative() && len(elements) == 0:
+		return nil, nil
+	case flag.IsMap():
+		return kong.JoinEscaped(elements, flag.Tag.MapSep), nil
+	case flag.IsSlice():
+		return kong.JoinEscaped(elements, flag.Tag.Sep), nil
+	case len(elements) == 1:
+		return elements[0], nil
+	default:
+		return nil, fmt.Errorf("the setting takes one value, and the file has an array of %d", len(elements))
+	}
+}
+
+// formatScalar refuses a fraction, because its text is lost: the racks 1.1 and 1.10 would become one.
+func formatScalar(value any) (string, error) {
+	switch value := value.(type) {
+	case string, bool, int64:
+		return fmt.Sprint(value), nil
+	case encoding.TextMarshaler:
+		text, err := value.MarshalText()
+		return string(text), err
+	default:
+		return "", fmt.Errorf("the file has %v, expected text in quotes, a whole number, a date, true or false", value)
+	}
 }
 
 // BeforeResolve refuses the settings that would otherwise be ignored without a message.

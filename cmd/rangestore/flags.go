@@ -37,7 +37,7 @@ func (c *erasureCode) UnmarshalText(text []byte) error {
 
 // settingsFlags change the cluster-wide settings. A flag that is not given changes nothing.
 type settingsFlags struct {
-	Region        *string        `group:"Cluster settings" help:"Region that buckets report (default us-east-1)."`
+	Region        *string        `group:"Cluster settings" type:"region" help:"Region that buckets report (default us-east-1)."`
 	ErasureCode   *erasureCode   `group:"Cluster settings" placeholder:"4+3" help:"Data and parity shards of large chunks, used from 8 storage nodes."`
 	ReplicaCount  *uint32        `group:"Cluster settings" placeholder:"N" help:"Replicas of each range (3 or 5). The default, 0, means 3, and 5 from 7 metadata nodes."`
 	MinPartSize   *byteSize      `group:"Cluster settings" placeholder:"5MiB" help:"Minimum size of every part but the last."`
@@ -86,13 +86,25 @@ type joinFlags struct {
 	AddressMap map[string]string `placeholder:"ADVERTISED=CURRENT" help:"Current address of a node that has moved from its advertised one."`
 }
 
+func checkAddresses(flagName string, addresses ...string) error {
+	for _, address := range addresses {
+		if _, port, err := net.SplitHostPort(address); err != nil || port == "" || strings.ContainsAny(address, "/ ,;") {
+			return fmt.Errorf("%s: %q does not have the form HOST:PORT", flagName, address)
+		}
+	}
+	return nil
+}
+
 func (f *joinFlags) readSecret() ([]byte, error) {
 	if len(f.Join) == 0 || f.SecretFile == "" {
 		return nil, errors.New("--join and --secret-file are required")
 	}
-	for _, address := range f.Join {
-		if _, port, err := net.SplitHostPort(address); err != nil || port == "" || strings.Contains(address, "/") {
-			return nil, fmt.Errorf("--join: %q does not have the form HOST:PORT", address)
+	if err := checkAddresses("--join", f.Join...); err != nil {
+		return nil, err
+	}
+	for advertised, current := range f.AddressMap {
+		if err := checkAddresses("--address-map", advertised, current); err != nil {
+			return nil, err
 		}
 	}
 	secret, err := os.ReadFile(f.SecretFile)

@@ -203,7 +203,7 @@ func (c *keyListCommand) Run(ctx context.Context) error {
 type grantFlags struct {
 	ID         string `arg:"" help:"Access key."`
 	Bucket     string `required:"" help:"Bucket name, or * for all buckets. A grant without create-bucket needs an existing bucket."`
-	Prefix     string `type:"verbatim" help:"Object key prefix."`
+	Prefix     string `type:"verbatim" help:"Object key prefix (default: the whole bucket)."`
 	adminFlags `embed:""`
 }
 

@@ -67,7 +67,7 @@ type gatewayFlags struct {
 	S3Listen   string   `name:"s3-listen" env:"RANGESTORE_S3_LISTEN" required:"" placeholder:"HOST:PORT" help:"Address of the S3 API."`
 	TLSCert    string   `name:"tls-cert" type:"path" and:"tls" placeholder:"FILE" help:"Certificate chain for HTTPS, reloaded when it changes."`
 	TLSKey     string   `name:"tls-key" type:"path" and:"tls" placeholder:"FILE" help:"Private key for HTTPS."`
-	Domain     []string `help:"Domain under which buckets are also addressed as host names."`
+	Domain     []string `type:"domain" help:"Domain under which buckets are also addressed as host names."`
 	BufferSize byteSize `default:"256MiB" help:"Memory for request and response bodies."`
 	SpoolDir   string   `type:"path" placeholder:"DIR" help:"Directory for the encrypted bodies of slow uploads (default /var/tmp)."`
 	AccessLog  string   `type:"path" placeholder:"FILE" help:"File to which a JSON line is appended for every S3 request."`
@@ -107,7 +107,7 @@ type metadataCommand struct {
 	memberFlags `embed:""`
 	DataDir     string   `required:"" type:"path" placeholder:"DIR" help:"Directory of the node's replicas."`
 	CacheSize   byteSize `default:"256MiB" help:"Memory for cached metadata blocks."`
-	TmpfsDir    string   `default:"/dev/shm" placeholder:"DIR" help:"A tmpfs, for the proof that a crash has lost no write."`
+	TmpfsDir    string   `default:"/dev/shm" type:"optional-path" placeholder:"DIR" help:"A tmpfs, for the proof that a crash has lost no write. An empty value means none."`
 }
 
 func (c *metadataCommand) Validate() error { return checkCacheSize(c.CacheSize) }

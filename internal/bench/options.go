@@ -21,7 +21,7 @@ type Options struct {
 	AccessKey      string        `required:"" env:"AWS_ACCESS_KEY_ID" help:"Access key ID."`
 	SecretKey      string        `required:"" env:"AWS_SECRET_ACCESS_KEY" help:"Secret access key."`
 	Region         string        `default:"us-east-1" help:"Region to sign for."`
-	CAFile         string        `name:"ca-file" placeholder:"FILE" help:"PEM file of the CA that signed the endpoints' certificates."`
+	CAFile         string        `name:"ca-file" type:"path" placeholder:"FILE" help:"PEM file of the CA that signed the endpoints' certificates."`
 	Load           Load          `default:"backup" enum:"backup,objects,manifest,dead-entries,complete" help:"What to measure: ${enum}."`
 	Agents         int           `default:"32" help:"Agents that upload concurrently."`
 	Customers      int           `default:"4" help:"Customers, each with one bucket and one manifest."`
@@ -59,12 +59,15 @@ func (s *ByteSize) UnmarshalText(text []byte) error {
 	return nil
 }
 
+// bitRatePattern matches the usual spelling of bits per second, such as 10Mb/s.
+var bitRatePattern = regexp.MustCompile(`[KMG]i?b/s`)
+
 // ByteRate is a number of bytes per second that parses from text such as "200KB/s" or "1MiB". 0 means unlimited.
 type ByteRate uint64
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (r *ByteRate) UnmarshalText(text []byte) error {
-	if (*ByteSize)(r).UnmarshalText(bytes.TrimSuffix(bytes.ToLower(bytes.TrimSpace(text)), []byte("/s"))) != nil {
+	if bitRatePattern.Match(text) || (*ByteSize)(r).UnmarshalText(bytes.TrimSuffix(bytes.ToLower(bytes.TrimSpace(text)), []byte("/s"))) != nil {
 		return fmt.Errorf("%q is not a rate in bytes per second, such as 200KB/s or 1.5 MiB/s", text)
 	}
 	return nil

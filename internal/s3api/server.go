@@ -18,7 +18,6 @@ import (
 	"net"
 	"net/http"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -47,7 +46,7 @@ type Cluster interface {
 type Options struct {
 	Gateway *gateway.Gateway
 	Cluster Cluster
-	// Domains enables virtual-hosted addressing: the host BUCKET.DOMAIN selects BUCKET.
+	// Domains enables virtual-hosted addressing: the host BUCKET.DOMAIN selects BUCKET. Each is a result of ParseDomain.
 	Domains []string
 	// CertificateFile and KeyFile enable HTTPS. They are read again when they change.
 	CertificateFile, KeyFile string
@@ -97,9 +96,7 @@ func NewServer(options Options) (*Server, error) {
 	}
 	s.refusals.Logger = s.auditLogger
 	s.calls.New = func() any { return new(call) }
-	for _, domain := range options.Domains {
-		s.domains = append(s.domains, strings.ToLower(strings.Trim(removePort(domain), ". ")))
-	}
+	s.domains = slices.Clone(options.Domains)
 	slices.SortFunc(s.domains, func(left, right string) int { return len(right) - len(left) })
 	var err error
 	if s.metrics, err = newMetrics(options.Metrics); err != nil {

@@ -250,7 +250,7 @@ func TestSkewErrorCarriesTheClusterTime(t *testing.T) {
 }
 
 func TestHostSelectsBucket(t *testing.T) {
-	server := startServer(t, Options{Domains: []string{"store.test", "S3.Store.Test:9000"}})
+	server := startServer(t, Options{Domains: []string{"store.test", "s3.store.test"}})
 	for host, expected := range map[string][]string{
 		"acme.store.test":           {"acme", "a/<b>"},
 		"my.acme.S3.store.test:443": {"my.acme", "a/<b>"},
