@@ -217,7 +217,8 @@ func (s *tierSurvey) isBehindMarks(replica *pb.SurvivingReplica) bool {
 // lacksWitnessedEntry reports whether the log of replica, which may be nil, ends before a committed entry.
 func (s *tierSurvey) lacksWitnessedEntry(replica *pb.SurvivingReplica) bool {
 	return slices.ContainsFunc(s.marks.ListOverlapping(witness.GetSpan(replica.GetRange())), func(mark *pb.Mark) bool {
-		return mark.RangeId == replica.Range.RangeId && mark.Index > replica.LastIndex
+		_, index := witness.GetRequiredPosition(mark)
+		return mark.RangeId == replica.Range.RangeId && index > replica.LastIndex
 	})
 }
 

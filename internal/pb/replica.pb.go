@@ -165,6 +165,11 @@ type AppliedRecord struct {
 	// Absent until the first era begins. The message is immutable.
 	History  *History `protobuf:"bytes,50,opt,name=history,proto3" json:"history,omitempty"`
 	Progress uint64   `protobuf:"varint,51,opt,name=progress,proto3" json:"progress,omitempty"`
+	// No entry after this position has raised the progress above positioned_progress. A release before cluster version 5
+	// keeps these fields unchanged, so they hold only while positioned_progress equals progress.
+	ProgressTerm       uint64 `protobuf:"varint,540,opt,name=progress_term,json=progressTerm,proto3" json:"progress_term,omitempty"`
+	ProgressIndex      uint64 `protobuf:"varint,541,opt,name=progress_index,json=progressIndex,proto3" json:"progress_index,omitempty"`
+	PositionedProgress uint64 `protobuf:"varint,542,opt,name=positioned_progress,json=positionedProgress,proto3" json:"positioned_progress,omitempty"`
 	// From cluster version 3. The message is immutable.
 	Checkpoint *ArchiveCheckpoint `protobuf:"bytes,200,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	// The last index that is known to have the position of the checkpoint.
@@ -271,6 +276,27 @@ func (x *AppliedRecord) GetHistory() *History {
 func (x *AppliedRecord) GetProgress() uint64 {
 	if x != nil {
 		return x.Progress
+	}
+	return 0
+}
+
+func (x *AppliedRecord) GetProgressTerm() uint64 {
+	if x != nil {
+		return x.ProgressTerm
+	}
+	return 0
+}
+
+func (x *AppliedRecord) GetProgressIndex() uint64 {
+	if x != nil {
+		return x.ProgressIndex
+	}
+	return 0
+}
+
+func (x *AppliedRecord) GetPositionedProgress() uint64 {
+	if x != nil {
+		return x.PositionedProgress
 	}
 	return 0
 }
@@ -813,7 +839,8 @@ type RaftBatch struct {
 	DescriptorQueries []*DescriptorQuery `protobuf:"bytes,12,rep,name=descriptor_queries,json=descriptorQueries,proto3" json:"descriptor_queries,omitempty"`
 	Descriptors       []*RangeDescriptor `protobuf:"bytes,13,rep,name=descriptors,proto3" json:"descriptors,omitempty"`
 	// Earlier releases send none, and ignore them.
-	CommitReports []*CommitReport `protobuf:"bytes,16,rep,name=commit_reports,json=commitReports,proto3" json:"commit_reports,omitempty"`
+	CommitReports        []*CommitReport        `protobuf:"bytes,16,rep,name=commit_reports,json=commitReports,proto3" json:"commit_reports,omitempty"`
+	ContradictionReports []*ContradictionReport `protobuf:"bytes,540,rep,name=contradiction_reports,json=contradictionReports,proto3" json:"contradiction_reports,omitempty"`
 	// The sender is shutting down and accepts no leadership.
 	IsHandingOver bool `protobuf:"varint,14,opt,name=is_handing_over,json=isHandingOver,proto3" json:"is_handing_over,omitempty"`
 	// A write of the sender's log has not finished in time, so its ranges should fail over.
@@ -983,6 +1010,13 @@ func (x *RaftBatch) GetDescriptors() []*RangeDescriptor {
 func (x *RaftBatch) GetCommitReports() []*CommitReport {
 	if x != nil {
 		return x.CommitReports
+	}
+	return nil
+}
+
+func (x *RaftBatch) GetContradictionReports() []*ContradictionReport {
+	if x != nil {
+		return x.ContradictionReports
 	}
 	return nil
 }
@@ -1549,6 +1583,77 @@ func (x *TombstoneRecord) GetRange() *RangeDescriptor {
 	return nil
 }
 
+// ContradictionReport tells a leader that its log lacks entries that a follower has committed.
+type ContradictionReport struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RangeId   uint64                 `protobuf:"varint,1,opt,name=range_id,json=rangeId,proto3" json:"range_id,omitempty"`
+	ReplicaId uint64                 `protobuf:"varint,2,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	// The term of the leader.
+	Term uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	// The applied state of the follower.
+	Mark          *Mark `protobuf:"bytes,4,opt,name=mark,proto3" json:"mark,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ContradictionReport) Reset() {
+	*x = ContradictionReport{}
+	mi := &file_replica_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ContradictionReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ContradictionReport) ProtoMessage() {}
+
+func (x *ContradictionReport) ProtoReflect() protoreflect.Message {
+	mi := &file_replica_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ContradictionReport.ProtoReflect.Descriptor instead.
+func (*ContradictionReport) Descriptor() ([]byte, []int) {
+	return file_replica_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ContradictionReport) GetRangeId() uint64 {
+	if x != nil {
+		return x.RangeId
+	}
+	return 0
+}
+
+func (x *ContradictionReport) GetReplicaId() uint64 {
+	if x != nil {
+		return x.ReplicaId
+	}
+	return 0
+}
+
+func (x *ContradictionReport) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *ContradictionReport) GetMark() *Mark {
+	if x != nil {
+		return x.Mark
+	}
+	return nil
+}
+
 var File_replica_proto protoreflect.FileDescriptor
 
 const file_replica_proto_rawDesc = "" +
@@ -1563,7 +1668,7 @@ const file_replica_proto_rawDesc = "" +
 	"\x19has_scheduled_comparisons\x18\x0e \x01(\bR\x17hasScheduledComparisons\"l\n" +
 	"\vRangeRecord\x121\n" +
 	"\x05range\x18\x01 \x01(\v2\x1b.rangestore.RangeDescriptorR\x05range\x12*\n" +
-	"\x11creation_boot_ids\x18\x02 \x03(\x06R\x0fcreationBootIds\"\xf7\x04\n" +
+	"\x11creation_boot_ids\x18\x02 \x03(\x06R\x0fcreationBootIds\"\xf7\x05\n" +
 	"\rAppliedRecord\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12'\n" +
@@ -1573,7 +1678,10 @@ const file_replica_proto_rawDesc = "" +
 	"\x15next_measurement_size\x18\x06 \x01(\x03R\x13nextMeasurementSize\x12#\n" +
 	"\rmachine_state\x18\a \x01(\fR\fmachineState\x12-\n" +
 	"\ahistory\x182 \x01(\v2\x13.rangestore.HistoryR\ahistory\x12\x1a\n" +
-	"\bprogress\x183 \x01(\x04R\bprogress\x12>\n" +
+	"\bprogress\x183 \x01(\x04R\bprogress\x12$\n" +
+	"\rprogress_term\x18\x9c\x04 \x01(\x04R\fprogressTerm\x12&\n" +
+	"\x0eprogress_index\x18\x9d\x04 \x01(\x04R\rprogressIndex\x120\n" +
+	"\x13positioned_progress\x18\x9e\x04 \x01(\x04R\x12positionedProgress\x12>\n" +
 	"\n" +
 	"checkpoint\x18\xc8\x01 \x01(\v2\x1d.rangestore.ArchiveCheckpointR\n" +
 	"checkpoint\x12*\n" +
@@ -1630,7 +1738,7 @@ const file_replica_proto_rawDesc = "" +
 	"\fCommitReport\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\"\xfd\f\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"\xd4\r\n" +
 	"\tRaftBatch\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\"\n" +
@@ -1649,7 +1757,8 @@ const file_replica_proto_rawDesc = "" +
 	"\x10recovery_reports\x18\v \x03(\v2\x1a.rangestore.RecoveryReportR\x0frecoveryReports\x12J\n" +
 	"\x12descriptor_queries\x18\f \x03(\v2\x1b.rangestore.DescriptorQueryR\x11descriptorQueries\x12=\n" +
 	"\vdescriptors\x18\r \x03(\v2\x1b.rangestore.RangeDescriptorR\vdescriptors\x12?\n" +
-	"\x0ecommit_reports\x18\x10 \x03(\v2\x18.rangestore.CommitReportR\rcommitReports\x12&\n" +
+	"\x0ecommit_reports\x18\x10 \x03(\v2\x18.rangestore.CommitReportR\rcommitReports\x12U\n" +
+	"\x15contradiction_reports\x18\x9c\x04 \x03(\v2\x1f.rangestore.ContradictionReportR\x14contradictionReports\x12&\n" +
 	"\x0fis_handing_over\x18\x0e \x01(\bR\risHandingOver\x12&\n" +
 	"\x0fis_disk_stalled\x18\x0f \x01(\bR\risDiskStalled\x12&\n" +
 	"\x0fis_read_stalled\x18\x11 \x01(\bR\risReadStalled\x12!\n" +
@@ -1715,7 +1824,13 @@ const file_replica_proto_rawDesc = "" +
 	"\x0fTombstoneRecord\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x121\n" +
-	"\x05range\x18\x02 \x01(\v2\x1b.rangestore.RangeDescriptorR\x05rangeB.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
+	"\x05range\x18\x02 \x01(\v2\x1b.rangestore.RangeDescriptorR\x05range\"\x89\x01\n" +
+	"\x13ContradictionReport\x12\x19\n" +
+	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12\x1d\n" +
+	"\n" +
+	"replica_id\x18\x02 \x01(\x04R\treplicaId\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\x12$\n" +
+	"\x04mark\x18\x04 \x01(\v2\x10.rangestore.MarkR\x04markB.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
 
 var (
 	file_replica_proto_rawDescOnce sync.Once
@@ -1729,7 +1844,7 @@ func file_replica_proto_rawDescGZIP() []byte {
 	return file_replica_proto_rawDescData
 }
 
-var file_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_replica_proto_goTypes = []any{
 	(*StoreRecord)(nil),             // 0: rangestore.StoreRecord
 	(*RangeRecord)(nil),             // 1: rangestore.RangeRecord
@@ -1747,41 +1862,45 @@ var file_replica_proto_goTypes = []any{
 	(*SnapshotResponse)(nil),        // 13: rangestore.SnapshotResponse
 	(*ForwardedChangeResponse)(nil), // 14: rangestore.ForwardedChangeResponse
 	(*TombstoneRecord)(nil),         // 15: rangestore.TombstoneRecord
-	(*StoreIdentity)(nil),           // 16: rangestore.StoreIdentity
-	(*RangeDescriptor)(nil),         // 17: rangestore.RangeDescriptor
-	(*History)(nil),                 // 18: rangestore.History
-	(*ArchiveCheckpoint)(nil),       // 19: rangestore.ArchiveCheckpoint
-	(*ReplicaDescriptor)(nil),       // 20: rangestore.ReplicaDescriptor
-	(*IntegrityReport)(nil),         // 21: rangestore.IntegrityReport
-	(*RangeLocation)(nil),           // 22: rangestore.RangeLocation
+	(*ContradictionReport)(nil),     // 16: rangestore.ContradictionReport
+	(*StoreIdentity)(nil),           // 17: rangestore.StoreIdentity
+	(*RangeDescriptor)(nil),         // 18: rangestore.RangeDescriptor
+	(*History)(nil),                 // 19: rangestore.History
+	(*ArchiveCheckpoint)(nil),       // 20: rangestore.ArchiveCheckpoint
+	(*ReplicaDescriptor)(nil),       // 21: rangestore.ReplicaDescriptor
+	(*IntegrityReport)(nil),         // 22: rangestore.IntegrityReport
+	(*RangeLocation)(nil),           // 23: rangestore.RangeLocation
+	(*Mark)(nil),                    // 24: rangestore.Mark
 }
 var file_replica_proto_depIdxs = []int32{
-	16, // 0: rangestore.StoreRecord.identity:type_name -> rangestore.StoreIdentity
-	17, // 1: rangestore.RangeRecord.range:type_name -> rangestore.RangeDescriptor
-	18, // 2: rangestore.AppliedRecord.history:type_name -> rangestore.History
-	19, // 3: rangestore.AppliedRecord.checkpoint:type_name -> rangestore.ArchiveCheckpoint
+	17, // 0: rangestore.StoreRecord.identity:type_name -> rangestore.StoreIdentity
+	18, // 1: rangestore.RangeRecord.range:type_name -> rangestore.RangeDescriptor
+	19, // 2: rangestore.AppliedRecord.history:type_name -> rangestore.History
+	20, // 3: rangestore.AppliedRecord.checkpoint:type_name -> rangestore.ArchiveCheckpoint
 	2,  // 4: rangestore.AppliedRecord.intact:type_name -> rangestore.AppliedRecord
 	1,  // 5: rangestore.RangeControl.record:type_name -> rangestore.RangeRecord
-	17, // 6: rangestore.RecoveryReport.range:type_name -> rangestore.RangeDescriptor
+	18, // 6: rangestore.RecoveryReport.range:type_name -> rangestore.RangeDescriptor
 	5,  // 7: rangestore.RaftBatch.recovery_requests:type_name -> rangestore.RecoveryRequest
 	6,  // 8: rangestore.RaftBatch.recovery_reports:type_name -> rangestore.RecoveryReport
 	7,  // 9: rangestore.RaftBatch.descriptor_queries:type_name -> rangestore.DescriptorQuery
-	17, // 10: rangestore.RaftBatch.descriptors:type_name -> rangestore.RangeDescriptor
+	18, // 10: rangestore.RaftBatch.descriptors:type_name -> rangestore.RangeDescriptor
 	8,  // 11: rangestore.RaftBatch.commit_reports:type_name -> rangestore.CommitReport
-	20, // 12: rangestore.RaftBatch.controller:type_name -> rangestore.ReplicaDescriptor
-	21, // 13: rangestore.RaftBatch.integrity_reports:type_name -> rangestore.IntegrityReport
-	10, // 14: rangestore.RaftBatch.term_probes:type_name -> rangestore.TermProbe
-	10, // 15: rangestore.RaftBatch.term_answers:type_name -> rangestore.TermProbe
-	1,  // 16: rangestore.SnapshotHeader.record:type_name -> rangestore.RangeRecord
-	2,  // 17: rangestore.SnapshotHeader.applied:type_name -> rangestore.AppliedRecord
-	11, // 18: rangestore.SnapshotRequest.header:type_name -> rangestore.SnapshotHeader
-	22, // 19: rangestore.ForwardedChangeResponse.location:type_name -> rangestore.RangeLocation
-	17, // 20: rangestore.TombstoneRecord.range:type_name -> rangestore.RangeDescriptor
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	16, // 12: rangestore.RaftBatch.contradiction_reports:type_name -> rangestore.ContradictionReport
+	21, // 13: rangestore.RaftBatch.controller:type_name -> rangestore.ReplicaDescriptor
+	22, // 14: rangestore.RaftBatch.integrity_reports:type_name -> rangestore.IntegrityReport
+	10, // 15: rangestore.RaftBatch.term_probes:type_name -> rangestore.TermProbe
+	10, // 16: rangestore.RaftBatch.term_answers:type_name -> rangestore.TermProbe
+	1,  // 17: rangestore.SnapshotHeader.record:type_name -> rangestore.RangeRecord
+	2,  // 18: rangestore.SnapshotHeader.applied:type_name -> rangestore.AppliedRecord
+	11, // 19: rangestore.SnapshotRequest.header:type_name -> rangestore.SnapshotHeader
+	23, // 20: rangestore.ForwardedChangeResponse.location:type_name -> rangestore.RangeLocation
+	18, // 21: rangestore.TombstoneRecord.range:type_name -> rangestore.RangeDescriptor
+	24, // 22: rangestore.ContradictionReport.mark:type_name -> rangestore.Mark
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_replica_proto_init() }
@@ -1799,7 +1918,7 @@ func file_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replica_proto_rawDesc), len(file_replica_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -75,6 +75,9 @@ func (m *AppliedRecord) CloneVT() *AppliedRecord {
 	r.NextMeasurementSize = m.NextMeasurementSize
 	r.History = m.History.CloneVT()
 	r.Progress = m.Progress
+	r.ProgressTerm = m.ProgressTerm
+	r.ProgressIndex = m.ProgressIndex
+	r.PositionedProgress = m.PositionedProgress
 	r.Checkpoint = m.Checkpoint.CloneVT()
 	r.CheckpointIndex = m.CheckpointIndex
 	r.IsDamaged = m.IsDamaged
@@ -295,6 +298,13 @@ func (m *RaftBatch) CloneVT() *RaftBatch {
 		}
 		r.CommitReports = tmpContainer
 	}
+	if rhs := m.ContradictionReports; rhs != nil {
+		tmpContainer := make([]*ContradictionReport, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.ContradictionReports = tmpContainer
+	}
 	if rhs := m.WritableStoreIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -459,6 +469,26 @@ func (m *TombstoneRecord) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
+func (m *ContradictionReport) CloneVT() *ContradictionReport {
+	if m == nil {
+		return (*ContradictionReport)(nil)
+	}
+	r := new(ContradictionReport)
+	r.RangeId = m.RangeId
+	r.ReplicaId = m.ReplicaId
+	r.Term = m.Term
+	r.Mark = m.Mark.CloneVT()
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *ContradictionReport) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
 func (this *StoreRecord) EqualVT(that *StoreRecord) bool {
 	if this == that {
 		return true
@@ -567,6 +597,15 @@ func (this *AppliedRecord) EqualVT(that *AppliedRecord) bool {
 		return false
 	}
 	if this.CheckpointIndex != that.CheckpointIndex {
+		return false
+	}
+	if this.ProgressTerm != that.ProgressTerm {
+		return false
+	}
+	if this.ProgressIndex != that.ProgressIndex {
+		return false
+	}
+	if this.PositionedProgress != that.PositionedProgress {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1006,6 +1045,23 @@ func (this *RaftBatch) EqualVT(that *RaftBatch) bool {
 	if this.EchoedSentAtUs != that.EchoedSentAtUs {
 		return false
 	}
+	if len(this.ContradictionReports) != len(that.ContradictionReports) {
+		return false
+	}
+	for i, vx := range this.ContradictionReports {
+		vy := that.ContradictionReports[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &ContradictionReport{}
+			}
+			if q == nil {
+				q = &ContradictionReport{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1178,6 +1234,34 @@ func (this *TombstoneRecord) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
+func (this *ContradictionReport) EqualVT(that *ContradictionReport) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.RangeId != that.RangeId {
+		return false
+	}
+	if this.ReplicaId != that.ReplicaId {
+		return false
+	}
+	if this.Term != that.Term {
+		return false
+	}
+	if !this.Mark.EqualVT(that.Mark) {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *ContradictionReport) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*ContradictionReport)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
 func (m *StoreRecord) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -1327,6 +1411,27 @@ func (m *AppliedRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PositionedProgress != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PositionedProgress))
+		i--
+		dAtA[i] = 0x21
+		i--
+		dAtA[i] = 0xf0
+	}
+	if m.ProgressIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProgressIndex))
+		i--
+		dAtA[i] = 0x21
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.ProgressTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProgressTerm))
+		i--
+		dAtA[i] = 0x21
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.CheckpointIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CheckpointIndex))
@@ -1851,6 +1956,20 @@ func (m *RaftBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ContradictionReports) > 0 {
+		for iNdEx := len(m.ContradictionReports) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.ContradictionReports[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x21
+			i--
+			dAtA[i] = 0xe2
+		}
 	}
 	if m.EchoedSentAtUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EchoedSentAtUs))
@@ -2578,6 +2697,64 @@ func (m *TombstoneRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *ContradictionReport) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *ContradictionReport) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ContradictionReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Mark != nil {
+		size, err := m.Mark.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x22
+	}
+	if m.Term != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Term))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.ReplicaId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplicaId))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.RangeId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RangeId))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *StoreRecord) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -2675,6 +2852,15 @@ func (m *AppliedRecord) SizeVT() (n int) {
 	}
 	if m.CheckpointIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CheckpointIndex))
+	}
+	if m.ProgressTerm != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ProgressTerm))
+	}
+	if m.ProgressIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ProgressIndex))
+	}
+	if m.PositionedProgress != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PositionedProgress))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2979,6 +3165,12 @@ func (m *RaftBatch) SizeVT() (n int) {
 	if m.EchoedSentAtUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.EchoedSentAtUs))
 	}
+	if len(m.ContradictionReports) > 0 {
+		for _, e := range m.ContradictionReports {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3109,6 +3301,29 @@ func (m *TombstoneRecord) SizeVT() (n int) {
 	}
 	if m.Range != nil {
 		l = m.Range.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *ContradictionReport) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.RangeId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RangeId))
+	}
+	if m.ReplicaId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReplicaId))
+	}
+	if m.Term != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Term))
+	}
+	if m.Mark != nil {
+		l = m.Mark.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -3797,6 +4012,63 @@ func (m *AppliedRecord) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CheckpointIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 540:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProgressTerm", wireType)
+			}
+			m.ProgressTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ProgressTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 541:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProgressIndex", wireType)
+			}
+			m.ProgressIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ProgressIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 542:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PositionedProgress", wireType)
+			}
+			m.PositionedProgress = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PositionedProgress |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5606,6 +5878,40 @@ func (m *RaftBatch) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 540:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ContradictionReports", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ContradictionReports = append(m.ContradictionReports, &ContradictionReport{})
+			if err := m.ContradictionReports[len(m.ContradictionReports)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6387,6 +6693,150 @@ func (m *TombstoneRecord) UnmarshalVT(dAtA []byte) error {
 				m.Range = &RangeDescriptor{}
 			}
 			if err := m.Range.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *ContradictionReport) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: ContradictionReport: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: ContradictionReport: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RangeId", wireType)
+			}
+			m.RangeId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RangeId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplicaId", wireType)
+			}
+			m.ReplicaId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReplicaId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Term", wireType)
+			}
+			m.Term = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Term |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Mark", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Mark == nil {
+				m.Mark = &Mark{}
+			}
+			if err := m.Mark.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

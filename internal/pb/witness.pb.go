@@ -330,8 +330,10 @@ type Mark struct {
 	Index   uint64 `protobuf:"varint,9,opt,name=index,proto3" json:"index,omitempty"`
 	// With a position: History.eras.
 	Eras []*Era `protobuf:"bytes,10,rep,name=eras,proto3" json:"eras,omitempty"`
-	// See Claim.archived_progress.
+	// See the same fields of Claim.
 	ArchivedProgress uint64 `protobuf:"varint,140,opt,name=archived_progress,json=archivedProgress,proto3" json:"archived_progress,omitempty"`
+	ProgressTerm     uint64 `protobuf:"varint,540,opt,name=progress_term,json=progressTerm,proto3" json:"progress_term,omitempty"`
+	ProgressIndex    uint64 `protobuf:"varint,541,opt,name=progress_index,json=progressIndex,proto3" json:"progress_index,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -439,6 +441,20 @@ func (x *Mark) GetEras() []*Era {
 func (x *Mark) GetArchivedProgress() uint64 {
 	if x != nil {
 		return x.ArchivedProgress
+	}
+	return 0
+}
+
+func (x *Mark) GetProgressTerm() uint64 {
+	if x != nil {
+		return x.ProgressTerm
+	}
+	return 0
+}
+
+func (x *Mark) GetProgressIndex() uint64 {
+	if x != nil {
+		return x.ProgressIndex
 	}
 	return 0
 }
@@ -561,8 +577,11 @@ type Claim struct {
 	Index   uint64 `protobuf:"varint,7,opt,name=index,proto3" json:"index,omitempty"`
 	// The archive has restored this progress, so bytes that only earlier states reference may be deleted. 0 if unknown.
 	ArchivedProgress uint64 `protobuf:"varint,140,opt,name=archived_progress,json=archivedProgress,proto3" json:"archived_progress,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// From cluster version 5: the last entry that raised the progress.
+	ProgressTerm  uint64 `protobuf:"varint,540,opt,name=progress_term,json=progressTerm,proto3" json:"progress_term,omitempty"`
+	ProgressIndex uint64 `protobuf:"varint,541,opt,name=progress_index,json=progressIndex,proto3" json:"progress_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Claim) Reset() {
@@ -647,6 +666,20 @@ func (x *Claim) GetIndex() uint64 {
 func (x *Claim) GetArchivedProgress() uint64 {
 	if x != nil {
 		return x.ArchivedProgress
+	}
+	return 0
+}
+
+func (x *Claim) GetProgressTerm() uint64 {
+	if x != nil {
+		return x.ProgressTerm
+	}
+	return 0
+}
+
+func (x *Claim) GetProgressIndex() uint64 {
+	if x != nil {
+		return x.ProgressIndex
 	}
 	return 0
 }
@@ -1361,7 +1394,7 @@ const file_witness_proto_rawDesc = "" +
 	"\x14unproven_entry_count\x18\x04 \x01(\x04R\x12unprovenEntryCount\x12\x18\n" +
 	"\adefects\x18\x05 \x03(\tR\adefects\x12\x16\n" +
 	"\x06source\x18\x06 \x01(\tR\x06source\x12;\n" +
-	"\rnewest_sample\x18\a \x01(\v2\x16.rangestore.TimeSampleR\fnewestSample\"\xcd\x02\n" +
+	"\rnewest_sample\x18\a \x01(\v2\x16.rangestore.TimeSampleR\fnewestSample\"\x9b\x03\n" +
 	"\x04Mark\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x02 \x01(\fR\x06endKey\x12\x14\n" +
@@ -1374,7 +1407,9 @@ const file_witness_proto_rawDesc = "" +
 	"\x05index\x18\t \x01(\x04R\x05index\x12#\n" +
 	"\x04eras\x18\n" +
 	" \x03(\v2\x0f.rangestore.EraR\x04eras\x12,\n" +
-	"\x11archived_progress\x18\x8c\x01 \x01(\x04R\x10archivedProgress\"\xaa\x02\n" +
+	"\x11archived_progress\x18\x8c\x01 \x01(\x04R\x10archivedProgress\x12$\n" +
+	"\rprogress_term\x18\x9c\x04 \x01(\x04R\fprogressTerm\x12&\n" +
+	"\x0eprogress_index\x18\x9d\x04 \x01(\x04R\rprogressIndex\"\xaa\x02\n" +
 	"\rHistoryChange\x12\x19\n" +
 	"\bboot_ids\x18\x01 \x03(\x06R\abootIds\x12\x15\n" +
 	"\x06era_id\x18\x02 \x01(\x06R\x05eraId\x12\x1f\n" +
@@ -1384,7 +1419,7 @@ const file_witness_proto_rawDesc = "" +
 	"\x0eforgotten_mark\x18\x05 \x01(\v2\x10.rangestore.MarkR\rforgottenMark\x122\n" +
 	"\x15clears_forgotten_mark\x18\x06 \x01(\bR\x13clearsForgottenMark\x12\x14\n" +
 	"\x05epoch\x18\a \x01(\x04R\x05epoch\x12)\n" +
-	"\x10required_version\x18\x1f \x01(\rR\x0frequiredVersion\"\xfb\x01\n" +
+	"\x10required_version\x18\x1f \x01(\rR\x0frequiredVersion\"\xc9\x02\n" +
 	"\x05Claim\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x02 \x01(\fR\x06endKey\x12-\n" +
@@ -1393,7 +1428,9 @@ const file_witness_proto_rawDesc = "" +
 	"\brange_id\x18\x05 \x01(\x04R\arangeId\x12\x12\n" +
 	"\x04term\x18\x06 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\a \x01(\x04R\x05index\x12,\n" +
-	"\x11archived_progress\x18\x8c\x01 \x01(\x04R\x10archivedProgress\"\x80\x01\n" +
+	"\x11archived_progress\x18\x8c\x01 \x01(\x04R\x10archivedProgress\x12$\n" +
+	"\rprogress_term\x18\x9c\x04 \x01(\x04R\fprogressTerm\x12&\n" +
+	"\x0eprogress_index\x18\x9d\x04 \x01(\x04R\rprogressIndex\"\x80\x01\n" +
 	"\x0eWitnessRequest\x12)\n" +
 	"\x06claims\x18\x01 \x03(\v2\x11.rangestore.ClaimR\x06claims\x12 \n" +
 	"\fis_read_only\x18\x02 \x01(\bR\n" +

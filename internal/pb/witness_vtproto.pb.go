@@ -109,6 +109,8 @@ func (m *Mark) CloneVT() *Mark {
 	r.Term = m.Term
 	r.Index = m.Index
 	r.ArchivedProgress = m.ArchivedProgress
+	r.ProgressTerm = m.ProgressTerm
+	r.ProgressIndex = m.ProgressIndex
 	if rhs := m.StartKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -184,6 +186,8 @@ func (m *Claim) CloneVT() *Claim {
 	r.Term = m.Term
 	r.Index = m.Index
 	r.ArchivedProgress = m.ArchivedProgress
+	r.ProgressTerm = m.ProgressTerm
+	r.ProgressIndex = m.ProgressIndex
 	if rhs := m.StartKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -647,6 +651,12 @@ func (this *Mark) EqualVT(that *Mark) bool {
 	if this.ArchivedProgress != that.ArchivedProgress {
 		return false
 	}
+	if this.ProgressTerm != that.ProgressTerm {
+		return false
+	}
+	if this.ProgressIndex != that.ProgressIndex {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -731,6 +741,12 @@ func (this *Claim) EqualVT(that *Claim) bool {
 		return false
 	}
 	if this.ArchivedProgress != that.ArchivedProgress {
+		return false
+	}
+	if this.ProgressTerm != that.ProgressTerm {
+		return false
+	}
+	if this.ProgressIndex != that.ProgressIndex {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1376,6 +1392,20 @@ func (m *Mark) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ProgressIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProgressIndex))
+		i--
+		dAtA[i] = 0x21
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.ProgressTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProgressTerm))
+		i--
+		dAtA[i] = 0x21
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.ArchivedProgress != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ArchivedProgress))
 		i--
@@ -1576,6 +1606,20 @@ func (m *Claim) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ProgressIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProgressIndex))
+		i--
+		dAtA[i] = 0x21
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.ProgressTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProgressTerm))
+		i--
+		dAtA[i] = 0x21
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.ArchivedProgress != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ArchivedProgress))
@@ -2417,6 +2461,12 @@ func (m *Mark) SizeVT() (n int) {
 	if m.ArchivedProgress != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ArchivedProgress))
 	}
+	if m.ProgressTerm != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ProgressTerm))
+	}
+	if m.ProgressIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ProgressIndex))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2490,6 +2540,12 @@ func (m *Claim) SizeVT() (n int) {
 	}
 	if m.ArchivedProgress != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ArchivedProgress))
+	}
+	if m.ProgressTerm != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ProgressTerm))
+	}
+	if m.ProgressIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ProgressIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3548,6 +3604,44 @@ func (m *Mark) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 540:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProgressTerm", wireType)
+			}
+			m.ProgressTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ProgressTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 541:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProgressIndex", wireType)
+			}
+			m.ProgressIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ProgressIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4069,6 +4163,44 @@ func (m *Claim) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ArchivedProgress |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 540:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProgressTerm", wireType)
+			}
+			m.ProgressTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ProgressTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 541:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProgressIndex", wireType)
+			}
+			m.ProgressIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ProgressIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -74,8 +74,6 @@ type Boot struct {
 	verdict atomic.Pointer[evidence.Verdict]
 	// recovered has the records of the earlier boots, by range ID. It is immutable.
 	recovered map[uint64]*pb.RecoveredRecord
-	// isVersionReached is set once the cluster is known to have version 3.
-	isVersionReached atomic.Bool
 	// loggedCount belongs to advanceRegistration.
 	loggedCount int
 	// divergedLogCount is the number of replicas that differ from the witnessed history and have not been fenced.
@@ -117,7 +115,6 @@ func (b *Boot) loadEvidence(s *Store, isFormatted bool) (err error) {
 	start.Sequence, start.Mark = sequence.Sequence, s.syncs.page.ReadMark()
 	s.syncs.mark.Sequence = start.Sequence
 	b.store, b.tracker = s, evidence.NewTracker(start)
-	b.isVersionReached.Store(isNumbered)
 	b.verdict.Store(b.tracker.GetVerdict())
 	return nil
 }
@@ -157,9 +154,8 @@ func (b *Boot) updateTracker(change func(*evidence.Tracker)) {
 	}
 }
 
-// SetWitnesses takes the addresses of all storage nodes in rank order. The cluster version must be at least 3.
+// SetWitnesses takes the addresses of all storage nodes in rank order.
 func (b *Boot) SetWitnesses(addresses []string) {
-	b.isVersionReached.Store(true)
 	b.updateTracker(func(tracker *evidence.Tracker) { tracker.SetWitnesses(addresses) })
 }
 
@@ -177,7 +173,6 @@ func (b *Boot) stampBatch(batch *pb.RaftBatch) {
 // adoptWitnesses precedes the recovery reports of the batch that names addresses.
 func (b *Boot) adoptWitnesses(addresses []string) {
 	if len(addresses) > 0 && len(b.getVerdict().WitnessAddresses) == 0 {
-		b.isVersionReached.Store(true)
 		b.updateTracker(func(tracker *evidence.Tracker) { tracker.AdoptWitnesses(addresses) })
 	}
 }

@@ -564,7 +564,6 @@ func TestBootKeepsItsWitnessesUntilTheirMajorityPointsToTheNewOnes(t *testing.T)
 	}))
 }
 
-// A false confirmation at cluster version 2 has let nodes 0 and 2 replace entries that node 1 has committed.
 // All witnesses of node 0 are decommissioned while it is stopped, and miss its next boot. Then they start again beside its image.
 func TestDecommissionedWitnessesProveNoImage(t *testing.T) {
 	requireScriptPasses(t, 3, 3, withNumbering(func(s *simulation, key keys.RangeKey) {
@@ -597,26 +596,7 @@ func TestFollowerDoesNotAcknowledgeEntriesThatContradictItsOwn(t *testing.T) {
 		leader := slices.IndexFunc(s.nodes, func(node *simulatedNode) bool { return node.index != 1 && node.isLeaderOf(key) })
 		s.runTicks(2*heartbeatTicks, s.listAll()...)
 		require.False(t, s.writeAmong(key, leader, 1).isSuccess())
-		s.nodes[1].eraseDisk()
-		s.nodes[leader].startChange(key, &pb.ChangeRangeRequest{Voters: makeVoters(s.getStores()...)})
-	})
-}
-
-func TestKnownIssueReplicaAheadOfConfirmedImagesNeverCatchesUp(t *testing.T) {
-	requireScriptPasses(t, 3, 3, func(s *simulation, key keys.RangeKey) {
-		s.areMarksLost, s.isRolledBack = true, true
-		images := s.takeImages(0, 2)
-		require.True(t, s.writeAmong(key, 1, 0, 2).isSuccess())
-		clear(s.acknowledged)
-		s.restartNodes(images, 0, 2)
-		s.applyRequest(&pb.StoreRequest{ConfirmDisk: true}, 0, 2)
-		require.True(t, s.tryWriteAmong(key, 0, 2))
-		leader := slices.IndexFunc(s.nodes, func(node *simulatedNode) bool { return node.index != 1 && node.isLeaderOf(key) })
-		s.runTicks(10*int(ticksPerSecond), s.listAll()...)
-		laggingStoreIDs := s.nodes[leader].registry.findByKey(key).getStatus().laggingStoreIDs
-		knownissue.RequireSymptom(t, slices.Contains(laggingStoreIDs, s.nodes[1].storeID), "the third replica is reported as catching up")
-		s.nodes[1].eraseDisk()
-		s.nodes[leader].startChange(key, &pb.ChangeRangeRequest{Voters: makeVoters(s.getStores()...)})
+		s.discardNewerReplica(key, 1, leader)
 	})
 }
 

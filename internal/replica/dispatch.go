@@ -57,6 +57,11 @@ func (s *Store) receiveBatch(batch *pb.RaftBatch) {
 		s.answerDescriptorQuery(sender, query)
 	}
 	s.LearnDescriptors(batch.Descriptors)
+	for _, report := range batch.ContradictionReports {
+		if r := s.registry.findByID(report.RangeId); r != nil {
+			r.postCall(func() { r.handleContradictionReport(report) })
+		}
+	}
 	for _, report := range batch.CommitReports {
 		if r := s.registry.findByID(report.RangeId); r != nil {
 			r.postCall(func() { r.learnCommittedEntry(position{report.Term, report.Index}) })

@@ -42,8 +42,9 @@ type historyStatus struct {
 	suspension pb.Suspension
 	history    *pb.History
 	progress   uint64
-	applied    position
-	isIntact   bool
+	// progressPosition is the result of getProgressPosition.
+	applied, progressPosition position
+	isIntact                  bool
 }
 
 // RangeHistory is the state of a range that the store leads. Its messages are shared and must not be modified.
@@ -58,8 +59,8 @@ type RangeHistory struct {
 	IsIntact bool
 	// Override has the operator's request for a suspended range, or is nil.
 	Override *pb.StoreRequest
-	// applied is the last applied entry. It is zero before cluster version 3.
-	applied position
+	// applied is the last applied entry. progressPosition is the last one that raised the progress, or zero before cluster version 5.
+	applied, progressPosition position
 }
 
 // IsRebuilt reports whether the range has been rebuilt, and has not begun an era since.
@@ -92,32 +93,28 @@ func (h *RangeHistory) MayResume(answers WitnessAnswers) bool {
 
 // MakeClaim returns what the witnesses compare with their marks.
 func (h *RangeHistory) MakeClaim() *pb.Claim {
-	claim := &pb.Claim{StartKey: h.Range.StartKey, EndKey: h.Range.EndKey, Progress: h.Progress,
-		History: &pb.History{Epoch: h.History.GetEpoch(), Eras: h.History.GetEras()}}
-	if h.applied.index != 0 {
-		claim.RangeId, claim.Term, claim.Index = h.Range.RangeId, h.applied.term, h.applied.index
-	}
-	return claim
+	return &pb.Claim{StartKey: h.Range.StartKey, EndKey: h.Range.EndKey, Progress: h.Progress,
+		History: &pb.History{Epoch: h.History.GetEpoch(), Eras: h.History.GetEras()},
+		RangeId: h.Range.RangeId, Term: h.applied.term, Index: h.applied.index,
+		ProgressTerm: h.progressPosition.term, ProgressIndex: h.progressPosition.index}
 }
 
 // IsClaimCurrent reports whether claim, an earlier result of MakeClaim for this range, is still up to date.
 func (h *RangeHistory) IsClaimCurrent(claim *pb.Claim) bool {
-	return claim.Progress == h.Progress && claim.Index == h.applied.index && string(claim.EndKey) == string(h.Range.EndKey)
+	return claim.Progress == h.Progress && claim.Index == h.applied.index &&
+		claim.ProgressIndex == h.progressPosition.index && string(claim.EndKey) == string(h.Range.EndKey)
 }
 
 // ListHistories describes the ranges that the store leads and that serve or are suspended.
 func (s *Store) ListHistories() (histories []RangeHistory) {
-	isVersionReached, request := s.boot.isVersionReached.Load(), s.boot.getRequest()
-	if !isVersionReached && request != nil {
-		request = &pb.StoreRequest{SkipAbsentWitnesses: request.SkipAbsentWitnesses}
-	}
+	request := s.boot.getRequest()
 	for _, entry := range s.registry.listRoutes() {
 		current := entry.replica.getStatus()
 		if h := &current.history; current.isLeader && (h.isServing || h.suspension != pb.Suspension_SUSPENSION_NONE) {
 			listed := RangeHistory{Range: current.descriptor, Term: current.term, Suspension: h.suspension, History: h.history,
-				Progress: h.progress, MachineState: current.machineState, IsIntact: h.isIntact, Override: request}
-			if isVersionReached {
-				listed.applied = h.applied
+				Progress: h.progress, MachineState: current.machineState, IsIntact: h.isIntact, Override: request, applied: h.applied}
+			if s.clusterVersion.Load() >= clusterversion.Version5 {
+				listed.progressPosition = h.progressPosition
 			}
 			histories = append(histories, listed)
 		}
@@ -148,19 +145,21 @@ func (s *Store) ResumeRange(checked *RangeHistory, key keys.RangeKey, command []
 // does not block, and may have to be repeated. Apply decides, so a stale leader suspends nothing.
 func (s *Store) ReportConflict(mark *pb.Mark) {
 	s.learnFence(witness.MakeFence(witness.GetSpan(mark), mark.Epoch))
-	// The entry has the fields of cluster version 2.
-	mark = (&pb.Mark{StartKey: mark.StartKey, EndKey: mark.EndKey, Epoch: mark.Epoch, EraId: mark.EraId, Progress: mark.Progress,
-		BlocksSystemRange: mark.BlocksSystemRange}).CloneVT()
+	mark = mark.CloneVT()
 	for _, entry := range s.registry.findRoutesFrom(mark.StartKey) {
 		if !entry.span.Overlaps(witness.GetSpan(mark)) {
 			return
 		}
 		r := entry.replica
-		r.postCall(func() {
-			if r.applied.History.GetForgottenMark() == nil && r.hasForgotten(mark) {
-				r.proposeHistoryChange(&pb.HistoryChange{ForgottenMark: mark})
-			}
-		})
+		r.postCall(func() { r.suspendIfForgotten(mark) })
+	}
+}
+
+func (r *replica) suspendIfForgotten(mark *pb.Mark) {
+	if r.applied.History.GetForgottenMark() == nil && r.hasForgotten(mark) {
+		// The entry has the fields of cluster version 2.
+		r.proposeHistoryChange(&pb.HistoryChange{ForgottenMark: &pb.Mark{StartKey: mark.StartKey, EndKey: mark.EndKey,
+			Epoch: mark.Epoch, EraId: mark.EraId, Progress: mark.Progress, BlocksSystemRange: mark.BlocksSystemRange}})
 	}
 }
 
@@ -177,11 +176,28 @@ func (r *replica) raiseProgress() {
 		r.advanceCheckpointIndex(r.applied.Index - 1)
 		r.applied.Progress++
 	}
+	r.setProgressPosition(position{r.applied.Term, r.applied.Index})
+}
+
+// getProgressPosition returns the last entry that raised the progress or, if that is unknown, the last applied one.
+func (r *replica) getProgressPosition() position {
+	if a := r.applied; a.ProgressIndex != 0 && a.PositionedProgress == a.Progress {
+		return position{a.ProgressTerm, a.ProgressIndex}
+	}
+	return position{r.applied.Term, r.applied.Index}
+}
+
+func (r *replica) setProgressPosition(entry position) {
+	r.applied.ProgressTerm, r.applied.ProgressIndex = entry.term, entry.index
+	r.applied.PositionedProgress = r.applied.Progress
+}
+
+func makeAppliedClaim(span keys.Span, applied *pb.AppliedRecord) *pb.Claim {
+	return &pb.Claim{StartKey: span.Start, EndKey: span.End, History: applied.History, Progress: applied.Progress}
 }
 
 func (r *replica) hasForgotten(mark *pb.Mark) bool {
-	claim := &pb.Claim{StartKey: r.span.Start, EndKey: r.span.End, History: r.applied.History, Progress: r.applied.Progress}
-	return witness.IsConflict(claim, mark)
+	return witness.IsConflict(makeAppliedClaim(r.span, r.applied), mark)
 }
 
 // isServing reports whether a leader may accept reads, commands, splits and membership changes.
@@ -195,7 +211,7 @@ func (r *replica) hasContinuity() bool {
 
 func (r *replica) getHistoryStatus() historyStatus {
 	current := historyStatus{isServing: r.isServing(), history: r.applied.History, progress: r.applied.Progress,
-		applied: position{r.applied.Term, r.applied.Index}}
+		applied: position{r.applied.Term, r.applied.Index}, progressPosition: r.getProgressPosition()}
 	switch {
 	case current.history.GetForgottenMark() != nil:
 		current.suspension = pb.Suspension_SUSPENSION_ROLLED_BACK

@@ -105,6 +105,10 @@ func (r *replica) applyVerdict() {
 	}
 	r.updateRecoveredIndex()
 	c.floor.updateFloor(verdict, r.rangeID, r.applied.History.GetEpoch())
+	if c.floor.position.index != 0 {
+		// The range may have lost entries above the floor. A leader in one of their terms could reuse their positions unnoticed.
+		r.raiseTerm(c.floor.mark.Term)
+	}
 	if !verdict.MayVote && !c.hasDiverged && r.hasDivergedFromFloor() {
 		c.hasDiverged = true
 		r.store.boot.divergedLogCount.Add(1)

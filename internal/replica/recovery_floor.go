@@ -1,15 +1,13 @@
 package replica
 
 import (
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/replica/evidence"
 	"github.com/rangestore/rangestore/internal/witness"
 )
 
-// witnessedFloor is the committed log position that the witnesses knew when the store started. The replica votes for no log
-// behind it. So a rolled-back majority elects nobody and appends nothing, and the newest log wins whenever it returns.
+// witnessedFloor is the last entry that raised the progress, as the witnesses knew it when the store started. The replica votes
+// for no log behind it. So a rolled-back majority elects nobody and appends nothing, and the newest log wins whenever it returns.
 type witnessedFloor struct {
 	position position
 	// mark is the source of position, or nil.
@@ -34,8 +32,9 @@ const (
 // updateFloor adopts the mark of verdict.
 func (f *witnessedFloor) updateFloor(verdict *evidence.Verdict, rangeID, epoch uint64) {
 	mark := verdict.Floors[rangeID]
-	if f.mark, f.position = mark, (position{}); mark.GetEpoch() >= epoch {
-		f.position = position{mark.GetTerm(), mark.GetIndex()}
+	f.mark, f.position = mark, position{}
+	if mark.GetEpoch() >= epoch {
+		f.position.term, f.position.index = witness.GetRequiredPosition(mark)
 	}
 }
 
@@ -107,18 +106,4 @@ func (r *replica) getFloorStatus() floorStatus {
 	default:
 		return floorUnknown
 	}
-}
-
-// contradictsCommittedEntry reports whether an append comes from another continuation of the log, which only the
-// loss of committed entries on a majority can create. Raft would acknowledge it without a comparison.
-func (r *replica) contradictsCommittedEntry(m *raftpb.Message) bool {
-	if m.GetType() != raftpb.MsgApp || m.GetIndex() >= r.log.commit {
-		return false
-	}
-	compared := position{m.GetLogTerm(), m.GetIndex()}
-	if count := min(uint64(len(m.Entries)), r.log.commit-m.GetIndex()); count > 0 {
-		compared = position{m.Entries[count-1].GetTerm(), m.GetIndex() + count}
-	}
-	term, err := r.log.Term(compared.index)
-	return err == nil && term != compared.term
 }

@@ -100,6 +100,8 @@ type replica struct {
 	confirmation confirmationState
 	// snapshotCount is the number of snapshots that have replaced the records.
 	snapshotCount int
+	// contradictingTerm is that of the last leader whose log lacks an entry that the replica has committed, or 0.
+	contradictingTerm uint64
 	// isChanging is set during ChangeRange.
 	isChanging bool
 }
@@ -246,7 +248,7 @@ func (r *replica) handleLeaderMessage(m message) {
 			r.raiseTerm(m.GetTerm() + 1)
 			return
 		}
-		if r.contradictsCommittedEntry(m.Message) {
+		if r.refuseContradictingLeader(m) {
 			return
 		}
 		r.election.leaderContactTick = r.store.getTick()

@@ -155,6 +155,8 @@ func (r *replica) hasDurableEntry(header *pb.SnapshotHeader) (bool, error) {
 	switch {
 	case r.store.isStopped():
 		return false, &RedirectError{}
+	case r.isContradictingSnapshot(header):
+		return false, r.checkContradictingSnapshot(header)
 	case index <= r.applied.Index:
 		return true, r.store.syncs.syncEarlierWrites(r.store.db) // The replica may come from an unsynced split.
 	case index > r.log.last.index:
@@ -286,6 +288,7 @@ func (r *replica) replaceFromSnapshot(transfer *incomingSnapshot, batch *pebble.
 		}
 	} else if err == nil {
 		r.recordReplacement()
+		r.contradictingTerm = 0
 		err = errors.Join(r.resetRaftNode(transfer.header.Record, applied, state), s.deleteObsoleteEntries(r.rangeID, oldLow, oldHigh))
 	}
 	if err != nil {

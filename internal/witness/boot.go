@@ -40,7 +40,8 @@ func (t *Table) RegisterBoot(request *pb.BootRequest) (response *pb.BootResponse
 			}
 			if mark.RangeId != 0 {
 				response.Marks = append(response.Marks, &pb.Mark{Epoch: mark.Epoch, Progress: mark.Progress,
-					RangeId: mark.RangeId, Term: mark.Term, Index: mark.Index, Eras: mark.Eras})
+					RangeId: mark.RangeId, Term: mark.Term, Index: mark.Index, Eras: mark.Eras,
+					ProgressTerm: mark.ProgressTerm, ProgressIndex: mark.ProgressIndex})
 			}
 		}
 	}

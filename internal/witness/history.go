@@ -56,11 +56,21 @@ func findEra(history *pb.History, progress uint64) *pb.Era {
 func MakeMark(claim *pb.Claim) *pb.Mark {
 	mark := &pb.Mark{StartKey: claim.StartKey, EndKey: claim.EndKey, Epoch: claim.History.GetEpoch(),
 		EraId: findEra(claim.History, claim.Progress).GetId(), Progress: claim.Progress,
-		RangeId: claim.RangeId, Term: claim.Term, Index: claim.Index, ArchivedProgress: claim.ArchivedProgress}
+		RangeId: claim.RangeId, Term: claim.Term, Index: claim.Index, ArchivedProgress: claim.ArchivedProgress,
+		ProgressTerm: claim.ProgressTerm, ProgressIndex: claim.ProgressIndex}
 	if claim.RangeId != 0 {
 		mark.Eras = claim.History.GetEras()
 	}
 	return mark
+}
+
+// GetRequiredPosition returns the entry that every log must have to lack no progress of mark. A mark from before cluster
+// version 5 names only the last applied entry.
+func GetRequiredPosition(mark *pb.Mark) (term, index uint64) {
+	if mark.GetProgressIndex() != 0 {
+		return mark.ProgressTerm, mark.ProgressIndex
+	}
+	return mark.GetTerm(), mark.GetIndex()
 }
 
 // HasDiverged reports whether history, at progress, is neither a prefix nor a continuation of the history of mark.
@@ -73,7 +83,8 @@ func HasDiverged(history *pb.History, progress uint64, mark *pb.Mark) bool {
 // CompareMarks orders two marks of one key in one history.
 func CompareMarks(left, right *pb.Mark) int {
 	return cmp.Or(cmp.Compare(left.Epoch, right.Epoch), cmp.Compare(left.Progress, right.Progress),
-		cmp.Compare(left.Term, right.Term), cmp.Compare(left.Index, right.Index), cmp.Compare(left.ArchivedProgress, right.ArchivedProgress))
+		cmp.Compare(left.Term, right.Term), cmp.Compare(left.Index, right.Index),
+		cmp.Compare(left.ArchivedProgress, right.ArchivedProgress), cmp.Compare(left.ProgressIndex, right.ProgressIndex))
 }
 
 // IsConflict reports whether mark is about keys of claim, and the history of claim does not contain it.

@@ -57,6 +57,7 @@ func (m *MarkMap) putSection(mark *pb.Mark, start, end []byte) bool {
 		return false
 	}
 	m.entries.Set(string(start), &pb.Mark{StartKey: start, EndKey: end, Epoch: mark.Epoch, EraId: mark.EraId, Progress: mark.Progress,
-		RangeId: mark.RangeId, Term: mark.Term, Index: mark.Index, Eras: mark.Eras, ArchivedProgress: mark.ArchivedProgress})
+		RangeId: mark.RangeId, Term: mark.Term, Index: mark.Index, Eras: mark.Eras, ArchivedProgress: mark.ArchivedProgress,
+		ProgressTerm: mark.ProgressTerm, ProgressIndex: mark.ProgressIndex})
 	return true
 }

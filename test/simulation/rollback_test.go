@@ -16,7 +16,6 @@ import (
 
 	"github.com/rangestore/rangestore/internal/admin"
 	"github.com/rangestore/rangestore/internal/buffer"
-	"github.com/rangestore/rangestore/internal/controller/rangeplanner"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -153,28 +152,6 @@ func (r *rollback) listRangeMachines(key keys.RangeKey) []*machine {
 	})
 }
 
-// waitUntilBalanced returns once the controller has no range left to change. A leadership transfer logs an entry in an idle
-// range, and during a power loss that entry may reach only some of the replicas and witnesses.
-func (r *rollback) waitUntilBalanced() {
-	r.waitUntil(func() error {
-		status := r.waitUntilHealthy().Cluster
-		response, err := r.admin.Metadata.CallController(r.Context(), &pb.ControlRequest{Operation: &pb.ControlRequest_ListRanges{
-			ListRanges: &pb.ListRanges{Key: keys.MakeSystemKey()}}})
-		if err != nil {
-			return err
-		}
-		nodes := slices.DeleteFunc(status.Nodes, func(node *pb.NodeStatus) bool { return node.Report.Role != pb.NodeRole_NODE_ROLE_METADATA })
-		planner, reported := rangeplanner.New(), rangeplanner.NewTopology(nodes, response.RangeReports, r.initialSettings)
-		// A planner balances only among stores that it has observed for some time.
-		for _, now := range []time.Duration{time.Second, time.Hour} {
-			if changes := planner.PlanChanges(reported, now, true); len(changes) > 0 {
-				return fmt.Errorf("%d range changes remain, the first for %s: %s", len(changes), changes[0].Reason, changes[0].Description)
-			}
-		}
-		return nil
-	})
-}
-
 func (r *rollback) getObjectKey() keys.RangeKey {
 	bucket, err := r.admin.GetBucket(r.Context(), r.bucket)
 	require.NoError(r, err)
@@ -300,14 +277,22 @@ func TestRestoredMetadataTierWaitsForAMajorityOfItsWitnesses(t *testing.T) {
 	r.sendRequest(newest)
 }
 
+// Scrubs and leader balancing run meanwhile, and log entries that raise no progress.
 func TestRestoredMajorityOfSomeRangesRefusesAfterConfirmation(t *testing.T) {
-	// A scrub logs entries that raise no mark. In an idle range, the confirmed images would elect a leader that lacks one.
-	r := startRollback(t, fourNodeTopologySeed, func(settings *pb.Settings) { settings.ScrubIntervalUs = (30 * 24 * time.Hour).Microseconds() })
-	r.waitUntilBalanced()
+	restoreMajorityOfSomeRanges(startRollback(t, fourNodeTopologySeed), 0)
+}
+
+// The restored machines elect leaders for the ranges of the absent one, and lose those entries. Idle ranges are scrubbed too.
+func TestRestoredMajorityServesOnceTheNodeWithEveryWriteReturns(t *testing.T) {
+	r := startRollback(t, fourNodeTopologySeed, func(settings *pb.Settings) { settings.RepairDelayUs = time.Hour.Microseconds() })
+	restoreMajorityOfSomeRanges(r, 4*time.Second)
+}
+
+// restoreMajorityOfSomeRanges stops one holder of a range, and restores the other two after restoreDelay.
+func restoreMajorityOfSomeRanges(r *rollback, restoreDelay time.Duration) {
 	systemMachines := r.listRangeMachines(keys.MakeSystemKey())
 	for index := 0; slices.Equal(r.listRangeMachines(r.getObjectKey()), systemMachines); index++ {
 		r.createBucket(fmt.Sprintf("vault-%d", index))
-		r.waitUntilBalanced()
 	}
 	key := r.getObjectKey()
 	holders := r.listRangeMachines(key)
@@ -320,11 +305,12 @@ func TestRestoredMajorityOfSomeRangesRefusesAfterConfirmation(t *testing.T) {
 	r.waitForWitnesses()
 
 	r.stopMachines(absent)
+	time.Sleep(restoreDelay)
 	newer := r.restartWithDisks(restored, images)
 	r.confirmDisks(restored...)
 	r.waitForCheck(codeRolledBack)
-	_, err := r.admin.ConfirmDisks(t.Context(), "", admin.ConfirmOptions{})
-	require.ErrorContains(t, err, "some were restored")
+	_, err := r.admin.ConfirmDisks(r.Context(), "", admin.ConfirmOptions{})
+	require.ErrorContains(r, err, "some were restored")
 	r.requireRefusal(newest)
 
 	// The restored replicas have elected nobody, so the one with the newer disk wins when it returns.
