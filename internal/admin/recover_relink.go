@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -204,8 +205,8 @@ func (l *relinker) moveChunk(ctx context.Context, chunk *pb.ChunkReference, sour
 			return false, err
 		}
 	}
-	// A quarantine outlasts the commit floor, so the move is dated now.
-	move := &pb.MoveChunk{Chunk: chunk, SourceVolumeId: sourceID, TargetVolumeId: target.Id, ReencodingUptimeUs: now.GetUptimeUs()}
+	// A quarantine outlasts the commit floor, which a reference scan may raise at any time, so the floor must not refuse the move.
+	move := &pb.MoveChunk{Chunk: chunk, SourceVolumeId: sourceID, TargetVolumeId: target.Id, ReencodingUptimeUs: math.MaxInt64}
 	_, err = l.metadata.Propose(ctx, chunk.Owner.RangeKey, &pb.Command{
 		Time:            &pb.CommandTime{WallUs: now.GetWallUs(), UptimeUs: now.GetUptimeUs(), UnverifiedOffsetUs: max(0, now.GetUnverifiedOffsetUs())},
 		RequiredVersion: clusterversion.Version3, Operation: &pb.Command_MoveChunk{MoveChunk: move},

@@ -68,7 +68,16 @@ func (s *service) runConfirmedQuery(ctx context.Context, key keys.RangeKey, quer
 	if err != nil {
 		return nil, err
 	}
-	answers, err := s.collectAnswers(ctx, voters, key, query)
+	if key.GetSpace() == keys.SpaceObject {
+		if decoded := new(pb.Query); decoded.UnmarshalVT(query) == nil && decoded.GetScanReferences() != nil {
+			return s.scanReferences(ctx, voters, key, decoded)
+		}
+	}
+	leader, err := s.readLeaderAnswer(ctx, voters, key, query)
+	if err != nil {
+		return nil, err
+	}
+	answers, err := s.collectAnswers(ctx, voters, leader, key, query)
 	if err != nil {
 		return nil, err
 	}
@@ -101,15 +110,20 @@ func (s *service) withholdUnarchivedDeletions(ctx context.Context, descriptor *p
 	}
 }
 
-// collectAnswers returns the answers of at least a majority, with that of the leader first.
-func (s *service) collectAnswers(ctx context.Context, voters *replica.Voters, key keys.RangeKey, query []byte) ([]replicaAnswer, error) {
-	identity, rangeID := s.Store.GetIdentity(), voters.Range.RangeId
-	local, err := s.answerReplicaQuery(ctx,
-		&pb.ReplicaQuery{StoreId: identity.StoreId, RangeId: rangeID, MinIndex: voters.AppliedIndex, Key: key, Body: query})
-	if err != nil {
-		return nil, err
-	}
-	leader := replicaAnswer{storeID: identity.StoreId, address: identity.Address, result: local.Body, appliedIndex: local.AppliedIndex}
+func (s *service) readLeaderAnswer(ctx context.Context, voters *replica.Voters, key keys.RangeKey, query []byte,
+) (replicaAnswer, error) {
+	identity := s.Store.GetIdentity()
+	local, err := s.answerReplicaQuery(ctx, &pb.ReplicaQuery{
+		StoreId: identity.StoreId, RangeId: voters.Range.RangeId, MinIndex: voters.AppliedIndex, Key: key, Body: query,
+	})
+	return replicaAnswer{identity.StoreId, identity.Address, local.GetBody(), local.GetAppliedIndex(), err}, err
+}
+
+// collectAnswers returns the answers of at least a majority: that of leader, and then those of the other voters to query.
+func (s *service) collectAnswers(ctx context.Context, voters *replica.Voters, leader replicaAnswer, key keys.RangeKey,
+	query []byte,
+) ([]replicaAnswer, error) {
+	rangeID := voters.Range.RangeId
 	ctx, cancel := context.WithTimeout(ctx, replicaQueryTimeout)
 	defer cancel()
 	received := make(chan replicaAnswer, len(voters.LivePeers))

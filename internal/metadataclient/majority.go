@@ -14,7 +14,19 @@ type MajorityClient struct{ *Client }
 // RequireMajority returns a MajorityClient that shares the routes of c.
 func (c *Client) RequireMajority() *MajorityClient { return &MajorityClient{c} }
 
-// Query checks chunks or garbage records.
+// RaiseFloor makes the object range of key refuse the writes that began before request.FloorUptimeUs.
+func (c *MajorityClient) RaiseFloor(ctx context.Context, key keys.RangeKey, request *pb.RaiseFloor) error {
+	_, err := sendTyped[pb.Outcome](ctx, c.Client, pb.RequestKind_REQUEST_KIND_RAISE_FLOOR, key, request)
+	return err
+}
+
+// FindContentVersions is answered by the leader alone, because it only names the owners of chunks.
+func (c *MajorityClient) FindContentVersions(ctx context.Context, key keys.RangeKey, request *pb.FindContentVersions,
+) (*pb.QueryResult, error) {
+	return c.Client.Query(ctx, key, &pb.Query{Operation: &pb.Query_FindContentVersions{FindContentVersions: request}})
+}
+
+// Query checks chunks or garbage records, or scans references.
 func (c *MajorityClient) Query(ctx context.Context, key keys.RangeKey, query *pb.Query) (*pb.QueryResult, error) {
 	return sendTyped[pb.QueryResult](ctx, c.Client, pb.RequestKind_REQUEST_KIND_CONFIRMED_QUERY, key, query)
 }

@@ -23,6 +23,10 @@ const (
 // followed by 80 random bits. Write IDs therefore sort by start time.
 type WriteID [IDSize]byte
 
+// MaxWriteIDLead bounds how far the start of a write is beyond its gateway's committed time sample. The cluster uptime stands
+// still without a controller, so otherwise no commit floor could be known to follow all the writes that have begun.
+const MaxWriteIDLead = 2 * time.Second
+
 // writeIDGenerators holds cryptographically strong generators, because a write ID selects the key of its chunks.
 // crypto/rand only seeds them: before Linux 6.11 each of its reads is a system call.
 var writeIDGenerators = sync.Pool{New: func() any {

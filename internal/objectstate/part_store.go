@@ -3,6 +3,7 @@ package objectstate
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
@@ -25,7 +26,8 @@ const (
 	indexPartNumber = 0
 	// endPartNumber is above the numbers of all parts and packs.
 	endPartNumber  = object.MaxPartCount + packPartCount
-	partSuffixSize = object.IDSize + 2
+	partNumberSize = 2
+	partSuffixSize = object.IDSize + partNumberSize
 )
 
 func getPackNumber(partNumber uint32) uint32 {
@@ -44,7 +46,7 @@ func getPartBounds(key keys.RangeKey, contentID identifier, firstNumber uint32) 
 }
 
 func parsePartNumber(recordKey []byte) uint32 {
-	return uint32(binary.BigEndian.Uint16(recordKey[len(recordKey)-2:]))
+	return uint32(binary.BigEndian.Uint16(recordKey[len(recordKey)-partNumberSize:]))
 }
 
 func appendNumberedPart(destination []byte, number uint32, record []byte) []byte {
@@ -187,6 +189,75 @@ func (s partSet) scanParts(firstNumber uint32, visit func(*partRecord) bool) {
 		r.decodePart(&part, number, record)
 		return r.err == nil && visit(&part)
 	})
+}
+
+// loggedContent is an upload with parts in the log. prefix is its record key in the part column, without a part number.
+type loggedContent struct {
+	prefix []byte
+	buffer *partBuffer
+}
+
+// listLoggedContents returns the uploads that may have parts from the position start, in key order.
+func (r *reader) listLoggedContents(start []byte) (contents []loggedContent) {
+	for _, buffer := range r.getPartLog().buffers {
+		prefix := makeRecordKey(keys.ColumnPart, buffer.key, buffer.uploadID[:])
+		if getNumberBound(prefix, start) < endPartNumber {
+			contents = append(contents, loggedContent{prefix, buffer})
+		}
+	}
+	slices.SortFunc(contents, func(left, right loggedContent) int { return bytes.Compare(left.prefix, right.prefix) })
+	return contents
+}
+
+// getNumberBound returns the lowest part number of the content at prefix that is not before position.
+func getNumberBound(prefix, position []byte) uint32 {
+	switch {
+	case len(position) == len(prefix)+partNumberSize && bytes.HasPrefix(position, prefix):
+		return parsePartNumber(position)
+	case bytes.Compare(prefix, position) < 0:
+		return endPartNumber
+	default:
+		return 0
+	}
+}
+
+// scanContents visits the contents of a View from the position start to the end of its span, in key order. scanParts merges
+// the locations of a content's parts as partSet does, and may begin below start. visit must call it once and read no records,
+// and must return false if it has stopped scanParts. Unlike a partSet for each content, this needs no seeks.
+func (r *reader) scanContents(start []byte, visit func(prefix []byte, scanParts func(partVisitor)) bool) {
+	logged := r.listLoggedContents(start)
+	_, upper := r.span.GetBounds(keys.ColumnPart)
+	isValid := r.setBounds(start, upper) && r.iterator.First()
+	getStoredPrefix := func() []byte { return r.iterator.Key()[:len(r.iterator.Key())-partNumberSize] }
+	var prefix []byte
+	var buffer *partBuffer
+	scanStored := func(visit partVisitor) {
+		for ; isValid && bytes.Equal(getStoredPrefix(), prefix); isValid = r.iterator.Next() {
+			number := parsePartNumber(r.iterator.Key())
+			if number != indexPartNumber && !r.visitStoredParts(number, r.getValue(), visit) {
+				return
+			}
+		}
+	}
+	scanParts := func(visit partVisitor) {
+		if buffer == nil {
+			scanStored(visit)
+		} else {
+			mergeParts(buffer, buffer.parts, scanStored, visit)
+		}
+	}
+	for r.err == nil && (isValid || len(logged) > 0) {
+		if len(logged) > 0 && (!isValid || bytes.Compare(logged[0].prefix, getStoredPrefix()) <= 0) {
+			prefix, buffer = append(prefix[:0], logged[0].prefix...), logged[0].buffer
+			logged = logged[1:]
+		} else {
+			prefix, buffer = append(prefix[:0], getStoredPrefix()...), nil
+		}
+		if !visit(prefix, scanParts) {
+			break
+		}
+	}
+	r.recordFailure(r.iterator.Error())
 }
 
 // findHighestNumber returns 0 if there is no part.

@@ -40,6 +40,12 @@ func (r *reader) answerQuery(key keys.RangeKey, encodedQuery []byte) (result *pb
 	if request := query.GetCheckGarbage(); request != nil {
 		return r.checkGarbage(request), nil
 	}
+	if request := query.GetScanReferences(); request != nil {
+		return &pb.QueryResult{ReferencePage: r.scanReferences(request)}, nil
+	}
+	if request := query.GetFindContentVersions(); request != nil {
+		return r.findContentVersions(key, request), nil
+	}
 	if request := query.GetGetUsage(); request != nil {
 		return r.getUsage(key, request), nil
 	}

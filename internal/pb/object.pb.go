@@ -3231,6 +3231,8 @@ type Query struct {
 	//	*Query_PlanRollback
 	//	*Query_InspectRange
 	//	*Query_CheckGarbage
+	//	*Query_ScanReferences
+	//	*Query_FindContentVersions
 	//	*Query_FindOutcome
 	Operation     isQuery_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
@@ -3355,6 +3357,24 @@ func (x *Query) GetCheckGarbage() *CheckGarbage {
 	return nil
 }
 
+func (x *Query) GetScanReferences() *ScanReferences {
+	if x != nil {
+		if x, ok := x.Operation.(*Query_ScanReferences); ok {
+			return x.ScanReferences
+		}
+	}
+	return nil
+}
+
+func (x *Query) GetFindContentVersions() *FindContentVersions {
+	if x != nil {
+		if x, ok := x.Operation.(*Query_FindContentVersions); ok {
+			return x.FindContentVersions
+		}
+	}
+	return nil
+}
+
 func (x *Query) GetFindOutcome() *RequestToken {
 	if x != nil {
 		if x, ok := x.Operation.(*Query_FindOutcome); ok {
@@ -3405,6 +3425,14 @@ type Query_CheckGarbage struct {
 	CheckGarbage *CheckGarbage `protobuf:"bytes,50,opt,name=check_garbage,json=checkGarbage,proto3,oneof"`
 }
 
+type Query_ScanReferences struct {
+	ScanReferences *ScanReferences `protobuf:"bytes,510,opt,name=scan_references,json=scanReferences,proto3,oneof"`
+}
+
+type Query_FindContentVersions struct {
+	FindContentVersions *FindContentVersions `protobuf:"bytes,511,opt,name=find_content_versions,json=findContentVersions,proto3,oneof"`
+}
+
 type Query_FindOutcome struct {
 	// Returns the recorded outcome of the token, if it has one.
 	FindOutcome *RequestToken `protobuf:"bytes,10,opt,name=find_outcome,json=findOutcome,proto3,oneof"`
@@ -3427,6 +3455,10 @@ func (*Query_PlanRollback) isQuery_Operation() {}
 func (*Query_InspectRange) isQuery_Operation() {}
 
 func (*Query_CheckGarbage) isQuery_Operation() {}
+
+func (*Query_ScanReferences) isQuery_Operation() {}
+
+func (*Query_FindContentVersions) isQuery_Operation() {}
 
 func (*Query_FindOutcome) isQuery_Operation() {}
 
@@ -4390,8 +4422,12 @@ type QueryResult struct {
 	RollbackPlan     *RollbackPlan    `protobuf:"bytes,71,opt,name=rollback_plan,json=rollbackPlan,proto3" json:"rollback_plan,omitempty"`
 	Inspection       *RangeInspection `protobuf:"bytes,140,opt,name=inspection,proto3" json:"inspection,omitempty"`
 	// check_garbage: the digest of each record and its chunks, or an empty one if there is no such record.
-	GarbageDigests [][]byte `protobuf:"bytes,50,rep,name=garbage_digests,json=garbageDigests,proto3" json:"garbage_digests,omitempty"`
-	Outcome        *Outcome `protobuf:"bytes,20,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	GarbageDigests [][]byte       `protobuf:"bytes,50,rep,name=garbage_digests,json=garbageDigests,proto3" json:"garbage_digests,omitempty"`
+	ReferencePage  *ReferencePage `protobuf:"bytes,510,opt,name=reference_page,json=referencePage,proto3" json:"reference_page,omitempty"`
+	// find_content_versions: each version with only its ID and content ID, and the first sequence of the next page, or 0.
+	ContentVersions []*Version `protobuf:"bytes,511,rep,name=content_versions,json=contentVersions,proto3" json:"content_versions,omitempty"`
+	NextSequence    uint64     `protobuf:"varint,512,opt,name=next_sequence,json=nextSequence,proto3" json:"next_sequence,omitempty"`
+	Outcome         *Outcome   `protobuf:"bytes,20,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	// find_outcome: the MD5 of the body that got the outcome, if the record has one.
 	BodyMd5       []byte `protobuf:"bytes,22,opt,name=body_md5,json=bodyMd5,proto3" json:"body_md5,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -4582,6 +4618,27 @@ func (x *QueryResult) GetGarbageDigests() [][]byte {
 	return nil
 }
 
+func (x *QueryResult) GetReferencePage() *ReferencePage {
+	if x != nil {
+		return x.ReferencePage
+	}
+	return nil
+}
+
+func (x *QueryResult) GetContentVersions() []*Version {
+	if x != nil {
+		return x.ContentVersions
+	}
+	return nil
+}
+
+func (x *QueryResult) GetNextSequence() uint64 {
+	if x != nil {
+		return x.NextSequence
+	}
+	return 0
+}
+
 func (x *QueryResult) GetOutcome() *Outcome {
 	if x != nil {
 		return x.Outcome
@@ -4601,7 +4658,7 @@ var File_object_proto protoreflect.FileDescriptor
 const file_object_proto_rawDesc = "" +
 	"\n" +
 	"\fobject.proto\x12\n" +
-	"rangestore\x1a\fbucket.proto\x1a\fcommon.proto\x1a\x14reconciliation.proto\x1a\x0erollback.proto\x1a\vusage.proto\x1a\rwitness.proto\"\x9e\x01\n" +
+	"rangestore\x1a\fbucket.proto\x1a\fcommon.proto\x1a\x14reconciliation.proto\x1a\x10references.proto\x1a\x0erollback.proto\x1a\vusage.proto\x1a\rwitness.proto\"\x9e\x01\n" +
 	"\bChecksum\x12;\n" +
 	"\talgorithm\x18\x01 \x01(\x0e2\x1d.rangestore.ChecksumAlgorithmR\talgorithm\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12!\n" +
@@ -4835,7 +4892,7 @@ const file_object_proto_rawDesc = "" +
 	"\arecords\x18\x01 \x03(\v2\x17.rangestore.TokenRecordR\arecords\x12\x19\n" +
 	"\bnext_key\x18\x02 \x01(\fR\anextKey\x12\x1f\n" +
 	"\vnext_suffix\x18\x03 \x01(\fR\n" +
-	"nextSuffix\"\xda\x04\n" +
+	"nextSuffix\"\xfa\x05\n" +
 	"\x05Query\x126\n" +
 	"\n" +
 	"get_object\x18\x01 \x01(\v2\x15.rangestore.GetObjectH\x00R\tgetObject\x123\n" +
@@ -4847,7 +4904,9 @@ const file_object_proto_rawDesc = "" +
 	"\tget_usage\x18F \x01(\v2\x14.rangestore.GetUsageH\x00R\bgetUsage\x12?\n" +
 	"\rplan_rollback\x18G \x01(\v2\x18.rangestore.PlanRollbackH\x00R\fplanRollback\x12@\n" +
 	"\rinspect_range\x18\x8c\x01 \x01(\v2\x18.rangestore.InspectRangeH\x00R\finspectRange\x12?\n" +
-	"\rcheck_garbage\x182 \x01(\v2\x18.rangestore.CheckGarbageH\x00R\fcheckGarbage\x12=\n" +
+	"\rcheck_garbage\x182 \x01(\v2\x18.rangestore.CheckGarbageH\x00R\fcheckGarbage\x12F\n" +
+	"\x0fscan_references\x18\xfe\x03 \x01(\v2\x1a.rangestore.ScanReferencesH\x00R\x0escanReferences\x12V\n" +
+	"\x15find_content_versions\x18\xff\x03 \x01(\v2\x1f.rangestore.FindContentVersionsH\x00R\x13findContentVersions\x12=\n" +
 	"\ffind_outcome\x18\n" +
 	" \x01(\v2\x18.rangestore.RequestTokenH\x00R\vfindOutcomeB\v\n" +
 	"\toperation\"h\n" +
@@ -4936,7 +4995,7 @@ const file_object_proto_rawDesc = "" +
 	"\x06chunks\x18\x02 \x03(\v2\x1a.rangestore.ChunkReferenceR\x06chunks\x120\n" +
 	"\x14reencoding_uptime_us\x18\x03 \x01(\x03R\x12reencodingUptimeUs\"?\n" +
 	"\fCheckGarbage\x12/\n" +
-	"\arecords\x18\x01 \x03(\v2\x15.rangestore.GarbageIDR\arecords\"\xca\b\n" +
+	"\arecords\x18\x01 \x03(\v2\x15.rangestore.GarbageIDR\arecords\"\xf4\t\n" +
 	"\vQueryResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.rangestore.ErrorR\x05error\x12-\n" +
 	"\aversion\x18\x02 \x01(\v2\x13.rangestore.VersionR\aversion\x126\n" +
@@ -4966,7 +5025,10 @@ const file_object_proto_rawDesc = "" +
 	"\n" +
 	"inspection\x18\x8c\x01 \x01(\v2\x1b.rangestore.RangeInspectionR\n" +
 	"inspection\x12'\n" +
-	"\x0fgarbage_digests\x182 \x03(\fR\x0egarbageDigests\x12-\n" +
+	"\x0fgarbage_digests\x182 \x03(\fR\x0egarbageDigests\x12A\n" +
+	"\x0ereference_page\x18\xfe\x03 \x01(\v2\x19.rangestore.ReferencePageR\rreferencePage\x12?\n" +
+	"\x10content_versions\x18\xff\x03 \x03(\v2\x13.rangestore.VersionR\x0fcontentVersions\x12$\n" +
+	"\rnext_sequence\x18\x80\x04 \x01(\x04R\fnextSequence\x12-\n" +
 	"\aoutcome\x18\x14 \x01(\v2\x13.rangestore.OutcomeR\aoutcome\x12\x19\n" +
 	"\bbody_md5\x18\x16 \x01(\fR\abodyMd5*\xcb\x01\n" +
 	"\x11ChecksumAlgorithm\x12\x1b\n" +
@@ -5014,82 +5076,85 @@ func file_object_proto_rawDescGZIP() []byte {
 var file_object_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
 var file_object_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
 var file_object_proto_goTypes = []any{
-	(ChecksumAlgorithm)(0),   // 0: rangestore.ChecksumAlgorithm
-	(LegalHold)(0),           // 1: rangestore.LegalHold
-	(PartEncryption)(0),      // 2: rangestore.PartEncryption
-	(ListKind)(0),            // 3: rangestore.ListKind
-	(ChunkState)(0),          // 4: rangestore.ChunkState
-	(DateUniqueness)(0),      // 5: rangestore.DateUniqueness
-	(*Checksum)(nil),         // 6: rangestore.Checksum
-	(*ETag)(nil),             // 7: rangestore.ETag
-	(*Retention)(nil),        // 8: rangestore.Retention
-	(*ObjectAttributes)(nil), // 9: rangestore.ObjectAttributes
-	(*Part)(nil),             // 10: rangestore.Part
-	(*VersionID)(nil),        // 11: rangestore.VersionID
-	(*Version)(nil),          // 12: rangestore.Version
-	(*RequestToken)(nil),     // 13: rangestore.RequestToken
-	(*SDKAttempt)(nil),       // 14: rangestore.SDKAttempt
-	(*Precondition)(nil),     // 15: rangestore.Precondition
-	(*Command)(nil),          // 16: rangestore.Command
-	(*PutObject)(nil),        // 17: rangestore.PutObject
-	(*ExpectedSource)(nil),   // 18: rangestore.ExpectedSource
-	(*CreateUpload)(nil),     // 19: rangestore.CreateUpload
-	(*CommitPart)(nil),       // 20: rangestore.CommitPart
-	(*PartRun)(nil),          // 21: rangestore.PartRun
-	(*CompleteUpload)(nil),   // 22: rangestore.CompleteUpload
-	(*AbortUpload)(nil),      // 23: rangestore.AbortUpload
-	(*DeleteObject)(nil),     // 24: rangestore.DeleteObject
-	(*PutRetention)(nil),     // 25: rangestore.PutRetention
-	(*PutLegalHold)(nil),     // 26: rangestore.PutLegalHold
-	(*PutTags)(nil),          // 27: rangestore.PutTags
-	(*AdvanceFloor)(nil),     // 28: rangestore.AdvanceFloor
-	(*GarbageID)(nil),        // 29: rangestore.GarbageID
-	(*RemoveGarbage)(nil),    // 30: rangestore.RemoveGarbage
-	(*MoveChunk)(nil),        // 31: rangestore.MoveChunk
-	(*ExpireRecords)(nil),    // 32: rangestore.ExpireRecords
-	(*ApplyLifecycle)(nil),   // 33: rangestore.ApplyLifecycle
-	(*Outcome)(nil),          // 34: rangestore.Outcome
-	(*RollbackEffect)(nil),   // 35: rangestore.RollbackEffect
-	(*LifecycleEffect)(nil),  // 36: rangestore.LifecycleEffect
-	(*TokenRecord)(nil),      // 37: rangestore.TokenRecord
-	(*TokenRecords)(nil),     // 38: rangestore.TokenRecords
-	(*ScanTokens)(nil),       // 39: rangestore.ScanTokens
-	(*TokenPage)(nil),        // 40: rangestore.TokenPage
-	(*Query)(nil),            // 41: rangestore.Query
-	(*CopyClaim)(nil),        // 42: rangestore.CopyClaim
-	(*CopyClaimResult)(nil),  // 43: rangestore.CopyClaimResult
-	(*ByteRange)(nil),        // 44: rangestore.ByteRange
-	(*GetObject)(nil),        // 45: rangestore.GetObject
-	(*GetParts)(nil),         // 46: rangestore.GetParts
-	(*Upload)(nil),           // 47: rangestore.Upload
-	(*List)(nil),             // 48: rangestore.List
-	(*ListEntry)(nil),        // 49: rangestore.ListEntry
-	(*ListResult)(nil),       // 50: rangestore.ListResult
-	(*ChunkOwner)(nil),       // 51: rangestore.ChunkOwner
-	(*ChunkReference)(nil),   // 52: rangestore.ChunkReference
-	(*CheckChunks)(nil),      // 53: rangestore.CheckChunks
-	(*CheckGarbage)(nil),     // 54: rangestore.CheckGarbage
-	(*QueryResult)(nil),      // 55: rangestore.QueryResult
-	(RetentionMode)(0),       // 56: rangestore.RetentionMode
-	(*Attribute)(nil),        // 57: rangestore.Attribute
-	(*CommandTime)(nil),      // 58: rangestore.CommandTime
-	(*Empty)(nil),            // 59: rangestore.Empty
-	(*BucketConfig)(nil),     // 60: rangestore.BucketConfig
-	(*Error)(nil),            // 61: rangestore.Error
-	(*RollBackKeys)(nil),     // 62: rangestore.RollBackKeys
-	(*ResumeRange)(nil),      // 63: rangestore.ResumeRange
-	(*MarkRecovered)(nil),    // 64: rangestore.MarkRecovered
-	(*ReconcileRange)(nil),   // 65: rangestore.ReconcileRange
-	(*CommitTime)(nil),       // 66: rangestore.CommitTime
-	(Versioning)(0),          // 67: rangestore.Versioning
-	(*RollbackOutcome)(nil),  // 68: rangestore.RollbackOutcome
-	(*GetUsage)(nil),         // 69: rangestore.GetUsage
-	(*PlanRollback)(nil),     // 70: rangestore.PlanRollback
-	(*InspectRange)(nil),     // 71: rangestore.InspectRange
-	(*AttributeList)(nil),    // 72: rangestore.AttributeList
-	(*UsagePage)(nil),        // 73: rangestore.UsagePage
-	(*RollbackPlan)(nil),     // 74: rangestore.RollbackPlan
-	(*RangeInspection)(nil),  // 75: rangestore.RangeInspection
+	(ChecksumAlgorithm)(0),      // 0: rangestore.ChecksumAlgorithm
+	(LegalHold)(0),              // 1: rangestore.LegalHold
+	(PartEncryption)(0),         // 2: rangestore.PartEncryption
+	(ListKind)(0),               // 3: rangestore.ListKind
+	(ChunkState)(0),             // 4: rangestore.ChunkState
+	(DateUniqueness)(0),         // 5: rangestore.DateUniqueness
+	(*Checksum)(nil),            // 6: rangestore.Checksum
+	(*ETag)(nil),                // 7: rangestore.ETag
+	(*Retention)(nil),           // 8: rangestore.Retention
+	(*ObjectAttributes)(nil),    // 9: rangestore.ObjectAttributes
+	(*Part)(nil),                // 10: rangestore.Part
+	(*VersionID)(nil),           // 11: rangestore.VersionID
+	(*Version)(nil),             // 12: rangestore.Version
+	(*RequestToken)(nil),        // 13: rangestore.RequestToken
+	(*SDKAttempt)(nil),          // 14: rangestore.SDKAttempt
+	(*Precondition)(nil),        // 15: rangestore.Precondition
+	(*Command)(nil),             // 16: rangestore.Command
+	(*PutObject)(nil),           // 17: rangestore.PutObject
+	(*ExpectedSource)(nil),      // 18: rangestore.ExpectedSource
+	(*CreateUpload)(nil),        // 19: rangestore.CreateUpload
+	(*CommitPart)(nil),          // 20: rangestore.CommitPart
+	(*PartRun)(nil),             // 21: rangestore.PartRun
+	(*CompleteUpload)(nil),      // 22: rangestore.CompleteUpload
+	(*AbortUpload)(nil),         // 23: rangestore.AbortUpload
+	(*DeleteObject)(nil),        // 24: rangestore.DeleteObject
+	(*PutRetention)(nil),        // 25: rangestore.PutRetention
+	(*PutLegalHold)(nil),        // 26: rangestore.PutLegalHold
+	(*PutTags)(nil),             // 27: rangestore.PutTags
+	(*AdvanceFloor)(nil),        // 28: rangestore.AdvanceFloor
+	(*GarbageID)(nil),           // 29: rangestore.GarbageID
+	(*RemoveGarbage)(nil),       // 30: rangestore.RemoveGarbage
+	(*MoveChunk)(nil),           // 31: rangestore.MoveChunk
+	(*ExpireRecords)(nil),       // 32: rangestore.ExpireRecords
+	(*ApplyLifecycle)(nil),      // 33: rangestore.ApplyLifecycle
+	(*Outcome)(nil),             // 34: rangestore.Outcome
+	(*RollbackEffect)(nil),      // 35: rangestore.RollbackEffect
+	(*LifecycleEffect)(nil),     // 36: rangestore.LifecycleEffect
+	(*TokenRecord)(nil),         // 37: rangestore.TokenRecord
+	(*TokenRecords)(nil),        // 38: rangestore.TokenRecords
+	(*ScanTokens)(nil),          // 39: rangestore.ScanTokens
+	(*TokenPage)(nil),           // 40: rangestore.TokenPage
+	(*Query)(nil),               // 41: rangestore.Query
+	(*CopyClaim)(nil),           // 42: rangestore.CopyClaim
+	(*CopyClaimResult)(nil),     // 43: rangestore.CopyClaimResult
+	(*ByteRange)(nil),           // 44: rangestore.ByteRange
+	(*GetObject)(nil),           // 45: rangestore.GetObject
+	(*GetParts)(nil),            // 46: rangestore.GetParts
+	(*Upload)(nil),              // 47: rangestore.Upload
+	(*List)(nil),                // 48: rangestore.List
+	(*ListEntry)(nil),           // 49: rangestore.ListEntry
+	(*ListResult)(nil),          // 50: rangestore.ListResult
+	(*ChunkOwner)(nil),          // 51: rangestore.ChunkOwner
+	(*ChunkReference)(nil),      // 52: rangestore.ChunkReference
+	(*CheckChunks)(nil),         // 53: rangestore.CheckChunks
+	(*CheckGarbage)(nil),        // 54: rangestore.CheckGarbage
+	(*QueryResult)(nil),         // 55: rangestore.QueryResult
+	(RetentionMode)(0),          // 56: rangestore.RetentionMode
+	(*Attribute)(nil),           // 57: rangestore.Attribute
+	(*CommandTime)(nil),         // 58: rangestore.CommandTime
+	(*Empty)(nil),               // 59: rangestore.Empty
+	(*BucketConfig)(nil),        // 60: rangestore.BucketConfig
+	(*Error)(nil),               // 61: rangestore.Error
+	(*RollBackKeys)(nil),        // 62: rangestore.RollBackKeys
+	(*ResumeRange)(nil),         // 63: rangestore.ResumeRange
+	(*MarkRecovered)(nil),       // 64: rangestore.MarkRecovered
+	(*ReconcileRange)(nil),      // 65: rangestore.ReconcileRange
+	(*CommitTime)(nil),          // 66: rangestore.CommitTime
+	(Versioning)(0),             // 67: rangestore.Versioning
+	(*RollbackOutcome)(nil),     // 68: rangestore.RollbackOutcome
+	(*GetUsage)(nil),            // 69: rangestore.GetUsage
+	(*PlanRollback)(nil),        // 70: rangestore.PlanRollback
+	(*InspectRange)(nil),        // 71: rangestore.InspectRange
+	(*ScanReferences)(nil),      // 72: rangestore.ScanReferences
+	(*FindContentVersions)(nil), // 73: rangestore.FindContentVersions
+	(*AttributeList)(nil),       // 74: rangestore.AttributeList
+	(*UsagePage)(nil),           // 75: rangestore.UsagePage
+	(*RollbackPlan)(nil),        // 76: rangestore.RollbackPlan
+	(*RangeInspection)(nil),     // 77: rangestore.RangeInspection
+	(*ReferencePage)(nil),       // 78: rangestore.ReferencePage
 }
 var file_object_proto_depIdxs = []int32{
 	0,   // 0: rangestore.Checksum.algorithm:type_name -> rangestore.ChecksumAlgorithm
@@ -5174,38 +5239,42 @@ var file_object_proto_depIdxs = []int32{
 	70,  // 79: rangestore.Query.plan_rollback:type_name -> rangestore.PlanRollback
 	71,  // 80: rangestore.Query.inspect_range:type_name -> rangestore.InspectRange
 	54,  // 81: rangestore.Query.check_garbage:type_name -> rangestore.CheckGarbage
-	13,  // 82: rangestore.Query.find_outcome:type_name -> rangestore.RequestToken
-	61,  // 83: rangestore.CopyClaimResult.error:type_name -> rangestore.Error
-	11,  // 84: rangestore.GetObject.version:type_name -> rangestore.VersionID
-	44,  // 85: rangestore.GetObject.range:type_name -> rangestore.ByteRange
-	6,   // 86: rangestore.Upload.checksum:type_name -> rangestore.Checksum
-	15,  // 87: rangestore.Upload.precondition:type_name -> rangestore.Precondition
-	72,  // 88: rangestore.Upload.headers:type_name -> rangestore.AttributeList
-	3,   // 89: rangestore.List.kind:type_name -> rangestore.ListKind
-	11,  // 90: rangestore.List.after_version:type_name -> rangestore.VersionID
-	0,   // 91: rangestore.ListEntry.checksum_algorithm:type_name -> rangestore.ChecksumAlgorithm
-	49,  // 92: rangestore.ListResult.entries:type_name -> rangestore.ListEntry
-	51,  // 93: rangestore.ChunkReference.owner:type_name -> rangestore.ChunkOwner
-	52,  // 94: rangestore.CheckChunks.chunks:type_name -> rangestore.ChunkReference
-	29,  // 95: rangestore.CheckGarbage.records:type_name -> rangestore.GarbageID
-	61,  // 96: rangestore.QueryResult.error:type_name -> rangestore.Error
-	12,  // 97: rangestore.QueryResult.version:type_name -> rangestore.Version
-	67,  // 98: rangestore.QueryResult.versioning:type_name -> rangestore.Versioning
-	10,  // 99: rangestore.QueryResult.parts:type_name -> rangestore.Part
-	5,   // 100: rangestore.QueryResult.date_uniqueness:type_name -> rangestore.DateUniqueness
-	47,  // 101: rangestore.QueryResult.upload:type_name -> rangestore.Upload
-	50,  // 102: rangestore.QueryResult.list:type_name -> rangestore.ListResult
-	4,   // 103: rangestore.QueryResult.chunk_states:type_name -> rangestore.ChunkState
-	40,  // 104: rangestore.QueryResult.token_page:type_name -> rangestore.TokenPage
-	73,  // 105: rangestore.QueryResult.usage_page:type_name -> rangestore.UsagePage
-	74,  // 106: rangestore.QueryResult.rollback_plan:type_name -> rangestore.RollbackPlan
-	75,  // 107: rangestore.QueryResult.inspection:type_name -> rangestore.RangeInspection
-	34,  // 108: rangestore.QueryResult.outcome:type_name -> rangestore.Outcome
-	109, // [109:109] is the sub-list for method output_type
-	109, // [109:109] is the sub-list for method input_type
-	109, // [109:109] is the sub-list for extension type_name
-	109, // [109:109] is the sub-list for extension extendee
-	0,   // [0:109] is the sub-list for field type_name
+	72,  // 82: rangestore.Query.scan_references:type_name -> rangestore.ScanReferences
+	73,  // 83: rangestore.Query.find_content_versions:type_name -> rangestore.FindContentVersions
+	13,  // 84: rangestore.Query.find_outcome:type_name -> rangestore.RequestToken
+	61,  // 85: rangestore.CopyClaimResult.error:type_name -> rangestore.Error
+	11,  // 86: rangestore.GetObject.version:type_name -> rangestore.VersionID
+	44,  // 87: rangestore.GetObject.range:type_name -> rangestore.ByteRange
+	6,   // 88: rangestore.Upload.checksum:type_name -> rangestore.Checksum
+	15,  // 89: rangestore.Upload.precondition:type_name -> rangestore.Precondition
+	74,  // 90: rangestore.Upload.headers:type_name -> rangestore.AttributeList
+	3,   // 91: rangestore.List.kind:type_name -> rangestore.ListKind
+	11,  // 92: rangestore.List.after_version:type_name -> rangestore.VersionID
+	0,   // 93: rangestore.ListEntry.checksum_algorithm:type_name -> rangestore.ChecksumAlgorithm
+	49,  // 94: rangestore.ListResult.entries:type_name -> rangestore.ListEntry
+	51,  // 95: rangestore.ChunkReference.owner:type_name -> rangestore.ChunkOwner
+	52,  // 96: rangestore.CheckChunks.chunks:type_name -> rangestore.ChunkReference
+	29,  // 97: rangestore.CheckGarbage.records:type_name -> rangestore.GarbageID
+	61,  // 98: rangestore.QueryResult.error:type_name -> rangestore.Error
+	12,  // 99: rangestore.QueryResult.version:type_name -> rangestore.Version
+	67,  // 100: rangestore.QueryResult.versioning:type_name -> rangestore.Versioning
+	10,  // 101: rangestore.QueryResult.parts:type_name -> rangestore.Part
+	5,   // 102: rangestore.QueryResult.date_uniqueness:type_name -> rangestore.DateUniqueness
+	47,  // 103: rangestore.QueryResult.upload:type_name -> rangestore.Upload
+	50,  // 104: rangestore.QueryResult.list:type_name -> rangestore.ListResult
+	4,   // 105: rangestore.QueryResult.chunk_states:type_name -> rangestore.ChunkState
+	40,  // 106: rangestore.QueryResult.token_page:type_name -> rangestore.TokenPage
+	75,  // 107: rangestore.QueryResult.usage_page:type_name -> rangestore.UsagePage
+	76,  // 108: rangestore.QueryResult.rollback_plan:type_name -> rangestore.RollbackPlan
+	77,  // 109: rangestore.QueryResult.inspection:type_name -> rangestore.RangeInspection
+	78,  // 110: rangestore.QueryResult.reference_page:type_name -> rangestore.ReferencePage
+	12,  // 111: rangestore.QueryResult.content_versions:type_name -> rangestore.Version
+	34,  // 112: rangestore.QueryResult.outcome:type_name -> rangestore.Outcome
+	113, // [113:113] is the sub-list for method output_type
+	113, // [113:113] is the sub-list for method input_type
+	113, // [113:113] is the sub-list for extension type_name
+	113, // [113:113] is the sub-list for extension extendee
+	0,   // [0:113] is the sub-list for field type_name
 }
 
 func init() { file_object_proto_init() }
@@ -5216,6 +5285,7 @@ func file_object_proto_init() {
 	file_bucket_proto_init()
 	file_common_proto_init()
 	file_reconciliation_proto_init()
+	file_references_proto_init()
 	file_rollback_proto_init()
 	file_usage_proto_init()
 	file_witness_proto_init()
@@ -5260,6 +5330,8 @@ func file_object_proto_init() {
 		(*Query_PlanRollback)(nil),
 		(*Query_InspectRange)(nil),
 		(*Query_CheckGarbage)(nil),
+		(*Query_ScanReferences)(nil),
+		(*Query_FindContentVersions)(nil),
 		(*Query_FindOutcome)(nil),
 	}
 	file_object_proto_msgTypes[38].OneofWrappers = []any{}

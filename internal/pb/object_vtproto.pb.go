@@ -1278,6 +1278,24 @@ func (m *Query_CheckGarbage) CloneVT() isQuery_Operation {
 	return r
 }
 
+func (m *Query_ScanReferences) CloneVT() isQuery_Operation {
+	if m == nil {
+		return (*Query_ScanReferences)(nil)
+	}
+	r := new(Query_ScanReferences)
+	r.ScanReferences = m.ScanReferences.CloneVT()
+	return r
+}
+
+func (m *Query_FindContentVersions) CloneVT() isQuery_Operation {
+	if m == nil {
+		return (*Query_FindContentVersions)(nil)
+	}
+	r := new(Query_FindContentVersions)
+	r.FindContentVersions = m.FindContentVersions.CloneVT()
+	return r
+}
+
 func (m *Query_FindOutcome) CloneVT() isQuery_Operation {
 	if m == nil {
 		return (*Query_FindOutcome)(nil)
@@ -1658,6 +1676,8 @@ func (m *QueryResult) CloneVT() *QueryResult {
 	r.UsagePage = m.UsagePage.CloneVT()
 	r.RollbackPlan = m.RollbackPlan.CloneVT()
 	r.Inspection = m.Inspection.CloneVT()
+	r.ReferencePage = m.ReferencePage.CloneVT()
+	r.NextSequence = m.NextSequence
 	r.Outcome = m.Outcome.CloneVT()
 	if rhs := m.Parts; rhs != nil {
 		tmpContainer := make([]*Part, len(rhs))
@@ -1679,6 +1699,13 @@ func (m *QueryResult) CloneVT() *QueryResult {
 			tmpContainer[k] = tmpBytes
 		}
 		r.GarbageDigests = tmpContainer
+	}
+	if rhs := m.ContentVersions; rhs != nil {
+		tmpContainer := make([]*Version, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.ContentVersions = tmpContainer
 	}
 	if rhs := m.BodyMd5; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -3767,6 +3794,56 @@ func (this *Query_InspectRange) EqualVT(thatIface isQuery_Operation) bool {
 	return true
 }
 
+func (this *Query_ScanReferences) EqualVT(thatIface isQuery_Operation) bool {
+	that, ok := thatIface.(*Query_ScanReferences)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.ScanReferences, that.ScanReferences; p != q {
+		if p == nil {
+			p = &ScanReferences{}
+		}
+		if q == nil {
+			q = &ScanReferences{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Query_FindContentVersions) EqualVT(thatIface isQuery_Operation) bool {
+	that, ok := thatIface.(*Query_FindContentVersions)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.FindContentVersions, that.FindContentVersions; p != q {
+		if p == nil {
+			p = &FindContentVersions{}
+		}
+		if q == nil {
+			q = &FindContentVersions{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *CopyClaim) EqualVT(that *CopyClaim) bool {
 	if this == that {
 		return true
@@ -4284,6 +4361,29 @@ func (this *QueryResult) EqualVT(that *QueryResult) bool {
 		return false
 	}
 	if !this.Inspection.EqualVT(that.Inspection) {
+		return false
+	}
+	if !this.ReferencePage.EqualVT(that.ReferencePage) {
+		return false
+	}
+	if len(this.ContentVersions) != len(that.ContentVersions) {
+		return false
+	}
+	for i, vx := range this.ContentVersions {
+		vy := that.ContentVersions[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Version{}
+			}
+			if q == nil {
+				q = &Version{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if this.NextSequence != that.NextSequence {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -7332,6 +7432,48 @@ func (m *Query_InspectRange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Query_ScanReferences) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Query_ScanReferences) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.ScanReferences != nil {
+		size, err := m.ScanReferences.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xf2
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Query_FindContentVersions) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Query_FindContentVersions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.FindContentVersions != nil {
+		size, err := m.FindContentVersions.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xfa
+	}
+	return len(dAtA) - i, nil
+}
 func (m *CopyClaim) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -8209,6 +8351,39 @@ func (m *QueryResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NextSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextSequence))
+		i--
+		dAtA[i] = 0x20
+		i--
+		dAtA[i] = 0x80
+	}
+	if len(m.ContentVersions) > 0 {
+		for iNdEx := len(m.ContentVersions) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.ContentVersions[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1f
+			i--
+			dAtA[i] = 0xfa
+		}
+	}
+	if m.ReferencePage != nil {
+		size, err := m.ReferencePage.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xf2
 	}
 	if m.Inspection != nil {
 		size, err := m.Inspection.MarshalToSizedBufferVT(dAtA[:i])
@@ -9755,6 +9930,30 @@ func (m *Query_InspectRange) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Query_ScanReferences) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.ScanReferences != nil {
+		l = m.ScanReferences.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Query_FindContentVersions) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.FindContentVersions != nil {
+		l = m.FindContentVersions.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *CopyClaim) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -10179,6 +10378,19 @@ func (m *QueryResult) SizeVT() (n int) {
 	if m.Inspection != nil {
 		l = m.Inspection.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ReferencePage != nil {
+		l = m.ReferencePage.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.ContentVersions) > 0 {
+		for _, e := range m.ContentVersions {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.NextSequence != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.NextSequence))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -17425,6 +17637,88 @@ func (m *Query) UnmarshalVT(dAtA []byte) error {
 				m.Operation = &Query_InspectRange{InspectRange: v}
 			}
 			iNdEx = postIndex
+		case 510:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ScanReferences", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*Query_ScanReferences); ok {
+				if err := oneof.ScanReferences.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &ScanReferences{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &Query_ScanReferences{ScanReferences: v}
+			}
+			iNdEx = postIndex
+		case 511:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FindContentVersions", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*Query_FindContentVersions); ok {
+				if err := oneof.FindContentVersions.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &FindContentVersions{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &Query_FindContentVersions{FindContentVersions: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -20297,6 +20591,95 @@ func (m *QueryResult) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 510:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReferencePage", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ReferencePage == nil {
+				m.ReferencePage = &ReferencePage{}
+			}
+			if err := m.ReferencePage.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 511:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ContentVersions", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ContentVersions = append(m.ContentVersions, &Version{})
+			if err := m.ContentVersions[len(m.ContentVersions)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 512:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextSequence", wireType)
+			}
+			m.NextSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NextSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -87,13 +87,15 @@ const (
 	RequestKind_REQUEST_KIND_PRECONDITION RequestKind = 2
 	// body is a ControlRequest for the controller; key is the system key.
 	RequestKind_REQUEST_KIND_CONTROL RequestKind = 3
-	// As REQUEST_KIND_QUERY, for check_chunks, check_garbage and scan_volumes: an answer that lets bytes be
+	// As REQUEST_KIND_QUERY, for check_chunks, check_garbage, scan_references and scan_volumes: an answer that lets bytes be
 	// deleted or given up comes from a majority of the voters, each with its own records.
 	RequestKind_REQUEST_KIND_CONFIRMED_QUERY RequestKind = 4
 	// body is empty. The answer is an Outcome with range_end_key, once the archive has all that the range has committed.
 	RequestKind_REQUEST_KIND_ARCHIVE_BARRIER RequestKind = 5
 	// body is a CopyClaim.
 	RequestKind_REQUEST_KIND_COPY_CLAIM RequestKind = 100
+	// body is a RaiseFloor. The answer is the Outcome of its command.
+	RequestKind_REQUEST_KIND_RAISE_FLOOR RequestKind = 510
 )
 
 // Enum value maps for RequestKind.
@@ -106,6 +108,7 @@ var (
 		4:   "REQUEST_KIND_CONFIRMED_QUERY",
 		5:   "REQUEST_KIND_ARCHIVE_BARRIER",
 		100: "REQUEST_KIND_COPY_CLAIM",
+		510: "REQUEST_KIND_RAISE_FLOOR",
 	}
 	RequestKind_value = map[string]int32{
 		"REQUEST_KIND_COMMAND":         0,
@@ -115,6 +118,7 @@ var (
 		"REQUEST_KIND_CONFIRMED_QUERY": 4,
 		"REQUEST_KIND_ARCHIVE_BARRIER": 5,
 		"REQUEST_KIND_COPY_CLAIM":      100,
+		"REQUEST_KIND_RAISE_FLOOR":     510,
 	}
 )
 
@@ -1172,7 +1176,7 @@ const file_range_proto_rawDesc = "" +
 	"\x12REPLICA_ROLE_VOTER\x10\x00\x12\x18\n" +
 	"\x14REPLICA_ROLE_LEARNER\x10\x01\x12\x1f\n" +
 	"\x1bREPLICA_ROLE_INCOMING_VOTER\x10\x02\x12\x1f\n" +
-	"\x1bREPLICA_ROLE_OUTGOING_VOTER\x10\x03*\xd9\x01\n" +
+	"\x1bREPLICA_ROLE_OUTGOING_VOTER\x10\x03*\xf8\x01\n" +
 	"\vRequestKind\x12\x18\n" +
 	"\x14REQUEST_KIND_COMMAND\x10\x00\x12\x16\n" +
 	"\x12REQUEST_KIND_QUERY\x10\x01\x12\x1d\n" +
@@ -1180,7 +1184,8 @@ const file_range_proto_rawDesc = "" +
 	"\x14REQUEST_KIND_CONTROL\x10\x03\x12 \n" +
 	"\x1cREQUEST_KIND_CONFIRMED_QUERY\x10\x04\x12 \n" +
 	"\x1cREQUEST_KIND_ARCHIVE_BARRIER\x10\x05\x12\x1b\n" +
-	"\x17REQUEST_KIND_COPY_CLAIM\x10dB.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
+	"\x17REQUEST_KIND_COPY_CLAIM\x10d\x12\x1d\n" +
+	"\x18REQUEST_KIND_RAISE_FLOOR\x10\xfe\x03B.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
 
 var (
 	file_range_proto_rawDescOnce sync.Once

@@ -927,6 +927,104 @@ func (x *ListShardsResponse) GetHasFullComparison() bool {
 	return false
 }
 
+// FindShardsRequest looks chunks up in a member's index, and reads no record.
+type FindShardsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Member        *MemberID              `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
+	Chunks        []*ChunkID             `protobuf:"bytes,2,rep,name=chunks,proto3" json:"chunks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindShardsRequest) Reset() {
+	*x = FindShardsRequest{}
+	mi := &file_storage_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindShardsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindShardsRequest) ProtoMessage() {}
+
+func (x *FindShardsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_storage_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindShardsRequest.ProtoReflect.Descriptor instead.
+func (*FindShardsRequest) Descriptor() ([]byte, []int) {
+	return file_storage_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *FindShardsRequest) GetMember() *MemberID {
+	if x != nil {
+		return x.Member
+	}
+	return nil
+}
+
+func (x *FindShardsRequest) GetChunks() []*ChunkID {
+	if x != nil {
+		return x.Chunks
+	}
+	return nil
+}
+
+type FindShardsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For each chunk: the member has a shard of it that is not known to be damaged.
+	IsIntact      []bool `protobuf:"varint,1,rep,packed,name=is_intact,json=isIntact,proto3" json:"is_intact,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindShardsResponse) Reset() {
+	*x = FindShardsResponse{}
+	mi := &file_storage_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindShardsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindShardsResponse) ProtoMessage() {}
+
+func (x *FindShardsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_storage_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindShardsResponse.ProtoReflect.Descriptor instead.
+func (*FindShardsResponse) Descriptor() ([]byte, []int) {
+	return file_storage_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *FindShardsResponse) GetIsIntact() []bool {
+	if x != nil {
+		return x.IsIntact
+	}
+	return nil
+}
+
 type MemberInfo struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	VolumeId    uint64                 `protobuf:"varint,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
@@ -949,7 +1047,7 @@ type MemberInfo struct {
 
 func (x *MemberInfo) Reset() {
 	*x = MemberInfo{}
-	mi := &file_storage_proto_msgTypes[12]
+	mi := &file_storage_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -961,7 +1059,7 @@ func (x *MemberInfo) String() string {
 func (*MemberInfo) ProtoMessage() {}
 
 func (x *MemberInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[12]
+	mi := &file_storage_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -974,7 +1072,7 @@ func (x *MemberInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberInfo.ProtoReflect.Descriptor instead.
 func (*MemberInfo) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{12}
+	return file_storage_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *MemberInfo) GetVolumeId() uint64 {
@@ -1060,7 +1158,7 @@ type ConfirmRepairRequest struct {
 
 func (x *ConfirmRepairRequest) Reset() {
 	*x = ConfirmRepairRequest{}
-	mi := &file_storage_proto_msgTypes[13]
+	mi := &file_storage_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1072,7 +1170,7 @@ func (x *ConfirmRepairRequest) String() string {
 func (*ConfirmRepairRequest) ProtoMessage() {}
 
 func (x *ConfirmRepairRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[13]
+	mi := &file_storage_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1085,7 +1183,7 @@ func (x *ConfirmRepairRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmRepairRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmRepairRequest) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{13}
+	return file_storage_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ConfirmRepairRequest) GetMember() *MemberID {
@@ -1121,7 +1219,7 @@ type ListMembersRequest struct {
 
 func (x *ListMembersRequest) Reset() {
 	*x = ListMembersRequest{}
-	mi := &file_storage_proto_msgTypes[14]
+	mi := &file_storage_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1133,7 +1231,7 @@ func (x *ListMembersRequest) String() string {
 func (*ListMembersRequest) ProtoMessage() {}
 
 func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[14]
+	mi := &file_storage_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1146,7 +1244,7 @@ func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMembersRequest.ProtoReflect.Descriptor instead.
 func (*ListMembersRequest) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{14}
+	return file_storage_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListMembersRequest) GetDiskId() uint64 {
@@ -1180,7 +1278,7 @@ type ListMembersResponse struct {
 
 func (x *ListMembersResponse) Reset() {
 	*x = ListMembersResponse{}
-	mi := &file_storage_proto_msgTypes[15]
+	mi := &file_storage_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1192,7 +1290,7 @@ func (x *ListMembersResponse) String() string {
 func (*ListMembersResponse) ProtoMessage() {}
 
 func (x *ListMembersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[15]
+	mi := &file_storage_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1205,7 +1303,7 @@ func (x *ListMembersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMembersResponse.ProtoReflect.Descriptor instead.
 func (*ListMembersResponse) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{15}
+	return file_storage_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListMembersResponse) GetMembers() []*MemberInfo {
@@ -1250,7 +1348,7 @@ type DiskReport struct {
 
 func (x *DiskReport) Reset() {
 	*x = DiskReport{}
-	mi := &file_storage_proto_msgTypes[16]
+	mi := &file_storage_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1262,7 +1360,7 @@ func (x *DiskReport) String() string {
 func (*DiskReport) ProtoMessage() {}
 
 func (x *DiskReport) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[16]
+	mi := &file_storage_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1275,7 +1373,7 @@ func (x *DiskReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskReport.ProtoReflect.Descriptor instead.
 func (*DiskReport) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{16}
+	return file_storage_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DiskReport) GetDiskId() uint64 {
@@ -1380,7 +1478,7 @@ type MountPosition struct {
 
 func (x *MountPosition) Reset() {
 	*x = MountPosition{}
-	mi := &file_storage_proto_msgTypes[17]
+	mi := &file_storage_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1392,7 +1490,7 @@ func (x *MountPosition) String() string {
 func (*MountPosition) ProtoMessage() {}
 
 func (x *MountPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[17]
+	mi := &file_storage_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1405,7 +1503,7 @@ func (x *MountPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MountPosition.ProtoReflect.Descriptor instead.
 func (*MountPosition) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{17}
+	return file_storage_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *MountPosition) GetDistance() int32 {
@@ -1435,7 +1533,7 @@ type DiskProgress struct {
 
 func (x *DiskProgress) Reset() {
 	*x = DiskProgress{}
-	mi := &file_storage_proto_msgTypes[18]
+	mi := &file_storage_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1447,7 +1545,7 @@ func (x *DiskProgress) String() string {
 func (*DiskProgress) ProtoMessage() {}
 
 func (x *DiskProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[18]
+	mi := &file_storage_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1460,7 +1558,7 @@ func (x *DiskProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskProgress.ProtoReflect.Descriptor instead.
 func (*DiskProgress) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{18}
+	return file_storage_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DiskProgress) GetCommitAgeUs() int64 {
@@ -1553,7 +1651,12 @@ const file_storage_proto_rawDesc = "" +
 	"\aboot_id\x18\x04 \x01(\x06R\x06bootId\x12(\n" +
 	"\x10has_lost_records\x18\x05 \x01(\bR\x0ehasLostRecords\x12,\n" +
 	"\x12has_unread_records\x18\x06 \x01(\bR\x10hasUnreadRecords\x12.\n" +
-	"\x13has_full_comparison\x18\a \x01(\bR\x11hasFullComparison\"\xda\x02\n" +
+	"\x13has_full_comparison\x18\a \x01(\bR\x11hasFullComparison\"n\n" +
+	"\x11FindShardsRequest\x12,\n" +
+	"\x06member\x18\x01 \x01(\v2\x14.rangestore.MemberIDR\x06member\x12+\n" +
+	"\x06chunks\x18\x02 \x03(\v2\x13.rangestore.ChunkIDR\x06chunks\"1\n" +
+	"\x12FindShardsResponse\x12\x1b\n" +
+	"\tis_intact\x18\x01 \x03(\bR\bisIntact\"\xda\x02\n" +
 	"\n" +
 	"MemberInfo\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x04R\bvolumeId\x12\x12\n" +
@@ -1616,7 +1719,7 @@ func file_storage_proto_rawDescGZIP() []byte {
 	return file_storage_proto_rawDescData
 }
 
-var file_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_storage_proto_goTypes = []any{
 	(*VolumeMember)(nil),         // 0: rangestore.VolumeMember
 	(*Volume)(nil),               // 1: rangestore.Volume
@@ -1630,22 +1733,24 @@ var file_storage_proto_goTypes = []any{
 	(*ListShardsRequest)(nil),    // 9: rangestore.ListShardsRequest
 	(*ShardInfo)(nil),            // 10: rangestore.ShardInfo
 	(*ListShardsResponse)(nil),   // 11: rangestore.ListShardsResponse
-	(*MemberInfo)(nil),           // 12: rangestore.MemberInfo
-	(*ConfirmRepairRequest)(nil), // 13: rangestore.ConfirmRepairRequest
-	(*ListMembersRequest)(nil),   // 14: rangestore.ListMembersRequest
-	(*ListMembersResponse)(nil),  // 15: rangestore.ListMembersResponse
-	(*DiskReport)(nil),           // 16: rangestore.DiskReport
-	(*MountPosition)(nil),        // 17: rangestore.MountPosition
-	(*DiskProgress)(nil),         // 18: rangestore.DiskProgress
-	(*RedundancyCode)(nil),       // 19: rangestore.RedundancyCode
-	(*ChunkReference)(nil),       // 20: rangestore.ChunkReference
-	(*SyncTotals)(nil),           // 21: rangestore.SyncTotals
+	(*FindShardsRequest)(nil),    // 12: rangestore.FindShardsRequest
+	(*FindShardsResponse)(nil),   // 13: rangestore.FindShardsResponse
+	(*MemberInfo)(nil),           // 14: rangestore.MemberInfo
+	(*ConfirmRepairRequest)(nil), // 15: rangestore.ConfirmRepairRequest
+	(*ListMembersRequest)(nil),   // 16: rangestore.ListMembersRequest
+	(*ListMembersResponse)(nil),  // 17: rangestore.ListMembersResponse
+	(*DiskReport)(nil),           // 18: rangestore.DiskReport
+	(*MountPosition)(nil),        // 19: rangestore.MountPosition
+	(*DiskProgress)(nil),         // 20: rangestore.DiskProgress
+	(*RedundancyCode)(nil),       // 21: rangestore.RedundancyCode
+	(*ChunkReference)(nil),       // 22: rangestore.ChunkReference
+	(*SyncTotals)(nil),           // 23: rangestore.SyncTotals
 }
 var file_storage_proto_depIdxs = []int32{
-	19, // 0: rangestore.Volume.code:type_name -> rangestore.RedundancyCode
+	21, // 0: rangestore.Volume.code:type_name -> rangestore.RedundancyCode
 	0,  // 1: rangestore.Volume.members:type_name -> rangestore.VolumeMember
 	0,  // 2: rangestore.Volume.former_members:type_name -> rangestore.VolumeMember
-	20, // 3: rangestore.ShardHeader.chunk:type_name -> rangestore.ChunkReference
+	22, // 3: rangestore.ShardHeader.chunk:type_name -> rangestore.ChunkReference
 	2,  // 4: rangestore.OpenMemberRequest.member:type_name -> rangestore.MemberID
 	2,  // 5: rangestore.WriteShardRequest.member:type_name -> rangestore.MemberID
 	4,  // 6: rangestore.WriteShardRequest.header:type_name -> rangestore.ShardHeader
@@ -1657,15 +1762,17 @@ var file_storage_proto_depIdxs = []int32{
 	3,  // 12: rangestore.ListShardsRequest.after:type_name -> rangestore.ChunkID
 	4,  // 13: rangestore.ShardInfo.header:type_name -> rangestore.ShardHeader
 	10, // 14: rangestore.ListShardsResponse.shards:type_name -> rangestore.ShardInfo
-	2,  // 15: rangestore.ConfirmRepairRequest.member:type_name -> rangestore.MemberID
-	12, // 16: rangestore.ListMembersResponse.members:type_name -> rangestore.MemberInfo
-	21, // 17: rangestore.DiskReport.syncs:type_name -> rangestore.SyncTotals
-	17, // 18: rangestore.DiskReport.mount_position:type_name -> rangestore.MountPosition
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	2,  // 15: rangestore.FindShardsRequest.member:type_name -> rangestore.MemberID
+	3,  // 16: rangestore.FindShardsRequest.chunks:type_name -> rangestore.ChunkID
+	2,  // 17: rangestore.ConfirmRepairRequest.member:type_name -> rangestore.MemberID
+	14, // 18: rangestore.ListMembersResponse.members:type_name -> rangestore.MemberInfo
+	23, // 19: rangestore.DiskReport.syncs:type_name -> rangestore.SyncTotals
+	19, // 20: rangestore.DiskReport.mount_position:type_name -> rangestore.MountPosition
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_storage_proto_init() }
@@ -1683,7 +1790,7 @@ func file_storage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_storage_proto_rawDesc), len(file_storage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

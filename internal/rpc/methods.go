@@ -27,6 +27,8 @@ var (
 	ReadShard    = NewMethod[pb.ReadShardRequest, pb.Empty](26, LaneShard)
 	DeleteShards = NewMethod[pb.DeleteShardsRequest, pb.Empty](27, LaneBackground)
 	ListShards   = NewMethod[pb.ListShardsRequest, pb.ListShardsResponse](28, LaneBackground)
+	// FindShards is refused as unknown by a node that supports only cluster version 4.
+	FindShards = NewMethod[pb.FindShardsRequest, pb.FindShardsResponse](152, LaneBackground)
 	// DescribeStorage needs neither a cluster ID nor a controller, and waits for no disk. A node of cluster version 2 refuses it as unknown.
 	DescribeStorage = NewMethod[pb.Empty, pb.StorageDescription](29, LaneCommand)
 )

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/buffer"
+	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -49,7 +50,7 @@ func reopenMember(t testing.TB, options Options) *Member {
 type testShard struct{ number, size int }
 
 func (s testShard) getID() (id ChunkID) {
-	binary.BigEndian.PutUint64(id[:], mixBits(uint64(s.number)))
+	binary.BigEndian.PutUint64(id[:], object.MixBits(uint64(s.number)))
 	binary.BigEndian.PutUint32(id[16:], uint32(s.number%3))
 	return id
 }

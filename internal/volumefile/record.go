@@ -81,19 +81,8 @@ func compareIDs(left, right ChunkID) int {
 	return bytes.Compare(left[8:], right[8:])
 }
 
-// getHash returns the ID's contribution to an inventory digest. It is nonlinear, so that the XOR
-// of the hashes of related IDs does not cancel.
 func (id ChunkID) getHash() uint64 {
-	hash := mixBits(binary.BigEndian.Uint64(id[:]) + 1)
-	hash = mixBits(hash ^ binary.BigEndian.Uint64(id[8:]))
-	return mixBits(hash ^ uint64(id.getIndex()))
-}
-
-// mixBits is a bijection with the constants of the SplitMix64 finalizer.
-func mixBits(value uint64) uint64 {
-	value = (value ^ value>>30) * 0xbf58476d1ce4e5b9
-	value = (value ^ value>>27) * 0x94d049bb133111eb
-	return value ^ value>>31
+	return object.HashChunk(object.WriteID(id[:object.IDSize]), id.getIndex())
 }
 
 // checksumSeed binds checksums to one member, so that bytes from another file or offset, or a
@@ -101,11 +90,11 @@ func mixBits(value uint64) uint64 {
 type checksumSeed uint64
 
 func newChecksumSeed(diskID, volumeID uint64, slot uint32) checksumSeed {
-	return checksumSeed(mixBits(mixBits(mixBits(diskID+formatVersion)^volumeID) ^ uint64(slot)))
+	return checksumSeed(object.MixBits(object.MixBits(object.MixBits(diskID+formatVersion)^volumeID) ^ uint64(slot)))
 }
 
 func (s checksumSeed) computeChecksum(content []byte, offset int64) uint32 {
-	return crc32.Update(uint32(mixBits(uint64(s)^uint64(offset))), castagnoli, content)
+	return crc32.Update(uint32(object.MixBits(uint64(s)^uint64(offset))), castagnoli, content)
 }
 
 func encodeFileHeader(version uint32) []byte {
