@@ -52,7 +52,8 @@
 // gateways ask the same copy, so that it is read from disk and cached once; from its third read a gateway uses its local copy.
 // A node verifies each 32 KiB block that it returns. If a member fails, is known to be stalled, or is slow (40 ms for a copy,
 // 150 ms for a coded shard, plus 25 ms per MiB), the gateway also asks others and reconstructs. If that fails, it reads the
-// volume record again. A chunk that too few members have is InternalError, never NoSuchKey.
+// volume record again, and puts former members in the slots that have failed. A chunk that too few members have is
+// InternalError, never NoSuchKey.
 //
 // Concurrent identical reads share one request, and chunks under 128 KiB are cached by their address.
 package volume

@@ -94,11 +94,15 @@ func (c *Client) readRange(ctx context.Context, key readKey) ([]buffer.Slice, er
 	if !prefersLocal && record.Code.DataCount == 1 {
 		prefersLocal = c.recordLargeRead(key)
 	}
-	for startedAt := time.Now(); ; {
-		fetch := c.newFetch(record, chunk, false)
+	newFetch := func(source *volumeRecord) *shardFetch {
+		fetch := c.newFetch(source, chunk, false)
 		fetch.prefersLocal, fetch.isSequential, fetch.isUnverified = prefersLocal, ctx.Value(sequentialKey{}) != nil, key.isUnverified
 		fetch.label = admission.GetLabel(ctx).ForRead(key.length).WithDeadline(time.Now().Add(fetchTimeout))
 		fetch.addChunkRange(key.address.Size, key.offset, key.length)
+		return fetch
+	}
+	for startedAt := time.Now(); ; {
+		fetch := newFetch(record)
 		pieces, readErr := fetch.runFetch(ctx)
 		if fetch.isDegraded && readErr == nil {
 			c.refreshRecordSoon(record)
@@ -110,8 +114,13 @@ func (c *Client) readRange(ctx context.Context, key readKey) ([]buffer.Slice, er
 		if record, err = c.fetchRecord(ctx, record.Id); err != nil {
 			return nil, err
 		}
+		if !slices.Equal(record.disks, previous.disks) {
+			continue
+		}
+		if pieces := c.readWithFormerMembers(ctx, record, fetch, newFetch); pieces != nil {
+			return pieces, nil
+		}
 		switch {
-		case !slices.Equal(record.disks, previous.disks):
 		case errors.Is(readErr, object.ShardDamaged):
 			c.options.Logger.Error("a chunk is unreadable", "error", readErr)
 			return nil, object.NewError(object.InternalError, "%v", readErr)
