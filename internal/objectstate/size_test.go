@@ -16,7 +16,7 @@ import (
 	"github.com/rangestore/rangestore/internal/statemachine"
 )
 
-func measureCompactedSize(t *testing.T, store *objectstatetest.Store) float64 {
+func measureCompactedSize(t testing.TB, store *objectstatetest.Store) float64 {
 	lower, upper := []byte{byte(keys.FirstColumn)}, []byte{byte(keys.LastColumn) + 1}
 	// The second compaction rewrites the tables that the first only moved to the lowest level.
 	for range 2 {

@@ -143,7 +143,7 @@ func runHistory(t *testing.T, seed uint64, omitted omission) (violations []strin
 		scanner := m.newScanner()
 		report, err := scanner.ScanVolumes(t.Context(), m.listRequests())
 		if errors.Is(err, ErrRangeChanged) && m.epoch != 0 {
-			m.restored = nil // The state machines do not have these references, so a second scan cannot find them.
+			m.restored = nil
 			report, err = scanner.ScanVolumes(t.Context(), m.listRequests())
 			require.True(t, err != nil || report.AreDeletionsHeld, "seed %d", seed)
 		}

@@ -111,9 +111,9 @@ type model struct {
 	writes   []*modelWrite
 	keyCount int
 	// eventCount bounds the random events before each request of the scanner.
-	eventCount int
-	mayRecover bool
-	epoch      uint64
+	eventCount                  int
+	mayRecover, hasListedRanges bool
+	epoch                       uint64
 
 	unarchived []removal
 	// restored were referenced again by a recovery, and wasReferenced at any time since the scan began.
@@ -362,7 +362,10 @@ func (m *model) reclaimGarbage(key keys.RangeKey) {
 func (m *model) recoverRange(key keys.RangeKey) {
 	m.epoch++
 	addresses, _ := m.takeUnarchived(key)
-	m.restored = append(m.restored, addresses...)
+	// The state machines do not get these references back, so only a scan that has read the range already can be judged.
+	if m.hasListedRanges {
+		m.restored = append(m.restored, addresses...)
+	}
 	m.applyCommand(key, &pb.Command{Operation: &pb.Command_MarkRecovered{MarkRecovered: &pb.MarkRecovered{Epoch: m.epoch}}})
 	reconciliation := &pb.ReconcileRange{Epoch: m.epoch, FloorLagUs: commitFloor.Microseconds()}
 	m.applyCommand(key, &pb.Command{Time: m.getTime(), Operation: &pb.Command_ReconcileRange{ReconcileRange: reconciliation}})
@@ -465,6 +468,7 @@ func (m *model) beginRequest() error {
 func (m *model) RaiseFloor(_ context.Context, key keys.RangeKey, request *pb.RaiseFloor) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	m.hasListedRanges = true
 	if err := m.beginRequest(); err != nil || m.omission == omitsFloor {
 		return err
 	}
