@@ -22,6 +22,8 @@ const (
 	moveBufferFactor = 3
 )
 
+var errFloorPassed = errors.New("the commit floor has passed the start of the re-encoding")
+
 func isLargeCopy(record *pb.Volume, chunk *listedChunk) bool {
 	return record.Code.GetDataCount() == 1 && !object.IsSmallChunk(chunk.header.ChunkSize)
 }
@@ -78,7 +80,7 @@ func (w *Worker) listLargeCopies(ctx context.Context, source *pb.Volume, result 
 }
 
 // moveChunks returns the size of the chunks that have moved. It leaves the others to another target once
-// half of this one's time before the commit floor has passed.
+// half of this one's time before the commit floor has passed, or a reference scan has raised the floor.
 func (w *Worker) moveChunks(ctx context.Context, source *pb.Volume, targetID uint64, chunks []*listedChunk) (int64, error) {
 	target, err := w.options.Metadata.GetVolume(ctx, targetID)
 	if err != nil {
@@ -103,8 +105,10 @@ func (w *Worker) moveChunks(ctx context.Context, source *pb.Volume, targetID uin
 			return err
 		})
 	}
-	err = group.Wait()
-	return movedSize.Load(), err
+	if err := group.Wait(); !errors.Is(err, errFloorPassed) {
+		return movedSize.Load(), err
+	}
+	return movedSize.Load(), nil
 }
 
 // moveChunk skips a chunk that has been deleted, replaced or damaged since it was listed.
@@ -130,10 +134,14 @@ func (w *Worker) moveChunk(ctx context.Context, source, target *pb.Volume, chunk
 	_, err = w.options.Metadata.Propose(ctx, move.Chunk.Owner.RangeKey, &pb.Command{
 		Time: w.options.Cluster.GetTime(), RequiredVersion: clusterversion.Version3, Operation: &pb.Command_MoveChunk{MoveChunk: move},
 	})
-	if errors.Is(err, object.Conflict) {
-		return false, nil
+	if !errors.Is(err, object.Conflict) {
+		return err == nil, err
 	}
-	return err == nil, err
+	states, err := w.queryChunks(ctx, source, []*listedChunk{chunk})
+	if err == nil && states[0] == pb.ChunkState_CHUNK_STATE_REFERENCED {
+		return false, errFloorPassed
+	}
+	return false, err
 }
 
 // readCopy returns the verified bytes of chunk, or nil if no member can supply them. It tries the local member first.

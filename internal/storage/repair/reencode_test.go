@@ -1,6 +1,7 @@
 package repair_test
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -106,5 +107,22 @@ func TestNoChunkMovesToATargetWithASealedMember(t *testing.T) {
 	require.ErrorIs(t, err, object.MemberSealed)
 	_, err = c.reencodeVolume(volumeID)
 	require.ErrorIs(t, err, object.InvalidArgument)
+	c.requireReferencedIn(volumeID, chunks)
+}
+
+func TestRaisedFloorEndsTheMovesToATarget(t *testing.T) {
+	t.Parallel()
+	c, chunks := startReencoding(t, 40)
+	var moveCount atomic.Int64
+	c.runLocked(func() {
+		c.beforeMove = func(*pb.MoveChunk) { moveCount.Add(1) }
+		for index := range c.floors {
+			c.floors[index] = c.uptime.Microseconds() + 1
+		}
+	})
+	result, err := c.reencodeVolume(targetVolumeID)
+	require.NoError(t, err)
+	require.Zero(t, result.ReencodedBytes)
+	require.Less(t, moveCount.Load(), int64(len(chunks)/2))
 	c.requireReferencedIn(volumeID, chunks)
 }
