@@ -138,9 +138,9 @@ func (v *verifier) checkVersions(ctx context.Context) error {
 		var workers errgroup.Group
 		workers.SetLimit(verifyConcurrency)
 		listingErr = v.visitVersions(ctx, request, func(entry *pb.ListEntry) {
-			check := &versionCheck{idMarker: gateway.FormatVersionMarker(entry.Sequence, entry.IsNull), done: make(chan struct{})}
+			check := &versionCheck{idMarker: gateway.FormatVersionMarker(entry), done: make(chan struct{})}
 			check.name.ObjectName = gateway.ObjectName{Bucket: v.Bucket, Key: string(entry.Key)}
-			check.name.VersionID = string(gateway.AppendVersionID(nil, entry.Sequence, entry.IsNull))
+			check.name.VersionID = string(gateway.AppendListedVersionID(nil, entry))
 			workers.Go(func() error { check.err = v.verifyVersion(ctx, check); close(check.done); return nil })
 			checks <- check
 		})

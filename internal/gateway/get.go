@@ -68,7 +68,7 @@ func (g *Gateway) OpenPart(ctx context.Context, name ObjectName, head *ObjectRes
 }
 
 func (g *Gateway) lookUpVersion(ctx context.Context, request *GetObjectRequest, maxParts uint32) (ObjectResult, *pb.QueryResult, error) {
-	versionID, err := parseVersionID(request.VersionID)
+	versionID, err := g.resolveVersionID(ctx, request.VersionID)
 	if err != nil {
 		return ObjectResult{}, nil, err
 	}

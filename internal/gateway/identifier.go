@@ -6,69 +6,13 @@ import (
 	"encoding/hex"
 	"hash/crc32"
 	"math/rand/v2"
-	"strings"
 
 	"github.com/rangestore/rangestore/internal/checksum"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
-const (
-	nullVersionID = "null"
-	// nullMarkerPrefix starts a version-id-marker that names a null version by its sequence. A plain
-	// "null" would lose its position once that version is deleted or replaced.
-	nullMarkerPrefix         = "null."
-	continuationTokenVersion = 1
-)
-
-// AppendVersionID appends the text of a version ID: its sequence in 16 hexadecimal digits, or "null".
-func AppendVersionID(destination []byte, sequence uint64, isNull bool) []byte {
-	if isNull {
-		return append(destination, nullVersionID...)
-	}
-	var encoded [8]byte
-	binary.BigEndian.PutUint64(encoded[:], sequence)
-	return hex.AppendEncode(destination, encoded[:])
-}
-
-func formatVersionID(id *pb.VersionID) string {
-	return string(AppendVersionID(make([]byte, 0, 16), id.GetSequence(), id.GetIsNull()))
-}
-
-// parseVersionID returns nil for the empty text, which selects the current version.
-func parseVersionID(text string) (*pb.VersionID, error) {
-	switch text {
-	case "":
-		return nil, nil
-	case nullVersionID:
-		return &pb.VersionID{IsNull: true}, nil
-	}
-	var encoded [8]byte
-	if !decodeHex(encoded[:], text) || encoded == [8]byte{} {
-		return nil, object.NewError(object.InvalidArgument, "version ID %.64q is neither null nor a nonzero number of 16 hexadecimal digits", text)
-	}
-	return &pb.VersionID{Sequence: binary.BigEndian.Uint64(encoded[:])}, nil
-}
-
-// FormatVersionMarker returns the version-id-marker that continues a listing after a version, even once that is deleted.
-func FormatVersionMarker(sequence uint64, isNull bool) string {
-	marker := formatVersionID(&pb.VersionID{Sequence: sequence})
-	if isNull {
-		return nullMarkerPrefix + marker
-	}
-	return marker
-}
-
-// parseVersionMarker accepts a version ID or the result of FormatVersionMarker.
-func parseVersionMarker(text string) (*pb.VersionID, error) {
-	if sequence, isNull := strings.CutPrefix(text, nullMarkerPrefix); isNull {
-		if id, _ := parseVersionID(sequence); id.GetSequence() != 0 {
-			id.IsNull = true
-			return id, nil
-		}
-	}
-	return parseVersionID(text)
-}
+const continuationTokenVersion = 1
 
 // uploadID is a big-endian sequence followed by a nonce. The nonce's last byte holds the upload's
 // checksum algorithm and flags, so UploadPart knows them without reading the upload.

@@ -28,21 +28,25 @@ func FuzzContinuationToken(f *testing.F) {
 }
 
 func FuzzVersionMarker(f *testing.F) {
-	for _, seed := range []string{"", "null", "null.", "null.null", "null.000000000000002a", "000000000000002A", "0000000000000000", "2a", "-000000000000001"} {
+	for _, seed := range []string{
+		"", "null", "null.", "null.null", "null.000000000000002a", "000000000000002A", "0000000000000000", "2a",
+		"-000000000000001", "000000000000002a00000000000000Ff", "000000000000002a0000000000000000", "000000000000002aff",
+	} {
 		f.Add(seed, uint64(len(seed)), len(seed)%2 == 0)
 	}
 	f.Fuzz(func(t *testing.T, text string, sequence uint64, isNull bool) {
 		if id, err := parseVersionID(text); err != nil {
 			require.ErrorIs(t, err, object.InvalidArgument)
 		} else if text != "" {
-			require.Equal(t, strings.ToLower(text), formatVersionID(id))
+			require.Equal(t, strings.ToLower(text), FormatVersionID(id))
 			require.True(t, id.IsNull || id.Sequence != 0, "%q must not select the current version", text)
 		}
 		if _, err := parseVersionMarker(text); err != nil {
 			require.ErrorIs(t, err, object.InvalidArgument)
 		}
 		expected := &pb.VersionID{Sequence: max(sequence, 1), IsNull: isNull}
-		actual, err := parseVersionMarker(FormatVersionMarker(expected.Sequence, isNull))
+		entry := &pb.ListEntry{Sequence: expected.Sequence, IsNull: isNull, VersionTag: uint64(len(text))}
+		actual, err := parseVersionMarker(FormatVersionMarker(entry))
 		require.NoError(t, err)
 		require.True(t, expected.EqualVT(actual))
 	})

@@ -35,7 +35,7 @@ func (g *Gateway) ListVersions(ctx context.Context, request *ListRequest) (ListP
 	}
 	page, err := g.listPage(ctx, request, request.KeyMarker, &pb.List{Kind: pb.ListKind_LIST_KIND_VERSIONS, AfterVersion: afterVersion})
 	if last := page.getResumeEntry(); last != nil {
-		page.NextIDMarker = FormatVersionMarker(last.Sequence, last.IsNull)
+		page.NextIDMarker = FormatVersionMarker(last)
 	}
 	return page, err
 }

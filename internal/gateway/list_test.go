@@ -133,14 +133,14 @@ func TestVersionMarkerOutlivesItsVersion(t *testing.T) {
 	var expected []string
 	for _, versioning := range []pb.Versioning{pb.Versioning_VERSIONING_ENABLED, pb.Versioning_VERSIONING_SUSPENDED, pb.Versioning_VERSIONING_ENABLED} {
 		cluster.changeConfig(func(config *pb.BucketConfig) { config.Versioning = versioning })
-		expected = slices.Insert(expected, 0, formatVersionID(putBytes(t, g, testName.Key, nil).Version.Id))
+		expected = slices.Insert(expected, 0, FormatVersionID(putBytes(t, g, testName.Key, nil).Version.Id))
 	}
 	require.Equal(t, nullVersionID, expected[1])
 	request := ListRequest{Bucket: testBucket, MaxEntries: 1}
 	for index, versionID := range expected {
 		page, err := g.ListVersions(t.Context(), &request)
 		require.NoError(t, err)
-		require.Equal(t, versionID, string(AppendVersionID(nil, page.Entries[0].Sequence, page.Entries[0].IsNull)))
+		require.Equal(t, versionID, string(AppendListedVersionID(nil, page.Entries[0])))
 		require.Equal(t, index < len(expected)-1, page.IsTruncated)
 		// The newest version stays, so a marker that lost its position would repeat it.
 		if index > 0 {

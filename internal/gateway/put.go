@@ -88,5 +88,5 @@ func describeVersion(version *pb.Version, versioning pb.Versioning) VersionResul
 	if version == nil || version.Id.GetIsNull() && versioning == pb.Versioning_VERSIONING_NEVER_ENABLED {
 		return VersionResult{Version: version}
 	}
-	return VersionResult{Version: version, VersionID: formatVersionID(version.Id)}
+	return VersionResult{Version: version, VersionID: FormatVersionID(version.Id)}
 }

@@ -284,7 +284,7 @@ type ListRequest struct {
 
 // ListPage is one page of a listing. It is full unless the listing ends.
 type ListPage struct {
-	// Entries holds keys and common prefixes in one order. AppendVersionID and AppendUploadID
+	// Entries holds keys and common prefixes in one order. AppendListedVersionID and AppendUploadID
 	// format their IDs.
 	Entries     []*pb.ListEntry
 	IsTruncated bool

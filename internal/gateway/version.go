@@ -100,7 +100,7 @@ func isRejection(err error) bool {
 }
 
 func (g *Gateway) deleteItem(ctx context.Context, caller *Caller, bucket string, scope deleteScope, item *DeleteItem) (VersionResult, error) {
-	versionID, err := parseVersionID(item.VersionID)
+	versionID, err := g.resolveVersionID(ctx, item.VersionID)
 	if err != nil {
 		return VersionResult{}, err
 	}
@@ -161,7 +161,7 @@ func (g *Gateway) PutTags(ctx context.Context, caller Caller, name VersionName, 
 // updateVersion parses the version ID into versionField, a field of command, and proposes command.
 func (g *Gateway) updateVersion(ctx context.Context, caller *Caller, name VersionName, versionField **pb.VersionID,
 	command *pb.Command) (result VersionResult, err error) {
-	if *versionField, err = parseVersionID(name.VersionID); err != nil {
+	if *versionField, err = g.resolveVersionID(ctx, name.VersionID); err != nil {
 		return VersionResult{}, err
 	}
 	outcome, err := g.mutateObject(ctx, caller, name.ObjectName, command)

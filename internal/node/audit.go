@@ -110,7 +110,7 @@ func (n *Node) makeLifecycleAuditor() func(*pb.LifecycleEffect, bool) {
 		if id := effect.Version.GetId(); id == nil {
 			details, effectName = append(details, "upload_id", string(gateway.AppendUploadID(nil, effect.UploadId))), "upload_aborted"
 		} else {
-			details = append(details, "version_id", string(gateway.AppendVersionID(nil, id.Sequence, id.IsNull)))
+			details = append(details, "version_id", gateway.FormatVersionID(id))
 		}
 		if isUnknown {
 			effectName = "unknown"
@@ -129,7 +129,7 @@ func (n *Node) makeRollbackAuditor() func(*pb.RollbackRequest, []byte, *pb.Versi
 	return func(request *pb.RollbackRequest, objectKey []byte, added *pb.Version) {
 		details, effectName := []any{"bucket", request.BucketName, "to", time.UnixMicro(request.TimeUs).UTC(), "key", string(objectKey)}, "unknown"
 		if added != nil {
-			details = append(details, "version_id", string(gateway.AppendVersionID(nil, added.Id.Sequence, added.Id.IsNull)))
+			details = append(details, "version_id", gateway.FormatVersionID(added.Id))
 			if details, effectName = append(details, s3api.DescribeStoredLock(added)...), "version_restored"; added.IsDeleteMarker {
 				effectName = s3api.DescribeDeletion(true)
 			}

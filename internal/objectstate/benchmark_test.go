@@ -192,6 +192,7 @@ func applyInBatches(t testing.TB, store *objectstatetest.Store, count int, makeC
 func putObjects(t testing.TB, store *objectstatetest.Store, count int, makeObjectKey func(index int) string) {
 	applyInBatches(t, store, count, func(index int) (string, *pb.Command) {
 		now := makeTime(int64(index) * 37_000)
-		return makeObjectKey(index), objectstatetest.NewPut(now, newCRCPart(1, 1+rand.Int64N(object.ChunkSize), now.UptimeUs), makeTypicalAttributes())
+		part := newCRCPart(1, 1+rand.Int64N(object.ChunkSize), now.UptimeUs)
+		return makeObjectKey(index), addVersionTag(objectstatetest.NewPut(now, part, makeTypicalAttributes()))
 	})
 }

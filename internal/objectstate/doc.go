@@ -27,6 +27,7 @@
 //     removes no version and changes no lock.
 //  13. A recovered range reuses no sequence, and reports no chunk as reclaimable that a lost command may have committed. It
 //     accepts no client write until it is reconciled, and holds deletions until an operator resumes them; see recovery.go.
+//  14. A version ID finds a version only if both the sequence and the tag are equal. The tag never changes.
 //
 // The rest describes format version 4. The protobuf values are in proto/object_record.proto, and docs/metadata-format.md has
 // the lifetimes and sizes of the records.
@@ -77,8 +78,9 @@
 //     the current one.
 //   - Version: Summary (flag 16: no other content has had its date, 32: some has), creation uptime. With flag 64 the commit
 //     time, as three zigzag differences: creation uptime less the sample's, in microseconds; latest wall time less the date;
-//     latest less earliest wall time. Unless a marker: part count (0 for a PutObject), content ID. Then VersionDetails:
-//     headers, tags, checksum, retention, legal hold.
+//     latest less earliest wall time. With flag 128 the tag of its ID (8 bytes). Unless a marker: part count (0 for a
+//     PutObject), content ID, whose last 8 bytes are the tag with flag 8. Then VersionDetails: headers, tags, checksum,
+//     retention, legal hold.
 //   - Part: 128 + checksum algorithm (1 byte), flags (1: has a sequence, 2: encrypted, 4: has chunk sizes, 8: SSE-C; version 1 has
 //     neither the 128 nor flags), size, write ID, MD5, checksum, chunk sizes, one volume ID per chunk. Chunks have 8 MiB unless
 //     the sizes list all but the last: their count, and for each one byte with its number of 32 KiB blocks less 1. For a

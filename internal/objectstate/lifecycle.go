@@ -28,9 +28,9 @@ type lifecycleAction struct {
 	kind     lifecycleActionKind
 	key      keys.RangeKey
 	uploadID []byte
-	sequence uint64
-	isNull   bool
-	ruleID   string
+	// versionID is nil for an upload.
+	versionID *pb.VersionID
+	ruleID    string
 }
 
 // computeHash returns a value that is part of logged commands, and so must never change.
@@ -38,7 +38,7 @@ func (a *lifecycleAction) computeHash() uint64 {
 	hash := fnv.New64a()
 	hash.Write(a.key)
 	hash.Write(a.uploadID)
-	hash.Write(binary.BigEndian.AppendUint64(nil, a.sequence))
+	hash.Write(binary.BigEndian.AppendUint64(nil, a.versionID.GetSequence()))
 	hash.Write([]byte(a.ruleID))
 	return hash.Sum64()
 }
@@ -177,7 +177,8 @@ func (s *lifecycleScan) scanVersions(firstKey keys.RangeKey, cursor, upper []byt
 		}
 		kind, ruleID := s.selectVersionAction(key, &v, s.decodeVersionFields(&v, suffix, value), position)
 		if kind != actionNone {
-			s.actions = append(s.actions, lifecycleAction{kind: kind, key: bytes.Clone(key), sequence: v.sequence, isNull: v.isNull, ruleID: ruleID})
+			action := lifecycleAction{kind: kind, key: bytes.Clone(key), versionID: v.describeID(), ruleID: ruleID}
+			s.actions = append(s.actions, action)
 		}
 		isMarkerPending = kind == actionDeleteVersion && position.newerCount == 0
 		position = versionPosition{newerCount: position.newerCount + 1, noncurrentSince: v.createdUptime}
@@ -251,7 +252,7 @@ func (t *transaction) executeLifecycleAction(bucket *pb.BucketConfig, action lif
 	var err error
 	if action.kind == actionExpireCurrent {
 		v, err = t.deleteCurrent(bucket, &h, false)
-	} else if v = t.getVersion(action.key, action.sequence); v != nil {
+	} else if v = t.getVersion(action.key, action.versionID.Sequence); v != nil {
 		err = t.deleteVersion(&h, v, false, false)
 	}
 	// The null version is gone if an earlier action has replaced it with a marker.
@@ -284,7 +285,7 @@ func ScanLifecycle(view statemachine.View, cursor []byte, now *pb.CommandTime, d
 			request.PlannedActionHashes = append(request.PlannedActionHashes, action.computeHash())
 			effect := &pb.LifecycleEffect{RuleId: action.ruleID, RangeKey: action.key, UploadId: action.uploadID}
 			if action.kind != actionAbortUpload {
-				effect.Version = &pb.Version{Id: &pb.VersionID{Sequence: action.sequence, IsNull: action.isNull}}
+				effect.Version = &pb.Version{Id: action.versionID}
 			}
 			step.PlannedEffects = append(step.PlannedEffects, effect)
 		}

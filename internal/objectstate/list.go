@@ -159,6 +159,7 @@ func (l *lister) decodeEntry(key keys.RangeKey, suffix, value []byte) {
 	case pb.ListKind_LIST_KIND_VERSIONS:
 		details := l.decodeVersionFields(&l.version, suffix, value)
 		l.setSummaryEntry(&l.version.summary, !bytes.Equal(key, l.previousKey))
+		l.entry.VersionTag = l.version.tag
 		l.decodeChecksumKind(details).copyToEntry(&l.entry)
 		l.previousKey = append(l.previousKey[:0], key...)
 	default:

@@ -22,6 +22,7 @@ const (
 	flagRemovedDate   // Head records only, from cluster version 3.
 	flagChecksumKind  // Head records only, from cluster version 3.
 	flagCommitTime    // Version records only, from cluster version 4.
+	flagVersionTag    // Version records only, from cluster version 5.
 )
 
 // From cluster version 4, a version record has its pb.DateUniqueness in the two bits of flagRemovedDate and flagChecksumKind.
@@ -29,6 +30,9 @@ const (
 	dateUniquenessShift = 4
 	dateUniquenessMask  = flagRemovedDate | flagChecksumKind
 )
+
+// flagContentTag replaces flagVersionTag if the tag is that of the content ID. Version records only.
+const flagContentTag = flagConsumedETags
 
 // identifier is a write ID, a content ID or an upload ID.
 type identifier = [object.IDSize]byte
@@ -70,6 +74,8 @@ type head struct {
 
 type version struct {
 	summary
+	// tag is pb.VersionID.tag.
+	tag            uint64
 	createdUptime  int64
 	commit         commitTime
 	dateUniqueness pb.DateUniqueness
@@ -169,8 +175,16 @@ func readHead(d *packed.Decoder, h *head) {
 // appendVersionFields appends everything but the details, which follow as a protobuf message.
 func appendVersionFields(destination []byte, v *version) []byte {
 	flags := selectFlag(v.commit.isKnown(), flagCommitTime) | byte(v.dateUniqueness)<<dateUniquenessShift
+	if v.tag != 0 && !v.isDeleteMarker && v.tag == object.GetContentTag(v.contentID) {
+		flags |= flagContentTag
+	} else if v.tag != 0 {
+		flags |= flagVersionTag
+	}
 	if destination = appendTime(appendSummary(destination, &v.summary, flags), v.createdUptime); v.commit.isKnown() {
 		destination = appendCommitTime(destination, v)
+	}
+	if flags&flagVersionTag != 0 {
+		destination = binary.BigEndian.AppendUint64(destination, v.tag)
 	}
 	if v.isDeleteMarker {
 		return destination
@@ -186,9 +200,15 @@ func readVersionFields(d *packed.Decoder, v *version, suffix []byte) {
 	if flags&flagCommitTime != 0 {
 		readCommitTime(d, v)
 	}
+	if flags&flagVersionTag != 0 {
+		v.tag = binary.BigEndian.Uint64(d.ReadBytes(versionTagSize))
+	}
 	if !v.isDeleteMarker {
 		v.partCount = uint32(d.ReadVarint())
 		copy(v.contentID[:], d.ReadBytes(object.IDSize))
+	}
+	if flags&flagContentTag != 0 {
+		v.tag = object.GetContentTag(v.contentID)
 	}
 	if len(suffix) != versionSuffixSize {
 		d.IsMalformed = true
@@ -197,12 +217,19 @@ func readVersionFields(d *packed.Decoder, v *version, suffix []byte) {
 	v.sequence = ^binary.BigEndian.Uint64(suffix)
 }
 
-const versionSuffixSize = 8
+const (
+	versionSuffixSize = 8
+	versionTagSize    = 8
+)
 
 // makeVersionSuffix orders the versions of a key newest first.
 func makeVersionSuffix(sequence uint64) (suffix [versionSuffixSize]byte) {
 	binary.BigEndian.PutUint64(suffix[:], ^sequence)
 	return suffix
+}
+
+func (v *version) describeID() *pb.VersionID {
+	return &pb.VersionID{Sequence: v.sequence, IsNull: v.isNull, Tag: v.tag}
 }
 
 // describeVersion converts v for a query result.
@@ -218,7 +245,7 @@ func (v *version) describeVersion() *pb.Version {
 // describeOutcome converts v without headers, tags and content ID, which keeps token records small.
 func (v *version) describeOutcome() *pb.Version {
 	described := &pb.Version{
-		Id:             &pb.VersionID{Sequence: v.sequence, IsNull: v.isNull},
+		Id:             v.describeID(),
 		IsDeleteMarker: v.isDeleteMarker,
 		LastModifiedUs: v.lastModified,
 		ReplacesObject: v.replacesObject,

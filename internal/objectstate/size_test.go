@@ -42,7 +42,8 @@ func TestRecordsFitSizeBudget(t *testing.T) {
 	t.Run("one-part upload", func(t *testing.T) {
 		store := newLockedBucket(t, objectstatetest.NewDiskStore(t))
 		for index := range versionCount {
-			applySuccessfully(t, store, makeImageKey(index), uploadParts(t, store, makeImageKey(index), 1, makeTime(int64(index)*37_000)))
+			complete := uploadParts(t, store, makeImageKey(index), 1, makeTime(int64(index)*37_000))
+			applySuccessfully(t, store, makeImageKey(index), addVersionTag(complete))
 		}
 		size := measureCompactedSize(t, store) / versionCount
 		t.Logf("%.1f bytes per version", size)

@@ -108,7 +108,7 @@ func (r *reader) findVersion(key keys.RangeKey, id *pb.VersionID) (*version, err
 	if sequence == 0 {
 		sequence = r.getHead(key).nullSequence
 	}
-	if v := r.getVersion(key, sequence); v != nil && v.isNull == id.IsNull {
+	if v := r.getVersion(key, sequence); v != nil && v.isNull == id.IsNull && v.tag == id.Tag {
 		return v, nil
 	}
 	return nil, object.NewError(object.NoSuchVersion, "the version does not exist")
@@ -121,7 +121,7 @@ func (t *transaction) saveVersion(key keys.RangeKey, v *version) {
 }
 
 // addVersion makes v the current version, in place of the null version unless versioning is enabled.
-// It sets the sequence and the times of v.
+// It sets the sequence, the tag and the times of v.
 func (t *transaction) addVersion(bucket *pb.BucketConfig, h *head, v *version, consumesETag bool) error {
 	t.dateVersion(h, v)
 	if v.isNull = bucket.Versioning != pb.Versioning_VERSIONING_ENABLED; v.isNull {
@@ -137,7 +137,10 @@ func (t *transaction) addVersion(bucket *pb.BucketConfig, h *head, v *version, c
 		t.consumeETag(h)
 	}
 	t.shareDate(h, v)
-	v.sequence = t.allocateSequence()
+	v.sequence, v.tag = t.allocateSequence(), t.command.VersionTag
+	if v.isNull {
+		v.tag = 0
+	}
 	v.createdUptime = roundUpToMillisecond(t.now.latestUptime)
 	t.replaceConsumedETag(h, v)
 	t.saveVersion(h.key, v)

@@ -709,8 +709,11 @@ func (x *Part) GetChunkSizes() []uint32 {
 type VersionID struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// From 1. In a result it is also set for a null version, as its position.
-	Sequence      uint64 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	IsNull        bool   `protobuf:"varint,2,opt,name=is_null,json=isNull,proto3" json:"is_null,omitempty"`
+	Sequence uint64 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	IsNull   bool   `protobuf:"varint,2,opt,name=is_null,json=isNull,proto3" json:"is_null,omitempty"`
+	// Random, and never 0 for a version that has one. A null version has none, and nor has one from below cluster
+	// version 5. A selector finds only a version with an equal tag.
+	Tag           uint64 `protobuf:"fixed64,3,opt,name=tag,proto3" json:"tag,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -757,6 +760,13 @@ func (x *VersionID) GetIsNull() bool {
 		return x.IsNull
 	}
 	return false
+}
+
+func (x *VersionID) GetTag() uint64 {
+	if x != nil {
+		return x.Tag
+	}
+	return 0
 }
 
 type Version struct {
@@ -1175,7 +1185,9 @@ type Command struct {
 	// The cluster version that introduced the newest feature of this command. 0 in the commands of format 1.
 	RequiredVersion uint32 `protobuf:"varint,31,opt,name=required_version,json=requiredVersion,proto3" json:"required_version,omitempty"`
 	// The leader appends this to the command that it has received. From cluster version 4.
-	CommitTime    *CommitTime `protobuf:"bytes,40,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
+	CommitTime *CommitTime `protobuf:"bytes,40,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
+	// VersionID.tag of the versions and delete markers that the command adds. From cluster version 5.
+	VersionTag    uint64 `protobuf:"fixed64,580,opt,name=version_tag,json=versionTag,proto3" json:"version_tag,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1514,6 +1526,13 @@ func (x *Command) GetCommitTime() *CommitTime {
 		return x.CommitTime
 	}
 	return nil
+}
+
+func (x *Command) GetVersionTag() uint64 {
+	if x != nil {
+		return x.VersionTag
+	}
+	return 0
 }
 
 type isCommand_Operation interface {
@@ -3976,8 +3995,10 @@ type ListEntry struct {
 	UploadId            []byte            `protobuf:"bytes,11,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
 	ChecksumAlgorithm   ChecksumAlgorithm `protobuf:"varint,12,opt,name=checksum_algorithm,json=checksumAlgorithm,proto3,enum=rangestore.ChecksumAlgorithm" json:"checksum_algorithm,omitempty"`
 	IsChecksumComposite bool              `protobuf:"varint,13,opt,name=is_checksum_composite,json=isChecksumComposite,proto3" json:"is_checksum_composite,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// VersionID.tag; only in a listing of versions.
+	VersionTag    uint64 `protobuf:"fixed64,14,opt,name=version_tag,json=versionTag,proto3" json:"version_tag,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListEntry) Reset() {
@@ -4099,6 +4120,13 @@ func (x *ListEntry) GetIsChecksumComposite() bool {
 		return x.IsChecksumComposite
 	}
 	return false
+}
+
+func (x *ListEntry) GetVersionTag() uint64 {
+	if x != nil {
+		return x.VersionTag
+	}
+	return 0
 }
 
 type ListResult struct {
@@ -4691,10 +4719,11 @@ const file_object_proto_rawDesc = "" +
 	"encryption\x18\b \x01(\x0e2\x1a.rangestore.PartEncryptionR\n" +
 	"encryption\x12\x1f\n" +
 	"\vchunk_sizes\x18\t \x03(\rR\n" +
-	"chunkSizes\"@\n" +
+	"chunkSizes\"R\n" +
 	"\tVersionID\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x17\n" +
-	"\ais_null\x18\x02 \x01(\bR\x06isNull\"\x95\x03\n" +
+	"\ais_null\x18\x02 \x01(\bR\x06isNull\x12\x10\n" +
+	"\x03tag\x18\x03 \x01(\x06R\x03tag\"\x95\x03\n" +
 	"\aVersion\x12%\n" +
 	"\x02id\x18\x01 \x01(\v2\x15.rangestore.VersionIDR\x02id\x12(\n" +
 	"\x10is_delete_marker\x18\x02 \x01(\bR\x0eisDeleteMarker\x12\x12\n" +
@@ -4732,7 +4761,7 @@ const file_object_proto_rawDesc = "" +
 	"\x10_clock_offset_us\"M\n" +
 	"\fPrecondition\x12\x19\n" +
 	"\bif_match\x18\x01 \x03(\tR\aifMatch\x12\"\n" +
-	"\rif_none_match\x18\x02 \x03(\tR\vifNoneMatch\"\xa0\x10\n" +
+	"\rif_none_match\x18\x02 \x03(\tR\vifNoneMatch\"\xc2\x10\n" +
 	"\aCommand\x12+\n" +
 	"\x04time\x18\x01 \x01(\v2\x17.rangestore.CommandTimeR\x04time\x12.\n" +
 	"\x05token\x18\x02 \x01(\v2\x18.rangestore.RequestTokenR\x05token\x12<\n" +
@@ -4774,7 +4803,9 @@ const file_object_proto_rawDesc = "" +
 	"\x11source_version_id\x18\x1b \x01(\tR\x0fsourceVersionId\x12)\n" +
 	"\x10required_version\x18\x1f \x01(\rR\x0frequiredVersion\x127\n" +
 	"\vcommit_time\x18( \x01(\v2\x16.rangestore.CommitTimeR\n" +
-	"commitTimeB\v\n" +
+	"commitTime\x12 \n" +
+	"\vversion_tag\x18\xc4\x04 \x01(\x06R\n" +
+	"versionTagB\v\n" +
 	"\toperation\"\x84\x02\n" +
 	"\tPutObject\x12<\n" +
 	"\n" +
@@ -4956,7 +4987,7 @@ const file_object_proto_rawDesc = "" +
 	"\tdelimiter\x18\x03 \x01(\fR\tdelimiter\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12:\n" +
 	"\rafter_version\x18\x05 \x01(\v2\x15.rangestore.VersionIDR\fafterVersion\x12&\n" +
-	"\x0fafter_upload_id\x18\x06 \x01(\fR\rafterUploadId\"\xe9\x03\n" +
+	"\x0fafter_upload_id\x18\x06 \x01(\fR\rafterUploadId\"\x8a\x04\n" +
 	"\tListEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12(\n" +
 	"\x10is_common_prefix\x18\x02 \x01(\bR\x0eisCommonPrefix\x12\x12\n" +
@@ -4972,7 +5003,9 @@ const file_object_proto_rawDesc = "" +
 	" \x01(\bR\x0eisDeleteMarker\x12\x1b\n" +
 	"\tupload_id\x18\v \x01(\fR\buploadId\x12L\n" +
 	"\x12checksum_algorithm\x18\f \x01(\x0e2\x1d.rangestore.ChecksumAlgorithmR\x11checksumAlgorithm\x122\n" +
-	"\x15is_checksum_composite\x18\r \x01(\bR\x13isChecksumComposite\"X\n" +
+	"\x15is_checksum_composite\x18\r \x01(\bR\x13isChecksumComposite\x12\x1f\n" +
+	"\vversion_tag\x18\x0e \x01(\x06R\n" +
+	"versionTag\"X\n" +
 	"\n" +
 	"ListResult\x12/\n" +
 	"\aentries\x18\x01 \x03(\v2\x15.rangestore.ListEntryR\aentries\x12\x19\n" +

@@ -173,6 +173,7 @@ func (m *VersionID) CloneVT() *VersionID {
 	r := new(VersionID)
 	r.Sequence = m.Sequence
 	r.IsNull = m.IsNull
+	r.Tag = m.Tag
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -326,6 +327,7 @@ func (m *Command) CloneVT() *Command {
 	r.SourceVersionId = m.SourceVersionId
 	r.RequiredVersion = m.RequiredVersion
 	r.CommitTime = m.CommitTime.CloneVT()
+	r.VersionTag = m.VersionTag
 	if m.Operation != nil {
 		r.Operation = m.Operation.(interface{ CloneVT() isCommand_Operation }).CloneVT()
 	}
@@ -1495,6 +1497,7 @@ func (m *ListEntry) CloneVT() *ListEntry {
 	r.IsDeleteMarker = m.IsDeleteMarker
 	r.ChecksumAlgorithm = m.ChecksumAlgorithm
 	r.IsChecksumComposite = m.IsChecksumComposite
+	r.VersionTag = m.VersionTag
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1921,6 +1924,9 @@ func (this *VersionID) EqualVT(that *VersionID) bool {
 	if this.IsNull != that.IsNull {
 		return false
 	}
+	if this.Tag != that.Tag {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2125,6 +2131,9 @@ func (this *Command) EqualVT(that *Command) bool {
 		return false
 	}
 	if !this.CommitTime.EqualVT(that.CommitTime) {
+		return false
+	}
+	if this.VersionTag != that.VersionTag {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4088,6 +4097,9 @@ func (this *ListEntry) EqualVT(that *ListEntry) bool {
 	if this.IsChecksumComposite != that.IsChecksumComposite {
 		return false
 	}
+	if this.VersionTag != that.VersionTag {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -4776,6 +4788,12 @@ func (m *VersionID) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Tag != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Tag))
+		i--
+		dAtA[i] = 0x19
+	}
 	if m.IsNull {
 		i--
 		if m.IsNull {
@@ -5161,6 +5179,14 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.VersionTag != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.VersionTag))
+		i--
+		dAtA[i] = 0x24
+		i--
+		dAtA[i] = 0xa1
 	}
 	if m.CommitTime != nil {
 		size, err := m.CommitTime.MarshalToSizedBufferVT(dAtA[:i])
@@ -7957,6 +7983,12 @@ func (m *ListEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.VersionTag != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.VersionTag))
+		i--
+		dAtA[i] = 0x71
+	}
 	if m.IsChecksumComposite {
 		i--
 		if m.IsChecksumComposite {
@@ -8764,6 +8796,9 @@ func (m *VersionID) SizeVT() (n int) {
 	if m.IsNull {
 		n += 2
 	}
+	if m.Tag != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8941,6 +8976,9 @@ func (m *Command) SizeVT() (n int) {
 	if m.CommitTime != nil {
 		l = m.CommitTime.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.VersionTag != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10172,6 +10210,9 @@ func (m *ListEntry) SizeVT() (n int) {
 	}
 	if m.IsChecksumComposite {
 		n += 2
+	}
+	if m.VersionTag != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11406,6 +11447,16 @@ func (m *VersionID) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsNull = bool(v != 0)
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Tag", wireType)
+			}
+			m.Tag = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Tag = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13657,6 +13708,16 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Operation = &Command_RecountUsage{RecountUsage: v}
+		case 580:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VersionTag", wireType)
+			}
+			m.VersionTag = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.VersionTag = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19197,6 +19258,16 @@ func (m *ListEntry) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsChecksumComposite = bool(v != 0)
+		case 14:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VersionTag", wireType)
+			}
+			m.VersionTag = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.VersionTag = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -3704,6 +3704,7 @@ type SystemQuery struct {
 	//	*SystemQuery_FindOutcome
 	//	*SystemQuery_GetWrappedClusterKey
 	//	*SystemQuery_GetRecoveryEpoch
+	//	*SystemQuery_GetClusterVersion
 	Operation isSystemQuery_Operation `protobuf_oneof:"operation"`
 	// These extend get_bucket.
 	IncludesTags      bool `protobuf:"varint,20,opt,name=includes_tags,json=includesTags,proto3" json:"includes_tags,omitempty"`
@@ -3805,6 +3806,15 @@ func (x *SystemQuery) GetGetRecoveryEpoch() *Empty {
 	return nil
 }
 
+func (x *SystemQuery) GetGetClusterVersion() *Empty {
+	if x != nil {
+		if x, ok := x.Operation.(*SystemQuery_GetClusterVersion); ok {
+			return x.GetClusterVersion
+		}
+	}
+	return nil
+}
+
 func (x *SystemQuery) GetIncludesTags() bool {
 	if x != nil {
 		return x.IncludesTags
@@ -3860,6 +3870,11 @@ type SystemQuery_GetRecoveryEpoch struct {
 	GetRecoveryEpoch *Empty `protobuf:"bytes,140,opt,name=get_recovery_epoch,json=getRecoveryEpoch,proto3,oneof"`
 }
 
+type SystemQuery_GetClusterVersion struct {
+	// System range: a state that has only cluster_version. The fourth release answers InvalidArgument.
+	GetClusterVersion *Empty `protobuf:"bytes,580,opt,name=get_cluster_version,json=getClusterVersion,proto3,oneof"`
+}
+
 func (*SystemQuery_GetBucket) isSystemQuery_Operation() {}
 
 func (*SystemQuery_ListBuckets) isSystemQuery_Operation() {}
@@ -3871,6 +3886,8 @@ func (*SystemQuery_FindOutcome) isSystemQuery_Operation() {}
 func (*SystemQuery_GetWrappedClusterKey) isSystemQuery_Operation() {}
 
 func (*SystemQuery_GetRecoveryEpoch) isSystemQuery_Operation() {}
+
+func (*SystemQuery_GetClusterVersion) isSystemQuery_Operation() {}
 
 type ListBuckets struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -4423,7 +4440,7 @@ const file_system_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x15 \x01(\fR\trequestId\x12)\n" +
 	"\x10required_version\x18\x1f \x01(\rR\x0frequiredVersionB\v\n" +
-	"\toperation\"\xdf\x03\n" +
+	"\toperation\"\xa5\x04\n" +
 	"\vSystemQuery\x12\x1f\n" +
 	"\n" +
 	"get_bucket\x18\x01 \x01(\tH\x00R\tgetBucket\x12<\n" +
@@ -4431,7 +4448,8 @@ const file_system_proto_rawDesc = "" +
 	"\fscan_volumes\x18\x03 \x01(\rH\x00R\vscanVolumes\x12#\n" +
 	"\ffind_outcome\x18\x04 \x01(\fH\x00R\vfindOutcome\x12J\n" +
 	"\x17get_wrapped_cluster_key\x18d \x01(\v2\x11.rangestore.EmptyH\x00R\x14getWrappedClusterKey\x12B\n" +
-	"\x12get_recovery_epoch\x18\x8c\x01 \x01(\v2\x11.rangestore.EmptyH\x00R\x10getRecoveryEpoch\x12#\n" +
+	"\x12get_recovery_epoch\x18\x8c\x01 \x01(\v2\x11.rangestore.EmptyH\x00R\x10getRecoveryEpoch\x12D\n" +
+	"\x13get_cluster_version\x18\xc4\x04 \x01(\v2\x11.rangestore.EmptyH\x00R\x11getClusterVersion\x12#\n" +
 	"\rincludes_tags\x18\x14 \x01(\bR\fincludesTags\x12-\n" +
 	"\x12includes_lifecycle\x18\x15 \x01(\bR\x11includesLifecycle\x126\n" +
 	"\x17includes_pending_change\x18\x16 \x01(\bR\x15includesPendingChangeB\v\n" +
@@ -4679,18 +4697,19 @@ var file_system_proto_depIdxs = []int32{
 	32,  // 110: rangestore.SystemQuery.list_buckets:type_name -> rangestore.ListBuckets
 	53,  // 111: rangestore.SystemQuery.get_wrapped_cluster_key:type_name -> rangestore.Empty
 	53,  // 112: rangestore.SystemQuery.get_recovery_epoch:type_name -> rangestore.Empty
-	60,  // 113: rangestore.SystemResult.error:type_name -> rangestore.Error
-	62,  // 114: rangestore.SystemResult.buckets:type_name -> rangestore.Bucket
-	71,  // 115: rangestore.SystemResult.volumes:type_name -> rangestore.Volume
-	24,  // 116: rangestore.SystemResult.state:type_name -> rangestore.SystemState
-	4,   // 117: rangestore.SystemResult.access_key:type_name -> rangestore.AccessKey
-	25,  // 118: rangestore.SystemResult.node:type_name -> rangestore.NodeRecord
-	26,  // 119: rangestore.SystemResult.pending_change:type_name -> rangestore.PendingBucketChange
-	120, // [120:120] is the sub-list for method output_type
-	120, // [120:120] is the sub-list for method input_type
-	120, // [120:120] is the sub-list for extension type_name
-	120, // [120:120] is the sub-list for extension extendee
-	0,   // [0:120] is the sub-list for field type_name
+	53,  // 113: rangestore.SystemQuery.get_cluster_version:type_name -> rangestore.Empty
+	60,  // 114: rangestore.SystemResult.error:type_name -> rangestore.Error
+	62,  // 115: rangestore.SystemResult.buckets:type_name -> rangestore.Bucket
+	71,  // 116: rangestore.SystemResult.volumes:type_name -> rangestore.Volume
+	24,  // 117: rangestore.SystemResult.state:type_name -> rangestore.SystemState
+	4,   // 118: rangestore.SystemResult.access_key:type_name -> rangestore.AccessKey
+	25,  // 119: rangestore.SystemResult.node:type_name -> rangestore.NodeRecord
+	26,  // 120: rangestore.SystemResult.pending_change:type_name -> rangestore.PendingBucketChange
+	121, // [121:121] is the sub-list for method output_type
+	121, // [121:121] is the sub-list for method input_type
+	121, // [121:121] is the sub-list for extension type_name
+	121, // [121:121] is the sub-list for extension extendee
+	0,   // [0:121] is the sub-list for field type_name
 }
 
 func init() { file_system_proto_init() }
@@ -4778,6 +4797,7 @@ func file_system_proto_init() {
 		(*SystemQuery_FindOutcome)(nil),
 		(*SystemQuery_GetWrappedClusterKey)(nil),
 		(*SystemQuery_GetRecoveryEpoch)(nil),
+		(*SystemQuery_GetClusterVersion)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

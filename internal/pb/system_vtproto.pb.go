@@ -1403,6 +1403,15 @@ func (m *SystemQuery_GetRecoveryEpoch) CloneVT() isSystemQuery_Operation {
 	return r
 }
 
+func (m *SystemQuery_GetClusterVersion) CloneVT() isSystemQuery_Operation {
+	if m == nil {
+		return (*SystemQuery_GetClusterVersion)(nil)
+	}
+	r := new(SystemQuery_GetClusterVersion)
+	r.GetClusterVersion = m.GetClusterVersion.CloneVT()
+	return r
+}
+
 func (m *ListBuckets) CloneVT() *ListBuckets {
 	if m == nil {
 		return (*ListBuckets)(nil)
@@ -4171,6 +4180,31 @@ func (this *SystemQuery_GetRecoveryEpoch) EqualVT(thatIface isSystemQuery_Operat
 		return false
 	}
 	if p, q := this.GetRecoveryEpoch, that.GetRecoveryEpoch; p != q {
+		if p == nil {
+			p = &Empty{}
+		}
+		if q == nil {
+			q = &Empty{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *SystemQuery_GetClusterVersion) EqualVT(thatIface isSystemQuery_Operation) bool {
+	that, ok := thatIface.(*SystemQuery_GetClusterVersion)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.GetClusterVersion, that.GetClusterVersion; p != q {
 		if p == nil {
 			p = &Empty{}
 		}
@@ -7997,6 +8031,27 @@ func (m *SystemQuery_GetRecoveryEpoch) MarshalToSizedBufferVT(dAtA []byte) (int,
 	}
 	return len(dAtA) - i, nil
 }
+func (m *SystemQuery_GetClusterVersion) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *SystemQuery_GetClusterVersion) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.GetClusterVersion != nil {
+		size, err := m.GetClusterVersion.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x24
+		i--
+		dAtA[i] = 0xa2
+	}
+	return len(dAtA) - i, nil
+}
 func (m *ListBuckets) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -9891,6 +9946,18 @@ func (m *SystemQuery_GetRecoveryEpoch) SizeVT() (n int) {
 	_ = l
 	if m.GetRecoveryEpoch != nil {
 		l = m.GetRecoveryEpoch.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *SystemQuery_GetClusterVersion) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.GetClusterVersion != nil {
+		l = m.GetClusterVersion.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -18771,6 +18838,47 @@ func (m *SystemQuery) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Operation = &SystemQuery_GetRecoveryEpoch{GetRecoveryEpoch: v}
+			}
+			iNdEx = postIndex
+		case 580:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GetClusterVersion", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*SystemQuery_GetClusterVersion); ok {
+				if err := oneof.GetClusterVersion.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &Empty{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &SystemQuery_GetClusterVersion{GetClusterVersion: v}
 			}
 			iNdEx = postIndex
 		default:

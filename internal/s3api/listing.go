@@ -217,7 +217,7 @@ func (w listWriter) writeVersion(entry *pb.ListEntry) {
 	w.openElement(name)
 	w.writeKey("Key", entry.Key)
 	w.writeRaw("<VersionId>")
-	w.bytes = gateway.AppendVersionID(w.bytes, entry.Sequence, entry.IsNull)
+	w.bytes = gateway.AppendListedVersionID(w.bytes, entry)
 	w.writeRaw("</VersionId>")
 	w.writeBoolean("IsLatest", entry.IsLatest)
 	w.writeTime("LastModified", entry.LastModifiedUs)

@@ -40,6 +40,10 @@ func RunQuery(view statemachine.View, key keys.RangeKey, encoded []byte) ([]byte
 		var state *pb.SystemState
 		state, err = ReadState(view)
 		result.State = &pb.SystemState{WrappedClusterKey: state.GetWrappedClusterKey()}
+	case query.GetGetClusterVersion() != nil:
+		var state *pb.SystemState
+		state, err = ReadState(view)
+		result.State = &pb.SystemState{ClusterVersion: state.GetClusterVersion()}
 	case list != nil:
 		result.Buckets, err = listBuckets(view, list)
 	default:

@@ -79,6 +79,7 @@ func TestBucketRollback(t *testing.T) {
 		require.Equal(t, types.ObjectLockModeCompliance, restored.ObjectLockMode)
 		require.WithinDuration(t, restored.LastModified.Add(24*time.Hour), *restored.ObjectLockRetainUntilDate, 2*time.Second)
 		require.Empty(t, headObject(key, originals[key].VersionId).ObjectLockMode)
+		require.Len(t, *restored.VersionId, 32, "the ID has a tag")
 		requireObject(t, client, key, "good "+key)
 		waitForAuditRecord(fmt.Sprintf(`"key":%q,"version_id":%q,"stored_mode":"COMPLIANCE","stored_retain_until":"%s[^"]*","effect":"version_restored"`,
 			key, *restored.VersionId, restored.ObjectLockRetainUntilDate.Format("2006-01-02T15:04:05")))

@@ -27,6 +27,7 @@ func (c *Coordinator) RollBackKeys(ctx context.Context, request *pb.RollbackRequ
 		Time: c.timeline.GetCommandTime(), RequiredVersion: min(version, clusterversion.Latest),
 		Operation: &pb.Command_RollBackKeys{RollBackKeys: request.Keys},
 	}
+	object.AssignVersionTag(command)
 	outcome, err := c.proposeObject(worklabel.WithRollback(ctx), keys.MakeObjectKey(request.BucketId, actions[0].ObjectKey), command)
 	// An action without an effect may have had one in an earlier attempt of the proposal, whose response was lost.
 	added := map[string]*pb.Version{}

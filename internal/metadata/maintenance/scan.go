@@ -7,6 +7,7 @@ import (
 	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/objectstate"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/statemachine"
@@ -48,6 +49,7 @@ func (w *Worker) runLifecyclePass(ctx context.Context, startKey keys.RangeKey) (
 		}
 		if step.Command != nil && version >= clusterversion.Version3 {
 			step.Command.RequiredVersion = min(version, clusterversion.Latest)
+			object.AssignVersionTag(step.Command)
 		}
 		return step, err
 	})

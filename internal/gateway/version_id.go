@@ -1,0 +1,139 @@
+package gateway
+
+import (
+	"context"
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"strings"
+	"time"
+
+	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// The text of a version ID is "null", or its sequence and then its tag, if it has one, in 16 hexadecimal digits each.
+const (
+	nullVersionID     = "null"
+	versionFieldWidth = 16
+	// nullMarkerPrefix starts a version-id-marker that names a null version by its sequence. A plain
+	// "null" would lose its position once that version is deleted or replaced.
+	nullMarkerPrefix = "null."
+)
+
+const (
+	// finalizationTimeout allows for several heartbeat intervals.
+	finalizationTimeout      = 3 * time.Second
+	finalizationPollInterval = 20 * time.Millisecond
+)
+
+func appendVersionField(destination []byte, value uint64) []byte {
+	var encoded [8]byte
+	binary.BigEndian.PutUint64(encoded[:], value)
+	return hex.AppendEncode(destination, encoded[:])
+}
+
+func appendVersionID(destination []byte, sequence, tag uint64, isNull bool) []byte {
+	if isNull {
+		return append(destination, nullVersionID...)
+	}
+	destination = appendVersionField(destination, sequence)
+	if tag == 0 {
+		return destination
+	}
+	return appendVersionField(destination, tag)
+}
+
+// AppendListedVersionID appends the text of the ID of an entry of ListVersions.
+func AppendListedVersionID(destination []byte, entry *pb.ListEntry) []byte {
+	return appendVersionID(destination, entry.Sequence, entry.VersionTag, entry.IsNull)
+}
+
+// FormatVersionID returns the text of id.
+func FormatVersionID(id *pb.VersionID) string {
+	return string(appendVersionID(make([]byte, 0, 2*versionFieldWidth), id.GetSequence(), id.GetTag(), id.GetIsNull()))
+}
+
+// FormatVersionMarker returns the version-id-marker that continues a listing after entry, even once that is deleted.
+func FormatVersionMarker(entry *pb.ListEntry) string {
+	if entry.IsNull {
+		return string(appendVersionField([]byte(nullMarkerPrefix), entry.Sequence))
+	}
+	return string(AppendListedVersionID(nil, entry))
+}
+
+// parseVersionField returns 0 unless text has 16 hexadecimal digits.
+func parseVersionField(text string) uint64 {
+	var encoded [8]byte
+	if !decodeHex(encoded[:], text) {
+		return 0
+	}
+	return binary.BigEndian.Uint64(encoded[:])
+}
+
+// parseVersionID returns nil for the empty text, which selects the current version.
+func parseVersionID(text string) (*pb.VersionID, error) {
+	switch text {
+	case "":
+		return nil, nil
+	case nullVersionID:
+		return &pb.VersionID{IsNull: true}, nil
+	}
+	tagOffset := min(len(text), versionFieldWidth)
+	id := &pb.VersionID{Sequence: parseVersionField(text[:tagOffset]), Tag: parseVersionField(text[tagOffset:])}
+	if id.Sequence == 0 || id.Tag == 0 && tagOffset < len(text) {
+		return nil, object.NewError(object.InvalidArgument,
+			"version ID %.64q is neither null nor one or two nonzero numbers of 16 hexadecimal digits", text)
+	}
+	return id, nil
+}
+
+// parseVersionMarker accepts a version ID or the result of FormatVersionMarker. A marker is only a position, so the
+// result has no tag.
+func parseVersionMarker(text string) (*pb.VersionID, error) {
+	if field, isNull := strings.CutPrefix(text, nullMarkerPrefix); isNull && parseVersionField(field) != 0 {
+		return &pb.VersionID{Sequence: parseVersionField(field), IsNull: true}, nil
+	}
+	id, err := parseVersionID(text)
+	if id != nil {
+		id.Tag = 0
+	}
+	return id, err
+}
+
+// resolveVersionID is parseVersionID for a selector that is sent to a range. A replica of the fourth release would
+// ignore its tag in a query, and stop at it in a command.
+func (g *Gateway) resolveVersionID(ctx context.Context, text string) (*pb.VersionID, error) {
+	id, err := parseVersionID(text)
+	// Admin commands have no Cluster, and take their IDs from listings.
+	if id.GetTag() == 0 || g.cluster == nil || g.cluster.GetClusterVersion() >= clusterversion.Version5 {
+		return id, err
+	}
+	// Another gateway may have learned of the finalization first, and issued the ID.
+	query := &pb.SystemQuery{Operation: &pb.SystemQuery_GetClusterVersion{GetClusterVersion: &pb.Empty{}}}
+	result, err := g.metadata.QuerySystem(ctx, keys.MakeSystemKey(), query)
+	if isOfFourthRelease := errors.Is(err, object.InvalidArgument); err != nil && !isOfFourthRelease {
+		return nil, convertMetadataError(err)
+	}
+	if result.GetState().GetClusterVersion() < clusterversion.Version5 {
+		return nil, object.NewError(object.InvalidArgument,
+			"version ID %q is not of this cluster, which issues IDs of that length only from cluster version %d",
+			text, clusterversion.Version5)
+	}
+	return id, g.waitForVersion5(ctx)
+}
+
+func (g *Gateway) waitForVersion5(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, finalizationTimeout)
+	defer cancel()
+	for g.cluster.GetClusterVersion() < clusterversion.Version5 {
+		if clock.WaitForDuration(ctx, finalizationPollInterval) != nil {
+			return object.NewError(object.ServiceUnavailable,
+				"the node has not received cluster version %d yet", clusterversion.Version5)
+		}
+	}
+	return nil
+}
