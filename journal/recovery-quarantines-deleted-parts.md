@@ -1,6 +1,6 @@
 # After a recovery, a stale member restores deleted parts for good
 
-Open. It leaks space, and loses no data.
+Fixed from cluster version 5 for deletions after the recovery; see the last section. It leaks space, and loses no data.
 
 **Found by** an independent check of the operator's tools. The previous release has it too.
 
@@ -16,7 +16,7 @@ Open. It leaks space, and loses no data.
 The quarantine is bounded by a volume ID, not by a time. No command or timer clears it, and a second recovery widens it. The manual promises that the bytes of lost writes are kept, and names no end.
 So the space is never freed. The leak is at most the writes that the quarantine covers.
 
-**Why it is not fixed.** These options were judged from the code, and none was built.
+**Options.** These were judged from the code. The last was built later.
 
 | Option | Objection |
 |---|---|
@@ -25,7 +25,17 @@ So the space is never freed. The leak is at most the writes that the quarantine 
 | End the quarantine at `range resume-deletions` | That command would erase the bytes of acknowledged, lost writes. |
 | Keep a permanent record of each write ID that is reclaimed inside a quarantine | This looks safe, and is the fix to try. It needs a new record kind, up to 10,000 IDs per upload, and a new rule that deletes bytes, so it needs fault tests of its own. |
 
-**Avoiding it.** Delete objects from around a recovery while all storage nodes run.
+**The fix.** `RemoveGarbage` leaves an empty record for each write of the garbage that lies in a quarantine, and such a write is reclaimable. That deletes only
+chunks whose deletion every member has acknowledged before. A part that only lost commands committed has no garbage record, so it gets no mark and stays.
 
-**Tests,** both expected failures. `TestKnownIssueReclaimedPartStaysQuarantined` shows the range's answer after `ResumeDeletions` and two commit floors.
-`TestKnownIssueStaleMemberRestoresDeletedQuarantinedParts` gives that answer to repair, which copies the chunk back. A fix in the range changes only the first.
+- The token column was the first choice. But its expiry rewrites a window only once a third has expired, so permanent records would keep their neighbors forever.
+- A column of its own would have changed snapshots, checksums and archives for an empty record. The mark has the key of an offset index instead, under the write ID.
+- A page of the reference scan counted only parts, so a run of marks made it unbounded. It now counts contents too.
+- Waiting for the former members does not replace the mark: a scan releases a dead node's members, and the node can return after that.
+
+**What remains.** A write that was reclaimed *before* the recovery has no mark, because no quarantine existed yet. Marking every reclaimed write until the commit floor
+would add a record per part to each deletion of a young object. Shards that a re-encoding wrote during the quarantine are judged by the re-encoding's start, which
+the range does not store. Both need a node that missed the deletion.
+
+**Tests.** `TestReclaimedWritesLeaveTheQuarantine` covers a PUT, a replaced part and a completed upload. `TestKnownIssueReclaimedPartStaysQuarantined` shows what remains, and
+`TestKnownIssueStaleMemberRestoresDeletedQuarantinedParts` gives that answer to repair.

@@ -48,6 +48,7 @@
 //   - 14 version. Suffix: bitwise complement of the sequence (8 bytes), so the newest is first. Value: Version record.
 //   - 15 upload. Suffix: upload ID: sequence (8 bytes), nonce (8 bytes). Value: UploadRecord.
 //   - 16 part. Suffix: content ID (16 bytes), part number (2 bytes). Value: Part record or pack; number 0 is the offset index.
+//   - 16 part. Suffix: write ID, 0 (2 bytes). Value: Empty: the write was reclaimed inside a quarantine. From version 5.
 //   - 17 token. Suffix: 01, token ID. Value: OutcomeRecord of a request token.
 //   - 17 token. Suffix: 02, write ID. Value: OutcomeRecord of a fence.
 //   - 17 token. Suffix: 03, upload ID. Value: OutcomeRecord with only an expiry: the tombstone of an upload whose parts are reclaimed.

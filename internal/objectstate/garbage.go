@@ -93,12 +93,16 @@ func (t *transaction) removeGarbage(request *pb.RemoveGarbage) {
 		if record == nil {
 			continue
 		}
+		quarantinedWrites := t.listQuarantinedWrites(target, record)
 		t.deleteRecord(keys.ColumnGarbage, target.RangeKey, target.Id)
 		if len(record.Part) == 0 && record.MovedChunk == nil {
 			if request.TombstoneLifetimeUs > 0 && !t.predatesVersion4() {
 				t.addUploadTombstone(target.RangeKey, identifier(target.Id), request.TombstoneLifetimeUs)
 			}
 			t.deleteContent(target.RangeKey, identifier(target.Id))
+		}
+		for _, writeID := range quarantinedWrites {
+			t.markReclaimed(target.RangeKey, writeID)
 		}
 	}
 }
@@ -215,7 +219,7 @@ func (r *reader) checkGarbage(request *pb.CheckGarbage) *pb.QueryResult {
 		}
 		var digest []byte
 		if record := r.getGarbage(id.RangeKey, id.Id); record != nil {
-			garbage := r.collectChunks(append(keys.AppendRecordKey(nil, keys.ColumnGarbage, id.RangeKey), id.Id...), record)
+			garbage := r.collectChunks(makeRecordKey(keys.ColumnGarbage, id.RangeKey, id.Id), record)
 			digest = garbage.ComputeDigest()
 		}
 		result.GarbageDigests = append(result.GarbageDigests, digest)
@@ -273,11 +277,14 @@ func (r *reader) getWriteState(volumeID uint64, chunk *pb.ChunkReference) pb.Chu
 	if r.hasRecord(keys.ColumnGarbage, owner.RangeKey, chunk.WriteId) {
 		return pb.ChunkState_CHUNK_STATE_UNDECIDED
 	}
-	switch isBehindFloor := r.isBehindFloor(writeID); {
-	case isBehindFloor && r.isQuarantined(volumeID, writeID.GetStartUptime()):
+	isBehindFloor, isQuarantined := r.isBehindFloor(writeID), r.isQuarantined(volumeID, writeID.GetStartUptime())
+	switch {
+	case isQuarantined && r.isMarkedReclaimed(owner.RangeKey, writeID):
+		return pb.ChunkState_CHUNK_STATE_RECLAIMABLE
+	case isQuarantined && isBehindFloor:
 		return pb.ChunkState_CHUNK_STATE_QUARANTINED
 	case isBehindFloor || r.hasRecord(keys.ColumnToken, owner.RangeKey, makeTokenSuffix(kindFence, chunk.WriteId)),
-		!r.isQuarantined(volumeID, writeID.GetStartUptime()) && r.hasRecord(keys.ColumnToken, owner.RangeKey, makeTokenSuffix(kindTombstone, owner.ContentId)):
+		!isQuarantined && r.hasRecord(keys.ColumnToken, owner.RangeKey, makeTokenSuffix(kindTombstone, owner.ContentId)):
 		return pb.ChunkState_CHUNK_STATE_RECLAIMABLE
 	default:
 		return pb.ChunkState_CHUNK_STATE_UNDECIDED

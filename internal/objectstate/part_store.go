@@ -361,3 +361,14 @@ func (t *transaction) writePacks(buffer *partBuffer) {
 func (t *transaction) deleteContent(key keys.RangeKey, contentID identifier) {
 	t.deleteRecords(getPartBounds(key, contentID, indexPartNumber))
 }
+
+// markReclaimed records for good that the chunks of writeID were deleted. It uses the key of an offset index, which only an
+// upload has, so no reader takes it for a part.
+func (t *transaction) markReclaimed(key keys.RangeKey, writeID object.WriteID) {
+	t.setPartRecord(key, writeID, indexPartNumber, nil)
+}
+
+func (r *reader) isMarkedReclaimed(key keys.RangeKey, writeID object.WriteID) bool {
+	suffix := makePartSuffix(writeID, indexPartNumber)
+	return r.hasRecord(keys.ColumnPart, key, suffix[:])
+}

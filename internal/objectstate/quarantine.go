@@ -4,6 +4,9 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -44,4 +47,19 @@ func (r *reader) isQuarantined(volumeID uint64, start int64) bool {
 	return slices.ContainsFunc(r.state.Quarantines, func(interval *pb.UptimeInterval) bool {
 		return interval.StartUs <= start && start <= interval.EndUs
 	})
+}
+
+// listQuarantinedWrites returns the writes of a garbage record that would look like lost commits once it is removed. A quarantine
+// has no end, so repair would copy their chunks back from a disk that has missed the deletion, and nothing would free them.
+func (t *transaction) listQuarantinedWrites(id *pb.GarbageID, record *pb.GarbageRecord) (writeIDs []object.WriteID) {
+	hasQuarantine := t.state.Recovery != nil || len(t.state.Quarantines) > 0
+	if t.version < clusterversion.Version5 || !hasQuarantine || record.MovedChunk != nil {
+		return nil
+	}
+	for _, chunk := range t.collectChunks(makeRecordKey(keys.ColumnGarbage, id.RangeKey, id.Id), record).Chunks {
+		if t.isQuarantined(chunk.VolumeID, chunk.WriteID.GetStartUptime()) {
+			writeIDs = append(writeIDs, chunk.WriteID)
+		}
+	}
+	return slices.Compact(writeIDs)
 }

@@ -144,7 +144,17 @@ func (r *reader) scanReferences(request *pb.ScanReferences) *pb.ReferencePage {
 	r.scanContents(start, func(contentPrefix []byte, scanParts func(partVisitor)) bool {
 		prefix, isGarbage = contentPrefix, garbage.hasRecord(contentPrefix)
 		firstNumber, endNumber = getNumberBound(prefix, start), getNumberBound(prefix, end)
+		if endNumber == 0 {
+			return false
+		}
+		if builder.remainingCount <= 0 {
+			page.End = makePosition(prefix, 0)
+			return false
+		}
+		remainingCount := builder.remainingCount
 		scanParts(visitPart)
+		// A reclaimed write leaves a content without parts, which costs as much as one with a part.
+		builder.remainingCount = min(builder.remainingCount, remainingCount-1)
 		return !isEnded
 	})
 	r.recordFailure(garbage.iterator.Close())

@@ -3,11 +3,13 @@ package objectstate_test
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/objectstate/objectstatetest"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -50,4 +52,22 @@ func BenchmarkScanReferences(b *testing.B) {
 			b.ReportMetric(float64(b.N*imageCount*partCount)/b.Elapsed().Seconds(), "parts/s")
 		})
 	}
+}
+
+func TestPageOfReclaimedWritesIsBounded(t *testing.T) {
+	store := objectstatetest.NewStore(t)
+	prefix := keys.AppendRecordKey(nil, keys.ColumnPart, makeKey("a"))
+	for range 10 {
+		writeID := object.NewWriteID(startUptime)
+		require.NoError(t, store.DB.Set(slices.Concat(prefix, writeID[:], []byte{0, 0}), nil, nil))
+	}
+	start, end := keys.SpaceObject.GetSpan().GetBounds(keys.ColumnPart)
+	pageCount := 0
+	for ; bytes.Compare(start, end) < 0; pageCount++ {
+		request := &pb.ScanReferences{Start: start, End: end, MaxChunkCount: 3}
+		page := store.RunQuery(makeKey("a"), &pb.Query{Operation: &pb.Query_ScanReferences{ScanReferences: request}}).ReferencePage
+		require.Empty(t, page.Digests)
+		start = page.End
+	}
+	require.Equal(t, 4, pageCount)
 }

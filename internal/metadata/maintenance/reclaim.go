@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/rangestore/rangestore/internal/clock"
-	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/objectstate"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -68,10 +67,10 @@ func (w *Worker) runReclaimPass(ctx context.Context, startKey keys.RangeKey) (pa
 		}
 		result.pendingCount += uint64(page.WaitingCount + len(page.Due) - len(deleted))
 		if len(deleted) > 0 {
-			removal := &pb.RemoveGarbage{Records: deleted}
-			command := &pb.Command{Time: now, Operation: &pb.Command_RemoveGarbage{RemoveGarbage: removal}}
-			if w.options.Cluster.GetClusterVersion() >= clusterversion.Version4 {
-				command.RequiredVersion, removal.TombstoneLifetimeUs = clusterversion.Version4, w.options.Cluster.GetSettings().CommitFloorUs
+			removal := &pb.RemoveGarbage{Records: deleted, TombstoneLifetimeUs: w.options.Cluster.GetSettings().CommitFloorUs}
+			command := &pb.Command{
+				Time: now, RequiredVersion: w.options.Cluster.GetClusterVersion(),
+				Operation: &pb.Command_RemoveGarbage{RemoveGarbage: removal},
 			}
 			if err := w.proposeCommand(ctx, deleted[0].RangeKey, command); err != nil {
 				return result, err

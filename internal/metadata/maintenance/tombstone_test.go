@@ -47,16 +47,6 @@ func TestReclaimedPartsAreReclaimableBeforeTheCommitFloor(t *testing.T) {
 	})
 }
 
-func TestReclaimerWritesNoTombstoneBeforeFinalization(t *testing.T) {
-	runWithWorker(t, nil, func(t *testing.T, f *fixture) {
-		f.clusterVersion.Store(clusterversion.Version3)
-		part := f.abortUpload("a", healthyVolumeID)
-		advanceTime(2 * reclaimDelay)
-		require.True(t, f.isDeleted(part))
-		require.Zero(t, f.CountRecords(keys.ColumnToken))
-	})
-}
-
 func TestFencedWriteGetsNoTombstone(t *testing.T) {
 	runWithWorker(t, nil, func(t *testing.T, f *fixture) {
 		f.clusterVersion.Store(clusterversion.Version4)
@@ -71,16 +61,11 @@ func TestFencedWriteGetsNoTombstone(t *testing.T) {
 // Lost commands may have committed a part and completed its upload, which the recovered range then aborts.
 func TestTombstoneDoesNotReleaseAQuarantinedPart(t *testing.T) {
 	runWithWorker(t, nil, func(t *testing.T, f *fixture) {
-		f.clusterVersion.Store(clusterversion.Version4)
+		f.clusterVersion.Store(clusterversion.Version5)
 		uploadID, _ := f.startUpload("a", healthyVolumeID)
 		lost := objectstatetest.NewPart(2, 1, f.GetTime().UptimeUs, healthyVolumeID)
-		f.markRecovered("a")
-		request := &pb.ReconcileRange{Epoch: recoveryEpoch, LastVolumeId: healthyVolumeID, FloorLagUs: commitFloor.Microseconds()}
-		f.applyCommand("a", &pb.Command{
-			Time: f.GetTime(), RequiredVersion: clusterversion.Version3, Operation: &pb.Command_ReconcileRange{ReconcileRange: request},
-		})
-		f.applyCommand("a", &pb.Command{RequiredVersion: clusterversion.Version3, Operation: &pb.Command_ResumeDeletions{ResumeDeletions: recoveryEpoch}})
-		unquarantined := objectstatetest.NewPart(3, 1, f.GetTime().UptimeUs, request.LastVolumeId+1)
+		f.recoverAndResume()
+		unquarantined := objectstatetest.NewPart(3, 1, f.GetTime().UptimeUs, healthyVolumeID+1)
 		f.applyCommand("a", objectstatetest.NewAbort(f.GetTime(), uploadID))
 
 		advanceTime(2 * reclaimDelay)
@@ -91,23 +76,65 @@ func TestTombstoneDoesNotReleaseAQuarantinedPart(t *testing.T) {
 	})
 }
 
-// TestKnownIssueStaleMemberRestoresDeletedQuarantinedParts passes this chunk state to the drop of a stale member.
+func (f *fixture) recoverAndResume() {
+	f.markRecovered("a")
+	request := &pb.ReconcileRange{Epoch: recoveryEpoch, LastVolumeId: healthyVolumeID, FloorLagUs: commitFloor.Microseconds()}
+	f.applyCommand("a", &pb.Command{
+		Time: f.GetTime(), RequiredVersion: clusterversion.Version3, Operation: &pb.Command_ReconcileRange{ReconcileRange: request},
+	})
+	f.applyCommand("a", &pb.Command{RequiredVersion: clusterversion.Version3, Operation: &pb.Command_ResumeDeletions{ResumeDeletions: recoveryEpoch}})
+}
+
+// Repair copies a quarantined chunk back from a member that has missed its deletion, and never a reclaimable one.
+func TestReclaimedWritesLeaveTheQuarantine(t *testing.T) {
+	for version, expected := range map[clusterversion.Version]pb.ChunkState{
+		clusterversion.Version4: pb.ChunkState_CHUNK_STATE_QUARANTINED,
+		clusterversion.Version5: pb.ChunkState_CHUNK_STATE_RECLAIMABLE,
+	} {
+		runWithWorker(t, nil, func(t *testing.T, f *fixture) {
+			f.clusterVersion.Store(version)
+			put := f.putObject("a")
+			uploadID, replaced := f.startUpload("a", healthyVolumeID)
+			part := objectstatetest.NewPart(1, 1, f.GetTime().UptimeUs, healthyVolumeID)
+			lost := objectstatetest.NewPart(2, 1, f.GetTime().UptimeUs, healthyVolumeID)
+			f.recoverAndResume()
+			f.applyCommand("a", objectstatetest.NewCommitPart(f.GetTime(), uploadID, part))
+			completed := f.applyCommand("a", objectstatetest.NewComplete(f.GetTime(), uploadID, []*pb.Part{part})).Version
+			f.applyCommand("a", objectstatetest.NewDelete(f.GetTime(), completed.Id))
+
+			advanceTime(2*reclaimDelay + 2*commitFloor)
+			require.True(t, f.isDeleted(put) && f.isDeleted(replaced) && f.isDeleted(part))
+			require.Equal(t, expected, f.getChunkState(put.WriteId, put))
+			require.Equal(t, expected, f.getChunkState(uploadID, replaced))
+			require.Equal(t, expected, f.getChunkState(uploadID, part))
+			require.Equal(t, pb.ChunkState_CHUNK_STATE_QUARANTINED, f.getChunkState(uploadID, lost))
+		})
+	}
+}
+
+func TestWriteAfterTheQuarantineLeavesNoMark(t *testing.T) {
+	runWithWorker(t, nil, func(t *testing.T, f *fixture) {
+		f.clusterVersion.Store(clusterversion.Version5)
+		f.recoverAndResume()
+		part := f.abortUpload("a", healthyVolumeID+2)
+		advanceTime(2 * reclaimDelay)
+		require.True(t, f.isDeleted(part))
+		require.Zero(t, f.CountRecords(keys.ColumnPart))
+	})
+}
+
+// A recovery quarantines the writes since its commit floor, also those that were reclaimed before it.
 func TestKnownIssueReclaimedPartStaysQuarantined(t *testing.T) {
 	runWithWorker(t, nil, func(t *testing.T, f *fixture) {
-		f.clusterVersion.Store(clusterversion.Version4)
+		f.clusterVersion.Store(clusterversion.Version5)
 		uploadID, part := f.startUpload("a", healthyVolumeID)
-		version := f.applyCommand("a", objectstatetest.NewComplete(f.GetTime(), uploadID, []*pb.Part{part})).Version
-		f.markRecovered("a")
-		request := &pb.ReconcileRange{Epoch: recoveryEpoch, LastVolumeId: healthyVolumeID, FloorLagUs: commitFloor.Microseconds()}
-		f.applyCommand("a", &pb.Command{
-			Time: f.GetTime(), RequiredVersion: clusterversion.Version3, Operation: &pb.Command_ReconcileRange{ReconcileRange: request},
-		})
-		f.applyCommand("a", &pb.Command{RequiredVersion: clusterversion.Version3, Operation: &pb.Command_ResumeDeletions{ResumeDeletions: recoveryEpoch}})
-		f.applyCommand("a", objectstatetest.NewDelete(f.GetTime(), version.Id))
-
-		advanceTime(2*reclaimDelay + 2*commitFloor)
+		f.applyCommand("a", objectstatetest.NewAbort(f.GetTime(), uploadID))
+		advanceTime(2 * reclaimDelay)
 		require.True(t, f.isDeleted(part))
+		f.recoverAndResume()
+
+		advanceTime(2 * commitFloor)
 		knownissue.RequireSymptom(t, f.getChunkState(uploadID, part) == pb.ChunkState_CHUNK_STATE_QUARANTINED,
-			"a reclaimed part is quarantined after ResumeDeletions and the commit floor")
+			"a part that was reclaimed before a recovery is quarantined")
 	})
 }
