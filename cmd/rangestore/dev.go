@@ -51,6 +51,9 @@ func (c *devCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer cluster.Stop()
+	if cluster.AwaitsMigration {
+		fmt.Printf("The data is from an older release. S3 answers 503 until you run `rangestore upgrade finalize --dir %s`.\n", c.Dir)
+	}
 	fmt.Printf("Rangestore is serving with %d nodes.\n  S3 endpoints: %s\n", len(cluster.Nodes), strings.Join(cluster.Endpoints, " "))
 	if c.Demo {
 		return runDemo(ctx, cluster)

@@ -3,15 +3,21 @@ package main
 import (
 	"context"
 	"fmt"
+	"os"
+
+	"github.com/rangestore/rangestore/internal/admin"
+	"github.com/rangestore/rangestore/internal/pb"
 )
 
 type upgradeCommands struct {
-	Finalize upgradeFinalizeCommand `cmd:"" help:"Raise the cluster version once every node runs the new release. Older releases cannot run afterwards."`
+	Finalize upgradeFinalizeCommand `cmd:"" help:"Migrate older data, and raise the cluster version, once every node runs the new release. Older releases cannot run afterwards."`
 }
 
 type upgradeFinalizeCommand struct {
-	adminFlags `embed:""`
-	KeepGrants bool `env:"-" help:"Keep the listed grants, which may be for an earlier bucket of their name."`
+	adminFlags      `embed:""`
+	SkipAbsentNodes bool `env:"-" help:"Finalize although nodes are down. They can return only with the new release."`
+	SkipFailedDisks bool `env:"-" help:"Finalize although disks have failed."`
+	KeepGrants      bool `env:"-" help:"Keep the grants that status lists, which may be for an earlier bucket of their name."`
 }
 
 func (c *upgradeFinalizeCommand) Run(ctx context.Context) error {
@@ -19,7 +25,17 @@ func (c *upgradeFinalizeCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	version, err := client.FinalizeUpgrade(ctx, c.KeepGrants)
+	options := &pb.UpgradeOptions{
+		SkipsAbsentNodes: c.SkipAbsentNodes, SkipsFailedDisks: c.SkipFailedDisks, KeepsAmbiguousGrants: c.KeepGrants,
+	}
+	revoked, err := client.MigrateData(ctx, options)
+	if err != nil {
+		return err
+	}
+	for _, line := range admin.DescribeRevokedGrants(revoked) {
+		fmt.Fprintln(os.Stderr, line)
+	}
+	version, err := client.FinalizeUpgrade(ctx, options)
 	if err != nil {
 		return err
 	}

@@ -70,15 +70,6 @@ func (c *Client) InitializeCluster(ctx context.Context, settings *pb.Settings) (
 	return response.Settings, response.AccessKeys[0], nil
 }
 
-// FinalizeUpgrade raises the cluster version as far as the nodes' release supports, and returns it.
-// Without keepsGrants it fails while a grant may be for an earlier bucket of its name.
-func (c *Client) FinalizeUpgrade(ctx context.Context, keepsGrants bool) (uint32, error) {
-	response, err := c.Metadata.CallController(ctx, &pb.ControlRequest{
-		Operation: &pb.ControlRequest_FinalizeUpgrade{FinalizeUpgrade: &pb.Empty{}}, KeepsAmbiguousGrants: keepsGrants,
-	})
-	return response.GetClusterVersion(), err
-}
-
 // UpdateSettings applies change to the cluster's settings, stores them if they differ, and returns them.
 func (c *Client) UpdateSettings(ctx context.Context, change func(*pb.Settings)) (*pb.Settings, error) {
 	return c.updateSettings(ctx, change, false)

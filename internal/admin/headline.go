@@ -54,6 +54,10 @@ func (s *Status) summarizeChecks() {
 			const cause = "no controller answers"
 			s.ReadFailures, s.WriteFailures = append(s.ReadFailures, cause), append(s.WriteFailures, cause)
 			clauses = slices.Insert(clauses, 0, cause)
+		case check.Code == codeMigrationRequired:
+			const cause = "the data of an older release is not migrated"
+			s.ReadFailures, s.WriteFailures = append(s.ReadFailures, cause), append(s.WriteFailures, cause)
+			clauses = append(clauses, "reads and writes fail because "+cause)
 		case check.Code == "recovery_unreconciled":
 			const cause = "recovered ranges are not reconciled yet"
 			s.ReadFailures, s.WriteFailures = append(s.ReadFailures, cause), append(s.WriteFailures, cause)

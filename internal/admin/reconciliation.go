@@ -27,10 +27,6 @@ func (c *Client) ResumeDeletions(ctx context.Context) (rangeCount uint64, err er
 
 // acknowledgeLosses ends the report of the loss in the system range and the volume ranges, which hold no deletions.
 func (c *Client) acknowledgeLosses(ctx context.Context) error {
-	status, err := GetStatus(ctx, c.Metadata)
-	if err != nil || status.ClusterVersion < clusterversion.Version4 {
-		return err
-	}
 	query := &pb.SystemQuery{Operation: &pb.SystemQuery_GetRecoveryEpoch{GetRecoveryEpoch: &pb.Empty{}}}
 	for key := keys.MakeSystemKey(); key.GetSpace() != keys.SpaceObject; {
 		result, err := c.Metadata.QuerySystem(ctx, key, query)

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/rangestore/rangestore/internal/clock"
-	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/metadata/rebuild"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -302,7 +301,11 @@ func (r *recovery) getStatus(ctx context.Context) (*Status, error) {
 // isServing sets unreadableVolumeCount, and disregards it: no rebuild makes a volume readable.
 func (r *recovery) isServing(ctx context.Context) bool {
 	status, err := r.getStatus(ctx)
-	if err == nil && status.ClusterVersion >= clusterversion.Version3 {
+	if err == nil && status.AwaitsMigration() {
+		r.migrateRebuiltRanges(ctx)
+		return false
+	}
+	if err == nil {
 		var reconciliation *pb.Reconciliation
 		if reconciliation, err = r.ReconcileRanges(ctx); err == nil {
 			r.reconciliation = reconciliation

@@ -27,7 +27,7 @@ type Status struct {
 	ClusterVersion uint32       `json:"cluster_version"`
 	Volumes        VolumeStatus `json:"volumes"`
 	Capacity       Capacity     `json:"capacity"`
-	// Archive is nil below cluster version 3.
+	// Archive is nil while the data awaits its migration.
 	Archive *ArchiveStatus `json:"archive,omitempty"`
 	// ClusterTime is what the Date header reports. It is at most UnverifiedOffset ahead of the true time.
 	ClusterTime      time.Time `json:"cluster_time,omitzero"`

@@ -10,7 +10,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/metadataclient"
 	"github.com/rangestore/rangestore/internal/object"
@@ -91,19 +90,12 @@ func divideSpan(ctx context.Context, metadata Reader, span keys.Span) (spans []k
 
 // readUsage requires at least one bucket, in key order. If ranges do not answer, it returns the usages with their error.
 func readUsage(ctx context.Context, metadata Reader, buckets []*pb.Bucket) ([]BucketUsage, error) {
-	status, err := GetStatus(ctx, metadata)
+	span := keys.Span{Start: keys.GetBucketSpan(buckets[0].Id).Start, End: keys.GetBucketSpan(buckets[len(buckets)-1].Id).End}
+	spans, err := divideSpan(ctx, metadata, span)
 	if err != nil {
 		return nil, err
 	}
-	span := keys.Span{Start: keys.GetBucketSpan(buckets[0].Id).Start, End: keys.GetBucketSpan(buckets[len(buckets)-1].Id).End}
-	sums := &metadataclient.UsageSums{IncompleteSpans: []keys.Span{span}}
-	if status.ClusterVersion >= clusterversion.Version3 {
-		var spans []keys.Span
-		if spans, err = divideSpan(ctx, metadata, span); err != nil {
-			return nil, err
-		}
-		sums, err = metadataclient.SumUsage(ctx, metadata.Query, spans)
-	}
+	sums, err := metadataclient.SumUsage(ctx, metadata.Query, spans)
 	usages := make([]BucketUsage, len(buckets))
 	for index, bucket := range buckets {
 		overlapsBucket := keys.GetBucketSpan(bucket.Id).Overlaps

@@ -6,9 +6,13 @@
 //  2. A proposer uses a feature only from the cluster version that introduced it, and names that version in the command.
 //  3. A replica applies a command exactly as every other build does, or stops with ErrUnsupported. It never skips
 //     or rejects what it does not know, because a newer build would have executed it.
+//  4. Below MinServing a node gets no configuration, so the version that it knows is 0 or at least MinServing.
 package clusterversion
 
-import "errors"
+import (
+	"errors"
+	"fmt"
+)
 
 // Version numbers the commands, the stored formats and the internal protocol together.
 type Version = uint32
@@ -30,3 +34,23 @@ const Latest Version = Version5
 
 // ErrUnsupported marks a command or a record of a newer build. It is not damage.
 var ErrUnsupported = errors.New("a newer release of rangestore is required")
+
+// ErrFullStopRequired marks a cluster that an earlier release serves below MinServing.
+var ErrFullStopRequired = errors.New("stop all nodes, start them with this release, and run `rangestore upgrade finalize`")
+
+// NewFullStopError returns ErrFullStopRequired for a cluster that has version.
+func NewFullStopError(version Version) error {
+	return fmt.Errorf("an earlier release serves the cluster at version %d, and this one rolls only from version %d: %w",
+		version, MinServing, ErrFullStopRequired)
+}
+
+// CheckServing fails unless this build can serve a cluster that has version.
+func CheckServing(version Version) error {
+	if version < MinServing {
+		return NewFullStopError(version)
+	}
+	if version > Latest {
+		return fmt.Errorf("%w: the cluster has version %d, and this build supports up to %d", ErrUnsupported, version, Latest)
+	}
+	return nil
+}

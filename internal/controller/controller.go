@@ -173,6 +173,9 @@ func (c *Controller) makeRedirect() error {
 }
 
 func (t *controllerTerm) handleRequest(ctx context.Context, request *pb.ControlRequest) (response *pb.ControlResponse, err error) {
+	if t.migration != nil {
+		return t.migration.HandleRequest(ctx, request)
+	}
 	response = &pb.ControlResponse{}
 	switch operation := request.Operation.(type) {
 	case *pb.ControlRequest_Heartbeat:
@@ -210,7 +213,8 @@ func (t *controllerTerm) handleConfirmedRequest(ctx context.Context, request *pb
 	case *pb.ControlRequest_Volume:
 		response.Volume, err = t.volumes.HandleRequest(ctx, operation.Volume)
 	case *pb.ControlRequest_FinalizeUpgrade:
-		response.ClusterVersion, err = t.upgrader.FinalizeUpgrade(ctx, config.ClusterVersion, request.KeepsAmbiguousGrants)
+		response.ClusterVersion, err = t.upgrader.FinalizeUpgrade(ctx, request.UpgradeOptions)
+	case *pb.ControlRequest_MigrateData: // This repeats a request that has succeeded.
 	case *pb.ControlRequest_RotateSecret:
 		err = t.keys.RotateSecret(ctx, operation.RotateSecret, config)
 	case *pb.ControlRequest_GetSettings:

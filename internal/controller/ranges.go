@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/controller/directory"
 	"github.com/rangestore/rangestore/internal/controller/rangeplanner"
 	"github.com/rangestore/rangestore/internal/controller/term"
@@ -31,9 +30,7 @@ func (t *controllerTerm) runRangePlanner() {
 		startedAt, now := time.Now(), t.clock.GetMonotonic()
 		statuses, topology := t.nodes.ListNodes(), t.getTopology()
 		t.timeline.ObserveCluster(statuses, topology, now)
-		if t.term.GetClusterVersion() >= clusterversion.Version3 {
-			t.health.ObserveArchive(statuses, topology, now)
-		}
+		t.health.ObserveArchive(statuses, topology, now)
 		for _, change := range t.ranges.PlanChanges(topology, t.clock.GetMonotonic(), len(directory.FindGaps(topology.Ranges)) == 0) {
 			t.term.StartTask(func() {
 				t.runRangeChange(change)

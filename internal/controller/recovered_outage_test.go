@@ -29,7 +29,7 @@ func applyMaintenance(t *testing.T, c *testCluster) *pb.CommandTime {
 
 // recoverAfterOutage rebuilds the system range 2 minutes behind an object range, after an outage of all nodes.
 func recoverAfterOutage(t *testing.T, version clusterversion.Version, failsObjectQueries bool) (_ *testCluster, lastCommit *pb.CommandTime) {
-	c := newVersion2Cluster(t)
+	c := newVersion4Cluster(t)
 	_, err := c.nodes[0].controller.current.Load().upgrader.RaiseClusterVersion(version)
 	require.NoError(t, err)
 	time.Sleep(5 * time.Second)
@@ -80,12 +80,12 @@ func TestMaintenanceBeforeReconciliationDoesNotMoveTheOutage(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) { checkRecoveredOutage(t, clusterversion.Version4, true) })
 }
 
-func TestSurvivingCommitsPrecedeTheOutageAtVersion3(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) { checkRecoveredOutage(t, clusterversion.Version3, false) })
+func TestSurvivingCommitsPrecedeTheOutage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) { checkRecoveredOutage(t, clusterversion.Version4, false) })
 }
 
 func TestLifecycleActionDuringARecoveryIsNotBackdated(t *testing.T) {
-	for _, version := range []clusterversion.Version{clusterversion.Version3, clusterversion.Version4} {
+	for _, version := range []clusterversion.Version{clusterversion.Version4, clusterversion.Latest} {
 		synctest.Test(t, func(t *testing.T) {
 			c, _ := recoverAfterOutage(t, version, false)
 			var actionTimes []*pb.CommandTime

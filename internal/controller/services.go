@@ -33,6 +33,8 @@ type controllerTerm struct {
 	*Controller
 	term   *term.Term
 	loaded chan struct{}
+	// migration, unless it is nil, replaces all other services.
+	migration *upgrade.Migration
 
 	nodes            *nodes.Registry
 	registrar        *nodes.Registrar
@@ -86,6 +88,14 @@ func (t *controllerTerm) loadState() error {
 	})
 	if err := t.upgrader.PrepareSystemRange(state); err != nil {
 		return err
+	}
+	if t.migration, err = t.upgrader.LoadMigration(); err != nil {
+		return err
+	}
+	if t.migration != nil {
+		close(t.loaded)
+		t.logger.Warn("the data is from an older release, and is served after `rangestore upgrade finalize`")
+		return nil
 	}
 
 	var quotaBuckets []*pb.Bucket

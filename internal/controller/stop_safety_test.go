@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/knownissue"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -68,22 +67,6 @@ func TestStorageNodeIsNotSafeToStopWhileARequiredPeerAbstains(t *testing.T) {
 		require.True(t, isSafeToStop("a"))
 		c.silentGrantors.Delete("a:1")
 		require.True(t, isSafeToStop("b"))
-	})
-}
-
-func TestReportedAbstentionCountsWithoutTheTierLease(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := newVersion2Cluster(t)
-		for _, name := range []string{"a", "b", "c"} {
-			node := c.makeNode(&pb.NodeReport{Name: name, Address: name + ":1", Role: pb.NodeRole_NODE_ROLE_STORAGE, IsWitnessUnavailable: name == "a"})
-			node.startMember(nil)
-			require.NoError(t, node.WaitUntilReady(c.ctx))
-			require.Less(t, node.GetClusterVersion(), clusterversion.Version4)
-		}
-		for name, expected := range map[string]bool{"a": true, "b": false} {
-			request := &pb.ControlRequest{Operation: &pb.ControlRequest_CheckSafeToStop{CheckSafeToStop: name}}
-			require.Equal(t, expected, c.requireControlResponse(request).StopSafety.IsSafe, name)
-		}
 	})
 }
 

@@ -60,10 +60,10 @@ func TestRecoveryDoesNotLowerTheClusterVersion(t *testing.T) {
 	// Either the running nodes or the object range show the version, and not both.
 	for _, areNodesRestarted := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
-			c := newVersion2Cluster(t)
+			c := newVersion4Cluster(t)
 			bucket := c.createBucket(1)
 			archived := c.archiveRange(keys.MakeSystemKey())
-			c.requireControlResponse(&pb.ControlRequest{Operation: &pb.ControlRequest_FinalizeUpgrade{FinalizeUpgrade: &pb.Empty{}}})
+			require.NoError(t, c.finalizeUpgrade(nil))
 			if areNodesRestarted {
 				_, err := c.proposeObject(c.ctx, makeTestKey(bucket, 0), &pb.Command{Time: c.nodes[0].GetTime(), RequiredVersion: clusterversion.Latest,
 					Operation: &pb.Command_CreateUpload{CreateUpload: &pb.CreateUpload{}}})
@@ -84,12 +84,12 @@ func TestRecoveryDoesNotLowerTheClusterVersion(t *testing.T) {
 func TestFinalizationOutlastsTheConfigurationOfAnUnreachableGateway(t *testing.T) {
 	for _, silence := range []time.Duration{0, nodes.LivenessTimeout} {
 		synctest.Test(t, func(t *testing.T) {
-			c := newVersion2Cluster(t)
+			c := newVersion4Cluster(t)
 			gateway := c.startGateway("gateway", "")
 			require.NoError(t, gateway.WaitUntilReady(c.ctx))
 			gateway.isCutOff.Store(true)
 			time.Sleep(silence)
-			c.requireControlResponse(&pb.ControlRequest{Operation: &pb.ControlRequest_FinalizeUpgrade{FinalizeUpgrade: &pb.Empty{}}})
+			require.NoError(t, c.finalizeUpgrade(nil))
 			require.False(t, gateway.IsReady(), "the gateway still writes with the previous cluster version")
 		})
 	}
@@ -97,13 +97,13 @@ func TestFinalizationOutlastsTheConfigurationOfAnUnreachableGateway(t *testing.T
 
 func TestFinalizationContinuesItsWaitInTheNextTerm(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := newVersion2Cluster(t)
+		c := newVersion4Cluster(t)
 		gateway := c.startGateway("gateway", "")
 		require.NoError(t, gateway.WaitUntilReady(c.ctx))
 		gateway.isCutOff.Store(true)
 		time.AfterFunc(500*time.Millisecond, func() { c.setLeader(1) })
 		time.AfterFunc(2*time.Second, func() { c.setLeader(2) })
-		c.requireControlResponse(&pb.ControlRequest{Operation: &pb.ControlRequest_FinalizeUpgrade{FinalizeUpgrade: &pb.Empty{}}})
+		require.NoError(t, c.finalizeUpgrade(nil))
 		require.False(t, gateway.IsReady(), "the gateway still writes with the previous cluster version")
 	})
 }

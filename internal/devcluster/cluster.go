@@ -2,7 +2,7 @@
 //
 // Invariants:
 //
-//  1. cluster.json exists only after the cluster has started to serve.
+//  1. cluster.json exists only after the cluster has started to serve, or awaits only `upgrade finalize`.
 //  2. A directory is initialized once. Reopening it never bootstraps, even if every node is empty.
 //  3. A node that dies is not restarted, and does not end the others.
 package devcluster
@@ -72,6 +72,8 @@ type Description struct {
 type Cluster struct {
 	Description
 	Directory string
+	// AwaitsMigration means that the data is from an older release, and was not served when Start returned.
+	AwaitsMigration bool
 	// Admin is open until Stop.
 	Admin *admin.Client
 	lock  *os.File
@@ -236,6 +238,10 @@ func (c *Cluster) configureCluster(ctx context.Context, options Options, nodes *
 }
 
 func (c *Cluster) waitUntilServing(ctx context.Context) error {
+	if status, err := admin.GetStatus(ctx, c.Admin.Metadata); err == nil && status.AwaitsMigration() {
+		c.AwaitsMigration = true
+		return c.waitForHeartbeats(ctx)
+	}
 	for _, node := range c.Nodes {
 		if err := node.WaitUntilReady(ctx); err != nil {
 			return err
@@ -248,6 +254,16 @@ func (c *Cluster) waitUntilServing(ctx context.Context) error {
 		return err == nil && status.Healthy && status.Cluster.Volumes.GetOpenCount() > 0
 	})
 	return context.Cause(ctx)
+}
+
+func (c *Cluster) waitForHeartbeats(ctx context.Context) error {
+	return waitUntil(ctx, func() bool {
+		status, err := admin.GetStatus(ctx, c.Admin.Metadata)
+		return err == nil && !slices.ContainsFunc(c.Nodes, func(node *Node) bool {
+			listed, _ := status.GetNode(node.Name)
+			return !listed.Live
+		})
+	})
 }
 
 // Stop ends the node processes that this Cluster started: storage nodes first, so that their

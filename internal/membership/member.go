@@ -8,7 +8,7 @@
 //  2. The node accepts nothing from a cluster, and is not registered there, until OnClusterID has
 //     accepted the cluster's ID.
 //  3. An access key is served only from a configuration that was current less than maxConfigAge ago,
-//     and whose cluster version this build supports. From cluster version 4 that also takes a witness.Lease.
+//     and whose cluster version this build supports. That also takes a witness.Lease.
 package membership
 
 import (
@@ -211,11 +211,11 @@ func (m *Member) sendHeartbeat(ctx context.Context) error {
 	if duration := m.options.Clock.GetMonotonic() - requestedAt.Monotonic; duration > maxHeartbeatTimeout {
 		return fmt.Errorf("the heartbeat response arrived after %v", duration)
 	}
-	if version := response.Config.GetClusterVersion(); version > clusterversion.Latest {
+	if err := clusterversion.CheckServing(response.Config.GetClusterVersion()); response.Config != nil && err != nil {
 		if m.options.OnConfig != nil {
 			m.options.OnConfig(response.Config)
 		}
-		return fmt.Errorf("%w: the cluster has version %d", clusterversion.ErrUnsupported, version)
+		return err
 	}
 	if m.options.OnNewerRanges != nil {
 		m.options.OnNewerRanges(response.NewerRanges)
@@ -267,8 +267,7 @@ func (m *Member) acceptResponse(response *pb.HeartbeatResponse, requestedAt cloc
 		next.accessKeys = make(map[string]*pb.AccessKey, len(next.config.AccessKeys))
 		for _, key := range next.config.AccessKeys {
 			key.ConfigVersion = next.config.Version
-			// A controller of cluster version 2 names no root key.
-			key.IsRoot = key.Id == next.config.RootKeyId || next.config.RootKeyId == "" && object.MayCreateBucket(key, object.GrantWildcard)
+			key.IsRoot = key.Id == next.config.RootKeyId
 			next.accessKeys[key.Id] = key
 		}
 		if m.options.OnConfig != nil {

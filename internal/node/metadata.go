@@ -76,6 +76,9 @@ func (n *Node) startMetadata(options MetadataOptions) error {
 	if err := n.loadKeyFile(keyCopy, options.getFile(contactsFileName)); err != nil {
 		return err
 	}
+	if err := n.approveStoreMigration(options.getFile(contactsFileName)); err != nil {
+		return err
+	}
 	if err := n.options.MountGuard.AdmitDirectory(options.Directory); err != nil {
 		return fmt.Errorf("open data directory %q: %w", options.Directory, err)
 	}

@@ -5,13 +5,46 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/rangestore/rangestore/internal/admin"
+	"github.com/rangestore/rangestore/internal/clusterversion"
 )
 
 const (
 	releaseProbeTimeout  = 2 * time.Second
 	releaseProbeInterval = 100 * time.Millisecond
-	upgradeLogInterval   = 10 * time.Second
+	// statusProbeTimeout exceeds the election that follows the stop of the controller's node.
+	statusProbeTimeout = 3 * time.Second
+	upgradeLogInterval = 10 * time.Second
 )
+
+// approveDiskMigration precedes the first write to storage disks from before clusterversion.MinServing.
+func (n *Node) approveDiskMigration(isFormat1 bool) error {
+	if isFormat1 {
+		return n.waitForUpgrade(nil)
+	}
+	return n.checkRunningRelease()
+}
+
+// approveStoreMigration precedes the opening of a metadata store. Only the first release writes no contacts file.
+func (n *Node) approveStoreMigration(file contactsFile) error {
+	if contacts, err := loadContacts(file); err == nil && contacts.ClusterVersion < clusterversion.MinServing {
+		return n.checkRunningRelease()
+	}
+	return nil
+}
+
+// checkRunningRelease fails if an earlier release serves the cluster below clusterversion.MinServing. Without a
+// controller no release serves, and the cluster may need this node to elect one. Should an older one take over later,
+// its first configuration ends this node.
+func (n *Node) checkRunningRelease() error {
+	ctx, cancel := context.WithTimeout(context.Background(), statusProbeTimeout)
+	defer cancel()
+	if status, err := admin.GetStatus(ctx, n.metadata); err == nil {
+		return status.CheckRelease()
+	}
+	return nil
+}
 
 // waitForUpgrade precedes the irreversible migration from format 1. It returns once the upgrade has evidently begun: no
 // metadata node among the join nodes and peerAddresses runs the first release, and one, if there is any, runs a later one.
@@ -28,7 +61,8 @@ func (n *Node) waitForUpgrade(peerAddresses []string) error {
 		if time.Since(loggedAt) > upgradeLogInterval {
 			loggedAt = time.Now()
 			n.options.Logger.Warn("the data has format 1, and is migrated once the metadata nodes run this release; "+
-				"upgrade all nodes, or start this one with the first release again", "metadata_nodes", addresses, "on_first_release", outdated)
+				"stop all nodes, start them with this release, and run `rangestore upgrade finalize`; "+
+				"or start this node with the first release again", "metadata_nodes", addresses, "on_first_release", outdated)
 		}
 		select {
 		case <-n.options.Canceled:

@@ -243,9 +243,8 @@ func (n *Node) joinCluster(options membership.Options, addToReport func(*pb.Node
 	}
 	onConfig := options.OnConfig
 	options.OnConfig = func(config *pb.ClusterConfig) {
-		if config.ClusterVersion > clusterversion.Latest {
-			n.reportFailure(fmt.Errorf("%w: the cluster has version %d, and this build supports up to %d",
-				clusterversion.ErrUnsupported, config.ClusterVersion, clusterversion.Latest))
+		if err := clusterversion.CheckServing(config.ClusterVersion); err != nil {
+			n.reportFailure(err)
 		} else if err := n.acceptClusterKey(config); err != nil {
 			n.reportFailure(err)
 		} else if n.metadata.SetClusterVersion(config.ClusterVersion); onConfig != nil {

@@ -56,7 +56,7 @@ func (n *Node) startStorage(options StorageOptions, gatewayOptions GatewayOption
 		MountGuard: n.options.MountGuard, BootID: n.bootID, Clock: n.options.Clock, GetSettings: n.member.GetSettings, Logger: n.options.Logger,
 
 		IsDiskSlow: n.slowNodes.HasSlowDisk, Meter: n.meter, Admission: n.admission,
-		BeforeMigration: func() error { return n.waitForUpgrade(nil) },
+		BeforeMigration: n.approveDiskMigration,
 		CheckClusterKey: func(directory string, wrapped []byte) error {
 			return n.checkStoredKey(wrapped, options.getContactsFile(directory))
 		}})

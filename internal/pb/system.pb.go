@@ -1424,6 +1424,7 @@ type ControlRequest struct {
 	//	*ControlRequest_Volume
 	//	*ControlRequest_Initialize
 	//	*ControlRequest_FinalizeUpgrade
+	//	*ControlRequest_MigrateData
 	//	*ControlRequest_GetSettings
 	//	*ControlRequest_UpdateSettings
 	//	*ControlRequest_ChangeAccessKey
@@ -1445,12 +1446,12 @@ type ControlRequest struct {
 	RequestId []byte `protobuf:"bytes,20,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// With update_settings: the cluster is starting, so the erasure code is not compared with its nodes.
 	AreNodesJoining bool `protobuf:"varint,90,opt,name=are_nodes_joining,json=areNodesJoining,proto3" json:"are_nodes_joining,omitempty"`
-	// With change_bucket. It is outside BucketChange, which a controller of cluster version 2 copies into its command.
+	// With change_bucket.
 	BucketRequester *BucketRequester `protobuf:"bytes,150,opt,name=bucket_requester,json=bucketRequester,proto3" json:"bucket_requester,omitempty"`
-	// With finalize_upgrade: the operator has reviewed the grants that may be for an earlier bucket of their name.
-	KeepsAmbiguousGrants bool `protobuf:"varint,410,opt,name=keeps_ambiguous_grants,json=keepsAmbiguousGrants,proto3" json:"keeps_ambiguous_grants,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// With finalize_upgrade and migrate_data.
+	UpgradeOptions *UpgradeOptions `protobuf:"bytes,601,opt,name=upgrade_options,json=upgradeOptions,proto3" json:"upgrade_options,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ControlRequest) Reset() {
@@ -1539,6 +1540,15 @@ func (x *ControlRequest) GetFinalizeUpgrade() *Empty {
 	if x != nil {
 		if x, ok := x.Operation.(*ControlRequest_FinalizeUpgrade); ok {
 			return x.FinalizeUpgrade
+		}
+	}
+	return nil
+}
+
+func (x *ControlRequest) GetMigrateData() *Empty {
+	if x != nil {
+		if x, ok := x.Operation.(*ControlRequest_MigrateData); ok {
+			return x.MigrateData
 		}
 	}
 	return nil
@@ -1700,11 +1710,11 @@ func (x *ControlRequest) GetBucketRequester() *BucketRequester {
 	return nil
 }
 
-func (x *ControlRequest) GetKeepsAmbiguousGrants() bool {
+func (x *ControlRequest) GetUpgradeOptions() *UpgradeOptions {
 	if x != nil {
-		return x.KeepsAmbiguousGrants
+		return x.UpgradeOptions
 	}
-	return false
+	return nil
 }
 
 type isControlRequest_Operation interface {
@@ -1737,6 +1747,11 @@ type ControlRequest_Initialize struct {
 type ControlRequest_FinalizeUpgrade struct {
 	// Returns cluster_version.
 	FinalizeUpgrade *Empty `protobuf:"bytes,60,opt,name=finalize_upgrade,json=finalizeUpgrade,proto3,oneof"`
+}
+
+type ControlRequest_MigrateData struct {
+	// Raises a cluster version below 4 to 4. Returns access_keys with the grants that it has revoked.
+	MigrateData *Empty `protobuf:"bytes,600,opt,name=migrate_data,json=migrateData,proto3,oneof"`
 }
 
 type ControlRequest_GetSettings struct {
@@ -1795,7 +1810,6 @@ type ControlRequest_RollBackKeys struct {
 }
 
 type ControlRequest_RecordKeyUses struct {
-	// From cluster version 3.
 	RecordKeyUses *KeyUses `protobuf:"bytes,170,opt,name=record_key_uses,json=recordKeyUses,proto3,oneof"`
 }
 
@@ -1809,7 +1823,7 @@ type ControlRequest_ResumeDeletions struct {
 }
 
 type ControlRequest_RotateSecret struct {
-	// From cluster version 3. Fails with Conflict while nodes are not ready.
+	// Fails with Conflict while nodes are not ready.
 	RotateSecret *RotateSecret `protobuf:"bytes,230,opt,name=rotate_secret,json=rotateSecret,proto3,oneof"`
 }
 
@@ -1824,6 +1838,8 @@ func (*ControlRequest_Volume) isControlRequest_Operation() {}
 func (*ControlRequest_Initialize) isControlRequest_Operation() {}
 
 func (*ControlRequest_FinalizeUpgrade) isControlRequest_Operation() {}
+
+func (*ControlRequest_MigrateData) isControlRequest_Operation() {}
 
 func (*ControlRequest_GetSettings) isControlRequest_Operation() {}
 
@@ -4117,7 +4133,7 @@ var File_system_proto protoreflect.FileDescriptor
 const file_system_proto_rawDesc = "" +
 	"\n" +
 	"\fsystem.proto\x12\n" +
-	"rangestore\x1a\rarchive.proto\x1a\fbucket.proto\x1a\vclock.proto\x1a\fcommon.proto\x1a\x0econtacts.proto\x1a\x0eevidence.proto\x1a\x0fintegrity.proto\x1a\vrange.proto\x1a\x14reconciliation.proto\x1a\x0erollback.proto\x1a\fsecret.proto\x1a\x0fslow_node.proto\x1a\rstorage.proto\x1a\x10tier_lease.proto\x1a\x14volume_control.proto\x1a\rwitness.proto\"\x8f\x01\n" +
+	"rangestore\x1a\rarchive.proto\x1a\fbucket.proto\x1a\vclock.proto\x1a\fcommon.proto\x1a\x0econtacts.proto\x1a\x0eevidence.proto\x1a\x0fintegrity.proto\x1a\vrange.proto\x1a\x14reconciliation.proto\x1a\x0erollback.proto\x1a\fsecret.proto\x1a\x0fslow_node.proto\x1a\rstorage.proto\x1a\x10tier_lease.proto\x1a\x14volume_control.proto\x1a\rwitness.proto\x1a\rupgrade.proto\"\x8f\x01\n" +
 	"\x05Grant\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x18\n" +
@@ -4249,7 +4265,7 @@ const file_system_proto_rawDesc = "" +
 	"\x14is_time_unreconciled\x18\xfb\x01 \x01(\bR\x12isTimeUnreconciled\"6\n" +
 	"\fLookupRanges\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\rR\x05limit\"\xe1\v\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\"\xb1\f\n" +
 	"\x0eControlRequest\x125\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x15.rangestore.HeartbeatH\x00R\theartbeat\x12?\n" +
 	"\rlookup_ranges\x18\x02 \x01(\v2\x18.rangestore.LookupRangesH\x00R\flookupRanges\x12?\n" +
@@ -4258,7 +4274,8 @@ const file_system_proto_rawDesc = "" +
 	"\n" +
 	"initialize\x18\x05 \x01(\v2\x16.rangestore.InitializeH\x00R\n" +
 	"initialize\x12>\n" +
-	"\x10finalize_upgrade\x18< \x01(\v2\x11.rangestore.EmptyH\x00R\x0ffinalizeUpgrade\x126\n" +
+	"\x10finalize_upgrade\x18< \x01(\v2\x11.rangestore.EmptyH\x00R\x0ffinalizeUpgrade\x127\n" +
+	"\fmigrate_data\x18\xd8\x04 \x01(\v2\x11.rangestore.EmptyH\x00R\vmigrateData\x126\n" +
 	"\fget_settings\x18\x06 \x01(\v2\x11.rangestore.EmptyH\x00R\vgetSettings\x12?\n" +
 	"\x0fupdate_settings\x18\a \x01(\v2\x14.rangestore.SettingsH\x00R\x0eupdateSettings\x12I\n" +
 	"\x11change_access_key\x18\b \x01(\v2\x1b.rangestore.AccessKeyChangeH\x00R\x0fchangeAccessKey\x12=\n" +
@@ -4280,9 +4297,9 @@ const file_system_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x14 \x01(\fR\trequestId\x12*\n" +
 	"\x11are_nodes_joining\x18Z \x01(\bR\x0fareNodesJoining\x12G\n" +
-	"\x10bucket_requester\x18\x96\x01 \x01(\v2\x1b.rangestore.BucketRequesterR\x0fbucketRequester\x125\n" +
-	"\x16keeps_ambiguous_grants\x18\x9a\x03 \x01(\bR\x14keepsAmbiguousGrantsB\v\n" +
-	"\toperation\"\x96\x01\n" +
+	"\x10bucket_requester\x18\x96\x01 \x01(\v2\x1b.rangestore.BucketRequesterR\x0fbucketRequester\x12D\n" +
+	"\x0fupgrade_options\x18\xd9\x04 \x01(\v2\x1a.rangestore.UpgradeOptionsR\x0eupgradeOptionsB\v\n" +
+	"\toperationJ\x06\b\x9a\x03\x10\x9b\x03\"\x96\x01\n" +
 	"\n" +
 	"Initialize\x120\n" +
 	"\bsettings\x18\x01 \x01(\v2\x14.rangestore.SettingsR\bsettings\x120\n" +
@@ -4564,24 +4581,25 @@ var file_system_proto_goTypes = []any{
 	(*RollbackRequest)(nil),       // 55: rangestore.RollbackRequest
 	(*RotateSecret)(nil),          // 56: rangestore.RotateSecret
 	(*BucketRequester)(nil),       // 57: rangestore.BucketRequester
-	(*VolumeStatus)(nil),          // 58: rangestore.VolumeStatus
-	(*Redundancy)(nil),            // 59: rangestore.Redundancy
-	(*Error)(nil),                 // 60: rangestore.Error
-	(*RangeLocation)(nil),         // 61: rangestore.RangeLocation
-	(*Bucket)(nil),                // 62: rangestore.Bucket
-	(*VolumeControlResponse)(nil), // 63: rangestore.VolumeControlResponse
-	(*WitnessList)(nil),           // 64: rangestore.WitnessList
-	(*RollbackOutcome)(nil),       // 65: rangestore.RollbackOutcome
-	(*ClockConfirmation)(nil),     // 66: rangestore.ClockConfirmation
-	(*Reconciliation)(nil),        // 67: rangestore.Reconciliation
-	(*ClusterRecovery)(nil),       // 68: rangestore.ClusterRecovery
-	(*Mark)(nil),                  // 69: rangestore.Mark
-	(*CommandTime)(nil),           // 70: rangestore.CommandTime
-	(*Volume)(nil),                // 71: rangestore.Volume
-	(*MarkRecovered)(nil),         // 72: rangestore.MarkRecovered
-	(*AdvanceRecovery)(nil),       // 73: rangestore.AdvanceRecovery
-	(*ReconcileBucket)(nil),       // 74: rangestore.ReconcileBucket
-	(*FenceList)(nil),             // 75: rangestore.FenceList
+	(*UpgradeOptions)(nil),        // 58: rangestore.UpgradeOptions
+	(*VolumeStatus)(nil),          // 59: rangestore.VolumeStatus
+	(*Redundancy)(nil),            // 60: rangestore.Redundancy
+	(*Error)(nil),                 // 61: rangestore.Error
+	(*RangeLocation)(nil),         // 62: rangestore.RangeLocation
+	(*Bucket)(nil),                // 63: rangestore.Bucket
+	(*VolumeControlResponse)(nil), // 64: rangestore.VolumeControlResponse
+	(*WitnessList)(nil),           // 65: rangestore.WitnessList
+	(*RollbackOutcome)(nil),       // 66: rangestore.RollbackOutcome
+	(*ClockConfirmation)(nil),     // 67: rangestore.ClockConfirmation
+	(*Reconciliation)(nil),        // 68: rangestore.Reconciliation
+	(*ClusterRecovery)(nil),       // 69: rangestore.ClusterRecovery
+	(*Mark)(nil),                  // 70: rangestore.Mark
+	(*CommandTime)(nil),           // 71: rangestore.CommandTime
+	(*Volume)(nil),                // 72: rangestore.Volume
+	(*MarkRecovered)(nil),         // 73: rangestore.MarkRecovered
+	(*AdvanceRecovery)(nil),       // 74: rangestore.AdvanceRecovery
+	(*ReconcileBucket)(nil),       // 75: rangestore.ReconcileBucket
+	(*FenceList)(nil),             // 76: rangestore.FenceList
 }
 var file_system_proto_depIdxs = []int32{
 	3,   // 0: rangestore.AccessKey.grants:type_name -> rangestore.Grant
@@ -4619,97 +4637,99 @@ var file_system_proto_depIdxs = []int32{
 	52,  // 32: rangestore.ControlRequest.volume:type_name -> rangestore.VolumeControlRequest
 	15,  // 33: rangestore.ControlRequest.initialize:type_name -> rangestore.Initialize
 	53,  // 34: rangestore.ControlRequest.finalize_upgrade:type_name -> rangestore.Empty
-	53,  // 35: rangestore.ControlRequest.get_settings:type_name -> rangestore.Empty
-	45,  // 36: rangestore.ControlRequest.update_settings:type_name -> rangestore.Settings
-	16,  // 37: rangestore.ControlRequest.change_access_key:type_name -> rangestore.AccessKeyChange
-	53,  // 38: rangestore.ControlRequest.list_access_keys:type_name -> rangestore.Empty
-	53,  // 39: rangestore.ControlRequest.get_status:type_name -> rangestore.Empty
-	17,  // 40: rangestore.ControlRequest.list_ranges:type_name -> rangestore.ListRanges
-	18,  // 41: rangestore.ControlRequest.set_node_state:type_name -> rangestore.SetNodeState
-	54,  // 42: rangestore.ControlRequest.confirm_clock:type_name -> rangestore.ConfirmClock
-	55,  // 43: rangestore.ControlRequest.roll_back_keys:type_name -> rangestore.RollbackRequest
-	5,   // 44: rangestore.ControlRequest.record_key_uses:type_name -> rangestore.KeyUses
-	53,  // 45: rangestore.ControlRequest.reconcile:type_name -> rangestore.Empty
-	53,  // 46: rangestore.ControlRequest.resume_deletions:type_name -> rangestore.Empty
-	56,  // 47: rangestore.ControlRequest.rotate_secret:type_name -> rangestore.RotateSecret
-	57,  // 48: rangestore.ControlRequest.bucket_requester:type_name -> rangestore.BucketRequester
-	45,  // 49: rangestore.Initialize.settings:type_name -> rangestore.Settings
-	4,   // 50: rangestore.Initialize.root_key:type_name -> rangestore.AccessKey
-	4,   // 51: rangestore.AccessKeyChange.create:type_name -> rangestore.AccessKey
-	3,   // 52: rangestore.AccessKeyChange.grant:type_name -> rangestore.Grant
-	3,   // 53: rangestore.AccessKeyChange.revoke:type_name -> rangestore.Grant
-	1,   // 54: rangestore.SetNodeState.state:type_name -> rangestore.NodeState
-	2,   // 55: rangestore.HealthCheck.severity:type_name -> rangestore.Severity
-	1,   // 56: rangestore.NodeProgress.state:type_name -> rangestore.NodeState
-	2,   // 57: rangestore.ClusterStatus.severity:type_name -> rangestore.Severity
-	19,  // 58: rangestore.ClusterStatus.checks:type_name -> rangestore.HealthCheck
-	9,   // 59: rangestore.ClusterStatus.nodes:type_name -> rangestore.NodeStatus
-	58,  // 60: rangestore.ClusterStatus.volumes:type_name -> rangestore.VolumeStatus
-	20,  // 61: rangestore.ClusterStatus.progress:type_name -> rangestore.NodeProgress
-	46,  // 62: rangestore.ClusterStatus.time:type_name -> rangestore.TimeSample
-	59,  // 63: rangestore.ClusterStatus.range_redundancy:type_name -> rangestore.Redundancy
-	36,  // 64: rangestore.ClusterStatus.archive:type_name -> rangestore.ArchiveStatus
-	19,  // 65: rangestore.StopSafety.checks:type_name -> rangestore.HealthCheck
-	60,  // 66: rangestore.ControlResponse.error:type_name -> rangestore.Error
-	12,  // 67: rangestore.ControlResponse.heartbeat:type_name -> rangestore.HeartbeatResponse
-	61,  // 68: rangestore.ControlResponse.ranges:type_name -> rangestore.RangeLocation
-	62,  // 69: rangestore.ControlResponse.bucket:type_name -> rangestore.Bucket
-	63,  // 70: rangestore.ControlResponse.volume:type_name -> rangestore.VolumeControlResponse
-	45,  // 71: rangestore.ControlResponse.settings:type_name -> rangestore.Settings
-	4,   // 72: rangestore.ControlResponse.access_keys:type_name -> rangestore.AccessKey
-	21,  // 73: rangestore.ControlResponse.status:type_name -> rangestore.ClusterStatus
-	43,  // 74: rangestore.ControlResponse.range_reports:type_name -> rangestore.RangeReport
-	22,  // 75: rangestore.ControlResponse.stop_safety:type_name -> rangestore.StopSafety
-	64,  // 76: rangestore.ControlResponse.witnesses:type_name -> rangestore.WitnessList
-	65,  // 77: rangestore.ControlResponse.rollback:type_name -> rangestore.RollbackOutcome
-	66,  // 78: rangestore.ControlResponse.clock_confirmation:type_name -> rangestore.ClockConfirmation
-	67,  // 79: rangestore.ControlResponse.reconciliation:type_name -> rangestore.Reconciliation
-	46,  // 80: rangestore.SystemState.sample:type_name -> rangestore.TimeSample
-	45,  // 81: rangestore.SystemState.settings:type_name -> rangestore.Settings
-	68,  // 82: rangestore.SystemState.recovery:type_name -> rangestore.ClusterRecovery
-	69,  // 83: rangestore.SystemState.fences:type_name -> rangestore.Mark
-	6,   // 84: rangestore.NodeRecord.report:type_name -> rangestore.NodeReport
-	1,   // 85: rangestore.NodeRecord.state:type_name -> rangestore.NodeState
-	62,  // 86: rangestore.PendingBucketChange.target:type_name -> rangestore.Bucket
-	60,  // 87: rangestore.PendingBucketChange.error:type_name -> rangestore.Error
-	51,  // 88: rangestore.BeginBucketChange.change:type_name -> rangestore.BucketChange
-	70,  // 89: rangestore.BeginBucketChange.time:type_name -> rangestore.CommandTime
-	57,  // 90: rangestore.BeginBucketChange.requester:type_name -> rangestore.BucketRequester
-	4,   // 91: rangestore.SealAccessSecrets.keys:type_name -> rangestore.AccessKey
-	71,  // 92: rangestore.SystemCommand.put_volume:type_name -> rangestore.Volume
-	53,  // 93: rangestore.SystemCommand.begin_term:type_name -> rangestore.Empty
-	46,  // 94: rangestore.SystemCommand.put_sample:type_name -> rangestore.TimeSample
-	15,  // 95: rangestore.SystemCommand.initialize:type_name -> rangestore.Initialize
-	45,  // 96: rangestore.SystemCommand.put_settings:type_name -> rangestore.Settings
-	16,  // 97: rangestore.SystemCommand.change_access_key:type_name -> rangestore.AccessKeyChange
-	29,  // 98: rangestore.SystemCommand.seal_access_secrets:type_name -> rangestore.SealAccessSecrets
-	6,   // 99: rangestore.SystemCommand.register_node:type_name -> rangestore.NodeReport
-	18,  // 100: rangestore.SystemCommand.set_node_state:type_name -> rangestore.SetNodeState
-	27,  // 101: rangestore.SystemCommand.begin_bucket_change:type_name -> rangestore.BeginBucketChange
-	28,  // 102: rangestore.SystemCommand.advance_bucket_change:type_name -> rangestore.AdvanceBucketChange
-	5,   // 103: rangestore.SystemCommand.record_key_uses:type_name -> rangestore.KeyUses
-	72,  // 104: rangestore.SystemCommand.mark_recovered:type_name -> rangestore.MarkRecovered
-	73,  // 105: rangestore.SystemCommand.advance_recovery:type_name -> rangestore.AdvanceRecovery
-	74,  // 106: rangestore.SystemCommand.reconcile_bucket:type_name -> rangestore.ReconcileBucket
-	27,  // 107: rangestore.SystemCommand.queue_bucket_change:type_name -> rangestore.BeginBucketChange
-	51,  // 108: rangestore.SystemCommand.dequeue_bucket_change:type_name -> rangestore.BucketChange
-	75,  // 109: rangestore.SystemCommand.put_fences:type_name -> rangestore.FenceList
-	32,  // 110: rangestore.SystemQuery.list_buckets:type_name -> rangestore.ListBuckets
-	53,  // 111: rangestore.SystemQuery.get_wrapped_cluster_key:type_name -> rangestore.Empty
-	53,  // 112: rangestore.SystemQuery.get_recovery_epoch:type_name -> rangestore.Empty
-	53,  // 113: rangestore.SystemQuery.get_cluster_version:type_name -> rangestore.Empty
-	60,  // 114: rangestore.SystemResult.error:type_name -> rangestore.Error
-	62,  // 115: rangestore.SystemResult.buckets:type_name -> rangestore.Bucket
-	71,  // 116: rangestore.SystemResult.volumes:type_name -> rangestore.Volume
-	24,  // 117: rangestore.SystemResult.state:type_name -> rangestore.SystemState
-	4,   // 118: rangestore.SystemResult.access_key:type_name -> rangestore.AccessKey
-	25,  // 119: rangestore.SystemResult.node:type_name -> rangestore.NodeRecord
-	26,  // 120: rangestore.SystemResult.pending_change:type_name -> rangestore.PendingBucketChange
-	121, // [121:121] is the sub-list for method output_type
-	121, // [121:121] is the sub-list for method input_type
-	121, // [121:121] is the sub-list for extension type_name
-	121, // [121:121] is the sub-list for extension extendee
-	0,   // [0:121] is the sub-list for field type_name
+	53,  // 35: rangestore.ControlRequest.migrate_data:type_name -> rangestore.Empty
+	53,  // 36: rangestore.ControlRequest.get_settings:type_name -> rangestore.Empty
+	45,  // 37: rangestore.ControlRequest.update_settings:type_name -> rangestore.Settings
+	16,  // 38: rangestore.ControlRequest.change_access_key:type_name -> rangestore.AccessKeyChange
+	53,  // 39: rangestore.ControlRequest.list_access_keys:type_name -> rangestore.Empty
+	53,  // 40: rangestore.ControlRequest.get_status:type_name -> rangestore.Empty
+	17,  // 41: rangestore.ControlRequest.list_ranges:type_name -> rangestore.ListRanges
+	18,  // 42: rangestore.ControlRequest.set_node_state:type_name -> rangestore.SetNodeState
+	54,  // 43: rangestore.ControlRequest.confirm_clock:type_name -> rangestore.ConfirmClock
+	55,  // 44: rangestore.ControlRequest.roll_back_keys:type_name -> rangestore.RollbackRequest
+	5,   // 45: rangestore.ControlRequest.record_key_uses:type_name -> rangestore.KeyUses
+	53,  // 46: rangestore.ControlRequest.reconcile:type_name -> rangestore.Empty
+	53,  // 47: rangestore.ControlRequest.resume_deletions:type_name -> rangestore.Empty
+	56,  // 48: rangestore.ControlRequest.rotate_secret:type_name -> rangestore.RotateSecret
+	57,  // 49: rangestore.ControlRequest.bucket_requester:type_name -> rangestore.BucketRequester
+	58,  // 50: rangestore.ControlRequest.upgrade_options:type_name -> rangestore.UpgradeOptions
+	45,  // 51: rangestore.Initialize.settings:type_name -> rangestore.Settings
+	4,   // 52: rangestore.Initialize.root_key:type_name -> rangestore.AccessKey
+	4,   // 53: rangestore.AccessKeyChange.create:type_name -> rangestore.AccessKey
+	3,   // 54: rangestore.AccessKeyChange.grant:type_name -> rangestore.Grant
+	3,   // 55: rangestore.AccessKeyChange.revoke:type_name -> rangestore.Grant
+	1,   // 56: rangestore.SetNodeState.state:type_name -> rangestore.NodeState
+	2,   // 57: rangestore.HealthCheck.severity:type_name -> rangestore.Severity
+	1,   // 58: rangestore.NodeProgress.state:type_name -> rangestore.NodeState
+	2,   // 59: rangestore.ClusterStatus.severity:type_name -> rangestore.Severity
+	19,  // 60: rangestore.ClusterStatus.checks:type_name -> rangestore.HealthCheck
+	9,   // 61: rangestore.ClusterStatus.nodes:type_name -> rangestore.NodeStatus
+	59,  // 62: rangestore.ClusterStatus.volumes:type_name -> rangestore.VolumeStatus
+	20,  // 63: rangestore.ClusterStatus.progress:type_name -> rangestore.NodeProgress
+	46,  // 64: rangestore.ClusterStatus.time:type_name -> rangestore.TimeSample
+	60,  // 65: rangestore.ClusterStatus.range_redundancy:type_name -> rangestore.Redundancy
+	36,  // 66: rangestore.ClusterStatus.archive:type_name -> rangestore.ArchiveStatus
+	19,  // 67: rangestore.StopSafety.checks:type_name -> rangestore.HealthCheck
+	61,  // 68: rangestore.ControlResponse.error:type_name -> rangestore.Error
+	12,  // 69: rangestore.ControlResponse.heartbeat:type_name -> rangestore.HeartbeatResponse
+	62,  // 70: rangestore.ControlResponse.ranges:type_name -> rangestore.RangeLocation
+	63,  // 71: rangestore.ControlResponse.bucket:type_name -> rangestore.Bucket
+	64,  // 72: rangestore.ControlResponse.volume:type_name -> rangestore.VolumeControlResponse
+	45,  // 73: rangestore.ControlResponse.settings:type_name -> rangestore.Settings
+	4,   // 74: rangestore.ControlResponse.access_keys:type_name -> rangestore.AccessKey
+	21,  // 75: rangestore.ControlResponse.status:type_name -> rangestore.ClusterStatus
+	43,  // 76: rangestore.ControlResponse.range_reports:type_name -> rangestore.RangeReport
+	22,  // 77: rangestore.ControlResponse.stop_safety:type_name -> rangestore.StopSafety
+	65,  // 78: rangestore.ControlResponse.witnesses:type_name -> rangestore.WitnessList
+	66,  // 79: rangestore.ControlResponse.rollback:type_name -> rangestore.RollbackOutcome
+	67,  // 80: rangestore.ControlResponse.clock_confirmation:type_name -> rangestore.ClockConfirmation
+	68,  // 81: rangestore.ControlResponse.reconciliation:type_name -> rangestore.Reconciliation
+	46,  // 82: rangestore.SystemState.sample:type_name -> rangestore.TimeSample
+	45,  // 83: rangestore.SystemState.settings:type_name -> rangestore.Settings
+	69,  // 84: rangestore.SystemState.recovery:type_name -> rangestore.ClusterRecovery
+	70,  // 85: rangestore.SystemState.fences:type_name -> rangestore.Mark
+	6,   // 86: rangestore.NodeRecord.report:type_name -> rangestore.NodeReport
+	1,   // 87: rangestore.NodeRecord.state:type_name -> rangestore.NodeState
+	63,  // 88: rangestore.PendingBucketChange.target:type_name -> rangestore.Bucket
+	61,  // 89: rangestore.PendingBucketChange.error:type_name -> rangestore.Error
+	51,  // 90: rangestore.BeginBucketChange.change:type_name -> rangestore.BucketChange
+	71,  // 91: rangestore.BeginBucketChange.time:type_name -> rangestore.CommandTime
+	57,  // 92: rangestore.BeginBucketChange.requester:type_name -> rangestore.BucketRequester
+	4,   // 93: rangestore.SealAccessSecrets.keys:type_name -> rangestore.AccessKey
+	72,  // 94: rangestore.SystemCommand.put_volume:type_name -> rangestore.Volume
+	53,  // 95: rangestore.SystemCommand.begin_term:type_name -> rangestore.Empty
+	46,  // 96: rangestore.SystemCommand.put_sample:type_name -> rangestore.TimeSample
+	15,  // 97: rangestore.SystemCommand.initialize:type_name -> rangestore.Initialize
+	45,  // 98: rangestore.SystemCommand.put_settings:type_name -> rangestore.Settings
+	16,  // 99: rangestore.SystemCommand.change_access_key:type_name -> rangestore.AccessKeyChange
+	29,  // 100: rangestore.SystemCommand.seal_access_secrets:type_name -> rangestore.SealAccessSecrets
+	6,   // 101: rangestore.SystemCommand.register_node:type_name -> rangestore.NodeReport
+	18,  // 102: rangestore.SystemCommand.set_node_state:type_name -> rangestore.SetNodeState
+	27,  // 103: rangestore.SystemCommand.begin_bucket_change:type_name -> rangestore.BeginBucketChange
+	28,  // 104: rangestore.SystemCommand.advance_bucket_change:type_name -> rangestore.AdvanceBucketChange
+	5,   // 105: rangestore.SystemCommand.record_key_uses:type_name -> rangestore.KeyUses
+	73,  // 106: rangestore.SystemCommand.mark_recovered:type_name -> rangestore.MarkRecovered
+	74,  // 107: rangestore.SystemCommand.advance_recovery:type_name -> rangestore.AdvanceRecovery
+	75,  // 108: rangestore.SystemCommand.reconcile_bucket:type_name -> rangestore.ReconcileBucket
+	27,  // 109: rangestore.SystemCommand.queue_bucket_change:type_name -> rangestore.BeginBucketChange
+	51,  // 110: rangestore.SystemCommand.dequeue_bucket_change:type_name -> rangestore.BucketChange
+	76,  // 111: rangestore.SystemCommand.put_fences:type_name -> rangestore.FenceList
+	32,  // 112: rangestore.SystemQuery.list_buckets:type_name -> rangestore.ListBuckets
+	53,  // 113: rangestore.SystemQuery.get_wrapped_cluster_key:type_name -> rangestore.Empty
+	53,  // 114: rangestore.SystemQuery.get_recovery_epoch:type_name -> rangestore.Empty
+	53,  // 115: rangestore.SystemQuery.get_cluster_version:type_name -> rangestore.Empty
+	61,  // 116: rangestore.SystemResult.error:type_name -> rangestore.Error
+	63,  // 117: rangestore.SystemResult.buckets:type_name -> rangestore.Bucket
+	72,  // 118: rangestore.SystemResult.volumes:type_name -> rangestore.Volume
+	24,  // 119: rangestore.SystemResult.state:type_name -> rangestore.SystemState
+	4,   // 120: rangestore.SystemResult.access_key:type_name -> rangestore.AccessKey
+	25,  // 121: rangestore.SystemResult.node:type_name -> rangestore.NodeRecord
+	26,  // 122: rangestore.SystemResult.pending_change:type_name -> rangestore.PendingBucketChange
+	123, // [123:123] is the sub-list for method output_type
+	123, // [123:123] is the sub-list for method input_type
+	123, // [123:123] is the sub-list for extension type_name
+	123, // [123:123] is the sub-list for extension extendee
+	0,   // [0:123] is the sub-list for field type_name
 }
 
 func init() { file_system_proto_init() }
@@ -4733,6 +4753,7 @@ func file_system_proto_init() {
 	file_tier_lease_proto_init()
 	file_volume_control_proto_init()
 	file_witness_proto_init()
+	file_upgrade_proto_init()
 	file_system_proto_msgTypes[11].OneofWrappers = []any{
 		(*ControlRequest_Heartbeat)(nil),
 		(*ControlRequest_LookupRanges)(nil),
@@ -4740,6 +4761,7 @@ func file_system_proto_init() {
 		(*ControlRequest_Volume)(nil),
 		(*ControlRequest_Initialize)(nil),
 		(*ControlRequest_FinalizeUpgrade)(nil),
+		(*ControlRequest_MigrateData)(nil),
 		(*ControlRequest_GetSettings)(nil),
 		(*ControlRequest_UpdateSettings)(nil),
 		(*ControlRequest_ChangeAccessKey)(nil),

@@ -398,7 +398,7 @@ func (m *ControlRequest) CloneVT() *ControlRequest {
 	r := new(ControlRequest)
 	r.AreNodesJoining = m.AreNodesJoining
 	r.BucketRequester = m.BucketRequester.CloneVT()
-	r.KeepsAmbiguousGrants = m.KeepsAmbiguousGrants
+	r.UpgradeOptions = m.UpgradeOptions.CloneVT()
 	if m.Operation != nil {
 		r.Operation = m.Operation.(interface {
 			CloneVT() isControlRequest_Operation
@@ -471,6 +471,15 @@ func (m *ControlRequest_FinalizeUpgrade) CloneVT() isControlRequest_Operation {
 	}
 	r := new(ControlRequest_FinalizeUpgrade)
 	r.FinalizeUpgrade = m.FinalizeUpgrade.CloneVT()
+	return r
+}
+
+func (m *ControlRequest_MigrateData) CloneVT() isControlRequest_Operation {
+	if m == nil {
+		return (*ControlRequest_MigrateData)(nil)
+	}
+	r := new(ControlRequest_MigrateData)
+	r.MigrateData = m.MigrateData.CloneVT()
 	return r
 }
 
@@ -2154,7 +2163,7 @@ func (this *ControlRequest) EqualVT(that *ControlRequest) bool {
 	if !this.BucketRequester.EqualVT(that.BucketRequester) {
 		return false
 	}
-	if this.KeepsAmbiguousGrants != that.KeepsAmbiguousGrants {
+	if !this.UpgradeOptions.EqualVT(that.UpgradeOptions) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2668,6 +2677,31 @@ func (this *ControlRequest_RotateSecret) EqualVT(thatIface isControlRequest_Oper
 		}
 		if q == nil {
 			q = &RotateSecret{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *ControlRequest_MigrateData) EqualVT(thatIface isControlRequest_Operation) bool {
+	that, ok := thatIface.(*ControlRequest_MigrateData)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.MigrateData, that.MigrateData; p != q {
+		if p == nil {
+			p = &Empty{}
+		}
+		if q == nil {
+			q = &Empty{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -5580,17 +5614,17 @@ func (m *ControlRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
-	if m.KeepsAmbiguousGrants {
-		i--
-		if m.KeepsAmbiguousGrants {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
+	if m.UpgradeOptions != nil {
+		size, err := m.UpgradeOptions.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
-		dAtA[i] = 0x19
+		dAtA[i] = 0x25
 		i--
-		dAtA[i] = 0xd0
+		dAtA[i] = 0xca
 	}
 	if m.BucketRequester != nil {
 		size, err := m.BucketRequester.MarshalToSizedBufferVT(dAtA[:i])
@@ -6028,6 +6062,27 @@ func (m *ControlRequest_RotateSecret) MarshalToSizedBufferVT(dAtA []byte) (int, 
 		dAtA[i] = 0xe
 		i--
 		dAtA[i] = 0xb2
+	}
+	return len(dAtA) - i, nil
+}
+func (m *ControlRequest_MigrateData) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ControlRequest_MigrateData) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.MigrateData != nil {
+		size, err := m.MigrateData.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x25
+		i--
+		dAtA[i] = 0xc2
 	}
 	return len(dAtA) - i, nil
 }
@@ -8777,8 +8832,9 @@ func (m *ControlRequest) SizeVT() (n int) {
 		l = m.BucketRequester.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.KeepsAmbiguousGrants {
-		n += 3
+	if m.UpgradeOptions != nil {
+		l = m.UpgradeOptions.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9027,6 +9083,18 @@ func (m *ControlRequest_RotateSecret) SizeVT() (n int) {
 	_ = l
 	if m.RotateSecret != nil {
 		l = m.RotateSecret.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *ControlRequest_MigrateData) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.MigrateData != nil {
+		l = m.MigrateData.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -14205,11 +14273,11 @@ func (m *ControlRequest) UnmarshalVT(dAtA []byte) error {
 				m.Operation = &ControlRequest_RotateSecret{RotateSecret: v}
 			}
 			iNdEx = postIndex
-		case 410:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field KeepsAmbiguousGrants", wireType)
+		case 600:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MigrateData", wireType)
 			}
-			var v int
+			var msglen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -14219,12 +14287,69 @@ func (m *ControlRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				msglen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.KeepsAmbiguousGrants = bool(v != 0)
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*ControlRequest_MigrateData); ok {
+				if err := oneof.MigrateData.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &Empty{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &ControlRequest_MigrateData{MigrateData: v}
+			}
+			iNdEx = postIndex
+		case 601:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UpgradeOptions", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.UpgradeOptions == nil {
+				m.UpgradeOptions = &UpgradeOptions{}
+			}
+			if err := m.UpgradeOptions.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

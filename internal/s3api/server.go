@@ -161,7 +161,9 @@ func (s *Server) serveRequest(response httpserver.ResponseWriter, request *https
 func (c *call) executeOperation() error {
 	wall, isKnown := c.server.cluster.GetWall()
 	if !isKnown {
-		return object.NewError(object.ServiceUnavailable, "This node has not joined an initialized cluster yet.")
+		return object.NewError(object.ServiceUnavailable,
+			"This node has not joined a serving cluster yet. The cluster may need `rangestore init`, "+
+				"or `rangestore upgrade finalize` if its data is from an older release.")
 	}
 	c.now = time.UnixMicro(wall)
 	if err := c.parseTarget(); err != nil {

@@ -6,8 +6,18 @@ import (
 	"time"
 )
 
-// hasFormat1 reports whether the first release wrote the disks. The first readable identity decides, because another disk may hang.
-func (s *Service) hasFormat1() bool {
+func (s *Service) approveMigration() error {
+	if s.options.BeforeMigration == nil {
+		return nil
+	}
+	if version := s.readIdentityVersion(); version != 0 && version < finalizedStateVersion {
+		return s.options.BeforeMigration(version == 1)
+	}
+	return nil
+}
+
+// readIdentityVersion returns 0 if no identity is readable. The first readable one decides, because another disk may hang.
+func (s *Service) readIdentityVersion() int {
 	versions := make(chan int, len(s.slots))
 	for _, slot := range s.slots {
 		go func() {
@@ -25,11 +35,11 @@ func (s *Service) hasFormat1() bool {
 		select {
 		case version := <-versions:
 			if version != 0 {
-				return version == 1
+				return version
 			}
 		case <-timeout:
-			return false
+			return 0
 		}
 	}
-	return false
+	return 0
 }

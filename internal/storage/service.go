@@ -37,8 +37,8 @@ type Options struct {
 	GetSettings func() *pb.Settings
 	// CheckClusterKey, if set, returns an error for a wrapped cluster key that the node cannot use.
 	CheckClusterKey func(directory string, wrapped []byte) error
-	// BeforeMigration, if set, is called before Open writes to disks of format 1.
-	BeforeMigration func() error
+	// BeforeMigration, if set, is called before Open writes to disks from before cluster version 4.
+	BeforeMigration func(isFormat1 bool) error
 	// MaxMemberSize is 0 for the default of 8 GiB.
 	MaxMemberSize int64
 	// A disk fails if it hangs for OpenTimeout (default 20 s) at startup, or for StallTimeout (2 minutes) later.
@@ -94,10 +94,8 @@ func Open(options Options) (_ *Service, err error) {
 			err = errors.Join(err, s.Close())
 		}
 	}()
-	if options.BeforeMigration != nil && s.hasFormat1() {
-		if err := options.BeforeMigration(); err != nil {
-			return nil, err
-		}
+	if err := s.approveMigration(); err != nil {
+		return nil, err
 	}
 	if err := s.openDisks(); err != nil {
 		return nil, err

@@ -2,7 +2,6 @@ package systemstate
 
 import (
 	"errors"
-	"slices"
 
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -41,49 +40,10 @@ func CheckGrant(view statemachine.View, keyID string, grant *pb.Grant) (rejectio
 	return addBoundGrant(key, grant, bucket), nil
 }
 
-// ListForeignGrants returns the revocations of the grants through which other keys would reach the bucket that creation is about to
-// create, before cluster version 3. An empty creatorKeyID is unknown, and could be any key that may create the bucket.
-func ListForeignGrants(view statemachine.View, creation *pb.BucketChange, creatorKeyID string) ([]*pb.AccessKeyChange, error) {
-	if outcome, err := readOutcome(view, creation.RequestId); err != nil || outcome != nil {
-		return nil, err
-	}
-	if bucket, err := ReadBucketHeader(view, creation.Name); err != nil || bucket != nil {
-		return nil, err
-	}
-	accessKeys, err := ReadAccessKeys(view)
-	accessKeys = slices.DeleteFunc(accessKeys, func(key *pb.AccessKey) bool {
-		return key.Id == creatorKeyID || creatorKeyID == "" && object.MayCreateBucket(key, creation.Name)
-	})
-	var revocations []*pb.AccessKeyChange
-	for _, key := range accessKeys {
-		for _, grant := range key.Grants {
-			if grant.Bucket == creation.Name {
-				revocation := &pb.AccessKeyChange_Revoke{Revoke: &pb.Grant{Bucket: grant.Bucket, Prefix: grant.Prefix}}
-				revocations = append(revocations, &pb.AccessKeyChange{Id: key.Id, Change: revocation})
-			}
-		}
-	}
-	return revocations, err
-}
-
-// IsUnboundGrantRevoked reports whether change is new, and is for a bucket from before cluster version 3 on which the key has no grant.
-func IsUnboundGrantRevoked(view statemachine.View, change *pb.BucketChange, keyID string) (bool, error) {
-	if outcome, err := readOutcome(view, change.RequestId); err != nil || outcome != nil {
-		return false, err
-	}
-	if bucket, err := ReadBucketHeader(view, change.Name); err != nil || bucket == nil || bucket.CreatorKeyId != "" {
-		return false, err
-	}
-	key, err := readRecord[pb.AccessKey](view, makeRecordKey(kindAccessKey, keyID))
-	return !slices.ContainsFunc(key.GetGrants(), func(grant *pb.Grant) bool { return grant.Bucket == change.Name }), err
-}
-
-// AmbiguousGrant names grants that cover a bucket, although they may have been stored for an earlier bucket of its name.
-type AmbiguousGrant struct{ AccessKeyID, AccessKeyName, BucketName string }
-
-// ListAmbiguousGrants returns the grants without a bucket ID whose key is older than their bucket, if that name may have been reused.
+// ListAmbiguousGrants returns the grants without a bucket ID whose key is older than their bucket, if that name may
+// have been reused. Each is in a key that has only its ID and name besides.
 // Format 2 kept only the grants of the keys that may create the bucket. Format 1 kept all, and did not record which name it reused.
-func ListAmbiguousGrants(view statemachine.View) (ambiguous []AmbiguousGrant, err error) {
+func ListAmbiguousGrants(view statemachine.View) (ambiguous []*pb.AccessKey, err error) {
 	buckets, err := ReadBuckets(view)
 	if err != nil {
 		return nil, err
@@ -100,6 +60,7 @@ func ListAmbiguousGrants(view statemachine.View) (ambiguous []AmbiguousGrant, er
 	}
 	accessKeys, err := ReadAccessKeys(view)
 	for _, key := range accessKeys {
+		listed := &pb.AccessKey{Id: key.Id, Name: key.Name}
 		for _, grant := range key.Grants {
 			bucket := bucketsWithoutCreator[grant.Bucket]
 			if bucket == nil || grant.BucketId != 0 || key.CreatedAtUs > bucket.CreatedAtUs {
@@ -107,11 +68,14 @@ func ListAmbiguousGrants(view statemachine.View) (ambiguous []AmbiguousGrant, er
 			}
 			isKept := bucket.MinConfigVersion == 0 && hasUnrecordedReuse || bucket.MinConfigVersion != 0 && object.MayCreateBucket(key, bucket.Name)
 			if isKept {
-				ambiguous = append(ambiguous, AmbiguousGrant{key.Id, key.Name, bucket.Name})
+				listed.Grants = append(listed.Grants, grant)
 			}
 		}
+		if len(listed.Grants) > 0 {
+			ambiguous = append(ambiguous, listed)
+		}
 	}
-	return slices.Compact(ambiguous), err
+	return ambiguous, err
 }
 
 // hasUnrecordedNameReuse reports whether more bucket IDs were used than buckets, their recorded predecessors and the tombstones

@@ -150,14 +150,16 @@ func TestTenantIsTheCreatorOrTheBucketUnlessItIsSet(t *testing.T) {
 }
 
 func TestGrantsOnAReusedNameAreAmbiguous(t *testing.T) {
-	for isFormat1, expected := range map[bool][]AmbiguousGrant{
-		true:  {{AccessKeyID: "agent", BucketName: "b"}, {AccessKeyID: "owner", BucketName: "b"}},
-		false: {{AccessKeyID: "owner", BucketName: "b"}},
-	} {
+	for isFormat1, expected := range map[bool][]string{true: {"agent b", "owner b"}, false: {"owner b"}} {
 		r := openTestRange(t, isFormat1)
-		listGrants := func() []AmbiguousGrant {
-			grants, err := ListAmbiguousGrants(r.openView(keys.SpaceSystem.GetSpan()))
+		listGrants := func() (grants []string) {
+			ambiguous, err := ListAmbiguousGrants(r.openView(keys.SpaceSystem.GetSpan()))
 			require.NoError(t, err)
+			for _, key := range ambiguous {
+				for _, grant := range key.Grants {
+					grants = append(grants, key.Id+" "+grant.Bucket)
+				}
+			}
 			return grants
 		}
 		r.initializeWithRoot()

@@ -26,6 +26,7 @@ func TestAcceptedReplicasRestoreRangesWithoutAMajority(t *testing.T) {
 		require.NoError(t, errors.Join(db.DeleteRange(lower, upper, pebble.Sync), db.Close()))
 	}
 	cluster := devtest.Start(t, devtest.Options{Directory: directory})
+	migrateFixture(t, cluster)
 	waitUntil(t, "status reports the divergence", func() bool {
 		status, err := admin.GetStatus(t.Context(), cluster.Admin.Metadata)
 		return err == nil && findCheck(*status, "replicas_diverged") != nil && findCheck(*status, "ranges_unconfirmed") != nil

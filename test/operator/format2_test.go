@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/admin"
-	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/devcluster/devtest"
 )
 
@@ -24,38 +23,26 @@ const (
 func TestUpgradeFromFormat2(t *testing.T) {
 	t.Parallel()
 	expected := decodeJSON[killedFixtureRecord](t, readFile(t, format2FixtureRecordPath))
-	for name, version := range map[string]clusterversion.Version{
-		"before finalize": clusterversion.Version2, "after finalize": clusterversion.Latest,
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			cluster := devtest.Start(t, devtest.Options{Directory: extractFixture(t, format2FixturePath)})
-			client := cluster.NewS3Client(0)
-			cluster.WaitUntilHealthy(t)
-			require.Equal(t, expected.Versions, describeVersions(t, client))
-			if version == clusterversion.Latest {
-				require.False(t, runJSON[admin.BucketUsage](t, cluster, "bucket", "usage", bucket).IsComplete)
-				cluster.RunCommand(t, "upgrade", "finalize")
-				requireListedUsage(t, cluster)
-			}
-			status := runJSON[admin.Status](t, cluster, "status")
-			require.Equal(t, version, status.ClusterVersion)
-			require.Equal(t, version == clusterversion.Version2, findCheck(status, "upgrade_unfinalized") != nil)
+	cluster := devtest.Start(t, devtest.Options{Directory: extractFixture(t, format2FixturePath)})
+	migrateFixture(t, cluster)
+	client := cluster.NewS3Client(0)
+	cluster.WaitUntilHealthy(t)
+	require.Equal(t, expected.Versions, describeVersions(t, client))
+	requireListedUsage(t, cluster)
+	require.Nil(t, findCheck(runJSON[admin.Status](t, cluster, "status"), "upgrade_unfinalized"))
 
-			// The replicas that applied the commands under this release answer from here on.
-			cluster.RunCommand(t, "node", "drain", "metadata-0")
-			cluster.RunCommand(t, "node", "drain", "metadata-1")
-			waitUntil(t, "metadata-2 leads every range", func() bool {
-				return !slices.ContainsFunc(runJSON[[]struct{ Leader string }](t, cluster, "range", "list"),
-					func(listed struct{ Leader string }) bool { return listed.Leader != "metadata-2" })
-			})
-			checkKilledFixture(t, cluster, expected)
-			requireFixtureEncryption(t, cluster, "AES256")
+	// The replicas that applied the commands under this release answer from here on.
+	cluster.RunCommand(t, "node", "drain", "metadata-0")
+	cluster.RunCommand(t, "node", "drain", "metadata-1")
+	waitUntil(t, "metadata-2 leads every range", func() bool {
+		return !slices.ContainsFunc(runJSON[[]struct{ Leader string }](t, cluster, "range", "list"),
+			func(listed struct{ Leader string }) bool { return listed.Leader != "metadata-2" })
+	})
+	checkKilledFixture(t, cluster, expected)
+	requireFixtureEncryption(t, cluster, "AES256")
 
-			require.NoError(t, createNamedBucket(t, client, unusedBucketName))
-			agent := newClientWithKey(cluster, expected.AgentKey, expected.AgentSecret)
-			_, err := agent.ListObjectsV2(t.Context(), &s3.ListObjectsV2Input{Bucket: new(unusedBucketName)})
-			require.ErrorContains(t, err, "AccessDenied")
-		})
-	}
+	require.NoError(t, createNamedBucket(t, client, unusedBucketName))
+	agent := newClientWithKey(cluster, expected.AgentKey, expected.AgentSecret)
+	_, err := agent.ListObjectsV2(t.Context(), &s3.ListObjectsV2Input{Bucket: new(unusedBucketName)})
+	require.ErrorContains(t, err, "AccessDenied")
 }

@@ -31,7 +31,9 @@ import (
 )
 
 const (
-	fixtureStorageCount = 8
+	// newestFixtureVersion is the last format in testdata. The test writes a fixture of a later one itself.
+	newestFixtureVersion = clusterversion.Version4
+	fixtureStorageCount  = 8
 	// Objects with this prefix are encrypted with fixtureCustomerKey.
 	customerKeyPrefix = "sse-c"
 	// A rollback has given two versions of sharedKey one content. The first version of tracedKey has left only its trace.
@@ -44,8 +46,9 @@ var (
 )
 
 // getFixturePaths returns the files of a fixture that writeFixture has written, which it has since format 3.
-func getFixturePaths(version clusterversion.Version) (path, recordPath string) {
-	return fmt.Sprintf("testdata/format-%d.zip", version), fmt.Sprintf("testdata/format-%d.json", version)
+func getFixturePaths(directory string, version clusterversion.Version) (path, recordPath string) {
+	prefix := filepath.Join(directory, fmt.Sprint("format-", version))
+	return prefix + ".zip", prefix + ".json"
 }
 
 // format3FixtureRecord is what the clients of the fixture's cluster were told.
@@ -106,7 +109,7 @@ func writeFixtureRollback(t *testing.T, cluster *devtest.Cluster) (rollbackTime 
 }
 
 // writeFixture runs the cluster twice, so that Pebble has both tables and a log.
-func writeFixture(t *testing.T) {
+func writeFixture(t *testing.T, outputDirectory string) {
 	options := devtest.Options{Directory: t.TempDir(), StorageNodeCount: fixtureStorageCount}
 	cluster := devtest.Start(t, options)
 	client := cluster.NewS3Client(0)
@@ -153,34 +156,29 @@ func writeFixture(t *testing.T) {
 	writer := zip.NewWriter(&archive)
 	require.NoError(t, writer.AddFS(os.DirFS(options.Directory)))
 	require.NoError(t, writer.Close())
-	path, recordPath := getFixturePaths(clusterversion.Latest)
+	path, recordPath := getFixturePaths(outputDirectory, clusterversion.Latest)
 	require.NoError(t, os.WriteFile(path, archive.Bytes(), 0o644))
 	require.NoError(t, os.WriteFile(recordPath, append(encodedRecord, '\n'), 0o644))
 }
 
-func testWrittenFixture(t *testing.T, version clusterversion.Version) {
-	path, recordPath := getFixturePaths(version)
+func testWrittenFixture(t *testing.T, directory string, version clusterversion.Version) {
+	path, recordPath := getFixturePaths(directory, version)
 	expected := decodeJSON[format3FixtureRecord](t, readFile(t, recordPath))
 	t.Run("in 20 years", func(t *testing.T) {
+		t.Parallel()
 		cluster, withOffset := startFixture(t, path, twentyYears)
 		checkFormat3Fixture(t, cluster, withOffset, expected)
 	})
-	preparations := map[string]func(*testing.T, *devtest.Cluster){
-		"with all disks":         func(*testing.T, *devtest.Cluster) {},
-		"from the archive alone": func(t *testing.T, cluster *devtest.Cluster) { recoverFixture(t, cluster, path) },
+	type starter func(*testing.T, string, time.Duration) (*devtest.Cluster, func(*s3.Options))
+	starters := map[string]starter{"with all disks": startFixture, "from the archive alone": recoverFixture}
+	if version == clusterversion.MinServing {
+		starters["after finalize"] = finalizeFixture
 	}
-	if version < clusterversion.Latest {
-		preparations["after finalize"] = func(t *testing.T, cluster *devtest.Cluster) {
-			require.NotNil(t, findCheck(runJSON[admin.Status](t, cluster, "status"), "upgrade_unfinalized"))
-			cluster.RunCommand(t, "upgrade", "finalize")
-			require.Nil(t, findCheck(runJSON[admin.Status](t, cluster, "status"), "upgrade_unfinalized"))
-		}
-	}
-	for name, prepareCluster := range preparations {
+	for name, startCluster := range starters {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			// Traces expire after 30 days, so the clocks return to the day on which the fixture was written.
-			cluster, withOffset := startFixture(t, path, time.Until(expected.RollbackTime.Add(time.Hour)))
-			prepareCluster(t, cluster)
+			cluster, withOffset := startCluster(t, path, time.Until(expected.RollbackTime.Add(time.Hour)))
 			requireFailure(t, fmt.Sprintf("lost: %q", tracedKey), "bucket", "rollback", bucket, "--dir", cluster.Directory,
 				"--prefix", tracedKey, "--to", expected.RollbackTime.Format(time.RFC3339), "--dry-run")
 			checkFormat3Fixture(t, cluster, withOffset, expected)
@@ -221,8 +219,18 @@ func readSealedNames(t *testing.T, cluster *devtest.Cluster, path string) (names
 	return names
 }
 
-// recoverFixture leaves cluster only the storage disks of the fixture, and runs `recover`.
-func recoverFixture(t *testing.T, cluster *devtest.Cluster, path string) {
+// finalizeFixture is startFixture for the previous release's format, followed by `upgrade finalize`.
+func finalizeFixture(t *testing.T, path string, offset time.Duration) (*devtest.Cluster, func(*s3.Options)) {
+	cluster, withOffset := startFixture(t, path, offset)
+	require.NotNil(t, findCheck(runJSON[admin.Status](t, cluster, "status"), "upgrade_unfinalized"))
+	require.Equal(t, clusterversion.Latest, finalizeUpgrade(t, cluster))
+	require.Nil(t, findCheck(runJSON[admin.Status](t, cluster, "status"), "upgrade_unfinalized"))
+	return cluster, withOffset
+}
+
+// recoverFixture is openFixture with only the storage disks of the fixture, followed by `recover`.
+func recoverFixture(t *testing.T, path string, offset time.Duration) (*devtest.Cluster, func(*s3.Options)) {
+	cluster, withOffset := openFixture(t, path, offset)
 	directory := extractFixture(t, path)
 	for _, node := range cluster.Nodes {
 		node.Kill()
@@ -241,6 +249,7 @@ func recoverFixture(t *testing.T, cluster *devtest.Cluster, path string) {
 	}
 	require.NotEmpty(t, runJSON[admin.Recovery](t, cluster, "recover").Ranges)
 	cluster.RunCommand(t, "range", "resume-deletions")
+	return cluster, withOffset
 }
 
 func checkFormat3Fixture(t *testing.T, cluster *devtest.Cluster, withOffset func(*s3.Options), expected format3FixtureRecord) {

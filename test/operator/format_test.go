@@ -123,14 +123,24 @@ func (s offsetSigner) SignHTTP(ctx context.Context, credentials aws.Credentials,
 	return s.HTTPSignerV4.SignHTTP(ctx, credentials, request, payloadHash, service, region, time.Now().Add(s.offset), options...)
 }
 
-// startFixture opens the fixture at path with all clocks ahead by offset, and returns the option that clients need for that.
-func startFixture(t *testing.T, path string, offset time.Duration) (*devtest.Cluster, func(*s3.Options)) {
+// openFixture starts the nodes on the fixture at path with all clocks ahead by offset, and returns the option that
+// clients need for that.
+func openFixture(t *testing.T, path string, offset time.Duration) (*devtest.Cluster, func(*s3.Options)) {
 	offsetFile := filepath.Join(t.TempDir(), "offset")
 	require.NoError(t, os.WriteFile(offsetFile, []byte(offset.String()), 0o600))
 	cluster := devtest.Start(t, devtest.Options{Directory: extractFixture(t, path),
 		Environment: []string{clockOffsetVariable + "=" + offsetFile}})
 	withOffset := func(options *s3.Options) {
 		options.HTTPSignerV4 = offsetSigner{v4.NewSigner(func(options *v4.SignerOptions) { options.DisableURIPathEscaping = true }), offset}
+	}
+	return cluster, withOffset
+}
+
+// startFixture is openFixture, followed by the migration if the fixture needs one.
+func startFixture(t *testing.T, path string, offset time.Duration) (*devtest.Cluster, func(*s3.Options)) {
+	cluster, withOffset := openFixture(t, path, offset)
+	if cluster.AwaitsMigration {
+		migrateFixture(t, cluster)
 	}
 	client := cluster.NewS3Client(0, withOffset)
 	waitUntil(t, "the cluster's wall time is current", func() bool {
@@ -142,9 +152,6 @@ func startFixture(t *testing.T, path string, offset time.Duration) (*devtest.Clu
 
 func TestFormatFixture(t *testing.T) {
 	t.Parallel()
-	if *updatesFixture {
-		writeFixture(t)
-	}
 	for name, offset := range map[string]time.Duration{"today": 0, "in 20 years": twentyYears} {
 		t.Run("format 1 "+name, func(t *testing.T) {
 			t.Parallel()
@@ -153,10 +160,17 @@ func TestFormatFixture(t *testing.T) {
 			cluster.RunCommand(t, "verify", bucket)
 		})
 	}
-	for version := clusterversion.Version3; version <= clusterversion.Version4; version++ {
+	for version := clusterversion.Version3; version <= clusterversion.Latest; version++ {
 		t.Run(fmt.Sprint("format ", version), func(t *testing.T) {
 			t.Parallel()
-			testWrittenFixture(t, version)
+			directory := "testdata"
+			if version == clusterversion.Latest && *updatesFixture {
+				writeFixture(t, directory)
+			} else if version > newestFixtureVersion {
+				directory = t.TempDir()
+				writeFixture(t, directory)
+			}
+			testWrittenFixture(t, directory, version)
 		})
 	}
 }

@@ -137,12 +137,12 @@ func TestMigrationFromFormat1(t *testing.T) {
 			directory := extractFixture(t, killedFixturePath)
 			prepare(t, directory)
 			cluster := devtest.Start(t, devtest.Options{Directory: directory})
+			migrateFixture(t, cluster)
 			checkKilledFixture(t, cluster, expected)
 			requireFixtureEncryption(t, cluster, "")
 			waitUntil(t, "no disk holds a secret", func() bool {
 				return len(findFilesWithText(t, cluster.Nodes, cluster.SecretKey, expected.DeletedSecret, expected.AgentSecret)) == 0
 			})
-			cluster.RunCommand(t, "upgrade", "finalize")
 			requireListedUsage(t, cluster)
 		})
 	}

@@ -1,46 +1,145 @@
 package operator
 
 import (
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/admin"
 	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/devcluster"
 	"github.com/rangestore/rangestore/internal/devcluster/devtest"
+	"github.com/rangestore/rangestore/test/release"
 	"github.com/rangestore/rangestore/test/seededbug"
 )
 
-// buildNextRelease returns an executable that supports one more cluster version.
-func buildNextRelease(t *testing.T) string {
-	return seededbug.BuildExecutable(t, "../../internal/clusterversion/version.go", "Latest Version = ", "Latest Version = 1 + ")
+func finalizeUpgrade(t *testing.T, cluster *devtest.Cluster, flags ...string) clusterversion.Version {
+	t.Helper()
+	return runJSON[map[string]uint32](t, cluster, append([]string{"upgrade", "finalize"}, flags...)...)["cluster_version"]
 }
 
-func TestRollingUpgradeFailsNoRequest(t *testing.T) {
-	t.Parallel()
-	nextRelease := buildNextRelease(t)
-	cluster := devtest.Start(t, devtest.Options{Environment: []string{stopDelayAssignment}})
-	createBucket(t, cluster.NewS3Client(0))
-	_, stopLoad := startLoad(t, cluster)
-	for _, node := range cluster.Nodes {
-		require.Equal(t, clusterversion.Latest, runJSON[admin.Status](t, cluster, "status").ClusterVersion)
-		if node != cluster.Nodes[0] {
-			requireFailure(t, node.Name, "upgrade", "finalize", "--dir", cluster.Directory)
-		}
-		node.Arguments[0] = nextRelease
-		restartGracefully(t, node)
+// requireUnservedData requires that every gateway answers 503 and names the upgrade step.
+func requireUnservedData(t *testing.T, cluster *devtest.Cluster, endpoints ...string) {
+	t.Helper()
+	status := runJSON[admin.Status](t, cluster, "status")
+	require.NotNil(t, findCheck(status, "migration_required"))
+	require.NotEmpty(t, status.ReadFailures)
+	for _, endpoint := range endpoints {
+		statusCode, body := getPage(endpoint + "/" + bucket)
+		require.Equal(t, http.StatusServiceUnavailable, statusCode)
+		require.Contains(t, body, "rangestore upgrade finalize")
 	}
-	require.Equal(t, map[string]uint32{"cluster_version": clusterversion.Latest + 1}, runJSON[map[string]uint32](t, cluster, "upgrade", "finalize"))
-	require.NoError(t, stopLoad())
-	cluster.WaitUntilHealthy(t)
+}
 
+// migrateFixture finalizes a cluster that has opened data from before clusterversion.MinServing.
+func migrateFixture(t *testing.T, cluster *devtest.Cluster) {
+	t.Helper()
+	requireUnservedData(t, cluster, cluster.Endpoints...)
+	require.Equal(t, clusterversion.Latest, finalizeUpgrade(t, cluster))
+}
+
+// requireRefusalOfRelease requires that a node of each tier exits when it starts with the executable at path, and that
+// the cluster is healthy again once it has its former executable.
+func requireRefusalOfRelease(t *testing.T, cluster *devtest.Cluster, path string, expected error) {
 	for _, name := range []string{"storage-0", "metadata-0"} {
 		node := cluster.GetNode(name)
 		node.Kill()
-		requireFailure(t, clusterversion.ErrUnsupported.Error(), node.Arguments[1:]...)
+		formerPath, logSize := node.Arguments[0], len(readFile(t, node.LogFile))
+		node.Arguments[0] = path
 		require.NoError(t, node.Start())
+		waitUntil(t, name+" exits", func() bool { return strings.Contains(node.DescribeProcess(), "exit status 1") })
+		require.Contains(t, string(readFile(t, node.LogFile)[logSize:]), expected.Error())
+		node.Arguments[0] = formerPath
+		require.NoError(t, node.Start())
+		waitUntil(t, name+" is ready", func() bool { return passesProbe(node, "ready") })
 		cluster.WaitUntilHealthy(t)
 	}
+}
+
+// No request is retried. The fault suite rolls under more kinds of load, and in other orders.
+func TestRollingUpgradeFailsNoRequest(t *testing.T) {
+	t.Parallel()
+	predecessorPath := release.BuildExecutable(t, release.Predecessor)
+	cluster := devtest.Start(t, devtest.Options{NodeExecutable: predecessorPath, Environment: []string{stopDelayAssignment}})
+	createBucket(t, cluster.NewS3Client(0))
+	imageCount, stopLoad := startLoad(t, cluster)
+	for _, node := range cluster.Nodes {
+		require.Equal(t, clusterversion.MinServing, runJSON[admin.Status](t, cluster, "status").ClusterVersion)
+		if node != cluster.Nodes[0] {
+			requireFailure(t, node.Name, "upgrade", "finalize", "--dir", cluster.Directory)
+		}
+		node.Arguments[0] = cluster.Executable
+		restartGracefully(t, node)
+	}
+	require.NotNil(t, findCheck(runJSON[admin.Status](t, cluster, "status"), "upgrade_unfinalized"))
+	require.Equal(t, clusterversion.Latest, finalizeUpgrade(t, cluster))
+	finalizedCount := imageCount.Load()
+	waitUntil(t, "images follow the finalization", func() bool { return imageCount.Load() > finalizedCount+8 })
+	require.NoError(t, stopLoad())
+	cluster.WaitUntilHealthy(t)
+
+	requireRefusalOfRelease(t, cluster, predecessorPath, clusterversion.ErrUnsupported)
 	require.NotContains(t, readLogs(t, cluster.Nodes), "corrupt")
+	expected := fmt.Sprintf("%[1]d of %[1]d versions are intact.\n", 3*imageCount.Load())
+	require.Equal(t, expected, string(cluster.RunCommand(t, "verify", bucket)))
+}
+
+func TestThisReleaseRefusesTheNextClusterVersion(t *testing.T) {
+	t.Parallel()
+	nextPath := seededbug.BuildExecutable(t, "../../internal/clusterversion/version.go", "Latest Version = ", "Latest Version = 1 + ")
+	cluster := devtest.Start(t, devtest.Options{NodeExecutable: nextPath})
+	createBucket(t, cluster.NewS3Client(0))
+	require.NoError(t, backUpImage(t.Context(), cluster.NewS3Client(0), "first/"))
+	requireRefusalOfRelease(t, cluster, cluster.Executable, clusterversion.ErrUnsupported)
+	require.NotContains(t, readLogs(t, cluster.Nodes), "corrupt")
+	cluster.RunCommand(t, "verify", bucket)
+}
+
+func TestOlderReleaseIsUpgradedOnlyThroughAFullStop(t *testing.T) {
+	t.Parallel()
+	cluster := devtest.Start(t, devtest.Options{NodeExecutable: release.BuildExecutable(t, release.Version3)})
+	client := cluster.NewS3Client(1)
+	createBucket(t, client)
+	require.NoError(t, backUpImage(t.Context(), client, "first/"))
+	requireRefusalOfRelease(t, cluster, cluster.Executable, clusterversion.ErrFullStopRequired)
+	requireFailure(t, clusterversion.ErrFullStopRequired.Error(), "upgrade", "finalize", "--dir", cluster.Directory)
+	require.NoError(t, backUpImage(t.Context(), client, "second/"))
+	expected := describeVersions(t, client)
+
+	// The operator overlooks one node, which keeps running.
+	overlooked := cluster.GetNode("storage-3")
+	upgraded := slices.DeleteFunc(slices.Clone(cluster.Nodes), func(node *devcluster.Node) bool { return node == overlooked })
+	for _, node := range upgraded {
+		node.Kill()
+	}
+	for _, node := range upgraded {
+		node.Arguments[0] = cluster.Executable
+		require.NoError(t, node.Start())
+	}
+	waitUntil(t, "every node has reported", func() bool {
+		status, err := admin.GetStatus(t.Context(), cluster.Admin.Metadata)
+		return err == nil && !slices.ContainsFunc(status.Nodes, func(node admin.NodeStatus) bool { return !node.Live })
+	})
+	requireUnservedData(t, cluster, cluster.Endpoints[:3]...)
+	waitUntil(t, "the older gateway stops serving", func() bool { return !passesProbe(overlooked, "ready") })
+	requireFailure(t, "not supported by "+overlooked.Name, "upgrade", "finalize", "--skip-absent-nodes", "--dir", cluster.Directory)
+
+	overlooked.Kill()
+	waitUntil(t, "the stopped node is not live", func() bool {
+		status, err := admin.GetStatus(t.Context(), cluster.Admin.Metadata)
+		return err == nil && slices.ContainsFunc(status.Nodes, func(node admin.NodeStatus) bool { return !node.Live })
+	})
+	requireFailure(t, "--skip-absent-nodes", "upgrade", "finalize", "--dir", cluster.Directory)
+	require.Equal(t, clusterversion.Latest, finalizeUpgrade(t, cluster, "--skip-absent-nodes"))
+	require.Equal(t, expected, describeVersions(t, client))
+
+	overlooked.Arguments[0] = cluster.Executable
+	require.NoError(t, overlooked.Start())
+	cluster.WaitUntilHealthy(t)
+	require.NoError(t, backUpImage(t.Context(), cluster.NewS3Client(3), "third/"))
 	cluster.RunCommand(t, "verify", bucket)
 }

@@ -67,29 +67,18 @@ func IsTenantChange(change *pb.BucketChange) bool {
 	return isTenantChange
 }
 
-// beginBucketChange proposes change in the form that the cluster version allows. It runs in the queue of the bucket.
+// beginBucketChange runs in the queue of the bucket.
 func (c *Coordinator) beginBucketChange(change *pb.BucketChange, requester *pb.BucketRequester) (*pb.SystemResult, error) {
-	begin := &pb.BeginBucketChange{Change: change, NewBucketId: object.NewRandomID()}
-	command := &pb.SystemCommand{Operation: &pb.SystemCommand_BeginBucketChange{BeginBucketChange: begin}}
-	err := c.checkUnboundGrant(change, requester)
-	switch {
-	case err != nil:
-	case c.term.GetClusterVersion() >= clusterversion.Version3:
-		command.RequiredVersion, begin.Requester = clusterversion.Version3, cmp.Or(requester, &pb.BucketRequester{})
-		if change.GetCreate() != nil || change.GetSetObjectLock() != nil {
-			err = c.waitForArchiveIfRequired(change)
+	if change.GetCreate() != nil || change.GetSetObjectLock() != nil {
+		if err := c.waitForArchiveIfRequired(change); err != nil {
+			return nil, err
 		}
-	case IsTenantChange(change):
-		err = c.term.RequireThirdVersion(command, "a tenant")
-	case change.GetSetEncryption() != nil:
-		err = c.term.RequireThirdVersion(command, "an encryption configuration")
-	case IsQuotaChange(change):
-		err = c.term.RequireThirdVersion(command, "a quota")
-	case change.GetCreate() != nil:
-		err = c.revokeForeignGrants(change, requester.GetAccessKeyId())
 	}
-	if err != nil {
-		return nil, err
+	begin := &pb.BeginBucketChange{
+		Change: change, NewBucketId: object.NewRandomID(), Requester: cmp.Or(requester, &pb.BucketRequester{}),
+	}
+	command := &pb.SystemCommand{
+		RequiredVersion: clusterversion.Version3, Operation: &pb.SystemCommand_BeginBucketChange{BeginBucketChange: begin},
 	}
 	begin.Time = c.timeline.GetCommandTime()
 	begin.Time.SignedAtUs = change.GetSignedAtUs()
@@ -176,7 +165,7 @@ func (c *Coordinator) configureSpan(ctx context.Context, bucket *pb.Bucket, span
 		if bucket.Config.Quota != nil || bucket.Config.Encryption != nil {
 			command.RequiredVersion = clusterversion.Version3
 		} else if bucket.Config.Generation == 1 {
-			command.RequiredVersion = c.getTracingVersion()
+			command.RequiredVersion = clusterversion.Version3
 		}
 		outcome, err := c.proposeObject(ctx, key, command)
 		switch {

@@ -24,7 +24,6 @@ type Term interface {
 	LogAudit(message string, attributes ...any)
 	ProposeCommand(command *pb.SystemCommand) (*pb.SystemResult, error)
 	ReadView(read func(statemachine.View) error) error
-	RequireThirdVersion(command *pb.SystemCommand, feature string) error
 	SleepFor(duration time.Duration) bool
 	StartTask(task func())
 	WaitForEvent(ctx context.Context, event <-chan struct{}) error

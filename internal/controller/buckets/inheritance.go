@@ -39,9 +39,6 @@ func (c *Coordinator) inheritTokens(predecessorID uint64, bucket *pb.Bucket) err
 
 // inheritSequence keeps the version IDs of a deleted bucket from naming versions of the bucket that takes its name.
 func (c *Coordinator) inheritSequence(predecessorID uint64, bucket *pb.Bucket) error {
-	if c.term.GetClusterVersion() < clusterversion.Version4 {
-		return nil
-	}
 	// A query could see an older range state, so a command reads the sequence.
 	sequence, err := c.raiseSequence(bucket, keys.GetBucketSpan(predecessorID), 0)
 	if err == nil {
@@ -53,7 +50,7 @@ func (c *Coordinator) inheritSequence(predecessorID uint64, bucket *pb.Bucket) e
 // skipLostSequences is inheritSequence for a predecessor that no record names, because a recovery has lost its creation.
 func (c *Coordinator) skipLostSequences(bucket *pb.Bucket) error {
 	epoch := c.term.GetState().Recovery.GetSystemEpoch()
-	if epoch == 0 || c.term.GetClusterVersion() < clusterversion.Version4 {
+	if epoch == 0 {
 		return nil
 	}
 	_, err := c.raiseSequence(bucket, keys.GetBucketSpan(bucket.Id), objectstate.GetRecoverySequence(epoch))
@@ -85,7 +82,7 @@ func (c *Coordinator) storeTokens(bucketID uint64, records []*pb.TokenRecord) er
 	for len(records) > 0 {
 		outcome, err := c.proposeObject(c.term.GetContext(), keys.MakeObjectKey(bucketID, records[0].ObjectKey), &pb.Command{
 			Time:            c.timeline.GetCommandTime(),
-			RequiredVersion: c.getTracingVersion(),
+			RequiredVersion: clusterversion.Version3,
 			Operation:       &pb.Command_InheritTokens{InheritTokens: &pb.TokenRecords{Records: records}},
 		})
 		if err != nil {
@@ -96,12 +93,6 @@ func (c *Coordinator) storeTokens(bucketID uint64, records []*pb.TokenRecord) er
 		})
 	}
 	return nil
-}
-
-// getTracingVersion returns the version for a command that prepares a range for a new bucket. Below version 3 a range keeps
-// no traces, and counts the sequence and the time of such a command as history that a rollback cannot know.
-func (c *Coordinator) getTracingVersion() clusterversion.Version {
-	return min(c.term.GetClusterVersion(), clusterversion.Version3)
 }
 
 // waitForUnusedDate waits for the second after the creation of a bucket whose name is reused. It inherits no dates, so its

@@ -117,7 +117,7 @@ func (c *Coordinator) ChangeBucket(ctx context.Context, change *pb.BucketChange,
 		}
 	})()
 	// The quota monitor repeats its own changes.
-	mayStore := c.term.GetClusterVersion() >= clusterversion.Version4 && change.GetSetQuotaState() == nil
+	mayStore := change.GetSetQuotaState() == nil
 	if mayStore && !c.isDoneWithin(done, bucketStoreDelay) && !isClaimed.Load() {
 		switch err := c.storeBucketChange(change, requester); {
 		case err == nil:
@@ -169,7 +169,7 @@ func (c *Coordinator) ResumeStoredChanges(name string) {
 
 // runStoredChanges runs in the queue of the bucket, before any newer change. It fails with SlowDown, or because the term has ended.
 func (c *Coordinator) runStoredChanges(name string) error {
-	for c.term.GetClusterVersion() >= clusterversion.Version4 {
+	for {
 		var queued *pb.BeginBucketChange
 		if err := c.term.ReadView(func(view statemachine.View) (err error) {
 			queued, err = systemstate.ReadFirstQueuedChange(view, name)
@@ -195,5 +195,4 @@ func (c *Coordinator) runStoredChanges(name string) error {
 			return err
 		}
 	}
-	return nil
 }

@@ -112,16 +112,11 @@ func (e *Evaluator) GetStatus() *pb.ClusterStatus {
 	checks.checkDiskDrains(status.Volumes)
 	checks.checkPlacement(status, topology)
 	checks.checkClusterTime(sample)
-	if status.ClusterVersion >= clusterversion.Version3 {
-		status.Archive = e.archive.observeCluster(status.Nodes, topology, e.clock.GetMonotonic())
-		checks.checkArchive(status)
-	} else {
-		checks.addFinding(CodeUpgradeUnfinalized, 1, "cluster version %d has no metadata archive, so lost metadata disks cannot be recovered",
-			status.ClusterVersion)
-	}
-	if status.ClusterVersion == clusterversion.Version3 {
-		checks.addFinding(CodeUpgradeUnfinalized, 1, "cluster version %d lacks the corrections that the changelog lists for version %d",
-			status.ClusterVersion, clusterversion.Version4)
+	status.Archive = e.archive.observeCluster(status.Nodes, topology, e.clock.GetMonotonic())
+	checks.checkArchive(status)
+	if status.ClusterVersion < clusterversion.Latest {
+		checks.addFinding(CodeUpgradeUnfinalized, 1, "cluster version %d lacks what the changelog lists for version %d",
+			status.ClusterVersion, clusterversion.Latest)
 	}
 	if e.reconciler.NeedsReconciliation() {
 		checks.addFinding(CodeRecoveryUnreconciled, 1, "requests may fail with 503 meanwhile")

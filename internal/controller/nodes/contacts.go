@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/controller/lease"
 	"github.com/rangestore/rangestore/internal/membership"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -67,19 +66,16 @@ func (p *ContactPublisher) PublishContacts() {
 	for _, node := range p.nodes.ListNodes(pb.NodeRole_NODE_ROLE_METADATA) {
 		if node.IsLive {
 			contacts.MetadataAddresses = append(contacts.MetadataAddresses, node.Report.Address)
-			if node.State == pb.NodeState_NODE_STATE_DECOMMISSIONED && p.term.GetClusterVersion() >= clusterversion.Version4 {
+			if node.State == pb.NodeState_NODE_STATE_DECOMMISSIONED {
 				contacts.DecommissionedMetadataAddresses = append(contacts.DecommissionedMetadataAddresses, node.Report.Address)
 			}
-		} else if node.State != pb.NodeState_NODE_STATE_DECOMMISSIONED && p.term.GetClusterVersion() >= clusterversion.Version3 {
+		} else if node.State != pb.NodeState_NODE_STATE_DECOMMISSIONED {
 			contacts.DeadMetadataAddresses = append(contacts.DeadMetadataAddresses, node.Report.Address)
 		}
 	}
-	if p.term.GetClusterVersion() >= clusterversion.Version3 {
-		contacts.StorageNodes = lease.MakeStorageSet(p.nodes.ListNodes(pb.NodeRole_NODE_ROLE_STORAGE)).Nodes
-	}
-	if version := p.term.GetClusterVersion(); version >= clusterversion.Version4 {
-		contacts.ClusterVersion, contacts.HasGateways = version, len(p.nodes.ListNodes(pb.NodeRole_NODE_ROLE_GATEWAY)) > 0
-	}
+	contacts.StorageNodes = lease.MakeStorageSet(p.nodes.ListNodes(pb.NodeRole_NODE_ROLE_STORAGE)).Nodes
+	contacts.ClusterVersion = p.term.GetClusterVersion()
+	contacts.HasGateways = len(p.nodes.ListNodes(pb.NodeRole_NODE_ROLE_GATEWAY)) > 0
 	p.published.Store(&publishedContacts{contacts, membership.ComputeDigest(contacts)})
 }
 

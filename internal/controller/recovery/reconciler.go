@@ -147,9 +147,6 @@ type inspectedPass func(*clusterInspection) (*pb.Reconciliation, error)
 
 // runInspectedPass calls pass with a new inspection of all ranges. Passes do not overlap.
 func (r *Reconciler) runInspectedPass(ctx context.Context, pass inspectedPass) (*pb.Reconciliation, error) {
-	if version := r.term.GetClusterVersion(); version < clusterversion.Version3 {
-		return nil, object.NewError(object.InvalidRequest, "no range can be recovered at cluster version %d", version)
-	}
 	select {
 	case r.passSlot <- struct{}{}:
 	case <-ctx.Done():

@@ -2,9 +2,9 @@ package upgrade
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/controller/credentials"
@@ -14,16 +14,22 @@ import (
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/statemachine"
-	"github.com/rangestore/rangestore/internal/systemstate"
 )
+
+const reportPollInterval = 20 * time.Millisecond
 
 // Term is the part of *term.Term that this package uses.
 type Term interface {
+	Cancel(cause error)
+	GetAge() time.Duration
+	GetClusterID() uint64
 	GetClusterVersion() clusterversion.Version
 	GetState() *term.State
+	GetStoreID() uint64
 	LogAudit(message string, attributes ...any)
 	ProposeCommand(command *pb.SystemCommand) (*pb.SystemResult, error)
 	ReadView(read func(statemachine.View) error) error
+	SleepFor(duration time.Duration) bool
 }
 
 // Options holds the dependencies of an Upgrader.
@@ -55,31 +61,7 @@ func New(options Options) *Upgrader {
 	}
 }
 
-// checkAmbiguousGrants fails while a grant may be that of a former owner of its bucket's name, unless the operator keeps those grants.
-func (u *Upgrader) checkAmbiguousGrants(keepsGrants bool) error {
-	var grants []systemstate.AmbiguousGrant
-	if err := u.term.ReadView(func(view statemachine.View) (err error) {
-		grants, err = systemstate.ListAmbiguousGrants(view)
-		return err
-	}); err != nil {
-		return err
-	}
-	var lines strings.Builder
-	for _, grant := range grants {
-		if keepsGrants {
-			u.term.LogAudit("ambiguous grant kept", "access_key", grant.AccessKeyID, "bucket", grant.BucketName)
-		} else {
-			fmt.Fprintf(&lines, "\n  access key %s (%.64q), bucket %s", grant.AccessKeyID, grant.AccessKeyName, grant.BucketName)
-		}
-	}
-	if lines.Len() == 0 {
-		return nil
-	}
-	return object.NewError(object.InvalidRequest, "an earlier release may have stored these grants for a deleted bucket whose name was reused. "+
-		"Remove those of former owners with `rangestore key revoke`, and repeat this command with --keep-grants if any remain:%s", &lines)
-}
-
-// PrepareSystemRange loads the cluster key, and brings a system range of format 1 to version Base. Each
+// PrepareSystemRange loads the cluster key, and brings a system range of format 1 to version 2. Each
 // step can be repeated, and that version is raised last, so the next term finishes what an interrupted one began.
 func (u *Upgrader) PrepareSystemRange(state *pb.SystemState) (err error) {
 	if state.WrappedClusterKey == nil {
@@ -102,7 +84,7 @@ func (u *Upgrader) PrepareSystemRange(state *pb.SystemState) (err error) {
 	return err
 }
 
-// createClusterKey uses the salted format only for a new cluster. One of format 1 becomes version Base, which has no salt.
+// createClusterKey uses the salted format only for a new cluster. One of format 1 becomes version 2, which has no salt.
 func (u *Upgrader) createClusterKey(isNewCluster bool) (*pb.SystemResult, error) {
 	if !isNewCluster {
 		creation := &pb.SystemCommand_CreateClusterKey{CreateClusterKey: u.keyring.GetSecret().CreateUnsaltedKey()}
@@ -134,39 +116,43 @@ func (u *Upgrader) RestoreClusterVersion(version clusterversion.Version) error {
 	return err
 }
 
-// FinalizeUpgrade raises the cluster version to the highest that any node supports, if every node does. A node that is
-// down counts with the build that it ran last, unless it holds no data.
-func (u *Upgrader) FinalizeUpgrade(ctx context.Context, current clusterversion.Version, keepsAmbiguousGrants bool) (clusterversion.Version, error) {
-	nodes := slices.DeleteFunc(u.nodes.ListNodes(), func(node *pb.NodeStatus) bool {
-		return node.State == pb.NodeState_NODE_STATE_DECOMMISSIONED || node.Report.Role == pb.NodeRole_NODE_ROLE_GATEWAY && !node.IsLive
-	})
+// FinalizeUpgrade raises the cluster version to the highest that a live node supports, unless listBlockers objects.
+func (u *Upgrader) FinalizeUpgrade(ctx context.Context, options *pb.UpgradeOptions) (clusterversion.Version, error) {
+	statuses, err := u.waitForReports(ctx)
+	if err != nil {
+		return 0, err
+	}
 	target := clusterversion.Latest
-	for _, node := range nodes {
-		target = max(target, node.Report.MaxClusterVersion)
+	for _, node := range statuses {
+		if node.IsLive && isRequired(node) {
+			target = max(target, node.Report.MaxClusterVersion)
+		}
 	}
-	if target == current {
+	if config := u.term.GetState().Config; target == config.ClusterVersion {
 		// This may be a retry of the request that has raised the version.
-		return current, u.configWaiter.WaitForConfigExpiry(ctx, u.term.GetState().Config.GetVersion())
+		return target, u.configWaiter.WaitForConfigExpiry(ctx, config.Version)
 	}
-	var outdatedNames []string
-	for _, node := range nodes {
-		if node.Report.MaxClusterVersion < target {
-			outdatedNames = append(outdatedNames, node.Report.Name)
-		}
-	}
-	if len(outdatedNames) > 0 {
-		return 0, object.NewError(object.InvalidRequest, "cluster version %d is not supported by %s: upgrade or decommission them first",
-			target, strings.Join(outdatedNames, ", "))
-	}
-	if current < clusterversion.Version4 {
-		if err := u.checkAmbiguousGrants(keepsAmbiguousGrants); err != nil {
-			return 0, err
-		}
+	if blockers := listBlockers(statuses, target, options); len(blockers) > 0 {
+		return 0, object.NewError(object.InvalidRequest, "%s", strings.Join(blockers, "; "))
 	}
 	result, err := u.RaiseClusterVersion(target)
 	if err != nil {
 		return 0, err
 	}
-	u.term.LogAudit("cluster version raised", "cluster_version", target)
+	u.term.LogAudit("cluster version raised", "cluster_version", target, "options", options)
 	return target, u.configWaiter.WaitForConfigExpiry(ctx, result.State.ConfigVersion)
+}
+
+// waitForReports returns the nodes once each has reported in this term or is not live. A new term knows only their
+// registrations.
+func (u *Upgrader) waitForReports(ctx context.Context) ([]*pb.NodeStatus, error) {
+	for {
+		statuses := u.nodes.ListNodes()
+		if !slices.ContainsFunc(statuses, func(node *pb.NodeStatus) bool { return node.IsLive && !node.HasReported }) {
+			return statuses, nil
+		}
+		if !u.term.SleepFor(reportPollInterval) || ctx.Err() != nil {
+			return nil, context.Canceled
+		}
+	}
 }

@@ -48,6 +48,8 @@ type Options struct {
 	MetadataNodeCount, StorageNodeCount int
 	UsesTLS                             bool
 	ChangeSettings                      func(*pb.Settings)
+	// NodeExecutable is empty for the binary of this source, which runs the administrative commands in any case.
+	NodeExecutable string
 	// Environment holds NAME=VALUE assignments for the nodes. Unlike t.Setenv, it suits a parallel test.
 	Environment []string
 }
@@ -105,7 +107,8 @@ func StartShared(options Options) (_ *Cluster, err error) {
 	existingEntries, _ := os.ReadDir(directory)
 	if err == nil {
 		cluster.Cluster, err = devcluster.Start(context.Background(), devcluster.Options{
-			Executable: cluster.Executable, Directory: directory, BasePort: basePort, UsesTLS: options.UsesTLS,
+			Executable: cmp.Or(options.NodeExecutable, cluster.Executable),
+			Directory:  directory, BasePort: basePort, UsesTLS: options.UsesTLS,
 			MetadataNodeCount: cmp.Or(options.MetadataNodeCount, 3), StorageNodeCount: cmp.Or(options.StorageNodeCount, 4), IsTemporary: true,
 			Environment: append([]string{GetStateAssignment()}, options.Environment...),
 			ChangeSettings: func(settings *pb.Settings) {
