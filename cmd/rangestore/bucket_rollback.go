@@ -19,7 +19,9 @@ const rollbackProgressInterval = 2 * time.Second
 type bucketRollbackCommand struct {
 	bucketArgument          `embed:""`
 	adminFlags              `embed:""`
-	To                      string `required:"" placeholder:"TIME" help:"Time with its zone, such as 2030-01-31T22:00:00Z."`
+	To                      string `required:"" xor:"time" placeholder:"TIME" help:"Time by this host's clock, with its zone, such as 2030-01-31T22:00:00Z. It must follow the last stop of the cluster and the last step of its time."`
+	ClusterTime             string `required:"" xor:"time" placeholder:"TIME" help:"Instead of --to: a time that the cluster showed, such as a LastModified."`
+	Period                  uint16 `placeholder:"NUMBER" help:"The period of a --cluster-time that has occurred twice. A refusal lists the periods."`
 	Prefix                  string `type:"verbatim" help:"Change only the keys with this prefix."`
 	DryRun                  bool   `help:"Report what would change."`
 	Yes                     bool   `help:"Do not ask for confirmation."`
@@ -27,10 +29,11 @@ type bucketRollbackCommand struct {
 	AcceptUncertainTime     bool   `help:"Give a key that changed at that time the last state that had certainly been committed."`
 }
 
-func parseRollbackTime(text string) (time.Time, error) {
+func parseRollbackTime(flag, text string) (time.Time, error) {
 	parsed, err := time.Parse(time.RFC3339, strings.Replace(strings.ToUpper(text), " ", "T", 1))
 	if err != nil {
-		return parsed, fmt.Errorf("--to is %q, expected a time with its zone, such as 2030-01-31T22:00:00Z or 2030-01-31T23:00:00+01:00", text)
+		return parsed, fmt.Errorf("%s is %q, expected a time with its zone, such as 2030-01-31T22:00:00Z or 2030-01-31T23:00:00+01:00",
+			flag, text)
 	}
 	return parsed, nil
 }
@@ -45,7 +48,13 @@ func describeRollback(result admin.Rollback) string {
 }
 
 func (c *bucketRollbackCommand) Run(ctx context.Context) error {
-	rollbackTime, err := parseRollbackTime(c.To)
+	flag, text := "--to", c.To
+	if c.ClusterTime != "" {
+		flag, text = "--cluster-time", c.ClusterTime
+	} else if c.Period != 0 {
+		return errors.New("--period needs --cluster-time instead of --to")
+	}
+	rollbackTime, err := parseRollbackTime(flag, text)
 	if err != nil {
 		return err
 	}
@@ -60,6 +69,7 @@ func (c *bucketRollbackCommand) Run(ctx context.Context) error {
 	printedAt := time.Now()
 	options := admin.RollbackOptions{
 		Bucket: c.Bucket, Prefix: c.Prefix, Time: rollbackTime, IsDryRun: c.DryRun, AcceptsIncompleteHistory: c.AcceptIncompleteHistory,
+		IsClusterTime: c.ClusterTime != "", PeriodNumber: int(c.Period),
 		AcceptsUncertainTime: c.AcceptUncertainTime,
 		OnUncertainKey:       func(key string) { fmt.Fprintf(os.Stderr, "uncertain: %q\n", key) },
 		OnLostKey:            func(key string) { fmt.Fprintf(os.Stderr, "lost: %q\n", key) },
@@ -91,8 +101,8 @@ func (c *bucketRollbackCommand) Run(ctx context.Context) error {
 		err = errors.Join(err, fmt.Errorf("%d keys stay as they are, because their version of that time has been deleted", result.LostCount))
 	}
 	if result.UncertainCount > 0 {
-		err = errors.Join(err, fmt.Errorf("%d keys stay as they are, because they changed too close to that time, or while the cluster time was wrong: "+
-			"choose another time, or pass --accept-uncertain-time", result.UncertainCount))
+		err = errors.Join(err, fmt.Errorf("%d keys stay as they are, because they changed too close to that time, or the cluster time differs from this host's clock: "+
+			"choose another time, or pass --cluster-time or --accept-uncertain-time", result.UncertainCount))
 	}
 	return err
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -13,8 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/rangestore/rangestore/internal/admission"
-	"github.com/rangestore/rangestore/internal/clock"
-	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/clustertime"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -30,8 +28,12 @@ const (
 // RollbackOptions select what RollBackBucket changes.
 type RollbackOptions struct {
 	Bucket, Prefix string
-	Time           time.Time
-	IsDryRun       bool
+	// Time is a reading of this host's clock, unless IsClusterTime is set.
+	Time          time.Time
+	IsClusterTime bool
+	// PeriodNumber, unless 0, names the period of a cluster time.
+	PeriodNumber int
+	IsDryRun     bool
 	// AcceptsIncompleteHistory allows a Time at which deleted versions have left no trace.
 	AcceptsIncompleteHistory bool
 	// AcceptsUncertainTime gives a key that changed at Time the last state that had certainly been committed.
@@ -61,7 +63,9 @@ type rollbackRun struct {
 	*Client
 	options  RollbackOptions
 	bucketID uint64
-	sample   *pb.TimeSample
+	timeline *clustertime.Timeline
+	// first and last are the bounds of options.Time.
+	first, last *pb.TimePosition
 
 	mutex  sync.Mutex
 	result Rollback
@@ -90,30 +94,25 @@ func visitSpans(ctx context.Context, spans []keys.Span, visit func(context.Conte
 
 // prepareSpans divides the keys by range, and has each range check the request before any key changes.
 func (r *rollbackRun) prepareSpans(ctx context.Context) ([]keys.Span, error) {
-	status, err := GetStatus(ctx, r.Metadata)
-	switch {
-	case err != nil:
+	if err := r.locateTime(ctx); err != nil {
 		return nil, err
-	case status.ClusterVersion < clusterversion.Version3:
-		return nil, fmt.Errorf("a rollback needs cluster version %d, but the cluster has version %d: run `rangestore upgrade finalize`",
-			clusterversion.Version3, status.ClusterVersion)
-	// The reported time is that of a sample, which can be seconds old.
-	case r.options.Time.After(status.ClusterTime.Add(time.Minute)):
-		return nil, fmt.Errorf("the time %s is after the cluster time %s", formatTime(r.options.Time), formatTime(status.ClusterTime))
 	}
 	bucket, err := r.GetBucket(ctx, r.options.Bucket)
 	if err != nil {
 		return nil, err
 	}
-	r.sample = status.Cluster.Time
-	// A date that the cluster has issued twice may be the earlier of the two.
-	mayBeEarlier := r.options.AcceptsIncompleteHistory && clock.WasIssuedBefore(r.sample, bucket.CreatedAtUs, math.MaxInt64) &&
-		r.options.Time.UnixMicro() >= r.sample.GetPeriodStartWallUs()
-	if createdAt := time.UnixMicro(clock.CorrectFutureDate(r.sample, bucket.CreatedAtUs, 0)); r.options.Time.Before(createdAt) && !mayBeEarlier {
-		return nil, fmt.Errorf("the time %s is before the creation of the bucket at %s", formatTime(r.options.Time), formatTime(createdAt))
+	createdAt := formatTime(time.UnixMicro(bucket.CreatedAtUs))
+	switch order := r.timeline.CompareWithDate(r.first, bucket.CreatedAtUs, 0); {
+	case order == clustertime.OrderBefore:
+		return nil, fmt.Errorf("the time %s is before the creation of the bucket at %s", formatTime(r.options.Time), createdAt)
+	case order == clustertime.OrderUnknown && !r.options.AcceptsIncompleteHistory:
+		return nil, fmt.Errorf("the time %s may be before the creation of the bucket at %s, which has occurred twice: "+
+			"choose a later time, or pass --accept-incomplete-history", formatTime(r.options.Time), createdAt)
 	}
-	if err := r.checkHistory(status.ClusterTime.Add(-object.RollbackWindow)); err != nil {
-		return nil, err
+	if excess := r.timeline.GetAge(r.first) - object.RollbackWindow; excess > 0 {
+		if err := r.refuseIncompleteHistory(time.UnixMicro(r.first.WallUs).Add(excess)); err != nil {
+			return nil, err
+		}
 	}
 	r.bucketID = bucket.Id
 	start := keys.MakeObjectKey(bucket.Id, r.options.Prefix)
@@ -129,23 +128,63 @@ func (r *rollbackRun) prepareSpans(ctx context.Context) ([]keys.Span, error) {
 
 func formatTime(value time.Time) string { return value.UTC().Format(time.RFC3339Nano) }
 
-func (r *rollbackRun) checkHistory(start time.Time) error {
-	if r.options.Time.Before(start) && !r.options.AcceptsIncompleteHistory {
-		return fmt.Errorf("deleted versions are known only from %s, so a rollback to %s could choose an older version unnoticed: "+
-			"choose a later time, or pass --accept-incomplete-history", formatTime(start), formatTime(r.options.Time))
+// locateTime sets the timeline, and the bounds of the time of the rollback.
+func (r *rollbackRun) locateTime(ctx context.Context) error {
+	requestedAt := time.Now()
+	status, err := GetStatus(ctx, r.Metadata)
+	if err != nil {
+		return err
 	}
-	return nil
+	receivedAt, wall := time.Now(), r.options.Time.UnixMicro()
+	sample, age := status.Cluster.Time, status.Cluster.SampleAgeUs
+	now := clustertime.ExtrapolateSample(sample, sample.UptimeUs+age)
+	r.timeline = clustertime.NewTimeline(now)
+	if r.options.IsClusterTime {
+		r.first, err = r.timeline.LocateClusterTime(wall, r.options.PeriodNumber)
+		r.last = r.first
+	} else {
+		minLead, maxLead := now.WallUs-receivedAt.UnixMicro(), now.WallUs-requestedAt.UnixMicro()
+		if age == 0 {
+			maxLead += clustertime.PeriodMargin.Microseconds()
+		}
+		// Only the part of the lead that the duration of the call cannot explain counts.
+		r.first, r.last, err = r.timeline.LocateOperatorTime(wall, min(max(0, minLead), maxLead))
+	}
+	if refusal, ok := errors.AsType[*clustertime.UnmeasuredTimeError](err); ok {
+		return fmt.Errorf("the time %s %s. Name a time that the cluster showed, such as a LastModified, with --cluster-time, "+
+			"and add --period if several periods have it. The cluster time has run in these periods:\n%s",
+			formatTime(r.options.Time), refusal.Cause, refusal.Periods)
+	}
+	if !r.options.IsClusterTime && r.first.WallUs > now.WallUs+time.Minute.Microseconds() {
+		return fmt.Errorf("the time %s is after the cluster time %s", formatTime(r.options.Time), formatTime(status.ClusterTime))
+	}
+	return err
+}
+
+func (r *rollbackRun) refuseIncompleteHistory(start time.Time) error {
+	if r.options.AcceptsIncompleteHistory {
+		return nil
+	}
+	return fmt.Errorf("deleted versions are known only from %s, so a rollback to %s could choose an older version unnoticed: "+
+		"choose a later time, or pass --accept-incomplete-history", formatTime(start), formatTime(r.options.Time))
 }
 
 func (r *rollbackRun) planPage(ctx context.Context, span keys.Span) (*pb.RollbackPlan, error) {
-	request := &pb.PlanRollback{EndKey: span.End, TimeUs: r.options.Time.UnixMicro(), AcceptsUncertainTime: r.options.AcceptsUncertainTime}
-	request.FirstPosition, request.LastPosition = clock.LocateTime(r.sample, request.TimeUs)
+	request := &pb.PlanRollback{
+		EndKey: span.End, TimeUs: r.options.Time.UnixMicro(), FirstPosition: r.first, LastPosition: r.last,
+		AcceptsUncertainTime: r.options.AcceptsUncertainTime,
+	}
 	query := &pb.Query{Operation: &pb.Query_PlanRollback{PlanRollback: request}}
 	result, err := r.Metadata.Query(admission.WithRollback(ctx), span.Start, query)
 	if err != nil {
 		return nil, err
 	}
-	return result.RollbackPlan, r.checkHistory(time.UnixMicro(clock.CorrectFutureDate(r.sample, result.RollbackPlan.HistoryStartUs, time.Minute)))
+	plan := result.RollbackPlan
+	// A range that began to keep traces has added a minute to the time of that.
+	if r.timeline.CompareWithDate(r.first, plan.HistoryStartUs, time.Minute) != clustertime.OrderAfter {
+		return plan, r.refuseIncompleteHistory(time.UnixMicro(plan.HistoryStartUs))
+	}
+	return plan, nil
 }
 
 func (r *rollbackRun) rollBackSpan(ctx context.Context, span keys.Span) error {

@@ -1,8 +1,6 @@
 package clock
 
 import (
-	"math"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -44,45 +42,6 @@ func GetEarliestWall(now *pb.CommandTime) int64 {
 		return min(wall, signedAt)
 	}
 	return wall
-}
-
-// WasIssuedBefore reports whether a client may have received the HTTP date before a step of the cluster time that preceded
-// uptime. A version that was committed at uptime is then newer than date, whatever its LastModified.
-func WasIssuedBefore(sample *pb.TimeSample, date, uptime int64) bool {
-	return slices.ContainsFunc(sample.GetPastPeriods(), func(period *pb.DatePeriod) bool {
-		return hasIssuedDateBefore(period, date, uptime)
-	})
-}
-
-// Retraction describes the steps back that followed the first issue of a date.
-type Retraction struct {
-	// MinWall is a lower bound of the wall times after those steps.
-	MinWall int64
-	// PredatesVersion4 means that one of them was recorded below cluster version 4.
-	PredatesVersion4 bool
-}
-
-// FindRetraction is WasIssuedBefore for the steps back alone.
-func FindRetraction(sample *pb.TimeSample, date, uptime int64) (retraction Retraction, found bool) {
-	retraction.MinWall = math.MaxInt64
-	wasIssued := false
-	for index, period := range sample.GetPastPeriods() {
-		if wasIssued = wasIssued || hasIssuedDateBefore(period, date, uptime); !wasIssued || period.EndUptimeUs > uptime {
-			continue
-		}
-		if getStep(sample, index) < 0 {
-			retraction.MinWall, found = min(retraction.MinWall, getNextWall(sample, index)), true
-			retraction.PredatesVersion4 = retraction.PredatesVersion4 || !period.WasCorrected && !period.HasUnmeasuredDowntime
-		}
-		if period.MergedCorrectionUs != 0 {
-			retraction.MinWall, found = min(retraction.MinWall, period.FirstWallUs), true
-		}
-	}
-	return retraction, found
-}
-
-func hasIssuedDateBefore(period *pb.DatePeriod, date, uptime int64) bool {
-	return period.EndUptimeUs <= uptime && period.FirstWallUs < date+time.Second.Microseconds() && date <= period.LastWallUs
 }
 
 // Cluster extrapolates the latest committed time sample that the node has received.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/clustertime"
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/controller/recovery"
 	"github.com/rangestore/rangestore/internal/keys"
@@ -55,7 +55,7 @@ func recoverAfterOutage(t *testing.T, version clusterversion.Version, failsObjec
 	return c, lastCommit
 }
 
-// checkRecoveredOutage requires that the last commit before the outage precedes a time within it.
+// checkRecoveredOutage requires that the last commit before the outage belongs to the period that the outage has ended.
 func checkRecoveredOutage(t *testing.T, version clusterversion.Version, runsMaintenance bool) {
 	c, lastCommit := recoverAfterOutage(t, version, runsMaintenance)
 	// Each term ends before recovery.UptimeInspectionTimeout, so the uptime passes that of the object range without a reconciliation.
@@ -70,8 +70,8 @@ func checkRecoveredOutage(t *testing.T, version clusterversion.Version, runsMain
 	c.failsObjectQueries.Store(false)
 	require.NoError(t, c.startGateway("gateway", "").WaitUntilReady(c.ctx))
 	status := c.getStatus()
-	first, last := clock.LocateTime(status.Time, lastCommit.WallUs+time.Minute.Microseconds())
-	require.True(t, first.EqualVT(last))
+	first, err := clustertime.NewTimeline(status.Time).LocateClusterTime(lastCommit.WallUs, 0)
+	require.NoError(t, err)
 	require.Greater(t, first.EndUptimeUs, lastCommit.UptimeUs)
 	require.LessOrEqual(t, first.EndUptimeUs, status.Time.UptimeUs)
 }
@@ -101,7 +101,8 @@ func TestLifecycleActionDuringARecoveryIsNotBackdated(t *testing.T) {
 			require.NoError(t, c.startGateway("gateway", "").WaitUntilReady(c.ctx))
 			sample := c.getStatus().Time
 			for _, actionTime := range actionTimes {
-				first, _ := clock.LocateTime(sample, actionTime.WallUs-time.Second.Microseconds())
+				first, err := clustertime.NewTimeline(sample).LocateClusterTime(actionTime.WallUs, 0)
+				require.NoError(t, err)
 				require.GreaterOrEqual(t, actionTime.UptimeUs, first.StartUptimeUs, "cluster version %d", version)
 			}
 		})

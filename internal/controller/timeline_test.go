@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/clustertime"
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/controller/health"
 	"github.com/rangestore/rangestore/internal/controller/timeline"
@@ -95,10 +96,10 @@ func TestRestartWithClocksAheadIsUnverifiedUntilConfirmed(t *testing.T) {
 		requireLockExtension(t, c.nodes[1], 0)
 		require.Empty(t, c.getStatus().Checks)
 		require.InDelta(t, uptime, c.nodes[1].GetTime().UptimeUs, 4e6)
-		require.True(t, clock.WasIssuedBefore(c.nodes[1].GetTimeSample(), toldDate, c.nodes[1].GetTime().UptimeUs))
-		require.False(t, clock.WasIssuedBefore(c.nodes[1].GetTimeSample(), toldDate, uptime), "a version from before the step")
+		require.True(t, clustertime.MayHaveIssued(c.nodes[1].GetTimeSample().Dates.Retired, toldDate, c.nodes[1].GetTime().UptimeUs))
+		require.False(t, clustertime.MayHaveIssued(c.nodes[1].GetTimeSample().Dates.Retired, toldDate, uptime), "a version from before the step")
 		later := c.nodes[1].GetTime()
-		require.False(t, clock.WasIssuedBefore(c.nodes[1].GetTimeSample(), later.WallUs+time.Minute.Microseconds(), later.UptimeUs), "a skipped date")
+		require.False(t, clustertime.MayHaveIssued(c.nodes[1].GetTimeSample().Dates.Retired, later.WallUs+time.Minute.Microseconds(), later.UptimeUs), "a skipped date")
 		c.stopAll()
 		require.Regexp(t, `msg="clock confirmed" log=audit`, c.log.String())
 	})
@@ -125,39 +126,38 @@ func TestConfirmedTimeThatIsAheadShortensNoLaterLock(t *testing.T) {
 	}
 }
 
-func TestShortCorrectionMovesEarlierDates(t *testing.T) {
-	for _, step := range []time.Duration{20 * time.Second, -500 * time.Millisecond} {
-		synctest.Test(t, func(t *testing.T) {
-			c := newTestCluster(t)
-			time.Sleep(time.Minute)
-			date := time.Now().UnixMicro()
-			c.setMetadataClocks(step)
-			time.Sleep(3 * time.Second)
-			require.NoError(t, c.sendConfirmation(step, false))
-			first, last := clock.LocateTime(c.getStatus().Time, date)
-			require.InDelta(t, step.Abs().Microseconds(), last.WallUs-first.WallUs, 10_000)
-		})
-	}
+// locateTrueTime locates a reading of a clock that is offset ahead of the test's.
+func (c *testCluster) locateTrueTime(reading time.Time, offset time.Duration) (first, last *pb.TimePosition, err error) {
+	status := c.getStatus()
+	now := clustertime.ExtrapolateSample(status.Time, status.Time.UptimeUs+status.SampleAgeUs)
+	return clustertime.NewTimeline(now).LocateOperatorTime(reading.UnixMicro(), now.WallUs-time.Now().Add(offset).UnixMicro())
 }
 
-func TestDowntimeThatWrongClocksHideIsNoPartOfACorrection(t *testing.T) {
-	// The clocks at init define the cluster time, and the true time is 10 minutes earlier.
-	const trueOffset = -10 * time.Minute
-	for _, restartOffset := range []time.Duration{trueOffset, -tenYears} {
+func TestEveryStopAndStepEndsAPeriod(t *testing.T) {
+	for name, test := range map[string]struct {
+		offset, downtime time.Duration
+	}{
+		"short step forward": {offset: 20 * time.Second}, "short step back": {offset: -500 * time.Millisecond},
+		"short stop": {downtime: time.Second}, "short stop with clocks ahead": {30 * time.Second, time.Second},
+		"stop with clocks behind": {-10 * time.Minute, 45 * time.Second}, "stop with wrong clocks": {-tenYears, 45 * time.Second},
+	} {
 		synctest.Test(t, func(t *testing.T) {
 			c := newTestCluster(t)
 			time.Sleep(time.Minute)
-			date := time.Now()
+			trueTime, moment := time.Now(), c.nodes[0].GetTime()
 			time.Sleep(time.Minute)
-			c.setMetadataClocks(restartOffset)
-			c.restartNodes(45 * time.Second)
-			c.setMetadataClocks(trueOffset)
-			time.Sleep(3 * time.Second)
-			require.NoError(t, c.sendConfirmation(trueOffset, false))
-			first, last := clock.LocateTime(c.getStatus().Time, date.Add(trueOffset).UnixMicro())
-			require.Zero(t, first.StartUptimeUs)
-			require.LessOrEqual(t, first.WallUs, date.UnixMicro())
-			require.GreaterOrEqual(t, last.WallUs, date.UnixMicro())
+			if c.setMetadataClocks(test.offset); test.downtime != 0 {
+				c.restartNodes(test.downtime)
+			} else {
+				time.Sleep(3 * time.Second)
+				require.NoError(t, c.sendConfirmation(test.offset, false))
+			}
+			_, _, err := c.locateTrueTime(trueTime, 0)
+			require.ErrorContains(t, err, "precedes the last stop", name)
+			position, err := clustertime.NewTimeline(c.getStatus().Time).LocateClusterTime(moment.WallUs, 0)
+			require.NoError(t, err, name)
+			require.Zero(t, position.StartUptimeUs, name)
+			require.Greater(t, position.EndUptimeUs, moment.UptimeUs, name)
 		})
 	}
 }
@@ -375,15 +375,15 @@ func runTimeSimulation(t *testing.T, seed uint64) {
 		time.Sleep(4 * time.Second)
 		now, elapsed, sample := s.gateway.GetTime(), time.Since(previousAt), s.getStatus().Time
 		trueWall := time.Now().Add(confirmedError).UnixMicro()
-		require.LessOrEqual(t, timeline.GetVerifiedWall(sample), trueWall, "step %d", stepIndex)
+		require.LessOrEqual(t, clustertime.GetVerifiedWall(sample), trueWall, "step %d", stepIndex)
 		require.LessOrEqual(t, clock.GetEarliestWall(now), trueWall, "step %d", stepIndex)
 		require.GreaterOrEqual(t, now.UptimeUs, previous.UptimeUs, "step %d", stepIndex)
 		require.LessOrEqual(t, now.UptimeUs, previous.UptimeUs+previous.ElapsedUs+elapsed.Microseconds(), "step %d", stepIndex)
-		isReported := clock.ConvertMicroseconds(now.UnverifiedOffsetUs) > timeline.MaxUnreportedOffset
+		isReported := clock.ConvertMicroseconds(now.UnverifiedOffsetUs) > 15*time.Minute
 		require.Equal(t, isReported, slices.Contains(listCodes(s.getStatus().Checks), health.CodeClockUnverified), "step %d", stepIndex)
 		if !mayStep {
 			advance := clock.ConvertMicroseconds(now.WallUs + now.ElapsedUs - previous.WallUs - previous.ElapsedUs)
-			require.LessOrEqual(t, (advance - elapsed).Abs(), elapsed/timeline.SlewDivisor+50*time.Millisecond, "step %d", stepIndex)
+			require.LessOrEqual(t, (advance - elapsed).Abs(), elapsed/2000+50*time.Millisecond, "step %d", stepIndex)
 		}
 		previous, previousAt = s.gateway.GetTime(), time.Now()
 	}
@@ -403,8 +403,8 @@ func TestLeadAtInitAndLaterGapsAddUp(t *testing.T) {
 	})
 }
 
-func TestSlewedPartOfACorrectionMovesEarlierDates(t *testing.T) {
-	// Slewing removes 150 ms before the confirmation.
+func TestSlewsWidenTheBoundsOfATrueTime(t *testing.T) {
+	// Slewing removes 150 ms.
 	for _, offset := range []time.Duration{2 * time.Second, -2 * time.Second, 130 * time.Millisecond, -130 * time.Millisecond} {
 		synctest.Test(t, func(t *testing.T) {
 			c := newTestCluster(t)
@@ -413,43 +413,16 @@ func TestSlewedPartOfACorrectionMovesEarlierDates(t *testing.T) {
 			time.Sleep(5 * time.Second)
 			c.setMetadataClocks(offset)
 			time.Sleep(5 * time.Minute)
-			lateTrueTime := time.Now().Add(offset - 10*time.Second)
-			require.NoError(t, c.sendConfirmation(offset, false))
-			sample, tolerance := c.getStatus().Time, float64((timeline.MinRecordedCorrection + 5*time.Millisecond).Microseconds())
-			first, last := clock.LocateTime(sample, date.Add(offset).UnixMicro())
+			tolerance := float64((55 * time.Millisecond).Microseconds())
+			first, last, err := c.locateTrueTime(date.Add(offset), offset)
+			require.NoError(t, err)
 			require.InDelta(t, date.Add(min(0, offset)).UnixMicro(), first.WallUs, tolerance)
 			require.InDelta(t, date.Add(max(0, offset)).UnixMicro(), last.WallUs, tolerance)
 
-			first, last = clock.LocateTime(sample, lateTrueTime.UnixMicro())
-			require.InDelta(t, max(0, offset.Abs()-150*time.Millisecond).Microseconds(), last.WallUs-first.WallUs, tolerance, "earlier slews add nothing")
-		})
-	}
-}
-
-func TestCorrectedErrorMayHaveBegunAtAShortStop(t *testing.T) {
-	// The clocks at init are correct.
-	for _, earlierError := range []time.Duration{0, 10 * time.Minute} {
-		synctest.Test(t, func(t *testing.T) {
-			c := newTestCluster(t)
-			correctClocks := func() {
-				c.setMetadataClocks(0)
-				time.Sleep(3 * time.Second)
-				require.NoError(t, c.sendConfirmation(0, false))
-			}
-			if earlierError != 0 {
-				c.setMetadataClocks(earlierError)
-				c.restartNodes(time.Second)
-			}
-			time.Sleep(5 * time.Second)
-			trueTime, moment := time.Now(), c.nodes[0].GetTime()
-			time.Sleep(5 * time.Second)
-			correctClocks()
-			c.setMetadataClocks(30 * time.Second)
-			c.restartNodes(time.Second)
-			correctClocks()
-			first, _ := clock.LocateTime(c.getStatus().Time, trueTime.UnixMicro())
-			require.LessOrEqual(t, first.StartUptimeUs, moment.UptimeUs)
-			require.LessOrEqual(t, first.WallUs, trueTime.Add(earlierError).UnixMicro())
+			first, last, err = c.locateTrueTime(time.Now().Add(offset-10*time.Second), offset)
+			require.NoError(t, err)
+			remainingLead := max(0, offset.Abs()-150*time.Millisecond)
+			require.InDelta(t, remainingLead.Microseconds(), last.WallUs-first.WallUs, tolerance, "earlier slews add nothing")
 		})
 	}
 }

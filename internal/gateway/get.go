@@ -3,11 +3,8 @@ package gateway
 import (
 	"context"
 	"errors"
-	"math"
 	"slices"
-	"time"
 
-	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -90,10 +87,12 @@ func (g *Gateway) lookUpVersion(ctx context.Context, request *GetObjectRequest, 
 		return ObjectResult{}, nil, selectionErr
 	}
 	result := ObjectResult{VersionResult: describeVersion(version, layout.Versioning), IsLockEnabled: layout.IsLockEnabled, key: key}
-	if g.mayRepeatForgottenDate(request.Bucket, layout) {
-		layout.DateUniqueness = pb.DateUniqueness_DATE_UNIQUENESS_SHARED
+	// Admin commands read without date conditions, and without a Cluster.
+	var sample *pb.TimeSample
+	if g.cluster != nil {
+		sample = g.cluster.GetTimeSample()
 	}
-	result.HasUniqueDate = layout.DateUniqueness == pb.DateUniqueness_DATE_UNIQUENESS_UNIQUE
+	result.HasUniqueDate = evaluateDateCondition(getOwnDate(layout), layout, sample) == dateNamesVersion
 	if version.IsDeleteMarker {
 		if versionID == nil {
 			return result, nil, object.NewError(object.NoSuchKey, "the current version of key %q is a delete marker", request.Key)
@@ -108,11 +107,6 @@ func (g *Gateway) lookUpVersion(ctx context.Context, request *GetObjectRequest, 
 			return ObjectResult{}, nil, err
 		}
 		result.VersionResult, result.customerKey = request.CustomerKey.unmaskVersion(result.VersionResult), request.CustomerKey
-	}
-	// Admin commands read without date conditions, and without a Cluster.
-	var sample *pb.TimeSample
-	if request.Conditions.IfModifiedSince != 0 || request.Conditions.IfUnmodifiedSince != 0 {
-		sample = g.cluster.GetTimeSample()
 	}
 	conditions := request.Conditions
 	if versionID != nil && len(conditions.IfMatch) > 0 && !matchesETag(conditions.IfMatch, version.Etag) {
@@ -140,22 +134,6 @@ func (g *Gateway) lookUpVersion(ctx context.Context, request *GetObjectRequest, 
 	return result, layout, err
 }
 
-// mayRepeatForgottenDate reports whether a step back may have given the version of layout the date of a deleted object, or of one in
-// a former bucket. A range assumes that the time has passed such dates.
-func (g *Gateway) mayRepeatForgottenDate(bucketName string, layout *pb.QueryResult) bool {
-	if g.cluster == nil {
-		return false
-	}
-	date := time.UnixMicro(layout.Version.LastModifiedUs).Truncate(time.Second).UnixMicro()
-	retraction, wasRetracted := clock.FindRetraction(g.cluster.GetTimeSample(), date, layout.DatedUptimeUs)
-	if !wasRetracted {
-		return false
-	}
-	// MaxDeletedDateUs omits deletions below cluster version 4, and former buckets. From MinWall on, a creation may have followed the step.
-	entry, found := g.bucketIDs.getEntry(bucketName)
-	return date <= layout.MaxDeletedDateUs || retraction.PredatesVersion4 || !found || entry.bucket.CreatedAtUs >= min(date, retraction.MinWall)
-}
-
 // evaluateVersion follows RFC 9110: an ETag condition overrides the date condition of the same sense.
 func (c *ReadConditions) evaluateVersion(layout *pb.QueryResult, sample *pb.TimeSample) (isNotModified bool, err error) {
 	version := layout.Version
@@ -163,31 +141,13 @@ func (c *ReadConditions) evaluateVersion(layout *pb.QueryResult, sample *pb.Time
 		if !matchesETag(c.IfMatch, version.Etag) {
 			return false, object.NewError(object.PreconditionFailed, "If-Match does not list the ETag of the version")
 		}
-	} else if c.IfUnmodifiedSince != 0 && mayBeModifiedSince(c.IfUnmodifiedSince, layout, sample) {
+	} else if c.IfUnmodifiedSince != 0 && evaluateDateCondition(c.IfUnmodifiedSince, layout, sample) == dateMayBeModified {
 		return false, object.NewError(object.PreconditionFailed, "the version was modified after If-Unmodified-Since")
 	}
 	if len(c.IfNoneMatch) > 0 {
 		return matchesETag(c.IfNoneMatch, version.Etag), nil
 	}
-	return c.IfModifiedSince != 0 && !mayBeModifiedSince(c.IfModifiedSince, layout, sample), nil
-}
-
-// mayBeModifiedSince reports whether a client can have received date with other content than that of layout.
-func mayBeModifiedSince(date int64, layout *pb.QueryResult, sample *pb.TimeSample) bool {
-	// HTTP dates have whole seconds.
-	lastModified := time.UnixMicro(layout.Version.LastModifiedUs).Truncate(time.Second).UnixMicro()
-	switch {
-	// A step back before cluster version 3 has left only the highest date. Any lower one may have been issued before it.
-	case date != lastModified && date <= max(lastModified, layout.ChangedAtUs, sample.GetRetractedWallUs()):
-		return true
-	case date == lastModified && layout.DateUniqueness != pb.DateUniqueness_DATE_UNIQUENESS_UNKNOWN:
-		return layout.DateUniqueness == pb.DateUniqueness_DATE_UNIQUENESS_SHARED
-	// A recovery raises CreatedUptimeUs, but unlike a promotion (math.MaxInt64) leaves the version's own date valid.
-	// DatedUptimeUs is 0 from an earlier release.
-	case date == lastModified && layout.DatedUptimeUs != 0 && layout.CreatedUptimeUs != math.MaxInt64:
-		return clock.WasIssuedBefore(sample, date, layout.DatedUptimeUs)
-	}
-	return clock.WasIssuedBefore(sample, date, layout.CreatedUptimeUs)
+	return c.IfModifiedSince != 0 && evaluateDateCondition(c.IfModifiedSince, layout, sample) != dateMayBeModified, nil
 }
 
 func matchesETag(candidates []string, etag *pb.ETag) bool {

@@ -329,15 +329,6 @@ func (m *Member) GetReconciledTime() *pb.CommandTime {
 // GetWall returns the cluster's wall time, which is known whenever GetTime is.
 func (m *Member) GetWall() (microseconds int64, isKnown bool) { return m.clusterTime.GetWall() }
 
-// GetCommitTime returns the bounds with which a leader stamps a command, or nil until the Member is ready.
-func (m *Member) GetCommitTime() *pb.CommitTime {
-	stamp := m.clusterTime.GetCommitTime()
-	if stamp != nil {
-		stamp.ChecksLegacyDates = true
-	}
-	return stamp
-}
-
 // GetTimeSample returns the read-only sample behind GetTime.
 func (m *Member) GetTimeSample() *pb.TimeSample { return m.clusterTime.GetSample() }
 

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
+	"github.com/rangestore/rangestore/internal/clustertime"
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
@@ -14,15 +14,12 @@ import (
 	"github.com/rangestore/rangestore/internal/replica"
 )
 
-// maxTimeWait outlasts the retries of every request that a gateway has accepted up to its loss of the controller.
-const maxTimeWait = 35 * time.Second
-
 // CommitStamper gives a command the time at which it enters the log. A read or listing of its keys that arrives later waits for its
 // outcome, and a later leader applies or discards it before serving. So the command takes effect at that time, however long
 // the request or the commit has taken.
 type CommitStamper struct {
-	// GetTime is set before the first proposal. It returns nil while the node has no time.
-	GetTime func() *pb.CommitTime
+	// GetTime is set before the first proposal. It is TimeSource.GetTime.
+	GetTime func() (stamp *pb.CommitTime, isValid bool)
 	// GetClusterVersion is set together with GetTime.
 	GetClusterVersion func() clusterversion.Version
 
@@ -31,8 +28,6 @@ type CommitStamper struct {
 	commands map[string][]*stampedCommand
 	// multiKeyCommands holds those of them that can change any key of their range.
 	multiKeyCommands []*stampedCommand
-	// firstRefusalAt is when CheckTime first refused a command, or zero.
-	firstRefusalAt time.Time
 }
 
 type stampedCommand struct {
@@ -43,24 +38,19 @@ type stampedCommand struct {
 	waiters []func()
 }
 
-// CheckTime returns a retriable error for a change of versions that could get no stamp. Its sender's time may be many attempts old.
-// The refusals end after maxTimeWait, because a node that never reaches the controller may be the only possible leader.
+// CheckTime returns a retriable error for a change of versions unless the node has a valid time. The sender's time may be
+// many attempts old, and an old time of the node may have missed a step.
 func (s *CommitStamper) CheckTime(key keys.RangeKey, command []byte) error {
-	if key.GetSpace() == keys.SpaceObject && objectstate.NeedsCommitTime(command, s.GetClusterVersion()) &&
-		s.GetTime() == nil && objectstate.DatesVersions(command) && s.startTimeWait() < maxTimeWait {
-		return object.NewError(object.ServiceUnavailable, "the node has not received the cluster time since its start")
+	version := s.GetClusterVersion()
+	if key.GetSpace() != keys.SpaceObject || !objectstate.NeedsCommitTime(command, version) {
+		return nil
 	}
-	return nil
-}
-
-// startTimeWait returns the time since its first call.
-func (s *CommitStamper) startTimeWait() time.Duration {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.firstRefusalAt.IsZero() {
-		s.firstRefusalAt = time.Now()
+	// Nodes of the fourth release grant no time.
+	stamp, isValid := s.GetTime()
+	if isValid || stamp != nil && version == clusterversion.Version4 || !objectstate.DatesVersions(command) {
+		return nil
 	}
-	return time.Since(s.firstRefusalAt)
+	return object.NewError(object.ServiceUnavailable, "the node has not received the cluster time in the last %v", clustertime.MaxTimeAge)
 }
 
 // StampCommand implements replica.Stamper.
@@ -80,8 +70,10 @@ func (s *CommitStamper) StampCommand(key keys.RangeKey, command []byte, receiver
 	}
 	s.commands[stamped.key] = append(s.commands[stamped.key], stamped)
 	s.mutex.Unlock()
-	// Without a time, apply uses that of the sender. Concatenated messages merge. Marshaling into a buffer of the computed size cannot fail.
-	suffix, _ := (&pb.Command{CommitTime: s.GetTime()}).MarshalVT()
+	// Only a command that dates no version can get here without a time.
+	stamp, _ := s.GetTime()
+	// Concatenated messages merge. Marshaling into a buffer of the computed size cannot fail.
+	suffix, _ := (&pb.Command{CommitTime: stamp}).MarshalVT()
 	return suffix, stamped
 }
 

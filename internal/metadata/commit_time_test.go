@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"errors"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -8,9 +9,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/clustertime"
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
-	"github.com/rangestore/rangestore/internal/knownissue"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/objectstate/objectstatetest"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -18,9 +20,9 @@ import (
 	"github.com/rangestore/rangestore/internal/rpc"
 )
 
-func makeCommitTime() *pb.CommitTime {
+func makeCommitTime() (*pb.CommitTime, bool) {
 	now := time.Now().UnixMicro()
-	return &pb.CommitTime{EarliestWallUs: now, LatestWallUs: now, LatestUptimeUs: time.Hour.Microseconds()}
+	return &pb.CommitTime{EarliestWallUs: now, LatestWallUs: now, LatestUptimeUs: time.Hour.Microseconds()}, true
 }
 
 func newTestStamper() *CommitStamper {
@@ -33,11 +35,7 @@ func makeStampablePut() *pb.Command {
 	return command
 }
 
-// sendDelayedPut sends a PutObject 14 s after its creation.
-func (n *singleNode) sendDelayedPut() (sentAt, lastModified time.Time) {
-	command := makeStampablePut()
-	time.Sleep(14 * time.Second)
-	sentAt = time.Now()
+func (n *singleNode) sendPut(command *pb.Command) (lastModified time.Time) {
 	require.NoError(n.t, n.sendCommand(pb.RequestKind_REQUEST_KIND_COMMAND, testKey, command))
 	query, err := (&pb.Query{Operation: &pb.Query_GetObject{GetObject: &pb.GetObject{}}}).MarshalVT()
 	require.NoError(n.t, err)
@@ -46,41 +44,94 @@ func (n *singleNode) sendDelayedPut() (sentAt, lastModified time.Time) {
 	require.NoError(n.t, err)
 	var result pb.QueryResult
 	require.NoError(n.t, result.UnmarshalVT(response.Body))
-	return sentAt, time.UnixMicro(result.Version.LastModifiedUs)
+	return time.UnixMicro(result.Version.LastModifiedUs)
 }
 
 func TestDelayedCommandHasTheTimeOfItsLeader(t *testing.T) {
 	runWithSingleNode(t, func(t *testing.T, n *singleNode) {
-		sentAt, lastModified := n.sendDelayedPut()
+		command := makeStampablePut()
+		time.Sleep(14 * time.Second)
+		sentAt := time.Now()
+		lastModified := n.sendPut(command)
 		require.WithinRange(t, lastModified, sentAt.Truncate(time.Millisecond), time.Now())
 	})
 }
 
-// exhaustTimeWait removes the node's time, and returns once it has refused commands for maxTimeWait.
-func (n *singleNode) exhaustTimeWait() {
-	synctest.Wait()
-	n.stamper.GetTime = func() *pb.CommitTime { return nil }
-	command := objectstatetest.NewRequest(n.t, nil, makeStampablePut()).Command
-	for range maxTimeWait / time.Second {
-		require.ErrorIs(n.t, n.stamper.CheckTime(testKey, command), object.ServiceUnavailable)
-		time.Sleep(time.Second)
+func TestLeaderWithoutAValidTimeRefusesWithoutALimit(t *testing.T) {
+	command := objectstatetest.NewRequest(t, nil, makeStampablePut()).Command
+	for name, test := range map[string]struct {
+		stamp     *pb.CommitTime
+		version   clusterversion.Version
+		isRefused bool
+	}{
+		"no time":                         {nil, 0, true},
+		"old time":                        {&pb.CommitTime{}, clusterversion.Version5, true},
+		"old time of another node":        {&pb.CommitTime{}, 0, true},
+		"old time beside the old release": {&pb.CommitTime{}, clusterversion.Version4, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			stamper := &CommitStamper{
+				GetTime:           func() (*pb.CommitTime, bool) { return test.stamp, false },
+				GetClusterVersion: func() clusterversion.Version { return test.version },
+			}
+			for range 100 {
+				require.Equal(t, test.isRefused, errors.Is(stamper.CheckTime(testKey, command), object.ServiceUnavailable), name)
+				time.Sleep(time.Minute)
+			}
+		})
 	}
 }
 
-func TestLeaderThatNeverGetsATimeResumesWrites(t *testing.T) {
+func TestLeaderWithoutHeartbeatsDatesAWriteByTheTimeOfAnotherNode(t *testing.T) {
 	runWithSingleNode(t, func(t *testing.T, n *singleNode) {
-		n.exhaustTimeWait()
-		require.NoError(t, n.sendCommand(pb.RequestKind_REQUEST_KIND_COMMAND, testKey, makeStampablePut()))
+		var hasTime atomic.Bool
+		// The peer answers 100 ms before and after it reads its time.
+		RegisterTimeGrants(n.endpoint.Server, func() *pb.TimeGrant {
+			time.Sleep(100 * time.Millisecond)
+			defer time.Sleep(100 * time.Millisecond)
+			if stamp, _ := makeCommitTime(); hasTime.Load() {
+				return &pb.TimeGrant{Time: stamp, ValidDurationUs: clustertime.MaxTimeAge.Microseconds()}
+			}
+			return &pb.TimeGrant{}
+		})
+		source := NewTimeSource(TimeSourceOptions{
+			Clock: &bubbleClock{start: time.Now()}, Client: n.endpoint.Client,
+			GetOwnTime: func() (*pb.CommitTime, time.Duration) { return nil, 0 },
+			ListPeers:  func() []string { return []string{n.endpoint.Address} },
+		})
+		go source.Run(t.Context())
+		synctest.Wait()
+		n.stamper.GetTime, n.stamper.GetClusterVersion = source.GetTime, func() clusterversion.Version { return 0 }
+		isRefusedAfter := func(duration time.Duration) bool {
+			for end := time.Now().Add(duration); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+				source.GetTime()
+			}
+			return n.stamper.CheckTime(testKey, objectstatetest.NewRequest(t, nil, makeStampablePut()).Command) != nil
+		}
+		require.True(t, isRefusedAfter(time.Minute))
+		hasTime.Store(true)
+		delayed := makeStampablePut()
+		require.False(t, isRefusedAfter(time.Second))
+		for range 140 {
+			require.False(t, isRefusedAfter(100*time.Millisecond), "the time is renewed before it ends")
+			stamp, _ := source.GetTime()
+			require.WithinRange(t, time.Now(), time.UnixMicro(stamp.EarliestWallUs), time.UnixMicro(stamp.LatestWallUs))
+		}
+		sentAt := time.Now()
+		require.WithinRange(t, n.sendPut(delayed), sentAt, time.Now().Add(110*time.Millisecond))
+		hasTime.Store(false)
+		require.True(t, isRefusedAfter(clustertime.MaxTimeAge))
+		time.Sleep(time.Second)
 	})
 }
 
-func TestKnownIssueLeaderThatNeverGetsATimeBackdatesADelayedWrite(t *testing.T) {
-	runWithSingleNode(t, func(t *testing.T, n *singleNode) {
-		n.exhaustTimeWait()
-		sentAt, lastModified := n.sendDelayedPut()
-		knownissue.RequireSymptom(t, sentAt.Sub(lastModified) > 10*time.Second, "the version is dated at the creation of its command")
-	})
+// bubbleClock has the monotonic time of a synctest bubble.
+type bubbleClock struct {
+	clock.Local
+	start time.Time
 }
+
+func (c *bubbleClock) GetMonotonic() time.Duration { return time.Since(c.start) }
 
 func TestReadWaitsForTheEarlierStampedCommandsOfItsKey(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -171,9 +222,9 @@ func TestLeaderWithoutATimeChangesNoVersion(t *testing.T) {
 		var hasTime atomic.Bool
 		synctest.Wait()
 		n.stamper.GetClusterVersion = func() clusterversion.Version { return 0 }
-		n.stamper.GetTime = func() *pb.CommitTime {
+		n.stamper.GetTime = func() (*pb.CommitTime, bool) {
 			if !hasTime.Load() {
-				return nil
+				return nil, false
 			}
 			return makeCommitTime()
 		}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/rangestore/rangestore/internal/admin"
 	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/metadata"
 	"github.com/rangestore/rangestore/internal/metadataclient"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/slownode"
@@ -29,6 +30,7 @@ const (
 func (n *Node) startContactExchange(locateSystemRange func() *pb.RangeLocation) {
 	if n.server != nil {
 		admin.RegisterDescription(n.server, n.describeNode)
+		metadata.RegisterTimeGrants(n.server, n.member.GrantTime)
 	}
 	if n.role != pb.NodeRole_NODE_ROLE_METADATA {
 		n.startWorker(func(ctx context.Context) {

@@ -88,7 +88,7 @@ func (n *Node) startMetadata(options MetadataOptions) error {
 	}
 	store, logger := m.store, n.options.Logger
 	n.joinAsMetadataNode(m)
-	m.stamper.GetTime, m.stamper.GetClusterVersion = n.member.GetCommitTime, n.member.GetClusterVersion
+	n.startTimeSource(&m.stamper)
 	n.startBlobClient()
 	m.archiver = archive.NewWriter(archive.Options{Store: store, Blobs: n.blobs, Cluster: n.member,
 		Requests: m.archiveRequests, Logger: logger,

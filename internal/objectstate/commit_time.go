@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/clustertime"
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/packed"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -134,7 +135,7 @@ func (c cutoff) includesCommit(commit commitTime) bool {
 func (c cutoff) includesChange(commit commitTime, date, uptime int64) bool {
 	if !commit.isKnown() {
 		age := c.LastUptimeUs - uptime
-		switch estimate, margin := c.LastWallUs-age, clock.PeriodMargin.Microseconds(); {
+		switch estimate, margin := c.LastWallUs-age, clustertime.PeriodMargin.Microseconds(); {
 		case uptime >= c.EndUptimeUs && date < roundDownToMillisecond(c.MinLaterWallUs):
 			// No later period has this date. A recovery by the third release ends a period at the archived uptime, which can be of any age.
 			uptime = c.EndUptimeUs - 1

@@ -6,10 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/clustertime"
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
-	"github.com/rangestore/rangestore/internal/knownissue"
 	"github.com/rangestore/rangestore/internal/objectstate"
 	"github.com/rangestore/rangestore/internal/objectstate/objectstatetest"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -76,9 +75,16 @@ func (k *stampedKey) createUploadAt(offset int64) (completeAt func(int64) *pb.Ve
 }
 
 func (k *stampedKey) planRollback(sample *pb.TimeSample, offset int64, acceptsUncertainTime bool) *pb.RollbackPlan {
+	request := &pb.PlanRollback{TimeUs: startWall + offset, AcceptsUncertainTime: acceptsUncertainTime}
+	position, err := clustertime.NewTimeline(sample).LocateClusterTime(request.TimeUs, 0)
+	require.NoError(k.t, err)
+	request.FirstPosition, request.LastPosition = position, position
+	return k.runPlan(request)
+}
+
+func (k *stampedKey) runPlan(request *pb.PlanRollback) *pb.RollbackPlan {
 	span := keys.GetBucketSpan(testBucketID)
-	request := &pb.PlanRollback{EndKey: span.End, TimeUs: startWall + offset, AcceptsUncertainTime: acceptsUncertainTime}
-	request.FirstPosition, request.LastPosition = clock.LocateTime(sample, request.TimeUs)
+	request.EndKey = span.End
 	result := k.store.RunQuery(span.Start, &pb.Query{Operation: &pb.Query_PlanRollback{PlanRollback: request}})
 	require.Nil(k.t, result.Error)
 	return result.RollbackPlan
@@ -163,11 +169,12 @@ func TestRollbackNamesAKeyThatChangedAtItsTime(t *testing.T) {
 }
 
 func TestRollbackNamesAKeyThatExistedOnlyWithinTheBoundsOfItsTime(t *testing.T) {
-	// The time was an hour behind until minute 100, so minute 70 may be anywhere from minute 10 on.
-	now := makeSample(2 * hour)
-	now.WallUs, now.PeriodStartWallUs = now.WallUs+hour, startWall+hour+100*minute
-	now.PastPeriods = []*pb.DatePeriod{{FirstWallUs: startWall, LastWallUs: startWall + 100*minute + clock.PeriodMargin.Microseconds(),
-		EndUptimeUs: startUptime + 100*minute, WasCorrected: true}}
+	// The cluster time is an hour behind the operator's clock, so minute 70 may be anywhere from minute 10 on.
+	planRollback := func(k *stampedKey, offset int64, acceptsUncertainTime bool) *pb.RollbackPlan {
+		first, last, err := clustertime.NewTimeline(makeSample(2*hour)).LocateOperatorTime(startWall+offset, -hour)
+		require.NoError(t, err)
+		return k.runPlan(&pb.PlanRollback{FirstPosition: first, LastPosition: last, AcceptsUncertainTime: acceptsUncertainTime})
+	}
 	for name, deletesVersion := range map[string]bool{"delete marker": false, "deleted version": true} {
 		t.Run(name, func(t *testing.T) {
 			k := newStampedKey(t, pb.Versioning_VERSIONING_ENABLED)
@@ -176,8 +183,8 @@ func TestRollbackNamesAKeyThatExistedOnlyWithinTheBoundsOfItsTime(t *testing.T) 
 				id = nil
 			}
 			k.deleteAt(40*minute, id)
-			k.requireUncertain(k.planRollback(now, 70*minute, false))
-			for _, plan := range []*pb.RollbackPlan{k.planRollback(now, 70*minute, true), k.planRollback(now, 20*minute, false), k.planRollback(now, 101*minute, false)} {
+			k.requireUncertain(planRollback(k, 70*minute, false))
+			for _, plan := range []*pb.RollbackPlan{planRollback(k, 70*minute, true), planRollback(k, 20*minute, false), planRollback(k, 101*minute, false)} {
 				require.Empty(t, plan.UncertainKeys)
 				require.Empty(t, plan.Actions)
 			}
@@ -189,18 +196,18 @@ func TestRollbackIntoAStopKeepsTheLastWritesOfVersion3(t *testing.T) {
 	// The last stored sample is of minute 10, and the cluster resumes its uptime an hour later.
 	k, now := newStampedKey(t, pb.Versioning_VERSIONING_ENABLED), makeSample(hour)
 	now.WallUs, now.PeriodStartWallUs = now.WallUs+hour, startWall+hour+10*minute
-	now.PastPeriods = []*pb.DatePeriod{{FirstWallUs: startWall, LastWallUs: startWall + 10*minute + clock.PeriodMargin.Microseconds(), EndUptimeUs: startUptime + 10*minute}}
+	now.PastPeriods = []*pb.DatePeriod{{FirstWallUs: startWall, LastWallUs: startWall + 10*minute + clustertime.PeriodMargin.Microseconds(), EndUptimeUs: startUptime + 10*minute}}
 	beforeStop := k.putOfVersion3At(10*minute + 500*millisecond)
 	k.wallOffset = hour
 	afterStop := k.putOfVersion3At(10*minute + 600*millisecond)
 	k.putOfVersion3At(20 * minute)
-	k.requireRestored(beforeStop, k.planRollback(now, 30*minute, false))
+	k.requireRestored(beforeStop, k.planRollback(now, 10*minute+second, false))
 	k.requireRestored(afterStop, k.planRollback(now, hour+11*minute, false))
 }
 
 func TestRollbackSelectsByCommitTimeAcrossClockSteps(t *testing.T) {
 	// The cluster restarts a day ahead at minute 10, and is corrected at minute 20.
-	margin, now := clock.PeriodMargin.Microseconds(), makeSample(hour)
+	margin, now := clustertime.PeriodMargin.Microseconds(), makeSample(hour)
 	now.PeriodStartWallUs, now.PastPeriods = startWall+20*minute, []*pb.DatePeriod{
 		{FirstWallUs: startWall, LastWallUs: startWall + 10*minute + margin, EndUptimeUs: startUptime + 10*minute},
 		{FirstWallUs: startWall + day + 10*minute, LastWallUs: startWall + day + 20*minute + margin, EndUptimeUs: startUptime + 20*minute},
@@ -219,14 +226,14 @@ func TestRollbackSelectsByCommitTimeAcrossClockSteps(t *testing.T) {
 			versions = append(versions, k.putOfVersion3At(offset))
 		}
 		require.Greater(t, versions[2].LastModifiedUs, startWall+day)
-		for offset, index := range map[int64]int{6 * minute: 0, 14 * minute: 0, 16 * minute: 1, 24 * minute: 1, 30 * minute: 2} {
+		for offset, index := range map[int64]int{6 * minute: 0, day + 14*minute: 0, day + 16*minute: 1, 24 * minute: 1, 30 * minute: 2} {
 			k.requireRestored(versions[index], k.planRollback(now, offset, false))
 		}
 	}
 }
 
 func TestDateNamesOneContentOrIsMarkedShared(t *testing.T) {
-	const unknown, unique, shared = pb.DateUniqueness_DATE_UNIQUENESS_UNKNOWN, pb.DateUniqueness_DATE_UNIQUENESS_UNIQUE, pb.DateUniqueness_DATE_UNIQUENESS_SHARED
+	const unique, shared = pb.DateUniqueness_DATE_UNIQUENESS_UNIQUE, pb.DateUniqueness_DATE_UNIQUENESS_SHARED
 	const enabled, unversioned = pb.Versioning_VERSIONING_ENABLED, pb.Versioning_VERSIONING_NEVER_ENABLED
 	recreateKey := func(k *stampedKey) {
 		k.deleteAt(minute+millisecond, k.putAt(minute).Id)
@@ -284,7 +291,7 @@ func TestDateNamesOneContentOrIsMarkedShared(t *testing.T) {
 				k.putAt(minute + index*millisecond)
 			}
 			k.putAt(2 * minute)
-		}, day + 2*second, 2 * minute, unique},
+		}, day + 2*second, 2 * minute, shared},
 		"repeated period after a deletion": {unversioned, func(k *stampedKey) {
 			k.wallOffset = hour
 			k.putAt(minute)
@@ -292,7 +299,7 @@ func TestDateNamesOneContentOrIsMarkedShared(t *testing.T) {
 			k.deleteAt(3*minute, nil)
 			k.wallOffset = 0
 			k.putAt(hour + minute)
-		}, hour + minute, hour + minute, unknown},
+		}, hour + minute, hour + minute, unique},
 	} {
 		t.Run(name, func(t *testing.T) {
 			k := newStampedKey(t, test.versioning)
@@ -336,18 +343,16 @@ func TestSlowPutIsNotDatedAfterDeletionsOfOtherKeys(t *testing.T) {
 	}
 }
 
-func TestKnownIssueOvertakenUploadIsDatedAfterItsFileChanged(t *testing.T) {
-	const fileChangedAt = startWall + 2*minute
+func TestOvertakenUploadIsDatedAfterItsPredecessor(t *testing.T) {
 	k := newStampedKey(t, pb.Versioning_VERSIONING_ENABLED)
 	completeAt := k.createUploadAt(second)
 	k.putAt(3 * minute)
-	knownissue.RequireSymptom(t, completeAt(hour).LastModifiedUs > fileChangedAt, "the current version has older content than the file, and a later date")
+	require.Equal(t, startWall+3*minute+second, completeAt(hour).LastModifiedUs)
 }
 
-func TestKnownIssueDeleteMarkerPostponesTheDateOfAnUpload(t *testing.T) {
-	const fileChangedAt = startWall + 2*minute
+func TestUploadIsDatedAfterADeleteMarker(t *testing.T) {
 	k := newStampedKey(t, pb.Versioning_VERSIONING_ENABLED)
 	completeAt := k.createUploadAt(second)
 	k.deleteAt(3*minute, nil)
-	knownissue.RequireSymptom(t, completeAt(hour).LastModifiedUs > fileChangedAt, "the current version has older content than the file, and a later date")
+	require.Equal(t, startWall+3*minute+second, completeAt(hour).LastModifiedUs)
 }

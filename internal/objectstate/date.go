@@ -4,8 +4,11 @@ import (
 	"hash/crc32"
 	"math"
 	"slices"
+	"time"
 
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -21,13 +24,20 @@ const (
 // maxDeletedDateCount bounds pb.DeletedDates, which is written with every range state. It is part of the effect of logged commands.
 const maxDeletedDateCount = 16
 
+const (
+	// recentDateAge is the age up to which a deleted date leaves a trace without versioning. It is the default commit floor.
+	recentDateAge       = 12 * time.Hour
+	recentTraceLifetime = int64((recentDateAge + time.Hour) / time.Microsecond)
+)
+
 func roundDownToSecond(microseconds int64) int64 {
 	return microseconds / microsecondsPerSecond * microsecondsPerSecond
 }
 
-// dateVersion sets the date of v, which follows h.current.
+// dateVersion sets the date of v, which follows h.current. It never precedes an earlier date of the key.
 func (t *transaction) dateVersion(h *head, v *version) {
-	if v.commit, v.dateUniqueness = t.now.commit, dateUnknown; !t.usesCommitTime() {
+	v.commit, v.dateUniqueness = t.now.commit, dateUnknown
+	if !t.usesCommitTime() {
 		v.lastModified = t.chooseLastModified(h)
 		return
 	}
@@ -35,24 +45,36 @@ func (t *transaction) dateVersion(h *head, v *version) {
 	if v.initiatedAt != 0 {
 		date = min(date, roundDownToMillisecond(v.initiatedAt))
 	}
-	previous, forgotten := max(h.current.lastModified, h.removedDate), roundDownToSecond(t.state.MaxDeletedDateUs)
-	if previous != 0 || roundDownToSecond(date) >= forgotten {
+	previous, maxDeleted := max(h.current.lastModified, h.removedDate), roundDownToSecond(t.state.MaxDeletedDateUs)
+	if previous != 0 || roundDownToSecond(date) >= maxDeleted {
 		v.dateUniqueness = dateUnique
 	}
-	if previous == 0 && roundDownToSecond(date) <= forgotten {
-		previous = t.findTracedDate(h.key)
+	if previous == 0 && roundDownToSecond(date) <= maxDeleted {
+		trace, _ := t.findNewestTrace(h.key)
+		previous = trace.LastModifiedUs
+		if t.mayHaveOutlastedTraces(v) {
+			previous = max(previous, maxDeleted)
+		}
 	}
 	switch nextSecond := roundDownToSecond(previous) + microsecondsPerSecond; {
 	case date >= nextSecond:
 		v.lastModified = date
 	case v.commit.latest >= nextSecond:
 		v.lastModified = nextSecond
-	case t.isInFuture(previous) && !t.hasChangedWithinSecond(h):
-		// The lead of a date that a wrong clock has set does not grow.
+	case t.advancesFutureDate(h, previous):
 		v.lastModified = previous + microsecondsPerSecond
 	default:
 		v.lastModified, v.dateUniqueness = max(date, previous), dateShared
 	}
+}
+
+// mayHaveOutlastedTraces reports whether a trace that was written during the upload of v can have expired.
+func (t *transaction) mayHaveOutlastedTraces(v *version) bool {
+	maxDuration := recentDateAge
+	if v.partCount != 0 {
+		maxDuration = object.RollbackWindow
+	}
+	return t.version >= clusterversion.Version5 && v.initiatedAt != 0 && v.commit.latest-v.initiatedAt > maxDuration.Microseconds()
 }
 
 // choosePutStart raises the start of a slow PutObject above the dates that were deleted without versioning, and so without a trace.
@@ -69,13 +91,6 @@ func (t *transaction) choosePutStart(h *head, startedAt int64) int64 {
 
 func (t *transaction) isInFuture(date int64) bool {
 	return date-t.now.commit.latest > microsecondsPerSecond
-}
-
-// hasChangedWithinSecond reports whether h.current may have been committed in the last second.
-func (t *transaction) hasChangedWithinSecond(h *head) bool {
-	current := t.getVersion(h.key, h.current.sequence)
-	return current != nil && t.now.commit.earliest-current.commit.latest < microsecondsPerSecond &&
-		current.commit.earliest-t.now.commit.latest < microsecondsPerSecond
 }
 
 // shareDate records in h.current, which may become current again, that its successor v has the same date.
@@ -98,13 +113,44 @@ func (t *transaction) recordRemovedDate(h *head, v *version) {
 	case h.hasConsumedETags || t.isInFuture(date):
 		h.removedDate = date
 	default:
-		// The key loses its head. With versioning v has left a trace. Without, it needs one only if a later version can get its date.
 		h.removedDate = 0
-		t.recordForgottenDate(h.key, date)
-		if t.getBucket().GetVersioning() == pb.Versioning_VERSIONING_NEVER_ENABLED &&
-			(date >= roundDownToSecond(t.now.commit.earliest) || t.findFirstRecordKey(getKeyBounds(keys.ColumnUpload, h.key)) != nil) {
-			t.storeTrace(h.key, v)
+		t.recordDeletedDate(h.key, v, date)
+	}
+}
+
+// recordDeletedDate keeps date, the highest of a key that loses its head record with v. With versioning, v has left a trace.
+// Without, it needs one as long as a later version can get that date: an open upload, or a PutObject that is in progress.
+func (t *transaction) recordDeletedDate(key keys.RangeKey, v *version, date int64) {
+	isVersioned := t.getBucket().GetVersioning() != pb.Versioning_VERSIONING_NEVER_ENABLED
+	hasUpload := !isVersioned && t.findFirstRecordKey(getKeyBounds(keys.ColumnUpload, key)) != nil
+	isRecent := t.now.commit.latest-date < recentDateAge.Microseconds()
+	if t.version < clusterversion.Version5 || !isRecent || date != v.lastModified {
+		t.recordForgottenDate(key, date)
+		if hasUpload || !isVersioned && date >= roundDownToSecond(t.now.commit.earliest) {
+			t.storeTrace(key, v, traceLifetime)
 		}
+		return
+	}
+	if t.state.DeletedDates == nil {
+		t.state.DeletedDates = &pb.DeletedDates{UnlistedDateUs: t.state.MaxDeletedDateUs}
+	}
+	t.state.MaxDeletedDateUs = max(t.state.MaxDeletedDateUs, date)
+	if hasUpload {
+		t.storeTrace(key, v, traceLifetime)
+	} else if !isVersioned {
+		t.storeTrace(key, v, recentTraceLifetime)
+	}
+}
+
+// keepTraceForUpload lengthens the life of a trace whose date an upload that begins now can get.
+func (t *transaction) keepTraceForUpload(key keys.RangeKey) {
+	date := roundDownToSecond(t.now.commit.latest)
+	if t.version < clusterversion.Version5 || date > t.state.MaxDeletedDateUs {
+		return
+	}
+	if trace, suffix := t.findNewestTrace(key); trace.LastModifiedUs >= date {
+		trace.ExpiryUptimeUs = t.now.latestUptime + traceLifetime
+		t.setMessage(keys.ColumnTrace, key, suffix, trace)
 	}
 }
 
@@ -130,7 +176,7 @@ func (t *transaction) recordForgottenDate(key keys.RangeKey, date int64) {
 	}
 }
 
-// getForgottenDate returns an upper bound of the dates that key has lost with its head record.
+// getForgottenDate returns an upper bound of the dates that key has lost with its head record, and without a trace.
 func (r *reader) getForgottenDate(key keys.RangeKey) int64 {
 	deleted := r.state.DeletedDates
 	if deleted == nil {
@@ -142,33 +188,30 @@ func (r *reader) getForgottenDate(key keys.RangeKey) int64 {
 	return deleted.UnlistedDateUs
 }
 
-// findTracedDate returns the date of the newest removed version of key, or 0.
-func (r *reader) findTracedDate(key keys.RangeKey) int64 {
-	var trace pb.VersionTrace
-	for _, value := range r.scanRecords(getKeyBounds(keys.ColumnTrace, key)) {
-		r.decodeMessage(&trace, value)
-		break
-	}
-	return trace.LastModifiedUs
-}
-
 // describeChange sets what date conditions need to know of v, which id has selected.
 func (r *reader) describeChange(result *pb.QueryResult, key keys.RangeKey, id *pb.VersionID, v *version) {
-	result.CreatedUptimeUs = v.createdUptime
+	result.CreatedUptimeUs, result.DateUniqueness = v.createdUptime, dateUnique
 	if !selectsCurrent(id) && !id.GetIsNull() {
-		result.DateUniqueness = dateUnique
 		return
 	}
-	result.DateUniqueness, result.ChangedAtUs = v.dateUniqueness, max(v.commit.latest, v.promotedAt)
-	result.MaxDeletedDateUs, result.DatedUptimeUs = r.getForgottenDate(key), v.createdUptime
-	if v.promotedAt != 0 {
-		// The promotion may have followed any step of the cluster time.
-		result.CreatedUptimeUs = math.MaxInt64
-	}
-	// A recovery may have lost a newer version, which promotes v like a deletion.
+	// A date beyond the commit time was advanced at cluster version 4, and so is in no period. A version from below
+	// that cluster version has no commit time, and no record of the contents that have had its date.
 	recovery := r.state.Recovery
-	if result.ChangedAtUs = max(result.ChangedAtUs, recovery.GetReconciledWallUs()); recovery.GetIsUnreconciled() {
+	if v.dateUniqueness == dateShared || v.lastModified > v.commit.latest || recovery.GetIsUnreconciled() {
+		result.DateUniqueness = dateShared
+	}
+	result.DatedUptimeUs, result.RetiredDates = v.createdUptime, recovery.GetRetiredDates()
+	result.LacksChangeTime = !v.commit.isKnown()
+	// A recovery at cluster version 4 has left only its time.
+	result.ChangedAtUs = max(v.commit.latest, v.promotedAt, recovery.GetReconciledWallUs())
+	if recovery.GetIsUnreconciled() {
 		result.ChangedAtUs = math.MaxInt64
 	}
-	result.CreatedUptimeUs = max(result.CreatedUptimeUs, recovery.GetReconciledUptimeUs())
+
+	// Only gateways of the fourth release read these.
+	result.MaxDeletedDateUs = r.getForgottenDate(key)
+	result.CreatedUptimeUs = max(v.createdUptime, recovery.GetReconciledUptimeUs())
+	if v.promotedAt != 0 {
+		result.CreatedUptimeUs = math.MaxInt64
+	}
 }

@@ -63,7 +63,7 @@
 //     not include yet.
 //   - 1d share. Suffix: content ID. Value: Varint: the versions with this content, less one; absent for 0.
 //   - 1e trace. Suffix: as for a version. Value: VersionTrace of a version that was removed from a bucket with versioning, or
-//     whose date the next version of its key could get.
+//     whose date the next version of its key could get: a recent one, or one beside an open upload.
 //
 // The content ID is the write ID of a PutObject, or the upload ID of a multipart upload. A write ID is its start uptime in
 // milliseconds (6 bytes) and 10 random bytes.

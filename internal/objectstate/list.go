@@ -107,6 +107,11 @@ func (l *lister) findStartSuffix(key keys.RangeKey) ([]byte, error) {
 		return nil, object.NewError(object.InvalidArgument,
 			"version-id-marker is null, but the key has no null version; continue with the NextVersionIdMarker of the previous page")
 	}
+	if request.AfterVersion.Sequence == 0 && l.mayNullHaveMoved(key, sequence) {
+		return nil, object.NewError(object.InvalidArgument,
+			"version-id-marker is null, but the key has had null versions at several positions; "+
+				"continue with the NextVersionIdMarker of the previous page")
+	}
 	if h.current.sequence >= sequence {
 		l.previousKey = bytes.Clone(key)
 	}

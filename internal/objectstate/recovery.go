@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -31,6 +32,12 @@ func (t *transaction) markRecovered(epoch uint64) *pb.Outcome {
 		}
 		if previous != nil {
 			t.state.Recovery.QuarantineStartUptimeUs = previous.QuarantineStartUptimeUs
+			t.state.Recovery.RetiredDates = previous.RetiredDates
+		}
+		if previous.GetIsUnreconciled() {
+			t.state.Recovery.LossStartUptimeUs = previous.LossStartUptimeUs
+		} else if t.state.FormatVersion >= clusterversion.Version5 {
+			t.state.Recovery.LossStartUptimeUs = t.state.UptimeUs
 		}
 		t.state.Sequence = max(t.state.Sequence/sequencesPerRecovery+1, object.GetRecoveryNumber(epoch)) * sequencesPerRecovery
 	}
@@ -44,6 +51,7 @@ func (t *transaction) reconcileRange(request *pb.ReconcileRange) *pb.Outcome {
 			return makeRejection(err)
 		}
 		recovery.IsUnreconciled, recovery.LastQuarantinedVolumeId = false, request.LastVolumeId
+		recovery.RetiredDates = request.RetiredDates
 		if request.RecordsTime {
 			recovery.ReconciledWallUs, recovery.ReconciledUptimeUs = t.now.latestWall, t.now.latestUptime
 		}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
-	"github.com/rangestore/rangestore/internal/knownissue"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/objectstate/objectstatetest"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -80,18 +79,6 @@ func TestRecoveryCountsAsAChangeOfTheCurrentVersion(t *testing.T) {
 		require.Equal(t, pb.DateUniqueness_DATE_UNIQUENESS_UNIQUE, result.DateUniqueness)
 		require.Zero(t, k.store.RunQuery(makeKey("key"), makeGetQuery(&pb.GetObject{Version: id})).ChangedAtUs)
 	}
-}
-
-func TestKnownIssueRecoveryForgetsThatADateWasShared(t *testing.T) {
-	original, recovered := newStampedKey(t, pb.Versioning_VERSIONING_ENABLED), newStampedKey(t, pb.Versioning_VERSIONING_ENABLED)
-	original.putAt(0)
-	recovered.putAt(0)
-	lost := original.putAt(millisecond)
-	markRecovered(t, recovered.store, firstEpoch)
-	result := recovered.reconcileAt(minute, true)
-	knownissue.RequireSymptom(t,
-		result.Version.LastModifiedUs/second == lost.LastModifiedUs/second && result.DateUniqueness == pb.DateUniqueness_DATE_UNIQUENESS_UNIQUE,
-		"the date that a lost version shared with the current one counts as unique")
 }
 
 func TestUnreconciledRangeRefusesWritesWithoutAnOutcome(t *testing.T) {

@@ -44,37 +44,3 @@ func observeTime(state *pb.ObjectRangeState, sample *pb.CommandTime) commandTime
 	}
 	return now
 }
-
-// chooseLastModified returns the time of the version that follows h.current below cluster version 4. It never decreases within
-// a key. If a wrong clock has put the key's time in the future, it still advances by a whole second,
-// the resolution of If-Modified-Since, for each write that is not within a second of the previous one.
-func (t *transaction) chooseLastModified(h *head) int64 {
-	previous := max(h.current.lastModified, h.removedDate)
-	getCreatedUptime := func() int64 { return t.getCreatedUptime(h) }
-	if t.isFormat1Command() || !t.isDateAhead(previous, getCreatedUptime) {
-		return max(previous, t.getLatestDate())
-	}
-	// Uptime omits stops of the cluster, but a new sample follows each of them.
-	if h.current.sequence > t.state.SampleSequence && t.now.latestUptime-getCreatedUptime() < microsecondsPerSecond {
-		return previous
-	}
-	return previous + microsecondsPerSecond
-}
-
-func (t *transaction) getLatestDate() int64 {
-	return roundDownToMillisecond(t.now.latestWall)
-}
-
-// isDateAhead reports whether lastModified is in the future, or in the current second although its version is older.
-func (t *transaction) isDateAhead(lastModified int64, getCreatedUptime func() int64) bool {
-	now := t.getLatestDate()
-	return lastModified-now > microsecondsPerSecond || !t.predatesVersion3() &&
-		lastModified/microsecondsPerSecond >= now/microsecondsPerSecond && t.now.latestUptime-getCreatedUptime() > 2*microsecondsPerSecond
-}
-
-func (t *transaction) getCreatedUptime(h *head) int64 {
-	if current := t.getVersion(h.key, h.current.sequence); current != nil {
-		return current.createdUptime
-	}
-	return 0
-}

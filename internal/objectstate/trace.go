@@ -1,6 +1,7 @@
 package objectstate
 
 import (
+	"bytes"
 	"encoding/binary"
 	"time"
 
@@ -37,13 +38,13 @@ func (t *transaction) getVersionedSince(stored, config *pb.BucketConfig) int64 {
 
 func (t *transaction) addTrace(key keys.RangeKey, v *version) {
 	if t.keepsTraces() && t.getBucket().GetVersioning() != pb.Versioning_VERSIONING_NEVER_ENABLED {
-		t.storeTrace(key, v)
+		t.storeTrace(key, v, traceLifetime)
 	}
 }
 
-func (t *transaction) storeTrace(key keys.RangeKey, v *version) {
+func (t *transaction) storeTrace(key keys.RangeKey, v *version, lifetime int64) {
 	trace := &pb.VersionTrace{
-		ExpiryUptimeUs: t.now.latestUptime + traceLifetime, LastModifiedUs: v.lastModified, RemovedAtUs: t.getLatestDate(),
+		ExpiryUptimeUs: t.now.latestUptime + lifetime, LastModifiedUs: v.lastModified, RemovedAtUs: t.getLatestDate(),
 	}
 	trace.IsNull = v.isNull && t.state.FormatVersion >= clusterversion.Version4
 	if t.usesCommitTime() {
@@ -66,8 +67,39 @@ func (t *transaction) hasTraceAfter(key keys.RangeKey, sequence uint64) bool {
 	return t.findFirstRecordKey(makeRecordKey(keys.ColumnTrace, key, nil), makeRecordKey(keys.ColumnTrace, key, suffix[:])) != nil
 }
 
-// maxNullSearchCount bounds the work of findRemovedNullSequence.
+// findNewestTrace returns the trace of key with the highest sequence and its record suffix, or an empty trace.
+func (r *reader) findNewestTrace(key keys.RangeKey) (trace *pb.VersionTrace, suffix []byte) {
+	trace = &pb.VersionTrace{}
+	lower, upper := getKeyBounds(keys.ColumnTrace, key)
+	for recordKey, value := range r.scanRecords(lower, upper) {
+		r.decodeMessage(trace, value)
+		return trace, bytes.Clone(recordKey[len(lower):])
+	}
+	return trace, nil
+}
+
+// maxNullSearchCount bounds the traces that a search for a null version reads.
 const maxNullSearchCount = 100_000
+
+// mayNullHaveMoved reports whether an earlier null version of key was older than a version that precedes sequence.
+func (r *reader) mayNullHaveMoved(key keys.RangeKey, sequence uint64) bool {
+	older := r.findVersionUpTo(key, sequence-1)
+	if older == nil {
+		return false
+	}
+	suffix := makeVersionSuffix(older.sequence)
+	lower, upper := getKeyBounds(keys.ColumnTrace, key)
+	scannedCount := 0
+	for _, value := range r.scanRecords(append(lower, suffix[:]...), upper) {
+		var trace pb.VersionTrace
+		r.decodeMessage(&trace, value)
+		scannedCount++
+		if trace.IsNull || scannedCount == maxNullSearchCount {
+			return true
+		}
+	}
+	return false
+}
 
 // findRemovedNullSequence returns the sequence of the last null version that was removed from key, or 0 if that is unknown.
 // Below format version 4 that may be any trace, and it returns one if all have the same position among the remaining versions.

@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/clusterversion"
-	"github.com/rangestore/rangestore/internal/knownissue"
+	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/objectstate/objectstatetest"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -17,6 +17,16 @@ func (k *stampedKey) applyStampedAt(offset int64, senderVersion clusterversion.V
 	command.CommitTime = &pb.CommitTime{SampleUptimeUs: startUptime + offset, LatestUptimeUs: startUptime + offset,
 		EarliestWallUs: startWall + offset, LatestWallUs: startWall + offset, ChecksLegacyDates: checksLegacyDates}
 	return applySuccessfully(k.t, k.store, "key", command)
+}
+
+// getStoredUniqueness returns the flags of the only version record, which logged commands of cluster version 4 must still set.
+func (k *stampedKey) getStoredUniqueness() (uniqueness pb.DateUniqueness) {
+	records := k.store.DumpRecords(keys.ColumnVersion)
+	require.Len(k.t, records, 1)
+	for _, value := range records {
+		uniqueness = pb.DateUniqueness(value[0] >> 4 & 3)
+	}
+	return uniqueness
 }
 
 func TestUploadAcrossFinalizationRepeatsNoDeletedDate(t *testing.T) {
@@ -71,7 +81,8 @@ func TestDeletionOfAVersion3ObjectSharesItsDate(t *testing.T) {
 			k.applyStampedAt(hour, clusterversion.Version4, test.checksLegacyDates, objectstatetest.NewDelete(nil, id))
 		}
 		result := k.store.RunQuery(makeKey("key"), makeGetQuery(&pb.GetObject{}))
-		require.Equal(t, test.expected, result.DateUniqueness, name)
+		require.Equal(t, shared, result.DateUniqueness)
+		require.Equal(t, test.expected, k.getStoredUniqueness(), name)
 		require.True(t, original.EqualVT(result.Version), name)
 	}
 }
@@ -98,18 +109,9 @@ func TestReplacementOfAVersion3NullVersionSharesItsDate(t *testing.T) {
 			k.applyStampedAt(hour, clusterversion.Version4, test.checksLegacyDates, test.replacement)
 			k.applyStampedAt(2*hour, clusterversion.Version4, true, objectstatetest.NewDelete(nil, &pb.VersionID{IsNull: true}))
 			result := k.store.RunQuery(makeKey("key"), makeGetQuery(&pb.GetObject{}))
-			require.Equal(t, test.expected, result.DateUniqueness)
+			require.Equal(t, shared, result.DateUniqueness)
+			require.Equal(t, test.expected, k.getStoredUniqueness())
 			require.True(t, original.EqualVT(result.Version))
 		})
 	}
-}
-
-func TestKnownIssueDeletedNoncurrentVersion3ObjectSharesNoDate(t *testing.T) {
-	k := newStampedKey(t, pb.Versioning_VERSIONING_ENABLED)
-	k.putOfVersion3At(minute)
-	for _, id := range []*pb.VersionID{k.putOfVersion3At(minute + millisecond).Id, k.putOfVersion3At(2 * minute).Id} {
-		k.applyStampedAt(hour, clusterversion.Version4, true, objectstatetest.NewDelete(nil, id))
-	}
-	result := k.store.RunQuery(makeKey("key"), makeGetQuery(&pb.GetObject{}))
-	knownissue.RequireSymptom(t, result.DateUniqueness != pb.DateUniqueness_DATE_UNIQUENESS_SHARED, "a date that named two contents is not shared")
 }

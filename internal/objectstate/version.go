@@ -304,16 +304,3 @@ func (r *reader) findVersionUpTo(key keys.RangeKey, maxSequence uint64) *version
 	}
 	return nil
 }
-
-// shareLegacyDate does the work of shareDate for a version that was written below cluster version 4, when it is deleted or replaced.
-func (t *transaction) shareLegacyDate(key keys.RangeKey, deleted *version) {
-	if deleted.commit.isKnown() || !t.command.GetCommitTime().GetChecksLegacyDates() ||
-		t.getBucket().GetVersioning() == pb.Versioning_VERSIONING_NEVER_ENABLED {
-		return
-	}
-	older := t.findVersionUpTo(key, deleted.sequence-1)
-	if older != nil && roundDownToSecond(older.lastModified) == roundDownToSecond(deleted.lastModified) {
-		older.dateUniqueness = dateShared
-		t.saveVersion(key, older)
-	}
-}

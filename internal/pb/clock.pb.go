@@ -217,12 +217,67 @@ func (x *ClockConfirmation) GetUnverifiedOffsetUs() int64 {
 	return 0
 }
 
+// TimeGrant is the cluster time of a node, with which a leader may date versions.
+type TimeGrant struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Absent if the node has had no time since its start.
+	Time *CommitTime `protobuf:"bytes,1,opt,name=time,proto3" json:"time,omitempty"`
+	// For how long the time may be extrapolated, because no step can be older than the margin of a period until then.
+	ValidDurationUs int64 `protobuf:"varint,2,opt,name=valid_duration_us,json=validDurationUs,proto3" json:"valid_duration_us,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *TimeGrant) Reset() {
+	*x = TimeGrant{}
+	mi := &file_clock_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TimeGrant) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TimeGrant) ProtoMessage() {}
+
+func (x *TimeGrant) ProtoReflect() protoreflect.Message {
+	mi := &file_clock_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TimeGrant.ProtoReflect.Descriptor instead.
+func (*TimeGrant) Descriptor() ([]byte, []int) {
+	return file_clock_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *TimeGrant) GetTime() *CommitTime {
+	if x != nil {
+		return x.Time
+	}
+	return nil
+}
+
+func (x *TimeGrant) GetValidDurationUs() int64 {
+	if x != nil {
+		return x.ValidDurationUs
+	}
+	return 0
+}
+
 var File_clock_proto protoreflect.FileDescriptor
 
 const file_clock_proto_rawDesc = "" +
 	"\n" +
 	"\vclock.proto\x12\n" +
-	"rangestore\"\x8b\x01\n" +
+	"rangestore\x1a\fcommon.proto\"\x8b\x01\n" +
 	"\vCarriedTime\x12\x17\n" +
 	"\awall_us\x18\x01 \x01(\x03R\x06wallUs\x120\n" +
 	"\x14unverified_offset_us\x18\x02 \x01(\x03R\x12unverifiedOffsetUs\x12\x14\n" +
@@ -235,7 +290,10 @@ const file_clock_proto_rawDesc = "" +
 	"\awall_us\x18\x01 \x01(\x03R\x06wallUs\x12\x17\n" +
 	"\astep_us\x18\x02 \x01(\x03R\x06stepUs\x12A\n" +
 	"\x1dprevious_unverified_offset_us\x18\x03 \x01(\x03R\x1apreviousUnverifiedOffsetUs\x120\n" +
-	"\x14unverified_offset_us\x18\x04 \x01(\x03R\x12unverifiedOffsetUsB.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
+	"\x14unverified_offset_us\x18\x04 \x01(\x03R\x12unverifiedOffsetUs\"c\n" +
+	"\tTimeGrant\x12*\n" +
+	"\x04time\x18\x01 \x01(\v2\x16.rangestore.CommitTimeR\x04time\x12*\n" +
+	"\x11valid_duration_us\x18\x02 \x01(\x03R\x0fvalidDurationUsB.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
 
 var (
 	file_clock_proto_rawDescOnce sync.Once
@@ -249,18 +307,21 @@ func file_clock_proto_rawDescGZIP() []byte {
 	return file_clock_proto_rawDescData
 }
 
-var file_clock_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_clock_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_clock_proto_goTypes = []any{
 	(*CarriedTime)(nil),       // 0: rangestore.CarriedTime
 	(*ConfirmClock)(nil),      // 1: rangestore.ConfirmClock
 	(*ClockConfirmation)(nil), // 2: rangestore.ClockConfirmation
+	(*TimeGrant)(nil),         // 3: rangestore.TimeGrant
+	(*CommitTime)(nil),        // 4: rangestore.CommitTime
 }
 var file_clock_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	4, // 0: rangestore.TimeGrant.time:type_name -> rangestore.CommitTime
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_clock_proto_init() }
@@ -268,13 +329,14 @@ func file_clock_proto_init() {
 	if File_clock_proto != nil {
 		return
 	}
+	file_common_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clock_proto_rawDesc), len(file_clock_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -131,12 +131,16 @@ type TimeSample struct {
 	AcceptedOffsetUs int64 `protobuf:"varint,8,opt,name=accepted_offset_us,json=acceptedOffsetUs,proto3" json:"accepted_offset_us,omitempty"`
 	// From cluster version 4.
 	SlewTotals *SlewTotals `protobuf:"bytes,9,opt,name=slew_totals,json=slewTotals,proto3" json:"slew_totals,omitempty"`
-	// The sum of the steps forward at the stops that were too short to end the current period. From cluster version 4.
+	// The sum of the steps forward at the stops that ended no period. Only the fourth release raises it.
 	ShortStepsUs int64 `protobuf:"varint,10,opt,name=short_steps_us,json=shortStepsUs,proto3" json:"short_steps_us,omitempty"`
 	// Every write that began before this uptime has ended, and its range has had time to tell the witnesses.
 	SettledUptimeUs int64 `protobuf:"varint,50,opt,name=settled_uptime_us,json=settledUptimeUs,proto3" json:"settled_uptime_us,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The dates of the past periods, and those that recoveries have lost. Present from cluster version 5.
+	Dates *DateLedger `protobuf:"bytes,560,opt,name=dates,proto3" json:"dates,omitempty"`
+	// The wall time at which that ledger began.
+	LedgerStartWallUs int64 `protobuf:"varint,561,opt,name=ledger_start_wall_us,json=ledgerStartWallUs,proto3" json:"ledger_start_wall_us,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *TimeSample) Reset() {
@@ -246,6 +250,20 @@ func (x *TimeSample) GetSettledUptimeUs() int64 {
 	return 0
 }
 
+func (x *TimeSample) GetDates() *DateLedger {
+	if x != nil {
+		return x.Dates
+	}
+	return nil
+}
+
+func (x *TimeSample) GetLedgerStartWallUs() int64 {
+	if x != nil {
+		return x.LedgerStartWallUs
+	}
+	return 0
+}
+
 // SlewTotals sums the slews that have reduced an error of the cluster time, as opposed to following the drift of a clock.
 type SlewTotals struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -321,11 +339,11 @@ type DatePeriod struct {
 	// the corrections between them. Its end_uptime_us may be that of the first.
 	MergedEndUptimeUs  int64 `protobuf:"varint,5,opt,name=merged_end_uptime_us,json=mergedEndUptimeUs,proto3" json:"merged_end_uptime_us,omitempty"`
 	MergedCorrectionUs int64 `protobuf:"varint,6,opt,name=merged_correction_us,json=mergedCorrectionUs,proto3" json:"merged_correction_us,omitempty"`
-	// A stop ended the period, and the wall time did not advance by its duration. From cluster version 4.
+	// A stop ended the period, and found the clocks behind the stored time. From cluster version 4.
 	HasUnmeasuredDowntime bool `protobuf:"varint,7,opt,name=has_unmeasured_downtime,json=hasUnmeasuredDowntime,proto3" json:"has_unmeasured_downtime,omitempty"`
 	// That field of the last sample of the period, plus the steps forward at the stops that were merged into it. From cluster version 4.
 	ShortStepsUs int64 `protobuf:"varint,8,opt,name=short_steps_us,json=shortStepsUs,proto3" json:"short_steps_us,omitempty"`
-	// With has_unmeasured_downtime: how far the wall time stayed ahead of the clocks after that stop.
+	// Unused, but present in samples that the fourth release logged.
 	RemainingLeadUs int64 `protobuf:"varint,9,opt,name=remaining_lead_us,json=remainingLeadUs,proto3" json:"remaining_lead_us,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -867,11 +885,11 @@ var File_common_proto protoreflect.FileDescriptor
 const file_common_proto_rawDesc = "" +
 	"\n" +
 	"\fcommon.proto\x12\n" +
-	"rangestore\"\a\n" +
+	"rangestore\x1a\vdates.proto\"\a\n" +
 	"\x05Empty\"5\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"\xdb\x03\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\xbc\x04\n" +
 	"\n" +
 	"TimeSample\x12\x17\n" +
 	"\awall_us\x18\x01 \x01(\x03R\x06wallUs\x12\x1b\n" +
@@ -886,7 +904,9 @@ const file_common_proto_rawDesc = "" +
 	"slewTotals\x12$\n" +
 	"\x0eshort_steps_us\x18\n" +
 	" \x01(\x03R\fshortStepsUs\x12*\n" +
-	"\x11settled_uptime_us\x182 \x01(\x03R\x0fsettledUptimeUs\"r\n" +
+	"\x11settled_uptime_us\x182 \x01(\x03R\x0fsettledUptimeUs\x12-\n" +
+	"\x05dates\x18\xb0\x04 \x01(\v2\x16.rangestore.DateLedgerR\x05dates\x120\n" +
+	"\x14ledger_start_wall_us\x18\xb1\x04 \x01(\x03R\x11ledgerStartWallUs\"r\n" +
 	"\n" +
 	"SlewTotals\x12\x1d\n" +
 	"\n" +
@@ -972,16 +992,18 @@ var file_common_proto_goTypes = []any{
 	(*TimePosition)(nil),   // 7: rangestore.TimePosition
 	(*RedundancyCode)(nil), // 8: rangestore.RedundancyCode
 	(*Settings)(nil),       // 9: rangestore.Settings
+	(*DateLedger)(nil),     // 10: rangestore.DateLedger
 }
 var file_common_proto_depIdxs = []int32{
-	4, // 0: rangestore.TimeSample.past_periods:type_name -> rangestore.DatePeriod
-	3, // 1: rangestore.TimeSample.slew_totals:type_name -> rangestore.SlewTotals
-	8, // 2: rangestore.Settings.erasure_code:type_name -> rangestore.RedundancyCode
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	4,  // 0: rangestore.TimeSample.past_periods:type_name -> rangestore.DatePeriod
+	3,  // 1: rangestore.TimeSample.slew_totals:type_name -> rangestore.SlewTotals
+	10, // 2: rangestore.TimeSample.dates:type_name -> rangestore.DateLedger
+	8,  // 3: rangestore.Settings.erasure_code:type_name -> rangestore.RedundancyCode
+	4,  // [4:4] is the sub-list for method output_type
+	4,  // [4:4] is the sub-list for method input_type
+	4,  // [4:4] is the sub-list for extension type_name
+	4,  // [4:4] is the sub-list for extension extendee
+	0,  // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_common_proto_init() }
@@ -989,6 +1011,7 @@ func file_common_proto_init() {
 	if File_common_proto != nil {
 		return
 	}
+	file_dates_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

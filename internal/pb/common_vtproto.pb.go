@@ -68,6 +68,8 @@ func (m *TimeSample) CloneVT() *TimeSample {
 	r.SlewTotals = m.SlewTotals.CloneVT()
 	r.ShortStepsUs = m.ShortStepsUs
 	r.SettledUptimeUs = m.SettledUptimeUs
+	r.Dates = m.Dates.CloneVT()
+	r.LedgerStartWallUs = m.LedgerStartWallUs
 	if rhs := m.PastPeriods; rhs != nil {
 		tmpContainer := make([]*DatePeriod, len(rhs))
 		for k, v := range rhs {
@@ -329,6 +331,12 @@ func (this *TimeSample) EqualVT(that *TimeSample) bool {
 		return false
 	}
 	if this.SettledUptimeUs != that.SettledUptimeUs {
+		return false
+	}
+	if !this.Dates.EqualVT(that.Dates) {
+		return false
+	}
+	if this.LedgerStartWallUs != that.LedgerStartWallUs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -688,6 +696,25 @@ func (m *TimeSample) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LedgerStartWallUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LedgerStartWallUs))
+		i--
+		dAtA[i] = 0x23
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.Dates != nil {
+		size, err := m.Dates.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x23
+		i--
+		dAtA[i] = 0x82
 	}
 	if m.SettledUptimeUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SettledUptimeUs))
@@ -1294,6 +1321,13 @@ func (m *TimeSample) SizeVT() (n int) {
 	}
 	if m.SettledUptimeUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SettledUptimeUs))
+	}
+	if m.Dates != nil {
+		l = m.Dates.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LedgerStartWallUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LedgerStartWallUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1929,6 +1963,61 @@ func (m *TimeSample) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SettledUptimeUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 560:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Dates", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Dates == nil {
+				m.Dates = &DateLedger{}
+			}
+			if err := m.Dates.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 561:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LedgerStartWallUs", wireType)
+			}
+			m.LedgerStartWallUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LedgerStartWallUs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

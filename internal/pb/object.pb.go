@@ -291,7 +291,7 @@ func (ChunkState) EnumDescriptor() ([]byte, []int) {
 type DateUniqueness int32
 
 const (
-	// Only before a step of the cluster time, if the version is from cluster version 4.
+	// Only in stored versions, and in the answers of the fourth release.
 	DateUniqueness_DATE_UNIQUENESS_UNKNOWN DateUniqueness = 0
 	DateUniqueness_DATE_UNIQUENESS_UNIQUE  DateUniqueness = 1
 	DateUniqueness_DATE_UNIQUENESS_SHARED  DateUniqueness = 2
@@ -4433,22 +4433,26 @@ type QueryResult struct {
 	FirstPartOffset int64   `protobuf:"varint,7,opt,name=first_part_offset,json=firstPartOffset,proto3" json:"first_part_offset,omitempty"`
 	Parts           []*Part `protobuf:"bytes,8,rep,name=parts,proto3" json:"parts,omitempty"`
 	HasMoreParts    bool    `protobuf:"varint,9,opt,name=has_more_parts,json=hasMoreParts,proto3" json:"has_more_parts,omitempty"`
-	// get_object: when the version was committed. 0 from the second release.
+	// Only for gateways of the fourth release: dates from before a step up to this uptime count as modified.
 	CreatedUptimeUs int64 `protobuf:"varint,21,opt,name=created_uptime_us,json=createdUptimeUs,proto3" json:"created_uptime_us,omitempty"`
 	// get_object: other content may have been selected up to this wall time. 0 if only the version's date is known.
 	ChangedAtUs    int64          `protobuf:"varint,40,opt,name=changed_at_us,json=changedAtUs,proto3" json:"changed_at_us,omitempty"`
 	DateUniqueness DateUniqueness `protobuf:"varint,41,opt,name=date_uniqueness,json=dateUniqueness,proto3,enum=rangestore.DateUniqueness" json:"date_uniqueness,omitempty"`
-	// get_object of the current or the null version: an upper bound of the dates of the key that date_uniqueness may not have
-	// considered, and the uptime at which the version got its date.
-	MaxDeletedDateUs int64            `protobuf:"varint,42,opt,name=max_deleted_date_us,json=maxDeletedDateUs,proto3" json:"max_deleted_date_us,omitempty"`
-	DatedUptimeUs    int64            `protobuf:"varint,43,opt,name=dated_uptime_us,json=datedUptimeUs,proto3" json:"dated_uptime_us,omitempty"`
-	Upload           *Upload          `protobuf:"bytes,10,opt,name=upload,proto3" json:"upload,omitempty"`
-	List             *ListResult      `protobuf:"bytes,11,opt,name=list,proto3" json:"list,omitempty"`
-	ChunkStates      []ChunkState     `protobuf:"varint,12,rep,packed,name=chunk_states,json=chunkStates,proto3,enum=rangestore.ChunkState" json:"chunk_states,omitempty"`
-	TokenPage        *TokenPage       `protobuf:"bytes,13,opt,name=token_page,json=tokenPage,proto3" json:"token_page,omitempty"`
-	UsagePage        *UsagePage       `protobuf:"bytes,70,opt,name=usage_page,json=usagePage,proto3" json:"usage_page,omitempty"`
-	RollbackPlan     *RollbackPlan    `protobuf:"bytes,71,opt,name=rollback_plan,json=rollbackPlan,proto3" json:"rollback_plan,omitempty"`
-	Inspection       *RangeInspection `protobuf:"bytes,140,opt,name=inspection,proto3" json:"inspection,omitempty"`
+	// Only for gateways of the fourth release: an upper bound of the dates that the key has lost with its head record.
+	MaxDeletedDateUs int64 `protobuf:"varint,42,opt,name=max_deleted_date_us,json=maxDeletedDateUs,proto3" json:"max_deleted_date_us,omitempty"`
+	// get_object of the current or the null version: the uptime at which the version got its date.
+	DatedUptimeUs int64 `protobuf:"varint,43,opt,name=dated_uptime_us,json=datedUptimeUs,proto3" json:"dated_uptime_us,omitempty"`
+	// Likewise: RangeRecovery.retired_dates.
+	RetiredDates []*DateInterval `protobuf:"bytes,560,rep,name=retired_dates,json=retiredDates,proto3" json:"retired_dates,omitempty"`
+	// Likewise: the version is from below cluster version 4, which recorded no time at which it became current.
+	LacksChangeTime bool             `protobuf:"varint,561,opt,name=lacks_change_time,json=lacksChangeTime,proto3" json:"lacks_change_time,omitempty"`
+	Upload          *Upload          `protobuf:"bytes,10,opt,name=upload,proto3" json:"upload,omitempty"`
+	List            *ListResult      `protobuf:"bytes,11,opt,name=list,proto3" json:"list,omitempty"`
+	ChunkStates     []ChunkState     `protobuf:"varint,12,rep,packed,name=chunk_states,json=chunkStates,proto3,enum=rangestore.ChunkState" json:"chunk_states,omitempty"`
+	TokenPage       *TokenPage       `protobuf:"bytes,13,opt,name=token_page,json=tokenPage,proto3" json:"token_page,omitempty"`
+	UsagePage       *UsagePage       `protobuf:"bytes,70,opt,name=usage_page,json=usagePage,proto3" json:"usage_page,omitempty"`
+	RollbackPlan    *RollbackPlan    `protobuf:"bytes,71,opt,name=rollback_plan,json=rollbackPlan,proto3" json:"rollback_plan,omitempty"`
+	Inspection      *RangeInspection `protobuf:"bytes,140,opt,name=inspection,proto3" json:"inspection,omitempty"`
 	// check_garbage: the digest of each record and its chunks, or an empty one if there is no such record.
 	GarbageDigests [][]byte       `protobuf:"bytes,50,rep,name=garbage_digests,json=garbageDigests,proto3" json:"garbage_digests,omitempty"`
 	ReferencePage  *ReferencePage `protobuf:"bytes,510,opt,name=reference_page,json=referencePage,proto3" json:"reference_page,omitempty"`
@@ -4590,6 +4594,20 @@ func (x *QueryResult) GetDatedUptimeUs() int64 {
 	return 0
 }
 
+func (x *QueryResult) GetRetiredDates() []*DateInterval {
+	if x != nil {
+		return x.RetiredDates
+	}
+	return nil
+}
+
+func (x *QueryResult) GetLacksChangeTime() bool {
+	if x != nil {
+		return x.LacksChangeTime
+	}
+	return false
+}
+
 func (x *QueryResult) GetUpload() *Upload {
 	if x != nil {
 		return x.Upload
@@ -4686,7 +4704,7 @@ var File_object_proto protoreflect.FileDescriptor
 const file_object_proto_rawDesc = "" +
 	"\n" +
 	"\fobject.proto\x12\n" +
-	"rangestore\x1a\fbucket.proto\x1a\fcommon.proto\x1a\x14reconciliation.proto\x1a\x10references.proto\x1a\x0erollback.proto\x1a\vusage.proto\x1a\rwitness.proto\"\x9e\x01\n" +
+	"rangestore\x1a\fbucket.proto\x1a\fcommon.proto\x1a\vdates.proto\x1a\x14reconciliation.proto\x1a\x10references.proto\x1a\x0erollback.proto\x1a\vusage.proto\x1a\rwitness.proto\"\x9e\x01\n" +
 	"\bChecksum\x12;\n" +
 	"\talgorithm\x18\x01 \x01(\x0e2\x1d.rangestore.ChecksumAlgorithmR\talgorithm\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12!\n" +
@@ -5028,7 +5046,8 @@ const file_object_proto_rawDesc = "" +
 	"\x06chunks\x18\x02 \x03(\v2\x1a.rangestore.ChunkReferenceR\x06chunks\x120\n" +
 	"\x14reencoding_uptime_us\x18\x03 \x01(\x03R\x12reencodingUptimeUs\"?\n" +
 	"\fCheckGarbage\x12/\n" +
-	"\arecords\x18\x01 \x03(\v2\x15.rangestore.GarbageIDR\arecords\"\xf4\t\n" +
+	"\arecords\x18\x01 \x03(\v2\x15.rangestore.GarbageIDR\arecords\"\xe1\n" +
+	"\n" +
 	"\vQueryResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.rangestore.ErrorR\x05error\x12-\n" +
 	"\aversion\x18\x02 \x01(\v2\x13.rangestore.VersionR\aversion\x126\n" +
@@ -5045,7 +5064,9 @@ const file_object_proto_rawDesc = "" +
 	"\rchanged_at_us\x18( \x01(\x03R\vchangedAtUs\x12C\n" +
 	"\x0fdate_uniqueness\x18) \x01(\x0e2\x1a.rangestore.DateUniquenessR\x0edateUniqueness\x12-\n" +
 	"\x13max_deleted_date_us\x18* \x01(\x03R\x10maxDeletedDateUs\x12&\n" +
-	"\x0fdated_uptime_us\x18+ \x01(\x03R\rdatedUptimeUs\x12*\n" +
+	"\x0fdated_uptime_us\x18+ \x01(\x03R\rdatedUptimeUs\x12>\n" +
+	"\rretired_dates\x18\xb0\x04 \x03(\v2\x18.rangestore.DateIntervalR\fretiredDates\x12+\n" +
+	"\x11lacks_change_time\x18\xb1\x04 \x01(\bR\x0flacksChangeTime\x12*\n" +
 	"\x06upload\x18\n" +
 	" \x01(\v2\x12.rangestore.UploadR\x06upload\x12*\n" +
 	"\x04list\x18\v \x01(\v2\x16.rangestore.ListResultR\x04list\x129\n" +
@@ -5184,10 +5205,11 @@ var file_object_proto_goTypes = []any{
 	(*ScanReferences)(nil),      // 72: rangestore.ScanReferences
 	(*FindContentVersions)(nil), // 73: rangestore.FindContentVersions
 	(*AttributeList)(nil),       // 74: rangestore.AttributeList
-	(*UsagePage)(nil),           // 75: rangestore.UsagePage
-	(*RollbackPlan)(nil),        // 76: rangestore.RollbackPlan
-	(*RangeInspection)(nil),     // 77: rangestore.RangeInspection
-	(*ReferencePage)(nil),       // 78: rangestore.ReferencePage
+	(*DateInterval)(nil),        // 75: rangestore.DateInterval
+	(*UsagePage)(nil),           // 76: rangestore.UsagePage
+	(*RollbackPlan)(nil),        // 77: rangestore.RollbackPlan
+	(*RangeInspection)(nil),     // 78: rangestore.RangeInspection
+	(*ReferencePage)(nil),       // 79: rangestore.ReferencePage
 }
 var file_object_proto_depIdxs = []int32{
 	0,   // 0: rangestore.Checksum.algorithm:type_name -> rangestore.ChecksumAlgorithm
@@ -5293,21 +5315,22 @@ var file_object_proto_depIdxs = []int32{
 	67,  // 100: rangestore.QueryResult.versioning:type_name -> rangestore.Versioning
 	10,  // 101: rangestore.QueryResult.parts:type_name -> rangestore.Part
 	5,   // 102: rangestore.QueryResult.date_uniqueness:type_name -> rangestore.DateUniqueness
-	47,  // 103: rangestore.QueryResult.upload:type_name -> rangestore.Upload
-	50,  // 104: rangestore.QueryResult.list:type_name -> rangestore.ListResult
-	4,   // 105: rangestore.QueryResult.chunk_states:type_name -> rangestore.ChunkState
-	40,  // 106: rangestore.QueryResult.token_page:type_name -> rangestore.TokenPage
-	75,  // 107: rangestore.QueryResult.usage_page:type_name -> rangestore.UsagePage
-	76,  // 108: rangestore.QueryResult.rollback_plan:type_name -> rangestore.RollbackPlan
-	77,  // 109: rangestore.QueryResult.inspection:type_name -> rangestore.RangeInspection
-	78,  // 110: rangestore.QueryResult.reference_page:type_name -> rangestore.ReferencePage
-	12,  // 111: rangestore.QueryResult.content_versions:type_name -> rangestore.Version
-	34,  // 112: rangestore.QueryResult.outcome:type_name -> rangestore.Outcome
-	113, // [113:113] is the sub-list for method output_type
-	113, // [113:113] is the sub-list for method input_type
-	113, // [113:113] is the sub-list for extension type_name
-	113, // [113:113] is the sub-list for extension extendee
-	0,   // [0:113] is the sub-list for field type_name
+	75,  // 103: rangestore.QueryResult.retired_dates:type_name -> rangestore.DateInterval
+	47,  // 104: rangestore.QueryResult.upload:type_name -> rangestore.Upload
+	50,  // 105: rangestore.QueryResult.list:type_name -> rangestore.ListResult
+	4,   // 106: rangestore.QueryResult.chunk_states:type_name -> rangestore.ChunkState
+	40,  // 107: rangestore.QueryResult.token_page:type_name -> rangestore.TokenPage
+	76,  // 108: rangestore.QueryResult.usage_page:type_name -> rangestore.UsagePage
+	77,  // 109: rangestore.QueryResult.rollback_plan:type_name -> rangestore.RollbackPlan
+	78,  // 110: rangestore.QueryResult.inspection:type_name -> rangestore.RangeInspection
+	79,  // 111: rangestore.QueryResult.reference_page:type_name -> rangestore.ReferencePage
+	12,  // 112: rangestore.QueryResult.content_versions:type_name -> rangestore.Version
+	34,  // 113: rangestore.QueryResult.outcome:type_name -> rangestore.Outcome
+	114, // [114:114] is the sub-list for method output_type
+	114, // [114:114] is the sub-list for method input_type
+	114, // [114:114] is the sub-list for extension type_name
+	114, // [114:114] is the sub-list for extension extendee
+	0,   // [0:114] is the sub-list for field type_name
 }
 
 func init() { file_object_proto_init() }
@@ -5317,6 +5340,7 @@ func file_object_proto_init() {
 	}
 	file_bucket_proto_init()
 	file_common_proto_init()
+	file_dates_proto_init()
 	file_reconciliation_proto_init()
 	file_references_proto_init()
 	file_rollback_proto_init()

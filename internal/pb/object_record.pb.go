@@ -62,7 +62,8 @@ type ObjectRangeState struct {
 	HasRenumberedTokens bool `protobuf:"varint,17,opt,name=has_renumbered_tokens,json=hasRenumberedTokens,proto3" json:"has_renumbered_tokens,omitempty"`
 	// The highest date of a version whose key has lost its head record with it. From cluster version 4.
 	MaxDeletedDateUs int64 `protobuf:"varint,42,opt,name=max_deleted_date_us,json=maxDeletedDateUs,proto3" json:"max_deleted_date_us,omitempty"`
-	// Absent until a DeleteObject with lists_deleted_date removes a head record. From cluster version 4.
+	// Absent until a DeleteObject with lists_deleted_date removes a head record. From cluster version 4. From
+	// cluster version 5, a date that leaves a trace is not added.
 	DeletedDates *DeletedDates `protobuf:"bytes,43,opt,name=deleted_dates,json=deletedDates,proto3" json:"deleted_dates,omitempty"`
 	// For write IDs that began in these intervals, a missing record proves nothing. Sorted and disjoint.
 	Quarantines []*UptimeInterval `protobuf:"bytes,50,rep,name=quarantines,proto3" json:"quarantines,omitempty"`

@@ -1673,6 +1673,7 @@ func (m *QueryResult) CloneVT() *QueryResult {
 	r.DateUniqueness = m.DateUniqueness
 	r.MaxDeletedDateUs = m.MaxDeletedDateUs
 	r.DatedUptimeUs = m.DatedUptimeUs
+	r.LacksChangeTime = m.LacksChangeTime
 	r.Upload = m.Upload.CloneVT()
 	r.List = m.List.CloneVT()
 	r.TokenPage = m.TokenPage.CloneVT()
@@ -1688,6 +1689,13 @@ func (m *QueryResult) CloneVT() *QueryResult {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Parts = tmpContainer
+	}
+	if rhs := m.RetiredDates; rhs != nil {
+		tmpContainer := make([]*DateInterval, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.RetiredDates = tmpContainer
 	}
 	if rhs := m.ChunkStates; rhs != nil {
 		tmpContainer := make([]ChunkState, len(rhs))
@@ -4396,6 +4404,26 @@ func (this *QueryResult) EqualVT(that *QueryResult) bool {
 		}
 	}
 	if this.NextSequence != that.NextSequence {
+		return false
+	}
+	if len(this.RetiredDates) != len(that.RetiredDates) {
+		return false
+	}
+	for i, vx := range this.RetiredDates {
+		vy := that.RetiredDates[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &DateInterval{}
+			}
+			if q == nil {
+				q = &DateInterval{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if this.LacksChangeTime != that.LacksChangeTime {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -8384,6 +8412,32 @@ func (m *QueryResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LacksChangeTime {
+		i--
+		if m.LacksChangeTime {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x23
+		i--
+		dAtA[i] = 0x88
+	}
+	if len(m.RetiredDates) > 0 {
+		for iNdEx := len(m.RetiredDates) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.RetiredDates[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x23
+			i--
+			dAtA[i] = 0x82
+		}
+	}
 	if m.NextSequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextSequence))
 		i--
@@ -10432,6 +10486,15 @@ func (m *QueryResult) SizeVT() (n int) {
 	}
 	if m.NextSequence != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.NextSequence))
+	}
+	if len(m.RetiredDates) > 0 {
+		for _, e := range m.RetiredDates {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.LacksChangeTime {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -20751,6 +20814,60 @@ func (m *QueryResult) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 560:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetiredDates", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RetiredDates = append(m.RetiredDates, &DateInterval{})
+			if err := m.RetiredDates[len(m.RetiredDates)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 561:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksChangeTime", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksChangeTime = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -91,11 +91,15 @@ type RangeRecovery struct {
 	// An unreferenced chunk is quarantined if its write began at or after the uptime, and its volume ID is at most the ID.
 	QuarantineStartUptimeUs int64  `protobuf:"varint,5,opt,name=quarantine_start_uptime_us,json=quarantineStartUptimeUs,proto3" json:"quarantine_start_uptime_us,omitempty"`
 	LastQuarantinedVolumeId uint64 `protobuf:"varint,6,opt,name=last_quarantined_volume_id,json=lastQuarantinedVolumeId,proto3" json:"last_quarantined_volume_id,omitempty"`
-	// The time of a ReconcileRange with records_time, which follows every lost command. From cluster version 4.
+	// The time of a ReconcileRange with records_time, which follows every lost command. Only at cluster version 4.
 	ReconciledWallUs   int64 `protobuf:"varint,7,opt,name=reconciled_wall_us,json=reconciledWallUs,proto3" json:"reconciled_wall_us,omitempty"`
 	ReconciledUptimeUs int64 `protobuf:"varint,8,opt,name=reconciled_uptime_us,json=reconciledUptimeUs,proto3" json:"reconciled_uptime_us,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The dates that lost commands may have issued, after all recoveries of the range. From cluster version 5.
+	RetiredDates []*DateInterval `protobuf:"bytes,560,rep,name=retired_dates,json=retiredDates,proto3" json:"retired_dates,omitempty"`
+	// Every lost command followed this uptime. 0 if the range had applied no command of cluster version 5.
+	LossStartUptimeUs int64 `protobuf:"varint,561,opt,name=loss_start_uptime_us,json=lossStartUptimeUs,proto3" json:"loss_start_uptime_us,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RangeRecovery) Reset() {
@@ -184,6 +188,20 @@ func (x *RangeRecovery) GetReconciledUptimeUs() int64 {
 	return 0
 }
 
+func (x *RangeRecovery) GetRetiredDates() []*DateInterval {
+	if x != nil {
+		return x.RetiredDates
+	}
+	return nil
+}
+
+func (x *RangeRecovery) GetLossStartUptimeUs() int64 {
+	if x != nil {
+		return x.LossStartUptimeUs
+	}
+	return 0
+}
+
 // ReconcileRange lets an object range accept client writes again, unless a later epoch has recovered it.
 type ReconcileRange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -192,8 +210,10 @@ type ReconcileRange struct {
 	LastVolumeId uint64 `protobuf:"varint,2,opt,name=last_volume_id,json=lastVolumeId,proto3" json:"last_volume_id,omitempty"`
 	// As in AdvanceFloor.
 	FloorLagUs int64 `protobuf:"varint,3,opt,name=floor_lag_us,json=floorLagUs,proto3" json:"floor_lag_us,omitempty"`
-	// RangeRecovery keeps the time of this command. From cluster version 4.
-	RecordsTime   bool `protobuf:"varint,4,opt,name=records_time,json=recordsTime,proto3" json:"records_time,omitempty"`
+	// RangeRecovery keeps the time of this command. Only at cluster version 4.
+	RecordsTime bool `protobuf:"varint,4,opt,name=records_time,json=recordsTime,proto3" json:"records_time,omitempty"`
+	// Replaces that field of RangeRecovery. From cluster version 5.
+	RetiredDates  []*DateInterval `protobuf:"bytes,560,rep,name=retired_dates,json=retiredDates,proto3" json:"retired_dates,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -254,6 +274,13 @@ func (x *ReconcileRange) GetRecordsTime() bool {
 		return x.RecordsTime
 	}
 	return false
+}
+
+func (x *ReconcileRange) GetRetiredDates() []*DateInterval {
+	if x != nil {
+		return x.RetiredDates
+	}
+	return nil
 }
 
 // InspectRange reads the state of an object range, and one page of its bucket configurations from the request's key.
@@ -948,10 +975,10 @@ var File_reconciliation_proto protoreflect.FileDescriptor
 const file_reconciliation_proto_rawDesc = "" +
 	"\n" +
 	"\x14reconciliation.proto\x12\n" +
-	"rangestore\x1a\fbucket.proto\x1a\fcommon.proto\"Q\n" +
+	"rangestore\x1a\fbucket.proto\x1a\fcommon.proto\x1a\vdates.proto\"Q\n" +
 	"\rMarkRecovered\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12*\n" +
-	"\x11highest_volume_id\x18\x02 \x01(\x04R\x0fhighestVolumeId\"\xf6\x02\n" +
+	"\x11highest_volume_id\x18\x02 \x01(\x04R\x0fhighestVolumeId\"\xe8\x03\n" +
 	"\rRangeRecovery\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12'\n" +
 	"\x0fis_unreconciled\x18\x02 \x01(\bR\x0eisUnreconciled\x12'\n" +
@@ -960,13 +987,16 @@ const file_reconciliation_proto_rawDesc = "" +
 	"\x1aquarantine_start_uptime_us\x18\x05 \x01(\x03R\x17quarantineStartUptimeUs\x12;\n" +
 	"\x1alast_quarantined_volume_id\x18\x06 \x01(\x04R\x17lastQuarantinedVolumeId\x12,\n" +
 	"\x12reconciled_wall_us\x18\a \x01(\x03R\x10reconciledWallUs\x120\n" +
-	"\x14reconciled_uptime_us\x18\b \x01(\x03R\x12reconciledUptimeUs\"\x91\x01\n" +
+	"\x14reconciled_uptime_us\x18\b \x01(\x03R\x12reconciledUptimeUs\x12>\n" +
+	"\rretired_dates\x18\xb0\x04 \x03(\v2\x18.rangestore.DateIntervalR\fretiredDates\x120\n" +
+	"\x14loss_start_uptime_us\x18\xb1\x04 \x01(\x03R\x11lossStartUptimeUs\"\xd1\x01\n" +
 	"\x0eReconcileRange\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12$\n" +
 	"\x0elast_volume_id\x18\x02 \x01(\x04R\flastVolumeId\x12 \n" +
 	"\ffloor_lag_us\x18\x03 \x01(\x03R\n" +
 	"floorLagUs\x12!\n" +
-	"\frecords_time\x18\x04 \x01(\bR\vrecordsTime\"=\n" +
+	"\frecords_time\x18\x04 \x01(\bR\vrecordsTime\x12>\n" +
+	"\rretired_dates\x18\xb0\x04 \x03(\v2\x18.rangestore.DateIntervalR\fretiredDates\"=\n" +
 	"\fInspectRange\x12-\n" +
 	"\x12includes_lifecycle\x18\x01 \x01(\bR\x11includesLifecycle\"\xea\x01\n" +
 	"\x0fRangeInspection\x125\n" +
@@ -1043,22 +1073,25 @@ var file_reconciliation_proto_goTypes = []any{
 	(*RecoveredRanges)(nil),      // 11: rangestore.RecoveredRanges
 	(*RelinkChunksRequest)(nil),  // 12: rangestore.RelinkChunksRequest
 	(*RelinkChunksResponse)(nil), // 13: rangestore.RelinkChunksResponse
-	(*TimeSample)(nil),           // 14: rangestore.TimeSample
-	(*BucketConfig)(nil),         // 15: rangestore.BucketConfig
+	(*DateInterval)(nil),         // 14: rangestore.DateInterval
+	(*TimeSample)(nil),           // 15: rangestore.TimeSample
+	(*BucketConfig)(nil),         // 16: rangestore.BucketConfig
 }
 var file_reconciliation_proto_depIdxs = []int32{
-	1,  // 0: rangestore.RangeInspection.recovery:type_name -> rangestore.RangeRecovery
-	14, // 1: rangestore.RangeInspection.sample:type_name -> rangestore.TimeSample
-	5,  // 2: rangestore.RangeInspection.copies:type_name -> rangestore.BucketCopy
-	15, // 3: rangestore.BucketCopy.config:type_name -> rangestore.BucketConfig
-	14, // 4: rangestore.AdvanceRecovery.reconciled_sample:type_name -> rangestore.TimeSample
-	15, // 5: rangestore.ReconcileBucket.config:type_name -> rangestore.BucketConfig
-	9,  // 6: rangestore.Reconciliation.findings:type_name -> rangestore.RecoveryFinding
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	14, // 0: rangestore.RangeRecovery.retired_dates:type_name -> rangestore.DateInterval
+	14, // 1: rangestore.ReconcileRange.retired_dates:type_name -> rangestore.DateInterval
+	1,  // 2: rangestore.RangeInspection.recovery:type_name -> rangestore.RangeRecovery
+	15, // 3: rangestore.RangeInspection.sample:type_name -> rangestore.TimeSample
+	5,  // 4: rangestore.RangeInspection.copies:type_name -> rangestore.BucketCopy
+	16, // 5: rangestore.BucketCopy.config:type_name -> rangestore.BucketConfig
+	15, // 6: rangestore.AdvanceRecovery.reconciled_sample:type_name -> rangestore.TimeSample
+	16, // 7: rangestore.ReconcileBucket.config:type_name -> rangestore.BucketConfig
+	9,  // 8: rangestore.Reconciliation.findings:type_name -> rangestore.RecoveryFinding
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_reconciliation_proto_init() }
@@ -1068,6 +1101,7 @@ func file_reconciliation_proto_init() {
 	}
 	file_bucket_proto_init()
 	file_common_proto_init()
+	file_dates_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -51,6 +51,14 @@ func (m *RangeRecovery) CloneVT() *RangeRecovery {
 	r.LastQuarantinedVolumeId = m.LastQuarantinedVolumeId
 	r.ReconciledWallUs = m.ReconciledWallUs
 	r.ReconciledUptimeUs = m.ReconciledUptimeUs
+	r.LossStartUptimeUs = m.LossStartUptimeUs
+	if rhs := m.RetiredDates; rhs != nil {
+		tmpContainer := make([]*DateInterval, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.RetiredDates = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -71,6 +79,13 @@ func (m *ReconcileRange) CloneVT() *ReconcileRange {
 	r.LastVolumeId = m.LastVolumeId
 	r.FloorLagUs = m.FloorLagUs
 	r.RecordsTime = m.RecordsTime
+	if rhs := m.RetiredDates; rhs != nil {
+		tmpContainer := make([]*DateInterval, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.RetiredDates = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -359,6 +374,26 @@ func (this *RangeRecovery) EqualVT(that *RangeRecovery) bool {
 	if this.ReconciledUptimeUs != that.ReconciledUptimeUs {
 		return false
 	}
+	if len(this.RetiredDates) != len(that.RetiredDates) {
+		return false
+	}
+	for i, vx := range this.RetiredDates {
+		vy := that.RetiredDates[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &DateInterval{}
+			}
+			if q == nil {
+				q = &DateInterval{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if this.LossStartUptimeUs != that.LossStartUptimeUs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -386,6 +421,23 @@ func (this *ReconcileRange) EqualVT(that *ReconcileRange) bool {
 	}
 	if this.RecordsTime != that.RecordsTime {
 		return false
+	}
+	if len(this.RetiredDates) != len(that.RetiredDates) {
+		return false
+	}
+	for i, vx := range this.RetiredDates {
+		vy := that.RetiredDates[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &DateInterval{}
+			}
+			if q == nil {
+				q = &DateInterval{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -773,6 +825,27 @@ func (m *RangeRecovery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LossStartUptimeUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LossStartUptimeUs))
+		i--
+		dAtA[i] = 0x23
+		i--
+		dAtA[i] = 0x88
+	}
+	if len(m.RetiredDates) > 0 {
+		for iNdEx := len(m.RetiredDates) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.RetiredDates[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x23
+			i--
+			dAtA[i] = 0x82
+		}
+	}
 	if m.ReconciledUptimeUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReconciledUptimeUs))
 		i--
@@ -855,6 +928,20 @@ func (m *ReconcileRange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.RetiredDates) > 0 {
+		for iNdEx := len(m.RetiredDates) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.RetiredDates[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x23
+			i--
+			dAtA[i] = 0x82
+		}
 	}
 	if m.RecordsTime {
 		i--
@@ -1527,6 +1614,15 @@ func (m *RangeRecovery) SizeVT() (n int) {
 	if m.ReconciledUptimeUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReconciledUptimeUs))
 	}
+	if len(m.RetiredDates) > 0 {
+		for _, e := range m.RetiredDates {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.LossStartUptimeUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LossStartUptimeUs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1548,6 +1644,12 @@ func (m *ReconcileRange) SizeVT() (n int) {
 	}
 	if m.RecordsTime {
 		n += 2
+	}
+	if len(m.RetiredDates) > 0 {
+		for _, e := range m.RetiredDates {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2049,6 +2151,59 @@ func (m *RangeRecovery) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 560:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetiredDates", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RetiredDates = append(m.RetiredDates, &DateInterval{})
+			if err := m.RetiredDates[len(m.RetiredDates)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 561:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LossStartUptimeUs", wireType)
+			}
+			m.LossStartUptimeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LossStartUptimeUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2177,6 +2332,40 @@ func (m *ReconcileRange) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RecordsTime = bool(v != 0)
+		case 560:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetiredDates", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RetiredDates = append(m.RetiredDates, &DateInterval{})
+			if err := m.RetiredDates[len(m.RetiredDates)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -2408,6 +2408,8 @@ type ClusterStatus struct {
 	ControllerName string          `protobuf:"bytes,9,opt,name=controller_name,json=controllerName,proto3" json:"controller_name,omitempty"`
 	ClusterVersion uint32          `protobuf:"varint,60,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	Time           *TimeSample     `protobuf:"bytes,10,opt,name=time,proto3" json:"time,omitempty"`
+	// The age of that sample at some moment of the call. 0 from the fourth release.
+	SampleAgeUs int64 `protobuf:"varint,560,opt,name=sample_age_us,json=sampleAgeUs,proto3" json:"sample_age_us,omitempty"`
 	// Replica moves and leadership transfers in progress.
 	RunningChangeCount uint32 `protobuf:"varint,11,opt,name=running_change_count,json=runningChangeCount,proto3" json:"running_change_count,omitempty"`
 	// Absent if the controller runs an earlier release.
@@ -2523,6 +2525,13 @@ func (x *ClusterStatus) GetTime() *TimeSample {
 		return x.Time
 	}
 	return nil
+}
+
+func (x *ClusterStatus) GetSampleAgeUs() int64 {
+	if x != nil {
+		return x.SampleAgeUs
+	}
+	return 0
 }
 
 func (x *ClusterStatus) GetRunningChangeCount() uint32 {
@@ -4336,7 +4345,7 @@ const file_system_proto_rawDesc = "" +
 	"\x17remaining_replica_count\x18\x04 \x01(\x04R\x15remainingReplicaCount\x124\n" +
 	"\x16remaining_member_count\x18\x05 \x01(\x04R\x14remainingMemberCount\x12(\n" +
 	"\x10moves_per_minute\x18\x06 \x01(\x01R\x0emovesPerMinute\x12%\n" +
-	"\x0eblocking_cause\x18\a \x01(\tR\rblockingCause\"\x93\x05\n" +
+	"\x0eblocking_cause\x18\a \x01(\tR\rblockingCause\"\xb8\x05\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"is_healthy\x18\x01 \x01(\bR\tisHealthy\x120\n" +
@@ -4352,7 +4361,8 @@ const file_system_proto_rawDesc = "" +
 	"\x0fcontroller_name\x18\t \x01(\tR\x0econtrollerName\x12'\n" +
 	"\x0fcluster_version\x18< \x01(\rR\x0eclusterVersion\x12*\n" +
 	"\x04time\x18\n" +
-	" \x01(\v2\x16.rangestore.TimeSampleR\x04time\x120\n" +
+	" \x01(\v2\x16.rangestore.TimeSampleR\x04time\x12#\n" +
+	"\rsample_age_us\x18\xb0\x04 \x01(\x03R\vsampleAgeUs\x120\n" +
 	"\x14running_change_count\x18\v \x01(\rR\x12runningChangeCount\x12B\n" +
 	"\x10range_redundancy\x18\xaa\x01 \x01(\v2\x16.rangestore.RedundancyR\x0frangeRedundancy\x124\n" +
 	"\aarchive\x18\xc8\x01 \x01(\v2\x19.rangestore.ArchiveStatusR\aarchive\"V\n" +

@@ -816,6 +816,7 @@ func (m *ClusterStatus) CloneVT() *ClusterStatus {
 	r.ControllerName = m.ControllerName
 	r.ClusterVersion = m.ClusterVersion
 	r.Time = m.Time.CloneVT()
+	r.SampleAgeUs = m.SampleAgeUs
 	r.RunningChangeCount = m.RunningChangeCount
 	r.RangeRedundancy = m.RangeRedundancy.CloneVT()
 	r.Archive = m.Archive.CloneVT()
@@ -3104,6 +3105,9 @@ func (this *ClusterStatus) EqualVT(that *ClusterStatus) bool {
 		return false
 	}
 	if !this.Archive.EqualVT(that.Archive) {
+		return false
+	}
+	if this.SampleAgeUs != that.SampleAgeUs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -6572,6 +6576,13 @@ func (m *ClusterStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SampleAgeUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SampleAgeUs))
+		i--
+		dAtA[i] = 0x23
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.Archive != nil {
 		size, err := m.Archive.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -9365,6 +9376,9 @@ func (m *ClusterStatus) SizeVT() (n int) {
 	if m.Archive != nil {
 		l = m.Archive.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SampleAgeUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SampleAgeUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -15830,6 +15844,25 @@ func (m *ClusterStatus) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 560:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SampleAgeUs", wireType)
+			}
+			m.SampleAgeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SampleAgeUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

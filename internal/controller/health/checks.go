@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/clustertime"
 	"github.com/rangestore/rangestore/internal/controller/directory"
 	"github.com/rangestore/rangestore/internal/controller/rangeplanner"
 	"github.com/rangestore/rangestore/internal/controller/term"
@@ -299,7 +300,7 @@ func (l *checkList) checkNode(node *pb.NodeStatus, topology *rangeplanner.Topolo
 		l.addFinding(CodeControllerStarting, 1, "%s has not reported", report.Name)
 		return
 	}
-	if skew := clock.ConvertMicroseconds(node.ClockSkewUs); skew.Abs() > timeline.MaxClockSkew {
+	if skew := clock.ConvertMicroseconds(node.ClockSkewUs); skew.Abs() > clustertime.MaxClockSkew {
 		l.addFinding(CodeClockSkew, 1, "%s: %v", report.Name, skew.Round(time.Second))
 	}
 	if !l.checkBoot(report) && report.RecoveringCount > 0 {
@@ -362,7 +363,7 @@ func ServesAllRanges(status *pb.ClusterStatus) bool {
 }
 
 func (l *checkList) checkClusterTime(now *pb.TimeSample) {
-	if timeline.IsOffsetReported(now) {
+	if clustertime.IsOffsetReported(now) {
 		l.addFinding(CodeClockUnverified, 1, "the cluster time is %s; new locks last %v longer",
 			timeline.FormatWall(now.WallUs), clock.ConvertMicroseconds(now.UnverifiedOffsetUs).Round(time.Second))
 	}

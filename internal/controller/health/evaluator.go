@@ -95,7 +95,7 @@ func (e *Evaluator) GetStatus() *pb.ClusterStatus {
 	now, topology := e.timeline.GetTime(sample), e.getTopology()
 	status := &pb.ClusterStatus{
 		Nodes: e.nodes.ListNodes(), RangeCount: uint64(len(topology.Ranges)), Volumes: e.volumes.GetStatus(),
-		ClusterId: e.term.GetClusterID(), Time: sample,
+		ClusterId: e.term.GetClusterID(), Time: sample, SampleAgeUs: now.ElapsedUs,
 		RunningChangeCount: uint32(e.ranges.GetRunningCount()), ClusterVersion: e.term.GetClusterVersion(),
 	}
 	requestRates := make(map[uint64]uint64)

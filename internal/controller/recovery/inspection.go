@@ -102,17 +102,14 @@ func (i *clusterInspection) addPage(span keys.Span, page *pb.RangeInspection) {
 }
 
 // proposeToRanges reaches both sides of a range that has split since the inspection.
-func (r *Reconciler) proposeToRanges(ranges []inspectedRange, makeCommand func(epoch uint64) *pb.Command) error {
+func (r *Reconciler) proposeToRanges(ranges []inspectedRange, makeCommand func(*pb.RangeRecovery) *pb.Command) error {
 	var group errgroup.Group
 	group.SetLimit(directory.MaxParallelRequests)
 	for _, target := range ranges {
 		group.Go(func() error {
 			return r.visitor.VisitRangesInOrder(target.span, func(ctx context.Context, remaining keys.Span) (keys.RangeKey, error) {
-				command := makeCommand(target.recovery.GetEpoch())
-				command.Time, command.RequiredVersion = r.timeline.GetCommandTime(), clusterversion.Version3
-				if request := command.GetReconcileRange(); request != nil && r.term.GetClusterVersion() >= clusterversion.Version4 {
-					request.RecordsTime, command.RequiredVersion = true, clusterversion.Version4
-				}
+				command := makeCommand(target.recovery)
+				command.Time, command.RequiredVersion = r.timeline.GetCommandTime(), max(command.RequiredVersion, clusterversion.Version3)
 				outcome, err := r.proposeObject(ctx, remaining.Start, command)
 				return outcome.GetRangeEndKey(), err
 			})

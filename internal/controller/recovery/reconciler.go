@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/clustertime"
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/controller/buckets"
 	"github.com/rangestore/rangestore/internal/controller/directory"
@@ -221,15 +222,14 @@ func (r *Reconciler) resolveDifferences(inspection *clusterInspection) error {
 	if !volumes.IsLoaded {
 		return errors.New("the volume records are being loaded")
 	}
-	err = r.proposeToRanges(inspection.listRecountedRanges(), func(uint64) *pb.Command {
+	err = r.proposeToRanges(inspection.listRecountedRanges(), func(*pb.RangeRecovery) *pb.Command {
 		return &pb.Command{Operation: &pb.Command_RecountUsage{RecountUsage: inspection.epoch}}
 	})
 	if err != nil {
 		return err
 	}
-	err = r.proposeToRanges(unreconciled, func(epoch uint64) *pb.Command {
-		request := &pb.ReconcileRange{Epoch: epoch, LastVolumeId: volumes.LastVolumeId, FloorLagUs: r.term.GetSettings().CommitFloorUs}
-		return &pb.Command{Operation: &pb.Command_ReconcileRange{ReconcileRange: request}}
+	err = r.proposeToRanges(unreconciled, func(rebuilt *pb.RangeRecovery) *pb.Command {
+		return r.makeReconcileCommand(rebuilt, volumes.LastVolumeId)
 	})
 	if err != nil || recovery.GetVolumeEpoch() <= recovery.GetReconciledVolumeEpoch() {
 		return err
@@ -238,6 +238,17 @@ func (r *Reconciler) resolveDifferences(inspection *clusterInspection) error {
 		return errors.New("the volume records are being compared with the storage disks")
 	}
 	return r.advanceRecovery(&pb.AdvanceRecovery{ReconciledVolumeEpoch: recovery.VolumeEpoch})
+}
+
+// makeReconcileCommand lets a rebuilt range accept writes again, and retires the dates that it may have lost.
+func (r *Reconciler) makeReconcileCommand(rebuilt *pb.RangeRecovery, lastVolumeID uint64) *pb.Command {
+	request := &pb.ReconcileRange{Epoch: rebuilt.Epoch, LastVolumeId: lastVolumeID, FloorLagUs: r.term.GetSettings().CommitFloorUs}
+	version := min(r.term.GetClusterVersion(), clusterversion.Version5)
+	if version == clusterversion.Version5 {
+		request.RetiredDates = clustertime.RetireLostDates(r.timeline.GetPresent(), rebuilt)
+	}
+	request.RecordsTime = version == clusterversion.Version4
+	return &pb.Command{RequiredVersion: version, Operation: &pb.Command_ReconcileRange{ReconcileRange: request}}
 }
 
 // addReplicaSamples takes the samples of the ranges that do not answer from their replicas, which need no quorum, and from the
@@ -291,8 +302,8 @@ func (r *Reconciler) ResumeDeletions(ctx context.Context) (*pb.Reconciliation, e
 		}
 		held := inspection.listRanges((*pb.RangeRecovery).GetHoldsDeletions)
 		r.term.LogAudit("deletions resumed", "range_count", len(held))
-		err := r.proposeToRanges(held, func(epoch uint64) *pb.Command {
-			return &pb.Command{Operation: &pb.Command_ResumeDeletions{ResumeDeletions: epoch}}
+		err := r.proposeToRanges(held, func(rebuilt *pb.RangeRecovery) *pb.Command {
+			return &pb.Command{Operation: &pb.Command_ResumeDeletions{ResumeDeletions: rebuilt.GetEpoch()}}
 		})
 		if err == nil {
 			operation := &pb.SystemCommand_DeleteFindings{DeleteFindings: r.term.GetState().Recovery.GetEpoch()}

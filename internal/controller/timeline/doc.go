@@ -24,5 +24,5 @@
 // upgrade is from format 1. See Clocks.
 //
 // The uptime advances only by the raw monotonic time that has passed since begin_term was applied. The verified
-// wall time advances only by raw monotonic time too; see rules.go.
+// wall time advances only by raw monotonic time too; package clustertime has the rules.
 package timeline

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/clustertime"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -17,16 +18,11 @@ var errUptimeRaised = errors.New("the uptime was reconciled after a recovery")
 func (t *Timeline) ReconcileTime(newest, rebuildSample *pb.TimeSample, commit func(*pb.TimeSample) error) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	sample := extrapolateSample(t.latest, t.GetUptime())
-	if newest.GetUptimeUs() > sample.UptimeUs && newest.WallUs > sample.WallUs {
-		moveWall(sample, newest.WallUs)
-	}
-	sample.UptimeUs = max(sample.UptimeUs, newest.GetUptimeUs(), t.reports.getHighestUptime())
-	isExtended := extendRecoveredPeriods(sample, rebuildSample)
-	isExtended = extendRecoveredPeriods(sample, newest) || isExtended
+	sample := clustertime.ExtrapolateSample(t.latest, t.GetUptime())
+	isExtended := clustertime.ResumeAfterRecovery(sample, rebuildSample, newest, t.reports.getHighestUptime())
 	// A sample that extends a period precedes a stop, and so this term. The margin shortens no lock once the term has lasted as long.
-	if isExtended && clock.ConvertMicroseconds(t.GetUptime()-t.uptime.base) < clock.PeriodMargin {
-		return fmt.Errorf("the uptime is reconciled %v after the start of the controller's term", clock.PeriodMargin)
+	if isExtended && clock.ConvertMicroseconds(t.GetUptime()-t.uptime.base) < clustertime.PeriodMargin {
+		return fmt.Errorf("the uptime is reconciled %v after the start of the controller's term", clustertime.PeriodMargin)
 	}
 	if isExtended && sample.UptimeUs <= t.latest.UptimeUs {
 		// The system range would end the reconciliation, and ignore the sample.
@@ -37,6 +33,11 @@ func (t *Timeline) ReconcileTime(newest, rebuildSample *pb.TimeSample, commit fu
 	}
 	t.term.Cancel(errUptimeRaised)
 	return errUptimeRaised
+}
+
+// GetPresent returns the latest committed sample, extrapolated to now.
+func (t *Timeline) GetPresent() *pb.TimeSample {
+	return clustertime.ExtrapolateSample(t.term.GetState().Sample, t.GetUptime())
 }
 
 // CheckTimeReconciled fails while a recovered uptime may be behind that of an object range.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/clustertime"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -61,7 +62,7 @@ func (r *clockReports) addReport(heartbeat *pb.Heartbeat, uptime int64, isSample
 		r.byName[heartbeat.Node.Name] = report
 	}
 	if report.carried != nil && (r.furthest == nil || r.furthest.getAge(uptime) > maxCarriedAge ||
-		GetVerifiedWall(report.carried) > GetVerifiedWall(r.furthest.getCarriedTime(uptime))) {
+		clustertime.GetVerifiedWall(report.carried) > clustertime.GetVerifiedWall(r.furthest.getCarriedTime(uptime))) {
 		r.furthest = report
 	}
 }

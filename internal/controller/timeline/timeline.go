@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/clustertime"
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/controller/rangeplanner"
 	"github.com/rangestore/rangestore/internal/controller/term"
@@ -20,9 +21,6 @@ import (
 	"github.com/rangestore/rangestore/internal/wakeup"
 )
 
-// MaxClockSkew is the largest difference between a clock and the cluster time that is not reported.
-const MaxClockSkew = 5 * time.Second
-
 const (
 	sampleInterval = time.Second
 	// A new term holds back requests while it waits for reports: at most reportTimeout, or LongReportTimeout
@@ -30,7 +28,7 @@ const (
 	reportTimeout = 2 * time.Second
 	// LongReportTimeout is the longest wait of a new term for clock reports.
 	LongReportTimeout = 6 * time.Second
-	maxUncheckedGap   = clock.MaxShortStep
+	maxUncheckedGap   = time.Minute
 	// maxConfirmationError is how far the time that an operator states may be from the voters' clocks.
 	maxConfirmationError = time.Minute
 )
@@ -162,11 +160,11 @@ func (t *Timeline) Run() {
 
 // commitSample requires the timeline's mutex. The system range ignores a sample that adds no uptime.
 func (t *Timeline) commitSample(sample *pb.TimeSample) error {
-	command := &pb.SystemCommand{Operation: &pb.SystemCommand_PutSample{PutSample: sample}}
-	if sample.AcceptedOffsetUs != 0 || sample.SlewTotals != nil || sample.ShortStepsUs != 0 || slices.ContainsFunc(sample.PastPeriods, hasFieldOfVersion4) {
-		command.RequiredVersion = clusterversion.Version4
-	} else if len(sample.PastPeriods) > 0 {
-		command.RequiredVersion = clusterversion.Version3
+	if t.term.GetClusterVersion() >= clusterversion.Version5 {
+		clustertime.StartLedger(sample)
+	}
+	command := &pb.SystemCommand{
+		RequiredVersion: clustertime.GetRequiredVersion(sample), Operation: &pb.SystemCommand_PutSample{PutSample: sample},
 	}
 	result, err := t.term.ProposeCommand(command)
 	if err != nil {
@@ -191,7 +189,7 @@ func (t *Timeline) commitFirstSample() (isCommitted bool) {
 	if isAfterStop {
 		logger.Info("cluster time resumed from the wall clocks")
 	}
-	if IsOffsetReported(sample) {
+	if clustertime.IsOffsetReported(sample) {
 		logger.Warn("new locks are lengthened by the unverified offset: check the clocks, and run `rangestore clock confirm`")
 	}
 	t.term.MarkSampled()
@@ -201,7 +199,7 @@ func (t *Timeline) commitFirstSample() (isCommitted bool) {
 // checkInheritedTime bounds the verified time once after an upgrade. Format 1 followed the wall clocks, so its verified time
 // starts at the earliest creation date. The second release took it over without a trace, so only its uptime counts beyond that.
 func (t *Timeline) checkInheritedTime(sample, stored *pb.TimeSample) error {
-	if sample.Epoch >= firstBoundedEpoch {
+	if sample.Epoch >= clustertime.FirstBoundedEpoch {
 		return nil
 	}
 	return t.term.ReadView(func(view statemachine.View) error {
@@ -209,7 +207,7 @@ func (t *Timeline) checkInheritedTime(sample, stored *pb.TimeSample) error {
 		if stored.Epoch != 0 {
 			latestVerifiedWall += sample.UptimeUs
 		}
-		boundInheritedTime(sample, latestVerifiedWall)
+		clustertime.BoundInheritedTime(sample, latestVerifiedWall)
 		return err
 	})
 }
@@ -218,17 +216,17 @@ func (t *Timeline) checkInheritedTime(sample, stored *pb.TimeSample) error {
 func (t *Timeline) chooseFirstSample(stored *pb.TimeSample) (sample *pb.TimeSample, isAfterStop bool) {
 	uptime := t.GetUptime()
 	waited := clock.ConvertMicroseconds(uptime - t.uptime.base)
-	sample = &pb.TimeSample{WallUs: t.clock.GetWall().UnixMicro(), UptimeUs: uptime, Epoch: firstBoundedEpoch}
+	sample = clustertime.MakeInitialSample(t.clock.GetWall().UnixMicro(), uptime)
 	if stored != nil {
-		sample = extrapolateSample(stored, uptime)
+		sample = clustertime.ExtrapolateSample(stored, uptime)
 	}
 	readings, voterCount := t.collectReadings(uptime)
-	clockWall, hasMajority := chooseWall(readings, voterCount, sample.WallUs)
+	clockWall, hasMajority := clustertime.ChooseWall(readings, voterCount, sample.WallUs)
 	if carriedTimes := t.reports.listCarriedTimes(sample.Epoch, uptime); len(carriedTimes) > 0 {
 		if !hasMajority && waited < reportTimeout {
 			return nil, false
 		}
-		resumeFromCarriedTimes(sample, carriedTimes)
+		clustertime.ResumeFromCarriedTimes(sample, carriedTimes)
 		return sample, false
 	}
 	timeout := reportTimeout
@@ -239,29 +237,24 @@ func (t *Timeline) chooseFirstSample(stored *pb.TimeSample) (sample *pb.TimeSamp
 		return nil, false
 	}
 	if !hasMajority {
-		clockWall, _ = chooseWall(readings, len(readings), sample.WallUs)
+		clockWall, _ = clustertime.ChooseWall(readings, len(readings), sample.WallUs)
 	}
 	if stored == nil {
-		sample.WallUs = clockWall
-		return sample, false
+		return clustertime.MakeInitialSample(clockWall, uptime), false
 	}
-	storedWall := sample.WallUs
-	resumeAfterStop(sample, clockWall)
-	recordStop(sample, storedWall, clockWall, t.term.GetClusterVersion())
+	clustertime.ResumeAfterStop(sample, clockWall)
 	return sample, true
 }
 
 func (t *Timeline) commitNextSample() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	sample := extrapolateSample(t.latest, t.GetUptime())
+	sample := clustertime.ExtrapolateSample(t.latest, t.GetUptime())
 	readings, voterCount := t.collectReadings(sample.UptimeUs)
-	if clockWall, hasMajority := chooseWall(readings, voterCount, sample.WallUs); hasMajority {
-		catchUpSample(sample, t.reports.getFurthestCarriedTime(sample.UptimeUs), clockWall)
-		previousWall := sample.WallUs
-		slewSample(sample, clockWall, sample.UptimeUs-t.latest.UptimeUs)
-		recordSlew(sample, previousWall, clockWall, t.term.GetClusterVersion())
-		isSkewed := clock.ConvertMicroseconds(clockWall-sample.WallUs).Abs() > MaxClockSkew
+	if clockWall, hasMajority := clustertime.ChooseWall(readings, voterCount, sample.WallUs); hasMajority {
+		clustertime.CatchUpSample(sample, t.reports.getFurthestCarriedTime(sample.UptimeUs), clockWall)
+		clustertime.SlewSample(sample, clockWall, sample.UptimeUs-t.latest.UptimeUs)
+		isSkewed := clock.ConvertMicroseconds(clockWall-sample.WallUs).Abs() > clustertime.MaxClockSkew
 		if isSkewed && !t.isSkewed {
 			t.logger.Warn("the clocks of the metadata nodes differ from the cluster time",
 				"clocks", FormatWall(clockWall), "wall", FormatWall(sample.WallUs))
@@ -295,8 +288,8 @@ func (t *Timeline) collectReadings(uptime int64) (readings []int64, voterCount i
 func (t *Timeline) CompareInitialTime(callerWall int64) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	sample := extrapolateSample(t.latest, t.GetUptime())
-	if callerWall == 0 || t.term.GetSettings() != nil || clock.ConvertMicroseconds(GetVerifiedWall(sample)-callerWall) <= maxConfirmationError {
+	sample := clustertime.ExtrapolateSample(t.latest, t.GetUptime())
+	if callerWall == 0 || t.term.GetSettings() != nil || clock.ConvertMicroseconds(clustertime.GetVerifiedWall(sample)-callerWall) <= maxConfirmationError {
 		return nil
 	}
 	sample.UnverifiedOffsetUs = sample.WallUs - callerWall
@@ -322,7 +315,7 @@ func (t *Timeline) commitConfirmedSample(request *pb.ConfirmClock) (*pb.ClockCon
 	statedWall := request.GetWallUs()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	previous := extrapolateSample(t.latest, t.GetUptime())
+	previous := clustertime.ExtrapolateSample(t.latest, t.GetUptime())
 	readings, voterCount := t.collectReadings(previous.UptimeUs)
 	agreeing := slices.DeleteFunc(slices.Clone(readings), func(wall int64) bool {
 		return clock.ConvertMicroseconds(wall-statedWall).Abs() > maxConfirmationError
@@ -330,19 +323,14 @@ func (t *Timeline) commitConfirmedSample(request *pb.ConfirmClock) (*pb.ClockCon
 	if len(readings) <= voterCount/2 {
 		return nil, object.NewError(object.ServiceUnavailable, "only %d of %d voters have reported their clocks", len(readings), voterCount)
 	}
-	clockWall, hasMajority := chooseWall(agreeing, voterCount, statedWall)
+	clockWall, hasMajority := clustertime.ChooseWall(agreeing, voterCount, statedWall)
 	if !hasMajority {
 		return nil, object.NewError(object.InvalidRequest,
 			"the clocks of the system range's nodes show %s to %s, and no majority is within %v of the stated time %s; correct the clocks or --time",
 			FormatWall(slices.Min(readings)), FormatWall(slices.Max(readings)), maxConfirmationError, FormatWall(statedWall))
 	}
 	sample := previous.CloneVT()
-	confirmSample(sample, clockWall, request.GetClearsUnverifiedOffset())
-	version := t.term.GetClusterVersion()
-	if version >= clusterversion.Version4 {
-		sample.AcceptedOffsetUs = sample.UnverifiedOffsetUs
-	}
-	recordCorrection(sample, previous.WallUs, version)
+	clustertime.ConfirmSample(sample, clockWall, request.GetClearsUnverifiedOffset())
 	if err := t.commitSample(sample); err != nil {
 		return nil, err
 	}

@@ -1,0 +1,54 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/rangestore/rangestore/internal/clustertime"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// dateMatch is what an HTTP date proves about the selected version.
+type dateMatch int
+
+const (
+	// dateMayBeModified means that a client can have received the date with other content.
+	dateMayBeModified dateMatch = iota
+	// dateFollowsChange means that the version has been selected ever since the date.
+	dateFollowsChange
+	// dateNamesVersion means that the date is the version's own, and that no other content has had it.
+	dateNamesVersion
+)
+
+// evaluateDateCondition compares date, in whole seconds, with the version of layout. It is the only judge of
+// If-Modified-Since, If-Unmodified-Since and a date in If-Range. sample may be nil.
+func evaluateDateCondition(date int64, layout *pb.QueryResult, sample *pb.TimeSample) dateMatch {
+	mayHaveIssued := func(uptime int64) bool {
+		return clustertime.MayHaveIssued(layout.RetiredDates, date, uptime) ||
+			clustertime.MayHaveIssued(clustertime.GetLedger(sample).Retired, date, uptime)
+	}
+	ownDate := getOwnDate(layout)
+	changedAt := max(ownDate, layout.ChangedAtUs)
+	if layout.LacksChangeTime {
+		changedAt = max(changedAt, sample.GetLedgerStartWallUs())
+	}
+	switch {
+	case date != ownDate && (date <= changedAt || mayHaveIssued(clustertime.AnyUptime)):
+		return dateMayBeModified
+	case date != ownDate:
+		return dateFollowsChange
+	case layout.DateUniqueness == pb.DateUniqueness_DATE_UNIQUENESS_SHARED:
+		return dateMayBeModified
+	// DatedUptimeUs is 0 for a version that is selected by its ID, and so has only one content.
+	case layout.DatedUptimeUs != 0 && mayHaveIssued(layout.DatedUptimeUs):
+		return dateMayBeModified
+	case layout.DateUniqueness == pb.DateUniqueness_DATE_UNIQUENESS_UNKNOWN:
+		// The leader runs the fourth release, which takes such a date for unchanged, but not for a strong validator.
+		return dateFollowsChange
+	}
+	return dateNamesVersion
+}
+
+// getOwnDate returns the Last-Modified header of the version of layout.
+func getOwnDate(layout *pb.QueryResult) int64 {
+	return time.UnixMicro(layout.Version.LastModifiedUs).Truncate(time.Second).UnixMicro()
+}
