@@ -1,7 +1,9 @@
 package controller
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"sync/atomic"
 	"time"
@@ -266,8 +268,9 @@ func (t *controllerTerm) handleLeasedRequest(ctx context.Context, request *pb.Co
 		return nil, err
 	}
 	response, err := t.handleConfirmedRequest(ctx, request, config)
-	if err == nil {
-		err = t.lease.RequireTierLease(ctx)
+	// NotFound confirms that a repeated revocation is archived.
+	if err == nil || errors.Is(err, object.NotFound) {
+		err = cmp.Or(t.lease.RequireTierLease(ctx), err)
 	}
 	return response, err
 }

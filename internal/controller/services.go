@@ -64,6 +64,7 @@ func startTerm(ctx context.Context, controller *Controller) *controllerTerm {
 	t.configWaiter = nodes.NewConfigWaiter(nodes.ConfigWaiterOptions{Term: t.term, Nodes: t.nodes})
 	t.keys = credentials.New(credentials.Options{
 		Term: t.term, Nodes: t.nodes, Keyring: t.keyring, ConfigWaiter: t.configWaiter,
+		WaitUntilArchived: t.waitUntilArchived,
 	})
 	t.upgrader = upgrade.New(upgrade.Options{
 		Term: t.term, Nodes: t.nodes, Keyring: t.keyring, Keys: t.keys, ConfigWaiter: t.configWaiter,

@@ -146,7 +146,7 @@ func (g *Gateway) PutRetention(ctx context.Context, caller Caller, name VersionN
 	return g.updateVersion(ctx, &caller, name, &operation.Version, command)
 }
 
-// PutLegalHold sets the legal hold of a version.
+// PutLegalHold sets the legal hold of a version. A hold that is on succeeds only once it is archived.
 func (g *Gateway) PutLegalHold(ctx context.Context, caller Caller, name VersionName, legalHold pb.LegalHold) (VersionResult, error) {
 	operation := &pb.PutLegalHold{LegalHold: legalHold}
 	return g.updateVersion(ctx, &caller, name, &operation.Version, &pb.Command{Operation: &pb.Command_PutLegalHold{PutLegalHold: operation}})

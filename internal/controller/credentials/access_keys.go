@@ -2,15 +2,41 @@ package credentials
 
 import (
 	"context"
+	"errors"
 
 	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/statemachine"
 	"github.com/rangestore/rangestore/internal/systemstate"
 )
 
-// ChangeAccessKey returns the changed key. Only a created key includes its secret.
-func (m *KeyManager) ChangeAccessKey(ctx context.Context, change *pb.AccessKeyChange, requestID []byte) ([]*pb.AccessKey, error) {
+// ChangeAccessKey returns the changed key. Only a created key includes its secret. A revocation takes effect at
+// once, and is answered only once it is archived.
+func (m *KeyManager) ChangeAccessKey(
+	ctx context.Context, change *pb.AccessKeyChange, requestID []byte,
+) ([]*pb.AccessKey, error) {
+	changed, err := m.commitChange(ctx, change, requestID)
+	// NotFound also tells the operator that the access has ended: it answers a repeated deletion.
+	if isRevocation(change) && (err == nil || errors.Is(err, object.NotFound)) {
+		if archiveErr := m.waitUntilSystemRangeIsArchived(ctx); archiveErr != nil {
+			// ServiceUnavailable would make the caller retry until its own timeout, which hides this message.
+			return nil, object.NewError(object.InternalError,
+				"the change of access key %s is in force, but not archived yet, so `rangestore recover` could undo it; "+
+					"repeat the command once `rangestore status` shows a current archive: %v", change.Id, archiveErr)
+		}
+	}
+	return changed, err
+}
+
+// isRevocation reports whether change can take a right away.
+func isRevocation(change *pb.AccessKeyChange) bool {
+	return change.GetDelete() || change.GetRevoke() != nil || change.GetSetDisabled() || change.GetSetExpiresAtUs() != 0
+}
+
+func (m *KeyManager) commitChange(
+	ctx context.Context, change *pb.AccessKeyChange, requestID []byte,
+) ([]*pb.AccessKey, error) {
 	logged := change
 	if created := change.GetCreate(); created != nil {
 		sealed, err := m.SealAccessKey(created)

@@ -2,6 +2,9 @@ package credentials
 
 import (
 	"context"
+	"time"
+
+	"github.com/rangestore/rangestore/internal/keys"
 
 	"github.com/rangestore/rangestore/internal/clusterkey"
 	"github.com/rangestore/rangestore/internal/clusterversion"
@@ -11,6 +14,9 @@ import (
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/statemachine"
 )
+
+// archiveTimeout bounds a wait for the archive. It is well below the timeout of a request to the controller.
+const archiveTimeout = 10 * time.Second
 
 // Term is the part of *term.Term that this package uses.
 type Term interface {
@@ -29,14 +35,17 @@ type Options struct {
 	Nodes        *nodes.Registry
 	Keyring      *keyring.Keyring
 	ConfigWaiter *nodes.ConfigWaiter
+	// WaitUntilArchived returns nil once the archive has everything that the range has applied.
+	WaitUntilArchived func(context.Context, *pb.RangeDescriptor) error
 }
 
 // KeyManager changes access keys and the cluster secret.
 type KeyManager struct {
-	term         Term
-	nodes        *nodes.Registry
-	keyring      *keyring.Keyring
-	configWaiter *nodes.ConfigWaiter
+	term              Term
+	nodes             *nodes.Registry
+	keyring           *keyring.Keyring
+	configWaiter      *nodes.ConfigWaiter
+	waitUntilArchived func(context.Context, *pb.RangeDescriptor) error
 
 	// clusterKey is set by LoadClusterKey, before any other method is called.
 	clusterKey *clusterkey.Key
@@ -45,9 +54,19 @@ type KeyManager struct {
 // New returns the KeyManager of one term.
 func New(options Options) *KeyManager {
 	return &KeyManager{
-		term:         options.Term,
-		nodes:        options.Nodes,
-		keyring:      options.Keyring,
-		configWaiter: options.ConfigWaiter,
+		term:              options.Term,
+		nodes:             options.Nodes,
+		keyring:           options.Keyring,
+		configWaiter:      options.ConfigWaiter,
+		waitUntilArchived: options.WaitUntilArchived,
 	}
+}
+
+// waitUntilSystemRangeIsArchived returns nil once the archive has every command that the term has committed.
+func (m *KeyManager) waitUntilSystemRangeIsArchived(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, archiveTimeout)
+	defer cancel()
+	defer context.AfterFunc(m.term.GetContext(), cancel)()
+	span := keys.SpaceSystem.GetSpan()
+	return m.waitUntilArchived(ctx, &pb.RangeDescriptor{StartKey: span.Start, EndKey: span.End})
 }

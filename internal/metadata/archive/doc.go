@@ -40,6 +40,6 @@
 //     A blob states a time for a range only if a quorum has confirmed its leader after that time was read.
 //  2. A blob is deleted only if other blobs supersede it for every key of its span. That depends on the archive alone, and on
 //     no replica. A history never supersedes one that has diverged from it in the same epoch.
-//  3. No request waits for the archive, except the confirmed queries that let bytes be deleted, and the bucket changes that
-//     systemstate.RequiresArchivedState names.
+//  3. No request waits for the archive, except the confirmed queries that let bytes be deleted, the bucket changes that
+//     systemstate.RequiresArchivedState names, and the acknowledgments of revocations and legal holds.
 package archive
