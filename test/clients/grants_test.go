@@ -29,7 +29,11 @@ type accessKey struct {
 func createKey(t *testing.T, bucket, prefix string, actions ...string) accessKey {
 	var key accessKey
 	require.NoError(t, json.Unmarshal(cluster.RunCommand(t, "key", "create", "key-for-"+newBucketName(), "--json"), &key))
-	cluster.RunCommand(t, "key", "grant", key.ID, "--bucket", bucket, "--prefix", prefix, "--actions", strings.Join(actions, ","))
+	arguments := []string{"key", "grant", key.ID, "--bucket", bucket, "--actions", strings.Join(actions, ",")}
+	if prefix != "" {
+		arguments = append(arguments, "--prefix", prefix)
+	}
+	cluster.RunCommand(t, arguments...)
 	return key
 }
 
