@@ -134,6 +134,16 @@ type ResponseWriter interface {
 	WaitUntilWritable() (int, error)
 	// AbortResponse ends the connection so that the client cannot take a started response for complete.
 	AbortResponse()
+	// GetTransfer describes the request and its response so far.
+	GetTransfer() Transfer
+}
+
+// Transfer counts the bytes of both bodies, without those of chunked transfer encoding.
+type Transfer struct {
+	// ReceivedSize is what the handler has read, and SentSize what it has written to the connection or its buffer.
+	ReceivedSize, SentSize int64
+	// IsInterrupted means that the connection has failed, or the client has stopped, during one of the bodies.
+	IsInterrupted bool
 }
 
 // Handler answers one request.

@@ -21,6 +21,7 @@ type requestBody struct {
 	chunks        io.Reader
 	encoded       *bufio.Reader
 	remainingSize int64
+	receivedSize  int64
 	// awaitsContinue means that the client does not send the body before it gets 100 Continue.
 	awaitsContinue bool
 	// err is io.EOF once the body has been read to its end.
@@ -60,6 +61,7 @@ func (b *requestBody) Read(destination []byte) (count int, err error) {
 			err = io.ErrUnexpectedEOF
 		}
 	}
+	b.receivedSize += int64(count)
 	if b.err = err; err != nil && isTimeout(err) {
 		b.err = ErrBodyTimeout
 	}

@@ -3,6 +3,7 @@ package httpserver
 import (
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"strconv"
 	"sync"
@@ -36,6 +37,7 @@ type response struct {
 	*responseBuffers
 	// remainingSize is the number of body bytes still to be written, or -1 before WriteHeader.
 	remainingSize int64
+	sentSize      int64
 	// A body of unknown length is chunked, so that its abort is visible through a TCP proxy. For HTTP/1.0 it ends with the connection.
 	hasUnknownLength, isChunked bool
 	discardsBody                bool
@@ -44,7 +46,7 @@ type response struct {
 }
 
 func (r *response) startResponse(discardsBody, closesConnection bool) {
-	r.remainingSize, r.err = -1, nil
+	r.remainingSize, r.sentSize, r.err = -1, 0, nil
 	r.discardsBody, r.closesConnection, r.hasUnknownLength = discardsBody, closesConnection, false
 	// Only a successful request, which is authenticated, gets the download timeout.
 	r.connection.socket.limitWrites(r.connection.server.options.Timeouts.Header)
@@ -144,6 +146,9 @@ func (r *response) WriteWithin(data []byte, timeout time.Duration) (int, error) 
 	if r.err != nil {
 		return 0, r.err
 	}
+	if !r.discardsBody {
+		r.sentSize += int64(count)
+	}
 	return count, nil
 }
 
@@ -155,6 +160,13 @@ func (r *response) WaitUntilWritable() (size int, _ error) {
 }
 
 func (r *response) AbortResponse() { r.err = errAborted }
+
+func (r *response) GetTransfer() Transfer {
+	body := &r.connection.body
+	hasWriteFailed := r.err != nil && !errors.Is(r.err, errAborted) && !errors.Is(r.err, errBodyTooLong)
+	hasReadFailed := body.err != nil && !errors.Is(body.err, io.EOF)
+	return Transfer{ReceivedSize: body.receivedSize, SentSize: r.sentSize, IsInterrupted: hasWriteFailed || hasReadFailed}
+}
 
 func (r *response) flushOutput() {
 	if r.err == nil {

@@ -126,7 +126,8 @@ func DescribeDeletion(addsMarker bool) string {
 }
 
 func (c *call) writeAccessRecord(duration time.Duration, err error) {
+	transfer := c.response.GetTransfer()
 	c.server.accessLogger.Info(c.operation.name, append(c.describeRequest(c.key, cmp.Or(c.Query.Get("versionId"), c.result.VersionID)),
-		"status", cmp.Or(c.status, http.StatusOK), "result", getResultName(err), "request_length", c.ContentLength,
-		"response_length", c.responseSize, "duration_us", duration.Microseconds())...)
+		"status", cmp.Or(c.status, http.StatusOK), "result", getResultName(err), "request_length", transfer.ReceivedSize,
+		"response_length", transfer.SentSize, "duration_us", duration.Microseconds())...)
 }

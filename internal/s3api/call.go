@@ -40,9 +40,8 @@ type call struct {
 	// Context hides that of the request, which its connection reuses. Authorization adds values to it.
 	Context context.Context
 	// result is the version that the request has written or removed.
-	result       gateway.VersionResult
-	status       int
-	responseSize int64
+	result gateway.VersionResult
+	status int
 	// minCommandVersion is a lower bound of the cluster version of the call's commands. While it is 0, the call has changed nothing.
 	minCommandVersion clusterversion.Version
 	arrivedAt         time.Time
@@ -151,7 +150,7 @@ func (c *call) addOptionalHeader(name, value string) {
 
 func (c *call) sendHeader(status int, contentLength int64) {
 	c.releaseDocumentSlot()
-	c.hasResponded, c.status, c.responseSize = true, status, contentLength
+	c.hasResponded, c.status = true, status
 	c.writeHeader(status, contentLength)
 }
 

@@ -14,6 +14,7 @@ import (
 // Codes that only this package produces.
 const (
 	badRequest                 object.Code = "BadRequest"
+	clientDisconnected         object.Code = "ClientDisconnected"
 	headerTooLarge             object.Code = "RequestHeaderSectionTooLarge"
 	invalidDigest              object.Code = "InvalidDigest"
 	invalidEncryptionAlgorithm object.Code = "InvalidEncryptionAlgorithmError"
@@ -39,7 +40,7 @@ func getStatus(code object.Code) int {
 	case object.BadDigest, object.EntityTooLarge, object.EntityTooSmall, object.IdempotentParameterMismatch,
 		object.IncompleteBody, object.InvalidArgument, object.InvalidPart, object.InvalidPartOrder, object.InvalidRequest,
 		auth.AuthorizationHeaderMalformed, auth.AuthorizationQueryParametersError, auth.ContentSHA256Mismatch,
-		auth.MalformedTrailer, auth.RequestTimeout, badRequest, headerTooLarge, object.InvalidBucketName,
+		auth.MalformedTrailer, auth.RequestTimeout, badRequest, clientDisconnected, headerTooLarge, object.InvalidBucketName,
 		invalidDigest, invalidEncryptionAlgorithm, invalidLocationConstraint, invalidStorageClass,
 		invalidRetentionPeriod, invalidTag, invalidURI, keyTooLong, malformedXML, maxMessageLengthExceeded, metadataTooLarge:
 		return http.StatusBadRequest
@@ -80,6 +81,15 @@ func getClientCode(err error) object.Code {
 		return object.ServiceUnavailable
 	}
 	return object.InternalError
+}
+
+// attributeError returns the error for the metrics and the access log. A failure without a code of its own is the client's
+// if its transfer was interrupted. A client that has left while it waited for the cluster still counts as a failure of that.
+func (c *call) attributeError(err error) error {
+	if _, hasCode := errors.AsType[object.Code](err); err != nil && !hasCode && c.response.GetTransfer().IsInterrupted {
+		return clientDisconnected
+	}
+	return err
 }
 
 // getResultName labels an outcome in metrics and audit records.

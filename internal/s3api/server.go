@@ -151,6 +151,7 @@ func (s *Server) serveRequest(response httpserver.ResponseWriter, request *https
 	if c.needsAuditRecord(err) {
 		c.writeAuditRecord(c.key, c.Query.Get("versionId"), c.result, err)
 	}
+	err = c.attributeError(err)
 	duration := time.Since(s.startedAt) - start
 	if s.accessLogger != nil {
 		c.writeAccessRecord(duration, err)
