@@ -1,15 +1,12 @@
 package admission
 
 import (
-	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
-
-	"github.com/rangestore/rangestore/internal/knownissue"
 )
 
 var floodLabel = Label{Tenant: 1, Class: ClassBulk}
@@ -106,7 +103,7 @@ func TestClientsThatLeaveTheIntakeStartAnOverload(t *testing.T) {
 }
 
 // Behind a proxy, the HTTPS connections of all tenants have one address, and so one flow. A saturated gateway omits TakeExcess.
-func TestKnownIssueFloodRefusesOtherTenantsOfItsAddress(t *testing.T) {
+func TestUnlabeledConnectionsOfOneAddressShareOneFlow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const otherTenant = 500
 		queue, proxyAddress := newFloodedQueue(0, true), []byte{192, 0, 2, 1}
@@ -116,7 +113,7 @@ func TestKnownIssueFloodRefusesOtherTenantsOfItsAddress(t *testing.T) {
 		takeAll(queue.TakeAdmitted)
 		time.Sleep(OverloadQueueTimeout)
 		takeAll(queue.TakeAdmitted)
-		knownissue.RequireSymptom(t, slices.Contains(takeAll(queue.TakeRefused), otherTenant), "a flood refuses the connection of another tenant")
+		require.Contains(t, takeAll(queue.TakeRefused), otherTenant)
 	})
 }
 

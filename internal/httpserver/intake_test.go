@@ -18,7 +18,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/admission"
-	"github.com/rangestore/rangestore/internal/knownissue"
 )
 
 // newTestIntake returns an intake that does not run, and a function that sends a request and accepts its socket.
@@ -174,8 +173,8 @@ func TestExcessHTTPSConnectionsGetAResponse(t *testing.T) {
 	require.Zero(t, countFailedHTTPSRequests(t, true))
 }
 
-func TestKnownIssueRefusedHTTPSConnectionIsReset(t *testing.T) {
-	knownissue.RequireSymptom(t, countFailedHTTPSRequests(t, false) > 0, "a gateway without spare CPU time resets an excess HTTPS connection")
+func TestExcessHTTPSConnectionIsResetWithoutSpareCPUTime(t *testing.T) {
+	require.Positive(t, countFailedHTTPSRequests(t, false))
 }
 
 func TestIntakeStopsAcceptingBeyondItsLength(t *testing.T) {

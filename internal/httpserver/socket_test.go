@@ -18,8 +18,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/rangestore/rangestore/internal/knownissue"
 )
 
 // limitReceiveBuffer fixes the buffer at 64 KiB. The kernel may acknowledge nothing until the client has emptied it.
@@ -58,7 +56,7 @@ func runWithAndWithoutTLS(t *testing.T, test func(t *testing.T, sendGet func(Opt
 }
 
 // The kernel acknowledges nothing until the client has read much of its receive buffer, so this client looks stopped.
-func TestKnownIssueVerySlowDownloadIsCut(t *testing.T) {
+func TestDownloadWithoutAcknowledgedBytesTimesOut(t *testing.T) {
 	runWithAndWithoutTLS(t, func(t *testing.T, sendGet func(Options) *testClient) {
 		content, results := make([]byte, 16<<20), make(chan error, 1)
 		client := sendGet(Options{Timeouts: Timeouts{Download: time.Second}, Handler: func(response ResponseWriter, _ *Request) {
@@ -72,7 +70,7 @@ func TestKnownIssueVerySlowDownloadIsCut(t *testing.T) {
 			}
 		}
 		_ = client.socket.Close()
-		knownissue.RequireSymptom(t, isTimeout(<-results), "a download is cut although its client reads")
+		require.True(t, isTimeout(<-results))
 	})
 }
 
