@@ -61,11 +61,18 @@ func (f *nodeStateFlags) changeState(ctx context.Context, state pb.NodeState) er
 	if err != nil {
 		return err
 	}
+	target, err := client.FindNode(ctx, f.Name)
+	if err != nil {
+		return err
+	}
 	if err := client.SetNodeState(ctx, f.Name, state); err != nil {
 		return err
 	}
 	for previous := ""; ; {
-		progress, isFinished, err := client.GetNodeProgress(ctx, f.Name)
+		progress, isFinished, err := client.GetNodeProgress(ctx, target)
+		if _, isReplaced := errors.AsType[*admin.NodeReplacedError](err); isReplaced {
+			return err
+		}
 		if err != nil {
 			fmt.Fprintln(os.Stderr, "The cluster continues. Repeat the command to see its progress, or cancel with `rangestore node activate`.")
 			return err
@@ -75,9 +82,9 @@ func (f *nodeStateFlags) changeState(ctx context.Context, state pb.NodeState) er
 		}
 		text := describeProgress(progress)
 		if isFinished {
-			text = fmt.Sprintf("%s is %s.", f.Name, progress.State)
+			text = fmt.Sprintf("%s is %s.", progress.Name, progress.State)
 			if progress.State == "draining" {
-				text = f.Name + " is drained."
+				text = progress.Name + " is drained."
 			}
 		}
 		if isFinished || f.NoWait {

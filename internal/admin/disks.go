@@ -62,7 +62,7 @@ func (s *Status) ListDisks() []DiskStatus {
 				disk.State = DiskDraining
 			case report.IsFailed:
 				disk.State = DiskFailed
-			case !node.IsLive:
+			case !node.IsLive, node.Reachability.GetState() == pb.Reachability_STATE_UNREACHABLE:
 				disk.State = DiskOffline
 			}
 			disks = append(disks, disk)
@@ -87,6 +87,10 @@ func (c *Client) GetDisk(ctx context.Context, nodeName, directoryOrID string) (D
 
 // SetDiskState drains or reactivates a disk that GetDisk has returned.
 func (c *Client) SetDiskState(ctx context.Context, disk DiskStatus, state pb.NodeState) error {
+	if disk.diskID == 0 {
+		return object.NewError(object.InvalidRequest, "node %q cannot open %s, and the cluster knows no disk of that directory; "+
+			"it can be detached once `rangestore status` says Healthy", disk.Node, disk.Directory)
+	}
 	change := &pb.SetNodeState{Name: disk.Node, State: state, DiskId: disk.diskID}
 	_, err := c.sendChange(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_SetNodeState{SetNodeState: change}})
 	return err

@@ -51,6 +51,8 @@ type Check struct {
 
 // NodeStatus describes one node.
 type NodeStatus struct {
+	// ID is empty below cluster version 5.
+	ID           string `json:"id,omitempty"`
 	Name         string `json:"name"`
 	Role         string `json:"role"`
 	State        string `json:"state"`
@@ -148,6 +150,9 @@ func GetStatus(ctx context.Context, metadata Reader) (*Status, error) {
 			Live: node.IsLive, ReplicaCount: report.ReplicaCount, LeaderCount: report.LeaderCount, MetadataBytes: report.StoreBytes,
 			FailureDomain: report.FailureDomain, Version: report.Version, RecoveringCount: report.RecoveringCount,
 			MaxClusterVersion: report.MaxClusterVersion}
+		if node.NodeId != 0 {
+			entry.ID = fmt.Sprintf("%016x", node.NodeId)
+		}
 		if !node.IsLive {
 			// Its last report predates the elections that replaced it.
 			entry.LeaderCount = 0
@@ -175,32 +180,4 @@ func (s *Status) GetNode(name string) (NodeStatus, error) {
 		}
 	}
 	return NodeStatus{}, object.NewError(object.NotFound, "node %q does not exist", name)
-}
-
-// CheckState fails if another command has replaced the requested state of the node.
-func (p NodeProgress) CheckState(requested pb.NodeState) error {
-	isDecommissioned := requested == pb.NodeState_NODE_STATE_DECOMMISSIONING && p.State == formatEnum(pb.NodeState_NODE_STATE_DECOMMISSIONED)
-	if p.State != formatEnum(requested) && !isDecommissioned {
-		return fmt.Errorf("the change was canceled: %s is %s, expected %s", p.Name, p.State, formatEnum(requested))
-	}
-	return nil
-}
-
-// GetNodeProgress reports whether the cluster has finished acting on a node's state.
-func (c *Client) GetNodeProgress(ctx context.Context, name string) (progress NodeProgress, isFinished bool, err error) {
-	status, err := GetStatus(ctx, c.Metadata)
-	if err != nil {
-		return progress, false, err
-	}
-	for _, progress := range status.Progress {
-		if progress.Name == name && progress.State != formatEnum(pb.NodeState_NODE_STATE_DECOMMISSIONED) {
-			return progress, progress.State == formatEnum(pb.NodeState_NODE_STATE_DRAINING) && progress.RemainingLeaderCount == 0, nil
-		}
-	}
-	progress = NodeProgress{Name: name, State: formatEnum(pb.NodeState_NODE_STATE_DECOMMISSIONED)}
-	// The controller forgets a decommissioned node once it has stopped.
-	if node, err := status.GetNode(name); err == nil {
-		progress.State = node.State
-	}
-	return progress, progress.State != formatEnum(pb.NodeState_NODE_STATE_DECOMMISSIONING), nil
 }

@@ -29,6 +29,7 @@ import (
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/replica"
 	"github.com/rangestore/rangestore/internal/rpc"
+	"github.com/rangestore/rangestore/internal/starvation"
 	"github.com/rangestore/rangestore/internal/statemachine"
 	"github.com/rangestore/rangestore/internal/systemstate"
 )
@@ -63,6 +64,9 @@ type testCluster struct {
 	interceptObject    atomic.Pointer[func(keys.RangeKey, *pb.Command) error]
 	failsObjectQueries atomic.Bool
 	isArchiveStalled   atomic.Bool
+	fakeListeners
+	// interceptSystem may change each command of the system range. It runs with the mutex.
+	interceptSystem atomic.Pointer[func(*pb.SystemCommand)]
 }
 
 type testRange struct {
@@ -99,6 +103,7 @@ type testNode struct {
 	index      int
 	report     *pb.NodeReport
 	clock      testClock
+	meter      *starvation.Meter
 	controller *Controller
 	stop       context.CancelFunc
 	isCutOff   atomic.Bool
@@ -148,6 +153,7 @@ func newUninitializedCluster(t *testing.T, storedCommands ...*pb.SystemCommand) 
 			return keys.SpaceObject.GetSpan().End, c.waitUntilArchived(ctx, nil)
 		}
 		node.controller.surveyStore = c.surveyStore
+		node.controller.probeNode = c.probeNode
 		node.controller.changeRange = func(context.Context, string, *pb.ChangeRangeRequest) error { return errors.ErrUnsupported }
 		node.controller.newVolumePlanner = func(volumeplanner.Cluster, *pb.ClusterRecovery) volumePlanner { return emptyVolumePlanner{} }
 		c.nodes = append(c.nodes, node)
@@ -184,7 +190,8 @@ func (c *testCluster) startGateway(name, address string) *testNode {
 }
 
 func (n *testNode) startMember(onClusterID func(uint64) error) {
-	options := membership.Options{Metadata: n, Clock: &n.clock, Report: n.report.CloneVT, OnClusterID: onClusterID, Logger: n.cluster.logger}
+	n.cluster.bootIDs.Store(n.report.Address, n.report.BootId)
+	options := membership.Options{Metadata: n, Clock: &n.clock, Meter: n.meter, Report: n.report.CloneVT, OnClusterID: onClusterID, Logger: n.cluster.logger}
 	if n.controller != nil {
 		options.ListRanges = n.cluster.listRanges
 	}
@@ -307,6 +314,12 @@ func (n *testNode) Propose(key keys.RangeKey, command []byte, done func([]byte, 
 	if n.cluster.leaderIndex != n.index {
 		done(nil, &replica.RedirectError{})
 		return
+	}
+	if intercept := n.cluster.interceptSystem.Load(); intercept != nil {
+		decoded := &pb.SystemCommand{}
+		assert.NoError(n.cluster.T, decoded.UnmarshalVT(command))
+		(*intercept)(decoded)
+		command, _ = decoded.MarshalVT()
 	}
 	done(n.cluster.applyCommand(key, command))
 }

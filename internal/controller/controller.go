@@ -21,6 +21,7 @@ import (
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/replica"
 	"github.com/rangestore/rangestore/internal/rpc"
+	"github.com/rangestore/rangestore/internal/slownode"
 	"github.com/rangestore/rangestore/internal/starvation"
 	"github.com/rangestore/rangestore/internal/wakeup"
 	"github.com/rangestore/rangestore/internal/witness"
@@ -79,6 +80,7 @@ type Controller struct {
 	waitUntilArchived func(context.Context, *pb.RangeDescriptor) error
 	surveyStore       func(ctx context.Context, address string) (*pb.StoreInventory, error)
 	archiveRange      func(context.Context, keys.RangeKey) (endKey keys.RangeKey, err error)
+	probeNode         func(ctx context.Context, address string) (bootID uint64, err error)
 	newVolumePlanner  func(volumeplanner.Cluster, *pb.ClusterRecovery) volumePlanner
 
 	grantLease             func(context.Context, string, *pb.TierLeaseRequest) (*pb.TierLease, error)
@@ -102,6 +104,9 @@ func New(options Options) *Controller {
 		},
 		surveyStore: func(ctx context.Context, address string) (*pb.StoreInventory, error) {
 			return rebuild.SurveyStore.Call(ctx, options.Client, address, &pb.Empty{})
+		},
+		probeNode: func(ctx context.Context, address string) (uint64, error) {
+			return slownode.ProbeAddress(ctx, options.Client, address)
 		},
 		newVolumePlanner: func(cluster volumeplanner.Cluster, recovery *pb.ClusterRecovery) volumePlanner {
 			return volumeplanner.New(volumeplanner.Options{
@@ -243,6 +248,8 @@ func (t *controllerTerm) handleConfirmedRequest(ctx context.Context, request *pb
 		response.Reconciliation, err = t.reconciler.ReconcileCluster(ctx)
 	case *pb.ControlRequest_ResumeDeletions:
 		response.Reconciliation, err = t.reconciler.ResumeDeletions(ctx)
+	case *pb.ControlRequest_GetNodeTombstone:
+		response.NodeTombstone = t.nodes.GetTombstone(operation.GetNodeTombstone)
 	case *pb.ControlRequest_CheckSafeToStop:
 		response.StopSafety, err = t.health.ConfirmSafeToStop(ctx, operation.CheckSafeToStop)
 	default:

@@ -3,7 +3,6 @@ package controller
 import (
 	"context"
 
-	"github.com/rangestore/rangestore/internal/controller/nodes"
 	"github.com/rangestore/rangestore/internal/controller/term"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -20,24 +19,13 @@ func (t *controllerTerm) handleHeartbeat(ctx context.Context, heartbeat *pb.Hear
 	case report.GetName() == "":
 		return nil, object.NewError(object.InvalidArgument, "the node at address %q has no name", report.GetAddress())
 	}
-	if err := t.registrar.CheckNewWitness(ctx, heartbeat.Node); err != nil {
-		return nil, err
-	}
-	if err := t.nodes.CheckNameTakeover(heartbeat.Node); err != nil {
-		return nil, err
-	}
-	var admission nodes.Admission
 	needsRepeat := false
-	if err := t.registrar.GuardRegistration(ctx, heartbeat.Node, func() (err error) {
-		if admission, err = t.nodes.AdmitHeartbeat(heartbeat); err != nil {
-			return err
-		}
-		if admission.IsLatest {
-			t.directory.MergeReports(heartbeat.ChangedRanges, heartbeat.Node.StoreId)
-			needsRepeat = t.timeline.RecordClockReport(heartbeat)
-		}
-		return t.registrar.StoreRegistration(admission)
-	}); err != nil {
+	state, err := t.registrar.AdmitHeartbeat(ctx, heartbeat, func() {
+		t.directory.MergeReports(heartbeat.ChangedRanges, heartbeat.Node.StoreId)
+		needsRepeat = t.timeline.RecordClockReport(heartbeat)
+		t.prober.ProbeIfDue(heartbeat.Node)
+	})
+	if err != nil {
 		return nil, err
 	}
 	if needsRepeat {
@@ -59,7 +47,7 @@ func (t *controllerTerm) handleHeartbeat(ctx context.Context, heartbeat *pb.Hear
 		return nil, err
 	}
 	response := &pb.HeartbeatResponse{
-		ClusterId: t.term.GetClusterID(), ControllerId: t.term.GetID(), State: admission.State,
+		ClusterId: t.term.GetClusterID(), ControllerId: t.term.GetID(), State: state,
 		Sample: confirmed.Sample, SampleAgeUs: t.timeline.GetTime(confirmed.Sample).ElapsedUs, TierLease: t.lease.ShareTierLease(),
 		IsTimeUnreconciled: t.term.IsTimeUnreconciled(),
 	}

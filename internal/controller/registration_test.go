@@ -65,12 +65,12 @@ func TestFailedDiskOfAStoppedNodeOutlastsTheTerm(t *testing.T) {
 	})
 }
 
-// The unread disks of a renamed or moved node may hold fences.
-func TestRenamedOrMovedWitnessIsNotAdmittedAsNew(t *testing.T) {
+// The unread disks of a renamed node may hold fences.
+func TestRenamedWitnessIsNotAdmittedAsNew(t *testing.T) {
 	for _, test := range []struct {
 		name, address string
 		isNewNode     bool
-	}{{"other", "other:1", true}, {"other", "storage:1", false}, {"storage", "other:1", false}} {
+	}{{"other", "other:1", true}, {"other", "storage:1", false}} {
 		synctest.Test(t, func(t *testing.T) {
 			c := newUninitializedCluster(t)
 			var lastIsNewNode atomic.Pointer[bool]
@@ -93,27 +93,4 @@ func TestRenamedOrMovedWitnessIsNotAdmittedAsNew(t *testing.T) {
 			require.Equal(t, &test.isNewNode, lastIsNewNode.Load(), "name %q, address %q", test.name, test.address)
 		})
 	}
-}
-
-// Only a registered node can be decommissioned, and only its decommission checks the disks at its address.
-func TestEmptyHostCannotTakeTheNameOfAStorageNodeAtAnotherAddress(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := newTestCluster(t)
-		startSuccessor := func(address string, storedBytes int64) *testNode {
-			node := c.makeNode(&pb.NodeReport{Name: "storage", Role: pb.NodeRole_NODE_ROLE_STORAGE, Address: address,
-				Disks: []*pb.DiskReport{{DiskId: 2, StoredBytes: storedBytes}}})
-			node.startMember(nil)
-			return node
-		}
-		c.startStorageNode().stop()
-		empty := startSuccessor("other:1", 0)
-		for index := range 2 {
-			c.setLeader(index)
-			time.Sleep(2 * nodes.RenameSilence)
-			require.Equal(t, "storage:1", c.findNode("storage").Report.Address)
-			require.False(t, empty.IsReady())
-		}
-		empty.stop()
-		require.NoError(t, startSuccessor("other:2", 1).WaitUntilReady(c.ctx), "a recovery may have lost the registration of a node with data")
-	})
 }

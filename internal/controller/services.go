@@ -22,11 +22,7 @@ import (
 	"github.com/rangestore/rangestore/internal/systemstate"
 )
 
-const (
-	nodeMaintenanceInterval = 500 * time.Millisecond
-	// nodeExpiry is the silence after which a gateway or a decommissioned node is unregistered.
-	nodeExpiry = time.Hour
-)
+const nodeMaintenanceInterval = 500 * time.Millisecond
 
 // controllerTerm holds the services of one term. All are set before loaded is closed.
 type controllerTerm struct {
@@ -38,6 +34,7 @@ type controllerTerm struct {
 
 	nodes            *nodes.Registry
 	registrar        *nodes.Registrar
+	prober           *nodes.Prober
 	nodeStates       *nodes.StateManager
 	configWaiter     *nodes.ConfigWaiter
 	contactPublisher *nodes.ContactPublisher
@@ -58,9 +55,10 @@ type controllerTerm struct {
 func startTerm(ctx context.Context, controller *Controller) *controllerTerm {
 	t := &controllerTerm{
 		Controller: controller, term: term.New(ctx, controller.store, controller.logger), loaded: make(chan struct{}),
-		nodes: nodes.NewRegistry(controller.clock, controller.meter), directory: &directory.Directory{},
-		ranges: rangeplanner.New(),
+		directory: &directory.Directory{},
+		ranges:    rangeplanner.New(),
 	}
+	t.nodes = nodes.NewRegistry(t.clock, t.meter, t.term.GetClusterVersion)
 	t.configWaiter = nodes.NewConfigWaiter(nodes.ConfigWaiterOptions{Term: t.term, Nodes: t.nodes})
 	t.keys = credentials.New(credentials.Options{
 		Term: t.term, Nodes: t.nodes, Keyring: t.keyring, ConfigWaiter: t.configWaiter,
@@ -103,8 +101,7 @@ func (t *controllerTerm) loadState() error {
 	var pendingChanges []*pb.PendingBucketChange
 	var queuedChanges []*pb.BeginBucketChange
 	err = t.term.ReadView(func(view statemachine.View) error {
-		records, nodesErr := systemstate.ReadNodes(view)
-		t.nodes.LoadRecords(records)
+		nodesErr := t.nodes.LoadRecords(view)
 		var changesErr, queueErr error
 		queuedChanges, queueErr = systemstate.ReadQueuedChanges(view)
 		pendingChanges, changesErr = systemstate.ReadPendingChanges(view)
@@ -148,8 +145,10 @@ func (t *controllerTerm) createServices(clusterRecovery *pb.ClusterRecovery) {
 		Term: t.term, Logger: t.logger, Nodes: t.nodes, Timeline: t.timeline, Lease: t.lease,
 		CheckWitness: t.checkWitness,
 	})
+	t.prober = nodes.NewProber(t.term, t.nodes, t.probeNode)
 	t.nodeStates = nodes.NewStateManager(nodes.StateManagerOptions{
-		Term: t.term, Clock: t.clock, Nodes: t.nodes, Lease: t.lease, Ranges: t.ranges, Volumes: t.volumes,
+		Registrar: t.registrar,
+		Term:      t.term, Clock: t.clock, Nodes: t.nodes, Lease: t.lease, Ranges: t.ranges, Volumes: t.volumes,
 		GetTopology: t.getTopology,
 	})
 	t.contactPublisher = nodes.NewContactPublisher(nodes.ContactPublisherOptions{
@@ -182,10 +181,8 @@ func (t *controllerTerm) newBucketCoordinator() *buckets.Coordinator {
 // runNodeMaintenance finishes decommissions and unregisters expired nodes. A failed step is repeated.
 func (t *controllerTerm) runNodeMaintenance() {
 	for t.term.SleepFor(nodeMaintenanceInterval) {
-		err := errors.Join(t.nodeStates.FinishDecommissions(), t.keys.RestoreWrappedKey(), t.registrar.RecordSilences())
-		for _, name := range t.nodes.ListExpiredNames(nodeExpiry) {
-			err = errors.Join(err, t.registrar.RemoveNode(name))
-		}
+		err := errors.Join(t.nodeStates.FinishDecommissions(), t.keys.RestoreWrappedKey(), t.registrar.RecordSilences(),
+			t.registrar.RetireExpiredNodes())
 		if err != nil && t.term.GetContext().Err() == nil {
 			t.logger.Warn("node maintenance failed", "error", err)
 		}
@@ -207,9 +204,13 @@ func (t *controllerTerm) runPlanners() {
 	t.runRangePlanner()
 }
 
-// ListStorageNodes implements volumeplanner.Cluster.
+// ListStorageNodes implements volumeplanner.Cluster. A node that answers no call has no usable members, so it is not live.
 func (t *controllerTerm) ListStorageNodes() []*pb.NodeStatus {
-	return t.nodes.ListNodes(pb.NodeRole_NODE_ROLE_STORAGE)
+	statuses := t.nodes.ListNodes(pb.NodeRole_NODE_ROLE_STORAGE)
+	for _, status := range statuses {
+		status.IsLive = status.IsLive && !nodes.IsUnreachable(status)
+	}
+	return statuses
 }
 
 // GetSettings implements volumeplanner.Cluster.

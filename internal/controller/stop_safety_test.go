@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rangestore/rangestore/internal/knownissue"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -67,19 +66,5 @@ func TestStorageNodeIsNotSafeToStopWhileARequiredPeerAbstains(t *testing.T) {
 		require.True(t, isSafeToStop("a"))
 		c.silentGrantors.Delete("a:1")
 		require.True(t, isSafeToStop("b"))
-	})
-}
-
-func TestKnownIssueStorageNodeThatAnswersNoCallCountsAsHealthy(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := newTestCluster(t)
-		for _, name := range []string{"a", "b", "c", "d", "e"} {
-			node := c.makeNode(&pb.NodeReport{Name: name, Address: name + ":1", Role: pb.NodeRole_NODE_ROLE_STORAGE})
-			node.startMember(nil)
-			require.NoError(t, node.WaitUntilReady(c.ctx))
-		}
-		c.silentGrantors.Store("a:1", true)
-		time.Sleep(time.Minute)
-		knownissue.RequireSymptom(t, c.getStatus().IsHealthy, "the status is healthy although a storage node only sends heartbeats")
 	})
 }

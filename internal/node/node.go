@@ -175,7 +175,7 @@ func (n *Node) startTransport() (err error) {
 		Meter: n.meter, ChooseFault: options.ChooseFault})
 	n.closeOnStop(n.client.Close)
 	n.metadata = metadataclient.New(n.client, options.JoinAddresses)
-	n.slowNodes = slownode.NewMonitor(n.client, n.server, n.address)
+	n.slowNodes = slownode.NewMonitor(n.client, n.server, n.address, n.bootID)
 	n.slowNodes.AddListener(n.metadata.SetExclusions)
 	n.keyring = keyring.New(keyring.Options{Credentials: n.credentials, SecretFile: options.SecretFile, Client: n.client,
 		JoinAddresses: options.JoinAddresses, Logger: options.Logger, Predecessor: options.PreviousKeyring})

@@ -477,8 +477,10 @@ type NodeReport struct {
 	Secret              *SecretReport   `protobuf:"bytes,230,opt,name=secret,proto3" json:"secret,omitempty"`
 	// In the registration of a storage node only, from cluster version 4: the uptime of its last heartbeat, if it has been silent since.
 	SilentSinceUptimeUs int64 `protobuf:"varint,240,opt,name=silent_since_uptime_us,json=silentSinceUptimeUs,proto3" json:"silent_since_uptime_us,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// In a registration only, from cluster version 5: the permanent ID of the node. See systemstate.GetNodeID.
+	NodeId        uint64 `protobuf:"fixed64,520,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
@@ -721,6 +723,13 @@ func (x *NodeReport) GetSilentSinceUptimeUs() int64 {
 	return 0
 }
 
+func (x *NodeReport) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
 // ForeignCluster is a cluster that a node is in contact with, but does not belong to.
 type ForeignCluster struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -874,8 +883,12 @@ type NodeStatus struct {
 	RequestsPerSecond uint64       `protobuf:"varint,8,opt,name=requests_per_second,json=requestsPerSecond,proto3" json:"requests_per_second,omitempty"`
 	Exclusions        []*Exclusion `protobuf:"bytes,130,rep,name=exclusions,proto3" json:"exclusions,omitempty"`
 	DrainingDiskIds   []uint64     `protobuf:"fixed64,140,rep,packed,name=draining_disk_ids,json=drainingDiskIds,proto3" json:"draining_disk_ids,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The permanent ID of the node; 0 below cluster version 5.
+	NodeId uint64 `protobuf:"fixed64,520,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// Absent unless the node is a live storage node that has reported to this controller.
+	Reachability  *Reachability `protobuf:"bytes,521,opt,name=reachability,proto3" json:"reachability,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -981,6 +994,20 @@ func (x *NodeStatus) GetExclusions() []*Exclusion {
 func (x *NodeStatus) GetDrainingDiskIds() []uint64 {
 	if x != nil {
 		return x.DrainingDiskIds
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetReachability() *Reachability {
+	if x != nil {
+		return x.Reachability
 	}
 	return nil
 }
@@ -1433,6 +1460,7 @@ type ControlRequest struct {
 	//	*ControlRequest_ListRanges
 	//	*ControlRequest_SetNodeState
 	//	*ControlRequest_CheckSafeToStop
+	//	*ControlRequest_GetNodeTombstone
 	//	*ControlRequest_ListWitnesses
 	//	*ControlRequest_ConfirmClock
 	//	*ControlRequest_RollBackKeys
@@ -1626,6 +1654,15 @@ func (x *ControlRequest) GetCheckSafeToStop() string {
 	return ""
 }
 
+func (x *ControlRequest) GetGetNodeTombstone() uint64 {
+	if x != nil {
+		if x, ok := x.Operation.(*ControlRequest_GetNodeTombstone); ok {
+			return x.GetNodeTombstone
+		}
+	}
+	return 0
+}
+
 func (x *ControlRequest) GetListWitnesses() uint32 {
 	if x != nil {
 		if x, ok := x.Operation.(*ControlRequest_ListWitnesses); ok {
@@ -1794,6 +1831,11 @@ type ControlRequest_CheckSafeToStop struct {
 	CheckSafeToStop string `protobuf:"bytes,13,opt,name=check_safe_to_stop,json=checkSafeToStop,proto3,oneof"`
 }
 
+type ControlRequest_GetNodeTombstone struct {
+	// Returns node_tombstone, unless no tombstone has this node ID.
+	GetNodeTombstone uint64 `protobuf:"fixed64,520,opt,name=get_node_tombstone,json=getNodeTombstone,proto3,oneof"`
+}
+
 type ControlRequest_ListWitnesses struct {
 	// Returns at most this many witnesses.
 	ListWitnesses uint32 `protobuf:"varint,50,opt,name=list_witnesses,json=listWitnesses,proto3,oneof"`
@@ -1856,6 +1898,8 @@ func (*ControlRequest_ListRanges) isControlRequest_Operation() {}
 func (*ControlRequest_SetNodeState) isControlRequest_Operation() {}
 
 func (*ControlRequest_CheckSafeToStop) isControlRequest_Operation() {}
+
+func (*ControlRequest_GetNodeTombstone) isControlRequest_Operation() {}
 
 func (*ControlRequest_ListWitnesses) isControlRequest_Operation() {}
 
@@ -2153,7 +2197,9 @@ type SetNodeState struct {
 	// ACTIVE (which cancels a drain or decommission), DRAINING or DECOMMISSIONING.
 	State NodeState `protobuf:"varint,2,opt,name=state,proto3,enum=rangestore.NodeState" json:"state,omitempty"`
 	// If set, state is that of this disk of the node: ACTIVE, or DRAINING, which moves its members away.
-	DiskId        uint64 `protobuf:"fixed64,140,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	DiskId uint64 `protobuf:"fixed64,140,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	// Set by the controller, from cluster version 5: the change fails unless the node with that name has this ID.
+	NodeId        uint64 `protobuf:"fixed64,520,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2205,6 +2251,13 @@ func (x *SetNodeState) GetState() NodeState {
 func (x *SetNodeState) GetDiskId() uint64 {
 	if x != nil {
 		return x.DiskId
+	}
+	return 0
+}
+
+func (x *SetNodeState) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
 	}
 	return 0
 }
@@ -2623,6 +2676,7 @@ type ControlResponse struct {
 	// The key of the next page; empty after the last.
 	NextKey           []byte             `protobuf:"bytes,10,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
 	StopSafety        *StopSafety        `protobuf:"bytes,11,opt,name=stop_safety,json=stopSafety,proto3" json:"stop_safety,omitempty"`
+	NodeTombstone     *NodeRecord        `protobuf:"bytes,520,opt,name=node_tombstone,json=nodeTombstone,proto3" json:"node_tombstone,omitempty"`
 	Witnesses         *WitnessList       `protobuf:"bytes,50,opt,name=witnesses,proto3" json:"witnesses,omitempty"`
 	Rollback          *RollbackOutcome   `protobuf:"bytes,181,opt,name=rollback,proto3" json:"rollback,omitempty"`
 	ClockConfirmation *ClockConfirmation `protobuf:"bytes,40,opt,name=clock_confirmation,json=clockConfirmation,proto3" json:"clock_confirmation,omitempty"`
@@ -2741,6 +2795,13 @@ func (x *ControlResponse) GetNextKey() []byte {
 func (x *ControlResponse) GetStopSafety() *StopSafety {
 	if x != nil {
 		return x.StopSafety
+	}
+	return nil
+}
+
+func (x *ControlResponse) GetNodeTombstone() *NodeRecord {
+	if x != nil {
+		return x.NodeTombstone
 	}
 	return nil
 }
@@ -3256,6 +3317,7 @@ type SystemCommand struct {
 	//	*SystemCommand_SealAccessSecrets
 	//	*SystemCommand_RegisterNode
 	//	*SystemCommand_RemoveNode
+	//	*SystemCommand_RetireNode
 	//	*SystemCommand_SetNodeState
 	//	*SystemCommand_BeginBucketChange
 	//	*SystemCommand_AdvanceBucketChange
@@ -3419,6 +3481,15 @@ func (x *SystemCommand) GetRemoveNode() string {
 	if x != nil {
 		if x, ok := x.Operation.(*SystemCommand_RemoveNode); ok {
 			return x.RemoveNode
+		}
+	}
+	return ""
+}
+
+func (x *SystemCommand) GetRetireNode() string {
+	if x != nil {
+		if x, ok := x.Operation.(*SystemCommand_RetireNode); ok {
+			return x.RetireNode
 		}
 	}
 	return ""
@@ -3612,6 +3683,11 @@ type SystemCommand_RemoveNode struct {
 	RemoveNode string `protobuf:"bytes,8,opt,name=remove_node,json=removeNode,proto3,oneof"`
 }
 
+type SystemCommand_RetireNode struct {
+	// remove_node, which leaves a tombstone. From cluster version 5.
+	RetireNode string `protobuf:"bytes,520,opt,name=retire_node,json=retireNode,proto3,oneof"`
+}
+
 type SystemCommand_SetNodeState struct {
 	SetNodeState *SetNodeState `protobuf:"bytes,9,opt,name=set_node_state,json=setNodeState,proto3,oneof"`
 }
@@ -3694,6 +3770,8 @@ func (*SystemCommand_SealAccessSecrets) isSystemCommand_Operation() {}
 func (*SystemCommand_RegisterNode) isSystemCommand_Operation() {}
 
 func (*SystemCommand_RemoveNode) isSystemCommand_Operation() {}
+
+func (*SystemCommand_RetireNode) isSystemCommand_Operation() {}
 
 func (*SystemCommand_SetNodeState) isSystemCommand_Operation() {}
 
@@ -4142,7 +4220,7 @@ var File_system_proto protoreflect.FileDescriptor
 const file_system_proto_rawDesc = "" +
 	"\n" +
 	"\fsystem.proto\x12\n" +
-	"rangestore\x1a\rarchive.proto\x1a\fbucket.proto\x1a\vclock.proto\x1a\fcommon.proto\x1a\x0econtacts.proto\x1a\x0eevidence.proto\x1a\x0fintegrity.proto\x1a\vrange.proto\x1a\x14reconciliation.proto\x1a\x0erollback.proto\x1a\fsecret.proto\x1a\x0fslow_node.proto\x1a\rstorage.proto\x1a\x10tier_lease.proto\x1a\x14volume_control.proto\x1a\rwitness.proto\x1a\rupgrade.proto\"\x8f\x01\n" +
+	"rangestore\x1a\rarchive.proto\x1a\fbucket.proto\x1a\vclock.proto\x1a\fcommon.proto\x1a\x13node_identity.proto\x1a\x0econtacts.proto\x1a\x0eevidence.proto\x1a\x0fintegrity.proto\x1a\vrange.proto\x1a\x14reconciliation.proto\x1a\x0erollback.proto\x1a\fsecret.proto\x1a\x0fslow_node.proto\x1a\rstorage.proto\x1a\x10tier_lease.proto\x1a\x14volume_control.proto\x1a\rwitness.proto\x1a\rupgrade.proto\"\x8f\x01\n" +
 	"\x05Grant\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x18\n" +
@@ -4164,7 +4242,7 @@ const file_system_proto_rawDesc = "" +
 	"\rexpires_at_us\x18\a \x01(\x03R\vexpiresAtUs\x12%\n" +
 	"\x0flast_used_at_us\x18\b \x01(\x03R\flastUsedAtUs\"4\n" +
 	"\aKeyUses\x12)\n" +
-	"\x04keys\x18\x01 \x03(\v2\x15.rangestore.AccessKeyR\x04keys\"\xb1\n" +
+	"\x04keys\x18\x01 \x03(\v2\x15.rangestore.AccessKeyR\x04keys\"\xcb\n" +
 	"\n" +
 	"\n" +
 	"NodeReport\x12\x12\n" +
@@ -4200,7 +4278,8 @@ const file_system_proto_rawDesc = "" +
 	"\x16oldest_write_uptime_us\x182 \x01(\x03R\x13oldestWriteUptimeUs\x12G\n" +
 	"\x11boot_block_reason\x183 \x01(\x0e2\x1b.rangestore.BootBlockReasonR\x0fbootBlockReason\x121\n" +
 	"\x06secret\x18\xe6\x01 \x01(\v2\x18.rangestore.SecretReportR\x06secret\x124\n" +
-	"\x16silent_since_uptime_us\x18\xf0\x01 \x01(\x03R\x13silentSinceUptimeUs\"E\n" +
+	"\x16silent_since_uptime_us\x18\xf0\x01 \x01(\x03R\x13silentSinceUptimeUs\x12\x18\n" +
+	"\anode_id\x18\x88\x04 \x01(\x06R\x06nodeId\"E\n" +
 	"\x0eForeignCluster\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x14\n" +
@@ -4214,7 +4293,7 @@ const file_system_proto_rawDesc = "" +
 	"\ferror_counts\x18\x05 \x03(\v2*.rangestore.TrafficReport.ErrorCountsEntryR\verrorCounts\x1a>\n" +
 	"\x10ErrorCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xce\x03\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa7\x04\n" +
 	"\n" +
 	"NodeStatus\x12.\n" +
 	"\x06report\x18\x01 \x01(\v2\x16.rangestore.NodeReportR\x06report\x12+\n" +
@@ -4230,7 +4309,9 @@ const file_system_proto_rawDesc = "" +
 	"\n" +
 	"exclusions\x18\x82\x01 \x03(\v2\x15.rangestore.ExclusionR\n" +
 	"exclusions\x12+\n" +
-	"\x11draining_disk_ids\x18\x8c\x01 \x03(\x06R\x0fdrainingDiskIds\"\x8c\x03\n" +
+	"\x11draining_disk_ids\x18\x8c\x01 \x03(\x06R\x0fdrainingDiskIds\x12\x18\n" +
+	"\anode_id\x18\x88\x04 \x01(\x06R\x06nodeId\x12=\n" +
+	"\freachability\x18\x89\x04 \x01(\v2\x18.rangestore.ReachabilityR\freachability\"\x8c\x03\n" +
 	"\tHeartbeat\x12*\n" +
 	"\x04node\x18\x01 \x01(\v2\x16.rangestore.NodeReportR\x04node\x12%\n" +
 	"\x0econfig_version\x18\x02 \x01(\x04R\rconfigVersion\x12#\n" +
@@ -4274,7 +4355,7 @@ const file_system_proto_rawDesc = "" +
 	"\x14is_time_unreconciled\x18\xfb\x01 \x01(\bR\x12isTimeUnreconciled\"6\n" +
 	"\fLookupRanges\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\rR\x05limit\"\xb1\f\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\"\xe2\f\n" +
 	"\x0eControlRequest\x125\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x15.rangestore.HeartbeatH\x00R\theartbeat\x12?\n" +
 	"\rlookup_ranges\x18\x02 \x01(\v2\x18.rangestore.LookupRangesH\x00R\flookupRanges\x12?\n" +
@@ -4295,7 +4376,8 @@ const file_system_proto_rawDesc = "" +
 	"\vlist_ranges\x18\v \x01(\v2\x16.rangestore.ListRangesH\x00R\n" +
 	"listRanges\x12@\n" +
 	"\x0eset_node_state\x18\f \x01(\v2\x18.rangestore.SetNodeStateH\x00R\fsetNodeState\x12-\n" +
-	"\x12check_safe_to_stop\x18\r \x01(\tH\x00R\x0fcheckSafeToStop\x12'\n" +
+	"\x12check_safe_to_stop\x18\r \x01(\tH\x00R\x0fcheckSafeToStop\x12/\n" +
+	"\x12get_node_tombstone\x18\x88\x04 \x01(\x06H\x00R\x10getNodeTombstone\x12'\n" +
 	"\x0elist_witnesses\x182 \x01(\rH\x00R\rlistWitnesses\x12?\n" +
 	"\rconfirm_clock\x18( \x01(\v2\x18.rangestore.ConfirmClockH\x00R\fconfirmClock\x12D\n" +
 	"\x0eroll_back_keys\x18\xb5\x01 \x01(\v2\x1b.rangestore.RollbackRequestH\x00R\frollBackKeys\x12>\n" +
@@ -4326,11 +4408,12 @@ const file_system_proto_rawDesc = "" +
 	"\n" +
 	"ListRanges\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\rR\x05limit\"i\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\"\x83\x01\n" +
 	"\fSetNodeState\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.rangestore.NodeStateR\x05state\x12\x18\n" +
-	"\adisk_id\x18\x8c\x01 \x01(\x06R\x06diskId\"\xb5\x01\n" +
+	"\adisk_id\x18\x8c\x01 \x01(\x06R\x06diskId\x12\x18\n" +
+	"\anode_id\x18\x88\x04 \x01(\x06R\x06nodeId\"\xb5\x01\n" +
 	"\vHealthCheck\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x120\n" +
 	"\bseverity\x18\x02 \x01(\x0e2\x14.rangestore.SeverityR\bseverity\x12\x18\n" +
@@ -4369,7 +4452,7 @@ const file_system_proto_rawDesc = "" +
 	"\n" +
 	"StopSafety\x12\x17\n" +
 	"\ais_safe\x18\x01 \x01(\bR\x06isSafe\x12/\n" +
-	"\x06checks\x18\x02 \x03(\v2\x17.rangestore.HealthCheckR\x06checks\"\xed\x06\n" +
+	"\x06checks\x18\x02 \x03(\v2\x17.rangestore.HealthCheckR\x06checks\"\xad\a\n" +
 	"\x0fControlResponse\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.rangestore.ErrorR\x05error\x12;\n" +
 	"\theartbeat\x18\x02 \x01(\v2\x1d.rangestore.HeartbeatResponseR\theartbeat\x121\n" +
@@ -4385,7 +4468,8 @@ const file_system_proto_rawDesc = "" +
 	"\bnext_key\x18\n" +
 	" \x01(\fR\anextKey\x127\n" +
 	"\vstop_safety\x18\v \x01(\v2\x16.rangestore.StopSafetyR\n" +
-	"stopSafety\x125\n" +
+	"stopSafety\x12>\n" +
+	"\x0enode_tombstone\x18\x88\x04 \x01(\v2\x16.rangestore.NodeRecordR\rnodeTombstone\x125\n" +
 	"\twitnesses\x182 \x01(\v2\x17.rangestore.WitnessListR\twitnesses\x128\n" +
 	"\brollback\x18\xb5\x01 \x01(\v2\x1b.rangestore.RollbackOutcomeR\brollback\x12L\n" +
 	"\x12clock_confirmation\x18( \x01(\v2\x1d.rangestore.ClockConfirmationR\x11clockConfirmation\x12C\n" +
@@ -4429,7 +4513,7 @@ const file_system_proto_rawDesc = "" +
 	"\fis_not_empty\x18\x04 \x01(\bR\n" +
 	"isNotEmpty\">\n" +
 	"\x11SealAccessSecrets\x12)\n" +
-	"\x04keys\x18\x01 \x03(\v2\x15.rangestore.AccessKeyR\x04keys\"\xf1\f\n" +
+	"\x04keys\x18\x01 \x03(\v2\x15.rangestore.AccessKeyR\x04keys\"\x95\r\n" +
 	"\rSystemCommand\x123\n" +
 	"\n" +
 	"put_volume\x18\x01 \x01(\v2\x12.rangestore.VolumeH\x00R\tputVolume\x122\n" +
@@ -4448,7 +4532,9 @@ const file_system_proto_rawDesc = "" +
 	"\x13seal_access_secrets\x18\x1e \x01(\v2\x1d.rangestore.SealAccessSecretsH\x00R\x11sealAccessSecrets\x12=\n" +
 	"\rregister_node\x18\a \x01(\v2\x16.rangestore.NodeReportH\x00R\fregisterNode\x12!\n" +
 	"\vremove_node\x18\b \x01(\tH\x00R\n" +
-	"removeNode\x12@\n" +
+	"removeNode\x12\"\n" +
+	"\vretire_node\x18\x88\x04 \x01(\tH\x00R\n" +
+	"retireNode\x12@\n" +
 	"\x0eset_node_state\x18\t \x01(\v2\x18.rangestore.SetNodeStateH\x00R\fsetNodeState\x12O\n" +
 	"\x13begin_bucket_change\x18\n" +
 	" \x01(\v2\x1d.rangestore.BeginBucketChangeH\x00R\x11beginBucketChange\x12U\n" +
@@ -4576,40 +4662,41 @@ var file_system_proto_goTypes = []any{
 	(BootBlockReason)(0),          // 40: rangestore.BootBlockReason
 	(*SecretReport)(nil),          // 41: rangestore.SecretReport
 	(*Exclusion)(nil),             // 42: rangestore.Exclusion
-	(*RangeReport)(nil),           // 43: rangestore.RangeReport
-	(*CarriedTime)(nil),           // 44: rangestore.CarriedTime
-	(*Settings)(nil),              // 45: rangestore.Settings
-	(*TimeSample)(nil),            // 46: rangestore.TimeSample
-	(*RangeDescriptor)(nil),       // 47: rangestore.RangeDescriptor
-	(*Contacts)(nil),              // 48: rangestore.Contacts
-	(*ExclusionList)(nil),         // 49: rangestore.ExclusionList
-	(*TierLease)(nil),             // 50: rangestore.TierLease
-	(*BucketChange)(nil),          // 51: rangestore.BucketChange
-	(*VolumeControlRequest)(nil),  // 52: rangestore.VolumeControlRequest
-	(*Empty)(nil),                 // 53: rangestore.Empty
-	(*ConfirmClock)(nil),          // 54: rangestore.ConfirmClock
-	(*RollbackRequest)(nil),       // 55: rangestore.RollbackRequest
-	(*RotateSecret)(nil),          // 56: rangestore.RotateSecret
-	(*BucketRequester)(nil),       // 57: rangestore.BucketRequester
-	(*UpgradeOptions)(nil),        // 58: rangestore.UpgradeOptions
-	(*VolumeStatus)(nil),          // 59: rangestore.VolumeStatus
-	(*Redundancy)(nil),            // 60: rangestore.Redundancy
-	(*Error)(nil),                 // 61: rangestore.Error
-	(*RangeLocation)(nil),         // 62: rangestore.RangeLocation
-	(*Bucket)(nil),                // 63: rangestore.Bucket
-	(*VolumeControlResponse)(nil), // 64: rangestore.VolumeControlResponse
-	(*WitnessList)(nil),           // 65: rangestore.WitnessList
-	(*RollbackOutcome)(nil),       // 66: rangestore.RollbackOutcome
-	(*ClockConfirmation)(nil),     // 67: rangestore.ClockConfirmation
-	(*Reconciliation)(nil),        // 68: rangestore.Reconciliation
-	(*ClusterRecovery)(nil),       // 69: rangestore.ClusterRecovery
-	(*Mark)(nil),                  // 70: rangestore.Mark
-	(*CommandTime)(nil),           // 71: rangestore.CommandTime
-	(*Volume)(nil),                // 72: rangestore.Volume
-	(*MarkRecovered)(nil),         // 73: rangestore.MarkRecovered
-	(*AdvanceRecovery)(nil),       // 74: rangestore.AdvanceRecovery
-	(*ReconcileBucket)(nil),       // 75: rangestore.ReconcileBucket
-	(*FenceList)(nil),             // 76: rangestore.FenceList
+	(*Reachability)(nil),          // 43: rangestore.Reachability
+	(*RangeReport)(nil),           // 44: rangestore.RangeReport
+	(*CarriedTime)(nil),           // 45: rangestore.CarriedTime
+	(*Settings)(nil),              // 46: rangestore.Settings
+	(*TimeSample)(nil),            // 47: rangestore.TimeSample
+	(*RangeDescriptor)(nil),       // 48: rangestore.RangeDescriptor
+	(*Contacts)(nil),              // 49: rangestore.Contacts
+	(*ExclusionList)(nil),         // 50: rangestore.ExclusionList
+	(*TierLease)(nil),             // 51: rangestore.TierLease
+	(*BucketChange)(nil),          // 52: rangestore.BucketChange
+	(*VolumeControlRequest)(nil),  // 53: rangestore.VolumeControlRequest
+	(*Empty)(nil),                 // 54: rangestore.Empty
+	(*ConfirmClock)(nil),          // 55: rangestore.ConfirmClock
+	(*RollbackRequest)(nil),       // 56: rangestore.RollbackRequest
+	(*RotateSecret)(nil),          // 57: rangestore.RotateSecret
+	(*BucketRequester)(nil),       // 58: rangestore.BucketRequester
+	(*UpgradeOptions)(nil),        // 59: rangestore.UpgradeOptions
+	(*VolumeStatus)(nil),          // 60: rangestore.VolumeStatus
+	(*Redundancy)(nil),            // 61: rangestore.Redundancy
+	(*Error)(nil),                 // 62: rangestore.Error
+	(*RangeLocation)(nil),         // 63: rangestore.RangeLocation
+	(*Bucket)(nil),                // 64: rangestore.Bucket
+	(*VolumeControlResponse)(nil), // 65: rangestore.VolumeControlResponse
+	(*WitnessList)(nil),           // 66: rangestore.WitnessList
+	(*RollbackOutcome)(nil),       // 67: rangestore.RollbackOutcome
+	(*ClockConfirmation)(nil),     // 68: rangestore.ClockConfirmation
+	(*Reconciliation)(nil),        // 69: rangestore.Reconciliation
+	(*ClusterRecovery)(nil),       // 70: rangestore.ClusterRecovery
+	(*Mark)(nil),                  // 71: rangestore.Mark
+	(*CommandTime)(nil),           // 72: rangestore.CommandTime
+	(*Volume)(nil),                // 73: rangestore.Volume
+	(*MarkRecovered)(nil),         // 74: rangestore.MarkRecovered
+	(*AdvanceRecovery)(nil),       // 75: rangestore.AdvanceRecovery
+	(*ReconcileBucket)(nil),       // 76: rangestore.ReconcileBucket
+	(*FenceList)(nil),             // 77: rangestore.FenceList
 }
 var file_system_proto_depIdxs = []int32{
 	3,   // 0: rangestore.AccessKey.grants:type_name -> rangestore.Grant
@@ -4628,118 +4715,120 @@ var file_system_proto_depIdxs = []int32{
 	6,   // 13: rangestore.NodeStatus.report:type_name -> rangestore.NodeReport
 	1,   // 14: rangestore.NodeStatus.state:type_name -> rangestore.NodeState
 	42,  // 15: rangestore.NodeStatus.exclusions:type_name -> rangestore.Exclusion
-	6,   // 16: rangestore.Heartbeat.node:type_name -> rangestore.NodeReport
-	43,  // 17: rangestore.Heartbeat.changed_ranges:type_name -> rangestore.RangeReport
-	44,  // 18: rangestore.Heartbeat.carried_time:type_name -> rangestore.CarriedTime
-	45,  // 19: rangestore.ClusterConfig.settings:type_name -> rangestore.Settings
-	4,   // 20: rangestore.ClusterConfig.access_keys:type_name -> rangestore.AccessKey
-	46,  // 21: rangestore.HeartbeatResponse.sample:type_name -> rangestore.TimeSample
-	11,  // 22: rangestore.HeartbeatResponse.config:type_name -> rangestore.ClusterConfig
-	1,   // 23: rangestore.HeartbeatResponse.state:type_name -> rangestore.NodeState
-	47,  // 24: rangestore.HeartbeatResponse.newer_ranges:type_name -> rangestore.RangeDescriptor
-	48,  // 25: rangestore.HeartbeatResponse.contacts:type_name -> rangestore.Contacts
-	49,  // 26: rangestore.HeartbeatResponse.exclusions:type_name -> rangestore.ExclusionList
-	38,  // 27: rangestore.HeartbeatResponse.registered_disks:type_name -> rangestore.DiskReport
-	50,  // 28: rangestore.HeartbeatResponse.tier_lease:type_name -> rangestore.TierLease
-	10,  // 29: rangestore.ControlRequest.heartbeat:type_name -> rangestore.Heartbeat
-	13,  // 30: rangestore.ControlRequest.lookup_ranges:type_name -> rangestore.LookupRanges
-	51,  // 31: rangestore.ControlRequest.change_bucket:type_name -> rangestore.BucketChange
-	52,  // 32: rangestore.ControlRequest.volume:type_name -> rangestore.VolumeControlRequest
-	15,  // 33: rangestore.ControlRequest.initialize:type_name -> rangestore.Initialize
-	53,  // 34: rangestore.ControlRequest.finalize_upgrade:type_name -> rangestore.Empty
-	53,  // 35: rangestore.ControlRequest.migrate_data:type_name -> rangestore.Empty
-	53,  // 36: rangestore.ControlRequest.get_settings:type_name -> rangestore.Empty
-	45,  // 37: rangestore.ControlRequest.update_settings:type_name -> rangestore.Settings
-	16,  // 38: rangestore.ControlRequest.change_access_key:type_name -> rangestore.AccessKeyChange
-	53,  // 39: rangestore.ControlRequest.list_access_keys:type_name -> rangestore.Empty
-	53,  // 40: rangestore.ControlRequest.get_status:type_name -> rangestore.Empty
-	17,  // 41: rangestore.ControlRequest.list_ranges:type_name -> rangestore.ListRanges
-	18,  // 42: rangestore.ControlRequest.set_node_state:type_name -> rangestore.SetNodeState
-	54,  // 43: rangestore.ControlRequest.confirm_clock:type_name -> rangestore.ConfirmClock
-	55,  // 44: rangestore.ControlRequest.roll_back_keys:type_name -> rangestore.RollbackRequest
-	5,   // 45: rangestore.ControlRequest.record_key_uses:type_name -> rangestore.KeyUses
-	53,  // 46: rangestore.ControlRequest.reconcile:type_name -> rangestore.Empty
-	53,  // 47: rangestore.ControlRequest.resume_deletions:type_name -> rangestore.Empty
-	56,  // 48: rangestore.ControlRequest.rotate_secret:type_name -> rangestore.RotateSecret
-	57,  // 49: rangestore.ControlRequest.bucket_requester:type_name -> rangestore.BucketRequester
-	58,  // 50: rangestore.ControlRequest.upgrade_options:type_name -> rangestore.UpgradeOptions
-	45,  // 51: rangestore.Initialize.settings:type_name -> rangestore.Settings
-	4,   // 52: rangestore.Initialize.root_key:type_name -> rangestore.AccessKey
-	4,   // 53: rangestore.AccessKeyChange.create:type_name -> rangestore.AccessKey
-	3,   // 54: rangestore.AccessKeyChange.grant:type_name -> rangestore.Grant
-	3,   // 55: rangestore.AccessKeyChange.revoke:type_name -> rangestore.Grant
-	1,   // 56: rangestore.SetNodeState.state:type_name -> rangestore.NodeState
-	2,   // 57: rangestore.HealthCheck.severity:type_name -> rangestore.Severity
-	1,   // 58: rangestore.NodeProgress.state:type_name -> rangestore.NodeState
-	2,   // 59: rangestore.ClusterStatus.severity:type_name -> rangestore.Severity
-	19,  // 60: rangestore.ClusterStatus.checks:type_name -> rangestore.HealthCheck
-	9,   // 61: rangestore.ClusterStatus.nodes:type_name -> rangestore.NodeStatus
-	59,  // 62: rangestore.ClusterStatus.volumes:type_name -> rangestore.VolumeStatus
-	20,  // 63: rangestore.ClusterStatus.progress:type_name -> rangestore.NodeProgress
-	46,  // 64: rangestore.ClusterStatus.time:type_name -> rangestore.TimeSample
-	60,  // 65: rangestore.ClusterStatus.range_redundancy:type_name -> rangestore.Redundancy
-	36,  // 66: rangestore.ClusterStatus.archive:type_name -> rangestore.ArchiveStatus
-	19,  // 67: rangestore.StopSafety.checks:type_name -> rangestore.HealthCheck
-	61,  // 68: rangestore.ControlResponse.error:type_name -> rangestore.Error
-	12,  // 69: rangestore.ControlResponse.heartbeat:type_name -> rangestore.HeartbeatResponse
-	62,  // 70: rangestore.ControlResponse.ranges:type_name -> rangestore.RangeLocation
-	63,  // 71: rangestore.ControlResponse.bucket:type_name -> rangestore.Bucket
-	64,  // 72: rangestore.ControlResponse.volume:type_name -> rangestore.VolumeControlResponse
-	45,  // 73: rangestore.ControlResponse.settings:type_name -> rangestore.Settings
-	4,   // 74: rangestore.ControlResponse.access_keys:type_name -> rangestore.AccessKey
-	21,  // 75: rangestore.ControlResponse.status:type_name -> rangestore.ClusterStatus
-	43,  // 76: rangestore.ControlResponse.range_reports:type_name -> rangestore.RangeReport
-	22,  // 77: rangestore.ControlResponse.stop_safety:type_name -> rangestore.StopSafety
-	65,  // 78: rangestore.ControlResponse.witnesses:type_name -> rangestore.WitnessList
-	66,  // 79: rangestore.ControlResponse.rollback:type_name -> rangestore.RollbackOutcome
-	67,  // 80: rangestore.ControlResponse.clock_confirmation:type_name -> rangestore.ClockConfirmation
-	68,  // 81: rangestore.ControlResponse.reconciliation:type_name -> rangestore.Reconciliation
-	46,  // 82: rangestore.SystemState.sample:type_name -> rangestore.TimeSample
-	45,  // 83: rangestore.SystemState.settings:type_name -> rangestore.Settings
-	69,  // 84: rangestore.SystemState.recovery:type_name -> rangestore.ClusterRecovery
-	70,  // 85: rangestore.SystemState.fences:type_name -> rangestore.Mark
-	6,   // 86: rangestore.NodeRecord.report:type_name -> rangestore.NodeReport
-	1,   // 87: rangestore.NodeRecord.state:type_name -> rangestore.NodeState
-	63,  // 88: rangestore.PendingBucketChange.target:type_name -> rangestore.Bucket
-	61,  // 89: rangestore.PendingBucketChange.error:type_name -> rangestore.Error
-	51,  // 90: rangestore.BeginBucketChange.change:type_name -> rangestore.BucketChange
-	71,  // 91: rangestore.BeginBucketChange.time:type_name -> rangestore.CommandTime
-	57,  // 92: rangestore.BeginBucketChange.requester:type_name -> rangestore.BucketRequester
-	4,   // 93: rangestore.SealAccessSecrets.keys:type_name -> rangestore.AccessKey
-	72,  // 94: rangestore.SystemCommand.put_volume:type_name -> rangestore.Volume
-	53,  // 95: rangestore.SystemCommand.begin_term:type_name -> rangestore.Empty
-	46,  // 96: rangestore.SystemCommand.put_sample:type_name -> rangestore.TimeSample
-	15,  // 97: rangestore.SystemCommand.initialize:type_name -> rangestore.Initialize
-	45,  // 98: rangestore.SystemCommand.put_settings:type_name -> rangestore.Settings
-	16,  // 99: rangestore.SystemCommand.change_access_key:type_name -> rangestore.AccessKeyChange
-	29,  // 100: rangestore.SystemCommand.seal_access_secrets:type_name -> rangestore.SealAccessSecrets
-	6,   // 101: rangestore.SystemCommand.register_node:type_name -> rangestore.NodeReport
-	18,  // 102: rangestore.SystemCommand.set_node_state:type_name -> rangestore.SetNodeState
-	27,  // 103: rangestore.SystemCommand.begin_bucket_change:type_name -> rangestore.BeginBucketChange
-	28,  // 104: rangestore.SystemCommand.advance_bucket_change:type_name -> rangestore.AdvanceBucketChange
-	5,   // 105: rangestore.SystemCommand.record_key_uses:type_name -> rangestore.KeyUses
-	73,  // 106: rangestore.SystemCommand.mark_recovered:type_name -> rangestore.MarkRecovered
-	74,  // 107: rangestore.SystemCommand.advance_recovery:type_name -> rangestore.AdvanceRecovery
-	75,  // 108: rangestore.SystemCommand.reconcile_bucket:type_name -> rangestore.ReconcileBucket
-	27,  // 109: rangestore.SystemCommand.queue_bucket_change:type_name -> rangestore.BeginBucketChange
-	51,  // 110: rangestore.SystemCommand.dequeue_bucket_change:type_name -> rangestore.BucketChange
-	76,  // 111: rangestore.SystemCommand.put_fences:type_name -> rangestore.FenceList
-	32,  // 112: rangestore.SystemQuery.list_buckets:type_name -> rangestore.ListBuckets
-	53,  // 113: rangestore.SystemQuery.get_wrapped_cluster_key:type_name -> rangestore.Empty
-	53,  // 114: rangestore.SystemQuery.get_recovery_epoch:type_name -> rangestore.Empty
-	53,  // 115: rangestore.SystemQuery.get_cluster_version:type_name -> rangestore.Empty
-	61,  // 116: rangestore.SystemResult.error:type_name -> rangestore.Error
-	63,  // 117: rangestore.SystemResult.buckets:type_name -> rangestore.Bucket
-	72,  // 118: rangestore.SystemResult.volumes:type_name -> rangestore.Volume
-	24,  // 119: rangestore.SystemResult.state:type_name -> rangestore.SystemState
-	4,   // 120: rangestore.SystemResult.access_key:type_name -> rangestore.AccessKey
-	25,  // 121: rangestore.SystemResult.node:type_name -> rangestore.NodeRecord
-	26,  // 122: rangestore.SystemResult.pending_change:type_name -> rangestore.PendingBucketChange
-	123, // [123:123] is the sub-list for method output_type
-	123, // [123:123] is the sub-list for method input_type
-	123, // [123:123] is the sub-list for extension type_name
-	123, // [123:123] is the sub-list for extension extendee
-	0,   // [0:123] is the sub-list for field type_name
+	43,  // 16: rangestore.NodeStatus.reachability:type_name -> rangestore.Reachability
+	6,   // 17: rangestore.Heartbeat.node:type_name -> rangestore.NodeReport
+	44,  // 18: rangestore.Heartbeat.changed_ranges:type_name -> rangestore.RangeReport
+	45,  // 19: rangestore.Heartbeat.carried_time:type_name -> rangestore.CarriedTime
+	46,  // 20: rangestore.ClusterConfig.settings:type_name -> rangestore.Settings
+	4,   // 21: rangestore.ClusterConfig.access_keys:type_name -> rangestore.AccessKey
+	47,  // 22: rangestore.HeartbeatResponse.sample:type_name -> rangestore.TimeSample
+	11,  // 23: rangestore.HeartbeatResponse.config:type_name -> rangestore.ClusterConfig
+	1,   // 24: rangestore.HeartbeatResponse.state:type_name -> rangestore.NodeState
+	48,  // 25: rangestore.HeartbeatResponse.newer_ranges:type_name -> rangestore.RangeDescriptor
+	49,  // 26: rangestore.HeartbeatResponse.contacts:type_name -> rangestore.Contacts
+	50,  // 27: rangestore.HeartbeatResponse.exclusions:type_name -> rangestore.ExclusionList
+	38,  // 28: rangestore.HeartbeatResponse.registered_disks:type_name -> rangestore.DiskReport
+	51,  // 29: rangestore.HeartbeatResponse.tier_lease:type_name -> rangestore.TierLease
+	10,  // 30: rangestore.ControlRequest.heartbeat:type_name -> rangestore.Heartbeat
+	13,  // 31: rangestore.ControlRequest.lookup_ranges:type_name -> rangestore.LookupRanges
+	52,  // 32: rangestore.ControlRequest.change_bucket:type_name -> rangestore.BucketChange
+	53,  // 33: rangestore.ControlRequest.volume:type_name -> rangestore.VolumeControlRequest
+	15,  // 34: rangestore.ControlRequest.initialize:type_name -> rangestore.Initialize
+	54,  // 35: rangestore.ControlRequest.finalize_upgrade:type_name -> rangestore.Empty
+	54,  // 36: rangestore.ControlRequest.migrate_data:type_name -> rangestore.Empty
+	54,  // 37: rangestore.ControlRequest.get_settings:type_name -> rangestore.Empty
+	46,  // 38: rangestore.ControlRequest.update_settings:type_name -> rangestore.Settings
+	16,  // 39: rangestore.ControlRequest.change_access_key:type_name -> rangestore.AccessKeyChange
+	54,  // 40: rangestore.ControlRequest.list_access_keys:type_name -> rangestore.Empty
+	54,  // 41: rangestore.ControlRequest.get_status:type_name -> rangestore.Empty
+	17,  // 42: rangestore.ControlRequest.list_ranges:type_name -> rangestore.ListRanges
+	18,  // 43: rangestore.ControlRequest.set_node_state:type_name -> rangestore.SetNodeState
+	55,  // 44: rangestore.ControlRequest.confirm_clock:type_name -> rangestore.ConfirmClock
+	56,  // 45: rangestore.ControlRequest.roll_back_keys:type_name -> rangestore.RollbackRequest
+	5,   // 46: rangestore.ControlRequest.record_key_uses:type_name -> rangestore.KeyUses
+	54,  // 47: rangestore.ControlRequest.reconcile:type_name -> rangestore.Empty
+	54,  // 48: rangestore.ControlRequest.resume_deletions:type_name -> rangestore.Empty
+	57,  // 49: rangestore.ControlRequest.rotate_secret:type_name -> rangestore.RotateSecret
+	58,  // 50: rangestore.ControlRequest.bucket_requester:type_name -> rangestore.BucketRequester
+	59,  // 51: rangestore.ControlRequest.upgrade_options:type_name -> rangestore.UpgradeOptions
+	46,  // 52: rangestore.Initialize.settings:type_name -> rangestore.Settings
+	4,   // 53: rangestore.Initialize.root_key:type_name -> rangestore.AccessKey
+	4,   // 54: rangestore.AccessKeyChange.create:type_name -> rangestore.AccessKey
+	3,   // 55: rangestore.AccessKeyChange.grant:type_name -> rangestore.Grant
+	3,   // 56: rangestore.AccessKeyChange.revoke:type_name -> rangestore.Grant
+	1,   // 57: rangestore.SetNodeState.state:type_name -> rangestore.NodeState
+	2,   // 58: rangestore.HealthCheck.severity:type_name -> rangestore.Severity
+	1,   // 59: rangestore.NodeProgress.state:type_name -> rangestore.NodeState
+	2,   // 60: rangestore.ClusterStatus.severity:type_name -> rangestore.Severity
+	19,  // 61: rangestore.ClusterStatus.checks:type_name -> rangestore.HealthCheck
+	9,   // 62: rangestore.ClusterStatus.nodes:type_name -> rangestore.NodeStatus
+	60,  // 63: rangestore.ClusterStatus.volumes:type_name -> rangestore.VolumeStatus
+	20,  // 64: rangestore.ClusterStatus.progress:type_name -> rangestore.NodeProgress
+	47,  // 65: rangestore.ClusterStatus.time:type_name -> rangestore.TimeSample
+	61,  // 66: rangestore.ClusterStatus.range_redundancy:type_name -> rangestore.Redundancy
+	36,  // 67: rangestore.ClusterStatus.archive:type_name -> rangestore.ArchiveStatus
+	19,  // 68: rangestore.StopSafety.checks:type_name -> rangestore.HealthCheck
+	62,  // 69: rangestore.ControlResponse.error:type_name -> rangestore.Error
+	12,  // 70: rangestore.ControlResponse.heartbeat:type_name -> rangestore.HeartbeatResponse
+	63,  // 71: rangestore.ControlResponse.ranges:type_name -> rangestore.RangeLocation
+	64,  // 72: rangestore.ControlResponse.bucket:type_name -> rangestore.Bucket
+	65,  // 73: rangestore.ControlResponse.volume:type_name -> rangestore.VolumeControlResponse
+	46,  // 74: rangestore.ControlResponse.settings:type_name -> rangestore.Settings
+	4,   // 75: rangestore.ControlResponse.access_keys:type_name -> rangestore.AccessKey
+	21,  // 76: rangestore.ControlResponse.status:type_name -> rangestore.ClusterStatus
+	44,  // 77: rangestore.ControlResponse.range_reports:type_name -> rangestore.RangeReport
+	22,  // 78: rangestore.ControlResponse.stop_safety:type_name -> rangestore.StopSafety
+	25,  // 79: rangestore.ControlResponse.node_tombstone:type_name -> rangestore.NodeRecord
+	66,  // 80: rangestore.ControlResponse.witnesses:type_name -> rangestore.WitnessList
+	67,  // 81: rangestore.ControlResponse.rollback:type_name -> rangestore.RollbackOutcome
+	68,  // 82: rangestore.ControlResponse.clock_confirmation:type_name -> rangestore.ClockConfirmation
+	69,  // 83: rangestore.ControlResponse.reconciliation:type_name -> rangestore.Reconciliation
+	47,  // 84: rangestore.SystemState.sample:type_name -> rangestore.TimeSample
+	46,  // 85: rangestore.SystemState.settings:type_name -> rangestore.Settings
+	70,  // 86: rangestore.SystemState.recovery:type_name -> rangestore.ClusterRecovery
+	71,  // 87: rangestore.SystemState.fences:type_name -> rangestore.Mark
+	6,   // 88: rangestore.NodeRecord.report:type_name -> rangestore.NodeReport
+	1,   // 89: rangestore.NodeRecord.state:type_name -> rangestore.NodeState
+	64,  // 90: rangestore.PendingBucketChange.target:type_name -> rangestore.Bucket
+	62,  // 91: rangestore.PendingBucketChange.error:type_name -> rangestore.Error
+	52,  // 92: rangestore.BeginBucketChange.change:type_name -> rangestore.BucketChange
+	72,  // 93: rangestore.BeginBucketChange.time:type_name -> rangestore.CommandTime
+	58,  // 94: rangestore.BeginBucketChange.requester:type_name -> rangestore.BucketRequester
+	4,   // 95: rangestore.SealAccessSecrets.keys:type_name -> rangestore.AccessKey
+	73,  // 96: rangestore.SystemCommand.put_volume:type_name -> rangestore.Volume
+	54,  // 97: rangestore.SystemCommand.begin_term:type_name -> rangestore.Empty
+	47,  // 98: rangestore.SystemCommand.put_sample:type_name -> rangestore.TimeSample
+	15,  // 99: rangestore.SystemCommand.initialize:type_name -> rangestore.Initialize
+	46,  // 100: rangestore.SystemCommand.put_settings:type_name -> rangestore.Settings
+	16,  // 101: rangestore.SystemCommand.change_access_key:type_name -> rangestore.AccessKeyChange
+	29,  // 102: rangestore.SystemCommand.seal_access_secrets:type_name -> rangestore.SealAccessSecrets
+	6,   // 103: rangestore.SystemCommand.register_node:type_name -> rangestore.NodeReport
+	18,  // 104: rangestore.SystemCommand.set_node_state:type_name -> rangestore.SetNodeState
+	27,  // 105: rangestore.SystemCommand.begin_bucket_change:type_name -> rangestore.BeginBucketChange
+	28,  // 106: rangestore.SystemCommand.advance_bucket_change:type_name -> rangestore.AdvanceBucketChange
+	5,   // 107: rangestore.SystemCommand.record_key_uses:type_name -> rangestore.KeyUses
+	74,  // 108: rangestore.SystemCommand.mark_recovered:type_name -> rangestore.MarkRecovered
+	75,  // 109: rangestore.SystemCommand.advance_recovery:type_name -> rangestore.AdvanceRecovery
+	76,  // 110: rangestore.SystemCommand.reconcile_bucket:type_name -> rangestore.ReconcileBucket
+	27,  // 111: rangestore.SystemCommand.queue_bucket_change:type_name -> rangestore.BeginBucketChange
+	52,  // 112: rangestore.SystemCommand.dequeue_bucket_change:type_name -> rangestore.BucketChange
+	77,  // 113: rangestore.SystemCommand.put_fences:type_name -> rangestore.FenceList
+	32,  // 114: rangestore.SystemQuery.list_buckets:type_name -> rangestore.ListBuckets
+	54,  // 115: rangestore.SystemQuery.get_wrapped_cluster_key:type_name -> rangestore.Empty
+	54,  // 116: rangestore.SystemQuery.get_recovery_epoch:type_name -> rangestore.Empty
+	54,  // 117: rangestore.SystemQuery.get_cluster_version:type_name -> rangestore.Empty
+	62,  // 118: rangestore.SystemResult.error:type_name -> rangestore.Error
+	64,  // 119: rangestore.SystemResult.buckets:type_name -> rangestore.Bucket
+	73,  // 120: rangestore.SystemResult.volumes:type_name -> rangestore.Volume
+	24,  // 121: rangestore.SystemResult.state:type_name -> rangestore.SystemState
+	4,   // 122: rangestore.SystemResult.access_key:type_name -> rangestore.AccessKey
+	25,  // 123: rangestore.SystemResult.node:type_name -> rangestore.NodeRecord
+	26,  // 124: rangestore.SystemResult.pending_change:type_name -> rangestore.PendingBucketChange
+	125, // [125:125] is the sub-list for method output_type
+	125, // [125:125] is the sub-list for method input_type
+	125, // [125:125] is the sub-list for extension type_name
+	125, // [125:125] is the sub-list for extension extendee
+	0,   // [0:125] is the sub-list for field type_name
 }
 
 func init() { file_system_proto_init() }
@@ -4751,6 +4840,7 @@ func file_system_proto_init() {
 	file_bucket_proto_init()
 	file_clock_proto_init()
 	file_common_proto_init()
+	file_node_identity_proto_init()
 	file_contacts_proto_init()
 	file_evidence_proto_init()
 	file_integrity_proto_init()
@@ -4780,6 +4870,7 @@ func file_system_proto_init() {
 		(*ControlRequest_ListRanges)(nil),
 		(*ControlRequest_SetNodeState)(nil),
 		(*ControlRequest_CheckSafeToStop)(nil),
+		(*ControlRequest_GetNodeTombstone)(nil),
 		(*ControlRequest_ListWitnesses)(nil),
 		(*ControlRequest_ConfirmClock)(nil),
 		(*ControlRequest_RollBackKeys)(nil),
@@ -4809,6 +4900,7 @@ func file_system_proto_init() {
 		(*SystemCommand_SealAccessSecrets)(nil),
 		(*SystemCommand_RegisterNode)(nil),
 		(*SystemCommand_RemoveNode)(nil),
+		(*SystemCommand_RetireNode)(nil),
 		(*SystemCommand_SetNodeState)(nil),
 		(*SystemCommand_BeginBucketChange)(nil),
 		(*SystemCommand_AdvanceBucketChange)(nil),

@@ -139,6 +139,7 @@ func (m *NodeReport) CloneVT() *NodeReport {
 	r.BootBlockReason = m.BootBlockReason
 	r.Secret = m.Secret.CloneVT()
 	r.SilentSinceUptimeUs = m.SilentSinceUptimeUs
+	r.NodeId = m.NodeId
 	if rhs := m.Disks; rhs != nil {
 		tmpContainer := make([]*DiskReport, len(rhs))
 		for k, v := range rhs {
@@ -235,6 +236,8 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.HasReported = m.HasReported
 	r.StoredBytes = m.StoredBytes
 	r.RequestsPerSecond = m.RequestsPerSecond
+	r.NodeId = m.NodeId
+	r.Reachability = m.Reachability.CloneVT()
 	if rhs := m.Exclusions; rhs != nil {
 		tmpContainer := make([]*Exclusion, len(rhs))
 		for k, v := range rhs {
@@ -555,6 +558,15 @@ func (m *ControlRequest_CheckSafeToStop) CloneVT() isControlRequest_Operation {
 	return r
 }
 
+func (m *ControlRequest_GetNodeTombstone) CloneVT() isControlRequest_Operation {
+	if m == nil {
+		return (*ControlRequest_GetNodeTombstone)(nil)
+	}
+	r := new(ControlRequest_GetNodeTombstone)
+	r.GetNodeTombstone = m.GetNodeTombstone
+	return r
+}
+
 func (m *ControlRequest_ListWitnesses) CloneVT() isControlRequest_Operation {
 	if m == nil {
 		return (*ControlRequest_ListWitnesses)(nil)
@@ -743,6 +755,7 @@ func (m *SetNodeState) CloneVT() *SetNodeState {
 	r.Name = m.Name
 	r.State = m.State
 	r.DiskId = m.DiskId
+	r.NodeId = m.NodeId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -889,6 +902,7 @@ func (m *ControlResponse) CloneVT() *ControlResponse {
 	r.ClusterVersion = m.ClusterVersion
 	r.Status = m.Status.CloneVT()
 	r.StopSafety = m.StopSafety.CloneVT()
+	r.NodeTombstone = m.NodeTombstone.CloneVT()
 	r.Witnesses = m.Witnesses.CloneVT()
 	r.Rollback = m.Rollback.CloneVT()
 	r.ClockConfirmation = m.ClockConfirmation.CloneVT()
@@ -1220,6 +1234,15 @@ func (m *SystemCommand_RemoveNode) CloneVT() isSystemCommand_Operation {
 	}
 	r := new(SystemCommand_RemoveNode)
 	r.RemoveNode = m.RemoveNode
+	return r
+}
+
+func (m *SystemCommand_RetireNode) CloneVT() isSystemCommand_Operation {
+	if m == nil {
+		return (*SystemCommand_RetireNode)(nil)
+	}
+	r := new(SystemCommand_RetireNode)
+	r.RetireNode = m.RetireNode
 	return r
 }
 
@@ -1753,6 +1776,9 @@ func (this *NodeReport) EqualVT(that *NodeReport) bool {
 	if this.IsWitnessUnavailable != that.IsWitnessUnavailable {
 		return false
 	}
+	if this.NodeId != that.NodeId {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1901,6 +1927,12 @@ func (this *NodeStatus) EqualVT(that *NodeStatus) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.NodeId != that.NodeId {
+		return false
+	}
+	if !this.Reachability.EqualVT(that.Reachability) {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2686,6 +2718,23 @@ func (this *ControlRequest_RotateSecret) EqualVT(thatIface isControlRequest_Oper
 	return true
 }
 
+func (this *ControlRequest_GetNodeTombstone) EqualVT(thatIface isControlRequest_Operation) bool {
+	that, ok := thatIface.(*ControlRequest_GetNodeTombstone)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.GetNodeTombstone != that.GetNodeTombstone {
+		return false
+	}
+	return true
+}
+
 func (this *ControlRequest_MigrateData) EqualVT(thatIface isControlRequest_Operation) bool {
 	that, ok := thatIface.(*ControlRequest_MigrateData)
 	if !ok {
@@ -2928,6 +2977,9 @@ func (this *SetNodeState) EqualVT(that *SetNodeState) bool {
 		return false
 	}
 	if this.DiskId != that.DiskId {
+		return false
+	}
+	if this.NodeId != that.NodeId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3250,6 +3302,9 @@ func (this *ControlResponse) EqualVT(that *ControlResponse) bool {
 		return false
 	}
 	if !this.Rollback.EqualVT(that.Rollback) {
+		return false
+	}
+	if !this.NodeTombstone.EqualVT(that.NodeTombstone) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4068,6 +4123,23 @@ func (this *SystemCommand_ReplaceWrappedKey) EqualVT(thatIface isSystemCommand_O
 	return true
 }
 
+func (this *SystemCommand_RetireNode) EqualVT(thatIface isSystemCommand_Operation) bool {
+	that, ok := thatIface.(*SystemCommand_RetireNode)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.RetireNode != that.RetireNode {
+		return false
+	}
+	return true
+}
+
 func (this *SystemQuery) EqualVT(that *SystemQuery) bool {
 	if this == that {
 		return true
@@ -4636,6 +4708,14 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NodeId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.NodeId))
+		i--
+		dAtA[i] = 0x20
+		i--
+		dAtA[i] = 0xc1
+	}
 	if m.IsWitnessUnavailable {
 		i--
 		if m.IsWitnessUnavailable {
@@ -5069,6 +5149,26 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Reachability != nil {
+		size, err := m.Reachability.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x20
+		i--
+		dAtA[i] = 0xca
+	}
+	if m.NodeId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.NodeId))
+		i--
+		dAtA[i] = 0x20
+		i--
+		dAtA[i] = 0xc1
 	}
 	if len(m.DrainingDiskIds) > 0 {
 		for iNdEx := len(m.DrainingDiskIds) - 1; iNdEx >= 0; iNdEx-- {
@@ -6069,6 +6169,21 @@ func (m *ControlRequest_RotateSecret) MarshalToSizedBufferVT(dAtA []byte) (int, 
 	}
 	return len(dAtA) - i, nil
 }
+func (m *ControlRequest_GetNodeTombstone) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ControlRequest_GetNodeTombstone) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i -= 8
+	binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.GetNodeTombstone))
+	i--
+	dAtA[i] = 0x20
+	i--
+	dAtA[i] = 0xc1
+	return len(dAtA) - i, nil
+}
 func (m *ControlRequest_MigrateData) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -6376,6 +6491,14 @@ func (m *SetNodeState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NodeId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.NodeId))
+		i--
+		dAtA[i] = 0x20
+		i--
+		dAtA[i] = 0xc1
 	}
 	if m.DiskId != 0 {
 		i -= 8
@@ -6795,6 +6918,18 @@ func (m *ControlResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NodeTombstone != nil {
+		size, err := m.NodeTombstone.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x20
+		i--
+		dAtA[i] = 0xc2
 	}
 	if m.Rollback != nil {
 		size, err := m.Rollback.MarshalToSizedBufferVT(dAtA[:i])
@@ -7918,6 +8053,22 @@ func (m *SystemCommand_ReplaceWrappedKey) MarshalToSizedBufferVT(dAtA []byte) (i
 	dAtA[i] = 0xb2
 	return len(dAtA) - i, nil
 }
+func (m *SystemCommand_RetireNode) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *SystemCommand_RetireNode) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i -= len(m.RetireNode)
+	copy(dAtA[i:], m.RetireNode)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RetireNode)))
+	i--
+	dAtA[i] = 0x20
+	i--
+	dAtA[i] = 0xc2
+	return len(dAtA) - i, nil
+}
 func (m *SystemQuery) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -8550,6 +8701,9 @@ func (m *NodeReport) SizeVT() (n int) {
 	if m.IsWitnessUnavailable {
 		n += 3
 	}
+	if m.NodeId != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8653,6 +8807,13 @@ func (m *NodeStatus) SizeVT() (n int) {
 	}
 	if len(m.DrainingDiskIds) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.DrainingDiskIds)*8)) + len(m.DrainingDiskIds)*8
+	}
+	if m.NodeId != 0 {
+		n += 10
+	}
+	if m.Reachability != nil {
+		l = m.Reachability.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9098,6 +9259,15 @@ func (m *ControlRequest_RotateSecret) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *ControlRequest_GetNodeTombstone) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 10
+	return n
+}
 func (m *ControlRequest_MigrateData) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -9242,6 +9412,9 @@ func (m *SetNodeState) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.State))
 	}
 	if m.DiskId != 0 {
+		n += 10
+	}
+	if m.NodeId != 0 {
 		n += 10
 	}
 	n += len(m.unknownFields)
@@ -9476,6 +9649,10 @@ func (m *ControlResponse) SizeVT() (n int) {
 	}
 	if m.Rollback != nil {
 		l = m.Rollback.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.NodeTombstone != nil {
+		l = m.NodeTombstone.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -9942,6 +10119,16 @@ func (m *SystemCommand_ReplaceWrappedKey) SizeVT() (n int) {
 	var l int
 	_ = l
 	l = len(m.ReplaceWrappedKey)
+	n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	return n
+}
+func (m *SystemCommand_RetireNode) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.RetireNode)
 	n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	return n
 }
@@ -11510,6 +11697,16 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsWitnessUnavailable = bool(v != 0)
+		case 520:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NodeId", wireType)
+			}
+			m.NodeId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.NodeId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12284,6 +12481,52 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field DrainingDiskIds", wireType)
 			}
+		case 520:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NodeId", wireType)
+			}
+			m.NodeId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.NodeId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 521:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reachability", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Reachability == nil {
+				m.Reachability = &Reachability{}
+			}
+			if err := m.Reachability.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14287,6 +14530,17 @@ func (m *ControlRequest) UnmarshalVT(dAtA []byte) error {
 				m.Operation = &ControlRequest_RotateSecret{RotateSecret: v}
 			}
 			iNdEx = postIndex
+		case 520:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GetNodeTombstone", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.Operation = &ControlRequest_GetNodeTombstone{GetNodeTombstone: v}
 		case 600:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MigrateData", wireType)
@@ -14989,6 +15243,16 @@ func (m *SetNodeState) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.DiskId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 520:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NodeId", wireType)
+			}
+			m.NodeId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.NodeId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
@@ -16567,6 +16831,42 @@ func (m *ControlResponse) UnmarshalVT(dAtA []byte) error {
 				m.Rollback = &RollbackOutcome{}
 			}
 			if err := m.Rollback.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 520:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NodeTombstone", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.NodeTombstone == nil {
+				m.NodeTombstone = &NodeRecord{}
+			}
+			if err := m.NodeTombstone.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -18678,6 +18978,38 @@ func (m *SystemCommand) UnmarshalVT(dAtA []byte) error {
 			v := make([]byte, postIndex-iNdEx)
 			copy(v, dAtA[iNdEx:postIndex])
 			m.Operation = &SystemCommand_ReplaceWrappedKey{ReplaceWrappedKey: v}
+			iNdEx = postIndex
+		case 520:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetireNode", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Operation = &SystemCommand_RetireNode{RetireNode: string(dAtA[iNdEx:postIndex])}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -45,7 +45,7 @@ func (m *Monitor) ProbeLinks(addresses []string) {
 	}
 	m.mutex.Unlock()
 	for address, l := range idleLinks {
-		methodProbe.Start(m.client, address, &pb.Empty{}, buffer.Slice{}, func(_ *pb.Empty, _ buffer.Slice, err error) {
+		methodProbe.Start(m.client, address, &pb.Empty{}, buffer.Slice{}, func(_ *pb.ProbeResponse, _ buffer.Slice, err error) {
 			m.mutex.Lock()
 			defer m.mutex.Unlock()
 			// A refusal under overload is an answer too.

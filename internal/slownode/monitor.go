@@ -1,6 +1,7 @@
 package slownode
 
 import (
+	"context"
 	"maps"
 	"runtime"
 	"slices"
@@ -21,7 +22,13 @@ const (
 	minCPUInterval    = 400 * time.Millisecond
 )
 
-var methodProbe = rpc.NewMethod[pb.Empty, pb.Empty](215, rpc.LaneCommand)
+var methodProbe = rpc.NewMethod[pb.Empty, pb.ProbeResponse](215, rpc.LaneCommand)
+
+// ProbeAddress returns the boot ID of the process at address, or 0 if its release lacks cluster version 5.
+func ProbeAddress(ctx context.Context, client *rpc.Client, address string) (bootID uint64, _ error) {
+	response, err := methodProbe.Call(ctx, client, address, &pb.Empty{})
+	return response.GetBootId(), err
+}
 
 // Monitor is a node's side of the detection. MakeReport and HandleResponse belong to the heartbeat goroutine.
 type Monitor struct {
@@ -49,11 +56,11 @@ type probe struct {
 }
 
 // NewMonitor answers probes on server, which is nil on a gateway.
-func NewMonitor(client *rpc.Client, server *rpc.Server, address string) *Monitor {
+func NewMonitor(client *rpc.Client, server *rpc.Server, address string, bootID uint64) *Monitor {
 	if server != nil {
-		methodProbe.HandleAsync(server, func(_ *pb.Empty, payload buffer.Slice, reply rpc.Reply[*pb.Empty]) {
+		methodProbe.HandleAsync(server, func(_ *pb.Empty, payload buffer.Slice, reply rpc.Reply[*pb.ProbeResponse]) {
 			payload.Release()
-			reply.Send(&pb.Empty{}, nil)
+			reply.Send(&pb.ProbeResponse{BootId: bootID}, nil)
 		})
 	}
 	return &Monitor{client: client, address: address, probes: map[string]*probe{}, links: map[string]*link{}}
@@ -146,7 +153,7 @@ func (m *Monitor) startProbe(address string) {
 	if !isIdle {
 		return
 	}
-	methodProbe.Start(m.client, address, &pb.Empty{}, buffer.Slice{}, func(_ *pb.Empty, _ buffer.Slice, err error) {
+	methodProbe.Start(m.client, address, &pb.Empty{}, buffer.Slice{}, func(_ *pb.ProbeResponse, _ buffer.Slice, err error) {
 		m.mutex.Lock()
 		defer m.mutex.Unlock()
 		if p.roundTrip = 0; err == nil {

@@ -34,7 +34,7 @@ func ServePings(server *rpc.Server, client *rpc.Client, recordContact func(name 
 		if payload.Release(); ping.Address == "" {
 			recordContact(ping.Name, false)
 		} else if _, isInFlight := probedAddresses.LoadOrStore(ping.Address, true); !isInFlight {
-			methodProbe.Start(client, ping.Address, &pb.Empty{}, buffer.Slice{}, func(_ *pb.Empty, _ buffer.Slice, err error) {
+			methodProbe.Start(client, ping.Address, &pb.Empty{}, buffer.Slice{}, func(_ *pb.ProbeResponse, _ buffer.Slice, err error) {
 				if probedAddresses.Delete(ping.Address); err == nil {
 					recordContact(ping.Name, true)
 				}

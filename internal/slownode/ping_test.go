@@ -28,7 +28,7 @@ func TestPingCountsOnlyIfTheSenderCanBeReached(t *testing.T) {
 	client := rpc.NewClient(rpc.ClientOptions{Credentials: credentials, LocalServer: server,
 		Dial: func(context.Context, string) (net.Conn, error) { return nil, net.ErrClosed }})
 	defer client.Close()
-	NewMonitor(client, server, address)
+	NewMonitor(client, server, address, 1)
 	ServePings(server, client, func(name string, isStorageNode bool) { contacts <- contact{name, isStorageNode} })
 	server.Start(listener)
 

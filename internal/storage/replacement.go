@@ -27,8 +27,6 @@ type diskSlot struct {
 	directory string
 	// current is the last disk that was opened, which may have failed since, or nil.
 	current atomic.Pointer[disk]
-	// placeholderID is reported while current is nil.
-	placeholderID uint64
 	// mountDistance is nil unless the directory is known to have held a disk.
 	mountDistance atomic.Pointer[int]
 	// hungProbeCount counts the attempts to open the directory that have timed out and not returned.
@@ -45,7 +43,8 @@ func (l *diskSlot) getReport() *pb.DiskReport {
 	if d := l.current.Load(); d != nil {
 		return d.getReport()
 	}
-	return &pb.DiskReport{DiskId: l.placeholderID, Path: l.directory, IsFailed: true}
+	// The controller adds the ID of the last disk.
+	return &pb.DiskReport{Path: l.directory, IsFailed: true}
 }
 
 func (l *diskSlot) setDisk(d *disk) {

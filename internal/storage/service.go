@@ -86,7 +86,7 @@ func Open(options Options) (_ *Service, err error) {
 	s := &Service{options: options, history: map[uint64]diskHistory{}}
 	s.metrics = newMetrics(s)
 	for _, directory := range options.Directories {
-		s.slots = append(s.slots, &diskSlot{directory: directory, placeholderID: object.NewRandomID()})
+		s.slots = append(s.slots, &diskSlot{directory: directory})
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	defer func() {

@@ -20,7 +20,6 @@ package systemstate
 import (
 	"encoding/binary"
 	"fmt"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -158,6 +157,9 @@ func (t *transaction) applyOperation(command *pb.SystemCommand) (*pb.SystemResul
 		return t.sealAccessSecrets(operation.SealAccessSecrets), nil
 	case *pb.SystemCommand_RegisterNode:
 		return t.registerNode(operation.RegisterNode), nil
+	case *pb.SystemCommand_RetireNode:
+		t.retireNode(operation.RetireNode)
+		return nil, nil
 	case *pb.SystemCommand_RemoveNode:
 		t.deleteRecord(makeRecordKey(kindNode, operation.RemoveNode))
 		return nil, nil
@@ -201,29 +203,4 @@ func (t *transaction) putSample(sample *pb.TimeSample) *pb.SystemResult {
 		t.expireOutcomes(previousEpoch)
 	}
 	return t.putState()
-}
-
-func (t *transaction) registerNode(report *pb.NodeReport) *pb.SystemResult {
-	key, record := makeRecordKey(kindNode, report.GetName()), &pb.NodeRecord{}
-	t.getRecord(key, record)
-	record.Report = report
-	t.putRecord(key, record)
-	return &pb.SystemResult{Node: record}
-}
-
-func (t *transaction) setNodeState(change *pb.SetNodeState) (*pb.SystemResult, error) {
-	key, record := makeRecordKey(kindNode, change.GetName()), &pb.NodeRecord{}
-	if !t.getRecord(key, record) {
-		return nil, object.NewError(object.NotFound, "no node is named %q", change.GetName())
-	}
-	if diskID := change.GetDiskId(); diskID == 0 {
-		record.State = change.GetState()
-	} else {
-		record.DrainingDiskIds = slices.DeleteFunc(record.DrainingDiskIds, func(id uint64) bool { return id == diskID })
-		if change.State == pb.NodeState_NODE_STATE_DRAINING {
-			record.DrainingDiskIds = append(record.DrainingDiskIds, diskID)
-		}
-	}
-	t.putRecord(key, record)
-	return &pb.SystemResult{Node: record}, nil
 }

@@ -122,9 +122,9 @@ func getCheckDefinition(code string) checkDefinition {
 		CodeNodesDead: {warning, false, "Nodes that send no heartbeats", ""},
 		CodeNodesSlow: {warning, false, "Nodes and disks that are avoided because they are much slower than their peers",
 			"Check the named disk, or the node's network and host. It is used again once it has been normal for 10 s, or longer after a relapse."},
-		CodeNodesUnreachable: {warning, false, "Metadata nodes that send heartbeats, but do not serve the nodes that need them",
+		CodeNodesUnreachable: {warning, false, "Nodes that send heartbeats, but do not serve the nodes that need them",
 			"Check the network, the firewall, --advertise and the disk of these nodes. Their leaderships move at once, and the replicas " +
-				"that leaders cannot use are replaced like those of a dead node."},
+				"and volume members that cannot be used are replaced like those of a dead node."},
 		CodeDisksFailed: {warning, false, "Failed disks",
 			"Mount an empty disk at the same directory; the node uses it within seconds. Keep the failed disk until the cluster is healthy."},
 		CodeDisksFull: {critical, false, "Disks that are full",
@@ -321,6 +321,7 @@ func (l *checkList) checkNode(node *pb.NodeStatus, topology *rangeplanner.Topolo
 	}
 	l.checkIntegrity(report)
 	l.checkExclusions(node)
+	l.checkProbes(node)
 	if report.ReclaimBacklog > maxReclaimBacklog {
 		l.addFinding(CodeReclaimBacklog, report.ReclaimBacklog, "%s: %d records", report.Name, report.ReclaimBacklog)
 	}

@@ -18,6 +18,21 @@ func (l *checkList) checkExclusions(node *pb.NodeStatus) {
 	}
 }
 
+// checkProbes reports a storage node that has not answered a call of the controller.
+func (l *checkList) checkProbes(node *pb.NodeStatus) {
+	if node.Reachability == nil {
+		return
+	}
+	switch node.Reachability.State {
+	case pb.Reachability_STATE_REACHABLE:
+	case pb.Reachability_STATE_UNKNOWN:
+		l.addFinding(CodeControllerStarting, 1, "%s has not answered a call yet", node.Report.Name)
+	case pb.Reachability_STATE_UNREACHABLE:
+		l.addFinding(CodeNodesUnreachable, 1, "%s: %s", node.Report.Name, node.Reachability.Cause)
+		l.isDegraded = true
+	}
+}
+
 // checkReachability reports a live metadata node that its clients or its peers cannot use.
 func (l *checkList) checkReachability(node *pb.NodeStatus, planner *rangeplanner.Planner, cutClientNames []string) {
 	report := node.Report

@@ -6,15 +6,15 @@ import (
 	"strings"
 	"time"
 
-	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/controller/nodes"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
 const stopSafetyPollInterval = 20 * time.Millisecond
 
-// ConfirmSafeToStop is checkSafeToStop on current evidence: each other node of the role has either sent a heartbeat since
-// the call began, or is no longer live. A node that has just exited stays live for LivenessTimeout.
+// ConfirmSafeToStop is checkSafeToStop on current evidence: each other node of the role has given new evidence since
+// the call began (see nodes.HasCurrentEvidence), or is no longer live. A node that has just exited stays live for LivenessTimeout.
 func (e *Evaluator) ConfirmSafeToStop(ctx context.Context, name string) (*pb.StopSafety, error) {
 	node, err := e.nodes.GetNode(name)
 	if err != nil {
@@ -26,6 +26,7 @@ func (e *Evaluator) ConfirmSafeToStop(ctx context.Context, name string) (*pb.Sto
 		return &pb.StopSafety{Checks: checks.getResults()}, nil
 	}
 	calledAt := e.clock.GetMonotonic()
+	e.nodes.RequestProbes()
 	if safety, err := e.checkSafeToStop(name); err != nil || !safety.IsSafe || node.Report.Role == pb.NodeRole_NODE_ROLE_GATEWAY {
 		return safety, err
 	}
@@ -46,9 +47,7 @@ func (e *Evaluator) ConfirmSafeToStop(ctx context.Context, name string) (*pb.Sto
 			checks.addFinding(CodeNodesDead, 1, "%s is stopping", peers[index].Report.Name)
 			return &pb.StopSafety{Checks: checks.getResults()}, nil
 		}
-		index := slices.IndexFunc(peers, func(peer *pb.NodeStatus) bool {
-			return !peer.HasReported || clock.ConvertMicroseconds(peer.SilenceUs) >= elapsed
-		})
+		index := slices.IndexFunc(peers, func(peer *pb.NodeStatus) bool { return !nodes.HasCurrentEvidence(peer, elapsed) })
 		if index < 0 {
 			if !e.lease.UsesTierLease() {
 				abstainingNames = e.findReportedAbstentions(node, peers)
@@ -63,7 +62,8 @@ func (e *Evaluator) ConfirmSafeToStop(ctx context.Context, name string) (*pb.Sto
 			return &pb.StopSafety{Checks: checks.getResults()}, nil
 		}
 		if ctx.Err() != nil || !e.term.SleepFor(stopSafetyPollInterval) {
-			return nil, object.NewError(object.ServiceUnavailable, "node %q has sent no heartbeat since the check began", peers[index].Report.Name)
+			return nil, object.NewError(object.ServiceUnavailable, "node %q has sent no heartbeat, or answered no call, since the check began",
+				peers[index].Report.Name)
 		}
 	}
 }

@@ -11,9 +11,8 @@ import (
 
 // setDiskState drains or activates one disk of node. The caller holds the mutex.
 func (m *StateManager) setDiskState(node *pb.NodeStatus, change *pb.SetNodeState, requestID []byte) error {
-	hasDisk := slices.ContainsFunc(node.Report.Disks, func(disk *pb.DiskReport) bool { return disk.DiskId == change.DiskId })
 	switch {
-	case node.Report.Role != pb.NodeRole_NODE_ROLE_STORAGE || !hasDisk:
+	case node.Report.Role != pb.NodeRole_NODE_ROLE_STORAGE || !hasDisk(node.Report.Disks, change.DiskId):
 		return object.NewError(object.NotFound, "node %q has no storage disk %s", change.Name, term.FormatID(change.DiskId))
 	case change.State == pb.NodeState_NODE_STATE_ACTIVE:
 	case change.State != pb.NodeState_NODE_STATE_DRAINING:
@@ -31,5 +30,5 @@ func (m *StateManager) setDiskState(node *pb.NodeStatus, change *pb.SetNodeState
 				term.FormatID(change.DiskId), change.Name, object.EncodeError(err).Message)
 		}
 	}
-	return m.storeNodeState(change, requestID)
+	return m.storeNodeState(node, change, requestID)
 }

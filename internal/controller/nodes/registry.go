@@ -7,22 +7,14 @@ import (
 	"time"
 
 	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/membership"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/starvation"
-	"github.com/rangestore/rangestore/internal/witness"
+	"github.com/rangestore/rangestore/internal/statemachine"
+	"github.com/rangestore/rangestore/internal/systemstate"
 )
-
-// FindAwaitedNode returns the name of a node that has neither reported in this term nor timed out, or "".
-func (r *Registry) FindAwaitedNode(role pb.NodeRole) string {
-	for _, node := range r.ListNodes(role) {
-		if node.IsLive && !node.HasReported {
-			return node.Report.Name
-		}
-	}
-	return ""
-}
 
 const (
 	// LivenessTimeout is the silence after which a node is not live. It grows up to maxLivenessTimeout for a starved node.
@@ -31,28 +23,32 @@ const (
 	// restartSilence is the silence after which another process may take over a node's address.
 	restartSilence = 2 * membership.HeartbeatInterval
 	// RenameSilence is the silence after which a process at another address may take over the name
-	// of a node with data. It is long because that abandons the data of a node that is only paused.
+	// of a metadata node. It is long because that abandons the data of a node that is only paused.
 	RenameSilence = time.Minute
+	// NodeExpiry is the silence after which a gateway or a decommissioned node leaves the list.
+	NodeExpiry = time.Hour
 )
 
 // Registry holds the registered nodes and their last heartbeats. No two have one name or address.
 // A gateway has no address, and is absent from byAddress.
 type Registry struct {
-	clock     clock.Clock
-	meter     *starvation.Meter
+	clock             clock.Clock
+	meter             *starvation.Meter
+	getClusterVersion func() clusterversion.Version
+
 	mutex     sync.Mutex
 	byName    map[string]*node
 	byAddress map[string]*node
 	// exclusions is immutable, and keyed by node name.
 	exclusions map[string][]*pb.Exclusion
-	// hasFourthVersion means that registrations may have the fields of clusterversion.Version4.
-	hasFourthVersion bool
+	// tombstones are the nodes that are no longer listed, in ID order. Only their registrations and states are set.
+	tombstones []*node
 }
 
 type node struct {
 	// report is immutable. It is the registration until hasReported.
 	report *pb.NodeReport
-	// registration is what the system range holds; nil if it holds nothing yet.
+	// registration is what the system range holds.
 	registration *pb.NodeReport
 	state        pb.NodeState
 	// drainingDiskIDs is immutable.
@@ -69,159 +65,151 @@ type node struct {
 	// and the node is not live.
 	conflictingBootID uint64
 	hasBootConflict   bool
-	// refusedBootID is the last process that CheckNameTakeover refused this node's name.
-	refusedBootID uint64
+	// probes is nil until the first probe of a storage node.
+	probes *probeHistory
 }
 
-// Admission is what remains to be done for an accepted heartbeat.
-type Admission struct {
-	State pb.NodeState
-	// IsLatest is false for a duplicate, and for a heartbeat that a later one has overtaken.
-	IsLatest bool
-	// changedIdentity is the registration to store, if it differs from the stored one.
-	changedIdentity *pb.NodeReport
-	// displacedName is the node that had the address before.
-	displacedName string
+// admission is the result of an accepted heartbeat.
+type admission struct {
+	state pb.NodeState
+	// isLatest is false for a duplicate, and for a heartbeat that a later one has overtaken.
+	isLatest bool
 }
 
 // NewRegistry returns a Registry without nodes.
-func NewRegistry(local clock.Clock, meter *starvation.Meter) *Registry {
-	return &Registry{clock: local, meter: meter, byName: make(map[string]*node), byAddress: make(map[string]*node)}
+func NewRegistry(local clock.Clock, meter *starvation.Meter, getClusterVersion func() clusterversion.Version) *Registry {
+	return &Registry{clock: local, meter: meter, getClusterVersion: getClusterVersion}
 }
 
-// LoadRecords adds the nodes that the system range holds at the start of a term.
-func (r *Registry) LoadRecords(records []*pb.NodeRecord) {
+// LoadRecords replaces the registrations and states by those of view. It keeps the heartbeats of the unchanged nodes.
+func (r *Registry) LoadRecords(view statemachine.View) error {
+	records, err := systemstate.ReadNodes(view)
+	if err != nil {
+		return err
+	}
+	tombstones, err := systemstate.ReadNodeTombstones(view)
+	if err == nil {
+		r.setRecords(records, tombstones)
+	}
+	return err
+}
+
+func (r *Registry) setRecords(records, tombstones []*pb.NodeRecord) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	former := r.byName
+	r.byName, r.byAddress, r.tombstones = make(map[string]*node), make(map[string]*node), nil
 	for _, record := range records {
-		r.indexNode(&node{report: record.Report, registration: record.Report, state: record.State,
-			drainingDiskIDs: record.DrainingDiskIds, receivedAt: r.clock.GetMonotonic(), lostTime: r.meter.GetLostTime()})
-		r.hasFourthVersion = r.hasFourthVersion ||
-			slices.ContainsFunc(record.Report.Disks, func(disk *pb.DiskReport) bool { return disk.MountPosition != nil })
+		r.indexRecord(record, former[record.Report.Name])
+	}
+	for _, record := range tombstones {
+		r.tombstones = append(r.tombstones, &node{registration: record.Report, state: record.State})
 	}
 }
 
-func (r *Registry) indexNode(indexed *node) {
-	r.byName[indexed.report.Name] = indexed
-	if indexed.report.Address != "" {
-		r.byAddress[indexed.report.Address] = indexed
+// indexRecord lists record, with the heartbeats of current if that is the same node. The caller holds the mutex.
+func (r *Registry) indexRecord(record *pb.NodeRecord, current *node) {
+	stored := record.Report
+	if current == nil || current.registration.Address != stored.Address ||
+		systemstate.GetNodeID(current.registration) != systemstate.GetNodeID(stored) {
+		current = &node{report: stored, receivedAt: r.clock.GetMonotonic(), lostTime: r.meter.GetLostTime()}
+	}
+	current.registration, current.state, current.drainingDiskIDs = stored, record.State, record.DrainingDiskIds
+	r.byName[stored.Name] = current
+	if stored.Address != "" {
+		r.byAddress[stored.Address] = current
 	}
 }
 
-// getIdentity returns report without its measurements.
-func (r *Registry) getIdentity(report *pb.NodeReport) *pb.NodeReport {
-	identity := &pb.NodeReport{
-		Name: report.Name, Role: report.Role, Address: report.Address, AdminUrl: report.AdminUrl,
-		FailureDomain: report.FailureDomain, BootId: report.BootId, Version: report.Version, StoreId: report.StoreId,
-		MaxClusterVersion: report.MaxClusterVersion,
-	}
-	for _, disk := range report.Disks {
-		registered := &pb.DiskReport{DiskId: disk.DiskId, Path: disk.Path}
-		// The volume planner of a later term needs IsFailed for the decommission of a stopped node.
-		registered.IsFailed = disk.IsFailed && report.Role == pb.NodeRole_NODE_ROLE_STORAGE
-		if identity.Disks = append(identity.Disks, registered); r.hasFourthVersion {
-			registered.MountPosition = disk.MountPosition
-		}
-	}
-	return identity
-}
-
-// CheckNameTakeover refuses a process without data that has the name of a storage node at another address. Disks are bound to
-// their address, so the takeover would unregister them without the removal check of a decommission. A process with data passes,
-// because a recovery may have lost its registration. A refused process stays refused after the decommission: it would
-// otherwise unregister the address before the volume planner has observed the state DECOMMISSIONED.
-func (r *Registry) CheckNameTakeover(report *pb.NodeReport) error {
+// addRecord lists a new node that replaces no other.
+func (r *Registry) addRecord(record *pb.NodeRecord) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	holder := r.byName[report.Name]
-	hasData := func(disk *pb.DiskReport) bool { return disk.StoredBytes > 0 || disk.ArchiveBytes > 0 }
-	if holder == nil || holder.report.Role != pb.NodeRole_NODE_ROLE_STORAGE || holder.report.Address == report.Address ||
-		holder.isDisposable() && holder.refusedBootID != report.BootId || slices.ContainsFunc(report.Disks, hasData) {
-		return nil
-	}
-	holder.refusedBootID = report.BootId
-	return object.NewError(object.Conflict,
-		"node %q at %s cannot register: the name belongs to the storage node at %s; restart this node under a new name",
-		report.Name, report.Address, holder.report.Address)
+	r.indexRecord(record, nil)
 }
 
-// AdmitHeartbeat refuses a process whose name or address belongs to another that may be alive.
-func (r *Registry) AdmitHeartbeat(heartbeat *pb.Heartbeat) (Admission, error) {
+// findClaim is planClaim under the mutex.
+func (r *Registry) findClaim(report *pb.NodeReport) (claim, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	report, now := heartbeat.Node, r.clock.GetMonotonic()
-	current, displaced := r.byName[report.Name], r.byAddress[report.Address]
-	for _, holder := range []*node{current, displaced} {
-		if holder != nil && holder.report.BootId != report.BootId && now-holder.receivedAt < holder.getTakeoverSilence(report) {
-			if holder == displaced && holder.conflictingBootID != report.BootId {
-				holder.conflictingBootID, holder.hasBootConflict = report.BootId, true
-			}
-			return Admission{}, object.NewError(object.Conflict,
-				"node %q at %s cannot register: node %q at %s has been silent for only %v; names and addresses must be unique",
-				report.Name, report.Address, holder.report.Name, holder.report.Address, (now - holder.receivedAt).Round(time.Millisecond))
-		}
-	}
-	var result Admission
-	if displaced != nil && displaced != current {
-		result.displacedName = displaced.report.Name
-		delete(r.byName, result.displacedName)
-	}
-	if current == nil {
-		current = &node{report: report}
-	}
-	result.IsLatest = current.report.BootId != report.BootId || heartbeat.Sequence > current.sequence
-	if result.IsLatest {
-		delete(r.byAddress, current.report.Address)
-		current.report, current.hasReported, current.hasBootConflict, current.receivedAt = report, true, false, now
-		current.sequence, current.configVersion, current.lostTime = heartbeat.Sequence, heartbeat.ConfigVersion, r.meter.GetLostTime()
-		r.indexNode(current)
-		if identity := r.getIdentity(report); !identity.EqualVT(current.registration) {
-			result.changedIdentity = identity
-		}
-	}
-	result.State = current.state
-	return result, nil
+	return r.planClaim(report)
 }
 
-// mayChangeStorageSet reports whether the registration of report can change the result of MakeStorageSet.
-func (r *Registry) mayChangeStorageSet(report *pb.NodeReport) bool {
+// acceptHeartbeat records the heartbeat of a node that is listed with its name and address, and takes ownership of its
+// report. It returns the claim to store, if the registration has changed.
+func (r *Registry) acceptHeartbeat(heartbeat *pb.Heartbeat) (_ admission, unstored *claim, _ error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	current := r.byName[report.Name]
-	if current != nil && current.registration.GetRole() == report.Role && current.registration.GetAddress() == report.Address &&
-		current.registration.GetFailureDomain() == report.FailureDomain &&
-		!witness.HasLostAllDisks(current.registration.GetDisks(), witness.ListDiskIDs(report.Disks)) {
-		return false
+	report := heartbeat.Node
+	planned, err := r.planClaim(report)
+	if err != nil {
+		return admission{}, nil, err
 	}
-	return report.Role == pb.NodeRole_NODE_ROLE_STORAGE || slices.ContainsFunc([]*node{current, r.byAddress[report.Address]},
-		func(holder *node) bool { return holder != nil && holder.report.Role == pb.NodeRole_NODE_ROLE_STORAGE })
+	if !planned.isInPlace {
+		return admission{}, nil, makeClaimChangedError(report)
+	}
+	current, now, lostTime := r.byName[report.Name], r.clock.GetMonotonic(), r.meter.GetLostTime()
+	isNewBoot := !current.hasReported || current.report.BootId != report.BootId
+	if !isNewBoot && heartbeat.Sequence <= current.sequence {
+		return admission{state: current.state}, nil, nil
+	}
+	if isNewBoot || current.hasTimedOut(now, lostTime) {
+		current.probes = nil
+	}
+	for index, disk := range report.Disks {
+		disk.DiskId = planned.registration.Disks[index].DiskId
+	}
+	current.report, current.hasReported, current.hasBootConflict = report, true, false
+	current.receivedAt, current.lostTime = now, lostTime
+	current.sequence, current.configVersion = heartbeat.Sequence, heartbeat.ConfigVersion
+	if !planned.registration.EqualVT(current.registration) {
+		unstored = &planned
+	}
+	return admission{state: current.state, isLatest: true}, unstored, nil
 }
 
-func (n *node) getTakeoverSilence(successor *pb.NodeReport) time.Duration {
-	isSameAddress := n.report.Address == successor.Address
-	switch {
-	case isSameAddress && !n.hasReported && n.report.Name == successor.Name:
-		return 0
-	case isSameAddress:
-		return restartSilence
-	case n.isDisposable():
-		return LivenessTimeout
-	default:
-		return RenameSilence
+func makeClaimChangedError(report *pb.NodeReport) error {
+	return object.NewError(object.ServiceUnavailable, "the node records have changed during the registration of %q", report.Name)
+}
+
+// isRegistered reports whether registration is the stored one of a listed node.
+func (r *Registry) isRegistered(registration *pb.NodeReport) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	current := r.byName[registration.Name]
+	return current != nil && current.registration.EqualVT(registration)
+}
+
+// setRegistration takes the result of a claim in place.
+func (r *Registry) setRegistration(registration *pb.NodeReport) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.byName[registration.Name].registration = registration
+}
+
+// hasStorageNode reports whether a storage node that may hold data is listed at address.
+func (r *Registry) hasStorageNode(address string) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	holder := r.byAddress[address]
+	return holder != nil && holder.report.Role == pb.NodeRole_NODE_ROLE_STORAGE && !holder.isDisposable()
+}
+
+// GetTombstone returns the registration and the state of the node with this ID, or nil if it has no tombstone.
+func (r *Registry) GetTombstone(id uint64) *pb.NodeRecord {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, tombstone := range r.tombstones {
+		if systemstate.GetNodeID(tombstone.registration) == id {
+			return &pb.NodeRecord{Report: tombstone.registration, State: tombstone.state}
+		}
 	}
+	return nil
 }
 
 // isDisposable reports whether the node holds no data.
 func (n *node) isDisposable() bool {
 	return n.report.Role == pb.NodeRole_NODE_ROLE_GATEWAY || n.state == pb.NodeState_NODE_STATE_DECOMMISSIONED
-}
-
-func (r *Registry) setRegistration(identity *pb.NodeReport) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if current := r.byName[identity.Name]; current != nil {
-		current.registration = identity
-	}
 }
 
 // ListRegisteredDisks returns the disks that may still hold data of the node at address. The result is read-only.
@@ -234,42 +222,13 @@ func (r *Registry) ListRegisteredDisks(address string) []*pb.DiskReport {
 	return nil
 }
 
-// hasPredecessor reports whether the name or the address of report belongs to a node of its role that may still hold data.
-func (r *Registry) hasPredecessor(report *pb.NodeReport) bool {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return slices.ContainsFunc([]*node{r.byName[report.Name], r.byAddress[report.Address]}, func(holder *node) bool {
-		return holder != nil && holder.report.Role == report.Role && !holder.isDisposable()
-	})
-}
-
-func (r *Registry) setStates(records []*pb.NodeRecord) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	for _, record := range records {
-		if current := r.byName[record.Report.Name]; current != nil {
-			current.state, current.drainingDiskIDs = record.State, record.DrainingDiskIds
-		}
-	}
-}
-
-// deleteNode lets a node that still sends heartbeats register anew.
-func (r *Registry) deleteNode(name string) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if current := r.byName[name]; current != nil {
-		delete(r.byName, name)
-		delete(r.byAddress, current.report.Address)
-	}
-}
-
-// ListExpiredNames returns the nodes without data that have been silent for longer than silence.
-func (r *Registry) ListExpiredNames(silence time.Duration) (names []string) {
+// listExpiredNames returns the nodes without data that have been silent for longer than NodeExpiry.
+func (r *Registry) listExpiredNames() (names []string) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	now := r.clock.GetMonotonic()
 	for name, current := range r.byName {
-		if current.isDisposable() && now-current.receivedAt > silence {
+		if current.isDisposable() && now-current.receivedAt > NodeExpiry {
 			names = append(names, name)
 		}
 	}
@@ -282,7 +241,7 @@ func (r *Registry) ListNodes(roles ...pb.NodeRole) (statuses []*pb.NodeStatus) {
 	now, lostTime := r.clock.GetMonotonic(), r.meter.GetLostTime()
 	for _, current := range r.byName {
 		if len(roles) == 0 || slices.Contains(roles, current.report.Role) {
-			status := current.makeStatus(now, lostTime)
+			status := r.makeStatus(current, now, lostTime)
 			if exclusions := r.exclusions[current.report.Name]; len(exclusions) > 0 && exclusions[0].BootId == current.report.BootId {
 				status.Exclusions = exclusions
 			}
@@ -299,23 +258,37 @@ func (r *Registry) GetNode(name string) (*pb.NodeStatus, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if current := r.byName[name]; current != nil {
-		return current.makeStatus(r.clock.GetMonotonic(), r.meter.GetLostTime()), nil
+		return r.makeStatus(current, r.clock.GetMonotonic(), r.meter.GetLostTime()), nil
 	}
 	return nil, object.NewError(object.NotFound, "no node is named %q", name)
 }
 
-// makeStatus does not count the time in which the controller itself was starved or paused against the node.
-func (n *node) makeStatus(now, lostTime time.Duration) *pb.NodeStatus {
-	silence, controllerLostTime := now-n.receivedAt, lostTime-n.lostTime
-	timeout := min(starvation.ExtendTimeout(LivenessTimeout, clock.ConvertMicroseconds(n.report.SchedulingDelayUs)), maxLivenessTimeout)
-	isLive := silence-controllerLostTime < timeout && !n.hasBootConflict
+// hasTimedOut does not count the time in which the controller itself was starved or paused against the node.
+func (n *node) hasTimedOut(now, lostTime time.Duration) bool {
+	timeout := min(starvation.ExtendTimeout(LivenessTimeout, n.getSchedulingDelay()), maxLivenessTimeout)
+	return now-n.receivedAt-(lostTime-n.lostTime) >= timeout
+}
+
+func (n *node) getSchedulingDelay() time.Duration {
+	return clock.ConvertMicroseconds(n.report.SchedulingDelayUs)
+}
+
+func (r *Registry) makeStatus(n *node, now, lostTime time.Duration) *pb.NodeStatus {
+	silence, isLive := now-n.receivedAt, !n.hasTimedOut(now, lostTime) && !n.hasBootConflict
 	if !isLive && !n.hasReported && !n.hasBootConflict {
 		silence += n.inheritedSilence
 	}
-	return &pb.NodeStatus{
+	status := &pb.NodeStatus{
 		Report: n.report, State: n.state, HasReported: n.hasReported, DrainingDiskIds: n.drainingDiskIDs, IsLive: isLive,
-		SilenceUs: silence.Microseconds(), ControllerLostUs: controllerLostTime.Microseconds(),
+		SilenceUs: silence.Microseconds(), ControllerLostUs: (lostTime - n.lostTime).Microseconds(),
 	}
+	if r.hasNodeIDs() {
+		status.NodeId = systemstate.GetNodeID(n.registration)
+	}
+	if isLive && n.hasReported && n.report.Role == pb.NodeRole_NODE_ROLE_STORAGE {
+		status.Reachability = n.probes.getReachability(now, lostTime, n.getSchedulingDelay())
+	}
+	return status
 }
 
 // isConfigDistributed reports whether every node with a heartbeat within maxSilence has at least this version.
@@ -335,4 +308,14 @@ func (r *Registry) setExclusions(byName map[string][]*pb.Exclusion) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.exclusions = byName
+}
+
+// FindAwaitedNode returns the name of a node that has neither reported in this term nor timed out, or "".
+func (r *Registry) FindAwaitedNode(role pb.NodeRole) string {
+	for _, node := range r.ListNodes(role) {
+		if node.IsLive && !node.HasReported {
+			return node.Report.Name
+		}
+	}
+	return ""
 }

@@ -4,14 +4,13 @@ import (
 	"time"
 
 	"github.com/rangestore/rangestore/internal/clock"
-	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
 // RecordSilences stores since when each dead storage node has been silent, so that the next term does not restart its repair delay.
 // The node's next heartbeat replaces that registration.
 func (r *Registrar) RecordSilences() error {
-	if !r.term.IsSampled() || r.term.GetClusterVersion() < clusterversion.Version4 {
+	if !r.term.IsSampled() {
 		return nil
 	}
 	for _, name := range r.nodes.observeSilences(r.timeline.GetUptime()) {
@@ -29,16 +28,14 @@ func (r *Registrar) recordSilence(name string) error {
 	if registration == nil {
 		return nil
 	}
-	_, err := r.term.ProposeCommand(&pb.SystemCommand{Operation: &pb.SystemCommand_RegisterNode{RegisterNode: registration}})
+	_, err := r.proposeRegistration(registration)
 	return err
 }
 
-// observeSilences adopts the silences of earlier terms, and returns the nodes whose silence is not recorded. It requires
-// clusterversion.Version4.
+// observeSilences adopts the silences of earlier terms, and returns the nodes whose silence is not recorded.
 func (r *Registry) observeSilences(uptimeUs int64) (names []string) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.hasFourthVersion = true
 	for name, current := range r.byName {
 		if since := current.report.SilentSinceUptimeUs; since != 0 && !current.hasReported {
 			current.inheritedSilence = max(0, clock.ConvertMicroseconds(uptimeUs-since)-r.getTermSilence(current))
@@ -56,7 +53,7 @@ func (r *Registry) getTermSilence(n *node) time.Duration {
 
 func (r *Registry) hasUnrecordedSilence(n *node) bool {
 	return n.registration.GetRole() == pb.NodeRole_NODE_ROLE_STORAGE && n.registration.SilentSinceUptimeUs == 0 &&
-		!n.hasBootConflict && !n.makeStatus(r.clock.GetMonotonic(), r.meter.GetLostTime()).IsLive
+		!n.hasBootConflict && n.hasTimedOut(r.clock.GetMonotonic(), r.meter.GetLostTime())
 }
 
 // markSilent returns the registration to store for a node whose silence is not recorded, or nil.

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/starvation"
 )
@@ -23,9 +24,10 @@ func TestStarvationAtEitherEndExtendsTheLivenessTimeout(t *testing.T) {
 			ctx, cancel := context.WithCancel(t.Context())
 			defer cancel()
 			meter, startedAt := starvation.NewMeter(), time.Now()
-			nodes := NewRegistry(&clock.Local{}, meter)
+			nodes := NewRegistry(&clock.Local{}, meter, func() clusterversion.Version { return clusterversion.Latest })
 			report := &pb.NodeReport{Name: "node", SchedulingDelayUs: scenario.nodeDelay.Microseconds()}
-			_, err := nodes.AdmitHeartbeat(&pb.Heartbeat{Sequence: 1, Node: report})
+			nodes.setRecords([]*pb.NodeRecord{{Report: &pb.NodeReport{Name: "node"}}}, nil)
+			_, _, err := nodes.acceptHeartbeat(&pb.Heartbeat{Sequence: 1, Node: report})
 			require.NoError(t, err)
 			time.Sleep(scenario.controllerPause)
 			go meter.Run(ctx)

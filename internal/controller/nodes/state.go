@@ -7,20 +7,20 @@ import (
 	"time"
 
 	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/controller/directory"
 	"github.com/rangestore/rangestore/internal/controller/lease"
 	"github.com/rangestore/rangestore/internal/controller/rangeplanner"
 	"github.com/rangestore/rangestore/internal/controller/term"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
-	"github.com/rangestore/rangestore/internal/statemachine"
-	"github.com/rangestore/rangestore/internal/systemstate"
 )
 
 // StateManagerOptions holds the dependencies of a StateManager.
 type StateManagerOptions struct {
 	Term        Term
 	Clock       clock.Clock
+	Registrar   *Registrar
 	Nodes       *Registry
 	Lease       *lease.Renewer
 	Ranges      *rangeplanner.Planner
@@ -32,6 +32,7 @@ type StateManagerOptions struct {
 type StateManager struct {
 	term        Term
 	clock       clock.Clock
+	registrar   *Registrar
 	nodes       *Registry
 	lease       *lease.Renewer
 	ranges      *rangeplanner.Planner
@@ -48,6 +49,7 @@ func NewStateManager(options StateManagerOptions) *StateManager {
 	return &StateManager{
 		term:          options.Term,
 		clock:         options.Clock,
+		registrar:     options.Registrar,
 		nodes:         options.Nodes,
 		lease:         options.Lease,
 		ranges:        options.Ranges,
@@ -88,7 +90,7 @@ func (m *StateManager) SetNodeState(change *pb.SetNodeState, requestID []byte) e
 	default:
 		return object.NewError(object.InvalidArgument, "node state is %v, expected active, draining or decommissioning", change.State)
 	}
-	return m.storeNodeState(change, requestID)
+	return m.storeNodeState(node, change, requestID)
 }
 
 func (m *StateManager) checkDecommission(node *pb.NodeStatus) error {
@@ -105,10 +107,9 @@ func (m *StateManager) checkDecommission(node *pb.NodeStatus) error {
 	}
 }
 
-// storeNodeState reads the states back, because a replayed outcome need not be the current state.
-// The caller holds the mutex.
-func (m *StateManager) storeNodeState(change *pb.SetNodeState, requestID []byte) error {
-	if err := m.proposeNodeState(change, requestID); err != nil {
+// storeNodeState applies change to node, and to no other node that takes its name meanwhile. The caller holds the mutex.
+func (m *StateManager) storeNodeState(node *pb.NodeStatus, change *pb.SetNodeState, requestID []byte) error {
+	if err := m.proposeNodeState(node, change, requestID); err != nil {
 		return err
 	}
 	if change.DiskId != 0 {
@@ -117,24 +118,18 @@ func (m *StateManager) storeNodeState(change *pb.SetNodeState, requestID []byte)
 		m.term.LogAudit("node state changed", "name", change.Name, "state", change.State.String())
 		delete(m.removalStarts, change.Name)
 	}
-	err := m.term.ReadView(func(view statemachine.View) error {
-		records, err := systemstate.ReadNodes(view)
-		m.nodes.setStates(records)
-		return err
-	})
-	if err != nil {
-		m.term.Cancel(err)
-	}
-	return err
+	return nil
 }
 
-func (m *StateManager) proposeNodeState(change *pb.SetNodeState, requestID []byte) error {
-	propose := func() error {
-		_, err := m.term.ProposeCommand(&pb.SystemCommand{RequestId: requestID, Operation: &pb.SystemCommand_SetNodeState{SetNodeState: change}})
-		return err
+func (m *StateManager) proposeNodeState(node *pb.NodeStatus, change *pb.SetNodeState, requestID []byte) error {
+	change = change.CloneVT()
+	change.NodeId = node.NodeId
+	command := &pb.SystemCommand{RequestId: requestID, Operation: &pb.SystemCommand_SetNodeState{SetNodeState: change}}
+	if node.NodeId != 0 {
+		command.RequiredVersion = clusterversion.Version5
 	}
-	node, err := m.nodes.GetNode(change.Name)
-	if err != nil || change.DiskId != 0 || node.Report.Role != pb.NodeRole_NODE_ROLE_STORAGE ||
+	propose := func() error { return m.registrar.commitStateChange(command) }
+	if change.DiskId != 0 || node.Report.Role != pb.NodeRole_NODE_ROLE_STORAGE ||
 		(node.State == pb.NodeState_NODE_STATE_DECOMMISSIONED) == (change.State == pb.NodeState_NODE_STATE_DECOMMISSIONED) {
 		return propose()
 	}
@@ -182,7 +177,8 @@ func (m *StateManager) FinishDecommissions() error {
 		if !isEmpty {
 			continue
 		}
-		if err := m.storeNodeState(&pb.SetNodeState{Name: progress.Name, State: pb.NodeState_NODE_STATE_DECOMMISSIONED}, nil); err != nil {
+		change := &pb.SetNodeState{Name: progress.Name, State: pb.NodeState_NODE_STATE_DECOMMISSIONED}
+		if err := m.storeNodeState(node, change, nil); err != nil {
 			return err
 		}
 	}
