@@ -58,7 +58,7 @@ whose cluster is unknown; and freed blocks.
 ## Not changing the cluster key
 
 An old disk with the old secret still yields the key of all objects. A new key would need a key number in every part, and rewriting all
-locked data to protect what exists. The manual states the limit.
+locked data to protect what exists. The manual stated the limit, until data-keys.md added that number.
 
 ## Results
 

@@ -7,6 +7,7 @@ import (
 	"os"
 	"strings"
 
+	"github.com/rangestore/rangestore/internal/clusterkey"
 	"github.com/rangestore/rangestore/internal/keyring"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -39,7 +40,8 @@ func (c *secretRotateCommand) Run(ctx context.Context) error {
 	if err := client.CheckController(ctx); err != nil {
 		return err
 	}
-	err = client.RotateSecret(ctx, &pb.RotateSecret{SecretId: secretID, SkipsAbsentNodes: c.SkipAbsentNodes})
+	request := &pb.RotateSecret{SecretId: secretID, SkipsAbsentNodes: c.SkipAbsentNodes}
+	err = client.RotateSecret(ctx, request)
 	// These messages are not part of the error, which an interruption replaces.
 	if err != nil {
 		if !errors.Is(err, object.Conflict) && !errors.Is(err, object.InvalidRequest) {
@@ -47,7 +49,11 @@ func (c *secretRotateCommand) Run(ctx context.Context) error {
 		}
 		return err
 	}
-	absentNames, failedDisks, err := client.WaitForKeyPurge(ctx)
+	absentNames, failedDisks, err := client.WaitForKeyPurge(ctx, request)
+	var keyState clusterkey.DataKeyState
+	if err == nil {
+		keyState, err = client.GetDataKeyState(ctx)
+	}
 	if err != nil {
 		fmt.Fprintf(os.Stderr, "The secret is rotated, and only %s opens the cluster. Keep it on every host, and repeat the command.\n", newPath)
 		return fmt.Errorf("the secret is rotated, and `rangestore status` shows the remaining steps: %w", err)
@@ -56,8 +62,22 @@ func (c *secretRotateCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("the secret is rotated, but the old secret still opens these failed disks: %s\n"+
 			"Repeat the command once they work, or with --skip-absent-nodes. Erase a replaced disk once the cluster is healthy", strings.Join(failedDisks, ", "))
 	}
-	return c.printResult(map[string]any{"secret_id": secretID, "absent_nodes": absentNames, "failed_disks": failedDisks}, func() {
+	if keyState == clusterkey.DataKeysExhausted {
+		return fmt.Errorf("the secret is rotated, but the cluster has the maximum of %d data keys, so the old secret and "+
+			"an old disk still decrypt new objects.\nFinish on every host with: mv %s %s",
+			clusterkey.MaxDataKeyCount, newPath, path)
+	}
+	hasNewDataKey := keyState == clusterkey.DataKeyCurrent
+	result := map[string]any{
+		"secret_id": secretID, "absent_nodes": absentNames, "failed_disks": failedDisks, "has_new_data_key": hasNewDataKey,
+	}
+	return c.printResult(result, func() {
 		fmt.Println("The cluster accepts only the new secret. Keep a copy of it outside the cluster.")
+		if hasNewDataKey {
+			fmt.Println("New objects have a new data key. The old secret and an old disk still decrypt the earlier ones.")
+		} else {
+			fmt.Println("The old secret and an old disk still decrypt new objects, until `rangestore upgrade finalize`.")
+		}
 		if len(absentNames) > 0 {
 			fmt.Printf("The old secret opens the disks of these nodes until they return: %s\n", strings.Join(absentNames, ", "))
 		}

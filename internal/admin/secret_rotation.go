@@ -8,6 +8,9 @@ import (
 	"strings"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/clusterkey"
+	"github.com/rangestore/rangestore/internal/keys"
+
 	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/controller/health"
 	"github.com/rangestore/rangestore/internal/keyring"
@@ -68,10 +71,17 @@ func listKeptKeyPaths(nodes []*pb.NodeStatus) (paths []string) {
 	return paths
 }
 
-// WaitForKeyPurge returns once no working disk of a live node stores a superseded wrapped key. It returns those that
-// may still store one: the names of the other nodes that have disks, and the failed disks.
-func (c *Client) WaitForKeyPurge(ctx context.Context) (absentNames, failedDisks []string, _ error) {
+// WaitForKeyPurge returns once no working disk of a live node stores a superseded wrapped key, and the data key of the
+// rotation is active, if it gets one. It returns what may still store such a key: the names of the other nodes that
+// have disks, and the failed disks.
+func (c *Client) WaitForKeyPurge(
+	ctx context.Context, request *pb.RotateSecret,
+) (absentNames, failedDisks []string, _ error) {
 	for startedAt := time.Now(); ; {
+		// A new controller does not know that it may skip absent nodes.
+		if err := c.RotateSecret(ctx, request); err != nil {
+			return nil, nil, err
+		}
 		status, err := GetStatus(ctx, c.Metadata)
 		if err != nil {
 			return nil, nil, err
@@ -99,4 +109,17 @@ func (c *Client) WaitForKeyPurge(ctx context.Context) (absentNames, failedDisks 
 			return nil, nil, fmt.Errorf("nodes have not finished within %v:\n%s", purgeTimeout, strings.Join(pending, "\n"))
 		}
 	}
+}
+
+// getWrappedKey returns the wrapped cluster key of the system range.
+func (c *Client) getWrappedKey(ctx context.Context) ([]byte, error) {
+	query := &pb.SystemQuery{Operation: &pb.SystemQuery_GetWrappedClusterKey{GetWrappedClusterKey: &pb.Empty{}}}
+	result, err := c.Metadata.QuerySystem(ctx, keys.MakeSystemKey(), query)
+	return result.GetState().GetWrappedClusterKey(), err
+}
+
+// GetDataKeyState reports whether a former secret reveals the key of new objects.
+func (c *Client) GetDataKeyState(ctx context.Context) (clusterkey.DataKeyState, error) {
+	wrapped, err := c.getWrappedKey(ctx)
+	return clusterkey.DescribeDataKeys(wrapped).GetState(), err
 }

@@ -17,7 +17,6 @@ import (
 
 	"github.com/rangestore/rangestore/internal/clusterkey"
 	"github.com/rangestore/rangestore/internal/gateway"
-	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/volume"
@@ -163,12 +162,11 @@ func (v *verifier) checkVersions(ctx context.Context) error {
 }
 
 func (c *Client) getClusterKey(ctx context.Context) (*clusterkey.Key, error) {
-	query := &pb.SystemQuery{Operation: &pb.SystemQuery_GetWrappedClusterKey{GetWrappedClusterKey: &pb.Empty{}}}
-	result, err := c.Metadata.QuerySystem(ctx, keys.MakeSystemKey(), query)
+	wrapped, err := c.getWrappedKey(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return c.Credentials.UnwrapKey(result.State.GetWrappedClusterKey())
+	return c.Credentials.UnwrapKey(wrapped)
 }
 
 func (v *verifier) makeListRequest() *gateway.ListRequest {

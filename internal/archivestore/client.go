@@ -61,7 +61,7 @@ func (c *Client) WriteBlob(ctx context.Context, name string, data []byte) (Blob,
 	writeID := object.NewWriteID(time.Now().UnixMicro())
 	chunk := buffer.GetBuffer(len(data) + cipherOverhead)
 	defer chunk.Release()
-	key.NewBlobCipher(writeID[:]).Seal(chunk.Bytes[:0], nil, data, []byte(name))
+	key.SealBlob(chunk.Bytes[:0], writeID[:], name, data)
 	header := &pb.ShardHeader{Chunk: &pb.ChunkReference{WriteId: writeID[:]}, ChunkSize: uint32(len(chunk.Bytes)), BlobName: name}
 	volumeID, err := c.Volumes.WriteChunks(ctx, []*pb.ShardHeader{header}, chunk)
 	if err != nil {

@@ -3,7 +3,6 @@ package archivestore
 import (
 	"cmp"
 	"context"
-	"crypto/cipher"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -12,6 +11,7 @@ import (
 	"time"
 
 	"github.com/rangestore/rangestore/internal/buffer"
+	"github.com/rangestore/rangestore/internal/clusterkey"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
@@ -35,7 +35,7 @@ func (r *DiskReader) ReadBlob(ctx context.Context, blob Blob) ([]byte, error) {
 		return nil, err
 	}
 	newRead := func() *blobRead {
-		return &blobRead{DiskReader: r, blob: blob, code: getCode(blob.Address.VolumeId), aead: key.NewBlobCipher(blob.Address.WriteId)}
+		return &blobRead{DiskReader: r, blob: blob, code: getCode(blob.Address.VolumeId), key: key}
 	}
 	if read := newRead(); read.fetchShards(ctx, r.guessMembers(ctx, blob.Address.VolumeId)) {
 		return read.data, nil
@@ -67,7 +67,7 @@ type blobRead struct {
 	*DiskReader
 	blob Blob
 	code *pb.RedundancyCode
-	aead cipher.AEAD
+	key  *clusterkey.Key
 
 	shards, failures []shardAnswer
 	decodeCount      int
@@ -169,7 +169,7 @@ func (r *blobRead) decodeShards(chosen []shardAnswer) bool {
 	var chunk []byte
 	var err error
 	if r.code.DataCount == 1 {
-		chunk = slices.Clone(chosen[0].content.Bytes)
+		chunk = chosen[0].content.Bytes
 	} else {
 		contents := make([][]byte, r.code.DataCount+r.code.ParityCount)
 		for _, shard := range chosen {
@@ -180,7 +180,7 @@ func (r *blobRead) decodeShards(chosen []shardAnswer) bool {
 		chunk, err = r.coder.DecodeChunk(r.code, contents, r.blob.Size+cipherOverhead)
 	}
 	if err == nil {
-		r.data, err = r.aead.Open(chunk[:0], nil, chunk, []byte(r.blob.Name))
+		r.data, err = r.key.OpenBlob(r.blob.Address.WriteId, r.blob.Name, chunk)
 	}
 	if err != nil && r.decodeCount == 1 {
 		r.logger.Warn("shards of an archive blob fail authentication", "name", r.blob.Name, "volume_id", r.blob.Address.VolumeId, "error", err)

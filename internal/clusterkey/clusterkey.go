@@ -2,8 +2,14 @@
 //
 // Invariants:
 //
-//  1. A cluster has one random key for life. It is stored and sent only wrapped by the cluster secret, which is on no data disk.
+//  1. The cluster key is a list of random data keys. It is stored and sent only whole, wrapped by the cluster secret,
+//     which is on no data disk.
 //  2. Each purpose has its own derived key, or nonces that no other purpose uses.
+//  3. The list only grows, and its active index only rises. A wrapped key that lacks a data key supersedes none that
+//     has it, so nothing that replaces or deletes a superseded one can lose a data key.
+//  4. The active data key seals new parts, shard owners, archive blobs and access secrets. A part records the index of
+//     its key; the others are opened with the key that authenticates them.
+//  5. The first data key stays in use for SSE-C and witness marks.
 package clusterkey
 
 import (
@@ -26,8 +32,8 @@ import (
 const (
 	keySize       = 32
 	minSecretSize = 16
-	// A wrapped key is a salt, which one of cluster version 2 lacks, and then the nonce, the encrypted key and the tag.
-	saltSize, sealedKeySize = 16, 12 + keySize + 16
+	// saltSize and sealOverhead, the nonce and the tag, are those of a wrapped key; see wrappedKey.
+	saltSize, sealOverhead = 16, 12 + 16
 	// iterationCount is part of the format. Each controller failover unwraps the key.
 	iterationCount = 1 << 17
 )
@@ -98,41 +104,69 @@ func generateBytes(size int) []byte {
 	return result
 }
 
-func (s Secret) openKey(wrapped []byte) ([]byte, error) {
-	sealedOffset := max(0, len(wrapped)-sealedKeySize)
-	key, err := s.newWrapper(wrapped[:sealedOffset]).openValue("", wrapped[sealedOffset:])
+// UnwrapKey returns the cluster key, or ErrWrongSecret.
+func (s Secret) UnwrapKey(wrapped []byte) (*Key, error) {
+	parsed := parseWrappedKey(wrapped)
+	material, err := s.openDataKeys(parsed)
 	if err != nil {
-		return nil, ErrWrongSecret
+		return nil, err
+	}
+	key := &Key{
+		activeIndex:  uint32(parsed.ActiveIndex),
+		customerKeys: deriveKey(material[:keySize], "rangestore customer keys", keySize),
+	}
+	for source := range slices.Chunk(material, keySize) {
+		partKeys := deriveKey(source, "rangestore part keys", 2*keySize)
+		key.dataKeys = append(key.dataKeys, &DataKey{
+			blobKeySource: deriveKey(source, "rangestore archive blobs", keySize),
+			accessSecrets: newSealer(source, "rangestore access secrets"),
+			partKeyHalves: [2]cipher.Block{newBlock(partKeys[:keySize]), newBlock(partKeys[keySize:])},
+		})
 	}
 	return key, nil
 }
 
-// UnwrapKey returns the cluster key, or ErrWrongSecret.
-func (s Secret) UnwrapKey(wrapped []byte) (*Key, error) {
-	key, err := s.openKey(wrapped)
-	if err != nil {
-		return nil, err
-	}
-	partKeys := deriveKey(key, "rangestore part keys", 2*keySize)
-	return &Key{
-		blobKeySource: deriveKey(key, "rangestore archive blobs", keySize),
-		accessSecrets: newSealer(key, "rangestore access secrets"),
-		customerKeys:  deriveKey(key, "rangestore customer keys", keySize),
-		partKeyHalves: [2]cipher.Block{newBlock(partKeys[:keySize]), newBlock(partKeys[keySize:])},
-	}, nil
-}
-
 // Key is the cluster key. It is safe for concurrent use.
 type Key struct {
+	dataKeys     []*DataKey
+	activeIndex  uint32
+	customerKeys []byte
+}
+
+// DataKey holds the keys that are derived from one data key.
+type DataKey struct {
 	blobKeySource []byte
 	accessSecrets sealer
-	customerKeys  []byte
 	partKeyHalves [2]cipher.Block
+}
+
+// GetActiveIndex returns the index of the data key for new data.
+func (k *Key) GetActiveIndex() uint32 { return k.activeIndex }
+
+// GetActiveKey returns the data key for new data.
+func (k *Key) GetActiveKey() *DataKey { return k.dataKeys[k.activeIndex] }
+
+// FindDataKey returns nil if the key with index was added after k was unwrapped.
+func (k *Key) FindDataKey(index uint32) *DataKey {
+	if uint64(index) >= uint64(len(k.dataKeys)) {
+		return nil
+	}
+	return k.dataKeys[index]
+}
+
+// openWithAnyKey returns the first success of open, from the newest data key to the oldest, or else its last error.
+func (k *Key) openWithAnyKey(open func(*DataKey) ([]byte, error)) (opened []byte, err error) {
+	for _, dataKey := range slices.Backward(k.dataKeys) {
+		if opened, err = open(dataKey); err == nil {
+			break
+		}
+	}
+	return opened, err
 }
 
 // NewPartCipher returns AES-256-GCM under a key that belongs to one write. Each half of that key is writeID, encrypted
 // under its own derived key; an HMAC would cost as much as encrypting a 4 KiB part.
-func (k *Key) NewPartCipher(writeID [aes.BlockSize]byte) cipher.AEAD {
+func (k *DataKey) NewPartCipher(writeID [aes.BlockSize]byte) cipher.AEAD {
 	key := make([]byte, keySize)
 	for index, block := range k.partKeyHalves {
 		half := key[index*aes.BlockSize:]
@@ -142,8 +176,22 @@ func (k *Key) NewPartCipher(writeID [aes.BlockSize]byte) cipher.AEAD {
 	return newCipher(key)
 }
 
-// NewBlobCipher returns AES-256-GCM under a key that belongs to one write of an archive blob. It generates its own nonces.
-func (k *Key) NewBlobCipher(writeID []byte) cipher.AEAD {
+// SealBlob appends the encrypted form of an archive blob to destination.
+func (k *Key) SealBlob(destination, writeID []byte, name string, data []byte) []byte {
+	return k.GetActiveKey().newBlobCipher(writeID).Seal(destination, nil, data, []byte(name))
+}
+
+// OpenBlob reverses SealBlob. It does not change sealed.
+func (k *Key) OpenBlob(writeID []byte, name string, sealed []byte) ([]byte, error) {
+	destination := make([]byte, 0, len(sealed))
+	return k.openWithAnyKey(func(dataKey *DataKey) ([]byte, error) {
+		return dataKey.newBlobCipher(writeID).Open(destination, nil, sealed, []byte(name))
+	})
+}
+
+// newBlobCipher returns AES-256-GCM under a key that belongs to one write of an archive blob.
+// It generates its own nonces.
+func (k *DataKey) newBlobCipher(writeID []byte) cipher.AEAD {
 	aead, _ := cipher.NewGCMWithRandomNonce(newBlock(deriveKey(k.blobKeySource, string(writeID), keySize))) // It does not fail with AES.
 	return aead
 }
@@ -161,14 +209,16 @@ func newCipher(key []byte) cipher.AEAD {
 	return aead
 }
 
-// SealAccessSecret encrypts the secret of an access key. Equal arguments give equal results.
+// SealAccessSecret encrypts the secret of an access key. Equal arguments and data keys give equal results.
 func (k *Key) SealAccessSecret(accessKeyID, secret string) []byte {
-	return k.accessSecrets.sealValue(accessKeyID, []byte(secret))
+	return k.GetActiveKey().accessSecrets.sealValue(accessKeyID, []byte(secret))
 }
 
 // OpenAccessSecret reverses SealAccessSecret.
 func (k *Key) OpenAccessSecret(accessKeyID string, sealed []byte) (string, error) {
-	secret, err := k.accessSecrets.openValue(accessKeyID, sealed)
+	secret, err := k.openWithAnyKey(func(dataKey *DataKey) ([]byte, error) {
+		return dataKey.accessSecrets.openValue(accessKeyID, sealed)
+	})
 	if err != nil {
 		return "", fmt.Errorf("open the secret of access key %s: %w", accessKeyID, err)
 	}

@@ -60,13 +60,13 @@ func TestSealedSecretNeedsClusterSecretAndKeyID(t *testing.T) {
 func TestWrappedKeyDependsOnItsOwnSalt(t *testing.T) {
 	secret := parseSecret(t, "0123456789abcdef")
 	first, second := secret.CreateWrappedKey(), secret.CreateWrappedKey()
-	require.Len(t, first, saltSize+sealedKeySize)
+	require.Len(t, first, saltSize+sealOverhead+keySize)
 	for _, changed := range [][]byte{append(second[:saltSize], first[saltSize:]...), first[saltSize:], first[1:], nil} {
 		_, err := secret.UnwrapKey(changed)
 		require.ErrorIs(t, err, ErrWrongSecret)
 	}
 	unsalted := secret.CreateUnsaltedKey()
-	require.Len(t, unsalted, sealedKeySize)
+	require.Len(t, unsalted, sealOverhead+keySize)
 	_, err := secret.UnwrapKey(unsalted)
 	require.NoError(t, err)
 }

@@ -23,7 +23,7 @@ func sealName(aead cipher.AEAD, additionalData, name []byte) []byte {
 	return aead.Seal(nonce[len(nameNoncePrefix):], nonce, name, additionalData)
 }
 
-func (k *Key) openName(keyID, additionalData, sealed []byte) ([]byte, error) {
+func (k *DataKey) openName(keyID, additionalData, sealed []byte) ([]byte, error) {
 	if len(keyID) != aes.BlockSize || len(sealed) < nameRandomSize {
 		return nil, fmt.Errorf("a sealed name of %d bytes with a key ID of %d bytes is truncated", len(sealed), len(keyID))
 	}
@@ -35,7 +35,7 @@ func appendPartName(destination []byte, owner *pb.ChunkOwner) []byte {
 	return append(binary.BigEndian.AppendUint32(destination, owner.PartNumber), owner.ContentId...)
 }
 
-// SealOwner replaces the range key of owner by its encrypted form. partCipher is Key.NewPartCipher of the chunk's write ID.
+// SealOwner replaces the range key of owner by its encrypted form. partCipher is NewPartCipher of the chunk's write ID.
 func SealOwner(partCipher cipher.AEAD, owner *pb.ChunkOwner) {
 	size := 4 + len(owner.ContentId) + partCipher.NonceSize() + len(owner.RangeKey) + partCipher.Overhead()
 	owner.SealedRangeKey = sealName(partCipher, appendPartName(make([]byte, 0, size), owner), owner.RangeKey)
@@ -44,7 +44,10 @@ func SealOwner(partCipher cipher.AEAD, owner *pb.ChunkOwner) {
 
 // OpenOwner reverses SealOwner. It fails if any field of the owner, or the write ID, has changed.
 func (k *Key) OpenOwner(writeID []byte, sealed *pb.ChunkOwner) (*pb.ChunkOwner, error) {
-	rangeKey, err := k.openName(writeID, appendPartName(nil, sealed), sealed.SealedRangeKey)
+	partName := appendPartName(nil, sealed)
+	rangeKey, err := k.openWithAnyKey(func(dataKey *DataKey) ([]byte, error) {
+		return dataKey.openName(writeID, partName, sealed.SealedRangeKey)
+	})
 	if err != nil {
 		return nil, fmt.Errorf("open the owner of write %x: %w", writeID, err)
 	}
@@ -54,13 +57,15 @@ func (k *Key) OpenOwner(writeID []byte, sealed *pb.ChunkOwner) (*pb.ChunkOwner, 
 const marksPurpose = "witness marks"
 
 // SealMarks encrypts encoded witness marks, whose spans are object keys. The result begins with a random key ID.
+// It uses the first data key, so that any wrapped key on the disks of a starting node opens its marks.
 func (k *Key) SealMarks(encoded []byte) []byte {
 	keyID := generateBytes(aes.BlockSize)
-	return append(keyID, sealName(k.NewPartCipher([aes.BlockSize]byte(keyID)), []byte(marksPurpose), encoded)...)
+	aead := k.dataKeys[0].NewPartCipher([aes.BlockSize]byte(keyID))
+	return append(keyID, sealName(aead, []byte(marksPurpose), encoded)...)
 }
 
 // OpenMarks reverses SealMarks.
 func (k *Key) OpenMarks(sealed []byte) ([]byte, error) {
 	keyIDSize := min(aes.BlockSize, len(sealed))
-	return k.openName(sealed[:keyIDSize], []byte(marksPurpose), sealed[keyIDSize:])
+	return k.dataKeys[0].openName(sealed[:keyIDSize], []byte(marksPurpose), sealed[keyIDSize:])
 }

@@ -25,8 +25,8 @@ func makeOwner(writeID object.WriteID) *pb.ChunkOwner {
 func TestSealedOwnerOpensOnlyUnchanged(t *testing.T) {
 	key, writeID := generateKey(t), object.NewWriteID(1)
 	sealed, sealedAgain := makeOwner(writeID), makeOwner(writeID)
-	SealOwner(key.NewPartCipher(writeID), sealed)
-	SealOwner(key.NewPartCipher(writeID), sealedAgain)
+	SealOwner(key.GetActiveKey().NewPartCipher(writeID), sealed)
+	SealOwner(key.GetActiveKey().NewPartCipher(writeID), sealedAgain)
 	require.NotEqual(t, sealed.SealedRangeKey[:nameRandomSize], sealedAgain.SealedRangeKey[:nameRandomSize], "the nonce repeats")
 	encoded, err := sealed.MarshalVT()
 	require.NoError(t, err)
@@ -74,7 +74,7 @@ func TestSealedMarksOpenOnlyUnchanged(t *testing.T) {
 
 func BenchmarkSealOwner(b *testing.B) {
 	writeID := object.NewWriteID(1)
-	partCipher, owner := generateKey(b).NewPartCipher(writeID), makeOwner(writeID)
+	partCipher, owner := generateKey(b).GetActiveKey().NewPartCipher(writeID), makeOwner(writeID)
 	rangeKey := owner.RangeKey
 	for b.Loop() {
 		owner.RangeKey = rangeKey
@@ -85,7 +85,7 @@ func BenchmarkSealOwner(b *testing.B) {
 func BenchmarkOpenOwner(b *testing.B) {
 	key, writeID := generateKey(b), object.NewWriteID(1)
 	owner := makeOwner(writeID)
-	SealOwner(key.NewPartCipher(writeID), owner)
+	SealOwner(key.GetActiveKey().NewPartCipher(writeID), owner)
 	for b.Loop() {
 		_, _ = key.OpenOwner(writeID[:], owner)
 	}

@@ -1,39 +1,22 @@
 package clusterkey
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
+	"fmt"
 	"slices"
 )
 
-// The salt of a rewrapped key continues with the digests of its predecessors, newest first. They are therefore authenticated,
-// and identify an earlier wrap of the same key without the secret of that wrap.
-const (
-	digestSize = 8
-	// maxPredecessorCount keeps a wrapped key within one block of a state file.
-	maxPredecessorCount = 256
-)
+// IsRewrapped reports whether wrapped has a predecessor.
+func IsRewrapped(wrapped []byte) bool { return len(parseWrappedKey(wrapped).getDigests()) > 0 }
 
-// ComputeDigest identifies a wrapped key. It permits no guess of the secret.
-func ComputeDigest(wrapped []byte) uint64 {
-	digest := sha256.Sum256(wrapped)
-	return binary.BigEndian.Uint64(digest[:])
-}
-
-// IsRewrapped reports whether wrapped is a result of RewrapKey.
-func IsRewrapped(wrapped []byte) bool { return len(wrapped) > saltSize+sealedKeySize }
-
-func getPredecessorDigests(wrapped []byte) []byte {
-	if !IsRewrapped(wrapped) {
-		return nil
-	}
-	return wrapped[saltSize : len(wrapped)-sealedKeySize]
-}
-
-// IsSuperseded reports whether one or more calls of RewrapKey have made newer from older.
+// IsSuperseded reports whether the functions of this file have made newer from older, which is then redundant.
 func IsSuperseded(older, newer []byte) bool {
+	olderList, parsed := DescribeDataKeys(older), parseWrappedKey(newer)
+	if parsed.Count < olderList.Count || parsed.ActiveIndex < olderList.ActiveIndex {
+		return false
+	}
 	expected := ComputeDigest(older)
-	for digests := getPredecessorDigests(newer); len(digests) >= digestSize; digests = digests[digestSize:] {
+	for digests := parsed.getDigests(); len(digests) >= digestSize; digests = digests[digestSize:] {
 		if binary.BigEndian.Uint64(digests) == expected {
 			return true
 		}
@@ -47,14 +30,47 @@ func (s Secret) RewrapKey(wrapped []byte, successor Secret) ([]byte, error) {
 	return s.RewrapKeyAfter(wrapped, wrapped, successor)
 }
 
-// RewrapKeyAfter is RewrapKey with a result that also supersedes newest, which is wrapped or a successor of it under any secret.
+// RewrapKeyAfter is RewrapKey with a result that also supersedes newest, which is wrapped or a successor of it under
+// any secret. It fails if newest has a data key that wrapped lacks.
 func (s Secret) RewrapKeyAfter(wrapped, newest []byte, successor Secret) ([]byte, error) {
-	key, err := s.openKey(wrapped)
+	parsed, list := parseWrappedKey(wrapped), DescribeDataKeys(newest)
+	if list.Count != parsed.Count {
+		return nil, fmt.Errorf("the cluster key has %d data keys, and the secret unwraps only %d: %w",
+			list.Count, parsed.Count, ErrWrongSecret)
+	}
+	material, err := s.openDataKeys(parsed)
 	if err != nil {
 		return nil, err
 	}
-	digests := append(binary.BigEndian.AppendUint64(nil, ComputeDigest(newest)), getPredecessorDigests(newest)...)
-	digests = digests[:min(len(digests), maxPredecessorCount*digestSize)]
-	salt := slices.Concat(deriveKey(key, "rangestore salt "+string(digests), saltSize), digests)
-	return slices.Concat(salt, successor.newWrapper(salt).sealValue("", key)), nil
+	list.isOutdated = true
+	return successor.wrapSuccessor(newest, material, list), nil
+}
+
+// AddDataKey returns a successor of wrapped, which is in DataKeyOutdated, with a random data key that is not active.
+func (s Secret) AddDataKey(wrapped []byte) ([]byte, error) {
+	material, list, err := s.openInState(wrapped, DataKeyOutdated)
+	if err != nil {
+		return nil, err
+	}
+	list.Count, list.isOutdated = list.Count+1, false
+	return s.wrapSuccessor(wrapped, slices.Concat(material, generateBytes(keySize)), list), nil
+}
+
+// ActivateDataKey returns a successor of wrapped, which is in DataKeyPending, whose newest data key is active.
+func (s Secret) ActivateDataKey(wrapped []byte) ([]byte, error) {
+	material, list, err := s.openInState(wrapped, DataKeyPending)
+	if err != nil {
+		return nil, err
+	}
+	list.ActiveIndex = list.Count - 1
+	return s.wrapSuccessor(wrapped, material, list), nil
+}
+
+func (s Secret) openInState(wrapped []byte, expected DataKeyState) (material []byte, _ DataKeyList, err error) {
+	parsed := parseWrappedKey(wrapped)
+	if state := parsed.GetState(); state != expected {
+		return nil, DataKeyList{}, fmt.Errorf("the data keys have state %d, expected %d", state, expected)
+	}
+	material, err = s.openDataKeys(parsed)
+	return material, parsed.DataKeyList, err
 }

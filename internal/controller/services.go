@@ -199,6 +199,7 @@ func (t *controllerTerm) runPlanners() {
 		t.term.StartTask(func() { t.volumes.Run(t.term.GetContext()) })
 	}
 	t.term.StartTask(t.runNodeMaintenance)
+	t.term.StartTask(func() { t.keys.RunDataKeyRenewal(t.logger) })
 	t.term.StartTask(t.reconciler.Run)
 	t.term.StartTask(t.slowNodes.Run)
 	t.runRangePlanner()

@@ -24,7 +24,8 @@ func TestCodecDecodesAnyRangeFromAnyPieces(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	const block = object.CipherBlockSize
 	for _, size := range []int{1, block - 1, block, block + 1, 200_000, object.ChunkSize} {
-		content, codec := generateBytes(size), chunkCodec{aead: testKey.NewPartCipher(object.WriteID{1}), index: 3, size: size}
+		content := generateBytes(size)
+		codec := chunkCodec{aead: testKey.GetActiveKey().NewPartCipher(object.WriteID{1}), index: 3, size: size}
 		stored := codec.encodeChunk(content).Bytes
 		require.Len(t, stored, codec.makeAddress(make([]byte, object.IDSize), 1).Size)
 		require.LessOrEqual(t, len(stored), object.MaxStoredChunkSize)
@@ -54,7 +55,8 @@ func TestStoredFormIsStable(t *testing.T) {
 	require.NoError(t, err)
 	key, err := secret.UnwrapKey(wrapped)
 	require.NoError(t, err)
-	codec := chunkCodec{aead: key.NewPartCipher(object.WriteID([]byte("0123456789abcdef"))), index: 2, size: 40_000}
+	aead := key.GetActiveKey().NewPartCipher(object.WriteID([]byte("0123456789abcdef")))
+	codec := chunkCodec{aead: aead, index: 2, size: 40_000}
 	digest := md5.Sum(codec.encodeChunk(make([]byte, codec.size)).Bytes)
 	require.Equal(t, "bc0d8552e493199e134af49f3520b163", hex.EncodeToString(digest[:]))
 }
@@ -143,7 +145,8 @@ func TestBytesThatTheNetworkAltersAreReadAgainInsideTLS(t *testing.T) {
 
 func TestCodecDecodesInPlaceOnlyWithoutOtherHolders(t *testing.T) {
 	const offset, length = object.CipherBlockSize + 7, 150_000
-	content, codec := generateBytes(200_000), chunkCodec{aead: testKey.NewPartCipher(object.WriteID{1}), size: 200_000}
+	content := generateBytes(200_000)
+	codec := chunkCodec{aead: testKey.GetActiveKey().NewPartCipher(object.WriteID{1}), size: 200_000}
 	stored := codec.encodeChunk(content)
 	storedOffset, storedLength := codec.mapRange(offset, length)
 	piece := buffer.Slice{Bytes: stored.Bytes[storedOffset:][:storedLength], Owner: stored}

@@ -22,7 +22,8 @@
 //
 // The gateway encrypts each 32 KiB of a chunk with AES-256-GCM, and stores a 16-byte tag after it. The nonce is the chunk's
 // index, the chunk's size and the block's index, 4 big-endian bytes each. The key is the write ID, encrypted under each of two
-// AES-256 keys that HKDF-SHA-256 derives from the cluster key. A block that fails authentication fails its read. Repair and
+// AES-256 keys that HKDF-SHA-256 derives from the data key that the part names.
+// A block that fails authentication fails its read. Repair and
 // scrubbing need no key. This ciphertext travels outside TLS: in writes over 8 KiB, with a GMAC that travels inside, and in
 // reads of large chunks, which decryption authenticates. From cluster version 3 the same key also encrypts the object key in
 // shard headers; see clusterkey.SealOwner.

@@ -9,7 +9,8 @@
 //  2. The wrapped key never goes back to a predecessor, whatever a disk or the system range holds.
 //  3. A stored key that no secret unwraps is trusted only as the predecessor of one that a secret does unwrap. That key may
 //     come from another disk or any node, so neither a controller nor a particular node is needed.
-//  4. A rotation that commits after every node has dropped the new secret is reverted by a further wrap under the old one.
+//  4. A rotation that commits after every node has dropped the new secret is reverted by a further wrap under the old
+//     one, unless a data key has been added since.
 package keyring
 
 import (

@@ -1,11 +1,14 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/rangestore/rangestore/internal/archivestore"
 	"github.com/rangestore/rangestore/internal/clusterkey"
+	"github.com/rangestore/rangestore/internal/rpc"
 )
 
 // openArchive takes the cluster key from the storage nodes, because an empty metadata node has none.
@@ -14,12 +17,29 @@ func (n *Node) openArchive(ctx context.Context, storageAddresses []string) (arch
 	if err != nil {
 		return nil, err
 	}
-	err = errors.New("no storage node that answers has the cluster key")
-	for _, wrapped := range discovery.WrappedKeys {
+	key, err := unwrapNewestKey(n.credentials, discovery.WrappedKeys)
+	if err != nil {
+		return nil, err
+	}
+	return archivestore.NewReader(archivestore.ReaderOptions{Client: n.client, Key: key, Addresses: storageAddresses,
+		Logger: n.options.Logger}), nil
+}
+
+// unwrapNewestKey returns a cluster key with every data key that is active in one of wrappedKeys, and as many others as
+// possible. With an older one, the newer blobs would count as damaged, and a recovery would lose their writes.
+func unwrapNewestKey(credentials *rpc.Credentials, wrappedKeys [][]byte) (*clusterkey.Key, error) {
+	wrappedKeys = slices.SortedFunc(slices.Values(wrappedKeys), func(left, right []byte) int {
+		leftList, rightList := clusterkey.DescribeDataKeys(left), clusterkey.DescribeDataKeys(right)
+		return cmp.Or(rightList.ActiveIndex-leftList.ActiveIndex, rightList.Count-leftList.Count)
+	})
+	err := errors.New("no storage node that answers has the cluster key")
+	for _, wrapped := range wrappedKeys {
+		if clusterkey.DescribeDataKeys(wrapped).Count <= clusterkey.DescribeDataKeys(wrappedKeys[0]).ActiveIndex {
+			continue
+		}
 		var key *clusterkey.Key
-		if key, err = n.credentials.UnwrapKey(wrapped); err == nil {
-			return archivestore.NewReader(archivestore.ReaderOptions{Client: n.client, Key: key, Addresses: storageAddresses,
-				Logger: n.options.Logger}), nil
+		if key, err = credentials.UnwrapKey(wrapped); err == nil {
+			return key, nil
 		}
 	}
 	return nil, err

@@ -217,7 +217,6 @@ func (n *Node) joinCluster(options membership.Options, addToReport func(*pb.Node
 		report := &pb.NodeReport{Name: n.options.Name, Role: n.role, Address: n.address, AdminUrl: n.adminURL,
 			FailureDomain: n.options.FailureDomain, BootId: n.bootID, Version: n.options.Version, Traffic: n.summarizeTraffic(),
 			MaxClusterVersion: clusterversion.Latest, Latency: n.slowNodes.MakeReport(), Secret: n.keyring.MakeReport()}
-		report.Secret.KeyDigest = clusterkey.ComputeDigest(n.config.Load().GetWrappedClusterKey())
 		report.ForeignClusters = n.credentials.ListForeignClusters(admin.MaxForeignContactAge)
 		if objects := n.gateway.Load(); objects != nil {
 			report.OldestWriteUptimeUs = objects.GetOldestWriteUptime()
@@ -228,6 +227,7 @@ func (n *Node) joinCluster(options membership.Options, addToReport func(*pb.Node
 		default:
 		}
 		addToReport(report)
+		n.describeStoredKey(report.Secret)
 		return report
 	}
 	options.OnClusterID = func(id uint64) error {

@@ -11,6 +11,7 @@ import (
 	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/clusterkey"
 	"github.com/rangestore/rangestore/internal/metadataclient"
+	"github.com/rangestore/rangestore/internal/pb"
 )
 
 const (
@@ -45,4 +46,12 @@ func (n *Node) checkStoredKey(wrapped []byte, file contactsFile) error {
 	}
 	contacts, _ := loadContacts(file) // runContactsFile reports a damaged file.
 	return n.keyring.WaitForKey(wrapped, metadataclient.ListAddresses(contacts)...)
+}
+
+// describeStoredKey completes a report whose HasSupersededKey refers to the key of the configuration. The keyring may
+// have a newer one from a disk or a peer, and the controller must not derive a second successor from the older one.
+func (n *Node) describeStoredKey(report *pb.SecretReport) {
+	newest := n.keyring.GetWrappedKey()
+	report.KeyDigest = clusterkey.ComputeDigest(newest)
+	report.HasSupersededKey = report.HasSupersededKey || !bytes.Equal(newest, n.config.Load().GetWrappedClusterKey())
 }

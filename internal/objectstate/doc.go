@@ -82,10 +82,10 @@
 //     latest less earliest wall time. With flag 128 the tag of its ID (8 bytes). Unless a marker: part count (0 for a
 //     PutObject), content ID, whose last 8 bytes are the tag with flag 8. Then VersionDetails: headers, tags, checksum,
 //     retention, legal hold.
-//   - Part: 128 + checksum algorithm (1 byte), flags (1: has a sequence, 2: encrypted, 4: has chunk sizes, 8: SSE-C; version 1 has
-//     neither the 128 nor flags), size, write ID, MD5, checksum, chunk sizes, one volume ID per chunk. Chunks have 8 MiB unless
-//     the sizes list all but the last: their count, and for each one byte with its number of 32 KiB blocks less 1. For a
-//     PutObject also the sequence of its version.
+//   - Part: 128 + checksum algorithm (1 byte), flags (1: has a sequence, 2: encrypted, 4: has chunk sizes, 8: SSE-C,
+//     16: the index of its data key follows; version 1 has neither the 128 nor flags), size, write ID, MD5, checksum,
+//     chunk sizes, one volume ID per chunk. Chunks have 8 MiB unless the sizes list all but the last: their count, and
+//     for each one byte with its number of 32 KiB blocks less 1. For a PutObject also the sequence of its version.
 //   - Pack: 64 (1 byte), then for each part its number and its record with the length. It holds up to 64 consecutive numbers,
 //     under the next multiple of 64.
 //   - Segment: Items that start with slot << 2 | kind. 0: a part as in a pack. 1: assigns the slot an upload ID and a range key

@@ -97,6 +97,7 @@ func (t *transaction) tryCommitNewPart(command []byte) (isApplied bool) {
 	checksumFields, volumeIDs := newFieldReader(partFields.readBytes(5)), newFieldReader(partFields.readBytes(6))
 	part.Checksum = &pb.Checksum{Algorithm: pb.ChecksumAlgorithm(checksumFields.readInteger(1)), Value: checksumFields.readBytes(2)}
 	part.Encryption = pb.PartEncryption(partFields.readInteger(8))
+	part.DataKeyIndex = uint32(partFields.readInteger(10))
 	for len(volumeIDs.Data) > 0 {
 		part.VolumeIds = append(part.VolumeIds, volumeIDs.ReadVarint())
 	}

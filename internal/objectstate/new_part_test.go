@@ -39,7 +39,7 @@ func makeNewPart(version clusterversion.Version, number uint32) *pb.Command {
 	part := &pb.Part{
 		Number: number, WriteId: []byte("\x00\x0023456789abcdef"), Size: object.ChunkSize + 1, Md5: []byte("fedcba9876543210"),
 		Checksum: &pb.Checksum{Algorithm: checksum.CRC32, Value: []byte("crc.")}, VolumeIds: []uint64{7, 1 << 40},
-		Encryption: pb.PartEncryption_PART_ENCRYPTION_CLUSTER_KEY,
+		Encryption: pb.PartEncryption_PART_ENCRYPTION_CLUSTER_KEY, DataKeyIndex: 2,
 	}
 	return &pb.Command{
 		Time:            &pb.CommandTime{WallUs: 1 << 50, UptimeUs: 1 << 30, ElapsedUs: 3, SignedAtUs: 1 << 49, UnverifiedOffsetUs: 5},

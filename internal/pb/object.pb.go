@@ -607,7 +607,9 @@ type Part struct {
 	LastModifiedUs int64          `protobuf:"varint,7,opt,name=last_modified_us,json=lastModifiedUs,proto3" json:"last_modified_us,omitempty"`
 	Encryption     PartEncryption `protobuf:"varint,8,opt,name=encryption,proto3,enum=rangestore.PartEncryption" json:"encryption,omitempty"`
 	// The object bytes in each chunk. Empty if every chunk but the last is full.
-	ChunkSizes    []uint32 `protobuf:"varint,9,rep,packed,name=chunk_sizes,json=chunkSizes,proto3" json:"chunk_sizes,omitempty"`
+	ChunkSizes []uint32 `protobuf:"varint,9,rep,packed,name=chunk_sizes,json=chunkSizes,proto3" json:"chunk_sizes,omitempty"`
+	// With PART_ENCRYPTION_CLUSTER_KEY: the data key of the chunks. Above 0 only from cluster version 5.
+	DataKeyIndex  uint32 `protobuf:"varint,10,opt,name=data_key_index,json=dataKeyIndex,proto3" json:"data_key_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -703,6 +705,13 @@ func (x *Part) GetChunkSizes() []uint32 {
 		return x.ChunkSizes
 	}
 	return nil
+}
+
+func (x *Part) GetDataKeyIndex() uint32 {
+	if x != nil {
+		return x.DataKeyIndex
+	}
+	return 0
 }
 
 // VersionID selects a version. The zero value selects the current one.
@@ -4723,7 +4732,7 @@ const file_object_proto_rawDesc = "" +
 	"\tretention\x18\x03 \x01(\v2\x15.rangestore.RetentionR\tretention\x124\n" +
 	"\n" +
 	"legal_hold\x18\x04 \x01(\x0e2\x15.rangestore.LegalHoldR\tlegalHold\x123\n" +
-	"\x15customer_key_verifier\x18\xf0\x01 \x01(\fR\x13customerKeyVerifier\"\xb7\x02\n" +
+	"\x15customer_key_verifier\x18\xf0\x01 \x01(\fR\x13customerKeyVerifier\"\xdd\x02\n" +
 	"\x04Part\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x19\n" +
 	"\bwrite_id\x18\x02 \x01(\fR\awriteId\x12\x12\n" +
@@ -4737,7 +4746,9 @@ const file_object_proto_rawDesc = "" +
 	"encryption\x18\b \x01(\x0e2\x1a.rangestore.PartEncryptionR\n" +
 	"encryption\x12\x1f\n" +
 	"\vchunk_sizes\x18\t \x03(\rR\n" +
-	"chunkSizes\"R\n" +
+	"chunkSizes\x12$\n" +
+	"\x0edata_key_index\x18\n" +
+	" \x01(\rR\fdataKeyIndex\"R\n" +
 	"\tVersionID\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x17\n" +
 	"\ais_null\x18\x02 \x01(\bR\x06isNull\x12\x10\n" +

@@ -135,6 +135,7 @@ func (m *Part) CloneVT() *Part {
 	r.Checksum = m.Checksum.CloneVT()
 	r.LastModifiedUs = m.LastModifiedUs
 	r.Encryption = m.Encryption
+	r.DataKeyIndex = m.DataKeyIndex
 	if rhs := m.WriteId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1909,6 +1910,9 @@ func (this *Part) EqualVT(that *Part) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.DataKeyIndex != that.DataKeyIndex {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -4698,6 +4702,11 @@ func (m *Part) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DataKeyIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DataKeyIndex))
+		i--
+		dAtA[i] = 0x50
 	}
 	if len(m.ChunkSizes) > 0 {
 		var pksize2 int
@@ -8834,6 +8843,9 @@ func (m *Part) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.DataKeyIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DataKeyIndex))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -11419,6 +11431,25 @@ func (m *Part) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ChunkSizes", wireType)
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DataKeyIndex", wireType)
+			}
+			m.DataKeyIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DataKeyIndex |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

@@ -11,7 +11,7 @@ import (
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
-// replaceWrappedKey accepts only a successor of the stored key, so the cluster key itself never changes.
+// replaceWrappedKey accepts only a successor of the stored key, which has all of its data keys.
 func (t *transaction) replaceWrappedKey(wrapped []byte) (*pb.SystemResult, error) {
 	if bytes.Equal(wrapped, t.state.WrappedClusterKey) {
 		return &pb.SystemResult{State: t.state}, nil

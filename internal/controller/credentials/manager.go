@@ -2,13 +2,12 @@ package credentials
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/rangestore/rangestore/internal/keys"
 
-	"github.com/rangestore/rangestore/internal/clusterkey"
 	"github.com/rangestore/rangestore/internal/clusterversion"
-	"github.com/rangestore/rangestore/internal/controller/nodes"
 	"github.com/rangestore/rangestore/internal/controller/term"
 	"github.com/rangestore/rangestore/internal/keyring"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -29,12 +28,22 @@ type Term interface {
 	RequireThirdVersion(command *pb.SystemCommand, feature string) error
 }
 
+// Nodes is the part of *nodes.Registry that this package uses.
+type Nodes interface {
+	ListNodes(roles ...pb.NodeRole) []*pb.NodeStatus
+}
+
+// ConfigWaiter is the part of *nodes.ConfigWaiter that this package uses.
+type ConfigWaiter interface {
+	WaitForDistribution(ctx context.Context, version uint64)
+}
+
 // Options holds the dependencies of a KeyManager.
 type Options struct {
 	Term         Term
-	Nodes        *nodes.Registry
+	Nodes        Nodes
 	Keyring      *keyring.Keyring
-	ConfigWaiter *nodes.ConfigWaiter
+	ConfigWaiter ConfigWaiter
 	// WaitUntilArchived returns nil once the archive has everything that the range has applied.
 	WaitUntilArchived func(context.Context, *pb.RangeDescriptor) error
 }
@@ -42,13 +51,13 @@ type Options struct {
 // KeyManager changes access keys and the cluster secret.
 type KeyManager struct {
 	term              Term
-	nodes             *nodes.Registry
+	nodes             Nodes
 	keyring           *keyring.Keyring
-	configWaiter      *nodes.ConfigWaiter
+	configWaiter      ConfigWaiter
 	waitUntilArchived func(context.Context, *pb.RangeDescriptor) error
 
-	// clusterKey is set by LoadClusterKey, before any other method is called.
-	clusterKey *clusterkey.Key
+	// skipsAbsentNodes is that of the last RotateSecret of the term.
+	skipsAbsentNodes atomic.Bool
 }
 
 // New returns the KeyManager of one term.

@@ -42,7 +42,7 @@ func (m *KeyManager) LoadClusterKey(wrapped []byte) (err error) {
 			return err
 		}
 	}
-	m.clusterKey, err = m.keyring.AcceptKey(wrapped)
+	_, err = m.keyring.AcceptKey(wrapped)
 	return err
 }
 
@@ -50,18 +50,29 @@ func (m *KeyManager) revertRotation(unfinished []byte, addresses []string) (reve
 	if reverted, err = m.keyring.RevertRotation(m.term.GetContext(), unfinished, addresses); err != nil {
 		return nil, err
 	}
-	replacement := &pb.SystemCommand_ReplaceWrappedKey{ReplaceWrappedKey: reverted}
-	if _, err := m.term.ProposeCommand(&pb.SystemCommand{RequiredVersion: clusterversion.Version3, Operation: replacement}); err != nil {
+	if _, err := m.term.ProposeCommand(makeReplacement(reverted)); err != nil {
 		return nil, err
 	}
 	m.term.LogAudit("rotation of the cluster secret reverted", "secret_id", rpc.ComputeSecretID(m.keyring.GetSecret()))
 	return reverted, nil
 }
 
+func makeReplacement(wrapped []byte) *pb.SystemCommand {
+	command := &pb.SystemCommand{
+		RequiredVersion: clusterversion.Version3,
+		Operation:       &pb.SystemCommand_ReplaceWrappedKey{ReplaceWrappedKey: wrapped},
+	}
+	if clusterkey.DescribeDataKeys(wrapped).Count > 1 {
+		command.RequiredVersion = clusterversion.Version5
+	}
+	return command
+}
+
 // RestoreWrappedKey repeats a rotation that the system range has lost.
 func (m *KeyManager) RestoreWrappedKey() error {
 	config, newest := m.term.GetState().Config, m.keyring.GetWrappedKey()
-	if config.ClusterVersion < clusterversion.Version3 || !clusterkey.IsSuperseded(config.WrappedClusterKey, newest) {
+	if config.ClusterVersion < makeReplacement(newest).RequiredVersion ||
+		!clusterkey.IsSuperseded(config.WrappedClusterKey, newest) {
 		return nil
 	}
 	return m.ReplaceWrappedKey(m.term.GetContext(), newest, "rotation of the cluster secret restored", "secret_id", rpc.ComputeSecretID(m.keyring.GetSecret()))
@@ -69,8 +80,7 @@ func (m *KeyManager) RestoreWrappedKey() error {
 
 // ReplaceWrappedKey commits wrapped as the cluster key, and waits for its distribution.
 func (m *KeyManager) ReplaceWrappedKey(ctx context.Context, wrapped []byte, auditMessage string, auditAttributes ...any) error {
-	replacement := &pb.SystemCommand_ReplaceWrappedKey{ReplaceWrappedKey: wrapped}
-	result, err := m.term.ProposeCommand(&pb.SystemCommand{RequiredVersion: clusterversion.Version3, Operation: replacement})
+	result, err := m.term.ProposeCommand(makeReplacement(wrapped))
 	if err != nil {
 		return err
 	}
@@ -81,15 +91,13 @@ func (m *KeyManager) ReplaceWrappedKey(ctx context.Context, wrapped []byte, audi
 	return nil
 }
 
-// RotateSecret rewraps the cluster key once every node holds the new secret, which is never sent. Repeating it changes nothing.
+// RotateSecret rewraps the cluster key once every node holds the new secret, which is never sent.
+// RunDataKeyRenewal then replaces the data key. A repeated call only tells that whether it may skip absent nodes.
 func (m *KeyManager) RotateSecret(ctx context.Context, request *pb.RotateSecret, config *pb.ClusterConfig) error {
-	if config.ClusterVersion < clusterversion.Version3 {
-		return object.NewError(object.InvalidRequest, "rotating the secret needs cluster version %d: run `rangestore upgrade finalize`",
-			clusterversion.Version3)
-	}
 	current := m.keyring.GetSecret()
 	successor, isFound := m.keyring.FindSecret(request.SecretId)
 	if successor == current {
+		m.skipsAbsentNodes.Store(request.SkipsAbsentNodes)
 		return nil
 	}
 	skippedNames, err := checkRotationReadiness(m.nodes.ListNodes(), request)
@@ -103,6 +111,7 @@ func (m *KeyManager) RotateSecret(ctx context.Context, request *pb.RotateSecret,
 	if err != nil {
 		return err
 	}
+	m.skipsAbsentNodes.Store(request.SkipsAbsentNodes)
 	return m.ReplaceWrappedKey(ctx, wrapped, "cluster secret rotated", "secret_id", request.SecretId, "skipped_nodes", skippedNames)
 }
 

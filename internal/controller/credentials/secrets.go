@@ -11,14 +11,14 @@ import (
 // SealAccessKey returns a copy of a new key that may enter the log.
 func (m *KeyManager) SealAccessKey(key *pb.AccessKey) (*pb.AccessKey, error) {
 	sealed := key.CloneVT()
-	sealed.Secret, sealed.SealedSecret = "", m.clusterKey.SealAccessSecret(key.Id, key.Secret)
+	sealed.Secret, sealed.SealedSecret = "", m.keyring.GetKey().SealAccessSecret(key.Id, key.Secret)
 	return sealed, systemstate.ValidateSecret(key)
 }
 
 // OpenAccessKeys replaces the sealed secret of each stored key by its text.
 func (m *KeyManager) OpenAccessKeys(accessKeys ...*pb.AccessKey) (err error) {
 	for _, key := range accessKeys {
-		if key.Secret, err = m.clusterKey.OpenAccessSecret(key.Id, key.SealedSecret); err != nil {
+		if key.Secret, err = m.keyring.GetKey().OpenAccessSecret(key.Id, key.SealedSecret); err != nil {
 			return err
 		}
 		key.SealedSecret = nil
@@ -35,7 +35,8 @@ func (m *KeyManager) SealStoredSecrets() error {
 		stored, err := systemstate.ReadAccessKeys(view)
 		for _, key := range stored {
 			if key.Secret != "" {
-				unsealed = append(unsealed, &pb.AccessKey{Id: key.Id, SealedSecret: m.clusterKey.SealAccessSecret(key.Id, key.Secret)})
+				sealed := m.keyring.GetKey().SealAccessSecret(key.Id, key.Secret)
+				unsealed = append(unsealed, &pb.AccessKey{Id: key.Id, SealedSecret: sealed})
 			}
 		}
 		return err

@@ -122,6 +122,7 @@ func (e *Evaluator) GetStatus() *pb.ClusterStatus {
 		checks.addFinding(CodeRecoveryUnreconciled, 1, "requests may fail with 503 meanwhile")
 	}
 	checks.checkSecretRotation(status.Nodes, e.keyring.GetWrappedKey())
+	checks.checkDataKey(status.Nodes, e.keyring.GetWrappedKey(), e.term.GetClusterVersion())
 	if err := e.keyring.GetSecret().CheckStrength(); err != nil {
 		checks.addFinding(CodeSecretWeak, 1, "%v", err)
 	}

@@ -4,6 +4,9 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/controller/credentials"
+
 	"github.com/rangestore/rangestore/internal/clusterkey"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -16,6 +19,8 @@ const (
 		"the old one until `rangestore secret rotate` has run, and the new one afterwards."
 	remedyWaitForPurge = "This ends by itself once the cluster is healthy, and the named nodes have no quarantined store and no fenced/system-* file: " +
 		"delete those, or move them off the host. Otherwise read the logs of the nodes."
+	remedyStartKeyHolders = "Start or decommission the named nodes. While the `.new` files exist, " +
+		"`rangestore secret rotate --skip-absent-nodes` continues without them."
 )
 
 // checkSecretRotation reports the earliest step of a rotation that a live node has yet to take.
@@ -47,5 +52,20 @@ func (l *checkList) checkSecretRotation(nodes []*pb.NodeStatus, wrapped []byte) 
 		addNodes(CodeSecretRotating, remedyRotateSecret, "has no new secret", func(report *pb.SecretReport) bool { return !hasNewFile(report) })
 		addNodes(CodeSecretRotating, remedyRotateSecret, "has a new secret",
 			func(report *pb.SecretReport) bool { return hasNewFile(report) && !hasError(report) })
+	}
+}
+
+// checkDataKey reports that new objects do not have a new data key yet.
+func (l *checkList) checkDataKey(nodes []*pb.NodeStatus, wrapped []byte, version clusterversion.Version) {
+	if !credentials.NeedsDataKeyRenewal(wrapped, version) {
+		return
+	}
+	l.addFinding(CodeSecretPurging, 1, "the new data key is used once it is archived and synced on every node")
+	l.byCode[CodeSecretPurging].Remedy = remedyWaitForPurge
+	for _, node := range nodes {
+		if credentials.IsAbsentKeyHolder(node) {
+			l.addFinding(CodeSecretPurging, 1, "%s: sends no heartbeats", node.Report.Name)
+			l.byCode[CodeSecretPurging].Remedy = remedyStartKeyHolders
+		}
 	}
 }

@@ -34,6 +34,6 @@ func (w *Worker) sealHeader(header *pb.ShardHeader) *pb.ShardHeader {
 		return header
 	}
 	sealed := header.CloneVT()
-	clusterkey.SealOwner(key.NewPartCipher(object.WriteID(chunk.WriteId)), sealed.Chunk.Owner)
+	clusterkey.SealOwner(key.GetActiveKey().NewPartCipher(object.WriteID(chunk.WriteId)), sealed.Chunk.Owner)
 	return sealed
 }

@@ -24,7 +24,7 @@ func (c *cluster) generateKey() *clusterkey.Key {
 // writeSealedChunk stores a chunk as a gateway does from cluster version 3, without committing it.
 func (c *cluster) writeSealedChunk(key *clusterkey.Key, size int) *testChunk {
 	chunk := c.newChunk(size)
-	clusterkey.SealOwner(key.NewPartCipher(object.WriteID(chunk.reference.WriteId)), chunk.reference.Owner)
+	clusterkey.SealOwner(key.GetActiveKey().NewPartCipher(object.WriteID(chunk.reference.WriteId)), chunk.reference.Owner)
 	require.NoError(c.t, c.writeChunk(c.t.Context(), chunk))
 	return chunk
 }
