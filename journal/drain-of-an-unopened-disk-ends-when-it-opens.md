@@ -1,4 +1,4 @@
-# The drain of an unopened disk ends when it opens (open)
+# The drain of an unopened disk ends when it opens
 
 **Found by** an independent check of the core, on real processes. The previous release has it too.
 
@@ -10,3 +10,5 @@
 Draining every unreported disk of the node would include other unopened directories, and draining by path would include an empty replacement disk.
 
 **Test.** `TestKnownIssueDrainOfAnUnopenedDiskEndsWhenItOpens`.
+
+**Closed later** by the rule in [permanent-node-ids.md](permanent-node-ids.md), whose tests replace those named here.

@@ -21,3 +21,5 @@ Starting a node at the former address under a new name ends it. There was no tim
 With a new name, the former member still stays unused while the dead node may return, and its node passes `safe-to-stop`. `status` now names the dead node; an empty node at its address restores reads.
 
 **Tests.** `TestEmptyHostCannotTakeTheNameOfAStorageNodeAtAnotherAddress`, `TestNameOfADecommissionedStorageNodeIsFreeForANewProcess`, `TestKnownIssueDisksOfADisplacedNodeCountAsLost`.
+
+**Closed later** by the rule in [permanent-node-ids.md](permanent-node-ids.md), whose tests replace those named here.

@@ -6,3 +6,5 @@
 
 **Open.** No fix was attempted. Refusing on any failed call would flap under CPU starvation, because its timeout is 2 s, and would not correct `status`.
 `TestKnownIssueStorageNodeThatAnswersNoCallCountsAsHealthy` shows the wrong status; its cluster has no volumes.
+
+**Closed later** by the rule in [storage-nodes-must-answer-calls.md](storage-nodes-must-answer-calls.md), whose tests replace those named here.

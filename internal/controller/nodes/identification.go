@@ -43,7 +43,7 @@ func isSameInstallation(registration, report *pb.NodeReport) bool {
 		return true
 	case report.Address == "" || registration.Address != report.Address:
 		return false
-	case report.BootId != 0 && registration.BootId == report.BootId:
+	case report.BootId != 0 && (registration.BootId == report.BootId || registration.NodeId == report.BootId):
 		return true
 	}
 	return report.Role == pb.NodeRole_NODE_ROLE_STORAGE && slices.ContainsFunc(report.Disks, func(disk *pb.DiskReport) bool {
