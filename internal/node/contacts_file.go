@@ -3,7 +3,6 @@ package node
 import (
 	"bytes"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
@@ -11,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/rangestore/rangestore/internal/atomicfile"
 	"github.com/rangestore/rangestore/internal/packed"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
@@ -87,22 +87,7 @@ func (f metadataFile) String() string { return filepath.Join(f.directory, f.name
 func (f metadataFile) openFile() (readableFile, error) { return f.fileSystem.Open(f.String()) }
 
 func (f metadataFile) replaceFile(content []byte) error {
-	file, err := f.fileSystem.Create(f.String()+".new", vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(content)
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	if err := f.fileSystem.Rename(f.String()+".new", f.String()); err != nil {
-		return err
-	}
-	directory, err := f.fileSystem.OpenDir(f.directory)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return atomicfile.ReplacePebbleFile(f.fileSystem, f.String(), content)
 }
 
 type storageContactsFile struct {
@@ -117,17 +102,9 @@ func (f storageContactsFile) openFile() (readableFile, error) {
 }
 
 func (f storageContactsFile) replaceFile(content []byte) error {
-	file, err := f.fileSystem.CreateFile(f.String() + ".new")
-	if err != nil {
-		return err
-	}
 	blocks := volumefile.AllocateBlocks(len(content))
 	copy(blocks, content)
-	if err := errors.Join(file.WriteAt([][]byte{blocks}, 0), file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	if err := f.fileSystem.RenameFile(f.String()+".new", f.String()); err != nil {
-		return err
-	}
-	return f.fileSystem.SyncDirectory(f.directory)
+	return atomicfile.ReplaceFile(f.fileSystem, f.String(), func(file volumefile.File) error {
+		return file.WriteAt([][]byte{blocks}, 0)
+	})
 }

@@ -5,16 +5,20 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/rangestore/rangestore/internal/backoff"
 )
 
 const (
 	// campaignStaggerTicks separates the first campaigns of a range's replicas.
-	campaignStaggerTicks = 2
-	campaignRetryTicks   = 3
-	maxCampaignBackoff   = 2
+	campaignStaggerTicks  = 2
+	campaignRetryTicks    = 3
+	maxCampaignRetryTicks = 12
 	// idleCampaignsPerTick spreads the failover of idle ranges, so that the others go first.
 	idleCampaignsPerTick = 400
 )
+
+var campaignBackoff = backoff.Policy[uint64]{Min: campaignRetryTicks, Max: maxCampaignRetryTicks}
 
 // electionState decides when a follower campaigns.
 type electionState struct {
@@ -162,7 +166,7 @@ func (r *replica) campaignIfDue(tick uint64) bool {
 // postponeCampaign gives the running election time to finish.
 func (r *replica) postponeCampaign() {
 	e := &r.election
-	delay := uint64(campaignRetryTicks << min(e.attemptCount/2, maxCampaignBackoff))
+	delay := campaignBackoff.GetDelay(e.attemptCount / 2)
 	e.campaignTick, e.shouldCampaign = r.store.getTick()+delay+r.getJitter(delay), false
 	e.attemptCount++
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/rangestore/rangestore/internal/atomicfile"
 	"github.com/rangestore/rangestore/internal/crc32c"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -83,20 +84,8 @@ func (v *inventory) updateRecord(change func(*pb.InventoryRecord)) error {
 	if err != nil {
 		return err
 	}
-	e := v.engine
-	path := e.getPath(pebbleDirectory, inventoryName)
-	file, err := e.fs.Create(path+".new", vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(append(binary.BigEndian.AppendUint32(nil, crc32c.ComputeChecksum(encoded)), encoded...))
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	if err := e.fs.Rename(path+".new", path); err != nil {
-		return err
-	}
-	return e.syncDirectory(e.getPath(pebbleDirectory))
+	content := append(binary.BigEndian.AppendUint32(nil, crc32c.ComputeChecksum(encoded)), encoded...)
+	return atomicfile.ReplacePebbleFile(v.engine.fs, v.engine.getPath(pebbleDirectory, inventoryName), content)
 }
 
 // setClusterID lets a later store on this disk tell which cluster a quarantined directory belongs to.

@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/rangestore/rangestore/internal/backoff"
 )
 
 const (
@@ -15,6 +17,8 @@ const (
 	// acceptanceTicks is how long the checksum of an accepted replica decides.
 	acceptanceTicks = comparisonTimeoutTicks
 )
+
+var recheckBackoff = backoff.Policy[uint64]{Min: minRecheckTicks, Max: comparisonTimeoutTicks}
 
 // confirmationState is the volatile part of pb.AppliedRecord.IsUnconfirmed.
 //
@@ -97,7 +101,7 @@ func (r *replica) compareUnconfirmedReplicas() {
 	if !r.applied.IsUnconfirmed && !slices.ContainsFunc(r.members, func(m *member) bool { return r.getIntegrityReport(m).GetIsUnconfirmed() }) {
 		c.recheckDelay = 0
 	} else if s.getTick() >= c.recheckTick && r.canProposeChecksum() && s.monitor.comparisonBudget.Add(-1) >= 0 {
-		c.recheckDelay = min(max(2*c.recheckDelay, minRecheckTicks), comparisonTimeoutTicks)
+		c.recheckDelay = recheckBackoff.GetNextDelay(c.recheckDelay)
 		c.recheckTick = s.getTick() + c.recheckDelay
 		r.proposeChecksum(s.options.Clock.GetWall().UnixMicro())
 	}

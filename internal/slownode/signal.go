@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/backoff"
 	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -19,6 +20,8 @@ const (
 	minHoldTime = 10 * time.Second
 	maxHoldTime = 10 * time.Minute
 )
+
+var holdBackoff = backoff.Policy[time.Duration]{Min: minHoldTime, Max: maxHoldTime}
 
 // signal is the history of one measurement: of a disk, of a node's round trips, or of its silence.
 type signal struct {
@@ -64,7 +67,7 @@ func (s *signal) beginExclusion(node *pb.NodeReport, now time.Duration) {
 	if now-s.releasedAt > maxHoldTime {
 		s.holdTime = 0
 	}
-	s.holdTime, s.abnormalAt = min(max(2*s.holdTime, minHoldTime), maxHoldTime), now
+	s.holdTime, s.abnormalAt = holdBackoff.GetNextDelay(s.holdTime), now
 	s.exclusion = &pb.Exclusion{Address: node.Address, BootId: node.BootId, Cause: s.cause, DiskId: s.diskID,
 		LatencyUs: s.latency.Microseconds(), BaselineUs: s.baseline.Microseconds(), HoldUs: s.holdTime.Microseconds()}
 }

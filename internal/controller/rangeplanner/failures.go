@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/backoff"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -20,6 +21,8 @@ const (
 	// minFailureDuration is how long a leader must report a store as failed before that is acted on or shown.
 	minFailureDuration = 5 * time.Second
 )
+
+var targetBackoff = backoff.Policy[time.Duration]{Min: minTargetDelay, Max: maxTargetDelay}
 
 // targetFailure is the series of failed moves to one boot of a store.
 type targetFailure struct {
@@ -39,7 +42,7 @@ func (p *Planner) recordMove(change *Change, err error, now time.Duration) {
 			if now >= known.retryAt {
 				known.count++
 			}
-			delay := max(min(maxTargetDelay, minTargetDelay<<min(known.count-1, 8)), 2*(now-change.startedAt))
+			delay := max(targetBackoff.GetDelay(known.count-1), 2*(now-change.startedAt))
 			p.targetFailures[bootID] = targetFailure{known.count, err, max(known.retryAt, now+delay)}
 		}
 	}

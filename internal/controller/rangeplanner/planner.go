@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/backoff"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -26,6 +27,8 @@ const (
 	minMoveTimeout = 2 * time.Minute
 	minMoveRate    = 1 << 20
 )
+
+var retryBackoff = backoff.Policy[time.Duration]{Min: minRetryDelay, Max: maxRetryDelay}
 
 // Change is a request for the caller to send, and then to pass to FinishChange.
 type Change struct {
@@ -119,7 +122,7 @@ func (p *Planner) FinishChange(change *Change, err error, now time.Duration) {
 		known.failureCount, known.idleAt = 0, now+reportDelay
 		return
 	}
-	known.change, known.idleAt = nil, now+min(maxRetryDelay, minRetryDelay<<min(known.failureCount, 8))
+	known.change, known.idleAt = nil, now+retryBackoff.GetDelay(known.failureCount)
 	known.failureCount++
 }
 

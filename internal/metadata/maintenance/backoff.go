@@ -4,12 +4,16 @@ import (
 	"maps"
 	"sync"
 	"time"
+
+	"github.com/rangestore/rangestore/internal/backoff"
 )
 
 const (
 	minVolumeBackoff = 2 * time.Second
 	maxVolumeBackoff = 30 * time.Second
 )
+
+var volumeBackoffPolicy = backoff.Policy[time.Duration]{Min: minVolumeBackoff, Max: maxVolumeBackoff}
 
 // volumeBackoff keeps passes from repeatedly waiting for the same failing volume.
 type volumeBackoff struct {
@@ -54,7 +58,7 @@ func (b *volumeBackoff) recordResult(volumeID uint64, err error) (isFirstFailure
 		maps.DeleteFunc(b.failures, func(_ uint64, failure volumeFailure) bool { return time.Since(failure.retryAt) > retention })
 	}
 	previous, hasFailed := b.failures[volumeID]
-	delay := min(max(2*previous.delay, minVolumeBackoff), maxVolumeBackoff)
+	delay := volumeBackoffPolicy.GetNextDelay(previous.delay)
 	b.failures[volumeID] = volumeFailure{retryAt: time.Now().Add(delay), delay: delay}
 	return !hasFailed
 }
