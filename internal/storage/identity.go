@@ -23,8 +23,17 @@ type diskIdentity struct {
 	DiskID    uint64 `json:"disk_id"`
 	ClusterID uint64 `json:"cluster_id"`
 	Address   string `json:"address"`
-	// IsFinalized means that the cluster has reached clusterversion.Version4.
-	IsFinalized bool `json:"is_finalized,omitempty"`
+	// IsFinalized means that the cluster has reached clusterversion.Version4, whose release stores no ClusterVersion.
+	IsFinalized    bool                   `json:"is_finalized,omitempty"`
+	ClusterVersion clusterversion.Version `json:"cluster_version,omitempty"`
+}
+
+// getFormatVersion returns the version of the identity file, which keeps the releases of lower cluster versions away.
+func (i diskIdentity) getFormatVersion() clusterversion.Version {
+	if !i.IsFinalized {
+		return stateVersion
+	}
+	return max(clusterversion.Version4, i.ClusterVersion)
 }
 
 func (d *disk) getIdentityPath() string { return filepath.Join(d.directory, identityFileName) }
@@ -125,18 +134,17 @@ func (d *disk) setClusterID(clusterID uint64) (previousID uint64) {
 func (s *Service) SetClusterVersion(version clusterversion.Version) {
 	s.slotMutex.Lock()
 	defer s.slotMutex.Unlock()
-	if s.isFinalized = s.isFinalized || version >= clusterversion.Version4; s.isFinalized {
-		for _, d := range s.listDisks() {
-			d.finalizeIdentity()
-		}
+	s.clusterVersion = max(s.clusterVersion, version)
+	for _, d := range s.listDisks() {
+		d.raiseIdentityVersion(s.clusterVersion)
 	}
 }
 
-func (d *disk) finalizeIdentity() {
+func (d *disk) raiseIdentityVersion(version clusterversion.Version) {
 	d.identityMutex.Lock()
 	defer d.identityMutex.Unlock()
-	if !d.identity.IsFinalized {
-		d.identity.IsFinalized = true
+	if version > d.identity.getFormatVersion() {
+		d.identity.IsFinalized, d.identity.ClusterVersion = true, version
 		d.isIdentityUnsaved.Store(true)
 		d.notifyStateWriter()
 	}

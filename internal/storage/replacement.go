@@ -205,9 +205,8 @@ func (s *Service) addDisk(slot *diskSlot, d *disk) error {
 			other.current.Store(nil) // The disk has moved, and no two reports may have its ID.
 		}
 	}
-	if d.clusterKey.Store(s.clusterKey); s.isFinalized {
-		d.finalizeIdentity()
-	}
+	d.clusterKey.Store(s.clusterKey)
+	d.raiseIdentityVersion(s.clusterVersion)
 	slot.setDisk(d)
 	s.publishMounts()
 	return nil

@@ -11,6 +11,7 @@ import (
 
 	"github.com/rangestore/rangestore/internal/admission"
 	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/diskerror"
 	"github.com/rangestore/rangestore/internal/mountpoint"
 	"github.com/rangestore/rangestore/internal/object"
@@ -67,10 +68,10 @@ type Service struct {
 	mutex   sync.Mutex
 	workers sync.WaitGroup
 
-	// slotMutex serializes the changes of slots with those of clusterKey and isFinalized. It is never held during I/O.
-	slotMutex   sync.Mutex
-	clusterKey  *clusterKeyState
-	isFinalized bool
+	// slotMutex serializes the changes of slots with those of clusterKey and clusterVersion. It is never held during I/O.
+	slotMutex      sync.Mutex
+	clusterKey     *clusterKeyState
+	clusterVersion clusterversion.Version
 	// openDirectories maps the ID of each disk that is not closed to its directory.
 	openDirectories sync.Map
 	historyMutex    sync.Mutex

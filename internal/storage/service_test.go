@@ -247,14 +247,15 @@ func TestIdentityKeepsEarlierReleasesAwayOnceTheUpgradeIsFinalized(t *testing.T)
 		return bytes.Contains(content, fmt.Appendf(nil, `{"version":%d,`, version))
 	}
 	diskID := node.Service.ListDisks()[0].DiskId
-	node.Service.SetClusterVersion(clusterversion.Version3)
 	require.NoError(t, node.Service.SetClusterID(5))
 	require.True(t, hasVersion(2))
 	node.Service.SetClusterVersion(clusterversion.Version4)
 	waitUntil(t, func() bool { return hasVersion(4) })
+	node.Service.SetClusterVersion(clusterversion.Version5)
+	waitUntil(t, func() bool { return hasVersion(5) })
 	node.Stop(t)
 
 	node = storagetest.Start(t, node.Options)
 	require.Equal(t, diskID, node.Service.ListDisks()[0].DiskId)
-	require.True(t, hasVersion(4))
+	require.True(t, hasVersion(5))
 }

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/diskerror"
 	"github.com/rangestore/rangestore/internal/volumefile"
 )
@@ -18,17 +19,15 @@ import (
 // space and a JSON object.
 const (
 	stateCopyCount = 2
-	// Version 2 has the layout of version 1. It keeps the first release away from a disk that this one has written.
-	stateVersion = 2
-	// finalizedStateVersion is that of an identity from clusterversion.Version4. It has the same layout, and keeps earlier releases away.
-	finalizedStateVersion = 4
+	// stateVersion has the layout of version 1, and so have the higher versions of an identity.
+	stateVersion = clusterversion.Version2
 )
 
 var errStateDamaged = errors.New("no copy in the file is intact")
 
 type stateEnvelope struct {
-	Version int             `json:"version"`
-	State   json.RawMessage `json:"state"`
+	Version clusterversion.Version `json:"version"`
+	State   json.RawMessage        `json:"state"`
 }
 
 func formatStateLine(encoded []byte) []byte {
@@ -43,8 +42,8 @@ func isStateLost(err error) bool {
 // encodeStateBlock returns one copy of the content of the state file at path.
 func encodeStateBlock(path string, state any) ([]byte, error) {
 	version := stateVersion
-	if identity, isIdentity := state.(diskIdentity); isIdentity && identity.IsFinalized {
-		version = finalizedStateVersion
+	if identity, isIdentity := state.(diskIdentity); isIdentity {
+		version = identity.getFormatVersion()
 	}
 	encoded, err := json.Marshal(state)
 	if err == nil {
@@ -127,8 +126,9 @@ func visitStateFile(fileSystem volumefile.FS, path string, visit func(stateEnvel
 		if !bytes.Equal(line, formatStateLine(encoded)) || json.Unmarshal(encoded, &envelope) != nil {
 			continue
 		}
-		if envelope.Version > finalizedStateVersion {
-			return fmt.Errorf("file %q has format version %d, and this program reads up to version %d", path, envelope.Version, finalizedStateVersion)
+		if envelope.Version > clusterversion.Latest {
+			return fmt.Errorf("%w: file %q has format version %d, and this program reads up to version %d",
+				clusterversion.ErrUnsupported, path, envelope.Version, clusterversion.Latest)
 		}
 		return visit(envelope)
 	}
