@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -32,7 +31,7 @@ func (c *Client) acknowledgeLosses(ctx context.Context) error {
 		result, err := c.Metadata.QuerySystem(ctx, key, query)
 		if epoch := result.GetRecoveryEpoch(); err == nil && epoch != 0 {
 			operation := &pb.SystemCommand_AcknowledgeLoss{AcknowledgeLoss: epoch}
-			result, err = c.Metadata.ProposeSystem(ctx, key, &pb.SystemCommand{RequiredVersion: clusterversion.Version4, Operation: operation})
+			result, err = c.Metadata.ProposeSystem(ctx, key, &pb.SystemCommand{Operation: operation})
 		}
 		if err != nil {
 			return fmt.Errorf("acknowledge the loss in the range of key %v: %w", key, err)

@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/rangestore/rangestore/internal/clusterkey"
-	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -208,8 +207,8 @@ func (l *relinker) moveChunk(ctx context.Context, chunk *pb.ChunkReference, sour
 	// A quarantine outlasts the commit floor, which a reference scan may raise at any time, so the floor must not refuse the move.
 	move := &pb.MoveChunk{Chunk: chunk, SourceVolumeId: sourceID, TargetVolumeId: target.Id, ReencodingUptimeUs: math.MaxInt64}
 	_, err = l.metadata.Propose(ctx, chunk.Owner.RangeKey, &pb.Command{
-		Time:            &pb.CommandTime{WallUs: now.GetWallUs(), UptimeUs: now.GetUptimeUs(), UnverifiedOffsetUs: max(0, now.GetUnverifiedOffsetUs())},
-		RequiredVersion: clusterversion.Version3, Operation: &pb.Command_MoveChunk{MoveChunk: move},
+		Time:      &pb.CommandTime{WallUs: now.GetWallUs(), UptimeUs: now.GetUptimeUs(), UnverifiedOffsetUs: max(0, now.GetUnverifiedOffsetUs())},
+		Operation: &pb.Command_MoveChunk{MoveChunk: move},
 	})
 	if errors.Is(err, object.Conflict) {
 		return false, nil // The version is deleted, or the chunk has moved.

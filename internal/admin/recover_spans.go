@@ -133,22 +133,7 @@ func (s *tierSurvey) assessSpans() (spans []assessedSpan) {
 		spans, position = append(spans, assessedSpan{span, s.assessRange(surveyed, gapState), rebuild.GetPendingLoss(surveyed.getNewestReplica())}), span.End
 	}
 	addGap(keys.GetFullSpan().End)
-	clearResumedLosses(spans, ranges)
 	return spans
-}
-
-// clearResumedLosses covers the system and volume ranges, which record no `range resume-deletions` below cluster version 4.
-// That command needs every range to serve, so it has followed all rebuilds up to the epoch of an object range that has applied it.
-func clearResumedLosses(spans []assessedSpan, ranges []*surveyedRange) {
-	var resumedEpoch uint64
-	for _, surveyed := range ranges {
-		resumedEpoch = max(resumedEpoch, rebuild.GetResumedEpoch(surveyed.getNewestReplica()))
-	}
-	for index, span := range spans {
-		if span.loss != nil && span.loss.Epoch <= resumedEpoch && span.Start.GetSpace() != keys.SpaceObject {
-			spans[index].loss = nil
-		}
-	}
 }
 
 // assessGaps returns the state of the keys that have no quorum according to the stores that answer. An absent node may have their

@@ -3,15 +3,16 @@ package admin
 import (
 	"encoding/binary"
 	"fmt"
-	"slices"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
-	"github.com/rangestore/rangestore/internal/knownissue"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/systemstate"
 	"github.com/rangestore/rangestore/internal/witness"
 )
 
@@ -150,36 +151,27 @@ func TestLaterGenerationKeepsItsKeysFromARebuild(t *testing.T) {
 	require.Equal(t, 2, countSpans(tier.assessSpans(), spanUnreachable))
 }
 
-// isSystemLossReported surveys a tier at cluster version 3 whose system and volume ranges were rebuilt under systemEpoch.
-func isSystemLossReported(t *testing.T, systemEpoch uint64, objectRecovery *pb.RangeRecovery) bool {
-	objectState, err := (&pb.ObjectRangeState{Recovery: objectRecovery}).MarshalVT()
+// `range resume-deletions` acknowledges the loss in a range that an earlier release has rebuilt, too.
+func TestLossOfTheSystemRangeIsReportedUntilItIsAcknowledged(t *testing.T) {
+	epoch := witness.GetNextRebuildEpoch(0)
+	span := keys.SpaceSystem.GetSpan()
+	machine, err := systemstate.NewMachine(span, binary.AppendUvarint([]byte{byte(clusterversion.Version3)}, epoch))
 	require.NoError(t, err)
 	store := &pb.StoreInventory{Identity: &pb.StoreIdentity{StoreId: 1}}
 	tier := &tierSurvey{stores: map[string]*pb.StoreInventory{"1": store}, marks: &witness.MarkMap{}}
-	for index, span := range []keys.Span{keys.SpaceSystem.GetSpan(), keys.SpaceVolume.GetSpan(), keys.SpaceObject.GetSpan()} {
-		tier.addRange(span, uint64(index+1), 1)
-		epoch, state := systemEpoch, binary.AppendUvarint([]byte{byte(clusterversion.Version3)}, systemEpoch)
-		if span.Start.GetSpace() == keys.SpaceObject {
-			epoch, state = objectRecovery.GetEpoch(), objectState
-		}
-		if store.Replicas[index].MachineState = state; epoch != 0 {
-			store.Replicas[index].History = &pb.History{Epoch: epoch, Loss: &pb.RangeLoss{Epoch: epoch}}
-		}
-	}
-	spans := tier.assessSpans()
-	return slices.ContainsFunc(spans, func(span assessedSpan) bool { return span.loss != nil && span.Start.GetSpace() != keys.SpaceObject })
-}
+	tier.addRange(span, 1, 1)
+	store.Replicas[0].History = &pb.History{Epoch: epoch, Loss: &pb.RangeLoss{Epoch: epoch}}
+	store.Replicas[0].MachineState = machine.EncodeState()
+	require.NotNil(t, tier.assessSpans()[0].loss)
 
-func TestResumedObjectRangeEndsTheLossOfTheSystemRange(t *testing.T) {
-	firstEpoch := witness.GetNextRebuildEpoch(0)
-	secondEpoch := witness.GetNextRebuildEpoch(firstEpoch)
-	require.True(t, isSystemLossReported(t, firstEpoch, &pb.RangeRecovery{Epoch: firstEpoch, HoldsDeletions: true}))
-	require.True(t, isSystemLossReported(t, secondEpoch, &pb.RangeRecovery{Epoch: firstEpoch}))
-	require.False(t, isSystemLossReported(t, firstEpoch, &pb.RangeRecovery{Epoch: firstEpoch}))
-	require.False(t, isSystemLossReported(t, firstEpoch, &pb.RangeRecovery{Epoch: secondEpoch}))
-}
-
-// At cluster version 3, `range resume-deletions` changes no range state in this tier.
-func TestKnownIssueSystemLossStaysReportedAtClusterVersion3(t *testing.T) {
-	knownissue.RequireSymptom(t, isSystemLossReported(t, witness.GetNextRebuildEpoch(0), nil), "the loss is reported after deletions were resumed")
+	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
+	require.NoError(t, err)
+	defer db.Close()
+	acknowledgment := &pb.SystemCommand{Operation: &pb.SystemCommand_AcknowledgeLoss{AcknowledgeLoss: epoch}}
+	encoded, err := clusterversion.EncodeCommand(acknowledgment, clusterversion.MinServing)
+	require.NoError(t, err)
+	_, err = machine.Apply(db.NewIndexedBatch(), span.Start, encoded, true)
+	require.NoError(t, err)
+	store.Replicas[0].MachineState = machine.EncodeState()
+	require.Nil(t, tier.assessSpans()[0].loss)
 }

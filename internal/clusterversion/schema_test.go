@@ -29,7 +29,7 @@ func removeShortFields(schema *Schema) *Schema {
 
 func TestShortFieldsChangeNoVerdict(t *testing.T) {
 	schema, reference := NewSchema(&pb.Command{}), removeShortFields(NewSchema(&pb.Command{}))
-	valid, err := EncodeCommand(makeCommitPart())
+	valid, err := EncodeCommand(makeCommitPart(), Latest)
 	require.NoError(t, err)
 	require.NoError(t, schema.CheckMessage(valid))
 	random, acceptedCount := rand.New(rand.NewPCG(1, 0)), 0
@@ -46,21 +46,23 @@ func TestShortFieldsChangeNoVerdict(t *testing.T) {
 }
 
 func TestAppendedCommandNamesItsVersion(t *testing.T) {
-	for version, expected := range map[Version]Version{0: Version2, Version3: Version3} {
+	for _, test := range []struct{ named, clusterVersion, expected Version }{
+		{0, 0, MinServing}, {0, Version2, Version2}, {0, Latest, Latest}, {Version3, Latest, Version3},
+	} {
 		command, decoded := makeCommitPart(), new(pb.Command)
-		command.RequiredVersion = version
-		extended, encoded, err := AppendCommandField([]byte{9}, command)
+		command.RequiredVersion = test.named
+		extended, encoded, err := AppendCommandField([]byte{9}, command, test.clusterVersion)
 		require.NoError(t, err)
 		require.Equal(t, packed.AppendField([]byte{9}, encoded), extended)
 		require.LessOrEqual(t, len(encoded), command.SizeVT()+MaxEncodingOverhead)
 		require.NoError(t, decoded.UnmarshalVT(encoded))
-		command.RequiredVersion = expected
+		command.RequiredVersion = test.expected
 		require.True(t, command.EqualVT(decoded))
 	}
 }
 
 func BenchmarkCheckMessage(b *testing.B) {
-	encoded, err := EncodeCommand(makeCommitPart())
+	encoded, err := EncodeCommand(makeCommitPart(), Latest)
 	require.NoError(b, err)
 	for name, schema := range map[string]*Schema{"table": NewSchema(&pb.Command{}), "general": removeShortFields(NewSchema(&pb.Command{}))} {
 		b.Run(name, func(b *testing.B) {

@@ -261,7 +261,7 @@ func (c *testCluster) proposeObject(_ context.Context, key keys.RangeKey, comman
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	encoded, encodeErr := clusterversion.EncodeCommand(command)
+	encoded, encodeErr := clusterversion.EncodeCommand(command, clusterversion.MinServing)
 	result, applyErr := c.applyCommand(key, encoded)
 	outcome := &pb.Outcome{}
 	return outcome, errors.Join(encodeErr, applyErr, outcome.UnmarshalVT(result), object.DecodeError(outcome.Error))

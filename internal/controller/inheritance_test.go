@@ -98,24 +98,6 @@ func TestLargeOutcomesAreInheritedWithinTheCommandSizeLimit(t *testing.T) {
 	})
 }
 
-// A range that gets its first sequence below version 3 refuses every rollback to before a minute later.
-func TestRecreatedBucketIsPreparedWithTraces(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := newTestCluster(t)
-		require.ErrorIs(t, c.proposeRejection(makeTestKey(c.createBucket(1), 0), 0, object.NoSuchKey), object.NoSuchKey)
-		require.NoError(t, c.deleteBucket())
-		var versions []clusterversion.Version
-		c.interceptObject.Store(new(func(_ keys.RangeKey, command *pb.Command) error {
-			if command.GetInheritTokens() != nil || command.GetConfigureBucket() != nil {
-				versions = append(versions, command.RequiredVersion)
-			}
-			return c.ctx.Err()
-		}))
-		c.createBucket(1)
-		require.Equal(t, []clusterversion.Version{clusterversion.Version3, clusterversion.Version3}, versions)
-	})
-}
-
 func TestRecreatedBucketSharesNoSecondWithItsPredecessor(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t)
@@ -191,5 +173,23 @@ func TestKnownIssueInheritingManyTokensOutlastsARequest(t *testing.T) {
 		startedAt := time.Now()
 		c.createBucket(1)
 		knownissue.RequireSymptom(t, time.Since(startedAt) > requestTimeout, "recreating a bucket with millions of request tokens times out")
+	})
+}
+
+// A range that gets its first sequence below version 3 refuses every rollback to before a minute later.
+func TestRecreatedBucketIsPreparedWithTheClusterVersion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t)
+		require.ErrorIs(t, c.proposeRejection(makeTestKey(c.createBucket(1), 0), 0, object.NoSuchKey), object.NoSuchKey)
+		require.NoError(t, c.deleteBucket())
+		var versions []clusterversion.Version
+		c.interceptObject.Store(new(func(_ keys.RangeKey, command *pb.Command) error {
+			if command.GetInheritTokens() != nil || command.GetConfigureBucket() != nil {
+				versions = append(versions, command.RequiredVersion)
+			}
+			return c.ctx.Err()
+		}))
+		c.createBucket(1)
+		require.Equal(t, []clusterversion.Version{0, 0}, versions, "the commands name no version of their own")
 	})
 }

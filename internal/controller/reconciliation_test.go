@@ -79,7 +79,7 @@ func (c *testCluster) recoverRanges(archive ...archivedRange) {
 		if archived.span.Start.GetSpace() == keys.SpaceObject {
 			command = &pb.Command{RequiredVersion: clusterversion.Version3, Operation: &pb.Command_MarkRecovered{MarkRecovered: mark}}
 		}
-		encoded, encodeErr := clusterversion.EncodeCommand(command)
+		encoded, encodeErr := clusterversion.EncodeCommand(command, clusterversion.MinServing)
 		_, applyErr := c.applyCommand(archived.span.Start, encoded)
 		require.NoError(c, errors.Join(encodeErr, applyErr))
 	}

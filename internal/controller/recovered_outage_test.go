@@ -18,7 +18,7 @@ import (
 
 func applyMaintenance(t *testing.T, c *testCluster) *pb.CommandTime {
 	now := c.nodes[1].GetTime()
-	encoded, err := clusterversion.EncodeCommand(&pb.Command{Time: now, Operation: &pb.Command_ExpireRecords{ExpireRecords: &pb.ExpireRecords{}}})
+	encoded, err := clusterversion.EncodeCommand(&pb.Command{Time: now, Operation: &pb.Command_ExpireRecords{ExpireRecords: &pb.ExpireRecords{}}}, clusterversion.Version2)
 	require.NoError(t, err)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

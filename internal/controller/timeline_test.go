@@ -261,7 +261,7 @@ func (c *testCluster) storeSample(t *testing.T, sample *pb.TimeSample) {
 		{ControllerId: 1, Operation: &pb.SystemCommand_BeginTerm{BeginTerm: &pb.Empty{}}},
 		{ControllerId: 1, Operation: &pb.SystemCommand_PutSample{PutSample: sample}},
 	} {
-		encoded, err := clusterversion.EncodeCommand(command)
+		encoded, err := clusterversion.EncodeCommand(command, clusterversion.Version2)
 		require.NoError(t, err)
 		c.mutex.Lock()
 		_, err = c.applyCommand(keys.MakeSystemKey(), encoded)

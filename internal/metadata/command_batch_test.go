@@ -28,7 +28,7 @@ func appendTestCommand(commands []byte, timeoutMs uint64, key keys.RangeKey, bod
 
 func TestEachCommandOfABatchHasItsOwnOutcome(t *testing.T) {
 	runWithSingleNode(t, func(t *testing.T, n *singleNode) {
-		deletion, err := clusterversion.EncodeCommand(&pb.Command{Operation: &pb.Command_DeleteObject{DeleteObject: &pb.DeleteObject{}}})
+		deletion, err := clusterversion.EncodeCommand(&pb.Command{Operation: &pb.Command_DeleteObject{DeleteObject: &pb.DeleteObject{}}}, clusterversion.Version2)
 		require.NoError(t, err)
 		commands := appendTestCommand([]byte{5}, 0, testKey, deletion)
 		commands = appendTestCommand(commands, 1000, keys.MakeObjectKey(testBucketID+1, "key"), deletion)

@@ -158,7 +158,7 @@ func TestReadWaitsForTheEarlierStampedCommandsOfItsKey(t *testing.T) {
 
 func stampPendingCommand(t *testing.T, stamper *CommitStamper, objectKey string, command *pb.Command) replica.ResultReceiver {
 	command.RequiredVersion = clusterversion.Version4
-	encoded, err := clusterversion.EncodeCommand(command)
+	encoded, err := clusterversion.EncodeCommand(command, clusterversion.Version2)
 	require.NoError(t, err)
 	_, receiver := stamper.StampCommand(keys.MakeObjectKey(testBucketID, objectKey), encoded, replica.ResultFunc(func([]byte, error) {}))
 	return receiver
@@ -235,7 +235,7 @@ func TestLeaderWithoutATimeChangesNoVersion(t *testing.T) {
 			{RequiredVersion: clusterversion.Version4, Operation: &pb.Command_CompleteUpload{CompleteUpload: &pb.CompleteUpload{}}},
 			{RequiredVersion: clusterversion.Version4, Operation: &pb.Command_RollBackKeys{RollBackKeys: &pb.RollBackKeys{}}},
 		} {
-			body, err := clusterversion.EncodeCommand(command)
+			body, err := clusterversion.EncodeCommand(command, clusterversion.Version2)
 			require.NoError(t, err)
 			request := &pb.RangeRequest{Kind: pb.RequestKind_REQUEST_KIND_COMMAND, Key: testKey, Body: body}
 			_, err = rpc.ExecuteRange.Call(t.Context(), n.endpoint.Client, n.endpoint.Address, request)

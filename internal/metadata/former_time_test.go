@@ -18,7 +18,7 @@ func TestSampleOfAReplacedTierStaysOutOfTheLog(t *testing.T) {
 	s := &service{Options: Options{GetRecoveredTime: func() *pb.CommandTime { return &pb.CommandTime{UptimeUs: 100e6, ElapsedUs: 3e6} }}}
 	key := keys.MakeObjectKey(1, "key")
 	encodeCommand := func(uptimeUs int64) []byte {
-		encoded, err := clusterversion.EncodeCommand(objectstatetest.NewPut(&pb.CommandTime{UptimeUs: uptimeUs}, objectstatetest.NewPart(1, 1, 1, 1), nil))
+		encoded, err := clusterversion.EncodeCommand(objectstatetest.NewPut(&pb.CommandTime{UptimeUs: uptimeUs}, objectstatetest.NewPart(1, 1, 1, 1), nil), clusterversion.Version2)
 		require.NoError(t, err)
 		return encoded
 	}

@@ -47,7 +47,7 @@ func runWithSingleNode(t *testing.T, test func(*testing.T, *singleNode)) {
 
 // sendCommand returns the error in the outcome of command.
 func (n *singleNode) sendCommand(kind pb.RequestKind, key keys.RangeKey, command *pb.Command) error {
-	body, err := clusterversion.EncodeCommand(command)
+	body, err := clusterversion.EncodeCommand(command, clusterversion.Version2)
 	assert.NoError(n.t, err)
 	response, err := rpc.ExecuteRange.Call(n.t.Context(), n.endpoint.Client, n.endpoint.Address, &pb.RangeRequest{Kind: kind, Key: key, Body: body})
 	assert.NoError(n.t, err)

@@ -95,5 +95,5 @@ func encodeFloorCommand(state []byte, request *pb.RaiseFloor) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return clusterversion.EncodeCommand(command)
+	return clusterversion.EncodeCommand(command, clusterversion.MinServing)
 }

@@ -13,7 +13,7 @@ import (
 // ProposeAndArchive is Propose for a command with a request token that `recover` must not lose. The command takes
 // effect at its commit, but succeeds only once the archive has it, also if its outcome is a recorded one.
 func (c *Client) ProposeAndArchive(ctx context.Context, key keys.RangeKey, command *pb.Command) (*pb.Outcome, error) {
-	body, err := encodeBody(command)
+	body, err := c.encodeBody(command)
 	if err != nil {
 		return nil, fmt.Errorf("encode %T: %w", command, err)
 	}

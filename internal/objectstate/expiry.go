@@ -6,7 +6,6 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -116,9 +115,6 @@ func ScanExpiredRecords(view statemachine.View, cursor []byte, now *pb.CommandTi
 	if expiredCount := window.expired.getCount(); expiredCount > 0 && expiredCount*maxSurvivorsPerExpired >= window.survivors.getCount() {
 		step.Key, _ = r.parseRecordKey(nil, window.start)
 		step.Command = &pb.Command{Time: now, Operation: &pb.Command_ExpireRecords{ExpireRecords: &pb.ExpireRecords{Cursor: window.start, FloorLagUs: floorLag}}}
-		if selectExpiryColumn(cursor) == keys.ColumnTrace {
-			step.Command.RequiredVersion = clusterversion.Version3
-		}
 	}
 	return step, window.survivorExpiry, r.releaseView()
 }

@@ -29,7 +29,7 @@ func openMemoryDB(t testing.TB) *pebble.DB {
 }
 
 func encodeCommand(t testing.TB, command *pb.Command) []byte {
-	encoded, err := clusterversion.EncodeCommand(command)
+	encoded, err := clusterversion.EncodeCommand(command, clusterversion.Version2)
 	require.NoError(t, err)
 	return encoded
 }

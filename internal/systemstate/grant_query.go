@@ -27,19 +27,6 @@ func MarkInactiveGrants(view statemachine.View, accessKeys []*pb.AccessKey) erro
 	return nil
 }
 
-// CheckGrant returns the rejection that cluster version 3 would give to a new grant. err is a storage failure.
-func CheckGrant(view statemachine.View, keyID string, grant *pb.Grant) (rejection, err error) {
-	key, err := readRecord[pb.AccessKey](view, makeRecordKey(kindAccessKey, keyID))
-	if key == nil {
-		return nil, err
-	}
-	bucket, err := ReadBucketHeader(view, grant.Bucket)
-	if err != nil {
-		return nil, err
-	}
-	return addBoundGrant(key, grant, bucket), nil
-}
-
 // ListAmbiguousGrants returns the grants without a bucket ID whose key is older than their bucket, if that name may
 // have been reused. Each is in a key that has only its ID and name besides.
 // Format 2 kept only the grants of the keys that may create the bucket. Format 1 kept all, and did not record which name it reused.

@@ -53,7 +53,7 @@ func (r *testRange) applyCommand(command *pb.SystemCommand) (*pb.SystemResult, e
 		key = keys.MakeVolumeKey(volume.Id)
 	}
 	command.ControllerId = r.controllerID
-	encoded, err := clusterversion.EncodeCommand(command)
+	encoded, err := clusterversion.EncodeCommand(command, clusterversion.Version2)
 	if r.isFormat1 {
 		encoded, err = command.MarshalVT()
 	}
@@ -102,7 +102,7 @@ func TestCommandOfNewerBuildStopsReplica(t *testing.T) {
 		{RequiredVersion: clusterversion.Latest + 1, Operation: &pb.SystemCommand_BeginTerm{BeginTerm: &pb.Empty{}}},
 		{Operation: &pb.SystemCommand_SetNodeState{SetNodeState: &pb.SetNodeState{State: 99}}},
 	} {
-		encoded, err := clusterversion.EncodeCommand(command)
+		encoded, err := clusterversion.EncodeCommand(command, clusterversion.Version2)
 		require.NoError(t, err)
 		_, err = new(machine).Apply(newTestRange(t).db.NewIndexedBatch(), keys.MakeSystemKey(), encoded, true)
 		require.ErrorIs(t, err, clusterversion.ErrUnsupported, "%v", command)

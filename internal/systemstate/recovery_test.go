@@ -26,7 +26,7 @@ func TestRecoveredVolumeRangeSkipsIDsAndGenerations(t *testing.T) {
 	recovered, err := NewMachine(span, nil)
 	require.NoError(t, err)
 	mark := &pb.SystemCommand_MarkRecovered{MarkRecovered: &pb.MarkRecovered{Epoch: epoch, HighestVolumeId: 9}}
-	encoded, err := clusterversion.EncodeCommand(&pb.SystemCommand{RequiredVersion: clusterversion.Version3, Operation: mark})
+	encoded, err := clusterversion.EncodeCommand(&pb.SystemCommand{RequiredVersion: clusterversion.Version3, Operation: mark}, clusterversion.Version2)
 	require.NoError(t, err)
 	batch := r.db.NewIndexedBatch()
 	for range 2 {

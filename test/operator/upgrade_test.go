@@ -44,7 +44,7 @@ func migrateFixture(t *testing.T, cluster *devtest.Cluster) {
 
 // requireRefusalOfRelease requires that a node of each tier exits when it starts with the executable at path, and that
 // the cluster is healthy again once it has its former executable.
-func requireRefusalOfRelease(t *testing.T, cluster *devtest.Cluster, path string, expected error) {
+func requireRefusalOfRelease(t *testing.T, cluster *devtest.Cluster, path, expectedPattern string) {
 	for _, name := range []string{"storage-0", "metadata-0"} {
 		node := cluster.GetNode(name)
 		node.Kill()
@@ -52,7 +52,7 @@ func requireRefusalOfRelease(t *testing.T, cluster *devtest.Cluster, path string
 		node.Arguments[0] = path
 		require.NoError(t, node.Start())
 		waitUntil(t, name+" exits", func() bool { return strings.Contains(node.DescribeProcess(), "exit status 1") })
-		require.Contains(t, string(readFile(t, node.LogFile)[logSize:]), expected.Error())
+		require.Regexp(t, expectedPattern, string(readFile(t, node.LogFile)[logSize:]))
 		node.Arguments[0] = formerPath
 		require.NoError(t, node.Start())
 		waitUntil(t, name+" is ready", func() bool { return passesProbe(node, "ready") })
@@ -82,7 +82,7 @@ func TestRollingUpgradeFailsNoRequest(t *testing.T) {
 	require.NoError(t, stopLoad())
 	cluster.WaitUntilHealthy(t)
 
-	requireRefusalOfRelease(t, cluster, predecessorPath, clusterversion.ErrUnsupported)
+	requireRefusalOfRelease(t, cluster, predecessorPath, `version 5\b.* up to (version )?4\b`)
 	require.NotContains(t, readLogs(t, cluster.Nodes), "corrupt")
 	expected := fmt.Sprintf("%[1]d of %[1]d versions are intact.\n", 3*imageCount.Load())
 	require.Equal(t, expected, string(cluster.RunCommand(t, "verify", bucket)))
@@ -94,7 +94,7 @@ func TestThisReleaseRefusesTheNextClusterVersion(t *testing.T) {
 	cluster := devtest.Start(t, devtest.Options{NodeExecutable: nextPath})
 	createBucket(t, cluster.NewS3Client(0))
 	require.NoError(t, backUpImage(t.Context(), cluster.NewS3Client(0), "first/"))
-	requireRefusalOfRelease(t, cluster, cluster.Executable, clusterversion.ErrUnsupported)
+	requireRefusalOfRelease(t, cluster, cluster.Executable, clusterversion.ErrUnsupported.Error())
 	require.NotContains(t, readLogs(t, cluster.Nodes), "corrupt")
 	cluster.RunCommand(t, "verify", bucket)
 }
@@ -105,7 +105,7 @@ func TestOlderReleaseIsUpgradedOnlyThroughAFullStop(t *testing.T) {
 	client := cluster.NewS3Client(1)
 	createBucket(t, client)
 	require.NoError(t, backUpImage(t.Context(), client, "first/"))
-	requireRefusalOfRelease(t, cluster, cluster.Executable, clusterversion.ErrFullStopRequired)
+	requireRefusalOfRelease(t, cluster, cluster.Executable, clusterversion.ErrFullStopRequired.Error())
 	requireFailure(t, clusterversion.ErrFullStopRequired.Error(), "upgrade", "finalize", "--dir", cluster.Directory)
 	require.NoError(t, backUpImage(t.Context(), client, "second/"))
 	expected := describeVersions(t, client)

@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -77,9 +76,7 @@ func (c *Coordinator) beginBucketChange(change *pb.BucketChange, requester *pb.B
 	begin := &pb.BeginBucketChange{
 		Change: change, NewBucketId: object.NewRandomID(), Requester: cmp.Or(requester, &pb.BucketRequester{}),
 	}
-	command := &pb.SystemCommand{
-		RequiredVersion: clusterversion.Version3, Operation: &pb.SystemCommand_BeginBucketChange{BeginBucketChange: begin},
-	}
+	command := &pb.SystemCommand{Operation: &pb.SystemCommand_BeginBucketChange{BeginBucketChange: begin}}
 	begin.Time = c.timeline.GetCommandTime()
 	begin.Time.SignedAtUs = change.GetSignedAtUs()
 	return c.term.ProposeCommand(command)
@@ -161,11 +158,6 @@ func (c *Coordinator) configureSpan(ctx context.Context, bucket *pb.Bucket, span
 		command := &pb.Command{
 			Time:      c.timeline.GetCommandTime(),
 			Operation: &pb.Command_ConfigureBucket{ConfigureBucket: bucket.Config},
-		}
-		if bucket.Config.Quota != nil || bucket.Config.Encryption != nil {
-			command.RequiredVersion = clusterversion.Version3
-		} else if bucket.Config.Generation == 1 {
-			command.RequiredVersion = clusterversion.Version3
 		}
 		outcome, err := c.proposeObject(ctx, key, command)
 		switch {

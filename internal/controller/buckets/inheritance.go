@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/objectstate"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -64,9 +63,8 @@ func (c *Coordinator) raiseSequence(bucket *pb.Bucket, span keys.Span, minSequen
 			return 0, err
 		}
 		outcome, err := c.proposeObject(c.term.GetContext(), key, &pb.Command{
-			Time:            c.timeline.GetCommandTime(),
-			RequiredVersion: clusterversion.Version4,
-			Operation:       &pb.Command_RaiseSequence{RaiseSequence: minSequence},
+			Time:      c.timeline.GetCommandTime(),
+			Operation: &pb.Command_RaiseSequence{RaiseSequence: minSequence},
 		})
 		if err != nil {
 			c.waitForBucketRetry(c.term.GetContext(), bucket, key, err)
@@ -81,9 +79,8 @@ func (c *Coordinator) raiseSequence(bucket *pb.Bucket, span keys.Span, minSequen
 func (c *Coordinator) storeTokens(bucketID uint64, records []*pb.TokenRecord) error {
 	for len(records) > 0 {
 		outcome, err := c.proposeObject(c.term.GetContext(), keys.MakeObjectKey(bucketID, records[0].ObjectKey), &pb.Command{
-			Time:            c.timeline.GetCommandTime(),
-			RequiredVersion: clusterversion.Version3,
-			Operation:       &pb.Command_InheritTokens{InheritTokens: &pb.TokenRecords{Records: records}},
+			Time:      c.timeline.GetCommandTime(),
+			Operation: &pb.Command_InheritTokens{InheritTokens: &pb.TokenRecords{Records: records}},
 		})
 		if err != nil {
 			return err

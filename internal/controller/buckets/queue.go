@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/statemachine"
@@ -142,7 +141,7 @@ func (c *Coordinator) isDoneWithin(done <-chan struct{}, timeout time.Duration) 
 func (c *Coordinator) storeBucketChange(change *pb.BucketChange, requester *pb.BucketRequester) error {
 	queued := &pb.BeginBucketChange{Change: change, Requester: cmp.Or(requester, &pb.BucketRequester{})}
 	_, err := c.term.ProposeCommand(&pb.SystemCommand{
-		RequiredVersion: clusterversion.Version4, Operation: &pb.SystemCommand_QueueBucketChange{QueueBucketChange: queued},
+		Operation: &pb.SystemCommand_QueueBucketChange{QueueBucketChange: queued},
 	})
 	if err == nil {
 		c.ResumeStoredChanges(change.Name)
@@ -190,7 +189,7 @@ func (c *Coordinator) runStoredChanges(name string) error {
 		}
 		identity := &pb.BucketChange{Name: name, RequestId: queued.Change.RequestId}
 		if _, err := c.term.ProposeCommand(&pb.SystemCommand{
-			RequiredVersion: clusterversion.Version4, Operation: &pb.SystemCommand_DequeueBucketChange{DequeueBucketChange: identity},
+			Operation: &pb.SystemCommand_DequeueBucketChange{DequeueBucketChange: identity},
 		}); err != nil {
 			return err
 		}

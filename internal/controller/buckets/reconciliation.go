@@ -10,7 +10,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/statemachine"
@@ -121,7 +120,7 @@ func (c *Coordinator) reconcileBucket(name string, id uint64) error {
 	}
 	request := &pb.ReconcileBucket{Name: name, BucketId: id, Config: copies.newest, DeletedGeneration: copies.deletedGeneration}
 	result, err := c.term.ProposeCommand(&pb.SystemCommand{
-		RequiredVersion: clusterversion.Version3, Operation: &pb.SystemCommand_ReconcileBucket{ReconcileBucket: request},
+		Operation: &pb.SystemCommand_ReconcileBucket{ReconcileBucket: request},
 	})
 	if err != nil {
 		return err

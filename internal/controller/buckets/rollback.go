@@ -14,9 +14,8 @@ import (
 // RollBackKeys proposes one batch of a rollback. Its new retentions start from the controller's time, not from the operator's.
 func (c *Coordinator) RollBackKeys(ctx context.Context, request *pb.RollbackRequest, version clusterversion.Version) (*pb.RollbackOutcome, error) {
 	actions := request.GetKeys().GetActions()
-	if version < clusterversion.Version3 || len(actions) == 0 {
-		return nil, object.NewError(object.InvalidRequest, "a rollback needs cluster version %d and an action, but has version %d and %d actions",
-			clusterversion.Version3, version, len(actions))
+	if len(actions) == 0 {
+		return nil, object.NewError(object.InvalidRequest, "the rollback of bucket %q has no action", request.BucketName)
 	}
 	if err := c.timeline.CheckTimeReconciled(); err != nil {
 		return nil, err
@@ -24,7 +23,7 @@ func (c *Coordinator) RollBackKeys(ctx context.Context, request *pb.RollbackRequ
 	c.term.LogAudit("rollback requested", "bucket", request.BucketName, "to", time.UnixMicro(request.TimeUs).UTC(), "key_count", len(actions),
 		"first_key", string(actions[0].ObjectKey), "last_key", string(actions[len(actions)-1].ObjectKey))
 	command := &pb.Command{
-		Time: c.timeline.GetCommandTime(), RequiredVersion: min(version, clusterversion.Latest),
+		Time: c.timeline.GetCommandTime(), RequiredVersion: version,
 		Operation: &pb.Command_RollBackKeys{RollBackKeys: request.Keys},
 	}
 	object.AssignVersionTag(command)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 
-	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/statemachine"
@@ -46,16 +45,6 @@ func (m *KeyManager) commitChange(
 		logged = &pb.AccessKeyChange{Change: &pb.AccessKeyChange_Create{Create: sealed}}
 	}
 	command := &pb.SystemCommand{RequestId: requestID, Operation: &pb.SystemCommand_ChangeAccessKey{ChangeAccessKey: logged}}
-	if change.GetGrant() != nil {
-		if err := m.prepareGrant(command); err != nil {
-			return nil, err
-		}
-	}
-	if changesValidity(change) {
-		if err := m.term.RequireThirdVersion(command, "disabling or expiring a key"); err != nil {
-			return nil, err
-		}
-	}
 	result, err := m.term.ProposeCommand(command)
 	if err != nil {
 		return nil, err
@@ -73,22 +62,10 @@ func (m *KeyManager) commitChange(
 	return []*pb.AccessKey{key}, nil
 }
 
-func changesValidity(change *pb.AccessKeyChange) bool {
-	switch change.GetChange().(type) {
-	case *pb.AccessKeyChange_SetDisabled, *pb.AccessKeyChange_SetExpiresAtUs:
-		return true
-	default:
-		return change.GetCreate().GetExpiresAtUs() != 0 || change.GetCreate().GetIsDisabled()
-	}
-}
-
 // RecordKeyUses stores when a gateway last used each key.
 func (m *KeyManager) RecordKeyUses(uses *pb.KeyUses) error {
 	command := &pb.SystemCommand{Operation: &pb.SystemCommand_RecordKeyUses{RecordKeyUses: uses}}
-	err := m.term.RequireThirdVersion(command, "the last use of a key")
-	if err == nil {
-		_, err = m.term.ProposeCommand(command)
-	}
+	_, err := m.term.ProposeCommand(command)
 	return err
 }
 
@@ -107,22 +84,4 @@ func (m *KeyManager) ListAccessKeys() ([]*pb.AccessKey, error) {
 		key.Secret, key.SealedSecret = "", nil
 	}
 	return accessKeys, nil
-}
-
-// prepareGrant sets the required version of a command that adds a grant. Before cluster version 3 the system range accepts
-// a grant on any name, so it is checked here.
-func (m *KeyManager) prepareGrant(command *pb.SystemCommand) error {
-	if m.term.GetClusterVersion() >= clusterversion.Version3 {
-		command.RequiredVersion = clusterversion.Version3
-		return nil
-	}
-	var rejection error
-	if err := m.term.ReadView(func(view statemachine.View) (err error) {
-		change := command.GetChangeAccessKey()
-		rejection, err = systemstate.CheckGrant(view, change.Id, change.GetGrant())
-		return err
-	}); err != nil {
-		return err
-	}
-	return rejection
 }

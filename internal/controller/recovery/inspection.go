@@ -109,7 +109,7 @@ func (r *Reconciler) proposeToRanges(ranges []inspectedRange, makeCommand func(*
 		group.Go(func() error {
 			return r.visitor.VisitRangesInOrder(target.span, func(ctx context.Context, remaining keys.Span) (keys.RangeKey, error) {
 				command := makeCommand(target.recovery)
-				command.Time, command.RequiredVersion = r.timeline.GetCommandTime(), max(command.RequiredVersion, clusterversion.Version3)
+				command.Time = r.timeline.GetCommandTime()
 				outcome, err := r.proposeObject(ctx, remaining.Start, command)
 				return outcome.GetRangeEndKey(), err
 			})

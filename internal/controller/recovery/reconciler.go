@@ -290,7 +290,7 @@ func (r *Reconciler) readRebuildSample() (*pb.TimeSample, error) {
 
 func (r *Reconciler) advanceRecovery(request *pb.AdvanceRecovery) error {
 	operation := &pb.SystemCommand_AdvanceRecovery{AdvanceRecovery: request}
-	_, err := r.term.ProposeCommand(&pb.SystemCommand{RequiredVersion: clusterversion.Version3, Operation: operation})
+	_, err := r.term.ProposeCommand(&pb.SystemCommand{Operation: operation})
 	return err
 }
 
@@ -307,7 +307,7 @@ func (r *Reconciler) ResumeDeletions(ctx context.Context) (*pb.Reconciliation, e
 		})
 		if err == nil {
 			operation := &pb.SystemCommand_DeleteFindings{DeleteFindings: r.term.GetState().Recovery.GetEpoch()}
-			_, err = r.term.ProposeCommand(&pb.SystemCommand{RequiredVersion: clusterversion.Version3, Operation: operation})
+			_, err = r.term.ProposeCommand(&pb.SystemCommand{Operation: operation})
 		}
 		return &pb.Reconciliation{HeldRangeCount: uint64(len(held))}, err
 	})

@@ -162,7 +162,7 @@ func (t *Term) waitForStore(done <-chan error) error {
 // ProposeCommand commits a command of this term to the system range. A rejection is an error.
 func (t *Term) ProposeCommand(command *pb.SystemCommand) (*pb.SystemResult, error) {
 	command.ControllerId = t.id
-	encoded, err := clusterversion.EncodeCommand(command)
+	encoded, err := clusterversion.EncodeCommand(command, t.getCommandVersion())
 	if err != nil {
 		return nil, err
 	}
@@ -184,6 +184,15 @@ func (t *Term) ProposeCommand(command *pb.SystemCommand) (*pb.SystemResult, erro
 		return nil, err
 	}
 	return result, object.DecodeError(result.Error)
+}
+
+// getCommandVersion is clusterversion.Version2 until the term has loaded an initialized cluster. Its first commands
+// precede the migration, and must leave the system range readable for the release that wrote it.
+func (t *Term) getCommandVersion() clusterversion.Version {
+	if state := t.confirmed.Load(); state != nil && state.Config != nil {
+		return state.Config.ClusterVersion
+	}
+	return clusterversion.Version2
 }
 
 // ReadView calls read with a linearizable view. After an error, read may still be running.

@@ -171,7 +171,7 @@ func (r *resumer) makeResumeCommand(history *replica.RangeHistory, highestVolume
 	case span.Contains(volumeKey) && highestVolumeID != 0:
 		// The planner allocates above the highest record. The tombstone has no effect if the record exists.
 		tombstone := &pb.Volume{Id: highestVolumeID, Generation: 1, IsSealed: true, IsSwept: true}
-		command, err = clusterversion.EncodeCommand(&pb.SystemCommand{Operation: &pb.SystemCommand_PutVolume{PutVolume: tombstone}})
+		command, err = clusterversion.EncodeCommand(&pb.SystemCommand{Operation: &pb.SystemCommand_PutVolume{PutVolume: tombstone}}, resumeCommandVersion)
 		return volumeKey, command, err
 	case span.Start.GetSpace() != keys.SpaceObject:
 		return nil, nil, nil
@@ -191,15 +191,19 @@ func (r *resumer) makeResumeCommand(history *replica.RangeHistory, highestVolume
 		EndUs:   max(state.UptimeUs, now.UptimeUs+now.ElapsedUs) + quarantineMargin.Microseconds(),
 	}
 	operation := &pb.Command_ResumeRange{ResumeRange: &pb.ResumeRange{Quarantine: quarantine}}
-	command, err = clusterversion.EncodeCommand(&pb.Command{Operation: operation})
+	command, err = clusterversion.EncodeCommand(&pb.Command{Operation: operation}, resumeCommandVersion)
 	return span.Start, command, err
 }
+
+// resumeCommandVersion is low because a range resumes before its data is migrated, and before its node knows the
+// cluster version.
+const resumeCommandVersion = clusterversion.Version2
 
 func encodeRecoveryMark(space keys.Space, mark *pb.MarkRecovered) ([]byte, error) {
 	if space == keys.SpaceObject {
 		operation := &pb.Command_MarkRecovered{MarkRecovered: mark}
-		return clusterversion.EncodeCommand(&pb.Command{RequiredVersion: clusterversion.Version3, Operation: operation})
+		return clusterversion.EncodeCommand(&pb.Command{Operation: operation}, clusterversion.Version3)
 	}
 	operation := &pb.SystemCommand_MarkRecovered{MarkRecovered: mark}
-	return clusterversion.EncodeCommand(&pb.SystemCommand{RequiredVersion: clusterversion.Version3, Operation: operation})
+	return clusterversion.EncodeCommand(&pb.SystemCommand{Operation: operation}, clusterversion.Version3)
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/rangestore/rangestore/internal/clock"
-	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/objectstate"
@@ -43,12 +42,8 @@ func (w *Worker) runLifecyclePass(ctx context.Context, startKey keys.RangeKey) (
 			return objectstate.Step{}, errTimeUnreconciled
 		}
 		step, err := objectstate.ScanLifecycle(view, cursor, now, w.options.Cluster.GetSettings().LifecycleDayUs)
-		version := w.options.Cluster.GetClusterVersion()
-		if step.Command != nil && version < clusterversion.Version4 {
-			step.Command.GetApplyLifecycle().PlannedActionHashes = nil
-		}
-		if step.Command != nil && version >= clusterversion.Version3 {
-			step.Command.RequiredVersion = min(version, clusterversion.Latest)
+		if step.Command != nil {
+			step.Command.RequiredVersion = w.options.Cluster.GetClusterVersion()
 			object.AssignVersionTag(step.Command)
 		}
 		return step, err

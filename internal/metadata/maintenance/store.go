@@ -26,7 +26,7 @@ func (w *Worker) readRange(key keys.RangeKey, read func(statemachine.View) error
 
 // proposeCommand waits for the outcome and returns its error.
 func (w *Worker) proposeCommand(ctx context.Context, key keys.RangeKey, command *pb.Command, plannedEffects ...*pb.LifecycleEffect) error {
-	encoded, err := clusterversion.EncodeCommand(command)
+	encoded, err := clusterversion.EncodeCommand(command, w.options.Cluster.GetClusterVersion())
 	if err != nil {
 		return err
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/objectstate"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -17,7 +16,7 @@ func (w *Worker) makeBackfillJob() job {
 	return job{
 		name: "usage backfill",
 		getWriteCount: func(state *pb.ObjectRangeState) uint64 {
-			if objectstate.NeedsUsageBackfill(state) && w.options.Cluster.GetClusterVersion() >= clusterversion.Version3 {
+			if objectstate.NeedsUsageBackfill(state) {
 				return 1 + state.UsageEpoch
 			}
 			return 0
@@ -34,7 +33,7 @@ func (w *Worker) runBackfillPass(ctx context.Context, startKey keys.RangeKey) (p
 		if err != nil || !objectstate.NeedsUsageBackfill(state) {
 			return objectstate.Step{}, err
 		}
-		command := &pb.Command{RequiredVersion: clusterversion.Version3, Operation: &pb.Command_BackfillUsage{BackfillUsage: &pb.Empty{}}}
+		command := &pb.Command{Operation: &pb.Command_BackfillUsage{BackfillUsage: &pb.Empty{}}}
 		// The range state holds the cursor.
 		return objectstate.Step{Key: startKey, Command: command, NextCursor: startKey}, nil
 	})

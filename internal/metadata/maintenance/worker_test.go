@@ -12,6 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/clusterversion"
@@ -92,8 +93,14 @@ func (f *fixture) ListReplicas() (reports []*pb.RangeReport) {
 }
 
 func (f *fixture) Propose(key keys.RangeKey, command []byte, done func([]byte, error)) {
-	if f.proposalCount.Add(1); f.dropsProposals.Load() {
-		if decoded := (&pb.Command{}); decoded.UnmarshalVT(command) == nil && decoded.GetApplyLifecycle() != nil && string(key) < string(makeKey("m")) {
+	decoded := &pb.Command{}
+	assert.NoError(f.t, decoded.UnmarshalVT(command))
+	// The fixture writes commands of cluster version 2, whose usage a range counts once.
+	if decoded.GetBackfillUsage() == nil {
+		f.proposalCount.Add(1)
+	}
+	if f.dropsProposals.Load() {
+		if decoded.GetApplyLifecycle() != nil && string(key) < string(makeKey("m")) {
 			f.droppedProposal.Store(&objectstatetest.Request{Key: key, Command: command})
 		}
 		done(nil, &replica.RedirectError{})
@@ -118,7 +125,7 @@ func (f *fixture) GetReconciledTime() *pb.CommandTime {
 }
 
 func (f *fixture) GetClusterVersion() clusterversion.Version {
-	return max(clusterversion.Version2, f.clusterVersion.Load())
+	return max(clusterversion.MinServing, f.clusterVersion.Load())
 }
 
 func (f *fixture) GetSettings() *pb.Settings {
@@ -279,8 +286,8 @@ func TestLifecycleStepDuringAChangeOfLeaderIsReported(t *testing.T) {
 	})
 }
 
-func TestLifecycleStepExecutesOnlyItsReportedActionsFromVersion4(t *testing.T) {
-	for version, expectedVersionCount := range map[clusterversion.Version]int{clusterversion.Version3: 1, clusterversion.Version4: 2} {
+func TestLifecycleStepExecutesOnlyItsReportedActions(t *testing.T) {
+	for _, version := range []clusterversion.Version{clusterversion.MinServing, clusterversion.Latest} {
 		runWithWorker(t, &pb.Lifecycle{Rules: []*pb.LifecycleRule{{IsEnabled: true, ExpirationDays: 1}}}, func(t *testing.T, f *fixture) {
 			f.clusterVersion.Store(version)
 			f.putObject("a")
@@ -292,7 +299,7 @@ func TestLifecycleStepExecutesOnlyItsReportedActionsFromVersion4(t *testing.T) {
 			advanceTime(2 * lifecycleDay)
 			f.putObject("c")
 			f.ApplyBatch(proposal)
-			require.Equal(t, expectedVersionCount, f.CountRecords(keys.ColumnVersion), "cluster version %d", version)
+			require.Equal(t, 2, f.CountRecords(keys.ColumnVersion), "cluster version %d", version)
 		})
 	}
 }

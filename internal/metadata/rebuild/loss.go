@@ -55,15 +55,6 @@ func GetPendingLoss(replica *pb.SurvivingReplica) *pb.RangeLoss {
 	return nil
 }
 
-// GetResumedEpoch returns the epoch of an object range's rebuild if `range resume-deletions` has followed it, and otherwise 0.
-func GetResumedEpoch(replica *pb.SurvivingReplica) uint64 {
-	start := keys.RangeKey(replica.GetRange().GetStartKey())
-	if loss := getRecordedLoss(replica.GetHistory(), start); loss != nil && start.GetSpace() == keys.SpaceObject && GetPendingLoss(replica) == nil {
-		return loss.Epoch
-	}
-	return 0
-}
-
 // getRecordedLoss returns a loss with only an epoch if the third release, which records none, has rebuilt the range. That release
 // acknowledges a loss only in object ranges, so the others have one only until they serve.
 func getRecordedLoss(history *pb.History, start keys.RangeKey) *pb.RangeLoss {

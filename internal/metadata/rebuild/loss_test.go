@@ -52,7 +52,7 @@ func TestLossOfTheSystemRangeEndsWithTheAcknowledgmentOfItsEpoch(t *testing.T) {
 		machine, err := systemstate.NewMachine(span, state)
 		require.NoError(t, err)
 		command, err := clusterversion.EncodeCommand(&pb.SystemCommand{RequiredVersion: clusterversion.Version4,
-			Operation: &pb.SystemCommand_AcknowledgeLoss{AcknowledgeLoss: epoch}})
+			Operation: &pb.SystemCommand_AcknowledgeLoss{AcknowledgeLoss: epoch}}, clusterversion.MinServing)
 		require.NoError(t, err)
 		_, err = machine.Apply(nil, span.Start, command, false)
 		require.NoError(t, err)

@@ -334,7 +334,7 @@ func TestOnlyRequestedChangesOfTheSystemRangeAreWorthAnExport(t *testing.T) {
 		{Operation: &pb.SystemCommand_RegisterNode{RegisterNode: &pb.NodeReport{}}}:            false,
 		{Operation: &pb.SystemCommand_ChangeAccessKey{ChangeAccessKey: &pb.AccessKeyChange{}}}: true,
 	} {
-		encoded, err := clusterversion.EncodeCommand(command)
+		encoded, err := clusterversion.EncodeCommand(command, clusterversion.Version2)
 		require.NoError(t, err)
 		require.Equal(t, expected, needsExport(keys.MakeSystemKey(), encoded), command)
 	}

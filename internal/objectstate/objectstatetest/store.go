@@ -46,7 +46,7 @@ type Request struct {
 
 // NewRequest encodes command.
 func NewRequest(t testing.TB, key keys.RangeKey, command *pb.Command) Request {
-	encoded, err := clusterversion.EncodeCommand(command)
+	encoded, err := clusterversion.EncodeCommand(command, clusterversion.Version2)
 	require.NoError(t, err)
 	return Request{Key: key, Command: encoded}
 }
