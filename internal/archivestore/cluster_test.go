@@ -19,6 +19,7 @@ import (
 	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/clusterkey"
 	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/controller/referencescan"
 	"github.com/rangestore/rangestore/internal/controller/volumeplanner"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -112,7 +113,7 @@ func startCluster(t *testing.T, nodeCount int) *testCluster {
 			}
 			return rpc.Fault{}
 		}})
-	c.planner = volumeplanner.New(volumeplanner.Options{Cluster: c, Metadata: c, Client: c.transport,
+	c.planner = volumeplanner.New(volumeplanner.Options{Cluster: c, Metadata: c, Scanner: emptyScanner{}, Client: c.transport,
 		Clock: &simulatedClock{origin: time.Now()}, Logger: discardLogger})
 	go c.planner.Run(t.Context())
 	c.store = archivestore.NewClient(archivestore.Options{
@@ -306,4 +307,17 @@ func requireReadable(t *testing.T, reader archivestore.Reader, blobs ...testBlob
 		require.NoError(t, err)
 		require.True(t, slices.Equal(blob.data, data), "blob %q has wrong content", blob.Name)
 	}
+}
+
+// emptyScanner is the reference scan of a cluster without part records.
+type emptyScanner struct{}
+
+func (emptyScanner) GetProgress() string { return "" }
+
+func (emptyScanner) ScanVolumes(_ context.Context, requests []referencescan.Request) (*referencescan.Report, error) {
+	report := &referencescan.Report{}
+	for _, request := range requests {
+		report.Results = append(report.Results, referencescan.Result{IsSealed: true, CompleteSlots: ^request.OfflineSlots})
+	}
+	return report, nil
 }

@@ -95,7 +95,7 @@ func TestVolumeWithoutDisksIsRemovedUntilOneReturns(t *testing.T) {
 		for _, address := range c.addresses {
 			c.stopNode(address)
 		}
-		// The cluster also has one object volume, which is never removed.
+		// The cluster also has one object volume, which is rebuilt empty once its disks are gone.
 		requireUnavailableCount := func(expected uint64, delay time.Duration) {
 			t.Helper()
 			time.Sleep(delay)
@@ -106,7 +106,7 @@ func TestVolumeWithoutDisksIsRemovedUntilOneReturns(t *testing.T) {
 			c.restartNode(address, volumefile.NewMemoryFS())
 			require.NoError(t, c.nodes[address].Service.SetClusterID(clusterID))
 		}
-		requireUnavailableCount(1, 30*time.Second)
+		requireUnavailableCount(0, 30*time.Second)
 
 		c.restartNode(c.addresses[0], image)
 		requireUnavailableCount(0, 30*time.Second)

@@ -20,7 +20,6 @@ import (
 
 	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/clusterversion"
-	"github.com/rangestore/rangestore/internal/controller/volumeplanner"
 	"github.com/rangestore/rangestore/internal/keyring"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/membership"
@@ -155,7 +154,7 @@ func newUninitializedCluster(t *testing.T, storedCommands ...*pb.SystemCommand) 
 		node.controller.surveyStore = c.surveyStore
 		node.controller.probeNode = c.probeNode
 		node.controller.changeRange = func(context.Context, string, *pb.ChangeRangeRequest) error { return errors.ErrUnsupported }
-		node.controller.newVolumePlanner = func(volumeplanner.Cluster, *pb.ClusterRecovery) volumePlanner { return emptyVolumePlanner{} }
+		node.controller.newVolumePlanner = func(*controllerTerm, *pb.ClusterRecovery) volumePlanner { return emptyVolumePlanner{} }
 		c.nodes = append(c.nodes, node)
 	}
 	for _, node := range c.nodes {

@@ -12,7 +12,6 @@ import (
 	"github.com/rangestore/rangestore/internal/controller/health"
 	"github.com/rangestore/rangestore/internal/controller/nodes"
 	"github.com/rangestore/rangestore/internal/controller/term"
-	"github.com/rangestore/rangestore/internal/controller/volumeplanner"
 	"github.com/rangestore/rangestore/internal/keyring"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/metadata/rebuild"
@@ -81,7 +80,7 @@ type Controller struct {
 	surveyStore       func(ctx context.Context, address string) (*pb.StoreInventory, error)
 	archiveRange      func(context.Context, keys.RangeKey) (endKey keys.RangeKey, err error)
 	probeNode         func(ctx context.Context, address string) (bootID uint64, err error)
-	newVolumePlanner  func(volumeplanner.Cluster, *pb.ClusterRecovery) volumePlanner
+	newVolumePlanner  func(*controllerTerm, *pb.ClusterRecovery) volumePlanner
 
 	grantLease             func(context.Context, string, *pb.TierLeaseRequest) (*pb.TierLease, error)
 	listDestroyedAddresses func() []string
@@ -108,11 +107,8 @@ func New(options Options) *Controller {
 		probeNode: func(ctx context.Context, address string) (uint64, error) {
 			return slownode.ProbeAddress(ctx, options.Client, address)
 		},
-		newVolumePlanner: func(cluster volumeplanner.Cluster, recovery *pb.ClusterRecovery) volumePlanner {
-			return volumeplanner.New(volumeplanner.Options{
-				Cluster: cluster, Metadata: options.Metadata.RequireMajority(), Client: options.Client,
-				Clock: options.Clock, Logger: options.Logger, Recovery: recovery,
-			})
+		newVolumePlanner: func(t *controllerTerm, recovery *pb.ClusterRecovery) volumePlanner {
+			return newVolumePlanner(options, t, recovery)
 		},
 		leadershipChanged: make(chan struct{}, 1),
 	}

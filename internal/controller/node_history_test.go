@@ -14,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/controller/nodes"
-	"github.com/rangestore/rangestore/internal/controller/volumeplanner"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -254,7 +253,7 @@ func runNodeHistory(t *testing.T, seed uint64, seedOmission func(*testCluster)) 
 			runningHosts: map[string]*modelHost{}, isLeaving: map[uint64]bool{}, isDiskDraining: map[uint64]bool{},
 		}
 		h.changeControllers(func(controller *Controller) {
-			controller.newVolumePlanner = func(volumeplanner.Cluster, *pb.ClusterRecovery) volumePlanner { return h }
+			controller.newVolumePlanner = func(*controllerTerm, *pb.ClusterRecovery) volumePlanner { return h }
 		})
 		seedOmission(h.testCluster)
 		for range historyStepCount {

@@ -9,7 +9,6 @@ import (
 
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/controller/nodes"
-	"github.com/rangestore/rangestore/internal/controller/volumeplanner"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -26,7 +25,7 @@ func (p removalPlanner) CheckRemoval(string) error         { return p.removalErr
 
 func (c *testCluster) setRemovalResult(err error) {
 	c.changeControllers(func(controller *Controller) {
-		controller.newVolumePlanner = func(volumeplanner.Cluster, *pb.ClusterRecovery) volumePlanner {
+		controller.newVolumePlanner = func(*controllerTerm, *pb.ClusterRecovery) volumePlanner {
 			return removalPlanner{removalErr: err}
 		}
 	})

@@ -113,7 +113,7 @@ func TestSafeToStopRequiresAnAnswerSinceTheRequest(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t)
 		c.changeControllers(func(controller *Controller) {
-			controller.newVolumePlanner = func(cluster volumeplanner.Cluster, _ *pb.ClusterRecovery) volumePlanner {
+			controller.newVolumePlanner = func(cluster *controllerTerm, _ *pb.ClusterRecovery) volumePlanner {
 				return mirrorPlanner{cluster: cluster}
 			}
 		})

@@ -36,6 +36,9 @@ func (c *Client) PutVolume(ctx context.Context, volume *pb.Volume) error {
 	if volume.HasLargeCopies || volume.ReencodingUptimeUs != 0 {
 		command.RequiredVersion = clusterversion.Version3
 	}
+	if volume.TracksFormerMembers {
+		command.RequiredVersion = clusterversion.Version5
+	}
 	_, err := c.ProposeSystem(ctx, keys.MakeVolumeKey(volume.Id), command)
 	return err
 }

@@ -71,7 +71,7 @@ func (n *Node) startStorage(options StorageOptions, gatewayOptions GatewayOption
 	volumes := n.startVolumeClient(n.address, gatewayOptions.CacheSize)
 	repairer := repair.New(repair.Options{Server: n.server, Client: n.client, Metadata: n.metadata.RequireMajority(), Volumes: volumes,
 		Cluster: n.member, ListDisks: service.ListDisks, GetKey: n.clusterKey.Load, CheckTierLease: n.member.CheckTierLease, Logger: n.options.Logger,
-		DrainTornShards: service.DrainTornShards})
+	})
 	n.startWorker(service.Run)
 	keeper := marks.New(marks.Options{Server: n.server, FS: options.FS, Disks: service, Logger: n.options.Logger,
 		GetKey: n.keyring.GetKey, ReloadKey: service.ReloadClusterKey, GetContacts: n.getLastContacts,

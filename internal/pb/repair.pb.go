@@ -24,6 +24,58 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type StaleMemberAction int32
+
+const (
+	// Drop the member if the comparison shows it to be surplus. It is for archive volumes, and controllers of cluster version 4.
+	StaleMemberAction_STALE_MEMBER_ACTION_COMPARE StaleMemberAction = 0
+	// Keep the member, and add it to the former members of the record.
+	StaleMemberAction_STALE_MEMBER_ACTION_KEEP StaleMemberAction = 1
+	// Drop the member unless it has a quarantined chunk that cannot be copied.
+	StaleMemberAction_STALE_MEMBER_ACTION_RELEASE StaleMemberAction = 2
+)
+
+// Enum value maps for StaleMemberAction.
+var (
+	StaleMemberAction_name = map[int32]string{
+		0: "STALE_MEMBER_ACTION_COMPARE",
+		1: "STALE_MEMBER_ACTION_KEEP",
+		2: "STALE_MEMBER_ACTION_RELEASE",
+	}
+	StaleMemberAction_value = map[string]int32{
+		"STALE_MEMBER_ACTION_COMPARE": 0,
+		"STALE_MEMBER_ACTION_KEEP":    1,
+		"STALE_MEMBER_ACTION_RELEASE": 2,
+	}
+)
+
+func (x StaleMemberAction) Enum() *StaleMemberAction {
+	p := new(StaleMemberAction)
+	*p = x
+	return p
+}
+
+func (x StaleMemberAction) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (StaleMemberAction) Descriptor() protoreflect.EnumDescriptor {
+	return file_repair_proto_enumTypes[0].Descriptor()
+}
+
+func (StaleMemberAction) Type() protoreflect.EnumType {
+	return &file_repair_proto_enumTypes[0]
+}
+
+func (x StaleMemberAction) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use StaleMemberAction.Descriptor instead.
+func (StaleMemberAction) EnumDescriptor() ([]byte, []int) {
+	return file_repair_proto_rawDescGZIP(), []int{0}
+}
+
 // RepairMemberRequest makes a disk of the receiving node the complete member of a slot. If the
 // record names another disk for the slot, or none, the worker changes the record when it is done.
 type RepairMemberRequest struct {
@@ -36,8 +88,15 @@ type RepairMemberRequest struct {
 	OfflineSlots uint64 `protobuf:"varint,4,opt,name=offline_slots,json=offlineSlots,proto3" json:"offline_slots,omitempty"`
 	// By slot: a boot of the member's node during which the member was complete, or 0 if none is known.
 	CompleteBootIds []uint64 `protobuf:"fixed64,5,rep,packed,name=complete_boot_ids,json=completeBootIds,proto3" json:"complete_boot_ids,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The planner has a reference scan decide what no complete member can, so the record names every replaced member.
+	// False for archive volumes, and from a controller of cluster version 4: those trust a comparison of all members.
+	ReliesOnScan bool `protobuf:"varint,500,opt,name=relies_on_scan,json=reliesOnScan,proto3" json:"relies_on_scan,omitempty"`
+	// A scan has found every referenced chunk on the target while it had this MemberInfo.inventory_digest.
+	VerifiedDigest *uint64 `protobuf:"fixed64,501,opt,name=verified_digest,json=verifiedDigest,proto3,oneof" json:"verified_digest,omitempty"`
+	// A scan has found that no chunk of the volume is or can become referenced, so the repair needs no source.
+	IsUnreferenced bool `protobuf:"varint,502,opt,name=is_unreferenced,json=isUnreferenced,proto3" json:"is_unreferenced,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RepairMemberRequest) Reset() {
@@ -105,6 +164,98 @@ func (x *RepairMemberRequest) GetCompleteBootIds() []uint64 {
 	return nil
 }
 
+func (x *RepairMemberRequest) GetReliesOnScan() bool {
+	if x != nil {
+		return x.ReliesOnScan
+	}
+	return false
+}
+
+func (x *RepairMemberRequest) GetVerifiedDigest() uint64 {
+	if x != nil && x.VerifiedDigest != nil {
+		return *x.VerifiedDigest
+	}
+	return 0
+}
+
+func (x *RepairMemberRequest) GetIsUnreferenced() bool {
+	if x != nil {
+		return x.IsUnreferenced
+	}
+	return false
+}
+
+// StaleMemberRequest concerns a member of the receiving node that holds no slot. The node first copies the chunks that only
+// this member has to the recorded ones. A member without shards is dropped, and one that does hold a slot is sealed.
+type StaleMemberRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	DiskId   uint64                 `protobuf:"fixed64,1,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	VolumeId uint64                 `protobuf:"varint,2,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
+	Action   StaleMemberAction      `protobuf:"varint,500,opt,name=action,proto3,enum=rangestore.StaleMemberAction" json:"action,omitempty"`
+	// For STALE_MEMBER_ACTION_RELEASE: the record whose members the scan has verified.
+	Generation    uint64 `protobuf:"varint,501,opt,name=generation,proto3" json:"generation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StaleMemberRequest) Reset() {
+	*x = StaleMemberRequest{}
+	mi := &file_repair_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StaleMemberRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StaleMemberRequest) ProtoMessage() {}
+
+func (x *StaleMemberRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_repair_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StaleMemberRequest.ProtoReflect.Descriptor instead.
+func (*StaleMemberRequest) Descriptor() ([]byte, []int) {
+	return file_repair_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *StaleMemberRequest) GetDiskId() uint64 {
+	if x != nil {
+		return x.DiskId
+	}
+	return 0
+}
+
+func (x *StaleMemberRequest) GetVolumeId() uint64 {
+	if x != nil {
+		return x.VolumeId
+	}
+	return 0
+}
+
+func (x *StaleMemberRequest) GetAction() StaleMemberAction {
+	if x != nil {
+		return x.Action
+	}
+	return StaleMemberAction_STALE_MEMBER_ACTION_COMPARE
+}
+
+func (x *StaleMemberRequest) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
 // SweepVolumeRequest deletes the reclaimable chunks of a volume.
 type SweepVolumeRequest struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -122,7 +273,7 @@ type SweepVolumeRequest struct {
 
 func (x *SweepVolumeRequest) Reset() {
 	*x = SweepVolumeRequest{}
-	mi := &file_repair_proto_msgTypes[1]
+	mi := &file_repair_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -134,7 +285,7 @@ func (x *SweepVolumeRequest) String() string {
 func (*SweepVolumeRequest) ProtoMessage() {}
 
 func (x *SweepVolumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repair_proto_msgTypes[1]
+	mi := &file_repair_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -147,7 +298,7 @@ func (x *SweepVolumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SweepVolumeRequest.ProtoReflect.Descriptor instead.
 func (*SweepVolumeRequest) Descriptor() ([]byte, []int) {
-	return file_repair_proto_rawDescGZIP(), []int{1}
+	return file_repair_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *SweepVolumeRequest) GetVolumeId() uint64 {
@@ -197,7 +348,7 @@ type ReencodeVolumeRequest struct {
 
 func (x *ReencodeVolumeRequest) Reset() {
 	*x = ReencodeVolumeRequest{}
-	mi := &file_repair_proto_msgTypes[2]
+	mi := &file_repair_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -209,7 +360,7 @@ func (x *ReencodeVolumeRequest) String() string {
 func (*ReencodeVolumeRequest) ProtoMessage() {}
 
 func (x *ReencodeVolumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repair_proto_msgTypes[2]
+	mi := &file_repair_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -222,7 +373,7 @@ func (x *ReencodeVolumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReencodeVolumeRequest.ProtoReflect.Descriptor instead.
 func (*ReencodeVolumeRequest) Descriptor() ([]byte, []int) {
-	return file_repair_proto_rawDescGZIP(), []int{2}
+	return file_repair_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ReencodeVolumeRequest) GetVolumeId() uint64 {
@@ -253,13 +404,13 @@ type VolumeTaskResult struct {
 	NextSweepDelayUs int64 `protobuf:"varint,5,opt,name=next_sweep_delay_us,json=nextSweepDelayUs,proto3" json:"next_sweep_delay_us,omitempty"`
 	// Sweep: identifies the inventories if every chunk in them is referenced, else 0.
 	CheckedDigest uint64 `protobuf:"fixed64,6,opt,name=checked_digest,json=checkedDigest,proto3" json:"checked_digest,omitempty"`
-	// Repair: other recorded members that did not answer or have unread records, and may have chunks that complete_slots lack.
+	// Repair: other recorded members that did not answer, have failed or have unread records, and may have chunks that complete_slots lack.
 	// It is 0 if a member that did answer is known to be complete.
 	UnreachableSlots uint64 `protobuf:"varint,7,opt,name=unreachable_slots,json=unreachableSlots,proto3" json:"unreachable_slots,omitempty"`
 	// Repair: if not empty, the target is in the record but lacks chunks that cannot be rebuilt now.
 	SkippedCause string `protobuf:"bytes,8,opt,name=skipped_cause,json=skippedCause,proto3" json:"skipped_cause,omitempty"`
-	// Repair: no skipped chunk can belong to a stored version or part.
-	AreSkippedChunksUnreferenced bool `protobuf:"varint,9,opt,name=are_skipped_chunks_unreferenced,json=areSkippedChunksUnreferenced,proto3" json:"are_skipped_chunks_unreferenced,omitempty"`
+	// Repair with relies_on_scan: complete_slots have what the members could supply, and only a scan can show that to be enough.
+	NeedsScan bool `protobuf:"varint,500,opt,name=needs_scan,json=needsScan,proto3" json:"needs_scan,omitempty"`
 	// Repair: members of RepairMemberRequest.complete_boot_ids that lack a referenced chunk.
 	IncompleteSlots uint64 `protobuf:"varint,10,opt,name=incomplete_slots,json=incompleteSlots,proto3" json:"incomplete_slots,omitempty"`
 	// Repair: read errors hide records of a member. Only a repair of that member reads them again.
@@ -281,7 +432,7 @@ type VolumeTaskResult struct {
 
 func (x *VolumeTaskResult) Reset() {
 	*x = VolumeTaskResult{}
-	mi := &file_repair_proto_msgTypes[3]
+	mi := &file_repair_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -293,7 +444,7 @@ func (x *VolumeTaskResult) String() string {
 func (*VolumeTaskResult) ProtoMessage() {}
 
 func (x *VolumeTaskResult) ProtoReflect() protoreflect.Message {
-	mi := &file_repair_proto_msgTypes[3]
+	mi := &file_repair_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -306,7 +457,7 @@ func (x *VolumeTaskResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeTaskResult.ProtoReflect.Descriptor instead.
 func (*VolumeTaskResult) Descriptor() ([]byte, []int) {
-	return file_repair_proto_rawDescGZIP(), []int{3}
+	return file_repair_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *VolumeTaskResult) GetVolume() *Volume {
@@ -365,9 +516,9 @@ func (x *VolumeTaskResult) GetSkippedCause() string {
 	return ""
 }
 
-func (x *VolumeTaskResult) GetAreSkippedChunksUnreferenced() bool {
+func (x *VolumeTaskResult) GetNeedsScan() bool {
 	if x != nil {
-		return x.AreSkippedChunksUnreferenced
+		return x.NeedsScan
 	}
 	return false
 }
@@ -441,7 +592,7 @@ type ComparedBoot struct {
 
 func (x *ComparedBoot) Reset() {
 	*x = ComparedBoot{}
-	mi := &file_repair_proto_msgTypes[4]
+	mi := &file_repair_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -453,7 +604,7 @@ func (x *ComparedBoot) String() string {
 func (*ComparedBoot) ProtoMessage() {}
 
 func (x *ComparedBoot) ProtoReflect() protoreflect.Message {
-	mi := &file_repair_proto_msgTypes[4]
+	mi := &file_repair_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -466,7 +617,7 @@ func (x *ComparedBoot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ComparedBoot.ProtoReflect.Descriptor instead.
 func (*ComparedBoot) Descriptor() ([]byte, []int) {
-	return file_repair_proto_rawDescGZIP(), []int{4}
+	return file_repair_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ComparedBoot) GetDiskId() uint64 {
@@ -498,7 +649,7 @@ type AdoptMemberRequest struct {
 
 func (x *AdoptMemberRequest) Reset() {
 	*x = AdoptMemberRequest{}
-	mi := &file_repair_proto_msgTypes[5]
+	mi := &file_repair_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -510,7 +661,7 @@ func (x *AdoptMemberRequest) String() string {
 func (*AdoptMemberRequest) ProtoMessage() {}
 
 func (x *AdoptMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repair_proto_msgTypes[5]
+	mi := &file_repair_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -523,7 +674,7 @@ func (x *AdoptMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdoptMemberRequest.ProtoReflect.Descriptor instead.
 func (*AdoptMemberRequest) Descriptor() ([]byte, []int) {
-	return file_repair_proto_rawDescGZIP(), []int{5}
+	return file_repair_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AdoptMemberRequest) GetMember() *MemberID {
@@ -559,7 +710,7 @@ var File_repair_proto protoreflect.FileDescriptor
 const file_repair_proto_rawDesc = "" +
 	"\n" +
 	"\frepair.proto\x12\n" +
-	"rangestore\x1a\rstorage.proto\"\xc8\x01\n" +
+	"rangestore\x1a\rstorage.proto\"\xdc\x02\n" +
 	"\x13RepairMemberRequest\x12,\n" +
 	"\x06target\x18\x01 \x01(\v2\x14.rangestore.MemberIDR\x06target\x12\x1e\n" +
 	"\n" +
@@ -567,7 +718,18 @@ const file_repair_proto_rawDesc = "" +
 	"generation\x12\x12\n" +
 	"\x04slot\x18\x03 \x01(\rR\x04slot\x12#\n" +
 	"\roffline_slots\x18\x04 \x01(\x04R\fofflineSlots\x12*\n" +
-	"\x11complete_boot_ids\x18\x05 \x03(\x06R\x0fcompleteBootIds\"\xdc\x01\n" +
+	"\x11complete_boot_ids\x18\x05 \x03(\x06R\x0fcompleteBootIds\x12%\n" +
+	"\x0erelies_on_scan\x18\xf4\x03 \x01(\bR\freliesOnScan\x12-\n" +
+	"\x0fverified_digest\x18\xf5\x03 \x01(\x06H\x00R\x0everifiedDigest\x88\x01\x01\x12(\n" +
+	"\x0fis_unreferenced\x18\xf6\x03 \x01(\bR\x0eisUnreferencedB\x12\n" +
+	"\x10_verified_digest\"\xa3\x01\n" +
+	"\x12StaleMemberRequest\x12\x17\n" +
+	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x1b\n" +
+	"\tvolume_id\x18\x02 \x01(\x04R\bvolumeId\x126\n" +
+	"\x06action\x18\xf4\x03 \x01(\x0e2\x1d.rangestore.StaleMemberActionR\x06action\x12\x1f\n" +
+	"\n" +
+	"generation\x18\xf5\x03 \x01(\x04R\n" +
+	"generation\"\xdc\x01\n" +
 	"\x12SweepVolumeRequest\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x04R\bvolumeId\x12#\n" +
 	"\roffline_slots\x18\x02 \x01(\x04R\fofflineSlots\x12%\n" +
@@ -576,7 +738,7 @@ const file_repair_proto_rawDesc = "" +
 	"\x14records_large_copies\x18< \x01(\bR\x12recordsLargeCopies\"^\n" +
 	"\x15ReencodeVolumeRequest\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x04R\bvolumeId\x12(\n" +
-	"\x10target_volume_id\x18\x02 \x01(\x04R\x0etargetVolumeId\"\xe5\x05\n" +
+	"\x10target_volume_id\x18\x02 \x01(\x04R\x0etargetVolumeId\"\xc4\x05\n" +
 	"\x10VolumeTaskResult\x12*\n" +
 	"\x06volume\x18\x01 \x01(\v2\x12.rangestore.VolumeR\x06volume\x12\x1f\n" +
 	"\vmember_size\x18\x02 \x01(\x03R\n" +
@@ -586,8 +748,9 @@ const file_repair_proto_rawDesc = "" +
 	"\x13next_sweep_delay_us\x18\x05 \x01(\x03R\x10nextSweepDelayUs\x12%\n" +
 	"\x0echecked_digest\x18\x06 \x01(\x06R\rcheckedDigest\x12+\n" +
 	"\x11unreachable_slots\x18\a \x01(\x04R\x10unreachableSlots\x12#\n" +
-	"\rskipped_cause\x18\b \x01(\tR\fskippedCause\x12E\n" +
-	"\x1fare_skipped_chunks_unreferenced\x18\t \x01(\bR\x1careSkippedChunksUnreferenced\x12)\n" +
+	"\rskipped_cause\x18\b \x01(\tR\fskippedCause\x12\x1e\n" +
+	"\n" +
+	"needs_scan\x18\xf4\x03 \x01(\bR\tneedsScan\x12)\n" +
 	"\x10incomplete_slots\x18\n" +
 	" \x01(\x04R\x0fincompleteSlots\x12,\n" +
 	"\x12has_unread_records\x18\v \x01(\bR\x10hasUnreadRecords\x12+\n" +
@@ -596,7 +759,8 @@ const file_repair_proto_rawDesc = "" +
 	"\fcopied_bytes\x18< \x01(\x03R\vcopiedBytes\x12'\n" +
 	"\x0freencoded_bytes\x18= \x01(\x03R\x0ereencodedBytes\x120\n" +
 	"\x14has_undecided_copies\x18> \x01(\bR\x12hasUndecidedCopies\x12\x1b\n" +
-	"\tuptime_us\x18? \x01(\x03R\buptimeUs\"@\n" +
+	"\tuptime_us\x18? \x01(\x03R\buptimeUsJ\x04\b\t\x10\n" +
+	"\"@\n" +
 	"\fComparedBoot\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\"\xa9\x01\n" +
@@ -605,7 +769,11 @@ const file_repair_proto_rawDesc = "" +
 	"\roffline_slots\x18\x02 \x01(\x04R\fofflineSlots\x12\x1d\n" +
 	"\n" +
 	"copy_count\x18\x03 \x01(\rR\tcopyCount\x12!\n" +
-	"\fparity_count\x18\x04 \x01(\rR\vparityCountB.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
+	"\fparity_count\x18\x04 \x01(\rR\vparityCount*s\n" +
+	"\x11StaleMemberAction\x12\x1f\n" +
+	"\x1bSTALE_MEMBER_ACTION_COMPARE\x10\x00\x12\x1c\n" +
+	"\x18STALE_MEMBER_ACTION_KEEP\x10\x01\x12\x1f\n" +
+	"\x1bSTALE_MEMBER_ACTION_RELEASE\x10\x02B.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
 
 var (
 	file_repair_proto_rawDescOnce sync.Once
@@ -619,26 +787,30 @@ func file_repair_proto_rawDescGZIP() []byte {
 	return file_repair_proto_rawDescData
 }
 
-var file_repair_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_repair_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_repair_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_repair_proto_goTypes = []any{
-	(*RepairMemberRequest)(nil),   // 0: rangestore.RepairMemberRequest
-	(*SweepVolumeRequest)(nil),    // 1: rangestore.SweepVolumeRequest
-	(*ReencodeVolumeRequest)(nil), // 2: rangestore.ReencodeVolumeRequest
-	(*VolumeTaskResult)(nil),      // 3: rangestore.VolumeTaskResult
-	(*ComparedBoot)(nil),          // 4: rangestore.ComparedBoot
-	(*AdoptMemberRequest)(nil),    // 5: rangestore.AdoptMemberRequest
-	(*MemberID)(nil),              // 6: rangestore.MemberID
-	(*Volume)(nil),                // 7: rangestore.Volume
+	(StaleMemberAction)(0),        // 0: rangestore.StaleMemberAction
+	(*RepairMemberRequest)(nil),   // 1: rangestore.RepairMemberRequest
+	(*StaleMemberRequest)(nil),    // 2: rangestore.StaleMemberRequest
+	(*SweepVolumeRequest)(nil),    // 3: rangestore.SweepVolumeRequest
+	(*ReencodeVolumeRequest)(nil), // 4: rangestore.ReencodeVolumeRequest
+	(*VolumeTaskResult)(nil),      // 5: rangestore.VolumeTaskResult
+	(*ComparedBoot)(nil),          // 6: rangestore.ComparedBoot
+	(*AdoptMemberRequest)(nil),    // 7: rangestore.AdoptMemberRequest
+	(*MemberID)(nil),              // 8: rangestore.MemberID
+	(*Volume)(nil),                // 9: rangestore.Volume
 }
 var file_repair_proto_depIdxs = []int32{
-	6, // 0: rangestore.RepairMemberRequest.target:type_name -> rangestore.MemberID
-	7, // 1: rangestore.VolumeTaskResult.volume:type_name -> rangestore.Volume
-	6, // 2: rangestore.AdoptMemberRequest.member:type_name -> rangestore.MemberID
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	8, // 0: rangestore.RepairMemberRequest.target:type_name -> rangestore.MemberID
+	0, // 1: rangestore.StaleMemberRequest.action:type_name -> rangestore.StaleMemberAction
+	9, // 2: rangestore.VolumeTaskResult.volume:type_name -> rangestore.Volume
+	8, // 3: rangestore.AdoptMemberRequest.member:type_name -> rangestore.MemberID
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_repair_proto_init() }
@@ -647,18 +819,20 @@ func file_repair_proto_init() {
 		return
 	}
 	file_storage_proto_init()
+	file_repair_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_repair_proto_rawDesc), len(file_repair_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   6,
+			NumEnums:      1,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_repair_proto_goTypes,
 		DependencyIndexes: file_repair_proto_depIdxs,
+		EnumInfos:         file_repair_proto_enumTypes,
 		MessageInfos:      file_repair_proto_msgTypes,
 	}.Build()
 	File_repair_proto = out.File

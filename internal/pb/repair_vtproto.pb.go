@@ -29,10 +29,16 @@ func (m *RepairMemberRequest) CloneVT() *RepairMemberRequest {
 	r.Generation = m.Generation
 	r.Slot = m.Slot
 	r.OfflineSlots = m.OfflineSlots
+	r.ReliesOnScan = m.ReliesOnScan
+	r.IsUnreferenced = m.IsUnreferenced
 	if rhs := m.CompleteBootIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.CompleteBootIds = tmpContainer
+	}
+	if rhs := m.VerifiedDigest; rhs != nil {
+		tmpVal := *rhs
+		r.VerifiedDigest = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -42,6 +48,26 @@ func (m *RepairMemberRequest) CloneVT() *RepairMemberRequest {
 }
 
 func (m *RepairMemberRequest) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *StaleMemberRequest) CloneVT() *StaleMemberRequest {
+	if m == nil {
+		return (*StaleMemberRequest)(nil)
+	}
+	r := new(StaleMemberRequest)
+	r.DiskId = m.DiskId
+	r.VolumeId = m.VolumeId
+	r.Action = m.Action
+	r.Generation = m.Generation
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *StaleMemberRequest) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -97,7 +123,7 @@ func (m *VolumeTaskResult) CloneVT() *VolumeTaskResult {
 	r.CheckedDigest = m.CheckedDigest
 	r.UnreachableSlots = m.UnreachableSlots
 	r.SkippedCause = m.SkippedCause
-	r.AreSkippedChunksUnreferenced = m.AreSkippedChunksUnreferenced
+	r.NeedsScan = m.NeedsScan
 	r.IncompleteSlots = m.IncompleteSlots
 	r.HasUnreadRecords = m.HasUnreadRecords
 	r.QuarantinedBytes = m.QuarantinedBytes
@@ -182,11 +208,48 @@ func (this *RepairMemberRequest) EqualVT(that *RepairMemberRequest) bool {
 			return false
 		}
 	}
+	if this.ReliesOnScan != that.ReliesOnScan {
+		return false
+	}
+	if p, q := this.VerifiedDigest, that.VerifiedDigest; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.IsUnreferenced != that.IsUnreferenced {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *RepairMemberRequest) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*RepairMemberRequest)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *StaleMemberRequest) EqualVT(that *StaleMemberRequest) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.DiskId != that.DiskId {
+		return false
+	}
+	if this.VolumeId != that.VolumeId {
+		return false
+	}
+	if this.Action != that.Action {
+		return false
+	}
+	if this.Generation != that.Generation {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *StaleMemberRequest) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*StaleMemberRequest)
 	if !ok {
 		return false
 	}
@@ -275,9 +338,6 @@ func (this *VolumeTaskResult) EqualVT(that *VolumeTaskResult) bool {
 	if this.SkippedCause != that.SkippedCause {
 		return false
 	}
-	if this.AreSkippedChunksUnreferenced != that.AreSkippedChunksUnreferenced {
-		return false
-	}
 	if this.IncompleteSlots != that.IncompleteSlots {
 		return false
 	}
@@ -300,6 +360,9 @@ func (this *VolumeTaskResult) EqualVT(that *VolumeTaskResult) bool {
 		return false
 	}
 	if this.HasLargeCopies != that.HasLargeCopies {
+		return false
+	}
+	if this.NeedsScan != that.NeedsScan {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -392,6 +455,38 @@ func (m *RepairMemberRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsUnreferenced {
+		i--
+		if m.IsUnreferenced {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xb0
+	}
+	if m.VerifiedDigest != nil {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(*m.VerifiedDigest))
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xa9
+	}
+	if m.ReliesOnScan {
+		i--
+		if m.ReliesOnScan {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.CompleteBootIds) > 0 {
 		for iNdEx := len(m.CompleteBootIds) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -425,6 +520,64 @@ func (m *RepairMemberRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *StaleMemberRequest) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *StaleMemberRequest) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *StaleMemberRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Generation != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Generation))
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.Action != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Action))
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xa0
+	}
+	if m.VolumeId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VolumeId))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.DiskId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.DiskId))
+		i--
+		dAtA[i] = 0x9
 	}
 	return len(dAtA) - i, nil
 }
@@ -570,6 +723,18 @@ func (m *VolumeTaskResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NeedsScan {
+		i--
+		if m.NeedsScan {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.HasLargeCopies {
 		i--
 		if m.HasLargeCopies {
@@ -636,16 +801,6 @@ func (m *VolumeTaskResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IncompleteSlots))
 		i--
 		dAtA[i] = 0x50
-	}
-	if m.AreSkippedChunksUnreferenced {
-		i--
-		if m.AreSkippedChunksUnreferenced {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x48
 	}
 	if len(m.SkippedCause) > 0 {
 		i -= len(m.SkippedCause)
@@ -823,6 +978,37 @@ func (m *RepairMemberRequest) SizeVT() (n int) {
 	if len(m.CompleteBootIds) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.CompleteBootIds)*8)) + len(m.CompleteBootIds)*8
 	}
+	if m.ReliesOnScan {
+		n += 3
+	}
+	if m.VerifiedDigest != nil {
+		n += 10
+	}
+	if m.IsUnreferenced {
+		n += 3
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *StaleMemberRequest) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.DiskId != 0 {
+		n += 9
+	}
+	if m.VolumeId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.VolumeId))
+	}
+	if m.Action != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Action))
+	}
+	if m.Generation != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Generation))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -900,9 +1086,6 @@ func (m *VolumeTaskResult) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.AreSkippedChunksUnreferenced {
-		n += 2
-	}
 	if m.IncompleteSlots != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.IncompleteSlots))
 	}
@@ -925,6 +1108,9 @@ func (m *VolumeTaskResult) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UptimeUs))
 	}
 	if m.HasLargeCopies {
+		n += 3
+	}
+	if m.NeedsScan {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -1143,6 +1329,175 @@ func (m *RepairMemberRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field CompleteBootIds", wireType)
+			}
+		case 500:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReliesOnScan", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReliesOnScan = bool(v != 0)
+		case 501:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VerifiedDigest", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.VerifiedDigest = &v
+		case 502:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnreferenced", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnreferenced = bool(v != 0)
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *StaleMemberRequest) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: StaleMemberRequest: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: StaleMemberRequest: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskId", wireType)
+			}
+			m.DiskId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DiskId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VolumeId", wireType)
+			}
+			m.VolumeId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.VolumeId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 500:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Action", wireType)
+			}
+			m.Action = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Action |= StaleMemberAction(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 501:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Generation", wireType)
+			}
+			m.Generation = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Generation |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -1595,26 +1950,6 @@ func (m *VolumeTaskResult) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SkippedCause = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		case 9:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AreSkippedChunksUnreferenced", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.AreSkippedChunksUnreferenced = bool(v != 0)
 		case 10:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IncompleteSlots", wireType)
@@ -1770,6 +2105,26 @@ func (m *VolumeTaskResult) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasLargeCopies = bool(v != 0)
+		case 500:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsScan", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsScan = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -98,14 +98,14 @@ func AssessVolume(v *Volume) Assessment {
 	if v.IsArchive {
 		compared := usable | slots[MemberCompared]
 		result.MayLackChunks = compared.GetCount() < v.DataCount
-		result.NeedsFormerMembers = v.FormerCount > 0
+		result.NeedsFormerMembers = v.FormerCount > 0 || result.MayLackChunks
 		result.MayReleaseFormerMembers = compared == all
 		return result
 	}
 	lacksSources := usable.GetCount() < v.DataCount && !v.Evidence.isUnreferenced
 	awaitsProof := v.Online&(v.Evidence.compared|v.Evidence.refuted) != 0
 	result.MayLackChunks = lacksSources || !v.Evidence.isTracked
-	result.NeedsFormerMembers = v.FormerCount > 0 && (lacksSources || awaitsProof)
+	result.NeedsFormerMembers = lacksSources || awaitsProof
 	result.MayReleaseFormerMembers = slots[MemberVerified] == all
 	switch {
 	case v.Unreported != 0:

@@ -7,7 +7,7 @@
 //     or was found to hold every referenced chunk by a scan. It has each chunk that is or can become referenced.
 //  2. A volume is healthy if every slot has a complete, undamaged member that is online.
 //  3. The record names each replaced disk as a former member until a scan has verified all current members.
-//  4. A scan verifies nothing while a range holds its deletions, because that range may have lost references.
+//  4. A scan verifies nothing while a range holds its deletions or its archive lags, because a recovery changes references.
 //  5. A disk is released only if no record names it. A disk that cannot be read may hold members that no record names any
 //     more, so it is also kept while any volume may lack chunks.
 //  6. A volume is tracked if rule 3 has held for all its replacements, or a scan has since found its chunks readable. An

@@ -32,8 +32,9 @@ type ScanResult struct {
 	// Damaged members have reported damage, which may concern unreferenced chunks only.
 	Damaged slotset.Set
 	// IsUnreferenced means that no part record references the volume, and that no member accepts writes.
-	IsUnreferenced   bool
-	AreDeletionsHeld bool
+	IsUnreferenced bool
+	// IsProvisional means that a recovery has lost references, or may yet restore some. Nothing is released then.
+	IsProvisional bool
 }
 
 // GetUnprovenSlots returns the members that are not known to be complete.
@@ -93,8 +94,11 @@ func (e *Evidence) RecordCompleteMembers(slots slotset.Set) {
 // RecordComparedMembers notes members whose comparison had no complete member, or skipped chunks.
 func (e *Evidence) RecordComparedMembers(slots slotset.Set) { e.compared |= slots & e.unproven }
 
-// BeginScan precedes the first request of a scan of the slotCount members.
-func (e *Evidence) BeginScan(slotCount int) { e.scanning = getAllSlots(slotCount) }
+// BeginScan precedes the first request of a scan of the slotCount members. Those that await their comparison get no
+// verdict, because only the comparison copies quarantined chunks.
+func (e *Evidence) BeginScan(slotCount int) {
+	e.scanning = getAllSlots(slotCount) &^ (e.unproven &^ e.compared)
+}
 
 // RecordScan applies the result of the scan that BeginScan has announced. dataCount members suffice for a read.
 func (e *Evidence) RecordScan(result ScanResult, dataCount int) {
@@ -108,11 +112,10 @@ func (e *Evidence) RecordScan(result ScanResult, dataCount int) {
 	}
 	e.InvalidateMembers(incomplete)
 	e.refuted = e.refuted&^complete | incomplete
-	// The comparison comes first, because only it copies quarantined chunks.
-	proven := complete & (e.compared | ^e.unproven) &^ (e.damaged | result.Damaged)
+	proven := complete &^ (e.damaged | result.Damaged)
 	e.RecordCompleteMembers(proven)
 	e.scanning = 0
-	if result.AreDeletionsHeld {
+	if result.IsProvisional {
 		e.verified, e.isTracked, e.isUnreferenced = 0, false, false
 		return
 	}

@@ -240,7 +240,7 @@ func (m *model) beginScan() {
 		m.pending = 0
 	}
 	m.scan = &ScanResult{IsUnreferenced: m.referenced == 0}
-	m.scan.AreDeletionsHeld = m.areDeletionsHeld && m.omission != omitHeldDeletions
+	m.scan.IsProvisional = m.areDeletionsHeld && m.omission != omitHeldDeletions
 	for slot := range m.getOnlineSlots().ListSlots() {
 		if m.referenced&^m.getShards(m.members[slot], slot) == 0 {
 			m.scan.Complete |= 1 << slot

@@ -11,7 +11,7 @@
 //  4. A member with that digest is complete, also if it has in addition the chunks of all garbage records.
 //  5. For the other members it reads the pages with their volumes again, and looks each referenced chunk up in their indexes.
 //     A chunk that a member lacks counts only if its range confirms afterward that it is still referenced.
-//  6. It waits until every range has archived its floor and its deletions, and checks that no range was recovered meanwhile.
+//  6. It waits up to 15 s for each range to archive its floor and its deletions, and checks that no range was recovered meanwhile.
 //
 // Invariants:
 //

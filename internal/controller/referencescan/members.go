@@ -18,6 +18,8 @@ const (
 	// that has stalled does not cost a timeout for each of its members.
 	minSlowFailure = time.Second
 	skipFactor     = 10
+
+	listingPageSize = 4096
 )
 
 var errSkipped = errors.New("the disk has recently failed to answer")
@@ -39,7 +41,45 @@ func (c memberClient) SealMember(ctx context.Context, address string, member *pb
 
 func (c memberClient) FindShards(ctx context.Context, address string, request *pb.FindShardsRequest,
 ) (*pb.FindShardsResponse, error) {
-	return rpc.FindShards.Call(ctx, c.client, address, request)
+	response, err := rpc.FindShards.Call(ctx, c.client, address, request)
+	if errors.Is(err, object.ServiceUnavailable) {
+		return c.findShardsByListing(ctx, address, request)
+	}
+	return response, err
+}
+
+// findShardsByListing is for a node of cluster version 4, which does not serve FindShards.
+func (c memberClient) findShardsByListing(ctx context.Context, address string, request *pb.FindShardsRequest,
+) (*pb.FindShardsResponse, error) {
+	type chunkKey struct {
+		writeID string
+		index   uint32
+	}
+	isIntact := make(map[chunkKey]bool, len(request.Chunks))
+	for _, id := range request.Chunks {
+		isIntact[chunkKey{string(id.WriteId), id.Index}] = false
+	}
+	listing := &pb.ListShardsRequest{Member: request.Member, Limit: listingPageSize}
+	for hasMore := true; hasMore; {
+		page, err := rpc.ListShards.Call(ctx, c.client, address, listing)
+		if err != nil {
+			return nil, err
+		}
+		for _, shard := range page.Shards {
+			chunk := shard.Header.GetChunk()
+			listing.After = &pb.ChunkID{WriteId: chunk.GetWriteId(), Index: chunk.GetChunkIndex()}
+			key := chunkKey{string(listing.After.WriteId), listing.After.Index}
+			if _, isRequested := isIntact[key]; isRequested {
+				isIntact[key] = !shard.IsDamaged
+			}
+		}
+		hasMore = page.HasMore
+	}
+	response := &pb.FindShardsResponse{IsIntact: make([]bool, len(request.Chunks))}
+	for index, id := range request.Chunks {
+		response.IsIntact[index] = isIntact[chunkKey{string(id.WriteId), id.Index}]
+	}
+	return response, nil
 }
 
 // memberCaller bounds the time that a scan spends on disks that do not answer.

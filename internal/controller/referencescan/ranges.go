@@ -184,9 +184,9 @@ func (s *scan) addPage(covered *span, start []byte, page *pb.ReferencePage) {
 func (s *scan) waitForArchive(ctx context.Context) error {
 	return s.runStep(ctx, "waiting for the archive of the ranges", len(s.spans), s.callCount,
 		func(ctx context.Context, index int) error {
-			covered := s.spans[index]
+			covered, deadline := s.spans[index], time.Now().Add(archiveTimeout)
 			return s.visitRanges(ctx, covered, func(key keys.RangeKey) (keys.RangeKey, error) {
-				archivedEnd, err := s.Ranges.WaitUntilArchived(ctx, key)
+				archivedEnd, err := s.waitForRangeArchive(ctx, key, deadline)
 				if err != nil {
 					return nil, err
 				}
@@ -197,8 +197,28 @@ func (s *scan) waitForArchive(ctx context.Context) error {
 				s.mutex.Lock()
 				s.report.AreDeletionsHeld = s.report.AreDeletionsHeld || state.Recovery.GetHoldsDeletions()
 				s.mutex.Unlock()
+				if archivedEnd == nil {
+					archivedEnd = state.RangeEndKey
+				}
 				// After a split or a merge between the two answers, both cover only the lower end.
 				return keys.RangeKey(min(string(archivedEnd), string(state.RangeEndKey))), s.checkRangeState(covered, state)
 			})
 		})
+}
+
+// archiveTimeout keeps a stalled archive from stalling the health of the volumes too.
+const archiveTimeout = 15 * time.Second
+
+// waitForRangeArchive returns a nil rangeEnd once the archive of any range has missed its deadline.
+func (s *scan) waitForRangeArchive(ctx context.Context, key keys.RangeKey, deadline time.Time) (rangeEnd keys.RangeKey, err error) {
+	s.mutex.Lock()
+	s.report.IsArchiveLagging = s.report.IsArchiveLagging || !time.Now().Before(deadline)
+	isLagging := s.report.IsArchiveLagging
+	s.mutex.Unlock()
+	if isLagging {
+		return nil, nil
+	}
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	return s.Ranges.WaitUntilArchived(ctx, key)
 }

@@ -87,6 +87,8 @@ type Report struct {
 	Results []Result
 	// AreDeletionsHeld means that a recovery may have lost references, so that no disk may be given up.
 	AreDeletionsHeld bool
+	// IsArchiveLagging means that a recovery could still restore references, so that no disk may be given up either.
+	IsArchiveLagging bool
 	// LostChunks has up to MaxLostChunkCount chunks, in the order of their keys.
 	LostChunks []LostChunk
 }

@@ -25,25 +25,25 @@ func (a *adopter) distrustsComparisons() bool {
 }
 
 // addUnrecordedMember is addStaleMember for a member that this planner has not made stale itself.
-func (p *Planner) addUnrecordedMember(d *disk, volumeID uint64) {
+func (p *Planner) addUnrecordedMember(d *disk, volumeID uint64) *staleMember {
 	v := p.volumes[volumeID]
 	isRetired := v != nil && len(v.disks) == 0 && object.IsArchiveVolume(volumeID)
 	if (isRetired || p.recovery.GetVolumeEpoch() != 0) && !slices.Contains(p.candidates[volumeID], d) {
 		p.candidates[volumeID] = append(p.candidates[volumeID], d)
 	}
-	p.addStaleMember(d, volumeID)
+	return p.addStaleMember(d, volumeID)
 }
 
-func (p *Planner) removeCandidate(key memberKey) {
-	candidates, found := p.candidates[key.volumeID]
+func (p *Planner) removeCandidate(member *staleMember) {
+	candidates, found := p.candidates[member.volumeID]
 	if !found {
 		return
 	}
-	candidates = slices.DeleteFunc(candidates, func(d *disk) bool { return d.id == key.diskID })
-	if p.candidates[key.volumeID] = candidates; len(candidates) == 0 {
-		delete(p.candidates, key.volumeID)
+	candidates = slices.DeleteFunc(candidates, func(d *disk) bool { return d == member.disk })
+	if p.candidates[member.volumeID] = candidates; len(candidates) == 0 {
+		delete(p.candidates, member.volumeID)
 	}
-	if v := p.volumes[key.volumeID]; v != nil {
+	if v := p.volumes[member.volumeID]; v != nil {
 		p.evaluateVolume(v)
 	}
 }
@@ -68,10 +68,10 @@ func (p *Planner) areMembersAdopted() bool {
 }
 
 // dispatchCandidate starts the adoption of a member on the online disk d, or requeues it. v may be nil.
-func (p *Planner) dispatchCandidate(d *disk, v *volume, member staleMember) {
+func (p *Planner) dispatchCandidate(d *disk, v *volume, member *staleMember) {
 	if open := p.openVolumes[member.volumeID]; open != nil || p.now < member.dueAt || d.node.isSaturated() || v != nil && v.isBusy {
 		if p.staleMembers = append(p.staleMembers, member); open != nil {
-			p.removeCandidate(member.memberKey) // It was opened after the recovery.
+			p.removeCandidate(member) // It was opened after the recovery.
 		}
 		return
 	}
@@ -83,12 +83,12 @@ func (p *Planner) dispatchCandidate(d *disk, v *volume, member staleMember) {
 		v.isBusy, request.OfflineSlots = true, uint64(v.getOfflineSlots())
 	}
 	// The comparison of d must not be recorded while the task may add a member to it.
-	d.uncomparedCount++
+	d.unprovenCount++
 	p.startNodeTask(d.node, checkTaskLoad, func(ctx context.Context) func() {
 		result, err := p.storage.AdoptMember(ctx, d.node.address, request)
 		reloaded := p.reloadAfterError(ctx, member.volumeID, err)
 		return func() {
-			d.uncomparedCount--
+			d.unprovenCount--
 			d.withdrawComparison()
 			if v != nil {
 				v.isBusy = false
@@ -99,7 +99,7 @@ func (p *Planner) dispatchCandidate(d *disk, v *volume, member staleMember) {
 }
 
 // finishAdoption leaves the member in the queue, where it is dropped if its record does not name it. Nil records are skipped.
-func (p *Planner) finishAdoption(member staleMember, err error, records ...*pb.Volume) {
+func (p *Planner) finishAdoption(member *staleMember, err error, records ...*pb.Volume) {
 	for _, record := range records {
 		if record != nil {
 			p.applyRecord(record)
@@ -107,9 +107,9 @@ func (p *Planner) finishAdoption(member staleMember, err error, records ...*pb.V
 	}
 	switch {
 	case err == nil, errors.Is(err, object.ShardDamaged):
-		p.removeCandidate(member.memberKey)
+		p.removeCandidate(member)
 	case !errors.Is(err, object.Conflict): // Another member has created the record.
-		p.logger.Warn("volume member was not adopted", "volume_id", member.volumeID, "disk_id", member.diskID, "error", err)
+		p.logger.Warn("volume member was not adopted", "volume_id", member.volumeID, "disk_id", member.disk.id, "error", err)
 		member.dueAt = p.now + staleMemberDelay
 	}
 	p.staleMembers = append(p.staleMembers, member)

@@ -387,7 +387,7 @@ func (p *Planner) finishOpening(open *openVolume, record *pb.Volume, bootIDs []u
 	p.poolChanged = make(chan struct{})
 	if err == nil {
 		v := p.applyRecord(record)
-		v.markCompared(^slotset.Set(0), open.disks, bootIDs)
+		v.recordCompleteMembers(v.getUnchangedSlots(open.disks, bootIDs))
 		v.sweepAt = p.now + time.Duration(p.settings.CommitFloorUs)*time.Microsecond
 		if !slices.Equal(getBootIDs(open.disks), bootIDs) {
 			p.closeVolume(v.id, 0)
@@ -419,11 +419,6 @@ func getBootIDs(disks []*disk) []uint64 {
 		}
 	}
 	return bootIDs
-}
-
-// markCompared records that slots were complete on disks during the boots bootIDs.
-func (v *volume) markCompared(slots slotset.Set, disks []*disk, bootIDs []uint64) {
-	v.setUncompared(v.uncompared &^ (slots & v.getUnchangedSlots(disks, bootIDs)))
 }
 
 // getUnchangedSlots returns the slots that are still on disks, in the boots bootIDs.

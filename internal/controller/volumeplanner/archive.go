@@ -82,7 +82,7 @@ func (p *Planner) isLostArchiveVolume(v *volume) bool {
 		return d != nil && d.condition != conditionLost && (d.condition != conditionOverdue || !d.node.isEvacuating())
 	}
 	return object.IsArchiveVolume(v.id) && v.isSealed && len(v.disks) > 0 && !p.awaitsAdoption(v.id) &&
-		!slices.ContainsFunc(v.disks, mayReturn) && !slices.ContainsFunc(p.uncheckedDisks[v], mayReturn)
+		!slices.ContainsFunc(v.disks, mayReturn) && !slices.ContainsFunc(v.formers, mayReturn)
 }
 
 // startRetirement deletes no blob. A member that returns is adopted.
@@ -108,8 +108,8 @@ func (p *Planner) startRetirement(v *volume) {
 // retireVolume turns v into a tombstone, as its record has become.
 func (p *Planner) retireVolume(v *volume) {
 	for slot := range v.disks {
-		p.removeMember(v, slot)
+		p.replaceMember(v, slot, nil)
 	}
-	v.disks, v.dataCount, v.damaged = nil, 0, 0
+	v.disks, v.dataCount = nil, 0
 	p.tombstoneCount++
 }

@@ -19,7 +19,8 @@ func BenchmarkLargeCluster(b *testing.B) {
 	for range nodeCount {
 		s.addNode(diskCount)
 	}
-	p := newPlanner(Options{Cluster: s, Metadata: s, Clock: s, Logger: slog.New(slog.DiscardHandler)}, s, 1)
+	p := newPlanner(Options{Cluster: s, Metadata: s, Scanner: simulatedScanner{s}, Clock: s,
+		Logger: slog.New(slog.DiscardHandler)}, s, 1)
 	record := &pb.Volume{Generation: 1, Code: code, IsSealed: true, IsSwept: true}
 	for range 7 {
 		record.Members = append(record.Members, &pb.VolumeMember{})

@@ -32,7 +32,7 @@ type storageClient interface {
 	ExchangeComparedBoot(ctx context.Context, address string, request *pb.ComparedBoot) (*pb.ComparedBoot, error)
 	RepairMember(ctx context.Context, address string, request *pb.RepairMemberRequest) (*pb.VolumeTaskResult, error)
 	SweepVolume(ctx context.Context, address string, request *pb.SweepVolumeRequest) (*pb.VolumeTaskResult, error)
-	DropStaleMember(ctx context.Context, address string, member *pb.MemberID) (*pb.VolumeTaskResult, error)
+	DropStaleMember(ctx context.Context, address string, request *pb.StaleMemberRequest) (*pb.VolumeTaskResult, error)
 	AdoptMember(ctx context.Context, address string, request *pb.AdoptMemberRequest) (*pb.VolumeTaskResult, error)
 	ReencodeVolume(ctx context.Context, address string, request *pb.ReencodeVolumeRequest) (*pb.VolumeTaskResult, error)
 }
@@ -70,8 +70,8 @@ func (c rpcStorageClient) SweepVolume(ctx context.Context, address string, reque
 	return repair.SweepVolume.Call(ctx, c.client, address, request)
 }
 
-func (c rpcStorageClient) DropStaleMember(ctx context.Context, address string, member *pb.MemberID) (*pb.VolumeTaskResult, error) {
-	return repair.DropStaleMember.Call(ctx, c.client, address, member)
+func (c rpcStorageClient) DropStaleMember(ctx context.Context, address string, request *pb.StaleMemberRequest) (*pb.VolumeTaskResult, error) {
+	return repair.DropStaleMember.Call(ctx, c.client, address, request)
 }
 
 func (c rpcStorageClient) ReencodeVolume(ctx context.Context, address string, request *pb.ReencodeVolumeRequest) (*pb.VolumeTaskResult, error) {

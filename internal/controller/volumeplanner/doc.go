@@ -1,21 +1,21 @@
-// Package volumeplanner opens and seals volumes, and schedules their repair, movement, sweeping and re-encoding.
+// Package volumeplanner opens and seals volumes, and schedules their repair, verification, movement, sweeping and re-encoding.
 //
 // Invariants:
 //
 //  1. The volume records are the truth and change only by compare-and-set. The planner's copy may be
 //     stale, and two planners may run at once: either costs a conflict and a reload, never data.
 //  2. A record is created after all its members exist, on distinct nodes, at least two of them.
-//  3. A member counts toward redundancy only if its disk is online and undamaged, and it was opened,
-//     rebuilt or compared with its peers during its current boot.
-//  4. A volume is degraded while its record lists an unchecked member. The planner removes that entry
-//     only if the disk is lost or its node is decommissioned, and the volume lacks no referenced chunk.
+//  3. Package volumestate alone decides which members count toward redundancy, and which disks may be stopped or released.
+//     The planner feeds it the results of inspections, repairs and reference scans.
+//  4. A former member leaves its record only after a scan has verified all members, or an operator has accepted the loss
+//     that a scan has named. The former member of an archive volume needs a comparison instead.
 //  5. The planner deletes nothing. Package repair verifies each task against the current record.
 //  6. A misplaced volume (see package failuredomain) counts as degraded, and is sealed and spread. No move
 //     adds a member to a domain at its limit unless the nodes allow nothing else, so spreading ends.
 //  7. A new volume has a vacant slot only if every reachable node holds a member or has failed to create one.
 //  8. No gateway gets a volume with a re-encoding uptime, and every later record of it has the same one.
 //  9. Archive volumes (see package archivestore) open only once a writer has asked for them, and are offered to no gateway.
-//  10. From cluster version 4, a replicated volume with fewer slots than a new one counts as degraded, and gets the missing slots.
+//  10. A replicated volume with fewer slots than a new one counts as degraded, and gets the missing slots.
 //
 // Periodic work is proportional to the disks and open volumes. A sealed volume is evaluated only
 // when one of its disks changes, its task ends or its timer expires.

@@ -2,11 +2,11 @@ package volumeplanner
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/volumestate"
 )
 
 // isEvacuating reports whether the members of d are to move. d may be nil.
@@ -100,37 +100,9 @@ func (p *Planner) describeDrain(d *disk) *pb.DiskDrain {
 }
 
 func (p *Planner) describeRemainingMembers(d *disk) *pb.DiskDrain {
-	// A member that has moved stays until its successor is known to have every chunk.
-	remaining := map[uint64]bool{}
-	for key := range p.isStale {
-		if key.diskID == d.id {
-			remaining[key.volumeID] = true
-		}
+	blocker, cause := p.checkRelease(d)
+	return &pb.DiskDrain{
+		DiskId: d.id, RemainingMemberCount: uint64(d.countRemainingMembers()), BlockingCause: cause,
+		IsDrained: p.isLoaded && blocker == volumestate.BlockerNone,
 	}
-	drain := &pb.DiskDrain{DiskId: d.id}
-	for _, v := range d.volumes {
-		if cause := p.blockingCauses[v]; cause != "" && drain.BlockingCause == "" {
-			drain.BlockingCause = fmt.Sprintf("volume %d: %s", v.id, cause)
-		}
-		remaining[v.id] = true
-	}
-	for id, open := range p.openVolumes {
-		if slices.Contains(open.disks, d) {
-			remaining[id] = true
-		}
-	}
-	for key, cause := range p.keptMembers {
-		if key.diskID == d.id && drain.BlockingCause == "" {
-			drain.BlockingCause = cause
-		}
-	}
-	drain.RemainingMemberCount = uint64(len(remaining))
-	// Only the inspection finds the stale members that an earlier controller has left.
-	isInspected := d.condition == conditionLost || d.inspection != inspectionPending
-	drain.IsDrained = p.isLoaded && isInspected && len(remaining) == 0 && d.repairCount == 0
-	if drain.IsDrained && d.mayHoldUnknownMembers() {
-		drain.BlockingCause = p.describeUnknownMembers(d.node)
-		drain.IsDrained = drain.BlockingCause == ""
-	}
-	return drain
 }

@@ -13,7 +13,7 @@ import (
 // startMissingMemberCheck finds the recorded members of v whose files have vanished since the inspection of their disks, if a
 // former member could take their slots. v must be sealed, so that SealMember is only a query, and not busy.
 func (p *Planner) startMissingMemberCheck(v *volume) {
-	if !slices.ContainsFunc(p.formerMembers[v.id], func(member formerMember) bool { return member.disk.isReachable() }) {
+	if !slices.ContainsFunc(v.formers, (*disk).isReachable) {
 		return
 	}
 	v.isBusy = true
@@ -31,9 +31,7 @@ func (p *Planner) startMissingMemberCheck(v *volume) {
 		return func() {
 			for slot := range v.getUnchangedSlots(disks, bootIDs).ListSlots() {
 				if errors.Is(memberErrors[slot], object.NoSuchMember) {
-					v.setUncompared(v.uncompared | 1<<slot)
-					v.missing |= 1 << slot
-					v.provisional &^= 1 << slot
+					v.recordMissingMembers(1 << slot)
 				}
 			}
 			p.finishTask(v)

@@ -15,7 +15,6 @@ func TestFormerMemberIsUsedAfterFilesAreDeletedFromRunningNodes(t *testing.T) {
 	for _, deletedCount := range []int{0, 2, 3} {
 		runSimulation(t, 4, 1, func(s *simulator) {
 			volumeID := s.addSealedVolume(1, 0, 1, 2)
-			s.changeNode(0, func(n *simulatedNode) { n.disks[firstDiskID].members[volumeID].ShardCount = 1 })
 			s.startPlanner()
 			s.stopNode(0)
 			advanceTime(simulatedDelay + time.Minute)
@@ -37,8 +36,6 @@ func TestFormerMemberIsUsedAfterFilesAreDeletedFromRunningNodes(t *testing.T) {
 					}
 				})
 			}
-			// A node refuses to drop the last copy.
-			s.changeNode(0, func(n *simulatedNode) { n.dropErr = object.ServiceUnavailable })
 			s.restartNode(0)
 			advanceTime(10 * time.Second)
 			require.Equal(s.t, deletedCount == 3, isFormerMemberUsed(), "deletedCount=%d", deletedCount)

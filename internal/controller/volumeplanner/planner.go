@@ -30,6 +30,7 @@ type Cluster interface {
 type Options struct {
 	Cluster  Cluster
 	Metadata Records
+	Scanner  Scanner
 	Client   *rpc.Client
 	Clock    clock.Clock
 	Logger   *slog.Logger
@@ -42,6 +43,7 @@ type Options struct {
 type Planner struct {
 	cluster Cluster
 	records Records
+	scanner Scanner
 	storage storageClient
 	clock   clock.Clock
 	logger  *slog.Logger
@@ -58,6 +60,7 @@ type Planner struct {
 	random   *rand.Rand
 	now      time.Duration
 	settings *pb.Settings
+	version  clusterversion.Version
 	isLoaded bool
 	// redundancy follows from settings and the nodes.
 	redundancy redundancy
@@ -71,6 +74,7 @@ type Planner struct {
 	reencoder
 	widener
 	adopter
+	verifier
 }
 
 // New returns a Planner that is idle until Run.
@@ -80,19 +84,17 @@ func New(options Options) *Planner {
 
 func newPlanner(options Options, storage storageClient, seed uint64) *Planner {
 	return &Planner{
-		cluster:  options.Cluster,
-		records:  options.Metadata,
-		storage:  storage,
-		clock:    options.Clock,
-		logger:   options.Logger,
-		wakeups:  make(chan struct{}, 1),
-		random:   rand.New(rand.NewPCG(seed, 0)),
-		topology: topology{nodes: map[string]*node{}, disks: map[uint64]*disk{}},
-		inventory: inventory{
-			volumes: map[uint64]*volume{}, isStale: map[memberKey]bool{}, keptMembers: map[memberKey]string{}, uncheckedDisks: map[*volume][]*disk{},
-			uncomparedDiskIDs: map[*volume][]uint64{},
-			formerMembers:     map[uint64][]formerMember{},
-		},
+		cluster:   options.Cluster,
+		records:   options.Metadata,
+		scanner:   options.Scanner,
+		storage:   storage,
+		clock:     options.Clock,
+		logger:    options.Logger,
+		wakeups:   make(chan struct{}, 1),
+		random:    rand.New(rand.NewPCG(seed, 0)),
+		topology:  topology{nodes: map[string]*node{}, disks: map[uint64]*disk{}},
+		inventory: inventory{volumes: map[uint64]*volume{}, keptMembers: map[*staleMember]string{}},
+		verifier:  verifier{failedScans: map[*volume]*failedScan{}},
 		allocator: allocator{openVolumes: map[uint64]*openVolume{}, nextVolumeID: 1, poolChanged: make(chan struct{}),
 			lacksVolumeSince: map[string]time.Duration{}},
 		scheduler: scheduler{
@@ -148,6 +150,7 @@ func (p *Planner) runTick() {
 		if p.isLoaded {
 			p.checkOpenVolumes()
 			p.checkDisks()
+			p.startReferenceScan()
 			p.planMoves()
 			p.planReencodings()
 			p.isPoolStale = true

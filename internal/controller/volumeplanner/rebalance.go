@@ -68,8 +68,9 @@ func (p *Planner) planMoves() {
 		for _, d := range n.disks {
 			if d.isActive() && !n.isStarved() && d.report.CapacityBytes > 0 {
 				diskCapacity := float64(d.report.CapacityBytes)
-				projections = append(projections, &projection{disk: d, fill: float64(d.report.StoredBytes) / diskCapacity, capacity: diskCapacity})
-				stored += float64(d.report.StoredBytes)
+				size := float64(max(0, d.report.StoredBytes-d.staleBytes)) // Moved members stay until a scan.
+				projections = append(projections, &projection{disk: d, fill: size / diskCapacity, capacity: diskCapacity})
+				stored += size
 				capacity += diskCapacity
 			}
 		}

@@ -22,7 +22,6 @@ const (
 type reencoder struct {
 	// copiedVolumes may hold large chunks.
 	copiedVolumes          map[*volume]*reencoding
-	allowsReencoding       bool
 	runningReencodingCount int
 	reencodedBytes         int64
 	planReencodingsAt      time.Duration
@@ -63,7 +62,7 @@ func (p *Planner) countPendingReencodings() (count uint64) {
 
 // canReencode is false during an outage, which may have narrowed the code.
 func (p *Planner) canReencode() bool {
-	return p.allowsReencoding && p.countNodes(conditionOffline)+p.countNodes(conditionUnknown) == 0 &&
+	return p.countNodes(conditionOffline)+p.countNodes(conditionUnknown) == 0 &&
 		p.canOpen(poolCoded, p.listPoolCandidates(poolCoded, nil))
 }
 

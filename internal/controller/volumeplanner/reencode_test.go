@@ -19,7 +19,7 @@ func (s *simulator) GetClusterVersion() clusterversion.Version {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.isUpgrading {
-		return clusterversion.Version2
+		return clusterversion.Version4
 	}
 	return clusterversion.Latest
 }
@@ -84,22 +84,5 @@ func TestReencodingFollowsTheOutageAndSurvivesAFailover(t *testing.T) {
 		require.True(t, targets[0].IsSealed && targets[1].IsSealed)
 		require.Equal(t, first.ReencodingUptimeUs, targets[0].ReencodingUptimeUs)
 		require.Empty(t, s.listRecords((*pb.Volume).GetHasLargeCopies))
-	})
-}
-
-func TestReencodingWaitsForTheClusterVersion(t *testing.T) {
-	runSimulation(t, 8, 1, func(s *simulator) {
-		s.isUpgrading = true
-		s.startPlanner()
-		s.writeCopies()
-		for index := range s.nodes {
-			s.restartNode(index)
-		}
-		advanceTime(time.Minute)
-		require.Empty(t, s.listTargets())
-		require.Empty(t, s.listRecords((*pb.Volume).GetHasLargeCopies))
-		s.changeNode(0, func(*simulatedNode) { s.isUpgrading = false })
-		advanceTime(time.Minute)
-		require.EqualValues(t, 1<<20, s.planner.GetStatus().ReencodedBytes)
 	})
 }

@@ -64,7 +64,7 @@ func TestRepairDoesNotConflictWithTheRecordOfAFailedDrop(t *testing.T) {
 	})
 }
 
-func TestNodeWithAVolumeWithoutAnyDiskIsRemovedOnceAllItsNodesReportThat(t *testing.T) {
+func TestNodeWithAVolumeWithoutAnyDiskIsRemovedOnceItsLossIsAccepted(t *testing.T) {
 	runSimulation(t, 6, 1, func(s *simulator) {
 		s.addSealedVolume(1, 0, 1, 2)
 		s.startPlanner()
@@ -82,7 +82,8 @@ func TestNodeWithAVolumeWithoutAnyDiskIsRemovedOnceAllItsNodesReportThat(t *test
 		s.wipeNode(2)
 		advanceTime(time.Minute)
 		for _, n := range s.nodes[:3] {
-			require.NoError(t, s.planner.CheckRemoval(n.address))
+			require.ErrorContains(t, s.planner.CheckRemoval(n.address), "--accept-loss")
+			s.requireRemovalAfterAcceptedLoss(n.address)
 		}
 		require.EqualValues(t, 1, s.planner.GetStatus().UnavailableCount)
 	})

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/rangestore/rangestore/internal/slotset"
+	"github.com/rangestore/rangestore/internal/volumestate"
 )
 
 const (
@@ -51,6 +52,8 @@ const (
 	actionRetire
 	// actionWiden adds a copy.
 	actionWiden
+	// actionRelease removes disks that are no longer needed from the record.
+	actionRelease
 )
 
 type action struct {
@@ -67,23 +70,22 @@ type action struct {
 	dueAt time.Duration
 }
 
-func (v *volume) getUsableSlots() slotset.Set {
-	return v.getSlotsIn(conditionOnline) &^ v.uncompared &^ v.damaged
-}
-
 // evaluateVolume updates the health of v, and queues it if it needs a task.
 func (p *Planner) evaluateVolume(v *volume) {
-	usable := v.getUsableSlots()
-	setCountedFlag(&v.isDegraded, &p.degradedCount, usable.GetCount() < len(v.disks))
-	p.risks.updateVolume(v, usable)
+	assessment := v.assessState()
+	setCountedFlag(&v.isDegraded, &p.degradedCount, assessment.IsDegraded)
+	setCountedFlag(&v.isUnavailable, &p.unavailableCount, assessment.IsUnavailable)
+	setCountedFlag(&v.mayLackChunks, &p.incompleteCount, assessment.MayLackChunks)
+	p.risks.updateVolume(v, assessment.Usable)
 	p.evaluatePlacement(v)
 	setCountedFlag(&v.isNarrow, &p.narrowCount, !v.isDegraded && !v.isMisplaced && len(v.disks) < p.getRequiredSlotCount(v))
-	// A member that is damaged or not yet compared still serves reads.
-	readable := v.getSlotsIn(conditionOnline) | v.getSlotsIn(conditionUnknown)
-	setCountedFlag(&v.isUnavailable, &p.unavailableCount, readable.GetCount() < int(v.dataCount))
 	if cancel := p.sweepCancels[v]; cancel != nil && p.planAction(v).priority > priorityMove {
 		cancel()
 	}
+	if !assessment.MayLackChunks && !assessment.IsDegraded && assessment.Scan == volumestate.ScanNotNeeded {
+		delete(p.failedScans, v)
+	}
+	p.setTimer(v, p.queueScan(v, assessment.Scan))
 	if v.isBusy {
 		return
 	}
@@ -100,9 +102,14 @@ func (p *Planner) evaluateVolume(v *volume) {
 		v.queuedPriority = next.priority
 		p.queue.pushVolume(v, next.priority)
 	}
-	if next.dueAt != 0 && (v.timerAt == 0 || next.dueAt < v.timerAt) {
-		v.timerAt = next.dueAt
-		heap.Push(&p.timers, timer{dueAt: next.dueAt, volume: v})
+	p.setTimer(v, next.dueAt)
+}
+
+// setTimer has v evaluated no later than at dueAt, unless that is 0.
+func (p *Planner) setTimer(v *volume, dueAt time.Duration) {
+	if dueAt != 0 && (v.timerAt == 0 || dueAt < v.timerAt) {
+		v.timerAt = dueAt
+		heap.Push(&p.timers, timer{dueAt: dueAt, volume: v})
 	}
 }
 
@@ -133,6 +140,10 @@ func (p *Planner) planAction(v *volume) action {
 	if p.isLostArchiveVolume(v) && isDue(v.retryAt) {
 		return action{kind: actionRetire, priority: prioritySeal}
 	}
+	assessment := v.assessState()
+	if (len(p.listReleasedDisks(v, assessment)) > 0 || p.needsTrackingFlag(v, assessment)) && isDue(v.releaseAt) {
+		return action{kind: actionRelease, priority: priorityMove}
+	}
 	if repairs := p.postponeSkippedHeals(v, p.listRepairs(v), isDue); len(repairs) > 0 {
 		// After a failure the next slot gets a turn, so that one blocked slot does not starve the others.
 		if isDue(v.retryAt) {
@@ -159,17 +170,19 @@ func (p *Planner) listRepairs(v *volume) []action {
 	if !v.isSealed || v.getSlotsIn(conditionUnknown) != 0 || p.awaitsAdoption(v.id) {
 		return nil
 	}
-	repairs := p.listFormerMemberRepairs(v)
-	if online == 0 {
+	// A repair would need a scan now, although an inspection may be about to show a complete member.
+	assessment := v.assessState()
+	if assessment.Usable == 0 && v.selectSlots((*disk).isAwaitingInspection) != 0 {
+		return nil
+	}
+	repairs := v.listReinstatements()
+	if online == 0 && !v.evidence.IsUnreferenced() {
 		return repairs
 	}
 	spareCount := online.GetCount() - int(v.dataCount)
 	level := priorityHighestRepair - priority(min(max(spareCount, 0), int(priorityHighestRepair-priorityLowestRepair)))
-	incomplete := v.uncompared | v.damaged
-	if v.getOfflineSlots() != 0 {
-		incomplete = v.uncompared&^v.provisional | v.damaged
-	}
-	for slot := range (online & incomplete).ListSlots() {
+	incomplete := online &^ assessment.Usable
+	for slot := range (assessment.Uncompared | incomplete&p.skippedChunks[v].slots).ListSlots() {
 		if v.disks[slot].inspection != inspectionPending {
 			repairs = append(repairs, action{kind: actionHeal, priority: level, slot: slot, target: v.disks[slot]})
 		}
@@ -178,11 +191,7 @@ func (p *Planner) listRepairs(v *volume) []action {
 	if spareCount <= 0 {
 		replaced |= v.getOfflineSlots()
 	}
-	// A member that is replaced now would stay unchecked, although an inspection may be about to show a complete one.
-	if v.getUsableSlots() == 0 && v.selectSlots((*disk).isAwaitingInspection) != 0 {
-		replaced &^= v.getOfflineSlots()
-	}
-	replaced |= online & (v.uncompared | v.damaged) & v.unhealable
+	replaced |= incomplete & v.unhealable
 	// Lost and vacant slots come first: an offline member may return.
 	for _, slots := range []slotset.Set{replaced &^ v.getOfflineSlots(), replaced & v.getOfflineSlots()} {
 		for slot := range slots.ListSlots() {
@@ -250,6 +259,12 @@ func (p *Planner) dispatchVolume(v *volume) {
 	case actionWiden:
 		p.dispatchWidening(v)
 		return
+	case actionRelease:
+		if v.getSlotsIn(conditionOnline) == 0 {
+			p.startRelease(v, nil)
+			return
+		}
+		next.target = v.chooseExecutor()
 	case actionSweep:
 		next.target = v.chooseExecutor()
 	case actionReplace:
@@ -268,6 +283,8 @@ func (p *Planner) dispatchVolume(v *volume) {
 		n.waiting.pushVolume(v, next.priority)
 	case next.kind == actionSweep:
 		p.startSweep(v, n)
+	case next.kind == actionRelease:
+		p.startRelease(v, n)
 	default:
 		p.startRepair(v, next)
 	}

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -78,19 +79,24 @@ type simulator struct {
 	// copiedBytes has the size of the large chunks in replicated volumes, by volume ID.
 	copiedBytes map[uint64]int64
 	isUpgrading bool
-	// reportsUnreachableSlots makes each repair return its OfflineSlots as UnreachableSlots.
-	reportsUnreachableSlots bool
+	// referencedCounts has the number of referenced chunks by volume ID.
+	referencedCounts map[uint64]uint64
+	areDeletionsHeld bool
+	// scannedCount adds up the volumes of all reference scans. extraScanTime is a time.Duration.
+	scannedCount  int
+	extraScanTime atomic.Int64
 }
 
 func runSimulation(t *testing.T, nodeCount, diskCount int, run func(*simulator)) {
 	synctest.Test(t, func(t *testing.T) {
 		s := &simulator{
-			t:           t,
-			startTime:   time.Now(),
-			byAddress:   map[string]*simulatedNode{},
-			records:     map[uint64]*pb.Volume{},
-			stop:        func() {},
-			copiedBytes: map[uint64]int64{},
+			t:                t,
+			startTime:        time.Now(),
+			byAddress:        map[string]*simulatedNode{},
+			records:          map[uint64]*pb.Volume{},
+			stop:             func() {},
+			copiedBytes:      map[uint64]int64{},
+			referencedCounts: map[uint64]uint64{},
 			settings: &pb.Settings{
 				ErasureCode:   &pb.RedundancyCode{DataCount: 4, ParityCount: 3},
 				RepairDelayUs: simulatedDelay.Microseconds(),
@@ -152,15 +158,18 @@ func (s *simulator) wipeNode(index int) {
 }
 
 // addSealedVolume stores a swept, replicated volume with a member of memberSize bytes on each listed node.
+// It has one referenced chunk unless memberSize is 0.
 func (s *simulator) addSealedVolume(memberSize int64, nodeIndexes ...int) uint64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	code := &pb.RedundancyCode{DataCount: 1, ParityCount: baseCopyCount - 1}
 	record := &pb.Volume{Id: uint64(len(s.records) + 1), Generation: 1, Code: code, IsSealed: true, IsSwept: true}
+	record.TracksFormerMembers, s.referencedCounts[record.Id] = !s.isUpgrading, uint64(min(memberSize, 1))
 	for slot, index := range nodeIndexes {
 		n := s.nodes[index]
 		diskID := slices.Min(slices.Collect(maps.Keys(n.disks)))
-		n.disks[diskID].members[record.Id] = &pb.MemberInfo{VolumeId: record.Id, Slot: uint32(slot), IsSealed: true, StoredBytes: memberSize}
+		n.disks[diskID].members[record.Id] = &pb.MemberInfo{VolumeId: record.Id, Slot: uint32(slot), IsSealed: true, StoredBytes: memberSize,
+			ShardCount: s.referencedCounts[record.Id]}
 		n.disks[diskID].comparedBoot, n.report = n.bootID, nil
 		record.Members = append(record.Members, &pb.VolumeMember{DiskId: diskID, Address: n.address})
 	}
@@ -175,7 +184,8 @@ func (s *simulator) startPlanner() {
 }
 
 func (s *simulator) launchPlanner() (planner *Planner, stop func()) {
-	planner = newPlanner(Options{Cluster: s, Metadata: s, Clock: s, Logger: slog.New(slog.DiscardHandler)}, s, 1)
+	options := Options{Cluster: s, Metadata: s, Scanner: simulatedScanner{s}, Clock: s, Logger: slog.New(slog.DiscardHandler)}
+	planner = newPlanner(options, s, 1)
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() { planner.Run(ctx) })
@@ -394,40 +404,6 @@ func (s *simulator) ExchangeComparedBoot(_ context.Context, address string, requ
 	})
 }
 
-func (s *simulator) RepairMember(_ context.Context, address string, request *pb.RepairMemberRequest) (*pb.VolumeTaskResult, error) {
-	s.mutex.Lock()
-	s.repairs = append(s.repairs, request)
-	s.mutex.Unlock()
-	time.Sleep(simulatedRepairTime)
-	return serveRequest(s, address, request.Target.DiskId, func(target *simulatedDisk) (*pb.VolumeTaskResult, error) {
-		if err := s.byAddress[address].repairErrs[request.Target.DiskId]; err != nil {
-			return nil, err
-		}
-		record := s.records[request.Target.VolumeId].CloneVT()
-		if record.Generation != request.Generation {
-			return nil, object.Conflict
-		}
-		rebuilt := &pb.MemberInfo{VolumeId: record.Id, Slot: request.Slot, IsSealed: true}
-		for _, member := range record.Members {
-			if d, err := s.findDisk(member.Address, member.DiskId); err == nil {
-				rebuilt.StoredBytes = max(rebuilt.StoredBytes, d.members[record.Id].GetStoredBytes())
-			}
-		}
-		target.members[record.Id] = rebuilt
-		result := &pb.VolumeTaskResult{Volume: record, MemberSize: rebuilt.StoredBytes, CompleteSlots: 1 << request.Slot}
-		if s.reportsUnreachableSlots {
-			result.UnreachableSlots = request.OfflineSlots
-		}
-		if record.Members[request.Slot].DiskId == request.Target.DiskId {
-			return result, nil
-		}
-		record.Generation++
-		record.Members[request.Slot], record.IsSwept = &pb.VolumeMember{DiskId: request.Target.DiskId, Address: address}, false
-		result.WrittenBytes = rebuilt.StoredBytes
-		return result, s.storeRecord(record)
-	})
-}
-
 func (s *simulator) SweepVolume(_ context.Context, _ string, request *pb.SweepVolumeRequest) (*pb.VolumeTaskResult, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -443,24 +419,6 @@ func (s *simulator) SweepVolume(_ context.Context, _ string, request *pb.SweepVo
 	record.Generation++
 	record.IsSwept = true
 	return result, s.storeRecord(record)
-}
-
-func (s *simulator) DropStaleMember(_ context.Context, address string, member *pb.MemberID) (*pb.VolumeTaskResult, error) {
-	return serveRequest(s, address, member.DiskId, func(d *simulatedDisk) (*pb.VolumeTaskResult, error) {
-		record := s.records[member.VolumeId]
-		if err := s.byAddress[address].dropErr; err != nil {
-			updated := record.CloneVT()
-			updated.Generation, updated.IsSwept = record.Generation+1, false
-			s.records[record.Id] = updated
-			return nil, err
-		}
-		if !slices.ContainsFunc(record.GetMembers(), func(named *pb.VolumeMember) bool { return named.DiskId == member.DiskId }) {
-			delete(d.members, member.VolumeId)
-		} else if info := d.members[member.VolumeId]; info != nil && record.IsSealed {
-			info.IsSealed = true
-		}
-		return &pb.VolumeTaskResult{Volume: record}, nil
-	})
 }
 
 // AdoptMember is tested on real disks, in package repair.

@@ -36,21 +36,10 @@ func (p *Planner) GetStatus() *pb.VolumeStatus {
 		status.ReencodingCount, status.ReencodedBytes = p.countPendingReencodings(), p.reencodedBytes
 		status.WriteFailure, status.Redundancy = p.describeWriteFailure(), p.risks.getRedundancy()
 		isCounted := map[*volume]bool{}
-		countVolume := func(v *volume) {
-			if !v.isDegraded && !v.isMisplaced && !v.isNarrow && !isCounted[v] {
-				isCounted[v] = true
-				status.DegradedCount++
-			}
-		}
-		for key, cause := range p.keptMembers {
-			if v := p.volumes[key.volumeID]; v != nil {
-				countVolume(v)
-				status.BlockingCause = cmp.Or(status.BlockingCause, cause)
-			}
-		}
-		for v, disks := range p.uncheckedDisks {
-			if countVolume(v); status.BlockingCause == "" {
-				status.BlockingCause = describeUncheckedMember(v, disks[0])
+		for member, cause := range p.keptMembers {
+			if v := p.volumes[member.volumeID]; v != nil {
+				status.DegradedCount += uint64(convertBool(!v.isDegraded && !v.isMisplaced && !v.isNarrow && !isCounted[v]))
+				status.BlockingCause, isCounted[v] = cmp.Or(status.BlockingCause, cause), true
 			}
 		}
 		if p.unavailableCount > 0 {
@@ -93,6 +82,9 @@ func (p *Planner) getBlockingCause() string {
 	if cause := p.describeSkippedChunks(); cause != "" {
 		return cause
 	}
+	if lost := p.findFirstLoss(func(*volume) bool { return true }); lost != nil {
+		return p.describeLoss(lost)
+	}
 	for _, n := range p.nodeList {
 		if n.condition == conditionOffline && n.getMemberCount() > 0 {
 			delay := time.Duration(p.settings.GetRepairDelayUs()) * time.Microsecond
@@ -101,6 +93,16 @@ func (p *Planner) getBlockingCause() string {
 	}
 	if p.narrowCount > 0 {
 		return p.wideningCause
+	}
+	for _, n := range p.nodeList {
+		hasFormerMembers := slices.ContainsFunc(n.disks, func(d *disk) bool { return d.formerCount > 0 })
+		if p.degradedCount > 0 && p.runningRepairCount == 0 && !p.isVerifying && n.condition == conditionOverdue && hasFormerMembers {
+			return fmt.Sprintf("volumes may lack chunks of their replaced members on %s; "+
+				"start that node, or decommission it if it will not return", n.address)
+		}
+	}
+	if p.degradedCount > 0 && p.runningRepairCount == 0 && p.isVerifying {
+		return p.scanner.GetProgress()
 	}
 	return ""
 }
@@ -181,92 +183,17 @@ func (p *Planner) checkRemainingPlacement(leaving *node, remaining []*node) erro
 	return nil
 }
 
-// CheckRemoval returns nil once no volume uses the storage node at address, so that it can be
-// marked DECOMMISSIONED and its disks erased. Otherwise the error gives the progress and any blocking cause.
-// It is ShardDamaged if only an unread disk blocks the removal.
-func (p *Planner) CheckRemoval(address string) error {
-	return p.checkNode(address, func(n *node) error {
-		memberCount := n.getMemberCount() - p.countUnrecoverableMembers(n) + p.countPendingChecks(n)
-		for _, open := range p.openVolumes {
-			if open.record == nil && open.hasMemberOn(n) {
-				memberCount++
-			}
-		}
-		// A running task may be about to put one of the node's disks into a record, and only an inspection finds the stale
-		// members that an earlier controller has left.
-		if memberCount == 0 && n.taskLoad == 0 && n.condition != conditionUnknown && !slices.ContainsFunc(n.disks, (*disk).isAwaitingInspection) {
-			if cause := p.describeUnknownMembers(n); cause != "" {
-				return object.NewError(object.ShardDamaged, "%s", cause)
-			}
-			return nil
-		}
-		for v, cause := range p.blockingCauses {
-			if v.selectSlots(func(d *disk) bool { return d != nil && d.node == n }) != 0 {
-				return object.NewError(object.Conflict, "%d volume members remain on %s; volume %d is blocked: %s", memberCount, address, v.id, cause)
-			}
-		}
-		return object.NewError(object.Conflict, "%d volume members remain on %s", memberCount, address)
-	})
+// hasLostAllDisks reports whether the node of each current and former member of v runs without its disk.
+func (v *volume) hasLostAllDisks() bool {
+	mayExist := func(d *disk) bool { return d != nil && d.mayStillExist() }
+	return !slices.ContainsFunc(v.disks, mayExist) && !slices.ContainsFunc(v.formers, mayExist)
 }
 
-// countUnrecoverableMembers returns the number of members on n of volumes that have no disk left, so that no repair can move them.
-func (p *Planner) countUnrecoverableMembers(n *node) (memberCount int) {
-	for _, d := range n.disks {
-		for _, v := range d.volumes {
-			memberCount += convertBool(p.hasLostAllDisks(v))
-		}
-	}
-	return memberCount
-}
-
-// isPermanentlyLost reports whether the node of d runs without it, or is decommissioned or unregistered and has not reported in this term.
-// A node that lost its name to another host is unregistered too, and may still have d, so the result must not decide a repair.
-func (d *disk) isPermanentlyLost() bool {
-	return !d.mayStillExist() || d.node.report == nil && (!d.node.isRegistered || d.node.state == pb.NodeState_NODE_STATE_DECOMMISSIONED)
-}
-
-// hasLostAllDisks reports whether the disks of all recorded and unchecked members of v are permanently lost.
-func (p *Planner) hasLostAllDisks(v *volume) bool {
-	mayExist := func(d *disk) bool { return d != nil && !d.isPermanentlyLost() }
-	return !slices.ContainsFunc(v.disks, mayExist) && !slices.ContainsFunc(p.uncheckedDisks[v], mayExist)
-}
-
-// describeLostVolume returns the cause for the first volume that has lost all disks, or "".
+// describeLostVolume returns the cause for the first volume that has lost all disks and referenced chunks, or "".
 func (p *Planner) describeLostVolume() string {
-	var first *volume
-	for _, d := range p.disks {
-		if !d.isPermanentlyLost() {
-			continue
-		}
-		for _, v := range d.volumes {
-			if v.isUnavailable && (first == nil || v.id < first.id) && p.hasLostAllDisks(v) {
-				first = v
-			}
-		}
-	}
+	first := p.findFirstLoss((*volume).hasLostAllDisks)
 	if first == nil {
 		return ""
 	}
-	return fmt.Sprintf("volume %d has lost all of its disks; rangestore verify names the affected versions, if any", first.id)
-}
-
-// CheckStop returns nil if the storage node at address can stop for a while: all other members of
-// its volumes are usable, and enough nodes remain to accept writes. A volume that has no disk left does not depend on the node.
-func (p *Planner) CheckStop(address string) error {
-	return p.checkNode(address, func(n *node) error {
-		if count := len(p.listWritableNodes(map[*node]bool{n: true})); count < minCopyCount && n.weight > 0 {
-			return object.NewError(object.Conflict, "writes need %d storage nodes, and %d would remain without %s", minCopyCount, count, address)
-		}
-		for _, d := range n.disks {
-			for _, v := range d.volumes {
-				if p.hasLostAllDisks(v) && len(p.listFormerMemberRepairs(v)) == 0 {
-					continue
-				}
-				if count, required := (v.getUsableSlots() &^ v.getSlotsOn(d)).GetCount(), p.getRequiredSlotCount(v); count < required-1 {
-					return object.NewError(object.Conflict, "volume %d would have %d of %d members without %s", v.id, count, required, address)
-				}
-			}
-		}
-		return nil
-	})
+	return fmt.Sprintf("volume %d has lost all of its disks; rangestore verify names the affected versions", first.id)
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rangestore/rangestore/internal/knownissue"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -97,23 +96,49 @@ func TestVolumeWithoutAnyDiskIsNamedAndBlocksNoStop(t *testing.T) {
 		}
 		status := s.planner.GetStatus()
 		require.Contains(t, status.UnavailableCause, "volume 1 has lost all of its disks")
-		require.Empty(t, status.BlockingCause)
+		require.Contains(t, status.BlockingCause, "volume 1 lacks 1 referenced chunks")
 		require.EqualValues(t, 1, status.UnavailableCount)
 	})
 }
 
-func TestKnownIssueEmptyVolumeWithoutAnyDiskStaysUnavailable(t *testing.T) {
-	var unavailableCount uint64
+func TestUnreferencedVolumeWithoutAnyDiskIsRebuilt(t *testing.T) {
+	for _, removeDisk := range []func(*simulator, int){(*simulator).wipeNode, (*simulator).decommissionStoppedNode} {
+		runSimulation(t, 6, 1, func(s *simulator) {
+			s.addSealedVolume(0, 0, 1, 2)
+			for index := range 3 {
+				removeDisk(s, index)
+			}
+			s.changeNode(0, func(n *simulatedNode) { n.state = pb.NodeState_NODE_STATE_DECOMMISSIONING })
+			s.startPlanner()
+			advanceTime(time.Minute)
+			s.requireFullRedundancy()
+			require.NoError(t, s.planner.CheckRemoval("storage-0"))
+		})
+	}
+}
+
+func TestDiskOfAnUnregisteredNodeDoesNotCountAsLost(t *testing.T) {
 	runSimulation(t, 6, 1, func(s *simulator) {
-		s.addSealedVolume(0, 0, 1, 2)
-		for index := range 3 {
-			s.wipeNode(index)
-		}
+		s.addSealedVolume(1, 0, 1, 2)
+		s.wipeNode(0)
+		s.wipeNode(1)
+		s.stopNode(2)
+		s.nodes = slices.Delete(s.nodes, 2, 3)
 		s.startPlanner()
-		advanceTime(simulatedDelay + time.Minute)
-		unavailableCount = s.planner.GetStatus().UnavailableCount
+		advanceTime(time.Minute)
+		status := s.planner.GetStatus()
+		require.Empty(t, status.UnavailableCause)
+		require.Contains(t, status.BlockingCause, "storage-2")
 	})
-	knownissue.RequireSymptom(t, unavailableCount == 1, "a volume without chunks counts as unavailable")
+}
+
+func (s *simulator) requireRemovalAfterAcceptedLoss(address string) {
+	s.t.Helper()
+	_, lostCount, err := s.planner.AcceptLoss(address, 0)
+	require.NoError(s.t, err)
+	require.EqualValues(s.t, 1, lostCount)
+	advanceTime(time.Minute)
+	require.NoError(s.t, s.planner.CheckRemoval(address))
 }
 
 // stopDecommissionedNode leaves the node at index as a later controller finds it: decommissioned, and without a heartbeat.
@@ -142,9 +167,10 @@ func TestVolumeWithoutAnyDiskBlocksNoStopAfterADecommissionAndAFailover(t *testi
 		for _, duration := range []time.Duration{time.Minute, simulatedDelay} {
 			advanceTime(duration)
 			require.NoError(t, s.planner.CheckStop("storage-0"))
-			require.NoError(t, s.planner.CheckRemoval("storage-0"))
-			require.Contains(t, s.planner.GetStatus().UnavailableCause, "volume 1 has lost all of its disks")
+			require.ErrorContains(t, s.planner.CheckRemoval("storage-0"), "--accept-loss")
+			require.EqualValues(t, 1, s.planner.GetStatus().UnavailableCount)
 		}
+		s.requireRemovalAfterAcceptedLoss("storage-0")
 	})
 }
 
@@ -166,8 +192,9 @@ func TestVolumeWithoutAnyDiskBlocksNoStopAfterANodeIsUnregistered(t *testing.T) 
 		for _, duration := range []time.Duration{time.Minute, simulatedDelay} {
 			advanceTime(duration)
 			require.NoError(t, s.planner.CheckStop("storage-0"))
-			require.NoError(t, s.planner.CheckRemoval("storage-0"))
-			require.Contains(t, s.planner.GetStatus().UnavailableCause, "volume 1 has lost all of its disks")
+			require.ErrorContains(t, s.planner.CheckRemoval("storage-0"), "--accept-loss")
+			require.EqualValues(t, 1, s.planner.GetStatus().UnavailableCount)
 		}
+		s.requireRemovalAfterAcceptedLoss("storage-0")
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/slotset"
@@ -46,8 +47,9 @@ func (p *Planner) startSeal(v *volume) {
 	}
 	record := makeRecord(v.id, v.generation+1, int(v.dataCount), slotCount, v.disks)
 	record.IsSealed, record.ReencodingUptimeUs = true, v.reencodingUptime
-	record.HasLargeCopies = p.copiedVolumes[v] != nil && p.allowsReencoding
-	record.TracksUncomparedDisks = p.tracksUncomparedDisks // Only a sealed volume is compared.
+	record.HasLargeCopies = p.copiedVolumes[v] != nil
+	// No member of an open volume has been replaced.
+	record.TracksFormerMembers = p.version >= clusterversion.Version5 && !object.IsArchiveVolume(v.id)
 	online := v.getSlotsIn(conditionOnline)
 	p.startTask(func(ctx context.Context) func() {
 		var group sync.WaitGroup
@@ -65,7 +67,7 @@ func (p *Planner) startSeal(v *volume) {
 			for slot, info := range infos {
 				v.memberSize = max(v.memberSize, info.GetStoredBytes())
 				if errors.Is(memberErrors[slot], object.NoSuchMember) {
-					v.setUncompared(v.uncompared | 1<<slot)
+					v.invalidateMembers(1 << slot)
 				}
 			}
 			if err == nil {
@@ -80,33 +82,53 @@ func (p *Planner) startSeal(v *volume) {
 	})
 }
 
+// repairTask is a running RepairMember request, with the state of the volume at its start.
+type repairTask struct {
+	action
+	request *pb.RepairMemberRequest
+	// disks has the target in its slot, and bootIDs has their boots.
+	disks   []*disk
+	bootIDs []uint64
+	// absent slots were not online.
+	absent slotset.Set
+}
+
+func (p *Planner) makeRepairRequest(v *volume, next action) *pb.RepairMemberRequest {
+	request := &pb.RepairMemberRequest{
+		Target:          &pb.MemberID{DiskId: next.target.id, VolumeId: v.id},
+		Generation:      v.generation,
+		Slot:            uint32(next.slot),
+		OfflineSlots:    uint64(v.getOfflineSlots()),
+		CompleteBootIds: make([]uint64, len(v.disks)),
+		ReliesOnScan:    !object.IsArchiveVolume(v.id),
+		IsUnreferenced:  v.evidence.IsUnreferenced(),
+	}
+	for slot := range v.assessState().Usable.ListSlots() {
+		request.CompleteBootIds[slot] = v.disks[slot].bootID
+	}
+	if failed := p.failedScans[v]; failed != nil && next.kind == actionHeal {
+		request.VerifiedDigest = failed.verifiedDigests[next.slot]
+	}
+	return request
+}
+
 func (p *Planner) startRepair(v *volume, next action) {
 	v.isBusy = true
 	p.runningRepairCount++
 	target, term := next.target, p.term
 	target.repairCount++
-	request := &pb.RepairMemberRequest{
-		Target:          &pb.MemberID{DiskId: target.id, VolumeId: v.id},
-		Generation:      v.generation,
-		Slot:            uint32(next.slot),
-		OfflineSlots:    uint64(v.getOfflineSlots()),
-		CompleteBootIds: make([]uint64, len(v.disks)),
-	}
-	for slot := range v.getUsableSlots().ListSlots() {
-		request.CompleteBootIds[slot] = v.disks[slot].bootID
-	}
-	disks := slices.Clone(v.disks)
-	disks[next.slot] = target
-	bootIDs := getBootIDs(disks)
+	task := &repairTask{action: next, request: p.makeRepairRequest(v, next), disks: slices.Clone(v.disks)}
+	task.disks[next.slot] = target
+	task.bootIDs, task.absent = getBootIDs(task.disks), ^v.getSlotsIn(conditionOnline)
 	load := copyTaskLoad
 	if next.kind == actionHeal {
 		load = checkTaskLoad
 		// The disk's comparison must not be recorded while the member may be partial.
-		v.setUncompared(v.uncompared | 1<<next.slot)
+		v.changeMembers(func() { v.evidence.BeginRepair(next.slot) })
 	}
 	p.startNodeTask(target.node, load, func(ctx context.Context) func() {
-		result, err := p.storage.RepairMember(ctx, target.node.address, request)
-		reloaded := p.reloadAfterError(term, request.Target.VolumeId, err)
+		result, err := p.storage.RepairMember(ctx, target.node.address, task.request)
+		reloaded := p.reloadAfterError(term, v.id, err)
 		return func() {
 			p.runningRepairCount--
 			target.repairCount--
@@ -117,36 +139,44 @@ func (p *Planner) startRepair(v *volume, next action) {
 			if err != nil {
 				p.handleRepairError(v, next, err)
 			} else {
-				p.repairedBytes += result.WrittenBytes
-				p.recordSkippedChunks(v, next.slot, result)
-				for slot := range (slotset.Set(result.IncompleteSlots) & v.getUnchangedSlots(disks, bootIDs)).ListSlots() {
-					v.setUncompared(v.uncompared | 1<<slot)
-					v.disks[slot].withdrawComparison()
-				}
-				if result.UnreachableSlots == 0 {
-					v.markCompared(slotset.Set(result.CompleteSlots), disks, bootIDs)
-				} else {
-					v.provisional |= v.uncompared & slotset.Set(result.CompleteSlots) & v.getUnchangedSlots(disks, bootIDs)
-				}
-				switch silent := result.UnreachableSlots &^ request.OfflineSlots; {
-				case next.isReread && result.HasUnreadRecords && result.SkippedCause != "":
-					// The other repairs keep their backoff and their order.
-				case silent == 0:
-					p.clearFailure(v)
-				default:
-					p.recordFailure(v, fmt.Sprintf("slots %v did not answer %s, or have unreadable records",
-						slices.Collect(slotset.Set(silent).ListSlots()), target.node.address))
-				}
-				v.damaged &^= 1 << next.slot
-				v.missing &^= 1 << next.slot
-				v.unhealable &^= 1 << next.slot
-				v.memberSize, v.partialTarget, v.repairedAt, v.checkedDigest = result.MemberSize, nil, p.now, 0
+				p.finishRepair(v, task, result)
 			}
 			if p.evaluateVolume(v); next.isWidening {
 				p.finishWidening(target)
 			}
 		}
 	})
+}
+
+func (p *Planner) finishRepair(v *volume, task *repairTask, result *pb.VolumeTaskResult) {
+	p.repairedBytes += result.WrittenBytes
+	p.recordSkippedChunks(v, task.slot, result)
+	unchanged := v.getUnchangedSlots(task.disks, task.bootIDs)
+	for slot := range (slotset.Set(result.IncompleteSlots) & unchanged).ListSlots() {
+		v.invalidateMembers(1 << slot)
+		v.disks[slot].withdrawComparison()
+	}
+	compared := (slotset.Set(result.CompleteSlots) | 1<<task.slot) & unchanged
+	silent := slotset.Set(result.UnreachableSlots) &^ task.absent
+	hasMemberReturned := v.getSlotsIn(conditionOnline)&task.absent&^(1<<task.slot) != 0
+	if result.UnreachableSlots == 0 && !result.NeedsScan && result.SkippedCause == "" {
+		v.recordCompleteMembers(compared)
+	} else if silent == 0 && !hasMemberReturned {
+		v.evidence.RecordComparedMembers(compared)
+	}
+	switch {
+	case task.isReread && result.HasUnreadRecords && result.SkippedCause != "":
+		// The other repairs keep their backoff and their order.
+	case silent == 0:
+		p.clearFailure(v)
+	default:
+		p.recordFailure(v, fmt.Sprintf("slots %v did not answer %s, or have unreadable records",
+			slices.Collect(silent.ListSlots()), task.target.node.address))
+	}
+	v.evidence.ClearDamage(task.slot)
+	v.missing &^= 1 << task.slot
+	v.unhealable &^= 1 << task.slot
+	v.memberSize, v.partialTarget, v.repairedAt, v.checkedDigest = result.MemberSize, nil, p.now, 0
 }
 
 func (p *Planner) handleRepairError(v *volume, failed action, err error) {
@@ -186,7 +216,7 @@ func (p *Planner) handleRepairError(v *volume, failed action, err error) {
 func (p *Planner) startSweep(v *volume, executor *node) {
 	v.isBusy = true
 	request := &pb.SweepVolumeRequest{VolumeId: v.id, OfflineSlots: uint64(v.getOfflineSlots()),
-		CheckedDigest: v.checkedDigest, QuarantinedBytes: v.quarantinedBytes, RecordsLargeCopies: p.allowsReencoding}
+		CheckedDigest: v.checkedDigest, QuarantinedBytes: v.quarantinedBytes, RecordsLargeCopies: true}
 	p.startNodeTask(executor, copyTaskLoad, func(ctx context.Context) func() {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()

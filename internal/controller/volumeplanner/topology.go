@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/controller/failuredomain"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -53,8 +52,6 @@ type node struct {
 	exclusions    []*pb.Exclusion
 	// isRegistered is false for an address that only volume records name, or that its node has left.
 	isRegistered bool
-	// hasFailedDisk comes from report, or from the registration of a node that has not reported in this term.
-	hasFailedDisk bool
 	// isEligible means that the node can take members, now or when it returns within the repair delay.
 	isEligible bool
 	// lastLiveAt is the last time that the node was live, or the time at which it became known.
@@ -73,6 +70,8 @@ type node struct {
 	taskCancels map[*context.CancelFunc]struct{}
 	// waiting holds volumes whose next task found the node saturated.
 	waiting volumeQueue
+	// acceptedLosses has the numbers of lost chunks that AcceptLoss has reported.
+	acceptedLosses map[lossKey]uint64
 }
 
 type disk struct {
@@ -86,6 +85,10 @@ type disk struct {
 	// volumes are those whose record names the disk.
 	volumes         []*volume
 	poolMemberCount [poolCount]int
+	// staleMembers is indexed by volume ID. formerCount of them are former members, and all hold about staleBytes.
+	staleMembers map[uint64]*staleMember
+	formerCount  int
+	staleBytes   int64
 	// isDraining means that the disk gets members only where a write would lack a copy, and that its own move away.
 	isDraining bool
 	// repairCount counts the running tasks that may put the disk into a record.
@@ -98,14 +101,12 @@ type disk struct {
 	// archiveRefusedUntil is refusedUntil for blobs.
 	archiveRefusedUntil time.Duration
 
-	uncomparedCount int
-	inspection      inspectionState
-	inspectAt       time.Duration
-	isInspecting    bool
+	unprovenCount int
+	inspection    inspectionState
+	inspectAt     time.Duration
+	isInspecting  bool
 	// hasInspectionFailed keeps a disk that cannot be inspected from delaying repairs.
 	hasInspectionFailed bool
-	// hasUntrackedMembers means that a stale member was removed from the queue unread since the last inspection.
-	hasUntrackedMembers bool
 }
 
 // isAwaitingInspection reports whether the first inspection of the current boot is about to end. d may be nil.
@@ -113,7 +114,7 @@ func (d *disk) isAwaitingInspection() bool {
 	return d != nil && d.condition == conditionOnline && d.inspection == inspectionPending && !d.hasInspectionFailed
 }
 
-// withdrawComparison has the comparison of d recorded again once it has no uncompared member.
+// withdrawComparison has the comparison of d recorded again once it has no unproven member.
 func (d *disk) withdrawComparison() {
 	if d.inspection == inspectionRecorded {
 		d.inspection = inspectionComparing
@@ -123,11 +124,6 @@ func (d *disk) withdrawComparison() {
 // mayStillExist is false once the node of d has reported that all its directories work, and hold other disks.
 func (d *disk) mayStillExist() bool {
 	return d.condition != conditionLost || slices.ContainsFunc(d.node.report.GetDisks(), (*pb.DiskReport).GetIsFailed)
-}
-
-// mayHoldUnknownMembers reports whether d may have former members that inventory.isStale lacks.
-func (d *disk) mayHoldUnknownMembers() bool {
-	return d.mayStillExist() && (d.inspection == inspectionPending || d.hasUntrackedMembers)
 }
 
 func (n *node) getMemberCount() (memberCount int) {
@@ -161,7 +157,10 @@ func (d *disk) canTakeMember(now time.Duration) bool {
 func (p *Planner) getOrAddNode(address string) *node {
 	n := p.nodes[address]
 	if n == nil {
-		n = &node{address: address, failureDomain: address, lastLiveAt: p.now, taskCancels: map[*context.CancelFunc]struct{}{}}
+		n = &node{
+			address: address, failureDomain: address, lastLiveAt: p.now,
+			taskCancels: map[*context.CancelFunc]struct{}{}, acceptedLosses: map[lossKey]uint64{},
+		}
 		p.nodes[address] = n
 		p.nodeList = append(p.nodeList, n)
 	}
@@ -171,7 +170,7 @@ func (p *Planner) getOrAddNode(address string) *node {
 func (p *Planner) getOrAddDisk(id uint64, address string) *disk {
 	d := p.disks[id]
 	if d == nil {
-		d = &disk{id: id, node: p.getOrAddNode(address)}
+		d = &disk{id: id, node: p.getOrAddNode(address), staleMembers: map[uint64]*staleMember{}}
 		p.disks[id] = d
 		d.node.disks = append(d.node.disks, d)
 	}
@@ -185,8 +184,7 @@ func (p *Planner) observeCluster() {
 	statuses, settings := p.cluster.ListStorageNodes(), p.cluster.GetSettings()
 	version := p.cluster.GetClusterVersion()
 	p.runLocked(func() {
-		p.allowsReencoding, p.allowsWidening = version >= clusterversion.Version3, version >= clusterversion.Version4
-		p.tracksUncomparedDisks = version >= clusterversion.Version4
+		p.version = version
 		p.settings = cmp.Or(settings, p.settings)
 		statusByNode := make(map[*node]*pb.NodeStatus, len(statuses))
 		for _, status := range statuses {
@@ -221,7 +219,6 @@ func (p *Planner) observeNode(n *node, status *pb.NodeStatus) {
 	}
 	// The registration has the domain of a node that has not reported in this term.
 	n.isRegistered, n.exclusions = status != nil, status.GetExclusions()
-	n.hasFailedDisk = slices.ContainsFunc(status.GetReport().GetDisks(), (*pb.DiskReport).GetIsFailed)
 	isStateChanged := n.isRegistered && (status.State != n.state || failuredomain.GetName(status.Report) != n.failureDomain)
 	if isStateChanged {
 		n.state, n.failureDomain = status.State, failuredomain.GetName(status.Report)
@@ -265,6 +262,7 @@ func (p *Planner) observeDisk(d *disk, isStateChanged bool) {
 	if current == d.condition && !isNewBoot && !isStateChanged {
 		return
 	}
+	hasReturned := current == conditionOnline && (isNewBoot || d.condition != conditionOnline)
 	d.condition, p.topologyChangedAt = current, p.now
 	isRestart := isNewBoot && d.bootID != 0
 	if isNewBoot {
@@ -272,8 +270,10 @@ func (p *Planner) observeDisk(d *disk, isStateChanged bool) {
 	}
 	for _, v := range d.volumes {
 		if isNewBoot {
-			v.setUncompared(v.uncompared | v.getSlotsOn(d))
-			v.provisional &^= v.getSlotsOn(d)
+			v.invalidateMembers(v.getSlotsOn(d))
+		}
+		if hasReturned {
+			p.retryProof(v)
 		}
 		if isRestart {
 			p.closeVolume(v.id, 0)
@@ -285,8 +285,8 @@ func (p *Planner) observeDisk(d *disk, isStateChanged bool) {
 	}
 	if current == conditionOnline {
 		p.retryBlockedVolumes()
-		p.evaluateFormerVolumes(d)
 	}
+	p.evaluateFormerVolumes(d)
 }
 
 // observeReportedMembers handles the open and damaged members that a heartbeat lists.
@@ -295,9 +295,9 @@ func (p *Planner) observeReportedMembers(d *disk) {
 		switch v := p.volumes[id]; {
 		case v == nil || v.isSealed || !slices.Contains(v.disks, d):
 			p.addStaleMember(d, id)
-		case v.uncompared&v.getSlotsOn(d) != 0:
+		case v.evidence.GetUnprovenSlots()&v.getSlotsOn(d) != 0:
 			// A member is open only in the boot that created it, so it has every shard.
-			v.setUncompared(v.uncompared &^ v.getSlotsOn(d))
+			v.recordCompleteMembers(v.getSlotsOn(d))
 			p.evaluateVolume(v)
 		}
 	}
@@ -306,8 +306,8 @@ func (p *Planner) observeReportedMembers(d *disk) {
 		if v == nil {
 			continue
 		}
-		if slots := v.getSlotsOn(d) &^ v.damaged; slots != 0 {
-			v.damaged |= slots
+		if slots := v.getSlotsOn(d) &^ v.evidence.GetDamagedSlots(); slots != 0 {
+			v.evidence.RecordDamage(slots)
 			v.retryAt = max(v.retryAt, v.repairedAt+damageReportLag)
 			p.closeVolume(id, 0)
 			p.evaluateVolume(v)

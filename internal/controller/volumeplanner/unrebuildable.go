@@ -10,15 +10,13 @@ import (
 )
 
 // skippedChunks describes a volume whose repair has finished without some chunks. The members in slots stay
-// uncompared. Their heals take turns, one per delay and after all other repairs, so that they hold up none.
+// unproven. Their heals take turns, one per delay and after all other repairs, so that they hold up none.
 type skippedChunks struct {
-	slots slotset.Set
-	// unreferencedSlots are those of slots that lack no chunk of a stored version or part.
-	unreferencedSlots slotset.Set
-	lastSlot          int
-	cause             string
-	delay             time.Duration
-	retryAt           time.Duration
+	slots    slotset.Set
+	lastSlot int
+	cause    string
+	delay    time.Duration
+	retryAt  time.Duration
 	// allowsRereads means that the last successful repair reported unread records, and no repeated heal has failed since.
 	allowsRereads bool
 }
@@ -26,9 +24,6 @@ type skippedChunks struct {
 // recordSkippedChunks notes the result of a repair of slot.
 func (p *Planner) recordSkippedChunks(v *volume, slot int, result *pb.VolumeTaskResult) {
 	skipped, cause := p.skippedChunks[v], result.SkippedCause
-	if skipped.unreferencedSlots &^= 1 << slot; result.AreSkippedChunksUnreferenced {
-		skipped.unreferencedSlots |= 1 << slot
-	}
 	skipped.allowsRereads = result.HasUnreadRecords
 	if cause == "" {
 		skipped.slots, skipped.retryAt = skipped.slots&^(1<<slot), 0
@@ -42,6 +37,15 @@ func (p *Planner) recordSkippedChunks(v *volume, slot int, result *pb.VolumeTask
 			skipped.retryAt = p.now + max(skipped.delay/time.Duration(skipped.slots.GetCount()), minRetryDelay)
 		}
 	}
+	if p.skippedChunks[v] = skipped; skipped.slots == 0 {
+		delete(p.skippedChunks, v)
+	}
+}
+
+// clearSkippedChunks ends the heals of slots, which a scan has found complete.
+func (p *Planner) clearSkippedChunks(v *volume, slots slotset.Set) {
+	skipped := p.skippedChunks[v]
+	skipped.slots &^= slots
 	if p.skippedChunks[v] = skipped; skipped.slots == 0 {
 		delete(p.skippedChunks, v)
 	}

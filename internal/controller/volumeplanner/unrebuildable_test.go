@@ -57,7 +57,9 @@ func (s *simulator) startPlannerWithUnreadRecords() {
 	s.restartNode(1)
 	s.stopNode(5)
 	s.stopNode(6)
-	s.planner = newPlanner(Options{Cluster: s, Metadata: s, Clock: s, Logger: slog.New(slog.DiscardHandler)}, unreadRecordsClient{s}, 1)
+	s.extraScanTime.Store(int64(24 * time.Hour)) // A scan would end the comparisons.
+	s.planner = newPlanner(Options{Cluster: s, Metadata: s, Scanner: simulatedScanner{s}, Clock: s,
+		Logger: slog.New(slog.DiscardHandler)}, unreadRecordsClient{s}, 1)
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() { s.planner.Run(ctx) })

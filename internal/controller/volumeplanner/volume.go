@@ -7,6 +7,7 @@ import (
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/slotset"
+	"github.com/rangestore/rangestore/internal/volumestate"
 )
 
 // volume is the compact form of a record, with the planner's knowledge of its members.
@@ -17,7 +18,12 @@ type volume struct {
 	dataCount         uint8
 	isSealed, isSwept bool
 
-	isDegraded, isUnavailable bool
+	// formers are the disks of pb.Volume.FormerMembers.
+	formers                              []*disk
+	hasUncomparedFormer, hasTrackingFlag bool
+
+	// These three are those of the last volumestate.Assessment.
+	isDegraded, isUnavailable, mayLackChunks bool
 	// isMisplaced is false while isDegraded is set, because repair comes first.
 	isExposed, isMisplaced, isWeak bool
 	// isNarrow means that the only defect is to have fewer copies than a new volume.
@@ -31,11 +37,12 @@ type volume struct {
 	// queuedPriority is the highest priority at which the volume is in the scheduler's queue.
 	queuedPriority priority
 
-	uncompared, damaged slotset.Set
-	// provisional members are uncompared, but equal to the union of the members that answered. If those
-	// were all old disks, the union lacks chunks, so the comparison is repeated once no member is offline.
-	provisional slotset.Set
-	// missing members are uncompared, and their files were absent at the last inspection of their disks or after a failed repair.
+	queuedScan volumestate.ScanNeed
+	isScanning bool
+
+	// evidence changes inside changeMembers whenever its unproven slots can.
+	evidence volumestate.Evidence
+	// missing members are unproven, and their files were absent at the last inspection of their disks or after a failed repair.
 	missing slotset.Set
 	// unhealable members have failed to take rebuilt shards, so they may move instead.
 	unhealable slotset.Set
@@ -48,7 +55,7 @@ type volume struct {
 	// reencodingUptime is pb.Volume.ReencodingUptimeUs.
 	reencodingUptime int64
 
-	retryAt, repairedAt, sweepAt, widenAt, timerAt time.Duration
+	retryAt, repairedAt, sweepAt, widenAt, releaseAt, timerAt time.Duration
 }
 
 func (v *volume) selectSlots(isSelected func(*disk) bool) (slots slotset.Set) {
@@ -78,18 +85,41 @@ func (v *volume) chooseExecutor() *disk {
 	return v.disks[online[(v.id+uint64(v.executorOffset))%uint64(len(online))]]
 }
 
-// setUncompared keeps disk.uncomparedCount in step with v.uncompared.
-func (v *volume) setUncompared(slots slotset.Set) {
-	slots &= v.selectSlots(func(d *disk) bool { return d != nil })
-	for slot := range (v.uncompared &^ slots).ListSlots() {
-		v.disks[slot].uncomparedCount--
+func (v *volume) assessState() volumestate.Assessment {
+	return volumestate.AssessVolume(&volumestate.Volume{
+		SlotCount: len(v.disks), DataCount: int(v.dataCount), IsSealed: v.isSealed, IsArchive: object.IsArchiveVolume(v.id),
+		FormerCount: len(v.formers), HasUncomparedFormer: v.hasUncomparedFormer,
+		Online: v.getSlotsIn(conditionOnline), Unreported: v.getSlotsIn(conditionUnknown),
+		IsRepairBlocked: v.failureCount > 0, Evidence: v.evidence,
+	})
+}
+
+// changeMembers keeps disk.unprovenCount in step with a change of v.disks or v.evidence.
+func (v *volume) changeMembers(change func()) {
+	addUnprovenCount := func(difference int) {
+		for slot := range v.evidence.GetUnprovenSlots().ListSlots() {
+			if slot < len(v.disks) && v.disks[slot] != nil {
+				v.disks[slot].unprovenCount += difference
+			}
+		}
 	}
-	for slot := range (slots &^ v.uncompared).ListSlots() {
-		v.disks[slot].uncomparedCount++
-	}
-	v.uncompared = slots
-	v.provisional &= slots
-	v.missing &= slots
+	addUnprovenCount(-1)
+	change()
+	addUnprovenCount(1)
+	v.missing &= v.evidence.GetUnprovenSlots()
+}
+
+func (v *volume) invalidateMembers(slots slotset.Set) {
+	v.changeMembers(func() { v.evidence.InvalidateMembers(slots) })
+}
+
+func (v *volume) recordCompleteMembers(slots slotset.Set) {
+	v.changeMembers(func() { v.evidence.RecordCompleteMembers(slots) })
+}
+
+func (v *volume) recordMissingMembers(slots slotset.Set) {
+	v.invalidateMembers(slots)
+	v.missing |= slots
 }
 
 // makeRecord leaves the slots after disks vacant.
@@ -109,12 +139,14 @@ func makeRecord(id, generation uint64, dataCount, slotCount int, disks []*disk) 
 	return record
 }
 
-// applyRecord adopts a record unless the planner has a newer one. New members start uncompared.
+// applyRecord adopts a record unless the planner has a newer one. New members start unproven.
 // The caller evaluates the returned volume.
 func (p *Planner) applyRecord(record *pb.Volume) *volume {
 	v := p.volumes[record.Id]
 	if v == nil {
 		v = &volume{id: record.Id, dataCount: uint8(record.Code.GetDataCount()), reencodingUptime: record.ReencodingUptimeUs}
+		// A recovery may have lost the entries of replaced disks.
+		v.evidence.SetTracked(record.TracksFormerMembers && !p.distrustsComparisons() || !record.IsSealed)
 		p.volumes[v.id] = v
 		p.reserveVolumeID(v.id)
 		if len(record.Members) == 0 {
@@ -139,6 +171,8 @@ func (p *Planner) applyRecord(record *pb.Volume) *volume {
 		p.setQuarantinedBytes(v, record.QuarantinedBytes)
 	}
 	v.generation, v.isSealed, v.isSwept = record.Generation, record.IsSealed, record.IsSwept
+	v.hasTrackingFlag = record.TracksFormerMembers
+	p.adoptFormerMembers(v, record)
 	if len(record.Members) == 0 && len(v.disks) > 0 {
 		p.retireVolume(v)
 	}
@@ -146,16 +180,14 @@ func (p *Planner) applyRecord(record *pb.Volume) *volume {
 		v.disks = slices.Concat(v.disks, make([]*disk, addedCount))
 	}
 	for slot, member := range record.Members {
-		if member.GetDiskId() == 0 {
-			p.removeMember(v, slot)
-			v.disks[slot] = nil
-			continue
+		var d *disk
+		if member.GetDiskId() != 0 {
+			d = p.getOrAddDisk(member.DiskId, member.Address)
 		}
-		if d := p.getOrAddDisk(member.DiskId, member.Address); d != v.disks[slot] {
+		if d != v.disks[slot] {
 			p.replaceMember(v, slot, d)
 		}
 	}
-	p.adoptUncheckedMembers(v, record)
 	if v.isSealed {
 		p.removeOpenVolume(v.id)
 	} else if open := p.openVolumes[v.id]; open == nil || open.record == nil {
@@ -168,22 +200,24 @@ func (p *Planner) setQuarantinedBytes(v *volume, size int64) {
 	p.quarantinedBytes, v.quarantinedBytes = p.quarantinedBytes+size-v.quarantinedBytes, size
 }
 
-// removeMember makes the member of a slot stale. The caller changes v.disks.
-func (p *Planner) removeMember(v *volume, slot int) {
-	v.setUncompared(v.uncompared &^ (1 << slot))
-	if former := v.disks[slot]; former != nil {
-		index := slices.Index(former.volumes, v)
-		former.volumes = slices.Delete(former.volumes, index, index+1)
-		p.addStaleMember(former, v.id)
-		p.addFormerMember(former, v.id, slot)
-	}
-}
-
+// replaceMember gives slot to replacement, which may be nil, and makes its previous member stale.
 func (p *Planner) replaceMember(v *volume, slot int, replacement *disk) {
-	p.removeMember(v, slot)
-	v.disks[slot] = replacement
-	replacement.volumes = append(replacement.volumes, v)
-	v.damaged &^= 1 << slot
+	if previous := v.disks[slot]; previous != nil {
+		index := slices.Index(previous.volumes, v)
+		previous.volumes = slices.Delete(previous.volumes, index, index+1)
+		p.addStaleMember(previous, v.id).setContent(slot, v.memberSize)
+		if !slices.Contains(v.formers, previous) { // A node of cluster version 4 has replaced it.
+			v.evidence.SetTracked(false)
+		}
+	}
+	v.changeMembers(func() {
+		v.disks[slot] = replacement
+		v.evidence.ReplaceMember(slot)
+	})
+	if replacement != nil {
+		replacement.volumes = append(replacement.volumes, v)
+	}
+	v.missing &^= 1 << slot
 	v.unhealable &^= 1 << slot
-	v.setUncompared(v.uncompared | 1<<slot)
+	delete(p.failedScans, v)
 }

@@ -20,9 +20,6 @@ const (
 // widener adds copies to replicated volumes. Unlike repair it waits for re-encoding, which frees space, and fills no disk
 // beyond object.FillingDiskPercent.
 type widener struct {
-	// requiredCopyCount is 0 before clusterversion.Version4, so that no widening holds up a rolling upgrade.
-	requiredCopyCount int
-	allowsWidening    bool
 	// narrowCount counts the volumes with isNarrow.
 	narrowCount int
 	// wideningTargets has the disk of each running widening.
@@ -37,18 +34,16 @@ type widener struct {
 // a new one, since the cluster may have grown. A coded volume keeps its code.
 func (p *Planner) getRequiredSlotCount(v *volume) int {
 	if v.dataCount == 1 && len(v.disks) > 0 {
-		return max(len(v.disks), p.requiredCopyCount)
+		return max(len(v.disks), p.redundancy.copyCount)
 	}
 	return len(v.disks)
 }
 
 // setRedundancy evaluates the replicated volumes again if the number of copies changes.
 func (p *Planner) setRedundancy(next redundancy) {
-	previousCount := p.requiredCopyCount
-	if p.redundancy = next; p.allowsWidening {
-		p.requiredCopyCount = next.copyCount
-	}
-	if p.requiredCopyCount == previousCount {
+	previousCount := p.redundancy.copyCount
+	p.redundancy = next
+	if next.copyCount == previousCount {
 		return
 	}
 	for _, v := range p.volumes {

@@ -69,18 +69,3 @@ func TestLargeChunksAreReencodedBeforeTheirVolumeGetsACopy(t *testing.T) {
 		require.Positive(t, s.planner.GetStatus().ReencodedBytes)
 	})
 }
-
-func TestMissingCopiesHoldUpNoRollingUpgrade(t *testing.T) {
-	runSimulation(t, 8, 1, func(s *simulator) {
-		s.addSealedVolume(1<<20, 0, 1, 2)
-		s.isUpgrading = true
-		s.startPlanner()
-		s.requireFullRedundancy()
-		require.NoError(t, s.planner.CheckStop("storage-0"))
-		require.Empty(t, s.takeRepairs())
-
-		s.changeNode(0, func(*simulatedNode) { s.isUpgrading = false })
-		advanceTime(time.Minute)
-		require.Len(t, s.takeRepairs(), 1)
-	})
-}

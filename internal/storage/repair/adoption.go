@@ -102,7 +102,7 @@ func (w *Worker) measureDataCount(ctx context.Context, member *pb.MemberID, info
 	}
 }
 
-// placeMember changes s.record. The candidate takes a slot whose member is absent. Otherwise it becomes an unchecked member if
+// placeMember changes s.record. The candidate takes a slot whose member is absent. Otherwise it becomes a former member if
 // it may have shards that the holder of the slot lacks, because either of the two may be the target of an interrupted repair.
 func (s *memberStatusSet) placeMember(candidate *pb.VolumeMember, info *pb.MemberInfo) {
 	record := s.record
@@ -110,23 +110,18 @@ func (s *memberStatusSet) placeMember(candidate *pb.VolumeMember, info *pb.Membe
 	if localSlot >= 0 && record.Members[localSlot].DiskId == candidate.DiskId && !s.lost.HasSlot(localSlot) {
 		return
 	}
-	addUnchecked := func(member *pb.VolumeMember) {
-		if !isUnchecked(record, member.DiskId) {
-			record.FormerMembers = append(record.FormerMembers, member)
-		}
-	}
 	slot := s.findSlotOutside(s.present|s.unreachable, info)
 	if slot < 0 && s.present.GetCount() < int(record.Code.DataCount) {
 		slot = s.findSlotOutside(s.present, info)
 	}
 	if slot < 0 || localSlot >= 0 && !s.lost.HasSlot(localSlot) {
 		if info.ShardCount > 0 && s.countEqualInventories(info) < max(s.present.GetCount(), int(record.Code.DataCount)) {
-			addUnchecked(candidate)
+			addFormerMember(record, candidate)
 		}
 		return
 	}
-	if s.unreachable.HasSlot(slot) {
-		addUnchecked(record.Members[slot])
+	if s.unreachable.HasSlot(slot) || !object.IsArchiveVolume(record.Id) {
+		addFormerMember(record, record.Members[slot])
 	}
 	if localSlot >= 0 {
 		record.Members[localSlot] = &pb.VolumeMember{}

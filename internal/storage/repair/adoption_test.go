@@ -27,7 +27,7 @@ func (c *cluster) recoverRecord(record *pb.Volume) {
 
 func (c *cluster) moveMember(slot, sourceIndex, targetIndex int) {
 	c.requireRepair(slot, targetIndex)
-	_, err := repair.DropStaleMember.Call(c.t.Context(), c.client, c.nodes[sourceIndex].address, c.getMemberID(sourceIndex))
+	_, err := repair.DropStaleMember.Call(c.t.Context(), c.client, c.nodes[sourceIndex].address, &pb.StaleMemberRequest{DiskId: c.nodes[sourceIndex].diskID, VolumeId: volumeID})
 	require.NoError(c.t, err)
 }
 

@@ -2,7 +2,6 @@ package repair_test
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -177,8 +176,10 @@ type cluster struct {
 	lacksTierLease     atomic.Bool
 	// recovery is for the next planner.
 	recovery *pb.ClusterRecovery
-	// missingShardInterval is for the nodes that start next. By default no background query runs during a test.
-	missingShardInterval time.Duration
+	// runningWrites is read-locked from the start of a write to its commit, so that a scan waits for it.
+	runningWrites sync.RWMutex
+	// hasEarlierController makes the test's requests those of a controller of cluster version 4.
+	hasEarlierController bool
 
 	// nodeMutex guards the nodes against a planner's reads, and unreachable against the workers'.
 	nodeMutex sync.Mutex
@@ -237,7 +238,6 @@ func (c *cluster) startNode(index int) {
 	worker := repair.New(repair.Options{
 		Server: server, Client: client, Metadata: c.metadata, Volumes: volumes, Cluster: c.metadata, ListDisks: service.ListDisks, Logger: discardLogger,
 		GetKey: c.key.Load, CheckTierLease: c.checkTierLease,
-		DrainTornShards: service.DrainTornShards, MissingShardInterval: cmp.Or(c.missingShardInterval, time.Hour),
 	})
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
@@ -330,7 +330,6 @@ func (c *cluster) openMember(index, slot int) {
 // openVolume creates the test's volume on the first nodes, and a gateway that writes to it.
 func (c *cluster) openVolume(dataCount, parityCount int) {
 	record := &pb.Volume{Id: volumeID, Generation: 1, Code: &pb.RedundancyCode{DataCount: uint32(dataCount), ParityCount: uint32(parityCount)}}
-	record.TracksUncomparedDisks = !c.isThirdVersion.Load() // Most tests have no planner that seals the volume.
 	for slot, n := range c.nodes[:dataCount+parityCount] {
 		c.openMember(slot, slot)
 		record.Members = append(record.Members, &pb.VolumeMember{DiskId: n.diskID, Address: n.address})
@@ -446,6 +445,7 @@ func (c *cluster) countShards(index int) int {
 // repairSlot has the node at index make its disk the member of slot.
 func (c *cluster) repairSlot(slot, index int) (*pb.VolumeTaskResult, error) {
 	request := &pb.RepairMemberRequest{Target: c.getMemberID(index), Generation: c.getRecord().Generation, Slot: uint32(slot)}
+	request.ReliesOnScan = !c.hasEarlierController
 	return repair.RepairMember.Call(c.t.Context(), c.client, c.nodes[index].address, request)
 }
 
@@ -457,8 +457,8 @@ func (c *cluster) requireRepair(slot, index int) *pb.VolumeTaskResult {
 	return result
 }
 
-// requireUnchecked checks that the record lists exactly the disks of the nodes at indexes as unchecked.
-func (c *cluster) requireUnchecked(indexes ...int) {
+// requireFormerMembers checks that the record lists exactly the disks of the nodes at indexes as former members.
+func (c *cluster) requireFormerMembers(indexes ...int) {
 	c.t.Helper()
 	var expected, actual []uint64
 	for _, index := range indexes {

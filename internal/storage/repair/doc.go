@@ -5,12 +5,11 @@
 //
 //  1. A member is listed for repair only after it is sealed and drained, so a chunk that it lacks
 //     can never be acknowledged afterward.
-//  2. A disk enters a record only when it holds every chunk that the members that answer can supply. If
-//     none of them is known to be complete, or a chunk could not be rebuilt, the member that it replaces
-//     stays in the record as unchecked, until its chunks have been compared.
-//  3. A chunk is deleted only after its owner range has answered that it is reclaimable. An index entry
-//     whose header no member can read has no owner: it is deleted if a complete member or a majority lacks
-//     it. A member is dropped only after its shards have been compared with the recorded members; an error keeps it.
+//  2. A disk enters a record only when it holds every chunk that the members that answer can supply. The same update makes
+//     the disk that it replaces a former member; see package volumestate.
+//  3. A chunk is deleted only after its owner range has answered that it is reclaimable. An index entry whose header no
+//     member can read has no owner: it is deleted if a complete member lacks it, or a scan has verified the target.
+//     A member is dropped only after its shards have been compared with the recorded members; an error keeps it.
 //  4. Only a node's own worker puts its disks into an existing record or drops their members, under
 //     one lock per volume. It raises the record's generation before a drop, so no swap that is still
 //     in flight can name the dropped member.
@@ -19,10 +18,8 @@
 //  6. Only a request to the owner range decrypts a shard header. A chunk whose header fails authentication is kept and repaired.
 //  7. The blobs of an archive volume have no owner range. Every intact shard of one is kept, and is restored if it can be.
 //     A shard with a wrong checksum that cannot be rebuilt is deleted if an undamaged majority lacks its blob.
-//  8. Records that read errors hide may be any chunk. They are read again before each repair or drop of their member, and are
-//     discarded only if another member is known to be complete, and the record lists their disk as neither unchecked nor
-//     uncompared. A member that is rebuilt without such a source makes the members with unread records unchecked.
-//     A member itself stops reporting them once it has every chunk in the digest of its last trailer again.
+//  8. Records that read errors hide may be any chunk. They are read again before each repair or drop of their member, and
+//     are discarded only if another member is complete, or a scan has found every referenced chunk without them.
 //
 // A task trusts its request only for what to try, and for facts about named boots, which stay true: a
 // stale or repeated request is harmless.
@@ -33,39 +30,35 @@
 //
 //  1. It seals every member that it can reach. From then on, a chunk that one of them lacks can never be acknowledged.
 //  2. It merges their inventories, and copies or reconstructs each shard that its own disk lacks. Another member that lacks a
-//     referenced chunk stops counting as complete. So does one that lacks an undecided chunk that may be rebuilt, if a holder
-//     is uncompared. In a volume that was sealed before cluster version 4, any may be. The only evidence against such a chunk is a
-//     member with a full history or, if the members that answer have too few shards, one that was compared with all recorded members.
+//     referenced chunk, or a readable quarantined one, stops counting as complete.
 //  3. It asks the owner ranges about chunks with too few intact shards, and reads their damaged shards again.
-//  4. It swaps the member in the record, unless too few members answer to rebuild anything. A disk that still has shards of a
-//     lost slot needs no such source. Neither does one with the shards of all referenced chunks of an unreachable slot.
+//  4. It swaps the member in the record, unless too few members answer to rebuild anything. A disk that still has shards of
+//     the slot needs no such source, and neither does a volume without references.
 //
 // In step 3, the new member does not need a chunk that is:
 //   - reclaimable, or quarantined and without a shard on that member that may be intact;
-//   - undecided, if a complete member lacks it, or if any member does and only failed disks could give it enough shards;
-//   - without a readable header on any member, if a complete member or a majority lacks it. Its index entry is deleted.
+//   - undecided. Unless a complete member lacks that chunk, the new member then needs a scan;
+//   - without a readable header on any member, under invariant 3. Its index entry is deleted.
 //
 // Any other such chunk is skipped. Skipped chunks do not stop the swap. They keep the volume degraded, and one member tries
-// them again at least every 30 s. After a skip, a majority that lacks a chunk proves nothing.
+// them again at least every 30 s. The new member is complete if it skipped nothing and a complete member has answered.
+// Otherwise the result asks for a scan.
 //
-// The node remembers each undecided chunk that it has omitted, unless a member with a full history lacks it, and each shard that
-// a load has dropped as torn. From cluster version 4 it asks their owner ranges every 10 s, or up to 60 s if they are slow, until
-// they are decided. A member that still lacks a referenced one records it as damaged. If that member has left the record, the
-// recorded members check their shards instead.
+// Archive volumes have no scan, and neither has a controller of cluster version 4. For those, a comparison of all members
+// also makes a member complete, and a replaced member becomes a former one only if it may have chunks that the others lack.
+// An undecided chunk is then skipped while absent members could give it enough shards.
 //
-// A member is known to be complete if, since its node last started, it was opened, or was compared with all other members or
-// with a complete one. If no member is, all that answer may be old disk images, and an unreachable one may have the only copy
-// of a chunk. It is replaced all the same, but the record keeps it as unchecked, like a member whose replacement skipped a
-// chunk. The volume is degraded until that member has returned and been compared or, once no referenced chunk is missing, until
-// its node reports the disk as failed or missing, or is decommissioned. This happens when a node stays down after a restart of the whole cluster, and not
-// when nodes of a healthy cluster fail.
+// # Members that hold no slot
 //
-// A member that no record names is dropped only when every member that the record does name answers, and has each of its
-// referenced chunks; shards that they lack are copied back first. Otherwise the node logs keeping a stale volume member: that
-// file may hold the last copy, even if it is damaged now. A member that has shards and no record at all is kept, and so is one
-// that cannot be listed, for example because the node has too many open files or the file has a newer format. If the target
-// disk of a repair still has a member of another slot, that member is dropped once the members that answer have or can rebuild
-// its shards, apart from those with a wrong checksum. Undecided chunks are copied back too, unless a member with a full history lacks them.
+// The node copies the referenced, undecided and quarantined chunks of such a member to the recorded members that lack them,
+// unless a member with a full history lacks an unreferenced one. The request says whether it then keeps the member as a former
+// one, or drops it. A drop also needs every recorded member to answer, and to have each of those chunks. Otherwise the node logs
+// keeping a stale volume member: that file may hold the last copy, even if it is damaged now. A member that has shards and no
+// record at all is kept, and so is one that cannot be listed, for example because the node has too many open files.
+//
+// A disk holds one member of a volume. If the target of a repair still has the member of another slot, no scan could release
+// that before the repair. It is dropped once the members that answer have or can rebuild its shards, apart from those with a
+// wrong checksum.
 //
 // Once a volume range has been recovered, such a member is first offered to its record. It takes its slot if that has no member
 // that answers. A lost record is rebuilt: the ratio of chunk size to shard size gives the number of data shards.
@@ -87,8 +80,8 @@
 //
 // Large chunks that were stored as copies, during an outage or with fewer than 8 nodes, move to the erasure code at the
 // priority of repair. This starts once no storage node is offline within the repair delay, no repair runs, and no copies have
-// been written for 5 s. Gateways report such volumes, and sweeping finds the rest. Volumes that were swept before upgrade
-// finalize may keep their copies, and narrower codes stay.
+// been written for 5 s. Gateways report such volumes, and sweeping finds the rest. Volumes that were swept before cluster
+// version 3 may keep their copies, and narrower codes stay.
 //
 // A worker writes the stored bytes to a new volume, and then has the owner range change the chunk's volume ID. Versions and
 // locks do not change. The copies are deleted after --reclaim-delay. status and rangestore_cluster_volumes_reencoding count the

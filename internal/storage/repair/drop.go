@@ -15,19 +15,36 @@ func findSlot(record *pb.Volume, diskID uint64) int {
 	return slices.IndexFunc(record.Members, func(member *pb.VolumeMember) bool { return member.DiskId == diskID })
 }
 
-func isUnchecked(record *pb.Volume, diskID uint64) bool {
+func isFormerMember(record *pb.Volume, diskID uint64) bool {
 	return slices.ContainsFunc(record.FormerMembers, func(member *pb.VolumeMember) bool { return member.DiskId == diskID })
 }
 
-// markChecked raises the generation of record, and removes diskID from its unchecked members and uncompared disks.
-func (w *Worker) markChecked(ctx context.Context, record *pb.Volume, diskID uint64) (*pb.Volume, error) {
-	return w.updateRecord(ctx, record, func(updated *pb.Volume) {
-		updated.UncomparedDiskIds = slices.DeleteFunc(updated.UncomparedDiskIds, func(listedID uint64) bool { return listedID == diskID })
-		updated.FormerMembers = slices.DeleteFunc(updated.FormerMembers, func(member *pb.VolumeMember) bool { return member.DiskId == diskID })
-	})
+// addFormerMember ignores the member of a vacant slot.
+func addFormerMember(record *pb.Volume, member *pb.VolumeMember) {
+	if member.DiskId != 0 && !isFormerMember(record, member.DiskId) {
+		record.FormerMembers = append(record.FormerMembers, member)
+	}
 }
 
-func (w *Worker) dropStaleMember(ctx context.Context, member *pb.MemberID) (*pb.VolumeTaskResult, error) {
+func removeFormerMember(record *pb.Volume, diskID uint64) {
+	record.FormerMembers = slices.DeleteFunc(record.FormerMembers,
+		func(member *pb.VolumeMember) bool { return member.DiskId == diskID })
+	record.UncomparedDiskIds = slices.DeleteFunc(record.UncomparedDiskIds, func(id uint64) bool { return id == diskID })
+}
+
+// mayHoldUnknownChunks reports whether the member on diskID may have chunks that even a compared member lacks.
+func mayHoldUnknownChunks(record *pb.Volume, diskID uint64) bool {
+	return slices.Contains(record.UncomparedDiskIds, diskID) ||
+		isFormerMember(record, diskID) && (object.IsArchiveVolume(record.Id) || findSlot(record, diskID) >= 0)
+}
+
+// releaseFormerMember raises the generation of record, and removes diskID from its former members.
+func (w *Worker) releaseFormerMember(ctx context.Context, record *pb.Volume, diskID uint64) (*pb.Volume, error) {
+	return w.updateRecord(ctx, record, func(updated *pb.Volume) { removeFormerMember(updated, diskID) })
+}
+
+func (w *Worker) dropStaleMember(ctx context.Context, request *pb.StaleMemberRequest) (*pb.VolumeTaskResult, error) {
+	member := &pb.MemberID{DiskId: request.DiskId, VolumeId: request.VolumeId}
 	unlock, err := w.lockVolume(ctx, member.VolumeId)
 	if err != nil {
 		return nil, err
@@ -41,8 +58,12 @@ func (w *Worker) dropStaleMember(ctx context.Context, member *pb.MemberID) (*pb.
 	} else if err != nil {
 		return nil, err
 	}
-	isNamed := findSlot(record, member.DiskId) >= 0
-	if isNamed && !record.IsSealed {
+	if request.Action == pb.StaleMemberAction_STALE_MEMBER_ACTION_RELEASE && record.Generation != request.Generation {
+		return nil, object.NewError(object.Conflict, "volume %d has generation %d, and the scan has verified generation %d",
+			record.Id, record.Generation, request.Generation)
+	}
+	isCurrent, isFormer := findSlot(record, member.DiskId) >= 0, isFormerMember(record, member.DiskId)
+	if isCurrent && !record.IsSealed {
 		return result, nil
 	}
 	info, err := w.rereadMember(ctx, member)
@@ -50,17 +71,31 @@ func (w *Worker) dropStaleMember(ctx context.Context, member *pb.MemberID) (*pb.
 	if err != nil && !isMissing {
 		return nil, err
 	}
-	if (isMissing || isNamed) && !isUnchecked(record, member.DiskId) {
+	if (isMissing || isCurrent) && !isFormer {
 		return result, nil
 	}
-	if info.GetShardCount() > 0 || info.GetIsDamaged() {
-		if record, err = w.copyStaleShards(ctx, record, member, info); err != nil {
+	hasContent := info.GetShardCount() > 0 || info.GetIsDamaged()
+	// No member of an open volume has been replaced.
+	isKept := request.Action == pb.StaleMemberAction_STALE_MEMBER_ACTION_KEEP && record.IsSealed && (hasContent || isFormer)
+	if isKept && !isFormer && len(record.Members) > 0 {
+		record, err = w.updateRecord(ctx, record, func(updated *pb.Volume) {
+			addFormerMember(updated, &pb.VolumeMember{DiskId: member.DiskId, Address: w.address})
+		})
+		if err != nil {
 			return nil, err
 		}
 	}
-	if isMissing || isNamed {
-		result.Volume, err = w.markChecked(ctx, record, member.DiskId)
-	} else {
+	if hasContent {
+		if record, err = w.copyStaleShards(ctx, record, member, info, request.Action); err != nil {
+			return nil, err
+		}
+	}
+	switch {
+	case isKept:
+		return &pb.VolumeTaskResult{Volume: record}, nil
+	case isMissing || isCurrent:
+		result.Volume, err = w.releaseFormerMember(ctx, record, member.DiskId)
+	default:
 		result.Volume, err = w.fenceAndDrop(ctx, record, member)
 	}
 	return result, err
@@ -68,23 +103,27 @@ func (w *Worker) dropStaleMember(ctx context.Context, member *pb.MemberID) (*pb.
 
 // copyStaleShards completes the recorded members from the local one with info. It returns the current record if that member is
 // surplus, which takes a complete set of other members. A missing record proves nothing.
-func (w *Worker) copyStaleShards(ctx context.Context, record *pb.Volume, member *pb.MemberID, info *pb.MemberInfo) (*pb.Volume, error) {
+func (w *Worker) copyStaleShards(
+	ctx context.Context, record *pb.Volume, member *pb.MemberID, info *pb.MemberInfo, action pb.StaleMemberAction,
+) (*pb.Volume, error) {
 	members := w.collectMemberStatuses(ctx, record, 0, rpc.GetMember)
+	pass := w.newRestorePass(members, member, info)
+	pass.isVerified = action == pb.StaleMemberAction_STALE_MEMBER_ACTION_RELEASE
 	presentCount := members.present.GetCount()
 	var keepErr error
 	if presentCount == 0 || presentCount < len(record.Members) {
 		keepErr = object.NewError(object.ServiceUnavailable, "keeping %d shards of volume %d on disk %x: %d of its %d recorded members answer",
 			info.ShardCount, record.Id, member.DiskId, presentCount, len(record.Members))
-	} else if info.HasUnreadRecords && (mayHoldUnknownChunks(record, member.DiskId) || !members.hasNoKnownDamage()) {
+	} else if info.HasUnreadRecords && !pass.isVerified &&
+		(isFormerMember(record, member.DiskId) || mayHoldUnknownChunks(record, member.DiskId) || !members.hasNoKnownDamage()) {
 		keepErr = object.NewError(object.ShardDamaged, "%s", describeUnreadRecords(w.address, member))
 	}
-	mayHaveLastCopy := record.HasSkippedChunks || slices.Contains(record.UncomparedDiskIds, member.DiskId)
-	if info.IsUnreadable || presentCount == 0 || presentCount < len(record.Members) && !mayHaveLastCopy {
+	if info.IsUnreadable || presentCount == 0 {
 		return record, keepErr
 	}
-	restoredCount, restoreErr := w.restoreChunks(ctx, members, member, info, false)
-	if restoredCount > 0 {
-		w.options.Logger.Warn("restored chunks from a stale volume member", "volume_id", record.Id, "chunk_count", restoredCount)
+	restoreErr := pass.restoreChunks(ctx)
+	if pass.restoredCount > 0 {
+		w.options.Logger.Warn("restored chunks from a stale volume member", "volume_id", record.Id, "chunk_count", pass.restoredCount)
 		// A chunk may have been deleted just before its copy was written.
 		var err error
 		if record, err = w.updateRecord(ctx, record, func(updated *pb.Volume) { updated.IsSwept = false }); err != nil {
@@ -108,7 +147,7 @@ func (w *Worker) fenceAndDrop(ctx context.Context, record *pb.Volume, member *pb
 	if err := w.checkTierLease(); err != nil {
 		return nil, err
 	}
-	record, err := w.markChecked(ctx, record, member.DiskId)
+	record, err := w.releaseFormerMember(ctx, record, member.DiskId)
 	if err := cmp.Or(err, w.checkTierLease()); err != nil {
 		return nil, err
 	}

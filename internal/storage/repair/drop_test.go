@@ -16,8 +16,15 @@ import (
 	"github.com/rangestore/rangestore/internal/storage/repair"
 )
 
+// dropStaleMember relies on the comparison alone, as the drop of an archive member does.
 func (c *cluster) dropStaleMember(index int) error {
-	_, err := repair.DropStaleMember.Call(c.t.Context(), c.client, c.nodes[index].address, c.getMemberID(index))
+	return c.requestStaleMemberAction(index, pb.StaleMemberAction_STALE_MEMBER_ACTION_COMPARE)
+}
+
+func (c *cluster) requestStaleMemberAction(index int, action pb.StaleMemberAction) error {
+	request := &pb.StaleMemberRequest{DiskId: c.nodes[index].diskID, VolumeId: volumeID, Action: action}
+	c.runLocked(func() { request.Generation = c.records[volumeID].GetGeneration() })
+	_, err := repair.DropStaleMember.Call(c.t.Context(), c.client, c.nodes[index].address, request)
 	return err
 }
 

@@ -45,11 +45,6 @@ func TestFormerMemberThatLacksAChunkSuppliesTheOthers(t *testing.T) {
 	c.requireRepair(0, 3)
 	c.deleteShard(0, chunks[0])
 	c.restartNode(1, "")
-	c.setUnreachable(3)
-	_, err := c.repairSlot(0, 0)
-	require.ErrorIs(t, err, object.ShardDamaged, "the recorded member may be complete")
-
-	c.setUnreachable()
 	c.restartNode(3, "")
 	require.Contains(t, c.repairSlotUntilSuccess(0, 0).SkippedCause, "is referenced")
 	c.repairSlotUntilSuccess(1, 1)
@@ -64,7 +59,7 @@ func TestVolumeWithoutAnAnsweringMemberKeepsItsRecord(t *testing.T) {
 	c.requireRepair(0, 3)
 	generation := c.getRecord().Generation
 	c.setUnreachable(1, 2, 3)
-	_, err := c.repairSlot(0, 0)
+	_, err := c.repairSlot(0, 4)
 	require.ErrorIs(t, err, object.ServiceUnavailable, "the recorded members may return")
 
 	c.setUnreachable()
@@ -74,6 +69,17 @@ func TestVolumeWithoutAnAnsweringMemberKeepsItsRecord(t *testing.T) {
 	_, err = c.repairSlot(0, 4)
 	require.ErrorIs(t, err, object.ServiceUnavailable, "the target has no shard")
 	require.Equal(t, generation, c.getRecord().Generation)
+}
+
+func TestFormerMemberThatReturnsToItsSlotDisplacesNoData(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	c.openVolume(1, 2)
+	c.storeChunks(1, smallSize)
+	c.requireRepair(0, 3)
+	c.setUnreachable(1, 2, 3)
+	require.EqualValues(t, 0b110, c.requireRepair(0, 0).UnreachableSlots, "it must not count as complete")
+	c.requireFormerMembers(3)
 }
 
 func TestFormerMemberRestoresAVolumeWhoseDisksLackTheirMemberFiles(t *testing.T) {
@@ -116,8 +122,8 @@ func TestUncommittedChunkDoesNotKeepAFormerMemberOutOfItsSlot(t *testing.T) {
 	c.deleteShard(0, uncommitted)
 	c.restartNode(1, "")
 	c.setUnreachable(3)
-	require.Contains(t, c.requireRepair(0, 0).SkippedCause, "may still be committed")
-	c.requireUnchecked(3)
+	require.True(t, c.requireRepair(0, 0).NeedsScan)
+	c.requireFormerMembers(3)
 	c.repairSlotUntilSuccess(1, 1)
 	c.requireComplete(chunks...)
 

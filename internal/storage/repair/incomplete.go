@@ -3,7 +3,6 @@ package repair
 import (
 	"context"
 
-	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/slotset"
@@ -14,22 +13,22 @@ import (
 // WithdrawnBootID replaces the ComparedBoot of a disk that must be compared again.
 const WithdrawnBootID = 1
 
-// findDisputedSlots returns the other members that lack chunk, although the planner takes them for complete. They may have
-// been compared while the only members with that chunk were on failed disks.
+// findDisputedSlots returns the other members that lack chunk, although the planner takes them for complete. A release of
+// cluster version 4 trusted any comparison of all members, and no scan proves anything about quarantined chunks.
 func (p *rebuildPass) findDisputedSlots(chunk *listedChunk) (slots slotset.Set) {
 	for slot := range (p.members.present &^ chunk.present &^ p.incomplete &^ (1 << p.slot)).ListSlots() {
-		if slot < len(p.completeBootIDs) && p.completeBootIDs[slot] != 0 && !p.cursors[slot].page.HasFullHistory {
+		if slot < len(p.request.CompleteBootIds) && p.request.CompleteBootIds[slot] != 0 && !p.cursors[slot].page.HasFullHistory {
 			slots |= 1 << slot
 		}
 	}
 	return slots
 }
 
-// checkOtherMembers adds to p.incomplete the members that lack a chunk that is referenced or may be committed. It takes each
+// checkOtherMembers adds to p.incomplete the members that lack a chunk that is or may be needed. It takes each
 // chunk of the union, and then nil.
 func (p *rebuildPass) checkOtherMembers(ctx context.Context, chunk *listedChunk) {
 	if chunk != nil && chunk.hasHeader() && !object.IsArchiveVolume(p.record.Id) && p.findDisputedSlots(chunk) != 0 {
-		p.disputed = append(p.disputed, &listedChunk{header: chunk.header, present: chunk.present, isUnacknowledged: chunk.isUnacknowledged})
+		p.disputed = append(p.disputed, new(*chunk))
 	}
 	if len(p.disputed) == 0 || chunk != nil && len(p.disputed) < checkBatchSize {
 		return
@@ -37,8 +36,13 @@ func (p *rebuildPass) checkOtherMembers(ctx context.Context, chunk *listedChunk)
 	states, err := p.checkChunks(ctx, p.record, p.disputed)
 	for index, disputed := range p.disputed {
 		// The repair of such a member rebuilds or skips the chunk. Any other would make the members dispute each other repeatedly.
-		mayBeRebuilt := !disputed.isUnacknowledged && p.mayHaveEnoughShards(disputed)
-		if err != nil || states[index] == pb.ChunkState_CHUNK_STATE_REFERENCED || states[index] == pb.ChunkState_CHUNK_STATE_UNDECIDED && mayBeRebuilt {
+		isDisputed := err != nil
+		if err == nil {
+			hasEnoughShards := (disputed.intact & p.members.present).GetCount() >= int(p.record.Code.GetDataCount())
+			isDisputed = states[index] == pb.ChunkState_CHUNK_STATE_REFERENCED ||
+				states[index] == pb.ChunkState_CHUNK_STATE_QUARANTINED && hasEnoughShards && !disputed.isAbsentFromFullHistory
+		}
+		if isDisputed {
 			p.incomplete |= p.findDisputedSlots(disputed)
 		}
 	}
@@ -64,12 +68,9 @@ func (s *memberStatusSet) hasTooFewShards(chunk *listedChunk) bool {
 	return chunk.present.GetCount() < int(s.record.Code.GetDataCount()) && (s.present&^s.unread).GetCount() == len(s.infos)
 }
 
-// reportUnreadableChunks has the members that lack one of the referenced chunks record it as damaged. Repair takes an
-// uncommitted chunk with too few shards for an interrupted write, and watches for its commit only in memory.
+// reportUnreadableChunks has the members that lack one of the referenced chunks record it as damaged. No scan
+// is due for a volume whose members count as complete.
 func (w *Worker) reportUnreadableChunks(ctx context.Context, members *memberStatusSet, chunks []*listedChunk) error {
-	if w.options.Cluster.GetClusterVersion() < clusterversion.Version4 {
-		return nil
-	}
 	for _, chunk := range chunks {
 		for slot := range (members.present &^ chunk.present).ListSlots() {
 			ctx, cancel := context.WithTimeout(ctx, requestTimeout)

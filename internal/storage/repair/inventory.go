@@ -203,8 +203,6 @@ type listedChunk struct {
 	isUnacknowledged bool
 	// isAbsentFromFullHistory is isUnacknowledged without the members that are complete only by a comparison.
 	isAbsentFromFullHistory bool
-	// isAbsentFromFullComparison means that the chunk had too few shards when all recorded members answered, or was deleted.
-	isAbsentFromFullComparison bool
 	// hasReadError means that no header was read, and that a later attempt may read one.
 	hasReadError bool
 }
@@ -241,7 +239,6 @@ func (w *Worker) readNextChunk(ctx context.Context, cursors []*cursor) (*listedC
 		if len(c.page.Shards) == 0 || compareChunks(c.page.Shards[0].Header.GetChunk(), lowest.Chunk) != 0 {
 			chunk.isUnacknowledged = chunk.isUnacknowledged || c.isComplete
 			chunk.isAbsentFromFullHistory = chunk.isAbsentFromFullHistory || c.isComplete && c.page.HasFullHistory
-			chunk.isAbsentFromFullComparison = chunk.isAbsentFromFullComparison || c.isComplete && c.page.HasFullComparison
 			continue
 		}
 		shard := c.page.Shards[0]
@@ -256,7 +253,7 @@ func (w *Worker) readNextChunk(ctx context.Context, cursors []*cursor) (*listedC
 		chunk.hasReadError = (chunk.hasReadError || shard.HasReadError) && !chunk.hasHeader()
 	}
 	if chunk.hasReadError {
-		// A comparison may have missed the only holder, and without the header no owner range can correct it.
+		// Without the header, no owner range can tell whether the chunk is quarantined.
 		chunk.isUnacknowledged = chunk.isAbsentFromFullHistory
 	}
 	return chunk, nil

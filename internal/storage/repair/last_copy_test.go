@@ -236,7 +236,7 @@ func TestUncheckedMemberWithAReadErrorInAHeaderIsKept(t *testing.T) {
 	t.Parallel()
 	view, chunks := startWithOldMajority(t)
 	view.repairSlotUntilSuccess(absentIndex, 3)
-	view.requireUnchecked(absentIndex)
+	view.requireFormerMembers(absentIndex)
 	view.reconnectNode()
 	view.failHeaderReads(absentIndex, chunks[len(chunks)-1])
 	require.ErrorIs(t, view.dropStaleMember(absentIndex), object.ShardDamaged)

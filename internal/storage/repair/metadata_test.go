@@ -35,8 +35,6 @@ type metadata struct {
 	beforeMove func(*pb.MoveChunk)
 	// key is the cluster key of all nodes, or nil.
 	key atomic.Pointer[clusterkey.Key]
-	// isThirdVersion selects cluster version 3 instead of the latest.
-	isThirdVersion atomic.Bool
 }
 
 func (m *metadata) runLocked(function func()) {
@@ -67,12 +65,7 @@ func (*metadata) GetSettings() *pb.Settings {
 	}
 }
 
-func (m *metadata) GetClusterVersion() clusterversion.Version {
-	if m.isThirdVersion.Load() {
-		return clusterversion.Version3
-	}
-	return clusterversion.Latest
-}
+func (*metadata) GetClusterVersion() clusterversion.Version { return clusterversion.Latest }
 
 func (m *metadata) GetVolume(_ context.Context, id uint64) (record *pb.Volume, err error) {
 	if m.runLocked(func() { record = m.records[id].CloneVT() }); record == nil {

@@ -52,10 +52,12 @@ func TestPlannerRestoresRedundancyAfterFaultsUnderLoad(t *testing.T) {
 	for _, size := range []int{smallSize, smallSize, codedSize, codedSize} {
 		writers.Go(func() {
 			for ; writerCtx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+				c.runningWrites.RLock()
 				if chunk := c.newChunk(size); c.writeChunk(writerCtx, chunk) == nil {
 					c.commitChunk(chunk)
 					c.runLocked(func() { committed = append(committed, chunk) })
 				}
+				c.runningWrites.RUnlock()
 			}
 		})
 	}
@@ -111,7 +113,8 @@ func (v *hiddenNodeView) ListStorageNodes() []*pb.NodeStatus {
 
 func (c *cluster) startPlanner(view volumeplanner.Cluster) (planner *volumeplanner.Planner, stop func()) {
 	planner = volumeplanner.New(volumeplanner.Options{
-		Cluster: view, Metadata: c.metadata, Client: c.client, Clock: &clock.Local{}, Logger: discardLogger, Recovery: c.recovery,
+		Cluster: view, Metadata: c.metadata, Scanner: scanner{c},
+		Client: c.client, Clock: &clock.Local{}, Logger: discardLogger, Recovery: c.recovery,
 	})
 	ctx, cancel := context.WithCancel(c.t.Context())
 	var running sync.WaitGroup

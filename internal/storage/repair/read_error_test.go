@@ -15,7 +15,6 @@ import (
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
 	"github.com/rangestore/rangestore/internal/storage"
-	"github.com/rangestore/rangestore/internal/storage/repair"
 	"github.com/rangestore/rangestore/internal/volumefile"
 )
 
@@ -121,7 +120,6 @@ func TestReplacedMemberWithAReadErrorInTheHeaderOfALastCopyIsKept(t *testing.T) 
 	c.openVolume(1, 2)
 	chunks := c.storeChunks(2, smallSize)
 	c.requireRepair(0, 3)
-	c.requireUnchecked()
 	for index := 1; index < 4; index++ {
 		c.deleteShard(index, chunks[0])
 		c.restartNode(index, c.nodes[index].directory)
@@ -216,26 +214,20 @@ func TestOldMajorityDoesNotOutvoteAnUnreadRecord(t *testing.T) {
 	c.requireComplete(chunks...)
 }
 
-// The old images are compared while the only current disk is missing, so they count as complete.
+// The old images are compared while the only current disk is missing.
 func TestMissingDiskThatReturnsKeepsItsUnreadRecord(t *testing.T) {
 	t.Parallel()
 	c, chunks, crashImage := startWithUnreadLastCopy(t, 3)
 	c.restartNode(2, "")
-	c.waitUntil("a member is compared", func() bool { return c.repairSlotUntilSuccess(0, 0).UnreachableSlots == 0 })
+	planner, _ := c.startPlanner(c)
+	c.waitForCause(planner, "lacks 2 referenced chunks")
 	c.restartNode(2, crashImage)
-	request := &pb.RepairMemberRequest{
-		Target: c.getMemberID(2), Generation: c.getRecord().Generation, Slot: 2, CompleteBootIds: []uint64{c.nodes[0].bootID},
-	}
-	result, err := repair.RepairMember.Call(t.Context(), c.client, c.nodes[2].address, request)
-	require.NoError(t, err)
-	require.Contains(t, result.SkippedCause, "has unreadable records")
+	c.waitForCause(planner, "has unreadable records")
+	requireDegraded(t, planner)
 
 	c.nodes[2].fileSystem.unreadableBytes.Store(nil)
-	planner, stop := c.startPlanner(c)
 	c.waitUntilHealthy(planner)
-	stop()
 	c.requireComplete(chunks...)
-	c.waitUntil("equal members clear the record", func() bool { return len(c.repairSlotUntilSuccess(0, 0).Volume.UncomparedDiskIds) == 0 })
 }
 
 func TestRepairReportsTheUnreadRecordsOfAnotherMember(t *testing.T) {
@@ -257,16 +249,16 @@ func TestReplacedDiskThatReturnsKeepsItsUnreadRecord(t *testing.T) {
 			}
 			c.repairSlotUntilSuccess(2, 3)
 			c.setUnreachable()
-			planner, stop := c.startPlanner(c)
-			c.waitUntilHealthy(planner)
-			stop()
+			planner, _ := c.startPlanner(c)
+			c.waitForCause(planner, "lacks 2 referenced chunks")
 			c.restartNode(2, crashImage)
-			require.ErrorContains(t, c.dropStaleMember(2), "has unreadable records")
+			c.waitForCause(planner, "lacks 1 referenced chunks")
+			requireDegraded(t, planner)
 
 			c.nodes[2].fileSystem.unreadableBytes.Store(nil)
-			require.NoError(t, c.dropStaleMember(2))
+			c.waitUntilHealthy(planner)
 			c.requireComplete(chunks...)
-			require.Empty(t, c.getRecord().UncomparedDiskIds)
+			c.waitUntilReleased()
 		})
 	}
 }

@@ -39,9 +39,7 @@ type rebuildPass struct {
 	// skippedCount counts the chunks that the target needs and lacks. firstSkipCause describes one.
 	skippedCount   int
 	firstSkipCause string
-	// hasSkippedReferenced means that one of them may belong to a stored version or part.
-	hasSkippedReferenced bool
-	// hasOmittedChunk means that the target counts as complete without an undecided chunk that failed disks may make readable.
+	// hasOmittedChunk means that the target lacks an undecided chunk that may have been acknowledged.
 	hasOmittedChunk bool
 	// disputed holds chunks that a supposedly complete member lacks until their owners are asked.
 	disputed []*listedChunk
@@ -56,7 +54,7 @@ type rebuildPass struct {
 
 func (p *rebuildPass) rebuildUnion(ctx context.Context) error {
 	p.cursors, p.targetIndex = p.openCursors(), p.slot
-	if len(p.record.FormerMembers) > 0 { // The comparisons did not include those members.
+	if !p.request.ReliesOnScan && len(p.record.FormerMembers) > 0 { // The comparisons did not include those members.
 		p.cursors = p.members.openCursors()
 	}
 	if !p.isInPlace() {
@@ -97,11 +95,6 @@ func (p *rebuildPass) rebuildMissingChunks(ctx context.Context) error {
 func (p *rebuildPass) listMissingChunks(ctx context.Context, rebuild func(*listedChunk)) error {
 	for ctx.Err() == nil {
 		chunk, err := p.readNextChunk(ctx, p.cursors)
-		if chunk != nil && chunk.isUnacknowledged && chunk.hasHeader() && !object.IsArchiveVolume(p.record.Id) && p.hasUncomparedHolder(chunk) {
-			// A full comparison rules out only the shards of absent members: a present one may have been an old image then.
-			hasEnoughShards := (chunk.present & p.members.present).GetCount() >= int(p.record.Code.GetDataCount())
-			chunk.isUnacknowledged = chunk.isAbsentFromFullHistory || chunk.isAbsentFromFullComparison && !hasEnoughShards
-		}
 		if err == nil {
 			p.checkOtherMembers(ctx, chunk)
 		}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -20,20 +21,19 @@ const maxPassCount = 4
 // memberRepair makes one local disk the complete member of one slot.
 type memberRepair struct {
 	*Worker
+	request *pb.RepairMemberRequest
 	record  *pb.Volume
 	slot    int
 	target  *pb.MemberID
 	members *memberStatusSet
-	// completeBootIDs is pb.RepairMemberRequest.CompleteBootIds.
-	completeBootIDs []uint64
-	// unchecked members are unreachable or have unread records, and may hold chunks that the others lack.
+	// unchecked members are unreachable, have failed or have unread records, and may hold chunks that the others lack.
 	unchecked slotset.Set
 	// hasFormerShards means that the target already had shards of the slot.
 	hasFormerShards bool
 	// These three are the fields of pb.VolumeTaskResult.
-	incomplete                   slotset.Set
-	skippedCause                 string
-	areSkippedChunksUnreferenced bool
+	incomplete   slotset.Set
+	skippedCause string
+	needsScan    bool
 	// writtenBytes counts the shards of finished passes.
 	writtenBytes int64
 }
@@ -51,7 +51,7 @@ func (w *Worker) repairMember(ctx context.Context, request *pb.RepairMemberReque
 	if err != nil {
 		return nil, err
 	}
-	r := &memberRepair{Worker: w, record: record, slot: int(request.Slot), target: request.Target, completeBootIDs: request.CompleteBootIds}
+	r := &memberRepair{Worker: w, request: request, record: record, slot: int(request.Slot), target: request.Target}
 	if err := r.checkRequest(request.Generation); err != nil {
 		return nil, err
 	}
@@ -65,16 +65,14 @@ func (w *Worker) repairMember(ctx context.Context, request *pb.RepairMemberReque
 		return nil, object.NewError(object.InternalError, "the member of volume %d on disk %x is unreadable", record.Id, r.target.DiskId)
 	}
 	r.hasFormerShards = targetInfo.GetShardCount() > 0 && !targetInfo.IsUnreadable && holdsSlot(record, r.slot, targetInfo)
-	if r.members.present == 0 && (!r.hasFormerShards || r.members.unreachable != 0) {
+	if r.members.present == 0 && !r.hasFormerShards && !request.IsUnreferenced {
 		return nil, object.NewError(object.ServiceUnavailable, "none of the %d members answers, and %d are unreachable",
 			len(record.Members), r.members.unreachable.GetCount())
 	}
-	if err := r.recordUncomparedDisks(ctx, false); err != nil {
-		return nil, err
-	}
 	if r.isInPlace() && r.members.present.HasSlot(r.slot) && !record.HasSkippedChunks &&
 		r.members.countEqualInventories(r.members.infos[r.slot]) == r.members.present.GetCount() {
-		result.CompleteSlots, r.unchecked = uint64(r.members.present), r.findUncheckedSlots(ctx)
+		result.CompleteSlots = uint64(r.members.present)
+		r.assessSources(ctx)
 	} else if err := r.completeTarget(ctx); err != nil {
 		return nil, err
 	} else if err := r.recheckUnreadRecords(ctx, slotset.Set(request.OfflineSlots)); err != nil {
@@ -84,15 +82,15 @@ func (w *Worker) repairMember(ctx context.Context, request *pb.RepairMemberReque
 	for slot := range (r.unchecked & r.members.unread &^ (1 << r.slot)).ListSlots() {
 		r.unchecked &^= 1 << slot
 		r.skippedCause = cmp.Or(r.skippedCause, describeUnreadRecords(record.Members[slot].Address, getMemberID(record, slot)))
-		r.areSkippedChunksUnreferenced = false
 	}
 	result.Volume, result.WrittenBytes, result.SkippedCause = r.record, r.writtenBytes, r.skippedCause
-	result.IncompleteSlots, result.AreSkippedChunksUnreferenced = uint64(r.incomplete), r.areSkippedChunksUnreferenced
+	result.IncompleteSlots, result.NeedsScan = uint64(r.incomplete), r.needsScan
 	result.HasUnreadRecords = r.members.unread != 0
 	if r.skippedCause != "" {
 		result.CompleteSlots = 0
 	}
-	if result.UnreachableSlots = uint64(r.unchecked &^ (1 << r.slot)); result.UnreachableSlots != 0 || r.skippedCause != "" {
+	result.UnreachableSlots = uint64(r.unchecked &^ (1 << r.slot))
+	if result.UnreachableSlots != 0 || r.needsScan || r.skippedCause != "" {
 		w.withdrawComparison(r.target.DiskId)
 	}
 	return result, nil
@@ -129,28 +127,40 @@ func (s *memberStatusSet) countEqualInventories(reference *pb.MemberInfo) (equal
 func (r *memberRepair) openCursors() []*cursor {
 	cursors := r.members.openCursors()
 	for slot, c := range cursors {
-		if c != nil && slot < len(r.completeBootIDs) {
-			c.completeBootID = r.completeBootIDs[slot]
+		if c != nil && slot < len(r.request.CompleteBootIds) {
+			c.completeBootID = r.request.CompleteBootIds[slot]
 		}
 	}
 	return cursors
 }
 
-// findUncheckedSlots returns the slots that may hold chunks that the listed ones lack. A majority proves nothing, because
-// an old disk image knows of no loss.
-func (r *memberRepair) findUncheckedSlots(ctx context.Context) slotset.Set {
-	unknown := r.members.unreachable | r.members.unread
-	if unknown == 0 || r.hasCompleteMember(ctx) {
-		return 0
+// assessSources sets r.unchecked and r.needsScan. Members that agree prove nothing, because an old disk image knows of no loss.
+func (r *memberRepair) assessSources(ctx context.Context) {
+	r.unchecked = r.members.unreachable | r.members.unread | r.members.failed
+	r.needsScan = r.request.ReliesOnScan
+	if (r.unchecked != 0 || r.needsScan) && (r.isTargetVerified(ctx) || r.hasCompleteMember(ctx)) {
+		r.unchecked, r.needsScan = 0, false
 	}
-	return unknown
+}
+
+// isTargetVerified reports whether a scan has found every referenced chunk among those that the target has intact now.
+func (r *memberRepair) isTargetVerified(ctx context.Context) bool {
+	if r.request.IsUnreferenced || r.request.VerifiedDigest == nil {
+		return r.request.IsUnreferenced
+	}
+	info, err := callLocal(ctx, r.Worker, rpc.GetMember, r.target)
+	return err == nil && info.InventoryDigest == *r.request.VerifiedDigest
 }
 
 // hasCompleteMember reports whether a present member is known to be complete. After the inventories were read, a member
 // that is still in a complete boot was in it then too.
 func (r *memberRepair) hasCompleteMember(ctx context.Context) bool {
 	for slot, c := range r.openCursors() {
-		if c != nil && !r.incomplete.HasSlot(slot) && c.isComplete && c.fetchPage(ctx, r.options.Client) == nil && c.isComplete {
+		if c == nil || r.incomplete.HasSlot(slot) || !c.isComplete {
+			continue
+		}
+		c.request.Limit = 1
+		if c.fetchPage(ctx, r.options.Client) == nil && c.isComplete {
 			return true
 		}
 	}
@@ -159,18 +169,13 @@ func (r *memberRepair) hasCompleteMember(ctx context.Context) bool {
 
 // mayDiscardUnreadRecords reports whether the listed chunks are known to include every chunk that the target could hide.
 func (r *memberRepair) mayDiscardUnreadRecords(ctx context.Context) bool {
-	return !mayHoldUnknownChunks(r.record, r.target.DiskId) && r.hasCompleteMember(ctx)
+	return r.isTargetVerified(ctx) || !mayHoldUnknownChunks(r.record, r.target.DiskId) && r.hasCompleteMember(ctx)
 }
 
-// hasSources reports whether the present members can supply shards of the slot.
+// hasSources reports whether the present members can supply the needed shards of the slot.
 func (r *memberRepair) hasSources() bool {
-	return r.members.present.HasSlot(r.slot) || r.members.present.GetCount() >= int(r.record.Code.GetDataCount())
-}
-
-// mayUseIncompleteFormerMember reports whether the target may take the slot without sources, despite r.skippedCause. An unreachable
-// recorded member may be complete, so it is replaced only if no skipped chunk is referenced. It then stays in the record as unchecked.
-func (r *memberRepair) mayUseIncompleteFormerMember() bool {
-	return r.hasFormerShards && (!r.members.unreachable.HasSlot(r.slot) || !r.isInPlace() && r.areSkippedChunksUnreferenced)
+	return r.request.IsUnreferenced ||
+		r.members.present.HasSlot(r.slot) || r.members.present.GetCount() >= int(r.record.Code.GetDataCount())
 }
 
 // completeTarget rebuilds what the target lacks, and then puts it into the record. Chunks that cannot be
@@ -188,27 +193,24 @@ func (r *memberRepair) completeTarget(ctx context.Context) error {
 		}
 		r.writtenBytes += pass.writtenBytes
 	}
-	if pass.hasOmittedChunk {
-		if err := r.recordUncomparedDisks(ctx, true); err != nil {
-			return err
-		}
-	}
 	if err := r.withdrawIncompleteComparisons(ctx); err != nil {
 		return err
 	}
-	r.skippedCause, r.areSkippedChunksUnreferenced = pass.describeSkippedChunks(), pass.skippedCount > 0 && !pass.hasSkippedReferenced
+	r.skippedCause = pass.describeSkippedChunks()
 	if info.HasUnreadRecords && !r.mayDiscardUnreadRecords(ctx) {
-		r.skippedCause, r.areSkippedChunksUnreferenced = describeUnreadRecords(r.address, r.target), false
+		r.skippedCause = describeUnreadRecords(r.address, r.target)
+	}
+	if !r.hasSources() && !r.hasFormerShards && (r.skippedCause != "" || pass.hasOmittedChunk && r.request.ReliesOnScan) {
+		return object.NewError(object.ShardDamaged, "%s", cmp.Or(r.skippedCause, "a chunk with too few shards may still be committed"))
 	}
 	if r.skippedCause == "" {
-		request := &pb.ConfirmRepairRequest{Member: r.target, LossCount: info.LossCount, IsFullComparison: pass.isFullComparison()}
+		request := &pb.ConfirmRepairRequest{Member: r.target, LossCount: info.LossCount}
 		if _, err := callLocal(ctx, r.Worker, storage.ConfirmRepair, request); err != nil {
 			return err
 		}
-	} else if !r.hasSources() && !r.mayUseIncompleteFormerMember() {
-		return object.NewError(object.ShardDamaged, "%s", r.skippedCause)
 	}
-	r.unchecked = r.findUncheckedSlots(ctx)
+	r.assessSources(ctx)
+	r.needsScan = r.needsScan || pass.hasOmittedChunk && r.request.ReliesOnScan
 	// Unread records can hide a chunk that was skipped before.
 	hasSkippedChunks := pass.skippedCount > 0 || r.record.HasSkippedChunks && (pass.hasUnreadableChunk || r.members.unreachable|r.unchecked != 0)
 	message := "rebuilt volume member"
@@ -248,25 +250,36 @@ func describeUnreadRecords(address string, member *pb.MemberID) string {
 // changeRecord makes the target the slot's member, and has the volume swept again: a repair can copy a
 // chunk just before its deletion, and an old disk brings deleted chunks back.
 func (r *memberRepair) changeRecord(ctx context.Context, hasSkippedChunks bool) (err error) {
-	var mayBeNeeded slotset.Set
-	if !r.isInPlace() || !r.members.getWholeSlots().HasSlot(r.slot) {
-		// The target will pass for whole, although it may lack what the unread records of the others hide.
-		mayBeNeeded = r.unchecked & r.members.unread &^ (1 << r.slot)
-	}
-	if !r.isInPlace() && (r.unchecked.HasSlot(r.slot) || r.skippedCause != "") {
-		mayBeNeeded |= 1 << r.slot
-	}
 	r.record, err = r.updateRecord(ctx, r.record, func(updated *pb.Volume) {
-		for slot := range mayBeNeeded.ListSlots() {
-			if member := updated.Members[slot]; member.DiskId != 0 && !isUnchecked(updated, member.DiskId) {
-				updated.FormerMembers = append(updated.FormerMembers, member)
-				updated.UncomparedDiskIds = r.addUncomparedDisk(updated.UncomparedDiskIds, member.DiskId)
-			}
+		if !r.request.ReliesOnScan {
+			r.addUncomparedMembers(updated)
+		} else if !r.isInPlace() {
+			addFormerMember(updated, updated.Members[r.slot])
+			removeFormerMember(updated, r.target.DiskId)
 		}
 		updated.Members[r.slot] = &pb.VolumeMember{DiskId: r.target.DiskId, Address: r.address}
 		updated.IsSealed, updated.IsSwept, updated.HasSkippedChunks = true, false, hasSkippedChunks
 	})
 	return err
+}
+
+// addUncomparedMembers adds to the former members of record those that may have chunks that the comparison has missed.
+func (r *memberRepair) addUncomparedMembers(record *pb.Volume) {
+	var slots slotset.Set
+	if !r.isInPlace() || !r.members.getWholeSlots().HasSlot(r.slot) {
+		// The target will pass for whole, although it may lack what the unread records of the others hide.
+		slots = r.unchecked & r.members.unread &^ (1 << r.slot)
+	}
+	if !r.isInPlace() && (r.unchecked.HasSlot(r.slot) || r.skippedCause != "") {
+		slots |= 1 << r.slot
+	}
+	for slot := range slots.ListSlots() {
+		member := record.Members[slot]
+		addFormerMember(record, member)
+		if member.DiskId != 0 && !slices.Contains(record.UncomparedDiskIds, member.DiskId) {
+			record.UncomparedDiskIds = append(record.UncomparedDiskIds, member.DiskId)
+		}
+	}
 }
 
 // prepareTarget creates the target member, or reuses what an earlier attempt left.
@@ -277,11 +290,11 @@ func (r *memberRepair) prepareTarget(ctx context.Context) (*pb.MemberInfo, error
 			return nil, object.NewError(object.ShardDamaged, "%d members answer, and a rebuild needs %d",
 				r.members.present.GetCount(), r.record.Code.GetDataCount())
 		}
-		if r.members.infos[r.slot].GetIsUnreadable() && r.members.getWholeSlots() == 0 {
+		if r.members.infos[r.slot].GetIsUnreadable() && r.members.getWholeSlots() == 0 && !r.request.IsUnreferenced {
 			return nil, object.NewError(object.ShardDamaged, "%s", describeUnreadRecords(r.address, r.target))
 		}
 		if r.members.unread != 0 {
-			r.unchecked = r.findUncheckedSlots(ctx)
+			r.assessSources(ctx)
 		}
 		if err := r.changeRecord(ctx, r.record.HasSkippedChunks); err != nil {
 			return nil, err
@@ -314,7 +327,12 @@ func (r *memberRepair) prepareTarget(ctx context.Context) (*pb.MemberInfo, error
 // present members have or can rebuild them.
 func (r *memberRepair) dropOtherSlot(ctx context.Context, info *pb.MemberInfo) (err error) {
 	if !info.IsUnreadable {
-		if _, err := r.restoreChunks(ctx, r.members, r.target, info, true); err != nil {
+		pass := r.newRestorePass(r.members, r.target, info)
+		pass.isRepairTarget = true
+		if r.request.ReliesOnScan {
+			pass.cursors = append(r.openCursors(), pass.cursors[pass.staleIndex])
+		}
+		if err := pass.restoreChunks(ctx); err != nil {
 			return err
 		}
 	}

@@ -37,11 +37,11 @@ func TestRepairDoesNotTrustAnOldDiskWhileTheOtherMembersArePaused(t *testing.T) 
 	require.EqualValues(t, 0b110, c.requireRepair(0, 0).UnreachableSlots, "the old disk must not pass its comparison")
 	require.EqualValues(t, 0b100, c.requireRepair(1, 3).UnreachableSlots, "nor may its copy")
 	c.requireRepair(2, 4)
-	c.requireUnchecked(1, 2)
+	c.requireFormerMembers(1, 2)
 
 	c.setUnreachable(1)
 	require.NoError(t, c.dropStaleMember(2))
-	c.requireUnchecked(1)
+	c.requireFormerMembers(1)
 	c.requireComplete(chunks...)
 }
 
@@ -65,10 +65,10 @@ func TestCodedChunkThatLooksPartialIsRestoredFromTheReplacedMembers(t *testing.T
 
 			for slot := 4; slot < 7; slot++ {
 				result := c.requireRepair(slot, slot+3)
-				require.NotEmpty(t, result.SkippedCause)
-				require.Zero(t, result.CompleteSlots)
+				require.True(t, result.NeedsScan || result.CompleteSlots == 0, "the target must not count as complete")
+				require.Equal(t, isCommitted, result.SkippedCause != "")
 			}
-			c.requireUnchecked(4, 5, 6)
+			c.requireFormerMembers(4, 5, 6)
 
 			c.setUnreachable(5, 6)
 			require.NoError(t, c.dropStaleMember(4))
@@ -138,12 +138,12 @@ func TestPartialWriteIsNeededOnlyWithoutProofThatItWasNeverAcknowledged(t *testi
 	c.storePartialChunk(codedSize, 0, 1, 2, 5, 6)
 	c.setUnreachable(5, 6)
 	// Members 3 and 4 have run since the volume opened, so they never acknowledged the chunk.
-	c.requireRepair(6, 7)
+	require.False(t, c.requireRepair(6, 7).NeedsScan)
 
 	c.restartNode(3, c.nodes[3].directory)
 	c.restartNode(4, c.nodes[4].directory)
-	require.Contains(t, c.requireRepair(5, 8).SkippedCause, "may still be committed")
-	c.requireUnchecked(5)
+	require.True(t, c.requireRepair(5, 8).NeedsScan)
+	c.requireFormerMembers(5, 6)
 	require.Equal(t, len(chunks), c.countShards(8), "everything else is rebuilt meanwhile")
 
 	c.advanceUptime(commitFloor + time.Second)

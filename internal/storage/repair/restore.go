@@ -20,51 +20,58 @@ type restorePass struct {
 	stale   *pb.MemberID
 	// staleSlot is the slot that the stale member had. Its cursor is at staleIndex.
 	staleSlot, staleIndex int
+	staleInfo             *pb.MemberInfo
+	cursors               []*cursor
 	// isRepairTarget means that a repair waits for the disk. The member is then kept only for a shard
 	// that is intact or has a read error, and not for one with a wrong checksum.
 	isRepairTarget bool
-	restoredCount  int
+	// isVerified means that a scan has found every referenced chunk on the members.
+	isVerified    bool
+	restoredCount int
 	// keepErr is the first reason to keep the stale member.
 	keepErr error
 }
 
-// restoreChunks copies each needed chunk of a stale member to the present members that lack it. The error is
+func (w *Worker) newRestorePass(members *memberStatusSet, stale *pb.MemberID, info *pb.MemberInfo) *restorePass {
+	staleCursor := newCursor(w.address, stale, info)
+	staleCursor.isComplete = false // It has missed every later deletion and repair.
+	return &restorePass{
+		Worker: w, members: members, stale: stale, staleSlot: int(info.Slot), staleIndex: len(members.infos),
+		staleInfo: info, cursors: append(members.openCursors(), staleCursor),
+	}
+}
+
+// restoreChunks copies each needed chunk of the stale member to the present members that lack it. The error is
 // ShardDamaged if the stale member may still matter to one; that does not stop the others. After any error
 // the member must be kept.
-func (w *Worker) restoreChunks(
-	ctx context.Context, members *memberStatusSet, stale *pb.MemberID, info *pb.MemberInfo, isRepairTarget bool,
-) (restoredCount int, err error) {
-	p := &restorePass{
-		Worker: w, members: members, stale: stale, staleSlot: int(info.Slot), staleIndex: len(members.infos), isRepairTarget: isRepairTarget,
+func (p *restorePass) restoreChunks(ctx context.Context) error {
+	if p.members.countEqualInventories(p.staleInfo) >= p.getRequiredCount() {
+		return nil
 	}
-	if members.countEqualInventories(info) >= p.getRequiredCount() {
-		return 0, nil
-	}
-	err = p.restoreAll(ctx, append(members.openCursors(), newCursor(w.address, stale, info)))
+	err := p.restoreAll(ctx)
 	if err == nil {
 		err = p.keepErr
 	}
 	if err != nil {
-		w.options.Logger.Warn("keeping a stale volume member", "disk_id", stale.DiskId, "cause", err)
+		p.options.Logger.Warn("keeping a stale volume member", "disk_id", p.stale.DiskId, "cause", err)
 	}
-	return p.restoredCount, err
+	return err
 }
 
 // getRequiredCount returns the number of intact shards on the present members that makes a stale shard surplus.
 func (p *restorePass) getRequiredCount() int {
 	dataCount := int(p.members.record.Code.GetDataCount())
-	if p.isRepairTarget && !isUnchecked(p.members.record, p.stale.DiskId) {
+	if p.isRepairTarget && !mayHoldUnknownChunks(p.members.record, p.stale.DiskId) {
 		return dataCount
 	}
 	return max(dataCount, p.members.present.GetCount())
 }
 
-func (p *restorePass) restoreAll(ctx context.Context, cursors []*cursor) error {
-	cursors[p.staleIndex].isComplete = false // It has missed every later deletion and repair.
+func (p *restorePass) restoreAll(ctx context.Context) error {
 	var missing []*listedChunk
 	requiredCount := p.getRequiredCount()
 	for {
-		chunk, err := p.readNextChunk(ctx, cursors)
+		chunk, err := p.readNextChunk(ctx, p.cursors)
 		switch {
 		case err != nil:
 			return err
@@ -73,7 +80,7 @@ func (p *restorePass) restoreAll(ctx context.Context, cursors []*cursor) error {
 		case !chunk.present.HasSlot(p.staleIndex) || (chunk.intact&p.members.present).GetCount() >= requiredCount:
 		case chunk.hasHeader():
 			missing = append(missing, chunk)
-		case chunk.isUnacknowledged:
+		case chunk.isUnacknowledged, p.isVerified:
 		case p.members.record.HasSkippedChunks && !p.isRepairTarget, chunk.hasReadError:
 			p.keepMember(chunk, "may be referenced", errors.New("its header is unreadable"))
 		}
@@ -96,12 +103,9 @@ func (p *restorePass) restoreBatch(ctx context.Context, chunks []*listedChunk) e
 	}
 	for index, chunk := range chunks {
 		isReferenced := states[index] == pb.ChunkState_CHUNK_STATE_REFERENCED
-		// A chunk that no recorded member has was deleted or never acknowledged, unless the comparisons omitted the stale member.
-		// The record lacks the omissions from before cluster version 4, so only a waiting repair relies on it.
-		mayBeStored := !p.isRepairTarget || chunk.present&p.members.present != 0 || p.mayBeUncompared(p.members.record, p.stale.DiskId, chunk)
-		mayBeCommitted := states[index] == pb.ChunkState_CHUNK_STATE_UNDECIDED && !chunk.isUnacknowledged &&
-			(mayBeStored || object.IsArchiveVolume(p.stale.VolumeId)) // An undecided blob may be needed already.
-		isQuarantined := states[index] == pb.ChunkState_CHUNK_STATE_QUARANTINED
+		mayBeCommitted := states[index] == pb.ChunkState_CHUNK_STATE_UNDECIDED && !chunk.isUnacknowledged
+		// A quarantined chunk that a member with a full history lacks was deleted, or never acknowledged.
+		isQuarantined := states[index] == pb.ChunkState_CHUNK_STATE_QUARANTINED && !chunk.isAbsentFromFullHistory
 		if !isReferenced && !mayBeCommitted && !isQuarantined {
 			continue
 		}

@@ -2,7 +2,6 @@ package repair
 
 import (
 	"github.com/rangestore/rangestore/internal/clusterkey"
-	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -26,11 +25,10 @@ func (w *Worker) openOwners(record *pb.Volume, chunks []*listedChunk) (failureCo
 	return failureCount, nil
 }
 
-// sealHeader returns the header for a new shard of a chunk. From cluster version 3 it has no object key in plain text.
+// sealHeader returns the header for a new shard of a chunk. It has no object key in plain text.
 func (w *Worker) sealHeader(header *pb.ShardHeader) *pb.ShardHeader {
 	key, chunk := w.options.GetKey(), header.Chunk
-	if key == nil || w.options.Cluster.GetClusterVersion() < clusterversion.Version3 ||
-		keys.RangeKey(chunk.GetOwner().GetRangeKey()).GetSpace() != keys.SpaceObject {
+	if key == nil || keys.RangeKey(chunk.GetOwner().GetRangeKey()).GetSpace() != keys.SpaceObject {
 		return header
 	}
 	sealed := header.CloneVT()

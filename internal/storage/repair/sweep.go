@@ -68,7 +68,7 @@ func (w *Worker) sweepVolume(ctx context.Context, request *pb.SweepVolumeRequest
 		// A repair that adds shards raises the generation, so this fails if one has begun since the listing.
 		markSwept := func(updated *pb.Volume) {
 			updated.IsSwept, updated.QuarantinedBytes = true, pass.quarantinedBytes
-			updated.HasLargeCopies = updated.HasLargeCopies || pass.hasLargeCopies && request.RecordsLargeCopies
+			updated.HasLargeCopies = updated.HasLargeCopies || pass.hasLargeCopies
 		}
 		if result.Volume, err = w.updateRecord(ctx, record, markSwept); err != nil {
 			return nil, err

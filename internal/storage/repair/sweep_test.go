@@ -112,14 +112,14 @@ func (c *cluster) commitChunkAfterItsLoss() *testChunk {
 
 func TestSweepReportsAChunkThatWasCommittedAfterItsLoss(t *testing.T) {
 	t.Parallel()
-	runBeforeAndAfterFinalization(t, 4, func(t *testing.T, c *cluster) {
+	runWithBothControllers(t, 4, func(t *testing.T, c *cluster) {
 		chunk := c.commitChunkAfterItsLoss()
 		c.advanceUptime(commitFloor + time.Second)
 		c.waitUntil("a sweep reaches the members", func() bool { return c.sweepVolume(0).Volume.IsSwept })
 		for index := range c.nodes {
 			info, err := c.getMemberInfo(index)
 			require.NoError(t, err)
-			require.Equal(t, index > 0 && !c.isThirdVersion.Load(), info.IsDamaged, "slot %d", index)
+			require.Equal(t, index > 0, info.IsDamaged, "slot %d", index)
 		}
 		planner, _ := c.startPlanner(c)
 		c.waitForCause(planner, "is referenced")

@@ -7,19 +7,17 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rangestore/rangestore/internal/knownissue"
 	"github.com/rangestore/rangestore/internal/pb"
-	"github.com/rangestore/rangestore/internal/rpc"
 	"github.com/rangestore/rangestore/internal/storage/repair"
 )
 
-// runBeforeAndAfterFinalization runs test on nodeCount nodes at cluster version 3, and at the latest one.
-func runBeforeAndAfterFinalization(t *testing.T, nodeCount int, test func(*testing.T, *cluster)) {
-	for _, isThirdVersion := range []bool{true, false} {
-		t.Run(fmt.Sprint("isThirdVersion=", isThirdVersion), func(t *testing.T) {
+// runWithBothControllers runs test on nodeCount nodes with the requests of a controller of cluster version 4, and of this one.
+func runWithBothControllers(t *testing.T, nodeCount int, test func(*testing.T, *cluster)) {
+	for _, hasEarlierController := range []bool{true, false} {
+		t.Run(fmt.Sprint("hasEarlierController=", hasEarlierController), func(t *testing.T) {
 			t.Parallel()
 			c := newCluster(t, nodeCount)
-			c.isThirdVersion.Store(isThirdVersion)
+			c.hasEarlierController = hasEarlierController
 			test(t, c)
 		})
 	}
@@ -28,6 +26,7 @@ func runBeforeAndAfterFinalization(t *testing.T, nodeCount int, test func(*testi
 // compareSlot repairs slot in place for a planner that takes completeSlots for complete.
 func (c *cluster) compareSlot(slot int, completeSlots ...int) (result *pb.VolumeTaskResult) {
 	request := &pb.RepairMemberRequest{Target: c.getMemberID(slot), Slot: uint32(slot), CompleteBootIds: make([]uint64, len(c.nodes))}
+	request.ReliesOnScan = !c.hasEarlierController
 	for _, completeSlot := range completeSlots {
 		request.CompleteBootIds[completeSlot] = c.nodes[completeSlot].bootID
 	}
@@ -52,14 +51,12 @@ func (c *cluster) storeChunkAndFailLastDisk(size int) (*testChunk, string) {
 	return chunk, currentImage
 }
 
-// The drop follows the finalization, so the cluster version does not show that the record omits the failed disk.
 func TestReplacedDiskRestoresTheLastCopyOfAnUncommittedChunk(t *testing.T) {
 	t.Parallel()
-	runBeforeAndAfterFinalization(t, 4, func(t *testing.T, c *cluster) {
+	runWithBothControllers(t, 4, func(t *testing.T, c *cluster) {
 		c.openVolume(1, 2)
 		chunk, image := c.storeChunkAndFailLastDisk(smallSize)
 		c.requireRepair(2, 3)
-		c.isThirdVersion.Store(false)
 		c.restartNode(2, image)
 		require.NoError(t, c.dropStaleMember(2))
 		c.commitChunk(chunk)
@@ -69,7 +66,7 @@ func TestReplacedDiskRestoresTheLastCopyOfAnUncommittedChunk(t *testing.T) {
 
 func TestRepairTargetRestoresAnUncommittedChunkOfItsFormerSlot(t *testing.T) {
 	t.Parallel()
-	runBeforeAndAfterFinalization(t, 6, func(t *testing.T, c *cluster) {
+	runWithBothControllers(t, 6, func(t *testing.T, c *cluster) {
 		c.openVolume(2, 2)
 		chunk, lastImage := c.storeChunkAndFailLastDisk(codedSize)
 		thirdImage := c.saveImage(2)
@@ -87,36 +84,46 @@ func TestRepairTargetRestoresAnUncommittedChunkOfItsFormerSlot(t *testing.T) {
 
 func TestDiskThatReturnsInPlaceRestoresAnUncommittedChunk(t *testing.T) {
 	t.Parallel()
-	runBeforeAndAfterFinalization(t, 3, func(t *testing.T, c *cluster) {
+	runWithBothControllers(t, 3, func(t *testing.T, c *cluster) {
 		c.openVolume(1, 2)
 		chunk, image := c.storeChunkAndFailLastDisk(smallSize)
-		require.EqualValues(t, 0b11, c.compareSlot(0).CompleteSlots)
+		require.EqualValues(t, 0b100, c.compareSlot(0).UnreachableSlots, "the old images must not count as complete")
 		c.restartNode(2, image)
-		require.EqualValues(t, 0b11, c.compareSlot(2, 0, 1).IncompleteSlots)
-		planner, _ := c.startPlanner(c)
-		c.waitUntilHealthy(planner)
-		c.commitChunk(chunk)
+		c.waitUntilHealthy(c.commitDuringScan(chunk))
 		c.requireComplete(chunk)
 	})
 }
 
 func TestUncommittedChunkOfAReturnedDiskIsNeededWhileAnotherHolderIsUnreachable(t *testing.T) {
 	t.Parallel()
-	runBeforeAndAfterFinalization(t, 4, func(t *testing.T, c *cluster) {
+	runWithBothControllers(t, 4, func(t *testing.T, c *cluster) {
 		c.openVolume(2, 2)
 		_, image := c.storeChunkAndFailLastDisk(codedSize)
-		require.Empty(t, c.compareSlot(0).SkippedCause)
 		c.restartNode(3, image)
 		c.setUnreachable(2)
-		require.EqualValues(t, 0b11, c.compareSlot(3, 0, 1, 2).IncompleteSlots)
-		require.Contains(t, c.compareSlot(1, 0, 2).SkippedCause, "may still be committed")
+		// The planner takes the third member for complete, but it does not answer.
+		result := c.compareSlot(1, 2)
+		require.True(t, result.NeedsScan || strings.Contains(result.SkippedCause, "may still be committed"), "result: %v", result)
 	})
+}
+
+// The complete member has a shard of the chunk, and the failed disks may have the others.
+func TestOmittedUncommittedChunkRequiresAScan(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	c.openVolume(2, 2)
+	c.storePartialChunk(codedSize, 0, 2, 3)
+	c.restartNode(1, c.nodes[1].directory)
+	c.restartNode(2, "")
+	c.restartNode(3, "")
+	require.True(t, c.repairSlotUntilSuccess(2, 2).NeedsScan)
+	require.Len(t, c.getRecord().FormerMembers, 1)
 }
 
 // The members that lack the chunk would withdraw each other's comparisons until the commit floor.
 func TestInterruptedWriteWithTooFewShardsWithdrawsNoComparison(t *testing.T) {
 	t.Parallel()
-	runBeforeAndAfterFinalization(t, 4, func(t *testing.T, c *cluster) {
+	runWithBothControllers(t, 4, func(t *testing.T, c *cluster) {
 		c.openVolume(2, 2)
 		chunk, image := c.storeChunkAndFailLastDisk(codedSize)
 		c.deleteShard(2, chunk)
@@ -129,30 +136,12 @@ func TestInterruptedWriteWithTooFewShardsWithdrawsNoComparison(t *testing.T) {
 	})
 }
 
-func TestDiskThatReturnsAfterFinalizationRestoresAnUncommittedChunk(t *testing.T) {
+func TestMissedDeletionOfAnOldChunkWithdrawsNoComparison(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3)
-	c.isThirdVersion.Store(true)
-	c.openVolume(1, 2)
-	chunk, image := c.storeChunkAndFailLastDisk(smallSize)
-	require.EqualValues(t, 0b11, c.compareSlot(0).CompleteSlots)
-	c.isThirdVersion.Store(false)
-	c.restartNode(2, image)
-	require.EqualValues(t, 0b11, c.compareSlot(2, 0, 1).IncompleteSlots)
-	planner, _ := c.startPlanner(c)
-	c.waitUntilHealthy(planner)
-	c.commitChunk(chunk)
-	c.requireComplete(chunk)
-}
-
-func TestMissedDeletionOfAnOldChunkWithdrawsNoComparisonAfterFinalization(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 3)
-	c.isThirdVersion.Store(true)
 	c.openVolume(1, 2)
 	chunk := c.newChunk(smallSize)
 	require.NoError(t, c.writeChunk(t.Context(), chunk))
-	c.isThirdVersion.Store(false)
 	c.advanceUptime(2 * commitFloor)
 	c.setChunkState(chunk, pb.ChunkState_CHUNK_STATE_UNDECIDED) // A garbage record owns it.
 	for slot := range 2 {
@@ -162,57 +151,34 @@ func TestMissedDeletionOfAnOldChunkWithdrawsNoComparisonAfterFinalization(t *tes
 	require.Zero(t, c.compareSlot(2, 0, 1).IncompleteSlots)
 }
 
-func TestNodeWithAStaleClusterVersionRecordsUncomparedDisks(t *testing.T) {
+func TestInterruptedWriteDoesNotStallARepairBesideADeadNode(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 3)
-	c.openVolume(1, 2)
-	c.isThirdVersion.Store(true)
-	diskID := c.nodes[2].diskID
-	c.storeChunkAndFailLastDisk(smallSize)
-	c.compareSlot(0)
-	require.Equal(t, []uint64{diskID}, c.getRecord().UncomparedDiskIds)
-}
-
-// compareWithAllMembers repairs slot in place until every member has answered.
-func (c *cluster) compareWithAllMembers(slot int) {
-	c.waitUntil("all members answer a comparison", func() bool {
-		c.compareSlot(slot)
-		page, _ := rpc.ListShards.Call(c.t.Context(), c.client, c.nodes[slot].address, &pb.ListShardsRequest{Member: c.getMemberID(slot)})
-		return page.GetHasFullComparison()
-	})
-}
-
-func TestKnownIssueInterruptedWriteStallsRepairWithoutAFullComparison(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 7)
-	c.isThirdVersion.Store(true)
+	c := newCluster(t, 8)
 	c.openVolume(4, 3)
+	chunks := c.storeChunks(2, codedSize)
 	c.storePartialChunk(codedSize, 0, 1, 2)
-	for slot := 3; slot < 6; slot++ {
-		c.restartNode(slot, c.nodes[slot].directory)
-	}
-	c.setUnreachable(6)
-	isDegraded := strings.Contains(c.compareSlot(5, 0, 1, 2, 3, 4).SkippedCause, "has 3 of 4 required shards and may still be committed")
-	knownissue.RequireSymptom(t, isDegraded, "a chunk that 2 complete members lack keeps the volume degraded")
+	c.restartAllNodes()
+	view := &deadNodeView{cluster: c}
+	view.setDead(6)
+	planner, _ := c.startPlanner(view)
+	c.waitUntilMovedOff(6)
+	c.waitUntilHealthy(planner)
+	c.requireComplete(chunks...)
 }
 
-func TestFullComparisonOfOldImagesIsNoEvidenceAgainstAReadableChunk(t *testing.T) {
+func TestComparisonOfAllMembersRequiresAScan(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3)
-	c.isThirdVersion.Store(true)
 	c.openVolume(1, 2)
-	c.storePartialChunk(smallSize, 2) // Equal inventories are not listed.
-	oldImage := c.saveImage(2)
-	_, currentImage := c.storeChunkAndFailLastDisk(smallSize)
-	c.restartNode(2, oldImage)
-	c.compareWithAllMembers(0)
-	c.restartNode(2, currentImage)
-	require.EqualValues(t, 0b01, c.compareSlot(2, 0).IncompleteSlots)
+	c.storeChunks(1, smallSize)
+	c.restartAllNodes()
+	require.True(t, c.compareSlot(0).NeedsScan)
+	c.waitUntil("a complete member suffices", func() bool { return !c.compareSlot(0, 1).NeedsScan })
 }
 
 func TestInterruptedWriteDoesNotStallARepairAfterARollingRestart(t *testing.T) {
 	t.Parallel()
-	runBeforeAndAfterFinalization(t, 8, func(t *testing.T, c *cluster) {
+	runWithBothControllers(t, 8, func(t *testing.T, c *cluster) {
 		const deadSlot, targetIndex = 6, 7
 		c.openVolume(4, 3)
 		c.storePartialChunk(codedSize, 0, 1, 2)
@@ -221,11 +187,7 @@ func TestInterruptedWriteDoesNotStallARepairAfterARollingRestart(t *testing.T) {
 			c.restartNode(slot, c.nodes[slot].directory)
 			request.CompleteBootIds[slot] = c.nodes[slot].bootID
 		}
-		if c.isThirdVersion.Load() {
-			for slot := range deadSlot {
-				c.compareWithAllMembers(slot)
-			}
-		}
+		request.ReliesOnScan = !c.hasEarlierController
 		c.setUnreachable(deadSlot)
 		var result *pb.VolumeTaskResult
 		c.waitUntil("a repair reaches the members", func() bool {
@@ -235,7 +197,7 @@ func TestInterruptedWriteDoesNotStallARepairAfterARollingRestart(t *testing.T) {
 		})
 		require.Empty(t, result.SkippedCause)
 		require.Zero(t, result.IncompleteSlots)
-		c.requireUnchecked()
+		require.False(t, result.NeedsScan)
 	})
 }
 
@@ -246,7 +208,6 @@ func TestStaleMemberRestoresNoDeletedParts(t *testing.T) {
 	chunk := c.storeChunks(1, smallSize)[0]
 	c.setUnreachable(2)
 	c.requireRepair(2, 3)
-	c.requireUnchecked()
 	c.setChunkState(chunk, pb.ChunkState_CHUNK_STATE_RECLAIMABLE) // Its upload has a tombstone.
 	memberIndexes := []int{0, 1, 3}
 	for _, index := range memberIndexes {

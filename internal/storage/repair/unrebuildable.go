@@ -16,14 +16,15 @@ import (
 // partial writes that a failure interrupted, and must not keep the volume degraded until the commit floor.
 func (p *rebuildPass) resolveUnrebuildable(ctx context.Context) error {
 	var owned, garbage []*listedChunk
+	isVerified := len(p.unrebuildable) > 0 && p.isTargetVerified(ctx)
 	for _, chunk := range p.unrebuildable {
 		switch {
 		case chunk.hasHeader():
 			owned = append(owned, chunk)
-		case p.isProvenAbsent(chunk):
+		case chunk.isUnacknowledged || isVerified || !chunk.hasReadError && p.isPartialBlob(chunk):
 			garbage = append(garbage, chunk)
 		default:
-			p.skipChunk(chunk, "has no readable header", true)
+			p.skipChunk(chunk, "has no readable header")
 		}
 	}
 	p.unrebuildable = nil
@@ -52,25 +53,15 @@ func (p *rebuildPass) resolveUnrebuildable(ctx context.Context) error {
 		if (state == pb.ChunkState_CHUNK_STATE_QUARANTINED || p.isPartialBlob(chunk)) && !p.mayTargetShardBeIntact(ctx, chunk) {
 			garbage = append(garbage, chunk) // Only the target's shard is deleted.
 		} else if reason := p.explainNeed(chunk, state, checkErr); reason != "" {
-			p.skipChunk(chunk, reason, state == pb.ChunkState_CHUNK_STATE_REFERENCED || checkErr != nil)
+			p.skipChunk(chunk, reason)
 		} else {
-			p.omitChunk(chunk)
+			p.hasOmittedChunk = p.hasOmittedChunk || !chunk.isUnacknowledged
 		}
 	}
 	if err := ctx.Err(); err != nil {
 		return err
 	}
 	return p.deleteShards(ctx, p.cursors, p.targetIndex, garbage)
-}
-
-// omitChunk lets the target count as complete without a chunk that no owner range is known to reference.
-func (p *rebuildPass) omitChunk(chunk *listedChunk) {
-	if !chunk.isUnacknowledged && p.members.failed != 0 && !object.IsArchiveVolume(p.record.Id) {
-		p.hasOmittedChunk = true
-	}
-	if !chunk.isAbsentFromFullHistory { // A member that is complete only by a comparison may have omitted it too.
-		p.watchMissingShard(p.target, chunk.header)
-	}
 }
 
 // mayTargetShardBeIntact is false if the target has no shard of chunk, or one that was read and has a wrong checksum.
@@ -84,14 +75,6 @@ func (p *rebuildPass) mayTargetShardBeIntact(ctx context.Context, chunk *listedC
 	_, shard, err := rpc.ReadShard.CallWithPayload(ctx, p.options.Client, p.address, request, buffer.Slice{})
 	shard.Release()
 	return !errors.Is(err, object.ShardDamaged) && !errors.Is(err, object.NoSuchShard)
-}
-
-// isProvenAbsent reports whether the members that lack a chunk show that nothing references it. That is
-// the only evidence for an index entry whose header no member can read, and which is of no use to a reader.
-// A majority may be old images, so it proves nothing against a shard that may become readable again.
-func (p *rebuildPass) isProvenAbsent(chunk *listedChunk) bool {
-	lacking := p.members.getWholeSlots() &^ chunk.present
-	return chunk.isUnacknowledged || !chunk.hasReadError && !p.record.HasSkippedChunks && 2*lacking.GetCount() > len(p.record.Members)
 }
 
 // explainNeed returns why the target is incomplete without a chunk that is not reclaimable, or "".
@@ -108,7 +91,9 @@ func (p *rebuildPass) explainNeed(chunk *listedChunk, state pb.ChunkState, check
 		return ""
 	case checkErr != nil:
 		return "its owner range does not answer: " + checkErr.Error()
-	case !p.mayHaveEnoughShards(chunk) && !p.mayAllMembersHaveStored(chunk):
+	case p.request.ReliesOnScan:
+		return "" // The scan decides the chunk.
+	case !p.mayHaveEnoughShards(chunk):
 		// It is unreadable unless a failed disk returns, whose comparison or drop then restores it.
 		return ""
 	default:
@@ -122,14 +107,7 @@ func (p *rebuildPass) mayHaveEnoughShards(chunk *listedChunk) bool {
 	return possibleCount >= int(p.record.Code.GetDataCount())
 }
 
-// mayAllMembersHaveStored reports whether each member of an object volume that lacks chunk is on a failed disk or in an unknown state.
-func (p *rebuildPass) mayAllMembersHaveStored(chunk *listedChunk) bool {
-	lacking := (p.members.present | p.members.lost) &^ (chunk.present | p.members.unread | p.members.failed)
-	return lacking == 0 && !object.IsArchiveVolume(p.record.Id)
-}
-
-func (p *rebuildPass) skipChunk(chunk *listedChunk, reason string, mayBeReferenced bool) {
-	p.hasSkippedReferenced = p.hasSkippedReferenced || mayBeReferenced
+func (p *rebuildPass) skipChunk(chunk *listedChunk, reason string) {
 	if p.skippedCount++; p.skippedCount > 1 {
 		return
 	}

@@ -123,12 +123,8 @@ func TestVolumeWithTwoDeadHoldersRegainsItsCopiesAfterARestart(t *testing.T) {
 			}
 			c.waitUntilMovedOff(1, 2)
 			c.requireComplete(chunks...)
-			if !isCompared { // The survivor may be an old image.
-				c.requireUnchecked(1, 2)
-				requireDegraded(t, planner)
-				view.isDecommissioned.Store(true)
-			}
 			c.waitUntilHealthy(planner)
+			c.waitUntilReleased()
 		})
 	}
 }
@@ -215,7 +211,7 @@ func TestChunkBeyondReconstructionIsRestoredWhenAReplacedMemberReturns(t *testin
 	planner, _ := c.startPlanner(view)
 	c.waitUntilMovedOff(4, 5, 6)
 	c.requireComplete(chunks[1:]...)
-	c.requireUnchecked(4, 5, 6)
+	c.requireFormerMembers(4, 5, 6)
 	c.waitForCause(planner, "is referenced")
 
 	view.setDead()
@@ -239,7 +235,7 @@ func TestUndecodableChunkDoesNotBlockTheRepairOfTheOthers(t *testing.T) {
 	c.commitChunk(undecodable)
 	c.setUnreachable(2)
 	require.Contains(t, c.requireRepair(2, 3).SkippedCause, "is referenced")
-	c.requireUnchecked(2)
+	c.requireFormerMembers(2)
 	c.requireComplete(chunks...)
 }
 
@@ -301,14 +297,9 @@ func TestMemberThatStaysUnreadableMovesToAnotherDisk(t *testing.T) {
 			}
 			planner, _ := c.startPlanner(c)
 			c.waitUntilMovedOff(0)
-			if !hasCompleteMember { // The others may be old images.
-				c.requireComplete(chunks...)
-				c.waitForCause(planner, "has unreadable records")
-				c.requireUnchecked(0)
-				c.restartNode(0, "")
-			}
 			c.waitUntilHealthy(planner)
 			c.requireComplete(chunks...)
+			c.waitUntilReleased()
 		})
 	}
 }

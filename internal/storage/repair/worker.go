@@ -4,13 +4,11 @@ import (
 	"context"
 	"log/slog"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/rangestore/rangestore/internal/buffer"
 	"github.com/rangestore/rangestore/internal/clusterkey"
-	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -21,16 +19,12 @@ import (
 
 // The methods that a Worker serves; see proto/repair.proto.
 var (
-	RepairMember = rpc.NewMethod[pb.RepairMemberRequest, pb.VolumeTaskResult](140, rpc.LaneBackground)
-	SweepVolume  = rpc.NewMethod[pb.SweepVolumeRequest, pb.VolumeTaskResult](141, rpc.LaneBackground)
-	// DropStaleMember drops a member that its record does not name, and seals one whose record is sealed.
-	// It first copies the referenced chunks that only a stale or unchecked member has to the others.
-	DropStaleMember      = rpc.NewMethod[pb.MemberID, pb.VolumeTaskResult](142, rpc.LaneBackground)
+	RepairMember         = rpc.NewMethod[pb.RepairMemberRequest, pb.VolumeTaskResult](140, rpc.LaneBackground)
+	SweepVolume          = rpc.NewMethod[pb.SweepVolumeRequest, pb.VolumeTaskResult](141, rpc.LaneBackground)
+	DropStaleMember      = rpc.NewMethod[pb.StaleMemberRequest, pb.VolumeTaskResult](142, rpc.LaneBackground)
 	ExchangeComparedBoot = rpc.NewMethod[pb.ComparedBoot, pb.ComparedBoot](143, rpc.LaneBackground)
-	// ReencodeVolume requires clusterversion.Version3.
-	ReencodeVolume = rpc.NewMethod[pb.ReencodeVolumeRequest, pb.VolumeTaskResult](144, rpc.LaneBackground)
-	// AdoptMember requires clusterversion.Version3.
-	AdoptMember = rpc.NewMethod[pb.AdoptMemberRequest, pb.VolumeTaskResult](145, rpc.LaneBackground)
+	ReencodeVolume       = rpc.NewMethod[pb.ReencodeVolumeRequest, pb.VolumeTaskResult](144, rpc.LaneBackground)
+	AdoptMember          = rpc.NewMethod[pb.AdoptMemberRequest, pb.VolumeTaskResult](145, rpc.LaneBackground)
 )
 
 // maxBufferedSize bounds the chunk bytes that all repairs of a node have in progress.
@@ -40,7 +34,6 @@ const maxBufferedSize = 64 << 20
 type Cluster interface {
 	GetTime() *pb.CommandTime
 	GetSettings() *pb.Settings
-	GetClusterVersion() clusterversion.Version
 }
 
 // Metadata is the part of *metadataclient.Client that a Worker uses.
@@ -70,10 +63,6 @@ type Options struct {
 	// CheckTierLease fails if a recovery may have replaced the ranges that answer Metadata. It may be nil.
 	CheckTierLease func() error
 	Logger         *slog.Logger
-	// DrainTornShards is storage.Service.DrainTornShards. It may be nil.
-	DrainTornShards func(visit func(*pb.MemberID, *pb.ShardHeader))
-	// MissingShardInterval is the minimum time between queries about torn and omitted shards. The default is 10 seconds.
-	MissingShardInterval time.Duration
 }
 
 // Worker serves the tasks for one storage node.
@@ -89,8 +78,6 @@ type Worker struct {
 	// volumeLocks has, for each locked volume, a channel that is closed on unlock.
 	volumeLocks   map[uint64]chan struct{}
 	comparedBoots map[uint64]uint64
-	// missingShards holds the arguments of watchMissingShard until their chunks are decided.
-	missingShards map[shardKey]*pb.ShardHeader
 }
 
 // New registers the handlers of a Worker with options.Server.
@@ -101,7 +88,6 @@ func New(options Options) *Worker {
 		bufferedBytes: semaphore.NewWeighted(maxBufferedSize),
 		volumeLocks:   map[uint64]chan struct{}{},
 		comparedBoots: map[uint64]uint64{},
-		missingShards: map[shardKey]*pb.ShardHeader{},
 	}
 	w.lifetime, w.stop = context.WithCancel(context.Background())
 	RepairMember.Handle(options.Server, bindToLifetime(w, w.repairMember))
@@ -114,9 +100,9 @@ func New(options Options) *Worker {
 	return w
 }
 
-// Run checks missing shards until ctx ends, and then cancels the running tasks.
+// Run cancels the running tasks once ctx ends.
 func (w *Worker) Run(ctx context.Context) {
-	w.pollMissingShards(ctx)
+	<-ctx.Done()
 	w.stop()
 }
 
@@ -206,6 +192,8 @@ func (w *Worker) lockVolume(ctx context.Context, volumeID uint64) (unlock func()
 func (w *Worker) updateRecord(ctx context.Context, record *pb.Volume, change func(*pb.Volume)) (*pb.Volume, error) {
 	updated := record.CloneVT()
 	updated.Generation++
+	// A node of cluster version 4 would rely on UncomparedDiskIds, in which this release does not list every omitted disk.
+	updated.TracksUncomparedDisks = false
 	change(updated)
 	if err := w.options.Metadata.PutVolume(ctx, updated); err != nil {
 		return nil, err

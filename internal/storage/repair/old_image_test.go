@@ -53,6 +53,10 @@ func (v *overdueNodeView) waitUntilReplaced(planner *volumeplanner.Planner) {
 	})
 }
 
+func (c *cluster) waitUntilReleased() {
+	c.waitUntil("the record has no former member", func() bool { return len(c.getRecord().FormerMembers) == 0 })
+}
+
 // requireDegraded observes planner for long enough that every comparison would have ended.
 func requireDegraded(t *testing.T, planner *volumeplanner.Planner) {
 	t.Helper()
@@ -76,7 +80,7 @@ func startWithOldMajority(t *testing.T) (*overdueNodeView, []*testChunk) {
 	return view, chunks
 }
 
-func TestVolumeIsDegradedUntilItsOnlyCurrentMemberIsChecked(t *testing.T) {
+func TestVolumeIsDegradedUntilItsOnlyCurrentMemberReturns(t *testing.T) {
 	t.Parallel()
 	view, chunks := startWithOldMajority(t)
 	planner, stop := view.startPlanner(view)
@@ -96,19 +100,20 @@ func TestVolumeIsDegradedUntilItsOnlyCurrentMemberIsChecked(t *testing.T) {
 }
 
 // The returning disk is the only possible target of another repair, so it is never dropped.
-func TestUncheckedMemberThatReentersItsVolumeCompletesTheOthers(t *testing.T) {
+func TestFormerMemberThatReentersItsVolumeCompletesTheOthers(t *testing.T) {
 	t.Parallel()
 	view, chunks := startWithOldMajority(t)
 	view.requireRepair(absentIndex, 3)
 	view.reconnectNode()
 	view.requireRepair(0, absentIndex)
 
-	require.NoError(t, view.dropStaleMember(absentIndex))
+	planner, _ := view.startPlanner(view)
+	view.waitUntilHealthy(planner)
 	view.requireComplete(chunks...)
-	require.Empty(t, view.getRecord().FormerMembers)
+	view.waitUntilReleased()
 }
 
-func TestUncheckedMemberIsReleasedWhenItsDiskCannotReturn(t *testing.T) {
+func TestFormerMemberThatCannotReturnIsReleasedOnlyWithItsLastCopy(t *testing.T) {
 	t.Parallel()
 	for name, removeDisk := range map[string]func(*overdueNodeView){
 		"decommissioned node": func(view *overdueNodeView) { view.isDecommissioned.Store(true) },
@@ -119,12 +124,15 @@ func TestUncheckedMemberIsReleasedWhenItsDiskCannotReturn(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			view, _ := startWithOldMajority(t)
+			view, chunks := startWithOldMajority(t)
 			planner, _ := view.startPlanner(view)
 			view.waitUntilReplaced(planner)
 			removeDisk(view)
+			view.waitForCause(planner, "lacks 1 referenced chunks")
+			require.Len(t, view.getRecord().FormerMembers, 1)
+			view.releaseChunk(chunks[len(chunks)-1])
 			view.waitUntilHealthy(planner)
-			require.Empty(t, view.getRecord().FormerMembers)
+			view.waitUntilReleased()
 		})
 	}
 }

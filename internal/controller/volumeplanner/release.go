@@ -1,0 +1,291 @@
+package volumeplanner
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/controller/referencescan"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/volumestate"
+)
+
+// lossKey is a volume whose loss an operator has accepted for one disk of a node, or for all if diskID is 0.
+type lossKey struct {
+	volume *volume
+	diskID uint64
+}
+
+func (d *disk) getAccess() volumestate.DiskAccess {
+	switch {
+	case !d.mayStillExist():
+		return volumestate.DiskRemoved
+	case d.condition == conditionUnknown || d.isAwaitingInspection():
+		return volumestate.DiskInspecting
+	case d.condition == conditionOnline && d.inspection != inspectionPending:
+		return volumestate.DiskInspected
+	default:
+		return volumestate.DiskUnread
+	}
+}
+
+// checkRelease returns what keeps d in use, and the cause unless that is the ordinary progress of moves and drops.
+func (p *Planner) checkRelease(d *disk) (blocker volumestate.Blocker, cause string) {
+	state := volumestate.Disk{
+		Access: d.getAccess(), MemberCount: len(d.volumes), FormerCount: d.formerCount,
+		StaleCount: len(d.staleMembers), TaskCount: d.repairCount,
+	}
+	for _, open := range p.openVolumes {
+		if open.record == nil && slices.Contains(open.disks, d) {
+			state.TaskCount++
+		}
+	}
+	incompleteCount := p.incompleteCount
+	for v := range p.failedScans {
+		if v.mayLackChunks && p.isLossAccepted(v, d) {
+			incompleteCount--
+		}
+	}
+	blocker = volumestate.CheckRelease(state, incompleteCount)
+	return blocker, p.describeBlocker(d, blocker)
+}
+
+func (p *Planner) describeBlocker(d *disk, blocker volumestate.Blocker) string {
+	if blocker == volumestate.BlockerNone {
+		return ""
+	}
+	lost := p.findFirstLoss(func(v *volume) bool {
+		isUnrebuildable := v.isUnavailable && d.condition != conditionOnline && slices.Contains(v.disks, d)
+		isRelated := blocker == volumestate.BlockerIncompleteVolumes || isUnrebuildable || slices.Contains(v.formers, d)
+		return isRelated && !p.isLossAccepted(v, d)
+	})
+	if lost != nil {
+		return fmt.Sprintf("%s; %s is kept until they are restored or deleted, or until the command is repeated with "+
+			"--accept-loss", p.describeLoss(lost), d.node.address)
+	}
+	for member, cause := range p.keptMembers {
+		if member.disk == d {
+			return cause
+		}
+	}
+	for v, cause := range p.blockingCauses {
+		if slices.Contains(v.disks, d) || slices.Contains(v.formers, d) {
+			return fmt.Sprintf("volume %d is blocked: %s", v.id, cause)
+		}
+	}
+	switch delay := p.describeVerification(d.node); {
+	case delay != "" && blocker == volumestate.BlockerFormerMembers:
+		return fmt.Sprintf("%d volumes keep a replaced member on %s until their other members are verified; %s",
+			d.formerCount, d.node.address, delay)
+	case delay != "" && blocker == volumestate.BlockerIncompleteVolumes:
+		return fmt.Sprintf("%d volumes may lack chunks, and an unread disk of %s may hold their last copy; %s",
+			p.incompleteCount, d.node.address, delay)
+	default:
+		return ""
+	}
+}
+
+// describeVerification returns what the verification of the volumes waits for, apart from the node leaving, or "".
+func (p *Planner) describeVerification(leaving *node) string {
+	for _, n := range p.nodeList {
+		isAbsent := n.condition == conditionOffline || n.condition == conditionOverdue
+		if isAbsent && n != leaving && !n.isEvacuating() && n.getMemberCount() > 0 {
+			return fmt.Sprintf("start storage node %s, or wait until its members are rebuilt", n.address)
+		}
+	}
+	return p.describeScan()
+}
+
+// listReleasedDisks returns the disks that the planner removes from the record of v. An online former member is left to
+// its node, which compares it first.
+func (p *Planner) listReleasedDisks(v *volume, assessment volumestate.Assessment) (disks []*disk) {
+	for _, d := range v.formers {
+		isAbsent := d.condition != conditionOnline && d.condition != conditionUnknown
+		if object.IsArchiveVolume(v.id) { // No scan has shown that the volume can do without the disk.
+			isAbsent = isAbsent && (d.condition == conditionLost || d.node.isEvacuating())
+		}
+		if isAbsent && assessment.MayReleaseFormerMembers || p.isLossAccepted(v, d) {
+			disks = append(disks, d)
+		}
+	}
+	for _, d := range v.disks {
+		if assessment.IsUnavailable && d != nil && d.condition != conditionOnline && p.isLossAccepted(v, d) {
+			disks = append(disks, d)
+		}
+	}
+	return disks
+}
+
+// needsTrackingFlag reports whether the record of v can get pb.Volume.TracksFormerMembers now.
+func (p *Planner) needsTrackingFlag(v *volume, assessment volumestate.Assessment) bool {
+	return !v.hasTrackingFlag && p.version >= clusterversion.Version5 &&
+		assessment.MayReleaseFormerMembers && !object.IsArchiveVolume(v.id)
+}
+
+// startRelease stores what a scan has shown in the record of v. The load of executor, which may be nil, paces these writes.
+func (p *Planner) startRelease(v *volume, executor *node) {
+	v.isBusy = true
+	assessment, generation := v.assessState(), v.generation
+	setsFlag, released := p.needsTrackingFlag(v, assessment), map[uint64]bool{}
+	for _, d := range p.listReleasedDisks(v, assessment) {
+		released[d.id] = true
+	}
+	task := func(ctx context.Context) func() {
+		record, err := p.records.GetVolume(ctx, v.id)
+		if err == nil && record.Generation == generation {
+			record = removeDisks(record, released)
+			if setsFlag {
+				record.TracksFormerMembers, record.UncomparedDiskIds = true, nil
+			}
+			err = p.records.PutVolume(ctx, record)
+		}
+		return func() {
+			if err != nil {
+				p.logger.Debug("former members were not released", "volume_id", v.id, "error", err)
+				record, v.releaseAt = nil, p.now+staleMemberDelay
+			}
+			p.finishTask(v, record)
+			p.evaluateVolume(v)
+		}
+	}
+	if executor == nil {
+		p.startTask(task)
+	} else {
+		p.startNodeTask(executor, checkTaskLoad, task)
+	}
+}
+
+// removeDisks returns the next generation of record, which names none of diskIDs.
+func removeDisks(record *pb.Volume, diskIDs map[uint64]bool) *pb.Volume {
+	updated := record.CloneVT()
+	updated.Generation++
+	updated.FormerMembers = slices.DeleteFunc(updated.FormerMembers,
+		func(member *pb.VolumeMember) bool { return diskIDs[member.DiskId] })
+	updated.UncomparedDiskIds = slices.DeleteFunc(updated.UncomparedDiskIds, func(id uint64) bool { return diskIDs[id] })
+	for slot, member := range updated.Members {
+		if diskIDs[member.DiskId] {
+			updated.Members[slot] = &pb.VolumeMember{}
+		}
+	}
+	return updated
+}
+
+// isLossAccepted reports whether d is leaving, and an operator has accepted at least the loss that the last scan of v found.
+func (p *Planner) isLossAccepted(v *volume, d *disk) bool {
+	failed := p.failedScans[v]
+	if failed == nil || failed.lostCount == 0 {
+		return false
+	}
+	acceptedCount := max(d.node.acceptedLosses[lossKey{v, 0}], d.node.acceptedLosses[lossKey{v, d.id}])
+	return failed.lostCount <= acceptedCount && d.isLeaving()
+}
+
+// isLeaving reports whether the node of d is to be decommissioned, or drains a directory that may hold d.
+func (d *disk) isLeaving() bool {
+	return d.isEvacuating() || d.report == nil && slices.ContainsFunc(d.node.disks, (*disk).isEvacuating)
+}
+
+// AcceptLoss lets the drain of a disk of the storage node at address end although the chunks that the scans have not found
+// are missing. For diskID 0 it does so for the node's decommission. It returns those of the chunks that the scans have
+// named, and the number of all. The acceptance covers no later loss, and ends with the term.
+func (p *Planner) AcceptLoss(address string, diskID uint64) (lost []referencescan.LostChunk, lostCount uint64, err error) {
+	err = p.checkNode(address, func(n *node) error {
+		byID := func(a, b *volume) int { return cmp.Compare(a.id, b.id) }
+		for _, v := range slices.SortedFunc(maps.Keys(p.failedScans), byID) {
+			failed := p.failedScans[v]
+			if failed.lostCount == 0 {
+				continue
+			}
+			n.acceptedLosses[lossKey{v, diskID}] = failed.lostCount
+			for _, d := range n.disks {
+				if d.report == nil && p.disks[diskID] != nil && p.disks[diskID].report.GetIsFailed() {
+					n.acceptedLosses[lossKey{v, d.id}] = failed.lostCount
+				}
+			}
+			lost, lostCount = append(lost, failed.lostChunks...), lostCount+failed.lostCount
+			p.evaluateVolume(v)
+		}
+		return nil
+	})
+	return lost, lostCount, err
+}
+
+// CheckRemoval returns nil once no volume needs the storage node at address, so that it can be marked DECOMMISSIONED and
+// its disks erased. Otherwise the error gives the progress and any blocking cause. It is ShardDamaged if that cause is
+// specific to the node.
+func (p *Planner) CheckRemoval(address string) error {
+	return p.checkNode(address, func(n *node) error {
+		disks := n.disks
+		if n.report == nil { // Its disks may be unknown to this term.
+			disks = append(slices.Clone(disks), &disk{node: n, condition: n.condition})
+		}
+		isBlocked, firstCause, memberCount := n.taskLoad > 0, "", 0
+		for _, d := range disks {
+			blocker, cause := p.checkRelease(d)
+			isBlocked = isBlocked || blocker != volumestate.BlockerNone
+			firstCause, memberCount = cmp.Or(firstCause, cause), memberCount+d.countRemainingMembers()
+		}
+		switch {
+		case !isBlocked:
+			return nil
+		case firstCause == "":
+			return object.NewError(object.Conflict, "%d volume members remain on %s", memberCount, address)
+		default:
+			return object.NewError(object.ShardDamaged, "%d volume members remain on %s; %s", memberCount, address, firstCause)
+		}
+	})
+}
+
+func (d *disk) countRemainingMembers() int {
+	if d.condition == conditionOnline {
+		return len(d.volumes) + len(d.staleMembers)
+	}
+	return len(d.volumes) + d.formerCount
+}
+
+// CheckStop returns nil if the storage node at address can stop for a while: all other members of its volumes are usable,
+// no volume needs one of its former members, and enough nodes remain to accept writes. A volume that has no disk left does
+// not depend on the node.
+func (p *Planner) CheckStop(address string) error {
+	return p.checkNode(address, func(n *node) error {
+		if count := len(p.listWritableNodes(map[*node]bool{n: true})); count < minCopyCount && n.weight > 0 {
+			return object.NewError(object.Conflict, "writes need %d storage nodes, and %d would remain without %s",
+				minCopyCount, count, address)
+		}
+		for _, d := range n.disks {
+			if err := p.checkDiskStop(d); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// mayServeAgain is false if the node of d runs without it, or has left the cluster. d may be nil.
+func (d *disk) mayServeAgain() bool {
+	if d == nil || d.condition == conditionOnline {
+		return d != nil
+	}
+	return d.mayStillExist() && d.node.isRegistered && d.node.state != pb.NodeState_NODE_STATE_DECOMMISSIONED
+}
+
+func (p *Planner) checkDiskStop(d *disk) error {
+	for _, v := range d.volumes {
+		assessment, slots, requiredCount := v.assessState(), v.getSlotsOn(d), p.getRequiredSlotCount(v)
+		if !assessment.MayStopMembers(slots, requiredCount) && slices.ContainsFunc(v.disks, (*disk).mayServeAgain) {
+			return object.NewError(object.Conflict, "volume %d would have %d of %d members without %s",
+				v.id, (assessment.Usable &^ slots).GetCount(), requiredCount, d.node.address)
+		}
+	}
+	for id, member := range d.staleMembers {
+		v := p.volumes[id]
+		if d.condition == conditionOnline && v != nil && member.slot != unknownSlot && !v.assessState().MayStopFormerMembers() {
+			return object.NewError(object.Conflict, "volume %d may need its replaced member on %s", id, d.node.address)
+		}
+	}
+	return nil
+}

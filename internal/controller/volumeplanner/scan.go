@@ -1,0 +1,307 @@
+package volumeplanner
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/controller/referencescan"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/slotset"
+	"github.com/rangestore/rangestore/internal/volumestate"
+)
+
+const (
+	// maxScanSize is the number of volumes in one scan. It bounds the memory of their records and results.
+	maxScanSize = 1 << 19
+	// A scan begins once no volume has been queued for scanSettleTime, or the first one has waited for maxScanWait.
+	scanSettleTime = 500 * time.Millisecond
+	maxScanWait    = 5 * time.Second
+	// The delay before a volume is scanned again doubles up to maxRetryDelay, or to scanIdleFactor times a scan's duration.
+	minRescanDelay = time.Second
+	scanIdleFactor = 4
+	// slowScanTime is the duration from which a scan counts as a cause that blocks a removal.
+	slowScanTime = 30 * time.Second
+)
+
+// Scanner is *referencescan.Scanner.
+type Scanner interface {
+	ScanVolumes(ctx context.Context, requests []referencescan.Request) (*referencescan.Report, error)
+	GetProgress() string
+}
+
+// verifier runs the reference scans, one at a time, for all volumes that wait.
+type verifier struct {
+	// scanQueues is indexed by volumestate.ScanNeed.
+	scanQueues                  [volumestate.ScanRequired + 1][]*volume
+	firstQueuedAt, lastQueuedAt time.Duration
+	// isVerifying is set from scanStartedAt until the end of that scan.
+	isVerifying   bool
+	scanStartedAt time.Duration
+	// holdCause is why the last scan has allowed no release, or "".
+	holdCause string
+	// failedScans has the volumes that still needed a scan after their last one.
+	failedScans map[*volume]*failedScan
+	// incompleteCount counts the volumes with mayLackChunks.
+	incompleteCount int
+}
+
+type failedScan struct {
+	delay, retryAt time.Duration
+	// lostCount is the number of referenced chunks that the members of the current record could not supply.
+	lostCount uint64
+	// lostChunks has those of them that the scan has named.
+	lostChunks []referencescan.LostChunk
+	// verifiedDigests has, by slot, the digest of each damaged member that had every referenced chunk.
+	verifiedDigests map[int]*uint64
+}
+
+// scannedVolume is the state of a volume when its scan began.
+type scannedVolume struct {
+	*volume
+	disks  []*disk
+	online slotset.Set
+	// isAbandoned means that every disk is silent, and that an operator has declared that none will return.
+	isAbandoned bool
+}
+
+// queueScan queues v for the scan that it needs. It returns the time at which that is due, if it is not yet.
+func (p *Planner) queueScan(v *volume, need volumestate.ScanNeed) (dueAt time.Duration) {
+	if failed := p.failedScans[v]; failed != nil && need != volumestate.ScanNotNeeded && failed.retryAt > p.now {
+		return failed.retryAt
+	}
+	if v.isScanning || need <= v.queuedScan {
+		return 0
+	}
+	if len(p.scanQueues[volumestate.ScanRequired]) == 0 {
+		p.firstQueuedAt = p.now
+	}
+	v.queuedScan, p.lastQueuedAt = need, p.now
+	p.scanQueues[need] = append(p.scanQueues[need], v)
+	return 0
+}
+
+// retryProof ends the backoff of the comparisons and scans of v, whose members may have become complete.
+func (p *Planner) retryProof(v *volume) {
+	v.evidence.RepeatComparisons()
+	if failed := p.failedScans[v]; failed != nil {
+		failed.delay, failed.retryAt = 0, 0
+	}
+	if skipped, exists := p.skippedChunks[v]; exists {
+		skipped.retryAt = min(skipped.retryAt, p.now+minRetryDelay)
+		p.skippedChunks[v] = skipped
+	}
+}
+
+// needsTracking reports whether untracked volumes are to be scanned. Before cluster version 5 no record can keep the
+// result, so each term would repeat the scan. It then runs only for a release that depends on it.
+func (p *Planner) needsTracking() bool {
+	return p.version >= clusterversion.Version5 || slices.ContainsFunc(p.nodeList, func(n *node) bool {
+		return n.state == pb.NodeState_NODE_STATE_DECOMMISSIONING && n.condition != conditionOnline ||
+			slices.ContainsFunc(n.disks, func(d *disk) bool {
+				isLeaving := d.isDraining || n.state == pb.NodeState_NODE_STATE_DECOMMISSIONING
+				return isLeaving && d.getAccess() == volumestate.DiskUnread
+			})
+	})
+}
+
+// startReferenceScan scans the queued volumes, if that is due.
+func (p *Planner) startReferenceScan() {
+	if p.isVerifying || p.now < min(p.lastQueuedAt+scanSettleTime, p.firstQueuedAt+maxScanWait) {
+		return
+	}
+	takeVolumes := func(need volumestate.ScanNeed, maxCount int) []*volume {
+		queue := p.scanQueues[need]
+		count := min(len(queue), maxCount)
+		p.scanQueues[need] = queue[count:]
+		return queue[:count]
+	}
+	required := takeVolumes(volumestate.ScanRequired, maxScanSize)
+	var untracked []*volume
+	if len(p.scanQueues[volumestate.ScanForTracking]) > 0 && p.needsTracking() {
+		untracked = takeVolumes(volumestate.ScanForTracking, maxScanSize-len(required))
+	}
+	if len(required)+len(untracked) == 0 {
+		return
+	}
+	p.isVerifying, p.scanStartedAt = true, p.now
+	p.startTask(func(ctx context.Context) func() {
+		p.runReferenceScan(ctx, slices.Concat(required, untracked))
+		return func() { p.isVerifying = false }
+	})
+}
+
+// runReferenceScan takes the mutex for maxDispatchCount volumes at a time.
+func (p *Planner) runReferenceScan(ctx context.Context, queued []*volume) {
+	var scanned []scannedVolume
+	var requests []referencescan.Request
+	for page := range slices.Chunk(queued, maxDispatchCount) {
+		p.runLocked(func() {
+			for _, v := range page {
+				v.queuedScan = volumestate.ScanNotNeeded
+				if !v.isScanning && v.assessState().Scan != volumestate.ScanNotNeeded {
+					record := makeRecord(v.id, v.generation, int(v.dataCount), len(v.disks), v.disks)
+					record.IsSealed, record.ReencodingUptimeUs = true, v.reencodingUptime
+					requests = append(requests, referencescan.Request{Volume: record, OfflineSlots: v.getOfflineSlots()})
+					scanned = append(scanned, v.beginScan())
+				}
+			}
+		})
+	}
+	if len(scanned) == 0 {
+		return
+	}
+	startTime := p.clock.GetMonotonic()
+	report, err := p.scanner.ScanVolumes(ctx, requests)
+	duration := p.clock.GetMonotonic() - startTime
+	if ctx.Err() != nil {
+		return
+	}
+	lostChunks := map[uint64][]referencescan.LostChunk{}
+	if err != nil {
+		p.logger.Warn("reference scan failed", "volume_count", len(scanned), "error", err)
+	} else {
+		for _, chunk := range report.LostChunks {
+			lostChunks[chunk.VolumeID] = append(lostChunks[chunk.VolumeID], chunk)
+		}
+	}
+	for start := 0; start < len(scanned); start += maxDispatchCount {
+		p.runLocked(func() {
+			for index := start; index < min(start+maxDispatchCount, len(scanned)); index++ {
+				v, outcome := scanned[index], &failedScan{}
+				if err == nil {
+					p.holdCause = describeHold(report)
+					outcome = p.applyScanResult(v, &report.Results[index], lostChunks[v.id])
+				}
+				p.finishReferenceScan(v.volume, outcome, duration)
+			}
+		})
+	}
+}
+
+func describeHold(report *referencescan.Report) string {
+	switch {
+	case report.AreDeletionsHeld:
+		return "a recovered range holds its deletions, so no disk is released before `rangestore range resume-deletions`"
+	case report.IsArchiveLagging:
+		return "the metadata archive lags, so a recovery could restore references to a released disk"
+	default:
+		return ""
+	}
+}
+
+func (v *volume) beginScan() scannedVolume {
+	v.isScanning = true
+	v.evidence.BeginScan(len(v.disks))
+	mayReturn := func(d *disk) bool { return d != nil && (d.condition == conditionOnline || !d.node.isEvacuating()) }
+	return scannedVolume{
+		volume: v, disks: slices.Clone(v.disks), online: v.getSlotsIn(conditionOnline),
+		isAbandoned: !slices.ContainsFunc(v.disks, mayReturn),
+	}
+}
+
+// applyScanResult returns the facts that the planner keeps if the volume needs another scan.
+func (p *Planner) applyScanResult(v scannedVolume, result *referencescan.Result, lost []referencescan.LostChunk) *failedScan {
+	outcome := &failedScan{}
+	verdict := volumestate.ScanResult{
+		Complete:       result.CompleteSlots & v.online,
+		Incomplete:     result.IncompleteSlots & v.online,
+		IsUnreferenced: result.ReferencedCount == 0 && (result.IsSealed || v.isAbandoned),
+		IsProvisional:  p.holdCause != "",
+	}
+	for slot, info := range result.Infos {
+		if info.GetIsDamaged() {
+			verdict.Damaged |= 1 << slot
+		}
+	}
+	before := v.evidence.GetUnprovenSlots()
+	v.changeMembers(func() { v.evidence.RecordScan(verdict, int(v.dataCount)) })
+	for slot := range (v.evidence.GetUnprovenSlots() &^ before).ListSlots() {
+		if d := v.volume.disks[slot]; d != nil {
+			d.withdrawComparison()
+		}
+	}
+	if verdict.IsProvisional || !slices.Equal(v.disks, v.volume.disks) {
+		return outcome
+	}
+	outcome.lostCount, outcome.lostChunks = result.LostCount, lost
+	outcome.verifiedDigests = map[int]*uint64{}
+	for slot := range (verdict.Complete & verdict.Damaged).ListSlots() {
+		outcome.verifiedDigests[slot] = &result.Infos[slot].InventoryDigest
+	}
+	return outcome
+}
+
+func (p *Planner) finishReferenceScan(v *volume, outcome *failedScan, duration time.Duration) {
+	v.isScanning = false
+	assessment := v.assessState()
+	p.clearSkippedChunks(v, assessment.Usable)
+	if previous := p.failedScans[v]; previous != nil {
+		outcome.delay = previous.delay
+	}
+	if assessment.Scan == volumestate.ScanNotNeeded && assessment.Uncompared == 0 {
+		delete(p.failedScans, v)
+	} else {
+		outcome.delay = min(max(2*outcome.delay, minRescanDelay), max(maxRetryDelay, scanIdleFactor*duration))
+		outcome.retryAt = p.now + outcome.delay
+		p.failedScans[v] = outcome
+	}
+	if skipped, exists := p.skippedChunks[v]; exists && len(outcome.verifiedDigests) > 0 {
+		skipped.retryAt = 0
+		p.skippedChunks[v] = skipped
+	}
+	if v.evidence.IsUnreferenced() {
+		v.retryAt = 0
+	}
+	if assessment.MayReleaseFormerMembers || assessment.NeedsFormerMembers {
+		for _, d := range v.formers {
+			member := d.staleMembers[v.id]
+			member.dueAt = min(member.dueAt, p.now)
+		}
+	}
+	p.evaluateVolume(v)
+}
+
+// findFirstLoss returns the volume with the lowest ID that has lost chunks and that isSelected accepts, or nil.
+func (p *Planner) findFirstLoss(isSelected func(*volume) bool) (first *volume) {
+	for v, failed := range p.failedScans {
+		if failed.lostCount > 0 && (first == nil || v.id < first.id) && isSelected(v) {
+			first = v
+		}
+	}
+	return first
+}
+
+// describeLoss names a lost version of v, which findFirstLoss has returned, and the nodes that may have it.
+func (p *Planner) describeLoss(v *volume) string {
+	failed := p.failedScans[v]
+	description := fmt.Sprintf("volume %d lacks %d referenced chunks", v.id, failed.lostCount)
+	if len(failed.lostChunks) > 0 {
+		description += fmt.Sprintf(", such as one of key %q", failed.lostChunks[0].Key)
+	}
+	var addresses []string
+	for _, d := range slices.Concat(v.disks, v.formers) {
+		if d != nil && d.condition != conditionOnline && !slices.Contains(addresses, d.node.address) {
+			addresses = append(addresses, d.node.address)
+		}
+	}
+	if len(addresses) == 0 {
+		return description + "; rangestore verify names the affected versions"
+	}
+	return fmt.Sprintf("%s; their last copy may be on an absent disk of %s", description, strings.Join(addresses, ", "))
+}
+
+// describeScan returns what delays the release of former members beyond a short scan, or "".
+func (p *Planner) describeScan() string {
+	switch {
+	case p.holdCause != "":
+		return p.holdCause
+	case p.isVerifying && p.now-p.scanStartedAt >= slowScanTime:
+		return p.scanner.GetProgress()
+	default:
+		return ""
+	}
+}

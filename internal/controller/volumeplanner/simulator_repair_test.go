@@ -1,0 +1,158 @@
+package volumeplanner
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/rangestore/rangestore/internal/controller/referencescan"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/slotset"
+)
+
+// The chunks of a simulated volume are numbered in the order of their writes. A member has the first ShardCount of them, and
+// the first simulator.referencedCounts are referenced.
+
+const simulatedScanTime = 100 * time.Millisecond
+
+func namesDisk(members []*pb.VolumeMember, diskID uint64) bool {
+	return slices.ContainsFunc(members, func(member *pb.VolumeMember) bool { return member.DiskId == diskID })
+}
+
+func removeFormerMember(record *pb.Volume, diskID uint64) {
+	record.FormerMembers = slices.DeleteFunc(record.FormerMembers,
+		func(member *pb.VolumeMember) bool { return member.DiskId == diskID })
+}
+
+// findMember returns nil for a member that does not answer.
+func (s *simulator) findMember(record *pb.Volume, slot int) *pb.MemberInfo {
+	d, err := s.findDisk(record.Members[slot].Address, record.Members[slot].DiskId)
+	if err != nil || d.isFailed {
+		return nil
+	}
+	return d.members[record.Id]
+}
+
+func (s *simulator) RepairMember(_ context.Context, address string, request *pb.RepairMemberRequest) (*pb.VolumeTaskResult, error) {
+	s.mutex.Lock()
+	s.repairs = append(s.repairs, request)
+	s.mutex.Unlock()
+	time.Sleep(simulatedRepairTime)
+	return serveRequest(s, address, request.Target.DiskId, func(target *simulatedDisk) (*pb.VolumeTaskResult, error) {
+		if err := s.byAddress[address].repairErrs[request.Target.DiskId]; err != nil {
+			return nil, err
+		}
+		record := s.records[request.Target.VolumeId].CloneVT()
+		if record.Generation != request.Generation {
+			return nil, object.Conflict
+		}
+		rebuilt := &pb.MemberInfo{VolumeId: record.Id, Slot: request.Slot, IsSealed: true}
+		rebuilt.ShardCount = target.members[record.Id].GetShardCount()
+		result := &pb.VolumeTaskResult{Volume: record, CompleteSlots: 1 << request.Slot}
+		result.NeedsScan = request.ReliesOnScan && !request.IsUnreferenced
+		for slot := range record.Members {
+			source := s.findMember(record, slot)
+			rebuilt.StoredBytes = max(rebuilt.StoredBytes, source.GetStoredBytes())
+			rebuilt.ShardCount = max(rebuilt.ShardCount, source.GetShardCount())
+			result.NeedsScan = result.NeedsScan && (source == nil || request.CompleteBootIds[slot] == 0)
+		}
+		if result.NeedsScan {
+			result.UnreachableSlots, target.comparedBoot = request.OfflineSlots&^(1<<request.Slot), 0
+		}
+		target.members[record.Id], result.MemberSize = rebuilt, rebuilt.StoredBytes
+		replaced := record.Members[request.Slot]
+		if replaced.DiskId == request.Target.DiskId {
+			return result, nil
+		}
+		if removeFormerMember(record, request.Target.DiskId); request.ReliesOnScan && replaced.DiskId != 0 {
+			record.FormerMembers = append(record.FormerMembers, replaced)
+		}
+		record.Generation++
+		record.Members[request.Slot], record.IsSwept = &pb.VolumeMember{DiskId: request.Target.DiskId, Address: address}, false
+		result.WrittenBytes = rebuilt.StoredBytes
+		return result, s.storeRecord(record)
+	})
+}
+
+func (s *simulator) DropStaleMember(_ context.Context, address string, request *pb.StaleMemberRequest) (*pb.VolumeTaskResult, error) {
+	return serveRequest(s, address, request.DiskId, func(d *simulatedDisk) (*pb.VolumeTaskResult, error) {
+		stored, info := s.records[request.VolumeId], d.members[request.VolumeId]
+		record := stored.CloneVT()
+		if err := s.byAddress[address].dropErr; err != nil {
+			record.Generation, record.IsSwept = record.Generation+1, false
+			s.records[record.Id] = record
+			return nil, err
+		}
+		isFormer := namesDisk(record.GetFormerMembers(), request.DiskId)
+		switch {
+		case namesDisk(record.GetMembers(), request.DiskId):
+			if info != nil && record.IsSealed {
+				info.IsSealed = true
+			}
+		case request.Action == pb.StaleMemberAction_STALE_MEMBER_ACTION_KEEP && (isFormer || info.GetShardCount() > 0):
+			if !isFormer {
+				record.FormerMembers = append(record.FormerMembers, &pb.VolumeMember{DiskId: request.DiskId, Address: address})
+			}
+			for slot := range record.Members {
+				if member := s.findMember(record, slot); member != nil && member.ShardCount < info.GetShardCount() {
+					member.ShardCount, record.Generation, record.IsSwept = info.ShardCount, stored.Generation+1, false
+				}
+			}
+		default:
+			if delete(d.members, request.VolumeId); isFormer {
+				removeFormerMember(record, request.DiskId)
+			}
+		}
+		if record.EqualVT(stored) {
+			return &pb.VolumeTaskResult{Volume: stored}, nil
+		}
+		record.Generation = stored.Generation + 1
+		return &pb.VolumeTaskResult{Volume: record}, s.storeRecord(record)
+	})
+}
+
+// simulatedScanner is the Scanner of a simulator.
+type simulatedScanner struct{ *simulator }
+
+func (simulatedScanner) GetProgress() string { return "the reference scan is running" }
+
+func (s simulatedScanner) ScanVolumes(ctx context.Context, requests []referencescan.Request) (*referencescan.Report, error) {
+	report := s.makeScanReport(requests)
+	select {
+	case <-time.After(simulatedScanTime + time.Duration(s.extraScanTime.Load())):
+		return report, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func (s *simulator) makeScanReport(requests []referencescan.Request) *referencescan.Report {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.scannedCount += len(requests)
+	report := &referencescan.Report{AreDeletionsHeld: s.areDeletionsHeld}
+	for _, request := range requests {
+		record := request.Volume
+		result := referencescan.Result{ReferencedCount: s.referencedCounts[record.Id]}
+		var readableCount uint64
+		for slot, member := range record.Members {
+			if n := s.byAddress[member.Address]; n == nil || !n.isLive || request.OfflineSlots.HasSlot(slot) {
+				continue
+			}
+			info, slots := s.findMember(record, slot), slotset.Set(1)<<slot
+			result.IsSealed, readableCount = true, max(readableCount, info.GetShardCount())
+			if info != nil && info.ShardCount >= result.ReferencedCount {
+				result.CompleteSlots |= slots
+			} else {
+				result.IncompleteSlots |= slots
+			}
+		}
+		for index := readableCount; index < result.ReferencedCount; index++ {
+			result.LostCount++
+			report.LostChunks = append(report.LostChunks, referencescan.LostChunk{VolumeID: record.Id, Index: uint32(index), Key: "backup"})
+		}
+		report.Results = append(report.Results, result)
+	}
+	return report
+}
