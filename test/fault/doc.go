@@ -39,6 +39,9 @@
 //     other workloads pause only for the 10 s before each failure. Faults: 5 times, every metadata disk and one storage disk are
 //     erased during splits, and `recover` runs. Also asserts: `verify` finds no damage; the reported lag is under 10 s (long run).
 //   - TestRecoveryOfSomeRanges. The same, but 3 of 6 metadata disks are erased during splits and a decommission.
+//   - TestUpgradeInTheDocumentedOrder, TestUpgradeInAnotherOrderWithARollback and TestUpgradeWithFailuresBeforeFinalization.
+//     Load: Uploads, a manifest, locks, listings and objects on a cluster of the previous release. Faults: A restart of each
+//     node with the other release; before the finalization, a crash of all nodes, erased disks and decommissions.
 //   - TestSlowNodes. Load in the long run: 2 writers update one key. Faults: The controller's node and a storage node delay all
 //     that they send by 150 ms. Also asserts: Both are named by status; the metadata node loses its leaderships, and regains
 //     some afterwards.
