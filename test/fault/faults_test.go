@@ -160,10 +160,12 @@ func (s *scenario) setClockOffset(offset time.Duration, nodes ...*cluster.Node) 
 	}
 }
 
-// confirmClock sets the cluster time and the verified time to the nodes' clocks, which have offset.
-func (s *scenario) confirmClock(offset time.Duration) {
+// confirmClock sets the cluster time to the nodes' clocks, which have offset.
+func (s *scenario) confirmClock(offset time.Duration, flags ...string) {
+	s.logEvent("confirm clock offset %v %v", offset, flags)
 	require.NoError(s, s.cluster.WaitUntil(func() error {
-		_, err := s.cluster.RunCommand(s.Context(), "clock", "confirm", "--clear-unverified-offset", "--time", time.Now().Add(offset).Format(time.RFC3339))
+		arguments := []string{"clock", "confirm", "--time", time.Now().Add(offset).Format(time.RFC3339)}
+		_, err := s.cluster.RunCommand(s.Context(), append(arguments, flags...)...)
 		return err
 	}))
 }

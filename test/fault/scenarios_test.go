@@ -182,12 +182,17 @@ func (s *scenario) moveClusterTime(locks *workload.Locks, offset time.Duration) 
 	s.logEvent("restart all nodes with clock offset %v", offset)
 	s.restartAllNodes()
 	s.tryLockedRemovals(locks, false)
-	s.logEvent("confirm clock offset %v", offset)
 	s.confirmClock(offset)
+	s.tryLockedRemovals(locks, false)
+	// A short lock expires only without an unverified offset.
+	s.confirmClock(offset, "--clear-unverified-offset")
 	s.tryLockedRemovals(locks, true)
 	s.setClockOffset(0, s.cluster.ListNodes()...)
 	s.confirmClock(0)
 	// The client adopts the corrected time with its next request.
+	require.NoError(s, locks.CreateLockedVersions())
+	locks.TryAllRemovals()
+	s.confirmClock(0, "--clear-unverified-offset")
 	require.NoError(s, locks.CreateLockedVersions())
 }
 

@@ -106,11 +106,15 @@ func (s *simulation) confirmClocks(offset time.Duration) {
 	if !s.confirmsClocks {
 		return
 	}
-	s.logEvent("confirm the clock offset %v", offset)
-	s.waitUntil(func() error {
-		_, err := s.admin.ConfirmClock(s.Context(), time.Now().Add(offset), true)
-		return err
-	})
+	// The final checks need a short lock to expire, which it does only without an unverified offset.
+	for _, clearsOffset := range []bool{false, true} {
+		s.logEvent("confirm the clock offset %v; clear the unverified offset: %t", offset, clearsOffset)
+		s.waitUntil(func() error {
+			_, err := s.admin.ConfirmClock(s.Context(), time.Now().Add(offset), clearsOffset)
+			return err
+		})
+		s.waitForWrites()
+	}
 }
 
 func (s *simulation) resetClocks() {
