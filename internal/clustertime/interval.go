@@ -138,8 +138,9 @@ func MergeLedgers(left, right *pb.DateLedger) *pb.DateLedger {
 
 // CoversLedger reports whether other would add nothing to stored. Either may be nil.
 func CoversLedger(stored, other *pb.DateLedger) bool {
-	coversList := func(stored, other []*pb.DateInterval) bool {
-		return slices.EqualFunc(overlayIntervals(stored, other), overlayIntervals(stored), (*pb.DateInterval).EqualVT)
-	}
-	return coversList(stored.GetIssued(), other.GetIssued()) && coversList(stored.GetRetired(), other.GetRetired())
+	return coversIntervals(stored.GetIssued(), other.GetIssued()) && coversIntervals(stored.GetRetired(), other.GetRetired())
+}
+
+func coversIntervals(stored, other []*pb.DateInterval) bool {
+	return slices.EqualFunc(overlayIntervals(stored, other), overlayIntervals(stored), (*pb.DateInterval).EqualVT)
 }

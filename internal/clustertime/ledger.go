@@ -103,6 +103,15 @@ func AddReservedDates(now *pb.TimeSample, reserved *pb.DateLedger) {
 	// The uptimes of the lost history may be used again.
 	retired := limitSharedUptimes(reserved.GetRetired(), now.UptimeUs)
 	repeated := selectIntervals(reserved.GetIssued(), getPeriodStart(now), now.UptimeUs)
+	lostStepUptime := int64(neverShared)
+	for _, interval := range retired {
+		if !coversIntervals(now.Dates.Retired, []*pb.DateInterval{interval}) {
+			lostStepUptime = min(lostStepUptime, interval.SharedFromUptimeUs)
+		}
+	}
+	if lostStepUptime != neverShared {
+		markLostStep(now, lostStepUptime)
+	}
 	now.Dates = MergeLedgers(now.Dates, &pb.DateLedger{Issued: reserved.GetIssued(), Retired: slices.Concat(retired, repeated)})
 }
 

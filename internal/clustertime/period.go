@@ -56,6 +56,16 @@ func endPeriod(sample *pb.TimeSample, nextWall int64, cause *pb.DatePeriod) {
 	}
 }
 
+// markLostStep ends the current period, and marks those that may hold a step back at uptime which sample does not list.
+func markLostStep(sample *pb.TimeSample, uptime int64) {
+	endPeriod(sample, sample.WallUs, &pb.DatePeriod{})
+	for _, period := range sample.PastPeriods {
+		if getEndUptime(period) >= uptime {
+			period.MergedCorrectionUs++
+		}
+	}
+}
+
 // limitPeriods joins the neighbors with the shortest step forward, within which each time still occurred once.
 // If every step went back, it joins the oldest, which can then locate no time.
 func limitPeriods(periods []*pb.DatePeriod) []*pb.DatePeriod {

@@ -23,7 +23,7 @@ type Timeline struct {
 type period struct {
 	firstWall, lastWall    int64
 	startUptime, endUptime int64
-	// hasRepeatedTimes means that the period was joined across a step back.
+	// hasRepeatedTimes means that the period was joined across a step back, or that a recovery has lost one.
 	hasRepeatedTimes bool
 }
 

@@ -302,3 +302,38 @@ func TestCommitsAfterTheArchivedSamplePrecedeTheOutage(t *testing.T) {
 		}
 	}
 }
+
+// The system range is rebuilt from before a step back, and an intact object range has commits from both sides of it.
+func TestLostStepBackMislocatesNoCommit(t *testing.T) {
+	for _, step := range []time.Duration{-30 * time.Second, -90 * time.Second, -10 * time.Minute} {
+		h := newTimeHistory(0)
+		StartLedger(h.sample)
+		h.runCluster(time.Hour)
+		archived := h.sample.CloneVT()
+		h.runCluster(time.Minute)
+		h.confirmClock(step)
+		h.runCluster(10 * time.Second)
+		newest, reserved := h.sample, MakeReservation(h.sample)
+		h.sample = ExtrapolateSample(archived, archived.UptimeUs+1)
+		ResumeFromCarriedTimes(h.sample, []*pb.CarriedTime{{WallUs: newest.WallUs + 1, Epoch: newest.Epoch}})
+		ResumeAfterRecovery(h.sample, nil, newest, 0)
+		AddReservedDates(h.sample, reserved)
+		h.runCluster(20 * time.Second)
+
+		timeline, acceptedCount := NewTimeline(h.sample), 0
+		for _, target := range h.moments {
+			for number := range timeline.periods {
+				position, err := timeline.LocateClusterTime(target.wall, number+1)
+				if err != nil || position.StartUptimeUs > target.uptime || position.EndUptimeUs <= target.uptime {
+					continue
+				}
+				acceptedCount++
+				for _, commit := range h.moments {
+					isIncluded := commit.uptime < position.StartUptimeUs || commit.uptime < position.EndUptimeUs && commit.wall <= position.WallUs
+					require.Equal(t, commit.trueTime <= target.trueTime, isIncluded, "step %v", step)
+				}
+			}
+		}
+		require.Positive(t, acceptedCount)
+	}
+}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/clustertime"
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/knownissue"
@@ -191,5 +192,32 @@ func TestRecreatedBucketIsPreparedWithTheClusterVersion(t *testing.T) {
 		}))
 		c.createBucket(1)
 		require.Equal(t, []clusterversion.Version{0, 0}, versions, "the commands name no version of their own")
+	})
+}
+
+func TestRecreatedBucketSharesNoSecondThatAStopMayRepeat(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t)
+		c.createBucket(1)
+		time.Sleep(time.Minute)
+		c.setLeader(-1)
+		for _, node := range c.nodes {
+			node.stop()
+		}
+		time.Sleep(2 * leadershipPollInterval)
+		for _, node := range c.nodes {
+			node.report.BootId++
+			node.startMember(nil)
+		}
+		c.setLeader(0)
+		require.NoError(t, c.nodes[0].WaitUntilReady(c.ctx))
+		isRetired := func() bool {
+			now, _ := c.nodes[0].GetWall()
+			return clustertime.MayHaveIssued(c.nodes[0].GetTimeSample().Dates.Retired, now, clustertime.AnyUptime)
+		}
+		require.True(t, isRetired())
+		require.NoError(t, c.deleteBucket())
+		time.Sleep(10 * time.Millisecond)
+		require.False(t, isRetired())
 	})
 }

@@ -180,7 +180,7 @@ func testWrittenFixture(t *testing.T, directory string, version clusterversion.V
 			// Traces expire after 30 days, so the clocks return to the day on which the fixture was written.
 			cluster, withOffset := startCluster(t, path, time.Until(expected.RollbackTime.Add(time.Hour)))
 			requireFailure(t, fmt.Sprintf("lost: %q", tracedKey), "bucket", "rollback", bucket, "--dir", cluster.Directory,
-				"--prefix", tracedKey, "--to", expected.RollbackTime.Format(time.RFC3339), "--dry-run")
+				"--prefix", tracedKey, "--cluster-time", expected.RollbackTime.Format(time.RFC3339), "--dry-run")
 			checkFormat3Fixture(t, cluster, withOffset, expected)
 			require.Subset(t, readSealedNames(t, cluster, path), []string{"erasure-coded", "compliance", customerKeyPrefix, openUploadKey})
 			require.NotContains(t, readLogs(t, cluster.Nodes), "no stored cluster key opens")

@@ -9,6 +9,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/clustertime"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -26,6 +28,10 @@ const (
 
 // runBucketChange runs in the queue of the bucket, and returns the outcome of change. It stops before the change has begun if ctx ends.
 func (c *Coordinator) runBucketChange(ctx context.Context, change *pb.BucketChange, requester *pb.BucketRequester) (*pb.Bucket, error) {
+	if change.GetDelete() {
+		// The next bucket of this name inherits no dates, so those that a stop may repeat must have passed.
+		_ = clock.WaitForDuration(ctx, clustertime.GetRemainingOverlap(c.timeline.GetPresent()))
+	}
 	// A change is audited as soon as it has begun, because it then takes effect even if ctx or the term ends.
 	for hasBegun := false; ctx.Err() == nil; {
 		result, rejection := c.beginBucketChange(change, requester)
