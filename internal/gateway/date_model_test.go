@@ -67,8 +67,8 @@ type dateModel struct {
 	epoch          uint64
 
 	bucketID, generation uint64
-	// bucketUptime is when the bucket has replaced another.
-	bucketUptime int64
+	// storedUptime is that of a sample that the controller has certainly committed.
+	storedUptime int64
 	lastContent  int64
 	observations []dateObservation
 }
@@ -108,6 +108,7 @@ func (m *dateModel) reserveDates() {
 func (m *dateModel) confirmClock(step time.Duration) {
 	m.staleTime, m.staleEndUptime = m.now.CloneVT(), m.now.UptimeUs+clustertime.MaxTimeAge.Microseconds()
 	m.now.UptimeUs++
+	m.storedUptime = m.now.UptimeUs
 	clustertime.ConfirmSample(m.now, m.now.WallUs+step.Microseconds(), true)
 	m.reserveDates()
 }
@@ -115,8 +116,8 @@ func (m *dateModel) confirmClock(step time.Duration) {
 // restartCluster resumes from a stored sample that is lag older than the last request.
 func (m *dateModel) restartCluster(lag, clockStep time.Duration) {
 	clockWall := m.now.WallUs + clockStep.Microseconds()
-	// The controller commits a sample every second while it can change a bucket.
-	lag = min(lag, time.Second+time.Duration(m.now.UptimeUs-m.bucketUptime)*time.Microsecond)
+	lag = min(lag, time.Duration(m.now.UptimeUs-m.storedUptime)*time.Microsecond)
+	m.storedUptime = m.now.UptimeUs + 1
 	m.now.WallUs, m.now.UptimeUs, m.staleTime = m.now.WallUs-lag.Microseconds(), m.now.UptimeUs+1, nil
 	clustertime.ResumeAfterStop(m.now, clockWall)
 	m.reserveDates()
@@ -141,13 +142,14 @@ func (m *dateModel) recoverCluster(losesSample, losesRange bool, clockStep time.
 	inspection := m.store.RunQuery(m.makeKey(""), query).Inspection
 	if losesSample {
 		clockWall := m.now.WallUs + clockStep.Microseconds()
-		m.now, m.bucketUptime = m.archivedSample.CloneVT(), 0
+		m.now = m.archivedSample.CloneVT()
 		m.now.UptimeUs++
 		clustertime.ResumeAfterStop(m.now, clockWall)
 		clustertime.ResumeAfterRecovery(m.now, nil, inspection.Sample, 0)
 		if m.omission != omitReservation {
 			clustertime.AddReservedDates(m.now, m.reserved)
 		}
+		m.storedUptime = m.now.UptimeUs
 		m.reserveDates()
 	}
 	if losesRange {
@@ -210,7 +212,7 @@ func (m *dateModel) replaceBucket(versioning pb.Versioning) {
 	m.bucketID++
 	m.setVersioning(versioning)
 	m.advanceTime(3 * time.Second)
-	m.bucketUptime = m.now.UptimeUs
+	m.storedUptime = m.now.UptimeUs - time.Second.Microseconds()
 	m.archiveRange()
 }
 
@@ -461,7 +463,7 @@ func TestDateModelDetectsSeededOmissions(t *testing.T) {
 	// The search for a rare violation starts near a seed that has shown it.
 	for omission, startSeed := range map[dateOmission]int{
 		omitReservation: 0, omitReservedAhead: 0, omitReservedSteps: 0, omitLostDates: 0, omitSharedSurvivors: 0,
-		omitEarlierRecovery: 3850, omitRepeatedOwnDates: 0, omitShortOverlaps: 0, omitRecentTraces: 0,
+		omitEarlierRecovery: 5050, omitRepeatedOwnDates: 0, omitShortOverlaps: 0, omitRecentTraces: 0,
 		omitOldSharing: 450, omitOldChanges: 900,
 	} {
 		t.Run(string(omission), func(t *testing.T) {

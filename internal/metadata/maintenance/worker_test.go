@@ -317,7 +317,9 @@ func TestExpirationKeepsAFutureDate(t *testing.T) {
 		futureDate := putAt(ahead)
 		advanceTime(2 * lifecycleDay)
 		require.Zero(t, f.CountRecords(keys.ColumnVersion))
-		require.Greater(t, putAt(f.GetTime()), futureDate)
+		require.Equal(t, futureDate, putAt(f.GetTime()))
+		query := &pb.Query{Operation: &pb.Query_GetObject{GetObject: &pb.GetObject{}}}
+		require.Equal(t, pb.DateUniqueness_DATE_UNIQUENESS_SHARED, f.RunQuery(makeKey("a"), query).DateUniqueness)
 	})
 }
 
