@@ -14,3 +14,5 @@
 - **Open: no confirming witness knows of the decommissions.** That takes a majority of the witnesses that is partitioned, is decommissioned and keeps running, a boot on another host, and an old image on the former host
   that reaches only them. The image sees what a restarted node sees while a minority of the storage nodes is down, and that node must vote if its range has lost another replica.
   Only the later boot can tell the difference, and waiting there was rejected above. `TestKnownIssueWitnessesUnawareOfTheirDecommissionProveAnImage`.
+
+**Closed later** by [the explicit witness set](witness-set.md).

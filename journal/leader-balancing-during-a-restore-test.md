@@ -5,3 +5,5 @@
   If only the two nodes that are then restored have it, and it is witnessed, no disk has the witnessed position and the third boot is not numbered. That step is inferred from the code.
 - **Fix.** The test waits until the range planner has no change left. It also sets the long scrub interval at initialization, so no node ever has the short one. Its assertions are unchanged.
 - **Failed attempt.** Dropping `ChangeRange` requests left 6 failures in 400 runs, because the controller's calls to its own node bypass the simulated network.
+
+**Later** this proved to be [a fault of the product](replica-ahead-of-confirmed-images.md), and the wait was removed.

@@ -22,3 +22,5 @@ A node that keeps a disk but loses both witness files now [copies the fences of 
 
 The tier, b and c have the same disks and messages in both. So only `recover` could prevent the second, by fencing one node more. That is all 3 of 3, and it could then never replace a tier behind a partition
 that has a storage node, nor run while one is down. `TestKnownIssueRestoredFenceHolderRevivesAReplacedTier`.
+
+**Closed later** by [the explicit witness set](witness-set.md).

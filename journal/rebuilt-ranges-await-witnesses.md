@@ -10,3 +10,5 @@
 The error names `confirm-disk --skip-absent-witnesses`, and its remedy now states the rule.
 
 **Test.** `TestKnownIssueRebuiltRangeAwaitsWitnessesDespiteAStorageMajority`.
+
+**Closed later** by [the explicit witness set](witness-set.md).

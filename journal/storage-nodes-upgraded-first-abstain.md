@@ -11,3 +11,5 @@
   `writeMarks` of c72b3e0 keeps one file, moves it to another disk after a write error, and can leave the former one behind. If the new disk fails, the readable disks look like those of a node
   whose file never moved. The witness would then answer without its later marks, and could admit an outdated metadata replica. Merging the files of abstaining peers proves no more, since each can be outdated in that way.
 - **Test.** `TestKnownIssueWitnessesUpgradedFirstAllAbstain`.
+
+**Closed later** by [the explicit witness set](witness-set.md).

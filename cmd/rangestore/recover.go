@@ -15,7 +15,7 @@ import (
 type recoverCommand struct {
 	SkipAbsentNodes       bool     `env:"-" help:"Do not wait for metadata nodes that do not answer. Their unarchived writes are lost."`
 	AcceptLoss            bool     `env:"-" help:"Use the newest state that remains of an incomplete archive. All later writes are lost."`
-	DestroyedStorageNodes []string `env:"-" placeholder:"ADDRESS" help:"Storage nodes that need no fence. They must never start with their disks again."`
+	DestroyedStorageNodes []string `env:"-" placeholder:"ADDRESS" help:"Storage nodes that need no fence. They must never start with their witness state again."`
 	adminFlags            `embed:""`
 }
 

@@ -51,7 +51,7 @@ type memberFlags struct {
 	Listen        string `required:"" placeholder:"HOST:PORT" help:"Address for internal traffic."`
 	Advertise     string `placeholder:"HOST:PORT" help:"Address at which other nodes reach this one (default --listen). It is fixed for the life of the node's disks."`
 	FailureDomain string `help:"Rack or zone. Copies are spread over failure domains."`
-	StateDir      string `type:"path" placeholder:"DIR" help:"Directory outside the data disks that records their mount points (default ~/.local/state/rangestore)."`
+	StateDir      string `type:"path" placeholder:"DIR" help:"Persistent directory outside the data disks, for their mount points and a storage node's witness state (default ~/.local/state/rangestore)."`
 }
 
 // getMountGuard has further defaults for a home directory that is not writable, or is on a data disk. systemd sets STATE_DIRECTORY.
@@ -128,7 +128,8 @@ type storageCommand struct {
 func (c *storageCommand) Run(ctx context.Context) error {
 	c.closeTimeout = storageCloseTimeout
 	return c.runNode(ctx, c.memberFlags, c.BufferSize+c.CacheSize, func(options node.Options) (*node.Node, error) {
-		return node.StartStorage(options, node.StorageOptions{Directories: c.DataDir}, c.getOptions(c.DataDir...))
+		storageOptions := node.StorageOptions{Directories: c.DataDir, StateDirectories: c.getMountGuard().StateDirectories}
+		return node.StartStorage(options, storageOptions, c.getOptions(c.DataDir...))
 	})
 }
 

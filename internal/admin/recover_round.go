@@ -58,9 +58,9 @@ func (r *recovery) runRound(ctx context.Context, spans []keys.Span) error {
 		StorageAddresses: storageAddresses, IsMinority: !r.nodes.hasStorageMajority(),
 		SkipsMetadataNodes: r.SkipsAbsentNodes && r.tier.absentCount > 0, DestroyedAddresses: r.DestroyedAddresses,
 		MetadataAddresses: slices.Sorted(maps.Keys(r.tier.stores)), Spans: spans, CurrentRanges: r.tier.listDescriptorsOutside(spans)})
-	if errors.Is(err, rebuild.ErrUnfencedQuorum) {
+	if errors.Is(err, rebuild.ErrUnfencedQuorum) || errors.Is(err, rebuild.ErrNoWitnessMajority) {
 		return makeRefusal(err.Error(), nil, "Start or reconnect them, and repeat the command. Name those that will never start with their "+
-			"disks again in --destroyed-storage-nodes ADDRESS,...")
+			"witness state again in --destroyed-storage-nodes ADDRESS,...")
 	} else if err != nil {
 		return err
 	}

@@ -40,6 +40,8 @@ type Options struct {
 	Meter *starvation.Meter
 	// CheckWitness fails unless the storage node at address has witnessed nothing that the system range lacks.
 	CheckWitness func(ctx context.Context, address string, isNewNode bool) error
+	// ExchangeWitnessState calls witness.ExchangeState. If it is nil, the controller creates no witness set.
+	ExchangeWitnessState func(ctx context.Context, address string, request *pb.WitnessExchange) (*pb.WitnessState, error)
 	// ListDestroyedAddresses returns the storage nodes that an operator has named as destroyed.
 	ListDestroyedAddresses func() []string
 	// GrantLease calls witness.GrantLease. If it is nil, the controller obtains no lease.
@@ -83,6 +85,7 @@ type Controller struct {
 	newVolumePlanner  func(*controllerTerm, *pb.ClusterRecovery) volumePlanner
 
 	grantLease             func(context.Context, string, *pb.TierLeaseRequest) (*pb.TierLease, error)
+	exchangeWitnessState   func(context.Context, string, *pb.WitnessExchange) (*pb.WitnessState, error)
 	listDestroyedAddresses func() []string
 	auditRollback          func(*pb.RollbackRequest, []byte, *pb.Version)
 
@@ -95,7 +98,8 @@ func New(options Options) *Controller {
 	return &Controller{
 		store: options.Store, clock: options.Clock, logger: options.Logger, announceContacts: options.AnnounceContacts,
 		querySystem: options.Metadata.QuerySystem, waitUntilArchived: options.WaitUntilArchived, archiveRange: options.Metadata.WaitUntilArchived,
-		keyring: options.Keyring, auditRollback: options.AuditRollback, meter: options.Meter, grantLease: options.GrantLease, listDestroyedAddresses: options.ListDestroyedAddresses,
+		keyring: options.Keyring, auditRollback: options.AuditRollback, meter: options.Meter, grantLease: options.GrantLease,
+		exchangeWitnessState: options.ExchangeWitnessState, listDestroyedAddresses: options.ListDestroyedAddresses,
 		proposeObject: options.Metadata.Propose, queryObject: options.Metadata.Query, checkWitness: options.CheckWitness,
 		changeRange: func(ctx context.Context, address string, request *pb.ChangeRangeRequest) error {
 			_, err := rpc.ChangeRange.Call(ctx, options.Client, address, request)
@@ -233,7 +237,7 @@ func (t *controllerTerm) handleConfirmedRequest(ctx context.Context, request *pb
 	case *pb.ControlRequest_ListAccessKeys:
 		response.AccessKeys, err = t.keys.ListAccessKeys()
 	case *pb.ControlRequest_ListWitnesses:
-		response.Witnesses = witness.RankNodes(t.ListStorageNodes(), int(operation.ListWitnesses))
+		response.Witnesses = witness.ListWitnesses(t.lease.GetWitnessSet(), t.ListStorageNodes(), int(operation.ListWitnesses))
 	case *pb.ControlRequest_GetStatus:
 		response.Status = t.health.GetStatus()
 	case *pb.ControlRequest_SetNodeState:

@@ -43,6 +43,7 @@ type controllerTerm struct {
 	visitor          *directory.Visitor
 	timeline         *timeline.Timeline
 	lease            *lease.Renewer
+	witnesses        *lease.SetManager
 	keys             *credentials.KeyManager
 	upgrader         *upgrade.Upgrader
 	buckets          *buckets.Coordinator
@@ -141,18 +142,21 @@ func (t *controllerTerm) createServices(clusterRecovery *pb.ClusterRecovery) {
 	t.lease = lease.New(lease.Options{
 		Term: t.term, Clock: t.clock, GrantLease: t.grantLease, ListDestroyedAddresses: t.listDestroyedAddresses,
 	})
+	t.witnesses = lease.NewSetManager(lease.SetManagerOptions{
+		Renewer: t.lease, Logger: t.logger, ExchangeState: t.exchangeWitnessState, ListStorageNodes: t.ListStorageNodes,
+	})
 	t.registrar = nodes.NewRegistrar(nodes.RegistrarOptions{
 		Term: t.term, Logger: t.logger, Nodes: t.nodes, Timeline: t.timeline, Lease: t.lease,
 		CheckWitness: t.checkWitness,
 	})
 	t.prober = nodes.NewProber(t.term, t.nodes, t.probeNode)
 	t.nodeStates = nodes.NewStateManager(nodes.StateManagerOptions{
-		Registrar: t.registrar,
-		Term:      t.term, Clock: t.clock, Nodes: t.nodes, Lease: t.lease, Ranges: t.ranges, Volumes: t.volumes,
+		Registrar: t.registrar, Witnesses: t.witnesses,
+		Term: t.term, Clock: t.clock, Nodes: t.nodes, Lease: t.lease, Ranges: t.ranges, Volumes: t.volumes,
 		GetTopology: t.getTopology,
 	})
 	t.contactPublisher = nodes.NewContactPublisher(nodes.ContactPublisherOptions{
-		Term: t.term, Nodes: t.nodes, AnnounceContacts: t.announceContacts,
+		Term: t.term, Nodes: t.nodes, AnnounceContacts: t.announceContacts, GetWitnessSet: t.lease.GetWitnessSet,
 	})
 	t.slowNodes = nodes.NewSlowNodeMonitor(nodes.SlowNodeMonitorOptions{
 		Term: t.term, Clock: t.clock, Logger: t.logger, Nodes: t.nodes,
@@ -166,7 +170,7 @@ func (t *controllerTerm) createServices(clusterRecovery *pb.ClusterRecovery) {
 	t.health = health.New(health.Options{
 		Term: t.term, Clock: t.clock, Nodes: t.nodes, Timeline: t.timeline, Lease: t.lease, Keyring: t.keyring,
 		Reconciler: t.reconciler, NodeStates: t.nodeStates, SlowNodes: t.slowNodes, Ranges: t.ranges,
-		Volumes: t.volumes, GetTopology: t.getTopology,
+		Volumes: t.volumes, GetTopology: t.getTopology, Witnesses: t.witnesses,
 	})
 }
 
@@ -200,6 +204,7 @@ func (t *controllerTerm) runPlanners() {
 	}
 	t.term.StartTask(t.runNodeMaintenance)
 	t.term.StartTask(func() { t.keys.RunDataKeyRenewal(t.logger) })
+	t.term.StartTask(t.witnesses.Run)
 	t.term.StartTask(t.reconciler.Run)
 	t.term.StartTask(t.slowNodes.Run)
 	t.runRangePlanner()

@@ -12,12 +12,11 @@ import (
 
 	"github.com/rangestore/rangestore/internal/controller/health"
 	"github.com/rangestore/rangestore/internal/keys"
-	"github.com/rangestore/rangestore/internal/knownissue"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/witness"
 )
 
-// fakeGrantors are the storage nodes of a testCluster. The keys of the maps are addresses.
+// fakeGrantors are the storage nodes of a testCluster, which has no witness set. The keys of the maps are addresses.
 type fakeGrantors struct{ silentGrantors, destroyedGrantors, grants sync.Map }
 
 func (g *fakeGrantors) grantLease(_ context.Context, address string, _ *pb.TierLeaseRequest) (*pb.TierLease, error) {
@@ -175,19 +174,5 @@ func TestControllerWithoutALeaseAcknowledgesNoMaintenanceCommand(t *testing.T) {
 			_, err := c.nodes[0].controller.HandleRequest(c.ctx, request)
 			require.ErrorContains(t, err, "too few storage nodes have confirmed", "%T", request.Operation)
 		}
-	})
-}
-
-func TestKnownIssueErasedStorageMajorityStopsService(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := newTestCluster(t)
-		node := c.startStorageNode()
-		require.NoError(t, errors.Join(c.registerStorageNode("b:1", 1), c.registerStorageNode("c:1", 2)))
-		time.Sleep(time.Minute)
-		require.NoError(t, node.CheckAnswer(keys.MakeSystemKey(), 1, true))
-		c.grants.Store("b:1", &pb.TierLease{DiskIds: []uint64{3}})
-		c.grants.Store("c:1", &pb.TierLease{DiskIds: []uint64{4}})
-		time.Sleep(time.Minute)
-		knownissue.RequireSymptom(t, node.CheckAnswer(keys.MakeSystemKey(), 1, true) != nil, "all storage nodes run, and the gateway refuses requests")
 	})
 }

@@ -179,7 +179,8 @@ func (c *Cluster) describeNode(options Options, nodes *layout, index int) *Node 
 	}
 	if role == roleStorage {
 		scheme, address := "http://", nodes.getAddress(index, s3PortOffset)
-		node.Arguments = append(node.Arguments, "--s3-listen", address, "--domain", "localhost")
+		node.StateDirectory = c.getPath(name + ".state")
+		node.Arguments = append(node.Arguments, "--s3-listen", address, "--domain", "localhost", "--state-dir", node.StateDirectory)
 		if options.UsesTLS {
 			scheme = "https://"
 			node.Arguments = append(node.Arguments, "--tls-cert", c.getPath(certificateFileName), "--tls-key", c.getPath(keyFileName))

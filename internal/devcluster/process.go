@@ -14,13 +14,15 @@ const stopTimeout = 5 * time.Second
 
 // Node is one process of a cluster.
 type Node struct {
-	Name          string   `json:"name"`
-	Role          string   `json:"role"`
-	PID           int      `json:"pid"`
-	DataDirectory string   `json:"data_dir"`
-	Arguments     []string `json:"argv"`
-	AdminURL      string   `json:"admin_url"`
-	LogFile       string   `json:"log_file"`
+	Name          string `json:"name"`
+	Role          string `json:"role"`
+	PID           int    `json:"pid"`
+	DataDirectory string `json:"data_dir"`
+	// StateDirectory is empty except for a storage node.
+	StateDirectory string   `json:"state_dir,omitempty"`
+	Arguments      []string `json:"argv"`
+	AdminURL       string   `json:"admin_url"`
+	LogFile        string   `json:"log_file"`
 
 	// environment is added to that of this process.
 	environment []string

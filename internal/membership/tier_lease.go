@@ -3,6 +3,7 @@ package membership
 import (
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
 )
 
 var (
@@ -21,6 +22,9 @@ func (m *Member) CheckTierLease() error {
 	}
 	return nil
 }
+
+// GetTierLease returns the remainder of the node's lease, or nil.
+func (m *Member) GetTierLease() *pb.TierLease { return m.latest.Load().tierLease.MakeMessage() }
 
 // CheckAnswer fails if a recovery has replaced the range of key with that generation or, with needsLease, may have done so.
 func (m *Member) CheckAnswer(key keys.RangeKey, generation uint64, needsLease bool) error {

@@ -98,7 +98,8 @@ func (c *discoveryCluster) startNodes(nodes ...*discoveryNode) {
 		case pb.NodeRole_NODE_ROLE_METADATA:
 			started.running, err = node.StartMetadata(options, node.MetadataOptions{Directory: started.directory, CacheSize: 8 << 20})
 		case pb.NodeRole_NODE_ROLE_STORAGE:
-			started.running, err = node.StartStorage(options, node.StorageOptions{Directories: []string{started.directory}}, gatewayOptions)
+			storageOptions := node.StorageOptions{Directories: []string{started.directory}, StateDirectories: []string{started.directory}}
+			started.running, err = node.StartStorage(options, storageOptions, gatewayOptions)
 		default:
 			options.ListenAddress = ""
 			started.running, err = node.StartGateway(options, gatewayOptions)

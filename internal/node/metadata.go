@@ -99,7 +99,7 @@ func (n *Node) startMetadata(options MetadataOptions) error {
 		Controller: n.metadata, Cluster: n.member, GetArchivedProgress: m.archiver.GetArchivedProgress, Logger: logger})
 	control := controller.New(controller.Options{Store: store, Metadata: n.metadata, Client: n.client, Clock: n.options.Clock, Logger: logger,
 		Meter: n.meter, AnnounceContacts: n.announceContacts, Keyring: n.keyring, AuditRollback: n.makeRollbackAuditor(),
-		CheckWitness:      m.witnessed.CheckWitness,
+		CheckWitness: m.witnessed.CheckWitness, ExchangeWitnessState: n.exchangeWitnessState,
 		WaitUntilArchived: m.archiver.WaitUntilArchived, GrantLease: n.requestTierLease, ListDestroyedAddresses: store.GetBoot().ListDestroyedAddresses})
 	m.control.Store(control)
 	control.NotifyLeadershipChange()
@@ -204,6 +204,10 @@ func (n *Node) getRecoveredTime() *pb.CommandTime {
 
 func (n *Node) requestTierLease(ctx context.Context, address string, request *pb.TierLeaseRequest) (*pb.TierLease, error) {
 	return witness.GrantLease.Call(ctx, n.client, address, request)
+}
+
+func (n *Node) exchangeWitnessState(ctx context.Context, address string, request *pb.WitnessExchange) (*pb.WitnessState, error) {
+	return witness.ExchangeState.Call(ctx, n.client, address, request)
 }
 
 func (n *Node) sendArchiveAudit(ctx context.Context, request *pb.ArchiveAuditRequest) (*pb.ArchiveAuditResponse, error) {

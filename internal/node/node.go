@@ -35,7 +35,7 @@ import (
 	"github.com/rangestore/rangestore/internal/rpc"
 	"github.com/rangestore/rangestore/internal/slownode"
 	"github.com/rangestore/rangestore/internal/starvation"
-	"github.com/rangestore/rangestore/internal/storage/marks"
+	"github.com/rangestore/rangestore/internal/storage/witnessstore"
 	"github.com/rangestore/rangestore/internal/witness"
 )
 
@@ -91,8 +91,8 @@ type Node struct {
 	metrics, trafficMetrics *prometheus.Registry
 	traffic                 trafficSummary
 	admission               *admission.Metrics
-	// keeper is nil except on a storage node.
-	keeper atomic.Pointer[marks.Keeper]
+	// witnessStore is nil except on a storage node.
+	witnessStore atomic.Pointer[witnessstore.Store]
 	// clusterKey and config are nil until the first configuration has arrived.
 	clusterKey atomic.Pointer[clusterkey.Key]
 	config     atomic.Pointer[pb.ClusterConfig]
@@ -253,8 +253,8 @@ func (n *Node) joinCluster(options membership.Options, addToReport func(*pb.Node
 	}
 	n.member = membership.New(options)
 	n.metadata.SetAnswerCheck(func(key keys.RangeKey, generation uint64, needsLease bool) error {
-		if keeper := n.keeper.Load(); keeper != nil && needsLease {
-			if err := keeper.CheckAnswer(key, generation); err != nil {
+		if store := n.witnessStore.Load(); store != nil && needsLease {
+			if err := store.CheckAnswer(key, generation); err != nil {
 				return err
 			}
 		}

@@ -6,8 +6,8 @@ import (
 	"github.com/rangestore/rangestore/internal/membership"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/storage"
-	"github.com/rangestore/rangestore/internal/storage/marks"
 	"github.com/rangestore/rangestore/internal/storage/repair"
+	"github.com/rangestore/rangestore/internal/storage/witnessstore"
 	"github.com/rangestore/rangestore/internal/volumefile"
 )
 
@@ -15,6 +15,8 @@ import (
 type StorageOptions struct {
 	// Directories has one entry per disk.
 	Directories []string
+	// StateDirectories are the candidates for the witness state; see witnessstore.Options.
+	StateDirectories []string
 	// FS is nil for the operating system's file system.
 	FS volumefile.FS
 }
@@ -47,8 +49,8 @@ func (n *Node) startStorage(options StorageOptions, gatewayOptions GatewayOption
 	n.joinCluster(membership.Options{CheckDisks: checkDisks, OnConfig: applyConfig},
 		func(report *pb.NodeReport) {
 			report.Disks, report.Secret.HasSupersededKey = service.ListDisks(), !service.IsClusterKeySaved()
-			if keeper := n.keeper.Load(); keeper != nil {
-				report.IsWitnessUnavailable = keeper.IsWitnessUnavailable()
+			if store := n.witnessStore.Load(); store != nil {
+				store.DescribeWitness(report)
 			}
 		},
 		func(id uint64) error { return service.SetClusterID(id) })
@@ -73,11 +75,11 @@ func (n *Node) startStorage(options StorageOptions, gatewayOptions GatewayOption
 		Cluster: n.member, ListDisks: service.ListDisks, GetKey: n.clusterKey.Load, CheckTierLease: n.member.CheckTierLease, Logger: n.options.Logger,
 	})
 	n.startWorker(service.Run)
-	keeper := marks.New(marks.Options{Server: n.server, FS: options.FS, Disks: service, Logger: n.options.Logger,
-		GetKey: n.keyring.GetKey, ReloadKey: service.ReloadClusterKey, GetContacts: n.getLastContacts,
-		GetClusterVersion: n.member.GetClusterVersion, FetchMarks: marks.NewMarkFetcher(n.client)})
-	n.keeper.Store(keeper)
-	n.startWorker(keeper.Run)
+	witnessStore := witnessstore.New(witnessstore.Options{Server: n.server, FS: options.FS, Directories: options.StateDirectories,
+		Address: n.address, Disks: service, GetKey: n.keyring.GetKey, ReloadKey: service.ReloadClusterKey, GetContacts: n.getLastContacts,
+		GetClusterVersion: n.member.GetClusterVersion, GetTierLease: n.member.GetTierLease, Logger: n.options.Logger})
+	n.witnessStore.Store(witnessStore)
+	n.startWorker(witnessStore.Run)
 	n.startWorker(n.member.Run)
 	n.startContactExchange(locateNoReplica)
 	for _, directory := range options.Directories {

@@ -41,8 +41,10 @@ type Contacts struct {
 	ClusterVersion uint32 `protobuf:"varint,7,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// Likewise: the members of metadata_addresses that are decommissioned.
 	DecommissionedMetadataAddresses []string `protobuf:"bytes,8,rep,name=decommissioned_metadata_addresses,json=decommissionedMetadataAddresses,proto3" json:"decommissioned_metadata_addresses,omitempty"`
-	unknownFields                   protoimpl.UnknownFields
-	sizeCache                       protoimpl.SizeCache
+	// Likewise, from cluster version 5.
+	WitnessSet    *WitnessSet `protobuf:"bytes,540,opt,name=witness_set,json=witnessSet,proto3" json:"witness_set,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Contacts) Reset() {
@@ -131,6 +133,13 @@ func (x *Contacts) GetDecommissionedMetadataAddresses() []string {
 	return nil
 }
 
+func (x *Contacts) GetWitnessSet() *WitnessSet {
+	if x != nil {
+		return x.WitnessSet
+	}
+	return nil
+}
+
 type NamedAddress struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -197,7 +206,7 @@ var File_contacts_proto protoreflect.FileDescriptor
 const file_contacts_proto_rawDesc = "" +
 	"\n" +
 	"\x0econtacts.proto\x12\n" +
-	"rangestore\x1a\vrange.proto\"\xab\x03\n" +
+	"rangestore\x1a\vrange.proto\x1a\x11witness_set.proto\"\xe5\x03\n" +
 	"\bContacts\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12B\n" +
@@ -207,7 +216,9 @@ const file_contacts_proto_rawDesc = "" +
 	"\x17dead_metadata_addresses\x18\x05 \x03(\tR\x15deadMetadataAddresses\x12!\n" +
 	"\fhas_gateways\x18\x06 \x01(\bR\vhasGateways\x12'\n" +
 	"\x0fcluster_version\x18\a \x01(\rR\x0eclusterVersion\x12J\n" +
-	"!decommissioned_metadata_addresses\x18\b \x03(\tR\x1fdecommissionedMetadataAddresses\"c\n" +
+	"!decommissioned_metadata_addresses\x18\b \x03(\tR\x1fdecommissionedMetadataAddresses\x128\n" +
+	"\vwitness_set\x18\x9c\x04 \x01(\v2\x16.rangestore.WitnessSetR\n" +
+	"witnessSet\"c\n" +
 	"\fNamedAddress\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12%\n" +
@@ -230,15 +241,17 @@ var file_contacts_proto_goTypes = []any{
 	(*Contacts)(nil),      // 0: rangestore.Contacts
 	(*NamedAddress)(nil),  // 1: rangestore.NamedAddress
 	(*RangeLocation)(nil), // 2: rangestore.RangeLocation
+	(*WitnessSet)(nil),    // 3: rangestore.WitnessSet
 }
 var file_contacts_proto_depIdxs = []int32{
 	2, // 0: rangestore.Contacts.system_location:type_name -> rangestore.RangeLocation
 	1, // 1: rangestore.Contacts.storage_nodes:type_name -> rangestore.NamedAddress
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	3, // 2: rangestore.Contacts.witness_set:type_name -> rangestore.WitnessSet
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_contacts_proto_init() }
@@ -247,6 +260,7 @@ func file_contacts_proto_init() {
 		return
 	}
 	file_range_proto_init()
+	file_witness_set_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -29,6 +29,7 @@ func (m *Contacts) CloneVT() *Contacts {
 	r.SystemLocation = m.SystemLocation.CloneVT()
 	r.HasGateways = m.HasGateways
 	r.ClusterVersion = m.ClusterVersion
+	r.WitnessSet = m.WitnessSet.CloneVT()
 	if rhs := m.MetadataAddresses; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -143,6 +144,9 @@ func (this *Contacts) EqualVT(that *Contacts) bool {
 			return false
 		}
 	}
+	if !this.WitnessSet.EqualVT(that.WitnessSet) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -207,6 +211,18 @@ func (m *Contacts) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WitnessSet != nil {
+		size, err := m.WitnessSet.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x21
+		i--
+		dAtA[i] = 0xe2
 	}
 	if len(m.DecommissionedMetadataAddresses) > 0 {
 		for iNdEx := len(m.DecommissionedMetadataAddresses) - 1; iNdEx >= 0; iNdEx-- {
@@ -377,6 +393,10 @@ func (m *Contacts) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.WitnessSet != nil {
+		l = m.WitnessSet.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -647,6 +667,42 @@ func (m *Contacts) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.DecommissionedMetadataAddresses = append(m.DecommissionedMetadataAddresses, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 540:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WitnessSet", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.WitnessSet == nil {
+				m.WitnessSet = &WitnessSet{}
+			}
+			if err := m.WitnessSet.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

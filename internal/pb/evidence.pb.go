@@ -90,11 +90,11 @@ type BootEntry struct {
 	// Rises with every boot, and with every change of witness_addresses.
 	Number uint64 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
 	BootId uint64 `protobuf:"fixed64,3,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
-	// The witnesses that hold the later entries of the store.
+	// Before the first WitnessSet: the witnesses that hold the later entries of the store.
 	WitnessAddresses []string `protobuf:"bytes,4,rep,name=witness_addresses,json=witnessAddresses,proto3" json:"witness_addresses,omitempty"`
 	// Set by the witness: the boot that it knew before this one.
 	ReplacedBootId uint64 `protobuf:"fixed64,5,opt,name=replaced_boot_id,json=replacedBootId,proto3" json:"replaced_boot_id,omitempty"`
-	// Set by the witness: a disk that it could not read may have a later entry, so this one confirms no boot.
+	// Set only by releases before cluster version 5: the witness could not read a disk that may have a later entry.
 	MayBeOutdated bool `protobuf:"varint,6,opt,name=may_be_outdated,json=mayBeOutdated,proto3" json:"may_be_outdated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -187,8 +187,10 @@ type BootRecord struct {
 	IsClosed bool `protobuf:"varint,6,opt,name=is_closed,json=isClosed,proto3" json:"is_closed,omitempty"`
 	// Another host may have the mark of an earlier boot, and too few witnesses are known to have synced a later one to refute it.
 	MayHaveForeignMark bool `protobuf:"varint,7,opt,name=may_have_foreign_mark,json=mayHaveForeignMark,proto3" json:"may_have_foreign_mark,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The newest set that the boot knew. It supersedes witness_addresses.
+	WitnessSet    *WitnessSet `protobuf:"bytes,540,opt,name=witness_set,json=witnessSet,proto3" json:"witness_set,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BootRecord) Reset() {
@@ -268,6 +270,13 @@ func (x *BootRecord) GetMayHaveForeignMark() bool {
 		return x.MayHaveForeignMark
 	}
 	return false
+}
+
+func (x *BootRecord) GetWitnessSet() *WitnessSet {
+	if x != nil {
+		return x.WitnessSet
+	}
+	return nil
 }
 
 // SequenceRecord counts the synced writes of numbered boots.
@@ -382,14 +391,14 @@ var File_evidence_proto protoreflect.FileDescriptor
 const file_evidence_proto_rawDesc = "" +
 	"\n" +
 	"\x0eevidence.proto\x12\n" +
-	"rangestore\"\xd6\x01\n" +
+	"rangestore\x1a\x11witness_set.proto\"\xd6\x01\n" +
 	"\tBootEntry\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x17\n" +
 	"\aboot_id\x18\x03 \x01(\x06R\x06bootId\x12+\n" +
 	"\x11witness_addresses\x18\x04 \x03(\tR\x10witnessAddresses\x12(\n" +
 	"\x10replaced_boot_id\x18\x05 \x01(\x06R\x0ereplacedBootId\x12&\n" +
-	"\x0fmay_be_outdated\x18\x06 \x01(\bR\rmayBeOutdated\"\xfd\x01\n" +
+	"\x0fmay_be_outdated\x18\x06 \x01(\bR\rmayBeOutdated\"\xb7\x02\n" +
 	"\n" +
 	"BootRecord\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x17\n" +
@@ -398,7 +407,9 @@ const file_evidence_proto_rawDesc = "" +
 	"\x0fproven_boot_ids\x18\x04 \x03(\x06R\rprovenBootIds\x12\x19\n" +
 	"\bis_stale\x18\x05 \x01(\bR\aisStale\x12\x1b\n" +
 	"\tis_closed\x18\x06 \x01(\bR\bisClosed\x121\n" +
-	"\x15may_have_foreign_mark\x18\a \x01(\bR\x12mayHaveForeignMark\",\n" +
+	"\x15may_have_foreign_mark\x18\a \x01(\bR\x12mayHaveForeignMark\x128\n" +
+	"\vwitness_set\x18\x9c\x04 \x01(\v2\x16.rangestore.WitnessSetR\n" +
+	"witnessSet\",\n" +
 	"\x0eSequenceRecord\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\"r\n" +
 	"\x0fRecoveredRecord\x12\x1d\n" +
@@ -433,13 +444,15 @@ var file_evidence_proto_goTypes = []any{
 	(*BootRecord)(nil),      // 2: rangestore.BootRecord
 	(*SequenceRecord)(nil),  // 3: rangestore.SequenceRecord
 	(*RecoveredRecord)(nil), // 4: rangestore.RecoveredRecord
+	(*WitnessSet)(nil),      // 5: rangestore.WitnessSet
 }
 var file_evidence_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	5, // 0: rangestore.BootRecord.witness_set:type_name -> rangestore.WitnessSet
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_evidence_proto_init() }
@@ -447,6 +460,7 @@ func file_evidence_proto_init() {
 	if File_evidence_proto != nil {
 		return
 	}
+	file_witness_set_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

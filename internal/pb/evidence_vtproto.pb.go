@@ -56,6 +56,7 @@ func (m *BootRecord) CloneVT() *BootRecord {
 	r.IsStale = m.IsStale
 	r.IsClosed = m.IsClosed
 	r.MayHaveForeignMark = m.MayHaveForeignMark
+	r.WitnessSet = m.WitnessSet.CloneVT()
 	if rhs := m.WitnessAddresses; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -190,6 +191,9 @@ func (this *BootRecord) EqualVT(that *BootRecord) bool {
 		return false
 	}
 	if this.MayHaveForeignMark != that.MayHaveForeignMark {
+		return false
+	}
+	if !this.WitnessSet.EqualVT(that.WitnessSet) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -350,6 +354,18 @@ func (m *BootRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WitnessSet != nil {
+		size, err := m.WitnessSet.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x21
+		i--
+		dAtA[i] = 0xe2
 	}
 	if m.MayHaveForeignMark {
 		i--
@@ -560,6 +576,10 @@ func (m *BootRecord) SizeVT() (n int) {
 	}
 	if m.MayHaveForeignMark {
 		n += 2
+	}
+	if m.WitnessSet != nil {
+		l = m.WitnessSet.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -951,6 +971,42 @@ func (m *BootRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MayHaveForeignMark = bool(v != 0)
+		case 540:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WitnessSet", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.WitnessSet == nil {
+				m.WitnessSet = &WitnessSet{}
+			}
+			if err := m.WitnessSet.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -33,6 +33,7 @@ type FenceRequest struct {
 	// What a restored metadata store would learn from the controller, and needs before it can take a replica: all storage nodes
 	// in rank order, or none, and the newest descriptors of the ranges that are not fenced.
 	WitnessAddresses []string           `protobuf:"bytes,20,rep,name=witness_addresses,json=witnessAddresses,proto3" json:"witness_addresses,omitempty"`
+	WitnessSet       *WitnessSet        `protobuf:"bytes,540,opt,name=witness_set,json=witnessSet,proto3" json:"witness_set,omitempty"`
 	CurrentRanges    []*RangeDescriptor `protobuf:"bytes,21,rep,name=current_ranges,json=currentRanges,proto3" json:"current_ranges,omitempty"`
 	// For a storage node, with fences: the latest cluster version that the caller knows, or 0 before version 4.
 	CallerVersion uint32 `protobuf:"varint,22,opt,name=caller_version,json=callerVersion,proto3" json:"caller_version,omitempty"`
@@ -91,6 +92,13 @@ func (x *FenceRequest) GetWitnessAddresses() []string {
 	return nil
 }
 
+func (x *FenceRequest) GetWitnessSet() *WitnessSet {
+	if x != nil {
+		return x.WitnessSet
+	}
+	return nil
+}
+
 func (x *FenceRequest) GetCurrentRanges() []*RangeDescriptor {
 	if x != nil {
 		return x.CurrentRanges
@@ -112,12 +120,13 @@ type WitnessFenceResponse struct {
 	HighestEpoch uint64 `protobuf:"varint,1,opt,name=highest_epoch,json=highestEpoch,proto3" json:"highest_epoch,omitempty"`
 	// The progress that the node has witnessed.
 	Marks []*Mark `protobuf:"bytes,2,rep,name=marks,proto3" json:"marks,omitempty"`
-	// The sets from which a controller may obtain a lease, as far as the node knows.
+	// Before the first WitnessSet: the sets from which a controller may obtain a lease, as far as the node knows.
 	StorageSets []*StorageSet `protobuf:"bytes,3,rep,name=storage_sets,json=storageSets,proto3" json:"storage_sets,omitempty"`
 	// After this time, every lease that the node has granted before the request has expired.
 	LeaseExpiryDelayUs int64 `protobuf:"varint,4,opt,name=lease_expiry_delay_us,json=leaseExpiryDelayUs,proto3" json:"lease_expiry_delay_us,omitempty"`
 	// Contacts.has_gateways.
-	HasGateways   bool `protobuf:"varint,5,opt,name=has_gateways,json=hasGateways,proto3" json:"has_gateways,omitempty"`
+	HasGateways   bool          `protobuf:"varint,5,opt,name=has_gateways,json=hasGateways,proto3" json:"has_gateways,omitempty"`
+	Stamp         *WitnessStamp `protobuf:"bytes,540,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -185,6 +194,13 @@ func (x *WitnessFenceResponse) GetHasGateways() bool {
 		return x.HasGateways
 	}
 	return false
+}
+
+func (x *WitnessFenceResponse) GetStamp() *WitnessStamp {
+	if x != nil {
+		return x.Stamp
+	}
+	return nil
 }
 
 // FenceRecord holds the fences that a metadata store knows, with disjoint spans in key order.
@@ -1103,20 +1119,23 @@ var File_rebuild_proto protoreflect.FileDescriptor
 const file_rebuild_proto_rawDesc = "" +
 	"\n" +
 	"\rrebuild.proto\x12\n" +
-	"rangestore\x1a\rarchive.proto\x1a\fcommon.proto\x1a\x0eevidence.proto\x1a\vrange.proto\x1a\rreplica.proto\x1a\x10tier_lease.proto\x1a\rwitness.proto\"\xef\x01\n" +
+	"rangestore\x1a\rarchive.proto\x1a\fcommon.proto\x1a\x0eevidence.proto\x1a\vrange.proto\x1a\rreplica.proto\x1a\x10tier_lease.proto\x1a\rwitness.proto\x1a\x11witness_set.proto\"\xa9\x02\n" +
 	"\fFenceRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12(\n" +
 	"\x06fences\x18\x02 \x03(\v2\x10.rangestore.MarkR\x06fences\x12+\n" +
-	"\x11witness_addresses\x18\x14 \x03(\tR\x10witnessAddresses\x12B\n" +
+	"\x11witness_addresses\x18\x14 \x03(\tR\x10witnessAddresses\x128\n" +
+	"\vwitness_set\x18\x9c\x04 \x01(\v2\x16.rangestore.WitnessSetR\n" +
+	"witnessSet\x12B\n" +
 	"\x0ecurrent_ranges\x18\x15 \x03(\v2\x1b.rangestore.RangeDescriptorR\rcurrentRanges\x12%\n" +
-	"\x0ecaller_version\x18\x16 \x01(\rR\rcallerVersion\"\xf4\x01\n" +
+	"\x0ecaller_version\x18\x16 \x01(\rR\rcallerVersion\"\xa5\x02\n" +
 	"\x14WitnessFenceResponse\x12#\n" +
 	"\rhighest_epoch\x18\x01 \x01(\x04R\fhighestEpoch\x12&\n" +
 	"\x05marks\x18\x02 \x03(\v2\x10.rangestore.MarkR\x05marks\x129\n" +
 	"\fstorage_sets\x18\x03 \x03(\v2\x16.rangestore.StorageSetR\vstorageSets\x121\n" +
 	"\x15lease_expiry_delay_us\x18\x04 \x01(\x03R\x12leaseExpiryDelayUs\x12!\n" +
-	"\fhas_gateways\x18\x05 \x01(\bR\vhasGateways\"7\n" +
+	"\fhas_gateways\x18\x05 \x01(\bR\vhasGateways\x12/\n" +
+	"\x05stamp\x18\x9c\x04 \x01(\v2\x18.rangestore.WitnessStampR\x05stamp\"7\n" +
 	"\vFenceRecord\x12(\n" +
 	"\x06fences\x18\x01 \x03(\v2\x10.rangestore.MarkR\x06fences\"\xd4\x02\n" +
 	"\x13FencedReplicaRecord\x121\n" +
@@ -1225,48 +1244,52 @@ var file_rebuild_proto_goTypes = []any{
 	(*RebuildRequest)(nil),       // 11: rangestore.RebuildRequest
 	(*RebuildResponse)(nil),      // 12: rangestore.RebuildResponse
 	(*Mark)(nil),                 // 13: rangestore.Mark
-	(*RangeDescriptor)(nil),      // 14: rangestore.RangeDescriptor
-	(*StorageSet)(nil),           // 15: rangestore.StorageSet
-	(*AppliedRecord)(nil),        // 16: rangestore.AppliedRecord
-	(*History)(nil),              // 17: rangestore.History
-	(*StoreIdentity)(nil),        // 18: rangestore.StoreIdentity
-	(BootBlockReason)(0),         // 19: rangestore.BootBlockReason
-	(*RangeReport)(nil),          // 20: rangestore.RangeReport
-	(*ArchivePosition)(nil),      // 21: rangestore.ArchivePosition
-	(*RangeLoss)(nil),            // 22: rangestore.RangeLoss
-	(*TimeSample)(nil),           // 23: rangestore.TimeSample
+	(*WitnessSet)(nil),           // 14: rangestore.WitnessSet
+	(*RangeDescriptor)(nil),      // 15: rangestore.RangeDescriptor
+	(*StorageSet)(nil),           // 16: rangestore.StorageSet
+	(*WitnessStamp)(nil),         // 17: rangestore.WitnessStamp
+	(*AppliedRecord)(nil),        // 18: rangestore.AppliedRecord
+	(*History)(nil),              // 19: rangestore.History
+	(*StoreIdentity)(nil),        // 20: rangestore.StoreIdentity
+	(BootBlockReason)(0),         // 21: rangestore.BootBlockReason
+	(*RangeReport)(nil),          // 22: rangestore.RangeReport
+	(*ArchivePosition)(nil),      // 23: rangestore.ArchivePosition
+	(*RangeLoss)(nil),            // 24: rangestore.RangeLoss
+	(*TimeSample)(nil),           // 25: rangestore.TimeSample
 }
 var file_rebuild_proto_depIdxs = []int32{
 	13, // 0: rangestore.FenceRequest.fences:type_name -> rangestore.Mark
-	14, // 1: rangestore.FenceRequest.current_ranges:type_name -> rangestore.RangeDescriptor
-	13, // 2: rangestore.WitnessFenceResponse.marks:type_name -> rangestore.Mark
-	15, // 3: rangestore.WitnessFenceResponse.storage_sets:type_name -> rangestore.StorageSet
-	13, // 4: rangestore.FenceRecord.fences:type_name -> rangestore.Mark
-	14, // 5: rangestore.FencedReplicaRecord.range:type_name -> rangestore.RangeDescriptor
-	16, // 6: rangestore.FencedReplicaRecord.applied:type_name -> rangestore.AppliedRecord
-	14, // 7: rangestore.SurvivingReplica.range:type_name -> rangestore.RangeDescriptor
-	17, // 8: rangestore.SurvivingReplica.history:type_name -> rangestore.History
-	5,  // 9: rangestore.SurvivingReplica.splits:type_name -> rangestore.UnappliedSplit
-	18, // 10: rangestore.StoreInventory.identity:type_name -> rangestore.StoreIdentity
-	19, // 11: rangestore.StoreInventory.obstacle:type_name -> rangestore.BootBlockReason
-	20, // 12: rangestore.StoreInventory.reports:type_name -> rangestore.RangeReport
-	4,  // 13: rangestore.StoreInventory.replicas:type_name -> rangestore.SurvivingReplica
-	21, // 14: rangestore.RebuildSource.position:type_name -> rangestore.ArchivePosition
-	13, // 15: rangestore.PlanRequest.spans:type_name -> rangestore.Mark
-	6,  // 16: rangestore.PlanRequest.stores:type_name -> rangestore.StoreInventory
-	7,  // 17: rangestore.PlanRequest.failed_sources:type_name -> rangestore.RebuildSource
-	7,  // 18: rangestore.RangePlan.source:type_name -> rangestore.RebuildSource
-	22, // 19: rangestore.RangePlan.earlier_loss:type_name -> rangestore.RangeLoss
-	23, // 20: rangestore.RangePlan.newest_sample:type_name -> rangestore.TimeSample
-	9,  // 21: rangestore.PlanResponse.ranges:type_name -> rangestore.RangePlan
-	9,  // 22: rangestore.RebuildRequest.plan:type_name -> rangestore.RangePlan
-	6,  // 23: rangestore.RebuildRequest.targets:type_name -> rangestore.StoreInventory
-	14, // 24: rangestore.RebuildResponse.range:type_name -> rangestore.RangeDescriptor
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	14, // 1: rangestore.FenceRequest.witness_set:type_name -> rangestore.WitnessSet
+	15, // 2: rangestore.FenceRequest.current_ranges:type_name -> rangestore.RangeDescriptor
+	13, // 3: rangestore.WitnessFenceResponse.marks:type_name -> rangestore.Mark
+	16, // 4: rangestore.WitnessFenceResponse.storage_sets:type_name -> rangestore.StorageSet
+	17, // 5: rangestore.WitnessFenceResponse.stamp:type_name -> rangestore.WitnessStamp
+	13, // 6: rangestore.FenceRecord.fences:type_name -> rangestore.Mark
+	15, // 7: rangestore.FencedReplicaRecord.range:type_name -> rangestore.RangeDescriptor
+	18, // 8: rangestore.FencedReplicaRecord.applied:type_name -> rangestore.AppliedRecord
+	15, // 9: rangestore.SurvivingReplica.range:type_name -> rangestore.RangeDescriptor
+	19, // 10: rangestore.SurvivingReplica.history:type_name -> rangestore.History
+	5,  // 11: rangestore.SurvivingReplica.splits:type_name -> rangestore.UnappliedSplit
+	20, // 12: rangestore.StoreInventory.identity:type_name -> rangestore.StoreIdentity
+	21, // 13: rangestore.StoreInventory.obstacle:type_name -> rangestore.BootBlockReason
+	22, // 14: rangestore.StoreInventory.reports:type_name -> rangestore.RangeReport
+	4,  // 15: rangestore.StoreInventory.replicas:type_name -> rangestore.SurvivingReplica
+	23, // 16: rangestore.RebuildSource.position:type_name -> rangestore.ArchivePosition
+	13, // 17: rangestore.PlanRequest.spans:type_name -> rangestore.Mark
+	6,  // 18: rangestore.PlanRequest.stores:type_name -> rangestore.StoreInventory
+	7,  // 19: rangestore.PlanRequest.failed_sources:type_name -> rangestore.RebuildSource
+	7,  // 20: rangestore.RangePlan.source:type_name -> rangestore.RebuildSource
+	24, // 21: rangestore.RangePlan.earlier_loss:type_name -> rangestore.RangeLoss
+	25, // 22: rangestore.RangePlan.newest_sample:type_name -> rangestore.TimeSample
+	9,  // 23: rangestore.PlanResponse.ranges:type_name -> rangestore.RangePlan
+	9,  // 24: rangestore.RebuildRequest.plan:type_name -> rangestore.RangePlan
+	6,  // 25: rangestore.RebuildRequest.targets:type_name -> rangestore.StoreInventory
+	15, // 26: rangestore.RebuildResponse.range:type_name -> rangestore.RangeDescriptor
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_rebuild_proto_init() }
@@ -1281,6 +1304,7 @@ func file_rebuild_proto_init() {
 	file_replica_proto_init()
 	file_tier_lease_proto_init()
 	file_witness_proto_init()
+	file_witness_set_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

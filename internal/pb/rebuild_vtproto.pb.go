@@ -26,6 +26,7 @@ func (m *FenceRequest) CloneVT() *FenceRequest {
 	}
 	r := new(FenceRequest)
 	r.ClusterId = m.ClusterId
+	r.WitnessSet = m.WitnessSet.CloneVT()
 	r.CallerVersion = m.CallerVersion
 	if rhs := m.Fences; rhs != nil {
 		tmpContainer := make([]*Mark, len(rhs))
@@ -65,6 +66,7 @@ func (m *WitnessFenceResponse) CloneVT() *WitnessFenceResponse {
 	r.HighestEpoch = m.HighestEpoch
 	r.LeaseExpiryDelayUs = m.LeaseExpiryDelayUs
 	r.HasGateways = m.HasGateways
+	r.Stamp = m.Stamp.CloneVT()
 	if rhs := m.Marks; rhs != nil {
 		tmpContainer := make([]*Mark, len(rhs))
 		for k, v := range rhs {
@@ -467,6 +469,9 @@ func (this *FenceRequest) EqualVT(that *FenceRequest) bool {
 	if this.CallerVersion != that.CallerVersion {
 		return false
 	}
+	if !this.WitnessSet.EqualVT(that.WitnessSet) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -524,6 +529,9 @@ func (this *WitnessFenceResponse) EqualVT(that *WitnessFenceResponse) bool {
 		return false
 	}
 	if this.HasGateways != that.HasGateways {
+		return false
+	}
+	if !this.Stamp.EqualVT(that.Stamp) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1072,6 +1080,18 @@ func (m *FenceRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WitnessSet != nil {
+		size, err := m.WitnessSet.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x21
+		i--
+		dAtA[i] = 0xe2
+	}
 	if m.CallerVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CallerVersion))
 		i--
@@ -1154,6 +1174,18 @@ func (m *WitnessFenceResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Stamp != nil {
+		size, err := m.Stamp.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x21
+		i--
+		dAtA[i] = 0xe2
 	}
 	if m.HasGateways {
 		i--
@@ -2073,6 +2105,10 @@ func (m *FenceRequest) SizeVT() (n int) {
 	if m.CallerVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CallerVersion))
 	}
+	if m.WitnessSet != nil {
+		l = m.WitnessSet.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2103,6 +2139,10 @@ func (m *WitnessFenceResponse) SizeVT() (n int) {
 	}
 	if m.HasGateways {
 		n += 2
+	}
+	if m.Stamp != nil {
+		l = m.Stamp.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2611,6 +2651,42 @@ func (m *FenceRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 540:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WitnessSet", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.WitnessSet == nil {
+				m.WitnessSet = &WitnessSet{}
+			}
+			if err := m.WitnessSet.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2788,6 +2864,42 @@ func (m *WitnessFenceResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasGateways = bool(v != 0)
+		case 540:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stamp", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Stamp == nil {
+				m.Stamp = &WitnessStamp{}
+			}
+			if err := m.Stamp.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

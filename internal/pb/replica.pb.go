@@ -871,6 +871,9 @@ type RaftBatch struct {
 	ProvenBootId uint64 `protobuf:"fixed64,25,opt,name=proven_boot_id,json=provenBootId,proto3" json:"proven_boot_id,omitempty"`
 	// With recovery reports: the witnesses of the sender's boot, if it is numbered.
 	WitnessAddresses []string `protobuf:"bytes,26,rep,name=witness_addresses,json=witnessAddresses,proto3" json:"witness_addresses,omitempty"`
+	// The version of the newest set that the sender knows. A recipient with a newer one answers with witness_set.
+	WitnessSetVersion uint64      `protobuf:"varint,541,opt,name=witness_set_version,json=witnessSetVersion,proto3" json:"witness_set_version,omitempty"`
+	WitnessSet        *WitnessSet `protobuf:"bytes,542,opt,name=witness_set,json=witnessSet,proto3" json:"witness_set,omitempty"`
 	// How long the sender's goroutines wait for a CPU. The recipient extends its timeouts for the sender.
 	SchedulingDelayUs int64 `protobuf:"varint,120,opt,name=scheduling_delay_us,json=schedulingDelayUs,proto3" json:"scheduling_delay_us,omitempty"`
 	// The entry data that the sender applies, in bytes per second.
@@ -1136,6 +1139,20 @@ func (x *RaftBatch) GetProvenBootId() uint64 {
 func (x *RaftBatch) GetWitnessAddresses() []string {
 	if x != nil {
 		return x.WitnessAddresses
+	}
+	return nil
+}
+
+func (x *RaftBatch) GetWitnessSetVersion() uint64 {
+	if x != nil {
+		return x.WitnessSetVersion
+	}
+	return 0
+}
+
+func (x *RaftBatch) GetWitnessSet() *WitnessSet {
+	if x != nil {
+		return x.WitnessSet
 	}
 	return nil
 }
@@ -1659,7 +1676,7 @@ var File_replica_proto protoreflect.FileDescriptor
 const file_replica_proto_rawDesc = "" +
 	"\n" +
 	"\rreplica.proto\x12\n" +
-	"rangestore\x1a\rarchive.proto\x1a\x0fintegrity.proto\x1a\vrange.proto\x1a\rwitness.proto\"\xc8\x01\n" +
+	"rangestore\x1a\rarchive.proto\x1a\x0fintegrity.proto\x1a\vrange.proto\x1a\rwitness.proto\x1a\x11witness_set.proto\"\xc8\x01\n" +
 	"\vStoreRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x125\n" +
 	"\bidentity\x18\x02 \x01(\v2\x19.rangestore.StoreIdentityR\bidentity\x12\x1f\n" +
@@ -1738,7 +1755,7 @@ const file_replica_proto_rawDesc = "" +
 	"\fCommitReport\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\"\xd4\r\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"\xbf\x0e\n" +
 	"\tRaftBatch\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\"\n" +
@@ -1779,7 +1796,10 @@ const file_replica_proto_rawDesc = "" +
 	"\ris_discarding\x18\x1f \x01(\bR\fisDiscarding\x12*\n" +
 	"\x11replaced_store_id\x18\x18 \x01(\x06R\x0freplacedStoreId\x12$\n" +
 	"\x0eproven_boot_id\x18\x19 \x01(\x06R\fprovenBootId\x12+\n" +
-	"\x11witness_addresses\x18\x1a \x03(\tR\x10witnessAddresses\x12.\n" +
+	"\x11witness_addresses\x18\x1a \x03(\tR\x10witnessAddresses\x12/\n" +
+	"\x13witness_set_version\x18\x9d\x04 \x01(\x04R\x11witnessSetVersion\x128\n" +
+	"\vwitness_set\x18\x9e\x04 \x01(\v2\x16.rangestore.WitnessSetR\n" +
+	"witnessSet\x12.\n" +
 	"\x13scheduling_delay_us\x18x \x01(\x03R\x11schedulingDelayUs\x12\x1d\n" +
 	"\n" +
 	"apply_rate\x18y \x01(\x03R\tapplyRate\x12\x1c\n" +
@@ -1869,8 +1889,9 @@ var file_replica_proto_goTypes = []any{
 	(*ArchiveCheckpoint)(nil),       // 20: rangestore.ArchiveCheckpoint
 	(*ReplicaDescriptor)(nil),       // 21: rangestore.ReplicaDescriptor
 	(*IntegrityReport)(nil),         // 22: rangestore.IntegrityReport
-	(*RangeLocation)(nil),           // 23: rangestore.RangeLocation
-	(*Mark)(nil),                    // 24: rangestore.Mark
+	(*WitnessSet)(nil),              // 23: rangestore.WitnessSet
+	(*RangeLocation)(nil),           // 24: rangestore.RangeLocation
+	(*Mark)(nil),                    // 25: rangestore.Mark
 }
 var file_replica_proto_depIdxs = []int32{
 	17, // 0: rangestore.StoreRecord.identity:type_name -> rangestore.StoreIdentity
@@ -1888,19 +1909,20 @@ var file_replica_proto_depIdxs = []int32{
 	16, // 12: rangestore.RaftBatch.contradiction_reports:type_name -> rangestore.ContradictionReport
 	21, // 13: rangestore.RaftBatch.controller:type_name -> rangestore.ReplicaDescriptor
 	22, // 14: rangestore.RaftBatch.integrity_reports:type_name -> rangestore.IntegrityReport
-	10, // 15: rangestore.RaftBatch.term_probes:type_name -> rangestore.TermProbe
-	10, // 16: rangestore.RaftBatch.term_answers:type_name -> rangestore.TermProbe
-	1,  // 17: rangestore.SnapshotHeader.record:type_name -> rangestore.RangeRecord
-	2,  // 18: rangestore.SnapshotHeader.applied:type_name -> rangestore.AppliedRecord
-	11, // 19: rangestore.SnapshotRequest.header:type_name -> rangestore.SnapshotHeader
-	23, // 20: rangestore.ForwardedChangeResponse.location:type_name -> rangestore.RangeLocation
-	18, // 21: rangestore.TombstoneRecord.range:type_name -> rangestore.RangeDescriptor
-	24, // 22: rangestore.ContradictionReport.mark:type_name -> rangestore.Mark
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	23, // 15: rangestore.RaftBatch.witness_set:type_name -> rangestore.WitnessSet
+	10, // 16: rangestore.RaftBatch.term_probes:type_name -> rangestore.TermProbe
+	10, // 17: rangestore.RaftBatch.term_answers:type_name -> rangestore.TermProbe
+	1,  // 18: rangestore.SnapshotHeader.record:type_name -> rangestore.RangeRecord
+	2,  // 19: rangestore.SnapshotHeader.applied:type_name -> rangestore.AppliedRecord
+	11, // 20: rangestore.SnapshotRequest.header:type_name -> rangestore.SnapshotHeader
+	24, // 21: rangestore.ForwardedChangeResponse.location:type_name -> rangestore.RangeLocation
+	18, // 22: rangestore.TombstoneRecord.range:type_name -> rangestore.RangeDescriptor
+	25, // 23: rangestore.ContradictionReport.mark:type_name -> rangestore.Mark
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_replica_proto_init() }
@@ -1912,6 +1934,7 @@ func file_replica_proto_init() {
 	file_integrity_proto_init()
 	file_range_proto_init()
 	file_witness_proto_init()
+	file_witness_set_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

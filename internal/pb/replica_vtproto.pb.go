@@ -254,6 +254,8 @@ func (m *RaftBatch) CloneVT() *RaftBatch {
 	r.IsDiscarding = m.IsDiscarding
 	r.ReplacedStoreId = m.ReplacedStoreId
 	r.ProvenBootId = m.ProvenBootId
+	r.WitnessSetVersion = m.WitnessSetVersion
+	r.WitnessSet = m.WitnessSet.CloneVT()
 	r.SchedulingDelayUs = m.SchedulingDelayUs
 	r.ApplyRate = m.ApplyRate
 	r.SentAtUs = m.SentAtUs
@@ -1061,6 +1063,12 @@ func (this *RaftBatch) EqualVT(that *RaftBatch) bool {
 				return false
 			}
 		}
+	}
+	if this.WitnessSetVersion != that.WitnessSetVersion {
+		return false
+	}
+	if !this.WitnessSet.EqualVT(that.WitnessSet) {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1956,6 +1964,25 @@ func (m *RaftBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WitnessSet != nil {
+		size, err := m.WitnessSet.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x21
+		i--
+		dAtA[i] = 0xf2
+	}
+	if m.WitnessSetVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WitnessSetVersion))
+		i--
+		dAtA[i] = 0x21
+		i--
+		dAtA[i] = 0xe8
 	}
 	if len(m.ContradictionReports) > 0 {
 		for iNdEx := len(m.ContradictionReports) - 1; iNdEx >= 0; iNdEx-- {
@@ -3170,6 +3197,13 @@ func (m *RaftBatch) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.WitnessSetVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WitnessSetVersion))
+	}
+	if m.WitnessSet != nil {
+		l = m.WitnessSet.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5909,6 +5943,61 @@ func (m *RaftBatch) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ContradictionReports = append(m.ContradictionReports, &ContradictionReport{})
 			if err := m.ContradictionReports[len(m.ContradictionReports)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 541:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WitnessSetVersion", wireType)
+			}
+			m.WitnessSetVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WitnessSetVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 542:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WitnessSet", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.WitnessSet == nil {
+				m.WitnessSet = &WitnessSet{}
+			}
+			if err := m.WitnessSet.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -467,10 +467,12 @@ type NodeReport struct {
 	SchedulingDelayUs int64 `protobuf:"varint,120,opt,name=scheduling_delay_us,json=schedulingDelayUs,proto3" json:"scheduling_delay_us,omitempty"`
 	// A graceful stop has begun.
 	IsStopping bool `protobuf:"varint,410,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
-	// The storage node answers no request as a witness, because its witness files are unreadable or lost.
-	IsWitnessUnavailable bool              `protobuf:"varint,411,opt,name=is_witness_unavailable,json=isWitnessUnavailable,proto3" json:"is_witness_unavailable,omitempty"`
-	ForeignClusters      []*ForeignCluster `protobuf:"bytes,35,rep,name=foreign_clusters,json=foreignClusters,proto3" json:"foreign_clusters,omitempty"`
-	Latency              *LatencyReport    `protobuf:"bytes,130,opt,name=latency,proto3" json:"latency,omitempty"`
+	// The storage node cannot read or write its witness state.
+	IsWitnessUnavailable bool `protobuf:"varint,411,opt,name=is_witness_unavailable,json=isWitnessUnavailable,proto3" json:"is_witness_unavailable,omitempty"`
+	// WitnessStamp.witness_id. Registrations omit it.
+	WitnessId       uint64            `protobuf:"fixed64,540,opt,name=witness_id,json=witnessId,proto3" json:"witness_id,omitempty"`
+	ForeignClusters []*ForeignCluster `protobuf:"bytes,35,rep,name=foreign_clusters,json=foreignClusters,proto3" json:"foreign_clusters,omitempty"`
+	Latency         *LatencyReport    `protobuf:"bytes,130,opt,name=latency,proto3" json:"latency,omitempty"`
 	// Gateways and storage nodes: no write that the node may still commit began before this uptime. 0 if unknown.
 	OldestWriteUptimeUs int64           `protobuf:"varint,50,opt,name=oldest_write_uptime_us,json=oldestWriteUptimeUs,proto3" json:"oldest_write_uptime_us,omitempty"`
 	BootBlockReason     BootBlockReason `protobuf:"varint,51,opt,name=boot_block_reason,json=bootBlockReason,proto3,enum=rangestore.BootBlockReason" json:"boot_block_reason,omitempty"`
@@ -679,6 +681,13 @@ func (x *NodeReport) GetIsWitnessUnavailable() bool {
 		return x.IsWitnessUnavailable
 	}
 	return false
+}
+
+func (x *NodeReport) GetWitnessId() uint64 {
+	if x != nil {
+		return x.WitnessId
+	}
+	return 0
 }
 
 func (x *NodeReport) GetForeignClusters() []*ForeignCluster {
@@ -1837,7 +1846,7 @@ type ControlRequest_GetNodeTombstone struct {
 }
 
 type ControlRequest_ListWitnesses struct {
-	// Returns at most this many witnesses.
+	// Returns the witness set, and other storage nodes up to this many in all.
 	ListWitnesses uint32 `protobuf:"varint,50,opt,name=list_witnesses,json=listWitnesses,proto3,oneof"`
 }
 
@@ -2468,9 +2477,11 @@ type ClusterStatus struct {
 	// Absent if the controller runs an earlier release.
 	RangeRedundancy *Redundancy `protobuf:"bytes,170,opt,name=range_redundancy,json=rangeRedundancy,proto3" json:"range_redundancy,omitempty"`
 	// Absent below cluster version 3.
-	Archive       *ArchiveStatus `protobuf:"bytes,200,opt,name=archive,proto3" json:"archive,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Archive *ArchiveStatus `protobuf:"bytes,200,opt,name=archive,proto3" json:"archive,omitempty"`
+	// How many more storage nodes may fail, in any failure domains, before the tier lease expires. Absent from earlier releases.
+	ToleratedWitnessFailureCount *uint32 `protobuf:"varint,541,opt,name=tolerated_witness_failure_count,json=toleratedWitnessFailureCount,proto3,oneof" json:"tolerated_witness_failure_count,omitempty"`
+	unknownFields                protoimpl.UnknownFields
+	sizeCache                    protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -2606,6 +2617,13 @@ func (x *ClusterStatus) GetArchive() *ArchiveStatus {
 		return x.Archive
 	}
 	return nil
+}
+
+func (x *ClusterStatus) GetToleratedWitnessFailureCount() uint32 {
+	if x != nil && x.ToleratedWitnessFailureCount != nil {
+		return *x.ToleratedWitnessFailureCount
+	}
+	return 0
 }
 
 type StopSafety struct {
@@ -2854,7 +2872,9 @@ type SystemState struct {
 	// Absent unless a range was rebuilt.
 	Recovery *ClusterRecovery `protobuf:"bytes,140,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	// From cluster version 4: TierLease.fences as of the last change of the storage nodes.
-	Fences        []*Mark `protobuf:"bytes,141,rep,name=fences,proto3" json:"fences,omitempty"`
+	Fences []*Mark `protobuf:"bytes,141,rep,name=fences,proto3" json:"fences,omitempty"`
+	// From cluster version 5.
+	WitnessSet    *WitnessSet `protobuf:"bytes,540,opt,name=witness_set,json=witnessSet,proto3" json:"witness_set,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2962,6 +2982,13 @@ func (x *SystemState) GetRecovery() *ClusterRecovery {
 func (x *SystemState) GetFences() []*Mark {
 	if x != nil {
 		return x.Fences
+	}
+	return nil
+}
+
+func (x *SystemState) GetWitnessSet() *WitnessSet {
+	if x != nil {
+		return x.WitnessSet
 	}
 	return nil
 }
@@ -3330,6 +3357,7 @@ type SystemCommand struct {
 	//	*SystemCommand_DequeueBucketChange
 	//	*SystemCommand_AcknowledgeLoss
 	//	*SystemCommand_PutFences
+	//	*SystemCommand_PutWitnessSet
 	Operation isSystemCommand_Operation `protobuf_oneof:"operation"`
 	// System range: every command but begin_term is refused unless this is the current controller.
 	ControllerId uint64 `protobuf:"fixed64,20,opt,name=controller_id,json=controllerId,proto3" json:"controller_id,omitempty"`
@@ -3603,6 +3631,15 @@ func (x *SystemCommand) GetPutFences() *FenceList {
 	return nil
 }
 
+func (x *SystemCommand) GetPutWitnessSet() *PutWitnessSet {
+	if x != nil {
+		if x, ok := x.Operation.(*SystemCommand_PutWitnessSet); ok {
+			return x.PutWitnessSet
+		}
+	}
+	return nil
+}
+
 func (x *SystemCommand) GetControllerId() uint64 {
 	if x != nil {
 		return x.ControllerId
@@ -3747,6 +3784,11 @@ type SystemCommand_PutFences struct {
 	PutFences *FenceList `protobuf:"bytes,145,opt,name=put_fences,json=putFences,proto3,oneof"`
 }
 
+type SystemCommand_PutWitnessSet struct {
+	// From cluster version 5.
+	PutWitnessSet *PutWitnessSet `protobuf:"bytes,540,opt,name=put_witness_set,json=putWitnessSet,proto3,oneof"`
+}
+
 func (*SystemCommand_PutVolume) isSystemCommand_Operation() {}
 
 func (*SystemCommand_BeginTerm) isSystemCommand_Operation() {}
@@ -3796,6 +3838,8 @@ func (*SystemCommand_DequeueBucketChange) isSystemCommand_Operation() {}
 func (*SystemCommand_AcknowledgeLoss) isSystemCommand_Operation() {}
 
 func (*SystemCommand_PutFences) isSystemCommand_Operation() {}
+
+func (*SystemCommand_PutWitnessSet) isSystemCommand_Operation() {}
 
 type SystemQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -4220,7 +4264,7 @@ var File_system_proto protoreflect.FileDescriptor
 const file_system_proto_rawDesc = "" +
 	"\n" +
 	"\fsystem.proto\x12\n" +
-	"rangestore\x1a\rarchive.proto\x1a\fbucket.proto\x1a\vclock.proto\x1a\fcommon.proto\x1a\x13node_identity.proto\x1a\x0econtacts.proto\x1a\x0eevidence.proto\x1a\x0fintegrity.proto\x1a\vrange.proto\x1a\x14reconciliation.proto\x1a\x0erollback.proto\x1a\fsecret.proto\x1a\x0fslow_node.proto\x1a\rstorage.proto\x1a\x10tier_lease.proto\x1a\x14volume_control.proto\x1a\rwitness.proto\x1a\rupgrade.proto\"\x8f\x01\n" +
+	"rangestore\x1a\rarchive.proto\x1a\fbucket.proto\x1a\vclock.proto\x1a\fcommon.proto\x1a\x13node_identity.proto\x1a\x0econtacts.proto\x1a\x0eevidence.proto\x1a\x0fintegrity.proto\x1a\vrange.proto\x1a\x14reconciliation.proto\x1a\x0erollback.proto\x1a\fsecret.proto\x1a\x0fslow_node.proto\x1a\rstorage.proto\x1a\x10tier_lease.proto\x1a\x14volume_control.proto\x1a\rwitness.proto\x1a\rupgrade.proto\x1a\x11witness_set.proto\"\x8f\x01\n" +
 	"\x05Grant\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x18\n" +
@@ -4242,7 +4286,7 @@ const file_system_proto_rawDesc = "" +
 	"\rexpires_at_us\x18\a \x01(\x03R\vexpiresAtUs\x12%\n" +
 	"\x0flast_used_at_us\x18\b \x01(\x03R\flastUsedAtUs\"4\n" +
 	"\aKeyUses\x12)\n" +
-	"\x04keys\x18\x01 \x03(\v2\x15.rangestore.AccessKeyR\x04keys\"\xcb\n" +
+	"\x04keys\x18\x01 \x03(\v2\x15.rangestore.AccessKeyR\x04keys\"\xeb\n" +
 	"\n" +
 	"\n" +
 	"NodeReport\x12\x12\n" +
@@ -4272,7 +4316,9 @@ const file_system_proto_rawDesc = "" +
 	"\x13scheduling_delay_us\x18x \x01(\x03R\x11schedulingDelayUs\x12 \n" +
 	"\vis_stopping\x18\x9a\x03 \x01(\bR\n" +
 	"isStopping\x125\n" +
-	"\x16is_witness_unavailable\x18\x9b\x03 \x01(\bR\x14isWitnessUnavailable\x12E\n" +
+	"\x16is_witness_unavailable\x18\x9b\x03 \x01(\bR\x14isWitnessUnavailable\x12\x1e\n" +
+	"\n" +
+	"witness_id\x18\x9c\x04 \x01(\x06R\twitnessId\x12E\n" +
 	"\x10foreign_clusters\x18# \x03(\v2\x1a.rangestore.ForeignClusterR\x0fforeignClusters\x124\n" +
 	"\alatency\x18\x82\x01 \x01(\v2\x19.rangestore.LatencyReportR\alatency\x123\n" +
 	"\x16oldest_write_uptime_us\x182 \x01(\x03R\x13oldestWriteUptimeUs\x12G\n" +
@@ -4428,7 +4474,7 @@ const file_system_proto_rawDesc = "" +
 	"\x17remaining_replica_count\x18\x04 \x01(\x04R\x15remainingReplicaCount\x124\n" +
 	"\x16remaining_member_count\x18\x05 \x01(\x04R\x14remainingMemberCount\x12(\n" +
 	"\x10moves_per_minute\x18\x06 \x01(\x01R\x0emovesPerMinute\x12%\n" +
-	"\x0eblocking_cause\x18\a \x01(\tR\rblockingCause\"\xb8\x05\n" +
+	"\x0eblocking_cause\x18\a \x01(\tR\rblockingCause\"\xa9\x06\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"is_healthy\x18\x01 \x01(\bR\tisHealthy\x120\n" +
@@ -4448,7 +4494,9 @@ const file_system_proto_rawDesc = "" +
 	"\rsample_age_us\x18\xb0\x04 \x01(\x03R\vsampleAgeUs\x120\n" +
 	"\x14running_change_count\x18\v \x01(\rR\x12runningChangeCount\x12B\n" +
 	"\x10range_redundancy\x18\xaa\x01 \x01(\v2\x16.rangestore.RedundancyR\x0frangeRedundancy\x124\n" +
-	"\aarchive\x18\xc8\x01 \x01(\v2\x19.rangestore.ArchiveStatusR\aarchive\"V\n" +
+	"\aarchive\x18\xc8\x01 \x01(\v2\x19.rangestore.ArchiveStatusR\aarchive\x12K\n" +
+	"\x1ftolerated_witness_failure_count\x18\x9d\x04 \x01(\rH\x00R\x1ctoleratedWitnessFailureCount\x88\x01\x01B\"\n" +
+	" _tolerated_witness_failure_count\"V\n" +
 	"\n" +
 	"StopSafety\x12\x17\n" +
 	"\ais_safe\x18\x01 \x01(\bR\x06isSafe\x12/\n" +
@@ -4473,7 +4521,7 @@ const file_system_proto_rawDesc = "" +
 	"\twitnesses\x182 \x01(\v2\x17.rangestore.WitnessListR\twitnesses\x128\n" +
 	"\brollback\x18\xb5\x01 \x01(\v2\x1b.rangestore.RollbackOutcomeR\brollback\x12L\n" +
 	"\x12clock_confirmation\x18( \x01(\v2\x1d.rangestore.ClockConfirmationR\x11clockConfirmation\x12C\n" +
-	"\x0ereconciliation\x18\x8c\x01 \x01(\v2\x1a.rangestore.ReconciliationR\x0ereconciliation\"\xfa\x03\n" +
+	"\x0ereconciliation\x18\x8c\x01 \x01(\v2\x1a.rangestore.ReconciliationR\x0ereconciliation\"\xb4\x04\n" +
 	"\vSystemState\x12.\n" +
 	"\x06sample\x18\x02 \x01(\v2\x16.rangestore.TimeSampleR\x06sample\x12#\n" +
 	"\rcontroller_id\x18\x03 \x01(\x06R\fcontrollerId\x12%\n" +
@@ -4485,7 +4533,9 @@ const file_system_proto_rawDesc = "" +
 	"\x14rewrap_controller_id\x18\xe6\x01 \x01(\x06R\x12rewrapControllerId\x12,\n" +
 	"\x12has_bucket_headers\x18\x14 \x01(\bR\x10hasBucketHeaders\x128\n" +
 	"\brecovery\x18\x8c\x01 \x01(\v2\x1b.rangestore.ClusterRecoveryR\brecovery\x12)\n" +
-	"\x06fences\x18\x8d\x01 \x03(\v2\x10.rangestore.MarkR\x06fences\"\x96\x01\n" +
+	"\x06fences\x18\x8d\x01 \x03(\v2\x10.rangestore.MarkR\x06fences\x128\n" +
+	"\vwitness_set\x18\x9c\x04 \x01(\v2\x16.rangestore.WitnessSetR\n" +
+	"witnessSet\"\x96\x01\n" +
 	"\n" +
 	"NodeRecord\x12.\n" +
 	"\x06report\x18\x01 \x01(\v2\x16.rangestore.NodeReportR\x06report\x12+\n" +
@@ -4513,7 +4563,7 @@ const file_system_proto_rawDesc = "" +
 	"\fis_not_empty\x18\x04 \x01(\bR\n" +
 	"isNotEmpty\">\n" +
 	"\x11SealAccessSecrets\x12)\n" +
-	"\x04keys\x18\x01 \x03(\v2\x15.rangestore.AccessKeyR\x04keys\"\x95\r\n" +
+	"\x04keys\x18\x01 \x03(\v2\x15.rangestore.AccessKeyR\x04keys\"\xdb\r\n" +
 	"\rSystemCommand\x123\n" +
 	"\n" +
 	"put_volume\x18\x01 \x01(\v2\x12.rangestore.VolumeH\x00R\tputVolume\x122\n" +
@@ -4548,7 +4598,8 @@ const file_system_proto_rawDesc = "" +
 	"\x15dequeue_bucket_change\x18\r \x01(\v2\x18.rangestore.BucketChangeH\x00R\x13dequeueBucketChange\x12,\n" +
 	"\x10acknowledge_loss\x18\x90\x01 \x01(\x04H\x00R\x0facknowledgeLoss\x127\n" +
 	"\n" +
-	"put_fences\x18\x91\x01 \x01(\v2\x15.rangestore.FenceListH\x00R\tputFences\x12#\n" +
+	"put_fences\x18\x91\x01 \x01(\v2\x15.rangestore.FenceListH\x00R\tputFences\x12D\n" +
+	"\x0fput_witness_set\x18\x9c\x04 \x01(\v2\x19.rangestore.PutWitnessSetH\x00R\rputWitnessSet\x12#\n" +
 	"\rcontroller_id\x18\x14 \x01(\x06R\fcontrollerId\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x15 \x01(\fR\trequestId\x12)\n" +
@@ -4691,12 +4742,14 @@ var file_system_proto_goTypes = []any{
 	(*Reconciliation)(nil),        // 69: rangestore.Reconciliation
 	(*ClusterRecovery)(nil),       // 70: rangestore.ClusterRecovery
 	(*Mark)(nil),                  // 71: rangestore.Mark
-	(*CommandTime)(nil),           // 72: rangestore.CommandTime
-	(*Volume)(nil),                // 73: rangestore.Volume
-	(*MarkRecovered)(nil),         // 74: rangestore.MarkRecovered
-	(*AdvanceRecovery)(nil),       // 75: rangestore.AdvanceRecovery
-	(*ReconcileBucket)(nil),       // 76: rangestore.ReconcileBucket
-	(*FenceList)(nil),             // 77: rangestore.FenceList
+	(*WitnessSet)(nil),            // 72: rangestore.WitnessSet
+	(*CommandTime)(nil),           // 73: rangestore.CommandTime
+	(*Volume)(nil),                // 74: rangestore.Volume
+	(*MarkRecovered)(nil),         // 75: rangestore.MarkRecovered
+	(*AdvanceRecovery)(nil),       // 76: rangestore.AdvanceRecovery
+	(*ReconcileBucket)(nil),       // 77: rangestore.ReconcileBucket
+	(*FenceList)(nil),             // 78: rangestore.FenceList
+	(*PutWitnessSet)(nil),         // 79: rangestore.PutWitnessSet
 }
 var file_system_proto_depIdxs = []int32{
 	3,   // 0: rangestore.AccessKey.grants:type_name -> rangestore.Grant
@@ -4787,48 +4840,50 @@ var file_system_proto_depIdxs = []int32{
 	46,  // 85: rangestore.SystemState.settings:type_name -> rangestore.Settings
 	70,  // 86: rangestore.SystemState.recovery:type_name -> rangestore.ClusterRecovery
 	71,  // 87: rangestore.SystemState.fences:type_name -> rangestore.Mark
-	6,   // 88: rangestore.NodeRecord.report:type_name -> rangestore.NodeReport
-	1,   // 89: rangestore.NodeRecord.state:type_name -> rangestore.NodeState
-	64,  // 90: rangestore.PendingBucketChange.target:type_name -> rangestore.Bucket
-	62,  // 91: rangestore.PendingBucketChange.error:type_name -> rangestore.Error
-	52,  // 92: rangestore.BeginBucketChange.change:type_name -> rangestore.BucketChange
-	72,  // 93: rangestore.BeginBucketChange.time:type_name -> rangestore.CommandTime
-	58,  // 94: rangestore.BeginBucketChange.requester:type_name -> rangestore.BucketRequester
-	4,   // 95: rangestore.SealAccessSecrets.keys:type_name -> rangestore.AccessKey
-	73,  // 96: rangestore.SystemCommand.put_volume:type_name -> rangestore.Volume
-	54,  // 97: rangestore.SystemCommand.begin_term:type_name -> rangestore.Empty
-	47,  // 98: rangestore.SystemCommand.put_sample:type_name -> rangestore.TimeSample
-	15,  // 99: rangestore.SystemCommand.initialize:type_name -> rangestore.Initialize
-	46,  // 100: rangestore.SystemCommand.put_settings:type_name -> rangestore.Settings
-	16,  // 101: rangestore.SystemCommand.change_access_key:type_name -> rangestore.AccessKeyChange
-	29,  // 102: rangestore.SystemCommand.seal_access_secrets:type_name -> rangestore.SealAccessSecrets
-	6,   // 103: rangestore.SystemCommand.register_node:type_name -> rangestore.NodeReport
-	18,  // 104: rangestore.SystemCommand.set_node_state:type_name -> rangestore.SetNodeState
-	27,  // 105: rangestore.SystemCommand.begin_bucket_change:type_name -> rangestore.BeginBucketChange
-	28,  // 106: rangestore.SystemCommand.advance_bucket_change:type_name -> rangestore.AdvanceBucketChange
-	5,   // 107: rangestore.SystemCommand.record_key_uses:type_name -> rangestore.KeyUses
-	74,  // 108: rangestore.SystemCommand.mark_recovered:type_name -> rangestore.MarkRecovered
-	75,  // 109: rangestore.SystemCommand.advance_recovery:type_name -> rangestore.AdvanceRecovery
-	76,  // 110: rangestore.SystemCommand.reconcile_bucket:type_name -> rangestore.ReconcileBucket
-	27,  // 111: rangestore.SystemCommand.queue_bucket_change:type_name -> rangestore.BeginBucketChange
-	52,  // 112: rangestore.SystemCommand.dequeue_bucket_change:type_name -> rangestore.BucketChange
-	77,  // 113: rangestore.SystemCommand.put_fences:type_name -> rangestore.FenceList
-	32,  // 114: rangestore.SystemQuery.list_buckets:type_name -> rangestore.ListBuckets
-	54,  // 115: rangestore.SystemQuery.get_wrapped_cluster_key:type_name -> rangestore.Empty
-	54,  // 116: rangestore.SystemQuery.get_recovery_epoch:type_name -> rangestore.Empty
-	54,  // 117: rangestore.SystemQuery.get_cluster_version:type_name -> rangestore.Empty
-	62,  // 118: rangestore.SystemResult.error:type_name -> rangestore.Error
-	64,  // 119: rangestore.SystemResult.buckets:type_name -> rangestore.Bucket
-	73,  // 120: rangestore.SystemResult.volumes:type_name -> rangestore.Volume
-	24,  // 121: rangestore.SystemResult.state:type_name -> rangestore.SystemState
-	4,   // 122: rangestore.SystemResult.access_key:type_name -> rangestore.AccessKey
-	25,  // 123: rangestore.SystemResult.node:type_name -> rangestore.NodeRecord
-	26,  // 124: rangestore.SystemResult.pending_change:type_name -> rangestore.PendingBucketChange
-	125, // [125:125] is the sub-list for method output_type
-	125, // [125:125] is the sub-list for method input_type
-	125, // [125:125] is the sub-list for extension type_name
-	125, // [125:125] is the sub-list for extension extendee
-	0,   // [0:125] is the sub-list for field type_name
+	72,  // 88: rangestore.SystemState.witness_set:type_name -> rangestore.WitnessSet
+	6,   // 89: rangestore.NodeRecord.report:type_name -> rangestore.NodeReport
+	1,   // 90: rangestore.NodeRecord.state:type_name -> rangestore.NodeState
+	64,  // 91: rangestore.PendingBucketChange.target:type_name -> rangestore.Bucket
+	62,  // 92: rangestore.PendingBucketChange.error:type_name -> rangestore.Error
+	52,  // 93: rangestore.BeginBucketChange.change:type_name -> rangestore.BucketChange
+	73,  // 94: rangestore.BeginBucketChange.time:type_name -> rangestore.CommandTime
+	58,  // 95: rangestore.BeginBucketChange.requester:type_name -> rangestore.BucketRequester
+	4,   // 96: rangestore.SealAccessSecrets.keys:type_name -> rangestore.AccessKey
+	74,  // 97: rangestore.SystemCommand.put_volume:type_name -> rangestore.Volume
+	54,  // 98: rangestore.SystemCommand.begin_term:type_name -> rangestore.Empty
+	47,  // 99: rangestore.SystemCommand.put_sample:type_name -> rangestore.TimeSample
+	15,  // 100: rangestore.SystemCommand.initialize:type_name -> rangestore.Initialize
+	46,  // 101: rangestore.SystemCommand.put_settings:type_name -> rangestore.Settings
+	16,  // 102: rangestore.SystemCommand.change_access_key:type_name -> rangestore.AccessKeyChange
+	29,  // 103: rangestore.SystemCommand.seal_access_secrets:type_name -> rangestore.SealAccessSecrets
+	6,   // 104: rangestore.SystemCommand.register_node:type_name -> rangestore.NodeReport
+	18,  // 105: rangestore.SystemCommand.set_node_state:type_name -> rangestore.SetNodeState
+	27,  // 106: rangestore.SystemCommand.begin_bucket_change:type_name -> rangestore.BeginBucketChange
+	28,  // 107: rangestore.SystemCommand.advance_bucket_change:type_name -> rangestore.AdvanceBucketChange
+	5,   // 108: rangestore.SystemCommand.record_key_uses:type_name -> rangestore.KeyUses
+	75,  // 109: rangestore.SystemCommand.mark_recovered:type_name -> rangestore.MarkRecovered
+	76,  // 110: rangestore.SystemCommand.advance_recovery:type_name -> rangestore.AdvanceRecovery
+	77,  // 111: rangestore.SystemCommand.reconcile_bucket:type_name -> rangestore.ReconcileBucket
+	27,  // 112: rangestore.SystemCommand.queue_bucket_change:type_name -> rangestore.BeginBucketChange
+	52,  // 113: rangestore.SystemCommand.dequeue_bucket_change:type_name -> rangestore.BucketChange
+	78,  // 114: rangestore.SystemCommand.put_fences:type_name -> rangestore.FenceList
+	79,  // 115: rangestore.SystemCommand.put_witness_set:type_name -> rangestore.PutWitnessSet
+	32,  // 116: rangestore.SystemQuery.list_buckets:type_name -> rangestore.ListBuckets
+	54,  // 117: rangestore.SystemQuery.get_wrapped_cluster_key:type_name -> rangestore.Empty
+	54,  // 118: rangestore.SystemQuery.get_recovery_epoch:type_name -> rangestore.Empty
+	54,  // 119: rangestore.SystemQuery.get_cluster_version:type_name -> rangestore.Empty
+	62,  // 120: rangestore.SystemResult.error:type_name -> rangestore.Error
+	64,  // 121: rangestore.SystemResult.buckets:type_name -> rangestore.Bucket
+	74,  // 122: rangestore.SystemResult.volumes:type_name -> rangestore.Volume
+	24,  // 123: rangestore.SystemResult.state:type_name -> rangestore.SystemState
+	4,   // 124: rangestore.SystemResult.access_key:type_name -> rangestore.AccessKey
+	25,  // 125: rangestore.SystemResult.node:type_name -> rangestore.NodeRecord
+	26,  // 126: rangestore.SystemResult.pending_change:type_name -> rangestore.PendingBucketChange
+	127, // [127:127] is the sub-list for method output_type
+	127, // [127:127] is the sub-list for method input_type
+	127, // [127:127] is the sub-list for extension type_name
+	127, // [127:127] is the sub-list for extension extendee
+	0,   // [0:127] is the sub-list for field type_name
 }
 
 func init() { file_system_proto_init() }
@@ -4854,6 +4909,7 @@ func file_system_proto_init() {
 	file_volume_control_proto_init()
 	file_witness_proto_init()
 	file_upgrade_proto_init()
+	file_witness_set_proto_init()
 	file_system_proto_msgTypes[11].OneofWrappers = []any{
 		(*ControlRequest_Heartbeat)(nil),
 		(*ControlRequest_LookupRanges)(nil),
@@ -4887,6 +4943,7 @@ func file_system_proto_init() {
 		(*AccessKeyChange_SetDisabled)(nil),
 		(*AccessKeyChange_SetExpiresAtUs)(nil),
 	}
+	file_system_proto_msgTypes[18].OneofWrappers = []any{}
 	file_system_proto_msgTypes[27].OneofWrappers = []any{
 		(*SystemCommand_PutVolume)(nil),
 		(*SystemCommand_BeginTerm)(nil),
@@ -4913,6 +4970,7 @@ func file_system_proto_init() {
 		(*SystemCommand_DequeueBucketChange)(nil),
 		(*SystemCommand_AcknowledgeLoss)(nil),
 		(*SystemCommand_PutFences)(nil),
+		(*SystemCommand_PutWitnessSet)(nil),
 	}
 	file_system_proto_msgTypes[28].OneofWrappers = []any{
 		(*SystemQuery_GetBucket)(nil),

@@ -134,6 +134,7 @@ func (m *NodeReport) CloneVT() *NodeReport {
 	r.SchedulingDelayUs = m.SchedulingDelayUs
 	r.IsStopping = m.IsStopping
 	r.IsWitnessUnavailable = m.IsWitnessUnavailable
+	r.WitnessId = m.WitnessId
 	r.Latency = m.Latency.CloneVT()
 	r.OldestWriteUptimeUs = m.OldestWriteUptimeUs
 	r.BootBlockReason = m.BootBlockReason
@@ -854,6 +855,10 @@ func (m *ClusterStatus) CloneVT() *ClusterStatus {
 		}
 		r.Progress = tmpContainer
 	}
+	if rhs := m.ToleratedWitnessFailureCount; rhs != nil {
+		tmpVal := *rhs
+		r.ToleratedWitnessFailureCount = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -958,6 +963,7 @@ func (m *SystemState) CloneVT() *SystemState {
 	r.RewrapControllerId = m.RewrapControllerId
 	r.HasBucketHeaders = m.HasBucketHeaders
 	r.Recovery = m.Recovery.CloneVT()
+	r.WitnessSet = m.WitnessSet.CloneVT()
 	if rhs := m.WrappedClusterKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1351,6 +1357,15 @@ func (m *SystemCommand_PutFences) CloneVT() isSystemCommand_Operation {
 	}
 	r := new(SystemCommand_PutFences)
 	r.PutFences = m.PutFences.CloneVT()
+	return r
+}
+
+func (m *SystemCommand_PutWitnessSet) CloneVT() isSystemCommand_Operation {
+	if m == nil {
+		return (*SystemCommand_PutWitnessSet)(nil)
+	}
+	r := new(SystemCommand_PutWitnessSet)
+	r.PutWitnessSet = m.PutWitnessSet.CloneVT()
 	return r
 }
 
@@ -1777,6 +1792,9 @@ func (this *NodeReport) EqualVT(that *NodeReport) bool {
 		return false
 	}
 	if this.NodeId != that.NodeId {
+		return false
+	}
+	if this.WitnessId != that.WitnessId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3159,6 +3177,9 @@ func (this *ClusterStatus) EqualVT(that *ClusterStatus) bool {
 	if !this.Archive.EqualVT(that.Archive) {
 		return false
 	}
+	if p, q := this.ToleratedWitnessFailureCount, that.ToleratedWitnessFailureCount; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
 	if this.SampleAgeUs != that.SampleAgeUs {
 		return false
 	}
@@ -3368,6 +3389,9 @@ func (this *SystemState) EqualVT(that *SystemState) bool {
 		}
 	}
 	if this.RewrapControllerId != that.RewrapControllerId {
+		return false
+	}
+	if !this.WitnessSet.EqualVT(that.WitnessSet) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4140,6 +4164,31 @@ func (this *SystemCommand_RetireNode) EqualVT(thatIface isSystemCommand_Operatio
 	return true
 }
 
+func (this *SystemCommand_PutWitnessSet) EqualVT(thatIface isSystemCommand_Operation) bool {
+	that, ok := thatIface.(*SystemCommand_PutWitnessSet)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.PutWitnessSet, that.PutWitnessSet; p != q {
+		if p == nil {
+			p = &PutWitnessSet{}
+		}
+		if q == nil {
+			q = &PutWitnessSet{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *SystemQuery) EqualVT(that *SystemQuery) bool {
 	if this == that {
 		return true
@@ -4707,6 +4756,14 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WitnessId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.WitnessId))
+		i--
+		dAtA[i] = 0x21
+		i--
+		dAtA[i] = 0xe1
 	}
 	if m.NodeId != 0 {
 		i -= 8
@@ -6706,6 +6763,13 @@ func (m *ClusterStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
+	if m.ToleratedWitnessFailureCount != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ToleratedWitnessFailureCount))
+		i--
+		dAtA[i] = 0x21
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.Archive != nil {
 		size, err := m.Archive.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -7131,6 +7195,18 @@ func (m *SystemState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WitnessSet != nil {
+		size, err := m.WitnessSet.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x21
+		i--
+		dAtA[i] = 0xe2
 	}
 	if m.RewrapControllerId != 0 {
 		i -= 8
@@ -8069,6 +8145,27 @@ func (m *SystemCommand_RetireNode) MarshalToSizedBufferVT(dAtA []byte) (int, err
 	dAtA[i] = 0xc2
 	return len(dAtA) - i, nil
 }
+func (m *SystemCommand_PutWitnessSet) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *SystemCommand_PutWitnessSet) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.PutWitnessSet != nil {
+		size, err := m.PutWitnessSet.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x21
+		i--
+		dAtA[i] = 0xe2
+	}
+	return len(dAtA) - i, nil
+}
 func (m *SystemQuery) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -8702,6 +8799,9 @@ func (m *NodeReport) SizeVT() (n int) {
 		n += 3
 	}
 	if m.NodeId != 0 {
+		n += 10
+	}
+	if m.WitnessId != 0 {
 		n += 10
 	}
 	n += len(m.unknownFields)
@@ -9550,6 +9650,9 @@ func (m *ClusterStatus) SizeVT() (n int) {
 		l = m.Archive.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ToleratedWitnessFailureCount != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.ToleratedWitnessFailureCount))
+	}
 	if m.SampleAgeUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SampleAgeUs))
 	}
@@ -9705,6 +9808,10 @@ func (m *SystemState) SizeVT() (n int) {
 	}
 	if m.RewrapControllerId != 0 {
 		n += 10
+	}
+	if m.WitnessSet != nil {
+		l = m.WitnessSet.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10130,6 +10237,18 @@ func (m *SystemCommand_RetireNode) SizeVT() (n int) {
 	_ = l
 	l = len(m.RetireNode)
 	n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	return n
+}
+func (m *SystemCommand_PutWitnessSet) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.PutWitnessSet != nil {
+		l = m.PutWitnessSet.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	return n
 }
 func (m *SystemQuery) SizeVT() (n int) {
@@ -11706,6 +11825,16 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.NodeId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 540:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WitnessId", wireType)
+			}
+			m.WitnessId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WitnessId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
@@ -16108,6 +16237,26 @@ func (m *ClusterStatus) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 541:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ToleratedWitnessFailureCount", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ToleratedWitnessFailureCount = &v
 		case 560:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SampleAgeUs", wireType)
@@ -17207,6 +17356,42 @@ func (m *SystemState) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RewrapControllerId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 540:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WitnessSet", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.WitnessSet == nil {
+				m.WitnessSet = &WitnessSet{}
+			}
+			if err := m.WitnessSet.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19010,6 +19195,47 @@ func (m *SystemCommand) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Operation = &SystemCommand_RetireNode{RetireNode: string(dAtA[iNdEx:postIndex])}
+			iNdEx = postIndex
+		case 540:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PutWitnessSet", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*SystemCommand_PutWitnessSet); ok {
+				if err := oneof.PutWitnessSet.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &PutWitnessSet{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &SystemCommand_PutWitnessSet{PutWitnessSet: v}
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -70,11 +70,12 @@ func (x *StorageSet) GetNodes() []*NamedAddress {
 
 type TierLeaseRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The current set and, before a change, the next one. The controller needs a serving quorum of each.
+	// Before the first WitnessSet: the current set and, before a change, the next one. The controller needs a serving quorum of each.
 	StorageSets  []*StorageSet `protobuf:"bytes,1,rep,name=storage_sets,json=storageSets,proto3" json:"storage_sets,omitempty"`
 	ControllerId uint64        `protobuf:"fixed64,2,opt,name=controller_id,json=controllerId,proto3" json:"controller_id,omitempty"`
 	// Increases with every request of one controller.
-	Sequence      uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Sequence      uint64      `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	WitnessSet    *WitnessSet `protobuf:"bytes,540,opt,name=witness_set,json=witnessSet,proto3" json:"witness_set,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -130,6 +131,13 @@ func (x *TierLeaseRequest) GetSequence() uint64 {
 	return 0
 }
 
+func (x *TierLeaseRequest) GetWitnessSet() *WitnessSet {
+	if x != nil {
+		return x.WitnessSet
+	}
+	return nil
+}
+
 // TierLease states that until it expires, no recovery skips a metadata node for a rebuild that is not among fences.
 type TierLease struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -138,7 +146,9 @@ type TierLease struct {
 	// Disjoint, in key order.
 	Fences []*Mark `protobuf:"bytes,2,rep,name=fences,proto3" json:"fences,omitempty"`
 	// Only in the grant of a storage node: the disks that its process has had, with 0 for one that it could not open.
-	DiskIds       []uint64 `protobuf:"fixed64,3,rep,packed,name=disk_ids,json=diskIds,proto3" json:"disk_ids,omitempty"`
+	DiskIds []uint64 `protobuf:"fixed64,3,rep,packed,name=disk_ids,json=diskIds,proto3" json:"disk_ids,omitempty"`
+	// Only in the grant of a storage node.
+	Stamp         *WitnessStamp `protobuf:"bytes,540,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -190,6 +200,13 @@ func (x *TierLease) GetFences() []*Mark {
 func (x *TierLease) GetDiskIds() []uint64 {
 	if x != nil {
 		return x.DiskIds
+	}
+	return nil
+}
+
+func (x *TierLease) GetStamp() *WitnessStamp {
+	if x != nil {
+		return x.Stamp
 	}
 	return nil
 }
@@ -293,29 +310,89 @@ func (x *StorageSetRecord) GetSets() []*StorageSet {
 	return nil
 }
 
+// PutWitnessSet has no effect unless the version of set is above the stored one.
+type PutWitnessSet struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Set   *WitnessSet            `protobuf:"bytes,1,opt,name=set,proto3" json:"set,omitempty"`
+	// They replace SystemState.fences.
+	Fences        []*Mark `protobuf:"bytes,2,rep,name=fences,proto3" json:"fences,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PutWitnessSet) Reset() {
+	*x = PutWitnessSet{}
+	mi := &file_tier_lease_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PutWitnessSet) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PutWitnessSet) ProtoMessage() {}
+
+func (x *PutWitnessSet) ProtoReflect() protoreflect.Message {
+	mi := &file_tier_lease_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PutWitnessSet.ProtoReflect.Descriptor instead.
+func (*PutWitnessSet) Descriptor() ([]byte, []int) {
+	return file_tier_lease_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *PutWitnessSet) GetSet() *WitnessSet {
+	if x != nil {
+		return x.Set
+	}
+	return nil
+}
+
+func (x *PutWitnessSet) GetFences() []*Mark {
+	if x != nil {
+		return x.Fences
+	}
+	return nil
+}
+
 var File_tier_lease_proto protoreflect.FileDescriptor
 
 const file_tier_lease_proto_rawDesc = "" +
 	"\n" +
 	"\x10tier_lease.proto\x12\n" +
-	"rangestore\x1a\x0econtacts.proto\x1a\rwitness.proto\"<\n" +
+	"rangestore\x1a\x0econtacts.proto\x1a\rwitness.proto\x1a\x11witness_set.proto\"<\n" +
 	"\n" +
 	"StorageSet\x12.\n" +
-	"\x05nodes\x18\x01 \x03(\v2\x18.rangestore.NamedAddressR\x05nodes\"\x8e\x01\n" +
+	"\x05nodes\x18\x01 \x03(\v2\x18.rangestore.NamedAddressR\x05nodes\"\xc8\x01\n" +
 	"\x10TierLeaseRequest\x129\n" +
 	"\fstorage_sets\x18\x01 \x03(\v2\x16.rangestore.StorageSetR\vstorageSets\x12#\n" +
 	"\rcontroller_id\x18\x02 \x01(\x06R\fcontrollerId\x12\x1a\n" +
-	"\bsequence\x18\x03 \x01(\x04R\bsequence\"q\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\x128\n" +
+	"\vwitness_set\x18\x9c\x04 \x01(\v2\x16.rangestore.WitnessSetR\n" +
+	"witnessSet\"\xa2\x01\n" +
 	"\tTierLease\x12\x1f\n" +
 	"\vduration_us\x18\x01 \x01(\x03R\n" +
 	"durationUs\x12(\n" +
 	"\x06fences\x18\x02 \x03(\v2\x10.rangestore.MarkR\x06fences\x12\x19\n" +
-	"\bdisk_ids\x18\x03 \x03(\x06R\adiskIds\"5\n" +
+	"\bdisk_ids\x18\x03 \x03(\x06R\adiskIds\x12/\n" +
+	"\x05stamp\x18\x9c\x04 \x01(\v2\x18.rangestore.WitnessStampR\x05stamp\"5\n" +
 	"\tFenceList\x12(\n" +
 	"\x06fences\x18\x01 \x03(\v2\x10.rangestore.MarkR\x06fences\"V\n" +
 	"\x10StorageSetRecord\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12*\n" +
-	"\x04sets\x18\x02 \x03(\v2\x16.rangestore.StorageSetR\x04setsB.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
+	"\x04sets\x18\x02 \x03(\v2\x16.rangestore.StorageSetR\x04sets\"c\n" +
+	"\rPutWitnessSet\x12(\n" +
+	"\x03set\x18\x01 \x01(\v2\x16.rangestore.WitnessSetR\x03set\x12(\n" +
+	"\x06fences\x18\x02 \x03(\v2\x10.rangestore.MarkR\x06fencesB.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
 
 var (
 	file_tier_lease_proto_rawDescOnce sync.Once
@@ -329,27 +406,34 @@ func file_tier_lease_proto_rawDescGZIP() []byte {
 	return file_tier_lease_proto_rawDescData
 }
 
-var file_tier_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_tier_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_tier_lease_proto_goTypes = []any{
 	(*StorageSet)(nil),       // 0: rangestore.StorageSet
 	(*TierLeaseRequest)(nil), // 1: rangestore.TierLeaseRequest
 	(*TierLease)(nil),        // 2: rangestore.TierLease
 	(*FenceList)(nil),        // 3: rangestore.FenceList
 	(*StorageSetRecord)(nil), // 4: rangestore.StorageSetRecord
-	(*NamedAddress)(nil),     // 5: rangestore.NamedAddress
-	(*Mark)(nil),             // 6: rangestore.Mark
+	(*PutWitnessSet)(nil),    // 5: rangestore.PutWitnessSet
+	(*NamedAddress)(nil),     // 6: rangestore.NamedAddress
+	(*WitnessSet)(nil),       // 7: rangestore.WitnessSet
+	(*Mark)(nil),             // 8: rangestore.Mark
+	(*WitnessStamp)(nil),     // 9: rangestore.WitnessStamp
 }
 var file_tier_lease_proto_depIdxs = []int32{
-	5, // 0: rangestore.StorageSet.nodes:type_name -> rangestore.NamedAddress
+	6, // 0: rangestore.StorageSet.nodes:type_name -> rangestore.NamedAddress
 	0, // 1: rangestore.TierLeaseRequest.storage_sets:type_name -> rangestore.StorageSet
-	6, // 2: rangestore.TierLease.fences:type_name -> rangestore.Mark
-	6, // 3: rangestore.FenceList.fences:type_name -> rangestore.Mark
-	0, // 4: rangestore.StorageSetRecord.sets:type_name -> rangestore.StorageSet
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	7, // 2: rangestore.TierLeaseRequest.witness_set:type_name -> rangestore.WitnessSet
+	8, // 3: rangestore.TierLease.fences:type_name -> rangestore.Mark
+	9, // 4: rangestore.TierLease.stamp:type_name -> rangestore.WitnessStamp
+	8, // 5: rangestore.FenceList.fences:type_name -> rangestore.Mark
+	0, // 6: rangestore.StorageSetRecord.sets:type_name -> rangestore.StorageSet
+	7, // 7: rangestore.PutWitnessSet.set:type_name -> rangestore.WitnessSet
+	8, // 8: rangestore.PutWitnessSet.fences:type_name -> rangestore.Mark
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_tier_lease_proto_init() }
@@ -359,13 +443,14 @@ func file_tier_lease_proto_init() {
 	}
 	file_contacts_proto_init()
 	file_witness_proto_init()
+	file_witness_set_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tier_lease_proto_rawDesc), len(file_tier_lease_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -690,6 +690,7 @@ type WitnessRequest struct {
 	// Compare the claims, but store no mark of them.
 	IsReadOnly bool `protobuf:"varint,2,opt,name=is_read_only,json=isReadOnly,proto3" json:"is_read_only,omitempty"`
 	// The controller has no record of the node at this address, and admits it after the answer. Set only with is_read_only.
+	// Only a witness of a release before cluster version 5 needs it.
 	IsAdmission   bool `protobuf:"varint,3,opt,name=is_admission,json=isAdmission,proto3" json:"is_admission,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -752,8 +753,10 @@ type WitnessResponse struct {
 	Conflicts []*Mark `protobuf:"bytes,1,rep,name=conflicts,proto3" json:"conflicts,omitempty"`
 	// Read-only requests: the highest volume ID of any member on the node's disks.
 	HighestVolumeId uint64 `protobuf:"varint,2,opt,name=highest_volume_id,json=highestVolumeId,proto3" json:"highest_volume_id,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Only for read-only requests.
+	Stamp         *WitnessStamp `protobuf:"bytes,540,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WitnessResponse) Reset() {
@@ -798,6 +801,13 @@ func (x *WitnessResponse) GetHighestVolumeId() uint64 {
 		return x.HighestVolumeId
 	}
 	return 0
+}
+
+func (x *WitnessResponse) GetStamp() *WitnessStamp {
+	if x != nil {
+		return x.Stamp
+	}
+	return nil
 }
 
 type BootRequest struct {
@@ -873,10 +883,11 @@ type BootResponse struct {
 	Fences []*Mark `protobuf:"bytes,3,rep,name=fences,proto3" json:"fences,omitempty"`
 	// The latest boots of the store that have registered with the witness's current process. It has forgotten no later boot.
 	ObservedBootIds []uint64 `protobuf:"fixed64,4,rep,packed,name=observed_boot_ids,json=observedBootIds,proto3" json:"observed_boot_ids,omitempty"`
-	// The witnesses of entry that the witness's last contacts omit, because they were decommissioned. Earlier releases send none.
+	// Before the first WitnessSet: the witnesses of entry that the witness's last contacts omit, because they were decommissioned.
 	DepartedAddresses []string `protobuf:"bytes,10,rep,name=departed_addresses,json=departedAddresses,proto3" json:"departed_addresses,omitempty"`
 	// No controller has accepted a heartbeat of the witness's process yet.
-	IsUnregistered bool `protobuf:"varint,11,opt,name=is_unregistered,json=isUnregistered,proto3" json:"is_unregistered,omitempty"`
+	IsUnregistered bool          `protobuf:"varint,11,opt,name=is_unregistered,json=isUnregistered,proto3" json:"is_unregistered,omitempty"`
+	Stamp          *WitnessStamp `protobuf:"bytes,540,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -953,25 +964,150 @@ func (x *BootResponse) GetIsUnregistered() bool {
 	return false
 }
 
-// WitnessFrame is one record of a storage disk's witness file.
+func (x *BootResponse) GetStamp() *WitnessStamp {
+	if x != nil {
+		return x.Stamp
+	}
+	return nil
+}
+
+// WitnessState is what a witness stores. Merging two is commutative and idempotent.
+type WitnessState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Stamp *WitnessStamp          `protobuf:"bytes,1,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	Boots []*BootEntry           `protobuf:"bytes,2,rep,name=boots,proto3" json:"boots,omitempty"`
+	// Marks and fences.
+	Marks         []*Mark `protobuf:"bytes,3,rep,name=marks,proto3" json:"marks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WitnessState) Reset() {
+	*x = WitnessState{}
+	mi := &file_witness_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WitnessState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WitnessState) ProtoMessage() {}
+
+func (x *WitnessState) ProtoReflect() protoreflect.Message {
+	mi := &file_witness_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WitnessState.ProtoReflect.Descriptor instead.
+func (*WitnessState) Descriptor() ([]byte, []int) {
+	return file_witness_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *WitnessState) GetStamp() *WitnessStamp {
+	if x != nil {
+		return x.Stamp
+	}
+	return nil
+}
+
+func (x *WitnessState) GetBoots() []*BootEntry {
+	if x != nil {
+		return x.Boots
+	}
+	return nil
+}
+
+func (x *WitnessState) GetMarks() []*Mark {
+	if x != nil {
+		return x.Marks
+	}
+	return nil
+}
+
+// WitnessExchange is one step of a change of the set. The response is the witness's state after it has synced the request's.
+type WitnessExchange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its stamp has no witness_id.
+	State *WitnessState `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
+	// Otherwise the response has only the stamp and the fences.
+	NeedsTable    bool `protobuf:"varint,2,opt,name=needs_table,json=needsTable,proto3" json:"needs_table,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WitnessExchange) Reset() {
+	*x = WitnessExchange{}
+	mi := &file_witness_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WitnessExchange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WitnessExchange) ProtoMessage() {}
+
+func (x *WitnessExchange) ProtoReflect() protoreflect.Message {
+	mi := &file_witness_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WitnessExchange.ProtoReflect.Descriptor instead.
+func (*WitnessExchange) Descriptor() ([]byte, []int) {
+	return file_witness_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *WitnessExchange) GetState() *WitnessState {
+	if x != nil {
+		return x.State
+	}
+	return nil
+}
+
+func (x *WitnessExchange) GetNeedsTable() bool {
+	if x != nil {
+		return x.NeedsTable
+	}
+	return false
+}
+
+// WitnessFrame is one record of a witness file.
 type WitnessFrame struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	Marks     []*Mark                `protobuf:"bytes,2,rep,name=marks,proto3" json:"marks,omitempty"`
-	Boots     []*BootEntry           `protobuf:"bytes,3,rep,name=boots,proto3" json:"boots,omitempty"`
-	// From cluster version 3: an encrypted WitnessFrame with marks whose spans name objects.
+	// Only on data disks, where releases before cluster version 5 keep them.
+	Boots []*BootEntry `protobuf:"bytes,3,rep,name=boots,proto3" json:"boots,omitempty"`
+	// An encrypted WitnessFrame with the marks whose spans name objects.
 	SealedMarks []byte `protobuf:"bytes,9,opt,name=sealed_marks,json=sealedMarks,proto3" json:"sealed_marks,omitempty"`
-	// Only in the file witness-placement, which earlier releases ignore.
-	Placement *WitnessPlacement `protobuf:"bytes,10,opt,name=placement,proto3" json:"placement,omitempty"`
-	// From cluster version 4: an encoded StorageSetRecord.
-	StorageSets   []byte `protobuf:"bytes,11,opt,name=storage_sets,json=storageSets,proto3" json:"storage_sets,omitempty"`
+	// An encoded StorageSetRecord.
+	StorageSets []byte `protobuf:"bytes,11,opt,name=storage_sets,json=storageSets,proto3" json:"storage_sets,omitempty"`
+	// Only in the state file. Its fences are in marks and sealed_marks.
+	State         *WitnessState `protobuf:"bytes,540,opt,name=state,proto3" json:"state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WitnessFrame) Reset() {
 	*x = WitnessFrame{}
-	mi := &file_witness_proto_msgTypes[10]
+	mi := &file_witness_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -983,7 +1119,7 @@ func (x *WitnessFrame) String() string {
 func (*WitnessFrame) ProtoMessage() {}
 
 func (x *WitnessFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_witness_proto_msgTypes[10]
+	mi := &file_witness_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -996,7 +1132,7 @@ func (x *WitnessFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessFrame.ProtoReflect.Descriptor instead.
 func (*WitnessFrame) Descriptor() ([]byte, []int) {
-	return file_witness_proto_rawDescGZIP(), []int{10}
+	return file_witness_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *WitnessFrame) GetClusterId() uint64 {
@@ -1027,13 +1163,6 @@ func (x *WitnessFrame) GetSealedMarks() []byte {
 	return nil
 }
 
-func (x *WitnessFrame) GetPlacement() *WitnessPlacement {
-	if x != nil {
-		return x.Placement
-	}
-	return nil
-}
-
 func (x *WitnessFrame) GetStorageSets() []byte {
 	if x != nil {
 		return x.StorageSets
@@ -1041,76 +1170,11 @@ func (x *WitnessFrame) GetStorageSets() []byte {
 	return nil
 }
 
-// WitnessPlacement is written to all working disks of a node whenever they, or those with its witness files, have changed.
-type WitnessPlacement struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	Generation uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
-	// The number of disks to which this generation was written.
-	DiskCount uint32 `protobuf:"varint,2,opt,name=disk_count,json=diskCount,proto3" json:"disk_count,omitempty"`
-	// The witness file of this disk is kept current until a later generation.
-	HasCopy bool `protobuf:"varint,3,opt,name=has_copy,json=hasCopy,proto3" json:"has_copy,omitempty"`
-	// The number of the node's directories, with the failed ones.
-	DirectoryCount uint32 `protobuf:"varint,4,opt,name=directory_count,json=directoryCount,proto3" json:"directory_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
-}
-
-func (x *WitnessPlacement) Reset() {
-	*x = WitnessPlacement{}
-	mi := &file_witness_proto_msgTypes[11]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *WitnessPlacement) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*WitnessPlacement) ProtoMessage() {}
-
-func (x *WitnessPlacement) ProtoReflect() protoreflect.Message {
-	mi := &file_witness_proto_msgTypes[11]
+func (x *WitnessFrame) GetState() *WitnessState {
 	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
+		return x.State
 	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use WitnessPlacement.ProtoReflect.Descriptor instead.
-func (*WitnessPlacement) Descriptor() ([]byte, []int) {
-	return file_witness_proto_rawDescGZIP(), []int{11}
-}
-
-func (x *WitnessPlacement) GetGeneration() uint64 {
-	if x != nil {
-		return x.Generation
-	}
-	return 0
-}
-
-func (x *WitnessPlacement) GetDiskCount() uint32 {
-	if x != nil {
-		return x.DiskCount
-	}
-	return 0
-}
-
-func (x *WitnessPlacement) GetHasCopy() bool {
-	if x != nil {
-		return x.HasCopy
-	}
-	return false
-}
-
-func (x *WitnessPlacement) GetDirectoryCount() uint32 {
-	if x != nil {
-		return x.DirectoryCount
-	}
-	return 0
+	return nil
 }
 
 type Witness struct {
@@ -1124,7 +1188,7 @@ type Witness struct {
 
 func (x *Witness) Reset() {
 	*x = Witness{}
-	mi := &file_witness_proto_msgTypes[12]
+	mi := &file_witness_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1136,7 +1200,7 @@ func (x *Witness) String() string {
 func (*Witness) ProtoMessage() {}
 
 func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_witness_proto_msgTypes[12]
+	mi := &file_witness_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1149,7 +1213,7 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witness.ProtoReflect.Descriptor instead.
 func (*Witness) Descriptor() ([]byte, []int) {
-	return file_witness_proto_rawDescGZIP(), []int{12}
+	return file_witness_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Witness) GetAddress() string {
@@ -1173,17 +1237,18 @@ func (x *Witness) GetIsLive() bool {
 	return false
 }
 
-// WitnessList is storage nodes in rank order.
 type WitnessList struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Witnesses     []*Witness             `protobuf:"bytes,1,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The members of set, and then the other storage nodes in rank order.
+	Witnesses     []*Witness  `protobuf:"bytes,1,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
+	Set           *WitnessSet `protobuf:"bytes,540,opt,name=set,proto3" json:"set,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WitnessList) Reset() {
 	*x = WitnessList{}
-	mi := &file_witness_proto_msgTypes[13]
+	mi := &file_witness_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1195,7 +1260,7 @@ func (x *WitnessList) String() string {
 func (*WitnessList) ProtoMessage() {}
 
 func (x *WitnessList) ProtoReflect() protoreflect.Message {
-	mi := &file_witness_proto_msgTypes[13]
+	mi := &file_witness_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1208,12 +1273,19 @@ func (x *WitnessList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessList.ProtoReflect.Descriptor instead.
 func (*WitnessList) Descriptor() ([]byte, []int) {
-	return file_witness_proto_rawDescGZIP(), []int{13}
+	return file_witness_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WitnessList) GetWitnesses() []*Witness {
 	if x != nil {
 		return x.Witnesses
+	}
+	return nil
+}
+
+func (x *WitnessList) GetSet() *WitnessSet {
+	if x != nil {
+		return x.Set
 	}
 	return nil
 }
@@ -1231,7 +1303,7 @@ type RangeCheck struct {
 
 func (x *RangeCheck) Reset() {
 	*x = RangeCheck{}
-	mi := &file_witness_proto_msgTypes[14]
+	mi := &file_witness_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1243,7 +1315,7 @@ func (x *RangeCheck) String() string {
 func (*RangeCheck) ProtoMessage() {}
 
 func (x *RangeCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_witness_proto_msgTypes[14]
+	mi := &file_witness_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1256,7 +1328,7 @@ func (x *RangeCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeCheck.ProtoReflect.Descriptor instead.
 func (*RangeCheck) Descriptor() ([]byte, []int) {
-	return file_witness_proto_rawDescGZIP(), []int{14}
+	return file_witness_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RangeCheck) GetIsRolledBack() bool {
@@ -1284,7 +1356,7 @@ type ResumeRange struct {
 
 func (x *ResumeRange) Reset() {
 	*x = ResumeRange{}
-	mi := &file_witness_proto_msgTypes[15]
+	mi := &file_witness_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1296,7 +1368,7 @@ func (x *ResumeRange) String() string {
 func (*ResumeRange) ProtoMessage() {}
 
 func (x *ResumeRange) ProtoReflect() protoreflect.Message {
-	mi := &file_witness_proto_msgTypes[15]
+	mi := &file_witness_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1309,7 +1381,7 @@ func (x *ResumeRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeRange.ProtoReflect.Descriptor instead.
 func (*ResumeRange) Descriptor() ([]byte, []int) {
-	return file_witness_proto_rawDescGZIP(), []int{15}
+	return file_witness_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ResumeRange) GetQuarantine() *UptimeInterval {
@@ -1330,7 +1402,7 @@ type UptimeInterval struct {
 
 func (x *UptimeInterval) Reset() {
 	*x = UptimeInterval{}
-	mi := &file_witness_proto_msgTypes[16]
+	mi := &file_witness_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1342,7 +1414,7 @@ func (x *UptimeInterval) String() string {
 func (*UptimeInterval) ProtoMessage() {}
 
 func (x *UptimeInterval) ProtoReflect() protoreflect.Message {
-	mi := &file_witness_proto_msgTypes[16]
+	mi := &file_witness_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1355,7 +1427,7 @@ func (x *UptimeInterval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UptimeInterval.ProtoReflect.Descriptor instead.
 func (*UptimeInterval) Descriptor() ([]byte, []int) {
-	return file_witness_proto_rawDescGZIP(), []int{16}
+	return file_witness_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *UptimeInterval) GetStartUs() int64 {
@@ -1377,7 +1449,7 @@ var File_witness_proto protoreflect.FileDescriptor
 const file_witness_proto_rawDesc = "" +
 	"\n" +
 	"\rwitness.proto\x12\n" +
-	"rangestore\x1a\fcommon.proto\x1a\x0eevidence.proto\"<\n" +
+	"rangestore\x1a\fcommon.proto\x1a\x0eevidence.proto\x1a\x11witness_set.proto\"<\n" +
 	"\x03Era\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12%\n" +
 	"\x0estart_progress\x18\x02 \x01(\x04R\rstartProgress\"\xc4\x01\n" +
@@ -1435,15 +1507,16 @@ const file_witness_proto_rawDesc = "" +
 	"\x06claims\x18\x01 \x03(\v2\x11.rangestore.ClaimR\x06claims\x12 \n" +
 	"\fis_read_only\x18\x02 \x01(\bR\n" +
 	"isReadOnly\x12!\n" +
-	"\fis_admission\x18\x03 \x01(\bR\visAdmission\"m\n" +
+	"\fis_admission\x18\x03 \x01(\bR\visAdmission\"\x9e\x01\n" +
 	"\x0fWitnessResponse\x12.\n" +
 	"\tconflicts\x18\x01 \x03(\v2\x10.rangestore.MarkR\tconflicts\x12*\n" +
-	"\x11highest_volume_id\x18\x02 \x01(\x04R\x0fhighestVolumeId\"\x85\x01\n" +
+	"\x11highest_volume_id\x18\x02 \x01(\x04R\x0fhighestVolumeId\x12/\n" +
+	"\x05stamp\x18\x9c\x04 \x01(\v2\x18.rangestore.WitnessStampR\x05stamp\"\x85\x01\n" +
 	"\vBootRequest\x12+\n" +
 	"\x05entry\x18\x01 \x01(\v2\x15.rangestore.BootEntryR\x05entry\x12 \n" +
 	"\fis_read_only\x18\x02 \x01(\bR\n" +
 	"isReadOnly\x12'\n" +
-	"\x05spans\x18\x03 \x03(\v2\x11.rangestore.ClaimR\x05spans\"\x91\x02\n" +
+	"\x05spans\x18\x03 \x03(\v2\x11.rangestore.ClaimR\x05spans\"\xc2\x02\n" +
 	"\fBootResponse\x12+\n" +
 	"\x05entry\x18\x01 \x01(\v2\x15.rangestore.BootEntryR\x05entry\x12&\n" +
 	"\x05marks\x18\x02 \x03(\v2\x10.rangestore.MarkR\x05marks\x12(\n" +
@@ -1451,30 +1524,32 @@ const file_witness_proto_rawDesc = "" +
 	"\x11observed_boot_ids\x18\x04 \x03(\x06R\x0fobservedBootIds\x12-\n" +
 	"\x12departed_addresses\x18\n" +
 	" \x03(\tR\x11departedAddresses\x12'\n" +
-	"\x0fis_unregistered\x18\v \x01(\bR\x0eisUnregistered\"\x84\x02\n" +
+	"\x0fis_unregistered\x18\v \x01(\bR\x0eisUnregistered\x12/\n" +
+	"\x05stamp\x18\x9c\x04 \x01(\v2\x18.rangestore.WitnessStampR\x05stamp\"\x93\x01\n" +
+	"\fWitnessState\x12.\n" +
+	"\x05stamp\x18\x01 \x01(\v2\x18.rangestore.WitnessStampR\x05stamp\x12+\n" +
+	"\x05boots\x18\x02 \x03(\v2\x15.rangestore.BootEntryR\x05boots\x12&\n" +
+	"\x05marks\x18\x03 \x03(\v2\x10.rangestore.MarkR\x05marks\"b\n" +
+	"\x0fWitnessExchange\x12.\n" +
+	"\x05state\x18\x01 \x01(\v2\x18.rangestore.WitnessStateR\x05state\x12\x1f\n" +
+	"\vneeds_table\x18\x02 \x01(\bR\n" +
+	"needsTable\"\xff\x01\n" +
 	"\fWitnessFrame\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12&\n" +
 	"\x05marks\x18\x02 \x03(\v2\x10.rangestore.MarkR\x05marks\x12+\n" +
 	"\x05boots\x18\x03 \x03(\v2\x15.rangestore.BootEntryR\x05boots\x12!\n" +
-	"\fsealed_marks\x18\t \x01(\fR\vsealedMarks\x12:\n" +
-	"\tplacement\x18\n" +
-	" \x01(\v2\x1c.rangestore.WitnessPlacementR\tplacement\x12!\n" +
-	"\fstorage_sets\x18\v \x01(\fR\vstorageSets\"\x95\x01\n" +
-	"\x10WitnessPlacement\x12\x1e\n" +
-	"\n" +
-	"generation\x18\x01 \x01(\x04R\n" +
-	"generation\x12\x1d\n" +
-	"\n" +
-	"disk_count\x18\x02 \x01(\rR\tdiskCount\x12\x19\n" +
-	"\bhas_copy\x18\x03 \x01(\bR\ahasCopy\x12'\n" +
-	"\x0fdirectory_count\x18\x04 \x01(\rR\x0edirectoryCount\"U\n" +
+	"\fsealed_marks\x18\t \x01(\fR\vsealedMarks\x12!\n" +
+	"\fstorage_sets\x18\v \x01(\fR\vstorageSets\x12/\n" +
+	"\x05state\x18\x9c\x04 \x01(\v2\x18.rangestore.WitnessStateR\x05stateJ\x04\b\n" +
+	"\x10\v\"U\n" +
 	"\aWitness\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x17\n" +
-	"\ais_live\x18\x03 \x01(\bR\x06isLive\"@\n" +
+	"\ais_live\x18\x03 \x01(\bR\x06isLive\"k\n" +
 	"\vWitnessList\x121\n" +
-	"\twitnesses\x18\x01 \x03(\v2\x13.rangestore.WitnessR\twitnesses\"S\n" +
+	"\twitnesses\x18\x01 \x03(\v2\x13.rangestore.WitnessR\twitnesses\x12)\n" +
+	"\x03set\x18\x9c\x04 \x01(\v2\x16.rangestore.WitnessSetR\x03set\"S\n" +
 	"\n" +
 	"RangeCheck\x12$\n" +
 	"\x0eis_rolled_back\x18\x01 \x01(\bR\fisRolledBack\x12\x1f\n" +
@@ -1507,54 +1582,64 @@ func file_witness_proto_rawDescGZIP() []byte {
 }
 
 var file_witness_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_witness_proto_goTypes = []any{
-	(Suspension)(0),          // 0: rangestore.Suspension
-	(*Era)(nil),              // 1: rangestore.Era
-	(*History)(nil),          // 2: rangestore.History
-	(*RangeLoss)(nil),        // 3: rangestore.RangeLoss
-	(*Mark)(nil),             // 4: rangestore.Mark
-	(*HistoryChange)(nil),    // 5: rangestore.HistoryChange
-	(*Claim)(nil),            // 6: rangestore.Claim
-	(*WitnessRequest)(nil),   // 7: rangestore.WitnessRequest
-	(*WitnessResponse)(nil),  // 8: rangestore.WitnessResponse
-	(*BootRequest)(nil),      // 9: rangestore.BootRequest
-	(*BootResponse)(nil),     // 10: rangestore.BootResponse
-	(*WitnessFrame)(nil),     // 11: rangestore.WitnessFrame
-	(*WitnessPlacement)(nil), // 12: rangestore.WitnessPlacement
-	(*Witness)(nil),          // 13: rangestore.Witness
-	(*WitnessList)(nil),      // 14: rangestore.WitnessList
-	(*RangeCheck)(nil),       // 15: rangestore.RangeCheck
-	(*ResumeRange)(nil),      // 16: rangestore.ResumeRange
-	(*UptimeInterval)(nil),   // 17: rangestore.UptimeInterval
-	(*TimeSample)(nil),       // 18: rangestore.TimeSample
-	(*BootEntry)(nil),        // 19: rangestore.BootEntry
+	(Suspension)(0),         // 0: rangestore.Suspension
+	(*Era)(nil),             // 1: rangestore.Era
+	(*History)(nil),         // 2: rangestore.History
+	(*RangeLoss)(nil),       // 3: rangestore.RangeLoss
+	(*Mark)(nil),            // 4: rangestore.Mark
+	(*HistoryChange)(nil),   // 5: rangestore.HistoryChange
+	(*Claim)(nil),           // 6: rangestore.Claim
+	(*WitnessRequest)(nil),  // 7: rangestore.WitnessRequest
+	(*WitnessResponse)(nil), // 8: rangestore.WitnessResponse
+	(*BootRequest)(nil),     // 9: rangestore.BootRequest
+	(*BootResponse)(nil),    // 10: rangestore.BootResponse
+	(*WitnessState)(nil),    // 11: rangestore.WitnessState
+	(*WitnessExchange)(nil), // 12: rangestore.WitnessExchange
+	(*WitnessFrame)(nil),    // 13: rangestore.WitnessFrame
+	(*Witness)(nil),         // 14: rangestore.Witness
+	(*WitnessList)(nil),     // 15: rangestore.WitnessList
+	(*RangeCheck)(nil),      // 16: rangestore.RangeCheck
+	(*ResumeRange)(nil),     // 17: rangestore.ResumeRange
+	(*UptimeInterval)(nil),  // 18: rangestore.UptimeInterval
+	(*TimeSample)(nil),      // 19: rangestore.TimeSample
+	(*WitnessStamp)(nil),    // 20: rangestore.WitnessStamp
+	(*BootEntry)(nil),       // 21: rangestore.BootEntry
+	(*WitnessSet)(nil),      // 22: rangestore.WitnessSet
 }
 var file_witness_proto_depIdxs = []int32{
 	1,  // 0: rangestore.History.eras:type_name -> rangestore.Era
 	4,  // 1: rangestore.History.forgotten_mark:type_name -> rangestore.Mark
 	3,  // 2: rangestore.History.loss:type_name -> rangestore.RangeLoss
-	18, // 3: rangestore.RangeLoss.newest_sample:type_name -> rangestore.TimeSample
+	19, // 3: rangestore.RangeLoss.newest_sample:type_name -> rangestore.TimeSample
 	1,  // 4: rangestore.Mark.eras:type_name -> rangestore.Era
 	4,  // 5: rangestore.HistoryChange.forgotten_mark:type_name -> rangestore.Mark
 	2,  // 6: rangestore.Claim.history:type_name -> rangestore.History
 	6,  // 7: rangestore.WitnessRequest.claims:type_name -> rangestore.Claim
 	4,  // 8: rangestore.WitnessResponse.conflicts:type_name -> rangestore.Mark
-	19, // 9: rangestore.BootRequest.entry:type_name -> rangestore.BootEntry
-	6,  // 10: rangestore.BootRequest.spans:type_name -> rangestore.Claim
-	19, // 11: rangestore.BootResponse.entry:type_name -> rangestore.BootEntry
-	4,  // 12: rangestore.BootResponse.marks:type_name -> rangestore.Mark
-	4,  // 13: rangestore.BootResponse.fences:type_name -> rangestore.Mark
-	4,  // 14: rangestore.WitnessFrame.marks:type_name -> rangestore.Mark
-	19, // 15: rangestore.WitnessFrame.boots:type_name -> rangestore.BootEntry
-	12, // 16: rangestore.WitnessFrame.placement:type_name -> rangestore.WitnessPlacement
-	13, // 17: rangestore.WitnessList.witnesses:type_name -> rangestore.Witness
-	17, // 18: rangestore.ResumeRange.quarantine:type_name -> rangestore.UptimeInterval
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	20, // 9: rangestore.WitnessResponse.stamp:type_name -> rangestore.WitnessStamp
+	21, // 10: rangestore.BootRequest.entry:type_name -> rangestore.BootEntry
+	6,  // 11: rangestore.BootRequest.spans:type_name -> rangestore.Claim
+	21, // 12: rangestore.BootResponse.entry:type_name -> rangestore.BootEntry
+	4,  // 13: rangestore.BootResponse.marks:type_name -> rangestore.Mark
+	4,  // 14: rangestore.BootResponse.fences:type_name -> rangestore.Mark
+	20, // 15: rangestore.BootResponse.stamp:type_name -> rangestore.WitnessStamp
+	20, // 16: rangestore.WitnessState.stamp:type_name -> rangestore.WitnessStamp
+	21, // 17: rangestore.WitnessState.boots:type_name -> rangestore.BootEntry
+	4,  // 18: rangestore.WitnessState.marks:type_name -> rangestore.Mark
+	11, // 19: rangestore.WitnessExchange.state:type_name -> rangestore.WitnessState
+	4,  // 20: rangestore.WitnessFrame.marks:type_name -> rangestore.Mark
+	21, // 21: rangestore.WitnessFrame.boots:type_name -> rangestore.BootEntry
+	11, // 22: rangestore.WitnessFrame.state:type_name -> rangestore.WitnessState
+	14, // 23: rangestore.WitnessList.witnesses:type_name -> rangestore.Witness
+	22, // 24: rangestore.WitnessList.set:type_name -> rangestore.WitnessSet
+	18, // 25: rangestore.ResumeRange.quarantine:type_name -> rangestore.UptimeInterval
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_witness_proto_init() }
@@ -1564,13 +1649,14 @@ func file_witness_proto_init() {
 	}
 	file_common_proto_init()
 	file_evidence_proto_init()
+	file_witness_set_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_witness_proto_rawDesc), len(file_witness_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -159,9 +159,31 @@ func (b *Boot) SetWitnesses(addresses []string) {
 	b.updateTracker(func(tracker *evidence.Tracker) { tracker.SetWitnesses(addresses) })
 }
 
+// GetWitnessSet returns the newest set that the store knows, or nil. It is immutable.
+func (b *Boot) GetWitnessSet() *pb.WitnessSet { return b.getVerdict().WitnessSet }
+
+// AdoptWitnessSet takes a set from any source, or nil.
+func (b *Boot) AdoptWitnessSet(set *pb.WitnessSet) {
+	if witness.IsNewerSet(set, b.GetWitnessSet()) {
+		b.updateTracker(func(tracker *evidence.Tracker) { tracker.AdoptSet(set.CloneVT()) })
+	}
+}
+
+// exchangeWitnessSets lets a store whose witnesses have all been replaced find their successors without a controller.
+func (b *Boot) exchangeWitnessSets(sender *peer, batch *pb.RaftBatch) {
+	// A disk without a number first has to learn from recovery reports whether it needs one.
+	if batch.WitnessSet != nil && len(b.getVerdict().WitnessAddresses) > 0 {
+		b.AdoptWitnessSet(batch.WitnessSet)
+	}
+	if set := b.GetWitnessSet(); set.GetVersion() > batch.WitnessSetVersion {
+		sender.addToOutbox(func(outbox *pb.RaftBatch) { outbox.WitnessSet = set })
+	}
+}
+
 // stampBatch adds what peers need to know of the boot.
 func (b *Boot) stampBatch(batch *pb.RaftBatch) {
 	verdict := b.getVerdict()
+	batch.WitnessSetVersion = verdict.WitnessSet.GetVersion()
 	if len(verdict.ProvenBootIDs) > 0 {
 		batch.ProvenBootId = verdict.ProvenBootIDs[0]
 	}
@@ -213,14 +235,15 @@ func (b *Boot) PlanRound() (*BootRound, error) {
 	return &BootRound{round, request}, nil
 }
 
-// FinishRound takes the responses to round, by address.
-func (b *Boot) FinishRound(round *BootRound, answers map[string]*pb.BootResponse) {
+// FinishRound takes the responses to round, by address, and reports whether the next round should follow at once.
+func (b *Boot) FinishRound(round *BootRound, answers map[string]*pb.BootResponse) (hasAdvanced bool) {
 	for _, answer := range answers {
 		if len(answer.Fences) > 0 && b.store.FenceSpans(answer.Fences) != nil {
-			return // The store has stopped.
+			return false // The store has stopped.
 		}
 	}
-	b.advanceRegistration(func(tracker *evidence.Tracker) { tracker.RecordAnswers(round.Round, answers) })
+	b.advanceRegistration(func(tracker *evidence.Tracker) { hasAdvanced = tracker.RecordAnswers(round.Round, answers) })
+	return hasAdvanced
 }
 
 // advanceRegistration runs change, and logs a rise in the number of witnesses that the next boot can count.

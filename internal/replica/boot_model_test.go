@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"testing"
@@ -51,7 +50,7 @@ func (n *simulatedNode) stopCleanly() *crashfs.FS {
 	return n.takeImage()
 }
 
-// enableNumbering acts as if the cluster had reached version 3.
+// enableNumbering acts as if the storage nodes had joined.
 func (s *simulation) enableNumbering() {
 	s.isNumberingEnabled = true
 	s.runTicks(1, s.listAll()...)
@@ -62,6 +61,10 @@ func (n *simulatedNode) runBootRounds() (hasWorked bool) {
 	s := n.simulation
 	// The list comes from the controller, which a store that has just started may not reach.
 	hasController := n.boot.getVerdict().MayVote && n.isRecovered() || s.isControllerUp
+	if s.isNumberingEnabled && hasController {
+		s.updateSet()
+		n.boot.AdoptWitnessSet(s.set)
+	}
 	if s.isNumberingEnabled && hasController && !slices.Equal(n.listedWitnesses, s.listedWitnesses) {
 		n.listedWitnesses = s.listedWitnesses
 		n.boot.SetWitnesses(n.listedWitnesses)
@@ -83,11 +86,13 @@ func (n *simulatedNode) runBootRounds() (hasWorked bool) {
 	if s.defect == defectOneConfirmation && round.IsReadOnly && len(answers) > 0 {
 		first := answers[slices.Min(slices.Collect(maps.Keys(answers)))]
 		for _, address := range round.Addresses {
-			answers[address] = cmp.Or(answers[address], first)
+			if answers[address] == nil {
+				answers[address] = first.CloneVT()
+				answers[address].Stamp.WitnessId = s.witnesses[address].ID
+			}
 		}
 	}
-	n.boot.FinishRound(round, answers)
-	return len(answers) > 0 && !s.areAnswersLost || verdict != n.boot.getVerdict()
+	return n.boot.FinishRound(round, answers) && !s.areAnswersLost || verdict != n.boot.getVerdict()
 }
 
 // publishStorageNodes gives the witnesses that run the contacts of a controller.
@@ -121,6 +126,7 @@ func (n *simulatedNode) askWitness(w *simulatedWitness, request *pb.BootRequest)
 	case defectNoWitnessRestarts:
 		response.ObservedBootIds = []uint64{previous.GetBootId()}
 	case defectNoWitnessPointer:
+		response.Stamp.Set = nil
 		if response.Entry != nil && previous != nil {
 			response.Entry.WitnessAddresses = previous.WitnessAddresses
 		}
@@ -176,7 +182,7 @@ func (m *modelRun) writeAndRestoreStoppedDisks(key keys.RangeKey) {
 	m.runTicks(m.random.IntN(4*silenceTicks), m.connected...)
 }
 
-// changeWitnesses starts the numbering, or replaces one listed witness, or erases or restores the one that is unreliable.
+// changeWitnesses starts the numbering, or ends cluster version 4, or replaces one listed witness, or erases or restores the one that is unreliable.
 func (m *modelRun) changeWitnesses(*simulatedNode, keys.RangeKey) {
 	m.areAnswersLost, m.isControllerUp = m.random.IntN(3) == 0, m.random.IntN(3) == 0
 	switch choice := m.random.IntN(4); {
@@ -190,6 +196,8 @@ func (m *modelRun) changeWitnesses(*simulatedNode, keys.RangeKey) {
 			m.listedWitnesses = append(slices.Clone(m.listedWitnesses[1:]), added)
 			m.coverage.witnessChanges.Add(1)
 		}
+	case choice == 3 && m.witnessRandom.IntN(2) == 0:
+		m.isVersion4 = false
 	case choice == 1:
 		m.witnessImages = append(m.witnessImages, m.witnesses[unreliableWitness].cloneWitness())
 	case choice == 2:

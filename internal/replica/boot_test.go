@@ -8,16 +8,23 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/keys"
-	"github.com/rangestore/rangestore/internal/knownissue"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/replica/evidence"
 )
 
-// withNumbering runs script at cluster version 3. The witnesses get no marks, so that only the evidence protects a write.
+// withNumbering runs script with numbered boots. The witnesses get no marks, so that only the evidence protects a write.
 func withNumbering(script func(*simulation, keys.RangeKey)) func(*simulation, keys.RangeKey) {
 	return func(s *simulation, key keys.RangeKey) {
 		s.areMarksLost = true
 		s.enableNumbering()
+		script(s, key)
+	}
+}
+
+// atVersion4 runs a script of the rules that apply before the first witness set.
+func atVersion4(script func(*simulation, keys.RangeKey)) func(*simulation, keys.RangeKey) {
+	return func(s *simulation, key keys.RangeKey) {
+		s.isVersion4 = true
 		script(s, key)
 	}
 }
@@ -301,20 +308,20 @@ func TestBareMajorityWithARestartedWitnessProvesNothing(t *testing.T) {
 	}))
 }
 
-// While node 0 is down, 2 of its 4 witnesses are replaced. Had it meanwhile run on another host and skipped the other 2, those
-// would answer the same.
-func TestKnownIssueNoResumptionAfterHalfOfTheWitnessesWereReplaced(t *testing.T) {
-	requireScriptPasses(t, 3, 3, withNumbering(func(s *simulation, key keys.RangeKey) {
-		s.listedWitnesses = s.listedWitnesses[:4]
-		s.runTicks(1, s.listAll()...)
-		s.listedWitnesses = []string{getWitnessAddress(2), getWitnessAddress(3), getWitnessAddress(5), getWitnessAddress(6)}
-		s.runTicks(1, 1, 2)
-		s.setWitnessesDown(0, 1)
-		s.restartNodes(nil, 0)
-		knownissue.RequireSymptom(t, !s.tryWriteAmong(key, 0, 1), "a majority waits after half of one node's witnesses were replaced")
-		s.nodes[0].confirmDisk()
-		require.True(t, s.tryWriteAmong(key, 0, 1))
-	}))
+// While node 0 is down, half or all of its 4 witnesses are replaced, and then stop. It reaches no controller after its start.
+func TestMajorityResumesAfterTheWitnessesWereReplaced(t *testing.T) {
+	for _, first := range []int{2, 4} {
+		requireScriptPasses(t, 3, 3, func(s *simulation, key keys.RangeKey) {
+			s.isVersion4, s.listedWitnesses = false, s.listedWitnesses[:4]
+			s.enableNumbering()
+			s.listedWitnesses = slices.Sorted(maps.Keys(s.witnesses))[first:][:4]
+			s.runTicks(1, 1, 2)
+			s.setWitnessesDown([]int{0, 1, 2, 3}[:first]...)
+			s.inFlight = nil
+			s.restartNodes(nil, 0)
+			require.True(t, s.tryWriteAmong(key, 0, 1))
+		})
+	}
 }
 
 func TestMajorityResumesAfterCrashesDuringBootRegistration(t *testing.T) {
@@ -552,7 +559,7 @@ func TestRestoredDiskIsStaleWhileAReplicaThatItLackedRecovers(t *testing.T) {
 
 // An image that names the former witnesses could otherwise find a majority of them that points nowhere.
 func TestBootKeepsItsWitnessesUntilTheirMajorityPointsToTheNewOnes(t *testing.T) {
-	requireScriptPasses(t, 3, 3, withNumbering(func(s *simulation, _ keys.RangeKey) {
+	requireScriptPasses(t, 3, 3, atVersion4(withNumbering(func(s *simulation, _ keys.RangeKey) {
 		former := s.listedWitnesses
 		s.setWitnessesDown(0, 1, 2)
 		s.listedWitnesses = slices.Sorted(maps.Keys(s.witnesses))
@@ -561,7 +568,7 @@ func TestBootKeepsItsWitnessesUntilTheirMajorityPointsToTheNewOnes(t *testing.T)
 		s.setWitnessesDown(0, 1)
 		s.runTicks(1, s.listAll()...)
 		require.Equal(t, s.listedWitnesses, s.nodes[0].boot.getVerdict().WitnessAddresses)
-	}))
+	})))
 }
 
 // All witnesses of node 0 are decommissioned while it is stopped, and miss its next boot. Then they start again beside its image.
@@ -608,4 +615,26 @@ func TestDestroyedWitnessesOfARecoveryKeepAPendingConfirmation(t *testing.T) {
 		require.True(t, s.nodes[0].ListHistories()[0].MayResume(WitnessAnswers{}))
 		require.Equal(t, []string{"destroyed:1"}, s.nodes[0].boot.ListDestroyedAddresses())
 	}))
+}
+
+// The absent witnesses could be behind a partition, and later confirm an image of the previous boot.
+func TestRollingRestartWithoutAMajorityOfTheWitnessesWaitsForThemOrTheOperator(t *testing.T) {
+	for _, areDestroyed := range []bool{false, true} {
+		requireScriptPasses(t, 3, 3, withNumbering(func(s *simulation, key keys.RangeKey) {
+			s.setWitnessesDown(0, 1, 2)
+			s.nodes[0].restartFrom(s.nodes[0].stopCleanly())
+			require.True(t, s.tryWriteAmong(key, s.listAll()...))
+			s.nodes[1].restartFrom(s.nodes[1].stopCleanly())
+			require.False(t, s.tryWriteAmong(key, s.listAll()...))
+			require.Equal(t, pb.BootBlockReason_BOOT_BLOCK_REASON_ABSENT_WITNESSES, s.nodes[1].boot.GetObstacle())
+			require.Equal(t, s.listedWitnesses[:3], s.nodes[1].ListAwaitedWitnesses())
+			if areDestroyed {
+				request := &pb.StoreRequest{ConfirmDisk: true, SkipAbsentWitnesses: true, DestroyedWitnessAddresses: s.listedWitnesses[:3]}
+				s.applyRequest(request, s.listAll()...)
+			} else {
+				s.reconnectWitnesses()
+			}
+			require.True(t, s.tryWriteAmong(key, s.listAll()...))
+		}))
+	}
 }

@@ -43,6 +43,7 @@ func (s *Store) receiveBatch(batch *pb.RaftBatch) {
 		s.dispatchRecoveryRequest(sender, request)
 	}
 	s.boot.adoptWitnesses(batch.WitnessAddresses)
+	s.boot.exchangeWitnessSets(sender, batch)
 	for _, report := range batch.RecoveryReports {
 		if r := s.registry.findByID(report.RangeId); r != nil {
 			r.postCall(func() { r.handleRecoveryReport(report) })

@@ -142,12 +142,12 @@
 // and moves. Its leader sends that progress and its log position to the first 7 live witnesses, and every 10 s to the others.
 // No request waits for this, and an idle range sends nothing.
 //
-// A restarted replica votes for no log behind the witnessed position. So restored disks elect nobody, and the newest log wins
-// when it returns.
+// A restarted replica votes for no log behind the last entry that raised the witnessed progress. So restored disks elect nobody,
+// and a log with every write wins when it returns. A follower with committed entries that the leader lacks is replaced, or
+// suspends the range; see contradiction.go.
 //
 // A range also records the boots of its stores. If a majority is still in those boots, as after a failover or a rolling
-// restart, a new leader serves at once. Otherwise it first needs answers from a majority of the 31, or else of all storage
-// nodes:
+// restart, a new leader serves at once. Otherwise it first needs answers from a majority of the witnesses:
 //
 //   - If they do not answer, the range waits: ranges_awaiting_witnesses.
 //   - If they know progress that it lacks, now or later, it refuses reads, writes, reclaiming, splits and moves:

@@ -19,16 +19,3 @@ func TestKnownIssueNoResumptionAfterAPowerLossWithADeadNode(t *testing.T) {
 		require.True(t, s.tryWriteAmong(key, 0, 1))
 	}))
 }
-
-// The absent witnesses could later confirm an image of the previous boot.
-func TestKnownIssueRollingRestartWithoutAMajorityOfTheWitnessesStopsTheRange(t *testing.T) {
-	requireScriptPasses(t, 3, 3, withNumbering(func(s *simulation, key keys.RangeKey) {
-		s.setWitnessesDown(0, 1, 2)
-		s.nodes[0].restartFrom(s.nodes[0].stopCleanly())
-		require.True(t, s.tryWriteAmong(key, s.listAll()...))
-		s.nodes[1].restartFrom(s.nodes[1].stopCleanly())
-		knownissue.RequireSymptom(t, !s.tryWriteAmong(key, s.listAll()...), "restarted metadata nodes wait for a majority of the storage nodes")
-		s.reconnectWitnesses()
-		require.True(t, s.tryWriteAmong(key, s.listAll()...))
-	}))
-}

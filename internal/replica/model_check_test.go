@@ -15,6 +15,7 @@ import (
 	"github.com/rangestore/rangestore/internal/crashfs"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/witness"
 )
 
 var (
@@ -67,7 +68,8 @@ func runSchedule(seed uint64, defect recoveryDefect, coverage *modelCoverage) an
 	// A fifth of the schedules stays at cluster version 2, and a fifth reaches version 3 on the way. The
 	// defects of recovery are tried at version 2, where no evidence makes up for them.
 	m.mayEnableNumbering = seed%5 > 0 && defect != defectNoRecovery && defect != defectMutualVouching
-	m.witnessImages = []*simulatedWitness{{}}
+	// The first image is that of an erased node. A third of the schedules begins without a witness set.
+	m.witnessImages, m.isVersion4 = []*simulatedWitness{{Table: witness.Table{ID: 100}}}, seed%3 == 1
 	if seed%3 == 0 {
 		m.isConnectionReset = func(from, to int) bool { return !m.areConnected(from, to) }
 	}

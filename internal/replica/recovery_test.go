@@ -10,21 +10,30 @@ import (
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
-// runScript runs script on one range whose leader is node 1, and then expects convergence.
-func runScript(voterCount, nodeCount int, defect recoveryDefect, script func(*simulation, keys.RangeKey)) any {
-	s, key := newSimulation(1, nodeCount), makeTestKey(0)
-	s.defect = defect
-	return s.runScript(func() {
-		s.bootstrapRanges(voterCount, 1)
-		s.moveLeader(key, 1)
-		script(s, key)
-		s.checkLiveness(key)
-	})
+// runScript runs script on one range whose leader is node 1, and then expects convergence. A script that has used a witness set runs
+// again at cluster version 4. It returns the failure of each run, or nil for one that has passed.
+func runScript(voterCount, nodeCount int, defect recoveryDefect, script func(*simulation, keys.RangeKey)) (failures []any) {
+	for _, isVersion4 := range []bool{false, true} {
+		s, key := newSimulation(1, nodeCount), makeTestKey(0)
+		s.defect, s.isVersion4 = defect, isVersion4
+		failures = append(failures, s.runScript(func() {
+			s.bootstrapRanges(voterCount, 1)
+			s.moveLeader(key, 1)
+			script(s, key)
+			s.checkLiveness(key)
+		}))
+		if s.set == nil {
+			break
+		}
+	}
+	return failures
 }
 
 func requireScriptPasses(t *testing.T, voterCount, nodeCount int, script func(*simulation, keys.RangeKey)) {
 	t.Helper()
-	require.Nil(t, runScript(voterCount, nodeCount, defectNone, script))
+	for index, failure := range runScript(voterCount, nodeCount, defectNone, script) {
+		require.Nil(t, failure, "run %d", index)
+	}
 }
 
 // requireRecoveryPrevents expects script to be safe, and to violate safety when recovery is skipped.
@@ -37,8 +46,9 @@ func requireRecoveryPrevents(t *testing.T, voterCount, nodeCount int, script fun
 func requireDefectViolatesSafety(t *testing.T, voterCount, nodeCount int, defect recoveryDefect, script func(*simulation, keys.RangeKey)) {
 	t.Helper()
 	requireScriptPasses(t, voterCount, nodeCount, script)
-	failure := runScript(voterCount, nodeCount, defect, script)
-	require.IsType(t, violation(""), failure, "with defect %d: %v", defect, failure)
+	for index, failure := range runScript(voterCount, nodeCount, defect, script) {
+		require.IsType(t, violation(""), failure, "run %d with defect %d: %v", index, defect, failure)
+	}
 }
 
 // electLeader runs a campaign in which only candidate and voters take part.

@@ -74,7 +74,7 @@ const (
 	defectEvidenceEndsRecovery
 	// defectOneConfirmation counts one answer for the absent witnesses too.
 	defectOneConfirmation
-	// defectNoWitnessPointer hides from an old disk that its store has changed its witnesses.
+	// defectNoWitnessPointer hides from an old disk that the witnesses have changed.
 	defectNoWitnessPointer
 	// defectNoAdoptedWitnesses hides from a disk without a boot number that its peers have one.
 	defectNoAdoptedWitnesses
@@ -267,6 +267,9 @@ func (n *simulatedNode) sendBatch(address string, batch *pb.RaftBatch) error {
 	}
 	if s.defect == defectNoAdoptedWitnesses {
 		sent.WitnessAddresses = nil
+	}
+	if s.defect == defectNoWitnessPointer {
+		sent.WitnessSet = nil
 	}
 	sent.Messages = nil
 	for input := (packed.Decoder{Data: batch.Messages}); len(input.Data) > 0; {

@@ -25,7 +25,10 @@ type witnessTier struct {
 	witnessRandom   *rand.Rand
 	witnesses       map[string]*simulatedWitness
 	listedWitnesses []string
-	// isNumberingEnabled is unset at cluster version 2. With isControllerUp, recovering stores learn listedWitnesses too.
+	// set is the one that the system range has committed. It stays nil with isVersion4.
+	set        *pb.WitnessSet
+	isVersion4 bool
+	// isNumberingEnabled is unset until a storage node has joined. With isControllerUp, recovering stores learn listedWitnesses too.
 	isNumberingEnabled, isControllerUp bool
 	// areMarksLost drops the marks that leaders publish, and areAnswersLost some answers to boot rounds.
 	areMarksLost, areAnswersLost bool
@@ -44,12 +47,8 @@ type simulatedWitness struct {
 
 func (w *simulatedWitness) cloneWitness() *simulatedWitness {
 	clone := &simulatedWitness{storageNodes: w.storageNodes}
-	for _, mark := range w.ListMarks() {
-		clone.MergeMark(mark)
-	}
-	for _, entry := range w.ListBoots() {
-		clone.MergeBoot(entry)
-	}
+	clone.ID = w.ID
+	clone.MergeState(w.GetState())
 	return clone
 }
 
@@ -58,7 +57,7 @@ func getWitnessAddress(index int) string { return fmt.Sprint("witness-", index) 
 func newWitnessTier(seed uint64) witnessTier {
 	tier := witnessTier{witnessRandom: rand.New(rand.NewPCG(seed, 1)), witnesses: map[string]*simulatedWitness{}}
 	for index := range modelWitnessCount {
-		if tier.witnesses[getWitnessAddress(index)] = (&simulatedWitness{}); index < listedWitnessCount {
+		if tier.witnesses[getWitnessAddress(index)] = (&simulatedWitness{Table: witness.Table{ID: uint64(index + 1)}}); index < listedWitnessCount {
 			tier.listedWitnesses = append(tier.listedWitnesses, getWitnessAddress(index))
 		}
 	}
@@ -74,12 +73,48 @@ func (t *witnessTier) reconnectWitnesses() {
 
 // chooseWitnesses returns a random majority, or all that answer if those are fewer.
 func (t *witnessTier) chooseWitnesses() (chosen []*simulatedWitness, isMajority bool) {
-	for _, index := range t.witnessRandom.Perm(len(t.listedWitnesses)) {
-		if w := t.witnesses[t.listedWitnesses[index]]; !w.isDown && len(chosen) <= len(t.listedWitnesses)/2 {
-			chosen = append(chosen, w)
+	quorum, addresses, answers := witness.NewAddressQuorum(t.listedWitnesses), t.listedWitnesses, witness.Answers{}
+	if t.set != nil {
+		quorum = witness.NewQuorum(t.set)
+		addresses = quorum.ListAllAddresses()
+	}
+	for _, index := range t.witnessRandom.Perm(len(addresses)) {
+		if w := t.witnesses[addresses[index]]; !w.isDown && !quorum.IsMet(witness.RuleMajority, answers.HasMember) {
+			chosen, answers[addresses[index]] = append(chosen, w), w.ID
 		}
 	}
-	return chosen, len(chosen) > len(t.listedWitnesses)/2
+	return chosen, quorum.IsMet(witness.RuleMajority, answers.HasMember)
+}
+
+// updateSet does the work of the controller: it tries to make listedWitnesses the set.
+func (t *witnessTier) updateSet() {
+	current := t.set
+	var next []*pb.WitnessMember
+	for _, address := range t.listedWitnesses {
+		next = append(next, &pb.WitnessMember{Address: address, Id: t.witnesses[address].ID})
+	}
+	if t.isVersion4 || !witness.IsChanging(current) && slices.EqualFunc(next, current.GetMembers(), (*pb.WitnessMember).EqualVT) {
+		return
+	}
+	if current == nil {
+		current = &pb.WitnessSet{}
+		for _, address := range t.listedWitnesses {
+			current.Members = append(current.Members, &pb.WitnessMember{Address: address})
+		}
+	}
+	changer := witness.Changer{Commit: func(set *pb.WitnessSet, _ []*pb.Mark) error { t.set = set; return nil }}
+	changer.Exchange = func(quorum witness.Quorum, request *pb.WitnessExchange) map[string]*pb.WitnessState {
+		responses := map[string]*pb.WitnessState{}
+		for _, address := range quorum.ListAllAddresses() {
+			if w := t.witnesses[address]; !w.isDown {
+				if response := w.ExchangeState(request); !t.areAnswersLost || t.witnessRandom.IntN(3) > 0 {
+					responses[address] = response
+				}
+			}
+		}
+		return responses
+	}
+	_ = changer.ChangeSet(current, next) // The next call continues.
 }
 
 // consultWitnesses does the work of package continuity, and reports whether there was any.

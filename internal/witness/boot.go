@@ -12,17 +12,12 @@ import (
 const maxObservedBootCount = 4
 
 // RegisterBoot returns the latest boot of a metadata store that a storage node knows, after syncing a later one.
-// It is of cluster version 3.
 var RegisterBoot = rpc.NewMethod[pb.BootRequest, pb.BootResponse](183, rpc.LaneCommand)
 
 // RegisterBoot answers request from memory, and reports whether that has changed the table.
 func (t *Table) RegisterBoot(request *pb.BootRequest) (response *pb.BootResponse, hasChanged bool) {
 	stored := t.boots[request.Entry.GetStoreId()]
-	if added := request.Entry.CloneVT(); !request.IsReadOnly && isReplacement(added, stored) {
-		if stored.GetMayBeOutdated() {
-			stored = nil
-			delete(t.boots, added.StoreId)
-		}
+	if added := request.Entry.CloneVT(); !request.IsReadOnly && added.GetNumber() > stored.GetNumber() {
 		if added.ReplacedBootId = stored.GetBootId(); added.ReplacedBootId == added.BootId {
 			added.ReplacedBootId = stored.GetReplacedBootId()
 		}
@@ -32,7 +27,7 @@ func (t *Table) RegisterBoot(request *pb.BootRequest) (response *pb.BootResponse
 	if !request.IsReadOnly {
 		t.observeBoot(request.Entry)
 	}
-	response = &pb.BootResponse{Entry: stored, ObservedBootIds: t.observedBootIDs[request.Entry.GetStoreId()]}
+	response = &pb.BootResponse{Entry: stored, ObservedBootIds: t.observedBootIDs[request.Entry.GetStoreId()], Stamp: t.MakeStamp()}
 	for _, span := range request.Spans {
 		for _, mark := range t.listOverlapping(GetSpan(span)) {
 			if GetRebuildEpoch(mark.Epoch) > span.History.GetEpoch() {
@@ -46,16 +41,6 @@ func (t *Table) RegisterBoot(request *pb.BootRequest) (response *pb.BootResponse
 		}
 	}
 	return response, hasChanged
-}
-
-// ListDepartedAddresses returns the witnesses of entry that are not among storageNodes, or none if those are unknown.
-func ListDepartedAddresses(entry *pb.BootEntry, storageNodes []*pb.NamedAddress) []string {
-	if len(storageNodes) == 0 {
-		return nil
-	}
-	return slices.DeleteFunc(slices.Clone(entry.GetWitnessAddresses()), func(address string) bool {
-		return slices.ContainsFunc(storageNodes, func(node *pb.NamedAddress) bool { return node.Address == address })
-	})
 }
 
 func (t *Table) observeBoot(entry *pb.BootEntry) {
@@ -72,22 +57,8 @@ func (t *Table) MergeBoot(added *pb.BootEntry) {
 	if t.boots == nil {
 		t.boots = map[uint64]*pb.BootEntry{}
 	}
-	if number := t.boots[added.StoreId].GetNumber(); added.Number > number || added.Number == number && added.MayBeOutdated {
+	if added.Number > t.boots[added.StoreId].GetNumber() {
 		t.boots[added.StoreId] = added
-	}
-}
-
-// isReplacement reports whether added is later than stored, or is the same boot, which has registered again and so is still the latest.
-func isReplacement(added, stored *pb.BootEntry) bool {
-	return added.GetNumber() > stored.GetNumber() ||
-		stored.GetMayBeOutdated() && added.GetNumber() == stored.Number && added.GetBootId() == stored.BootId
-}
-
-// MarkBootsOutdated sets MayBeOutdated in every entry.
-func (t *Table) MarkBootsOutdated() {
-	for storeID, entry := range t.boots {
-		t.boots[storeID] = entry.CloneVT()
-		t.boots[storeID].MayBeOutdated = true
 	}
 }
 

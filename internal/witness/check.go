@@ -32,7 +32,7 @@ func DescribeObstacle(obstacle pb.BootBlockReason) *pb.HealthCheck {
 func DescribeSuspension(suspension pb.Suspension) *pb.HealthCheck {
 	if suspension == pb.Suspension_SUSPENSION_ROLLED_BACK {
 		return &pb.HealthCheck{Code: "ranges_rolled_back", Severity: pb.Severity_SEVERITY_CRITICAL,
-			Summary: "Ranges that lack writes that storage nodes have witnessed: metadata disks were restored from older copies, or lost writes",
+			Summary: "Ranges that lack writes that storage nodes or another replica have witnessed: metadata disks were restored from older copies, or lost writes",
 			Remedy: "Start the absent metadata nodes, and put back the newest copy of every restored disk. Keep all storage disks and all copies: " +
 				"nothing in these ranges is changed or reclaimed meanwhile. " + RemedyRecover}
 	}
@@ -46,8 +46,7 @@ func DescribeSuspension(suspension pb.Suspension) *pb.HealthCheck {
 	}
 	return &pb.HealthCheck{Code: "ranges_awaiting_witnesses", Severity: pb.Severity_SEVERITY_CRITICAL,
 		Summary: "Restarted ranges that wait for the storage nodes to confirm that they have not been rolled back",
-		Remedy: "Start or reconnect a majority of the storage nodes with their disks. Those that are leaving do not count, and above 31 " +
-			"a majority of the first 31 is required too. " +
+		Remedy: "Start or reconnect a majority of the witnesses, which are up to 31 storage nodes, with their disks and their state-dir. " +
 			"If they cannot return, run `rangestore node confirm-disk --all --skip-absent-witnesses`, which states that no metadata disk " +
 			"was restored from an image or a copy, and then decommission them. If too few storage nodes run, that command names " +
 			"the absent ones, and needs the addresses of those that are destroyed."}

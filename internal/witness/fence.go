@@ -11,7 +11,7 @@ import (
 const rebuildEpochStep = 1 << 32
 
 // StoreFences makes a storage node sync fences whose epoch is above all that it knows. A request without fences only
-// reads. It is of cluster version 3.
+// reads.
 var StoreFences = rpc.NewMethod[pb.FenceRequest, pb.WitnessFenceResponse](190, rpc.LaneBackground)
 
 // GetRebuildEpoch returns the epoch of the rebuild from which an epoch or a generation descends, or 0 if there was none.
@@ -36,7 +36,7 @@ func isFence(mark *pb.Mark) bool {
 
 // StoreFences answers request from memory, and reports whether it has stored the fences.
 func (t *Table) StoreFences(request *pb.FenceRequest) (response *pb.WitnessFenceResponse, isStored bool) {
-	response = &pb.WitnessFenceResponse{Marks: t.marks.ListMarks()}
+	response = &pb.WitnessFenceResponse{Marks: t.marks.ListMarks(), Stamp: t.MakeStamp()}
 	for _, mark := range t.ListMarks() {
 		response.HighestEpoch = max(response.HighestEpoch, mark.Epoch)
 	}
@@ -46,4 +46,16 @@ func (t *Table) StoreFences(request *pb.FenceRequest) (response *pb.WitnessFence
 		}
 	}
 	return response, isStored
+}
+
+// ListUnfencedQuorum returns the witnesses that could still grant a lease, with the margin, after a fence on those of responses.
+// It returns nil if there are too few. set is the newest known one, or nil.
+func ListUnfencedQuorum(set *pb.WitnessSet, responses map[string]*pb.WitnessFenceResponse, destroyedAddresses []string,
+	margin Margin,
+) []string {
+	quorum := NewQuorum(set)
+	if set == nil {
+		quorum = newReportedQuorum(responses)
+	}
+	return quorum.WithDestroyed(destroyedAddresses).ListAbsentQuorum(RuleServing, CollectAnswers(responses).HasMember, margin)
 }

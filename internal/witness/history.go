@@ -18,9 +18,6 @@ import (
 	"github.com/rangestore/rangestore/internal/rpc"
 )
 
-// MaxCount is how many storage nodes, by rank, receive marks and boot numbers.
-const MaxCount = 31
-
 // maxEraCount bounds the history, which is stored with every batch of commands.
 const maxEraCount = 4
 

@@ -1,7 +1,6 @@
 package witness
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -52,18 +51,4 @@ func TestMarksSurviveAnyNumberOfEras(t *testing.T) {
 			require.False(t, IsConflict(claim, mark), "%v in %v", mark, claim)
 		}
 	}
-}
-
-func TestRankingOmitsLeavingNodesAndKeepsItsOrder(t *testing.T) {
-	var nodes []*pb.NodeStatus
-	for index := range 100 {
-		nodes = append(nodes, &pb.NodeStatus{Report: &pb.NodeReport{Role: pb.NodeRole_NODE_ROLE_STORAGE, Address: fmt.Sprint("node-", index)}})
-	}
-	ranked := RankNodes(nodes, 5).Witnesses
-	for _, node := range nodes {
-		if node.Report.Address == ranked[0].Address {
-			node.State = pb.NodeState_NODE_STATE_DECOMMISSIONED
-		}
-	}
-	require.Equal(t, ranked[1:], RankNodes(nodes, 4).Witnesses)
 }

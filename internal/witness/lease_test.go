@@ -24,7 +24,14 @@ func (c *manualClock) GetRawMonotonic() time.Duration      { return c.elapsed }
 func (c *manualClock) GetSuspendedDuration() time.Duration { return c.suspended }
 func (c *manualClock) GetWall() time.Time                  { return time.Unix(0, int64(c.elapsed+c.suspended)) }
 
-// runLeaseSchedule reports whether a gateway accepts an answer of a former range after its rebuild has begun. The controller and
+// omitNodes returns set without the nodes at addresses.
+func omitNodes(set *pb.StorageSet, addresses []string) *pb.StorageSet {
+	return &pb.StorageSet{Nodes: slices.DeleteFunc(slices.Clone(set.Nodes), func(node *pb.NamedAddress) bool {
+		return slices.Contains(addresses, node.Address)
+	})}
+}
+
+// runLeaseSchedule covers the timing of leases, and the changes of cluster version 4. It reports whether a gateway accepts an answer of a former range after its rebuild has begun. The controller and
 // the recovery each reach a random subset of the storage nodes. seededBug names a rule to omit.
 func runLeaseSchedule(seed uint64, seededBug string) bool {
 	random, now := rand.New(rand.NewPCG(seed, 0)), &manualClock{}
@@ -54,23 +61,27 @@ func runLeaseSchedule(seed uint64, seededBug string) bool {
 				grants[node.Address] = grantors[node.Address].GrantLease(request, tables[node.Address])
 			} else if emptyGrant := (&pb.TierLease{DiskIds: []uint64{100}}); isListed && isPartitioned {
 				// An empty host has taken the address on the controller's side of the partition.
-				if owner := FindGrantOwner(registeredDisks, node.Address, emptyGrant); owner != "" {
-					grants[owner] = emptyGrant
-				}
+				grants[node.Address] = emptyGrant
 				emptyAddresses = append(emptyAddresses, node.Address)
 			}
 		}
+		destroyedAddresses := lostAddresses
 		switch seededBug {
 		case "erased member":
-			return combiner.CombineGrants(request, grants, nil, 1)
+			destroyedAddresses = nil
 		case "excused empty host":
-			return combiner.CombineGrants(request, grants, slices.Concat(lostAddresses, emptyAddresses), 1)
+			destroyedAddresses = slices.Concat(lostAddresses, emptyAddresses)
 		case "omitted member":
-			remaining := []*pb.StorageSet{OmitNodes(sets[0], lostAddresses), OmitNodes(sets[len(sets)-1], lostAddresses)}
-			return combiner.CombineGrants(&pb.TierLeaseRequest{StorageSets: remaining}, grants, nil, 1)
-		default:
-			return combiner.CombineGrants(request, grants, lostAddresses, 1)
+			sets, destroyedAddresses = []*pb.StorageSet{omitNodes(sets[0], lostAddresses), omitNodes(sets[len(sets)-1], lostAddresses)}, nil
 		}
+		owners := CollectDiskOwners(registeredDisks, grants, destroyedAddresses)
+		if !NewStorageQuorum(sets...).WithDestroyed(destroyedAddresses).IsMet(RuleServing, owners.HasMember) {
+			return nil
+		}
+		for _, grant := range grants {
+			combiner.AddFences(grant.Fences)
+		}
+		return combiner.MakeLease(1)
 	}
 	initial := &pb.StorageSet{Nodes: nodes[:2+random.IntN(4)]}
 	collectGrants(1, initial)
@@ -96,7 +107,7 @@ func runLeaseSchedule(seed uint64, seededBug string) bool {
 				continue // Half of the schedules keep their set.
 			}
 			node := nodes[random.IntN(len(nodes))]
-			next := OmitNodes(current, []string{node.Address})
+			next := omitNodes(current, []string{node.Address})
 			if len(next.Nodes) == len(current.Nodes) || len(next.Nodes) == 0 {
 				next.Nodes = append(next.Nodes, node)
 			}
@@ -127,12 +138,12 @@ func runLeaseSchedule(seed uint64, seededBug string) bool {
 				}
 			}
 			unfenced := slices.DeleteFunc(slices.Clone(initial.Nodes), func(node *pb.NamedAddress) bool { return responses[node.Address] != nil })
-			isAccepted := len(unfenced) < len(initial.Nodes) && FindUnfencedQuorum(responses, nil) == nil
+			isAccepted := len(unfenced) < len(initial.Nodes) && ListUnfencedQuorum(nil, responses, nil, MarginNone) == nil
 			switch {
 			case isAccepted && seededBug == "no wait":
 				rebuildTime = now.elapsed
 			case isAccepted || seededBug == "any majority" && current == initial && 2*len(unfenced) < len(initial.Nodes):
-				rebuildTime = min(rebuildTime, now.elapsed+GetLeaseExpiryDelay(responses))
+				rebuildTime = min(rebuildTime, now.elapsed+GetLeaseExpiryDelay(nil, responses))
 			default:
 				continue
 			}
@@ -167,7 +178,8 @@ func TestServingQuorumIsHalfOrAllOutsideOneDomain(t *testing.T) {
 		for _, letter := range layout {
 			set.Nodes = append(set.Nodes, &pb.NamedAddress{Address: string(letter), FailureDomain: string(letter)})
 		}
-		require.Equal(t, expected, HasServingQuorum(set, func(address string) bool { return address < "a" }), layout)
+		isRunning := func(member *pb.WitnessMember) bool { return member.Address < "a" }
+		require.Equal(t, expected, NewStorageQuorum(set).IsMet(RuleServing, isRunning), layout)
 	}
 }
 

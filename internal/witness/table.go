@@ -7,6 +7,10 @@ import (
 
 // Table is the state of one witness.
 type Table struct {
+	// ID is pb.WitnessStamp.WitnessId.
+	ID uint64
+	// set is immutable.
+	set *pb.WitnessSet
 	// A fence leaves the marks of its span in place, so that a repeated recovery can still tell what is lost.
 	marks, fences MarkMap
 	// boots holds the immutable latest entry of every metadata store, by store ID.
@@ -14,6 +18,55 @@ type Table struct {
 	// observedBootIDs has pb.BootResponse.ObservedBootIds by store ID. It is never stored, and its slices are immutable.
 	observedBootIDs map[uint64][]uint64
 }
+
+// GetSet returns the newest set that the witness knows, or nil.
+func (t *Table) GetSet() *pb.WitnessSet { return t.set }
+
+// AdoptSet keeps set, which may be nil and must not be modified afterward, and reports whether it is newer.
+func (t *Table) AdoptSet(set *pb.WitnessSet) (isNewer bool) {
+	if isNewer = IsNewerSet(set, t.set); isNewer {
+		t.set = set
+	}
+	return isNewer
+}
+
+// MakeStamp returns the stamp of an answer. No change of the table may separate the two.
+func (t *Table) MakeStamp() *pb.WitnessStamp { return &pb.WitnessStamp{WitnessId: t.ID, Set: t.set} }
+
+// GetState returns the whole table. The elements of the result are immutable.
+func (t *Table) GetState() *pb.WitnessState {
+	state := t.GetStateWithoutMarks()
+	state.Marks = t.ListMarks()
+	return state
+}
+
+// GetStateWithoutMarks is GetState with only the fences in Marks. That is what a witness syncs before it acknowledges a change.
+func (t *Table) GetStateWithoutMarks() *pb.WitnessState {
+	return &pb.WitnessState{Stamp: t.MakeStamp(), Boots: t.ListBoots(), Marks: t.fences.ListMarks()}
+}
+
+// MergeState adds all of state but its witness ID. state may be nil, and must not be modified afterward.
+func (t *Table) MergeState(state *pb.WitnessState) {
+	t.AdoptSet(state.GetStamp().GetSet())
+	for _, entry := range state.GetBoots() {
+		t.MergeBoot(entry)
+	}
+	for _, mark := range state.GetMarks() {
+		t.MergeMark(mark)
+	}
+}
+
+// ExchangeState answers request from memory.
+func (t *Table) ExchangeState(request *pb.WitnessExchange) *pb.WitnessState {
+	t.MergeState(request.State)
+	if request.NeedsTable {
+		return t.GetState()
+	}
+	return &pb.WitnessState{Stamp: t.MakeStamp(), Marks: deriveFences(t.ListMarks())}
+}
+
+// ListProgressMarks returns the marks without the fences, in key order.
+func (t *Table) ListProgressMarks() []*pb.Mark { return t.marks.ListMarks() }
 
 func (t *Table) listOverlapping(span keys.Span) []*pb.Mark {
 	return append(t.fences.ListOverlapping(span), t.marks.ListOverlapping(span)...)

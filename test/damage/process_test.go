@@ -108,6 +108,8 @@ func startNode(config nodeConfig, logger *slog.Logger) (*node.Node, error) {
 	}
 	// Without a chunk cache, every read shows what the disks hold.
 	return node.StartStorage(options,
-		node.StorageOptions{Directories: config.DataDirectories, FS: storageFS{volumefile.OSFS{}, config.getFaults()}},
+		// The first disk also holds the witness state, so that the matrix damages that too.
+		node.StorageOptions{Directories: config.DataDirectories, StateDirectories: config.DataDirectories[:1],
+			FS: storageFS{volumefile.OSFS{}, config.getFaults()}},
 		node.GatewayOptions{S3Address: config.S3Address, BufferSize: 128 << 20})
 }

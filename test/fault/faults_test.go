@@ -173,9 +173,7 @@ func (s *scenario) confirmClock(offset time.Duration, flags ...string) {
 // eraseDisks kills nodes at once, calls whileStopped, and restarts them on empty disks.
 func (s *scenario) eraseDisks(whileStopped func(), nodes ...*cluster.Node) {
 	cluster.Kill(nodes...)
-	for _, node := range nodes {
-		require.NoError(s, node.EraseDisk())
-	}
+	require.NoError(s, s.cluster.EraseDisks(nodes...))
 	whileStopped()
 	s.startAfterDiskLoss(nodes...)
 }

@@ -329,9 +329,7 @@ func (h *operatorHistory) failDisks() {
 	nodes := append(h.selectNodes(cluster.Storage, h.toleratedDiskCount), h.selectNodes(cluster.Metadata, h.minMetadataCount/2)...)
 	h.logEvent("failure: erase %v", nodes)
 	cluster.Kill(nodes...)
-	for _, node := range nodes {
-		require.NoError(h, node.EraseDisk())
-	}
+	require.NoError(h, h.cluster.EraseDisks(nodes...))
 	h.verifyDuringFailure()
 	h.startNodes(nodes...)
 }

@@ -238,9 +238,13 @@ func recoverFixture(t *testing.T, path string, offset time.Duration) (*devtest.C
 	// The start has written a newer archive, so every disk is replaced.
 	eraseHostMemory(cluster, metadataNames...)
 	for _, node := range cluster.Nodes {
-		require.NoError(t, os.RemoveAll(node.DataDirectory))
-		if node.Role == "storage" {
-			require.NoError(t, os.Rename(filepath.Join(directory, node.Name), node.DataDirectory))
+		for _, replaced := range listDirectories(cluster, node.Name) {
+			require.NoError(t, os.RemoveAll(replaced))
+			// Before format 5 the witness state is on the data disks.
+			if stored := filepath.Join(directory, filepath.Base(replaced)); node.Role == "storage" {
+				require.NoError(t, os.MkdirAll(stored, 0o700))
+				require.NoError(t, os.Rename(stored, replaced))
+			}
 		}
 		require.NoError(t, node.Start())
 	}

@@ -88,10 +88,10 @@ func TestRecoverWithoutAMajorityOfTheStorageNodes(t *testing.T) {
 	killNodes(d.cluster, "storage-0", "storage-1")
 	eraseNodes(t, d.cluster, metadataNames...)
 	d.requireRefusal("--destroyed-storage-nodes", "--accept-loss")
-	output := requireFailure(t, "--skip-absent-witnesses", "recover", "--accept-loss", "--destroyed-storage-nodes", d.getAddress("storage-0"),
-		"--dir", d.cluster.Directory)
+	// No rebuilt range could resume with 2 of 4 witnesses.
+	d.requireRefusal("a majority of the witnesses is required", "--accept-loss", "--destroyed-storage-nodes", d.getAddress("storage-0"))
+	output := d.cluster.RunCommand(t, "recover", "--accept-loss", "--destroyed-storage-nodes", d.getAddress("storage-0")+","+d.getAddress("storage-1"))
 	require.Regexp(t, `(?m)^backups +2 +20\d\d-`, string(output))
-	d.cluster.RunCommand(t, "node", "confirm-disk", "--all", "--skip-absent-witnesses")
 	d.runRecover()
 	d.requireRecovered()
 }

@@ -32,9 +32,22 @@ func startNodes(t *testing.T, cluster *devtest.Cluster, names ...string) {
 func eraseNodes(t *testing.T, cluster *devtest.Cluster, names ...string) {
 	killNodes(cluster, names...)
 	for _, name := range names {
-		require.NoError(t, os.RemoveAll(cluster.GetNode(name).DataDirectory))
+		for _, directory := range listDirectories(cluster, name) {
+			require.NoError(t, os.RemoveAll(directory))
+		}
 	}
 	startNodes(t, cluster, names...)
+}
+
+// listDirectories returns the data directories of the nodes, and the state directories of the storage nodes among them.
+func listDirectories(cluster *devtest.Cluster, names ...string) (directories []string) {
+	for _, name := range names {
+		node := cluster.GetNode(name)
+		if directories = append(directories, node.DataDirectory); node.StateDirectory != "" {
+			directories = append(directories, node.StateDirectory)
+		}
+	}
+	return directories
 }
 
 // getPartialStatus expects `status` to fail with expectedMessage, and returns its checks and all of its text.

@@ -111,8 +111,7 @@ func (o *outage) runLastCommand(code string) {
 // copyDisks stops the nodes, copies their directories, and starts them.
 func (o *outage) copyDisks(names ...string) {
 	killNodes(o.cluster, names...)
-	for _, name := range names {
-		directory := o.cluster.GetNode(name).DataDirectory
+	for _, directory := range listDirectories(o.cluster, names...) {
 		require.NoError(o, os.CopyFS(directory+".copy", os.DirFS(directory)))
 	}
 	startNodes(o.T, o.cluster, names...)
@@ -120,8 +119,7 @@ func (o *outage) copyDisks(names ...string) {
 
 // swapDisks exchanges the directories of stopped nodes with their copies.
 func (o *outage) swapDisks(names ...string) {
-	for _, name := range names {
-		directory := o.cluster.GetNode(name).DataDirectory
+	for _, directory := range listDirectories(o.cluster, names...) {
 		require.NoError(o, os.Rename(directory, directory+".swap"))
 		require.NoError(o, os.Rename(directory+".copy", directory))
 		require.NoError(o, os.Rename(directory+".swap", directory+".copy"))
@@ -178,7 +176,7 @@ func TestRemediesForAbsentWitnesses(t *testing.T) {
 	killNodes(o.cluster, slices.Concat(metadataNames, storageNames[:2])...)
 	eraseHostMemory(o.cluster, metadataNames...)
 	startNodes(t, o.cluster, metadataNames...)
-	require.Contains(t, o.waitForRemedy("ranges_awaiting_witnesses"), "Start or reconnect a majority of the storage nodes")
+	require.Contains(t, o.waitForRemedy("ranges_awaiting_witnesses"), "Start or reconnect a majority of the witnesses")
 	startNodes(t, o.cluster, "storage-1")
 	o.requireService("old")
 
@@ -214,7 +212,15 @@ func TestRemedyForARestartWithoutWitnessesInAServingCluster(t *testing.T) {
 			return startProcess(t, "node", "decommission", name, "--no-wait", "--dir", o.cluster.Directory).waitForExitCode() == 0
 		})
 	}
+	// Half of the witnesses cannot change the set, because the others may be running behind a partition.
+	waitUntil(t, "status names the absent witnesses", func() bool {
+		check := findCheck(o.getStatus(), "witness_set_outdated")
+		return check != nil && strings.Contains(strings.Join(check.Details, " "), o.getAddress("storage-0"))
+	})
+	require.False(t, mayVote())
+	o.cluster.RunCommand(t, "node", "confirm-disk", "--all", "--destroyed-storage-nodes", o.getAddress("storage-0")+","+o.getAddress("storage-1"))
 	waitUntil(t, "metadata-1 may vote", mayVote)
+	waitUntil(t, "the witness set has changed", func() bool { return findCheck(o.getStatus(), "witness_set_outdated") == nil })
 	for _, name := range metadataNames {
 		killNodes(o.cluster, name)
 		waitUntil(t, name+" may vote", o.startWatchedNode(name))

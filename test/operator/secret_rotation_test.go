@@ -311,8 +311,7 @@ func TestRecoverNeedsOnlyTheNewSecret(t *testing.T) {
 			rotation := newSecretRotation(t, d.cluster)
 			if isArchiveOlder {
 				killNodes(d.cluster, storageNames...)
-				for _, name := range storageNames {
-					directory := d.cluster.GetNode(name).DataDirectory
+				for _, directory := range listDirectories(d.cluster, storageNames...) {
 					require.NoError(t, os.CopyFS(directory+".copy", os.DirFS(directory)))
 				}
 				startNodes(t, d.cluster, storageNames...)

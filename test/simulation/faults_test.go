@@ -134,8 +134,16 @@ func (s *simulation) eraseDisks() {
 	s.waitForRedundancy()
 	machines := s.selectMinority()
 	s.stopMachines(machines...)
+	// No promise holds once half of the witnesses have lost their state, so the others lose only their data disks.
+	erasableStateCount := (len(s.storageMachines) - 1) / 2
 	for _, m := range machines {
+		former := m.disk
 		m.disk = newDisk(m.isMetadata)
+		if !m.isMetadata {
+			if erasableStateCount--; erasableStateCount < 0 {
+				require.NoError(s, copyWitnessState(former.storage, m.disk.storage))
+			}
+		}
 	}
 	s.holdFault()
 	s.startMachines(machines...)

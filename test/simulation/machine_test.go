@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"path"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -37,6 +38,32 @@ func newDisk(isMetadata bool) disk {
 		return disk{metadata: crashfs.NewFS()}
 	}
 	return disk{storage: volumefile.NewMemoryFS()}
+}
+
+// stateDirectory has the witness state of a storage machine.
+const stateDirectory = "/state"
+
+func copyWitnessState(source, target volumefile.FS) error {
+	names, err := source.ListDirectory(stateDirectory)
+	err = errors.Join(err, target.MakeDirectory(stateDirectory))
+	for _, name := range names {
+		err = errors.Join(err, copyFile(source, target, path.Join(stateDirectory, name)))
+	}
+	return errors.Join(err, target.SyncDirectory(stateDirectory))
+}
+
+func copyFile(source, target volumefile.FS, filePath string) error {
+	original, openErr := source.OpenFile(filePath)
+	created, createErr := target.CreateFile(filePath)
+	if err := errors.Join(openErr, createErr); err != nil {
+		return err
+	}
+	size, _, err := original.GetSize()
+	if content := volumefile.AllocateBlocks(int(size)); size > 0 {
+		_, readErr := original.ReadAt(content[:size], 0)
+		err = errors.Join(err, readErr, created.WriteAt([][]byte{content}, 0))
+	}
+	return errors.Join(err, created.Sync(), created.Close(), original.Close())
 }
 
 // cloneAfterCrash returns what a power loss would leave: the synced data, and a random share of the rest.
@@ -136,7 +163,7 @@ func (m *machine) startNode(joinAddresses []string, network *network, logger *sl
 		return nil
 	})
 	// Without a chunk cache, every read shows what the disks hold.
-	m.node, err = node.StartStorage(options, node.StorageOptions{Directories: []string{"/data"}, FS: m.disk.storage},
+	m.node, err = node.StartStorage(options, node.StorageOptions{Directories: []string{"/data"}, StateDirectories: []string{stateDirectory}, FS: m.disk.storage},
 		node.GatewayOptions{S3Address: m.s3Port.Addr().String(), BufferSize: 128 << 20})
 	return err
 }

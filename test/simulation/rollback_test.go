@@ -195,9 +195,14 @@ func (r *rollback) waitForSyncedMarks(m *machine) {
 }
 
 func getWitnessFileSize(fileSystem volumefile.FS) (size int64) {
-	if file, err := fileSystem.OpenFile("/data/witness"); err == nil {
-		size, _, _ = file.GetSize()
-		_ = file.Close()
+	names, _ := fileSystem.ListDirectory(stateDirectory)
+	for _, name := range names {
+		if file, err := fileSystem.OpenFile(filepath.Join(stateDirectory, name)); err == nil {
+			if filepath.Ext(name) == ".marks" {
+				size, _, _ = file.GetSize()
+			}
+			_ = file.Close()
+		}
 	}
 	return size
 }
@@ -268,11 +273,14 @@ func TestRestoredMetadataTierWaitsForAMajorityOfItsWitnesses(t *testing.T) {
 	r.confirmDisks(r.metadataMachines...)
 	time.Sleep(refusalTimeout)
 	r.waitForCheck(codeAwaitingWitnesses)
+	// The erased node is no member of the set.
 	r.startMachines(r.storageMachines[3])
+	r.requireRefusal(newest)
+	r.waitForCheck(codeAwaitingWitnesses)
+	r.startMachines(r.storageMachines[2])
 	r.waitForCheck(codeRolledBack)
 	r.requireRefusal(newest)
 
-	r.startMachines(r.storageMachines[2])
 	r.restartWithDisks(r.metadataMachines, newer)
 	r.sendRequest(newest)
 }

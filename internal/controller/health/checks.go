@@ -57,6 +57,7 @@ const (
 	CodeSecretWeak                 = "secret_weak"
 	CodeSecretRotating             = "secret_rotating"
 	CodeStorageQuorumLost          = "storage_quorum_lost"
+	CodeWitnessSetOutdated         = "witness_set_outdated"
 	CodeWitnessesAbstaining        = "witnesses_abstaining"
 	CodeWritesFailing              = "writes_failing"
 	CodeRecoveryUnreconciled       = "recovery_unreconciled"
@@ -98,12 +99,13 @@ func getCheckDefinition(code string) checkDefinition {
 		CodeDataUnavailable: {critical, true, "Volumes with too few members to be read",
 			"Start or reconnect the dead storage nodes with their disks. Erase and discard no disk, failed or not."},
 		CodeStorageQuorumLost: {critical, true, "Absent storage nodes without which gateways cannot rule out a recovery elsewhere",
-			"Start or reconnect half of the storage nodes, or all outside one failure domain. One with only new disks is absent. " +
-				"One that logs that it abstains as a witness is not destroyed; its log has the remedy. " +
-				"If no absent node will start with its disks again, name all of them in " +
-				"`rangestore node confirm-disk --all --destroyed-storage-nodes ADDRESS,...`, and then decommission those that do not run."},
-		CodeWitnessesAbstaining: {warning, true, "Storage nodes that count as absent because their witness files are unreadable or lost",
-			"Keep the other storage nodes running. Such a node copies their marks after 30 s, if half of all answer; otherwise its log has the remedy."},
+			"Start or reconnect half of the witnesses, or all outside one failure domain. One that has lost its state-dir is absent. " +
+				"One that logs that it abstains as a witness is not destroyed; its log has the remedy. " + remedyDestroyedWitnesses},
+		CodeWitnessSetOutdated: {warning, true, "Causes for which the witness set lacks a storage node, or keeps one that is leaving",
+			"This ends within seconds after a storage node joins or leaves. Otherwise start a majority of the witnesses with their state-dir. " +
+				remedyDestroyedWitnesses},
+		CodeWitnessesAbstaining: {warning, true, "Storage nodes that cannot read or write their witness state",
+			"Keep the other storage nodes running, and make state-dir on these nodes readable and writable. Their logs have the cause."},
 		CodeWritesFailing: {critical, false, "Causes for which new objects and parts are refused",
 			"Start or add storage nodes, replace failed disks, or add space, as the cause requires. Writes then resume by themselves."},
 		CodeDataUnderReplicated: {warning, true, "Volumes with too few usable members",

@@ -39,6 +39,7 @@ type Options struct {
 	Nodes       *nodes.Registry
 	Timeline    *timeline.Timeline
 	Lease       *lease.Renewer
+	Witnesses   *lease.SetManager
 	Keyring     *keyring.Keyring
 	Reconciler  *recovery.Reconciler
 	NodeStates  *nodes.StateManager
@@ -55,6 +56,7 @@ type Evaluator struct {
 	nodes       *nodes.Registry
 	timeline    *timeline.Timeline
 	lease       *lease.Renewer
+	witnesses   *lease.SetManager
 	keyring     *keyring.Keyring
 	reconciler  *recovery.Reconciler
 	nodeStates  *nodes.StateManager
@@ -74,6 +76,7 @@ func New(options Options) *Evaluator {
 		nodes:       options.Nodes,
 		timeline:    options.Timeline,
 		lease:       options.Lease,
+		witnesses:   options.Witnesses,
 		keyring:     options.Keyring,
 		reconciler:  options.Reconciler,
 		nodeStates:  options.NodeStates,
@@ -98,6 +101,7 @@ func (e *Evaluator) GetStatus() *pb.ClusterStatus {
 		ClusterId: e.term.GetClusterID(), Time: sample, SampleAgeUs: now.ElapsedUs,
 		RunningChangeCount: uint32(e.ranges.GetRunningCount()), ClusterVersion: e.term.GetClusterVersion(),
 	}
+	status.ToleratedWitnessFailureCount = new(uint32(e.lease.CountToleratedFailures(status.Nodes)))
 	requestRates := make(map[uint64]uint64)
 	for _, report := range topology.Ranges {
 		requestRates[report.Location.LeaderStoreId] += uint64(report.RequestsPerSecond)
@@ -108,6 +112,7 @@ func (e *Evaluator) GetStatus() *pb.ClusterStatus {
 	status.RangeRedundancy = checks.checkRanges(topology, e.ranges)
 	checks.checkVolumes(status.Volumes)
 	checks.checkTierLease(e.lease)
+	checks.addWitnessSetFinding(e.witnesses.CheckSet())
 	checks.checkLeaderSpace(status.Nodes, topology.Ranges)
 	checks.checkDiskDrains(status.Volumes)
 	checks.checkPlacement(status, topology)
@@ -182,7 +187,8 @@ func (e *Evaluator) checkSafeToStop(name string) (*pb.StopSafety, error) {
 		if err := e.volumes.CheckStop(node.Report.Address); err != nil {
 			checks.addFinding(CodeDataUnderReplicated, 1, "%s", object.EncodeError(err).Message)
 		} else if e.lease.UsesTierLease() && node.IsLive && node.State != pb.NodeState_NODE_STATE_DECOMMISSIONED {
-			checks.checkQuorumWithout(e.nodes.ListNodes(pb.NodeRole_NODE_ROLE_STORAGE), node.Report.Address)
+			checks.checkQuorumWithout(e.lease, e.nodes.ListNodes(pb.NodeRole_NODE_ROLE_STORAGE), node.Report.Address)
+			checks.addWitnessSetFinding(e.witnesses.CheckMembers())
 		}
 	}
 	results := checks.getResults()

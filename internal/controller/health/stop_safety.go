@@ -30,10 +30,7 @@ func (e *Evaluator) ConfirmSafeToStop(ctx context.Context, name string) (*pb.Sto
 	if safety, err := e.checkSafeToStop(name); err != nil || !safety.IsSafe || node.Report.Role == pb.NodeRole_NODE_ROLE_GATEWAY {
 		return safety, err
 	}
-	abstainingNames, err := e.lease.FindAbstainingPeers(ctx, node, func(name string) bool {
-		peer, err := e.nodes.GetNode(name)
-		return err == nil && peer.IsLive
-	})
+	abstainingNames, err := e.lease.FindAbstainingPeers(ctx, node, e.nodes.ListNodes(pb.NodeRole_NODE_ROLE_STORAGE))
 	if err != nil {
 		return nil, err
 	}
@@ -49,9 +46,6 @@ func (e *Evaluator) ConfirmSafeToStop(ctx context.Context, name string) (*pb.Sto
 		}
 		index := slices.IndexFunc(peers, func(peer *pb.NodeStatus) bool { return !nodes.HasCurrentEvidence(peer, elapsed) })
 		if index < 0 {
-			if !e.lease.UsesTierLease() {
-				abstainingNames = e.findReportedAbstentions(node, peers)
-			}
 			// A node may have timed out since the last check.
 			if safety, err := e.checkSafeToStop(name); err != nil || !safety.IsSafe || len(abstainingNames) == 0 {
 				return safety, err
@@ -66,19 +60,4 @@ func (e *Evaluator) ConfirmSafeToStop(ctx context.Context, name string) (*pb.Sto
 				peers[index].Report.Name)
 		}
 	}
-}
-
-// findReportedAbstentions is FindAbstainingPeers for a cluster without the tier lease. It uses the heartbeats of livePeers.
-func (e *Evaluator) findReportedAbstentions(node *pb.NodeStatus, livePeers []*pb.NodeStatus) (names []string) {
-	for _, peer := range livePeers {
-		if peer.Report.IsWitnessUnavailable {
-			names = append(names, peer.Report.Name)
-		}
-	}
-	isDecommissioned := func(member *pb.NodeStatus) bool { return member.State == pb.NodeState_NODE_STATE_DECOMMISSIONED }
-	members := slices.DeleteFunc(e.nodes.ListNodes(node.Report.Role), isDecommissioned)
-	if !node.IsLive || isDecommissioned(node) || node.Report.IsWitnessUnavailable || 2*(len(livePeers)-len(names)) >= len(members) {
-		return nil
-	}
-	return names
 }

@@ -10,18 +10,21 @@ import (
 // checkTierLease reports the storage nodes without which the lease has expired.
 func (l *checkList) checkTierLease(renewer *lease.Renewer) {
 	for _, address := range renewer.ListBlockingAddresses() {
-		l.addFinding(CodeStorageQuorumLost, 1, "%s does not answer the controller with its registered disks", address)
+		l.addFinding(CodeStorageQuorumLost, 1, "%s does not answer the controller with its witness state", address)
 	}
 }
 
 // checkQuorumWithout reports a stop of the storage node at stoppedAddress that would leave no serving quorum.
-func (l *checkList) checkQuorumWithout(nodes []*pb.NodeStatus, stoppedAddress string) {
-	isLive := map[string]bool{}
-	for _, node := range nodes {
-		isLive[node.Report.Address] = node.IsLive
-	}
-	if !witness.HasServingQuorum(lease.MakeStorageSet(nodes), func(address string) bool { return isLive[address] && address != stoppedAddress }) {
+func (l *checkList) checkQuorumWithout(renewer *lease.Renewer, nodes []*pb.NodeStatus, stoppedAddress string) {
+	if !renewer.HasQuorumWithout(nodes, stoppedAddress) {
 		l.addFinding(CodeStorageQuorumLost, 1, "fewer than half of the storage nodes would run without %s", stoppedAddress)
+	}
+}
+
+// addWitnessSetFinding reports why the witness set is outdated, unless cause is nil.
+func (l *checkList) addWitnessSetFinding(cause error) {
+	if cause != nil {
+		l.addFinding(CodeWitnessSetOutdated, 1, "%v", cause)
 	}
 }
 
@@ -54,3 +57,6 @@ func (l *checkList) addWitnessFinding(check *pb.HealthCheck, detailFormat string
 	}
 	l.addFinding(check.Code, 1, detailFormat, arguments...)
 }
+
+const remedyDestroyedWitnesses = "If no absent witness will start with its state again, name all of them in " +
+	"`rangestore node confirm-disk --all --destroyed-storage-nodes ADDRESS,...`, and then decommission those that do not run."

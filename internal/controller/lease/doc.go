@@ -1,2 +1,2 @@
-// Package lease obtains the tier lease from the storage nodes, and has them confirm each change of their set.
+// Package lease obtains the tier lease from the witnesses, and keeps their set equal to the storage nodes that should be in it.
 package lease

@@ -2,8 +2,7 @@ package lease
 
 import (
 	"context"
-	"slices"
-	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -29,6 +28,7 @@ type Term interface {
 	GetClusterVersion() clusterversion.Version
 	GetContext() context.Context
 	GetID() uint64
+	GetState() *term.State
 	LocateSystemRange() *pb.RangeLocation
 	ProposeCommand(command *pb.SystemCommand) (*pb.SystemResult, error)
 	SleepFor(duration time.Duration) bool
@@ -37,8 +37,9 @@ type Term interface {
 
 // Options holds the dependencies of a Renewer.
 type Options struct {
-	Term                   Term
-	Clock                  clock.Clock
+	Term  Term
+	Clock clock.Clock
+	// GrantLease calls witness.GrantLease. If it is nil, the controller obtains no lease.
 	GrantLease             func(context.Context, string, *pb.TierLeaseRequest) (*pb.TierLease, error)
 	ListDestroyedAddresses func() []string
 }
@@ -50,11 +51,15 @@ type Renewer struct {
 	grantLease             func(context.Context, string, *pb.TierLeaseRequest) (*pb.TierLease, error)
 	listDestroyedAddresses func() []string
 
+	// learnedSet is the newest set that this term has committed or has found at a witness. setMutex guards it.
+	setMutex   sync.Mutex
+	learnedSet *pb.WitnessSet
+
 	current atomic.Pointer[witness.Lease]
 	// silentAddresses is nil unless the last renewal lacked a serving quorum.
 	silentAddresses atomic.Pointer[[]string]
 	renewalDue      wakeup.Signal
-	// roundSlot is held from reading the set of storage nodes until the round, and any change of that set, has ended.
+	// roundSlot is held from reading the witnesses until the round, and any commit that depends on it, has ended.
 	// It guards the next fields.
 	roundSlot chan struct{}
 	sequence  uint64
@@ -75,7 +80,7 @@ func New(options Options) *Renewer {
 
 // UsesTierLease reports whether the controller obtains a lease.
 func (r *Renewer) UsesTierLease() bool {
-	return r.grantLease != nil && r.term.GetClusterVersion() >= clusterversion.Version4
+	return r.grantLease != nil && r.term.GetClusterVersion() != 0
 }
 
 // ShareTierLease returns the lease for a heartbeat response, and requests its renewal if that is due. It never blocks.
@@ -96,15 +101,21 @@ func (r *Renewer) Run() {
 
 func (r *Renewer) renewTierLease(ctx context.Context) error {
 	start := clock.TakeReading(r.clock)
-	return r.runWithNodeRecords(ctx, func(records []*pb.NodeRecord) error {
-		if granted, silentAddresses := r.collectGrants(r.term.GetContext(), listDisksByAddress(records), MakeStorageSet(records)); granted == nil {
-			r.silentAddresses.Store(&silentAddresses)
-		} else {
-			r.current.Store(witness.NewLease(r.clock, start, granted))
-			r.silentAddresses.Store(nil)
+	for isOutdated := true; isOutdated; {
+		if err := r.runRound(ctx, func(round *leaseRound) error {
+			granted, silentAddresses := r.collectGrants(r.term.GetContext(), round)
+			if isOutdated = granted == nil && witness.IsNewerSet(r.GetWitnessSet(), round.set); granted != nil {
+				r.current.Store(witness.NewLease(r.clock, start, granted))
+				r.silentAddresses.Store(nil)
+			} else if !isOutdated {
+				r.silentAddresses.Store(&silentAddresses)
+			}
+			return nil
+		}); err != nil {
+			return err
 		}
-		return nil
-	})
+	}
+	return nil
 }
 
 // RequireTierLease fails if a recovery may have replaced the system range.
@@ -123,8 +134,30 @@ func (r *Renewer) RequireTierLease(ctx context.Context) error {
 	return nil
 }
 
-// runWithNodeRecords calls run with the committed records, while it holds roundSlot.
-func (r *Renewer) runWithNodeRecords(ctx context.Context, run func([]*pb.NodeRecord) error) error {
+// GetWitnessSet returns the newest known set, which is immutable, or nil. It never blocks.
+func (r *Renewer) GetWitnessSet() *pb.WitnessSet { return r.adoptSet(r.term.GetState().WitnessSet) }
+
+// adoptSet returns the newest known set after learning set, which may be nil.
+func (r *Renewer) adoptSet(set *pb.WitnessSet) *pb.WitnessSet {
+	r.setMutex.Lock()
+	defer r.setMutex.Unlock()
+	if witness.IsNewerSet(set, r.learnedSet) {
+		r.learnedSet = set
+	}
+	return r.learnedSet
+}
+
+// leaseRound is the witnesses of one round of grants.
+type leaseRound struct {
+	set *pb.WitnessSet
+	// The other fields are for a round without a set; see version4.go.
+	records         []*pb.NodeRecord
+	storageSets     []*pb.StorageSet
+	registeredDisks map[string][]*pb.DiskReport
+}
+
+// runRound calls run with the committed witnesses, while it holds roundSlot.
+func (r *Renewer) runRound(ctx context.Context, run func(*leaseRound) error) error {
 	select {
 	case r.roundSlot <- struct{}{}:
 		defer func() { <-r.roundSlot }()
@@ -136,91 +169,57 @@ func (r *Renewer) runWithNodeRecords(ctx context.Context, run func([]*pb.NodeRec
 		return err
 	}
 	r.combiner.AddFences(confirmed.Fences)
-	return run(confirmed.NodeRecords)
-}
-
-// listDisksByAddress returns the disks of the storage nodes, by address.
-func listDisksByAddress(records []*pb.NodeRecord) map[string][]*pb.DiskReport {
-	disks := map[string][]*pb.DiskReport{}
-	for _, record := range records {
-		if record.Report.Role == pb.NodeRole_NODE_ROLE_STORAGE && record.State != pb.NodeState_NODE_STATE_DECOMMISSIONED {
-			disks[record.Report.Address] = record.Report.Disks
-		}
+	round := &leaseRound{set: r.adoptSet(confirmed.WitnessSet), records: confirmed.NodeRecords}
+	if round.set == nil {
+		round.storageSets, round.registeredDisks = []*pb.StorageSet{MakeStorageSet(round.records)}, listDisksByAddress(round.records)
 	}
-	return disks
+	return run(round)
 }
 
-// describedNode is a *pb.NodeRecord or a *pb.NodeStatus.
-type describedNode interface {
-	GetReport() *pb.NodeReport
-	GetState() pb.NodeState
-}
-
-// MakeStorageSet returns the storage nodes among nodes that are not decommissioned.
-func MakeStorageSet[Node describedNode](nodes []Node) *pb.StorageSet {
-	set := &pb.StorageSet{}
-	for _, node := range nodes {
-		if report := node.GetReport(); report.Role == pb.NodeRole_NODE_ROLE_STORAGE && node.GetState() != pb.NodeState_NODE_STATE_DECOMMISSIONED {
-			set.Nodes = append(set.Nodes, &pb.NamedAddress{Name: report.Name, Address: report.Address, FailureDomain: report.FailureDomain})
-		}
+func (round *leaseRound) getQuorum() witness.Quorum {
+	if round.set == nil {
+		return witness.NewStorageQuorum(round.storageSets...)
 	}
-	return set
+	return witness.NewQuorum(round.set)
 }
 
 // makeLeaseRequest requires roundSlot.
-func (r *Renewer) makeLeaseRequest(sets ...*pb.StorageSet) *pb.TierLeaseRequest {
+func (r *Renewer) makeLeaseRequest(round *leaseRound) *pb.TierLeaseRequest {
 	r.sequence++
-	return &pb.TierLeaseRequest{ControllerId: r.term.GetID(), Sequence: r.sequence, StorageSets: sets}
+	return &pb.TierLeaseRequest{ControllerId: r.term.GetID(), Sequence: r.sequence, StorageSets: round.storageSets, WitnessSet: round.set}
 }
 
-// collectGrants returns a lease as soon as every set has a serving quorum, or else the nodes that have not answered with their disks.
-// Destroyed nodes are not asked. The other calls continue, so that their nodes learn the sets too.
-// The caller holds roundSlot.
-func (r *Renewer) collectGrants(ctx context.Context, registeredDisks map[string][]*pb.DiskReport,
-	sets ...*pb.StorageSet,
-) (_ *pb.TierLease, silentAddresses []string) {
-	request := r.makeLeaseRequest(sets...)
-	destroyedAddresses := r.listDestroyedAddresses()
-	var addresses []string
-	for _, set := range sets {
-		for _, node := range witness.OmitNodes(set, destroyedAddresses).Nodes {
-			addresses = append(addresses, node.Address)
+// collectGrants returns a lease as soon as a serving quorum has granted it, or else the witnesses that have not answered with
+// their state. The other calls continue, so that their nodes learn the set too. The caller holds roundSlot.
+func (r *Renewer) collectGrants(ctx context.Context, round *leaseRound) (_ *pb.TierLease, silentAddresses []string) {
+	request, destroyedAddresses := r.makeLeaseRequest(round), r.listDestroyedAddresses()
+	quorum := round.getQuorum().WithDestroyed(destroyedAddresses)
+	getPresence := func(grants map[string]*pb.TierLease) witness.Presence {
+		if round.set == nil {
+			return witness.CollectDiskOwners(round.registeredDisks, grants, destroyedAddresses).HasMember
 		}
+		return witness.CollectAnswers(grants).HasMember
 	}
-	addresses = slices.Compact(slices.Sorted(slices.Values(addresses)))
-	type answer struct {
-		address string
-		grant   *pb.TierLease
-		err     error
+	hasQuorum := func(grants map[string]*pb.TierLease) bool {
+		return quorum.IsMet(witness.RuleServing, getPresence(grants))
 	}
-	answers := make(chan answer, len(addresses))
-	for _, address := range addresses {
-		go func() {
-			ctx, cancel := context.WithTimeout(r.term.GetContext(), leaseRoundTimeout)
-			defer cancel()
-			grant, err := r.grantLease(ctx, address, request)
-			answers <- answer{address, grant, err}
-		}()
+	grants := witness.CallWitnesses(ctx, quorum.ListAllAddresses(), hasQuorum, 0, func(_ context.Context, address string) (*pb.TierLease, error) {
+		ctx, cancel := context.WithTimeout(r.term.GetContext(), leaseRoundTimeout)
+		defer cancel()
+		return r.grantLease(ctx, address, request)
+	})
+	for _, grant := range grants {
+		r.combiner.AddFences(grant.Fences)
 	}
-	system := r.term.LocateSystemRange()
-	generation, grants := system.GetRange().GetGeneration(), map[string]*pb.TierLease{}
-	for range addresses {
-		select {
-		case received := <-answers:
-			if received.err == nil {
-				r.combiner.AddFences(received.grant.Fences)
-				if owner := witness.FindGrantOwner(registeredDisks, received.address, received.grant); owner != "" {
-					grants[owner] = received.grant
-				}
-			}
-		case <-ctx.Done():
-		}
-		if granted := r.combiner.CombineGrants(request, grants, destroyedAddresses, generation); granted != nil {
-			return granted, nil
-		}
+	newer := witness.FindNewerSet(round.set, grants)
+	if r.adoptSet(newer); newer != nil || !hasQuorum(grants) {
+		return nil, quorum.ListAbsentAddresses(getPresence(grants))
 	}
-	return r.combiner.CombineGrants(request, grants, destroyedAddresses, generation),
-		slices.DeleteFunc(addresses, func(address string) bool { return grants[address] != nil })
+	return r.combiner.MakeLease(r.getSystemGeneration()), nil
+}
+
+func (r *Renewer) getSystemGeneration() uint64 {
+	return r.term.LocateSystemRange().GetRange().GetGeneration()
 }
 
 // ListBlockingAddresses returns the storage nodes without which the lease has expired.
@@ -237,43 +236,4 @@ func (r *Renewer) CheckLastRenewal() error {
 		return makeStorageSetError(*addresses)
 	}
 	return nil
-}
-
-func makeStorageSetError(silentAddresses []string) error {
-	return object.NewError(object.ServiceUnavailable, "the set of storage nodes cannot change while these do not answer: %s; see `rangestore status`",
-		strings.Join(silentAddresses, ", "))
-}
-
-// ChangeStorageSet calls commit, which must have the effect of update on the node records. If that changes the set of storage
-// nodes or all disks of one, serving quorums of the old and the new set learn both first. Otherwise a tier behind a partition could
-// gain a quorum that no recovery knows of.
-func (r *Renewer) ChangeStorageSet(ctx context.Context, update func([]*pb.NodeRecord) []*pb.NodeRecord, commit func() error) error {
-	if !r.UsesTierLease() {
-		return commit()
-	}
-	return r.runWithNodeRecords(ctx, func(records []*pb.NodeRecord) error {
-		current, registeredDisks := MakeStorageSet(records), listDisksByAddress(records)
-		records = update(records)
-		next := MakeStorageSet(records)
-		if next.EqualVT(current) && !slices.ContainsFunc(records, func(record *pb.NodeRecord) bool {
-			return witness.HasLostAllDisks(registeredDisks[record.Report.Address], witness.ListDiskIDs(record.Report.Disks))
-		}) {
-			return commit()
-		}
-		defer r.renewalDue.NotifyWaiter()
-		start := clock.TakeReading(r.clock)
-		granted, silentAddresses := r.collectGrants(ctx, registeredDisks, current, next)
-		if granted.GetDurationUs() == 0 {
-			return makeStorageSetError(silentAddresses)
-		}
-		// A renewal may be queued behind many changes, each of which waits for disks.
-		r.current.Store(witness.NewLease(r.clock, start, granted))
-		if len(granted.Fences) > 0 {
-			operation := &pb.SystemCommand_PutFences{PutFences: &pb.FenceList{Fences: granted.Fences}}
-			if _, err := r.term.ProposeCommand(&pb.SystemCommand{RequiredVersion: clusterversion.Version4, Operation: operation}); err != nil {
-				return err
-			}
-		}
-		return commit()
-	})
 }

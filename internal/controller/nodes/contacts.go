@@ -24,6 +24,7 @@ const (
 type ContactPublisherOptions struct {
 	Term             Term
 	Nodes            *Registry
+	GetWitnessSet    func() *pb.WitnessSet
 	AnnounceContacts func(context.Context, *pb.NodeReport, *pb.Contacts)
 }
 
@@ -31,6 +32,7 @@ type ContactPublisherOptions struct {
 type ContactPublisher struct {
 	term             Term
 	nodes            *Registry
+	getWitnessSet    func() *pb.WitnessSet
 	announceContacts func(context.Context, *pb.NodeReport, *pb.Contacts)
 
 	published atomic.Pointer[publishedContacts]
@@ -42,6 +44,7 @@ func NewContactPublisher(options ContactPublisherOptions) *ContactPublisher {
 		term:             options.Term,
 		nodes:            options.Nodes,
 		announceContacts: options.AnnounceContacts,
+		getWitnessSet:    options.GetWitnessSet,
 	}
 }
 
@@ -61,7 +64,7 @@ func (p *ContactPublisher) GetChangedContacts(heartbeat *pb.Heartbeat) *pb.Conta
 
 // PublishContacts recomputes the contacts from the registry.
 func (p *ContactPublisher) PublishContacts() {
-	contacts := &pb.Contacts{ClusterId: p.term.GetClusterID()}
+	contacts := &pb.Contacts{ClusterId: p.term.GetClusterID(), WitnessSet: p.getWitnessSet()}
 	contacts.SystemLocation = p.term.LocateSystemRange()
 	for _, node := range p.nodes.ListNodes(pb.NodeRole_NODE_ROLE_METADATA) {
 		if node.IsLive {

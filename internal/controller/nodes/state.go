@@ -23,6 +23,7 @@ type StateManagerOptions struct {
 	Registrar   *Registrar
 	Nodes       *Registry
 	Lease       *lease.Renewer
+	Witnesses   *lease.SetManager
 	Ranges      *rangeplanner.Planner
 	Volumes     VolumePlanner
 	GetTopology func() *rangeplanner.Topology
@@ -35,6 +36,7 @@ type StateManager struct {
 	registrar   *Registrar
 	nodes       *Registry
 	lease       *lease.Renewer
+	witnesses   *lease.SetManager
 	ranges      *rangeplanner.Planner
 	volumes     VolumePlanner
 	getTopology func() *rangeplanner.Topology
@@ -52,6 +54,7 @@ func NewStateManager(options StateManagerOptions) *StateManager {
 		registrar:     options.Registrar,
 		nodes:         options.Nodes,
 		lease:         options.Lease,
+		witnesses:     options.Witnesses,
 		ranges:        options.Ranges,
 		volumes:       options.Volumes,
 		getTopology:   options.GetTopology,
@@ -205,6 +208,9 @@ func (m *StateManager) assessProgress(node *pb.NodeStatus, topology *rangeplanne
 			err := m.volumes.CheckRemoval(node.Report.Address)
 			if isEmpty = err == nil; errors.Is(err, object.ShardDamaged) {
 				progress.BlockingCause = object.EncodeError(err).Message
+			}
+			if isEmpty && m.witnesses.IsWitness(node.Report.Address) {
+				isEmpty, progress.BlockingCause = false, "the node has not left the witness set yet; see `rangestore status`"
 			}
 		}
 	default:

@@ -38,6 +38,8 @@ type State struct {
 	NodeRecords []*pb.NodeRecord
 	// Fences is set with NodeRecords.
 	Fences []*pb.Mark
+	// WitnessSet is nil until the cluster has one.
+	WitnessSet *pb.WitnessSet
 }
 
 // readRounds lets all requests that arrive before a read begins share it.
@@ -98,7 +100,7 @@ func (t *Term) LoadState(view statemachine.View) error {
 	if state.ControllerId != t.id {
 		return fmt.Errorf("controller %s has begun a later term", FormatID(state.ControllerId))
 	}
-	next := &State{Sample: state.Sample, Recovery: state.Recovery}
+	next := &State{Sample: state.Sample, Recovery: state.Recovery, WitnessSet: state.WitnessSet}
 	if previous := t.confirmed.Load(); previous != nil {
 		next.Config = previous.Config
 	}

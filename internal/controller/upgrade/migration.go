@@ -78,7 +78,7 @@ func (m *Migration) HandleRequest(ctx context.Context, request *pb.ControlReques
 		return &pb.ControlResponse{Settings: m.state.Settings}, nil
 	case *pb.ControlRequest_ListWitnesses:
 		// Restarted ranges need it, and `recover` can judge them only afterwards.
-		witnesses := witness.RankNodes(m.listRegisteredNodes(), int(operation.ListWitnesses))
+		witnesses := witness.ListWitnesses(nil, m.listRegisteredNodes(), int(operation.ListWitnesses))
 		return &pb.ControlResponse{Witnesses: witnesses}, nil
 	case *pb.ControlRequest_GetStatus:
 		status, err := m.getStatus()

@@ -30,17 +30,20 @@ func (w *Worker) runBootRounds(ctx context.Context) {
 		if round == nil {
 			continue
 		}
-		answers := callWitnesses(ctx, round.Addresses, 1, func(ctx context.Context, address string) (*pb.BootResponse, error) {
-			return w.registerBoot(ctx, address, round)
-		})
-		boot.FinishRound(round, answers)
-		for address := range answers {
-			// A node that is named as destroyed is asked in every round.
-			if !slices.Contains(boot.ListDestroyedAddresses(), address) {
-				interval = 0
-			}
+		if boot.FinishRound(round, w.runBootRound(ctx, round)) {
+			interval = 0
 		}
 	}
+}
+
+func (w *Worker) runBootRound(ctx context.Context, round *replica.BootRound) map[string]*pb.BootResponse {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	hasAnswer := func(responses map[string]*pb.BootResponse) bool { return len(responses) > 0 }
+	return witness.CallWitnesses(ctx, round.Addresses, hasAnswer, witness.MinorityTimeout,
+		func(ctx context.Context, address string) (*pb.BootResponse, error) {
+			return w.registerBoot(ctx, address, round)
+		})
 }
 
 func (w *Worker) registerBoot(ctx context.Context, address string, round *replica.BootRound) (*pb.BootResponse, error) {
@@ -60,34 +63,6 @@ func (w *Worker) registerBoot(ctx context.Context, address string, round *replic
 			return response, nil
 		}
 	}
-}
-
-// callWitnesses returns the responses by address. After requiredCount of them, the others have minorityTimeout.
-func callWitnesses[Response any](ctx context.Context, addresses []string, requiredCount int,
-	call func(context.Context, string) (Response, error),
-) map[string]Response {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	type answer struct {
-		address  string
-		response Response
-		err      error
-	}
-	received, responses := make(chan answer, len(addresses)), map[string]Response{}
-	for _, address := range addresses {
-		go func() {
-			response, err := call(ctx, address)
-			received <- answer{address, response, err}
-		}()
-	}
-	for range addresses {
-		if next := <-received; next.err == nil {
-			if responses[next.address] = next.response; len(responses) == requiredCount {
-				defer time.AfterFunc(minorityTimeout, cancel).Stop()
-			}
-		}
-	}
-	return responses
 }
 
 func listAddresses(witnesses []*pb.Witness) (addresses []string) {

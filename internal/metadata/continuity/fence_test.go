@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/clock"
-	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/replica"
@@ -30,15 +29,17 @@ func (c latestCluster) CheckAnswer(_ keys.RangeKey, _ uint64, needsLease bool) e
 	return nil
 }
 
-func (latestCluster) GetClusterVersion() clusterversion.Version { return clusterversion.Latest }
-
-func TestCheckFenceNeedsHalfOfTheWitnessesAndNoLaterEpoch(t *testing.T) {
+func startWorker(t *testing.T, controller Controller) *Worker {
 	endpoint := rpctest.Start(t, "", nil)
 	store, err := replica.Open(replica.Options{Directory: "store", FS: vfs.NewMem(), Address: endpoint.Address, Server: endpoint.Server,
 		Client: endpoint.Client, Clock: new(clock.Local)})
 	require.NoError(t, err)
-	defer store.Close()
-	w := New(Options{Store: store, Server: endpoint.Server, Client: endpoint.Client, Cluster: latestCluster{}})
+	t.Cleanup(func() { require.NoError(t, store.Close()) })
+	return New(Options{Store: store, Server: endpoint.Server, Client: endpoint.Client, Cluster: latestCluster{}, Controller: controller})
+}
+
+func TestCheckFenceNeedsHalfOfTheWitnessesAndNoLaterEpoch(t *testing.T) {
+	w := startWorker(t, nil)
 	span, epoch := keys.SpaceObject.GetSpan(), witness.GetNextRebuildEpoch(0)
 	checkFence := func(generation uint64) error {
 		return w.CheckFence(t.Context(), &pb.RangeDescriptor{StartKey: span.Start, EndKey: span.End, Generation: generation})
@@ -78,7 +79,7 @@ func (c listingController) CallController(context.Context, *pb.ControlRequest) (
 	return &pb.ControlResponse{Witnesses: c.list}, nil
 }
 
-func TestChecksCountAllStorageNodesAboveMaxCount(t *testing.T) {
+func TestChecksWithoutASetCountAllStorageNodesAboveMaxCount(t *testing.T) {
 	const nodeCount = 64
 	var firstIndex, endIndex atomic.Int64
 	list := &pb.WitnessList{}
@@ -92,8 +93,7 @@ func TestChecksCountAllStorageNodesAboveMaxCount(t *testing.T) {
 		})
 		list.Witnesses = append(list.Witnesses, &pb.Witness{Address: endpoint.Address})
 	}
-	endpoint := rpctest.Start(t, "", nil)
-	w := New(Options{Server: endpoint.Server, Client: endpoint.Client, Cluster: latestCluster{}, Controller: listingController{list}})
+	w := startWorker(t, listingController{list})
 	w.witnesses.Store(&pb.WitnessList{Witnesses: list.Witnesses[:witness.MaxCount]})
 	histories := []replica.RangeHistory{{Range: &pb.RangeDescriptor{}}}
 	for _, c := range []struct {
@@ -105,4 +105,33 @@ func TestChecksCountAllStorageNodesAboveMaxCount(t *testing.T) {
 		require.Equal(t, c.excludesFence, w.CheckFence(t.Context(), histories[0].Range) == nil, "%+v", c)
 		require.Equal(t, c.hasMajority, w.collectWitnessAnswers(t.Context(), list, histories).HasMajority, "%+v", c)
 	}
+}
+
+// Of 35 storage nodes, only the members of the set count, and only with their states and for the newest set.
+func TestChecksCountTheMembersOfTheNewestSet(t *testing.T) {
+	var stamps [35]atomic.Pointer[pb.WitnessStamp]
+	var members []*pb.WitnessMember
+	list := &pb.WitnessList{}
+	for index := range stamps {
+		endpoint := rpctest.Start(t, "", nil)
+		witness.SubmitClaims.Handle(endpoint.Server, func(context.Context, *pb.WitnessRequest) (*pb.WitnessResponse, error) {
+			return &pb.WitnessResponse{Stamp: stamps[index].Load()}, nil
+		})
+		members = append(members, &pb.WitnessMember{Address: endpoint.Address, Id: uint64(index + 1)})
+		list.Witnesses = append(list.Witnesses, &pb.Witness{Address: endpoint.Address})
+	}
+	list.Set = &pb.WitnessSet{Version: 1, Members: members[:4]}
+	w, histories := startWorker(t, nil), []replica.RangeHistory{{Range: &pb.RangeDescriptor{}}}
+	w.witnesses.Store(list)
+	for index, expected := range [][2]bool{{false, false}, {true, false}, {true, true}} {
+		stamps[index].Store(&pb.WitnessStamp{WitnessId: members[index].Id})
+		require.Equal(t, expected[0], w.CheckFence(t.Context(), histories[0].Range) == nil, "%d members", index+1)
+		require.Equal(t, expected[1], w.collectWitnessAnswers(t.Context(), list, histories).HasMajority, "%d members", index+1)
+	}
+	stamps[0].Store(&pb.WitnessStamp{WitnessId: 1, Set: &pb.WitnessSet{Version: 2, Members: members[30:31]}})
+	for range 2 {
+		require.False(t, w.collectWitnessAnswers(t.Context(), list, histories).HasMajority)
+	}
+	stamps[30].Store(&pb.WitnessStamp{WitnessId: members[30].Id})
+	require.True(t, w.collectWitnessAnswers(t.Context(), list, histories).HasMajority)
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/rangestore/rangestore/internal/clock"
-	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/witness"
 )
@@ -67,19 +66,28 @@ func (w *Worker) refreshWitnesses(ctx context.Context) {
 		if hasChanged {
 			w.Changes.NotifyWaiter()
 		}
-		if err == nil && !bootList.EqualVT(list) && w.Cluster.GetClusterVersion() >= clusterversion.Version3 {
-			// The complete list tells a decommissioned witness from one that has lost its rank.
-			if complete, err := w.fetchWitnesses(ctx, math.MaxInt32); err == nil {
-				bootList = list
-				w.Store.GetBoot().SetWitnesses(listAddresses(complete.GetWitnesses()))
-				w.bootWakeup.NotifyWaiter()
-				w.Changes.NotifyWaiter()
-			}
+		if err == nil && !bootList.EqualVT(list) && w.informBoot(ctx, list) == nil {
+			bootList = list
 		}
 		if interval = min(interval+minListInterval, listInterval); hasChanged || len(list.GetWitnesses()) == 0 {
 			interval = minListInterval
 		}
 	}
+}
+
+// informBoot has the store's boot registered at the witnesses of list, which have changed or restarted.
+func (w *Worker) informBoot(ctx context.Context, list *pb.WitnessList) (err error) {
+	if list.GetSet() == nil {
+		// The complete list tells a decommissioned witness from one that has lost its rank.
+		if list, err = w.fetchWitnesses(ctx, math.MaxInt32); err != nil {
+			return err
+		}
+	}
+	w.Store.GetBoot().AdoptWitnessSet(list.GetSet())
+	w.Store.GetBoot().SetWitnesses(listAddresses(list.GetWitnesses()))
+	w.bootWakeup.NotifyWaiter()
+	w.Changes.NotifyWaiter()
+	return nil
 }
 
 func (p *publisher) runPublisher(ctx context.Context) {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/rangestore/rangestore/internal/clock"
@@ -22,9 +21,7 @@ import (
 
 const (
 	resumeInterval = 100 * time.Millisecond
-	// minorityTimeout is how long the other witnesses can still object after a majority has answered.
-	minorityTimeout = 500 * time.Millisecond
-	logInterval     = 10 * time.Second
+	logInterval    = 10 * time.Second
 	// quarantineMargin covers write IDs that are ahead of the cluster's uptime, which may have lost its last
 	// samples too, and which a gateway extrapolates until its configuration expires.
 	quarantineMargin = 7 * time.Second
@@ -74,8 +71,7 @@ func (r *resumer) resumeRanges(ctx context.Context, waiting []replica.RangeHisto
 	var nodes []*pb.NodeStatus
 	var list *pb.WitnessList
 	if r.isSystem {
-		nodes, err = r.readNodes(ctx, &waiting[0])
-		list = witness.RankNodes(nodes, len(nodes))
+		nodes, list, err = r.readNodes(ctx, &waiting[0])
 	} else {
 		list, err = r.fetchWitnesses(ctx, math.MaxInt32)
 	}
@@ -87,7 +83,7 @@ func (r *resumer) resumeRanges(ctx context.Context, waiting []replica.RangeHisto
 	for index := range waiting {
 		history := &waiting[index]
 		if !history.MayResume(answers.WitnessAnswers) {
-			err = fmt.Errorf("%d of %d storage nodes answer, with %d conflicts; silent: %v", answers.answerCount, len(list.GetWitnesses()),
+			err = fmt.Errorf("%d witnesses answer, with %d conflicts; silent: %v", answers.answerCount,
 				len(answers.Conflicts), answers.silentAddresses[:min(len(answers.silentAddresses), witness.MaxCount)])
 			continue
 		}
@@ -105,56 +101,34 @@ func (r *resumer) resumeRanges(ctx context.Context, waiting []replica.RangeHisto
 }
 
 // readNodes reads the records of the system range, which has no controller yet.
-func (r *resumer) readNodes(ctx context.Context, system *replica.RangeHistory) ([]*pb.NodeStatus, error) {
+func (r *resumer) readNodes(ctx context.Context, system *replica.RangeHistory) ([]*pb.NodeStatus, *pb.WitnessList, error) {
 	view, err := r.Store.ReadReplica(ctx, system.Range.RangeId, 0, keys.MakeSystemKey())
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
+	state, stateErr := systemstate.ReadState(view)
 	records, err := systemstate.ReadNodes(view)
 	nodes := make([]*pb.NodeStatus, len(records))
 	for index, record := range records {
 		nodes[index] = &pb.NodeStatus{Report: record.Report, State: record.State}
 	}
-	return nodes, errors.Join(err, view.Iterator.Close())
+	return nodes, witness.ListWitnesses(state.GetWitnessSet(), nodes, len(nodes)), errors.Join(stateErr, err, view.Iterator.Close())
 }
 
-// collectWitnessAnswers needs a majority of the nodes that receive marks, and half of all nodes, of which a majority has any fence.
 func (w *Worker) collectWitnessAnswers(ctx context.Context, list *pb.WitnessList, histories []replica.RangeHistory) *answerSet {
 	claims := make([]*pb.Claim, len(histories))
 	for index := range histories {
 		claims[index] = histories[index].MakeClaim()
 	}
-	addresses, answers := listAddresses(list.GetWitnesses()), &answerSet{}
-	firstCount := min(len(addresses), witness.MaxCount)
-	answers.HasMajority = len(addresses) == 0 || w.askWitnesses(ctx, addresses[:firstCount], claims, firstCount/2+1, answers) &&
-		w.askWitnesses(ctx, addresses[firstCount:], claims, (len(addresses)+1)/2, answers)
-	answers.IsComplete = len(answers.silentAddresses) == 0
-	answers.highestVolumeID += skippedVolumeCount * uint64(len(addresses)-answers.answerCount)
+	check := w.checkClaims(ctx, list, claims, witness.RuleMajority, witness.MinorityTimeout)
+	answers := &answerSet{answerCount: len(check.responses), silentAddresses: check.silentAddresses}
+	answers.HasMajority, answers.Conflicts = check.hasQuorum, check.conflicts
+	answers.IsComplete = check.hasQuorum && len(check.silentAddresses) == 0
+	for _, response := range check.responses {
+		answers.highestVolumeID = max(answers.highestVolumeID, response.HighestVolumeId)
+	}
+	answers.highestVolumeID += skippedVolumeCount * uint64(max(0, len(list.GetWitnesses())-answers.answerCount))
 	return answers
-}
-
-// askWitnesses adds the answers of addresses to answers, and reports whether that has requiredCount of them.
-func (w *Worker) askWitnesses(ctx context.Context, addresses []string, claims []*pb.Claim, requiredCount int, answers *answerSet) bool {
-	if answers.answerCount >= requiredCount {
-		return true
-	}
-	var mutex sync.Mutex
-	responses := callWitnesses(ctx, addresses, requiredCount-answers.answerCount, func(ctx context.Context, address string) (uint64, error) {
-		// An incomplete answer may have conflicts too.
-		response, err := w.submitClaims(ctx, address, claims, true)
-		mutex.Lock()
-		defer mutex.Unlock()
-		answers.Conflicts = append(answers.Conflicts, response.Conflicts...)
-		return response.HighestVolumeId, err
-	})
-	for _, address := range addresses {
-		if highestVolumeID, hasAnswered := responses[address]; hasAnswered {
-			answers.answerCount, answers.highestVolumeID = answers.answerCount+1, max(answers.highestVolumeID, highestVolumeID)
-		} else {
-			answers.silentAddresses = append(answers.silentAddresses, address)
-		}
-	}
-	return answers.answerCount >= requiredCount
 }
 
 // makeResumeCommand returns the command, if any, that makes the loss of unwitnessed commands harmless.

@@ -19,7 +19,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -40,7 +39,6 @@ type Cluster interface {
 	GetTime() *pb.CommandTime
 	GetSettings() *pb.Settings
 	GetSettledUptime() int64
-	GetClusterVersion() clusterversion.Version
 	CheckAnswer(key keys.RangeKey, generation uint64, needsLease bool) error
 }
 
@@ -143,7 +141,8 @@ func (w *Worker) submitClaims(ctx context.Context, address string, claims []*pb.
 		if err != nil {
 			return combined, err
 		}
-		combined.Conflicts, combined.HighestVolumeId = append(combined.Conflicts, response.Conflicts...), response.HighestVolumeId
+		combined.Conflicts = append(combined.Conflicts, response.Conflicts...)
+		combined.HighestVolumeId, combined.Stamp = response.HighestVolumeId, response.Stamp
 	}
 	return combined, nil
 }

@@ -5,8 +5,9 @@
 //
 // Invariants:
 //
-//  1. A round has an epoch of its own, because a majority of the storage nodes has synced it as higher than any before.
-//     With a minority, it skips the epochs that only the others may know, and a random number more.
+//  1. A round has an epoch of its own, because a majority of the witnesses has synced it as higher than any before. Rebuilt ranges
+//     need that majority too. With a minority, whose other members are destroyed, it skips the epochs that only those may know,
+//     and a random number more.
 //  2. Sources are chosen after the fence, so no reachable replica acknowledges a write that the choice has not seen.
 //  3. A round builds each span from one request. The range ID is a hash of that request, and the build is deterministic,
 //     so replicas of one range are identical however often the request is repeated.
@@ -16,7 +17,8 @@
 //  6. Every replica of a rebuilt range has its loss, which a later rebuild includes until deletions are resumed. So the
 //     report depends on no response and no run.
 //  7. A round fences a member of every serving quorum; see witness.Lease. It does so even if every metadata address answers,
-//     because new hosts may have taken the addresses of nodes that still run behind a partition.
+//     because new hosts may have taken the addresses of nodes that still run behind a partition. A round that skips
+//     metadata nodes does so although any one fenced witness is restored later.
 package rebuild
 
 import (
@@ -48,6 +50,9 @@ const (
 // ErrUnfencedQuorum means that former metadata nodes could renew their lease.
 var ErrUnfencedQuorum = errors.New("former metadata nodes could keep serving with storage nodes that cannot be fenced")
 
+// ErrNoWitnessMajority means that no rebuilt range could resume.
+var ErrNoWitnessMajority = errors.New("a majority of the witnesses is required, and these are absent or have lost their state")
+
 // FenceOptions are the arguments of FenceSpans.
 type FenceOptions struct {
 	ClusterID uint64
@@ -57,7 +62,7 @@ type FenceOptions struct {
 	IsMinority bool
 	// SkipsMetadataNodes is set if nodes outside MetadataAddresses may still serve Spans.
 	SkipsMetadataNodes bool
-	// DestroyedAddresses are storage nodes that never start with their disks again, and so grant no lease.
+	// DestroyedAddresses are storage nodes that never start with their witness state again, and so grant no lease.
 	DestroyedAddresses []string
 	// MetadataAddresses are the running metadata nodes. All must answer, and the empty ones join the cluster.
 	MetadataAddresses []string
@@ -77,6 +82,8 @@ type Round struct {
 
 	options FenceOptions
 	fences  []*pb.Mark
+	// witnessSet is the newest one that a storage node knows, or nil.
+	witnessSet *pb.WitnessSet
 }
 
 // FenceSpans durably stops the ranges in options.Spans. Even after an error they may serve no more until a later round has rebuilt them.
@@ -89,7 +96,10 @@ func FenceSpans(ctx context.Context, client *rpc.Client, options FenceOptions) (
 		round.fences = append(round.fences, witness.MakeFence(span, round.Epoch))
 	}
 	request := &pb.FenceRequest{ClusterId: options.ClusterID, Fences: round.fences, CallerVersion: clusterversion.Latest}
-	responses, err := callNodesByAddress(ctx, client, witness.StoreFences, options.StorageAddresses, request, witnessTimeout)
+	responses, err := round.callStorageNodes(ctx, client, request)
+	if witness.FindNewerSet(round.witnessSet, responses) != nil {
+		return nil, errors.New("the witness set has changed during the fence")
+	}
 	for address, response := range responses {
 		if response.HighestEpoch >= round.Epoch {
 			delete(responses, address)
@@ -100,11 +110,12 @@ func FenceSpans(ctx context.Context, client *rpc.Client, options FenceOptions) (
 		return nil, err
 	}
 	if round.mayMissLeaseHolder(responses) {
-		round.LeaseExpiry = time.Now().Add(witness.GetLeaseExpiryDelay(responses))
+		round.LeaseExpiry = time.Now().Add(witness.GetLeaseExpiryDelay(round.witnessSet, responses))
 	}
-	request = &pb.FenceRequest{ClusterId: options.ClusterID, Fences: round.fences, CurrentRanges: options.CurrentRanges}
+	request = &pb.FenceRequest{ClusterId: options.ClusterID, Fences: round.fences, CurrentRanges: options.CurrentRanges,
+		WitnessSet: round.witnessSet}
 	if !options.IsMinority {
-		request.WitnessAddresses = rankAddresses(options.StorageAddresses)
+		request.WitnessAddresses = witness.RankAddresses(options.StorageAddresses)
 	}
 	if round.Stores, err = callNodes(ctx, client, fenceStore, options.MetadataAddresses, request, storeTimeout); err != nil {
 		return nil, fmt.Errorf("fence the metadata nodes: %w", err)
@@ -115,19 +126,17 @@ func FenceSpans(ctx context.Context, client *rpc.Client, options FenceOptions) (
 // mayMissLeaseHolder reports whether a gateway could use former ranges unnoticed. The caller has found the storage nodes of
 // responses without contact to another tier, but it reaches no standalone gateway.
 func (r *Round) mayMissLeaseHolder(responses map[string]*pb.WitnessFenceResponse) bool {
-	return r.options.SkipsMetadataNodes || r.options.IsMinority || len(responses) < len(r.options.StorageAddresses) ||
+	isAbsent := func(address string) bool { return responses[address] == nil }
+	return r.options.SkipsMetadataNodes || r.options.IsMinority || slices.ContainsFunc(r.options.StorageAddresses, isAbsent) ||
+		len(witness.NewQuorum(r.witnessSet).ListAbsentAddresses(witness.CollectAnswers(responses).HasMember)) > 0 ||
 		slices.ContainsFunc(slices.Collect(maps.Values(responses)), (*pb.WitnessFenceResponse).GetHasGateways)
 }
 
-func rankAddresses(addresses []string) (ranked []string) {
-	var nodes []*pb.NodeStatus
-	for _, address := range addresses {
-		nodes = append(nodes, &pb.NodeStatus{Report: &pb.NodeReport{Role: pb.NodeRole_NODE_ROLE_STORAGE, Address: address}})
-	}
-	for _, listed := range witness.RankNodes(nodes, len(nodes)).Witnesses {
-		ranked = append(ranked, listed.Address)
-	}
-	return ranked
+// callStorageNodes also calls the witnesses that StorageAddresses omits.
+func (r *Round) callStorageNodes(ctx context.Context, client *rpc.Client, request *pb.FenceRequest) (map[string]*pb.WitnessFenceResponse, error) {
+	addresses := slices.Concat(r.options.StorageAddresses, witness.NewQuorum(r.witnessSet).ListAllAddresses())
+	slices.Sort(addresses)
+	return callNodesByAddress(ctx, client, witness.StoreFences, slices.Compact(addresses), request, witnessTimeout)
 }
 
 func (r *Round) chooseEpoch(ctx context.Context, client *rpc.Client) error {
@@ -142,12 +151,16 @@ func (r *Round) chooseEpoch(ctx context.Context, client *rpc.Client) error {
 		}
 		highestEpoch = max(highestEpoch, store.HighestEpoch)
 	}
-	responses, err := callNodesByAddress(ctx, client, witness.StoreFences, r.options.StorageAddresses, &pb.FenceRequest{}, witnessTimeout)
+	responses, err := r.callStorageNodes(ctx, client, &pb.FenceRequest{})
+	for witness.FindNewerSet(r.witnessSet, responses) != nil {
+		r.witnessSet = witness.FindNewerSet(r.witnessSet, responses)
+		responses, err = r.callStorageNodes(ctx, client, &pb.FenceRequest{})
+	}
 	for _, response := range responses {
 		highestEpoch = max(highestEpoch, response.HighestEpoch)
 	}
 	r.Epoch = witness.GetNextRebuildEpoch(highestEpoch)
-	if r.options.IsMinority {
+	if r.options.IsMinority || !witness.NewQuorum(r.witnessSet).IsMet(witness.RuleMajority, witness.CollectAnswers(responses).HasMember) {
 		r.Epoch += (minSkippedEpochCount + rand.Uint64N(minSkippedEpochCount)) * witness.GetNextRebuildEpoch(0)
 	}
 	return r.checkFenceHolders(responses, err)
@@ -158,8 +171,16 @@ func (r *Round) checkFenceHolders(responses map[string]*pb.WitnessFenceResponse,
 	if err := r.checkMajority(len(responses), cause); err != nil {
 		return err
 	}
-	if addresses := witness.FindUnfencedQuorum(responses, r.options.DestroyedAddresses); addresses != nil {
+	margin := witness.MarginNone
+	if r.options.SkipsMetadataNodes {
+		margin = witness.MarginOneRestored
+	}
+	if addresses := witness.ListUnfencedQuorum(r.witnessSet, responses, r.options.DestroyedAddresses, margin); addresses != nil {
 		return fmt.Errorf("%w: %s", ErrUnfencedQuorum, strings.Join(addresses, ", "))
+	}
+	quorum, answers := witness.NewQuorum(r.witnessSet).WithDestroyed(r.options.DestroyedAddresses), witness.CollectAnswers(responses)
+	if !quorum.IsMet(witness.RuleMajority, answers.HasMember) {
+		return fmt.Errorf("%w: %s", ErrNoWitnessMajority, strings.Join(quorum.ListAbsentAddresses(answers.HasMember), ", "))
 	}
 	return nil
 }

@@ -108,6 +108,7 @@ func (s *Service) fenceSpans(ctx context.Context, request *pb.FenceRequest) (*pb
 		}
 	}
 	s.Store.LearnDescriptors(request.CurrentRanges)
+	s.Store.GetBoot().AdoptWitnessSet(request.WitnessSet)
 	if boot := s.Store.GetBoot(); len(request.WitnessAddresses) > 0 && len(s.Store.ListAwaitedWitnesses()) > 0 {
 		boot.SetWitnesses(request.WitnessAddresses)
 	}

@@ -26,7 +26,7 @@ import (
 	"github.com/rangestore/rangestore/internal/replica"
 	"github.com/rangestore/rangestore/internal/rpc/rpctest"
 	"github.com/rangestore/rangestore/internal/statemachine"
-	"github.com/rangestore/rangestore/internal/storage/marks"
+	"github.com/rangestore/rangestore/internal/storage/witnessstore"
 	"github.com/rangestore/rangestore/internal/witness"
 )
 
@@ -87,11 +87,12 @@ func (c *testCluster) restartWitnesses() {
 	c.options.StorageAddresses, c.stopWitnesses = nil, nil
 	for _, disk := range c.witnessDisks {
 		endpoint := rpctest.Start(c, "", nil)
-		keeper := marks.New(marks.Options{Server: endpoint.Server, Disks: disk, Logger: discardLogger,
-			GetKey: func() *clusterkey.Key { return c.key }, GetClusterVersion: func() clusterversion.Version { return 0 }})
+		store := witnessstore.New(witnessstore.Options{Server: endpoint.Server, Directories: []string{string(disk)}, Disks: disk,
+			GetKey: func() *clusterkey.Key { return c.key }, GetClusterVersion: func() clusterversion.Version { return 0 },
+			GetContacts: func() *pb.Contacts { return nil }, Logger: discardLogger})
 		ctx, cancel := context.WithCancel(c.Context())
 		var worker sync.WaitGroup
-		worker.Go(func() { keeper.Run(ctx) })
+		worker.Go(func() { store.Run(ctx) })
 		stopWitness := func() { endpoint.Close(); cancel(); worker.Wait() }
 		c.Cleanup(stopWitness)
 		c.options.StorageAddresses, c.stopWitnesses = append(c.options.StorageAddresses, endpoint.Address), append(c.stopWitnesses, stopWitness)

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/rangestore/rangestore/internal/knownissue"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/witness"
 )
@@ -40,6 +39,7 @@ type bootModel struct {
 	// hasLostWrite is set if a boot has skipped recovery on a disk that lacks an acknowledged write.
 	hasLostWrite bool
 	provenCount  int
+	setHistory
 }
 
 // modelBoot describes one boot.
@@ -48,6 +48,8 @@ type modelBoot struct {
 	override  Override
 	// listedAddresses are the storage nodes that a controller lists, if one runs.
 	listedAddresses []string
+	// set is the one that the peers or a controller supply, if any.
+	set *pb.WitnessSet
 	// rounds has the witnesses that each round reaches. The boot ends after the last one.
 	rounds [][]string
 	// canRecover is set if the other replicas answer.
@@ -68,10 +70,8 @@ func repeatRounds(addresses []string) [][]string { return slices.Repeat([][]stri
 
 // reloadTable returns the table of a process that starts with the disks of table.
 func reloadTable(table *witness.Table) *witness.Table {
-	reloaded := &witness.Table{}
-	for _, entry := range table.ListBoots() {
-		reloaded.MergeBoot(entry)
-	}
+	reloaded := &witness.Table{ID: table.ID}
+	reloaded.MergeState(table.GetState())
 	return reloaded
 }
 
@@ -89,6 +89,7 @@ func (m *bootModel) runBoot(boot modelBoot) {
 		tracker.SetWitnesses(m.addresses)
 	}
 	tracker.SetWitnesses(boot.listedAddresses)
+	tracker.AdoptSet(boot.set)
 	for _, reachable := range boot.rounds {
 		record, round := tracker.PlanRound(Progress{CanVote: boot.canRecover, IsRecovered: m.disk.recoveredBootID == m.lastBootID})
 		if record != nil {
@@ -122,6 +123,7 @@ func (m *bootModel) askWitnesses(round *Round, reachable []string) map[string]*p
 		if slices.Contains(reachable, address) && !slices.Contains(m.destroyed, address) {
 			answers[address], _ = m.tables[address].RegisterBoot(&pb.BootRequest{Entry: round.Entry, IsReadOnly: round.IsReadOnly})
 			answers[address].DepartedAddresses = m.departed
+			m.applySeededBug(address, answers[address].Stamp)
 		}
 	}
 	return answers
@@ -258,7 +260,7 @@ func TestErasedWitnessStaysDestroyedUntilItHasJoined(t *testing.T) {
 func (m *bootModel) runBootAfterDecommission(departedCount int, hasMark, restoresWitness bool) {
 	last := m.addresses[len(m.addresses)-1]
 	image, witnessImage, remaining := m.disk, reloadTable(m.tables[last]), m.addresses[departedCount:]
-	missedCount := len(m.addresses) - min(len(remaining), getMajority(remaining))
+	missedCount := len(m.addresses) - min(len(remaining), witness.RuleMajority.GetMinCount(len(remaining)))
 	m.tables["added"] = &witness.Table{}
 	m.runBoot(modelBoot{hostIndex: 1, listedAddresses: append([]string{"added"}, remaining...), canRecover: true,
 		rounds: repeatRounds(append([]string{"added"}, m.addresses[missedCount:]...))})
@@ -283,36 +285,17 @@ func TestModelCheckProvesNoImageAfterKnownDecommissions(t *testing.T) {
 	}
 }
 
-// Three witnesses in one failure domain are partitioned, and the other two decommission them.
-func TestKnownIssueWitnessesUnawareOfTheirDecommissionProveAnImage(t *testing.T) {
-	m := newBootModel(5)
-	m.runBootAfterDecommission(3, true, false)
-	knownissue.RequireSymptom(t, m.hasLostWrite, "an image that lacks an acknowledged write skips recovery")
-}
-
-// Two witnesses start with disks that had failed before the second boot, which the third has missed.
+// Two witnesses of the previous release start with disks that had failed before the second boot, which the third has missed.
 func TestWitnessesWithReturnedDisksProveNoImage(t *testing.T) {
 	m := newBootModel(3)
-	image, returned := m.disk, []*witness.Table{reloadTable(m.tables[m.addresses[0]]), reloadTable(m.tables[m.addresses[1]])}
+	image, outdated := m.disk, m.tables[m.addresses[0]].ListBoots()[0].CloneVT()
 	m.runBoot(modelBoot{hostIndex: 1, rounds: repeatRounds(m.addresses[:2]), canRecover: true})
-	for index, table := range returned {
-		table.MarkBootsOutdated()
-		m.tables[m.addresses[index]] = table
+	outdated.MayBeOutdated = true
+	for _, address := range m.addresses[:2] {
+		m.tables[address] = &witness.Table{}
+		m.tables[address].MergeBoot(outdated)
 	}
 	m.disk = image
-	for range 2 {
-		m.runBoot(modelBoot{rounds: repeatRounds(m.addresses)})
-	}
-	require.False(t, m.hasLostWrite)
-}
-
-func TestRepeatedRegistrationMakesAnEntryCurrent(t *testing.T) {
-	m := newBootModel(3)
-	for _, table := range m.tables {
-		entry := table.ListBoots()[0]
-		table.MarkBootsOutdated()
-		table.RegisterBoot(&pb.BootRequest{Entry: entry})
-	}
-	m.runBoot(modelBoot{rounds: repeatRounds(m.addresses)})
-	require.Positive(t, m.provenCount)
+	m.runBoot(modelBoot{rounds: [][]string{m.addresses, nil}})
+	require.Empty(t, m.disk.record.ProvenBootIds)
 }

@@ -11,8 +11,8 @@
 //  3. Evidence needs no objection, and two confirmations in every half of its witnesses, so that one may be restored. With a mark,
 //     one in every half suffices from a witness that has not restarted since the confirmed boot. So do two in every majority,
 //     once a boot on that host has been registered: no boot on another host then votes with only half.
-//     A boot does not wait for decommissioned witnesses, so a proof must also hold in every majority of the others.
-//  4. A record names other witnesses only after a majority of the former ones points to them.
+//  4. Answers count only for the newest witness set that any of them has; see witness.Changer. A boot that knew only a set below
+//     that one's MinProofVersion is not proven. version4.go has the rules that apply before the first set.
 //  5. A disk that is behind its mark or its witnesses is stale until all its replicas have recovered, across restarts.
 //     It is stale again while one recovers that arrives later in that boot, since the image may have lacked it.
 package evidence
@@ -69,6 +69,8 @@ type Round struct {
 	IsReadOnly, NeedsMarks bool
 	// isForced is set if the round was planned after the operator had excused the absent witnesses.
 	isForced bool
+	// set is the one that the round was planned for.
+	set *pb.WitnessSet
 }
 
 // Verdict is what the replicas of the store may do. It is immutable.
@@ -86,9 +88,12 @@ type Verdict struct {
 	// AwaitsWitnesses is set while too few witnesses have answered for the store to vote.
 	AwaitsWitnesses bool
 	// ProvenBootIDs are the preceding boots whose recovered replicas stay recovered, latest first.
-	ProvenBootIDs    []uint64
+	ProvenBootIDs []uint64
+	// WitnessAddresses are those that the record names or will name.
 	WitnessAddresses []string
-	// DestroyedAddresses is that field of Override, without the witnesses that have answered since as registered nodes.
+	// WitnessSet is the newest known set, or nil.
+	WitnessSet *pb.WitnessSet
+	// DestroyedAddresses is that field of Override, without the witnesses that have answered since with their states.
 	DestroyedAddresses []string
 	// Floors has the highest witnessed mark of each range, by range ID.
 	Floors map[uint64]*pb.Mark
@@ -106,31 +111,30 @@ type Tracker struct {
 	// isChecked is set once majorities have answered, and isRegistered once they have synced this boot.
 	isChecked, isRegistered bool
 
-	// namedAddresses are the witnesses that the record names. requiredSets holds them, and those that entries point to.
-	namedAddresses []string
-	requiredSets   [][]string
-	// listedAddresses are all storage nodes in rank order, or nil before the controller has listed them.
-	listedAddresses []string
+	// wasProven is set if the answers for an earlier set have proven the disk.
+	wasProven bool
+
+	// set is the newest known one. While it is nil, lists has the witnesses.
+	set   *pb.WitnessSet
+	lists addressLists
 	// highestNumber is the highest known number of another boot.
 	highestNumber uint64
 	// entry is nil until this boot is numbered, and record until that is durable.
 	entry  *pb.BootEntry
 	record *pb.BootRecord
 
-	answered, confirmed, acknowledged map[string]bool
+	answered, confirmed, acknowledged witness.Answers
 	// uninterrupted are the confirming witnesses whose process has run since the boot that they confirm, and so was not restored.
-	uninterrupted map[string]bool
-	// departed are the witnesses that any answer before the registration has reported as decommissioned.
-	departed map[string]bool
-	floors   map[uint64]*pb.Mark
+	uninterrupted witness.Answers
+	floors        map[uint64]*pb.Mark
 }
 
 // NewTracker compares the disk with the mark.
 func NewTracker(start Start) *Tracker {
 	previous, mark := start.Previous, start.Mark
 	t := &Tracker{Start: start, isClosed: previous.GetIsClosed(), highestNumber: max(previous.GetNumber(), mark.Number),
-		answered: map[string]bool{}, confirmed: map[string]bool{}, acknowledged: map[string]bool{}, uninterrupted: map[string]bool{},
-		departed: map[string]bool{}, floors: map[uint64]*pb.Mark{}}
+		answered: witness.Answers{}, confirmed: witness.Answers{}, acknowledged: witness.Answers{}, uninterrupted: witness.Answers{},
+		set: previous.GetWitnessSet(), floors: map[uint64]*pb.Mark{}}
 	// The mark of an earlier boot proves nothing. That of the same boot may predate its last change of witnesses.
 	if mark.BootID != 0 && (mark.BootID == previous.GetBootId() || mark.Number >= previous.GetNumber()) {
 		t.hasMark = mark.BootID == previous.GetBootId() && start.Sequence >= mark.Sequence
@@ -142,21 +146,31 @@ func NewTracker(start Start) *Tracker {
 	return t
 }
 
-// AdoptWitnesses takes the witnesses of a peer, unless the store knows some. The disk may be an image from before
-// its first numbered boot. It reports whether the verdict has changed.
-func (t *Tracker) AdoptWitnesses(addresses []string) bool {
-	if t.IsFormatted || len(t.requiredSets) > 0 || len(addresses) == 0 {
-		return false
+// AdoptWitnesses takes the witnesses of a numbered peer, unless the store knows some. The disk may be an image from before
+// its first numbered boot.
+func (t *Tracker) AdoptWitnesses(addresses []string) {
+	if !t.IsFormatted && t.entry == nil && t.lists.adoptAddresses(addresses) {
+		t.needsNumber = true
 	}
-	t.needsNumber, t.namedAddresses, t.requiredSets = true, addresses, [][]string{addresses}
-	return true
 }
 
-// SetWitnesses takes all storage nodes in rank order, and starts numbering. The boot is registered
-// again after each call, because a witness may have lost its disk.
+// AdoptSet takes a set from any source, and starts numbering. set may be nil, and must not be modified afterward.
+func (t *Tracker) AdoptSet(set *pb.WitnessSet) {
+	if !witness.IsNewerSet(set, t.set) {
+		return
+	}
+	t.wasProven, t.set = t.isProven(), set
+	// An earlier answer may precede the copy of a boot to that witness.
+	for _, answers := range []witness.Answers{t.answered, t.confirmed, t.acknowledged, t.uninterrupted} {
+		clear(answers)
+	}
+}
+
+// SetWitnesses takes all storage nodes in rank order, and starts numbering. The boot is registered again after each call,
+// because a restarted witness may have lost it.
 func (t *Tracker) SetWitnesses(addresses []string) {
 	if len(addresses) > 0 {
-		t.listedAddresses = addresses
+		t.lists.listed = addresses
 		clear(t.acknowledged)
 	}
 }
@@ -183,51 +197,63 @@ func (t *Tracker) hasExclusiveMark() bool {
 	return t.hasMark && !t.hasConflict && !t.Previous.MayHaveForeignMark
 }
 
-func (t *Tracker) isProven() bool {
-	addresses := t.Previous.GetWitnessAddresses()
-	proofCount, departedCount := getProofCount(addresses, t.hasExclusiveMark()), countMembers(addresses, t.departed)
-	mayHaveMissedBoot := departedCount > 0 && departedCount+1 >= proofCount || t.canRemainingWitnessesHideBoot(t.confirmed, 1)
-	hasUninterruptedMajority := countMembers(addresses, t.uninterrupted) >= getMajority(addresses) && !t.canRemainingWitnessesHideBoot(t.uninterrupted, 0)
-	return t.hasLocalEvidence() && (countMembers(addresses, t.confirmed) >= proofCount && !mayHaveMissedBoot ||
-		t.hasMark && (t.override.IsConfirmed || hasUninterruptedMajority))
-}
-
-// canRemainingWitnessesHideBoot reports whether a later boot could have had a majority without confirmers, of which restoredCount
-// may have forgotten it, because it did not wait for the decommissioned ones.
-func (t *Tracker) canRemainingWitnessesHideBoot(confirmers map[string]bool, restoredCount int) bool {
-	addresses := t.Previous.GetWitnessAddresses()
-	remaining := slices.DeleteFunc(slices.Clone(addresses), func(address string) bool { return confirmers[address] && t.departed[address] })
-	confirmerCount := countMembers(remaining, confirmers) - restoredCount
-	return len(remaining) < len(addresses) && (confirmerCount <= 0 || len(remaining)-confirmerCount >= getMajority(remaining))
-}
-
-// getProofCount returns how many of addresses must confirm a boot if they may have restarted.
-func getProofCount(addresses []string, hasExclusiveMark bool) int {
+// getProofRule returns how many witnesses must confirm a boot if they may have restarted.
+func getProofRule(hasExclusiveMark bool) witness.Rule {
 	if hasExclusiveMark {
-		return min(len(addresses), len(addresses)-getMajority(addresses)+2)
+		return witness.RuleMarkProof
 	}
-	return min(len(addresses), len(addresses)/2+2)
+	return witness.RuleShutdownProof
 }
 
-// listAbsentWitnesses returns those of addresses that lack this boot and may return with their disks. Until the boot is
-// numbered, an answer suffices.
-func (t *Tracker) listAbsentWitnesses(addresses []string) []string {
+func (t *Tracker) isProven() bool {
+	return t.hasLocalEvidence() && (t.wasProven || t.hasMark && t.override.IsConfirmed || t.isConfirmedByWitnesses())
+}
+
+func (t *Tracker) isConfirmedByWitnesses() bool {
+	rule := getProofRule(t.hasExclusiveMark())
+	if t.set == nil {
+		named := t.Previous.GetWitnessAddresses()
+		return t.lists.isConfirmed(named, rule, t.confirmed) || t.hasMark && t.lists.hasUninterruptedMajority(named, t.uninterrupted)
+	}
+	if known := t.Previous.GetWitnessSet(); known == nil || known.Version < t.set.MinProofVersion {
+		return false
+	}
+	quorum := witness.NewQuorum(t.set)
+	return quorum.IsMet(rule, t.confirmed.HasMember) || t.hasMark && quorum.IsMet(witness.RuleMajority, t.uninterrupted.HasMember)
+}
+
+// getQuorum returns the witnesses that the boot asks. It has none before the numbering starts.
+func (t *Tracker) getQuorum() witness.Quorum {
+	if t.set == nil {
+		return witness.NewAddressQuorum(t.lists.listGroups()...)
+	}
+	return witness.NewQuorum(t.set)
+}
+
+func (t *Tracker) hasMajorities(answers witness.Answers) bool {
+	if t.set == nil {
+		return t.lists.hasMajorities(answers)
+	}
+	return t.getQuorum().WithDestroyed(t.override.DestroyedAddresses).IsMet(witness.RuleMajority, answers.HasMember)
+}
+
+// isAccountedFor reports whether member has this boot, or never returns with its state. Until the boot is numbered, an answer suffices.
+func (t *Tracker) isAccountedFor(member *pb.WitnessMember) bool {
 	present := t.acknowledged
 	if t.entry == nil {
 		present = t.answered
 	}
-	return slices.DeleteFunc(slices.Clone(addresses), func(address string) bool {
-		return present[address] || !t.answered[address] && slices.Contains(t.override.DestroyedAddresses, address)
-	})
+	return present.HasMember(member) || !t.answered.HasMember(member) && slices.Contains(t.override.DestroyedAddresses, member.Address)
 }
 
 // canAbsentWitnessesProve reports whether the witnesses that lack this boot, with one that is restored, suffice to prove an
 // image of an earlier one. This boot overwrites the mark of its own host, but an image may still find one on another.
 func (t *Tracker) canAbsentWitnessesProve() bool {
-	return slices.ContainsFunc(t.requiredSets, func(addresses []string) bool {
-		absentCount := len(t.listAbsentWitnesses(addresses))
-		return absentCount > 0 && absentCount+1 >= getProofCount(addresses, !t.hasExclusiveMark())
-	})
+	quorum := t.getQuorum()
+	if t.set == nil {
+		quorum = witness.NewAddressQuorum(t.lists.required...)
+	}
+	return quorum.ListAbsentQuorum(getProofRule(!t.hasExclusiveMark()), t.isAccountedFor, witness.MarginOneRestored) != nil
 }
 
 // ListAwaitedWitnesses returns the witnesses that keep the store from voting.
@@ -236,42 +262,15 @@ func (t *Tracker) ListAwaitedWitnesses() []string {
 	if verdict := t.GetVerdict(); !verdict.AwaitsWitnesses && (verdict.MayVote || t.hasMajorities(t.answered) || !t.canAbsentWitnessesProve()) {
 		return nil
 	}
-	return t.listAbsentWitnesses(t.listAddresses())
+	return t.getQuorum().ListAbsentAddresses(t.isAccountedFor)
 }
 
-func getMajority(addresses []string) int { return len(addresses)/2 + 1 }
-
-func countMembers(addresses []string, members map[string]bool) (count int) {
-	for _, address := range addresses {
-		if members[address] {
-			count++
-		}
-	}
-	return count
-}
-
-// getTarget returns the witnesses that this boot should name, or nil.
+// getTarget returns the witnesses that the boot's entry points to. A witness with a set points to that instead.
 func (t *Tracker) getTarget() []string {
-	if t.listedAddresses != nil || len(t.requiredSets) == 0 {
-		return t.listedAddresses[:min(len(t.listedAddresses), witness.MaxCount)]
+	if t.set == nil {
+		return t.lists.getTarget()
 	}
-	return t.requiredSets[len(t.requiredSets)-1]
-}
-
-func (t *Tracker) listSets() [][]string { return append(slices.Clone(t.requiredSets), t.getTarget()) }
-
-func (t *Tracker) listAddresses() []string {
-	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(t.listSets()...))))
-}
-
-// hasMajorities reports whether members has a majority of every set. Decommissioned nodes do not count.
-func (t *Tracker) hasMajorities(members map[string]bool) bool {
-	return !slices.ContainsFunc(t.listSets(), func(addresses []string) bool {
-		remaining := slices.DeleteFunc(slices.Clone(addresses), func(address string) bool {
-			return t.listedAddresses != nil && !slices.Contains(t.listedAddresses, address)
-		})
-		return len(remaining) > 0 && countMembers(remaining, members) < getMajority(remaining)
-	})
+	return nil
 }
 
 // mayBeNumbered delays the loss of the newer disk's evidence until this disk can be of use.
@@ -287,18 +286,21 @@ func (t *Tracker) mayBeNumbered(progress Progress) bool {
 		return true
 	case t.isStale:
 		return !progress.LacksWitnessedEntry && progress.CanVote
+	case t.override.IsConfirmed:
+		return true
 	default:
-		return !progress.LacksWitnessedEntry || t.override.IsConfirmed
+		// The recovery brings the peers' witness set. A majority of an outdated one may hide its change, if one member is restored.
+		return !progress.LacksWitnessedEntry && (progress.CanVote || t.set == nil)
 	}
 }
 
 // PlanRound returns the next round, or nil. If record is not nil, the caller first syncs it and calls SetSyncedRecord.
 func (t *Tracker) PlanRound(progress Progress) (record *pb.BootRecord, round *Round) {
 	target := t.getTarget()
-	if len(target) == 0 {
+	if len(target) == 0 && t.set == nil {
 		return nil, nil
 	}
-	round, finished := &Round{Entry: t.entry, isForced: t.isForced()}, t.acknowledged
+	round, finished := &Round{Entry: t.entry, isForced: t.isForced(), set: t.set}, t.acknowledged
 	if t.entry == nil && !t.mayBeNumbered(progress) {
 		round.Entry, round.IsReadOnly, round.NeedsMarks = &pb.BootEntry{StoreId: t.StoreID}, true, t.needsNumber && !t.isChecked
 		finished = t.answered
@@ -314,8 +316,8 @@ func (t *Tracker) PlanRound(progress Progress) (record *pb.BootRecord, round *Ro
 			record = nil
 		}
 	}
-	round.Addresses = slices.DeleteFunc(t.listAddresses(), func(address string) bool {
-		return finished[address] && !slices.Contains(t.override.DestroyedAddresses, address)
+	round.Addresses = t.getQuorum().ListAddresses(func(member *pb.WitnessMember) bool {
+		return !finished.HasMember(member) || slices.Contains(t.override.DestroyedAddresses, member.Address)
 	})
 	if len(round.Addresses) == 0 && t.isChecked && (t.entry == nil || t.isRegistered) {
 		round = nil
@@ -324,16 +326,25 @@ func (t *Tracker) PlanRound(progress Progress) (record *pb.BootRecord, round *Ro
 }
 
 func (t *Tracker) makeRecord() *pb.BootRecord {
-	if t.namedAddresses == nil {
-		t.namedAddresses, t.requiredSets = t.entry.WitnessAddresses, append(t.requiredSets, t.entry.WitnessAddresses)
+	if t.set == nil {
+		t.lists.adoptAddresses(t.entry.WitnessAddresses)
 	}
-	record := &pb.BootRecord{Number: t.entry.Number, BootId: t.BootID, WitnessAddresses: t.namedAddresses, IsStale: t.isStale,
+	record := &pb.BootRecord{Number: t.entry.Number, BootId: t.BootID, IsStale: t.isStale,
+		WitnessAddresses: t.listNamedAddresses(), WitnessSet: t.set,
 		MayHaveForeignMark: t.needsNumber && !t.isRegistered && !t.hasExclusiveMark()}
 	if t.isProven() {
 		earlier := t.Previous.ProvenBootIds
 		record.ProvenBootIds = append([]uint64{t.Previous.BootId}, earlier[:min(len(earlier), maxProvenBootCount-1)]...)
 	}
 	return record
+}
+
+// listNamedAddresses returns nil until the store has needed a number or has taken one.
+func (t *Tracker) listNamedAddresses() []string {
+	if t.set != nil && (t.needsNumber || t.entry != nil) {
+		return t.getQuorum().ListAllAddresses()
+	}
+	return t.lists.named
 }
 
 // SetSyncedRecord reports that a record from PlanRound is durable.
@@ -349,40 +360,60 @@ func (t *Tracker) MakeClosedRecord() *pb.BootRecord {
 }
 
 // RecordAnswers ends the round that PlanRound has returned last. answers has the responses by address.
-func (t *Tracker) RecordAnswers(round *Round, answers map[string]*pb.BootResponse) {
+// It reports whether the next round should follow at once.
+func (t *Tracker) RecordAnswers(round *Round, answers map[string]*pb.BootResponse) (hasAdvanced bool) {
+	t.AdoptSet(witness.FindNewerSet(t.set, answers))
 	for _, address := range slices.Sorted(maps.Keys(answers)) {
-		t.answered[address] = true
-		// An erased node may need the statement for its registration.
-		if !answers[address].IsUnregistered {
-			t.override.DestroyedAddresses = slices.DeleteFunc(t.override.DestroyedAddresses, func(named string) bool { return named == address })
+		t.recordObjections(answers[address])
+		if round.set == t.set {
+			hasAdvanced = t.countAnswer(address, answers[address]) || hasAdvanced
 		}
-		t.recordEntry(address, answers[address].Entry)
-		if t.isConfirmation(answers[address].Entry) {
-			t.confirmed[address] = true
-			t.uninterrupted[address] = t.uninterrupted[address] || slices.ContainsFunc(answers[address].ObservedBootIds, t.isDiskBoot)
-		}
-		for _, departed := range answers[address].DepartedAddresses {
-			t.departed[departed] = t.departed[departed] || !t.isRegistered
-		}
-		for _, mark := range answers[address].Marks {
-			if known := t.floors[mark.RangeId]; known == nil || witness.CompareMarks(mark, known) > 0 {
-				t.floors[mark.RangeId] = mark
-			}
-		}
+	}
+	if round.set != t.set {
+		return true
 	}
 	// An entry may have pointed to witnesses that were not asked yet.
-	isExempt := round.isForced && !slices.ContainsFunc(t.listAddresses(), func(address string) bool {
-		return !t.answered[address] && !slices.Contains(round.Addresses, address)
+	unaskedAddresses := t.getQuorum().ListAbsentAddresses(func(member *pb.WitnessMember) bool {
+		return t.answered.HasMember(member) || slices.Contains(round.Addresses, member.Address)
 	})
+	isExcused := round.isForced && len(unaskedAddresses) == 0
 	switch {
 	case round.IsReadOnly:
-		t.isChecked = t.isChecked || isExempt || t.hasMajorities(t.answered)
+		t.isChecked = t.isChecked || isExcused || t.hasMajorities(t.answered)
 	case t.entry.Number <= t.highestNumber || !slices.Equal(t.entry.WitnessAddresses, t.getTarget()):
 	case t.hasMajorities(t.acknowledged):
-		t.isRegistered, t.namedAddresses, t.requiredSets = true, t.entry.WitnessAddresses, [][]string{t.entry.WitnessAddresses}
-	case isExempt && !t.canAbsentWitnessesProve():
+		t.isRegistered = true
+		if t.set == nil {
+			t.lists.replaceNamed(t.entry.WitnessAddresses)
+		}
+	case isExcused && !t.canAbsentWitnessesProve():
 		t.isRegistered = true
 	}
+	return hasAdvanced
+}
+
+// countAnswer reports whether the answer is from a member that the next round need not ask.
+func (t *Tracker) countAnswer(address string, answer *pb.BootResponse) bool {
+	id, stored := answer.Stamp.GetWitnessId(), answer.Entry
+	t.answered[address] = id
+	if stored.GetBootId() == t.BootID && stored.Number == t.entry.GetNumber() {
+		t.acknowledged[address] = id
+	}
+	if t.isConfirmation(stored) {
+		t.confirmed[address] = id
+		if slices.ContainsFunc(answer.ObservedBootIds, t.isDiskBoot) {
+			t.uninterrupted[address] = id
+		}
+	}
+	if !t.isRegistered {
+		t.lists.departed = append(t.lists.departed, answer.DepartedAddresses...)
+	}
+	isMember := !slices.Contains(t.getQuorum().ListAbsentAddresses(t.answered.HasMember), address)
+	// Without a set, an erased node needs the statement for its registration.
+	if isMember && (id != 0 && t.set != nil || !answer.IsUnregistered) {
+		t.override.DestroyedAddresses = slices.DeleteFunc(t.override.DestroyedAddresses, func(named string) bool { return named == address })
+	}
+	return isMember && !slices.Contains(t.override.DestroyedAddresses, address)
 }
 
 // isDiskBoot reports whether bootID is the last numbered boot of the disk, or one of which that has lost nothing.
@@ -402,15 +433,15 @@ func (t *Tracker) isConfirmation(stored *pb.BootEntry) bool {
 	return t.isDiskBoot(stored.GetBootId())
 }
 
-func (t *Tracker) recordEntry(address string, stored *pb.BootEntry) {
-	if stored == nil {
-		return
+// recordObjections takes the marks and the later boot of any answer, whether or not that counts for a quorum.
+func (t *Tracker) recordObjections(answer *pb.BootResponse) {
+	for _, mark := range answer.Marks {
+		if known := t.floors[mark.RangeId]; known == nil || witness.CompareMarks(mark, known) > 0 {
+			t.floors[mark.RangeId] = mark
+		}
 	}
-	if stored.BootId == t.BootID {
-		t.acknowledged[address] = stored.Number == t.entry.GetNumber()
-		return
-	}
-	if stored.Number < t.Previous.GetNumber() {
+	stored := answer.Entry
+	if stored == nil || stored.BootId == t.BootID || stored.Number < t.Previous.GetNumber() {
 		return
 	}
 	switch hasVoted := t.isRegistered || !t.needsNumber; {
@@ -421,24 +452,25 @@ func (t *Tracker) recordEntry(address string, stored *pb.BootEntry) {
 		t.hasConflict = true
 	}
 	t.highestNumber = max(t.highestNumber, stored.Number)
-	if !slices.ContainsFunc(t.requiredSets, func(set []string) bool { return slices.Equal(set, stored.WitnessAddresses) }) {
-		t.requiredSets = append(t.requiredSets, stored.WitnessAddresses)
+	if t.set == nil {
+		t.lists.requireAddresses(stored.WitnessAddresses)
 	}
 }
 
 // GetAcknowledgedCount returns how many of the witnesses that the synced record names have synced the boot's current number.
 // It returns 0 until that record lets the next boot rely on the mark.
 func (t *Tracker) GetAcknowledgedCount() int {
-	if t.record.GetMayHaveForeignMark() {
+	if t.record.GetMayHaveForeignMark() || witness.IsChanging(t.set) || t.record.GetWitnessSet() != t.set {
 		return 0
 	}
-	return countMembers(t.record.GetWitnessAddresses(), t.acknowledged)
+	return countAnswers(t.record.GetWitnessAddresses(), t.acknowledged)
 }
 
 // GetVerdict returns the current verdict.
 func (t *Tracker) GetVerdict() *Verdict {
 	verdict := &Verdict{MayVote: t.isRegistered || !t.needsNumber, IsNumbered: t.record != nil, IsStale: t.isStale, WasStale: t.wasStale,
-		DefersRecovery: t.hasLocalEvidence() && (!t.isChecked || t.isProven() && !t.isRegistered), WitnessAddresses: t.namedAddresses}
+		DefersRecovery:   t.hasLocalEvidence() && (!t.isChecked || t.isProven() && !t.isRegistered),
+		WitnessAddresses: t.listNamedAddresses(), WitnessSet: t.set}
 	verdict.IsTrusted = verdict.MayVote && (t.IsFormatted || t.override.IsConfirmed && !t.wasStale)
 	verdict.AwaitsWitnesses = !verdict.MayVote && (!t.isChecked || t.entry != nil)
 	verdict.DestroyedAddresses = slices.Clone(t.override.DestroyedAddresses)

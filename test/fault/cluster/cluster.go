@@ -134,6 +134,10 @@ func (c *Cluster) addNode(role Role) *Node {
 	if role != Gateway {
 		node.arguments = append(node.arguments, "--listen", node.listenAddress, "--advertise", node.proxyAddress, "--data-dir", node.getDataDirectory())
 	}
+	if role == Storage {
+		// So the faults that erase, restore or corrupt a disk also reach the witness state.
+		node.arguments = append(node.arguments, "--state-dir", node.getStateDirectory())
+	}
 	if role == Metadata {
 		node.environment = []string{"RANGESTORE_TMPFS_DIR=" + c.tmpfsDirectory}
 	} else {

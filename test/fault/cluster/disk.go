@@ -24,6 +24,25 @@ func (n *Node) getImageDirectory() string { return n.pathPrefix + ".image" }
 // EraseDisk removes the data directory of a stopped node.
 func (n *Node) EraseDisk() error { return os.RemoveAll(n.getDataDirectory()) }
 
+func (n *Node) getStateDirectory() string { return filepath.Join(n.getDataDirectory(), "state") }
+
+// EraseDisks is EraseDisk for several nodes. Only a minority of the storage nodes loses its witness state, as no promise holds otherwise.
+func (c *Cluster) EraseDisks(nodes ...*Node) (err error) {
+	erasableStateCount := (len(c.ListNodes(Storage)) - 1) / 2
+	for _, node := range nodes {
+		if node.Role == Storage {
+			erasableStateCount--
+		}
+		if kept := node.pathPrefix + ".state"; node.Role == Storage && erasableStateCount < 0 {
+			err = errors.Join(err, os.Rename(node.getStateDirectory(), kept), node.EraseDisk(),
+				os.Mkdir(node.getDataDirectory(), 0o700), os.Rename(kept, node.getStateDirectory()))
+		} else {
+			err = errors.Join(err, node.EraseDisk())
+		}
+	}
+	return err
+}
+
 // SaveDiskImage copies the data directory of a stopped node.
 func (n *Node) SaveDiskImage() error {
 	if output, err := exec.Command("cp", "-a", n.getDataDirectory(), n.getImageDirectory()).CombinedOutput(); err != nil {

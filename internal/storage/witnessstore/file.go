@@ -1,4 +1,4 @@
-package marks
+package witnessstore
 
 import (
 	"context"
@@ -7,15 +7,17 @@ import (
 	"hash/crc32"
 	"io"
 	"path/filepath"
+	"slices"
 
+	"github.com/rangestore/rangestore/internal/clusterkey"
+	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/volumefile"
 )
 
-// The file is a sequence of frames, each at a block boundary: the CRC-32 of what follows, the size of
+// A file is a sequence of frames, each at a block boundary: the CRC-32 of what follows, the size of
 // a pb.WitnessFrame, both in 4 little-endian bytes, and that message.
 const (
-	fileName        = "witness"
 	frameHeaderSize = 8
 	// maxFrameMarkCount bounds what one damaged block loses.
 	maxFrameMarkCount = 256
@@ -76,6 +78,15 @@ func createFile(ctx context.Context, fileSystem volumefile.FS, path string, fram
 	return file, nil
 }
 
+// replaceFile is createFile for a file that is not appended to.
+func replaceFile(ctx context.Context, fileSystem volumefile.FS, path string, frames []*pb.WitnessFrame) error {
+	file, err := createFile(ctx, fileSystem, path, frames)
+	if err != nil {
+		return err
+	}
+	return file.Close()
+}
+
 // reserveSpace fills the file that the next rewrite truncates, so that it finds space on a full disk. It takes what it can get.
 func reserveSpace(fileSystem volumefile.FS, path string, size int64) {
 	file, err := fileSystem.CreateFile(path)
@@ -110,4 +121,40 @@ func (f *markFile) appendFrames(frames []*pb.WitnessFrame) error {
 
 func (f *markFile) needsRewrite() bool {
 	return f.size-f.initialSize > max(minRewriteSize, f.initialSize)
+}
+
+func hasObjectKey(mark *pb.Mark) bool {
+	_, start, _ := keys.RangeKey(mark.StartKey).ParseObjectKey()
+	_, end, _ := keys.RangeKey(mark.EndKey).ParseObjectKey()
+	return len(start)+len(end) > 0
+}
+
+// sealMarks returns a frame in which key encrypts the marks that name objects. A nil key omits those. The others are in plain
+// text, so they do not depend on the disks' copies of the key.
+func sealMarks(clusterID uint64, marks []*pb.Mark, key *clusterkey.Key) *pb.WitnessFrame {
+	frame, sealed := &pb.WitnessFrame{ClusterId: clusterID}, &pb.WitnessFrame{}
+	for _, mark := range marks {
+		if hasObjectKey(mark) {
+			sealed.Marks = append(sealed.Marks, mark)
+		} else {
+			frame.Marks = append(frame.Marks, mark)
+		}
+	}
+	if key != nil && len(sealed.Marks) > 0 {
+		encoded, _ := sealed.MarshalVT() // Cannot fail: the schema has no required or validated field.
+		frame.SealedMarks = key.SealMarks(encoded)
+	}
+	return frame
+}
+
+// openMarks returns the marks of frame. isComplete is false if key, which may be nil, does not open the sealed ones.
+func openMarks(frame *pb.WitnessFrame, key *clusterkey.Key) (marks []*pb.Mark, isComplete bool) {
+	if len(frame.SealedMarks) == 0 || key == nil {
+		return frame.Marks, len(frame.SealedMarks) == 0
+	}
+	opened := &pb.WitnessFrame{}
+	if encoded, err := key.OpenMarks(frame.SealedMarks); err != nil || opened.UnmarshalVT(encoded) != nil {
+		return frame.Marks, false
+	}
+	return slices.Concat(frame.Marks, opened.Marks), true
 }

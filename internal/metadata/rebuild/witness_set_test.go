@@ -1,0 +1,71 @@
+package rebuild
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/witness"
+)
+
+// exchangeState returns the stamp of the witness at address after it has synced set, which may be nil.
+func (c *testCluster) exchangeState(address string, set *pb.WitnessSet) *pb.WitnessStamp {
+	request := &pb.WitnessExchange{State: &pb.WitnessState{Stamp: &pb.WitnessStamp{Set: set}}}
+	state, err := witness.ExchangeState.Call(c.Context(), c.services[0].Client, address, request)
+	require.NoError(c, err)
+	return state.Stamp
+}
+
+// makeWitnessSet returns the set of all witnesses. They do not know it yet.
+func (c *testCluster) makeWitnessSet() *pb.WitnessSet {
+	set := &pb.WitnessSet{Version: 2}
+	for _, address := range c.options.StorageAddresses {
+		c.exchangeState(address, &pb.WitnessSet{Version: 1}) // The ID is durable afterward.
+		set.Members = append(set.Members, &pb.WitnessMember{Address: address, Id: c.exchangeState(address, nil).WitnessId})
+	}
+	return set
+}
+
+func (c *testCluster) requireNoFence() {
+	response, err := witness.StoreFences.Call(c.Context(), c.services[0].Client, c.options.StorageAddresses[0], &pb.FenceRequest{})
+	require.NoError(c, err)
+	require.Zero(c, response.HighestEpoch)
+}
+
+// The skipped tier could obtain a lease from the absent witness and from one that is restored later.
+func TestRoundThatSkipsMetadataNodesFencesOneWitnessBeyondAMajority(t *testing.T) {
+	c := startCluster(t, 1)
+	set, absentAddress := c.makeWitnessSet(), c.options.StorageAddresses[2]
+	c.exchangeState(c.options.StorageAddresses[0], set)
+	c.stopWitnesses[2]()
+	c.options.SkipsMetadataNodes = true
+	_, err := c.fenceSpans(keys.GetFullSpan())
+	require.ErrorIs(t, err, ErrUnfencedQuorum)
+	require.ErrorContains(t, err, absentAddress)
+	c.requireNoFence()
+
+	c.options.DestroyedAddresses = []string{absentAddress}
+	_, err = c.fenceSpans(keys.GetFullSpan())
+	require.NoError(t, err)
+	require.True(t, set.EqualVT(c.services[0].Store.GetBoot().GetWitnessSet()))
+}
+
+// Most storage nodes answer, but one is no member and one has another state. No rebuilt range could resume.
+func TestRoundChecksTheWitnessSetBeforeItFences(t *testing.T) {
+	c := startCluster(t, 1)
+	set, addresses := c.makeWitnessSet(), c.options.StorageAddresses
+	set.Members = set.Members[:2]
+	set.Members[1].Id++
+	c.exchangeState(addresses[2], set)
+	_, err := c.fenceSpans(keys.GetFullSpan())
+	require.ErrorContains(t, err, addresses[1])
+	c.requireNoFence()
+
+	c.options.DestroyedAddresses = addresses[1:2]
+	round, err := c.fenceSpans(keys.GetFullSpan())
+	require.NoError(t, err)
+	require.Greater(t, round.Epoch, minSkippedEpochCount*witness.GetNextRebuildEpoch(0))
+	require.NotZero(t, round.LeaseExpiry)
+}

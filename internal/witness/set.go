@@ -1,0 +1,86 @@
+package witness
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"slices"
+
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// MaxCount bounds the members of a set.
+const MaxCount = 31
+
+// IsNewerSet compares two sets, each of which may be nil.
+func IsNewerSet(set, other *pb.WitnessSet) bool { return set.GetVersion() > other.GetVersion() }
+
+// IsChanging reports whether set, which may be nil, has next members.
+func IsChanging(set *pb.WitnessSet) bool { return len(set.GetNextMembers()) > 0 }
+
+// compareRanks orders addresses independently of their spelling, and of when their nodes have joined.
+func compareRanks(left, right string) int {
+	leftRank, rightRank := sha256.Sum256([]byte(left)), sha256.Sum256([]byte(right))
+	return bytes.Compare(leftRank[:], rightRank[:])
+}
+
+func isStayingStorageNode(node *pb.NodeStatus) bool {
+	isLeaving := node.State == pb.NodeState_NODE_STATE_DECOMMISSIONING || node.State == pb.NodeState_NODE_STATE_DECOMMISSIONED
+	return node.Report.Role == pb.NodeRole_NODE_ROLE_STORAGE && !isLeaving
+}
+
+// SelectMembers returns the members that should succeed current. A node joins while it is live. It stays, also while it is down,
+// until it begins to leave the cluster, reports another state, or is named as destroyed. Above MaxCount, the failure domains take turns.
+func SelectMembers(current []*pb.WitnessMember, nodes []*pb.NodeStatus, destroyedAddresses []string) []*pb.WitnessMember {
+	currentIDs := map[string]uint64{}
+	for _, member := range current {
+		currentIDs[member.Address] = member.Id
+	}
+	var candidates []*pb.WitnessMember
+	for _, node := range nodes {
+		report := node.Report
+		member := &pb.WitnessMember{Address: report.Address, FailureDomain: report.FailureDomain}
+		if node.IsLive && !report.IsWitnessUnavailable {
+			member.Id = report.WitnessId
+		}
+		if !slices.Contains(destroyedAddresses, report.Address) {
+			member.Id = cmp.Or(member.Id, currentIDs[report.Address])
+		}
+		if member.Id != 0 && isStayingStorageNode(node) {
+			candidates = append(candidates, member)
+		}
+	}
+	slices.SortFunc(candidates, func(left, right *pb.WitnessMember) int { return compareRanks(left.Address, right.Address) })
+	turns, domainCounts := map[*pb.WitnessMember]int{}, map[string]int{}
+	for _, member := range candidates {
+		domain := cmp.Or(member.FailureDomain, member.Address)
+		turns[member] = domainCounts[domain]
+		domainCounts[domain]++
+	}
+	slices.SortStableFunc(candidates, func(left, right *pb.WitnessMember) int { return cmp.Compare(turns[left], turns[right]) })
+	return candidates[:min(len(candidates), MaxCount)]
+}
+
+// ListWitnesses returns the members of set, which may be nil, and then other storage nodes that are not leaving, up to limit in all.
+func ListWitnesses(set *pb.WitnessSet, nodes []*pb.NodeStatus, limit int) *pb.WitnessList {
+	addresses, byAddress := NewQuorum(set).ListAllAddresses(), map[string]*pb.NodeStatus{}
+	var others []string
+	for _, node := range nodes {
+		byAddress[node.Report.Address] = node
+		if isStayingStorageNode(node) && !slices.Contains(addresses, node.Report.Address) {
+			others = append(others, node.Report.Address)
+		}
+	}
+	otherCount := min(len(others), max(0, limit-len(addresses)))
+	list := &pb.WitnessList{Set: set}
+	for _, address := range append(RankAddresses(addresses), RankAddresses(others)[:otherCount]...) {
+		node := byAddress[address]
+		list.Witnesses = append(list.Witnesses, &pb.Witness{Address: address, BootId: node.GetReport().GetBootId(), IsLive: node.GetIsLive()})
+	}
+	return list
+}
+
+// RankAddresses returns addresses in an order that depends on nothing else, so that an old list and the current one agree on it.
+func RankAddresses(addresses []string) []string {
+	return slices.SortedFunc(slices.Values(addresses), compareRanks)
+}
