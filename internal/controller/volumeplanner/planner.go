@@ -72,7 +72,7 @@ type Planner struct {
 	rebalancer
 	spreader
 	reencoder
-	widener
+	copyCountPlanner
 	adopter
 	verifier
 }
@@ -94,17 +94,17 @@ func newPlanner(options Options, storage storageClient, seed uint64) *Planner {
 		random:    rand.New(rand.NewPCG(seed, 0)),
 		topology:  topology{nodes: map[string]*node{}, disks: map[uint64]*disk{}},
 		inventory: inventory{volumes: map[uint64]*volume{}, keptMembers: map[*staleMember]string{}},
-		verifier:  verifier{failedScans: map[*volume]*failedScan{}},
+		verifier:  verifier{failedScans: map[*volume]*failedScan{}, losses: map[*volume]*failedScan{}},
 		allocator: allocator{openVolumes: map[uint64]*openVolume{}, nextVolumeID: 1, poolChanged: make(chan struct{}),
 			lacksVolumeSince: map[string]time.Duration{}},
 		scheduler: scheduler{
 			blockingCauses: map[*volume]string{}, skippedChunks: map[*volume]skippedChunks{}, sweepCancels: map[*volume]context.CancelFunc{},
 			failedTargets: map[*volume][]*disk{},
 		},
-		adopter:    adopter{recovery: options.Recovery, candidates: map[uint64][]*disk{}},
-		widener:    widener{wideningTargets: map[*disk]bool{}},
-		rebalancer: rebalancer{moves: map[*volume]move{}},
-		reencoder:  reencoder{copiedVolumes: map[*volume]*reencoding{}},
+		adopter:          adopter{recovery: options.Recovery, candidates: map[uint64][]*disk{}},
+		copyCountPlanner: copyCountPlanner{wideningTargets: map[*disk]bool{}},
+		rebalancer:       rebalancer{moves: map[*volume]move{}},
+		reencoder:        reencoder{copiedVolumes: map[*volume]*reencoding{}},
 	}
 }
 

@@ -122,7 +122,7 @@ func (p *Planner) finishScan(v *volume, result *pb.VolumeTaskResult) {
 	default:
 		p.finishReencoding(v, false)
 	}
-	if v.isNarrow && !p.awaitsReencoding(v) {
+	if v.lacksCopies && !p.awaitsReencoding(v) {
 		v.widenAt = 0
 		p.evaluateVolume(v)
 	}

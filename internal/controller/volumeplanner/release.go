@@ -45,7 +45,7 @@ func (p *Planner) checkRelease(d *disk) (blocker volumestate.Blocker, cause stri
 		}
 	}
 	incompleteCount := p.incompleteCount
-	for v := range p.failedScans {
+	for v := range p.losses {
 		if v.mayLackChunks && p.isLossAccepted(v, d) {
 			incompleteCount--
 		}
@@ -176,8 +176,8 @@ func removeDisks(record *pb.Volume, diskIDs map[uint64]bool) *pb.Volume {
 
 // isLossAccepted reports whether d is leaving, and an operator has accepted at least the loss that the last scan of v found.
 func (p *Planner) isLossAccepted(v *volume, d *disk) bool {
-	failed := p.failedScans[v]
-	if failed == nil || failed.lostCount == 0 {
+	failed := p.losses[v]
+	if failed == nil {
 		return false
 	}
 	acceptedCount := max(d.node.acceptedLosses[lossKey{v, 0}], d.node.acceptedLosses[lossKey{v, d.id}])
@@ -195,11 +195,8 @@ func (d *disk) isLeaving() bool {
 func (p *Planner) AcceptLoss(address string, diskID uint64) (lost []referencescan.LostChunk, lostCount uint64, err error) {
 	err = p.checkNode(address, func(n *node) error {
 		byID := func(a, b *volume) int { return cmp.Compare(a.id, b.id) }
-		for _, v := range slices.SortedFunc(maps.Keys(p.failedScans), byID) {
-			failed := p.failedScans[v]
-			if failed.lostCount == 0 {
-				continue
-			}
+		for _, v := range slices.SortedFunc(maps.Keys(p.losses), byID) {
+			failed := p.losses[v]
 			n.acceptedLosses[lossKey{v, diskID}] = failed.lostCount
 			for _, d := range n.disks {
 				if d.report == nil && p.disks[diskID] != nil && p.disks[diskID].report.GetIsFailed() {
@@ -220,8 +217,12 @@ func (p *Planner) AcceptLoss(address string, diskID uint64) (lost []referencesca
 func (p *Planner) CheckRemoval(address string) error {
 	return p.checkNode(address, func(n *node) error {
 		disks := n.disks
-		if n.report == nil { // Its disks may be unknown to this term.
-			disks = append(slices.Clone(disks), &disk{node: n, condition: n.condition})
+		if n.mayHaveUnknownDisks() {
+			unknown := &disk{node: n, condition: conditionOffline}
+			if n.condition == conditionUnknown {
+				unknown.condition = conditionUnknown
+			}
+			disks = append(slices.Clone(disks), unknown)
 		}
 		isBlocked, firstCause, memberCount := n.taskLoad > 0, "", 0
 		for _, d := range disks {
@@ -238,6 +239,11 @@ func (p *Planner) CheckRemoval(address string) error {
 			return object.NewError(object.ShardDamaged, "%d volume members remain on %s; %s", memberCount, address, firstCause)
 		}
 	})
+}
+
+// mayHaveUnknownDisks reports whether n has not reported in this term, or has a directory that it has never opened.
+func (n *node) mayHaveUnknownDisks() bool {
+	return n.report == nil || slices.ContainsFunc(n.report.Disks, func(d *pb.DiskReport) bool { return d.DiskId == 0 })
 }
 
 func (d *disk) countRemainingMembers() int {

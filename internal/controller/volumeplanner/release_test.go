@@ -314,6 +314,21 @@ func TestSilentNodeWithTheLastCopyIsKeptUntilItsLossIsAccepted(t *testing.T) {
 	})
 }
 
+func TestNodeWithAnUnknownDirectoryIsKeptWhileAVolumeLacksChunks(t *testing.T) {
+	runAtBothVersions(t, 4, func(s *simulator) {
+		id := s.addSealedVolume(1, 1, 2, 3)
+		s.records[id].TracksFormerMembers = false
+		s.referencedCounts[id]++
+		s.changeNode(0, func(n *simulatedNode) {
+			n.disks[0], n.state = &simulatedDisk{isFailed: true}, pb.NodeState_NODE_STATE_DECOMMISSIONING
+		})
+		s.startPlanner()
+		advanceTime(time.Minute)
+		require.ErrorContains(s.t, s.planner.CheckRemoval("storage-0"), "--accept-loss")
+		s.requireRemovalAfterAcceptedLoss("storage-0")
+	})
+}
+
 func TestNothingIsReleasedWhileDeletionsAreHeld(t *testing.T) {
 	runSimulation(t, 4, 1, func(s *simulator) {
 		id := s.addSealedVolume(1, 0, 1, 2)

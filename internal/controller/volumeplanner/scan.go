@@ -45,6 +45,8 @@ type verifier struct {
 	holdCause string
 	// failedScans has the volumes that still needed a scan after their last one.
 	failedScans map[*volume]*failedScan
+	// losses has those of them with lost chunks. All volumes can be in failedScans, so a status visits only these.
+	losses map[*volume]*failedScan
 	// incompleteCount counts the volumes with mayLackChunks.
 	incompleteCount int
 }
@@ -66,6 +68,18 @@ type scannedVolume struct {
 	online slotset.Set
 	// isAbandoned means that every disk is silent, and that an operator has declared that none will return.
 	isAbandoned bool
+}
+
+// setFailedScan removes the entry of v if failed is nil.
+func (p *Planner) setFailedScan(v *volume, failed *failedScan) {
+	delete(p.failedScans, v)
+	delete(p.losses, v)
+	if failed != nil {
+		p.failedScans[v] = failed
+	}
+	if failed != nil && failed.lostCount > 0 {
+		p.losses[v] = failed
+	}
 }
 
 // queueScan queues v for the scan that it needs. It returns the time at which that is due, if it is not yet.
@@ -100,7 +114,7 @@ func (p *Planner) retryProof(v *volume) {
 // result, so each term would repeat the scan. It then runs only for a release that depends on it.
 func (p *Planner) needsTracking() bool {
 	return p.version >= clusterversion.Version5 || slices.ContainsFunc(p.nodeList, func(n *node) bool {
-		return n.state == pb.NodeState_NODE_STATE_DECOMMISSIONING && n.condition != conditionOnline ||
+		return n.state == pb.NodeState_NODE_STATE_DECOMMISSIONING && n.mayHaveUnknownDisks() ||
 			slices.ContainsFunc(n.disks, func(d *disk) bool {
 				isLeaving := d.isDraining || n.state == pb.NodeState_NODE_STATE_DECOMMISSIONING
 				return isLeaving && d.getAccess() == volumestate.DiskUnread
@@ -243,11 +257,11 @@ func (p *Planner) finishReferenceScan(v *volume, outcome *failedScan, duration t
 		outcome.delay = previous.delay
 	}
 	if assessment.Scan == volumestate.ScanNotNeeded && assessment.Uncompared == 0 {
-		delete(p.failedScans, v)
+		p.setFailedScan(v, nil)
 	} else {
 		outcome.delay = min(max(2*outcome.delay, minRescanDelay), max(maxRetryDelay, scanIdleFactor*duration))
 		outcome.retryAt = p.now + outcome.delay
-		p.failedScans[v] = outcome
+		p.setFailedScan(v, outcome)
 	}
 	if skipped, exists := p.skippedChunks[v]; exists && len(outcome.verifiedDigests) > 0 {
 		skipped.retryAt = 0
@@ -267,8 +281,8 @@ func (p *Planner) finishReferenceScan(v *volume, outcome *failedScan, duration t
 
 // findFirstLoss returns the volume with the lowest ID that has lost chunks and that isSelected accepts, or nil.
 func (p *Planner) findFirstLoss(isSelected func(*volume) bool) (first *volume) {
-	for v, failed := range p.failedScans {
-		if failed.lostCount > 0 && (first == nil || v.id < first.id) && isSelected(v) {
+	for v := range p.losses {
+		if (first == nil || v.id < first.id) && isSelected(v) {
 			first = v
 		}
 	}
@@ -277,7 +291,7 @@ func (p *Planner) findFirstLoss(isSelected func(*volume) bool) (first *volume) {
 
 // describeLoss names a lost version of v, which findFirstLoss has returned, and the nodes that may have it.
 func (p *Planner) describeLoss(v *volume) string {
-	failed := p.failedScans[v]
+	failed := p.losses[v]
 	description := fmt.Sprintf("volume %d lacks %d referenced chunks", v.id, failed.lostCount)
 	if len(failed.lostChunks) > 0 {
 		description += fmt.Sprintf(", such as one of key %q", failed.lostChunks[0].Key)

@@ -78,12 +78,12 @@ func (p *Planner) evaluateVolume(v *volume) {
 	setCountedFlag(&v.mayLackChunks, &p.incompleteCount, assessment.MayLackChunks)
 	p.risks.updateVolume(v, assessment.Usable)
 	p.evaluatePlacement(v)
-	setCountedFlag(&v.isNarrow, &p.narrowCount, !v.isDegraded && !v.isMisplaced && len(v.disks) < p.getRequiredSlotCount(v))
+	setCountedFlag(&v.lacksCopies, &p.narrowCount, !v.isDegraded && !v.isMisplaced && len(v.disks) < p.getRequiredSlotCount(v))
 	if cancel := p.sweepCancels[v]; cancel != nil && p.planAction(v).priority > priorityMove {
 		cancel()
 	}
 	if !assessment.MayLackChunks && !assessment.IsDegraded && assessment.Scan == volumestate.ScanNotNeeded {
-		delete(p.failedScans, v)
+		p.setFailedScan(v, nil)
 	}
 	p.setTimer(v, p.queueScan(v, assessment.Scan))
 	if v.isBusy {
@@ -158,7 +158,7 @@ func (p *Planner) planAction(v *volume) action {
 	if !v.isSwept && v.getSlotsIn(conditionOnline) != 0 && isDue(v.sweepAt) {
 		return action{kind: actionSweep, priority: prioritySweep}
 	}
-	if v.isNarrow && v.isSealed && !p.awaitsAdoption(v.id) && isDue(v.widenAt) {
+	if v.lacksCopies && v.isSealed && !p.awaitsAdoption(v.id) && isDue(v.widenAt) {
 		return action{kind: actionWiden, priority: priorityMove}
 	}
 	return action{dueAt: dueAt}
@@ -191,7 +191,7 @@ func (p *Planner) listRepairs(v *volume) []action {
 	if spareCount <= 0 {
 		replaced |= v.getOfflineSlots()
 	}
-	replaced |= incomplete & v.unhealable
+	replaced |= incomplete & v.repairFailedSlots
 	// Lost and vacant slots come first: an offline member may return.
 	for _, slots := range []slotset.Set{replaced &^ v.getOfflineSlots(), replaced & v.getOfflineSlots()} {
 		for slot := range slots.ListSlots() {

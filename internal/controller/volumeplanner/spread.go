@@ -62,7 +62,7 @@ func (p *Planner) observeDomains() {
 	}
 	if p.exposedCount > 0 {
 		for _, v := range p.volumes {
-			if v.isExposed && v.isMisplaced != (!v.isDegraded && p.canSpread(v)) {
+			if v.dependsOnOneDomain && v.isMisplaced != (!v.isDegraded && p.canSpread(v)) {
 				p.evaluateVolume(v)
 			}
 		}
@@ -105,9 +105,9 @@ func addHolders(counts failuredomain.Counts, v *volume, isAdded func(*disk) bool
 
 // evaluatePlacement requires v.isDegraded to be current.
 func (p *Planner) evaluatePlacement(v *volume) {
-	setCountedFlag(&v.isWeak, &p.weakCount, len(v.disks) > 0 && v.getDomainLimit() < systemstate.MinParityCount)
-	setCountedFlag(&v.isExposed, &p.exposedCount, v.getExcessSlots() != 0)
-	setCountedFlag(&v.isMisplaced, &p.misplacedCount, v.isExposed && !v.isDegraded && p.canSpread(v))
+	setCountedFlag(&v.hasLowParity, &p.weakCount, len(v.disks) > 0 && v.getDomainLimit() < systemstate.MinParityCount)
+	setCountedFlag(&v.dependsOnOneDomain, &p.exposedCount, v.getExcessSlots() != 0)
+	setCountedFlag(&v.isMisplaced, &p.misplacedCount, v.dependsOnOneDomain && !v.isDegraded && p.canSpread(v))
 }
 
 // chooseExcessSlot returns the slot that a misplaced volume gives up next: the one on the fullest node.

@@ -38,7 +38,7 @@ func (p *Planner) GetStatus() *pb.VolumeStatus {
 		isCounted := map[*volume]bool{}
 		for member, cause := range p.keptMembers {
 			if v := p.volumes[member.volumeID]; v != nil {
-				status.DegradedCount += uint64(convertBool(!v.isDegraded && !v.isMisplaced && !v.isNarrow && !isCounted[v]))
+				status.DegradedCount += uint64(convertBool(!v.isDegraded && !v.isMisplaced && !v.lacksCopies && !isCounted[v]))
 				status.BlockingCause, isCounted[v] = cmp.Or(status.BlockingCause, cause), true
 			}
 		}

@@ -175,7 +175,7 @@ func (p *Planner) finishRepair(v *volume, task *repairTask, result *pb.VolumeTas
 	}
 	v.evidence.ClearDamage(task.slot)
 	v.missing &^= 1 << task.slot
-	v.unhealable &^= 1 << task.slot
+	v.repairFailedSlots &^= 1 << task.slot
 	v.memberSize, v.partialTarget, v.repairedAt, v.checkedDigest = result.MemberSize, nil, p.now, 0
 }
 
@@ -206,7 +206,7 @@ func (p *Planner) handleRepairError(v *volume, failed action, err error) {
 			v.partialTarget = failed.target
 		}
 	} else if _, isAnswer := errors.AsType[*object.Error](err); isAnswer && isTargetAtFault {
-		v.unhealable |= 1 << failed.slot
+		v.repairFailedSlots |= 1 << failed.slot
 	}
 	if code == object.ShardDamaged || code == object.ServiceUnavailable {
 		p.startMissingMemberCheck(v)

@@ -25,10 +25,10 @@ type volume struct {
 	// These three are those of the last volumestate.Assessment.
 	isDegraded, isUnavailable, mayLackChunks bool
 	// isMisplaced is false while isDegraded is set, because repair comes first.
-	isExposed, isMisplaced, isWeak bool
-	// isNarrow means that the only defect is to have fewer copies than a new volume.
-	isNarrow bool
-	risk     volumeRisk
+	dependsOnOneDomain, isMisplaced, hasLowParity bool
+	// lacksCopies means that the only defect is to have fewer copies than a new volume.
+	lacksCopies bool
+	risk        volumeRisk
 	// isBusy is set while the volume's one task runs.
 	isBusy       bool
 	failureCount uint8
@@ -44,8 +44,8 @@ type volume struct {
 	evidence volumestate.Evidence
 	// missing members are unproven, and their files were absent at the last inspection of their disks or after a failed repair.
 	missing slotset.Set
-	// unhealable members have failed to take rebuilt shards, so they may move instead.
-	unhealable slotset.Set
+	// The members of repairFailedSlots have failed to take rebuilt shards, so they may move instead.
+	repairFailedSlots slotset.Set
 	// memberSize is the last known number of bytes in one member.
 	memberSize int64
 	// partialTarget holds the shards that a failed repair has already rebuilt.
@@ -218,6 +218,6 @@ func (p *Planner) replaceMember(v *volume, slot int, replacement *disk) {
 		replacement.volumes = append(replacement.volumes, v)
 	}
 	v.missing &^= 1 << slot
-	v.unhealable &^= 1 << slot
-	delete(p.failedScans, v)
+	v.repairFailedSlots &^= 1 << slot
+	p.setFailedScan(v, nil)
 }

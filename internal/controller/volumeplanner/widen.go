@@ -17,10 +17,10 @@ const (
 	wideningDispatchCount = 8
 )
 
-// widener adds copies to replicated volumes. Unlike repair it waits for re-encoding, which frees space, and fills no disk
+// copyCountPlanner adds copies to replicated volumes. Unlike repair it waits for re-encoding, which frees space, and fills no disk
 // beyond object.FillingDiskPercent.
-type widener struct {
-	// narrowCount counts the volumes with isNarrow.
+type copyCountPlanner struct {
+	// narrowCount counts the volumes with lacksCopies.
 	narrowCount int
 	// wideningTargets has the disk of each running widening.
 	wideningTargets map[*disk]bool
