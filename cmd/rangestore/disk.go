@@ -56,7 +56,7 @@ func describeDisk(disk admin.DiskStatus) string {
 }
 
 // changeState sets the disk's state. If shouldWait, it reports progress until the disk is no longer draining.
-func (a *diskArguments) changeState(ctx context.Context, state pb.NodeState, shouldWait bool) error {
+func (a *diskArguments) changeState(ctx context.Context, state pb.NodeState, shouldWait bool, loss lossFlags) error {
 	client, err := a.connectCluster(ctx)
 	if err != nil {
 		return err
@@ -67,6 +67,13 @@ func (a *diskArguments) changeState(ctx context.Context, state pb.NodeState, sho
 	}
 	if err != nil {
 		return err
+	}
+	if loss.AcceptLoss {
+		description, err := client.AcceptDiskLoss(ctx, disk)
+		if err != nil {
+			return err
+		}
+		fmt.Fprintln(os.Stderr, description)
 	}
 	for previous := ""; ; time.Sleep(progressInterval) {
 		if disk, err = client.GetDisk(ctx, a.Name, disk.ID); err != nil {
@@ -89,11 +96,12 @@ func (a *diskArguments) changeState(ctx context.Context, state pb.NodeState, sho
 
 type diskDrainCommand struct {
 	diskArguments `embed:""`
+	lossFlags     `embed:""`
 	NoWait        bool `help:"Return at once. The cluster continues, and repeating the command shows its progress."`
 }
 
 func (c *diskDrainCommand) Run(ctx context.Context) error {
-	return c.changeState(ctx, pb.NodeState_NODE_STATE_DRAINING, !c.NoWait)
+	return c.changeState(ctx, pb.NodeState_NODE_STATE_DRAINING, !c.NoWait, c.lossFlags)
 }
 
 type diskActivateCommand struct {
@@ -101,5 +109,5 @@ type diskActivateCommand struct {
 }
 
 func (c *diskActivateCommand) Run(ctx context.Context) error {
-	return c.changeState(ctx, pb.NodeState_NODE_STATE_ACTIVE, false)
+	return c.changeState(ctx, pb.NodeState_NODE_STATE_ACTIVE, false, lossFlags{})
 }

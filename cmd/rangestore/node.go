@@ -55,8 +55,13 @@ func describeProgress(progress admin.NodeProgress) string {
 	return text
 }
 
+// lossFlags are for the commands that give up disks.
+type lossFlags struct {
+	AcceptLoss bool `help:"Finish although the chunks that the command has reported as lost are missing, and print their versions."`
+}
+
 // changeState sets the node's state, and reports progress until the cluster has acted on it.
-func (f *nodeStateFlags) changeState(ctx context.Context, state pb.NodeState) error {
+func (f *nodeStateFlags) changeState(ctx context.Context, state pb.NodeState, loss lossFlags) error {
 	client, err := f.connectCluster(ctx)
 	if err != nil {
 		return err
@@ -67,6 +72,13 @@ func (f *nodeStateFlags) changeState(ctx context.Context, state pb.NodeState) er
 	}
 	if err := client.SetNodeState(ctx, f.Name, state); err != nil {
 		return err
+	}
+	if loss.AcceptLoss {
+		description, err := client.AcceptNodeLoss(ctx, f.Name)
+		if err != nil {
+			return err
+		}
+		fmt.Fprintln(os.Stderr, description)
 	}
 	for previous := ""; ; {
 		progress, isFinished, err := client.GetNodeProgress(ctx, target)
@@ -103,15 +115,16 @@ type nodeDrainCommand struct {
 }
 
 func (c *nodeDrainCommand) Run(ctx context.Context) error {
-	return c.changeState(ctx, pb.NodeState_NODE_STATE_DRAINING)
+	return c.changeState(ctx, pb.NodeState_NODE_STATE_DRAINING, lossFlags{})
 }
 
 type nodeDecommissionCommand struct {
 	nodeStateFlags `embed:""`
+	lossFlags      `embed:""`
 }
 
 func (c *nodeDecommissionCommand) Run(ctx context.Context) error {
-	return c.changeState(ctx, pb.NodeState_NODE_STATE_DECOMMISSIONING)
+	return c.changeState(ctx, pb.NodeState_NODE_STATE_DECOMMISSIONING, c.lossFlags)
 }
 
 type nodeActivateCommand struct {
@@ -119,7 +132,7 @@ type nodeActivateCommand struct {
 }
 
 func (c *nodeActivateCommand) Run(ctx context.Context) error {
-	return c.changeState(ctx, pb.NodeState_NODE_STATE_ACTIVE)
+	return c.changeState(ctx, pb.NodeState_NODE_STATE_ACTIVE, lossFlags{})
 }
 
 type nodeConfirmDiskCommand struct {

@@ -242,6 +242,8 @@ func (t *controllerTerm) handleConfirmedRequest(ctx context.Context, request *pb
 		response.Status = t.health.GetStatus()
 	case *pb.ControlRequest_SetNodeState:
 		err = t.nodeStates.SetNodeState(operation.SetNodeState, request.RequestId)
+	case *pb.ControlRequest_AcceptLoss:
+		response.AcceptedLoss, err = t.nodeStates.AcceptLoss(operation.AcceptLoss)
 	case *pb.ControlRequest_ConfirmClock:
 		response.ClockConfirmation, err = t.timeline.ConfirmClock(ctx, operation.ConfirmClock)
 	case *pb.ControlRequest_Reconcile:
@@ -262,7 +264,8 @@ func (t *controllerTerm) handleConfirmedRequest(ctx context.Context, request *pb
 func needsTierLease(request *pb.ControlRequest) bool {
 	switch request.Operation.(type) {
 	case *pb.ControlRequest_ChangeAccessKey, *pb.ControlRequest_ChangeBucket, *pb.ControlRequest_UpdateSettings, *pb.ControlRequest_RollBackKeys,
-		*pb.ControlRequest_RotateSecret, *pb.ControlRequest_SetNodeState, *pb.ControlRequest_ConfirmClock, *pb.ControlRequest_ResumeDeletions:
+		*pb.ControlRequest_RotateSecret, *pb.ControlRequest_SetNodeState, *pb.ControlRequest_ConfirmClock, *pb.ControlRequest_ResumeDeletions,
+		*pb.ControlRequest_AcceptLoss:
 		return true
 	default:
 		return false

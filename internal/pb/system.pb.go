@@ -1468,6 +1468,7 @@ type ControlRequest struct {
 	//	*ControlRequest_GetStatus
 	//	*ControlRequest_ListRanges
 	//	*ControlRequest_SetNodeState
+	//	*ControlRequest_AcceptLoss
 	//	*ControlRequest_CheckSafeToStop
 	//	*ControlRequest_GetNodeTombstone
 	//	*ControlRequest_ListWitnesses
@@ -1654,6 +1655,15 @@ func (x *ControlRequest) GetSetNodeState() *SetNodeState {
 	return nil
 }
 
+func (x *ControlRequest) GetAcceptLoss() *AcceptLoss {
+	if x != nil {
+		if x, ok := x.Operation.(*ControlRequest_AcceptLoss); ok {
+			return x.AcceptLoss
+		}
+	}
+	return nil
+}
+
 func (x *ControlRequest) GetCheckSafeToStop() string {
 	if x != nil {
 		if x, ok := x.Operation.(*ControlRequest_CheckSafeToStop); ok {
@@ -1835,6 +1845,11 @@ type ControlRequest_SetNodeState struct {
 	SetNodeState *SetNodeState `protobuf:"bytes,12,opt,name=set_node_state,json=setNodeState,proto3,oneof"`
 }
 
+type ControlRequest_AcceptLoss struct {
+	// Returns accepted_loss.
+	AcceptLoss *AcceptLoss `protobuf:"bytes,510,opt,name=accept_loss,json=acceptLoss,proto3,oneof"`
+}
+
 type ControlRequest_CheckSafeToStop struct {
 	// The name of a node. Returns stop_safety.
 	CheckSafeToStop string `protobuf:"bytes,13,opt,name=check_safe_to_stop,json=checkSafeToStop,proto3,oneof"`
@@ -1905,6 +1920,8 @@ func (*ControlRequest_GetStatus) isControlRequest_Operation() {}
 func (*ControlRequest_ListRanges) isControlRequest_Operation() {}
 
 func (*ControlRequest_SetNodeState) isControlRequest_Operation() {}
+
+func (*ControlRequest_AcceptLoss) isControlRequest_Operation() {}
 
 func (*ControlRequest_CheckSafeToStop) isControlRequest_Operation() {}
 
@@ -2694,6 +2711,7 @@ type ControlResponse struct {
 	// The key of the next page; empty after the last.
 	NextKey           []byte             `protobuf:"bytes,10,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
 	StopSafety        *StopSafety        `protobuf:"bytes,11,opt,name=stop_safety,json=stopSafety,proto3" json:"stop_safety,omitempty"`
+	AcceptedLoss      *AcceptedLoss      `protobuf:"bytes,510,opt,name=accepted_loss,json=acceptedLoss,proto3" json:"accepted_loss,omitempty"`
 	NodeTombstone     *NodeRecord        `protobuf:"bytes,520,opt,name=node_tombstone,json=nodeTombstone,proto3" json:"node_tombstone,omitempty"`
 	Witnesses         *WitnessList       `protobuf:"bytes,50,opt,name=witnesses,proto3" json:"witnesses,omitempty"`
 	Rollback          *RollbackOutcome   `protobuf:"bytes,181,opt,name=rollback,proto3" json:"rollback,omitempty"`
@@ -2813,6 +2831,13 @@ func (x *ControlResponse) GetNextKey() []byte {
 func (x *ControlResponse) GetStopSafety() *StopSafety {
 	if x != nil {
 		return x.StopSafety
+	}
+	return nil
+}
+
+func (x *ControlResponse) GetAcceptedLoss() *AcceptedLoss {
+	if x != nil {
+		return x.AcceptedLoss
 	}
 	return nil
 }
@@ -4264,7 +4289,7 @@ var File_system_proto protoreflect.FileDescriptor
 const file_system_proto_rawDesc = "" +
 	"\n" +
 	"\fsystem.proto\x12\n" +
-	"rangestore\x1a\rarchive.proto\x1a\fbucket.proto\x1a\vclock.proto\x1a\fcommon.proto\x1a\x13node_identity.proto\x1a\x0econtacts.proto\x1a\x0eevidence.proto\x1a\x0fintegrity.proto\x1a\vrange.proto\x1a\x14reconciliation.proto\x1a\x0erollback.proto\x1a\fsecret.proto\x1a\x0fslow_node.proto\x1a\rstorage.proto\x1a\x10tier_lease.proto\x1a\x14volume_control.proto\x1a\rwitness.proto\x1a\rupgrade.proto\x1a\x11witness_set.proto\"\x8f\x01\n" +
+	"rangestore\x1a\rarchive.proto\x1a\fbucket.proto\x1a\vclock.proto\x1a\fcommon.proto\x1a\x13node_identity.proto\x1a\x0econtacts.proto\x1a\x0eevidence.proto\x1a\x0fintegrity.proto\x1a\vrange.proto\x1a\x11lost_chunks.proto\x1a\x14reconciliation.proto\x1a\x0erollback.proto\x1a\fsecret.proto\x1a\x0fslow_node.proto\x1a\rstorage.proto\x1a\x10tier_lease.proto\x1a\x14volume_control.proto\x1a\rwitness.proto\x1a\rupgrade.proto\x1a\x11witness_set.proto\"\x8f\x01\n" +
 	"\x05Grant\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x18\n" +
@@ -4401,7 +4426,7 @@ const file_system_proto_rawDesc = "" +
 	"\x14is_time_unreconciled\x18\xfb\x01 \x01(\bR\x12isTimeUnreconciled\"6\n" +
 	"\fLookupRanges\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\rR\x05limit\"\xe2\f\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\"\x9e\r\n" +
 	"\x0eControlRequest\x125\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x15.rangestore.HeartbeatH\x00R\theartbeat\x12?\n" +
 	"\rlookup_ranges\x18\x02 \x01(\v2\x18.rangestore.LookupRangesH\x00R\flookupRanges\x12?\n" +
@@ -4421,7 +4446,9 @@ const file_system_proto_rawDesc = "" +
 	" \x01(\v2\x11.rangestore.EmptyH\x00R\tgetStatus\x129\n" +
 	"\vlist_ranges\x18\v \x01(\v2\x16.rangestore.ListRangesH\x00R\n" +
 	"listRanges\x12@\n" +
-	"\x0eset_node_state\x18\f \x01(\v2\x18.rangestore.SetNodeStateH\x00R\fsetNodeState\x12-\n" +
+	"\x0eset_node_state\x18\f \x01(\v2\x18.rangestore.SetNodeStateH\x00R\fsetNodeState\x12:\n" +
+	"\vaccept_loss\x18\xfe\x03 \x01(\v2\x16.rangestore.AcceptLossH\x00R\n" +
+	"acceptLoss\x12-\n" +
 	"\x12check_safe_to_stop\x18\r \x01(\tH\x00R\x0fcheckSafeToStop\x12/\n" +
 	"\x12get_node_tombstone\x18\x88\x04 \x01(\x06H\x00R\x10getNodeTombstone\x12'\n" +
 	"\x0elist_witnesses\x182 \x01(\rH\x00R\rlistWitnesses\x12?\n" +
@@ -4500,7 +4527,7 @@ const file_system_proto_rawDesc = "" +
 	"\n" +
 	"StopSafety\x12\x17\n" +
 	"\ais_safe\x18\x01 \x01(\bR\x06isSafe\x12/\n" +
-	"\x06checks\x18\x02 \x03(\v2\x17.rangestore.HealthCheckR\x06checks\"\xad\a\n" +
+	"\x06checks\x18\x02 \x03(\v2\x17.rangestore.HealthCheckR\x06checks\"\xed\a\n" +
 	"\x0fControlResponse\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.rangestore.ErrorR\x05error\x12;\n" +
 	"\theartbeat\x18\x02 \x01(\v2\x1d.rangestore.HeartbeatResponseR\theartbeat\x121\n" +
@@ -4517,6 +4544,7 @@ const file_system_proto_rawDesc = "" +
 	" \x01(\fR\anextKey\x127\n" +
 	"\vstop_safety\x18\v \x01(\v2\x16.rangestore.StopSafetyR\n" +
 	"stopSafety\x12>\n" +
+	"\raccepted_loss\x18\xfe\x03 \x01(\v2\x18.rangestore.AcceptedLossR\facceptedLoss\x12>\n" +
 	"\x0enode_tombstone\x18\x88\x04 \x01(\v2\x16.rangestore.NodeRecordR\rnodeTombstone\x125\n" +
 	"\twitnesses\x182 \x01(\v2\x17.rangestore.WitnessListR\twitnesses\x128\n" +
 	"\brollback\x18\xb5\x01 \x01(\v2\x1b.rangestore.RollbackOutcomeR\brollback\x12L\n" +
@@ -4725,31 +4753,33 @@ var file_system_proto_goTypes = []any{
 	(*BucketChange)(nil),          // 52: rangestore.BucketChange
 	(*VolumeControlRequest)(nil),  // 53: rangestore.VolumeControlRequest
 	(*Empty)(nil),                 // 54: rangestore.Empty
-	(*ConfirmClock)(nil),          // 55: rangestore.ConfirmClock
-	(*RollbackRequest)(nil),       // 56: rangestore.RollbackRequest
-	(*RotateSecret)(nil),          // 57: rangestore.RotateSecret
-	(*BucketRequester)(nil),       // 58: rangestore.BucketRequester
-	(*UpgradeOptions)(nil),        // 59: rangestore.UpgradeOptions
-	(*VolumeStatus)(nil),          // 60: rangestore.VolumeStatus
-	(*Redundancy)(nil),            // 61: rangestore.Redundancy
-	(*Error)(nil),                 // 62: rangestore.Error
-	(*RangeLocation)(nil),         // 63: rangestore.RangeLocation
-	(*Bucket)(nil),                // 64: rangestore.Bucket
-	(*VolumeControlResponse)(nil), // 65: rangestore.VolumeControlResponse
-	(*WitnessList)(nil),           // 66: rangestore.WitnessList
-	(*RollbackOutcome)(nil),       // 67: rangestore.RollbackOutcome
-	(*ClockConfirmation)(nil),     // 68: rangestore.ClockConfirmation
-	(*Reconciliation)(nil),        // 69: rangestore.Reconciliation
-	(*ClusterRecovery)(nil),       // 70: rangestore.ClusterRecovery
-	(*Mark)(nil),                  // 71: rangestore.Mark
-	(*WitnessSet)(nil),            // 72: rangestore.WitnessSet
-	(*CommandTime)(nil),           // 73: rangestore.CommandTime
-	(*Volume)(nil),                // 74: rangestore.Volume
-	(*MarkRecovered)(nil),         // 75: rangestore.MarkRecovered
-	(*AdvanceRecovery)(nil),       // 76: rangestore.AdvanceRecovery
-	(*ReconcileBucket)(nil),       // 77: rangestore.ReconcileBucket
-	(*FenceList)(nil),             // 78: rangestore.FenceList
-	(*PutWitnessSet)(nil),         // 79: rangestore.PutWitnessSet
+	(*AcceptLoss)(nil),            // 55: rangestore.AcceptLoss
+	(*ConfirmClock)(nil),          // 56: rangestore.ConfirmClock
+	(*RollbackRequest)(nil),       // 57: rangestore.RollbackRequest
+	(*RotateSecret)(nil),          // 58: rangestore.RotateSecret
+	(*BucketRequester)(nil),       // 59: rangestore.BucketRequester
+	(*UpgradeOptions)(nil),        // 60: rangestore.UpgradeOptions
+	(*VolumeStatus)(nil),          // 61: rangestore.VolumeStatus
+	(*Redundancy)(nil),            // 62: rangestore.Redundancy
+	(*Error)(nil),                 // 63: rangestore.Error
+	(*RangeLocation)(nil),         // 64: rangestore.RangeLocation
+	(*Bucket)(nil),                // 65: rangestore.Bucket
+	(*VolumeControlResponse)(nil), // 66: rangestore.VolumeControlResponse
+	(*AcceptedLoss)(nil),          // 67: rangestore.AcceptedLoss
+	(*WitnessList)(nil),           // 68: rangestore.WitnessList
+	(*RollbackOutcome)(nil),       // 69: rangestore.RollbackOutcome
+	(*ClockConfirmation)(nil),     // 70: rangestore.ClockConfirmation
+	(*Reconciliation)(nil),        // 71: rangestore.Reconciliation
+	(*ClusterRecovery)(nil),       // 72: rangestore.ClusterRecovery
+	(*Mark)(nil),                  // 73: rangestore.Mark
+	(*WitnessSet)(nil),            // 74: rangestore.WitnessSet
+	(*CommandTime)(nil),           // 75: rangestore.CommandTime
+	(*Volume)(nil),                // 76: rangestore.Volume
+	(*MarkRecovered)(nil),         // 77: rangestore.MarkRecovered
+	(*AdvanceRecovery)(nil),       // 78: rangestore.AdvanceRecovery
+	(*ReconcileBucket)(nil),       // 79: rangestore.ReconcileBucket
+	(*FenceList)(nil),             // 80: rangestore.FenceList
+	(*PutWitnessSet)(nil),         // 81: rangestore.PutWitnessSet
 }
 var file_system_proto_depIdxs = []int32{
 	3,   // 0: rangestore.AccessKey.grants:type_name -> rangestore.Grant
@@ -4796,94 +4826,96 @@ var file_system_proto_depIdxs = []int32{
 	54,  // 41: rangestore.ControlRequest.get_status:type_name -> rangestore.Empty
 	17,  // 42: rangestore.ControlRequest.list_ranges:type_name -> rangestore.ListRanges
 	18,  // 43: rangestore.ControlRequest.set_node_state:type_name -> rangestore.SetNodeState
-	55,  // 44: rangestore.ControlRequest.confirm_clock:type_name -> rangestore.ConfirmClock
-	56,  // 45: rangestore.ControlRequest.roll_back_keys:type_name -> rangestore.RollbackRequest
-	5,   // 46: rangestore.ControlRequest.record_key_uses:type_name -> rangestore.KeyUses
-	54,  // 47: rangestore.ControlRequest.reconcile:type_name -> rangestore.Empty
-	54,  // 48: rangestore.ControlRequest.resume_deletions:type_name -> rangestore.Empty
-	57,  // 49: rangestore.ControlRequest.rotate_secret:type_name -> rangestore.RotateSecret
-	58,  // 50: rangestore.ControlRequest.bucket_requester:type_name -> rangestore.BucketRequester
-	59,  // 51: rangestore.ControlRequest.upgrade_options:type_name -> rangestore.UpgradeOptions
-	46,  // 52: rangestore.Initialize.settings:type_name -> rangestore.Settings
-	4,   // 53: rangestore.Initialize.root_key:type_name -> rangestore.AccessKey
-	4,   // 54: rangestore.AccessKeyChange.create:type_name -> rangestore.AccessKey
-	3,   // 55: rangestore.AccessKeyChange.grant:type_name -> rangestore.Grant
-	3,   // 56: rangestore.AccessKeyChange.revoke:type_name -> rangestore.Grant
-	1,   // 57: rangestore.SetNodeState.state:type_name -> rangestore.NodeState
-	2,   // 58: rangestore.HealthCheck.severity:type_name -> rangestore.Severity
-	1,   // 59: rangestore.NodeProgress.state:type_name -> rangestore.NodeState
-	2,   // 60: rangestore.ClusterStatus.severity:type_name -> rangestore.Severity
-	19,  // 61: rangestore.ClusterStatus.checks:type_name -> rangestore.HealthCheck
-	9,   // 62: rangestore.ClusterStatus.nodes:type_name -> rangestore.NodeStatus
-	60,  // 63: rangestore.ClusterStatus.volumes:type_name -> rangestore.VolumeStatus
-	20,  // 64: rangestore.ClusterStatus.progress:type_name -> rangestore.NodeProgress
-	47,  // 65: rangestore.ClusterStatus.time:type_name -> rangestore.TimeSample
-	61,  // 66: rangestore.ClusterStatus.range_redundancy:type_name -> rangestore.Redundancy
-	36,  // 67: rangestore.ClusterStatus.archive:type_name -> rangestore.ArchiveStatus
-	19,  // 68: rangestore.StopSafety.checks:type_name -> rangestore.HealthCheck
-	62,  // 69: rangestore.ControlResponse.error:type_name -> rangestore.Error
-	12,  // 70: rangestore.ControlResponse.heartbeat:type_name -> rangestore.HeartbeatResponse
-	63,  // 71: rangestore.ControlResponse.ranges:type_name -> rangestore.RangeLocation
-	64,  // 72: rangestore.ControlResponse.bucket:type_name -> rangestore.Bucket
-	65,  // 73: rangestore.ControlResponse.volume:type_name -> rangestore.VolumeControlResponse
-	46,  // 74: rangestore.ControlResponse.settings:type_name -> rangestore.Settings
-	4,   // 75: rangestore.ControlResponse.access_keys:type_name -> rangestore.AccessKey
-	21,  // 76: rangestore.ControlResponse.status:type_name -> rangestore.ClusterStatus
-	44,  // 77: rangestore.ControlResponse.range_reports:type_name -> rangestore.RangeReport
-	22,  // 78: rangestore.ControlResponse.stop_safety:type_name -> rangestore.StopSafety
-	25,  // 79: rangestore.ControlResponse.node_tombstone:type_name -> rangestore.NodeRecord
-	66,  // 80: rangestore.ControlResponse.witnesses:type_name -> rangestore.WitnessList
-	67,  // 81: rangestore.ControlResponse.rollback:type_name -> rangestore.RollbackOutcome
-	68,  // 82: rangestore.ControlResponse.clock_confirmation:type_name -> rangestore.ClockConfirmation
-	69,  // 83: rangestore.ControlResponse.reconciliation:type_name -> rangestore.Reconciliation
-	47,  // 84: rangestore.SystemState.sample:type_name -> rangestore.TimeSample
-	46,  // 85: rangestore.SystemState.settings:type_name -> rangestore.Settings
-	70,  // 86: rangestore.SystemState.recovery:type_name -> rangestore.ClusterRecovery
-	71,  // 87: rangestore.SystemState.fences:type_name -> rangestore.Mark
-	72,  // 88: rangestore.SystemState.witness_set:type_name -> rangestore.WitnessSet
-	6,   // 89: rangestore.NodeRecord.report:type_name -> rangestore.NodeReport
-	1,   // 90: rangestore.NodeRecord.state:type_name -> rangestore.NodeState
-	64,  // 91: rangestore.PendingBucketChange.target:type_name -> rangestore.Bucket
-	62,  // 92: rangestore.PendingBucketChange.error:type_name -> rangestore.Error
-	52,  // 93: rangestore.BeginBucketChange.change:type_name -> rangestore.BucketChange
-	73,  // 94: rangestore.BeginBucketChange.time:type_name -> rangestore.CommandTime
-	58,  // 95: rangestore.BeginBucketChange.requester:type_name -> rangestore.BucketRequester
-	4,   // 96: rangestore.SealAccessSecrets.keys:type_name -> rangestore.AccessKey
-	74,  // 97: rangestore.SystemCommand.put_volume:type_name -> rangestore.Volume
-	54,  // 98: rangestore.SystemCommand.begin_term:type_name -> rangestore.Empty
-	47,  // 99: rangestore.SystemCommand.put_sample:type_name -> rangestore.TimeSample
-	15,  // 100: rangestore.SystemCommand.initialize:type_name -> rangestore.Initialize
-	46,  // 101: rangestore.SystemCommand.put_settings:type_name -> rangestore.Settings
-	16,  // 102: rangestore.SystemCommand.change_access_key:type_name -> rangestore.AccessKeyChange
-	29,  // 103: rangestore.SystemCommand.seal_access_secrets:type_name -> rangestore.SealAccessSecrets
-	6,   // 104: rangestore.SystemCommand.register_node:type_name -> rangestore.NodeReport
-	18,  // 105: rangestore.SystemCommand.set_node_state:type_name -> rangestore.SetNodeState
-	27,  // 106: rangestore.SystemCommand.begin_bucket_change:type_name -> rangestore.BeginBucketChange
-	28,  // 107: rangestore.SystemCommand.advance_bucket_change:type_name -> rangestore.AdvanceBucketChange
-	5,   // 108: rangestore.SystemCommand.record_key_uses:type_name -> rangestore.KeyUses
-	75,  // 109: rangestore.SystemCommand.mark_recovered:type_name -> rangestore.MarkRecovered
-	76,  // 110: rangestore.SystemCommand.advance_recovery:type_name -> rangestore.AdvanceRecovery
-	77,  // 111: rangestore.SystemCommand.reconcile_bucket:type_name -> rangestore.ReconcileBucket
-	27,  // 112: rangestore.SystemCommand.queue_bucket_change:type_name -> rangestore.BeginBucketChange
-	52,  // 113: rangestore.SystemCommand.dequeue_bucket_change:type_name -> rangestore.BucketChange
-	78,  // 114: rangestore.SystemCommand.put_fences:type_name -> rangestore.FenceList
-	79,  // 115: rangestore.SystemCommand.put_witness_set:type_name -> rangestore.PutWitnessSet
-	32,  // 116: rangestore.SystemQuery.list_buckets:type_name -> rangestore.ListBuckets
-	54,  // 117: rangestore.SystemQuery.get_wrapped_cluster_key:type_name -> rangestore.Empty
-	54,  // 118: rangestore.SystemQuery.get_recovery_epoch:type_name -> rangestore.Empty
-	54,  // 119: rangestore.SystemQuery.get_cluster_version:type_name -> rangestore.Empty
-	62,  // 120: rangestore.SystemResult.error:type_name -> rangestore.Error
-	64,  // 121: rangestore.SystemResult.buckets:type_name -> rangestore.Bucket
-	74,  // 122: rangestore.SystemResult.volumes:type_name -> rangestore.Volume
-	24,  // 123: rangestore.SystemResult.state:type_name -> rangestore.SystemState
-	4,   // 124: rangestore.SystemResult.access_key:type_name -> rangestore.AccessKey
-	25,  // 125: rangestore.SystemResult.node:type_name -> rangestore.NodeRecord
-	26,  // 126: rangestore.SystemResult.pending_change:type_name -> rangestore.PendingBucketChange
-	127, // [127:127] is the sub-list for method output_type
-	127, // [127:127] is the sub-list for method input_type
-	127, // [127:127] is the sub-list for extension type_name
-	127, // [127:127] is the sub-list for extension extendee
-	0,   // [0:127] is the sub-list for field type_name
+	55,  // 44: rangestore.ControlRequest.accept_loss:type_name -> rangestore.AcceptLoss
+	56,  // 45: rangestore.ControlRequest.confirm_clock:type_name -> rangestore.ConfirmClock
+	57,  // 46: rangestore.ControlRequest.roll_back_keys:type_name -> rangestore.RollbackRequest
+	5,   // 47: rangestore.ControlRequest.record_key_uses:type_name -> rangestore.KeyUses
+	54,  // 48: rangestore.ControlRequest.reconcile:type_name -> rangestore.Empty
+	54,  // 49: rangestore.ControlRequest.resume_deletions:type_name -> rangestore.Empty
+	58,  // 50: rangestore.ControlRequest.rotate_secret:type_name -> rangestore.RotateSecret
+	59,  // 51: rangestore.ControlRequest.bucket_requester:type_name -> rangestore.BucketRequester
+	60,  // 52: rangestore.ControlRequest.upgrade_options:type_name -> rangestore.UpgradeOptions
+	46,  // 53: rangestore.Initialize.settings:type_name -> rangestore.Settings
+	4,   // 54: rangestore.Initialize.root_key:type_name -> rangestore.AccessKey
+	4,   // 55: rangestore.AccessKeyChange.create:type_name -> rangestore.AccessKey
+	3,   // 56: rangestore.AccessKeyChange.grant:type_name -> rangestore.Grant
+	3,   // 57: rangestore.AccessKeyChange.revoke:type_name -> rangestore.Grant
+	1,   // 58: rangestore.SetNodeState.state:type_name -> rangestore.NodeState
+	2,   // 59: rangestore.HealthCheck.severity:type_name -> rangestore.Severity
+	1,   // 60: rangestore.NodeProgress.state:type_name -> rangestore.NodeState
+	2,   // 61: rangestore.ClusterStatus.severity:type_name -> rangestore.Severity
+	19,  // 62: rangestore.ClusterStatus.checks:type_name -> rangestore.HealthCheck
+	9,   // 63: rangestore.ClusterStatus.nodes:type_name -> rangestore.NodeStatus
+	61,  // 64: rangestore.ClusterStatus.volumes:type_name -> rangestore.VolumeStatus
+	20,  // 65: rangestore.ClusterStatus.progress:type_name -> rangestore.NodeProgress
+	47,  // 66: rangestore.ClusterStatus.time:type_name -> rangestore.TimeSample
+	62,  // 67: rangestore.ClusterStatus.range_redundancy:type_name -> rangestore.Redundancy
+	36,  // 68: rangestore.ClusterStatus.archive:type_name -> rangestore.ArchiveStatus
+	19,  // 69: rangestore.StopSafety.checks:type_name -> rangestore.HealthCheck
+	63,  // 70: rangestore.ControlResponse.error:type_name -> rangestore.Error
+	12,  // 71: rangestore.ControlResponse.heartbeat:type_name -> rangestore.HeartbeatResponse
+	64,  // 72: rangestore.ControlResponse.ranges:type_name -> rangestore.RangeLocation
+	65,  // 73: rangestore.ControlResponse.bucket:type_name -> rangestore.Bucket
+	66,  // 74: rangestore.ControlResponse.volume:type_name -> rangestore.VolumeControlResponse
+	46,  // 75: rangestore.ControlResponse.settings:type_name -> rangestore.Settings
+	4,   // 76: rangestore.ControlResponse.access_keys:type_name -> rangestore.AccessKey
+	21,  // 77: rangestore.ControlResponse.status:type_name -> rangestore.ClusterStatus
+	44,  // 78: rangestore.ControlResponse.range_reports:type_name -> rangestore.RangeReport
+	22,  // 79: rangestore.ControlResponse.stop_safety:type_name -> rangestore.StopSafety
+	67,  // 80: rangestore.ControlResponse.accepted_loss:type_name -> rangestore.AcceptedLoss
+	25,  // 81: rangestore.ControlResponse.node_tombstone:type_name -> rangestore.NodeRecord
+	68,  // 82: rangestore.ControlResponse.witnesses:type_name -> rangestore.WitnessList
+	69,  // 83: rangestore.ControlResponse.rollback:type_name -> rangestore.RollbackOutcome
+	70,  // 84: rangestore.ControlResponse.clock_confirmation:type_name -> rangestore.ClockConfirmation
+	71,  // 85: rangestore.ControlResponse.reconciliation:type_name -> rangestore.Reconciliation
+	47,  // 86: rangestore.SystemState.sample:type_name -> rangestore.TimeSample
+	46,  // 87: rangestore.SystemState.settings:type_name -> rangestore.Settings
+	72,  // 88: rangestore.SystemState.recovery:type_name -> rangestore.ClusterRecovery
+	73,  // 89: rangestore.SystemState.fences:type_name -> rangestore.Mark
+	74,  // 90: rangestore.SystemState.witness_set:type_name -> rangestore.WitnessSet
+	6,   // 91: rangestore.NodeRecord.report:type_name -> rangestore.NodeReport
+	1,   // 92: rangestore.NodeRecord.state:type_name -> rangestore.NodeState
+	65,  // 93: rangestore.PendingBucketChange.target:type_name -> rangestore.Bucket
+	63,  // 94: rangestore.PendingBucketChange.error:type_name -> rangestore.Error
+	52,  // 95: rangestore.BeginBucketChange.change:type_name -> rangestore.BucketChange
+	75,  // 96: rangestore.BeginBucketChange.time:type_name -> rangestore.CommandTime
+	59,  // 97: rangestore.BeginBucketChange.requester:type_name -> rangestore.BucketRequester
+	4,   // 98: rangestore.SealAccessSecrets.keys:type_name -> rangestore.AccessKey
+	76,  // 99: rangestore.SystemCommand.put_volume:type_name -> rangestore.Volume
+	54,  // 100: rangestore.SystemCommand.begin_term:type_name -> rangestore.Empty
+	47,  // 101: rangestore.SystemCommand.put_sample:type_name -> rangestore.TimeSample
+	15,  // 102: rangestore.SystemCommand.initialize:type_name -> rangestore.Initialize
+	46,  // 103: rangestore.SystemCommand.put_settings:type_name -> rangestore.Settings
+	16,  // 104: rangestore.SystemCommand.change_access_key:type_name -> rangestore.AccessKeyChange
+	29,  // 105: rangestore.SystemCommand.seal_access_secrets:type_name -> rangestore.SealAccessSecrets
+	6,   // 106: rangestore.SystemCommand.register_node:type_name -> rangestore.NodeReport
+	18,  // 107: rangestore.SystemCommand.set_node_state:type_name -> rangestore.SetNodeState
+	27,  // 108: rangestore.SystemCommand.begin_bucket_change:type_name -> rangestore.BeginBucketChange
+	28,  // 109: rangestore.SystemCommand.advance_bucket_change:type_name -> rangestore.AdvanceBucketChange
+	5,   // 110: rangestore.SystemCommand.record_key_uses:type_name -> rangestore.KeyUses
+	77,  // 111: rangestore.SystemCommand.mark_recovered:type_name -> rangestore.MarkRecovered
+	78,  // 112: rangestore.SystemCommand.advance_recovery:type_name -> rangestore.AdvanceRecovery
+	79,  // 113: rangestore.SystemCommand.reconcile_bucket:type_name -> rangestore.ReconcileBucket
+	27,  // 114: rangestore.SystemCommand.queue_bucket_change:type_name -> rangestore.BeginBucketChange
+	52,  // 115: rangestore.SystemCommand.dequeue_bucket_change:type_name -> rangestore.BucketChange
+	80,  // 116: rangestore.SystemCommand.put_fences:type_name -> rangestore.FenceList
+	81,  // 117: rangestore.SystemCommand.put_witness_set:type_name -> rangestore.PutWitnessSet
+	32,  // 118: rangestore.SystemQuery.list_buckets:type_name -> rangestore.ListBuckets
+	54,  // 119: rangestore.SystemQuery.get_wrapped_cluster_key:type_name -> rangestore.Empty
+	54,  // 120: rangestore.SystemQuery.get_recovery_epoch:type_name -> rangestore.Empty
+	54,  // 121: rangestore.SystemQuery.get_cluster_version:type_name -> rangestore.Empty
+	63,  // 122: rangestore.SystemResult.error:type_name -> rangestore.Error
+	65,  // 123: rangestore.SystemResult.buckets:type_name -> rangestore.Bucket
+	76,  // 124: rangestore.SystemResult.volumes:type_name -> rangestore.Volume
+	24,  // 125: rangestore.SystemResult.state:type_name -> rangestore.SystemState
+	4,   // 126: rangestore.SystemResult.access_key:type_name -> rangestore.AccessKey
+	25,  // 127: rangestore.SystemResult.node:type_name -> rangestore.NodeRecord
+	26,  // 128: rangestore.SystemResult.pending_change:type_name -> rangestore.PendingBucketChange
+	129, // [129:129] is the sub-list for method output_type
+	129, // [129:129] is the sub-list for method input_type
+	129, // [129:129] is the sub-list for extension type_name
+	129, // [129:129] is the sub-list for extension extendee
+	0,   // [0:129] is the sub-list for field type_name
 }
 
 func init() { file_system_proto_init() }
@@ -4900,6 +4932,7 @@ func file_system_proto_init() {
 	file_evidence_proto_init()
 	file_integrity_proto_init()
 	file_range_proto_init()
+	file_lost_chunks_proto_init()
 	file_reconciliation_proto_init()
 	file_rollback_proto_init()
 	file_secret_proto_init()
@@ -4925,6 +4958,7 @@ func file_system_proto_init() {
 		(*ControlRequest_GetStatus)(nil),
 		(*ControlRequest_ListRanges)(nil),
 		(*ControlRequest_SetNodeState)(nil),
+		(*ControlRequest_AcceptLoss)(nil),
 		(*ControlRequest_CheckSafeToStop)(nil),
 		(*ControlRequest_GetNodeTombstone)(nil),
 		(*ControlRequest_ListWitnesses)(nil),

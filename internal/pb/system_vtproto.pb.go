@@ -550,6 +550,15 @@ func (m *ControlRequest_SetNodeState) CloneVT() isControlRequest_Operation {
 	return r
 }
 
+func (m *ControlRequest_AcceptLoss) CloneVT() isControlRequest_Operation {
+	if m == nil {
+		return (*ControlRequest_AcceptLoss)(nil)
+	}
+	r := new(ControlRequest_AcceptLoss)
+	r.AcceptLoss = m.AcceptLoss.CloneVT()
+	return r
+}
+
 func (m *ControlRequest_CheckSafeToStop) CloneVT() isControlRequest_Operation {
 	if m == nil {
 		return (*ControlRequest_CheckSafeToStop)(nil)
@@ -907,6 +916,7 @@ func (m *ControlResponse) CloneVT() *ControlResponse {
 	r.ClusterVersion = m.ClusterVersion
 	r.Status = m.Status.CloneVT()
 	r.StopSafety = m.StopSafety.CloneVT()
+	r.AcceptedLoss = m.AcceptedLoss.CloneVT()
 	r.NodeTombstone = m.NodeTombstone.CloneVT()
 	r.Witnesses = m.Witnesses.CloneVT()
 	r.Rollback = m.Rollback.CloneVT()
@@ -2736,6 +2746,31 @@ func (this *ControlRequest_RotateSecret) EqualVT(thatIface isControlRequest_Oper
 	return true
 }
 
+func (this *ControlRequest_AcceptLoss) EqualVT(thatIface isControlRequest_Operation) bool {
+	that, ok := thatIface.(*ControlRequest_AcceptLoss)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.AcceptLoss, that.AcceptLoss; p != q {
+		if p == nil {
+			p = &AcceptLoss{}
+		}
+		if q == nil {
+			q = &AcceptLoss{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *ControlRequest_GetNodeTombstone) EqualVT(thatIface isControlRequest_Operation) bool {
 	that, ok := thatIface.(*ControlRequest_GetNodeTombstone)
 	if !ok {
@@ -3323,6 +3358,9 @@ func (this *ControlResponse) EqualVT(that *ControlResponse) bool {
 		return false
 	}
 	if !this.Rollback.EqualVT(that.Rollback) {
+		return false
+	}
+	if !this.AcceptedLoss.EqualVT(that.AcceptedLoss) {
 		return false
 	}
 	if !this.NodeTombstone.EqualVT(that.NodeTombstone) {
@@ -6226,6 +6264,27 @@ func (m *ControlRequest_RotateSecret) MarshalToSizedBufferVT(dAtA []byte) (int, 
 	}
 	return len(dAtA) - i, nil
 }
+func (m *ControlRequest_AcceptLoss) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ControlRequest_AcceptLoss) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.AcceptLoss != nil {
+		size, err := m.AcceptLoss.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xf2
+	}
+	return len(dAtA) - i, nil
+}
 func (m *ControlRequest_GetNodeTombstone) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -6994,6 +7053,18 @@ func (m *ControlResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x20
 		i--
 		dAtA[i] = 0xc2
+	}
+	if m.AcceptedLoss != nil {
+		size, err := m.AcceptedLoss.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xf2
 	}
 	if m.Rollback != nil {
 		size, err := m.Rollback.MarshalToSizedBufferVT(dAtA[:i])
@@ -9359,6 +9430,18 @@ func (m *ControlRequest_RotateSecret) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *ControlRequest_AcceptLoss) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.AcceptLoss != nil {
+		l = m.AcceptLoss.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *ControlRequest_GetNodeTombstone) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -9752,6 +9835,10 @@ func (m *ControlResponse) SizeVT() (n int) {
 	}
 	if m.Rollback != nil {
 		l = m.Rollback.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.AcceptedLoss != nil {
+		l = m.AcceptedLoss.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.NodeTombstone != nil {
@@ -14659,6 +14746,47 @@ func (m *ControlRequest) UnmarshalVT(dAtA []byte) error {
 				m.Operation = &ControlRequest_RotateSecret{RotateSecret: v}
 			}
 			iNdEx = postIndex
+		case 510:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptLoss", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*ControlRequest_AcceptLoss); ok {
+				if err := oneof.AcceptLoss.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &AcceptLoss{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &ControlRequest_AcceptLoss{AcceptLoss: v}
+			}
+			iNdEx = postIndex
 		case 520:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field GetNodeTombstone", wireType)
@@ -16980,6 +17108,42 @@ func (m *ControlResponse) UnmarshalVT(dAtA []byte) error {
 				m.Rollback = &RollbackOutcome{}
 			}
 			if err := m.Rollback.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 510:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptedLoss", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.AcceptedLoss == nil {
+				m.AcceptedLoss = &AcceptedLoss{}
+			}
+			if err := m.AcceptedLoss.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -1,9 +1,12 @@
 package operator
 
 import (
+	"context"
+	"fmt"
 	"io"
 	"log/slog"
 	"net/http"
+	"os/exec"
 	"slices"
 	"strings"
 	"testing"
@@ -65,6 +68,70 @@ func startSlowPut(t *testing.T, client *s3.Client, key, half string) (finishPut 
 	}
 }
 
+func listObjectVolumes(t *testing.T, cluster *devtest.Cluster) (volumes []*pb.Volume) {
+	require.NoError(t, cluster.Admin.Metadata.ScanVolumes(t.Context(), 0, func(volume *pb.Volume) {
+		if !object.IsArchiveVolume(volume.Id) {
+			volumes = append(volumes, volume)
+		}
+	}))
+	return volumes
+}
+
+// deleteSmallChunks loses every copy of the small objects without a trace on the disks, and returns a member that had one.
+func deleteSmallChunks(t *testing.T, cluster *devtest.Cluster) (holder *pb.VolumeMember) {
+	for _, volume := range listObjectVolumes(t, cluster) {
+		for _, member := range volume.Members {
+			id := &pb.MemberID{DiskId: member.DiskId, VolumeId: volume.Id}
+			listing, err := rpc.ListShards.Call(t.Context(), cluster.Admin.Transport, member.Address, &pb.ListShardsRequest{Member: id})
+			require.NoError(t, err)
+			deletion := &pb.DeleteShardsRequest{Member: id}
+			for _, shard := range listing.Shards {
+				if object.IsSmallChunk(shard.Header.ChunkSize) {
+					deletion.Chunks = append(deletion.Chunks, &pb.ChunkID{WriteId: shard.Header.Chunk.WriteId})
+					holder = member
+				}
+			}
+			_, err = rpc.DeleteShards.Call(t.Context(), cluster.Admin.Transport, member.Address, deletion)
+			require.NoError(t, err)
+		}
+	}
+	return holder
+}
+
+func TestRemovalAfterALossNeedsAcceptLoss(t *testing.T) {
+	t.Parallel()
+	for _, command := range []string{"node decommission", "disk drain"} {
+		t.Run(command, func(t *testing.T) {
+			t.Parallel()
+			cluster := devtest.Start(t, devtest.Options{})
+			client := cluster.NewS3Client(0)
+			createBucket(t, client)
+			put, err := client.PutObject(t.Context(), &s3.PutObjectInput{Bucket: new(bucket), Key: new("lost"), Body: strings.NewReader("content")})
+			require.NoError(t, err)
+			holder := deleteSmallChunks(t, cluster)
+			disks := runJSON[[]admin.DiskStatus](t, cluster, "disk", "list")
+			disk := disks[slices.IndexFunc(disks, func(disk admin.DiskStatus) bool { return disk.ID == fmt.Sprintf("%016x", holder.DiskId) })]
+			arguments := append(strings.Fields(command), disk.Node)
+			if command == "disk drain" {
+				arguments = append(arguments, disk.ID)
+			}
+			waitUntil(t, "the command asks for the flag", func() bool {
+				return strings.Contains(string(cluster.RunCommand(t, append(slices.Clone(arguments), "--no-wait")...)), "--accept-loss")
+			})
+
+			ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+			defer cancel()
+			output, err := exec.CommandContext(ctx, cluster.Executable, append(arguments, "--accept-loss", "--dir", cluster.Directory)...).CombinedOutput()
+			require.NoError(t, err, "%s", output)
+			require.Contains(t, string(output), fmt.Sprintf(`bucket %s, key "lost", version %s`, bucket, *put.VersionId))
+			require.Contains(t, readLogs(t, cluster.Nodes), "loss accepted")
+			status, err := admin.GetStatus(t.Context(), cluster.Admin.Metadata)
+			require.NoError(t, err)
+			require.False(t, status.Healthy, "the version is still lost")
+		})
+	}
+}
+
 func TestReferenceScanSparesASlowPutAndNamesALostVersion(t *testing.T) {
 	t.Parallel()
 	cluster := devtest.Start(t, devtest.Options{})
@@ -75,26 +142,10 @@ func TestReferenceScanSparesASlowPutAndNamesALostVersion(t *testing.T) {
 	finishPut := startSlowPut(t, client, "slow", half)
 
 	var requests []referencescan.Request
-	require.NoError(t, cluster.Admin.Metadata.ScanVolumes(ctx, 0, func(volume *pb.Volume) {
-		if !object.IsArchiveVolume(volume.Id) {
-			requests = append(requests, referencescan.Request{Volume: volume})
-		}
-	}))
-	for _, request := range requests {
-		for _, member := range request.Volume.Members {
-			id := &pb.MemberID{DiskId: member.DiskId, VolumeId: request.Volume.Id}
-			listing, err := rpc.ListShards.Call(ctx, cluster.Admin.Transport, member.Address, &pb.ListShardsRequest{Member: id})
-			require.NoError(t, err)
-			deletion := &pb.DeleteShardsRequest{Member: id}
-			for _, shard := range listing.Shards {
-				if object.IsSmallChunk(shard.Header.ChunkSize) {
-					deletion.Chunks = append(deletion.Chunks, &pb.ChunkID{WriteId: shard.Header.Chunk.WriteId})
-				}
-			}
-			_, err = rpc.DeleteShards.Call(ctx, cluster.Admin.Transport, member.Address, deletion)
-			require.NoError(t, err)
-		}
+	for _, volume := range listObjectVolumes(t, cluster) {
+		requests = append(requests, referencescan.Request{Volume: volume})
 	}
+	deleteSmallChunks(t, cluster)
 
 	scanner := referencescan.New(referencescan.Options{
 		Cluster: statusCluster{t, cluster.Admin}, Ranges: cluster.Admin.Metadata.RequireMajority(),

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/controller/referencescan"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/statemachine"
 )
@@ -31,4 +32,5 @@ type VolumePlanner interface {
 	CheckDecommission(address string) error
 	CheckDiskDrain(address string, diskID uint64) error
 	CheckRemoval(address string) error
+	AcceptLoss(address string, diskID uint64) (lost []referencescan.LostChunk, lostCount uint64, err error)
 }
