@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/clusterkey"
 	"github.com/rangestore/rangestore/internal/devcluster/devtest"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -58,4 +59,21 @@ func TestStorageNodesAloneRecoverEveryDataKey(t *testing.T) {
 	require.EqualValues(t, 2, d.getDataKeyIndex("after"))
 	require.Contains(t, string(d.cluster.RunCommand(t, "key", "list")), agent.AccessKey)
 	d.cluster.RunCommand(t, "verify", bucket)
+}
+
+func TestRotationBeforeFinalizationGetsItsDataKeyAfterwards(t *testing.T) {
+	t.Parallel()
+	cluster := devtest.Start(t, devtest.Options{Directory: extractFixture(t, "testdata/format-4.zip")})
+	cluster.WaitUntilHealthy(t)
+	rotation := newSecretRotation(t, cluster)
+	rotation.writeNewFile(rand.Text())
+	require.Contains(t, string(cluster.RunCommand(t, "secret", "rotate")), "until `rangestore upgrade finalize`")
+	rotation.renameNewFile()
+	rotation.requireCompletion()
+	require.Equal(t, 1, clusterkey.DescribeDataKeys(getWrappedKey(t, cluster)).Count)
+
+	cluster.RunCommand(t, "upgrade", "finalize")
+	rotation.requireCompletion()
+	require.Equal(t, 1, clusterkey.DescribeDataKeys(getWrappedKey(t, cluster)).ActiveIndex)
+	cluster.RunCommand(t, "verify", bucket)
 }
