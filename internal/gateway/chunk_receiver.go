@@ -6,13 +6,13 @@ import (
 	"time"
 
 	"github.com/rangestore/rangestore/internal/admission"
-	"github.com/rangestore/rangestore/internal/buffer"
+	"github.com/rangestore/rangestore/internal/gateway/memorybudget"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/spool"
 )
 
 const (
-	// A client is slow if it would need more than maxFillIntervalCount times paceInterval to fill its buffer.
+	// A client is slow if it would need more than maxFillIntervalCount times memorybudget.PaceInterval to fill its buffer.
 	maxFillIntervalCount = 8
 	// fastReadSize is the size of reads while there is spare memory. The others have spool.BlockSize, and no reservation.
 	fastReadSize = 128 << 10
@@ -23,11 +23,11 @@ const (
 type chunkReceiver struct {
 	gateway *Gateway
 	owner   admission.Owner
-	request memoryRequest
+	request memorybudget.Request
 
 	mutex sync.Mutex
 	// The size bytes are in data or in file.
-	data reservedBuffer
+	data memorybudget.Buffer
 	file *spool.File
 	size int
 	// timer calls checkPace, which last saw checkedSize.
@@ -36,11 +36,11 @@ type chunkReceiver struct {
 }
 
 // startInMemory takes over memory, a reservation for r.request.
-func (r *chunkReceiver) startInMemory(memory reservation) {
+func (r *chunkReceiver) startInMemory(memory memorybudget.Reservation) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.data = reservedBuffer{buffer.GetBuffer(r.request.size), memory}
-	r.timer = time.AfterFunc(paceInterval, r.checkPace)
+	r.data = memorybudget.NewBuffer(r.request.Size, memory)
+	r.timer = time.AfterFunc(memorybudget.PaceInterval, r.checkPace)
 }
 
 // tryStartInSpool reports whether the spool has room.
@@ -70,11 +70,11 @@ func (r *chunkReceiver) checkPace() {
 	if r.data.Buffer == nil {
 		return
 	}
-	isSlow := r.size-r.checkedSize < r.request.size/maxFillIntervalCount
-	if r.checkedSize = r.size; !isSlow || !r.data.memory.isScarce() {
-		r.timer.Reset(paceInterval)
+	isSlow := r.size-r.checkedSize < r.request.Size/maxFillIntervalCount
+	if r.checkedSize = r.size; !isSlow || !r.data.Memory.IsScarce() {
+		r.timer.Reset(memorybudget.PaceInterval)
 	} else if r.file = r.createFile(r.data.Bytes[:r.size]); r.file != nil {
-		r.data.releaseBuffer()
+		r.data.ReleaseBuffer()
 	} else {
 		r.timer.Reset(time.Second)
 	}
@@ -90,7 +90,7 @@ func (r *chunkReceiver) appendBytes(ctx context.Context, content []byte) (isSpoo
 			return true, nil
 		}
 		r.gateway.recordSpoolFailure(err)
-		if err := r.loadFile(ctx, r.request.size); err != nil {
+		if err := r.loadFile(ctx, r.request.Size); err != nil {
 			return false, err
 		}
 	}
@@ -100,12 +100,12 @@ func (r *chunkReceiver) appendBytes(ctx context.Context, content []byte) (isSpoo
 
 // loadFile moves the bytes from the spool to a buffer of capacity bytes.
 func (r *chunkReceiver) loadFile(ctx context.Context, capacity int) error {
-	request := memoryRequest{size: capacity, isContinuation: true}
-	memory, err := r.gateway.budget.writes.selectPool(capacity).reserveMemory(ctx, request)
+	request := memorybudget.Request{Size: capacity, IsContinuation: true}
+	memory, err := r.gateway.budget.Writes.SelectPool(capacity).ReserveMemory(ctx, request)
 	if err != nil {
 		return err
 	}
-	r.data = reservedBuffer{buffer.GetBuffer(capacity), memory}
+	r.data = memorybudget.NewBuffer(capacity, memory)
 	err = r.file.ReadBytes(r.data.Bytes)
 	r.file.Close()
 	if r.file = nil; err != nil {
@@ -116,16 +116,16 @@ func (r *chunkReceiver) loadFile(ctx context.Context, capacity int) error {
 }
 
 // takeChunk returns the bytes in memory, which the caller releases.
-func (r *chunkReceiver) takeChunk(ctx context.Context) (reservedBuffer, error) {
+func (r *chunkReceiver) takeChunk(ctx context.Context) (memorybudget.Buffer, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.file != nil {
 		if err := r.loadFile(ctx, r.size); err != nil {
-			return reservedBuffer{}, err
+			return memorybudget.Buffer{}, err
 		}
 	}
 	data := r.data
-	data.Bytes, r.data = data.Bytes[:r.size], reservedBuffer{}
+	data.Bytes, r.data = data.Bytes[:r.size], memorybudget.Buffer{}
 	return data, nil
 }
 
@@ -136,7 +136,7 @@ func (r *chunkReceiver) discardChunk() {
 	if r.timer != nil {
 		r.timer.Stop()
 	}
-	r.data.releaseBuffer()
+	r.data.ReleaseBuffer()
 	r.file.Close()
 	r.file = nil
 }

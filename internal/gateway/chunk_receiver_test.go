@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/admission"
+	"github.com/rangestore/rangestore/internal/gateway/memorybudget"
 	"github.com/rangestore/rangestore/internal/knownissue"
 	"github.com/rangestore/rangestore/internal/object"
 )
@@ -17,17 +18,17 @@ func TestKnownIssueSpooledUploadIsRefusedLongAfterItsBody(t *testing.T) {
 	const size = 2 << 20
 	synctest.Test(t, func(t *testing.T) {
 		_, g := newFakeCluster(t)
-		receiver := &chunkReceiver{gateway: g, request: memoryRequest{size: size}}
+		receiver := &chunkReceiver{gateway: g, request: memorybudget.Request{Size: size}}
 		defer receiver.discardChunk()
 		require.True(t, receiver.tryStartInSpool())
 		_, err := receiver.appendBytes(t.Context(), make([]byte, size))
 		require.NoError(t, err)
 
 		// The earlier bodies of the burst hold all memory.
-		pool := g.budget.writes.selectPool(size)
-		memory, err := pool.reserveMemory(t.Context(), memoryRequest{size: size, bufferCount: int(pool.size / memoryRequest{size: size}.getSize())})
+		pool := g.budget.Writes.SelectPool(size)
+		memory, err := pool.ReserveMemory(t.Context(), memorybudget.Request{Size: size, BufferCount: 1000})
 		require.NoError(t, err)
-		defer memory.releaseMemory()
+		defer memory.ReleaseMemory()
 
 		start := time.Now()
 		_, err = receiver.takeChunk(t.Context())

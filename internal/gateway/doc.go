@@ -10,8 +10,7 @@
 //  3. Every rejection of a mutation that depends on object state comes from apply. An unknown
 //     outcome is ServiceUnavailable.
 //  4. Object bytes are held only under a reservation from a fixed budget, apart from 16 KiB per transfer. While memory
-//     is scarce, a transfer that waits for its client holds none. Pools are waited for in the order writes, then reads or
-//     encrypted chunks, and never by a goroutine that holds memory of the same pool, so waits cannot form a cycle.
+//     is scarce, a transfer that waits for its client holds none.
 //  5. A read delivers every selected byte or fails.
 //  6. A request never reaches a bucket through a grant on an earlier bucket of its name; see WithNamedGrant.
 //  7. Object bytes leave for a disk only encrypted, and return only if they are authentic or of format 1.

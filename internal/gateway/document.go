@@ -6,6 +6,7 @@ import (
 
 	"github.com/rangestore/rangestore/internal/admission"
 	"github.com/rangestore/rangestore/internal/buffer"
+	"github.com/rangestore/rangestore/internal/gateway/memorybudget"
 	"github.com/rangestore/rangestore/internal/spool"
 )
 
@@ -13,8 +14,8 @@ import (
 // if the client is slow. It returns the result of use, whose argument is valid only during that call.
 func (g *Gateway) ReceiveDocument(ctx context.Context, reader io.Reader, maxSize int, use func([]byte) error) error {
 	// A document concludes work that has begun, so it precedes the bucket's new uploads.
-	request := memoryRequest{size: maxSize, isContinuation: true}
-	memory, err := g.budget.writes.selectPool(maxSize).reserveMemory(ctx, request)
+	request := memorybudget.Request{Size: maxSize, IsContinuation: true}
+	memory, err := g.budget.Writes.SelectPool(maxSize).ReserveMemory(ctx, request)
 	if err != nil {
 		return err
 	}
@@ -36,6 +37,6 @@ func (g *Gateway) ReceiveDocument(ctx context.Context, reader io.Reader, maxSize
 	if err != nil {
 		return err
 	}
-	defer data.releaseBuffer()
+	defer data.ReleaseBuffer()
 	return use(data.Bytes)
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/rangestore/rangestore/internal/admission"
 	"github.com/rangestore/rangestore/internal/buffer"
+	"github.com/rangestore/rangestore/internal/gateway/memorybudget"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -65,7 +66,7 @@ type fetch struct {
 	offset, length int
 	// done is nil if the fetch ran on the reader's goroutine. The fields below it are valid once it is closed.
 	done   chan struct{}
-	memory reservation
+	memory memorybudget.Reservation
 	slices []buffer.Slice
 	err    error
 }
@@ -131,7 +132,7 @@ func (r *ObjectReader) SendTo(client Client) (sentSize int64, err error) {
 			if err != nil {
 				return r.offset - start, err
 			}
-			if time.Since(waitStart) > paceInterval {
+			if time.Since(waitStart) > memorybudget.PaceInterval {
 				fastFrom = r.offset
 			}
 			if r.fetchLimit = r.end; r.offset-fastFrom < minFastSize {
@@ -139,7 +140,7 @@ func (r *ObjectReader) SendTo(client Client) (sentSize int64, err error) {
 			}
 		}
 		var isBlocked bool
-		if isBlocked, err = r.sendAvailableBytes(client); isBlocked && r.fetches[0].memory.pool.isScarce() {
+		if isBlocked, err = r.sendAvailableBytes(client); isBlocked && r.fetches[0].memory.GetPool().IsScarce() {
 			r.gateway.metrics.droppedBytes.Add(float64(r.fetchOffset - r.offset))
 			r.dropFetches()
 			r.fetchLimit, fastFrom = r.offset, r.offset
@@ -156,7 +157,7 @@ func (r *ObjectReader) sendAvailableBytes(client Client) (isBlocked bool, err er
 	if err != nil {
 		return false, err
 	}
-	count, err := client.WriteWithin(available, paceInterval)
+	count, err := client.WriteWithin(available, memorybudget.PaceInterval)
 	r.discardBytes(count)
 	return err == nil && count < len(available), err
 }
@@ -188,7 +189,7 @@ func (r *ObjectReader) dropFetches() {
 	for _, pending := range r.fetches {
 		pending.waitUntilDone()
 		releaseSlices(pending.slices)
-		pending.memory.releaseMemory()
+		pending.memory.ReleaseMemory()
 	}
 	r.fetches, r.fetchOffset, r.partIndex, r.partOffset = nil, r.offset, 0, r.partsOffset
 }
@@ -243,7 +244,7 @@ func (r *ObjectReader) discardBytes(count int) {
 	}
 	slice.Release()
 	if first.slices[0], first.slices = (buffer.Slice{}), first.slices[1:]; len(first.slices) == 0 {
-		first.memory.releaseMemory()
+		first.memory.ReleaseMemory()
 		r.fetches = r.fetches[1:]
 	}
 }
@@ -294,26 +295,28 @@ func (r *ObjectReader) prepareFetch(maxLength int64) (*fetch, error) {
 	}
 	// Until it is decrypted, a fetch holds whole blocks in both forms.
 	blocksSize := min(size, alignToBlock(offset+length+object.CipherBlockSize-1)) - alignToBlock(offset)
-	request := memoryRequest{size: blocksSize, bufferCount: 2, isContinuation: r.hasFetched}
-	memory, hasMemory, err := r.reserveMemory(r.gateway.budget.reads.selectPool(length), request)
+	request := memorybudget.Request{Size: blocksSize, BufferCount: 2, IsContinuation: r.hasFetched}
+	memory, hasMemory, err := r.reserveMemory(r.gateway.budget.Reads.SelectPool(length), request)
 	if !hasMemory {
 		return nil, err
 	}
 	codec := chunkCodec{index: uint32(index), size: size}
 	if codec.aead, err = r.gateway.newPartCipher(part, r.customerKey); err != nil {
-		memory.releaseMemory()
+		memory.ReleaseMemory()
 		return nil, err
 	}
 	address := codec.makeAddress(part.WriteId, part.VolumeIds[index])
 	return &fetch{codec: codec, address: address, partNumber: part.Number, offset: offset, length: length, memory: memory}, nil
 }
 
-func (r *ObjectReader) reserveMemory(pool *memoryPool, request memoryRequest) (memory reservation, hasMemory bool, err error) {
+func (r *ObjectReader) reserveMemory(
+	pool *memorybudget.Pool, request memorybudget.Request,
+) (memory memorybudget.Reservation, hasMemory bool, err error) {
 	if len(r.fetches) > 0 {
-		memory, hasMemory = pool.tryReserveSpareMemory(r.ctx, request)
+		memory, hasMemory = pool.TryReserveSpareMemory(r.ctx, request)
 		return memory, hasMemory, nil
 	}
-	memory, err = pool.reserveMemory(r.ctx, request)
+	memory, err = pool.ReserveMemory(r.ctx, request)
 	return memory, err == nil, err
 }
 
@@ -322,7 +325,7 @@ func (f *fetch) runFetch(ctx context.Context, g *Gateway) {
 	if f.codec.aead == nil || object.IsSmallChunk(f.address.Size) || !f.tryRead(volume.WithUnverifiedReads(ctx), g) {
 		f.tryRead(ctx, g)
 	}
-	f.memory.shrinkReservation(f.memory.size / 2)
+	f.memory.ShrinkReservation(f.memory.GetSize() / 2)
 }
 
 // tryRead returns false if the bytes arrive, but fail authentication.

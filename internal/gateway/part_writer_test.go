@@ -19,8 +19,8 @@ func TestLargeWriteHoldsNoMemoryWhileItWaitsForItsRange(t *testing.T) {
 		callCount := 0
 		requireNoMemory := func(keys.RangeKey) {
 			callCount++
-			for _, pool := range g.budget.listPools() {
-				require.Zero(t, pool.root.usedSize, "pool %s in call %d of a write of %d bytes", pool.name, callCount, size)
+			for _, pool := range g.budget.ListPools() {
+				require.True(t, pool.IsIdle(), "pool %s in call %d of a write of %d bytes", pool.GetName(), callCount, size)
 			}
 		}
 		cluster.beforeQuery, cluster.beforePropose = requireNoMemory, requireNoMemory
@@ -35,8 +35,8 @@ func TestSmallWriteReleasesItsMemoryWhileItsRangeDoesNotAnswer(t *testing.T) {
 		cluster.beforePropose = func(keys.RangeKey) {
 			time.Sleep(2 * chunkRetentionTimeout)
 			synctest.Wait()
-			for _, pool := range g.budget.listPools() {
-				require.Zero(t, pool.root.usedSize, pool.name)
+			for _, pool := range g.budget.ListPools() {
+				require.True(t, pool.IsIdle(), pool.GetName())
 			}
 		}
 		for _, size := range []int{maxUnreservedSize + 1, maxGroupedChunkSize} {

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/rangestore/rangestore/internal/checksum"
+	"github.com/rangestore/rangestore/internal/gateway/memorybudget"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/volume"
@@ -183,9 +184,9 @@ func TestExhaustedBudgetEndsInSlowDownBeforeBodyIsRead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster, _ := newFakeCluster(t)
 		g := cluster.newGateway(1)
-		held, err := g.budget.writes.large.reserveMemory(t.Context(), memoryRequest{size: object.ChunkSize})
+		held, err := g.budget.Writes.Large.ReserveMemory(t.Context(), memorybudget.Request{Size: object.ChunkSize})
 		require.NoError(t, err)
-		defer held.releaseMemory()
+		defer held.ReleaseMemory()
 		body := Body{Reader: iotest.ErrReader(errors.New("the body was read")), Size: object.ChunkSize}
 		_, err = g.PutObject(t.Context(), &PutObjectRequest{ObjectName: testName, Body: body})
 		require.ErrorIs(t, err, object.SlowDown)

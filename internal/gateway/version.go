@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/rangestore/rangestore/internal/gateway/memorybudget"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -19,13 +20,16 @@ const (
 	maxDeleteConcurrency = 128
 	// deletionWorkerSize is the memory of one goroutine of such a call, with its command.
 	deletionWorkerSize = 16 << 10
+	// deletionPoolSize lets 16 large DeleteObjects calls run. More would all finish later, and then time out together.
+	deletionPoolSize = 16 * maxDeleteConcurrency * deletionWorkerSize
 )
 
 // ReserveDeletions waits until a DeleteObjects call of up to itemCount items may run, and fails with SlowDown.
 // The caller calls release after that call.
 func (g *Gateway) ReserveDeletions(ctx context.Context, itemCount int) (release func(), err error) {
-	memory, err := g.budget.deletions.reserveMemory(ctx, memoryRequest{size: deletionWorkerSize, bufferCount: min(itemCount, maxDeleteConcurrency)})
-	return memory.releaseMemory, err
+	request := memorybudget.Request{Size: deletionWorkerSize, BufferCount: min(itemCount, maxDeleteConcurrency)}
+	memory, err := g.budget.Deletions.ReserveMemory(ctx, request)
+	return memory.ReleaseMemory, err
 }
 
 // DeleteObject removes the named version or, without one, follows the bucket's versioning state.

@@ -1,4 +1,4 @@
-package gateway
+package memorybudget
 
 import (
 	"context"
@@ -20,11 +20,11 @@ import (
 const testUnitSize = 1 << 20
 
 // startReservations sends each reservation to granted, and returns once all have been granted or wait in order.
-func startReservations(ctx context.Context, pool *memoryPool, request memoryRequest, count int, granted chan<- reservation) {
-	request.size = testUnitSize
+func startReservations(ctx context.Context, pool *Pool, request Request, count int, granted chan<- Reservation) {
+	request.Size = testUnitSize
 	for range count {
 		go func() {
-			if memory, err := pool.reserveMemory(ctx, request); err == nil {
+			if memory, err := pool.ReserveMemory(ctx, request); err == nil {
 				granted <- memory
 			}
 		}()
@@ -34,14 +34,14 @@ func startReservations(ctx context.Context, pool *memoryPool, request memoryRequ
 
 func TestTenantsConvergeOnEqualShares(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		pool, granted := newMemoryPool("test", 16*testUnitSize), make(chan reservation, 2000)
-		startReservations(withOwner(t, "many", "a"), pool, memoryRequest{}, 1000, granted)
+		pool, granted := newPool("test", 16*testUnitSize), make(chan Reservation, 2000)
+		startReservations(withOwner(t, "many", "a"), pool, Request{}, 1000, granted)
 		require.Len(t, granted, 14, "one tenant leaves the headroom")
-		startReservations(withOwner(t, "few", "b"), pool, memoryRequest{}, 100, granted)
+		startReservations(withOwner(t, "few", "b"), pool, Request{}, 100, granted)
 		require.Len(t, granted, 16, "another tenant gets the headroom without a wait")
 		for range 100 {
 			oldest := <-granted
-			oldest.releaseMemory()
+			oldest.ReleaseMemory()
 			synctest.Wait()
 		}
 		require.EqualValues(t, 7*testUnitSize, pool.tenantShares[admission.GetTenant("many")].usedSize)
@@ -55,15 +55,15 @@ func withOwner(t *testing.T, tenant, bucket string) context.Context {
 
 func TestMoreBucketsBuyNoMoreMemory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		pool, granted := newMemoryPool("test", 16*testUnitSize), make(chan reservation, 2000)
+		pool, granted := newPool("test", 16*testUnitSize), make(chan Reservation, 2000)
 		for index := range 2 * minSweptShareCount {
-			startReservations(withOwner(t, "many", fmt.Sprint(index)), pool, memoryRequest{}, 1, granted)
+			startReservations(withOwner(t, "many", fmt.Sprint(index)), pool, Request{}, 1, granted)
 		}
 		require.Len(t, granted, 14, "the tenant leaves the headroom")
-		startReservations(withOwner(t, "few", "a"), pool, memoryRequest{}, 100, granted)
+		startReservations(withOwner(t, "few", "a"), pool, Request{}, 100, granted)
 		for range 100 {
 			oldest := <-granted
-			oldest.releaseMemory()
+			oldest.ReleaseMemory()
 			synctest.Wait()
 		}
 		require.EqualValues(t, 7*testUnitSize, pool.tenantShares[admission.GetTenant("few")].usedSize)
@@ -72,35 +72,35 @@ func TestMoreBucketsBuyNoMoreMemory(t *testing.T) {
 
 func TestSmallRequestsBypassManyTenantsWithinABound(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		pool, granted := newMemoryPool("test", 16*testUnitSize), make(chan reservation, 100)
+		pool, granted := newPool("test", 16*testUnitSize), make(chan Reservation, 100)
 		for index := range cap(granted) {
-			startReservations(withOwner(t, fmt.Sprint("large", index), "a"), pool, memoryRequest{}, 1, granted)
+			startReservations(withOwner(t, fmt.Sprint("large", index), "a"), pool, Request{}, 1, granted)
 		}
 		const size = 64 << 10
 		countBypasses := func() (count int64) {
 			for ; ; count++ {
 				ctx, cancel := context.WithTimeout(withOwner(t, "small", "a"), time.Millisecond)
-				memory, err := pool.reserveMemory(ctx, memoryRequest{size: size})
+				memory, err := pool.ReserveMemory(ctx, Request{Size: size})
 				if cancel(); err != nil {
 					return count
 				}
-				memory.releaseMemory()
+				memory.ReleaseMemory()
 			}
 		}
 		for range 2 {
 			require.Equal(t, pool.size/bypassDivisor/size, countBypasses())
 			oldest := <-granted
-			oldest.releaseMemory()
+			oldest.ReleaseMemory()
 		}
 	})
 }
 
 func TestIdleSharesAreRemoved(t *testing.T) {
-	pool := newMemoryPool("test", testUnitSize)
+	pool := newPool("test", testUnitSize)
 	for index := range 10 * minSweptShareCount {
-		memory, err := pool.reserveMemory(withOwner(t, fmt.Sprint(index), "a"), memoryRequest{size: 1})
+		memory, err := pool.ReserveMemory(withOwner(t, fmt.Sprint(index), "a"), Request{Size: 1})
 		require.NoError(t, err)
-		memory.releaseMemory()
+		memory.ReleaseMemory()
 	}
 	require.LessOrEqual(t, max(len(pool.shares), len(pool.tenantShares)), minSweptShareCount)
 }
@@ -114,7 +114,7 @@ func TestMemoryBacklogIsRefusedAtOnce(t *testing.T) {
 	}{{2 * time.Second, false}, {2 * time.Second, true}, {30 * time.Second, false}} {
 		clientTimeout := testCase.clientTimeout
 		synctest.Test(t, func(t *testing.T) {
-			pool, halfDuration := newMemoryPool("test", 8*testUnitSize), min(2*clientTimeout, 25*time.Second)
+			pool, halfDuration := newPool("test", 8*testUnitSize), min(2*clientTimeout, 25*time.Second)
 			var servedCount, promptCount, lateCount atomic.Int64
 			var clients sync.WaitGroup
 			for start := time.Now(); time.Since(start) < 2*halfDuration; time.Sleep(time.Second / 350) {
@@ -126,11 +126,11 @@ func TestMemoryBacklogIsRefusedAtOnce(t *testing.T) {
 						ctx = admission.WithInputEndedFlag(t.Context(), &hasInputEnded)
 					}
 					sentAt, outcome := time.Now(), &lateCount
-					memory, err := pool.reserveMemory(ctx, memoryRequest{size: testUnitSize})
+					memory, err := pool.ReserveMemory(ctx, Request{Size: testUnitSize})
 					if err == nil {
 						time.Sleep(100 * time.Millisecond)
 						hasInputEnded.Store(time.Since(sentAt) > clientTimeout)
-						memory.releaseMemory()
+						memory.ReleaseMemory()
 					}
 					if err == nil && time.Since(sentAt) < clientTimeout/2 {
 						outcome = &servedCount
@@ -153,18 +153,18 @@ func TestMemoryBacklogIsRefusedAtOnce(t *testing.T) {
 // The pool serves 70 requests per second, so each of the 500 clients waits 7 s. The stall exceeds QueueTimeout.
 func TestMemoryRefusalsEndAfterAStall(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		pool, stallEnd := newMemoryPool("test", 8*testUnitSize), time.Now().Add(admission.QueueTimeout+time.Second)
+		pool, stallEnd := newPool("test", 8*testUnitSize), time.Now().Add(admission.QueueTimeout+time.Second)
 		var lateRefusalCount atomic.Int64
 		var clients sync.WaitGroup
 		for range 500 {
 			clients.Go(func() {
 				for time.Since(stallEnd) < 20*time.Second {
-					memory, err := pool.reserveMemory(t.Context(), memoryRequest{size: testUnitSize})
+					memory, err := pool.ReserveMemory(t.Context(), Request{Size: testUnitSize})
 					if err != nil && time.Since(stallEnd) > 6*time.Second {
 						lateRefusalCount.Add(1)
 					}
 					time.Sleep(max(100*time.Millisecond, time.Until(stallEnd)))
-					memory.releaseMemory()
+					memory.ReleaseMemory()
 				}
 			})
 		}
@@ -190,20 +190,20 @@ func TestUploadBacklogIsRefusedOnlyWhileCommitsAreSlow(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				limiter, start := admission.NewLimiter(8, nil), time.Now()
-				pool := newBudget(128*testUnitSize, limiter, nil).writes.large
+				pool := New(128*testUnitSize, 0, limiter, nil).Writes.Large
 				var refusedCount, lateRefusalCount atomic.Int64
 				var uploads sync.WaitGroup
 				for index := range uploadCount {
 					uploads.Go(func() {
 						ctx := withOwner(t, "flood", "a")
-						memory, err := pool.reserveMemory(ctx, memoryRequest{size: testUnitSize})
+						memory, err := pool.ReserveMemory(ctx, Request{Size: testUnitSize})
 						if err != nil {
 							if refusedCount.Add(1); time.Since(start) > admission.QueueTimeout/2 {
 								lateRefusalCount.Add(1)
 							}
 							return
 						}
-						defer memory.releaseMemory()
+						defer memory.ReleaseMemory()
 						time.Sleep(testCase.receiveDuration + time.Duration(index%50)*fastDuration)
 						permit, err := limiter.AdmitCall(ctx, admission.OperationChunkCommit, 0)
 						assert.NoError(t, err)
@@ -223,32 +223,11 @@ func TestUploadBacklogIsRefusedOnlyWhileCommitsAreSlow(t *testing.T) {
 	}
 }
 
-func TestDeletionBatchesAreBoundedAcrossTenants(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		_, g := newFakeCluster(t)
-		var runningCount atomic.Int64
-		var batches sync.WaitGroup
-		for index := range 100 {
-			batches.Go(func() {
-				if release, err := g.ReserveDeletions(withOwner(t, fmt.Sprint(index), "a"), 1000); err == nil {
-					runningCount.Add(1)
-					time.Sleep(time.Second)
-					release()
-				}
-			})
-		}
-		synctest.Wait()
-		require.EqualValues(t, 16, runningCount.Load())
-		batches.Wait()
-		require.EqualValues(t, 100, runningCount.Load())
-	})
-}
-
 func TestBucketsThatHoldNothingTakeTurns(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		pool, granted, order := newMemoryPool("test", testUnitSize), make(chan reservation, 10), ""
+		pool, granted, order := newPool("test", testUnitSize), make(chan Reservation, 10), ""
 		for _, bucket := range []string{"a", "b", "c"} {
-			startReservations(withOwner(t, "tenant", bucket), pool, memoryRequest{}, 3, granted)
+			startReservations(withOwner(t, "tenant", bucket), pool, Request{}, 3, granted)
 		}
 		for range 9 {
 			memory := <-granted
@@ -257,7 +236,7 @@ func TestBucketsThatHoldNothingTakeTurns(t *testing.T) {
 					order += bucket
 				}
 			}
-			memory.releaseMemory()
+			memory.ReleaseMemory()
 		}
 		require.Equal(t, "aabcabcbc", order)
 		require.True(t, pool.root.usedSize == 0 && len(pool.root.waiting) == 0)
@@ -266,33 +245,33 @@ func TestBucketsThatHoldNothingTakeTurns(t *testing.T) {
 
 func TestUploadThatHasBegunPrecedesNewOnesAndWaitsLonger(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		pool := newBudget(1, nil, nil).writes.large
-		started, continued := make(chan reservation, 3), make(chan reservation, 2)
-		startReservations(t.Context(), pool, memoryRequest{}, 3, started)
-		startReservations(t.Context(), pool, memoryRequest{isContinuation: true}, 2, continued)
+		pool := New(1, 0, nil, nil).Writes.Large
+		started, continued := make(chan Reservation, 3), make(chan Reservation, 2)
+		startReservations(t.Context(), pool, Request{}, 3, started)
+		startReservations(t.Context(), pool, Request{IsContinuation: true}, 2, continued)
 		first := <-started
-		first.releaseMemory()
+		first.ReleaseMemory()
 		second := <-continued
 		require.Empty(t, started)
 		time.Sleep(admission.QueueTimeout + time.Second)
-		_, waiterCount := pool.getUsage()
+		_, waiterCount := pool.GetUsage()
 		require.Equal(t, 1, waiterCount)
-		second.releaseMemory()
+		second.ReleaseMemory()
 		third := <-continued
-		_, err := pool.reserveMemory(t.Context(), memoryRequest{size: testUnitSize})
+		_, err := pool.ReserveMemory(t.Context(), Request{Size: testUnitSize})
 		require.ErrorIs(t, err, object.SlowDown)
-		third.releaseMemory()
+		third.ReleaseMemory()
 		require.True(t, pool.root.usedSize == 0 && len(pool.root.waiting) == 0)
 	})
 }
 
 func TestCanceledWaiterUnblocksThoseBehindIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		pool, granted := newMemoryPool("test", 4*testUnitSize), make(chan reservation, 2)
-		startReservations(t.Context(), pool, memoryRequest{}, 1, granted)
+		pool, granted := newPool("test", 4*testUnitSize), make(chan Reservation, 2)
+		startReservations(t.Context(), pool, Request{}, 1, granted)
 		ctx, cancel := context.WithCancel(t.Context())
-		startReservations(ctx, pool, memoryRequest{bufferCount: 4}, 1, granted)
-		startReservations(t.Context(), pool, memoryRequest{}, 1, granted)
+		startReservations(ctx, pool, Request{BufferCount: 4}, 1, granted)
+		startReservations(t.Context(), pool, Request{}, 1, granted)
 		require.Len(t, granted, 1)
 		cancel()
 		synctest.Wait()

@@ -1,4 +1,4 @@
-package gateway
+package memorybudget
 
 import (
 	"container/heap"
@@ -25,9 +25,9 @@ const (
 	congestionCheckInterval = 500 * time.Millisecond
 )
 
-// memoryPool shares memory between tenants, and then between their buckets: at each level the one that holds the least is
+// Pool shares memory between tenants, and then between their buckets: at each level the one that holds the least is
 // served first. The last eighth of the pool is for tenants that hold less than that, so they rarely wait at all.
-type memoryPool struct {
+type Pool struct {
 	name                 string
 	size                 int64
 	prefersContinuations bool
@@ -64,7 +64,7 @@ type memoryShare struct {
 
 type memoryWaiter struct {
 	ctx        context.Context
-	request    memoryRequest
+	request    Request
 	enqueuedAt time.Time
 	// Unless the request is a continuation, entry is set on arrival and sample with the result.
 	sample  admission.WaitSample
@@ -77,28 +77,29 @@ type memoryWaiter struct {
 
 func (w *memoryWaiter) isLong() bool { return w.sample.Duration > admission.LongWait }
 
-// memoryRequest asks for bufferCount buffers of size bytes.
-type memoryRequest struct {
-	size, bufferCount int
-	// isContinuation is set once the transfer has begun.
-	isContinuation bool
+// Request asks for BufferCount buffers of Size bytes.
+type Request struct {
+	Size, BufferCount int
+	// IsContinuation is set once the transfer has begun.
+	IsContinuation bool
 }
 
-func (r memoryRequest) getSize() int64 {
-	return int64(buffer.GetCapacity(r.size) * max(r.bufferCount, 1))
+// GetReservedSize returns the capacity of the buffers.
+func (r Request) GetReservedSize() int64 {
+	return int64(buffer.GetCapacity(r.Size) * max(r.BufferCount, 1))
 }
 
-func newMemoryPool(name string, size int64) *memoryPool {
-	return &memoryPool{name: name, size: size, sweepCount: minSweptShareCount,
+func newPool(name string, size int64) *Pool {
+	return &Pool{name: name, size: size, sweepCount: minSweptShareCount,
 		shares: map[admission.Owner]*memoryShare{}, tenantShares: map[admission.Tenant]*memoryShare{}}
 }
 
-// reserveMemory waits for memory in the share of the request of ctx, and fails with SlowDown.
-func (p *memoryPool) reserveMemory(ctx context.Context, request memoryRequest) (reservation, error) {
-	size, owner := request.getSize(), admission.GetOwner(ctx)
+// ReserveMemory waits for memory in the share of the request of ctx, and fails with SlowDown.
+func (p *Pool) ReserveMemory(ctx context.Context, request Request) (Reservation, error) {
+	size, owner := request.GetReservedSize(), admission.GetOwner(ctx)
 	p.mutex.Lock()
 	share := p.getShare(owner)
-	memory := reservation{pool: p, share: share, size: size}
+	memory := Reservation{pool: p, share: share, size: size}
 	if p.waiterCount == 0 && p.canGrant(share, size) || p.tryBypassQueue(share, size) {
 		p.changeUsage(share, size)
 		p.mutex.Unlock()
@@ -106,7 +107,7 @@ func (p *memoryPool) reserveMemory(ctx context.Context, request memoryRequest) (
 	}
 	w := &memoryWaiter{ctx: ctx, request: request, enqueuedAt: time.Now(), queue: &share.waiters, result: make(chan error, 1)}
 	if err := p.waitForMemory(share, w); err != nil {
-		return reservation{}, err
+		return Reservation{}, err
 	}
 	if w.isLong() {
 		memory.longWait = w
@@ -115,9 +116,9 @@ func (p *memoryPool) reserveMemory(ctx context.Context, request memoryRequest) (
 }
 
 // waitForMemory is called with the mutex, and releases it.
-func (p *memoryPool) waitForMemory(share *memoryShare, w *memoryWaiter) error {
+func (p *Pool) waitForMemory(share *memoryShare, w *memoryWaiter) error {
 	ctx, request, timeout := w.ctx, w.request, admission.QueueTimeout
-	if !request.isContinuation && share.bound.IsExceeded(request.getSize(), w.enqueuedAt) {
+	if !request.IsContinuation && share.bound.IsExceeded(request.GetReservedSize(), w.enqueuedAt) {
 		isImmediate := p.refusalBudget.TakeToken()
 		p.mutex.Unlock()
 		if !isImmediate {
@@ -125,8 +126,8 @@ func (p *memoryPool) waitForMemory(share *memoryShare, w *memoryWaiter) error {
 		}
 		return p.refuseRequest()
 	}
-	if !request.isContinuation {
-		w.entry = share.bound.AddEntry(request.getSize())
+	if !request.IsContinuation {
+		w.entry = share.bound.AddEntry(request.GetReservedSize())
 	} else if timeout = admission.SlowChunkWriteTimeout; p.prefersContinuations {
 		w.queue = &share.preferredWaiters
 	}
@@ -137,7 +138,7 @@ func (p *memoryPool) waitForMemory(share *memoryShare, w *memoryWaiter) error {
 	p.mutex.Unlock()
 
 	delay := timeout
-	if p.limiter != nil && !request.isContinuation {
+	if p.limiter != nil && !request.IsContinuation {
 		delay = admission.OverloadQueueTimeout
 	}
 	for {
@@ -155,13 +156,13 @@ func (p *memoryPool) waitForMemory(share *memoryShare, w *memoryWaiter) error {
 	}
 }
 
-func (p *memoryPool) refuseRequest() error {
+func (p *Pool) refuseRequest() error {
 	p.metrics.RecordRefusal(admission.CauseBufferMemory)
 	return object.NewError(object.SlowDown, "no memory of the pool %q becomes free in time", p.name)
 }
 
 // withdrawWaiter fails w after its timeout or the end of its context, unless it has its result already.
-func (p *memoryPool) withdrawWaiter(share *memoryShare, w *memoryWaiter) {
+func (p *Pool) withdrawWaiter(share *memoryShare, w *memoryWaiter) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	switch {
@@ -181,66 +182,77 @@ func (p *memoryPool) withdrawWaiter(share *memoryShare, w *memoryWaiter) {
 }
 
 // recordLongWait runs when w is withdrawn or its memory is released.
-func (p *memoryPool) recordLongWait(share *memoryShare, w *memoryWaiter) {
+func (p *Pool) recordLongWait(share *memoryShare, w *memoryWaiter) {
 	if share.bound.RecordOutcome(w.sample, admission.IsAbandoned(w.ctx), time.Now()) {
 		p.refuseExcess(share)
 	}
 }
 
 // refuseExcess refuses the oldest new requests of share as far as they exceed its bound, but never the newest.
-func (p *memoryPool) refuseExcess(share *memoryShare) {
+func (p *Pool) refuseExcess(share *memoryShare) {
 	now := time.Now()
 	for next := share.waiters.Front(); next != share.waiters.Back() && share.bound.IsExceeded(0, now); {
 		w := next.Value.(*memoryWaiter)
-		if next = next.Next(); !w.request.isContinuation {
+		if next = next.Next(); !w.request.IsContinuation {
 			p.finishWaiter(share, w, p.refuseRequest())
 		}
 	}
 }
 
 // finishWaiter grants the memory if err is nil.
-func (p *memoryPool) finishWaiter(share *memoryShare, w *memoryWaiter, err error) {
+func (p *Pool) finishWaiter(share *memoryShare, w *memoryWaiter, err error) {
 	w.queue.Remove(w.element)
-	if !w.request.isContinuation {
+	if !w.request.IsContinuation {
 		w.sample = share.bound.TakeSample(w.entry, time.Since(w.enqueuedAt))
 		share.bound.RemoveEntry(w.entry)
 	}
 	if p.waiterCount--; err == nil {
-		p.changeUsage(share, w.request.getSize())
+		p.changeUsage(share, w.request.GetReservedSize())
 	} else {
 		p.changeUsage(share, 0)
 	}
 	w.result <- err
 }
 
-// tryReserveSpareMemory succeeds if half of the pool then remains free. It serves pipelining, which must leave room for
+// TryReserveSpareMemory succeeds if half of the pool then remains free. It serves pipelining, which must leave room for
 // other requests to start.
-func (p *memoryPool) tryReserveSpareMemory(ctx context.Context, request memoryRequest) (reservation, bool) {
-	size, owner := request.getSize(), admission.GetOwner(ctx)
+func (p *Pool) TryReserveSpareMemory(ctx context.Context, request Request) (Reservation, bool) {
+	size, owner := request.GetReservedSize(), admission.GetOwner(ctx)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.waiterCount > 0 || p.root.usedSize+size > p.size/2 {
-		return reservation{}, false
+		return Reservation{}, false
 	}
 	share := p.getShare(owner)
 	p.changeUsage(share, size)
-	return reservation{pool: p, share: share, size: size}, true
+	return Reservation{pool: p, share: share, size: size}, true
 }
 
-// isScarce reports whether the transfers of slow clients have to give up their memory.
-func (p *memoryPool) isScarce() bool {
-	usedSize, waiterCount := p.getUsage()
+// IsScarce reports whether the transfers of slow clients have to give up their memory.
+func (p *Pool) IsScarce() bool {
+	usedSize, waiterCount := p.GetUsage()
 	return waiterCount > 0 || usedSize > p.size/2
 }
 
-func (p *memoryPool) getUsage() (usedSize int64, waiterCount int) {
+// GetName returns the name of the pool in metrics and errors.
+func (p *Pool) GetName() string { return p.name }
+
+// IsIdle reports whether no share holds memory or waits for it.
+func (p *Pool) IsIdle() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.root.usedSize == 0 && p.waiterCount == 0 && len(p.root.waiting) == 0
+}
+
+// GetUsage returns the reserved bytes and the number of waiting requests.
+func (p *Pool) GetUsage() (usedSize int64, waiterCount int) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return p.root.usedSize, p.waiterCount
 }
 
 // getShare returns a share that is valid until the next call, unless it holds memory or has a waiter.
-func (p *memoryPool) getShare(owner admission.Owner) *memoryShare {
+func (p *Pool) getShare(owner admission.Owner) *memoryShare {
 	if share := p.shares[owner]; share != nil {
 		return share
 	}
@@ -259,7 +271,7 @@ func (p *memoryPool) getShare(owner admission.Owner) *memoryShare {
 func (s *memoryShare) isIdle() bool { return s.usedSize == 0 && s.heapIndex < 0 }
 
 // canGrant lets an idle pool grant any size to the bucket of share.
-func (p *memoryPool) canGrant(share *memoryShare, size int64) bool {
+func (p *Pool) canGrant(share *memoryShare, size int64) bool {
 	limit := p.size
 	if headroom := p.size / 8; share.parent.usedSize >= headroom {
 		limit -= headroom
@@ -268,7 +280,7 @@ func (p *memoryPool) canGrant(share *memoryShare, size int64) bool {
 }
 
 // tryBypassQueue spares a small request the wait for the end of a large one. Waiters cannot starve, because only their grants renew it.
-func (p *memoryPool) tryBypassQueue(share *memoryShare, size int64) bool {
+func (p *Pool) tryBypassQueue(share *memoryShare, size int64) bool {
 	tenant, maxSize := share.parent, p.size/bypassDivisor
 	if tenant.heapIndex >= 0 || tenant.usedSize+size > maxSize/4 || max(p.bypassedSize, p.root.usedSize-p.size)+size > maxSize {
 		return false
@@ -277,7 +289,7 @@ func (p *memoryPool) tryBypassQueue(share *memoryShare, size int64) bool {
 	return true
 }
 
-func (p *memoryPool) grantMemory() {
+func (p *Pool) grantMemory() {
 	for p.waiterCount > 0 {
 		share := p.root.waiting[0].waiting[0]
 		queue := &share.preferredWaiters
@@ -285,16 +297,16 @@ func (p *memoryPool) grantMemory() {
 			queue = &share.waiters
 		}
 		w := queue.Front().Value.(*memoryWaiter)
-		if !p.canGrant(share, w.request.getSize()) {
+		if !p.canGrant(share, w.request.GetReservedSize()) {
 			return
 		}
 		now := time.Now()
-		share.bound.RecordWork(w.request.getSize(), now)
-		if !w.request.isContinuation {
+		share.bound.RecordWork(w.request.GetReservedSize(), now)
+		if !w.request.IsContinuation {
 			share.bound.RecordGrant(w.entry, now.Sub(w.enqueuedAt))
 		}
 		p.bypassedSize = 0
-		p.refusalBudget.AddWork(1 + w.request.getSize()/workUnitSize)
+		p.refusalBudget.AddWork(1 + w.request.GetReservedSize()/workUnitSize)
 		p.turnCount++
 		share.turn, share.parent.turn = p.turnCount, p.turnCount
 		p.finishWaiter(share, w, nil)
@@ -302,7 +314,7 @@ func (p *memoryPool) grantMemory() {
 }
 
 // changeUsage adds difference to the share of a bucket and its ancestors, and restores the invariants of their heaps.
-func (p *memoryPool) changeUsage(share *memoryShare, difference int64) {
+func (p *Pool) changeUsage(share *memoryShare, difference int64) {
 	p.root.usedSize += difference
 	for ; share.parent != nil; share = share.parent {
 		share.usedSize += difference
