@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/rangestore/rangestore/internal/gateway/chunkcodec"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -57,7 +58,7 @@ func (g *Gateway) openObject(ctx context.Context, request *GetObjectRequest) (Ob
 func (g *Gateway) OpenPart(ctx context.Context, name ObjectName, head *ObjectResult, part *pb.Part) *ObjectReader {
 	readsCiphertext := part.Encryption == pb.PartEncryption_PART_ENCRYPTION_CUSTOMER_KEY && head.customerKey == nil
 	if readsCiphertext {
-		part = describeCiphertext(part)
+		part = chunkcodec.DescribeCiphertext(part)
 	}
 	reader := g.newReader(ctx, name, head, &pb.QueryResult{Parts: []*pb.Part{part}, Length: part.Size})
 	reader.readsCiphertext = readsCiphertext

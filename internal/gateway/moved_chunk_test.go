@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/gateway/chunkcodec"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -72,7 +73,7 @@ func TestReencodingNeedsNoCustomerKey(t *testing.T) {
 	defer reader.Close()
 	ciphertext, err := io.ReadAll(reader)
 	require.NoError(t, err)
-	require.Len(t, ciphertext, getEncryptedSize(len(content)))
+	require.Len(t, ciphertext, chunkcodec.GetEncryptedSize(len(content)))
 	require.Zero(t, c.unverifiedReadCount, "nothing authenticates ciphertext that is read without its key")
 	result, err := g.GetObject(t.Context(), &GetObjectRequest{VersionName: name, CustomerKey: testCustomerKey})
 	require.NoError(t, err)

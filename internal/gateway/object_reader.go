@@ -10,6 +10,7 @@ import (
 
 	"github.com/rangestore/rangestore/internal/admission"
 	"github.com/rangestore/rangestore/internal/buffer"
+	"github.com/rangestore/rangestore/internal/gateway/chunkcodec"
 	"github.com/rangestore/rangestore/internal/gateway/memorybudget"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
@@ -60,7 +61,7 @@ type ObjectReader struct {
 
 // fetch is a read of consecutive bytes of one chunk.
 type fetch struct {
-	codec          chunkCodec
+	codec          chunkcodec.Codec
 	address        volume.ChunkAddress
 	partNumber     uint32
 	offset, length int
@@ -96,12 +97,12 @@ func (r *ObjectReader) setParts(parts []*pb.Part, partsOffset int64) error {
 		return object.NewError(object.ServiceUnavailable, "no part record holds offset %d of key %q", r.offset, r.name.Key)
 	}
 	for _, part := range parts {
-		if err := validateChunks(part); err != nil {
+		if err := chunkcodec.ValidateChunks(part); err != nil {
 			return err
 		}
 	}
 	if r.readsCiphertext {
-		parts = []*pb.Part{describeCiphertext(parts[0])}
+		parts = []*pb.Part{chunkcodec.DescribeCiphertext(parts[0])}
 	}
 	r.parts, r.partsOffset, r.partOffset, r.partIndex = parts, partsOffset, partsOffset, 0
 	return nil
@@ -188,7 +189,7 @@ func (r *ObjectReader) Close() {
 func (r *ObjectReader) dropFetches() {
 	for _, pending := range r.fetches {
 		pending.waitUntilDone()
-		releaseSlices(pending.slices)
+		chunkcodec.ReleaseSlices(pending.slices)
 		pending.memory.ReleaseMemory()
 	}
 	r.fetches, r.fetchOffset, r.partIndex, r.partOffset = nil, r.offset, 0, r.partsOffset
@@ -288,24 +289,25 @@ func (r *ObjectReader) startFetches() error {
 // prepareFetch returns the fetch of at most maxLength bytes at fetchOffset, or nil if it has no memory.
 func (r *ObjectReader) prepareFetch(maxLength int64) (*fetch, error) {
 	part := r.parts[r.partIndex]
-	index, size, offset := locateChunk(part, r.fetchOffset-r.partOffset)
+	index, size, offset := chunkcodec.LocateChunk(part, r.fetchOffset-r.partOffset)
 	length := int(min(int64(size-offset), maxLength))
 	if length > maxFetchSize {
-		length = alignToBlock(offset+maxFetchSize) - offset
+		length = chunkcodec.AlignToBlock(offset+maxFetchSize) - offset
 	}
 	// Until it is decrypted, a fetch holds whole blocks in both forms.
-	blocksSize := min(size, alignToBlock(offset+length+object.CipherBlockSize-1)) - alignToBlock(offset)
+	blocksSize := min(size, chunkcodec.AlignToBlock(offset+length+object.CipherBlockSize-1)) -
+		chunkcodec.AlignToBlock(offset)
 	request := memorybudget.Request{Size: blocksSize, BufferCount: 2, IsContinuation: r.hasFetched}
 	memory, hasMemory, err := r.reserveMemory(r.gateway.budget.Reads.SelectPool(length), request)
 	if !hasMemory {
 		return nil, err
 	}
-	codec := chunkCodec{index: uint32(index), size: size}
-	if codec.aead, err = r.gateway.newPartCipher(part, r.customerKey); err != nil {
+	codec := chunkcodec.Codec{Index: uint32(index), Size: size}
+	if codec.AEAD, err = r.gateway.newPartCipher(part, r.customerKey); err != nil {
 		memory.ReleaseMemory()
 		return nil, err
 	}
-	address := codec.makeAddress(part.WriteId, part.VolumeIds[index])
+	address := codec.MakeAddress(part.WriteId, part.VolumeIds[index])
 	return &fetch{codec: codec, address: address, partNumber: part.Number, offset: offset, length: length, memory: memory}, nil
 }
 
@@ -322,7 +324,7 @@ func (r *ObjectReader) reserveMemory(
 
 // runFetch reads and decrypts the bytes. Decryption authenticates them, so a large chunk needs TLS only after a failure.
 func (f *fetch) runFetch(ctx context.Context, g *Gateway) {
-	if f.codec.aead == nil || object.IsSmallChunk(f.address.Size) || !f.tryRead(volume.WithUnverifiedReads(ctx), g) {
+	if f.codec.AEAD == nil || object.IsSmallChunk(f.address.Size) || !f.tryRead(volume.WithUnverifiedReads(ctx), g) {
 		f.tryRead(ctx, g)
 	}
 	f.memory.ShrinkReservation(f.memory.GetSize() / 2)
@@ -330,14 +332,14 @@ func (f *fetch) runFetch(ctx context.Context, g *Gateway) {
 
 // tryRead returns false if the bytes arrive, but fail authentication.
 func (f *fetch) tryRead(ctx context.Context, g *Gateway) bool {
-	storedOffset, storedLength := f.codec.mapRange(f.offset, f.length)
+	storedOffset, storedLength := f.codec.MapRange(f.offset, f.length)
 	f.slices, f.err = runAdmitted(ctx, g.calls, admission.OperationChunkRead, storedLength, func() ([]buffer.Slice, error) {
 		return g.volumes.ReadChunk(ctx, f.address, storedOffset, storedLength)
 	})
 	if f.err != nil {
 		return true
 	}
-	f.slices, f.err = f.codec.decodeRange(f.slices, f.offset, f.length)
+	f.slices, f.err = f.codec.DecodeRange(f.slices, f.offset, f.length)
 	return f.err == nil
 }
 

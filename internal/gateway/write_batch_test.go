@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/admission"
+	"github.com/rangestore/rangestore/internal/gateway/chunkcodec"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -108,7 +109,7 @@ func TestStalledBatchesDelayALaterWriteOnlyBriefly(t *testing.T) {
 		cluster, g, _ := newLimitedGateway(t)
 		const lastSize = 50_001
 		cluster.beforeWrite = func(size int) {
-			if size != getEncryptedSize(lastSize) {
+			if size != chunkcodec.GetEncryptedSize(lastSize) {
 				time.Sleep(time.Second)
 			}
 		}
@@ -130,7 +131,7 @@ func TestPanicOfALeaderFailsOnlyItsBatch(t *testing.T) {
 		cluster, g, _ := newLimitedGateway(t)
 		var hasPanicked atomic.Bool
 		cluster.beforeWrite = func(size int) {
-			if time.Sleep(testWriteDuration); size > getEncryptedSize(100) && hasPanicked.CompareAndSwap(false, true) {
+			if time.Sleep(testWriteDuration); size > chunkcodec.GetEncryptedSize(100) && hasPanicked.CompareAndSwap(false, true) {
 				panic("test")
 			}
 		}
