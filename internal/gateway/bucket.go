@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/rangestore/rangestore/internal/gateway/clustercall"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -38,7 +39,7 @@ func (g *Gateway) queryBucket(ctx context.Context, name string, query *pb.System
 		if errors.Is(err, object.NoSuchBucket) {
 			g.bucketIDs.removeID(name)
 		}
-		return nil, convertMetadataError(err)
+		return nil, clustercall.ConvertMetadataError(err)
 	}
 	if len(result.Buckets) != 1 {
 		return nil, object.NewError(object.InternalError, "lookup of bucket %q returned %d records", name, len(result.Buckets))
@@ -60,7 +61,7 @@ func (g *Gateway) ListBuckets(
 		query := &pb.SystemQuery{Operation: &pb.SystemQuery_ListBuckets{ListBuckets: page}}
 		result, err := g.metadata.QuerySystem(ctx, keys.MakeSystemKey(), query)
 		if err != nil {
-			return nil, convertMetadataError(err)
+			return nil, clustercall.ConvertMetadataError(err)
 		}
 		for _, bucket := range result.Buckets {
 			if page.AfterName = bucket.Name; isVisible(bucket) {
@@ -118,7 +119,7 @@ func (g *Gateway) ReplayDeleteBucket(ctx context.Context, caller Caller, name st
 func (g *Gateway) findChangeOutcome(ctx context.Context, requestID []byte) error {
 	query := &pb.SystemQuery{Operation: &pb.SystemQuery_FindOutcome{FindOutcome: requestID}}
 	_, err := g.metadata.QuerySystem(ctx, keys.MakeSystemKey(), query)
-	return convertMetadataError(err)
+	return clustercall.ConvertMetadataError(err)
 }
 
 // abortUploadsOfEmptyBucket does nothing once it sees a version, or an outcome of requestID. S3 counts
@@ -209,5 +210,5 @@ func (g *Gateway) changeBucket(ctx context.Context, caller *Caller, change *pb.B
 	_, err := g.metadata.CallController(ctx, &pb.ControlRequest{
 		Operation: &pb.ControlRequest_ChangeBucket{ChangeBucket: change}, BucketRequester: requester,
 	})
-	return convertMetadataError(err)
+	return clustercall.ConvertMetadataError(err)
 }

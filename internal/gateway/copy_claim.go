@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/gateway/clustercall"
+	"github.com/rangestore/rangestore/internal/gateway/upload"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -47,7 +49,7 @@ func (a *copyAttempt) transferBytes(
 	ctx context.Context, source *ObjectResult, store func(context.Context, Body) (*pb.Outcome, error),
 ) (*pb.Outcome, error) {
 	reader := &copySourceReader{ObjectReader: source.Body, onChunk: func() {}, beforeCommit: func() error { return nil }}
-	body := Body{Reader: reader, Size: source.Length}
+	body := Body{Reader: upload.CopySource(reader), Size: source.Length}
 	if source.Length <= object.ChunkSize {
 		return store(ctx, body)
 	}
@@ -80,11 +82,11 @@ func (a *copyAttempt) waitForClaim(ctx context.Context, onWait func()) error {
 	for a.id = object.NewRandomID(); ; {
 		result, err := a.updateClaim(ctx, false)
 		if err != nil || result.IsGranted {
-			return convertMetadataError(err)
+			return clustercall.ConvertMetadataError(err)
 		}
 		onWait()
 		if err := clock.WaitForDuration(ctx, claimPollInterval); err != nil {
-			return convertMetadataError(err)
+			return clustercall.ConvertMetadataError(err)
 		}
 	}
 }
@@ -113,7 +115,7 @@ func (a *copyAttempt) waitForClient(copyContext, requestContext context.Context)
 			break
 		}
 		if err := clock.WaitForDuration(copyContext, claimPollInterval); err != nil {
-			return convertMetadataError(err)
+			return clustercall.ConvertMetadataError(err)
 		}
 	}
 	return nil
@@ -128,8 +130,11 @@ type copySourceReader struct {
 	beforeCommit func() error
 }
 
-// startChunk allows the next size bytes to be fetched.
-func (r *copySourceReader) startChunk(size int) {
+// CheckCommit implements upload.CopySource.
+func (r *copySourceReader) CheckCommit() error { return r.beforeCommit() }
+
+// StartChunk implements upload.CopySource. It allows the next size bytes to be fetched.
+func (r *copySourceReader) StartChunk(size int) {
 	r.fetchLimit = r.offset + int64(size)
 	r.onChunk()
 }

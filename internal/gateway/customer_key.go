@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"crypto/cipher"
 	"crypto/md5"
 	"crypto/subtle"
 	"slices"
@@ -59,14 +60,16 @@ func (c *CustomerKey) getFingerprintText(caller *Caller) string {
 	return ""
 }
 
-// maskDigests replaces the digests of a part by their stored form. Equal content under one object key keeps its ETag, so that
-// a part can be sent again, and a request token still detects another body.
-func (c *CustomerKey) maskDigests(part *pb.Part, objectKey string) {
-	if c != nil {
-		input := slices.Concat(part.Md5, []byte{byte(part.Checksum.GetAlgorithm())}, part.Checksum.GetValue(), []byte(objectKey))
-		part.Md5 = c.key.DeriveBytes("ETag", input)[:md5.Size]
-		part.Checksum = c.applyMask(part.Checksum, part.Md5)
-	}
+// NewPartCipher implements upload.CustomerKey.
+func (c *CustomerKey) NewPartCipher(writeID []byte) cipher.AEAD { return c.key.NewPartCipher(writeID) }
+
+// MaskDigests implements upload.CustomerKey. Equal content under one object key keeps its ETag, so that a part can be
+// sent again, and a request token still detects another body.
+func (c *CustomerKey) MaskDigests(part *pb.Part, objectKey string) {
+	algorithm := []byte{byte(part.Checksum.GetAlgorithm())}
+	input := slices.Concat(part.Md5, algorithm, part.Checksum.GetValue(), []byte(objectKey))
+	part.Md5 = c.key.DeriveBytes("ETag", input)[:md5.Size]
+	part.Checksum = c.applyMask(part.Checksum, part.Md5)
 }
 
 // applyMask encrypts or decrypts a copy of a checksum. A salt is random, or a MAC of the checksum.

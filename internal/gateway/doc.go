@@ -3,10 +3,8 @@
 //
 // Invariants:
 //
-//  1. A part is proposed only after its body has reached io.EOF, its digests have matched and every
-//     chunk is durable. The gateway never deletes a chunk.
-//  2. A part is committed only under the range key that its chunks name as their owner. Otherwise
-//     the sweeper would find them unreferenced.
+//  1. Package upload stores and commits every part, and has the invariants of writes.
+//  2. The gateway never deletes a chunk.
 //  3. Every rejection of a mutation that depends on object state comes from apply. An unknown
 //     outcome is ServiceUnavailable.
 //  4. Object bytes are held only under a reservation from a fixed budget, apart from 16 KiB per transfer. While memory

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/rangestore/rangestore/internal/gateway/chunkcodec"
+	"github.com/rangestore/rangestore/internal/gateway/clustercall"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -78,7 +79,7 @@ func (g *Gateway) lookUpVersion(ctx context.Context, request *GetObjectRequest, 
 	selectionErr := g.runInBucket(ctx, request.Bucket, func(bucketID uint64) (err error) {
 		key = keys.MakeObjectKey(bucketID, request.Key)
 		layout, err = g.metadata.Query(ctx, key, query)
-		return convertMetadataError(err)
+		return clustercall.ConvertMetadataError(err)
 	})
 	version := layout.GetVersion()
 	if version == nil {
@@ -113,7 +114,7 @@ func (g *Gateway) lookUpVersion(ctx context.Context, request *GetObjectRequest, 
 	if versionID != nil && len(conditions.IfMatch) > 0 && !matchesETag(conditions.IfMatch, version.Etag) {
 		// A locked version that is current again has a second ETag, which a read without its ID has reported.
 		current, err := g.metadata.Query(ctx, key, &pb.Query{Operation: &pb.Query_GetObject{GetObject: &pb.GetObject{}}})
-		if err = convertMetadataError(err); err != nil && !isRejection(err) {
+		if err = clustercall.ConvertMetadataError(err); err != nil && !isRejection(err) {
 			return ObjectResult{}, nil, err
 		}
 		if current.GetVersion().GetId().EqualVT(version.Id) && matchesETag(conditions.IfMatch, current.Version.Etag) {

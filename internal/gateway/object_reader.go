@@ -11,6 +11,7 @@ import (
 	"github.com/rangestore/rangestore/internal/admission"
 	"github.com/rangestore/rangestore/internal/buffer"
 	"github.com/rangestore/rangestore/internal/gateway/chunkcodec"
+	"github.com/rangestore/rangestore/internal/gateway/clustercall"
 	"github.com/rangestore/rangestore/internal/gateway/memorybudget"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
@@ -218,7 +219,7 @@ func (r *ObjectReader) peekBytes() ([]byte, error) {
 				r.gateway.volumes.ReportUnreadableChunk(first.address, &pb.ChunkOwner{RangeKey: r.key, ContentId: r.contentID, PartNumber: first.partNumber})
 			}
 		}
-		r.err = convertVolumeError("read chunk", first.err)
+		r.err = clustercall.ConvertVolumeError("read chunk", first.err)
 		return nil, r.err
 	}
 	return first.slices[0].Bytes, nil
@@ -333,9 +334,10 @@ func (f *fetch) runFetch(ctx context.Context, g *Gateway) {
 // tryRead returns false if the bytes arrive, but fail authentication.
 func (f *fetch) tryRead(ctx context.Context, g *Gateway) bool {
 	storedOffset, storedLength := f.codec.MapRange(f.offset, f.length)
-	f.slices, f.err = runAdmitted(ctx, g.calls, admission.OperationChunkRead, storedLength, func() ([]buffer.Slice, error) {
-		return g.volumes.ReadChunk(ctx, f.address, storedOffset, storedLength)
-	})
+	f.slices, f.err = clustercall.RunAdmitted(ctx, g.calls, admission.OperationChunkRead, storedLength,
+		func() ([]buffer.Slice, error) {
+			return g.volumes.ReadChunk(ctx, f.address, storedOffset, storedLength)
+		})
 	if f.err != nil {
 		return true
 	}

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 
+	"github.com/rangestore/rangestore/internal/gateway/clustercall"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -40,7 +41,7 @@ func (g *Gateway) replayBodyWithoutBucket(
 		return nil, cmp.Or(lookupErr, err)
 	}
 	result, queryErr := g.metadata.Query(ctx, keys.MakeObjectKey(bucketID, name.Key), makeOutcomeQuery(token))
-	if outcome, queryErr = decodeFoundOutcome(result, convertMetadataError(queryErr)); outcome == nil {
+	if outcome, queryErr = decodeFoundOutcome(result, clustercall.ConvertMetadataError(queryErr)); outcome == nil {
 		return nil, cmp.Or(queryErr, err)
 	}
 	if checkBody != nil && len(result.BodyMd5) > 0 {
@@ -53,7 +54,8 @@ func (g *Gateway) replayBodyWithoutBucket(
 
 // checkReplayedBody fails unless body has recordedMD5. It is for a write that no range has compared with its record.
 func (g *Gateway) checkReplayedBody(caller *Caller, name ObjectName, body *Body, recordedMD5 []byte) error {
-	bodyMD5, err := g.computeStoredMD5(caller, name, body)
+	request := makeUploadRequest(caller, name, body)
+	bodyMD5, err := g.uploads.ComputeStoredMD5(&request)
 	if err == nil && !bytes.Equal(bodyMD5, recordedMD5) {
 		return object.NewError(object.IdempotentParameterMismatch,
 			"the request token was used for a request with another body")
@@ -68,7 +70,7 @@ func (g *Gateway) findLastBucketID(ctx context.Context, name string) (uint64, er
 	if errors.Is(err, object.NoSuchBucket) {
 		return result.GetDeletedBucketId(), nil
 	} else if err != nil {
-		return 0, convertMetadataError(err)
+		return 0, clustercall.ConvertMetadataError(err)
 	}
 	return result.Buckets[0].Id, nil
 }

@@ -8,13 +8,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/gateway/upload"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
 func TestLargeWriteHoldsNoMemoryWhileItWaitsForItsRange(t *testing.T) {
-	for _, size := range []int{maxGroupedChunkSize + 1, object.ChunkSize, object.ChunkSize + 1} {
+	for _, size := range []int{upload.MaxGroupedChunkSize + 1, object.ChunkSize, object.ChunkSize + 1} {
 		cluster, g := newFakeCluster(t)
 		callCount := 0
 		requireNoMemory := func(keys.RangeKey) {
@@ -33,13 +34,13 @@ func TestSmallWriteReleasesItsMemoryWhileItsRangeDoesNotAnswer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster, g := newFakeCluster(t)
 		cluster.beforePropose = func(keys.RangeKey) {
-			time.Sleep(2 * chunkRetentionTimeout)
+			time.Sleep(2 * upload.ChunkRetentionTimeout)
 			synctest.Wait()
 			for _, pool := range g.budget.ListPools() {
 				require.True(t, pool.IsIdle(), pool.GetName())
 			}
 		}
-		for _, size := range []int{maxUnreservedSize + 1, maxGroupedChunkSize} {
+		for _, size := range []int{upload.MaxUnreservedSize + 1, upload.MaxGroupedChunkSize} {
 			putBytes(t, g, testName.Key, generateBytes(size))
 			requireContent(t, g, nil, generateBytes(size))
 		}
@@ -51,8 +52,8 @@ func TestReleasedBodyIsNotStoredForARecreatedBucket(t *testing.T) {
 		cluster, g := newFakeCluster(t)
 		require.Zero(t, countVersions(t, g))
 		cluster.replaceBucket()
-		cluster.beforePropose = func(keys.RangeKey) { time.Sleep(2 * chunkRetentionTimeout) }
-		_, err := g.PutObject(t.Context(), &PutObjectRequest{ObjectName: testName, Body: makeBody(generateBytes(maxGroupedChunkSize))})
+		cluster.beforePropose = func(keys.RangeKey) { time.Sleep(2 * upload.ChunkRetentionTimeout) }
+		_, err := g.PutObject(t.Context(), &PutObjectRequest{ObjectName: testName, Body: makeBody(generateBytes(upload.MaxGroupedChunkSize))})
 		require.ErrorIs(t, err, object.ServiceUnavailable)
 		require.Zero(t, countVersions(t, g))
 	})
@@ -66,7 +67,7 @@ func TestSlowPutIsDatedAtItsStart(t *testing.T) {
 		expectedOffset  time.Duration
 	}{
 		"small":            {size: 1000},
-		"large":            {size: 2 * maxGroupedChunkSize},
+		"large":            {size: 2 * upload.MaxGroupedChunkSize},
 		"recreated bucket": {size: 1000, recreatesBucket: true, expectedOffset: transferDuration + commitDelay},
 	} {
 		synctest.Test(t, func(t *testing.T) {
@@ -104,7 +105,7 @@ func TestDeletionListsItsDate(t *testing.T) {
 	_, g := newFakeCluster(t)
 	deletion := &pb.DeleteObject{}
 	command := &pb.Command{Operation: &pb.Command_DeleteObject{DeleteObject: deletion}}
-	require.NoError(t, g.stampCommand(&Caller{}, command, nil))
+	require.NoError(t, g.stampCommand(0, command, nil))
 	require.True(t, deletion.ListsDeletedDate)
 }
 
@@ -136,7 +137,7 @@ func TestPutThatWaitsForItsRangeIsDatedAtItsArrival(t *testing.T) {
 		}
 		arrivalWall := cluster.GetTime().WallUs
 		result, err := g.PutObject(t.Context(), &PutObjectRequest{
-			Caller: Caller{ArrivedAt: time.Now()}, ObjectName: testName, Body: makeBody(generateBytes(2 * maxGroupedChunkSize)),
+			Caller: Caller{ArrivedAt: time.Now()}, ObjectName: testName, Body: makeBody(generateBytes(2 * upload.MaxGroupedChunkSize)),
 		})
 		require.NoError(t, err)
 		require.InDelta(t, arrivalWall, result.Version.LastModifiedUs, float64(time.Millisecond.Microseconds()))

@@ -3,7 +3,9 @@ package gateway
 import (
 	"context"
 
+	"github.com/rangestore/rangestore/internal/gateway/clustercall"
 	"github.com/rangestore/rangestore/internal/gateway/requesttoken"
+	"github.com/rangestore/rangestore/internal/gateway/upload"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -33,9 +35,9 @@ func (g *Gateway) PutObject(ctx context.Context, request *PutObjectRequest) (Ver
 // needsRecordedMD5 reports whether even a losing writer must send its body, so that its token refuses another one. The attempts
 // of an SDK declare their body in one way, which is compared without reading it; a large body is not worth the transfer.
 func (r *PutObjectRequest) needsRecordedMD5() bool {
-	kind, _ := r.Body.getDeclaredDigest(&r.Caller)
+	kind, _ := getDeclaredDigest(&r.Body, &r.Caller)
 	return r.ClientToken != "" || r.InvocationID != "" && kind == requesttoken.DigestNone &&
-		r.Body.Size != UnknownSize && r.Body.Size <= maxGroupedChunkSize
+		r.Body.Size != UnknownSize && r.Body.Size <= upload.MaxGroupedChunkSize
 }
 
 // makePutCommand returns the fields of a PutObject that its fingerprint covers.
@@ -46,17 +48,15 @@ func makePutCommand(attributes *pb.ObjectAttributes, precondition *pb.Preconditi
 func (g *Gateway) putObject(
 	ctx context.Context, request *PutObjectRequest, token *pb.RequestToken, sourceVersionID string, expectedSource *pb.ExpectedSource,
 ) (*pb.Outcome, error) {
-	write := g.takePartWrite(&request.Caller, request.ObjectName, &request.Body)
-	write.part.Number = 1
-	write.command.Token, write.command.Precondition = token, request.Precondition
-	attributes := request.CustomerKey.addVerifier(request.Attributes)
-	write.command.Operation = &pb.Command_PutObject{PutObject: &pb.PutObject{Attributes: attributes, Part: &write.part, ExpectedSource: expectedSource}}
-	write.command.IsRetentionBounded, write.command.SourceVersionId = !request.MayConfigureLock, sourceVersionID
-	outcome, err := write.storeAndCommitPart(ctx)
+	write := makeUploadRequest(&request.Caller, request.ObjectName, &request.Body)
+	write.Token, write.SourceVersionID = token, sourceVersionID
+	outcome, err := g.uploads.PutObject(ctx, &write, upload.Object{
+		Attributes: request.CustomerKey.addVerifier(request.Attributes), Precondition: request.Precondition,
+		ExpectedSource: expectedSource, IsRetentionBounded: !request.MayConfigureLock,
+	})
 	if err != nil {
-		write.saveBodyState(&request.Body)
+		request.Body = write.Body
 	}
-	write.releaseWrite()
 	return outcome, err
 }
 
@@ -67,11 +67,11 @@ func (g *Gateway) checkPrecondition(ctx context.Context, request *PutObjectReque
 	}
 	command := &pb.Command{Token: token, Precondition: request.Precondition, Operation: &pb.Command_CheckPrecondition{CheckPrecondition: &pb.Empty{}}}
 	return g.runInBucket(ctx, request.Bucket, func(bucketID uint64) error {
-		if err := g.stampCommand(&request.Caller, command, nil); err != nil {
+		if err := g.stampCommand(request.SignedAt, command, nil); err != nil {
 			return err
 		}
 		_, err := g.metadata.CheckPrecondition(ctx, keys.MakeObjectKey(bucketID, request.Key), command)
-		return convertMetadataError(err)
+		return clustercall.ConvertMetadataError(err)
 	})
 }
 

@@ -1,16 +1,22 @@
 package gateway
 
 import (
-	"crypto/md5"
-	"io"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/gateway/upload"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
 // UnknownSize is the Size of a Body whose length is known only at its end.
-const UnknownSize = -1
+const UnknownSize = upload.UnknownSize
+
+type (
+	// Body is the payload of a write.
+	Body = upload.Body
+	// StoredPart is the result of UploadPart.
+	StoredPart = upload.StoredPart
+)
 
 // MaxPageSize is the largest number of entries in one page of any listing.
 const MaxPageSize = 1000
@@ -38,36 +44,6 @@ type ObjectName struct{ Bucket, Key string }
 type VersionName struct {
 	ObjectName
 	VersionID string
-}
-
-// Body is the payload of a write. The gateway reads it to io.EOF before it commits anything, on the
-// caller's goroutine, and returns any other error of Reader unchanged.
-type Body struct {
-	Reader io.Reader
-	// Size is the declared length, or UnknownSize.
-	Size int64
-	// IsDeferred means that the client sends nothing before the first read, so that an earlier refusal saves a large transfer.
-	IsDeferred bool
-	// ExpectedMD5 is the decoded Content-MD5, or nil.
-	ExpectedMD5 []byte
-	// DeclaredSHA256 is the hexadecimal payload hash that Reader verifies, or "".
-	DeclaredSHA256 string
-	// ChecksumAlgorithm selects the checksum to compute and store.
-	ChecksumAlgorithm pb.ChecksumAlgorithm
-	// ExpectedChecksum is the decoded checksum header, or nil.
-	ExpectedChecksum []byte
-	// Trailer, unless nil, supplies the expected checksum in place of ExpectedChecksum.
-	Trailer ChecksumTrailer
-
-	// isRead means that a failed write has read from Reader. storedMD5 is the MD5 of its part, or nil if it has failed earlier.
-	isRead    bool
-	storedMD5 []byte
-}
-
-// ChecksumTrailer is a checksum that follows the body.
-type ChecksumTrailer interface {
-	// GetChecksum returns the decoded value. It is called only after io.EOF.
-	GetChecksum() []byte
 }
 
 // ReadConditions are the conditional headers of a read or of a copy's source. ETags are unquoted or
@@ -178,14 +154,6 @@ type UploadPartRequest struct {
 	UploadName
 	PartNumber uint32
 	Body       Body
-}
-
-// StoredPart is the result of UploadPart. MD5 is its ETag, which with SSE-C is a MAC.
-type StoredPart struct {
-	Size, LastModifiedUs int64
-	MD5                  [md5.Size]byte
-	// Checksum is nil if the part has none.
-	Checksum *pb.Checksum
 }
 
 // CompletedPart is one part that a client lists in CompleteUpload.

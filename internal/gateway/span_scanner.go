@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/rangestore/rangestore/internal/gateway/clustercall"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -60,7 +61,7 @@ func (s *spanScanner) collectEntries(ctx context.Context) ([]*pb.ListEntry, erro
 			s.runScan(ctx, scan, scanCount == 0)
 		}
 		if scan.err != nil {
-			return nil, convertMetadataError(scan.err)
+			return nil, clustercall.ConvertMetadataError(scan.err)
 		}
 		if err := s.mergeScan(scan); err != nil {
 			return nil, err

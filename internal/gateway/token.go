@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"github.com/rangestore/rangestore/internal/gateway/requesttoken"
+	"github.com/rangestore/rangestore/internal/gateway/upload"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -33,20 +34,20 @@ func (g *Gateway) newBodyToken(caller *Caller, itemIndex int, command *pb.Comman
 	if err != nil || token.IsGenerated {
 		return token, err
 	}
-	if body.Size == UnknownSize || body.Size > maxGroupedChunkSize {
+	if body.Size == UnknownSize || body.Size > upload.MaxGroupedChunkSize {
 		// The window also bounds how long an attempt may take.
 		token.WindowUs += g.cluster.GetSettings().GetCommitFloorUs()
 	}
 	if body.Size == UnknownSize {
 		return token, nil
 	}
-	kind, digest := body.getDeclaredDigest(caller)
+	kind, digest := getDeclaredDigest(body, caller)
 	token.DeclaredBody = requesttoken.EncodeDeclaredBody(body.Size, kind, digest)
 	return token, nil
 }
 
 // getDeclaredDigest returns the digest in the request's headers that a token may record, or requesttoken.DigestNone.
-func (b *Body) getDeclaredDigest(caller *Caller) (kind requesttoken.DigestKind, digest string) {
+func getDeclaredDigest(b *Body, caller *Caller) (kind requesttoken.DigestKind, digest string) {
 	switch {
 	case caller.CustomerKey != nil: // The range must not hold a digest of the plaintext.
 	case b.ExpectedMD5 != nil:

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/gateway/requesttoken"
+	"github.com/rangestore/rangestore/internal/gateway/upload"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -246,7 +247,7 @@ func TestRetryGetsItsOutcomeWhileNoBucketHasTheName(t *testing.T) {
 }
 
 func TestTokenOfARejectedWriteRefusesAnotherUndeclaredBody(t *testing.T) {
-	for caller, size := range map[Caller]int{testCaller: 1, {ClientToken: "token"}: maxGroupedChunkSize + 1} {
+	for caller, size := range map[Caller]int{testCaller: 1, {ClientToken: "token"}: upload.MaxGroupedChunkSize + 1} {
 		cluster, g := newFakeCluster(t)
 		putBytes(t, g, testName.Key, nil)
 		putLosingBody := func(firstByte byte) error {
@@ -269,7 +270,7 @@ func TestLargeBodyMayTakeLongerThanTheRetryWindow(t *testing.T) {
 	cluster, g := newFakeCluster(t)
 	// The second request is a retry that starts at the end of the window, and is as slow.
 	for range 2 {
-		body := cluster.makeSlowBody(maxGroupedChunkSize+1, testCommitFloor-time.Minute)
+		body := cluster.makeSlowBody(upload.MaxGroupedChunkSize+1, testCommitFloor-time.Minute)
 		_, err := g.PutObject(t.Context(), &PutObjectRequest{Caller: testCaller, ObjectName: testName, Body: body})
 		require.NoError(t, err)
 		cluster.uptime.Add(requesttoken.InvocationIDWindow.Microseconds())
@@ -308,7 +309,7 @@ func TestTokenRefusesAnotherBodyWhileNoBucketHasTheName(t *testing.T) {
 		testCaller: object.IdempotentParameterMismatch,
 		{ClientToken: "token", CustomerKey: testCustomerKey}: object.IdempotentParameterMismatch,
 	} {
-		for _, size := range []int{1, maxUnreservedSize, maxGroupedChunkSize + 1} {
+		for _, size := range []int{1, upload.MaxUnreservedSize, upload.MaxGroupedChunkSize + 1} {
 			cluster, g := newFakeCluster(t)
 			cluster.changeConfig(func(config *pb.BucketConfig) { config.Versioning = pb.Versioning_VERSIONING_NEVER_ENABLED })
 			uploadID, err := g.CreateUpload(t.Context(), &CreateUploadRequest{

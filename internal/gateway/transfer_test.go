@@ -17,13 +17,14 @@ import (
 
 	"github.com/rangestore/rangestore/internal/checksum"
 	"github.com/rangestore/rangestore/internal/gateway/memorybudget"
+	"github.com/rangestore/rangestore/internal/gateway/upload"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/volume"
 )
 
 // pathSizes selects each write path: unreserved, hashed inline, hashed in parallel, and pipelined.
-var pathSizes = []int{100, maxUnreservedSize + 1, object.SmallChunkLimit, object.ChunkSize + 1}
+var pathSizes = []int{100, upload.MaxUnreservedSize + 1, object.SmallChunkLimit, object.ChunkSize + 1}
 
 // hookReader calls hook before its first read.
 type hookReader struct {

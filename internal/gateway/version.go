@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/rangestore/rangestore/internal/gateway/clustercall"
 	"github.com/rangestore/rangestore/internal/gateway/memorybudget"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
@@ -134,11 +135,11 @@ func (g *Gateway) proposeDeletion(ctx context.Context, caller *Caller, bucket st
 		token.Id, token.FormerId = caller.getTokenBuilder().DeriveID(-scope.rank, command), token.Id
 	}
 	err = g.runInBucket(ctx, bucket, func(bucketID uint64) (err error) {
-		if err := g.stampCommand(caller, command, nil); err != nil {
+		if err := g.stampCommand(caller.SignedAt, command, nil); err != nil {
 			return err
 		}
 		outcome, err = g.metadata.Propose(ctx, keys.MakeObjectKey(bucketID, item.Key), command)
-		return convertMetadataError(err)
+		return clustercall.ConvertMetadataError(err)
 	})
 	return g.replayWithoutBucket(ctx, ObjectName{Bucket: bucket, Key: item.Key}, token, outcome, err)
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/gateway/clustercall"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -116,7 +117,7 @@ func (g *Gateway) resolveVersionID(ctx context.Context, text string) (*pb.Versio
 	query := &pb.SystemQuery{Operation: &pb.SystemQuery_GetClusterVersion{GetClusterVersion: &pb.Empty{}}}
 	result, err := g.metadata.QuerySystem(ctx, keys.MakeSystemKey(), query)
 	if isOfFourthRelease := errors.Is(err, object.InvalidArgument); err != nil && !isOfFourthRelease {
-		return nil, convertMetadataError(err)
+		return nil, clustercall.ConvertMetadataError(err)
 	}
 	if result.GetState().GetClusterVersion() < clusterversion.Version5 {
 		return nil, object.NewError(object.InvalidArgument,

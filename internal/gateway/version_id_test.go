@@ -125,7 +125,7 @@ func TestRepeatedProposalKeepsItsVersionID(t *testing.T) {
 	first, err := g.mutateObject(t.Context(), &Caller{}, testName, command)
 	require.NoError(t, err)
 	require.NotZero(t, first.Version.Id.Tag)
-	repeated, err := g.proposeCommand(t.Context(), &Caller{}, cluster.makeKey(testName.Key), command)
+	repeated, err := g.proposeCommand(t.Context(), 0, cluster.makeKey(testName.Key), command)
 	require.NoError(t, err)
 	require.True(t, first.Version.Id.EqualVT(repeated.Version.Id))
 	require.Equal(t, first.Version.Id.Tag, command.VersionTag)

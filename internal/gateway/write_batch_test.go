@@ -15,6 +15,7 @@ import (
 
 	"github.com/rangestore/rangestore/internal/admission"
 	"github.com/rangestore/rangestore/internal/gateway/chunkcodec"
+	"github.com/rangestore/rangestore/internal/gateway/upload"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -24,7 +25,8 @@ const testWriteDuration = 10 * time.Millisecond
 // newLimitedGateway returns a gateway with admission control, and the count of its calls of WriteChunks.
 func newLimitedGateway(t *testing.T) (*fakeCluster, *Gateway, *atomic.Int32) {
 	cluster, g := newFakeCluster(t)
-	g.calls.limiter = admission.NewLimiter(1, nil)
+	g.calls.Limiter = admission.NewLimiter(1, nil)
+	g.uploads = g.newUploadWriter([]string{t.TempDir()})
 	batchCount := new(atomic.Int32)
 	cluster.beforeWrite = func(int) {
 		batchCount.Add(1)
@@ -120,7 +122,7 @@ func TestStalledBatchesDelayALaterWriteOnlyBriefly(t *testing.T) {
 		time.Sleep(testWriteDuration)
 		start := time.Now()
 		require.NoError(t, putBulkObject(t.Context(), g, 40, makeBody(generateBytes(lastSize))))
-		require.Equal(t, maxBatchDelay, time.Since(start))
+		require.Equal(t, upload.MaxBatchDelay, time.Since(start))
 		writes.Wait()
 	})
 }
@@ -151,7 +153,7 @@ func TestPanicOfALeaderFailsOnlyItsBatch(t *testing.T) {
 		require.Positive(t, failureCount.Load())
 		require.EqualValues(t, writeCount-1, successCount.Load()+failureCount.Load())
 		require.EqualValues(t, successCount.Load(), countVersions(t, g))
-		require.Zero(t, g.writeQueues[admission.ClassBulk].runningCount)
+		require.Zero(t, g.uploads.CountBatchedWrites())
 	})
 }
 
@@ -160,7 +162,7 @@ func TestCommandsOfABatchKeepTheirSignedDates(t *testing.T) {
 	var recent *pb.CommandTime
 	for _, signedAt := range []int64{1, 1, 2, 0, 1} {
 		command := &pb.Command{}
-		require.NoError(t, g.stampCommand(&Caller{SignedAt: signedAt}, command, recent))
+		require.NoError(t, g.stampCommand(signedAt, command, recent))
 		require.Equal(t, signedAt, command.Time.SignedAtUs)
 		recent = command.Time
 	}

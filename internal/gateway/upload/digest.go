@@ -1,4 +1,4 @@
-package gateway
+package upload
 
 import (
 	"bytes"
@@ -26,28 +26,33 @@ func (w *partWrite) finishDigests(d digester) error { return w.setDigests(d.md5.
 // setDigests is finishDigests for a computed MD5. sum is nil if the body has no checksum.
 func (w *partWrite) setDigests(bodyMD5 []byte, sum hash.Hash) error {
 	w.part.Md5 = bodyMD5
-	if err := checkDigests(&w.body, &w.part, sum); err != nil {
+	if err := checkDigests(&w.request.Body, &w.part, sum); err != nil {
 		return err
 	}
-	w.caller.CustomerKey.maskDigests(&w.part, w.name.Key)
+	if key := w.request.CustomerKey; key != nil {
+		key.MaskDigests(&w.part, w.request.Key)
+	}
 	return nil
 }
 
-// saveBodyState records in body what computeStoredMD5 needs of a write that has failed.
+// saveBodyState records in body what ComputeStoredMD5 needs of a write that has failed.
 func (w *partWrite) saveBodyState(body *Body) {
 	body.isRead, body.storedMD5 = w.reader.readSize > 0 || w.reader.hasEnded, bytes.Clone(w.part.Md5)
 }
 
-// computeStoredMD5 returns the MD5 that a part with body has. It reads the body, unless a failed write has.
-func (g *Gateway) computeStoredMD5(caller *Caller, name ObjectName, body *Body) ([]byte, error) {
+// ComputeStoredMD5 returns the MD5 that a part with the body of request has.
+// It reads the body, unless a failed write has.
+func (writer *Writer) ComputeStoredMD5(request *Request) ([]byte, error) {
+	body := &request.Body
 	if body.isRead {
 		if body.storedMD5 == nil {
-			return nil, object.NewError(object.ServiceUnavailable, "the write of key %q was refused before the digest of its body was computed", name.Key)
+			return nil, object.NewError(object.ServiceUnavailable,
+				"the write of key %q was refused before the digest of its body was computed", request.Key)
 		}
 		return body.storedMD5, nil
 	}
-	w := &partWrite{caller: *caller, name: name, body: *body, reader: bodyReader{gateway: g, body: *body}}
-	digests, block := newDigester(body.ChecksumAlgorithm), buffer.GetBuffer(maxUnreservedSize)
+	w := &partWrite{request: *request, reader: bodyReader{writer: writer, body: *body}}
+	digests, block := newDigester(body.ChecksumAlgorithm), buffer.GetBuffer(MaxUnreservedSize)
 	defer block.Release()
 	for !w.reader.hasEnded {
 		count, err := w.reader.readBytes(block.Bytes)

@@ -1,4 +1,4 @@
-package gateway
+package upload
 
 import (
 	"context"
@@ -7,6 +7,7 @@ import (
 
 	"github.com/rangestore/rangestore/internal/admission"
 	"github.com/rangestore/rangestore/internal/buffer"
+	"github.com/rangestore/rangestore/internal/gateway/clustercall"
 	"github.com/rangestore/rangestore/internal/md5lanes"
 	"github.com/rangestore/rangestore/internal/metadataclient"
 	"github.com/rangestore/rangestore/internal/object"
@@ -15,21 +16,21 @@ import (
 
 // writeBatch is the writes that one leader stores together. Each has its own outcome.
 type writeBatch struct {
-	gateway *Gateway
+	writer *Writer
 	// writes has those that the leader has not yet returned to their requests. During a step, nil replaces one that failed.
 	writes []*chunkCommit
 }
 
 // leadBatch stores and proposes the batch that begins with c.
 func (c *chunkCommit) leadBatch() {
-	g := c.gateway
-	b := writeBatch{gateway: g}
+	writer := c.writer
+	b := writeBatch{writer: writer}
 	defer b.abandonWrites()
 	if c.queue == nil {
 		b.writes = []*chunkCommit{c}
 		startedAt := time.Now()
 		b.storeChunks()
-		g.hasher.recordWrite(startedAt)
+		writer.hasher.recordWrite(startedAt)
 		c.memory.ReleaseMemory()
 	} else {
 		b.writes = c.queue.takeBatch()
@@ -77,11 +78,11 @@ func (b *writeBatch) hashSmallChunks() (storedSize int) {
 
 // storeChunks encrypts the chunks into one buffer and writes them to one volume. Only the writes that are durable remain.
 func (b *writeBatch) storeChunks() {
-	g := b.gateway
+	writer := b.writer
 	stored, headers := buffer.GetBuffer(b.hashSmallChunks()), make([]*pb.ShardHeader, 0, len(b.writes))
 	defer stored.Release()
 	stored.Bytes = stored.Bytes[:0]
-	now, err := g.getTime(0)
+	now, err := writer.Ranges.GetTime(0)
 	b.runStep(func(c *chunkCommit) error {
 		if err != nil {
 			return err
@@ -100,17 +101,17 @@ func (b *writeBatch) storeChunks() {
 		// One client must not end the writes of others. The volume client has its own timeouts.
 		ctx = context.WithoutCancel(ctx)
 	}
-	volumeID, err := g.volumes.WriteChunks(ctx, headers, stored)
+	volumeID, err := writer.Volumes.WriteChunks(ctx, headers, stored)
 	remaining := stored.Bytes
 	b.runStep(func(c *chunkCommit) error {
 		if err != nil {
-			g.calls.finishCall(c.ctx, c.permit, admission.OperationChunkWrite, err)
+			writer.Gate.FinishCall(c.ctx, c.permit, admission.OperationChunkWrite, err)
 			c.permit = admission.Permit{}
-			return convertVolumeError("store chunk", err)
+			return clustercall.ConvertVolumeError("store chunk", err)
 		}
 		if c.command.Precondition != nil {
 			// The next update of an object with a precondition begins by reading it.
-			g.volumes.CacheChunk(c.getCodec().MakeAddress(c.part.WriteId, volumeID), remaining[:c.storedSize])
+			writer.Volumes.CacheChunk(c.getCodec().MakeAddress(c.part.WriteId, volumeID), remaining[:c.storedSize])
 		}
 		c.volumeID[0], c.part.VolumeIds, remaining = volumeID, c.volumeID[:], remaining[c.storedSize:]
 		return nil
@@ -129,6 +130,6 @@ func (b *writeBatch) proposeCommands() {
 		return err
 	})
 	if b.writes = nil; len(proposals) > 0 {
-		b.gateway.metadata.StartProposals(proposals)
+		b.writer.Ranges.StartProposals(proposals)
 	}
 }

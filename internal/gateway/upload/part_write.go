@@ -1,15 +1,15 @@
-package gateway
+package upload
 
 import (
 	"cmp"
 	"context"
 	"crypto/cipher"
-	"errors"
 	"time"
 
 	"github.com/rangestore/rangestore/internal/admission"
 	"github.com/rangestore/rangestore/internal/clusterkey"
 	"github.com/rangestore/rangestore/internal/gateway/chunkcodec"
+	"github.com/rangestore/rangestore/internal/gateway/clustercall"
 	"github.com/rangestore/rangestore/internal/gateway/memorybudget"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
@@ -21,10 +21,8 @@ const maxChunksInFlight = 8
 
 // partWrite stores one body and proposes the command that references it.
 type partWrite struct {
-	gateway *Gateway
-	caller  Caller
-	name    ObjectName
-	body    Body
+	writer  *Writer
+	request Request
 	// contentID is nil for PutObject, whose content ID is its write ID.
 	contentID []byte
 	// command points to part, of which the caller sets only the number.
@@ -37,7 +35,7 @@ type partWrite struct {
 	onlyChunk memorybudget.Buffer
 	// startedUptime is an upper bound of the uptime before the body was read.
 	startedUptime int64
-	// datedStart is zero unless the write is a PutObject of cluster version 4.
+	// datedStart is zero unless the write is a PutObject.
 	datedStart putStart
 	// These belong to the current attempt. owner is in the form that shard headers hold.
 	writeID  object.WriteID
@@ -46,53 +44,40 @@ type partWrite struct {
 	aead     cipher.AEAD
 
 	// The remaining fields are memory for the messages of CommitPart, and for an attempt with one chunk.
-	uploadID   uploadID
+	uploadID   [object.IDSize]byte
 	operation  pb.Command_CommitPart
 	commitPart pb.CommitPart
+	single     singleChunk
 	attempt    chunkCommit
+	// runAttempt is commitInBucket. Binding it once spares each write an allocation.
+	runAttempt func(bucketID uint64) error
 	// wakeup has capacity 1, and is empty between attempts.
 	wakeup chan struct{}
 }
 
-func (g *Gateway) takePartWrite(caller *Caller, name ObjectName, body *Body) *partWrite {
-	w, isReused := g.spareWrites.Get().(*partWrite)
-	if !isReused {
-		w = &partWrite{wakeup: make(chan struct{}, 1)}
-	}
-	w.gateway, w.caller, w.name, w.body = g, *caller, name, *body
-	return w
-}
-
-// releaseWrite must not be deferred: after a panic, a queue may still refer to w.
-func (w *partWrite) releaseWrite() {
-	g := w.gateway
-	*w = partWrite{wakeup: w.wakeup}
-	g.spareWrites.Put(w)
-}
-
 func (w *partWrite) storeAndCommitPart(ctx context.Context) (*pb.Outcome, error) {
-	uptime := w.gateway.cluster.GetTimeSample().GetUptimeUs()
-	w.gateway.writes.addWrites(uptime, 1)
-	defer w.gateway.writes.addWrites(uptime, -1)
-	if w.body.Size > object.MaxPartSize {
-		return nil, newTooLargeError(w.body.Size)
+	uptime := w.writer.Cluster.GetTimeSample().GetUptimeUs()
+	w.writer.writes.addWrites(uptime, 1)
+	defer w.writer.writes.addWrites(uptime, -1)
+	if w.request.Body.Size > object.MaxPartSize {
+		return nil, newTooLargeError(w.request.Body.Size)
 	}
 	// A large write waits for an unavailable range here, where it holds neither memory nor the permit of a chunk.
 	var bucketID uint64
 	var err error
-	if w.body.Size > maxGroupedChunkSize || w.body.Size == UnknownSize || w.body.IsDeferred {
-		bucketID, err = w.gateway.confirmBucket(ctx, w.name)
+	if w.request.Body.Size > MaxGroupedChunkSize || w.request.Body.Size == UnknownSize || w.request.Body.IsDeferred {
+		bucketID, err = w.writer.Ranges.ConfirmBucket(ctx, w.request.Bucket, w.request.Key)
 	} else {
-		bucketID, err = w.gateway.resolveBucket(ctx, w.name.Bucket)
+		bucketID, err = w.writer.Ranges.ResolveBucket(ctx, w.request.Bucket)
 	}
 	if err != nil {
 		return nil, err
 	}
-	now, err := w.gateway.getTime(0)
+	now, err := w.writer.Ranges.GetTime(0)
 	if err != nil {
 		return nil, err
 	}
-	w.reader, w.startedUptime = bodyReader{gateway: w.gateway, body: w.body}, getLatestUptime(now)
+	w.reader, w.startedUptime = bodyReader{writer: w.writer, body: w.request.Body}, now.UptimeUs+now.ElapsedUs
 	if w.command.GetPutObject() != nil {
 		w.datedStart = w.getPutStart(now, bucketID)
 	}
@@ -101,7 +86,7 @@ func (w *partWrite) storeAndCommitPart(ctx context.Context) (*pb.Outcome, error)
 	if err != nil {
 		return nil, err
 	}
-	if w.reader.hasEnded && len(first.Bytes) <= maxGroupedChunkSize {
+	if w.reader.hasEnded && len(first.Bytes) <= MaxGroupedChunkSize {
 		w.onlyChunk = first
 		return w.commitSingleChunk(ctx)
 	}
@@ -118,11 +103,11 @@ type putStart struct {
 // getPutStart returns the arrival of the request, or a later time up to now if the bucket may have replaced another one since.
 func (w *partWrite) getPutStart(now *pb.CommandTime, bucketID uint64) putStart {
 	start := putStart{time.Now(), now.WallUs + now.ElapsedUs, bucketID}
-	entry, _ := w.gateway.bucketIDs.getEntry(w.name.Bucket)
-	if arrivedAt := w.caller.ArrivedAt; !arrivedAt.IsZero() && entry.bucket.GetId() == bucketID {
+	bucket := w.writer.Ranges.GetCachedBucket(w.request.Bucket)
+	if arrivedAt := w.request.ArrivedAt; !arrivedAt.IsZero() && bucket.GetId() == bucketID {
 		// The former bucket's versions can have dates in the second of the creation.
 		wall := start.wall - start.instant.Sub(arrivedAt).Microseconds()
-		nextSecond := time.UnixMicro(entry.bucket.CreatedAtUs).Truncate(time.Second).Add(time.Second).UnixMicro()
+		nextSecond := time.UnixMicro(bucket.CreatedAtUs).Truncate(time.Second).Add(time.Second).UnixMicro()
 		return putStart{arrivedAt, min(start.wall, max(wall, nextSecond)), bucketID}
 	}
 	return start
@@ -136,7 +121,7 @@ func (w *partWrite) applyTransferDuration() error {
 		put := w.command.GetPutObject()
 		put.StartedAtUs, put.IsShortTransfer = start.wall, time.Since(start.instant) < time.Second
 	}
-	cluster := w.gateway.cluster
+	cluster := w.writer.Cluster
 	duration := cluster.GetTimeSample().GetUptimeUs() - w.startedUptime
 	if duration <= 0 {
 		return nil
@@ -147,17 +132,25 @@ func (w *partWrite) applyTransferDuration() error {
 	}
 	if retention := w.command.GetPutObject().GetAttributes().GetRetention(); retention != nil {
 		// A date that was in the future when the request was signed stays valid.
-		duration = min(duration, max(0, retention.RetainUntilUs-1-w.caller.SignedAt))
+		duration = min(duration, max(0, retention.RetainUntilUs-1-w.request.SignedAt))
 	}
-	if w.caller.SignedAt != 0 {
-		w.caller.SignedAt += duration
+	if w.request.SignedAt != 0 {
+		w.request.SignedAt += duration
 	}
 	return nil
 }
 
+// singleChunk is the state that the attempts of commitSingleChunk share.
+type singleChunk struct {
+	ctx     context.Context
+	digests digester
+	hashing *hashTask
+	outcome *pb.Outcome
+}
+
 // commitSingleChunk keeps the bytes until the commit, so that it can store them again if they name a
 // stale bucket ID, unless the range is slow to answer. A small body costs no goroutine.
-func (w *partWrite) commitSingleChunk(ctx context.Context) (outcome *pb.Outcome, err error) {
+func (w *partWrite) commitSingleChunk(ctx context.Context) (*pb.Outcome, error) {
 	defer func() {
 		if w.onlyChunk.Buffer != nil {
 			w.onlyChunk.ReleaseBuffer()
@@ -166,34 +159,40 @@ func (w *partWrite) commitSingleChunk(ctx context.Context) (outcome *pb.Outcome,
 	if err := w.applyTransferDuration(); err != nil {
 		return nil, err
 	}
-	g, data := w.gateway, w.onlyChunk.Buffer
-	w.part.Size = int64(len(data.Bytes))
-	var digests digester
-	var hashing *hashTask
+	data, single := w.onlyChunk.Buffer, &w.single
+	w.part.Size, single.ctx = int64(len(data.Bytes)), ctx
 	if !object.IsSmallChunk(len(data.Bytes)) {
-		digests = newDigester(w.body.ChecksumAlgorithm)
-		hashing = g.hasher.startTask(digests, data, nil)
-		defer hashing.waitUntilDone()
+		single.digests = newDigester(w.request.Body.ChecksumAlgorithm)
+		single.hashing = w.writer.hasher.startTask(single.digests, data, nil)
+		defer single.hashing.waitUntilDone()
 	}
-	err = g.runInBucket(ctx, w.name.Bucket, func(bucketID uint64) error {
-		if w.onlyChunk.Buffer == nil {
-			return object.NewError(object.ServiceUnavailable, "bucket %q has been created again while its former range did not answer", w.name.Bucket)
+	err := w.writer.Ranges.RunInBucket(ctx, w.request.Bucket, w.runAttempt)
+	return single.outcome, err
+}
+
+// commitInBucket is one attempt of commitSingleChunk.
+func (w *partWrite) commitInBucket(bucketID uint64) (err error) {
+	if w.onlyChunk.Buffer == nil {
+		return object.NewError(object.ServiceUnavailable,
+			"bucket %q has been created again while its former range did not answer", w.request.Bucket)
+	}
+	single := &w.single
+	if content := w.onlyChunk.Bytes; len(content) > 0 {
+		w.attempt = chunkCommit{
+			partWrite: w, ctx: single.ctx, bucketID: bucketID, content: content,
+			hashing: single.hashing, digests: single.digests,
 		}
-		if len(data.Bytes) > 0 {
-			w.attempt = chunkCommit{partWrite: w, ctx: ctx, bucketID: bucketID, content: data.Bytes, hashing: hashing, digests: digests}
-			outcome, err = w.attempt.commitChunk()
-			return err
-		}
-		if err := w.finishDigests(newDigester(w.body.ChecksumAlgorithm)); err != nil {
-			return err
-		}
-		if err := w.startAttempt(bucketID); err != nil {
-			return err
-		}
-		outcome, err = g.proposeCommand(ctx, &w.caller, w.rangeKey, &w.command)
+		single.outcome, err = w.attempt.commitChunk()
 		return err
-	})
-	return outcome, err
+	}
+	if err := w.finishDigests(newDigester(w.request.Body.ChecksumAlgorithm)); err != nil {
+		return err
+	}
+	if err := w.startAttempt(bucketID); err != nil {
+		return err
+	}
+	single.outcome, err = w.writer.Ranges.ProposeCommand(single.ctx, w.request.SignedAt, w.rangeKey, &w.command)
+	return err
 }
 
 // commitStream takes over the first chunk of a large body, and holds no bytes while it waits for the range. They cannot be stored
@@ -203,7 +202,7 @@ func (w *partWrite) commitStream(ctx context.Context, bucketID uint64, first mem
 		first.ReleaseBuffer()
 		return nil, err
 	}
-	digests := newDigester(w.body.ChecksumAlgorithm)
+	digests := newDigester(w.request.Body.ChecksumAlgorithm)
 	if err := w.storeChunks(ctx, digests, first); err != nil {
 		return nil, err
 	}
@@ -211,26 +210,12 @@ func (w *partWrite) commitStream(ctx context.Context, bucketID uint64, first mem
 	if err := cmp.Or(w.finishDigests(digests), w.applyTransferDuration()); err != nil {
 		return nil, err
 	}
-	if source, isCopy := w.body.Reader.(*copySourceReader); isCopy {
-		if err := source.beforeCommit(); err != nil {
+	if source, isCopy := w.request.Body.Reader.(CopySource); isCopy {
+		if err := source.CheckCommit(); err != nil {
 			return nil, err
 		}
 	}
-	return w.gateway.proposeCommand(ctx, &w.caller, w.rangeKey, &w.command)
-}
-
-// confirmBucket returns an ID that the bucket had during this call. It asks the key's own range,
-// so that writes do not depend on the system range.
-func (g *Gateway) confirmBucket(ctx context.Context, name ObjectName) (confirmedID uint64, err error) {
-	query := &pb.Query{Operation: &pb.Query_GetObject{GetObject: &pb.GetObject{}}}
-	err = g.runInBucket(ctx, name.Bucket, func(bucketID uint64) error {
-		confirmedID = bucketID
-		if _, err := g.metadata.Query(ctx, keys.MakeObjectKey(bucketID, name.Key), query); !errors.Is(err, object.NoSuchKey) {
-			return convertMetadataError(err)
-		}
-		return nil
-	})
-	return confirmedID, err
+	return w.writer.Ranges.ProposeCommand(ctx, w.request.SignedAt, w.rangeKey, &w.command)
 }
 
 type chunkOutcome struct {
@@ -275,7 +260,7 @@ func (w *partWrite) startChunk(
 	ctx context.Context, pipeline *chunkPipeline, digests digester, data memorybudget.Buffer,
 ) {
 	index, done := uint32(len(w.part.VolumeIds)+len(pipeline.pending)), make(chan chunkOutcome, 1)
-	hashing := w.gateway.hasher.startTask(digests, data.Buffer, pipeline.lastHashing)
+	hashing := w.writer.hasher.startTask(digests, data.Buffer, pipeline.lastHashing)
 	pipeline.lastHashing, pipeline.pending = hashing, append(pipeline.pending, done)
 	go func() {
 		volumeID, err := w.storeChunk(ctx, index, data.Bytes)
@@ -305,7 +290,7 @@ func (w *partWrite) waitForPipeline(ctx context.Context, pipeline *chunkPipeline
 		if err := w.collectChunks(pipeline, maxPendingCount); err != nil || len(pipeline.pending) == 0 || w.reader.isSlow {
 			return memorybudget.Reservation{}, err
 		}
-		if memory, ok := w.gateway.budget.Writes.SelectPool(request.Size).TryReserveSpareMemory(ctx, request); ok {
+		if memory, ok := w.writer.Budget.Writes.SelectPool(request.Size).TryReserveSpareMemory(ctx, request); ok {
 			return memory, nil
 		}
 	}
@@ -313,33 +298,33 @@ func (w *partWrite) waitForPipeline(ctx context.Context, pipeline *chunkPipeline
 
 // startAttempt gives the part a new write ID, and with it a new key.
 func (w *partWrite) startAttempt(bucketID uint64) error {
-	now, err := w.gateway.getTime(w.caller.SignedAt)
+	now, err := w.writer.Ranges.GetTime(w.request.SignedAt)
 	if err != nil {
 		return err
 	}
 	return w.startAttemptAt(bucketID, now)
 }
 
-// startAttemptAt requires that now was read after the write was counted in Gateway.writes.
+// startAttemptAt requires that now was read after the write was counted in Writer.writes.
 func (w *partWrite) startAttemptAt(bucketID uint64, now *pb.CommandTime) error {
 	if put := w.command.GetPutObject(); put != nil && bucketID != w.datedStart.bucketID {
 		put.StartedAtUs = 0 // A recreated bucket does not know the dates of its predecessor.
 	}
 	w.writeID = object.NewWriteID(now.UptimeUs + min(now.ElapsedUs, object.MaxWriteIDLead.Microseconds()))
 	w.part.WriteId, w.part.Encryption = w.writeID[:], pb.PartEncryption_PART_ENCRYPTION_CLUSTER_KEY
-	w.rangeKey = keys.MakeObjectKey(bucketID, w.name.Key)
+	w.rangeKey = keys.MakeObjectKey(bucketID, w.request.Key)
 	w.owner.RangeKey, w.owner.ContentId, w.owner.PartNumber = w.rangeKey, w.contentID, w.part.Number
 	if w.contentID == nil {
 		w.owner.ContentId = w.part.WriteId
 	}
-	key, err := w.gateway.requireKey()
+	key, err := w.writer.RequireKey()
 	if err != nil {
 		return err
 	}
 	w.aead, w.part.DataKeyIndex = key.GetActiveKey().NewPartCipher(w.writeID), key.GetActiveIndex()
 	clusterkey.SealOwner(w.aead, &w.owner)
-	if customer := w.caller.CustomerKey; customer != nil {
-		w.aead, w.part.Encryption = customer.key.NewPartCipher(w.part.WriteId), pb.PartEncryption_PART_ENCRYPTION_CUSTOMER_KEY
+	if customer := w.request.CustomerKey; customer != nil {
+		w.aead, w.part.Encryption = customer.NewPartCipher(w.part.WriteId), pb.PartEncryption_PART_ENCRYPTION_CUSTOMER_KEY
 		w.part.DataKeyIndex = 0
 	}
 	return nil
@@ -350,7 +335,7 @@ func (w *partWrite) reserveEncryptedMemory(ctx context.Context, size int) (memor
 	if object.IsSmallChunk(size) {
 		return memorybudget.Reservation{}, nil
 	}
-	return w.gateway.budget.Encrypted.ReserveMemory(ctx, memorybudget.Request{Size: size, IsContinuation: true})
+	return w.writer.Budget.Encrypted.ReserveMemory(ctx, memorybudget.Request{Size: size, IsContinuation: true})
 }
 
 // chunkHeader holds a pb.ShardHeader and its reference in one allocation.
@@ -368,9 +353,9 @@ func (w *partWrite) describeChunk(header *chunkHeader, index uint32, storedSize 
 
 // storeChunk encrypts one of several chunks and makes it durable.
 func (w *partWrite) storeChunk(ctx context.Context, index uint32, content []byte) (uint64, error) {
-	g := w.gateway
+	writer := w.writer
 	if !object.IsSmallChunk(len(content)) {
-		defer g.hasher.recordWrite(time.Now())
+		defer writer.hasher.recordWrite(time.Now())
 	}
 	memory, err := w.reserveEncryptedMemory(ctx, len(content))
 	if err != nil {
@@ -380,11 +365,12 @@ func (w *partWrite) storeChunk(ctx context.Context, index uint32, content []byte
 	stored := chunkcodec.Codec{AEAD: w.aead, Index: index, Size: len(content)}.EncodeChunk(content)
 	defer stored.Release()
 	header := w.describeChunk(new(chunkHeader), index, len(stored.Bytes))
-	volumeID, err := runAdmitted(ctx, g.calls, admission.OperationChunkWrite, len(stored.Bytes), func() (uint64, error) {
-		return g.volumes.WriteChunks(ctx, []*pb.ShardHeader{header}, stored)
-	})
+	volumeID, err := clustercall.RunAdmitted(ctx, writer.Gate, admission.OperationChunkWrite, len(stored.Bytes),
+		func() (uint64, error) {
+			return writer.Volumes.WriteChunks(ctx, []*pb.ShardHeader{header}, stored)
+		})
 	if err != nil {
-		return 0, convertVolumeError("store chunk", err)
+		return 0, clustercall.ConvertVolumeError("store chunk", err)
 	}
 	return volumeID, nil
 }

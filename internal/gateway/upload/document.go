@@ -1,4 +1,4 @@
-package gateway
+package upload
 
 import (
 	"context"
@@ -12,14 +12,17 @@ import (
 
 // ReceiveDocument reads at most maxSize bytes as it reads a chunk of an upload: in the request's share, and through the spool
 // if the client is slow. It returns the result of use, whose argument is valid only during that call.
-func (g *Gateway) ReceiveDocument(ctx context.Context, reader io.Reader, maxSize int, use func([]byte) error) error {
+func (writer *Writer) ReceiveDocument(
+	ctx context.Context, reader io.Reader, maxSize int, use func([]byte) error,
+) error {
 	// A document concludes work that has begun, so it precedes the bucket's new uploads.
 	request := memorybudget.Request{Size: maxSize, IsContinuation: true}
-	memory, err := g.budget.Writes.SelectPool(maxSize).ReserveMemory(ctx, request)
+	memory, err := writer.Budget.Writes.SelectPool(maxSize).ReserveMemory(ctx, request)
 	if err != nil {
 		return err
 	}
-	receiver, block := &chunkReceiver{gateway: g, owner: admission.GetOwner(ctx), request: request}, buffer.GetBuffer(spool.BlockSize)
+	receiver := &chunkReceiver{writer: writer, owner: admission.GetOwner(ctx), request: request}
+	block := buffer.GetBuffer(spool.BlockSize)
 	defer block.Release()
 	defer receiver.discardChunk()
 	receiver.startInMemory(memory)

@@ -1,4 +1,4 @@
-package gateway
+package upload
 
 import (
 	"context"
@@ -12,13 +12,13 @@ import (
 	"github.com/rangestore/rangestore/internal/spool"
 )
 
-// maxUnreservedSize is the largest body that counts as memory of its connection.
-const maxUnreservedSize = 8 << 10
+// MaxUnreservedSize is the largest body that counts as memory of its connection.
+const MaxUnreservedSize = 8 << 10
 
 // bodyReader cuts a body into chunks, and checks its size.
 type bodyReader struct {
-	gateway *Gateway
-	body    Body
+	writer *Writer
+	body   Body
 	// readSize counts the bytes so far, and hasEnded means that the reader has returned io.EOF.
 	readSize int64
 	hasEnded bool
@@ -42,22 +42,22 @@ func (r *bodyReader) readChunk(
 	ctx context.Context, memory memorybudget.Reservation,
 ) (data memorybudget.Buffer, err error) {
 	request := r.getMemoryRequest()
-	source, isCopy := r.body.Reader.(*copySourceReader)
-	if request.Size <= maxUnreservedSize && !isCopy {
+	source, isCopy := r.body.Reader.(CopySource)
+	if request.Size <= MaxUnreservedSize && !isCopy {
 		return r.readDirectly(request.Size, memory)
 	}
-	receiver := &chunkReceiver{gateway: r.gateway, owner: admission.GetOwner(ctx), request: request}
+	receiver := &chunkReceiver{writer: r.writer, owner: admission.GetOwner(ctx), request: request}
 	defer receiver.discardChunk()
 	if memory.GetSize() == 0 && r.isSlow && receiver.tryStartInSpool() {
 		return r.receiveChunk(ctx, receiver)
 	}
 	if memory.GetSize() == 0 {
-		if memory, err = r.gateway.budget.Writes.SelectPool(request.Size).ReserveMemory(ctx, request); err != nil {
+		if memory, err = r.writer.Budget.Writes.SelectPool(request.Size).ReserveMemory(ctx, request); err != nil {
 			return data, err
 		}
 	}
 	if isCopy {
-		source.startChunk(request.Size)
+		source.StartChunk(request.Size)
 		return r.readDirectly(request.Size, memory)
 	}
 	receiver.startInMemory(memory)
@@ -98,7 +98,7 @@ func (r *bodyReader) receiveChunk(ctx context.Context, receiver *chunkReceiver) 
 func (r *bodyReader) getReadBuffer(ctx context.Context, isFast bool) memorybudget.Buffer {
 	if isFast {
 		request := memorybudget.Request{Size: fastReadSize}
-		if memory, ok := r.gateway.budget.Writes.Small.TryReserveSpareMemory(ctx, request); ok {
+		if memory, ok := r.writer.Budget.Writes.Small.TryReserveSpareMemory(ctx, request); ok {
 			return memorybudget.NewBuffer(fastReadSize, memory)
 		}
 	}

@@ -1,7 +1,8 @@
-package gateway
+package upload
 
 import (
 	"errors"
+	"log/slog"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -17,15 +18,18 @@ import (
 func TestKnownIssueSpooledUploadIsRefusedLongAfterItsBody(t *testing.T) {
 	const size = 2 << 20
 	synctest.Test(t, func(t *testing.T) {
-		_, g := newFakeCluster(t)
-		receiver := &chunkReceiver{gateway: g, request: memorybudget.Request{Size: size}}
+		writer := NewWriter(Options{
+			Budget: memorybudget.New(0, 0, nil, nil), SpoolDirectories: []string{t.TempDir()},
+			Logger: slog.New(slog.DiscardHandler),
+		})
+		receiver := &chunkReceiver{writer: writer, request: memorybudget.Request{Size: size}}
 		defer receiver.discardChunk()
 		require.True(t, receiver.tryStartInSpool())
 		_, err := receiver.appendBytes(t.Context(), make([]byte, size))
 		require.NoError(t, err)
 
 		// The earlier bodies of the burst hold all memory.
-		pool := g.budget.Writes.SelectPool(size)
+		pool := writer.Budget.Writes.SelectPool(size)
 		memory, err := pool.ReserveMemory(t.Context(), memorybudget.Request{Size: size, BufferCount: 1000})
 		require.NoError(t, err)
 		defer memory.ReleaseMemory()

@@ -1,4 +1,4 @@
-package gateway
+package upload
 
 import (
 	"slices"
@@ -10,9 +10,10 @@ const (
 	// maxBatchSize bounds the stored bytes of a batch, so that it stays in the CPU cache from encryption to the socket.
 	maxBatchSize = 512 << 10
 	// A batch does not wait for the answers to earlier ones. It starts once it has 1/batchDivisor of their writes, which adds at
-	// most that fraction to the mean latency, or after maxBatchDelay, because they may be waiting for a stalled node.
-	batchDivisor  = 4
-	maxBatchDelay = 8 * time.Millisecond
+	// most that fraction to the mean latency, or after MaxBatchDelay, because they may be waiting for a stalled node.
+	batchDivisor = 4
+	// MaxBatchDelay bounds the wait of a write for others.
+	MaxBatchDelay = 8 * time.Millisecond
 )
 
 // writeQueue forms the admitted small writes of one class into batches. It has no goroutine: the first write of a
@@ -45,10 +46,10 @@ func (q *writeQueue) wakeLeaderIfDue() {
 	case len(q.waiting)*batchDivisor >= q.runningCount || q.waitingSize >= maxBatchSize:
 		q.wakeLeader()
 	case q.timer == nil:
-		q.isLingering, q.timer = true, time.AfterFunc(maxBatchDelay, q.endLingering)
+		q.isLingering, q.timer = true, time.AfterFunc(MaxBatchDelay, q.endLingering)
 	case !q.isLingering:
 		q.isLingering = true
-		q.timer.Reset(maxBatchDelay)
+		q.timer.Reset(MaxBatchDelay)
 	}
 }
 

@@ -1,4 +1,4 @@
-package gateway
+package upload
 
 import (
 	"context"
@@ -8,18 +8,19 @@ import (
 	"github.com/rangestore/rangestore/internal/admission"
 	"github.com/rangestore/rangestore/internal/checksum"
 	"github.com/rangestore/rangestore/internal/gateway/chunkcodec"
+	"github.com/rangestore/rangestore/internal/gateway/clustercall"
 	"github.com/rangestore/rangestore/internal/gateway/memorybudget"
 	"github.com/rangestore/rangestore/internal/metadataclient"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
-// Bodies up to maxGroupedChunkSize gain from sharing the syncs of disks and ranges, so they get the longer delay target.
-// Longer ones take the path of commitStream.
-const maxGroupedChunkSize = 1 << 20
+// MaxGroupedChunkSize bounds the bodies that gain from sharing the syncs of disks and ranges, and so get the longer
+// delay target. Longer ones take the path of commitStream.
+const MaxGroupedChunkSize = 1 << 20
 
-// chunkRetentionTimeout is how long a body stays in memory while its range has no leader. It outlasts an ordinary failover.
-const chunkRetentionTimeout = time.Second
+// ChunkRetentionTimeout is how long a body stays in memory while its range has no leader. It outlasts an ordinary failover.
+const ChunkRetentionTimeout = time.Second
 
 // chunkCommit is one attempt to store a body of one chunk and to commit it. Small chunks share a writeBatch, and a large one
 // is a batch by itself. From its admission until wakeup receives a value, only the batch's leader uses a chunkCommit
@@ -53,15 +54,15 @@ type chunkCommit struct {
 // commitChunk returns once nothing refers to c.content. After the end of c.ctx, the limiter or the leader drops the write
 // before its next step.
 func (c *chunkCommit) commitChunk() (*pb.Outcome, error) {
-	g := c.gateway
+	writer := c.writer
 	c.label, c.storedSize = admission.GetLabel(c.ctx), chunkcodec.GetEncryptedSize(len(c.content))
 	if object.IsSmallChunk(c.storedSize) {
-		c.queue = &g.writeQueues[c.label.Class]
+		c.queue = &writer.writeQueues[c.label.Class]
 	} else if c.memory, c.err = c.reserveEncryptedMemory(c.ctx, len(c.content)); c.err != nil {
 		return nil, c.err
 	}
 	defer c.memory.ReleaseMemory()
-	g.calls.limiter.StartCall(c.ctx, &c.call, admission.OperationChunkCommit, c.storedSize, c)
+	writer.Gate.Limiter.StartCall(c.ctx, &c.call, admission.OperationChunkCommit, c.storedSize, c)
 	if <-c.wakeup; c.isLeader {
 		c.leadBatch()
 		<-c.wakeup
@@ -73,12 +74,12 @@ func (c *chunkCommit) commitChunk() (*pb.Outcome, error) {
 		// The writes to an unavailable range must not hold what those to other ranges need.
 		c.permit.FinishCall(c.permit.GetAge() >= admission.MetadataHedgeDelay)
 		if c.permit = (admission.Permit{}); c.onlyChunk.Memory.GetSize() > 0 {
-			defer c.releaseChunkAfter(chunkRetentionTimeout)()
+			defer c.releaseChunkAfter(ChunkRetentionTimeout)()
 		}
 	}
-	outcome, err := g.metadata.FinishProposal(c.ctx, &c.proposal)
-	g.calls.finishCall(c.ctx, c.permit, admission.OperationCommand, err)
-	return outcome, convertMetadataError(err)
+	outcome, err := writer.Ranges.FinishProposal(c.ctx, &c.proposal)
+	writer.Gate.FinishCall(c.ctx, c.permit, admission.OperationCommand, err)
+	return outcome, clustercall.ConvertMetadataError(err)
 }
 
 // releaseChunkAfter releases the body after delay. Once stop has returned, that has either happened or never will.
@@ -99,7 +100,7 @@ func (c *chunkCommit) releaseChunkAfter(delay time.Duration) (stop func()) {
 func (c *chunkCommit) ReceivePermit(permit admission.Permit, err error) {
 	switch c.permit = permit; {
 	case err != nil:
-		c.failCommit(convertVolumeError("store chunk", err))
+		c.failCommit(clustercall.ConvertVolumeError("store chunk", err))
 	case c.queue != nil:
 		c.queue.addWrite(c)
 	default:
@@ -117,10 +118,10 @@ func (c *chunkCommit) failCommit(err error) {
 // prepareChunk fails if the chunk must not be stored. Unless the chunk has a hashTask, c.md5 must be set.
 func (c *chunkCommit) prepareChunk(now *pb.CommandTime) error {
 	if c.ctx.Err() != nil {
-		return convertVolumeError("store chunk", context.Cause(c.ctx))
+		return clustercall.ConvertVolumeError("store chunk", context.Cause(c.ctx))
 	}
 	if c.hashing == nil {
-		sum := checksum.New(c.body.ChecksumAlgorithm)
+		sum := checksum.New(c.request.Body.ChecksumAlgorithm)
 		if sum != nil {
 			sum.Write(c.content)
 		}
@@ -131,7 +132,7 @@ func (c *chunkCommit) prepareChunk(now *pb.CommandTime) error {
 	return c.startAttemptAt(c.bucketID, now)
 }
 
-// prepareProposal fails if the stored chunk must not be committed. recent is that of stampCommand.
+// prepareProposal fails if the stored chunk must not be committed. recent is that of StampCommand.
 func (c *chunkCommit) prepareProposal(recent *pb.CommandTime) error {
 	if c.hashing != nil {
 		c.hashing.waitUntilDone()
@@ -140,11 +141,11 @@ func (c *chunkCommit) prepareProposal(recent *pb.CommandTime) error {
 		}
 	}
 	if c.ctx.Err() != nil {
-		return convertMetadataError(context.Cause(c.ctx))
+		return clustercall.ConvertMetadataError(context.Cause(c.ctx))
 	}
 	p := &c.proposal
 	p.Key, p.Command, p.Label, p.Ready = c.rangeKey, &c.command, c.label, c.wakeup
-	return c.gateway.stampCommand(&c.caller, &c.command, recent)
+	return c.writer.Ranges.StampCommand(c.request.SignedAt, &c.command, recent)
 }
 
 func (c *chunkCommit) getCodec() chunkcodec.Codec {

@@ -1,4 +1,4 @@
-package gateway
+package upload
 
 import (
 	"context"
@@ -25,16 +25,18 @@ type tokenRenewer struct {
 // enableTokenRenewal must precede the first read of w.reader.
 func (w *partWrite) enableTokenRenewal(ctx context.Context) {
 	token := w.command.Token
-	_, isCopy := w.body.Reader.(*copySourceReader)
+	_, isCopy := w.request.Body.Reader.(CopySource)
 	if token == nil || token.IsGenerated || isCopy {
 		return
 	}
-	w.renewer = tokenRenewer{reader: w.body.Reader, ctx: ctx, write: w, renewalUptime: token.StartedUptimeUs + token.WindowUs/2}
+	w.renewer = tokenRenewer{
+		reader: w.request.Body.Reader, ctx: ctx, write: w, renewalUptime: token.StartedUptimeUs + token.WindowUs/2,
+	}
 	w.reader.body.Reader = &w.renewer
 }
 
 func (r *tokenRenewer) Read(destination []byte) (int, error) {
-	if uptime := r.write.gateway.cluster.GetTimeSample().GetUptimeUs(); uptime >= r.renewalUptime {
+	if uptime := r.write.writer.Cluster.GetTimeSample().GetUptimeUs(); uptime >= r.renewalUptime {
 		r.renewalUptime = uptime + r.write.command.Token.WindowUs/2
 		if r.renewToken() != nil {
 			// The commit fails if no renewal succeeds within the window.
@@ -47,8 +49,9 @@ func (r *tokenRenewer) Read(destination []byte) (int, error) {
 func (r *tokenRenewer) renewToken() error {
 	w := r.write
 	command := &pb.Command{Token: w.command.Token.CloneVT(), Operation: &pb.Command_RenewToken{RenewToken: &pb.Empty{}}}
-	err := w.gateway.runInBucket(r.ctx, w.name.Bucket, func(bucketID uint64) error {
-		_, err := w.gateway.proposeCommand(r.ctx, &w.caller, keys.MakeObjectKey(bucketID, w.name.Key), command)
+	err := w.writer.Ranges.RunInBucket(r.ctx, w.request.Bucket, func(bucketID uint64) error {
+		key := keys.MakeObjectKey(bucketID, w.request.Key)
+		_, err := w.writer.Ranges.ProposeCommand(r.ctx, w.request.SignedAt, key, command)
 		return err
 	})
 	if err == nil {

@@ -1,4 +1,4 @@
-package gateway
+package upload
 
 import (
 	"context"
@@ -21,7 +21,7 @@ const (
 // chunkReceiver collects the bytes of one chunk in memory or, if the client is slow while memory is scarce, in the spool.
 // Its caller reads into a small buffer of its own, so that a timer can take the memory while that read blocks.
 type chunkReceiver struct {
-	gateway *Gateway
+	writer  *Writer
 	owner   admission.Owner
 	request memorybudget.Request
 
@@ -51,16 +51,16 @@ func (r *chunkReceiver) tryStartInSpool() bool {
 
 // createFile returns a spool file with content, or nil.
 func (r *chunkReceiver) createFile(content []byte) *spool.File {
-	file, err := r.gateway.spool.CreateFile(r.owner)
+	file, err := r.writer.spool.CreateFile(r.owner)
 	if err == nil {
 		err = file.AppendBytes(content)
 	}
 	if err != nil {
 		file.Close()
-		r.gateway.recordSpoolFailure(err)
+		r.writer.recordSpoolFailure(err)
 		return nil
 	}
-	r.gateway.metrics.spooledChunks.Inc()
+	r.writer.spooledChunks.Inc()
 	return file
 }
 
@@ -89,7 +89,7 @@ func (r *chunkReceiver) appendBytes(ctx context.Context, content []byte) (isSpoo
 			r.size += len(content)
 			return true, nil
 		}
-		r.gateway.recordSpoolFailure(err)
+		r.writer.recordSpoolFailure(err)
 		if err := r.loadFile(ctx, r.request.Size); err != nil {
 			return false, err
 		}
@@ -101,7 +101,7 @@ func (r *chunkReceiver) appendBytes(ctx context.Context, content []byte) (isSpoo
 // loadFile moves the bytes from the spool to a buffer of capacity bytes.
 func (r *chunkReceiver) loadFile(ctx context.Context, capacity int) error {
 	request := memorybudget.Request{Size: capacity, IsContinuation: true}
-	memory, err := r.gateway.budget.Writes.SelectPool(capacity).ReserveMemory(ctx, request)
+	memory, err := r.writer.Budget.Writes.SelectPool(capacity).ReserveMemory(ctx, request)
 	if err != nil {
 		return err
 	}
@@ -109,7 +109,7 @@ func (r *chunkReceiver) loadFile(ctx context.Context, capacity int) error {
 	err = r.file.ReadBytes(r.data.Bytes)
 	r.file.Close()
 	if r.file = nil; err != nil {
-		r.gateway.recordSpoolFailure(err)
+		r.writer.recordSpoolFailure(err)
 		return object.NewError(object.ServiceUnavailable, "the gateway could not read the spooled body")
 	}
 	return nil

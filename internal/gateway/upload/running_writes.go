@@ -1,4 +1,4 @@
-package gateway
+package upload
 
 import (
 	"sync"
@@ -20,13 +20,13 @@ func (r *runningWrites) addWrites(uptime int64, count int) {
 	}
 }
 
-// GetOldestWriteUptime returns an uptime before which no write began that the gateway may still commit.
-func (g *Gateway) GetOldestWriteUptime() int64 {
+// GetOldestWriteUptime returns an uptime before which no write began that the writer may still commit.
+func (writer *Writer) GetOldestWriteUptime() int64 {
 	// A write that is counted after this reading also takes its ID after it.
-	oldest := g.cluster.GetTimeSample().GetUptimeUs()
-	g.writes.mutex.Lock()
-	defer g.writes.mutex.Unlock()
-	for uptime := range g.writes.countByUptime {
+	oldest := writer.Cluster.GetTimeSample().GetUptimeUs()
+	writer.writes.mutex.Lock()
+	defer writer.writes.mutex.Unlock()
+	for uptime := range writer.writes.countByUptime {
 		oldest = min(oldest, uptime)
 	}
 	return object.NewWriteID(oldest).GetStartUptime() // A write ID rounds its uptime down.
