@@ -85,8 +85,8 @@ func (p *Planner) listDrains() (drains []*pb.DiskDrain) {
 	return drains
 }
 
-// describeDrain counts the unreported disks of the node for a failed d. A directory that has not opened since its node's start
-// reports a random ID, and may hold any of them.
+// describeDrain counts the unreported disks of the node for a failed d. A directory that does not open is listed
+// with its last disk, but may hold any of them.
 func (p *Planner) describeDrain(d *disk) *pb.DiskDrain {
 	drain := p.describeRemainingMembers(d)
 	for _, other := range d.node.disks {

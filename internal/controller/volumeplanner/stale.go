@@ -90,6 +90,9 @@ func (p *Planner) dispatchStaleMembers() {
 			p.dispatchCandidate(d, v, member)
 		} else if p.isSettled(member, v) {
 			p.removeStaleMember(member)
+			if d.condition != conditionOnline { // The disk may return with the member, and without a new boot.
+				d.inspection, d.inspectAt = inspectionPending, 0
+			}
 		} else if action, isDue := p.planStaleMember(member, v); isDue {
 			p.startStaleMemberTask(member, v, action)
 		} else {
