@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/backoff"
 	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -81,7 +82,9 @@ func (s *Service) runDisk(ctx context.Context, d *disk) {
 	s.metrics.failureCount.WithLabelValues(d.directory).Inc()
 	s.historyMutex.Lock()
 	count := s.history[d.id].failureCount
-	s.history[d.id] = diskHistory{count + 1, time.Now().Add(s.getProbeInterval() * rejoinProbeCount << min(count, maxRejoinDoublingCount))}
+	minDelay := s.getProbeInterval() * rejoinProbeCount
+	delay := backoff.Policy[time.Duration]{Min: minDelay, Max: minDelay << maxRejoinDoublingCount}.GetDelay(count)
+	s.history[d.id] = diskHistory{count + 1, time.Now().Add(delay)}
 	s.historyMutex.Unlock()
 	// A hung disk may never close. Its successor uses another member directory, or waits in claimDiskID.
 	s.workers.Go(func() { _ = d.unlockDirectory() })

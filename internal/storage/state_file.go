@@ -7,9 +7,9 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
-	"path/filepath"
 	"slices"
 
+	"github.com/rangestore/rangestore/internal/atomicfile"
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/diskerror"
 	"github.com/rangestore/rangestore/internal/volumefile"
@@ -83,17 +83,9 @@ func writeStateFile(fileSystem volumefile.FS, path string, state any) error {
 	if err != nil {
 		return err
 	}
-	file, err := fileSystem.CreateFile(path + ".new")
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(file.WriteAt(slices.Repeat([][]byte{block}, stateCopyCount), 0), file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	if err := fileSystem.RenameFile(path+".new", path); err != nil {
-		return err
-	}
-	return fileSystem.SyncDirectory(filepath.Dir(path))
+	return atomicfile.ReplaceFile(fileSystem, path, func(file volumefile.File) error {
+		return file.WriteAt(slices.Repeat([][]byte{block}, stateCopyCount), 0)
+	})
 }
 
 // readStateFile decodes the first intact copy into state. A failed read is errStateDamaged too, joined

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/backoff"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/replica"
 	"github.com/rangestore/rangestore/internal/witness"
@@ -18,6 +19,8 @@ const (
 	maxSpanCount = 512
 )
 
+var bootBackoff = backoff.Policy[time.Duration]{Min: minBootInterval, Max: maxBootInterval}
+
 // runBootRounds checks and registers the store's boot at the witnesses, and again whenever they change.
 func (w *Worker) runBootRounds(ctx context.Context) {
 	boot := w.Store.GetBoot()
@@ -26,7 +29,7 @@ func (w *Worker) runBootRounds(ctx context.Context) {
 		if err != nil {
 			return // The store has stopped.
 		}
-		interval = min(max(2*interval, minBootInterval), maxBootInterval)
+		interval = bootBackoff.GetNextDelay(interval)
 		if round == nil {
 			continue
 		}
