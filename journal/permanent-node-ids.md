@@ -63,3 +63,8 @@ The model has two addresses and three names, and a fake volume planner. Metadata
 
 The change, with the probes, deleted 360 lines of source and added 1,031. Deleted: `placeholderID`, `checkNameTakeover` with `refusedBootID`, `hasPredecessor`, `displacedName`,
 `hasFourthVersion`, and the inference of success from an absent name.
+
+## A side effect on the tier lease
+
+At cluster version 4 a grant counts if it names a registered disk. Keeping the ID of an unopened disk made that disk count when it returned alone, although it had missed fences.
+This was found by reading the lease code. `ListWitnessDisks` now leaves out the failed disks.

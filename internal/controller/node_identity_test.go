@@ -210,3 +210,15 @@ func TestNodesOfClusterVersion4GetTheirIDsAtTheFinalization(t *testing.T) {
 		require.Equal(t, pb.NodeState_NODE_STATE_DECOMMISSIONING, renamed.GetState())
 	})
 }
+
+// The registration keeps the ID of an unopened disk, but that disk lacks the fences that its node has stored since.
+func TestLastDiskOfAnUnopenedDirectoryIsNoWitnessAtClusterVersion4(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newVersion4Cluster(t)
+		c.startStorageProcess("storage", "storage:1", makeOpenDisk("/a", 1), makeOpenDisk("/b", 2)).stop()
+		c.startStorageProcess("storage", "storage:1", &pb.DiskReport{Path: "/a", IsFailed: true}, makeOpenDisk("/b", 2)).stop()
+		c.grants.Store("storage:1", &pb.TierLease{DiskIds: []uint64{1}})
+		stale := c.startStorageProcess("storage", "storage:1", makeOpenDisk("/a", 1), &pb.DiskReport{Path: "/b", IsFailed: true})
+		require.False(t, stale.IsReady())
+	})
+}

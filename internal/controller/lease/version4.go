@@ -20,10 +20,19 @@ func listDisksByAddress(records []*pb.NodeRecord) map[string][]*pb.DiskReport {
 	disks := map[string][]*pb.DiskReport{}
 	for _, record := range records {
 		if record.Report.Role == pb.NodeRole_NODE_ROLE_STORAGE && record.State != pb.NodeState_NODE_STATE_DECOMMISSIONED {
-			disks[record.Report.Address] = record.Report.Disks
+			disks[record.Report.Address] = ListWitnessDisks(record.Report)
 		}
 	}
 	return disks
+}
+
+// ListWitnessDisks returns the disks that prove a storage node to be the witness of registration. A failed disk has
+// missed fences, so it counts only if no other is registered.
+func ListWitnessDisks(registration *pb.NodeReport) []*pb.DiskReport {
+	if working := slices.DeleteFunc(slices.Clone(registration.Disks), (*pb.DiskReport).GetIsFailed); len(working) > 0 {
+		return working
+	}
+	return registration.Disks
 }
 
 // describedNode is a *pb.NodeRecord or a *pb.NodeStatus.

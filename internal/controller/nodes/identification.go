@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/controller/lease"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/systemstate"
@@ -189,7 +190,7 @@ func findLastDisk(disk *pb.DiskReport, report, previous *pb.NodeReport) *pb.Disk
 // mayChangeStorageSet reports whether the claim of the process of report can add, move, displace or erase a storage node.
 func (c claim) mayChangeStorageSet(report *pb.NodeReport) bool {
 	if c.isInPlace && c.previous.FailureDomain == report.FailureDomain &&
-		!witness.HasLostAllDisks(c.previous.Disks, witness.ListDiskIDs(report.Disks)) {
+		!witness.HasLostAllDisks(lease.ListWitnessDisks(c.previous), witness.ListDiskIDs(report.Disks)) {
 		return false
 	}
 	return report.Role == pb.NodeRole_NODE_ROLE_STORAGE ||
