@@ -36,6 +36,8 @@ type overview struct {
 	RangeRedundancy  *pb.Redundancy `json:"range_redundancy"`
 	VolumeRedundancy *pb.Redundancy `json:"volume_redundancy"`
 	AreVolumesLoaded bool           `json:"volumes_loaded"`
+	// ToleratedStorageFailureCount is how many more storage nodes may fail while the cluster serves, or nil if that is unknown.
+	ToleratedStorageFailureCount *int `json:"tolerated_storage_failure_count"`
 	// SlowNodes are the names of the nodes that are avoided. UnreportedNodes count as live only because the controller is new.
 	SlowNodes       []string `json:"slow_nodes"`
 	UnreportedNodes []string `json:"unreported_nodes"`
@@ -84,6 +86,7 @@ func (c *Client) getOverview(ctx context.Context) overview {
 		AreVolumesLoaded: status.Cluster.Volumes.GetIsLoaded(),
 		RangeRedundancy:  status.Cluster.RangeRedundancy, VolumeRedundancy: status.Cluster.Volumes.GetRedundancy(),
 		Traffic: map[string]trafficSample{}, DurationBounds: s3api.GetDurationBounds(), ErrorStatuses: map[string]int{}}
+	result.ToleratedStorageFailureCount = countToleratedStorageFailures(status.Cluster)
 	for _, node := range status.Cluster.Nodes {
 		report := node.Report
 		if node.IsLive && !node.HasReported {
@@ -100,6 +103,21 @@ func (c *Client) getOverview(ctx context.Context) overview {
 		}
 	}
 	return result
+}
+
+// countToleratedStorageFailures considers the tier lease and the copies of a write, but not the stored volumes.
+func countToleratedStorageFailures(cluster *pb.ClusterStatus) *int {
+	const minCopyCount = 2
+	if cluster.ToleratedWitnessFailureCount == nil {
+		return nil
+	}
+	activeCount := 0
+	for _, node := range cluster.Nodes {
+		if node.Report.Role == pb.NodeRole_NODE_ROLE_STORAGE && node.IsLive && node.State == pb.NodeState_NODE_STATE_ACTIVE {
+			activeCount++
+		}
+	}
+	return new(max(0, min(int(*cluster.ToleratedWitnessFailureCount), activeCount-minCopyCount)))
 }
 
 func newJSONHandler(getValue func(context.Context) (any, error)) http.HandlerFunc {

@@ -197,7 +197,7 @@ func TestConsoleShowsFailedDiskAndFailingWrites(t *testing.T) {
 	createBucket(t, client)
 	require.NoError(t, putObject(t.Context(), client, "key", strings.Repeat("x", 4<<20)))
 	page := openConsole(t, cluster)
-	page.waitForText("#volume-redundancy", "^Can lose 2 storage nodes")
+	page.waitForText("#volume-redundancy", `(?s)^Can lose 1 storage node\s+Beyond that, requests fail. Stored data survives the loss of 2 nodes`)
 
 	directory := cluster.GetNode("storage-2").DataDirectory
 	require.NoError(t, os.Rename(directory, directory+".removed"))

@@ -56,25 +56,28 @@ function renderCapacity({ capacity: { used_bytes: used, free_bytes: free }, disk
     fullest && createParagraph(getFillTone(getFill(fullest)) || "muted", `Fullest storage disk: ${formatPercent(getFill(fullest))}, on ${fullest.node}.`));
 }
 
-function renderRedundancy(id, { role, noun, count, degradedCount, unavailableCount, redundancy, isUnknown }, ...notes) {
+function renderRedundancy(id, { role, noun, count, degradedCount, unavailableCount, redundancy, isUnknown, serviceLimit = Infinity }, ...notes) {
   if (isUnknown) return renderInto(id, createParagraph("figure muted", "Unknown"), createParagraph("muted", `The controller cannot read the ${noun}s.`));
-  const toleratedCount = redundancy?.tolerated_failure_count ?? 0;
+  const survivedCount = redundancy?.tolerated_failure_count ?? 0;
+  const toleratedCount = Math.min(survivedCount, serviceLimit ?? 0);
   let figure = createParagraph(degradedCount > 0 ? "figure warning" : "figure", `Can lose ${formatQuantity(toleratedCount, `${role} node`)}`);
   if (unavailableCount > 0) figure = createParagraph("figure critical", `${formatQuantity(unavailableCount, noun)} unavailable`);
-  else if (!redundancy) figure = createParagraph("figure muted", count > 0 ? "Failure tolerance unknown" : `No ${noun}s`);
+  else if (!redundancy || serviceLimit === null) figure = createParagraph("figure muted", count > 0 ? "Failure tolerance unknown" : `No ${noun}s`);
   else if (toleratedCount === 0) figure = createParagraph("figure warning", `Cannot lose a ${role} node`);
   renderInto(id, figure,
+    unavailableCount === 0 && survivedCount > toleratedCount &&
+      createParagraph("muted", `Beyond that, requests fail. Stored data survives the loss of ${formatQuantity(survivedCount, "node")}.`),
     createBar(["ok", 1 - degradedCount / count], ["warning", (degradedCount - unavailableCount) / count], ["critical", unavailableCount / count]),
     createParagraph("muted", `${formatCount(count - degradedCount)} of ${formatQuantity(count, noun)} with full redundancy.`), ...notes);
 }
 
 function renderRepair({ volumes, progress, checks, range_count: rangeCount, range_redundancy: ranges, volume_redundancy: redundancy,
-  volumes_loaded: areVolumesLoaded }) {
+  volumes_loaded: areVolumesLoaded, tolerated_storage_failure_count: serviceLimit }) {
   const countFindings = (...codes) => checks.filter((check) => codes.includes(check.code)).reduce((sum, check) => sum + check.count, 0);
   const unavailableCount = countFindings("ranges_unavailable", "ranges_rolled_back", "ranges_unconfirmed", "ranges_awaiting_witnesses");
   renderRedundancy("range-redundancy", { role: "metadata", noun: "range", count: rangeCount, unavailableCount, redundancy: ranges,
     degradedCount: ranges?.degraded_count ?? unavailableCount + countFindings("ranges_under_replicated") });
-  renderRedundancy("volume-redundancy", { role: "storage", noun: "volume", count: volumes.count, redundancy, isUnknown: !areVolumesLoaded,
+  renderRedundancy("volume-redundancy", { role: "storage", noun: "volume", count: volumes.count, redundancy, isUnknown: !areVolumesLoaded, serviceLimit,
     degradedCount: volumes.degraded_count, unavailableCount: volumes.unavailable_count },
   redundancy?.degraded_bytes > 0 && createParagraph("warning", `About ${formatBytes(redundancy.degraded_bytes)} at risk.`));
   const describeCause = (cause) => (cause ? ` Waiting: ${nameNodes(cause)}.` : "");
