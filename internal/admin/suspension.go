@@ -40,7 +40,7 @@ func diagnoseObstacles(probes []probe) []Check {
 		pb.BootBlockReason_BOOT_BLOCK_REASON_DIVERGED_DISK, pb.BootBlockReason_BOOT_BLOCK_REASON_ROLLED_BACK,
 		pb.BootBlockReason_BOOT_BLOCK_REASON_ABSENT_WITNESSES, pb.BootBlockReason_BOOT_BLOCK_REASON_STALE_DISK,
 	} {
-		check := makeEmptyCheck(witness.DescribeObstacle(obstacle))
+		check := makeEmptyCheck(witness.DescribeBlockReason(obstacle))
 		for _, result := range probes {
 			if result.status.GetBootBlockReason() == obstacle {
 				check.Count, check.Details = check.Count+1, append(check.Details, "the store of "+result.status.Name)

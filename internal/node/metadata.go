@@ -185,7 +185,7 @@ func (n *Node) joinAsMetadataNode(m *metadataComponents) {
 	}, func(report *pb.NodeReport) {
 		report.StoreId, report.StoreBytes, report.ReclaimBacklog = identity.StoreId, store.GetDiskUsage(), m.maintainer.GetReclaimBacklog()
 		report.Disks, report.Integrity = []*pb.DiskReport{store.DescribeDisk()}, store.DescribeIntegrity()
-		report.BootBlockReason, report.Latency.Isolation = store.GetBoot().GetObstacle(), store.GetIsolation()
+		report.BootBlockReason, report.Latency.Isolation = store.GetBoot().GetBlockReason(), store.GetIsolation()
 		report.RecoveredRanges = m.maintainer.GetRecoveredRanges()
 		report.Secret.HasSupersededKey = !m.keyCopy.isPurged(n.config.Load())
 		report.Archive = m.archiver.GetStatus()
@@ -236,5 +236,5 @@ func (n *Node) registerMetadataServices(m *metadataComponents) {
 		GetSystemLocation: n.metadata.GetSystemLocation, FindFullStore: m.store.FindFullStore, GetRecoveredTime: n.getRecoveredTime,
 		CheckCommitTime: m.stamper.CheckTime})
 	admin.RegisterService(admin.ServiceOptions{Server: n.server, Credentials: n.credentials, Metadata: n.metadata,
-		NodeName: n.options.Name, Store: m.store, GetBootBlockReason: m.store.GetBoot().GetObstacle})
+		NodeName: n.options.Name, Store: m.store, GetBootBlockReason: m.store.GetBoot().GetBlockReason})
 }

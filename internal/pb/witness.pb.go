@@ -884,7 +884,7 @@ type BootResponse struct {
 	// The latest boots of the store that have registered with the witness's current process. It has forgotten no later boot.
 	ObservedBootIds []uint64 `protobuf:"fixed64,4,rep,packed,name=observed_boot_ids,json=observedBootIds,proto3" json:"observed_boot_ids,omitempty"`
 	// Before the first WitnessSet: the witnesses of entry that the witness's last contacts omit, because they were decommissioned.
-	DepartedAddresses []string `protobuf:"bytes,10,rep,name=departed_addresses,json=departedAddresses,proto3" json:"departed_addresses,omitempty"`
+	RemovedAddresses []string `protobuf:"bytes,10,rep,name=removed_addresses,json=removedAddresses,proto3" json:"removed_addresses,omitempty"`
 	// No controller has accepted a heartbeat of the witness's process yet.
 	IsUnregistered bool          `protobuf:"varint,11,opt,name=is_unregistered,json=isUnregistered,proto3" json:"is_unregistered,omitempty"`
 	Stamp          *WitnessStamp `protobuf:"bytes,540,opt,name=stamp,proto3" json:"stamp,omitempty"`
@@ -950,9 +950,9 @@ func (x *BootResponse) GetObservedBootIds() []uint64 {
 	return nil
 }
 
-func (x *BootResponse) GetDepartedAddresses() []string {
+func (x *BootResponse) GetRemovedAddresses() []string {
 	if x != nil {
-		return x.DepartedAddresses
+		return x.RemovedAddresses
 	}
 	return nil
 }
@@ -1516,14 +1516,14 @@ const file_witness_proto_rawDesc = "" +
 	"\x05entry\x18\x01 \x01(\v2\x15.rangestore.BootEntryR\x05entry\x12 \n" +
 	"\fis_read_only\x18\x02 \x01(\bR\n" +
 	"isReadOnly\x12'\n" +
-	"\x05spans\x18\x03 \x03(\v2\x11.rangestore.ClaimR\x05spans\"\xc2\x02\n" +
+	"\x05spans\x18\x03 \x03(\v2\x11.rangestore.ClaimR\x05spans\"\xc0\x02\n" +
 	"\fBootResponse\x12+\n" +
 	"\x05entry\x18\x01 \x01(\v2\x15.rangestore.BootEntryR\x05entry\x12&\n" +
 	"\x05marks\x18\x02 \x03(\v2\x10.rangestore.MarkR\x05marks\x12(\n" +
 	"\x06fences\x18\x03 \x03(\v2\x10.rangestore.MarkR\x06fences\x12*\n" +
-	"\x11observed_boot_ids\x18\x04 \x03(\x06R\x0fobservedBootIds\x12-\n" +
-	"\x12departed_addresses\x18\n" +
-	" \x03(\tR\x11departedAddresses\x12'\n" +
+	"\x11observed_boot_ids\x18\x04 \x03(\x06R\x0fobservedBootIds\x12+\n" +
+	"\x11removed_addresses\x18\n" +
+	" \x03(\tR\x10removedAddresses\x12'\n" +
 	"\x0fis_unregistered\x18\v \x01(\bR\x0eisUnregistered\x12/\n" +
 	"\x05stamp\x18\x9c\x04 \x01(\v2\x18.rangestore.WitnessStampR\x05stamp\"\x93\x01\n" +
 	"\fWitnessState\x12.\n" +

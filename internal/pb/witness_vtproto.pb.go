@@ -311,10 +311,10 @@ func (m *BootResponse) CloneVT() *BootResponse {
 		copy(tmpContainer, rhs)
 		r.ObservedBootIds = tmpContainer
 	}
-	if rhs := m.DepartedAddresses; rhs != nil {
+	if rhs := m.RemovedAddresses; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
-		r.DepartedAddresses = tmpContainer
+		r.RemovedAddresses = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -960,11 +960,11 @@ func (this *BootResponse) EqualVT(that *BootResponse) bool {
 			return false
 		}
 	}
-	if len(this.DepartedAddresses) != len(that.DepartedAddresses) {
+	if len(this.RemovedAddresses) != len(that.RemovedAddresses) {
 		return false
 	}
-	for i, vx := range this.DepartedAddresses {
-		vy := that.DepartedAddresses[i]
+	for i, vx := range this.RemovedAddresses {
+		vy := that.RemovedAddresses[i]
 		if vx != vy {
 			return false
 		}
@@ -2007,11 +2007,11 @@ func (m *BootResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x58
 	}
-	if len(m.DepartedAddresses) > 0 {
-		for iNdEx := len(m.DepartedAddresses) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.DepartedAddresses[iNdEx])
-			copy(dAtA[i:], m.DepartedAddresses[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DepartedAddresses[iNdEx])))
+	if len(m.RemovedAddresses) > 0 {
+		for iNdEx := len(m.RemovedAddresses) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.RemovedAddresses[iNdEx])
+			copy(dAtA[i:], m.RemovedAddresses[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RemovedAddresses[iNdEx])))
 			i--
 			dAtA[i] = 0x52
 		}
@@ -2832,8 +2832,8 @@ func (m *BootResponse) SizeVT() (n int) {
 	if len(m.ObservedBootIds) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.ObservedBootIds)*8)) + len(m.ObservedBootIds)*8
 	}
-	if len(m.DepartedAddresses) > 0 {
-		for _, s := range m.DepartedAddresses {
+	if len(m.RemovedAddresses) > 0 {
+		for _, s := range m.RemovedAddresses {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -5041,7 +5041,7 @@ func (m *BootResponse) UnmarshalVT(dAtA []byte) error {
 			}
 		case 10:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DepartedAddresses", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RemovedAddresses", wireType)
 			}
 			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
@@ -5069,7 +5069,7 @@ func (m *BootResponse) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.DepartedAddresses = append(m.DepartedAddresses, string(dAtA[iNdEx:postIndex]))
+			m.RemovedAddresses = append(m.RemovedAddresses, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		case 11:
 			if wireType != 0 {

@@ -12,7 +12,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 )
 
@@ -80,11 +79,10 @@ func BenchmarkLoneRequest(b *testing.B) {
 			require.NoError(b, err)
 		}
 	})
-	for name, version := range map[string]clusterversion.Version{"ReadIndex": clusterversion.Version2, "probe": clusterversion.Version3} {
+	for name, start := range map[string]func(*Store, keys.RangeKey, func(listResult)){"ReadIndex": startReadByReadIndex, "probe": startRead} {
 		b.Run(name, func(b *testing.B) {
-			s.SetClusterVersion(version)
 			for results := make(chan listResult, 1); b.Loop(); {
-				startRead(s, key, func(result listResult) { results <- result })
+				start(s, key, func(result listResult) { results <- result })
 				require.NoError(b, (<-results).err)
 			}
 		})

@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// obstacleTicks is how long after its start a store first reports what it waits for.
-	obstacleTicks = 2 * ticksPerSecond
+	// blockReasonTicks is how long after its start a store first reports what it waits for.
+	blockReasonTicks = 2 * ticksPerSecond
 	// overrideTicks is how long an operator's override applies to suspended ranges.
 	overrideTicks = 60 * ticksPerSecond
 )
@@ -275,8 +275,8 @@ func (b *Boot) summarizeReplicas(verdict *evidence.Verdict) evidence.Progress {
 	return progress
 }
 
-// GetObstacle returns what the store's replicas wait for, besides absent voters.
-func (b *Boot) GetObstacle() pb.BootBlockReason {
+// GetBlockReason returns what the store's replicas wait for, besides absent voters.
+func (b *Boot) GetBlockReason() pb.BootBlockReason {
 	if b.isDiverged() {
 		return pb.BootBlockReason_BOOT_BLOCK_REASON_DIVERGED_DISK
 	}
@@ -288,7 +288,7 @@ func (b *Boot) GetObstacle() pb.BootBlockReason {
 		}
 	}
 	switch verdict := b.getVerdict(); {
-	case b.store.getTick() < obstacleTicks:
+	case b.store.getTick() < blockReasonTicks:
 		return pb.BootBlockReason_BOOT_BLOCK_REASON_NONE
 	case verdict.AwaitsWitnesses:
 		return pb.BootBlockReason_BOOT_BLOCK_REASON_ABSENT_WITNESSES

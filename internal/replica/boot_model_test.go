@@ -115,7 +115,7 @@ func (n *simulatedNode) isRecovered() bool {
 func (n *simulatedNode) askWitness(w *simulatedWitness, request *pb.BootRequest) *pb.BootResponse {
 	response, _ := w.RegisterBoot(request.CloneVT())
 	response = response.CloneVT()
-	response.DepartedAddresses = witness.ListDepartedAddresses(response.Entry, w.storageNodes)
+	response.RemovedAddresses = witness.ListRemovedAddresses(response.Entry, w.storageNodes)
 	switch previous := n.boot.tracker.Previous; n.simulation.defect {
 	case defectNoBootNumbers:
 		if request.IsReadOnly && previous != nil {

@@ -108,7 +108,7 @@ func TestImageOfTheLatestBootIsBehindItsMark(t *testing.T) {
 			s.restartNodes(images, 0)
 			s.nodes[0].confirmDisk()
 			require.False(t, s.tryWriteAmong(key, 0, 2))
-			require.Equal(t, pb.BootBlockReason_BOOT_BLOCK_REASON_STALE_DISK, s.nodes[0].boot.GetObstacle())
+			require.Equal(t, pb.BootBlockReason_BOOT_BLOCK_REASON_STALE_DISK, s.nodes[0].boot.GetBlockReason())
 		}))
 	}
 }
@@ -202,7 +202,7 @@ func TestConfirmedMajorityWaitsForTheWitnessedLog(t *testing.T) {
 		s.cutPower(s.listAll()...)
 		s.applyRequest(&pb.StoreRequest{ConfirmDisk: true}, 0, 2)
 		require.False(t, s.tryWriteAmong(key, 0, 2))
-		require.Equal(t, pb.BootBlockReason_BOOT_BLOCK_REASON_ROLLED_BACK, s.nodes[0].boot.GetObstacle())
+		require.Equal(t, pb.BootBlockReason_BOOT_BLOCK_REASON_ROLLED_BACK, s.nodes[0].boot.GetBlockReason())
 	}))
 }
 
@@ -228,14 +228,14 @@ func TestAbsentWitnessesAreExcusedByAMarkOrExplicitly(t *testing.T) {
 		s.setWitnessesDown(0, 1)
 		s.restartNodes(nil, 0, 2)
 		require.False(t, s.tryWriteAmong(key, 0, 2))
-		require.Equal(t, pb.BootBlockReason_BOOT_BLOCK_REASON_ABSENT_WITNESSES, s.nodes[0].boot.GetObstacle())
+		require.Equal(t, pb.BootBlockReason_BOOT_BLOCK_REASON_ABSENT_WITNESSES, s.nodes[0].boot.GetBlockReason())
 		s.applyRequest(&pb.StoreRequest{ConfirmDisk: true}, 0, 2)
 		require.True(t, s.tryWriteAmong(key, 0, 2))
 
 		s.cutPower(0, 2)
 		s.applyRequest(&pb.StoreRequest{ConfirmDisk: true}, 0, 2)
 		require.False(t, s.tryWriteAmong(key, 0, 2))
-		require.Equal(t, pb.BootBlockReason_BOOT_BLOCK_REASON_ABSENT_WITNESSES, s.nodes[0].boot.GetObstacle())
+		require.Equal(t, pb.BootBlockReason_BOOT_BLOCK_REASON_ABSENT_WITNESSES, s.nodes[0].boot.GetBlockReason())
 		// Without a mark the stores may have changed hosts, and the absent half could confirm their images on the former ones.
 		request := &pb.StoreRequest{ConfirmDisk: true, SkipAbsentWitnesses: true}
 		s.applyRequest(request, 0, 2)
@@ -253,7 +253,7 @@ func TestConfirmationDoesNotExcuseWitnessesThatSufficeForAProof(t *testing.T) {
 		s.setWitnessesDown(0, 1, 2, 3)
 		s.nodes[0].restartFrom(image)
 		s.nodes[0].confirmDisk()
-		hasVoted, obstacle := s.tryWriteAmong(key, 0, 1), s.nodes[0].boot.GetObstacle()
+		hasVoted, obstacle := s.tryWriteAmong(key, 0, 1), s.nodes[0].boot.GetBlockReason()
 
 		s.setWitnessesDown(4)
 		s.nodes[0].host, s.inFlight = simulatedHost{}, nil
@@ -434,7 +434,7 @@ func TestDiskOfACopyThatHasServedDoesNotVote(t *testing.T) {
 			s.restartNodes(disks, s.listAll()...)
 			s.nodes[2].confirmDisk()
 			require.True(t, s.tryWriteAmong(key, s.listAll()...), "%+v", c)
-			require.Equal(t, pb.BootBlockReason_BOOT_BLOCK_REASON_DIVERGED_DISK, s.nodes[2].boot.GetObstacle(), "%+v", c)
+			require.Equal(t, pb.BootBlockReason_BOOT_BLOCK_REASON_DIVERGED_DISK, s.nodes[2].boot.GetBlockReason(), "%+v", c)
 			s.nodes[2].eraseDisk()
 			s.findLeader(key).startChange(key, &pb.ChangeRangeRequest{Voters: makeVoters(s.getStores()...)})
 		}))
@@ -548,7 +548,7 @@ func TestRestoredDiskIsStaleWhileAReplicaThatItLackedRecovers(t *testing.T) {
 		for range 2 {
 			s.nodes[3].confirmDisk()
 			require.False(t, s.tryWriteAmong(key, 1, 3))
-			require.Equal(t, pb.BootBlockReason_BOOT_BLOCK_REASON_STALE_DISK, s.nodes[3].boot.GetObstacle())
+			require.Equal(t, pb.BootBlockReason_BOOT_BLOCK_REASON_STALE_DISK, s.nodes[3].boot.GetBlockReason())
 			s.restartNodes(nil, 3)
 		}
 		s.isRequestLost = nil
@@ -626,7 +626,7 @@ func TestRollingRestartWithoutAMajorityOfTheWitnessesWaitsForThemOrTheOperator(t
 			require.True(t, s.tryWriteAmong(key, s.listAll()...))
 			s.nodes[1].restartFrom(s.nodes[1].stopCleanly())
 			require.False(t, s.tryWriteAmong(key, s.listAll()...))
-			require.Equal(t, pb.BootBlockReason_BOOT_BLOCK_REASON_ABSENT_WITNESSES, s.nodes[1].boot.GetObstacle())
+			require.Equal(t, pb.BootBlockReason_BOOT_BLOCK_REASON_ABSENT_WITNESSES, s.nodes[1].boot.GetBlockReason())
 			require.Equal(t, s.listedWitnesses[:3], s.nodes[1].ListAwaitedWitnesses())
 			if areDestroyed {
 				request := &pb.StoreRequest{ConfirmDisk: true, SkipAbsentWitnesses: true, DestroyedWitnessAddresses: s.listedWitnesses[:3]}

@@ -3,7 +3,6 @@ package replica
 import (
 	"sync/atomic"
 
-	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -42,7 +41,7 @@ func (s *Store) updateControllerLink() (isControllerUnreachable bool) {
 	isAnnounced := controller != nil
 	if isAnnounced {
 		monitored = s.getPeer(controller)
-	} else if suggestion := link.suggestion.Load(); suggestion != nil && s.clusterVersion.Load() >= clusterversion.Version4 {
+	} else if suggestion := link.suggestion.Load(); suggestion != nil {
 		monitored = s.getPeer(suggestion)
 	}
 	link.monitoredPeer.Store(monitored)
@@ -59,10 +58,6 @@ func (s *Store) updateControllerLink() (isControllerUnreachable bool) {
 // findController returns the controller's store, or nil. isDirect is false if only another peer announces it.
 func (s *Store) findController() (controller *pb.ReplicaDescriptor, isDirect bool) {
 	if r := s.registry.findByKey(keys.MakeSystemKey()); r != nil && r.getStatus().isLeader {
-		// So an announcement proves the cluster version to a store that has had no heartbeat since its start.
-		if s.clusterVersion.Load() < clusterversion.Version4 {
-			return nil, false
-		}
 		return &pb.ReplicaDescriptor{StoreId: s.storeID, Address: s.options.Address}, true
 	}
 	for _, p := range s.transport.listPeers() {

@@ -6,16 +6,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
 // Heartbeat responses, or answers to a probe, for an earlier read arrive again after the leader has been deposed.
 func TestDelayedHeartbeatResponsesDoNotConfirmLaterRead(t *testing.T) {
-	for _, version := range []clusterversion.Version{clusterversion.Version2, clusterversion.Version3} {
+	for _, usesReadIndex := range []bool{true, false} {
 		requireScriptPasses(t, 3, 3, func(s *simulation, key keys.RangeKey) {
-			s.nodes[1].SetClusterVersion(version)
+			s.nodes[1].usesReadIndex = usesReadIndex
 			first := s.nodes[1].startRead(key)
 			s.deliverOneWay(1, 0)
 			delayed := slices.Clone(s.inFlight)

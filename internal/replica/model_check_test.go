@@ -65,8 +65,8 @@ func runSchedule(seed uint64, defect recoveryDefect, coverage *modelCoverage) an
 	if m.hasFixedVictim {
 		m.victims = []int{0}
 	}
-	// A fifth of the schedules stays at cluster version 2, and a fifth reaches version 3 on the way. The
-	// defects of recovery are tried at version 2, where no evidence makes up for them.
+	// A fifth of the schedules numbers no boots, and a fifth begins to on the way. The
+	// defects of recovery are tried without numbers, where no evidence makes up for them.
 	m.mayEnableNumbering = seed%5 > 0 && defect != defectNoRecovery && defect != defectMutualVouching
 	// The first image is that of an erased node. A third of the schedules begins without a witness set.
 	m.witnessImages, m.isVersion4 = []*simulatedWitness{{Table: witness.Table{ID: 100}}}, seed%3 == 1
@@ -144,8 +144,9 @@ func (m *modelRun) runPhase(startEvent func(*simulatedNode, keys.RangeKey)) {
 func (m *modelRun) chooseRequestPaths(node *simulatedNode) {
 	node.rounds.duration.Store(m.pathRandom.Int64N(2))
 	node.isRoundLong = m.pathRandom.IntN(8) == 0
-	if node.SetClusterVersion(clusterversion.Version3); m.pathRandom.IntN(4) == 0 {
-		node.SetClusterVersion(clusterversion.Version2)
+	node.usesReadIndex = m.pathRandom.IntN(4) == 0
+	if node.SetClusterVersion(clusterversion.Latest); m.isVersion4 {
+		node.SetClusterVersion(clusterversion.Version4)
 	}
 }
 

@@ -112,7 +112,9 @@ type simulatedNode struct {
 	isRoundLong bool
 	// areReadersBusy leaves confirmed reads queued.
 	areReadersBusy bool
-	changes        []simulatedChange
+	// usesReadIndex confirms reads without term probes.
+	usesReadIndex bool
+	changes       []simulatedChange
 	// hasHistoryChanged is set until consultWitnesses has run.
 	hasHistoryChanged bool
 	// isBootRoundDue is set once per tick, and after an answer.
@@ -477,8 +479,23 @@ func (n *simulatedNode) startWrite(key keys.RangeKey) *requestOutcome {
 // startRead checks that the read reflects everything acknowledged before.
 func (n *simulatedNode) startRead(key keys.RangeKey) *requestOutcome {
 	outcome := &requestOutcome{}
-	startRead(n.Store, key, n.simulation.makeResultCheck(key, n.simulation.acknowledged[string(key)], outcome))
+	start := startRead
+	if n.usesReadIndex {
+		start = startReadByReadIndex
+	}
+	start(n.Store, key, n.simulation.makeResultCheck(key, n.simulation.acknowledged[string(key)], outcome))
 	return outcome
+}
+
+// startReadByReadIndex acts as if the term probe of the read had been refused.
+func startReadByReadIndex(s *Store, key keys.RangeKey, done func(listResult)) {
+	reader := makeReader(key, done)
+	r, err := s.admitRequest(key, 0)
+	if err != nil {
+		reader(statemachine.View{}, err)
+	} else if !r.tryPostRequest(func(in *inbox) { in.reads = append(in.reads, read{key, reader, s.getTick(), admission.Label{}}) }) {
+		panic("the store has stopped")
+	}
 }
 
 func (s *simulation) makeResultCheck(key keys.RangeKey, minLength uint64, outcome *requestOutcome) func(listResult) {

@@ -17,7 +17,7 @@ func (s *Store) SurveyStore() (*pb.StoreInventory, error) {
 	defer s.endUse()
 	s.installMutex.Lock()
 	defer s.installMutex.Unlock()
-	survey := &pb.StoreInventory{Identity: s.GetIdentity(), BootId: s.bootID, Obstacle: s.boot.GetObstacle(), Reports: s.ListReplicas()}
+	survey := &pb.StoreInventory{Identity: s.GetIdentity(), BootId: s.bootID, Obstacle: s.boot.GetBlockReason(), Reports: s.ListReplicas()}
 	survey.Identity.Plan = nil
 	for _, entry := range s.registry.listRoutes() {
 		r := entry.replica

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -103,19 +102,19 @@ func TestLostProbeFallsBackToReadIndex(t *testing.T) {
 	})
 }
 
-func TestReadsUseHeartbeatsOnlyBelowClusterVersionThird(t *testing.T) {
-	for _, version := range []clusterversion.Version{clusterversion.Version2, clusterversion.Version3} {
+func TestOnlyReadIndexUsesHeartbeats(t *testing.T) {
+	for _, usesReadIndex := range []bool{true, false} {
 		requireScriptPasses(t, 3, 3, func(s *simulation, key keys.RangeKey) {
 			hasHeartbeat := false
 			s.isMessageLost = func(_ int, m message) bool {
 				hasHeartbeat = hasHeartbeat || m.GetType() == raftpb.MsgHeartbeat
 				return false
 			}
-			s.nodes[1].SetClusterVersion(version)
+			s.nodes[1].usesReadIndex = usesReadIndex
 			outcome := s.nodes[1].startRead(key)
 			s.deliverAll(0, 1, 2)
 			require.True(t, outcome.isSuccess())
-			require.Equal(t, version == clusterversion.Version2, hasHeartbeat)
+			require.Equal(t, usesReadIndex, hasHeartbeat)
 		})
 	}
 }

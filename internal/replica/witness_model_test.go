@@ -206,7 +206,7 @@ func (m *modelRun) rollBackMajority() {
 }
 
 func (n *simulatedNode) isRefusingAfterRollback() bool {
-	isBehindFloor := n.boot.GetObstacle() == pb.BootBlockReason_BOOT_BLOCK_REASON_ROLLED_BACK
+	isBehindFloor := n.boot.GetBlockReason() == pb.BootBlockReason_BOOT_BLOCK_REASON_ROLLED_BACK
 	return isBehindFloor || slices.ContainsFunc(n.ListReplicas(), func(report *pb.RangeReport) bool {
 		return report.Suspension == pb.Suspension_SUSPENSION_ROLLED_BACK
 	})

@@ -6,9 +6,9 @@ import "github.com/rangestore/rangestore/internal/pb"
 const RemedyRecover = "If the disks are lost, run `rangestore recover`, or `rangestore recover --skip-absent-nodes` if nodes cannot " +
 	"return. That loses the writes that are neither archived nor on a running node: normally at most those of the last 10 s."
 
-// DescribeObstacle returns the health check, without findings, that reports stores with obstacle, or nil.
-func DescribeObstacle(obstacle pb.BootBlockReason) *pb.HealthCheck {
-	switch obstacle {
+// DescribeBlockReason returns the health check, without findings, that reports stores with reason, or nil.
+func DescribeBlockReason(reason pb.BootBlockReason) *pb.HealthCheck {
+	switch reason {
 	case pb.BootBlockReason_BOOT_BLOCK_REASON_ABSENT_WITNESSES:
 		return DescribeSuspension(pb.Suspension_SUSPENSION_AWAITING_WITNESSES)
 	case pb.BootBlockReason_BOOT_BLOCK_REASON_ROLLED_BACK:

@@ -1,9 +1,9 @@
 package witness
 
 import (
-	"bytes"
 	"cmp"
 	"crypto/sha256"
+	"maps"
 	"slices"
 
 	"github.com/rangestore/rangestore/internal/pb"
@@ -18,12 +18,6 @@ func IsNewerSet(set, other *pb.WitnessSet) bool { return set.GetVersion() > othe
 // IsChanging reports whether set, which may be nil, has next members.
 func IsChanging(set *pb.WitnessSet) bool { return len(set.GetNextMembers()) > 0 }
 
-// compareRanks orders addresses independently of their spelling, and of when their nodes have joined.
-func compareRanks(left, right string) int {
-	leftRank, rightRank := sha256.Sum256([]byte(left)), sha256.Sum256([]byte(right))
-	return bytes.Compare(leftRank[:], rightRank[:])
-}
-
 func isStayingStorageNode(node *pb.NodeStatus) bool {
 	isLeaving := node.State == pb.NodeState_NODE_STATE_DECOMMISSIONING || node.State == pb.NodeState_NODE_STATE_DECOMMISSIONED
 	return node.Report.Role == pb.NodeRole_NODE_ROLE_STORAGE && !isLeaving
@@ -36,7 +30,7 @@ func SelectMembers(current []*pb.WitnessMember, nodes []*pb.NodeStatus, destroye
 	for _, member := range current {
 		currentIDs[member.Address] = member.Id
 	}
-	var candidates []*pb.WitnessMember
+	byAddress := map[string]*pb.WitnessMember{}
 	for _, node := range nodes {
 		report := node.Report
 		member := &pb.WitnessMember{Address: report.Address, FailureDomain: report.FailureDomain}
@@ -47,12 +41,14 @@ func SelectMembers(current []*pb.WitnessMember, nodes []*pb.NodeStatus, destroye
 			member.Id = cmp.Or(member.Id, currentIDs[report.Address])
 		}
 		if member.Id != 0 && isStayingStorageNode(node) {
-			candidates = append(candidates, member)
+			byAddress[member.Address] = member
 		}
 	}
-	slices.SortFunc(candidates, func(left, right *pb.WitnessMember) int { return compareRanks(left.Address, right.Address) })
+	var candidates []*pb.WitnessMember
 	turns, domainCounts := map[*pb.WitnessMember]int{}, map[string]int{}
-	for _, member := range candidates {
+	for _, address := range RankAddresses(slices.Collect(maps.Keys(byAddress))) {
+		member := byAddress[address]
+		candidates = append(candidates, member)
 		domain := cmp.Or(member.FailureDomain, member.Address)
 		turns[member] = domainCounts[domain]
 		domainCounts[domain]++
@@ -82,5 +78,10 @@ func ListWitnesses(set *pb.WitnessSet, nodes []*pb.NodeStatus, limit int) *pb.Wi
 
 // RankAddresses returns addresses in an order that depends on nothing else, so that an old list and the current one agree on it.
 func RankAddresses(addresses []string) []string {
-	return slices.SortedFunc(slices.Values(addresses), compareRanks)
+	ranks := make(map[string]string, len(addresses))
+	for _, address := range addresses {
+		digest := sha256.Sum256([]byte(address))
+		ranks[address] = string(digest[:])
+	}
+	return slices.SortedFunc(slices.Values(addresses), func(left, right string) int { return cmp.Compare(ranks[left], ranks[right]) })
 }

@@ -85,8 +85,8 @@ func ListDiskIDs(disks []*pb.DiskReport) (ids []uint64) {
 	return ids
 }
 
-// ListDepartedAddresses returns the witnesses of entry that are not among storageNodes, or none if those are unknown.
-func ListDepartedAddresses(entry *pb.BootEntry, storageNodes []*pb.NamedAddress) []string {
+// ListRemovedAddresses returns the witnesses of entry that are not among storageNodes, or none if those are unknown.
+func ListRemovedAddresses(entry *pb.BootEntry, storageNodes []*pb.NamedAddress) []string {
 	if len(storageNodes) == 0 {
 		return nil
 	}

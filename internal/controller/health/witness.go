@@ -36,7 +36,7 @@ func (l *checkList) addSuspendedRange(report *pb.RangeReport) {
 
 // checkBoot reports whether the node's store waits for more than absent voters.
 func (l *checkList) checkBoot(report *pb.NodeReport) bool {
-	check := witness.DescribeObstacle(report.BootBlockReason)
+	check := witness.DescribeBlockReason(report.BootBlockReason)
 	if report.BootBlockReason == pb.BootBlockReason_BOOT_BLOCK_REASON_ABSENT_WITNESSES {
 		// The ranges of the node may serve without it. Those that cannot are reported as unavailable.
 		check.Code, check.Severity = "replicas_awaiting_witnesses", pb.Severity_SEVERITY_WARNING

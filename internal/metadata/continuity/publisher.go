@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/witness"
@@ -15,6 +17,8 @@ const (
 	// The first promptWitnessCount live witnesses get a mark at once, or after publishInterval under load.
 	promptWitnessCount = 7
 	publishInterval    = 50 * time.Millisecond
+	// publishBurstCount rounds after a pause run without a delay, which keeps the lag minimal in a quiet cluster.
+	publishBurstCount = 8
 	// The other witnesses get marks at this interval, so that any majority of them notices an older copy.
 	backgroundInterval = 10 * time.Second
 	// retryInterval follows a failure or a conflict.
@@ -92,8 +96,8 @@ func (w *Worker) informBoot(ctx context.Context, list *pb.WitnessList) (err erro
 
 func (p *publisher) runPublisher(ctx context.Context) {
 	p.claims = map[uint64]*listedClaim{}
-	throttle := witness.Throttle{Interval: publishInterval}
-	for waitForNotification(ctx, p.Changes, listInterval) && throttle.WaitForRateLimit(ctx) == nil {
+	limiter := rate.NewLimiter(rate.Every(publishInterval), publishBurstCount)
+	for waitForNotification(ctx, p.Changes, listInterval) && limiter.Wait(ctx) == nil {
 		p.round++
 		p.collectClaims()
 		targets, promptCount := map[targetKey]*target{}, 0

@@ -30,9 +30,9 @@ type bootModel struct {
 	addresses []string
 	tables    map[string]*witness.Table
 	destroyed []string
-	// departed are the decommissioned witnesses that the answers report.
-	departed []string
-	disk     modelDisk
+	// removed are the decommissioned witnesses that the answers report.
+	removed []string
+	disk    modelDisk
 	// marks has the mark of each host.
 	marks                   [2]Mark
 	lastBootID, lastWriteID uint64
@@ -122,7 +122,7 @@ func (m *bootModel) askWitnesses(round *Round, reachable []string) map[string]*p
 	for _, address := range round.Addresses {
 		if slices.Contains(reachable, address) && !slices.Contains(m.destroyed, address) {
 			answers[address], _ = m.tables[address].RegisterBoot(&pb.BootRequest{Entry: round.Entry, IsReadOnly: round.IsReadOnly})
-			answers[address].DepartedAddresses = m.departed
+			answers[address].RemovedAddresses = m.removed
 			m.applySeededBug(address, answers[address].Stamp)
 		}
 	}
@@ -256,10 +256,10 @@ func TestErasedWitnessStaysDestroyedUntilItHasJoined(t *testing.T) {
 }
 
 // runBootAfterDecommission runs a boot on the second host, which reaches a bare majority of the witnesses that remain after the
-// first departedCount. The image from before it then starts on the first host, and reaches the other witnesses.
-func (m *bootModel) runBootAfterDecommission(departedCount int, hasMark, restoresWitness bool) {
+// first removedCount. The image from before it then starts on the first host, and reaches the other witnesses.
+func (m *bootModel) runBootAfterDecommission(removedCount int, hasMark, restoresWitness bool) {
 	last := m.addresses[len(m.addresses)-1]
-	image, witnessImage, remaining := m.disk, reloadTable(m.tables[last]), m.addresses[departedCount:]
+	image, witnessImage, remaining := m.disk, reloadTable(m.tables[last]), m.addresses[removedCount:]
 	missedCount := len(m.addresses) - min(len(remaining), witness.RuleMajority.GetMinCount(len(remaining)))
 	m.tables["added"] = &witness.Table{}
 	m.runBoot(modelBoot{hostIndex: 1, listedAddresses: append([]string{"added"}, remaining...), canRecover: true,
@@ -277,10 +277,10 @@ func (m *bootModel) runBootAfterDecommission(departedCount int, hasMark, restore
 func TestModelCheckProvesNoImageAfterKnownDecommissions(t *testing.T) {
 	for witnessCount := 2; witnessCount <= 9; witnessCount++ {
 		for variant := range 4 * (witnessCount + 1) {
-			m, departedCount, hasMark, restoresWitness := newBootModel(witnessCount), variant/4, variant&1 != 0, variant&2 != 0
-			m.departed = m.addresses[:departedCount]
-			m.runBootAfterDecommission(departedCount, hasMark, restoresWitness)
-			assert.False(t, m.hasLostWrite, "%d of %d departed, hasMark %v, restoresWitness %v", departedCount, witnessCount, hasMark, restoresWitness)
+			m, removedCount, hasMark, restoresWitness := newBootModel(witnessCount), variant/4, variant&1 != 0, variant&2 != 0
+			m.removed = m.addresses[:removedCount]
+			m.runBootAfterDecommission(removedCount, hasMark, restoresWitness)
+			assert.False(t, m.hasLostWrite, "%d of %d removed, hasMark %v, restoresWitness %v", removedCount, witnessCount, hasMark, restoresWitness)
 		}
 	}
 }

@@ -364,7 +364,7 @@ func (t *Tracker) MakeClosedRecord() *pb.BootRecord {
 func (t *Tracker) RecordAnswers(round *Round, answers map[string]*pb.BootResponse) (hasAdvanced bool) {
 	t.AdoptSet(witness.FindNewerSet(t.set, answers))
 	for _, address := range slices.Sorted(maps.Keys(answers)) {
-		t.recordObjections(answers[address])
+		t.recordConflicts(answers[address])
 		if round.set == t.set {
 			hasAdvanced = t.countAnswer(address, answers[address]) || hasAdvanced
 		}
@@ -406,7 +406,7 @@ func (t *Tracker) countAnswer(address string, answer *pb.BootResponse) bool {
 		}
 	}
 	if !t.isRegistered {
-		t.lists.departed = append(t.lists.departed, answer.DepartedAddresses...)
+		t.lists.removed = append(t.lists.removed, answer.RemovedAddresses...)
 	}
 	isMember := !slices.Contains(t.getQuorum().ListAbsentAddresses(t.answered.HasMember), address)
 	// Without a set, an erased node needs the statement for its registration.
@@ -433,8 +433,8 @@ func (t *Tracker) isConfirmation(stored *pb.BootEntry) bool {
 	return t.isDiskBoot(stored.GetBootId())
 }
 
-// recordObjections takes the marks and the later boot of any answer, whether or not that counts for a quorum.
-func (t *Tracker) recordObjections(answer *pb.BootResponse) {
+// recordConflicts takes the marks and the later boot of any answer, whether or not that counts for a quorum.
+func (t *Tracker) recordConflicts(answer *pb.BootResponse) {
 	for _, mark := range answer.Marks {
 		if known := t.floors[mark.RangeId]; known == nil || witness.CompareMarks(mark, known) > 0 {
 			t.floors[mark.RangeId] = mark

@@ -17,8 +17,8 @@ type addressLists struct {
 	required [][]string
 	// listed are all storage nodes in rank order, or nil before the controller has listed them.
 	listed []string
-	// departed are the witnesses that any answer before the registration has reported as decommissioned.
-	departed []string
+	// removed are the witnesses that any answer before the registration has reported as decommissioned.
+	removed []string
 }
 
 // adoptAddresses reports whether addresses are the first witnesses that the record names.
@@ -64,8 +64,8 @@ func (l *addressLists) hasMajorities(answers witness.Answers) bool {
 }
 
 func (l *addressLists) isConfirmed(named []string, rule witness.Rule, confirmed witness.Answers) bool {
-	departedCount := len(slices.DeleteFunc(slices.Clone(named), func(address string) bool { return !slices.Contains(l.departed, address) }))
-	mayHaveMissedBoot := departedCount > 0 && departedCount+1 >= rule.GetMinCount(len(named)) || l.canRemainingWitnessesHideBoot(named, confirmed, 1)
+	removedCount := len(slices.DeleteFunc(slices.Clone(named), func(address string) bool { return !slices.Contains(l.removed, address) }))
+	mayHaveMissedBoot := removedCount > 0 && removedCount+1 >= rule.GetMinCount(len(named)) || l.canRemainingWitnessesHideBoot(named, confirmed, 1)
 	return witness.NewAddressQuorum(named).IsMet(rule, confirmed.HasMember) && !mayHaveMissedBoot
 }
 
@@ -79,7 +79,7 @@ func (l *addressLists) hasUninterruptedMajority(named []string, uninterrupted wi
 func (l *addressLists) canRemainingWitnessesHideBoot(named []string, confirmers witness.Answers, restoredCount int) bool {
 	remaining := slices.DeleteFunc(slices.Clone(named), func(address string) bool {
 		_, hasConfirmed := confirmers[address]
-		return hasConfirmed && slices.Contains(l.departed, address)
+		return hasConfirmed && slices.Contains(l.removed, address)
 	})
 	confirmerCount := countAnswers(remaining, confirmers) - restoredCount
 	return len(remaining) < len(named) &&

@@ -281,7 +281,7 @@ func (s *Store) registerBoot(ctx context.Context, request *pb.BootRequest) (*pb.
 	}
 	s.mutex.Unlock()
 	response.IsUnregistered = s.options.GetClusterVersion() == 0
-	response.DepartedAddresses = witness.ListDepartedAddresses(response.Entry, s.options.GetContacts().GetStorageNodes())
+	response.RemovedAddresses = witness.ListRemovedAddresses(response.Entry, s.options.GetContacts().GetStorageNodes())
 	// A node that has not joined answers without an ID, and has no earlier entry with which it could confirm an old boot.
 	if request.IsReadOnly || !s.hasJoined() {
 		return response, nil

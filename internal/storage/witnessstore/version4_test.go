@@ -160,7 +160,7 @@ func TestBootResponseNamesDecommissionedWitnessesAndTheRegistration(t *testing.T
 			entry := &pb.BootEntry{StoreId: 5, Number: 1, BootId: 10, WitnessAddresses: []string{"former:1", "current:1"}}
 			response, err := s.registerBoot(t.Context(), &pb.BootRequest{Entry: entry})
 			require.NoError(t, err)
-			require.Equal(t, []string{"former:1"}, response.DepartedAddresses)
+			require.Equal(t, []string{"former:1"}, response.RemovedAddresses)
 			require.Equal(t, isUnregistered, response.IsUnregistered, "cluster version %d", version)
 		})
 	}
