@@ -73,6 +73,13 @@ then for the followers, and then pauses as long again, so it gets a quarter of a
 A second pass over everything would read each page twice more. 12 million volumes add 2 GB and 168 million requests to members; at an assumed 1 ms each and 64 volumes at a time that is
 6 minutes. After a restart each member first needs about 3 seeks. No scan of that size has run.
 
+## What the integration changed
+
+- **The archive barrier had no timeout.** In a simulation with a stalled archive, the volumes never became healthy again. Only the release of a disk needs the archive, so after 15 s
+  the scan ends with `IsArchiveLagging`: its members count as complete, nothing is released, and it is repeated.
+- **A member of the previous release was to be proven only by its digest.** That seemed good enough for the minutes of a roll, but one orphan then kept a decommission beside such nodes from
+  ending. Their lookups fall back to listing the member. That lists it once per 512 chunks, so a member with very many small shards can exceed the timeout and wait for its node's upgrade.
+
 ## What it does not do
 
 A scan stores nothing. A failed request is repeated from its position, but a new controller starts again. A checkpoint would be as large as the digests of all waiting volumes.
@@ -87,4 +94,7 @@ must have all chunks. `TestRandomHistoriesDetectOmissions` removes 11 safeguards
 
 20,000 histories pass. The only failure on the way, at history 375, was the model's: it restored references in a recovery before the scan had read that range, without giving them to the state machine.
 
-The scan deletes no line itself. It lets the planner and repair delete their proofs.
+## Deleted
+
+With the proofs of the planner and of repair went about 60 lines in the storage nodes: the reports of torn shards, and the flag of a full comparison. The proof from a member's last trailer was to go too.
+It stays, because archive volumes have no part records, and it is their only way to give up unreadable blocks after all members have restarted.

@@ -842,10 +842,8 @@ type ListShardsResponse struct {
 	HasLostRecords bool `protobuf:"varint,5,opt,name=has_lost_records,json=hasLostRecords,proto3" json:"has_lost_records,omitempty"`
 	// MemberInfo.has_unread_records after this listing.
 	HasUnreadRecords bool `protobuf:"varint,6,opt,name=has_unread_records,json=hasUnreadRecords,proto3" json:"has_unread_records,omitempty"`
-	// In this boot, a repair has compared the member with all recorded members, and it has lost no records since.
-	HasFullComparison bool `protobuf:"varint,7,opt,name=has_full_comparison,json=hasFullComparison,proto3" json:"has_full_comparison,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ListShardsResponse) Reset() {
@@ -916,13 +914,6 @@ func (x *ListShardsResponse) GetHasLostRecords() bool {
 func (x *ListShardsResponse) GetHasUnreadRecords() bool {
 	if x != nil {
 		return x.HasUnreadRecords
-	}
-	return false
-}
-
-func (x *ListShardsResponse) GetHasFullComparison() bool {
-	if x != nil {
-		return x.HasFullComparison
 	}
 	return false
 }
@@ -1149,11 +1140,9 @@ type ConfirmRepairRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Member *MemberID              `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
 	// MemberInfo.loss_count from before the repair listed the member.
-	LossCount uint64 `protobuf:"varint,2,opt,name=loss_count,json=lossCount,proto3" json:"loss_count,omitempty"`
-	// The repair has listed every recorded member, all without damage, and the record has no unchecked member.
-	IsFullComparison bool `protobuf:"varint,3,opt,name=is_full_comparison,json=isFullComparison,proto3" json:"is_full_comparison,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	LossCount     uint64 `protobuf:"varint,2,opt,name=loss_count,json=lossCount,proto3" json:"loss_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ConfirmRepairRequest) Reset() {
@@ -1198,13 +1187,6 @@ func (x *ConfirmRepairRequest) GetLossCount() uint64 {
 		return x.LossCount
 	}
 	return 0
-}
-
-func (x *ConfirmRepairRequest) GetIsFullComparison() bool {
-	if x != nil {
-		return x.IsFullComparison
-	}
-	return false
 }
 
 // ListMembersRequest pages through a disk in volume ID order.
@@ -1643,15 +1625,14 @@ const file_storage_proto_rawDesc = "" +
 	"\x06header\x18\x01 \x01(\v2\x17.rangestore.ShardHeaderR\x06header\x12\x1d\n" +
 	"\n" +
 	"is_damaged\x18\x02 \x01(\bR\tisDamaged\x12$\n" +
-	"\x0ehas_read_error\x18\x03 \x01(\bR\fhasReadError\"\xa9\x02\n" +
+	"\x0ehas_read_error\x18\x03 \x01(\bR\fhasReadError\"\xff\x01\n" +
 	"\x12ListShardsResponse\x12-\n" +
 	"\x06shards\x18\x01 \x03(\v2\x15.rangestore.ShardInfoR\x06shards\x12\x19\n" +
 	"\bhas_more\x18\x02 \x01(\bR\ahasMore\x12(\n" +
 	"\x10has_full_history\x18\x03 \x01(\bR\x0ehasFullHistory\x12\x17\n" +
 	"\aboot_id\x18\x04 \x01(\x06R\x06bootId\x12(\n" +
 	"\x10has_lost_records\x18\x05 \x01(\bR\x0ehasLostRecords\x12,\n" +
-	"\x12has_unread_records\x18\x06 \x01(\bR\x10hasUnreadRecords\x12.\n" +
-	"\x13has_full_comparison\x18\a \x01(\bR\x11hasFullComparison\"n\n" +
+	"\x12has_unread_records\x18\x06 \x01(\bR\x10hasUnreadRecordsJ\x04\b\a\x10\b\"n\n" +
 	"\x11FindShardsRequest\x12,\n" +
 	"\x06member\x18\x01 \x01(\v2\x14.rangestore.MemberIDR\x06member\x12+\n" +
 	"\x06chunks\x18\x02 \x03(\v2\x13.rangestore.ChunkIDR\x06chunks\"1\n" +
@@ -1672,12 +1653,11 @@ const file_storage_proto_rawDesc = "" +
 	"loss_count\x18\b \x01(\x04R\tlossCount\x12,\n" +
 	"\x12has_unread_records\x18\t \x01(\bR\x10hasUnreadRecords\x12#\n" +
 	"\ris_unreadable\x18\n" +
-	" \x01(\bR\fisUnreadable\"\x91\x01\n" +
+	" \x01(\bR\fisUnreadable\"i\n" +
 	"\x14ConfirmRepairRequest\x12,\n" +
 	"\x06member\x18\x01 \x01(\v2\x14.rangestore.MemberIDR\x06member\x12\x1d\n" +
 	"\n" +
-	"loss_count\x18\x02 \x01(\x04R\tlossCount\x12,\n" +
-	"\x12is_full_comparison\x18\x03 \x01(\bR\x10isFullComparison\"k\n" +
+	"loss_count\x18\x02 \x01(\x04R\tlossCountJ\x04\b\x03\x10\x04\"k\n" +
 	"\x12ListMembersRequest\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12&\n" +
 	"\x0ffirst_volume_id\x18\x02 \x01(\x04R\rfirstVolumeId\x12\x14\n" +

@@ -282,7 +282,6 @@ func (m *ListShardsResponse) CloneVT() *ListShardsResponse {
 	r.BootId = m.BootId
 	r.HasLostRecords = m.HasLostRecords
 	r.HasUnreadRecords = m.HasUnreadRecords
-	r.HasFullComparison = m.HasFullComparison
 	if rhs := m.Shards; rhs != nil {
 		tmpContainer := make([]*ShardInfo, len(rhs))
 		for k, v := range rhs {
@@ -379,7 +378,6 @@ func (m *ConfirmRepairRequest) CloneVT() *ConfirmRepairRequest {
 	r := new(ConfirmRepairRequest)
 	r.Member = m.Member.CloneVT()
 	r.LossCount = m.LossCount
-	r.IsFullComparison = m.IsFullComparison
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -910,9 +908,6 @@ func (this *ListShardsResponse) EqualVT(that *ListShardsResponse) bool {
 	if this.HasUnreadRecords != that.HasUnreadRecords {
 		return false
 	}
-	if this.HasFullComparison != that.HasFullComparison {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1040,9 +1035,6 @@ func (this *ConfirmRepairRequest) EqualVT(that *ConfirmRepairRequest) bool {
 		return false
 	}
 	if this.LossCount != that.LossCount {
-		return false
-	}
-	if this.IsFullComparison != that.IsFullComparison {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2031,16 +2023,6 @@ func (m *ListShardsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.HasFullComparison {
-		i--
-		if m.HasFullComparison {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x38
-	}
 	if m.HasUnreadRecords {
 		i--
 		if m.HasUnreadRecords {
@@ -2336,16 +2318,6 @@ func (m *ConfirmRepairRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.IsFullComparison {
-		i--
-		if m.IsFullComparison {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x18
 	}
 	if m.LossCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LossCount))
@@ -3015,9 +2987,6 @@ func (m *ListShardsResponse) SizeVT() (n int) {
 	if m.HasUnreadRecords {
 		n += 2
 	}
-	if m.HasFullComparison {
-		n += 2
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3107,9 +3076,6 @@ func (m *ConfirmRepairRequest) SizeVT() (n int) {
 	}
 	if m.LossCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LossCount))
-	}
-	if m.IsFullComparison {
-		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5155,26 +5121,6 @@ func (m *ListShardsResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasUnreadRecords = bool(v != 0)
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasFullComparison", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.HasFullComparison = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5759,26 +5705,6 @@ func (m *ConfirmRepairRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsFullComparison", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsFullComparison = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

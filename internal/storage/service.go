@@ -149,19 +149,6 @@ func (s *Service) ListDisks() (reports []*pb.DiskReport) {
 	return reports
 }
 
-// DrainTornShards calls visit for the result of volumefile.Store.TakeTornShards on each working disk.
-func (s *Service) DrainTornShards(visit func(*pb.MemberID, *pb.ShardHeader)) {
-	for _, report := range s.ListDisks() {
-		d, err := s.getDisk(report.DiskId)
-		if err != nil {
-			continue
-		}
-		for _, shard := range d.store.TakeTornShards() {
-			visit(&pb.MemberID{DiskId: d.id, VolumeId: shard.VolumeID}, shard.Header)
-		}
-	}
-}
-
 // Run recovers, monitors, scrubs, compacts and replaces the disks until ctx ends or the service is closed.
 func (s *Service) Run(ctx context.Context) {
 	ctx, cancel := context.WithCancel(ctx)

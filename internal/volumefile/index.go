@@ -4,8 +4,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-
-	"github.com/rangestore/rangestore/internal/pb"
 )
 
 // entry is the index entry of one shard. It contains no pointers.
@@ -56,8 +54,6 @@ type memberFile struct {
 	hasUnverifiedTotals atomic.Bool
 	// isTailTorn means that recovery or a scrub found an incomplete batch, and that no footer follows it yet.
 	isTailTorn bool
-	// tornHeaders describes the shards that recovery has dropped, until publishTornShards.
-	tornHeaders []*pb.ShardHeader
 	// hasUnreadBlocks means that recovery skipped unreadable blocks of the log.
 	hasUnreadBlocks bool
 	// fullDigest is the PresentDigest that the file had with the records in those blocks, or nil if no trailer proves it.

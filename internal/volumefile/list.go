@@ -84,7 +84,6 @@ func (m *Member) ListShards(after *ChunkID, limit int) (*pb.ListShardsResponse, 
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	response.HasFullHistory, response.HasLostRecords, response.HasUnreadRecords = m.hasFullHistory, m.hasLostRecords, m.hasUnreadRecords()
-	response.HasFullComparison = m.hasFullComparison
 	return response, nil
 }
 

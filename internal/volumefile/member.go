@@ -84,8 +84,6 @@ type Member struct {
 	lossCount uint64
 	// hasFullHistory is pb.ListShardsResponse.HasFullHistory.
 	hasFullHistory bool
-	// hasFullComparison is pb.ListShardsResponse.HasFullComparison.
-	hasFullComparison bool
 }
 
 // IsArchive reports whether the member belongs to an archive volume.
@@ -163,13 +161,6 @@ func (m *Member) ConfirmRepair(lossCount uint64) error {
 		m.writeFooterIfDue()
 	}
 	return nil
-}
-
-// RecordFullComparison follows a ConfirmRepair with lossCount whose comparison has included every member of the volume.
-func (m *Member) RecordFullComparison(lossCount uint64) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.hasFullComparison = m.lossCount == lossCount
 }
 
 func (m *Member) publishTotals() {
@@ -252,7 +243,7 @@ func (m *Member) loadFile(useFooter bool) error {
 		if !m.hasLostRecords {
 			m.expectedDigest = loaded.totals.PresentDigest ^ lostDigest
 		}
-		m.hasLostRecords, m.hasFullHistory, m.hasFullComparison = true, false, false
+		m.hasLostRecords, m.hasFullHistory = true, false
 		m.lossCount++
 		m.store.options.Logger.Error("a member has unreadable records", "path", m.path)
 	}
@@ -260,7 +251,6 @@ func (m *Member) loadFile(useFooter bool) error {
 	if err != nil {
 		return err
 	}
-	m.publishTornShards(loaded)
 	m.replaceFile(loaded)
 	m.writeFooterIfDue()
 	return nil

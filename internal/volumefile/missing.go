@@ -5,31 +5,6 @@ import (
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
-// TornShard is a record at the end of a file that has an intact header and an invalid payload. A crash before the
-// acknowledgment and a truncation after it leave the same bytes.
-type TornShard struct {
-	VolumeID uint64
-	Header   *pb.ShardHeader
-}
-
-func (m *Member) publishTornShards(loaded *memberFile) {
-	m.store.mutex.Lock()
-	defer m.store.mutex.Unlock()
-	for _, header := range loaded.tornHeaders {
-		m.store.tornShards = append(m.store.tornShards, TornShard{m.volumeID, header})
-	}
-	loaded.tornHeaders = nil
-}
-
-// TakeTornShards returns the torn shards that loads have found since the last call.
-func (s *Store) TakeTornShards() []TornShard {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	shards := s.tornShards
-	s.tornShards = nil
-	return shards
-}
-
 // AddMissingShard durably gives the member a damaged shard with header, unless it has one of that chunk. Its payload is one byte
 // with a wrong checksum, so no read returns it. A member with unread records is reported already, and gets none: the next load
 // would let it replace the real record.

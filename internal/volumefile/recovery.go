@@ -310,7 +310,7 @@ func (f *memberFile) replayRecords(reader *sequentialReader, offset, limit int64
 func (f *memberFile) replayRecord(reader *sequentialReader, header recordHeader, isSynced bool) error {
 	switch header.kind {
 	case kindShard:
-		shardHeader, id, err := header.decodeShardHeader()
+		_, id, err := header.decodeShardHeader()
 		isIntact, descriptor := err == nil, bytes.Clone(header.descriptor) // Reading the payload replaces the window.
 		if isIntact && !isSynced {
 			_, isIntact = reader.readPayload(header.layout)
@@ -320,9 +320,6 @@ func (f *memberFile) replayRecord(reader *sequentialReader, header recordHeader,
 			return f.putEntry(entry{layout: header.layout, id: id})
 		}
 		f.isTailTorn = true
-		if err == nil {
-			f.tornHeaders = append(f.tornHeaders, shardHeader)
-		}
 	case kindDeletion, kindDamage:
 		payload, isIntact := reader.readPayload(header.layout)
 		if !isIntact {

@@ -81,8 +81,6 @@ type Store struct {
 
 	mutex  sync.RWMutex
 	loaded map[*Member]struct{}
-	// tornShards is the next result of TakeTornShards.
-	tornShards []TornShard
 }
 
 // Open lists the members in a directory, which it creates if necessary. Each is recovered on first use.

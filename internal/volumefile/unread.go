@@ -130,6 +130,7 @@ func (m *Member) reloadUnreadBlocks() error {
 }
 
 // releaseRedundantBlocks stops reporting the unread blocks if the member has an intact shard of every chunk in fullDigest.
+// An archive member has no other proof once all members have restarted, because no reference scan covers its blobs.
 func (m *Member) releaseRedundantBlocks(ctx context.Context, throttle Throttle) {
 	m.commitMutex.Lock()
 	verified := m.file
