@@ -36,6 +36,14 @@ version, and if the recovery loses both the deletion and the PUT, the survivor's
 the price of a night's objects. An exact trace needs no shared date, and keeps `LastModified` from decreasing. An earlier entry rejected traces for their space. But such a deletion
 already writes a fence and a garbage record, and the trace lives about as long as the fence. Its cost in throughput was not measured.
 
+**The reservation** rides on the tier lease, because a recovery already fences a member of every serving quorum. The last old quorum and the first new one can meet those
+members in different nodes, so `recover` copies the union to all that it has fenced. The new controller then needs only an ordinary quorum. A reservation reaches 30 to 45 s ahead, and
+changes every 15 s. A longer step would sync less often, but objects that are written within it after a recovery lose their own date. The price: a grant used to touch no disk, and now
+a witness that cannot write stops counting. A slow sync has the 22 s that remain of a lease.
+
+A confirmation reserves before it commits, since older leases stay valid. At first that made every later recovery take the reserved step for a lost one, as its uptime is a little lower
+than the committed one. This was found by reading; the model reserves and commits in one event.
+
 ## The model
 
 `TestChangedContentPassesNoDateCondition` drives the real time rules, state machine and gateway function. A history has 100 events on one key: PUTs, slow PUTs, uploads,
@@ -50,6 +58,7 @@ The first 1,500 histories passed at once, which proved little. Longer runs and n
 | Seed 4303 | A step back of under a second shared no own date, and a new bucket has no traces of the former | Every step back shares |
 | Seed 3488 | A bucket was replaced within the margin after a restart | DeleteBucket waits for the end of that margin |
 | Seed 10041 | The margin of 5 s omitted the age of the stored sample | 2 s more |
+| Seed 23351 | Below cluster version 5, a range has no trace of a date within that margin | There the margin shares own dates |
 
 Wrong guess: that `PeriodMargin` bounded the dates of a period. A leader that was cut from the controller kept its old time without a limit. See [measured-times](measured-times.md).
 One omission was undetected in 5,000 histories, because nearly all of them finalized within their first events. They now stay at the old version for 40.

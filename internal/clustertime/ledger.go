@@ -43,7 +43,7 @@ func GetLedger(sample *pb.TimeSample) *pb.DateLedger {
 		if period.MergedCorrectionUs != 0 {
 			ledger.Retired = mergeIntervals(ledger.Retired, makeInterval(period.FirstWallUs, period.LastWallUs, period.EndUptimeUs))
 		}
-		ledger = addPeriod(ledger, period, nextWall)
+		ledger = addPeriod(ledger, period, nextWall, period.EndUptimeUs)
 	}
 	return ledger
 }
@@ -61,18 +61,13 @@ func getMeasuredLastWall(period *pb.DatePeriod) int64 {
 }
 
 // addPeriod returns ledger after a period that was followed by nextWall. It retires what the time will pass again.
-func addPeriod(ledger *pb.DateLedger, period *pb.DatePeriod, nextWall int64) *pb.DateLedger {
+func addPeriod(ledger *pb.DateLedger, period *pb.DatePeriod, nextWall, sharedFromUptime int64) *pb.DateLedger {
 	lastWall := period.LastWallUs + maxSampleAge.Microseconds()
 	if period.HasUnmeasuredDowntime {
 		// The clocks were wrong, so nothing shows that the nodes stopped as early as the controller.
 		lastWall += ReservationLead.Microseconds()
 	}
 	issued := mergeIntervals(ledger.GetIssued(), makeInterval(period.FirstWallUs, lastWall, 0))
-	// Without a step back, only the margin repeats. Ranges keep the dates of such recent versions themselves.
-	sharedFromUptime := int64(neverShared)
-	if nextWall < getMeasuredLastWall(period) {
-		sharedFromUptime = period.EndUptimeUs
-	}
 	retired := selectIntervals(issued, nextWall, sharedFromUptime)
 	if period.WasCorrected {
 		// One node issues these dates while another still commits versions with those from before the step.
@@ -105,7 +100,7 @@ func AddReservedDates(now *pb.TimeSample, reserved *pb.DateLedger) {
 	repeated := selectIntervals(reserved.GetIssued(), getPeriodStart(now), now.UptimeUs)
 	lostStepUptime := int64(neverShared)
 	for _, interval := range retired {
-		if !coversIntervals(now.Dates.Retired, []*pb.DateInterval{interval}) {
+		if !isKnownStep(now, interval) {
 			lostStepUptime = min(lostStepUptime, interval.SharedFromUptimeUs)
 		}
 	}
@@ -113,6 +108,16 @@ func AddReservedDates(now *pb.TimeSample, reserved *pb.DateLedger) {
 		markLostStep(now, lostStepUptime)
 	}
 	now.Dates = MergeLedgers(now.Dates, &pb.DateLedger{Issued: reserved.GetIssued(), Retired: slices.Concat(retired, repeated)})
+}
+
+// isKnownStep reports whether sample lists the step that has retired interval. A confirmation is reserved shortly
+// before it is committed, and so with slightly other values.
+func isKnownStep(sample *pb.TimeSample, interval *pb.DateInterval) bool {
+	return coversIntervals(sample.Dates.Retired, []*pb.DateInterval{interval}) ||
+		slices.ContainsFunc(sample.PastPeriods, func(period *pb.DatePeriod) bool {
+			delay := period.EndUptimeUs - interval.SharedFromUptimeUs
+			return period.WasCorrected && delay >= 0 && delay < ReservationLead.Microseconds()
+		})
 }
 
 // RetireLostDates returns the RetiredDates of a rebuilt range that is reconciled at the time of now.

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/pb"
-	"github.com/rangestore/rangestore/internal/witness"
 )
 
 const microsecondsPerSecond = 1_000_000
@@ -95,7 +94,7 @@ func TestLedgerIncludesTheStepsOfEarlierReleases(t *testing.T) {
 	}
 }
 
-func TestReservationOutlastsALeaseAndChangesRarely(t *testing.T) {
+func TestReservationLeadsTheTimeAndChangesRarely(t *testing.T) {
 	sample := MakeInitialSample(tenYears.Microseconds(), 1)
 	var stored *pb.DateLedger
 	syncCount := 0
@@ -104,7 +103,7 @@ func TestReservationOutlastsALeaseAndChangesRarely(t *testing.T) {
 		if reservation := MakeReservation(sample); !CoversLedger(stored, reservation) {
 			stored, syncCount = MergeLedgers(stored, reservation), syncCount+1
 		}
-		require.True(t, MayHaveIssued(stored.Issued, sample.WallUs+(witness.LeaseDuration+PeriodMargin).Microseconds(), 0))
+		require.True(t, MayHaveIssued(stored.Issued, sample.WallUs+ReservationLead.Microseconds(), 0))
 	}
 	require.Equal(t, 41, syncCount)
 }

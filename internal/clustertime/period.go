@@ -51,7 +51,12 @@ func endPeriod(sample *pb.TimeSample, nextWall int64, cause *pb.DatePeriod) {
 	sample.PeriodStartWallUs = nextWall
 	// Without a ledger, the periods are the only record of the dates.
 	if sample.Dates != nil {
-		sample.Dates = addPeriod(sample.Dates, period, nextWall)
+		// Without a step back, only the margin repeats. From cluster version 5, ranges keep such recent dates themselves.
+		sharedFromUptime := int64(neverShared)
+		if nextWall < getMeasuredLastWall(period) {
+			sharedFromUptime = period.EndUptimeUs
+		}
+		sample.Dates = addPeriod(sample.Dates, period, nextWall, sharedFromUptime)
 		sample.PastPeriods = limitPeriods(sample.PastPeriods)
 	}
 }

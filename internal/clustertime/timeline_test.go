@@ -337,3 +337,17 @@ func TestLostStepBackMislocatesNoCommit(t *testing.T) {
 		require.Positive(t, acceptedCount)
 	}
 }
+
+func TestArchivedStepBackIsNoLostOne(t *testing.T) {
+	h := newTimeHistory(time.Minute)
+	StartLedger(h.sample)
+	h.runCluster(time.Hour)
+	proposed := h.sample.CloneVT()
+	ConfirmSample(proposed, h.trueTime, false)
+	h.runCluster(2 * time.Second)
+	h.confirmClock(0)
+	h.runCluster(time.Hour)
+	AddReservedDates(h.sample, MergeLedgers(MakeReservation(proposed), MakeReservation(h.sample)))
+	_, _, err := h.locateTrueTime(h.moments[2])
+	require.NoError(t, err)
+}

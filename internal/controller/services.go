@@ -84,6 +84,9 @@ func (t *controllerTerm) loadState() error {
 	t.timeline = timeline.New(timeline.Options{
 		Term: t.term, Clock: t.clock, Logger: t.logger,
 		ListStatuses: func() []*pb.NodeStatus { return t.nodes.ListNodes() },
+		ExchangeDates: func(ctx context.Context, dates *pb.DateLedger) (*pb.DateLedger, error) {
+			return t.lease.ExchangeDates(ctx, dates)
+		},
 		BaseUptimeUs: state.GetSample().GetUptimeUs(),
 	})
 	if err := t.upgrader.PrepareSystemRange(state); err != nil {
@@ -141,6 +144,7 @@ func (t *controllerTerm) createServices(clusterRecovery *pb.ClusterRecovery) {
 	})
 	t.lease = lease.New(lease.Options{
 		Term: t.term, Clock: t.clock, GrantLease: t.grantLease, ListDestroyedAddresses: t.listDestroyedAddresses,
+		MakeReservation: t.timeline.MakeReservation,
 	})
 	t.witnesses = lease.NewSetManager(lease.SetManagerOptions{
 		Renewer: t.lease, Logger: t.logger, ExchangeState: t.exchangeWitnessState, ListStorageNodes: t.ListStorageNodes,

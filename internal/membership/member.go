@@ -241,6 +241,7 @@ func (m *Member) acceptClusterID(clusterID uint64) error {
 }
 
 func (m *Member) acceptResponse(response *pb.HeartbeatResponse, requestedAt clock.Reading) {
+	hasStepped := response.Sample.Epoch != m.clusterTime.GetSample().GetEpoch()
 	m.sampleMutex.Lock()
 	m.clusterTime.SetSample(response.Sample, time.Duration(response.SampleAgeUs)*time.Microsecond, requestedAt)
 	m.isTimeUnreconciled = response.IsTimeUnreconciled
@@ -251,9 +252,9 @@ func (m *Member) acceptResponse(response *pb.HeartbeatResponse, requestedAt cloc
 	}
 	next.state, next.confirmedAt, next.refusal = response.State, requestedAt.Monotonic, nil
 	next.settledUptime = response.Sample.SettledUptimeUs
-	// A new controller has no lease yet.
+	// A new controller has no lease yet. An earlier one reserves no dates after a step of the time.
 	lease := witness.NewLease(m.options.Clock, requestedAt, response.TierLease)
-	if lease.GetRemainingDuration() > 0 {
+	if lease.GetRemainingDuration() > 0 || hasStepped {
 		next.tierLease = lease
 	}
 	if response.Contacts != nil {

@@ -37,6 +37,8 @@ type FenceRequest struct {
 	CurrentRanges    []*RangeDescriptor `protobuf:"bytes,21,rep,name=current_ranges,json=currentRanges,proto3" json:"current_ranges,omitempty"`
 	// For a storage node, with fences: the latest cluster version that the caller knows, or 0 before version 4.
 	CallerVersion uint32 `protobuf:"varint,22,opt,name=caller_version,json=callerVersion,proto3" json:"caller_version,omitempty"`
+	// For a storage node, which syncs them before it answers.
+	Dates         *DateLedger `protobuf:"bytes,560,opt,name=dates,proto3" json:"dates,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -113,6 +115,13 @@ func (x *FenceRequest) GetCallerVersion() uint32 {
 	return 0
 }
 
+func (x *FenceRequest) GetDates() *DateLedger {
+	if x != nil {
+		return x.Dates
+	}
+	return nil
+}
+
 // WitnessFenceResponse is a storage node's answer to a FenceRequest.
 type WitnessFenceResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -127,6 +136,7 @@ type WitnessFenceResponse struct {
 	// Contacts.has_gateways.
 	HasGateways   bool          `protobuf:"varint,5,opt,name=has_gateways,json=hasGateways,proto3" json:"has_gateways,omitempty"`
 	Stamp         *WitnessStamp `protobuf:"bytes,540,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	Dates         *DateLedger   `protobuf:"bytes,560,opt,name=dates,proto3" json:"dates,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -199,6 +209,13 @@ func (x *WitnessFenceResponse) GetHasGateways() bool {
 func (x *WitnessFenceResponse) GetStamp() *WitnessStamp {
 	if x != nil {
 		return x.Stamp
+	}
+	return nil
+}
+
+func (x *WitnessFenceResponse) GetDates() *DateLedger {
+	if x != nil {
+		return x.Dates
 	}
 	return nil
 }
@@ -1119,7 +1136,7 @@ var File_rebuild_proto protoreflect.FileDescriptor
 const file_rebuild_proto_rawDesc = "" +
 	"\n" +
 	"\rrebuild.proto\x12\n" +
-	"rangestore\x1a\rarchive.proto\x1a\fcommon.proto\x1a\x0eevidence.proto\x1a\vrange.proto\x1a\rreplica.proto\x1a\x10tier_lease.proto\x1a\rwitness.proto\x1a\x11witness_set.proto\"\xa9\x02\n" +
+	"rangestore\x1a\rarchive.proto\x1a\fcommon.proto\x1a\vdates.proto\x1a\x0eevidence.proto\x1a\vrange.proto\x1a\rreplica.proto\x1a\x10tier_lease.proto\x1a\rwitness.proto\x1a\x11witness_set.proto\"\xd8\x02\n" +
 	"\fFenceRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12(\n" +
@@ -1128,14 +1145,16 @@ const file_rebuild_proto_rawDesc = "" +
 	"\vwitness_set\x18\x9c\x04 \x01(\v2\x16.rangestore.WitnessSetR\n" +
 	"witnessSet\x12B\n" +
 	"\x0ecurrent_ranges\x18\x15 \x03(\v2\x1b.rangestore.RangeDescriptorR\rcurrentRanges\x12%\n" +
-	"\x0ecaller_version\x18\x16 \x01(\rR\rcallerVersion\"\xa5\x02\n" +
+	"\x0ecaller_version\x18\x16 \x01(\rR\rcallerVersion\x12-\n" +
+	"\x05dates\x18\xb0\x04 \x01(\v2\x16.rangestore.DateLedgerR\x05dates\"\xd4\x02\n" +
 	"\x14WitnessFenceResponse\x12#\n" +
 	"\rhighest_epoch\x18\x01 \x01(\x04R\fhighestEpoch\x12&\n" +
 	"\x05marks\x18\x02 \x03(\v2\x10.rangestore.MarkR\x05marks\x129\n" +
 	"\fstorage_sets\x18\x03 \x03(\v2\x16.rangestore.StorageSetR\vstorageSets\x121\n" +
 	"\x15lease_expiry_delay_us\x18\x04 \x01(\x03R\x12leaseExpiryDelayUs\x12!\n" +
 	"\fhas_gateways\x18\x05 \x01(\bR\vhasGateways\x12/\n" +
-	"\x05stamp\x18\x9c\x04 \x01(\v2\x18.rangestore.WitnessStampR\x05stamp\"7\n" +
+	"\x05stamp\x18\x9c\x04 \x01(\v2\x18.rangestore.WitnessStampR\x05stamp\x12-\n" +
+	"\x05dates\x18\xb0\x04 \x01(\v2\x16.rangestore.DateLedgerR\x05dates\"7\n" +
 	"\vFenceRecord\x12(\n" +
 	"\x06fences\x18\x01 \x03(\v2\x10.rangestore.MarkR\x06fences\"\xd4\x02\n" +
 	"\x13FencedReplicaRecord\x121\n" +
@@ -1246,50 +1265,53 @@ var file_rebuild_proto_goTypes = []any{
 	(*Mark)(nil),                 // 13: rangestore.Mark
 	(*WitnessSet)(nil),           // 14: rangestore.WitnessSet
 	(*RangeDescriptor)(nil),      // 15: rangestore.RangeDescriptor
-	(*StorageSet)(nil),           // 16: rangestore.StorageSet
-	(*WitnessStamp)(nil),         // 17: rangestore.WitnessStamp
-	(*AppliedRecord)(nil),        // 18: rangestore.AppliedRecord
-	(*History)(nil),              // 19: rangestore.History
-	(*StoreIdentity)(nil),        // 20: rangestore.StoreIdentity
-	(BootBlockReason)(0),         // 21: rangestore.BootBlockReason
-	(*RangeReport)(nil),          // 22: rangestore.RangeReport
-	(*ArchivePosition)(nil),      // 23: rangestore.ArchivePosition
-	(*RangeLoss)(nil),            // 24: rangestore.RangeLoss
-	(*TimeSample)(nil),           // 25: rangestore.TimeSample
+	(*DateLedger)(nil),           // 16: rangestore.DateLedger
+	(*StorageSet)(nil),           // 17: rangestore.StorageSet
+	(*WitnessStamp)(nil),         // 18: rangestore.WitnessStamp
+	(*AppliedRecord)(nil),        // 19: rangestore.AppliedRecord
+	(*History)(nil),              // 20: rangestore.History
+	(*StoreIdentity)(nil),        // 21: rangestore.StoreIdentity
+	(BootBlockReason)(0),         // 22: rangestore.BootBlockReason
+	(*RangeReport)(nil),          // 23: rangestore.RangeReport
+	(*ArchivePosition)(nil),      // 24: rangestore.ArchivePosition
+	(*RangeLoss)(nil),            // 25: rangestore.RangeLoss
+	(*TimeSample)(nil),           // 26: rangestore.TimeSample
 }
 var file_rebuild_proto_depIdxs = []int32{
 	13, // 0: rangestore.FenceRequest.fences:type_name -> rangestore.Mark
 	14, // 1: rangestore.FenceRequest.witness_set:type_name -> rangestore.WitnessSet
 	15, // 2: rangestore.FenceRequest.current_ranges:type_name -> rangestore.RangeDescriptor
-	13, // 3: rangestore.WitnessFenceResponse.marks:type_name -> rangestore.Mark
-	16, // 4: rangestore.WitnessFenceResponse.storage_sets:type_name -> rangestore.StorageSet
-	17, // 5: rangestore.WitnessFenceResponse.stamp:type_name -> rangestore.WitnessStamp
-	13, // 6: rangestore.FenceRecord.fences:type_name -> rangestore.Mark
-	15, // 7: rangestore.FencedReplicaRecord.range:type_name -> rangestore.RangeDescriptor
-	18, // 8: rangestore.FencedReplicaRecord.applied:type_name -> rangestore.AppliedRecord
-	15, // 9: rangestore.SurvivingReplica.range:type_name -> rangestore.RangeDescriptor
-	19, // 10: rangestore.SurvivingReplica.history:type_name -> rangestore.History
-	5,  // 11: rangestore.SurvivingReplica.splits:type_name -> rangestore.UnappliedSplit
-	20, // 12: rangestore.StoreInventory.identity:type_name -> rangestore.StoreIdentity
-	21, // 13: rangestore.StoreInventory.obstacle:type_name -> rangestore.BootBlockReason
-	22, // 14: rangestore.StoreInventory.reports:type_name -> rangestore.RangeReport
-	4,  // 15: rangestore.StoreInventory.replicas:type_name -> rangestore.SurvivingReplica
-	23, // 16: rangestore.RebuildSource.position:type_name -> rangestore.ArchivePosition
-	13, // 17: rangestore.PlanRequest.spans:type_name -> rangestore.Mark
-	6,  // 18: rangestore.PlanRequest.stores:type_name -> rangestore.StoreInventory
-	7,  // 19: rangestore.PlanRequest.failed_sources:type_name -> rangestore.RebuildSource
-	7,  // 20: rangestore.RangePlan.source:type_name -> rangestore.RebuildSource
-	24, // 21: rangestore.RangePlan.earlier_loss:type_name -> rangestore.RangeLoss
-	25, // 22: rangestore.RangePlan.newest_sample:type_name -> rangestore.TimeSample
-	9,  // 23: rangestore.PlanResponse.ranges:type_name -> rangestore.RangePlan
-	9,  // 24: rangestore.RebuildRequest.plan:type_name -> rangestore.RangePlan
-	6,  // 25: rangestore.RebuildRequest.targets:type_name -> rangestore.StoreInventory
-	15, // 26: rangestore.RebuildResponse.range:type_name -> rangestore.RangeDescriptor
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	16, // 3: rangestore.FenceRequest.dates:type_name -> rangestore.DateLedger
+	13, // 4: rangestore.WitnessFenceResponse.marks:type_name -> rangestore.Mark
+	17, // 5: rangestore.WitnessFenceResponse.storage_sets:type_name -> rangestore.StorageSet
+	18, // 6: rangestore.WitnessFenceResponse.stamp:type_name -> rangestore.WitnessStamp
+	16, // 7: rangestore.WitnessFenceResponse.dates:type_name -> rangestore.DateLedger
+	13, // 8: rangestore.FenceRecord.fences:type_name -> rangestore.Mark
+	15, // 9: rangestore.FencedReplicaRecord.range:type_name -> rangestore.RangeDescriptor
+	19, // 10: rangestore.FencedReplicaRecord.applied:type_name -> rangestore.AppliedRecord
+	15, // 11: rangestore.SurvivingReplica.range:type_name -> rangestore.RangeDescriptor
+	20, // 12: rangestore.SurvivingReplica.history:type_name -> rangestore.History
+	5,  // 13: rangestore.SurvivingReplica.splits:type_name -> rangestore.UnappliedSplit
+	21, // 14: rangestore.StoreInventory.identity:type_name -> rangestore.StoreIdentity
+	22, // 15: rangestore.StoreInventory.obstacle:type_name -> rangestore.BootBlockReason
+	23, // 16: rangestore.StoreInventory.reports:type_name -> rangestore.RangeReport
+	4,  // 17: rangestore.StoreInventory.replicas:type_name -> rangestore.SurvivingReplica
+	24, // 18: rangestore.RebuildSource.position:type_name -> rangestore.ArchivePosition
+	13, // 19: rangestore.PlanRequest.spans:type_name -> rangestore.Mark
+	6,  // 20: rangestore.PlanRequest.stores:type_name -> rangestore.StoreInventory
+	7,  // 21: rangestore.PlanRequest.failed_sources:type_name -> rangestore.RebuildSource
+	7,  // 22: rangestore.RangePlan.source:type_name -> rangestore.RebuildSource
+	25, // 23: rangestore.RangePlan.earlier_loss:type_name -> rangestore.RangeLoss
+	26, // 24: rangestore.RangePlan.newest_sample:type_name -> rangestore.TimeSample
+	9,  // 25: rangestore.PlanResponse.ranges:type_name -> rangestore.RangePlan
+	9,  // 26: rangestore.RebuildRequest.plan:type_name -> rangestore.RangePlan
+	6,  // 27: rangestore.RebuildRequest.targets:type_name -> rangestore.StoreInventory
+	15, // 28: rangestore.RebuildResponse.range:type_name -> rangestore.RangeDescriptor
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_rebuild_proto_init() }
@@ -1299,6 +1321,7 @@ func file_rebuild_proto_init() {
 	}
 	file_archive_proto_init()
 	file_common_proto_init()
+	file_dates_proto_init()
 	file_evidence_proto_init()
 	file_range_proto_init()
 	file_replica_proto_init()

@@ -28,6 +28,7 @@ func (m *FenceRequest) CloneVT() *FenceRequest {
 	r.ClusterId = m.ClusterId
 	r.WitnessSet = m.WitnessSet.CloneVT()
 	r.CallerVersion = m.CallerVersion
+	r.Dates = m.Dates.CloneVT()
 	if rhs := m.Fences; rhs != nil {
 		tmpContainer := make([]*Mark, len(rhs))
 		for k, v := range rhs {
@@ -67,6 +68,7 @@ func (m *WitnessFenceResponse) CloneVT() *WitnessFenceResponse {
 	r.LeaseExpiryDelayUs = m.LeaseExpiryDelayUs
 	r.HasGateways = m.HasGateways
 	r.Stamp = m.Stamp.CloneVT()
+	r.Dates = m.Dates.CloneVT()
 	if rhs := m.Marks; rhs != nil {
 		tmpContainer := make([]*Mark, len(rhs))
 		for k, v := range rhs {
@@ -472,6 +474,9 @@ func (this *FenceRequest) EqualVT(that *FenceRequest) bool {
 	if !this.WitnessSet.EqualVT(that.WitnessSet) {
 		return false
 	}
+	if !this.Dates.EqualVT(that.Dates) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -532,6 +537,9 @@ func (this *WitnessFenceResponse) EqualVT(that *WitnessFenceResponse) bool {
 		return false
 	}
 	if !this.Stamp.EqualVT(that.Stamp) {
+		return false
+	}
+	if !this.Dates.EqualVT(that.Dates) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1080,6 +1088,18 @@ func (m *FenceRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Dates != nil {
+		size, err := m.Dates.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x23
+		i--
+		dAtA[i] = 0x82
+	}
 	if m.WitnessSet != nil {
 		size, err := m.WitnessSet.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1174,6 +1194,18 @@ func (m *WitnessFenceResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Dates != nil {
+		size, err := m.Dates.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x23
+		i--
+		dAtA[i] = 0x82
 	}
 	if m.Stamp != nil {
 		size, err := m.Stamp.MarshalToSizedBufferVT(dAtA[:i])
@@ -2109,6 +2141,10 @@ func (m *FenceRequest) SizeVT() (n int) {
 		l = m.WitnessSet.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Dates != nil {
+		l = m.Dates.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2142,6 +2178,10 @@ func (m *WitnessFenceResponse) SizeVT() (n int) {
 	}
 	if m.Stamp != nil {
 		l = m.Stamp.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Dates != nil {
+		l = m.Dates.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -2687,6 +2727,42 @@ func (m *FenceRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 560:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Dates", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Dates == nil {
+				m.Dates = &DateLedger{}
+			}
+			if err := m.Dates.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2897,6 +2973,42 @@ func (m *WitnessFenceResponse) UnmarshalVT(dAtA []byte) error {
 				m.Stamp = &WitnessStamp{}
 			}
 			if err := m.Stamp.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 560:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Dates", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Dates == nil {
+				m.Dates = &DateLedger{}
+			}
+			if err := m.Dates.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

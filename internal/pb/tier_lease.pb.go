@@ -74,8 +74,10 @@ type TierLeaseRequest struct {
 	StorageSets  []*StorageSet `protobuf:"bytes,1,rep,name=storage_sets,json=storageSets,proto3" json:"storage_sets,omitempty"`
 	ControllerId uint64        `protobuf:"fixed64,2,opt,name=controller_id,json=controllerId,proto3" json:"controller_id,omitempty"`
 	// Increases with every request of one controller.
-	Sequence      uint64      `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	WitnessSet    *WitnessSet `protobuf:"bytes,540,opt,name=witness_set,json=witnessSet,proto3" json:"witness_set,omitempty"`
+	Sequence   uint64      `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	WitnessSet *WitnessSet `protobuf:"bytes,540,opt,name=witness_set,json=witnessSet,proto3" json:"witness_set,omitempty"`
+	// Includes every date that the lease lets gateways issue. The witness syncs it before it answers.
+	Dates         *DateLedger `protobuf:"bytes,560,opt,name=dates,proto3" json:"dates,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -138,6 +140,13 @@ func (x *TierLeaseRequest) GetWitnessSet() *WitnessSet {
 	return nil
 }
 
+func (x *TierLeaseRequest) GetDates() *DateLedger {
+	if x != nil {
+		return x.Dates
+	}
+	return nil
+}
+
 // TierLease states that until it expires, no recovery skips a metadata node for a rebuild that is not among fences.
 type TierLease struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -148,7 +157,9 @@ type TierLease struct {
 	// Only in the grant of a storage node: the disks that its process has had, with 0 for one that it could not open.
 	DiskIds []uint64 `protobuf:"fixed64,3,rep,packed,name=disk_ids,json=diskIds,proto3" json:"disk_ids,omitempty"`
 	// Only in the grant of a storage node.
-	Stamp         *WitnessStamp `protobuf:"bytes,540,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	Stamp *WitnessStamp `protobuf:"bytes,540,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	// Likewise: the dates of all requests that it knows of.
+	Dates         *DateLedger `protobuf:"bytes,560,opt,name=dates,proto3" json:"dates,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -207,6 +218,13 @@ func (x *TierLease) GetDiskIds() []uint64 {
 func (x *TierLease) GetStamp() *WitnessStamp {
 	if x != nil {
 		return x.Stamp
+	}
+	return nil
+}
+
+func (x *TierLease) GetDates() *DateLedger {
+	if x != nil {
+		return x.Dates
 	}
 	return nil
 }
@@ -369,22 +387,24 @@ var File_tier_lease_proto protoreflect.FileDescriptor
 const file_tier_lease_proto_rawDesc = "" +
 	"\n" +
 	"\x10tier_lease.proto\x12\n" +
-	"rangestore\x1a\x0econtacts.proto\x1a\rwitness.proto\x1a\x11witness_set.proto\"<\n" +
+	"rangestore\x1a\x0econtacts.proto\x1a\vdates.proto\x1a\rwitness.proto\x1a\x11witness_set.proto\"<\n" +
 	"\n" +
 	"StorageSet\x12.\n" +
-	"\x05nodes\x18\x01 \x03(\v2\x18.rangestore.NamedAddressR\x05nodes\"\xc8\x01\n" +
+	"\x05nodes\x18\x01 \x03(\v2\x18.rangestore.NamedAddressR\x05nodes\"\xf7\x01\n" +
 	"\x10TierLeaseRequest\x129\n" +
 	"\fstorage_sets\x18\x01 \x03(\v2\x16.rangestore.StorageSetR\vstorageSets\x12#\n" +
 	"\rcontroller_id\x18\x02 \x01(\x06R\fcontrollerId\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x128\n" +
 	"\vwitness_set\x18\x9c\x04 \x01(\v2\x16.rangestore.WitnessSetR\n" +
-	"witnessSet\"\xa2\x01\n" +
+	"witnessSet\x12-\n" +
+	"\x05dates\x18\xb0\x04 \x01(\v2\x16.rangestore.DateLedgerR\x05dates\"\xd1\x01\n" +
 	"\tTierLease\x12\x1f\n" +
 	"\vduration_us\x18\x01 \x01(\x03R\n" +
 	"durationUs\x12(\n" +
 	"\x06fences\x18\x02 \x03(\v2\x10.rangestore.MarkR\x06fences\x12\x19\n" +
 	"\bdisk_ids\x18\x03 \x03(\x06R\adiskIds\x12/\n" +
-	"\x05stamp\x18\x9c\x04 \x01(\v2\x18.rangestore.WitnessStampR\x05stamp\"5\n" +
+	"\x05stamp\x18\x9c\x04 \x01(\v2\x18.rangestore.WitnessStampR\x05stamp\x12-\n" +
+	"\x05dates\x18\xb0\x04 \x01(\v2\x16.rangestore.DateLedgerR\x05dates\"5\n" +
 	"\tFenceList\x12(\n" +
 	"\x06fences\x18\x01 \x03(\v2\x10.rangestore.MarkR\x06fences\"V\n" +
 	"\x10StorageSetRecord\x12\x16\n" +
@@ -416,24 +436,27 @@ var file_tier_lease_proto_goTypes = []any{
 	(*PutWitnessSet)(nil),    // 5: rangestore.PutWitnessSet
 	(*NamedAddress)(nil),     // 6: rangestore.NamedAddress
 	(*WitnessSet)(nil),       // 7: rangestore.WitnessSet
-	(*Mark)(nil),             // 8: rangestore.Mark
-	(*WitnessStamp)(nil),     // 9: rangestore.WitnessStamp
+	(*DateLedger)(nil),       // 8: rangestore.DateLedger
+	(*Mark)(nil),             // 9: rangestore.Mark
+	(*WitnessStamp)(nil),     // 10: rangestore.WitnessStamp
 }
 var file_tier_lease_proto_depIdxs = []int32{
-	6, // 0: rangestore.StorageSet.nodes:type_name -> rangestore.NamedAddress
-	0, // 1: rangestore.TierLeaseRequest.storage_sets:type_name -> rangestore.StorageSet
-	7, // 2: rangestore.TierLeaseRequest.witness_set:type_name -> rangestore.WitnessSet
-	8, // 3: rangestore.TierLease.fences:type_name -> rangestore.Mark
-	9, // 4: rangestore.TierLease.stamp:type_name -> rangestore.WitnessStamp
-	8, // 5: rangestore.FenceList.fences:type_name -> rangestore.Mark
-	0, // 6: rangestore.StorageSetRecord.sets:type_name -> rangestore.StorageSet
-	7, // 7: rangestore.PutWitnessSet.set:type_name -> rangestore.WitnessSet
-	8, // 8: rangestore.PutWitnessSet.fences:type_name -> rangestore.Mark
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	6,  // 0: rangestore.StorageSet.nodes:type_name -> rangestore.NamedAddress
+	0,  // 1: rangestore.TierLeaseRequest.storage_sets:type_name -> rangestore.StorageSet
+	7,  // 2: rangestore.TierLeaseRequest.witness_set:type_name -> rangestore.WitnessSet
+	8,  // 3: rangestore.TierLeaseRequest.dates:type_name -> rangestore.DateLedger
+	9,  // 4: rangestore.TierLease.fences:type_name -> rangestore.Mark
+	10, // 5: rangestore.TierLease.stamp:type_name -> rangestore.WitnessStamp
+	8,  // 6: rangestore.TierLease.dates:type_name -> rangestore.DateLedger
+	9,  // 7: rangestore.FenceList.fences:type_name -> rangestore.Mark
+	0,  // 8: rangestore.StorageSetRecord.sets:type_name -> rangestore.StorageSet
+	7,  // 9: rangestore.PutWitnessSet.set:type_name -> rangestore.WitnessSet
+	9,  // 10: rangestore.PutWitnessSet.fences:type_name -> rangestore.Mark
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_tier_lease_proto_init() }
@@ -442,6 +465,7 @@ func file_tier_lease_proto_init() {
 		return
 	}
 	file_contacts_proto_init()
+	file_dates_proto_init()
 	file_witness_proto_init()
 	file_witness_set_proto_init()
 	type x struct{}

@@ -51,6 +51,7 @@ func (m *TierLeaseRequest) CloneVT() *TierLeaseRequest {
 	r.ControllerId = m.ControllerId
 	r.Sequence = m.Sequence
 	r.WitnessSet = m.WitnessSet.CloneVT()
+	r.Dates = m.Dates.CloneVT()
 	if rhs := m.StorageSets; rhs != nil {
 		tmpContainer := make([]*StorageSet, len(rhs))
 		for k, v := range rhs {
@@ -76,6 +77,7 @@ func (m *TierLease) CloneVT() *TierLease {
 	r := new(TierLease)
 	r.DurationUs = m.DurationUs
 	r.Stamp = m.Stamp.CloneVT()
+	r.Dates = m.Dates.CloneVT()
 	if rhs := m.Fences; rhs != nil {
 		tmpContainer := make([]*Mark, len(rhs))
 		for k, v := range rhs {
@@ -235,6 +237,9 @@ func (this *TierLeaseRequest) EqualVT(that *TierLeaseRequest) bool {
 	if !this.WitnessSet.EqualVT(that.WitnessSet) {
 		return false
 	}
+	if !this.Dates.EqualVT(that.Dates) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -281,6 +286,9 @@ func (this *TierLease) EqualVT(that *TierLease) bool {
 		}
 	}
 	if !this.Stamp.EqualVT(that.Stamp) {
+		return false
+	}
+	if !this.Dates.EqualVT(that.Dates) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -473,6 +481,18 @@ func (m *TierLeaseRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Dates != nil {
+		size, err := m.Dates.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x23
+		i--
+		dAtA[i] = 0x82
+	}
 	if m.WitnessSet != nil {
 		size, err := m.WitnessSet.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -540,6 +560,18 @@ func (m *TierLease) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Dates != nil {
+		size, err := m.Dates.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x23
+		i--
+		dAtA[i] = 0x82
 	}
 	if m.Stamp != nil {
 		size, err := m.Stamp.MarshalToSizedBufferVT(dAtA[:i])
@@ -770,6 +802,10 @@ func (m *TierLeaseRequest) SizeVT() (n int) {
 		l = m.WitnessSet.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Dates != nil {
+		l = m.Dates.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -794,6 +830,10 @@ func (m *TierLease) SizeVT() (n int) {
 	}
 	if m.Stamp != nil {
 		l = m.Stamp.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Dates != nil {
+		l = m.Dates.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -1068,6 +1108,42 @@ func (m *TierLeaseRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 560:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Dates", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Dates == nil {
+				m.Dates = &DateLedger{}
+			}
+			if err := m.Dates.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1257,6 +1333,42 @@ func (m *TierLease) UnmarshalVT(dAtA []byte) error {
 				m.Stamp = &WitnessStamp{}
 			}
 			if err := m.Stamp.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 560:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Dates", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Dates == nil {
+				m.Dates = &DateLedger{}
+			}
+			if err := m.Dates.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

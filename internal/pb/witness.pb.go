@@ -977,7 +977,8 @@ type WitnessState struct {
 	Stamp *WitnessStamp          `protobuf:"bytes,1,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	Boots []*BootEntry           `protobuf:"bytes,2,rep,name=boots,proto3" json:"boots,omitempty"`
 	// Marks and fences.
-	Marks         []*Mark `protobuf:"bytes,3,rep,name=marks,proto3" json:"marks,omitempty"`
+	Marks         []*Mark     `protobuf:"bytes,3,rep,name=marks,proto3" json:"marks,omitempty"`
+	Dates         *DateLedger `protobuf:"bytes,560,opt,name=dates,proto3" json:"dates,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1029,6 +1030,13 @@ func (x *WitnessState) GetBoots() []*BootEntry {
 func (x *WitnessState) GetMarks() []*Mark {
 	if x != nil {
 		return x.Marks
+	}
+	return nil
+}
+
+func (x *WitnessState) GetDates() *DateLedger {
+	if x != nil {
+		return x.Dates
 	}
 	return nil
 }
@@ -1449,7 +1457,7 @@ var File_witness_proto protoreflect.FileDescriptor
 const file_witness_proto_rawDesc = "" +
 	"\n" +
 	"\rwitness.proto\x12\n" +
-	"rangestore\x1a\fcommon.proto\x1a\x0eevidence.proto\x1a\x11witness_set.proto\"<\n" +
+	"rangestore\x1a\fcommon.proto\x1a\vdates.proto\x1a\x0eevidence.proto\x1a\x11witness_set.proto\"<\n" +
 	"\x03Era\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12%\n" +
 	"\x0estart_progress\x18\x02 \x01(\x04R\rstartProgress\"\xc4\x01\n" +
@@ -1525,11 +1533,12 @@ const file_witness_proto_rawDesc = "" +
 	"\x11removed_addresses\x18\n" +
 	" \x03(\tR\x10removedAddresses\x12'\n" +
 	"\x0fis_unregistered\x18\v \x01(\bR\x0eisUnregistered\x12/\n" +
-	"\x05stamp\x18\x9c\x04 \x01(\v2\x18.rangestore.WitnessStampR\x05stamp\"\x93\x01\n" +
+	"\x05stamp\x18\x9c\x04 \x01(\v2\x18.rangestore.WitnessStampR\x05stamp\"\xc2\x01\n" +
 	"\fWitnessState\x12.\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x18.rangestore.WitnessStampR\x05stamp\x12+\n" +
 	"\x05boots\x18\x02 \x03(\v2\x15.rangestore.BootEntryR\x05boots\x12&\n" +
-	"\x05marks\x18\x03 \x03(\v2\x10.rangestore.MarkR\x05marks\"b\n" +
+	"\x05marks\x18\x03 \x03(\v2\x10.rangestore.MarkR\x05marks\x12-\n" +
+	"\x05dates\x18\xb0\x04 \x01(\v2\x16.rangestore.DateLedgerR\x05dates\"b\n" +
 	"\x0fWitnessExchange\x12.\n" +
 	"\x05state\x18\x01 \x01(\v2\x18.rangestore.WitnessStateR\x05state\x12\x1f\n" +
 	"\vneeds_table\x18\x02 \x01(\bR\n" +
@@ -1606,7 +1615,8 @@ var file_witness_proto_goTypes = []any{
 	(*TimeSample)(nil),      // 19: rangestore.TimeSample
 	(*WitnessStamp)(nil),    // 20: rangestore.WitnessStamp
 	(*BootEntry)(nil),       // 21: rangestore.BootEntry
-	(*WitnessSet)(nil),      // 22: rangestore.WitnessSet
+	(*DateLedger)(nil),      // 22: rangestore.DateLedger
+	(*WitnessSet)(nil),      // 23: rangestore.WitnessSet
 }
 var file_witness_proto_depIdxs = []int32{
 	1,  // 0: rangestore.History.eras:type_name -> rangestore.Era
@@ -1628,18 +1638,19 @@ var file_witness_proto_depIdxs = []int32{
 	20, // 16: rangestore.WitnessState.stamp:type_name -> rangestore.WitnessStamp
 	21, // 17: rangestore.WitnessState.boots:type_name -> rangestore.BootEntry
 	4,  // 18: rangestore.WitnessState.marks:type_name -> rangestore.Mark
-	11, // 19: rangestore.WitnessExchange.state:type_name -> rangestore.WitnessState
-	4,  // 20: rangestore.WitnessFrame.marks:type_name -> rangestore.Mark
-	21, // 21: rangestore.WitnessFrame.boots:type_name -> rangestore.BootEntry
-	11, // 22: rangestore.WitnessFrame.state:type_name -> rangestore.WitnessState
-	14, // 23: rangestore.WitnessList.witnesses:type_name -> rangestore.Witness
-	22, // 24: rangestore.WitnessList.set:type_name -> rangestore.WitnessSet
-	18, // 25: rangestore.ResumeRange.quarantine:type_name -> rangestore.UptimeInterval
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	22, // 19: rangestore.WitnessState.dates:type_name -> rangestore.DateLedger
+	11, // 20: rangestore.WitnessExchange.state:type_name -> rangestore.WitnessState
+	4,  // 21: rangestore.WitnessFrame.marks:type_name -> rangestore.Mark
+	21, // 22: rangestore.WitnessFrame.boots:type_name -> rangestore.BootEntry
+	11, // 23: rangestore.WitnessFrame.state:type_name -> rangestore.WitnessState
+	14, // 24: rangestore.WitnessList.witnesses:type_name -> rangestore.Witness
+	23, // 25: rangestore.WitnessList.set:type_name -> rangestore.WitnessSet
+	18, // 26: rangestore.ResumeRange.quarantine:type_name -> rangestore.UptimeInterval
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_witness_proto_init() }
@@ -1648,6 +1659,7 @@ func file_witness_proto_init() {
 		return
 	}
 	file_common_proto_init()
+	file_dates_proto_init()
 	file_evidence_proto_init()
 	file_witness_set_proto_init()
 	type x struct{}

@@ -168,7 +168,7 @@ func (g *Grantor) GrantLease(request *pb.TierLeaseRequest, table *Table) *pb.Tie
 		g.lastRequest = request
 	}
 	g.grantedAt = g.clock.GetMonotonic()
-	return &pb.TierLease{Fences: deriveFences(table.ListMarks()), DiskIds: g.diskIDs, Stamp: table.MakeStamp()}
+	return &pb.TierLease{Fences: deriveFences(table.ListMarks()), DiskIds: g.diskIDs, Stamp: table.MakeStamp(), Dates: table.dates}
 }
 
 // GetStorageSets returns the immutable sets of the latest request.

@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"github.com/rangestore/rangestore/internal/clustertime"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -15,6 +16,8 @@ type Table struct {
 	marks, fences MarkMap
 	// boots holds the immutable latest entry of every metadata store, by store ID.
 	boots map[uint64]*pb.BootEntry
+	// dates is immutable.
+	dates *pb.DateLedger
 	// observedBootIDs has pb.BootResponse.ObservedBootIds by store ID. It is never stored, and its slices are immutable.
 	observedBootIDs map[uint64][]uint64
 }
@@ -42,18 +45,31 @@ func (t *Table) GetState() *pb.WitnessState {
 
 // GetStateWithoutMarks is GetState with only the fences in Marks. That is what a witness syncs before it acknowledges a change.
 func (t *Table) GetStateWithoutMarks() *pb.WitnessState {
-	return &pb.WitnessState{Stamp: t.MakeStamp(), Boots: t.ListBoots(), Marks: t.fences.ListMarks()}
+	return &pb.WitnessState{Stamp: t.MakeStamp(), Boots: t.ListBoots(), Marks: t.fences.ListMarks(), Dates: t.dates}
 }
 
 // MergeState adds all of state but its witness ID. state may be nil, and must not be modified afterward.
 func (t *Table) MergeState(state *pb.WitnessState) {
 	t.AdoptSet(state.GetStamp().GetSet())
+	t.MergeDates(state.GetDates())
 	for _, entry := range state.GetBoots() {
 		t.MergeBoot(entry)
 	}
 	for _, mark := range state.GetMarks() {
 		t.MergeMark(mark)
 	}
+}
+
+// GetDates returns the immutable dates that controllers have reserved, or nil.
+func (t *Table) GetDates() *pb.DateLedger { return t.dates }
+
+// MergeDates adds dates, which may be nil.
+func (t *Table) MergeDates(dates *pb.DateLedger) (hasChanged bool) {
+	if dates == nil || clustertime.CoversLedger(t.dates, dates) {
+		return false
+	}
+	t.dates = clustertime.MergeLedgers(t.dates, dates)
+	return true
 }
 
 // ExchangeState answers request from memory.

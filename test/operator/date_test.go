@@ -136,3 +136,22 @@ func TestRollbackAcrossAStopNeedsAClusterTime(t *testing.T) {
 	startProcess(t, c.makeRollbackCommand("--cluster-time", beforeStop)...).requireSuccess(t)
 	requireObject(t, c.client, "manifest", "before the stop")
 }
+
+// The archive has neither the step forward nor the write, so only the storage nodes know of the lost date.
+func TestRecoveryRetiresADateThatTheArchiveLacks(t *testing.T) {
+	c := startClockedCluster(t)
+	keptDate := c.writeObject("kept", "only content")
+	c.markTime()
+	c.writeObject("manifest", "archived")
+	eraseWithLag := c.beginArchiveLag()
+	c.stepTime(10 * time.Minute)
+	lostDate := c.writeObject("manifest", "lost")
+	c.setClocks(0)
+	eraseWithLag(metadataNames...)
+	c.runRecover("--accept-loss")
+
+	requireObject(t, c.client, "manifest", "archived")
+	require.Equal(t, modifiedStatuses, c.getConditionStatuses("manifest", lostDate))
+	require.Equal(t, unchangedStatuses, c.getConditionStatuses("manifest", lostDate.Add(-5*time.Minute)), "a date that was skipped")
+	require.Equal(t, unchangedStatuses, c.getConditionStatuses("kept", keptDate))
+}

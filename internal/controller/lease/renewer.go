@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/clustertime"
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/controller/term"
 	"github.com/rangestore/rangestore/internal/object"
@@ -42,6 +43,8 @@ type Options struct {
 	// GrantLease calls witness.GrantLease. If it is nil, the controller obtains no lease.
 	GrantLease             func(context.Context, string, *pb.TierLeaseRequest) (*pb.TierLease, error)
 	ListDestroyedAddresses func() []string
+	// MakeReservation returns the dates of a lease that has begun before the call, or nil.
+	MakeReservation func() *pb.DateLedger
 }
 
 // Renewer is the controller's part of witness.Lease.
@@ -50,6 +53,7 @@ type Renewer struct {
 	clock                  clock.Clock
 	grantLease             func(context.Context, string, *pb.TierLeaseRequest) (*pb.TierLease, error)
 	listDestroyedAddresses func() []string
+	makeReservation        func() *pb.DateLedger
 
 	// learnedSet is the newest set that this term has committed or has found at a witness. setMutex guards it.
 	setMutex   sync.Mutex
@@ -73,6 +77,7 @@ func New(options Options) *Renewer {
 		clock:                  options.Clock,
 		grantLease:             options.GrantLease,
 		listDestroyedAddresses: options.ListDestroyedAddresses,
+		makeReservation:        options.MakeReservation,
 		renewalDue:             wakeup.NewSignal(),
 		roundSlot:              make(chan struct{}, 1),
 	}
@@ -150,6 +155,8 @@ func (r *Renewer) adoptSet(set *pb.WitnessSet) *pb.WitnessSet {
 // leaseRound is the witnesses of one round of grants.
 type leaseRound struct {
 	set *pb.WitnessSet
+	// dates are sent to the witnesses. collectGrants adds those of their grants.
+	dates *pb.DateLedger
 	// The other fields are for a round without a set; see version4.go.
 	records         []*pb.NodeRecord
 	storageSets     []*pb.StorageSet
@@ -169,7 +176,7 @@ func (r *Renewer) runRound(ctx context.Context, run func(*leaseRound) error) err
 		return err
 	}
 	r.combiner.AddFences(confirmed.Fences)
-	round := &leaseRound{set: r.adoptSet(confirmed.WitnessSet), records: confirmed.NodeRecords}
+	round := &leaseRound{set: r.adoptSet(confirmed.WitnessSet), dates: r.makeReservation(), records: confirmed.NodeRecords}
 	if round.set == nil {
 		round.storageSets, round.registeredDisks = []*pb.StorageSet{MakeStorageSet(round.records)}, listDisksByAddress(round.records)
 	}
@@ -186,7 +193,8 @@ func (round *leaseRound) getQuorum() witness.Quorum {
 // makeLeaseRequest requires roundSlot.
 func (r *Renewer) makeLeaseRequest(round *leaseRound) *pb.TierLeaseRequest {
 	r.sequence++
-	return &pb.TierLeaseRequest{ControllerId: r.term.GetID(), Sequence: r.sequence, StorageSets: round.storageSets, WitnessSet: round.set}
+	return &pb.TierLeaseRequest{ControllerId: r.term.GetID(), Sequence: r.sequence, StorageSets: round.storageSets, WitnessSet: round.set,
+		Dates: round.dates}
 }
 
 // collectGrants returns a lease as soon as a serving quorum has granted it, or else the witnesses that have not answered with
@@ -210,6 +218,7 @@ func (r *Renewer) collectGrants(ctx context.Context, round *leaseRound) (_ *pb.T
 	})
 	for _, grant := range grants {
 		r.combiner.AddFences(grant.Fences)
+		round.dates = clustertime.MergeLedgers(round.dates, grant.Dates)
 	}
 	newer := witness.FindNewerSet(round.set, grants)
 	if r.adoptSet(newer); newer != nil || !hasQuorum(grants) {

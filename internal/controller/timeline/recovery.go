@@ -6,6 +6,7 @@ import (
 
 	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/clustertime"
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -16,6 +17,15 @@ var errUptimeRaised = errors.New("the uptime was reconciled after a recovery")
 // old ones count from samples of that same timeline, and no gateway has received a sample for a new one. The next
 // term starts from there.
 func (t *Timeline) ReconcileTime(newest, rebuildSample *pb.TimeSample, commit func(*pb.TimeSample) error) error {
+	hasLedger := t.term.GetClusterVersion() >= clusterversion.Version5
+	var reserved *pb.DateLedger
+	if hasLedger {
+		var err error
+		// `rangestore recover` has copied the dates to a member of every serving quorum.
+		if reserved, err = t.exchangeDates(t.term.GetContext(), nil); err != nil {
+			return err
+		}
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	sample := clustertime.ExtrapolateSample(t.latest, t.GetUptime())
@@ -27,6 +37,9 @@ func (t *Timeline) ReconcileTime(newest, rebuildSample *pb.TimeSample, commit fu
 	if isExtended && sample.UptimeUs <= t.latest.UptimeUs {
 		// The system range would end the reconciliation, and ignore the sample.
 		return fmt.Errorf("a time sample at uptime %d µs is committed already", sample.UptimeUs)
+	}
+	if hasLedger {
+		clustertime.AddReservedDates(sample, reserved)
 	}
 	if err := commit(sample); err != nil {
 		return err

@@ -60,16 +60,19 @@ type Options struct {
 	Clock        clock.Clock
 	Logger       *slog.Logger
 	ListStatuses func() []*pb.NodeStatus
+	// ExchangeDates is lease.Renewer.ExchangeDates.
+	ExchangeDates func(context.Context, *pb.DateLedger) (*pb.DateLedger, error)
 	// BaseUptimeUs is the uptime that was committed when the term began.
 	BaseUptimeUs int64
 }
 
 // Timeline is the cluster time as one term commits it.
 type Timeline struct {
-	term         Term
-	clock        clock.Clock
-	logger       *slog.Logger
-	listStatuses func() []*pb.NodeStatus
+	term          Term
+	clock         clock.Clock
+	logger        *slog.Logger
+	listStatuses  func() []*pb.NodeStatus
+	exchangeDates func(context.Context, *pb.DateLedger) (*pb.DateLedger, error)
 
 	uptime     uptimeSource
 	reports    clockReports
@@ -90,6 +93,7 @@ func New(options Options) *Timeline {
 		clock:          options.Clock,
 		logger:         options.Logger,
 		listStatuses:   options.ListStatuses,
+		exchangeDates:  options.ExchangeDates,
 		uptime:         uptimeSource{base: options.BaseUptimeUs, origin: clock.TakeReading(options.Clock)},
 		readingArrived: make(chan struct{}, 1),
 	}
@@ -299,6 +303,9 @@ func (t *Timeline) CompareInitialTime(callerWall int64) error {
 // ConfirmClock sets the cluster time to the voters' clocks. It leaves the uptime as it is,
 // and so the end of every existing lock.
 func (t *Timeline) ConfirmClock(ctx context.Context, request *pb.ConfirmClock) (*pb.ClockConfirmation, error) {
+	if err := t.reserveConfirmedTime(ctx, request); err != nil {
+		return nil, err
+	}
 	confirmation, err := t.commitConfirmedSample(request)
 	if err != nil {
 		return nil, err
@@ -311,11 +318,36 @@ func (t *Timeline) ConfirmClock(ctx context.Context, request *pb.ConfirmClock) (
 	return confirmation, nil
 }
 
+// reserveConfirmedTime has the witnesses sync the dates after a confirmation, because leases from before it stay valid.
+func (t *Timeline) reserveConfirmedTime(ctx context.Context, request *pb.ConfirmClock) error {
+	if t.term.GetClusterVersion() < clusterversion.Version5 {
+		return nil
+	}
+	sample, err := t.makeConfirmedSample(t.GetPresent(), request)
+	if err == nil {
+		_, err = t.exchangeDates(ctx, clustertime.MakeReservation(sample))
+	}
+	return err
+}
+
 func (t *Timeline) commitConfirmedSample(request *pb.ConfirmClock) (*pb.ClockConfirmation, error) {
-	statedWall := request.GetWallUs()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	previous := clustertime.ExtrapolateSample(t.latest, t.GetUptime())
+	sample, err := t.makeConfirmedSample(previous, request)
+	if err != nil {
+		return nil, err
+	}
+	if err := t.commitSample(sample); err != nil {
+		return nil, err
+	}
+	return &pb.ClockConfirmation{WallUs: sample.WallUs, StepUs: sample.WallUs - previous.WallUs,
+		PreviousUnverifiedOffsetUs: previous.UnverifiedOffsetUs, UnverifiedOffsetUs: sample.UnverifiedOffsetUs}, nil
+}
+
+// makeConfirmedSample returns what previous becomes by a confirmation.
+func (t *Timeline) makeConfirmedSample(previous *pb.TimeSample, request *pb.ConfirmClock) (*pb.TimeSample, error) {
+	statedWall := request.GetWallUs()
 	readings, voterCount := t.collectReadings(previous.UptimeUs)
 	agreeing := slices.DeleteFunc(slices.Clone(readings), func(wall int64) bool {
 		return clock.ConvertMicroseconds(wall-statedWall).Abs() > maxConfirmationError
@@ -331,11 +363,16 @@ func (t *Timeline) commitConfirmedSample(request *pb.ConfirmClock) (*pb.ClockCon
 	}
 	sample := previous.CloneVT()
 	clustertime.ConfirmSample(sample, clockWall, request.GetClearsUnverifiedOffset())
-	if err := t.commitSample(sample); err != nil {
-		return nil, err
+	return sample, nil
+}
+
+// MakeReservation returns the dates of a tier lease that has begun before the call. It returns nil below cluster
+// version 5, and until the time is reconciled, when no client receives a date.
+func (t *Timeline) MakeReservation() *pb.DateLedger {
+	if t.term.GetClusterVersion() < clusterversion.Version5 || t.term.IsTimeUnreconciled() {
+		return nil
 	}
-	return &pb.ClockConfirmation{WallUs: clockWall, StepUs: clockWall - previous.WallUs,
-		PreviousUnverifiedOffsetUs: previous.UnverifiedOffsetUs, UnverifiedOffsetUs: sample.UnverifiedOffsetUs}, nil
+	return clustertime.MakeReservation(t.GetPresent())
 }
 
 // FormatWall formats a wall time in microseconds for logs and messages.

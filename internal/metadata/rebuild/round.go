@@ -19,6 +19,7 @@
 //  7. A round fences a member of every serving quorum; see witness.Lease. It does so even if every metadata address answers,
 //     because new hosts may have taken the addresses of nodes that still run behind a partition. A round that skips
 //     metadata nodes does so although any one fenced witness is restored later.
+//  8. Before any rebuild, a member of every serving quorum has all dates that the former tier has reserved.
 package rebuild
 
 import (
@@ -32,6 +33,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/clustertime"
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -109,6 +111,9 @@ func FenceSpans(ctx context.Context, client *rpc.Client, options FenceOptions) (
 	if err := round.checkFenceHolders(responses, err); err != nil {
 		return nil, err
 	}
+	if err := round.spreadDates(ctx, client, responses); err != nil {
+		return nil, err
+	}
 	if round.mayMissLeaseHolder(responses) {
 		round.LeaseExpiry = time.Now().Add(witness.GetLeaseExpiryDelay(round.witnessSet, responses))
 	}
@@ -121,6 +126,20 @@ func FenceSpans(ctx context.Context, client *rpc.Client, options FenceOptions) (
 		return nil, fmt.Errorf("fence the metadata nodes: %w", err)
 	}
 	return round, nil
+}
+
+// spreadDates gives the reserved dates of all fenced witnesses to each of them. They meet the quorum of the last former
+// lease and that of the first new one, but maybe not in the same witness.
+func (r *Round) spreadDates(ctx context.Context, client *rpc.Client, fenced map[string]*pb.WitnessFenceResponse) error {
+	request := &pb.FenceRequest{ClusterId: r.options.ClusterID}
+	for _, response := range fenced {
+		request.Dates = clustertime.MergeLedgers(request.Dates, response.Dates)
+	}
+	if request.Dates == nil {
+		return nil
+	}
+	responses, err := callNodesByAddress(ctx, client, witness.StoreFences, slices.Collect(maps.Keys(fenced)), request, witnessTimeout)
+	return r.checkFenceHolders(responses, err)
 }
 
 // mayMissLeaseHolder reports whether a gateway could use former ranges unnoticed. The caller has found the storage nodes of

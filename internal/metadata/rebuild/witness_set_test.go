@@ -69,3 +69,19 @@ func TestRoundChecksTheWitnessSetBeforeItFences(t *testing.T) {
 	require.Greater(t, round.Epoch, minSkippedEpochCount*witness.GetNextRebuildEpoch(0))
 	require.NotZero(t, round.LeaseExpiry)
 }
+
+func TestRoundCopiesReservedDatesToEveryFencedWitness(t *testing.T) {
+	c := startCluster(t, 1)
+	grantLease := func(address string, dates *pb.DateLedger) *pb.DateLedger {
+		grant, err := witness.GrantLease.Call(c.Context(), c.services[0].Client, address, &pb.TierLeaseRequest{Dates: dates})
+		require.NoError(t, err)
+		return grant.Dates
+	}
+	reserved := &pb.DateLedger{Issued: []*pb.DateInterval{{FirstSecond: 10, LastSecond: 20}}}
+	grantLease(c.options.StorageAddresses[0], reserved)
+	_, err := c.fenceSpans(keys.GetFullSpan())
+	require.NoError(t, err)
+	for _, address := range c.options.StorageAddresses {
+		require.True(t, reserved.EqualVT(grantLease(address, nil)), address)
+	}
+}

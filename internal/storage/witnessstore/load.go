@@ -98,7 +98,8 @@ func (s *Store) mergeStateFiles(files *stateFiles, stateFrames []*pb.WitnessFram
 	if len(stateFrames) > 0 {
 		frame := stateFrames[0]
 		fences, isComplete := openMarks(frame, s.options.GetKey())
-		s.mergeState(&pb.WitnessState{Stamp: frame.State.GetStamp(), Boots: frame.State.GetBoots(), Marks: fences})
+		s.mergeState(&pb.WitnessState{Stamp: frame.State.GetStamp(), Boots: frame.State.GetBoots(), Marks: fences,
+			Dates: frame.State.GetDates()})
 		s.mergeStorageSets(frame.StorageSets)
 		if id := frame.State.GetStamp().GetWitnessId(); id != 0 && isComplete && marksErr == nil {
 			files.id, files.isIntact, s.table.ID = id, true, id

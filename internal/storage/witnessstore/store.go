@@ -6,7 +6,7 @@
 //  1. A mark is replaced only by a claim whose history contains it or has a later epoch, so a rolled-back range erases no evidence.
 //  2. Losing marks, to damage or an old image, can hide a rollback but never reports one. Leaders send
 //     all marks again after the node restarts.
-//  3. Answers come from memory. A slow, full or failed disk does not delay them, except that a boot, a fence or a change
+//  3. Answers come from memory. A slow, full or failed disk does not delay them, except that a boot, a fence, new dates or a change
 //     of the set is synced before it is acknowledged.
 //  4. No file has an object key in plain text.
 //  5. The state is in one directory, outside the data disks, and has a random ID. A witness that has lost it takes a new ID, and so
@@ -96,6 +96,8 @@ type Store struct {
 	needsMarksRewrite bool
 	// changeCount counts the changes that need a sync, of which the first syncedCount are durable.
 	changeCount, syncedCount uint64
+	// datesChangeCount is changeCount after the last change of the dates.
+	datesChangeCount uint64
 	// writeEnded is closed and replaced after each write.
 	writeEnded chan struct{}
 	// writeStart is zero unless a write is in progress.
@@ -177,6 +179,7 @@ func (s *Store) recordChange() {
 
 // mergeState requires the mutex.
 func (s *Store) mergeState(state *pb.WitnessState) {
+	s.mergeDates(state.GetDates())
 	hasTable := len(state.GetBoots())+len(state.GetMarks()) > 0
 	if hasTable || witness.IsNewerSet(state.GetStamp().GetSet(), s.table.GetSet()) {
 		s.table.MergeState(state)
@@ -218,12 +221,13 @@ func (s *Store) grantLease(ctx context.Context, request *pb.TierLeaseRequest) (*
 	disks := s.copies.listLeaseDisks()
 	s.mutex.Lock()
 	s.mergeState(&pb.WitnessState{Stamp: &pb.WitnessStamp{Set: request.WitnessSet}})
+	needsSync := s.mergeDates(request.Dates)
 	s.grantor.RecordDisks(disks)
 	grant := s.grantor.GrantLease(request, &s.table)
 	s.updateStorageSets()
 	s.mutex.Unlock()
-	if len(request.StorageSets) > 1 && s.hasJoined() {
-		// The storage nodes may change after this answer, and the node may never get the new contacts.
+	if (needsSync || len(request.StorageSets) > 1) && s.hasJoined() {
+		// With two sets, the storage nodes may change after this answer, and the node may never get the new contacts.
 		return grant, s.waitForSync(ctx)
 	}
 	return grant, nil
@@ -293,7 +297,7 @@ func (s *Store) storeFences(ctx context.Context, request *pb.FenceRequest) (*pb.
 	if err := s.waitForLoad(ctx); err != nil {
 		return nil, err
 	}
-	if clusterID := s.options.Disks.GetClusterID(); clusterID == 0 || len(request.Fences) > 0 && clusterID != request.ClusterId {
+	if clusterID := s.options.Disks.GetClusterID(); clusterID == 0 || (len(request.Fences) > 0 || request.Dates != nil) && clusterID != request.ClusterId {
 		return nil, object.NewError(object.Conflict, "the node's disks have the cluster ID %016x, expected %016x", clusterID, request.ClusterId)
 	}
 	if s.options.GetKey() == nil {
@@ -308,6 +312,8 @@ func (s *Store) storeFences(ctx context.Context, request *pb.FenceRequest) (*pb.
 	// The data disks name the set even if every witness has lost its state.
 	s.mergeState(&pb.WitnessState{Stamp: &pb.WitnessStamp{Set: contacts.GetWitnessSet()}})
 	response, isStored := s.table.StoreFences(request)
+	needsSync := s.mergeDates(request.Dates)
+	response.Dates = s.table.GetDates()
 	s.grantor.DescribeLeases(response)
 	response.StorageSets = slices.Concat(response.StorageSets, s.storageSets.GetSets(), []*pb.StorageSet{{Nodes: contacts.GetStorageNodes()}})
 	response.HasGateways = contacts.GetHasGateways()
@@ -315,7 +321,7 @@ func (s *Store) storeFences(ctx context.Context, request *pb.FenceRequest) (*pb.
 		s.recordChange()
 	}
 	s.mutex.Unlock()
-	if !isStored {
+	if !isStored && !needsSync {
 		return response, nil
 	}
 	return response, s.waitForSync(ctx)
