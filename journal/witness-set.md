@@ -78,4 +78,6 @@ But a cluster runs beside the previous release until it is finalized, and must b
 They go with the support for cluster version 4, as do the copies on the data disks that allow a return to that release. `may_be_outdated` is only read.
 A migration beside an unread disk stores the entry's number minus one without a boot ID, which objects to every earlier boot and confirms none.
 
+Repeating its test 50 times showed that a stop during the first read created a state from no disk at all. The read now fails instead.
+
 That migration trusts any readable file. A clean stop writes the table to every disk, so it is current unless the node crashed and both its files are on failed disks. The node then counts as the one restored witness.

@@ -103,14 +103,16 @@ func (c *diskCopies) mergeAtStart(ctx context.Context, hasState bool) error {
 	for _, disk := range workingDisks {
 		go func() { finished <- c.readDisk(diskKey{disk.DiskId, disk.Path}) }()
 	}
-	ctx, cancel := context.WithTimeout(ctx, diskTimeout)
-	defer cancel()
+	timeout := time.After(diskTimeout)
 	var reads []diskRead
-	for len(reads) < len(workingDisks) && ctx.Err() == nil {
+	for hasTimedOut := false; len(reads) < len(workingDisks) && !hasTimedOut; {
 		select {
 		case read := <-finished:
 			reads = append(reads, read)
+		case <-timeout:
+			hasTimedOut = true
 		case <-ctx.Done():
+			return ctx.Err() // The last write would create a state from the disks that were read so far.
 		}
 	}
 	hasReadAllDisks := len(reads) == len(disks) && !slices.ContainsFunc(reads, func(read diskRead) bool { return read.err != nil })
