@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/clustertime"
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -242,8 +243,14 @@ func (m *Member) acceptClusterID(clusterID uint64) error {
 
 func (m *Member) acceptResponse(response *pb.HeartbeatResponse, requestedAt clock.Reading) {
 	hasStepped := response.Sample.Epoch != m.clusterTime.GetSample().GetEpoch()
+	sample := response.Sample
+	if sample.Dates == nil {
+		// Otherwise every read would derive the ledger from the periods.
+		sample = sample.CloneVT()
+		sample.Dates = clustertime.GetLedger(sample)
+	}
 	m.sampleMutex.Lock()
-	m.clusterTime.SetSample(response.Sample, time.Duration(response.SampleAgeUs)*time.Microsecond, requestedAt)
+	m.clusterTime.SetSample(sample, time.Duration(response.SampleAgeUs)*time.Microsecond, requestedAt)
 	m.isTimeUnreconciled = response.IsTimeUnreconciled
 	m.sampleMutex.Unlock()
 	next := *m.latest.Load()

@@ -41,13 +41,12 @@ type stampedCommand struct {
 // CheckTime returns a retriable error for a change of versions unless the node has a valid time. The sender's time may be
 // many attempts old, and an old time of the node may have missed a step.
 func (s *CommitStamper) CheckTime(key keys.RangeKey, command []byte) error {
-	version := s.GetClusterVersion()
-	if key.GetSpace() != keys.SpaceObject || !objectstate.NeedsCommitTime(command, version) {
+	if key.GetSpace() != keys.SpaceObject || !objectstate.NeedsCommitTime(command) {
 		return nil
 	}
 	// Nodes of the fourth release grant no time.
 	stamp, isValid := s.GetTime()
-	if isValid || stamp != nil && version == clusterversion.Version4 || !objectstate.DatesVersions(command) {
+	if isValid || stamp != nil && s.GetClusterVersion() == clusterversion.Version4 || !objectstate.DatesVersions(command) {
 		return nil
 	}
 	return object.NewError(object.ServiceUnavailable, "the node has not received the cluster time in the last %v", clustertime.MaxTimeAge)
@@ -55,7 +54,7 @@ func (s *CommitStamper) CheckTime(key keys.RangeKey, command []byte) error {
 
 // StampCommand implements replica.Stamper.
 func (s *CommitStamper) StampCommand(key keys.RangeKey, command []byte, receiver replica.ResultReceiver) ([]byte, replica.ResultReceiver) {
-	if key.GetSpace() != keys.SpaceObject || !objectstate.NeedsCommitTime(command, s.GetClusterVersion()) {
+	if key.GetSpace() != keys.SpaceObject || !objectstate.NeedsCommitTime(command) {
 		return nil, receiver
 	}
 	// The command is registered first, so that no read which arrives after its time can pass it.

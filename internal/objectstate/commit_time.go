@@ -28,8 +28,7 @@ type commitTime struct {
 }
 
 // NeedsCommitTime reports whether the leader must append a pb.CommitTime to an encoded command.
-// From clusterVersion 4 that includes a command of version 3, whose sender has not learned of the finalization yet.
-func NeedsCommitTime(command []byte, clusterVersion clusterversion.Version) bool {
+func NeedsCommitTime(command []byte) bool {
 	var version uint64
 	for len(command) > 0 {
 		number, wireType, tagSize := protowire.ConsumeTag(command)
@@ -45,7 +44,7 @@ func NeedsCommitTime(command []byte, clusterVersion clusterversion.Version) bool
 		}
 		command = command[valueSize:]
 	}
-	return version >= uint64(clusterversion.Version4) || version == uint64(clusterversion.Version3) && clusterVersion >= clusterversion.Version4
+	return version >= uint64(clusterversion.Version4)
 }
 
 // observeCommitTime sets now.commit, and raises the upper bounds of a command that was delayed. Without a stamp, or with one from a

@@ -110,7 +110,7 @@ func TestOnlyCommandsThatCanChangeAVersionNeedACommitTime(t *testing.T) {
 	part := objectstatetest.NewPart(1, 1, startUptime, testVolumeID)
 	needsTime := func(version clusterversion.Version, command *pb.Command) bool {
 		command.RequiredVersion = version
-		return objectstate.NeedsCommitTime(objectstatetest.NewRequest(t, nil, command).Command, version)
+		return objectstate.NeedsCommitTime(objectstatetest.NewRequest(t, nil, command).Command)
 	}
 	require.True(t, needsTime(clusterversion.Version4, objectstatetest.NewPut(makeTime(0), part, nil)))
 	require.False(t, needsTime(clusterversion.Version3, objectstatetest.NewPut(makeTime(0), part, nil)))
@@ -118,6 +118,7 @@ func TestOnlyCommandsThatCanChangeAVersionNeedACommitTime(t *testing.T) {
 	require.False(t, needsTime(clusterversion.Version4, &pb.Command{Operation: &pb.Command_CheckPrecondition{CheckPrecondition: &pb.Empty{}}}))
 }
 
+// The fourth release has logged such commands.
 func TestCommandOfVersion3RepeatsNoUniqueDateAfterFinalization(t *testing.T) {
 	for _, versioning := range []pb.Versioning{pb.Versioning_VERSIONING_NEVER_ENABLED, pb.Versioning_VERSIONING_ENABLED} {
 		for _, isDeletion := range []bool{true, false} {
@@ -128,7 +129,6 @@ func TestCommandOfVersion3RepeatsNoUniqueDateAfterFinalization(t *testing.T) {
 				command = objectstatetest.NewDelete(makeTime(minute), first.Id)
 			}
 			command.RequiredVersion = clusterversion.Version3
-			require.True(t, objectstate.NeedsCommitTime(objectstatetest.NewRequest(t, nil, command).Command, clusterversion.Version4))
 			command.CommitTime = &pb.CommitTime{SampleUptimeUs: startUptime + minute, LatestUptimeUs: startUptime + minute,
 				EarliestWallUs: startWall + minute, LatestWallUs: startWall + minute}
 			if applySuccessfully(t, k.store, "key", command); isDeletion {

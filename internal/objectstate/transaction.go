@@ -54,8 +54,8 @@ func (t *transaction) predatesVersion3() bool { return t.version < clusterversio
 // predatesVersion4 reports whether the command must have the effect that it has in the third release, except for usesCommitTime.
 func (t *transaction) predatesVersion4() bool { return t.version < clusterversion.Version4 }
 
-// usesCommitTime reports whether the command follows the date rules of cluster version 4. A command of version 3 does if its
-// leader has stamped it, which happens only after the finalization.
+// usesCommitTime reports whether the command follows the date rules of cluster version 4. A command of version 3 does if a
+// leader of the fourth release has stamped it.
 func (t *transaction) usesCommitTime() bool { return !t.predatesVersion4() || t.now.commit.isKnown() }
 
 // beginCommand merges the version and the time of a command into the range state.
