@@ -27,14 +27,16 @@ The migration ends at version 4, not 5, and ends its term. The step to version 5
 It also lets `recover` migrate an archive without finalizing version 5.
 
 **Wrong guess:** that the migration needs only heartbeats, the status and the finalization. `recover` of a version 3 archive then waited 90 s and failed. Only the system range
-remembers its witnesses; the other restarted ranges ask the controller for them, and `recover` migrates only when every range serves. The migration now lists the registered witnesses.
+remembers its witnesses; the other restarted ranges ask the controller for them, and `recover` migrated only when every range served. The migration now lists the registered witnesses.
+A range that resumes after a crash can also need the cluster time, so `recover` migrates as soon as no range is lost.
 
 ## Detecting an older release
 
 A node whose disk identity or contacts file predates version 4 asks for the status before it opens its data. It exits if an older controller serves below version 4.
 
-- Waiting for an answer would deadlock a full stop, where no controller exists until the nodes have started. The probe gives up after 3 s, which is the cost of that one start.
-- Probing at every start would add those 3 s to each restart of a whole cluster.
+- Waiting for an answer would deadlock a full stop, where no controller exists until the nodes have started. The probe gives up after 3 s.
+- **That alone failed** with real binaries: after a full stop every node spent those 3 s, and an `upgrade finalize` right after the start gave up first with "does not serve method 3".
+  The node now asks for the status only if a join node refuses a method that this release serves from its first moment.
 - Without an answer, two later checks remain. An older controller's first configuration ends the node. A migration refuses while an older node sends heartbeats, and waits one
   liveness timeout first, because such a gateway may be unregistered.
 

@@ -238,6 +238,7 @@ func (r *recovery) waitForServiceOrLoss(ctx context.Context) ([]keys.Span, error
 		}
 		if len(lost) == 0 {
 			r.sendDestroyedAddresses(ctx, hasDestroyedAddresses)
+			r.migrateRebuiltRanges(ctx)
 		}
 		isServing := servingCount == len(r.spans) && r.isServing(ctx)
 		if isServing && r.unreadableVolumeCount == 0 {
@@ -301,10 +302,6 @@ func (r *recovery) getStatus(ctx context.Context) (*Status, error) {
 // isServing sets unreadableVolumeCount, and disregards it: no rebuild makes a volume readable.
 func (r *recovery) isServing(ctx context.Context) bool {
 	status, err := r.getStatus(ctx)
-	if err == nil && status.AwaitsMigration() {
-		r.migrateRebuiltRanges(ctx)
-		return false
-	}
 	if err == nil {
 		var reconciliation *pb.Reconciliation
 		if reconciliation, err = r.ReconcileRanges(ctx); err == nil {

@@ -53,9 +53,12 @@ func (c *Client) FinalizeUpgrade(ctx context.Context, options *pb.UpgradeOptions
 }
 
 // migrateRebuiltRanges migrates the data if a recovery has rebuilt a range of an older cluster version. Such a cluster
-// has usually lost nodes and disks too.
+// has usually lost nodes and disks too. Its other ranges may resume only afterwards, because they need the cluster time.
 func (r *recovery) migrateRebuiltRanges(ctx context.Context) {
-	if len(r.listLosses()) == 0 {
+	if r.spans[0].state != spanServing || len(r.listLosses()) == 0 {
+		return
+	}
+	if status, err := r.getStatus(ctx); err != nil || !status.AwaitsMigration() {
 		return
 	}
 	revoked, err := r.MigrateData(ctx, &pb.UpgradeOptions{SkipsAbsentNodes: true, SkipsFailedDisks: true})

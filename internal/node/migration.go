@@ -2,12 +2,16 @@ package node
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/rangestore/rangestore/internal/admin"
 	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/rpc"
 )
 
 const (
@@ -17,6 +21,13 @@ const (
 	statusProbeTimeout = 3 * time.Second
 	upgradeLogInterval = 10 * time.Second
 )
+
+// confirmRelease succeeds from the start of a node. The releases before cluster version 5 answer it with an error.
+var confirmRelease = rpc.NewMethod[pb.Empty, pb.Empty](163, rpc.LaneBackground)
+
+func announceRelease(server *rpc.Server) {
+	confirmRelease.Handle(server, func(context.Context, *pb.Empty) (*pb.Empty, error) { return &pb.Empty{}, nil })
+}
 
 // approveDiskMigration precedes the first write to storage disks from before clusterversion.MinServing.
 func (n *Node) approveDiskMigration(isFormat1 bool) error {
@@ -38,12 +49,33 @@ func (n *Node) approveStoreMigration(file contactsFile) error {
 // controller no release serves, and the cluster may need this node to elect one. Should an older one take over later,
 // its first configuration ends this node.
 func (n *Node) checkRunningRelease() error {
+	if !n.hasEarlierJoinNode() {
+		return nil
+	}
 	ctx, cancel := context.WithTimeout(context.Background(), statusProbeTimeout)
 	defer cancel()
 	if status, err := admin.GetStatus(ctx, n.metadata); err == nil {
 		return status.CheckRelease()
 	}
 	return nil
+}
+
+// hasEarlierJoinNode reports whether a join node runs a release from before cluster version 5. None does after a full stop.
+func (n *Node) hasEarlierJoinNode() bool {
+	ctx, cancel := context.WithTimeout(context.Background(), releaseProbeTimeout)
+	defer cancel()
+	var isFound atomic.Bool
+	var probes sync.WaitGroup
+	for _, address := range n.options.JoinAddresses {
+		probes.Go(func() {
+			_, err := confirmRelease.Call(ctx, n.client, address, &pb.Empty{})
+			if err != nil && !errors.Is(err, rpc.ErrUnreachable) && ctx.Err() == nil {
+				isFound.Store(true)
+			}
+		})
+	}
+	probes.Wait()
+	return isFound.Load()
 }
 
 // waitForUpgrade precedes the irreversible migration from format 1. It returns once the upgrade has evidently begun: no

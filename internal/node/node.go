@@ -157,6 +157,7 @@ func (n *Node) startTransport() (err error) {
 		n.address = cmp.Or(options.AdvertisedAddress, options.ListenAddress)
 		n.server = rpc.NewServer(n.address, n.credentials, options.Logger)
 		admin.AnnounceStartup(n.server, n.address)
+		announceRelease(n.server)
 		n.server.Start(listener)
 		n.closeOnStop(n.server.Close)
 	}

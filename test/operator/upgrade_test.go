@@ -120,13 +120,10 @@ func TestOlderReleaseIsUpgradedOnlyThroughAFullStop(t *testing.T) {
 		node.Arguments[0] = cluster.Executable
 		require.NoError(t, node.Start())
 	}
-	waitUntil(t, "every node has reported", func() bool {
-		status, err := admin.GetStatus(t.Context(), cluster.Admin.Metadata)
-		return err == nil && !slices.ContainsFunc(status.Nodes, func(node admin.NodeStatus) bool { return !node.Live })
-	})
+	// The command follows the start at once.
+	requireFailure(t, "not supported by "+overlooked.Name, "upgrade", "finalize", "--skip-absent-nodes", "--dir", cluster.Directory)
 	requireUnservedData(t, cluster, cluster.Endpoints[:3]...)
 	waitUntil(t, "the older gateway stops serving", func() bool { return !passesProbe(overlooked, "ready") })
-	requireFailure(t, "not supported by "+overlooked.Name, "upgrade", "finalize", "--skip-absent-nodes", "--dir", cluster.Directory)
 
 	overlooked.Kill()
 	waitUntil(t, "the stopped node is not live", func() bool {
