@@ -33,9 +33,6 @@ func getVolume(ctx context.Context, querySystem systemReader, volumeID uint64) (
 // otherwise returns object.Conflict.
 func (c *Client) PutVolume(ctx context.Context, volume *pb.Volume) error {
 	command := &pb.SystemCommand{Operation: &pb.SystemCommand_PutVolume{PutVolume: volume}}
-	if volume.HasLargeCopies || volume.ReencodingUptimeUs != 0 {
-		command.RequiredVersion = clusterversion.Version3
-	}
 	if volume.TracksFormerMembers {
 		command.RequiredVersion = clusterversion.Version5
 	}

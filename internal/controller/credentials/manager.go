@@ -25,7 +25,6 @@ type Term interface {
 	LogAudit(message string, attributes ...any)
 	ProposeCommand(command *pb.SystemCommand) (*pb.SystemResult, error)
 	ReadView(read func(statemachine.View) error) error
-	RequireThirdVersion(command *pb.SystemCommand, feature string) error
 }
 
 // Nodes is the part of *nodes.Registry that this package uses.

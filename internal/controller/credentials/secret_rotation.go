@@ -59,8 +59,7 @@ func (m *KeyManager) revertRotation(unfinished []byte, addresses []string) (reve
 
 func makeReplacement(wrapped []byte) *pb.SystemCommand {
 	command := &pb.SystemCommand{
-		RequiredVersion: clusterversion.Version3,
-		Operation:       &pb.SystemCommand_ReplaceWrappedKey{ReplaceWrappedKey: wrapped},
+		Operation: &pb.SystemCommand_ReplaceWrappedKey{ReplaceWrappedKey: wrapped},
 	}
 	if clusterkey.DescribeDataKeys(wrapped).Count > 1 {
 		command.RequiredVersion = clusterversion.Version5

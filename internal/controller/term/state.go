@@ -14,16 +14,6 @@ import (
 	"github.com/rangestore/rangestore/internal/wakeup"
 )
 
-// RequireThirdVersion sets the required version of a command that uses feature, or refuses it.
-func (t *Term) RequireThirdVersion(command *pb.SystemCommand, feature string) error {
-	if version := t.confirmed.Load().Config.GetClusterVersion(); version < clusterversion.Version3 {
-		return object.NewError(object.InvalidRequest,
-			"%s needs cluster version %d, but the cluster has version %d: run `rangestore upgrade finalize`", feature, clusterversion.Version3, version)
-	}
-	command.RequiredVersion = clusterversion.Version3
-	return nil
-}
-
 // MinReadInterval caps the linearizable reads of the system range at 200 a second, however many
 // nodes send heartbeats.
 const MinReadInterval = 5 * time.Millisecond

@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/rangestore/rangestore/internal/buffer"
-	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
@@ -132,7 +131,7 @@ func (w *Worker) moveChunk(ctx context.Context, source, target *pb.Volume, chunk
 		Chunk: chunk.reference, SourceVolumeId: source.Id, TargetVolumeId: target.Id, ReencodingUptimeUs: target.ReencodingUptimeUs,
 	}
 	_, err = w.options.Metadata.Propose(ctx, move.Chunk.Owner.RangeKey, &pb.Command{
-		Time: w.options.Cluster.GetTime(), RequiredVersion: clusterversion.Version3, Operation: &pb.Command_MoveChunk{MoveChunk: move},
+		Time: w.options.Cluster.GetTime(), Operation: &pb.Command_MoveChunk{MoveChunk: move},
 	})
 	if !errors.Is(err, object.Conflict) {
 		return err == nil, err
