@@ -24,3 +24,5 @@ That stays open while such gateways run: `TestKnownIssueFormerGatewayAnswersARep
 | Refuse such copies | `rclone sync` fails, as above |
 
 A later check showed that `aws s3 cp` onto the same key still replaces a concurrent write from 8 MiB, where it uses UploadPartCopy. Each of those requests is linearizable, and the completion is an unconditional write. Guarding it would answer 412 to a request without a condition, so only the manual changed, which had not named CopyObject.
+
+**Closed.** That release no longer runs beside this one, and the test went with it: see [one predecessor](one-predecessor.md).

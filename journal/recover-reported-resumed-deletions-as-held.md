@@ -15,3 +15,5 @@
 **No safe fix remains,** by a reading of the code. Surveys and rebuilds see only a range's state, and the only command of version 3 that could mark it is `mark_recovered` with a higher epoch. That seals every volume, and withholds the cluster time until another reconciliation. Giving `delete_findings` this effect would make the replicas of the two releases diverge.
 
 **Tests.** `TestResumedObjectRangeEndsTheLossOfTheSystemRange`, `TestKnownIssueSystemLossStaysReportedAtClusterVersion3`.
+
+**Since replaced.** No cluster serves at version 3 now, so `range resume-deletions` always acknowledges the loss, and the inference is deleted: see [one predecessor](one-predecessor.md).
