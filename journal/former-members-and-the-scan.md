@@ -53,6 +53,10 @@ or can become referenced, and no releasable disk may hold a needed shard. At the
 
 The model is of the rule and not of the planner, whose own tests and those of `repair` on real member files cover the wiring.
 
+On real processes (3 metadata and 6 storage nodes), two holders of a locked object were restored from older images while the third stayed down. On ce83044 its decommission ended at once,
+`status` was healthy, and the object was lost with that node's disk. With this rule the decommission waited and named the key, and ended 11 s after the node had returned, with the object
+readable. It did the same at cluster version 4, after ce83044 had rebuilt the volume.
+
 ## Wrong guesses
 
 - I expected the model to detect an unnamed replaced disk at once. It did not in 4,000 histories, because the rule for unread disks also prevents that loss.
@@ -61,6 +65,7 @@ The model is of the rule and not of the planner, whose own tests and those of `r
 - After a failover, moves began before the disks were inspected. No member was known to be complete yet, so their targets needed a scan, and a healthy drain showed 8 to 11 of
   63 volumes as degraded. The comparison of all members had hidden that. Repairs now wait for a running inspection if no member is usable.
 - The scan first waited without a limit for the archive. A simulation test that blocks the witnesses, and so the archive, then never became healthy after a restart of the storage nodes.
+- A member on the previous release could at first be verified only by its digest, which one orphan chunk changes. A decommission beside such nodes never ended; the scan now lists their members.
 - Moved members stay on their disks until a scan, so the rebalancer would have kept moving from the same disk. It subtracts their size.
 
 ## Cost
