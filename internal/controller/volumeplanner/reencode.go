@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/backoff"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -147,7 +148,8 @@ func (p *Planner) startMove(v *volume, uptime int64) {
 
 func (p *Planner) finishReencoding(v *volume, hasProgress bool) {
 	state := p.copiedVolumes[v]
-	if state.delay = min(max(2*state.delay, minReencodingDelay), maxReencodingDelay); hasProgress {
+	state.delay = backoff.Policy[time.Duration]{Min: minReencodingDelay, Max: maxReencodingDelay}.GetNextDelay(state.delay)
+	if hasProgress {
 		state.delay = 0
 	}
 	state.isRunning, state.retryAt = false, p.now+state.delay

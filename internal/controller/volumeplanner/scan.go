@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/backoff"
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/controller/referencescan"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -259,7 +260,8 @@ func (p *Planner) finishReferenceScan(v *volume, outcome *failedScan, duration t
 	if assessment.Scan == volumestate.ScanNotNeeded && assessment.Uncompared == 0 {
 		p.setFailedScan(v, nil)
 	} else {
-		outcome.delay = min(max(2*outcome.delay, minRescanDelay), max(maxRetryDelay, scanIdleFactor*duration))
+		policy := backoff.Policy[time.Duration]{Min: minRescanDelay, Max: max(maxRetryDelay, scanIdleFactor*duration)}
+		outcome.delay = policy.GetNextDelay(outcome.delay)
 		outcome.retryAt = p.now + outcome.delay
 		p.setFailedScan(v, outcome)
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/backoff"
 	"github.com/rangestore/rangestore/internal/slotset"
 	"github.com/rangestore/rangestore/internal/volumestate"
 )
@@ -324,10 +325,14 @@ func (p *Planner) startNodeTask(n *node, load int, task func(context.Context) (f
 	})
 }
 
+func getRetryPolicy() backoff.Policy[time.Duration] {
+	return backoff.Policy[time.Duration]{Min: minRetryDelay, Max: maxRetryDelay}
+}
+
 func (p *Planner) recordFailure(v *volume, cause string) {
 	p.blockingCauses[v] = cause
 	delete(p.moves, v)
-	v.retryAt = p.now + min(minRetryDelay<<min(v.failureCount, 10), maxRetryDelay)
+	v.retryAt = p.now + getRetryPolicy().GetDelay(int(v.failureCount))
 	// The count must keep changing, because it also selects the next slot to try.
 	if v.failureCount++; v.failureCount == 0 {
 		v.failureCount = 16

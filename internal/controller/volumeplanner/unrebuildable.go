@@ -31,7 +31,7 @@ func (p *Planner) recordSkippedChunks(v *volume, slot int, result *pb.VolumeTask
 		if cause != skipped.cause {
 			p.logger.Warn("volume repair skipped chunks", "volume_id", v.id, "slot", slot, "cause", cause)
 		}
-		skipped.delay = min(max(2*skipped.delay, minRetryDelay), maxRetryDelay)
+		skipped.delay = getRetryPolicy().GetNextDelay(skipped.delay)
 		skipped.slots, skipped.lastSlot, skipped.cause, skipped.retryAt = skipped.slots|1<<slot, slot, cause, p.now+skipped.delay
 		if result.HasUnreadRecords { // Read errors can end at any time, so every slot is healed once per delay.
 			skipped.retryAt = p.now + max(skipped.delay/time.Duration(skipped.slots.GetCount()), minRetryDelay)
