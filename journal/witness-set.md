@@ -40,6 +40,9 @@ These were found on paper before the code. The last column says what now checks 
 
 The last fix relies on a peer that knows the newer set. The former rules had the same gap, without that fix.
 
+The damage matrix found one more. A read error in the marks file made the node a new witness. A running node never reads that file, so the error showed only at a restart,
+while the other two nodes were down. Unreadable marks are now skipped like damaged ones, and a running node reads its state file every second.
+
 ## Model checks
 
 Both run the real `Changer`, `Table` and `Quorum`, with calls that reach random subsets, interrupted changes, and one restored or destroyed witness.

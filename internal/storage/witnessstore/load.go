@@ -80,7 +80,8 @@ func (s *Store) readState() (*stateFiles, error) {
 	return files, nil
 }
 
-// mergeStateFiles gives files the stored ID, unless a boot, a fence, the set or the whole marks file is lost.
+// mergeStateFiles gives files the stored ID, unless a boot, a fence or the set is lost, or the marks file is missing.
+// Its unreadable blocks are skipped like damaged ones.
 func (s *Store) mergeStateFiles(files *stateFiles, stateFrames []*pb.WitnessFrame) error {
 	markFrames, marksErr := readFrames(s.options.FS, files.paths[0]+marksSuffix)
 	if marksErr != nil && !diskerror.IsDamage(marksErr) {
@@ -101,7 +102,7 @@ func (s *Store) mergeStateFiles(files *stateFiles, stateFrames []*pb.WitnessFram
 		s.mergeState(&pb.WitnessState{Stamp: frame.State.GetStamp(), Boots: frame.State.GetBoots(), Marks: fences,
 			Dates: frame.State.GetDates()})
 		s.mergeStorageSets(frame.StorageSets)
-		if id := frame.State.GetStamp().GetWitnessId(); id != 0 && isComplete && marksErr == nil {
+		if id := frame.State.GetStamp().GetWitnessId(); id != 0 && isComplete && !errors.Is(marksErr, fs.ErrNotExist) {
 			files.id, files.isIntact, s.table.ID = id, true, id
 			return nil
 		}

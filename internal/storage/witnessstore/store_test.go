@@ -335,6 +335,19 @@ func TestWitnessWithoutItsStateIsAnotherMember(t *testing.T) {
 	}
 }
 
+func TestUnreadableMarksKeepTheID(t *testing.T) {
+	n := newTestNode(t, ".")
+	n.submitClaims(makeClaims(1, 1, 10)...)
+	id := n.getID()
+	n.fileSystem.SetInterceptor(func(operation volumefile.Operation, path string) error {
+		if operation == volumefile.OperationRead && strings.HasSuffix(path, marksSuffix) {
+			return syscall.EIO
+		}
+		return nil
+	})
+	require.Equal(t, id, n.getID())
+}
+
 func TestRunningWitnessRestoresRemovedFilesAndOtherwiseWritesNothing(t *testing.T) {
 	for _, suffix := range []string{"", marksSuffix} {
 		n := newTestNode(t, ".")
