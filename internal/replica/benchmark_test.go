@@ -22,7 +22,7 @@ func getProcessCPUTime(b *testing.B) time.Duration {
 }
 
 func startDiskCluster(b *testing.B, rangeCount, keysPerRange int) *testCluster {
-	c := newTestCluster(b, 3, func() vfs.FS { return nil })
+	c := newLoopbackCluster(b, 3, func() vfs.FS { return nil })
 	c.bootstrapRanges(rangeCount, keysPerRange)
 	for index := range rangeCount {
 		c.waitForLeader(makeTestKey(index * keysPerRange))

@@ -178,22 +178,24 @@ func TestOverloadIsRefusedWithSlowDown(t *testing.T) {
 
 // The new replica never receives its snapshot, and the caller's context has no deadline, as after an RPC.
 func TestChangeEndsAtTheTimeoutOfItsRequest(t *testing.T) {
-	c, key := startTestCluster(t, 4, 1), makeTestKey(0)
-	methodSnapshot.Handle(c.nodes[3].server, func(context.Context, *pb.SnapshotRequest) (*pb.SnapshotResponse, error) {
-		return nil, object.NewError(object.Conflict, "the range overlaps a local replica")
+	runInSimulatedTime(t, func(t *testing.T) {
+		c, key := startTestCluster(t, 4, 1), makeTestKey(0)
+		methodSnapshot.Handle(c.nodes[3].server, func(context.Context, *pb.SnapshotRequest) (*pb.SnapshotResponse, error) {
+			return nil, object.NewError(object.Conflict, "the range overlaps a local replica")
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+		defer cancel()
+		waitUntil(t, func() error {
+			leader := c.waitForLeader(key).getStore()
+			location, _ := leader.LocateRange(key)
+			_, err := leader.ChangeRange(ctx, &pb.ChangeRangeRequest{RangeId: location.Range.RangeId, Generation: location.Range.Generation,
+				Voters: makeVoters(c.getStores()...), TimeoutUs: time.Second.Microseconds()})
+			require.NoError(t, ctx.Err())
+			if require.Error(t, err); strings.Contains(err.Error(), "interrupted") {
+				return nil
+			}
+			return err
+		})
+		require.Len(t, c.changeRange(key, &pb.ChangeRangeRequest{Voters: makeVoters(c.getStores()[:3]...)}).Range.Replicas, 3)
 	})
-	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
-	defer cancel()
-	waitUntil(t, func() error {
-		leader := c.waitForLeader(key).getStore()
-		location, _ := leader.LocateRange(key)
-		_, err := leader.ChangeRange(ctx, &pb.ChangeRangeRequest{RangeId: location.Range.RangeId, Generation: location.Range.Generation,
-			Voters: makeVoters(c.getStores()...), TimeoutUs: time.Second.Microseconds()})
-		require.NoError(t, ctx.Err())
-		if require.Error(t, err); strings.Contains(err.Error(), "interrupted") {
-			return nil
-		}
-		return err
-	})
-	require.Len(t, c.changeRange(key, &pb.ChangeRangeRequest{Voters: makeVoters(c.getStores()[:3]...)}).Range.Replicas, 3)
 }

@@ -13,6 +13,7 @@ import (
 	"os"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -24,6 +25,7 @@ import (
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
+	"github.com/rangestore/rangestore/internal/rpc/rpctest"
 	"github.com/rangestore/rangestore/internal/statemachine"
 )
 
@@ -38,9 +40,31 @@ func newTestLogger(address string) *slog.Logger {
 	return slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelDebug})).With("store", address)
 }
 
-// testCluster runs stores with their goroutines, over loopback RPC.
+// runInSimulatedTime runs test in parallel with others, in a synctest bubble. Time advances only while all its
+// goroutines wait, so a busy machine expires no timeout. A goroutine that waits for a mutex stops the time.
+func runInSimulatedTime(t *testing.T, test func(*testing.T)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		// A closed RPC client's goroutines end only after their reconnection delay.
+		t.Cleanup(func() { time.Sleep(time.Minute) })
+		test(t)
+	})
+}
+
+// testClock has an origin in the test's time, which may be simulated.
+type testClock struct {
+	clock.Local
+	origin time.Time
+}
+
+func (c *testClock) GetMonotonic() time.Duration { return time.Since(c.origin) }
+
+// testCluster runs stores with their goroutines, over RPC.
 type testCluster struct {
 	t     testing.TB
+	clock testClock
+	// dial is nil for TCP.
+	dial  func(context.Context, string) (net.Conn, error)
 	nodes []*testNode
 	// chooseFault, if set, selects the fault to inject into each request.
 	chooseFault atomic.Pointer[func(from, to *testNode) rpc.Fault]
@@ -51,10 +75,11 @@ type testNode struct {
 	index              int
 	address, directory string
 	fs                 vfs.FS
-	// listener stays open across restarts, so that no other process can take the port.
-	listener *net.TCPListener
-	server   *rpc.Server
-	client   *rpc.Client
+	// listener is open also while the node is down, so that a call to it hangs. openListener replaces a closed one.
+	listener     net.Listener
+	openListener func() net.Listener
+	server       *rpc.Server
+	client       *rpc.Client
 	// failures, if set, receives the errors that would fail the test.
 	failures chan error
 	// mayQuarantine is Options.MayQuarantine.
@@ -64,20 +89,52 @@ type testNode struct {
 	isResumePending atomic.Bool
 }
 
-// newTestCluster starts nodeCount empty stores. newFS returns nil for the real disk.
+// newTestCluster starts nodeCount empty stores on a network in memory. newFS returns nil for the real disk.
 func newTestCluster(t testing.TB, nodeCount int, newFS func() vfs.FS) *testCluster {
-	c := &testCluster{t: t}
+	network := new(rpctest.MemoryNetwork)
+	c := &testCluster{t: t, dial: network.DialAddress}
 	for index := range nodeCount {
-		listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
-		require.NoError(t, err)
-		node := &testNode{cluster: c, index: index, address: listener.Addr().String(), listener: listener, fs: newFS(), directory: "/store"}
-		if node.fs == nil {
-			node.directory = t.TempDir()
-		}
-		c.nodes = append(c.nodes, node)
+		c.addNode(newFS(), func() net.Listener { return network.ListenAt(fmt.Sprintf("store-%d:1", index)) })
 	}
-	t.Cleanup(func() {
-		if t.Failed() {
+	c.startStores()
+	return c
+}
+
+// newLoopbackCluster is newTestCluster over TCP, which needs real time.
+func newLoopbackCluster(t testing.TB, nodeCount int, newFS func() vfs.FS) *testCluster {
+	c := &testCluster{t: t}
+	for range nodeCount {
+		// This descriptor keeps other processes from taking the port.
+		socket, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+		require.NoError(t, err)
+		t.Cleanup(func() { socket.Close() })
+		c.addNode(newFS(), func() net.Listener {
+			file, err := socket.File()
+			require.NoError(t, err)
+			defer file.Close()
+			listener, err := net.FileListener(file)
+			require.NoError(t, err)
+			return listener
+		})
+	}
+	c.startStores()
+	return c
+}
+
+func (c *testCluster) addNode(fs vfs.FS, openListener func() net.Listener) {
+	node := &testNode{cluster: c, index: len(c.nodes), fs: fs, directory: "/store",
+		listener: openListener(), openListener: openListener}
+	node.address = node.listener.Addr().String()
+	if fs == nil {
+		node.directory = c.t.TempDir()
+	}
+	c.nodes = append(c.nodes, node)
+}
+
+func (c *testCluster) startStores() {
+	c.clock.origin = time.Now().Add(-time.Second)
+	c.t.Cleanup(func() {
+		if c.t.Failed() {
 			c.logReplicas()
 		}
 		for _, node := range c.nodes {
@@ -88,7 +145,6 @@ func newTestCluster(t testing.TB, nodeCount int, newFS func() vfs.FS) *testClust
 	for _, node := range c.nodes {
 		node.startStore()
 	}
-	return c
 }
 
 // logReplicas logs the last published status of each replica.
@@ -136,17 +192,10 @@ func (n *testNode) startStore() {
 	credentials, err := rpc.NewCredentials([]byte("the secret of the test cluster"))
 	require.NoError(t, err)
 	n.server = rpc.NewServer(n.address, credentials, slog.New(slog.DiscardHandler))
-	n.client = rpc.NewClient(rpc.ClientOptions{Credentials: credentials, ChooseFault: func(address string, _ rpc.MethodID) rpc.Fault {
-		for _, recipient := range n.cluster.nodes {
-			if choose := n.cluster.chooseFault.Load(); choose != nil && recipient.address == address {
-				return (*choose)(n, recipient)
-			}
-		}
-		return rpc.Fault{}
-	}})
+	n.client = rpc.NewClient(rpc.ClientOptions{Credentials: credentials, Dial: n.cluster.dial, ChooseFault: n.chooseFault})
 	s, err := Open(Options{
 		OnHistoryChange: n.resumeRanges, MayQuarantine: n.mayQuarantine,
-		Directory: n.directory, FS: n.fs, Address: n.address, Server: n.server, Client: n.client, Clock: &clock.Local{},
+		Directory: n.directory, FS: n.fs, Address: n.address, Server: n.server, Client: n.client, Clock: &n.cluster.clock,
 		NewMachine: newAppendMachine, Logger: newTestLogger(n.address), OnFatal: func(err error) {
 			if n.failures == nil {
 				t.Errorf("store %d failed: %v", n.index, err)
@@ -159,12 +208,16 @@ func (n *testNode) startStore() {
 	s.SetClusterVersion(clusterversion.Latest)
 	n.store.Store(s)
 	n.resumeRanges()
-	file, err := n.listener.File()
-	require.NoError(t, err)
-	defer file.Close()
-	listener, err := net.FileListener(file)
-	require.NoError(t, err)
-	n.server.Start(listener)
+	n.server.Start(n.listener)
+}
+
+func (n *testNode) chooseFault(address string, _ rpc.MethodID) rpc.Fault {
+	for _, recipient := range n.cluster.nodes {
+		if choose := n.cluster.chooseFault.Load(); choose != nil && recipient.address == address {
+			return (*choose)(n, recipient)
+		}
+	}
+	return rpc.Fault{}
 }
 
 // resumeRanges acts as if no witness had an objection.
@@ -188,7 +241,7 @@ func (n *testNode) stopStore() {
 			require.NoError(n.cluster.t, s.Close())
 		}
 		n.server.Close()
-		n.server = nil
+		n.server, n.listener = nil, n.openListener()
 	}
 }
 

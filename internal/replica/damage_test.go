@@ -37,7 +37,8 @@ type readFault struct {
 	err  error
 }
 
-// damageCluster has three stores whose records are all in tables, and none in a cache.
+// damageCluster has three stores whose records are all in tables, and none in a cache. It needs real time:
+// after a read error a store sleeps, and may hold the mutex of a replica.
 type damageCluster struct {
 	*testCluster
 	t      *testing.T
@@ -46,7 +47,7 @@ type damageCluster struct {
 
 func startDamageCluster(t *testing.T, newFS func() vfs.FS) *damageCluster {
 	t.Parallel()
-	c, content := &damageCluster{testCluster: newTestCluster(t, 3, newFS), t: t}, rand.NewChaCha8([32]byte{})
+	c, content := &damageCluster{testCluster: newLoopbackCluster(t, 3, newFS), t: t}, rand.NewChaCha8([32]byte{})
 	c.bootstrapRanges(damageRangeCount, 100)
 	for _, key := range listDamageKeys() {
 		command := make([]byte, 4<<10)
@@ -466,20 +467,21 @@ func TestUnreadableLogEntryQuarantinesWithoutPanic(t *testing.T) {
 }
 
 func TestUnknownEntryKindStopsStoreWithoutQuarantine(t *testing.T) {
-	t.Parallel()
-	c, key := startTestCluster(t, 1, 1), makeTestKey(0)
-	node, s := c.waitForLeader(key), c.nodes[0].getStore()
-	node.failures = make(chan error, 1)
-	r := s.registry.findByKey(key)
-	r.updateUnderMutex(func() { require.NoError(t, r.node.Propose([]byte{0xff})) })
-	for range 2 {
-		err := <-node.failures
-		require.ErrorIs(t, err, clusterversion.ErrUnsupported)
-		require.NotErrorIs(t, err, ErrQuarantined)
-		node.stopStore()
-		node.startStore()
-		require.Equal(t, s.storeID, node.getStore().storeID)
-	}
+	runInSimulatedTime(t, func(t *testing.T) {
+		c, key := startTestCluster(t, 1, 1), makeTestKey(0)
+		node, s := c.waitForLeader(key), c.nodes[0].getStore()
+		node.failures = make(chan error, 1)
+		r := s.registry.findByKey(key)
+		r.updateUnderMutex(func() { require.NoError(t, r.node.Propose([]byte{0xff})) })
+		for range 2 {
+			err := <-node.failures
+			require.ErrorIs(t, err, clusterversion.ErrUnsupported)
+			require.NotErrorIs(t, err, ErrQuarantined)
+			node.stopStore()
+			node.startStore()
+			require.Equal(t, s.storeID, node.getStore().storeID)
+		}
+	})
 }
 
 func TestOnlyQuarantinesOfTheClusterAreListed(t *testing.T) {

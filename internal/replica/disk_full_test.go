@@ -95,6 +95,7 @@ func TestDiskThatFillsDuringOpenIsNotCorruption(t *testing.T) {
 
 // The failures are in the tables of the builder, of the snapshot that it sends, and of the relocated source.
 func TestRebuildKeepsItsOnlySourceWhicheverStagedTableFillsTheDisk(t *testing.T) {
+	t.Parallel()
 	node := startFilledCluster(t, 1).nodes[0]
 	expected := readRecords(t, node.getStore(), objectSpan)
 	fenceStores(t, objectSpan, firstEpoch, node.getStore())

@@ -41,7 +41,8 @@ type listOperation struct {
 // replicas and split ranges, and while messages are delayed, dropped and duplicated.
 func TestHistoryIsLinearizableUnderFaults(t *testing.T) {
 	t.Parallel()
-	c := startTestCluster(t, 4, 1)
+	c := newLoopbackCluster(t, 4, newMemoryFS)
+	c.bootstrapRanges(1, 100)
 	c.waitForConvergence()
 	origin := time.Now()
 	ctx, cancel := context.WithCancel(t.Context())

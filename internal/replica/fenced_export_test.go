@@ -45,25 +45,27 @@ func countExports(t *testing.T, s *Store) int {
 }
 
 func TestUnsurveyedReplicaIsExportedBeforeItIsOverwrittenOrDeleted(t *testing.T) {
-	c := startFilledCluster(t, 3)
-	source, overwritten, deleted := c.nodes[0].getStore(), c.nodes[1].getStore(), c.nodes[2].getStore()
-	expected := readRecords(t, source, objectSpan)
-	fenceStores(t, objectSpan, firstEpoch, c.getStores()...)
-	require.NoError(t, source.MarkReplicasSurveyed(firstEpoch, acceptCommand))
-	// A later recovery prefers the range of firstEpoch to this replica.
-	require.NoError(t, deleted.MarkReplicasSurveyed(witness.GetNextRebuildEpoch(firstEpoch), acceptCommand))
-	require.NoError(t, rebuildFromRange1(t, source, makeRebuiltRecord(10, objectSpan, firstEpoch, source, overwritten)))
-	require.NoError(t, deleted.DeleteFencedReplica(1))
+	runInSimulatedTime(t, func(t *testing.T) {
+		c := startFilledCluster(t, 3)
+		source, overwritten, deleted := c.nodes[0].getStore(), c.nodes[1].getStore(), c.nodes[2].getStore()
+		expected := readRecords(t, source, objectSpan)
+		fenceStores(t, objectSpan, firstEpoch, c.getStores()...)
+		require.NoError(t, source.MarkReplicasSurveyed(firstEpoch, acceptCommand))
+		// A later recovery prefers the range of firstEpoch to this replica.
+		require.NoError(t, deleted.MarkReplicasSurveyed(witness.GetNextRebuildEpoch(firstEpoch), acceptCommand))
+		require.NoError(t, rebuildFromRange1(t, source, makeRebuiltRecord(10, objectSpan, firstEpoch, source, overwritten)))
+		require.NoError(t, deleted.DeleteFencedReplica(1))
 
-	require.Zero(t, countExports(t, source))
-	for _, node := range c.nodes[1:] {
-		node.restartAfterCrash()
-		require.Empty(t, node.getStore().ListFencedRanges())
-		require.Equal(t, 1, countExports(t, node.getStore()))
-		exported := readExportOfRange1(t, node.getStore())
-		require.Subset(t, exported, expected)
-		require.Contains(t, exported, string(makeLocalKey(prefixFenced, 1)))
-	}
+		require.Zero(t, countExports(t, source))
+		for _, node := range c.nodes[1:] {
+			node.restartAfterCrash()
+			require.Empty(t, node.getStore().ListFencedRanges())
+			require.Equal(t, 1, countExports(t, node.getStore()))
+			exported := readExportOfRange1(t, node.getStore())
+			require.Subset(t, exported, expected)
+			require.Contains(t, exported, string(makeLocalKey(prefixFenced, 1)))
+		}
+	})
 }
 
 // usageFS reports a disk of 100 GiB.
@@ -77,31 +79,35 @@ func (f usageFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
 }
 
 func TestNearlyFullDiskKeepsAFencedReplicaOrItsExport(t *testing.T) {
-	node := startFilledCluster(t, 1).nodes[0]
-	fenceStores(t, objectSpan, firstEpoch, node.getStore())
-	fileSystem := node.fs
-	restartWithSpace := func(availableBytes uint64) *Store {
-		node.stopStore()
-		node.fs = usageFS{fileSystem, availableBytes}
-		node.startStore()
-		return node.getStore()
-	}
-	require.ErrorIs(t, restartWithSpace(900<<20).DeleteFencedReplica(1), object.StorageFull)
-	require.Len(t, node.getStore().ListFencedRanges(), 1)
-	require.NoError(t, restartWithSpace(4<<30).DeleteFencedReplica(1))
-	require.Equal(t, 1, countExports(t, restartWithSpace(900<<20)))
+	runInSimulatedTime(t, func(t *testing.T) {
+		node := startFilledCluster(t, 1).nodes[0]
+		fenceStores(t, objectSpan, firstEpoch, node.getStore())
+		fileSystem := node.fs
+		restartWithSpace := func(availableBytes uint64) *Store {
+			node.stopStore()
+			node.fs = usageFS{fileSystem, availableBytes}
+			node.startStore()
+			return node.getStore()
+		}
+		require.ErrorIs(t, restartWithSpace(900<<20).DeleteFencedReplica(1), object.StorageFull)
+		require.Len(t, node.getStore().ListFencedRanges(), 1)
+		require.NoError(t, restartWithSpace(4<<30).DeleteFencedReplica(1))
+		require.Equal(t, 1, countExports(t, restartWithSpace(900<<20)))
+	})
 }
 
 func TestPurgeWaitsForAFencedSystemReplicaAndKeepsItsExport(t *testing.T) {
-	s, span := startFilledCluster(t, 1).nodes[0].getStore(), keys.SpaceSystem.GetSpan()
-	fenceStores(t, objectSpan, firstEpoch, s)
-	require.NoError(t, s.DeleteFencedReplica(1))
-	s.fenced.putReplica(&pb.FencedReplicaRecord{Range: makeRebuiltRecord(2, span, 1, s).Range, Applied: newInitialAppliedRecord(nil, 0)})
-	require.ErrorContains(t, s.PurgeSystemValues(t.Context(), nil), "a fenced replica of the system range")
-	require.NoError(t, s.DeleteFencedReplica(2))
-	require.Equal(t, 2, countExports(t, s))
-	require.NoError(t, s.PurgeSystemValues(t.Context(), nil))
-	require.Equal(t, 2, countExports(t, s))
-	require.Len(t, s.DescribeIntegrity().SystemExportPaths, 1)
-	require.NotEmpty(t, readExportOfRange1(t, s))
+	runInSimulatedTime(t, func(t *testing.T) {
+		s, span := startFilledCluster(t, 1).nodes[0].getStore(), keys.SpaceSystem.GetSpan()
+		fenceStores(t, objectSpan, firstEpoch, s)
+		require.NoError(t, s.DeleteFencedReplica(1))
+		s.fenced.putReplica(&pb.FencedReplicaRecord{Range: makeRebuiltRecord(2, span, 1, s).Range, Applied: newInitialAppliedRecord(nil, 0)})
+		require.ErrorContains(t, s.PurgeSystemValues(t.Context(), nil), "a fenced replica of the system range")
+		require.NoError(t, s.DeleteFencedReplica(2))
+		require.Equal(t, 2, countExports(t, s))
+		require.NoError(t, s.PurgeSystemValues(t.Context(), nil))
+		require.Equal(t, 2, countExports(t, s))
+		require.Len(t, s.DescribeIntegrity().SystemExportPaths, 1)
+		require.NotEmpty(t, readExportOfRange1(t, s))
+	})
 }

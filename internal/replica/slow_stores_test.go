@@ -31,14 +31,15 @@ func (c *testCluster) waitForLeaders(observer *testNode, isExpected func(storeID
 }
 
 func TestExcludedStoresLeadOnlyIfNoOtherCan(t *testing.T) {
-	t.Parallel()
-	c := startTestCluster(t, 3, 12)
-	c.waitForConvergence()
-	for _, index := range []int{0, 1} {
-		remaining := c.nodes[index]
-		c.excludeNodes(c.nodes[(index+1)%3], c.nodes[(index+2)%3])
-		c.waitForLeaders(remaining, func(storeID uint64) bool { return storeID == remaining.getStore().storeID })
-	}
-	c.nodes[1].stopStore()
-	c.waitForLeaders(c.nodes[0], func(storeID uint64) bool { return storeID != c.nodes[1].getStore().storeID })
+	runInSimulatedTime(t, func(t *testing.T) {
+		c := startTestCluster(t, 3, 12)
+		c.waitForConvergence()
+		for _, index := range []int{0, 1} {
+			remaining := c.nodes[index]
+			c.excludeNodes(c.nodes[(index+1)%3], c.nodes[(index+2)%3])
+			c.waitForLeaders(remaining, func(storeID uint64) bool { return storeID == remaining.getStore().storeID })
+		}
+		c.nodes[1].stopStore()
+		c.waitForLeaders(c.nodes[0], func(storeID uint64) bool { return storeID != c.nodes[1].getStore().storeID })
+	})
 }

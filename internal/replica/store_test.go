@@ -17,113 +17,118 @@ import (
 )
 
 func TestCommandsSurviveFailoverAndRestart(t *testing.T) {
-	t.Parallel()
-	c, key := startTestCluster(t, 3, 4), makeTestKey(1)
-	leader := c.waitForLeader(key)
-	length := c.appendToKey(key, []byte("first"))
-	leader.crashStore(0, nil)
-	require.Greater(t, c.appendToKey(key, []byte("second")), length)
-	leader.startStore()
-	c.waitForConvergence()
+	runInSimulatedTime(t, func(t *testing.T) {
+		c, key := startTestCluster(t, 3, 4), makeTestKey(1)
+		leader := c.waitForLeader(key)
+		length := c.appendToKey(key, []byte("first"))
+		leader.crashStore(0, nil)
+		require.Greater(t, c.appendToKey(key, []byte("second")), length)
+		leader.startStore()
+		c.waitForConvergence()
 
-	length = c.appendToKey(key, []byte("third"))
-	for _, node := range c.nodes {
-		node.crashStore(0, nil)
-	}
-	for _, node := range c.nodes {
-		node.startStore()
-	}
-	require.Greater(t, c.appendToKey(key, []byte("fourth")), length)
-	c.waitForConvergence()
+		length = c.appendToKey(key, []byte("third"))
+		for _, node := range c.nodes {
+			node.crashStore(0, nil)
+		}
+		for _, node := range c.nodes {
+			node.startStore()
+		}
+		require.Greater(t, c.appendToKey(key, []byte("fourth")), length)
+		c.waitForConvergence()
+	})
 }
 
 func TestDiskUsageIncludesUnflushedWrites(t *testing.T) {
-	t.Parallel()
-	const size = 64 << 10
-	c := startTestCluster(t, 1, 1)
-	c.appendToKey(makeTestKey(0), make([]byte, size))
-	store := c.nodes[0].getStore()
-	store.sampleLSM()
-	require.GreaterOrEqual(t, store.GetDiskUsage(), int64(size))
+	runInSimulatedTime(t, func(t *testing.T) {
+		const size = 64 << 10
+		c := startTestCluster(t, 1, 1)
+		c.appendToKey(makeTestKey(0), make([]byte, size))
+		store := c.nodes[0].getStore()
+		store.sampleLSM()
+		require.GreaterOrEqual(t, store.GetDiskUsage(), int64(size))
+	})
 }
 
 // A store that was down while its range split many times and truncated its log returns through snapshots.
 func TestRangesSplitBySizeWhileStoreIsDown(t *testing.T) {
-	t.Parallel()
-	const maxSize = 1 << 20
-	c := startTestCluster(t, 3, 1)
-	for _, s := range c.getStores() {
-		s.SetRangeMaxSize(maxSize)
-	}
-	c.waitForConvergence()
-	c.nodes[2].stopStore()
-	var group sync.WaitGroup
-	for worker := range 16 {
-		group.Go(func() {
-			for index := range 100 {
-				c.appendToKey(makeTestKey(index*16+worker), make([]byte, 8<<10))
-			}
-		})
-	}
-	group.Wait()
-	c.nodes[2].startStore()
-	waitUntil(t, func() error {
-		for _, report := range c.nodes[2].getStore().ListReplicas() {
-			records, err := dumpRecords(c.nodes[2].getStore(), getSpan(report.Location.Range))
-			require.NoError(t, err)
-			if size := len(records) / 2 * (8 << 10); size > maxSize {
-				return fmt.Errorf("a range has %d bytes", size)
-			}
+	runInSimulatedTime(t, func(t *testing.T) {
+		const maxSize = 1 << 20
+		c := startTestCluster(t, 3, 1)
+		for _, s := range c.getStores() {
+			s.SetRangeMaxSize(maxSize)
 		}
-		return checkConvergence(c.getStores())
+		c.waitForConvergence()
+		c.nodes[2].stopStore()
+		var group sync.WaitGroup
+		for worker := range 16 {
+			group.Go(func() {
+				for index := range 100 {
+					c.appendToKey(makeTestKey(index*16+worker), make([]byte, 8<<10))
+				}
+			})
+		}
+		group.Wait()
+		c.nodes[2].startStore()
+		waitUntil(t, func() error {
+			for _, report := range c.nodes[2].getStore().ListReplicas() {
+				records, err := dumpRecords(c.nodes[2].getStore(), getSpan(report.Location.Range))
+				require.NoError(t, err)
+				if size := len(records) / 2 * (8 << 10); size > maxSize {
+					return fmt.Errorf("a range has %d bytes", size)
+				}
+			}
+			return checkConvergence(c.getStores())
+		})
+		require.GreaterOrEqual(t, len(c.nodes[2].getStore().ListReplicas()), 13)
 	})
-	require.GreaterOrEqual(t, len(c.nodes[2].getStore().ListReplicas()), 13)
 }
 
 // The range has several snapshot chunks, and its leader is among the replicas that move.
 func TestChangeRangeMovesReplicasAndLeadership(t *testing.T) {
-	t.Parallel()
-	c, key := startTestCluster(t, 5, 1), makeTestKey(0)
-	for index := range 20 {
-		c.appendToKey(makeTestKey(index), make([]byte, 300<<10))
-	}
-	oldLeader, stores := c.waitForLeader(key), c.getStores()
-	voters := makeVoters(stores[(oldLeader.index+1)%3], stores[3], stores[4])
-	location := c.changeRange(key, &pb.ChangeRangeRequest{Voters: voters, TransferToStoreId: stores[4].storeID})
-	require.Len(t, location.Range.Replicas, 3)
-	require.True(t, isStable(location.Range))
-	require.Equal(t, stores[4].storeID, location.LeaderStoreId)
-	c.waitForConvergence()
-	require.Empty(t, oldLeader.getStore().ListReplicas())
+	runInSimulatedTime(t, func(t *testing.T) {
+		c, key := startTestCluster(t, 5, 1), makeTestKey(0)
+		for index := range 20 {
+			c.appendToKey(makeTestKey(index), make([]byte, 300<<10))
+		}
+		oldLeader, stores := c.waitForLeader(key), c.getStores()
+		voters := makeVoters(stores[(oldLeader.index+1)%3], stores[3], stores[4])
+		location := c.changeRange(key, &pb.ChangeRangeRequest{Voters: voters, TransferToStoreId: stores[4].storeID})
+		require.Len(t, location.Range.Replicas, 3)
+		require.True(t, isStable(location.Range))
+		require.Equal(t, stores[4].storeID, location.LeaderStoreId)
+		c.waitForConvergence()
+		require.Empty(t, oldLeader.getStore().ListReplicas())
 
-	c.changeRange(key, &pb.ChangeRangeRequest{Voters: makeVoters(oldLeader.getStore())})
-	c.appendToKey(key, []byte("sole voter"))
-	c.waitForConvergence()
-	oldLeader.crashStore(0, nil)
-	oldLeader.startStore()
-	c.appendToKey(key, []byte("after restart"))
+		c.changeRange(key, &pb.ChangeRangeRequest{Voters: makeVoters(oldLeader.getStore())})
+		c.appendToKey(key, []byte("sole voter"))
+		c.waitForConvergence()
+		oldLeader.crashStore(0, nil)
+		oldLeader.startStore()
+		c.appendToKey(key, []byte("after restart"))
+	})
 }
 
 func TestTransferLeaderships(t *testing.T) {
-	t.Parallel()
-	c := startTestCluster(t, 3, 12)
-	c.waitForConvergence()
-	waitUntil(t, func() error { return c.nodes[0].getStore().TransferLeaderships(t.Context()) })
-	waitUntil(t, func() error {
-		for _, report := range c.nodes[0].getStore().ListReplicas() {
-			if leader := report.Location.LeaderStoreId; leader == 0 || leader == c.nodes[0].getStore().storeID {
-				return fmt.Errorf("range %x has leader %x", report.Location.Range.RangeId, leader)
+	runInSimulatedTime(t, func(t *testing.T) {
+		c := startTestCluster(t, 3, 12)
+		c.waitForConvergence()
+		waitUntil(t, func() error { return c.nodes[0].getStore().TransferLeaderships(t.Context()) })
+		waitUntil(t, func() error {
+			for _, report := range c.nodes[0].getStore().ListReplicas() {
+				if leader := report.Location.LeaderStoreId; leader == 0 || leader == c.nodes[0].getStore().storeID {
+					return fmt.Errorf("range %x has leader %x", report.Location.Range.RangeId, leader)
+				}
 			}
-		}
-		return nil
-	})
+			return nil
+		})
 
-	// When every store shuts down, none waits for another.
-	var group sync.WaitGroup
-	for _, s := range c.getStores() {
-		group.Go(func() { waitUntil(t, func() error { return s.TransferLeaderships(t.Context()) }) })
-	}
-	group.Wait()
+		// When every store shuts down, none waits for another.
+		var group sync.WaitGroup
+		for _, s := range c.getStores() {
+			group.Go(func() { waitUntil(t, func() error { return s.TransferLeaderships(t.Context()) }) })
+		}
+		group.Wait()
+	})
 }
 
 // overwriteFiles replaces the content of the Pebble files whose names contain pattern.
@@ -145,6 +150,7 @@ func overwriteFiles(t *testing.T, fs vfs.FS, pattern string) {
 
 // The store returns with a new ID and no replicas, and takes part again only through a membership change.
 func TestEmptyOrCorruptDiskRejoinsAsNewStore(t *testing.T) {
+	t.Parallel()
 	for name, damage := range map[string]func(*testing.T, *testNode){
 		"empty":    func(_ *testing.T, node *testNode) { node.fs = newMemoryFS() },
 		"manifest": func(t *testing.T, node *testNode) { overwriteFiles(t, node.fs, "MANIFEST") },
@@ -152,27 +158,28 @@ func TestEmptyOrCorruptDiskRejoinsAsNewStore(t *testing.T) {
 		"marked":   func(t *testing.T, node *testNode) { require.NoError(t, node.getStore().engine.markCorrupt()) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			c, key := startTestCluster(t, 3, 1), makeTestKey(0)
-			c.appendToKey(key, []byte("before"))
-			node := c.nodes[0]
-			oldID := node.getStore().storeID
-			require.NoError(t, node.getStore().db.Flush())
-			node.stopStore()
-			damage(t, node)
-			node.startStore()
-			identity := node.getStore().GetIdentity()
-			require.NotEqual(t, oldID, identity.StoreId)
-			require.Zero(t, identity.ClusterId)
-			names, err := node.fs.List("/store")
-			require.NoError(t, err)
-			require.Equal(t, name != "empty", slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, "corrupt-") }))
+			runInSimulatedTime(t, func(t *testing.T) {
+				c, key := startTestCluster(t, 3, 1), makeTestKey(0)
+				c.appendToKey(key, []byte("before"))
+				node := c.nodes[0]
+				oldID := node.getStore().storeID
+				require.NoError(t, node.getStore().db.Flush())
+				node.stopStore()
+				damage(t, node)
+				node.startStore()
+				identity := node.getStore().GetIdentity()
+				require.NotEqual(t, oldID, identity.StoreId)
+				require.Zero(t, identity.ClusterId)
+				names, err := node.fs.List("/store")
+				require.NoError(t, err)
+				require.Equal(t, name != "empty", slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, "corrupt-") }))
 
-			require.NoError(t, node.getStore().SetClusterID(testClusterID))
-			c.appendToKey(key, []byte("after"))
-			require.Empty(t, node.getStore().ListReplicas())
-			c.changeRange(key, &pb.ChangeRangeRequest{Voters: makeVoters(c.getStores()...)})
-			c.waitForConvergence()
+				require.NoError(t, node.getStore().SetClusterID(testClusterID))
+				c.appendToKey(key, []byte("after"))
+				require.Empty(t, node.getStore().ListReplicas())
+				c.changeRange(key, &pb.ChangeRangeRequest{Voters: makeVoters(c.getStores()...)})
+				c.waitForConvergence()
+			})
 		})
 	}
 }

@@ -158,23 +158,24 @@ func TestMajorityOverridesAnAcceptedReplica(t *testing.T) {
 }
 
 func TestPurgeLeavesNoEarlierWriteInAWAL(t *testing.T) {
-	t.Parallel()
-	node := newTestCluster(t, 1, newMemoryFS).nodes[0]
-	s, secret := node.getStore(), []byte("a secret access key")
-	for range 4 { // Both the active WAL and the recycled ones have the secret, far from their beginning.
-		require.NoError(t, s.db.Flush())
-		require.NoError(t, errors.Join(s.db.LogData(make([]byte, 100<<10), nil), s.db.LogData(secret, pebble.Sync)))
-	}
-	require.NoError(t, s.compactSystemRecords(t.Context()))
-	names, err := node.fs.List(getPebblePath(node, ""))
-	require.NoError(t, err)
-	for _, name := range names {
-		if _, isWAL := walKind.parseName(name); isWAL {
-			require.False(t, bytes.Contains(readFile(t, node.fs, getPebblePath(node, name)), secret), name)
+	runInSimulatedTime(t, func(t *testing.T) {
+		node := newTestCluster(t, 1, newMemoryFS).nodes[0]
+		s, secret := node.getStore(), []byte("a secret access key")
+		for range 4 { // Both the active WAL and the recycled ones have the secret, far from their beginning.
+			require.NoError(t, s.db.Flush())
+			require.NoError(t, errors.Join(s.db.LogData(make([]byte, 100<<10), nil), s.db.LogData(secret, pebble.Sync)))
 		}
-	}
-	require.NoError(t, s.db.Flush())
-	node.stopStore()
-	node.startStore()
-	require.Equal(t, s.storeID, node.getStore().storeID)
+		require.NoError(t, s.compactSystemRecords(t.Context()))
+		names, err := node.fs.List(getPebblePath(node, ""))
+		require.NoError(t, err)
+		for _, name := range names {
+			if _, isWAL := walKind.parseName(name); isWAL {
+				require.False(t, bytes.Contains(readFile(t, node.fs, getPebblePath(node, name)), secret), name)
+			}
+		}
+		require.NoError(t, s.db.Flush())
+		node.stopStore()
+		node.startStore()
+		require.Equal(t, s.storeID, node.getStore().storeID)
+	})
 }

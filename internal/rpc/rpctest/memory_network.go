@@ -21,8 +21,8 @@ type MemoryNetwork struct {
 	listeners map[string]*memoryListener
 }
 
-// listenAt replaces any earlier listener at address, and chooses a new address if that is empty.
-func (n *MemoryNetwork) listenAt(address string) net.Listener {
+// ListenAt replaces any earlier listener at address, and chooses a new address if that is empty.
+func (n *MemoryNetwork) ListenAt(address string) net.Listener {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	if n.listeners == nil {

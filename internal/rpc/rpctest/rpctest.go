@@ -53,7 +53,7 @@ func reserveAddress(t testing.TB) string {
 // StartEndpoint is Start on this network.
 func (n *MemoryNetwork) StartEndpoint(t testing.TB, address string) *Endpoint {
 	t.Helper()
-	return startEndpoint(t, n.listenAt(address), rpc.ClientOptions{Dial: n.DialAddress})
+	return startEndpoint(t, n.ListenAt(address), rpc.ClientOptions{Dial: n.DialAddress})
 }
 
 func startEndpoint(t testing.TB, listener net.Listener, options rpc.ClientOptions) *Endpoint {
