@@ -156,6 +156,7 @@ func (n *Node) startTransport() (err error) {
 		}
 		n.address = cmp.Or(options.AdvertisedAddress, options.ListenAddress)
 		n.server = rpc.NewServer(n.address, n.credentials, options.Logger)
+		n.server.Meter = n.meter
 		admin.AnnounceStartup(n.server, n.address)
 		announceRelease(n.server)
 		n.server.Start(listener)

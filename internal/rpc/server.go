@@ -13,6 +13,7 @@ import (
 	"github.com/rangestore/rangestore/internal/admission"
 	"github.com/rangestore/rangestore/internal/buffer"
 	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/starvation"
 )
 
 const (
@@ -53,6 +54,9 @@ func (t replyTarget) sendResponse(response Message, payload buffer.Slice, err er
 
 // Server dispatches the calls that reach one address.
 type Server struct {
+	// Meter, if set before Start, keeps the starvation of this process from counting toward a handshake's timeout.
+	Meter *starvation.Meter
+
 	address     string
 	credentials *Credentials
 	logger      *slog.Logger
@@ -175,7 +179,12 @@ func (s *Server) serveConnection(accepted net.Conn) {
 	raw := newSocket(accepted, &connection.hasReceived)
 	identities := s.credentials.getIdentities()
 	secured := tls.Server(raw, identities.newTLSConfig(s.credentials.protocolNames))
-	handshakeContext, cancelHandshake := context.WithTimeout(ctx, handshakeTimeout)
+	handshakeContext, cancelHandshake := context.WithCancel(ctx)
+	go s.Meter.RunTicker(handshakeContext, handshakeTimeout, func(isCounted bool) {
+		if isCounted {
+			cancelHandshake()
+		}
+	})
 	err := secured.HandshakeContext(handshakeContext)
 	cancelHandshake()
 	if err != nil {
