@@ -65,6 +65,14 @@ func (n *damagedNode) deleteColumn(t *testing.T, column keys.Column, space keys.
 	require.NoError(t, n.db.Load().DeleteRange(lower, upper, pebble.NoSync))
 }
 
+// addGarbageRecord makes only this replica count part as garbage.
+func (n *damagedNode) addGarbageRecord(t *testing.T, key keys.RangeKey, part *pb.Part) {
+	record, err := (&pb.GarbageRecord{CreatedUptimeUs: 1}).MarshalVT()
+	require.NoError(t, err)
+	recordKey := append(keys.AppendRecordKey(nil, keys.ColumnGarbage, key), part.WriteId...)
+	require.NoError(t, n.db.Load().Set(recordKey, record, pebble.NoSync))
+}
+
 // damagedRange is three nodes, and the cluster and the volumes of a maintenance worker.
 type damagedRange struct {
 	*testing.T
@@ -129,13 +137,18 @@ func (d *damagedRange) putObject(objectKey string) *pb.Part {
 // waitForReplicas returns the leader and the followers of key's range, once all have applied its log.
 func (d *damagedRange) waitForReplicas(key keys.RangeKey) (leader *damagedNode, followers []*damagedNode) {
 	var voters *replica.Voters
-	for _, n := range d.nodes {
-		if current, err := n.store.GetVoters(key); err == nil {
-			leader, voters = n, current
-		} else {
-			followers = append(followers, n)
+	// A leadership may be moving, although the last proposal has succeeded.
+	require.Eventually(d, func() bool {
+		leader, followers = nil, nil
+		for _, n := range d.nodes {
+			if current, err := n.store.GetVoters(key); err == nil {
+				leader, voters = n, current
+			} else {
+				followers = append(followers, n)
+			}
 		}
-	}
+		return len(followers) == len(d.nodes)-1
+	}, confirmationTimeout, 10*time.Millisecond, "the range of key %v has no single leader", key)
 	for _, n := range followers {
 		view, err := n.store.ReadReplica(d.Context(), voters.Range.RangeId, voters.AppliedIndex, key)
 		require.NoError(d, err)
@@ -218,10 +231,7 @@ func TestLeaderWithWrongGarbageRecordDeletesNoChunk(t *testing.T) {
 	live, replaced := d.putObject("live"), d.putObject("replaced")
 	d.putObject("replaced")
 	leader, followers := d.waitForReplicas(makeTestKey("live"))
-	record, err := (&pb.GarbageRecord{CreatedUptimeUs: 1}).MarshalVT()
-	require.NoError(t, err)
-	recordKey := append(keys.AppendRecordKey(nil, keys.ColumnGarbage, makeTestKey("live")), live.WriteId...)
-	require.NoError(t, leader.db.Load().Set(recordKey, record, pebble.NoSync))
+	leader.addGarbageRecord(t, makeTestKey("live"), live)
 	followers[0].stopNode()
 
 	d.startMaintenance(leader)
@@ -229,6 +239,23 @@ func TestLeaderWithWrongGarbageRecordDeletesNoChunk(t *testing.T) {
 	// Only answers from one log index prove damage, and the first pass runs beside other proposals of the maintenance.
 	require.Eventually(t, func() bool { return leader.disagreementCount.Load() > 0 }, confirmationTimeout, 10*time.Millisecond)
 	require.False(t, d.isDeleted(live))
+}
+
+// In an idle range all answers have one log index, so the first check proves the damage.
+func TestFirstCheckOfAWrongGarbageRecordReportsTheDisagreement(t *testing.T) {
+	d, key := startDamagedRange(t), makeTestKey("live")
+	live := d.putObject("live")
+	leader, followers := d.waitForReplicas(key)
+	leader.addGarbageRecord(t, key, live)
+	followers[0].stopNode()
+
+	check := &pb.CheckGarbage{Records: []*pb.GarbageID{{RangeKey: key, Id: live.WriteId}}}
+	result, err := d.client.RequireMajority().Query(t.Context(), key,
+		&pb.Query{Operation: &pb.Query_CheckGarbage{CheckGarbage: check}})
+	require.NoError(t, err)
+	require.Len(t, result.GarbageDigests, 1)
+	require.Empty(t, result.GarbageDigests[0])
+	require.NotZero(t, leader.disagreementCount.Load())
 }
 
 func TestUnarchivedRecordsReleaseNoChunk(t *testing.T) {
