@@ -37,6 +37,11 @@ func (f diskFaults) getSectorFile(path string) sectorFile {
 // getStallPath names a file whose existence blocks the creation of tables.
 func (f diskFaults) getStallPath() string { return filepath.Join(f.directory, "stall-tables") }
 
+// getCompactionFaultPath names a file whose existence fails every compaction that writes a table.
+func (f diskFaults) getCompactionFaultPath() string {
+	return filepath.Join(f.directory, "fail-compactions")
+}
+
 func (s sectorFile) saveSectors(sectors badSectors) error {
 	encoded, err := json.Marshal(sectors)
 	return errors.Join(err, os.WriteFile(s.path, encoded, 0o600))
@@ -70,6 +75,10 @@ type metadataFS struct {
 }
 
 func (m metadataFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if _, err := os.Stat(m.faults.getCompactionFaultPath()); err == nil && category == "pebble-compaction" {
+		time.Sleep(pollInterval) // Pebble retries without a delay.
+		return nil, errors.New("the test postpones compactions")
+	}
 	for ; strings.HasSuffix(path, ".sst"); time.Sleep(pollInterval) {
 		if _, err := os.Stat(m.faults.getStallPath()); err != nil {
 			break

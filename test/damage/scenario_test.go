@@ -205,9 +205,14 @@ func (s *scenario) damageTarget(t *target, status *admin.Status) (isDamaged bool
 	require.NoError(s, ignoreRemoval(os.Remove(t.getFaults().getStallPath())))
 	if isDamaged = !errors.Is(err, errNotReached) && !errors.Is(err, fs.ErrNotExist); isDamaged {
 		require.NoError(s, err)
+		require.NoError(s, ignoreRemoval(os.Remove(t.getFaults().getCompactionFaultPath())))
 	} else {
 		s.logger.Info("no file to damage yet", "cell", t.cell, "error", err)
 		s.stopNodes(syscall.SIGKILL, t.process)
+		if t.region.name == "last-flush" {
+			// The next start flushes. A compaction would append its own record to the MANIFEST.
+			require.NoError(s, os.WriteFile(t.getFaults().getCompactionFaultPath(), nil, 0o600))
+		}
 	}
 	if t.signals == nil {
 		s.startNodes(t.process)
