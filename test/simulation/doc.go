@@ -14,7 +14,8 @@
 //   - go test ./test/simulation -race: The same under the race detector, which takes several minutes per seed.
 //   - go test ./test/simulation -timeout 0 -seed 100 -seed-count 50 -fault-count 18: More seeds, each with more faults.
 //   - go test ./test/simulation -v -run SeededBugs -seeded-bugs: Removes the sync of the volume files, and that of the Raft
-//     log, with go build -overlay. Each must cause a report of a lost version after a power loss that keeps no unsynced data.
+//     log, with go build -overlay. Each must cause a report of a lost write, both after a power loss that keeps no
+//     unsynced data and under the random faults of the default seeds.
 //
 // A seed determines the topology, the fault schedule and the workers' choices, but not goroutine scheduling, so a failure may
 // need several runs to recur. A failed seed keeps the log of all nodes and the histories in -output-directory. When a seed

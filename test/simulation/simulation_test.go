@@ -19,6 +19,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/admin"
 	"github.com/rangestore/rangestore/test/fault/client"
 	"github.com/rangestore/rangestore/test/fault/workload"
 )
@@ -150,6 +151,15 @@ func (s *simulation) waitForWrites() {
 		}
 		return nil
 	})
+}
+
+// waitUntilHealthy first reads the objects. A lost write can keep the cluster unhealthy, and the timeout
+// would then end the test before any request has observed the loss.
+func (s *simulation) waitUntilHealthy() *admin.Status {
+	s.Helper()
+	s.objects.ReadAllVersions()
+	require.NoError(s, s.objects.GetClient().GetError())
+	return s.cluster.waitUntilHealthy()
 }
 
 func (s *simulation) injectFaults() {
