@@ -134,6 +134,8 @@ func countFailedHTTPSRequests(t *testing.T, hasSpareCPU bool) (failedCount int) 
 	const requestCount = 200
 	reference := httptest.NewTLSServer(nil)
 	defer reference.Close()
+	// Otherwise the requests of the excess connections could use the admitted ones.
+	reference.Client().Transport.(*http.Transport).DisableKeepAlives = true
 	i, _ := newTestIntake(t, Options{TLS: &tls.Config{Certificates: reference.TLS.Certificates}, Handler: func(response ResponseWriter, _ *Request) {
 		response.WriteHeader(http.StatusServiceUnavailable, 0)
 	}})
