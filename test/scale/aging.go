@@ -50,7 +50,8 @@ func AddVolumes(ctx context.Context, client *admin.Client, volumes AgedVolumes) 
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(agingConcurrency)
-	for index := 0; index < volumes.Count && ctx.Err() == nil; index++ {
+	// The highest ID comes first, because a controller that starts meanwhile allocates IDs above the stored ones.
+	for index := volumes.Count - 1; index >= 0 && ctx.Err() == nil; index-- {
 		group.Go(func() (err error) {
 			record := &pb.Volume{
 				Id: volumes.FirstID + uint64(index), Generation: 1, IsSealed: true, IsSwept: true,
