@@ -130,13 +130,19 @@ func StartShared(options Options) (_ *Cluster, err error) {
 	return cluster, nil
 }
 
-// Start starts a cluster that ends with the test. If the test fails, the nodes' logs are printed.
+// Start starts a cluster that ends with the test. If the test fails, the failing health checks and the nodes'
+// logs are printed.
 func Start(t testing.TB, options Options) *Cluster {
 	t.Helper()
 	cluster, err := StartShared(options)
 	require.NoError(t, err)
 	t.Cleanup(func() {
 		if t.Failed() {
+			ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
+			defer cancel()
+			if status, err := admin.GetStatus(ctx, cluster.Admin.Metadata); err == nil {
+				t.Logf("failing checks: %+v", status.Checks)
+			}
 			for _, node := range cluster.Nodes {
 				content, _ := os.ReadFile(node.LogFile)
 				t.Logf("end of %s (%s):\n%s", filepath.Base(node.LogFile), node.DescribeProcess(), content[max(0, len(content)-4096):])
