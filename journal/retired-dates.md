@@ -63,6 +63,9 @@ The first 1,500 histories passed at once, which proved little. Longer runs and n
 Wrong guess: that `PeriodMargin` bounded the dates of a period. A leader that was cut from the controller kept its old time without a limit. See [measured-times](measured-times.md).
 One omission was undetected in 5,000 histories, because nearly all of them finalized within their first events. They now stay at the old version for 40.
 
+An independent check on processes found what the model could not: if a gateway carried the time through a recovery, no period ended, and retiring from the start of the period shared
+every own date. The model had always stopped all nodes, and it checks only that no answer is wrong. It now has both kinds of recovery, and `TestObjectKeepsItsOwnDate` checks the cost.
+
 ## What remains
 
 - Dates that an earlier release issued are known only from its periods. It advanced future dates beyond them, and reserved nothing. No migration can restore that.

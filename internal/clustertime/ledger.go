@@ -97,7 +97,8 @@ func AddReservedDates(now *pb.TimeSample, reserved *pb.DateLedger) {
 	StartLedger(now)
 	// The uptimes of the lost history may be used again.
 	retired := limitSharedUptimes(reserved.GetRetired(), now.UptimeUs)
-	repeated := selectIntervals(reserved.GetIssued(), getPeriodStart(now), now.UptimeUs)
+	// If a node has carried the time, the current period began before the loss, and its past has not repeated.
+	repeated := selectIntervals(reserved.GetIssued(), now.WallUs, now.UptimeUs)
 	lostStepUptime := int64(neverShared)
 	for _, interval := range retired {
 		if !isKnownStep(now, interval) {

@@ -59,6 +59,13 @@ func TestObjectKeepsItsOwnDate(t *testing.T) {
 		"stop":         func(m *dateModel) { m.restartCluster(time.Second, 0) },
 		"step back":    func(m *dateModel) { m.confirmClock(-time.Hour) },
 		"step forward": func(m *dateModel) { m.confirmClock(time.Hour) },
+		"recovery beside a running gateway": func(m *dateModel) {
+			m.deleteOtherKeys()
+			m.archiveRange()
+			m.carriesTime = true
+			m.advanceTime(time.Minute)
+			m.recoverCluster(true, true, 0)
+		},
 		"recoveries": func(m *dateModel) {
 			for range 2 {
 				m.deleteOtherKeys()

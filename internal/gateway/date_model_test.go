@@ -65,6 +65,8 @@ type dateModel struct {
 	archivedCount  int
 	archivedSample *pb.TimeSample
 	epoch          uint64
+	// carriesTime means that a gateway keeps running during a recovery.
+	carriesTime bool
 
 	bucketID, generation uint64
 	// storedUptime is that of a sample that the controller has certainly committed.
@@ -142,9 +144,14 @@ func (m *dateModel) recoverCluster(losesSample, losesRange bool, clockStep time.
 	inspection := m.store.RunQuery(m.makeKey(""), query).Inspection
 	if losesSample {
 		clockWall := m.now.WallUs + clockStep.Microseconds()
+		carried := &pb.CarriedTime{WallUs: m.now.WallUs, UnverifiedOffsetUs: m.now.UnverifiedOffsetUs, Epoch: m.now.Epoch}
 		m.now = m.archivedSample.CloneVT()
 		m.now.UptimeUs++
-		clustertime.ResumeAfterStop(m.now, clockWall)
+		if m.carriesTime {
+			clustertime.ResumeFromCarriedTimes(m.now, []*pb.CarriedTime{carried})
+		} else {
+			clustertime.ResumeAfterStop(m.now, clockWall)
+		}
 		clustertime.ResumeAfterRecovery(m.now, nil, inspection.Sample, 0)
 		if m.omission != omitReservation {
 			clustertime.AddReservedDates(m.now, m.reserved)
@@ -420,7 +427,7 @@ func runDateHistory(t *testing.T, seed int, omission dateOmission) string {
 	random := rand.New(rand.NewPCG(1, uint64(seed)))
 	version := [...]clusterversion.Version{3, 4, 5, 5}[random.IntN(4)]
 	h := &randomDateHistory{dateModel: newDateModel(t, version, pb.Versioning(random.IntN(2))), random: random, initialVersion: version}
-	h.omission = omission
+	h.omission, h.carriesTime = omission, seed%3 == 1
 	// Each history lacks some kinds of events, so that the others meet more often.
 	var choices []dateEvent
 	for _, event := range h.listEvents() {
@@ -463,8 +470,8 @@ func TestDateModelDetectsSeededOmissions(t *testing.T) {
 	// The search for a rare violation starts near a seed that has shown it.
 	for omission, startSeed := range map[dateOmission]int{
 		omitReservation: 0, omitReservedAhead: 0, omitReservedSteps: 0, omitLostDates: 0, omitSharedSurvivors: 0,
-		omitEarlierRecovery: 5050, omitRepeatedOwnDates: 0, omitShortOverlaps: 0, omitRecentTraces: 0,
-		omitOldSharing: 450, omitOldChanges: 900,
+		omitEarlierRecovery: 10950, omitRepeatedOwnDates: 0, omitShortOverlaps: 0, omitRecentTraces: 0,
+		omitOldSharing: 850, omitOldChanges: 900,
 	} {
 		t.Run(string(omission), func(t *testing.T) {
 			violation := findDateViolation(t, startSeed, 10_000, omission)
