@@ -19,6 +19,7 @@ import (
 	"github.com/rangestore/rangestore/internal/admin"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/rpc"
 )
 
 // maxPreparationCount bounds the rounds of writes and restarts that may be needed to produce the file of a cell.
@@ -355,15 +356,16 @@ func (s *scenario) verifyAfterFurtherFailure() {
 	}
 }
 
-// nameDestroyedNodes follows the remedy of storage_quorum_lost.
+// nameDestroyedNodes follows the remedy of storage_quorum_lost. Unlike the command, it confirms no metadata disk,
+// because the replicas must recover without that.
 func (s *scenario) nameDestroyedNodes(nodes []*process, metadataNodes ...*process) {
-	var options admin.ConfirmOptions
+	request := &pb.StoreRequest{SkipAbsentWitnesses: true}
 	for _, p := range nodes {
-		options.DestroyedAddresses = append(options.DestroyedAddresses, p.Address)
+		request.DestroyedWitnessAddresses = append(request.DestroyedWitnessAddresses, p.Address)
 	}
 	for _, p := range metadataNodes {
 		s.waitUntil(p.Name+" knows the destroyed nodes", func() error {
-			_, err := s.admin.ConfirmDisks(s.Context(), p.Address, options)
+			_, err := rpc.ManageStore.Call(s.Context(), s.admin.Transport, p.Address, request)
 			return err
 		})
 	}
