@@ -3,6 +3,7 @@ package scale
 import (
 	"fmt"
 	"net/http"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -61,7 +62,11 @@ func loadVolumes(t *testing.T, cluster *devtest.Cluster, minCount int) (controll
 func TestStorageNodesWithManyMembersRejoin(t *testing.T) {
 	t.Parallel()
 	const storageNodeCount, diskCount, memberCountPerNode, copyCount = 4, 36, 25_000, 3
-	cluster := devtest.Start(t, devtest.Options{StorageNodeCount: storageNodeCount})
+	// On a shared disk, the syncs of so many files would delay those of all other tests by seconds.
+	directory := devcluster.MakeTmpfsDirectory()
+	require.NotEmpty(t, directory, "the test needs a writable /dev/shm")
+	t.Cleanup(func() { _ = os.RemoveAll(directory) })
+	cluster := devtest.Start(t, devtest.Options{Directory: directory, StorageNodeCount: storageNodeCount})
 	storageNodes := listNodes(cluster, "storage")
 	for _, node := range storageNodes {
 		for index := 1; index < diskCount; index++ {
