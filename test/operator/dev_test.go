@@ -28,7 +28,11 @@ func startDev(t *testing.T, directory string, basePort int, flags ...string) (*p
 	return dev, &devtest.Cluster{Executable: dev.Path, Cluster: &devcluster.Cluster{Description: description, Directory: directory}}
 }
 
-func isRunning(node *devcluster.Node) bool { return syscall.Kill(node.PID, 0) == nil }
+// isRunning compares the command line, because a process or thread of another test may have reused the PID.
+func isRunning(node *devcluster.Node) bool {
+	commandLine, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", node.PID))
+	return strings.Contains(string(commandLine), node.DataDirectory+"\x00")
+}
 
 func stopDev(t *testing.T, dev *process, cluster *devtest.Cluster, signal os.Signal) {
 	require.NoError(t, dev.Process.Signal(signal))
