@@ -25,5 +25,7 @@ One run of `TestManifest` had [a write gap of 2.5 s](write-gap-in-the-fault-prox
 - `TestStarvationCausesNoFailoverOrRepair` failed 1 of 56 runs under heavy contention, with an EOF from a storage node. The RPC server's `handshakeTimeout` may count the starved time.
 - The `last-flush` cells of the damage test need a MANIFEST that ends with a flush, and the test cannot force that. One cell missed it in all 12 rounds at a load average over 200. With 104 such clusters at once, 4 cells failed.
 
+The last two have [fixes](ci-steps-side-by-side.md#tests-that-failed-by-chance).
+
 `TestUncommittedDeletionKeepsANullVersionThatWasLockedLater` could fail if a pause took over 20 ms, or if the gateway still retried a canceled deletion after the restart.
 It now waits for the pause and kills that gateway. Timing only decides how many deletions reach the survivor's log.
