@@ -17,11 +17,9 @@ func (s *Service) findShards(ctx context.Context, request *pb.FindShardsRequest)
 	if err != nil {
 		return nil, err
 	}
-	ids := make([]volumefile.ChunkID, len(request.Chunks))
-	for index, chunk := range request.Chunks {
-		if ids[index], err = convertChunkID(chunk); err != nil {
-			return nil, err
-		}
+	ids, err := convertChunkIDs(request.Chunks)
+	if err != nil {
+		return nil, err
 	}
 	if err := member.LoadIndex(); err != nil {
 		return nil, err
