@@ -81,25 +81,26 @@ func TestDamagedLeaderIgnoresAResponseToItsPreviousTerm(t *testing.T) {
 	})
 }
 
-// The snapshot has several chunks, so it is ingested, and writes continue while it is sent.
+// The snapshot has several chunks, so it is ingested, and writes continue while it is sent. This needs real time:
+// in simulated time, no write would start while the snapshot uses the CPU.
 func TestLargeReplicaIsRepairedUnderLoad(t *testing.T) {
-	runInSimulatedTime(t, func(t *testing.T) {
-		c, key := &damageCluster{testCluster: startTestCluster(t, 3, 1), t: t}, makeTestKey(0)
-		for index := range 20 {
-			c.appendToKey(makeTestKey(index), make([]byte, 300<<10))
+	t.Parallel()
+	c, key := &damageCluster{testCluster: newLoopbackCluster(t, 3, newMemoryFS), t: t}, makeTestKey(0)
+	c.bootstrapRanges(1, 100)
+	for index := range 20 {
+		c.appendToKey(makeTestKey(index), make([]byte, 300<<10))
+	}
+	node := c.waitForLeader(key)
+	r := node.getStore().registry.findByKey(key)
+	r.updateUnderMutex(r.invalidateRecords)
+	waitUntil(t, func() error {
+		if c.appendToKey(key, nil); node.getStore().DescribeIntegrity().RepairCount == 0 {
+			return fmt.Errorf("store %d has repaired no replica", node.index)
 		}
-		node := c.waitForLeader(key)
-		r := node.getStore().registry.findByKey(key)
-		r.updateUnderMutex(r.invalidateRecords)
-		waitUntil(t, func() error {
-			if c.appendToKey(key, nil); node.getStore().DescribeIntegrity().RepairCount == 0 {
-				return fmt.Errorf("store %d has repaired no replica", node.index)
-			}
-			return nil
-		})
-		c.waitForConvergence()
-		node.crashStore(0, nil)
-		node.startStore()
-		c.waitForConvergence()
+		return nil
 	})
+	c.waitForConvergence()
+	node.crashStore(0, nil)
+	node.startStore()
+	c.waitForConvergence()
 }

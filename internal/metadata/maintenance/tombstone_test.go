@@ -60,20 +60,22 @@ func TestFencedWriteGetsNoTombstone(t *testing.T) {
 
 // Lost commands may have committed a part and completed its upload, which the recovered range then aborts.
 func TestTombstoneDoesNotReleaseAQuarantinedPart(t *testing.T) {
-	runWithWorker(t, nil, func(t *testing.T, f *fixture) {
-		f.clusterVersion.Store(clusterversion.Version5)
-		uploadID, _ := f.startUpload("a", healthyVolumeID)
-		lost := objectstatetest.NewPart(2, 1, f.GetTime().UptimeUs, healthyVolumeID)
-		f.recoverAndResume()
-		unquarantined := objectstatetest.NewPart(3, 1, f.GetTime().UptimeUs, healthyVolumeID+1)
-		f.applyCommand("a", objectstatetest.NewAbort(f.GetTime(), uploadID))
+	for _, version := range []clusterversion.Version{clusterversion.Version4, clusterversion.Version5} {
+		runWithWorker(t, nil, func(t *testing.T, f *fixture) {
+			f.clusterVersion.Store(version)
+			uploadID, _ := f.startUpload("a", healthyVolumeID)
+			lost := objectstatetest.NewPart(2, 1, f.GetTime().UptimeUs, healthyVolumeID)
+			f.recoverAndResume()
+			unquarantined := objectstatetest.NewPart(3, 1, f.GetTime().UptimeUs, healthyVolumeID+1)
+			f.applyCommand("a", objectstatetest.NewAbort(f.GetTime(), uploadID))
 
-		advanceTime(2 * reclaimDelay)
-		require.Equal(t, pb.ChunkState_CHUNK_STATE_RECLAIMABLE, f.getChunkState(uploadID, unquarantined))
-		require.Equal(t, pb.ChunkState_CHUNK_STATE_UNDECIDED, f.getChunkState(uploadID, lost))
-		advanceTime(2 * commitFloor)
-		require.Equal(t, pb.ChunkState_CHUNK_STATE_QUARANTINED, f.getChunkState(uploadID, lost))
-	})
+			advanceTime(2 * reclaimDelay)
+			require.Equal(t, pb.ChunkState_CHUNK_STATE_RECLAIMABLE, f.getChunkState(uploadID, unquarantined))
+			require.Equal(t, pb.ChunkState_CHUNK_STATE_UNDECIDED, f.getChunkState(uploadID, lost))
+			advanceTime(2 * commitFloor)
+			require.Equal(t, pb.ChunkState_CHUNK_STATE_QUARANTINED, f.getChunkState(uploadID, lost))
+		})
+	}
 }
 
 func (f *fixture) recoverAndResume() {

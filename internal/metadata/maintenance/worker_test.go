@@ -42,7 +42,7 @@ type fixture struct {
 	start  time.Time
 
 	isFollower, isVolumePaused, hasDeadMember, dropsProposals atomic.Bool
-	proposalCount, deleteCallCount                            atomic.Int64
+	proposalCount, backfillCount, deleteCallCount             atomic.Int64
 	clusterVersion                                            atomic.Uint32
 	isTimeUnreconciled                                        atomic.Bool
 	// reclaimDelayUs is the current setting.
@@ -98,6 +98,8 @@ func (f *fixture) Propose(key keys.RangeKey, command []byte, done func([]byte, e
 	// The fixture writes commands of cluster version 2, whose usage a range counts once.
 	if decoded.GetBackfillUsage() == nil {
 		f.proposalCount.Add(1)
+	} else {
+		f.backfillCount.Add(1)
 	}
 	if f.dropsProposals.Load() {
 		if decoded.GetApplyLifecycle() != nil && string(key) < string(makeKey("m")) {
@@ -345,9 +347,10 @@ func TestLifecycleAndExpiryLeaveIdleRangesAlone(t *testing.T) {
 		advanceTime(commitFloor)
 		require.Zero(t, f.CountRecords(keys.ColumnToken))
 
-		proposalCount := f.proposalCount.Load()
+		proposalCount, backfillCount := f.proposalCount.Load(), f.backfillCount.Load()
 		advanceTime(2 * lifecycleDay)
 		require.Equal(t, proposalCount, f.proposalCount.Load())
+		require.Equal(t, backfillCount, f.backfillCount.Load())
 	})
 }
 
