@@ -29,7 +29,7 @@ look for interleavings that are not listed here.
 | A transient error makes a stale member or its shard look unreadable, and the last copy is dropped. | A member that cannot be listed is kept. A damaged shard is read again. | `storage/repair`: `TestStaleMemberThatCannotBeListedIsKept`, `TestDamagedShardOfStaleMemberIsReadAgainBeforeTheDrop` |
 | A repair drops its target's member of another slot, without which too few shards remain. | That member is kept unless the members that answer can rebuild its referenced chunks. | `storage/repair`: `TestRepairKeepsTheTargetsMemberOfAnotherSlotWhileAChunkNeedsIt` |
 | Two old disks agree while the third member is cut off, and pass for complete after it returns. | A comparison without every member is provisional, and is repeated when none is offline. | `storage/repair`: `TestOldMajorityIsCompletedFromTheMemberThatReturns` |
-| The only current member is replaced from old disks, and the volume passes for complete while that member is away. | Unless another member is known to be complete, the record keeps the replaced one as unchecked, and the volume is degraded. | `storage/repair`: `TestVolumeIsDegradedUntilItsOnlyCurrentMemberIsChecked`, `TestUncheckedMemberThatReentersItsVolumeCompletesTheOthers` |
+| The only current member is replaced from old disks, and the volume passes for complete while that member is away. | The record keeps the replaced one as a former member, and the volume is degraded, until a reference scan has found every referenced chunk. | `storage/repair`: `TestVolumeIsDegradedUntilItsOnlyCurrentMemberReturns`, `TestFormerMemberThatReentersItsVolumeCompletesTheOthers` |
 | A repair in place is interrupted, and a new controller counts the partial member as complete. | The repair first withdraws the record that its disk was compared. | `storage/repair`: `TestRecreatedMemberWithdrawsTheComparisonOfItsDisk` |
 
 ## Reclaiming
