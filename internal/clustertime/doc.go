@@ -13,4 +13,5 @@
 //  3. A quorum of the storage nodes has synced a date before a client receives it, so a recovery can retire it
 //     without the lost metadata.
 //  4. A time is located only within a period. No time is derived from the duration of a stop or the size of a step.
+//  5. A confirmation moves the time only once every node that is ready knows which dates that puts in doubt.
 package clustertime

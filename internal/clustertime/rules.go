@@ -154,7 +154,7 @@ func BoundInheritedTime(sample *pb.TimeSample, latestVerifiedWall int64) {
 // ConfirmSample sets the wall time to clockWall. The verified wall time follows it back, but forward only with
 // clearsOffset: clocks that are all ahead look exactly like a long stop.
 func ConfirmSample(sample *pb.TimeSample, clockWall int64, clearsOffset bool) {
-	if clock.ConvertMicroseconds(clockWall-sample.WallUs).Abs() > minCorrection {
+	if isStep(sample.WallUs, clockWall) {
 		endPeriod(sample, clockWall, &pb.DatePeriod{WasCorrected: true})
 	} else {
 		moveWall(sample, clockWall)
@@ -164,6 +164,11 @@ func ConfirmSample(sample *pb.TimeSample, clockWall int64, clearsOffset bool) {
 	}
 	sample.AcceptedOffsetUs = sample.UnverifiedOffsetUs
 	sample.Epoch++
+}
+
+// isStep reports whether a confirmation that moves the time from wall to nextWall ends the period.
+func isStep(wall, nextWall int64) bool {
+	return clock.ConvertMicroseconds(nextWall-wall).Abs() > minCorrection
 }
 
 // ResumeAfterRecovery raises the sample of a rebuilt system range to newest, the last sample of the object ranges, and

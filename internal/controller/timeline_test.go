@@ -95,7 +95,7 @@ func TestRestartWithClocksAheadIsUnverifiedUntilConfirmed(t *testing.T) {
 		requireWallOffset(t, c.nodes[1], 0)
 		requireLockExtension(t, c.nodes[1], 0)
 		require.Empty(t, c.getStatus().Checks)
-		require.InDelta(t, uptime, c.nodes[1].GetTime().UptimeUs, 4e6)
+		require.InDelta(t, uptime+clustertime.MaxTimeAge.Microseconds(), c.nodes[1].GetTime().UptimeUs, 4e6)
 		require.True(t, clustertime.MayHaveIssued(c.nodes[1].GetTimeSample().Dates.Retired, toldDate, c.nodes[1].GetTime().UptimeUs))
 		require.False(t, clustertime.MayHaveIssued(c.nodes[1].GetTimeSample().Dates.Retired, toldDate, uptime), "a version from before the step")
 		later := c.nodes[1].GetTime()

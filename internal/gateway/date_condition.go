@@ -24,7 +24,8 @@ const (
 func evaluateDateCondition(date int64, layout *pb.QueryResult, sample *pb.TimeSample) dateMatch {
 	mayHaveIssued := func(uptime int64) bool {
 		return clustertime.MayHaveIssued(layout.RetiredDates, date, uptime) ||
-			clustertime.MayHaveIssued(clustertime.GetLedger(sample).Retired, date, uptime)
+			clustertime.MayHaveIssued(clustertime.GetLedger(sample).Retired, date, uptime) ||
+			clustertime.MayHaveIssued(sample.GetAnnouncedDates(), date, uptime)
 	}
 	ownDate := getOwnDate(layout)
 	changedAt := max(ownDate, layout.ChangedAtUs)
@@ -46,6 +47,15 @@ func evaluateDateCondition(date int64, layout *pb.QueryResult, sample *pb.TimeSa
 		return dateFollowsChange
 	}
 	return dateNamesVersion
+}
+
+// getConfirmedSample returns a sample that lists or announces every step before the call. It returns nil if the node
+// can have missed one, as during a slow query, and for an admin command, which has no Cluster.
+func (g *Gateway) getConfirmedSample() *pb.TimeSample {
+	if g.cluster == nil || !g.cluster.IsReady() {
+		return nil
+	}
+	return g.cluster.GetTimeSample()
 }
 
 // getOwnDate returns the Last-Modified header of the version of layout.

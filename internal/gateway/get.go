@@ -89,12 +89,12 @@ func (g *Gateway) lookUpVersion(ctx context.Context, request *GetObjectRequest, 
 		return ObjectResult{}, nil, selectionErr
 	}
 	result := ObjectResult{VersionResult: describeVersion(version, layout.Versioning), IsLockEnabled: layout.IsLockEnabled, key: key}
-	// Admin commands read without date conditions, and without a Cluster.
-	var sample *pb.TimeSample
-	if g.cluster != nil {
-		sample = g.cluster.GetTimeSample()
+	sample := g.getConfirmedSample()
+	if sample == nil && (request.Conditions.IfModifiedSince != 0 || request.Conditions.IfUnmodifiedSince != 0) {
+		return ObjectResult{}, nil, object.NewError(object.ServiceUnavailable,
+			"the node evaluates no date condition until the controller has confirmed its time")
 	}
-	result.HasUniqueDate = evaluateDateCondition(getOwnDate(layout), layout, sample) == dateNamesVersion
+	result.HasUniqueDate = sample != nil && evaluateDateCondition(getOwnDate(layout), layout, sample) == dateNamesVersion
 	if version.IsDeleteMarker {
 		if versionID == nil {
 			return result, nil, object.NewError(object.NoSuchKey, "the current version of key %q is a delete marker", request.Key)

@@ -45,7 +45,7 @@ const (
 	minYieldAge = 3 * HeartbeatInterval
 	maxYieldAge = 3500 * time.Millisecond
 	// maxConfigAge leaves a margin below the 5 s within which a revoked key stops working.
-	maxConfigAge       = 4500 * time.Millisecond
+	maxConfigAge       = clustertime.MaxTimeAge
 	refreshTimeout     = 3 * time.Second
 	failureLogInterval = 10 * time.Second
 )

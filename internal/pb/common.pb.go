@@ -139,8 +139,10 @@ type TimeSample struct {
 	Dates *DateLedger `protobuf:"bytes,560,opt,name=dates,proto3" json:"dates,omitempty"`
 	// The wall time at which that ledger began.
 	LedgerStartWallUs int64 `protobuf:"varint,561,opt,name=ledger_start_wall_us,json=ledgerStartWallUs,proto3" json:"ledger_start_wall_us,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The dates that an imminent `clock confirm` may retire. From cluster version 5.
+	AnnouncedDates []*DateInterval `protobuf:"bytes,562,rep,name=announced_dates,json=announcedDates,proto3" json:"announced_dates,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *TimeSample) Reset() {
@@ -262,6 +264,13 @@ func (x *TimeSample) GetLedgerStartWallUs() int64 {
 		return x.LedgerStartWallUs
 	}
 	return 0
+}
+
+func (x *TimeSample) GetAnnouncedDates() []*DateInterval {
+	if x != nil {
+		return x.AnnouncedDates
+	}
+	return nil
 }
 
 // SlewTotals sums the slews that have reduced an error of the cluster time, as opposed to following the drift of a clock.
@@ -889,7 +898,7 @@ const file_common_proto_rawDesc = "" +
 	"\x05Empty\"5\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"\xbc\x04\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\x80\x05\n" +
 	"\n" +
 	"TimeSample\x12\x17\n" +
 	"\awall_us\x18\x01 \x01(\x03R\x06wallUs\x12\x1b\n" +
@@ -906,7 +915,8 @@ const file_common_proto_rawDesc = "" +
 	" \x01(\x03R\fshortStepsUs\x12*\n" +
 	"\x11settled_uptime_us\x182 \x01(\x03R\x0fsettledUptimeUs\x12-\n" +
 	"\x05dates\x18\xb0\x04 \x01(\v2\x16.rangestore.DateLedgerR\x05dates\x120\n" +
-	"\x14ledger_start_wall_us\x18\xb1\x04 \x01(\x03R\x11ledgerStartWallUs\"r\n" +
+	"\x14ledger_start_wall_us\x18\xb1\x04 \x01(\x03R\x11ledgerStartWallUs\x12B\n" +
+	"\x0fannounced_dates\x18\xb2\x04 \x03(\v2\x18.rangestore.DateIntervalR\x0eannouncedDates\"r\n" +
 	"\n" +
 	"SlewTotals\x12\x1d\n" +
 	"\n" +
@@ -993,17 +1003,19 @@ var file_common_proto_goTypes = []any{
 	(*RedundancyCode)(nil), // 8: rangestore.RedundancyCode
 	(*Settings)(nil),       // 9: rangestore.Settings
 	(*DateLedger)(nil),     // 10: rangestore.DateLedger
+	(*DateInterval)(nil),   // 11: rangestore.DateInterval
 }
 var file_common_proto_depIdxs = []int32{
 	4,  // 0: rangestore.TimeSample.past_periods:type_name -> rangestore.DatePeriod
 	3,  // 1: rangestore.TimeSample.slew_totals:type_name -> rangestore.SlewTotals
 	10, // 2: rangestore.TimeSample.dates:type_name -> rangestore.DateLedger
-	8,  // 3: rangestore.Settings.erasure_code:type_name -> rangestore.RedundancyCode
-	4,  // [4:4] is the sub-list for method output_type
-	4,  // [4:4] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	11, // 3: rangestore.TimeSample.announced_dates:type_name -> rangestore.DateInterval
+	8,  // 4: rangestore.Settings.erasure_code:type_name -> rangestore.RedundancyCode
+	5,  // [5:5] is the sub-list for method output_type
+	5,  // [5:5] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_common_proto_init() }

@@ -77,6 +77,13 @@ func (m *TimeSample) CloneVT() *TimeSample {
 		}
 		r.PastPeriods = tmpContainer
 	}
+	if rhs := m.AnnouncedDates; rhs != nil {
+		tmpContainer := make([]*DateInterval, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.AnnouncedDates = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -338,6 +345,23 @@ func (this *TimeSample) EqualVT(that *TimeSample) bool {
 	}
 	if this.LedgerStartWallUs != that.LedgerStartWallUs {
 		return false
+	}
+	if len(this.AnnouncedDates) != len(that.AnnouncedDates) {
+		return false
+	}
+	for i, vx := range this.AnnouncedDates {
+		vy := that.AnnouncedDates[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &DateInterval{}
+			}
+			if q == nil {
+				q = &DateInterval{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -696,6 +720,20 @@ func (m *TimeSample) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.AnnouncedDates) > 0 {
+		for iNdEx := len(m.AnnouncedDates) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.AnnouncedDates[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x23
+			i--
+			dAtA[i] = 0x92
+		}
 	}
 	if m.LedgerStartWallUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LedgerStartWallUs))
@@ -1328,6 +1366,12 @@ func (m *TimeSample) SizeVT() (n int) {
 	}
 	if m.LedgerStartWallUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LedgerStartWallUs))
+	}
+	if len(m.AnnouncedDates) > 0 {
+		for _, e := range m.AnnouncedDates {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2022,6 +2066,40 @@ func (m *TimeSample) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 562:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AnnouncedDates", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AnnouncedDates = append(m.AnnouncedDates, &DateInterval{})
+			if err := m.AnnouncedDates[len(m.AnnouncedDates)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -32,6 +32,7 @@ func (timedOutMetadata) CallController(context.Context, *pb.ControlRequest) (*pb
 
 type gatewayCluster struct{ testCluster }
 
+func (gatewayCluster) IsReady() bool                 { return true }
 func (gatewayCluster) GetTimeSample() *pb.TimeSample { return &pb.TimeSample{} }
 
 // listAuditRecords sends a request that times out, and returns its audit records.

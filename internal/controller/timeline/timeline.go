@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/rangestore/rangestore/internal/clock"
@@ -13,7 +13,6 @@ import (
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/controller/rangeplanner"
 	"github.com/rangestore/rangestore/internal/controller/term"
-	"github.com/rangestore/rangestore/internal/membership"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/statemachine"
@@ -79,11 +78,15 @@ type Timeline struct {
 	settlement settlement
 	// readingArrived wakes the sampler while it waits for the voters' clocks.
 	readingArrived chan struct{}
+	// isConfirming is set during ConfirmClock.
+	isConfirming atomic.Bool
 	// mutex is held from the computation of a sample until it is committed, and guards the fields below.
 	mutex  sync.Mutex
 	latest *pb.TimeSample
 	// isSkewed is set while the voters' clocks differ from the cluster time.
 	isSkewed bool
+	// announcedDates are those of the confirmation in progress.
+	announcedDates []*pb.DateInterval
 }
 
 // New returns the Timeline of one term.
@@ -167,6 +170,7 @@ func (t *Timeline) commitSample(sample *pb.TimeSample) error {
 	if t.term.GetClusterVersion() >= clusterversion.Version5 {
 		clustertime.StartLedger(sample)
 	}
+	sample.AnnouncedDates = t.announcedDates
 	command := &pb.SystemCommand{
 		RequiredVersion: clustertime.GetRequiredVersion(sample), Operation: &pb.SystemCommand_PutSample{PutSample: sample},
 	}
@@ -298,72 +302,6 @@ func (t *Timeline) CompareInitialTime(callerWall int64) error {
 	}
 	sample.UnverifiedOffsetUs = sample.WallUs - callerWall
 	return t.commitSample(sample)
-}
-
-// ConfirmClock sets the cluster time to the voters' clocks. It leaves the uptime as it is,
-// and so the end of every existing lock.
-func (t *Timeline) ConfirmClock(ctx context.Context, request *pb.ConfirmClock) (*pb.ClockConfirmation, error) {
-	if err := t.reserveConfirmedTime(ctx, request); err != nil {
-		return nil, err
-	}
-	confirmation, err := t.commitConfirmedSample(request)
-	if err != nil {
-		return nil, err
-	}
-	t.term.LogAudit("clock confirmed", "wall", FormatWall(confirmation.WallUs), "step", clock.ConvertMicroseconds(confirmation.StepUs).String(),
-		"previous_unverified_offset", clock.ConvertMicroseconds(confirmation.PreviousUnverifiedOffsetUs).String(),
-		"unverified_offset", clock.ConvertMicroseconds(confirmation.UnverifiedOffsetUs).String())
-	// Every node that sends heartbeats has the new time after this.
-	_ = clock.WaitForDuration(ctx, membership.DistributionTimeout)
-	return confirmation, nil
-}
-
-// reserveConfirmedTime has the witnesses sync the dates after a confirmation, because leases from before it stay valid.
-func (t *Timeline) reserveConfirmedTime(ctx context.Context, request *pb.ConfirmClock) error {
-	if t.term.GetClusterVersion() < clusterversion.Version5 {
-		return nil
-	}
-	sample, err := t.makeConfirmedSample(t.GetPresent(), request)
-	if err == nil {
-		_, err = t.exchangeDates(ctx, clustertime.MakeReservation(sample))
-	}
-	return err
-}
-
-func (t *Timeline) commitConfirmedSample(request *pb.ConfirmClock) (*pb.ClockConfirmation, error) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	previous := clustertime.ExtrapolateSample(t.latest, t.GetUptime())
-	sample, err := t.makeConfirmedSample(previous, request)
-	if err != nil {
-		return nil, err
-	}
-	if err := t.commitSample(sample); err != nil {
-		return nil, err
-	}
-	return &pb.ClockConfirmation{WallUs: sample.WallUs, StepUs: sample.WallUs - previous.WallUs,
-		PreviousUnverifiedOffsetUs: previous.UnverifiedOffsetUs, UnverifiedOffsetUs: sample.UnverifiedOffsetUs}, nil
-}
-
-// makeConfirmedSample returns what previous becomes by a confirmation.
-func (t *Timeline) makeConfirmedSample(previous *pb.TimeSample, request *pb.ConfirmClock) (*pb.TimeSample, error) {
-	statedWall := request.GetWallUs()
-	readings, voterCount := t.collectReadings(previous.UptimeUs)
-	agreeing := slices.DeleteFunc(slices.Clone(readings), func(wall int64) bool {
-		return clock.ConvertMicroseconds(wall-statedWall).Abs() > maxConfirmationError
-	})
-	if len(readings) <= voterCount/2 {
-		return nil, object.NewError(object.ServiceUnavailable, "only %d of %d voters have reported their clocks", len(readings), voterCount)
-	}
-	clockWall, hasMajority := clustertime.ChooseWall(agreeing, voterCount, statedWall)
-	if !hasMajority {
-		return nil, object.NewError(object.InvalidRequest,
-			"the clocks of the system range's nodes show %s to %s, and no majority is within %v of the stated time %s; correct the clocks or --time",
-			FormatWall(slices.Min(readings)), FormatWall(slices.Max(readings)), maxConfirmationError, FormatWall(statedWall))
-	}
-	sample := previous.CloneVT()
-	clustertime.ConfirmSample(sample, clockWall, request.GetClearsUnverifiedOffset())
-	return sample, nil
 }
 
 // MakeReservation returns the dates of a tier lease that has begun before the call. It returns nil below cluster
