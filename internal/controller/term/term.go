@@ -160,7 +160,11 @@ func (t *Term) waitForStore(done <-chan error) error {
 }
 
 // ProposeCommand commits a command of this term to the system range. A rejection is an error.
+// A term that has ended proposes nothing: its state is outdated, and the range accepts its ID until the next one begins.
 func (t *Term) ProposeCommand(command *pb.SystemCommand) (*pb.SystemResult, error) {
+	if err := t.ctx.Err(); err != nil {
+		return nil, err
+	}
 	command.ControllerId = t.id
 	encoded, err := clusterversion.EncodeCommand(command, t.getCommandVersion())
 	if err != nil {
