@@ -92,6 +92,17 @@ func MakeReservation(now *pb.TimeSample) *pb.DateLedger {
 	return &pb.DateLedger{Issued: listIssuedDates(now, lastWall), Retired: GetLedger(now).Retired}
 }
 
+// GetReservedDuration returns for how long from wall the nodes issue only dates of reserved, which may be nil.
+func GetReservedDuration(reserved *pb.DateLedger, wall int64) time.Duration {
+	second := convertToSecond(wall)
+	for _, interval := range reserved.GetIssued() {
+		if interval.FirstSecond <= second && second <= interval.LastSecond {
+			return max(0, time.Unix(interval.LastSecond, 0).Sub(time.UnixMicro(wall))-PeriodMargin)
+		}
+	}
+	return 0
+}
+
 // AddReservedDates gives the sample of a rebuilt system range the dates that the storage nodes have kept.
 func AddReservedDates(now *pb.TimeSample, reserved *pb.DateLedger) {
 	StartLedger(now)

@@ -144,7 +144,7 @@ func (t *controllerTerm) createServices(clusterRecovery *pb.ClusterRecovery) {
 	})
 	t.lease = lease.New(lease.Options{
 		Term: t.term, Clock: t.clock, GrantLease: t.grantLease, ListDestroyedAddresses: t.listDestroyedAddresses,
-		MakeReservation: t.timeline.MakeReservation,
+		MakeReservation: t.timeline.MakeReservation, GetReservedDuration: t.timeline.GetReservedDuration,
 	})
 	t.witnesses = lease.NewSetManager(lease.SetManagerOptions{
 		Renewer: t.lease, Logger: t.logger, ExchangeState: t.exchangeWitnessState, ListStorageNodes: t.ListStorageNodes,

@@ -45,6 +45,8 @@ type Options struct {
 	ListDestroyedAddresses func() []string
 	// MakeReservation returns the dates of a lease that has begun before the call, or nil.
 	MakeReservation func() *pb.DateLedger
+	// GetReservedDuration returns for how long the cluster time stays within reserved, which may be nil.
+	GetReservedDuration func(reserved *pb.DateLedger) time.Duration
 }
 
 // Renewer is the controller's part of witness.Lease.
@@ -54,12 +56,15 @@ type Renewer struct {
 	grantLease             func(context.Context, string, *pb.TierLeaseRequest) (*pb.TierLease, error)
 	listDestroyedAddresses func() []string
 	makeReservation        func() *pb.DateLedger
+	getReservedDuration    func(*pb.DateLedger) time.Duration
 
 	// learnedSet is the newest set that this term has committed or has found at a witness. setMutex guards it.
 	setMutex   sync.Mutex
 	learnedSet *pb.WitnessSet
 
 	current atomic.Pointer[witness.Lease]
+	// reservedDates are those that this term has had synced by a serving quorum. Its writer holds roundSlot.
+	reservedDates atomic.Pointer[pb.DateLedger]
 	// silentAddresses is nil unless the last renewal lacked a serving quorum.
 	silentAddresses atomic.Pointer[[]string]
 	renewalDue      wakeup.Signal
@@ -78,6 +83,7 @@ func New(options Options) *Renewer {
 		grantLease:             options.GrantLease,
 		listDestroyedAddresses: options.ListDestroyedAddresses,
 		makeReservation:        options.MakeReservation,
+		getReservedDuration:    options.GetReservedDuration,
 		renewalDue:             wakeup.NewSignal(),
 		roundSlot:              make(chan struct{}, 1),
 	}
@@ -89,8 +95,12 @@ func (r *Renewer) UsesTierLease() bool {
 }
 
 // ShareTierLease returns the lease for a heartbeat response, and requests its renewal if that is due. It never blocks.
+// The lease ends with the reserved dates, because the cluster time may have jumped since its round.
 func (r *Renewer) ShareTierLease() *pb.TierLease {
 	shared := r.current.Load().MakeMessage()
+	if shared != nil {
+		shared.DurationUs = min(shared.DurationUs, r.getReservedDuration(r.reservedDates.Load()).Microseconds())
+	}
 	if r.UsesTierLease() && clock.ConvertMicroseconds(shared.GetDurationUs()) < witness.LeaseDuration-RenewalAge {
 		r.renewalDue.NotifyWaiter()
 	}
@@ -224,6 +234,7 @@ func (r *Renewer) collectGrants(ctx context.Context, round *leaseRound) (_ *pb.T
 	if r.adoptSet(newer); newer != nil || !hasQuorum(grants) {
 		return nil, quorum.ListAbsentAddresses(getPresence(grants))
 	}
+	r.reservedDates.Store(clustertime.MergeLedgers(r.reservedDates.Load(), request.Dates))
 	return r.combiner.MakeLease(r.getSystemGeneration()), nil
 }
 

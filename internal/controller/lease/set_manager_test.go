@@ -93,7 +93,8 @@ func (t *testTier) startTerm() {
 	var tasks sync.WaitGroup
 	t.ctx, t.endTerm = ctx, func() { cancel(); tasks.Wait(); synctest.Wait() }
 	t.renewer = New(Options{Term: t, Clock: bubbleClock{time.Now()}, GrantLease: t.grantLease, ListDestroyedAddresses: t.listDestroyedAddresses,
-		MakeReservation: func() *pb.DateLedger { return nil }})
+		MakeReservation:     func() *pb.DateLedger { return nil },
+		GetReservedDuration: func(*pb.DateLedger) time.Duration { return witness.LeaseDuration }})
 	t.manager = NewSetManager(SetManagerOptions{Renewer: t.renewer, Logger: slog.New(slog.DiscardHandler), ExchangeState: t.exchangeState,
 		ListStorageNodes: t.listNodes})
 	tasks.Go(t.renewer.Run)

@@ -304,14 +304,5 @@ func (t *Timeline) CompareInitialTime(callerWall int64) error {
 	return t.commitSample(sample)
 }
 
-// MakeReservation returns the dates of a tier lease that has begun before the call. It returns nil below cluster
-// version 5, and until the time is reconciled, when no client receives a date.
-func (t *Timeline) MakeReservation() *pb.DateLedger {
-	if t.term.GetClusterVersion() < clusterversion.Version5 || t.term.IsTimeUnreconciled() {
-		return nil
-	}
-	return clustertime.MakeReservation(t.GetPresent())
-}
-
 // FormatWall formats a wall time in microseconds for logs and messages.
 func FormatWall(wall int64) string { return time.UnixMicro(wall).UTC().Format(time.RFC3339) }
