@@ -70,7 +70,7 @@ every own date. The model had always stopped all nodes, and it checks only that 
 
 - Dates that an earlier release issued are known only from its periods. It advanced future dates beyond them, and reserved nothing. No migration can restore that.
 - Queries still use `ReconciledWallUs` for a range that was recovered at cluster version 4, and still fill two fields for gateways of that release. Dropping either would give a wrong 304.
-- A stop with clocks behind retires 37 s beyond the stored sample. If the system range had committed no sample for longer while it still answered reads, a `Date` header beyond that is not retired.
+- A stop retires only 7 s beyond the stored sample, or 37 s with clocks behind. The `Date` header of a success therefore stops there; see [independent-check-of-dates-and-keys](independent-check-of-dates-and-keys.md).
 
 ## Lines
 

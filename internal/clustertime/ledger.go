@@ -76,6 +76,11 @@ func addPeriod(ledger *pb.DateLedger, period *pb.DatePeriod, nextWall, sharedFro
 	return &pb.DateLedger{Issued: issued, Retired: mergeIntervals(ledger.GetRetired(), retired)}
 }
 
+// GetMaxRecordedWall returns the last wall time that a stop records as issued if sample is the last committed one.
+func GetMaxRecordedWall(sample *pb.TimeSample) int64 {
+	return sample.GetWallUs() + (PeriodMargin + maxSampleAge).Microseconds()
+}
+
 // getPeriodStart returns the first wall time of the current period. Earlier releases stored none for the first period.
 func getPeriodStart(sample *pb.TimeSample) int64 {
 	return cmp.Or(sample.GetPeriodStartWallUs(), sample.GetWallUs()-sample.GetUptimeUs()-sample.GetShortStepsUs())

@@ -27,6 +27,9 @@ type call struct {
 	requestID requestID
 	// now is the cluster's wall time when the request arrived, or zero if that is unknown.
 	now time.Time
+	// maxDateUs bounds the Date of a success, which a client may use in a date condition. A stop would retire no later
+	// one, although now advances while the system range commits no sample.
+	maxDateUs int64
 	// bucket is empty for the service, and key is empty for a bucket.
 	bucket, key        string
 	bypassesGovernance bool

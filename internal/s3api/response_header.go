@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"math/rand/v2"
+	"net/http"
 	"time"
 
 	"github.com/rangestore/rangestore/internal/pb"
@@ -20,7 +21,11 @@ func (id requestID) String() string { return string(id.appendText(nil)) }
 
 // writeHeader adds the fields that every response has, and ends the header.
 func (c *call) writeHeader(status int, contentLength int64) {
-	c.response.AddFields(appendCommonFields(c.fieldStorage[:0], c.requestID, c.now))
+	date := c.now
+	if status < http.StatusBadRequest && date.UnixMicro() > c.maxDateUs {
+		date = time.UnixMicro(c.maxDateUs)
+	}
+	c.response.AddFields(appendCommonFields(c.fieldStorage[:0], c.requestID, date))
 	c.response.WriteHeader(status, contentLength)
 }
 

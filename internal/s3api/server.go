@@ -27,6 +27,7 @@ import (
 	"github.com/rangestore/rangestore/internal/admission"
 	"github.com/rangestore/rangestore/internal/auditlog"
 	"github.com/rangestore/rangestore/internal/auth"
+	"github.com/rangestore/rangestore/internal/clustertime"
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/gateway"
 	"github.com/rangestore/rangestore/internal/httpserver"
@@ -38,6 +39,7 @@ import (
 type Cluster interface {
 	auth.KeyStore
 	GetWall() (microseconds int64, isKnown bool)
+	GetTimeSample() *pb.TimeSample
 	GetSettings() *pb.Settings
 	GetClusterVersion() clusterversion.Version
 }
@@ -167,6 +169,7 @@ func (c *call) executeOperation() error {
 				"or `rangestore upgrade finalize` if its data is from an older release.")
 	}
 	c.now = time.UnixMicro(wall)
+	c.maxDateUs = clustertime.GetMaxRecordedWall(c.server.cluster.GetTimeSample())
 	if err := c.parseTarget(); err != nil {
 		return err
 	}

@@ -26,6 +26,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/rangestore/rangestore/internal/auditlog"
+	"github.com/rangestore/rangestore/internal/clustertime"
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/gateway"
 	"github.com/rangestore/rangestore/internal/httpserver"
@@ -55,6 +56,11 @@ func (c testCluster) GetWall() (int64, bool)   { return c.now.UnixMicro(), true 
 func (testCluster) GetClusterVersion() uint32  { return clusterversion.Latest }
 func (testCluster) GetSettings() *pb.Settings  { return &pb.Settings{} }
 
+// GetTimeSample returns the sample of a system range that has not committed for a minute.
+func (c testCluster) GetTimeSample() *pb.TimeSample {
+	return &pb.TimeSample{WallUs: c.now.Add(-time.Minute).UnixMicro()}
+}
+
 type testServer struct {
 	*Server
 	t       *testing.T
@@ -67,6 +73,13 @@ type emptyMetadata struct{ gateway.Metadata }
 
 func (emptyMetadata) QuerySystem(context.Context, keys.RangeKey, *pb.SystemQuery) (*pb.SystemResult, error) {
 	return nil, object.NewError(object.NoSuchBucket, "the test cluster has no bucket")
+}
+
+// singleBucketMetadata finds the same bucket for every name.
+type singleBucketMetadata struct{ gateway.Metadata }
+
+func (singleBucketMetadata) QuerySystem(context.Context, keys.RangeKey, *pb.SystemQuery) (*pb.SystemResult, error) {
+	return &pb.SystemResult{Buckets: []*pb.Bucket{{Id: 1, Name: "bucket"}}}, nil
 }
 
 func startServer(t *testing.T, options Options) *testServer {
@@ -247,6 +260,20 @@ func TestSkewErrorCarriesTheClusterTime(t *testing.T) {
 	server.now = server.now.Add(time.Hour)
 	response := server.sendRequest("root", "GET /", nil)
 	require.Equal(t, []string{"RequestTimeTooSkewed", "Mon, 02 Jan 2040 03:04:05 GMT"}, []string{response.Code, response.header.Get("Date")})
+}
+
+func TestDateOfASuccessIsRetiredByAStopDespiteAStalledSystemRange(t *testing.T) {
+	server := startServer(t, Options{Gateway: gateway.New(gateway.Options{Metadata: singleBucketMetadata{}})})
+	response := server.sendRequest("root", "HEAD /bucket", nil)
+	require.Equal(t, http.StatusOK, response.status)
+	date, err := http.ParseTime(response.header.Get("Date"))
+	require.NoError(t, err)
+
+	sample := server.cluster.GetTimeSample()
+	sample.Epoch, sample.PeriodStartWallUs = clustertime.FirstBoundedEpoch, sample.WallUs
+	clustertime.StartLedger(sample)
+	clustertime.ResumeAfterStop(sample, sample.WallUs)
+	require.True(t, clustertime.MayHaveIssued(sample.Dates.Retired, date.UnixMicro(), clustertime.AnyUptime), date)
 }
 
 func TestHostSelectsBucket(t *testing.T) {
