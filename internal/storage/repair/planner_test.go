@@ -165,9 +165,10 @@ func TestOldMajorityIsCompletedFromTheMemberThatReturns(t *testing.T) {
 			c.repairRequestCount.Store(0)
 			view.setHidden(2)
 			c.waitUntil("the old disks are compared with each other", func() bool {
-				// The cause names the offline node only if no repair has failed.
+				// The cause names the offline node only if no repair has failed. The scan's cause is the final one.
 				hasStarted, status := c.repairRequestCount.Load() > 0, planner.GetStatus()
-				return hasStarted && status.RunningRepairCount == 0 && strings.Contains(status.BlockingCause, c.nodes[2].address+" is offline")
+				namesNode := strings.Contains(status.BlockingCause, "absent disk of "+c.nodes[2].address)
+				return hasStarted && status.RunningRepairCount == 0 && namesNode
 			})
 			require.Equal(t, []int{3, 3, 4}, []int{c.countShards(0), c.countShards(1), c.countShards(2)})
 			require.ErrorContains(t, planner.CheckStop(c.nodes[2].address), "would have 0 of 3 members", "the comparison is provisional")
