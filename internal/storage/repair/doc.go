@@ -58,7 +58,7 @@
 //
 // A disk holds one member of a volume. If the target of a repair still has the member of another slot, no scan could release
 // that before the repair. It is dropped once the members that answer have or can rebuild its shards, apart from those with a
-// wrong checksum.
+// wrong checksum. If it has unread records, as many members as a read needs must be complete.
 //
 // Once a volume range has been recovered, such a member is first offered to its record. It takes its slot if that has no member
 // that answers. A lost record is rebuilt: the ratio of chunk size to shard size gives the number of data shards.

@@ -108,17 +108,6 @@ func (s *memberStatusSet) getWholeSlots() slotset.Set {
 	return whole
 }
 
-// hasUndamagedSources reports whether the present members without known damage suffice for a rebuild.
-func (s *memberStatusSet) hasUndamagedSources() bool {
-	undamagedCount := 0
-	for slot := range s.present.ListSlots() {
-		if !s.infos[slot].IsDamaged {
-			undamagedCount++
-		}
-	}
-	return undamagedCount >= int(s.record.Code.GetDataCount())
-}
-
 func (s *memberStatusSet) getMemberSize() (size int64) {
 	for _, info := range s.infos {
 		size = max(size, info.GetStoredBytes())

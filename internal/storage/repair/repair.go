@@ -138,7 +138,7 @@ func (r *memberRepair) openCursors() []*cursor {
 func (r *memberRepair) assessSources(ctx context.Context) {
 	r.unchecked = r.members.unreachable | r.members.unread | r.members.failed
 	r.needsScan = r.request.ReliesOnScan
-	if (r.unchecked != 0 || r.needsScan) && (r.isTargetVerified(ctx) || r.hasCompleteMember(ctx)) {
+	if (r.unchecked != 0 || r.needsScan) && (r.isTargetVerified(ctx) || r.hasCompleteMembers(ctx, 1)) {
 		r.unchecked, r.needsScan = 0, false
 	}
 }
@@ -152,24 +152,30 @@ func (r *memberRepair) isTargetVerified(ctx context.Context) bool {
 	return err == nil && info.InventoryDigest == *r.request.VerifiedDigest
 }
 
-// hasCompleteMember reports whether a present member is known to be complete. After the inventories were read, a member
-// that is still in a complete boot was in it then too.
-func (r *memberRepair) hasCompleteMember(ctx context.Context) bool {
+// hasCompleteMembers reports whether requiredCount present members are known to be complete. After the inventories were
+// read, a member that is still in a complete boot was in it then too.
+func (r *memberRepair) hasCompleteMembers(ctx context.Context, requiredCount int) bool {
+	completeCount := 0
 	for slot, c := range r.openCursors() {
 		if c == nil || r.incomplete.HasSlot(slot) || !c.isComplete {
 			continue
 		}
 		c.request.Limit = 1
 		if c.fetchPage(ctx, r.options.Client) == nil && c.isComplete {
+			completeCount++
+		}
+		if completeCount == requiredCount {
 			return true
 		}
 	}
 	return false
 }
 
-// mayDiscardUnreadRecords reports whether the listed chunks are known to include every chunk that the target could hide.
-func (r *memberRepair) mayDiscardUnreadRecords(ctx context.Context) bool {
-	return r.isTargetVerified(ctx) || !mayHoldUnknownChunks(r.record, r.target.DiskId) && r.hasCompleteMember(ctx)
+// mayDiscardUnreadRecords reports whether every chunk that the target could hide is known to be on requiredCount members,
+// or to be unreferenced.
+func (r *memberRepair) mayDiscardUnreadRecords(ctx context.Context, requiredCount int) bool {
+	return r.isTargetVerified(ctx) ||
+		!mayHoldUnknownChunks(r.record, r.target.DiskId) && r.hasCompleteMembers(ctx, requiredCount)
 }
 
 // hasSources reports whether the present members can supply the needed shards of the slot.
@@ -197,7 +203,8 @@ func (r *memberRepair) completeTarget(ctx context.Context) error {
 		return err
 	}
 	r.skippedCause = pass.describeSkippedChunks()
-	if info.HasUnreadRecords && !r.mayDiscardUnreadRecords(ctx) {
+	// One complete member lists every needed chunk, so the pass has rebuilt or skipped each.
+	if info.HasUnreadRecords && !r.mayDiscardUnreadRecords(ctx, 1) {
 		r.skippedCause = describeUnreadRecords(r.address, r.target)
 	}
 	if !r.hasSources() && !r.hasFormerShards && (r.skippedCause != "" || pass.hasOmittedChunk && r.request.ReliesOnScan) {
@@ -336,7 +343,8 @@ func (r *memberRepair) dropOtherSlot(ctx context.Context, info *pb.MemberInfo) (
 			return err
 		}
 	}
-	if info.HasUnreadRecords && (r.record.HasSkippedChunks || !r.members.hasUndamagedSources() || !r.mayDiscardUnreadRecords(ctx)) {
+	dataCount := int(r.record.Code.GetDataCount())
+	if info.HasUnreadRecords && (r.record.HasSkippedChunks || !r.mayDiscardUnreadRecords(ctx, dataCount)) {
 		return object.NewError(object.InternalError, "%s", describeUnreadRecords(r.address, r.target))
 	}
 	r.record, err = r.fenceAndDrop(ctx, r.record, r.target)

@@ -110,9 +110,9 @@ func (p *restorePass) restoreBatch(ctx context.Context, chunks []*listedChunk) e
 			continue
 		}
 		switch err := p.restoreChunk(ctx, chunk); {
-		case err == nil, isQuarantined && errors.Is(err, errShardNotCopied):
+		case err == nil:
 		case errors.Is(err, errShardNotCopied), errors.Is(err, object.ShardUnreadable):
-			p.keepMember(chunk, "is referenced or may be committed", err)
+			p.keepMember(chunk, "is referenced, quarantined or undecided", err)
 		case !errors.Is(err, object.ShardDamaged):
 			return err
 		case isReferenced && !p.isRepairTarget:
