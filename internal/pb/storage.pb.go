@@ -106,8 +106,10 @@ type Volume struct {
 	TracksUncomparedDisks bool `protobuf:"varint,71,opt,name=tracks_uncompared_disks,json=tracksUncomparedDisks,proto3" json:"tracks_uncompared_disks,omitempty"`
 	// From cluster version 5. former_members has every replaced disk that the volume may need.
 	TracksFormerMembers bool `protobuf:"varint,500,opt,name=tracks_former_members,json=tracksFormerMembers,proto3" json:"tracks_former_members,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// From cluster version 5. Bit i is set from a scan that missed a referenced chunk in slot i until one that finds all there.
+	RefutedSlots  uint64 `protobuf:"varint,501,opt,name=refuted_slots,json=refutedSlots,proto3" json:"refuted_slots,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Volume) Reset() {
@@ -236,6 +238,13 @@ func (x *Volume) GetTracksFormerMembers() bool {
 		return x.TracksFormerMembers
 	}
 	return false
+}
+
+func (x *Volume) GetRefutedSlots() uint64 {
+	if x != nil {
+		return x.RefutedSlots
+	}
+	return 0
 }
 
 type MemberID struct {
@@ -1565,7 +1574,7 @@ const file_storage_proto_rawDesc = "" +
 	"rangestore\x1a\fcommon.proto\x1a\fobject.proto\x1a\x0fslow_node.proto\"A\n" +
 	"\fVolumeMember\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x04R\x06diskId\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xe9\x04\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"\x8f\x05\n" +
 	"\x06Volume\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
@@ -1582,7 +1591,8 @@ const file_storage_proto_rawDesc = "" +
 	"\x14reencoding_uptime_us\x18= \x01(\x03R\x12reencodingUptimeUs\x12.\n" +
 	"\x13uncompared_disk_ids\x18F \x03(\x06R\x11uncomparedDiskIds\x126\n" +
 	"\x17tracks_uncompared_disks\x18G \x01(\bR\x15tracksUncomparedDisks\x123\n" +
-	"\x15tracks_former_members\x18\xf4\x03 \x01(\bR\x13tracksFormerMembers\"@\n" +
+	"\x15tracks_former_members\x18\xf4\x03 \x01(\bR\x13tracksFormerMembers\x12$\n" +
+	"\rrefuted_slots\x18\xf5\x03 \x01(\x04R\frefutedSlots\"@\n" +
 	"\bMemberID\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x1b\n" +
 	"\tvolume_id\x18\x02 \x01(\x04R\bvolumeId\":\n" +

@@ -54,6 +54,7 @@ func (m *Volume) CloneVT() *Volume {
 	r.ReencodingUptimeUs = m.ReencodingUptimeUs
 	r.TracksUncomparedDisks = m.TracksUncomparedDisks
 	r.TracksFormerMembers = m.TracksFormerMembers
+	r.RefutedSlots = m.RefutedSlots
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]*VolumeMember, len(rhs))
 		for k, v := range rhs {
@@ -607,6 +608,9 @@ func (this *Volume) EqualVT(that *Volume) bool {
 		return false
 	}
 	if this.TracksFormerMembers != that.TracksFormerMembers {
+		return false
+	}
+	if this.RefutedSlots != that.RefutedSlots {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1293,6 +1297,13 @@ func (m *Volume) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RefutedSlots != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RefutedSlots))
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.TracksFormerMembers {
 		i--
@@ -2758,6 +2769,9 @@ func (m *Volume) SizeVT() (n int) {
 	if m.TracksFormerMembers {
 		n += 3
 	}
+	if m.RefutedSlots != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RefutedSlots))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3694,6 +3708,25 @@ func (m *Volume) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.TracksFormerMembers = bool(v != 0)
+		case 501:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefutedSlots", wireType)
+			}
+			m.RefutedSlots = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RefutedSlots |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

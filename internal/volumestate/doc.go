@@ -5,6 +5,7 @@
 //
 //  1. A member is complete if it was opened in its current boot, was compared with a complete member and skipped no chunk,
 //     or was found to hold every referenced chunk by a scan. It has each chunk that is or can become referenced.
+//     A scan that misses a chunk refutes the slot. The record keeps that, and only another scan makes the slot complete.
 //  2. A volume is healthy if every slot has a complete, undamaged member that is online.
 //  3. The record names each replaced disk as a former member until a scan has verified all current members.
 //  4. A scan verifies nothing while a range holds its deletions or its archive lags, because a recovery changes references.

@@ -43,6 +43,9 @@ func (e *Evidence) GetUnprovenSlots() slotset.Set { return e.unproven }
 // GetDamagedSlots returns the members that have reported damage since their last repair.
 func (e *Evidence) GetDamagedSlots() slotset.Set { return e.damaged }
 
+// GetRefutedSlots returns the slots that only a scan can make complete. The caller stores them for the next term.
+func (e *Evidence) GetRefutedSlots() slotset.Set { return e.refuted }
+
 // IsUnreferenced reports whether a scan has shown that no chunk of the volume is or can become referenced.
 func (e *Evidence) IsUnreferenced() bool { return e.isUnreferenced }
 
@@ -94,6 +97,12 @@ func (e *Evidence) RecordCompleteMembers(slots slotset.Set) {
 // RecordComparedMembers notes members whose comparison had no complete member, or skipped chunks.
 func (e *Evidence) RecordComparedMembers(slots slotset.Set) { e.compared |= slots & e.unproven }
 
+// RecordRefutedMembers notes slots that lacked a referenced chunk in a scan.
+func (e *Evidence) RecordRefutedMembers(slots slotset.Set) {
+	e.InvalidateMembers(slots)
+	e.refuted |= slots
+}
+
 // BeginScan precedes the first request of a scan of the slotCount members. Those that await their comparison get no
 // verdict, because only the comparison copies quarantined chunks.
 func (e *Evidence) BeginScan(slotCount int) {
@@ -110,8 +119,8 @@ func (e *Evidence) RecordScan(result ScanResult, dataCount int) {
 		// The proofs of the members that did not answer may come from a release that trusted any full comparison.
 		e.InvalidateMembers(e.scanning &^ complete &^ e.unproven)
 	}
-	e.InvalidateMembers(incomplete)
-	e.refuted = e.refuted&^complete | incomplete
+	e.RecordRefutedMembers(incomplete)
+	e.refuted &^= complete
 	proven := complete &^ (e.damaged | result.Damaged)
 	e.RecordCompleteMembers(proven)
 	e.scanning = 0

@@ -32,6 +32,7 @@ const (
 	omitTracking        omission = "volumes of an earlier release count as tracked"
 	omitUnreadDisk      omission = "a disk that cannot be read counts as empty"
 	omitHeldDeletions   omission = "a scan verifies members while deletions are held"
+	omitRefutedSlots    omission = "a failover forgets the refuted slots"
 )
 
 // chunkSet has bit i set for chunk i.
@@ -66,6 +67,9 @@ type model struct {
 
 	members, formers    []*modelDisk
 	isSealed, isTracked bool
+	refutedSlots        slotset.Set
+	// exposedSlots have lacked needed chunks ever since a scan showed that. It overrides hasFalseProofs.
+	exposedSlots slotset.Set
 
 	evidence Evidence
 	// scan is the result of the running scan, or nil.
@@ -173,6 +177,9 @@ func (m *model) failOver() {
 	m.evidence, m.scan = Evidence{}, nil
 	m.evidence.SetTracked(m.isTracked || m.omission == omitTracking)
 	m.evidence.InvalidateMembers(getAllSlots(modelSlotCount))
+	if m.omission != omitRefutedSlots {
+		m.evidence.RecordRefutedMembers(m.refutedSlots)
+	}
 	m.evidence.RecordCompleteMembers(m.selectSlots(func(d *modelDisk) bool { return d.isRecorded }))
 }
 
@@ -252,15 +259,16 @@ func (m *model) beginScan() {
 
 func (m *model) finishScan() {
 	if m.scan != nil {
+		m.exposedSlots |= m.scan.Incomplete & m.evidence.scanning
 		m.evidence.RecordScan(*m.scan, m.dataCount)
-		m.scan = nil
+		m.scan, m.refutedSlots = nil, m.evidence.GetRefutedSlots()
 	}
 }
 
-// recordComparisons has each node remember whether its member is complete.
+// recordComparisons has each node remember whether its member is complete. No node learns the result of a scan.
 func (m *model) recordComparisons() {
 	for slot, d := range m.members {
-		d.isRecorded = !m.evidence.GetUnprovenSlots().HasSlot(slot)
+		d.isRecorded = !m.evidence.GetUnprovenSlots().HasSlot(slot) || d.isRecorded && m.refutedSlots.HasSlot(slot)
 	}
 }
 
@@ -287,8 +295,11 @@ func (m *model) releaseFormerMembers() error {
 // checkDecisions compares every decision of the package with the content of the disks.
 func (m *model) checkDecisions() error {
 	assessment, needed := m.assessVolume(), m.referenced|m.pending
-	for slot := range assessment.Usable.ListSlots() {
-		if lacked := needed &^ m.getShards(m.members[slot], slot); lacked != 0 && !m.hasFalseProofs {
+	for slot, d := range m.members {
+		lacked := needed &^ m.getShards(d, slot)
+		if lacked == 0 {
+			m.exposedSlots &^= 1 << slot
+		} else if assessment.Usable.HasSlot(slot) && (!m.hasFalseProofs || m.exposedSlots.HasSlot(slot)) {
 			return fmt.Errorf("slot %d counts toward health and stop safety, and lacks chunks %b", slot, lacked)
 		}
 	}
@@ -433,7 +444,7 @@ func TestModelDetectsEachOmission(t *testing.T) {
 	t.Parallel()
 	for _, omitted := range []omission{
 		omitFormerMember, omitCompleteSource, omitSkippedChunks, omitCommitFloor, omitRestartedMember, omitVerification,
-		omitTracking, omitUnreadDisk, omitHeldDeletions,
+		omitTracking, omitUnreadDisk, omitHeldDeletions, omitRefutedSlots,
 	} {
 		t.Run(string(omitted), func(t *testing.T) {
 			t.Parallel()

@@ -11,6 +11,7 @@ import (
 	"github.com/rangestore/rangestore/internal/controller/referencescan"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/slotset"
 	"github.com/rangestore/rangestore/internal/volumestate"
 )
 
@@ -126,10 +127,19 @@ func (p *Planner) needsTrackingFlag(v *volume, assessment volumestate.Assessment
 		assessment.MayReleaseFormerMembers && !object.IsArchiveVolume(v.id)
 }
 
+// getStorableRefutedSlots returns the value that pb.Volume.RefutedSlots should have for v.
+func (p *Planner) getStorableRefutedSlots(v *volume) slotset.Set {
+	if p.version < clusterversion.Version5 {
+		return v.storedRefutedSlots
+	}
+	return v.evidence.GetRefutedSlots()
+}
+
 // startRelease stores what a scan has shown in the record of v. The load of executor, which may be nil, paces these writes.
 func (p *Planner) startRelease(v *volume, executor *node) {
 	v.isBusy = true
 	assessment, generation := v.assessState(), v.generation
+	refutedSlots := p.getStorableRefutedSlots(v)
 	setsFlag, released := p.needsTrackingFlag(v, assessment), map[uint64]bool{}
 	for _, d := range p.listReleasedDisks(v, assessment) {
 		released[d.id] = true
@@ -138,6 +148,7 @@ func (p *Planner) startRelease(v *volume, executor *node) {
 		record, err := p.records.GetVolume(ctx, v.id)
 		if err == nil && record.Generation == generation {
 			record = removeDisks(record, released)
+			record.RefutedSlots = uint64(refutedSlots)
 			if setsFlag {
 				record.TracksFormerMembers, record.UncomparedDiskIds = true, nil
 			}
@@ -145,7 +156,7 @@ func (p *Planner) startRelease(v *volume, executor *node) {
 		}
 		return func() {
 			if err != nil {
-				p.logger.Debug("former members were not released", "volume_id", v.id, "error", err)
+				p.logger.Debug("the result of a scan was not stored", "volume_id", v.id, "error", err)
 				record, v.releaseAt = nil, p.now+staleMemberDelay
 			}
 			p.finishTask(v, record)

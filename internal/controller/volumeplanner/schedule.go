@@ -53,7 +53,7 @@ const (
 	actionRetire
 	// actionWiden adds a copy.
 	actionWiden
-	// actionRelease removes disks that are no longer needed from the record.
+	// actionRelease stores what a scan has shown in the record, and removes the disks that are no longer needed.
 	actionRelease
 )
 
@@ -140,6 +140,9 @@ func (p *Planner) planAction(v *volume) action {
 	}
 	if p.isLostArchiveVolume(v) && isDue(v.retryAt) {
 		return action{kind: actionRetire, priority: prioritySeal}
+	}
+	if p.getStorableRefutedSlots(v) != v.storedRefutedSlots && isDue(v.releaseAt) {
+		return action{kind: actionRelease, priority: priorityHighestRepair} // A failover would lose the change.
 	}
 	assessment := v.assessState()
 	if (len(p.listReleasedDisks(v, assessment)) > 0 || p.needsTrackingFlag(v, assessment)) && isDue(v.releaseAt) {

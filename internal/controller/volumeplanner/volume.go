@@ -21,6 +21,8 @@ type volume struct {
 	// formers are the disks of pb.Volume.FormerMembers.
 	formers                              []*disk
 	hasUncomparedFormer, hasTrackingFlag bool
+	// storedRefutedSlots is pb.Volume.RefutedSlots.
+	storedRefutedSlots slotset.Set
 
 	// These three are those of the last volumestate.Assessment.
 	isDegraded, isUnavailable, mayLackChunks bool
@@ -117,6 +119,13 @@ func (v *volume) recordCompleteMembers(slots slotset.Set) {
 	v.changeMembers(func() { v.evidence.RecordCompleteMembers(slots) })
 }
 
+// adoptRefutedSlots takes over the refutations that an earlier term has stored.
+func (v *volume) adoptRefutedSlots(stored slotset.Set) {
+	added := stored &^ v.storedRefutedSlots &^ v.evidence.GetRefutedSlots()
+	v.changeMembers(func() { v.evidence.RecordRefutedMembers(added) })
+	v.storedRefutedSlots = stored
+}
+
 func (v *volume) recordMissingMembers(slots slotset.Set) {
 	v.invalidateMembers(slots)
 	v.missing |= slots
@@ -188,6 +197,7 @@ func (p *Planner) applyRecord(record *pb.Volume) *volume {
 			p.replaceMember(v, slot, d)
 		}
 	}
+	v.adoptRefutedSlots(slotset.Set(record.RefutedSlots))
 	if v.isSealed {
 		p.removeOpenVolume(v.id)
 	} else if open := p.openVolumes[v.id]; open == nil || open.record == nil {

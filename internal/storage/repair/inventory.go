@@ -145,6 +145,7 @@ func (s *memberStatusSet) openCursors() []*cursor {
 	for slot, member := range s.record.Members {
 		if s.present.HasSlot(slot) {
 			cursors[slot] = newCursor(member.Address, getMemberID(s.record, slot), s.infos[slot])
+			cursors[slot].isComplete = cursors[slot].isComplete && !slotset.Set(s.record.RefutedSlots).HasSlot(slot)
 		}
 	}
 	return cursors
