@@ -32,6 +32,7 @@ Archive volumes have no part records, and keep the comparison of all members. A 
 
 One release still happens without a scan. A disk holds one member of a volume, so a former member of another slot must go before its disk can be a repair's target.
 With no other target, the scan would wait for the repair and the repair for the scan. That member is listed and compared chunk by chunk, with the owner ranges' answers.
+[Three gaps](gaps-beside-the-scan.md) that were found later concern this drop, failovers and quarantined chunks.
 
 ## The model
 

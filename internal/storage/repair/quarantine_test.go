@@ -47,3 +47,25 @@ func TestQuarantinedChunkOfAFormerMemberIsCopiedBeforeItsRelease(t *testing.T) {
 	})
 	view.requireComplete(chunks...)
 }
+
+// Read errors hide the only copy of a quarantined chunk, and a scan finds every referenced chunk without it.
+func TestKnownIssueUnreadableQuarantinedChunkIsDiscarded(t *testing.T) {
+	t.Parallel()
+	c, chunks := startWithFooterOnFirstNode(t)
+	c.releaseChunk(chunks[1])
+	c.setChunkState(chunks[1], pb.ChunkState_CHUNK_STATE_QUARANTINED)
+	c.deleteShard(1, chunks[1])
+	c.deleteShard(2, chunks[1])
+	c.nodes[0].fileSystem.unreadableBytes.Store(&chunks[1].reference.WriteId)
+	c.restartAllNodes()
+	planner, stop := c.startPlanner(c)
+	c.waitUntilHealthy(planner)
+	stop()
+
+	c.nodes[0].fileSystem.unreadableBytes.Store(nil)
+	for index := range c.nodes {
+		c.repairSlotUntilSuccess(index, index)
+		require.Equal(t, 2, c.countShards(index))
+	}
+	c.requireComplete(chunks[0], chunks[2])
+}
