@@ -19,8 +19,9 @@ type adopter struct {
 	candidates map[uint64][]*disk
 }
 
-// distrustsComparisons reports whether the comparisons that nodes remember may be with other members than the recorded ones.
-func (a *adopter) distrustsComparisons() bool {
+// areComparisonsInvalid reports whether the comparisons that nodes remember may be with other members than the
+// recorded ones.
+func (a *adopter) areComparisonsInvalid() bool {
 	return a.recovery.GetVolumeEpoch() > a.recovery.GetReconciledVolumeEpoch()
 }
 

@@ -138,7 +138,7 @@ func (p *Planner) recordComparison(ctx context.Context, d *disk, bootID uint64) 
 func (p *Planner) inspectDisk(ctx context.Context, d *disk, bootID uint64) error {
 	exchanged := &pb.ComparedBoot{DiskId: d.id}
 	p.runLocked(func() {
-		if p.distrustsComparisons() && d.inspection == inspectionPending {
+		if p.areComparisonsInvalid() && d.inspection == inspectionPending {
 			exchanged.BootId = repair.WithdrawnBootID
 		}
 	})

@@ -248,7 +248,8 @@ func (s *simulator) requireFullRedundancy() {
 			require.NotNil(s.t, d.members[record.Id], "volume %d slot %d", record.Id, slot)
 		}
 		require.Len(s.t, getAddresses(record), len(record.Members), "volume %d must be on distinct nodes", record.Id)
-		require.False(s.t, s.isExposed(record) && s.canSpread(record), "volume %d is misplaced: %v", record.Id, s.countByDomain(record))
+		require.False(s.t, s.dependsOnOneDomain(record) && s.canSpread(record),
+			"volume %d is misplaced: %v", record.Id, s.countByDomain(record))
 	}
 }
 

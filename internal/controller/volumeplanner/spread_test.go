@@ -94,8 +94,8 @@ func (s *simulator) countByDomain(record *pb.Volume) map[string]int {
 	return counts
 }
 
-// isExposed reports whether too few members remain after the loss of some domain.
-func (s *simulator) isExposed(record *pb.Volume) bool {
+// dependsOnOneDomain reports whether too few members remain after the loss of some domain.
+func (s *simulator) dependsOnOneDomain(record *pb.Volume) bool {
 	return len(getAddresses(record))-slices.Max(slices.Collect(maps.Values(s.countByDomain(record)))) < int(record.Code.DataCount)
 }
 
@@ -116,7 +116,8 @@ func (s *simulator) requireNoExposure(records []*pb.Volume) {
 	s.t.Helper()
 	require.NotEmpty(s.t, records)
 	for _, record := range records {
-		require.False(s.t, s.isExposed(record), "volume %d with code %v: %v", record.Id, record.Code, s.countByDomain(record))
+		require.False(s.t, s.dependsOnOneDomain(record),
+			"volume %d with code %v: %v", record.Id, record.Code, s.countByDomain(record))
 	}
 }
 
@@ -239,7 +240,7 @@ func TestVolumesThatCannotBeProtectedAreReportedAndStay(t *testing.T) {
 		s.addRacks(4, 4)
 		s.startPlanner()
 		s.requireSteadyState()
-		require.EqualValues(t, len(s.listRecords(s.isExposed)), s.planner.GetStatus().ExposedCount)
+		require.EqualValues(t, len(s.listRecords(s.dependsOnOneDomain)), s.planner.GetStatus().ExposedCount)
 		require.NotZero(t, s.planner.GetStatus().ExposedCount)
 	})
 }
@@ -460,7 +461,9 @@ func TestRandomHistoriesEndWithoutMisplacementOrChurn(t *testing.T) {
 				for range 25 {
 					s.applyRandomChange(random, 2+int(seed%4))
 					if status := s.planner.GetStatus(); status.DegradedCount == 0 {
-						require.Empty(t, s.listRecords(func(record *pb.Volume) bool { return s.isExposed(record) && s.canSpread(record) }))
+						require.Empty(t, s.listRecords(func(record *pb.Volume) bool {
+							return s.dependsOnOneDomain(record) && s.canSpread(record)
+						}))
 					}
 					advanceTime(time.Duration(random.IntN(5000)) * time.Millisecond)
 					for _, record := range s.listOfferedVolumes() {

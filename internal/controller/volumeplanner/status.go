@@ -18,7 +18,7 @@ func (p *Planner) GetStatus() *pb.VolumeStatus {
 	status := &pb.VolumeStatus{MemberCounts: map[string]uint64{}}
 	p.runLocked(func() {
 		status.IsLoaded, status.QuarantinedBytes = p.isLoaded, p.quarantinedBytes
-		status.LastVolumeId, status.AreMembersAdopted = p.nextVolumeID-1, p.distrustsComparisons() && p.areMembersAdopted()
+		status.LastVolumeId, status.AreMembersAdopted = p.nextVolumeID-1, p.areComparisonsInvalid() && p.areMembersAdopted()
 		status.VolumeCount = uint64(len(p.volumes) - p.tombstoneCount)
 		status.DegradedCount, status.UnavailableCount = uint64(p.degradedCount+p.misplacedCount+p.narrowCount), uint64(p.unavailableCount)
 		status.MisplacedCount, status.ErasureCodeProblem = uint64(p.misplacedCount), p.describeCodeProblem()
@@ -111,7 +111,7 @@ func (p *Planner) getBlockingCause() string {
 func (p *Planner) checkNode(address string, check func(*node) error) (err error) {
 	p.observeCluster()
 	p.runLocked(func() {
-		if !p.isLoaded || p.distrustsComparisons() && !p.areMembersAdopted() {
+		if !p.isLoaded || p.areComparisonsInvalid() && !p.areMembersAdopted() {
 			err = object.NewError(object.ServiceUnavailable, "the volume records are not loaded yet")
 		} else if n := p.nodes[address]; n != nil {
 			err = check(n)

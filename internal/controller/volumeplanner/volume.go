@@ -155,7 +155,7 @@ func (p *Planner) applyRecord(record *pb.Volume) *volume {
 	if v == nil {
 		v = &volume{id: record.Id, dataCount: uint8(record.Code.GetDataCount()), reencodingUptime: record.ReencodingUptimeUs}
 		// A recovery may have lost the entries of replaced disks.
-		v.evidence.SetTracked(record.TracksFormerMembers && !p.distrustsComparisons() || !record.IsSealed)
+		v.evidence.SetTracked(record.TracksFormerMembers && !p.areComparisonsInvalid() || !record.IsSealed)
 		p.volumes[v.id] = v
 		p.reserveVolumeID(v.id)
 		if len(record.Members) == 0 {
