@@ -36,7 +36,9 @@ Neither passed, and neither ran on an idle machine. Durations are in seconds.
 | Run | Preparation | Tests | Damage matrix | Race detector | Seeded bugs | Total |
 |---|---|---|---|---|---|---|
 | Load average about 300 | 66 | 629 | 721 | 591, without 4 packages that did not build | 556 | 1,416 |
-| Load average 500 to 1,500 | 53 | 745 | Stopped | 1,036 | Not awaited | |
+| Load average 500 to 1,500 | 53 | 745 | Stopped | 1,036 | 625 | 1,714 |
+
+Most of the seeded bugs' time is one scenario, "queries ignore the part log", which ran for over 9 minutes. It was not shortened.
 
 With six packages at once, `replica` began after 330 s under the race detector and ended last. The four slowest packages now start first; that gain is not measured.
 
