@@ -96,5 +96,9 @@ func TestBucketRollback(t *testing.T) {
 
 // chooseRollbackTime returns a whole second after the commit of the last write, whose lastModified is its start if it was slow.
 func chooseRollbackTime(t *testing.T, cluster *devtest.Cluster, lastModified time.Time) time.Time {
-	return time.Unix(max(lastModified.Unix(), runJSON[admin.Status](t, cluster, "status").ClusterTime.Unix())+2, 0).UTC()
+	status, err := admin.GetStatus(t.Context(), cluster.Admin.Metadata)
+	require.NoError(t, err)
+	// ClusterTime is that of the last committed sample, which is old while the disks stall.
+	now := status.ClusterTime.Add(time.Duration(status.Cluster.SampleAgeUs) * time.Microsecond)
+	return time.Unix(max(lastModified.Unix(), now.Unix())+2, 0).UTC()
 }
