@@ -18,6 +18,9 @@ from the old state, under an ID that the range accepts until the next term begin
 
 Wrong guess: that a new term reserves dates before its first sample, and so before the time jumps over a stop. Two runs held, because a lease round waits for that sample.
 
+`TestFormatFixture` once got exit status 0 for a rollback to a deleted version, after its fixture was written during a disk stall. The test had taken the rollback time from `status`, which shows
+the last committed sample, so that time can precede the version's commit. It now adds the age of the sample. The cause is inferred: the fixture was not kept.
+
 ## Options for the missed step
 
 | Option | Judgement |
@@ -38,10 +41,11 @@ Errors keep the true time, because SDKs correct their clocks by it. No line was 
 - **Upgrade:** a rotation on the previous release, one between the releases, a finalization and two more rotations without one metadata and one storage node, and then a recovery with only that stale metadata disk.
   All objects, an upload with parts under three keys, the legal holds, a deleted key and a new key were right.
 - **Version IDs and holds:** after each node of a roll, and after a loss of the tier right after the first acknowledged hold on a tagged version.
-- **Date conditions:** two random histories of 10 keys with steps, restarts and recoveries, which replayed every date that had come with other content.
+- **Request tokens:** PUTs, conditional and SSE-C ones, copies, deletions and completions kept their outcomes when replayed during a roll, and after a finalization, a rotation and a recovery.
+- **Date conditions:** three random histories of 10 keys with steps, restarts and recoveries, which replayed every date that had come with other content.
 - **Rollback and locks:** 132 rollbacks across 11 such events were right (20) or refused; the steps were short, so most times had occurred twice. Of 24 short locks none ended early.
 - The removed tests of `gateway` and `s3api` either have a successor, or tested attempt numbers or cluster versions that no longer serve.
 
 ## Not tried
 
-A reverted rotation, the 80th rotation, decryption with an old secret and disk, request tokens on real processes, `--period`, partitions, real power losses, and data from below cluster version 4.
+A reverted rotation, the 80th rotation, decryption with an old secret and disk, `--period`, partitions, real power losses, and data from below cluster version 4.
