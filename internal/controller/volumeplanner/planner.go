@@ -94,7 +94,7 @@ func newPlanner(options Options, storage storageClient, seed uint64) *Planner {
 		random:    rand.New(rand.NewPCG(seed, 0)),
 		topology:  topology{nodes: map[string]*node{}, disks: map[uint64]*disk{}},
 		inventory: inventory{volumes: map[uint64]*volume{}, keptMembers: map[*staleMember]string{}},
-		verifier:  verifier{failedScans: map[*volume]*failedScan{}, losses: map[*volume]*failedScan{}},
+		verifier:  newVerifier(),
 		allocator: allocator{openVolumes: map[uint64]*openVolume{}, nextVolumeID: 1, poolChanged: make(chan struct{}),
 			lacksVolumeSince: map[string]time.Duration{}},
 		scheduler: scheduler{

@@ -15,9 +15,9 @@ import (
 	"github.com/rangestore/rangestore/internal/volumestate"
 )
 
-// lossKey is a volume whose loss an operator has accepted for one disk of a node, or for all if diskID is 0.
+// lossKey is the disk of node for which an operator has accepted a loss, or all its disks if diskID is 0.
 type lossKey struct {
-	volume *volume
+	node   *node
 	diskID uint64
 }
 
@@ -191,8 +191,19 @@ func (p *Planner) isLossAccepted(v *volume, d *disk) bool {
 	if failed == nil {
 		return false
 	}
-	acceptedCount := max(d.node.acceptedLosses[lossKey{v, 0}], d.node.acceptedLosses[lossKey{v, d.id}])
+	accepted := p.acceptedLosses[v]
+	acceptedCount := max(accepted[lossKey{d.node, 0}], accepted[lossKey{d.node, d.id}])
 	return failed.lostCount <= acceptedCount && d.isLeaving()
+}
+
+// limitAcceptedLosses lowers the acceptances for v to lostCount, so that those of restored or deleted chunks cover no others.
+func (p *Planner) limitAcceptedLosses(v *volume, lostCount uint64) {
+	if lostCount == 0 {
+		delete(p.acceptedLosses, v)
+	}
+	for key, acceptedCount := range p.acceptedLosses[v] {
+		p.acceptedLosses[v][key] = min(acceptedCount, lostCount)
+	}
 }
 
 // isLeaving reports whether the node of d is to be decommissioned, or drains a directory that may hold d.
@@ -208,10 +219,13 @@ func (p *Planner) AcceptLoss(address string, diskID uint64) (lost []referencesca
 		byID := func(a, b *volume) int { return cmp.Compare(a.id, b.id) }
 		for _, v := range slices.SortedFunc(maps.Keys(p.losses), byID) {
 			failed := p.losses[v]
-			n.acceptedLosses[lossKey{v, diskID}] = failed.lostCount
+			if p.acceptedLosses[v] == nil {
+				p.acceptedLosses[v] = map[lossKey]uint64{}
+			}
+			p.acceptedLosses[v][lossKey{n, diskID}] = failed.lostCount
 			for _, d := range n.disks {
 				if d.report == nil && p.disks[diskID] != nil && p.disks[diskID].report.GetIsFailed() {
-					n.acceptedLosses[lossKey{v, d.id}] = failed.lostCount
+					p.acceptedLosses[v][lossKey{n, d.id}] = failed.lostCount
 				}
 			}
 			lost, lostCount = append(lost, failed.lostChunks...), lostCount+failed.lostCount

@@ -48,8 +48,18 @@ type verifier struct {
 	failedScans map[*volume]*failedScan
 	// losses has those of them with lost chunks. All volumes can be in failedScans, so a status visits only these.
 	losses map[*volume]*failedScan
+	// acceptedLosses has the numbers of lost chunks that AcceptLoss has reported and that are still lost.
+	acceptedLosses map[*volume]map[lossKey]uint64
 	// incompleteCount counts the volumes with mayLackChunks.
 	incompleteCount int
+}
+
+func newVerifier() verifier {
+	return verifier{
+		failedScans:    map[*volume]*failedScan{},
+		losses:         map[*volume]*failedScan{},
+		acceptedLosses: map[*volume]map[lossKey]uint64{},
+	}
 }
 
 type failedScan struct {
@@ -243,6 +253,7 @@ func (p *Planner) applyScanResult(v scannedVolume, result *referencescan.Result,
 		return outcome
 	}
 	outcome.lostCount, outcome.lostChunks = result.LostCount, lost
+	p.limitAcceptedLosses(v.volume, result.LostCount)
 	outcome.verifiedDigests = map[int]*uint64{}
 	for slot := range (verdict.Complete & verdict.Damaged).ListSlots() {
 		outcome.verifiedDigests[slot] = &result.Infos[slot].InventoryDigest

@@ -85,6 +85,7 @@ func (p *Planner) evaluateVolume(v *volume) {
 	}
 	if !assessment.MayLackChunks && !assessment.IsDegraded && assessment.Scan == volumestate.ScanNotNeeded {
 		p.setFailedScan(v, nil)
+		p.limitAcceptedLosses(v, 0)
 	}
 	p.setTimer(v, p.queueScan(v, assessment.Scan))
 	if v.isBusy {

@@ -70,8 +70,6 @@ type node struct {
 	taskCancels map[*context.CancelFunc]struct{}
 	// waiting holds volumes whose next task found the node saturated.
 	waiting volumeQueue
-	// acceptedLosses has the numbers of lost chunks that AcceptLoss has reported.
-	acceptedLosses map[lossKey]uint64
 }
 
 type disk struct {
@@ -159,7 +157,7 @@ func (p *Planner) getOrAddNode(address string) *node {
 	if n == nil {
 		n = &node{
 			address: address, failureDomain: address, lastLiveAt: p.now,
-			taskCancels: map[*context.CancelFunc]struct{}{}, acceptedLosses: map[lossKey]uint64{},
+			taskCancels: map[*context.CancelFunc]struct{}{},
 		}
 		p.nodes[address] = n
 		p.nodeList = append(p.nodeList, n)
