@@ -1,0 +1,46 @@
+# Independent check of the release of disks
+
+The promise: no drain or decommission succeeds, and no status reports health, while an acknowledged version depends on the
+released disk or is unreadable. The check took ten minutes, so each history ran once, on real processes with data on tmpfs.
+
+## Method
+
+After each success the released directory was erased, and then 2 more storage nodes (3 copies) or 3 more (4+3). Every
+acknowledged version was then read and compared by MD5. Objects had 20 kB or 300 kB. The load was one client with at most 10 PUTs a second.
+
+| History | Storage nodes | Cluster version | Result |
+|---|---|---|---|
+| Decommission of a live node under load | 8 + 1 | 5 | 108 of 108 versions, no failed PUT |
+| Drain during a 40 MiB PUT that takes 24 s | 8 + 1 | 5 | The PUT succeeds; 31 of 31 |
+| A dead node has the last copies, and the 2 others are old images | 3 + 1 | 5 | Blocked and unhealthy until it returns; 60 of 60 |
+| The same with 3 old images | 8 + 1 | 5 | The same; 110 of 110 |
+| The same with 2 old images, after a roll from ce83044 | 3 + 1 | 4 | The same; 110 of 110 |
+| The same on ce83044 itself, as a control | 3 + 1 | 4 | Exit status 0 after 1 s; 80 of 110 versions lost |
+| The dead node stays away, and `--accept-loss` follows | 3 + 1 | 5 | Succeeds, prints versions, and stays unhealthy |
+| Decommission of a dead node under load: new controller, ce83044 storage nodes | 4 + 1 | 4 | 189 of 189, no failed PUT |
+| The same, then the rest of the roll and `upgrade finalize` | 8 + 1 | 4, then 5 | 339 of 339, no failed PUT |
+| Decommission under load: ce83044 controller, 2 new storage nodes | 4 + 1 | 4 | 53 of 53, no failed PUT |
+
+## What broke
+
+The manual says that an acceptance covers no later loss. The planner stored it as a number of chunks for each volume, until
+the end of the term. Two histories in the planner's simulator released a node without the flag:
+
+- The node was activated again and its chunks were restored. Later it died with another last copy.
+- One of two accepted chunks was deleted, and another was lost.
+
+Each conclusive scan now lowers the number to what is still lost, and a healthy volume has none. A digest of the lost
+chunks would be exact, but each expiration of a lost version would void the acceptance during a long decommission.
+The number still misses a deletion and a new loss in one volume between two consecutive scans.
+
+## Wrong guesses
+
+- A first run with 4+3 used 4 old images, and left 12 versions unreadable after a successful decommission. That exceeds the
+  parity, and the status stayed unhealthy. The stored bytes suggest that the released node had no member of that volume; its
+  record was not read. With 3 old images every version returned.
+- `safe-to-stop` once took 15 s during a roll, which looked like a scan for each node. A restart of ce83044 alone waited as long, for an archive volume.
+
+## Not tried
+
+Failed disks and read errors, several disks in a node, multipart uploads, deletions during a scan, a change of controller during a
+scan, `recover`, reuse of a node's name, the last copy of an archive blob, and the scan's cost under a heavy load.
