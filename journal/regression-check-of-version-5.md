@@ -20,11 +20,13 @@ Three kinds did not pass unchanged.
 
 | Kind | Cause | How its promise was checked |
 |---|---|---|
-| Nine upgrades from cluster version 1 or 2 | They expect a rolling upgrade, or a healthy cluster before the migration. See [one-predecessor](one-predecessor.md) | Seven hold when they start from version 4. Two hold when they run `upgrade finalize` first |
+| Ten upgrades from cluster version 1 or 2 | They expect a rolling upgrade, or a healthy cluster before the migration. See [one-predecessor](one-predecessor.md) | Seven hold when they start from version 4. Three hold when they run `upgrade finalize` first |
 | An object that is written in a repeated period expects 304 for its own date | A `Date` header of the first period can name that second, so the date is [shared](../docs/dates.md#date-conditions) | `TestRepeatedPeriodFailsDateConditions` requires 200 and 412 |
 | A damaged deletion record | The case assumes that a moved member's file is gone 10 s after a rolling restart. The file now stays until a reference scan, at least 5 s after the move, and the case can pick it | With a wait for exactly three member files, it holds 3 of 3 times |
 
-A faster rebalancer would let the last case pass, and would gain users nothing.
+Without that wait, the last case held twice and lost its file twice. A fifth run was stopped after 280 s, without its output and so without a diagnosis.
+
+One more upgrade case, of a replica with a gap from version 1, passed without meaning: it looks for 404, and got 503 throughout. It also holds with `upgrade finalize`.
 
 Four others failed in `init` while another test stalled the machine's disk, and held in a second run.
 
