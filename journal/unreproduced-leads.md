@@ -2,7 +2,6 @@
 
 
 - A memtable stall that becomes an L0 stall on a nearly full metadata disk may hang instead of exiting.
-- Interleaved retries of forked C++ SDK clients with different bodies may apply twice. The Rust SDK may repeat invocation IDs after a fork.
 - After a crash between the two commits of a missing shard's placeholder, a later scan may index it as intact.
 - A crash during a sweep on a full disk may leave entries without headers, which keep the volume degraded. Reads that hang on one file may block a repair.
 - `copyPeerMarks` may pass without contacts. Above 31 storage nodes, a statement that nodes are destroyed may never end.
@@ -34,4 +33,11 @@ More leads, from reading or seen once:
 - A quarantine at startup, or for a needed log entry, does not wait for the restart recovery of the other voters.
 - `safe-to-stop` passes while a peer's disk hangs. A node that takes a decommissioned name inherits that state.
 - An instant swap of a directory gave the empty disk the drained identity. After growth and `recover`, `status` stayed degraded for 90 s without a cause.
-- `key grant --prefix ""` appears to grant the whole bucket, and `parseDuration` reads `1 2h` as 12 hours.
+
+After the changes of cluster version 5:
+
+- The default `state-dir` stayed the relative path `~/.local/state/rangestore` once, when the lookup of the user failed under an injected EMFILE. A container without an entry in `/etc/passwd` may do the same. The witness state is stored there.
+- `--accept-loss` compares numbers of lost chunks. A deletion and a new loss in one volume, between two scans, may pass as the accepted loss.
+- After a restart with 25,000 members a node, about 5,000 threads synced files at once, and delayed every other process on that disk by seconds.
+- Replicas that are diverged or unconfirmed may loop over synced writes without a timer.
+- A decommission in a 4+3 cluster with 4 old disk images succeeded while 12 versions were unreadable. The node probably had no member of that volume.
