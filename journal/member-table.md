@@ -27,3 +27,5 @@ The lookup by ID then had nothing left to gain, and was not made.
 
 `BenchmarkGetSummary`: 0.2 to 0.3 µs per disk with 100 or with 2,500 members. The test above, in one run on a busy machine, was healthy 10 s after
 the restart of one node, 17 s after that of all storage nodes, and 11 s after that of all nodes. Its members are empty, so this omits disk time.
+
+The test runs on a tmpfs, because its syncs delayed the other tests on a shared disk. The previous release fails it there too.

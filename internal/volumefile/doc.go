@@ -44,11 +44,10 @@
 //	DATA_DIR/members-DISK_ID/VOLUME_ID-SLOT.member
 //	DATA_DIR/members-DISK_ID/VOLUME_ID-SLOT.archive     a member of an archive volume, in the same format
 //	DATA_DIR/members-DISK_ID/*.unreadable               a member's former file, while it is being rebuilt
-//	DATA_DIR/witness                                    progress and boots of the metadata tier
-//	DATA_DIR/witness-placement                          whether that file is current
+//	DATA_DIR/witness, witness-placement                 until cluster version 5; see storage/witnessstore
 //
 // The first four hold the same line twice, each padded to a block: a CRC-32 in hexadecimal, a space, and
-// {"version":2,"state":{...}}. An identity has version 4 once its cluster has.
+// {"version":2,"state":{...}}. From cluster version 4, an identity has the version of its cluster.
 //
 // A member file starts with one block: RSMEMBER, the version (4 bytes) and a CRC-32C of both. Batches follow. A batch starts on
 // a block boundary and holds records, zero padding, and a trailer record that ends on a block boundary.

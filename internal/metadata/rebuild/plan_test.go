@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/knownissue"
 	"github.com/rangestore/rangestore/internal/metadata/archive"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/witness"
@@ -294,6 +295,19 @@ func TestPlanWithoutSourcesSeparatesKeySpaces(t *testing.T) {
 		actual = append(actual, witness.GetSpan(plan))
 	}
 	require.Equal(t, []keys.Span{keys.SpaceSystem.GetSpan(), keys.SpaceVolume.GetSpan(), keys.SpaceObject.GetSpan()}, actual)
+}
+
+// Every command counts toward the length, also those of a reference scan.
+func TestKnownIssueRecoveryKeepsTheLongerOfTwoHistories(t *testing.T) {
+	span := keys.SpaceObject.GetSpan()
+	in := &planInput{request: pb.PlanRequest{Spans: []*pb.Mark{witness.MakeFence(span, 0)}}}
+	abandoned, current, mark := in.addState("az", 28), in.addState("az", 13), in.addMark("az", 28, 5)
+	abandoned.Span, current.Span, mark.StartKey, mark.EndKey = span, span, span.Start, span.End
+	current.History.Eras, current.WallUs = forkedEras, testWallUs+1
+	plans := in.planRanges()
+	require.Len(t, plans, 1)
+	require.Equal(t, []string{defectDiverged}, plans[0].Defects)
+	knownissue.RequireSymptom(t, plans[0].Progress == abandoned.Progress, "a recovery keeps the history that served first")
 }
 
 // The longer history has volumes whose members no disk has, because most disks were restored too.
