@@ -44,3 +44,19 @@ The number still misses a deletion and a new loss in one volume between two cons
 
 Failed disks and read errors, several disks in a node, multipart uploads, deletions during a scan, a change of controller during a
 scan, `recover`, reuse of a node's name, the last copy of an archive blob, and the scan's cost under a heavy load.
+
+## A later review: the accepted number could be outdated
+
+A review of that fix found that the acceptance was compared with the last scan, however old. If the remaining members then failed, the leaving disk
+had the last copy of every chunk, and was still removed from the record. `TestAcceptanceEndsWhenAScannedMemberIsLost` showed it. An acceptance now holds only
+while each disk that the scan has read is online in the same boot.
+
+The review also read 80 removed or changed tests: 15 had lost their subject, 57 were as strict, and 8 were weaker. These are no longer checked:
+
+- a nonzero `IncompleteSlots` from a repair, which three removed tests of uncommitted chunks asserted;
+- that an uncommitted torn shard goes unreported (the two `TestTruncated…` tests of `storage/repair`);
+- a falsely complete member in `CompleteBootIds` (`TestMissingDiskThatReturnsKeepsItsUnreadRecord`);
+- that the worker refuses the drop (`TestReplacedDiskThatReturnsKeepsItsUnreadRecord`);
+- `UnavailableCause` (`TestVolumeWithoutAnyDiskBlocksNoStopAfterADecommissionAndAFailover`).
+
+The helper `dropStaleMember` sends only `COMPARE`, and `startPlannerWithUnreadRecords` stalls all scans.

@@ -1,6 +1,7 @@
 package volumeplanner
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -61,5 +62,29 @@ func TestAcceptanceOfDeletedVersionsCoversNoLaterLoss(t *testing.T) {
 		s.changeNode(1, func(*simulatedNode) { s.referencedCounts[id]++ })
 		advanceTime(simulatedDelay)
 		require.ErrorContains(s.t, s.planner.CheckRemoval("storage-0"), "lacks 2 referenced chunks")
+	})
+}
+
+func TestAcceptanceEndsWhenAScannedMemberIsLost(t *testing.T) {
+	runAtBothVersions(t, 6, func(s *simulator) {
+		id := s.addSealedVolume(1, 0, 1, 2)
+		s.addLastCopy(id)
+		s.decommissionStoppedNode(0)
+		s.restartNode(1)
+		s.restartNode(2)
+		s.startPlanner()
+		advanceTime(simulatedDelay + time.Minute)
+		for index := 1; index < 6; index++ {
+			s.stopNode(index)
+		}
+		advanceTime(time.Second)
+		_, lostCount, err := s.planner.AcceptLoss("storage-0", 0)
+		require.NoError(s.t, err)
+		require.EqualValues(s.t, 1, lostCount, "the last scan preceded the stops")
+		advanceTime(time.Second)
+		record, err := s.GetVolume(s.t.Context(), id)
+		require.NoError(s.t, err)
+		isLeavingDisk := func(member *pb.VolumeMember) bool { return member.Address == "storage-0" }
+		require.True(s.t, slices.ContainsFunc(slices.Concat(record.Members, record.FormerMembers), isLeavingDisk), "%v", record)
 	})
 }

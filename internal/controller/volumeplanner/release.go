@@ -186,9 +186,10 @@ func removeDisks(record *pb.Volume, diskIDs map[uint64]bool) *pb.Volume {
 }
 
 // isLossAccepted reports whether d is leaving, and an operator has accepted at least the loss that the last scan of v found.
+// A change of a scanned member suspends that until the next scan.
 func (p *Planner) isLossAccepted(v *volume, d *disk) bool {
 	failed := p.losses[v]
-	if failed == nil {
+	if failed == nil || failed.mayHaveLostMore() {
 		return false
 	}
 	accepted := p.acceptedLosses[v]
@@ -213,7 +214,7 @@ func (d *disk) isLeaving() bool {
 
 // AcceptLoss lets the drain of a disk of the storage node at address end although the chunks that the scans have not found
 // are missing. For diskID 0 it does so for the node's decommission. It returns those of the chunks that the scans have
-// named, and the number of all. The acceptance covers no later loss, and ends with the term.
+// named, and the number of all. The acceptance covers no higher number of lost chunks, and ends with the term.
 func (p *Planner) AcceptLoss(address string, diskID uint64) (lost []referencescan.LostChunk, lostCount uint64, err error) {
 	err = p.checkNode(address, func(n *node) error {
 		byID := func(a, b *volume) int { return cmp.Compare(a.id, b.id) }

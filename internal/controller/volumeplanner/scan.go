@@ -68,8 +68,20 @@ type failedScan struct {
 	lostCount uint64
 	// lostChunks has those of them that the scan has named.
 	lostChunks []referencescan.LostChunk
+	// scannedBoots has the boot ID of each disk that was online for the scan, if that has found lost chunks.
+	scannedBoots map[*disk]uint64
 	// verifiedDigests has, by slot, the digest of each damaged member that had every referenced chunk.
 	verifiedDigests map[int]*uint64
+}
+
+// mayHaveLostMore reports whether a member that the scan has read has since stopped, failed or restarted.
+func (f *failedScan) mayHaveLostMore() bool {
+	for d, bootID := range f.scannedBoots {
+		if d.condition != conditionOnline || d.bootID != bootID {
+			return true
+		}
+	}
+	return false
 }
 
 // scannedVolume is the state of a volume when its scan began.
@@ -77,6 +89,8 @@ type scannedVolume struct {
 	*volume
 	disks  []*disk
 	online slotset.Set
+	// bootIDs is indexed by slot, and is set for the online ones.
+	bootIDs []uint64
 	// isAbandoned means that every disk is silent, and that an operator has declared that none will return.
 	isAbandoned bool
 }
@@ -222,10 +236,14 @@ func (v *volume) beginScan() scannedVolume {
 	v.isScanning = true
 	v.evidence.BeginScan(len(v.disks))
 	mayReturn := func(d *disk) bool { return d != nil && (d.condition == conditionOnline || !d.node.isEvacuating()) }
-	return scannedVolume{
-		volume: v, disks: slices.Clone(v.disks), online: v.getSlotsIn(conditionOnline),
+	scanned := scannedVolume{
+		volume: v, disks: slices.Clone(v.disks), online: v.getSlotsIn(conditionOnline), bootIDs: make([]uint64, len(v.disks)),
 		isAbandoned: !slices.ContainsFunc(v.disks, mayReturn),
 	}
+	for slot := range scanned.online.ListSlots() {
+		scanned.bootIDs[slot] = v.disks[slot].bootID
+	}
+	return scanned
 }
 
 // applyScanResult returns the facts that the planner keeps if the volume needs another scan.
@@ -254,6 +272,12 @@ func (p *Planner) applyScanResult(v scannedVolume, result *referencescan.Result,
 	}
 	outcome.lostCount, outcome.lostChunks = result.LostCount, lost
 	p.limitAcceptedLosses(v.volume, result.LostCount)
+	if result.LostCount > 0 {
+		outcome.scannedBoots = map[*disk]uint64{}
+		for slot := range v.online.ListSlots() {
+			outcome.scannedBoots[v.disks[slot]] = v.bootIDs[slot]
+		}
+	}
 	outcome.verifiedDigests = map[int]*uint64{}
 	for slot := range (verdict.Complete & verdict.Damaged).ListSlots() {
 		outcome.verifiedDigests[slot] = &result.Infos[slot].InventoryDigest
