@@ -602,7 +602,9 @@ type BucketConfig struct {
 	// Only in the copy of a range, which sets it: when versioning began there. From cluster version 3.
 	VersionedSinceUs int64 `protobuf:"varint,21,opt,name=versioned_since_us,json=versionedSinceUs,proto3" json:"versioned_since_us,omitempty"`
 	// From cluster version 3.
-	Encryption    *BucketEncryption `protobuf:"bytes,240,opt,name=encryption,proto3" json:"encryption,omitempty"`
+	Encryption *BucketEncryption `protobuf:"bytes,240,opt,name=encryption,proto3" json:"encryption,omitempty"`
+	// Random while the bucket has a change feed, and otherwise 0. From cluster version 5.
+	FeedId        uint64 `protobuf:"fixed64,740,opt,name=feed_id,json=feedId,proto3" json:"feed_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -705,6 +707,13 @@ func (x *BucketConfig) GetEncryption() *BucketEncryption {
 		return x.Encryption
 	}
 	return nil
+}
+
+func (x *BucketConfig) GetFeedId() uint64 {
+	if x != nil {
+		return x.FeedId
+	}
+	return 0
 }
 
 // BucketEncryption is what PutBucketEncryption can change. Every bucket has SSE-S3 as its default.
@@ -992,6 +1001,7 @@ type BucketChange struct {
 	//	*BucketChange_SetQuotaBytes
 	//	*BucketChange_SetQuotaState
 	//	*BucketChange_SetEncryption
+	//	*BucketChange_SetFeed
 	Change     isBucketChange_Change `protobuf_oneof:"change"`
 	SignedAtUs int64                 `protobuf:"varint,9,opt,name=signed_at_us,json=signedAtUs,proto3" json:"signed_at_us,omitempty"`
 	// As in SDKAttempt, and set only by the fourth release.
@@ -1154,6 +1164,15 @@ func (x *BucketChange) GetSetEncryption() *BucketEncryption {
 	return nil
 }
 
+func (x *BucketChange) GetSetFeed() bool {
+	if x != nil {
+		if x, ok := x.Change.(*BucketChange_SetFeed); ok {
+			return x.SetFeed
+		}
+	}
+	return false
+}
+
 func (x *BucketChange) GetSignedAtUs() int64 {
 	if x != nil {
 		return x.SignedAtUs
@@ -1235,6 +1254,11 @@ type BucketChange_SetEncryption struct {
 	SetEncryption *BucketEncryption `protobuf:"bytes,240,opt,name=set_encryption,json=setEncryption,proto3,oneof"`
 }
 
+type BucketChange_SetFeed struct {
+	// Cluster version 5.
+	SetFeed bool `protobuf:"varint,740,opt,name=set_feed,json=setFeed,proto3,oneof"`
+}
+
 func (*BucketChange_Create) isBucketChange_Change() {}
 
 func (*BucketChange_Delete) isBucketChange_Change() {}
@@ -1256,6 +1280,8 @@ func (*BucketChange_SetQuotaBytes) isBucketChange_Change() {}
 func (*BucketChange_SetQuotaState) isBucketChange_Change() {}
 
 func (*BucketChange_SetEncryption) isBucketChange_Change() {}
+
+func (*BucketChange_SetFeed) isBucketChange_Change() {}
 
 // BucketRequester identifies the access key that requests a BucketChange. It is empty for an operator.
 type BucketRequester struct {
@@ -1451,7 +1477,7 @@ const file_bucket_proto_rawDesc = "" +
 	"\x1d_expired_object_delete_marker\"|\n" +
 	"\tLifecycle\x12/\n" +
 	"\x05rules\x18\x01 \x03(\v2\x19.rangestore.LifecycleRuleR\x05rules\x12>\n" +
-	"\x1chas_transition_size_by_class\x18\x02 \x01(\bR\x18hasTransitionSizeByClass\"\x95\x04\n" +
+	"\x1chas_transition_size_by_class\x18\x02 \x01(\bR\x18hasTransitionSizeByClass\"\xaf\x04\n" +
 	"\fBucketConfig\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1468,7 +1494,8 @@ const file_bucket_proto_rawDesc = "" +
 	"\x12versioned_since_us\x18\x15 \x01(\x03R\x10versionedSinceUs\x12=\n" +
 	"\n" +
 	"encryption\x18\xf0\x01 \x01(\v2\x1c.rangestore.BucketEncryptionR\n" +
-	"encryption\"\x95\x01\n" +
+	"encryption\x12\x18\n" +
+	"\afeed_id\x18\xe4\x05 \x01(\x06R\x06feedId\"\x95\x01\n" +
 	"\x10BucketEncryption\x121\n" +
 	"\x15is_bucket_key_enabled\x18\x01 \x01(\bR\x12isBucketKeyEnabled\x125\n" +
 	"\x14blocks_customer_keys\x18\x02 \x01(\bH\x00R\x12blocksCustomerKeys\x88\x01\x01B\x17\n" +
@@ -1489,7 +1516,7 @@ const file_bucket_proto_rawDesc = "" +
 	"\x04tags\x18\x05 \x03(\v2\x15.rangestore.AttributeR\x04tags\x12,\n" +
 	"\x12min_config_version\x18\x06 \x01(\x04R\x10minConfigVersion\x12$\n" +
 	"\x0ecreator_key_id\x18\a \x01(\tR\fcreatorKeyId\x12\x16\n" +
-	"\x06tenant\x18\b \x01(\tR\x06tenant\"\xc1\x06\n" +
+	"\x06tenant\x18\b \x01(\tR\x06tenant\"\xdf\x06\n" +
 	"\fBucketChange\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -1506,7 +1533,8 @@ const file_bucket_proto_rawDesc = "" +
 	"set_tenant\x18\r \x01(\tH\x00R\tsetTenant\x12(\n" +
 	"\x0fset_quota_bytes\x18\x1e \x01(\x03H\x00R\rsetQuotaBytes\x12@\n" +
 	"\x0fset_quota_state\x18\x1f \x01(\v2\x16.rangestore.QuotaStateH\x00R\rsetQuotaState\x12F\n" +
-	"\x0eset_encryption\x18\xf0\x01 \x01(\v2\x1c.rangestore.BucketEncryptionH\x00R\rsetEncryption\x12 \n" +
+	"\x0eset_encryption\x18\xf0\x01 \x01(\v2\x1c.rangestore.BucketEncryptionH\x00R\rsetEncryption\x12\x1c\n" +
+	"\bset_feed\x18\xe4\x05 \x01(\bH\x00R\asetFeed\x12 \n" +
 	"\fsigned_at_us\x18\t \x01(\x03R\n" +
 	"signedAtUs\x12&\n" +
 	"\x0fclock_offset_us\x18\x0e \x01(\x12R\rclockOffsetUs\x12\x19\n" +
@@ -1621,6 +1649,7 @@ func file_bucket_proto_init() {
 		(*BucketChange_SetQuotaBytes)(nil),
 		(*BucketChange_SetQuotaState)(nil),
 		(*BucketChange_SetEncryption)(nil),
+		(*BucketChange_SetFeed)(nil),
 	}
 	file_bucket_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}

@@ -189,6 +189,7 @@ func (m *BucketConfig) CloneVT() *BucketConfig {
 	r.Quota = m.Quota.CloneVT()
 	r.VersionedSinceUs = m.VersionedSinceUs
 	r.Encryption = m.Encryption.CloneVT()
+	r.FeedId = m.FeedId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -416,6 +417,15 @@ func (m *BucketChange_SetEncryption) CloneVT() isBucketChange_Change {
 	}
 	r := new(BucketChange_SetEncryption)
 	r.SetEncryption = m.SetEncryption.CloneVT()
+	return r
+}
+
+func (m *BucketChange_SetFeed) CloneVT() isBucketChange_Change {
+	if m == nil {
+		return (*BucketChange_SetFeed)(nil)
+	}
+	r := new(BucketChange_SetFeed)
+	r.SetFeed = m.SetFeed
 	return r
 }
 
@@ -725,6 +735,9 @@ func (this *BucketConfig) EqualVT(that *BucketConfig) bool {
 		return false
 	}
 	if !this.Encryption.EqualVT(that.Encryption) {
+		return false
+	}
+	if this.FeedId != that.FeedId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1142,6 +1155,23 @@ func (this *BucketChange_SetEncryption) EqualVT(thatIface isBucketChange_Change)
 		if !p.EqualVT(q) {
 			return false
 		}
+	}
+	return true
+}
+
+func (this *BucketChange_SetFeed) EqualVT(thatIface isBucketChange_Change) bool {
+	that, ok := thatIface.(*BucketChange_SetFeed)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.SetFeed != that.SetFeed {
+		return false
 	}
 	return true
 }
@@ -1619,6 +1649,14 @@ func (m *BucketConfig) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FeedId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FeedId))
+		i--
+		dAtA[i] = 0x2e
+		i--
+		dAtA[i] = 0xa1
 	}
 	if m.Encryption != nil {
 		size, err := m.Encryption.MarshalToSizedBufferVT(dAtA[:i])
@@ -2221,6 +2259,25 @@ func (m *BucketChange_SetEncryption) MarshalToSizedBufferVT(dAtA []byte) (int, e
 	}
 	return len(dAtA) - i, nil
 }
+func (m *BucketChange_SetFeed) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *BucketChange_SetFeed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i--
+	if m.SetFeed {
+		dAtA[i] = 1
+	} else {
+		dAtA[i] = 0
+	}
+	i--
+	dAtA[i] = 0x2e
+	i--
+	dAtA[i] = 0xa0
+	return len(dAtA) - i, nil
+}
 func (m *BucketRequester) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2551,6 +2608,9 @@ func (m *BucketConfig) SizeVT() (n int) {
 		l = m.Encryption.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.FeedId != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2798,6 +2858,15 @@ func (m *BucketChange_SetEncryption) SizeVT() (n int) {
 		l = m.SetEncryption.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	return n
+}
+func (m *BucketChange_SetFeed) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 3
 	return n
 }
 func (m *BucketRequester) SizeVT() (n int) {
@@ -4024,6 +4093,16 @@ func (m *BucketConfig) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 740:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FeedId", wireType)
+			}
+			m.FeedId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FeedId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5176,6 +5255,27 @@ func (m *BucketChange) UnmarshalVT(dAtA []byte) error {
 				m.Change = &BucketChange_SetEncryption{SetEncryption: v}
 			}
 			iNdEx = postIndex
+		case 740:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SetFeed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Change = &BucketChange_SetFeed{SetFeed: b}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

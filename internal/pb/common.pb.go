@@ -777,9 +777,12 @@ type Settings struct {
 	// Time between two scrubs of one volume member.
 	ScrubIntervalUs int64 `protobuf:"varint,10,opt,name=scrub_interval_us,json=scrubIntervalUs,proto3" json:"scrub_interval_us,omitempty"`
 	// Increases with every update. An update that does not carry the stored revision fails with Conflict.
-	Revision      uint64 `protobuf:"varint,11,opt,name=revision,proto3" json:"revision,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Revision uint64 `protobuf:"varint,11,opt,name=revision,proto3" json:"revision,omitempty"`
+	// The limits of the segments of each bucket's feed; 0 selects the default. From cluster version 5.
+	FeedRetentionUs int64 `protobuf:"varint,740,opt,name=feed_retention_us,json=feedRetentionUs,proto3" json:"feed_retention_us,omitempty"`
+	FeedMaxSize     int64 `protobuf:"varint,741,opt,name=feed_max_size,json=feedMaxSize,proto3" json:"feed_max_size,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -889,6 +892,20 @@ func (x *Settings) GetRevision() uint64 {
 	return 0
 }
 
+func (x *Settings) GetFeedRetentionUs() int64 {
+	if x != nil {
+		return x.FeedRetentionUs
+	}
+	return 0
+}
+
+func (x *Settings) GetFeedMaxSize() int64 {
+	if x != nil {
+		return x.FeedMaxSize
+	}
+	return 0
+}
+
 var File_common_proto protoreflect.FileDescriptor
 
 const file_common_proto_rawDesc = "" +
@@ -963,7 +980,7 @@ const file_common_proto_rawDesc = "" +
 	"\x0eRedundancyCode\x12\x1d\n" +
 	"\n" +
 	"data_count\x18\x01 \x01(\rR\tdataCount\x12!\n" +
-	"\fparity_count\x18\x02 \x01(\rR\vparityCount\"\xbc\x03\n" +
+	"\fparity_count\x18\x02 \x01(\rR\vparityCount\"\x8e\x04\n" +
 	"\bSettings\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12=\n" +
 	"\ferasure_code\x18\x02 \x01(\v2\x1a.rangestore.RedundancyCodeR\verasureCode\x12\"\n" +
@@ -976,7 +993,9 @@ const file_common_proto_rawDesc = "" +
 	"\rreplica_count\x18\t \x01(\rR\freplicaCount\x12*\n" +
 	"\x11scrub_interval_us\x18\n" +
 	" \x01(\x03R\x0fscrubIntervalUs\x12\x1a\n" +
-	"\brevision\x18\v \x01(\x04R\brevisionB.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
+	"\brevision\x18\v \x01(\x04R\brevision\x12+\n" +
+	"\x11feed_retention_us\x18\xe4\x05 \x01(\x03R\x0ffeedRetentionUs\x12#\n" +
+	"\rfeed_max_size\x18\xe5\x05 \x01(\x03R\vfeedMaxSizeB.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
 
 var (
 	file_common_proto_rawDescOnce sync.Once

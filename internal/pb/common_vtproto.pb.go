@@ -238,6 +238,8 @@ func (m *Settings) CloneVT() *Settings {
 	r.ReplicaCount = m.ReplicaCount
 	r.ScrubIntervalUs = m.ScrubIntervalUs
 	r.Revision = m.Revision
+	r.FeedRetentionUs = m.FeedRetentionUs
+	r.FeedMaxSize = m.FeedMaxSize
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -599,6 +601,12 @@ func (this *Settings) EqualVT(that *Settings) bool {
 		return false
 	}
 	if this.Revision != that.Revision {
+		return false
+	}
+	if this.FeedRetentionUs != that.FeedRetentionUs {
+		return false
+	}
+	if this.FeedMaxSize != that.FeedMaxSize {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1224,6 +1232,20 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FeedMaxSize != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FeedMaxSize))
+		i--
+		dAtA[i] = 0x2e
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.FeedRetentionUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FeedRetentionUs))
+		i--
+		dAtA[i] = 0x2e
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.Revision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Revision))
 		i--
@@ -1570,6 +1592,12 @@ func (m *Settings) SizeVT() (n int) {
 	}
 	if m.Revision != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Revision))
+	}
+	if m.FeedRetentionUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FeedRetentionUs))
+	}
+	if m.FeedMaxSize != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FeedMaxSize))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3284,6 +3312,44 @@ func (m *Settings) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Revision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 740:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FeedRetentionUs", wireType)
+			}
+			m.FeedRetentionUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FeedRetentionUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 741:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FeedMaxSize", wireType)
+			}
+			m.FeedMaxSize = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FeedMaxSize |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1184,6 +1184,7 @@ type Command struct {
 	//	*Command_ReconcileRange
 	//	*Command_ResumeDeletions
 	//	*Command_RecountUsage
+	//	*Command_Feed
 	Operation isCommand_Operation `protobuf_oneof:"operation"`
 	// The sender may not change the bucket's lock configuration, so its default and maximum retention bind it.
 	IsRetentionBounded bool `protobuf:"varint,25,opt,name=is_retention_bounded,json=isRetentionBounded,proto3" json:"is_retention_bounded,omitempty"`
@@ -1196,7 +1197,11 @@ type Command struct {
 	// The leader appends this to the command that it has received. From cluster version 4.
 	CommitTime *CommitTime `protobuf:"bytes,40,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
 	// VersionID.tag of the versions and delete markers that the command adds. From cluster version 5.
-	VersionTag    uint64 `protobuf:"fixed64,580,opt,name=version_tag,json=versionTag,proto3" json:"version_tag,omitempty"`
+	VersionTag uint64 `protobuf:"fixed64,580,opt,name=version_tag,json=versionTag,proto3" json:"version_tag,omitempty"`
+	// The round of the bucket's feed, read after the request's body had ended; 0 if it is unknown. From cluster version 5.
+	FeedRound uint64 `protobuf:"varint,741,opt,name=feed_round,json=feedRound,proto3" json:"feed_round,omitempty"`
+	// The sender of a command that can change a version. From cluster version 5.
+	AccessKeyId   string `protobuf:"bytes,742,opt,name=access_key_id,json=accessKeyId,proto3" json:"access_key_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1502,6 +1507,15 @@ func (x *Command) GetRecountUsage() uint64 {
 	return 0
 }
 
+func (x *Command) GetFeed() *FeedCommand {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_Feed); ok {
+			return x.Feed
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetIsRetentionBounded() bool {
 	if x != nil {
 		return x.IsRetentionBounded
@@ -1542,6 +1556,20 @@ func (x *Command) GetVersionTag() uint64 {
 		return x.VersionTag
 	}
 	return 0
+}
+
+func (x *Command) GetFeedRound() uint64 {
+	if x != nil {
+		return x.FeedRound
+	}
+	return 0
+}
+
+func (x *Command) GetAccessKeyId() string {
+	if x != nil {
+		return x.AccessKeyId
+	}
+	return ""
 }
 
 type isCommand_Operation interface {
@@ -1671,6 +1699,10 @@ type Command_RecountUsage struct {
 	RecountUsage uint64 `protobuf:"varint,143,opt,name=recount_usage,json=recountUsage,proto3,oneof"`
 }
 
+type Command_Feed struct {
+	Feed *FeedCommand `protobuf:"bytes,740,opt,name=feed,proto3,oneof"`
+}
+
 func (*Command_PutObject) isCommand_Operation() {}
 
 func (*Command_CreateUpload) isCommand_Operation() {}
@@ -1724,6 +1756,8 @@ func (*Command_ReconcileRange) isCommand_Operation() {}
 func (*Command_ResumeDeletions) isCommand_Operation() {}
 
 func (*Command_RecountUsage) isCommand_Operation() {}
+
+func (*Command_Feed) isCommand_Operation() {}
 
 // PutObject stores one part with number 1; its content ID is its write ID.
 type PutObject struct {
@@ -2788,9 +2822,13 @@ type Outcome struct {
 	// apply_lifecycle: what was executed.
 	LifecycleEffects []*LifecycleEffect `protobuf:"bytes,12,rep,name=lifecycle_effects,json=lifecycleEffects,proto3" json:"lifecycle_effects,omitempty"`
 	// raise_sequence: the last sequence that the range has used.
-	Sequence      uint64 `protobuf:"varint,13,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Sequence uint64 `protobuf:"varint,13,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// feed.open_round.
+	FeedControl *FeedControl `protobuf:"bytes,740,opt,name=feed_control,json=feedControl,proto3" json:"feed_control,omitempty"`
+	// The bucket has a feed, and the command has changed a version without a round. Not part of a recorded outcome.
+	LacksFeedRound bool `protobuf:"varint,741,opt,name=lacks_feed_round,json=lacksFeedRound,proto3" json:"lacks_feed_round,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Outcome) Reset() {
@@ -2898,6 +2936,20 @@ func (x *Outcome) GetSequence() uint64 {
 		return x.Sequence
 	}
 	return 0
+}
+
+func (x *Outcome) GetFeedControl() *FeedControl {
+	if x != nil {
+		return x.FeedControl
+	}
+	return nil
+}
+
+func (x *Outcome) GetLacksFeedRound() bool {
+	if x != nil {
+		return x.LacksFeedRound
+	}
+	return false
 }
 
 // RollbackEffect is the subject of one audit record.
@@ -3262,6 +3314,7 @@ type Query struct {
 	//	*Query_ScanReferences
 	//	*Query_FindContentVersions
 	//	*Query_FindOutcome
+	//	*Query_Feed
 	Operation     isQuery_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3412,6 +3465,15 @@ func (x *Query) GetFindOutcome() *RequestToken {
 	return nil
 }
 
+func (x *Query) GetFeed() *FeedQuery {
+	if x != nil {
+		if x, ok := x.Operation.(*Query_Feed); ok {
+			return x.Feed
+		}
+	}
+	return nil
+}
+
 type isQuery_Operation interface {
 	isQuery_Operation()
 }
@@ -3466,6 +3528,10 @@ type Query_FindOutcome struct {
 	FindOutcome *RequestToken `protobuf:"bytes,10,opt,name=find_outcome,json=findOutcome,proto3,oneof"`
 }
 
+type Query_Feed struct {
+	Feed *FeedQuery `protobuf:"bytes,740,opt,name=feed,proto3,oneof"`
+}
+
 func (*Query_GetObject) isQuery_Operation() {}
 
 func (*Query_GetParts) isQuery_Operation() {}
@@ -3489,6 +3555,8 @@ func (*Query_ScanReferences) isQuery_Operation() {}
 func (*Query_FindContentVersions) isQuery_Operation() {}
 
 func (*Query_FindOutcome) isQuery_Operation() {}
+
+func (*Query_Feed) isQuery_Operation() {}
 
 // CopyClaim asks to be the only running attempt of a copy. Repeating it renews the claim.
 type CopyClaim struct {
@@ -4470,7 +4538,8 @@ type QueryResult struct {
 	NextSequence    uint64     `protobuf:"varint,512,opt,name=next_sequence,json=nextSequence,proto3" json:"next_sequence,omitempty"`
 	Outcome         *Outcome   `protobuf:"bytes,20,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	// find_outcome: the MD5 of the body that got the outcome, if the record has one.
-	BodyMd5       []byte `protobuf:"bytes,22,opt,name=body_md5,json=bodyMd5,proto3" json:"body_md5,omitempty"`
+	BodyMd5       []byte      `protobuf:"bytes,22,opt,name=body_md5,json=bodyMd5,proto3" json:"body_md5,omitempty"`
+	Feed          *FeedResult `protobuf:"bytes,740,opt,name=feed,proto3" json:"feed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4708,12 +4777,20 @@ func (x *QueryResult) GetBodyMd5() []byte {
 	return nil
 }
 
+func (x *QueryResult) GetFeed() *FeedResult {
+	if x != nil {
+		return x.Feed
+	}
+	return nil
+}
+
 var File_object_proto protoreflect.FileDescriptor
 
 const file_object_proto_rawDesc = "" +
 	"\n" +
 	"\fobject.proto\x12\n" +
-	"rangestore\x1a\fbucket.proto\x1a\fcommon.proto\x1a\vdates.proto\x1a\x14reconciliation.proto\x1a\x10references.proto\x1a\x0erollback.proto\x1a\vusage.proto\x1a\rwitness.proto\"\x9e\x01\n" +
+	"rangestore\x1a\fbucket.proto\x1a\fcommon.proto\x1a\vdates.proto\x1a\n" +
+	"feed.proto\x1a\x14reconciliation.proto\x1a\x10references.proto\x1a\x0erollback.proto\x1a\vusage.proto\x1a\rwitness.proto\"\x9e\x01\n" +
 	"\bChecksum\x12;\n" +
 	"\talgorithm\x18\x01 \x01(\x0e2\x1d.rangestore.ChecksumAlgorithmR\talgorithm\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12!\n" +
@@ -4790,7 +4867,7 @@ const file_object_proto_rawDesc = "" +
 	"\x10_clock_offset_us\"M\n" +
 	"\fPrecondition\x12\x19\n" +
 	"\bif_match\x18\x01 \x03(\tR\aifMatch\x12\"\n" +
-	"\rif_none_match\x18\x02 \x03(\tR\vifNoneMatch\"\xc2\x10\n" +
+	"\rif_none_match\x18\x02 \x03(\tR\vifNoneMatch\"\xb7\x11\n" +
 	"\aCommand\x12+\n" +
 	"\x04time\x18\x01 \x01(\v2\x17.rangestore.CommandTimeR\x04time\x12.\n" +
 	"\x05token\x18\x02 \x01(\v2\x18.rangestore.RequestTokenR\x05token\x12<\n" +
@@ -4826,7 +4903,8 @@ const file_object_proto_rawDesc = "" +
 	"\x0emark_recovered\x18\x8c\x01 \x01(\v2\x19.rangestore.MarkRecoveredH\x00R\rmarkRecovered\x12F\n" +
 	"\x0freconcile_range\x18\x8d\x01 \x01(\v2\x1a.rangestore.ReconcileRangeH\x00R\x0ereconcileRange\x12,\n" +
 	"\x10resume_deletions\x18\x8e\x01 \x01(\x04H\x00R\x0fresumeDeletions\x12&\n" +
-	"\rrecount_usage\x18\x8f\x01 \x01(\x04H\x00R\frecountUsage\x120\n" +
+	"\rrecount_usage\x18\x8f\x01 \x01(\x04H\x00R\frecountUsage\x12.\n" +
+	"\x04feed\x18\xe4\x05 \x01(\v2\x17.rangestore.FeedCommandH\x00R\x04feed\x120\n" +
 	"\x14is_retention_bounded\x18\x19 \x01(\bR\x12isRetentionBounded\x12,\n" +
 	"\x12keeps_null_version\x18\x1a \x01(\bR\x10keepsNullVersion\x12*\n" +
 	"\x11source_version_id\x18\x1b \x01(\tR\x0fsourceVersionId\x12)\n" +
@@ -4834,7 +4912,10 @@ const file_object_proto_rawDesc = "" +
 	"\vcommit_time\x18( \x01(\v2\x16.rangestore.CommitTimeR\n" +
 	"commitTime\x12 \n" +
 	"\vversion_tag\x18\xc4\x04 \x01(\x06R\n" +
-	"versionTagB\v\n" +
+	"versionTag\x12\x1e\n" +
+	"\n" +
+	"feed_round\x18\xe5\x05 \x01(\x04R\tfeedRound\x12#\n" +
+	"\raccess_key_id\x18\xe6\x05 \x01(\tR\vaccessKeyIdB\v\n" +
 	"\toperation\"\x84\x02\n" +
 	"\tPutObject\x12<\n" +
 	"\n" +
@@ -4911,7 +4992,7 @@ const file_object_proto_rawDesc = "" +
 	"\x0eApplyLifecycle\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\fR\x06cursor\x12\x15\n" +
 	"\x06day_us\x18\x02 \x01(\x03R\x05dayUs\x122\n" +
-	"\x15planned_action_hashes\x18\x03 \x03(\x06R\x13plannedActionHashes\"\x92\x04\n" +
+	"\x15planned_action_hashes\x18\x03 \x03(\x06R\x13plannedActionHashes\"\xfa\x04\n" +
 	"\aOutcome\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.rangestore.ErrorR\x05error\x12-\n" +
 	"\aversion\x18\x02 \x01(\v2\x13.rangestore.VersionR\aversion\x126\n" +
@@ -4926,7 +5007,9 @@ const file_object_proto_rawDesc = "" +
 	"\brollback\x18G \x01(\v2\x1b.rangestore.RollbackOutcomeR\brollback\x12E\n" +
 	"\x10rollback_effects\x18H \x03(\v2\x1a.rangestore.RollbackEffectR\x0frollbackEffects\x12H\n" +
 	"\x11lifecycle_effects\x18\f \x03(\v2\x1b.rangestore.LifecycleEffectR\x10lifecycleEffects\x12\x1a\n" +
-	"\bsequence\x18\r \x01(\x04R\bsequence\"^\n" +
+	"\bsequence\x18\r \x01(\x04R\bsequence\x12;\n" +
+	"\ffeed_control\x18\xe4\x05 \x01(\v2\x17.rangestore.FeedControlR\vfeedControl\x12)\n" +
+	"\x10lacks_feed_round\x18\xe5\x05 \x01(\bR\x0elacksFeedRound\"^\n" +
 	"\x0eRollbackEffect\x12\x1d\n" +
 	"\n" +
 	"object_key\x18\x01 \x01(\fR\tobjectKey\x12-\n" +
@@ -4952,7 +5035,7 @@ const file_object_proto_rawDesc = "" +
 	"\arecords\x18\x01 \x03(\v2\x17.rangestore.TokenRecordR\arecords\x12\x19\n" +
 	"\bnext_key\x18\x02 \x01(\fR\anextKey\x12\x1f\n" +
 	"\vnext_suffix\x18\x03 \x01(\fR\n" +
-	"nextSuffix\"\xfa\x05\n" +
+	"nextSuffix\"\xa8\x06\n" +
 	"\x05Query\x126\n" +
 	"\n" +
 	"get_object\x18\x01 \x01(\v2\x15.rangestore.GetObjectH\x00R\tgetObject\x123\n" +
@@ -4968,7 +5051,8 @@ const file_object_proto_rawDesc = "" +
 	"\x0fscan_references\x18\xfe\x03 \x01(\v2\x1a.rangestore.ScanReferencesH\x00R\x0escanReferences\x12V\n" +
 	"\x15find_content_versions\x18\xff\x03 \x01(\v2\x1f.rangestore.FindContentVersionsH\x00R\x13findContentVersions\x12=\n" +
 	"\ffind_outcome\x18\n" +
-	" \x01(\v2\x18.rangestore.RequestTokenH\x00R\vfindOutcomeB\v\n" +
+	" \x01(\v2\x18.rangestore.RequestTokenH\x00R\vfindOutcome\x12,\n" +
+	"\x04feed\x18\xe4\x05 \x01(\v2\x15.rangestore.FeedQueryH\x00R\x04feedB\v\n" +
 	"\toperation\"h\n" +
 	"\tCopyClaim\x12\x1d\n" +
 	"\n" +
@@ -5057,8 +5141,7 @@ const file_object_proto_rawDesc = "" +
 	"\x06chunks\x18\x02 \x03(\v2\x1a.rangestore.ChunkReferenceR\x06chunks\x120\n" +
 	"\x14reencoding_uptime_us\x18\x03 \x01(\x03R\x12reencodingUptimeUs\"?\n" +
 	"\fCheckGarbage\x12/\n" +
-	"\arecords\x18\x01 \x03(\v2\x15.rangestore.GarbageIDR\arecords\"\xe1\n" +
-	"\n" +
+	"\arecords\x18\x01 \x03(\v2\x15.rangestore.GarbageIDR\arecords\"\x8e\v\n" +
 	"\vQueryResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.rangestore.ErrorR\x05error\x12-\n" +
 	"\aversion\x18\x02 \x01(\v2\x13.rangestore.VersionR\aversion\x126\n" +
@@ -5095,7 +5178,8 @@ const file_object_proto_rawDesc = "" +
 	"\x10content_versions\x18\xff\x03 \x03(\v2\x13.rangestore.VersionR\x0fcontentVersions\x12$\n" +
 	"\rnext_sequence\x18\x80\x04 \x01(\x04R\fnextSequence\x12-\n" +
 	"\aoutcome\x18\x14 \x01(\v2\x13.rangestore.OutcomeR\aoutcome\x12\x19\n" +
-	"\bbody_md5\x18\x16 \x01(\fR\abodyMd5*\xcb\x01\n" +
+	"\bbody_md5\x18\x16 \x01(\fR\abodyMd5\x12+\n" +
+	"\x04feed\x18\xe4\x05 \x01(\v2\x16.rangestore.FeedResultR\x04feed*\xcb\x01\n" +
 	"\x11ChecksumAlgorithm\x12\x1b\n" +
 	"\x17CHECKSUM_ALGORITHM_NONE\x10\x00\x12\x1c\n" +
 	"\x18CHECKSUM_ALGORITHM_CRC32\x10\x01\x12\x1d\n" +
@@ -5207,20 +5291,24 @@ var file_object_proto_goTypes = []any{
 	(*ResumeRange)(nil),         // 63: rangestore.ResumeRange
 	(*MarkRecovered)(nil),       // 64: rangestore.MarkRecovered
 	(*ReconcileRange)(nil),      // 65: rangestore.ReconcileRange
-	(*CommitTime)(nil),          // 66: rangestore.CommitTime
-	(Versioning)(0),             // 67: rangestore.Versioning
-	(*RollbackOutcome)(nil),     // 68: rangestore.RollbackOutcome
-	(*GetUsage)(nil),            // 69: rangestore.GetUsage
-	(*PlanRollback)(nil),        // 70: rangestore.PlanRollback
-	(*InspectRange)(nil),        // 71: rangestore.InspectRange
-	(*ScanReferences)(nil),      // 72: rangestore.ScanReferences
-	(*FindContentVersions)(nil), // 73: rangestore.FindContentVersions
-	(*AttributeList)(nil),       // 74: rangestore.AttributeList
-	(*DateInterval)(nil),        // 75: rangestore.DateInterval
-	(*UsagePage)(nil),           // 76: rangestore.UsagePage
-	(*RollbackPlan)(nil),        // 77: rangestore.RollbackPlan
-	(*RangeInspection)(nil),     // 78: rangestore.RangeInspection
-	(*ReferencePage)(nil),       // 79: rangestore.ReferencePage
+	(*FeedCommand)(nil),         // 66: rangestore.FeedCommand
+	(*CommitTime)(nil),          // 67: rangestore.CommitTime
+	(Versioning)(0),             // 68: rangestore.Versioning
+	(*RollbackOutcome)(nil),     // 69: rangestore.RollbackOutcome
+	(*FeedControl)(nil),         // 70: rangestore.FeedControl
+	(*GetUsage)(nil),            // 71: rangestore.GetUsage
+	(*PlanRollback)(nil),        // 72: rangestore.PlanRollback
+	(*InspectRange)(nil),        // 73: rangestore.InspectRange
+	(*ScanReferences)(nil),      // 74: rangestore.ScanReferences
+	(*FindContentVersions)(nil), // 75: rangestore.FindContentVersions
+	(*FeedQuery)(nil),           // 76: rangestore.FeedQuery
+	(*AttributeList)(nil),       // 77: rangestore.AttributeList
+	(*DateInterval)(nil),        // 78: rangestore.DateInterval
+	(*UsagePage)(nil),           // 79: rangestore.UsagePage
+	(*RollbackPlan)(nil),        // 80: rangestore.RollbackPlan
+	(*RangeInspection)(nil),     // 81: rangestore.RangeInspection
+	(*ReferencePage)(nil),       // 82: rangestore.ReferencePage
+	(*FeedResult)(nil),          // 83: rangestore.FeedResult
 }
 var file_object_proto_depIdxs = []int32{
 	0,   // 0: rangestore.Checksum.algorithm:type_name -> rangestore.ChecksumAlgorithm
@@ -5263,85 +5351,89 @@ var file_object_proto_depIdxs = []int32{
 	31,  // 37: rangestore.Command.move_chunk:type_name -> rangestore.MoveChunk
 	64,  // 38: rangestore.Command.mark_recovered:type_name -> rangestore.MarkRecovered
 	65,  // 39: rangestore.Command.reconcile_range:type_name -> rangestore.ReconcileRange
-	66,  // 40: rangestore.Command.commit_time:type_name -> rangestore.CommitTime
-	9,   // 41: rangestore.PutObject.attributes:type_name -> rangestore.ObjectAttributes
-	10,  // 42: rangestore.PutObject.part:type_name -> rangestore.Part
-	18,  // 43: rangestore.PutObject.expected_source:type_name -> rangestore.ExpectedSource
-	11,  // 44: rangestore.ExpectedSource.selector:type_name -> rangestore.VersionID
-	7,   // 45: rangestore.ExpectedSource.etag:type_name -> rangestore.ETag
-	9,   // 46: rangestore.CreateUpload.attributes:type_name -> rangestore.ObjectAttributes
-	6,   // 47: rangestore.CreateUpload.checksum:type_name -> rangestore.Checksum
-	10,  // 48: rangestore.CommitPart.part:type_name -> rangestore.Part
-	21,  // 49: rangestore.CompleteUpload.parts:type_name -> rangestore.PartRun
-	21,  // 50: rangestore.CompleteUpload.checksum_parts:type_name -> rangestore.PartRun
-	6,   // 51: rangestore.CompleteUpload.expected_checksum:type_name -> rangestore.Checksum
-	6,   // 52: rangestore.CompleteUpload.masked_checksum:type_name -> rangestore.Checksum
-	11,  // 53: rangestore.DeleteObject.version:type_name -> rangestore.VersionID
-	11,  // 54: rangestore.PutRetention.version:type_name -> rangestore.VersionID
-	8,   // 55: rangestore.PutRetention.retention:type_name -> rangestore.Retention
-	11,  // 56: rangestore.PutLegalHold.version:type_name -> rangestore.VersionID
-	1,   // 57: rangestore.PutLegalHold.legal_hold:type_name -> rangestore.LegalHold
-	11,  // 58: rangestore.PutTags.version:type_name -> rangestore.VersionID
-	57,  // 59: rangestore.PutTags.tags:type_name -> rangestore.Attribute
-	29,  // 60: rangestore.RemoveGarbage.records:type_name -> rangestore.GarbageID
-	52,  // 61: rangestore.MoveChunk.chunk:type_name -> rangestore.ChunkReference
-	61,  // 62: rangestore.Outcome.error:type_name -> rangestore.Error
-	12,  // 63: rangestore.Outcome.version:type_name -> rangestore.Version
-	67,  // 64: rangestore.Outcome.versioning:type_name -> rangestore.Versioning
-	10,  // 65: rangestore.Outcome.part:type_name -> rangestore.Part
-	68,  // 66: rangestore.Outcome.rollback:type_name -> rangestore.RollbackOutcome
-	35,  // 67: rangestore.Outcome.rollback_effects:type_name -> rangestore.RollbackEffect
-	36,  // 68: rangestore.Outcome.lifecycle_effects:type_name -> rangestore.LifecycleEffect
-	12,  // 69: rangestore.RollbackEffect.version:type_name -> rangestore.Version
-	12,  // 70: rangestore.LifecycleEffect.version:type_name -> rangestore.Version
-	37,  // 71: rangestore.TokenRecords.records:type_name -> rangestore.TokenRecord
-	37,  // 72: rangestore.TokenPage.records:type_name -> rangestore.TokenRecord
-	45,  // 73: rangestore.Query.get_object:type_name -> rangestore.GetObject
-	46,  // 74: rangestore.Query.get_parts:type_name -> rangestore.GetParts
-	48,  // 75: rangestore.Query.list:type_name -> rangestore.List
-	53,  // 76: rangestore.Query.check_chunks:type_name -> rangestore.CheckChunks
-	39,  // 77: rangestore.Query.scan_tokens:type_name -> rangestore.ScanTokens
-	69,  // 78: rangestore.Query.get_usage:type_name -> rangestore.GetUsage
-	70,  // 79: rangestore.Query.plan_rollback:type_name -> rangestore.PlanRollback
-	71,  // 80: rangestore.Query.inspect_range:type_name -> rangestore.InspectRange
-	54,  // 81: rangestore.Query.check_garbage:type_name -> rangestore.CheckGarbage
-	72,  // 82: rangestore.Query.scan_references:type_name -> rangestore.ScanReferences
-	73,  // 83: rangestore.Query.find_content_versions:type_name -> rangestore.FindContentVersions
-	13,  // 84: rangestore.Query.find_outcome:type_name -> rangestore.RequestToken
-	61,  // 85: rangestore.CopyClaimResult.error:type_name -> rangestore.Error
-	11,  // 86: rangestore.GetObject.version:type_name -> rangestore.VersionID
-	44,  // 87: rangestore.GetObject.range:type_name -> rangestore.ByteRange
-	6,   // 88: rangestore.Upload.checksum:type_name -> rangestore.Checksum
-	15,  // 89: rangestore.Upload.precondition:type_name -> rangestore.Precondition
-	74,  // 90: rangestore.Upload.headers:type_name -> rangestore.AttributeList
-	3,   // 91: rangestore.List.kind:type_name -> rangestore.ListKind
-	11,  // 92: rangestore.List.after_version:type_name -> rangestore.VersionID
-	0,   // 93: rangestore.ListEntry.checksum_algorithm:type_name -> rangestore.ChecksumAlgorithm
-	49,  // 94: rangestore.ListResult.entries:type_name -> rangestore.ListEntry
-	51,  // 95: rangestore.ChunkReference.owner:type_name -> rangestore.ChunkOwner
-	52,  // 96: rangestore.CheckChunks.chunks:type_name -> rangestore.ChunkReference
-	29,  // 97: rangestore.CheckGarbage.records:type_name -> rangestore.GarbageID
-	61,  // 98: rangestore.QueryResult.error:type_name -> rangestore.Error
-	12,  // 99: rangestore.QueryResult.version:type_name -> rangestore.Version
-	67,  // 100: rangestore.QueryResult.versioning:type_name -> rangestore.Versioning
-	10,  // 101: rangestore.QueryResult.parts:type_name -> rangestore.Part
-	5,   // 102: rangestore.QueryResult.date_uniqueness:type_name -> rangestore.DateUniqueness
-	75,  // 103: rangestore.QueryResult.retired_dates:type_name -> rangestore.DateInterval
-	47,  // 104: rangestore.QueryResult.upload:type_name -> rangestore.Upload
-	50,  // 105: rangestore.QueryResult.list:type_name -> rangestore.ListResult
-	4,   // 106: rangestore.QueryResult.chunk_states:type_name -> rangestore.ChunkState
-	40,  // 107: rangestore.QueryResult.token_page:type_name -> rangestore.TokenPage
-	76,  // 108: rangestore.QueryResult.usage_page:type_name -> rangestore.UsagePage
-	77,  // 109: rangestore.QueryResult.rollback_plan:type_name -> rangestore.RollbackPlan
-	78,  // 110: rangestore.QueryResult.inspection:type_name -> rangestore.RangeInspection
-	79,  // 111: rangestore.QueryResult.reference_page:type_name -> rangestore.ReferencePage
-	12,  // 112: rangestore.QueryResult.content_versions:type_name -> rangestore.Version
-	34,  // 113: rangestore.QueryResult.outcome:type_name -> rangestore.Outcome
-	114, // [114:114] is the sub-list for method output_type
-	114, // [114:114] is the sub-list for method input_type
-	114, // [114:114] is the sub-list for extension type_name
-	114, // [114:114] is the sub-list for extension extendee
-	0,   // [0:114] is the sub-list for field type_name
+	66,  // 40: rangestore.Command.feed:type_name -> rangestore.FeedCommand
+	67,  // 41: rangestore.Command.commit_time:type_name -> rangestore.CommitTime
+	9,   // 42: rangestore.PutObject.attributes:type_name -> rangestore.ObjectAttributes
+	10,  // 43: rangestore.PutObject.part:type_name -> rangestore.Part
+	18,  // 44: rangestore.PutObject.expected_source:type_name -> rangestore.ExpectedSource
+	11,  // 45: rangestore.ExpectedSource.selector:type_name -> rangestore.VersionID
+	7,   // 46: rangestore.ExpectedSource.etag:type_name -> rangestore.ETag
+	9,   // 47: rangestore.CreateUpload.attributes:type_name -> rangestore.ObjectAttributes
+	6,   // 48: rangestore.CreateUpload.checksum:type_name -> rangestore.Checksum
+	10,  // 49: rangestore.CommitPart.part:type_name -> rangestore.Part
+	21,  // 50: rangestore.CompleteUpload.parts:type_name -> rangestore.PartRun
+	21,  // 51: rangestore.CompleteUpload.checksum_parts:type_name -> rangestore.PartRun
+	6,   // 52: rangestore.CompleteUpload.expected_checksum:type_name -> rangestore.Checksum
+	6,   // 53: rangestore.CompleteUpload.masked_checksum:type_name -> rangestore.Checksum
+	11,  // 54: rangestore.DeleteObject.version:type_name -> rangestore.VersionID
+	11,  // 55: rangestore.PutRetention.version:type_name -> rangestore.VersionID
+	8,   // 56: rangestore.PutRetention.retention:type_name -> rangestore.Retention
+	11,  // 57: rangestore.PutLegalHold.version:type_name -> rangestore.VersionID
+	1,   // 58: rangestore.PutLegalHold.legal_hold:type_name -> rangestore.LegalHold
+	11,  // 59: rangestore.PutTags.version:type_name -> rangestore.VersionID
+	57,  // 60: rangestore.PutTags.tags:type_name -> rangestore.Attribute
+	29,  // 61: rangestore.RemoveGarbage.records:type_name -> rangestore.GarbageID
+	52,  // 62: rangestore.MoveChunk.chunk:type_name -> rangestore.ChunkReference
+	61,  // 63: rangestore.Outcome.error:type_name -> rangestore.Error
+	12,  // 64: rangestore.Outcome.version:type_name -> rangestore.Version
+	68,  // 65: rangestore.Outcome.versioning:type_name -> rangestore.Versioning
+	10,  // 66: rangestore.Outcome.part:type_name -> rangestore.Part
+	69,  // 67: rangestore.Outcome.rollback:type_name -> rangestore.RollbackOutcome
+	35,  // 68: rangestore.Outcome.rollback_effects:type_name -> rangestore.RollbackEffect
+	36,  // 69: rangestore.Outcome.lifecycle_effects:type_name -> rangestore.LifecycleEffect
+	70,  // 70: rangestore.Outcome.feed_control:type_name -> rangestore.FeedControl
+	12,  // 71: rangestore.RollbackEffect.version:type_name -> rangestore.Version
+	12,  // 72: rangestore.LifecycleEffect.version:type_name -> rangestore.Version
+	37,  // 73: rangestore.TokenRecords.records:type_name -> rangestore.TokenRecord
+	37,  // 74: rangestore.TokenPage.records:type_name -> rangestore.TokenRecord
+	45,  // 75: rangestore.Query.get_object:type_name -> rangestore.GetObject
+	46,  // 76: rangestore.Query.get_parts:type_name -> rangestore.GetParts
+	48,  // 77: rangestore.Query.list:type_name -> rangestore.List
+	53,  // 78: rangestore.Query.check_chunks:type_name -> rangestore.CheckChunks
+	39,  // 79: rangestore.Query.scan_tokens:type_name -> rangestore.ScanTokens
+	71,  // 80: rangestore.Query.get_usage:type_name -> rangestore.GetUsage
+	72,  // 81: rangestore.Query.plan_rollback:type_name -> rangestore.PlanRollback
+	73,  // 82: rangestore.Query.inspect_range:type_name -> rangestore.InspectRange
+	54,  // 83: rangestore.Query.check_garbage:type_name -> rangestore.CheckGarbage
+	74,  // 84: rangestore.Query.scan_references:type_name -> rangestore.ScanReferences
+	75,  // 85: rangestore.Query.find_content_versions:type_name -> rangestore.FindContentVersions
+	13,  // 86: rangestore.Query.find_outcome:type_name -> rangestore.RequestToken
+	76,  // 87: rangestore.Query.feed:type_name -> rangestore.FeedQuery
+	61,  // 88: rangestore.CopyClaimResult.error:type_name -> rangestore.Error
+	11,  // 89: rangestore.GetObject.version:type_name -> rangestore.VersionID
+	44,  // 90: rangestore.GetObject.range:type_name -> rangestore.ByteRange
+	6,   // 91: rangestore.Upload.checksum:type_name -> rangestore.Checksum
+	15,  // 92: rangestore.Upload.precondition:type_name -> rangestore.Precondition
+	77,  // 93: rangestore.Upload.headers:type_name -> rangestore.AttributeList
+	3,   // 94: rangestore.List.kind:type_name -> rangestore.ListKind
+	11,  // 95: rangestore.List.after_version:type_name -> rangestore.VersionID
+	0,   // 96: rangestore.ListEntry.checksum_algorithm:type_name -> rangestore.ChecksumAlgorithm
+	49,  // 97: rangestore.ListResult.entries:type_name -> rangestore.ListEntry
+	51,  // 98: rangestore.ChunkReference.owner:type_name -> rangestore.ChunkOwner
+	52,  // 99: rangestore.CheckChunks.chunks:type_name -> rangestore.ChunkReference
+	29,  // 100: rangestore.CheckGarbage.records:type_name -> rangestore.GarbageID
+	61,  // 101: rangestore.QueryResult.error:type_name -> rangestore.Error
+	12,  // 102: rangestore.QueryResult.version:type_name -> rangestore.Version
+	68,  // 103: rangestore.QueryResult.versioning:type_name -> rangestore.Versioning
+	10,  // 104: rangestore.QueryResult.parts:type_name -> rangestore.Part
+	5,   // 105: rangestore.QueryResult.date_uniqueness:type_name -> rangestore.DateUniqueness
+	78,  // 106: rangestore.QueryResult.retired_dates:type_name -> rangestore.DateInterval
+	47,  // 107: rangestore.QueryResult.upload:type_name -> rangestore.Upload
+	50,  // 108: rangestore.QueryResult.list:type_name -> rangestore.ListResult
+	4,   // 109: rangestore.QueryResult.chunk_states:type_name -> rangestore.ChunkState
+	40,  // 110: rangestore.QueryResult.token_page:type_name -> rangestore.TokenPage
+	79,  // 111: rangestore.QueryResult.usage_page:type_name -> rangestore.UsagePage
+	80,  // 112: rangestore.QueryResult.rollback_plan:type_name -> rangestore.RollbackPlan
+	81,  // 113: rangestore.QueryResult.inspection:type_name -> rangestore.RangeInspection
+	82,  // 114: rangestore.QueryResult.reference_page:type_name -> rangestore.ReferencePage
+	12,  // 115: rangestore.QueryResult.content_versions:type_name -> rangestore.Version
+	34,  // 116: rangestore.QueryResult.outcome:type_name -> rangestore.Outcome
+	83,  // 117: rangestore.QueryResult.feed:type_name -> rangestore.FeedResult
+	118, // [118:118] is the sub-list for method output_type
+	118, // [118:118] is the sub-list for method input_type
+	118, // [118:118] is the sub-list for extension type_name
+	118, // [118:118] is the sub-list for extension extendee
+	0,   // [0:118] is the sub-list for field type_name
 }
 
 func init() { file_object_proto_init() }
@@ -5352,6 +5444,7 @@ func file_object_proto_init() {
 	file_bucket_proto_init()
 	file_common_proto_init()
 	file_dates_proto_init()
+	file_feed_proto_init()
 	file_reconciliation_proto_init()
 	file_references_proto_init()
 	file_rollback_proto_init()
@@ -5386,6 +5479,7 @@ func file_object_proto_init() {
 		(*Command_ReconcileRange)(nil),
 		(*Command_ResumeDeletions)(nil),
 		(*Command_RecountUsage)(nil),
+		(*Command_Feed)(nil),
 	}
 	file_object_proto_msgTypes[16].OneofWrappers = []any{}
 	file_object_proto_msgTypes[35].OneofWrappers = []any{
@@ -5401,6 +5495,7 @@ func file_object_proto_init() {
 		(*Query_ScanReferences)(nil),
 		(*Query_FindContentVersions)(nil),
 		(*Query_FindOutcome)(nil),
+		(*Query_Feed)(nil),
 	}
 	file_object_proto_msgTypes[38].OneofWrappers = []any{}
 	type x struct{}

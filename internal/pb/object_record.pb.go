@@ -70,9 +70,12 @@ type ObjectRangeState struct {
 	// Absent unless the range or an ancestor was rebuilt.
 	Recovery *RangeRecovery `protobuf:"bytes,140,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	// The epoch of the last recount_usage.
-	UsageEpoch    uint64 `protobuf:"varint,141,opt,name=usage_epoch,json=usageEpoch,proto3" json:"usage_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	UsageEpoch uint64 `protobuf:"varint,141,opt,name=usage_epoch,json=usageEpoch,proto3" json:"usage_epoch,omitempty"`
+	// As garbage_write_count, for the changes in outboxes, and for the control records of feeds. From cluster version 5.
+	OutboxWriteCount uint64 `protobuf:"varint,740,opt,name=outbox_write_count,json=outboxWriteCount,proto3" json:"outbox_write_count,omitempty"`
+	FeedWriteCount   uint64 `protobuf:"varint,741,opt,name=feed_write_count,json=feedWriteCount,proto3" json:"feed_write_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ObjectRangeState) Reset() {
@@ -269,6 +272,20 @@ func (x *ObjectRangeState) GetRecovery() *RangeRecovery {
 func (x *ObjectRangeState) GetUsageEpoch() uint64 {
 	if x != nil {
 		return x.UsageEpoch
+	}
+	return 0
+}
+
+func (x *ObjectRangeState) GetOutboxWriteCount() uint64 {
+	if x != nil {
+		return x.OutboxWriteCount
+	}
+	return 0
+}
+
+func (x *ObjectRangeState) GetFeedWriteCount() uint64 {
+	if x != nil {
+		return x.FeedWriteCount
 	}
 	return 0
 }
@@ -736,7 +753,7 @@ var File_object_record_proto protoreflect.FileDescriptor
 const file_object_record_proto_rawDesc = "" +
 	"\n" +
 	"\x13object_record.proto\x12\n" +
-	"rangestore\x1a\fobject.proto\x1a\x14reconciliation.proto\x1a\rwitness.proto\"\xc2\b\n" +
+	"rangestore\x1a\fobject.proto\x1a\x14reconciliation.proto\x1a\rwitness.proto\"\x9c\t\n" +
 	"\x10ObjectRangeState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12&\n" +
@@ -763,7 +780,9 @@ const file_object_record_proto_rawDesc = "" +
 	"\vquarantines\x182 \x03(\v2\x1a.rangestore.UptimeIntervalR\vquarantines\x126\n" +
 	"\brecovery\x18\x8c\x01 \x01(\v2\x19.rangestore.RangeRecoveryR\brecovery\x12 \n" +
 	"\vusage_epoch\x18\x8d\x01 \x01(\x04R\n" +
-	"usageEpoch\"r\n" +
+	"usageEpoch\x12-\n" +
+	"\x12outbox_write_count\x18\xe4\x05 \x01(\x04R\x10outboxWriteCount\x12)\n" +
+	"\x10feed_write_count\x18\xe5\x05 \x01(\x04R\x0efeedWriteCount\"r\n" +
 	"\fDeletedDates\x12\x1d\n" +
 	"\n" +
 	"key_hashes\x18\x01 \x03(\aR\tkeyHashes\x12\x19\n" +

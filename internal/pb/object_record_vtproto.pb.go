@@ -47,6 +47,8 @@ func (m *ObjectRangeState) CloneVT() *ObjectRangeState {
 	r.DeletedDates = m.DeletedDates.CloneVT()
 	r.Recovery = m.Recovery.CloneVT()
 	r.UsageEpoch = m.UsageEpoch
+	r.OutboxWriteCount = m.OutboxWriteCount
+	r.FeedWriteCount = m.FeedWriteCount
 	if rhs := m.UsageCursor; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -318,6 +320,12 @@ func (this *ObjectRangeState) EqualVT(that *ObjectRangeState) bool {
 	if this.UsageEpoch != that.UsageEpoch {
 		return false
 	}
+	if this.OutboxWriteCount != that.OutboxWriteCount {
+		return false
+	}
+	if this.FeedWriteCount != that.FeedWriteCount {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -549,6 +557,20 @@ func (m *ObjectRangeState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FeedWriteCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FeedWriteCount))
+		i--
+		dAtA[i] = 0x2e
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.OutboxWriteCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OutboxWriteCount))
+		i--
+		dAtA[i] = 0x2e
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.UsageEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UsageEpoch))
@@ -1245,6 +1267,12 @@ func (m *ObjectRangeState) SizeVT() (n int) {
 	}
 	if m.UsageEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UsageEpoch))
+	}
+	if m.OutboxWriteCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OutboxWriteCount))
+	}
+	if m.FeedWriteCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FeedWriteCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1961,6 +1989,44 @@ func (m *ObjectRangeState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UsageEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 740:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutboxWriteCount", wireType)
+			}
+			m.OutboxWriteCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OutboxWriteCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 741:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FeedWriteCount", wireType)
+			}
+			m.FeedWriteCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FeedWriteCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -329,6 +329,8 @@ func (m *Command) CloneVT() *Command {
 	r.RequiredVersion = m.RequiredVersion
 	r.CommitTime = m.CommitTime.CloneVT()
 	r.VersionTag = m.VersionTag
+	r.FeedRound = m.FeedRound
+	r.AccessKeyId = m.AccessKeyId
 	if m.Operation != nil {
 		r.Operation = m.Operation.(interface{ CloneVT() isCommand_Operation }).CloneVT()
 	}
@@ -583,6 +585,15 @@ func (m *Command_RecountUsage) CloneVT() isCommand_Operation {
 	}
 	r := new(Command_RecountUsage)
 	r.RecountUsage = m.RecountUsage
+	return r
+}
+
+func (m *Command_Feed) CloneVT() isCommand_Operation {
+	if m == nil {
+		return (*Command_Feed)(nil)
+	}
+	r := new(Command_Feed)
+	r.Feed = m.Feed.CloneVT()
 	return r
 }
 
@@ -987,6 +998,8 @@ func (m *Outcome) CloneVT() *Outcome {
 	r.Part = m.Part.CloneVT()
 	r.Rollback = m.Rollback.CloneVT()
 	r.Sequence = m.Sequence
+	r.FeedControl = m.FeedControl.CloneVT()
+	r.LacksFeedRound = m.LacksFeedRound
 	if rhs := m.UploadId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1305,6 +1318,15 @@ func (m *Query_FindOutcome) CloneVT() isQuery_Operation {
 	}
 	r := new(Query_FindOutcome)
 	r.FindOutcome = m.FindOutcome.CloneVT()
+	return r
+}
+
+func (m *Query_Feed) CloneVT() isQuery_Operation {
+	if m == nil {
+		return (*Query_Feed)(nil)
+	}
+	r := new(Query_Feed)
+	r.Feed = m.Feed.CloneVT()
 	return r
 }
 
@@ -1684,6 +1706,7 @@ func (m *QueryResult) CloneVT() *QueryResult {
 	r.ReferencePage = m.ReferencePage.CloneVT()
 	r.NextSequence = m.NextSequence
 	r.Outcome = m.Outcome.CloneVT()
+	r.Feed = m.Feed.CloneVT()
 	if rhs := m.Parts; rhs != nil {
 		tmpContainer := make([]*Part, len(rhs))
 		for k, v := range rhs {
@@ -2146,6 +2169,12 @@ func (this *Command) EqualVT(that *Command) bool {
 		return false
 	}
 	if this.VersionTag != that.VersionTag {
+		return false
+	}
+	if this.FeedRound != that.FeedRound {
+		return false
+	}
+	if this.AccessKeyId != that.AccessKeyId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2809,6 +2838,31 @@ func (this *Command_RecountUsage) EqualVT(thatIface isCommand_Operation) bool {
 	return true
 }
 
+func (this *Command_Feed) EqualVT(thatIface isCommand_Operation) bool {
+	that, ok := thatIface.(*Command_Feed)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Feed, that.Feed; p != q {
+		if p == nil {
+			p = &FeedCommand{}
+		}
+		if q == nil {
+			q = &FeedCommand{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *PutObject) EqualVT(that *PutObject) bool {
 	if this == that {
 		return true
@@ -3360,6 +3414,12 @@ func (this *Outcome) EqualVT(that *Outcome) bool {
 			}
 		}
 	}
+	if !this.FeedControl.EqualVT(that.FeedControl) {
+		return false
+	}
+	if this.LacksFeedRound != that.LacksFeedRound {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3857,6 +3917,31 @@ func (this *Query_FindContentVersions) EqualVT(thatIface isQuery_Operation) bool
 		}
 		if q == nil {
 			q = &FindContentVersions{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Query_Feed) EqualVT(thatIface isQuery_Operation) bool {
+	that, ok := thatIface.(*Query_Feed)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Feed, that.Feed; p != q {
+		if p == nil {
+			p = &FeedQuery{}
+		}
+		if q == nil {
+			q = &FeedQuery{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -4428,6 +4513,9 @@ func (this *QueryResult) EqualVT(that *QueryResult) bool {
 		}
 	}
 	if this.LacksChangeTime != that.LacksChangeTime {
+		return false
+	}
+	if !this.Feed.EqualVT(that.Feed) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5217,6 +5305,22 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if len(m.AccessKeyId) > 0 {
+		i -= len(m.AccessKeyId)
+		copy(dAtA[i:], m.AccessKeyId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AccessKeyId)))
+		i--
+		dAtA[i] = 0x2e
+		i--
+		dAtA[i] = 0xb2
+	}
+	if m.FeedRound != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FeedRound))
+		i--
+		dAtA[i] = 0x2e
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.VersionTag != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.VersionTag))
@@ -5830,6 +5934,27 @@ func (m *Command_RecountUsage) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	dAtA[i] = 0x8
 	i--
 	dAtA[i] = 0xf8
+	return len(dAtA) - i, nil
+}
+func (m *Command_Feed) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_Feed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Feed != nil {
+		size, err := m.Feed.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2e
+		i--
+		dAtA[i] = 0xa2
+	}
 	return len(dAtA) - i, nil
 }
 func (m *PutObject) MarshalVT() (dAtA []byte, err error) {
@@ -6831,6 +6956,30 @@ func (m *Outcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LacksFeedRound {
+		i--
+		if m.LacksFeedRound {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2e
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.FeedControl != nil {
+		size, err := m.FeedControl.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2e
+		i--
+		dAtA[i] = 0xa2
+	}
 	if len(m.RollbackEffects) > 0 {
 		for iNdEx := len(m.RollbackEffects) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.RollbackEffects[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -7534,6 +7683,27 @@ func (m *Query_FindContentVersions) MarshalToSizedBufferVT(dAtA []byte) (int, er
 		dAtA[i] = 0x1f
 		i--
 		dAtA[i] = 0xfa
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Query_Feed) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Query_Feed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Feed != nil {
+		size, err := m.Feed.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2e
+		i--
+		dAtA[i] = 0xa2
 	}
 	return len(dAtA) - i, nil
 }
@@ -8421,6 +8591,18 @@ func (m *QueryResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Feed != nil {
+		size, err := m.Feed.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2e
+		i--
+		dAtA[i] = 0xa2
+	}
 	if m.LacksChangeTime {
 		i--
 		if m.LacksChangeTime {
@@ -9046,6 +9228,13 @@ func (m *Command) SizeVT() (n int) {
 	if m.VersionTag != 0 {
 		n += 10
 	}
+	if m.FeedRound != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FeedRound))
+	}
+	l = len(m.AccessKeyId)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9363,6 +9552,18 @@ func (m *Command_RecountUsage) SizeVT() (n int) {
 	var l int
 	_ = l
 	n += 2 + protohelpers.SizeOfVarint(uint64(m.RecountUsage))
+	return n
+}
+func (m *Command_Feed) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Feed != nil {
+		l = m.Feed.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	return n
 }
 func (m *PutObject) SizeVT() (n int) {
@@ -9774,6 +9975,13 @@ func (m *Outcome) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.FeedControl != nil {
+		l = m.FeedControl.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LacksFeedRound {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -10054,6 +10262,18 @@ func (m *Query_FindContentVersions) SizeVT() (n int) {
 	_ = l
 	if m.FindContentVersions != nil {
 		l = m.FindContentVersions.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Query_Feed) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Feed != nil {
+		l = m.Feed.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -10507,6 +10727,10 @@ func (m *QueryResult) SizeVT() (n int) {
 	}
 	if m.LacksChangeTime {
 		n += 3
+	}
+	if m.Feed != nil {
+		l = m.Feed.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13812,6 +14036,98 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			}
 			m.VersionTag = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 740:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Feed", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*Command_Feed); ok {
+				if err := oneof.Feed.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &FeedCommand{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &Command_Feed{Feed: v}
+			}
+			iNdEx = postIndex
+		case 741:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FeedRound", wireType)
+			}
+			m.FeedRound = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FeedRound |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 742:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AccessKeyId", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AccessKeyId = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16527,6 +16843,62 @@ func (m *Outcome) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 740:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FeedControl", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.FeedControl == nil {
+				m.FeedControl = &FeedControl{}
+			}
+			if err := m.FeedControl.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 741:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksFeedRound", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksFeedRound = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17872,6 +18244,47 @@ func (m *Query) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Operation = &Query_FindContentVersions{FindContentVersions: v}
+			}
+			iNdEx = postIndex
+		case 740:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Feed", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*Query_Feed); ok {
+				if err := oneof.Feed.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &FeedQuery{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &Query_Feed{Feed: v}
 			}
 			iNdEx = postIndex
 		default:
@@ -20899,6 +21312,42 @@ func (m *QueryResult) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LacksChangeTime = bool(v != 0)
+		case 740:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Feed", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Feed == nil {
+				m.Feed = &FeedResult{}
+			}
+			if err := m.Feed.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
