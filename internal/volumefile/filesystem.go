@@ -178,7 +178,7 @@ func openOSFile(path string, flags int) (File, error) {
 	if err != nil {
 		return nil, errors.Join(err, cached.Close())
 	}
-	direct, err := os.OpenFile(path, os.O_RDWR|unix.O_DIRECT, 0)
+	direct, err := os.OpenFile(path, os.O_RDWR|selectDirectFlag(cached), 0)
 	if errors.Is(err, unix.EINVAL) { // The file system has no direct I/O.
 		direct, err = os.OpenFile(path, os.O_RDWR, 0)
 	}
@@ -186,6 +186,16 @@ func openOSFile(path string, flags int) (File, error) {
 		return nil, errors.Join(err, cached.Close())
 	}
 	return &osFile{File: cached, direct: direct, opened: opened}, nil
+}
+
+// selectDirectFlag returns 0 if direct I/O needs a larger alignment than BlockSize, as on a disk with 16 KiB sectors.
+func selectDirectFlag(file *os.File) int {
+	var status unix.Statx_t
+	err := unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_DIOALIGN, &status)
+	if err == nil && max(status.Dio_offset_align, status.Dio_mem_align) > BlockSize {
+		return 0
+	}
+	return unix.O_DIRECT
 }
 
 // callDirect runs a system call on the direct descriptor, and repeats it if a signal interrupts it.
