@@ -138,6 +138,7 @@ func (g *Gateway) copyObject(ctx context.Context, request *CopyObjectRequest, at
 	attributes := &pb.ObjectAttributes{
 		Headers: source.Version.Attributes.GetHeaders(), Tags: source.Version.Attributes.GetTags(),
 		Retention: request.Attributes.GetRetention(), LegalHold: request.Attributes.GetLegalHold(),
+		StorageClass: request.Attributes.GetStorageClass(),
 	}
 	if request.ReplaceHeaders {
 		attributes.Headers = request.Attributes.GetHeaders()
@@ -181,6 +182,9 @@ func (g *Gateway) CopyPart(ctx context.Context, request *CopyPartRequest) (CopyP
 	part := outcome.GetPart()
 	if part != nil && request.CustomerKey != nil {
 		part = request.CustomerKey.unmaskParts(part)[0]
+	} else if part != nil {
+		part = part.CloneVT()
+		part.Checksum = hideDefaultChecksum(part.Checksum, request.UploadID)
 	}
 	return CopyPartResult{Part: part, SourceVersionID: outcome.GetSourceVersionId()}, err
 }

@@ -77,7 +77,11 @@ func (c *CustomerKey) applyMask(sum *pb.Checksum, salt []byte) *pb.Checksum {
 	if c != nil && sum != nil {
 		sum = sum.CloneVT()
 		sum.MaskSalt = salt
-		subtle.XORBytes(sum.Value, sum.Value, c.key.DeriveBytes("checksum mask", salt))
+		mask := c.key.DeriveBytes("checksum mask", salt)
+		for len(mask) < len(sum.Value) {
+			mask = append(mask, c.key.DeriveBytes("checksum mask extension", mask)...)
+		}
+		subtle.XORBytes(sum.Value, sum.Value, mask)
 	}
 	return sum
 }

@@ -85,3 +85,11 @@ func TestVersionWithOnePartOfFormat1IsReportedAsUnencrypted(t *testing.T) {
 		}
 	}
 }
+
+func TestMaskCoversTheLongestChecksum(t *testing.T) {
+	plain := &pb.Checksum{Algorithm: checksum.SHA512, Value: make([]byte, checksum.GetSize(checksum.SHA512))}
+	masked := testCustomerKey.applyMask(plain, []byte("salt"))
+	require.NotContains(t, string(masked.Value), string(plain.Value[:4]))
+	require.NotEqual(t, masked.Value[:sha256.Size], masked.Value[sha256.Size:])
+	require.Equal(t, plain.Value, testCustomerKey.applyMask(masked, masked.MaskSalt).Value)
+}

@@ -74,8 +74,8 @@
 //
 //   - Summary: Flags (1 byte: 1 null version, 2 delete marker, 4 unique ETag, 8 key has consumed ETags), last modified. Unless
 //     a marker: size, ETag part count, ETag digest (16 bytes).
-//   - Head: Summary of the current version; with flag 16 the date of a removed version; with flag 32 a byte with twice the
-//     checksum algorithm, plus 1 if composite; its sequence (0 for none), and the sequence of the null version unless that is
+//   - Head: Summary of the current version; with flag 16 the date of a removed version; with flag 32 128 times the storage class
+//     plus twice the checksum algorithm, plus 1 if composite; its sequence (0 for none), and the sequence of the null version unless that is
 //     the current one.
 //   - Version: Summary (flag 16: no other content has had its date, 32: some has), creation uptime. With flag 64 the commit
 //     time, as three zigzag differences: creation uptime less the sample's, in microseconds; latest wall time less the date;

@@ -160,18 +160,18 @@ func (l *lister) decodeEntry(key keys.RangeKey, suffix, value []byte) {
 		readHead(&d, &l.head)
 		l.checkDecoded(!d.IsMalformed, "head", value)
 		l.setSummaryEntry(&l.head.current, true)
-		l.head.checksumKind.copyToEntry(&l.entry)
+		l.head.listedDetails.copyToEntry(&l.entry)
 	case pb.ListKind_LIST_KIND_VERSIONS:
 		details := l.decodeVersionFields(&l.version, suffix, value)
 		l.setSummaryEntry(&l.version.summary, !bytes.Equal(key, l.previousKey))
 		l.entry.VersionTag = l.version.tag
-		l.decodeChecksumKind(details).copyToEntry(&l.entry)
+		l.decodeListedDetails(details).copyToEntry(&l.entry)
 		l.previousKey = append(l.previousKey[:0], key...)
 	default:
 		var upload pb.UploadRecord
 		l.decodeMessage(&upload, value)
 		l.entry = pb.ListEntry{UploadId: suffix, LastModifiedUs: upload.InitiatedAtUs}
-		getChecksumKind(upload.Details.GetChecksum()).copyToEntry(&l.entry)
+		getListedDetails(upload.Details).copyToEntry(&l.entry)
 	}
 }
 

@@ -6,34 +6,53 @@ import (
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
-// detailsChecksumField is the field number of VersionDetails.checksum.
-const detailsChecksumField = 2
+// Field numbers of VersionDetails.attributes, VersionDetails.checksum and ObjectAttributes.storage_class.
+const (
+	detailsAttributesField      = 1
+	detailsChecksumField        = 2
+	attributesStorageClassField = 5
+)
 
-// checksumKind is what a listing shows of a checksum: twice its algorithm, plus 1 if it is composite.
-type checksumKind byte
+// listedDetails is what a listing shows of VersionDetails. Bit 0 marks a composite checksum, bits 1 to 6 hold its
+// algorithm, and the higher ones the storage class.
+type listedDetails uint32
 
-func getChecksumKind(value *pb.Checksum) checksumKind {
-	return checksumKind(byte(value.GetAlgorithm())<<1 | selectFlag(value.GetIsComposite(), 1))
+const storageClassShift = 7
+
+func makeListedDetails(checksum *pb.Checksum, class pb.StorageClass) listedDetails {
+	return listedDetails(class)<<storageClassShift | listedDetails(checksum.GetAlgorithm())<<1 | listedDetails(selectFlag(checksum.GetIsComposite(), 1))
 }
 
-func (k checksumKind) copyToEntry(entry *pb.ListEntry) {
-	entry.ChecksumAlgorithm, entry.IsChecksumComposite = pb.ChecksumAlgorithm(k>>1), k&1 != 0
+func getListedDetails(details *pb.VersionDetails) listedDetails {
+	return makeListedDetails(details.GetChecksum(), details.GetAttributes().GetStorageClass())
 }
 
-// decodeChecksumKind skips the other fields of encoded VersionDetails, and reuses l.checksum, so it does not allocate.
-func (l *lister) decodeChecksumKind(details []byte) checksumKind {
-	for len(details) > 0 {
-		number, _, size := protowire.ConsumeField(details)
-		if l.checkDecoded(size > 0, "version details", details); size <= 0 {
+func (d listedDetails) copyToEntry(entry *pb.ListEntry) {
+	entry.ChecksumAlgorithm, entry.IsChecksumComposite = pb.ChecksumAlgorithm(d%(1<<storageClassShift)>>1), d&1 != 0
+	entry.StorageClass = pb.StorageClass(d >> storageClassShift)
+}
+
+// decodeListedDetails skips the other fields of encoded VersionDetails, and reuses l.checksum, so it does not allocate.
+func (l *lister) decodeListedDetails(details []byte) listedDetails {
+	encodedChecksum, _ := protowire.ConsumeBytes(l.findField(details, detailsChecksumField))
+	l.checksum = pb.Checksum{Value: l.checksum.Value[:0]}
+	l.decodeMessage(&l.checksum, encodedChecksum)
+	attributes, _ := protowire.ConsumeBytes(l.findField(details, detailsAttributesField))
+	class, _ := protowire.ConsumeVarint(l.findField(attributes, attributesStorageClassField))
+	return makeListedDetails(&l.checksum, pb.StorageClass(class))
+}
+
+// findField returns the encoded value of a field of message, or nil.
+func (l *lister) findField(message []byte, expected protowire.Number) []byte {
+	for len(message) > 0 {
+		number, _, size := protowire.ConsumeField(message)
+		if l.checkDecoded(size > 0, "version details", message); size <= 0 {
 			break
 		}
-		if number == detailsChecksumField {
-			encoded, _ := protowire.ConsumeBytes(details[protowire.SizeTag(number):])
-			l.checksum = pb.Checksum{Value: l.checksum.Value[:0]}
-			l.decodeMessage(&l.checksum, encoded)
-			return getChecksumKind(&l.checksum)
+		if number == expected {
+			return message[protowire.SizeTag(number):size]
 		}
-		details = details[size:]
+		message = message[size:]
 	}
-	return 0
+	return nil
 }

@@ -156,7 +156,8 @@ func (r *reader) getParts(result *pb.QueryResult, key keys.RangeKey, request *pb
 			return makeNoSuchUpload()
 		}
 		result.Upload = &pb.Upload{UploadId: request.ContentId, InitiatedAtUs: upload.InitiatedAtUs, Checksum: upload.Details.Checksum,
-			CustomerKeyVerifier: upload.Details.Attributes.GetCustomerKeyVerifier(), Precondition: upload.Precondition}
+			CustomerKeyVerifier: upload.Details.Attributes.GetCustomerKeyVerifier(), Precondition: upload.Precondition,
+			StorageClass: upload.Details.Attributes.GetStorageClass()}
 		if request.IncludesHeaders {
 			result.Upload.Headers = &pb.AttributeList{Attributes: upload.Details.Attributes.GetHeaders()}
 		}

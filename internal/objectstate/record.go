@@ -20,15 +20,15 @@ const (
 	flagUniqueETag
 	flagConsumedETags // Head records only.
 	flagRemovedDate   // Head records only, from cluster version 3.
-	flagChecksumKind  // Head records only, from cluster version 3.
+	flagListedDetails // Head records only, from cluster version 3.
 	flagCommitTime    // Version records only, from cluster version 4.
 	flagVersionTag    // Version records only, from cluster version 5.
 )
 
-// From cluster version 4, a version record has its pb.DateUniqueness in the two bits of flagRemovedDate and flagChecksumKind.
+// From cluster version 4, a version record has its pb.DateUniqueness in the two bits of flagRemovedDate and flagListedDetails.
 const (
 	dateUniquenessShift = 4
-	dateUniquenessMask  = flagRemovedDate | flagChecksumKind
+	dateUniquenessMask  = flagRemovedDate | flagListedDetails
 )
 
 // flagContentTag replaces flagVersionTag if the tag is that of the content ID. Version records only.
@@ -60,8 +60,8 @@ type head struct {
 	key keys.RangeKey
 	// current has sequence 0 if the key has no version.
 	current summary
-	// checksumKind is that of current; 0 if that became current before cluster version 3.
-	checksumKind checksumKind
+	// listedDetails are those of current; 0 if that became current before cluster version 3.
+	listedDetails listedDetails
 	// nullSequence locates the null version; 0 if there is none.
 	nullSequence     uint64
 	hasConsumedETags bool
@@ -143,12 +143,12 @@ func readSummary(d *packed.Decoder, s *summary) (flags byte) {
 
 func appendHead(destination []byte, h *head) []byte {
 	flags := selectFlag(h.hasConsumedETags, flagConsumedETags) | selectFlag(h.removedDate != 0, flagRemovedDate) |
-		selectFlag(h.checksumKind != 0, flagChecksumKind)
+		selectFlag(h.listedDetails != 0, flagListedDetails)
 	if destination = appendSummary(destination, &h.current, flags); h.removedDate != 0 {
 		destination = appendTime(destination, h.removedDate)
 	}
-	if h.checksumKind != 0 {
-		destination = append(destination, byte(h.checksumKind))
+	if h.listedDetails != 0 {
+		destination = binary.AppendUvarint(destination, uint64(h.listedDetails))
 	}
 	destination = binary.AppendUvarint(destination, h.current.sequence)
 	if h.current.isNull {
@@ -162,8 +162,8 @@ func readHead(d *packed.Decoder, h *head) {
 	if h.hasConsumedETags, h.removedDate = flags&flagConsumedETags != 0, 0; flags&flagRemovedDate != 0 {
 		h.removedDate = readTime(d)
 	}
-	if h.checksumKind = 0; flags&flagChecksumKind != 0 {
-		h.checksumKind = checksumKind(d.ReadBytes(1)[0])
+	if h.listedDetails = 0; flags&flagListedDetails != 0 {
+		h.listedDetails = listedDetails(d.ReadVarint())
 	}
 	h.current.sequence = d.ReadVarint()
 	h.nullSequence = h.current.sequence

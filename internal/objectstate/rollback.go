@@ -54,7 +54,7 @@ func (t *transaction) rollBackKey(bucket *pb.BucketConfig, key keys.RangeKey, ac
 	// The source keeps its lock, and the new version gets that of any other new version.
 	v.details = &pb.VersionDetails{Checksum: v.details.Checksum, IsRestored: true, Attributes: &pb.ObjectAttributes{
 		Headers: v.details.Attributes.GetHeaders(), Tags: v.details.Attributes.GetTags(),
-		CustomerKeyVerifier: v.details.Attributes.GetCustomerKeyVerifier(),
+		CustomerKeyVerifier: v.details.Attributes.GetCustomerKeyVerifier(), StorageClass: v.details.Attributes.GetStorageClass(),
 	}}
 	applyDefaultRetention(bucket, v.details, t.now)
 	if !addVersion(v) {

@@ -216,8 +216,8 @@ func (t *transaction) promoteOlderVersion(h *head) {
 }
 
 func (t *transaction) setCurrentVersion(h *head, v *version) {
-	if h.current, h.checksumKind = v.summary, 0; !t.predatesVersion3() {
-		h.checksumKind = getChecksumKind(v.details.GetChecksum())
+	if h.current, h.listedDetails = v.summary, 0; !t.predatesVersion3() {
+		h.listedDetails = getListedDetails(v.details)
 	}
 }
 

@@ -32,17 +32,28 @@ const (
 	ChecksumAlgorithm_CHECKSUM_ALGORITHM_CRC64NVME ChecksumAlgorithm = 3
 	ChecksumAlgorithm_CHECKSUM_ALGORITHM_SHA1      ChecksumAlgorithm = 4
 	ChecksumAlgorithm_CHECKSUM_ALGORITHM_SHA256    ChecksumAlgorithm = 5
+	// These five are from cluster version 5.
+	ChecksumAlgorithm_CHECKSUM_ALGORITHM_SHA512    ChecksumAlgorithm = 6
+	ChecksumAlgorithm_CHECKSUM_ALGORITHM_MD5       ChecksumAlgorithm = 7
+	ChecksumAlgorithm_CHECKSUM_ALGORITHM_XXHASH64  ChecksumAlgorithm = 8
+	ChecksumAlgorithm_CHECKSUM_ALGORITHM_XXHASH3   ChecksumAlgorithm = 9
+	ChecksumAlgorithm_CHECKSUM_ALGORITHM_XXHASH128 ChecksumAlgorithm = 10
 )
 
 // Enum value maps for ChecksumAlgorithm.
 var (
 	ChecksumAlgorithm_name = map[int32]string{
-		0: "CHECKSUM_ALGORITHM_NONE",
-		1: "CHECKSUM_ALGORITHM_CRC32",
-		2: "CHECKSUM_ALGORITHM_CRC32C",
-		3: "CHECKSUM_ALGORITHM_CRC64NVME",
-		4: "CHECKSUM_ALGORITHM_SHA1",
-		5: "CHECKSUM_ALGORITHM_SHA256",
+		0:  "CHECKSUM_ALGORITHM_NONE",
+		1:  "CHECKSUM_ALGORITHM_CRC32",
+		2:  "CHECKSUM_ALGORITHM_CRC32C",
+		3:  "CHECKSUM_ALGORITHM_CRC64NVME",
+		4:  "CHECKSUM_ALGORITHM_SHA1",
+		5:  "CHECKSUM_ALGORITHM_SHA256",
+		6:  "CHECKSUM_ALGORITHM_SHA512",
+		7:  "CHECKSUM_ALGORITHM_MD5",
+		8:  "CHECKSUM_ALGORITHM_XXHASH64",
+		9:  "CHECKSUM_ALGORITHM_XXHASH3",
+		10: "CHECKSUM_ALGORITHM_XXHASH128",
 	}
 	ChecksumAlgorithm_value = map[string]int32{
 		"CHECKSUM_ALGORITHM_NONE":      0,
@@ -51,6 +62,11 @@ var (
 		"CHECKSUM_ALGORITHM_CRC64NVME": 3,
 		"CHECKSUM_ALGORITHM_SHA1":      4,
 		"CHECKSUM_ALGORITHM_SHA256":    5,
+		"CHECKSUM_ALGORITHM_SHA512":    6,
+		"CHECKSUM_ALGORITHM_MD5":       7,
+		"CHECKSUM_ALGORITHM_XXHASH64":  8,
+		"CHECKSUM_ALGORITHM_XXHASH3":   9,
+		"CHECKSUM_ALGORITHM_XXHASH128": 10,
 	}
 )
 
@@ -79,6 +95,65 @@ func (x ChecksumAlgorithm) Number() protoreflect.EnumNumber {
 // Deprecated: Use ChecksumAlgorithm.Descriptor instead.
 func (ChecksumAlgorithm) EnumDescriptor() ([]byte, []int) {
 	return file_object_proto_rawDescGZIP(), []int{0}
+}
+
+// StorageClass is only stored and reported. It does not change the redundancy.
+type StorageClass int32
+
+const (
+	StorageClass_STORAGE_CLASS_STANDARD            StorageClass = 0
+	StorageClass_STORAGE_CLASS_REDUCED_REDUNDANCY  StorageClass = 1
+	StorageClass_STORAGE_CLASS_STANDARD_IA         StorageClass = 2
+	StorageClass_STORAGE_CLASS_ONEZONE_IA          StorageClass = 3
+	StorageClass_STORAGE_CLASS_INTELLIGENT_TIERING StorageClass = 4
+	StorageClass_STORAGE_CLASS_GLACIER_IR          StorageClass = 5
+)
+
+// Enum value maps for StorageClass.
+var (
+	StorageClass_name = map[int32]string{
+		0: "STORAGE_CLASS_STANDARD",
+		1: "STORAGE_CLASS_REDUCED_REDUNDANCY",
+		2: "STORAGE_CLASS_STANDARD_IA",
+		3: "STORAGE_CLASS_ONEZONE_IA",
+		4: "STORAGE_CLASS_INTELLIGENT_TIERING",
+		5: "STORAGE_CLASS_GLACIER_IR",
+	}
+	StorageClass_value = map[string]int32{
+		"STORAGE_CLASS_STANDARD":            0,
+		"STORAGE_CLASS_REDUCED_REDUNDANCY":  1,
+		"STORAGE_CLASS_STANDARD_IA":         2,
+		"STORAGE_CLASS_ONEZONE_IA":          3,
+		"STORAGE_CLASS_INTELLIGENT_TIERING": 4,
+		"STORAGE_CLASS_GLACIER_IR":          5,
+	}
+)
+
+func (x StorageClass) Enum() *StorageClass {
+	p := new(StorageClass)
+	*p = x
+	return p
+}
+
+func (x StorageClass) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (StorageClass) Descriptor() protoreflect.EnumDescriptor {
+	return file_object_proto_enumTypes[1].Descriptor()
+}
+
+func (StorageClass) Type() protoreflect.EnumType {
+	return &file_object_proto_enumTypes[1]
+}
+
+func (x StorageClass) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use StorageClass.Descriptor instead.
+func (StorageClass) EnumDescriptor() ([]byte, []int) {
+	return file_object_proto_rawDescGZIP(), []int{1}
 }
 
 type LegalHold int32
@@ -114,11 +189,11 @@ func (x LegalHold) String() string {
 }
 
 func (LegalHold) Descriptor() protoreflect.EnumDescriptor {
-	return file_object_proto_enumTypes[1].Descriptor()
+	return file_object_proto_enumTypes[2].Descriptor()
 }
 
 func (LegalHold) Type() protoreflect.EnumType {
-	return &file_object_proto_enumTypes[1]
+	return &file_object_proto_enumTypes[2]
 }
 
 func (x LegalHold) Number() protoreflect.EnumNumber {
@@ -127,7 +202,7 @@ func (x LegalHold) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use LegalHold.Descriptor instead.
 func (LegalHold) EnumDescriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{1}
+	return file_object_proto_rawDescGZIP(), []int{2}
 }
 
 // PartEncryption names the source of the key of a part's chunks.
@@ -166,11 +241,11 @@ func (x PartEncryption) String() string {
 }
 
 func (PartEncryption) Descriptor() protoreflect.EnumDescriptor {
-	return file_object_proto_enumTypes[2].Descriptor()
+	return file_object_proto_enumTypes[3].Descriptor()
 }
 
 func (PartEncryption) Type() protoreflect.EnumType {
-	return &file_object_proto_enumTypes[2]
+	return &file_object_proto_enumTypes[3]
 }
 
 func (x PartEncryption) Number() protoreflect.EnumNumber {
@@ -179,7 +254,7 @@ func (x PartEncryption) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use PartEncryption.Descriptor instead.
 func (PartEncryption) EnumDescriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{2}
+	return file_object_proto_rawDescGZIP(), []int{3}
 }
 
 type ListKind int32
@@ -215,11 +290,11 @@ func (x ListKind) String() string {
 }
 
 func (ListKind) Descriptor() protoreflect.EnumDescriptor {
-	return file_object_proto_enumTypes[3].Descriptor()
+	return file_object_proto_enumTypes[4].Descriptor()
 }
 
 func (ListKind) Type() protoreflect.EnumType {
-	return &file_object_proto_enumTypes[3]
+	return &file_object_proto_enumTypes[4]
 }
 
 func (x ListKind) Number() protoreflect.EnumNumber {
@@ -228,7 +303,7 @@ func (x ListKind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ListKind.Descriptor instead.
 func (ListKind) EnumDescriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{3}
+	return file_object_proto_rawDescGZIP(), []int{4}
 }
 
 type ChunkState int32
@@ -271,11 +346,11 @@ func (x ChunkState) String() string {
 }
 
 func (ChunkState) Descriptor() protoreflect.EnumDescriptor {
-	return file_object_proto_enumTypes[4].Descriptor()
+	return file_object_proto_enumTypes[5].Descriptor()
 }
 
 func (ChunkState) Type() protoreflect.EnumType {
-	return &file_object_proto_enumTypes[4]
+	return &file_object_proto_enumTypes[5]
 }
 
 func (x ChunkState) Number() protoreflect.EnumNumber {
@@ -284,7 +359,7 @@ func (x ChunkState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChunkState.Descriptor instead.
 func (ChunkState) EnumDescriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{4}
+	return file_object_proto_rawDescGZIP(), []int{5}
 }
 
 // DateUniqueness says whether other content of the key has had the LastModified of a version, in whole seconds.
@@ -322,11 +397,11 @@ func (x DateUniqueness) String() string {
 }
 
 func (DateUniqueness) Descriptor() protoreflect.EnumDescriptor {
-	return file_object_proto_enumTypes[5].Descriptor()
+	return file_object_proto_enumTypes[6].Descriptor()
 }
 
 func (DateUniqueness) Type() protoreflect.EnumType {
-	return &file_object_proto_enumTypes[5]
+	return &file_object_proto_enumTypes[6]
 }
 
 func (x DateUniqueness) Number() protoreflect.EnumNumber {
@@ -335,7 +410,7 @@ func (x DateUniqueness) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use DateUniqueness.Descriptor instead.
 func (DateUniqueness) EnumDescriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{5}
+	return file_object_proto_rawDescGZIP(), []int{6}
 }
 
 type Checksum struct {
@@ -521,6 +596,8 @@ type ObjectAttributes struct {
 	Tags      []*Attribute `protobuf:"bytes,2,rep,name=tags,proto3" json:"tags,omitempty"`
 	Retention *Retention   `protobuf:"bytes,3,opt,name=retention,proto3" json:"retention,omitempty"`
 	LegalHold LegalHold    `protobuf:"varint,4,opt,name=legal_hold,json=legalHold,proto3,enum=rangestore.LegalHold" json:"legal_hold,omitempty"`
+	// From cluster version 5.
+	StorageClass StorageClass `protobuf:"varint,5,opt,name=storage_class,json=storageClass,proto3,enum=rangestore.StorageClass" json:"storage_class,omitempty"`
 	// With SSE-C, from cluster version 3; see clusterkey.CustomerKey.
 	CustomerKeyVerifier []byte `protobuf:"bytes,240,opt,name=customer_key_verifier,json=customerKeyVerifier,proto3" json:"customer_key_verifier,omitempty"`
 	unknownFields       protoimpl.UnknownFields
@@ -583,6 +660,13 @@ func (x *ObjectAttributes) GetLegalHold() LegalHold {
 		return x.LegalHold
 	}
 	return LegalHold_LEGAL_HOLD_UNSET
+}
+
+func (x *ObjectAttributes) GetStorageClass() StorageClass {
+	if x != nil {
+		return x.StorageClass
+	}
+	return StorageClass_STORAGE_CLASS_STANDARD
 }
 
 func (x *ObjectAttributes) GetCustomerKeyVerifier() []byte {
@@ -3892,6 +3976,7 @@ type Upload struct {
 	Precondition  *Precondition          `protobuf:"bytes,10,opt,name=precondition,proto3" json:"precondition,omitempty"`
 	// Only with GetParts.includes_headers, and not from the third release.
 	Headers             *AttributeList `protobuf:"bytes,11,opt,name=headers,proto3" json:"headers,omitempty"`
+	StorageClass        StorageClass   `protobuf:"varint,12,opt,name=storage_class,json=storageClass,proto3,enum=rangestore.StorageClass" json:"storage_class,omitempty"`
 	CustomerKeyVerifier []byte         `protobuf:"bytes,240,opt,name=customer_key_verifier,json=customerKeyVerifier,proto3" json:"customer_key_verifier,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
@@ -3960,6 +4045,13 @@ func (x *Upload) GetHeaders() *AttributeList {
 		return x.Headers
 	}
 	return nil
+}
+
+func (x *Upload) GetStorageClass() StorageClass {
+	if x != nil {
+		return x.StorageClass
+	}
+	return StorageClass_STORAGE_CLASS_STANDARD
 }
 
 func (x *Upload) GetCustomerKeyVerifier() []byte {
@@ -4073,7 +4165,8 @@ type ListEntry struct {
 	ChecksumAlgorithm   ChecksumAlgorithm `protobuf:"varint,12,opt,name=checksum_algorithm,json=checksumAlgorithm,proto3,enum=rangestore.ChecksumAlgorithm" json:"checksum_algorithm,omitempty"`
 	IsChecksumComposite bool              `protobuf:"varint,13,opt,name=is_checksum_composite,json=isChecksumComposite,proto3" json:"is_checksum_composite,omitempty"`
 	// VersionID.tag; only in a listing of versions.
-	VersionTag    uint64 `protobuf:"fixed64,14,opt,name=version_tag,json=versionTag,proto3" json:"version_tag,omitempty"`
+	VersionTag    uint64       `protobuf:"fixed64,14,opt,name=version_tag,json=versionTag,proto3" json:"version_tag,omitempty"`
+	StorageClass  StorageClass `protobuf:"varint,15,opt,name=storage_class,json=storageClass,proto3,enum=rangestore.StorageClass" json:"storage_class,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4204,6 +4297,13 @@ func (x *ListEntry) GetVersionTag() uint64 {
 		return x.VersionTag
 	}
 	return 0
+}
+
+func (x *ListEntry) GetStorageClass() StorageClass {
+	if x != nil {
+		return x.StorageClass
+	}
+	return StorageClass_STORAGE_CLASS_STANDARD
 }
 
 type ListResult struct {
@@ -4802,13 +4902,14 @@ const file_object_proto_rawDesc = "" +
 	"part_count\x18\x02 \x01(\rR\tpartCount\"b\n" +
 	"\tRetention\x12-\n" +
 	"\x04mode\x18\x01 \x01(\x0e2\x19.rangestore.RetentionModeR\x04mode\x12&\n" +
-	"\x0fretain_until_us\x18\x02 \x01(\x03R\rretainUntilUs\"\x8e\x02\n" +
+	"\x0fretain_until_us\x18\x02 \x01(\x03R\rretainUntilUs\"\xcd\x02\n" +
 	"\x10ObjectAttributes\x12/\n" +
 	"\aheaders\x18\x01 \x03(\v2\x15.rangestore.AttributeR\aheaders\x12)\n" +
 	"\x04tags\x18\x02 \x03(\v2\x15.rangestore.AttributeR\x04tags\x123\n" +
 	"\tretention\x18\x03 \x01(\v2\x15.rangestore.RetentionR\tretention\x124\n" +
 	"\n" +
-	"legal_hold\x18\x04 \x01(\x0e2\x15.rangestore.LegalHoldR\tlegalHold\x123\n" +
+	"legal_hold\x18\x04 \x01(\x0e2\x15.rangestore.LegalHoldR\tlegalHold\x12=\n" +
+	"\rstorage_class\x18\x05 \x01(\x0e2\x18.rangestore.StorageClassR\fstorageClass\x123\n" +
 	"\x15customer_key_verifier\x18\xf0\x01 \x01(\fR\x13customerKeyVerifier\"\xdd\x02\n" +
 	"\x04Part\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x19\n" +
@@ -5085,14 +5186,15 @@ const file_object_proto_rawDesc = "" +
 	"\tmax_parts\x18\x03 \x01(\rR\bmaxParts\x12%\n" +
 	"\x0erequire_upload\x18\x04 \x01(\bR\rrequireUpload\x12)\n" +
 	"\x10includes_headers\x18\n" +
-	" \x01(\bR\x0fincludesHeaders\"\xa7\x02\n" +
+	" \x01(\bR\x0fincludesHeaders\"\xe6\x02\n" +
 	"\x06Upload\x12\x1b\n" +
 	"\tupload_id\x18\x01 \x01(\fR\buploadId\x12&\n" +
 	"\x0finitiated_at_us\x18\x02 \x01(\x03R\rinitiatedAtUs\x120\n" +
 	"\bchecksum\x18\x03 \x01(\v2\x14.rangestore.ChecksumR\bchecksum\x12<\n" +
 	"\fprecondition\x18\n" +
 	" \x01(\v2\x18.rangestore.PreconditionR\fprecondition\x123\n" +
-	"\aheaders\x18\v \x01(\v2\x19.rangestore.AttributeListR\aheaders\x123\n" +
+	"\aheaders\x18\v \x01(\v2\x19.rangestore.AttributeListR\aheaders\x12=\n" +
+	"\rstorage_class\x18\f \x01(\x0e2\x18.rangestore.StorageClassR\fstorageClass\x123\n" +
 	"\x15customer_key_verifier\x18\xf0\x01 \x01(\fR\x13customerKeyVerifier\"\xe0\x01\n" +
 	"\x04List\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.rangestore.ListKindR\x04kind\x12\x16\n" +
@@ -5100,7 +5202,7 @@ const file_object_proto_rawDesc = "" +
 	"\tdelimiter\x18\x03 \x01(\fR\tdelimiter\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12:\n" +
 	"\rafter_version\x18\x05 \x01(\v2\x15.rangestore.VersionIDR\fafterVersion\x12&\n" +
-	"\x0fafter_upload_id\x18\x06 \x01(\fR\rafterUploadId\"\x8a\x04\n" +
+	"\x0fafter_upload_id\x18\x06 \x01(\fR\rafterUploadId\"\xc9\x04\n" +
 	"\tListEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12(\n" +
 	"\x10is_common_prefix\x18\x02 \x01(\bR\x0eisCommonPrefix\x12\x12\n" +
@@ -5118,7 +5220,8 @@ const file_object_proto_rawDesc = "" +
 	"\x12checksum_algorithm\x18\f \x01(\x0e2\x1d.rangestore.ChecksumAlgorithmR\x11checksumAlgorithm\x122\n" +
 	"\x15is_checksum_composite\x18\r \x01(\bR\x13isChecksumComposite\x12\x1f\n" +
 	"\vversion_tag\x18\x0e \x01(\x06R\n" +
-	"versionTag\"X\n" +
+	"versionTag\x12=\n" +
+	"\rstorage_class\x18\x0f \x01(\x0e2\x18.rangestore.StorageClassR\fstorageClass\"X\n" +
 	"\n" +
 	"ListResult\x12/\n" +
 	"\aentries\x18\x01 \x03(\v2\x15.rangestore.ListEntryR\aentries\x12\x19\n" +
@@ -5179,14 +5282,27 @@ const file_object_proto_rawDesc = "" +
 	"\rnext_sequence\x18\x80\x04 \x01(\x04R\fnextSequence\x12-\n" +
 	"\aoutcome\x18\x14 \x01(\v2\x13.rangestore.OutcomeR\aoutcome\x12\x19\n" +
 	"\bbody_md5\x18\x16 \x01(\fR\abodyMd5\x12+\n" +
-	"\x04feed\x18\xe4\x05 \x01(\v2\x16.rangestore.FeedResultR\x04feed*\xcb\x01\n" +
+	"\x04feed\x18\xe4\x05 \x01(\v2\x16.rangestore.FeedResultR\x04feed*\xe9\x02\n" +
 	"\x11ChecksumAlgorithm\x12\x1b\n" +
 	"\x17CHECKSUM_ALGORITHM_NONE\x10\x00\x12\x1c\n" +
 	"\x18CHECKSUM_ALGORITHM_CRC32\x10\x01\x12\x1d\n" +
 	"\x19CHECKSUM_ALGORITHM_CRC32C\x10\x02\x12 \n" +
 	"\x1cCHECKSUM_ALGORITHM_CRC64NVME\x10\x03\x12\x1b\n" +
 	"\x17CHECKSUM_ALGORITHM_SHA1\x10\x04\x12\x1d\n" +
-	"\x19CHECKSUM_ALGORITHM_SHA256\x10\x05*H\n" +
+	"\x19CHECKSUM_ALGORITHM_SHA256\x10\x05\x12\x1d\n" +
+	"\x19CHECKSUM_ALGORITHM_SHA512\x10\x06\x12\x1a\n" +
+	"\x16CHECKSUM_ALGORITHM_MD5\x10\a\x12\x1f\n" +
+	"\x1bCHECKSUM_ALGORITHM_XXHASH64\x10\b\x12\x1e\n" +
+	"\x1aCHECKSUM_ALGORITHM_XXHASH3\x10\t\x12 \n" +
+	"\x1cCHECKSUM_ALGORITHM_XXHASH128\x10\n" +
+	"*\xd2\x01\n" +
+	"\fStorageClass\x12\x1a\n" +
+	"\x16STORAGE_CLASS_STANDARD\x10\x00\x12$\n" +
+	" STORAGE_CLASS_REDUCED_REDUNDANCY\x10\x01\x12\x1d\n" +
+	"\x19STORAGE_CLASS_STANDARD_IA\x10\x02\x12\x1c\n" +
+	"\x18STORAGE_CLASS_ONEZONE_IA\x10\x03\x12%\n" +
+	"!STORAGE_CLASS_INTELLIGENT_TIERING\x10\x04\x12\x1c\n" +
+	"\x18STORAGE_CLASS_GLACIER_IR\x10\x05*H\n" +
 	"\tLegalHold\x12\x14\n" +
 	"\x10LEGAL_HOLD_UNSET\x10\x00\x12\x12\n" +
 	"\x0eLEGAL_HOLD_OFF\x10\x01\x12\x11\n" +
@@ -5222,218 +5338,222 @@ func file_object_proto_rawDescGZIP() []byte {
 	return file_object_proto_rawDescData
 }
 
-var file_object_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
+var file_object_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
 var file_object_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
 var file_object_proto_goTypes = []any{
 	(ChecksumAlgorithm)(0),      // 0: rangestore.ChecksumAlgorithm
-	(LegalHold)(0),              // 1: rangestore.LegalHold
-	(PartEncryption)(0),         // 2: rangestore.PartEncryption
-	(ListKind)(0),               // 3: rangestore.ListKind
-	(ChunkState)(0),             // 4: rangestore.ChunkState
-	(DateUniqueness)(0),         // 5: rangestore.DateUniqueness
-	(*Checksum)(nil),            // 6: rangestore.Checksum
-	(*ETag)(nil),                // 7: rangestore.ETag
-	(*Retention)(nil),           // 8: rangestore.Retention
-	(*ObjectAttributes)(nil),    // 9: rangestore.ObjectAttributes
-	(*Part)(nil),                // 10: rangestore.Part
-	(*VersionID)(nil),           // 11: rangestore.VersionID
-	(*Version)(nil),             // 12: rangestore.Version
-	(*RequestToken)(nil),        // 13: rangestore.RequestToken
-	(*SDKAttempt)(nil),          // 14: rangestore.SDKAttempt
-	(*Precondition)(nil),        // 15: rangestore.Precondition
-	(*Command)(nil),             // 16: rangestore.Command
-	(*PutObject)(nil),           // 17: rangestore.PutObject
-	(*ExpectedSource)(nil),      // 18: rangestore.ExpectedSource
-	(*CreateUpload)(nil),        // 19: rangestore.CreateUpload
-	(*CommitPart)(nil),          // 20: rangestore.CommitPart
-	(*PartRun)(nil),             // 21: rangestore.PartRun
-	(*CompleteUpload)(nil),      // 22: rangestore.CompleteUpload
-	(*AbortUpload)(nil),         // 23: rangestore.AbortUpload
-	(*DeleteObject)(nil),        // 24: rangestore.DeleteObject
-	(*PutRetention)(nil),        // 25: rangestore.PutRetention
-	(*PutLegalHold)(nil),        // 26: rangestore.PutLegalHold
-	(*PutTags)(nil),             // 27: rangestore.PutTags
-	(*AdvanceFloor)(nil),        // 28: rangestore.AdvanceFloor
-	(*GarbageID)(nil),           // 29: rangestore.GarbageID
-	(*RemoveGarbage)(nil),       // 30: rangestore.RemoveGarbage
-	(*MoveChunk)(nil),           // 31: rangestore.MoveChunk
-	(*ExpireRecords)(nil),       // 32: rangestore.ExpireRecords
-	(*ApplyLifecycle)(nil),      // 33: rangestore.ApplyLifecycle
-	(*Outcome)(nil),             // 34: rangestore.Outcome
-	(*RollbackEffect)(nil),      // 35: rangestore.RollbackEffect
-	(*LifecycleEffect)(nil),     // 36: rangestore.LifecycleEffect
-	(*TokenRecord)(nil),         // 37: rangestore.TokenRecord
-	(*TokenRecords)(nil),        // 38: rangestore.TokenRecords
-	(*ScanTokens)(nil),          // 39: rangestore.ScanTokens
-	(*TokenPage)(nil),           // 40: rangestore.TokenPage
-	(*Query)(nil),               // 41: rangestore.Query
-	(*CopyClaim)(nil),           // 42: rangestore.CopyClaim
-	(*CopyClaimResult)(nil),     // 43: rangestore.CopyClaimResult
-	(*ByteRange)(nil),           // 44: rangestore.ByteRange
-	(*GetObject)(nil),           // 45: rangestore.GetObject
-	(*GetParts)(nil),            // 46: rangestore.GetParts
-	(*Upload)(nil),              // 47: rangestore.Upload
-	(*List)(nil),                // 48: rangestore.List
-	(*ListEntry)(nil),           // 49: rangestore.ListEntry
-	(*ListResult)(nil),          // 50: rangestore.ListResult
-	(*ChunkOwner)(nil),          // 51: rangestore.ChunkOwner
-	(*ChunkReference)(nil),      // 52: rangestore.ChunkReference
-	(*CheckChunks)(nil),         // 53: rangestore.CheckChunks
-	(*CheckGarbage)(nil),        // 54: rangestore.CheckGarbage
-	(*QueryResult)(nil),         // 55: rangestore.QueryResult
-	(RetentionMode)(0),          // 56: rangestore.RetentionMode
-	(*Attribute)(nil),           // 57: rangestore.Attribute
-	(*CommandTime)(nil),         // 58: rangestore.CommandTime
-	(*Empty)(nil),               // 59: rangestore.Empty
-	(*BucketConfig)(nil),        // 60: rangestore.BucketConfig
-	(*Error)(nil),               // 61: rangestore.Error
-	(*RollBackKeys)(nil),        // 62: rangestore.RollBackKeys
-	(*ResumeRange)(nil),         // 63: rangestore.ResumeRange
-	(*MarkRecovered)(nil),       // 64: rangestore.MarkRecovered
-	(*ReconcileRange)(nil),      // 65: rangestore.ReconcileRange
-	(*FeedCommand)(nil),         // 66: rangestore.FeedCommand
-	(*CommitTime)(nil),          // 67: rangestore.CommitTime
-	(Versioning)(0),             // 68: rangestore.Versioning
-	(*RollbackOutcome)(nil),     // 69: rangestore.RollbackOutcome
-	(*FeedControl)(nil),         // 70: rangestore.FeedControl
-	(*GetUsage)(nil),            // 71: rangestore.GetUsage
-	(*PlanRollback)(nil),        // 72: rangestore.PlanRollback
-	(*InspectRange)(nil),        // 73: rangestore.InspectRange
-	(*ScanReferences)(nil),      // 74: rangestore.ScanReferences
-	(*FindContentVersions)(nil), // 75: rangestore.FindContentVersions
-	(*FeedQuery)(nil),           // 76: rangestore.FeedQuery
-	(*AttributeList)(nil),       // 77: rangestore.AttributeList
-	(*DateInterval)(nil),        // 78: rangestore.DateInterval
-	(*UsagePage)(nil),           // 79: rangestore.UsagePage
-	(*RollbackPlan)(nil),        // 80: rangestore.RollbackPlan
-	(*RangeInspection)(nil),     // 81: rangestore.RangeInspection
-	(*ReferencePage)(nil),       // 82: rangestore.ReferencePage
-	(*FeedResult)(nil),          // 83: rangestore.FeedResult
+	(StorageClass)(0),           // 1: rangestore.StorageClass
+	(LegalHold)(0),              // 2: rangestore.LegalHold
+	(PartEncryption)(0),         // 3: rangestore.PartEncryption
+	(ListKind)(0),               // 4: rangestore.ListKind
+	(ChunkState)(0),             // 5: rangestore.ChunkState
+	(DateUniqueness)(0),         // 6: rangestore.DateUniqueness
+	(*Checksum)(nil),            // 7: rangestore.Checksum
+	(*ETag)(nil),                // 8: rangestore.ETag
+	(*Retention)(nil),           // 9: rangestore.Retention
+	(*ObjectAttributes)(nil),    // 10: rangestore.ObjectAttributes
+	(*Part)(nil),                // 11: rangestore.Part
+	(*VersionID)(nil),           // 12: rangestore.VersionID
+	(*Version)(nil),             // 13: rangestore.Version
+	(*RequestToken)(nil),        // 14: rangestore.RequestToken
+	(*SDKAttempt)(nil),          // 15: rangestore.SDKAttempt
+	(*Precondition)(nil),        // 16: rangestore.Precondition
+	(*Command)(nil),             // 17: rangestore.Command
+	(*PutObject)(nil),           // 18: rangestore.PutObject
+	(*ExpectedSource)(nil),      // 19: rangestore.ExpectedSource
+	(*CreateUpload)(nil),        // 20: rangestore.CreateUpload
+	(*CommitPart)(nil),          // 21: rangestore.CommitPart
+	(*PartRun)(nil),             // 22: rangestore.PartRun
+	(*CompleteUpload)(nil),      // 23: rangestore.CompleteUpload
+	(*AbortUpload)(nil),         // 24: rangestore.AbortUpload
+	(*DeleteObject)(nil),        // 25: rangestore.DeleteObject
+	(*PutRetention)(nil),        // 26: rangestore.PutRetention
+	(*PutLegalHold)(nil),        // 27: rangestore.PutLegalHold
+	(*PutTags)(nil),             // 28: rangestore.PutTags
+	(*AdvanceFloor)(nil),        // 29: rangestore.AdvanceFloor
+	(*GarbageID)(nil),           // 30: rangestore.GarbageID
+	(*RemoveGarbage)(nil),       // 31: rangestore.RemoveGarbage
+	(*MoveChunk)(nil),           // 32: rangestore.MoveChunk
+	(*ExpireRecords)(nil),       // 33: rangestore.ExpireRecords
+	(*ApplyLifecycle)(nil),      // 34: rangestore.ApplyLifecycle
+	(*Outcome)(nil),             // 35: rangestore.Outcome
+	(*RollbackEffect)(nil),      // 36: rangestore.RollbackEffect
+	(*LifecycleEffect)(nil),     // 37: rangestore.LifecycleEffect
+	(*TokenRecord)(nil),         // 38: rangestore.TokenRecord
+	(*TokenRecords)(nil),        // 39: rangestore.TokenRecords
+	(*ScanTokens)(nil),          // 40: rangestore.ScanTokens
+	(*TokenPage)(nil),           // 41: rangestore.TokenPage
+	(*Query)(nil),               // 42: rangestore.Query
+	(*CopyClaim)(nil),           // 43: rangestore.CopyClaim
+	(*CopyClaimResult)(nil),     // 44: rangestore.CopyClaimResult
+	(*ByteRange)(nil),           // 45: rangestore.ByteRange
+	(*GetObject)(nil),           // 46: rangestore.GetObject
+	(*GetParts)(nil),            // 47: rangestore.GetParts
+	(*Upload)(nil),              // 48: rangestore.Upload
+	(*List)(nil),                // 49: rangestore.List
+	(*ListEntry)(nil),           // 50: rangestore.ListEntry
+	(*ListResult)(nil),          // 51: rangestore.ListResult
+	(*ChunkOwner)(nil),          // 52: rangestore.ChunkOwner
+	(*ChunkReference)(nil),      // 53: rangestore.ChunkReference
+	(*CheckChunks)(nil),         // 54: rangestore.CheckChunks
+	(*CheckGarbage)(nil),        // 55: rangestore.CheckGarbage
+	(*QueryResult)(nil),         // 56: rangestore.QueryResult
+	(RetentionMode)(0),          // 57: rangestore.RetentionMode
+	(*Attribute)(nil),           // 58: rangestore.Attribute
+	(*CommandTime)(nil),         // 59: rangestore.CommandTime
+	(*Empty)(nil),               // 60: rangestore.Empty
+	(*BucketConfig)(nil),        // 61: rangestore.BucketConfig
+	(*Error)(nil),               // 62: rangestore.Error
+	(*RollBackKeys)(nil),        // 63: rangestore.RollBackKeys
+	(*ResumeRange)(nil),         // 64: rangestore.ResumeRange
+	(*MarkRecovered)(nil),       // 65: rangestore.MarkRecovered
+	(*ReconcileRange)(nil),      // 66: rangestore.ReconcileRange
+	(*FeedCommand)(nil),         // 67: rangestore.FeedCommand
+	(*CommitTime)(nil),          // 68: rangestore.CommitTime
+	(Versioning)(0),             // 69: rangestore.Versioning
+	(*RollbackOutcome)(nil),     // 70: rangestore.RollbackOutcome
+	(*FeedControl)(nil),         // 71: rangestore.FeedControl
+	(*GetUsage)(nil),            // 72: rangestore.GetUsage
+	(*PlanRollback)(nil),        // 73: rangestore.PlanRollback
+	(*InspectRange)(nil),        // 74: rangestore.InspectRange
+	(*ScanReferences)(nil),      // 75: rangestore.ScanReferences
+	(*FindContentVersions)(nil), // 76: rangestore.FindContentVersions
+	(*FeedQuery)(nil),           // 77: rangestore.FeedQuery
+	(*AttributeList)(nil),       // 78: rangestore.AttributeList
+	(*DateInterval)(nil),        // 79: rangestore.DateInterval
+	(*UsagePage)(nil),           // 80: rangestore.UsagePage
+	(*RollbackPlan)(nil),        // 81: rangestore.RollbackPlan
+	(*RangeInspection)(nil),     // 82: rangestore.RangeInspection
+	(*ReferencePage)(nil),       // 83: rangestore.ReferencePage
+	(*FeedResult)(nil),          // 84: rangestore.FeedResult
 }
 var file_object_proto_depIdxs = []int32{
 	0,   // 0: rangestore.Checksum.algorithm:type_name -> rangestore.ChecksumAlgorithm
-	56,  // 1: rangestore.Retention.mode:type_name -> rangestore.RetentionMode
-	57,  // 2: rangestore.ObjectAttributes.headers:type_name -> rangestore.Attribute
-	57,  // 3: rangestore.ObjectAttributes.tags:type_name -> rangestore.Attribute
-	8,   // 4: rangestore.ObjectAttributes.retention:type_name -> rangestore.Retention
-	1,   // 5: rangestore.ObjectAttributes.legal_hold:type_name -> rangestore.LegalHold
-	6,   // 6: rangestore.Part.checksum:type_name -> rangestore.Checksum
-	2,   // 7: rangestore.Part.encryption:type_name -> rangestore.PartEncryption
-	11,  // 8: rangestore.Version.id:type_name -> rangestore.VersionID
-	7,   // 9: rangestore.Version.etag:type_name -> rangestore.ETag
-	9,   // 10: rangestore.Version.attributes:type_name -> rangestore.ObjectAttributes
-	6,   // 11: rangestore.Version.checksum:type_name -> rangestore.Checksum
-	14,  // 12: rangestore.RequestToken.attempt:type_name -> rangestore.SDKAttempt
-	58,  // 13: rangestore.Command.time:type_name -> rangestore.CommandTime
-	13,  // 14: rangestore.Command.token:type_name -> rangestore.RequestToken
-	15,  // 15: rangestore.Command.precondition:type_name -> rangestore.Precondition
-	17,  // 16: rangestore.Command.put_object:type_name -> rangestore.PutObject
-	19,  // 17: rangestore.Command.create_upload:type_name -> rangestore.CreateUpload
-	20,  // 18: rangestore.Command.commit_part:type_name -> rangestore.CommitPart
-	22,  // 19: rangestore.Command.complete_upload:type_name -> rangestore.CompleteUpload
-	23,  // 20: rangestore.Command.abort_upload:type_name -> rangestore.AbortUpload
-	24,  // 21: rangestore.Command.delete_object:type_name -> rangestore.DeleteObject
-	25,  // 22: rangestore.Command.put_retention:type_name -> rangestore.PutRetention
-	26,  // 23: rangestore.Command.put_legal_hold:type_name -> rangestore.PutLegalHold
-	27,  // 24: rangestore.Command.put_tags:type_name -> rangestore.PutTags
-	59,  // 25: rangestore.Command.check_precondition:type_name -> rangestore.Empty
-	60,  // 26: rangestore.Command.configure_bucket:type_name -> rangestore.BucketConfig
-	28,  // 27: rangestore.Command.advance_floor:type_name -> rangestore.AdvanceFloor
-	30,  // 28: rangestore.Command.remove_garbage:type_name -> rangestore.RemoveGarbage
-	32,  // 29: rangestore.Command.expire_records:type_name -> rangestore.ExpireRecords
-	33,  // 30: rangestore.Command.apply_lifecycle:type_name -> rangestore.ApplyLifecycle
-	61,  // 31: rangestore.Command.reject_request:type_name -> rangestore.Error
-	38,  // 32: rangestore.Command.inherit_tokens:type_name -> rangestore.TokenRecords
-	59,  // 33: rangestore.Command.renew_token:type_name -> rangestore.Empty
-	59,  // 34: rangestore.Command.backfill_usage:type_name -> rangestore.Empty
-	62,  // 35: rangestore.Command.roll_back_keys:type_name -> rangestore.RollBackKeys
-	63,  // 36: rangestore.Command.resume_range:type_name -> rangestore.ResumeRange
-	31,  // 37: rangestore.Command.move_chunk:type_name -> rangestore.MoveChunk
-	64,  // 38: rangestore.Command.mark_recovered:type_name -> rangestore.MarkRecovered
-	65,  // 39: rangestore.Command.reconcile_range:type_name -> rangestore.ReconcileRange
-	66,  // 40: rangestore.Command.feed:type_name -> rangestore.FeedCommand
-	67,  // 41: rangestore.Command.commit_time:type_name -> rangestore.CommitTime
-	9,   // 42: rangestore.PutObject.attributes:type_name -> rangestore.ObjectAttributes
-	10,  // 43: rangestore.PutObject.part:type_name -> rangestore.Part
-	18,  // 44: rangestore.PutObject.expected_source:type_name -> rangestore.ExpectedSource
-	11,  // 45: rangestore.ExpectedSource.selector:type_name -> rangestore.VersionID
-	7,   // 46: rangestore.ExpectedSource.etag:type_name -> rangestore.ETag
-	9,   // 47: rangestore.CreateUpload.attributes:type_name -> rangestore.ObjectAttributes
-	6,   // 48: rangestore.CreateUpload.checksum:type_name -> rangestore.Checksum
-	10,  // 49: rangestore.CommitPart.part:type_name -> rangestore.Part
-	21,  // 50: rangestore.CompleteUpload.parts:type_name -> rangestore.PartRun
-	21,  // 51: rangestore.CompleteUpload.checksum_parts:type_name -> rangestore.PartRun
-	6,   // 52: rangestore.CompleteUpload.expected_checksum:type_name -> rangestore.Checksum
-	6,   // 53: rangestore.CompleteUpload.masked_checksum:type_name -> rangestore.Checksum
-	11,  // 54: rangestore.DeleteObject.version:type_name -> rangestore.VersionID
-	11,  // 55: rangestore.PutRetention.version:type_name -> rangestore.VersionID
-	8,   // 56: rangestore.PutRetention.retention:type_name -> rangestore.Retention
-	11,  // 57: rangestore.PutLegalHold.version:type_name -> rangestore.VersionID
-	1,   // 58: rangestore.PutLegalHold.legal_hold:type_name -> rangestore.LegalHold
-	11,  // 59: rangestore.PutTags.version:type_name -> rangestore.VersionID
-	57,  // 60: rangestore.PutTags.tags:type_name -> rangestore.Attribute
-	29,  // 61: rangestore.RemoveGarbage.records:type_name -> rangestore.GarbageID
-	52,  // 62: rangestore.MoveChunk.chunk:type_name -> rangestore.ChunkReference
-	61,  // 63: rangestore.Outcome.error:type_name -> rangestore.Error
-	12,  // 64: rangestore.Outcome.version:type_name -> rangestore.Version
-	68,  // 65: rangestore.Outcome.versioning:type_name -> rangestore.Versioning
-	10,  // 66: rangestore.Outcome.part:type_name -> rangestore.Part
-	69,  // 67: rangestore.Outcome.rollback:type_name -> rangestore.RollbackOutcome
-	35,  // 68: rangestore.Outcome.rollback_effects:type_name -> rangestore.RollbackEffect
-	36,  // 69: rangestore.Outcome.lifecycle_effects:type_name -> rangestore.LifecycleEffect
-	70,  // 70: rangestore.Outcome.feed_control:type_name -> rangestore.FeedControl
-	12,  // 71: rangestore.RollbackEffect.version:type_name -> rangestore.Version
-	12,  // 72: rangestore.LifecycleEffect.version:type_name -> rangestore.Version
-	37,  // 73: rangestore.TokenRecords.records:type_name -> rangestore.TokenRecord
-	37,  // 74: rangestore.TokenPage.records:type_name -> rangestore.TokenRecord
-	45,  // 75: rangestore.Query.get_object:type_name -> rangestore.GetObject
-	46,  // 76: rangestore.Query.get_parts:type_name -> rangestore.GetParts
-	48,  // 77: rangestore.Query.list:type_name -> rangestore.List
-	53,  // 78: rangestore.Query.check_chunks:type_name -> rangestore.CheckChunks
-	39,  // 79: rangestore.Query.scan_tokens:type_name -> rangestore.ScanTokens
-	71,  // 80: rangestore.Query.get_usage:type_name -> rangestore.GetUsage
-	72,  // 81: rangestore.Query.plan_rollback:type_name -> rangestore.PlanRollback
-	73,  // 82: rangestore.Query.inspect_range:type_name -> rangestore.InspectRange
-	54,  // 83: rangestore.Query.check_garbage:type_name -> rangestore.CheckGarbage
-	74,  // 84: rangestore.Query.scan_references:type_name -> rangestore.ScanReferences
-	75,  // 85: rangestore.Query.find_content_versions:type_name -> rangestore.FindContentVersions
-	13,  // 86: rangestore.Query.find_outcome:type_name -> rangestore.RequestToken
-	76,  // 87: rangestore.Query.feed:type_name -> rangestore.FeedQuery
-	61,  // 88: rangestore.CopyClaimResult.error:type_name -> rangestore.Error
-	11,  // 89: rangestore.GetObject.version:type_name -> rangestore.VersionID
-	44,  // 90: rangestore.GetObject.range:type_name -> rangestore.ByteRange
-	6,   // 91: rangestore.Upload.checksum:type_name -> rangestore.Checksum
-	15,  // 92: rangestore.Upload.precondition:type_name -> rangestore.Precondition
-	77,  // 93: rangestore.Upload.headers:type_name -> rangestore.AttributeList
-	3,   // 94: rangestore.List.kind:type_name -> rangestore.ListKind
-	11,  // 95: rangestore.List.after_version:type_name -> rangestore.VersionID
-	0,   // 96: rangestore.ListEntry.checksum_algorithm:type_name -> rangestore.ChecksumAlgorithm
-	49,  // 97: rangestore.ListResult.entries:type_name -> rangestore.ListEntry
-	51,  // 98: rangestore.ChunkReference.owner:type_name -> rangestore.ChunkOwner
-	52,  // 99: rangestore.CheckChunks.chunks:type_name -> rangestore.ChunkReference
-	29,  // 100: rangestore.CheckGarbage.records:type_name -> rangestore.GarbageID
-	61,  // 101: rangestore.QueryResult.error:type_name -> rangestore.Error
-	12,  // 102: rangestore.QueryResult.version:type_name -> rangestore.Version
-	68,  // 103: rangestore.QueryResult.versioning:type_name -> rangestore.Versioning
-	10,  // 104: rangestore.QueryResult.parts:type_name -> rangestore.Part
-	5,   // 105: rangestore.QueryResult.date_uniqueness:type_name -> rangestore.DateUniqueness
-	78,  // 106: rangestore.QueryResult.retired_dates:type_name -> rangestore.DateInterval
-	47,  // 107: rangestore.QueryResult.upload:type_name -> rangestore.Upload
-	50,  // 108: rangestore.QueryResult.list:type_name -> rangestore.ListResult
-	4,   // 109: rangestore.QueryResult.chunk_states:type_name -> rangestore.ChunkState
-	40,  // 110: rangestore.QueryResult.token_page:type_name -> rangestore.TokenPage
-	79,  // 111: rangestore.QueryResult.usage_page:type_name -> rangestore.UsagePage
-	80,  // 112: rangestore.QueryResult.rollback_plan:type_name -> rangestore.RollbackPlan
-	81,  // 113: rangestore.QueryResult.inspection:type_name -> rangestore.RangeInspection
-	82,  // 114: rangestore.QueryResult.reference_page:type_name -> rangestore.ReferencePage
-	12,  // 115: rangestore.QueryResult.content_versions:type_name -> rangestore.Version
-	34,  // 116: rangestore.QueryResult.outcome:type_name -> rangestore.Outcome
-	83,  // 117: rangestore.QueryResult.feed:type_name -> rangestore.FeedResult
-	118, // [118:118] is the sub-list for method output_type
-	118, // [118:118] is the sub-list for method input_type
-	118, // [118:118] is the sub-list for extension type_name
-	118, // [118:118] is the sub-list for extension extendee
-	0,   // [0:118] is the sub-list for field type_name
+	57,  // 1: rangestore.Retention.mode:type_name -> rangestore.RetentionMode
+	58,  // 2: rangestore.ObjectAttributes.headers:type_name -> rangestore.Attribute
+	58,  // 3: rangestore.ObjectAttributes.tags:type_name -> rangestore.Attribute
+	9,   // 4: rangestore.ObjectAttributes.retention:type_name -> rangestore.Retention
+	2,   // 5: rangestore.ObjectAttributes.legal_hold:type_name -> rangestore.LegalHold
+	1,   // 6: rangestore.ObjectAttributes.storage_class:type_name -> rangestore.StorageClass
+	7,   // 7: rangestore.Part.checksum:type_name -> rangestore.Checksum
+	3,   // 8: rangestore.Part.encryption:type_name -> rangestore.PartEncryption
+	12,  // 9: rangestore.Version.id:type_name -> rangestore.VersionID
+	8,   // 10: rangestore.Version.etag:type_name -> rangestore.ETag
+	10,  // 11: rangestore.Version.attributes:type_name -> rangestore.ObjectAttributes
+	7,   // 12: rangestore.Version.checksum:type_name -> rangestore.Checksum
+	15,  // 13: rangestore.RequestToken.attempt:type_name -> rangestore.SDKAttempt
+	59,  // 14: rangestore.Command.time:type_name -> rangestore.CommandTime
+	14,  // 15: rangestore.Command.token:type_name -> rangestore.RequestToken
+	16,  // 16: rangestore.Command.precondition:type_name -> rangestore.Precondition
+	18,  // 17: rangestore.Command.put_object:type_name -> rangestore.PutObject
+	20,  // 18: rangestore.Command.create_upload:type_name -> rangestore.CreateUpload
+	21,  // 19: rangestore.Command.commit_part:type_name -> rangestore.CommitPart
+	23,  // 20: rangestore.Command.complete_upload:type_name -> rangestore.CompleteUpload
+	24,  // 21: rangestore.Command.abort_upload:type_name -> rangestore.AbortUpload
+	25,  // 22: rangestore.Command.delete_object:type_name -> rangestore.DeleteObject
+	26,  // 23: rangestore.Command.put_retention:type_name -> rangestore.PutRetention
+	27,  // 24: rangestore.Command.put_legal_hold:type_name -> rangestore.PutLegalHold
+	28,  // 25: rangestore.Command.put_tags:type_name -> rangestore.PutTags
+	60,  // 26: rangestore.Command.check_precondition:type_name -> rangestore.Empty
+	61,  // 27: rangestore.Command.configure_bucket:type_name -> rangestore.BucketConfig
+	29,  // 28: rangestore.Command.advance_floor:type_name -> rangestore.AdvanceFloor
+	31,  // 29: rangestore.Command.remove_garbage:type_name -> rangestore.RemoveGarbage
+	33,  // 30: rangestore.Command.expire_records:type_name -> rangestore.ExpireRecords
+	34,  // 31: rangestore.Command.apply_lifecycle:type_name -> rangestore.ApplyLifecycle
+	62,  // 32: rangestore.Command.reject_request:type_name -> rangestore.Error
+	39,  // 33: rangestore.Command.inherit_tokens:type_name -> rangestore.TokenRecords
+	60,  // 34: rangestore.Command.renew_token:type_name -> rangestore.Empty
+	60,  // 35: rangestore.Command.backfill_usage:type_name -> rangestore.Empty
+	63,  // 36: rangestore.Command.roll_back_keys:type_name -> rangestore.RollBackKeys
+	64,  // 37: rangestore.Command.resume_range:type_name -> rangestore.ResumeRange
+	32,  // 38: rangestore.Command.move_chunk:type_name -> rangestore.MoveChunk
+	65,  // 39: rangestore.Command.mark_recovered:type_name -> rangestore.MarkRecovered
+	66,  // 40: rangestore.Command.reconcile_range:type_name -> rangestore.ReconcileRange
+	67,  // 41: rangestore.Command.feed:type_name -> rangestore.FeedCommand
+	68,  // 42: rangestore.Command.commit_time:type_name -> rangestore.CommitTime
+	10,  // 43: rangestore.PutObject.attributes:type_name -> rangestore.ObjectAttributes
+	11,  // 44: rangestore.PutObject.part:type_name -> rangestore.Part
+	19,  // 45: rangestore.PutObject.expected_source:type_name -> rangestore.ExpectedSource
+	12,  // 46: rangestore.ExpectedSource.selector:type_name -> rangestore.VersionID
+	8,   // 47: rangestore.ExpectedSource.etag:type_name -> rangestore.ETag
+	10,  // 48: rangestore.CreateUpload.attributes:type_name -> rangestore.ObjectAttributes
+	7,   // 49: rangestore.CreateUpload.checksum:type_name -> rangestore.Checksum
+	11,  // 50: rangestore.CommitPart.part:type_name -> rangestore.Part
+	22,  // 51: rangestore.CompleteUpload.parts:type_name -> rangestore.PartRun
+	22,  // 52: rangestore.CompleteUpload.checksum_parts:type_name -> rangestore.PartRun
+	7,   // 53: rangestore.CompleteUpload.expected_checksum:type_name -> rangestore.Checksum
+	7,   // 54: rangestore.CompleteUpload.masked_checksum:type_name -> rangestore.Checksum
+	12,  // 55: rangestore.DeleteObject.version:type_name -> rangestore.VersionID
+	12,  // 56: rangestore.PutRetention.version:type_name -> rangestore.VersionID
+	9,   // 57: rangestore.PutRetention.retention:type_name -> rangestore.Retention
+	12,  // 58: rangestore.PutLegalHold.version:type_name -> rangestore.VersionID
+	2,   // 59: rangestore.PutLegalHold.legal_hold:type_name -> rangestore.LegalHold
+	12,  // 60: rangestore.PutTags.version:type_name -> rangestore.VersionID
+	58,  // 61: rangestore.PutTags.tags:type_name -> rangestore.Attribute
+	30,  // 62: rangestore.RemoveGarbage.records:type_name -> rangestore.GarbageID
+	53,  // 63: rangestore.MoveChunk.chunk:type_name -> rangestore.ChunkReference
+	62,  // 64: rangestore.Outcome.error:type_name -> rangestore.Error
+	13,  // 65: rangestore.Outcome.version:type_name -> rangestore.Version
+	69,  // 66: rangestore.Outcome.versioning:type_name -> rangestore.Versioning
+	11,  // 67: rangestore.Outcome.part:type_name -> rangestore.Part
+	70,  // 68: rangestore.Outcome.rollback:type_name -> rangestore.RollbackOutcome
+	36,  // 69: rangestore.Outcome.rollback_effects:type_name -> rangestore.RollbackEffect
+	37,  // 70: rangestore.Outcome.lifecycle_effects:type_name -> rangestore.LifecycleEffect
+	71,  // 71: rangestore.Outcome.feed_control:type_name -> rangestore.FeedControl
+	13,  // 72: rangestore.RollbackEffect.version:type_name -> rangestore.Version
+	13,  // 73: rangestore.LifecycleEffect.version:type_name -> rangestore.Version
+	38,  // 74: rangestore.TokenRecords.records:type_name -> rangestore.TokenRecord
+	38,  // 75: rangestore.TokenPage.records:type_name -> rangestore.TokenRecord
+	46,  // 76: rangestore.Query.get_object:type_name -> rangestore.GetObject
+	47,  // 77: rangestore.Query.get_parts:type_name -> rangestore.GetParts
+	49,  // 78: rangestore.Query.list:type_name -> rangestore.List
+	54,  // 79: rangestore.Query.check_chunks:type_name -> rangestore.CheckChunks
+	40,  // 80: rangestore.Query.scan_tokens:type_name -> rangestore.ScanTokens
+	72,  // 81: rangestore.Query.get_usage:type_name -> rangestore.GetUsage
+	73,  // 82: rangestore.Query.plan_rollback:type_name -> rangestore.PlanRollback
+	74,  // 83: rangestore.Query.inspect_range:type_name -> rangestore.InspectRange
+	55,  // 84: rangestore.Query.check_garbage:type_name -> rangestore.CheckGarbage
+	75,  // 85: rangestore.Query.scan_references:type_name -> rangestore.ScanReferences
+	76,  // 86: rangestore.Query.find_content_versions:type_name -> rangestore.FindContentVersions
+	14,  // 87: rangestore.Query.find_outcome:type_name -> rangestore.RequestToken
+	77,  // 88: rangestore.Query.feed:type_name -> rangestore.FeedQuery
+	62,  // 89: rangestore.CopyClaimResult.error:type_name -> rangestore.Error
+	12,  // 90: rangestore.GetObject.version:type_name -> rangestore.VersionID
+	45,  // 91: rangestore.GetObject.range:type_name -> rangestore.ByteRange
+	7,   // 92: rangestore.Upload.checksum:type_name -> rangestore.Checksum
+	16,  // 93: rangestore.Upload.precondition:type_name -> rangestore.Precondition
+	78,  // 94: rangestore.Upload.headers:type_name -> rangestore.AttributeList
+	1,   // 95: rangestore.Upload.storage_class:type_name -> rangestore.StorageClass
+	4,   // 96: rangestore.List.kind:type_name -> rangestore.ListKind
+	12,  // 97: rangestore.List.after_version:type_name -> rangestore.VersionID
+	0,   // 98: rangestore.ListEntry.checksum_algorithm:type_name -> rangestore.ChecksumAlgorithm
+	1,   // 99: rangestore.ListEntry.storage_class:type_name -> rangestore.StorageClass
+	50,  // 100: rangestore.ListResult.entries:type_name -> rangestore.ListEntry
+	52,  // 101: rangestore.ChunkReference.owner:type_name -> rangestore.ChunkOwner
+	53,  // 102: rangestore.CheckChunks.chunks:type_name -> rangestore.ChunkReference
+	30,  // 103: rangestore.CheckGarbage.records:type_name -> rangestore.GarbageID
+	62,  // 104: rangestore.QueryResult.error:type_name -> rangestore.Error
+	13,  // 105: rangestore.QueryResult.version:type_name -> rangestore.Version
+	69,  // 106: rangestore.QueryResult.versioning:type_name -> rangestore.Versioning
+	11,  // 107: rangestore.QueryResult.parts:type_name -> rangestore.Part
+	6,   // 108: rangestore.QueryResult.date_uniqueness:type_name -> rangestore.DateUniqueness
+	79,  // 109: rangestore.QueryResult.retired_dates:type_name -> rangestore.DateInterval
+	48,  // 110: rangestore.QueryResult.upload:type_name -> rangestore.Upload
+	51,  // 111: rangestore.QueryResult.list:type_name -> rangestore.ListResult
+	5,   // 112: rangestore.QueryResult.chunk_states:type_name -> rangestore.ChunkState
+	41,  // 113: rangestore.QueryResult.token_page:type_name -> rangestore.TokenPage
+	80,  // 114: rangestore.QueryResult.usage_page:type_name -> rangestore.UsagePage
+	81,  // 115: rangestore.QueryResult.rollback_plan:type_name -> rangestore.RollbackPlan
+	82,  // 116: rangestore.QueryResult.inspection:type_name -> rangestore.RangeInspection
+	83,  // 117: rangestore.QueryResult.reference_page:type_name -> rangestore.ReferencePage
+	13,  // 118: rangestore.QueryResult.content_versions:type_name -> rangestore.Version
+	35,  // 119: rangestore.QueryResult.outcome:type_name -> rangestore.Outcome
+	84,  // 120: rangestore.QueryResult.feed:type_name -> rangestore.FeedResult
+	121, // [121:121] is the sub-list for method output_type
+	121, // [121:121] is the sub-list for method input_type
+	121, // [121:121] is the sub-list for extension type_name
+	121, // [121:121] is the sub-list for extension extendee
+	0,   // [0:121] is the sub-list for field type_name
 }
 
 func init() { file_object_proto_init() }
@@ -5503,7 +5623,7 @@ func file_object_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_object_proto_rawDesc), len(file_object_proto_rawDesc)),
-			NumEnums:      6,
+			NumEnums:      7,
 			NumMessages:   50,
 			NumExtensions: 0,
 			NumServices:   0,

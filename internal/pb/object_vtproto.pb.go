@@ -95,6 +95,7 @@ func (m *ObjectAttributes) CloneVT() *ObjectAttributes {
 	r := new(ObjectAttributes)
 	r.Retention = m.Retention.CloneVT()
 	r.LegalHold = m.LegalHold
+	r.StorageClass = m.StorageClass
 	if rhs := m.Headers; rhs != nil {
 		tmpContainer := make([]*Attribute, len(rhs))
 		for k, v := range rhs {
@@ -1450,6 +1451,7 @@ func (m *Upload) CloneVT() *Upload {
 	r.Checksum = m.Checksum.CloneVT()
 	r.Precondition = m.Precondition.CloneVT()
 	r.Headers = m.Headers.CloneVT()
+	r.StorageClass = m.StorageClass
 	if rhs := m.UploadId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1521,6 +1523,7 @@ func (m *ListEntry) CloneVT() *ListEntry {
 	r.ChecksumAlgorithm = m.ChecksumAlgorithm
 	r.IsChecksumComposite = m.IsChecksumComposite
 	r.VersionTag = m.VersionTag
+	r.StorageClass = m.StorageClass
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1874,6 +1877,9 @@ func (this *ObjectAttributes) EqualVT(that *ObjectAttributes) bool {
 		return false
 	}
 	if this.LegalHold != that.LegalHold {
+		return false
+	}
+	if this.StorageClass != that.StorageClass {
 		return false
 	}
 	if string(this.CustomerKeyVerifier) != string(that.CustomerKeyVerifier) {
@@ -4102,6 +4108,9 @@ func (this *Upload) EqualVT(that *Upload) bool {
 	if !this.Headers.EqualVT(that.Headers) {
 		return false
 	}
+	if this.StorageClass != that.StorageClass {
+		return false
+	}
 	if string(this.CustomerKeyVerifier) != string(that.CustomerKeyVerifier) {
 		return false
 	}
@@ -4195,6 +4204,9 @@ func (this *ListEntry) EqualVT(that *ListEntry) bool {
 		return false
 	}
 	if this.VersionTag != that.VersionTag {
+		return false
+	}
+	if this.StorageClass != that.StorageClass {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4718,6 +4730,11 @@ func (m *ObjectAttributes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xf
 		i--
 		dAtA[i] = 0x82
+	}
+	if m.StorageClass != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StorageClass))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.LegalHold != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LegalHold))
@@ -8041,6 +8058,11 @@ func (m *Upload) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x82
 	}
+	if m.StorageClass != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StorageClass))
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.Headers != nil {
 		size, err := m.Headers.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -8189,6 +8211,11 @@ func (m *ListEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.StorageClass != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StorageClass))
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.VersionTag != 0 {
 		i -= 8
@@ -8972,6 +8999,9 @@ func (m *ObjectAttributes) SizeVT() (n int) {
 	}
 	if m.LegalHold != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LegalHold))
+	}
+	if m.StorageClass != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StorageClass))
 	}
 	l = len(m.CustomerKeyVerifier)
 	if l > 0 {
@@ -10409,6 +10439,9 @@ func (m *Upload) SizeVT() (n int) {
 		l = m.Headers.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.StorageClass != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StorageClass))
+	}
 	l = len(m.CustomerKeyVerifier)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -10499,6 +10532,9 @@ func (m *ListEntry) SizeVT() (n int) {
 	}
 	if m.VersionTag != 0 {
 		n += 9
+	}
+	if m.StorageClass != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StorageClass))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11235,6 +11271,25 @@ func (m *ObjectAttributes) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LegalHold |= LegalHold(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StorageClass", wireType)
+			}
+			m.StorageClass = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StorageClass |= StorageClass(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -19156,6 +19211,25 @@ func (m *Upload) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StorageClass", wireType)
+			}
+			m.StorageClass = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StorageClass |= StorageClass(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 240:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CustomerKeyVerifier", wireType)
@@ -19775,6 +19849,25 @@ func (m *ListEntry) UnmarshalVT(dAtA []byte) error {
 			}
 			m.VersionTag = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StorageClass", wireType)
+			}
+			m.StorageClass = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StorageClass |= StorageClass(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -16,6 +16,7 @@ const (
 	// maxStoredHeaderSize limits all headers that are stored with a version.
 	maxStoredHeaderSize = 8 << 10
 	defaultContentType  = "binary/octet-stream"
+	storageClassHeader  = "x-amz-storage-class"
 )
 
 // storedHeader is a standard header that is stored with a version and that a GET can override.
@@ -30,7 +31,7 @@ var storedHeaders = [...]storedHeader{
 	{"expires", "Expires", "response-expires"},
 }
 
-// parseAttributes returns the headers, tags and lock of a new version, and checks their grants.
+// parseAttributes returns the headers, tags, storage class and lock of a new version, and checks their grants.
 func (c *call) parseAttributes() (*pb.ObjectAttributes, error) {
 	attributes := &pb.ObjectAttributes{}
 	var err error
@@ -39,6 +40,12 @@ func (c *call) parseAttributes() (*pb.ObjectAttributes, error) {
 	}
 	if attributes.Tags, err = parseTagHeader(c.Header.Get("x-amz-tagging")); err != nil {
 		return nil, err
+	}
+	// The router has refused any other name.
+	if attributes.StorageClass, _ = object.ParseStorageClass(c.Header.Get(storageClassHeader)); attributes.StorageClass != object.StandardClass {
+		if err := c.requireVersion5("The storage class " + object.GetStorageClassName(attributes.StorageClass)); err != nil {
+			return nil, err
+		}
 	}
 	if attributes.Retention, attributes.LegalHold, err = parseLockHeaders(c.Header); err != nil {
 		return nil, err

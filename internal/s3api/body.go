@@ -52,7 +52,7 @@ func (c *call) parseBody() (gateway.Body, error) {
 		return body, err
 	}
 	body.ChecksumAlgorithm = kind.algorithm
-	return body, nil
+	return body, c.checkAlgorithmEnabled(kind.algorithm)
 }
 
 func (c *call) parseBodyWithoutChecksum() (gateway.Body, error) {

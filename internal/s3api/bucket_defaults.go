@@ -1,11 +1,17 @@
 package s3api
 
 import (
+	"bytes"
+	"cmp"
+	"net/http"
+	"slices"
+	"strings"
+
 	"github.com/rangestore/rangestore/internal/auth"
 	"github.com/rangestore/rangestore/internal/object"
 )
 
-// fixedFeature is a bucket feature that cannot be configured. Provisioning tools read its state all the same.
+// fixedFeature is a bucket feature that cannot be configured. Provisioning tools read and set its state all the same.
 type fixedFeature struct {
 	operationName, subresource string
 	// root and content form the response. A feature without root, or a request for an ID, gets absentCode.
@@ -40,16 +46,57 @@ var fixedFeatures = [...]fixedFeature{
 		"<RestrictPublicBuckets>true</RestrictPublicBuckets>", ""},
 }
 
+// equivalentContents holds, by subresource, another content that requests the fixed state.
+var equivalentContents = map[string]string{"accelerate": "<Status>Suspended</Status>"}
+
 func listFixedFeatureOperations() (operations []*operation) {
 	for _, feature := range fixedFeatures {
-		read := &operation{name: feature.operationName, route: "GET /bucket?" + feature.subresource, action: auth.ReadBucketConfig,
-			handle: feature.sendState}
-		if feature.absentCode == noSuchConfiguration {
-			read.parameters = []string{"id", "continuation-token"}
-		}
+		target, name := " /bucket?"+feature.subresource, strings.TrimPrefix(feature.operationName, "Get")
+		read := &operation{name: feature.operationName, route: "GET" + target, action: auth.ReadBucketConfig, handle: feature.sendState}
 		operations = append(operations, read)
+		switch {
+		case feature.absentCode == noSuchConfiguration:
+			read.parameters = []string{"id", "continuation-token"}
+		case feature.root != "":
+			operations = append(operations, &operation{name: "Put" + name, route: "PUT" + target, action: auth.WriteBucketConfig,
+				handle: feature.confirmState, headers: []string{"x-amz-skip-destination-validation"}})
+		case feature.subresource != "policyStatus":
+			operations = append(operations, &operation{name: "Delete" + name, route: "DELETE" + target, action: auth.WriteBucketConfig,
+				handle: (*call).confirmAbsence})
+		}
 	}
 	return operations
+}
+
+// confirmState succeeds if the request asks for the state that sendState reports.
+func (f fixedFeature) confirmState(c *call) error {
+	requested, err := c.readDocument(f.root)
+	if err != nil {
+		return err
+	}
+	isRequested := func(content string) bool {
+		state, err := parseXML([]byte("<" + f.root + ">" + content + "</" + f.root + ">"))
+		return err == nil && isEquivalentElement(state, requested)
+	}
+	if !slices.ContainsFunc([]string{f.content, cmp.Or(equivalentContents[f.subresource], f.content)}, isRequested) {
+		return object.NewError(object.NotImplemented, "The only implemented %s is %s.", f.root, cmp.Or(f.content, "an empty one"))
+	}
+	_, err = c.getBucket()
+	return c.sendStatus(http.StatusOK, err)
+}
+
+// confirmAbsence deletes a configuration that no bucket has.
+func (c *call) confirmAbsence() error {
+	_, err := c.getBucket()
+	return c.sendStatus(http.StatusNoContent, err)
+}
+
+// isEquivalentElement ignores white space, the letter case of text and the order of children. No name repeats in expected.
+func isEquivalentElement(expected, actual *xmlElement) bool {
+	if actual == nil || len(actual.children) != len(expected.children) || !bytes.EqualFold(bytes.TrimSpace(actual.text), expected.text) {
+		return false
+	}
+	return !slices.ContainsFunc(expected.children, func(child *xmlElement) bool { return !isEquivalentElement(child, actual.getChild(child.name)) })
 }
 
 func (f fixedFeature) sendState(c *call) error {

@@ -132,6 +132,14 @@ func (c *call) getCaller() gateway.Caller {
 	}
 }
 
+// requireVersion5 refuses a feature until the upgrade is finalized.
+func (c *call) requireVersion5(feature string) error {
+	if c.server.cluster.GetClusterVersion() >= clusterversion.Version5 {
+		return nil
+	}
+	return object.NewError(object.NotImplemented, "%s needs cluster version %d; run `rangestore upgrade finalize`.", feature, clusterversion.Version5)
+}
+
 func (c *call) getObjectName() gateway.ObjectName {
 	return gateway.ObjectName{Bucket: c.bucket, Key: c.key}
 }

@@ -28,6 +28,11 @@ var checksumKinds = [...]checksumKind{
 	{checksum.CRC64NVME, "CRC64NVME", "x-amz-checksum-crc64nvme", "ChecksumCRC64NVME"},
 	{checksum.SHA1, "SHA1", "x-amz-checksum-sha1", "ChecksumSHA1"},
 	{checksum.SHA256, "SHA256", "x-amz-checksum-sha256", "ChecksumSHA256"},
+	{checksum.SHA512, "SHA512", "x-amz-checksum-sha512", "ChecksumSHA512"},
+	{checksum.MD5, "MD5", "x-amz-checksum-md5", "ChecksumMD5"},
+	{checksum.XXHash64, "XXHASH64", "x-amz-checksum-xxhash64", "ChecksumXXHASH64"},
+	{checksum.XXHash3, "XXHASH3", "x-amz-checksum-xxhash3", "ChecksumXXHASH3"},
+	{checksum.XXHash128, "XXHASH128", "x-amz-checksum-xxhash128", "ChecksumXXHASH128"},
 }
 
 func findChecksumKind(matches func(*checksumKind) bool) *checksumKind {
@@ -88,9 +93,21 @@ func (c *call) parseChecksumAlgorithm() (pb.ChecksumAlgorithm, error) {
 	}
 	kind := findChecksumKind(func(kind *checksumKind) bool { return strings.EqualFold(kind.name, name) })
 	if kind == nil {
-		return 0, checksumAlgorithms.checkValue("x-amz-checksum-algorithm", name)
+		var names []string
+		for _, kind := range checksumKinds {
+			names = append(names, kind.name)
+		}
+		return 0, (&enumeration{supported: names, undefinedCode: object.InvalidRequest}).checkValue("x-amz-checksum-algorithm", name)
 	}
-	return kind.algorithm, nil
+	return kind.algorithm, c.checkAlgorithmEnabled(kind.algorithm)
+}
+
+// checkAlgorithmEnabled keeps an algorithm from the replicas of a release that would refuse it.
+func (c *call) checkAlgorithmEnabled(algorithm pb.ChecksumAlgorithm) error {
+	if !checksum.NeedsVersion5(algorithm) {
+		return nil
+	}
+	return c.requireVersion5("The checksum algorithm " + checksum.GetAlgorithmName(algorithm))
 }
 
 // parseUploadChecksum returns the algorithm and type of a new multipart upload, or nil.
@@ -117,6 +134,9 @@ func (c *call) parseUploadChecksum() (*pb.Checksum, error) {
 func (c *call) parseObjectChecksum() (*pb.Checksum, error) {
 	kind, text, err := c.findChecksumHeader()
 	if kind == nil {
+		return nil, err
+	}
+	if err := c.checkAlgorithmEnabled(kind.algorithm); err != nil {
 		return nil, err
 	}
 	text, _, hasPartCount := strings.Cut(text, "-")

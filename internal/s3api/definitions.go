@@ -21,6 +21,13 @@ var definedParameters = strings.Fields(`
 	version-id-marker versionId versioning versions website
 	append events lambdaArn position replication-check replication-metrics replication-reset replication-reset-status`)
 
+// responseOnlyHeaders holds the headers that S3 defines only for responses. A client that builds a write from the
+// response to a read repeats them, and they request nothing.
+var responseOnlyHeaders = strings.Fields(`
+	x-amz-abort-date x-amz-abort-rule-id x-amz-archive-status x-amz-bucket-region x-amz-copy-source-version-id x-amz-delete-marker
+	x-amz-expiration x-amz-id-2 x-amz-missing-meta x-amz-mp-parts-count x-amz-object-size x-amz-replication-status
+	x-amz-request-charged x-amz-request-id x-amz-restore x-amz-tagging-count x-amz-version-id`)
+
 // isDefinedParameter ignores case, so that a deletion with "versionid" is not taken for one without a version.
 func isDefinedParameter(name string) bool { return containsFold(definedParameters, name) }
 
@@ -47,15 +54,12 @@ var (
 		unsupported: []string{"public-read", "public-read-write", "authenticated-read", "aws-exec-read", "log-delivery-write"},
 	}
 	storageClasses = enumeration{
-		supported: []string{standardClass}, undefinedCode: invalidStorageClass,
-		unsupported: strings.Fields(`REDUCED_REDUNDANCY STANDARD_IA ONEZONE_IA INTELLIGENT_TIERING GLACIER DEEP_ARCHIVE OUTPOSTS GLACIER_IR
-			SNOW EXPRESS_ONEZONE FSX_OPENZFS FSX_ONTAP AWS_BACKUP_WARM AWS_BACKUP_LOW_COST_WARM`),
+		supported: object.ListStorageClassNames(), undefinedCode: invalidStorageClass,
+		unsupported: strings.Fields(`GLACIER DEEP_ARCHIVE OUTPOSTS SNOW EXPRESS_ONEZONE FSX_OPENZFS FSX_ONTAP AWS_BACKUP_WARM
+			AWS_BACKUP_LOW_COST_WARM`),
 	}
-	checksumAlgorithms = enumeration{
-		supported: []string{"CRC32", "CRC32C", "CRC64NVME", "SHA1", "SHA256"}, undefinedCode: object.InvalidRequest,
-		unsupported: []string{"SHA512", "MD5", "XXHASH64", "XXHASH3", "XXHASH128"},
-	}
-	encryptionModes = enumeration{supported: []string{encryptionAlgorithm},
+	bucketNamespaces = enumeration{supported: []string{"global"}, unsupported: []string{"account-regional"}}
+	encryptionModes  = enumeration{supported: []string{encryptionAlgorithm},
 		unsupported: []string{"aws:fsx", "aws:backup", "aws:kms", "aws:kms:dsse"}}
 	ownershipModes  = enumeration{supported: []string{"BucketOwnerEnforced", "BucketOwnerPreferred"}, unsupported: []string{"ObjectWriter"}}
 	transitionSizes = enumeration{supported: []string{defaultTransitionSize, transitionSizeByClass}}

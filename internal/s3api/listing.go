@@ -129,6 +129,7 @@ func (c *call) listUploads() error {
 		w.bytes = gateway.AppendUploadID(w.bytes, entry.UploadId)
 		w.closeElement("UploadId")
 		w.writeUploadOwner()
+		w.writeStorageClass(entry.StorageClass)
 		w.writeChecksumKind(entry.ChecksumAlgorithm, entry.IsChecksumComposite)
 		w.writeTime("Initiated", entry.LastModifiedUs)
 		w.closeElement("Upload")
@@ -233,7 +234,8 @@ func (w listWriter) writeContentFields(entry *pb.ListEntry) {
 	w.writeChecksumKind(entry.ChecksumAlgorithm, entry.IsChecksumComposite)
 	w.writeRaw("<Size>")
 	w.bytes = strconv.AppendInt(w.bytes, entry.Size, 10)
-	w.writeRaw("</Size><StorageClass>" + standardClass + "</StorageClass>")
+	w.writeRaw("</Size>")
+	w.writeStorageClass(entry.StorageClass)
 }
 
 func (w listWriter) writeCommonPrefixes(entries []*pb.ListEntry) {

@@ -213,6 +213,7 @@ func (c *call) listParts() error {
 	w.writeEncodingType()
 	w.writeText("UploadId", name.UploadID)
 	w.writeUploadOwner()
+	w.writeStorageClass(page.Upload.GetStorageClass())
 	w.writeChecksumKind(page.Upload.GetChecksum().GetAlgorithm(), page.Upload.GetChecksum().GetIsComposite())
 	w.writePartPagination(page, marker, maxParts)
 	for _, part := range page.Parts {
@@ -230,7 +231,12 @@ func (c *call) listParts() error {
 func (w *xmlWriter) writeUploadOwner() {
 	w.writeOwner("Initiator")
 	w.writeOwner("Owner")
-	w.writeText("StorageClass", standardClass)
+}
+
+func (w *xmlWriter) writeStorageClass(class pb.StorageClass) {
+	w.writeRaw("<StorageClass>")
+	w.writeRaw(object.GetStorageClassName(class))
+	w.writeRaw("</StorageClass>")
 }
 
 func (w *xmlWriter) writeChecksumKind(algorithm pb.ChecksumAlgorithm, isComposite bool) {

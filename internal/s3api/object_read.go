@@ -47,6 +47,9 @@ func (c *call) getObject() error {
 	if c.addLockHeaders(result.Version.Attributes); result.IsEncrypted {
 		c.addEncryptionHeaders()
 	}
+	if class := result.Version.Attributes.GetStorageClass(); class != object.StandardClass {
+		c.response.AddHeader(storageClassHeader, object.GetStorageClassName(class))
+	}
 	if tagCount := len(result.Version.GetAttributes().GetTags()); tagCount > 0 {
 		c.response.AddHeader("x-amz-tagging-count", strconv.Itoa(tagCount))
 	}
@@ -169,7 +172,7 @@ func (c *call) getObjectAttributes() error {
 		}
 	}
 	if slices.Contains(names, "StorageClass") {
-		w.writeText("StorageClass", standardClass)
+		w.writeStorageClass(version.Attributes.GetStorageClass())
 	}
 	if slices.Contains(names, "ObjectSize") {
 		w.writeInteger("ObjectSize", version.Size)

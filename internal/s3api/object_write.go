@@ -36,7 +36,7 @@ func (c *call) putObject() error {
 
 func (c *call) copyObject() error {
 	request := gateway.CopyObjectRequest{Caller: c.getCaller(), ObjectName: c.getObjectName()}
-	request.NamesStorageClass, request.NamesEncryption = c.Header.Get("x-amz-storage-class") != "", c.namesEncryption
+	request.NamesStorageClass, request.NamesEncryption = c.Header.Get(storageClassHeader) != "", c.namesEncryption
 	var err error
 	if request.Source, err = c.parseCopySource(); err != nil {
 		return err

@@ -62,8 +62,8 @@ func listObjectOperations() []*operation {
 		"x-amz-copy-source-if-modified-since", "x-amz-copy-source-if-unmodified-since",
 	}, listCustomerKeyHeaders(sourceKeyPrefix)...)
 	directives := []string{"x-amz-metadata-directive", "x-amz-tagging-directive", "x-amz-object-annotation-directive"}
-	// s3cmd builds a copy, also a multipart one, from the source's response headers and a directive. Neither of these changes an upload.
-	copiedHeaders := []string{"x-amz-metadata-directive", "x-amz-tagging-count"}
+	// s3cmd builds a copy, also a multipart one, from the source's response headers and a directive. The directive changes no upload.
+	copiedHeaders := []string{"x-amz-metadata-directive"}
 	return []*operation{
 		{
 			name: "UploadPartCopy", route: "PUT /bucket/key?uploadId", isCopy: true, action: auth.Write, handle: (*call).copyPart,
@@ -79,7 +79,7 @@ func listObjectOperations() []*operation {
 		{name: "PutObjectTagging", route: "PUT /bucket/key?tagging", action: auth.Tag, handle: (*call).putObjectTags, parameters: version},
 		{name: "PutObjectAcl", route: "PUT /bucket/key?acl", action: auth.Write, handle: (*call).putObjectACL, parameters: version},
 		{name: "CopyObject", route: "PUT /bucket/key", isCopy: true, action: auth.Write, handle: (*call).copyObject, setsRetention: true,
-			isConditional: true, storesMetadata: true, headers: slices.Concat(source, directives, attributes, copiedHeaders)},
+			isConditional: true, storesMetadata: true, headers: slices.Concat(source, directives, attributes)},
 		{name: "PutObject", route: "PUT /bucket/key", action: auth.Write, handle: (*call).putObject, setsRetention: true,
 			isConditional: true, storesMetadata: true, headers: attributes},
 

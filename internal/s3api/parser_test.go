@@ -60,14 +60,14 @@ func TestInvalidDocumentsAreRefused(t *testing.T) {
 		plain + "text":                           malformedXML,
 		"<Delete/>":                              malformedXML,
 		`<!DOCTYPE a [<!ENTITY b "c">]>` + plain: malformedXML,
-		`<?xml version="1.0" encoding="ISO-8859-1"?><!--é-->` + plain:  malformedXML,
-		wrap(strings.Repeat("<a>", 16) + strings.Repeat("</a>", 16)):   malformedXML,
-		wrap(strings.Repeat("<a/>", maxXMLElementCount)):               malformedXML,
-		wrap("<Part><PartNumber>1</PartNumber></Part>"):                malformedXML,
-		strings.Replace(plain, "<ETag>", "<ETag>0</ETag><ETag>", 1):    malformedXML,
-		strings.Replace(plain, ">7<", ">4294967303<", 1):               object.InvalidArgument,
-		strings.Replace(plain, "AAAAAQ==", "AA==", 1):                  object.InvalidPart,
-		strings.ReplaceAll(plain, "ChecksumCRC32", "ChecksumXXHASH64"): object.NotImplemented,
+		`<?xml version="1.0" encoding="ISO-8859-1"?><!--é-->` + plain: malformedXML,
+		wrap(strings.Repeat("<a>", 16) + strings.Repeat("</a>", 16)):  malformedXML,
+		wrap(strings.Repeat("<a/>", maxXMLElementCount)):              malformedXML,
+		wrap("<Part><PartNumber>1</PartNumber></Part>"):               malformedXML,
+		strings.Replace(plain, "<ETag>", "<ETag>0</ETag><ETag>", 1):   malformedXML,
+		strings.Replace(plain, ">7<", ">4294967303<", 1):              object.InvalidArgument,
+		strings.Replace(plain, "AAAAAQ==", "AA==", 1):                 object.InvalidPart,
+		strings.ReplaceAll(plain, "ChecksumCRC32", "ChecksumSHA3"):    object.NotImplemented,
 	} {
 		_, err := parseCompletedParts([]byte(body))
 		require.ErrorIs(t, err, expected, "%.200s", body)

@@ -1,6 +1,7 @@
 package s3api
 
 import (
+	"errors"
 	"net/http"
 	"slices"
 	"strings"
@@ -10,7 +11,6 @@ import (
 
 const (
 	metadataPrefix     = "x-amz-meta-"
-	standardClass      = "STANDARD"
 	maxClientTokenSize = 64
 	emptyContentMD5    = "1B2M2Y8AsgTpgAmY7PhCfg=="
 )
@@ -39,8 +39,8 @@ func newRouter(metrics *metrics) *router {
 	return r
 }
 
-// selectOperation sets c.operation, and refuses whatever the operation does not implement.
-func (r *router) selectOperation(c *call) error {
+// findOperation uses only the form of the request, so its error may go to a client that is not authenticated.
+func (r *router) findOperation(c *call) (*operation, error) {
 	key := route{c.Method, "/bucket/key"}
 	if c.bucket == "" {
 		key.path = "/"
@@ -52,23 +52,47 @@ func (r *router) selectOperation(c *call) error {
 		return (isCopy || !candidate.isCopy) && (candidate.selector == "" || c.Query.HasField(candidate.selector))
 	})
 	if index < 0 {
-		code := object.MethodNotAllowed
-		if c.Method == http.MethodPost {
-			code = object.NotImplemented
-		}
-		return object.NewError(code, "No supported operation matches the method %s and the query of this request.", c.Method)
+		return nil, newUnmatchedRequestError(c)
 	}
-	if err := checkParameters(c, candidates[index]); err != nil {
+	return candidates[index], checkParameters(c, candidates[index])
+}
+
+func newUnmatchedRequestError(c *call) error {
+	code := object.MethodNotAllowed
+	switch {
+	case c.Method == http.MethodOptions:
+		return object.NewError(object.NotImplemented, "CORS is not implemented, so a preflight request is refused.")
+	case c.Method == http.MethodPost && strings.HasPrefix(strings.ToLower(c.Header.Get("content-type")), "multipart/form-data"):
+		return object.NewError(object.NotImplemented, "An upload from a POST form is not implemented; use a presigned PUT.")
+	case c.Method == http.MethodPost:
+		code = object.NotImplemented
+	}
+	return object.NewError(code, "No supported operation matches the method %s and the query of this request.", c.Method)
+}
+
+// explainAuthenticationError prefers NotImplemented to cause, because such an operation may be signed in another way.
+func (r *router) explainAuthenticationError(c *call, cause error) error {
+	if _, err := r.findOperation(c); errors.Is(err, object.NotImplemented) {
 		return err
 	}
-	if err := r.checkOperationID(c, candidates[index]); err != nil {
+	return cause
+}
+
+// selectOperation sets c.operation, and refuses whatever the operation does not implement.
+func (r *router) selectOperation(c *call) error {
+	selected, err := r.findOperation(c)
+	if err != nil {
 		return err
 	}
-	c.operation = candidates[index]
+	if err := r.checkOperationID(c, selected); err != nil {
+		return err
+	}
+	c.operation = selected
 	for _, field := range c.Header {
 		check := checkStandardHeader
 		if strings.HasPrefix(field.Name, "x-amz-") {
-			check, c.namesEncryption = checkHeader, c.namesEncryption || strings.HasPrefix(field.Name, encryptionHeader)
+			check = checkHeader
+			c.namesEncryption = c.namesEncryption || strings.HasPrefix(field.Name, encryptionHeader) && slices.Contains(c.operation.headers, field.Name)
 		}
 		if err := check(field.Name, field.Value, c.operation); err != nil {
 			return err
@@ -119,7 +143,8 @@ func checkStandardHeader(name, value string, selected *operation) error {
 			return object.NewError(object.InvalidRequest, "%s cannot write a range, so the header content-range is refused.", selected.name)
 		}
 	case "content-md5":
-		if selected.isUpload() && !selected.readsBody() && value != emptyContentMD5 {
+		// The AWS SDK for Java 1 sends the MD5 of the whole object with CreateMultipartUpload, and S3 ignores it.
+		if selected.isCopy && value != emptyContentMD5 {
 			return object.NewError(object.BadDigest, "Content-MD5 must be that of the request body, which is empty in %s.", selected.name)
 		}
 	}
@@ -146,7 +171,9 @@ func checkHeader(name, value string, selected *operation) error {
 		return nil
 	case "x-amz-acl":
 		return cannedACLs.checkValue(name, value)
-	case "x-amz-storage-class":
+	case "x-amz-bucket-namespace":
+		return bucketNamespaces.checkValue(name, value)
+	case storageClassHeader:
 		return storageClasses.checkValue(name, value)
 	case encryptionHeader:
 		if !slices.Contains(selected.headers, name) {
@@ -166,6 +193,9 @@ func checkHeader(name, value string, selected *operation) error {
 	case slices.Contains(selected.headers, name):
 	case strings.HasPrefix(name, metadataPrefix) && (selected.storesMetadata || !selected.isUpload()):
 	case findChecksumByHeader(name) != nil && selected.readsBody():
+	case selected.storesMetadata && slices.Contains(responseOnlyHeaders, name):
+	case slices.Contains(listCustomerKeyHeaders(customerKeyPrefix), name):
+		// Every operation on content lists these. ClickHouse also sends them with the others.
 	default:
 		return newHeaderNotImplementedError(name, selected)
 	}

@@ -179,7 +179,7 @@ func (c *call) executeOperation() error {
 	}
 	c.sentHeaderCount = len(c.Header)
 	if err := c.server.authenticator.Authenticate(&c.Request, c.now, &c.identity); err != nil {
-		return err
+		return c.server.router.explainAuthenticationError(c, err)
 	}
 	if err := c.server.router.selectOperation(c); err != nil {
 		return err

@@ -40,6 +40,8 @@ import (
 
 const testSecret = "secret-of-the-test-key"
 
+var testTime = time.Date(2040, 1, 2, 3, 4, 5, 0, time.UTC)
+
 // testCluster has the key "root", which may do anything, and gives any other key no grant.
 type testCluster struct{ now time.Time }
 
@@ -86,15 +88,17 @@ func startServer(t *testing.T, options Options) *testServer {
 	if options.Gateway == nil {
 		options.Gateway = gateway.New(gateway.Options{Metadata: emptyMetadata{}})
 	}
-	now := time.Date(2040, 1, 2, 3, 4, 5, 0, time.UTC)
-	options.Cluster, options.Logger = testCluster{now}, slog.New(slog.NewTextHandler(t.Output(), nil))
+	if options.Cluster == nil {
+		options.Cluster = testCluster{testTime}
+	}
+	options.Logger = slog.New(slog.NewTextHandler(t.Output(), nil))
 	server, err := NewServer(options)
 	require.NoError(t, err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(func() { require.NoError(t, server.Shutdown(context.Background())) })
-	return &testServer{server, t, listener.Addr().String(), now}
+	return &testServer{server, t, listener.Addr().String(), testTime}
 }
 
 type errorResponse struct {
@@ -165,7 +169,7 @@ func TestUnsupportedAndInvalidRequestsAreRefused(t *testing.T) {
 		code, requestLine, header, body string
 	}{
 		{501, "NotImplemented", "PUT /bucket?policy", "", ""},
-		{501, "NotImplemented", "DELETE /bucket?cors", "", ""},
+		{501, "NotImplemented", "DELETE /bucket?publicAccessBlock", "", ""},
 		{501, "NotImplemented", "PUT /bucket/key?renameObject", "", ""},
 		{501, "NotImplemented", "DELETE /bucket/key?retention", "", ""},
 		{501, "NotImplemented", "PUT /bucket/key?partNumber=1", "", ""},
@@ -176,18 +180,22 @@ func TestUnsupportedAndInvalidRequestsAreRefused(t *testing.T) {
 		{501, "NotImplemented", "PUT /bucket/key", "x-amz-grant-read: id=other", ""},
 		{501, "NotImplemented", "PUT /bucket/key", "x-amz-storage-class: GLACIER", ""},
 		{501, "NotImplemented", "PUT /bucket/key", "x-amz-object-lock-event-hold: ON", ""},
-		{501, "NotImplemented", "PUT /bucket/key", "x-amz-checksum-sha512: AAAA", ""},
+		{501, "NotImplemented", "PUT /bucket/key", "x-amz-checksum-sha3: AAAA", ""},
 		{501, "NotImplemented", "POST /bucket/key?uploadId=1", "x-amz-object-lock-mode: COMPLIANCE", ""},
 		{501, "NotImplemented", "DELETE /bucket/key", "x-amz-if-match-size: 1", ""},
 		{501, "NotImplemented", "PUT /bucket/key?retention", "", "<Retention><EventHold>ON</EventHold></Retention>"},
 		{501, "NotImplemented", "PUT /bucket/key?acl", "", "<AccessControlPolicy><AccessControlList/></AccessControlPolicy>"},
 		{501, "NotImplemented", "PUT /bucket/key?futureSubresource", "", ""},
 		{501, "NotImplemented", "DELETE /bucket?futureSubresource=&job=1", "", ""},
-		{501, "NotImplemented", "DELETE /bucket?policy=true", "", ""},
+		{501, "NotImplemented", "DELETE /bucket?logging=true", "", ""},
 		{501, "NotImplemented", "DELETE /bucket/key?versionid=1", "", ""},
 		{501, "NotImplemented", "GET /bucket/key?torrent", "", ""},
 		{501, "NotImplemented", "PUT /bucket/key", "x-amz-security-token: token", ""},
-		{501, "NotImplemented", "PUT /bucket/key", "x-amz-checksum-algorithm: SHA512", ""},
+		{501, "NotImplemented", "PUT /bucket", "x-amz-bucket-namespace: account-regional", ""},
+		{501, "NotImplemented", "DELETE /bucket/key", "x-amz-version-id: 1", ""},
+		{501, "NotImplemented", "PUT /bucket?requestPayment", "", "<RequestPaymentConfiguration><Payer>Requester</Payer></RequestPaymentConfiguration>"},
+		{501, "NotImplemented", "PUT /bucket?publicAccessBlock", "", "<PublicAccessBlockConfiguration/>"},
+		{501, "NotImplemented", "PUT /bucket?logging", "", "<BucketLoggingStatus><LoggingEnabled/></BucketLoggingStatus>"},
 		{400, "InvalidStorageClass", "PUT /bucket/key", "x-amz-storage-class: STANDART", ""},
 		{400, "InvalidArgument", "PUT /bucket/key", "x-amz-acl: privat", ""},
 		{400, "InvalidArgument", "PUT /bucket/key", "x-amz-server-side-encryption: AES", ""},
@@ -208,7 +216,7 @@ func TestUnsupportedAndInvalidRequestsAreRefused(t *testing.T) {
 		{501, "NotImplemented", "PUT /bucket/key?x-amz-copy-source=a/b", "x-amz-checksum-crc32: AAAAAA==", ""},
 		{501, "NotImplemented", "PUT /bucket/key?x-amz-copy-source=a/b&uploadId=1&partNumber=1", "x-amz-checksum-crc32: AAAAAA==", ""},
 		{501, "NotImplemented", "POST /bucket/key?uploadId=1", "x-amz-meta-host: db-1", ""},
-		{400, "BadDigest", "POST /bucket/key?uploads", "content-md5: AAAAAAAAAAAAAAAAAAAAAA==", ""},
+		{400, "BadDigest", "PUT /bucket/key?x-amz-copy-source=a/b", "content-md5: AAAAAAAAAAAAAAAAAAAAAA==", ""},
 		{400, "InvalidRequest", "PUT /bucket/key", "content-range: bytes 0-3/100", "four"},
 		{400, "InvalidRequest", "PUT /bucket/key?uploadId=1&partNumber=1", "content-range: bytes 0-3/100", "four"},
 		{400, "InvalidRequest", "PUT /bucket/key", "x-amz-decoded-content-length: 1", "1\r\na\r\n0\r\n\r\n"},
@@ -396,5 +404,24 @@ func BenchmarkAuditRecord(b *testing.B) {
 	result := gateway.VersionResult{VersionID: "0000000000000001", Version: &pb.Version{Attributes: &pb.ObjectAttributes{Retention: retention}}}
 	for b.Loop() {
 		c.writeAuditRecord("hosts/17/2034-01-02/disk-0.image", "", result, nil)
+	}
+}
+
+type unfinalizedCluster struct{ testCluster }
+
+func (unfinalizedCluster) GetClusterVersion() uint32 { return clusterversion.Version4 }
+
+func TestNewStoredValuesWaitForFinalization(t *testing.T) {
+	server := startServer(t, Options{Cluster: unfinalizedCluster{testCluster{testTime}}, AuditLogger: slog.New(slog.DiscardHandler)})
+	for _, test := range [][2]string{
+		{"PUT /bucket/key", "x-amz-storage-class: STANDARD_IA"},
+		{"PUT /bucket/key", "x-amz-checksum-md5: " + emptyContentMD5},
+		{"PUT /bucket/key?x-amz-copy-source=a/b", "x-amz-checksum-algorithm: XXHASH3"},
+		{"POST /bucket/key?uploads", "x-amz-checksum-algorithm: SHA512"},
+		{"POST /bucket/key?uploadId=1", "x-amz-checksum-md5: " + emptyContentMD5},
+	} {
+		response := server.sendRequest("root", test[0], nil, test[1])
+		require.Equal(t, http.StatusNotImplemented, response.status, test)
+		require.Contains(t, response.Message, "upgrade finalize", test)
 	}
 }

@@ -90,6 +90,56 @@ func TestMultipartChecksums(t *testing.T) {
 	}
 }
 
+// The SDK computes none of these algorithms, so the requests carry them as headers.
+func TestNewerChecksumAlgorithmsAreVerified(t *testing.T) {
+	plain := newFixture(t, unversionedBucket)
+	for _, f := range []*fixture{plain, plain.useCustomerKey(firstKey)} {
+		for _, algorithm := range []pb.ChecksumAlgorithm{checksum.SHA512, checksum.MD5, checksum.XXHash64, checksum.XXHash3, checksum.XXHash128} {
+			name := checksum.GetAlgorithmName(algorithm)
+			hashBytes := func(data []byte) []byte {
+				hasher := checksum.New(algorithm)
+				hasher.Write(data)
+				return hasher.Sum(nil)
+			}
+			encodeChecksum := func(data []byte) string { return base64.StdEncoding.EncodeToString(hashBytes(data)) }
+			getStoredChecksum := func() string {
+				head := f.headObject("key")
+				return *cmp.Or(head.ChecksumSHA512, head.ChecksumMD5, head.ChecksumXXHASH64, head.ChecksumXXHASH3, head.ChecksumXXHASH128, new(""))
+			}
+			header, content := "X-Amz-Checksum-"+name, []byte("content")
+			f.expectError(400, "BadDigest")(f.writer.PutObject(f.ctx, f.makePut("key", "other"), withHeader(header, encodeChecksum(content))))
+			f.requireSuccess(f.writer.PutObject(f.ctx, f.makePut("key", "content"), withHeader(header, encodeChecksum(content))))
+			require.Equal(t, encodeChecksum(content), getStoredChecksum(), name)
+
+			created, err := f.writer.CreateMultipartUpload(f.ctx,
+				&s3.CreateMultipartUploadInput{Bucket: f.bucket, Key: new("key"), ChecksumAlgorithm: types.ChecksumAlgorithm(name)})
+			require.NoError(t, err)
+			part, err := f.writer.UploadPart(f.ctx, &s3.UploadPartInput{Bucket: f.bucket, Key: created.Key, UploadId: created.UploadId,
+				PartNumber: new(int32(1)), Body: strings.NewReader("content")}, withHeader(header, encodeChecksum(content)))
+			require.NoError(t, err)
+			composite := encodeChecksum(hashBytes(content)) + "-1"
+			f.completeUpload(&s3.CompleteMultipartUploadInput{Bucket: f.bucket, Key: created.Key, UploadId: created.UploadId,
+				MultipartUpload: &types.CompletedMultipartUpload{Parts: []types.CompletedPart{{PartNumber: new(int32(1)), ETag: part.ETag}}},
+			}, withHeader(header, composite))
+			require.Equal(t, composite, getStoredChecksum(), name)
+			listing, err := f.reader.ListObjectsV2(f.ctx, &s3.ListObjectsV2Input{Bucket: f.bucket})
+			require.NoError(t, err)
+			require.Equal(t, []types.ChecksumAlgorithm{types.ChecksumAlgorithm(name)}, listing.Contents[0].ChecksumAlgorithm)
+		}
+	}
+}
+
+func TestCompletionVerifiesAnUnannouncedCRC64NVME(t *testing.T) {
+	f := newFixture(t, unversionedBucket)
+	const algorithm, header = types.ChecksumAlgorithmCrc64nvme, "X-Amz-Checksum-Crc64nvme"
+	parts := [][]byte{generateBytes(1, minPartSize), []byte("last")}
+	upload, expected := f.openUpload("key", parts...), computeChecksum(algorithm, slices.Concat(parts...))
+	require.Nil(t, upload.MultipartUpload.Parts[0].ChecksumCRC64NVME)
+	f.expectError(400, "BadDigest")(f.writer.CompleteMultipartUpload(f.ctx, upload, withHeader(header, computeChecksum(algorithm, nil))))
+	require.Equal(t, &expected, f.completeUpload(upload, withHeader(header, expected)).ChecksumCRC64NVME)
+	require.Nil(t, f.completeUpload(f.openUpload("key", parts...)).ChecksumCRC64NVME)
+}
+
 func TestCompleteVerifiesEveryDeclaration(t *testing.T) {
 	f := newFixture(t, versionedBucket)
 	const algorithm, header = types.ChecksumAlgorithmCrc32, "X-Amz-Checksum-Crc32"

@@ -65,6 +65,55 @@ func TestBucketFeaturesReportTheirDefaultState(t *testing.T) {
 	require.Equal(t, []any{403, "us-east-1"}, []any{response.StatusCode, response.Header.Get("X-Amz-Bucket-Region")})
 }
 
+func TestRequestForTheFixedStateSucceeds(t *testing.T) {
+	f := newFixture(t, unversionedBucket)
+	for _, query := range []string{"?abac", "?accelerate", "?logging", "?ownershipControls", "?publicAccessBlock", "?requestPayment"} {
+		state := f.requirePresigned(200, "GET", query, "")
+		f.requirePresigned(200, "PUT", query, state)
+		require.Contains(t, f.requirePresigned(404, "PUT", "-absent"+query, state), "<Code>NoSuchBucket<")
+	}
+	block := &types.PublicAccessBlockConfiguration{BlockPublicAcls: new(true), BlockPublicPolicy: new(true), IgnorePublicAcls: new(true),
+		RestrictPublicBuckets: new(true)}
+	f.requireSuccess(f.writer.PutPublicAccessBlock(f.ctx, &s3.PutPublicAccessBlockInput{Bucket: f.bucket, PublicAccessBlockConfiguration: block}))
+	block.BlockPublicPolicy = new(false)
+	f.expectError(501, "NotImplemented")(f.writer.PutPublicAccessBlock(f.ctx,
+		&s3.PutPublicAccessBlockInput{Bucket: f.bucket, PublicAccessBlockConfiguration: block}))
+	f.requirePresigned(200, "PUT", "?accelerate", "<AccelerateConfiguration>\r\n <Status> Suspended </Status></AccelerateConfiguration>")
+	f.requirePresigned(204, "DELETE", "?website", "")
+	f.requireSuccess(f.writer.CreateBucket(f.ctx, &s3.CreateBucketInput{Bucket: f.bucket}, withHeader("X-Amz-Bucket-Namespace", "global")))
+}
+
+func TestHeadersThatRequestNothingAreIgnored(t *testing.T) {
+	f := newFixture(t, versionedBucket)
+	first := f.putObject("key", "content")
+	copied, err := f.writer.CopyObject(f.ctx, &s3.CopyObjectInput{Bucket: f.bucket, Key: new("key"), CopySource: new(*f.bucket + "/key"),
+		MetadataDirective: types.MetadataDirectiveReplace}, withHeader("X-Amz-Version-Id", *first.VersionId), withHeader("X-Amz-Id-2", "host"))
+	require.NoError(t, err)
+	require.NotEqual(t, *first.VersionId, *copied.VersionId)
+	f.requireSuccess(f.writer.CreateMultipartUpload(f.ctx, &s3.CreateMultipartUploadInput{Bucket: f.bucket, Key: new("image")},
+		withHeader("Content-Md5", "mgNkuembtIDdJeHwKEyFVQ==")))
+
+	keyed := f.useCustomerKey(firstKey)
+	keyed.deleteObject("key", nil)
+	keyed.requireEntryCounts(2, 1)
+}
+
+func TestUnimplementedOperationIsNamedWithoutASignature(t *testing.T) {
+	f := newFixture(t, unversionedBucket)
+	for _, test := range []struct {
+		status                      int
+		method, target, contentType string
+	}{{501, "POST", "", "multipart/form-data; boundary=b"}, {501, "GET", "?events=b&events=a", ""}, {403, "GET", "", ""}} {
+		request, err := http.NewRequest(test.method, *f.writer.Options().BaseEndpoint+"/"+*f.bucket+test.target, nil)
+		require.NoError(t, err)
+		request.Header.Set("Content-Type", test.contentType)
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, test.status, response.StatusCode, test)
+	}
+}
+
 func TestProvisionedSettingsAreReportedBack(t *testing.T) {
 	f := newFixture(t, unversionedBucket)
 	bucket, tags := new(*f.bucket+"-tagged"), []types.Tag{{Key: new("purpose"), Value: new("backup")}}
