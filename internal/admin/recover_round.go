@@ -111,6 +111,9 @@ func (r *recovery) makePreviewRequest(spans []keys.Span) *pb.PlanRequest {
 
 func (r *recovery) planRanges(ctx context.Context, request *pb.PlanRequest) (*pb.PlanResponse, error) {
 	request.FailedSources = r.failedSources
+	request.HasAbandonedHistory = slices.ContainsFunc(r.listLosses(), func(span assessedSpan) bool {
+		return rebuild.HasAbandonedHistory(span.loss.Defects)
+	})
 	for address := range r.tier.stores {
 		response, err := rebuild.PlanRanges.Call(ctx, r.Transport, address, request)
 		if err != nil {

@@ -726,8 +726,10 @@ type PlanRequest struct {
 	Stores []*StoreInventory `protobuf:"bytes,3,rep,name=stores,proto3" json:"stores,omitempty"`
 	// Sources that RebuildRange has found unreadable.
 	FailedSources []*RebuildSource `protobuf:"bytes,4,rep,name=failed_sources,json=failedSources,proto3" json:"failed_sources,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// An earlier round has chosen between two histories, and deletions were not resumed since.
+	HasAbandonedHistory bool `protobuf:"varint,5,opt,name=has_abandoned_history,json=hasAbandonedHistory,proto3" json:"has_abandoned_history,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *PlanRequest) Reset() {
@@ -786,6 +788,13 @@ func (x *PlanRequest) GetFailedSources() []*RebuildSource {
 		return x.FailedSources
 	}
 	return nil
+}
+
+func (x *PlanRequest) GetHasAbandonedHistory() bool {
+	if x != nil {
+		return x.HasAbandonedHistory
+	}
+	return false
 }
 
 // RangePlan is the newest recoverable state of a span, which becomes one range.
@@ -1199,12 +1208,13 @@ const file_rebuild_proto_rawDesc = "" +
 	"\bposition\x18\x01 \x01(\v2\x1b.rangestore.ArchivePositionR\bposition\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x19\n" +
 	"\bstore_id\x18\x03 \x01(\x06R\astoreId\x12\x19\n" +
-	"\brange_id\x18\x04 \x01(\x06R\arangeId\"\xd8\x01\n" +
+	"\brange_id\x18\x04 \x01(\x06R\arangeId\"\x8c\x02\n" +
 	"\vPlanRequest\x12+\n" +
 	"\x11storage_addresses\x18\x01 \x03(\tR\x10storageAddresses\x12&\n" +
 	"\x05spans\x18\x02 \x03(\v2\x10.rangestore.MarkR\x05spans\x122\n" +
 	"\x06stores\x18\x03 \x03(\v2\x1a.rangestore.StoreInventoryR\x06stores\x12@\n" +
-	"\x0efailed_sources\x18\x04 \x03(\v2\x19.rangestore.RebuildSourceR\rfailedSources\"\xf1\x03\n" +
+	"\x0efailed_sources\x18\x04 \x03(\v2\x19.rangestore.RebuildSourceR\rfailedSources\x122\n" +
+	"\x15has_abandoned_history\x18\x05 \x01(\bR\x13hasAbandonedHistory\"\xf1\x03\n" +
 	"\tRangePlan\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x02 \x01(\fR\x06endKey\x121\n" +

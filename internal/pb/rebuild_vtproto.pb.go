@@ -260,6 +260,7 @@ func (m *PlanRequest) CloneVT() *PlanRequest {
 		return (*PlanRequest)(nil)
 	}
 	r := new(PlanRequest)
+	r.HasAbandonedHistory = m.HasAbandonedHistory
 	if rhs := m.StorageAddresses; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -868,6 +869,9 @@ func (this *PlanRequest) EqualVT(that *PlanRequest) bool {
 				return false
 			}
 		}
+	}
+	if this.HasAbandonedHistory != that.HasAbandonedHistory {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1756,6 +1760,16 @@ func (m *PlanRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasAbandonedHistory {
+		i--
+		if m.HasAbandonedHistory {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.FailedSources) > 0 {
 		for iNdEx := len(m.FailedSources) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.FailedSources[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2397,6 +2411,9 @@ func (m *PlanRequest) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.HasAbandonedHistory {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4314,6 +4331,26 @@ func (m *PlanRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasAbandonedHistory", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasAbandonedHistory = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -317,10 +317,7 @@ func TestRemediesForALateWitness(t *testing.T) {
 			killNodes(o.cluster, restored...)
 			o.swapDisks(restored...)
 			startNodes(t, o.cluster, restored...)
-			// A recovery keeps the longer history of a range, and reference scans have added commands to the abandoned one.
-			for range 30 {
-				o.putObject("new")
-			}
+			o.putObject("new")
 
 			startNodes(t, o.cluster, "storage-3")
 			o.waitForRemedy("ranges_rolled_back")

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/keys"
-	"github.com/rangestore/rangestore/internal/knownissue"
 	"github.com/rangestore/rangestore/internal/metadata/archive"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/witness"
@@ -181,11 +180,11 @@ func TestPlanRanges(t *testing.T) {
 			in.addState("az", 12).History.Eras = forkedEras
 			in.addMark("az", 15, 5)
 		}, []string{"az archive 15 defects=1"}},
-		"a diverged history is newer than the common prefix": {func(in *planInput) {
+		"the common prefix is preferred to an abandoned history": {func(in *planInput) {
 			in.addSurvivor("x", "az", 10, 10, 5)
 			in.addState("az", 12).History.Eras = forkedEras
 			in.addMark("az", 15, 5)
-		}, []string{"az archive 12 defects=1"}},
+		}, []string{"az x 10 lost=5 defects=1"}},
 		"a gap is a defect of its range, but not of a right side": {func(in *planInput) {
 			in.addState("az", 20)
 			in.addState("mz", 25)
@@ -295,43 +294,4 @@ func TestPlanWithoutSourcesSeparatesKeySpaces(t *testing.T) {
 		actual = append(actual, witness.GetSpan(plan))
 	}
 	require.Equal(t, []keys.Span{keys.SpaceSystem.GetSpan(), keys.SpaceVolume.GetSpan(), keys.SpaceObject.GetSpan()}, actual)
-}
-
-// Every command counts toward the length, also those of a reference scan.
-func TestKnownIssueRecoveryKeepsTheLongerOfTwoHistories(t *testing.T) {
-	span := keys.SpaceObject.GetSpan()
-	in := &planInput{request: pb.PlanRequest{Spans: []*pb.Mark{witness.MakeFence(span, 0)}}}
-	abandoned, current, mark := in.addState("az", 28), in.addState("az", 13), in.addMark("az", 28, 5)
-	abandoned.Span, current.Span, mark.StartKey, mark.EndKey = span, span, span.Start, span.End
-	current.History.Eras, current.WallUs = forkedEras, testWallUs+1
-	plans := in.planRanges()
-	require.Len(t, plans, 1)
-	require.Equal(t, []string{defectDiverged}, plans[0].Defects)
-	knownissue.RequireSymptom(t, plans[0].Progress == abandoned.Progress, "a recovery keeps the history that served first")
-}
-
-// The longer history has volumes whose members no disk has, because most disks were restored too.
-func TestVolumeRangeKeepsTheHistoryThatServedLast(t *testing.T) {
-	span := keys.SpaceVolume.GetSpan()
-	in := &planInput{request: pb.PlanRequest{Spans: []*pb.Mark{witness.MakeFence(span, 0)}}}
-	abandoned, current, mark := in.addState("az", 28), in.addState("az", 13), in.addMark("az", 28, 5)
-	abandoned.Span, current.Span, mark.StartKey, mark.EndKey = span, span, span.Start, span.End
-	current.History.Eras, current.WallUs = forkedEras, testWallUs+1
-	plans := in.planRanges()
-	require.Len(t, plans, 1)
-	require.Equal(t, current.Progress, plans[0].Progress)
-	require.Len(t, plans[0].Defects, 1)
-}
-
-func TestVolumeRangeKeepsASurvivingHistoryThatWasNotArchivedYet(t *testing.T) {
-	span := keys.SpaceVolume.GetSpan()
-	in := &planInput{request: pb.PlanRequest{Spans: []*pb.Mark{witness.MakeFence(span, 0)}}}
-	abandoned, current, mark := in.addState("az", 28), in.addSurvivor("x", "az", 13, 13, 6), in.addMark("az", 28, 5)
-	abandoned.Span, mark.StartKey, mark.EndKey = span, span.Start, span.End
-	current.Range.StartKey, current.Range.EndKey, current.History.Eras = span.Start, span.End, forkedEras
-	require.Equal(t, current.Progress, in.planRanges()[0].Progress)
-
-	archived := in.addState("az", 12)
-	archived.Span, archived.History.Eras, archived.WallUs = span, forkedEras, testWallUs-1
-	require.Equal(t, abandoned.Progress, in.planRanges()[0].Progress, "the archive shows that the other history has served later")
 }

@@ -20,6 +20,7 @@
 //     because new hosts may have taken the addresses of nodes that still run behind a partition. A round that skips
 //     metadata nodes does so although any one fenced witness is restored later.
 //  8. Before any rebuild, a member of every serving quorum has all dates that the former tier has reserved.
+//  9. Of two histories, all ranges keep the same one; see historyRule.
 package rebuild
 
 import (
