@@ -35,7 +35,7 @@ that the disk lists, because it asks their owner ranges. Two branches did not re
 
 The model has no read errors and no quarantine, so tests on real member files cover these two.
 
-## Quarantined chunks in unread records: not fixed
+## Quarantined chunks in unread records
 
 If read errors hide the only copy of a quarantined chunk, a scan verifies the member without it, and the next repair discards the records. That takes old images on all other members, too.
 
@@ -46,7 +46,7 @@ If read errors hide the only copy of a quarantined chunk, a scan verifies the me
 | Discard only beside a member with a full history | A restart of all nodes leaves none, with the same result as the first option |
 
 Nothing lists quarantined chunks, so no proof can show that unread records hold none. No request can read one, and a scan verifies nothing while a recovered range holds its deletions.
-The manual states the limit, and a known issue has the test. A command that ends a quarantine would make the first option usable.
+At first the manual only stated the limit. [A command that ends a quarantine](end-of-a-quarantine.md) later made the first option usable.
 
 ## Wrong guesses
 

@@ -37,5 +37,4 @@ chunks whose deletion every member has acknowledged before. A part that only los
 would add a record per part to each deletion of a young object. Shards that a re-encoding wrote during the quarantine are judged by the re-encoding's start, which
 the range does not store. Both need a node that missed the deletion.
 
-**Tests.** `TestReclaimedWritesLeaveTheQuarantine` covers a PUT, a replaced part and a completed upload. `TestKnownIssueReclaimedPartStaysQuarantined` shows what remains, and
-`TestKnownIssueStaleMemberRestoresDeletedQuarantinedParts` gives that answer to repair.
+**Tests.** `TestReclaimedWritesLeaveTheQuarantine` covers a PUT, a replaced part and a completed upload. What remains is freed by [the end of the quarantine](end-of-a-quarantine.md), which was added later.

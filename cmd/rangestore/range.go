@@ -16,7 +16,8 @@ type rangeCommands struct {
 	List  rangeListCommand  `cmd:"" help:"List ranges with their leaders and replicas."`
 	Split rangeSplitCommand `cmd:"" help:"Split a range before an object key."`
 
-	ResumeDeletions rangeResumeCommand `cmd:"" help:"After a recovery, let the recovered ranges delete versions again."`
+	ResumeDeletions rangeResumeCommand        `cmd:"" help:"After a recovery, let the recovered ranges delete versions again."`
+	EndQuarantine   rangeEndQuarantineCommand `cmd:"" help:"Delete the bytes of writes whose commits a power loss or a recovery may have lost."`
 }
 
 type rangeListCommand struct {
@@ -95,5 +96,27 @@ func (c *rangeResumeCommand) Run(ctx context.Context) error {
 	}
 	return c.printResult(map[string]uint64{"range_count": rangeCount}, func() {
 		fmt.Printf("Resumed deletions and lifecycle rules in %d ranges.\n", rangeCount)
+	})
+}
+
+type rangeEndQuarantineCommand struct {
+	AcceptLoss bool `required:"" env:"-" help:"Confirm that the quarantined bytes, which no version references, are deleted permanently."`
+	adminFlags `embed:""`
+}
+
+func (c *rangeEndQuarantineCommand) Run(ctx context.Context) error {
+	if !c.AcceptLoss {
+		return errors.New("--accept-loss is false, so the quarantine stays")
+	}
+	client, err := c.connectCluster(ctx)
+	if err != nil {
+		return err
+	}
+	rangeCount, err := client.EndQuarantine(ctx)
+	if err != nil {
+		return err
+	}
+	return c.printResult(map[string]uint64{"range_count": rangeCount}, func() {
+		fmt.Printf("Ended the quarantine in %d ranges. Its chunks are deleted within about one commit-floor period.\n", rangeCount)
 	})
 }

@@ -36,7 +36,8 @@ func printHealth(status *admin.Status) {
 		fmt.Println(describeArchive(status.Archive))
 	}
 	if size := status.Volumes.QuarantinedBytes; size > 0 {
-		fmt.Printf("%s of writes that a restart interrupted are quarantined, and are not swept\n", humanize.IBytes(uint64(size)))
+		fmt.Printf("%s of writes that a restart interrupted are quarantined; `rangestore range end-quarantine` frees them\n",
+			humanize.IBytes(uint64(size)))
 	}
 	if volumes := status.Volumes; volumes.ReencodingCount > 0 {
 		fmt.Printf("%d volumes hold copies that await re-encoding; %s are re-encoded\n",

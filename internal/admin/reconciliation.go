@@ -24,6 +24,13 @@ func (c *Client) ResumeDeletions(ctx context.Context) (rangeCount uint64, err er
 	return response.GetReconciliation().GetHeldRangeCount(), c.acknowledgeLosses(ctx)
 }
 
+// EndQuarantine makes the quarantined chunks reclaimable, and returns how many ranges had a quarantine.
+func (c *Client) EndQuarantine(ctx context.Context) (rangeCount uint64, err error) {
+	request := &pb.ControlRequest{Operation: &pb.ControlRequest_EndQuarantine{EndQuarantine: &pb.Empty{}}}
+	response, err := c.Metadata.CallController(ctx, request)
+	return response.GetReconciliation().GetQuarantinedRangeCount(), err
+}
+
 // acknowledgeLosses ends the report of the loss in the system range and the volume ranges, which hold no deletions.
 func (c *Client) acknowledgeLosses(ctx context.Context) error {
 	query := &pb.SystemQuery{Operation: &pb.SystemQuery_GetRecoveryEpoch{GetRecoveryEpoch: &pb.Empty{}}}

@@ -29,7 +29,8 @@ func (t *controllerTerm) logUnknownOutcome(request *pb.ControlRequest) {
 		details = []any{"change", operation}
 	case *pb.ControlRequest_RollBackKeys:
 		details = []any{"bucket", operation.RollBackKeys.GetBucketName()}
-	case *pb.ControlRequest_Initialize, *pb.ControlRequest_FinalizeUpgrade, *pb.ControlRequest_RotateSecret, *pb.ControlRequest_ResumeDeletions:
+	case *pb.ControlRequest_Initialize, *pb.ControlRequest_FinalizeUpgrade, *pb.ControlRequest_RotateSecret, *pb.ControlRequest_ResumeDeletions,
+		*pb.ControlRequest_EndQuarantine:
 	default:
 		return
 	}

@@ -250,6 +250,8 @@ func (t *controllerTerm) handleConfirmedRequest(ctx context.Context, request *pb
 		response.Reconciliation, err = t.reconciler.ReconcileCluster(ctx)
 	case *pb.ControlRequest_ResumeDeletions:
 		response.Reconciliation, err = t.reconciler.ResumeDeletions(ctx)
+	case *pb.ControlRequest_EndQuarantine:
+		response.Reconciliation, err = t.reconciler.EndQuarantine(ctx)
 	case *pb.ControlRequest_GetNodeTombstone:
 		response.NodeTombstone = t.nodes.GetTombstone(operation.GetNodeTombstone)
 	case *pb.ControlRequest_CheckSafeToStop:
@@ -265,7 +267,7 @@ func needsTierLease(request *pb.ControlRequest) bool {
 	switch request.Operation.(type) {
 	case *pb.ControlRequest_ChangeAccessKey, *pb.ControlRequest_ChangeBucket, *pb.ControlRequest_UpdateSettings, *pb.ControlRequest_RollBackKeys,
 		*pb.ControlRequest_RotateSecret, *pb.ControlRequest_SetNodeState, *pb.ControlRequest_ConfirmClock, *pb.ControlRequest_ResumeDeletions,
-		*pb.ControlRequest_AcceptLoss:
+		*pb.ControlRequest_AcceptLoss, *pb.ControlRequest_EndQuarantine:
 		return true
 	default:
 		return false

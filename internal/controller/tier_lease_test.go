@@ -170,6 +170,7 @@ func TestControllerWithoutALeaseAcknowledgesNoMaintenanceCommand(t *testing.T) {
 			{Operation: &pb.ControlRequest_SetNodeState{SetNodeState: &pb.SetNodeState{Name: "storage", State: pb.NodeState_NODE_STATE_DRAINING}}},
 			{Operation: &pb.ControlRequest_ConfirmClock{ConfirmClock: &pb.ConfirmClock{WallUs: time.Now().UnixMicro()}}},
 			{Operation: &pb.ControlRequest_ResumeDeletions{ResumeDeletions: &pb.Empty{}}},
+			{Operation: &pb.ControlRequest_EndQuarantine{EndQuarantine: &pb.Empty{}}},
 		} {
 			_, err := c.nodes[0].controller.HandleRequest(c.ctx, request)
 			require.ErrorContains(t, err, "too few storage nodes have confirmed", "%T", request.Operation)

@@ -2,6 +2,7 @@ package objectstate
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/rangestore/rangestore/internal/clusterversion"
@@ -39,6 +40,25 @@ func (t *transaction) resumeRange(request *pb.ResumeRange) {
 	t.state.Quarantines = intervals
 }
 
+// endQuarantine gives up the writes whose commits a restart or a recovery may have lost.
+func (t *transaction) endQuarantine(request *pb.EndQuarantine) *pb.Outcome {
+	if recovery := t.state.Recovery; recovery != nil && recovery.Epoch == request.GetEpoch() && !recovery.HoldsDeletions {
+		recovery.LastQuarantinedVolumeId, recovery.IsQuarantineEnded = 0, true
+	}
+	t.state.Quarantines = slices.DeleteFunc(slices.Clone(t.state.Quarantines), func(interval *pb.UptimeInterval) bool {
+		return interval.EndUs <= request.GetEndUptimeUs()
+	})
+	return &pb.Outcome{RangeEndKey: t.span.End}
+}
+
+// getLastQuarantinedVolumeID returns the highest volume ID for which isQuarantined can be true, or 0.
+func (r *reader) getLastQuarantinedVolumeID() uint64 {
+	if len(r.state.Quarantines) > 0 {
+		return math.MaxUint64
+	}
+	return r.state.Recovery.GetLastQuarantinedVolumeId()
+}
+
 func (r *reader) isQuarantined(volumeID uint64, start int64) bool {
 	recovery := r.state.Recovery
 	if recovery != nil && volumeID <= recovery.LastQuarantinedVolumeId && start >= recovery.QuarantineStartUptimeUs {
@@ -49,11 +69,10 @@ func (r *reader) isQuarantined(volumeID uint64, start int64) bool {
 	})
 }
 
-// listQuarantinedWrites returns the writes of a garbage record that would look like lost commits once it is removed. A quarantine
-// has no end, so repair would copy their chunks back from a disk that has missed the deletion, and nothing would free them.
+// listQuarantinedWrites returns the writes of a garbage record that would look like lost commits once it is removed. Repair
+// would copy their chunks back from a disk that has missed the deletion, and only the end of the quarantine would free them.
 func (t *transaction) listQuarantinedWrites(id *pb.GarbageID, record *pb.GarbageRecord) (writeIDs []object.WriteID) {
-	hasQuarantine := t.state.Recovery != nil || len(t.state.Quarantines) > 0
-	if t.version < clusterversion.Version5 || !hasQuarantine || record.MovedChunk != nil {
+	if t.version < clusterversion.Version5 || t.getLastQuarantinedVolumeID() == 0 || record.MovedChunk != nil {
 		return nil
 	}
 	for _, chunk := range t.collectChunks(makeRecordKey(keys.ColumnGarbage, id.RangeKey, id.Id), record).Chunks {

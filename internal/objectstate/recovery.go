@@ -31,8 +31,10 @@ func (t *transaction) markRecovered(epoch uint64) *pb.Outcome {
 			QuarantineStartUptimeUs: t.state.FloorUptimeUs, LastQuarantinedVolumeId: math.MaxUint64,
 		}
 		if previous != nil {
-			t.state.Recovery.QuarantineStartUptimeUs = previous.QuarantineStartUptimeUs
 			t.state.Recovery.RetiredDates = previous.RetiredDates
+		}
+		if previous != nil && !previous.IsQuarantineEnded {
+			t.state.Recovery.QuarantineStartUptimeUs = previous.QuarantineStartUptimeUs
 		}
 		if previous.GetIsUnreconciled() {
 			t.state.Recovery.LossStartUptimeUs = previous.LossStartUptimeUs
@@ -105,6 +107,9 @@ func (r *reader) inspectRange(key keys.RangeKey, request *pb.InspectRange) *pb.R
 	page := &pb.RangeInspection{
 		Recovery: r.state.Recovery, Sample: &pb.TimeSample{WallUs: r.state.WallUs, UptimeUs: r.state.UptimeUs}, NextKey: r.span.End,
 		FormatVersion: r.state.FormatVersion,
+	}
+	for _, interval := range r.state.Quarantines {
+		page.QuarantineEndUptimeUs = max(page.QuarantineEndUptimeUs, interval.EndUs)
 	}
 	if bucketKey, ok := r.getBucketKey(key); ok {
 		key = bucketKey

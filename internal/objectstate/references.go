@@ -110,6 +110,7 @@ func (r *reader) scanReferences(request *pb.ScanReferences) *pb.ReferencePage {
 	start := selectGreater(lower, request.Start)
 	page := &pb.ReferencePage{
 		End: start, RangeEndKey: r.span.End, FloorUptimeUs: r.state.FloorUptimeUs, Recovery: r.state.Recovery,
+		LastQuarantinedVolumeId: r.getLastQuarantinedVolumeID(),
 	}
 	end := selectLesser(upper, request.End)
 	if request.MaxChunkCount == 0 || bytes.Compare(start, end) >= 0 {
@@ -181,6 +182,7 @@ func MergeReferencePages(pages []*pb.ReferencePage) *pb.ReferencePage {
 	digests, agreeingCounts := map[uint64]*pb.VolumeDigest{}, map[uint64]int{}
 	for _, page := range pages {
 		merged.FloorUptimeUs = min(merged.FloorUptimeUs, page.FloorUptimeUs)
+		merged.LastQuarantinedVolumeId = max(merged.LastQuarantinedVolumeId, page.LastQuarantinedVolumeId)
 		merged.Chunks = append(merged.Chunks, page.Chunks...)
 		for _, digest := range page.Digests {
 			first := digests[digest.VolumeId]

@@ -117,6 +117,8 @@ func (t *transaction) applyCommand(command *pb.Command) *pb.Outcome {
 		return t.reconcileRange(operation.ReconcileRange)
 	case *pb.Command_ResumeDeletions:
 		return t.resumeDeletions(operation.ResumeDeletions)
+	case *pb.Command_EndQuarantine:
+		return t.endQuarantine(operation.EndQuarantine)
 	case *pb.Command_RecountUsage:
 		return t.recountUsage(operation.RecountUsage)
 	case *pb.Command_RemoveGarbage:

@@ -1269,6 +1269,7 @@ type Command struct {
 	//	*Command_ResumeDeletions
 	//	*Command_RecountUsage
 	//	*Command_Feed
+	//	*Command_EndQuarantine
 	Operation isCommand_Operation `protobuf_oneof:"operation"`
 	// The sender may not change the bucket's lock configuration, so its default and maximum retention bind it.
 	IsRetentionBounded bool `protobuf:"varint,25,opt,name=is_retention_bounded,json=isRetentionBounded,proto3" json:"is_retention_bounded,omitempty"`
@@ -1600,6 +1601,15 @@ func (x *Command) GetFeed() *FeedCommand {
 	return nil
 }
 
+func (x *Command) GetEndQuarantine() *EndQuarantine {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_EndQuarantine); ok {
+			return x.EndQuarantine
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetIsRetentionBounded() bool {
 	if x != nil {
 		return x.IsRetentionBounded
@@ -1787,6 +1797,10 @@ type Command_Feed struct {
 	Feed *FeedCommand `protobuf:"bytes,740,opt,name=feed,proto3,oneof"`
 }
 
+type Command_EndQuarantine struct {
+	EndQuarantine *EndQuarantine `protobuf:"bytes,500,opt,name=end_quarantine,json=endQuarantine,proto3,oneof"`
+}
+
 func (*Command_PutObject) isCommand_Operation() {}
 
 func (*Command_CreateUpload) isCommand_Operation() {}
@@ -1842,6 +1856,8 @@ func (*Command_ResumeDeletions) isCommand_Operation() {}
 func (*Command_RecountUsage) isCommand_Operation() {}
 
 func (*Command_Feed) isCommand_Operation() {}
+
+func (*Command_EndQuarantine) isCommand_Operation() {}
 
 // PutObject stores one part with number 1; its content ID is its write ID.
 type PutObject struct {
@@ -4968,7 +4984,7 @@ const file_object_proto_rawDesc = "" +
 	"\x10_clock_offset_us\"M\n" +
 	"\fPrecondition\x12\x19\n" +
 	"\bif_match\x18\x01 \x03(\tR\aifMatch\x12\"\n" +
-	"\rif_none_match\x18\x02 \x03(\tR\vifNoneMatch\"\xb7\x11\n" +
+	"\rif_none_match\x18\x02 \x03(\tR\vifNoneMatch\"\xfc\x11\n" +
 	"\aCommand\x12+\n" +
 	"\x04time\x18\x01 \x01(\v2\x17.rangestore.CommandTimeR\x04time\x12.\n" +
 	"\x05token\x18\x02 \x01(\v2\x18.rangestore.RequestTokenR\x05token\x12<\n" +
@@ -5005,7 +5021,8 @@ const file_object_proto_rawDesc = "" +
 	"\x0freconcile_range\x18\x8d\x01 \x01(\v2\x1a.rangestore.ReconcileRangeH\x00R\x0ereconcileRange\x12,\n" +
 	"\x10resume_deletions\x18\x8e\x01 \x01(\x04H\x00R\x0fresumeDeletions\x12&\n" +
 	"\rrecount_usage\x18\x8f\x01 \x01(\x04H\x00R\frecountUsage\x12.\n" +
-	"\x04feed\x18\xe4\x05 \x01(\v2\x17.rangestore.FeedCommandH\x00R\x04feed\x120\n" +
+	"\x04feed\x18\xe4\x05 \x01(\v2\x17.rangestore.FeedCommandH\x00R\x04feed\x12C\n" +
+	"\x0eend_quarantine\x18\xf4\x03 \x01(\v2\x19.rangestore.EndQuarantineH\x00R\rendQuarantine\x120\n" +
 	"\x14is_retention_bounded\x18\x19 \x01(\bR\x12isRetentionBounded\x12,\n" +
 	"\x12keeps_null_version\x18\x1a \x01(\bR\x10keepsNullVersion\x12*\n" +
 	"\x11source_version_id\x18\x1b \x01(\tR\x0fsourceVersionId\x12)\n" +
@@ -5409,23 +5426,24 @@ var file_object_proto_goTypes = []any{
 	(*MarkRecovered)(nil),       // 65: rangestore.MarkRecovered
 	(*ReconcileRange)(nil),      // 66: rangestore.ReconcileRange
 	(*FeedCommand)(nil),         // 67: rangestore.FeedCommand
-	(*CommitTime)(nil),          // 68: rangestore.CommitTime
-	(Versioning)(0),             // 69: rangestore.Versioning
-	(*RollbackOutcome)(nil),     // 70: rangestore.RollbackOutcome
-	(*FeedControl)(nil),         // 71: rangestore.FeedControl
-	(*GetUsage)(nil),            // 72: rangestore.GetUsage
-	(*PlanRollback)(nil),        // 73: rangestore.PlanRollback
-	(*InspectRange)(nil),        // 74: rangestore.InspectRange
-	(*ScanReferences)(nil),      // 75: rangestore.ScanReferences
-	(*FindContentVersions)(nil), // 76: rangestore.FindContentVersions
-	(*FeedQuery)(nil),           // 77: rangestore.FeedQuery
-	(*AttributeList)(nil),       // 78: rangestore.AttributeList
-	(*DateInterval)(nil),        // 79: rangestore.DateInterval
-	(*UsagePage)(nil),           // 80: rangestore.UsagePage
-	(*RollbackPlan)(nil),        // 81: rangestore.RollbackPlan
-	(*RangeInspection)(nil),     // 82: rangestore.RangeInspection
-	(*ReferencePage)(nil),       // 83: rangestore.ReferencePage
-	(*FeedResult)(nil),          // 84: rangestore.FeedResult
+	(*EndQuarantine)(nil),       // 68: rangestore.EndQuarantine
+	(*CommitTime)(nil),          // 69: rangestore.CommitTime
+	(Versioning)(0),             // 70: rangestore.Versioning
+	(*RollbackOutcome)(nil),     // 71: rangestore.RollbackOutcome
+	(*FeedControl)(nil),         // 72: rangestore.FeedControl
+	(*GetUsage)(nil),            // 73: rangestore.GetUsage
+	(*PlanRollback)(nil),        // 74: rangestore.PlanRollback
+	(*InspectRange)(nil),        // 75: rangestore.InspectRange
+	(*ScanReferences)(nil),      // 76: rangestore.ScanReferences
+	(*FindContentVersions)(nil), // 77: rangestore.FindContentVersions
+	(*FeedQuery)(nil),           // 78: rangestore.FeedQuery
+	(*AttributeList)(nil),       // 79: rangestore.AttributeList
+	(*DateInterval)(nil),        // 80: rangestore.DateInterval
+	(*UsagePage)(nil),           // 81: rangestore.UsagePage
+	(*RollbackPlan)(nil),        // 82: rangestore.RollbackPlan
+	(*RangeInspection)(nil),     // 83: rangestore.RangeInspection
+	(*ReferencePage)(nil),       // 84: rangestore.ReferencePage
+	(*FeedResult)(nil),          // 85: rangestore.FeedResult
 }
 var file_object_proto_depIdxs = []int32{
 	0,   // 0: rangestore.Checksum.algorithm:type_name -> rangestore.ChecksumAlgorithm
@@ -5470,90 +5488,91 @@ var file_object_proto_depIdxs = []int32{
 	65,  // 39: rangestore.Command.mark_recovered:type_name -> rangestore.MarkRecovered
 	66,  // 40: rangestore.Command.reconcile_range:type_name -> rangestore.ReconcileRange
 	67,  // 41: rangestore.Command.feed:type_name -> rangestore.FeedCommand
-	68,  // 42: rangestore.Command.commit_time:type_name -> rangestore.CommitTime
-	10,  // 43: rangestore.PutObject.attributes:type_name -> rangestore.ObjectAttributes
-	11,  // 44: rangestore.PutObject.part:type_name -> rangestore.Part
-	19,  // 45: rangestore.PutObject.expected_source:type_name -> rangestore.ExpectedSource
-	12,  // 46: rangestore.ExpectedSource.selector:type_name -> rangestore.VersionID
-	8,   // 47: rangestore.ExpectedSource.etag:type_name -> rangestore.ETag
-	10,  // 48: rangestore.CreateUpload.attributes:type_name -> rangestore.ObjectAttributes
-	7,   // 49: rangestore.CreateUpload.checksum:type_name -> rangestore.Checksum
-	11,  // 50: rangestore.CommitPart.part:type_name -> rangestore.Part
-	22,  // 51: rangestore.CompleteUpload.parts:type_name -> rangestore.PartRun
-	22,  // 52: rangestore.CompleteUpload.checksum_parts:type_name -> rangestore.PartRun
-	7,   // 53: rangestore.CompleteUpload.expected_checksum:type_name -> rangestore.Checksum
-	7,   // 54: rangestore.CompleteUpload.masked_checksum:type_name -> rangestore.Checksum
-	12,  // 55: rangestore.DeleteObject.version:type_name -> rangestore.VersionID
-	12,  // 56: rangestore.PutRetention.version:type_name -> rangestore.VersionID
-	9,   // 57: rangestore.PutRetention.retention:type_name -> rangestore.Retention
-	12,  // 58: rangestore.PutLegalHold.version:type_name -> rangestore.VersionID
-	2,   // 59: rangestore.PutLegalHold.legal_hold:type_name -> rangestore.LegalHold
-	12,  // 60: rangestore.PutTags.version:type_name -> rangestore.VersionID
-	58,  // 61: rangestore.PutTags.tags:type_name -> rangestore.Attribute
-	30,  // 62: rangestore.RemoveGarbage.records:type_name -> rangestore.GarbageID
-	53,  // 63: rangestore.MoveChunk.chunk:type_name -> rangestore.ChunkReference
-	62,  // 64: rangestore.Outcome.error:type_name -> rangestore.Error
-	13,  // 65: rangestore.Outcome.version:type_name -> rangestore.Version
-	69,  // 66: rangestore.Outcome.versioning:type_name -> rangestore.Versioning
-	11,  // 67: rangestore.Outcome.part:type_name -> rangestore.Part
-	70,  // 68: rangestore.Outcome.rollback:type_name -> rangestore.RollbackOutcome
-	36,  // 69: rangestore.Outcome.rollback_effects:type_name -> rangestore.RollbackEffect
-	37,  // 70: rangestore.Outcome.lifecycle_effects:type_name -> rangestore.LifecycleEffect
-	71,  // 71: rangestore.Outcome.feed_control:type_name -> rangestore.FeedControl
-	13,  // 72: rangestore.RollbackEffect.version:type_name -> rangestore.Version
-	13,  // 73: rangestore.LifecycleEffect.version:type_name -> rangestore.Version
-	38,  // 74: rangestore.TokenRecords.records:type_name -> rangestore.TokenRecord
-	38,  // 75: rangestore.TokenPage.records:type_name -> rangestore.TokenRecord
-	46,  // 76: rangestore.Query.get_object:type_name -> rangestore.GetObject
-	47,  // 77: rangestore.Query.get_parts:type_name -> rangestore.GetParts
-	49,  // 78: rangestore.Query.list:type_name -> rangestore.List
-	54,  // 79: rangestore.Query.check_chunks:type_name -> rangestore.CheckChunks
-	40,  // 80: rangestore.Query.scan_tokens:type_name -> rangestore.ScanTokens
-	72,  // 81: rangestore.Query.get_usage:type_name -> rangestore.GetUsage
-	73,  // 82: rangestore.Query.plan_rollback:type_name -> rangestore.PlanRollback
-	74,  // 83: rangestore.Query.inspect_range:type_name -> rangestore.InspectRange
-	55,  // 84: rangestore.Query.check_garbage:type_name -> rangestore.CheckGarbage
-	75,  // 85: rangestore.Query.scan_references:type_name -> rangestore.ScanReferences
-	76,  // 86: rangestore.Query.find_content_versions:type_name -> rangestore.FindContentVersions
-	14,  // 87: rangestore.Query.find_outcome:type_name -> rangestore.RequestToken
-	77,  // 88: rangestore.Query.feed:type_name -> rangestore.FeedQuery
-	62,  // 89: rangestore.CopyClaimResult.error:type_name -> rangestore.Error
-	12,  // 90: rangestore.GetObject.version:type_name -> rangestore.VersionID
-	45,  // 91: rangestore.GetObject.range:type_name -> rangestore.ByteRange
-	7,   // 92: rangestore.Upload.checksum:type_name -> rangestore.Checksum
-	16,  // 93: rangestore.Upload.precondition:type_name -> rangestore.Precondition
-	78,  // 94: rangestore.Upload.headers:type_name -> rangestore.AttributeList
-	1,   // 95: rangestore.Upload.storage_class:type_name -> rangestore.StorageClass
-	4,   // 96: rangestore.List.kind:type_name -> rangestore.ListKind
-	12,  // 97: rangestore.List.after_version:type_name -> rangestore.VersionID
-	0,   // 98: rangestore.ListEntry.checksum_algorithm:type_name -> rangestore.ChecksumAlgorithm
-	1,   // 99: rangestore.ListEntry.storage_class:type_name -> rangestore.StorageClass
-	50,  // 100: rangestore.ListResult.entries:type_name -> rangestore.ListEntry
-	52,  // 101: rangestore.ChunkReference.owner:type_name -> rangestore.ChunkOwner
-	53,  // 102: rangestore.CheckChunks.chunks:type_name -> rangestore.ChunkReference
-	30,  // 103: rangestore.CheckGarbage.records:type_name -> rangestore.GarbageID
-	62,  // 104: rangestore.QueryResult.error:type_name -> rangestore.Error
-	13,  // 105: rangestore.QueryResult.version:type_name -> rangestore.Version
-	69,  // 106: rangestore.QueryResult.versioning:type_name -> rangestore.Versioning
-	11,  // 107: rangestore.QueryResult.parts:type_name -> rangestore.Part
-	6,   // 108: rangestore.QueryResult.date_uniqueness:type_name -> rangestore.DateUniqueness
-	79,  // 109: rangestore.QueryResult.retired_dates:type_name -> rangestore.DateInterval
-	48,  // 110: rangestore.QueryResult.upload:type_name -> rangestore.Upload
-	51,  // 111: rangestore.QueryResult.list:type_name -> rangestore.ListResult
-	5,   // 112: rangestore.QueryResult.chunk_states:type_name -> rangestore.ChunkState
-	41,  // 113: rangestore.QueryResult.token_page:type_name -> rangestore.TokenPage
-	80,  // 114: rangestore.QueryResult.usage_page:type_name -> rangestore.UsagePage
-	81,  // 115: rangestore.QueryResult.rollback_plan:type_name -> rangestore.RollbackPlan
-	82,  // 116: rangestore.QueryResult.inspection:type_name -> rangestore.RangeInspection
-	83,  // 117: rangestore.QueryResult.reference_page:type_name -> rangestore.ReferencePage
-	13,  // 118: rangestore.QueryResult.content_versions:type_name -> rangestore.Version
-	35,  // 119: rangestore.QueryResult.outcome:type_name -> rangestore.Outcome
-	84,  // 120: rangestore.QueryResult.feed:type_name -> rangestore.FeedResult
-	121, // [121:121] is the sub-list for method output_type
-	121, // [121:121] is the sub-list for method input_type
-	121, // [121:121] is the sub-list for extension type_name
-	121, // [121:121] is the sub-list for extension extendee
-	0,   // [0:121] is the sub-list for field type_name
+	68,  // 42: rangestore.Command.end_quarantine:type_name -> rangestore.EndQuarantine
+	69,  // 43: rangestore.Command.commit_time:type_name -> rangestore.CommitTime
+	10,  // 44: rangestore.PutObject.attributes:type_name -> rangestore.ObjectAttributes
+	11,  // 45: rangestore.PutObject.part:type_name -> rangestore.Part
+	19,  // 46: rangestore.PutObject.expected_source:type_name -> rangestore.ExpectedSource
+	12,  // 47: rangestore.ExpectedSource.selector:type_name -> rangestore.VersionID
+	8,   // 48: rangestore.ExpectedSource.etag:type_name -> rangestore.ETag
+	10,  // 49: rangestore.CreateUpload.attributes:type_name -> rangestore.ObjectAttributes
+	7,   // 50: rangestore.CreateUpload.checksum:type_name -> rangestore.Checksum
+	11,  // 51: rangestore.CommitPart.part:type_name -> rangestore.Part
+	22,  // 52: rangestore.CompleteUpload.parts:type_name -> rangestore.PartRun
+	22,  // 53: rangestore.CompleteUpload.checksum_parts:type_name -> rangestore.PartRun
+	7,   // 54: rangestore.CompleteUpload.expected_checksum:type_name -> rangestore.Checksum
+	7,   // 55: rangestore.CompleteUpload.masked_checksum:type_name -> rangestore.Checksum
+	12,  // 56: rangestore.DeleteObject.version:type_name -> rangestore.VersionID
+	12,  // 57: rangestore.PutRetention.version:type_name -> rangestore.VersionID
+	9,   // 58: rangestore.PutRetention.retention:type_name -> rangestore.Retention
+	12,  // 59: rangestore.PutLegalHold.version:type_name -> rangestore.VersionID
+	2,   // 60: rangestore.PutLegalHold.legal_hold:type_name -> rangestore.LegalHold
+	12,  // 61: rangestore.PutTags.version:type_name -> rangestore.VersionID
+	58,  // 62: rangestore.PutTags.tags:type_name -> rangestore.Attribute
+	30,  // 63: rangestore.RemoveGarbage.records:type_name -> rangestore.GarbageID
+	53,  // 64: rangestore.MoveChunk.chunk:type_name -> rangestore.ChunkReference
+	62,  // 65: rangestore.Outcome.error:type_name -> rangestore.Error
+	13,  // 66: rangestore.Outcome.version:type_name -> rangestore.Version
+	70,  // 67: rangestore.Outcome.versioning:type_name -> rangestore.Versioning
+	11,  // 68: rangestore.Outcome.part:type_name -> rangestore.Part
+	71,  // 69: rangestore.Outcome.rollback:type_name -> rangestore.RollbackOutcome
+	36,  // 70: rangestore.Outcome.rollback_effects:type_name -> rangestore.RollbackEffect
+	37,  // 71: rangestore.Outcome.lifecycle_effects:type_name -> rangestore.LifecycleEffect
+	72,  // 72: rangestore.Outcome.feed_control:type_name -> rangestore.FeedControl
+	13,  // 73: rangestore.RollbackEffect.version:type_name -> rangestore.Version
+	13,  // 74: rangestore.LifecycleEffect.version:type_name -> rangestore.Version
+	38,  // 75: rangestore.TokenRecords.records:type_name -> rangestore.TokenRecord
+	38,  // 76: rangestore.TokenPage.records:type_name -> rangestore.TokenRecord
+	46,  // 77: rangestore.Query.get_object:type_name -> rangestore.GetObject
+	47,  // 78: rangestore.Query.get_parts:type_name -> rangestore.GetParts
+	49,  // 79: rangestore.Query.list:type_name -> rangestore.List
+	54,  // 80: rangestore.Query.check_chunks:type_name -> rangestore.CheckChunks
+	40,  // 81: rangestore.Query.scan_tokens:type_name -> rangestore.ScanTokens
+	73,  // 82: rangestore.Query.get_usage:type_name -> rangestore.GetUsage
+	74,  // 83: rangestore.Query.plan_rollback:type_name -> rangestore.PlanRollback
+	75,  // 84: rangestore.Query.inspect_range:type_name -> rangestore.InspectRange
+	55,  // 85: rangestore.Query.check_garbage:type_name -> rangestore.CheckGarbage
+	76,  // 86: rangestore.Query.scan_references:type_name -> rangestore.ScanReferences
+	77,  // 87: rangestore.Query.find_content_versions:type_name -> rangestore.FindContentVersions
+	14,  // 88: rangestore.Query.find_outcome:type_name -> rangestore.RequestToken
+	78,  // 89: rangestore.Query.feed:type_name -> rangestore.FeedQuery
+	62,  // 90: rangestore.CopyClaimResult.error:type_name -> rangestore.Error
+	12,  // 91: rangestore.GetObject.version:type_name -> rangestore.VersionID
+	45,  // 92: rangestore.GetObject.range:type_name -> rangestore.ByteRange
+	7,   // 93: rangestore.Upload.checksum:type_name -> rangestore.Checksum
+	16,  // 94: rangestore.Upload.precondition:type_name -> rangestore.Precondition
+	79,  // 95: rangestore.Upload.headers:type_name -> rangestore.AttributeList
+	1,   // 96: rangestore.Upload.storage_class:type_name -> rangestore.StorageClass
+	4,   // 97: rangestore.List.kind:type_name -> rangestore.ListKind
+	12,  // 98: rangestore.List.after_version:type_name -> rangestore.VersionID
+	0,   // 99: rangestore.ListEntry.checksum_algorithm:type_name -> rangestore.ChecksumAlgorithm
+	1,   // 100: rangestore.ListEntry.storage_class:type_name -> rangestore.StorageClass
+	50,  // 101: rangestore.ListResult.entries:type_name -> rangestore.ListEntry
+	52,  // 102: rangestore.ChunkReference.owner:type_name -> rangestore.ChunkOwner
+	53,  // 103: rangestore.CheckChunks.chunks:type_name -> rangestore.ChunkReference
+	30,  // 104: rangestore.CheckGarbage.records:type_name -> rangestore.GarbageID
+	62,  // 105: rangestore.QueryResult.error:type_name -> rangestore.Error
+	13,  // 106: rangestore.QueryResult.version:type_name -> rangestore.Version
+	70,  // 107: rangestore.QueryResult.versioning:type_name -> rangestore.Versioning
+	11,  // 108: rangestore.QueryResult.parts:type_name -> rangestore.Part
+	6,   // 109: rangestore.QueryResult.date_uniqueness:type_name -> rangestore.DateUniqueness
+	80,  // 110: rangestore.QueryResult.retired_dates:type_name -> rangestore.DateInterval
+	48,  // 111: rangestore.QueryResult.upload:type_name -> rangestore.Upload
+	51,  // 112: rangestore.QueryResult.list:type_name -> rangestore.ListResult
+	5,   // 113: rangestore.QueryResult.chunk_states:type_name -> rangestore.ChunkState
+	41,  // 114: rangestore.QueryResult.token_page:type_name -> rangestore.TokenPage
+	81,  // 115: rangestore.QueryResult.usage_page:type_name -> rangestore.UsagePage
+	82,  // 116: rangestore.QueryResult.rollback_plan:type_name -> rangestore.RollbackPlan
+	83,  // 117: rangestore.QueryResult.inspection:type_name -> rangestore.RangeInspection
+	84,  // 118: rangestore.QueryResult.reference_page:type_name -> rangestore.ReferencePage
+	13,  // 119: rangestore.QueryResult.content_versions:type_name -> rangestore.Version
+	35,  // 120: rangestore.QueryResult.outcome:type_name -> rangestore.Outcome
+	85,  // 121: rangestore.QueryResult.feed:type_name -> rangestore.FeedResult
+	122, // [122:122] is the sub-list for method output_type
+	122, // [122:122] is the sub-list for method input_type
+	122, // [122:122] is the sub-list for extension type_name
+	122, // [122:122] is the sub-list for extension extendee
+	0,   // [0:122] is the sub-list for field type_name
 }
 
 func init() { file_object_proto_init() }
@@ -5600,6 +5619,7 @@ func file_object_proto_init() {
 		(*Command_ResumeDeletions)(nil),
 		(*Command_RecountUsage)(nil),
 		(*Command_Feed)(nil),
+		(*Command_EndQuarantine)(nil),
 	}
 	file_object_proto_msgTypes[16].OneofWrappers = []any{}
 	file_object_proto_msgTypes[35].OneofWrappers = []any{

@@ -598,6 +598,15 @@ func (m *Command_Feed) CloneVT() isCommand_Operation {
 	return r
 }
 
+func (m *Command_EndQuarantine) CloneVT() isCommand_Operation {
+	if m == nil {
+		return (*Command_EndQuarantine)(nil)
+	}
+	r := new(Command_EndQuarantine)
+	r.EndQuarantine = m.EndQuarantine.CloneVT()
+	return r
+}
+
 func (m *PutObject) CloneVT() *PutObject {
 	if m == nil {
 		return (*PutObject)(nil)
@@ -2840,6 +2849,31 @@ func (this *Command_RecountUsage) EqualVT(thatIface isCommand_Operation) bool {
 	}
 	if this.RecountUsage != that.RecountUsage {
 		return false
+	}
+	return true
+}
+
+func (this *Command_EndQuarantine) EqualVT(thatIface isCommand_Operation) bool {
+	that, ok := thatIface.(*Command_EndQuarantine)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.EndQuarantine, that.EndQuarantine; p != q {
+		if p == nil {
+			p = &EndQuarantine{}
+		}
+		if q == nil {
+			q = &EndQuarantine{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
 	}
 	return true
 }
@@ -5951,6 +5985,27 @@ func (m *Command_RecountUsage) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	dAtA[i] = 0x8
 	i--
 	dAtA[i] = 0xf8
+	return len(dAtA) - i, nil
+}
+func (m *Command_EndQuarantine) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_EndQuarantine) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.EndQuarantine != nil {
+		size, err := m.EndQuarantine.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xa2
+	}
 	return len(dAtA) - i, nil
 }
 func (m *Command_Feed) MarshalToVT(dAtA []byte) (int, error) {
@@ -9582,6 +9637,18 @@ func (m *Command_RecountUsage) SizeVT() (n int) {
 	var l int
 	_ = l
 	n += 2 + protohelpers.SizeOfVarint(uint64(m.RecountUsage))
+	return n
+}
+func (m *Command_EndQuarantine) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.EndQuarantine != nil {
+		l = m.EndQuarantine.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	return n
 }
 func (m *Command_Feed) SizeVT() (n int) {
@@ -14081,6 +14148,47 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Operation = &Command_RecountUsage{RecountUsage: v}
+		case 500:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndQuarantine", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*Command_EndQuarantine); ok {
+				if err := oneof.EndQuarantine.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &EndQuarantine{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &Command_EndQuarantine{EndQuarantine: v}
+			}
+			iNdEx = postIndex
 		case 580:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field VersionTag", wireType)

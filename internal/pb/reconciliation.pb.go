@@ -98,6 +98,8 @@ type RangeRecovery struct {
 	RetiredDates []*DateInterval `protobuf:"bytes,560,rep,name=retired_dates,json=retiredDates,proto3" json:"retired_dates,omitempty"`
 	// Every lost command followed this uptime. 0 if the range had applied no command of cluster version 5.
 	LossStartUptimeUs int64 `protobuf:"varint,561,opt,name=loss_start_uptime_us,json=lossStartUptimeUs,proto3" json:"loss_start_uptime_us,omitempty"`
+	// EndQuarantine has cleared last_quarantined_volume_id, so the next recovery does not inherit the start. From cluster version 5.
+	IsQuarantineEnded bool `protobuf:"varint,500,opt,name=is_quarantine_ended,json=isQuarantineEnded,proto3" json:"is_quarantine_ended,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -202,6 +204,69 @@ func (x *RangeRecovery) GetLossStartUptimeUs() int64 {
 	return 0
 }
 
+func (x *RangeRecovery) GetIsQuarantineEnded() bool {
+	if x != nil {
+		return x.IsQuarantineEnded
+	}
+	return false
+}
+
+// EndQuarantine makes the quarantined chunks of an object range reclaimable. It keeps any quarantine that began or grew after
+// the inspection that has supplied its fields. From cluster version 5.
+type EndQuarantine struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The quarantine of a recovery ends if the range has this epoch, and holds no deletions.
+	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// An interval of RangeState.quarantines ends unless it extends beyond this uptime.
+	EndUptimeUs   int64 `protobuf:"varint,2,opt,name=end_uptime_us,json=endUptimeUs,proto3" json:"end_uptime_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EndQuarantine) Reset() {
+	*x = EndQuarantine{}
+	mi := &file_reconciliation_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EndQuarantine) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EndQuarantine) ProtoMessage() {}
+
+func (x *EndQuarantine) ProtoReflect() protoreflect.Message {
+	mi := &file_reconciliation_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EndQuarantine.ProtoReflect.Descriptor instead.
+func (*EndQuarantine) Descriptor() ([]byte, []int) {
+	return file_reconciliation_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *EndQuarantine) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *EndQuarantine) GetEndUptimeUs() int64 {
+	if x != nil {
+		return x.EndUptimeUs
+	}
+	return 0
+}
+
 // ReconcileRange lets an object range accept client writes again, unless a later epoch has recovered it.
 type ReconcileRange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -220,7 +285,7 @@ type ReconcileRange struct {
 
 func (x *ReconcileRange) Reset() {
 	*x = ReconcileRange{}
-	mi := &file_reconciliation_proto_msgTypes[2]
+	mi := &file_reconciliation_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -232,7 +297,7 @@ func (x *ReconcileRange) String() string {
 func (*ReconcileRange) ProtoMessage() {}
 
 func (x *ReconcileRange) ProtoReflect() protoreflect.Message {
-	mi := &file_reconciliation_proto_msgTypes[2]
+	mi := &file_reconciliation_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -245,7 +310,7 @@ func (x *ReconcileRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReconcileRange.ProtoReflect.Descriptor instead.
 func (*ReconcileRange) Descriptor() ([]byte, []int) {
-	return file_reconciliation_proto_rawDescGZIP(), []int{2}
+	return file_reconciliation_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ReconcileRange) GetEpoch() uint64 {
@@ -294,7 +359,7 @@ type InspectRange struct {
 
 func (x *InspectRange) Reset() {
 	*x = InspectRange{}
-	mi := &file_reconciliation_proto_msgTypes[3]
+	mi := &file_reconciliation_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -306,7 +371,7 @@ func (x *InspectRange) String() string {
 func (*InspectRange) ProtoMessage() {}
 
 func (x *InspectRange) ProtoReflect() protoreflect.Message {
-	mi := &file_reconciliation_proto_msgTypes[3]
+	mi := &file_reconciliation_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -319,7 +384,7 @@ func (x *InspectRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectRange.ProtoReflect.Descriptor instead.
 func (*InspectRange) Descriptor() ([]byte, []int) {
-	return file_reconciliation_proto_rawDescGZIP(), []int{3}
+	return file_reconciliation_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *InspectRange) GetIncludesLifecycle() bool {
@@ -339,13 +404,15 @@ type RangeInspection struct {
 	NextKey []byte `protobuf:"bytes,4,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
 	// The highest cluster version that a command of the range has required.
 	FormatVersion uint32 `protobuf:"varint,5,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The end of the last interval of RangeState.quarantines, or 0.
+	QuarantineEndUptimeUs int64 `protobuf:"varint,500,opt,name=quarantine_end_uptime_us,json=quarantineEndUptimeUs,proto3" json:"quarantine_end_uptime_us,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *RangeInspection) Reset() {
 	*x = RangeInspection{}
-	mi := &file_reconciliation_proto_msgTypes[4]
+	mi := &file_reconciliation_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -357,7 +424,7 @@ func (x *RangeInspection) String() string {
 func (*RangeInspection) ProtoMessage() {}
 
 func (x *RangeInspection) ProtoReflect() protoreflect.Message {
-	mi := &file_reconciliation_proto_msgTypes[4]
+	mi := &file_reconciliation_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -370,7 +437,7 @@ func (x *RangeInspection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeInspection.ProtoReflect.Descriptor instead.
 func (*RangeInspection) Descriptor() ([]byte, []int) {
-	return file_reconciliation_proto_rawDescGZIP(), []int{4}
+	return file_reconciliation_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RangeInspection) GetRecovery() *RangeRecovery {
@@ -408,6 +475,13 @@ func (x *RangeInspection) GetFormatVersion() uint32 {
 	return 0
 }
 
+func (x *RangeInspection) GetQuarantineEndUptimeUs() int64 {
+	if x != nil {
+		return x.QuarantineEndUptimeUs
+	}
+	return 0
+}
+
 type BucketCopy struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	BucketId      uint64                 `protobuf:"fixed64,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
@@ -418,7 +492,7 @@ type BucketCopy struct {
 
 func (x *BucketCopy) Reset() {
 	*x = BucketCopy{}
-	mi := &file_reconciliation_proto_msgTypes[5]
+	mi := &file_reconciliation_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -430,7 +504,7 @@ func (x *BucketCopy) String() string {
 func (*BucketCopy) ProtoMessage() {}
 
 func (x *BucketCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_reconciliation_proto_msgTypes[5]
+	mi := &file_reconciliation_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -443,7 +517,7 @@ func (x *BucketCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketCopy.ProtoReflect.Descriptor instead.
 func (*BucketCopy) Descriptor() ([]byte, []int) {
-	return file_reconciliation_proto_rawDescGZIP(), []int{5}
+	return file_reconciliation_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *BucketCopy) GetBucketId() uint64 {
@@ -480,7 +554,7 @@ type ClusterRecovery struct {
 
 func (x *ClusterRecovery) Reset() {
 	*x = ClusterRecovery{}
-	mi := &file_reconciliation_proto_msgTypes[6]
+	mi := &file_reconciliation_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -492,7 +566,7 @@ func (x *ClusterRecovery) String() string {
 func (*ClusterRecovery) ProtoMessage() {}
 
 func (x *ClusterRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_reconciliation_proto_msgTypes[6]
+	mi := &file_reconciliation_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -505,7 +579,7 @@ func (x *ClusterRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterRecovery.ProtoReflect.Descriptor instead.
 func (*ClusterRecovery) Descriptor() ([]byte, []int) {
-	return file_reconciliation_proto_rawDescGZIP(), []int{6}
+	return file_reconciliation_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ClusterRecovery) GetEpoch() uint64 {
@@ -565,7 +639,7 @@ type AdvanceRecovery struct {
 
 func (x *AdvanceRecovery) Reset() {
 	*x = AdvanceRecovery{}
-	mi := &file_reconciliation_proto_msgTypes[7]
+	mi := &file_reconciliation_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -577,7 +651,7 @@ func (x *AdvanceRecovery) String() string {
 func (*AdvanceRecovery) ProtoMessage() {}
 
 func (x *AdvanceRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_reconciliation_proto_msgTypes[7]
+	mi := &file_reconciliation_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -590,7 +664,7 @@ func (x *AdvanceRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceRecovery.ProtoReflect.Descriptor instead.
 func (*AdvanceRecovery) Descriptor() ([]byte, []int) {
-	return file_reconciliation_proto_rawDescGZIP(), []int{7}
+	return file_reconciliation_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AdvanceRecovery) GetEpoch() uint64 {
@@ -644,7 +718,7 @@ type ReconcileBucket struct {
 
 func (x *ReconcileBucket) Reset() {
 	*x = ReconcileBucket{}
-	mi := &file_reconciliation_proto_msgTypes[8]
+	mi := &file_reconciliation_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -656,7 +730,7 @@ func (x *ReconcileBucket) String() string {
 func (*ReconcileBucket) ProtoMessage() {}
 
 func (x *ReconcileBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_reconciliation_proto_msgTypes[8]
+	mi := &file_reconciliation_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -669,7 +743,7 @@ func (x *ReconcileBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReconcileBucket.ProtoReflect.Descriptor instead.
 func (*ReconcileBucket) Descriptor() ([]byte, []int) {
-	return file_reconciliation_proto_rawDescGZIP(), []int{8}
+	return file_reconciliation_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReconcileBucket) GetName() string {
@@ -712,7 +786,7 @@ type RecoveryFinding struct {
 
 func (x *RecoveryFinding) Reset() {
 	*x = RecoveryFinding{}
-	mi := &file_reconciliation_proto_msgTypes[9]
+	mi := &file_reconciliation_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -724,7 +798,7 @@ func (x *RecoveryFinding) String() string {
 func (*RecoveryFinding) ProtoMessage() {}
 
 func (x *RecoveryFinding) ProtoReflect() protoreflect.Message {
-	mi := &file_reconciliation_proto_msgTypes[9]
+	mi := &file_reconciliation_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -737,7 +811,7 @@ func (x *RecoveryFinding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryFinding.ProtoReflect.Descriptor instead.
 func (*RecoveryFinding) Descriptor() ([]byte, []int) {
-	return file_reconciliation_proto_rawDescGZIP(), []int{9}
+	return file_reconciliation_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RecoveryFinding) GetEpoch() uint64 {
@@ -763,13 +837,15 @@ type Reconciliation struct {
 	Findings []*RecoveryFinding `protobuf:"bytes,2,rep,name=findings,proto3" json:"findings,omitempty"`
 	// The ranges that hold deletions, or in the response to resume_deletions those that did.
 	HeldRangeCount uint64 `protobuf:"varint,3,opt,name=held_range_count,json=heldRangeCount,proto3" json:"held_range_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// In the response to end_quarantine: the ranges that had a quarantine.
+	QuarantinedRangeCount uint64 `protobuf:"varint,500,opt,name=quarantined_range_count,json=quarantinedRangeCount,proto3" json:"quarantined_range_count,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Reconciliation) Reset() {
 	*x = Reconciliation{}
-	mi := &file_reconciliation_proto_msgTypes[10]
+	mi := &file_reconciliation_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -781,7 +857,7 @@ func (x *Reconciliation) String() string {
 func (*Reconciliation) ProtoMessage() {}
 
 func (x *Reconciliation) ProtoReflect() protoreflect.Message {
-	mi := &file_reconciliation_proto_msgTypes[10]
+	mi := &file_reconciliation_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -794,7 +870,7 @@ func (x *Reconciliation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reconciliation.ProtoReflect.Descriptor instead.
 func (*Reconciliation) Descriptor() ([]byte, []int) {
-	return file_reconciliation_proto_rawDescGZIP(), []int{10}
+	return file_reconciliation_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Reconciliation) GetPendingCause() string {
@@ -818,6 +894,13 @@ func (x *Reconciliation) GetHeldRangeCount() uint64 {
 	return 0
 }
 
+func (x *Reconciliation) GetQuarantinedRangeCount() uint64 {
+	if x != nil {
+		return x.QuarantinedRangeCount
+	}
+	return 0
+}
+
 // RecoveredRanges describes the ranges that one node leads.
 type RecoveredRanges struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -831,7 +914,7 @@ type RecoveredRanges struct {
 
 func (x *RecoveredRanges) Reset() {
 	*x = RecoveredRanges{}
-	mi := &file_reconciliation_proto_msgTypes[11]
+	mi := &file_reconciliation_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -843,7 +926,7 @@ func (x *RecoveredRanges) String() string {
 func (*RecoveredRanges) ProtoMessage() {}
 
 func (x *RecoveredRanges) ProtoReflect() protoreflect.Message {
-	mi := &file_reconciliation_proto_msgTypes[11]
+	mi := &file_reconciliation_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -856,7 +939,7 @@ func (x *RecoveredRanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveredRanges.ProtoReflect.Descriptor instead.
 func (*RecoveredRanges) Descriptor() ([]byte, []int) {
-	return file_reconciliation_proto_rawDescGZIP(), []int{11}
+	return file_reconciliation_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RecoveredRanges) GetUnreconciledCount() uint32 {
@@ -890,7 +973,7 @@ type RelinkChunksRequest struct {
 
 func (x *RelinkChunksRequest) Reset() {
 	*x = RelinkChunksRequest{}
-	mi := &file_reconciliation_proto_msgTypes[12]
+	mi := &file_reconciliation_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -902,7 +985,7 @@ func (x *RelinkChunksRequest) String() string {
 func (*RelinkChunksRequest) ProtoMessage() {}
 
 func (x *RelinkChunksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reconciliation_proto_msgTypes[12]
+	mi := &file_reconciliation_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -915,7 +998,7 @@ func (x *RelinkChunksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelinkChunksRequest.ProtoReflect.Descriptor instead.
 func (*RelinkChunksRequest) Descriptor() ([]byte, []int) {
-	return file_reconciliation_proto_rawDescGZIP(), []int{12}
+	return file_reconciliation_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RelinkChunksRequest) GetVolumeId() uint64 {
@@ -935,7 +1018,7 @@ type RelinkChunksResponse struct {
 
 func (x *RelinkChunksResponse) Reset() {
 	*x = RelinkChunksResponse{}
-	mi := &file_reconciliation_proto_msgTypes[13]
+	mi := &file_reconciliation_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -947,7 +1030,7 @@ func (x *RelinkChunksResponse) String() string {
 func (*RelinkChunksResponse) ProtoMessage() {}
 
 func (x *RelinkChunksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reconciliation_proto_msgTypes[13]
+	mi := &file_reconciliation_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -960,7 +1043,7 @@ func (x *RelinkChunksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelinkChunksResponse.ProtoReflect.Descriptor instead.
 func (*RelinkChunksResponse) Descriptor() ([]byte, []int) {
-	return file_reconciliation_proto_rawDescGZIP(), []int{13}
+	return file_reconciliation_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RelinkChunksResponse) GetChunkCount() uint64 {
@@ -978,7 +1061,7 @@ const file_reconciliation_proto_rawDesc = "" +
 	"rangestore\x1a\fbucket.proto\x1a\fcommon.proto\x1a\vdates.proto\"Q\n" +
 	"\rMarkRecovered\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12*\n" +
-	"\x11highest_volume_id\x18\x02 \x01(\x04R\x0fhighestVolumeId\"\xe8\x03\n" +
+	"\x11highest_volume_id\x18\x02 \x01(\x04R\x0fhighestVolumeId\"\x99\x04\n" +
 	"\rRangeRecovery\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12'\n" +
 	"\x0fis_unreconciled\x18\x02 \x01(\bR\x0eisUnreconciled\x12'\n" +
@@ -989,7 +1072,11 @@ const file_reconciliation_proto_rawDesc = "" +
 	"\x12reconciled_wall_us\x18\a \x01(\x03R\x10reconciledWallUs\x120\n" +
 	"\x14reconciled_uptime_us\x18\b \x01(\x03R\x12reconciledUptimeUs\x12>\n" +
 	"\rretired_dates\x18\xb0\x04 \x03(\v2\x18.rangestore.DateIntervalR\fretiredDates\x120\n" +
-	"\x14loss_start_uptime_us\x18\xb1\x04 \x01(\x03R\x11lossStartUptimeUs\"\xd1\x01\n" +
+	"\x14loss_start_uptime_us\x18\xb1\x04 \x01(\x03R\x11lossStartUptimeUs\x12/\n" +
+	"\x13is_quarantine_ended\x18\xf4\x03 \x01(\bR\x11isQuarantineEnded\"I\n" +
+	"\rEndQuarantine\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\"\n" +
+	"\rend_uptime_us\x18\x02 \x01(\x03R\vendUptimeUs\"\xd1\x01\n" +
 	"\x0eReconcileRange\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12$\n" +
 	"\x0elast_volume_id\x18\x02 \x01(\x04R\flastVolumeId\x12 \n" +
@@ -998,13 +1085,14 @@ const file_reconciliation_proto_rawDesc = "" +
 	"\frecords_time\x18\x04 \x01(\bR\vrecordsTime\x12>\n" +
 	"\rretired_dates\x18\xb0\x04 \x03(\v2\x18.rangestore.DateIntervalR\fretiredDates\"=\n" +
 	"\fInspectRange\x12-\n" +
-	"\x12includes_lifecycle\x18\x01 \x01(\bR\x11includesLifecycle\"\xea\x01\n" +
+	"\x12includes_lifecycle\x18\x01 \x01(\bR\x11includesLifecycle\"\xa4\x02\n" +
 	"\x0fRangeInspection\x125\n" +
 	"\brecovery\x18\x01 \x01(\v2\x19.rangestore.RangeRecoveryR\brecovery\x12.\n" +
 	"\x06sample\x18\x02 \x01(\v2\x16.rangestore.TimeSampleR\x06sample\x12.\n" +
 	"\x06copies\x18\x03 \x03(\v2\x16.rangestore.BucketCopyR\x06copies\x12\x19\n" +
 	"\bnext_key\x18\x04 \x01(\fR\anextKey\x12%\n" +
-	"\x0eformat_version\x18\x05 \x01(\rR\rformatVersion\"[\n" +
+	"\x0eformat_version\x18\x05 \x01(\rR\rformatVersion\x128\n" +
+	"\x18quarantine_end_uptime_us\x18\xf4\x03 \x01(\x03R\x15quarantineEndUptimeUs\"[\n" +
 	"\n" +
 	"BucketCopy\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x06R\bbucketId\x120\n" +
@@ -1029,11 +1117,12 @@ const file_reconciliation_proto_rawDesc = "" +
 	"\x12deleted_generation\x18\x04 \x01(\x04R\x11deletedGeneration\"I\n" +
 	"\x0fRecoveryFinding\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12 \n" +
-	"\vdescription\x18\x02 \x01(\tR\vdescription\"\x98\x01\n" +
+	"\vdescription\x18\x02 \x01(\tR\vdescription\"\xd1\x01\n" +
 	"\x0eReconciliation\x12#\n" +
 	"\rpending_cause\x18\x01 \x01(\tR\fpendingCause\x127\n" +
 	"\bfindings\x18\x02 \x03(\v2\x1b.rangestore.RecoveryFindingR\bfindings\x12(\n" +
-	"\x10held_range_count\x18\x03 \x01(\x04R\x0eheldRangeCount\"\x82\x01\n" +
+	"\x10held_range_count\x18\x03 \x01(\x04R\x0eheldRangeCount\x127\n" +
+	"\x17quarantined_range_count\x18\xf4\x03 \x01(\x04R\x15quarantinedRangeCount\"\x82\x01\n" +
 	"\x0fRecoveredRanges\x12-\n" +
 	"\x12unreconciled_count\x18\x01 \x01(\rR\x11unreconciledCount\x12\x1d\n" +
 	"\n" +
@@ -1057,36 +1146,37 @@ func file_reconciliation_proto_rawDescGZIP() []byte {
 	return file_reconciliation_proto_rawDescData
 }
 
-var file_reconciliation_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_reconciliation_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_reconciliation_proto_goTypes = []any{
 	(*MarkRecovered)(nil),        // 0: rangestore.MarkRecovered
 	(*RangeRecovery)(nil),        // 1: rangestore.RangeRecovery
-	(*ReconcileRange)(nil),       // 2: rangestore.ReconcileRange
-	(*InspectRange)(nil),         // 3: rangestore.InspectRange
-	(*RangeInspection)(nil),      // 4: rangestore.RangeInspection
-	(*BucketCopy)(nil),           // 5: rangestore.BucketCopy
-	(*ClusterRecovery)(nil),      // 6: rangestore.ClusterRecovery
-	(*AdvanceRecovery)(nil),      // 7: rangestore.AdvanceRecovery
-	(*ReconcileBucket)(nil),      // 8: rangestore.ReconcileBucket
-	(*RecoveryFinding)(nil),      // 9: rangestore.RecoveryFinding
-	(*Reconciliation)(nil),       // 10: rangestore.Reconciliation
-	(*RecoveredRanges)(nil),      // 11: rangestore.RecoveredRanges
-	(*RelinkChunksRequest)(nil),  // 12: rangestore.RelinkChunksRequest
-	(*RelinkChunksResponse)(nil), // 13: rangestore.RelinkChunksResponse
-	(*DateInterval)(nil),         // 14: rangestore.DateInterval
-	(*TimeSample)(nil),           // 15: rangestore.TimeSample
-	(*BucketConfig)(nil),         // 16: rangestore.BucketConfig
+	(*EndQuarantine)(nil),        // 2: rangestore.EndQuarantine
+	(*ReconcileRange)(nil),       // 3: rangestore.ReconcileRange
+	(*InspectRange)(nil),         // 4: rangestore.InspectRange
+	(*RangeInspection)(nil),      // 5: rangestore.RangeInspection
+	(*BucketCopy)(nil),           // 6: rangestore.BucketCopy
+	(*ClusterRecovery)(nil),      // 7: rangestore.ClusterRecovery
+	(*AdvanceRecovery)(nil),      // 8: rangestore.AdvanceRecovery
+	(*ReconcileBucket)(nil),      // 9: rangestore.ReconcileBucket
+	(*RecoveryFinding)(nil),      // 10: rangestore.RecoveryFinding
+	(*Reconciliation)(nil),       // 11: rangestore.Reconciliation
+	(*RecoveredRanges)(nil),      // 12: rangestore.RecoveredRanges
+	(*RelinkChunksRequest)(nil),  // 13: rangestore.RelinkChunksRequest
+	(*RelinkChunksResponse)(nil), // 14: rangestore.RelinkChunksResponse
+	(*DateInterval)(nil),         // 15: rangestore.DateInterval
+	(*TimeSample)(nil),           // 16: rangestore.TimeSample
+	(*BucketConfig)(nil),         // 17: rangestore.BucketConfig
 }
 var file_reconciliation_proto_depIdxs = []int32{
-	14, // 0: rangestore.RangeRecovery.retired_dates:type_name -> rangestore.DateInterval
-	14, // 1: rangestore.ReconcileRange.retired_dates:type_name -> rangestore.DateInterval
+	15, // 0: rangestore.RangeRecovery.retired_dates:type_name -> rangestore.DateInterval
+	15, // 1: rangestore.ReconcileRange.retired_dates:type_name -> rangestore.DateInterval
 	1,  // 2: rangestore.RangeInspection.recovery:type_name -> rangestore.RangeRecovery
-	15, // 3: rangestore.RangeInspection.sample:type_name -> rangestore.TimeSample
-	5,  // 4: rangestore.RangeInspection.copies:type_name -> rangestore.BucketCopy
-	16, // 5: rangestore.BucketCopy.config:type_name -> rangestore.BucketConfig
-	15, // 6: rangestore.AdvanceRecovery.reconciled_sample:type_name -> rangestore.TimeSample
-	16, // 7: rangestore.ReconcileBucket.config:type_name -> rangestore.BucketConfig
-	9,  // 8: rangestore.Reconciliation.findings:type_name -> rangestore.RecoveryFinding
+	16, // 3: rangestore.RangeInspection.sample:type_name -> rangestore.TimeSample
+	6,  // 4: rangestore.RangeInspection.copies:type_name -> rangestore.BucketCopy
+	17, // 5: rangestore.BucketCopy.config:type_name -> rangestore.BucketConfig
+	16, // 6: rangestore.AdvanceRecovery.reconciled_sample:type_name -> rangestore.TimeSample
+	17, // 7: rangestore.ReconcileBucket.config:type_name -> rangestore.BucketConfig
+	10, // 8: rangestore.Reconciliation.findings:type_name -> rangestore.RecoveryFinding
 	9,  // [9:9] is the sub-list for method output_type
 	9,  // [9:9] is the sub-list for method input_type
 	9,  // [9:9] is the sub-list for extension type_name
@@ -1108,7 +1198,7 @@ func file_reconciliation_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reconciliation_proto_rawDesc), len(file_reconciliation_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

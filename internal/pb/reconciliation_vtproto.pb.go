@@ -52,6 +52,7 @@ func (m *RangeRecovery) CloneVT() *RangeRecovery {
 	r.ReconciledWallUs = m.ReconciledWallUs
 	r.ReconciledUptimeUs = m.ReconciledUptimeUs
 	r.LossStartUptimeUs = m.LossStartUptimeUs
+	r.IsQuarantineEnded = m.IsQuarantineEnded
 	if rhs := m.RetiredDates; rhs != nil {
 		tmpContainer := make([]*DateInterval, len(rhs))
 		for k, v := range rhs {
@@ -67,6 +68,24 @@ func (m *RangeRecovery) CloneVT() *RangeRecovery {
 }
 
 func (m *RangeRecovery) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *EndQuarantine) CloneVT() *EndQuarantine {
+	if m == nil {
+		return (*EndQuarantine)(nil)
+	}
+	r := new(EndQuarantine)
+	r.Epoch = m.Epoch
+	r.EndUptimeUs = m.EndUptimeUs
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *EndQuarantine) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -122,6 +141,7 @@ func (m *RangeInspection) CloneVT() *RangeInspection {
 	r.Recovery = m.Recovery.CloneVT()
 	r.Sample = m.Sample.CloneVT()
 	r.FormatVersion = m.FormatVersion
+	r.QuarantineEndUptimeUs = m.QuarantineEndUptimeUs
 	if rhs := m.Copies; rhs != nil {
 		tmpContainer := make([]*BucketCopy, len(rhs))
 		for k, v := range rhs {
@@ -251,6 +271,7 @@ func (m *Reconciliation) CloneVT() *Reconciliation {
 	r := new(Reconciliation)
 	r.PendingCause = m.PendingCause
 	r.HeldRangeCount = m.HeldRangeCount
+	r.QuarantinedRangeCount = m.QuarantinedRangeCount
 	if rhs := m.Findings; rhs != nil {
 		tmpContainer := make([]*RecoveryFinding, len(rhs))
 		for k, v := range rhs {
@@ -374,6 +395,9 @@ func (this *RangeRecovery) EqualVT(that *RangeRecovery) bool {
 	if this.ReconciledUptimeUs != that.ReconciledUptimeUs {
 		return false
 	}
+	if this.IsQuarantineEnded != that.IsQuarantineEnded {
+		return false
+	}
 	if len(this.RetiredDates) != len(that.RetiredDates) {
 		return false
 	}
@@ -399,6 +423,28 @@ func (this *RangeRecovery) EqualVT(that *RangeRecovery) bool {
 
 func (this *RangeRecovery) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*RangeRecovery)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *EndQuarantine) EqualVT(that *EndQuarantine) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Epoch != that.Epoch {
+		return false
+	}
+	if this.EndUptimeUs != that.EndUptimeUs {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *EndQuarantine) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*EndQuarantine)
 	if !ok {
 		return false
 	}
@@ -501,6 +547,9 @@ func (this *RangeInspection) EqualVT(that *RangeInspection) bool {
 		return false
 	}
 	if this.FormatVersion != that.FormatVersion {
+		return false
+	}
+	if this.QuarantineEndUptimeUs != that.QuarantineEndUptimeUs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -679,6 +728,9 @@ func (this *Reconciliation) EqualVT(that *Reconciliation) bool {
 	if this.HeldRangeCount != that.HeldRangeCount {
 		return false
 	}
+	if this.QuarantinedRangeCount != that.QuarantinedRangeCount {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -846,6 +898,18 @@ func (m *RangeRecovery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x82
 		}
 	}
+	if m.IsQuarantineEnded {
+		i--
+		if m.IsQuarantineEnded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.ReconciledUptimeUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReconciledUptimeUs))
 		i--
@@ -888,6 +952,49 @@ func (m *RangeRecovery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		} else {
 			dAtA[i] = 0
 		}
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Epoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Epoch))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *EndQuarantine) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *EndQuarantine) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *EndQuarantine) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EndUptimeUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EndUptimeUs))
 		i--
 		dAtA[i] = 0x10
 	}
@@ -1043,6 +1150,13 @@ func (m *RangeInspection) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.QuarantineEndUptimeUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QuarantineEndUptimeUs))
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.FormatVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FormatVersion))
@@ -1417,6 +1531,13 @@ func (m *Reconciliation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.QuarantinedRangeCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QuarantinedRangeCount))
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.HeldRangeCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeldRangeCount))
 		i--
@@ -1614,6 +1735,9 @@ func (m *RangeRecovery) SizeVT() (n int) {
 	if m.ReconciledUptimeUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReconciledUptimeUs))
 	}
+	if m.IsQuarantineEnded {
+		n += 3
+	}
 	if len(m.RetiredDates) > 0 {
 		for _, e := range m.RetiredDates {
 			l = e.SizeVT()
@@ -1622,6 +1746,22 @@ func (m *RangeRecovery) SizeVT() (n int) {
 	}
 	if m.LossStartUptimeUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LossStartUptimeUs))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *EndQuarantine) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Epoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Epoch))
+	}
+	if m.EndUptimeUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EndUptimeUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1694,6 +1834,9 @@ func (m *RangeInspection) SizeVT() (n int) {
 	}
 	if m.FormatVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FormatVersion))
+	}
+	if m.QuarantineEndUptimeUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.QuarantineEndUptimeUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1829,6 +1972,9 @@ func (m *Reconciliation) SizeVT() (n int) {
 	}
 	if m.HeldRangeCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HeldRangeCount))
+	}
+	if m.QuarantinedRangeCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.QuarantinedRangeCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2151,6 +2297,26 @@ func (m *RangeRecovery) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 500:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsQuarantineEnded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsQuarantineEnded = bool(v != 0)
 		case 560:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RetiredDates", wireType)
@@ -2200,6 +2366,95 @@ func (m *RangeRecovery) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LossStartUptimeUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *EndQuarantine) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: EndQuarantine: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: EndQuarantine: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Epoch", wireType)
+			}
+			m.Epoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Epoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndUptimeUs", wireType)
+			}
+			m.EndUptimeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EndUptimeUs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2643,6 +2898,25 @@ func (m *RangeInspection) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FormatVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 500:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QuarantineEndUptimeUs", wireType)
+			}
+			m.QuarantineEndUptimeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QuarantineEndUptimeUs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3457,6 +3731,25 @@ func (m *Reconciliation) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.HeldRangeCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 500:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QuarantinedRangeCount", wireType)
+			}
+			m.QuarantinedRangeCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QuarantinedRangeCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -261,9 +261,11 @@ type ReferencePage struct {
 	// In volume ID order.
 	Digests []*VolumeDigest `protobuf:"bytes,5,rep,name=digests,proto3" json:"digests,omitempty"`
 	// In the order of position and index.
-	Chunks        []*ReferencedChunk `protobuf:"bytes,6,rep,name=chunks,proto3" json:"chunks,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Chunks []*ReferencedChunk `protobuf:"bytes,6,rep,name=chunks,proto3" json:"chunks,omitempty"`
+	// The range quarantines no chunk of a volume with a higher ID.
+	LastQuarantinedVolumeId uint64 `protobuf:"varint,7,opt,name=last_quarantined_volume_id,json=lastQuarantinedVolumeId,proto3" json:"last_quarantined_volume_id,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *ReferencePage) Reset() {
@@ -336,6 +338,13 @@ func (x *ReferencePage) GetChunks() []*ReferencedChunk {
 		return x.Chunks
 	}
 	return nil
+}
+
+func (x *ReferencePage) GetLastQuarantinedVolumeId() uint64 {
+	if x != nil {
+		return x.LastQuarantinedVolumeId
+	}
+	return 0
 }
 
 // RaiseFloor asks a leader to propose the AdvanceFloor that takes its range to floor_uptime_us.
@@ -470,14 +479,15 @@ const file_references_proto_rawDesc = "" +
 	"\tvolume_id\x18\x01 \x01(\x04R\bvolumeId\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\fR\bposition\x12\x19\n" +
 	"\bwrite_id\x18\x03 \x01(\fR\awriteId\x12\x14\n" +
-	"\x05index\x18\x04 \x01(\rR\x05index\"\x8d\x02\n" +
+	"\x05index\x18\x04 \x01(\rR\x05index\"\xca\x02\n" +
 	"\rReferencePage\x12\x10\n" +
 	"\x03end\x18\x01 \x01(\fR\x03end\x12\"\n" +
 	"\rrange_end_key\x18\x02 \x01(\fR\vrangeEndKey\x12&\n" +
 	"\x0ffloor_uptime_us\x18\x03 \x01(\x03R\rfloorUptimeUs\x125\n" +
 	"\brecovery\x18\x04 \x01(\v2\x19.rangestore.RangeRecoveryR\brecovery\x122\n" +
 	"\adigests\x18\x05 \x03(\v2\x18.rangestore.VolumeDigestR\adigests\x123\n" +
-	"\x06chunks\x18\x06 \x03(\v2\x1b.rangestore.ReferencedChunkR\x06chunks\"a\n" +
+	"\x06chunks\x18\x06 \x03(\v2\x1b.rangestore.ReferencedChunkR\x06chunks\x12;\n" +
+	"\x1alast_quarantined_volume_id\x18\a \x01(\x04R\x17lastQuarantinedVolumeId\"a\n" +
 	"\n" +
 	"RaiseFloor\x12+\n" +
 	"\x04time\x18\x01 \x01(\v2\x17.rangestore.CommandTimeR\x04time\x12&\n" +

@@ -109,6 +109,7 @@ func (m *ReferencePage) CloneVT() *ReferencePage {
 	r := new(ReferencePage)
 	r.FloorUptimeUs = m.FloorUptimeUs
 	r.Recovery = m.Recovery.CloneVT()
+	r.LastQuarantinedVolumeId = m.LastQuarantinedVolumeId
 	if rhs := m.End; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -335,6 +336,9 @@ func (this *ReferencePage) EqualVT(that *ReferencePage) bool {
 				return false
 			}
 		}
+	}
+	if this.LastQuarantinedVolumeId != that.LastQuarantinedVolumeId {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -625,6 +629,11 @@ func (m *ReferencePage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastQuarantinedVolumeId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastQuarantinedVolumeId))
+		i--
+		dAtA[i] = 0x38
+	}
 	if len(m.Chunks) > 0 {
 		for iNdEx := len(m.Chunks) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Chunks[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -888,6 +897,9 @@ func (m *ReferencePage) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.LastQuarantinedVolumeId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastQuarantinedVolumeId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1668,6 +1680,25 @@ func (m *ReferencePage) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastQuarantinedVolumeId", wireType)
+			}
+			m.LastQuarantinedVolumeId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastQuarantinedVolumeId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -95,8 +95,11 @@ type RepairMemberRequest struct {
 	VerifiedDigest *uint64 `protobuf:"fixed64,501,opt,name=verified_digest,json=verifiedDigest,proto3,oneof" json:"verified_digest,omitempty"`
 	// A scan has found that no chunk of the volume is or can become referenced, so the repair needs no source.
 	IsUnreferenced bool `protobuf:"varint,502,opt,name=is_unreferenced,json=isUnreferenced,proto3" json:"is_unreferenced,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The usable members beyond the data count. The target disk copies shards for the task with the lowest value first.
+	// It is absent for a move or an additional copy, which come last.
+	SpareCount    *uint32 `protobuf:"varint,620,opt,name=spare_count,json=spareCount,proto3,oneof" json:"spare_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RepairMemberRequest) Reset() {
@@ -185,6 +188,13 @@ func (x *RepairMemberRequest) GetIsUnreferenced() bool {
 	return false
 }
 
+func (x *RepairMemberRequest) GetSpareCount() uint32 {
+	if x != nil && x.SpareCount != nil {
+		return *x.SpareCount
+	}
+	return 0
+}
+
 // StaleMemberRequest concerns a member of the receiving node that holds no slot. The node first copies the chunks that only
 // this member has to the recorded ones. A member without shards is dropped, and one that does hold a slot is sealed.
 type StaleMemberRequest struct {
@@ -263,7 +273,7 @@ type SweepVolumeRequest struct {
 	OfflineSlots uint64                 `protobuf:"varint,2,opt,name=offline_slots,json=offlineSlots,proto3" json:"offline_slots,omitempty"`
 	// From the previous result. If the inventories still have this digest, nothing is listed.
 	CheckedDigest uint64 `protobuf:"fixed64,3,opt,name=checked_digest,json=checkedDigest,proto3" json:"checked_digest,omitempty"`
-	// From the same result.
+	// From the same result. Unless it is 0, the inventories are listed in any case.
 	QuarantinedBytes int64 `protobuf:"varint,50,opt,name=quarantined_bytes,json=quarantinedBytes,proto3" json:"quarantined_bytes,omitempty"`
 	// The cluster version allows Volume.has_large_copies.
 	RecordsLargeCopies bool `protobuf:"varint,60,opt,name=records_large_copies,json=recordsLargeCopies,proto3" json:"records_large_copies,omitempty"`
@@ -710,7 +720,7 @@ var File_repair_proto protoreflect.FileDescriptor
 const file_repair_proto_rawDesc = "" +
 	"\n" +
 	"\frepair.proto\x12\n" +
-	"rangestore\x1a\rstorage.proto\"\xdc\x02\n" +
+	"rangestore\x1a\rstorage.proto\"\x93\x03\n" +
 	"\x13RepairMemberRequest\x12,\n" +
 	"\x06target\x18\x01 \x01(\v2\x14.rangestore.MemberIDR\x06target\x12\x1e\n" +
 	"\n" +
@@ -721,8 +731,11 @@ const file_repair_proto_rawDesc = "" +
 	"\x11complete_boot_ids\x18\x05 \x03(\x06R\x0fcompleteBootIds\x12%\n" +
 	"\x0erelies_on_scan\x18\xf4\x03 \x01(\bR\freliesOnScan\x12-\n" +
 	"\x0fverified_digest\x18\xf5\x03 \x01(\x06H\x00R\x0everifiedDigest\x88\x01\x01\x12(\n" +
-	"\x0fis_unreferenced\x18\xf6\x03 \x01(\bR\x0eisUnreferencedB\x12\n" +
-	"\x10_verified_digest\"\xa3\x01\n" +
+	"\x0fis_unreferenced\x18\xf6\x03 \x01(\bR\x0eisUnreferenced\x12%\n" +
+	"\vspare_count\x18\xec\x04 \x01(\rH\x01R\n" +
+	"spareCount\x88\x01\x01B\x12\n" +
+	"\x10_verified_digestB\x0e\n" +
+	"\f_spare_count\"\xa3\x01\n" +
 	"\x12StaleMemberRequest\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x1b\n" +
 	"\tvolume_id\x18\x02 \x01(\x04R\bvolumeId\x126\n" +

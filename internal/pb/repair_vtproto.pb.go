@@ -40,6 +40,10 @@ func (m *RepairMemberRequest) CloneVT() *RepairMemberRequest {
 		tmpVal := *rhs
 		r.VerifiedDigest = &tmpVal
 	}
+	if rhs := m.SpareCount; rhs != nil {
+		tmpVal := *rhs
+		r.SpareCount = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -215,6 +219,9 @@ func (this *RepairMemberRequest) EqualVT(that *RepairMemberRequest) bool {
 		return false
 	}
 	if this.IsUnreferenced != that.IsUnreferenced {
+		return false
+	}
+	if p, q := this.SpareCount, that.SpareCount; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -454,6 +461,13 @@ func (m *RepairMemberRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SpareCount != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.SpareCount))
+		i--
+		dAtA[i] = 0x26
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.IsUnreferenced {
 		i--
@@ -987,6 +1001,9 @@ func (m *RepairMemberRequest) SizeVT() (n int) {
 	if m.IsUnreferenced {
 		n += 3
 	}
+	if m.SpareCount != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.SpareCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1381,6 +1398,26 @@ func (m *RepairMemberRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsUnreferenced = bool(v != 0)
+		case 620:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SpareCount", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SpareCount = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1477,6 +1477,7 @@ type ControlRequest struct {
 	//	*ControlRequest_RecordKeyUses
 	//	*ControlRequest_Reconcile
 	//	*ControlRequest_ResumeDeletions
+	//	*ControlRequest_EndQuarantine
 	//	*ControlRequest_RotateSecret
 	Operation isControlRequest_Operation `protobuf_oneof:"operation"`
 	// Random, and the same on every retry of update_settings, change_access_key or set_node_state,
@@ -1736,6 +1737,15 @@ func (x *ControlRequest) GetResumeDeletions() *Empty {
 	return nil
 }
 
+func (x *ControlRequest) GetEndQuarantine() *Empty {
+	if x != nil {
+		if x, ok := x.Operation.(*ControlRequest_EndQuarantine); ok {
+			return x.EndQuarantine
+		}
+	}
+	return nil
+}
+
 func (x *ControlRequest) GetRotateSecret() *RotateSecret {
 	if x != nil {
 		if x, ok := x.Operation.(*ControlRequest_RotateSecret); ok {
@@ -1888,6 +1898,11 @@ type ControlRequest_ResumeDeletions struct {
 	ResumeDeletions *Empty `protobuf:"bytes,141,opt,name=resume_deletions,json=resumeDeletions,proto3,oneof"`
 }
 
+type ControlRequest_EndQuarantine struct {
+	// Returns reconciliation. From cluster version 5.
+	EndQuarantine *Empty `protobuf:"bytes,505,opt,name=end_quarantine,json=endQuarantine,proto3,oneof"`
+}
+
 type ControlRequest_RotateSecret struct {
 	// Fails with Conflict while nodes are not ready.
 	RotateSecret *RotateSecret `protobuf:"bytes,230,opt,name=rotate_secret,json=rotateSecret,proto3,oneof"`
@@ -1938,6 +1953,8 @@ func (*ControlRequest_RecordKeyUses) isControlRequest_Operation() {}
 func (*ControlRequest_Reconcile) isControlRequest_Operation() {}
 
 func (*ControlRequest_ResumeDeletions) isControlRequest_Operation() {}
+
+func (*ControlRequest_EndQuarantine) isControlRequest_Operation() {}
 
 func (*ControlRequest_RotateSecret) isControlRequest_Operation() {}
 
@@ -4426,7 +4443,7 @@ const file_system_proto_rawDesc = "" +
 	"\x14is_time_unreconciled\x18\xfb\x01 \x01(\bR\x12isTimeUnreconciled\"6\n" +
 	"\fLookupRanges\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\rR\x05limit\"\x9e\r\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\"\xdb\r\n" +
 	"\x0eControlRequest\x125\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x15.rangestore.HeartbeatH\x00R\theartbeat\x12?\n" +
 	"\rlookup_ranges\x18\x02 \x01(\v2\x18.rangestore.LookupRangesH\x00R\flookupRanges\x12?\n" +
@@ -4456,7 +4473,8 @@ const file_system_proto_rawDesc = "" +
 	"\x0eroll_back_keys\x18\xb5\x01 \x01(\v2\x1b.rangestore.RollbackRequestH\x00R\frollBackKeys\x12>\n" +
 	"\x0frecord_key_uses\x18\xaa\x01 \x01(\v2\x13.rangestore.KeyUsesH\x00R\rrecordKeyUses\x122\n" +
 	"\treconcile\x18\x8c\x01 \x01(\v2\x11.rangestore.EmptyH\x00R\treconcile\x12?\n" +
-	"\x10resume_deletions\x18\x8d\x01 \x01(\v2\x11.rangestore.EmptyH\x00R\x0fresumeDeletions\x12@\n" +
+	"\x10resume_deletions\x18\x8d\x01 \x01(\v2\x11.rangestore.EmptyH\x00R\x0fresumeDeletions\x12;\n" +
+	"\x0eend_quarantine\x18\xf9\x03 \x01(\v2\x11.rangestore.EmptyH\x00R\rendQuarantine\x12@\n" +
 	"\rrotate_secret\x18\xe6\x01 \x01(\v2\x18.rangestore.RotateSecretH\x00R\frotateSecret\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x14 \x01(\fR\trequestId\x12*\n" +
@@ -4832,90 +4850,91 @@ var file_system_proto_depIdxs = []int32{
 	5,   // 47: rangestore.ControlRequest.record_key_uses:type_name -> rangestore.KeyUses
 	54,  // 48: rangestore.ControlRequest.reconcile:type_name -> rangestore.Empty
 	54,  // 49: rangestore.ControlRequest.resume_deletions:type_name -> rangestore.Empty
-	58,  // 50: rangestore.ControlRequest.rotate_secret:type_name -> rangestore.RotateSecret
-	59,  // 51: rangestore.ControlRequest.bucket_requester:type_name -> rangestore.BucketRequester
-	60,  // 52: rangestore.ControlRequest.upgrade_options:type_name -> rangestore.UpgradeOptions
-	46,  // 53: rangestore.Initialize.settings:type_name -> rangestore.Settings
-	4,   // 54: rangestore.Initialize.root_key:type_name -> rangestore.AccessKey
-	4,   // 55: rangestore.AccessKeyChange.create:type_name -> rangestore.AccessKey
-	3,   // 56: rangestore.AccessKeyChange.grant:type_name -> rangestore.Grant
-	3,   // 57: rangestore.AccessKeyChange.revoke:type_name -> rangestore.Grant
-	1,   // 58: rangestore.SetNodeState.state:type_name -> rangestore.NodeState
-	2,   // 59: rangestore.HealthCheck.severity:type_name -> rangestore.Severity
-	1,   // 60: rangestore.NodeProgress.state:type_name -> rangestore.NodeState
-	2,   // 61: rangestore.ClusterStatus.severity:type_name -> rangestore.Severity
-	19,  // 62: rangestore.ClusterStatus.checks:type_name -> rangestore.HealthCheck
-	9,   // 63: rangestore.ClusterStatus.nodes:type_name -> rangestore.NodeStatus
-	61,  // 64: rangestore.ClusterStatus.volumes:type_name -> rangestore.VolumeStatus
-	20,  // 65: rangestore.ClusterStatus.progress:type_name -> rangestore.NodeProgress
-	47,  // 66: rangestore.ClusterStatus.time:type_name -> rangestore.TimeSample
-	62,  // 67: rangestore.ClusterStatus.range_redundancy:type_name -> rangestore.Redundancy
-	36,  // 68: rangestore.ClusterStatus.archive:type_name -> rangestore.ArchiveStatus
-	19,  // 69: rangestore.StopSafety.checks:type_name -> rangestore.HealthCheck
-	63,  // 70: rangestore.ControlResponse.error:type_name -> rangestore.Error
-	12,  // 71: rangestore.ControlResponse.heartbeat:type_name -> rangestore.HeartbeatResponse
-	64,  // 72: rangestore.ControlResponse.ranges:type_name -> rangestore.RangeLocation
-	65,  // 73: rangestore.ControlResponse.bucket:type_name -> rangestore.Bucket
-	66,  // 74: rangestore.ControlResponse.volume:type_name -> rangestore.VolumeControlResponse
-	46,  // 75: rangestore.ControlResponse.settings:type_name -> rangestore.Settings
-	4,   // 76: rangestore.ControlResponse.access_keys:type_name -> rangestore.AccessKey
-	21,  // 77: rangestore.ControlResponse.status:type_name -> rangestore.ClusterStatus
-	44,  // 78: rangestore.ControlResponse.range_reports:type_name -> rangestore.RangeReport
-	22,  // 79: rangestore.ControlResponse.stop_safety:type_name -> rangestore.StopSafety
-	67,  // 80: rangestore.ControlResponse.accepted_loss:type_name -> rangestore.AcceptedLoss
-	25,  // 81: rangestore.ControlResponse.node_tombstone:type_name -> rangestore.NodeRecord
-	68,  // 82: rangestore.ControlResponse.witnesses:type_name -> rangestore.WitnessList
-	69,  // 83: rangestore.ControlResponse.rollback:type_name -> rangestore.RollbackOutcome
-	70,  // 84: rangestore.ControlResponse.clock_confirmation:type_name -> rangestore.ClockConfirmation
-	71,  // 85: rangestore.ControlResponse.reconciliation:type_name -> rangestore.Reconciliation
-	47,  // 86: rangestore.SystemState.sample:type_name -> rangestore.TimeSample
-	46,  // 87: rangestore.SystemState.settings:type_name -> rangestore.Settings
-	72,  // 88: rangestore.SystemState.recovery:type_name -> rangestore.ClusterRecovery
-	73,  // 89: rangestore.SystemState.fences:type_name -> rangestore.Mark
-	74,  // 90: rangestore.SystemState.witness_set:type_name -> rangestore.WitnessSet
-	6,   // 91: rangestore.NodeRecord.report:type_name -> rangestore.NodeReport
-	1,   // 92: rangestore.NodeRecord.state:type_name -> rangestore.NodeState
-	65,  // 93: rangestore.PendingBucketChange.target:type_name -> rangestore.Bucket
-	63,  // 94: rangestore.PendingBucketChange.error:type_name -> rangestore.Error
-	52,  // 95: rangestore.BeginBucketChange.change:type_name -> rangestore.BucketChange
-	75,  // 96: rangestore.BeginBucketChange.time:type_name -> rangestore.CommandTime
-	59,  // 97: rangestore.BeginBucketChange.requester:type_name -> rangestore.BucketRequester
-	4,   // 98: rangestore.SealAccessSecrets.keys:type_name -> rangestore.AccessKey
-	76,  // 99: rangestore.SystemCommand.put_volume:type_name -> rangestore.Volume
-	54,  // 100: rangestore.SystemCommand.begin_term:type_name -> rangestore.Empty
-	47,  // 101: rangestore.SystemCommand.put_sample:type_name -> rangestore.TimeSample
-	15,  // 102: rangestore.SystemCommand.initialize:type_name -> rangestore.Initialize
-	46,  // 103: rangestore.SystemCommand.put_settings:type_name -> rangestore.Settings
-	16,  // 104: rangestore.SystemCommand.change_access_key:type_name -> rangestore.AccessKeyChange
-	29,  // 105: rangestore.SystemCommand.seal_access_secrets:type_name -> rangestore.SealAccessSecrets
-	6,   // 106: rangestore.SystemCommand.register_node:type_name -> rangestore.NodeReport
-	18,  // 107: rangestore.SystemCommand.set_node_state:type_name -> rangestore.SetNodeState
-	27,  // 108: rangestore.SystemCommand.begin_bucket_change:type_name -> rangestore.BeginBucketChange
-	28,  // 109: rangestore.SystemCommand.advance_bucket_change:type_name -> rangestore.AdvanceBucketChange
-	5,   // 110: rangestore.SystemCommand.record_key_uses:type_name -> rangestore.KeyUses
-	77,  // 111: rangestore.SystemCommand.mark_recovered:type_name -> rangestore.MarkRecovered
-	78,  // 112: rangestore.SystemCommand.advance_recovery:type_name -> rangestore.AdvanceRecovery
-	79,  // 113: rangestore.SystemCommand.reconcile_bucket:type_name -> rangestore.ReconcileBucket
-	27,  // 114: rangestore.SystemCommand.queue_bucket_change:type_name -> rangestore.BeginBucketChange
-	52,  // 115: rangestore.SystemCommand.dequeue_bucket_change:type_name -> rangestore.BucketChange
-	80,  // 116: rangestore.SystemCommand.put_fences:type_name -> rangestore.FenceList
-	81,  // 117: rangestore.SystemCommand.put_witness_set:type_name -> rangestore.PutWitnessSet
-	32,  // 118: rangestore.SystemQuery.list_buckets:type_name -> rangestore.ListBuckets
-	54,  // 119: rangestore.SystemQuery.get_wrapped_cluster_key:type_name -> rangestore.Empty
-	54,  // 120: rangestore.SystemQuery.get_recovery_epoch:type_name -> rangestore.Empty
-	54,  // 121: rangestore.SystemQuery.get_cluster_version:type_name -> rangestore.Empty
-	63,  // 122: rangestore.SystemResult.error:type_name -> rangestore.Error
-	65,  // 123: rangestore.SystemResult.buckets:type_name -> rangestore.Bucket
-	76,  // 124: rangestore.SystemResult.volumes:type_name -> rangestore.Volume
-	24,  // 125: rangestore.SystemResult.state:type_name -> rangestore.SystemState
-	4,   // 126: rangestore.SystemResult.access_key:type_name -> rangestore.AccessKey
-	25,  // 127: rangestore.SystemResult.node:type_name -> rangestore.NodeRecord
-	26,  // 128: rangestore.SystemResult.pending_change:type_name -> rangestore.PendingBucketChange
-	129, // [129:129] is the sub-list for method output_type
-	129, // [129:129] is the sub-list for method input_type
-	129, // [129:129] is the sub-list for extension type_name
-	129, // [129:129] is the sub-list for extension extendee
-	0,   // [0:129] is the sub-list for field type_name
+	54,  // 50: rangestore.ControlRequest.end_quarantine:type_name -> rangestore.Empty
+	58,  // 51: rangestore.ControlRequest.rotate_secret:type_name -> rangestore.RotateSecret
+	59,  // 52: rangestore.ControlRequest.bucket_requester:type_name -> rangestore.BucketRequester
+	60,  // 53: rangestore.ControlRequest.upgrade_options:type_name -> rangestore.UpgradeOptions
+	46,  // 54: rangestore.Initialize.settings:type_name -> rangestore.Settings
+	4,   // 55: rangestore.Initialize.root_key:type_name -> rangestore.AccessKey
+	4,   // 56: rangestore.AccessKeyChange.create:type_name -> rangestore.AccessKey
+	3,   // 57: rangestore.AccessKeyChange.grant:type_name -> rangestore.Grant
+	3,   // 58: rangestore.AccessKeyChange.revoke:type_name -> rangestore.Grant
+	1,   // 59: rangestore.SetNodeState.state:type_name -> rangestore.NodeState
+	2,   // 60: rangestore.HealthCheck.severity:type_name -> rangestore.Severity
+	1,   // 61: rangestore.NodeProgress.state:type_name -> rangestore.NodeState
+	2,   // 62: rangestore.ClusterStatus.severity:type_name -> rangestore.Severity
+	19,  // 63: rangestore.ClusterStatus.checks:type_name -> rangestore.HealthCheck
+	9,   // 64: rangestore.ClusterStatus.nodes:type_name -> rangestore.NodeStatus
+	61,  // 65: rangestore.ClusterStatus.volumes:type_name -> rangestore.VolumeStatus
+	20,  // 66: rangestore.ClusterStatus.progress:type_name -> rangestore.NodeProgress
+	47,  // 67: rangestore.ClusterStatus.time:type_name -> rangestore.TimeSample
+	62,  // 68: rangestore.ClusterStatus.range_redundancy:type_name -> rangestore.Redundancy
+	36,  // 69: rangestore.ClusterStatus.archive:type_name -> rangestore.ArchiveStatus
+	19,  // 70: rangestore.StopSafety.checks:type_name -> rangestore.HealthCheck
+	63,  // 71: rangestore.ControlResponse.error:type_name -> rangestore.Error
+	12,  // 72: rangestore.ControlResponse.heartbeat:type_name -> rangestore.HeartbeatResponse
+	64,  // 73: rangestore.ControlResponse.ranges:type_name -> rangestore.RangeLocation
+	65,  // 74: rangestore.ControlResponse.bucket:type_name -> rangestore.Bucket
+	66,  // 75: rangestore.ControlResponse.volume:type_name -> rangestore.VolumeControlResponse
+	46,  // 76: rangestore.ControlResponse.settings:type_name -> rangestore.Settings
+	4,   // 77: rangestore.ControlResponse.access_keys:type_name -> rangestore.AccessKey
+	21,  // 78: rangestore.ControlResponse.status:type_name -> rangestore.ClusterStatus
+	44,  // 79: rangestore.ControlResponse.range_reports:type_name -> rangestore.RangeReport
+	22,  // 80: rangestore.ControlResponse.stop_safety:type_name -> rangestore.StopSafety
+	67,  // 81: rangestore.ControlResponse.accepted_loss:type_name -> rangestore.AcceptedLoss
+	25,  // 82: rangestore.ControlResponse.node_tombstone:type_name -> rangestore.NodeRecord
+	68,  // 83: rangestore.ControlResponse.witnesses:type_name -> rangestore.WitnessList
+	69,  // 84: rangestore.ControlResponse.rollback:type_name -> rangestore.RollbackOutcome
+	70,  // 85: rangestore.ControlResponse.clock_confirmation:type_name -> rangestore.ClockConfirmation
+	71,  // 86: rangestore.ControlResponse.reconciliation:type_name -> rangestore.Reconciliation
+	47,  // 87: rangestore.SystemState.sample:type_name -> rangestore.TimeSample
+	46,  // 88: rangestore.SystemState.settings:type_name -> rangestore.Settings
+	72,  // 89: rangestore.SystemState.recovery:type_name -> rangestore.ClusterRecovery
+	73,  // 90: rangestore.SystemState.fences:type_name -> rangestore.Mark
+	74,  // 91: rangestore.SystemState.witness_set:type_name -> rangestore.WitnessSet
+	6,   // 92: rangestore.NodeRecord.report:type_name -> rangestore.NodeReport
+	1,   // 93: rangestore.NodeRecord.state:type_name -> rangestore.NodeState
+	65,  // 94: rangestore.PendingBucketChange.target:type_name -> rangestore.Bucket
+	63,  // 95: rangestore.PendingBucketChange.error:type_name -> rangestore.Error
+	52,  // 96: rangestore.BeginBucketChange.change:type_name -> rangestore.BucketChange
+	75,  // 97: rangestore.BeginBucketChange.time:type_name -> rangestore.CommandTime
+	59,  // 98: rangestore.BeginBucketChange.requester:type_name -> rangestore.BucketRequester
+	4,   // 99: rangestore.SealAccessSecrets.keys:type_name -> rangestore.AccessKey
+	76,  // 100: rangestore.SystemCommand.put_volume:type_name -> rangestore.Volume
+	54,  // 101: rangestore.SystemCommand.begin_term:type_name -> rangestore.Empty
+	47,  // 102: rangestore.SystemCommand.put_sample:type_name -> rangestore.TimeSample
+	15,  // 103: rangestore.SystemCommand.initialize:type_name -> rangestore.Initialize
+	46,  // 104: rangestore.SystemCommand.put_settings:type_name -> rangestore.Settings
+	16,  // 105: rangestore.SystemCommand.change_access_key:type_name -> rangestore.AccessKeyChange
+	29,  // 106: rangestore.SystemCommand.seal_access_secrets:type_name -> rangestore.SealAccessSecrets
+	6,   // 107: rangestore.SystemCommand.register_node:type_name -> rangestore.NodeReport
+	18,  // 108: rangestore.SystemCommand.set_node_state:type_name -> rangestore.SetNodeState
+	27,  // 109: rangestore.SystemCommand.begin_bucket_change:type_name -> rangestore.BeginBucketChange
+	28,  // 110: rangestore.SystemCommand.advance_bucket_change:type_name -> rangestore.AdvanceBucketChange
+	5,   // 111: rangestore.SystemCommand.record_key_uses:type_name -> rangestore.KeyUses
+	77,  // 112: rangestore.SystemCommand.mark_recovered:type_name -> rangestore.MarkRecovered
+	78,  // 113: rangestore.SystemCommand.advance_recovery:type_name -> rangestore.AdvanceRecovery
+	79,  // 114: rangestore.SystemCommand.reconcile_bucket:type_name -> rangestore.ReconcileBucket
+	27,  // 115: rangestore.SystemCommand.queue_bucket_change:type_name -> rangestore.BeginBucketChange
+	52,  // 116: rangestore.SystemCommand.dequeue_bucket_change:type_name -> rangestore.BucketChange
+	80,  // 117: rangestore.SystemCommand.put_fences:type_name -> rangestore.FenceList
+	81,  // 118: rangestore.SystemCommand.put_witness_set:type_name -> rangestore.PutWitnessSet
+	32,  // 119: rangestore.SystemQuery.list_buckets:type_name -> rangestore.ListBuckets
+	54,  // 120: rangestore.SystemQuery.get_wrapped_cluster_key:type_name -> rangestore.Empty
+	54,  // 121: rangestore.SystemQuery.get_recovery_epoch:type_name -> rangestore.Empty
+	54,  // 122: rangestore.SystemQuery.get_cluster_version:type_name -> rangestore.Empty
+	63,  // 123: rangestore.SystemResult.error:type_name -> rangestore.Error
+	65,  // 124: rangestore.SystemResult.buckets:type_name -> rangestore.Bucket
+	76,  // 125: rangestore.SystemResult.volumes:type_name -> rangestore.Volume
+	24,  // 126: rangestore.SystemResult.state:type_name -> rangestore.SystemState
+	4,   // 127: rangestore.SystemResult.access_key:type_name -> rangestore.AccessKey
+	25,  // 128: rangestore.SystemResult.node:type_name -> rangestore.NodeRecord
+	26,  // 129: rangestore.SystemResult.pending_change:type_name -> rangestore.PendingBucketChange
+	130, // [130:130] is the sub-list for method output_type
+	130, // [130:130] is the sub-list for method input_type
+	130, // [130:130] is the sub-list for extension type_name
+	130, // [130:130] is the sub-list for extension extendee
+	0,   // [0:130] is the sub-list for field type_name
 }
 
 func init() { file_system_proto_init() }
@@ -4967,6 +4986,7 @@ func file_system_proto_init() {
 		(*ControlRequest_RecordKeyUses)(nil),
 		(*ControlRequest_Reconcile)(nil),
 		(*ControlRequest_ResumeDeletions)(nil),
+		(*ControlRequest_EndQuarantine)(nil),
 		(*ControlRequest_RotateSecret)(nil),
 	}
 	file_system_proto_msgTypes[13].OneofWrappers = []any{

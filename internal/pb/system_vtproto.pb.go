@@ -631,6 +631,15 @@ func (m *ControlRequest_ResumeDeletions) CloneVT() isControlRequest_Operation {
 	return r
 }
 
+func (m *ControlRequest_EndQuarantine) CloneVT() isControlRequest_Operation {
+	if m == nil {
+		return (*ControlRequest_EndQuarantine)(nil)
+	}
+	r := new(ControlRequest_EndQuarantine)
+	r.EndQuarantine = m.EndQuarantine.CloneVT()
+	return r
+}
+
 func (m *ControlRequest_RotateSecret) CloneVT() isControlRequest_Operation {
 	if m == nil {
 		return (*ControlRequest_RotateSecret)(nil)
@@ -2738,6 +2747,31 @@ func (this *ControlRequest_RotateSecret) EqualVT(thatIface isControlRequest_Oper
 		}
 		if q == nil {
 			q = &RotateSecret{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *ControlRequest_EndQuarantine) EqualVT(thatIface isControlRequest_Operation) bool {
+	that, ok := thatIface.(*ControlRequest_EndQuarantine)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.EndQuarantine, that.EndQuarantine; p != q {
+		if p == nil {
+			p = &Empty{}
+		}
+		if q == nil {
+			q = &Empty{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -6264,6 +6298,27 @@ func (m *ControlRequest_RotateSecret) MarshalToSizedBufferVT(dAtA []byte) (int, 
 	}
 	return len(dAtA) - i, nil
 }
+func (m *ControlRequest_EndQuarantine) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ControlRequest_EndQuarantine) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.EndQuarantine != nil {
+		size, err := m.EndQuarantine.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xca
+	}
+	return len(dAtA) - i, nil
+}
 func (m *ControlRequest_AcceptLoss) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -9426,6 +9481,18 @@ func (m *ControlRequest_RotateSecret) SizeVT() (n int) {
 	_ = l
 	if m.RotateSecret != nil {
 		l = m.RotateSecret.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *ControlRequest_EndQuarantine) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.EndQuarantine != nil {
+		l = m.EndQuarantine.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -14744,6 +14811,47 @@ func (m *ControlRequest) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Operation = &ControlRequest_RotateSecret{RotateSecret: v}
+			}
+			iNdEx = postIndex
+		case 505:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndQuarantine", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*ControlRequest_EndQuarantine); ok {
+				if err := oneof.EndQuarantine.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &Empty{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &ControlRequest_EndQuarantine{EndQuarantine: v}
 			}
 			iNdEx = postIndex
 		case 510:

@@ -87,11 +87,22 @@ func TestRecoveryWithALongLagHoldsDeletionsAndKeepsLostBytes(t *testing.T) {
 		return runJSON[admin.Status](t, o.cluster, "status").Volumes.QuarantinedBytes >= int64(len(lostContent))
 	})
 
+	requireFailure(t, "run `rangestore range resume-deletions` first", "range", "end-quarantine", "--accept-loss", "--dir", o.cluster.Directory)
+
 	o.runLastCommand("deletions_held")
 	_, err = o.client.DeleteObject(t.Context(), deletion)
 	require.NoError(t, err)
 	require.Regexp(t, `"msg":"deletions resumed".*"log":"audit"`, readLogs(t, o.cluster.Nodes))
 	waitUntil(t, "status shows no hold", func() bool { return !o.hasCheck("deletions_held") })
+
+	require.NotZero(t, runJSON[admin.Status](t, o.cluster, "status").Volumes.QuarantinedBytes)
+	require.NotZero(t, runJSON[map[string]int](t, o.cluster, "range", "end-quarantine", "--accept-loss")["range_count"])
+	require.Regexp(t, `"msg":"quarantine ended".*"log":"audit"`, readLogs(t, o.cluster.Nodes))
+	waitUntil(t, "the lost write is swept", func() bool {
+		return runJSON[admin.Status](t, o.cluster, "status").Volumes.QuarantinedBytes == 0
+	})
+	requireObject(t, o.client, "old", "old")
+	requireObject(t, o.client, "key", "new")
 }
 
 // The object ranges are current, but the volume records or the bucket records are from before their objects were written.

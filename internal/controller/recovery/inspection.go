@@ -24,6 +24,8 @@ type clusterInspection struct {
 	newestSample       *pb.TimeSample
 	// formatVersion is the highest of any object range.
 	formatVersion clusterversion.Version
+	// quarantineEndUptime is the highest of any object range.
+	quarantineEndUptime int64
 	// ranges are the object ranges in key order.
 	ranges  []inspectedRange
 	buckets map[uint64]*buckets.Copies
@@ -32,7 +34,8 @@ type clusterInspection struct {
 type inspectedRange struct {
 	span keys.Span
 	// recovery may be nil.
-	recovery *pb.RangeRecovery
+	recovery      *pb.RangeRecovery
+	hasQuarantine bool
 }
 
 func (i *clusterInspection) listRanges(isSelected func(*pb.RangeRecovery) bool) (selected []inspectedRange) {
@@ -88,7 +91,9 @@ func (r *Reconciler) inspectCluster() *clusterInspection {
 }
 
 func (i *clusterInspection) addPage(span keys.Span, page *pb.RangeInspection) {
-	i.epoch, i.ranges = max(i.epoch, page.Recovery.GetEpoch()), append(i.ranges, inspectedRange{span, page.Recovery})
+	hasQuarantine := page.QuarantineEndUptimeUs != 0 || page.Recovery != nil && !page.Recovery.IsQuarantineEnded
+	i.epoch, i.ranges = max(i.epoch, page.Recovery.GetEpoch()), append(i.ranges, inspectedRange{span, page.Recovery, hasQuarantine})
+	i.quarantineEndUptime = max(i.quarantineEndUptime, page.QuarantineEndUptimeUs)
 	i.formatVersion = max(i.formatVersion, page.FormatVersion)
 	if page.Sample.GetUptimeUs() > i.newestSample.GetUptimeUs() {
 		i.newestSample = page.Sample

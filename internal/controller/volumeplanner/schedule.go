@@ -160,7 +160,7 @@ func (p *Planner) planAction(v *volume) action {
 			return last
 		}
 	}
-	if !v.isSwept && v.getSlotsIn(conditionOnline) != 0 && isDue(v.sweepAt) {
+	if (!v.isSwept || v.quarantinedBytes > 0) && v.getSlotsIn(conditionOnline) != 0 && isDue(v.sweepAt) {
 		return action{kind: actionSweep, priority: prioritySweep}
 	}
 	if v.lacksCopies && v.isSealed && !p.awaitsAdoption(v.id) && isDue(v.widenAt) {

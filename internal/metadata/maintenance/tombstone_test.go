@@ -7,7 +7,6 @@ import (
 
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
-	"github.com/rangestore/rangestore/internal/knownissue"
 	"github.com/rangestore/rangestore/internal/objectstate/objectstatetest"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -126,7 +125,7 @@ func TestWriteAfterTheQuarantineLeavesNoMark(t *testing.T) {
 }
 
 // A recovery quarantines the writes since its commit floor, also those that were reclaimed before it.
-func TestKnownIssueReclaimedPartStaysQuarantined(t *testing.T) {
+func TestPartReclaimedBeforeARecoveryIsFreedByTheEndOfTheQuarantine(t *testing.T) {
 	runWithWorker(t, nil, func(t *testing.T, f *fixture) {
 		f.clusterVersion.Store(clusterversion.Version5)
 		uploadID, part := f.startUpload("a", healthyVolumeID)
@@ -136,7 +135,9 @@ func TestKnownIssueReclaimedPartStaysQuarantined(t *testing.T) {
 		f.recoverAndResume()
 
 		advanceTime(2 * commitFloor)
-		knownissue.RequireSymptom(t, f.getChunkState(uploadID, part) == pb.ChunkState_CHUNK_STATE_QUARANTINED,
-			"a part that was reclaimed before a recovery is quarantined")
+		require.Equal(t, pb.ChunkState_CHUNK_STATE_QUARANTINED, f.getChunkState(uploadID, part))
+		operation := &pb.Command_EndQuarantine{EndQuarantine: &pb.EndQuarantine{Epoch: recoveryEpoch}}
+		f.applyCommand("a", &pb.Command{RequiredVersion: clusterversion.Version5, Operation: operation})
+		require.Equal(t, pb.ChunkState_CHUNK_STATE_RECLAIMABLE, f.getChunkState(uploadID, part))
 	})
 }

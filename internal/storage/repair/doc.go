@@ -20,6 +20,8 @@
 //     A shard with a wrong checksum that cannot be rebuilt is deleted if an undamaged majority lacks its blob.
 //  8. Records that read errors hide may be any chunk. They are read again before each repair or drop of their member, and
 //     are discarded only if another member is complete, or a scan has found every referenced chunk without them.
+//  9. No scan proves anything about quarantined chunks. So while any range has a quarantine that may cover the volume, records
+//     and headers with read errors are discarded only if as many members as a read needs have a full history.
 //
 // A task trusts its request only for what to try, and for facts about named boots, which stay true: a
 // stale or repeated request is harmless.
@@ -68,8 +70,8 @@
 // Crashed gateways and abandoned writes leave chunks that nothing references. Once --commit-floor has passed a chunk, one
 // member's node lists all members, checks the chunks with their owner ranges in batches, and deletes the reclaimable ones. An
 // orphan is gone between one and about two commit floors after its write began. A sealed volume whose chunks are all decided is
-// marked in its record, and is swept again only after a repair or a move. An open volume that has not changed costs one request
-// per member per commit floor.
+// marked in its record, and is swept again only after a repair or a move, or once per commit floor while it has quarantined
+// chunks. An open volume that has not changed costs one request per member per commit floor.
 //
 // No single replica's records delete bytes. For sweeping, repair and garbage records, a majority of the owner range answers,
 // each replica from its own records. If any that answers disagrees, the chunk stays. A difference at one log index also logs

@@ -114,9 +114,11 @@ func (w *Worker) copyStaleShards(
 	if presentCount == 0 || presentCount < len(record.Members) {
 		keepErr = object.NewError(object.ServiceUnavailable, "keeping %d shards of volume %d on disk %x: %d of its %d recorded members answer",
 			info.ShardCount, record.Id, member.DiskId, presentCount, len(record.Members))
-	} else if info.HasUnreadRecords && !pass.isVerified &&
-		(isFormerMember(record, member.DiskId) || mayHoldUnknownChunks(record, member.DiskId) || !members.hasNoKnownDamage()) {
-		keepErr = object.NewError(object.ShardDamaged, "%s", describeUnreadRecords(w.address, member))
+	} else if info.HasUnreadRecords {
+		isSurplus := !isFormerMember(record, member.DiskId) && !mayHoldUnknownChunks(record, member.DiskId) && members.hasNoKnownDamage()
+		if err := w.checkUnreadRecords(ctx, members, member, pass.isVerified || isSurplus); err != nil {
+			keepErr = object.NewError(object.ShardDamaged, "%v", err)
+		}
 	}
 	if info.IsUnreadable || presentCount == 0 {
 		return record, keepErr

@@ -38,9 +38,8 @@ func (p *rebuildPass) checkOtherMembers(ctx context.Context, chunk *listedChunk)
 		// The repair of such a member rebuilds or skips the chunk. Any other would make the members dispute each other repeatedly.
 		isDisputed := err != nil
 		if err == nil {
-			hasEnoughShards := (disputed.intact & p.members.present).GetCount() >= int(p.record.Code.GetDataCount())
 			isDisputed = states[index] == pb.ChunkState_CHUNK_STATE_REFERENCED ||
-				states[index] == pb.ChunkState_CHUNK_STATE_QUARANTINED && hasEnoughShards && !disputed.isAbsentFromFullHistory
+				states[index] == pb.ChunkState_CHUNK_STATE_QUARANTINED && p.hasEnoughShards(disputed.intact) && !disputed.isAbsentFromFullHistory
 		}
 		if isDisputed {
 			p.incomplete |= p.findDisputedSlots(disputed)

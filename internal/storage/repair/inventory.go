@@ -151,6 +151,25 @@ func (s *memberStatusSet) openCursors() []*cursor {
 	return cursors
 }
 
+// hasCompleteCursors reports whether requiredCount of the unused cursors list a complete member. After the inventories were
+// read, a member that is still in a complete boot was in it then too.
+func (w *Worker) hasCompleteCursors(ctx context.Context, cursors []*cursor, requiredCount int) bool {
+	completeCount := 0
+	for _, c := range cursors {
+		if c == nil || !c.isComplete {
+			continue
+		}
+		c.request.Limit = 1
+		if c.fetchPage(ctx, w.options.Client) != nil || !c.isComplete {
+			continue
+		}
+		if completeCount++; completeCount >= requiredCount {
+			return true
+		}
+	}
+	return false
+}
+
 func (c *cursor) needsPage() bool { return c != nil && len(c.page.Shards) == 0 && c.page.HasMore }
 
 func (c *cursor) fetchPage(ctx context.Context, client *rpc.Client) error {

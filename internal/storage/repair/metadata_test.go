@@ -110,10 +110,25 @@ func getRangeIndex(key keys.RangeKey) uint64 {
 	return bucketID
 }
 
+// getRangeState reports the quarantine in the last range only, so that a worker has to ask all of them.
+func (m *metadata) getRangeState(key keys.RangeKey) *pb.ReferencePage {
+	if rangeIndex := getRangeIndex(key); rangeIndex < rangeCount-1 {
+		return &pb.ReferencePage{RangeEndKey: keys.GetBucketSpan(rangeIndex).End}
+	}
+	page := &pb.ReferencePage{RangeEndKey: keys.SpaceObject.GetSpan().End}
+	if m.isQuarantining {
+		page.LastQuarantinedVolumeId = volumeID
+	}
+	return page
+}
+
 func (m *metadata) Query(_ context.Context, key keys.RangeKey, query *pb.Query) (*pb.QueryResult, error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.queryCount++
+	if query.GetScanReferences() != nil {
+		return &pb.QueryResult{ReferencePage: m.getRangeState(key)}, nil
+	}
 	result := &pb.QueryResult{}
 	for _, chunk := range query.GetCheckChunks().Chunks {
 		if getRangeIndex(chunk.Owner.RangeKey) != getRangeIndex(key) {

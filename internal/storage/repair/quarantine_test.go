@@ -2,12 +2,16 @@ package repair_test
 
 import (
 	"errors"
+	"fmt"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/storage/repair"
 )
 
 func TestStaleMemberRestoresNoDeletedQuarantinedParts(t *testing.T) {
@@ -48,24 +52,79 @@ func TestQuarantinedChunkOfAFormerMemberIsCopiedBeforeItsRelease(t *testing.T) {
 	view.requireComplete(chunks...)
 }
 
-// Read errors hide the only copy of a quarantined chunk, and a scan finds every referenced chunk without it.
-func TestKnownIssueUnreadableQuarantinedChunkIsDiscarded(t *testing.T) {
-	t.Parallel()
-	c, chunks := startWithFooterOnFirstNode(t)
-	c.releaseChunk(chunks[1])
-	c.setChunkState(chunks[1], pb.ChunkState_CHUNK_STATE_QUARANTINED)
-	c.deleteShard(1, chunks[1])
-	c.deleteShard(2, chunks[1])
-	c.nodes[0].fileSystem.unreadableBytes.Store(&chunks[1].reference.WriteId)
-	c.restartAllNodes()
-	planner, stop := c.startPlanner(c)
-	c.waitUntilHealthy(planner)
-	stop()
+// quarantineDamages make the chunk unreadable on the first node: its whole record, or only its header.
+var quarantineDamages = map[string]func(*cluster, *testChunk){
+	"record": func(c *cluster, chunk *testChunk) {
+		c.nodes[0].fileSystem.unreadableBytes.Store(&chunk.reference.WriteId)
+	},
+	"header": func(c *cluster, chunk *testChunk) { c.failHeaderReads(0, chunk) },
+}
 
-	c.nodes[0].fileSystem.unreadableBytes.Store(nil)
-	for index := range c.nodes {
-		c.repairSlotUntilSuccess(index, index)
-		require.Equal(t, 2, c.countShards(index))
+// quarantineLastCopy leaves chunk, without a reference, on the first node only.
+func (c *cluster) quarantineLastCopy(chunk *testChunk, otherIndexes ...int) {
+	c.runLocked(func() { c.isQuarantining = true })
+	c.releaseChunk(chunk)
+	for _, index := range otherIndexes {
+		c.deleteShard(index, chunk)
 	}
-	c.requireComplete(chunks[0], chunks[2])
+}
+
+// Read errors hide the only copy of a quarantined chunk, and a scan finds every referenced chunk without it.
+func TestUnreadableQuarantinedChunkIsKeptUntilItsQuarantineEnds(t *testing.T) {
+	t.Parallel()
+	for name, addDamage := range quarantineDamages {
+		for _, isErrorPermanent := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s/permanent=%t", name, isErrorPermanent), func(t *testing.T) {
+				t.Parallel()
+				c, chunks := startWithFooterOnFirstNode(t)
+				c.quarantineLastCopy(chunks[1], 1, 2)
+				addDamage(c, chunks[1])
+				c.restartAllNodes()
+				planner, _ := c.startPlanner(c)
+				c.waitForCause(planner, "rangestore range end-quarantine")
+				requireDegraded(t, planner)
+
+				if isErrorPermanent {
+					c.runLocked(func() { c.isQuarantining = false })
+					chunks = slices.Delete(chunks, 1, 2)
+				} else {
+					c.nodes[0].fileSystem.unreadableBytes.Store(nil)
+				}
+				c.waitUntilHealthy(planner)
+				for index := range c.nodes {
+					c.waitUntil("the members agree", func() bool { return c.countShards(index) == len(chunks) })
+				}
+				c.requireComplete(chunks...)
+			})
+		}
+	}
+}
+
+func TestFormerMemberWithAnUnreadableQuarantinedChunkIsKept(t *testing.T) {
+	t.Parallel()
+	for name, addDamage := range quarantineDamages {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, chunks := startWithFooterOnFirstOfNodes(t, 4)
+			c.requireRepair(0, 3)
+			c.quarantineLastCopy(chunks[1], 1, 2, 3)
+			addDamage(c, chunks[1])
+			c.restartAllNodes()
+			releaseMember := func() error {
+				request := &pb.StaleMemberRequest{DiskId: c.nodes[0].diskID, VolumeId: volumeID,
+					Action: pb.StaleMemberAction_STALE_MEMBER_ACTION_RELEASE, Generation: c.getRecord().Generation}
+				_, err := repair.DropStaleMember.Call(t.Context(), c.client, c.nodes[0].address, request)
+				return err
+			}
+			c.waitUntil("the release names the quarantine", func() bool {
+				err := releaseMember()
+				require.Error(t, err)
+				return strings.Contains(err.Error(), "rangestore range end-quarantine")
+			})
+
+			c.nodes[0].fileSystem.unreadableBytes.Store(nil)
+			c.waitUntil("the member is released", func() bool { return releaseMember() == nil })
+			c.requireComplete(chunks...)
+		})
+	}
 }

@@ -21,7 +21,11 @@ import (
 // startWithFooterOnFirstNode returns chunks in ID order. The write ID of each is in its header and in the index page of the first
 // node. That of the first chunk is in the footer record too.
 func startWithFooterOnFirstNode(t *testing.T) (*cluster, []*testChunk) {
-	c := newCluster(t, 3)
+	return startWithFooterOnFirstOfNodes(t, 3)
+}
+
+func startWithFooterOnFirstOfNodes(t *testing.T, nodeCount int) (*cluster, []*testChunk) {
+	c := newCluster(t, nodeCount)
 	c.openVolume(1, 2)
 	chunks := c.storeChunks(3, 16*smallSize)
 	slices.SortFunc(chunks, func(left, right *testChunk) int {
@@ -162,10 +166,12 @@ func TestSkippedChunkThatReadErrorsHideLaterIsKept(t *testing.T) {
 	}
 }
 
-// A refused discard is no skipped chunk, which would keep the member damaged as long as the errors last.
+// A refused discard is no skipped chunk, which would keep the member damaged as long as the errors last. A member with a full
+// history has every quarantined chunk too.
 func TestUnreadRecordIsDiscardedOnceACompleteMemberAnswers(t *testing.T) {
 	t.Parallel()
 	c, chunks := startWithFooterOnFirstNode(t)
+	c.runLocked(func() { c.isQuarantining = true })
 	for index := range c.nodes {
 		c.deleteShard(index, chunks[1])
 	}

@@ -119,8 +119,12 @@ func (p *rebuildPass) listMissingChunks(ctx context.Context, rebuild func(*liste
 }
 
 func (p *rebuildPass) canRebuildFrom(holders slotset.Set) bool {
-	holders &= p.members.present
-	return holders.HasSlot(p.slot) || holders.GetCount() >= int(p.record.Code.GetDataCount())
+	return (holders & p.members.present).HasSlot(p.slot) || p.hasEnoughShards(holders)
+}
+
+// hasEnoughShards reports whether the present members among holders suffice for a read.
+func (p *rebuildPass) hasEnoughShards(holders slotset.Set) bool {
+	return (holders & p.members.present).GetCount() >= int(p.record.Code.GetDataCount())
 }
 
 // rebuildChunks writes the shards of chunks to the target.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/rangestore/rangestore/internal/object"
@@ -152,30 +151,20 @@ func (r *memberRepair) isTargetVerified(ctx context.Context) bool {
 	return err == nil && info.InventoryDigest == *r.request.VerifiedDigest
 }
 
-// hasCompleteMembers reports whether requiredCount present members are known to be complete. After the inventories were
-// read, a member that is still in a complete boot was in it then too.
+// hasCompleteMembers reports whether requiredCount present members are known to be complete.
 func (r *memberRepair) hasCompleteMembers(ctx context.Context, requiredCount int) bool {
-	completeCount := 0
-	for slot, c := range r.openCursors() {
-		if c == nil || r.incomplete.HasSlot(slot) || !c.isComplete {
-			continue
-		}
-		c.request.Limit = 1
-		if c.fetchPage(ctx, r.options.Client) == nil && c.isComplete {
-			completeCount++
-		}
-		if completeCount == requiredCount {
-			return true
-		}
+	cursors := r.openCursors()
+	for slot := range r.incomplete.ListSlots() {
+		cursors[slot] = nil
 	}
-	return false
+	return r.hasCompleteCursors(ctx, cursors, requiredCount)
 }
 
-// mayDiscardUnreadRecords reports whether every chunk that the target could hide is known to be on requiredCount members,
-// or to be unreferenced.
-func (r *memberRepair) mayDiscardUnreadRecords(ctx context.Context, requiredCount int) bool {
-	return r.isTargetVerified(ctx) ||
-		!mayHoldUnknownChunks(r.record, r.target.DiskId) && r.hasCompleteMembers(ctx, requiredCount)
+// checkUnreadTarget returns nil if every chunk that the target could hide is known to be on requiredCount members,
+// or to be neither referenced nor quarantined.
+func (r *memberRepair) checkUnreadTarget(ctx context.Context, requiredCount int) error {
+	return r.checkUnreadRecords(ctx, r.members, r.target, r.isTargetVerified(ctx) ||
+		!mayHoldUnknownChunks(r.record, r.target.DiskId) && r.hasCompleteMembers(ctx, requiredCount))
 }
 
 // hasSources reports whether the present members can supply the needed shards of the slot.
@@ -204,8 +193,10 @@ func (r *memberRepair) completeTarget(ctx context.Context) error {
 	}
 	r.skippedCause = pass.describeSkippedChunks()
 	// One complete member lists every needed chunk, so the pass has rebuilt or skipped each.
-	if info.HasUnreadRecords && !r.mayDiscardUnreadRecords(ctx, 1) {
-		r.skippedCause = describeUnreadRecords(r.address, r.target)
+	if info.HasUnreadRecords {
+		if err := r.checkUnreadTarget(ctx, 1); err != nil {
+			r.skippedCause = err.Error()
+		}
 	}
 	if !r.hasSources() && !r.hasFormerShards && (r.skippedCause != "" || pass.hasOmittedChunk && r.request.ReliesOnScan) {
 		return object.NewError(object.ShardDamaged, "%s", cmp.Or(r.skippedCause, "a chunk with too few shards may still be committed"))
@@ -247,11 +238,6 @@ func (r *memberRepair) recheckUnreadRecords(ctx context.Context, offline slotset
 	}
 	r.members = r.collectMemberStatuses(ctx, r.record, offline, rpc.SealMember)
 	return r.completeTarget(ctx)
-}
-
-func describeUnreadRecords(address string, member *pb.MemberID) string {
-	return fmt.Sprintf("the member of volume %d on disk %016x of %s has unreadable records, which may be the last copy of a chunk; "+
-		"if the read errors are permanent, replace that disk", member.VolumeId, member.DiskId, address)
 }
 
 // changeRecord makes the target the slot's member, and has the volume swept again: a repair can copy a
@@ -343,9 +329,13 @@ func (r *memberRepair) dropOtherSlot(ctx context.Context, info *pb.MemberInfo) (
 			return err
 		}
 	}
-	dataCount := int(r.record.Code.GetDataCount())
-	if info.HasUnreadRecords && (r.record.HasSkippedChunks || !r.mayDiscardUnreadRecords(ctx, dataCount)) {
-		return object.NewError(object.InternalError, "%s", describeUnreadRecords(r.address, r.target))
+	if info.HasUnreadRecords {
+		if r.record.HasSkippedChunks {
+			return object.NewError(object.InternalError, "%s", describeUnreadRecords(r.address, r.target))
+		}
+		if err := r.checkUnreadTarget(ctx, int(r.record.Code.GetDataCount())); err != nil {
+			return object.NewError(object.InternalError, "%v", err)
+		}
 	}
 	r.record, err = r.fenceAndDrop(ctx, r.record, r.target)
 	return err

@@ -3,6 +3,7 @@ package repair
 import (
 	"context"
 	"errors"
+	"sync"
 
 	"github.com/rangestore/rangestore/internal/buffer"
 	"github.com/rangestore/rangestore/internal/object"
@@ -70,6 +71,7 @@ func (p *restorePass) getRequiredCount() int {
 func (p *restorePass) restoreAll(ctx context.Context) error {
 	var missing []*listedChunk
 	requiredCount := p.getRequiredCount()
+	checkQuarantine := sync.OnceValue(func() error { return p.checkQuarantine(ctx, p.members) })
 	for {
 		chunk, err := p.readNextChunk(ctx, p.cursors)
 		switch {
@@ -80,7 +82,11 @@ func (p *restorePass) restoreAll(ctx context.Context) error {
 		case !chunk.present.HasSlot(p.staleIndex) || (chunk.intact&p.members.present).GetCount() >= requiredCount:
 		case chunk.hasHeader():
 			missing = append(missing, chunk)
-		case chunk.isUnacknowledged, p.isVerified:
+		case chunk.isUnacknowledged:
+		case p.isVerified:
+			if chunk.hasReadError && checkQuarantine() != nil {
+				p.keepMember(chunk, "has no readable header and may be quarantined", checkQuarantine())
+			}
 		case p.members.record.HasSkippedChunks && !p.isRepairTarget, chunk.hasReadError:
 			p.keepMember(chunk, "may be referenced", errors.New("its header is unreadable"))
 		}

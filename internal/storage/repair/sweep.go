@@ -46,9 +46,10 @@ func (w *Worker) sweepVolume(ctx context.Context, request *pb.SweepVolumeRequest
 		return w.retireIfEmpty(ctx, members)
 	}
 	result := &pb.VolumeTaskResult{Volume: record, MemberSize: members.getMemberSize()}
-	pass := sweepPass{quarantinedBytes: request.QuarantinedBytes}
+	var pass sweepPass
 	digest := members.combineDigests()
-	if !record.IsSwept && digest != request.CheckedDigest {
+	// A quarantine can end without a change of the record or of the inventories.
+	if !record.IsSwept && digest != request.CheckedDigest || record.QuarantinedBytes > 0 || request.QuarantinedBytes > 0 {
 		if pass, err = w.runSweepPass(ctx, members, floor); err != nil {
 			return nil, err
 		}
@@ -64,7 +65,8 @@ func (w *Worker) sweepVolume(ctx context.Context, request *pb.SweepVolumeRequest
 		delay = min(pass.nextDueDelay, delay) + delay/4
 	}
 	result.NextSweepDelayUs = max(delay, minSweepDelay, sweepIdleFactor*time.Since(startTime)).Microseconds()
-	if record.IsSealed && !record.IsSwept && !pass.hasUndecided && members.lost|members.unreachable == 0 {
+	isRecordOutdated := !record.IsSwept || record.QuarantinedBytes != pass.quarantinedBytes
+	if record.IsSealed && isRecordOutdated && !pass.hasUndecided && members.lost|members.unreachable == 0 {
 		// A repair that adds shards raises the generation, so this fails if one has begun since the listing.
 		markSwept := func(updated *pb.Volume) {
 			updated.IsSwept, updated.QuarantinedBytes = true, pass.quarantinedBytes

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/rangestore/rangestore/internal/buffer"
 	"github.com/rangestore/rangestore/internal/keys"
@@ -17,10 +18,13 @@ import (
 func (p *rebuildPass) resolveUnrebuildable(ctx context.Context) error {
 	var owned, garbage []*listedChunk
 	isVerified := len(p.unrebuildable) > 0 && p.isTargetVerified(ctx)
+	checkQuarantine := sync.OnceValue(func() error { return p.checkQuarantine(ctx, p.members) })
 	for _, chunk := range p.unrebuildable {
 		switch {
 		case chunk.hasHeader():
 			owned = append(owned, chunk)
+		case isVerified && chunk.hasReadError && !chunk.isUnacknowledged && checkQuarantine() != nil:
+			p.skipChunk(chunk, fmt.Sprintf("has no readable header, and may be quarantined: %v", checkQuarantine()))
 		case chunk.isUnacknowledged || isVerified || !chunk.hasReadError && p.isPartialBlob(chunk):
 			garbage = append(garbage, chunk)
 		default:
@@ -47,6 +51,9 @@ func (p *rebuildPass) resolveUnrebuildable(ctx context.Context) error {
 			if readErr, err := p.rebuildChunk(ctx, chunk, chunk.present); err != nil {
 				return err
 			} else if readErr == nil {
+				if state == pb.ChunkState_CHUNK_STATE_QUARANTINED && !chunk.isAbsentFromFullHistory && p.hasEnoughShards(chunk.present) {
+					p.incomplete |= p.findDisputedSlots(chunk) // checkOtherMembers has taken the chunk for unreadable.
+				}
 				continue
 			}
 		}
@@ -83,7 +90,8 @@ func (p *rebuildPass) explainNeed(chunk *listedChunk, state pb.ChunkState, check
 	case state == pb.ChunkState_CHUNK_STATE_REFERENCED:
 		return "is referenced"
 	case state == pb.ChunkState_CHUNK_STATE_QUARANTINED:
-		return fmt.Sprintf("is quarantined; if the read errors on disk %016x of %s are permanent, replace that disk", p.target.DiskId, p.address)
+		return fmt.Sprintf("is quarantined; if the read errors on disk %016x of %s are permanent, replace that disk "+
+			"or run `rangestore range end-quarantine`", p.target.DiskId, p.address)
 	case p.isInPlace() && chunk.present.HasSlot(p.targetIndex) && checkErr == nil:
 		return "is unreferenced, but its damaged shard stays until it is reclaimable"
 	case chunk.isUnacknowledged:
