@@ -212,6 +212,8 @@ func (c *testCluster) PutVolume(_ context.Context, record *pb.Volume) error {
 	return nil
 }
 
+func (*testCluster) FindLastVolumeID(context.Context) (uint64, error) { return 0, nil }
+
 func (c *testCluster) ScanVolumes(_ context.Context, _ uint64, visit func(*pb.Volume)) error {
 	c.mutex.Lock()
 	records := slices.Collect(maps.Values(c.records))

@@ -2,6 +2,7 @@ package metadataclient
 
 import (
 	"context"
+	"math"
 
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
@@ -60,4 +61,41 @@ func scanVolumes(ctx context.Context, querySystem systemReader, firstVolumeID ui
 		}
 	}
 	return nil
+}
+
+// FindLastVolumeID returns the highest ID among the records of object volumes, or 0. It needs two queries per bit of the result.
+func (c *Client) FindLastVolumeID(ctx context.Context) (uint64, error) {
+	return findLastVolumeID(ctx, c.QuerySystem)
+}
+
+func findLastVolumeID(ctx context.Context, querySystem systemReader) (lastID uint64, _ error) {
+	// No object volume has an ID from endID.
+	for endID := uint64(object.FirstArchiveVolumeID); lastID+1 < endID; {
+		probedID := min(2*lastID+1, lastID+(endID-lastID)/2)
+		foundID, err := findNextVolumeID(ctx, querySystem, probedID)
+		if err != nil {
+			return 0, err
+		}
+		if foundID < endID {
+			lastID = foundID
+		} else {
+			endID = probedID
+		}
+	}
+	return lastID, nil
+}
+
+// findNextVolumeID returns the lowest ID from firstID that has a record, or math.MaxUint64.
+func findNextVolumeID(ctx context.Context, querySystem systemReader, firstID uint64) (uint64, error) {
+	for key := keys.MakeVolumeKey(firstID); key.GetSpace() == keys.SpaceVolume; {
+		result, err := querySystem(ctx, key, &pb.SystemQuery{Operation: &pb.SystemQuery_ScanVolumes{ScanVolumes: 1}})
+		if err != nil {
+			return 0, err
+		}
+		if len(result.Volumes) > 0 {
+			return result.Volumes[0].Id, nil
+		}
+		key = result.RangeEndKey
+	}
+	return math.MaxUint64, nil
 }

@@ -3,15 +3,12 @@ package volumeplanner
 import (
 	"cmp"
 	"context"
-	"errors"
+	"maps"
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
-	"github.com/rangestore/rangestore/internal/slotset"
 )
 
 const (
@@ -21,6 +18,10 @@ const (
 	// minCodedNodeCount is the number of live nodes from which coded volumes open.
 	minCodedNodeCount = 8
 	maxOpeningCount   = 256
+	// maxOpeningStepCount bounds the volumes of one pool that are placed in one hold of the mutex.
+	maxOpeningStepCount = 16
+	// maxCheckCount is the number of open volumes that one tick checks.
+	maxCheckCount = 512
 	// suspensionTime keeps new members off a disk that has failed to create or rebuild one.
 	suspensionTime = 2 * time.Second
 	// openReportTimeout is how long a member of an open volume may be absent from its disk's reports.
@@ -49,13 +50,18 @@ const (
 	poolCount = poolArchive + poolReencoding
 )
 
+// allocator opens volumes, hands them to gateways, and closes them. It leaves their sealing to the scheduler.
 type allocator struct {
+	*state
+	*runner
+
 	openVolumes map[uint64]*openVolume
 	// pools hold the volumes that gateways may get, including those still opening, in position order.
-	pools        [poolCount][]*openVolume
-	nextVolumeID uint64
-	openingCount int
-	isPoolStale  bool
+	pools [poolCount][]*openVolume
+	// uncheckedVolumes are the open volumes that checkOpenVolumes has yet to visit in its current round.
+	uncheckedVolumes []*openVolume
+	openingCount     int
+	isPoolStale      bool
 	// hasArchiveWriters means that archive volumes were requested in this term.
 	hasArchiveWriters bool
 	// openErr is the error of the last attempt to open a volume.
@@ -64,6 +70,13 @@ type allocator struct {
 	poolChanged chan struct{}
 	// lacksVolumeSince has, by gateway name, the first of the consecutive requests that got no full volume.
 	lacksVolumeSince map[string]time.Duration
+}
+
+func newAllocator(state *state, runner *runner) *allocator {
+	return &allocator{
+		state: state, runner: runner, openVolumes: map[uint64]*openVolume{}, isPoolStale: true,
+		poolChanged: make(chan struct{}), lacksVolumeSince: map[string]time.Duration{},
+	}
 }
 
 type openVolume struct {
@@ -99,23 +112,40 @@ func findPosition(pool []*openVolume, position uint64) int {
 	return index
 }
 
-func (p *Planner) addOpenVolume(id uint64, kind poolKind, disks []*disk) *openVolume {
-	open := &openVolume{id: id, kind: kind, disks: disks, openedAt: p.now, confirmedAt: p.now, neededUntil: p.now + time.Second}
-	p.openVolumes[id] = open
-	p.pools[kind] = slices.Insert(p.pools[kind], findPosition(p.pools[kind], open.getPosition()), open)
+func (a *allocator) addOpenVolume(id uint64, kind poolKind, disks []*disk) *openVolume {
+	open := &openVolume{id: id, kind: kind, disks: disks, openedAt: a.now, confirmedAt: a.now, neededUntil: a.now + time.Second}
+	a.openVolumes[id] = open
+	a.pools[kind] = slices.Insert(a.pools[kind], findPosition(a.pools[kind], open.getPosition()), open)
 	for _, d := range disks {
+		d.openVolumes = append(d.openVolumes, open)
 		d.poolMemberCount[kind]++
 		d.node.poolVolumes[kind] = append(d.node.poolVolumes[kind], open)
 	}
 	return open
 }
 
+// hasOpenRecord reports whether the record of a volume is unsealed and names d.
+func (d *disk) hasOpenRecord(volumeID uint64) bool {
+	return slices.ContainsFunc(d.openVolumes, func(open *openVolume) bool { return open.id == volumeID && open.record != nil })
+}
+
+// applyRecord is state.updateVolume, and keeps the pools in step. The caller has the returned volume evaluated.
+func (a *allocator) applyRecord(record *pb.Volume) *volume {
+	v, isChanged := a.updateVolume(record)
+	if open := a.openVolumes[v.id]; isChanged && v.isSealed {
+		a.removeOpenVolume(v.id)
+	} else if isChanged && (open == nil || open.record == nil) {
+		a.adoptOpenVolume(v, record)
+	}
+	return v
+}
+
 // adoptOpenVolume makes an unsealed record available to gateways, whoever created it.
-func (p *Planner) adoptOpenVolume(v *volume, record *pb.Volume) {
+func (a *allocator) adoptOpenVolume(v *volume, record *pb.Volume) {
 	disks := slices.DeleteFunc(slices.Clone(v.disks), func(d *disk) bool { return d == nil })
-	open := p.openVolumes[v.id]
+	open := a.openVolumes[v.id]
 	if open == nil || !slices.Equal(open.disks, disks) {
-		p.removeOpenVolume(v.id)
+		a.removeOpenVolume(v.id)
 		kind := poolReplicated
 		switch {
 		case v.reencodingUptime != 0:
@@ -128,48 +158,78 @@ func (p *Planner) adoptOpenVolume(v *volume, record *pb.Volume) {
 		if object.IsArchiveVolume(v.id) {
 			kind += poolArchive
 		}
-		open = p.addOpenVolume(v.id, kind, disks)
+		open = a.addOpenVolume(v.id, kind, disks)
 	}
-	open.record, open.confirmedAt = record, p.now
+	open.record, open.confirmedAt = record, a.now
 }
 
 // closeVolume stops handing out an open volume, and has it sealed after delay.
-func (p *Planner) closeVolume(id uint64, delay time.Duration) {
-	open := p.openVolumes[id]
-	if open == nil || open.isClosing && open.sealAt <= p.now+delay {
+func (a *allocator) closeVolume(id uint64, delay time.Duration) {
+	open := a.openVolumes[id]
+	if open == nil || open.isClosing && open.sealAt <= a.now+delay {
 		return
 	}
 	if !open.isClosing {
 		isThis := func(other *openVolume) bool { return other == open }
-		p.pools[open.kind] = slices.DeleteFunc(p.pools[open.kind], isThis)
+		index := findPosition(a.pools[open.kind], open.getPosition())
+		a.pools[open.kind] = slices.Delete(a.pools[open.kind], index, index+1)
 		for _, d := range open.disks {
 			d.poolMemberCount[open.kind]--
 			d.node.poolVolumes[open.kind] = slices.DeleteFunc(d.node.poolVolumes[open.kind], isThis)
 		}
 	}
-	open.isClosing, open.sealAt, p.isPoolStale = true, p.now+delay, true
+	open.isClosing, open.sealAt, a.isPoolStale = true, a.now+delay, true
 	if open.record != nil {
-		p.evaluateVolume(p.volumes[id])
+		a.backlog.addVolume(a.volumes.getVolume(id))
 	}
-	p.wakeLoop()
+	a.wakeLoop()
 }
 
-func (p *Planner) removeOpenVolume(id uint64) {
-	p.closeVolume(id, 0)
-	delete(p.openVolumes, id)
+func (a *allocator) removeOpenVolume(id uint64) {
+	if open := a.openVolumes[id]; open != nil {
+		a.closeVolume(id, 0)
+		delete(a.openVolumes, id)
+		for _, d := range open.disks {
+			d.openVolumes = slices.DeleteFunc(d.openVolumes, func(other *openVolume) bool { return other == open })
+		}
+	}
 }
 
-// checkOpenVolumes closes the volumes that should take no more writes.
-func (p *Planner) checkOpenVolumes() {
-	objectNodes, archiveNodes := p.listWritableNodes(nil), p.listPoolNodes(poolArchive, nil)
+// handleDiskChange closes the volumes that can no longer take writes.
+func (a *allocator) handleDiskChange(change diskChange) {
+	for _, open := range change.disk.openVolumes {
+		if change.isRestart && open.record != nil || a.isMemberBroken(open, change.disk) {
+			a.closeVolume(open.id, 0)
+		}
+	}
+}
+
+func (a *allocator) isMemberBroken(open *openVolume, d *disk) bool {
+	layout := open.kind.getLayout()
+	return d.isDraining && layout != poolReduced ||
+		d.condition != conditionUnknown && (!d.isReachable() || a.isDiskFull(open.kind, d) || layout == poolCoded && !d.isActive())
+}
+
+// checkOpenVolumes closes those of the next maxCheckCount volumes that should take no more writes. The failure of a disk
+// does not wait for it; see handleDiskChange.
+func (a *allocator) checkOpenVolumes() {
+	if a.isPoolStale = true; len(a.uncheckedVolumes) == 0 {
+		a.uncheckedVolumes = slices.AppendSeq(make([]*openVolume, 0, len(a.openVolumes)), maps.Values(a.openVolumes))
+	}
+	checked := a.uncheckedVolumes[:min(len(a.uncheckedVolumes), maxCheckCount)]
+	a.uncheckedVolumes = a.uncheckedVolumes[len(checked):]
+	objectNodes, archiveNodes := a.listWritableNodes(nil), a.listPoolNodes(poolArchive, nil)
 	var canReplace [poolCount]bool
 	var domainLimits [poolCount]int
 	for _, kind := range []poolKind{poolReplicated, poolCoded, poolArchive + poolReplicated, poolArchive + poolCoded} {
-		poolCandidates := p.listPoolCandidates(kind, nil)
-		canReplace[kind], domainLimits[kind] = p.canOpen(kind, poolCandidates), p.getDomainLimit(kind, poolCandidates)
+		poolCandidates := a.listPoolCandidates(kind, nil)
+		canReplace[kind], domainLimits[kind] = a.canOpen(kind, poolCandidates), a.getDomainLimit(kind, poolCandidates)
 	}
-	for id, open := range p.openVolumes {
-		layout, candidates := open.kind.getLayout(), objectNodes
+	for _, open := range checked {
+		id, layout, candidates := open.id, open.kind.getLayout(), objectNodes
+		if a.openVolumes[id] != open {
+			continue
+		}
 		if open.kind.isArchive() {
 			candidates = archiveNodes
 		}
@@ -177,50 +237,48 @@ func (p *Planner) checkOpenVolumes() {
 		isBroken, isConfirmed, drainingCount := false, true, 0
 		for _, d := range open.disks {
 			drainingCount += convertBool(d.isDraining)
-			if d.condition != conditionUnknown {
-				isBroken = isBroken || !d.isReachable() || p.isDiskFull(open.kind, d) || layout == poolCoded && !d.isActive()
-				if open.record != nil && !slices.Contains(d.report.GetOpenVolumeIds(), id) {
-					isBroken, isConfirmed = isBroken || d.node.reportedAt-open.confirmedAt > openReportTimeout, false
-				}
+			isBroken = isBroken || a.isMemberBroken(open, d)
+			if d.condition != conditionUnknown && open.record != nil && !slices.Contains(d.report.GetOpenVolumeIds(), id) {
+				isBroken, isConfirmed = isBroken || d.node.reportedAt-open.confirmedAt > openReportTimeout, false
 			}
 		}
 		if isConfirmed {
-			open.confirmedAt = p.now
+			open.confirmedAt = a.now
 		}
 		switch {
-		case isBroken, drainingCount > 0 && layout != poolReduced:
-			p.closeVolume(id, 0)
+		case isBroken:
+			a.closeVolume(id, 0)
 		case open.record == nil || open.isClosing || open.afterOpening != nil:
 		case open.kind == poolReencoding:
-			p.closeVolume(id, 0)
-		case layout != poolCoded && len(open.record.Members) < p.redundancy.copyCount:
-			p.closeVolume(id, 0) // Sealing adds the missing slots.
-		case layout == poolReduced && len(candidates) > len(open.disks)-drainingCount && p.now > open.neededUntil:
-			p.closeVolume(id, retirementDelay)
-		case layout == poolCoded && !p.redundancy.matchesCode(open.record.Code):
-			p.closeVolume(id, retirementDelay)
+			a.closeVolume(id, 0)
+		case layout != poolCoded && len(open.record.Members) < a.redundancy.copyCount:
+			a.closeVolume(id, 0) // Sealing adds the missing slots.
+		case layout == poolReduced && len(candidates) > len(open.disks)-drainingCount && a.now > open.neededUntil:
+			a.closeVolume(id, retirementDelay)
+		case layout == poolCoded && !a.redundancy.matchesCode(open.record.Code):
+			a.closeVolume(id, retirementDelay)
 		case layout != poolReduced && hasBetterPlacement(open.disks, candidates, domainLimits[open.kind]):
-			p.closeVolume(id, 0)
-		case canReplace[open.kind] && !open.kind.isArchive() && p.now-open.openedAt >= minRotationAge:
-			p.checkRotation(open)
+			a.closeVolume(id, 0)
+		case canReplace[open.kind] && !open.kind.isArchive() && a.now-open.openedAt >= minRotationAge:
+			a.checkRotation(open)
 		}
 	}
 }
 
 // checkRotation retires a volume that has grown large relative to its disk. The growth of the disk
 // bounds that of the member, so the member's size is requested only when it may be over the limit.
-func (p *Planner) checkRotation(open *openVolume) {
-	v, d := p.volumes[open.id], open.disks[0]
+func (a *allocator) checkRotation(open *openVolume) {
+	v, d := a.volumes.getVolume(open.id), open.disks[0]
 	diskSize := d.report.GetStoredBytes()
 	limit := max(minRotationSize, diskSize/rotationDivisor)
 	open.measuredDiskSize = min(open.measuredDiskSize, diskSize)
 	if v.memberSize >= limit {
-		p.closeVolume(v.id, retirementDelay)
+		a.closeVolume(v.id, retirementDelay)
 	} else if diskSize-open.measuredDiskSize >= max(limit-v.memberSize, limit/4) {
 		open.measuredDiskSize = diskSize
-		p.startTask(func(ctx context.Context) func() {
+		a.startTask(func(ctx context.Context) func() {
 			request := &pb.ListMembersRequest{DiskId: d.id, FirstVolumeId: open.id, Limit: 1}
-			page, _ := p.storage.ListMembers(ctx, d.node.address, request) // More growth repeats the request.
+			page, _ := a.storage.ListMembers(ctx, d.node.address, request) // More growth repeats the request.
 			return func() {
 				if members := page.GetMembers(); len(members) > 0 && members[0].VolumeId == v.id {
 					v.memberSize = members[0].StoredBytes
@@ -228,205 +286,4 @@ func (p *Planner) checkRotation(open *openVolume) {
 			}
 		})
 	}
-}
-
-// getShape returns the data shards and the least number of members of a new volume of a pool.
-func (p *Planner) getShape(kind poolKind) (dataCount, memberCount int) {
-	switch kind.getLayout() {
-	case poolCoded, poolReencoding:
-		return p.redundancy.dataCount, p.redundancy.dataCount + p.redundancy.parityCount
-	case poolReduced:
-		return 1, minCopyCount
-	default:
-		return 1, p.redundancy.copyCount
-	}
-}
-
-// listPoolCandidates returns the nodes on which a volume of a pool may open. Coded volumes use only
-// active nodes, since a narrower code or copies are as safe.
-func (p *Planner) listPoolCandidates(kind poolKind, excluded map[*node]bool) []*node {
-	if kind.getLayout() == poolCoded {
-		return filterNodes(p.listPoolNodes(kind, excluded), (*node).isActive)
-	}
-	return p.listPoolNodes(kind, excluded)
-}
-
-func (p *Planner) countNodes(expected condition) (nodeCount int) {
-	for _, n := range p.nodeList {
-		if n.condition == expected && n.state != pb.NodeState_NODE_STATE_DECOMMISSIONED {
-			nodeCount++
-		}
-	}
-	return nodeCount
-}
-
-func (p *Planner) canOpen(kind poolKind, candidates []*node) bool {
-	dataCount, memberCount := p.getShape(kind)
-	if kind.getLayout() == poolCoded && (!p.isCodingEnabled() ||
-		p.eligibleCounts.CanPlace(memberCount, memberCount-dataCount) && p.getDomainLimit(kind, candidates) == noDomainLimit) {
-		return false
-	}
-	return len(candidates) >= memberCount && p.openingCount < maxOpeningCount
-}
-
-// getPoolTarget returns the pool size that gives a node as many open members as there are copies,
-// so that each node is the home of a replicated volume, or 1.5 per disk if that is more.
-// If every volume must use every node, more than one member per disk would gain nothing.
-func (p *Planner) getPoolTarget(kind poolKind, candidates []*node) int {
-	if kind.isArchive() {
-		return 1 + len(candidates)/nodesPerArchiveVolume
-	}
-	_, memberCount := p.getShape(kind)
-	totalCount, copyCount := 0, p.redundancy.copyCount
-	candidates = filterNodes(candidates, (*node).isActive)
-	for _, n := range candidates {
-		diskCount := 0
-		for _, d := range n.disks {
-			if d.canTakeMember(p.now) {
-				diskCount++
-			}
-		}
-		if len(candidates) > memberCount {
-			diskCount = max(copyCount, diskCount*3/2)
-		}
-		totalCount += diskCount
-	}
-	return max(1, (totalCount+memberCount-1)/max(memberCount, 1))
-}
-
-// fillPools opens volumes until each pool has its target size, has a member on every active node,
-// and has for every node a volume without it, unless such a volume would be placed worse. Archive pools stay small: they need
-// no member on every node, and only the replicated one must survive the failure of a node.
-func (p *Planner) fillPools() {
-	p.isPoolStale = false
-	for _, kind := range p.listFilledPools() {
-		candidates := p.listPoolCandidates(kind, nil)
-		target := p.getPoolTarget(kind, candidates)
-		for p.canOpen(kind, candidates) {
-			var unused *node
-			for _, n := range candidates {
-				if !kind.isArchive() && n.isActive() && len(n.poolVolumes[kind]) == 0 {
-					unused = n
-				}
-			}
-			remaining := candidates
-			if kind != poolArchive+poolCoded {
-				remaining = p.omitUbiquitousNodes(kind, candidates)
-			}
-			if unused == nil && len(remaining) == len(candidates) && len(p.pools[kind]) >= target {
-				break
-			}
-			p.startOpening(kind, p.chooseMembers(kind, remaining, unused))
-		}
-		p.replaceSlowVolumes(kind, candidates)
-	}
-}
-
-// omitUbiquitousNodes returns candidates without the nodes that every volume of a pool uses, as far as
-// the other active nodes allow an equally good placement.
-func (p *Planner) omitUbiquitousNodes(kind poolKind, candidates []*node) []*node {
-	_, memberCount := p.getShape(kind)
-	remaining := candidates
-	for _, omitted := range candidates {
-		if count := len(omitted.poolVolumes[kind]); count == 0 || count < len(p.pools[kind]) {
-			continue
-		}
-		others := filterNodes(remaining, func(n *node) bool { return n != omitted })
-		if countByDomain(others, (*node).isActive).CanPlace(memberCount, p.getDomainLimit(kind, candidates)) {
-			remaining = others
-		}
-	}
-	return remaining
-}
-
-// startOpening creates the members of a new volume and then its record. If either step fails, the
-// ID is skipped, and the members that exist become stale members.
-func (p *Planner) startOpening(kind poolKind, disks []*disk) {
-	p.startOpeningWithUptime(kind, disks, 0)
-}
-
-// startOpeningWithUptime is startOpening with a value for pb.Volume.ReencodingUptimeUs.
-func (p *Planner) startOpeningWithUptime(kind poolKind, disks []*disk, reencodingUptime int64) *openVolume {
-	dataCount, slotCount := p.getShape(kind)
-	if kind.getLayout() == poolReduced {
-		slotCount = p.redundancy.copyCount
-	}
-	open := p.addOpenVolume(p.allocateVolumeID(kind, dataCount, slotCount), kind, disks)
-	p.openingCount++
-	record := makeRecord(open.id, 1, dataCount, slotCount, disks)
-	record.ReencodingUptimeUs = reencodingUptime
-	bootIDs := getBootIDs(disks)
-	p.startTask(func(ctx context.Context) func() {
-		var group errgroup.Group
-		memberErrors := make([]error, len(disks))
-		for slot, d := range disks {
-			group.Go(func() error {
-				member := &pb.MemberID{DiskId: d.id, VolumeId: open.id}
-				request := &pb.OpenMemberRequest{Member: member, BootId: bootIDs[slot], Slot: uint32(slot)}
-				memberErrors[slot] = p.storage.OpenMember(ctx, d.node.address, request)
-				return memberErrors[slot]
-			})
-		}
-		err := group.Wait()
-		if err == nil {
-			err = p.records.PutVolume(ctx, record)
-		}
-		return func() {
-			if p.finishOpening(open, record, bootIDs, memberErrors, err); open.afterOpening != nil {
-				open.afterOpening(err)
-			}
-		}
-	})
-	return open
-}
-
-func (p *Planner) finishOpening(open *openVolume, record *pb.Volume, bootIDs []uint64, memberErrors []error, err error) {
-	p.openingCount--
-	p.isPoolStale, p.openErr = true, err
-	close(p.poolChanged)
-	p.poolChanged = make(chan struct{})
-	if err == nil {
-		v := p.applyRecord(record)
-		v.recordCompleteMembers(v.getUnchangedSlots(open.disks, bootIDs))
-		v.sweepAt = p.now + time.Duration(p.settings.CommitFloorUs)*time.Microsecond
-		if !slices.Equal(getBootIDs(open.disks), bootIDs) {
-			p.closeVolume(v.id, 0)
-		}
-		p.evaluateVolume(v)
-		return
-	}
-	p.logger.Warn("volume was not opened", "volume_id", open.id, "error", err)
-	if p.openVolumes[open.id] == open && open.record == nil {
-		p.removeOpenVolume(open.id)
-	}
-	for slot, d := range open.disks {
-		// Conflict means that another controller has used the ID, not that the disk is faulty.
-		if memberErrors[slot] != nil && !errors.Is(memberErrors[slot], object.Conflict) {
-			d.suspendedUntil = p.now + suspensionTime
-		}
-		if errors.Is(memberErrors[slot], object.StorageFull) && !open.kind.isArchive() {
-			p.markFullDisks([]uint64{d.id})
-		}
-		p.addStaleMember(d, open.id)
-	}
-}
-
-func getBootIDs(disks []*disk) []uint64 {
-	bootIDs := make([]uint64, len(disks))
-	for slot, d := range disks {
-		if d != nil {
-			bootIDs[slot] = d.bootID
-		}
-	}
-	return bootIDs
-}
-
-// getUnchangedSlots returns the slots that are still on disks, in the boots bootIDs.
-func (v *volume) getUnchangedSlots(disks []*disk, bootIDs []uint64) (slots slotset.Set) {
-	for slot, d := range disks {
-		if d != nil && slot < len(v.disks) && d == v.disks[slot] && d.bootID == bootIDs[slot] {
-			slots |= 1 << slot
-		}
-	}
-	return slots
 }

@@ -31,13 +31,13 @@ const (
 	extraVolumeCount = 8
 )
 
-func (p *Planner) waitForOpenVolumes(ctx context.Context, request *pb.GetOpenVolumes) (*pb.OpenVolumes, error) {
+func (a *allocator) waitForOpenVolumes(ctx context.Context, request *pb.GetOpenVolumes) (*pb.OpenVolumes, error) {
 	ctx, cancel := context.WithTimeout(ctx, openWaitTimeout)
 	defer cancel()
 	for {
 		var volumes *pb.OpenVolumes
 		var poolChanged chan struct{}
-		p.runLocked(func() { volumes, poolChanged = p.assignVolumes(request), p.poolChanged })
+		a.runLocked(func() { volumes, poolChanged = a.assignVolumes(request), a.poolChanged })
 		if volumes != nil {
 			return volumes, nil
 		}
@@ -52,95 +52,83 @@ func (p *Planner) waitForOpenVolumes(ctx context.Context, request *pb.GetOpenVol
 }
 
 // assignVolumes returns the volumes of one gateway, or nil if it must wait for one to open.
-func (p *Planner) assignVolumes(request *pb.GetOpenVolumes) *pb.OpenVolumes {
-	if !p.isLoaded {
+func (a *allocator) assignVolumes(request *pb.GetOpenVolumes) *pb.OpenVolumes {
+	if !a.hasNewestVolumes {
 		return nil
 	}
 	for _, id := range request.ClosedVolumeIds {
-		p.closeVolume(id, 0)
+		a.closeVolume(id, 0)
 	}
 	if request.IsArchive {
-		return p.assignArchiveVolumes(request)
+		return a.assignArchiveVolumes(request)
 	}
-	p.recordNewCopies(request.CopiedVolumeIds)
-	p.markFullDisks(request.FullDiskIds)
-	avoided := p.selectAvoidedNodes(poolReplicated, request)
+	a.recordNewCopies(request.CopiedVolumeIds)
+	a.markFullDisks(request.FullDiskIds)
+	avoided := a.selectAvoidedNodes(poolReplicated, request)
 	volumes := &pb.OpenVolumes{
-		Replicated: p.selectVolumes(poolReplicated, request, avoided),
-		Coded:      p.selectVolumes(poolCoded, request, avoided),
+		Replicated: a.selectVolumes(poolReplicated, request, avoided),
+		Coded:      a.selectVolumes(poolCoded, request, avoided),
 	}
-	volumes.IsCodedOpening = len(volumes.Coded) == 0 && p.openOnDemand(poolCoded, avoided)
+	volumes.IsCodedOpening = len(volumes.Coded) == 0 && a.openOnDemand(poolCoded, avoided)
 	// A failure to open a volume, unlike a lack of space, still leads to copies. A disk that a failed move has suspended returns soon.
-	lacksCoded := len(volumes.Coded) == 0 && !volumes.IsCodedOpening && p.isCodingEnabled()
+	lacksCoded := len(volumes.Coded) == 0 && !volumes.IsCodedOpening && a.isCodingEnabled()
 	avoidsUnreachableNode := slices.ContainsFunc(request.AvoidedAddresses, func(address string) bool {
-		return avoided[p.nodes[address]] && !slices.Contains(request.SlowAddresses, address)
+		return avoided[a.nodes[address]] && !slices.Contains(request.SlowAddresses, address)
 	})
-	volumes.ForbidsCopies = !avoidsUnreachableNode && (!lacksCoded || p.openErr == nil || errors.Is(p.openErr, object.StorageFull)) && p.isFreeSpaceLow()
+	volumes.ForbidsCopies = !avoidsUnreachableNode && (!lacksCoded || a.openErr == nil || errors.Is(a.openErr, object.StorageFull)) && a.isFreeSpaceLow()
 	volumes.IsCodedOpening = volumes.IsCodedOpening || lacksCoded && volumes.ForbidsCopies
 	if len(volumes.Replicated) > 0 {
-		delete(p.lacksVolumeSince, request.NodeName)
-		volumes.Alternatives = p.selectAlternatives(request.NodeName, avoided, volumes.Replicated)
+		delete(a.lacksVolumeSince, request.NodeName)
+		volumes.Alternatives = a.selectAlternatives(request.NodeName, avoided, volumes.Replicated)
 		return volumes
 	}
-	if p.isOutOfSpace(nil) {
+	if a.isOutOfSpace(nil) {
 		return &pb.OpenVolumes{IsFull: true}
 	}
-	return p.addReducedVolumes(volumes, poolReplicated, request, avoided)
+	return a.addReducedVolumes(volumes, poolReplicated, request, avoided)
 }
 
 // selectAvoidedNodes returns the nodes that the volumes of a writer must not use. kind is its replicated pool.
-func (p *Planner) selectAvoidedNodes(kind poolKind, request *pb.GetOpenVolumes) map[*node]bool {
+func (a *allocator) selectAvoidedNodes(kind poolKind, request *pb.GetOpenVolumes) map[*node]bool {
 	avoided := map[*node]bool{}
 	for _, address := range request.AvoidedAddresses {
-		if n := p.nodes[address]; n != nil && n.condition != conditionOffline && n.condition != conditionOverdue {
+		if n := a.nodes[address]; n != nil && n.condition != conditionOffline && n.condition != conditionOverdue {
 			avoided[n] = true
 		}
 	}
-	if len(request.SlowAddresses) > 0 && !p.openOnDemand(kind, avoided) {
+	if len(request.SlowAddresses) > 0 && !a.openOnDemand(kind, avoided) {
 		for _, address := range request.SlowAddresses {
-			delete(avoided, p.nodes[address]) // Only unreachable nodes lower the redundancy of a write.
+			delete(avoided, a.nodes[address]) // Only unreachable nodes lower the redundancy of a write.
 		}
 	}
-	if len(avoided) > 0 && (len(p.listPoolNodes(kind+poolReduced, avoided)) < minCopyCount || !kind.isArchive() && p.isOutOfSpace(avoided)) {
+	if len(avoided) > 0 && (len(a.listPoolNodes(kind+poolReduced, avoided)) < minCopyCount || !kind.isArchive() && a.isOutOfSpace(avoided)) {
 		clear(avoided) // No volume can exclude them all, so the gateway has to try them again.
 	}
 	return avoided
 }
 
 // addReducedVolumes completes the answer to a writer that has no volume in its replicated pool, or returns nil if it must wait.
-func (p *Planner) addReducedVolumes(
+func (a *allocator) addReducedVolumes(
 	volumes *pb.OpenVolumes, kind poolKind, request *pb.GetOpenVolumes, avoided map[*node]bool,
 ) *pb.OpenVolumes {
-	if p.openOnDemand(kind, avoided) || p.shouldAwaitStarvedNodes(request.NodeName, avoided) {
+	if a.openOnDemand(kind, avoided) || a.shouldAwaitStarvedNodes(request.NodeName, avoided) {
 		return nil
 	}
-	if volumes.Replicated = p.selectVolumes(kind+poolReduced, request, avoided); len(volumes.Replicated) > 0 {
+	if volumes.Replicated = a.selectVolumes(kind+poolReduced, request, avoided); len(volumes.Replicated) > 0 {
 		return volumes
 	}
-	if p.countNodes(conditionUnknown) == 0 && (len(p.volumes) > 0 || p.now-p.topologyChangedAt >= topologySettleTime) {
-		p.openOnDemand(kind+poolReduced, avoided)
+	if a.countNodes(conditionUnknown) == 0 && (a.volumes.volumeCount > 0 || a.now-a.topologyChangedAt >= topologySettleTime) {
+		a.openOnDemand(kind+poolReduced, avoided)
 	}
 	return nil
 }
 
-// isOutOfSpace reports whether full disks, and not unreachable or avoided nodes, leave a new volume short of members.
-func (p *Planner) isOutOfSpace(avoided map[*node]bool) bool {
-	reachableCount, spaciousCount := 0, 0
-	for _, n := range p.nodeList {
-		if !avoided[n] && slices.ContainsFunc(n.disks, (*disk).isReachable) {
-			reachableCount++
-			spaciousCount += convertBool(slices.ContainsFunc(n.disks, func(d *disk) bool { return d.isReachable() && !d.isFull() }))
-		}
-	}
-	return spaciousCount < min(reachableCount, p.redundancy.copyCount)
-}
-
 // newVolumeFilter returns the predicate for the volumes of a pool that a gateway may get. A reduced volume must
 // have as many members as a new one would, so that no gateway loses a copy because another one avoids a node.
-func (p *Planner) newVolumeFilter(kind poolKind, avoided map[*node]bool) func(*openVolume) bool {
+func (a *allocator) newVolumeFilter(kind poolKind, avoided map[*node]bool) func(*openVolume) bool {
 	minMemberCount := 0
 	if kind.getLayout() == poolReduced {
-		minMemberCount = min(len(p.listPoolNodes(kind, avoided)), p.redundancy.copyCount)
+		minMemberCount = min(len(a.listPoolNodes(kind, avoided)), a.redundancy.copyCount)
 	}
 	return func(o *openVolume) bool { return len(o.disks) >= minMemberCount && o.avoidsNodes(avoided) }
 }
@@ -150,32 +138,32 @@ func (o *openVolume) avoidsNodes(avoided map[*node]bool) bool {
 }
 
 // openOnDemand reports whether a volume without the avoided nodes is opening, and starts one if it can.
-func (p *Planner) openOnDemand(kind poolKind, avoided map[*node]bool) bool {
-	if slices.ContainsFunc(p.pools[kind], p.newVolumeFilter(kind, avoided)) {
+func (a *allocator) openOnDemand(kind poolKind, avoided map[*node]bool) bool {
+	if slices.ContainsFunc(a.pools[kind], a.newVolumeFilter(kind, avoided)) {
 		return true
 	}
-	candidates, allCandidates := p.listPoolCandidates(kind, avoided), p.listPoolCandidates(kind, nil)
-	if !p.canOpen(kind, candidates) {
+	candidates, allCandidates := a.listPoolCandidates(kind, avoided), a.listPoolCandidates(kind, nil)
+	if !a.canOpen(kind, candidates) {
 		return false
 	}
-	members := p.chooseMembers(kind, candidates, nil)
-	if kind.getLayout() != poolReduced && hasBetterPlacement(members, allCandidates, p.getDomainLimit(kind, allCandidates)) {
+	members := a.chooseMembers(kind, candidates, nil)
+	if kind.getLayout() != poolReduced && hasBetterPlacement(members, allCandidates, a.getDomainLimit(kind, allCandidates)) {
 		return false // The gateways that avoid no node would get the volume too.
 	}
-	if pool := p.pools[kind]; len(pool) >= 2*p.getPoolTarget(kind, allCandidates)+extraVolumeCount {
+	if pool := a.pools[kind]; len(pool) >= 2*a.getPoolTarget(kind, allCandidates)+extraVolumeCount {
 		if kind.getLayout() == poolCoded {
 			return false // The gateway writes copies instead.
 		}
-		p.closeVolume(pool[p.random.IntN(len(pool))].id, retirementDelay)
+		a.closeVolume(pool[a.random.IntN(len(pool))].id, retirementDelay)
 	}
-	p.startOpening(kind, members)
+	a.startOpening(kind, members)
 	return true
 }
 
 // selectMatchingVolumes returns a gateway's part of a pool, local volumes first. It depends only on the
 // pool and the request, and changes little when the pool does. As far as the pool allows, it has
 // for every node a volume without that node.
-func (p *Planner) selectMatchingVolumes(
+func (a *allocator) selectMatchingVolumes(
 	kind poolKind, request *pb.GetOpenVolumes, avoided map[*node]bool, isSuitable func(*openVolume) bool,
 ) []*pb.Volume {
 	var records []*pb.Volume
@@ -189,10 +177,10 @@ func (p *Planner) selectMatchingVolumes(
 		}
 		common = slices.DeleteFunc(common, func(d *disk) bool { return !open.hasMemberOn(d.node) })
 		if len(avoided) > 0 {
-			open.neededUntil = p.now + avoidanceTimeout
+			open.neededUntil = a.now + avoidanceTimeout
 		}
 	}
-	if local := p.nodes[request.LocalAddress]; local != nil {
+	if local := a.nodes[request.LocalAddress]; local != nil {
 		for _, open := range local.poolVolumes[kind] {
 			if open.disks[0].node == local && len(records) < maxLocalCount {
 				addVolume(open)
@@ -210,7 +198,7 @@ func (p *Planner) selectMatchingVolumes(
 	if len(records) == 0 {
 		minCount = remoteCount
 	}
-	pool := p.pools[kind]
+	pool := a.pools[kind]
 	start := findGatewayPosition(pool, request.NodeName)
 	for offset := 0; offset < len(pool) && (len(records) < minCount || len(common) > 0); offset++ {
 		open := pool[(start+offset)%len(pool)]
@@ -227,10 +215,10 @@ func findGatewayPosition(pool []*openVolume, nodeName string) int {
 }
 
 // selectAlternatives returns replicated volumes besides selected, in an order that differs between gateways.
-func (p *Planner) selectAlternatives(nodeName string, avoided map[*node]bool, selected []*pb.Volume) (records []*pb.Volume) {
-	pool := p.pools[poolReplicated]
+func (a *allocator) selectAlternatives(nodeName string, avoided map[*node]bool, selected []*pb.Volume) (records []*pb.Volume) {
+	pool := a.pools[poolReplicated]
 	start := findGatewayPosition(pool, nodeName)
-	for offset := range min(len(pool), max(totalAlternativeCount/len(p.nodeList), minAlternativeCount), maxAlternativeCount) {
+	for offset := range min(len(pool), max(totalAlternativeCount/len(a.nodeList), minAlternativeCount), maxAlternativeCount) {
 		open := pool[(start+offset)%len(pool)]
 		if open.record != nil && open.avoidsNodes(avoided) && !open.hasSlowMember() && !slices.Contains(selected, open.record) {
 			records = append(records, open.record)

@@ -21,6 +21,8 @@ type Records interface {
 	GetVolume(ctx context.Context, volumeID uint64) (*pb.Volume, error)
 	PutVolume(ctx context.Context, volume *pb.Volume) error
 	ScanVolumes(ctx context.Context, firstVolumeID uint64, visit func(*pb.Volume)) error
+	// FindLastVolumeID only orders the loading, so any result is safe.
+	FindLastVolumeID(ctx context.Context) (uint64, error)
 }
 
 // storageClient sends the planner's requests to the storage node at address. Tests replace it to

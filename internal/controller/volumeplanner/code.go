@@ -19,14 +19,14 @@ type redundancy struct {
 // computeRedundancy applies the configured code to the nodes. Where they cannot hold it, or not so that
 // it survives the loss of a domain, it drops data shards and never parity shards: that costs space only.
 // Small chunks survive as many failures as large ones, and no failure lowers their slot count.
-func (p *Planner) computeRedundancy() redundancy {
+func (s *state) computeRedundancy() redundancy {
 	nodeCount := 0
-	for _, n := range p.nodeList {
+	for _, n := range s.nodeList {
 		if n.isInService() {
 			nodeCount++
 		}
 	}
-	code := p.settings.GetErasureCode()
+	code := s.settings.GetErasureCode()
 	parityCount := max(int(code.GetParityCount()), systemstate.MinParityCount)
 	if nodeCount < minCodedNodeCount {
 		if isDefaultCode(code) || int(code.GetDataCount())+parityCount > nodeCount {
@@ -40,12 +40,12 @@ func (p *Planner) computeRedundancy() redundancy {
 		shardCount = nodeCount - 1 // One node is left for repair.
 	}
 	// A node that has not reported yet counts, so that a controller failover retires no volume.
-	counts := countByDomain(p.nodeList, func(n *node) bool {
+	counts := countByDomain(s.nodeList, func(n *node) bool {
 		return n.isEligible && n.state == pb.NodeState_NODE_STATE_ACTIVE && n.condition != conditionOffline
 	})
 	shardCount = counts.CountPlaceable(shardCount, shardCount)
 	// With fewer domains too, a volume must not open misplaced.
-	if p.areDomainsProtected() || p.eligibleCounts.CanPlace(shardCount, parityCount) {
+	if s.areDomainsProtected() || s.eligibleCounts.CanPlace(shardCount, parityCount) {
 		shardCount = counts.CountPlaceable(shardCount, parityCount)
 	}
 	return redundancy{copyCount: min(parityCount+1, nodeCount), dataCount: shardCount - parityCount, parityCount: parityCount}
@@ -60,7 +60,7 @@ func (r redundancy) matchesCode(code *pb.RedundancyCode) bool {
 }
 
 // checkCode returns why the nodes in counts must not use code, or nil.
-func (p *Planner) checkCode(code *pb.RedundancyCode, counts failuredomain.Counts) error {
+func (s *state) checkCode(code *pb.RedundancyCode, counts failuredomain.Counts) error {
 	if err := systemstate.ValidateParityCount(code); err != nil {
 		return err
 	}
@@ -71,7 +71,7 @@ func (p *Planner) checkCode(code *pb.RedundancyCode, counts failuredomain.Counts
 			"erasure code %d+%d needs %d live storage nodes with free space, and the cluster has %d",
 			dataCount, parityCount, shardCount, nodeCount)
 	}
-	if p.areDomainsProtected() && !counts.CanPlace(shardCount, parityCount) {
+	if s.areDomainsProtected() && !counts.CanPlace(shardCount, parityCount) {
 		return object.NewError(object.InvalidArgument,
 			"erasure code %d+%d cannot survive the loss of a failure domain: with at most %d shards in each, the nodes hold %d of %d",
 			dataCount, parityCount, parityCount, counts.CountPlaceable(shardCount, parityCount), shardCount)
@@ -90,26 +90,35 @@ func (p *Planner) CheckErasureCode(code *pb.RedundancyCode) (err error) {
 
 // describeCodeProblem returns why the configured code is not in use, or "". The default code on a
 // cluster that is too small for any code is no problem.
-func (p *Planner) describeCodeProblem() string {
-	code := p.settings.GetErasureCode()
-	if code == nil || p.redundancy.parityCount == 0 && isDefaultCode(code) {
+func (s *state) describeCodeProblem() string {
+	code := s.settings.GetErasureCode()
+	if code == nil || s.redundancy.parityCount == 0 && isDefaultCode(code) {
 		return ""
 	}
-	err := p.checkCode(code, p.eligibleCounts)
+	err := s.checkCode(code, s.eligibleCounts)
 	if err == nil {
 		return ""
 	}
-	substitute := fmt.Sprintf("%d copies", p.redundancy.copyCount)
-	if p.isCodingEnabled() {
-		substitute = fmt.Sprintf("%d+%d", p.redundancy.dataCount, p.redundancy.parityCount)
+	substitute := fmt.Sprintf("%d copies", s.redundancy.copyCount)
+	if s.isCodingEnabled() {
+		substitute = fmt.Sprintf("%d+%d", s.redundancy.dataCount, s.redundancy.parityCount)
 	}
 	return fmt.Sprintf("%s; new large chunks are stored as %s", object.EncodeError(err).Message, substitute)
 }
 
-func (p *Planner) isCodingEnabled() bool {
-	return p.redundancy.dataCount >= 2 && p.countNodes(conditionOnline) >= minCodedNodeCount
+func (s *state) isCodingEnabled() bool {
+	return s.redundancy.dataCount >= 2 && s.countNodes(conditionOnline) >= minCodedNodeCount
 }
 
-func (p *Planner) areDomainsProtected() bool {
-	return p.declaredDomainCount >= failuredomain.MinProtectedCount
+func (s *state) areDomainsProtected() bool {
+	return s.declaredDomainCount >= failuredomain.MinProtectedCount
+}
+
+// getRequiredSlotCount returns the number of members that v needs for full redundancy. A replicated volume needs as many as
+// a new one, since the cluster may have grown. A coded volume keeps its code.
+func (s *state) getRequiredSlotCount(v *volume) int {
+	if v.dataCount == 1 && len(v.disks) > 0 {
+		return max(len(v.disks), s.redundancy.copyCount)
+	}
+	return len(v.disks)
 }

@@ -46,16 +46,16 @@ func (p *Planner) CheckDiskDrain(address string, diskID uint64) error {
 }
 
 // reserveTargets subtracts each member of source, at their mean size, from a node that may take it.
-func (p *Planner) reserveTargets(source *disk, usableBytes map[*node]int64) error {
+func (s *state) reserveTargets(source *disk, usableBytes map[*node]int64) error {
 	memberSize := source.report.GetStoredBytes() / int64(max(1, len(source.volumes)))
 	for _, v := range source.volumes {
 		others, domainLimit := v.getOtherMembers(slices.Index(v.disks, source)), noDomainLimit
-		if p.canSpread(v) {
+		if s.canSpread(v) {
 			domainLimit = v.getDomainLimit()
 		}
 		// The source's own node comes last, because it is the only one that suits every member.
 		var target *node
-		for _, n := range p.nodeList {
+		for _, n := range s.nodeList {
 			if usableBytes[n] <= memberSize || target != nil && target != source.node && (n == source.node || usableBytes[n] <= usableBytes[target]) {
 				continue
 			}
@@ -74,11 +74,11 @@ func (p *Planner) reserveTargets(source *disk, usableBytes map[*node]int64) erro
 }
 
 // listDrains describes the disks that are draining.
-func (p *Planner) listDrains() (drains []*pb.DiskDrain) {
-	for _, n := range p.nodeList {
+func (s *scheduler) listDrains() (drains []*pb.DiskDrain) {
+	for _, n := range s.nodeList {
 		for _, d := range n.disks {
 			if d.isDraining {
-				drains = append(drains, p.describeDrain(d))
+				drains = append(drains, s.describeDrain(d))
 			}
 		}
 	}
@@ -87,11 +87,11 @@ func (p *Planner) listDrains() (drains []*pb.DiskDrain) {
 
 // describeDrain counts the unreported disks of the node for a failed d. A directory that does not open is listed
 // with its last disk, but may hold any of them.
-func (p *Planner) describeDrain(d *disk) *pb.DiskDrain {
-	drain := p.describeRemainingMembers(d)
+func (s *scheduler) describeDrain(d *disk) *pb.DiskDrain {
+	drain := s.describeRemainingMembers(d)
 	for _, other := range d.node.disks {
 		if d.report.GetIsFailed() && other.report == nil {
-			unreported := p.describeRemainingMembers(other)
+			unreported := s.describeRemainingMembers(other)
 			drain.RemainingMemberCount += unreported.RemainingMemberCount
 			drain.BlockingCause, drain.IsDrained = cmp.Or(drain.BlockingCause, unreported.BlockingCause), drain.IsDrained && unreported.IsDrained
 		}
@@ -99,10 +99,10 @@ func (p *Planner) describeDrain(d *disk) *pb.DiskDrain {
 	return drain
 }
 
-func (p *Planner) describeRemainingMembers(d *disk) *pb.DiskDrain {
-	blocker, cause := p.checkRelease(d)
+func (s *scheduler) describeRemainingMembers(d *disk) *pb.DiskDrain {
+	blocker, cause := s.checkRelease(d)
 	return &pb.DiskDrain{
 		DiskId: d.id, RemainingMemberCount: uint64(d.countRemainingMembers()), BlockingCause: cause,
-		IsDrained: p.isLoaded && blocker == volumestate.BlockerNone,
+		IsDrained: s.isLoaded && blocker == volumestate.BlockerNone,
 	}
 }

@@ -12,19 +12,19 @@ import (
 
 // startMissingMemberCheck finds the recorded members of v whose files have vanished since the inspection of their disks, if a
 // former member could take their slots. v must be sealed, so that SealMember is only a query, and not busy.
-func (p *Planner) startMissingMemberCheck(v *volume) {
+func (s *scheduler) startMissingMemberCheck(v *volume) {
 	if !slices.ContainsFunc(v.formers, (*disk).isReachable) {
 		return
 	}
 	v.isBusy = true
 	disks, bootIDs := slices.Clone(v.disks), getBootIDs(v.disks)
 	queried := v.getSlotsIn(conditionOnline) &^ v.missing
-	p.startTask(func(ctx context.Context) func() {
+	s.startTask(func(ctx context.Context) func() {
 		var group sync.WaitGroup
 		memberErrors := make([]error, len(disks))
 		for slot := range queried.ListSlots() {
 			group.Go(func() {
-				_, memberErrors[slot] = p.storage.SealMember(ctx, disks[slot].node.address, &pb.MemberID{DiskId: disks[slot].id, VolumeId: v.id})
+				_, memberErrors[slot] = s.storage.SealMember(ctx, disks[slot].node.address, &pb.MemberID{DiskId: disks[slot].id, VolumeId: v.id})
 			})
 		}
 		group.Wait()
@@ -34,8 +34,8 @@ func (p *Planner) startMissingMemberCheck(v *volume) {
 					v.recordMissingMembers(1 << slot)
 				}
 			}
-			p.finishTask(v)
-			p.evaluateVolume(v)
+			s.finishTask(v)
+			s.evaluateVolume(v)
 		}
 	})
 }

@@ -13,28 +13,41 @@ const (
 	maxWeight = 2
 	// weightStep rounds weights, so that nodes with nearly equal free space count as equal.
 	weightStep = 1.0 / 8
+	// nodeSampleSize bounds the work for one member.
+	nodeSampleSize = 64
 )
 
-// computeWeights sets every node's weight and relativeFill.
-func (p *Planner) computeWeights() {
-	var totalAvailable, totalFill, nodeCount float64
-	for _, n := range p.nodeList {
-		var available, stored, capacity float64
-		for _, d := range n.disks {
-			if d.canTakeMember(p.now) {
-				available += float64(d.report.AvailableBytes)
-				stored += float64(d.report.StoredBytes)
-				capacity += float64(d.report.CapacityBytes)
-			}
+// nodeSpace has the totals of the disks of a node that can take a member.
+type nodeSpace struct {
+	diskCount                                  int
+	availableBytes, storedBytes, capacityBytes int64
+}
+
+func (s *state) sumSpace(n *node) {
+	n.space = nodeSpace{}
+	for _, d := range n.disks {
+		if d.canTakeMember(s.now) {
+			n.space.diskCount++
+			n.space.availableBytes += d.report.AvailableBytes
+			n.space.storedBytes += d.report.StoredBytes
+			n.space.capacityBytes += d.report.CapacityBytes
 		}
-		n.weight, n.relativeFill = available, stored/max(capacity, 1)
+	}
+}
+
+// computeWeights sets every node's weight and relativeFill.
+func (s *state) computeWeights() {
+	var totalAvailable, totalFill, nodeCount float64
+	for _, n := range s.nodeList {
+		available := float64(n.space.availableBytes)
+		n.weight, n.relativeFill = available, float64(n.space.storedBytes)/float64(max(n.space.capacityBytes, 1))
 		if available > 0 && n.isActive() {
 			totalAvailable += available
 			totalFill += n.relativeFill
 			nodeCount++
 		}
 	}
-	for _, n := range p.nodeList {
+	for _, n := range s.nodeList {
 		if n.weight > 0 {
 			rounded := math.Round(n.weight/max(totalAvailable, 1)*nodeCount/weightStep) * weightStep
 			n.weight = min(max(rounded, weightStep), maxWeight)
@@ -48,26 +61,26 @@ func (p *Planner) computeWeights() {
 func (n *node) isActive() bool { return n.state == pb.NodeState_NODE_STATE_ACTIVE }
 
 // listWritableNodes returns the nodes that can take a member, active or not, except those in excluded.
-func (p *Planner) listWritableNodes(excluded map[*node]bool) []*node {
-	return p.listPoolNodes(poolReplicated, excluded)
+func (s *state) listWritableNodes(excluded map[*node]bool) []*node {
+	return s.listPoolNodes(poolReplicated, excluded)
 }
 
 // listPoolNodes is listWritableNodes for a new volume of a pool. It adds nodes with only draining disks as far as a
 // reduced volume would otherwise lack a copy.
-func (p *Planner) listPoolNodes(kind poolKind, excluded map[*node]bool) []*node {
+func (s *state) listPoolNodes(kind poolKind, excluded map[*node]bool) []*node {
 	var nodes, draining []*node
-	for _, n := range p.nodeList {
+	for _, n := range s.nodeList {
 		switch {
 		case excluded[n]:
-		case slices.ContainsFunc(n.disks, func(d *disk) bool { return !d.isDraining && p.canOpenMember(kind, d) }):
+		case slices.ContainsFunc(n.disks, func(d *disk) bool { return !d.isDraining && s.canOpenMember(kind, d) }):
 			if n.weight > 0 || kind.isArchive() {
 				nodes = append(nodes, n)
 			}
-		case slices.ContainsFunc(n.disks, func(d *disk) bool { return p.canOpenMember(kind, d) }):
+		case slices.ContainsFunc(n.disks, func(d *disk) bool { return s.canOpenMember(kind, d) }):
 			draining = append(draining, n)
 		}
 	}
-	return append(nodes, draining[:min(len(draining), max(0, p.redundancy.copyCount-len(nodes)))]...)
+	return append(nodes, draining[:min(len(draining), max(0, s.redundancy.copyCount-len(nodes)))]...)
 }
 
 func filterNodes(nodes []*node, isSelected func(*node) bool) []*node {
@@ -77,7 +90,7 @@ func filterNodes(nodes []*node, isSelected func(*node) bool) []*node {
 // countConflicts returns how many present members share the failure domain of n, and whether any member is on n.
 func countConflicts(n *node, members []*disk) (domainCount int, hasMember bool) {
 	for _, d := range members {
-		if d != nil && d.node.failureDomain == n.failureDomain {
+		if d != nil && d.node.domainKey == n.domainKey {
 			domainCount += convertBool(d.isPresent())
 			hasMember = hasMember || d.node == n
 		}
@@ -119,9 +132,30 @@ func chooseNode(candidates []*node, members []*disk, domainLimit int, getCost fu
 	return best, bestRank
 }
 
+// chooseSampledNode is chooseNode for those of nodes that isCandidate accepts. In a large cluster it takes the best of a random
+// sample, if no node can have a lower rank or fewer members in its domain.
+func (s *state) chooseSampledNode(
+	nodes []*node, isCandidate func(*node) bool, members []*disk, domainLimit int, getCost func(*node) float64,
+) (best *node, bestRank int) {
+	if len(nodes) > 2*nodeSampleSize {
+		sample := make([]*node, 0, nodeSampleSize)
+		for range nodeSampleSize {
+			if n := nodes[s.random.IntN(len(nodes))]; isCandidate(n) {
+				sample = append(sample, n)
+			}
+		}
+		if best, bestRank = chooseNode(sample, members, domainLimit, getCost); bestRank == 0 && getCost(best) < slowDiskCost {
+			if domainCount, _ := countConflicts(best, members); domainCount == 0 {
+				return best, bestRank
+			}
+		}
+	}
+	return chooseNode(filterNodes(nodes, isCandidate), members, domainLimit, getCost)
+}
+
 // getDomainLimit returns the limit that a new volume of a pool can keep on candidates.
-func (p *Planner) getDomainLimit(kind poolKind, candidates []*node) int {
-	dataCount, memberCount := p.getShape(kind)
+func (s *state) getDomainLimit(kind poolKind, candidates []*node) int {
+	dataCount, memberCount := s.getShape(kind)
 	if kind.getLayout() == poolReduced || !countByDomain(candidates, (*node).isInService).CanPlace(memberCount, memberCount-dataCount) {
 		return noDomainLimit
 	}
@@ -129,113 +163,19 @@ func (p *Planner) getDomainLimit(kind poolKind, candidates []*node) int {
 }
 
 // chooseDisk returns the one of a writable node's disks with the least load per available byte.
-func (p *Planner) chooseDisk(kind poolKind, disks []*disk, getLoad func(*disk) int) *disk {
+func (s *state) chooseDisk(kind poolKind, disks []*disk, getLoad func(*disk) int) *disk {
 	var best *disk
 	bestCost := math.Inf(1)
 	for _, d := range disks {
-		if !p.canOpenMember(kind, d) {
+		if !s.canOpenMember(kind, d) {
 			continue
 		}
-		load := (float64(getLoad(d)) + p.random.Float64()) / float64(d.report.AvailableBytes)
+		load := (float64(getLoad(d)) + s.random.Float64()) / float64(d.report.AvailableBytes)
 		if cost := load + float64(convertBool(d.isSlow())+2*convertBool(d.isDraining))*slowDiskCost; cost < bestCost {
 			best, bestCost = d, cost
 		}
 	}
 	return best
-}
-
-// chooseMembers places a volume of a pool on distinct candidates, starting with required if it is
-// not nil. The caller guarantees enough candidates.
-func (p *Planner) chooseMembers(kind poolKind, candidates []*node, required *node) []*disk {
-	_, memberCount := p.getShape(kind)
-	if kind.getLayout() == poolReduced {
-		memberCount = min(len(candidates), p.redundancy.copyCount)
-	}
-	// With plenty of nodes, a jitter above 1 varies the peers of a node, which spreads its repair.
-	jitter := 1.0
-	if len(candidates) >= 4*memberCount {
-		jitter = 1.5
-	}
-	getCost := func(n *node) float64 {
-		return (float64(len(n.poolVolumes[kind])) + jitter*p.random.Float64()) / max(n.weight, weightStep)
-	}
-	members, domainLimit := make([]*disk, 0, memberCount), p.getDomainLimit(kind, candidates)
-	for n := required; len(members) < memberCount; n = nil {
-		if n == nil {
-			n, _ = chooseNode(candidates, members, domainLimit, getCost)
-		}
-		members = append(members, p.chooseDisk(kind, n.disks, func(d *disk) int { return d.poolMemberCount[kind] }))
-	}
-	// Slot 0 is the volume's home: the gateway of that node always writes to it.
-	home := 0
-	for slot, d := range members {
-		if d.node.countHomeVolumes(kind) < members[home].node.countHomeVolumes(kind) {
-			home = slot
-		}
-	}
-	members[0], members[home] = members[home], members[0]
-	return members
-}
-
-func (n *node) countHomeVolumes(kind poolKind) (homeCount int) {
-	for _, open := range n.poolVolumes[kind] {
-		if open.disks[0].node == n {
-			homeCount++
-		}
-	}
-	return homeCount
-}
-
-// getOtherMembers returns the disks of v with slot vacated.
-func (v *volume) getOtherMembers(slot int) []*disk {
-	others := slices.Clone(v.disks)
-	others[slot] = nil
-	return others
-}
-
-// chooseRepairTarget returns a disk that can take over a slot of v, or nil. A repair takes any node. A
-// move, whose source is intact, waits for a node that stays and that keeps v within its domain limit.
-// Disks that have failed as its target come last, the latest of them at the very end.
-func (p *Planner) chooseRepairTarget(v *volume, slot int, isMove bool) *disk {
-	failed := p.failedTargets[v]
-	for start := range len(failed) + 1 {
-		isExcluded := func(d *disk) bool { return d == v.disks[slot] || slices.Contains(failed[start:], d) }
-		if target := p.chooseTargetOutside(v, slot, isMove, isExcluded); target != nil {
-			return target
-		}
-	}
-	return nil
-}
-
-// chooseTargetOutside is chooseRepairTarget without the disks that isExcluded selects.
-func (p *Planner) chooseTargetOutside(v *volume, slot int, isMove bool, isExcluded func(*disk) bool) *disk {
-	others, domainLimit := v.getOtherMembers(slot), noDomainLimit
-	if p.canSpread(v) {
-		domainLimit = v.getDomainLimit()
-	}
-	isAllowed := func(d *disk) bool { return d.canTakeMember(p.now) && !isExcluded(d) }
-	candidates := filterNodes(p.listWritableNodes(nil), func(n *node) bool {
-		isLeft := isMove && n == v.disks[slot].node && !v.disks[slot].isDraining
-		return !isLeft && slices.ContainsFunc(n.disks, isAllowed)
-	})
-	n, rank := chooseNode(candidates, others, domainLimit, func(n *node) float64 {
-		load := float64(n.taskLoad+n.waiting.length*copyTaskLoad) / float64(n.getTaskCapacity())
-		hasFailed := slices.ContainsFunc(p.failedTargets[v], func(d *disk) bool { return d.node == n })
-		return (load+0.5+p.random.Float64())*(0.25+n.relativeFill)/n.weight + float64(convertBool(hasFailed || !p.hasFastDisk(n)))*slowDiskCost
-	})
-	if n == nil {
-		return nil
-	}
-	if domainCount, _ := countConflicts(n, others); isMove && (n.isEvacuating() || domainCount >= domainLimit) {
-		return nil
-	}
-	if d := v.partialTarget; d != nil && isAllowed(d) {
-		domainCount, hasMember := countConflicts(d.node, others)
-		if !hasMember && getPlacementRank(d.node, domainCount, domainLimit) <= rank {
-			return d
-		}
-	}
-	return p.chooseDisk(poolReplicated, slices.DeleteFunc(slices.Clone(n.disks), func(d *disk) bool { return !isAllowed(d) }), func(*disk) int { return 0 })
 }
 
 // hasBetterPlacement reports whether one of members could be on a candidate of lower rank. It is false
@@ -253,4 +193,16 @@ func hasBetterPlacement(members []*disk, candidates []*node, domainLimit int) bo
 		}
 	}
 	return false
+}
+
+// getShape returns the data shards and the least number of members of a new volume of a pool.
+func (s *state) getShape(kind poolKind) (dataCount, memberCount int) {
+	switch kind.getLayout() {
+	case poolCoded, poolReencoding:
+		return s.redundancy.dataCount, s.redundancy.dataCount + s.redundancy.parityCount
+	case poolReduced:
+		return 1, minCopyCount
+	default:
+		return 1, s.redundancy.copyCount
+	}
 }

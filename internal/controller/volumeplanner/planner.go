@@ -1,9 +1,9 @@
 package volumeplanner
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
-	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -12,7 +12,6 @@ import (
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
-	"github.com/rangestore/rangestore/internal/wakeup"
 )
 
 const tickInterval = 100 * time.Millisecond
@@ -38,43 +37,19 @@ type Options struct {
 	Recovery *pb.ClusterRecovery
 }
 
-// Planner manages the volumes for one controller term. Its methods call Options.Cluster, so their
-// callers must not hold a lock that the Cluster takes.
+// Planner manages the volumes for one controller term. It feeds the reports of the nodes to the state, and passes the
+// state's changes to the allocator and the scheduler. Its methods call Options.Cluster, so their callers must not hold a
+// lock that the Cluster takes.
 type Planner struct {
+	*state
+	*runner
+	allocator *allocator
+	scheduler *scheduler
+	loader    *loader
+
 	cluster Cluster
-	records Records
-	scanner Scanner
-	storage storageClient
-	clock   clock.Clock
-	logger  *slog.Logger
-	wakeups chan struct{}
-	tasks   sync.WaitGroup
-
-	// observeMutex orders readings of the cluster. It is taken before mutex.
+	// observeMutex orders readings of the cluster. It is taken before runner.mutex.
 	observeMutex sync.Mutex
-
-	// mutex guards all that follows, and every node, disk and volume.
-	mutex sync.Mutex
-	// term is the context of Run, and nil while Run is not running.
-	term     context.Context
-	random   *rand.Rand
-	now      time.Duration
-	settings *pb.Settings
-	version  clusterversion.Version
-	isLoaded bool
-	// redundancy follows from settings and the nodes.
-	redundancy redundancy
-
-	topology
-	inventory
-	allocator
-	scheduler
-	rebalancer
-	spreader
-	reencoder
-	copyCountPlanner
-	adopter
-	verifier
 }
 
 // New returns a Planner that is idle until Run.
@@ -83,29 +58,15 @@ func New(options Options) *Planner {
 }
 
 func newPlanner(options Options, storage storageClient, seed uint64) *Planner {
-	return &Planner{
-		cluster:   options.Cluster,
-		records:   options.Metadata,
-		scanner:   options.Scanner,
-		storage:   storage,
-		clock:     options.Clock,
-		logger:    options.Logger,
-		wakeups:   make(chan struct{}, 1),
-		random:    rand.New(rand.NewPCG(seed, 0)),
-		topology:  topology{nodes: map[string]*node{}, disks: map[uint64]*disk{}},
-		inventory: inventory{volumes: map[uint64]*volume{}, keptMembers: map[*staleMember]string{}},
-		verifier:  newVerifier(),
-		allocator: allocator{openVolumes: map[uint64]*openVolume{}, nextVolumeID: 1, poolChanged: make(chan struct{}),
-			lacksVolumeSince: map[string]time.Duration{}},
-		scheduler: scheduler{
-			blockingCauses: map[*volume]string{}, skippedChunks: map[*volume]skippedChunks{}, sweepCancels: map[*volume]context.CancelFunc{},
-			failedTargets: map[*volume][]*disk{},
-		},
-		adopter:          adopter{recovery: options.Recovery, candidates: map[uint64][]*disk{}},
-		copyCountPlanner: copyCountPlanner{wideningTargets: map[*disk]bool{}},
-		rebalancer:       rebalancer{moves: map[*volume]move{}},
-		reencoder:        reencoder{copiedVolumes: map[*volume]*reencoding{}},
+	p := &Planner{state: newState(options.Recovery, seed), cluster: options.Cluster}
+	p.runner = &runner{
+		records: options.Metadata, storage: storage, logger: options.Logger, wakeups: make(chan struct{}, 1),
+		onLock: func() { p.now = options.Clock.GetMonotonic() },
 	}
+	p.allocator = newAllocator(p.state, p.runner)
+	p.scheduler = newScheduler(p.state, p.runner, p.allocator, options.Scanner)
+	p.loader = &loader{state: p.state, runner: p.runner, mergeRecord: p.scheduler.mergeRecord}
+	return p
 }
 
 // Run plans until ctx ends, and returns when its tasks have stopped.
@@ -132,11 +93,28 @@ func (p *Planner) HandleRequest(ctx context.Context, request *pb.VolumeControlRe
 	if query == nil {
 		return nil, object.NewError(object.InvalidArgument, "unknown volume operation %T", request.GetOperation())
 	}
-	volumes, err := p.waitForOpenVolumes(ctx, query)
+	volumes, err := p.allocator.waitForOpenVolumes(ctx, query)
 	if err != nil {
 		return nil, err
 	}
 	return &pb.VolumeControlResponse{OpenVolumes: volumes}, nil
+}
+
+// observeCluster applies the controller's current view of the nodes and settings.
+func (p *Planner) observeCluster() {
+	p.observeMutex.Lock()
+	defer p.observeMutex.Unlock()
+	statuses, settings := p.cluster.ListStorageNodes(), p.cluster.GetSettings()
+	version := p.cluster.GetClusterVersion()
+	p.runLocked(func() {
+		p.version, p.settings = version, cmp.Or(settings, p.settings)
+		changes := p.observeNodes(statuses)
+		for _, change := range changes {
+			p.allocator.handleDiskChange(change)
+		}
+		p.scheduler.observeReports()
+		p.scheduler.evaluateBacklog()
+	})
 }
 
 // runTick reacts to node reports and to the passage of time.
@@ -146,49 +124,23 @@ func (p *Planner) runTick() {
 		if p.settings == nil {
 			return
 		}
-		p.startRecordScan()
-		if p.isLoaded {
-			p.checkOpenVolumes()
-			p.checkDisks()
-			p.startReferenceScan()
-			p.planMoves()
-			p.planReencodings()
-			p.isPoolStale = true
-			p.startDueWork()
+		p.loader.startRecordScan()
+		if p.hasNewestVolumes {
+			p.allocator.checkOpenVolumes()
 		}
+		if p.isLoaded {
+			p.scheduler.planBackgroundWork()
+		}
+		p.startDueWork()
 	})
 }
 
 func (p *Planner) startDueWork() {
-	if !p.isLoaded {
-		return
+	p.scheduler.evaluateBacklog()
+	if p.hasNewestVolumes {
+		p.allocator.fillPoolsIfStale()
 	}
-	if p.isPoolStale {
-		p.fillPools()
+	if p.isLoaded {
+		p.scheduler.dispatchTasks()
 	}
-	p.dispatchVolumes()
-	p.dispatchStaleMembers()
-}
-
-func (p *Planner) runLocked(function func()) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.now = p.clock.GetMonotonic()
-	function()
-}
-
-func (p *Planner) wakeLoop() { wakeup.NotifyWaiter(p.wakeups) }
-
-// startTask runs task without the mutex, and then the function that it returns with the mutex.
-func (p *Planner) startTask(task func(context.Context) (finish func())) {
-	ctx := p.term
-	if ctx == nil {
-		return
-	}
-	p.tasks.Go(func() {
-		if finish := task(ctx); ctx.Err() == nil {
-			p.runLocked(finish)
-			p.wakeLoop()
-		}
-	})
 }

@@ -15,6 +15,17 @@ const (
 	prioritySeal          = priorityHighestRepair + 1
 )
 
+// priorityCounts has a number for each priority.
+type priorityCounts [prioritySeal + 1]int
+
+// sumFrom adds up the numbers of level and of the higher priorities.
+func (c *priorityCounts) sumFrom(level priority) (sum int) {
+	for _, count := range c[level:] {
+		sum += count
+	}
+	return sum
+}
+
 // volumeQueue is first in, first out within each priority.
 type volumeQueue struct {
 	levels [prioritySeal + 1][]*volume
@@ -26,12 +37,18 @@ func (q *volumeQueue) pushVolume(v *volume, level priority) {
 	q.length++
 }
 
-// popVolume requires a queue that is not empty.
-func (q *volumeQueue) popVolume() *volume {
+// getHighestPriority returns priorityNone for an empty queue.
+func (q *volumeQueue) getHighestPriority() priority {
 	level := prioritySeal
-	for len(q.levels[level]) == 0 {
+	for level > priorityNone && len(q.levels[level]) == 0 {
 		level--
 	}
+	return level
+}
+
+// popVolume requires a queue that is not empty.
+func (q *volumeQueue) popVolume() *volume {
+	level := q.getHighestPriority()
 	v := q.levels[level][0]
 	if q.levels[level] = q.levels[level][1:]; len(q.levels[level]) == 0 {
 		q.levels[level] = nil

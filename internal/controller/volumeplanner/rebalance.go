@@ -49,22 +49,22 @@ type projection struct {
 	moveCount      int
 }
 
-func (p *Planner) postponeMoves() { p.rebalanceAt = p.now + rebalanceInterval }
+func (s *scheduler) postponeMoves() { s.rebalanceAt = s.now + rebalanceInterval }
 
-func (p *Planner) finishMove(v *volume) {
-	delete(p.moves, v)
-	p.postponeMoves()
+func (s *scheduler) finishMove(v *volume) {
+	delete(s.moves, v)
+	s.postponeMoves()
 }
 
 // planMoves starts a round of moves from the fullest disks to the emptiest. It adds no work to a starved node.
-func (p *Planner) planMoves() {
-	if p.now < p.rebalanceAt || len(p.moves) > 0 || p.runningRepairCount > 0 {
+func (s *scheduler) planMoves() {
+	if s.now < s.rebalanceAt || len(s.moves) > 0 || s.runningRepairCount > 0 {
 		return
 	}
-	p.postponeMoves()
+	s.postponeMoves()
 	var projections []*projection
 	var stored, capacity float64
-	for _, n := range p.nodeList {
+	for _, n := range s.nodeList {
 		for _, d := range n.disks {
 			if d.isActive() && !n.isStarved() && d.report.CapacityBytes > 0 {
 				diskCapacity := float64(d.report.CapacityBytes)
@@ -75,40 +75,40 @@ func (p *Planner) planMoves() {
 			}
 		}
 	}
-	isGrowing := stored > p.measuredSize*(1+maxGrowth*float64(p.now-p.measuredAt)/float64(rebalanceInterval))
-	p.isForced = p.isForced || p.measuredSize > 0 && len(projections) > p.maxDiskCount
-	p.measuredSize, p.measuredAt, p.maxDiskCount = stored, p.now, max(p.maxDiskCount, len(projections))
+	isGrowing := stored > s.measuredSize*(1+maxGrowth*float64(s.now-s.measuredAt)/float64(rebalanceInterval))
+	s.isForced = s.isForced || s.measuredSize > 0 && len(projections) > s.maxDiskCount
+	s.measuredSize, s.measuredAt, s.maxDiskCount = stored, s.now, max(s.maxDiskCount, len(projections))
 	mean := stored / max(capacity, 1)
 	isUrgent := func(t *projection) bool { return t.fill >= urgentFill }
-	if isGrowing && !p.isForced && !slices.ContainsFunc(projections, isUrgent) {
+	if isGrowing && !s.isForced && !slices.ContainsFunc(projections, isUrgent) {
 		return
 	}
 	slices.SortStableFunc(projections, func(a, b *projection) int { return cmp.Compare(a.fill, b.fill) })
-	targets := slices.DeleteFunc(slices.Clone(projections), func(t *projection) bool { return !t.disk.canTakeMember(p.now) })
+	targets := slices.DeleteFunc(slices.Clone(projections), func(t *projection) bool { return !t.disk.canTakeMember(s.now) })
 	// The sources take turns, because a disk that serves clients sends at a limited rate.
 	slices.Reverse(projections)
 	for sources := projections; len(sources) > 0; {
 		var remaining []*projection
 		for _, source := range sources {
 			previousCount := source.moveCount
-			if targets = p.planSourceMove(source, targets, mean); source.moveCount > previousCount {
+			if targets = s.planSourceMove(source, targets, mean); source.moveCount > previousCount {
 				remaining = append(remaining, source)
 			}
 		}
 		sources = remaining
 	}
-	p.isForced = p.isForced && len(p.moves) > 0
+	s.isForced = s.isForced && len(s.moves) > 0
 }
 
 // planSourceMove plans at most one move from source, and returns the targets as planMove does.
-func (p *Planner) planSourceMove(source *projection, targets []*projection, mean float64) []*projection {
+func (s *scheduler) planSourceMove(source *projection, targets []*projection, mean float64) []*projection {
 	volumes, previousCount := source.disk.volumes, source.moveCount
-	start := p.random.IntN(max(len(volumes), 1))
+	start := s.random.IntN(max(len(volumes), 1))
 	for offset := range min(len(volumes), sourceSampleSize) {
 		if len(targets) == 0 || source.moveCount > previousCount || source.moveCount >= maxMovesPerDisk || !isImbalanced(source, targets[0], mean) {
 			break
 		}
-		targets = p.planMove(volumes[(start+offset)%len(volumes)], source, targets, mean)
+		targets = s.planMove(volumes[(start+offset)%len(volumes)], source, targets, mean)
 	}
 	return targets
 }
@@ -120,8 +120,8 @@ func isImbalanced(source, target *projection, mean float64) bool {
 
 // planMove moves the member of v from source to the emptiest suitable target, if there is one. It
 // returns the targets that can take more, emptiest first.
-func (p *Planner) planMove(v *volume, source *projection, targets []*projection, mean float64) []*projection {
-	if _, isPlanned := p.moves[v]; isPlanned || !v.isSealed || v.isDegraded || v.isMisplaced || v.isBusy || v.memberSize == 0 ||
+func (s *scheduler) planMove(v *volume, source *projection, targets []*projection, mean float64) []*projection {
+	if _, isPlanned := s.moves[v]; isPlanned || !v.isSealed || v.isDegraded || v.isMisplaced || v.isBusy || v.memberSize == 0 ||
 		object.IsArchiveVolume(v.id) { // A disk's fill does not count blobs.
 		return targets
 	}
@@ -137,8 +137,8 @@ func (p *Planner) planMove(v *volume, source *projection, targets []*projection,
 		if hasMember || domainCount > sourceDomainCount || !isImprovement || !hasSpace || !isImbalanced(source, target, mean) {
 			continue
 		}
-		p.moves[v] = move{slot: slot, target: target.disk}
-		p.evaluateVolume(v)
+		s.moves[v] = move{slot: slot, target: target.disk}
+		s.evaluateVolume(v)
 		source.fill -= size / source.capacity
 		source.moveCount++
 		target.fill += size / target.capacity

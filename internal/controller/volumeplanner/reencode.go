@@ -21,8 +21,6 @@ const (
 // reencoder moves large chunks from replicated volumes to coded ones. For each volume it alternates between a scan and a
 // move to a new target, until a scan finds nothing. The volume is not busy meanwhile, so repair never waits.
 type reencoder struct {
-	// copiedVolumes may hold large chunks.
-	copiedVolumes          map[*volume]*reencoding
 	runningReencodingCount int
 	reencodedBytes         int64
 	planReencodingsAt      time.Duration
@@ -35,26 +33,26 @@ type reencoding struct {
 	retryAt, delay time.Duration
 }
 
-func (p *Planner) addCopiedVolume(v *volume) {
-	if p.copiedVolumes[v] == nil {
-		p.copiedVolumes[v] = &reencoding{}
+func (s *state) addCopiedVolume(v *volume) {
+	if s.copiedVolumes[v] == nil {
+		s.copiedVolumes[v] = &reencoding{}
 	}
 }
 
 // recordNewCopies takes a gateway's hint. If one is lost, the volume's sweep finds the chunks.
-func (p *Planner) recordNewCopies(volumeIDs []uint64) {
+func (s *state) recordNewCopies(volumeIDs []uint64) {
 	for _, id := range volumeIDs {
-		if v := p.volumes[id]; v != nil && v.dataCount == 1 {
-			p.addCopiedVolume(v)
-			p.planReencodingsAt = p.now + copySettleTime
+		if v := s.volumes.getVolume(id); v != nil && v.dataCount == 1 {
+			s.addCopiedVolume(v)
+			s.lastCopyAt = s.now
 		}
 	}
 }
 
 // countPendingReencodings returns 0 for a cluster that is too small for a code.
-func (p *Planner) countPendingReencodings() (count uint64) {
-	if p.redundancy.parityCount > 0 {
-		for _, state := range p.copiedVolumes {
+func (s *state) countPendingReencodings() (count uint64) {
+	if s.redundancy.parityCount > 0 {
+		for _, state := range s.copiedVolumes {
 			count += uint64(convertBool(!state.isWatched))
 		}
 	}
@@ -62,96 +60,97 @@ func (p *Planner) countPendingReencodings() (count uint64) {
 }
 
 // canReencode is false during an outage, which may have narrowed the code.
-func (p *Planner) canReencode() bool {
-	return p.countNodes(conditionOffline)+p.countNodes(conditionUnknown) == 0 &&
-		p.canOpen(poolCoded, p.listPoolCandidates(poolCoded, nil))
+func (s *scheduler) canReencode() bool {
+	return s.countNodes(conditionOffline)+s.countNodes(conditionUnknown) == 0 &&
+		s.allocator.canOpen(poolCoded, s.allocator.listPoolCandidates(poolCoded, nil))
 }
 
-func (p *Planner) planReencodings() {
-	if len(p.copiedVolumes) == 0 || p.now < p.planReencodingsAt || p.runningRepairCount > len(p.wideningTargets) || !p.canReencode() {
+func (s *scheduler) planReencodings() {
+	isSettled := s.lastCopyAt == 0 || s.now >= s.lastCopyAt+copySettleTime
+	if len(s.copiedVolumes) == 0 || s.now < s.planReencodingsAt || !isSettled || s.runningRepairCount > len(s.wideningTargets) || !s.canReencode() {
 		return
 	}
-	maxCount := p.countNodes(conditionOnline) / nodesPerReencoding
-	for v, state := range p.copiedVolumes {
+	maxCount := s.countNodes(conditionOnline) / nodesPerReencoding
+	for v, state := range s.copiedVolumes {
 		switch {
-		case p.runningReencodingCount >= maxCount:
+		case s.runningReencodingCount >= maxCount:
 			return
 		case !v.isSealed:
-			p.closeVolume(v.id, retirementDelay)
-		case !state.isRunning && !v.isDegraded && p.now >= state.retryAt:
+			s.allocator.closeVolume(v.id, retirementDelay)
+		case !state.isRunning && !v.isDegraded && s.now >= state.retryAt:
 			state.isRunning = true
-			p.runningReencodingCount++
-			p.startReencodingTask(v, 0, func(result *pb.VolumeTaskResult) { p.finishScan(v, result) })
+			s.runningReencodingCount++
+			s.startReencodingTask(v, 0, func(result *pb.VolumeTaskResult) { s.finishScan(v, result) })
 		}
 	}
-	p.planReencodingsAt = p.now + reencodingPlanInterval
+	s.planReencodingsAt = s.now + reencodingPlanInterval
 }
 
 // startReencodingTask calls finish with nil after a failure.
-func (p *Planner) startReencodingTask(v *volume, targetID uint64, finish func(*pb.VolumeTaskResult)) {
+func (s *scheduler) startReencodingTask(v *volume, targetID uint64, finish func(*pb.VolumeTaskResult)) {
 	if v.getSlotsIn(conditionOnline) == 0 {
 		finish(nil)
 		return
 	}
 	executor, request := v.chooseExecutor().node, &pb.ReencodeVolumeRequest{VolumeId: v.id, TargetVolumeId: targetID}
-	p.startNodeTask(executor, copyTaskLoad, func(ctx context.Context) func() {
-		result, err := p.storage.ReencodeVolume(ctx, executor.address, request)
+	s.startNodeTask(executor, priorityMove, copyTaskLoad, func(ctx context.Context) func() {
+		result, err := s.storage.ReencodeVolume(ctx, executor.address, request)
 		return func() {
 			if err != nil {
 				v.executorOffset++
-				p.logger.Warn("re-encoding failed", "volume_id", request.VolumeId, "error", err)
+				s.logger.Warn("re-encoding failed", "volume_id", request.VolumeId, "error", err)
 				finish(nil)
 				return
 			}
-			p.evaluateVolume(p.applyRecord(result.Volume))
+			s.evaluateVolume(s.allocator.applyRecord(result.Volume))
 			finish(result)
 		}
 	})
 }
 
-func (p *Planner) finishScan(v *volume, result *pb.VolumeTaskResult) {
-	state := p.copiedVolumes[v]
+func (s *scheduler) finishScan(v *volume, result *pb.VolumeTaskResult) {
+	state := s.copiedVolumes[v]
 	if result != nil {
 		state.isWatched = result.CopiedBytes == 0
 	}
 	switch {
-	case result.GetCopiedBytes() > 0 && p.canReencode():
-		p.startMove(v, max(1, result.UptimeUs))
+	case result.GetCopiedBytes() > 0 && s.canReencode():
+		s.startMove(v, max(1, result.UptimeUs))
 	case result != nil && state.isWatched && !result.HasUndecidedCopies:
-		p.finishReencoding(v, true)
-		delete(p.copiedVolumes, v)
+		s.finishReencoding(v, true)
+		delete(s.copiedVolumes, v)
 	default:
-		p.finishReencoding(v, false)
+		s.finishReencoding(v, false)
 	}
-	if v.lacksCopies && !p.awaitsReencoding(v) {
+	if v.lacksCopies && !s.awaitsReencoding(v) {
 		v.widenAt = 0
-		p.evaluateVolume(v)
+		s.evaluateVolume(v)
 	}
 }
 
 // startMove opens a target for one task. A volume that gateways write to may hold an abandoned shard of the same
 // chunk, whose deletion could arrive after the move.
-func (p *Planner) startMove(v *volume, uptime int64) {
-	target := p.startOpeningWithUptime(poolReencoding, p.chooseMembers(poolCoded, p.listPoolCandidates(poolCoded, nil), nil), uptime)
+func (s *scheduler) startMove(v *volume, uptime int64) {
+	target := s.allocator.startOpeningWithUptime(poolReencoding, s.allocator.chooseMembers(poolCoded, s.allocator.listPoolCandidates(poolCoded, nil), nil), uptime)
 	target.afterOpening = func(err error) {
 		if err != nil {
-			p.finishReencoding(v, false)
+			s.finishReencoding(v, false)
 			return
 		}
-		p.startReencodingTask(v, target.id, func(result *pb.VolumeTaskResult) {
-			p.closeVolume(target.id, 0)
-			p.reencodedBytes += result.GetReencodedBytes()
-			p.finishReencoding(v, result.GetReencodedBytes() > 0)
+		s.startReencodingTask(v, target.id, func(result *pb.VolumeTaskResult) {
+			s.allocator.closeVolume(target.id, 0)
+			s.reencodedBytes += result.GetReencodedBytes()
+			s.finishReencoding(v, result.GetReencodedBytes() > 0)
 		})
 	}
 }
 
-func (p *Planner) finishReencoding(v *volume, hasProgress bool) {
-	state := p.copiedVolumes[v]
+func (s *scheduler) finishReencoding(v *volume, hasProgress bool) {
+	state := s.copiedVolumes[v]
 	state.delay = backoff.Policy[time.Duration]{Min: minReencodingDelay, Max: maxReencodingDelay}.GetNextDelay(state.delay)
 	if hasProgress {
 		state.delay = 0
 	}
-	state.isRunning, state.retryAt = false, p.now+state.delay
-	p.runningReencodingCount--
+	state.isRunning, state.retryAt = false, s.now+state.delay
+	s.runningReencodingCount--
 }

@@ -35,86 +35,84 @@ func (d *disk) getAccess() volumestate.DiskAccess {
 }
 
 // checkRelease returns what keeps d in use, and the cause unless that is the ordinary progress of moves and drops.
-func (p *Planner) checkRelease(d *disk) (blocker volumestate.Blocker, cause string) {
+func (s *scheduler) checkRelease(d *disk) (blocker volumestate.Blocker, cause string) {
 	state := volumestate.Disk{
 		Access: d.getAccess(), MemberCount: len(d.volumes), FormerCount: d.formerCount,
 		StaleCount: len(d.staleMembers), TaskCount: d.repairCount,
 	}
-	for _, open := range p.openVolumes {
-		if open.record == nil && slices.Contains(open.disks, d) {
-			state.TaskCount++
-		}
+	for _, open := range d.openVolumes {
+		state.TaskCount += convertBool(open.record == nil)
 	}
-	incompleteCount := p.incompleteCount
-	for v := range p.losses {
-		if v.mayLackChunks && p.isLossAccepted(v, d) {
+	incompleteCount := s.incompleteCount + s.backlog.countVolumes()
+	for v := range s.losses {
+		if v.mayLackChunks && s.isLossAccepted(v, d) {
 			incompleteCount--
 		}
 	}
 	blocker = volumestate.CheckRelease(state, incompleteCount)
-	return blocker, p.describeBlocker(d, blocker)
+	return blocker, s.describeBlocker(d, blocker)
 }
 
-func (p *Planner) describeBlocker(d *disk, blocker volumestate.Blocker) string {
+func (s *scheduler) describeBlocker(d *disk, blocker volumestate.Blocker) string {
 	if blocker == volumestate.BlockerNone {
 		return ""
 	}
-	lost := p.findFirstLoss(func(v *volume) bool {
+	lost := s.findFirstLoss(func(v *volume) bool {
 		isUnrebuildable := v.isUnavailable && d.condition != conditionOnline && slices.Contains(v.disks, d)
 		isRelated := blocker == volumestate.BlockerIncompleteVolumes || isUnrebuildable || slices.Contains(v.formers, d)
-		return isRelated && !p.isLossAccepted(v, d)
+		return isRelated && !s.isLossAccepted(v, d)
 	})
 	if lost != nil {
 		return fmt.Sprintf("%s; %s is kept until they are restored or deleted, or until the command is repeated with "+
-			"--accept-loss", p.describeLoss(lost), d.node.address)
+			"--accept-loss", s.describeLoss(lost), d.node.address)
 	}
-	for member, cause := range p.keptMembers {
+	for member, cause := range s.keptMembers {
 		if member.disk == d {
 			return cause
 		}
 	}
-	for v, cause := range p.blockingCauses {
+	for v, cause := range s.blockingCauses {
 		if slices.Contains(v.disks, d) || slices.Contains(v.formers, d) {
 			return fmt.Sprintf("volume %d is blocked: %s", v.id, cause)
 		}
 	}
-	switch delay := p.describeVerification(d.node); {
+	switch delay := s.describeVerification(d.node); {
 	case delay != "" && blocker == volumestate.BlockerFormerMembers:
 		return fmt.Sprintf("%d volumes keep a replaced member on %s until their other members are verified; %s",
 			d.formerCount, d.node.address, delay)
 	case delay != "" && blocker == volumestate.BlockerIncompleteVolumes:
 		return fmt.Sprintf("%d volumes may lack chunks, and an unread disk of %s may hold their last copy; %s",
-			p.incompleteCount, d.node.address, delay)
+			s.incompleteCount, d.node.address, delay)
 	default:
 		return ""
 	}
 }
 
 // describeVerification returns what the verification of the volumes waits for, apart from the node leaving, or "".
-func (p *Planner) describeVerification(leaving *node) string {
-	for _, n := range p.nodeList {
+func (s *scheduler) describeVerification(leaving *node) string {
+	for _, n := range s.nodeList {
 		isAbsent := n.condition == conditionOffline || n.condition == conditionOverdue
 		if isAbsent && n != leaving && !n.isEvacuating() && n.getMemberCount() > 0 {
 			return fmt.Sprintf("start storage node %s, or wait until its members are rebuilt", n.address)
 		}
 	}
-	return p.describeScan()
+	return s.describeScan()
 }
 
 // listReleasedDisks returns the disks that the planner removes from the record of v. An online former member is left to
 // its node, which compares it first.
-func (p *Planner) listReleasedDisks(v *volume, assessment volumestate.Assessment) (disks []*disk) {
+func (s *state) listReleasedDisks(v *volume, assessment volumestate.Assessment) (disks []*disk) {
 	for _, d := range v.formers {
 		isAbsent := d.condition != conditionOnline && d.condition != conditionUnknown
 		if object.IsArchiveVolume(v.id) { // No scan has shown that the volume can do without the disk.
 			isAbsent = isAbsent && (d.condition == conditionLost || d.node.isEvacuating())
 		}
-		if isAbsent && assessment.MayReleaseFormerMembers || p.isLossAccepted(v, d) {
+		if isAbsent && assessment.MayReleaseFormerMembers || s.isLossAccepted(v, d) {
 			disks = append(disks, d)
 		}
 	}
 	for _, d := range v.disks {
-		if assessment.IsUnavailable && d != nil && d.condition != conditionOnline && p.isLossAccepted(v, d) {
+		if assessment.IsUnavailable && d != nil && d.condition != conditionOnline && s.isLossAccepted(v, d) {
 			disks = append(disks, d)
 		}
 	}
@@ -122,51 +120,51 @@ func (p *Planner) listReleasedDisks(v *volume, assessment volumestate.Assessment
 }
 
 // needsTrackingFlag reports whether the record of v can get pb.Volume.TracksFormerMembers now.
-func (p *Planner) needsTrackingFlag(v *volume, assessment volumestate.Assessment) bool {
-	return !v.hasTrackingFlag && p.version >= clusterversion.Version5 &&
+func (s *state) needsTrackingFlag(v *volume, assessment volumestate.Assessment) bool {
+	return !v.hasTrackingFlag && s.version >= clusterversion.Version5 &&
 		assessment.MayReleaseFormerMembers && !object.IsArchiveVolume(v.id)
 }
 
 // getStorableRefutedSlots returns the value that pb.Volume.RefutedSlots should have for v.
-func (p *Planner) getStorableRefutedSlots(v *volume) slotset.Set {
-	if p.version < clusterversion.Version5 {
+func (s *state) getStorableRefutedSlots(v *volume) slotset.Set {
+	if s.version < clusterversion.Version5 {
 		return v.storedRefutedSlots
 	}
-	return v.evidence.GetRefutedSlots()
+	return v.getEvidence().GetRefutedSlots()
 }
 
 // startRelease stores what a scan has shown in the record of v. The load of executor, which may be nil, paces these writes.
-func (p *Planner) startRelease(v *volume, executor *node) {
+func (s *scheduler) startRelease(v *volume, executor *node, level priority) {
 	v.isBusy = true
 	assessment, generation := v.assessState(), v.generation
-	refutedSlots := p.getStorableRefutedSlots(v)
-	setsFlag, released := p.needsTrackingFlag(v, assessment), map[uint64]bool{}
-	for _, d := range p.listReleasedDisks(v, assessment) {
+	refutedSlots := s.getStorableRefutedSlots(v)
+	setsFlag, released := s.needsTrackingFlag(v, assessment), map[uint64]bool{}
+	for _, d := range s.listReleasedDisks(v, assessment) {
 		released[d.id] = true
 	}
 	task := func(ctx context.Context) func() {
-		record, err := p.records.GetVolume(ctx, v.id)
+		record, err := s.records.GetVolume(ctx, v.id)
 		if err == nil && record.Generation == generation {
 			record = removeDisks(record, released)
 			record.RefutedSlots = uint64(refutedSlots)
 			if setsFlag {
 				record.TracksFormerMembers, record.UncomparedDiskIds = true, nil
 			}
-			err = p.records.PutVolume(ctx, record)
+			err = s.records.PutVolume(ctx, record)
 		}
 		return func() {
 			if err != nil {
-				p.logger.Debug("the result of a scan was not stored", "volume_id", v.id, "error", err)
-				record, v.releaseAt = nil, p.now+staleMemberDelay
+				s.logger.Debug("the result of a scan was not stored", "volume_id", v.id, "error", err)
+				record, v.releaseAt = nil, s.now+staleMemberDelay
 			}
-			p.finishTask(v, record)
-			p.evaluateVolume(v)
+			s.finishTask(v, record)
+			s.evaluateVolume(v)
 		}
 	}
 	if executor == nil {
-		p.startTask(task)
+		s.startTask(task)
 	} else {
-		p.startNodeTask(executor, checkTaskLoad, task)
+		s.startNodeTask(executor, level, checkTaskLoad, task)
 	}
 }
 
@@ -187,23 +185,23 @@ func removeDisks(record *pb.Volume, diskIDs map[uint64]bool) *pb.Volume {
 
 // isLossAccepted reports whether d is leaving, and an operator has accepted at least the loss that the last scan of v found.
 // A change of a scanned member suspends that until the next scan.
-func (p *Planner) isLossAccepted(v *volume, d *disk) bool {
-	failed := p.losses[v]
+func (s *state) isLossAccepted(v *volume, d *disk) bool {
+	failed := s.losses[v]
 	if failed == nil || failed.mayHaveLostMore() {
 		return false
 	}
-	accepted := p.acceptedLosses[v]
+	accepted := s.acceptedLosses[v]
 	acceptedCount := max(accepted[lossKey{d.node, 0}], accepted[lossKey{d.node, d.id}])
 	return failed.lostCount <= acceptedCount && d.isLeaving()
 }
 
 // limitAcceptedLosses lowers the acceptances for v to lostCount, so that those of restored or deleted chunks cover no others.
-func (p *Planner) limitAcceptedLosses(v *volume, lostCount uint64) {
+func (s *state) limitAcceptedLosses(v *volume, lostCount uint64) {
 	if lostCount == 0 {
-		delete(p.acceptedLosses, v)
+		delete(s.acceptedLosses, v)
 	}
-	for key, acceptedCount := range p.acceptedLosses[v] {
-		p.acceptedLosses[v][key] = min(acceptedCount, lostCount)
+	for key, acceptedCount := range s.acceptedLosses[v] {
+		s.acceptedLosses[v][key] = min(acceptedCount, lostCount)
 	}
 }
 
@@ -230,7 +228,7 @@ func (p *Planner) AcceptLoss(address string, diskID uint64) (lost []referencesca
 				}
 			}
 			lost, lostCount = append(lost, failed.lostChunks...), lostCount+failed.lostCount
-			p.evaluateVolume(v)
+			p.scheduler.evaluateVolume(v)
 		}
 		return nil
 	})
@@ -250,9 +248,9 @@ func (p *Planner) CheckRemoval(address string) error {
 			}
 			disks = append(slices.Clone(disks), unknown)
 		}
-		isBlocked, firstCause, memberCount := n.taskLoad > 0, "", 0
+		isBlocked, firstCause, memberCount := n.taskLoads.sumFrom(priorityNone) > 0, "", 0
 		for _, d := range disks {
-			blocker, cause := p.checkRelease(d)
+			blocker, cause := p.scheduler.checkRelease(d)
 			isBlocked = isBlocked || blocker != volumestate.BlockerNone
 			firstCause, memberCount = cmp.Or(firstCause, cause), memberCount+d.countRemainingMembers()
 		}
@@ -305,16 +303,16 @@ func (d *disk) mayServeAgain() bool {
 	return d.mayStillExist() && d.node.isRegistered && d.node.state != pb.NodeState_NODE_STATE_DECOMMISSIONED
 }
 
-func (p *Planner) checkDiskStop(d *disk) error {
+func (s *state) checkDiskStop(d *disk) error {
 	for _, v := range d.volumes {
-		assessment, slots, requiredCount := v.assessState(), v.getSlotsOn(d), p.getRequiredSlotCount(v)
+		assessment, slots, requiredCount := v.assessState(), v.getSlotsOn(d), s.getRequiredSlotCount(v)
 		if !assessment.MayStopMembers(slots, requiredCount) && slices.ContainsFunc(v.disks, (*disk).mayServeAgain) {
 			return object.NewError(object.Conflict, "volume %d would have %d of %d members without %s",
 				v.id, (assessment.Usable &^ slots).GetCount(), requiredCount, d.node.address)
 		}
 	}
 	for id, member := range d.staleMembers {
-		v := p.volumes[id]
+		v := s.volumes.getVolume(id)
 		if d.condition == conditionOnline && v != nil && member.slot != unknownSlot && !v.assessState().MayStopFormerMembers() {
 			return object.NewError(object.Conflict, "volume %d may need its replaced member on %s", id, d.node.address)
 		}

@@ -21,6 +21,8 @@ const (
 	// A scan begins once no volume has been queued for scanSettleTime, or the first one has waited for maxScanWait.
 	scanSettleTime = 500 * time.Millisecond
 	maxScanWait    = 5 * time.Second
+	// scanWaitPerVolume extends that wait in a large cluster, where a scan takes as long for few volumes as for many.
+	scanWaitPerVolume = 100 * time.Microsecond
 	// The delay before a volume is scanned again doubles up to maxRetryDelay, or to scanIdleFactor times a scan's duration.
 	minRescanDelay = time.Second
 	scanIdleFactor = 4
@@ -36,6 +38,7 @@ type Scanner interface {
 
 // verifier runs the reference scans, one at a time, for all volumes that wait.
 type verifier struct {
+	scanner Scanner
 	// scanQueues is indexed by volumestate.ScanNeed.
 	scanQueues                  [volumestate.ScanRequired + 1][]*volume
 	firstQueuedAt, lastQueuedAt time.Duration
@@ -44,22 +47,16 @@ type verifier struct {
 	scanStartedAt time.Duration
 	// holdCause is why the last scan has allowed no release, or "".
 	holdCause string
+}
+
+// scanOutcomes has what the reference scans have found, beyond the evidence of each volume.
+type scanOutcomes struct {
 	// failedScans has the volumes that still needed a scan after their last one.
 	failedScans map[*volume]*failedScan
 	// losses has those of them with lost chunks. All volumes can be in failedScans, so a status visits only these.
 	losses map[*volume]*failedScan
 	// acceptedLosses has the numbers of lost chunks that AcceptLoss has reported and that are still lost.
 	acceptedLosses map[*volume]map[lossKey]uint64
-	// incompleteCount counts the volumes with mayLackChunks.
-	incompleteCount int
-}
-
-func newVerifier() verifier {
-	return verifier{
-		failedScans:    map[*volume]*failedScan{},
-		losses:         map[*volume]*failedScan{},
-		acceptedLosses: map[*volume]map[lossKey]uint64{},
-	}
 }
 
 type failedScan struct {
@@ -96,49 +93,53 @@ type scannedVolume struct {
 }
 
 // setFailedScan removes the entry of v if failed is nil.
-func (p *Planner) setFailedScan(v *volume, failed *failedScan) {
-	delete(p.failedScans, v)
-	delete(p.losses, v)
+func (s *state) setFailedScan(v *volume, failed *failedScan) {
+	delete(s.failedScans, v)
+	delete(s.losses, v)
 	if failed != nil {
-		p.failedScans[v] = failed
+		s.failedScans[v] = failed
 	}
 	if failed != nil && failed.lostCount > 0 {
-		p.losses[v] = failed
+		s.losses[v] = failed
 	}
 }
 
 // queueScan queues v for the scan that it needs. It returns the time at which that is due, if it is not yet.
-func (p *Planner) queueScan(v *volume, need volumestate.ScanNeed) (dueAt time.Duration) {
-	if failed := p.failedScans[v]; failed != nil && need != volumestate.ScanNotNeeded && failed.retryAt > p.now {
+func (s *scheduler) queueScan(v *volume, need volumestate.ScanNeed) (dueAt time.Duration) {
+	if failed := s.failedScans[v]; failed != nil && need != volumestate.ScanNotNeeded && failed.retryAt > s.now {
 		return failed.retryAt
 	}
 	if v.isScanning || need <= v.queuedScan {
 		return 0
 	}
-	if len(p.scanQueues[volumestate.ScanRequired]) == 0 {
-		p.firstQueuedAt = p.now
+	if len(s.scanQueues[volumestate.ScanRequired]) == 0 {
+		s.firstQueuedAt = s.now
 	}
-	v.queuedScan, p.lastQueuedAt = need, p.now
-	p.scanQueues[need] = append(p.scanQueues[need], v)
+	v.queuedScan, s.lastQueuedAt = need, s.now
+	s.scanQueues[need] = append(s.scanQueues[need], v)
 	return 0
 }
 
 // retryProof ends the backoff of the comparisons and scans of v, whose members may have become complete.
-func (p *Planner) retryProof(v *volume) {
-	v.evidence.RepeatComparisons()
-	if failed := p.failedScans[v]; failed != nil {
+func (s *scheduler) retryProof(v *volume) {
+	v.getEvidence().RepeatComparisons()
+	s.endProofBackoff(v)
+}
+
+func (s *scheduler) endProofBackoff(v *volume) {
+	if failed := s.failedScans[v]; failed != nil {
 		failed.delay, failed.retryAt = 0, 0
 	}
-	if skipped, exists := p.skippedChunks[v]; exists {
-		skipped.retryAt = min(skipped.retryAt, p.now+minRetryDelay)
-		p.skippedChunks[v] = skipped
+	if skipped, exists := s.skippedChunks[v]; exists {
+		skipped.retryAt = min(skipped.retryAt, s.now+minRetryDelay)
+		s.skippedChunks[v] = skipped
 	}
 }
 
 // needsTracking reports whether untracked volumes are to be scanned. Before cluster version 5 no record can keep the
 // result, so each term would repeat the scan. It then runs only for a release that depends on it.
-func (p *Planner) needsTracking() bool {
-	return p.version >= clusterversion.Version5 || slices.ContainsFunc(p.nodeList, func(n *node) bool {
+func (s *state) needsTracking() bool {
+	return s.version >= clusterversion.Version5 || slices.ContainsFunc(s.nodeList, func(n *node) bool {
 		return n.state == pb.NodeState_NODE_STATE_DECOMMISSIONING && n.mayHaveUnknownDisks() ||
 			slices.ContainsFunc(n.disks, func(d *disk) bool {
 				isLeaving := d.isDraining || n.state == pb.NodeState_NODE_STATE_DECOMMISSIONING
@@ -148,37 +149,39 @@ func (p *Planner) needsTracking() bool {
 }
 
 // startReferenceScan scans the queued volumes, if that is due.
-func (p *Planner) startReferenceScan() {
-	if p.isVerifying || p.now < min(p.lastQueuedAt+scanSettleTime, p.firstQueuedAt+maxScanWait) {
+func (s *scheduler) startReferenceScan() {
+	maxWait := max(maxScanWait, time.Duration(s.volumes.volumeCount)*scanWaitPerVolume)
+	isFull := len(s.scanQueues[volumestate.ScanRequired]) >= maxScanSize
+	if s.isVerifying || !isFull && s.now < min(s.lastQueuedAt+scanSettleTime, s.firstQueuedAt+maxWait) {
 		return
 	}
 	takeVolumes := func(need volumestate.ScanNeed, maxCount int) []*volume {
-		queue := p.scanQueues[need]
+		queue := s.scanQueues[need]
 		count := min(len(queue), maxCount)
-		p.scanQueues[need] = queue[count:]
+		s.scanQueues[need] = queue[count:]
 		return queue[:count]
 	}
 	required := takeVolumes(volumestate.ScanRequired, maxScanSize)
 	var untracked []*volume
-	if len(p.scanQueues[volumestate.ScanForTracking]) > 0 && p.needsTracking() {
+	if len(s.scanQueues[volumestate.ScanForTracking]) > 0 && s.needsTracking() {
 		untracked = takeVolumes(volumestate.ScanForTracking, maxScanSize-len(required))
 	}
 	if len(required)+len(untracked) == 0 {
 		return
 	}
-	p.isVerifying, p.scanStartedAt = true, p.now
-	p.startTask(func(ctx context.Context) func() {
-		p.runReferenceScan(ctx, slices.Concat(required, untracked))
-		return func() { p.isVerifying = false }
+	s.isVerifying, s.scanStartedAt = true, s.now
+	s.startTask(func(ctx context.Context) func() {
+		s.runReferenceScan(ctx, slices.Concat(required, untracked))
+		return func() { s.isVerifying = false }
 	})
 }
 
 // runReferenceScan takes the mutex for maxDispatchCount volumes at a time.
-func (p *Planner) runReferenceScan(ctx context.Context, queued []*volume) {
+func (s *scheduler) runReferenceScan(ctx context.Context, queued []*volume) {
 	var scanned []scannedVolume
 	var requests []referencescan.Request
 	for page := range slices.Chunk(queued, maxDispatchCount) {
-		p.runLocked(func() {
+		s.runLocked(func() {
 			for _, v := range page {
 				v.queuedScan = volumestate.ScanNotNeeded
 				if !v.isScanning && v.assessState().Scan != volumestate.ScanNotNeeded {
@@ -193,29 +196,29 @@ func (p *Planner) runReferenceScan(ctx context.Context, queued []*volume) {
 	if len(scanned) == 0 {
 		return
 	}
-	startTime := p.clock.GetMonotonic()
-	report, err := p.scanner.ScanVolumes(ctx, requests)
-	duration := p.clock.GetMonotonic() - startTime
+	report, err := s.scanner.ScanVolumes(ctx, requests)
+	var duration time.Duration
+	s.runLocked(func() { duration = s.now - s.scanStartedAt })
 	if ctx.Err() != nil {
 		return
 	}
 	lostChunks := map[uint64][]referencescan.LostChunk{}
 	if err != nil {
-		p.logger.Warn("reference scan failed", "volume_count", len(scanned), "error", err)
+		s.logger.Warn("reference scan failed", "volume_count", len(scanned), "error", err)
 	} else {
 		for _, chunk := range report.LostChunks {
 			lostChunks[chunk.VolumeID] = append(lostChunks[chunk.VolumeID], chunk)
 		}
 	}
 	for start := 0; start < len(scanned); start += maxDispatchCount {
-		p.runLocked(func() {
+		s.runLocked(func() {
 			for index := start; index < min(start+maxDispatchCount, len(scanned)); index++ {
 				v, outcome := scanned[index], &failedScan{}
 				if err == nil {
-					p.holdCause = describeHold(report)
-					outcome = p.applyScanResult(v, &report.Results[index], lostChunks[v.id])
+					s.holdCause = describeHold(report)
+					outcome = s.applyScanResult(v, &report.Results[index], lostChunks[v.id])
 				}
-				p.finishReferenceScan(v.volume, outcome, duration)
+				s.finishReferenceScan(v.volume, outcome, duration)
 			}
 		})
 	}
@@ -234,7 +237,7 @@ func describeHold(report *referencescan.Report) string {
 
 func (v *volume) beginScan() scannedVolume {
 	v.isScanning = true
-	v.evidence.BeginScan(len(v.disks))
+	v.getEvidence().BeginScan(len(v.disks))
 	mayReturn := func(d *disk) bool { return d != nil && (d.condition == conditionOnline || !d.node.isEvacuating()) }
 	scanned := scannedVolume{
 		volume: v, disks: slices.Clone(v.disks), online: v.getSlotsIn(conditionOnline), bootIDs: make([]uint64, len(v.disks)),
@@ -247,22 +250,22 @@ func (v *volume) beginScan() scannedVolume {
 }
 
 // applyScanResult returns the facts that the planner keeps if the volume needs another scan.
-func (p *Planner) applyScanResult(v scannedVolume, result *referencescan.Result, lost []referencescan.LostChunk) *failedScan {
+func (s *scheduler) applyScanResult(v scannedVolume, result *referencescan.Result, lost []referencescan.LostChunk) *failedScan {
 	outcome := &failedScan{}
 	verdict := volumestate.ScanResult{
 		Complete:       result.CompleteSlots & v.online,
 		Incomplete:     result.IncompleteSlots & v.online,
 		IsUnreferenced: result.ReferencedCount == 0 && (result.IsSealed || v.isAbandoned),
-		IsProvisional:  p.holdCause != "",
+		IsProvisional:  s.holdCause != "",
 	}
 	for slot, info := range result.Infos {
 		if info.GetIsDamaged() {
 			verdict.Damaged |= 1 << slot
 		}
 	}
-	before := v.evidence.GetUnprovenSlots()
-	v.changeMembers(func() { v.evidence.RecordScan(verdict, int(v.dataCount)) })
-	for slot := range (v.evidence.GetUnprovenSlots() &^ before).ListSlots() {
+	before := v.getEvidence().GetUnprovenSlots()
+	v.changeMembers(func() { v.getEvidence().RecordScan(verdict, int(v.dataCount)) })
+	for slot := range (v.getEvidence().GetUnprovenSlots() &^ before).ListSlots() {
 		if d := v.volume.disks[slot]; d != nil {
 			d.withdrawComparison()
 		}
@@ -271,7 +274,7 @@ func (p *Planner) applyScanResult(v scannedVolume, result *referencescan.Result,
 		return outcome
 	}
 	outcome.lostCount, outcome.lostChunks = result.LostCount, lost
-	p.limitAcceptedLosses(v.volume, result.LostCount)
+	s.limitAcceptedLosses(v.volume, result.LostCount)
 	if result.LostCount > 0 {
 		outcome.scannedBoots = map[*disk]uint64{}
 		for slot := range v.online.ListSlots() {
@@ -285,40 +288,40 @@ func (p *Planner) applyScanResult(v scannedVolume, result *referencescan.Result,
 	return outcome
 }
 
-func (p *Planner) finishReferenceScan(v *volume, outcome *failedScan, duration time.Duration) {
+func (s *scheduler) finishReferenceScan(v *volume, outcome *failedScan, duration time.Duration) {
 	v.isScanning = false
 	assessment := v.assessState()
-	p.clearSkippedChunks(v, assessment.Usable)
-	if previous := p.failedScans[v]; previous != nil {
+	s.clearSkippedChunks(v, assessment.Usable)
+	if previous := s.failedScans[v]; previous != nil {
 		outcome.delay = previous.delay
 	}
 	if assessment.Scan == volumestate.ScanNotNeeded && assessment.Uncompared == 0 {
-		p.setFailedScan(v, nil)
+		s.setFailedScan(v, nil)
 	} else {
 		policy := backoff.Policy[time.Duration]{Min: minRescanDelay, Max: max(maxRetryDelay, scanIdleFactor*duration)}
 		outcome.delay = policy.GetNextDelay(outcome.delay)
-		outcome.retryAt = p.now + outcome.delay
-		p.setFailedScan(v, outcome)
+		outcome.retryAt = s.now + outcome.delay
+		s.setFailedScan(v, outcome)
 	}
-	if skipped, exists := p.skippedChunks[v]; exists && len(outcome.verifiedDigests) > 0 {
+	if skipped, exists := s.skippedChunks[v]; exists && len(outcome.verifiedDigests) > 0 {
 		skipped.retryAt = 0
-		p.skippedChunks[v] = skipped
+		s.skippedChunks[v] = skipped
 	}
-	if v.evidence.IsUnreferenced() {
+	if v.getEvidence().IsUnreferenced() {
 		v.retryAt = 0
 	}
 	if assessment.MayReleaseFormerMembers || assessment.NeedsFormerMembers {
 		for _, d := range v.formers {
 			member := d.staleMembers[v.id]
-			member.dueAt = min(member.dueAt, p.now)
+			member.dueAt = min(member.dueAt, s.now)
 		}
 	}
-	p.evaluateVolume(v)
+	s.evaluateVolume(v)
 }
 
 // findFirstLoss returns the volume with the lowest ID that has lost chunks and that isSelected accepts, or nil.
-func (p *Planner) findFirstLoss(isSelected func(*volume) bool) (first *volume) {
-	for v := range p.losses {
+func (s *state) findFirstLoss(isSelected func(*volume) bool) (first *volume) {
+	for v := range s.losses {
 		if (first == nil || v.id < first.id) && isSelected(v) {
 			first = v
 		}
@@ -327,8 +330,8 @@ func (p *Planner) findFirstLoss(isSelected func(*volume) bool) (first *volume) {
 }
 
 // describeLoss names a lost version of v, which findFirstLoss has returned, and the nodes that may have it.
-func (p *Planner) describeLoss(v *volume) string {
-	failed := p.losses[v]
+func (s *state) describeLoss(v *volume) string {
+	failed := s.losses[v]
 	description := fmt.Sprintf("volume %d lacks %d referenced chunks", v.id, failed.lostCount)
 	if len(failed.lostChunks) > 0 {
 		description += fmt.Sprintf(", such as one of key %q", failed.lostChunks[0].Key)
@@ -346,12 +349,12 @@ func (p *Planner) describeLoss(v *volume) string {
 }
 
 // describeScan returns what delays the release of former members beyond a short scan, or "".
-func (p *Planner) describeScan() string {
+func (s *scheduler) describeScan() string {
 	switch {
-	case p.holdCause != "":
-		return p.holdCause
-	case p.isVerifying && p.now-p.scanStartedAt >= slowScanTime:
-		return p.scanner.GetProgress()
+	case s.holdCause != "":
+		return s.holdCause
+	case s.isVerifying && s.now-s.scanStartedAt >= slowScanTime:
+		return s.scanner.GetProgress()
 	default:
 		return ""
 	}

@@ -85,6 +85,8 @@ type simulator struct {
 	// scannedCount adds up the volumes of all reference scans. extraScanTime is a time.Duration.
 	scannedCount  int
 	extraScanTime atomic.Int64
+	// beforeLoad, if set, is called without the mutex before a scan of the records visits one. Its error ends the scan.
+	beforeLoad func(*pb.Volume) error
 }
 
 func runSimulation(t *testing.T, nodeCount, diskCount int, run func(*simulator)) {
@@ -248,7 +250,7 @@ func (s *simulator) requireFullRedundancy() {
 			require.NotNil(s.t, d.members[record.Id], "volume %d slot %d", record.Id, slot)
 		}
 		require.Len(s.t, getAddresses(record), len(record.Members), "volume %d must be on distinct nodes", record.Id)
-		require.False(s.t, s.dependsOnOneDomain(record) && s.canSpread(record),
+		require.False(s.t, len(record.Members) > 0 && s.dependsOnOneDomain(record) && s.canSpread(record),
 			"volume %d is misplaced: %v", record.Id, s.countByDomain(record))
 	}
 }
@@ -326,8 +328,20 @@ func (s *simulator) storeRecord(record *pb.Volume) error {
 	return nil
 }
 
-func (s *simulator) ScanVolumes(_ context.Context, _ uint64, visit func(*pb.Volume)) error {
-	for _, record := range s.listRecords(func(*pb.Volume) bool { return true }) {
+func (s *simulator) FindLastVolumeID(context.Context) (lastID uint64, _ error) {
+	for _, record := range s.listRecords(func(record *pb.Volume) bool { return !object.IsArchiveVolume(record.Id) }) {
+		lastID = record.Id
+	}
+	return lastID, nil
+}
+
+func (s *simulator) ScanVolumes(_ context.Context, firstID uint64, visit func(*pb.Volume)) error {
+	for _, record := range s.listRecords(func(record *pb.Volume) bool { return record.Id >= firstID }) {
+		if s.beforeLoad != nil {
+			if err := s.beforeLoad(record); err != nil {
+				return err
+			}
+		}
 		visit(record)
 	}
 	return nil

@@ -25,37 +25,63 @@ func (d *disk) hasAvailablePercent(percent int64) bool {
 // isFull is also true for a disk without a report.
 func (d *disk) isFull() bool { return d.wasFilled || !d.hasAvailablePercent(minAvailablePercent) }
 
-func (p *Planner) observeSpace(d *disk) {
+func (s *state) observeSpace(d *disk) {
 	if d.report.GetCapacityBytes() > 0 {
-		if p.isLoaded && d.isFull() && !d.wasFilled {
-			p.scarceUntil = p.now + scarcityTime
+		if s.isLoaded && d.isFull() && !d.wasFilled {
+			s.scarceUntil = s.now + scarcityTime
 		}
-		d.wasFilled = d.isFull() && (p.now < d.refusedUntil || !d.hasAvailablePercent(resumeAvailablePercent))
+		d.wasFilled = d.isFull() && (s.now < d.refusedUntil || !d.hasAvailablePercent(resumeAvailablePercent))
 	}
 }
 
 // markFullDisks acts on refused writes before a heartbeat does, so that the closed volumes do not reopen on the same disks.
-func (p *Planner) markFullDisks(diskIDs []uint64) {
+func (s *state) markFullDisks(diskIDs []uint64) {
 	for _, id := range diskIDs {
-		if d := p.disks[id]; d != nil && !d.isFull() {
-			d.wasFilled, d.refusedUntil, p.scarceUntil = true, p.now+refusalReportLag, p.now+scarcityTime
-			p.computePlacementInputs()
+		if d := s.disks[id]; d != nil && !d.isFull() {
+			d.wasFilled, d.refusedUntil, s.scarceUntil = true, s.now+refusalReportLag, s.now+scarcityTime
+			d.node.needsObservation = true
+			s.sumSpace(d.node)
+			s.computePlacementInputs()
 		}
 	}
 }
 
 // isFreeSpaceLow reports whether the cluster has enough nodes for a code, a node is full, and any copies would go to
 // disks that are nearly full.
-func (p *Planner) isFreeSpaceLow() bool {
-	if p.countNodes(conditionOnline) < minCodedNodeCount || p.settings.GetErasureCode().GetDataCount() < 2 {
+func (s *state) isFreeSpaceLow() bool {
+	if s.countNodes(conditionOnline) < minCodedNodeCount || s.settings.GetErasureCode().GetDataCount() < 2 {
 		return false
 	}
 	hasFullNode, spaciousCount := false, 0
-	for _, n := range p.nodeList {
+	for _, n := range s.nodeList {
 		hasFullNode = hasFullNode || !n.hasSpace() && slices.ContainsFunc(n.disks, (*disk).acceptsWrites)
 		spaciousCount += convertBool(slices.ContainsFunc(n.disks, func(d *disk) bool {
 			return d.acceptsWrites() && !d.isFull() && d.hasAvailablePercent(100-object.FillingDiskPercent)
 		}))
 	}
-	return hasFullNode && (p.now < p.scarceUntil || spaciousCount < p.redundancy.copyCount)
+	return hasFullNode && (s.now < s.scarceUntil || spaciousCount < s.redundancy.copyCount)
+}
+
+// isOutOfSpace reports whether full disks, and not unreachable or avoided nodes, leave a new volume short of members.
+func (s *state) isOutOfSpace(avoided map[*node]bool) bool {
+	reachableCount, spaciousCount := 0, 0
+	for _, n := range s.nodeList {
+		if !avoided[n] && slices.ContainsFunc(n.disks, (*disk).isReachable) {
+			reachableCount++
+			spaciousCount += convertBool(slices.ContainsFunc(n.disks, func(d *disk) bool { return d.isReachable() && !d.isFull() }))
+		}
+	}
+	return spaciousCount < min(reachableCount, s.redundancy.copyCount)
+}
+
+func (s *state) isDiskFull(kind poolKind, d *disk) bool {
+	if !kind.isArchive() {
+		return d.isFull()
+	}
+	return s.now < d.archiveRefusedUntil || !object.HasArchiveSpace(d.report.GetCapacityBytes(), d.report.GetAvailableBytes())
+}
+
+// canOpenMember is disk.canTakeMember for a new volume of a pool. A reduced volume may use a draining disk.
+func (s *state) canOpenMember(kind poolKind, d *disk) bool {
+	return d.isReachable() && (!d.isDraining || kind.getLayout() == poolReduced) && !s.isDiskFull(kind, d) && s.now >= d.suspendedUntil
 }

@@ -76,9 +76,9 @@ func TestNearlyFullDisksGetNoCopiesOfLargeChunks(t *testing.T) {
 		require.Empty(t, s.planner.GetStatus().WriteFailure)
 
 		s.planner.runLocked(func() {
-			s.planner.nodes["storage-5"].disks[0].suspendedUntil = s.planner.now + suspensionTime
-			for _, open := range slices.Clone(s.planner.pools[poolCoded]) {
-				s.planner.closeVolume(open.id, 0)
+			s.planner.suspendDisk(s.planner.nodes["storage-5"].disks[0])
+			for _, open := range slices.Clone(s.planner.allocator.pools[poolCoded]) {
+				s.planner.allocator.closeVolume(open.id, 0)
 			}
 		})
 		volumes = s.getVolumes(9)
@@ -105,7 +105,7 @@ func TestDiskThatRefusesARepairNarrowsTheCode(t *testing.T) {
 		s.startPlanner()
 		s.planner.runLocked(func() {
 			target := s.planner.nodes["storage-1"].disks[0]
-			s.planner.handleRepairError(target.volumes[0], action{kind: actionReplace, target: target}, object.StorageFull)
+			s.planner.scheduler.handleRepairError(target.volumes[0], action{kind: actionReplace, target: target}, object.StorageFull)
 		})
 		advanceTime(time.Second)
 		require.EqualValues(t, 3, s.getVolumes(7).Coded[0].Code.DataCount)
@@ -132,8 +132,8 @@ func TestDiskThatRefusesANewMemberDoesNotAllowCopies(t *testing.T) {
 			s.changeNode(index, func(n *simulatedNode) { n.openErr = object.StorageFull })
 		}
 		s.planner.runLocked(func() {
-			for _, open := range slices.Clone(s.planner.pools[poolCoded]) {
-				s.planner.closeVolume(open.id, 0)
+			for _, open := range slices.Clone(s.planner.allocator.pools[poolCoded]) {
+				s.planner.allocator.closeVolume(open.id, 0)
 			}
 		})
 		advanceTime(time.Second)

@@ -9,16 +9,12 @@ import (
 	"github.com/rangestore/rangestore/internal/systemstate"
 )
 
-// spreader tracks which volumes are exposed or misplaced, as package failuredomain defines it.
-type spreader struct {
+// domainTotals describes the failure domains. Package failuredomain defines when a volume is exposed or misplaced.
+type domainTotals struct {
 	// eligibleCounts counts the nodes with isEligible.
 	eligibleCounts failuredomain.Counts
 	// declaredDomainCount counts the domains that the nodes with isInService declare.
 	declaredDomainCount int
-	// misplacedCount omits the volumes with isDegraded.
-	exposedCount, misplacedCount int
-	// weakCount is the number of volumes with too few parity shards, which only format 1 has written.
-	weakCount int
 }
 
 // isInService reports whether n is registered and not being removed. It may be offline.
@@ -46,28 +42,24 @@ func countByDomain(nodes []*node, isCounted func(*node) bool) failuredomain.Coun
 	return counts
 }
 
-// observeDomains evaluates the exposed volumes again if the set of eligible nodes has changed. A node
+// observeDomains has the exposed volumes evaluated again if the set of eligible nodes has changed. A node
 // stays eligible while it is offline within the repair delay, so that a restart changes no verdict.
-func (p *Planner) observeDomains() {
+func (s *state) observeDomains() {
 	isChanged := false
-	for _, n := range p.nodeList {
+	for _, n := range s.nodeList {
 		isEligible := n.isInService() && n.condition != conditionOverdue && n.hasSpace()
 		isChanged, n.isEligible = isChanged || isEligible != n.isEligible, isEligible
 	}
-	counts := countByDomain(p.nodeList, func(n *node) bool { return n.isEligible })
-	isChanged, p.eligibleCounts = isChanged || !maps.Equal(counts, p.eligibleCounts), counts
-	p.declaredDomainCount = len(countByDomain(p.nodeList, func(n *node) bool { return n.isInService() && n.hasDeclaredDomain() }))
+	counts := countByDomain(s.nodeList, func(n *node) bool { return n.isEligible })
+	isChanged, s.eligibleCounts = isChanged || !maps.Equal(counts, s.eligibleCounts), counts
+	s.declaredDomainCount = len(countByDomain(s.nodeList, func(n *node) bool { return n.isInService() && n.hasDeclaredDomain() }))
 	if !isChanged {
 		return
 	}
-	if p.exposedCount > 0 {
-		for _, v := range p.volumes {
-			if v.dependsOnOneDomain && v.isMisplaced != (!v.isDegraded && p.canSpread(v)) {
-				p.evaluateVolume(v)
-			}
-		}
+	if s.exposedCount > 0 {
+		s.requestPass(passDomains)
 	}
-	p.retryBlockedVolumes()
+	s.requestPass(passRetry)
 }
 
 func (n *node) hasDeclaredDomain() bool { return n.failureDomain != n.address }
@@ -87,8 +79,8 @@ func (v *volume) getExcessSlots() slotset.Set {
 }
 
 // canSpread reports whether the eligible nodes and the present holders allow a placement of v that is not exposed.
-func (p *Planner) canSpread(v *volume) bool {
-	return addHolders(p.eligibleCounts, v, func(d *disk) bool { return !d.node.isEligible }).CanPlace(len(v.disks), v.getDomainLimit())
+func (s *state) canSpread(v *volume) bool {
+	return addHolders(s.eligibleCounts, v, func(d *disk) bool { return !d.node.isEligible }).CanPlace(len(v.disks), v.getDomainLimit())
 }
 
 // addHolders returns counts plus the nodes of the members of v that stay and that isAdded selects. It does not modify counts.
@@ -104,10 +96,10 @@ func addHolders(counts failuredomain.Counts, v *volume, isAdded func(*disk) bool
 }
 
 // evaluatePlacement requires v.isDegraded to be current.
-func (p *Planner) evaluatePlacement(v *volume) {
-	setCountedFlag(&v.hasLowParity, &p.weakCount, len(v.disks) > 0 && v.getDomainLimit() < systemstate.MinParityCount)
-	setCountedFlag(&v.dependsOnOneDomain, &p.exposedCount, v.getExcessSlots() != 0)
-	setCountedFlag(&v.isMisplaced, &p.misplacedCount, v.dependsOnOneDomain && !v.isDegraded && p.canSpread(v))
+func (s *state) evaluatePlacement(v *volume) {
+	setCountedFlag(&v.hasLowParity, &s.weakCount, len(v.disks) > 0 && v.getDomainLimit() < systemstate.MinParityCount)
+	setCountedFlag(&v.dependsOnOneDomain, &s.exposedCount, v.getExcessSlots() != 0)
+	setCountedFlag(&v.isMisplaced, &s.misplacedCount, v.dependsOnOneDomain && !v.isDegraded && s.canSpread(v))
 }
 
 // chooseExcessSlot returns the slot that a misplaced volume gives up next: the one on the fullest node.

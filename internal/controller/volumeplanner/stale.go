@@ -30,13 +30,13 @@ type staleMember struct {
 	size int64
 }
 
-func (p *Planner) addStaleMember(d *disk, volumeID uint64) *staleMember {
-	p.reserveVolumeID(volumeID)
+func (s *state) addStaleMember(d *disk, volumeID uint64) *staleMember {
+	s.reserveVolumeID(volumeID)
 	member := d.staleMembers[volumeID]
 	if member == nil {
-		member = &staleMember{disk: d, volumeID: volumeID, dueAt: p.now + staleMemberDelay, slot: unknownSlot}
+		member = &staleMember{disk: d, volumeID: volumeID, dueAt: s.now + staleMemberDelay, slot: unknownSlot}
 		d.staleMembers[volumeID] = member
-		p.staleMembers = append(p.staleMembers, member)
+		s.staleMembers = append(s.staleMembers, member)
 	}
 	return member
 }
@@ -47,62 +47,62 @@ func (m *staleMember) setContent(slot int, size int64) {
 }
 
 // removeStaleMember forgets a member that the caller has taken from the queue.
-func (p *Planner) removeStaleMember(member *staleMember) {
+func (s *scheduler) removeStaleMember(member *staleMember) {
 	member.setContent(unknownSlot, 0)
 	delete(member.disk.staleMembers, member.volumeID)
-	delete(p.keptMembers, member)
-	p.removeCandidate(member)
+	delete(s.keptMembers, member)
+	s.removeCandidate(member)
 }
 
 // adoptFormerMembers makes the former members of record those of v.
-func (p *Planner) adoptFormerMembers(v *volume, record *pb.Volume) {
+func (s *state) adoptFormerMembers(v *volume, record *pb.Volume) {
 	for _, d := range v.formers {
 		d.formerCount--
 	}
 	v.formers, v.hasUncomparedFormer = nil, false
 	for _, member := range record.FormerMembers {
-		d := p.getOrAddDisk(member.DiskId, member.Address)
+		d := s.getOrAddDisk(member.DiskId, member.Address)
 		d.formerCount++
 		v.formers = append(v.formers, d)
 		if object.IsArchiveVolume(v.id) || slices.Contains(record.UncomparedDiskIds, d.id) {
 			v.hasUncomparedFormer = true
 		}
-		p.addStaleMember(d, v.id)
+		s.addStaleMember(d, v.id)
 	}
 }
 
 // evaluateFormerVolumes evaluates the volumes that have a former member on d.
-func (p *Planner) evaluateFormerVolumes(d *disk) {
+func (s *scheduler) evaluateFormerVolumes(d *disk) {
 	for id := range d.staleMembers {
-		if v := p.volumes[id]; v != nil && slices.Contains(v.formers, d) {
-			p.evaluateVolume(v)
+		if v := s.volumes.getVolume(id); v != nil && slices.Contains(v.formers, d) {
+			s.evaluateVolume(v)
 		}
 	}
 }
 
 // dispatchStaleMembers rotates through the stale members, and has the nodes search, drop or seal them.
-func (p *Planner) dispatchStaleMembers() {
-	for range min(len(p.staleMembers), maxDispatchCount) {
-		member := p.staleMembers[0]
-		p.staleMembers = p.staleMembers[1:]
-		d, v := member.disk, p.volumes[member.volumeID]
-		if d.condition == conditionOnline && slices.Contains(p.candidates[member.volumeID], d) {
-			p.dispatchCandidate(d, v, member)
-		} else if p.isSettled(member, v) {
-			p.removeStaleMember(member)
+func (s *scheduler) dispatchStaleMembers() {
+	for range min(len(s.staleMembers), maxDispatchCount) {
+		member := s.staleMembers[0]
+		s.staleMembers = s.staleMembers[1:]
+		d, v := member.disk, s.volumes.getVolume(member.volumeID)
+		if d.condition == conditionOnline && slices.Contains(s.candidates[member.volumeID], d) {
+			s.dispatchCandidate(d, v, member)
+		} else if s.isSettled(member, v) {
+			s.removeStaleMember(member)
 			if d.condition != conditionOnline { // The disk may return with the member, and without a new boot.
 				d.inspection, d.inspectAt = inspectionPending, 0
 			}
-		} else if action, isDue := p.planStaleMember(member, v); isDue {
-			p.startStaleMemberTask(member, v, action)
+		} else if action, isDue := s.planStaleMember(member, v); isDue {
+			s.startStaleMemberTask(member, v, action)
 		} else {
-			p.staleMembers = append(p.staleMembers, member)
+			s.staleMembers = append(s.staleMembers, member)
 		}
 	}
 }
 
 // isSettled reports whether member needs no task. v is nil if the planner knows no record.
-func (p *Planner) isSettled(member *staleMember, v *volume) bool {
+func (s *scheduler) isSettled(member *staleMember, v *volume) bool {
 	d := member.disk
 	switch {
 	case v != nil && slices.Contains(v.formers, d):
@@ -110,17 +110,17 @@ func (p *Planner) isSettled(member *staleMember, v *volume) bool {
 	case v != nil && slices.Contains(v.disks, d):
 		return !v.isSealed || d.condition == conditionLost || !slices.Contains(d.report.GetOpenVolumeIds(), v.id)
 	case d.condition == conditionOnline:
-		return v != nil && p.isLossAccepted(v, d)
+		return v != nil && s.isLossAccepted(v, d)
 	default: // The inspection of a disk that returns finds the member again.
 		return d.condition == conditionLost || d.node.state == pb.NodeState_NODE_STATE_DECOMMISSIONED
 	}
 }
 
 // planStaleMember returns the request that is due for member, if any. v is nil if the planner knows no record.
-func (p *Planner) planStaleMember(member *staleMember, v *volume) (action pb.StaleMemberAction, isDue bool) {
-	d, open := member.disk, p.openVolumes[member.volumeID]
-	if p.now < member.dueAt || d.condition != conditionOnline || d.node.isSaturated() || v != nil && v.isBusy ||
-		open != nil && open.record == nil || p.recovery.GetVolumeEpoch() != 0 && d.isAwaitingInspection() {
+func (s *scheduler) planStaleMember(member *staleMember, v *volume) (action pb.StaleMemberAction, isDue bool) {
+	d, open := member.disk, s.allocator.openVolumes[member.volumeID]
+	if s.now < member.dueAt || d.condition != conditionOnline || !s.canStartTask(d.node, priorityMove) || v != nil && v.isBusy ||
+		open != nil && open.record == nil || s.recovery.GetVolumeEpoch() != 0 && d.isAwaitingInspection() {
 		return 0, false
 	}
 	if v == nil || len(v.disks) == 0 {
@@ -140,52 +140,52 @@ func (p *Planner) planStaleMember(member *staleMember, v *volume) (action pb.Sta
 }
 
 // startStaleMemberTask has a node reconcile member with its record. v is nil if the planner knows no record.
-func (p *Planner) startStaleMemberTask(member *staleMember, v *volume, action pb.StaleMemberAction) {
+func (s *scheduler) startStaleMemberTask(member *staleMember, v *volume, action pb.StaleMemberAction) {
 	d := member.disk
 	request := &pb.StaleMemberRequest{DiskId: d.id, VolumeId: member.volumeID, Action: action}
 	if v != nil {
 		v.isBusy, request.Generation = true, v.generation
 	}
-	p.startNodeTask(d.node, checkTaskLoad, func(ctx context.Context) func() {
-		result, err := p.storage.DropStaleMember(ctx, d.node.address, request)
+	s.startNodeTask(d.node, priorityMove, checkTaskLoad, func(ctx context.Context) func() {
+		result, err := s.storage.DropStaleMember(ctx, d.node.address, request)
 		record := result.GetVolume()
 		if err != nil && v != nil { // A task that keeps its member may have restored chunks, which changes the record.
-			record = p.reloadAfterError(ctx, member.volumeID, err)
+			record = s.reloadAfterError(ctx, member.volumeID, err)
 		}
 		return func() {
 			if v != nil {
 				v.isBusy = false
 			}
 			if record != nil {
-				v = p.applyRecord(record)
+				v = s.allocator.applyRecord(record)
 			}
-			p.finishStaleMemberTask(member, v, request, err)
+			s.finishStaleMemberTask(member, v, request, err)
 		}
 	})
 }
 
-func (p *Planner) finishStaleMemberTask(member *staleMember, v *volume, request *pb.StaleMemberRequest, err error) {
+func (s *scheduler) finishStaleMemberTask(member *staleMember, v *volume, request *pb.StaleMemberRequest, err error) {
 	isSearch := request.Action == pb.StaleMemberAction_STALE_MEMBER_ACTION_KEEP
 	if err == nil && (v == nil || !slices.Contains(v.formers, member.disk)) {
-		p.removeStaleMember(member)
-		p.postponeMoves()
+		s.removeStaleMember(member)
+		s.postponeMoves()
 	} else {
-		p.logger.Debug("stale member is kept", "disk_id", member.disk.id, "volume_id", member.volumeID, "error", err)
+		s.logger.Debug("stale member is kept", "disk_id", member.disk.id, "volume_id", member.volumeID, "error", err)
 		if errors.Is(err, object.ShardDamaged) {
-			p.keptMembers[member] = err.Error()
+			s.keptMembers[member] = err.Error()
 		} else if err == nil {
-			delete(p.keptMembers, member)
+			delete(s.keptMembers, member)
 		}
-		member.dueAt = p.now + failedDropDelay
-		p.staleMembers = append(p.staleMembers, member)
+		member.dueAt = s.now + failedDropDelay
+		s.staleMembers = append(s.staleMembers, member)
 	}
 	if v == nil {
 		return
 	}
 	if isSearch && v.generation != request.Generation {
-		p.retryProof(v) // The members may have received chunks.
+		s.retryProof(v) // The members may have received chunks.
 	}
-	p.evaluateVolume(v)
+	s.evaluateVolume(v)
 }
 
 // listReinstatements returns the replacements that put former members back into the record of v, if too few of its member files

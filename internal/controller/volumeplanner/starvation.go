@@ -20,13 +20,13 @@ func (n *node) isStarved() bool { return starvation.GetSlowdown(n.getSchedulingD
 
 // shouldAwaitStarvedNodes reports whether a gateway that has no full volume must wait for the nodes that
 // it avoids. A node that is starved of CPU soon answers again, and a reduced volume would then need a rebuild.
-func (p *Planner) shouldAwaitStarvedNodes(gatewayName string, avoided map[*node]bool) bool {
-	if _, isKnown := p.lacksVolumeSince[gatewayName]; !isKnown {
-		p.lacksVolumeSince[gatewayName] = p.now
+func (a *allocator) shouldAwaitStarvedNodes(gatewayName string, avoided map[*node]bool) bool {
+	if _, isKnown := a.lacksVolumeSince[gatewayName]; !isKnown {
+		a.lacksVolumeSince[gatewayName] = a.now
 	}
 	var delay time.Duration
 	for n := range avoided {
 		delay = max(delay, n.getSchedulingDelay())
 	}
-	return p.now-p.lacksVolumeSince[gatewayName] < min(starvation.ExtendTimeout(starvationGrace, delay)-starvationGrace, maxStarvationGrace)
+	return a.now-a.lacksVolumeSince[gatewayName] < min(starvation.ExtendTimeout(starvationGrace, delay)-starvationGrace, maxStarvationGrace)
 }

@@ -17,14 +17,15 @@ func (p *Planner) GetStatus() *pb.VolumeStatus {
 	p.observeCluster()
 	status := &pb.VolumeStatus{MemberCounts: map[string]uint64{}}
 	p.runLocked(func() {
+		p.scheduler.evaluateBacklog()
 		status.IsLoaded, status.QuarantinedBytes = p.isLoaded, p.quarantinedBytes
-		status.LastVolumeId, status.AreMembersAdopted = p.nextVolumeID-1, p.areComparisonsInvalid() && p.areMembersAdopted()
-		status.VolumeCount = uint64(len(p.volumes) - p.tombstoneCount)
+		status.LastVolumeId, status.AreMembersAdopted = p.nextVolumeID-1, p.areComparisonsInvalid() && p.scheduler.areMembersAdopted()
+		status.VolumeCount = uint64(p.volumes.volumeCount - p.tombstoneCount)
 		status.DegradedCount, status.UnavailableCount = uint64(p.degradedCount+p.misplacedCount+p.narrowCount), uint64(p.unavailableCount)
 		status.MisplacedCount, status.ErasureCodeProblem = uint64(p.misplacedCount), p.describeCodeProblem()
 		status.ExposedCount, status.WeakCount = uint64(p.exposedCount-p.misplacedCount), uint64(p.weakCount)
-		status.RunningRepairCount, status.RepairedBytes = uint64(p.runningRepairCount), p.repairedBytes
-		for _, open := range p.openVolumes {
+		status.RunningRepairCount, status.RepairedBytes = uint64(p.scheduler.runningRepairCount), p.scheduler.repairedBytes
+		for _, open := range p.allocator.openVolumes {
 			if open.record != nil && !open.kind.isArchive() {
 				status.OpenCount++
 			}
@@ -32,16 +33,18 @@ func (p *Planner) GetStatus() *pb.VolumeStatus {
 		for _, n := range p.nodeList {
 			status.MemberCounts[n.address] = uint64(n.getMemberCount())
 		}
-		status.BlockingCause, status.DiskDrains = p.getBlockingCause(), p.listDrains()
-		status.ReencodingCount, status.ReencodedBytes = p.countPendingReencodings(), p.reencodedBytes
-		status.WriteFailure, status.Redundancy = p.describeWriteFailure(), p.risks.getRedundancy()
+		status.BlockingCause, status.DiskDrains = p.scheduler.getBlockingCause(), p.scheduler.listDrains()
+		status.ReencodingCount, status.ReencodedBytes = p.countPendingReencodings(), p.scheduler.reencodedBytes
+		status.WriteFailure, status.Redundancy = p.allocator.describeWriteFailure(), p.risks.getRedundancy()
 		isCounted := map[*volume]bool{}
-		for member, cause := range p.keptMembers {
-			if v := p.volumes[member.volumeID]; v != nil {
+		for member, cause := range p.scheduler.keptMembers {
+			if v := p.volumes.getVolume(member.volumeID); v != nil {
 				status.DegradedCount += uint64(convertBool(!v.isDegraded && !v.isMisplaced && !v.lacksCopies && !isCounted[v]))
 				status.BlockingCause, isCounted[v] = cmp.Or(status.BlockingCause, cause), true
 			}
 		}
+		// A volume is healthy only once that is known.
+		status.DegradedCount = max(status.DegradedCount, min(status.VolumeCount, uint64(p.backlog.countVolumes())))
 		if p.unavailableCount > 0 {
 			status.UnavailableCause = p.describeLostVolume()
 		}
@@ -49,60 +52,40 @@ func (p *Planner) GetStatus() *pb.VolumeStatus {
 	return status
 }
 
-// describeWriteFailure returns why gateways get no volume for new chunks, or "".
-func (p *Planner) describeWriteFailure() string {
-	if !p.isLoaded || p.countNodes(conditionUnknown) > 0 {
-		return ""
-	}
-	usable := filterNodes(p.nodeList, func(n *node) bool { return slices.ContainsFunc(n.disks, (*disk).isReachable) })
-	isOpen := func(open *openVolume) bool { return open.record != nil }
-	switch liveCount := p.countNodes(conditionOnline); {
-	case liveCount < minCopyCount:
-		return fmt.Sprintf("too few storage nodes are live (%d, and a write needs %d)", liveCount, minCopyCount)
-	case len(usable) < minCopyCount:
-		return fmt.Sprintf("too few storage nodes have a usable disk (%d, and a write needs %d)", len(usable), minCopyCount)
-	case p.isOutOfSpace(nil), !p.isCodingEnabled() && p.isFreeSpaceLow():
-		return fmt.Sprintf("the storage disks are full (%d of %d nodes have space)", len(filterNodes(usable, (*node).hasSpace)), len(usable))
-	case p.openErr != nil && !slices.ContainsFunc(p.pools[poolReplicated], isOpen) && !slices.ContainsFunc(p.pools[poolReduced], isOpen):
-		return fmt.Sprintf("no volume can be opened (%v)", p.openErr)
-	}
-	return ""
-}
-
-func (p *Planner) getBlockingCause() string {
+func (s *scheduler) getBlockingCause() string {
 	var first *volume
-	for v := range p.blockingCauses {
+	for v := range s.blockingCauses {
 		if first == nil || v.id < first.id {
 			first = v
 		}
 	}
 	if first != nil {
-		return fmt.Sprintf("volume %d (1 of %d blocked): %s", first.id, len(p.blockingCauses), p.blockingCauses[first])
+		return fmt.Sprintf("volume %d (1 of %d blocked): %s", first.id, len(s.blockingCauses), s.blockingCauses[first])
 	}
-	if cause := p.describeSkippedChunks(); cause != "" {
+	if cause := s.describeSkippedChunks(); cause != "" {
 		return cause
 	}
-	if lost := p.findFirstLoss(func(*volume) bool { return true }); lost != nil {
-		return p.describeLoss(lost)
+	if lost := s.findFirstLoss(func(*volume) bool { return true }); lost != nil {
+		return s.describeLoss(lost)
 	}
-	for _, n := range p.nodeList {
+	for _, n := range s.nodeList {
 		if n.condition == conditionOffline && n.getMemberCount() > 0 {
-			delay := time.Duration(p.settings.GetRepairDelayUs()) * time.Microsecond
+			delay := time.Duration(s.settings.GetRepairDelayUs()) * time.Microsecond
 			return fmt.Sprintf("storage node %s is offline; its members are rebuilt after the repair delay of %s", n.address, delay)
 		}
 	}
-	if p.narrowCount > 0 {
-		return p.wideningCause
+	if s.narrowCount > 0 {
+		return s.wideningCause
 	}
-	for _, n := range p.nodeList {
+	for _, n := range s.nodeList {
 		hasFormerMembers := slices.ContainsFunc(n.disks, func(d *disk) bool { return d.formerCount > 0 })
-		if p.degradedCount > 0 && p.runningRepairCount == 0 && !p.isVerifying && n.condition == conditionOverdue && hasFormerMembers {
+		if s.degradedCount > 0 && s.runningRepairCount == 0 && !s.isVerifying && n.condition == conditionOverdue && hasFormerMembers {
 			return fmt.Sprintf("volumes may lack chunks of their replaced members on %s; "+
 				"start that node, or decommission it if it will not return", n.address)
 		}
 	}
-	if p.degradedCount > 0 && p.runningRepairCount == 0 && p.isVerifying {
-		return p.scanner.GetProgress()
+	if s.degradedCount > 0 && s.runningRepairCount == 0 && s.isVerifying {
+		return s.scanner.GetProgress()
 	}
 	return ""
 }
@@ -111,7 +94,8 @@ func (p *Planner) getBlockingCause() string {
 func (p *Planner) checkNode(address string, check func(*node) error) (err error) {
 	p.observeCluster()
 	p.runLocked(func() {
-		if !p.isLoaded || p.areComparisonsInvalid() && !p.areMembersAdopted() {
+		p.scheduler.evaluateBacklog()
+		if !p.isLoaded || p.areComparisonsInvalid() && !p.scheduler.areMembersAdopted() {
 			err = object.NewError(object.ServiceUnavailable, "the volume records are not loaded yet")
 		} else if n := p.nodes[address]; n != nil {
 			err = check(n)
@@ -160,9 +144,9 @@ func (p *Planner) CheckDecommission(address string) error {
 
 // checkRemainingPlacement returns an error unless every volume of leaving fits on remaining. If leaving is live
 // and enough domains remain, a volume that can survive the loss of a domain must still be able to.
-func (p *Planner) checkRemainingPlacement(leaving *node, remaining []*node) error {
+func (s *state) checkRemainingPlacement(leaving *node, remaining []*node) error {
 	spaciousCounts := countByDomain(remaining, (*node).hasSpace)
-	declaredCounts := countByDomain(p.nodeList, func(n *node) bool { return n != leaving && n.isInService() && n.hasDeclaredDomain() })
+	declaredCounts := countByDomain(s.nodeList, func(n *node) bool { return n != leaving && n.isInService() && n.hasDeclaredDomain() })
 	isProtected := leaving.condition == conditionOnline && len(declaredCounts) >= failuredomain.MinProtectedCount
 	for _, d := range leaving.disks {
 		for _, v := range d.volumes {
@@ -173,7 +157,7 @@ func (p *Planner) checkRemainingPlacement(leaving *node, remaining []*node) erro
 				return object.NewError(object.Conflict,
 					"no live storage node with free space can take over volume %d from %s", v.id, leaving.address)
 			}
-			if isProtected && p.canSpread(v) && !counts.CanPlace(len(v.disks), v.getDomainLimit()) {
+			if isProtected && s.canSpread(v) && !counts.CanPlace(len(v.disks), v.getDomainLimit()) {
 				return object.NewError(object.Conflict,
 					"without %s, volume %d would not survive the loss of a failure domain; add a storage node to domain %q first",
 					leaving.address, v.id, leaving.failureDomain)
@@ -190,8 +174,8 @@ func (v *volume) hasLostAllDisks() bool {
 }
 
 // describeLostVolume returns the cause for the first volume that has lost all disks and referenced chunks, or "".
-func (p *Planner) describeLostVolume() string {
-	first := p.findFirstLoss((*volume).hasLostAllDisks)
+func (s *state) describeLostVolume() string {
+	first := s.findFirstLoss((*volume).hasLostAllDisks)
 	if first == nil {
 		return ""
 	}

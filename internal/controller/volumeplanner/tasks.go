@@ -19,50 +19,50 @@ const failedSweepDelay = 10 * time.Second
 
 // reloadAfterError returns the record that a task may have changed or conflicted with before it
 // failed with err. It returns nil if the task succeeded or the record cannot be read.
-func (p *Planner) reloadAfterError(ctx context.Context, id uint64, err error) *pb.Volume {
+func (s *scheduler) reloadAfterError(ctx context.Context, id uint64, err error) *pb.Volume {
 	if err == nil {
 		return nil
 	}
-	record, _ := p.records.GetVolume(ctx, id) // The next attempt conflicts and reloads again.
+	record, _ := s.records.GetVolume(ctx, id) // The next attempt conflicts and reloads again.
 	return record
 }
 
 // finishTask releases v and adopts the records that its task obtained. Nil records are skipped.
-func (p *Planner) finishTask(v *volume, records ...*pb.Volume) {
+func (s *scheduler) finishTask(v *volume, records ...*pb.Volume) {
 	v.isBusy = false
 	for _, record := range records {
 		if record != nil {
-			p.applyRecord(record)
+			s.allocator.applyRecord(record)
 		}
 	}
 }
 
 // startSeal seals the online members and then the record. Safety does not depend on it: repair and
 // sweeping seal or check every member that they list.
-func (p *Planner) startSeal(v *volume) {
+func (s *scheduler) startSeal(v *volume) {
 	v.isBusy = true
 	slotCount := len(v.disks)
 	if v.dataCount == 1 {
-		slotCount = max(slotCount, p.redundancy.copyCount) // The cluster may have grown since the volume opened.
+		slotCount = max(slotCount, s.redundancy.copyCount) // The cluster may have grown since the volume opened.
 	}
 	record := makeRecord(v.id, v.generation+1, int(v.dataCount), slotCount, v.disks)
 	record.IsSealed, record.ReencodingUptimeUs = true, v.reencodingUptime
-	record.HasLargeCopies = p.copiedVolumes[v] != nil
+	record.HasLargeCopies = s.copiedVolumes[v] != nil
 	// No member of an open volume has been replaced.
-	record.TracksFormerMembers = p.version >= clusterversion.Version5 && !object.IsArchiveVolume(v.id)
+	record.TracksFormerMembers = s.version >= clusterversion.Version5 && !object.IsArchiveVolume(v.id)
 	online := v.getSlotsIn(conditionOnline)
-	p.startTask(func(ctx context.Context) func() {
+	s.startTask(func(ctx context.Context) func() {
 		var group sync.WaitGroup
 		infos, memberErrors := make([]*pb.MemberInfo, len(record.Members)), make([]error, len(record.Members))
 		for slot := range online.ListSlots() {
 			group.Go(func() {
 				member := record.Members[slot]
-				infos[slot], memberErrors[slot] = p.storage.SealMember(ctx, member.Address, &pb.MemberID{DiskId: member.DiskId, VolumeId: record.Id})
+				infos[slot], memberErrors[slot] = s.storage.SealMember(ctx, member.Address, &pb.MemberID{DiskId: member.DiskId, VolumeId: record.Id})
 			})
 		}
 		group.Wait()
-		err := p.records.PutVolume(ctx, record)
-		reloaded := p.reloadAfterError(ctx, record.Id, err)
+		err := s.records.PutVolume(ctx, record)
+		reloaded := s.reloadAfterError(ctx, record.Id, err)
 		return func() {
 			for slot, info := range infos {
 				v.memberSize = max(v.memberSize, info.GetStoredBytes())
@@ -71,13 +71,13 @@ func (p *Planner) startSeal(v *volume) {
 				}
 			}
 			if err == nil {
-				p.clearFailure(v)
-				p.finishTask(v, record)
+				s.clearFailure(v)
+				s.finishTask(v, record)
 			} else {
-				p.recordFailure(v, "seal: "+err.Error())
-				p.finishTask(v, reloaded)
+				s.recordFailure(v, "seal: "+err.Error())
+				s.finishTask(v, reloaded)
 			}
-			p.evaluateVolume(v)
+			s.evaluateVolume(v)
 		}
 	})
 }
@@ -93,7 +93,7 @@ type repairTask struct {
 	absent slotset.Set
 }
 
-func (p *Planner) makeRepairRequest(v *volume, next action) *pb.RepairMemberRequest {
+func (s *scheduler) makeRepairRequest(v *volume, next action) *pb.RepairMemberRequest {
 	request := &pb.RepairMemberRequest{
 		Target:          &pb.MemberID{DiskId: next.target.id, VolumeId: v.id},
 		Generation:      v.generation,
@@ -101,56 +101,56 @@ func (p *Planner) makeRepairRequest(v *volume, next action) *pb.RepairMemberRequ
 		OfflineSlots:    uint64(v.getOfflineSlots()),
 		CompleteBootIds: make([]uint64, len(v.disks)),
 		ReliesOnScan:    !object.IsArchiveVolume(v.id),
-		IsUnreferenced:  v.evidence.IsUnreferenced(),
+		IsUnreferenced:  v.getEvidence().IsUnreferenced(),
 	}
 	for slot := range v.assessState().Usable.ListSlots() {
 		request.CompleteBootIds[slot] = v.disks[slot].bootID
 	}
-	if failed := p.failedScans[v]; failed != nil && next.kind == actionHeal {
+	if failed := s.failedScans[v]; failed != nil && next.kind == actionHeal {
 		request.VerifiedDigest = failed.verifiedDigests[next.slot]
 	}
 	return request
 }
 
-func (p *Planner) startRepair(v *volume, next action) {
+func (s *scheduler) startRepair(v *volume, next action) {
 	v.isBusy = true
-	p.runningRepairCount++
-	target, term := next.target, p.term
+	s.runningRepairCount++
+	target, term := next.target, s.term
 	target.repairCount++
-	task := &repairTask{action: next, request: p.makeRepairRequest(v, next), disks: slices.Clone(v.disks)}
+	task := &repairTask{action: next, request: s.makeRepairRequest(v, next), disks: slices.Clone(v.disks)}
 	task.disks[next.slot] = target
 	task.bootIDs, task.absent = getBootIDs(task.disks), ^v.getSlotsIn(conditionOnline)
 	load := copyTaskLoad
 	if next.kind == actionHeal {
 		load = checkTaskLoad
 		// The disk's comparison must not be recorded while the member may be partial.
-		v.changeMembers(func() { v.evidence.BeginRepair(next.slot) })
+		v.changeMembers(func() { v.getEvidence().BeginRepair(next.slot) })
 	}
-	p.startNodeTask(target.node, load, func(ctx context.Context) func() {
-		result, err := p.storage.RepairMember(ctx, target.node.address, task.request)
-		reloaded := p.reloadAfterError(term, v.id, err)
+	s.startNodeTask(target.node, next.priority, load, func(ctx context.Context) func() {
+		result, err := s.storage.RepairMember(ctx, target.node.address, task.request)
+		reloaded := s.reloadAfterError(term, v.id, err)
 		return func() {
-			p.runningRepairCount--
+			s.runningRepairCount--
 			target.repairCount--
-			p.finishMove(v)
+			s.finishMove(v)
 			// The task may have withdrawn the comparison, without which the next planner knows no complete member on the disk.
 			target.withdrawComparison()
-			p.finishTask(v, result.GetVolume(), reloaded)
+			s.finishTask(v, result.GetVolume(), reloaded)
 			if err != nil {
-				p.handleRepairError(v, next, err)
+				s.handleRepairError(v, next, err)
 			} else {
-				p.finishRepair(v, task, result)
+				s.finishRepair(v, task, result)
 			}
-			if p.evaluateVolume(v); next.isWidening {
-				p.finishWidening(target)
+			if s.evaluateVolume(v); next.isWidening {
+				s.finishWidening(target)
 			}
 		}
 	})
 }
 
-func (p *Planner) finishRepair(v *volume, task *repairTask, result *pb.VolumeTaskResult) {
-	p.repairedBytes += result.WrittenBytes
-	p.recordSkippedChunks(v, task.slot, result)
+func (s *scheduler) finishRepair(v *volume, task *repairTask, result *pb.VolumeTaskResult) {
+	s.repairedBytes += result.WrittenBytes
+	s.recordSkippedChunks(v, task.slot, result)
 	unchanged := v.getUnchangedSlots(task.disks, task.bootIDs)
 	for slot := range (slotset.Set(result.IncompleteSlots) & unchanged).ListSlots() {
 		v.invalidateMembers(1 << slot)
@@ -162,46 +162,46 @@ func (p *Planner) finishRepair(v *volume, task *repairTask, result *pb.VolumeTas
 	if result.UnreachableSlots == 0 && !result.NeedsScan && result.SkippedCause == "" {
 		v.recordCompleteMembers(compared)
 	} else if silent == 0 && !hasMemberReturned {
-		v.evidence.RecordComparedMembers(compared)
+		v.getEvidence().RecordComparedMembers(compared)
 	}
 	switch {
 	case task.isReread && result.HasUnreadRecords && result.SkippedCause != "":
 		// The other repairs keep their backoff and their order.
 	case silent == 0:
-		p.clearFailure(v)
+		s.clearFailure(v)
 	default:
-		p.recordFailure(v, fmt.Sprintf("slots %v did not answer %s, or have unreadable records",
+		s.recordFailure(v, fmt.Sprintf("slots %v did not answer %s, or have unreadable records",
 			slices.Collect(silent.ListSlots()), task.target.node.address))
 	}
-	v.evidence.ClearDamage(task.slot)
+	v.getEvidence().ClearDamage(task.slot)
 	v.missing &^= 1 << task.slot
 	v.repairFailedSlots &^= 1 << task.slot
-	v.memberSize, v.partialTarget, v.repairedAt, v.checkedDigest = result.MemberSize, nil, p.now, 0
+	v.memberSize, v.partialTarget, v.repairedAt, v.checkedDigest = result.MemberSize, nil, s.now, 0
 }
 
-func (p *Planner) handleRepairError(v *volume, failed action, err error) {
+func (s *scheduler) handleRepairError(v *volume, failed action, err error) {
 	cause := fmt.Sprintf("%v (rebuilding on %s)", err, failed.target.node.address)
-	if cause != p.blockingCauses[v] {
-		p.logger.Warn("volume repair failed", "volume_id", v.id, "slot", failed.slot, "target", failed.target.node.address, "error", err)
+	if cause != s.blockingCauses[v] {
+		s.logger.Warn("volume repair failed", "volume_id", v.id, "slot", failed.slot, "target", failed.target.node.address, "error", err)
 	}
-	p.recordFailure(v, cause)
-	if p.isRereadAllowed(v, failed) {
-		p.suspendRereads(v)
+	s.recordFailure(v, cause)
+	if s.isRereadAllowed(v, failed) {
+		s.suspendRereads(v)
 	}
 	code := object.GetCode(err)
 	if code == object.StorageFull {
-		p.markFullDisks([]uint64{failed.target.id})
+		s.markFullDisks([]uint64{failed.target.id})
 	}
 	isTargetAtFault := code != object.ShardDamaged && code != object.ServiceUnavailable && code != object.Conflict
 	if failed.kind == actionReplace {
-		p.addStaleMember(failed.target, v.id)
+		s.addStaleMember(failed.target, v.id)
 		if isTargetAtFault {
-			failed.target.suspendedUntil = p.now + suspensionTime
+			s.suspendDisk(failed.target)
 		}
 		// A target that reaches no source looks like sources that are down, so it gets a second attempt only.
 		if isTargetAtFault || code == object.ServiceUnavailable && v.partialTarget == failed.target {
-			others := slices.DeleteFunc(p.failedTargets[v], func(d *disk) bool { return d == failed.target })
-			v.partialTarget, p.failedTargets[v] = nil, append(others, failed.target)
+			others := slices.DeleteFunc(s.failedTargets[v], func(d *disk) bool { return d == failed.target })
+			v.partialTarget, s.failedTargets[v] = nil, append(others, failed.target)
 		} else {
 			v.partialTarget = failed.target
 		}
@@ -209,36 +209,36 @@ func (p *Planner) handleRepairError(v *volume, failed action, err error) {
 		v.repairFailedSlots |= 1 << failed.slot
 	}
 	if code == object.ShardDamaged || code == object.ServiceUnavailable {
-		p.startMissingMemberCheck(v)
+		s.startMissingMemberCheck(v)
 	}
 }
 
-func (p *Planner) startSweep(v *volume, executor *node) {
+func (s *scheduler) startSweep(v *volume, executor *node) {
 	v.isBusy = true
 	request := &pb.SweepVolumeRequest{VolumeId: v.id, OfflineSlots: uint64(v.getOfflineSlots()),
 		CheckedDigest: v.checkedDigest, QuarantinedBytes: v.quarantinedBytes, RecordsLargeCopies: true}
-	p.startNodeTask(executor, copyTaskLoad, func(ctx context.Context) func() {
+	s.startNodeTask(executor, prioritySweep, copyTaskLoad, func(ctx context.Context) func() {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		p.runLocked(func() { p.sweepCancels[v] = cancel })
-		result, err := p.storage.SweepVolume(ctx, executor.address, request)
+		s.runLocked(func() { s.sweepCancels[v] = cancel })
+		result, err := s.storage.SweepVolume(ctx, executor.address, request)
 		return func() {
-			delete(p.sweepCancels, v)
-			p.finishTask(v, result.GetVolume())
+			delete(s.sweepCancels, v)
+			s.finishTask(v, result.GetVolume())
 			if err != nil {
-				p.logger.Debug("volume sweep failed", "volume_id", v.id, "error", err)
-				v.sweepAt, v.executorOffset = p.now+failedSweepDelay, v.executorOffset+1
+				s.logger.Debug("volume sweep failed", "volume_id", v.id, "error", err)
+				v.sweepAt, v.executorOffset = s.now+failedSweepDelay, v.executorOffset+1
 			} else {
-				v.sweepAt = p.now + time.Duration(result.NextSweepDelayUs)*time.Microsecond
+				v.sweepAt = s.now + time.Duration(result.NextSweepDelayUs)*time.Microsecond
 				v.memberSize, v.checkedDigest = result.MemberSize, result.CheckedDigest
 				if result.HasLargeCopies {
-					p.addCopiedVolume(v)
+					s.addCopiedVolume(v)
 				}
 				if !v.isSwept {
-					p.setQuarantinedBytes(v, result.QuarantinedBytes)
+					s.setQuarantinedBytes(v, result.QuarantinedBytes)
 				}
 			}
-			p.evaluateVolume(v)
+			s.evaluateVolume(v)
 		}
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"time"
+	"unique"
 
 	"github.com/rangestore/rangestore/internal/controller/failuredomain"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -37,6 +38,8 @@ type topology struct {
 	// nodeList holds the values of nodes in order of appearance.
 	nodeList []*node
 	disks    map[uint64]*disk
+	// changeCount numbers the restarts and returns of all disks.
+	changeCount uint64
 	// topologyChangedAt is the last time that a disk changed its condition or boot.
 	topologyChangedAt time.Duration
 	// scarceUntil is scarcityTime after a disk last became full.
@@ -46,10 +49,15 @@ type topology struct {
 type node struct {
 	address       string
 	failureDomain string
-	state         pb.NodeState
-	condition     condition
-	report        *pb.NodeReport
-	exclusions    []*pb.Exclusion
+	// domainKey is failureDomain in a form that is fast to compare.
+	domainKey unique.Handle[string]
+	state     pb.NodeState
+	condition condition
+	report    *pb.NodeReport
+	// observedReport is the last report whose members were compared with the loaded records.
+	observedReport  *pb.NodeReport
+	drainingDiskIDs []uint64
+	exclusions      []*pb.Exclusion
 	// isRegistered is false for an address that only volume records name, or that its node has left.
 	isRegistered bool
 	// isEligible means that the node can take members, now or when it returns within the repair delay.
@@ -59,6 +67,11 @@ type node struct {
 	// reportedAt is when the last heartbeat arrived.
 	reportedAt time.Duration
 	disks      []*disk
+	// needsObservation has the disks visited without a new report: one is new, or has a time limit.
+	needsObservation bool
+	// space and onlineDiskCount are as of the last visit.
+	space           nodeSpace
+	onlineDiskCount int
 
 	// weight is the node's share of new members relative to the mean, or 0 if it can take none.
 	weight float64
@@ -66,10 +79,12 @@ type node struct {
 	relativeFill float64
 	poolVolumes  [poolCount][]*openVolume
 
-	taskLoad    int
+	taskLoads   priorityCounts
 	taskCancels map[*context.CancelFunc]struct{}
 	// waiting holds volumes whose next task found the node saturated.
 	waiting volumeQueue
+	// isReleased means that the node is in scheduler.releasedNodes.
+	isReleased bool
 }
 
 type disk struct {
@@ -78,10 +93,16 @@ type disk struct {
 	condition condition
 	bootID    uint64
 	report    *pb.DiskReport
-	// observedReport is the last report whose members were compared with the loaded records.
-	observedReport *pb.DiskReport
+	// bootChange and returnChange are topology.changeCount as of the disk's last new boot and its last return.
+	bootChange, returnChange uint64
+	// hasReturned and hasLeft describe the changes since the disk was last taken from the backlog.
+	isInBacklog, hasReturned, hasLeft bool
+	// member is the immutable entry for the disk in a record.
+	member *pb.VolumeMember
 	// volumes are those whose record names the disk.
-	volumes         []*volume
+	volumes []*volume
+	// openVolumes includes those that are closing, which poolMemberCount omits.
+	openVolumes     []*openVolume
 	poolMemberCount [poolCount]int
 	// staleMembers is indexed by volume ID. formerCount of them are former members, and all hold about staleBytes.
 	staleMembers map[uint64]*staleMember
@@ -152,65 +173,70 @@ func (d *disk) canTakeMember(now time.Duration) bool {
 	return d.acceptsWrites() && !d.isFull() && now >= d.suspendedUntil
 }
 
-func (p *Planner) getOrAddNode(address string) *node {
-	n := p.nodes[address]
+func (s *state) getOrAddNode(address string) *node {
+	n := s.nodes[address]
 	if n == nil {
 		n = &node{
-			address: address, failureDomain: address, lastLiveAt: p.now,
+			address: address, failureDomain: address, domainKey: unique.Make(address), lastLiveAt: s.now,
 			taskCancels: map[*context.CancelFunc]struct{}{},
 		}
-		p.nodes[address] = n
-		p.nodeList = append(p.nodeList, n)
+		s.nodes[address] = n
+		s.nodeList = append(s.nodeList, n)
 	}
 	return n
 }
 
-func (p *Planner) getOrAddDisk(id uint64, address string) *disk {
-	d := p.disks[id]
+func (s *state) getOrAddDisk(id uint64, address string) *disk {
+	d := s.disks[id]
 	if d == nil {
-		d = &disk{id: id, node: p.getOrAddNode(address), staleMembers: map[uint64]*staleMember{}}
-		p.disks[id] = d
-		d.node.disks = append(d.node.disks, d)
+		d = &disk{id: id, node: s.getOrAddNode(address), staleMembers: map[uint64]*staleMember{}}
+		d.member = &pb.VolumeMember{DiskId: id, Address: address}
+		s.disks[id] = d
+		d.node.disks, d.node.needsObservation = append(d.node.disks, d), true
 	}
 	return d
 }
 
-// observeCluster applies the controller's current view of the nodes and settings.
-func (p *Planner) observeCluster() {
-	p.observeMutex.Lock()
-	defer p.observeMutex.Unlock()
-	statuses, settings := p.cluster.ListStorageNodes(), p.cluster.GetSettings()
-	version := p.cluster.GetClusterVersion()
-	p.runLocked(func() {
-		p.version = version
-		p.settings = cmp.Or(settings, p.settings)
-		statusByNode := make(map[*node]*pb.NodeStatus, len(statuses))
-		for _, status := range statuses {
-			// A replacement node may reuse an address under another name.
-			if n := p.getOrAddNode(status.GetReport().GetAddress()); !statusByNode[n].GetIsLive() {
-				statusByNode[n] = status
-			}
-		}
-		for _, n := range p.nodeList {
-			p.observeNode(n, statusByNode[n])
-		}
-		p.computePlacementInputs()
-	})
+// diskChange is a change of the condition, the boot or the state of a disk.
+type diskChange struct {
+	disk      *disk
+	isRestart bool
 }
 
-func (p *Planner) computePlacementInputs() {
-	p.computeWeights()
-	p.observeDomains()
-	p.setRedundancy(p.computeRedundancy())
+// observeNodes applies the controller's view of the nodes. It visits the disks only of those that have changed.
+func (s *state) observeNodes(statuses []*pb.NodeStatus) (changes []diskChange) {
+	statusByNode := make(map[*node]*pb.NodeStatus, len(statuses))
+	for _, status := range statuses {
+		// A replacement node may reuse an address under another name.
+		if n := s.getOrAddNode(status.GetReport().GetAddress()); !statusByNode[n].GetIsLive() {
+			statusByNode[n] = status
+		}
+	}
+	for _, n := range s.nodeList {
+		changes = s.observeNode(n, statusByNode[n], changes)
+	}
+	s.computePlacementInputs()
+	return changes
 }
 
-func (p *Planner) observeNode(n *node, status *pb.NodeStatus) {
-	silence := max(p.now-n.lastLiveAt, time.Duration(status.GetSilenceUs())*time.Microsecond)
+func (s *state) computePlacementInputs() {
+	s.computeWeights()
+	s.observeDomains()
+	previousCount := s.redundancy.copyCount
+	if s.redundancy = s.computeRedundancy(); s.redundancy.copyCount != previousCount {
+		s.requestPass(passCopyCount)
+	}
+}
+
+// observeNode appends the changes of the disks of n to changes.
+func (s *state) observeNode(n *node, status *pb.NodeStatus, changes []diskChange) []diskChange {
+	previousCondition := n.condition
+	silence := max(s.now-n.lastLiveAt, time.Duration(status.GetSilenceUs())*time.Microsecond)
 	switch {
 	case status.GetIsLive() && status.GetHasReported():
-		n.condition, n.lastLiveAt, n.reportedAt = conditionOnline, p.now, p.now-time.Duration(status.SilenceUs)*time.Microsecond
+		n.condition, n.lastLiveAt, n.reportedAt = conditionOnline, s.now, s.now-time.Duration(status.SilenceUs)*time.Microsecond
 	case n.condition == conditionUnknown && (silence < firstReportTimeout || status.GetIsLive()):
-	case silence < time.Duration(p.settings.GetRepairDelayUs())*time.Microsecond:
+	case silence < time.Duration(s.settings.GetRepairDelayUs())*time.Microsecond:
 		n.condition = conditionOffline
 	default:
 		n.condition = conditionOverdue
@@ -220,6 +246,7 @@ func (p *Planner) observeNode(n *node, status *pb.NodeStatus) {
 	isStateChanged := n.isRegistered && (status.State != n.state || failuredomain.GetName(status.Report) != n.failureDomain)
 	if isStateChanged {
 		n.state, n.failureDomain = status.State, failuredomain.GetName(status.Report)
+		n.domainKey = unique.Make(n.failureDomain)
 	}
 	isNewReport := status.GetHasReported() && status.Report != n.report
 	if n.condition != conditionOnline || isNewReport && n.report != nil && n.report.BootId != status.Report.BootId {
@@ -234,23 +261,31 @@ func (p *Planner) observeNode(n *node, status *pb.NodeStatus) {
 		}
 		for _, report := range n.report.Disks {
 			if report.DiskId != 0 {
-				p.getOrAddDisk(report.DiskId, n.address).report = report
+				s.getOrAddDisk(report.DiskId, n.address).report = report
 			}
 		}
 	}
+	if !isNewReport && !isStateChanged && n.condition == previousCondition && !n.needsObservation &&
+		slices.Equal(n.drainingDiskIDs, status.GetDrainingDiskIds()) {
+		return changes
+	}
+	n.drainingDiskIDs, n.needsObservation, n.onlineDiskCount = status.GetDrainingDiskIds(), false, 0
 	for _, d := range n.disks {
 		wasDraining := d.isDraining
-		d.isDraining = slices.Contains(status.GetDrainingDiskIds(), d.id)
-		p.observeSpace(d)
-		p.observeDisk(d, isStateChanged || d.isDraining != wasDraining)
-		if p.isLoaded && d.condition == conditionOnline && d.observedReport != d.report {
-			d.observedReport = d.report
-			p.observeReportedMembers(d)
+		d.isDraining = slices.Contains(n.drainingDiskIDs, d.id)
+		s.observeSpace(d)
+		if change, isChanged := s.observeDisk(d, isStateChanged || d.isDraining != wasDraining); isChanged {
+			changes = append(changes, change)
 		}
+		n.onlineDiskCount += convertBool(d.condition == conditionOnline)
+		n.needsObservation = n.needsObservation || s.now < max(d.refusedUntil, d.suspendedUntil)
 	}
+	s.sumSpace(n)
+	return changes
 }
 
-func (p *Planner) observeDisk(d *disk, isStateChanged bool) {
+// observeDisk leaves the volumes of d to the backlog.
+func (s *state) observeDisk(d *disk, isStateChanged bool) (_ diskChange, isChanged bool) {
 	current := d.node.condition
 	if d.node.report != nil && (d.report == nil || d.report.IsFailed) {
 		current = conditionLost
@@ -258,57 +293,25 @@ func (p *Planner) observeDisk(d *disk, isStateChanged bool) {
 	bootID := cmp.Or(d.report.GetBootId(), d.node.report.GetBootId())
 	isNewBoot := d.report != nil && d.bootID != bootID
 	if current == d.condition && !isNewBoot && !isStateChanged {
-		return
+		return diskChange{}, false
 	}
-	hasReturned := current == conditionOnline && (isNewBoot || d.condition != conditionOnline)
-	d.condition, p.topologyChangedAt = current, p.now
-	isRestart := isNewBoot && d.bootID != 0
+	s.changeCount++
+	if current == conditionOnline && (isNewBoot || d.condition != conditionOnline) {
+		d.returnChange, d.hasReturned = s.changeCount, true
+	}
+	d.condition, d.hasLeft, s.topologyChangedAt = current, d.hasLeft || current != conditionOnline, s.now
+	change := diskChange{disk: d, isRestart: isNewBoot && d.bootID != 0}
 	if isNewBoot {
-		d.bootID, d.inspection, d.inspectAt, d.hasInspectionFailed = bootID, inspectionPending, 0, false
+		d.bootID, d.bootChange = bootID, s.changeCount
+		d.inspection, d.inspectAt, d.hasInspectionFailed = inspectionPending, 0, false
 	}
-	for _, v := range d.volumes {
-		if isNewBoot {
-			v.invalidateMembers(v.getSlotsOn(d))
-		}
-		if hasReturned {
-			p.retryProof(v)
-		}
-		if isRestart {
-			p.closeVolume(v.id, 0)
-		}
-		if current != conditionOnline {
-			v.retryAt = 0 // The backoff of a blocked move must not delay the repair of this member.
-		}
-		p.evaluateVolume(v)
+	if s.backlog.addDisk(d); current == conditionOnline {
+		s.requestPass(passRetry)
 	}
-	if current == conditionOnline {
-		p.retryBlockedVolumes()
-	}
-	p.evaluateFormerVolumes(d)
+	return change, true
 }
 
-// observeReportedMembers handles the open and damaged members that a heartbeat lists.
-func (p *Planner) observeReportedMembers(d *disk) {
-	for _, id := range d.report.OpenVolumeIds {
-		switch v := p.volumes[id]; {
-		case v == nil || v.isSealed || !slices.Contains(v.disks, d):
-			p.addStaleMember(d, id)
-		case v.evidence.GetUnprovenSlots()&v.getSlotsOn(d) != 0:
-			// A member is open only in the boot that created it, so it has every shard.
-			v.recordCompleteMembers(v.getSlotsOn(d))
-			p.evaluateVolume(v)
-		}
-	}
-	for _, id := range d.report.DamagedVolumeIds {
-		v := p.volumes[id]
-		if v == nil {
-			continue
-		}
-		if slots := v.getSlotsOn(d) &^ v.evidence.GetDamagedSlots(); slots != 0 {
-			v.evidence.RecordDamage(slots)
-			v.retryAt = max(v.retryAt, v.repairedAt+damageReportLag)
-			p.closeVolume(id, 0)
-			p.evaluateVolume(v)
-		}
-	}
+// suspendDisk keeps new members off d, which has failed a request.
+func (s *state) suspendDisk(d *disk) {
+	d.suspendedUntil, d.node.needsObservation = s.now+suspensionTime, true
 }

@@ -22,38 +22,38 @@ type skippedChunks struct {
 }
 
 // recordSkippedChunks notes the result of a repair of slot.
-func (p *Planner) recordSkippedChunks(v *volume, slot int, result *pb.VolumeTaskResult) {
-	skipped, cause := p.skippedChunks[v], result.SkippedCause
+func (s *scheduler) recordSkippedChunks(v *volume, slot int, result *pb.VolumeTaskResult) {
+	skipped, cause := s.skippedChunks[v], result.SkippedCause
 	skipped.allowsRereads = result.HasUnreadRecords
 	if cause == "" {
 		skipped.slots, skipped.retryAt = skipped.slots&^(1<<slot), 0
 	} else {
 		if cause != skipped.cause {
-			p.logger.Warn("volume repair skipped chunks", "volume_id", v.id, "slot", slot, "cause", cause)
+			s.logger.Warn("volume repair skipped chunks", "volume_id", v.id, "slot", slot, "cause", cause)
 		}
 		skipped.delay = getRetryPolicy().GetNextDelay(skipped.delay)
-		skipped.slots, skipped.lastSlot, skipped.cause, skipped.retryAt = skipped.slots|1<<slot, slot, cause, p.now+skipped.delay
+		skipped.slots, skipped.lastSlot, skipped.cause, skipped.retryAt = skipped.slots|1<<slot, slot, cause, s.now+skipped.delay
 		if result.HasUnreadRecords { // Read errors can end at any time, so every slot is healed once per delay.
-			skipped.retryAt = p.now + max(skipped.delay/time.Duration(skipped.slots.GetCount()), minRetryDelay)
+			skipped.retryAt = s.now + max(skipped.delay/time.Duration(skipped.slots.GetCount()), minRetryDelay)
 		}
 	}
-	if p.skippedChunks[v] = skipped; skipped.slots == 0 {
-		delete(p.skippedChunks, v)
+	if s.skippedChunks[v] = skipped; skipped.slots == 0 {
+		delete(s.skippedChunks, v)
 	}
 }
 
 // clearSkippedChunks ends the heals of slots, which a scan has found complete.
-func (p *Planner) clearSkippedChunks(v *volume, slots slotset.Set) {
-	skipped := p.skippedChunks[v]
+func (s *scheduler) clearSkippedChunks(v *volume, slots slotset.Set) {
+	skipped := s.skippedChunks[v]
 	skipped.slots &^= slots
-	if p.skippedChunks[v] = skipped; skipped.slots == 0 {
-		delete(p.skippedChunks, v)
+	if s.skippedChunks[v] = skipped; skipped.slots == 0 {
+		delete(s.skippedChunks, v)
 	}
 }
 
 // postponeSkippedHeals removes from repairs the heals that skipped chunks, and appends the next of them if it is due.
-func (p *Planner) postponeSkippedHeals(v *volume, repairs []action, isDue func(time.Duration) bool) []action {
-	skipped, exists := p.skippedChunks[v]
+func (s *scheduler) postponeSkippedHeals(v *volume, repairs []action, isDue func(time.Duration) bool) []action {
+	skipped, exists := s.skippedChunks[v]
 	if !exists {
 		return repairs
 	}
@@ -72,23 +72,23 @@ func (p *Planner) postponeSkippedHeals(v *volume, repairs []action, isDue func(t
 }
 
 // isRereadAllowed reports whether repair is a repeated heal that may run during the backoff of v.
-func (p *Planner) isRereadAllowed(v *volume, repair action) bool {
-	skipped := p.skippedChunks[v]
+func (s *scheduler) isRereadAllowed(v *volume, repair action) bool {
+	skipped := s.skippedChunks[v]
 	return skipped.allowsRereads && repair.kind == actionHeal && skipped.slots.HasSlot(repair.slot)
 }
 
 // suspendRereads makes the heals of v wait for its backoff until a repair succeeds.
-func (p *Planner) suspendRereads(v *volume) {
-	if skipped, exists := p.skippedChunks[v]; exists {
+func (s *scheduler) suspendRereads(v *volume) {
+	if skipped, exists := s.skippedChunks[v]; exists {
 		skipped.allowsRereads = false
-		p.skippedChunks[v] = skipped
+		s.skippedChunks[v] = skipped
 	}
 }
 
 // describeSkippedChunks returns the cause for the first volume with skipped chunks, or "".
-func (p *Planner) describeSkippedChunks() string {
+func (s *scheduler) describeSkippedChunks() string {
 	var first *volume
-	for v := range p.skippedChunks {
+	for v := range s.skippedChunks {
 		if v.isDegraded && (first == nil || v.id < first.id) {
 			first = v
 		}
@@ -96,5 +96,5 @@ func (p *Planner) describeSkippedChunks() string {
 	if first == nil {
 		return ""
 	}
-	return fmt.Sprintf("volume %d (1 of %d incomplete): %s", first.id, len(p.skippedChunks), p.skippedChunks[first].cause)
+	return fmt.Sprintf("volume %d (1 of %d incomplete): %s", first.id, len(s.skippedChunks), s.skippedChunks[first].cause)
 }

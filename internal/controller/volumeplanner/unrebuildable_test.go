@@ -19,7 +19,7 @@ func TestEverySlotIsHealedOncePerDelayWhileRecordsAreUnread(t *testing.T) {
 		runSimulation(t, 0, 0, func(s *simulator) {
 			s.startPlanner()
 			s.stop()
-			p, v := s.planner, &volume{}
+			p, v := s.planner.scheduler, &volume{}
 			var interval time.Duration
 			for range 10 {
 				startTime := p.now

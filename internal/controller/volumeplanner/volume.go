@@ -42,8 +42,10 @@ type volume struct {
 	queuedScan volumestate.ScanNeed
 	isScanning bool
 
-	// evidence changes inside changeMembers whenever its unproven slots can.
-	evidence volumestate.Evidence
+	// evidence is accessed through getEvidence, and changes inside changeMembers whenever its unproven slots can. It includes the
+	// changes of the disks up to the topology.changeCount of appliedChange.
+	evidence      volumestate.Evidence
+	appliedChange uint64
 	// missing members are unproven, and their files were absent at the last inspection of their disks or after a failed repair.
 	missing slotset.Set
 	// The members of repairFailedSlots have failed to take rebuilt shards, so they may move instead.
@@ -92,12 +94,33 @@ func (v *volume) assessState() volumestate.Assessment {
 		SlotCount: len(v.disks), DataCount: int(v.dataCount), IsSealed: v.isSealed, IsArchive: object.IsArchiveVolume(v.id),
 		FormerCount: len(v.formers), HasUncomparedFormer: v.hasUncomparedFormer,
 		Online: v.getSlotsIn(conditionOnline), Unreported: v.getSlotsIn(conditionUnknown),
-		IsRepairBlocked: v.failureCount > 0, Evidence: v.evidence,
+		IsRepairBlocked: v.failureCount > 0, Evidence: *v.getEvidence(),
 	})
+}
+
+// getEvidence first applies the restarts and returns of the disks, so that no decision depends on the progress of the backlog.
+func (v *volume) getEvidence() *volumestate.Evidence {
+	var restarted slotset.Set
+	hasReturned, previousChange := false, v.appliedChange
+	for slot, d := range v.disks {
+		if d != nil && max(d.bootChange, d.returnChange) > previousChange {
+			restarted |= slotset.Set(convertBool(d.bootChange > previousChange)) << slot
+			hasReturned = hasReturned || d.returnChange > previousChange
+			v.appliedChange = max(v.appliedChange, d.bootChange, d.returnChange)
+		}
+	}
+	if restarted != 0 {
+		v.invalidateMembers(restarted)
+	}
+	if hasReturned {
+		v.evidence.RepeatComparisons()
+	}
+	return &v.evidence
 }
 
 // changeMembers keeps disk.unprovenCount in step with a change of v.disks or v.evidence.
 func (v *volume) changeMembers(change func()) {
+	v.getEvidence()
 	addUnprovenCount := func(difference int) {
 		for slot := range v.evidence.GetUnprovenSlots().ListSlots() {
 			if slot < len(v.disks) && v.disks[slot] != nil {
@@ -121,8 +144,9 @@ func (v *volume) recordCompleteMembers(slots slotset.Set) {
 
 // adoptRefutedSlots takes over the refutations that an earlier term has stored.
 func (v *volume) adoptRefutedSlots(stored slotset.Set) {
-	added := stored &^ v.storedRefutedSlots &^ v.evidence.GetRefutedSlots()
-	v.changeMembers(func() { v.evidence.RecordRefutedMembers(added) })
+	if added := stored &^ v.storedRefutedSlots &^ v.evidence.GetRefutedSlots(); added != 0 {
+		v.changeMembers(func() { v.evidence.RecordRefutedMembers(added) })
+	}
 	v.storedRefutedSlots = stored
 }
 
@@ -131,7 +155,7 @@ func (v *volume) recordMissingMembers(slots slotset.Set) {
 	v.missing |= slots
 }
 
-// makeRecord leaves the slots after disks vacant.
+// makeRecord leaves the slots after disks vacant. Records share their entries of disks.
 func makeRecord(id, generation uint64, dataCount, slotCount int, disks []*disk) *pb.Volume {
 	record := &pb.Volume{
 		Id:         id,
@@ -140,50 +164,50 @@ func makeRecord(id, generation uint64, dataCount, slotCount int, disks []*disk) 
 		Members:    make([]*pb.VolumeMember, slotCount),
 	}
 	for slot := range record.Members {
-		record.Members[slot] = &pb.VolumeMember{}
 		if slot < len(disks) && disks[slot] != nil {
-			record.Members[slot].DiskId, record.Members[slot].Address = disks[slot].id, disks[slot].node.address
+			record.Members[slot] = disks[slot].member
+		} else {
+			record.Members[slot] = &pb.VolumeMember{}
 		}
 	}
 	return record
 }
 
-// applyRecord adopts a record unless the planner has a newer one. New members start unproven.
-// The caller evaluates the returned volume.
-func (p *Planner) applyRecord(record *pb.Volume) *volume {
-	v := p.volumes[record.Id]
+// updateVolume adopts a record unless the planner has the same or a newer one. New members start unproven.
+func (s *state) updateVolume(record *pb.Volume) (_ *volume, isChanged bool) {
+	v := s.volumes.getVolume(record.Id)
 	if v == nil {
 		v = &volume{id: record.Id, dataCount: uint8(record.Code.GetDataCount()), reencodingUptime: record.ReencodingUptimeUs}
 		// A recovery may have lost the entries of replaced disks.
-		v.evidence.SetTracked(record.TracksFormerMembers && !p.areComparisonsInvalid() || !record.IsSealed)
-		p.volumes[v.id] = v
-		p.reserveVolumeID(v.id)
+		v.evidence.SetTracked(record.TracksFormerMembers && !s.areComparisonsInvalid() || !record.IsSealed)
+		s.volumes.addVolume(v)
+		s.reserveVolumeID(v.id)
 		if len(record.Members) == 0 {
-			p.tombstoneCount++
+			s.tombstoneCount++
 		}
 	}
 	if record.Generation <= v.generation {
-		return v
+		return v, false
 	}
 	if v.generation != 0 && len(v.disks) == 0 && len(record.Members) > 0 {
 		// An adoption has replaced the tombstone.
 		v.dataCount, v.reencodingUptime = uint8(record.Code.GetDataCount()), record.ReencodingUptimeUs
-		p.tombstoneCount--
+		s.tombstoneCount--
 	}
 	if v.isSwept && !record.IsSwept || object.IsArchiveVolume(v.id) && !v.isSealed && record.IsSealed {
 		v.sweepAt = 0
 	}
 	if record.HasLargeCopies {
-		p.addCopiedVolume(v)
+		s.addCopiedVolume(v)
 	}
 	if record.IsSwept {
-		p.setQuarantinedBytes(v, record.QuarantinedBytes)
+		s.setQuarantinedBytes(v, record.QuarantinedBytes)
 	}
 	v.generation, v.isSealed, v.isSwept = record.Generation, record.IsSealed, record.IsSwept
 	v.hasTrackingFlag = record.TracksFormerMembers
-	p.adoptFormerMembers(v, record)
+	s.adoptFormerMembers(v, record)
 	if len(record.Members) == 0 && len(v.disks) > 0 {
-		p.retireVolume(v)
+		s.retireVolume(v)
 	}
 	if addedCount := len(record.Members) - len(v.disks); addedCount > 0 {
 		v.disks = slices.Concat(v.disks, make([]*disk, addedCount))
@@ -191,31 +215,26 @@ func (p *Planner) applyRecord(record *pb.Volume) *volume {
 	for slot, member := range record.Members {
 		var d *disk
 		if member.GetDiskId() != 0 {
-			d = p.getOrAddDisk(member.DiskId, member.Address)
+			d = s.getOrAddDisk(member.DiskId, member.Address)
 		}
 		if d != v.disks[slot] {
-			p.replaceMember(v, slot, d)
+			s.replaceMember(v, slot, d)
 		}
 	}
 	v.adoptRefutedSlots(slotset.Set(record.RefutedSlots))
-	if v.isSealed {
-		p.removeOpenVolume(v.id)
-	} else if open := p.openVolumes[v.id]; open == nil || open.record == nil {
-		p.adoptOpenVolume(v, record)
-	}
-	return v
+	return v, true
 }
 
-func (p *Planner) setQuarantinedBytes(v *volume, size int64) {
-	p.quarantinedBytes, v.quarantinedBytes = p.quarantinedBytes+size-v.quarantinedBytes, size
+func (s *state) setQuarantinedBytes(v *volume, size int64) {
+	s.quarantinedBytes, v.quarantinedBytes = s.quarantinedBytes+size-v.quarantinedBytes, size
 }
 
 // replaceMember gives slot to replacement, which may be nil, and makes its previous member stale.
-func (p *Planner) replaceMember(v *volume, slot int, replacement *disk) {
+func (s *state) replaceMember(v *volume, slot int, replacement *disk) {
 	if previous := v.disks[slot]; previous != nil {
 		index := slices.Index(previous.volumes, v)
 		previous.volumes = slices.Delete(previous.volumes, index, index+1)
-		p.addStaleMember(previous, v.id).setContent(slot, v.memberSize)
+		s.addStaleMember(previous, v.id).setContent(slot, v.memberSize)
 		if !slices.Contains(v.formers, previous) { // A node of cluster version 4 has replaced it.
 			v.evidence.SetTracked(false)
 		}
@@ -226,8 +245,38 @@ func (p *Planner) replaceMember(v *volume, slot int, replacement *disk) {
 	})
 	if replacement != nil {
 		replacement.volumes = append(replacement.volumes, v)
+		v.appliedChange = max(v.appliedChange, replacement.bootChange, replacement.returnChange)
 	}
 	v.missing &^= 1 << slot
 	v.repairFailedSlots &^= 1 << slot
-	p.setFailedScan(v, nil)
+	s.setFailedScan(v, nil)
+}
+
+// retireVolume turns v into a tombstone, as its record has become.
+func (s *state) retireVolume(v *volume) {
+	for slot := range v.disks {
+		s.replaceMember(v, slot, nil)
+	}
+	v.disks, v.dataCount = nil, 0
+	s.tombstoneCount++
+}
+
+func getBootIDs(disks []*disk) []uint64 {
+	bootIDs := make([]uint64, len(disks))
+	for slot, d := range disks {
+		if d != nil {
+			bootIDs[slot] = d.bootID
+		}
+	}
+	return bootIDs
+}
+
+// getUnchangedSlots returns the slots that are still on disks, in the boots bootIDs.
+func (v *volume) getUnchangedSlots(disks []*disk, bootIDs []uint64) (slots slotset.Set) {
+	for slot, d := range disks {
+		if d != nil && slot < len(v.disks) && d == v.disks[slot] && d.bootID == bootIDs[slot] {
+			slots |= 1 << slot
+		}
+	}
+	return slots
 }

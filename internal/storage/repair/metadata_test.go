@@ -91,6 +91,8 @@ func (m *metadata) PutVolume(_ context.Context, record *pb.Volume) (err error) {
 	return err
 }
 
+func (*metadata) FindLastVolumeID(context.Context) (uint64, error) { return 0, nil }
+
 func (m *metadata) ScanVolumes(_ context.Context, _ uint64, visit func(*pb.Volume)) error {
 	var records []*pb.Volume
 	m.runLocked(func() { records = slices.Collect(maps.Values(m.records)) })
