@@ -9,7 +9,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/rangestore/rangestore/internal/admin"
+	"github.com/rangestore/rangestore/internal/admin/recovery"
 )
 
 type recoverCommand struct {
@@ -24,7 +24,7 @@ func (c *recoverCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	result, err := client.RecoverRanges(ctx, admin.RecoverOptions{SkipsAbsentNodes: c.SkipAbsentNodes, AcceptsLoss: c.AcceptLoss,
+	result, err := recovery.RecoverRanges(ctx, client, recovery.Options{SkipsAbsentNodes: c.SkipAbsentNodes, AcceptsLoss: c.AcceptLoss,
 		DestroyedAddresses: c.DestroyedStorageNodes, OnProgress: func(text string) { fmt.Fprintln(os.Stderr, text) }})
 	if err != nil && len(result.Ranges) == 0 {
 		return err
@@ -65,8 +65,8 @@ func (c *recoverCommand) Run(ctx context.Context) error {
 }
 
 // printLosses has a row for each bucket, with the earliest time of its ranges.
-func printLosses(ranges []admin.RecoveredRange) {
-	byContent, defects := map[string][]admin.RecoveredRange{}, []string{}
+func printLosses(ranges []recovery.RecoveredRange) {
+	byContent, defects := map[string][]recovery.RecoveredRange{}, []string{}
 	for _, recovered := range ranges {
 		if recovered.Buckets == nil {
 			recovered.Buckets = []string{"(objects of unknown buckets)"}
@@ -88,13 +88,13 @@ func printLosses(ranges []admin.RecoveredRange) {
 				since = recovered.CompleteUntil
 			}
 		}
-		fmt.Fprintf(table, "%s\t%d\t%s\t%d\t%d\n", content, len(byContent[content]), admin.FormatArchiveTime(since), lostCount, unprovenCount)
+		fmt.Fprintf(table, "%s\t%d\t%s\t%d\t%d\n", content, len(byContent[content]), recovery.FormatArchiveTime(since), lostCount, unprovenCount)
 	}
 	table.Flush()
 	fmt.Println(strings.Join(defects, ""))
 }
 
-func printNextSteps(result admin.Recovery) {
+func printNextSteps(result recovery.Result) {
 	steps := []string{
 		"Run `rangestore verify BUCKET` for these buckets.",
 		"Repeat the backups, lock extensions and legal holds since those times.",

@@ -10,7 +10,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"golang.org/x/term"
 
-	"github.com/rangestore/rangestore/internal/admin"
+	"github.com/rangestore/rangestore/internal/admin/verify"
 )
 
 const progressBarWidth = 30
@@ -23,7 +23,7 @@ type verifyCommand struct {
 	adminFlags `embed:""`
 }
 
-func printVerificationProgress(progress admin.Verification, ending string) {
+func printVerificationProgress(progress verify.Result, ending string) {
 	fraction := 1.0
 	if progress.CheckedBytes < progress.TotalBytes {
 		fraction = float64(progress.CheckedBytes) / float64(progress.TotalBytes)
@@ -43,14 +43,14 @@ func (c *verifyCommand) Run(ctx context.Context) error {
 		ending, interval = "\r", 100*time.Millisecond
 	}
 	printedAt := time.Now()
-	options := admin.VerifyOptions{Bucket: c.Bucket, Prefix: c.Prefix, ReportFile: c.Report, CheckpointFile: c.Checkpoint}
-	options.OnProgress = func(progress admin.Verification) {
+	options := verify.Options{Bucket: c.Bucket, Prefix: c.Prefix, ReportFile: c.Report, CheckpointFile: c.Checkpoint}
+	options.OnProgress = func(progress verify.Result) {
 		if time.Since(printedAt) >= interval {
 			printedAt = time.Now()
 			printVerificationProgress(progress, ending)
 		}
 	}
-	result, err := client.VerifyBucket(ctx, options)
+	result, err := verify.CheckBucket(ctx, client, options)
 	if err != nil {
 		return err
 	}

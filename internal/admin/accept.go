@@ -11,14 +11,14 @@ import (
 // AcceptReplicas tells a metadata node, given by name or address, that its unconfirmed replica of rangeID, or every one if that is 0,
 // is intact. It returns their range IDs. It needs no controller, because the system range may be among them.
 func (c *Client) AcceptReplicas(ctx context.Context, node string, rangeID uint64) (rangeIDs []string, err error) {
-	if err := c.WaitForNodes(ctx, 1, connectTimeout); err != nil {
+	if err := c.WaitForNodes(ctx, 1, ConnectTimeout); err != nil {
 		return nil, err
 	}
 	target, err := c.findMetadataNode(ctx, c.probeCluster(ctx), node)
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, controllerTimeout)
+	ctx, cancel := context.WithTimeout(ctx, ControllerTimeout)
 	defer cancel()
 	response, err := rpc.AcceptReplicas.Call(ctx, c.Transport, target.address, &pb.AcceptReplicasRequest{RangeId: rangeID})
 	if err != nil {

@@ -23,7 +23,7 @@ func (c *Client) AcceptDiskLoss(ctx context.Context, disk DiskStatus) (descripti
 
 func (c *Client) acceptLoss(ctx context.Context, request *pb.AcceptLoss) (string, error) {
 	// The buckets come first, so that no failure hides what has been accepted.
-	buckets, err := listBuckets(ctx, c.Metadata)
+	buckets, err := ListBuckets(ctx, c.Metadata)
 	if err != nil {
 		return "", err
 	}

@@ -1,3 +1,5 @@
+// Package admin is the client behind the administrative commands. They act through typed requests only, so none can weaken
+// a lock or drop the last copies. The subpackages build on it, and do not import each other.
 package admin
 
 import (
@@ -27,7 +29,7 @@ type Client struct {
 	Transport   *rpc.Client
 	Metadata    *metadataclient.Client
 	Inspector
-	joinAddresses []string
+	JoinAddresses []string
 }
 
 // NewClient returns a client for the cluster with metadata nodes at joinAddresses.
@@ -38,7 +40,7 @@ func NewClient(secret []byte, joinAddresses []string, addressMap map[string]stri
 	}
 	transport := rpc.NewClient(rpc.ClientOptions{Credentials: credentials, AddressMap: addressMap})
 	metadata := metadataclient.New(transport, joinAddresses)
-	return &Client{Credentials: credentials, Transport: transport, Metadata: metadata, Inspector: Inspector{metadata}, joinAddresses: joinAddresses}, nil
+	return &Client{Credentials: credentials, Transport: transport, Metadata: metadata, Inspector: Inspector{metadata}, JoinAddresses: joinAddresses}, nil
 }
 
 // Close closes the client's connections.
@@ -56,7 +58,7 @@ func (c *Client) InitializeCluster(ctx context.Context, settings *pb.Settings) (
 	if err := c.checkClusterCreation(ctx); err != nil {
 		return nil, nil, err
 	}
-	if err := metadata.BootstrapStores(ctx, c.Transport, c.joinAddresses); err != nil {
+	if err := metadata.BootstrapStores(ctx, c.Transport, c.JoinAddresses); err != nil {
 		return nil, nil, err
 	}
 	if err := c.checkErasedNodes(ctx); err != nil {

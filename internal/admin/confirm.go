@@ -34,7 +34,7 @@ type ConfirmOptions struct {
 // It fails if one of their ranges lacks a majority regardless, and then confirms only if that lets another range resume.
 // The result lists the confirmed nodes also after an error.
 func (c *Client) ConfirmDisks(ctx context.Context, node string, options ConfirmOptions) (result Confirmation, err error) {
-	if err := c.WaitForNodes(ctx, 1, connectTimeout); err != nil {
+	if err := c.WaitForNodes(ctx, 1, ConnectTimeout); err != nil {
 		return result, err
 	}
 	probes := c.probeCluster(ctx)
@@ -78,9 +78,9 @@ func (c *Client) ConfirmDisks(ctx context.Context, node string, options ConfirmO
 	return result, err
 }
 
-// waitForBootRegistration fails if the metadata nodes at addresses still wait for storage nodes after controllerTimeout.
+// waitForBootRegistration fails if the metadata nodes at addresses still wait for storage nodes after ControllerTimeout.
 func (c *Client) waitForBootRegistration(ctx context.Context, addresses []string) error {
-	for deadline := time.Now().Add(controllerTimeout); ; {
+	for deadline := time.Now().Add(ControllerTimeout); ; {
 		var awaited []string
 		for _, result := range c.probeNodes(ctx, addresses) {
 			awaited = append(awaited, result.status.GetAwaitedWitnessAddresses()...)
@@ -88,7 +88,7 @@ func (c *Client) waitForBootRegistration(ctx context.Context, addresses []string
 		if len(awaited) == 0 {
 			return nil
 		}
-		if time.Now().After(deadline) || clock.WaitForDuration(ctx, reconnectInterval) != nil {
+		if time.Now().After(deadline) || clock.WaitForDuration(ctx, ReconnectInterval) != nil {
 			return fmt.Errorf("restarted metadata nodes do not vote, because the absent storage nodes could later confirm an older copy "+
 				"of their disks: %s\nStart enough of them for half of the storage nodes to run, or a majority if a metadata node has rebooted or "+
 				"changed hosts. Name those that will never start with their witness state again "+
@@ -114,7 +114,7 @@ func (c *Client) refuseRestoredDisks(ctx context.Context, targets []probe, isAll
 			return err
 		}
 	}
-	for deadline := time.Now().Add(controllerTimeout); time.Now().Before(deadline) && clock.WaitForDuration(ctx, reconnectInterval) == nil; {
+	for deadline := time.Now().Add(ControllerTimeout); time.Now().Before(deadline) && clock.WaitForDuration(ctx, ReconnectInterval) == nil; {
 		probes := c.probeNodes(ctx, listAddresses(targets))
 		if !slices.ContainsFunc(probes, probe.isUnresponsive) && !slices.ContainsFunc(probes, probe.leadsRolledBackRange) {
 			return nil
@@ -131,7 +131,7 @@ func (c *Client) confirmNode(ctx context.Context, target probe, request *pb.Stor
 	if !target.status.IsInitialized {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, controllerTimeout)
+	ctx, cancel := context.WithTimeout(ctx, ControllerTimeout)
 	defer cancel()
 	if _, err := rpc.ManageStore.Call(ctx, c.Transport, target.address, request); err != nil {
 		return fmt.Errorf("confirm the disk of %s: %w", target.status.Name, err)
@@ -147,7 +147,7 @@ func (c *Client) findMetadataNode(ctx context.Context, probes []probe, node stri
 			return result, result.err
 		}
 	}
-	statusContext, cancel := context.WithTimeout(ctx, controllerTimeout)
+	statusContext, cancel := context.WithTimeout(ctx, ControllerTimeout)
 	defer cancel()
 	status, err := GetStatus(statusContext, c.Metadata)
 	if err != nil {
@@ -157,7 +157,7 @@ func (c *Client) findMetadataNode(ctx context.Context, probes []probe, node stri
 	if err != nil {
 		return probe{}, err
 	}
-	if found.Role != formatEnum(pb.NodeRole_NODE_ROLE_METADATA) {
+	if found.Role != FormatEnum(pb.NodeRole_NODE_ROLE_METADATA) {
 		return probe{}, fmt.Errorf("node %q is a %s node, expected a metadata node", node, found.Role)
 	}
 	result := c.probeNodes(ctx, []string{found.Address})[0]

@@ -19,7 +19,8 @@ const contactWindow = 3 * time.Second
 const (
 	remedyStartNodes = "Start or reconnect the named metadata nodes with their original data directories. " +
 		"Do not erase or restart the others. " + witness.RemedyRecover
-	remedyCheckOptions = "Check --join and --secret-file. "
+	// RemedyCheckOptions begins the remedy of an unreachable controller.
+	RemedyCheckOptions = "Check --join and --secret-file. "
 	remedyNewCluster   = "A new cluster needs `rangestore init`. If these nodes have held a cluster, " +
 		"start them with their original data directories instead, or start its storage nodes and run `rangestore recover`."
 	remedyQuarantine = "If the cause of a quarantine has passed, stop that node, delete any CORRUPT file in the named directory, " +
@@ -66,7 +67,7 @@ func describeMissingController(probes []probe) error {
 	case isNewCluster(probes):
 		return errors.New("the metadata nodes belong to no cluster; a new cluster needs `rangestore init`")
 	case hasInitializedNode(probes):
-		return MissingControllerError{fmt.Sprintf("no controller answered within %s: the system range has no quorum", controllerTimeout)}
+		return MissingControllerError{fmt.Sprintf("no controller answered within %s: the system range has no quorum", ControllerTimeout)}
 	default:
 		return MissingControllerError{"the metadata nodes that answer are empty, but others may hold a cluster"}
 	}
@@ -75,7 +76,7 @@ func describeMissingController(probes []probe) error {
 // WaitForContacts returns once each empty join node has run long enough for an existing cluster to contact it.
 func (c *Client) WaitForContacts(ctx context.Context) error {
 	var remaining time.Duration
-	for _, result := range c.probeNodes(ctx, c.joinAddresses) {
+	for _, result := range c.probeNodes(ctx, c.JoinAddresses) {
 		if !result.status.GetIsInitialized() {
 			remaining = max(remaining, contactWindow-time.Duration(result.status.GetUptimeUs())*time.Microsecond)
 		}
@@ -86,7 +87,7 @@ func (c *Client) WaitForContacts(ctx context.Context) error {
 // checkClusterCreation waits for the join nodes. If all are empty, it fails if one has heard from a cluster or the secret is guessable.
 func (c *Client) checkClusterCreation(ctx context.Context) error {
 	for {
-		probes := c.probeNodes(ctx, c.joinAddresses)
+		probes := c.probeNodes(ctx, c.JoinAddresses)
 		if hasInitializedNode(probes) {
 			return nil
 		}
@@ -103,7 +104,7 @@ func (c *Client) checkClusterCreation(ctx context.Context) error {
 				"To abandon it with all its data, stop every node of it, and then restart these metadata nodes with empty directories",
 				strings.Join(contacts, "\n"))
 		}
-		if clock.WaitForDuration(ctx, reconnectInterval) != nil {
+		if clock.WaitForDuration(ctx, ReconnectInterval) != nil {
 			return fmt.Errorf("contact the metadata nodes: %w", probes[slices.IndexFunc(probes, probe.isUnresponsive)].err)
 		}
 	}
@@ -124,17 +125,22 @@ func (c *Client) checkErasedNodes(ctx context.Context) error {
 // GetPartialStatus describes the metadata nodes from their own answers, for when the controller
 // does not answer. A node that does not answer has no name.
 func (c *Client) GetPartialStatus(ctx context.Context) *Status {
-	return diagnoseProbes(c.probeCluster(ctx))
+	return c.DiagnoseNodes(ctx, c.JoinAddresses)
+}
+
+// DiagnoseNodes is GetPartialStatus for the metadata nodes at addresses, and the peers that they name.
+func (c *Client) DiagnoseNodes(ctx context.Context, addresses []string) *Status {
+	return diagnoseProbes(c.probeFrom(ctx, addresses))
 }
 
 func diagnoseProbes(probes []probe) *Status {
-	critical := formatEnum(pb.Severity_SEVERITY_CRITICAL)
+	critical := FormatEnum(pb.Severity_SEVERITY_CRITICAL)
 	status := &Status{Severity: critical, Progress: []NodeProgress{}}
 	unavailable := Check{Code: "controller_unavailable", Severity: critical, Count: 1,
-		Summary: "The system range has no leader that can be reached", Remedy: remedyCheckOptions + remedyStartNodes}
+		Summary: "The system range has no leader that can be reached", Remedy: RemedyCheckOptions + remedyStartNodes}
 	for _, result := range probes {
 		local := result.status
-		status.Nodes = append(status.Nodes, NodeStatus{Name: local.GetName(), Role: formatEnum(pb.NodeRole_NODE_ROLE_METADATA), State: "unknown",
+		status.Nodes = append(status.Nodes, NodeStatus{Name: local.GetName(), Role: FormatEnum(pb.NodeRole_NODE_ROLE_METADATA), State: "unknown",
 			Address: result.address, Live: result.err == nil, ReplicaCount: local.GetReplicaCount(), LeaderCount: local.GetLeaderCount(),
 			RecoveringCount: local.GetRecoveringCount()})
 		switch {
@@ -168,7 +174,7 @@ func diagnoseProbes(probes []probe) *Status {
 
 // diagnoseRecovery advises a confirmation only if that would let a range resume without an absent voter.
 func diagnoseRecovery(probes []probe, ranges []*probedRange) Check {
-	check := Check{Code: "replicas_recovering", Severity: formatEnum(pb.Severity_SEVERITY_WARNING), Remedy: "This ends within seconds " +
+	check := Check{Code: "replicas_recovering", Severity: FormatEnum(pb.Severity_SEVERITY_WARNING), Remedy: "This ends within seconds " +
 		"if the metadata nodes can reach each other.", Summary: "Replicas in restart recovery"}
 	for _, result := range probes {
 		if local := result.status; local.GetRecoveringCount() > 0 {

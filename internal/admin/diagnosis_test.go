@@ -87,7 +87,7 @@ func TestWitnessesAreBlamedOnlyIfTheSystemRangeWaitsForThem(t *testing.T) {
 		probes := makeProbes("rrs")
 		leader := probes[0].status
 		leader.Replicas[0].Suspension, leader.Replicas[0].Location.Range.StartKey = pb.Suspension_SUSPENSION_AWAITING_WITNESSES, startKey
-		leader.SuspendedCounts = countSuspensions(leader.Replicas)
+		leader.SuspendedCounts = CountSuspensions(leader.Replicas)
 		require.Equal(t, expectedCode, diagnoseProbes(probes).Checks[0].Code)
 	}
 }

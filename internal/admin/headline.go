@@ -62,7 +62,7 @@ func (s *Status) summarizeChecks() {
 			const cause = "recovered ranges are not reconciled yet"
 			s.ReadFailures, s.WriteFailures = append(s.ReadFailures, cause), append(s.WriteFailures, cause)
 			clauses = append(clauses, "reads and writes may fail because "+cause)
-		case check.Severity == formatEnum(pb.Severity_SEVERITY_CRITICAL):
+		case check.Severity == FormatEnum(pb.Severity_SEVERITY_CRITICAL):
 			otherProblems = append(otherProblems, strings.ToLower(check.Summary[:1])+check.Summary[1:])
 		}
 	}
@@ -78,4 +78,14 @@ func (s *Status) summarizeChecks() {
 	default:
 		s.Description = "Healthy"
 	}
+}
+
+// TakeUnreadableVolumeCount removes the unreadable volumes from Checks and ReadFailures, and returns their number.
+func (s *Status) TakeUnreadableVolumeCount() (count uint64) {
+	if index := slices.IndexFunc(s.Checks, func(check Check) bool { return check.Code == "data_unavailable" }); index >= 0 {
+		count = s.Checks[index].Count
+		s.Checks = slices.Delete(s.Checks, index, index+1)
+		s.summarizeChecks()
+	}
+	return count
 }

@@ -56,3 +56,10 @@ func TestUnreportedSpansOfDeadNodesFailReadsAndWrites(t *testing.T) {
 func TestPartialStatusListsNoDisk(t *testing.T) {
 	require.Empty(t, diagnoseProbes(makeProbes("rss")).ListDisks())
 }
+
+func TestUnreadableVolumesAreCountedApartFromOtherFailures(t *testing.T) {
+	status := &Status{Checks: []Check{{Code: "data_unavailable", Count: 3}, {Code: "ranges_unavailable", Count: 1}}}
+	status.summarizeChecks()
+	require.EqualValues(t, 3, status.TakeUnreadableVolumeCount())
+	require.Equal(t, []string{"ranges have no quorum (1)"}, status.ReadFailures)
+}

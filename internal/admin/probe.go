@@ -6,105 +6,39 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
-	"github.com/rangestore/rangestore/internal/metadataclient"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
 )
 
 const (
-	// connectTimeout bounds the wait for a metadata node, and controllerTimeout that for an election.
-	connectTimeout    = 3 * time.Second
-	controllerTimeout = 8 * time.Second
-	reconnectInterval = 100 * time.Millisecond
+	// ConnectTimeout bounds the wait for a metadata node.
+	ConnectTimeout = 3 * time.Second
+	// ControllerTimeout bounds the wait for an election.
+	ControllerTimeout = 8 * time.Second
+	// ReconnectInterval is the delay between calls of a node that does not answer.
+	ReconnectInterval = 100 * time.Millisecond
 )
 
-// MaxForeignContactAge is how long a member of a cluster reports its contact with another cluster.
-const MaxForeignContactAge = time.Minute
-
-var getLocalStatus = rpc.NewMethod[pb.Empty, pb.LocalStatus](160, rpc.LaneBackground)
-
-// Store is the part of a metadata node's replica store that its local status describes.
-type Store interface {
-	GetIdentity() *pb.StoreIdentity
-	ListReplicas() []*pb.RangeReport
-	ListAwaitedWitnesses() []string
-	GetNewestQuarantine() string
-}
-
-// ServiceOptions are the parts of a metadata node that its local status describes.
-type ServiceOptions struct {
-	Server             *rpc.Server
-	Credentials        *rpc.Credentials
-	Metadata           *metadataclient.Client
-	NodeName           string
-	Store              Store
-	GetBootBlockReason func() pb.BootBlockReason
-}
-
-// RegisterService makes a metadata node describe itself, which it can do without a quorum.
-func RegisterService(options ServiceOptions) {
-	startedAt := time.Now()
-	getLocalStatus.Handle(options.Server, func(context.Context, *pb.Empty) (*pb.LocalStatus, error) {
-		identity, peers := options.Store.GetIdentity(), metadataclient.ListAddresses(options.Metadata.GetContacts())
-		status := &pb.LocalStatus{Name: options.NodeName, Address: identity.Address, IsInitialized: identity.ClusterId != 0,
-			StoreId: identity.StoreId, UptimeUs: time.Since(startedAt).Microseconds()}
-		status.ForeignClusters = options.listForeignClusters(status.IsInitialized)
-		reports := options.Store.ListReplicas()
-		for _, report := range reports {
-			descriptor := report.Location.Range
-			status.ReplicaCount++
-			if report.Location.LeaderStoreId == identity.StoreId {
-				status.LeaderCount++
-			}
-			if report.IsRecovering {
-				status.RecoveringCount++
-			}
-			for _, replica := range descriptor.Replicas {
-				peers = append(peers, replica.Address)
-			}
-			status.Replicas = append(status.Replicas, &pb.RangeReport{IsRecovering: report.IsRecovering, Suspension: report.Suspension,
-				Location: &pb.RangeLocation{Range: descriptor}})
-		}
-		status.SuspendedCounts, status.BootBlockReason = countSuspensions(reports), options.GetBootBlockReason()
-		if len(reports) == 0 {
-			status.QuarantinePath = options.Store.GetNewestQuarantine()
-		}
-		status.AwaitedWitnessAddresses = options.Store.ListAwaitedWitnesses()
-		status.PeerAddresses = slices.Compact(slices.Sorted(slices.Values(peers)))
-		return status, nil
-	})
-}
-
-func (o *ServiceOptions) listForeignClusters(isInitialized bool) []*pb.ForeignCluster {
-	if isInitialized {
-		return o.Credentials.ListForeignClusters(MaxForeignContactAge)
-	}
-	clusters := o.Credentials.ListForeignClusters(math.MaxInt64)
-	// The contacts file outlives a store that was quarantined or deleted.
-	if contacts := o.Metadata.GetContacts(); len(clusters) == 0 && contacts.GetClusterId() != 0 {
-		clusters = append(clusters, &pb.ForeignCluster{ClusterId: contacts.ClusterId, Peers: metadataclient.ListAddresses(contacts)})
-	}
-	return clusters
-}
+// GetLocalStatus is served by package server.
+var GetLocalStatus = rpc.NewMethod[pb.Empty, pb.LocalStatus](160, rpc.LaneBackground)
 
 // WaitForNodes returns once requiredCount of the join addresses have answered. After timeout, the
 // error has the cause for each of the others.
 func (c *Client) WaitForNodes(ctx context.Context, requiredCount int, timeout time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	results := make(chan error, len(c.joinAddresses))
-	for _, address := range c.joinAddresses {
+	results := make(chan error, len(c.JoinAddresses))
+	for _, address := range c.JoinAddresses {
 		go func() { results <- c.waitForNode(ctx, address) }()
 	}
 	var causes []string
-	for range c.joinAddresses {
+	for range c.JoinAddresses {
 		if err := <-results; err != nil {
 			causes = append(causes, err.Error())
 		} else if requiredCount--; requiredCount == 0 {
@@ -116,7 +50,7 @@ func (c *Client) WaitForNodes(ctx context.Context, requiredCount int, timeout ti
 }
 
 func (c *Client) waitForNode(ctx context.Context, address string) error {
-	for cause := describeSilence(address); ; time.Sleep(reconnectInterval) {
+	for cause := describeSilence(address); ; time.Sleep(ReconnectInterval) {
 		_, err := rpc.ManageStore.Call(ctx, c.Transport, address, &pb.StoreRequest{})
 		switch {
 		case err == nil:
@@ -135,10 +69,10 @@ func describeSilence(address string) error { return fmt.Errorf("%s does not answ
 
 // CheckController fails within seconds, and with the cause, unless the controller answers.
 func (c *Client) CheckController(ctx context.Context) error {
-	if err := c.WaitForNodes(ctx, 1, connectTimeout); err != nil {
+	if err := c.WaitForNodes(ctx, 1, ConnectTimeout); err != nil {
 		return err
 	}
-	controllerContext, cancel := context.WithTimeout(ctx, controllerTimeout)
+	controllerContext, cancel := context.WithTimeout(ctx, ControllerTimeout)
 	defer cancel()
 	_, err := c.GetSettings(controllerContext)
 	if !errors.Is(err, object.ServiceUnavailable) {
@@ -147,16 +81,16 @@ func (c *Client) CheckController(ctx context.Context) error {
 	return describeMissingController(c.probeCluster(ctx))
 }
 
-// probe is one node's answer to getLocalStatus.
+// probe is one node's answer to GetLocalStatus.
 type probe struct {
 	address string
 	status  *pb.LocalStatus
 	err     error
 }
 
-// callConcurrently returns the result of call for each target. The calls share connectTimeout.
-func callConcurrently[Target, Result any](ctx context.Context, targets []Target, call func(context.Context, Target) Result) []Result {
-	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+// CallConcurrently returns the result of call for each target. The calls share ConnectTimeout.
+func CallConcurrently[Target, Result any](ctx context.Context, targets []Target, call func(context.Context, Target) Result) []Result {
+	ctx, cancel := context.WithTimeout(ctx, ConnectTimeout)
 	defer cancel()
 	results := make([]Result, len(targets))
 	var calls sync.WaitGroup
@@ -168,8 +102,8 @@ func callConcurrently[Target, Result any](ctx context.Context, targets []Target,
 }
 
 func (c *Client) probeNodes(ctx context.Context, addresses []string) []probe {
-	return callConcurrently(ctx, addresses, func(ctx context.Context, address string) probe {
-		status, err := getLocalStatus.Call(ctx, c.Transport, address, &pb.Empty{})
+	return CallConcurrently(ctx, addresses, func(ctx context.Context, address string) probe {
+		status, err := GetLocalStatus.Call(ctx, c.Transport, address, &pb.Empty{})
 		if errors.Is(err, context.DeadlineExceeded) {
 			err = describeSilence(address)
 		}
@@ -178,7 +112,7 @@ func (c *Client) probeNodes(ctx context.Context, addresses []string) []probe {
 }
 
 // probeCluster asks the join addresses, and then every peer that an answer names.
-func (c *Client) probeCluster(ctx context.Context) []probe { return c.probeFrom(ctx, c.joinAddresses) }
+func (c *Client) probeCluster(ctx context.Context) []probe { return c.probeFrom(ctx, c.JoinAddresses) }
 
 func listAddresses(probes []probe) (addresses []string) {
 	for _, result := range probes {

@@ -58,7 +58,7 @@ func assessRanges(probes []probe) []*probedRange {
 	}
 	for _, assessed := range ranges {
 		isPresent := map[uint64]bool{}
-		for _, voter := range listVoters(assessed.descriptor) {
+		for _, voter := range ListVoters(assessed.descriptor) {
 			absence := describeAbsence(voter, statuses[voter.Address])
 			if status := statuses[voter.Address]; status != nil && status.StoreId != voter.StoreId {
 				assessed.hasErasedVoter = true
@@ -67,22 +67,23 @@ func assessRanges(probes []probe) []*probedRange {
 				assessed.absences = append(assessed.absences, absence)
 			}
 		}
-		assessed.hasMajority = hasMajority(assessed.descriptor, isPresent)
+		assessed.hasMajority = HasMajority(assessed.descriptor, isPresent)
 	}
 	return slices.Collect(maps.Values(ranges))
 }
 
-func listVoters(descriptor *pb.RangeDescriptor) []*pb.ReplicaDescriptor {
+// ListVoters omits the learners.
+func ListVoters(descriptor *pb.RangeDescriptor) []*pb.ReplicaDescriptor {
 	return slices.DeleteFunc(slices.Clone(descriptor.Replicas), func(replica *pb.ReplicaDescriptor) bool {
 		return replica.Role == pb.ReplicaRole_REPLICA_ROLE_LEARNER
 	})
 }
 
-// hasMajority takes the present voters by store ID.
-func hasMajority(descriptor *pb.RangeDescriptor, isPresent map[uint64]bool) bool {
+// HasMajority takes the present voters by store ID.
+func HasMajority(descriptor *pb.RangeDescriptor, isPresent map[uint64]bool) bool {
 	// The margins count present minus absent voters, in both halves of a joint configuration.
 	outgoingMargin, incomingMargin := 0, 0
-	for _, voter := range listVoters(descriptor) {
+	for _, voter := range ListVoters(descriptor) {
 		weight := -1
 		if isPresent[voter.StoreId] {
 			weight = 1

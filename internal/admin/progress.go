@@ -26,9 +26,9 @@ func (c *Client) FindNode(ctx context.Context, name string) (*pb.NodeStatus, err
 // CheckState fails if another command has replaced the requested state of the node.
 func (p NodeProgress) CheckState(requested pb.NodeState) error {
 	isDecommissioned := requested == pb.NodeState_NODE_STATE_DECOMMISSIONING &&
-		p.State == formatEnum(pb.NodeState_NODE_STATE_DECOMMISSIONED)
-	if p.State != formatEnum(requested) && !isDecommissioned {
-		return fmt.Errorf("the change was canceled: %s is %s, expected %s", p.Name, p.State, formatEnum(requested))
+		p.State == FormatEnum(pb.NodeState_NODE_STATE_DECOMMISSIONED)
+	if p.State != FormatEnum(requested) && !isDecommissioned {
+		return fmt.Errorf("the change was canceled: %s is %s, expected %s", p.Name, p.State, FormatEnum(requested))
 	}
 	return nil
 }
@@ -62,7 +62,7 @@ func (c *Client) GetNodeProgress(ctx context.Context, target *pb.NodeStatus) (_ 
 			return progress, node.State == pb.NodeState_NODE_STATE_DRAINING && progress.RemainingLeaderCount == 0, nil
 		}
 	}
-	progress := NodeProgress{Name: node.Report.Name, State: formatEnum(node.State)}
+	progress := NodeProgress{Name: node.Report.Name, State: FormatEnum(node.State)}
 	return progress, node.State != pb.NodeState_NODE_STATE_DECOMMISSIONING, nil
 }
 
@@ -72,7 +72,7 @@ func (c *Client) getUnlistedProgress(
 	ctx context.Context, target *pb.NodeStatus, listed []*pb.NodeStatus,
 ) (_ NodeProgress, isFinished bool, _ error) {
 	report := target.Report
-	decommissioned := NodeProgress{Name: report.Name, State: formatEnum(pb.NodeState_NODE_STATE_DECOMMISSIONED)}
+	decommissioned := NodeProgress{Name: report.Name, State: FormatEnum(pb.NodeState_NODE_STATE_DECOMMISSIONED)}
 	switch {
 	case report.Role == pb.NodeRole_NODE_ROLE_GATEWAY:
 		return decommissioned, true, nil

@@ -50,7 +50,7 @@ func ListRanges(ctx context.Context, metadata Reader, span keys.Span) ([]Range, 
 			}
 		}
 	}
-	buckets, err := listBuckets(ctx, metadata)
+	buckets, err := ListBuckets(ctx, metadata)
 	if err != nil {
 		return nil, err
 	}
@@ -60,7 +60,7 @@ func ListRanges(ctx context.Context, metadata Reader, span keys.Span) ([]Range, 
 		descriptor := report.Location.Range
 		entry := Range{RangeID: fmt.Sprintf("%016x", descriptor.RangeId), StartKey: keys.RangeKey(descriptor.StartKey).String(),
 			EndKey: keys.RangeKey(descriptor.EndKey).String(), Leader: liveNodeNames[report.Location.LeaderStoreId],
-			Buckets: listBucketNames(descriptor, buckets), Size: report.Size, RequestsPerSecond: report.RequestsPerSecond}
+			Buckets: ListBucketNames(descriptor, buckets), Size: report.Size, RequestsPerSecond: report.RequestsPerSecond}
 		if index, isFound := findBucket(buckets, descriptor.StartKey); isFound {
 			entry.Bucket = buckets[index].Name
 		}
@@ -89,14 +89,15 @@ func listRangeReports(ctx context.Context, metadata Reader, span keys.Span) (rep
 	return reports, nil
 }
 
-// listBuckets returns all buckets in key order.
-func listBuckets(ctx context.Context, metadata Reader) ([]*pb.Bucket, error) {
-	return collectBuckets(func(page *pb.ListBuckets) (*pb.SystemResult, error) {
+// ListBuckets returns all buckets in key order.
+func ListBuckets(ctx context.Context, metadata Reader) ([]*pb.Bucket, error) {
+	return CollectBuckets(func(page *pb.ListBuckets) (*pb.SystemResult, error) {
 		return metadata.QuerySystem(ctx, keys.MakeSystemKey(), &pb.SystemQuery{Operation: &pb.SystemQuery_ListBuckets{ListBuckets: page}})
 	})
 }
 
-func collectBuckets(readPage func(*pb.ListBuckets) (*pb.SystemResult, error)) (buckets []*pb.Bucket, err error) {
+// CollectBuckets returns the buckets of all pages in key order.
+func CollectBuckets(readPage func(*pb.ListBuckets) (*pb.SystemResult, error)) (buckets []*pb.Bucket, err error) {
 	for page := (&pb.ListBuckets{Limit: bucketPageSize}); ; page.AfterName = buckets[len(buckets)-1].Name {
 		result, err := readPage(page)
 		if err != nil || len(result.Buckets) == 0 {
@@ -113,7 +114,8 @@ func findBucket(buckets []*pb.Bucket, key keys.RangeKey) (index int, isFound boo
 	return slices.BinarySearchFunc(buckets, bucketID, func(bucket *pb.Bucket, id uint64) int { return cmp.Compare(bucket.Id, id) })
 }
 
-func listBucketNames(descriptor *pb.RangeDescriptor, buckets []*pb.Bucket) []string {
+// ListBucketNames returns those of buckets, which are in key order, that overlap the range.
+func ListBucketNames(descriptor *pb.RangeDescriptor, buckets []*pb.Bucket) []string {
 	names := []string{}
 	if keys.RangeKey(descriptor.StartKey).GetSpace() != keys.SpaceObject {
 		return names

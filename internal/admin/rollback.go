@@ -19,6 +19,7 @@ import (
 )
 
 const (
+	maxListedKeyCount   = 1000
 	rollbackConcurrency = 32
 	// maxRollbackAttemptCount bounds the attempts on one page of keys that keep changing, or whose range is unavailable.
 	maxRollbackAttemptCount = 10
@@ -243,10 +244,10 @@ func (r *rollbackRun) executePlan(ctx context.Context, plan *pb.RollbackPlan) er
 	return nil
 }
 
-// reportKeys passes each of objectKeys to report, and appends them to listed up to maxListedFailures.
+// reportKeys passes each of objectKeys to report, and appends them to listed up to maxListedKeyCount.
 func reportKeys(listed []string, objectKeys [][]byte, report func(key string)) []string {
 	for _, key := range objectKeys {
-		if report(string(key)); len(listed) < maxListedFailures {
+		if report(string(key)); len(listed) < maxListedKeyCount {
 			listed = append(listed, string(key))
 		}
 	}

@@ -123,3 +123,12 @@ func (c *Client) GetDataKeyState(ctx context.Context) (clusterkey.DataKeyState, 
 	wrapped, err := c.getWrappedKey(ctx)
 	return clusterkey.DescribeDataKeys(wrapped).GetState(), err
 }
+
+// GetClusterKey returns the key that encrypts objects and the archive.
+func (c *Client) GetClusterKey(ctx context.Context) (*clusterkey.Key, error) {
+	wrapped, err := c.getWrappedKey(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return c.Credentials.UnwrapKey(wrapped)
+}

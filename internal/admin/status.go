@@ -110,8 +110,9 @@ type NodeProgress struct {
 	BlockingCause         string  `json:"blocking_cause,omitempty"`
 }
 
-// formatEnum turns NODE_ROLE_STORAGE into "storage".
-func formatEnum(value interface{ String() string }) string {
+// FormatEnum turns NODE_ROLE_STORAGE into "storage".
+// FormatEnum returns the name of an enum value in the output of commands.
+func FormatEnum(value interface{ String() string }) string {
 	name := value.String()
 	return strings.ToLower(name[strings.LastIndexByte(name, '_')+1:])
 }
@@ -123,7 +124,7 @@ func GetStatus(ctx context.Context, metadata Reader) (*Status, error) {
 		return nil, err
 	}
 	cluster := response.Status
-	status := &Status{Healthy: cluster.IsHealthy, Severity: formatEnum(cluster.Severity), Checks: []Check{}, RangeCount: cluster.RangeCount, Cluster: cluster}
+	status := &Status{Healthy: cluster.IsHealthy, Severity: FormatEnum(cluster.Severity), Checks: []Check{}, RangeCount: cluster.RangeCount, Cluster: cluster}
 	status.ClusterVersion = cluster.ClusterVersion
 	status.ClusterTime = time.UnixMicro(cluster.Time.GetWallUs()).UTC()
 	status.UnverifiedOffset = float64(max(0, cluster.Time.GetUnverifiedOffsetUs())) / 1e6
@@ -136,17 +137,17 @@ func GetStatus(ctx context.Context, metadata Reader) (*Status, error) {
 		volumes.GetRunningRepairCount(), volumes.GetRepairedBytes(), volumes.GetBlockingCause(), volumes.GetQuarantinedBytes(),
 		volumes.GetReencodingCount(), volumes.GetReencodedBytes()}
 	for _, progress := range cluster.Progress {
-		status.Progress = append(status.Progress, NodeProgress{progress.Name, formatEnum(progress.State), progress.RemainingLeaderCount,
+		status.Progress = append(status.Progress, NodeProgress{progress.Name, FormatEnum(progress.State), progress.RemainingLeaderCount,
 			progress.RemainingReplicaCount, progress.RemainingMemberCount, progress.MovesPerMinute, progress.BlockingCause})
 	}
 	for _, check := range cluster.Checks {
-		status.Checks = append(status.Checks, Check{check.Code, formatEnum(check.Severity), check.Summary, check.Count, check.Remedy, check.Details})
+		status.Checks = append(status.Checks, Check{check.Code, FormatEnum(check.Severity), check.Summary, check.Count, check.Remedy, check.Details})
 	}
 	status.summarizeChecks()
 	status.Capacity = sumCapacity(cluster.Nodes)
 	for _, node := range cluster.Nodes {
 		report := node.Report
-		entry := NodeStatus{Name: report.Name, Role: formatEnum(report.Role), State: formatEnum(node.State), Address: report.Address, AdminURL: report.AdminUrl,
+		entry := NodeStatus{Name: report.Name, Role: FormatEnum(report.Role), State: FormatEnum(node.State), Address: report.Address, AdminURL: report.AdminUrl,
 			Live: node.IsLive, ReplicaCount: report.ReplicaCount, LeaderCount: report.LeaderCount, MetadataBytes: report.StoreBytes,
 			FailureDomain: report.FailureDomain, Version: report.Version, RecoveringCount: report.RecoveringCount,
 			MaxClusterVersion: report.MaxClusterVersion}

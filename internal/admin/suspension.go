@@ -31,7 +31,7 @@ func diagnoseSuspensions(probes []probe) []Check {
 }
 
 func makeEmptyCheck(definition *pb.HealthCheck) Check {
-	return Check{Code: definition.Code, Severity: formatEnum(definition.Severity), Summary: definition.Summary, Remedy: definition.Remedy}
+	return Check{Code: definition.Code, Severity: FormatEnum(definition.Severity), Summary: definition.Summary, Remedy: definition.Remedy}
 }
 
 // diagnoseObstacles reports the first of these that any store has. The later ones follow from it.
@@ -60,7 +60,8 @@ func leadsWaitingSystemRange(result probe) bool {
 	})
 }
 
-func countSuspensions(reports []*pb.RangeReport) map[int32]uint32 {
+// CountSuspensions returns pb.LocalStatus.SuspendedCounts.
+func CountSuspensions(reports []*pb.RangeReport) map[int32]uint32 {
 	counts := map[int32]uint32{}
 	for _, report := range reports {
 		counts[int32(report.Suspension)]++

@@ -8,7 +8,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/rangestore/rangestore/internal/admin"
+	"github.com/rangestore/rangestore/internal/admin/recovery"
+	adminserver "github.com/rangestore/rangestore/internal/admin/server"
 	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/metadata"
 	"github.com/rangestore/rangestore/internal/metadataclient"
@@ -29,7 +30,7 @@ const (
 // returns the node's own replica of that range, or nil.
 func (n *Node) startContactExchange(locateSystemRange func() *pb.RangeLocation) {
 	if n.server != nil {
-		admin.RegisterDescription(n.server, n.describeNode)
+		recovery.RegisterDescription(n.server, n.describeNode)
 		metadata.RegisterTimeGrants(n.server, n.member.GrantTime)
 	}
 	if n.role != pb.NodeRole_NODE_ROLE_METADATA {
@@ -84,7 +85,7 @@ func (n *Node) announceContacts(ctx context.Context, target *pb.NodeReport, cont
 		n.metadata.StartExchange(target.Address, contacts)
 	} else if target.AdminUrl != "" {
 		// The gateway is usually down, and the controller repeats the call.
-		_ = admin.SendContacts(ctx, target.AdminUrl, n.credentials.ListContactsKeys()[0], contacts)
+		_ = adminserver.SendContacts(ctx, target.AdminUrl, n.credentials.ListContactsKeys()[0], contacts)
 	}
 }
 

@@ -9,7 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/rangestore/rangestore/internal/admin"
+	adminserver "github.com/rangestore/rangestore/internal/admin/server"
 	"github.com/rangestore/rangestore/internal/auditlog"
 	"github.com/rangestore/rangestore/internal/controller"
 	"github.com/rangestore/rangestore/internal/keys"
@@ -235,6 +235,6 @@ func (n *Node) registerMetadataServices(m *metadataComponents) {
 		AuditLogger: auditlog.DeriveLogger(n.options.Logger), HandleControl: handleControl,
 		GetSystemLocation: n.metadata.GetSystemLocation, FindFullStore: m.store.FindFullStore, GetRecoveredTime: n.getRecoveredTime,
 		CheckCommitTime: m.stamper.CheckTime})
-	admin.RegisterService(admin.ServiceOptions{Server: n.server, Credentials: n.credentials, Metadata: n.metadata,
+	adminserver.RegisterLocalStatus(adminserver.LocalStatusOptions{Server: n.server, Credentials: n.credentials, Metadata: n.metadata,
 		NodeName: n.options.Name, Store: m.store, GetBootBlockReason: m.store.GetBoot().GetBlockReason})
 }

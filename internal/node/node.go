@@ -17,7 +17,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/rangestore/rangestore/internal/admin"
+	"github.com/rangestore/rangestore/internal/admin/recovery"
+	adminserver "github.com/rangestore/rangestore/internal/admin/server"
 	"github.com/rangestore/rangestore/internal/admission"
 	"github.com/rangestore/rangestore/internal/archivestore"
 	"github.com/rangestore/rangestore/internal/clock"
@@ -98,7 +99,7 @@ type Node struct {
 	config     atomic.Pointer[pb.ClusterConfig]
 	// storedContacts is what a contacts file held at the start.
 	storedContacts atomic.Pointer[pb.Contacts]
-	heartbeats     admin.HeartbeatTable
+	heartbeats     recovery.HeartbeatTable
 	// S3Address is the address of the S3 listener, if the node has one.
 	S3Address string
 
@@ -157,7 +158,7 @@ func (n *Node) startTransport() (err error) {
 		n.address = cmp.Or(options.AdvertisedAddress, options.ListenAddress)
 		n.server = rpc.NewServer(n.address, n.credentials, options.Logger)
 		n.server.Meter = n.meter
-		admin.AnnounceStartup(n.server, n.address)
+		recovery.AnnounceStartup(n.server, n.address)
 		announceRelease(n.server)
 		n.server.Start(listener)
 		n.closeOnStop(n.server.Close)
@@ -219,7 +220,7 @@ func (n *Node) joinCluster(options membership.Options, addToReport func(*pb.Node
 		report := &pb.NodeReport{Name: n.options.Name, Role: n.role, Address: n.address, AdminUrl: n.adminURL,
 			FailureDomain: n.options.FailureDomain, BootId: n.bootID, Version: n.options.Version, Traffic: n.summarizeTraffic(),
 			MaxClusterVersion: clusterversion.Latest, Latency: n.slowNodes.MakeReport(), Secret: n.keyring.MakeReport()}
-		report.ForeignClusters = n.credentials.ListForeignClusters(admin.MaxForeignContactAge)
+		report.ForeignClusters = n.credentials.ListForeignClusters(adminserver.MaxForeignContactAge)
 		if objects := n.gateway.Load(); objects != nil {
 			report.OldestWriteUptimeUs = objects.GetOldestWriteUptime()
 		}
@@ -279,7 +280,7 @@ func (n *Node) startAdminServer() {
 	if n.adminListener == nil {
 		return
 	}
-	server := admin.NewServer(admin.ServerOptions{NodeName: n.options.Name, Credentials: n.credentials,
+	server := adminserver.NewServer(adminserver.Options{NodeName: n.options.Name, Credentials: n.credentials,
 		Metadata: n.metadata, Transport: n.client, IsReady: n.isReady, Stopping: n.stopping, JoinAddresses: n.options.JoinAddresses,
 		IsController: n.isController, S3Metrics: prometheus.Gatherers{n.metrics, n.trafficMetrics}, Logger: n.options.Logger})
 	go func() { _ = server.Serve(n.adminListener) }()

@@ -3,7 +3,7 @@ package node
 import (
 	"sync/atomic"
 
-	"github.com/rangestore/rangestore/internal/admin"
+	adminserver "github.com/rangestore/rangestore/internal/admin/server"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -16,11 +16,11 @@ type trafficSummary struct {
 // queue several times, and the heartbeat must not wait for that.
 func (n *Node) summarizeTraffic() *pb.TrafficReport {
 	if !n.meter.IsStarved() {
-		n.traffic.latest.Store(admin.SummarizeTraffic(n.trafficMetrics))
+		n.traffic.latest.Store(adminserver.SummarizeTraffic(n.trafficMetrics))
 	} else if n.traffic.isUpdating.CompareAndSwap(false, true) {
 		go func() {
 			defer n.traffic.isUpdating.Store(false)
-			n.traffic.latest.Store(admin.SummarizeTraffic(n.trafficMetrics))
+			n.traffic.latest.Store(adminserver.SummarizeTraffic(n.trafficMetrics))
 		}()
 	}
 	return n.traffic.latest.Load()

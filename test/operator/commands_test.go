@@ -20,6 +20,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/admin"
+	"github.com/rangestore/rangestore/internal/admin/verify"
 	"github.com/rangestore/rangestore/internal/devcluster/devtest"
 	"github.com/rangestore/rangestore/internal/object"
 )
@@ -257,7 +258,7 @@ func TestVerifyFindsDamagedBytes(t *testing.T) {
 	createBucket(t, client)
 	require.NoError(t, putObject(t.Context(), client, "damaged", content))
 	require.NoError(t, putObject(t.Context(), client, "intact", "other bytes"))
-	require.EqualValues(t, len(content)+len("other bytes"), runJSON[admin.Verification](t, cluster, "verify", bucket).CheckedBytes)
+	require.EqualValues(t, len(content)+len("other bytes"), runJSON[verify.Result](t, cluster, "verify", bucket).CheckedBytes)
 
 	paths, err := filepath.Glob(filepath.Join(cluster.Directory, "storage-*", "members-*", "*.member"))
 	require.NoError(t, err)
@@ -268,7 +269,7 @@ func TestVerifyFindsDamagedBytes(t *testing.T) {
 		}
 	}
 	require.Equal(t, 3, damagedCount)
-	result := decodeJSON[admin.Verification](t, requireFailure(t, "1 of 2 versions", "verify", bucket, "--json", "--dir", cluster.Directory))
+	result := decodeJSON[verify.Result](t, requireFailure(t, "1 of 2 versions", "verify", bucket, "--json", "--dir", cluster.Directory))
 	require.Len(t, result.Failures, 1)
 	require.Equal(t, "damaged", result.Failures[0].Key)
 }

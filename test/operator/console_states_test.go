@@ -44,7 +44,7 @@ func (c *scriptedConsole) setOverview(changes, traffic jsonObject) {
 func openScriptedConsole(t *testing.T, buckets []jsonObject) *scriptedConsole {
 	c, mux := &scriptedConsole{}, http.NewServeMux()
 	c.setOverview(nil, nil)
-	mux.Handle("/", http.FileServer(http.Dir("../../internal/admin/console")))
+	mux.Handle("/", http.FileServer(http.Dir("../../internal/admin/server/console")))
 	mux.HandleFunc("/api/overview", func(writer http.ResponseWriter, request *http.Request) {
 		if overview := c.overview.Load(); overview != nil {
 			_ = json.NewEncoder(writer).Encode(overview)

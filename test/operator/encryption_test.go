@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/rangestore/rangestore/internal/admin"
+	"github.com/rangestore/rangestore/internal/admin/verify"
 	"github.com/rangestore/rangestore/internal/devcluster"
 	"github.com/rangestore/rangestore/internal/devcluster/devtest"
 	"github.com/rangestore/rangestore/internal/object"
@@ -82,7 +83,7 @@ func TestDisksHoldNoContentNameOrSecret(t *testing.T) {
 		})
 	}
 	require.NoError(t, batchedWrites.Wait())
-	verification := runJSON[admin.Verification](t, cluster, "verify", bucket)
+	verification := runJSON[verify.Result](t, cluster, "verify", bucket)
 	require.Equal(t, [3]uint64{218, 109, 0}, [3]uint64{verification.VersionCount, verification.CustomerKeyCount,
 		verification.UnencryptedCount})
 
@@ -129,5 +130,5 @@ func requireFixtureEncryption(t *testing.T, cluster *devtest.Cluster, expected t
 		require.NoError(t, err)
 		require.Equal(t, expected, head.ServerSideEncryption, key)
 	}
-	require.Equal(t, expected == "", runJSON[admin.Verification](t, cluster, "verify", bucket).UnencryptedCount > 0)
+	require.Equal(t, expected == "", runJSON[verify.Result](t, cluster, "verify", bucket).UnencryptedCount > 0)
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/admin"
+	"github.com/rangestore/rangestore/internal/admin/recovery"
 	"github.com/rangestore/rangestore/internal/clusterkey"
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/devcluster"
@@ -251,7 +252,7 @@ func recoverFixture(t *testing.T, path string, offset time.Duration) (*devtest.C
 	for _, node := range cluster.Nodes {
 		waitUntil(t, node.Name+" runs", func() bool { return passesProbe(node, "live") })
 	}
-	require.NotEmpty(t, runJSON[admin.Recovery](t, cluster, "recover").Ranges)
+	require.NotEmpty(t, runJSON[recovery.Result](t, cluster, "recover").Ranges)
 	cluster.RunCommand(t, "range", "resume-deletions")
 	return cluster, withOffset
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/admin"
+	"github.com/rangestore/rangestore/internal/admin/recovery"
 	"github.com/rangestore/rangestore/internal/archivestore"
 	"github.com/rangestore/rangestore/internal/devcluster/devtest"
 	"github.com/rangestore/rangestore/internal/keys"
@@ -65,7 +66,7 @@ func TestRecoverStatesTheLossOfBlobs(t *testing.T) {
 	o.deleteBlobs(func(name archive.Name) bool { return fmt.Sprintf("%016x", name.RangeID) == lost.RangeID })
 	o.requireRefusal("keys from " + lost.StartKey)
 
-	damaged := slices.DeleteFunc(o.runRecover("--accept-loss").Ranges, func(recovered admin.RecoveredRange) bool {
+	damaged := slices.DeleteFunc(o.runRecover("--accept-loss").Ranges, func(recovered recovery.RecoveredRange) bool {
 		return len(recovered.AcceptedDefects) == 0
 	})
 	require.Len(t, damaged, 1)

@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/admin"
+	"github.com/rangestore/rangestore/internal/admin/recovery"
 	"github.com/rangestore/rangestore/internal/devcluster/devtest"
 )
 
@@ -88,13 +89,13 @@ func (o *outage) makeJoinFlags(addresses ...string) []string {
 	return []string{"--join", strings.Join(addresses, ","), "--secret-file", filepath.Join(o.cluster.Directory, "secret")}
 }
 
-func (o *outage) runRecover(flags ...string) admin.Recovery {
+func (o *outage) runRecover(flags ...string) recovery.Result {
 	if !slices.Contains(flags, "--join") {
 		flags = append(flags, "--dir", o.cluster.Directory)
 	}
 	p := startProcess(o.T, append([]string{"recover", "--json"}, flags...)...)
 	p.requireSuccess(o.T)
-	return decodeJSON[admin.Recovery](o.T, p.output.Bytes())
+	return decodeJSON[recovery.Result](o.T, p.output.Bytes())
 }
 
 // requireRefusal expects `recover` to fail with expectedMessage before it has changed a node.
@@ -120,8 +121,8 @@ func (o *outage) startRecoverUntil(prefix string) *exec.Cmd {
 }
 
 // countRebuiltRanges omits the ranges of earlier runs.
-func countRebuiltRanges(ranges []admin.RecoveredRange) int {
-	return len(slices.DeleteFunc(slices.Clone(ranges), func(recovered admin.RecoveredRange) bool { return recovered.IsRebuiltEarlier }))
+func countRebuiltRanges(ranges []recovery.RecoveredRange) int {
+	return len(slices.DeleteFunc(slices.Clone(ranges), func(recovered recovery.RecoveredRange) bool { return recovered.IsRebuiltEarlier }))
 }
 
 const fenceRecord = `"msg":"spans fenced"`
@@ -145,7 +146,7 @@ func TestRecoverErasedTier(t *testing.T) {
 	repeated := d.runRecover().Ranges
 	require.Len(t, repeated, len(runJSON[[]admin.Range](t, d.cluster, "range", "list")))
 	require.Zero(t, countRebuiltRanges(repeated))
-	require.Contains(t, output, admin.FormatArchiveTime(repeated[0].CompleteUntil))
+	require.Contains(t, output, recovery.FormatArchiveTime(repeated[0].CompleteUntil))
 	steps := remedyCommand.FindAllStringSubmatch(output, -1)
 	require.Len(t, steps, 2)
 	for _, step := range steps {
@@ -221,7 +222,7 @@ func TestRecoverRebuildsOnlyRangesWithoutAQuorum(t *testing.T) {
 			requireObject(t, d.client, "a write just before", "a write just before")
 			require.Less(t, len(rebuilt), len(ranges))
 			for index, current := range runJSON[[]admin.Range](t, d.cluster, "range", "list") {
-				isRebuilt := slices.ContainsFunc(rebuilt, func(entry admin.RecoveredRange) bool { return entry.StartKey == current.StartKey })
+				isRebuilt := slices.ContainsFunc(rebuilt, func(entry recovery.RecoveredRange) bool { return entry.StartKey == current.StartKey })
 				require.Equal(t, isRebuilt, current.RangeID != ranges[index].RangeID, current.StartKey)
 				holders := ranges[index].Replicas
 				require.Equal(t, isRebuilt, slices.Contains(holders, erased[0]) && slices.Contains(holders, erased[1]))
@@ -297,7 +298,7 @@ func TestConcurrentRecoveriesRebuildEachRangeOnce(t *testing.T) {
 	other := startProcess(t, "recover", "--json", "--dir", d.cluster.Directory)
 	rebuilt := d.runRecover().Ranges
 	other.requireSuccess(t)
-	require.Equal(t, rangeCount, countRebuiltRanges(append(rebuilt, decodeJSON[admin.Recovery](t, other.output.Bytes()).Ranges...)))
+	require.Equal(t, rangeCount, countRebuiltRanges(append(rebuilt, decodeJSON[recovery.Result](t, other.output.Bytes()).Ranges...)))
 	d.requireRecovered()
 
 	// The next disaster finds the writes since the first.

@@ -14,7 +14,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
 
-	"github.com/rangestore/rangestore/internal/admin"
+	"github.com/rangestore/rangestore/internal/admin/verify"
 	"github.com/rangestore/rangestore/internal/devcluster"
 	"github.com/rangestore/rangestore/internal/devcluster/devtest"
 )
@@ -42,7 +42,7 @@ func TestVerifyResumesAndReportsEachVersionOnce(t *testing.T) {
 	for _, name := range []string{"report.csv", "report.json"} {
 		report, checkpoint := filepath.Join(directory, name), filepath.Join(directory, "checkpoint")
 		arguments := []string{"verify", bucket, "--prefix", "=", "--report", report, "--checkpoint", checkpoint}
-		expected := runJSON[admin.Verification](t, cluster, arguments...)
+		expected := runJSON[verify.Result](t, cluster, arguments...)
 		require.EqualValues(t, versionCount, expected.VersionCount)
 		reports[name], err = os.ReadFile(report)
 		require.NoError(t, err)
@@ -50,8 +50,8 @@ func TestVerifyResumesAndReportsEachVersionOnce(t *testing.T) {
 		// Each run is interrupted after 7 more versions, which is also between the versions of one key.
 		for stopCount := uint64(7); stopCount < versionCount; stopCount += 7 {
 			ctx, cancel := context.WithCancel(t.Context())
-			result, err := adminClient.VerifyBucket(ctx, admin.VerifyOptions{Bucket: bucket, Prefix: "=", ReportFile: report, CheckpointFile: checkpoint,
-				OnProgress: func(progress admin.Verification) {
+			result, err := verify.CheckBucket(ctx, adminClient, verify.Options{Bucket: bucket, Prefix: "=", ReportFile: report, CheckpointFile: checkpoint,
+				OnProgress: func(progress verify.Result) {
 					require.GreaterOrEqual(t, progress.VersionCount, stopCount-7)
 					if progress.VersionCount == stopCount {
 						cancel()
@@ -65,16 +65,16 @@ func TestVerifyResumesAndReportsEachVersionOnce(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, os.WriteFile(report, append(partial, "an entry after the checkpoint"...), 0o600))
 		requireFailure(t, "another bucket, prefix or report", "verify", bucket, "--checkpoint", checkpoint, "--dir", cluster.Directory)
-		require.Equal(t, expected, runJSON[admin.Verification](t, cluster, arguments...))
+		require.Equal(t, expected, runJSON[verify.Result](t, cluster, arguments...))
 		require.NoFileExists(t, checkpoint)
 		resumed, err := os.ReadFile(report)
 		require.NoError(t, err)
 		require.Equal(t, string(reports[name]), string(resumed))
 	}
 
-	entries := decodeJSON[[]admin.ReportEntry](t, reports["report.json"])
+	entries := decodeJSON[[]verify.ReportEntry](t, reports["report.json"])
 	require.Len(t, entries, versionCount)
-	first := admin.ReportEntry{Key: "=1+0,\"é\"\n", VersionID: *last.VersionId, Result: "intact", Size: 7, LastModified: entries[0].LastModified,
+	first := verify.ReportEntry{Key: "=1+0,\"é\"\n", VersionID: *last.VersionId, Result: "intact", Size: 7, LastModified: entries[0].LastModified,
 		ETag: strings.Trim(*last.ETag, `"`), ChecksumAlgorithm: "CRC32", Checksum: *last.ChecksumCRC32, RetentionMode: "COMPLIANCE",
 		RetainUntil: retainUntil.Format(time.RFC3339), Encryption: "SSE-S3"}
 	require.Equal(t, first, entries[0])

@@ -1,4 +1,4 @@
-package admin
+package verify
 
 import (
 	"encoding/json"
@@ -10,28 +10,28 @@ import (
 	"github.com/google/renameio/v2"
 )
 
-// verifyCheckpoint is the content of VerifyOptions.CheckpointFile.
-type verifyCheckpoint struct {
-	Verification
-	Scope verifyScope `json:"scope"`
+// checkpoint is the content of Options.CheckpointFile.
+type checkpoint struct {
+	Result
+	Scope checkpointScope `json:"scope"`
 	// KeyMarker and IDMarker name the last recorded version, at whose end the report has ReportSize bytes.
 	KeyMarker  string `json:"key_marker"`
 	IDMarker   string `json:"id_marker"`
 	ReportSize int64  `json:"report_size"`
 }
 
-// verifyScope is what a resumed verification must share with the interrupted one.
-type verifyScope struct {
+// checkpointScope is what a resumed verification must share with the interrupted one.
+type checkpointScope struct {
 	BucketID   uint64 `json:"bucket_id"`
 	Prefix     string `json:"prefix"`
 	ReportFile string `json:"report_file"`
 }
 
 func (v *verifier) loadCheckpoint(bucketID uint64) (isResumed bool, err error) {
-	scope := verifyScope{bucketID, v.Prefix, v.ReportFile}
+	scope := checkpointScope{bucketID, v.Prefix, v.ReportFile}
 	content, err := os.ReadFile(v.CheckpointFile)
 	if v.CheckpointFile == "" || errors.Is(err, fs.ErrNotExist) {
-		v.state = verifyCheckpoint{Scope: scope, Verification: Verification{Failures: []VerificationFailure{}}}
+		v.state = checkpoint{Scope: scope, Result: Result{Failures: []Failure{}}}
 		return false, nil
 	}
 	if err == nil {

@@ -1,4 +1,4 @@
-package admin
+package server
 
 import (
 	"bytes"
@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/admin"
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -53,7 +54,7 @@ func (partialCluster) Query(ctx context.Context, key keys.RangeKey, query *pb.Qu
 
 func TestUnavailableRangesHideOnlyTheUsageOfTheirBuckets(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		usages, err := ListBucketUsage(t.Context(), partialCluster{})
+		usages, err := admin.ListBucketUsage(t.Context(), partialCluster{})
 		require.NoError(t, err)
 		require.Equal(t, []bool{true, false}, []bool{usages[0].IsUnavailable, usages[1].IsUnavailable})
 		gauges := map[string]float64{}

@@ -1,4 +1,4 @@
-package admin
+package recovery
 
 import (
 	"bytes"
@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/rangestore/rangestore/internal/admin"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/metadata/rebuild"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -150,7 +151,7 @@ func (s *tierSurvey) assessRange(surveyed *surveyedRange, gapState spanState) sp
 	var hasAbsentVoter, hasIntactVoter bool
 	var reportCount, outdatedCount int
 	isUsable, mayExist := map[uint64]bool{}, map[uint64]bool{}
-	for _, voter := range listVoters(surveyed.descriptor) {
+	for _, voter := range admin.ListVoters(surveyed.descriptor) {
 		store, report, replica := s.stores[voter.Address], surveyed.reports[voter.StoreId], surveyed.replicas[voter.StoreId]
 		switch {
 		case store == nil:
@@ -173,12 +174,12 @@ func (s *tierSurvey) assessRange(surveyed *surveyedRange, gapState spanState) sp
 		}
 		mayExist[voter.StoreId] = true
 	}
-	isRefusing := !hasMajority(surveyed.descriptor, isUsable) || !hasIntactVoter || leader == nil && outdatedCount == reportCount ||
+	isRefusing := !admin.HasMajority(surveyed.descriptor, isUsable) || !hasIntactVoter || leader == nil && outdatedCount == reportCount ||
 		leader.GetSuspension() == pb.Suspension_SUSPENSION_AWAITING_WITNESSES && s.isBehindMarks(surveyed.replicas[leader.Location.LeaderStoreId]) ||
 		leader.GetSuspension() == pb.Suspension_SUSPENSION_ROLLED_BACK ||
 		leader.GetSuspension() == pb.Suspension_SUSPENSION_UNCONFIRMED && leader.IsDiverged
 	switch {
-	case !hasMajority(surveyed.descriptor, mayExist):
+	case !admin.HasMajority(surveyed.descriptor, mayExist):
 		return gapState
 	case isRefusing && (hasAbsentVoter || gapState == spanUnreachable):
 		// The descriptor may be that of old disks, and the range may have moved to the absent nodes since.

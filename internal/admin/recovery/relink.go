@@ -1,4 +1,4 @@
-package admin
+package recovery
 
 import (
 	"bytes"
@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/rangestore/rangestore/internal/admin"
 	"github.com/rangestore/rangestore/internal/clusterkey"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
@@ -59,7 +60,7 @@ type storedChunk struct {
 }
 
 // relinkChunks does nothing unless a loss was accepted: otherwise the archive has every move whose source was reclaimed.
-func (r *recovery) relinkChunks(ctx context.Context) (chunkCount int, err error) {
+func (r *coordinator) relinkChunks(ctx context.Context) (chunkCount int, err error) {
 	linker := &relinker{metadata: r.Metadata,
 		listShards: func(ctx context.Context, address string, request *pb.ListShardsRequest) (*pb.ListShardsResponse, error) {
 			ctx, cancel := context.WithTimeout(ctx, shardPageTimeout)
@@ -81,12 +82,12 @@ func (r *recovery) relinkChunks(ctx context.Context) (chunkCount int, err error)
 		}
 	})
 	if err == nil {
-		linker.key, err = r.getClusterKey(ctx)
+		linker.key, err = r.GetClusterKey(ctx)
 	}
 	for index := 0; index < len(targets) && err == nil; index++ {
 		r.reportProgress("Searching %d volumes for the chunks of lost re-encodings.", len(targets))
-		var status *Status
-		if status, err = GetStatus(ctx, r.Metadata); err == nil {
+		var status *admin.Status
+		if status, err = admin.GetStatus(ctx, r.Metadata); err == nil {
 			var count int
 			count, err = linker.relinkVolume(ctx, targets[index], status.Cluster.Time)
 			chunkCount += count

@@ -1,12 +1,10 @@
-// Package admin is the operator's interface: the HTTP pages of each node, and the client behind the
-// administrative commands.
+// Package server serves the operator's HTTP pages of each node, and the local status of a metadata node.
 //
 // Invariants:
 //
 //  1. No HTTP page serves object bytes or secrets, or changes any state but routing hints.
 //  2. Every page but the metrics and the health probes requires the admin token or a signature.
-//  3. Commands act through typed requests only, so none can weaken a lock or drop the last copies.
-package admin
+package server
 
 import (
 	"context"
@@ -24,6 +22,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/rangestore/rangestore/internal/admin"
 	"github.com/rangestore/rangestore/internal/metadataclient"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
@@ -34,8 +33,8 @@ const (
 	headerTimeout = 10 * time.Second
 )
 
-// ServerOptions configure a node's admin pages.
-type ServerOptions struct {
+// Options configure a node's admin pages.
+type Options struct {
 	NodeName string
 	// Credentials give the HTTP basic authentication passwords, and the keys that verify the requests of SendContacts.
 	Credentials *rpc.Credentials
@@ -53,11 +52,11 @@ type ServerOptions struct {
 }
 
 // NewServer returns the admin HTTP server of one node.
-func NewServer(options ServerOptions) *http.Server {
+func NewServer(options Options) *http.Server {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), clusterCollector{options})
 	private := http.NewServeMux()
-	addConsole(private, &Client{Transport: options.Transport, Metadata: options.Metadata, joinAddresses: options.JoinAddresses})
+	addConsole(private, &admin.Client{Transport: options.Transport, Metadata: options.Metadata, JoinAddresses: options.JoinAddresses})
 	addTokenAPI(private, options.Metadata, options.Transport)
 	private.HandleFunc("GET /debug/pprof/", pprof.Index)
 	private.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
@@ -83,7 +82,7 @@ func NewServer(options ServerOptions) *http.Server {
 	return &http.Server{Handler: public, ReadHeaderTimeout: headerTimeout, ErrorLog: slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug)}
 }
 
-func (o *ServerOptions) checkReadiness() error {
+func (o *Options) checkReadiness() error {
 	select {
 	case <-o.Stopping:
 		return fmt.Errorf("node %s is stopping", o.NodeName)

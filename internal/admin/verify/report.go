@@ -1,4 +1,4 @@
-package admin
+package verify
 
 import (
 	"bufio"
@@ -20,7 +20,7 @@ import (
 // csvHeader has a byte-order mark, without which spreadsheets misread UTF-8.
 const csvHeader = "\ufeffkey,version_id,result,size,last_modified,etag,checksum_algorithm,checksum,retention_mode,retain_until,legal_hold,encryption,error\n"
 
-// ReportEntry describes one version in the report of VerifyBucket.
+// ReportEntry describes one version in the report of CheckBucket.
 type ReportEntry struct {
 	Key       string `json:"key"`
 	VersionID string `json:"version_id"`
@@ -86,16 +86,16 @@ func markAsText(text string) string {
 	return "'" + text
 }
 
-// verifyReport is a report file. A nil report discards its entries.
-type verifyReport struct {
+// reportFile is a report file. A nil report discards its entries.
+type reportFile struct {
 	file   *os.File
 	buffer *bufio.Writer
 	// table is nil for JSON.
 	table *csv.Writer
 }
 
-// openVerifyReport continues after the first keptSize bytes. It returns nil for an empty path.
-func openVerifyReport(path string, keptSize int64) (*verifyReport, error) {
+// openReport continues after the first keptSize bytes. It returns nil for an empty path.
+func openReport(path string, keptSize int64) (*reportFile, error) {
 	if path == "" {
 		return nil, nil
 	}
@@ -114,7 +114,7 @@ func openVerifyReport(path string, keptSize int64) (*verifyReport, error) {
 	if err == nil {
 		err = file.Truncate(keptSize)
 	}
-	report, header := &verifyReport{file: file, buffer: bufio.NewWriter(file)}, "["
+	report, header := &reportFile{file: file, buffer: bufio.NewWriter(file)}, "["
 	if err != nil {
 		report.closeFile()
 		return nil, err
@@ -129,7 +129,7 @@ func openVerifyReport(path string, keptSize int64) (*verifyReport, error) {
 	return report, nil
 }
 
-func (r *verifyReport) addEntry(check *versionCheck, isFirst bool) error {
+func (r *reportFile) addEntry(check *versionCheck, isFirst bool) error {
 	if r == nil {
 		return nil
 	}
@@ -146,7 +146,7 @@ func (r *verifyReport) addEntry(check *versionCheck, isFirst bool) error {
 }
 
 // syncReport makes the entries durable, and returns the size of the file.
-func (r *verifyReport) syncReport() (size int64, err error) {
+func (r *reportFile) syncReport() (size int64, err error) {
 	if r == nil {
 		return 0, nil
 	}
@@ -162,7 +162,7 @@ func (r *verifyReport) syncReport() (size int64, err error) {
 	return r.file.Seek(0, io.SeekEnd)
 }
 
-func (r *verifyReport) finishReport() error {
+func (r *reportFile) finishReport() error {
 	if r != nil && r.table == nil {
 		_, _ = r.buffer.WriteString("]\n")
 	}
@@ -170,7 +170,7 @@ func (r *verifyReport) finishReport() error {
 	return err
 }
 
-func (r *verifyReport) closeFile() {
+func (r *reportFile) closeFile() {
 	if r != nil {
 		_ = r.file.Close()
 	}

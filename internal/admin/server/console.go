@@ -1,4 +1,4 @@
-package admin
+package server
 
 import (
 	"context"
@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/admin"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/metadataclient"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -28,10 +29,10 @@ var consoleFiles embed.FS
 
 // overview is what the console polls for.
 type overview struct {
-	*Status
+	*admin.Status
 	// IsPartial means that no controller answered, so Status has only the checks and the metadata nodes.
-	IsPartial bool         `json:"partial"`
-	Disks     []DiskStatus `json:"disks"`
+	IsPartial bool               `json:"partial"`
+	Disks     []admin.DiskStatus `json:"disks"`
 	// RangeRedundancy and VolumeRedundancy are nil if they are unknown.
 	RangeRedundancy  *pb.Redundancy `json:"range_redundancy"`
 	VolumeRedundancy *pb.Redundancy `json:"volume_redundancy"`
@@ -54,31 +55,31 @@ type trafficSample struct {
 	WallUs int64 `json:"wall_us"`
 }
 
-func addConsole(mux *http.ServeMux, client *Client) {
+func addConsole(mux *http.ServeMux, client *admin.Client) {
 	files := http.FileServerFS(consoleFiles)
 	mux.Handle("GET /{$}", http.RedirectHandler("/console/", http.StatusFound))
 	mux.HandleFunc("GET /console/", func(writer http.ResponseWriter, request *http.Request) {
 		writer.Header().Set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'")
 		files.ServeHTTP(writer, request)
 	})
-	mux.Handle("GET /api/overview", newJSONHandler(func(ctx context.Context) (any, error) { return client.getOverview(ctx), nil }))
+	mux.Handle("GET /api/overview", newJSONHandler(func(ctx context.Context) (any, error) { return getOverview(ctx, client), nil }))
 	mux.Handle("GET /api/ranges", newJSONHandler(func(ctx context.Context) (any, error) {
-		return ListRanges(ctx, client.Metadata, keys.GetFullSpan())
+		return admin.ListRanges(ctx, client.Metadata, keys.GetFullSpan())
 	}))
-	mux.Handle("GET /api/buckets", newJSONHandler(func(ctx context.Context) (any, error) { return ListBucketUsage(ctx, client.Metadata) }))
+	mux.Handle("GET /api/buckets", newJSONHandler(func(ctx context.Context) (any, error) { return admin.ListBucketUsage(ctx, client.Metadata) }))
 }
 
-func (c *Client) getOverview(ctx context.Context) overview {
+func getOverview(ctx context.Context, client *admin.Client) overview {
 	statusContext, cancel := context.WithTimeout(ctx, overviewTimeout)
 	defer cancel()
-	status, err := GetStatus(statusContext, c.Metadata)
+	status, err := admin.GetStatus(statusContext, client.Metadata)
 	if err != nil {
-		addresses := slices.Concat(c.joinAddresses, metadataclient.ListAddresses(c.Metadata.GetContacts()))
+		addresses := slices.Concat(client.JoinAddresses, metadataclient.ListAddresses(client.Metadata.GetContacts()))
 		slices.Sort(addresses)
-		status = diagnoseProbes(c.probeFrom(ctx, slices.Compact(addresses)))
+		status = client.DiagnoseNodes(ctx, slices.Compact(addresses))
 		for index := range status.Checks {
 			// The console has no command-line options.
-			status.Checks[index].Remedy = strings.TrimPrefix(status.Checks[index].Remedy, remedyCheckOptions)
+			status.Checks[index].Remedy = strings.TrimPrefix(status.Checks[index].Remedy, admin.RemedyCheckOptions)
 		}
 		return overview{Status: status, IsPartial: true}
 	}

@@ -1,4 +1,4 @@
-package admin
+package server
 
 import (
 	"github.com/prometheus/client_golang/prometheus"

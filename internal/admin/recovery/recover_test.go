@@ -1,4 +1,4 @@
-package admin
+package recovery
 
 import (
 	"context"
@@ -8,13 +8,6 @@ import (
 
 	"github.com/rangestore/rangestore/internal/pb"
 )
-
-func TestUnreadableVolumesAreCountedApartFromOtherFailures(t *testing.T) {
-	status := &Status{Checks: []Check{{Code: "data_unavailable", Count: 3}, {Code: "ranges_unavailable", Count: 1}}}
-	status.summarizeChecks()
-	require.EqualValues(t, 3, status.takeUnreadableVolumeCount())
-	require.Equal(t, []string{"ranges have no quorum (1)"}, status.ReadFailures)
-}
 
 func TestAnotherRangeThatDoesNotAnswerIsNoProgress(t *testing.T) {
 	obstacles := obstacleSet{}
@@ -34,7 +27,7 @@ func TestStorageNodeThatOnlyRestoredDisksNameIsNotAbsent(t *testing.T) {
 		return node
 	}
 	const storage = pb.NodeRole_NODE_ROLE_STORAGE
-	r := &recovery{tier: *makeTier(), nodes: nodeSet{makeNode(pb.NodeRole_NODE_ROLE_METADATA, "1", nil, "former"),
+	r := &coordinator{tier: *makeTier(), nodes: nodeSet{makeNode(pb.NodeRole_NODE_ROLE_METADATA, "1", nil, "former"),
 		makeNode(storage, "current", nil, "current", "down"), makeNode(storage, "down", errNoMetadataNode), makeNode(storage, "former", errNoMetadataNode)}}
 	r.omitFormerStorageNodes()
 	require.Equal(t, []string{"current", "down", "former"}, r.nodes.listStorageAddresses())
@@ -44,7 +37,7 @@ func TestStorageNodeThatOnlyRestoredDisksNameIsNotAbsent(t *testing.T) {
 }
 
 func TestDecommissionedNodeIsNoAbsentMember(t *testing.T) {
-	r := &recovery{registeredNodes: []*pb.NodeStatus{
+	r := &coordinator{registeredNodes: []*pb.NodeStatus{
 		{Report: &pb.NodeReport{Address: "active:1"}},
 		{Report: &pb.NodeReport{Address: "decommissioned:1"}, State: pb.NodeState_NODE_STATE_DECOMMISSIONED},
 	}}

@@ -1,4 +1,5 @@
-package admin
+// Package verify compares the bytes of a bucket with its records, and reports its versions.
+package verify
 
 import (
 	"bytes"
@@ -15,6 +16,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/rangestore/rangestore/internal/admin"
 	"github.com/rangestore/rangestore/internal/clusterkey"
 	"github.com/rangestore/rangestore/internal/gateway"
 	"github.com/rangestore/rangestore/internal/object"
@@ -30,8 +32,8 @@ const (
 	checkpointInterval = 5 * time.Second
 )
 
-// Verification is the progress and the result of VerifyBucket.
-type Verification struct {
+// Result is the progress and the result of CheckBucket.
+type Result struct {
 	// TotalBytes is the size of the selected versions when the verification began.
 	TotalBytes   int64  `json:"total_bytes"`
 	CheckedBytes int64  `json:"checked_bytes"`
@@ -42,37 +44,37 @@ type Verification struct {
 	// CustomerKeyCount is the number of versions with SSE-C, of which only the checksums of the ciphertext are verified.
 	CustomerKeyCount uint64 `json:"customer_key_count"`
 	// Failures holds the first 1,000.
-	Failures []VerificationFailure `json:"failures"`
+	Failures []Failure `json:"failures"`
 }
 
-// VerificationFailure is a version whose bytes are unreadable or wrong.
-type VerificationFailure struct {
+// Failure is a version whose bytes are unreadable or wrong.
+type Failure struct {
 	Key       string `json:"key"`
 	VersionID string `json:"version_id"`
 	Error     string `json:"error"`
 }
 
-// VerifyOptions select the versions to verify, and the files to write.
-type VerifyOptions struct {
+// Options select the versions to verify, and the files to write.
+type Options struct {
 	Bucket, Prefix string
 	// ReportFile, unless empty, gets an entry for each version. Its name ends in .csv or .json.
 	ReportFile string
 	// CheckpointFile, unless empty, holds the progress until the verification ends. If it exists, the verification resumes.
 	CheckpointFile string
 	// OnProgress is not called concurrently.
-	OnProgress func(Verification)
+	OnProgress func(Result)
 }
 
 type verifier struct {
-	VerifyOptions
+	Options
 	objects *gateway.Gateway
-	report  *verifyReport
-	// state covers the versions up to its markers, in listing order. Only the goroutine of VerifyBucket uses it.
-	state verifyCheckpoint
+	report  *reportFile
+	// state covers the versions up to its markers, in listing order. Only the goroutine of CheckBucket uses it.
+	state checkpoint
 
 	mutex sync.Mutex
 	// progress also counts the bytes of the versions that are being read.
-	progress Verification
+	progress Result
 }
 
 // versionCheck is the verification of one version. Its other fields are final once done is closed.
@@ -88,42 +90,42 @@ type versionCheck struct {
 	err           error
 }
 
-// VerifyBucket reads every selected version and compares each part with its recorded size and MD5. It changes nothing in the cluster.
-func (c *Client) VerifyBucket(ctx context.Context, options VerifyOptions) (Verification, error) {
-	bucket, err := c.GetBucket(ctx, options.Bucket)
+// CheckBucket reads every selected version and compares each part with its recorded size and MD5. It changes nothing in the cluster.
+func CheckBucket(ctx context.Context, client *admin.Client, options Options) (Result, error) {
+	bucket, err := client.GetBucket(ctx, options.Bucket)
 	if err != nil {
-		return Verification{}, err
+		return Result{}, err
 	}
-	key, err := c.getClusterKey(ctx)
+	key, err := client.GetClusterKey(ctx)
 	if err != nil {
-		return Verification{}, err
+		return Result{}, err
 	}
 	logger := slog.New(slog.DiscardHandler)
-	volumes := volume.NewClient(volume.Options{Client: c.Transport, Metadata: c.Metadata, Logger: logger})
+	volumes := volume.NewClient(volume.Options{Client: client.Transport, Metadata: client.Metadata, Logger: logger})
 	defer volumes.Close()
-	v := &verifier{VerifyOptions: options, objects: gateway.New(gateway.Options{Metadata: c.Metadata, Volumes: volumes,
+	v := &verifier{Options: options, objects: gateway.New(gateway.Options{Metadata: client.Metadata, Volumes: volumes,
 		GetKey: func() *clusterkey.Key { return key }, Logger: logger})}
 	isResumed, err := v.loadCheckpoint(bucket.Id)
 	if err != nil {
-		return Verification{}, err
+		return Result{}, err
 	}
-	if v.report, err = openVerifyReport(v.ReportFile, v.state.ReportSize); err != nil {
-		return Verification{}, err
+	if v.report, err = openReport(v.ReportFile, v.state.ReportSize); err != nil {
+		return Result{}, err
 	}
 	defer v.report.closeFile()
 	if !isResumed {
 		if err := v.visitVersions(ctx, v.makeListRequest(), func(entry *pb.ListEntry) { v.state.TotalBytes += entry.Size }); err != nil {
-			return Verification{}, err
+			return Result{}, err
 		}
 	}
-	v.progress = v.state.Verification
+	v.progress = v.state.Result
 	if err := v.checkVersions(ctx); err != nil {
-		return v.state.Verification, errors.Join(err, v.saveCheckpoint())
+		return v.state.Result, errors.Join(err, v.saveCheckpoint())
 	}
 	if err := v.report.finishReport(); err != nil {
-		return v.state.Verification, err
+		return v.state.Result, err
 	}
-	return v.state.Verification, v.removeCheckpoint()
+	return v.state.Result, v.removeCheckpoint()
 }
 
 // checkVersions reads versions concurrently, and records them in listing order.
@@ -161,14 +163,6 @@ func (v *verifier) checkVersions(ctx context.Context) error {
 	return cmp.Or(context.Cause(ctx), listingErr)
 }
 
-func (c *Client) getClusterKey(ctx context.Context) (*clusterkey.Key, error) {
-	wrapped, err := c.getWrappedKey(ctx)
-	if err != nil {
-		return nil, err
-	}
-	return c.Credentials.UnwrapKey(wrapped)
-}
-
 func (v *verifier) makeListRequest() *gateway.ListRequest {
 	return &gateway.ListRequest{Bucket: v.Bucket, Prefix: v.Prefix, KeyMarker: v.state.KeyMarker, IDMarker: v.state.IDMarker,
 		MaxEntries: gateway.MaxPageSize}
@@ -189,7 +183,7 @@ func (v *verifier) visitVersions(ctx context.Context, request *gateway.ListReque
 	}
 }
 
-func (v *verifier) updateProgress(change func(*Verification)) {
+func (v *verifier) updateProgress(change func(*Result)) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	change(&v.progress)
@@ -211,10 +205,10 @@ func (v *verifier) recordVersion(check *versionCheck) error {
 	}
 	if state.CheckedBytes += check.checkedBytes; check.err != nil {
 		if state.FailureCount++; state.FailureCount <= maxListedFailures {
-			state.Failures = append(state.Failures, VerificationFailure{check.name.Key, check.name.VersionID, check.err.Error()})
+			state.Failures = append(state.Failures, Failure{check.name.Key, check.name.VersionID, check.err.Error()})
 		}
 	}
-	v.updateProgress(func(progress *Verification) {
+	v.updateProgress(func(progress *Result) {
 		progress.VersionCount, progress.FailureCount = state.VersionCount, state.FailureCount
 	})
 	return nil
@@ -273,7 +267,7 @@ func (v *verifier) verifyPart(ctx context.Context, check *versionCheck, head *ga
 			return err
 		}
 		check.checkedBytes += size
-		v.updateProgress(func(progress *Verification) { progress.CheckedBytes += size })
+		v.updateProgress(func(progress *Result) { progress.CheckedBytes += size })
 	}
 	if part.Encryption == pb.PartEncryption_PART_ENCRYPTION_CUSTOMER_KEY {
 		_, err := io.Copy(io.Discard, content) // The ciphertext is longer than the part.

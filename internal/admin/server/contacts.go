@@ -1,4 +1,4 @@
-package admin
+package server
 
 import (
 	"bytes"
@@ -48,7 +48,7 @@ func SendContacts(ctx context.Context, adminURL string, key []byte, contacts *pb
 }
 
 // receiveContacts accepts replayed requests too, because contacts are only a hint.
-func (o *ServerOptions) receiveContacts(writer http.ResponseWriter, request *http.Request) {
+func (o *Options) receiveContacts(writer http.ResponseWriter, request *http.Request) {
 	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxContactsSize))
 	contacts := &pb.Contacts{}
 	isSigningKey := func(key []byte) bool { return hmac.Equal(body[:sha256.Size], signContacts(key, body[sha256.Size:])) }

@@ -1,4 +1,4 @@
-package admin
+package recovery
 
 import (
 	"strings"
@@ -11,7 +11,7 @@ import (
 )
 
 func TestErasedStorageNodesHoldNoFence(t *testing.T) {
-	r := &recovery{}
+	r := &coordinator{}
 	for index, address := range []string{"erased-0", "erased-1", "intact-0", "intact-1"} {
 		r.nodes = append(r.nodes, foundNode{NodeDescription: &pb.NodeDescription{Role: pb.NodeRole_NODE_ROLE_STORAGE, Address: address,
 			ClusterId: uint64(index / 2), StorageNodes: []*pb.NamedAddress{{Address: address}}}})
@@ -32,7 +32,7 @@ func TestRebuildTargetsOmitDecommissionedNodes(t *testing.T) {
 		"decommissioned source":     {addresses: "a b c d e", decommissioned: "a b c", source: "b", expected: "b d e"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			r, round := &recovery{}, &rebuild.Round{}
+			r, round := &coordinator{}, &rebuild.Round{}
 			for _, address := range strings.Fields(testCase.addresses) {
 				r.nodes = append(r.nodes, foundNode{NodeDescription: &pb.NodeDescription{Address: address,
 					IsDecommissioned: strings.Contains(testCase.decommissioned, address)}})

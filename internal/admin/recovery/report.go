@@ -1,4 +1,4 @@
-package admin
+package recovery
 
 import (
 	"bytes"
@@ -8,14 +8,15 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/admin"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/metadata/rebuild"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/witness"
 )
 
-// Recovery is the output of `rangestore recover --json`.
-type Recovery struct {
+// Result is the output of `rangestore recover --json`.
+type Result struct {
 	// Ranges are those that any run has rebuilt since deletions were last resumed, in key order.
 	Ranges []RecoveredRange `json:"ranges"`
 	// VersionCount counts the versions in the ranges that this run has rebuilt.
@@ -77,7 +78,7 @@ func FormatArchiveTime(completeUntil time.Time) string {
 
 // listLosses returns the spans that have a loss, in key order. The plans of this run stand in for the ranges that the last survey
 // has missed, and for those that the third release has built without a time.
-func (r *recovery) listLosses() []assessedSpan {
+func (r *coordinator) listLosses() []assessedSpan {
 	losses := slices.DeleteFunc(slices.Clone(r.spans), func(span assessedSpan) bool { return span.loss == nil })
 	for _, rebuilt := range r.rebuilt {
 		planned := assessedSpan{Span: witness.GetSpan(rebuilt.plan), loss: rebuild.MakeLoss(rebuilt.plan, rebuilt.epoch)}
@@ -98,11 +99,11 @@ func (r *recovery) listLosses() []assessedSpan {
 }
 
 // listKnownBuckets reads the newest replica of the system range if that does not serve.
-func (r *recovery) listKnownBuckets(ctx context.Context) ([]*pb.Bucket, error) {
-	ctx, cancel := context.WithTimeout(ctx, controllerTimeout)
+func (r *coordinator) listKnownBuckets(ctx context.Context) ([]*pb.Bucket, error) {
+	ctx, cancel := context.WithTimeout(ctx, admin.ControllerTimeout)
 	defer cancel()
 	if r.spans[0].state == spanServing {
-		return listBuckets(ctx, r.Metadata)
+		return admin.ListBuckets(ctx, r.Metadata)
 	}
 	address, newest := "", &pb.Mark{}
 	for storeAddress, store := range r.tier.stores {
@@ -117,13 +118,13 @@ func (r *recovery) listKnownBuckets(ctx context.Context) ([]*pb.Bucket, error) {
 	if address == "" {
 		return nil, errors.New("no node has a replica of the system range")
 	}
-	return collectBuckets(func(page *pb.ListBuckets) (*pb.SystemResult, error) {
+	return admin.CollectBuckets(func(page *pb.ListBuckets) (*pb.SystemResult, error) {
 		return rebuild.ListLocalBuckets.Call(ctx, r.Transport, address, page)
 	})
 }
 
-func (r *recovery) makeReport(ctx context.Context) Recovery {
-	report := Recovery{Ranges: []RecoveredRange{}, Findings: []string{}, AbsentNodes: []string{},
+func (r *coordinator) makeReport(ctx context.Context) Result {
+	report := Result{Ranges: []RecoveredRange{}, Findings: []string{}, AbsentNodes: []string{},
 		HeldRangeCount: r.reconciliation.GetHeldRangeCount(), UnreadableVolumeCount: r.unreadableVolumeCount}
 	for _, finding := range r.reconciliation.GetFindings() {
 		report.Findings = append(report.Findings, finding.Description)
@@ -146,7 +147,7 @@ func (r *recovery) makeReport(ctx context.Context) Recovery {
 	for _, span := range losses {
 		loss := span.loss
 		entry := RecoveredRange{StartKey: span.Start.String(), EndKey: span.End.String(), Space: spaceNames[span.Start.GetSpace()],
-			Buckets: listBucketNames(&pb.RangeDescriptor{StartKey: span.Start, EndKey: span.End}, buckets), Source: cmp.Or(loss.Source, "archive"),
+			Buckets: admin.ListBucketNames(&pb.RangeDescriptor{StartKey: span.Start, EndKey: span.End}, buckets), Source: cmp.Or(loss.Source, "archive"),
 			CompleteUntil: convertArchiveTime(loss.CompleteUntilUs), LostEntryCount: loss.LostEntryCount, AcceptedDefects: loss.Defects,
 			UnprovenEntryCount: loss.UnprovenEntryCount, IsRebuiltEarlier: !slices.Contains(r.epochs, loss.Epoch)}
 		if listingErr != nil {

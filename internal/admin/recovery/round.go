@@ -1,4 +1,4 @@
-package admin
+package recovery
 
 import (
 	"cmp"
@@ -40,7 +40,7 @@ func isSystemPlan(plan *pb.RangePlan) bool {
 }
 
 // runRound changes nothing unless a preview shows that all of spans can be rebuilt.
-func (r *recovery) runRound(ctx context.Context, spans []keys.Span) error {
+func (r *coordinator) runRound(ctx context.Context, spans []keys.Span) error {
 	storageAddresses, err := r.listFenceHolders()
 	if err == nil {
 		err = r.checkAbsentMetadataNodes(ctx)
@@ -79,7 +79,7 @@ func (r *recovery) runRound(ctx context.Context, spans []keys.Span) error {
 }
 
 // listFenceHolders returns the storage nodes of which a majority must store the fence.
-func (r *recovery) listFenceHolders() ([]string, error) {
+func (r *coordinator) listFenceHolders() ([]string, error) {
 	answering, absent := r.nodes.selectNodes(pb.NodeRole_NODE_ROLE_STORAGE, true), r.nodes.selectNodes(pb.NodeRole_NODE_ROLE_STORAGE, false)
 	switch {
 	case len(absent) > 0 && !r.nodes.hasStorageMajority() && (!r.AcceptsLoss || len(answering) == 0):
@@ -101,7 +101,7 @@ func (r *recovery) listFenceHolders() ([]string, error) {
 	}
 }
 
-func (r *recovery) makePreviewRequest(spans []keys.Span) *pb.PlanRequest {
+func (r *coordinator) makePreviewRequest(spans []keys.Span) *pb.PlanRequest {
 	request := &pb.PlanRequest{StorageAddresses: r.nodes.listStorageAddresses()}
 	for _, span := range spans {
 		request.Spans = append(request.Spans, &pb.Mark{StartKey: span.Start, EndKey: span.End})
@@ -109,7 +109,7 @@ func (r *recovery) makePreviewRequest(spans []keys.Span) *pb.PlanRequest {
 	return request
 }
 
-func (r *recovery) planRanges(ctx context.Context, request *pb.PlanRequest) (*pb.PlanResponse, error) {
+func (r *coordinator) planRanges(ctx context.Context, request *pb.PlanRequest) (*pb.PlanResponse, error) {
 	request.FailedSources = r.failedSources
 	request.HasAbandonedHistory = slices.ContainsFunc(r.listLosses(), func(span assessedSpan) bool {
 		return rebuild.HasAbandonedHistory(span.loss.Defects)
@@ -125,7 +125,7 @@ func (r *recovery) planRanges(ctx context.Context, request *pb.PlanRequest) (*pb
 }
 
 // planAcceptedRanges refuses a state that may be older than the newest archived one, unless the operator has accepted that.
-func (r *recovery) planAcceptedRanges(ctx context.Context, request *pb.PlanRequest) ([]*pb.RangePlan, error) {
+func (r *coordinator) planAcceptedRanges(ctx context.Context, request *pb.PlanRequest) ([]*pb.RangePlan, error) {
 	response, err := r.planRanges(ctx, request)
 	if err != nil {
 		return nil, err
@@ -155,7 +155,7 @@ func makeRefusal(summary string, details []string, remedy string) error {
 
 // selectCandidateStores omits the stores of decommissioned nodes, which the operator may remove at any time. It keeps the one
 // at sourceAddress, and as many others as a range needs for its replica count.
-func (r *recovery) selectCandidateStores(stores []*pb.StoreInventory, sourceAddress string) []*pb.StoreInventory {
+func (r *coordinator) selectCandidateStores(stores []*pb.StoreInventory, sourceAddress string) []*pb.StoreInventory {
 	var candidates, decommissioned []*pb.StoreInventory
 	for _, store := range stores {
 		address := store.Identity.Address
@@ -170,7 +170,7 @@ func (r *recovery) selectCandidateStores(stores []*pb.StoreInventory, sourceAddr
 }
 
 // placeRange returns the request for plan. The node of a surviving source gets a replica, and so sends one copy less.
-func (r *recovery) placeRange(round *rebuild.Round, plan *pb.RangePlan, firstIndex int) *pb.RebuildRequest {
+func (r *coordinator) placeRange(round *rebuild.Round, plan *pb.RangePlan, firstIndex int) *pb.RebuildRequest {
 	stores := r.selectCandidateStores(round.Stores, plan.Source.GetAddress())
 	identities := make([]*pb.StoreIdentity, len(stores))
 	for index, store := range stores {
@@ -186,7 +186,7 @@ func (r *recovery) placeRange(round *rebuild.Round, plan *pb.RangePlan, firstInd
 }
 
 // rebuildRanges builds the system range last, so that no controller works on a partial tier.
-func (r *recovery) rebuildRanges(ctx context.Context, round *rebuild.Round, plans []*pb.RangePlan) (err error) {
+func (r *coordinator) rebuildRanges(ctx context.Context, round *rebuild.Round, plans []*pb.RangePlan) (err error) {
 	// The rotation of placeRange then spreads the bytes evenly.
 	slices.SortStableFunc(plans, func(left, right *pb.RangePlan) int { return cmp.Compare(right.Size, left.Size) })
 	var requests, systemRequests []*pb.RebuildRequest

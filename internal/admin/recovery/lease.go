@@ -1,16 +1,19 @@
-package admin
+package recovery
 
 import (
 	"context"
 	"errors"
 	"math/rand/v2"
+
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/admin"
 	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/rpc"
 )
 
 const leaseRenewalInterval = 500 * time.Millisecond
@@ -19,20 +22,20 @@ var errLeaseLost = errors.New("another `rangestore recover` has taken over")
 
 // runUnderLease calls work once no other run holds the lease of a node at addresses, and calls onWait until then. The context of
 // work ends if another run takes a lease that has expired. The lease of a killed run expires within seconds.
-func (c *Client) runUnderLease(ctx context.Context, addresses []string, onWait func(), work func(context.Context) error) error {
+func runUnderLease(ctx context.Context, transport *rpc.Client, addresses []string, onWait func(), work func(context.Context) error) error {
 	runID := object.NewRandomID()
 	// isRefused is false for a node that does not answer.
 	isRefused := func(ctx context.Context, address string) bool {
-		result, err := claimRecovery.Call(ctx, c.Transport, address, &pb.CopyClaim{AttemptId: runID})
+		result, err := claimRecovery.Call(ctx, transport, address, &pb.CopyClaim{AttemptId: runID})
 		return err == nil && !result.IsGranted
 	}
 	releaseLeases := func() {
-		callConcurrently(context.WithoutCancel(ctx), addresses, func(ctx context.Context, address string) error {
-			_, err := claimRecovery.Call(ctx, c.Transport, address, &pb.CopyClaim{AttemptId: runID, IsRelease: true})
+		admin.CallConcurrently(context.WithoutCancel(ctx), addresses, func(ctx context.Context, address string) error {
+			_, err := claimRecovery.Call(ctx, transport, address, &pb.CopyClaim{AttemptId: runID, IsRelease: true})
 			return err
 		})
 	}
-	for slices.Contains(callConcurrently(ctx, addresses, isRefused), true) {
+	for slices.Contains(admin.CallConcurrently(ctx, addresses, isRefused), true) {
 		releaseLeases()
 		onWait()
 		if err := clock.WaitForDuration(ctx, rand.N(leaseRenewalInterval)); err != nil {

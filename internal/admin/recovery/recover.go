@@ -1,4 +1,6 @@
-package admin
+// Package recovery coordinates `rangestore recover`, and has the methods by which nodes describe themselves to it.
+// Package rebuild has the protocol and its invariants.
+package recovery
 
 import (
 	"cmp"
@@ -12,6 +14,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/admin"
 	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/metadata/rebuild"
@@ -33,8 +36,8 @@ const (
 	maxFailedRoundCount = 5
 )
 
-// RecoverOptions are the arguments of RecoverRanges.
-type RecoverOptions struct {
+// Options are the arguments of RecoverRanges.
+type Options struct {
 	// SkipsAbsentNodes also rebuilds the ranges that might resume if the metadata nodes that do not answer returned.
 	SkipsAbsentNodes bool
 	// AcceptsLoss rebuilds a range although its newest archived state may be unreadable.
@@ -45,10 +48,10 @@ type RecoverOptions struct {
 	OnProgress func(string)
 }
 
-// recovery is one call of RecoverRanges.
-type recovery struct {
-	*Client
-	RecoverOptions
+// coordinator is one call of RecoverRanges.
+type coordinator struct {
+	*admin.Client
+	Options
 	startedAt time.Time
 	// nodes, tier and spans are the result of the last survey.
 	nodes nodeSet
@@ -79,12 +82,12 @@ type refusalError struct{ error }
 // RecoverRanges rebuilds every range that has lost its quorum or refuses permanently, and returns nil once the cluster
 // serves and has an archive of them.
 // It keeps no state outside the nodes, so a later call continues an interrupted one. The result is valid after an error too.
-func (c *Client) RecoverRanges(ctx context.Context, options RecoverOptions) (Recovery, error) {
-	r := &recovery{Client: c, RecoverOptions: options, startedAt: time.Now(), wasEmpty: map[string]bool{}, hasSentMarks: map[string]bool{}}
+func RecoverRanges(ctx context.Context, client *admin.Client, options Options) (Result, error) {
+	r := &coordinator{Client: client, Options: options, startedAt: time.Now(), wasEmpty: map[string]bool{}, hasSentMarks: map[string]bool{}}
 	err := r.surveyCluster(ctx)
 	if err == nil {
 		answering := slices.DeleteFunc(slices.Clone(r.nodes), foundNode.isAbsent)
-		err = c.runUnderLease(ctx, answering.listAddresses(), func() { r.reportProgress("Waiting for another `rangestore recover` to end.") },
+		err = runUnderLease(ctx, r.Transport, answering.listAddresses(), func() { r.reportProgress("Waiting for another `rangestore recover` to end.") },
 			r.runRounds)
 	}
 	relinkedCount := 0
@@ -100,7 +103,7 @@ func (c *Client) RecoverRanges(ctx context.Context, options RecoverOptions) (Rec
 }
 
 // waitForArchive returns nil once every range has a base. Until then a second disaster loses the writes since the first.
-func (r *recovery) waitForArchive(ctx context.Context) error {
+func (r *coordinator) waitForArchive(ctx context.Context) error {
 	minPendingCount, cause := uint64(math.MaxUint64), "the controller does not answer"
 	for changedAt := time.Now(); time.Since(changedAt) < resumptionTimeout; {
 		if status, err := r.getStatus(ctx); err == nil && status.Archive != nil {
@@ -121,14 +124,14 @@ func (r *recovery) waitForArchive(ctx context.Context) error {
 		"Follow the remedies in `rangestore status`, and repeat the command", cause)
 }
 
-func (r *recovery) reportProgress(format string, arguments ...any) {
+func (r *coordinator) reportProgress(format string, arguments ...any) {
 	if text := fmt.Sprintf(format, arguments...); text != r.lastProgress {
 		r.lastProgress = text
 		r.OnProgress(text)
 	}
 }
 
-func (r *recovery) runRounds(ctx context.Context) error {
+func (r *coordinator) runRounds(ctx context.Context) error {
 	for failedCount := 0; ; {
 		spans, err := r.waitForServiceOrLoss(ctx)
 		if err != nil || len(spans) == 0 {
@@ -149,13 +152,13 @@ func (r *recovery) runRounds(ctx context.Context) error {
 }
 
 // surveyCluster also asks the metadata nodes that only a descriptor or the controller names: contacts omit the dead ones.
-func (r *recovery) surveyCluster(ctx context.Context) error {
+func (r *coordinator) surveyCluster(ctx context.Context) error {
 	if err := r.surveyKnownNodes(ctx); err != nil {
 		return err
 	}
 	named := map[string]bool{}
 	for _, surveyed := range r.tier.listRanges() {
-		for _, voter := range listVoters(surveyed.descriptor) {
+		for _, voter := range admin.ListVoters(surveyed.descriptor) {
 			named[voter.Address] = true
 		}
 	}
@@ -178,8 +181,8 @@ func (r *recovery) surveyCluster(ctx context.Context) error {
 	return r.surveyCluster(ctx)
 }
 
-func (r *recovery) surveyKnownNodes(ctx context.Context) (err error) {
-	if r.nodes, err = r.discoverCluster(ctx, slices.Concat(r.joinAddresses, r.learnedAddresses)); err != nil {
+func (r *coordinator) surveyKnownNodes(ctx context.Context) (err error) {
+	if r.nodes, err = r.discoverCluster(ctx, slices.Concat(r.JoinAddresses, r.learnedAddresses)); err != nil {
 		return err
 	}
 	r.readMarks(ctx)
@@ -188,7 +191,7 @@ func (r *recovery) surveyKnownNodes(ctx context.Context) (err error) {
 		store *pb.StoreInventory
 		err   error
 	}
-	for index, received := range callConcurrently(ctx, r.nodes, func(ctx context.Context, node foundNode) answer {
+	for index, received := range admin.CallConcurrently(ctx, r.nodes, func(ctx context.Context, node foundNode) answer {
 		if node.err != nil || node.Role != pb.NodeRole_NODE_ROLE_METADATA {
 			return answer{nil, node.err}
 		}
@@ -223,7 +226,7 @@ func (s obstacleSet) recordObstacle(pendingCause string, unreadableVolumeCount u
 }
 
 // waitForServiceOrLoss returns the spans to rebuild, or none once the cluster serves.
-func (r *recovery) waitForServiceOrLoss(ctx context.Context) ([]keys.Span, error) {
+func (r *coordinator) waitForServiceOrLoss(ctx context.Context) ([]keys.Span, error) {
 	var lost []keys.Span
 	var absences absenceTracker
 	hasDestroyedAddresses := map[string]bool{}
@@ -280,12 +283,12 @@ func (r *recovery) waitForServiceOrLoss(ctx context.Context) ([]keys.Span, error
 
 // sendDestroyedAddresses passes DestroyedAddresses to the metadata nodes that are not in hasReceived, which is keyed by address.
 // It confirms no disk and skips no other witness.
-func (r *recovery) sendDestroyedAddresses(ctx context.Context, hasReceived map[string]bool) {
+func (r *coordinator) sendDestroyedAddresses(ctx context.Context, hasReceived map[string]bool) {
 	if len(r.DestroyedAddresses) == 0 {
 		return
 	}
 	addresses := slices.DeleteFunc(slices.Collect(maps.Keys(r.tier.stores)), func(address string) bool { return hasReceived[address] })
-	for index, err := range callConcurrently(ctx, addresses, func(ctx context.Context, address string) error {
+	for index, err := range admin.CallConcurrently(ctx, addresses, func(ctx context.Context, address string) error {
 		_, err := rpc.ManageStore.Call(ctx, r.Transport, address, &pb.StoreRequest{DestroyedWitnessAddresses: r.DestroyedAddresses})
 		return err
 	}) {
@@ -293,14 +296,14 @@ func (r *recovery) sendDestroyedAddresses(ctx context.Context, hasReceived map[s
 	}
 }
 
-func (r *recovery) getStatus(ctx context.Context) (*Status, error) {
-	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+func (r *coordinator) getStatus(ctx context.Context) (*admin.Status, error) {
+	ctx, cancel := context.WithTimeout(ctx, admin.ConnectTimeout)
 	defer cancel()
-	return GetStatus(ctx, r.Metadata)
+	return admin.GetStatus(ctx, r.Metadata)
 }
 
 // isServing sets unreadableVolumeCount, and disregards it: no rebuild makes a volume readable.
-func (r *recovery) isServing(ctx context.Context) bool {
+func (r *coordinator) isServing(ctx context.Context) bool {
 	status, err := r.getStatus(ctx)
 	if err == nil {
 		var reconciliation *pb.Reconciliation
@@ -312,27 +315,17 @@ func (r *recovery) isServing(ctx context.Context) bool {
 	if err != nil {
 		return false
 	}
-	r.unreadableVolumeCount, r.registeredNodes = status.takeUnreadableVolumeCount(), status.Cluster.GetNodes()
+	r.unreadableVolumeCount, r.registeredNodes = status.TakeUnreadableVolumeCount(), status.Cluster.GetNodes()
 	return r.reconciliation.GetPendingCause() == "" && len(status.ReadFailures)+len(status.WriteFailures) == 0 &&
-		!slices.ContainsFunc(status.Checks, func(check Check) bool { return check.Code == "controller_starting" }) &&
+		!slices.ContainsFunc(status.Checks, func(check admin.Check) bool { return check.Code == "controller_starting" }) &&
 		!slices.ContainsFunc(r.nodes.selectNodes(pb.NodeRole_NODE_ROLE_STORAGE, true), func(node foundNode) bool { return !node.HasController })
 }
 
-// takeUnreadableVolumeCount removes the unreadable volumes from Checks and ReadFailures, and returns their number.
-func (s *Status) takeUnreadableVolumeCount() (count uint64) {
-	if index := slices.IndexFunc(s.Checks, func(check Check) bool { return check.Code == "data_unavailable" }); index >= 0 {
-		count = s.Checks[index].Count
-		s.Checks = slices.Delete(s.Checks, index, index+1)
-		s.summarizeChecks()
-	}
-	return count
-}
-
 // describeOutage explains why a cluster does not serve although no range needs a rebuild.
-func (r *recovery) describeOutage(ctx context.Context) error {
+func (r *coordinator) describeOutage(ctx context.Context) error {
 	status, err := r.getStatus(ctx)
 	if err != nil {
-		status = diagnoseProbes(r.probeFrom(ctx, r.nodes.selectNodes(pb.NodeRole_NODE_ROLE_METADATA, true).listAddresses()))
+		status = r.DiagnoseNodes(ctx, r.nodes.selectNodes(pb.NodeRole_NODE_ROLE_METADATA, true).listAddresses())
 	}
 	lines := []string{"every range has a quorum, but not all requests are served. " + status.Description}
 	for _, check := range status.Checks {
@@ -342,7 +335,7 @@ func (r *recovery) describeOutage(ctx context.Context) error {
 }
 
 // checkAbsentMetadataNodes fails if a rebuild could needlessly lose the writes of nodes that do not answer.
-func (r *recovery) checkAbsentMetadataNodes(ctx context.Context) error {
+func (r *coordinator) checkAbsentMetadataNodes(ctx context.Context) error {
 	absent := r.nodes.selectNodes(pb.NodeRole_NODE_ROLE_METADATA, false)
 	if r.nodes.hasController() {
 		status, err := r.getStatus(ctx)

@@ -1,4 +1,4 @@
-package admin
+package server
 
 import (
 	"net/http"
@@ -14,7 +14,7 @@ import (
 
 func TestGatewayAcceptsOnlySignedContacts(t *testing.T) {
 	endpoint := rpctest.Start(t, "", nil)
-	options := ServerOptions{Credentials: endpoint.Credentials, Metadata: metadataclient.New(endpoint.Client, nil)}
+	options := Options{Credentials: endpoint.Credentials, Metadata: metadataclient.New(endpoint.Client, nil)}
 	server := httptest.NewServer(http.HandlerFunc(options.receiveContacts))
 	defer server.Close()
 	contacts := &pb.Contacts{ClusterId: 7, MetadataAddresses: []string{server.Listener.Addr().String()}}

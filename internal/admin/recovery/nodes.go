@@ -1,4 +1,4 @@
-package admin
+package recovery
 
 import (
 	"cmp"
@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/admin"
 	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -23,7 +24,7 @@ const (
 	startupTimeout = time.Minute
 )
 
-var errNoMetadataNode = errors.New("no metadata node of this release answers. Check --join and --secret-file, and start " +
+var errNoMetadataNode = errors.New("no metadata node of this release answers. admin.Check --join and --secret-file, and start " +
 	"the metadata nodes, with empty directories if their disks are lost")
 
 // foundNode is one node's answer to describeNode. After an error, the description has what other nodes know of it.
@@ -62,7 +63,7 @@ func (s nodeSet) String() string {
 }
 
 // findNodes asks seedAddresses, which may be of either tier, and then every node that an answer names.
-func (c *Client) findNodes(ctx context.Context, seedAddresses []string) nodeSet {
+func (r *coordinator) findNodes(ctx context.Context, seedAddresses []string) nodeSet {
 	found, isAsked := map[string]foundNode{}, map[string]bool{}
 	var pending []*pb.NodeDescription
 	addNode := func(role pb.NodeRole, name, address string) {
@@ -76,8 +77,8 @@ func (c *Client) findNodes(ctx context.Context, seedAddresses []string) nodeSet 
 		addNode(pb.NodeRole_NODE_ROLE_METADATA, "", address)
 	}
 	for len(pending) > 0 {
-		answers := callConcurrently(ctx, pending, func(ctx context.Context, hint *pb.NodeDescription) foundNode {
-			description, err := describeNode.Call(ctx, c.Transport, hint.Address, &pb.Empty{})
+		answers := admin.CallConcurrently(ctx, pending, func(ctx context.Context, hint *pb.NodeDescription) foundNode {
+			description, err := describeNode.Call(ctx, r.Transport, hint.Address, &pb.Empty{})
 			return foundNode{cmp.Or(description, hint), err}
 		})
 		pending = nil
@@ -97,16 +98,16 @@ func (c *Client) findNodes(ctx context.Context, seedAddresses []string) nodeSet 
 }
 
 // discoverCluster returns once a metadata node answers and no node is starting. It fails if the nodes belong to different clusters.
-func (r *recovery) discoverCluster(ctx context.Context, seedAddresses []string) (nodeSet, error) {
-	for deadline := time.Now().Add(connectTimeout); ; {
+func (r *coordinator) discoverCluster(ctx context.Context, seedAddresses []string) (nodeSet, error) {
+	for deadline := time.Now().Add(admin.ConnectTimeout); ; {
 		nodes := r.findNodes(ctx, seedAddresses)
 		if index := slices.IndexFunc(nodes, foundNode.isStarting); index >= 0 && time.Since(r.startedAt) < startupTimeout {
 			r.reportProgress("Waiting for the startup of %s.", nodes[index:index+1])
-			deadline = time.Now().Add(connectTimeout)
+			deadline = time.Now().Add(admin.ConnectTimeout)
 		} else if len(nodes.selectNodes(pb.NodeRole_NODE_ROLE_METADATA, true)) > 0 {
 			return nodes, nodes.checkClusterIDs()
 		}
-		if time.Now().After(deadline) || clock.WaitForDuration(ctx, reconnectInterval) != nil {
+		if time.Now().After(deadline) || clock.WaitForDuration(ctx, admin.ReconnectInterval) != nil {
 			err := errNoMetadataNode
 			for _, node := range nodes {
 				err = errors.Join(err, node.err)
@@ -117,9 +118,9 @@ func (r *recovery) discoverCluster(ctx context.Context, seedAddresses []string) 
 }
 
 // readMarks asks each storage node once. Its later marks could not show more of a range that does not serve.
-func (r *recovery) readMarks(ctx context.Context) {
+func (r *coordinator) readMarks(ctx context.Context) {
 	pending := slices.DeleteFunc(r.nodes.selectNodes(pb.NodeRole_NODE_ROLE_STORAGE, true), func(node foundNode) bool { return r.hasSentMarks[node.Address] })
-	for index, response := range callConcurrently(ctx, pending, func(ctx context.Context, node foundNode) *pb.WitnessFenceResponse {
+	for index, response := range admin.CallConcurrently(ctx, pending, func(ctx context.Context, node foundNode) *pb.WitnessFenceResponse {
 		// A node that fails is asked again in the next survey.
 		response, _ := witness.StoreFences.Call(ctx, r.Transport, node.Address, &pb.FenceRequest{})
 		return response
@@ -133,7 +134,7 @@ func (r *recovery) readMarks(ctx context.Context) {
 
 // omitFormerStorageNodes removes the absent storage nodes that only outdated metadata disks name. The storage nodes whose marks
 // outdate those disks have a later list, so such a node has been decommissioned since.
-func (r *recovery) omitFormerStorageNodes() {
+func (r *coordinator) omitFormerStorageNodes() {
 	isCurrent := map[string]bool{}
 	for _, node := range r.nodes {
 		if store := r.tier.stores[node.Address]; !slices.ContainsFunc(store.GetReplicas(), r.tier.isBehindMarks) {

@@ -1,4 +1,4 @@
-package admin
+package server
 
 import (
 	"context"
@@ -6,11 +6,12 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/rangestore/rangestore/internal/admin"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
 // clusterCollector exports the node's own gauges and, on the controller's node, the cluster status.
-type clusterCollector struct{ options ServerOptions }
+type clusterCollector struct{ options Options }
 
 // Describe sends nothing, because the set of metrics depends on the node's current role.
 func (clusterCollector) Describe(chan<- *prometheus.Desc) {}
@@ -26,7 +27,7 @@ func (c clusterCollector) Collect(metrics chan<- prometheus.Metric) {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
 	defer cancel()
-	status, err := GetStatus(ctx, c.options.Metadata)
+	status, err := admin.GetStatus(ctx, c.options.Metadata)
 	if err != nil {
 		c.options.Logger.Warn("collect cluster metrics", "error", err)
 		return
@@ -40,7 +41,7 @@ func (c clusterCollector) Collect(metrics chan<- prometheus.Metric) {
 	addGauge("cluster_repaired_bytes", "Bytes rebuilt under the current controller.", float64(status.Volumes.RepairedBytes), nil)
 	addGauge("cluster_used_bytes", "Bytes of the shards on live nodes.", float64(status.Capacity.UsedBytes), nil)
 	addGauge("cluster_free_bytes", "Free space of the storage disks of live nodes.", float64(status.Capacity.FreeBytes), nil)
-	if usages, err := ListBucketUsage(ctx, c.options.Metadata); err == nil {
+	if usages, err := admin.ListBucketUsage(ctx, c.options.Metadata); err == nil {
 		addBucketGauges(usages, addGauge)
 	} else {
 		c.options.Logger.Warn("collect bucket metrics", "error", err)
@@ -53,7 +54,7 @@ func (c clusterCollector) Collect(metrics chan<- prometheus.Metric) {
 	}
 	for _, check := range status.Cluster.Checks {
 		addGauge("cluster_check_failing", "Items affected by a health check that does not pass.", float64(max(1, check.Count)),
-			prometheus.Labels{"code": check.Code, "severity": formatEnum(check.Severity)})
+			prometheus.Labels{"code": check.Code, "severity": admin.FormatEnum(check.Severity)})
 	}
 	for index, node := range status.Nodes {
 		labels, reported := prometheus.Labels{"node": node.Name, "role": node.Role}, status.Cluster.Nodes[index]
@@ -86,7 +87,7 @@ func (c clusterCollector) Collect(metrics chan<- prometheus.Metric) {
 
 func listExclusionCauses(node *pb.NodeStatus) (causes []string) {
 	for _, exclusion := range node.Exclusions {
-		causes = append(causes, formatEnum(exclusion.Cause))
+		causes = append(causes, admin.FormatEnum(exclusion.Cause))
 	}
 	return slices.Compact(causes)
 }
