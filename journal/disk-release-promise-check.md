@@ -60,3 +60,15 @@ The review also read 80 removed or changed tests: 15 had lost their subject, 57 
 - `UnavailableCause` (`TestVolumeWithoutAnyDiskBlocksNoStopAfterADecommissionAndAFailover`).
 
 The helper `dropStaleMember` sends only `COMPARE`, and `startPlannerWithUnreadRecords` stalls all scans.
+
+## The number became a set
+
+`TestAcceptanceCoversNoOtherChunksOfTheSameCount` showed the remaining gap: after one deletion and one new loss between two scans, the node was released without the flag.
+
+| Option | Verdict |
+|---|---|
+| A digest of the lost chunks alone | Exact, but each expiration of a lost version ends the acceptance |
+| The hash of every lost chunk | Exact for subsets too, but a lost node can mean billions of chunks in the controller's memory |
+| The digest, and the up to 1,000 chunks that a scan names anyway | Chosen. A later loss is covered if it has the same digest, or if all its chunks were named. Any other loss ends the acceptance |
+
+So a small loss stays accepted while its versions expire, and a large one needs the command again. The volumes have left the disk's records by then, so that concerns only a disk that cannot be listed.

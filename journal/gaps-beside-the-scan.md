@@ -19,8 +19,13 @@ Now nodes learn nothing from a scan, and no slot may count toward health while i
 | List the current member as an uncompared former one | Works at cluster version 4, but the member still counts for `safe-to-stop`, and the previous release removes the entry after a comparison |
 | `refuted_slots` in the record | Chosen. The planner and the workers already read it. It costs one write when a scan refutes a volume, and one when a scan clears it |
 
-Two limits remain. At cluster version 4 the field cannot be stored; the previous release has no scan, so that is no worse, and finalization scans its volumes and stores what the term knows.
-And the write follows the scan, after any running task of the volume. A failover before it leaves the state of a scan that never ended. The model treats the two as one step.
+At cluster version 4 the field cannot be stored; the previous release has no scan, so that is no worse, and finalization scans its volumes and stores what the term knows.
+
+The write first followed the scan, after any running task of the volume, which can take hours. I took a failover before it for a scan that never ended, and the model treats the two as one step.
+That was wrong: the same scan also proves other members, their nodes record that at once, and so the reason for the scan was gone. In `TestRefutationIsStoredDuringAnotherTaskOfTheVolume` the next term
+called the volume healthy and never scanned it. Now a scan writes its refutations before any of its results takes effect, beside a running task, whose own write then fails and is repeated.
+If that write fails, the scan refutes in memory but proves nothing and reports no loss to accept, so its reason lasts. A record write before each scan would also cover that case
+without a short false health in the next term, but it costs up to 524,288 writes a scan, and each failover would degrade all of those volumes.
 
 ## The drop of another slot's member
 

@@ -46,6 +46,9 @@ func (e *Evidence) GetDamagedSlots() slotset.Set { return e.damaged }
 // GetRefutedSlots returns the slots that only a scan can make complete. The caller stores them for the next term.
 func (e *Evidence) GetRefutedSlots() slotset.Set { return e.refuted }
 
+// GetScanningSlots returns the members for which the result of the running scan counts.
+func (e *Evidence) GetScanningSlots() slotset.Set { return e.scanning }
+
 // IsUnreferenced reports whether a scan has shown that no chunk of the volume is or can become referenced.
 func (e *Evidence) IsUnreferenced() bool { return e.isUnreferenced }
 

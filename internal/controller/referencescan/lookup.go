@@ -203,6 +203,7 @@ func (s *scan) recordMissingChunk(volumeIndex int, chunk missingChunk) {
 		return
 	}
 	result.LostCount++
+	result.LostDigest += object.HashChunk(object.WriteID(chunk.reference.WriteId), chunk.reference.ChunkIndex)
 	if len(s.report.LostChunks) == MaxLostChunkCount {
 		return
 	}

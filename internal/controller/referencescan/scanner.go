@@ -64,6 +64,8 @@ type Result struct {
 	ReferencedCount uint64
 	// LostCount counts the referenced chunks with too few intact shards on the members that have answered.
 	LostCount uint64
+	// LostDigest is the sum of their object.HashChunk.
+	LostDigest uint64
 	// Infos has the members' statuses from before any lookup, by slot. It is nil if the digests have decided the volume.
 	Infos []*pb.MemberInfo
 }

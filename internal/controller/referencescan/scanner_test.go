@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/slotset"
 )
@@ -100,7 +101,11 @@ func TestVolumeWithoutAnAnswerIsNotSealed(t *testing.T) {
 		chunkCount := uint64(len(m.members[1][0].isIntact))
 		result := report.Results[0]
 		result.Infos = nil
-		require.Equal(t, Result{ReferencedCount: chunkCount, LostCount: chunkCount}, result)
+		expected := Result{ReferencedCount: chunkCount, LostCount: chunkCount}
+		for _, chunk := range report.LostChunks {
+			expected.LostDigest += object.HashChunk(chunk.WriteID, chunk.Index)
+		}
+		require.Equal(t, expected, result)
 		require.Len(t, report.LostChunks, int(chunkCount))
 	})
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/controller/referencescan"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -87,4 +88,27 @@ func TestAcceptanceEndsWhenAScannedMemberIsLost(t *testing.T) {
 		isLeavingDisk := func(member *pb.VolumeMember) bool { return member.Address == "storage-0" }
 		require.True(s.t, slices.ContainsFunc(slices.Concat(record.Members, record.FormerMembers), isLeavingDisk), "%v", record)
 	})
+}
+
+func TestAcceptanceCoversNoOtherChunksOfTheSameCount(t *testing.T) {
+	for _, lostCount := range []uint64{2, 2 * referencescan.MaxLostChunkCount} {
+		runAtBothVersions(t, 6, func(s *simulator) {
+			id := s.addSealedVolume(1, 0, 1, 2)
+			s.referencedCounts[id] += lostCount
+			s.decommissionStoppedNode(0)
+			s.restartNode(1)
+			s.restartNode(2)
+			s.startPlanner()
+			advanceTime(simulatedDelay + time.Minute)
+			_, acceptedCount, err := s.planner.AcceptLoss("storage-0", 0)
+			require.NoError(s.t, err)
+			require.Equal(s.t, lostCount, acceptedCount)
+			advanceTime(simulatedDelay)
+			require.NoError(s.t, s.planner.CheckRemoval("storage-0"), "later scans found the accepted chunks")
+
+			s.changeNode(1, func(*simulatedNode) { s.lostIndexOffset++ })
+			advanceTime(simulatedDelay)
+			require.ErrorContains(s.t, s.planner.CheckRemoval("storage-0"), "--accept-loss")
+		})
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/rpc"
 )
 
 // startWithRefutedMembers returns a volume whose members passed for complete until a scan found that all lack a chunk.
@@ -54,5 +55,77 @@ func TestRefutedSlotsAreStoredOnlyAfterFinalization(t *testing.T) {
 		s.changeNode(1, func(*simulatedNode) { s.isUpgrading = false })
 		advanceTime(time.Minute)
 		require.EqualValues(t, 0b111, s.getRecord(id).RefutedSlots)
+	})
+}
+
+// startScanOfOneFalseMember returns a volume whose slot 1 passes for complete and lacks a chunk. Only slot 0, which was
+// compared while the others were offline, is a reason for a scan. That scan is running, and takes a minute.
+func (s *simulator) startScanOfOneFalseMember() (id uint64) {
+	id = s.addSealedVolume(1, 0, 1, 2)
+	s.nodes[1].disks[firstDiskID+1].members[id].ShardCount = 0
+	s.nodes[1].repairErrs = map[uint64]error{firstDiskID + 1: rpc.ErrUnreachable}
+	s.extraScanTime.Store(int64(time.Minute))
+	s.startPlanner()
+	s.planner.runLocked(func() {
+		v := s.planner.volumes.getVolume(id)
+		v.invalidateMembers(0b001)
+		v.getEvidence().RecordComparedMembers(0b001)
+		v.disks[0].withdrawComparison()
+		s.planner.scheduler.evaluateVolume(v)
+	})
+	s.changeNode(0, func(n *simulatedNode) { n.disks[firstDiskID].comparedBoot = 0 })
+	advanceTime(10 * time.Second)
+	require.Equal(s.t, 1, s.scannedCount)
+	return id
+}
+
+func TestRefutationIsStoredDuringAnotherTaskOfTheVolume(t *testing.T) {
+	runSimulation(t, 3, 1, func(s *simulator) {
+		id := s.startScanOfOneFalseMember()
+		s.planner.runLocked(func() { s.planner.volumes.getVolume(id).isBusy = true })
+		advanceTime(time.Minute)
+		require.NotZero(t, s.planner.GetStatus().DegradedCount)
+		s.startPlanner()
+		for range 600 {
+			advanceTime(tickInterval)
+			require.NotZero(t, s.planner.GetStatus().DegradedCount)
+		}
+	})
+}
+
+func TestScanWithAnUnstoredRefutationProvesNoMember(t *testing.T) {
+	runSimulation(t, 3, 1, func(s *simulator) {
+		id := s.startScanOfOneFalseMember()
+		s.changeNode(0, func(*simulatedNode) { s.recordWriteErr = rpc.ErrUnreachable })
+		advanceTime(time.Minute)
+		s.planner.runLocked(func() {
+			require.EqualValues(t, 0b100, s.planner.volumes.getVolume(id).assessState().Usable)
+		})
+		s.changeNode(0, func(n *simulatedNode) {
+			require.Zero(t, n.disks[firstDiskID].comparedBoot, "the next term would not examine the volume")
+			s.recordWriteErr = nil
+		})
+		advanceTime(10 * time.Minute)
+		require.EqualValues(t, 0b010, s.getRecord(id).RefutedSlots)
+	})
+}
+
+func TestLossWithAnUnstoredRefutationCannotBeAccepted(t *testing.T) {
+	runSimulation(t, 4, 1, func(s *simulator) {
+		id := s.addSealedVolume(1, 1, 2, 3)
+		s.records[id].TracksFormerMembers = false
+		s.referencedCounts[id]++
+		s.recordWriteErr = rpc.ErrUnreachable
+		s.decommissionStoppedNode(0)
+		s.startPlanner()
+		advanceTime(time.Minute)
+		_, lostCount, err := s.planner.AcceptLoss("storage-0", 0)
+		require.NoError(t, err)
+		require.Zero(t, lostCount)
+		require.Error(t, s.planner.CheckRemoval("storage-0"))
+
+		s.changeNode(0, func(*simulatedNode) { s.recordWriteErr = nil })
+		advanceTime(10 * time.Minute)
+		s.requireRemovalAfterAcceptedLoss("storage-0")
 	})
 }

@@ -183,25 +183,29 @@ func removeDisks(record *pb.Volume, diskIDs map[uint64]bool) *pb.Volume {
 	return updated
 }
 
-// isLossAccepted reports whether d is leaving, and an operator has accepted at least the loss that the last scan of v found.
+// isLossAccepted reports whether d is leaving, and an operator has accepted the chunks whose loss the last scan of v found.
 // A change of a scanned member suspends that until the next scan.
 func (s *state) isLossAccepted(v *volume, d *disk) bool {
 	failed := s.losses[v]
 	if failed == nil || failed.mayHaveLostMore() {
 		return false
 	}
-	accepted := s.acceptedLosses[v]
-	acceptedCount := max(accepted[lossKey{d.node, 0}], accepted[lossKey{d.node, d.id}])
-	return failed.lostCount <= acceptedCount && d.isLeaving()
+	_, isNodeAccepted := s.acceptedLosses[v][lossKey{d.node, 0}]
+	_, isDiskAccepted := s.acceptedLosses[v][lossKey{d.node, d.id}]
+	return (isNodeAccepted || isDiskAccepted) && d.isLeaving()
 }
 
-// limitAcceptedLosses lowers the acceptances for v to lostCount, so that those of restored or deleted chunks cover no others.
-func (s *state) limitAcceptedLosses(v *volume, lostCount uint64) {
-	if lostCount == 0 {
-		delete(s.acceptedLosses, v)
+// limitAcceptedLosses narrows the acceptances for v to the loss that a scan has found, and ends those that do not cover it.
+func (s *state) limitAcceptedLosses(v *volume, loss referencescan.Loss) {
+	for key, accepted := range s.acceptedLosses[v] {
+		if loss.Count == 0 || !loss.IsSubsetOf(accepted) {
+			delete(s.acceptedLosses[v], key)
+		} else if loss.Count < accepted.Count {
+			s.acceptedLosses[v][key] = loss
+		}
 	}
-	for key, acceptedCount := range s.acceptedLosses[v] {
-		s.acceptedLosses[v][key] = min(acceptedCount, lostCount)
+	if len(s.acceptedLosses[v]) == 0 {
+		delete(s.acceptedLosses, v)
 	}
 }
 
@@ -212,22 +216,22 @@ func (d *disk) isLeaving() bool {
 
 // AcceptLoss lets the drain of a disk of the storage node at address end although the chunks that the scans have not found
 // are missing. For diskID 0 it does so for the node's decommission. It returns those of the chunks that the scans have
-// named, and the number of all. The acceptance covers no higher number of lost chunks, and ends with the term.
+// named, and the number of all. The acceptance covers no other chunks, and ends with the term.
 func (p *Planner) AcceptLoss(address string, diskID uint64) (lost []referencescan.LostChunk, lostCount uint64, err error) {
 	err = p.checkNode(address, func(n *node) error {
 		byID := func(a, b *volume) int { return cmp.Compare(a.id, b.id) }
 		for _, v := range slices.SortedFunc(maps.Keys(p.losses), byID) {
 			failed := p.losses[v]
 			if p.acceptedLosses[v] == nil {
-				p.acceptedLosses[v] = map[lossKey]uint64{}
+				p.acceptedLosses[v] = map[lossKey]referencescan.Loss{}
 			}
-			p.acceptedLosses[v][lossKey{n, diskID}] = failed.lostCount
+			p.acceptedLosses[v][lossKey{n, diskID}] = failed.loss
 			for _, d := range n.disks {
 				if d.report == nil && p.disks[diskID] != nil && p.disks[diskID].report.GetIsFailed() {
-					p.acceptedLosses[v][lossKey{n, d.id}] = failed.lostCount
+					p.acceptedLosses[v][lossKey{n, d.id}] = failed.loss
 				}
 			}
-			lost, lostCount = append(lost, failed.lostChunks...), lostCount+failed.lostCount
+			lost, lostCount = append(lost, failed.loss.NamedChunks...), lostCount+failed.loss.Count
 			p.scheduler.evaluateVolume(v)
 		}
 		return nil

@@ -55,16 +55,14 @@ type scanOutcomes struct {
 	failedScans map[*volume]*failedScan
 	// losses has those of them with lost chunks. All volumes can be in failedScans, so a status visits only these.
 	losses map[*volume]*failedScan
-	// acceptedLosses has the numbers of lost chunks that AcceptLoss has reported and that are still lost.
-	acceptedLosses map[*volume]map[lossKey]uint64
+	// acceptedLosses has the chunks that AcceptLoss has reported and that are still lost.
+	acceptedLosses map[*volume]map[lossKey]referencescan.Loss
 }
 
 type failedScan struct {
 	delay, retryAt time.Duration
-	// lostCount is the number of referenced chunks that the members of the current record could not supply.
-	lostCount uint64
-	// lostChunks has those of them that the scan has named.
-	lostChunks []referencescan.LostChunk
+	// loss has the referenced chunks that the members of the current record could not supply.
+	loss referencescan.Loss
 	// scannedBoots has the boot ID of each disk that was online for the scan, if that has found lost chunks.
 	scannedBoots map[*disk]uint64
 	// verifiedDigests has, by slot, the digest of each damaged member that had every referenced chunk.
@@ -99,7 +97,7 @@ func (s *state) setFailedScan(v *volume, failed *failedScan) {
 	if failed != nil {
 		s.failedScans[v] = failed
 	}
-	if failed != nil && failed.lostCount > 0 {
+	if failed != nil && failed.loss.Count > 0 {
 		s.losses[v] = failed
 	}
 }
@@ -203,9 +201,11 @@ func (s *scheduler) runReferenceScan(ctx context.Context, queued []*volume) {
 		return
 	}
 	lostChunks := map[uint64][]referencescan.LostChunk{}
+	var records []*pb.Volume
 	if err != nil {
 		s.logger.Warn("reference scan failed", "volume_count", len(scanned), "error", err)
 	} else {
+		records = s.storeRefutations(ctx, scanned, report.Results)
 		for _, chunk := range report.LostChunks {
 			lostChunks[chunk.VolumeID] = append(lostChunks[chunk.VolumeID], chunk)
 		}
@@ -216,7 +216,7 @@ func (s *scheduler) runReferenceScan(ctx context.Context, queued []*volume) {
 				v, outcome := scanned[index], &failedScan{}
 				if err == nil {
 					s.holdCause = describeHold(report)
-					outcome = s.applyScanResult(v, &report.Results[index], lostChunks[v.id])
+					outcome = s.applyScanResult(v, &report.Results[index], lostChunks[v.id], records[index])
 				}
 				s.finishReferenceScan(v.volume, outcome, duration)
 			}
@@ -249,8 +249,10 @@ func (v *volume) beginScan() scannedVolume {
 	return scanned
 }
 
-// applyScanResult returns the facts that the planner keeps if the volume needs another scan.
-func (s *scheduler) applyScanResult(v scannedVolume, result *referencescan.Result, lost []referencescan.LostChunk) *failedScan {
+// applyScanResult returns the facts that the planner keeps if the volume needs another scan. record is the one
+// that storeRefutations has written, or nil.
+func (s *scheduler) applyScanResult(v scannedVolume, result *referencescan.Result, lost []referencescan.LostChunk, record *pb.Volume,
+) *failedScan {
 	outcome := &failedScan{}
 	verdict := volumestate.ScanResult{
 		Complete:       result.CompleteSlots & v.online,
@@ -263,6 +265,11 @@ func (s *scheduler) applyScanResult(v scannedVolume, result *referencescan.Resul
 			verdict.Damaged |= 1 << slot
 		}
 	}
+	// A proof could end the reason for the scan, and then no later term would find the refutation again.
+	isStored := s.getUnstoredRefutations(v, result)&^slotset.Set(record.GetRefutedSlots()) == 0
+	if !isStored {
+		verdict.Complete, verdict.IsUnreferenced = 0, false
+	}
 	before := v.getEvidence().GetUnprovenSlots()
 	v.changeMembers(func() { v.getEvidence().RecordScan(verdict, int(v.dataCount)) })
 	for slot := range (v.getEvidence().GetUnprovenSlots() &^ before).ListSlots() {
@@ -270,11 +277,14 @@ func (s *scheduler) applyScanResult(v scannedVolume, result *referencescan.Resul
 			d.withdrawComparison()
 		}
 	}
-	if verdict.IsProvisional || !slices.Equal(v.disks, v.volume.disks) {
+	if record != nil {
+		s.allocator.applyRecord(record)
+	}
+	if verdict.IsProvisional || !isStored || !slices.Equal(v.disks, v.volume.disks) {
 		return outcome
 	}
-	outcome.lostCount, outcome.lostChunks = result.LostCount, lost
-	s.limitAcceptedLosses(v.volume, result.LostCount)
+	outcome.loss = referencescan.Loss{Count: result.LostCount, Digest: result.LostDigest, NamedChunks: lost}
+	s.limitAcceptedLosses(v.volume, outcome.loss)
 	if result.LostCount > 0 {
 		outcome.scannedBoots = map[*disk]uint64{}
 		for slot := range v.online.ListSlots() {
@@ -332,9 +342,9 @@ func (s *state) findFirstLoss(isSelected func(*volume) bool) (first *volume) {
 // describeLoss names a lost version of v, which findFirstLoss has returned, and the nodes that may have it.
 func (s *state) describeLoss(v *volume) string {
 	failed := s.losses[v]
-	description := fmt.Sprintf("volume %d lacks %d referenced chunks", v.id, failed.lostCount)
-	if len(failed.lostChunks) > 0 {
-		description += fmt.Sprintf(", such as one of key %q", failed.lostChunks[0].Key)
+	description := fmt.Sprintf("volume %d lacks %d referenced chunks", v.id, failed.loss.Count)
+	if len(failed.loss.NamedChunks) > 0 {
+		description += fmt.Sprintf(", such as one of key %q", failed.loss.NamedChunks[0].Key)
 	}
 	var addresses []string
 	for _, d := range slices.Concat(v.disks, v.formers) {

@@ -149,8 +149,12 @@ func (s *simulator) makeScanReport(requests []referencescan.Request) *references
 			}
 		}
 		for index := readableCount; index < result.ReferencedCount; index++ {
+			chunk := referencescan.LostChunk{VolumeID: record.Id, Index: uint32(index) + s.lostIndexOffset, Key: "backup"}
 			result.LostCount++
-			report.LostChunks = append(report.LostChunks, referencescan.LostChunk{VolumeID: record.Id, Index: uint32(index), Key: "backup"})
+			result.LostDigest += object.HashChunk(chunk.WriteID, chunk.Index)
+			if len(report.LostChunks) < referencescan.MaxLostChunkCount {
+				report.LostChunks = append(report.LostChunks, chunk)
+			}
 		}
 		report.Results = append(report.Results, result)
 	}

@@ -81,6 +81,10 @@ type simulator struct {
 	isUpgrading bool
 	// referencedCounts has the number of referenced chunks by volume ID.
 	referencedCounts map[uint64]uint64
+	// lostIndexOffset is added to the index of each lost chunk, so a change of it stands for deletions and as many new losses.
+	lostIndexOffset uint32
+	// recordWriteErr fails the planner's writes of records with refuted slots.
+	recordWriteErr   error
 	areDeletionsHeld bool
 	// scannedCount adds up the volumes of all reference scans. extraScanTime is a time.Duration.
 	scannedCount  int
@@ -316,6 +320,9 @@ func (s *simulator) GetVolume(_ context.Context, id uint64) (*pb.Volume, error) 
 func (s *simulator) PutVolume(_ context.Context, record *pb.Volume) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if s.recordWriteErr != nil && record.RefutedSlots != 0 {
+		return s.recordWriteErr
+	}
 	return s.storeRecord(record)
 }
 

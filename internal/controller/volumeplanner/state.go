@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/controller/referencescan"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/volumestate"
@@ -64,7 +65,7 @@ func newState(recovery *pb.ClusterRecovery, seed uint64) *state {
 		nextVolumeID:  1,
 		copiedVolumes: map[*volume]*reencoding{},
 		scanOutcomes: scanOutcomes{
-			failedScans: map[*volume]*failedScan{}, losses: map[*volume]*failedScan{}, acceptedLosses: map[*volume]map[lossKey]uint64{},
+			failedScans: map[*volume]*failedScan{}, losses: map[*volume]*failedScan{}, acceptedLosses: map[*volume]map[lossKey]referencescan.Loss{},
 		},
 	}
 }
@@ -86,7 +87,7 @@ func (s *state) updateHealth(v *volume) volumestate.Assessment {
 	setCountedFlag(&v.lacksCopies, &s.narrowCount, !v.isDegraded && !v.isMisplaced && len(v.disks) < s.getRequiredSlotCount(v))
 	if !assessment.MayLackChunks && !assessment.IsDegraded && assessment.Scan == volumestate.ScanNotNeeded {
 		s.setFailedScan(v, nil)
-		s.limitAcceptedLosses(v, 0)
+		s.limitAcceptedLosses(v, referencescan.Loss{})
 	}
 	return assessment
 }
