@@ -76,6 +76,8 @@ type TierLeaseRequest struct {
 	// Increases with every request of one controller.
 	Sequence   uint64      `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	WitnessSet *WitnessSet `protobuf:"bytes,540,opt,name=witness_set,json=witnessSet,proto3" json:"witness_set,omitempty"`
+	// In place of witness_set: its version. The stamp of the answer then has a set only if that is newer.
+	WitnessSetVersion uint64 `protobuf:"varint,620,opt,name=witness_set_version,json=witnessSetVersion,proto3" json:"witness_set_version,omitempty"`
 	// Includes every date that the lease lets gateways issue. The witness syncs it before it answers.
 	Dates         *DateLedger `protobuf:"bytes,560,opt,name=dates,proto3" json:"dates,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -140,6 +142,13 @@ func (x *TierLeaseRequest) GetWitnessSet() *WitnessSet {
 	return nil
 }
 
+func (x *TierLeaseRequest) GetWitnessSetVersion() uint64 {
+	if x != nil {
+		return x.WitnessSetVersion
+	}
+	return 0
+}
+
 func (x *TierLeaseRequest) GetDates() *DateLedger {
 	if x != nil {
 		return x.Dates
@@ -159,9 +168,11 @@ type TierLease struct {
 	// Only in the grant of a storage node.
 	Stamp *WitnessStamp `protobuf:"bytes,540,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	// Likewise: the dates of all requests that it knows of.
-	Dates         *DateLedger `protobuf:"bytes,560,opt,name=dates,proto3" json:"dates,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Dates *DateLedger `protobuf:"bytes,560,opt,name=dates,proto3" json:"dates,omitempty"`
+	// The storage node lacks TierLeaseRequest.witness_set_version. The answer is no grant, and the request is repeated with the set.
+	NeedsWitnessSet bool `protobuf:"varint,620,opt,name=needs_witness_set,json=needsWitnessSet,proto3" json:"needs_witness_set,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *TierLease) Reset() {
@@ -227,6 +238,13 @@ func (x *TierLease) GetDates() *DateLedger {
 		return x.Dates
 	}
 	return nil
+}
+
+func (x *TierLease) GetNeedsWitnessSet() bool {
+	if x != nil {
+		return x.NeedsWitnessSet
+	}
+	return false
 }
 
 // FenceList is TierLease.fences.
@@ -390,21 +408,23 @@ const file_tier_lease_proto_rawDesc = "" +
 	"rangestore\x1a\x0econtacts.proto\x1a\vdates.proto\x1a\rwitness.proto\x1a\x11witness_set.proto\"<\n" +
 	"\n" +
 	"StorageSet\x12.\n" +
-	"\x05nodes\x18\x01 \x03(\v2\x18.rangestore.NamedAddressR\x05nodes\"\xf7\x01\n" +
+	"\x05nodes\x18\x01 \x03(\v2\x18.rangestore.NamedAddressR\x05nodes\"\xa8\x02\n" +
 	"\x10TierLeaseRequest\x129\n" +
 	"\fstorage_sets\x18\x01 \x03(\v2\x16.rangestore.StorageSetR\vstorageSets\x12#\n" +
 	"\rcontroller_id\x18\x02 \x01(\x06R\fcontrollerId\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x128\n" +
 	"\vwitness_set\x18\x9c\x04 \x01(\v2\x16.rangestore.WitnessSetR\n" +
-	"witnessSet\x12-\n" +
-	"\x05dates\x18\xb0\x04 \x01(\v2\x16.rangestore.DateLedgerR\x05dates\"\xd1\x01\n" +
+	"witnessSet\x12/\n" +
+	"\x13witness_set_version\x18\xec\x04 \x01(\x04R\x11witnessSetVersion\x12-\n" +
+	"\x05dates\x18\xb0\x04 \x01(\v2\x16.rangestore.DateLedgerR\x05dates\"\xfe\x01\n" +
 	"\tTierLease\x12\x1f\n" +
 	"\vduration_us\x18\x01 \x01(\x03R\n" +
 	"durationUs\x12(\n" +
 	"\x06fences\x18\x02 \x03(\v2\x10.rangestore.MarkR\x06fences\x12\x19\n" +
 	"\bdisk_ids\x18\x03 \x03(\x06R\adiskIds\x12/\n" +
 	"\x05stamp\x18\x9c\x04 \x01(\v2\x18.rangestore.WitnessStampR\x05stamp\x12-\n" +
-	"\x05dates\x18\xb0\x04 \x01(\v2\x16.rangestore.DateLedgerR\x05dates\"5\n" +
+	"\x05dates\x18\xb0\x04 \x01(\v2\x16.rangestore.DateLedgerR\x05dates\x12+\n" +
+	"\x11needs_witness_set\x18\xec\x04 \x01(\bR\x0fneedsWitnessSet\"5\n" +
 	"\tFenceList\x12(\n" +
 	"\x06fences\x18\x01 \x03(\v2\x10.rangestore.MarkR\x06fences\"V\n" +
 	"\x10StorageSetRecord\x12\x16\n" +

@@ -51,6 +51,7 @@ func (m *TierLeaseRequest) CloneVT() *TierLeaseRequest {
 	r.ControllerId = m.ControllerId
 	r.Sequence = m.Sequence
 	r.WitnessSet = m.WitnessSet.CloneVT()
+	r.WitnessSetVersion = m.WitnessSetVersion
 	r.Dates = m.Dates.CloneVT()
 	if rhs := m.StorageSets; rhs != nil {
 		tmpContainer := make([]*StorageSet, len(rhs))
@@ -78,6 +79,7 @@ func (m *TierLease) CloneVT() *TierLease {
 	r.DurationUs = m.DurationUs
 	r.Stamp = m.Stamp.CloneVT()
 	r.Dates = m.Dates.CloneVT()
+	r.NeedsWitnessSet = m.NeedsWitnessSet
 	if rhs := m.Fences; rhs != nil {
 		tmpContainer := make([]*Mark, len(rhs))
 		for k, v := range rhs {
@@ -240,6 +242,9 @@ func (this *TierLeaseRequest) EqualVT(that *TierLeaseRequest) bool {
 	if !this.Dates.EqualVT(that.Dates) {
 		return false
 	}
+	if this.WitnessSetVersion != that.WitnessSetVersion {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -289,6 +294,9 @@ func (this *TierLease) EqualVT(that *TierLease) bool {
 		return false
 	}
 	if !this.Dates.EqualVT(that.Dates) {
+		return false
+	}
+	if this.NeedsWitnessSet != that.NeedsWitnessSet {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -481,6 +489,13 @@ func (m *TierLeaseRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WitnessSetVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WitnessSetVersion))
+		i--
+		dAtA[i] = 0x26
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.Dates != nil {
 		size, err := m.Dates.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -560,6 +575,18 @@ func (m *TierLease) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NeedsWitnessSet {
+		i--
+		if m.NeedsWitnessSet {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x26
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.Dates != nil {
 		size, err := m.Dates.MarshalToSizedBufferVT(dAtA[:i])
@@ -806,6 +833,9 @@ func (m *TierLeaseRequest) SizeVT() (n int) {
 		l = m.Dates.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.WitnessSetVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WitnessSetVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -835,6 +865,9 @@ func (m *TierLease) SizeVT() (n int) {
 	if m.Dates != nil {
 		l = m.Dates.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.NeedsWitnessSet {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1144,6 +1177,25 @@ func (m *TierLeaseRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 620:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WitnessSetVersion", wireType)
+			}
+			m.WitnessSetVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WitnessSetVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1372,6 +1424,26 @@ func (m *TierLease) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 620:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsWitnessSet", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsWitnessSet = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

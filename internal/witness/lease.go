@@ -164,11 +164,17 @@ func (g *Grantor) RecordDisks(disks []*pb.DiskReport) {
 
 // GrantLease answers request with the fences of table. request must not be modified afterward.
 func (g *Grantor) GrantLease(request *pb.TierLeaseRequest, table *Table) *pb.TierLease {
+	stamp := table.MakeStamp()
+	if version := stamp.Set.GetVersion(); version < request.WitnessSetVersion {
+		return &pb.TierLease{NeedsWitnessSet: true}
+	} else if version == request.WitnessSetVersion {
+		stamp.Set = nil
+	}
 	if request.ControllerId != g.lastRequest.GetControllerId() || request.Sequence > g.lastRequest.GetSequence() {
 		g.lastRequest = request
 	}
 	g.grantedAt = g.clock.GetMonotonic()
-	return &pb.TierLease{Fences: deriveFences(table.ListMarks()), DiskIds: g.diskIDs, Stamp: table.MakeStamp(), Dates: table.dates}
+	return &pb.TierLease{Fences: deriveFences(table.ListMarks()), DiskIds: g.diskIDs, Stamp: stamp, Dates: table.dates}
 }
 
 // GetStorageSets returns the immutable sets of the latest request.

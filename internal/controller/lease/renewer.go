@@ -207,6 +207,18 @@ func (r *Renewer) makeLeaseRequest(round *leaseRound) *pb.TierLeaseRequest {
 		Dates: round.dates}
 }
 
+// requestGrant sends the witness set of request only to a witness that lacks its version.
+func (r *Renewer) requestGrant(ctx context.Context, address string, request *pb.TierLeaseRequest) (*pb.TierLease, error) {
+	grant, err := r.grantLease(ctx, address, &pb.TierLeaseRequest{
+		ControllerId: request.ControllerId, Sequence: request.Sequence, StorageSets: request.StorageSets, Dates: request.Dates,
+		WitnessSetVersion: request.WitnessSet.GetVersion(),
+	})
+	if grant.GetNeedsWitnessSet() {
+		return r.grantLease(ctx, address, request)
+	}
+	return grant, err
+}
+
 // collectGrants returns a lease as soon as a serving quorum has granted it, or else the witnesses that have not answered with
 // their state. The other calls continue, so that their nodes learn the set too. The caller holds roundSlot.
 func (r *Renewer) collectGrants(ctx context.Context, round *leaseRound) (_ *pb.TierLease, silentAddresses []string) {
@@ -224,7 +236,7 @@ func (r *Renewer) collectGrants(ctx context.Context, round *leaseRound) (_ *pb.T
 	grants := witness.CallWitnesses(ctx, quorum.ListAllAddresses(), hasQuorum, 0, func(_ context.Context, address string) (*pb.TierLease, error) {
 		ctx, cancel := context.WithTimeout(r.term.GetContext(), leaseRoundTimeout)
 		defer cancel()
-		return r.grantLease(ctx, address, request)
+		return r.requestGrant(ctx, address, request)
 	})
 	for _, grant := range grants {
 		r.combiner.AddFences(grant.Fences)

@@ -58,7 +58,7 @@ func (r *Renewer) FindAbstainingPeers(ctx context.Context, node *pb.NodeStatus, 
 	}
 	addresses := quorum.ListAddresses(getLivePresence(nodes, node.Report.Address))
 	grants := witness.CallWitnesses(callContext, addresses, hasHalf, 0, func(ctx context.Context, address string) (*pb.TierLease, error) {
-		return r.grantLease(ctx, address, request)
+		return r.requestGrant(ctx, address, request)
 	})
 	if hasHalf(grants) {
 		return nil, nil

@@ -1,0 +1,54 @@
+package lease
+
+import (
+	"context"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/witness"
+)
+
+func TestRoundSendsTheSetOnlyToWitnessesThatLackIt(t *testing.T) {
+	runTier(t, clusterversion.Version5, strings.Repeat("abcde", 10), func(tier *testTier) {
+		set := tier.GetState().WitnessSet
+		require.Len(t, set.Members, witness.MaxCount)
+		var callCount, setCount atomic.Int64
+		tier.renewer.grantLease = func(ctx context.Context, address string, request *pb.TierLeaseRequest) (*pb.TierLease, error) {
+			grant, err := tier.grantLease(ctx, address, request)
+			if callCount.Add(1); request.WitnessSet != nil || grant.GetStamp().GetSet() != nil {
+				setCount.Add(1)
+			}
+			return grant, err
+		}
+		runRound := func(expectedSetCount int64) {
+			callCount.Store(0)
+			setCount.Store(0)
+			require.NoError(t, tier.renewer.renewTierLease(tier.ctx))
+			synctest.Wait()
+			require.NoError(t, tier.renewer.CheckLastRenewal())
+			require.Equal(t, []int64{witness.MaxCount + expectedSetCount, expectedSetCount}, []int64{callCount.Load(), setCount.Load()})
+		}
+		runRound(0)
+
+		// These states are old images from before the first set.
+		for _, member := range set.Members[:20] {
+			tier.tables[member.Address] = &witness.Table{ID: member.Id}
+		}
+		runRound(20)
+		runRound(0)
+
+		newer := set.CloneVT()
+		newer.Version++
+		for _, member := range set.Members[:20] {
+			tier.tables[member.Address].AdoptSet(newer)
+		}
+		require.NoError(t, tier.renewer.renewTierLease(tier.ctx))
+		require.Equal(t, newer.Version, tier.renewer.GetWitnessSet().Version)
+	})
+}
