@@ -23,7 +23,7 @@ type bucketCommands struct {
 	Usage    bucketUsageCommand    `cmd:"" help:"Show the objects, versions, bytes and last write of a bucket."`
 	Rollback bucketRollbackCommand `cmd:"" help:"Give each key the state that it had at an earlier time, by adding versions."`
 	Show     bucketShowCommand     `cmd:"" help:"Show the versioning, retention settings, creator and tenant of a bucket."`
-	Set      bucketSetCommand      `cmd:"" help:"Change the maximum retention, the tenant or the quota of a bucket."`
+	Set      bucketSetCommand      `cmd:"" help:"Change the maximum retention, the tenant, the quota or the change feed of a bucket."`
 }
 
 type bucketArgument struct {
@@ -41,6 +41,7 @@ type bucketOutput struct {
 	Creator    string `json:"creator"`
 	Tenant     string `json:"tenant"`
 	QuotaBytes int64  `json:"quota_bytes"`
+	HasFeed    bool   `json:"feed"`
 	// ID names the bucket in the audit records of lifecycle rules.
 	ID string `json:"id"`
 }
@@ -51,18 +52,18 @@ func (f *outputFlags) printBucket(bucket *pb.Bucket) error {
 		Name: bucket.Name, Versioning: strings.ToLower(strings.TrimPrefix(config.Versioning.String(), "VERSIONING_")),
 		IsLockEnabled: config.IsLockEnabled, MaxRetention: object.FormatPeriod(object.GetMaxRetention(config)),
 		Creator: bucket.CreatorKeyId, Tenant: object.GetTenantName(bucket), QuotaBytes: config.Quota.GetMaxBytes(),
-		ID: fmt.Sprintf("%016x", bucket.Id),
+		ID: fmt.Sprintf("%016x", bucket.Id), HasFeed: config.FeedId != 0,
 	}
 	if rule := config.DefaultRetention; rule != nil {
 		mode := strings.TrimPrefix(rule.Mode.String(), "RETENTION_MODE_")
 		output.DefaultRetention = mode + " " + object.FormatPeriod(object.GetDefaultPeriod(config))
 	}
 	return f.printResult(output, func() {
-		table := newTable("BUCKET\tVERSIONING\tOBJECT LOCK\tDEFAULT RETENTION\tMAX RETENTION\tCREATOR\tTENANT\tQUOTA")
+		table := newTable("BUCKET\tVERSIONING\tOBJECT LOCK\tDEFAULT RETENTION\tMAX RETENTION\tCREATOR\tTENANT\tQUOTA\tFEED")
 		defer table.Flush()
-		fmt.Fprintf(table, "%s\t%s\t%t\t%s\t%s\t%s\t%s\t%s\n", output.Name, output.Versioning, output.IsLockEnabled,
+		fmt.Fprintf(table, "%s\t%s\t%t\t%s\t%s\t%s\t%s\t%s\t%t\n", output.Name, output.Versioning, output.IsLockEnabled,
 			cmp.Or(output.DefaultRetention, "-"), output.MaxRetention, cmp.Or(output.Creator, "-"), output.Tenant,
-			formatQuota(output.QuotaBytes, config.Quota.GetIsExceeded()))
+			formatQuota(output.QuotaBytes, config.Quota.GetIsExceeded()), output.HasFeed)
 	})
 }
 
@@ -89,11 +90,16 @@ type bucketSetCommand struct {
 	MaxRetention   string `placeholder:"PERIOD" help:"Limit for keys without write-bucket-config: 15y, 400d or default."`
 	Tenant         string `placeholder:"NAME" help:"Buckets with the same tenant have one share of the cluster: a name, or default."`
 	Quota          string `placeholder:"SIZE" help:"Limit on the bytes of versions and open uploads: 500GB, 2TiB or none."`
+	Feed           string `placeholder:"on|off" help:"Whether the bucket logs its changes. Turning it off drops the log."`
 }
 
 func (c *bucketSetCommand) Run(ctx context.Context) (err error) {
-	if c.MaxRetention == "" && c.Tenant == "" && c.Quota == "" {
-		return errors.New("expected --max-retention, --tenant or --quota")
+	if c.MaxRetention == "" && c.Tenant == "" && c.Quota == "" && c.Feed == "" {
+		return errors.New("expected --max-retention, --tenant, --quota or --feed")
+	}
+	hasFeed := strings.EqualFold(c.Feed, "on")
+	if c.Feed != "" && !hasFeed && !strings.EqualFold(c.Feed, "off") {
+		return fmt.Errorf("--feed is %q, expected on or off", c.Feed)
 	}
 	quotaBytes, err := parseQuota(c.Quota)
 	if err != nil {
@@ -120,6 +126,11 @@ func (c *bucketSetCommand) Run(ctx context.Context) (err error) {
 	}
 	if c.Quota != "" {
 		if bucket, err = client.SetQuota(ctx, c.Bucket, quotaBytes); err != nil {
+			return err
+		}
+	}
+	if c.Feed != "" {
+		if bucket, err = client.SetFeed(ctx, c.Bucket, hasFeed); err != nil {
 			return err
 		}
 	}

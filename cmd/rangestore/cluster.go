@@ -11,6 +11,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -106,7 +107,9 @@ func (c *settingsCommand) Run(ctx context.Context) error {
 		return err
 	}
 	formatDuration := func(microseconds int64) string { return (time.Duration(microseconds) * time.Microsecond).String() }
+	feedLimits := object.GetFeedLimits(settings)
 	values := map[string]string{
+		"feed-retention": formatDuration(feedLimits.RetentionUs), "feed-max-size": humanize.IBytes(uint64(feedLimits.MaxSize)),
 		"region": settings.Region, "erasure-code": fmt.Sprintf("%d+%d", settings.ErasureCode.GetDataCount(), settings.ErasureCode.GetParityCount()),
 		"replica-count": fmt.Sprint(settings.ReplicaCount),
 		"min-part-size": humanize.IBytes(uint64(settings.MinPartSize)), "range-max-size": humanize.IBytes(uint64(settings.RangeMaxSize)),

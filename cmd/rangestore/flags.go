@@ -46,6 +46,8 @@ type settingsFlags struct {
 	CommitFloor   *time.Duration `group:"Cluster settings" placeholder:"12h" help:"Longest time that one PUT or part may take."`
 	RepairDelay   *time.Duration `group:"Cluster settings" placeholder:"30m" help:"Time that a node may be away before its data is rebuilt elsewhere."`
 	ScrubInterval *time.Duration `group:"Cluster settings" placeholder:"720h" help:"Time between two checks of every stored byte."`
+	FeedRetention *time.Duration `group:"Cluster settings" placeholder:"168h" help:"Time for which a bucket's change feed keeps a change."`
+	FeedMaxSize   *byteSize      `group:"Cluster settings" placeholder:"1GiB" help:"Size beyond which a bucket's change feed drops its oldest changes."`
 	LifecycleDay  *time.Duration `group:"Cluster settings" placeholder:"24h" help:"For tests only: length of a day in lifecycle rules. Only a new cluster can shorten it."`
 }
 
@@ -59,13 +61,15 @@ func (f *settingsFlags) applyFlags(settings *pb.Settings) {
 	if f.ReplicaCount != nil {
 		settings.ReplicaCount = *f.ReplicaCount
 	}
-	for target, size := range map[*int64]*byteSize{&settings.MinPartSize: f.MinPartSize, &settings.RangeMaxSize: f.RangeMaxSize} {
+	for target, size := range map[*int64]*byteSize{&settings.MinPartSize: f.MinPartSize, &settings.RangeMaxSize: f.RangeMaxSize,
+		&settings.FeedMaxSize: f.FeedMaxSize} {
 		if size != nil {
 			*target = int64(*size)
 		}
 	}
 	for target, duration := range map[*int64]*time.Duration{&settings.ReclaimDelayUs: f.ReclaimDelay, &settings.CommitFloorUs: f.CommitFloor,
-		&settings.RepairDelayUs: f.RepairDelay, &settings.ScrubIntervalUs: f.ScrubInterval, &settings.LifecycleDayUs: f.LifecycleDay} {
+		&settings.RepairDelayUs: f.RepairDelay, &settings.ScrubIntervalUs: f.ScrubInterval, &settings.LifecycleDayUs: f.LifecycleDay,
+		&settings.FeedRetentionUs: f.FeedRetention} {
 		if duration != nil {
 			*target = duration.Microseconds()
 		}

@@ -22,6 +22,11 @@ func (c *Client) SetQuota(ctx context.Context, name string, maxBytes int64) (*pb
 	return c.changeBucket(ctx, &pb.BucketChange{Name: name, Change: &pb.BucketChange_SetQuotaBytes{SetQuotaBytes: maxBytes}})
 }
 
+// SetFeed enables or disables the change feed of a bucket, and returns the bucket.
+func (c *Client) SetFeed(ctx context.Context, name string, isEnabled bool) (*pb.Bucket, error) {
+	return c.changeBucket(ctx, &pb.BucketChange{Name: name, Change: &pb.BucketChange_SetFeed{SetFeed: isEnabled}})
+}
+
 func (c *Client) changeBucket(ctx context.Context, change *pb.BucketChange) (*pb.Bucket, error) {
 	change.RequestId = []byte(rand.Text())
 	response, err := c.Metadata.CallController(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_ChangeBucket{ChangeBucket: change}})

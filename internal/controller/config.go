@@ -15,7 +15,8 @@ func (t *controllerTerm) logUnknownOutcome(request *pb.ControlRequest) {
 	var details []any
 	switch operation := request.Operation.(type) {
 	case *pb.ControlRequest_ChangeBucket:
-		if change := operation.ChangeBucket; change.GetSetMaxRetention() == nil && !buckets.IsQuotaChange(change) && !buckets.IsTenantChange(change) {
+		if change := operation.ChangeBucket; change.GetSetMaxRetention() == nil && !buckets.IsQuotaChange(change) && !buckets.IsTenantChange(change) &&
+			!buckets.IsFeedChange(change) {
 			return
 		}
 		details = []any{"change", operation.ChangeBucket}
@@ -81,6 +82,11 @@ func (t *controllerTerm) initializeCluster(ctx context.Context, request *pb.Init
 func (t *controllerTerm) updateSettings(ctx context.Context, settings *pb.Settings, requestID []byte) (*pb.Settings, error) {
 	if err := systemstate.ValidateLifecycleDay(t.term.GetSettings(), settings); err != nil {
 		return nil, err
+	}
+	if settings.GetFeedRetentionUs() != 0 || settings.GetFeedMaxSize() != 0 {
+		if err := object.CheckFeedsSupported(t.term.GetClusterVersion()); err != nil {
+			return nil, err
+		}
 	}
 	result, err := t.term.ProposeCommand(&pb.SystemCommand{RequestId: requestID, Operation: &pb.SystemCommand_PutSettings{PutSettings: settings}})
 	if err != nil {

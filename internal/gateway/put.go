@@ -52,7 +52,7 @@ func (g *Gateway) putObject(
 	write.Token, write.SourceVersionID = token, sourceVersionID
 	outcome, err := g.uploads.PutObject(ctx, &write, upload.Object{
 		Attributes: request.CustomerKey.addVerifier(request.Attributes), Precondition: request.Precondition,
-		ExpectedSource: expectedSource, IsRetentionBounded: !request.MayConfigureLock,
+		ExpectedSource: expectedSource, IsRetentionBounded: !request.MayConfigureLock, AccessKeyID: request.AccessKeyID,
 	})
 	if err != nil {
 		request.Body = write.Body

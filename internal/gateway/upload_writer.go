@@ -16,7 +16,7 @@ import (
 func (g *Gateway) newUploadWriter(spoolDirectories []string) *upload.Writer {
 	return upload.NewWriter(upload.Options{
 		Ranges: uploadRanges{g}, Volumes: g.volumes, Cluster: g.cluster, RequireKey: g.requireKey, Budget: g.budget,
-		Gate: g.calls, SpoolDirectories: spoolDirectories, Logger: g.logger,
+		Gate: g.calls, Rounds: &g.rounds, SpoolDirectories: spoolDirectories, Logger: g.logger,
 	})
 }
 

@@ -9,9 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/rangestore/rangestore/internal/gateway/clustercall"
 	"github.com/rangestore/rangestore/internal/gateway/memorybudget"
-	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -134,14 +132,7 @@ func (g *Gateway) proposeDeletion(ctx context.Context, caller *Caller, bucket st
 		// The sign keeps a rank from having the ID of a position.
 		token.Id, token.FormerId = caller.getTokenBuilder().DeriveID(-scope.rank, command), token.Id
 	}
-	err = g.runInBucket(ctx, bucket, func(bucketID uint64) (err error) {
-		if err := g.stampCommand(caller.SignedAt, command, nil); err != nil {
-			return err
-		}
-		outcome, err = g.metadata.Propose(ctx, keys.MakeObjectKey(bucketID, item.Key), command)
-		return clustercall.ConvertMetadataError(err)
-	})
-	return g.replayWithoutBucket(ctx, ObjectName{Bucket: bucket, Key: item.Key}, token, outcome, err)
+	return g.proposeInBucket(ctx, caller, ObjectName{Bucket: bucket, Key: item.Key}, command)
 }
 
 // PutRetention sets the retention of a version, or removes it if retention is nil.

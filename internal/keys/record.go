@@ -26,8 +26,11 @@ const (
 	ColumnShare
 	ColumnTrace
 
+	ColumnOutbox Column = 0x21
+	ColumnFeed   Column = 0x25
+
 	FirstColumn = ColumnSystem
-	LastColumn  = ColumnTrace
+	LastColumn  = ColumnFeed
 )
 
 // IsTransient reports whether the records of c soon move to another column. They have a bounded size and the range's
@@ -50,7 +53,7 @@ func (s Space) GetColumns() []Column {
 	default:
 		return []Column{
 			ColumnBucket, ColumnLive, ColumnVersion, ColumnUpload, ColumnPart, ColumnToken, ColumnETag, ColumnGarbage, ColumnPartLog,
-			ColumnUsage, ColumnUsageLog, ColumnShare, ColumnTrace,
+			ColumnUsage, ColumnUsageLog, ColumnShare, ColumnTrace, ColumnOutbox, ColumnFeed,
 		}
 	}
 }

@@ -17,8 +17,10 @@ import (
 	"github.com/rangestore/rangestore/internal/metadata"
 	"github.com/rangestore/rangestore/internal/metadata/archive"
 	"github.com/rangestore/rangestore/internal/metadata/continuity"
+	"github.com/rangestore/rangestore/internal/metadata/feed"
 	"github.com/rangestore/rangestore/internal/metadata/maintenance"
 	"github.com/rangestore/rangestore/internal/metadata/rebuild"
+	"github.com/rangestore/rangestore/internal/metadataclient/feedclient"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/replica"
@@ -58,6 +60,7 @@ type metadataComponents struct {
 	keyCopy         *keyFile
 	store           *replica.Store
 	archiver        *archive.Writer
+	collector       *feed.Collector
 	maintainer      *maintenance.Worker
 	witnessed       *continuity.Worker
 	stamper         metadata.CommitStamper
@@ -94,7 +97,10 @@ func (n *Node) startMetadata(options MetadataOptions) error {
 		Requests: m.archiveRequests, Logger: logger,
 		SendAudit: n.sendArchiveAudit})
 	m.maintainer = maintenance.New(maintenance.Options{Store: store, Majority: n.metadata.RequireMajority(),
+		Feeds:  feedclient.Client{Query: n.metadata.Query},
 		Chunks: n.startVolumeClient("", 0), Cluster: n.member, Logger: logger, OnLifecycleEffect: n.makeLifecycleAuditor()})
+	m.collector = feed.NewCollector(feed.Options{Ranges: n.metadata, Cluster: n.member, GetCommitTime: m.stamper.GetTime, Logger: logger})
+	n.metrics.MustRegister(m.collector.ListCounters()...)
 	m.witnessed = continuity.New(continuity.Options{Store: store, Changes: m.historyChanges, Server: n.server, Client: n.client,
 		Controller: n.metadata, Cluster: n.member, GetArchivedProgress: m.archiver.GetArchivedProgress, Logger: logger})
 	control := controller.New(controller.Options{Store: store, Metadata: n.metadata, Client: n.client, Clock: n.options.Clock, Logger: logger,
@@ -117,6 +123,7 @@ func (n *Node) startMetadata(options MetadataOptions) error {
 	})
 	n.startContactsFile(options.getFile(contactsFileName))
 	n.startWorker(m.maintainer.Run)
+	n.startWorker(m.collector.Run)
 	n.startWorker(func(ctx context.Context) { n.runSecretPurges(ctx, store, m.keyCopy) })
 	n.startWorker(m.archiver.Run)
 	return nil
@@ -234,7 +241,7 @@ func (n *Node) registerMetadataServices(m *metadataComponents) {
 		Credentials: n.credentials, Store: m.store, FailureDomain: n.options.FailureDomain, WaitUntilArchived: waitUntilArchived,
 		AuditLogger: auditlog.DeriveLogger(n.options.Logger), HandleControl: handleControl,
 		GetSystemLocation: n.metadata.GetSystemLocation, FindFullStore: m.store.FindFullStore, GetRecoveredTime: n.getRecoveredTime,
-		CheckCommitTime: m.stamper.CheckTime})
+		CheckCommitTime: m.stamper.CheckTime, RequestRound: m.collector.RequestRound})
 	adminserver.RegisterLocalStatus(adminserver.LocalStatusOptions{Server: n.server, Credentials: n.credentials, Metadata: n.metadata,
 		NodeName: n.options.Name, Store: m.store, GetBootBlockReason: m.store.GetBoot().GetBlockReason})
 }

@@ -154,6 +154,9 @@ func (t *transaction) replaceBucket(config *pb.BucketConfig) error {
 		t.deleteRecords(span.GetBounds(keys.ColumnTrace))
 		t.deleteUsage(span.Start)
 	}
+	if config.FeedId != t.getBucket().GetFeedId() {
+		t.replaceFeed(span, config.FeedId)
+	}
 	t.state.HasExceededQuotas = t.state.HasExceededQuotas || config.Quota.GetIsExceeded()
 	if len(rules) > 0 {
 		t.state.LifecycleWriteCount++

@@ -32,7 +32,7 @@ func NeedsCommitTime(command []byte) bool {
 	var version uint64
 	for len(command) > 0 {
 		number, wireType, tagSize := protowire.ConsumeTag(command)
-		if tagSize < 0 || number == commitPartField || number == checkPreconditionField {
+		if tagSize < 0 || number == commitPartField || number == checkPreconditionField || number == feedField {
 			return false
 		}
 		if command = command[tagSize:]; number == requiredVersionField {

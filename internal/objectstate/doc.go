@@ -28,6 +28,8 @@
 //  13. A recovered range reuses no sequence, and reports no chunk as reclaimable that a lost command may have committed. It
 //     accepts no client write until it is reconciled, and holds deletions until an operator resumes them; see recovery.go.
 //  14. A version ID finds a version only if both the sequence and the tag are equal. The tag never changes.
+//  15. In a bucket with a feed, each change of a version is added to the outbox in the batch of its mutation. A range that
+//     may have lost commands adds a gap.
 //
 // The rest describes format version 4. The protobuf values are in proto/object_record.proto, and docs/metadata-format.md has
 // the lifetimes and sizes of the records.
@@ -64,6 +66,9 @@
 //   - 1d share. Suffix: content ID. Value: Varint: the versions with this content, less one; absent for 0.
 //   - 1e trace. Suffix: as for a version. Value: VersionTrace of a version that was removed from a bucket with versioning, or
 //     whose date the next version of its key could get: a recent one, or one beside an open upload.
+//   - 21 outbox. Suffix: sequence (8 bytes). Value: Varint round, then the Change; see package metadata/feed.
+//   - 25 feed. Suffix: none; the range key is the bucket's first key. Value: FeedControl.
+//   - 25 feed. Suffix: segment number (8 bytes). Value: FeedSegment.
 //
 // The content ID is the write ID of a PutObject, or the upload ID of a multipart upload. A write ID is its start uptime in
 // milliseconds (6 bytes) and 10 random bytes.

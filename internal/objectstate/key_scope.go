@@ -30,18 +30,32 @@ func ChangesSeveralKeys(command []byte) bool {
 	return hasAnyField(command, applyLifecycleField, rollBackKeysField)
 }
 
-// GetListedSpan returns the keys that an encoded listing from startKey can return, or nil for any other query.
+// GetListedSpan returns the keys that an encoded listing or read of an outbox from startKey can return, or nil for any other query.
 func GetListedSpan(startKey keys.RangeKey, encoded []byte) *keys.Span {
 	bucketID, _, isObjectKey := startKey.ParseObjectKey()
-	if !isObjectKey || !hasAnyField(encoded, queryListField) {
+	if !isObjectKey || !hasAnyField(encoded, queryListField, feedField) {
 		return nil
 	}
 	query := &pb.Query{}
 	if query.UnmarshalVT(encoded) != nil {
 		return nil // RunQuery reports the error.
 	}
+	if request := query.GetFeed().GetReadOutbox(); request != nil {
+		return &keys.Span{Start: startKey, End: request.EndKey}
+	} else if query.GetList() == nil {
+		return nil
+	}
 	prefix := keys.MakeObjectKey(bucketID, query.GetList().GetPrefix())
 	return &keys.Span{Start: selectGreater(startKey, prefix), End: keys.GetPrefixEnd(prefix)}
+}
+
+// RequestsRound reports whether an encoded query is pb.FeedQuery.request_round.
+func RequestsRound(encoded []byte) bool {
+	if !hasAnyField(encoded, feedField) {
+		return false
+	}
+	query := &pb.Query{}
+	return query.UnmarshalVT(encoded) == nil && query.GetFeed().GetRequestRound()
 }
 
 // hasAnyField reports whether an encoded message has one of numbers before its first malformed field.

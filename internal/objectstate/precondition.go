@@ -44,7 +44,7 @@ func makeETagSuffix(value etag) []byte {
 // consumeETag marks the ETag of the current version, so that no other write wins against it.
 func (t *transaction) consumeETag(h *head) {
 	t.setRecord(keys.ColumnETag, h.key, makeETagSuffix(h.current.etag), nil)
-	h.hasConsumedETags = true
+	h.hasConsumedETags, h.unrecordedETag = true, h.current.etag
 }
 
 func (t *transaction) isConsumed(h *head, value etag) bool {

@@ -22,6 +22,7 @@ const (
 // upload IDs are not issued again, and their chunks are not swept.
 func (t *transaction) resumeRange(request *pb.ResumeRange) {
 	t.state.Sequence += skippedSequenceCount
+	t.recordLostCommands()
 	requested := request.GetQuarantine()
 	added := &pb.UptimeInterval{StartUs: max(requested.GetStartUs(), t.state.FloorUptimeUs), EndUs: requested.GetEndUs()}
 	var intervals []*pb.UptimeInterval

@@ -82,6 +82,8 @@ func (r *reader) answerQuery(key keys.RangeKey, encodedQuery []byte) (result *pb
 		encodedList, err = r.listEntries(key, operation.List)
 	case *pb.Query_PlanRollback:
 		result.RollbackPlan, err = r.planRollback(key, bucket, operation.PlanRollback)
+	case *pb.Query_Feed:
+		result.Feed, err = r.answerFeedQuery(key, bucket, operation.Feed)
 	case *pb.Query_FindOutcome:
 	default:
 		err = object.NewError(object.NotImplemented, "query has no operation that this build knows")

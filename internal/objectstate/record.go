@@ -70,6 +70,8 @@ type head struct {
 	removedDate int64
 	// column is where the record was read from; 0 if there was none.
 	column keys.Column
+	// unrecordedETag is one that the command has consumed, until its change is in the outbox. It is not stored.
+	unrecordedETag etag
 }
 
 type version struct {

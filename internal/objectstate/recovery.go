@@ -42,6 +42,7 @@ func (t *transaction) markRecovered(epoch uint64) *pb.Outcome {
 			t.state.Recovery.LossStartUptimeUs = t.state.UptimeUs
 		}
 		t.state.Sequence = max(t.state.Sequence/sequencesPerRecovery+1, object.GetRecoveryNumber(epoch)) * sequencesPerRecovery
+		t.recordLostCommands()
 	}
 	return &pb.Outcome{RangeEndKey: t.span.End}
 }

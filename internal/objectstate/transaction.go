@@ -23,6 +23,8 @@ type transaction struct {
 	usageLog *usageLog
 	// writeBuffer holds the value that is being encoded.
 	writeBuffer []byte
+	// lacksFeedRound is pb.Outcome.lacks_feed_round.
+	lacksFeedRound bool
 }
 
 func (m *machine) beginTransaction(batch *pebble.Batch, key keys.RangeKey) *transaction {
@@ -77,7 +79,12 @@ func (t *transaction) applyEncodedCommand(encoded []byte) *pb.Outcome {
 	if t.recordFailure(CommandSchema.DecodeCommand(encoded, command)); t.err != nil {
 		return nil
 	}
-	return t.applyCommand(command)
+	t.lacksFeedRound = false
+	outcome := t.applyCommand(command)
+	if t.lacksFeedRound {
+		outcome.LacksFeedRound = true
+	}
+	return outcome
 }
 
 func (t *transaction) applyCommand(command *pb.Command) *pb.Outcome {
@@ -130,6 +137,8 @@ func (t *transaction) applyCommand(command *pb.Command) *pb.Outcome {
 		return makeRejection(t.expireRecords(operation.ExpireRecords))
 	case *pb.Command_ApplyLifecycle:
 		return t.applyLifecycle(operation.ApplyLifecycle)
+	case *pb.Command_Feed:
+		return t.applyFeedCommand(operation.Feed)
 	case nil:
 		return makeRejection(object.NewError(object.NotImplemented, "command has no operation"))
 	default:

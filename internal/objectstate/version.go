@@ -150,6 +150,7 @@ func (t *transaction) addVersion(bucket *pb.BucketConfig, h *head, v *version, c
 		h.nullSequence = v.sequence
 	}
 	t.saveHead(h)
+	t.recordChange(pb.ChangeType_CHANGE_TYPE_CREATED, h, v)
 	return nil
 }
 
@@ -180,25 +181,35 @@ func (t *transaction) deleteVersion(h *head, v *version, bypassGovernance, consu
 	if err := t.removeVersion(h, v, bypassGovernance); err != nil {
 		return err
 	}
-	if v.sequence == h.current.sequence {
+	var promoted promotion
+	isCurrent := v.sequence == h.current.sequence
+	if isCurrent {
 		// For a noncurrent version, the seek would cross the tombstones of all older deleted ones.
 		t.shareLegacyDate(h.key, v)
 		if consumesETag {
 			t.consumeETag(h)
 		}
-		if t.promoteOlderVersion(h); t.usesCommitTime() {
+		if promoted = t.promoteOlderVersion(h); t.usesCommitTime() {
 			t.recordRemovedDate(h, v)
 		} else if !t.predatesVersion3() && t.isDateAhead(v.lastModified, func() int64 { return v.createdUptime }) {
 			h.removedDate = max(h.removedDate, v.lastModified)
 		}
-	} else if !v.isNull {
-		return nil
 	}
-	t.saveHead(h)
+	if isCurrent || v.isNull {
+		t.saveHead(h)
+	}
+	t.recordRemoval(h, v, promoted)
 	return nil
 }
 
-func (t *transaction) promoteOlderVersion(h *head) {
+// promotion is the older version that has become current, with the ETag of the head. The zero value means none.
+type promotion struct {
+	version *version
+	// hasNewRecord means that the record of version has got that ETag.
+	hasNewRecord bool
+}
+
+func (t *transaction) promoteOlderVersion(h *head) promotion {
 	var older *version
 	// Without versioning a key has one version, so its usual delete needs no iterator.
 	if !h.current.isNull || t.getBucket().GetVersioning() != pb.Versioning_VERSIONING_NEVER_ENABLED {
@@ -206,13 +217,15 @@ func (t *transaction) promoteOlderVersion(h *head) {
 	}
 	if older == nil {
 		t.setCurrentVersion(h, &version{})
-		return
+		return promotion{}
 	}
 	// A locked version keeps its own ETag, and only the head gets the unique one.
-	if t.replaceConsumedETag(h, older) && (t.predatesVersion4() || checkUnlocked(older.details, t.now, false) == nil) {
+	hasNewRecord := t.replaceConsumedETag(h, older) && (t.predatesVersion4() || checkUnlocked(older.details, t.now, false) == nil)
+	if hasNewRecord {
 		t.saveVersion(h.key, older)
 	}
 	t.setCurrentVersion(h, older)
+	return promotion{older, hasNewRecord}
 }
 
 func (t *transaction) setCurrentVersion(h *head, v *version) {
@@ -292,6 +305,7 @@ func (t *transaction) updateVersion(id *pb.VersionID, update func(details *pb.Ve
 		return nil, err
 	}
 	t.saveVersion(t.key, v)
+	t.recordUpdate(v)
 	return &pb.Outcome{Version: v.describeOutcome()}, nil
 }
 

@@ -117,10 +117,10 @@ type Change struct {
 	RequestedRetention *Retention `protobuf:"bytes,7,opt,name=requested_retention,json=requestedRetention,proto3" json:"requested_retention,omitempty"`
 	// The version is the current one of its key after the change.
 	IsLatest bool `protobuf:"varint,8,opt,name=is_latest,json=isLatest,proto3" json:"is_latest,omitempty"`
-	// REMOVED: the current version after the change; absent if the key has none.
+	// REMOVED of a current version: the older one that has become current, if there is one.
 	CurrentId *VersionID `protobuf:"bytes,9,opt,name=current_id,json=currentId,proto3" json:"current_id,omitempty"`
-	// The ETag that reads of the current version report, if that is a locked version whose record keeps a consumed one.
-	// Set with REMOVED, and with EXISTING if is_latest.
+	// The ETag that reads of the current version report, if that replaces a consumed one. The record of a locked version keeps
+	// the consumed one. Set with current_id, and with EXISTING if is_latest.
 	CurrentEtag *ETag `protobuf:"bytes,10,opt,name=current_etag,json=currentEtag,proto3" json:"current_etag,omitempty"`
 	// The ETags against which the write has won.
 	ConsumedEtags []*ETag `protobuf:"bytes,11,rep,name=consumed_etags,json=consumedEtags,proto3" json:"consumed_etags,omitempty"`
@@ -470,6 +470,95 @@ func (x *ScanPage) GetNextPosition() *ScanPosition {
 	return nil
 }
 
+// ChangeCursor is the state of a client that reads the changes of a prefix.
+type ChangeCursor struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Prefix   []byte                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Position *FeedPosition          `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
+	// Present until the scan has ended. The changes from position follow it.
+	Scan *ScanPosition `protobuf:"bytes,3,opt,name=scan,proto3" json:"scan,omitempty"`
+	// The round that was open after the last page of the scan. Only later cuts are reported.
+	ScannedRound uint64 `protobuf:"varint,4,opt,name=scanned_round,json=scannedRound,proto3" json:"scanned_round,omitempty"`
+	// The next page starts a new scan.
+	HasGap bool `protobuf:"varint,5,opt,name=has_gap,json=hasGap,proto3" json:"has_gap,omitempty"`
+	// The last page has reported a cut.
+	IsAtCut       bool `protobuf:"varint,6,opt,name=is_at_cut,json=isAtCut,proto3" json:"is_at_cut,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeCursor) Reset() {
+	*x = ChangeCursor{}
+	mi := &file_change_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeCursor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeCursor) ProtoMessage() {}
+
+func (x *ChangeCursor) ProtoReflect() protoreflect.Message {
+	mi := &file_change_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeCursor.ProtoReflect.Descriptor instead.
+func (*ChangeCursor) Descriptor() ([]byte, []int) {
+	return file_change_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ChangeCursor) GetPrefix() []byte {
+	if x != nil {
+		return x.Prefix
+	}
+	return nil
+}
+
+func (x *ChangeCursor) GetPosition() *FeedPosition {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+func (x *ChangeCursor) GetScan() *ScanPosition {
+	if x != nil {
+		return x.Scan
+	}
+	return nil
+}
+
+func (x *ChangeCursor) GetScannedRound() uint64 {
+	if x != nil {
+		return x.ScannedRound
+	}
+	return 0
+}
+
+func (x *ChangeCursor) GetHasGap() bool {
+	if x != nil {
+		return x.HasGap
+	}
+	return false
+}
+
+func (x *ChangeCursor) GetIsAtCut() bool {
+	if x != nil {
+		return x.IsAtCut
+	}
+	return false
+}
+
 var File_change_proto protoreflect.FileDescriptor
 
 const file_change_proto_rawDesc = "" +
@@ -509,7 +598,14 @@ const file_change_proto_rawDesc = "" +
 	"\aend_key\x18\x03 \x01(\fR\x06endKey\"w\n" +
 	"\bScanPage\x12,\n" +
 	"\achanges\x18\x01 \x03(\v2\x12.rangestore.ChangeR\achanges\x12=\n" +
-	"\rnext_position\x18\x02 \x01(\v2\x18.rangestore.ScanPositionR\fnextPosition*\x9e\x02\n" +
+	"\rnext_position\x18\x02 \x01(\v2\x18.rangestore.ScanPositionR\fnextPosition\"\xe4\x01\n" +
+	"\fChangeCursor\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x124\n" +
+	"\bposition\x18\x02 \x01(\v2\x18.rangestore.FeedPositionR\bposition\x12,\n" +
+	"\x04scan\x18\x03 \x01(\v2\x18.rangestore.ScanPositionR\x04scan\x12#\n" +
+	"\rscanned_round\x18\x04 \x01(\x04R\fscannedRound\x12\x17\n" +
+	"\ahas_gap\x18\x05 \x01(\bR\x06hasGap\x12\x1a\n" +
+	"\tis_at_cut\x18\x06 \x01(\bR\aisAtCut*\x9e\x02\n" +
 	"\n" +
 	"ChangeType\x12\x18\n" +
 	"\x14CHANGE_TYPE_EXISTING\x10\x00\x12\x17\n" +
@@ -536,39 +632,42 @@ func file_change_proto_rawDescGZIP() []byte {
 }
 
 var file_change_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_change_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_change_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_change_proto_goTypes = []any{
 	(ChangeType)(0),      // 0: rangestore.ChangeType
 	(*Change)(nil),       // 1: rangestore.Change
 	(*ChangePage)(nil),   // 2: rangestore.ChangePage
 	(*ScanPosition)(nil), // 3: rangestore.ScanPosition
 	(*ScanPage)(nil),     // 4: rangestore.ScanPage
-	(*Version)(nil),      // 5: rangestore.Version
-	(DateUniqueness)(0),  // 6: rangestore.DateUniqueness
-	(*Retention)(nil),    // 7: rangestore.Retention
-	(*VersionID)(nil),    // 8: rangestore.VersionID
-	(*ETag)(nil),         // 9: rangestore.ETag
-	(*FeedCut)(nil),      // 10: rangestore.FeedCut
-	(*FeedPosition)(nil), // 11: rangestore.FeedPosition
+	(*ChangeCursor)(nil), // 5: rangestore.ChangeCursor
+	(*Version)(nil),      // 6: rangestore.Version
+	(DateUniqueness)(0),  // 7: rangestore.DateUniqueness
+	(*Retention)(nil),    // 8: rangestore.Retention
+	(*VersionID)(nil),    // 9: rangestore.VersionID
+	(*ETag)(nil),         // 10: rangestore.ETag
+	(*FeedCut)(nil),      // 11: rangestore.FeedCut
+	(*FeedPosition)(nil), // 12: rangestore.FeedPosition
 }
 var file_change_proto_depIdxs = []int32{
 	0,  // 0: rangestore.Change.type:type_name -> rangestore.ChangeType
-	5,  // 1: rangestore.Change.version:type_name -> rangestore.Version
-	6,  // 2: rangestore.Change.date_uniqueness:type_name -> rangestore.DateUniqueness
-	7,  // 3: rangestore.Change.requested_retention:type_name -> rangestore.Retention
-	8,  // 4: rangestore.Change.current_id:type_name -> rangestore.VersionID
-	9,  // 5: rangestore.Change.current_etag:type_name -> rangestore.ETag
-	9,  // 6: rangestore.Change.consumed_etags:type_name -> rangestore.ETag
+	6,  // 1: rangestore.Change.version:type_name -> rangestore.Version
+	7,  // 2: rangestore.Change.date_uniqueness:type_name -> rangestore.DateUniqueness
+	8,  // 3: rangestore.Change.requested_retention:type_name -> rangestore.Retention
+	9,  // 4: rangestore.Change.current_id:type_name -> rangestore.VersionID
+	10, // 5: rangestore.Change.current_etag:type_name -> rangestore.ETag
+	10, // 6: rangestore.Change.consumed_etags:type_name -> rangestore.ETag
 	1,  // 7: rangestore.ChangePage.changes:type_name -> rangestore.Change
-	10, // 8: rangestore.ChangePage.cuts:type_name -> rangestore.FeedCut
-	11, // 9: rangestore.ChangePage.next_position:type_name -> rangestore.FeedPosition
+	11, // 8: rangestore.ChangePage.cuts:type_name -> rangestore.FeedCut
+	12, // 9: rangestore.ChangePage.next_position:type_name -> rangestore.FeedPosition
 	1,  // 10: rangestore.ScanPage.changes:type_name -> rangestore.Change
 	3,  // 11: rangestore.ScanPage.next_position:type_name -> rangestore.ScanPosition
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	12, // 12: rangestore.ChangeCursor.position:type_name -> rangestore.FeedPosition
+	3,  // 13: rangestore.ChangeCursor.scan:type_name -> rangestore.ScanPosition
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_change_proto_init() }
@@ -584,7 +683,7 @@ func file_change_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_change_proto_rawDesc), len(file_change_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -154,11 +154,11 @@ func (x *FeedCut) GetChangeCount() uint32 {
 // FeedControl is the control record of a feed.
 type FeedControl struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Changes when the feed is enabled, and when the range of this record may have lost commands.
+	// BucketConfig.feed_id.
 	FeedId uint64 `protobuf:"fixed64,1,opt,name=feed_id,json=feedId,proto3" json:"feed_id,omitempty"`
 	// The open round.
 	Round uint64 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
-	// The segments below this number have been dropped.
+	// The changes below this segment number have been dropped. The numbers increase, but are not consecutive.
 	FirstNumber uint64 `protobuf:"varint,3,opt,name=first_number,json=firstNumber,proto3" json:"first_number,omitempty"`
 	// The changes of the segments from this number on may still be in an outbox.
 	UntrimmedNumber uint64 `protobuf:"varint,4,opt,name=untrimmed_number,json=untrimmedNumber,proto3" json:"untrimmed_number,omitempty"`
@@ -167,7 +167,9 @@ type FeedControl struct {
 	LastRound uint64   `protobuf:"varint,6,opt,name=last_round,json=lastRound,proto3" json:"last_round,omitempty"`
 	LastCut   *FeedCut `protobuf:"bytes,7,opt,name=last_cut,json=lastCut,proto3" json:"last_cut,omitempty"`
 	// The sum of the sizes of the segment records.
-	Size          int64 `protobuf:"varint,8,opt,name=size,proto3" json:"size,omitempty"`
+	Size int64 `protobuf:"varint,8,opt,name=size,proto3" json:"size,omitempty"`
+	// The number of the last segment if that has no change, and otherwise 0.
+	EmptyNumber   uint64 `protobuf:"varint,9,opt,name=empty_number,json=emptyNumber,proto3" json:"empty_number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -258,10 +260,17 @@ func (x *FeedControl) GetSize() int64 {
 	return 0
 }
 
+func (x *FeedControl) GetEmptyNumber() uint64 {
+	if x != nil {
+		return x.EmptyNumber
+	}
+	return 0
+}
+
 // FeedSegment is a run of the changes of one round. The last segment of a round may end in a cut.
 type FeedSegment struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The uptime at which it was stored.
+	// The uptime at which it was stored. It has the field number of OutcomeRecord.expiry_uptime_us.
 	CreatedUptimeUs int64    `protobuf:"varint,1,opt,name=created_uptime_us,json=createdUptimeUs,proto3" json:"created_uptime_us,omitempty"`
 	Cut             *FeedCut `protobuf:"bytes,2,opt,name=cut,proto3" json:"cut,omitempty"`
 	// Each is an encoded Change.
@@ -424,13 +433,13 @@ func (x *FeedCommand) GetOperation() isFeedCommand_Operation {
 	return nil
 }
 
-func (x *FeedCommand) GetOpenRound() *OpenRound {
+func (x *FeedCommand) GetOpenRound() bool {
 	if x != nil {
 		if x, ok := x.Operation.(*FeedCommand_OpenRound); ok {
 			return x.OpenRound
 		}
 	}
-	return nil
+	return false
 }
 
 func (x *FeedCommand) GetAppendSegment() *AppendSegment {
@@ -456,8 +465,8 @@ type isFeedCommand_Operation interface {
 }
 
 type FeedCommand_OpenRound struct {
-	// For the range of the bucket's first key.
-	OpenRound *OpenRound `protobuf:"bytes,1,opt,name=open_round,json=openRound,proto3,oneof"`
+	// These two are for the bucket's first key, and return the control record.
+	OpenRound bool `protobuf:"varint,1,opt,name=open_round,json=openRound,proto3,oneof"`
 }
 
 type FeedCommand_AppendSegment struct {
@@ -475,8 +484,8 @@ func (*FeedCommand_AppendSegment) isFeedCommand_Operation() {}
 
 func (*FeedCommand_TrimOutbox) isFeedCommand_Operation() {}
 
-// OpenRound raises the round, drops the segments beyond the limits, and returns the control record.
-type OpenRound struct {
+// FeedLimits bound the age and the total size of a feed's segments, except those of the last round.
+type FeedLimits struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	RetentionUs   int64                  `protobuf:"varint,1,opt,name=retention_us,json=retentionUs,proto3" json:"retention_us,omitempty"`
 	MaxSize       int64                  `protobuf:"varint,2,opt,name=max_size,json=maxSize,proto3" json:"max_size,omitempty"`
@@ -484,20 +493,20 @@ type OpenRound struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *OpenRound) Reset() {
-	*x = OpenRound{}
+func (x *FeedLimits) Reset() {
+	*x = FeedLimits{}
 	mi := &file_feed_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *OpenRound) String() string {
+func (x *FeedLimits) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*OpenRound) ProtoMessage() {}
+func (*FeedLimits) ProtoMessage() {}
 
-func (x *OpenRound) ProtoReflect() protoreflect.Message {
+func (x *FeedLimits) ProtoReflect() protoreflect.Message {
 	mi := &file_feed_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -509,31 +518,33 @@ func (x *OpenRound) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use OpenRound.ProtoReflect.Descriptor instead.
-func (*OpenRound) Descriptor() ([]byte, []int) {
+// Deprecated: Use FeedLimits.ProtoReflect.Descriptor instead.
+func (*FeedLimits) Descriptor() ([]byte, []int) {
 	return file_feed_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *OpenRound) GetRetentionUs() int64 {
+func (x *FeedLimits) GetRetentionUs() int64 {
 	if x != nil {
 		return x.RetentionUs
 	}
 	return 0
 }
 
-func (x *OpenRound) GetMaxSize() int64 {
+func (x *FeedLimits) GetMaxSize() int64 {
 	if x != nil {
 		return x.MaxSize
 	}
 	return 0
 }
 
-// AppendSegment fails with Conflict after another OpenRound. A duplicate changes nothing.
+// AppendSegment fails with Conflict after another open_round. A duplicate changes nothing.
 type AppendSegment struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Round         uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
-	Number        uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
-	Segment       *FeedSegment           `protobuf:"bytes,3,opt,name=segment,proto3" json:"segment,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Round uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
+	// FeedControl.next_number.
+	Number        uint64       `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	Segment       *FeedSegment `protobuf:"bytes,3,opt,name=segment,proto3" json:"segment,omitempty"`
+	Limits        *FeedLimits  `protobuf:"bytes,4,opt,name=limits,proto3" json:"limits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -589,6 +600,13 @@ func (x *AppendSegment) GetSegment() *FeedSegment {
 	return nil
 }
 
+func (x *AppendSegment) GetLimits() *FeedLimits {
+	if x != nil {
+		return x.Limits
+	}
+	return nil
+}
+
 // TrimOutbox deletes records, which are in key order. It skips those beyond the range, and returns range_end_key.
 type TrimOutbox struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -640,6 +658,7 @@ type FeedQuery struct {
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*FeedQuery_GetControl
+	//	*FeedQuery_RequestRound
 	//	*FeedQuery_ReadSegments
 	//	*FeedQuery_ReadOutbox
 	//	*FeedQuery_ScanVersions
@@ -694,6 +713,15 @@ func (x *FeedQuery) GetGetControl() bool {
 	return false
 }
 
+func (x *FeedQuery) GetRequestRound() bool {
+	if x != nil {
+		if x, ok := x.Operation.(*FeedQuery_RequestRound); ok {
+			return x.RequestRound
+		}
+	}
+	return false
+}
+
 func (x *FeedQuery) GetReadSegments() *ReadSegments {
 	if x != nil {
 		if x, ok := x.Operation.(*FeedQuery_ReadSegments); ok {
@@ -726,8 +754,13 @@ type isFeedQuery_Operation interface {
 }
 
 type FeedQuery_GetControl struct {
-	// These two are for the range of the bucket's first key. Both return the control record.
+	// These three are for the bucket's first key, and return the control record.
 	GetControl bool `protobuf:"varint,1,opt,name=get_control,json=getControl,proto3,oneof"`
+}
+
+type FeedQuery_RequestRound struct {
+	// The leader that answers also opens another round soon.
+	RequestRound bool `protobuf:"varint,5,opt,name=request_round,json=requestRound,proto3,oneof"`
 }
 
 type FeedQuery_ReadSegments struct {
@@ -743,6 +776,8 @@ type FeedQuery_ScanVersions struct {
 }
 
 func (*FeedQuery_GetControl) isFeedQuery_Operation() {}
+
+func (*FeedQuery_RequestRound) isFeedQuery_Operation() {}
 
 func (*FeedQuery_ReadSegments) isFeedQuery_Operation() {}
 
@@ -948,10 +983,8 @@ type FeedResult struct {
 	// read_outbox and scan_versions: the range key at which the next page starts, which is end_key after the last.
 	NextKey    []byte `protobuf:"bytes,5,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
 	NextSuffix []byte `protobuf:"bytes,6,opt,name=next_suffix,json=nextSuffix,proto3" json:"next_suffix,omitempty"`
-	// read_outbox: next_key is the end of the range, or end_key.
-	IsAtRangeEnd bool `protobuf:"varint,7,opt,name=is_at_range_end,json=isAtRangeEnd,proto3" json:"is_at_range_end,omitempty"`
 	// read_outbox: one of the changes was committed without a round.
-	HasUnorderedChange bool `protobuf:"varint,8,opt,name=has_unordered_change,json=hasUnorderedChange,proto3" json:"has_unordered_change,omitempty"`
+	HasUnorderedChange bool `protobuf:"varint,7,opt,name=has_unordered_change,json=hasUnorderedChange,proto3" json:"has_unordered_change,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -1028,13 +1061,6 @@ func (x *FeedResult) GetNextSuffix() []byte {
 	return nil
 }
 
-func (x *FeedResult) GetIsAtRangeEnd() bool {
-	if x != nil {
-		return x.IsAtRangeEnd
-	}
-	return false
-}
-
 func (x *FeedResult) GetHasUnorderedChange() bool {
 	if x != nil {
 		return x.HasUnorderedChange
@@ -1056,7 +1082,7 @@ const file_feed_proto_rawDesc = "" +
 	"\aFeedCut\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12(\n" +
 	"\x10resolved_time_us\x18\x02 \x01(\x03R\x0eresolvedTimeUs\x12!\n" +
-	"\fchange_count\x18\x03 \x01(\rR\vchangeCount\"\x8e\x02\n" +
+	"\fchange_count\x18\x03 \x01(\rR\vchangeCount\"\xb1\x02\n" +
 	"\vFeedControl\x12\x17\n" +
 	"\afeed_id\x18\x01 \x01(\x06R\x06feedId\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12!\n" +
@@ -1067,7 +1093,8 @@ const file_feed_proto_rawDesc = "" +
 	"\n" +
 	"last_round\x18\x06 \x01(\x04R\tlastRound\x12.\n" +
 	"\blast_cut\x18\a \x01(\v2\x13.rangestore.FeedCutR\alastCut\x12\x12\n" +
-	"\x04size\x18\b \x01(\x03R\x04size\"z\n" +
+	"\x04size\x18\b \x01(\x03R\x04size\x12!\n" +
+	"\fempty_number\x18\t \x01(\x04R\vemptyNumber\"z\n" +
 	"\vFeedSegment\x12*\n" +
 	"\x11created_uptime_us\x18\x01 \x01(\x03R\x0fcreatedUptimeUs\x12%\n" +
 	"\x03cut\x18\x02 \x01(\v2\x13.rangestore.FeedCutR\x03cut\x12\x18\n" +
@@ -1075,27 +1102,30 @@ const file_feed_proto_rawDesc = "" +
 	"\bOutboxID\x12\x1d\n" +
 	"\n" +
 	"object_key\x18\x01 \x01(\fR\tobjectKey\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xd1\x01\n" +
-	"\vFeedCommand\x126\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xba\x01\n" +
+	"\vFeedCommand\x12\x1f\n" +
 	"\n" +
-	"open_round\x18\x01 \x01(\v2\x15.rangestore.OpenRoundH\x00R\topenRound\x12B\n" +
+	"open_round\x18\x01 \x01(\bH\x00R\topenRound\x12B\n" +
 	"\x0eappend_segment\x18\x02 \x01(\v2\x19.rangestore.AppendSegmentH\x00R\rappendSegment\x129\n" +
 	"\vtrim_outbox\x18\x03 \x01(\v2\x16.rangestore.TrimOutboxH\x00R\n" +
 	"trimOutboxB\v\n" +
-	"\toperation\"I\n" +
-	"\tOpenRound\x12!\n" +
+	"\toperation\"J\n" +
+	"\n" +
+	"FeedLimits\x12!\n" +
 	"\fretention_us\x18\x01 \x01(\x03R\vretentionUs\x12\x19\n" +
-	"\bmax_size\x18\x02 \x01(\x03R\amaxSize\"p\n" +
+	"\bmax_size\x18\x02 \x01(\x03R\amaxSize\"\xa0\x01\n" +
 	"\rAppendSegment\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x121\n" +
-	"\asegment\x18\x03 \x01(\v2\x17.rangestore.FeedSegmentR\asegment\"<\n" +
+	"\asegment\x18\x03 \x01(\v2\x17.rangestore.FeedSegmentR\asegment\x12.\n" +
+	"\x06limits\x18\x04 \x01(\v2\x16.rangestore.FeedLimitsR\x06limits\"<\n" +
 	"\n" +
 	"TrimOutbox\x12.\n" +
-	"\arecords\x18\x01 \x03(\v2\x14.rangestore.OutboxIDR\arecords\"\xf8\x01\n" +
+	"\arecords\x18\x01 \x03(\v2\x14.rangestore.OutboxIDR\arecords\"\x9f\x02\n" +
 	"\tFeedQuery\x12!\n" +
 	"\vget_control\x18\x01 \x01(\bH\x00R\n" +
-	"getControl\x12?\n" +
+	"getControl\x12%\n" +
+	"\rrequest_round\x18\x05 \x01(\bH\x00R\frequestRound\x12?\n" +
 	"\rread_segments\x18\x02 \x01(\v2\x18.rangestore.ReadSegmentsH\x00R\freadSegments\x129\n" +
 	"\vread_outbox\x18\x03 \x01(\v2\x16.rangestore.ReadOutboxH\x00R\n" +
 	"readOutbox\x12?\n" +
@@ -1113,7 +1143,7 @@ const file_feed_proto_rawDesc = "" +
 	"\fScanVersions\x12\x17\n" +
 	"\aend_key\x18\x01 \x01(\fR\x06endKey\x12!\n" +
 	"\fstart_suffix\x18\x02 \x01(\fR\vstartSuffix\x12\x1b\n" +
-	"\tmax_count\x18\x03 \x01(\rR\bmaxCount\"\xd6\x02\n" +
+	"\tmax_count\x18\x03 \x01(\rR\bmaxCount\"\xaf\x02\n" +
 	"\n" +
 	"FeedResult\x121\n" +
 	"\acontrol\x18\x01 \x01(\v2\x17.rangestore.FeedControlR\acontrol\x12\x18\n" +
@@ -1122,9 +1152,8 @@ const file_feed_proto_rawDesc = "" +
 	"\x04cuts\x18\x04 \x03(\v2\x13.rangestore.FeedCutR\x04cuts\x12\x19\n" +
 	"\bnext_key\x18\x05 \x01(\fR\anextKey\x12\x1f\n" +
 	"\vnext_suffix\x18\x06 \x01(\fR\n" +
-	"nextSuffix\x12%\n" +
-	"\x0fis_at_range_end\x18\a \x01(\bR\fisAtRangeEnd\x120\n" +
-	"\x14has_unordered_change\x18\b \x01(\bR\x12hasUnorderedChangeB.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
+	"nextSuffix\x120\n" +
+	"\x14has_unordered_change\x18\a \x01(\bR\x12hasUnorderedChangeB.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
 
 var (
 	file_feed_proto_rawDescOnce sync.Once
@@ -1146,7 +1175,7 @@ var file_feed_proto_goTypes = []any{
 	(*FeedSegment)(nil),   // 3: rangestore.FeedSegment
 	(*OutboxID)(nil),      // 4: rangestore.OutboxID
 	(*FeedCommand)(nil),   // 5: rangestore.FeedCommand
-	(*OpenRound)(nil),     // 6: rangestore.OpenRound
+	(*FeedLimits)(nil),    // 6: rangestore.FeedLimits
 	(*AppendSegment)(nil), // 7: rangestore.AppendSegment
 	(*TrimOutbox)(nil),    // 8: rangestore.TrimOutbox
 	(*FeedQuery)(nil),     // 9: rangestore.FeedQuery
@@ -1158,10 +1187,10 @@ var file_feed_proto_goTypes = []any{
 var file_feed_proto_depIdxs = []int32{
 	1,  // 0: rangestore.FeedControl.last_cut:type_name -> rangestore.FeedCut
 	1,  // 1: rangestore.FeedSegment.cut:type_name -> rangestore.FeedCut
-	6,  // 2: rangestore.FeedCommand.open_round:type_name -> rangestore.OpenRound
-	7,  // 3: rangestore.FeedCommand.append_segment:type_name -> rangestore.AppendSegment
-	8,  // 4: rangestore.FeedCommand.trim_outbox:type_name -> rangestore.TrimOutbox
-	3,  // 5: rangestore.AppendSegment.segment:type_name -> rangestore.FeedSegment
+	7,  // 2: rangestore.FeedCommand.append_segment:type_name -> rangestore.AppendSegment
+	8,  // 3: rangestore.FeedCommand.trim_outbox:type_name -> rangestore.TrimOutbox
+	3,  // 4: rangestore.AppendSegment.segment:type_name -> rangestore.FeedSegment
+	6,  // 5: rangestore.AppendSegment.limits:type_name -> rangestore.FeedLimits
 	4,  // 6: rangestore.TrimOutbox.records:type_name -> rangestore.OutboxID
 	10, // 7: rangestore.FeedQuery.read_segments:type_name -> rangestore.ReadSegments
 	11, // 8: rangestore.FeedQuery.read_outbox:type_name -> rangestore.ReadOutbox
@@ -1189,6 +1218,7 @@ func file_feed_proto_init() {
 	}
 	file_feed_proto_msgTypes[9].OneofWrappers = []any{
 		(*FeedQuery_GetControl)(nil),
+		(*FeedQuery_RequestRound)(nil),
 		(*FeedQuery_ReadSegments)(nil),
 		(*FeedQuery_ReadOutbox)(nil),
 		(*FeedQuery_ScanVersions)(nil),

@@ -71,6 +71,7 @@ func (m *FeedControl) CloneVT() *FeedControl {
 	r.LastRound = m.LastRound
 	r.LastCut = m.LastCut.CloneVT()
 	r.Size = m.Size
+	r.EmptyNumber = m.EmptyNumber
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -157,7 +158,7 @@ func (m *FeedCommand_OpenRound) CloneVT() isFeedCommand_Operation {
 		return (*FeedCommand_OpenRound)(nil)
 	}
 	r := new(FeedCommand_OpenRound)
-	r.OpenRound = m.OpenRound.CloneVT()
+	r.OpenRound = m.OpenRound
 	return r
 }
 
@@ -179,11 +180,11 @@ func (m *FeedCommand_TrimOutbox) CloneVT() isFeedCommand_Operation {
 	return r
 }
 
-func (m *OpenRound) CloneVT() *OpenRound {
+func (m *FeedLimits) CloneVT() *FeedLimits {
 	if m == nil {
-		return (*OpenRound)(nil)
+		return (*FeedLimits)(nil)
 	}
-	r := new(OpenRound)
+	r := new(FeedLimits)
 	r.RetentionUs = m.RetentionUs
 	r.MaxSize = m.MaxSize
 	if len(m.unknownFields) > 0 {
@@ -193,7 +194,7 @@ func (m *OpenRound) CloneVT() *OpenRound {
 	return r
 }
 
-func (m *OpenRound) CloneMessageVT() proto.Message {
+func (m *FeedLimits) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -205,6 +206,7 @@ func (m *AppendSegment) CloneVT() *AppendSegment {
 	r.Round = m.Round
 	r.Number = m.Number
 	r.Segment = m.Segment.CloneVT()
+	r.Limits = m.Limits.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -264,6 +266,15 @@ func (m *FeedQuery_GetControl) CloneVT() isFeedQuery_Operation {
 	}
 	r := new(FeedQuery_GetControl)
 	r.GetControl = m.GetControl
+	return r
+}
+
+func (m *FeedQuery_RequestRound) CloneVT() isFeedQuery_Operation {
+	if m == nil {
+		return (*FeedQuery_RequestRound)(nil)
+	}
+	r := new(FeedQuery_RequestRound)
+	r.RequestRound = m.RequestRound
 	return r
 }
 
@@ -378,7 +389,6 @@ func (m *FeedResult) CloneVT() *FeedResult {
 	r := new(FeedResult)
 	r.Control = m.Control.CloneVT()
 	r.NextPosition = m.NextPosition.CloneVT()
-	r.IsAtRangeEnd = m.IsAtRangeEnd
 	r.HasUnorderedChange = m.HasUnorderedChange
 	if rhs := m.Changes; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
@@ -497,6 +507,9 @@ func (this *FeedControl) EqualVT(that *FeedControl) bool {
 	if this.Size != that.Size {
 		return false
 	}
+	if this.EmptyNumber != that.EmptyNumber {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -599,16 +612,8 @@ func (this *FeedCommand_OpenRound) EqualVT(thatIface isFeedCommand_Operation) bo
 	if this == nil && that != nil || this != nil && that == nil {
 		return false
 	}
-	if p, q := this.OpenRound, that.OpenRound; p != q {
-		if p == nil {
-			p = &OpenRound{}
-		}
-		if q == nil {
-			q = &OpenRound{}
-		}
-		if !p.EqualVT(q) {
-			return false
-		}
+	if this.OpenRound != that.OpenRound {
+		return false
 	}
 	return true
 }
@@ -663,7 +668,7 @@ func (this *FeedCommand_TrimOutbox) EqualVT(thatIface isFeedCommand_Operation) b
 	return true
 }
 
-func (this *OpenRound) EqualVT(that *OpenRound) bool {
+func (this *FeedLimits) EqualVT(that *FeedLimits) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -678,8 +683,8 @@ func (this *OpenRound) EqualVT(that *OpenRound) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *OpenRound) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*OpenRound)
+func (this *FeedLimits) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*FeedLimits)
 	if !ok {
 		return false
 	}
@@ -698,6 +703,9 @@ func (this *AppendSegment) EqualVT(that *AppendSegment) bool {
 		return false
 	}
 	if !this.Segment.EqualVT(that.Segment) {
+		return false
+	}
+	if !this.Limits.EqualVT(that.Limits) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -863,6 +871,23 @@ func (this *FeedQuery_ScanVersions) EqualVT(thatIface isFeedQuery_Operation) boo
 	return true
 }
 
+func (this *FeedQuery_RequestRound) EqualVT(thatIface isFeedQuery_Operation) bool {
+	that, ok := thatIface.(*FeedQuery_RequestRound)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.RequestRound != that.RequestRound {
+		return false
+	}
+	return true
+}
+
 func (this *ReadSegments) EqualVT(that *ReadSegments) bool {
 	if this == that {
 		return true
@@ -980,9 +1005,6 @@ func (this *FeedResult) EqualVT(that *FeedResult) bool {
 		return false
 	}
 	if string(this.NextSuffix) != string(that.NextSuffix) {
-		return false
-	}
-	if this.IsAtRangeEnd != that.IsAtRangeEnd {
 		return false
 	}
 	if this.HasUnorderedChange != that.HasUnorderedChange {
@@ -1124,6 +1146,11 @@ func (m *FeedControl) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EmptyNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EmptyNumber))
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.Size != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Size))
@@ -1325,16 +1352,14 @@ func (m *FeedCommand_OpenRound) MarshalToVT(dAtA []byte) (int, error) {
 
 func (m *FeedCommand_OpenRound) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
-	if m.OpenRound != nil {
-		size, err := m.OpenRound.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0xa
+	i--
+	if m.OpenRound {
+		dAtA[i] = 1
+	} else {
+		dAtA[i] = 0
 	}
+	i--
+	dAtA[i] = 0x8
 	return len(dAtA) - i, nil
 }
 func (m *FeedCommand_AppendSegment) MarshalToVT(dAtA []byte) (int, error) {
@@ -1375,7 +1400,7 @@ func (m *FeedCommand_TrimOutbox) MarshalToSizedBufferVT(dAtA []byte) (int, error
 	}
 	return len(dAtA) - i, nil
 }
-func (m *OpenRound) MarshalVT() (dAtA []byte, err error) {
+func (m *FeedLimits) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1388,12 +1413,12 @@ func (m *OpenRound) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *OpenRound) MarshalToVT(dAtA []byte) (int, error) {
+func (m *FeedLimits) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *OpenRound) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *FeedLimits) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1447,6 +1472,16 @@ func (m *AppendSegment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Limits != nil {
+		size, err := m.Limits.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x22
 	}
 	if m.Segment != nil {
 		size, err := m.Segment.MarshalToSizedBufferVT(dAtA[:i])
@@ -1630,6 +1665,23 @@ func (m *FeedQuery_ScanVersions) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		i--
 		dAtA[i] = 0x22
 	}
+	return len(dAtA) - i, nil
+}
+func (m *FeedQuery_RequestRound) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *FeedQuery_RequestRound) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i--
+	if m.RequestRound {
+		dAtA[i] = 1
+	} else {
+		dAtA[i] = 0
+	}
+	i--
+	dAtA[i] = 0x28
 	return len(dAtA) - i, nil
 }
 func (m *ReadSegments) MarshalVT() (dAtA []byte, err error) {
@@ -1829,16 +1881,6 @@ func (m *FeedResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0
 		}
 		i--
-		dAtA[i] = 0x40
-	}
-	if m.IsAtRangeEnd {
-		i--
-		if m.IsAtRangeEnd {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
 		dAtA[i] = 0x38
 	}
 	if len(m.NextSuffix) > 0 {
@@ -1968,6 +2010,9 @@ func (m *FeedControl) SizeVT() (n int) {
 	if m.Size != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Size))
 	}
+	if m.EmptyNumber != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EmptyNumber))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2031,10 +2076,7 @@ func (m *FeedCommand_OpenRound) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.OpenRound != nil {
-		l = m.OpenRound.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
+	n += 2
 	return n
 }
 func (m *FeedCommand_AppendSegment) SizeVT() (n int) {
@@ -2061,7 +2103,7 @@ func (m *FeedCommand_TrimOutbox) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *OpenRound) SizeVT() (n int) {
+func (m *FeedLimits) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -2091,6 +2133,10 @@ func (m *AppendSegment) SizeVT() (n int) {
 	}
 	if m.Segment != nil {
 		l = m.Segment.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Limits != nil {
+		l = m.Limits.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -2169,6 +2215,15 @@ func (m *FeedQuery_ScanVersions) SizeVT() (n int) {
 		l = m.ScanVersions.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	return n
+}
+func (m *FeedQuery_RequestRound) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2
 	return n
 }
 func (m *ReadSegments) SizeVT() (n int) {
@@ -2267,9 +2322,6 @@ func (m *FeedResult) SizeVT() (n int) {
 	l = len(m.NextSuffix)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.IsAtRangeEnd {
-		n += 2
 	}
 	if m.HasUnorderedChange {
 		n += 2
@@ -2674,6 +2726,25 @@ func (m *FeedControl) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EmptyNumber", wireType)
+			}
+			m.EmptyNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EmptyNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2968,10 +3039,10 @@ func (m *FeedCommand) UnmarshalVT(dAtA []byte) error {
 		}
 		switch fieldNum {
 		case 1:
-			if wireType != 2 {
+			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OpenRound", wireType)
 			}
-			var msglen int
+			var v int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2981,33 +3052,13 @@ func (m *FeedCommand) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				msglen |= int(b&0x7F) << shift
+				v |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if oneof, ok := m.Operation.(*FeedCommand_OpenRound); ok {
-				if err := oneof.OpenRound.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				v := &OpenRound{}
-				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-				m.Operation = &FeedCommand_OpenRound{OpenRound: v}
-			}
-			iNdEx = postIndex
+			b := bool(v != 0)
+			m.Operation = &FeedCommand_OpenRound{OpenRound: b}
 		case 2:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AppendSegment", wireType)
@@ -3112,7 +3163,7 @@ func (m *FeedCommand) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *OpenRound) UnmarshalVT(dAtA []byte) error {
+func (m *FeedLimits) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -3135,10 +3186,10 @@ func (m *OpenRound) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: OpenRound: wiretype end group for non-group")
+			return fmt.Errorf("proto: FeedLimits: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: OpenRound: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: FeedLimits: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -3301,6 +3352,42 @@ func (m *AppendSegment) UnmarshalVT(dAtA []byte) error {
 				m.Segment = &FeedSegment{}
 			}
 			if err := m.Segment.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Limits", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Limits == nil {
+				m.Limits = &FeedLimits{}
+			}
+			if err := m.Limits.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -3584,6 +3671,27 @@ func (m *FeedQuery) UnmarshalVT(dAtA []byte) error {
 				m.Operation = &FeedQuery_ScanVersions{ScanVersions: v}
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestRound", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Operation = &FeedQuery_RequestRound{RequestRound: b}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4258,26 +4366,6 @@ func (m *FeedResult) UnmarshalVT(dAtA []byte) error {
 			}
 			iNdEx = postIndex
 		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsAtRangeEnd", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsAtRangeEnd = bool(v != 0)
-		case 8:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HasUnorderedChange", wireType)
 			}

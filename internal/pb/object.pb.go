@@ -2923,7 +2923,7 @@ type Outcome struct {
 	LifecycleEffects []*LifecycleEffect `protobuf:"bytes,12,rep,name=lifecycle_effects,json=lifecycleEffects,proto3" json:"lifecycle_effects,omitempty"`
 	// raise_sequence: the last sequence that the range has used.
 	Sequence uint64 `protobuf:"varint,13,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	// feed.open_round.
+	// feed.open_round and feed.append_segment.
 	FeedControl *FeedControl `protobuf:"bytes,740,opt,name=feed_control,json=feedControl,proto3" json:"feed_control,omitempty"`
 	// The bucket has a feed, and the command has changed a version without a round. Not part of a recorded outcome.
 	LacksFeedRound bool `protobuf:"varint,741,opt,name=lacks_feed_round,json=lacksFeedRound,proto3" json:"lacks_feed_round,omitempty"`

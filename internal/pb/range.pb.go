@@ -96,8 +96,6 @@ const (
 	RequestKind_REQUEST_KIND_COPY_CLAIM RequestKind = 100
 	// body is a RaiseFloor. The answer is the Outcome of its command.
 	RequestKind_REQUEST_KIND_RAISE_FLOOR RequestKind = 510
-	// body is empty, and key is the first key of a bucket. The leader opens another round of its feed soon. The answer is an empty Outcome.
-	RequestKind_REQUEST_KIND_COLLECT_FEED RequestKind = 740
 )
 
 // Enum value maps for RequestKind.
@@ -111,7 +109,6 @@ var (
 		5:   "REQUEST_KIND_ARCHIVE_BARRIER",
 		100: "REQUEST_KIND_COPY_CLAIM",
 		510: "REQUEST_KIND_RAISE_FLOOR",
-		740: "REQUEST_KIND_COLLECT_FEED",
 	}
 	RequestKind_value = map[string]int32{
 		"REQUEST_KIND_COMMAND":         0,
@@ -122,7 +119,6 @@ var (
 		"REQUEST_KIND_ARCHIVE_BARRIER": 5,
 		"REQUEST_KIND_COPY_CLAIM":      100,
 		"REQUEST_KIND_RAISE_FLOOR":     510,
-		"REQUEST_KIND_COLLECT_FEED":    740,
 	}
 )
 
@@ -1180,7 +1176,7 @@ const file_range_proto_rawDesc = "" +
 	"\x12REPLICA_ROLE_VOTER\x10\x00\x12\x18\n" +
 	"\x14REPLICA_ROLE_LEARNER\x10\x01\x12\x1f\n" +
 	"\x1bREPLICA_ROLE_INCOMING_VOTER\x10\x02\x12\x1f\n" +
-	"\x1bREPLICA_ROLE_OUTGOING_VOTER\x10\x03*\x98\x02\n" +
+	"\x1bREPLICA_ROLE_OUTGOING_VOTER\x10\x03*\xf8\x01\n" +
 	"\vRequestKind\x12\x18\n" +
 	"\x14REQUEST_KIND_COMMAND\x10\x00\x12\x16\n" +
 	"\x12REQUEST_KIND_QUERY\x10\x01\x12\x1d\n" +
@@ -1189,8 +1185,7 @@ const file_range_proto_rawDesc = "" +
 	"\x1cREQUEST_KIND_CONFIRMED_QUERY\x10\x04\x12 \n" +
 	"\x1cREQUEST_KIND_ARCHIVE_BARRIER\x10\x05\x12\x1b\n" +
 	"\x17REQUEST_KIND_COPY_CLAIM\x10d\x12\x1d\n" +
-	"\x18REQUEST_KIND_RAISE_FLOOR\x10\xfe\x03\x12\x1e\n" +
-	"\x19REQUEST_KIND_COLLECT_FEED\x10\xe4\x05B.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
+	"\x18REQUEST_KIND_RAISE_FLOOR\x10\xfe\x03B.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
 
 var (
 	file_range_proto_rawDescOnce sync.Once

@@ -51,7 +51,8 @@ func getStatus(code object.Code) int {
 		return http.StatusNotFound
 	case object.MethodNotAllowed:
 		return http.StatusMethodNotAllowed
-	case object.BucketAlreadyExists, object.BucketAlreadyOwnedByYou, object.BucketNotEmpty, object.InvalidBucketState, object.OperationAborted:
+	case object.BucketAlreadyExists, object.BucketAlreadyOwnedByYou, object.BucketNotEmpty, object.InvalidBucketState, object.OperationAborted,
+		object.FeedNotEnabled:
 		return http.StatusConflict
 	case auth.MissingContentLength:
 		return http.StatusLengthRequired

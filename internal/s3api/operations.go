@@ -117,6 +117,8 @@ func listBucketOperations() []*operation {
 		{name: "ListBuckets", route: "GET /", action: anyKey, handle: (*call).listBuckets,
 			parameters: []string{"prefix", "max-buckets", "continuation-token", "bucket-region"}},
 
+		{name: "ListChanges", route: "GET /bucket?x-changes", action: auth.List, handle: (*call).listChanges,
+			parameters: []string{"cursor", "prefix", "max-changes", "wait"}},
 		{name: "ListObjectsV2", route: "GET /bucket?list-type", action: auth.List, handle: (*call).listObjectsV2,
 			parameters: listing("max-keys", "continuation-token", "start-after", "fetch-owner")},
 		{name: "ListObjectVersions", route: "GET /bucket?versions", action: auth.List, handle: (*call).listVersions,

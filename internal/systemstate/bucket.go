@@ -184,6 +184,8 @@ func (t *transaction) makeTarget(published *pb.Bucket, request *pb.BeginBucketCh
 		setQuotaState(target, change.SetQuotaState)
 	case *pb.BucketChange_SetEncryption:
 		target.Config.Encryption = change.SetEncryption
+	case *pb.BucketChange_SetFeed:
+		setFeed(target, change.SetFeed, request)
 	case *pb.BucketChange_SetTenant:
 		return target, t.setTenant(target, change.SetTenant)
 	default:

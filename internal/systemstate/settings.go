@@ -47,6 +47,8 @@ func ValidateSettings(settings *pb.Settings) error {
 	case settings.RangeMaxSize < minRangeMaxSize:
 		return object.NewError(object.InvalidArgument,
 			"maximum range size is %d bytes, expected at least %d", settings.RangeMaxSize, minRangeMaxSize)
+	case settings.FeedMaxSize < 0:
+		return object.NewError(object.InvalidArgument, "maximum feed size is %d bytes, expected at least 0", settings.FeedMaxSize)
 	case replicaCount != 0 && replicaCount != 3 && replicaCount != 5:
 		return object.NewError(object.InvalidArgument, "replica count is %d, expected 3, 5 or 0 (automatic)", replicaCount)
 	}
@@ -60,6 +62,7 @@ func ValidateSettings(settings *pb.Settings) error {
 		{"commit floor", settings.CommitFloorUs, time.Millisecond},
 		{"repair delay", settings.RepairDelayUs, 0},
 		{"scrub interval", settings.ScrubIntervalUs, 0},
+		{"feed retention", settings.FeedRetentionUs, 0},
 	} {
 		if duration.microseconds < duration.minimum.Microseconds() {
 			return object.NewError(object.InvalidArgument, "%s is %v, expected at least %v",

@@ -61,9 +61,18 @@ func (c *Coordinator) auditBucketChange(change *pb.BucketChange, bucket *pb.Buck
 	if quota := bucket.Config.GetQuota(); IsQuotaChange(change) {
 		c.term.LogAudit("quota changed", "bucket", change.Name, "quota_bytes", quota.GetMaxBytes(), "is_exceeded", quota.GetIsExceeded())
 	}
+	if IsFeedChange(change) {
+		c.term.LogAudit("feed changed", "bucket", change.Name, "is_enabled", bucket.Config.FeedId != 0)
+	}
 	if IsTenantChange(change) {
 		c.term.LogAudit("tenant changed", "bucket", change.Name, "tenant", object.GetTenantName(bucket))
 	}
+}
+
+// IsFeedChange reports whether change enables or disables the change feed of a bucket.
+func IsFeedChange(change *pb.BucketChange) bool {
+	_, isFeedChange := change.GetChange().(*pb.BucketChange_SetFeed)
+	return isFeedChange
 }
 
 // IsTenantChange reports whether change sets the tenant of a bucket.

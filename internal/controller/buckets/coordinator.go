@@ -11,6 +11,7 @@ import (
 	"github.com/rangestore/rangestore/internal/controller/term"
 	"github.com/rangestore/rangestore/internal/controller/timeline"
 	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/metadataclient/feedclient"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/statemachine"
 )
@@ -57,6 +58,7 @@ type Coordinator struct {
 	auditRollback     func(*pb.RollbackRequest, []byte, *pb.Version)
 
 	queues bucketQueues
+	rounds feedclient.RoundReader
 	// haveQuotasChanged makes the quota monitor read the buckets again.
 	haveQuotasChanged atomic.Bool
 }
@@ -74,5 +76,6 @@ func New(options Options) *Coordinator {
 		waitUntilArchived: options.WaitUntilArchived,
 		archiveRange:      options.ArchiveRange,
 		auditRollback:     options.AuditRollback,
+		rounds:            feedclient.RoundReader{Client: feedclient.Client{Query: options.QueryObject}},
 	}
 }

@@ -98,6 +98,11 @@ func (c *Coordinator) ResumeBucketChanges(pendingChanges []*pb.PendingBucketChan
 // ChangeBucket returns once the change is published. A change that has begun or has been stored is finished even if
 // ctx or the term ends; any other is dropped.
 func (c *Coordinator) ChangeBucket(ctx context.Context, change *pb.BucketChange, requester *pb.BucketRequester) (*pb.Bucket, error) {
+	if IsFeedChange(change) {
+		if err := object.CheckFeedsSupported(c.term.GetClusterVersion()); err != nil {
+			return nil, err
+		}
+	}
 	if c.queues.getDepth() >= maxQueuedBucketChanges {
 		return nil, object.NewError(object.SlowDown, "%d bucket changes are queued", maxQueuedBucketChanges)
 	}

@@ -27,7 +27,8 @@ func (c *Coordinator) RollBackKeys(ctx context.Context, request *pb.RollbackRequ
 		Operation: &pb.Command_RollBackKeys{RollBackKeys: request.Keys},
 	}
 	object.AssignVersionTag(command)
-	outcome, err := c.proposeObject(worklabel.WithRollback(ctx), keys.MakeObjectKey(request.BucketId, actions[0].ObjectKey), command)
+	key := keys.MakeObjectKey(request.BucketId, actions[0].ObjectKey)
+	outcome, err := c.rounds.ProposeWithRound(worklabel.WithRollback(ctx), key, command, c.proposeObject)
 	// An action without an effect may have had one in an earlier attempt of the proposal, whose response was lost.
 	added := map[string]*pb.Version{}
 	for _, effect := range outcome.GetRollbackEffects() {

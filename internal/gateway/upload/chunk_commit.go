@@ -11,6 +11,7 @@ import (
 	"github.com/rangestore/rangestore/internal/gateway/clustercall"
 	"github.com/rangestore/rangestore/internal/gateway/memorybudget"
 	"github.com/rangestore/rangestore/internal/metadataclient"
+	"github.com/rangestore/rangestore/internal/metadataclient/feedclient"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -38,9 +39,12 @@ type chunkCommit struct {
 	hashing *hashTask
 	digests digester
 
-	// isLeader and err are set before partWrite.wakeup receives a value. With neither, proposal is ready.
-	isLeader bool
-	err      error
+	// round is read while the chunk is stored. It is nil for a part, and in a bucket without a feed.
+	round *feedclient.RoundRead
+
+	// These are set before partWrite.wakeup receives a value. With none of them, proposal is ready.
+	isLeader, awaitsRound bool
+	err                   error
 
 	call admission.PendingCall
 	// permit covers the chunk write and the command.
@@ -62,6 +66,7 @@ func (c *chunkCommit) commitChunk() (*pb.Outcome, error) {
 		return nil, c.err
 	}
 	defer c.memory.ReleaseMemory()
+	c.round = writer.Rounds.StartRead(c.bucketID, &c.command)
 	writer.Gate.Limiter.StartCall(c.ctx, &c.call, admission.OperationChunkCommit, c.storedSize, c)
 	if <-c.wakeup; c.isLeader {
 		c.leadBatch()
@@ -69,6 +74,11 @@ func (c *chunkCommit) commitChunk() (*pb.Outcome, error) {
 	}
 	if c.err != nil {
 		return nil, c.err
+	}
+	if c.awaitsRound {
+		c.command.FeedRound = c.round.WaitForRound()
+		writer.Ranges.StartProposals([]*metadataclient.Proposal{&c.proposal})
+		<-c.wakeup
 	}
 	if c.proposal.IsWaitingForLeader() {
 		// The writes to an unavailable range must not hold what those to other ranges need.
@@ -79,6 +89,7 @@ func (c *chunkCommit) commitChunk() (*pb.Outcome, error) {
 	}
 	outcome, err := writer.Ranges.FinishProposal(c.ctx, &c.proposal)
 	writer.Gate.FinishCall(c.ctx, c.permit, admission.OperationCommand, err)
+	writer.Rounds.ObserveOutcome(c.rangeKey, outcome)
 	return outcome, clustercall.ConvertMetadataError(err)
 }
 

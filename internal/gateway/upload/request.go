@@ -35,6 +35,7 @@ type Object struct {
 	Precondition       *pb.Precondition
 	ExpectedSource     *pb.ExpectedSource
 	IsRetentionBounded bool
+	AccessKeyID        string
 }
 
 // CustomerKey is the key of a request with SSE-C.

@@ -125,10 +125,17 @@ func (b *writeBatch) proposeCommands() {
 	b.runStep(func(c *chunkCommit) error {
 		err := c.prepareProposal(recent)
 		if err == nil {
-			proposals, recent = append(proposals, &c.proposal), c.command.Time
+			recent = c.command.Time
 		}
 		return err
 	})
+	for _, c := range b.writes {
+		if c.awaitsRound = !c.round.IsDone(); c.awaitsRound {
+			c.wakeup <- struct{}{}
+		} else {
+			c.command.FeedRound, proposals = c.round.WaitForRound(), append(proposals, &c.proposal)
+		}
+	}
 	if b.writes = nil; len(proposals) > 0 {
 		b.writer.Ranges.StartProposals(proposals)
 	}

@@ -27,6 +27,7 @@ import (
 	"github.com/rangestore/rangestore/internal/gateway/memorybudget"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/metadataclient"
+	"github.com/rangestore/rangestore/internal/metadataclient/feedclient"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/spool"
@@ -74,6 +75,7 @@ type Options struct {
 	RequireKey func() (*clusterkey.Key, error)
 	Budget     *memorybudget.Budget
 	Gate       clustercall.Gate
+	Rounds     *feedclient.RoundReader
 	// SpoolDirectories hold the bodies of slow uploads, in order of preference.
 	SpoolDirectories []string
 	Logger           *slog.Logger
@@ -114,6 +116,7 @@ func (writer *Writer) PutObject(ctx context.Context, request *Request, fields Ob
 	w := writer.takeWrite(request)
 	w.part.Number = 1
 	w.command.Precondition, w.command.IsRetentionBounded = fields.Precondition, fields.IsRetentionBounded
+	w.command.AccessKeyId = fields.AccessKeyID
 	w.command.Operation = &pb.Command_PutObject{PutObject: &pb.PutObject{
 		Attributes: fields.Attributes, Part: &w.part, ExpectedSource: fields.ExpectedSource,
 	}}

@@ -26,6 +26,8 @@ func (w *Worker) readRange(key keys.RangeKey, read func(statemachine.View) error
 
 // proposeCommand waits for the outcome and returns its error.
 func (w *Worker) proposeCommand(ctx context.Context, key keys.RangeKey, command *pb.Command, plannedEffects ...*pb.LifecycleEffect) error {
+	bucketID, _, _ := key.ParseObjectKey()
+	command.FeedRound = w.rounds.StartRead(bucketID, command).WaitForRound()
 	encoded, err := clusterversion.EncodeCommand(command, w.options.Cluster.GetClusterVersion())
 	if err != nil {
 		return err
@@ -36,6 +38,7 @@ func (w *Worker) proposeCommand(ctx context.Context, key keys.RangeKey, command 
 		if err == nil {
 			err = outcome.UnmarshalVT(result)
 		}
+		w.rounds.ObserveOutcome(key, &outcome)
 		// Here, so that a command that commits after the timeout is reported too.
 		effects := outcome.LifecycleEffects
 		// After a change of leader the command may still commit, and the next leader does not report it.

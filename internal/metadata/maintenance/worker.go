@@ -1,5 +1,6 @@
 // Package maintenance does the background work of the object ranges that a store leads: it reclaims
-// garbage, executes lifecycle rules, expires request tokens and fences, and backfills usage counters.
+// garbage, executes lifecycle rules, expires request tokens and fences, backfills usage counters,
+// and requests the rounds of change feeds.
 //
 // Invariants:
 //
@@ -24,6 +25,7 @@ import (
 
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/metadataclient/feedclient"
 	"github.com/rangestore/rangestore/internal/objectstate"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/replica"
@@ -70,6 +72,7 @@ type Cluster interface {
 type Options struct {
 	Store    RangeStore
 	Majority MajorityReader
+	Feeds    feedclient.Client
 	Chunks   ChunkDeleter
 	Cluster  Cluster
 	Logger   *slog.Logger
@@ -118,6 +121,8 @@ const (
 	jobExpiry
 	jobBackfill
 	jobTraceExpiry
+	jobOutbox
+	jobFeedExpiry
 	jobCount
 )
 
@@ -130,6 +135,10 @@ type Worker struct {
 	// recovered is nil unless the store leads a recovered range.
 	recovered atomic.Pointer[pb.RecoveredRanges]
 	passes    sync.WaitGroup
+	rounds    feedclient.RoundReader
+	// roundRequests has the IDs of the buckets with a request in flight.
+	roundRequests     sync.Map
+	roundRequestSlots chan struct{}
 	// ranges is used only by Run.
 	ranges map[uint64]*[jobCount]task
 	// mutex guards the tasks.
@@ -138,10 +147,12 @@ type Worker struct {
 
 // New returns a Worker that does nothing until Run.
 func New(options Options) *Worker {
-	w := &Worker{options: options}
+	w := &Worker{
+		options: options, rounds: feedclient.RoundReader{Client: options.Feeds}, roundRequestSlots: make(chan struct{}, maxRoundRequestCount),
+	}
 	w.jobs = [jobCount]job{
 		jobReclaim: w.makeReclaimJob(), jobLifecycle: w.makeLifecycleJob(), jobExpiry: w.makeExpiryJob(), jobBackfill: w.makeBackfillJob(),
-		jobTraceExpiry: w.makeTraceExpiryJob(),
+		jobTraceExpiry: w.makeTraceExpiryJob(), jobOutbox: w.makeOutboxJob(), jobFeedExpiry: w.makeFeedExpiryJob(),
 	}
 	return w
 }

@@ -1,0 +1,84 @@
+package maintenance
+
+import (
+	"context"
+	"time"
+
+	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/objectstate"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/statemachine"
+)
+
+const (
+	feedConcurrency = 4
+	// maxRoundRequestCount bounds the requests in flight, of which each bucket has at most one.
+	maxRoundRequestCount   = 1024
+	roundRequestTimeout    = 2 * time.Second
+	feedPassesPerRetention = 4
+)
+
+// makeOutboxJob requests a round at each poll for the buckets whose outbox is not empty.
+func (w *Worker) makeOutboxJob() job {
+	return job{
+		name:          "outbox",
+		getWriteCount: (*pb.ObjectRangeState).GetOutboxWriteCount,
+		getInterval:   func(*pb.Settings) time.Duration { return 0 },
+		runPass: func(ctx context.Context, startKey keys.RangeKey) (passResult, error) {
+			bucketCount, err := w.requestRounds(ctx, startKey, objectstate.ListOutboxBuckets)
+			if bucketCount == 0 {
+				return passResult{dueUptime: noDueUptime}, err
+			}
+			return passResult{}, err
+		},
+		slots: make(chan struct{}, feedConcurrency),
+	}
+}
+
+// makeFeedExpiryJob requests the rounds that drop the segments of idle buckets. It is due again after every interval,
+// because segments age without any write.
+func (w *Worker) makeFeedExpiryJob() job {
+	return job{
+		name:          "feed expiry",
+		getWriteCount: (*pb.ObjectRangeState).GetFeedWriteCount,
+		getInterval: func(settings *pb.Settings) time.Duration {
+			return min(maxExpiryInterval, clock.ConvertMicroseconds(object.GetFeedLimits(settings).RetentionUs)/feedPassesPerRetention)
+		},
+		runPass: func(ctx context.Context, startKey keys.RangeKey) (passResult, error) {
+			cluster := w.options.Cluster
+			_, err := w.requestRounds(ctx, startKey, func(view statemachine.View) ([]uint64, error) {
+				return objectstate.ListExpiredFeeds(view, object.GetFeedLimits(cluster.GetSettings()), cluster.GetTime().GetUptimeUs())
+			})
+			return passResult{}, err
+		},
+		isStaggered: true,
+		slots:       make(chan struct{}, feedConcurrency),
+	}
+}
+
+// requestRounds does not wait for the answers, so that an unavailable control record delays no other bucket.
+func (w *Worker) requestRounds(
+	ctx context.Context, startKey keys.RangeKey, listBuckets func(statemachine.View) ([]uint64, error),
+) (bucketCount int, _ error) {
+	var bucketIDs []uint64
+	err := w.readRange(startKey, func(view statemachine.View) (err error) {
+		bucketIDs, err = listBuckets(view)
+		return err
+	})
+	for _, bucketID := range bucketIDs {
+		if _, isInFlight := w.roundRequests.LoadOrStore(bucketID, nil); isInFlight {
+			continue
+		}
+		w.roundRequestSlots <- struct{}{}
+		w.passes.Go(func() {
+			ctx, cancel := context.WithTimeout(ctx, roundRequestTimeout)
+			defer cancel()
+			_, _ = w.rounds.Client.RequestRound(ctx, bucketID) // The next pass repeats it.
+			w.roundRequests.Delete(bucketID)
+			<-w.roundRequestSlots
+		})
+	}
+	return len(bucketIDs), err
+}

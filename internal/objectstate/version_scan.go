@@ -1,0 +1,116 @@
+package objectstate
+
+import (
+	"bytes"
+	"crypto/md5"
+	"encoding/binary"
+	"slices"
+
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// maxETagsPerChange bounds the consumed ETags in one change of a scan.
+const maxETagsPerChange = 256
+
+// versionScan is one page of pb.ScanVersions. A position within a key is the column and the suffix of the next record.
+type versionScan struct {
+	*reader
+	result         *pb.FeedResult
+	size, maxCount int
+}
+
+func (r *reader) scanKeyHistories(startKey keys.RangeKey, request *pb.ScanVersions) *pb.FeedResult {
+	remaining := keys.Span{Start: startKey, End: selectLesser(r.span.End, request.EndKey)}
+	s := versionScan{
+		reader: r, result: &pb.FeedResult{NextKey: remaining.End}, maxCount: min(max(1, int(request.MaxCount)), maxChangePageCount),
+	}
+	for keyCount := 0; r.err == nil; keyCount++ {
+		// A key without a version can have consumed ETags.
+		key := r.findFirstKey(keys.ColumnETag, keys.Span{Start: remaining.Start, End: r.findFirstKey(keys.ColumnVersion, remaining)})
+		if !remaining.Contains(key) {
+			break
+		}
+		var position []byte
+		if bytes.Equal(key, startKey) {
+			position = request.StartSuffix
+		}
+		if keyCount == maxChangePageCount {
+			s.result.NextKey = key
+			break
+		}
+		if next := s.scanKey(key, position); next != nil {
+			s.result.NextKey, s.result.NextSuffix = key, next
+			break
+		}
+		remaining.Start = slices.Concat(key, []byte{0})
+	}
+	return s.result
+}
+
+// findFirstKey returns the lowest key of span that has a record in column, or the end of span.
+func (r *reader) findFirstKey(column keys.Column, span keys.Span) keys.RangeKey {
+	for recordKey := range r.scanRecords(span.GetBounds(column)) {
+		key, _ := r.parseRecordKey(nil, recordKey)
+		return key
+	}
+	return span.End
+}
+
+func (s *versionScan) isFull() bool {
+	return len(s.result.Changes) == s.maxCount || s.size >= maxChangePageSize
+}
+
+func (s *versionScan) addChange(change *pb.Change) {
+	encoded := s.appendMessage(nil, change, change.SizeVT())
+	s.result.Changes, s.size = append(s.result.Changes, encoded), s.size+len(encoded)
+}
+
+// scanKey adds the records of key from position, and returns the position of the first that does not fit, or nil.
+func (s *versionScan) scanKey(key keys.RangeKey, position []byte) (next []byte) {
+	h := s.getHead(key)
+	prefix, upper := getKeyBounds(keys.ColumnVersion, key)
+	if suffix, isAmongVersions := bytes.CutPrefix(position, []byte{byte(keys.ColumnVersion)}); isAmongVersions {
+		upper = slices.Concat(prefix, suffix, []byte{0})
+	} else if h.hasConsumedETags {
+		if next = s.scanConsumedETags(key, position[min(1, len(position)):]); next != nil {
+			return next
+		}
+	}
+	for recordKey, value := range s.scanRecordsBackward(prefix, upper) {
+		if s.isFull() {
+			return slices.Concat([]byte{byte(keys.ColumnVersion)}, recordKey[len(prefix):])
+		}
+		v := s.decodeVersion(recordKey[len(prefix):], value)
+		change := describeChangeOf(pb.ChangeType_CHANGE_TYPE_EXISTING, &h, v)
+		if change.TimeUs = v.getCommitWall(); change.IsLatest && h.current.hasUniqueETag {
+			change.CurrentEtag = h.current.etag.describeETag()
+		}
+		s.addChange(change)
+	}
+	return nil
+}
+
+func (s *versionScan) scanConsumedETags(key keys.RangeKey, startSuffix []byte) (next []byte) {
+	_, objectKey, _ := key.ParseObjectKey()
+	change := &pb.Change{Key: objectKey, Type: pb.ChangeType_CHANGE_TYPE_CONSUMED_ETAGS}
+	prefix, upper := getKeyBounds(keys.ColumnETag, key)
+	for recordKey := range s.scanRecords(slices.Concat(prefix, startSuffix), upper) {
+		suffix := bytes.Clone(recordKey[len(prefix):])
+		if len(suffix) <= md5.Size {
+			continue // The head record.
+		}
+		if s.isFull() {
+			return slices.Concat([]byte{byte(keys.ColumnETag)}, suffix)
+		}
+		consumed := &pb.ETag{Digest: suffix[:md5.Size], PartCount: uint32(binary.BigEndian.Uint16(suffix[md5.Size:]))}
+		if change.ConsumedEtags = append(change.ConsumedEtags, consumed); len(change.ConsumedEtags) == maxETagsPerChange {
+			s.addChange(change)
+			change.ConsumedEtags = nil
+		}
+	}
+	if len(change.ConsumedEtags) > 0 {
+		s.addChange(change)
+	}
+	return nil
+}

@@ -1,0 +1,106 @@
+package s3api
+
+import (
+	"encoding/json"
+	"net/http"
+	"time"
+
+	"github.com/rangestore/rangestore/internal/gateway"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+const maxChangeWaitSeconds = 20
+
+type changeOutput struct {
+	Type      string `json:"type"`
+	Key       string `json:"key"`
+	VersionID string `json:"version_id"`
+	ETag      string `json:"etag"`
+	Size      int64  `json:"size"`
+	IsLatest  bool   `json:"is_latest"`
+	Time      string `json:"time"`
+	// AccessKey is shown only to the root key.
+	AccessKey string `json:"access_key,omitempty"`
+}
+
+type changesOutput struct {
+	Changes      []changeOutput `json:"changes"`
+	Cursor       string         `json:"cursor"`
+	IsTruncated  bool           `json:"is_truncated"`
+	IsReset      bool           `json:"reset"`
+	ResolvedTime string         `json:"resolved_time,omitempty"`
+}
+
+func (c *call) listChanges() error {
+	request := &gateway.ChangesRequest{Bucket: c.bucket, Prefix: c.Query.Get("prefix"), Cursor: c.Query.Get("cursor")}
+	waitSeconds, err := parseCount(c.Query, "wait", 0, maxChangeWaitSeconds)
+	if err != nil {
+		return err
+	}
+	if request.MaxCount, err = parseCount(c.Query, "max-changes", gateway.MaxPageSize, gateway.MaxPageSize); err != nil {
+		return err
+	} else if request.MaxCount == 0 {
+		return object.NewError(object.InvalidArgument, "max-changes is 0, expected 1 to %d.", gateway.MaxPageSize)
+	}
+	request.Timeout = time.Duration(waitSeconds) * time.Second
+	startedAt := time.Now()
+	page, err := c.server.gateway.ListChanges(c.Context, request)
+	// The latency metrics omit the wait that the client has asked for.
+	if c.transfer.duration += min(time.Since(startedAt), request.Timeout); err != nil {
+		return err
+	}
+	output := changesOutput{Changes: make([]changeOutput, len(page.Changes)), Cursor: page.Cursor, IsTruncated: page.IsTruncated, IsReset: page.IsReset}
+	for index, change := range page.Changes {
+		if output.Changes[index] = describeChange(change); c.identity.AccessKey.IsRoot {
+			output.Changes[index].AccessKey = change.AccessKeyId
+		}
+	}
+	if page.Cut != nil {
+		output.ResolvedTime = object.FormatChangeTime(page.Cut.ResolvedTimeUs)
+	}
+	return c.sendJSON(output)
+}
+
+func describeChange(change *pb.Change) changeOutput {
+	version := change.Version
+	return changeOutput{
+		Type: getChangeTypeName(change), Key: string(change.Key), VersionID: gateway.FormatVersionID(version.Id),
+		ETag: string(object.AppendETag(nil, version.Etag.GetDigest(), version.Etag.GetPartCount())),
+		Size: version.Size, IsLatest: change.IsLatest, Time: object.FormatChangeTime(change.TimeUs),
+	}
+}
+
+func getChangeTypeName(change *pb.Change) string {
+	switch change.Type {
+	case pb.ChangeType_CHANGE_TYPE_EXISTING:
+		return "existing"
+	case pb.ChangeType_CHANGE_TYPE_CREATED:
+		if change.Version.IsDeleteMarker {
+			return "marker_created"
+		}
+		return "created"
+	case pb.ChangeType_CHANGE_TYPE_REMOVED:
+		return "removed"
+	case pb.ChangeType_CHANGE_TYPE_HOLD_RELEASED:
+		return "hold_released"
+	default:
+		return "updated"
+	}
+}
+
+// sendJSON sends the response of a read with status 200.
+func (c *call) sendJSON(output any) error {
+	body, err := json.Marshal(output)
+	if err == nil && len(body) > maxUnchargedSize {
+		err = c.chargeDocumentMemory(int64(cap(body)))
+	}
+	if err != nil {
+		return err
+	}
+	c.response.AddHeader("Content-Type", "application/json")
+	c.sendHeader(http.StatusOK, int64(len(body)))
+	// A write fails only if the client is gone.
+	_, _ = c.response.Write(body)
+	return nil
+}
