@@ -22,11 +22,13 @@ const (
 // cache holds copies of records and the buffers of an active Machine. Every entry equals what the
 // records say, so dropping any of it changes only the cost of a command.
 type cache struct {
-	buckets      map[uint64]*pb.BucketConfig
-	uploads      map[identifier]*openUpload
-	recentWrites recentWrites
-	transaction  transaction
-	isUsed       atomic.Bool
+	buckets map[uint64]*pb.BucketConfig
+	uploads map[identifier]*openUpload
+	// tokenSummaries is indexed by range key.
+	tokenSummaries map[string]*tokenSummary
+	recentWrites   recentWrites
+	transaction    transaction
+	isUsed         atomic.Bool
 }
 
 // idleCache drops its cache when the range goes idle, because a store has thousands of idle ranges
@@ -36,7 +38,10 @@ type idleCache struct{ current atomic.Pointer[cache] }
 func (i *idleCache) getCache() *cache {
 	c := i.current.Load()
 	if c == nil {
-		c = &cache{buckets: map[uint64]*pb.BucketConfig{}, uploads: map[identifier]*openUpload{}}
+		c = &cache{
+			buckets: map[uint64]*pb.BucketConfig{}, uploads: map[identifier]*openUpload{},
+			tokenSummaries: map[string]*tokenSummary{},
+		}
 		i.current.Store(c)
 		i.scheduleIdleCheck(c)
 	}

@@ -54,6 +54,7 @@
 //   - 17 token. Suffix: 01, token ID. Value: OutcomeRecord of a request token.
 //   - 17 token. Suffix: 02, write ID. Value: OutcomeRecord of a fence.
 //   - 17 token. Suffix: 03, upload ID. Value: OutcomeRecord with only an expiry: the tombstone of an upload whose parts are reclaimed.
+//   - 17 token. Suffix: 04, pack number (2 bytes), upload ID, first part number (2 bytes). Value: Token pack. From version 5.
 //   - 18 etag. Suffix: none. Value: Head record, while the key has a current delete marker or only consumed ETags.
 //   - 18 etag. Suffix: digest (16 bytes), part count (2 bytes). Value: Empty: an If-Match write has consumed this ETag.
 //   - 19 garbage. Suffix: content ID, write ID, or digest of a moved chunk's former address. Value: GarbageRecord.
@@ -94,7 +95,10 @@
 //   - Pack: 64 (1 byte), then for each part its number and its record with the length. It holds up to 64 consecutive numbers,
 //     under the next multiple of 64.
 //   - Segment: Items that start with slot << 2 | kind. 0: a part as in a pack. 1: assigns the slot an upload ID and a range key
-//     with its length. 2: closes it.
+//     with its length. 2: closes it. 3: a packed token, with its part.
+//   - Packed token: A part as in a pack, the token ID, the expiry uptime in microseconds, and the fingerprint and the declared
+//     body with their lengths.
+//   - Token pack: 08, the latest expiry, and packed tokens from among the numbers of one pack.
 //   - Offset index: Sequence of the version, then runs of parts with consecutive numbers and one size: size << 1, or size << 1
 //     | 1 with the count of skipped part numbers and the part count.
 //

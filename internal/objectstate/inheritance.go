@@ -33,10 +33,22 @@ func (r *reader) scanTokens(key keys.RangeKey, request *pb.ScanTokens) *pb.Query
 			page.NextKey, page.NextSuffix = owner, bytes.Clone(suffix)
 			break
 		}
-		if len(suffix) > 0 && suffix[0] == kindToken && parseTokenExpiry(value) >= r.state.UptimeUs {
-			_, objectKey, _ := owner.ParseObjectKey()
-			page.Records = append(page.Records, &pb.TokenRecord{ObjectKey: objectKey, TokenId: bytes.Clone(suffix[1:]), Record: bytes.Clone(value)})
-			pageSize += len(recordKey) + len(value)
+		addToken := func(id, record []byte) {
+			if parseTokenExpiry(record) >= r.state.UptimeUs {
+				_, objectKey, _ := owner.ParseObjectKey()
+				page.Records = append(page.Records, &pb.TokenRecord{ObjectKey: objectKey, TokenId: bytes.Clone(id), Record: record})
+				pageSize += len(recordKey) + len(record)
+			}
+		}
+		if len(suffix) > 0 && suffix[0] == kindToken {
+			addToken(suffix[1:], bytes.Clone(value))
+		} else if _, isPack := parseTokenPackOwner(suffix); isPack {
+			// An ordinary record of the same token sorts earlier, and so takes precedence.
+			r.visitTokenPack(value, func(token packedToken) {
+				record := r.expandToken(token)
+				addToken(token.id, r.appendMessage(nil, record, record.SizeVT()))
+				scannedCount++
+			})
 		}
 	}
 	return &pb.QueryResult{TokenPage: page}

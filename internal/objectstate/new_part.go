@@ -9,12 +9,13 @@ import (
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
-// This file applies a CommitPart without a request token that adds a new part number to an open upload, in one pass
-// over its encoding and without allocation. Any other command, encoding or outcome is left to the general path.
+// This file applies a CommitPart that adds a new part number to an open upload, with a packed request token or none, in one
+// pass over its encoding and without allocation. Any other command, encoding or outcome is left to the general path.
 
 // The field numbers of pb.Command that such a command has. Those of the nested messages are consecutive from 1.
 const (
 	timeField             = 1
+	tokenField            = 2
 	commitPartField       = 6
 	retentionBoundedField = 25
 	requiredVersionField  = 31
@@ -50,13 +51,16 @@ func (f *fieldReader) readBytes(number protowire.Number) []byte {
 
 func (f *fieldReader) isExhausted() bool { return len(f.Data) == 0 && !f.IsMalformed }
 
-// splitCommitPart returns the encoded time and operation of a command that has only those, flags and a supported version.
-func splitCommitPart(command []byte) (time, operation []byte, version clusterversion.Version, ok bool) {
+// splitCommitPart returns the encoded time, token and operation of a command that has only those, flags and a supported
+// version. token may be nil.
+func splitCommitPart(command []byte) (time, token, operation []byte, version clusterversion.Version, ok bool) {
 	f := newFieldReader(command)
 	for len(f.Data) > 0 {
 		switch tag := f.ReadVarint(); {
 		case tag == protowire.EncodeTag(timeField, protowire.BytesType) && time == nil:
 			time = f.ReadField()
+		case tag == protowire.EncodeTag(tokenField, protowire.BytesType) && token == nil:
+			token = f.ReadField()
 		case tag == protowire.EncodeTag(commitPartField, protowire.BytesType) && operation == nil:
 			operation = f.ReadField()
 		case tag == protowire.EncodeTag(retentionBoundedField, protowire.VarintType):
@@ -64,23 +68,23 @@ func splitCommitPart(command []byte) (time, operation []byte, version clusterver
 		case tag == protowire.EncodeTag(requiredVersionField, protowire.VarintType):
 			required := f.ReadVarint()
 			if version = clusterversion.Version(required); required > uint64(clusterversion.Latest) {
-				return nil, nil, 0, false
+				return nil, nil, nil, 0, false
 			}
 		default:
-			return nil, nil, 0, false
+			return nil, nil, nil, 0, false
 		}
 	}
-	return time, operation, version, time != nil && operation != nil && version >= clusterversion.Version2 && !f.IsMalformed
+	return time, token, operation, version, time != nil && operation != nil && version >= clusterversion.Version2 && !f.IsMalformed
 }
 
 // tryCommitNewPart applies command if it adds a new part number to an open upload, and otherwise changes nothing.
 // It decodes a private copy into local variables, so a callee that retained one would only move it to the heap.
 func (t *transaction) tryCommitNewPart(command []byte) (isApplied bool) {
-	var storage [256]byte
+	var storage [320]byte
 	if len(command) > len(storage) {
 		return false
 	}
-	time, operation, version, ok := splitCommitPart(append(storage[:0], command...))
+	time, encodedToken, operation, version, ok := splitCommitPart(append(storage[:0], command...))
 	if !ok {
 		return false
 	}
@@ -101,7 +105,12 @@ func (t *transaction) tryCommitNewPart(command []byte) (isApplied bool) {
 	for len(volumeIDs.Data) > 0 {
 		part.VolumeIds = append(part.VolumeIds, volumeIDs.ReadVarint())
 	}
-	isDecoded := timeFields.isExhausted() && operationFields.isExhausted() && partFields.isExhausted() &&
+	tokenFields := newFieldReader(encodedToken)
+	token := &pb.RequestToken{
+		Id: tokenFields.readBytes(1), Fingerprint: tokenFields.readBytes(2), WindowUs: tokenFields.readInteger(3),
+		StartedUptimeUs: tokenFields.readInteger(4), DeclaredBody: tokenFields.readBytes(7),
+	}
+	isDecoded := tokenFields.isExhausted() && timeFields.isExhausted() && operationFields.isExhausted() && partFields.isExhausted() &&
 		checksumFields.isExhausted() && volumeIDs.isExhausted() &&
 		uint32(part.Encryption) <= uint32(pb.PartEncryption_PART_ENCRYPTION_CLUSTER_KEY)
 	if !isDecoded || validatePart(&part) != nil || len(uploadID) != object.IDSize || t.checkFloor(object.WriteID(part.WriteId)) != nil {
@@ -112,7 +121,13 @@ func (t *transaction) tryCommitNewPart(command []byte) (isApplied bool) {
 		t.checkPartQuota() != nil || t.mayHaveQuotaFence(object.WriteID(part.WriteId)) {
 		return false
 	}
+	if encodedToken == nil {
+		token = nil
+	} else if !upload.acceptsPackedToken(token) || getCommitDeadline(token) < max(t.state.UptimeUs, sample.UptimeUs) ||
+		!t.isCertainlyNewToken(upload, token.Id, part.WriteId) {
+		return false
+	}
 	t.beginCommand(version, &sample)
-	t.saveUploadPart(upload, &part)
+	t.saveUploadPart(upload, &part, token)
 	return true
 }

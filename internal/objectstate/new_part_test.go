@@ -1,6 +1,8 @@
 package objectstate
 
 import (
+	"bytes"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -34,14 +36,22 @@ func encodeCommand(t testing.TB, command *pb.Command) []byte {
 	return encoded
 }
 
-// makeNewPart returns a command with every field that a gateway sets.
+// makeNewPart returns a command with every field that a gateway sets. From cluster version 5 that includes a token.
 func makeNewPart(version clusterversion.Version, number uint32) *pb.Command {
 	part := &pb.Part{
 		Number: number, WriteId: []byte("\x00\x0023456789abcdef"), Size: object.ChunkSize + 1, Md5: []byte("fedcba9876543210"),
 		Checksum: &pb.Checksum{Algorithm: checksum.CRC32, Value: []byte("crc.")}, VolumeIds: []uint64{7, 1 << 40},
 		Encryption: pb.PartEncryption_PART_ENCRYPTION_CLUSTER_KEY, DataKeyIndex: 2,
 	}
+	var token *pb.RequestToken
+	if version >= clusterversion.Version5 {
+		token = &pb.RequestToken{
+			Id: fmt.Appendf(nil, "%016d", number), Fingerprint: []byte("87654321"), WindowUs: 1 << 20, StartedUptimeUs: 1 << 30,
+			DeclaredBody: []byte("\x0512345678"),
+		}
+	}
 	return &pb.Command{
+		Token:           token,
 		Time:            &pb.CommandTime{WallUs: 1 << 50, UptimeUs: 1 << 30, ElapsedUs: 3, SignedAtUs: 1 << 49, UnverifiedOffsetUs: 5},
 		Operation:       &pb.Command_CommitPart{CommitPart: &pb.CommitPart{UploadId: newPartUploadID, Part: part}},
 		RequiredVersion: version, IsRetentionBounded: true,
@@ -67,8 +77,12 @@ func newMachineWithUpload(t testing.TB, db *pebble.DB, version clusterversion.Ve
 func compareWithGeneralPath(t *testing.T, db *pebble.DB, command []byte) (isApplied bool) {
 	var machines [2]*machine
 	var batches [2]*pebble.Batch
+	version := clusterversion.Version2 + clusterversion.Version(len(command)%2)
+	if bytes.Contains(command, []byte("00000000")) {
+		version = clusterversion.Version5 // The command has a token.
+	}
 	for index := range machines {
-		machines[index], batches[index] = newMachineWithUpload(t, db, clusterversion.Version2+clusterversion.Version(len(command)%2))
+		machines[index], batches[index] = newMachineWithUpload(t, db, version)
 		defer batches[index].Close()
 	}
 	actual, expected := machines[0].beginTransaction(batches[0], newPartKey), machines[1].beginTransaction(batches[1], newPartKey)
@@ -87,7 +101,7 @@ func compareWithGeneralPath(t *testing.T, db *pebble.DB, command []byte) (isAppl
 
 func TestNewPartPathEqualsGeneralPath(t *testing.T) {
 	db, random := openMemoryDB(t), rand.New(rand.NewPCG(1, 0))
-	for _, version := range []clusterversion.Version{0, clusterversion.Version3} {
+	for _, version := range []clusterversion.Version{0, clusterversion.Version3, clusterversion.Version5} {
 		original := encodeCommand(t, makeNewPart(version, 2))
 		require.True(t, compareWithGeneralPath(t, db, original))
 		require.False(t, compareWithGeneralPath(t, db, encodeCommand(t, makeNewPart(version, 1))), "a duplicate")
@@ -108,16 +122,22 @@ func FuzzNewPartPath(f *testing.F) {
 	db := openMemoryDB(f)
 	f.Add(encodeCommand(f, makeNewPart(0, 2)))
 	f.Add(encodeCommand(f, makeNewPart(clusterversion.Version3, 200)))
+	f.Add(encodeCommand(f, makeNewPart(clusterversion.Version5, 200)))
 	f.Fuzz(func(t *testing.T, command []byte) { compareWithGeneralPath(t, db, command) })
 }
 
 func TestNewPartAllocatesNothing(t *testing.T) {
+	requireNoAllocation(t, clusterversion.Version3)
+	requireNoAllocation(t, clusterversion.Version5)
+}
+
+func requireNoAllocation(t *testing.T, version clusterversion.Version) {
 	const partCount = 1000
-	m, batch := newMachineWithUpload(t, openMemoryDB(t), clusterversion.Version3)
+	m, batch := newMachineWithUpload(t, openMemoryDB(t), version)
 	defer batch.Close()
 	var commands [][]byte
 	for number := range uint32(partCount) {
-		commands = append(commands, encodeCommand(t, makeNewPart(clusterversion.Version3, number+2)))
+		commands = append(commands, encodeCommand(t, makeNewPart(version, number+2)))
 	}
 	// The average is rounded down, so it ignores the growth of buffers.
 	require.Zero(t, testing.AllocsPerRun(partCount-1, func() {

@@ -9,6 +9,7 @@ import (
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/packed"
+	"github.com/rangestore/rangestore/internal/pb"
 )
 
 // The part log of a range holds the newest parts of its open packed uploads, as one record, a segment, per Raft entry.
@@ -31,6 +32,7 @@ const (
 	itemPart  = iota // A part number and a part record with its length follow. It replaces any earlier one.
 	itemOpen         // Assigns the next slot. The upload ID and the range key with its length follow.
 	itemClose        // The packs hold all parts of the upload.
+	itemToken        // A packedToken follows, which begins as an itemPart does. From cluster version 5.
 
 	itemKindBits = 2
 )
@@ -38,6 +40,8 @@ const (
 // partLog is the result of replaying the segments of a range, and then openSegment.
 type partLog struct {
 	buffers map[identifier]*partBuffer
+	// tokenBuffers has those with hasTokens, by range key.
+	tokenBuffers map[string][]*partBuffer
 	// slots has nil for the closed ones.
 	slots         []*partBuffer
 	firstSequence uint64
@@ -57,12 +61,17 @@ type partBuffer struct {
 	storedNumber uint32
 	// highestNumber is that of the last of parts.
 	highestNumber uint32
+	hasTokens     bool
 	key           keys.RangeKey
 	uploadID      identifier
 }
 
 // bufferedPart locates a record in partBuffer.data. An empty record removes its part.
-type bufferedPart struct{ number, start, end uint32 }
+type bufferedPart struct {
+	number, start, end uint32
+	// These locate the packedToken that has added the number, or are 0. It stays when the part is replaced or removed.
+	tokenStart, tokenEnd uint32
+}
 
 func (b *partBuffer) getRecord(part bufferedPart) []byte { return b.data[part.start:part.end] }
 
@@ -75,17 +84,43 @@ func (b *partBuffer) searchParts(number uint32) (index int, found bool) {
 func (b *partBuffer) setPart(number uint32, record []byte) {
 	part := bufferedPart{number: number, start: uint32(len(b.data)), end: uint32(len(b.data) + len(record))}
 	b.data = append(b.data, record...)
-	if number > b.highestNumber {
-		b.parts, b.highestNumber = append(b.parts, part), number
-	} else if index, found := b.searchParts(number); found {
-		b.parts[index] = part
+	b.insertPart(part)
+}
+
+func (b *partBuffer) insertPart(part bufferedPart) {
+	if part.number > b.highestNumber {
+		b.parts, b.highestNumber = append(b.parts, part), part.number
+	} else if index, found := b.searchParts(part.number); found {
+		b.parts[index].start, b.parts[index].end = part.start, part.end
 	} else {
 		b.parts = slices.Insert(b.parts, index, part)
 	}
 }
 
+// addToken copies the packedToken at the start of d, whose part number is new, to buffer.
+func (l *partLog) addToken(buffer *partBuffer, d *packed.Decoder) {
+	encoded, start := d.Data, len(buffer.data)
+	fields := *d
+	number, record := readNumberedPart(&fields)
+	recordEnd := start + len(encoded) - len(fields.Data)
+	readPackedToken(d)
+	buffer.data = append(buffer.data, encoded[:len(encoded)-len(d.Data)]...)
+	buffer.insertPart(bufferedPart{
+		number: number, start: uint32(recordEnd - len(record)), end: uint32(recordEnd),
+		tokenStart: uint32(start), tokenEnd: uint32(len(buffer.data)),
+	})
+	if !buffer.hasTokens {
+		key := string(buffer.key)
+		buffer.hasTokens, l.tokenBuffers[key] = true, append(l.tokenBuffers[key], buffer)
+	}
+}
+
+func newPartLog(firstSequence uint64) partLog {
+	return partLog{buffers: map[identifier]*partBuffer{}, tokenBuffers: map[string][]*partBuffer{}, firstSequence: firstSequence}
+}
+
 func (l *partLog) addBuffer(key keys.RangeKey, uploadID identifier, storedNumber uint32) *partBuffer {
-	const initialPartCount, typicalRecordSize = 16, 48
+	const initialPartCount, typicalRecordSize = 16, 96
 	buffer := &partBuffer{
 		key: bytes.Clone(key), uploadID: uploadID, slot: len(l.slots), storedNumber: storedNumber,
 		parts: make([]bufferedPart, 0, initialPartCount), data: make([]byte, 0, initialPartCount*typicalRecordSize),
@@ -96,6 +131,12 @@ func (l *partLog) addBuffer(key keys.RangeKey, uploadID identifier, storedNumber
 
 func (l *partLog) removeBuffer(buffer *partBuffer) {
 	delete(l.buffers, buffer.uploadID)
+	if buffer.hasTokens {
+		others := slices.DeleteFunc(l.tokenBuffers[string(buffer.key)], func(other *partBuffer) bool { return other == buffer })
+		if delete(l.tokenBuffers, string(buffer.key)); len(others) > 0 {
+			l.tokenBuffers[string(buffer.key)] = others
+		}
+	}
 	l.slots[buffer.slot], buffer.parts, buffer.data = nil, nil, nil
 }
 
@@ -103,8 +144,8 @@ func (l *partLog) beginItem(kind int, buffer *partBuffer) []byte {
 	return binary.AppendUvarint(l.openSegment, uint64(buffer.slot<<itemKindBits|kind))
 }
 
-// logPart adds a part record of upload, before upload marks its number.
-func (l *partLog) logPart(key keys.RangeKey, upload *openUpload, number uint32, record []byte) {
+// logPart adds a part record of upload, before upload marks its number. Only a new number may have a token.
+func (l *partLog) logPart(key keys.RangeKey, upload *openUpload, number uint32, record []byte, token *pb.RequestToken) {
 	buffer := upload.buffer
 	if buffer == nil || buffer.parts == nil {
 		buffer = l.buffers[upload.id]
@@ -113,9 +154,14 @@ func (l *partLog) logPart(key keys.RangeKey, upload *openUpload, number uint32, 
 		buffer = l.addBuffer(key, upload.id, upload.highestNumber)
 		l.openSegment = packed.AppendField(append(l.beginItem(itemOpen, buffer), upload.id[:]...), key)
 	}
-	l.openSegment = appendNumberedPart(l.beginItem(itemPart, buffer), number, record)
-	buffer.setPart(number, record)
-	upload.buffer = buffer
+	if upload.buffer = buffer; token == nil {
+		l.openSegment = appendNumberedPart(l.beginItem(itemPart, buffer), number, record)
+		buffer.setPart(number, record)
+		return
+	}
+	header := l.beginItem(itemToken, buffer)
+	l.openSegment = appendTokenFields(appendNumberedPart(header, number, record), token)
+	l.addToken(buffer, &packed.Decoder{Data: l.openSegment[len(header):]})
 }
 
 // logClose drops buffer, whose parts the caller has written to packs.
@@ -138,6 +184,8 @@ func (l *partLog) replaySegment(segment []byte) (isValid bool) {
 		case kind == itemPart:
 			number, record := readNumberedPart(&d)
 			l.slots[slot].setPart(number, record)
+		case kind == itemToken:
+			l.addToken(l.slots[slot], &d)
 		case kind == itemClose:
 			l.removeBuffer(l.slots[slot])
 		default:
@@ -157,7 +205,7 @@ func (r *reader) getPartLog() *partLog {
 	if r.partLog != nil {
 		return r.partLog
 	}
-	l := &partLog{buffers: map[identifier]*partBuffer{}}
+	l := new(newPartLog(0))
 	// The start is a record, because the range state of a View need not match its records.
 	if value, found := r.getRecord(keys.ColumnPartLog, r.span.Start, nil); found {
 		d := packed.Decoder{Data: value}
@@ -201,7 +249,7 @@ func (t *transaction) writeOutPartLog() {
 	for index := range l.segmentCount {
 		t.deleteRecord(keys.ColumnPartLog, t.span.Start, l.makeSegmentSuffix(index))
 	}
-	*l = partLog{buffers: map[identifier]*partBuffer{}, firstSequence: nextSequence}
+	*l = newPartLog(nextSequence)
 }
 
 func (l *partLog) hasOpenSegment() bool { return l != nil && len(l.openSegment) > 0 }

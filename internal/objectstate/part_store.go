@@ -290,9 +290,15 @@ func (t *transaction) savePutPart(part *pb.Part, sequence uint64) {
 	t.setPartRecord(t.key, identifier(part.WriteId), part.Number, t.writeBuffer)
 }
 
-func (t *transaction) saveUploadPart(upload *openUpload, part *pb.Part) {
+// saveUploadPart also records token, unless that is nil. upload.acceptsPackedToken must hold for it.
+func (t *transaction) saveUploadPart(upload *openUpload, part *pb.Part, token *pb.RequestToken) {
+	if token != nil {
+		if summary := t.getTokenSummary(upload); summary != nil && !summary.addOwner(upload.id) {
+			t.cache.dropTokenSummary(t.key)
+		}
+	}
 	if t.writeBuffer = t.appendPart(t.writeBuffer[:0], part, 0); upload.isPacked {
-		t.getPartLog().logPart(t.key, upload, part.Number, t.writeBuffer)
+		t.getPartLog().logPart(t.key, upload, part.Number, t.writeBuffer, token)
 	} else {
 		t.setPartRecord(t.key, upload.id, part.Number, t.writeBuffer)
 	}
@@ -303,7 +309,7 @@ func (t *transaction) saveUploadPart(upload *openUpload, part *pb.Part) {
 // replacePart overwrites an existing part of the command's key, in any location.
 func (t *transaction) replacePart(contentID identifier, number uint32, record []byte) {
 	if upload := t.getOpenUpload(contentID); upload != nil && upload.isPacked {
-		t.getPartLog().logPart(t.key, upload, number, record)
+		t.getPartLog().logPart(t.key, upload, number, record, nil)
 		return
 	}
 	suffix := makePartSuffix(contentID, getPackNumber(number))
@@ -336,8 +342,9 @@ func (t *transaction) sealParts(key keys.RangeKey, uploadID identifier, isPacked
 	t.writePacks(buffer)
 }
 
-// writePacks merges the parts of buffer into their packs.
+// writePacks merges the parts of buffer into their packs, and stores its tokens.
 func (t *transaction) writePacks(buffer *partBuffer) {
+	t.writeTokenPacks(buffer)
 	stored := partSet{reader: &t.reader, key: buffer.key, contentID: buffer.uploadID}
 	for start := 0; start < len(buffer.parts); {
 		packNumber, wasStored := getPackNumber(buffer.parts[start].number), false

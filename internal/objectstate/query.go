@@ -57,7 +57,7 @@ func (r *reader) answerQuery(key keys.RangeKey, encodedQuery []byte) (result *pb
 	}
 	// A deleted bucket keeps its outcomes.
 	if token := query.GetFindOutcome(); token != nil {
-		if record, err := r.findToken(key, token, nil, max(r.state.UptimeUs, token.StartedUptimeUs)); record != nil {
+		if record, err := r.findPartToken(key, token, anyPartNumber, nil, max(r.state.UptimeUs, token.StartedUptimeUs)); record != nil {
 			return &pb.QueryResult{Outcome: record.Outcome, BodyMd5: record.BodyMd5, Error: object.EncodeError(err)}, nil
 		}
 	}

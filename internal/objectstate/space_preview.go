@@ -13,7 +13,8 @@ func WouldOnlyAddRecords(view statemachine.View, key keys.RangeKey, command *pb.
 	if err != nil {
 		return false, err
 	}
-	record, _ := r.findToken(key, command.Token, command.GetPutObject().GetPart().GetMd5(), observeTime(r.state, command.Time).uptime)
+	partNumber, bodyMD5 := command.GetCommitPart().GetPart().GetNumber(), command.GetPutObject().GetPart().GetMd5()
+	record, _ := r.findPartToken(key, command.Token, partNumber, bodyMD5, observeTime(r.state, command.Time).uptime)
 	deletion := command.GetDeleteObject()
 	wouldOnlyAdd := record == nil && (deletion == nil || !r.wouldRemoveVersion(key, deletion.Version))
 	return wouldOnlyAdd, r.releaseView()

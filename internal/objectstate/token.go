@@ -2,9 +2,11 @@ package objectstate
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -15,6 +17,7 @@ const (
 	kindToken byte = 1 + iota
 	kindFence
 	kindTombstone
+	kindTokenPack
 )
 
 // tokenExpiryMargin covers the amount by which the start uptime of a retry, an upper bound, can
@@ -38,18 +41,37 @@ func (r *reader) getOutcomeRecord(key keys.RangeKey, kind byte, id []byte) *pb.O
 func (t *transaction) setOutcomeRecord(key keys.RangeKey, kind byte, id []byte, record *pb.OutcomeRecord) {
 	t.setMessage(keys.ColumnToken, key, makeTokenSuffix(kind, id), record)
 	t.state.TokenWriteCount++
+	if summary := t.cache.tokenSummaries[string(key)]; summary != nil && !summary.addRecord(id) {
+		t.cache.dropTokenSummary(key)
+	}
 }
 
 // getCommitDeadline returns the last uptime at which an attempt may execute.
 func getCommitDeadline(token *pb.RequestToken) int64 { return token.StartedUptimeUs + token.WindowUs }
 
+// getTokenExpiry returns the last uptime at which a retry that starts within the window of token can execute.
+func getTokenExpiry(token *pb.RequestToken) int64 {
+	return getCommitDeadline(token) + token.WindowUs + tokenExpiryMargin
+}
+
 // findToken returns the unexpired record of token, or nil if the command may execute. The error is
 // the rejection of a token that belongs to another request, or whose record may have expired.
 func (r *reader) findToken(key keys.RangeKey, token *pb.RequestToken, bodyMD5 []byte, uptime int64) (*pb.OutcomeRecord, error) {
+	return r.findPartToken(key, token, noPartNumber, bodyMD5, uptime)
+}
+
+// findPartToken is findToken for a token that may be that of the part with partNumber, which may be anyPartNumber.
+func (r *reader) findPartToken(key keys.RangeKey, token *pb.RequestToken, partNumber uint32, bodyMD5 []byte, uptime int64,
+) (*pb.OutcomeRecord, error) {
 	if token == nil {
 		return nil, nil
 	}
 	record := r.getOutcomeRecord(key, kindToken, token.Id)
+	// The state of a View may be older than its records.
+	mayBePacked := partNumber != noPartNumber && (r.batch == nil || r.state.FormatVersion >= clusterversion.Version5)
+	if mayBePacked && record.GetExpiryUptimeUs() < uptime {
+		record = cmp.Or(r.findPackedToken(key, token.Id, partNumber), record)
+	}
 	if len(token.FormerId) > 0 && record.GetExpiryUptimeUs() < uptime {
 		record = r.getOutcomeRecord(key, kindToken, token.FormerId)
 	}
@@ -81,12 +103,21 @@ func (t *transaction) saveTokenRecord(token *pb.RequestToken, record *pb.Outcome
 	t.setOutcomeRecord(t.key, kindToken, id, record)
 }
 
-// findOwnToken is findToken for the command's key. It reads nothing for a new generated token.
+// findOwnToken is findToken for the command's key. It reads nothing for a new generated token, or if the key's summary
+// excludes the token.
 func (t *transaction) findOwnToken(token *pb.RequestToken, bodyMD5 []byte) (*pb.OutcomeRecord, error) {
+	if t.command.GetCreateUpload() != nil && t.version >= clusterversion.Version5 {
+		t.loadTokenSummary()
+	}
 	if token.GetIsGenerated() && len(token.Id) == object.IDSize && t.registerWrite(object.WriteID(token.Id)) {
 		return evaluateToken(token, nil, bodyMD5, t.now.uptime)
 	}
-	return t.findToken(t.key, token, bodyMD5, t.now.uptime)
+	partNumber := t.command.GetCommitPart().GetPart().GetNumber()
+	hasOneID := token != nil && token.Attempt == nil && len(token.FormerId)+len(token.OperationId) == 0
+	if hasOneID && partNumber == noPartNumber && t.cache.tokenSummaries[string(t.key)].excludesRecord(token.Id) {
+		return evaluateToken(token, nil, bodyMD5, t.now.uptime)
+	}
+	return t.findPartToken(t.key, token, partNumber, bodyMD5, t.now.uptime)
 }
 
 func evaluateToken(token *pb.RequestToken, record *pb.OutcomeRecord, bodyMD5 []byte, uptime int64) (*pb.OutcomeRecord, error) {
@@ -126,7 +157,7 @@ func (t *transaction) recordToken(token *pb.RequestToken, bodyMD5 []byte, outcom
 	}
 	t.state.HasRenumberedTokens = t.state.HasRenumberedTokens || len(token.FormerId) > 0
 	t.saveTokenRecord(token, &pb.OutcomeRecord{
-		ExpiryUptimeUs: getCommitDeadline(token) + token.WindowUs + tokenExpiryMargin,
+		ExpiryUptimeUs: getTokenExpiry(token),
 		Fingerprint:    token.Fingerprint,
 		DeclaredBody:   token.DeclaredBody,
 		Attempt:        token.Attempt,
@@ -136,7 +167,7 @@ func (t *transaction) recordToken(token *pb.RequestToken, bodyMD5 []byte, outcom
 	})
 }
 
-// executeOnce checks the request token and the bucket state, calls execute, and records its outcome.
+// executeOnce checks the request token and the bucket state, calls execute, and records its outcome, unless that is nil.
 // isFinal is false if the bucket state refused the command, which writes no record.
 func (t *transaction) executeOnce(token *pb.RequestToken, bodyMD5 []byte,
 	execute func(*pb.BucketConfig) (*pb.Outcome, error)) (outcome *pb.Outcome, isFinal bool) {
@@ -162,6 +193,8 @@ func (t *transaction) executeOnce(token *pb.RequestToken, bodyMD5 []byte,
 	}
 	if outcome, err = execute(bucket); err != nil {
 		outcome = makeRejection(err)
+	} else if outcome == nil {
+		return nil, true
 	}
 	if outcome.Versioning = bucket.Versioning; !errors.Is(err, errSourceChanged) {
 		t.recordToken(token, bodyMD5, outcome)
@@ -172,7 +205,7 @@ func (t *transaction) executeOnce(token *pb.RequestToken, bodyMD5 []byte,
 // renewToken keeps the record of token, if it has one, for one window from startedUptime. A record that another attempt
 // writes later lasts that long too, because the range has reached startedUptime and that attempt has not passed its deadline.
 func (t *transaction) renewToken(token *pb.RequestToken, startedUptime int64) error {
-	record, err := t.findToken(t.key, token, nil, t.now.uptime)
+	record, err := t.findPartToken(t.key, token, anyPartNumber, nil, t.now.uptime)
 	if record == nil && err != nil {
 		return err
 	}

@@ -447,8 +447,10 @@ type UploadRecord struct {
 	Precondition *Precondition `protobuf:"bytes,10,opt,name=precondition,proto3" json:"precondition,omitempty"`
 	// The upload was created with CommitTime.checks_legacy_dates, so the range has recorded the dates that were deleted since.
 	TracksDeletedDates bool `protobuf:"varint,11,opt,name=tracks_deleted_dates,json=tracksDeletedDates,proto3" json:"tracks_deleted_dates,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The request tokens of new part numbers go through the part log into token packs. From cluster version 5.
+	HasPackedTokens bool `protobuf:"varint,660,opt,name=has_packed_tokens,json=hasPackedTokens,proto3" json:"has_packed_tokens,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *UploadRecord) Reset() {
@@ -526,6 +528,13 @@ func (x *UploadRecord) GetPrecondition() *Precondition {
 func (x *UploadRecord) GetTracksDeletedDates() bool {
 	if x != nil {
 		return x.TracksDeletedDates
+	}
+	return false
+}
+
+func (x *UploadRecord) GetHasPackedTokens() bool {
+	if x != nil {
+		return x.HasPackedTokens
 	}
 	return false
 }
@@ -796,7 +805,7 @@ const file_object_record_proto_rawDesc = "" +
 	"\x17retention_end_uptime_us\x18\x03 \x01(\x03R\x14retentionEndUptimeUs\x12F\n" +
 	"\x13requested_retention\x18\x04 \x01(\v2\x15.rangestore.RetentionR\x12requestedRetention\x12\x1f\n" +
 	"\vis_restored\x18\x14 \x01(\bR\n" +
-	"isRestored\"\xe8\x02\n" +
+	"isRestored\"\x95\x03\n" +
 	"\fUploadRecord\x12&\n" +
 	"\x0finitiated_at_us\x18\x01 \x01(\x03R\rinitiatedAtUs\x12.\n" +
 	"\x13initiated_uptime_us\x18\x02 \x01(\x03R\x11initiatedUptimeUs\x124\n" +
@@ -805,7 +814,8 @@ const file_object_record_proto_rawDesc = "" +
 	"\x10has_packed_parts\x18\t \x01(\bR\x0ehasPackedParts\x12<\n" +
 	"\fprecondition\x18\n" +
 	" \x01(\v2\x18.rangestore.PreconditionR\fprecondition\x120\n" +
-	"\x14tracks_deleted_dates\x18\v \x01(\bR\x12tracksDeletedDates\"\x9f\x02\n" +
+	"\x14tracks_deleted_dates\x18\v \x01(\bR\x12tracksDeletedDates\x12+\n" +
+	"\x11has_packed_tokens\x18\x94\x05 \x01(\bR\x0fhasPackedTokens\"\x9f\x02\n" +
 	"\rOutcomeRecord\x12(\n" +
 	"\x10expiry_uptime_us\x18\x01 \x01(\x03R\x0eexpiryUptimeUs\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\fR\vfingerprint\x12\x19\n" +

@@ -132,6 +132,7 @@ func (m *UploadRecord) CloneVT() *UploadRecord {
 	r.HasPackedParts = m.HasPackedParts
 	r.Precondition = m.Precondition.CloneVT()
 	r.TracksDeletedDates = m.TracksDeletedDates
+	r.HasPackedTokens = m.HasPackedTokens
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -429,6 +430,9 @@ func (this *UploadRecord) EqualVT(that *UploadRecord) bool {
 		return false
 	}
 	if this.TracksDeletedDates != that.TracksDeletedDates {
+		return false
+	}
+	if this.HasPackedTokens != that.HasPackedTokens {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -930,6 +934,18 @@ func (m *UploadRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasPackedTokens {
+		i--
+		if m.HasPackedTokens {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x29
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.TracksDeletedDates {
 		i--
 		if m.TracksDeletedDates {
@@ -1357,6 +1373,9 @@ func (m *UploadRecord) SizeVT() (n int) {
 	}
 	if m.TracksDeletedDates {
 		n += 2
+	}
+	if m.HasPackedTokens {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2648,6 +2667,26 @@ func (m *UploadRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.TracksDeletedDates = bool(v != 0)
+		case 660:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasPackedTokens", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasPackedTokens = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
