@@ -375,6 +375,6 @@ func (c *testCluster) changeBucket(change *pb.BucketChange) (*pb.Bucket, error) 
 // emptyVolumePlanner is the volume planner of a cluster without volumes.
 type emptyVolumePlanner struct{ volumePlanner }
 
-func (emptyVolumePlanner) CheckStop(string) error      { return nil }
+func (emptyVolumePlanner) CheckStop(...string) error   { return nil }
 func (emptyVolumePlanner) Run(context.Context)         {}
 func (emptyVolumePlanner) GetStatus() *pb.VolumeStatus { return &pb.VolumeStatus{IsLoaded: true} }

@@ -256,6 +256,8 @@ func (t *controllerTerm) handleConfirmedRequest(ctx context.Context, request *pb
 		response.NodeTombstone = t.nodes.GetTombstone(operation.GetNodeTombstone)
 	case *pb.ControlRequest_CheckSafeToStop:
 		response.StopSafety, err = t.health.ConfirmSafeToStop(ctx, operation.CheckSafeToStop)
+	case *pb.ControlRequest_CheckDomainSafeToStop:
+		response.StopSafety, err = t.health.ConfirmDomainSafeToStop(ctx, operation.CheckDomainSafeToStop)
 	default:
 		err = object.NewError(object.NotImplemented, "the controller does not know operation %T", operation)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -100,9 +101,9 @@ type mirrorPlanner struct {
 	cluster volumeplanner.Cluster
 }
 
-func (p mirrorPlanner) CheckStop(address string) error {
+func (p mirrorPlanner) CheckStop(addresses ...string) error {
 	for _, node := range p.cluster.ListStorageNodes() {
-		if !node.IsLive && node.Report.Address != address {
+		if !node.IsLive && !slices.Contains(addresses, node.Report.Address) {
 			return object.NewError(object.Conflict, "the member on %s is not usable", node.Report.Address)
 		}
 	}

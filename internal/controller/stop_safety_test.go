@@ -68,3 +68,29 @@ func TestStorageNodeIsNotSafeToStopWhileARequiredPeerAbstains(t *testing.T) {
 		require.True(t, isSafeToStop("b"))
 	})
 }
+
+func TestFailureDomainIsSafeToStopOnlyWhileTheOthersRun(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t)
+		c.changeControllers(func(controller *Controller) {
+			controller.newVolumePlanner = func(cluster *controllerTerm, _ *pb.ClusterRecovery) volumePlanner {
+				return mirrorPlanner{cluster: cluster}
+			}
+		})
+		nodes := map[string]*testNode{}
+		for _, name := range []string{"a1", "a2", "b1", "b2", "c1", "c2"} {
+			nodes[name] = c.makeNode(&pb.NodeReport{Name: name, Address: name + ":1", Role: pb.NodeRole_NODE_ROLE_STORAGE, FailureDomain: name[:1]})
+			nodes[name].startMember(nil)
+			require.NoError(t, nodes[name].WaitUntilReady(c.ctx))
+		}
+		isSafeToStop := func(name string) bool {
+			request := &pb.ControlRequest{Operation: &pb.ControlRequest_CheckDomainSafeToStop{CheckDomainSafeToStop: name}}
+			return c.requireControlResponse(request).StopSafety.IsSafe
+		}
+		require.True(t, isSafeToStop("b1"))
+		nodes["a1"].stop()
+		synctest.Wait()
+		require.False(t, isSafeToStop("b1"))
+		require.True(t, isSafeToStop("a2"))
+	})
+}

@@ -1470,6 +1470,7 @@ type ControlRequest struct {
 	//	*ControlRequest_SetNodeState
 	//	*ControlRequest_AcceptLoss
 	//	*ControlRequest_CheckSafeToStop
+	//	*ControlRequest_CheckDomainSafeToStop
 	//	*ControlRequest_GetNodeTombstone
 	//	*ControlRequest_ListWitnesses
 	//	*ControlRequest_ConfirmClock
@@ -1674,6 +1675,15 @@ func (x *ControlRequest) GetCheckSafeToStop() string {
 	return ""
 }
 
+func (x *ControlRequest) GetCheckDomainSafeToStop() string {
+	if x != nil {
+		if x, ok := x.Operation.(*ControlRequest_CheckDomainSafeToStop); ok {
+			return x.CheckDomainSafeToStop
+		}
+	}
+	return ""
+}
+
 func (x *ControlRequest) GetGetNodeTombstone() uint64 {
 	if x != nil {
 		if x, ok := x.Operation.(*ControlRequest_GetNodeTombstone); ok {
@@ -1865,6 +1875,11 @@ type ControlRequest_CheckSafeToStop struct {
 	CheckSafeToStop string `protobuf:"bytes,13,opt,name=check_safe_to_stop,json=checkSafeToStop,proto3,oneof"`
 }
 
+type ControlRequest_CheckDomainSafeToStop struct {
+	// The same for all nodes in the failure domain of the named one.
+	CheckDomainSafeToStop string `protobuf:"bytes,620,opt,name=check_domain_safe_to_stop,json=checkDomainSafeToStop,proto3,oneof"`
+}
+
 type ControlRequest_GetNodeTombstone struct {
 	// Returns node_tombstone, unless no tombstone has this node ID.
 	GetNodeTombstone uint64 `protobuf:"fixed64,520,opt,name=get_node_tombstone,json=getNodeTombstone,proto3,oneof"`
@@ -1939,6 +1954,8 @@ func (*ControlRequest_SetNodeState) isControlRequest_Operation() {}
 func (*ControlRequest_AcceptLoss) isControlRequest_Operation() {}
 
 func (*ControlRequest_CheckSafeToStop) isControlRequest_Operation() {}
+
+func (*ControlRequest_CheckDomainSafeToStop) isControlRequest_Operation() {}
 
 func (*ControlRequest_GetNodeTombstone) isControlRequest_Operation() {}
 
@@ -4443,7 +4460,7 @@ const file_system_proto_rawDesc = "" +
 	"\x14is_time_unreconciled\x18\xfb\x01 \x01(\bR\x12isTimeUnreconciled\"6\n" +
 	"\fLookupRanges\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\rR\x05limit\"\xdb\r\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\"\x98\x0e\n" +
 	"\x0eControlRequest\x125\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x15.rangestore.HeartbeatH\x00R\theartbeat\x12?\n" +
 	"\rlookup_ranges\x18\x02 \x01(\v2\x18.rangestore.LookupRangesH\x00R\flookupRanges\x12?\n" +
@@ -4466,7 +4483,8 @@ const file_system_proto_rawDesc = "" +
 	"\x0eset_node_state\x18\f \x01(\v2\x18.rangestore.SetNodeStateH\x00R\fsetNodeState\x12:\n" +
 	"\vaccept_loss\x18\xfe\x03 \x01(\v2\x16.rangestore.AcceptLossH\x00R\n" +
 	"acceptLoss\x12-\n" +
-	"\x12check_safe_to_stop\x18\r \x01(\tH\x00R\x0fcheckSafeToStop\x12/\n" +
+	"\x12check_safe_to_stop\x18\r \x01(\tH\x00R\x0fcheckSafeToStop\x12;\n" +
+	"\x19check_domain_safe_to_stop\x18\xec\x04 \x01(\tH\x00R\x15checkDomainSafeToStop\x12/\n" +
 	"\x12get_node_tombstone\x18\x88\x04 \x01(\x06H\x00R\x10getNodeTombstone\x12'\n" +
 	"\x0elist_witnesses\x182 \x01(\rH\x00R\rlistWitnesses\x12?\n" +
 	"\rconfirm_clock\x18( \x01(\v2\x18.rangestore.ConfirmClockH\x00R\fconfirmClock\x12D\n" +
@@ -4979,6 +4997,7 @@ func file_system_proto_init() {
 		(*ControlRequest_SetNodeState)(nil),
 		(*ControlRequest_AcceptLoss)(nil),
 		(*ControlRequest_CheckSafeToStop)(nil),
+		(*ControlRequest_CheckDomainSafeToStop)(nil),
 		(*ControlRequest_GetNodeTombstone)(nil),
 		(*ControlRequest_ListWitnesses)(nil),
 		(*ControlRequest_ConfirmClock)(nil),

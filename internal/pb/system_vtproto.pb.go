@@ -568,6 +568,15 @@ func (m *ControlRequest_CheckSafeToStop) CloneVT() isControlRequest_Operation {
 	return r
 }
 
+func (m *ControlRequest_CheckDomainSafeToStop) CloneVT() isControlRequest_Operation {
+	if m == nil {
+		return (*ControlRequest_CheckDomainSafeToStop)(nil)
+	}
+	r := new(ControlRequest_CheckDomainSafeToStop)
+	r.CheckDomainSafeToStop = m.CheckDomainSafeToStop
+	return r
+}
+
 func (m *ControlRequest_GetNodeTombstone) CloneVT() isControlRequest_Operation {
 	if m == nil {
 		return (*ControlRequest_GetNodeTombstone)(nil)
@@ -2843,6 +2852,23 @@ func (this *ControlRequest_MigrateData) EqualVT(thatIface isControlRequest_Opera
 		if !p.EqualVT(q) {
 			return false
 		}
+	}
+	return true
+}
+
+func (this *ControlRequest_CheckDomainSafeToStop) EqualVT(thatIface isControlRequest_Operation) bool {
+	that, ok := thatIface.(*ControlRequest_CheckDomainSafeToStop)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.CheckDomainSafeToStop != that.CheckDomainSafeToStop {
+		return false
 	}
 	return true
 }
@@ -6376,6 +6402,22 @@ func (m *ControlRequest_MigrateData) MarshalToSizedBufferVT(dAtA []byte) (int, e
 	}
 	return len(dAtA) - i, nil
 }
+func (m *ControlRequest_CheckDomainSafeToStop) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ControlRequest_CheckDomainSafeToStop) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i -= len(m.CheckDomainSafeToStop)
+	copy(dAtA[i:], m.CheckDomainSafeToStop)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.CheckDomainSafeToStop)))
+	i--
+	dAtA[i] = 0x26
+	i--
+	dAtA[i] = 0xe2
+	return len(dAtA) - i, nil
+}
 func (m *Initialize) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -9528,6 +9570,16 @@ func (m *ControlRequest_MigrateData) SizeVT() (n int) {
 		l = m.MigrateData.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	return n
+}
+func (m *ControlRequest_CheckDomainSafeToStop) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.CheckDomainSafeToStop)
+	n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	return n
 }
 func (m *Initialize) SizeVT() (n int) {
@@ -14982,6 +15034,38 @@ func (m *ControlRequest) UnmarshalVT(dAtA []byte) error {
 			if err := m.UpgradeOptions.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 620:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CheckDomainSafeToStop", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Operation = &ControlRequest_CheckDomainSafeToStop{CheckDomainSafeToStop: string(dAtA[iNdEx:postIndex])}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

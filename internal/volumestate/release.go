@@ -61,10 +61,11 @@ func CheckRelease(d Disk, incompleteVolumeCount int) Blocker {
 	}
 }
 
-// MayStopMembers reports whether the members in slots may stop for a while: a volume that needs requiredCount members would
-// lack at most one.
-func (a Assessment) MayStopMembers(slots slotset.Set, requiredCount int) bool {
-	return (a.Usable &^ slots).GetCount() >= requiredCount-1
+// MayStopMembers reports whether the members in slots may stop for a while. A volume that needs requiredCount members, and
+// dataCount for a read, would lack at most one, or would lack only those and keep a spare member.
+func (a Assessment) MayStopMembers(slots slotset.Set, requiredCount, dataCount int) bool {
+	remainingCount := (a.Usable &^ slots).GetCount()
+	return remainingCount >= requiredCount-1 || remainingCount >= requiredCount-slots.GetCount() && remainingCount > dataCount
 }
 
 // MayStopFormerMembers reports whether the volume can do without its former members for a while.

@@ -45,8 +45,10 @@ func TestRenamedStorageNodeKeepsItsStateAndMustAnswerCalls(t *testing.T) {
 	waitUntil(t, "the node is reported as unreachable", func() bool { return findCheck(*getStatus(), "nodes_unreachable") != nil })
 	require.False(t, getStatus().Healthy)
 	require.False(t, passesProbe(cluster.GetNode("storage-0"), "safe-to-stop"))
+	require.False(t, passesProbe(cluster.GetNode("storage-0"), "domain-safe-to-stop"))
 
 	restartNode(original.Address)
 	cluster.WaitUntilHealthy(t)
 	waitUntil(t, "storage-0 is safe to stop", func() bool { return passesProbe(cluster.GetNode("storage-0"), "safe-to-stop") })
+	require.True(t, passesProbe(cluster.GetNode("storage-0"), "domain-safe-to-stop"), "a node without a failure domain is its own")
 }

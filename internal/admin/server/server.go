@@ -68,18 +68,26 @@ func NewServer(options Options) *http.Server {
 	public.Handle("GET /metrics", promhttp.HandlerFor(prometheus.Gatherers{registry, options.S3Metrics}, promhttp.HandlerOpts{}))
 	public.Handle("GET /health/live", newProbe(func(context.Context) error { return nil }))
 	public.Handle("GET /health/ready", newProbe(func(context.Context) error { return options.checkReadiness() }))
-	public.Handle("GET /health/safe-to-stop", newProbe(func(ctx context.Context) error {
-		response, err := options.Metadata.CallController(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_CheckSafeToStop{CheckSafeToStop: options.NodeName}})
+	public.Handle("GET /health/safe-to-stop", options.newStopProbe("node "+options.NodeName,
+		&pb.ControlRequest{Operation: &pb.ControlRequest_CheckSafeToStop{CheckSafeToStop: options.NodeName}}))
+	public.Handle("GET /health/domain-safe-to-stop", options.newStopProbe("the failure domain of node "+options.NodeName,
+		&pb.ControlRequest{Operation: &pb.ControlRequest_CheckDomainSafeToStop{CheckDomainSafeToStop: options.NodeName}}))
+	return &http.Server{Handler: public, ReadHeaderTimeout: headerTimeout, ErrorLog: slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug)}
+}
+
+// newStopProbe passes if the controller answers request with a safe result. subject names what would stop.
+func (o *Options) newStopProbe(subject string, request *pb.ControlRequest) http.Handler {
+	return newProbe(func(ctx context.Context) error {
+		response, err := o.Metadata.CallController(ctx, request.CloneVT())
 		if err != nil || response.StopSafety.GetIsSafe() {
 			return err
 		}
-		message := "stopping node " + options.NodeName + " is not safe"
+		message := "stopping " + subject + " is not safe"
 		for _, check := range response.StopSafety.GetChecks() {
 			message += "\n" + check.Code + ": " + strings.Join(check.Details, "; ")
 		}
 		return errors.New(message)
-	}))
-	return &http.Server{Handler: public, ReadHeaderTimeout: headerTimeout, ErrorLog: slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug)}
+	})
 }
 
 func (o *Options) checkReadiness() error {

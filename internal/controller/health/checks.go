@@ -212,7 +212,7 @@ func (l *checkList) checkRanges(topology *rangeplanner.Topology, planner *rangep
 	l.checkGaps(topology)
 	redundancy := &pb.Redundancy{}
 	for index, report := range topology.Ranges {
-		health := topology.AssessRange(report, 0)
+		health := topology.AssessRange(report)
 		if spareCount := uint32(health.SpareCount); index == 0 || spareCount < redundancy.ToleratedFailureCount {
 			redundancy.ToleratedFailureCount = spareCount
 		}

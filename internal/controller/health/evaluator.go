@@ -1,7 +1,6 @@
 package health
 
 import (
-	"slices"
 	"time"
 
 	"github.com/rangestore/rangestore/internal/clock"
@@ -13,7 +12,6 @@ import (
 	"github.com/rangestore/rangestore/internal/controller/term"
 	"github.com/rangestore/rangestore/internal/controller/timeline"
 	"github.com/rangestore/rangestore/internal/keyring"
-	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -29,7 +27,7 @@ type Term interface {
 // VolumePlanner is the part of *volumeplanner.Planner that this package uses.
 type VolumePlanner interface {
 	GetStatus() *pb.VolumeStatus
-	CheckStop(address string) error
+	CheckStop(addresses ...string) error
 }
 
 // Options holds the dependencies of an Evaluator.
@@ -159,38 +157,4 @@ func (e *Evaluator) GetStatus() *pb.ClusterStatus {
 		status.Severity = status.Checks[0].Severity
 	}
 	return status
-}
-
-// checkSafeToStop runs the availability checks of GetStatus as if the node were stopped.
-func (e *Evaluator) checkSafeToStop(name string) (*pb.StopSafety, error) {
-	node, err := e.nodes.GetNode(name)
-	if err != nil {
-		return nil, err
-	}
-	var checks checkList
-	switch node.Report.Role {
-	case pb.NodeRole_NODE_ROLE_METADATA:
-		topology := e.getTopology()
-		checks.checkGaps(topology)
-		for _, report := range topology.Ranges {
-			isAffected := slices.ContainsFunc(report.Location.Range.Replicas, func(replica *pb.ReplicaDescriptor) bool {
-				return replica.StoreId == node.Report.StoreId
-			})
-			if !isAffected {
-				continue
-			}
-			if health := topology.AssessRange(report, node.Report.StoreId); !health.HasQuorum {
-				checks.addRange(CodeRangesUnavailable, report, health)
-			}
-		}
-	case pb.NodeRole_NODE_ROLE_STORAGE:
-		if err := e.volumes.CheckStop(node.Report.Address); err != nil {
-			checks.addFinding(CodeDataUnderReplicated, 1, "%s", object.EncodeError(err).Message)
-		} else if e.lease.UsesTierLease() && node.IsLive && node.State != pb.NodeState_NODE_STATE_DECOMMISSIONED {
-			checks.checkQuorumWithout(e.lease, e.nodes.ListNodes(pb.NodeRole_NODE_ROLE_STORAGE), node.Report.Address)
-			checks.addWitnessSetFinding(e.witnesses.CheckMembers())
-		}
-	}
-	results := checks.getResults()
-	return &pb.StopSafety{IsSafe: len(results) == 0, Checks: results}, nil
 }

@@ -1,6 +1,8 @@
 package health
 
 import (
+	"strings"
+
 	"github.com/rangestore/rangestore/internal/controller/lease"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -15,9 +17,9 @@ func (l *checkList) checkTierLease(renewer *lease.Renewer) {
 }
 
 // checkQuorumWithout reports a stop of the storage node at stoppedAddress that would leave no serving quorum.
-func (l *checkList) checkQuorumWithout(renewer *lease.Renewer, nodes []*pb.NodeStatus, stoppedAddress string) {
-	if !renewer.HasQuorumWithout(nodes, stoppedAddress) {
-		l.addFinding(CodeStorageQuorumLost, 1, "fewer than half of the storage nodes would run without %s", stoppedAddress)
+func (l *checkList) checkQuorumWithout(renewer *lease.Renewer, nodes []*pb.NodeStatus, stoppedAddresses []string) {
+	if !renewer.HasQuorumWithout(nodes, stoppedAddresses...) {
+		l.addFinding(CodeStorageQuorumLost, 1, "fewer than half of the storage nodes would run without %s", strings.Join(stoppedAddresses, ", "))
 	}
 }
 

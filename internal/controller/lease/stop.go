@@ -11,11 +11,11 @@ import (
 
 const abstentionTimeout = 2 * time.Second
 
-// getLivePresence counts the members that run in nodes, without the one at stoppedAddress.
-func getLivePresence(nodes []*pb.NodeStatus, stoppedAddress string) witness.Presence {
+// getLivePresence counts the members that run in nodes, without those at stoppedAddresses.
+func getLivePresence(nodes []*pb.NodeStatus, stoppedAddresses ...string) witness.Presence {
 	live := witness.Answers{}
 	for _, node := range nodes {
-		if node.IsLive && node.Report.Address != stoppedAddress {
+		if node.IsLive && !slices.Contains(stoppedAddresses, node.Report.Address) {
 			live[node.Report.Address] = node.Report.WitnessId
 		}
 	}
@@ -27,20 +27,20 @@ func (r *Renewer) getQuorum(nodes []*pb.NodeStatus) witness.Quorum {
 	return round.getQuorum()
 }
 
-// HasQuorumWithout reports whether the live ones among the storage nodes are a serving quorum without the one at stoppedAddress.
-func (r *Renewer) HasQuorumWithout(nodes []*pb.NodeStatus, stoppedAddress string) bool {
-	return r.getQuorum(nodes).IsMet(witness.RuleServing, getLivePresence(nodes, stoppedAddress))
+// HasQuorumWithout reports whether the live ones among the storage nodes are a serving quorum without those at stoppedAddresses.
+func (r *Renewer) HasQuorumWithout(nodes []*pb.NodeStatus, stoppedAddresses ...string) bool {
+	return r.getQuorum(nodes).IsMet(witness.RuleServing, getLivePresence(nodes, stoppedAddresses...))
 }
 
 // CountToleratedFailures returns how many of the live storage nodes among nodes may fail before the lease expires.
 func (r *Renewer) CountToleratedFailures(nodes []*pb.NodeStatus) int {
-	return r.getQuorum(nodes).CountToleratedFailures(witness.RuleServing, getLivePresence(nodes, ""))
+	return r.getQuorum(nodes).CountToleratedFailures(witness.RuleServing, getLivePresence(nodes))
 }
 
 // FindAbstainingPeers returns the names of the live witnesses among the storage nodes that grant no tier lease, or nil if half of
-// the witnesses grant one without node.
-func (r *Renewer) FindAbstainingPeers(ctx context.Context, node *pb.NodeStatus, nodes []*pb.NodeStatus) (names []string, _ error) {
-	if node.Report.Role != pb.NodeRole_NODE_ROLE_STORAGE || !r.UsesTierLease() || !node.IsLive || node.State == pb.NodeState_NODE_STATE_DECOMMISSIONED {
+// the witnesses grant one without those at stoppedAddresses.
+func (r *Renewer) FindAbstainingPeers(ctx context.Context, nodes []*pb.NodeStatus, stoppedAddresses []string) (names []string, _ error) {
+	if len(stoppedAddresses) == 0 {
 		return nil, nil
 	}
 	var request *pb.TierLeaseRequest
@@ -56,7 +56,7 @@ func (r *Renewer) FindAbstainingPeers(ctx context.Context, node *pb.NodeStatus, 
 	hasHalf := func(grants map[string]*pb.TierLease) bool {
 		return quorum.IsMet(witness.RuleHalf, witness.CollectAnswers(grants).HasMember)
 	}
-	addresses := quorum.ListAddresses(getLivePresence(nodes, node.Report.Address))
+	addresses := quorum.ListAddresses(getLivePresence(nodes, stoppedAddresses...))
 	grants := witness.CallWitnesses(callContext, addresses, hasHalf, 0, func(ctx context.Context, address string) (*pb.TierLease, error) {
 		return r.requestGrant(ctx, address, request)
 	})

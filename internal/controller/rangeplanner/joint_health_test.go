@@ -17,8 +17,8 @@ func TestJointConfigurationWithALostVoterIsUnderReplicated(t *testing.T) {
 	lost.Role = pb.ReplicaRole_REPLICA_ROLE_OUTGOING_VOTER
 	added.Role, added.StoreId = pb.ReplicaRole_REPLICA_ROLE_INCOMING_VOTER, node.Report.StoreId
 	descriptor.Replicas = append(descriptor.Replicas, added)
-	require.False(t, s.getTopology().AssessRange(s.ranges[0], 0).IsFullyReplicated)
+	require.False(t, s.getTopology().AssessRange(s.ranges[0]).IsFullyReplicated)
 
 	lost.Role, added.Role = pb.ReplicaRole_REPLICA_ROLE_LEARNER, pb.ReplicaRole_REPLICA_ROLE_VOTER
-	require.True(t, s.getTopology().AssessRange(s.ranges[0], 0).IsFullyReplicated)
+	require.True(t, s.getTopology().AssessRange(s.ranges[0]).IsFullyReplicated)
 }

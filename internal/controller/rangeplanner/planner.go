@@ -167,7 +167,7 @@ func (p *Planner) FillProgress(topology *Topology, node *pb.NodeStatus, progress
 		if progress.BlockingCause != "" || !isLeader && (!isLeaving || !hasReplica) {
 			continue
 		}
-		switch health := topology.AssessRange(report, 0); {
+		switch health := topology.AssessRange(report); {
 		case known.isUnavailable(report, health):
 			progress.BlockingCause = fmt.Sprintf("range %016x is unavailable: %s", descriptor.RangeId, strings.Join(health.Causes, ", "))
 		case known != nil && known.failureCount > 1:

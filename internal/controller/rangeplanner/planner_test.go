@@ -42,7 +42,7 @@ func TestDeadReplicaStaysWithoutAReplacement(t *testing.T) {
 	s.runFor(10 * time.Minute)
 	require.Zero(t, s.moveCount)
 	require.ErrorContains(t, s.getTopology().CheckDecommission("metadata-0"), "only 2 other metadata nodes")
-	health := s.getTopology().AssessRange(s.ranges[1], 0)
+	health := s.getTopology().AssessRange(s.ranges[1])
 	require.Equal(t, RangeHealth{HasLeader: true, HasQuorum: true, Causes: []string{"metadata-0 is silent"}}, health)
 	require.False(t, s.getTopology().AssessRange(s.ranges[1], s.nodes[1].Report.StoreId).HasQuorum)
 }
@@ -229,7 +229,7 @@ func TestRandomFailuresEndInABalancedCluster(t *testing.T) {
 		s.runUntilIdle()
 		topology := s.getTopology()
 		for _, report := range s.ranges {
-			require.Empty(t, topology.AssessRange(report, 0).Causes, "seed %d", seed)
+			require.Empty(t, topology.AssessRange(report).Causes, "seed %d", seed)
 			for _, replica := range report.Location.Range.Replicas {
 				require.Equal(t, pb.ReplicaRole_REPLICA_ROLE_VOTER, replica.Role)
 				require.False(t, IsLeaving(topology.byStoreID[replica.StoreId]))
@@ -244,7 +244,7 @@ func TestElectionIsNotAnOutageUnlessItLasts(t *testing.T) {
 	s.updateRange(0, func(report *pb.RangeReport) { report.Location.LeaderStoreId = 0 })
 	for _, now := range []time.Duration{0, time.Second, electionDuration} {
 		s.planner.PlanChanges(s.getTopology(), now, true)
-		require.Equal(t, now == electionDuration, s.planner.IsUnavailable(s.ranges[0], s.getTopology().AssessRange(s.ranges[0], 0)))
+		require.Equal(t, now == electionDuration, s.planner.IsUnavailable(s.ranges[0], s.getTopology().AssessRange(s.ranges[0])))
 	}
 }
 

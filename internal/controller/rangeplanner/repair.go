@@ -97,7 +97,7 @@ func (p *pass) repairRange(placed *placement) {
 		return
 	}
 	weight := placed.getWeight()
-	if placed.leader.sentWeight+weight > repairWeightLimit || !p.topology.AssessRange(placed.report, 0).HasQuorum {
+	if placed.leader.sentWeight+weight > repairWeightLimit || !p.topology.AssessRange(placed.report).HasQuorum {
 		return
 	}
 	voters, reason := p.chooseVoters(placed)

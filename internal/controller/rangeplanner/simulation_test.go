@@ -111,7 +111,7 @@ func (s *simulation) runFor(duration time.Duration) {
 func (s *simulation) electLeaders(topology *Topology) {
 	for index, report := range s.ranges {
 		leader := findReplica(report.Location.Range.Replicas, report.Location.LeaderStoreId)
-		if leader != nil && isResponsive(topology.byStoreID[leader.StoreId]) || !topology.AssessRange(report, 0).HasQuorum {
+		if leader != nil && isResponsive(topology.byStoreID[leader.StoreId]) || !topology.AssessRange(report).HasQuorum {
 			continue
 		}
 		for _, replica := range report.Location.Range.Replicas {
@@ -176,7 +176,7 @@ func (s *simulation) finishChanges(topology *Topology) {
 func (s *simulation) applyChange(topology *Topology, change *Change, report *pb.RangeReport) error {
 	request, descriptor := change.Request, report.Location.Range
 	for _, storeID := range append([]uint64{change.leaderStoreID}, change.addedStoreIDs...) {
-		if !isResponsive(topology.byStoreID[storeID]) || !topology.AssessRange(report, 0).HasQuorum {
+		if !isResponsive(topology.byStoreID[storeID]) || !topology.AssessRange(report).HasQuorum {
 			return errors.New("unreachable")
 		}
 	}
@@ -276,7 +276,7 @@ func (s *simulation) requireFullReplication(replicaCount int) {
 	s.t.Helper()
 	topology := s.getTopology()
 	for _, report := range s.ranges {
-		health := topology.AssessRange(report, 0)
+		health := topology.AssessRange(report)
 		require.Empty(s.t, health.Causes, "range %v", report)
 		require.Len(s.t, report.Location.Range.Replicas, replicaCount)
 		require.Equal(s.t, replicaCount, countVoters(report.Location.Range))

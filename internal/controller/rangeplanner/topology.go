@@ -131,9 +131,9 @@ type RangeHealth struct {
 	Causes []string
 }
 
-// AssessRange judges a range as if the store stoppedStoreID, unless 0, were stopped. A replica that
+// AssessRange judges a range as if the stores stoppedStoreIDs were stopped. A replica that
 // lags counts toward the present quorum, since it may vote, but not toward the quorum after a stop.
-func (t *Topology) AssessRange(report *pb.RangeReport, stoppedStoreID uint64) RangeHealth {
+func (t *Topology) AssessRange(report *pb.RangeReport, stoppedStoreIDs ...uint64) RangeHealth {
 	health := RangeHealth{HasLeader: isResponsive(t.byStoreID[report.Location.LeaderStoreId])}
 	if !health.HasLeader {
 		health.Causes = append(health.Causes, "no live leader")
@@ -151,11 +151,11 @@ func (t *Topology) AssessRange(report *pb.RangeReport, stoppedStoreID uint64) Ra
 			problem = "has lost its store"
 		case !isResponsive(node):
 			problem = "is silent"
-		case replica.StoreId == stoppedStoreID:
+		case slices.Contains(stoppedStoreIDs, replica.StoreId):
 			problem = "would be stopped"
-		case slices.Contains(report.LaggingStoreIds, replica.StoreId) || stoppedStoreID != 0 && node.Report.RecoveringCount > 0:
+		case slices.Contains(report.LaggingStoreIds, replica.StoreId) || len(stoppedStoreIDs) > 0 && node.Report.RecoveringCount > 0:
 			problem = "is catching up"
-			if stoppedStoreID == 0 {
+			if len(stoppedStoreIDs) == 0 {
 				usable = 1
 			}
 		default:

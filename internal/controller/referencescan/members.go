@@ -186,6 +186,9 @@ func (s *scan) compareDigests(ctx context.Context) error {
 			case info == nil:
 			case v.isMatchedBy(info):
 				v.matchingSlots |= 1 << slot
+				if info.ShardCount == v.referenced.count {
+					result.ExactSlots |= 1 << slot
+				}
 			default:
 				v.lookupSlots |= 1 << slot
 			}

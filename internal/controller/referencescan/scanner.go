@@ -59,6 +59,8 @@ type Result struct {
 	CompleteSlots slotset.Set
 	// IncompleteSlots lack a referenced chunk, or their node has answered that it has no such member.
 	IncompleteSlots slotset.Set
+	// ExactSlots have the referenced chunks and no others.
+	ExactSlots slotset.Set
 	// IsSealed means that a member has answered before the commit floors were raised. Otherwise a write may still commit.
 	IsSealed        bool
 	ReferencedCount uint64

@@ -49,6 +49,26 @@ func TestGarbageInItsGracePeriodNeedsNoLookup(t *testing.T) {
 	})
 }
 
+func TestOnlyMembersWithoutGarbageOrOrphansAreExact(t *testing.T) {
+	runQuietModel(t, 40, func(t *testing.T, m *model, scanner *Scanner) {
+		listInexactSlots := func() (inexact []slotset.Set) {
+			report, err := scanner.ScanVolumes(t.Context(), m.listRequests())
+			require.NoError(t, err)
+			for _, result := range report.Results {
+				if result.ExactSlots != allSlots {
+					inexact = append(inexact, allSlots&^result.ExactSlots)
+				}
+			}
+			return inexact
+		}
+		require.Empty(t, listInexactSlots())
+		m.members[1][0].isIntact[chunkID{index: 9}] = true
+		require.Equal(t, []slotset.Set{1}, listInexactSlots())
+		m.removeContent(m.chooseContent(false))
+		require.Contains(t, listInexactSlots(), allSlots)
+	})
+}
+
 func TestSecondPassSkipsThePagesOfOtherVolumes(t *testing.T) {
 	runQuietModel(t, 0, func(t *testing.T, m *model, scanner *Scanner) {
 		m.members[1][0].isSealed = true

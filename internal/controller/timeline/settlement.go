@@ -39,7 +39,7 @@ func (s *settlement) observeCluster(nodes []*pb.NodeStatus, topology *rangeplann
 	}
 	isServing, leaderSilence := len(directory.FindGaps(topology.Ranges)) == 0, time.Duration(0)
 	for _, report := range topology.Ranges {
-		health := topology.AssessRange(report, 0)
+		health := topology.AssessRange(report)
 		isServing = isServing && health.HasLeader && health.HasQuorum && report.Suspension == pb.Suspension_SUSPENSION_NONE
 		leaderSilence = max(leaderSilence, silences[report.Location.LeaderStoreId])
 	}

@@ -107,7 +107,7 @@ func (s *state) describeCodeProblem() string {
 }
 
 func (s *state) isCodingEnabled() bool {
-	return s.redundancy.dataCount >= 2 && s.countNodes(conditionOnline) >= minCodedNodeCount
+	return s.redundancy.dataCount >= 2 && s.space.onlineNodeCount >= minCodedNodeCount
 }
 
 func (s *state) areDomainsProtected() bool {

@@ -76,9 +76,10 @@ func (s *scheduler) takeNextVolume() *volume {
 }
 
 // startNodeTask is startTask for a task that adds load to n, and is canceled if n fails or restarts.
-func (s *scheduler) startNodeTask(n *node, level priority, load int, task func(context.Context) (finish func())) {
+func (s *scheduler) startNodeTask(n *node, level priority, load int, task func(context.Context) (finish func()),
+) context.CancelFunc {
 	if s.term == nil {
-		return
+		return func() {}
 	}
 	ctx, cancel := context.WithCancel(s.term)
 	n.taskLoads[level] += load
@@ -96,15 +97,25 @@ func (s *scheduler) startNodeTask(n *node, level priority, load int, task func(c
 			}
 		}
 	})
+	return cancel
+}
+
+// preemptibleTask is canceled when its volume needs an action of at least preemptingPriority.
+type preemptibleTask struct {
+	preemptingPriority priority
+	cancel             context.CancelFunc
+	isPreempted        bool
 }
 
 func (n *node) getTaskCapacity() int { return max(n.onlineDiskCount, 1) * taskLoadPerDisk }
 
 func (s *scheduler) dispatchVolume(v *volume) {
-	if v.isBusy {
-		return
+	if !v.isBusy {
+		s.dispatchAction(v, s.planAction(v))
 	}
-	next := s.planAction(v)
+}
+
+func (s *scheduler) dispatchAction(v *volume, next action) {
 	switch next.kind {
 	case actionNone:
 		s.evaluateVolume(v)

@@ -160,6 +160,9 @@ func (s *scheduler) inspectDisk(ctx context.Context, d *disk, bootID uint64) err
 
 func (s *scheduler) finishInspection(d *disk, wasCompared bool, missing map[uint64]bool) {
 	isInherited := wasCompared && d.inspection == inspectionPending
+	if d.inspection == inspectionPending {
+		s.awaitSizeReport(d)
+	}
 	if d.inspection = inspectionComparing; wasCompared {
 		d.inspection = inspectionRecorded
 	}

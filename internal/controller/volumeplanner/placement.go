@@ -17,24 +17,6 @@ const (
 	nodeSampleSize = 64
 )
 
-// nodeSpace has the totals of the disks of a node that can take a member.
-type nodeSpace struct {
-	diskCount                                  int
-	availableBytes, storedBytes, capacityBytes int64
-}
-
-func (s *state) sumSpace(n *node) {
-	n.space = nodeSpace{}
-	for _, d := range n.disks {
-		if d.canTakeMember(s.now) {
-			n.space.diskCount++
-			n.space.availableBytes += d.report.AvailableBytes
-			n.space.storedBytes += d.report.StoredBytes
-			n.space.capacityBytes += d.report.CapacityBytes
-		}
-	}
-}
-
 // computeWeights sets every node's weight and relativeFill.
 func (s *state) computeWeights() {
 	var totalAvailable, totalFill, nodeCount float64

@@ -13,6 +13,8 @@ const (
 	priorityLowestRepair
 	priorityHighestRepair = priorityLowestRepair + 4
 	prioritySeal          = priorityHighestRepair + 1
+	// priorityUrgentRepair is that of a volume with one spare member.
+	priorityUrgentRepair = priorityHighestRepair - 1
 )
 
 // priorityCounts has a number for each priority.

@@ -136,7 +136,7 @@ func (s *state) getStorableRefutedSlots(v *volume) slotset.Set {
 // startRelease stores what a scan has shown in the record of v. The load of executor, which may be nil, paces these writes.
 func (s *scheduler) startRelease(v *volume, executor *node, level priority) {
 	v.isBusy = true
-	assessment, generation := v.assessState(), v.generation
+	assessment, generation, hasNoOrphans := v.assessState(), v.generation, v.hasNoOrphans
 	refutedSlots := s.getStorableRefutedSlots(v)
 	setsFlag, released := s.needsTrackingFlag(v, assessment), map[uint64]bool{}
 	for _, d := range s.listReleasedDisks(v, assessment) {
@@ -147,6 +147,9 @@ func (s *scheduler) startRelease(v *volume, executor *node, level priority) {
 		if err == nil && record.Generation == generation {
 			record = removeDisks(record, released)
 			record.RefutedSlots = uint64(refutedSlots)
+			if hasNoOrphans {
+				record.IsSwept, record.QuarantinedBytes = true, 0
+			}
 			if setsFlag {
 				record.TracksFormerMembers, record.UncomparedDiskIds = true, nil
 			}
@@ -279,47 +282,4 @@ func (d *disk) countRemainingMembers() int {
 		return len(d.volumes) + len(d.staleMembers)
 	}
 	return len(d.volumes) + d.formerCount
-}
-
-// CheckStop returns nil if the storage node at address can stop for a while: all other members of its volumes are usable,
-// no volume needs one of its former members, and enough nodes remain to accept writes. A volume that has no disk left does
-// not depend on the node.
-func (p *Planner) CheckStop(address string) error {
-	return p.checkNode(address, func(n *node) error {
-		if count := len(p.listWritableNodes(map[*node]bool{n: true})); count < minCopyCount && n.weight > 0 {
-			return object.NewError(object.Conflict, "writes need %d storage nodes, and %d would remain without %s",
-				minCopyCount, count, address)
-		}
-		for _, d := range n.disks {
-			if err := p.checkDiskStop(d); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-}
-
-// mayServeAgain is false if the node of d runs without it, or has left the cluster. d may be nil.
-func (d *disk) mayServeAgain() bool {
-	if d == nil || d.condition == conditionOnline {
-		return d != nil
-	}
-	return d.mayStillExist() && d.node.isRegistered && d.node.state != pb.NodeState_NODE_STATE_DECOMMISSIONED
-}
-
-func (s *state) checkDiskStop(d *disk) error {
-	for _, v := range d.volumes {
-		assessment, slots, requiredCount := v.assessState(), v.getSlotsOn(d), s.getRequiredSlotCount(v)
-		if !assessment.MayStopMembers(slots, requiredCount) && slices.ContainsFunc(v.disks, (*disk).mayServeAgain) {
-			return object.NewError(object.Conflict, "volume %d would have %d of %d members without %s",
-				v.id, (assessment.Usable &^ slots).GetCount(), requiredCount, d.node.address)
-		}
-	}
-	for id, member := range d.staleMembers {
-		v := s.volumes.getVolume(id)
-		if d.condition == conditionOnline && v != nil && member.slot != unknownSlot && !v.assessState().MayStopFormerMembers() {
-			return object.NewError(object.Conflict, "volume %d may need its replaced member on %s", id, d.node.address)
-		}
-	}
-	return nil
 }

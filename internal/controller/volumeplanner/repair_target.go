@@ -51,5 +51,7 @@ func (s *scheduler) chooseTargetOutside(v *volume, slot int, isMove bool, isExcl
 			return d
 		}
 	}
-	return s.chooseDisk(poolReplicated, slices.DeleteFunc(slices.Clone(n.disks), func(d *disk) bool { return !isAllowed(d) }), func(*disk) int { return 0 })
+	// A disk writes one rebuild at a time, so the node's rate depends on how many of its disks have one.
+	allowed := slices.DeleteFunc(slices.Clone(n.disks), func(d *disk) bool { return !isAllowed(d) })
+	return s.chooseDisk(poolReplicated, allowed, func(d *disk) int { return d.rebuildCount })
 }

@@ -82,8 +82,9 @@ func (f *failedScan) mayHaveLostMore() bool {
 // scannedVolume is the state of a volume when its scan began.
 type scannedVolume struct {
 	*volume
-	disks  []*disk
-	online slotset.Set
+	generation uint64
+	disks      []*disk
+	online     slotset.Set
 	// bootIDs is indexed by slot, and is set for the online ones.
 	bootIDs []uint64
 	// isAbandoned means that every disk is silent, and that an operator has declared that none will return.
@@ -240,7 +241,7 @@ func (v *volume) beginScan() scannedVolume {
 	v.getEvidence().BeginScan(len(v.disks))
 	mayReturn := func(d *disk) bool { return d != nil && (d.condition == conditionOnline || !d.node.isEvacuating()) }
 	scanned := scannedVolume{
-		volume: v, disks: slices.Clone(v.disks), online: v.getSlotsIn(conditionOnline), bootIDs: make([]uint64, len(v.disks)),
+		volume: v, generation: v.generation, disks: slices.Clone(v.disks), online: v.getSlotsIn(conditionOnline), bootIDs: make([]uint64, len(v.disks)),
 		isAbandoned: !slices.ContainsFunc(v.disks, mayReturn),
 	}
 	for slot := range scanned.online.ListSlots() {
@@ -283,6 +284,7 @@ func (s *scheduler) applyScanResult(v scannedVolume, result *referencescan.Resul
 	if verdict.IsProvisional || !isStored || !slices.Equal(v.disks, v.volume.disks) {
 		return outcome
 	}
+	v.hasNoOrphans = v.wasSwept && !v.isSwept && v.generation == v.volume.generation && result.ExactSlots.GetCount() == len(v.disks)
 	outcome.loss = referencescan.Loss{Count: result.LostCount, Digest: result.LostDigest, NamedChunks: lost}
 	s.limitAcceptedLosses(v.volume, outcome.loss)
 	if result.LostCount > 0 {

@@ -2,10 +2,10 @@ package volumeplanner
 
 import (
 	"container/heap"
-	"context"
 	"time"
 
 	"github.com/rangestore/rangestore/internal/backoff"
+	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/slotset"
 )
@@ -34,13 +34,14 @@ type scheduler struct {
 	skippedChunks  map[*volume]skippedChunks
 	// failedTargets holds the disks on which the replacement of a member has failed since the volume's last success, oldest first.
 	failedTargets map[*volume][]*disk
-	// sweepCancels interrupts running sweeps, which must not delay a seal or a repair.
-	sweepCancels map[*volume]context.CancelFunc
+	// preemptibleTasks has the running sweeps and repairs.
+	preemptibleTasks map[*volume]*preemptibleTask
 	// keptMembers holds the cause for each stale member with a needed shard that a recorded member lacks.
 	keptMembers map[*staleMember]string
 
-	runningRepairCount int
-	repairedBytes      int64
+	// optionalRepairCount counts those of the running repairs that even out the fill or add a copy.
+	runningRepairCount, optionalRepairCount int
+	repairedBytes                           int64
 
 	inspector
 	verifier
@@ -54,7 +55,7 @@ func newScheduler(state *state, runner *runner, allocator *allocator, scanner Sc
 	return &scheduler{
 		state: state, runner: runner, allocator: allocator, evaluationLimit: maxEvaluationCount,
 		blockingCauses: map[*volume]string{}, skippedChunks: map[*volume]skippedChunks{}, failedTargets: map[*volume][]*disk{},
-		sweepCancels: map[*volume]context.CancelFunc{}, keptMembers: map[*staleMember]string{},
+		preemptibleTasks: map[*volume]*preemptibleTask{}, keptMembers: map[*staleMember]string{},
 		verifier:         verifier{scanner: scanner},
 		rebalancer:       rebalancer{moves: map[*volume]move{}},
 		copyCountPlanner: copyCountPlanner{wideningTargets: map[*disk]bool{}},
@@ -107,8 +108,8 @@ type action struct {
 	slot     int
 	// target is set for a replacement whose disk is already chosen.
 	target *disk
-	// isWidening is set for the replacement that ends a widening.
-	isWidening bool
+	// isWidening is set for the replacement that ends a widening, and isBalancing for a move of the rebalancer.
+	isWidening, isBalancing bool
 	// isReread is set for a heal that runs during the volume's backoff, because a member has unread records.
 	isReread bool
 	// dueAt is, for actionNone, the time at which an action becomes due, or 0.
@@ -118,8 +119,9 @@ type action struct {
 // evaluateVolume updates the health of v, and queues it if it needs a task.
 func (s *scheduler) evaluateVolume(v *volume) {
 	assessment := s.updateHealth(v)
-	if cancel := s.sweepCancels[v]; cancel != nil && s.planAction(v).priority > priorityMove {
-		cancel()
+	if task := s.preemptibleTasks[v]; task != nil && s.planAction(v).priority >= task.preemptingPriority {
+		task.isPreempted = true
+		task.cancel()
 	}
 	s.setTimer(v, s.queueScan(v, assessment.Scan))
 	if v.isBusy {
@@ -171,7 +173,7 @@ func (s *scheduler) planAction(v *volume) action {
 		return action{kind: actionRelease, priority: priorityHighestRepair} // A failover would lose the change.
 	}
 	assessment := v.assessState()
-	if (len(s.listReleasedDisks(v, assessment)) > 0 || s.needsTrackingFlag(v, assessment)) && isDue(v.releaseAt) {
+	if (len(s.listReleasedDisks(v, assessment)) > 0 || s.needsTrackingFlag(v, assessment) || v.hasNoOrphans) && isDue(v.releaseAt) {
 		return action{kind: actionRelease, priority: priorityMove}
 	}
 	if repairs := s.postponeSkippedHeals(v, s.listRepairs(v), isDue); len(repairs) > 0 {
@@ -185,13 +187,20 @@ func (s *scheduler) planAction(v *volume) action {
 			return last
 		}
 	}
-	if (!v.isSwept || v.quarantinedBytes > 0) && v.getSlotsIn(conditionOnline) != 0 && isDue(v.sweepAt) {
+	if s.needsSweep(v) && v.getSlotsIn(conditionOnline) != 0 && isDue(v.sweepAt) {
 		return action{kind: actionSweep, priority: prioritySweep}
 	}
 	if v.lacksCopies && v.isSealed && !s.awaitsAdoption(v.id) && isDue(v.widenAt) {
 		return action{kind: actionWiden, priority: priorityMove}
 	}
 	return action{dueAt: dueAt}
+}
+
+// needsSweep is false for a volume whose record lacks isSwept only because a member was replaced: the scan that releases the
+// former member may show it to have no orphans, at no further cost.
+func (s *scheduler) needsSweep(v *volume) bool {
+	awaitsScan := v.wasSwept && len(v.formers) > 0 && s.failedScans[v] == nil && !object.IsArchiveVolume(v.id)
+	return !v.isSwept && !awaitsScan || v.quarantinedBytes > 0
 }
 
 // listRepairs returns the heals, replacements and moves that v needs now, cheapest first.
@@ -236,7 +245,7 @@ func (s *scheduler) listRepairs(v *volume) []action {
 		repairs = append(repairs, action{kind: actionReplace, priority: priorityMove, slot: v.chooseExcessSlot()})
 	}
 	if planned, isPlanned := s.moves[v]; isPlanned {
-		repairs = append(repairs, action{kind: actionReplace, priority: priorityMove, slot: planned.slot, target: planned.target})
+		repairs = append(repairs, action{kind: actionReplace, priority: priorityMove, slot: planned.slot, target: planned.target, isBalancing: true})
 	}
 	return repairs
 }

@@ -34,10 +34,15 @@ func (s *simulator) findMember(record *pb.Volume, slot int) *pb.MemberInfo {
 	return d.members[record.Id]
 }
 
-func (s *simulator) RepairMember(_ context.Context, address string, request *pb.RepairMemberRequest) (*pb.VolumeTaskResult, error) {
+func (s *simulator) RepairMember(ctx context.Context, address string, request *pb.RepairMemberRequest) (*pb.VolumeTaskResult, error) {
 	s.mutex.Lock()
 	s.repairs = append(s.repairs, request)
+	isStalled := s.isRepairStalled != nil && s.isRepairStalled(request)
 	s.mutex.Unlock()
+	if isStalled {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
 	time.Sleep(simulatedRepairTime)
 	return serveRequest(s, address, request.Target.DiskId, func(target *simulatedDisk) (*pb.VolumeTaskResult, error) {
 		if err := s.byAddress[address].repairErrs[request.Target.DiskId]; err != nil {
@@ -142,6 +147,9 @@ func (s *simulator) makeScanReport(requests []referencescan.Request) *references
 			}
 			info, slots := s.findMember(record, slot), slotset.Set(1)<<slot
 			result.IsSealed, readableCount = true, max(readableCount, info.GetShardCount())
+			if info != nil && info.ShardCount == result.ReferencedCount {
+				result.ExactSlots |= slots
+			}
 			if info != nil && info.ShardCount >= result.ReferencedCount {
 				result.CompleteSlots |= slots
 			} else {

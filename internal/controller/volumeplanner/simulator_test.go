@@ -30,6 +30,8 @@ type simulatedDisk struct {
 	usedBytes    int64
 	comparedBoot uint64
 	isFailed     bool
+	// isLoading hides the members from the reports, and fails their listing.
+	isLoading bool
 	// bootID is 0 for the boot of the node.
 	bootID uint64
 	// damagedVolumeIDs is sent in each heartbeat.
@@ -73,8 +75,12 @@ type simulator struct {
 	records   map[uint64]*pb.Volume
 	lastID    uint64
 	// repairs lists the requests in the order in which they started.
-	repairs    []*pb.RepairMemberRequest
-	sweepCount int
+	repairs []*pb.RepairMemberRequest
+	// isRepairStalled, if set, selects the repairs that end only when they are canceled.
+	isRepairStalled func(*pb.RepairMemberRequest) bool
+	sweepCount      int
+	// sweptIDs has the volume of each sweep of a sealed one.
+	sweptIDs   []uint64
 	writeCount int
 	// copiedBytes has the size of the large chunks in replicated volumes, by volume ID.
 	copiedBytes map[uint64]int64
@@ -298,6 +304,9 @@ func (s *simulator) ListStorageNodes() (statuses []*pb.NodeStatus) {
 					}
 				}
 				report.AvailableBytes = simulatedCapacity - report.StoredBytes - n.disks[id].usedBytes
+				if n.disks[id].isLoading {
+					report.StoredBytes = 0
+				}
 				n.report.Disks = append(n.report.Disks, report)
 			}
 		}
@@ -404,6 +413,9 @@ func (s *simulator) SealMember(_ context.Context, address string, member *pb.Mem
 
 func (s *simulator) ListMembers(_ context.Context, address string, request *pb.ListMembersRequest) (*pb.ListMembersResponse, error) {
 	return serveRequest(s, address, request.DiskId, func(d *simulatedDisk) (*pb.ListMembersResponse, error) {
+		if d.isLoading {
+			return nil, context.DeadlineExceeded
+		}
 		page := &pb.ListMembersResponse{}
 		for _, id := range slices.Sorted(maps.Keys(d.members)) {
 			if page.HasMore = len(page.Members) == int(request.Limit); page.HasMore {
@@ -438,6 +450,7 @@ func (s *simulator) SweepVolume(_ context.Context, _ string, request *pb.SweepVo
 	if !record.IsSealed || request.OfflineSlots != 0 {
 		return result, nil
 	}
+	s.sweptIDs = append(s.sweptIDs, record.Id)
 	record.Generation++
 	record.IsSwept = true
 	return result, s.storeRecord(record)

@@ -18,6 +18,42 @@ const (
 	scarcityTime = 10 * time.Second
 )
 
+// nodeSpace describes the disks of a node, so that no request has to visit them.
+type nodeSpace struct {
+	// The first four are totals of the disks that can take a member.
+	diskCount                                  int
+	availableBytes, storedBytes, capacityBytes int64
+	// isFull means that the node has disks that accept writes, but no space. isSpacious means that one of them is under
+	// object.FillingDiskPercent.
+	isFull, isSpacious bool
+}
+
+// clusterSpace has the totals of the nodes.
+type clusterSpace struct {
+	onlineNodeCount, fullNodeCount, spaciousNodeCount int
+}
+
+func (s *state) sumSpace(n *node) {
+	n.space = nodeSpace{isFull: !n.hasSpace() && slices.ContainsFunc(n.disks, (*disk).acceptsWrites)}
+	for _, d := range n.disks {
+		n.space.isSpacious = n.space.isSpacious || d.acceptsWrites() && !d.isFull() && d.hasAvailablePercent(100-object.FillingDiskPercent)
+		if d.canTakeMember(s.now) {
+			n.space.diskCount++
+			n.space.availableBytes += d.report.AvailableBytes
+			n.space.storedBytes += d.report.StoredBytes
+			n.space.capacityBytes += d.report.CapacityBytes
+		}
+	}
+}
+
+func (s *state) sumClusterSpace() {
+	s.space = clusterSpace{onlineNodeCount: s.countNodes(conditionOnline)}
+	for _, n := range s.nodeList {
+		s.space.fullNodeCount += convertBool(n.space.isFull)
+		s.space.spaciousNodeCount += convertBool(n.space.isSpacious)
+	}
+}
+
 func (d *disk) hasAvailablePercent(percent int64) bool {
 	return d.report.GetAvailableBytes() > d.report.GetCapacityBytes()/100*percent
 }
@@ -49,17 +85,8 @@ func (s *state) markFullDisks(diskIDs []uint64) {
 // isFreeSpaceLow reports whether the cluster has enough nodes for a code, a node is full, and any copies would go to
 // disks that are nearly full.
 func (s *state) isFreeSpaceLow() bool {
-	if s.countNodes(conditionOnline) < minCodedNodeCount || s.settings.GetErasureCode().GetDataCount() < 2 {
-		return false
-	}
-	hasFullNode, spaciousCount := false, 0
-	for _, n := range s.nodeList {
-		hasFullNode = hasFullNode || !n.hasSpace() && slices.ContainsFunc(n.disks, (*disk).acceptsWrites)
-		spaciousCount += convertBool(slices.ContainsFunc(n.disks, func(d *disk) bool {
-			return d.acceptsWrites() && !d.isFull() && d.hasAvailablePercent(100-object.FillingDiskPercent)
-		}))
-	}
-	return hasFullNode && (s.now < s.scarceUntil || spaciousCount < s.redundancy.copyCount)
+	return s.space.onlineNodeCount >= minCodedNodeCount && s.settings.GetErasureCode().GetDataCount() >= 2 &&
+		s.space.fullNodeCount > 0 && (s.now < s.scarceUntil || s.space.spaciousNodeCount < s.redundancy.copyCount)
 }
 
 // isOutOfSpace reports whether full disks, and not unreachable or avoided nodes, leave a new volume short of members.

@@ -119,7 +119,7 @@ func (s *scheduler) isSettled(member *staleMember, v *volume) bool {
 // planStaleMember returns the request that is due for member, if any. v is nil if the planner knows no record.
 func (s *scheduler) planStaleMember(member *staleMember, v *volume) (action pb.StaleMemberAction, isDue bool) {
 	d, open := member.disk, s.allocator.openVolumes[member.volumeID]
-	if s.now < member.dueAt || d.condition != conditionOnline || !s.canStartTask(d.node, priorityMove) || v != nil && v.isBusy ||
+	if s.now < member.dueAt || d.condition != conditionOnline || !s.canStartTask(d.node, priorityMove) || v != nil && (v.isBusy || v.hasNoOrphans) ||
 		open != nil && open.record == nil || s.recovery.GetVolumeEpoch() != 0 && d.isAwaitingInspection() {
 		return 0, false
 	}
@@ -168,7 +168,7 @@ func (s *scheduler) finishStaleMemberTask(member *staleMember, v *volume, reques
 	isSearch := request.Action == pb.StaleMemberAction_STALE_MEMBER_ACTION_KEEP
 	if err == nil && (v == nil || !slices.Contains(v.formers, member.disk)) {
 		s.removeStaleMember(member)
-		s.postponeMoves()
+		s.awaitSizeReport(member.disk)
 	} else {
 		s.logger.Debug("stale member is kept", "disk_id", member.disk.id, "volume_id", member.volumeID, "error", err)
 		if errors.Is(err, object.ShardDamaged) {

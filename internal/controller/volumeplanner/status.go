@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/rangestore/rangestore/internal/controller/failuredomain"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -53,13 +52,7 @@ func (p *Planner) GetStatus() *pb.VolumeStatus {
 }
 
 func (s *scheduler) getBlockingCause() string {
-	var first *volume
-	for v := range s.blockingCauses {
-		if first == nil || v.id < first.id {
-			first = v
-		}
-	}
-	if first != nil {
+	if first := findFirstVolume(s.blockingCauses, func(*volume) bool { return true }); first != nil {
 		return fmt.Sprintf("volume %d (1 of %d blocked): %s", first.id, len(s.blockingCauses), s.blockingCauses[first])
 	}
 	if cause := s.describeSkippedChunks(); cause != "" {
@@ -90,81 +83,36 @@ func (s *scheduler) getBlockingCause() string {
 	return ""
 }
 
-// checkNode runs check on the storage node at address. A node that the planner does not know passes.
-func (p *Planner) checkNode(address string, check func(*node) error) (err error) {
+// checkCluster runs check on the current state, once all records are loaded.
+func (p *Planner) checkCluster(check func() error) (err error) {
 	p.observeCluster()
 	p.runLocked(func() {
 		p.scheduler.evaluateBacklog()
 		if !p.isLoaded || p.areComparisonsInvalid() && !p.scheduler.areMembersAdopted() {
 			err = object.NewError(object.ServiceUnavailable, "the volume records are not loaded yet")
-		} else if n := p.nodes[address]; n != nil {
-			err = check(n)
+		} else {
+			err = check()
 		}
 	})
 	return err
 }
 
-// CheckDecommission returns why the other live nodes cannot take over the members of the storage node
-// at address, or nil. The planner moves the members of every node in the state DECOMMISSIONING whatever
-// this returns, and never below full redundancy.
-func (p *Planner) CheckDecommission(address string) error {
-	return p.checkNode(address, func(n *node) error {
-		remaining := filterNodes(p.nodeList, func(other *node) bool {
-			return other != n && other.isInService() && slices.ContainsFunc(other.disks, (*disk).isReachable)
-		})
-		requiredCount, requiredBytes, availableBytes := baseCopyCount, int64(0), int64(0)
-		for _, d := range n.disks {
-			for _, v := range d.volumes {
-				requiredCount = max(requiredCount, len(v.disks))
-			}
+// checkNode runs check on the storage node at address. A node that the planner does not know passes.
+func (p *Planner) checkNode(address string, check func(*node) error) error {
+	return p.checkCluster(func() error {
+		if n := p.nodes[address]; n != nil {
+			return check(n)
 		}
-		if len(remaining) < requiredCount {
-			return object.NewError(object.Conflict, "the volumes of %s need %d storage nodes, and %d would remain; dead nodes do not count",
-				address, requiredCount, len(remaining))
-		}
-		// Dead nodes and other decommissions compete for the same space.
-		for _, other := range p.nodeList {
-			isRemaining := slices.Contains(remaining, other)
-			for _, d := range other.disks {
-				if isRemaining && d.isReachable() && !d.isDraining {
-					availableBytes += d.getUsableBytes()
-				} else if len(d.volumes) > 0 {
-					requiredBytes += d.report.GetStoredBytes() + d.report.GetArchiveBytes()
-				}
-			}
-		}
-		if availableBytes < requiredBytes {
-			return object.NewError(object.Conflict,
-				"%d bytes would have to move, and the live storage nodes other than %s have space for %d",
-				requiredBytes, address, availableBytes)
-		}
-		return p.checkRemainingPlacement(n, remaining)
+		return nil
 	})
 }
 
-// checkRemainingPlacement returns an error unless every volume of leaving fits on remaining. If leaving is live
-// and enough domains remain, a volume that can survive the loss of a domain must still be able to.
-func (s *state) checkRemainingPlacement(leaving *node, remaining []*node) error {
-	spaciousCounts := countByDomain(remaining, (*node).hasSpace)
-	declaredCounts := countByDomain(s.nodeList, func(n *node) bool { return n != leaving && n.isInService() && n.hasDeclaredDomain() })
-	isProtected := leaving.condition == conditionOnline && len(declaredCounts) >= failuredomain.MinProtectedCount
-	for _, d := range leaving.disks {
-		for _, v := range d.volumes {
-			counts := addHolders(spaciousCounts, v, func(held *disk) bool {
-				return held != d && held.isReachable() && !held.node.hasSpace()
-			})
-			if !counts.CanPlace(len(v.disks), noDomainLimit) {
-				return object.NewError(object.Conflict,
-					"no live storage node with free space can take over volume %d from %s", v.id, leaving.address)
-			}
-			if isProtected && s.canSpread(v) && !counts.CanPlace(len(v.disks), v.getDomainLimit()) {
-				return object.NewError(object.Conflict,
-					"without %s, volume %d would not survive the loss of a failure domain; add a storage node to domain %q first",
-					leaving.address, v.id, leaving.failureDomain)
-			}
-		}
+// checkEachDisk takes the mutex for one of disks at a time, and stops at the first error.
+func (p *Planner) checkEachDisk(disks []*disk, check func(*disk) error) (err error) {
+	for index := 0; index < len(disks) && err == nil; index++ {
+		p.runLocked(func() { err = check(disks[index]) })
 	}
-	return nil
+	return err
 }
 
 // hasLostAllDisks reports whether the node of each current and former member of v runs without its disk.
@@ -180,4 +128,24 @@ func (s *state) describeLostVolume() string {
 		return ""
 	}
 	return fmt.Sprintf("volume %d has lost all of its disks; rangestore verify names the affected versions", first.id)
+}
+
+// maxExampleCount bounds the search for the volume that a status names.
+const maxExampleCount = 4096
+
+// findFirstVolume returns the key with the lowest ID among the first maxExampleCount that isSelected accepts, or nil.
+func findFirstVolume[Value any](volumes map[*volume]Value, isSelected func(*volume) bool) (first *volume) {
+	selectedCount := 0
+	for v := range volumes {
+		if !isSelected(v) {
+			continue
+		}
+		if first == nil || v.id < first.id {
+			first = v
+		}
+		if selectedCount++; selectedCount == maxExampleCount {
+			break
+		}
+	}
+	return first
 }

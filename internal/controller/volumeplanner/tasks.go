@@ -106,6 +106,9 @@ func (s *scheduler) makeRepairRequest(v *volume, next action) *pb.RepairMemberRe
 	for slot := range v.assessState().Usable.ListSlots() {
 		request.CompleteBootIds[slot] = v.disks[slot].bootID
 	}
+	if next.priority >= priorityLowestRepair {
+		request.SpareCount = new(uint32(priorityHighestRepair - next.priority))
+	}
 	if failed := s.failedScans[v]; failed != nil && next.kind == actionHeal {
 		request.VerifiedDigest = failed.verifiedDigests[next.slot]
 	}
@@ -114,32 +117,45 @@ func (s *scheduler) makeRepairRequest(v *volume, next action) *pb.RepairMemberRe
 
 func (s *scheduler) startRepair(v *volume, next action) {
 	v.isBusy = true
-	s.runningRepairCount++
+	optionalCount := convertBool(next.isWidening || next.isBalancing)
+	s.runningRepairCount, s.optionalRepairCount = s.runningRepairCount+1, s.optionalRepairCount+optionalCount
 	target, term := next.target, s.term
 	target.repairCount++
 	task := &repairTask{action: next, request: s.makeRepairRequest(v, next), disks: slices.Clone(v.disks)}
 	task.disks[next.slot] = target
 	task.bootIDs, task.absent = getBootIDs(task.disks), ^v.getSlotsIn(conditionOnline)
 	load := copyTaskLoad
+	target.rebuildCount += convertBool(next.kind == actionReplace)
 	if next.kind == actionHeal {
 		load = checkTaskLoad
 		// The disk's comparison must not be recorded while the member may be partial.
 		v.changeMembers(func() { v.getEvidence().BeginRepair(next.slot) })
 	}
-	s.startNodeTask(target.node, next.priority, load, func(ctx context.Context) func() {
+	// The worker may keep the task waiting for hours at its present priority.
+	running := &preemptibleTask{preemptingPriority: max(priorityUrgentRepair, next.priority+1)}
+	s.preemptibleTasks[v] = running
+	running.cancel = s.startNodeTask(target.node, next.priority, load, func(ctx context.Context) func() {
 		result, err := s.storage.RepairMember(ctx, target.node.address, task.request)
 		reloaded := s.reloadAfterError(term, v.id, err)
 		return func() {
-			s.runningRepairCount--
+			s.runningRepairCount, s.optionalRepairCount = s.runningRepairCount-1, s.optionalRepairCount-optionalCount
 			target.repairCount--
-			s.finishMove(v)
+			delete(s.preemptibleTasks, v)
+			delete(s.moves, v)
+			if next.kind == actionReplace {
+				target.rebuildCount--
+				s.awaitSizeReport(target)
+			}
 			// The task may have withdrawn the comparison, without which the next planner knows no complete member on the disk.
 			target.withdrawComparison()
 			s.finishTask(v, result.GetVolume(), reloaded)
-			if err != nil {
-				s.handleRepairError(v, next, err)
-			} else {
+			switch {
+			case err == nil:
 				s.finishRepair(v, task, result)
+			case running.isPreempted:
+				s.resumeRepair(v, next)
+			default:
+				s.handleRepairError(v, next, err)
 			}
 			if s.evaluateVolume(v); next.isWidening {
 				s.finishWidening(target)
@@ -177,6 +193,21 @@ func (s *scheduler) finishRepair(v *volume, task *repairTask, result *pb.VolumeT
 	v.missing &^= 1 << task.slot
 	v.repairFailedSlots &^= 1 << task.slot
 	v.memberSize, v.partialTarget, v.repairedAt, v.checkedDigest = result.MemberSize, nil, s.now, 0
+}
+
+// resumeRepair continues a preempted replacement on its partial member, if the volume now needs that slot urgently.
+func (s *scheduler) resumeRepair(v *volume, preempted action) {
+	if preempted.kind != actionReplace {
+		return
+	}
+	s.addStaleMember(preempted.target, v.id)
+	for _, repair := range s.listRepairs(v) {
+		if repair.kind == actionReplace && repair.slot == preempted.slot && repair.priority > preempted.priority && repair.target == nil {
+			v.partialTarget = preempted.target
+			s.dispatchAction(v, repair)
+			return
+		}
+	}
 }
 
 func (s *scheduler) handleRepairError(v *volume, failed action, err error) {
@@ -217,13 +248,12 @@ func (s *scheduler) startSweep(v *volume, executor *node) {
 	v.isBusy = true
 	request := &pb.SweepVolumeRequest{VolumeId: v.id, OfflineSlots: uint64(v.getOfflineSlots()),
 		CheckedDigest: v.checkedDigest, QuarantinedBytes: v.quarantinedBytes, RecordsLargeCopies: true}
-	s.startNodeTask(executor, prioritySweep, copyTaskLoad, func(ctx context.Context) func() {
-		ctx, cancel := context.WithCancel(ctx)
-		defer cancel()
-		s.runLocked(func() { s.sweepCancels[v] = cancel })
+	running := &preemptibleTask{preemptingPriority: priorityLowestRepair}
+	s.preemptibleTasks[v] = running
+	running.cancel = s.startNodeTask(executor, prioritySweep, copyTaskLoad, func(ctx context.Context) func() {
 		result, err := s.storage.SweepVolume(ctx, executor.address, request)
 		return func() {
-			delete(s.sweepCancels, v)
+			delete(s.preemptibleTasks, v)
 			s.finishTask(v, result.GetVolume())
 			if err != nil {
 				s.logger.Debug("volume sweep failed", "volume_id", v.id, "error", err)

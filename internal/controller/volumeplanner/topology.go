@@ -44,6 +44,7 @@ type topology struct {
 	topologyChangedAt time.Duration
 	// scarceUntil is scarcityTime after a disk last became full.
 	scarceUntil time.Duration
+	space       clusterSpace
 }
 
 type node struct {
@@ -112,6 +113,10 @@ type disk struct {
 	isDraining bool
 	// repairCount counts the running tasks that may put the disk into a record.
 	repairCount int
+	// rebuildCount counts those of them that write a whole member.
+	rebuildCount int
+	// sizeReportedAt is when the reports include the last member that the disk has loaded, gained or dropped.
+	sizeReportedAt time.Duration
 	// suspendedUntil excludes the disk from placement after it failed a request.
 	suspendedUntil time.Duration
 	// wasFilled keeps the disk full until refusedUntil, and until it has resumeAvailablePercent.
@@ -220,6 +225,7 @@ func (s *state) observeNodes(statuses []*pb.NodeStatus) (changes []diskChange) {
 }
 
 func (s *state) computePlacementInputs() {
+	s.sumClusterSpace()
 	s.computeWeights()
 	s.observeDomains()
 	previousCount := s.redundancy.copyCount

@@ -87,12 +87,7 @@ func (s *scheduler) suspendRereads(v *volume) {
 
 // describeSkippedChunks returns the cause for the first volume with skipped chunks, or "".
 func (s *scheduler) describeSkippedChunks() string {
-	var first *volume
-	for v := range s.skippedChunks {
-		if v.isDegraded && (first == nil || v.id < first.id) {
-			first = v
-		}
-	}
+	first := findFirstVolume(s.skippedChunks, func(v *volume) bool { return v.isDegraded })
 	if first == nil {
 		return ""
 	}

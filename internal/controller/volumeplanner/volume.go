@@ -17,6 +17,9 @@ type volume struct {
 	disks             []*disk
 	dataCount         uint8
 	isSealed, isSwept bool
+	// wasSwept means that a record of this term had isSwept. hasNoOrphans means that a scan of the current record has then found
+	// only referenced chunks, which is all that another sweep could show.
+	wasSwept, hasNoOrphans bool
 
 	// formers are the disks of pb.Volume.FormerMembers.
 	formers                              []*disk
@@ -204,6 +207,7 @@ func (s *state) updateVolume(record *pb.Volume) (_ *volume, isChanged bool) {
 		s.setQuarantinedBytes(v, record.QuarantinedBytes)
 	}
 	v.generation, v.isSealed, v.isSwept = record.Generation, record.IsSealed, record.IsSwept
+	v.wasSwept, v.hasNoOrphans = v.wasSwept || v.isSwept, false
 	v.hasTrackingFlag = record.TracksFormerMembers
 	s.adoptFormerMembers(v, record)
 	if len(record.Members) == 0 && len(v.disks) > 0 {
