@@ -35,6 +35,8 @@ type round struct {
 	bucketID uint64
 	// spans cover the bucket. Each was one range when it was cached.
 	spans []keys.Span
+	// number is the round that the collector has opened.
+	number uint64
 
 	// mutex guards the remaining fields while the outboxes are read.
 	mutex                 sync.Mutex
@@ -67,11 +69,11 @@ func (r *round) runRound(ctx context.Context) error {
 	if err := r.updateControl(ctx, &pb.FeedCommand{Operation: &pb.FeedCommand_OpenRound{OpenRound: true}}); err != nil {
 		return err
 	}
+	r.number = r.control.Round
 	if err := r.trimOutboxes(ctx); err != nil {
 		return err
 	}
-	number := r.control.Round
-	if err := r.visitSpans(ctx, func(ctx context.Context, span keys.Span) error { return r.readOutboxes(ctx, span, number) }); err != nil {
+	if err := r.visitSpans(ctx, r.readOutboxes); err != nil {
 		return err
 	}
 	if r.isTruncated || r.hasUnorderedChange {
@@ -79,7 +81,7 @@ func (r *round) runRound(ctx context.Context) error {
 	}
 	// Commit times are rounded down to milliseconds.
 	resolvedTime := time.UnixMicro(stamp.EarliestWallUs).Truncate(time.Millisecond).Add(-time.Millisecond)
-	return r.appendSegment(ctx, &pb.FeedCut{Round: number, ResolvedTimeUs: resolvedTime.UnixMicro()})
+	return r.appendSegment(ctx, &pb.FeedCut{Round: r.number, ResolvedTimeUs: resolvedTime.UnixMicro()})
 }
 
 func (r *round) visitSpans(ctx context.Context, visit func(context.Context, keys.Span) error) error {
@@ -115,8 +117,8 @@ func (r *round) listUntrimmedRecords(ctx context.Context) (records []*pb.OutboxI
 		if err != nil {
 			return nil, err
 		}
-		if position = page.NextPosition; position == nil || page.Round != r.control.Round {
-			return nil, object.NewError(object.Conflict, "round %d has been opened after round %d", page.Round, r.control.Round)
+		if position = page.NextPosition; position == nil || page.Round != r.number {
+			return nil, object.NewError(object.Conflict, "round %d has been opened after round %d", page.Round, r.number)
 		}
 		for _, change := range page.Changes {
 			records = append(records, &pb.OutboxID{ObjectKey: change.Key, Sequence: change.Sequence})
@@ -150,9 +152,9 @@ func (r *round) trimOutboxes(ctx context.Context) error {
 }
 
 // readOutboxes continues at the end that each range has actually read, so it skips no key during splits.
-func (r *round) readOutboxes(ctx context.Context, span keys.Span, number uint64) error {
+func (r *round) readOutboxes(ctx context.Context, span keys.Span) error {
 	for page := (&pb.FeedResult{NextKey: span.Start}); span.Contains(page.NextKey) && r.hasCapacity(); {
-		request := &pb.ReadOutbox{EndKey: span.End, Round: number, StartSuffix: page.NextSuffix}
+		request := &pb.ReadOutbox{EndKey: span.End, Round: r.number, StartSuffix: page.NextSuffix}
 		var err error
 		if page, err = r.client.RunQuery(ctx, page.NextKey, &pb.FeedQuery{Operation: &pb.FeedQuery_ReadOutbox{ReadOutbox: request}}); err != nil {
 			return err
@@ -192,7 +194,7 @@ func (r *round) appendSegment(ctx context.Context, cut *pb.FeedCut) error {
 		return r.appendErr
 	}
 	request := &pb.AppendSegment{
-		Round: r.control.Round, Number: r.control.NextNumber, Limits: object.GetFeedLimits(r.Cluster.GetSettings()),
+		Round: r.number, Number: r.control.NextNumber, Limits: object.GetFeedLimits(r.Cluster.GetSettings()),
 		Segment: &pb.FeedSegment{Changes: r.pending, Cut: cut},
 	}
 	r.appendErr = r.updateControl(ctx, &pb.FeedCommand{Operation: &pb.FeedCommand_AppendSegment{AppendSegment: request}})
