@@ -3,6 +3,7 @@ package archivestore
 import (
 	"context"
 	"errors"
+	"iter"
 	"strings"
 
 	"github.com/rangestore/rangestore/internal/object"
@@ -61,6 +62,14 @@ type Listing struct {
 	IsComplete bool
 }
 
+// Scan is a Listing whose blobs need not fit into memory.
+type Scan struct {
+	// Blobs yields the same sequence every time, or ends with an error.
+	Blobs      iter.Seq2[ListedBlob, error]
+	Failures   []string
+	IsComplete bool
+}
+
 // Reader needs no metadata tier. It is safe for concurrent use.
 type Reader interface {
 	ListBlobs(ctx context.Context) (Listing, error)
@@ -71,6 +80,7 @@ type Reader interface {
 // Store is safe for concurrent use.
 type Store interface {
 	Reader
+	ScanBlobs(ctx context.Context) (Scan, error)
 	// WriteBlob returns once every member of a volume has synced its shard. It does not retain data. After an error the blob may exist.
 	WriteBlob(ctx context.Context, name string, data []byte) (Blob, error)
 	// DeleteBlobs deletes what it can reach, and returns nil if every member has acknowledged. Absent blobs are no error.

@@ -29,6 +29,8 @@ type Options struct {
 	GetKey func() *clusterkey.Key
 	// ListAddresses returns those of all storage nodes that are not decommissioned.
 	ListAddresses func() []string
+	// SpillDirectory gets unlinked files with the listings of large volumes. If it is "", they stay in memory.
+	SpillDirectory string
 }
 
 // Client is the Store of a running cluster.
@@ -45,6 +47,7 @@ func NewClient(options Options) *Client {
 	c := &Client{options: options.Volumes, Volumes: volume.NewClient(options.Volumes),
 		DiskReader: NewReader(ReaderOptions{Client: options.Volumes.Client, Logger: options.Volumes.Logger})}
 	c.getKey, c.listAddresses, c.listRecordedMembers = options.GetKey, options.ListAddresses, c.readRecordedMembers
+	c.spillDirectory = options.SpillDirectory
 	return c
 }
 

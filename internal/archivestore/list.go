@@ -1,90 +1,112 @@
 package archivestore
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
-	"github.com/rangestore/rangestore/internal/object"
-	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
-	"github.com/rangestore/rangestore/internal/slotset"
 	"github.com/rangestore/rangestore/internal/systemstate"
 )
 
-const listPageSize = 4096
+// maxListedShardCount bounds the shards per member of the volumes that a listing reads at once. A larger volume is read alone.
+const maxListedShardCount = 1 << 17
 
-// inventoryCache holds the shards of undamaged members of one volume. Equal keys mean equal inventories, so a listing usually reads
-// one member of each volume that has changed.
-type inventoryCache map[inventoryKey][]*pb.ShardInfo
-
-type inventoryKey struct{ digest, shardCount uint64 }
-
-// listingPass is the state of one ListBlobs call.
+// listingPass is the state of one ScanBlobs call.
 type listingPass struct {
 	*DiskReader
-	mutex   sync.Mutex
-	listing Listing
+	shardBudget *semaphore.Weighted
+	mutex       sync.Mutex
+	failures    []string
 	// failedNodes holds the addresses of the nodes that may have members that were not listed.
 	failedNodes map[string]bool
 	// stalledDisks holds the IDs of the disks on which a request has timed out.
 	stalledDisks sync.Map
 }
 
-// ListBlobs implements Reader. It asks every storage node.
+// ListBlobs implements Reader.
 func (r *DiskReader) ListBlobs(ctx context.Context) (Listing, error) {
-	locations, err := r.locateMembers(ctx)
+	scan, err := r.ScanBlobs(ctx)
 	if err != nil {
 		return Listing{}, err
 	}
-	pass := &listingPass{DiskReader: r, failedNodes: map[string]bool{}}
+	listing := Listing{Failures: scan.Failures, IsComplete: scan.IsComplete}
+	for blob, err := range scan.Blobs {
+		if err != nil {
+			return Listing{}, err
+		}
+		listing.Blobs = append(listing.Blobs, blob)
+	}
+	return listing, nil
+}
+
+// ScanBlobs implements Store. It asks every storage node.
+func (r *DiskReader) ScanBlobs(ctx context.Context) (Scan, error) {
+	locations, err := r.locateMembers(ctx)
+	if err != nil {
+		return Scan{}, err
+	}
+	pass := &listingPass{DiskReader: r, shardBudget: semaphore.NewWeighted(maxListedShardCount), failedNodes: map[string]bool{}}
 	erasedCount, toleratedCount := pass.recordNodeFailures(locations.Discovery), math.MaxInt
 	if len(locations.members) == 0 {
 		toleratedCount = systemstate.MinParityCount
 	}
 	var group errgroup.Group
 	group.SetLimit(maxVolumeConcurrency)
-	for volumeID, members := range locations.members {
+	volumeIDs := slices.Collect(maps.Keys(locations.members))
+	runs := make([]*sortedRun, len(volumeIDs))
+	for index, volumeID := range volumeIDs {
 		toleratedCount = min(toleratedCount, int(getCode(volumeID).ParityCount))
-		group.Go(func() error { pass.listVolume(ctx, volumeID, members); return context.Cause(ctx) })
+		group.Go(func() (err error) {
+			runs[index], err = pass.listVolume(ctx, volumeID, locations.members[volumeID])
+			return cmp.Or(context.Cause(ctx), err)
+		})
 	}
 	if err := group.Wait(); err != nil {
-		return Listing{}, err
+		return Scan{}, err
 	}
-	for volumeID := range r.inventories.Range {
+	for volumeID := range r.runs.Range {
 		if locations.members[volumeID.(uint64)] == nil {
-			r.inventories.Delete(volumeID)
+			r.runs.Delete(volumeID)
 		}
 	}
 	// A volume that opened during an outage has as few as 2 members, unless a majority of the nodes was reachable.
 	failedCount, nodeCount := len(pass.failedNodes), len(locations.Nodes)+len(locations.Unreachable)
-	listing := pass.listing
-	listing.IsComplete = failedCount+erasedCount <= toleratedCount && (failedCount < 2 || 2*failedCount < nodeCount)
-	for index, blob := range listing.Blobs {
-		if blob.State == Partial && !listing.IsComplete || blob.State == Lost && failedCount > 0 {
-			listing.Blobs[index].State = Unavailable
+	isComplete := failedCount+erasedCount <= toleratedCount && (failedCount < 2 || 2*failedCount < nodeCount)
+	slices.Sort(pass.failures)
+	return Scan{Failures: pass.failures, IsComplete: isComplete, Blobs: func(yield func(ListedBlob, error) bool) {
+		for blob, err := range mergeRuns(runs) {
+			if err != nil {
+				r.runs.Clear()
+			} else if blob.State == Partial && !isComplete || blob.State == Lost && failedCount > 0 {
+				blob.State = Unavailable
+			}
+			if !yield(blob, err) {
+				return
+			}
 		}
-	}
-	slices.SortFunc(listing.Blobs, func(a, b ListedBlob) int {
-		return cmp.Or(cmp.Compare(a.Name, b.Name), bytes.Compare(a.Address.WriteId, b.Address.WriteId),
-			cmp.Compare(a.Address.VolumeId, b.Address.VolumeId))
-	})
-	slices.Sort(listing.Failures)
-	return listing, nil
+	}}, nil
 }
 
+func (p *listingPass) addFailure(description string) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.failures = append(p.failures, description)
+}
+
+// recordFailure is addFailure for a node that may have members that were not listed.
 func (p *listingPass) recordFailure(address string, cause error) {
+	p.addFailure(fmt.Sprintf("storage node %s: %v", address, cause))
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.failedNodes[address] = true
-	p.listing.Failures = append(p.listing.Failures, fmt.Sprintf("storage node %s: %v", address, cause))
 }
 
 func (p *listingPass) recordNodeFailures(discovery *Discovery) (erasedCount int) {
@@ -99,138 +121,10 @@ func (p *listingPass) recordNodeFailures(discovery *Discovery) (erasedCount int)
 		}
 		if node.ClusterId == 0 && !p.failedNodes[node.Address] {
 			erasedCount++
-			p.listing.Failures = append(p.listing.Failures, fmt.Sprintf("storage node %s: its disks are empty", node.Address))
+			p.addFailure(fmt.Sprintf("storage node %s: its disks are empty", node.Address))
 		}
 	}
 	return erasedCount
-}
-
-// blobShards is what the members of a volume have of one blob.
-type blobShards struct {
-	header      *pb.ShardHeader
-	intactSlots slotset.Set
-	// undamagedHolderCount counts the members that have the blob and have lost no records.
-	undamagedHolderCount int
-}
-
-func (p *listingPass) listVolume(ctx context.Context, volumeID uint64, members []member) {
-	stored, _ := p.inventories.Load(volumeID)
-	previous, _ := stored.(inventoryCache)
-	current, blobs := inventoryCache{}, map[string]*blobShards{}
-	var listedSlots slotset.Set
-	undamagedCount := 0
-	for _, source := range members {
-		shards, isDamaged, err := p.listMember(ctx, source, previous, current)
-		if err != nil {
-			if !errors.Is(err, object.NoSuchMember) {
-				p.recordFailure(source.address, fmt.Errorf("volume %d: %w", volumeID, err))
-			}
-			continue
-		}
-		if listedSlots |= 1 << source.slot; !isDamaged {
-			undamagedCount++
-		}
-		addShards(blobs, shards, source.slot, isDamaged)
-	}
-	p.inventories.Store(volumeID, current)
-	memberCount, dataCount := p.countMembers(ctx, volumeID, listedSlots), int(getCode(volumeID).DataCount)
-
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	for writeID, blob := range blobs {
-		if blob.header.BlobName == "" {
-			p.listing.Failures = append(p.listing.Failures, fmt.Sprintf("volume %d: the name of blob %x is unreadable", volumeID, writeID))
-			continue
-		}
-		listed := ListedBlob{State: Lost, IsFullyStored: blob.intactSlots.GetCount() >= memberCount, Blob: Blob{
-			Name: blob.header.BlobName, Size: int(blob.header.ChunkSize) - cipherOverhead,
-			Address: &pb.BlobAddress{VolumeId: volumeID, WriteId: []byte(writeID)},
-		}}
-		if blob.intactSlots.GetCount() >= dataCount {
-			listed.State = Readable
-		} else if blob.undamagedHolderCount < undamagedCount {
-			listed.State = Partial
-		}
-		p.listing.Blobs = append(p.listing.Blobs, listed)
-	}
-}
-
-func addShards(blobs map[string]*blobShards, shards []*pb.ShardInfo, slot int, isMemberDamaged bool) {
-	for _, shard := range shards {
-		writeID := string(shard.Header.GetChunk().GetWriteId())
-		blob := blobs[writeID]
-		if blob == nil {
-			blob = &blobShards{}
-			blobs[writeID] = blob
-		}
-		if blob.header.GetBlobName() == "" {
-			blob.header = shard.Header
-		}
-		if !shard.IsDamaged {
-			blob.intactSlots |= 1 << slot
-		}
-		if !isMemberDamaged {
-			blob.undamagedHolderCount++
-		}
-	}
-}
-
-// countMembers returns the number of slots, less those that the record shows to be vacant.
-func (p *listingPass) countMembers(ctx context.Context, volumeID uint64, listedSlots slotset.Set) int {
-	code := getCode(volumeID)
-	slotCount := int(code.DataCount + code.ParityCount)
-	if listedSlots.GetCount() < slotCount && p.listRecordedMembers != nil {
-		if members, _ := p.listRecordedMembers(ctx, volumeID); len(members) > 0 {
-			return len(members)
-		}
-	}
-	return slotCount
-}
-
-// listMember takes the inventory from one of the caches if it can, and adds it to current.
-func (p *listingPass) listMember(
-	ctx context.Context, source member, previous, current inventoryCache,
-) (_ []*pb.ShardInfo, isDamaged bool, err error) {
-	if _, isStalled := p.stalledDisks.Load(source.diskID); isStalled {
-		return nil, false, context.DeadlineExceeded
-	}
-	defer func() {
-		if errors.Is(err, context.DeadlineExceeded) {
-			p.stalledDisks.Store(source.diskID, true)
-		}
-	}()
-	info, err := callMember(ctx, p.client, source, rpc.GetMember, source.getID())
-	if err != nil {
-		return nil, false, err
-	}
-	key := inventoryKey{info.InventoryDigest, info.ShardCount}
-	for _, cache := range []inventoryCache{current, previous} {
-		if shards, isCached := cache[key]; isCached && !info.IsDamaged {
-			current[key] = shards
-			return shards, false, nil
-		}
-	}
-	shards, err := p.listShards(ctx, source)
-	if err != nil {
-		return nil, false, err
-	}
-	latest, err := callMember(ctx, p.client, source, rpc.GetMember, source.getID())
-	if latest.EqualVT(info) && !info.IsDamaged && uint64(len(shards)) == info.ShardCount {
-		current[key] = shards
-	}
-	return shards, latest.GetIsDamaged(), err
-}
-
-func (p *listingPass) listShards(ctx context.Context, source member) (shards []*pb.ShardInfo, err error) {
-	for request := (&pb.ListShardsRequest{Member: source.getID(), Limit: listPageSize}); ; {
-		page, err := callMember(ctx, p.client, source, rpc.ListShards, request)
-		if shards = append(shards, page.GetShards()...); !page.GetHasMore() {
-			return shards, err
-		}
-		if len(shards) > 0 {
-			request.After = &pb.ChunkID{WriteId: shards[len(shards)-1].Header.GetChunk().GetWriteId()}
-		}
-	}
 }
 
 func callMember[Request, Response rpc.Message](

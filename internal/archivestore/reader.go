@@ -46,8 +46,9 @@ type DiskReader struct {
 	// discoveryCount counts the discoveries that have begun.
 	discoveryCount atomic.Int64
 	locations      atomic.Pointer[memberLocations]
-	// inventories holds, by volume ID, the inventoryCache of the last listing.
-	inventories sync.Map
+	// runs holds a *cachedRun by volume ID. So a listing that has timed out is continued by the next.
+	runs           sync.Map
+	spillDirectory string
 	// slowDisks holds, by disk ID, the time at which a read was last found unanswered.
 	slowDisks sync.Map
 }

@@ -2,9 +2,9 @@ package node
 
 import "github.com/rangestore/rangestore/internal/archivestore"
 
-func (n *Node) startBlobClient() {
+func (n *Node) startBlobClient(spillDirectory string) {
 	n.blobs = archivestore.NewClient(archivestore.Options{Volumes: n.makeVolumeOptions(), GetKey: n.clusterKey.Load,
-		ListAddresses: n.listStorageAddresses})
+		ListAddresses: n.listStorageAddresses, SpillDirectory: spillDirectory})
 	n.closeOnStop(n.blobs.Close)
 	n.slowNodes.AddListener(n.blobs.Volumes.SetExclusions)
 }

@@ -92,7 +92,7 @@ func (n *Node) startMetadata(options MetadataOptions) error {
 	store, logger := m.store, n.options.Logger
 	n.joinAsMetadataNode(m)
 	n.startTimeSource(&m.stamper)
-	n.startBlobClient()
+	n.startBlobClient(options.Directory)
 	m.archiver = archive.NewWriter(archive.Options{Store: store, Blobs: n.blobs, Cluster: n.member,
 		Requests: m.archiveRequests, Logger: logger,
 		SendAudit: n.sendArchiveAudit})

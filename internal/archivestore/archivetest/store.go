@@ -130,6 +130,24 @@ func (s *Store) ListBlobs(ctx context.Context) (archivestore.Listing, error) {
 	return listing, nil
 }
 
+// ScanBlobs implements archivestore.Store.
+func (s *Store) ScanBlobs(ctx context.Context) (archivestore.Scan, error) {
+	listing, err := s.ListBlobs(ctx)
+	return MakeScan(listing), err
+}
+
+// MakeScan returns a scan of listing.
+func MakeScan(listing archivestore.Listing) archivestore.Scan {
+	return archivestore.Scan{Failures: listing.Failures, IsComplete: listing.IsComplete,
+		Blobs: func(yield func(archivestore.ListedBlob, error) bool) {
+			for _, blob := range listing.Blobs {
+				if !yield(blob, nil) {
+					return
+				}
+			}
+		}}
+}
+
 // ReadBlob implements archivestore.Reader.
 func (s *Store) ReadBlob(ctx context.Context, blob archivestore.Blob) ([]byte, error) {
 	if err := s.runHook(ctx, BeforeRead, blob.Name); err != nil {

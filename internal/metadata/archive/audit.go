@@ -52,16 +52,16 @@ func (w *Writer) takePendingAudits() (audits []pendingAudit, leadsSystemRange bo
 	return audits, w.leadsSystemRange()
 }
 
-// answerAudits follows collectBlobs, which reads the tails.
-func (c *collector) answerAudits(audits []pendingAudit, blobs catalog, isComplete bool) {
-	tailSegments, hasUnreadTail := c.groupTailSegments(blobs)
-	readable := blobs.findRestorableProgress(isReadable, tailSegments)
+// answerAudits follows readManifestsAndTails.
+func (c *collection) answerAudits(audits []pendingAudit) {
+	tailSegments, hasUnreadTail := c.groupTailSegments()
+	readable := c.readable.findRestorableProgress(tailSegments)
 	auditRange := func(audited *pb.AuditedRange) pb.ArchiveAuditResult {
 		checkpoint := ConvertPosition(audited.Checkpoint)
 		end, isRestorable := findRestorableEnd(readable, checkpoint)
 		if !isRestorable {
 			// In a complete listing, the absent nodes alone cannot make a blob unreadable.
-			if !isComplete || hasUnreadTail {
+			if !c.scan.IsComplete || hasUnreadTail {
 				return pb.ArchiveAuditResult_ARCHIVE_AUDIT_RESULT_UNAVAILABLE
 			}
 			return pb.ArchiveAuditResult_ARCHIVE_AUDIT_RESULT_LOST
@@ -94,10 +94,10 @@ func findRestorableEnd(highest map[Position]uint64, checkpoint Position) (end Po
 }
 
 // groupTailSegments returns the segments of the readable tails, in the order of their start progress.
-func (c *collector) groupTailSegments(blobs catalog) (groups map[chainID][]Name, hasUnreadTail bool) {
+func (c *collection) groupTailSegments() (groups map[chainID][]Name, hasUnreadTail bool) {
 	groups = map[chainID][]Name{}
 	for name, summary := range c.summaries {
-		if name.Kind == KindTail && blobs.hasBlob(name, isReadable) {
+		if name.Kind == KindTail && c.blobs.hasBlob(name, isReadable) {
 			hasUnreadTail = hasUnreadTail || !summary.isRead
 			for _, segment := range summary.segments {
 				groups[segment.name.getChainID()] = append(groups[segment.name.getChainID()], segment.name)

@@ -19,9 +19,12 @@ const (
 	firstBaseRate = 128 << 20
 	renewalRate   = 32 << 20
 	// A range renews its base when the logs are as large. Replay is slower than loading, so after idleRenewalDelay without a step
-	// it does so when they are idleRenewalDivisor times smaller.
-	idleRenewalDelay   = time.Minute
-	idleRenewalDivisor = 8
+	// it does so when they are idleRenewalDivisor times smaller. After dormantRenewalDelay, dormantRenewalDivisor leaves fewer logs
+	// than pieces. A base for any log would rewrite the whole archive after each reference scan, which is a step of every range.
+	idleRenewalDelay      = time.Minute
+	idleRenewalDivisor    = 8
+	dormantRenewalDelay   = time.Hour
+	dormantRenewalDivisor = 128
 )
 
 // makeFirstBaseJob serves the ranges that are not restorable, smallest first.
@@ -35,7 +38,9 @@ func (w *Writer) makeFirstBaseJob() *job {
 func (w *Writer) makeRenewalJob() *job {
 	return w.makeBaseJob(1, renewalRate, func(r *trackedRange) bool {
 		threshold := r.checkpoint.BaseSize
-		if time.Since(r.changedAt) >= idleRenewalDelay {
+		if idleTime := time.Since(r.changedAt); idleTime >= dormantRenewalDelay {
+			threshold /= dormantRenewalDivisor
+		} else if idleTime >= idleRenewalDelay {
 			threshold /= idleRenewalDivisor
 		}
 		return r.checkpoint.IsRestorable && time.Since(r.renewedAt) >= w.limits.minRenewalInterval &&

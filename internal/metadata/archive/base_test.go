@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/time/rate"
@@ -50,5 +51,18 @@ func TestBaseIsWrittenInBoundedPieces(t *testing.T) {
 			require.NoError(t, err)
 		}
 		require.Equal(t, source.records, records)
+	}
+}
+
+func TestLongerIdleRangeRenewsItsBaseForFewerLogs(t *testing.T) {
+	t.Parallel()
+	const baseSize = 256 << 20
+	for idleTime, minLogSize := range map[time.Duration]int64{0: baseSize, time.Minute: 32 << 20, time.Hour: 2 << 20, 1000 * time.Hour: 2 << 20} {
+		for _, logSize := range []int64{minLogSize - 1, minLogSize} {
+			w := NewWriter(Options{})
+			w.ranges[1] = &trackedRange{changedAt: time.Now().Add(-idleTime),
+				checkpoint: &pb.ArchiveCheckpoint{IsRestorable: true, BaseSize: baseSize, LogSize: logSize}}
+			require.Equal(t, logSize == minLogSize, w.makeRenewalJob().selectRange() != nil, "idle for %v with %d bytes of logs", idleTime, logSize)
+		}
 	}
 }

@@ -355,3 +355,14 @@ func (c *testCluster) verifyLag(lag time.Duration) *restoredArchive {
 	}
 	return restored
 }
+
+// groupNames returns the names of kind that hasBlob accepts.
+func (c catalog) groupNames(kind Kind, filter blobFilter) map[chainID][]Name {
+	groups := map[chainID][]Name{}
+	for name := range c {
+		if name.Kind == kind && c.hasBlob(name, filter) {
+			groups[name.getChainID()] = append(groups[name.getChainID()], name)
+		}
+	}
+	return groups
+}

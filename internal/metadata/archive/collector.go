@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -12,202 +11,201 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/rangestore/rangestore/internal/archivestore"
-	"github.com/rangestore/rangestore/internal/keys"
-	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/witness"
 )
 
 const (
 	collectorConcurrency = 8
 	// orphanAge is how long unreadable tails, and pieces without a manifest, are kept. It far exceeds writeTimeout and maxLogAge.
-	orphanAge = 15 * time.Minute
+	orphanAge         = 15 * time.Minute
+	deletionBatchSize = 4096
 )
 
-// collector deletes the superseded blobs of all ranges, and merges small logs. It reads each blob at most once to decide.
+// collector deletes the superseded blobs of all ranges, and merges small logs. A pass streams the scan twice: for the overview, and
+// then to compare the logs of each chain and the pieces of each base with it.
 type collector struct {
 	*Writer
+	// summaries has the manifests, the tails, the first piece of each base, and the candidates: logs that may be superseded.
 	summaries map[Name]*blobSummary
+	// maxCandidateCount bounds the logs that a pass adds to summaries, and those that it merges.
+	maxCandidateCount int
+	// firstCandidate is the blob name from which the next pass takes candidates, or "" unless they have exceeded the bound.
+	firstCandidate string
+	// unmergeable has the small logs whose merge with their successors has exceeded the size of a segment.
+	unmergeable map[Name]bool
 }
 
-type blobSummary struct {
-	listedAt time.Time
-	// wasSuperseded is the result of the last pass. Deletion takes two, so that a concurrent listing has a blob or its replacement.
-	wasSuperseded bool
-	// isUnmergeable is set for a small log whose merge has exceeded the size of a segment.
-	isUnmergeable bool
-	// The remaining fields are set once isRead: claim and baseSize for a base, segments for a log or a tail, and the others for a tail.
-	isRead           bool
-	claim            *pb.Claim
-	baseSize         int64
-	segments         []segmentSummary
-	idlePositions    []Position
-	uptimeUs, wallUs int64
-	// unverifiedOffsetUs is that of time, which is that of a log too.
-	time               Time
-	unverifiedOffsetUs int64
-}
-
-type segmentSummary struct {
-	name     Name
-	span     keys.Span
-	splitKey keys.RangeKey
-	// size is the stored size in bytes.
-	size int
-}
-
-// collection is one pass over a listing.
+// collection is one pass over a scan.
 type collection struct {
 	*collector
+	*overview
 	*coverage
-	blobs      catalog
-	isComplete bool
-	// chainBases has the durable bases by range and epoch. It has an entry for every chain with a manifest or a log.
+	scan archivestore.Scan
+	// chainBases has the durable bases by range and epoch. It has an entry for every chain with a manifest.
 	chainBases map[chainID][]coveringBase
 	// idleUptimes has the time of the last durable tail that lists a chain as idle.
 	idleUptimes map[chainID]int64
-	// manifests and lastPieceTimes are by the name of the first piece.
-	manifests      map[Name]Name
-	lastPieceTimes map[Name]time.Time
+	// manifests is keyed by the name of the first piece.
+	manifests map[Name]Name
+
+	// isReplacedLog has an entry for each candidate, which is true if another log contains it.
+	isReplacedLog      map[Name]bool
+	addedCount         int
+	nextFirstCandidate string
+	wasUnmergeable     map[Name]bool
+	merges             []*plannedMerge
 }
 
 func newCollector(w *Writer) *collector {
-	return &collector{Writer: w, summaries: map[Name]*blobSummary{}}
+	return &collector{Writer: w, summaries: map[Name]*blobSummary{}, maxCandidateCount: 1 << 15}
 }
 
-func (c *collector) collectBlobs(ctx context.Context, blobs catalog, isComplete bool) error {
-	maps.DeleteFunc(c.summaries, func(name Name, _ *blobSummary) bool { return blobs[name] == nil })
-	for name := range blobs {
-		if c.summaries[name] == nil {
-			c.summaries[name] = &blobSummary{listedAt: time.Now()}
-		}
+// getSummary creates it if necessary.
+func (c *collector) getSummary(name Name) *blobSummary {
+	if c.summaries[name] == nil {
+		c.summaries[name] = &blobSummary{listedAt: time.Now()}
 	}
-	readErr := c.readSummaries(ctx, blobs, func(name Name) bool { return name.Kind == KindBase || name.Kind == KindTail })
-	pass := c.newCollection(blobs, isComplete)
-	logErr := c.readSummaries(ctx, blobs, func(name Name) bool {
-		return name.Kind == KindLog && (len(pass.chainBases[name.getChainID()]) == 0 || pass.isCoveredByOwnBase(name))
+	return c.summaries[name]
+}
+
+func (c *collection) readManifestsAndTails(ctx context.Context) error {
+	maps.DeleteFunc(c.summaries, func(name Name, _ *blobSummary) bool {
+		return name.Kind != KindLog && c.blobs[name] == nil && c.pieceGroups[name].count == 0
 	})
-	// A manifest goes last, because it has the span of its pieces.
-	var manifests, others []archivestore.Blob
-	for name, summary := range c.summaries {
-		isSuperseded := pass.isSuperseded(name)
-		for _, instance := range blobs[name] {
-			if isSuperseded && summary.wasSuperseded && name.Kind == KindBase {
-				manifests = append(manifests, instance.Blob)
-			} else if isSuperseded && summary.wasSuperseded {
-				others = append(others, instance.Blob)
-			}
+	for name, group := range c.pieceGroups {
+		if summary := c.getSummary(name); summary.pieces != group {
+			summary.pieces, summary.listedAt = group, time.Now()
 		}
-		summary.wasSuperseded = isSuperseded
 	}
-	return errors.Join(readErr, logErr, c.Blobs.DeleteBlobs(ctx, others), c.Blobs.DeleteBlobs(ctx, manifests), c.mergeSmallLogs(ctx, blobs))
+	return c.readSummaries(ctx, func(Name) bool { return true })
 }
 
-func (c *collector) readSummaries(ctx context.Context, blobs catalog, isNeeded func(Name) bool) error {
+// readSummaries reads those of c.blobs that isNeeded accepts, each at most once while it has a summary.
+func (c *collection) readSummaries(ctx context.Context, isNeeded func(Name) bool) error {
 	var reads errgroup.Group
 	reads.SetLimit(collectorConcurrency)
-	for name, summary := range c.summaries {
-		if summary.isRead || !isNeeded(name) {
-			continue
-		}
-		if blob, isFound := blobs.findBlob(name, isReadable); isFound {
-			reads.Go(func() error { return c.readSummary(ctx, name, blob, summary) })
+	for name := range c.blobs {
+		summary := c.getSummary(name)
+		if blob, isFound := c.blobs.findBlob(name, isReadable); isFound && !summary.isRead && isNeeded(name) {
+			reads.Go(func() error {
+				data, err := c.Blobs.ReadBlob(ctx, blob)
+				if err != nil {
+					return err
+				}
+				return summary.decodeBlob(name, data)
+			})
 		}
 	}
 	return reads.Wait()
 }
 
-func (c *collector) readSummary(ctx context.Context, name Name, blob archivestore.Blob, summary *blobSummary) error {
-	data, err := c.Blobs.ReadBlob(ctx, blob)
-	if err != nil {
-		return err
-	}
-	return summary.decodeBlob(name, data)
-}
-
-// decodeMessage returns a manifest, or the segments of a log or a tail. The other result is empty.
-func decodeMessage(name Name, data []byte) (base *pb.ArchiveBase, tail *pb.ArchiveTail, err error) {
-	switch base, tail = new(pb.ArchiveBase), new(pb.ArchiveTail); name.Kind {
-	case KindBase:
-		err = base.UnmarshalVT(data)
-	case KindLog:
-		tail.Segments = []*pb.ArchiveSegment{{}}
-		err = tail.Segments[0].UnmarshalVT(data)
-	default:
-		err = tail.UnmarshalVT(data)
-	}
-	if err != nil {
-		return nil, nil, fmt.Errorf("decode archive blob %v: %w", name, err)
-	}
-	return base, tail, nil
-}
-
-func (summary *blobSummary) decodeBlob(name Name, data []byte) error {
-	base, tail, err := decodeMessage(name, data)
-	if err != nil {
-		return err
-	}
-	if summary.isRead, summary.uptimeUs, summary.wallUs = true, tail.Time.GetUptimeUs(), tail.Time.GetWallUs(); name.Kind == KindBase {
-		summary.claim, summary.uptimeUs, summary.wallUs = makeClaim(base), base.Time.GetUptimeUs(), base.Time.GetWallUs()
-	}
-	stated := cmp.Or(base.Time, tail.Time)
-	if name.Kind == KindLog {
-		stated = tail.Segments[0].Time
-	}
-	summary.time, summary.unverifiedOffsetUs = Time{stated.GetWallUs(), stated.GetUptimeUs()}, stated.GetUnverifiedOffsetUs()
-	for _, piece := range base.Pieces {
-		summary.baseSize += piece.Size
-	}
-	for _, segment := range tail.Segments {
-		summary.segments = append(summary.segments,
-			segmentSummary{MakeLogName(segment), witness.GetSpan(segment), segment.SplitKey, len(segment.Steps)})
-	}
-	for _, position := range tail.IdlePositions {
-		summary.idlePositions = append(summary.idlePositions, ConvertPosition(position))
-	}
-	return nil
-}
-
-// readMessage decodes a manifest, a log or a tail into message.
-func readMessage(ctx context.Context, blobs archivestore.Reader, blob archivestore.Blob,
-	message interface{ UnmarshalVT([]byte) error },
-) error {
-	data, err := blobs.ReadBlob(ctx, blob)
-	if err != nil {
-		return err
-	}
-	if err := message.UnmarshalVT(data); err != nil {
-		return fmt.Errorf("decode archive blob %q: %w", blob.Name, err)
-	}
-	return nil
-}
-
-func (c *collector) newCollection(blobs catalog, isComplete bool) *collection {
-	pass := &collection{collector: c, blobs: blobs, isComplete: isComplete, chainBases: map[chainID][]coveringBase{},
-		idleUptimes: map[chainID]int64{}, manifests: map[Name]Name{}, lastPieceTimes: map[Name]time.Time{}}
-	for name, summary := range c.summaries {
-		switch firstPiece := name.MakePieceName(0); name.Kind {
-		case KindPiece:
-			if summary.listedAt.After(pass.lastPieceTimes[firstPiece]) {
-				pass.lastPieceTimes[firstPiece] = summary.listedAt
-			}
-		case KindTail:
-			if blobs.hasBlob(name, isDurable) {
-				for _, position := range summary.idlePositions {
-					pass.idleUptimes[position.getChainID()] = max(pass.idleUptimes[position.getChainID()], summary.uptimeUs)
-				}
-			}
-		default:
-			bases := pass.chainBases[name.getChainID()]
+// collectBlobs follows readManifestsAndTails.
+func (c *collection) collectBlobs(ctx context.Context) error {
+	c.findCoverage()
+	c.isReplacedLog, c.wasUnmergeable, c.unmergeable = map[Name]bool{}, c.unmergeable, map[Name]bool{}
+	var deletable, manifests []archivestore.Blob
+	var deletionErr error
+	addDeletable := func(name Name, instances []archivestore.ListedBlob) {
+		for _, instance := range instances {
+			// A manifest goes last, because it has the span of its pieces.
 			if name.Kind == KindBase {
-				if pass.manifests[firstPiece] = name; summary.isRead && blobs.hasBlob(name, isDurable) {
-					bases = append(bases, coveringBase{name: name, claim: summary.claim})
-				}
+				manifests = append(manifests, instance.Blob)
+			} else if deletable = append(deletable, instance.Blob); len(deletable) == deletionBatchSize {
+				deletionErr, deletable = cmp.Or(c.Blobs.DeleteBlobs(ctx, deletable), deletionErr), nil
 			}
-			pass.chainBases[name.getChainID()] = bases
 		}
 	}
-	pass.coverage = newCoverage(slices.Concat(slices.Collect(maps.Values(pass.chainBases))...), blobs.groupNames(KindLog, isDurable))
-	return pass
+	err := visitGroups(ctx, c.scan, func(group Name, members catalog) {
+		if group.Kind == KindLog {
+			c.selectCandidates(group, members)
+		} else if group.Kind == KindPiece && c.updateSupersession(group) {
+			for name, instances := range members {
+				addDeletable(name, instances)
+			}
+		}
+	})
+	maps.DeleteFunc(c.summaries, func(name Name, _ *blobSummary) bool { return name.Kind == KindLog && c.blobs[name] == nil })
+	if err != nil {
+		return err
+	}
+	c.firstCandidate = c.nextFirstCandidate
+	readErr := c.readSummaries(ctx, func(name Name) bool { return name.Kind == KindLog && !c.isReplacedLog[name] })
+	for name, instances := range c.blobs {
+		if c.updateSupersession(name) {
+			// During a backlog, logs that cannot be deleted must not accumulate.
+			if addDeletable(name, instances); name.Kind == KindLog && c.firstCandidate != "" {
+				delete(c.summaries, name)
+			}
+		}
+	}
+	return errors.Join(readErr, deletionErr, c.Blobs.DeleteBlobs(ctx, deletable), c.Blobs.DeleteBlobs(ctx, manifests), c.runMerges(ctx))
+}
+
+// updateSupersession reports whether name was superseded in the last pass, and still is.
+func (c *collection) updateSupersession(name Name) bool {
+	summary := c.summaries[name]
+	wasSuperseded := summary.wasSuperseded
+	summary.wasSuperseded = c.isSuperseded(name)
+	return wasSuperseded && summary.wasSuperseded
+}
+
+// selectCandidates adds the logs of one chain that may be superseded to c.blobs, and plans the merges of the others.
+func (c *collection) selectCandidates(group Name, logs catalog) {
+	durable := logs.listLogs(isDurable)
+	maxEnds := make([]uint64, len(durable))
+	for index, log := range durable {
+		maxEnds[index] = max(log.Progress, maxEnds[max(0, index-1)])
+	}
+	hasBase := len(c.chainBases[group.getChainID()]) > 0
+	var candidates []Name
+	for name := range logs {
+		if !hasBase || isCoveredByOtherLog(name, durable, maxEnds) || c.isCoveredByOwnBase(name) {
+			candidates = append(candidates, name)
+		}
+	}
+	// admitCandidate resumes in the order of the scan.
+	slices.SortFunc(candidates, func(left, right Name) int { return cmp.Compare(logs[left][0].Name, logs[right][0].Name) })
+	for _, name := range candidates {
+		instances, isReplaced := logs[name], isCoveredByOtherLog(name, durable, maxEnds)
+		wasSuperseded := c.summaries[name] != nil && c.summaries[name].wasSuperseded
+		if wasSuperseded || c.admitCandidate(instances[0].Name) {
+			c.blobs[name], c.isReplacedLog[name] = instances, isReplaced
+		}
+		if hasBase || isReplaced || wasSuperseded {
+			delete(logs, name)
+		}
+	}
+	c.planMerges(logs)
+}
+
+// admitCandidate takes turns among the candidates if they are too many, because some are never superseded.
+func (c *collection) admitCandidate(blobName string) bool {
+	if blobName < c.firstCandidate {
+		return false
+	}
+	if c.addedCount++; c.addedCount == c.maxCandidateCount+1 {
+		c.nextFirstCandidate = blobName
+	}
+	return c.addedCount <= c.maxCandidateCount
+}
+
+func (c *collection) findCoverage() {
+	c.chainBases, c.idleUptimes, c.manifests = map[chainID][]coveringBase{}, map[chainID]int64{}, map[Name]Name{}
+	for name := range c.blobs {
+		summary := c.summaries[name]
+		if name.Kind == KindBase {
+			bases := c.chainBases[name.getChainID()]
+			if c.manifests[name.MakePieceName(0)] = name; summary.isRead && c.durable.bases[name] {
+				bases = append(bases, coveringBase{name: name, claim: summary.claim})
+			}
+			c.chainBases[name.getChainID()] = bases
+		} else if c.blobs.hasBlob(name, isDurable) {
+			for _, position := range summary.idlePositions {
+				c.idleUptimes[position.getChainID()] = max(c.idleUptimes[position.getChainID()], summary.uptimeUs)
+			}
+		}
+	}
+	c.coverage = newCoverage(slices.Concat(slices.Collect(maps.Values(c.chainBases))...), c.durable.logs)
 }
 
 func (c *collection) isCoveredByOwnBase(name Name) bool {
@@ -217,14 +215,14 @@ func (c *collection) isCoveredByOwnBase(name Name) bool {
 func (c *collection) isSuperseded(name Name) bool {
 	switch summary := c.summaries[name]; {
 	case name.Kind == KindPiece:
-		if manifest, isFound := c.manifests[name.MakePieceName(0)]; isFound {
+		if manifest, isFound := c.manifests[name]; isFound {
 			return c.isSuperseded(manifest)
 		}
-		return c.isComplete && time.Since(c.lastPieceTimes[name.MakePieceName(0)]) >= orphanAge
-	case name.Kind == KindLog && c.isCoveredByOtherLog(name):
+		return c.scan.IsComplete && time.Since(summary.listedAt) >= orphanAge
+	case c.isReplacedLog[name]:
 		return true
 	case !summary.isRead:
-		return c.isComplete && !slices.ContainsFunc(c.blobs[name], mayBeReadable) && time.Since(summary.listedAt) >= orphanAge &&
+		return c.scan.IsComplete && !slices.ContainsFunc(c.blobs[name], mayBeReadable) && time.Since(summary.listedAt) >= orphanAge &&
 			(name.Kind == KindTail || c.isCoveredByOwnBase(name))
 	case name.Kind == KindBase:
 		return c.isCoveredByBases(name, witness.GetSpan(summary.claim))
@@ -237,7 +235,8 @@ func (c *collection) isSuperseded(name Name) bool {
 
 func (c *collection) isTailSuperseded(tail *blobSummary) bool {
 	for _, position := range tail.idlePositions {
-		if _, hasChain := c.chainBases[position.getChainID()]; hasChain && c.idleUptimes[position.getChainID()] <= tail.uptimeUs {
+		id := position.getChainID()
+		if _, hasManifest := c.chainBases[id]; (hasManifest || c.hasLogs[id]) && c.idleUptimes[id] <= tail.uptimeUs {
 			return false
 		}
 	}

@@ -7,9 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/archivestore"
 	"github.com/rangestore/rangestore/internal/archivestore/archivetest"
-	"github.com/rangestore/rangestore/internal/keys"
-	"github.com/rangestore/rangestore/internal/knownissue"
 	"github.com/rangestore/rangestore/internal/packed"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -82,22 +81,26 @@ func TestCollectorDeletesOnlySupersededBlobs(t *testing.T) {
 			for _, blob := range written {
 				require.NoError(t, c.writeMessage(t.Context(), blob.name, blob.message))
 			}
-			listBlobs := func() catalog {
+			listBlobs := func() archivestore.Listing {
 				listing, err := store.ListBlobs(t.Context())
 				require.NoError(t, err)
-				blobs := newCatalog(listing)
 				for _, blob := range test.kept {
-					require.Contains(t, blobs, blob.name)
-					blobs[blob.name][0].IsFullyStored = !blob.isDegraded
+					index := slices.IndexFunc(listing.Blobs, func(listed archivestore.ListedBlob) bool { return listed.Name == blob.name.String() })
+					require.GreaterOrEqual(t, index, 0, "%v is deleted", blob.name)
+					listing.Blobs[index].IsFullyStored = !blob.isDegraded
 				}
-				return blobs
+				return listing
 			}
-			require.NoError(t, c.collectBlobs(t.Context(), listBlobs(), true))
-			require.Len(t, listBlobs(), len(written), "the first pass deletes nothing")
+			runPass := func() {
+				_, err := c.processScan(t.Context(), archivetest.MakeScan(listBlobs()), nil)
+				require.NoError(t, err)
+			}
+			runPass()
+			require.Len(t, listBlobs().Blobs, len(written), "the first pass deletes nothing")
 			for range 5 {
-				require.NoError(t, c.collectBlobs(t.Context(), listBlobs(), true))
+				runPass()
 			}
-			require.Len(t, listBlobs(), len(test.kept))
+			require.Len(t, listBlobs().Blobs, len(test.kept))
 		})
 	}
 }
@@ -114,49 +117,12 @@ func TestMergeOfOverlappingLogsHasEachStepOnce(t *testing.T) {
 		require.NoError(t, c.writeMessage(t.Context(), log.name, log.message))
 	}
 	for range 3 {
-		listing, err := store.ListBlobs(t.Context())
+		_, err := c.runPass(t.Context(), nil)
 		require.NoError(t, err)
-		require.NoError(t, c.collectBlobs(t.Context(), newCatalog(listing), true))
 	}
 	restored := restoreArchive(t.Context(), t, c.codec, store)
 	require.Len(t, restored.segments, 1)
 	steps, err := c.codec.DecodeSteps(restored.segments[0])
 	require.NoError(t, err)
 	require.Equal(t, expected, steps)
-}
-
-// BenchmarkCollection times a pass and an audit of 10,000 ranges with 40 logs each.
-func BenchmarkCollection(b *testing.B) {
-	store := &archivetest.Store{}
-	c := newCollector(NewWriter(Options{Blobs: store}))
-	for rangeID := range uint64(10_000) {
-		base := makeTestBase("az", Position{rangeID, 0, 1, 0}, 1)
-		descriptor := base.message.(*pb.ArchiveBase).Range
-		descriptor.StartKey, descriptor.EndKey = keys.MakeVolumeKey(rangeID), keys.MakeVolumeKey(rangeID+1)
-		require.NoError(b, c.writeMessage(b.Context(), base.name, base.message))
-		for progress := range uint64(40) {
-			log := makeTestLog("az", 1+progress/10, progress, Position{rangeID, 0, 1 + (progress+1)/10, progress + 1})
-			require.NoError(b, c.writeMessage(b.Context(), log.name, log.message))
-		}
-	}
-	listing, err := store.ListBlobs(b.Context())
-	require.NoError(b, err)
-	for b.Loop() {
-		blobs := newCatalog(listing)
-		require.NoError(b, c.collectBlobs(b.Context(), blobs, true))
-		c.answerAudits(nil, blobs, true)
-	}
-}
-
-func TestKnownIssueCollectorHoldsEveryBlobInMemory(t *testing.T) {
-	const blobCount = 5000
-	c := &testCluster{T: t}
-	for index := range blobCount {
-		_, err := c.blobs.WriteBlob(t.Context(), Name{Kind: KindPiece, Index: uint64(index)}.String(), nil)
-		require.NoError(t, err)
-	}
-	collecting := newCollector(NewWriter(Options{Blobs: &c.blobs, Cluster: c}))
-	_, err := collecting.runPass(t.Context(), nil)
-	require.NoError(t, err)
-	knownissue.RequireSymptom(t, len(collecting.summaries) >= blobCount, "the memory of the archive's collector grows with the blob count")
 }

@@ -15,7 +15,8 @@ import (
 type coverage struct {
 	// bases is sorted by start key.
 	bases []coveringBase
-	logs  map[chainID][]Name
+	// logs has the results of joinLogs.
+	logs map[chainID][]Name
 }
 
 type coveringBase struct {
@@ -96,10 +97,16 @@ func (n Name) containsLog(other Name) bool {
 		(other.PreviousEraID == other.EraID || other.PreviousEraID == n.PreviousEraID)
 }
 
-func (c *coverage) isCoveredByOtherLog(name Name) bool {
-	return slices.ContainsFunc(c.logs[name.getChainID()], func(log Name) bool {
-		return log.containsLog(name) && log != name && (!name.containsLog(log) || log.String() > name.String())
-	})
+// isCoveredByOtherLog reports whether one of durable, a result of listLogs, replaces the log name. maxEnds has the highest progress
+// up to each index of durable.
+func isCoveredByOtherLog(name Name, durable []Name, maxEnds []uint64) bool {
+	count := sort.Search(len(durable), func(index int) bool { return durable[index].StartProgress > name.StartProgress })
+	for index := count - 1; index >= 0 && maxEnds[index] >= name.Progress; index-- {
+		if log := durable[index]; log.containsLog(name) && log != name && (!name.containsLog(log) || log.String() > name.String()) {
+			return true
+		}
+	}
+	return false
 }
 
 // isSegmentCovered reports whether logs have the last steps of a segment of a tail, and bases supersede the others.

@@ -29,7 +29,7 @@
 // Every second, a store writes the new steps of the ranges that it leads as one tail. A range copies its steps to a log after 10 s
 // to 5 minutes, at 2 MiB, after a split and before a move, and then replicates a pb.ArchiveCheckpoint. Every replica keeps the Raft
 // log from there, up to 128 MiB or 200,000 entries, so that any next leader can continue. A range writes a base if it has none, if
-// its Raft log has a gap or a blob is lost, a minute after a split, and when its logs are as large as its base.
+// its Raft log has a gap or a blob is lost, a minute after a split, and when its logs are as large as its base, or a fraction of that while it is idle.
 //
 // The leader of the system range deletes superseded blobs and merges small logs. It also audits the ranges of every store in each
 // listing. A store replaces an unreadable tail by a log, and any other unreadable blob by a base.

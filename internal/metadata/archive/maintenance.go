@@ -2,8 +2,10 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/archivestore"
 	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/keys"
 )
@@ -12,7 +14,7 @@ const (
 	// collectionInterval is the pause between two listings by the leader of the system range. No other store lists the archive.
 	collectionInterval = 10 * time.Second
 	// pausePerBlob keeps the passes over a large archive below a tenth of a core.
-	pausePerBlob       = 300 * time.Microsecond
+	pausePerBlob       = 60 * time.Microsecond
 	maintenanceTimeout = 10 * time.Minute
 )
 
@@ -51,12 +53,19 @@ func (w *Writer) leadsSystemRange() bool {
 func (c *collector) runPass(ctx context.Context, audits []pendingAudit) (blobCount int, err error) {
 	ctx, cancel := context.WithTimeout(ctx, maintenanceTimeout)
 	defer cancel()
-	listing, err := c.Blobs.ListBlobs(ctx)
+	scan, err := c.Blobs.ScanBlobs(ctx)
 	if err != nil {
 		return 0, err
 	}
-	blobs, blobCount, isComplete := newCatalog(listing), len(listing.Blobs), listing.IsComplete
-	err = c.collectBlobs(ctx, blobs, isComplete)
-	c.answerAudits(audits, blobs, isComplete)
-	return blobCount, err
+	return c.processScan(ctx, scan, audits)
+}
+
+func (c *collector) processScan(ctx context.Context, scan archivestore.Scan, audits []pendingAudit) (blobCount int, err error) {
+	pass := &collection{collector: c, scan: scan}
+	if pass.overview, err = readOverview(ctx, scan); err != nil {
+		return 0, err
+	}
+	err = pass.readManifestsAndTails(ctx)
+	pass.answerAudits(audits)
+	return pass.blobCount, errors.Join(err, pass.collectBlobs(ctx))
 }

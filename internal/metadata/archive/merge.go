@@ -3,10 +3,10 @@ package archive
 import (
 	"cmp"
 	"context"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/rangestore/rangestore/internal/archivestore"
 	"github.com/rangestore/rangestore/internal/packed"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -17,42 +17,62 @@ const (
 	smallLogSize = 128 << 10
 )
 
-// mergeSmallLogs keeps the blob count of a large range with few commands low. Later passes delete the inputs.
-func (c *collector) mergeSmallLogs(ctx context.Context, blobs catalog) error {
-	var merges errgroup.Group
-	merges.SetLimit(collectorConcurrency)
-	for _, logs := range blobs.groupNames(KindLog, isReadable) {
-		slices.SortFunc(logs, func(left, right Name) int {
-			return cmp.Or(cmp.Compare(left.StartProgress, right.StartProgress), cmp.Compare(right.Progress, left.Progress))
-		})
-		var run []Name
-		var end Position
-		for _, log := range logs {
-			if c.summaries[log].wasSuperseded || log.isEraStart() || log.EraID == end.EraID && log.Progress <= end.Progress {
-				continue
+// planMerges keeps the blob count of a large range with few commands low. Later passes delete the inputs.
+// logs are those of one chain that nothing replaces.
+func (c *collection) planMerges(logs catalog) {
+	var run []Name
+	var end Position
+	for _, log := range logs.listLogs(isReadable) {
+		if log.isEraStart() || log.EraID == end.EraID && log.Progress <= end.Progress {
+			continue
+		}
+		if log.EraID != end.EraID || !log.CanAdvance(end) {
+			run = nil
+		}
+		run, end = append(run, log), log.Position
+		switch {
+		case c.wasUnmergeable[log]:
+			c.unmergeable[log], run = true, nil
+		case logs[log][0].Size >= smallLogSize || log.RightRangeID != 0:
+			run = nil
+		case len(run) == mergeCount && len(c.merges)*mergeCount < c.maxCandidateCount:
+			merge := &plannedMerge{first: run[0]}
+			for _, name := range run {
+				blob, _ := logs.findBlob(name, isReadable)
+				merge.inputs = append(merge.inputs, blob)
 			}
-			if log.EraID != end.EraID || !log.CanAdvance(end) {
-				run = nil
-			}
-			run, end = append(run, log), log.Position
-			if blobs[log][0].Size >= smallLogSize || log.RightRangeID != 0 || c.summaries[log].isUnmergeable {
-				run = nil
-			} else if inputs := run; len(inputs) == mergeCount {
-				run = nil
-				merges.Go(func() error { return c.mergeLogs(ctx, blobs, inputs) })
-			}
+			c.merges, run = append(c.merges, merge), nil
 		}
 	}
-	return merges.Wait()
+}
+
+type plannedMerge struct {
+	first      Name
+	inputs     []archivestore.Blob
+	isTooLarge bool
+}
+
+func (c *collection) runMerges(ctx context.Context) error {
+	var merges errgroup.Group
+	merges.SetLimit(collectorConcurrency)
+	for _, merge := range c.merges {
+		merges.Go(func() error { return c.mergeLogs(ctx, merge) })
+	}
+	err := merges.Wait()
+	for _, merge := range c.merges {
+		if merge.isTooLarge {
+			c.unmergeable[merge.first] = true
+		}
+	}
+	return err
 }
 
 // mergeLogs writes nothing if the steps exceed a segment.
-func (c *collector) mergeLogs(ctx context.Context, blobs catalog, inputs []Name) error {
+func (c *collector) mergeLogs(ctx context.Context, merge *plannedMerge) error {
 	var merged *pb.ArchiveSegment
 	var fields []byte
-	progress := inputs[0].StartProgress
-	for _, name := range inputs {
-		blob, _ := blobs.findBlob(name, isReadable)
+	progress := merge.first.StartProgress
+	for _, blob := range merge.inputs {
 		segment := &pb.ArchiveSegment{}
 		if err := readMessage(ctx, c.Blobs, blob, segment); err != nil {
 			return err
@@ -65,7 +85,7 @@ func (c *collector) mergeLogs(ctx context.Context, blobs catalog, inputs []Name)
 			fields = packed.AppendField(fields, step)
 		}
 		if len(fields) > c.limits.segmentSize {
-			c.summaries[inputs[0]].isUnmergeable = true
+			merge.isTooLarge = true
 			return nil
 		}
 		merged = cmp.Or(merged, segment)
