@@ -66,9 +66,11 @@ type testCluster struct {
 	planner   *volumeplanner.Planner
 	store     *archivestore.Client
 	addresses []string
+	// directories are those of each node, or nil for one.
+	directories []string
 
-	isMetadataDown   atomic.Bool
-	listRequestCount atomic.Int64
+	isMetadataDown, isControllerSilent atomic.Bool
+	listRequestCount                   atomic.Int64
 	// All requests to pausedAddress, and the reads from delayedAddress, take requestDelay.
 	pausedAddress, delayedAddress atomic.Value
 
@@ -93,9 +95,9 @@ func runInSimulatedTime(t *testing.T, nodeCount int, test func(*testing.T, *test
 	})
 }
 
-func startCluster(t *testing.T, nodeCount int) *testCluster {
+func startCluster(t *testing.T, nodeCount int, directories ...string) *testCluster {
 	t.Cleanup(func() { time.Sleep(2 * time.Hour) }) // Closed connections end after timers.
-	c := &testCluster{t: t, nodes: map[string]*storageNode{}, records: map[uint64]*pb.Volume{}}
+	c := &testCluster{t: t, directories: directories, nodes: map[string]*storageNode{}, records: map[uint64]*pb.Volume{}}
 	key, wrappedKey := getClusterKey()
 	for range nodeCount {
 		node := c.startNode("", volumefile.NewMemoryFS())
@@ -126,7 +128,14 @@ func startCluster(t *testing.T, nodeCount int) *testCluster {
 
 func (c *testCluster) startNode(address string, fileSystem *volumefile.MemoryFS) *storageNode {
 	endpoint := c.network.StartEndpoint(c.t, address)
-	node := &storageNode{Node: storagetest.StartAtEndpoint(c.t, endpoint, storage.Options{FS: fileSystem}), fileSystem: fileSystem}
+	require.NoError(c.t, fileSystem.MakeDirectory("/state"))
+	options := storage.Options{FS: fileSystem, Directories: c.directories, StateDirectories: []string{"/state"},
+		IsDiskRebuilt: func(ctx context.Context, directory string) bool {
+			query := &pb.VolumeControlRequest_IsDiskRebuilt{IsDiskRebuilt: &pb.FailedDirectory{Address: endpoint.Address, Path: directory}}
+			response, err := c.planner.HandleRequest(ctx, &pb.VolumeControlRequest{Operation: query})
+			return err == nil && response.IsDiskRebuilt && !c.isControllerSilent.Load()
+		}}
+	node := &storageNode{Node: storagetest.StartAtEndpoint(c.t, endpoint, options), fileSystem: fileSystem}
 	volumes := volume.NewClient(volume.Options{Client: node.Client, Metadata: c, Logger: discardLogger})
 	ctx, cancel := context.WithCancel(c.t.Context())
 	go repair.New(repair.Options{Server: node.Server, Client: node.Client, Metadata: c, Volumes: volumes, Cluster: c,

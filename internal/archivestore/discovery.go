@@ -65,12 +65,14 @@ func DiscoverStorageNodes(ctx context.Context, client *rpc.Client, addresses []s
 	return discovery, nil
 }
 
-// countFailures returns the number of unreachable nodes and failed disks.
+func mayHideMembers(disk *pb.ArchiveDisk) bool { return disk.Failure != "" && !disk.IsRebuilt }
+
+// countFailures returns the number of unreachable nodes, and of failed disks that are not rebuilt.
 func (d *Discovery) countFailures() int {
 	failureCount := len(d.Unreachable)
 	for _, node := range d.Nodes {
 		for _, disk := range node.Disks {
-			if disk.Failure != "" {
+			if mayHideMembers(disk) {
 				failureCount++
 			}
 		}

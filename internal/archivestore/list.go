@@ -115,7 +115,7 @@ func (p *listingPass) recordNodeFailures(discovery *Discovery) (erasedCount int)
 	}
 	for _, node := range discovery.Nodes {
 		for _, disk := range node.Disks {
-			if disk.Failure != "" {
+			if mayHideMembers(disk) {
 				p.recordFailure(node.Address, fmt.Errorf("disk %q: %s", disk.Path, disk.Failure))
 			}
 		}

@@ -59,6 +59,7 @@ func (n *Node) startStorage(options StorageOptions, gatewayOptions GatewayOption
 
 		IsDiskSlow: n.slowNodes.HasSlowDisk, Meter: n.meter, Admission: n.admission,
 		BeforeMigration: n.approveDiskMigration,
+		IsDiskRebuilt:   n.isDiskRebuilt, StateDirectories: options.StateDirectories,
 		CheckClusterKey: func(directory string, wrapped []byte) error {
 			return n.checkStoredKey(wrapped, options.getContactsFile(directory))
 		}})

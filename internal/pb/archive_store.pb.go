@@ -156,7 +156,9 @@ type ArchiveDisk struct {
 	// Why the members are unknown; empty if the disk works.
 	Failure string `protobuf:"bytes,3,opt,name=failure,proto3" json:"failure,omitempty"`
 	// Only volume_id and slot are set.
-	Members       []*MemberInfo `protobuf:"bytes,4,rep,name=members,proto3" json:"members,omitempty"`
+	Members []*MemberInfo `protobuf:"bytes,4,rep,name=members,proto3" json:"members,omitempty"`
+	// With failure: the controller has since confirmed that no blob depends on the disk.
+	IsRebuilt     bool `protobuf:"varint,650,opt,name=is_rebuilt,json=isRebuilt,proto3" json:"is_rebuilt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -219,6 +221,13 @@ func (x *ArchiveDisk) GetMembers() []*MemberInfo {
 	return nil
 }
 
+func (x *ArchiveDisk) GetIsRebuilt() bool {
+	if x != nil {
+		return x.IsRebuilt
+	}
+	return false
+}
+
 var File_archive_store_proto protoreflect.FileDescriptor
 
 const file_archive_store_proto_rawDesc = "" +
@@ -233,12 +242,14 @@ const file_archive_store_proto_rawDesc = "" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12!\n" +
 	"\fwrapped_keys\x18\x03 \x03(\fR\vwrappedKeys\x12-\n" +
-	"\x05disks\x18\x05 \x03(\v2\x17.rangestore.ArchiveDiskR\x05disks\"\x86\x01\n" +
+	"\x05disks\x18\x05 \x03(\v2\x17.rangestore.ArchiveDiskR\x05disks\"\xa6\x01\n" +
 	"\vArchiveDisk\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x18\n" +
 	"\afailure\x18\x03 \x01(\tR\afailure\x120\n" +
-	"\amembers\x18\x04 \x03(\v2\x16.rangestore.MemberInfoR\amembersB.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
+	"\amembers\x18\x04 \x03(\v2\x16.rangestore.MemberInfoR\amembers\x12\x1e\n" +
+	"\n" +
+	"is_rebuilt\x18\x8a\x05 \x01(\bR\tisRebuiltB.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
 
 var (
 	file_archive_store_proto_rawDescOnce sync.Once

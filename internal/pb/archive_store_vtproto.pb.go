@@ -84,6 +84,7 @@ func (m *ArchiveDisk) CloneVT() *ArchiveDisk {
 	r.DiskId = m.DiskId
 	r.Path = m.Path
 	r.Failure = m.Failure
+	r.IsRebuilt = m.IsRebuilt
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]*MemberInfo, len(rhs))
 		for k, v := range rhs {
@@ -203,6 +204,9 @@ func (this *ArchiveDisk) EqualVT(that *ArchiveDisk) bool {
 				return false
 			}
 		}
+	}
+	if this.IsRebuilt != that.IsRebuilt {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -357,6 +361,18 @@ func (m *ArchiveDisk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsRebuilt {
+		i--
+		if m.IsRebuilt {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+		i--
+		dAtA[i] = 0xd0
+	}
 	if len(m.Members) > 0 {
 		for iNdEx := len(m.Members) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Members[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -460,6 +476,9 @@ func (m *ArchiveDisk) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.IsRebuilt {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -856,6 +875,26 @@ func (m *ArchiveDisk) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 650:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRebuilt", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRebuilt = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

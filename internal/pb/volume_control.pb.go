@@ -225,6 +225,7 @@ type VolumeControlRequest struct {
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*VolumeControlRequest_GetOpenVolumes
+	//	*VolumeControlRequest_IsDiskRebuilt
 	Operation     isVolumeControlRequest_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -276,6 +277,15 @@ func (x *VolumeControlRequest) GetGetOpenVolumes() *GetOpenVolumes {
 	return nil
 }
 
+func (x *VolumeControlRequest) GetIsDiskRebuilt() *FailedDirectory {
+	if x != nil {
+		if x, ok := x.Operation.(*VolumeControlRequest_IsDiskRebuilt); ok {
+			return x.IsDiskRebuilt
+		}
+	}
+	return nil
+}
+
 type isVolumeControlRequest_Operation interface {
 	isVolumeControlRequest_Operation()
 }
@@ -284,18 +294,80 @@ type VolumeControlRequest_GetOpenVolumes struct {
 	GetOpenVolumes *GetOpenVolumes `protobuf:"bytes,1,opt,name=get_open_volumes,json=getOpenVolumes,proto3,oneof"`
 }
 
+type VolumeControlRequest_IsDiskRebuilt struct {
+	// From cluster version 5.
+	IsDiskRebuilt *FailedDirectory `protobuf:"bytes,650,opt,name=is_disk_rebuilt,json=isDiskRebuilt,proto3,oneof"`
+}
+
 func (*VolumeControlRequest_GetOpenVolumes) isVolumeControlRequest_Operation() {}
 
-type VolumeControlResponse struct {
+func (*VolumeControlRequest_IsDiskRebuilt) isVolumeControlRequest_Operation() {}
+
+// FailedDirectory is a data directory of a storage node without a working disk.
+type FailedDirectory struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	OpenVolumes   *OpenVolumes           `protobuf:"bytes,1,opt,name=open_volumes,json=openVolumes,proto3" json:"open_volumes,omitempty"`
+	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	Path          string                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FailedDirectory) Reset() {
+	*x = FailedDirectory{}
+	mi := &file_volume_control_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FailedDirectory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FailedDirectory) ProtoMessage() {}
+
+func (x *FailedDirectory) ProtoReflect() protoreflect.Message {
+	mi := &file_volume_control_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FailedDirectory.ProtoReflect.Descriptor instead.
+func (*FailedDirectory) Descriptor() ([]byte, []int) {
+	return file_volume_control_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *FailedDirectory) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *FailedDirectory) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+type VolumeControlResponse struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	OpenVolumes *OpenVolumes           `protobuf:"bytes,1,opt,name=open_volumes,json=openVolumes,proto3" json:"open_volumes,omitempty"`
+	// No blob of the archive depends on the failed disk.
+	IsDiskRebuilt bool `protobuf:"varint,650,opt,name=is_disk_rebuilt,json=isDiskRebuilt,proto3" json:"is_disk_rebuilt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *VolumeControlResponse) Reset() {
 	*x = VolumeControlResponse{}
-	mi := &file_volume_control_proto_msgTypes[3]
+	mi := &file_volume_control_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -307,7 +379,7 @@ func (x *VolumeControlResponse) String() string {
 func (*VolumeControlResponse) ProtoMessage() {}
 
 func (x *VolumeControlResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_control_proto_msgTypes[3]
+	mi := &file_volume_control_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -320,7 +392,7 @@ func (x *VolumeControlResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeControlResponse.ProtoReflect.Descriptor instead.
 func (*VolumeControlResponse) Descriptor() ([]byte, []int) {
-	return file_volume_control_proto_rawDescGZIP(), []int{3}
+	return file_volume_control_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *VolumeControlResponse) GetOpenVolumes() *OpenVolumes {
@@ -328,6 +400,13 @@ func (x *VolumeControlResponse) GetOpenVolumes() *OpenVolumes {
 		return x.OpenVolumes
 	}
 	return nil
+}
+
+func (x *VolumeControlResponse) GetIsDiskRebuilt() bool {
+	if x != nil {
+		return x.IsDiskRebuilt
+	}
+	return false
 }
 
 type VolumeStatus struct {
@@ -378,7 +457,7 @@ type VolumeStatus struct {
 
 func (x *VolumeStatus) Reset() {
 	*x = VolumeStatus{}
-	mi := &file_volume_control_proto_msgTypes[4]
+	mi := &file_volume_control_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -390,7 +469,7 @@ func (x *VolumeStatus) String() string {
 func (*VolumeStatus) ProtoMessage() {}
 
 func (x *VolumeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_control_proto_msgTypes[4]
+	mi := &file_volume_control_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -403,7 +482,7 @@ func (x *VolumeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeStatus.ProtoReflect.Descriptor instead.
 func (*VolumeStatus) Descriptor() ([]byte, []int) {
-	return file_volume_control_proto_rawDescGZIP(), []int{4}
+	return file_volume_control_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *VolumeStatus) GetIsLoaded() bool {
@@ -575,7 +654,7 @@ type DiskDrain struct {
 
 func (x *DiskDrain) Reset() {
 	*x = DiskDrain{}
-	mi := &file_volume_control_proto_msgTypes[5]
+	mi := &file_volume_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -587,7 +666,7 @@ func (x *DiskDrain) String() string {
 func (*DiskDrain) ProtoMessage() {}
 
 func (x *DiskDrain) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_control_proto_msgTypes[5]
+	mi := &file_volume_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -600,7 +679,7 @@ func (x *DiskDrain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskDrain.ProtoReflect.Descriptor instead.
 func (*DiskDrain) Descriptor() ([]byte, []int) {
-	return file_volume_control_proto_rawDescGZIP(), []int{5}
+	return file_volume_control_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *DiskDrain) GetDiskId() uint64 {
@@ -646,7 +725,7 @@ type Redundancy struct {
 
 func (x *Redundancy) Reset() {
 	*x = Redundancy{}
-	mi := &file_volume_control_proto_msgTypes[6]
+	mi := &file_volume_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -658,7 +737,7 @@ func (x *Redundancy) String() string {
 func (*Redundancy) ProtoMessage() {}
 
 func (x *Redundancy) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_control_proto_msgTypes[6]
+	mi := &file_volume_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -671,7 +750,7 @@ func (x *Redundancy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Redundancy.ProtoReflect.Descriptor instead.
 func (*Redundancy) Descriptor() ([]byte, []int) {
-	return file_volume_control_proto_rawDescGZIP(), []int{6}
+	return file_volume_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Redundancy) GetToleratedFailureCount() uint32 {
@@ -719,12 +798,17 @@ const file_volume_control_proto_rawDesc = "" +
 	"\ais_full\x18\x03 \x01(\bR\x06isFull\x126\n" +
 	"\falternatives\x18\x04 \x03(\v2\x12.rangestore.VolumeR\falternatives\x12)\n" +
 	"\x10is_coded_opening\x18\xa0\x01 \x01(\bR\x0eisCodedOpening\x12&\n" +
-	"\x0eforbids_copies\x18\xa1\x01 \x01(\bR\rforbidsCopies\"k\n" +
+	"\x0eforbids_copies\x18\xa1\x01 \x01(\bR\rforbidsCopies\"\xb3\x01\n" +
 	"\x14VolumeControlRequest\x12F\n" +
-	"\x10get_open_volumes\x18\x01 \x01(\v2\x1a.rangestore.GetOpenVolumesH\x00R\x0egetOpenVolumesB\v\n" +
-	"\toperation\"S\n" +
+	"\x10get_open_volumes\x18\x01 \x01(\v2\x1a.rangestore.GetOpenVolumesH\x00R\x0egetOpenVolumes\x12F\n" +
+	"\x0fis_disk_rebuilt\x18\x8a\x05 \x01(\v2\x1b.rangestore.FailedDirectoryH\x00R\risDiskRebuiltB\v\n" +
+	"\toperation\"?\n" +
+	"\x0fFailedDirectory\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
+	"\x04path\x18\x02 \x01(\tR\x04path\"|\n" +
 	"\x15VolumeControlResponse\x12:\n" +
-	"\fopen_volumes\x18\x01 \x01(\v2\x17.rangestore.OpenVolumesR\vopenVolumes\"\x92\b\n" +
+	"\fopen_volumes\x18\x01 \x01(\v2\x17.rangestore.OpenVolumesR\vopenVolumes\x12'\n" +
+	"\x0fis_disk_rebuilt\x18\x8a\x05 \x01(\bR\risDiskRebuilt\"\x92\b\n" +
 	"\fVolumeStatus\x12\x1b\n" +
 	"\tis_loaded\x18\x01 \x01(\bR\bisLoaded\x12!\n" +
 	"\fvolume_count\x18\x02 \x01(\x04R\vvolumeCount\x12\x1d\n" +
@@ -781,32 +865,34 @@ func file_volume_control_proto_rawDescGZIP() []byte {
 	return file_volume_control_proto_rawDescData
 }
 
-var file_volume_control_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_volume_control_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_volume_control_proto_goTypes = []any{
 	(*GetOpenVolumes)(nil),        // 0: rangestore.GetOpenVolumes
 	(*OpenVolumes)(nil),           // 1: rangestore.OpenVolumes
 	(*VolumeControlRequest)(nil),  // 2: rangestore.VolumeControlRequest
-	(*VolumeControlResponse)(nil), // 3: rangestore.VolumeControlResponse
-	(*VolumeStatus)(nil),          // 4: rangestore.VolumeStatus
-	(*DiskDrain)(nil),             // 5: rangestore.DiskDrain
-	(*Redundancy)(nil),            // 6: rangestore.Redundancy
-	nil,                           // 7: rangestore.VolumeStatus.MemberCountsEntry
-	(*Volume)(nil),                // 8: rangestore.Volume
+	(*FailedDirectory)(nil),       // 3: rangestore.FailedDirectory
+	(*VolumeControlResponse)(nil), // 4: rangestore.VolumeControlResponse
+	(*VolumeStatus)(nil),          // 5: rangestore.VolumeStatus
+	(*DiskDrain)(nil),             // 6: rangestore.DiskDrain
+	(*Redundancy)(nil),            // 7: rangestore.Redundancy
+	nil,                           // 8: rangestore.VolumeStatus.MemberCountsEntry
+	(*Volume)(nil),                // 9: rangestore.Volume
 }
 var file_volume_control_proto_depIdxs = []int32{
-	8, // 0: rangestore.OpenVolumes.replicated:type_name -> rangestore.Volume
-	8, // 1: rangestore.OpenVolumes.coded:type_name -> rangestore.Volume
-	8, // 2: rangestore.OpenVolumes.alternatives:type_name -> rangestore.Volume
+	9, // 0: rangestore.OpenVolumes.replicated:type_name -> rangestore.Volume
+	9, // 1: rangestore.OpenVolumes.coded:type_name -> rangestore.Volume
+	9, // 2: rangestore.OpenVolumes.alternatives:type_name -> rangestore.Volume
 	0, // 3: rangestore.VolumeControlRequest.get_open_volumes:type_name -> rangestore.GetOpenVolumes
-	1, // 4: rangestore.VolumeControlResponse.open_volumes:type_name -> rangestore.OpenVolumes
-	7, // 5: rangestore.VolumeStatus.member_counts:type_name -> rangestore.VolumeStatus.MemberCountsEntry
-	5, // 6: rangestore.VolumeStatus.disk_drains:type_name -> rangestore.DiskDrain
-	6, // 7: rangestore.VolumeStatus.redundancy:type_name -> rangestore.Redundancy
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	3, // 4: rangestore.VolumeControlRequest.is_disk_rebuilt:type_name -> rangestore.FailedDirectory
+	1, // 5: rangestore.VolumeControlResponse.open_volumes:type_name -> rangestore.OpenVolumes
+	8, // 6: rangestore.VolumeStatus.member_counts:type_name -> rangestore.VolumeStatus.MemberCountsEntry
+	6, // 7: rangestore.VolumeStatus.disk_drains:type_name -> rangestore.DiskDrain
+	7, // 8: rangestore.VolumeStatus.redundancy:type_name -> rangestore.Redundancy
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_volume_control_proto_init() }
@@ -817,6 +903,7 @@ func file_volume_control_proto_init() {
 	file_storage_proto_init()
 	file_volume_control_proto_msgTypes[2].OneofWrappers = []any{
 		(*VolumeControlRequest_GetOpenVolumes)(nil),
+		(*VolumeControlRequest_IsDiskRebuilt)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -824,7 +911,7 @@ func file_volume_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_volume_control_proto_rawDesc), len(file_volume_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -11,12 +11,12 @@ import (
 
 func (s *Service) describeStorage(context.Context, *pb.Empty) (*pb.StorageDescription, error) {
 	description := &pb.StorageDescription{ClusterId: s.GetClusterID(), Address: s.options.Address, WrappedKeys: s.listWrappedKeys()}
-	for _, report := range s.ListDisks() {
+	for index, report := range s.ListDisks() {
 		described := &pb.ArchiveDisk{DiskId: report.DiskId, Path: report.Path}
 		description.Disks = append(description.Disks, described)
 		d, err := s.getDisk(report.DiskId)
 		if err != nil {
-			described.Failure = err.Error()
+			described.Failure, described.IsRebuilt = err.Error(), s.slots[index].isRebuilt.Load()
 			continue
 		}
 		for _, member := range d.store.ListArchiveMembers() {

@@ -32,6 +32,8 @@ type diskSlot struct {
 	mountDistance atomic.Pointer[int]
 	// hungProbeCount counts the attempts to open the directory that have timed out and not returned.
 	hungProbeCount atomic.Int64
+	// isRebuilt is set while the slot has a rebuilt marker.
+	isRebuilt atomic.Bool
 }
 
 // diskHistory is what the process knows about a disk ID that has failed.
@@ -61,7 +63,9 @@ func (s *Service) getProbeInterval() time.Duration {
 func (s *Service) runSlot(ctx context.Context, slot *diskSlot) {
 	for d := slot.current.Load(); ctx.Err() == nil; d = s.waitForReplacement(ctx, slot) {
 		if d != nil {
-			s.runDisk(ctx, d)
+			if s.runDisk(ctx, d); ctx.Err() == nil {
+				_ = s.removeRebuiltMarker(slot) // The state directory may have been unreadable when d joined.
+			}
 		}
 	}
 }
@@ -100,7 +104,10 @@ func (s *Service) waitForReplacement(ctx context.Context, slot *diskSlot) *disk 
 	for clock.WaitForDuration(ctx, s.getProbeInterval()) == nil {
 		d, err := s.probeSlot(ctx, slot)
 		if err == nil {
-			if err = s.addDisk(slot, d); err == nil {
+			if err = s.removeRebuiltMarker(slot); err == nil {
+				err = s.addDisk(slot, d)
+			}
+			if err == nil {
 				s.options.Logger.Info("a disk has joined", "directory", slot.directory, "disk_id", fmt.Sprintf("%016x", d.id))
 				return d
 			}
@@ -110,6 +117,7 @@ func (s *Service) waitForReplacement(ctx context.Context, slot *diskSlot) *disk 
 			lastCause = cause
 			s.options.Logger.Warn("a data directory has no usable disk", "directory", slot.directory, "cause", cause)
 		}
+		s.updateRebuiltMarker(ctx, slot)
 	}
 	return nil
 }

@@ -46,6 +46,10 @@ type Options struct {
 	OpenTimeout, StallTimeout time.Duration
 	// IsDiskSlow reports whether a disk is excluded for its sync latency. It may be nil.
 	IsDiskSlow func(diskID uint64) bool
+	// IsDiskRebuilt, if set, reports whether the controller confirms that the archive needs nothing from the failed disk in directory.
+	// The answer is kept in the first of StateDirectories that is writable.
+	IsDiskRebuilt    func(ctx context.Context, directory string) bool
+	StateDirectories []string
 	// Admission may be nil.
 	Admission *admission.Metrics
 	// ProbeInterval is the time between attempts to open a directory without a working disk. The default is 5 s.

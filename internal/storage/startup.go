@@ -32,6 +32,13 @@ func (s *Service) openDisks() (err error) {
 		var unformatted []*diskSlot
 		for index, result := range s.waitForDisks(pending, mayFormat) {
 			slot := pending[index]
+			if result.err != nil {
+				slot.isRebuilt.Store(len(s.findRebuiltMarkers(slot)) > 0)
+			} else if err := s.removeRebuiltMarker(slot); err != nil {
+				s.options.Logger.Error("a disk cannot be used yet", "directory", slot.directory, "error", err)
+				lastCause = errors.Join(err, result.disk.closeDisk())
+				continue
+			}
 			switch cause := fmt.Errorf("open data directory %q: %w", slot.directory, result.err); {
 			case result.err == nil:
 				slot.setDisk(result.disk)

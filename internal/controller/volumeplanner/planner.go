@@ -87,8 +87,12 @@ func (p *Planner) Run(ctx context.Context) {
 	p.tasks.Wait()
 }
 
-// HandleRequest serves a gateway. It waits up to 2 seconds if a volume must be opened first.
+// HandleRequest serves a gateway or a storage node. It waits up to 2 seconds if a volume must be opened first.
 func (p *Planner) HandleRequest(ctx context.Context, request *pb.VolumeControlRequest) (*pb.VolumeControlResponse, error) {
+	if directory := request.GetIsDiskRebuilt(); directory != nil {
+		isRebuilt, err := p.isDiskRebuilt(directory)
+		return &pb.VolumeControlResponse{IsDiskRebuilt: isRebuilt}, err
+	}
 	query := request.GetGetOpenVolumes()
 	if query == nil {
 		return nil, object.NewError(object.InvalidArgument, "unknown volume operation %T", request.GetOperation())

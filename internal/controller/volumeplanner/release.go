@@ -34,14 +34,20 @@ func (d *disk) getAccess() volumestate.DiskAccess {
 	}
 }
 
+// countTasks returns volumestate.Disk.TaskCount.
+func (d *disk) countTasks() int {
+	taskCount := d.repairCount
+	for _, open := range d.openVolumes {
+		taskCount += convertBool(open.record == nil)
+	}
+	return taskCount
+}
+
 // checkRelease returns what keeps d in use, and the cause unless that is the ordinary progress of moves and drops.
 func (s *scheduler) checkRelease(d *disk) (blocker volumestate.Blocker, cause string) {
 	state := volumestate.Disk{
 		Access: d.getAccess(), MemberCount: len(d.volumes), FormerCount: d.formerCount,
-		StaleCount: len(d.staleMembers), TaskCount: d.repairCount,
-	}
-	for _, open := range d.openVolumes {
-		state.TaskCount += convertBool(open.record == nil)
+		StaleCount: len(d.staleMembers), TaskCount: d.countTasks(),
 	}
 	incompleteCount := s.incompleteCount + s.backlog.countVolumes()
 	for v := range s.losses {

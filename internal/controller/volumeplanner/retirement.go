@@ -21,6 +21,11 @@ func (s *scheduler) isLostArchiveVolume(v *volume) bool {
 // startRetirement deletes no blob. A member that returns is adopted.
 func (s *scheduler) startRetirement(v *volume) {
 	v.isBusy = true
+	for _, d := range slices.Concat(v.disks, v.formers) {
+		if d != nil {
+			d.hasLostBlobs = true
+		}
+	}
 	tombstone := &pb.Volume{Id: v.id, Generation: v.generation + 1, IsSealed: true, IsSwept: true}
 	s.startTask(func(ctx context.Context) func() {
 		err := s.records.PutVolume(ctx, tombstone)

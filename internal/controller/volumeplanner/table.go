@@ -1,5 +1,7 @@
 package volumeplanner
 
+import "github.com/rangestore/rangestore/internal/object"
+
 const volumePageSize = 256
 
 // volumePage has the volumes whose IDs differ only in their remainder by volumePageSize.
@@ -11,6 +13,8 @@ type volumeTable struct {
 	// pages only grows.
 	pages       []*volumePage
 	volumeCount int
+	// archiveVolumes includes tombstones.
+	archiveVolumes []*volume
 }
 
 // getVolume returns nil for an unknown ID.
@@ -29,5 +33,7 @@ func (t *volumeTable) addVolume(v *volume) {
 		t.pagesByNumber[v.id/volumePageSize], t.pages = page, append(t.pages, page)
 	}
 	page[v.id%volumePageSize] = v
-	t.volumeCount++
+	if t.volumeCount++; object.IsArchiveVolume(v.id) {
+		t.archiveVolumes = append(t.archiveVolumes, v)
+	}
 }

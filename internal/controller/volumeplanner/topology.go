@@ -131,6 +131,8 @@ type disk struct {
 	isInspecting  bool
 	// hasInspectionFailed keeps a disk that cannot be inspected from delaying repairs.
 	hasInspectionFailed bool
+	// hasLostBlobs means that an archive volume was retired with a member on the disk.
+	hasLostBlobs bool
 }
 
 // isAwaitingInspection reports whether the first inspection of the current boot is about to end. d may be nil.
