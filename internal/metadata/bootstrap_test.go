@@ -34,7 +34,7 @@ func startServiceWithStamper(t *testing.T, endpoint *rpctest.Endpoint, stamper *
 	})
 	startResumer(t, store)
 	RegisterService(Options{Server: endpoint.Server, Credentials: endpoint.Credentials, Store: store, AuditLogger: slog.New(slog.DiscardHandler),
-		FindFullStore: store.FindFullStore, CheckCommitTime: stamper.CheckTime})
+		FindFullStore: store.FindFullStore, Stamper: stamper})
 	return store
 }
 

@@ -31,9 +31,10 @@ type CommitStamper struct {
 }
 
 type stampedCommand struct {
-	stamper  *CommitStamper
-	key      string
-	receiver replica.ResultReceiver
+	stamper       *CommitStamper
+	key           string
+	receiver      replica.ResultReceiver
+	listingEffect objectstate.ListingEffect
 	// waiters run once this command and all earlier ones of its key have ended.
 	waiters []func()
 }
@@ -58,7 +59,7 @@ func (s *CommitStamper) StampCommand(key keys.RangeKey, command []byte, receiver
 		return nil, receiver
 	}
 	// The command is registered first, so that no read which arrives after its time can pass it.
-	stamped := &stampedCommand{stamper: s, key: string(key), receiver: receiver}
+	stamped := &stampedCommand{stamper: s, key: string(key), receiver: receiver, listingEffect: objectstate.GetListingEffect(command)}
 	changesSeveralKeys := objectstate.ChangesSeveralKeys(command)
 	s.mutex.Lock()
 	if changesSeveralKeys {

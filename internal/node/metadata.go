@@ -241,7 +241,7 @@ func (n *Node) registerMetadataServices(m *metadataComponents) {
 		Credentials: n.credentials, Store: m.store, FailureDomain: n.options.FailureDomain, WaitUntilArchived: waitUntilArchived,
 		AuditLogger: auditlog.DeriveLogger(n.options.Logger), HandleControl: handleControl,
 		GetSystemLocation: n.metadata.GetSystemLocation, FindFullStore: m.store.FindFullStore, GetRecoveredTime: n.getRecoveredTime,
-		CheckCommitTime: m.stamper.CheckTime, RequestRound: m.collector.RequestRound})
+		Stamper: &m.stamper, RequestRound: m.collector.RequestRound})
 	adminserver.RegisterLocalStatus(adminserver.LocalStatusOptions{Server: n.server, Credentials: n.credentials, Metadata: n.metadata,
 		NodeName: n.options.Name, Store: m.store, GetBootBlockReason: m.store.GetBoot().GetBlockReason})
 }
