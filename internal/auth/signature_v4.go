@@ -227,8 +227,9 @@ type signingKey struct {
 }
 
 type signer struct {
-	mac  hash.Hash
-	text []byte
+	// digest replaces sha256.Sum256, which allocates in a profile-guided build.
+	mac, digest hash.Hash
+	text        []byte
 }
 
 func deriveSigningKey(secret, scope string) *signingKey {
@@ -239,7 +240,9 @@ func deriveSigningKey(secret, scope string) *signingKey {
 		derived = mac.Sum(nil)
 	}
 	key := &signingKey{secret: secret, scope: strings.Clone(scope)}
-	key.signers.New = func() any { return &signer{mac: hmac.New(sha256.New, derived), text: make([]byte, 0, 1024)} }
+	key.signers.New = func() any {
+		return &signer{mac: hmac.New(sha256.New, derived), digest: sha256.New(), text: make([]byte, 0, 1024)}
+	}
 	return key
 }
 
@@ -247,7 +250,9 @@ func (k *signingKey) verifyRequest(request *Request, signature *signatureV4, pat
 	s := k.signers.Get().(*signer)
 	defer k.signers.Put(s)
 	s.text = appendCanonicalRequest(s.text[:0], request, signature, path)
-	digest := sha256.Sum256(s.text)
+	s.digest.Reset()
+	s.digest.Write(s.text)
+	digest := [sha256.Size]byte(s.digest.Sum(s.text[:0]))
 	s.text = hex.AppendEncode(appendLines(s.text[:0], algorithmV4, signature.timestamp, k.scope), digest[:])
 	return s.verifyText(signature.value)
 }

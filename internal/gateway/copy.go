@@ -171,7 +171,7 @@ func (g *Gateway) copyObject(ctx context.Context, request *CopyObjectRequest, at
 func (g *Gateway) CopyPart(ctx context.Context, request *CopyPartRequest) (CopyPartResult, error) {
 	description := fmt.Sprintf("%s %q %t %d %d", request.Source.describeRequest(&request.Caller), request.UploadID,
 		request.Range != nil, request.Range.GetFirst(), request.Range.GetLast())
-	token, err := g.newToken(&request.Caller, int(request.PartNumber), makePartCommand(), description)
+	token, err := g.newToken(&request.Caller, int(request.PartNumber), emptyPartCommand, description)
 	if err != nil {
 		return CopyPartResult{}, err
 	}

@@ -25,5 +25,7 @@ func GetChecksumKind(algorithm pb.ChecksumAlgorithm) DigestKind {
 
 // EncodeDeclaredBody returns RequestToken.declared_body. digest is empty with DigestNone.
 func EncodeDeclaredBody(size int64, kind DigestKind, digest string) []byte {
-	return append([]byte{byte(kind)}, DigestFields(strconv.FormatInt(size, 10), digest)[:fingerprintSize]...)
+	var digits [20]byte
+	sum := sumFields(string(strconv.AppendInt(digits[:0], size, 10)), digest)
+	return append(append(make([]byte, 0, 1+fingerprintSize), byte(kind)), sum[:fingerprintSize]...)
 }

@@ -12,7 +12,9 @@ package requesttoken
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"hash"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/rangestore/rangestore/internal/object"
@@ -66,20 +68,23 @@ func (b Builder) getWindow() time.Duration {
 	return InvocationIDWindow
 }
 
+// storedToken holds a token and its digests in one allocation.
+type storedToken struct {
+	message         pb.RequestToken
+	id, fingerprint [sha256.Size]byte
+}
+
 // BuildToken returns the token of an attempt that starts at uptime. Without a token of the client it generates one.
 func (b Builder) BuildToken(parameters Parameters, uptime int64) *pb.RequestToken {
 	if !b.HasToken() {
 		id := object.NewWriteID(uptime)
 		return &pb.RequestToken{Id: id[:], WindowUs: GeneratedTokenWindow.Microseconds(), IsGenerated: true}
 	}
-	command := parameters.Command
-	fingerprint := DigestFields(encodeStableFields(command), parameters.Description+parameters.Secret)
-	token := &pb.RequestToken{
-		Id:              b.DeriveID(parameters.ItemIndex, command),
-		Fingerprint:     fingerprint[:fingerprintSize],
-		WindowUs:        b.getWindow().Microseconds(),
-		StartedUptimeUs: uptime,
-	}
+	command, stored := parameters.Command, &storedToken{id: b.digestScope(parameters.ItemIndex, parameters.Command)}
+	stored.fingerprint = sumFields(encodeStableFields(command), parameters.Description+parameters.Secret)
+	token := &stored.message
+	token.Id, token.Fingerprint = stored.id[:idSize:idSize], stored.fingerprint[:fingerprintSize:fingerprintSize]
+	token.WindowUs, token.StartedUptimeUs = b.getWindow().Microseconds(), uptime
 	if b.ClientToken != "" && (command.GetPutObject() != nil || command.GetPutTags() != nil) {
 		// CopyObject has the ID of PutObject, and DeleteObjectTagging that of PutObjectTagging.
 		operationVariant := parameters.Description != "" || len(command.GetPutTags().GetTags()) > 0
@@ -90,7 +95,13 @@ func (b Builder) BuildToken(parameters Parameters, uptime int64) *pb.RequestToke
 
 // DeriveID returns the ID of the client's token in the scope of one item of an operation.
 func (b Builder) DeriveID(itemIndex int, command *pb.Command) []byte {
-	return digestID(b.GetText(), b.getWindow().String(), b.AccessKeyID, getOperationName(command), strconv.Itoa(itemIndex))
+	return new(b.digestScope(itemIndex, command))[:idSize]
+}
+
+func (b Builder) digestScope(itemIndex int, command *pb.Command) [sha256.Size]byte {
+	var digits [20]byte
+	item := string(strconv.AppendInt(digits[:0], int64(itemIndex), 10))
+	return sumFields(b.GetText(), b.getWindow().String(), b.AccessKeyID, getOperationName(command), item)
 }
 
 // DeriveNextToken returns a token without the outcome of token. A generated token of a PutObject has none.
@@ -108,11 +119,25 @@ func DeriveNextToken(token *pb.RequestToken) *pb.RequestToken {
 func digestID(fields ...string) []byte { return DigestFields(fields...)[:idSize] }
 
 // DigestFields hashes length-prefixed fields, so that different lists never have the same input.
-func DigestFields(fields ...string) []byte {
-	input := make([]byte, 0, 512)
+func DigestFields(fields ...string) []byte { return new(sumFields(fields...))[:] }
+
+// fieldHasher is pooled, because sha256.Sum256 allocates its state, input and result in a profile-guided build.
+type fieldHasher struct {
+	state  hash.Hash
+	buffer []byte
+}
+
+var fieldHashers = sync.Pool{New: func() any { return &fieldHasher{state: sha256.New()} }}
+
+func sumFields(fields ...string) [sha256.Size]byte {
+	hasher := fieldHashers.Get().(*fieldHasher)
+	defer fieldHashers.Put(hasher)
+	input := hasher.buffer[:0]
 	for _, field := range fields {
 		input = append(binary.AppendUvarint(input, uint64(len(field))), field...)
 	}
-	digest := sha256.Sum256(input)
-	return digest[:]
+	hasher.state.Reset()
+	hasher.state.Write(input)
+	hasher.buffer = hasher.state.Sum(input[:0])
+	return [sha256.Size]byte(hasher.buffer)
 }

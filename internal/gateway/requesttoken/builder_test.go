@@ -34,3 +34,9 @@ func TestStoredIDsNeverChange(t *testing.T) {
 	}
 	require.Equal(t, "0381f45a56c9e06260", fmt.Sprintf("%x", EncodeDeclaredBody(3, DigestSHA256, "digest")))
 }
+
+func TestEmptyPartEncodingIsThatOfItsCommand(t *testing.T) {
+	encoded, err := (&pb.Command{Operation: &pb.Command_CommitPart{CommitPart: &pb.CommitPart{}}}).MarshalVT()
+	require.NoError(t, err)
+	require.Equal(t, emptyPartEncoding, string(encoded))
+}

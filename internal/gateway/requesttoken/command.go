@@ -33,8 +33,14 @@ func getOperationName(command *pb.Command) string {
 	}
 }
 
+// emptyPartEncoding is that of a command with only an empty CommitPart, which the fingerprint of every part covers.
+const emptyPartEncoding = "\x32\x00"
+
 // encodeStableFields encodes a command without the fields that may differ between two attempts.
 func encodeStableFields(command *pb.Command) string {
+	if command.GetCommitPart() != nil && command.SizeVT() == len(emptyPartEncoding) {
+		return emptyPartEncoding
+	}
 	stable := command.CloneVT()
 	// The caller's grants are not part of its request.
 	stable.IsRetentionBounded, stable.KeepsNullVersion = false, false
