@@ -5,8 +5,10 @@ import (
 	"context"
 	"crypto/md5"
 	"encoding/base64"
+	"encoding/binary"
 	"encoding/xml"
 	"fmt"
+	"hash/crc32"
 	"math/rand/v2"
 	"net/http"
 	"os"
@@ -90,23 +92,32 @@ func (c *client) closeConnection() {
 
 // hashBody bounds the number of large bodies that are hashed at once. Thousands of runnable agents
 // would otherwise add seconds of scheduling delay to every measured latency.
-func (w *workload) hashBody(body []byte) [md5.Size]byte {
+func (w *workload) hashBody(body []byte) (digest [md5.Size]byte, crc uint32) {
 	if len(body) >= largeBodySize {
 		w.hashSlots <- struct{}{}
 		defer func() { <-w.hashSlots }()
 	}
-	return md5.Sum(body)
+	return md5.Sum(body), crc32.ChecksumIEEE(body)
 }
 
-// sendRequest retries on the next endpoint, under one invocation ID, until it has a success or a refusal.
+// newInvocationID returns a random ID in the form of a UUID.
+func newInvocationID() string {
+	high, low := rand.Uint64(), rand.Uint64()
+	return fmt.Sprintf("%08x-%04x-%04x-%04x-%012x", high>>32, uint16(high>>16), uint16(high), low>>48, low<<16>>16)
+}
+
+// sendRequest adds the headers of current AWS SDKs. It retries on the next endpoint, under one invocation ID, until it has a
+// success or a refusal.
 func (c *client) sendRequest(ctx context.Context, r *request) (answer response, err error) {
-	requestMD5 := c.workload.hashBody(r.body)
+	requestMD5, requestCRC := c.workload.hashBody(r.body)
 	sentAt := time.Now()
-	if len(r.body) > 0 {
-		r.headers = append(r.headers, header{"content-md5", base64.StdEncoding.EncodeToString(requestMD5[:])})
+	if len(r.body) > 0 && r.method == http.MethodPut && r.key != "" {
+		checksum := base64.StdEncoding.EncodeToString(binary.BigEndian.AppendUint32(nil, requestCRC))
+		r.headers = append(r.headers, header{"x-amz-checksum-crc32", checksum}, header{"x-amz-sdk-checksum-algorithm", "CRC32"})
 	}
-	r.headers = append(r.headers, header{"amz-sdk-invocation-id", strconv.FormatUint(rand.Uint64(), 16)})
+	r.headers = append(r.headers, header{"amz-sdk-invocation-id", newInvocationID()}, header{name: "amz-sdk-request"})
 	for attempt := 0; ; attempt++ {
+		r.headers[len(r.headers)-1].value = fmt.Sprintf("attempt=%d; max=%d", attempt+1, maxAttemptCount)
 		answer, err = c.sendAttempt(ctx, r)
 		answer.requestMD5, answer.sentAt, answer.wasRetried = requestMD5, sentAt, attempt > 0
 		if err == nil || ctx.Err() != nil || answer.isRefusal() && r.expectsRefusal {

@@ -19,6 +19,7 @@ const (
 	LoadManifest    Load = "manifest"
 	LoadDeadEntries Load = "dead-entries"
 	LoadComplete    Load = "complete"
+	LoadRetention   Load = "retention"
 )
 
 var operationLoads = map[Load]func(*workload, context.Context, *customer) ([]Operation, error){
@@ -26,6 +27,7 @@ var operationLoads = map[Load]func(*workload, context.Context, *customer) ([]Ope
 	LoadManifest:    (*workload).measureContendedManifest,
 	LoadDeadEntries: (*workload).measureDeadEntryListing,
 	LoadComplete:    (*workload).measureCompletion,
+	LoadRetention:   (*workload).measureLockExtensions,
 }
 
 // errConflict is the outcome of a conditional write that lost. It is neither counted nor followed by failureDelay.

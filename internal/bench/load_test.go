@@ -36,7 +36,7 @@ func TestOperationLoads(t *testing.T) {
 	}
 	for load, expectedRows := range map[Load]string{
 		LoadObjects: `PUT +[1-9].*\n +GET +[1-9]`, LoadManifest: `Manifest win +[1-9]`,
-		LoadDeadEntries: `Listing page +[1-9]`, LoadComplete: `Complete +[1-9]`,
+		LoadDeadEntries: `Listing page +[1-9]`, LoadComplete: `Complete +[1-9]`, LoadRetention: `Lock extension +[1-9]`,
 	} {
 		t.Run(string(load), func(t *testing.T) {
 			result := runLoad(t, load, cluster.Endpoints...)
@@ -56,6 +56,9 @@ func TestOperationLoads(t *testing.T) {
 		{LoadManifest, "manifest bytes", changeLastByte(manifestKey)},
 		{LoadManifest, "second winner", func(response *http.Response, body []byte) []byte {
 			return changeConditionalPutStatus(http.StatusPreconditionFailed, http.StatusOK)(response, returnFirstManifest(response, body))
+		}},
+		{LoadRetention, "retention", func(_ *http.Response, body []byte) []byte {
+			return bytes.Replace(body, []byte("<RetainUntilDate>20"), []byte("<RetainUntilDate>19"), 1)
 		}},
 		{LoadManifest, "stale manifest", returnFirstManifest},
 		{LoadDeadEntries, "live key listing", func(_ *http.Response, body []byte) []byte {

@@ -22,7 +22,7 @@ type Options struct {
 	SecretKey      string        `required:"" env:"AWS_SECRET_ACCESS_KEY" help:"Secret access key."`
 	Region         string        `default:"us-east-1" help:"Region to sign for."`
 	CAFile         string        `name:"ca-file" type:"path" placeholder:"FILE" help:"PEM file of the CA that signed the endpoints' certificates."`
-	Load           Load          `default:"backup" enum:"backup,objects,manifest,dead-entries,complete" help:"What to measure: ${enum}."`
+	Load           Load          `default:"backup" enum:"backup,objects,manifest,dead-entries,complete,retention" help:"What to measure: ${enum}."`
 	Agents         int           `default:"32" help:"Agents that upload concurrently."`
 	Customers      int           `default:"4" help:"Customers, each with one bucket and one manifest."`
 	PartSize       ByteSize      `default:"5MiB" help:"Size of a part, at least the server's minimum; or of an object, with --load objects."`
