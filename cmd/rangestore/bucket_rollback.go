@@ -29,7 +29,7 @@ type bucketRollbackCommand struct {
 	AcceptUncertainTime     bool   `help:"Give a key that changed at that time the last state that had certainly been committed."`
 }
 
-func parseRollbackTime(flag, text string) (time.Time, error) {
+func parseTimeFlag(flag, text string) (time.Time, error) {
 	parsed, err := time.Parse(time.RFC3339, strings.Replace(strings.ToUpper(text), " ", "T", 1))
 	if err != nil {
 		return parsed, fmt.Errorf("%s is %q, expected a time with its zone, such as 2030-01-31T22:00:00Z or 2030-01-31T23:00:00+01:00",
@@ -54,7 +54,7 @@ func (c *bucketRollbackCommand) Run(ctx context.Context) error {
 	} else if c.Period != 0 {
 		return errors.New("--period needs --cluster-time instead of --to")
 	}
-	rollbackTime, err := parseRollbackTime(flag, text)
+	rollbackTime, err := parseTimeFlag(flag, text)
 	if err != nil {
 		return err
 	}

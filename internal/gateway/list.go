@@ -33,7 +33,8 @@ func (g *Gateway) ListVersions(ctx context.Context, request *ListRequest) (ListP
 	if err != nil {
 		return ListPage{}, err
 	}
-	page, err := g.listPage(ctx, request, request.KeyMarker, &pb.List{Kind: pb.ListKind_LIST_KIND_VERSIONS, AfterVersion: afterVersion})
+	page, err := g.listPage(ctx, request, request.KeyMarker, &pb.List{Kind: pb.ListKind_LIST_KIND_VERSIONS, AfterVersion: afterVersion,
+		IncludesVersions: request.IncludesVersions, IncludesCommitTimes: request.IncludesCommitTimes})
 	if last := page.getResumeEntry(); last != nil {
 		page.NextIDMarker = FormatVersionMarker(last)
 	}

@@ -248,6 +248,8 @@ type ListRequest struct {
 	IDMarker string
 	// ContinuationToken, unless empty, overrides KeyMarker in ListObjects.
 	ContinuationToken string
+	// These are the fields of pb.List, for ListVersions.
+	IncludesVersions, IncludesCommitTimes bool
 }
 
 // ListPage is one page of a listing. It is full unless the listing ends.

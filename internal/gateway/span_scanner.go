@@ -71,7 +71,8 @@ func (s *spanScanner) collectEntries(ctx context.Context) ([]*pb.ListEntry, erro
 }
 
 func (s *spanScanner) runScan(ctx context.Context, scan *rangeScan, isFirst bool) {
-	list := &pb.List{Kind: s.firstScan.Kind, Prefix: s.firstScan.Prefix, Delimiter: s.firstScan.Delimiter, Limit: uint32(scan.limit)}
+	list := &pb.List{Kind: s.firstScan.Kind, Prefix: s.firstScan.Prefix, Delimiter: s.firstScan.Delimiter, Limit: uint32(scan.limit),
+		IncludesVersions: s.firstScan.IncludesVersions, IncludesCommitTimes: s.firstScan.IncludesCommitTimes}
 	if isFirst {
 		list.AfterVersion, list.AfterUploadId = s.firstScan.AfterVersion, s.firstScan.AfterUploadId
 	}

@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 
+	"github.com/rangestore/rangestore/internal/admin/verify"
 	"github.com/rangestore/rangestore/internal/membership"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/storage"
@@ -87,5 +88,6 @@ func (n *Node) startStorage(options StorageOptions, gatewayOptions GatewayOption
 		n.startContactsFile(options.getContactsFile(directory))
 	}
 	n.startWorker(repairer.Run)
+	n.closeOnStop(verify.RegisterChecker(n.server, verify.CheckerOptions{Transport: n.client, Metadata: n.metadata, GetKey: n.clusterKey.Load}))
 	return n.startS3Server(gatewayOptions, volumes)
 }

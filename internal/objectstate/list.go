@@ -167,6 +167,12 @@ func (l *lister) decodeEntry(key keys.RangeKey, suffix, value []byte) {
 		l.entry.VersionTag = l.version.tag
 		l.decodeListedDetails(details).copyToEntry(&l.entry)
 		l.previousKey = append(l.previousKey[:0], key...)
+		if l.request.IncludesVersions {
+			l.entry.Version = l.decodeVersion(suffix, value).describeOutcome()
+		}
+		if l.request.IncludesCommitTimes {
+			l.entry.CommitTimeUs = l.version.getCommitWall()
+		}
 	default:
 		var upload pb.UploadRecord
 		l.decodeMessage(&upload, value)

@@ -4087,8 +4087,11 @@ type List struct {
 	// These two apply only to the object key at which the scan starts.
 	AfterVersion  *VersionID `protobuf:"bytes,5,opt,name=after_version,json=afterVersion,proto3" json:"after_version,omitempty"`
 	AfterUploadId []byte     `protobuf:"bytes,6,opt,name=after_upload_id,json=afterUploadId,proto3" json:"after_upload_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// From cluster version 5, in a listing of versions: set ListEntry.version and ListEntry.commit_time_us.
+	IncludesVersions    bool `protobuf:"varint,650,opt,name=includes_versions,json=includesVersions,proto3" json:"includes_versions,omitempty"`
+	IncludesCommitTimes bool `protobuf:"varint,651,opt,name=includes_commit_times,json=includesCommitTimes,proto3" json:"includes_commit_times,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *List) Reset() {
@@ -4163,6 +4166,20 @@ func (x *List) GetAfterUploadId() []byte {
 	return nil
 }
 
+func (x *List) GetIncludesVersions() bool {
+	if x != nil {
+		return x.IncludesVersions
+	}
+	return false
+}
+
+func (x *List) GetIncludesCommitTimes() bool {
+	if x != nil {
+		return x.IncludesCommitTimes
+	}
+	return false
+}
+
 // ListEntry is flat, so that a page decodes with few allocations.
 type ListEntry struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -4181,8 +4198,11 @@ type ListEntry struct {
 	ChecksumAlgorithm   ChecksumAlgorithm `protobuf:"varint,12,opt,name=checksum_algorithm,json=checksumAlgorithm,proto3,enum=rangestore.ChecksumAlgorithm" json:"checksum_algorithm,omitempty"`
 	IsChecksumComposite bool              `protobuf:"varint,13,opt,name=is_checksum_composite,json=isChecksumComposite,proto3" json:"is_checksum_composite,omitempty"`
 	// VersionID.tag; only in a listing of versions.
-	VersionTag    uint64       `protobuf:"fixed64,14,opt,name=version_tag,json=versionTag,proto3" json:"version_tag,omitempty"`
-	StorageClass  StorageClass `protobuf:"varint,15,opt,name=storage_class,json=storageClass,proto3,enum=rangestore.StorageClass" json:"storage_class,omitempty"`
+	VersionTag   uint64       `protobuf:"fixed64,14,opt,name=version_tag,json=versionTag,proto3" json:"version_tag,omitempty"`
+	StorageClass StorageClass `protobuf:"varint,15,opt,name=storage_class,json=storageClass,proto3,enum=rangestore.StorageClass" json:"storage_class,omitempty"`
+	// On request: the version without its headers, tags and content ID, and the upper bound of its commit time.
+	Version       *Version `protobuf:"bytes,650,opt,name=version,proto3" json:"version,omitempty"`
+	CommitTimeUs  int64    `protobuf:"varint,651,opt,name=commit_time_us,json=commitTimeUs,proto3" json:"commit_time_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4320,6 +4340,20 @@ func (x *ListEntry) GetStorageClass() StorageClass {
 		return x.StorageClass
 	}
 	return StorageClass_STORAGE_CLASS_STANDARD
+}
+
+func (x *ListEntry) GetVersion() *Version {
+	if x != nil {
+		return x.Version
+	}
+	return nil
+}
+
+func (x *ListEntry) GetCommitTimeUs() int64 {
+	if x != nil {
+		return x.CommitTimeUs
+	}
+	return 0
 }
 
 type ListResult struct {
@@ -5212,14 +5246,16 @@ const file_object_proto_rawDesc = "" +
 	" \x01(\v2\x18.rangestore.PreconditionR\fprecondition\x123\n" +
 	"\aheaders\x18\v \x01(\v2\x19.rangestore.AttributeListR\aheaders\x12=\n" +
 	"\rstorage_class\x18\f \x01(\x0e2\x18.rangestore.StorageClassR\fstorageClass\x123\n" +
-	"\x15customer_key_verifier\x18\xf0\x01 \x01(\fR\x13customerKeyVerifier\"\xe0\x01\n" +
+	"\x15customer_key_verifier\x18\xf0\x01 \x01(\fR\x13customerKeyVerifier\"\xc3\x02\n" +
 	"\x04List\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.rangestore.ListKindR\x04kind\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\fR\x06prefix\x12\x1c\n" +
 	"\tdelimiter\x18\x03 \x01(\fR\tdelimiter\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12:\n" +
 	"\rafter_version\x18\x05 \x01(\v2\x15.rangestore.VersionIDR\fafterVersion\x12&\n" +
-	"\x0fafter_upload_id\x18\x06 \x01(\fR\rafterUploadId\"\xc9\x04\n" +
+	"\x0fafter_upload_id\x18\x06 \x01(\fR\rafterUploadId\x12,\n" +
+	"\x11includes_versions\x18\x8a\x05 \x01(\bR\x10includesVersions\x123\n" +
+	"\x15includes_commit_times\x18\x8b\x05 \x01(\bR\x13includesCommitTimes\"\xa0\x05\n" +
 	"\tListEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12(\n" +
 	"\x10is_common_prefix\x18\x02 \x01(\bR\x0eisCommonPrefix\x12\x12\n" +
@@ -5238,7 +5274,9 @@ const file_object_proto_rawDesc = "" +
 	"\x15is_checksum_composite\x18\r \x01(\bR\x13isChecksumComposite\x12\x1f\n" +
 	"\vversion_tag\x18\x0e \x01(\x06R\n" +
 	"versionTag\x12=\n" +
-	"\rstorage_class\x18\x0f \x01(\x0e2\x18.rangestore.StorageClassR\fstorageClass\"X\n" +
+	"\rstorage_class\x18\x0f \x01(\x0e2\x18.rangestore.StorageClassR\fstorageClass\x12.\n" +
+	"\aversion\x18\x8a\x05 \x01(\v2\x13.rangestore.VersionR\aversion\x12%\n" +
+	"\x0ecommit_time_us\x18\x8b\x05 \x01(\x03R\fcommitTimeUs\"X\n" +
 	"\n" +
 	"ListResult\x12/\n" +
 	"\aentries\x18\x01 \x03(\v2\x15.rangestore.ListEntryR\aentries\x12\x19\n" +
@@ -5547,32 +5585,33 @@ var file_object_proto_depIdxs = []int32{
 	12,  // 98: rangestore.List.after_version:type_name -> rangestore.VersionID
 	0,   // 99: rangestore.ListEntry.checksum_algorithm:type_name -> rangestore.ChecksumAlgorithm
 	1,   // 100: rangestore.ListEntry.storage_class:type_name -> rangestore.StorageClass
-	50,  // 101: rangestore.ListResult.entries:type_name -> rangestore.ListEntry
-	52,  // 102: rangestore.ChunkReference.owner:type_name -> rangestore.ChunkOwner
-	53,  // 103: rangestore.CheckChunks.chunks:type_name -> rangestore.ChunkReference
-	30,  // 104: rangestore.CheckGarbage.records:type_name -> rangestore.GarbageID
-	62,  // 105: rangestore.QueryResult.error:type_name -> rangestore.Error
-	13,  // 106: rangestore.QueryResult.version:type_name -> rangestore.Version
-	70,  // 107: rangestore.QueryResult.versioning:type_name -> rangestore.Versioning
-	11,  // 108: rangestore.QueryResult.parts:type_name -> rangestore.Part
-	6,   // 109: rangestore.QueryResult.date_uniqueness:type_name -> rangestore.DateUniqueness
-	80,  // 110: rangestore.QueryResult.retired_dates:type_name -> rangestore.DateInterval
-	48,  // 111: rangestore.QueryResult.upload:type_name -> rangestore.Upload
-	51,  // 112: rangestore.QueryResult.list:type_name -> rangestore.ListResult
-	5,   // 113: rangestore.QueryResult.chunk_states:type_name -> rangestore.ChunkState
-	41,  // 114: rangestore.QueryResult.token_page:type_name -> rangestore.TokenPage
-	81,  // 115: rangestore.QueryResult.usage_page:type_name -> rangestore.UsagePage
-	82,  // 116: rangestore.QueryResult.rollback_plan:type_name -> rangestore.RollbackPlan
-	83,  // 117: rangestore.QueryResult.inspection:type_name -> rangestore.RangeInspection
-	84,  // 118: rangestore.QueryResult.reference_page:type_name -> rangestore.ReferencePage
-	13,  // 119: rangestore.QueryResult.content_versions:type_name -> rangestore.Version
-	35,  // 120: rangestore.QueryResult.outcome:type_name -> rangestore.Outcome
-	85,  // 121: rangestore.QueryResult.feed:type_name -> rangestore.FeedResult
-	122, // [122:122] is the sub-list for method output_type
-	122, // [122:122] is the sub-list for method input_type
-	122, // [122:122] is the sub-list for extension type_name
-	122, // [122:122] is the sub-list for extension extendee
-	0,   // [0:122] is the sub-list for field type_name
+	13,  // 101: rangestore.ListEntry.version:type_name -> rangestore.Version
+	50,  // 102: rangestore.ListResult.entries:type_name -> rangestore.ListEntry
+	52,  // 103: rangestore.ChunkReference.owner:type_name -> rangestore.ChunkOwner
+	53,  // 104: rangestore.CheckChunks.chunks:type_name -> rangestore.ChunkReference
+	30,  // 105: rangestore.CheckGarbage.records:type_name -> rangestore.GarbageID
+	62,  // 106: rangestore.QueryResult.error:type_name -> rangestore.Error
+	13,  // 107: rangestore.QueryResult.version:type_name -> rangestore.Version
+	70,  // 108: rangestore.QueryResult.versioning:type_name -> rangestore.Versioning
+	11,  // 109: rangestore.QueryResult.parts:type_name -> rangestore.Part
+	6,   // 110: rangestore.QueryResult.date_uniqueness:type_name -> rangestore.DateUniqueness
+	80,  // 111: rangestore.QueryResult.retired_dates:type_name -> rangestore.DateInterval
+	48,  // 112: rangestore.QueryResult.upload:type_name -> rangestore.Upload
+	51,  // 113: rangestore.QueryResult.list:type_name -> rangestore.ListResult
+	5,   // 114: rangestore.QueryResult.chunk_states:type_name -> rangestore.ChunkState
+	41,  // 115: rangestore.QueryResult.token_page:type_name -> rangestore.TokenPage
+	81,  // 116: rangestore.QueryResult.usage_page:type_name -> rangestore.UsagePage
+	82,  // 117: rangestore.QueryResult.rollback_plan:type_name -> rangestore.RollbackPlan
+	83,  // 118: rangestore.QueryResult.inspection:type_name -> rangestore.RangeInspection
+	84,  // 119: rangestore.QueryResult.reference_page:type_name -> rangestore.ReferencePage
+	13,  // 120: rangestore.QueryResult.content_versions:type_name -> rangestore.Version
+	35,  // 121: rangestore.QueryResult.outcome:type_name -> rangestore.Outcome
+	85,  // 122: rangestore.QueryResult.feed:type_name -> rangestore.FeedResult
+	123, // [123:123] is the sub-list for method output_type
+	123, // [123:123] is the sub-list for method input_type
+	123, // [123:123] is the sub-list for extension type_name
+	123, // [123:123] is the sub-list for extension extendee
+	0,   // [0:123] is the sub-list for field type_name
 }
 
 func init() { file_object_proto_init() }

@@ -1490,6 +1490,8 @@ func (m *List) CloneVT() *List {
 	r.Kind = m.Kind
 	r.Limit = m.Limit
 	r.AfterVersion = m.AfterVersion.CloneVT()
+	r.IncludesVersions = m.IncludesVersions
+	r.IncludesCommitTimes = m.IncludesCommitTimes
 	if rhs := m.Prefix; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1533,6 +1535,8 @@ func (m *ListEntry) CloneVT() *ListEntry {
 	r.IsChecksumComposite = m.IsChecksumComposite
 	r.VersionTag = m.VersionTag
 	r.StorageClass = m.StorageClass
+	r.Version = m.Version.CloneVT()
+	r.CommitTimeUs = m.CommitTimeUs
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -4182,6 +4186,12 @@ func (this *List) EqualVT(that *List) bool {
 	if string(this.AfterUploadId) != string(that.AfterUploadId) {
 		return false
 	}
+	if this.IncludesVersions != that.IncludesVersions {
+		return false
+	}
+	if this.IncludesCommitTimes != that.IncludesCommitTimes {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -4241,6 +4251,12 @@ func (this *ListEntry) EqualVT(that *ListEntry) bool {
 		return false
 	}
 	if this.StorageClass != that.StorageClass {
+		return false
+	}
+	if !this.Version.EqualVT(that.Version) {
+		return false
+	}
+	if this.CommitTimeUs != that.CommitTimeUs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -8193,6 +8209,30 @@ func (m *List) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IncludesCommitTimes {
+		i--
+		if m.IncludesCommitTimes {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+		i--
+		dAtA[i] = 0xd8
+	}
+	if m.IncludesVersions {
+		i--
+		if m.IncludesVersions {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+		i--
+		dAtA[i] = 0xd0
+	}
 	if len(m.AfterUploadId) > 0 {
 		i -= len(m.AfterUploadId)
 		copy(dAtA[i:], m.AfterUploadId)
@@ -8266,6 +8306,25 @@ func (m *ListEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CommitTimeUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitTimeUs))
+		i--
+		dAtA[i] = 0x28
+		i--
+		dAtA[i] = 0xd8
+	}
+	if m.Version != nil {
+		size, err := m.Version.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x28
+		i--
+		dAtA[i] = 0xd2
 	}
 	if m.StorageClass != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StorageClass))
@@ -10545,6 +10604,12 @@ func (m *List) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.IncludesVersions {
+		n += 3
+	}
+	if m.IncludesCommitTimes {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -10602,6 +10667,13 @@ func (m *ListEntry) SizeVT() (n int) {
 	}
 	if m.StorageClass != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StorageClass))
+	}
+	if m.Version != nil {
+		l = m.Version.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.CommitTimeUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CommitTimeUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -19599,6 +19671,46 @@ func (m *List) UnmarshalVT(dAtA []byte) error {
 				m.AfterUploadId = []byte{}
 			}
 			iNdEx = postIndex
+		case 650:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IncludesVersions", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IncludesVersions = bool(v != 0)
+		case 651:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IncludesCommitTimes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IncludesCommitTimes = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19972,6 +20084,61 @@ func (m *ListEntry) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StorageClass |= StorageClass(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 650:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Version", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Version == nil {
+				m.Version = &Version{}
+			}
+			if err := m.Version.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 651:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitTimeUs", wireType)
+			}
+			m.CommitTimeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommitTimeUs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

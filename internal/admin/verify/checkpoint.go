@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"time"
 
 	"github.com/google/renameio/v2"
 )
@@ -22,28 +23,33 @@ type checkpoint struct {
 
 // checkpointScope is what a resumed verification must share with the interrupted one.
 type checkpointScope struct {
-	BucketID   uint64 `json:"bucket_id"`
-	Prefix     string `json:"prefix"`
-	ReportFile string `json:"report_file"`
+	BucketID       uint64 `json:"bucket_id"`
+	Prefix         string `json:"prefix"`
+	ReportFile     string `json:"report_file"`
+	Since          string `json:"since,omitempty"`
+	Until          string `json:"until,omitempty"`
+	IsMetadataOnly bool   `json:"metadata_only,omitempty"`
 }
 
-func (v *verifier) loadCheckpoint(bucketID uint64) (isResumed bool, err error) {
-	scope := checkpointScope{bucketID, v.Prefix, v.ReportFile}
+func (v *verifier) loadCheckpoint(bucketID uint64, now time.Time) error {
+	scope := checkpointScope{bucketID, v.Prefix, v.ReportFile, formatTime(v.Since), formatTime(v.Until), v.IsMetadataOnly}
 	content, err := os.ReadFile(v.CheckpointFile)
 	if v.CheckpointFile == "" || errors.Is(err, fs.ErrNotExist) {
-		v.state = checkpoint{Scope: scope, Result: Result{Failures: []Failure{}}}
-		return false, nil
+		if v.state = (checkpoint{Scope: scope, Result: Result{Failures: []Failure{}}}); v.IsMetadataOnly {
+			v.state.Audit.Time = now
+		}
+		return nil
 	}
 	if err == nil {
 		err = json.Unmarshal(content, &v.state)
 	}
 	if err == nil && v.state.Scope != scope {
-		err = errors.New("it belongs to another bucket, prefix or report")
+		err = errors.New("it belongs to another bucket, prefix or report, or to other values of --since, --until and --metadata-only")
 	}
 	if err != nil {
-		return false, fmt.Errorf("checkpoint %s: %w", v.CheckpointFile, err)
+		return fmt.Errorf("checkpoint %s: %w", v.CheckpointFile, err)
 	}
-	return true, nil
+	return nil
 }
 
 func (v *verifier) saveCheckpoint() (err error) {

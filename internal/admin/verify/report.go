@@ -18,13 +18,16 @@ import (
 )
 
 // csvHeader has a byte-order mark, without which spreadsheets misread UTF-8.
-const csvHeader = "\ufeffkey,version_id,result,size,last_modified,etag,checksum_algorithm,checksum,retention_mode,retain_until,legal_hold,encryption,error\n"
+const csvHeader = "\ufeffkey,version_id,result,size,last_modified,etag,checksum_algorithm,checksum,retention_mode,retain_until,legal_hold,encryption,error"
+
+// auditColumns follow those of csvHeader with Options.IsMetadataOnly.
+const auditColumns = ",is_latest,committed_at"
 
 // ReportEntry describes one version in the report of CheckBucket.
 type ReportEntry struct {
 	Key       string `json:"key"`
 	VersionID string `json:"version_id"`
-	// Result is intact, failed, or deleted during the verification.
+	// Result is intact, failed, or deleted during the verification. With Options.IsMetadataOnly it is unread or delete_marker.
 	Result            string `json:"result"`
 	Size              int64  `json:"size"`
 	LastModified      string `json:"last_modified"`
@@ -34,9 +37,12 @@ type ReportEntry struct {
 	RetentionMode     string `json:"retention_mode"`
 	RetainUntil       string `json:"retain_until"`
 	HasLegalHold      bool   `json:"legal_hold"`
-	// Encryption is SSE-S3, SSE-C or none; it is empty for a deleted version.
+	// Encryption is SSE-S3, SSE-C or none; it is empty for a deleted version, and for an unread one without SSE-C.
 	Encryption string `json:"encryption"`
 	Error      string `json:"error"`
+	// These two are set only with Options.IsMetadataOnly.
+	IsLatest    *bool  `json:"is_latest,omitempty"`
+	CommittedAt string `json:"committed_at,omitempty"`
 }
 
 const encryptionNone, encryptionClusterKey, encryptionCustomerKey = "none", "SSE-S3", "SSE-C"
@@ -49,18 +55,35 @@ func (c *versionCheck) describeEncryption() string {
 		return encryptionNone
 	case len(c.version.Attributes.GetCustomerKeyVerifier()) > 0:
 		return encryptionCustomerKey
+	case c.entry.Version != nil: // Only the part records show plain bytes.
+		return ""
 	default:
 		return encryptionClusterKey
 	}
 }
 
+// formatTime returns "" for the zero time.
+func formatTime(value time.Time) string {
+	if value.IsZero() {
+		return ""
+	}
+	return value.UTC().Format(time.RFC3339Nano)
+}
+
 func makeReportEntry(check *versionCheck) ReportEntry {
-	formatTime := func(microseconds int64) string { return time.UnixMicro(microseconds).UTC().Format(time.RFC3339Nano) }
-	entry, version := ReportEntry{Key: check.name.Key, VersionID: check.name.VersionID, Result: "deleted"}, check.version
+	entry, version := ReportEntry{Key: string(check.entry.Key), VersionID: check.versionID, Result: "deleted"}, check.version
 	if entry.Encryption = check.describeEncryption(); version != nil {
-		entry.Result, entry.Size, entry.LastModified = "intact", version.Size, formatTime(version.LastModifiedUs)
-		entry.ETag = string(object.AppendETag(nil, version.Etag.GetDigest(), version.Etag.GetPartCount()))
+		entry.Result, entry.Size, entry.LastModified = "intact", version.Size, formatTime(time.UnixMicro(version.LastModifiedUs))
 		entry.HasLegalHold = version.Attributes.GetLegalHold() == pb.LegalHold_LEGAL_HOLD_ON
+	}
+	if etag := version.GetEtag(); etag != nil {
+		entry.ETag = string(object.AppendETag(nil, etag.Digest, etag.PartCount))
+	}
+	if check.entry.Version != nil {
+		entry.Result, entry.IsLatest, entry.CommittedAt = "unread", &check.entry.IsLatest, formatTime(time.UnixMicro(check.entry.CommitTimeUs))
+	}
+	if check.entry.IsDeleteMarker {
+		entry.Result = "delete_marker"
 	}
 	if checksum := version.GetChecksum(); len(checksum.GetValue()) > 0 && entry.Encryption != encryptionCustomerKey {
 		entry.ChecksumAlgorithm = strings.TrimPrefix(checksum.Algorithm.String(), "CHECKSUM_ALGORITHM_")
@@ -70,10 +93,10 @@ func makeReportEntry(check *versionCheck) ReportEntry {
 	}
 	if retention := version.GetAttributes().GetRetention(); retention != nil {
 		entry.RetentionMode = strings.TrimPrefix(retention.Mode.String(), "RETENTION_MODE_")
-		entry.RetainUntil = formatTime(retention.RetainUntilUs)
+		entry.RetainUntil = formatTime(time.UnixMicro(retention.RetainUntilUs))
 	}
-	if check.err != nil {
-		entry.Result, entry.Error = "failed", check.err.Error()
+	if check.failure != "" {
+		entry.Result, entry.Error = "failed", check.failure
 	}
 	return entry
 }
@@ -95,7 +118,7 @@ type reportFile struct {
 }
 
 // openReport continues after the first keptSize bytes. It returns nil for an empty path.
-func openReport(path string, keptSize int64) (*reportFile, error) {
+func openReport(path string, keptSize int64, isMetadataOnly bool) (*reportFile, error) {
 	if path == "" {
 		return nil, nil
 	}
@@ -120,7 +143,9 @@ func openReport(path string, keptSize int64) (*reportFile, error) {
 		return nil, err
 	}
 	if extension == ".csv" {
-		report.table, header = csv.NewWriter(report.buffer), csvHeader
+		if report.table, header = csv.NewWriter(report.buffer), csvHeader+"\n"; isMetadataOnly {
+			header = csvHeader + auditColumns + "\n"
+		}
 	}
 	if keptSize == 0 {
 		// The buffer keeps an error for its next call.
@@ -135,9 +160,13 @@ func (r *reportFile) addEntry(check *versionCheck, isFirst bool) error {
 	}
 	entry := makeReportEntry(check)
 	if r.table != nil {
-		return r.table.Write([]string{markAsText(entry.Key), markAsText(entry.VersionID), entry.Result, strconv.FormatInt(entry.Size, 10),
+		row := []string{markAsText(entry.Key), markAsText(entry.VersionID), entry.Result, strconv.FormatInt(entry.Size, 10),
 			entry.LastModified, markAsText(entry.ETag), entry.ChecksumAlgorithm, markAsText(entry.Checksum), entry.RetentionMode,
-			entry.RetainUntil, strconv.FormatBool(entry.HasLegalHold), entry.Encryption, markAsText(entry.Error)})
+			entry.RetainUntil, strconv.FormatBool(entry.HasLegalHold), entry.Encryption, markAsText(entry.Error)}
+		if entry.IsLatest != nil {
+			row = append(row, strconv.FormatBool(*entry.IsLatest), entry.CommittedAt)
+		}
+		return r.table.Write(row)
 	}
 	if !isFirst {
 		_ = r.buffer.WriteByte(',')

@@ -1,16 +1,14 @@
 // Package verify compares the bytes of a bucket with its records, and reports its versions.
+//
+// The command lists the versions, and divides each into sections of parts. The storage nodes read those, and the command
+// records the outcomes in listing order, so one marker describes its progress. Before cluster version 5 it reads them itself.
 package verify
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"crypto/md5"
 	"errors"
 	"fmt"
-	"io"
-	"log/slog"
-	"slices"
 	"sync"
 	"time"
 
@@ -18,33 +16,48 @@ import (
 
 	"github.com/rangestore/rangestore/internal/admin"
 	"github.com/rangestore/rangestore/internal/clusterkey"
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/gateway"
-	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
-	"github.com/rangestore/rangestore/internal/volume"
 )
 
 const (
-	verifyConcurrency = 16
 	maxListedFailures = 1000
 	// maxUnrecordedCount is how far the readers may run ahead of one large version.
 	maxUnrecordedCount = 1 << 16
+	maxQueuedTaskCount = 4096
 	checkpointInterval = 5 * time.Second
 )
 
 // Result is the progress and the result of CheckBucket.
 type Result struct {
-	// TotalBytes is the size of the selected versions when the verification began.
+	// TotalBytes and TotalCount describe the selected versions. A second listing counts them, and then sets IsTotalKnown.
 	TotalBytes   int64  `json:"total_bytes"`
+	TotalCount   uint64 `json:"total_count"`
+	IsTotalKnown bool   `json:"total_known"`
 	CheckedBytes int64  `json:"checked_bytes"`
+	// VersionCount omits delete markers.
 	VersionCount uint64 `json:"version_count"`
 	FailureCount uint64 `json:"failure_count"`
 	// UnencryptedCount is the number of versions with bytes of format 1, which the disks hold in plain text.
 	UnencryptedCount uint64 `json:"unencrypted_count"`
 	// CustomerKeyCount is the number of versions with SSE-C, of which only the checksums of the ciphertext are verified.
 	CustomerKeyCount uint64 `json:"customer_key_count"`
+	// Audit is set only with Options.IsMetadataOnly.
+	Audit Audit `json:"audit,omitzero"`
 	// Failures holds the first 1,000.
 	Failures []Failure `json:"failures"`
+}
+
+// Audit counts the versions by what protects them at Time, the cluster time at which the verification began.
+type Audit struct {
+	Time            time.Time `json:"time"`
+	ComplianceCount uint64    `json:"compliance_count"`
+	GovernanceCount uint64    `json:"governance_count"`
+	// LegalHoldCount may include versions with a retention.
+	LegalHoldCount    uint64 `json:"legal_hold_count"`
+	UnlockedCount     uint64 `json:"unlocked_count"`
+	DeleteMarkerCount uint64 `json:"delete_marker_count"`
 }
 
 // Failure is a version whose bytes are unreadable or wrong.
@@ -57,12 +70,23 @@ type Failure struct {
 // Options select the versions to verify, and the files to write.
 type Options struct {
 	Bucket, Prefix string
+	// Since is inclusive and Until exclusive, unless they are zero. They are cluster times, and select by the commit of a version.
+	Since, Until time.Time
+	// IsMetadataOnly reads no part, and reports delete markers too.
+	IsMetadataOnly bool
 	// ReportFile, unless empty, gets an entry for each version. Its name ends in .csv or .json.
 	ReportFile string
 	// CheckpointFile, unless empty, holds the progress until the verification ends. If it exists, the verification resumes.
 	CheckpointFile string
 	// OnProgress is not called concurrently.
 	OnProgress func(Result)
+}
+
+func (o *Options) hasTimeFilter() bool { return !o.Since.IsZero() || !o.Until.IsZero() }
+
+func (o *Options) isSelected(entry *pb.ListEntry) bool {
+	committedAt := time.UnixMicro(entry.CommitTimeUs)
+	return (o.IsMetadataOnly || !entry.IsDeleteMarker) && !committedAt.Before(o.Since) && (o.Until.IsZero() || committedAt.Before(o.Until))
 }
 
 type verifier struct {
@@ -73,21 +97,8 @@ type verifier struct {
 	state checkpoint
 
 	mutex sync.Mutex
-	// progress also counts the bytes of the versions that are being read.
+	// progress has the totals, and also counts the bytes of the versions that are being read.
 	progress Result
-}
-
-// versionCheck is the verification of one version. Its other fields are final once done is closed.
-type versionCheck struct {
-	name gateway.VersionName
-	// idMarker continues the listing after this version.
-	idMarker string
-	done     chan struct{}
-	// version is nil if its record is unreadable, or without err if it has been deleted.
-	version       *pb.Version
-	checkedBytes  int64
-	hasPlainBytes bool
-	err           error
 }
 
 // CheckBucket reads every selected version and compares each part with its recorded size and MD5. It changes nothing in the cluster.
@@ -96,30 +107,32 @@ func CheckBucket(ctx context.Context, client *admin.Client, options Options) (Re
 	if err != nil {
 		return Result{}, err
 	}
+	status, err := admin.GetStatus(ctx, client.Metadata)
+	if err != nil {
+		return Result{}, err
+	}
+	if status.ClusterVersion < clusterversion.Version5 && (options.IsMetadataOnly || options.hasTimeFilter()) {
+		return Result{}, fmt.Errorf("--since, --until and --metadata-only need cluster version %d, and the cluster has %d; run `rangestore upgrade finalize`",
+			clusterversion.Version5, status.ClusterVersion)
+	}
 	key, err := client.GetClusterKey(ctx)
 	if err != nil {
 		return Result{}, err
 	}
-	logger := slog.New(slog.DiscardHandler)
-	volumes := volume.NewClient(volume.Options{Client: client.Transport, Metadata: client.Metadata, Logger: logger})
-	defer volumes.Close()
-	v := &verifier{Options: options, objects: gateway.New(gateway.Options{Metadata: client.Metadata, Volumes: volumes,
-		GetKey: func() *clusterkey.Key { return key }, Logger: logger})}
-	isResumed, err := v.loadCheckpoint(bucket.Id)
-	if err != nil {
+	local := newChecker(CheckerOptions{client.Transport, client.Metadata, func() *clusterkey.Key { return key }})
+	defer local.volumes.Close()
+	v := &verifier{Options: options, objects: local.objects}
+	if err := v.loadCheckpoint(bucket.Id, status.ClusterTime); err != nil {
 		return Result{}, err
 	}
-	if v.report, err = openReport(v.ReportFile, v.state.ReportSize); err != nil {
+	if v.report, err = openReport(v.ReportFile, v.state.ReportSize, v.IsMetadataOnly); err != nil {
 		return Result{}, err
 	}
 	defer v.report.closeFile()
-	if !isResumed {
-		if err := v.visitVersions(ctx, v.makeListRequest(), func(entry *pb.ListEntry) { v.state.TotalBytes += entry.Size }); err != nil {
-			return Result{}, err
-		}
-	}
 	v.progress = v.state.Result
-	if err := v.checkVersions(ctx); err != nil {
+	if err := v.checkVersions(ctx, &dispatcher{bucket: v.Bucket, nodes: listCheckingNodes(client, status), local: local.checkSections,
+		onChecked: func(size int64) { v.updateProgress(func(progress *Result) { progress.CheckedBytes += size }) },
+	}); err != nil {
 		return v.state.Result, errors.Join(err, v.saveCheckpoint())
 	}
 	if err := v.report.finishReport(); err != nil {
@@ -128,28 +141,53 @@ func CheckBucket(ctx context.Context, client *admin.Client, options Options) (Re
 	return v.state.Result, v.removeCheckpoint()
 }
 
+func listCheckingNodes(client *admin.Client, status *admin.Status) (nodes []checkFunction) {
+	for _, node := range status.Cluster.Nodes {
+		if status.ClusterVersion >= clusterversion.Version5 && node.Report.Role == pb.NodeRole_NODE_ROLE_STORAGE && node.IsLive &&
+			node.State == pb.NodeState_NODE_STATE_ACTIVE && len(node.Exclusions) == 0 {
+			nodes = append(nodes, func(ctx context.Context, request *pb.CheckSectionsRequest) (*pb.CheckSectionsResponse, error) {
+				return checkSections.Call(ctx, client.Transport, node.Report.Address, request)
+			})
+		}
+	}
+	return nodes
+}
+
 // checkVersions reads versions concurrently, and records them in listing order.
-func (v *verifier) checkVersions(ctx context.Context) error {
+func (v *verifier) checkVersions(ctx context.Context, sections *dispatcher) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	checks, request := make(chan *versionCheck, maxUnrecordedCount), v.makeListRequest()
-	var listingErr error
-	go func() {
+	checks, tasks := make(chan *versionCheck, maxUnrecordedCount), make(chan sectionTask, maxQueuedTaskCount)
+	request := v.makeListRequest(v.state.KeyMarker, v.state.IDMarker, v.IsMetadataOnly)
+	var workers errgroup.Group
+	if !v.state.IsTotalKnown {
+		workers.Go(func() error { return v.countVersions(ctx) })
+	}
+	workers.Go(func() error { sections.runTasks(ctx, tasks); return nil })
+	workers.Go(func() error {
 		defer close(checks)
-		var workers errgroup.Group
-		workers.SetLimit(verifyConcurrency)
-		listingErr = v.visitVersions(ctx, request, func(entry *pb.ListEntry) {
-			check := &versionCheck{idMarker: gateway.FormatVersionMarker(entry), done: make(chan struct{})}
-			check.name.ObjectName = gateway.ObjectName{Bucket: v.Bucket, Key: string(entry.Key)}
-			check.name.VersionID = string(gateway.AppendListedVersionID(nil, entry))
-			workers.Go(func() error { check.err = v.verifyVersion(ctx, check); close(check.done); return nil })
+		defer close(tasks)
+		return v.visitVersions(ctx, request, func(entry *pb.ListEntry) {
+			check := &versionCheck{entry: entry, versionID: string(gateway.AppendListedVersionID(nil, entry)), done: make(chan struct{})}
+			if v.IsMetadataOnly {
+				check.version = entry.Version
+				close(check.done)
+			} else {
+				for _, task := range check.divideVersion() {
+					tasks <- task
+				}
+			}
 			checks <- check
 		})
-	}()
+	})
 	savedAt := time.Now()
 	for check := range checks {
+		select {
+		case <-check.done:
+		case <-ctx.Done():
+		}
 		// After a cancellation, a failure says nothing about the version.
-		if <-check.done; ctx.Err() != nil {
+		if ctx.Err() != nil {
 			continue
 		}
 		err := v.recordVersion(check)
@@ -160,19 +198,38 @@ func (v *verifier) checkVersions(ctx context.Context) error {
 			cancel(err)
 		}
 	}
-	return cmp.Or(context.Cause(ctx), listingErr)
+	err := workers.Wait()
+	v.updateProgress(v.exchangeProgress)
+	return cmp.Or(context.Cause(ctx), err)
 }
 
-func (v *verifier) makeListRequest() *gateway.ListRequest {
-	return &gateway.ListRequest{Bucket: v.Bucket, Prefix: v.Prefix, KeyMarker: v.state.KeyMarker, IDMarker: v.state.IDMarker,
-		MaxEntries: gateway.MaxPageSize}
+// countVersions runs beside the verification, which therefore starts at once.
+func (v *verifier) countVersions(ctx context.Context) error {
+	var totalBytes int64
+	var totalCount uint64
+	err := v.visitVersions(ctx, v.makeListRequest("", "", false), func(entry *pb.ListEntry) {
+		if !entry.IsDeleteMarker {
+			totalBytes, totalCount = totalBytes+entry.Size, totalCount+1
+		}
+	})
+	if err == nil {
+		v.updateProgress(func(progress *Result) {
+			progress.TotalBytes, progress.TotalCount, progress.IsTotalKnown = totalBytes, totalCount, true
+		})
+	}
+	return err
+}
+
+func (v *verifier) makeListRequest(keyMarker, idMarker string, needsVersions bool) *gateway.ListRequest {
+	return &gateway.ListRequest{Bucket: v.Bucket, Prefix: v.Prefix, KeyMarker: keyMarker, IDMarker: idMarker,
+		MaxEntries: gateway.MaxPageSize, IncludesVersions: needsVersions, IncludesCommitTimes: v.IsMetadataOnly || v.hasTimeFilter()}
 }
 
 func (v *verifier) visitVersions(ctx context.Context, request *gateway.ListRequest, visit func(*pb.ListEntry)) error {
 	for {
 		page, err := v.objects.ListVersions(ctx, request)
 		for _, entry := range page.Entries {
-			if !entry.IsDeleteMarker {
+			if v.isSelected(entry) {
 				visit(entry)
 			}
 		}
@@ -190,91 +247,53 @@ func (v *verifier) updateProgress(change func(*Result)) {
 	v.OnProgress(v.progress)
 }
 
+// exchangeProgress gives progress the counts of state, and state the totals.
+func (v *verifier) exchangeProgress(progress *Result) {
+	state := &v.state
+	progress.VersionCount, progress.FailureCount = state.VersionCount, state.FailureCount
+	state.TotalBytes, state.TotalCount, state.IsTotalKnown = progress.TotalBytes, progress.TotalCount, progress.IsTotalKnown
+}
+
 func (v *verifier) recordVersion(check *versionCheck) error {
-	if err := v.report.addEntry(check, v.state.VersionCount == 0); err != nil {
+	state := &v.state
+	if err := v.report.addEntry(check, state.VersionCount+state.Audit.DeleteMarkerCount == 0); err != nil {
 		return err
 	}
-	state := &v.state
-	state.KeyMarker, state.IDMarker = check.name.Key, check.idMarker
-	state.VersionCount++
+	state.KeyMarker, state.IDMarker = string(check.entry.Key), gateway.FormatVersionMarker(check.entry)
+	if !check.entry.IsDeleteMarker {
+		state.VersionCount++
+	}
+	if v.IsMetadataOnly {
+		state.Audit.countVersion(check.version)
+	}
 	switch check.describeEncryption() {
 	case encryptionNone:
 		state.UnencryptedCount++
 	case encryptionCustomerKey:
 		state.CustomerKeyCount++
 	}
-	if state.CheckedBytes += check.checkedBytes; check.err != nil {
+	if state.CheckedBytes += check.checkedBytes; check.failure != "" {
 		if state.FailureCount++; state.FailureCount <= maxListedFailures {
-			state.Failures = append(state.Failures, Failure{check.name.Key, check.name.VersionID, check.err.Error()})
+			state.Failures = append(state.Failures, Failure{state.KeyMarker, check.versionID, check.failure})
 		}
 	}
-	v.updateProgress(func(progress *Result) {
-		progress.VersionCount, progress.FailureCount = state.VersionCount, state.FailureCount
-	})
+	v.updateProgress(v.exchangeProgress)
 	return nil
 }
 
-// verifyVersion accepts a version that is deleted or replaced meanwhile.
-func (v *verifier) verifyVersion(ctx context.Context, check *versionCheck) error {
-	var failure error
-	for {
-		head, err := v.objects.HeadObject(ctx, &gateway.GetObjectRequest{VersionName: check.name, IgnoresEncryption: true})
-		switch {
-		case errors.Is(err, object.NoSuchVersion), errors.Is(err, object.MethodNotAllowed):
-			check.version = nil
-			return nil
-		case err != nil:
-			return err
-		case check.version != nil && bytes.Equal(check.version.ContentId, head.Version.ContentId):
-			return failure
-		}
-		check.version, check.hasPlainBytes = head.Version, false
-		if failure = v.verifyParts(ctx, check, &head); failure == nil {
-			return nil
-		}
+func (a *Audit) countVersion(version *pb.Version) {
+	retention, hasLegalHold := version.Attributes.GetRetention(), version.Attributes.GetLegalHold() == pb.LegalHold_LEGAL_HOLD_ON
+	if hasLegalHold {
+		a.LegalHoldCount++
 	}
-}
-
-func (v *verifier) verifyParts(ctx context.Context, check *versionCheck, head *gateway.ObjectResult) error {
-	version := head.Version
-	var size int64
-	for afterNumber, hasMore := uint32(0), true; hasMore; {
-		page, err := v.objects.ListVersionParts(ctx, head, afterNumber, gateway.MaxPageSize)
-		if err != nil {
-			return err
-		}
-		check.hasPlainBytes = check.hasPlainBytes || slices.ContainsFunc(page.Parts, gateway.HasPlainBytes)
-		for _, part := range page.Parts {
-			if err := v.verifyPart(ctx, check, head, part); err != nil {
-				return fmt.Errorf("part %d: %w", part.Number, err)
-			}
-			size, afterNumber = size+part.Size, part.Number
-		}
-		hasMore = page.IsTruncated
+	switch isRetained := retention.GetRetainUntilUs() > a.Time.UnixMicro(); {
+	case version.IsDeleteMarker:
+		a.DeleteMarkerCount++
+	case isRetained && retention.Mode == pb.RetentionMode_RETENTION_MODE_COMPLIANCE:
+		a.ComplianceCount++
+	case isRetained:
+		a.GovernanceCount++
+	case !hasLegalHold:
+		a.UnlockedCount++
 	}
-	if size != version.Size {
-		return fmt.Errorf("parts hold %d bytes, expected %d", size, version.Size)
-	}
-	return nil
-}
-
-func (v *verifier) verifyPart(ctx context.Context, check *versionCheck, head *gateway.ObjectResult, part *pb.Part) error {
-	digest, content := md5.New(), v.objects.OpenPart(ctx, check.name.ObjectName, head, part)
-	defer content.Close()
-	for remainingSize := part.Size; remainingSize > 0; remainingSize -= object.ChunkSize {
-		size, err := io.CopyN(digest, content, min(remainingSize, object.ChunkSize))
-		if err != nil {
-			return err
-		}
-		check.checkedBytes += size
-		v.updateProgress(func(progress *Result) { progress.CheckedBytes += size })
-	}
-	if part.Encryption == pb.PartEncryption_PART_ENCRYPTION_CUSTOMER_KEY {
-		_, err := io.Copy(io.Discard, content) // The ciphertext is longer than the part.
-		return err
-	}
-	if actual := digest.Sum(nil); !bytes.Equal(actual, part.Md5) {
-		return fmt.Errorf("MD5 is %x, expected %x", actual, part.Md5)
-	}
-	return nil
 }
