@@ -17,15 +17,16 @@ linters:
             - {pkg: github.com/rangestore/rangestore/internal/bench, desc: interface layer}
             - {pkg: github.com/rangestore/rangestore/internal/node, desc: interface layer}
         services:
-          files: ["**/internal/**", "!**/internal/{s3api,auth,admin,devcluster,bench,node,gateway,metadata,storage,controller}/**", "!$test"]
+          files: ["**/internal/**", "!**/internal/{s3api,auth,admin,devcluster,bench,node,gateway,metadata,storage,controller,site}/**", "!$test"]
           deny:
             - {pkg: github.com/rangestore/rangestore/internal/gateway, desc: service layer}
             - {pkg: github.com/rangestore/rangestore/internal/metadata$, desc: service layer}
             - {pkg: github.com/rangestore/rangestore/internal/metadata/, desc: service layer}
             - {pkg: github.com/rangestore/rangestore/internal/storage, desc: service layer}
             - {pkg: github.com/rangestore/rangestore/internal/controller, desc: service layer}
+            - {pkg: github.com/rangestore/rangestore/internal/site, desc: service layer}
         clients:
-          files: ["**/internal/**", "!**/internal/{s3api,auth,admin,devcluster,bench,node,gateway,metadata,storage,controller,metadataclient,volume,archivestore,keyring,membership}/**", "!$test"]
+          files: ["**/internal/**", "!**/internal/{s3api,auth,admin,devcluster,bench,node,gateway,metadata,storage,controller,site,metadataclient,volume,archivestore,keyring,membership}/**", "!$test"]
           deny:
             - {pkg: github.com/rangestore/rangestore/internal/metadataclient, desc: client layer}
             - {pkg: github.com/rangestore/rangestore/internal/volume$, desc: client layer}
@@ -34,7 +35,7 @@ linters:
             - {pkg: github.com/rangestore/rangestore/internal/keyring, desc: client layer}
             - {pkg: github.com/rangestore/rangestore/internal/archivestore, desc: client layer}
         engines:
-          files: ["**/internal/**", "!**/internal/{s3api,auth,admin,devcluster,bench,node,gateway,metadata,storage,controller,metadataclient,volume,archivestore,keyring,membership,replica,objectstate,systemstate,volumefile}/**", "!$test"]
+          files: ["**/internal/**", "!**/internal/{s3api,auth,admin,devcluster,bench,node,gateway,metadata,storage,controller,site,metadataclient,volume,archivestore,keyring,membership,replica,objectstate,systemstate,volumefile}/**", "!$test"]
           deny:
             - {pkg: github.com/rangestore/rangestore/internal/replica, desc: engine layer}
             - {pkg: github.com/rangestore/rangestore/internal/objectstate, desc: engine layer}

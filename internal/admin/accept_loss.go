@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/rangestore/rangestore/internal/gateway"
+	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -50,7 +51,7 @@ func describeAcceptedLoss(loss *pb.AcceptedLoss, buckets []*pb.Bucket) string {
 			lines = append(lines, fmt.Sprintf("%s, open upload %s", owner, gateway.AppendUploadID(nil, content.ContentId)))
 		}
 		for _, id := range content.Versions {
-			lines = append(lines, fmt.Sprintf("%s, version %s", owner, gateway.FormatVersionID(id)))
+			lines = append(lines, fmt.Sprintf("%s, version %s", owner, object.FormatVersionID(id)))
 		}
 	}
 	slices.Sort(lines)

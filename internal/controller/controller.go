@@ -11,6 +11,7 @@ import (
 	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/controller/health"
 	"github.com/rangestore/rangestore/internal/controller/nodes"
+	"github.com/rangestore/rangestore/internal/controller/sites"
 	"github.com/rangestore/rangestore/internal/controller/term"
 	"github.com/rangestore/rangestore/internal/keyring"
 	"github.com/rangestore/rangestore/internal/keys"
@@ -87,6 +88,7 @@ type Controller struct {
 	grantLease             func(context.Context, string, *pb.TierLeaseRequest) (*pb.TierLease, error)
 	exchangeWitnessState   func(context.Context, string, *pb.WitnessExchange) (*pb.WitnessState, error)
 	listDestroyedAddresses func() []string
+	newSiteManager         func(*controllerTerm) *sites.Manager
 	auditRollback          func(*pb.RollbackRequest, []byte, *pb.Version)
 
 	leadershipChanged chan struct{}
@@ -114,6 +116,7 @@ func New(options Options) *Controller {
 		newVolumePlanner: func(t *controllerTerm, recovery *pb.ClusterRecovery) volumePlanner {
 			return newVolumePlanner(options, t, recovery)
 		},
+		newSiteManager:    func(t *controllerTerm) *sites.Manager { return newSiteManager(options, t) },
 		leadershipChanged: make(chan struct{}, 1),
 	}
 }
@@ -217,6 +220,8 @@ func (t *controllerTerm) handleConfirmedRequest(ctx context.Context, request *pb
 		response.Bucket, err = t.buckets.ChangeBucket(ctx, operation.ChangeBucket, request.BucketRequester)
 	case *pb.ControlRequest_RollBackKeys:
 		response.Rollback, err = t.buckets.RollBackKeys(ctx, operation.RollBackKeys, config.ClusterVersion)
+	case *pb.ControlRequest_Site:
+		response.Site, err = t.sites.HandleRequest(ctx, operation.Site)
 	case *pb.ControlRequest_Volume:
 		response.Volume, err = t.volumes.HandleRequest(ctx, operation.Volume)
 	case *pb.ControlRequest_FinalizeUpgrade:
@@ -269,7 +274,7 @@ func needsTierLease(request *pb.ControlRequest) bool {
 	switch request.Operation.(type) {
 	case *pb.ControlRequest_ChangeAccessKey, *pb.ControlRequest_ChangeBucket, *pb.ControlRequest_UpdateSettings, *pb.ControlRequest_RollBackKeys,
 		*pb.ControlRequest_RotateSecret, *pb.ControlRequest_SetNodeState, *pb.ControlRequest_ConfirmClock, *pb.ControlRequest_ResumeDeletions,
-		*pb.ControlRequest_AcceptLoss, *pb.ControlRequest_EndQuarantine:
+		*pb.ControlRequest_Site, *pb.ControlRequest_AcceptLoss, *pb.ControlRequest_EndQuarantine:
 		return true
 	default:
 		return false

@@ -14,6 +14,7 @@ import (
 	"github.com/rangestore/rangestore/internal/controller/nodes"
 	"github.com/rangestore/rangestore/internal/controller/rangeplanner"
 	"github.com/rangestore/rangestore/internal/controller/recovery"
+	"github.com/rangestore/rangestore/internal/controller/sites"
 	"github.com/rangestore/rangestore/internal/controller/term"
 	"github.com/rangestore/rangestore/internal/controller/timeline"
 	"github.com/rangestore/rangestore/internal/controller/upgrade"
@@ -48,6 +49,7 @@ type controllerTerm struct {
 	upgrader         *upgrade.Upgrader
 	buckets          *buckets.Coordinator
 	reconciler       *recovery.Reconciler
+	sites            *sites.Manager
 	health           *health.Evaluator
 	ranges           *rangeplanner.Planner
 	volumes          volumePlanner
@@ -171,6 +173,7 @@ func (t *controllerTerm) createServices(clusterRecovery *pb.ClusterRecovery) {
 		ConfigWaiter: t.configWaiter, Buckets: t.buckets, Upgrader: t.upgrader, GetVolumeStatus: t.volumes.GetStatus,
 		ProposeObject: t.proposeObject, QuerySystem: t.querySystem, SurveyStore: t.surveyStore,
 	})
+	t.sites = t.newSiteManager(t)
 	t.health = health.New(health.Options{
 		Term: t.term, Clock: t.clock, Nodes: t.nodes, Timeline: t.timeline, Lease: t.lease, Keyring: t.keyring,
 		Reconciler: t.reconciler, NodeStates: t.nodeStates, SlowNodes: t.slowNodes, Ranges: t.ranges,
@@ -183,6 +186,13 @@ func (t *controllerTerm) newBucketCoordinator() *buckets.Coordinator {
 		Term: t.term, Logger: t.logger, Timeline: t.timeline, Directory: t.directory, Visitor: t.visitor,
 		ProposeObject: t.proposeObject, QueryObject: t.queryObject, WaitUntilArchived: t.waitUntilArchived,
 		ArchiveRange: t.archiveRange, AuditRollback: t.auditRollback,
+	})
+}
+
+func newSiteManager(options Options, t *controllerTerm) *sites.Manager {
+	return sites.New(sites.Options{
+		Term: t.term, Logger: t.logger, Metadata: options.Metadata, Client: options.Client, GetKey: t.keyring.GetKey,
+		GetTime: t.timeline.GetCommandTime, ListStorageNodes: t.ListStorageNodes, WaitForDistribution: t.configWaiter.WaitForDistribution,
 	})
 }
 
@@ -205,6 +215,7 @@ func (t *controllerTerm) runPlanners() {
 	}
 	if !t.term.IsTimeUnreconciled() { // Otherwise the term ends before any gateway writes.
 		t.term.StartTask(func() { t.volumes.Run(t.term.GetContext()) })
+		t.term.StartTask(t.sites.Run)
 	}
 	t.term.StartTask(t.runNodeMaintenance)
 	t.term.StartTask(func() { t.keys.RunDataKeyRenewal(t.logger) })

@@ -62,7 +62,7 @@ func (g *Gateway) ListChanges(ctx context.Context, request *ChangesRequest) (pag
 	}
 	err = g.runInBucket(ctx, request.Bucket, func(bucketID uint64) error {
 		r := &changeReader{
-			ChangesRequest: request, client: feedclient.Client{Query: g.metadata.Query}, bucketID: bucketID, cursor: cursor.CloneVT(),
+			ChangesRequest: request, client: feedclient.Client{Query: g.queryPrimary}, bucketID: bucketID, cursor: cursor.CloneVT(),
 		}
 		if err := r.readPage(ctx); err != nil {
 			return clustercall.ConvertMetadataError(err)

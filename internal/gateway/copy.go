@@ -116,7 +116,7 @@ func (g *Gateway) copyUnchangedSource(ctx context.Context, request *CopyObjectRe
 // describeExpectedSource returns nil unless the source has the key of the copy, which then commits only while the
 // source is still version.
 func (r *CopyObjectRequest) describeExpectedSource(version *pb.Version) (*pb.ExpectedSource, error) {
-	selector, err := parseVersionID(r.Source.VersionID)
+	selector, err := ParseVersionID(r.Source.VersionID)
 	if err != nil || r.Source.ObjectName != r.ObjectName {
 		return nil, err
 	}

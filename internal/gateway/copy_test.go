@@ -112,7 +112,7 @@ func TestRetriedSelfCopySkipsAStoredGuardRejection(t *testing.T) {
 		putBytes(t, g, testName.Key, []byte("later"))
 		retried, err := g.CopyObject(t.Context(), request)
 		require.NoError(t, err)
-		require.Equal(t, FormatVersionID(copied.Version.Id), retried.VersionID)
+		require.Equal(t, object.FormatVersionID(copied.Version.Id), retried.VersionID)
 		requireContent(t, g, nil, []byte("later"))
 	}
 }

@@ -43,6 +43,18 @@ func (c *CustomerKey) checkVerifier(verifier []byte) error {
 	return object.NewError(object.InvalidRequest, "the customer-provided key is not the one with which the object is encrypted")
 }
 
+// matchCustomerKey is checkVerifier for a version, which another site may have encrypted. It returns the key of that version.
+func (g *Gateway) matchCustomerKey(c *CustomerKey, verifier []byte) (*CustomerKey, error) {
+	err := c.checkVerifier(verifier)
+	if err == nil || c == nil || g.getSites == nil {
+		return c, err
+	}
+	if foreign := g.getKey().RebindCustomerKey(c.key, g.getSites().GetSealedCustomerKeys(), verifier); foreign != nil {
+		return &CustomerKey{foreign}, nil
+	}
+	return nil, err
+}
+
 // addVerifier does not change attributes.
 func (c *CustomerKey) addVerifier(attributes *pb.ObjectAttributes) *pb.ObjectAttributes {
 	if c != nil {

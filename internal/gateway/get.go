@@ -102,13 +102,14 @@ func (g *Gateway) lookUpVersion(ctx context.Context, request *GetObjectRequest, 
 		return result, nil, object.NewError(object.MethodNotAllowed, "version %s of key %q is a delete marker", request.VersionID, request.Key)
 	}
 	if !request.IgnoresEncryption {
-		if err := request.CustomerKey.checkVerifier(version.Attributes.GetCustomerKeyVerifier()); err != nil {
+		customerKey, err := g.matchCustomerKey(request.CustomerKey, version.Attributes.GetCustomerKeyVerifier())
+		if err != nil {
 			if errors.Is(selectionErr, object.InvalidPartNumber) {
 				return result, nil, selectionErr
 			}
 			return ObjectResult{}, nil, err
 		}
-		result.VersionResult, result.customerKey = request.CustomerKey.unmaskVersion(result.VersionResult), request.CustomerKey
+		result.VersionResult, result.customerKey = customerKey.unmaskVersion(result.VersionResult), customerKey
 	}
 	conditions := request.Conditions
 	if versionID != nil && len(conditions.IfMatch) > 0 && !matchesETag(conditions.IfMatch, version.Etag) {

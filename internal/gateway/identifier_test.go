@@ -35,10 +35,10 @@ func FuzzVersionMarker(f *testing.F) {
 		f.Add(seed, uint64(len(seed)), len(seed)%2 == 0)
 	}
 	f.Fuzz(func(t *testing.T, text string, sequence uint64, isNull bool) {
-		if id, err := parseVersionID(text); err != nil {
+		if id, err := ParseVersionID(text); err != nil {
 			require.ErrorIs(t, err, object.InvalidArgument)
 		} else if text != "" {
-			require.Equal(t, strings.ToLower(text), FormatVersionID(id))
+			require.Equal(t, strings.ToLower(text), object.FormatVersionID(id))
 			require.True(t, id.IsNull || id.Sequence != 0, "%q must not select the current version", text)
 		}
 		if _, err := parseVersionMarker(text); err != nil {

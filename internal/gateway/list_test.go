@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -133,7 +134,7 @@ func TestVersionMarkerOutlivesItsVersion(t *testing.T) {
 	var expected []string
 	for _, versioning := range []pb.Versioning{pb.Versioning_VERSIONING_ENABLED, pb.Versioning_VERSIONING_SUSPENDED, pb.Versioning_VERSIONING_ENABLED} {
 		cluster.changeConfig(func(config *pb.BucketConfig) { config.Versioning = versioning })
-		expected = slices.Insert(expected, 0, FormatVersionID(putBytes(t, g, testName.Key, nil).Version.Id))
+		expected = slices.Insert(expected, 0, object.FormatVersionID(putBytes(t, g, testName.Key, nil).Version.Id))
 	}
 	require.Equal(t, nullVersionID, expected[1])
 	request := ListRequest{Bucket: testBucket, MaxEntries: 1}

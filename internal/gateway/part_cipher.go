@@ -21,7 +21,7 @@ func (g *Gateway) newPartCipher(part *pb.Part, customerKey *CustomerKey) (cipher
 	case part.Encryption == pb.PartEncryption_PART_ENCRYPTION_NONE:
 		return nil, nil
 	case part.Encryption == pb.PartEncryption_PART_ENCRYPTION_CUSTOMER_KEY && customerKey != nil:
-		return customerKey.key.NewPartCipher(part.WriteId), nil
+		return customerKey.key.NewPartCipher(object.GetCipherWriteID(part)), nil
 	case part.Encryption != pb.PartEncryption_PART_ENCRYPTION_CLUSTER_KEY:
 		return nil, object.NewError(object.InternalError, "the request has no key for part %d with encryption %s", part.Number, part.Encryption)
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/rangestore/rangestore/internal/gateway/requesttoken"
 	"github.com/rangestore/rangestore/internal/gateway/upload"
 	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -88,5 +89,5 @@ func describeVersion(version *pb.Version, versioning pb.Versioning) VersionResul
 	if version == nil || version.Id.GetIsNull() && versioning == pb.Versioning_VERSIONING_NEVER_ENABLED {
 		return VersionResult{Version: version}
 	}
-	return VersionResult{Version: version, VersionID: FormatVersionID(version.Id)}
+	return VersionResult{Version: version, VersionID: object.FormatVersionID(version.Id)}
 }

@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"encoding/binary"
-	"encoding/hex"
 	"errors"
 	"strings"
 	"time"
@@ -16,9 +15,8 @@ import (
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
-// The text of a version ID is "null", or its sequence and then its tag, if it has one, in 16 hexadecimal digits each.
 const (
-	nullVersionID     = "null"
+	nullVersionID     = object.NullVersionID
 	versionFieldWidth = 16
 	// nullMarkerPrefix starts a version-id-marker that names a null version by its sequence. A plain
 	// "null" would lose its position once that version is deleted or replaced.
@@ -31,37 +29,15 @@ const (
 	finalizationPollInterval = 20 * time.Millisecond
 )
 
-func appendVersionField(destination []byte, value uint64) []byte {
-	var encoded [8]byte
-	binary.BigEndian.PutUint64(encoded[:], value)
-	return hex.AppendEncode(destination, encoded[:])
-}
-
-func appendVersionID(destination []byte, sequence, tag uint64, isNull bool) []byte {
-	if isNull {
-		return append(destination, nullVersionID...)
-	}
-	destination = appendVersionField(destination, sequence)
-	if tag == 0 {
-		return destination
-	}
-	return appendVersionField(destination, tag)
-}
-
 // AppendListedVersionID appends the text of the ID of an entry of ListVersions.
 func AppendListedVersionID(destination []byte, entry *pb.ListEntry) []byte {
-	return appendVersionID(destination, entry.Sequence, entry.VersionTag, entry.IsNull)
-}
-
-// FormatVersionID returns the text of id.
-func FormatVersionID(id *pb.VersionID) string {
-	return string(appendVersionID(make([]byte, 0, 2*versionFieldWidth), id.GetSequence(), id.GetTag(), id.GetIsNull()))
+	return object.AppendVersionID(destination, entry.Sequence, entry.VersionTag, entry.IsNull)
 }
 
 // FormatVersionMarker returns the version-id-marker that continues a listing after entry, even once that is deleted.
 func FormatVersionMarker(entry *pb.ListEntry) string {
 	if entry.IsNull {
-		return string(appendVersionField([]byte(nullMarkerPrefix), entry.Sequence))
+		return string(object.AppendVersionID([]byte(nullMarkerPrefix), entry.Sequence, 0, false))
 	}
 	return string(AppendListedVersionID(nil, entry))
 }
@@ -75,8 +51,8 @@ func parseVersionField(text string) uint64 {
 	return binary.BigEndian.Uint64(encoded[:])
 }
 
-// parseVersionID returns nil for the empty text, which selects the current version.
-func parseVersionID(text string) (*pb.VersionID, error) {
+// ParseVersionID returns nil for the empty text, which selects the current version.
+func ParseVersionID(text string) (*pb.VersionID, error) {
 	switch text {
 	case "":
 		return nil, nil
@@ -98,17 +74,17 @@ func parseVersionMarker(text string) (*pb.VersionID, error) {
 	if field, isNull := strings.CutPrefix(text, nullMarkerPrefix); isNull && parseVersionField(field) != 0 {
 		return &pb.VersionID{Sequence: parseVersionField(field), IsNull: true}, nil
 	}
-	id, err := parseVersionID(text)
+	id, err := ParseVersionID(text)
 	if id != nil {
 		id.Tag = 0
 	}
 	return id, err
 }
 
-// resolveVersionID is parseVersionID for a selector that is sent to a range. A replica of the fourth release would
+// resolveVersionID is ParseVersionID for a selector that is sent to a range. A replica of the fourth release would
 // ignore its tag in a query, and stop at it in a command.
 func (g *Gateway) resolveVersionID(ctx context.Context, text string) (*pb.VersionID, error) {
-	id, err := parseVersionID(text)
+	id, err := ParseVersionID(text)
 	// Admin commands have no Cluster, and take their IDs from listings.
 	if id.GetTag() == 0 || g.cluster == nil || g.cluster.GetClusterVersion() >= clusterversion.Version5 {
 		return id, err

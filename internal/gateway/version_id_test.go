@@ -79,7 +79,7 @@ func TestVersionIDOfAnotherClusterFindsNothing(t *testing.T) {
 			name := VersionName{ObjectName: testName, VersionID: ownID}
 			deleted, err := g.DeleteObject(t.Context(), &DeleteObjectRequest{VersionName: name})
 			require.NoError(t, err)
-			require.Equal(t, ownID, FormatVersionID(deleted.Version.GetId()))
+			require.Equal(t, ownID, object.FormatVersionID(deleted.Version.GetId()))
 		}
 	}
 }

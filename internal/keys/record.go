@@ -26,11 +26,14 @@ const (
 	ColumnShare
 	ColumnTrace
 
-	ColumnOutbox Column = 0x21
-	ColumnFeed   Column = 0x25
+	ColumnOutbox   Column = 0x21
+	ColumnCopy     Column = 0x22
+	ColumnFeed     Column = 0x25
+	ColumnInbox    Column = 0x26
+	ColumnDiverged Column = 0x27
 
 	FirstColumn = ColumnSystem
-	LastColumn  = ColumnFeed
+	LastColumn  = ColumnDiverged
 )
 
 // IsTransient reports whether the records of c soon move to another column. They have a bounded size and the range's
@@ -53,7 +56,7 @@ func (s Space) GetColumns() []Column {
 	default:
 		return []Column{
 			ColumnBucket, ColumnLive, ColumnVersion, ColumnUpload, ColumnPart, ColumnToken, ColumnETag, ColumnGarbage, ColumnPartLog,
-			ColumnUsage, ColumnUsageLog, ColumnShare, ColumnTrace, ColumnOutbox, ColumnFeed,
+			ColumnUsage, ColumnUsageLog, ColumnShare, ColumnTrace, ColumnOutbox, ColumnCopy, ColumnFeed, ColumnInbox, ColumnDiverged,
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/rangestore/rangestore/internal/auditlog"
 	"github.com/rangestore/rangestore/internal/gateway"
 	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/s3api"
 )
@@ -110,7 +111,7 @@ func (n *Node) makeLifecycleAuditor() func(*pb.LifecycleEffect, bool) {
 		if id := effect.Version.GetId(); id == nil {
 			details, effectName = append(details, "upload_id", string(gateway.AppendUploadID(nil, effect.UploadId))), "upload_aborted"
 		} else {
-			details = append(details, "version_id", gateway.FormatVersionID(id))
+			details = append(details, "version_id", object.FormatVersionID(id))
 		}
 		if isUnknown {
 			effectName = "unknown"
@@ -129,7 +130,7 @@ func (n *Node) makeRollbackAuditor() func(*pb.RollbackRequest, []byte, *pb.Versi
 	return func(request *pb.RollbackRequest, objectKey []byte, added *pb.Version) {
 		details, effectName := []any{"bucket", request.BucketName, "to", time.UnixMicro(request.TimeUs).UTC(), "key", string(objectKey)}, "unknown"
 		if added != nil {
-			details = append(details, "version_id", gateway.FormatVersionID(added.Id))
+			details = append(details, "version_id", object.FormatVersionID(added.Id))
 			if details, effectName = append(details, s3api.DescribeStoredLock(added)...), "version_restored"; added.IsDeleteMarker {
 				effectName = s3api.DescribeDeletion(true)
 			}

@@ -2,6 +2,7 @@ package object
 
 import (
 	"encoding/binary"
+	"encoding/hex"
 
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -33,4 +34,30 @@ func AssignVersionTag(command *pb.Command) {
 	if needsRandomTag && command.VersionTag == 0 {
 		command.VersionTag = NewRandomID()
 	}
+}
+
+// NullVersionID is the text of the ID of a null version.
+const NullVersionID = "null"
+
+func appendVersionField(destination []byte, value uint64) []byte {
+	var encoded [8]byte
+	binary.BigEndian.PutUint64(encoded[:], value)
+	return hex.AppendEncode(destination, encoded[:])
+}
+
+// AppendVersionID appends NullVersionID, or the sequence and then the tag, if there is one, in 16 hexadecimal digits each.
+func AppendVersionID(destination []byte, sequence, tag uint64, isNull bool) []byte {
+	if isNull {
+		return append(destination, NullVersionID...)
+	}
+	destination = appendVersionField(destination, sequence)
+	if tag == 0 {
+		return destination
+	}
+	return appendVersionField(destination, tag)
+}
+
+// FormatVersionID returns the text of id.
+func FormatVersionID(id *pb.VersionID) string {
+	return string(AppendVersionID(make([]byte, 0, 32), id.GetSequence(), id.GetTag(), id.GetIsNull()))
 }

@@ -1,6 +1,7 @@
 package objectstate
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -120,7 +121,7 @@ func (r *reader) checkBucketWritable(bucket *pb.BucketConfig) error {
 	if bucket.GetState() == pb.BucketState_BUCKET_STATE_FROZEN {
 		return object.NewError(object.SlowDown, "DeleteBucket is in progress")
 	}
-	return checkBucketExists(bucket)
+	return cmp.Or(checkBucketExists(bucket), object.CheckPrimary(bucket.GetLink()))
 }
 
 func (t *transaction) configureBucket(config *pb.BucketConfig) *pb.Outcome {
@@ -134,6 +135,7 @@ func (t *transaction) replaceBucket(config *pb.BucketConfig) error {
 	}
 	lifecycle, rules := config.Lifecycle, config.Lifecycle.GetRules()
 	config.Lifecycle, config.VersionedSinceUs = nil, t.getVersionedSince(t.getBucket(), config)
+	config.AppliedPage = t.getBucket().GetAppliedPage()
 	if stored := t.getBucket(); stored.EqualVT(config) && t.hasLifecycleRules(rules) {
 		return nil
 	} else if stored != nil && config.Generation <= stored.Generation {
@@ -154,6 +156,7 @@ func (t *transaction) replaceBucket(config *pb.BucketConfig) error {
 		t.deleteRecords(span.GetBounds(keys.ColumnTrace))
 		t.deleteUsage(span.Start)
 	}
+	t.replaceLink(span, t.getBucket(), config)
 	if config.FeedId != t.getBucket().GetFeedId() {
 		t.replaceFeed(span, config.FeedId)
 	}

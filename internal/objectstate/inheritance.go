@@ -69,7 +69,8 @@ func (t *transaction) inheritTokens(request *pb.TokenRecords) *pb.Outcome {
 		if t.span.Contains(key) && t.getOutcomeRecord(key, kindToken, inherited.TokenId) == nil {
 			t.setOutcomeRecord(key, kindToken, inherited.TokenId, record)
 			// The version ID that a retry returns must never name a version of the new bucket.
-			t.state.Sequence = max(t.state.Sequence, record.Outcome.GetVersion().GetId().GetSequence())
+			_, sequence := object.SplitVersionSequence(record.Outcome.GetVersion().GetId().GetSequence())
+			t.state.Sequence = max(t.state.Sequence, sequence)
 		}
 	}
 	return &pb.Outcome{RangeEndKey: t.span.End}

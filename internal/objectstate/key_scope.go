@@ -22,7 +22,7 @@ const (
 
 // DatesVersions reports whether the time of an encoded command can become that of a version or of its removal.
 func DatesVersions(command []byte) bool {
-	return hasAnyField(command, putObjectField, createUploadField, completeUploadField, deleteObjectField) || ChangesSeveralKeys(command)
+	return hasAnyField(command, putObjectField, createUploadField, completeUploadField, deleteObjectField, linkField) || ChangesSeveralKeys(command)
 }
 
 // ChangesSeveralKeys reports whether an encoded command can change the versions of other keys than the one it is sent to.

@@ -81,7 +81,7 @@ func (r *reader) findLifecycleActions(key keys.RangeKey, cursor []byte, now comm
 		}
 	}
 	switch {
-	case len(scan.rules) == 0, r.state.Recovery.GetHoldsDeletions():
+	case len(scan.rules) == 0, r.state.Recovery.GetHoldsDeletions(), object.CheckPrimary(r.readBucket(key).GetLink()) != nil:
 	case column == keys.ColumnUpload:
 		nextCursor = scan.scanUploads(cursor, upper)
 	default:

@@ -128,6 +128,10 @@ func (l *lister) scanEntries(column keys.Column, prefixSize int) (commonPrefixEn
 		if key, suffix = l.parseRecordKey(key, l.iterator.Key()); l.err != nil {
 			return nil
 		}
+		if column == keys.ColumnUpload && isCopyID(suffix) {
+			isValid = l.iterator.Next()
+			continue
+		}
 		_, objectKey, _ := key.ParseObjectKey()
 		index := -1
 		if len(delimiter) > 0 {

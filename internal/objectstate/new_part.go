@@ -118,7 +118,7 @@ func (t *transaction) tryCommitNewPart(command []byte) (isApplied bool) {
 	}
 	upload := t.getOpenUpload(identifier(uploadID))
 	if checkPartAccepted(upload, &part) != nil || upload.mayHavePart(part.Number) ||
-		t.checkPartQuota() != nil || t.mayHaveQuotaFence(object.WriteID(part.WriteId)) {
+		t.checkPartRole(uploadID) != nil || t.checkPartQuota() != nil || t.mayHaveQuotaFence(object.WriteID(part.WriteId)) {
 		return false
 	}
 	if encodedToken == nil {

@@ -16,6 +16,9 @@ func (t *transaction) putObject(request *pb.PutObject) *pb.Outcome {
 	if part.Number != 1 {
 		return makeRejection(object.NewError(object.InvalidArgument, "PutObject has part number %d, expected 1", part.Number))
 	}
+	if request.Copy != nil {
+		return t.putCopy(request.Copy, part)
+	}
 	writeID, token := object.WriteID(part.WriteId), getPutToken(t.command)
 	bodyMD5 := part.Md5
 	if token.GetAttempt().GetIsCopy() {

@@ -72,16 +72,19 @@ func (r *reader) answerQuery(key keys.RangeKey, encodedQuery []byte) (result *pb
 	if err != nil {
 		return &pb.QueryResult{Error: object.EncodeError(cmp.Or(r.checkReconciled(), err))}, nil
 	}
-	result = &pb.QueryResult{Versioning: bucket.Versioning, IsLockEnabled: bucket.IsLockEnabled}
+	result = &pb.QueryResult{Versioning: bucket.Versioning, IsLockEnabled: bucket.IsLockEnabled, Replica: r.describeReplica(bucket)}
 	switch operation := query.Operation.(type) {
 	case *pb.Query_GetObject:
 		err = r.getObject(result, key, operation.GetObject)
+		retireLostDates(result, bucket.Link)
 	case *pb.Query_GetParts:
 		err = r.getParts(result, key, operation.GetParts)
 	case *pb.Query_List:
 		encodedList, err = r.listEntries(key, operation.List)
 	case *pb.Query_PlanRollback:
 		result.RollbackPlan, err = r.planRollback(key, bucket, operation.PlanRollback)
+	case *pb.Query_Link:
+		return &pb.QueryResult{Link: r.answerLinkQuery(key, operation.Link)}, nil
 	case *pb.Query_Feed:
 		result.Feed, err = r.answerFeedQuery(key, bucket, operation.Feed)
 	case *pb.Query_FindOutcome:

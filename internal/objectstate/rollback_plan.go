@@ -124,7 +124,7 @@ func (v *version) getContentID() []byte {
 }
 
 // planKey adds what one key needs to plan. history has its state at each cutoff.
-func (r *reader) planKey(plan *pb.RollbackPlan, current *version, history keyTrace) {
+func (r *reader) planKey(plan *pb.RollbackPlan, link *pb.Link, current *version, history keyTrace) {
 	_, objectKey, _ := history.key.ParseObjectKey()
 	target := history.states[0]
 	switch plan.ScannedKeyCount++; {
@@ -134,7 +134,7 @@ func (r *reader) planKey(plan *pb.RollbackPlan, current *version, history keyTra
 	case target.isRemoved && len(target.contentID) > 0:
 		plan.LostKeys = append(plan.LostKeys, objectKey)
 	default:
-		action := &pb.RollbackAction{ObjectKey: objectKey, CurrentSequence: current.sequence, PlanSequence: r.state.Sequence}
+		action := &pb.RollbackAction{ObjectKey: objectKey, CurrentSequence: current.sequence, PlanSequence: object.MakeVersionSequence(link, r.state.Sequence)}
 		if len(target.contentID) > 0 {
 			action.SourceSequence = target.sequence
 		}
@@ -148,7 +148,7 @@ func (r *reader) planRollback(startKey keys.RangeKey, bucket *pb.BucketConfig, r
 	}
 	bucketID, _, _ := startKey.ParseObjectKey()
 	span := keys.Span{Start: startKey, End: selectLesser(request.EndKey, r.getBucketSpan(bucketID).End)}
-	plan := &pb.RollbackPlan{HistoryStartUs: max(r.getTraceStart(), bucket.VersionedSinceUs)}
+	plan := &pb.RollbackPlan{HistoryStartUs: max(r.getTraceStart(), bucket.VersionedSinceUs, bucket.Link.GetHistoryStartUs())}
 	var traces []keyTrace
 	cutoffs := r.makeCutoffs(request)
 	traces, span.End = r.findTraces(span, cutoffs)
@@ -157,7 +157,7 @@ func (r *reader) planRollback(startKey keys.RangeKey, bucket *pb.BucketConfig, r
 		_, _, possible := r.findVersionsAt(lower, upper, cutoffs[1])
 		// These keys have no version any more.
 		for ; len(traces) > 0 && (key == nil || bytes.Compare(traces[0].key, key) < 0); traces = traces[1:] {
-			r.planKey(plan, &version{}, traces[0])
+			r.planKey(plan, bucket.Link, &version{}, traces[0])
 		}
 		if key == nil {
 			plan.NextKey = span.End
@@ -176,7 +176,7 @@ func (r *reader) planRollback(startKey keys.RangeKey, bucket *pb.BucketConfig, r
 				history.states[index] = keyState{sequence: v.sequence, contentID: v.getContentID()}
 			}
 		}
-		r.planKey(plan, &current, history)
+		r.planKey(plan, bucket.Link, &current, history)
 		_, lower = getKeyBounds(keys.ColumnVersion, key)
 	}
 }

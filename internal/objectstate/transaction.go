@@ -137,6 +137,8 @@ func (t *transaction) applyCommand(command *pb.Command) *pb.Outcome {
 		return makeRejection(t.expireRecords(operation.ExpireRecords))
 	case *pb.Command_ApplyLifecycle:
 		return t.applyLifecycle(operation.ApplyLifecycle)
+	case *pb.Command_Link:
+		return t.applyLinkCommand(operation.Link)
 	case *pb.Command_Feed:
 		return t.applyFeedCommand(operation.Feed)
 	case nil:

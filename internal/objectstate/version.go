@@ -137,7 +137,7 @@ func (t *transaction) addVersion(bucket *pb.BucketConfig, h *head, v *version, c
 		t.consumeETag(h)
 	}
 	t.shareDate(h, v)
-	v.sequence, v.tag = t.allocateSequence(), t.command.VersionTag
+	v.sequence, v.tag = object.MakeVersionSequence(bucket.Link, t.allocateSequence()), t.command.VersionTag
 	if v.isNull {
 		v.tag = 0
 	}

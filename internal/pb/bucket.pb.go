@@ -604,7 +604,11 @@ type BucketConfig struct {
 	// From cluster version 3.
 	Encryption *BucketEncryption `protobuf:"bytes,240,opt,name=encryption,proto3" json:"encryption,omitempty"`
 	// Random while the bucket has a change feed, and otherwise 0. From cluster version 5.
-	FeedId        uint64 `protobuf:"fixed64,740,opt,name=feed_id,json=feedId,proto3" json:"feed_id,omitempty"`
+	FeedId uint64 `protobuf:"fixed64,740,opt,name=feed_id,json=feedId,proto3" json:"feed_id,omitempty"`
+	// Absent unless the bucket has ever been linked to another site. From cluster version 5.
+	Link *Link `protobuf:"bytes,770,opt,name=link,proto3" json:"link,omitempty"`
+	// Only in the copy of a range, which sets it: the last page of the inbox that it has applied.
+	AppliedPage   uint64 `protobuf:"varint,771,opt,name=applied_page,json=appliedPage,proto3" json:"applied_page,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -712,6 +716,20 @@ func (x *BucketConfig) GetEncryption() *BucketEncryption {
 func (x *BucketConfig) GetFeedId() uint64 {
 	if x != nil {
 		return x.FeedId
+	}
+	return 0
+}
+
+func (x *BucketConfig) GetLink() *Link {
+	if x != nil {
+		return x.Link
+	}
+	return nil
+}
+
+func (x *BucketConfig) GetAppliedPage() uint64 {
+	if x != nil {
+		return x.AppliedPage
 	}
 	return 0
 }
@@ -1002,6 +1020,7 @@ type BucketChange struct {
 	//	*BucketChange_SetQuotaState
 	//	*BucketChange_SetEncryption
 	//	*BucketChange_SetFeed
+	//	*BucketChange_ChangeLink
 	Change     isBucketChange_Change `protobuf_oneof:"change"`
 	SignedAtUs int64                 `protobuf:"varint,9,opt,name=signed_at_us,json=signedAtUs,proto3" json:"signed_at_us,omitempty"`
 	// As in SDKAttempt, and set only by the fourth release.
@@ -1173,6 +1192,15 @@ func (x *BucketChange) GetSetFeed() bool {
 	return false
 }
 
+func (x *BucketChange) GetChangeLink() *LinkChange {
+	if x != nil {
+		if x, ok := x.Change.(*BucketChange_ChangeLink); ok {
+			return x.ChangeLink
+		}
+	}
+	return nil
+}
+
 func (x *BucketChange) GetSignedAtUs() int64 {
 	if x != nil {
 		return x.SignedAtUs
@@ -1259,6 +1287,10 @@ type BucketChange_SetFeed struct {
 	SetFeed bool `protobuf:"varint,740,opt,name=set_feed,json=setFeed,proto3,oneof"`
 }
 
+type BucketChange_ChangeLink struct {
+	ChangeLink *LinkChange `protobuf:"bytes,770,opt,name=change_link,json=changeLink,proto3,oneof"`
+}
+
 func (*BucketChange_Create) isBucketChange_Change() {}
 
 func (*BucketChange_Delete) isBucketChange_Change() {}
@@ -1282,6 +1314,8 @@ func (*BucketChange_SetQuotaState) isBucketChange_Change() {}
 func (*BucketChange_SetEncryption) isBucketChange_Change() {}
 
 func (*BucketChange_SetFeed) isBucketChange_Change() {}
+
+func (*BucketChange_ChangeLink) isBucketChange_Change() {}
 
 // BucketRequester identifies the access key that requests a BucketChange. It is empty for an operator.
 type BucketRequester struct {
@@ -1341,7 +1375,10 @@ type CreateBucket struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	IsLockEnabled bool                   `protobuf:"varint,1,opt,name=is_lock_enabled,json=isLockEnabled,proto3" json:"is_lock_enabled,omitempty"`
 	// From cluster version 3.
-	Tags          []*Attribute `protobuf:"bytes,2,rep,name=tags,proto3" json:"tags,omitempty"`
+	Tags []*Attribute `protobuf:"bytes,2,rep,name=tags,proto3" json:"tags,omitempty"`
+	// These two create a secondary, which has versioning. From cluster version 5.
+	Link          *Link            `protobuf:"bytes,770,opt,name=link,proto3" json:"link,omitempty"`
+	MaxRetention  *RetentionPeriod `protobuf:"bytes,771,opt,name=max_retention,json=maxRetention,proto3" json:"max_retention,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1386,6 +1423,20 @@ func (x *CreateBucket) GetIsLockEnabled() bool {
 func (x *CreateBucket) GetTags() []*Attribute {
 	if x != nil {
 		return x.Tags
+	}
+	return nil
+}
+
+func (x *CreateBucket) GetLink() *Link {
+	if x != nil {
+		return x.Link
+	}
+	return nil
+}
+
+func (x *CreateBucket) GetMaxRetention() *RetentionPeriod {
+	if x != nil {
+		return x.MaxRetention
 	}
 	return nil
 }
@@ -1439,7 +1490,8 @@ var File_bucket_proto protoreflect.FileDescriptor
 const file_bucket_proto_rawDesc = "" +
 	"\n" +
 	"\fbucket.proto\x12\n" +
-	"rangestore\"k\n" +
+	"rangestore\x1a\n" +
+	"link.proto\"k\n" +
 	"\x10DefaultRetention\x12-\n" +
 	"\x04mode\x18\x01 \x01(\x0e2\x19.rangestore.RetentionModeR\x04mode\x12\x12\n" +
 	"\x04days\x18\x02 \x01(\rR\x04days\x12\x14\n" +
@@ -1477,7 +1529,7 @@ const file_bucket_proto_rawDesc = "" +
 	"\x1d_expired_object_delete_marker\"|\n" +
 	"\tLifecycle\x12/\n" +
 	"\x05rules\x18\x01 \x03(\v2\x19.rangestore.LifecycleRuleR\x05rules\x12>\n" +
-	"\x1chas_transition_size_by_class\x18\x02 \x01(\bR\x18hasTransitionSizeByClass\"\xaf\x04\n" +
+	"\x1chas_transition_size_by_class\x18\x02 \x01(\bR\x18hasTransitionSizeByClass\"\xfa\x04\n" +
 	"\fBucketConfig\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1495,7 +1547,9 @@ const file_bucket_proto_rawDesc = "" +
 	"\n" +
 	"encryption\x18\xf0\x01 \x01(\v2\x1c.rangestore.BucketEncryptionR\n" +
 	"encryption\x12\x18\n" +
-	"\afeed_id\x18\xe4\x05 \x01(\x06R\x06feedId\"\x95\x01\n" +
+	"\afeed_id\x18\xe4\x05 \x01(\x06R\x06feedId\x12%\n" +
+	"\x04link\x18\x82\x06 \x01(\v2\x10.rangestore.LinkR\x04link\x12\"\n" +
+	"\fapplied_page\x18\x83\x06 \x01(\x04R\vappliedPage\"\x95\x01\n" +
 	"\x10BucketEncryption\x121\n" +
 	"\x15is_bucket_key_enabled\x18\x01 \x01(\bR\x12isBucketKeyEnabled\x125\n" +
 	"\x14blocks_customer_keys\x18\x02 \x01(\bH\x00R\x12blocksCustomerKeys\x88\x01\x01B\x17\n" +
@@ -1516,7 +1570,7 @@ const file_bucket_proto_rawDesc = "" +
 	"\x04tags\x18\x05 \x03(\v2\x15.rangestore.AttributeR\x04tags\x12,\n" +
 	"\x12min_config_version\x18\x06 \x01(\x04R\x10minConfigVersion\x12$\n" +
 	"\x0ecreator_key_id\x18\a \x01(\tR\fcreatorKeyId\x12\x16\n" +
-	"\x06tenant\x18\b \x01(\tR\x06tenant\"\xdf\x06\n" +
+	"\x06tenant\x18\b \x01(\tR\x06tenant\"\x9b\a\n" +
 	"\fBucketChange\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -1534,7 +1588,9 @@ const file_bucket_proto_rawDesc = "" +
 	"\x0fset_quota_bytes\x18\x1e \x01(\x03H\x00R\rsetQuotaBytes\x12@\n" +
 	"\x0fset_quota_state\x18\x1f \x01(\v2\x16.rangestore.QuotaStateH\x00R\rsetQuotaState\x12F\n" +
 	"\x0eset_encryption\x18\xf0\x01 \x01(\v2\x1c.rangestore.BucketEncryptionH\x00R\rsetEncryption\x12\x1c\n" +
-	"\bset_feed\x18\xe4\x05 \x01(\bH\x00R\asetFeed\x12 \n" +
+	"\bset_feed\x18\xe4\x05 \x01(\bH\x00R\asetFeed\x12:\n" +
+	"\vchange_link\x18\x82\x06 \x01(\v2\x16.rangestore.LinkChangeH\x00R\n" +
+	"changeLink\x12 \n" +
 	"\fsigned_at_us\x18\t \x01(\x03R\n" +
 	"signedAtUs\x12&\n" +
 	"\x0fclock_offset_us\x18\x0e \x01(\x12R\rclockOffsetUs\x12\x19\n" +
@@ -1544,10 +1600,12 @@ const file_bucket_proto_rawDesc = "" +
 	"\x0fBucketRequester\x12\"\n" +
 	"\raccess_key_id\x18\x01 \x01(\tR\vaccessKeyId\x12/\n" +
 	"\x11granted_bucket_id\x18\x02 \x01(\x06H\x00R\x0fgrantedBucketId\x88\x01\x01B\x14\n" +
-	"\x12_granted_bucket_id\"a\n" +
+	"\x12_granted_bucket_id\"\xcb\x01\n" +
 	"\fCreateBucket\x12&\n" +
 	"\x0fis_lock_enabled\x18\x01 \x01(\bR\risLockEnabled\x12)\n" +
-	"\x04tags\x18\x02 \x03(\v2\x15.rangestore.AttributeR\x04tags\"Z\n" +
+	"\x04tags\x18\x02 \x03(\v2\x15.rangestore.AttributeR\x04tags\x12%\n" +
+	"\x04link\x18\x82\x06 \x01(\v2\x10.rangestore.LinkR\x04link\x12A\n" +
+	"\rmax_retention\x18\x83\x06 \x01(\v2\x1b.rangestore.RetentionPeriodR\fmaxRetention\"Z\n" +
 	"\rSetObjectLock\x12I\n" +
 	"\x11default_retention\x18\x01 \x01(\v2\x1c.rangestore.DefaultRetentionR\x10defaultRetention*\\\n" +
 	"\n" +
@@ -1597,6 +1655,8 @@ var file_bucket_proto_goTypes = []any{
 	(*BucketRequester)(nil),  // 15: rangestore.BucketRequester
 	(*CreateBucket)(nil),     // 16: rangestore.CreateBucket
 	(*SetObjectLock)(nil),    // 17: rangestore.SetObjectLock
+	(*Link)(nil),             // 18: rangestore.Link
+	(*LinkChange)(nil),       // 19: rangestore.LinkChange
 }
 var file_bucket_proto_depIdxs = []int32{
 	1,  // 0: rangestore.DefaultRetention.mode:type_name -> rangestore.RetentionMode
@@ -1610,24 +1670,28 @@ var file_bucket_proto_depIdxs = []int32{
 	4,  // 8: rangestore.BucketConfig.max_retention:type_name -> rangestore.RetentionPeriod
 	11, // 9: rangestore.BucketConfig.quota:type_name -> rangestore.Quota
 	10, // 10: rangestore.BucketConfig.encryption:type_name -> rangestore.BucketEncryption
-	11, // 11: rangestore.QuotaState.quota:type_name -> rangestore.Quota
-	9,  // 12: rangestore.Bucket.config:type_name -> rangestore.BucketConfig
-	5,  // 13: rangestore.Bucket.tags:type_name -> rangestore.Attribute
-	16, // 14: rangestore.BucketChange.create:type_name -> rangestore.CreateBucket
-	0,  // 15: rangestore.BucketChange.set_versioning:type_name -> rangestore.Versioning
-	17, // 16: rangestore.BucketChange.set_object_lock:type_name -> rangestore.SetObjectLock
-	8,  // 17: rangestore.BucketChange.set_lifecycle:type_name -> rangestore.Lifecycle
-	6,  // 18: rangestore.BucketChange.set_tags:type_name -> rangestore.AttributeList
-	4,  // 19: rangestore.BucketChange.set_max_retention:type_name -> rangestore.RetentionPeriod
-	12, // 20: rangestore.BucketChange.set_quota_state:type_name -> rangestore.QuotaState
-	10, // 21: rangestore.BucketChange.set_encryption:type_name -> rangestore.BucketEncryption
-	5,  // 22: rangestore.CreateBucket.tags:type_name -> rangestore.Attribute
-	3,  // 23: rangestore.SetObjectLock.default_retention:type_name -> rangestore.DefaultRetention
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	18, // 11: rangestore.BucketConfig.link:type_name -> rangestore.Link
+	11, // 12: rangestore.QuotaState.quota:type_name -> rangestore.Quota
+	9,  // 13: rangestore.Bucket.config:type_name -> rangestore.BucketConfig
+	5,  // 14: rangestore.Bucket.tags:type_name -> rangestore.Attribute
+	16, // 15: rangestore.BucketChange.create:type_name -> rangestore.CreateBucket
+	0,  // 16: rangestore.BucketChange.set_versioning:type_name -> rangestore.Versioning
+	17, // 17: rangestore.BucketChange.set_object_lock:type_name -> rangestore.SetObjectLock
+	8,  // 18: rangestore.BucketChange.set_lifecycle:type_name -> rangestore.Lifecycle
+	6,  // 19: rangestore.BucketChange.set_tags:type_name -> rangestore.AttributeList
+	4,  // 20: rangestore.BucketChange.set_max_retention:type_name -> rangestore.RetentionPeriod
+	12, // 21: rangestore.BucketChange.set_quota_state:type_name -> rangestore.QuotaState
+	10, // 22: rangestore.BucketChange.set_encryption:type_name -> rangestore.BucketEncryption
+	19, // 23: rangestore.BucketChange.change_link:type_name -> rangestore.LinkChange
+	5,  // 24: rangestore.CreateBucket.tags:type_name -> rangestore.Attribute
+	18, // 25: rangestore.CreateBucket.link:type_name -> rangestore.Link
+	4,  // 26: rangestore.CreateBucket.max_retention:type_name -> rangestore.RetentionPeriod
+	3,  // 27: rangestore.SetObjectLock.default_retention:type_name -> rangestore.DefaultRetention
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_bucket_proto_init() }
@@ -1635,6 +1699,7 @@ func file_bucket_proto_init() {
 	if File_bucket_proto != nil {
 		return
 	}
+	file_link_proto_init()
 	file_bucket_proto_msgTypes[4].OneofWrappers = []any{}
 	file_bucket_proto_msgTypes[7].OneofWrappers = []any{}
 	file_bucket_proto_msgTypes[11].OneofWrappers = []any{
@@ -1650,6 +1715,7 @@ func file_bucket_proto_init() {
 		(*BucketChange_SetQuotaState)(nil),
 		(*BucketChange_SetEncryption)(nil),
 		(*BucketChange_SetFeed)(nil),
+		(*BucketChange_ChangeLink)(nil),
 	}
 	file_bucket_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}

@@ -190,6 +190,8 @@ func (m *BucketConfig) CloneVT() *BucketConfig {
 	r.VersionedSinceUs = m.VersionedSinceUs
 	r.Encryption = m.Encryption.CloneVT()
 	r.FeedId = m.FeedId
+	r.Link = m.Link.CloneVT()
+	r.AppliedPage = m.AppliedPage
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -429,6 +431,15 @@ func (m *BucketChange_SetFeed) CloneVT() isBucketChange_Change {
 	return r
 }
 
+func (m *BucketChange_ChangeLink) CloneVT() isBucketChange_Change {
+	if m == nil {
+		return (*BucketChange_ChangeLink)(nil)
+	}
+	r := new(BucketChange_ChangeLink)
+	r.ChangeLink = m.ChangeLink.CloneVT()
+	return r
+}
+
 func (m *BucketRequester) CloneVT() *BucketRequester {
 	if m == nil {
 		return (*BucketRequester)(nil)
@@ -456,6 +467,8 @@ func (m *CreateBucket) CloneVT() *CreateBucket {
 	}
 	r := new(CreateBucket)
 	r.IsLockEnabled = m.IsLockEnabled
+	r.Link = m.Link.CloneVT()
+	r.MaxRetention = m.MaxRetention.CloneVT()
 	if rhs := m.Tags; rhs != nil {
 		tmpContainer := make([]*Attribute, len(rhs))
 		for k, v := range rhs {
@@ -738,6 +751,12 @@ func (this *BucketConfig) EqualVT(that *BucketConfig) bool {
 		return false
 	}
 	if this.FeedId != that.FeedId {
+		return false
+	}
+	if !this.Link.EqualVT(that.Link) {
+		return false
+	}
+	if this.AppliedPage != that.AppliedPage {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1176,6 +1195,31 @@ func (this *BucketChange_SetFeed) EqualVT(thatIface isBucketChange_Change) bool 
 	return true
 }
 
+func (this *BucketChange_ChangeLink) EqualVT(thatIface isBucketChange_Change) bool {
+	that, ok := thatIface.(*BucketChange_ChangeLink)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.ChangeLink, that.ChangeLink; p != q {
+		if p == nil {
+			p = &LinkChange{}
+		}
+		if q == nil {
+			q = &LinkChange{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *BucketRequester) EqualVT(that *BucketRequester) bool {
 	if this == that {
 		return true
@@ -1223,6 +1267,12 @@ func (this *CreateBucket) EqualVT(that *CreateBucket) bool {
 				return false
 			}
 		}
+	}
+	if !this.Link.EqualVT(that.Link) {
+		return false
+	}
+	if !this.MaxRetention.EqualVT(that.MaxRetention) {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1649,6 +1699,25 @@ func (m *BucketConfig) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AppliedPage != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AppliedPage))
+		i--
+		dAtA[i] = 0x30
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.Link != nil {
+		size, err := m.Link.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x30
+		i--
+		dAtA[i] = 0x92
 	}
 	if m.FeedId != 0 {
 		i -= 8
@@ -2278,6 +2347,27 @@ func (m *BucketChange_SetFeed) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	dAtA[i] = 0xa0
 	return len(dAtA) - i, nil
 }
+func (m *BucketChange_ChangeLink) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *BucketChange_ChangeLink) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.ChangeLink != nil {
+		size, err := m.ChangeLink.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x30
+		i--
+		dAtA[i] = 0x92
+	}
+	return len(dAtA) - i, nil
+}
 func (m *BucketRequester) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2353,6 +2443,30 @@ func (m *CreateBucket) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MaxRetention != nil {
+		size, err := m.MaxRetention.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x30
+		i--
+		dAtA[i] = 0x9a
+	}
+	if m.Link != nil {
+		size, err := m.Link.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x30
+		i--
+		dAtA[i] = 0x92
 	}
 	if len(m.Tags) > 0 {
 		for iNdEx := len(m.Tags) - 1; iNdEx >= 0; iNdEx-- {
@@ -2610,6 +2724,13 @@ func (m *BucketConfig) SizeVT() (n int) {
 	}
 	if m.FeedId != 0 {
 		n += 10
+	}
+	if m.Link != nil {
+		l = m.Link.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.AppliedPage != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AppliedPage))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2869,6 +2990,18 @@ func (m *BucketChange_SetFeed) SizeVT() (n int) {
 	n += 3
 	return n
 }
+func (m *BucketChange_ChangeLink) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.ChangeLink != nil {
+		l = m.ChangeLink.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *BucketRequester) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -2900,6 +3033,14 @@ func (m *CreateBucket) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Link != nil {
+		l = m.Link.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.MaxRetention != nil {
+		l = m.MaxRetention.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4103,6 +4244,61 @@ func (m *BucketConfig) UnmarshalVT(dAtA []byte) error {
 			}
 			m.FeedId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 770:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Link", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Link == nil {
+				m.Link = &Link{}
+			}
+			if err := m.Link.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 771:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AppliedPage", wireType)
+			}
+			m.AppliedPage = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AppliedPage |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5276,6 +5472,47 @@ func (m *BucketChange) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.Change = &BucketChange_SetFeed{SetFeed: b}
+		case 770:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangeLink", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Change.(*BucketChange_ChangeLink); ok {
+				if err := oneof.ChangeLink.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &LinkChange{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Change = &BucketChange_ChangeLink{ChangeLink: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5472,6 +5709,78 @@ func (m *CreateBucket) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Tags = append(m.Tags, &Attribute{})
 			if err := m.Tags[len(m.Tags)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 770:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Link", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Link == nil {
+				m.Link = &Link{}
+			}
+			if err := m.Link.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 771:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxRetention", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.MaxRetention == nil {
+				m.MaxRetention = &RetentionPeriod{}
+			}
+			if err := m.MaxRetention.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

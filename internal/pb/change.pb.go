@@ -41,21 +41,24 @@ const (
 	ChangeType_CHANGE_TYPE_CONSUMED_ETAGS ChangeType = 8
 	// A range may have lost commands, so the keys from key to gap_end_key must be scanned. The change has no version.
 	ChangeType_CHANGE_TYPE_GAP ChangeType = 9
+	// Only in an inbox: a scan of the source has not found this version of the secondary.
+	ChangeType_CHANGE_TYPE_ABSENT ChangeType = 770
 )
 
 // Enum value maps for ChangeType.
 var (
 	ChangeType_name = map[int32]string{
-		0: "CHANGE_TYPE_EXISTING",
-		1: "CHANGE_TYPE_CREATED",
-		2: "CHANGE_TYPE_REMOVED",
-		3: "CHANGE_TYPE_RETENTION_SET",
-		4: "CHANGE_TYPE_HOLD_SET",
-		5: "CHANGE_TYPE_HOLD_RELEASED",
-		6: "CHANGE_TYPE_TAGS_SET",
-		7: "CHANGE_TYPE_ETAG_REPLACED",
-		8: "CHANGE_TYPE_CONSUMED_ETAGS",
-		9: "CHANGE_TYPE_GAP",
+		0:   "CHANGE_TYPE_EXISTING",
+		1:   "CHANGE_TYPE_CREATED",
+		2:   "CHANGE_TYPE_REMOVED",
+		3:   "CHANGE_TYPE_RETENTION_SET",
+		4:   "CHANGE_TYPE_HOLD_SET",
+		5:   "CHANGE_TYPE_HOLD_RELEASED",
+		6:   "CHANGE_TYPE_TAGS_SET",
+		7:   "CHANGE_TYPE_ETAG_REPLACED",
+		8:   "CHANGE_TYPE_CONSUMED_ETAGS",
+		9:   "CHANGE_TYPE_GAP",
+		770: "CHANGE_TYPE_ABSENT",
 	}
 	ChangeType_value = map[string]int32{
 		"CHANGE_TYPE_EXISTING":       0,
@@ -68,6 +71,7 @@ var (
 		"CHANGE_TYPE_ETAG_REPLACED":  7,
 		"CHANGE_TYPE_CONSUMED_ETAGS": 8,
 		"CHANGE_TYPE_GAP":            9,
+		"CHANGE_TYPE_ABSENT":         770,
 	}
 )
 
@@ -605,7 +609,7 @@ const file_change_proto_rawDesc = "" +
 	"\x04scan\x18\x03 \x01(\v2\x18.rangestore.ScanPositionR\x04scan\x12#\n" +
 	"\rscanned_round\x18\x04 \x01(\x04R\fscannedRound\x12\x17\n" +
 	"\ahas_gap\x18\x05 \x01(\bR\x06hasGap\x12\x1a\n" +
-	"\tis_at_cut\x18\x06 \x01(\bR\aisAtCut*\x9e\x02\n" +
+	"\tis_at_cut\x18\x06 \x01(\bR\aisAtCut*\xb7\x02\n" +
 	"\n" +
 	"ChangeType\x12\x18\n" +
 	"\x14CHANGE_TYPE_EXISTING\x10\x00\x12\x17\n" +
@@ -617,7 +621,8 @@ const file_change_proto_rawDesc = "" +
 	"\x14CHANGE_TYPE_TAGS_SET\x10\x06\x12\x1d\n" +
 	"\x19CHANGE_TYPE_ETAG_REPLACED\x10\a\x12\x1e\n" +
 	"\x1aCHANGE_TYPE_CONSUMED_ETAGS\x10\b\x12\x13\n" +
-	"\x0fCHANGE_TYPE_GAP\x10\tB.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
+	"\x0fCHANGE_TYPE_GAP\x10\t\x12\x17\n" +
+	"\x12CHANGE_TYPE_ABSENT\x10\x82\x06B.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
 
 var (
 	file_change_proto_rawDescOnce sync.Once

@@ -693,7 +693,9 @@ type Part struct {
 	// The object bytes in each chunk. Empty if every chunk but the last is full.
 	ChunkSizes []uint32 `protobuf:"varint,9,rep,packed,name=chunk_sizes,json=chunkSizes,proto3" json:"chunk_sizes,omitempty"`
 	// With PART_ENCRYPTION_CLUSTER_KEY: the data key of the chunks. Above 0 only from cluster version 5.
-	DataKeyIndex  uint32 `protobuf:"varint,10,opt,name=data_key_index,json=dataKeyIndex,proto3" json:"data_key_index,omitempty"`
+	DataKeyIndex uint32 `protobuf:"varint,10,opt,name=data_key_index,json=dataKeyIndex,proto3" json:"data_key_index,omitempty"`
+	// With SSE-C, in a copy from another site: the write ID from which the key of its chunks derives. From cluster version 5.
+	CipherWriteId []byte `protobuf:"bytes,770,opt,name=cipher_write_id,json=cipherWriteId,proto3" json:"cipher_write_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -796,6 +798,13 @@ func (x *Part) GetDataKeyIndex() uint32 {
 		return x.DataKeyIndex
 	}
 	return 0
+}
+
+func (x *Part) GetCipherWriteId() []byte {
+	if x != nil {
+		return x.CipherWriteId
+	}
+	return nil
 }
 
 // VersionID selects a version. The zero value selects the current one.
@@ -1269,6 +1278,7 @@ type Command struct {
 	//	*Command_ResumeDeletions
 	//	*Command_RecountUsage
 	//	*Command_Feed
+	//	*Command_Link
 	//	*Command_EndQuarantine
 	Operation isCommand_Operation `protobuf_oneof:"operation"`
 	// The sender may not change the bucket's lock configuration, so its default and maximum retention bind it.
@@ -1601,6 +1611,15 @@ func (x *Command) GetFeed() *FeedCommand {
 	return nil
 }
 
+func (x *Command) GetLink() *LinkCommand {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_Link); ok {
+			return x.Link
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetEndQuarantine() *EndQuarantine {
 	if x != nil {
 		if x, ok := x.Operation.(*Command_EndQuarantine); ok {
@@ -1797,6 +1816,10 @@ type Command_Feed struct {
 	Feed *FeedCommand `protobuf:"bytes,740,opt,name=feed,proto3,oneof"`
 }
 
+type Command_Link struct {
+	Link *LinkCommand `protobuf:"bytes,770,opt,name=link,proto3,oneof"`
+}
+
 type Command_EndQuarantine struct {
 	EndQuarantine *EndQuarantine `protobuf:"bytes,500,opt,name=end_quarantine,json=endQuarantine,proto3,oneof"`
 }
@@ -1857,6 +1880,8 @@ func (*Command_RecountUsage) isCommand_Operation() {}
 
 func (*Command_Feed) isCommand_Operation() {}
 
+func (*Command_Link) isCommand_Operation() {}
+
 func (*Command_EndQuarantine) isCommand_Operation() {}
 
 // PutObject stores one part with number 1; its content ID is its write ID.
@@ -1870,8 +1895,10 @@ type PutObject struct {
 	StartedAtUs int64 `protobuf:"varint,4,opt,name=started_at_us,json=startedAtUs,proto3" json:"started_at_us,omitempty"`
 	// The body ended within a second of started_at_us, which then dates the version only if the commit is later than that. From cluster version 4.
 	IsShortTransfer bool `protobuf:"varint,5,opt,name=is_short_transfer,json=isShortTransfer,proto3" json:"is_short_transfer,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The part becomes a sealed copy in a secondary, and no version yet. From cluster version 5.
+	Copy          *CopyTarget `protobuf:"bytes,770,opt,name=copy,proto3" json:"copy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PutObject) Reset() {
@@ -1937,6 +1964,13 @@ func (x *PutObject) GetIsShortTransfer() bool {
 		return x.IsShortTransfer
 	}
 	return false
+}
+
+func (x *PutObject) GetCopy() *CopyTarget {
+	if x != nil {
+		return x.Copy
+	}
+	return nil
 }
 
 // ExpectedSource is the version that a copy has read. If selector now finds another one, the command gets Conflict, which
@@ -2926,7 +2960,8 @@ type Outcome struct {
 	// feed.open_round and feed.append_segment.
 	FeedControl *FeedControl `protobuf:"bytes,740,opt,name=feed_control,json=feedControl,proto3" json:"feed_control,omitempty"`
 	// The bucket has a feed, and the command has changed a version without a round. Not part of a recorded outcome.
-	LacksFeedRound bool `protobuf:"varint,741,opt,name=lacks_feed_round,json=lacksFeedRound,proto3" json:"lacks_feed_round,omitempty"`
+	LacksFeedRound bool        `protobuf:"varint,741,opt,name=lacks_feed_round,json=lacksFeedRound,proto3" json:"lacks_feed_round,omitempty"`
+	Link           *LinkResult `protobuf:"bytes,770,opt,name=link,proto3" json:"link,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -3050,6 +3085,13 @@ func (x *Outcome) GetLacksFeedRound() bool {
 		return x.LacksFeedRound
 	}
 	return false
+}
+
+func (x *Outcome) GetLink() *LinkResult {
+	if x != nil {
+		return x.Link
+	}
+	return nil
 }
 
 // RollbackEffect is the subject of one audit record.
@@ -3415,6 +3457,7 @@ type Query struct {
 	//	*Query_FindContentVersions
 	//	*Query_FindOutcome
 	//	*Query_Feed
+	//	*Query_Link
 	Operation     isQuery_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3574,6 +3617,15 @@ func (x *Query) GetFeed() *FeedQuery {
 	return nil
 }
 
+func (x *Query) GetLink() *LinkQuery {
+	if x != nil {
+		if x, ok := x.Operation.(*Query_Link); ok {
+			return x.Link
+		}
+	}
+	return nil
+}
+
 type isQuery_Operation interface {
 	isQuery_Operation()
 }
@@ -3632,6 +3684,10 @@ type Query_Feed struct {
 	Feed *FeedQuery `protobuf:"bytes,740,opt,name=feed,proto3,oneof"`
 }
 
+type Query_Link struct {
+	Link *LinkQuery `protobuf:"bytes,770,opt,name=link,proto3,oneof"`
+}
+
 func (*Query_GetObject) isQuery_Operation() {}
 
 func (*Query_GetParts) isQuery_Operation() {}
@@ -3657,6 +3713,8 @@ func (*Query_FindContentVersions) isQuery_Operation() {}
 func (*Query_FindOutcome) isQuery_Operation() {}
 
 func (*Query_Feed) isQuery_Operation() {}
+
+func (*Query_Link) isQuery_Operation() {}
 
 // CopyClaim asks to be the only running attempt of a copy. Repeating it renews the claim.
 type CopyClaim struct {
@@ -4688,8 +4746,11 @@ type QueryResult struct {
 	NextSequence    uint64     `protobuf:"varint,512,opt,name=next_sequence,json=nextSequence,proto3" json:"next_sequence,omitempty"`
 	Outcome         *Outcome   `protobuf:"bytes,20,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	// find_outcome: the MD5 of the body that got the outcome, if the record has one.
-	BodyMd5       []byte      `protobuf:"bytes,22,opt,name=body_md5,json=bodyMd5,proto3" json:"body_md5,omitempty"`
-	Feed          *FeedResult `protobuf:"bytes,740,opt,name=feed,proto3" json:"feed,omitempty"`
+	BodyMd5 []byte      `protobuf:"bytes,22,opt,name=body_md5,json=bodyMd5,proto3" json:"body_md5,omitempty"`
+	Feed    *FeedResult `protobuf:"bytes,740,opt,name=feed,proto3" json:"feed,omitempty"`
+	Link    *LinkResult `protobuf:"bytes,770,opt,name=link,proto3" json:"link,omitempty"`
+	// Present if the bucket is a secondary, and the answer describes its versions.
+	Replica       *ReplicaState `protobuf:"bytes,771,opt,name=replica,proto3" json:"replica,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4934,13 +4995,28 @@ func (x *QueryResult) GetFeed() *FeedResult {
 	return nil
 }
 
+func (x *QueryResult) GetLink() *LinkResult {
+	if x != nil {
+		return x.Link
+	}
+	return nil
+}
+
+func (x *QueryResult) GetReplica() *ReplicaState {
+	if x != nil {
+		return x.Replica
+	}
+	return nil
+}
+
 var File_object_proto protoreflect.FileDescriptor
 
 const file_object_proto_rawDesc = "" +
 	"\n" +
 	"\fobject.proto\x12\n" +
 	"rangestore\x1a\fbucket.proto\x1a\fcommon.proto\x1a\vdates.proto\x1a\n" +
-	"feed.proto\x1a\x14reconciliation.proto\x1a\x10references.proto\x1a\x0erollback.proto\x1a\vusage.proto\x1a\rwitness.proto\"\x9e\x01\n" +
+	"feed.proto\x1a\n" +
+	"link.proto\x1a\x14reconciliation.proto\x1a\x10references.proto\x1a\x0erollback.proto\x1a\vusage.proto\x1a\rwitness.proto\"\x9e\x01\n" +
 	"\bChecksum\x12;\n" +
 	"\talgorithm\x18\x01 \x01(\x0e2\x1d.rangestore.ChecksumAlgorithmR\talgorithm\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12!\n" +
@@ -4960,7 +5036,7 @@ const file_object_proto_rawDesc = "" +
 	"\n" +
 	"legal_hold\x18\x04 \x01(\x0e2\x15.rangestore.LegalHoldR\tlegalHold\x12=\n" +
 	"\rstorage_class\x18\x05 \x01(\x0e2\x18.rangestore.StorageClassR\fstorageClass\x123\n" +
-	"\x15customer_key_verifier\x18\xf0\x01 \x01(\fR\x13customerKeyVerifier\"\xdd\x02\n" +
+	"\x15customer_key_verifier\x18\xf0\x01 \x01(\fR\x13customerKeyVerifier\"\x86\x03\n" +
 	"\x04Part\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x19\n" +
 	"\bwrite_id\x18\x02 \x01(\fR\awriteId\x12\x12\n" +
@@ -4976,7 +5052,8 @@ const file_object_proto_rawDesc = "" +
 	"\vchunk_sizes\x18\t \x03(\rR\n" +
 	"chunkSizes\x12$\n" +
 	"\x0edata_key_index\x18\n" +
-	" \x01(\rR\fdataKeyIndex\"R\n" +
+	" \x01(\rR\fdataKeyIndex\x12'\n" +
+	"\x0fcipher_write_id\x18\x82\x06 \x01(\fR\rcipherWriteId\"R\n" +
 	"\tVersionID\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x17\n" +
 	"\ais_null\x18\x02 \x01(\bR\x06isNull\x12\x10\n" +
@@ -5018,7 +5095,7 @@ const file_object_proto_rawDesc = "" +
 	"\x10_clock_offset_us\"M\n" +
 	"\fPrecondition\x12\x19\n" +
 	"\bif_match\x18\x01 \x03(\tR\aifMatch\x12\"\n" +
-	"\rif_none_match\x18\x02 \x03(\tR\vifNoneMatch\"\xfc\x11\n" +
+	"\rif_none_match\x18\x02 \x03(\tR\vifNoneMatch\"\xac\x12\n" +
 	"\aCommand\x12+\n" +
 	"\x04time\x18\x01 \x01(\v2\x17.rangestore.CommandTimeR\x04time\x12.\n" +
 	"\x05token\x18\x02 \x01(\v2\x18.rangestore.RequestTokenR\x05token\x12<\n" +
@@ -5055,7 +5132,8 @@ const file_object_proto_rawDesc = "" +
 	"\x0freconcile_range\x18\x8d\x01 \x01(\v2\x1a.rangestore.ReconcileRangeH\x00R\x0ereconcileRange\x12,\n" +
 	"\x10resume_deletions\x18\x8e\x01 \x01(\x04H\x00R\x0fresumeDeletions\x12&\n" +
 	"\rrecount_usage\x18\x8f\x01 \x01(\x04H\x00R\frecountUsage\x12.\n" +
-	"\x04feed\x18\xe4\x05 \x01(\v2\x17.rangestore.FeedCommandH\x00R\x04feed\x12C\n" +
+	"\x04feed\x18\xe4\x05 \x01(\v2\x17.rangestore.FeedCommandH\x00R\x04feed\x12.\n" +
+	"\x04link\x18\x82\x06 \x01(\v2\x17.rangestore.LinkCommandH\x00R\x04link\x12C\n" +
 	"\x0eend_quarantine\x18\xf4\x03 \x01(\v2\x19.rangestore.EndQuarantineH\x00R\rendQuarantine\x120\n" +
 	"\x14is_retention_bounded\x18\x19 \x01(\bR\x12isRetentionBounded\x12,\n" +
 	"\x12keeps_null_version\x18\x1a \x01(\bR\x10keepsNullVersion\x12*\n" +
@@ -5068,7 +5146,7 @@ const file_object_proto_rawDesc = "" +
 	"\n" +
 	"feed_round\x18\xe5\x05 \x01(\x04R\tfeedRound\x12#\n" +
 	"\raccess_key_id\x18\xe6\x05 \x01(\tR\vaccessKeyIdB\v\n" +
-	"\toperation\"\x84\x02\n" +
+	"\toperation\"\xb1\x02\n" +
 	"\tPutObject\x12<\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x1c.rangestore.ObjectAttributesR\n" +
@@ -5076,7 +5154,8 @@ const file_object_proto_rawDesc = "" +
 	"\x04part\x18\x02 \x01(\v2\x10.rangestore.PartR\x04part\x12C\n" +
 	"\x0fexpected_source\x18\x03 \x01(\v2\x1a.rangestore.ExpectedSourceR\x0eexpectedSource\x12\"\n" +
 	"\rstarted_at_us\x18\x04 \x01(\x03R\vstartedAtUs\x12*\n" +
-	"\x11is_short_transfer\x18\x05 \x01(\bR\x0fisShortTransfer\"\xad\x01\n" +
+	"\x11is_short_transfer\x18\x05 \x01(\bR\x0fisShortTransfer\x12+\n" +
+	"\x04copy\x18\x82\x06 \x01(\v2\x16.rangestore.CopyTargetR\x04copy\"\xad\x01\n" +
 	"\x0eExpectedSource\x121\n" +
 	"\bselector\x18\x01 \x01(\v2\x15.rangestore.VersionIDR\bselector\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12$\n" +
@@ -5144,7 +5223,7 @@ const file_object_proto_rawDesc = "" +
 	"\x0eApplyLifecycle\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\fR\x06cursor\x12\x15\n" +
 	"\x06day_us\x18\x02 \x01(\x03R\x05dayUs\x122\n" +
-	"\x15planned_action_hashes\x18\x03 \x03(\x06R\x13plannedActionHashes\"\xfa\x04\n" +
+	"\x15planned_action_hashes\x18\x03 \x03(\x06R\x13plannedActionHashes\"\xa7\x05\n" +
 	"\aOutcome\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.rangestore.ErrorR\x05error\x12-\n" +
 	"\aversion\x18\x02 \x01(\v2\x13.rangestore.VersionR\aversion\x126\n" +
@@ -5161,7 +5240,8 @@ const file_object_proto_rawDesc = "" +
 	"\x11lifecycle_effects\x18\f \x03(\v2\x1b.rangestore.LifecycleEffectR\x10lifecycleEffects\x12\x1a\n" +
 	"\bsequence\x18\r \x01(\x04R\bsequence\x12;\n" +
 	"\ffeed_control\x18\xe4\x05 \x01(\v2\x17.rangestore.FeedControlR\vfeedControl\x12)\n" +
-	"\x10lacks_feed_round\x18\xe5\x05 \x01(\bR\x0elacksFeedRound\"^\n" +
+	"\x10lacks_feed_round\x18\xe5\x05 \x01(\bR\x0elacksFeedRound\x12+\n" +
+	"\x04link\x18\x82\x06 \x01(\v2\x16.rangestore.LinkResultR\x04link\"^\n" +
 	"\x0eRollbackEffect\x12\x1d\n" +
 	"\n" +
 	"object_key\x18\x01 \x01(\fR\tobjectKey\x12-\n" +
@@ -5187,7 +5267,7 @@ const file_object_proto_rawDesc = "" +
 	"\arecords\x18\x01 \x03(\v2\x17.rangestore.TokenRecordR\arecords\x12\x19\n" +
 	"\bnext_key\x18\x02 \x01(\fR\anextKey\x12\x1f\n" +
 	"\vnext_suffix\x18\x03 \x01(\fR\n" +
-	"nextSuffix\"\xa8\x06\n" +
+	"nextSuffix\"\xd6\x06\n" +
 	"\x05Query\x126\n" +
 	"\n" +
 	"get_object\x18\x01 \x01(\v2\x15.rangestore.GetObjectH\x00R\tgetObject\x123\n" +
@@ -5204,7 +5284,8 @@ const file_object_proto_rawDesc = "" +
 	"\x15find_content_versions\x18\xff\x03 \x01(\v2\x1f.rangestore.FindContentVersionsH\x00R\x13findContentVersions\x12=\n" +
 	"\ffind_outcome\x18\n" +
 	" \x01(\v2\x18.rangestore.RequestTokenH\x00R\vfindOutcome\x12,\n" +
-	"\x04feed\x18\xe4\x05 \x01(\v2\x15.rangestore.FeedQueryH\x00R\x04feedB\v\n" +
+	"\x04feed\x18\xe4\x05 \x01(\v2\x15.rangestore.FeedQueryH\x00R\x04feed\x12,\n" +
+	"\x04link\x18\x82\x06 \x01(\v2\x15.rangestore.LinkQueryH\x00R\x04linkB\v\n" +
 	"\toperation\"h\n" +
 	"\tCopyClaim\x12\x1d\n" +
 	"\n" +
@@ -5299,7 +5380,7 @@ const file_object_proto_rawDesc = "" +
 	"\x06chunks\x18\x02 \x03(\v2\x1a.rangestore.ChunkReferenceR\x06chunks\x120\n" +
 	"\x14reencoding_uptime_us\x18\x03 \x01(\x03R\x12reencodingUptimeUs\"?\n" +
 	"\fCheckGarbage\x12/\n" +
-	"\arecords\x18\x01 \x03(\v2\x15.rangestore.GarbageIDR\arecords\"\x8e\v\n" +
+	"\arecords\x18\x01 \x03(\v2\x15.rangestore.GarbageIDR\arecords\"\xf0\v\n" +
 	"\vQueryResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.rangestore.ErrorR\x05error\x12-\n" +
 	"\aversion\x18\x02 \x01(\v2\x13.rangestore.VersionR\aversion\x126\n" +
@@ -5337,7 +5418,9 @@ const file_object_proto_rawDesc = "" +
 	"\rnext_sequence\x18\x80\x04 \x01(\x04R\fnextSequence\x12-\n" +
 	"\aoutcome\x18\x14 \x01(\v2\x13.rangestore.OutcomeR\aoutcome\x12\x19\n" +
 	"\bbody_md5\x18\x16 \x01(\fR\abodyMd5\x12+\n" +
-	"\x04feed\x18\xe4\x05 \x01(\v2\x16.rangestore.FeedResultR\x04feed*\xe9\x02\n" +
+	"\x04feed\x18\xe4\x05 \x01(\v2\x16.rangestore.FeedResultR\x04feed\x12+\n" +
+	"\x04link\x18\x82\x06 \x01(\v2\x16.rangestore.LinkResultR\x04link\x123\n" +
+	"\areplica\x18\x83\x06 \x01(\v2\x18.rangestore.ReplicaStateR\areplica*\xe9\x02\n" +
 	"\x11ChecksumAlgorithm\x12\x1b\n" +
 	"\x17CHECKSUM_ALGORITHM_NONE\x10\x00\x12\x1c\n" +
 	"\x18CHECKSUM_ALGORITHM_CRC32\x10\x01\x12\x1d\n" +
@@ -5464,24 +5547,29 @@ var file_object_proto_goTypes = []any{
 	(*MarkRecovered)(nil),       // 65: rangestore.MarkRecovered
 	(*ReconcileRange)(nil),      // 66: rangestore.ReconcileRange
 	(*FeedCommand)(nil),         // 67: rangestore.FeedCommand
-	(*EndQuarantine)(nil),       // 68: rangestore.EndQuarantine
-	(*CommitTime)(nil),          // 69: rangestore.CommitTime
-	(Versioning)(0),             // 70: rangestore.Versioning
-	(*RollbackOutcome)(nil),     // 71: rangestore.RollbackOutcome
-	(*FeedControl)(nil),         // 72: rangestore.FeedControl
-	(*GetUsage)(nil),            // 73: rangestore.GetUsage
-	(*PlanRollback)(nil),        // 74: rangestore.PlanRollback
-	(*InspectRange)(nil),        // 75: rangestore.InspectRange
-	(*ScanReferences)(nil),      // 76: rangestore.ScanReferences
-	(*FindContentVersions)(nil), // 77: rangestore.FindContentVersions
-	(*FeedQuery)(nil),           // 78: rangestore.FeedQuery
-	(*AttributeList)(nil),       // 79: rangestore.AttributeList
-	(*DateInterval)(nil),        // 80: rangestore.DateInterval
-	(*UsagePage)(nil),           // 81: rangestore.UsagePage
-	(*RollbackPlan)(nil),        // 82: rangestore.RollbackPlan
-	(*RangeInspection)(nil),     // 83: rangestore.RangeInspection
-	(*ReferencePage)(nil),       // 84: rangestore.ReferencePage
-	(*FeedResult)(nil),          // 85: rangestore.FeedResult
+	(*LinkCommand)(nil),         // 68: rangestore.LinkCommand
+	(*EndQuarantine)(nil),       // 69: rangestore.EndQuarantine
+	(*CommitTime)(nil),          // 70: rangestore.CommitTime
+	(*CopyTarget)(nil),          // 71: rangestore.CopyTarget
+	(Versioning)(0),             // 72: rangestore.Versioning
+	(*RollbackOutcome)(nil),     // 73: rangestore.RollbackOutcome
+	(*FeedControl)(nil),         // 74: rangestore.FeedControl
+	(*LinkResult)(nil),          // 75: rangestore.LinkResult
+	(*GetUsage)(nil),            // 76: rangestore.GetUsage
+	(*PlanRollback)(nil),        // 77: rangestore.PlanRollback
+	(*InspectRange)(nil),        // 78: rangestore.InspectRange
+	(*ScanReferences)(nil),      // 79: rangestore.ScanReferences
+	(*FindContentVersions)(nil), // 80: rangestore.FindContentVersions
+	(*FeedQuery)(nil),           // 81: rangestore.FeedQuery
+	(*LinkQuery)(nil),           // 82: rangestore.LinkQuery
+	(*AttributeList)(nil),       // 83: rangestore.AttributeList
+	(*DateInterval)(nil),        // 84: rangestore.DateInterval
+	(*UsagePage)(nil),           // 85: rangestore.UsagePage
+	(*RollbackPlan)(nil),        // 86: rangestore.RollbackPlan
+	(*RangeInspection)(nil),     // 87: rangestore.RangeInspection
+	(*ReferencePage)(nil),       // 88: rangestore.ReferencePage
+	(*FeedResult)(nil),          // 89: rangestore.FeedResult
+	(*ReplicaState)(nil),        // 90: rangestore.ReplicaState
 }
 var file_object_proto_depIdxs = []int32{
 	0,   // 0: rangestore.Checksum.algorithm:type_name -> rangestore.ChecksumAlgorithm
@@ -5526,92 +5614,98 @@ var file_object_proto_depIdxs = []int32{
 	65,  // 39: rangestore.Command.mark_recovered:type_name -> rangestore.MarkRecovered
 	66,  // 40: rangestore.Command.reconcile_range:type_name -> rangestore.ReconcileRange
 	67,  // 41: rangestore.Command.feed:type_name -> rangestore.FeedCommand
-	68,  // 42: rangestore.Command.end_quarantine:type_name -> rangestore.EndQuarantine
-	69,  // 43: rangestore.Command.commit_time:type_name -> rangestore.CommitTime
-	10,  // 44: rangestore.PutObject.attributes:type_name -> rangestore.ObjectAttributes
-	11,  // 45: rangestore.PutObject.part:type_name -> rangestore.Part
-	19,  // 46: rangestore.PutObject.expected_source:type_name -> rangestore.ExpectedSource
-	12,  // 47: rangestore.ExpectedSource.selector:type_name -> rangestore.VersionID
-	8,   // 48: rangestore.ExpectedSource.etag:type_name -> rangestore.ETag
-	10,  // 49: rangestore.CreateUpload.attributes:type_name -> rangestore.ObjectAttributes
-	7,   // 50: rangestore.CreateUpload.checksum:type_name -> rangestore.Checksum
-	11,  // 51: rangestore.CommitPart.part:type_name -> rangestore.Part
-	22,  // 52: rangestore.CompleteUpload.parts:type_name -> rangestore.PartRun
-	22,  // 53: rangestore.CompleteUpload.checksum_parts:type_name -> rangestore.PartRun
-	7,   // 54: rangestore.CompleteUpload.expected_checksum:type_name -> rangestore.Checksum
-	7,   // 55: rangestore.CompleteUpload.masked_checksum:type_name -> rangestore.Checksum
-	12,  // 56: rangestore.DeleteObject.version:type_name -> rangestore.VersionID
-	12,  // 57: rangestore.PutRetention.version:type_name -> rangestore.VersionID
-	9,   // 58: rangestore.PutRetention.retention:type_name -> rangestore.Retention
-	12,  // 59: rangestore.PutLegalHold.version:type_name -> rangestore.VersionID
-	2,   // 60: rangestore.PutLegalHold.legal_hold:type_name -> rangestore.LegalHold
-	12,  // 61: rangestore.PutTags.version:type_name -> rangestore.VersionID
-	58,  // 62: rangestore.PutTags.tags:type_name -> rangestore.Attribute
-	30,  // 63: rangestore.RemoveGarbage.records:type_name -> rangestore.GarbageID
-	53,  // 64: rangestore.MoveChunk.chunk:type_name -> rangestore.ChunkReference
-	62,  // 65: rangestore.Outcome.error:type_name -> rangestore.Error
-	13,  // 66: rangestore.Outcome.version:type_name -> rangestore.Version
-	70,  // 67: rangestore.Outcome.versioning:type_name -> rangestore.Versioning
-	11,  // 68: rangestore.Outcome.part:type_name -> rangestore.Part
-	71,  // 69: rangestore.Outcome.rollback:type_name -> rangestore.RollbackOutcome
-	36,  // 70: rangestore.Outcome.rollback_effects:type_name -> rangestore.RollbackEffect
-	37,  // 71: rangestore.Outcome.lifecycle_effects:type_name -> rangestore.LifecycleEffect
-	72,  // 72: rangestore.Outcome.feed_control:type_name -> rangestore.FeedControl
-	13,  // 73: rangestore.RollbackEffect.version:type_name -> rangestore.Version
-	13,  // 74: rangestore.LifecycleEffect.version:type_name -> rangestore.Version
-	38,  // 75: rangestore.TokenRecords.records:type_name -> rangestore.TokenRecord
-	38,  // 76: rangestore.TokenPage.records:type_name -> rangestore.TokenRecord
-	46,  // 77: rangestore.Query.get_object:type_name -> rangestore.GetObject
-	47,  // 78: rangestore.Query.get_parts:type_name -> rangestore.GetParts
-	49,  // 79: rangestore.Query.list:type_name -> rangestore.List
-	54,  // 80: rangestore.Query.check_chunks:type_name -> rangestore.CheckChunks
-	40,  // 81: rangestore.Query.scan_tokens:type_name -> rangestore.ScanTokens
-	73,  // 82: rangestore.Query.get_usage:type_name -> rangestore.GetUsage
-	74,  // 83: rangestore.Query.plan_rollback:type_name -> rangestore.PlanRollback
-	75,  // 84: rangestore.Query.inspect_range:type_name -> rangestore.InspectRange
-	55,  // 85: rangestore.Query.check_garbage:type_name -> rangestore.CheckGarbage
-	76,  // 86: rangestore.Query.scan_references:type_name -> rangestore.ScanReferences
-	77,  // 87: rangestore.Query.find_content_versions:type_name -> rangestore.FindContentVersions
-	14,  // 88: rangestore.Query.find_outcome:type_name -> rangestore.RequestToken
-	78,  // 89: rangestore.Query.feed:type_name -> rangestore.FeedQuery
-	62,  // 90: rangestore.CopyClaimResult.error:type_name -> rangestore.Error
-	12,  // 91: rangestore.GetObject.version:type_name -> rangestore.VersionID
-	45,  // 92: rangestore.GetObject.range:type_name -> rangestore.ByteRange
-	7,   // 93: rangestore.Upload.checksum:type_name -> rangestore.Checksum
-	16,  // 94: rangestore.Upload.precondition:type_name -> rangestore.Precondition
-	79,  // 95: rangestore.Upload.headers:type_name -> rangestore.AttributeList
-	1,   // 96: rangestore.Upload.storage_class:type_name -> rangestore.StorageClass
-	4,   // 97: rangestore.List.kind:type_name -> rangestore.ListKind
-	12,  // 98: rangestore.List.after_version:type_name -> rangestore.VersionID
-	0,   // 99: rangestore.ListEntry.checksum_algorithm:type_name -> rangestore.ChecksumAlgorithm
-	1,   // 100: rangestore.ListEntry.storage_class:type_name -> rangestore.StorageClass
-	13,  // 101: rangestore.ListEntry.version:type_name -> rangestore.Version
-	50,  // 102: rangestore.ListResult.entries:type_name -> rangestore.ListEntry
-	52,  // 103: rangestore.ChunkReference.owner:type_name -> rangestore.ChunkOwner
-	53,  // 104: rangestore.CheckChunks.chunks:type_name -> rangestore.ChunkReference
-	30,  // 105: rangestore.CheckGarbage.records:type_name -> rangestore.GarbageID
-	62,  // 106: rangestore.QueryResult.error:type_name -> rangestore.Error
-	13,  // 107: rangestore.QueryResult.version:type_name -> rangestore.Version
-	70,  // 108: rangestore.QueryResult.versioning:type_name -> rangestore.Versioning
-	11,  // 109: rangestore.QueryResult.parts:type_name -> rangestore.Part
-	6,   // 110: rangestore.QueryResult.date_uniqueness:type_name -> rangestore.DateUniqueness
-	80,  // 111: rangestore.QueryResult.retired_dates:type_name -> rangestore.DateInterval
-	48,  // 112: rangestore.QueryResult.upload:type_name -> rangestore.Upload
-	51,  // 113: rangestore.QueryResult.list:type_name -> rangestore.ListResult
-	5,   // 114: rangestore.QueryResult.chunk_states:type_name -> rangestore.ChunkState
-	41,  // 115: rangestore.QueryResult.token_page:type_name -> rangestore.TokenPage
-	81,  // 116: rangestore.QueryResult.usage_page:type_name -> rangestore.UsagePage
-	82,  // 117: rangestore.QueryResult.rollback_plan:type_name -> rangestore.RollbackPlan
-	83,  // 118: rangestore.QueryResult.inspection:type_name -> rangestore.RangeInspection
-	84,  // 119: rangestore.QueryResult.reference_page:type_name -> rangestore.ReferencePage
-	13,  // 120: rangestore.QueryResult.content_versions:type_name -> rangestore.Version
-	35,  // 121: rangestore.QueryResult.outcome:type_name -> rangestore.Outcome
-	85,  // 122: rangestore.QueryResult.feed:type_name -> rangestore.FeedResult
-	123, // [123:123] is the sub-list for method output_type
-	123, // [123:123] is the sub-list for method input_type
-	123, // [123:123] is the sub-list for extension type_name
-	123, // [123:123] is the sub-list for extension extendee
-	0,   // [0:123] is the sub-list for field type_name
+	68,  // 42: rangestore.Command.link:type_name -> rangestore.LinkCommand
+	69,  // 43: rangestore.Command.end_quarantine:type_name -> rangestore.EndQuarantine
+	70,  // 44: rangestore.Command.commit_time:type_name -> rangestore.CommitTime
+	10,  // 45: rangestore.PutObject.attributes:type_name -> rangestore.ObjectAttributes
+	11,  // 46: rangestore.PutObject.part:type_name -> rangestore.Part
+	19,  // 47: rangestore.PutObject.expected_source:type_name -> rangestore.ExpectedSource
+	71,  // 48: rangestore.PutObject.copy:type_name -> rangestore.CopyTarget
+	12,  // 49: rangestore.ExpectedSource.selector:type_name -> rangestore.VersionID
+	8,   // 50: rangestore.ExpectedSource.etag:type_name -> rangestore.ETag
+	10,  // 51: rangestore.CreateUpload.attributes:type_name -> rangestore.ObjectAttributes
+	7,   // 52: rangestore.CreateUpload.checksum:type_name -> rangestore.Checksum
+	11,  // 53: rangestore.CommitPart.part:type_name -> rangestore.Part
+	22,  // 54: rangestore.CompleteUpload.parts:type_name -> rangestore.PartRun
+	22,  // 55: rangestore.CompleteUpload.checksum_parts:type_name -> rangestore.PartRun
+	7,   // 56: rangestore.CompleteUpload.expected_checksum:type_name -> rangestore.Checksum
+	7,   // 57: rangestore.CompleteUpload.masked_checksum:type_name -> rangestore.Checksum
+	12,  // 58: rangestore.DeleteObject.version:type_name -> rangestore.VersionID
+	12,  // 59: rangestore.PutRetention.version:type_name -> rangestore.VersionID
+	9,   // 60: rangestore.PutRetention.retention:type_name -> rangestore.Retention
+	12,  // 61: rangestore.PutLegalHold.version:type_name -> rangestore.VersionID
+	2,   // 62: rangestore.PutLegalHold.legal_hold:type_name -> rangestore.LegalHold
+	12,  // 63: rangestore.PutTags.version:type_name -> rangestore.VersionID
+	58,  // 64: rangestore.PutTags.tags:type_name -> rangestore.Attribute
+	30,  // 65: rangestore.RemoveGarbage.records:type_name -> rangestore.GarbageID
+	53,  // 66: rangestore.MoveChunk.chunk:type_name -> rangestore.ChunkReference
+	62,  // 67: rangestore.Outcome.error:type_name -> rangestore.Error
+	13,  // 68: rangestore.Outcome.version:type_name -> rangestore.Version
+	72,  // 69: rangestore.Outcome.versioning:type_name -> rangestore.Versioning
+	11,  // 70: rangestore.Outcome.part:type_name -> rangestore.Part
+	73,  // 71: rangestore.Outcome.rollback:type_name -> rangestore.RollbackOutcome
+	36,  // 72: rangestore.Outcome.rollback_effects:type_name -> rangestore.RollbackEffect
+	37,  // 73: rangestore.Outcome.lifecycle_effects:type_name -> rangestore.LifecycleEffect
+	74,  // 74: rangestore.Outcome.feed_control:type_name -> rangestore.FeedControl
+	75,  // 75: rangestore.Outcome.link:type_name -> rangestore.LinkResult
+	13,  // 76: rangestore.RollbackEffect.version:type_name -> rangestore.Version
+	13,  // 77: rangestore.LifecycleEffect.version:type_name -> rangestore.Version
+	38,  // 78: rangestore.TokenRecords.records:type_name -> rangestore.TokenRecord
+	38,  // 79: rangestore.TokenPage.records:type_name -> rangestore.TokenRecord
+	46,  // 80: rangestore.Query.get_object:type_name -> rangestore.GetObject
+	47,  // 81: rangestore.Query.get_parts:type_name -> rangestore.GetParts
+	49,  // 82: rangestore.Query.list:type_name -> rangestore.List
+	54,  // 83: rangestore.Query.check_chunks:type_name -> rangestore.CheckChunks
+	40,  // 84: rangestore.Query.scan_tokens:type_name -> rangestore.ScanTokens
+	76,  // 85: rangestore.Query.get_usage:type_name -> rangestore.GetUsage
+	77,  // 86: rangestore.Query.plan_rollback:type_name -> rangestore.PlanRollback
+	78,  // 87: rangestore.Query.inspect_range:type_name -> rangestore.InspectRange
+	55,  // 88: rangestore.Query.check_garbage:type_name -> rangestore.CheckGarbage
+	79,  // 89: rangestore.Query.scan_references:type_name -> rangestore.ScanReferences
+	80,  // 90: rangestore.Query.find_content_versions:type_name -> rangestore.FindContentVersions
+	14,  // 91: rangestore.Query.find_outcome:type_name -> rangestore.RequestToken
+	81,  // 92: rangestore.Query.feed:type_name -> rangestore.FeedQuery
+	82,  // 93: rangestore.Query.link:type_name -> rangestore.LinkQuery
+	62,  // 94: rangestore.CopyClaimResult.error:type_name -> rangestore.Error
+	12,  // 95: rangestore.GetObject.version:type_name -> rangestore.VersionID
+	45,  // 96: rangestore.GetObject.range:type_name -> rangestore.ByteRange
+	7,   // 97: rangestore.Upload.checksum:type_name -> rangestore.Checksum
+	16,  // 98: rangestore.Upload.precondition:type_name -> rangestore.Precondition
+	83,  // 99: rangestore.Upload.headers:type_name -> rangestore.AttributeList
+	1,   // 100: rangestore.Upload.storage_class:type_name -> rangestore.StorageClass
+	4,   // 101: rangestore.List.kind:type_name -> rangestore.ListKind
+	12,  // 102: rangestore.List.after_version:type_name -> rangestore.VersionID
+	0,   // 103: rangestore.ListEntry.checksum_algorithm:type_name -> rangestore.ChecksumAlgorithm
+	1,   // 104: rangestore.ListEntry.storage_class:type_name -> rangestore.StorageClass
+	13,  // 105: rangestore.ListEntry.version:type_name -> rangestore.Version
+	50,  // 106: rangestore.ListResult.entries:type_name -> rangestore.ListEntry
+	52,  // 107: rangestore.ChunkReference.owner:type_name -> rangestore.ChunkOwner
+	53,  // 108: rangestore.CheckChunks.chunks:type_name -> rangestore.ChunkReference
+	30,  // 109: rangestore.CheckGarbage.records:type_name -> rangestore.GarbageID
+	62,  // 110: rangestore.QueryResult.error:type_name -> rangestore.Error
+	13,  // 111: rangestore.QueryResult.version:type_name -> rangestore.Version
+	72,  // 112: rangestore.QueryResult.versioning:type_name -> rangestore.Versioning
+	11,  // 113: rangestore.QueryResult.parts:type_name -> rangestore.Part
+	6,   // 114: rangestore.QueryResult.date_uniqueness:type_name -> rangestore.DateUniqueness
+	84,  // 115: rangestore.QueryResult.retired_dates:type_name -> rangestore.DateInterval
+	48,  // 116: rangestore.QueryResult.upload:type_name -> rangestore.Upload
+	51,  // 117: rangestore.QueryResult.list:type_name -> rangestore.ListResult
+	5,   // 118: rangestore.QueryResult.chunk_states:type_name -> rangestore.ChunkState
+	41,  // 119: rangestore.QueryResult.token_page:type_name -> rangestore.TokenPage
+	85,  // 120: rangestore.QueryResult.usage_page:type_name -> rangestore.UsagePage
+	86,  // 121: rangestore.QueryResult.rollback_plan:type_name -> rangestore.RollbackPlan
+	87,  // 122: rangestore.QueryResult.inspection:type_name -> rangestore.RangeInspection
+	88,  // 123: rangestore.QueryResult.reference_page:type_name -> rangestore.ReferencePage
+	13,  // 124: rangestore.QueryResult.content_versions:type_name -> rangestore.Version
+	35,  // 125: rangestore.QueryResult.outcome:type_name -> rangestore.Outcome
+	89,  // 126: rangestore.QueryResult.feed:type_name -> rangestore.FeedResult
+	75,  // 127: rangestore.QueryResult.link:type_name -> rangestore.LinkResult
+	90,  // 128: rangestore.QueryResult.replica:type_name -> rangestore.ReplicaState
+	129, // [129:129] is the sub-list for method output_type
+	129, // [129:129] is the sub-list for method input_type
+	129, // [129:129] is the sub-list for extension type_name
+	129, // [129:129] is the sub-list for extension extendee
+	0,   // [0:129] is the sub-list for field type_name
 }
 
 func init() { file_object_proto_init() }
@@ -5623,6 +5717,7 @@ func file_object_proto_init() {
 	file_common_proto_init()
 	file_dates_proto_init()
 	file_feed_proto_init()
+	file_link_proto_init()
 	file_reconciliation_proto_init()
 	file_references_proto_init()
 	file_rollback_proto_init()
@@ -5658,6 +5753,7 @@ func file_object_proto_init() {
 		(*Command_ResumeDeletions)(nil),
 		(*Command_RecountUsage)(nil),
 		(*Command_Feed)(nil),
+		(*Command_Link)(nil),
 		(*Command_EndQuarantine)(nil),
 	}
 	file_object_proto_msgTypes[16].OneofWrappers = []any{}
@@ -5675,6 +5771,7 @@ func file_object_proto_init() {
 		(*Query_FindContentVersions)(nil),
 		(*Query_FindOutcome)(nil),
 		(*Query_Feed)(nil),
+		(*Query_Link)(nil),
 	}
 	file_object_proto_msgTypes[38].OneofWrappers = []any{}
 	type x struct{}

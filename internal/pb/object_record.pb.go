@@ -71,6 +71,8 @@ type ObjectRangeState struct {
 	Recovery *RangeRecovery `protobuf:"bytes,140,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	// The epoch of the last recount_usage.
 	UsageEpoch uint64 `protobuf:"varint,141,opt,name=usage_epoch,json=usageEpoch,proto3" json:"usage_epoch,omitempty"`
+	// A bucket in the range has been a secondary or fenced at some time.
+	HasNonprimaryBuckets bool `protobuf:"varint,770,opt,name=has_nonprimary_buckets,json=hasNonprimaryBuckets,proto3" json:"has_nonprimary_buckets,omitempty"`
 	// As garbage_write_count, for the changes in outboxes, and for the control records of feeds. From cluster version 5.
 	OutboxWriteCount uint64 `protobuf:"varint,740,opt,name=outbox_write_count,json=outboxWriteCount,proto3" json:"outbox_write_count,omitempty"`
 	FeedWriteCount   uint64 `protobuf:"varint,741,opt,name=feed_write_count,json=feedWriteCount,proto3" json:"feed_write_count,omitempty"`
@@ -274,6 +276,13 @@ func (x *ObjectRangeState) GetUsageEpoch() uint64 {
 		return x.UsageEpoch
 	}
 	return 0
+}
+
+func (x *ObjectRangeState) GetHasNonprimaryBuckets() bool {
+	if x != nil {
+		return x.HasNonprimaryBuckets
+	}
+	return false
 }
 
 func (x *ObjectRangeState) GetOutboxWriteCount() uint64 {
@@ -762,7 +771,7 @@ var File_object_record_proto protoreflect.FileDescriptor
 const file_object_record_proto_rawDesc = "" +
 	"\n" +
 	"\x13object_record.proto\x12\n" +
-	"rangestore\x1a\fobject.proto\x1a\x14reconciliation.proto\x1a\rwitness.proto\"\x9c\t\n" +
+	"rangestore\x1a\fobject.proto\x1a\x14reconciliation.proto\x1a\rwitness.proto\"\xd3\t\n" +
 	"\x10ObjectRangeState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12&\n" +
@@ -789,7 +798,8 @@ const file_object_record_proto_rawDesc = "" +
 	"\vquarantines\x182 \x03(\v2\x1a.rangestore.UptimeIntervalR\vquarantines\x126\n" +
 	"\brecovery\x18\x8c\x01 \x01(\v2\x19.rangestore.RangeRecoveryR\brecovery\x12 \n" +
 	"\vusage_epoch\x18\x8d\x01 \x01(\x04R\n" +
-	"usageEpoch\x12-\n" +
+	"usageEpoch\x125\n" +
+	"\x16has_nonprimary_buckets\x18\x82\x06 \x01(\bR\x14hasNonprimaryBuckets\x12-\n" +
 	"\x12outbox_write_count\x18\xe4\x05 \x01(\x04R\x10outboxWriteCount\x12)\n" +
 	"\x10feed_write_count\x18\xe5\x05 \x01(\x04R\x0efeedWriteCount\"r\n" +
 	"\fDeletedDates\x12\x1d\n" +

@@ -47,6 +47,7 @@ func (m *ObjectRangeState) CloneVT() *ObjectRangeState {
 	r.DeletedDates = m.DeletedDates.CloneVT()
 	r.Recovery = m.Recovery.CloneVT()
 	r.UsageEpoch = m.UsageEpoch
+	r.HasNonprimaryBuckets = m.HasNonprimaryBuckets
 	r.OutboxWriteCount = m.OutboxWriteCount
 	r.FeedWriteCount = m.FeedWriteCount
 	if rhs := m.UsageCursor; rhs != nil {
@@ -327,6 +328,9 @@ func (this *ObjectRangeState) EqualVT(that *ObjectRangeState) bool {
 	if this.FeedWriteCount != that.FeedWriteCount {
 		return false
 	}
+	if this.HasNonprimaryBuckets != that.HasNonprimaryBuckets {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -561,6 +565,18 @@ func (m *ObjectRangeState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasNonprimaryBuckets {
+		i--
+		if m.HasNonprimaryBuckets {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.FeedWriteCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FeedWriteCount))
@@ -1289,6 +1305,9 @@ func (m *ObjectRangeState) SizeVT() (n int) {
 	}
 	if m.FeedWriteCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FeedWriteCount))
+	}
+	if m.HasNonprimaryBuckets {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2050,6 +2069,26 @@ func (m *ObjectRangeState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 770:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasNonprimaryBuckets", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasNonprimaryBuckets = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

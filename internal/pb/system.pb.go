@@ -1143,10 +1143,11 @@ type ClusterConfig struct {
 	Settings   *Settings              `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
 	AccessKeys []*AccessKey           `protobuf:"bytes,3,rep,name=access_keys,json=accessKeys,proto3" json:"access_keys,omitempty"`
 	// Empty from a controller that supports only cluster version 2.
-	RootKeyId          string `protobuf:"bytes,16,opt,name=root_key_id,json=rootKeyId,proto3" json:"root_key_id,omitempty"`
-	RewrapControllerId uint64 `protobuf:"fixed64,230,opt,name=rewrap_controller_id,json=rewrapControllerId,proto3" json:"rewrap_controller_id,omitempty"`
-	ClusterVersion     uint32 `protobuf:"varint,14,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	WrappedClusterKey  []byte `protobuf:"bytes,15,opt,name=wrapped_cluster_key,json=wrappedClusterKey,proto3" json:"wrapped_cluster_key,omitempty"`
+	RootKeyId          string      `protobuf:"bytes,16,opt,name=root_key_id,json=rootKeyId,proto3" json:"root_key_id,omitempty"`
+	RewrapControllerId uint64      `protobuf:"fixed64,230,opt,name=rewrap_controller_id,json=rewrapControllerId,proto3" json:"rewrap_controller_id,omitempty"`
+	ClusterVersion     uint32      `protobuf:"varint,14,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	WrappedClusterKey  []byte      `protobuf:"bytes,15,opt,name=wrapped_cluster_key,json=wrappedClusterKey,proto3" json:"wrapped_cluster_key,omitempty"`
+	Sites              *SiteConfig `protobuf:"bytes,770,opt,name=sites,proto3" json:"sites,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -1226,6 +1227,13 @@ func (x *ClusterConfig) GetClusterVersion() uint32 {
 func (x *ClusterConfig) GetWrappedClusterKey() []byte {
 	if x != nil {
 		return x.WrappedClusterKey
+	}
+	return nil
+}
+
+func (x *ClusterConfig) GetSites() *SiteConfig {
+	if x != nil {
+		return x.Sites
 	}
 	return nil
 }
@@ -1480,6 +1488,7 @@ type ControlRequest struct {
 	//	*ControlRequest_ResumeDeletions
 	//	*ControlRequest_EndQuarantine
 	//	*ControlRequest_RotateSecret
+	//	*ControlRequest_Site
 	Operation isControlRequest_Operation `protobuf_oneof:"operation"`
 	// Random, and the same on every retry of update_settings, change_access_key or set_node_state,
 	// which then take effect once. Optional.
@@ -1765,6 +1774,15 @@ func (x *ControlRequest) GetRotateSecret() *RotateSecret {
 	return nil
 }
 
+func (x *ControlRequest) GetSite() *SiteRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*ControlRequest_Site); ok {
+			return x.Site
+		}
+	}
+	return nil
+}
+
 func (x *ControlRequest) GetRequestId() []byte {
 	if x != nil {
 		return x.RequestId
@@ -1923,6 +1941,11 @@ type ControlRequest_RotateSecret struct {
 	RotateSecret *RotateSecret `protobuf:"bytes,230,opt,name=rotate_secret,json=rotateSecret,proto3,oneof"`
 }
 
+type ControlRequest_Site struct {
+	// Returns site. From cluster version 5.
+	Site *SiteRequest `protobuf:"bytes,770,opt,name=site,proto3,oneof"`
+}
+
 func (*ControlRequest_Heartbeat) isControlRequest_Operation() {}
 
 func (*ControlRequest_LookupRanges) isControlRequest_Operation() {}
@@ -1974,6 +1997,8 @@ func (*ControlRequest_ResumeDeletions) isControlRequest_Operation() {}
 func (*ControlRequest_EndQuarantine) isControlRequest_Operation() {}
 
 func (*ControlRequest_RotateSecret) isControlRequest_Operation() {}
+
+func (*ControlRequest_Site) isControlRequest_Operation() {}
 
 type Initialize struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2751,6 +2776,7 @@ type ControlResponse struct {
 	Rollback          *RollbackOutcome   `protobuf:"bytes,181,opt,name=rollback,proto3" json:"rollback,omitempty"`
 	ClockConfirmation *ClockConfirmation `protobuf:"bytes,40,opt,name=clock_confirmation,json=clockConfirmation,proto3" json:"clock_confirmation,omitempty"`
 	Reconciliation    *Reconciliation    `protobuf:"bytes,140,opt,name=reconciliation,proto3" json:"reconciliation,omitempty"`
+	Site              *SiteResponse      `protobuf:"bytes,770,opt,name=site,proto3" json:"site,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -2911,6 +2937,13 @@ func (x *ControlResponse) GetReconciliation() *Reconciliation {
 	return nil
 }
 
+func (x *ControlResponse) GetSite() *SiteResponse {
+	if x != nil {
+		return x.Site
+	}
+	return nil
+}
+
 // SystemState is the one record of the system range that every heartbeat reads.
 type SystemState struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -2933,9 +2966,12 @@ type SystemState struct {
 	// From cluster version 4: TierLease.fences as of the last change of the storage nodes.
 	Fences []*Mark `protobuf:"bytes,141,rep,name=fences,proto3" json:"fences,omitempty"`
 	// From cluster version 5.
-	WitnessSet    *WitnessSet `protobuf:"bytes,540,opt,name=witness_set,json=witnessSet,proto3" json:"witness_set,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WitnessSet *WitnessSet `protobuf:"bytes,540,opt,name=witness_set,json=witnessSet,proto3" json:"witness_set,omitempty"`
+	Sites      *SiteConfig `protobuf:"bytes,770,opt,name=sites,proto3" json:"sites,omitempty"`
+	// Counts the published changes of buckets that have a link.
+	LinkChangeCount uint64 `protobuf:"varint,771,opt,name=link_change_count,json=linkChangeCount,proto3" json:"link_change_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SystemState) Reset() {
@@ -3050,6 +3086,20 @@ func (x *SystemState) GetWitnessSet() *WitnessSet {
 		return x.WitnessSet
 	}
 	return nil
+}
+
+func (x *SystemState) GetSites() *SiteConfig {
+	if x != nil {
+		return x.Sites
+	}
+	return nil
+}
+
+func (x *SystemState) GetLinkChangeCount() uint64 {
+	if x != nil {
+		return x.LinkChangeCount
+	}
+	return 0
 }
 
 // NodeRecord is a node's registration. Its report holds identity only, no measurements.
@@ -3417,6 +3467,7 @@ type SystemCommand struct {
 	//	*SystemCommand_AcknowledgeLoss
 	//	*SystemCommand_PutFences
 	//	*SystemCommand_PutWitnessSet
+	//	*SystemCommand_ChangeSites
 	Operation isSystemCommand_Operation `protobuf_oneof:"operation"`
 	// System range: every command but begin_term is refused unless this is the current controller.
 	ControllerId uint64 `protobuf:"fixed64,20,opt,name=controller_id,json=controllerId,proto3" json:"controller_id,omitempty"`
@@ -3699,6 +3750,15 @@ func (x *SystemCommand) GetPutWitnessSet() *PutWitnessSet {
 	return nil
 }
 
+func (x *SystemCommand) GetChangeSites() *SiteConfigChange {
+	if x != nil {
+		if x, ok := x.Operation.(*SystemCommand_ChangeSites); ok {
+			return x.ChangeSites
+		}
+	}
+	return nil
+}
+
 func (x *SystemCommand) GetControllerId() uint64 {
 	if x != nil {
 		return x.ControllerId
@@ -3848,6 +3908,11 @@ type SystemCommand_PutWitnessSet struct {
 	PutWitnessSet *PutWitnessSet `protobuf:"bytes,540,opt,name=put_witness_set,json=putWitnessSet,proto3,oneof"`
 }
 
+type SystemCommand_ChangeSites struct {
+	// From cluster version 5. Returns state.
+	ChangeSites *SiteConfigChange `protobuf:"bytes,770,opt,name=change_sites,json=changeSites,proto3,oneof"`
+}
+
 func (*SystemCommand_PutVolume) isSystemCommand_Operation() {}
 
 func (*SystemCommand_BeginTerm) isSystemCommand_Operation() {}
@@ -3899,6 +3964,8 @@ func (*SystemCommand_AcknowledgeLoss) isSystemCommand_Operation() {}
 func (*SystemCommand_PutFences) isSystemCommand_Operation() {}
 
 func (*SystemCommand_PutWitnessSet) isSystemCommand_Operation() {}
+
+func (*SystemCommand_ChangeSites) isSystemCommand_Operation() {}
 
 type SystemQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -4323,7 +4390,8 @@ var File_system_proto protoreflect.FileDescriptor
 const file_system_proto_rawDesc = "" +
 	"\n" +
 	"\fsystem.proto\x12\n" +
-	"rangestore\x1a\rarchive.proto\x1a\fbucket.proto\x1a\vclock.proto\x1a\fcommon.proto\x1a\x13node_identity.proto\x1a\x0econtacts.proto\x1a\x0eevidence.proto\x1a\x0fintegrity.proto\x1a\vrange.proto\x1a\x11lost_chunks.proto\x1a\x14reconciliation.proto\x1a\x0erollback.proto\x1a\fsecret.proto\x1a\x0fslow_node.proto\x1a\rstorage.proto\x1a\x10tier_lease.proto\x1a\x14volume_control.proto\x1a\rwitness.proto\x1a\rupgrade.proto\x1a\x11witness_set.proto\"\x8f\x01\n" +
+	"rangestore\x1a\rarchive.proto\x1a\fbucket.proto\x1a\vclock.proto\x1a\fcommon.proto\x1a\x13node_identity.proto\x1a\x0econtacts.proto\x1a\x0eevidence.proto\x1a\x0fintegrity.proto\x1a\vrange.proto\x1a\x11lost_chunks.proto\x1a\x14reconciliation.proto\x1a\x0erollback.proto\x1a\fsecret.proto\x1a\n" +
+	"site.proto\x1a\x0fslow_node.proto\x1a\rstorage.proto\x1a\x10tier_lease.proto\x1a\x14volume_control.proto\x1a\rwitness.proto\x1a\rupgrade.proto\x1a\x11witness_set.proto\"\x8f\x01\n" +
 	"\x05Grant\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x18\n" +
@@ -4427,7 +4495,7 @@ const file_system_proto_rawDesc = "" +
 	"\bsequence\x18\x06 \x01(\x04R\bsequence\x12'\n" +
 	"\x0fcontacts_digest\x18( \x01(\aR\x0econtactsDigest\x12:\n" +
 	"\fcarried_time\x18) \x01(\v2\x17.rangestore.CarriedTimeR\vcarriedTime\x12'\n" +
-	"\x0fcluster_version\x18* \x01(\rR\x0eclusterVersion\"\xbf\x02\n" +
+	"\x0fcluster_version\x18* \x01(\rR\x0eclusterVersion\"\xee\x02\n" +
 	"\rClusterConfig\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x120\n" +
 	"\bsettings\x18\x02 \x01(\v2\x14.rangestore.SettingsR\bsettings\x126\n" +
@@ -4436,7 +4504,8 @@ const file_system_proto_rawDesc = "" +
 	"\vroot_key_id\x18\x10 \x01(\tR\trootKeyId\x121\n" +
 	"\x14rewrap_controller_id\x18\xe6\x01 \x01(\x06R\x12rewrapControllerId\x12'\n" +
 	"\x0fcluster_version\x18\x0e \x01(\rR\x0eclusterVersion\x12.\n" +
-	"\x13wrapped_cluster_key\x18\x0f \x01(\fR\x11wrappedClusterKey\"\xe8\x05\n" +
+	"\x13wrapped_cluster_key\x18\x0f \x01(\fR\x11wrappedClusterKey\x12-\n" +
+	"\x05sites\x18\x82\x06 \x01(\v2\x16.rangestore.SiteConfigR\x05sites\"\xe8\x05\n" +
 	"\x11HeartbeatResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12#\n" +
@@ -4460,7 +4529,7 @@ const file_system_proto_rawDesc = "" +
 	"\x14is_time_unreconciled\x18\xfb\x01 \x01(\bR\x12isTimeUnreconciled\"6\n" +
 	"\fLookupRanges\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\rR\x05limit\"\x98\x0e\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\"\xc8\x0e\n" +
 	"\x0eControlRequest\x125\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x15.rangestore.HeartbeatH\x00R\theartbeat\x12?\n" +
 	"\rlookup_ranges\x18\x02 \x01(\v2\x18.rangestore.LookupRangesH\x00R\flookupRanges\x12?\n" +
@@ -4493,7 +4562,8 @@ const file_system_proto_rawDesc = "" +
 	"\treconcile\x18\x8c\x01 \x01(\v2\x11.rangestore.EmptyH\x00R\treconcile\x12?\n" +
 	"\x10resume_deletions\x18\x8d\x01 \x01(\v2\x11.rangestore.EmptyH\x00R\x0fresumeDeletions\x12;\n" +
 	"\x0eend_quarantine\x18\xf9\x03 \x01(\v2\x11.rangestore.EmptyH\x00R\rendQuarantine\x12@\n" +
-	"\rrotate_secret\x18\xe6\x01 \x01(\v2\x18.rangestore.RotateSecretH\x00R\frotateSecret\x12\x1d\n" +
+	"\rrotate_secret\x18\xe6\x01 \x01(\v2\x18.rangestore.RotateSecretH\x00R\frotateSecret\x12.\n" +
+	"\x04site\x18\x82\x06 \x01(\v2\x17.rangestore.SiteRequestH\x00R\x04site\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x14 \x01(\fR\trequestId\x12*\n" +
 	"\x11are_nodes_joining\x18Z \x01(\bR\x0fareNodesJoining\x12G\n" +
@@ -4563,7 +4633,7 @@ const file_system_proto_rawDesc = "" +
 	"\n" +
 	"StopSafety\x12\x17\n" +
 	"\ais_safe\x18\x01 \x01(\bR\x06isSafe\x12/\n" +
-	"\x06checks\x18\x02 \x03(\v2\x17.rangestore.HealthCheckR\x06checks\"\xed\a\n" +
+	"\x06checks\x18\x02 \x03(\v2\x17.rangestore.HealthCheckR\x06checks\"\x9c\b\n" +
 	"\x0fControlResponse\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.rangestore.ErrorR\x05error\x12;\n" +
 	"\theartbeat\x18\x02 \x01(\v2\x1d.rangestore.HeartbeatResponseR\theartbeat\x121\n" +
@@ -4585,7 +4655,8 @@ const file_system_proto_rawDesc = "" +
 	"\twitnesses\x182 \x01(\v2\x17.rangestore.WitnessListR\twitnesses\x128\n" +
 	"\brollback\x18\xb5\x01 \x01(\v2\x1b.rangestore.RollbackOutcomeR\brollback\x12L\n" +
 	"\x12clock_confirmation\x18( \x01(\v2\x1d.rangestore.ClockConfirmationR\x11clockConfirmation\x12C\n" +
-	"\x0ereconciliation\x18\x8c\x01 \x01(\v2\x1a.rangestore.ReconciliationR\x0ereconciliation\"\xb4\x04\n" +
+	"\x0ereconciliation\x18\x8c\x01 \x01(\v2\x1a.rangestore.ReconciliationR\x0ereconciliation\x12-\n" +
+	"\x04site\x18\x82\x06 \x01(\v2\x18.rangestore.SiteResponseR\x04site\"\x90\x05\n" +
 	"\vSystemState\x12.\n" +
 	"\x06sample\x18\x02 \x01(\v2\x16.rangestore.TimeSampleR\x06sample\x12#\n" +
 	"\rcontroller_id\x18\x03 \x01(\x06R\fcontrollerId\x12%\n" +
@@ -4599,7 +4670,9 @@ const file_system_proto_rawDesc = "" +
 	"\brecovery\x18\x8c\x01 \x01(\v2\x1b.rangestore.ClusterRecoveryR\brecovery\x12)\n" +
 	"\x06fences\x18\x8d\x01 \x03(\v2\x10.rangestore.MarkR\x06fences\x128\n" +
 	"\vwitness_set\x18\x9c\x04 \x01(\v2\x16.rangestore.WitnessSetR\n" +
-	"witnessSet\"\x96\x01\n" +
+	"witnessSet\x12-\n" +
+	"\x05sites\x18\x82\x06 \x01(\v2\x16.rangestore.SiteConfigR\x05sites\x12+\n" +
+	"\x11link_change_count\x18\x83\x06 \x01(\x04R\x0flinkChangeCount\"\x96\x01\n" +
 	"\n" +
 	"NodeRecord\x12.\n" +
 	"\x06report\x18\x01 \x01(\v2\x16.rangestore.NodeReportR\x06report\x12+\n" +
@@ -4627,7 +4700,7 @@ const file_system_proto_rawDesc = "" +
 	"\fis_not_empty\x18\x04 \x01(\bR\n" +
 	"isNotEmpty\">\n" +
 	"\x11SealAccessSecrets\x12)\n" +
-	"\x04keys\x18\x01 \x03(\v2\x15.rangestore.AccessKeyR\x04keys\"\xdb\r\n" +
+	"\x04keys\x18\x01 \x03(\v2\x15.rangestore.AccessKeyR\x04keys\"\x9f\x0e\n" +
 	"\rSystemCommand\x123\n" +
 	"\n" +
 	"put_volume\x18\x01 \x01(\v2\x12.rangestore.VolumeH\x00R\tputVolume\x122\n" +
@@ -4663,7 +4736,8 @@ const file_system_proto_rawDesc = "" +
 	"\x10acknowledge_loss\x18\x90\x01 \x01(\x04H\x00R\x0facknowledgeLoss\x127\n" +
 	"\n" +
 	"put_fences\x18\x91\x01 \x01(\v2\x15.rangestore.FenceListH\x00R\tputFences\x12D\n" +
-	"\x0fput_witness_set\x18\x9c\x04 \x01(\v2\x19.rangestore.PutWitnessSetH\x00R\rputWitnessSet\x12#\n" +
+	"\x0fput_witness_set\x18\x9c\x04 \x01(\v2\x19.rangestore.PutWitnessSetH\x00R\rputWitnessSet\x12B\n" +
+	"\fchange_sites\x18\x82\x06 \x01(\v2\x1c.rangestore.SiteConfigChangeH\x00R\vchangeSites\x12#\n" +
 	"\rcontroller_id\x18\x14 \x01(\x06R\fcontrollerId\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x15 \x01(\fR\trequestId\x12)\n" +
@@ -4781,41 +4855,45 @@ var file_system_proto_goTypes = []any{
 	(*RangeReport)(nil),           // 44: rangestore.RangeReport
 	(*CarriedTime)(nil),           // 45: rangestore.CarriedTime
 	(*Settings)(nil),              // 46: rangestore.Settings
-	(*TimeSample)(nil),            // 47: rangestore.TimeSample
-	(*RangeDescriptor)(nil),       // 48: rangestore.RangeDescriptor
-	(*Contacts)(nil),              // 49: rangestore.Contacts
-	(*ExclusionList)(nil),         // 50: rangestore.ExclusionList
-	(*TierLease)(nil),             // 51: rangestore.TierLease
-	(*BucketChange)(nil),          // 52: rangestore.BucketChange
-	(*VolumeControlRequest)(nil),  // 53: rangestore.VolumeControlRequest
-	(*Empty)(nil),                 // 54: rangestore.Empty
-	(*AcceptLoss)(nil),            // 55: rangestore.AcceptLoss
-	(*ConfirmClock)(nil),          // 56: rangestore.ConfirmClock
-	(*RollbackRequest)(nil),       // 57: rangestore.RollbackRequest
-	(*RotateSecret)(nil),          // 58: rangestore.RotateSecret
-	(*BucketRequester)(nil),       // 59: rangestore.BucketRequester
-	(*UpgradeOptions)(nil),        // 60: rangestore.UpgradeOptions
-	(*VolumeStatus)(nil),          // 61: rangestore.VolumeStatus
-	(*Redundancy)(nil),            // 62: rangestore.Redundancy
-	(*Error)(nil),                 // 63: rangestore.Error
-	(*RangeLocation)(nil),         // 64: rangestore.RangeLocation
-	(*Bucket)(nil),                // 65: rangestore.Bucket
-	(*VolumeControlResponse)(nil), // 66: rangestore.VolumeControlResponse
-	(*AcceptedLoss)(nil),          // 67: rangestore.AcceptedLoss
-	(*WitnessList)(nil),           // 68: rangestore.WitnessList
-	(*RollbackOutcome)(nil),       // 69: rangestore.RollbackOutcome
-	(*ClockConfirmation)(nil),     // 70: rangestore.ClockConfirmation
-	(*Reconciliation)(nil),        // 71: rangestore.Reconciliation
-	(*ClusterRecovery)(nil),       // 72: rangestore.ClusterRecovery
-	(*Mark)(nil),                  // 73: rangestore.Mark
-	(*WitnessSet)(nil),            // 74: rangestore.WitnessSet
-	(*CommandTime)(nil),           // 75: rangestore.CommandTime
-	(*Volume)(nil),                // 76: rangestore.Volume
-	(*MarkRecovered)(nil),         // 77: rangestore.MarkRecovered
-	(*AdvanceRecovery)(nil),       // 78: rangestore.AdvanceRecovery
-	(*ReconcileBucket)(nil),       // 79: rangestore.ReconcileBucket
-	(*FenceList)(nil),             // 80: rangestore.FenceList
-	(*PutWitnessSet)(nil),         // 81: rangestore.PutWitnessSet
+	(*SiteConfig)(nil),            // 47: rangestore.SiteConfig
+	(*TimeSample)(nil),            // 48: rangestore.TimeSample
+	(*RangeDescriptor)(nil),       // 49: rangestore.RangeDescriptor
+	(*Contacts)(nil),              // 50: rangestore.Contacts
+	(*ExclusionList)(nil),         // 51: rangestore.ExclusionList
+	(*TierLease)(nil),             // 52: rangestore.TierLease
+	(*BucketChange)(nil),          // 53: rangestore.BucketChange
+	(*VolumeControlRequest)(nil),  // 54: rangestore.VolumeControlRequest
+	(*Empty)(nil),                 // 55: rangestore.Empty
+	(*AcceptLoss)(nil),            // 56: rangestore.AcceptLoss
+	(*ConfirmClock)(nil),          // 57: rangestore.ConfirmClock
+	(*RollbackRequest)(nil),       // 58: rangestore.RollbackRequest
+	(*RotateSecret)(nil),          // 59: rangestore.RotateSecret
+	(*SiteRequest)(nil),           // 60: rangestore.SiteRequest
+	(*BucketRequester)(nil),       // 61: rangestore.BucketRequester
+	(*UpgradeOptions)(nil),        // 62: rangestore.UpgradeOptions
+	(*VolumeStatus)(nil),          // 63: rangestore.VolumeStatus
+	(*Redundancy)(nil),            // 64: rangestore.Redundancy
+	(*Error)(nil),                 // 65: rangestore.Error
+	(*RangeLocation)(nil),         // 66: rangestore.RangeLocation
+	(*Bucket)(nil),                // 67: rangestore.Bucket
+	(*VolumeControlResponse)(nil), // 68: rangestore.VolumeControlResponse
+	(*AcceptedLoss)(nil),          // 69: rangestore.AcceptedLoss
+	(*WitnessList)(nil),           // 70: rangestore.WitnessList
+	(*RollbackOutcome)(nil),       // 71: rangestore.RollbackOutcome
+	(*ClockConfirmation)(nil),     // 72: rangestore.ClockConfirmation
+	(*Reconciliation)(nil),        // 73: rangestore.Reconciliation
+	(*SiteResponse)(nil),          // 74: rangestore.SiteResponse
+	(*ClusterRecovery)(nil),       // 75: rangestore.ClusterRecovery
+	(*Mark)(nil),                  // 76: rangestore.Mark
+	(*WitnessSet)(nil),            // 77: rangestore.WitnessSet
+	(*CommandTime)(nil),           // 78: rangestore.CommandTime
+	(*Volume)(nil),                // 79: rangestore.Volume
+	(*MarkRecovered)(nil),         // 80: rangestore.MarkRecovered
+	(*AdvanceRecovery)(nil),       // 81: rangestore.AdvanceRecovery
+	(*ReconcileBucket)(nil),       // 82: rangestore.ReconcileBucket
+	(*FenceList)(nil),             // 83: rangestore.FenceList
+	(*PutWitnessSet)(nil),         // 84: rangestore.PutWitnessSet
+	(*SiteConfigChange)(nil),      // 85: rangestore.SiteConfigChange
 }
 var file_system_proto_depIdxs = []int32{
 	3,   // 0: rangestore.AccessKey.grants:type_name -> rangestore.Grant
@@ -4840,119 +4918,124 @@ var file_system_proto_depIdxs = []int32{
 	45,  // 19: rangestore.Heartbeat.carried_time:type_name -> rangestore.CarriedTime
 	46,  // 20: rangestore.ClusterConfig.settings:type_name -> rangestore.Settings
 	4,   // 21: rangestore.ClusterConfig.access_keys:type_name -> rangestore.AccessKey
-	47,  // 22: rangestore.HeartbeatResponse.sample:type_name -> rangestore.TimeSample
-	11,  // 23: rangestore.HeartbeatResponse.config:type_name -> rangestore.ClusterConfig
-	1,   // 24: rangestore.HeartbeatResponse.state:type_name -> rangestore.NodeState
-	48,  // 25: rangestore.HeartbeatResponse.newer_ranges:type_name -> rangestore.RangeDescriptor
-	49,  // 26: rangestore.HeartbeatResponse.contacts:type_name -> rangestore.Contacts
-	50,  // 27: rangestore.HeartbeatResponse.exclusions:type_name -> rangestore.ExclusionList
-	38,  // 28: rangestore.HeartbeatResponse.registered_disks:type_name -> rangestore.DiskReport
-	51,  // 29: rangestore.HeartbeatResponse.tier_lease:type_name -> rangestore.TierLease
-	10,  // 30: rangestore.ControlRequest.heartbeat:type_name -> rangestore.Heartbeat
-	13,  // 31: rangestore.ControlRequest.lookup_ranges:type_name -> rangestore.LookupRanges
-	52,  // 32: rangestore.ControlRequest.change_bucket:type_name -> rangestore.BucketChange
-	53,  // 33: rangestore.ControlRequest.volume:type_name -> rangestore.VolumeControlRequest
-	15,  // 34: rangestore.ControlRequest.initialize:type_name -> rangestore.Initialize
-	54,  // 35: rangestore.ControlRequest.finalize_upgrade:type_name -> rangestore.Empty
-	54,  // 36: rangestore.ControlRequest.migrate_data:type_name -> rangestore.Empty
-	54,  // 37: rangestore.ControlRequest.get_settings:type_name -> rangestore.Empty
-	46,  // 38: rangestore.ControlRequest.update_settings:type_name -> rangestore.Settings
-	16,  // 39: rangestore.ControlRequest.change_access_key:type_name -> rangestore.AccessKeyChange
-	54,  // 40: rangestore.ControlRequest.list_access_keys:type_name -> rangestore.Empty
-	54,  // 41: rangestore.ControlRequest.get_status:type_name -> rangestore.Empty
-	17,  // 42: rangestore.ControlRequest.list_ranges:type_name -> rangestore.ListRanges
-	18,  // 43: rangestore.ControlRequest.set_node_state:type_name -> rangestore.SetNodeState
-	55,  // 44: rangestore.ControlRequest.accept_loss:type_name -> rangestore.AcceptLoss
-	56,  // 45: rangestore.ControlRequest.confirm_clock:type_name -> rangestore.ConfirmClock
-	57,  // 46: rangestore.ControlRequest.roll_back_keys:type_name -> rangestore.RollbackRequest
-	5,   // 47: rangestore.ControlRequest.record_key_uses:type_name -> rangestore.KeyUses
-	54,  // 48: rangestore.ControlRequest.reconcile:type_name -> rangestore.Empty
-	54,  // 49: rangestore.ControlRequest.resume_deletions:type_name -> rangestore.Empty
-	54,  // 50: rangestore.ControlRequest.end_quarantine:type_name -> rangestore.Empty
-	58,  // 51: rangestore.ControlRequest.rotate_secret:type_name -> rangestore.RotateSecret
-	59,  // 52: rangestore.ControlRequest.bucket_requester:type_name -> rangestore.BucketRequester
-	60,  // 53: rangestore.ControlRequest.upgrade_options:type_name -> rangestore.UpgradeOptions
-	46,  // 54: rangestore.Initialize.settings:type_name -> rangestore.Settings
-	4,   // 55: rangestore.Initialize.root_key:type_name -> rangestore.AccessKey
-	4,   // 56: rangestore.AccessKeyChange.create:type_name -> rangestore.AccessKey
-	3,   // 57: rangestore.AccessKeyChange.grant:type_name -> rangestore.Grant
-	3,   // 58: rangestore.AccessKeyChange.revoke:type_name -> rangestore.Grant
-	1,   // 59: rangestore.SetNodeState.state:type_name -> rangestore.NodeState
-	2,   // 60: rangestore.HealthCheck.severity:type_name -> rangestore.Severity
-	1,   // 61: rangestore.NodeProgress.state:type_name -> rangestore.NodeState
-	2,   // 62: rangestore.ClusterStatus.severity:type_name -> rangestore.Severity
-	19,  // 63: rangestore.ClusterStatus.checks:type_name -> rangestore.HealthCheck
-	9,   // 64: rangestore.ClusterStatus.nodes:type_name -> rangestore.NodeStatus
-	61,  // 65: rangestore.ClusterStatus.volumes:type_name -> rangestore.VolumeStatus
-	20,  // 66: rangestore.ClusterStatus.progress:type_name -> rangestore.NodeProgress
-	47,  // 67: rangestore.ClusterStatus.time:type_name -> rangestore.TimeSample
-	62,  // 68: rangestore.ClusterStatus.range_redundancy:type_name -> rangestore.Redundancy
-	36,  // 69: rangestore.ClusterStatus.archive:type_name -> rangestore.ArchiveStatus
-	19,  // 70: rangestore.StopSafety.checks:type_name -> rangestore.HealthCheck
-	63,  // 71: rangestore.ControlResponse.error:type_name -> rangestore.Error
-	12,  // 72: rangestore.ControlResponse.heartbeat:type_name -> rangestore.HeartbeatResponse
-	64,  // 73: rangestore.ControlResponse.ranges:type_name -> rangestore.RangeLocation
-	65,  // 74: rangestore.ControlResponse.bucket:type_name -> rangestore.Bucket
-	66,  // 75: rangestore.ControlResponse.volume:type_name -> rangestore.VolumeControlResponse
-	46,  // 76: rangestore.ControlResponse.settings:type_name -> rangestore.Settings
-	4,   // 77: rangestore.ControlResponse.access_keys:type_name -> rangestore.AccessKey
-	21,  // 78: rangestore.ControlResponse.status:type_name -> rangestore.ClusterStatus
-	44,  // 79: rangestore.ControlResponse.range_reports:type_name -> rangestore.RangeReport
-	22,  // 80: rangestore.ControlResponse.stop_safety:type_name -> rangestore.StopSafety
-	67,  // 81: rangestore.ControlResponse.accepted_loss:type_name -> rangestore.AcceptedLoss
-	25,  // 82: rangestore.ControlResponse.node_tombstone:type_name -> rangestore.NodeRecord
-	68,  // 83: rangestore.ControlResponse.witnesses:type_name -> rangestore.WitnessList
-	69,  // 84: rangestore.ControlResponse.rollback:type_name -> rangestore.RollbackOutcome
-	70,  // 85: rangestore.ControlResponse.clock_confirmation:type_name -> rangestore.ClockConfirmation
-	71,  // 86: rangestore.ControlResponse.reconciliation:type_name -> rangestore.Reconciliation
-	47,  // 87: rangestore.SystemState.sample:type_name -> rangestore.TimeSample
-	46,  // 88: rangestore.SystemState.settings:type_name -> rangestore.Settings
-	72,  // 89: rangestore.SystemState.recovery:type_name -> rangestore.ClusterRecovery
-	73,  // 90: rangestore.SystemState.fences:type_name -> rangestore.Mark
-	74,  // 91: rangestore.SystemState.witness_set:type_name -> rangestore.WitnessSet
-	6,   // 92: rangestore.NodeRecord.report:type_name -> rangestore.NodeReport
-	1,   // 93: rangestore.NodeRecord.state:type_name -> rangestore.NodeState
-	65,  // 94: rangestore.PendingBucketChange.target:type_name -> rangestore.Bucket
-	63,  // 95: rangestore.PendingBucketChange.error:type_name -> rangestore.Error
-	52,  // 96: rangestore.BeginBucketChange.change:type_name -> rangestore.BucketChange
-	75,  // 97: rangestore.BeginBucketChange.time:type_name -> rangestore.CommandTime
-	59,  // 98: rangestore.BeginBucketChange.requester:type_name -> rangestore.BucketRequester
-	4,   // 99: rangestore.SealAccessSecrets.keys:type_name -> rangestore.AccessKey
-	76,  // 100: rangestore.SystemCommand.put_volume:type_name -> rangestore.Volume
-	54,  // 101: rangestore.SystemCommand.begin_term:type_name -> rangestore.Empty
-	47,  // 102: rangestore.SystemCommand.put_sample:type_name -> rangestore.TimeSample
-	15,  // 103: rangestore.SystemCommand.initialize:type_name -> rangestore.Initialize
-	46,  // 104: rangestore.SystemCommand.put_settings:type_name -> rangestore.Settings
-	16,  // 105: rangestore.SystemCommand.change_access_key:type_name -> rangestore.AccessKeyChange
-	29,  // 106: rangestore.SystemCommand.seal_access_secrets:type_name -> rangestore.SealAccessSecrets
-	6,   // 107: rangestore.SystemCommand.register_node:type_name -> rangestore.NodeReport
-	18,  // 108: rangestore.SystemCommand.set_node_state:type_name -> rangestore.SetNodeState
-	27,  // 109: rangestore.SystemCommand.begin_bucket_change:type_name -> rangestore.BeginBucketChange
-	28,  // 110: rangestore.SystemCommand.advance_bucket_change:type_name -> rangestore.AdvanceBucketChange
-	5,   // 111: rangestore.SystemCommand.record_key_uses:type_name -> rangestore.KeyUses
-	77,  // 112: rangestore.SystemCommand.mark_recovered:type_name -> rangestore.MarkRecovered
-	78,  // 113: rangestore.SystemCommand.advance_recovery:type_name -> rangestore.AdvanceRecovery
-	79,  // 114: rangestore.SystemCommand.reconcile_bucket:type_name -> rangestore.ReconcileBucket
-	27,  // 115: rangestore.SystemCommand.queue_bucket_change:type_name -> rangestore.BeginBucketChange
-	52,  // 116: rangestore.SystemCommand.dequeue_bucket_change:type_name -> rangestore.BucketChange
-	80,  // 117: rangestore.SystemCommand.put_fences:type_name -> rangestore.FenceList
-	81,  // 118: rangestore.SystemCommand.put_witness_set:type_name -> rangestore.PutWitnessSet
-	32,  // 119: rangestore.SystemQuery.list_buckets:type_name -> rangestore.ListBuckets
-	54,  // 120: rangestore.SystemQuery.get_wrapped_cluster_key:type_name -> rangestore.Empty
-	54,  // 121: rangestore.SystemQuery.get_recovery_epoch:type_name -> rangestore.Empty
-	54,  // 122: rangestore.SystemQuery.get_cluster_version:type_name -> rangestore.Empty
-	63,  // 123: rangestore.SystemResult.error:type_name -> rangestore.Error
-	65,  // 124: rangestore.SystemResult.buckets:type_name -> rangestore.Bucket
-	76,  // 125: rangestore.SystemResult.volumes:type_name -> rangestore.Volume
-	24,  // 126: rangestore.SystemResult.state:type_name -> rangestore.SystemState
-	4,   // 127: rangestore.SystemResult.access_key:type_name -> rangestore.AccessKey
-	25,  // 128: rangestore.SystemResult.node:type_name -> rangestore.NodeRecord
-	26,  // 129: rangestore.SystemResult.pending_change:type_name -> rangestore.PendingBucketChange
-	130, // [130:130] is the sub-list for method output_type
-	130, // [130:130] is the sub-list for method input_type
-	130, // [130:130] is the sub-list for extension type_name
-	130, // [130:130] is the sub-list for extension extendee
-	0,   // [0:130] is the sub-list for field type_name
+	47,  // 22: rangestore.ClusterConfig.sites:type_name -> rangestore.SiteConfig
+	48,  // 23: rangestore.HeartbeatResponse.sample:type_name -> rangestore.TimeSample
+	11,  // 24: rangestore.HeartbeatResponse.config:type_name -> rangestore.ClusterConfig
+	1,   // 25: rangestore.HeartbeatResponse.state:type_name -> rangestore.NodeState
+	49,  // 26: rangestore.HeartbeatResponse.newer_ranges:type_name -> rangestore.RangeDescriptor
+	50,  // 27: rangestore.HeartbeatResponse.contacts:type_name -> rangestore.Contacts
+	51,  // 28: rangestore.HeartbeatResponse.exclusions:type_name -> rangestore.ExclusionList
+	38,  // 29: rangestore.HeartbeatResponse.registered_disks:type_name -> rangestore.DiskReport
+	52,  // 30: rangestore.HeartbeatResponse.tier_lease:type_name -> rangestore.TierLease
+	10,  // 31: rangestore.ControlRequest.heartbeat:type_name -> rangestore.Heartbeat
+	13,  // 32: rangestore.ControlRequest.lookup_ranges:type_name -> rangestore.LookupRanges
+	53,  // 33: rangestore.ControlRequest.change_bucket:type_name -> rangestore.BucketChange
+	54,  // 34: rangestore.ControlRequest.volume:type_name -> rangestore.VolumeControlRequest
+	15,  // 35: rangestore.ControlRequest.initialize:type_name -> rangestore.Initialize
+	55,  // 36: rangestore.ControlRequest.finalize_upgrade:type_name -> rangestore.Empty
+	55,  // 37: rangestore.ControlRequest.migrate_data:type_name -> rangestore.Empty
+	55,  // 38: rangestore.ControlRequest.get_settings:type_name -> rangestore.Empty
+	46,  // 39: rangestore.ControlRequest.update_settings:type_name -> rangestore.Settings
+	16,  // 40: rangestore.ControlRequest.change_access_key:type_name -> rangestore.AccessKeyChange
+	55,  // 41: rangestore.ControlRequest.list_access_keys:type_name -> rangestore.Empty
+	55,  // 42: rangestore.ControlRequest.get_status:type_name -> rangestore.Empty
+	17,  // 43: rangestore.ControlRequest.list_ranges:type_name -> rangestore.ListRanges
+	18,  // 44: rangestore.ControlRequest.set_node_state:type_name -> rangestore.SetNodeState
+	56,  // 45: rangestore.ControlRequest.accept_loss:type_name -> rangestore.AcceptLoss
+	57,  // 46: rangestore.ControlRequest.confirm_clock:type_name -> rangestore.ConfirmClock
+	58,  // 47: rangestore.ControlRequest.roll_back_keys:type_name -> rangestore.RollbackRequest
+	5,   // 48: rangestore.ControlRequest.record_key_uses:type_name -> rangestore.KeyUses
+	55,  // 49: rangestore.ControlRequest.reconcile:type_name -> rangestore.Empty
+	55,  // 50: rangestore.ControlRequest.resume_deletions:type_name -> rangestore.Empty
+	55,  // 51: rangestore.ControlRequest.end_quarantine:type_name -> rangestore.Empty
+	59,  // 52: rangestore.ControlRequest.rotate_secret:type_name -> rangestore.RotateSecret
+	60,  // 53: rangestore.ControlRequest.site:type_name -> rangestore.SiteRequest
+	61,  // 54: rangestore.ControlRequest.bucket_requester:type_name -> rangestore.BucketRequester
+	62,  // 55: rangestore.ControlRequest.upgrade_options:type_name -> rangestore.UpgradeOptions
+	46,  // 56: rangestore.Initialize.settings:type_name -> rangestore.Settings
+	4,   // 57: rangestore.Initialize.root_key:type_name -> rangestore.AccessKey
+	4,   // 58: rangestore.AccessKeyChange.create:type_name -> rangestore.AccessKey
+	3,   // 59: rangestore.AccessKeyChange.grant:type_name -> rangestore.Grant
+	3,   // 60: rangestore.AccessKeyChange.revoke:type_name -> rangestore.Grant
+	1,   // 61: rangestore.SetNodeState.state:type_name -> rangestore.NodeState
+	2,   // 62: rangestore.HealthCheck.severity:type_name -> rangestore.Severity
+	1,   // 63: rangestore.NodeProgress.state:type_name -> rangestore.NodeState
+	2,   // 64: rangestore.ClusterStatus.severity:type_name -> rangestore.Severity
+	19,  // 65: rangestore.ClusterStatus.checks:type_name -> rangestore.HealthCheck
+	9,   // 66: rangestore.ClusterStatus.nodes:type_name -> rangestore.NodeStatus
+	63,  // 67: rangestore.ClusterStatus.volumes:type_name -> rangestore.VolumeStatus
+	20,  // 68: rangestore.ClusterStatus.progress:type_name -> rangestore.NodeProgress
+	48,  // 69: rangestore.ClusterStatus.time:type_name -> rangestore.TimeSample
+	64,  // 70: rangestore.ClusterStatus.range_redundancy:type_name -> rangestore.Redundancy
+	36,  // 71: rangestore.ClusterStatus.archive:type_name -> rangestore.ArchiveStatus
+	19,  // 72: rangestore.StopSafety.checks:type_name -> rangestore.HealthCheck
+	65,  // 73: rangestore.ControlResponse.error:type_name -> rangestore.Error
+	12,  // 74: rangestore.ControlResponse.heartbeat:type_name -> rangestore.HeartbeatResponse
+	66,  // 75: rangestore.ControlResponse.ranges:type_name -> rangestore.RangeLocation
+	67,  // 76: rangestore.ControlResponse.bucket:type_name -> rangestore.Bucket
+	68,  // 77: rangestore.ControlResponse.volume:type_name -> rangestore.VolumeControlResponse
+	46,  // 78: rangestore.ControlResponse.settings:type_name -> rangestore.Settings
+	4,   // 79: rangestore.ControlResponse.access_keys:type_name -> rangestore.AccessKey
+	21,  // 80: rangestore.ControlResponse.status:type_name -> rangestore.ClusterStatus
+	44,  // 81: rangestore.ControlResponse.range_reports:type_name -> rangestore.RangeReport
+	22,  // 82: rangestore.ControlResponse.stop_safety:type_name -> rangestore.StopSafety
+	69,  // 83: rangestore.ControlResponse.accepted_loss:type_name -> rangestore.AcceptedLoss
+	25,  // 84: rangestore.ControlResponse.node_tombstone:type_name -> rangestore.NodeRecord
+	70,  // 85: rangestore.ControlResponse.witnesses:type_name -> rangestore.WitnessList
+	71,  // 86: rangestore.ControlResponse.rollback:type_name -> rangestore.RollbackOutcome
+	72,  // 87: rangestore.ControlResponse.clock_confirmation:type_name -> rangestore.ClockConfirmation
+	73,  // 88: rangestore.ControlResponse.reconciliation:type_name -> rangestore.Reconciliation
+	74,  // 89: rangestore.ControlResponse.site:type_name -> rangestore.SiteResponse
+	48,  // 90: rangestore.SystemState.sample:type_name -> rangestore.TimeSample
+	46,  // 91: rangestore.SystemState.settings:type_name -> rangestore.Settings
+	75,  // 92: rangestore.SystemState.recovery:type_name -> rangestore.ClusterRecovery
+	76,  // 93: rangestore.SystemState.fences:type_name -> rangestore.Mark
+	77,  // 94: rangestore.SystemState.witness_set:type_name -> rangestore.WitnessSet
+	47,  // 95: rangestore.SystemState.sites:type_name -> rangestore.SiteConfig
+	6,   // 96: rangestore.NodeRecord.report:type_name -> rangestore.NodeReport
+	1,   // 97: rangestore.NodeRecord.state:type_name -> rangestore.NodeState
+	67,  // 98: rangestore.PendingBucketChange.target:type_name -> rangestore.Bucket
+	65,  // 99: rangestore.PendingBucketChange.error:type_name -> rangestore.Error
+	53,  // 100: rangestore.BeginBucketChange.change:type_name -> rangestore.BucketChange
+	78,  // 101: rangestore.BeginBucketChange.time:type_name -> rangestore.CommandTime
+	61,  // 102: rangestore.BeginBucketChange.requester:type_name -> rangestore.BucketRequester
+	4,   // 103: rangestore.SealAccessSecrets.keys:type_name -> rangestore.AccessKey
+	79,  // 104: rangestore.SystemCommand.put_volume:type_name -> rangestore.Volume
+	55,  // 105: rangestore.SystemCommand.begin_term:type_name -> rangestore.Empty
+	48,  // 106: rangestore.SystemCommand.put_sample:type_name -> rangestore.TimeSample
+	15,  // 107: rangestore.SystemCommand.initialize:type_name -> rangestore.Initialize
+	46,  // 108: rangestore.SystemCommand.put_settings:type_name -> rangestore.Settings
+	16,  // 109: rangestore.SystemCommand.change_access_key:type_name -> rangestore.AccessKeyChange
+	29,  // 110: rangestore.SystemCommand.seal_access_secrets:type_name -> rangestore.SealAccessSecrets
+	6,   // 111: rangestore.SystemCommand.register_node:type_name -> rangestore.NodeReport
+	18,  // 112: rangestore.SystemCommand.set_node_state:type_name -> rangestore.SetNodeState
+	27,  // 113: rangestore.SystemCommand.begin_bucket_change:type_name -> rangestore.BeginBucketChange
+	28,  // 114: rangestore.SystemCommand.advance_bucket_change:type_name -> rangestore.AdvanceBucketChange
+	5,   // 115: rangestore.SystemCommand.record_key_uses:type_name -> rangestore.KeyUses
+	80,  // 116: rangestore.SystemCommand.mark_recovered:type_name -> rangestore.MarkRecovered
+	81,  // 117: rangestore.SystemCommand.advance_recovery:type_name -> rangestore.AdvanceRecovery
+	82,  // 118: rangestore.SystemCommand.reconcile_bucket:type_name -> rangestore.ReconcileBucket
+	27,  // 119: rangestore.SystemCommand.queue_bucket_change:type_name -> rangestore.BeginBucketChange
+	53,  // 120: rangestore.SystemCommand.dequeue_bucket_change:type_name -> rangestore.BucketChange
+	83,  // 121: rangestore.SystemCommand.put_fences:type_name -> rangestore.FenceList
+	84,  // 122: rangestore.SystemCommand.put_witness_set:type_name -> rangestore.PutWitnessSet
+	85,  // 123: rangestore.SystemCommand.change_sites:type_name -> rangestore.SiteConfigChange
+	32,  // 124: rangestore.SystemQuery.list_buckets:type_name -> rangestore.ListBuckets
+	55,  // 125: rangestore.SystemQuery.get_wrapped_cluster_key:type_name -> rangestore.Empty
+	55,  // 126: rangestore.SystemQuery.get_recovery_epoch:type_name -> rangestore.Empty
+	55,  // 127: rangestore.SystemQuery.get_cluster_version:type_name -> rangestore.Empty
+	65,  // 128: rangestore.SystemResult.error:type_name -> rangestore.Error
+	67,  // 129: rangestore.SystemResult.buckets:type_name -> rangestore.Bucket
+	79,  // 130: rangestore.SystemResult.volumes:type_name -> rangestore.Volume
+	24,  // 131: rangestore.SystemResult.state:type_name -> rangestore.SystemState
+	4,   // 132: rangestore.SystemResult.access_key:type_name -> rangestore.AccessKey
+	25,  // 133: rangestore.SystemResult.node:type_name -> rangestore.NodeRecord
+	26,  // 134: rangestore.SystemResult.pending_change:type_name -> rangestore.PendingBucketChange
+	135, // [135:135] is the sub-list for method output_type
+	135, // [135:135] is the sub-list for method input_type
+	135, // [135:135] is the sub-list for extension type_name
+	135, // [135:135] is the sub-list for extension extendee
+	0,   // [0:135] is the sub-list for field type_name
 }
 
 func init() { file_system_proto_init() }
@@ -4973,6 +5056,7 @@ func file_system_proto_init() {
 	file_reconciliation_proto_init()
 	file_rollback_proto_init()
 	file_secret_proto_init()
+	file_site_proto_init()
 	file_slow_node_proto_init()
 	file_storage_proto_init()
 	file_tier_lease_proto_init()
@@ -5007,6 +5091,7 @@ func file_system_proto_init() {
 		(*ControlRequest_ResumeDeletions)(nil),
 		(*ControlRequest_EndQuarantine)(nil),
 		(*ControlRequest_RotateSecret)(nil),
+		(*ControlRequest_Site)(nil),
 	}
 	file_system_proto_msgTypes[13].OneofWrappers = []any{
 		(*AccessKeyChange_Create)(nil),
@@ -5044,6 +5129,7 @@ func file_system_proto_init() {
 		(*SystemCommand_AcknowledgeLoss)(nil),
 		(*SystemCommand_PutFences)(nil),
 		(*SystemCommand_PutWitnessSet)(nil),
+		(*SystemCommand_ChangeSites)(nil),
 	}
 	file_system_proto_msgTypes[28].OneofWrappers = []any{
 		(*SystemQuery_GetBucket)(nil),

@@ -303,6 +303,7 @@ func (m *ClusterConfig) CloneVT() *ClusterConfig {
 	r.RootKeyId = m.RootKeyId
 	r.RewrapControllerId = m.RewrapControllerId
 	r.ClusterVersion = m.ClusterVersion
+	r.Sites = m.Sites.CloneVT()
 	if rhs := m.AccessKeys; rhs != nil {
 		tmpContainer := make([]*AccessKey, len(rhs))
 		for k, v := range rhs {
@@ -658,6 +659,15 @@ func (m *ControlRequest_RotateSecret) CloneVT() isControlRequest_Operation {
 	return r
 }
 
+func (m *ControlRequest_Site) CloneVT() isControlRequest_Operation {
+	if m == nil {
+		return (*ControlRequest_Site)(nil)
+	}
+	r := new(ControlRequest_Site)
+	r.Site = m.Site.CloneVT()
+	return r
+}
+
 func (m *Initialize) CloneVT() *Initialize {
 	if m == nil {
 		return (*Initialize)(nil)
@@ -940,6 +950,7 @@ func (m *ControlResponse) CloneVT() *ControlResponse {
 	r.Rollback = m.Rollback.CloneVT()
 	r.ClockConfirmation = m.ClockConfirmation.CloneVT()
 	r.Reconciliation = m.Reconciliation.CloneVT()
+	r.Site = m.Site.CloneVT()
 	if rhs := m.Ranges; rhs != nil {
 		tmpContainer := make([]*RangeLocation, len(rhs))
 		for k, v := range rhs {
@@ -992,6 +1003,8 @@ func (m *SystemState) CloneVT() *SystemState {
 	r.HasBucketHeaders = m.HasBucketHeaders
 	r.Recovery = m.Recovery.CloneVT()
 	r.WitnessSet = m.WitnessSet.CloneVT()
+	r.Sites = m.Sites.CloneVT()
+	r.LinkChangeCount = m.LinkChangeCount
 	if rhs := m.WrappedClusterKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1394,6 +1407,15 @@ func (m *SystemCommand_PutWitnessSet) CloneVT() isSystemCommand_Operation {
 	}
 	r := new(SystemCommand_PutWitnessSet)
 	r.PutWitnessSet = m.PutWitnessSet.CloneVT()
+	return r
+}
+
+func (m *SystemCommand_ChangeSites) CloneVT() isSystemCommand_Operation {
+	if m == nil {
+		return (*SystemCommand_ChangeSites)(nil)
+	}
+	r := new(SystemCommand_ChangeSites)
+	r.ChangeSites = m.ChangeSites.CloneVT()
 	return r
 }
 
@@ -2086,6 +2108,9 @@ func (this *ClusterConfig) EqualVT(that *ClusterConfig) bool {
 		return false
 	}
 	if this.RewrapControllerId != that.RewrapControllerId {
+		return false
+	}
+	if !this.Sites.EqualVT(that.Sites) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2873,6 +2898,31 @@ func (this *ControlRequest_CheckDomainSafeToStop) EqualVT(thatIface isControlReq
 	return true
 }
 
+func (this *ControlRequest_Site) EqualVT(thatIface isControlRequest_Operation) bool {
+	that, ok := thatIface.(*ControlRequest_Site)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Site, that.Site; p != q {
+		if p == nil {
+			p = &SiteRequest{}
+		}
+		if q == nil {
+			q = &SiteRequest{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *Initialize) EqualVT(that *Initialize) bool {
 	if this == that {
 		return true
@@ -3426,6 +3476,9 @@ func (this *ControlResponse) EqualVT(that *ControlResponse) bool {
 	if !this.NodeTombstone.EqualVT(that.NodeTombstone) {
 		return false
 	}
+	if !this.Site.EqualVT(that.Site) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3490,6 +3543,12 @@ func (this *SystemState) EqualVT(that *SystemState) bool {
 		return false
 	}
 	if !this.WitnessSet.EqualVT(that.WitnessSet) {
+		return false
+	}
+	if !this.Sites.EqualVT(that.Sites) {
+		return false
+	}
+	if this.LinkChangeCount != that.LinkChangeCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4279,6 +4338,31 @@ func (this *SystemCommand_PutWitnessSet) EqualVT(thatIface isSystemCommand_Opera
 		}
 		if q == nil {
 			q = &PutWitnessSet{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *SystemCommand_ChangeSites) EqualVT(thatIface isSystemCommand_Operation) bool {
+	that, ok := thatIface.(*SystemCommand_ChangeSites)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.ChangeSites, that.ChangeSites; p != q {
+		if p == nil {
+			p = &SiteConfigChange{}
+		}
+		if q == nil {
+			q = &SiteConfigChange{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -5549,6 +5633,18 @@ func (m *ClusterConfig) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Sites != nil {
+		size, err := m.Sites.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x30
+		i--
+		dAtA[i] = 0x92
+	}
 	if m.RewrapControllerId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RewrapControllerId))
@@ -6418,6 +6514,27 @@ func (m *ControlRequest_CheckDomainSafeToStop) MarshalToSizedBufferVT(dAtA []byt
 	dAtA[i] = 0xe2
 	return len(dAtA) - i, nil
 }
+func (m *ControlRequest_Site) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ControlRequest_Site) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Site != nil {
+		size, err := m.Site.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x30
+		i--
+		dAtA[i] = 0x92
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Initialize) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -7139,6 +7256,18 @@ func (m *ControlResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Site != nil {
+		size, err := m.Site.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x30
+		i--
+		dAtA[i] = 0x92
+	}
 	if m.NodeTombstone != nil {
 		size, err := m.NodeTombstone.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -7363,6 +7492,25 @@ func (m *SystemState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LinkChangeCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LinkChangeCount))
+		i--
+		dAtA[i] = 0x30
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.Sites != nil {
+		size, err := m.Sites.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x30
+		i--
+		dAtA[i] = 0x92
 	}
 	if m.WitnessSet != nil {
 		size, err := m.WitnessSet.MarshalToSizedBufferVT(dAtA[:i])
@@ -8334,6 +8482,27 @@ func (m *SystemCommand_PutWitnessSet) MarshalToSizedBufferVT(dAtA []byte) (int, 
 	}
 	return len(dAtA) - i, nil
 }
+func (m *SystemCommand_ChangeSites) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *SystemCommand_ChangeSites) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.ChangeSites != nil {
+		size, err := m.ChangeSites.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x30
+		i--
+		dAtA[i] = 0x92
+	}
+	return len(dAtA) - i, nil
+}
 func (m *SystemQuery) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -9162,6 +9331,10 @@ func (m *ClusterConfig) SizeVT() (n int) {
 	if m.RewrapControllerId != 0 {
 		n += 10
 	}
+	if m.Sites != nil {
+		l = m.Sites.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9582,6 +9755,18 @@ func (m *ControlRequest_CheckDomainSafeToStop) SizeVT() (n int) {
 	n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	return n
 }
+func (m *ControlRequest_Site) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Site != nil {
+		l = m.Site.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *Initialize) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -9964,6 +10149,10 @@ func (m *ControlResponse) SizeVT() (n int) {
 		l = m.NodeTombstone.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Site != nil {
+		l = m.Site.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -10018,6 +10207,13 @@ func (m *SystemState) SizeVT() (n int) {
 	if m.WitnessSet != nil {
 		l = m.WitnessSet.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Sites != nil {
+		l = m.Sites.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LinkChangeCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LinkChangeCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10453,6 +10649,18 @@ func (m *SystemCommand_PutWitnessSet) SizeVT() (n int) {
 	_ = l
 	if m.PutWitnessSet != nil {
 		l = m.PutWitnessSet.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *SystemCommand_ChangeSites) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.ChangeSites != nil {
+		l = m.ChangeSites.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -13341,6 +13549,42 @@ func (m *ClusterConfig) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RewrapControllerId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 770:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Sites", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Sites == nil {
+				m.Sites = &SiteConfig{}
+			}
+			if err := m.Sites.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15066,6 +15310,47 @@ func (m *ControlRequest) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Operation = &ControlRequest_CheckDomainSafeToStop{CheckDomainSafeToStop: string(dAtA[iNdEx:postIndex])}
+			iNdEx = postIndex
+		case 770:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Site", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*ControlRequest_Site); ok {
+				if err := oneof.Site.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &SiteRequest{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &ControlRequest_Site{Site: v}
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -17375,6 +17660,42 @@ func (m *ControlResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 770:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Site", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Site == nil {
+				m.Site = &SiteResponse{}
+			}
+			if err := m.Site.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17748,6 +18069,61 @@ func (m *SystemState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 770:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Sites", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Sites == nil {
+				m.Sites = &SiteConfig{}
+			}
+			if err := m.Sites.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 771:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LinkChangeCount", wireType)
+			}
+			m.LinkChangeCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LinkChangeCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19591,6 +19967,47 @@ func (m *SystemCommand) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Operation = &SystemCommand_PutWitnessSet{PutWitnessSet: v}
+			}
+			iNdEx = postIndex
+		case 770:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangeSites", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*SystemCommand_ChangeSites); ok {
+				if err := oneof.ChangeSites.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &SiteConfigChange{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &SystemCommand_ChangeSites{ChangeSites: v}
 			}
 			iNdEx = postIndex
 		default:

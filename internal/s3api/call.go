@@ -56,8 +56,10 @@ type call struct {
 	chargedSize int64
 	// hasStartedDocument means that keepAlive has sent status 200 and the XML declaration.
 	hasStartedDocument bool
-	queryStorage       [8]httpserver.Field
-	transfer           transferMeter
+	// hasAnsweredPeer means that the error of the call has been sent to another site.
+	hasAnsweredPeer bool
+	queryStorage    [8]httpserver.Field
+	transfer        transferMeter
 	// fieldStorage holds a response field while it is formatted.
 	fieldStorage [96]byte
 }
@@ -161,6 +163,7 @@ func (c *call) addOptionalHeader(name, value string) {
 
 func (c *call) sendHeader(status int, contentLength int64) {
 	c.releaseDocumentSlot()
+	c.addReplicaHeaders(status)
 	c.hasResponded, c.status = true, status
 	c.writeHeader(status, contentLength)
 }

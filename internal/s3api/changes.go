@@ -65,7 +65,7 @@ func (c *call) listChanges() error {
 func describeChange(change *pb.Change) changeOutput {
 	version := change.Version
 	return changeOutput{
-		Type: getChangeTypeName(change), Key: string(change.Key), VersionID: gateway.FormatVersionID(version.Id),
+		Type: getChangeTypeName(change), Key: string(change.Key), VersionID: object.FormatVersionID(version.Id),
 		ETag: string(object.AppendETag(nil, version.Etag.GetDigest(), version.Etag.GetPartCount())),
 		Size: version.Size, IsLatest: change.IsLatest, Time: object.FormatChangeTime(change.TimeUs),
 	}

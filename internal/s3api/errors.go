@@ -62,7 +62,7 @@ func getStatus(code object.Code) int {
 		return http.StatusRequestedRangeNotSatisfiable
 	case object.NotImplemented:
 		return http.StatusNotImplemented
-	case object.ServiceUnavailable, object.SlowDown:
+	case object.ServiceUnavailable, object.SlowDown, object.BucketNotPrimary:
 		return http.StatusServiceUnavailable
 	case object.StorageFull:
 		return http.StatusInsufficientStorage
@@ -122,7 +122,7 @@ func (c *call) logFailure(message string, err error) {
 func (c *call) sendError(err error) {
 	if c.hasResponded {
 		// The response stays shorter than its Content-Length, which ends the connection.
-		if _, ok := errors.AsType[object.Code](err); ok {
+		if _, ok := errors.AsType[object.Code](err); ok && !c.hasAnsweredPeer {
 			c.logFailure("download interrupted", err)
 		}
 		return

@@ -22,11 +22,14 @@ type router struct {
 	names      []string
 	// unknown stands for a request until its operation is selected.
 	unknown *operation
+	// peer stands for every request of another site.
+	peer *operation
 }
 
 func newRouter(metrics *metrics) *router {
 	r := &router{operations: map[route][]*operation{}, unknown: &operation{name: "Unknown"}}
 	r.unknown.metrics = metrics.bindOperation(r.unknown.name)
+	r.peer = &operation{name: "Site", metrics: metrics.bindOperation("Site")}
 	for _, candidate := range listOperations() {
 		var key route
 		var target string

@@ -33,6 +33,7 @@ import (
 	"github.com/rangestore/rangestore/internal/httpserver"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/site/peer"
 )
 
 // Cluster supplies access keys, time and settings. The last two are unknown until the node has joined.
@@ -48,6 +49,8 @@ type Cluster interface {
 type Options struct {
 	Gateway *gateway.Gateway
 	Cluster Cluster
+	// Peers answers other sites, and may be nil.
+	Peers *peer.Server
 	// Domains enables virtual-hosted addressing: the host BUCKET.DOMAIN selects BUCKET. Each is a result of ParseDomain.
 	Domains []string
 	// CertificateFile and KeyFile enable HTTPS. They are read again when they change.
@@ -66,6 +69,7 @@ type Server struct {
 	gateway       *gateway.Gateway
 	limiter       *admission.Limiter
 	cluster       Cluster
+	peers         *peer.Server
 	authenticator *auth.Authenticator
 	router        *router
 	metrics       *metrics
@@ -88,7 +92,7 @@ type Server struct {
 // NewServer returns a server that is ready for Serve.
 func NewServer(options Options) (*Server, error) {
 	s := &Server{
-		gateway: options.Gateway, limiter: options.Limiter,
+		gateway: options.Gateway, peers: options.Peers, limiter: options.Limiter,
 		cluster: options.Cluster, authenticator: auth.NewAuthenticator(options.Cluster), scheme: "http", startedAt: time.Now(),
 		logger: options.Logger, auditLogger: options.AuditLogger, accessLogger: options.AccessLogger, admissionMetrics: options.Admission,
 		largeDocumentSlots: admission.NewSemaphore(admission.CauseDocumentMemory, maxLargeDocumentCount, options.Admission),
@@ -176,6 +180,9 @@ func (c *call) executeOperation() error {
 	if c.key == "" && c.Method == http.MethodHead {
 		// Clients discover the region with a request that is unsigned, or signed for another one.
 		c.response.AddHeader("x-amz-bucket-region", c.getRegion())
+	}
+	if c.RawQuery == peer.QueryParameter && c.isOfPeer() {
+		return c.servePeer()
 	}
 	c.sentHeaderCount = len(c.Header)
 	if err := c.server.authenticator.Authenticate(&c.Request, c.now, &c.identity); err != nil {

@@ -1,1 +1,27 @@
+// Package site copies the versions of a Source into a secondary bucket. Package controller/sites runs it and changes
+// roles, peer is the Source of another cluster, and fetch moves the bytes.
+//
+// # Protocol
+//
+// Every step is a compare-and-set of the bucket's control record, or is idempotent, so a former Puller is harmless.
+//
+//  1. Append. Changes become pages of the inbox, in the command that advances the cursor.
+//  2. Prepare. The ranges check a page, and open a copy for each multipart version that they lack.
+//  3. Fetch. Storage nodes verify and store the bytes. A sealed copy never changes, and stays until its page is finished.
+//  4. Release. Once all copies up to a cut are sealed, the control record marks those pages. The rest needs no source.
+//  5. Apply. The pages are applied in order. A range stores its last applied page, and ignores that one and earlier ones.
+//  6. Finish. The control record drops the pages. A gateway holds an answer until the range's applied page is finished.
+//
+// A scan reads the same page of the source and of the secondary, and appends their difference. No scan page follows a newer
+// change, because each read begins after the previous append. The scan ends at a cut that was opened after its last page.
+// A gap drops the unreleased pages and scans their keys too, so the comparison never misses a change from before it.
+//
+// Invariants:
+//
+//  1. Unless the bucket is incomplete, it is at a cut of its source between releases, and once a response has shown
+//     a change, every later read reflects the cut that contains it. Diverged and skipped versions are excepted.
+//  2. A version has the ID, order, ETag, date, parts, checksum, headers, tags and lock of its source.
+//  3. No change weakens an active retention or removes a locked version. Only its release lifts a legal hold.
+//  4. If the source has removed a version before it was fetched, no cut that has the version is released.
+//  5. An incomplete bucket releases each page by itself. It becomes complete at the cut that ends a scan of all keys.
 package site

@@ -148,12 +148,12 @@ func (s failoverState) findViolation() string {
 	return ""
 }
 
-func TestFailoverModel(t *testing.T) {
+func TestFailoverModelCheck(t *testing.T) {
 	t.Parallel()
 	require.Empty(t, findViolation(t, failoverModel{allowsForce: true}.visitSuccessors))
 }
 
-func TestFailoverModelDetectsOmissions(t *testing.T) {
+func TestFailoverModelCheckDetectsOmissions(t *testing.T) {
 	t.Parallel()
 	for _, omission := range []string{
 		"the epoch in a sequence", "the parity of epochs", "the published demotion", "the scan after a forced promotion",

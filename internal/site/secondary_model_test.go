@@ -270,13 +270,13 @@ func (m secondaryModel) visitReads(s secondaryState, visit visitor[secondaryStat
 	}
 }
 
-func TestSecondaryModel(t *testing.T) {
+func TestSecondaryModelCheck(t *testing.T) {
 	t.Parallel()
 	require.Empty(t, findViolation(t, secondaryModel{}.visitSuccessors))
 	require.Empty(t, findViolation(t, secondaryModel{hasReader: true}.visitSuccessors))
 }
 
-func TestSecondaryModelDetectsOmissions(t *testing.T) {
+func TestSecondaryModelCheckDetectsOmissions(t *testing.T) {
 	t.Parallel()
 	for _, omission := range []string{
 		"the read wait", "releasing only cuts", "one release for a gap", "a cut after the scan", "the revision check of a scan page",

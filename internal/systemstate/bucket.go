@@ -130,6 +130,7 @@ func (t *transaction) publishChange(pending *pb.PendingBucketChange, hasNewConfi
 		t.deleteBucket(bucket)
 	} else {
 		t.putBucket(bucket, hasNewConfig)
+		t.observeLink(bucket)
 	}
 	if t.state.HasBucketHeaders {
 		bucket = makeHeader(bucket)
@@ -149,8 +150,8 @@ func (t *transaction) makeTarget(published *pb.Bucket, request *pb.BeginBucketCh
 		if published != nil {
 			return nil, newBucketExistsError(name)
 		}
-		config := &pb.BucketConfig{IsLockEnabled: create.IsLockEnabled}
-		if create.IsLockEnabled {
+		config := &pb.BucketConfig{IsLockEnabled: create.IsLockEnabled, Link: create.Link, MaxRetention: create.MaxRetention}
+		if create.IsLockEnabled || create.Link != nil {
 			config.Versioning = pb.Versioning_VERSIONING_ENABLED
 		}
 		createdAt := request.Time.GetWallUs() + request.Time.GetElapsedUs()
@@ -164,6 +165,9 @@ func (t *transaction) makeTarget(published *pb.Bucket, request *pb.BeginBucketCh
 		return nil, object.NewError(object.NoSuchBucket, "no bucket is named %q", name)
 	}
 
+	if err := checkLinkedChange(published, request.Change); err != nil {
+		return nil, err
+	}
 	target := published.CloneVT()
 	switch change := request.Change.Change.(type) {
 	case *pb.BucketChange_Delete:
@@ -184,6 +188,8 @@ func (t *transaction) makeTarget(published *pb.Bucket, request *pb.BeginBucketCh
 		setQuotaState(target, change.SetQuotaState)
 	case *pb.BucketChange_SetEncryption:
 		target.Config.Encryption = change.SetEncryption
+	case *pb.BucketChange_ChangeLink:
+		return target, changeLink(target, change.ChangeLink, request)
 	case *pb.BucketChange_SetFeed:
 		setFeed(target, change.SetFeed, request)
 	case *pb.BucketChange_SetTenant:

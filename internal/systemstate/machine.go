@@ -173,6 +173,8 @@ func (t *transaction) applyOperation(command *pb.SystemCommand) (*pb.SystemResul
 			t.putState()
 		}
 		return nil, nil
+	case *pb.SystemCommand_ChangeSites:
+		return t.changeSites(operation.ChangeSites)
 	case *pb.SystemCommand_SetNodeState:
 		return t.setNodeState(operation.SetNodeState)
 	case *pb.SystemCommand_BeginBucketChange:

@@ -30,6 +30,8 @@ type State struct {
 	Fences []*pb.Mark
 	// WitnessSet is nil until the cluster has one.
 	WitnessSet *pb.WitnessSet
+	// LinkChangeCount is that of pb.SystemState.
+	LinkChangeCount uint64
 }
 
 // readRounds lets all requests that arrive before a read begins share it.
@@ -90,13 +92,13 @@ func (t *Term) LoadState(view statemachine.View) error {
 	if state.ControllerId != t.id {
 		return fmt.Errorf("controller %s has begun a later term", FormatID(state.ControllerId))
 	}
-	next := &State{Sample: state.Sample, Recovery: state.Recovery, WitnessSet: state.WitnessSet}
+	next := &State{Sample: state.Sample, Recovery: state.Recovery, WitnessSet: state.WitnessSet, LinkChangeCount: state.LinkChangeCount}
 	if previous := t.confirmed.Load(); previous != nil {
 		next.Config = previous.Config
 	}
 	if state.ConfigVersion != next.Config.GetVersion() {
 		next.Config = &pb.ClusterConfig{Version: state.ConfigVersion, Settings: state.Settings, RootKeyId: state.RootKeyId,
-			ClusterVersion: state.ClusterVersion, WrappedClusterKey: state.WrappedClusterKey, RewrapControllerId: state.RewrapControllerId}
+			ClusterVersion: state.ClusterVersion, WrappedClusterKey: state.WrappedClusterKey, RewrapControllerId: state.RewrapControllerId, Sites: state.Sites}
 		if next.Config.AccessKeys, err = systemstate.ReadAccessKeys(view); err != nil {
 			return err
 		}

@@ -35,7 +35,9 @@ type Object struct {
 	Precondition       *pb.Precondition
 	ExpectedSource     *pb.ExpectedSource
 	IsRetentionBounded bool
-	AccessKeyID        string
+	// Copy, unless nil, makes the body a copy in a secondary instead of a version.
+	Copy        *pb.CopyTarget
+	AccessKeyID string
 }
 
 // CustomerKey is the key of a request with SSE-C.

@@ -118,7 +118,7 @@ func (writer *Writer) PutObject(ctx context.Context, request *Request, fields Ob
 	w.command.Precondition, w.command.IsRetentionBounded = fields.Precondition, fields.IsRetentionBounded
 	w.command.AccessKeyId = fields.AccessKeyID
 	w.command.Operation = &pb.Command_PutObject{PutObject: &pb.PutObject{
-		Attributes: fields.Attributes, Part: &w.part, ExpectedSource: fields.ExpectedSource,
+		Attributes: fields.Attributes, Part: &w.part, ExpectedSource: fields.ExpectedSource, Copy: fields.Copy,
 	}}
 	outcome, err := w.storeAndCommitPart(ctx)
 	if err != nil {

@@ -1,0 +1,184 @@
+package sites
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/rangestore/rangestore/internal/backoff"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/site"
+	"github.com/rangestore/rangestore/internal/site/peer"
+	"github.com/rangestore/rangestore/internal/wakeup"
+)
+
+var retryBackoff = backoff.Policy[time.Duration]{Min: 50 * time.Millisecond, Max: 2 * time.Second}
+
+// assignment is what one run of an agent depends on. It is read-only.
+type assignment struct {
+	bucket *pb.Bucket
+	// peer is nil once it has been removed.
+	peer           *pb.Peer
+	recoveryNumber uint64
+}
+
+func (s assignment) getLink() *pb.Link { return s.bucket.Config.Link }
+
+func (s assignment) isEqual(other assignment) bool {
+	return s.getLink().EqualVT(other.getLink()) && s.peer.EqualVT(other.peer) && s.recoveryNumber == other.recoveryNumber
+}
+
+// agent does what the role of one linked bucket requires. A change of its assignment starts a new run, and since every step is
+// a compare-and-set, that need not wait for the former one.
+type agent struct {
+	manager  *Manager
+	bucketID uint64
+	monitor  *site.Monitor
+
+	mutex      sync.Mutex
+	assignment assignment
+	cancelRun  context.CancelFunc
+	// peerChanged belongs to the current run.
+	peerChanged wakeup.Signal
+	// peerState is nil before the first exchange, and has no role if the peer has no such link.
+	peerState     *pb.LinkState
+	divergedCount uint64
+	failure       failure
+}
+
+// failure is the last of the errors since the agent made progress.
+type failure struct {
+	err         error
+	since, last time.Time
+	finishCount uint64
+}
+
+func newAgent(m *Manager, bucket *pb.Bucket) *agent {
+	return &agent{manager: m, bucketID: bucket.Id, monitor: site.NewMonitor()}
+}
+
+func (a *agent) getAssignment() assignment {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.assignment
+}
+
+func (a *agent) setAssignment(next assignment) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	previous := a.assignment
+	if a.assignment = next; a.cancelRun != nil && previous.isEqual(next) {
+		return
+	}
+	if a.cancelRun != nil {
+		a.cancelRun()
+	}
+	ctx, cancel := context.WithCancel(a.manager.Term.GetContext())
+	r := &run{agent: a, assignment: next, peerChanged: wakeup.NewSignal()}
+	a.cancelRun, a.peerChanged, a.failure = cancel, r.peerChanged, failure{}
+	a.manager.Term.StartTask(func() { r.runRole(ctx) })
+}
+
+func (a *agent) stopRun() {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.cancelRun()
+}
+
+func (a *agent) observePeer(state *pb.LinkState) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.peerState = state
+	a.peerChanged.NotifyWaiter()
+}
+
+func (a *agent) getPeerState() *pb.LinkState {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.peerState
+}
+
+func (a *agent) describeState() *pb.LinkState {
+	s := a.getAssignment()
+	state := peer.DescribeLink(s.bucket)
+	if object.IsReplica(s.getLink()) {
+		state.Pull = a.getPullStatus()
+	}
+	return state
+}
+
+// run is the work of an agent for one assignment.
+type run struct {
+	*agent
+	assignment
+	peerChanged wakeup.Signal
+}
+
+func (a *agent) makeReplica(s assignment) site.Replica {
+	return site.Replica{Ranges: a.manager.Metadata, BucketID: a.bucketID, GetTime: a.manager.GetTime, DeleteDelayUs: s.peer.GetDeleteDelayUs()}
+}
+
+// runRole repeats the work of the role until the assignment changes.
+func (r *run) runRole(ctx context.Context) {
+	var work func(context.Context) error
+	switch r.getLink().Role {
+	case pb.LinkRole_LINK_ROLE_PRIMARY:
+		work = r.watchForPromotion
+	case pb.LinkRole_LINK_ROLE_SECONDARY:
+		// Without its peer, the delay of the pending removals is unknown.
+		if work = r.pullChanges; r.peer != nil {
+			r.manager.Term.StartTask(func() { r.runSweeps(ctx) })
+		}
+	case pb.LinkRole_LINK_ROLE_PROMOTING:
+		work = r.finishPromotion
+	default:
+		return
+	}
+	for delay := time.Duration(0); ctx.Err() == nil; {
+		startedAt := time.Now()
+		if err := work(ctx); ctx.Err() == nil {
+			r.recordFailure(err)
+		}
+		if time.Since(startedAt) > retryBackoff.Max {
+			delay = 0
+		}
+		delay = retryBackoff.GetNextDelay(delay)
+		select {
+		case <-time.After(delay):
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (r *run) recordFailure(err error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	previous, now := r.failure, time.Now()
+	if r.failure = (failure{err, now, now, r.monitor.GetFinishCount()}); err == nil {
+		return
+	}
+	if previous.isCurrent(r.failure.finishCount) {
+		r.failure.since = previous.since
+	}
+	if !errors.Is(err, object.Conflict) && (previous.err == nil || previous.err.Error() != err.Error()) {
+		r.manager.Logger.Warn("link failed, and will be retried", "bucket", r.bucket.Name, "peer", r.getLink().Peer, "error", err)
+	}
+}
+
+// watchForPromotion fences a primary.
+func (r *run) watchForPromotion(ctx context.Context) error {
+	for {
+		if epoch := r.getPeerState().GetName().GetEpoch(); epoch > r.getLink().Epoch {
+			return r.manager.changeLink(ctx, r.bucket, func(link *pb.Link) {
+				link.Role, link.PeerEpoch = pb.LinkRole_LINK_ROLE_FENCED, min(epoch, maxPeerEpoch)
+			})
+		}
+		select {
+		case <-r.peerChanged:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}

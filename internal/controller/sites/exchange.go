@@ -1,0 +1,130 @@
+package sites
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/site/peer"
+)
+
+const (
+	exchangeInterval = time.Second
+	// exchangeTimeout lets a primary learn of a promotion within 5 s of the end of an outage.
+	exchangeTimeout = 3 * time.Second
+	// maxExchangedCount bounds the states in one request.
+	maxExchangedCount = 2000
+	// unreachableTimeout is the time without contact after which a peer is unreachable.
+	unreachableTimeout = 10 * time.Second
+)
+
+// contact is the result of the exchanges with one peer. Manager.mutex guards it.
+type contact struct {
+	succeededAt time.Time
+	err         error
+}
+
+// runExchanges tells the peer of every bucket that it shares with this site, so that a stale primary is fenced, and
+// a primary knows the progress of its secondary.
+func (m *Manager) runExchanges(peerName string) {
+	for isRunning := true; isRunning; isRunning = m.Term.SleepFor(exchangeInterval) {
+		agents := slices.DeleteFunc(m.listAgents(), func(a *agent) bool { return a.getAssignment().getLink().Peer != peerName })
+		var err error
+		for page := range slices.Chunk(agents, maxExchangedCount) {
+			if err = m.exchangeStates(peerName, page); err != nil {
+				break
+			}
+		}
+		m.mutex.Lock()
+		if m.contacts[peerName].err = err; err == nil {
+			m.contacts[peerName].succeededAt = time.Now()
+		}
+		m.mutex.Unlock()
+	}
+}
+
+func (m *Manager) exchangeStates(peerName string, agents []*agent) error {
+	client, err := m.directory.GetClient(peerName)
+	if err != nil {
+		return err
+	}
+	own := &pb.LinkStates{}
+	for _, a := range agents {
+		own.States = append(own.States, a.describeState())
+	}
+	ctx, cancel := context.WithTimeout(m.Term.GetContext(), exchangeTimeout)
+	defer cancel()
+	response, err := client.CallPeer(ctx, &pb.PeerRequest{Operation: &pb.PeerRequest_ExchangeStates{ExchangeStates: own}})
+	if err != nil {
+		return err
+	}
+	states := response.GetStates().GetStates()
+	if len(states) != len(agents) {
+		return object.NewError(object.InvalidRequest, "site %q has returned %d states, expected %d", peerName, len(states), len(agents))
+	}
+	for index, a := range agents {
+		a.observePeer(states[index])
+	}
+	return nil
+}
+
+// findSharedAgent returns nil unless name is that of a bucket that is linked to the peer.
+func (m *Manager) findSharedAgent(peerName string, name *pb.LinkName) *agent {
+	if a := m.findAgent(name.GetBucket()); a != nil {
+		if link := a.getAssignment().getLink(); link.Peer == peerName && link.Id == name.Id {
+			return a
+		}
+	}
+	return nil
+}
+
+func (m *Manager) answerPeer(ctx context.Context, peerName string, request *pb.PeerRequest) (*pb.PeerResponse, error) {
+	if peer.FindPeer(m.getSiteConfig(), peerName) == nil {
+		return nil, object.NewError(object.AccessDenied, "site %q has been removed", peerName)
+	}
+	if offer := request.GetOfferBucket(); offer != nil {
+		return m.acceptOffer(ctx, peerName, offer)
+	}
+	own := &pb.LinkStates{}
+	for _, state := range request.GetExchangeStates().GetStates() {
+		answer := &pb.LinkState{}
+		if a := m.findSharedAgent(peerName, state.Name); a != nil {
+			a.observePeer(state)
+			answer = a.describeState()
+		}
+		own.States = append(own.States, answer)
+	}
+	return &pb.PeerResponse{States: own}, nil
+}
+
+// acceptOffer creates the secondary of a peer's bucket.
+func (m *Manager) acceptOffer(ctx context.Context, peerName string, offer *pb.LinkState) (*pb.PeerResponse, error) {
+	name := offer.Name
+	if a := m.findSharedAgent(peerName, name); a != nil && a.getAssignment().getLink().Role == pb.LinkRole_LINK_ROLE_SECONDARY {
+		return &pb.PeerResponse{State: a.describeState()}, m.waitUntilArchived(ctx)
+	}
+	if _, err := m.directory.GetClient(peerName); err != nil {
+		return nil, err
+	}
+	if err := object.CheckBucketName(name.GetBucket()); err != nil {
+		return nil, err
+	}
+	link := &pb.Link{Id: name.Id, Peer: peerName, Role: pb.LinkRole_LINK_ROLE_SECONDARY, Epoch: name.Epoch, HasOddEpochs: !offer.HasOddEpochs}
+	if err := checkPeerEpoch(link, name.Epoch); err != nil {
+		return nil, err
+	}
+	create := &pb.CreateBucket{IsLockEnabled: offer.IsLockEnabled, Link: link, MaxRetention: offer.MaxRetention}
+	bucket, err := m.changeBucket(ctx, &pb.BucketChange{Name: name.Bucket, Change: &pb.BucketChange_Create{Create: create}})
+	if errors.Is(err, object.BucketAlreadyOwnedByYou) {
+		return nil, object.NewError(object.BucketAlreadyExists, "bucket %q exists here, and is not a secondary of this link; "+
+			"delete it, or if it is the other side of this link, run `rangestore site demote` here", name.Bucket)
+	}
+	if err != nil {
+		return nil, err
+	}
+	m.Term.LogAudit("secondary created", "bucket", name.Bucket, "peer", peerName)
+	return &pb.PeerResponse{State: peer.DescribeLink(bucket), IsCreated: true}, m.waitUntilArchived(ctx)
+}

@@ -1,0 +1,220 @@
+// Package sites runs the links of the cluster: one agent for each linked bucket, and one exchange of states for each peer.
+// Package site describes what a secondary does.
+//
+// # Roles
+//
+// Every transition is a compare-and-set of the bucket's link, which is published once all ranges of the bucket apply it.
+//
+//	primary   -> secondary  demote. Its feed stays readable, and any cut after the publication is final.
+//	primary   -> fenced     The peer has a higher epoch.
+//	fenced    -> secondary  demote. It adopts the peer's epoch, and scans.
+//	secondary -> promoting  promote, after the peer's final cut; or promote --force, also from fenced.
+//	promoting -> primary    The agent has finished the released pages, dropped the others, and put the diverged versions
+//	                        into its own feed.
+//
+// Invariants:
+//
+//  1. One site has the even epochs and the other the odd ones, and an epoch is archived before it is used. So no version ID
+//     names two contents.
+//  2. A former primary continues without a scan only after a planned promotion from its own epoch.
+//  3. No epoch of a peer is adopted that would leave none for a promotion.
+package sites
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/rangestore/rangestore/internal/clusterkey"
+	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/controller/term"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/rpc"
+	"github.com/rangestore/rangestore/internal/site"
+	"github.com/rangestore/rangestore/internal/site/fetch"
+	"github.com/rangestore/rangestore/internal/site/peer"
+	"github.com/rangestore/rangestore/internal/statemachine"
+	"github.com/rangestore/rangestore/internal/systemstate"
+)
+
+const refreshInterval = 250 * time.Millisecond
+
+// Term is the part of *term.Term that this package uses.
+type Term interface {
+	ConfirmState(ctx context.Context) (*term.State, error)
+	GetContext() context.Context
+	GetState() *term.State
+	LogAudit(message string, attributes ...any)
+	ProposeCommand(command *pb.SystemCommand) (*pb.SystemResult, error)
+	ReadView(read func(statemachine.View) error) error
+	SleepFor(duration time.Duration) bool
+	StartTask(task func())
+}
+
+// Metadata is the part of *metadataclient.Client that this package uses.
+type Metadata interface {
+	site.Ranges
+	CallController(ctx context.Context, request *pb.ControlRequest) (*pb.ControlResponse, error)
+}
+
+// Options holds the dependencies of a Manager.
+type Options struct {
+	Term                Term
+	Logger              *slog.Logger
+	Metadata            Metadata
+	Client              *rpc.Client
+	GetKey              func() *clusterkey.Key
+	GetTime             func() *pb.CommandTime
+	ListStorageNodes    func() []*pb.NodeStatus
+	WaitForDistribution func(ctx context.Context, configVersion uint64)
+}
+
+// Manager runs the links during one term.
+type Manager struct {
+	Options
+	directory  *peer.Directory
+	dispatcher *fetch.Dispatcher
+
+	// refreshMutex serializes the reads of the buckets. These fields are from the last of them.
+	refreshMutex                   sync.Mutex
+	linkChangeCount, configVersion uint64
+
+	mutex    sync.Mutex
+	agents   map[string]*agent
+	contacts map[string]*contact
+}
+
+// New returns the Manager of one term.
+func New(options Options) *Manager {
+	m := &Manager{Options: options, dispatcher: fetch.NewDispatcher(options.Client), agents: map[string]*agent{}, contacts: map[string]*contact{}}
+	m.directory = &peer.Directory{GetConfig: m.getSiteConfig, GetKey: options.GetKey}
+	return m
+}
+
+func (m *Manager) getSiteConfig() *pb.SiteConfig { return m.Term.GetState().Config.GetSites() }
+
+func (m *Manager) getRecoveryNumber() uint64 {
+	return object.GetRecoveryNumber(m.Term.GetState().Config.GetVersion())
+}
+
+// Run follows the linked buckets until the term ends. It does nothing in a cluster that has never had one.
+func (m *Manager) Run() {
+	defer m.directory.Close()
+	for isRunning := true; isRunning; isRunning = m.Term.SleepFor(refreshInterval) {
+		if err := m.refreshAgents(m.Term.GetState()); err != nil && m.Term.GetContext().Err() == nil {
+			m.Logger.Warn("reading the linked buckets failed, and will be repeated", "error", err)
+		}
+	}
+}
+
+// confirmAgents makes the agents reflect every change that has been published.
+func (m *Manager) confirmAgents(ctx context.Context) error {
+	state, err := m.Term.ConfirmState(ctx)
+	if err != nil {
+		return err
+	}
+	return m.refreshAgents(state)
+}
+
+func (m *Manager) refreshAgents(state *term.State) error {
+	if state.LinkChangeCount == 0 {
+		return nil
+	}
+	m.refreshMutex.Lock()
+	defer m.refreshMutex.Unlock()
+	var addresses []string
+	for _, node := range m.ListStorageNodes() {
+		if node.IsLive && node.State != pb.NodeState_NODE_STATE_DECOMMISSIONED {
+			addresses = append(addresses, node.Report.Address)
+		}
+	}
+	if m.dispatcher.SetNodes(addresses); state.LinkChangeCount <= m.linkChangeCount && state.Config.Version <= m.configVersion {
+		return nil
+	}
+	var buckets []*pb.Bucket
+	if err := m.Term.ReadView(func(view statemachine.View) (err error) {
+		buckets, err = systemstate.ReadBuckets(view)
+		return err
+	}); err != nil {
+		return err
+	}
+	m.linkChangeCount, m.configVersion = max(m.linkChangeCount, state.LinkChangeCount), max(m.configVersion, state.Config.Version)
+	m.replaceAgents(slices.DeleteFunc(buckets, func(bucket *pb.Bucket) bool { return !object.IsLinked(bucket.Config.Link) }))
+	return nil
+}
+
+func (m *Manager) replaceAgents(buckets []*pb.Bucket) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	previous := m.agents
+	m.agents = map[string]*agent{}
+	for _, bucket := range buckets {
+		link := bucket.Config.Link
+		a := previous[bucket.Name]
+		if a != nil && a.bucketID == bucket.Id {
+			delete(previous, bucket.Name)
+		} else {
+			a = newAgent(m, bucket)
+		}
+		m.agents[bucket.Name] = a
+		a.setAssignment(assignment{bucket, peer.FindPeer(m.getSiteConfig(), link.Peer), m.getRecoveryNumber()})
+		if m.contacts[link.Peer] == nil {
+			m.contacts[link.Peer] = &contact{succeededAt: time.Now()}
+			m.Term.StartTask(func() { m.runExchanges(link.Peer) })
+		}
+	}
+	for _, a := range previous {
+		a.stopRun()
+	}
+}
+
+// findAgent returns nil unless the bucket is linked.
+func (m *Manager) findAgent(bucket string) *agent {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.agents[bucket]
+}
+
+// listAgents returns the agents in the order of their buckets.
+func (m *Manager) listAgents() (agents []*agent) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, name := range slices.Sorted(maps.Keys(m.agents)) {
+		agents = append(agents, m.agents[name])
+	}
+	return agents
+}
+
+// HandleRequest serves an operator, or a peer that a gateway has authenticated.
+func (m *Manager) HandleRequest(ctx context.Context, request *pb.SiteRequest) (response *pb.SiteResponse, err error) {
+	if m.Term.GetState().Config.ClusterVersion < clusterversion.Version5 {
+		return nil, object.NewError(object.InvalidRequest, "a second site needs cluster version %d; run `rangestore upgrade finalize`", clusterversion.Version5)
+	}
+	if err := m.confirmAgents(ctx); err != nil {
+		return nil, err
+	}
+	response = &pb.SiteResponse{}
+	switch operation := request.Operation.(type) {
+	case *pb.SiteRequest_InvitePeer:
+		response.Invitation, err = m.invitePeer(ctx, request.Peer, operation.InvitePeer)
+	case *pb.SiteRequest_AddPeer:
+		err = m.addPeer(ctx, operation.AddPeer)
+	case *pb.SiteRequest_SetPeer:
+		err = m.setPeer(ctx, request.Peer, operation.SetPeer)
+	case *pb.SiteRequest_RemovePeer:
+		err = m.removePeer(ctx, request.Peer)
+	case *pb.SiteRequest_Forward:
+		response.PeerResponse, err = m.answerPeer(ctx, request.Peer, operation.Forward)
+	case *pb.SiteRequest_GetStatus:
+		response, err = m.getStatus(request.Bucket)
+	case *pb.SiteRequest_Replicate:
+		err = m.replicateBucket(ctx, request.Bucket, request.Peer)
+	default:
+		response, err = m.changeLinkedBucket(ctx, request)
+	}
+	return response, err
+}

@@ -1,0 +1,175 @@
+package sites
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/metadataclient/feedclient"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/site"
+)
+
+const promotionPollInterval = 50 * time.Millisecond
+
+// newPendingError returns the answer to a promotion that the caller repeats.
+func newPendingError(format string, arguments ...any) error {
+	return object.NewError(object.OperationAborted, format, arguments...)
+}
+
+// promoteBucket returns once the bucket accepts writes.
+func (a *agent) promoteBucket(ctx context.Context, request *pb.Promote) error {
+	ctx, cancel := context.WithTimeout(ctx, min(clock.ConvertMicroseconds(request.TimeoutUs), maxRequestDuration))
+	defer cancel()
+	if role := a.getAssignment().getLink().Role; role == pb.LinkRole_LINK_ROLE_SECONDARY || role == pb.LinkRole_LINK_ROLE_FENCED {
+		if err := a.beginPromotion(ctx, request); isTransient(err) {
+			return newPendingError("%s", describeError(err))
+		} else if err != nil {
+			return err
+		}
+	}
+	for s := a.getAssignment(); s.getLink().Role == pb.LinkRole_LINK_ROLE_PROMOTING; s = a.getAssignment() {
+		if clock.WaitForDuration(ctx, promotionPollInterval) != nil {
+			return newPendingError("the promotion of bucket %q has begun, and continues by itself; %s", s.bucket.Name,
+				cmp.Or(a.getPullStatus().BlockingReason, "it needs every range of the bucket, and the archive"))
+		}
+	}
+	return object.CheckPrimary(a.getAssignment().getLink())
+}
+
+func (a *agent) beginPromotion(ctx context.Context, request *pb.Promote) error {
+	s := a.getAssignment()
+	if !request.IsForced {
+		var err error
+		if s, err = a.waitForFinalCut(ctx, s); err != nil {
+			return err
+		}
+		if !request.AcceptsDiverged {
+			if err := a.checkNoCurrentDiverged(ctx, s); err != nil {
+				return err
+			}
+		}
+	}
+	if link := s.getLink(); link.Role == pb.LinkRole_LINK_ROLE_SECONDARY && !site.IsComplete(link, s.recoveryNumber) && !request.AcceptsIncomplete {
+		return object.NewError(object.InvalidBucketState, "bucket %q is incomplete, so a manifest may name an image that it lacks; "+
+			"to promote it anyway, add --accept-incomplete", s.bucket.Name)
+	}
+	peerEpoch := min(a.getPeerState().GetName().GetEpoch(), maxPeerEpoch)
+	return a.manager.changeLink(ctx, s.bucket, func(link *pb.Link) {
+		link.Role, link.Promotion = pb.LinkRole_LINK_ROLE_PROMOTING, &pb.Promotion{IsForced: request.IsForced}
+		if !request.IsForced {
+			peerEpoch = 0 // A peer that has been promoted meanwhile fences this site.
+		}
+		takeNextEpoch(link, peerEpoch)
+	})
+}
+
+// waitForFinalCut returns the assignment under which the bucket has every write of its demoted peer.
+func (a *agent) waitForFinalCut(ctx context.Context, s assignment) (assignment, error) {
+	name, link := s.bucket.Name, s.getLink()
+	const forceRemedy = "`rangestore site promote --force` does not need it, and gives up the writes that have not arrived"
+	if link.Role == pb.LinkRole_LINK_ROLE_FENCED {
+		return s, object.NewError(object.InvalidBucketState, "bucket %q is fenced: to fail back, run `rangestore site demote` here, "+
+			"then at site %q, and then this command", name, link.Peer)
+	}
+	source, err := a.manager.openSource(s.bucket, link.Epoch)
+	if err != nil {
+		return s, err
+	}
+	state, err := source.GetState(ctx)
+	switch {
+	case isTransient(err):
+		return s, newPendingError("%s; %s", describeError(err), forceRemedy)
+	case err != nil:
+		return s, err
+	case state.Role != pb.LinkRole_LINK_ROLE_SECONDARY:
+		return s, newPendingError("bucket %q has not been demoted at site %q; run `rangestore site demote` there", name, link.Peer)
+	case state.Name.Epoch > link.Epoch:
+		return s, newPendingError("bucket %q has not adopted epoch %d of site %q yet", name, state.Name.Epoch, link.Peer)
+	case !hasCurrentFeed(link, state):
+		return s, object.NewError(object.InvalidBucketState, "this site was the last primary of bucket %q: "+
+			"promote site %q, or resume here with --force, which loses nothing while that site is a secondary", name, link.Peer)
+	}
+	// The peer's ranges have refused writes since before its state was read.
+	_, cut, err := source.WaitForCut(ctx)
+	for err == nil {
+		var progress *pb.PullProgress
+		if progress, err = a.makeReplica(s).ReadProgress(ctx); err != nil {
+			break
+		}
+		s = a.getAssignment()
+		if current := s.getLink(); current.Epoch != link.Epoch || current.Role != link.Role {
+			return s, newPendingError("the link of bucket %q has changed meanwhile", name)
+		} else if progress.Epoch == link.Epoch && progress.Cut.GetRound() >= cut.Round && progress.ScanId == current.ScanId &&
+			progress.RecoveryNumber == s.recoveryNumber {
+			return s, a.followLockConfig(ctx, state)
+		}
+		err = clock.WaitForDuration(ctx, promotionPollInterval)
+	}
+	if ctx.Err() != nil {
+		err = newPendingError("bucket %q does not have the last writes of site %q yet; see `rangestore site status`", name, link.Peer)
+	}
+	return s, err
+}
+
+var errCurrentDiverged = errors.New("a diverged version is current")
+
+func (a *agent) checkNoCurrentDiverged(ctx context.Context, s assignment) error {
+	var current *pb.VersionKey
+	err := a.makeReplica(s).VisitDiverged(ctx, func(versions []*pb.DivergedVersion) error {
+		for _, version := range versions {
+			if version.IsLatest {
+				current = version.Version
+				return errCurrentDiverged
+			}
+		}
+		return nil
+	})
+	if current != nil {
+		return object.NewError(object.InvalidBucketState, "the current version of key %q in bucket %q differs from the source; "+
+			"see `rangestore site diverged`, and add --accept-diverged to keep such versions", current.ObjectKey, s.bucket.Name)
+	}
+	return err
+}
+
+// finishPromotion takes one of the two steps from the role promoting to primary.
+func (r *run) finishPromotion(ctx context.Context) error {
+	replica := r.makeReplica(r.assignment)
+	if r.getLink().Promotion.GetStartPosition() == nil {
+		return r.recordStartPosition(ctx, replica)
+	}
+	if _, err := replica.ResolveDiverged(ctx, pb.Resolution_RESOLUTION_ADOPT); err != nil {
+		return err
+	}
+	if err := cmp.Or(replica.DropUnusedCopies(ctx), r.manager.waitUntilArchived(ctx)); err != nil {
+		return err
+	}
+	r.mutex.Lock()
+	r.divergedCount = 0
+	r.mutex.Unlock()
+	return r.manager.changeLink(ctx, r.bucket, func(link *pb.Link) {
+		link.Role, link.Promotion.TimeUs = pb.LinkRole_LINK_ROLE_PRIMARY, getLatestWall(r.manager.GetTime())
+	})
+}
+
+func (r *run) recordStartPosition(ctx context.Context, replica site.Replica) error {
+	promotion := r.getLink().Promotion.CloneVT()
+	progress, err := replica.CloseInbox(ctx)
+	if err != nil {
+		return err
+	}
+	promotion.ResolvedTimeUs = progress.Cut.GetResolvedTimeUs()
+	if err := replica.VisitDiverged(ctx, func(versions []*pb.DivergedVersion) error {
+		promotion.DivergedCount += uint64(len(versions))
+		return nil
+	}); err != nil {
+		return err
+	}
+	if promotion.StartPosition, _, err = (feedclient.Client{Query: r.manager.Metadata.Query}).WaitForCut(ctx, r.bucketID); err != nil {
+		return err
+	}
+	return r.manager.changeLink(ctx, r.bucket, func(link *pb.Link) { link.Promotion = promotion })
+}

@@ -1,0 +1,170 @@
+package sites
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/site"
+	"github.com/rangestore/rangestore/internal/site/peer"
+)
+
+const (
+	// maxPeerEpoch leaves one epoch to each parity.
+	maxPeerEpoch = object.MaxEpoch - 2
+	// The sweeps of a bucket with diverged versions take at most 1/sweepPauseFactor of the time.
+	sweepPauseFactor  = 20
+	minSweepInterval  = time.Second
+	idleSweepInterval = 10 * time.Minute
+)
+
+func isOwnEpoch(link *pb.Link, epoch uint32) bool { return epoch%2 == 1 == link.HasOddEpochs }
+
+func checkPeerEpoch(link *pb.Link, epoch uint32) error {
+	if isOwnEpoch(link, epoch) || epoch > maxPeerEpoch {
+		return object.NewError(object.InvalidRequest, "site %q claims epoch %d, which cannot be its own", link.Peer, epoch)
+	}
+	return nil
+}
+
+func (m *Manager) openSource(bucket *pb.Bucket, epoch uint32) (peer.Source, error) {
+	link := bucket.Config.Link
+	client, err := m.directory.GetClient(link.Peer)
+	return peer.Source{Client: client, Link: &pb.LinkName{Bucket: bucket.Name, Id: link.Id, Epoch: epoch}}, err
+}
+
+// hasCurrentFeed reports whether a secondary with link should pull from a peer in state. After a demotion neither site has
+// been promoted, and a stale primary is about to be fenced.
+func hasCurrentFeed(link *pb.Link, state *pb.LinkState) bool {
+	epoch := state.GetName().GetEpoch()
+	return epoch >= link.Epoch && !isOwnEpoch(link, epoch) && state.GetRole() != pb.LinkRole_LINK_ROLE_PROMOTING
+}
+
+// pullChanges returns nil when it has changed the link.
+func (r *run) pullChanges(ctx context.Context) error {
+	link := r.getLink()
+	puller := &site.Puller{
+		Replica: r.makeReplica(r.assignment), Link: link, RecoveryNumber: r.recoveryNumber, IsPaused: r.peer.GetIsPaused(), Monitor: r.monitor,
+	}
+	// Reads wait for this, whether or not the peer answers.
+	if err := puller.FinishRelease(ctx); err != nil {
+		return err
+	}
+	state, err := r.waitForSource(ctx)
+	if err != nil {
+		return err
+	}
+	epoch := state.Name.Epoch
+	source, err := r.manager.openSource(r.bucket, epoch)
+	if err != nil {
+		return err
+	}
+	puller.Source = source
+	puller.StartFetch = func(ctx context.Context, group *errgroup.Group, request *pb.FetchRequest) error {
+		request.Link, request.Peer = source.Link, link.Peer
+		return r.manager.dispatcher.StartFetch(ctx, group, request, r.peer.GetBandwidth())
+	}
+	var startPosition *pb.FeedPosition
+	if epoch == link.Epoch+1 && !state.Promotion.GetIsForced() {
+		startPosition = state.Promotion.GetStartPosition()
+	}
+	if err := puller.PrepareInbox(ctx, epoch, startPosition); err != nil {
+		return err
+	}
+	if epoch > link.Epoch {
+		return r.manager.changeLink(ctx, r.bucket, func(link *pb.Link) { link.Epoch, link.Promotion = epoch, nil })
+	}
+	progress, err := r.runPuller(ctx, puller)
+	if err != nil {
+		return err
+	}
+	return r.manager.changeLink(ctx, r.bucket, func(link *pb.Link) {
+		link.IsComplete, link.RecoveryNumber, link.ScanId = true, progress.RecoveryNumber, progress.ScanId
+		link.HistoryStartUs = getLatestWall(r.manager.GetTime())
+	})
+}
+
+func getLatestWall(now *pb.CommandTime) int64 { return now.GetWallUs() + now.GetElapsedUs() }
+
+// waitForSource returns a state of the peer in which it has a feed to follow.
+func (r *run) waitForSource(ctx context.Context) (*pb.LinkState, error) {
+	source, err := r.manager.openSource(r.bucket, 0)
+	for err == nil {
+		var state *pb.LinkState
+		if state, err = source.GetState(ctx); err != nil {
+			break
+		}
+		if hasCurrentFeed(r.getLink(), state) {
+			return state, errors.Join(checkPeerEpoch(r.getLink(), state.Name.Epoch), r.followLockConfig(ctx, state))
+		}
+		r.recordFailure(nil)
+		for isWaiting := true; isWaiting && err == nil; isWaiting = !hasCurrentFeed(r.getLink(), r.getPeerState()) {
+			select {
+			case <-r.peerChanged:
+			case <-ctx.Done():
+				err = ctx.Err()
+			}
+		}
+	}
+	return nil, err
+}
+
+// runPuller follows the peer's object lock configuration meanwhile.
+func (r *run) runPuller(ctx context.Context, puller *site.Puller) (progress *pb.PullProgress, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	r.manager.Term.StartTask(func() {
+		for ctx.Err() == nil {
+			select {
+			case <-r.peerChanged:
+				if state := r.getPeerState(); hasCurrentFeed(r.getLink(), state) {
+					_ = r.followLockConfig(ctx, state) // The next exchange repeats it.
+				}
+			case <-ctx.Done():
+			}
+		}
+	})
+	return puller.Run(ctx)
+}
+
+// followLockConfig never disables object lock. The default retention applies only after a promotion.
+func (a *agent) followLockConfig(ctx context.Context, state *pb.LinkState) error {
+	bucket := a.getAssignment().bucket
+	if !state.IsLockEnabled || bucket.Config.IsLockEnabled && bucket.Config.DefaultRetention.EqualVT(state.DefaultRetention) {
+		return nil
+	}
+	lock := &pb.BucketChange_SetObjectLock{SetObjectLock: &pb.SetObjectLock{DefaultRetention: state.DefaultRetention}}
+	_, err := a.manager.changeBucket(ctx, &pb.BucketChange{Name: bucket.Name, Change: lock})
+	return err
+}
+
+// runSweeps executes the pending removals that are due, counts the diverged versions, and drops unused copies.
+func (r *run) runSweeps(ctx context.Context) {
+	replica := r.makeReplica(r.assignment)
+	for {
+		startedAt := time.Now()
+		divergedCount, err := replica.ResolveDiverged(ctx, pb.Resolution_RESOLUTION_EXPIRE)
+		if err == nil {
+			r.mutex.Lock()
+			r.divergedCount = divergedCount
+			r.mutex.Unlock()
+			err = replica.DropUnusedCopies(ctx)
+		}
+		if clock.WaitForDuration(ctx, min(max(minSweepInterval, sweepPauseFactor*time.Since(startedAt)), time.Minute)) != nil {
+			return
+		}
+		if err == nil && divergedCount == 0 {
+			select {
+			case <-r.monitor.NeedsSweep:
+			case <-time.After(idleSweepInterval):
+			case <-ctx.Done():
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,113 @@
+package sites
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"strings"
+	"time"
+
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/site"
+)
+
+const (
+	// A failure that a retry may end blocks the link once it has lasted for transientTimeout.
+	transientTimeout = 30 * time.Second
+	// A failure has ended if the retries since have run for failureLifetime without another.
+	failureLifetime = 30 * time.Second
+)
+
+func isTransient(err error) bool {
+	return errors.Is(err, object.ServiceUnavailable) || errors.Is(err, object.SlowDown) || errors.Is(err, object.Conflict) ||
+		errors.Is(err, context.DeadlineExceeded)
+}
+
+// describeError returns the text of err without its code.
+func describeError(err error) string {
+	code := string(object.GetCode(err))
+	return strings.TrimSuffix(strings.Replace(err.Error(), code+": ", "", 1), ": "+code)
+}
+
+func (f failure) isCurrent(finishCount uint64) bool {
+	return f.err != nil && f.finishCount == finishCount && time.Since(f.last) < failureLifetime
+}
+
+// describeBlock returns the cause and the remedy of a failure that blocks the link, or "".
+func (f failure) describeBlock(finishCount uint64) string {
+	if !f.isCurrent(finishCount) || isTransient(f.err) && f.last.Sub(f.since) < transientTimeout {
+		return ""
+	}
+	cause := describeError(f.err)
+	switch {
+	case errors.Is(f.err, object.QuotaExceeded):
+		return cause + "; run `rangestore bucket set --quota` at the secondary"
+	case errors.Is(f.err, object.StorageFull):
+		return cause + "; add storage at the secondary"
+	case strings.Contains(cause, "maximum"):
+		return cause + "; raise it with `rangestore bucket set --max-retention` at the secondary, or give the version up with `rangestore site skip`"
+	case strings.Contains(cause, " of key "):
+		return cause + "; if that lasts, give the version up with `rangestore site skip` at the secondary"
+	}
+	return cause
+}
+
+// getPullStatus describes the bucket as a secondary.
+func (a *agent) getPullStatus() *pb.PullStatus {
+	status, finishCount := a.monitor.GetStatus(getLatestWall(a.manager.GetTime())), a.monitor.GetFinishCount()
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	s := a.assignment
+	status.IsPaused, status.IsComplete = s.peer.GetIsPaused(), site.IsComplete(s.getLink(), s.recoveryNumber)
+	status.IsScanning = status.IsScanning || !status.IsComplete
+	status.DivergedCount, status.BlockingReason = a.divergedCount, a.failure.describeBlock(finishCount)
+	return status
+}
+
+func (a *agent) getStatus() *pb.LinkStatus {
+	s, peerState := a.getAssignment(), a.getPeerState()
+	link := s.getLink()
+	status := &pb.LinkStatus{Bucket: s.bucket.Name, BucketId: s.bucket.Id, Link: link, ReceivedBytes: a.manager.dispatcher.GetReceivedBytes(link.Peer)}
+	if object.IsReplica(link) {
+		status.Pull = a.getPullStatus()
+	} else {
+		status.Pull = cmp.Or(peerState.GetPull().CloneVT(), &pb.PullStatus{IsScanning: true})
+	}
+	switch {
+	case link.Role == pb.LinkRole_LINK_ROLE_FENCED:
+		status.Pull = &pb.PullStatus{BlockingReason: "site " + link.Peer + " has been promoted; run `rangestore site demote` here to follow it"}
+	case peerState != nil && peerState.Role == pb.LinkRole_LINK_ROLE_NONE:
+		status.Pull.BlockingReason = "site " + link.Peer + " answers: " + describeError(site.NewUnlinkedError(s.bucket.Name))
+	}
+	a.manager.mutex.Lock()
+	contact := *a.manager.contacts[link.Peer]
+	a.manager.mutex.Unlock()
+	if silence := time.Since(contact.succeededAt); silence > unreachableTimeout {
+		status.IsUnreachable, status.Pull.LagUs = true, max(status.Pull.LagUs, silence.Microseconds())
+		if contact.err != nil {
+			status.ContactError = describeError(contact.err)
+		}
+	}
+	status.IsLagging = status.Pull.LagUs > cmp.Or(s.peer.GetMaxLagUs(), defaultMaxLag.Microseconds())
+	return status
+}
+
+// ListLinks returns the status of every linked bucket, in name order.
+func (m *Manager) ListLinks() (links []*pb.LinkStatus) {
+	for _, a := range m.listAgents() {
+		links = append(links, a.getStatus())
+	}
+	return links
+}
+
+func (m *Manager) getStatus(bucket string) (*pb.SiteResponse, error) {
+	if bucket == "" {
+		return &pb.SiteResponse{Links: m.ListLinks()}, nil
+	}
+	if a := m.findAgent(bucket); a != nil {
+		return &pb.SiteResponse{Links: []*pb.LinkStatus{a.getStatus()}}, nil
+	}
+	_, err := m.readBucket(bucket)
+	return nil, cmp.Or(err, newNotLinkedError(bucket))
+}

@@ -1,0 +1,61 @@
+package object
+
+import "github.com/rangestore/rangestore/internal/pb"
+
+// BucketNotPrimary is the code of a write to a secondary or a fenced bucket.
+const BucketNotPrimary Code = "BucketNotPrimary"
+
+const (
+	// The sequence of a version is its epoch << epochShift | a sequence of its range.
+	epochShift = 54
+	// MaxEpoch keeps sequences below 1 << 63.
+	MaxEpoch = 511
+)
+
+// MakeVersionSequence returns the sequence of a version that a bucket creates under link, which may be nil.
+func MakeVersionSequence(link *pb.Link, rangeSequence uint64) uint64 {
+	return uint64(link.GetEpoch())<<epochShift | rangeSequence
+}
+
+// SplitVersionSequence reverses MakeVersionSequence.
+func SplitVersionSequence(sequence uint64) (epoch uint32, rangeSequence uint64) {
+	return uint32(sequence >> epochShift), sequence & (1<<epochShift - 1)
+}
+
+// IsLinked reports whether link, which may be nil, has a peer.
+func IsLinked(link *pb.Link) bool { return link.GetRole() != pb.LinkRole_LINK_ROLE_NONE }
+
+// IsReplica reports whether the versions of a bucket with link, which may be nil, come from its peer.
+func IsReplica(link *pb.Link) bool {
+	return link.GetRole() == pb.LinkRole_LINK_ROLE_SECONDARY || link.GetRole() == pb.LinkRole_LINK_ROLE_PROMOTING
+}
+
+// CheckPrimary fails unless a bucket with link, which may be nil, accepts the writes of clients.
+func CheckPrimary(link *pb.Link) error {
+	switch link.GetRole() {
+	case pb.LinkRole_LINK_ROLE_NONE, pb.LinkRole_LINK_ROLE_PRIMARY:
+		return nil
+	case pb.LinkRole_LINK_ROLE_FENCED:
+		return NewError(BucketNotPrimary, "the bucket is fenced, because site %q has been promoted; write to that site", link.Peer)
+	default:
+		return NewError(BucketNotPrimary, "the bucket is a secondary; write to site %q, or run `rangestore site promote`", link.Peer)
+	}
+}
+
+// HasContent reports whether change adds a version with bytes.
+func HasContent(change *pb.Change) bool {
+	return AddsVersion(change) && !change.Version.GetIsDeleteMarker()
+}
+
+// AddsVersion reports whether change describes a whole version or delete marker.
+func AddsVersion(change *pb.Change) bool {
+	return change.Type == pb.ChangeType_CHANGE_TYPE_CREATED || change.Type == pb.ChangeType_CHANGE_TYPE_EXISTING
+}
+
+// GetCipherWriteID returns the write ID from which the key of a part with SSE-C derives.
+func GetCipherWriteID(part *pb.Part) []byte {
+	if len(part.CipherWriteId) > 0 {
+		return part.CipherWriteId
+	}
+	return part.WriteId
+}

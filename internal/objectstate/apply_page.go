@@ -1,0 +1,250 @@
+package objectstate
+
+import (
+	"bytes"
+	"crypto/md5"
+
+	"github.com/rangestore/rangestore/internal/checksum"
+	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// This file is the only path by which versions arrive from outside the cluster. It trusts nothing in a change.
+
+// ChangeSchema describes the changes that this build can apply.
+var ChangeSchema = clusterversion.NewSchema(&pb.Change{})
+
+// maxIncomingDateUs is the start of the year 10000.
+const maxIncomingDateUs = 253402300800 * microsecondsPerSecond
+
+type incomingChange struct {
+	*pb.Change
+	rangeKey keys.RangeKey
+}
+
+// decodeSlice returns the changes of the range's keys. It fails unless slice has all of them.
+func (t *transaction) decodeSlice(slice *pb.PageSlice) (changes []incomingChange, _ error) {
+	bucketID, _, _ := t.key.ParseObjectKey()
+	span := t.getBucketSpan(bucketID)
+	if bytes.Compare(slice.StartKey, span.Start) > 0 || bytes.Compare(slice.EndKey, span.End) < 0 {
+		return nil, object.NewError(object.Conflict, "the page covers the keys from %s to %s, but the range has those from %s to %s",
+			keys.RangeKey(slice.StartKey), keys.RangeKey(slice.EndKey), span.Start, span.End)
+	}
+	for _, encoded := range slice.Changes {
+		change := &pb.Change{}
+		if err := change.UnmarshalVT(encoded); err != nil {
+			return nil, object.NewError(object.InvalidArgument, "decode a change of page %d: %v", slice.Page, err)
+		}
+		key := keys.MakeObjectKey(bucketID, change.Key)
+		if !span.Contains(key) {
+			break
+		}
+		changes = append(changes, incomingChange{change, key})
+	}
+	return changes, nil
+}
+
+func removesVersion(change *pb.Change) bool {
+	return change.Type == pb.ChangeType_CHANGE_TYPE_REMOVED || change.Type == pb.ChangeType_CHANGE_TYPE_ABSENT
+}
+
+func isValidETag(value *pb.ETag) bool {
+	return len(value.GetDigest()) == md5.Size && value.PartCount <= object.MaxPartCount
+}
+
+func decodeETag(value *pb.ETag) etag { return etag{[md5.Size]byte(value.Digest), value.PartCount} }
+
+// validateChange checks what the records rely on.
+func validateChange(link *pb.Link, change *pb.Change) error {
+	isValid := len(change.Key) > 0 && len(change.Key) <= object.MaxKeySize && change.Type != pb.ChangeType_CHANGE_TYPE_GAP &&
+		(change.CurrentEtag == nil || isValidETag(change.CurrentEtag)) &&
+		(change.Version == nil) == (change.Type == pb.ChangeType_CHANGE_TYPE_CONSUMED_ETAGS)
+	for _, consumed := range change.ConsumedEtags {
+		isValid = isValid && isValidETag(consumed)
+	}
+	if !isValid || change.Version != nil && !isValidVersion(change.Version) {
+		return object.NewError(object.InvalidRequest, "the change of type %s is malformed", change.Type)
+	}
+	if epoch, _ := object.SplitVersionSequence(change.Version.GetId().GetSequence()); epoch > link.Epoch {
+		return object.NewError(object.InvalidRequest, "it is of epoch %d, but the link has epoch %d", epoch, link.Epoch)
+	}
+	return nil
+}
+
+func isValidVersion(source *pb.Version) bool {
+	if source.Id.GetSequence() == 0 || source.Id.IsNull && source.Id.Tag != 0 ||
+		source.LastModifiedUs < 0 || source.LastModifiedUs >= maxIncomingDateUs {
+		return false
+	}
+	if source.IsDeleteMarker {
+		return source.Attributes == nil
+	}
+	retention, algorithm := source.Attributes.GetRetention(), source.Checksum.GetAlgorithm()
+	return isValidETag(source.Etag) && source.Size >= 0 && source.PartCount <= object.MaxPartCount &&
+		checksum.IsKnown(algorithm) && len(source.Checksum.GetValue()) == checksum.GetSize(algorithm) &&
+		(retention == nil || retention.Mode != pb.RetentionMode_RETENTION_MODE_NONE &&
+			retention.RetainUntilUs > 0 && retention.RetainUntilUs < maxIncomingDateUs)
+}
+
+func hasVersionID(v *version, id *pb.VersionID) bool { return v.tag == id.Tag && v.isNull == id.IsNull }
+
+// isSameVersion reports whether a change that adds a version can describe v. Either site may have replaced its ETag.
+func isSameVersion(v *version, change *pb.Change) bool {
+	source := change.Version
+	if !hasVersionID(v, source.Id) || v.isDeleteMarker != source.IsDeleteMarker {
+		return false
+	}
+	return v.isDeleteMarker || v.size == source.Size && v.partCount == source.PartCount &&
+		(v.hasUniqueETag || change.HasUniqueEtag || v.etag == decodeETag(source.Etag))
+}
+
+func (t *transaction) hasOtherNullVersion(change incomingChange) bool {
+	return change.Version.Id.IsNull && t.getHead(change.rangeKey).nullSequence != 0
+}
+
+// applyPage applies a page once, and never after a later one. It skips what preparePage would reject, a version without
+// a sealed copy, and the changes of absent versions.
+func (t *transaction) applyPage(bucket *pb.BucketConfig, slice *pb.PageSlice) (*pb.LinkResult, error) {
+	changes, err := t.decodeSlice(slice)
+	if err != nil || slice.Page <= bucket.AppliedPage {
+		return &pb.LinkResult{HasDiverged: true}, err
+	}
+	// A range with versions has a sequence above 0.
+	t.allocateSequence()
+	result := &pb.LinkResult{}
+	for _, change := range changes {
+		if validateChange(bucket.Link, change.Change) == nil {
+			isDiverged := t.applyChange(change, slice)
+			result.HasDiverged = result.HasDiverged || isDiverged
+		}
+	}
+	// The cache holds bucket.
+	bucket.AppliedPage = slice.Page
+	bucketKey, _ := t.getBucketKey(t.key)
+	t.setMessage(keys.ColumnBucket, bucketKey, nil, bucket)
+	return result, nil
+}
+
+func (t *transaction) applyChange(change incomingChange, slice *pb.PageSlice) (isDiverged bool) {
+	h := t.getHead(change.rangeKey)
+	source := change.Version
+	switch v := t.getVersion(h.key, source.GetId().GetSequence()); {
+	case v == nil && object.AddsVersion(change.Change):
+		t.insertVersion(&h, change)
+	case v == nil || !hasVersionID(v, source.Id):
+	case removesVersion(change.Change):
+		isDiverged = !t.applyRemoval(&h, v, change.Type, slice.DeleteDelayUs)
+	case v.isDeleteMarker || source.IsDeleteMarker:
+		t.limitDivergence(h.key, v, divergenceNone)
+	default:
+		isDiverged = t.mergeVersion(&h, v, change.Change)
+	}
+	for _, consumed := range change.ConsumedEtags {
+		t.setRecord(keys.ColumnETag, h.key, makeETagSuffix(decodeETag(consumed)), nil)
+		h.hasConsumedETags = true
+	}
+	currentID := change.CurrentId
+	if change.IsLatest {
+		currentID = source.GetId()
+	}
+	if change.CurrentEtag != nil && h.hasObject() && h.current.sequence == currentID.GetSequence() {
+		h.current.etag, h.current.hasUniqueETag = decodeETag(change.CurrentEtag), true
+	}
+	t.saveReplicaHead(&h)
+	return isDiverged
+}
+
+// saveReplicaHead replaces a consumed ETag only in the head, so that the record of the version stays equal to its source.
+func (t *transaction) saveReplicaHead(h *head) {
+	if current := (version{summary: h.current}); h.hasObject() && t.replaceConsumedETag(h, &current) {
+		h.current = current.summary
+	}
+	t.saveHead(h)
+}
+
+// insertVersion adds a version at the position of its sequence. Its date counts as shared, because the dates that the
+// source has retired are unknown here.
+func (t *transaction) insertVersion(h *head, change incomingChange) {
+	source := change.Version
+	if source.Id.IsNull && h.nullSequence != 0 {
+		return
+	}
+	v := &version{
+		summary: summary{
+			sequence: source.Id.Sequence, isNull: source.Id.IsNull, isDeleteMarker: source.IsDeleteMarker,
+			lastModified: roundDownToMillisecond(source.LastModifiedUs),
+		},
+		tag: source.Id.Tag, createdUptime: roundUpToMillisecond(t.now.latestUptime), commit: t.now.commit, dateUniqueness: dateShared,
+	}
+	if !v.isDeleteMarker {
+		suffix := makeLinkSuffix(v.sequence, v.tag)
+		record := t.getCopy(h.key, suffix)
+		if !record.GetIsSealed() || record.Size != source.Size || record.PartCount != source.PartCount {
+			return
+		}
+		t.deleteRecord(keys.ColumnCopy, h.key, suffix)
+		v.size, v.etag, v.hasUniqueETag = source.Size, decodeETag(source.Etag), change.HasUniqueEtag
+		v.contentID, v.partCount = identifier(record.ContentId), record.PartCount
+		v.details = &pb.VersionDetails{Attributes: source.Attributes, Checksum: source.Checksum, RequestedRetention: change.RequestedRetention}
+		if retention := source.Attributes.GetRetention(); retention != nil {
+			v.details.RetentionEndUptimeUs = computeRetentionEnd(retention.RetainUntilUs, t.now)
+		}
+	}
+	t.saveVersion(h.key, v)
+	if t.countVersion(h.key, v, 1); v.isNull {
+		h.nullSequence = v.sequence
+	}
+	if v.sequence > h.current.sequence {
+		t.setCurrentVersion(h, v)
+		h.removedDate = 0
+	}
+}
+
+// mergeVersion changes the ETag, the tags and the lock of v, and reports whether that lock stays stronger than the source's.
+func (t *transaction) mergeVersion(h *head, v *version, change *pb.Change) (isDiverged bool) {
+	source := change.Version
+	if v.details.Attributes == nil {
+		v.details.Attributes = &pb.ObjectAttributes{}
+	}
+	if change.HasUniqueEtag || change.Type == pb.ChangeType_CHANGE_TYPE_ETAG_REPLACED {
+		if checkUnlocked(v.details, t.now, false) == nil {
+			v.etag, v.hasUniqueETag = decodeETag(source.Etag), true
+		}
+		if v.sequence == h.current.sequence {
+			h.current.etag, h.current.hasUniqueETag = decodeETag(source.Etag), true
+		}
+	}
+	if object.AddsVersion(change) || change.Type == pb.ChangeType_CHANGE_TYPE_TAGS_SET {
+		v.details.Attributes.Tags = source.Attributes.GetTags()
+	}
+	isDiverged = t.mergeLock(v.details, change)
+	t.saveVersion(h.key, v)
+	if isDiverged {
+		t.saveDivergence(h.key, v, divergenceLock)
+	} else {
+		t.limitDivergence(h.key, v, divergenceNone)
+	}
+	return isDiverged
+}
+
+// mergeLock never weakens an active retention, and lifts a hold only for its release.
+func (t *transaction) mergeLock(details *pb.VersionDetails, change *pb.Change) (isStronger bool) {
+	own, source := details.Attributes, change.Version.Attributes
+	retention := source.GetRetention()
+	if active := getActiveRetention(details, t.now); active != nil && !isNoWeaker(retention, active) {
+		retention = &pb.Retention{Mode: max(active.Mode, retention.GetMode()), RetainUntilUs: max(active.RetainUntilUs, retention.GetRetainUntilUs())}
+		isStronger = true
+	}
+	if !retention.EqualVT(own.Retention) {
+		t.replaceRetention(details, retention)
+	}
+	if !isStronger && (object.AddsVersion(change) || change.Type == pb.ChangeType_CHANGE_TYPE_RETENTION_SET) {
+		details.RequestedRetention = change.RequestedRetention
+	}
+	if own.LegalHold != pb.LegalHold_LEGAL_HOLD_ON || change.Type == pb.ChangeType_CHANGE_TYPE_HOLD_RELEASED {
+		own.LegalHold = source.GetLegalHold()
+	}
+	return isStronger || own.LegalHold != source.GetLegalHold()
+}

@@ -1,0 +1,187 @@
+package objectstate
+
+import (
+	"cmp"
+	"encoding/binary"
+
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// A copy is the content of a version that a page of the inbox will add. That of a multipart version is an upload until it
+// is sealed. Afterward its part records, like those of a version, keep its chunks referenced.
+
+// copyIDFlag is the highest bit of the upload ID of a copy. No sequence has it.
+const copyIDFlag = 1 << 63
+
+func isCopyID(uploadID []byte) bool { return len(uploadID) > 0 && uploadID[0] >= copyIDFlag>>56 }
+
+// getCopy returns nil if the version has no copy.
+func (r *reader) getCopy(key keys.RangeKey, suffix []byte) *pb.CopyRecord {
+	value, found := r.getRecord(keys.ColumnCopy, key, suffix)
+	if !found {
+		return nil
+	}
+	record := &pb.CopyRecord{}
+	r.decodeMessage(record, value)
+	if r.checkDecoded(len(record.ContentId) == object.IDSize, "copy", value); r.err != nil {
+		return nil
+	}
+	return record
+}
+
+// claimCopy keeps the copy of a version, if it has one, until page is finished.
+func (t *transaction) claimCopy(key keys.RangeKey, suffix []byte, page uint64) *pb.CopyRecord {
+	record := t.getCopy(key, suffix)
+	if record != nil && record.Page < page {
+		record.Page = page
+		t.setMessage(keys.ColumnCopy, key, suffix, record)
+	}
+	return record
+}
+
+// checkPagePending refuses the copies of a former puller, which no page would use.
+func checkPagePending(bucket *pb.BucketConfig, page uint64) error {
+	if page <= bucket.AppliedPage {
+		return object.NewError(object.Conflict, "page %d does not follow the applied page %d", page, bucket.AppliedPage)
+	}
+	return checkRole(bucket.Link, pb.LinkRole_LINK_ROLE_SECONDARY)
+}
+
+// preparePage rejects a page that must block the link, and opens the copies of its multipart versions.
+func (t *transaction) preparePage(bucket *pb.BucketConfig, slice *pb.PageSlice) (*pb.LinkResult, error) {
+	changes, err := t.decodeSlice(slice)
+	if err = cmp.Or(err, checkPagePending(bucket, slice.Page)); err != nil {
+		return nil, err
+	}
+	result := &pb.LinkResult{}
+	for _, change := range changes {
+		state, err := t.prepareChange(bucket, slice, change)
+		if err != nil {
+			return result, err
+		}
+		result.CopyStates = append(result.CopyStates, state)
+	}
+	return result, nil
+}
+
+func (t *transaction) prepareChange(bucket *pb.BucketConfig, slice *pb.PageSlice, change incomingChange) (*pb.CopyState, error) {
+	if err := validateChange(bucket.Link, change.Change); err != nil || change.Version == nil || removesVersion(change.Change) {
+		return &pb.CopyState{}, err
+	}
+	source, existing := change.Version, t.getVersion(change.rangeKey, change.Version.Id.Sequence)
+	if retention := source.Attributes.GetRetention(); existing == nil || !retention.EqualVT(existing.details.Attributes.GetRetention()) {
+		if err := t.checkMaxRetention(bucket, retention); err != nil {
+			return nil, err
+		}
+	}
+	switch {
+	case !object.AddsVersion(change.Change):
+		return &pb.CopyState{}, nil
+	case existing != nil && !isSameVersion(existing, change.Change), existing == nil && t.hasOtherNullVersion(change):
+		return nil, object.NewError(object.InvalidRequest, "this site has other content under that version ID")
+	case existing != nil:
+		// A pending removal must not take the content from under the page.
+		t.limitDivergence(change.rangeKey, existing, divergenceLock)
+		return &pb.CopyState{}, nil
+	case source.IsDeleteMarker:
+		return &pb.CopyState{}, nil
+	}
+	suffix := makeLinkSuffix(source.Id.Sequence, source.Id.Tag)
+	record := t.claimCopy(change.rangeKey, suffix, slice.Page)
+	if record.GetIsSealed() {
+		return &pb.CopyState{}, nil
+	}
+	if err := checkQuota(bucket); err != nil {
+		return nil, err
+	}
+	state := &pb.CopyState{NeedsContent: true, UploadId: record.GetContentId(), IsResumed: record != nil}
+	if record == nil && source.PartCount > 0 {
+		state.UploadId = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, copyIDFlag|t.allocateSequence()), slice.Nonce)
+		t.setMessage(keys.ColumnUpload, change.rangeKey, state.UploadId, &pb.UploadRecord{
+			InitiatedAtUs: t.now.latestWall, InitiatedUptimeUs: t.now.latestUptime, HasPackedParts: true,
+		})
+		t.countUpload(change.rangeKey, identifier(state.UploadId), 1, 0)
+		t.setMessage(keys.ColumnCopy, change.rangeKey, suffix, &pb.CopyRecord{ContentId: state.UploadId, Page: slice.Page})
+	}
+	return state, nil
+}
+
+// putCopy stores the content of a PutObject as a sealed copy.
+func (t *transaction) putCopy(target *pb.CopyTarget, part *pb.Part) *pb.Outcome {
+	writeID := object.WriteID(part.WriteId)
+	if outcome, found := t.findPutOutcome(writeID); found {
+		return outcome
+	}
+	suffix := makeLinkSuffix(target.Sequence, target.Tag)
+	record := t.claimCopy(t.key, suffix, target.Page)
+	if record != nil && identifier(record.ContentId) == writeID {
+		return nil
+	}
+	if err := t.checkFloor(writeID); err != nil {
+		return makeRejection(err)
+	}
+	bucket, err := t.getReplicaBucket()
+	if err == nil {
+		err = cmp.Or(checkPagePending(bucket, target.Page), checkQuota(bucket))
+	}
+	if err != nil || record != nil {
+		outcome := makeRejection(err)
+		t.discardWrite(writeID, t.appendPart(nil, part, 0), outcome)
+		return outcome
+	}
+	t.savePutPart(part, target.Sequence)
+	t.setMessage(keys.ColumnCopy, t.key, suffix, &pb.CopyRecord{ContentId: part.WriteId, Page: target.Page, IsSealed: true, Size: part.Size})
+	return nil
+}
+
+func (t *transaction) sealCopy(request *pb.SealCopy) error {
+	suffix := makeLinkSuffix(request.Target.GetSequence(), request.Target.GetTag())
+	record := t.claimCopy(t.key, suffix, request.Target.GetPage())
+	if record.GetIsSealed() || t.getVersion(t.key, request.Target.GetSequence()) != nil {
+		return nil
+	}
+	upload := t.getOwnUpload(record.GetContentId())
+	if upload == nil {
+		return makeNoSuchUpload()
+	}
+	complete := &pb.CompleteUpload{UploadId: record.ContentId, EtagDigest: request.EtagDigest, ExpectedSize: &request.Size}
+	for _, number := range request.PartNumbers {
+		complete.Parts = append(complete.Parts, &pb.PartRun{First: number, Count: 1})
+	}
+	partCount, err := countParts(complete.Parts)
+	if err != nil {
+		return err
+	}
+	parts, err := t.assembleParts(complete, partCount, upload.Details)
+	if err != nil {
+		return err
+	}
+	t.sealUpload(identifier(record.ContentId), upload, parts, request.Target.Sequence)
+	record.IsSealed, record.Size, record.PartCount = true, parts.size, partCount
+	t.setMessage(keys.ColumnCopy, t.key, suffix, record)
+	return nil
+}
+
+// dropCopy turns a copy into garbage.
+func (t *transaction) dropCopy(key keys.RangeKey, suffix []byte, record *pb.CopyRecord) {
+	contentID := identifier(record.ContentId)
+	if t.deleteRecord(keys.ColumnCopy, key, suffix); !record.IsSealed {
+		_ = t.abortUpload(key, record.ContentId) // A copy that is not sealed has an open upload.
+		return
+	}
+	if record.PartCount == 0 {
+		t.addFence(key, contentID, makeRejection(object.NewError(object.Conflict, "the copy has been dropped")))
+	}
+	t.addGarbage(key, contentID, nil)
+}
+
+func (t *transaction) dropCopies(request *pb.DropCopies) {
+	t.visitOwnVersions(request.Versions, func(key keys.RangeKey, version *pb.VersionKey) {
+		suffix := makeLinkSuffix(version.Sequence, version.Tag)
+		if record := t.getCopy(key, suffix); record != nil && record.Page <= request.FinishedPage {
+			t.dropCopy(key, suffix, record)
+		}
+	})
+}

@@ -1,0 +1,117 @@
+package objectstate
+
+import (
+	"math"
+
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// A version that a secondary keeps although its source differs is diverged. It stays an ordinary version.
+
+const (
+	divergenceNone    = pb.DivergenceReason_DIVERGENCE_REASON_NONE
+	divergenceLock    = pb.DivergenceReason_DIVERGENCE_REASON_LOCK
+	divergenceAbsent  = pb.DivergenceReason_DIVERGENCE_REASON_ABSENT
+	divergenceRemoved = pb.DivergenceReason_DIVERGENCE_REASON_REMOVED
+)
+
+// getDivergence returns an empty record for a version that is not diverged.
+func (r *reader) getDivergence(key keys.RangeKey, v *version) *pb.DivergedRecord {
+	record := &pb.DivergedRecord{}
+	value, _ := r.getRecord(keys.ColumnDiverged, key, makeLinkSuffix(v.sequence, v.tag))
+	r.decodeMessage(record, value)
+	return record
+}
+
+func (t *transaction) saveDivergence(key keys.RangeKey, v *version, reason pb.DivergenceReason) {
+	t.setMessage(keys.ColumnDiverged, key, makeLinkSuffix(v.sequence, v.tag), &pb.DivergedRecord{Reason: reason, SinceUptimeUs: t.now.latestUptime})
+}
+
+// limitDivergence makes v an ordinary version if its reason is above maxReason.
+func (t *transaction) limitDivergence(key keys.RangeKey, v *version, maxReason pb.DivergenceReason) {
+	if t.getDivergence(key, v).Reason > maxReason {
+		t.deleteRecord(keys.ColumnDiverged, key, makeLinkSuffix(v.sequence, v.tag))
+	}
+}
+
+// applyRemoval removes a version that the source lacks, or else marks it. The caller saves h.
+func (t *transaction) applyRemoval(h *head, v *version, changeType pb.ChangeType, delay int64) (isRemoved bool) {
+	reason := divergenceAbsent
+	if changeType == pb.ChangeType_CHANGE_TYPE_REMOVED || v.isDeleteMarker {
+		reason = divergenceRemoved
+	}
+	if reason == divergenceRemoved && (delay == 0 || v.isDeleteMarker) && t.removeReplicaVersion(h, v) {
+		return true
+	}
+	if t.getDivergence(h.key, v).Reason < reason {
+		t.saveDivergence(h.key, v, reason)
+	}
+	return false
+}
+
+// removeReplicaVersion is deleteVersion without a change in the feed or in an older version. The caller saves h.
+func (t *transaction) removeReplicaVersion(h *head, v *version) (isRemoved bool) {
+	if t.removeVersion(h, v, false) != nil {
+		return false
+	}
+	if t.limitDivergence(h.key, v, divergenceNone); v.sequence == h.current.sequence {
+		older := t.findVersionUpTo(h.key, v.sequence-1)
+		if older == nil {
+			older = &version{}
+		}
+		t.setCurrentVersion(h, older)
+		t.recordRemovedDate(h, v)
+	}
+	return true
+}
+
+func (t *transaction) resolveDiverged(link *pb.Link, request *pb.ResolveDiverged) error {
+	role := pb.LinkRole_LINK_ROLE_SECONDARY
+	if request.Resolution == pb.Resolution_RESOLUTION_ADOPT {
+		role = pb.LinkRole_LINK_ROLE_PROMOTING
+	}
+	if err := checkRole(link, role); err != nil {
+		return err
+	}
+	t.visitOwnVersions(request.Versions, func(key keys.RangeKey, named *pb.VersionKey) {
+		if v := t.getVersion(key, named.Sequence); v != nil && v.tag == named.Tag {
+			t.resolveVersion(key, v, request)
+		}
+	})
+	return nil
+}
+
+func (t *transaction) resolveVersion(key keys.RangeKey, v *version, request *pb.ResolveDiverged) {
+	h := t.getHead(key)
+	switch record := t.getDivergence(key, v); {
+	case record.Reason == divergenceNone:
+	case request.Resolution == pb.Resolution_RESOLUTION_ADOPT:
+		t.limitDivergence(key, v, divergenceNone)
+		t.storeChange(&h, describeChangeOf(pb.ChangeType_CHANGE_TYPE_EXISTING, &h, v), lowestRound)
+	case request.Resolution == pb.Resolution_RESOLUTION_PRUNE:
+		if record.Reason == divergenceAbsent {
+			t.saveDivergence(key, v, divergenceRemoved)
+		}
+	case record.Reason == divergenceLock && checkUnlocked(v.details, t.now, false) == nil:
+		t.limitDivergence(key, v, divergenceNone)
+	case record.Reason == divergenceRemoved && (v.isDeleteMarker || t.now.uptime >= record.SinceUptimeUs+request.DeleteDelayUs):
+		if t.removeReplicaVersion(&h, v) {
+			t.saveReplicaHead(&h)
+		}
+	}
+}
+
+func (r *reader) describeDiverged(record linkRecord) *pb.DivergedVersion {
+	described := &pb.DivergedVersion{Version: record.version, Record: &pb.DivergedRecord{}}
+	r.decodeMessage(described.Record, record.value)
+	v := r.getVersion(record.key, record.version.Sequence)
+	if r.checkDecoded(v != nil, "diverged", record.value); v == nil {
+		return described
+	}
+	described.IsNull, described.IsLatest = v.isNull, r.getHead(record.key).current.sequence == v.sequence
+	if described.LockEndUptimeUs = v.details.RetentionEndUptimeUs; v.details.Attributes.GetLegalHold() == pb.LegalHold_LEGAL_HOLD_ON {
+		described.LockEndUptimeUs = math.MaxInt64
+	}
+	return described
+}

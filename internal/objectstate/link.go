@@ -1,0 +1,152 @@
+package objectstate
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+const (
+	// linkField is the field number of Command.link.
+	linkField = 770
+	// maxLinkListCount bounds a listing of copies or diverged versions, and so the command that follows it.
+	maxLinkListCount = 1000
+)
+
+func checkRole(link *pb.Link, permitted ...pb.LinkRole) error {
+	if !slices.Contains(permitted, link.GetRole()) {
+		return object.NewError(object.Conflict, "the bucket has the role %s, expected one of %s", link.GetRole(), permitted)
+	}
+	return nil
+}
+
+// getReplicaBucket returns the bucket of the command's key, and fails unless that takes versions from outside.
+func (t *transaction) getReplicaBucket() (*pb.BucketConfig, error) {
+	bucket := t.getBucket()
+	return bucket, cmp.Or(t.checkReconciled(), checkRole(bucket.GetLink(), pb.LinkRole_LINK_ROLE_SECONDARY, pb.LinkRole_LINK_ROLE_PROMOTING))
+}
+
+func (t *transaction) applyLinkCommand(command *pb.LinkCommand) *pb.Outcome {
+	bucket, err := t.getReplicaBucket()
+	if err != nil {
+		return makeRejection(err)
+	}
+	outcome := &pb.Outcome{RangeEndKey: t.span.End}
+	switch operation := command.Operation.(type) {
+	case *pb.LinkCommand_PreparePage:
+		outcome.Link, err = t.preparePage(bucket, operation.PreparePage)
+	case *pb.LinkCommand_SealCopy:
+		err = t.sealCopy(operation.SealCopy)
+	case *pb.LinkCommand_ApplyPage:
+		outcome.Link, err = t.applyPage(bucket, operation.ApplyPage)
+	case *pb.LinkCommand_DropCopies:
+		t.dropCopies(operation.DropCopies)
+	case *pb.LinkCommand_ResolveDiverged:
+		err = t.resolveDiverged(bucket.Link, operation.ResolveDiverged)
+	default:
+		outcome.Link, err = t.changeInbox(bucket.Link, command)
+	}
+	outcome.Error = object.EncodeError(err)
+	return outcome
+}
+
+// replaceLink precedes the storing of config for span, the keys of its bucket in this range.
+func (t *transaction) replaceLink(span keys.Span, stored, config *pb.BucketConfig) {
+	t.state.HasNonprimaryBuckets = t.state.HasNonprimaryBuckets || object.CheckPrimary(config.Link) != nil
+	if object.IsLinked(stored.GetLink()) && !object.IsLinked(config.Link) {
+		t.deleteRecords(span.GetBounds(keys.ColumnInbox))
+	}
+}
+
+// checkPartRole refuses a client's part for an upload from before a demotion. It reads nothing in a range without such a bucket.
+func (t *transaction) checkPartRole(uploadID []byte) error {
+	if !t.state.HasNonprimaryBuckets || isCopyID(uploadID) {
+		return nil
+	}
+	return object.CheckPrimary(t.getBucket().GetLink())
+}
+
+// describeReplica returns nil unless the bucket is a secondary.
+func (r *reader) describeReplica(bucket *pb.BucketConfig) *pb.ReplicaState {
+	link := bucket.Link
+	if !object.IsReplica(link) {
+		return nil
+	}
+	return &pb.ReplicaState{
+		AppliedPage: bucket.AppliedPage, RecoveryNumber: link.RecoveryNumber,
+		IsComplete: link.IsComplete && object.GetRecoveryNumber(r.state.Recovery.GetEpoch()) <= link.RecoveryNumber,
+	}
+}
+
+func (r *reader) answerLinkQuery(key keys.RangeKey, query *pb.LinkQuery) *pb.LinkResult {
+	result := &pb.LinkResult{}
+	switch operation := query.Operation.(type) {
+	case *pb.LinkQuery_ListCopies:
+		for _, record := range r.listLinkRecords(result, keys.ColumnCopy, key, operation.ListCopies) {
+			var copied pb.CopyRecord
+			r.decodeMessage(&copied, record.value)
+			result.Copies = append(result.Copies, &pb.ListedCopy{Version: record.version, Page: copied.Page})
+		}
+	case *pb.LinkQuery_ListDiverged:
+		for _, record := range r.listLinkRecords(result, keys.ColumnDiverged, key, operation.ListDiverged) {
+			result.DivergedVersions = append(result.DivergedVersions, r.describeDiverged(record))
+		}
+	case *pb.LinkQuery_ReadPageAfter:
+		result.Page = r.readPageAfter(key, operation.ReadPageAfter)
+	default:
+		result.Control = r.readLinkControl(key)
+	}
+	return result
+}
+
+// linkRecord is a record of the copy or the diverged column.
+type linkRecord struct {
+	key     keys.RangeKey
+	version *pb.VersionKey
+	value   []byte
+}
+
+// makeLinkSuffix returns the suffix of the records of a version in the copy and the diverged column.
+func makeLinkSuffix(sequence, tag uint64) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(make([]byte, 0, 16), sequence), tag)
+}
+
+// listLinkRecords also sets the position of the next page in result.
+func (r *reader) listLinkRecords(
+	result *pb.LinkResult, column keys.Column, startKey keys.RangeKey, request *pb.ListLinkRecords,
+) (records []linkRecord) {
+	result.NextKey = selectLesser(r.span.End, request.EndKey)
+	for recordKey, value := range r.scanRecords(makeRecordKey(column, startKey, request.StartSuffix), makeRecordKey(column, result.NextKey, nil)) {
+		key, suffix := r.parseRecordKey(nil, recordKey)
+		if r.checkDecoded(len(suffix) == 16, "link", recordKey); len(records) == maxLinkListCount || r.err != nil {
+			result.NextKey, result.NextSuffix = key, bytes.Clone(suffix)
+			break
+		}
+		_, objectKey, _ := key.ParseObjectKey()
+		version := &pb.VersionKey{ObjectKey: objectKey, Sequence: binary.BigEndian.Uint64(suffix), Tag: binary.BigEndian.Uint64(suffix[8:])}
+		records = append(records, linkRecord{key, version, bytes.Clone(value)})
+	}
+	return records
+}
+
+// visitOwnVersions calls visit with the range key of each of versions that lies in the range and in the command's bucket.
+func (t *transaction) visitOwnVersions(versions []*pb.VersionKey, visit func(keys.RangeKey, *pb.VersionKey)) {
+	bucketID, _, _ := t.key.ParseObjectKey()
+	for _, version := range versions {
+		if key := keys.MakeObjectKey(bucketID, version.ObjectKey); t.span.Contains(key) {
+			visit(key, version)
+		}
+	}
+}
+
+// retireLostDates makes the dates from before a forced promotion count as modified, because lost writes may have had them.
+func retireLostDates(result *pb.QueryResult, link *pb.Link) {
+	if promotion := link.GetPromotion(); promotion.GetIsForced() && result.ChangedAtUs != 0 {
+		result.ChangedAtUs = max(result.ChangedAtUs, promotion.TimeUs)
+	}
+}

@@ -1,0 +1,204 @@
+package site
+
+import (
+	"bytes"
+	"context"
+	"crypto/md5"
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// neededCopy is a version of a page whose content is not here yet.
+type neededCopy struct {
+	change *pb.Change
+	state  *pb.CopyState
+	// content has the parts that the source has listed.
+	content *pb.SourceContent
+}
+
+// DescribeVersion names a version in a message.
+func DescribeVersion(key []byte, id *pb.VersionID) string {
+	return fmt.Sprintf("version %s of key %q", object.FormatVersionID(id), key)
+}
+
+// fetchPage seals the copies of a page. If the source has removed one of its versions, it returns the round of a cut after that.
+func (s *session) fetchPage(ctx context.Context, p *page) (minRound uint64, _ error) {
+	hasMissing, err := s.fetchCopies(ctx, p, false)
+	if err != nil && ctx.Err() == nil && !errors.Is(err, object.Conflict) {
+		// The source may be reclaiming the bytes of a removed version.
+		hasMissing, err = s.fetchCopies(ctx, p, true)
+	}
+	if err != nil || !hasMissing {
+		return 0, err
+	}
+	s.Monitor.NeedsSweep.NotifyWaiter()
+	_, cut, err := s.Source.WaitForCut(ctx)
+	return cut.GetRound(), err
+}
+
+func (s *session) fetchCopies(ctx context.Context, p *page, checksVersions bool) (hasMissing bool, _ error) {
+	needed, err := s.preparePage(ctx, p)
+	for len(needed) > 0 && err == nil {
+		request, partCount := &pb.SourceContents{ChecksVersions: checksVersions}, uint32(0)
+		for _, copied := range needed {
+			version := copied.change.Version
+			if partCount += max(1, version.PartCount); partCount > MaxListedPartCount {
+				break
+			}
+			request.Contents = append(request.Contents, &pb.SourceContent{
+				Key: copied.change.Key, Version: version.Id, ContentId: version.ContentId, PartCount: version.PartCount,
+			})
+		}
+		var listed []*neededCopy
+		if listed, err = s.listParts(ctx, request, needed[:len(request.Contents)]); err == nil {
+			hasMissing, needed = hasMissing || len(listed) < len(request.Contents), needed[len(request.Contents):]
+			err = s.storeCopies(ctx, p.number, listed)
+		}
+	}
+	return hasMissing, err
+}
+
+func (s *session) preparePage(ctx context.Context, p *page) (needed []*neededCopy, _ error) {
+	states := make([]*pb.CopyState, len(p.changes))
+	err := s.Replica.visitSlices(p, func(key keys.RangeKey, slice *pb.PageSlice, index int) (*pb.Outcome, error) {
+		slice.Nonce = object.NewRandomID()
+		outcome, err := s.Replica.proposeCommand(ctx, key, &pb.LinkCommand{Operation: &pb.LinkCommand_PreparePage{PreparePage: slice}})
+		// A rejection follows the states of the earlier changes.
+		if index += copy(states[index:], outcome.GetLink().GetCopyStates()); err != nil && outcome.GetLink() != nil {
+			err = fmt.Errorf("%s: %w", DescribeVersion(p.changes[index].Key, p.changes[index].Version.GetId()), err)
+		}
+		return outcome, err
+	})
+	isNeeded := map[versionName]bool{}
+	for index, change := range p.changes {
+		if name := (versionName{string(change.Key), change.Version.GetId().GetSequence()}); states[index].GetNeedsContent() && !isNeeded[name] {
+			needed, isNeeded[name] = append(needed, &neededCopy{change: change, state: states[index]}), true
+		}
+	}
+	return needed, err
+}
+
+// listParts returns those of needed that the source still has.
+func (s *session) listParts(ctx context.Context, request *pb.SourceContents, needed []*neededCopy) (listed []*neededCopy, _ error) {
+	contents, err := s.Source.ListParts(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	if len(contents) != len(needed) {
+		return nil, object.NewError(object.InvalidRequest, "the source has listed %d contents, expected %d", len(contents), len(needed))
+	}
+	for index, copied := range needed {
+		copied.content = request.Contents[index]
+		if copied.content.Parts = contents[index].Parts; len(copied.content.Parts) == 0 {
+			continue
+		}
+		if !matchesVersion(copied.content.Parts, copied.change) {
+			return nil, object.NewError(object.InvalidRequest, "the parts of %s do not match its size and ETag",
+				DescribeVersion(copied.change.Key, copied.change.Version.Id))
+		}
+		listed = append(listed, copied)
+	}
+	return listed, nil
+}
+
+func computeETagDigest(parts []*pb.Part) []byte {
+	hasher := md5.New()
+	for _, part := range parts {
+		hasher.Write(part.Md5)
+	}
+	return hasher.Sum(nil)
+}
+
+func matchesVersion(parts []*pb.Part, change *pb.Change) bool {
+	version := change.Version
+	remainingSize, hasCustomerKey := version.Size, len(version.Attributes.GetCustomerKeyVerifier()) > 0
+	for index, part := range parts {
+		if remainingSize -= part.Size; part.Size < 0 || part.Size > object.MaxPartSize || len(part.Md5) != md5.Size ||
+			index > 0 && part.Number <= parts[index-1].Number || hasCustomerKey != (part.Encryption == pb.PartEncryption_PART_ENCRYPTION_CUSTOMER_KEY) {
+			return false
+		}
+	}
+	digest := parts[0].Md5
+	if version.PartCount > 0 {
+		digest = computeETagDigest(parts)
+	}
+	return remainingSize == 0 && len(parts) == int(max(1, version.PartCount)) && (change.HasUniqueEtag || bytes.Equal(digest, version.Etag.Digest))
+}
+
+// storeCopies has the storage nodes fetch the parts that are not here yet, and seals the copies.
+func (s *session) storeCopies(ctx context.Context, pageNumber uint64, copies []*neededCopy) error {
+	group, groupContext := errgroup.WithContext(ctx)
+	group.Go(func() error { return s.startFetches(groupContext, group, pageNumber, copies) })
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	group, groupContext = errgroup.WithContext(ctx)
+	group.SetLimit(maxParallelCommands)
+	for _, copied := range copies {
+		if version := copied.change.Version; version.PartCount > 0 {
+			request := &pb.SealCopy{
+				Target:     &pb.CopyTarget{Page: pageNumber, Sequence: version.Id.Sequence, Tag: version.Id.Tag},
+				EtagDigest: computeETagDigest(copied.content.Parts), Size: version.Size,
+			}
+			for _, part := range copied.content.Parts {
+				request.PartNumbers = append(request.PartNumbers, part.Number)
+			}
+			group.Go(func() error {
+				command := &pb.LinkCommand{Operation: &pb.LinkCommand_SealCopy{SealCopy: request}}
+				_, err := s.Replica.proposeCommand(groupContext, s.Replica.makeKey(copied.change.Key), command)
+				return err
+			})
+		}
+	}
+	return group.Wait()
+}
+
+// startFetches puts small parts of any versions into batches, and each large one into a request of its own.
+func (s *session) startFetches(ctx context.Context, group *errgroup.Group, pageNumber uint64, copies []*neededCopy) error {
+	request, partCount, size := &pb.FetchRequest{Page: pageNumber}, 0, int64(0)
+	for _, copied := range copies {
+		parts, err := s.findAbsentParts(ctx, copied)
+		if err != nil {
+			return err
+		}
+		var content *pb.SourceContent
+		for _, part := range parts {
+			if partCount == MaxBatchPartCount || partCount > 0 && size+part.Size > MaxBatchSize {
+				if err := s.StartFetch(ctx, group, request); err != nil {
+					return err
+				}
+				request, partCount, size, content = &pb.FetchRequest{Page: pageNumber}, 0, 0, nil
+			}
+			if source := copied.content; content == nil {
+				content = &pb.SourceContent{Key: source.Key, Version: source.Version, ContentId: source.ContentId, PartCount: source.PartCount}
+				request.Contents, request.UploadIds = append(request.Contents, content), append(request.UploadIds, copied.state.UploadId)
+			}
+			content.Parts, partCount, size = append(content.Parts, part), partCount+1, size+part.Size
+		}
+	}
+	if partCount == 0 {
+		return nil
+	}
+	return s.StartFetch(ctx, group, request)
+}
+
+// findAbsentParts returns the listed parts that no earlier attempt has stored.
+func (s *session) findAbsentParts(ctx context.Context, copied *neededCopy) ([]*pb.Part, error) {
+	if !copied.state.IsResumed {
+		return copied.content.Parts, nil
+	}
+	request := &pb.GetParts{ContentId: copied.state.UploadId, MaxParts: object.MaxPartCount}
+	result, err := s.Replica.Ranges.Query(ctx, s.Replica.makeKey(copied.change.Key), &pb.Query{Operation: &pb.Query_GetParts{GetParts: request}})
+	storedMD5s := map[uint32][]byte{}
+	for _, part := range result.GetParts() {
+		storedMD5s[part.Number] = part.Md5
+	}
+	return slices.DeleteFunc(slices.Clone(copied.content.Parts), func(part *pb.Part) bool { return bytes.Equal(storedMD5s[part.Number], part.Md5) }), err
+}

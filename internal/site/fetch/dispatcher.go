@@ -1,0 +1,162 @@
+package fetch
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/rpc"
+)
+
+const (
+	// requestsPerNode, each on its own connection, fill a link with a long round trip.
+	requestsPerNode = 16
+	// totalWeight is divided among the requests that the nodes may have.
+	totalWeight     = 1 << 30
+	maxAttemptCount = 3
+	// rateBurstSize is the unit in which a request waits for bandwidth.
+	rateBurstSize = 256 << 10
+)
+
+var fetchParts = rpc.NewMethod[pb.FetchRequest, pb.Empty](87, rpc.LaneBackground)
+
+// Dispatcher serves the links of a cluster in turn. It is safe for concurrent use.
+type Dispatcher struct {
+	client *rpc.Client
+	slots  *semaphore.Weighted
+
+	mutex         sync.Mutex
+	nodes         []*storageNode
+	limiters      map[string]*rate.Limiter
+	receivedBytes map[string]uint64
+}
+
+type storageNode struct {
+	address      string
+	requestCount int
+	// live ends when the node is no longer listed.
+	live   context.Context
+	cancel context.CancelFunc
+}
+
+// NewDispatcher returns a Dispatcher without nodes.
+func NewDispatcher(client *rpc.Client) *Dispatcher {
+	return &Dispatcher{
+		client: client, slots: semaphore.NewWeighted(totalWeight), limiters: map[string]*rate.Limiter{}, receivedBytes: map[string]uint64{},
+	}
+}
+
+// SetNodes replaces the addresses of the live storage nodes, and gives up the requests to the others.
+func (d *Dispatcher) SetNodes(addresses []string) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	previous := map[string]*storageNode{}
+	for _, node := range d.nodes {
+		previous[node.address] = node
+	}
+	d.nodes = nil
+	for _, address := range addresses {
+		node := previous[address]
+		if delete(previous, address); node == nil {
+			node = &storageNode{address: address}
+			node.live, node.cancel = context.WithCancel(context.Background())
+		}
+		d.nodes = append(d.nodes, node)
+	}
+	for _, node := range previous {
+		node.cancel()
+	}
+}
+
+// GetReceivedBytes returns the bytes that have been fetched from a peer.
+func (d *Dispatcher) GetReceivedBytes(peerName string) uint64 {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.receivedBytes[peerName]
+}
+
+// StartFetch waits for bandwidth, in bytes per second or 0 for no limit, and for a slot. It then executes request as a task of group.
+func (d *Dispatcher) StartFetch(ctx context.Context, group *errgroup.Group, request *pb.FetchRequest, bandwidth int64) error {
+	var size int64
+	for _, content := range request.Contents {
+		for _, part := range content.Parts {
+			size += part.Size
+		}
+	}
+	limiter, weight := d.getLimits(request.Peer, bandwidth)
+	for remainingSize := size; bandwidth > 0 && remainingSize > 0; remainingSize -= rateBurstSize {
+		if err := limiter.WaitN(ctx, int(min(remainingSize, rateBurstSize))); err != nil {
+			return err
+		}
+	}
+	if err := d.slots.Acquire(ctx, weight); err != nil {
+		return err
+	}
+	group.Go(func() (err error) {
+		defer d.slots.Release(weight)
+		var failed []*storageNode
+		for {
+			node, err := d.callNode(ctx, request, failed, size)
+			if failed = append(failed, node); err == nil || len(failed) == maxAttemptCount || ctx.Err() != nil || errors.Is(err, object.Conflict) {
+				return err
+			}
+		}
+	})
+	return nil
+}
+
+func (d *Dispatcher) getLimits(peerName string, bandwidth int64) (limiter *rate.Limiter, weight int64) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if limiter = d.limiters[peerName]; limiter == nil || limiter.Limit() != rate.Limit(bandwidth) {
+		limiter = rate.NewLimiter(rate.Limit(bandwidth), rateBurstSize)
+		d.limiters[peerName] = limiter
+	}
+	return limiter, totalWeight / int64(requestsPerNode*max(1, len(d.nodes)))
+}
+
+// chooseNode returns the least busy node, if possible one that has not failed, or nil.
+func (d *Dispatcher) chooseNode(failed []*storageNode) *storageNode {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if len(d.nodes) == 0 {
+		return nil
+	}
+	getLoad := func(node *storageNode) int {
+		if slices.Contains(failed, node) {
+			return node.requestCount + totalWeight
+		}
+		return node.requestCount
+	}
+	// The rotation spreads the requests of a quiet link.
+	d.nodes = append(d.nodes[1:], d.nodes[0])
+	node := slices.MinFunc(d.nodes, func(left, right *storageNode) int { return getLoad(left) - getLoad(right) })
+	node.requestCount++
+	return node
+}
+
+func (d *Dispatcher) callNode(ctx context.Context, request *pb.FetchRequest, failed []*storageNode, size int64) (*storageNode, error) {
+	node := d.chooseNode(failed)
+	if node == nil {
+		return nil, object.NewError(object.ServiceUnavailable, "no storage node is live")
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(node.live, cancel)()
+	_, err := fetchParts.Call(ctx, d.client, node.address, request)
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if node.requestCount--; err == nil {
+		d.receivedBytes[request.Peer] += uint64(size)
+	} else if _, isAnswer := errors.AsType[*object.Error](err); !isAnswer {
+		err = object.NewError(object.ServiceUnavailable, "storage node %s has not answered: %v", node.address, err)
+	}
+	return node, err
+}

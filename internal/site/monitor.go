@@ -1,0 +1,77 @@
+package site
+
+import (
+	"cmp"
+	"sync"
+
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/wakeup"
+)
+
+// Monitor follows the successive Pullers of one bucket.
+type Monitor struct {
+	// NeedsSweep is notified when the bucket may have new diverged versions or unused copies.
+	NeedsSweep wakeup.Signal
+
+	mutex    sync.Mutex
+	cursor   *pb.PullCursor
+	progress *pb.PullProgress
+	// oldestChangeUs is the time of the oldest change that is known not to be finished, or 0.
+	oldestChangeUs int64
+	finishCount    uint64
+}
+
+// NewMonitor returns a Monitor that knows nothing yet.
+func NewMonitor() *Monitor { return &Monitor{NeedsSweep: wakeup.NewSignal()} }
+
+func (m *Monitor) observeControl(control controlRecord, needsSweep bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.cursor, m.progress = control.cursor, control.progress; control.LastPage == control.FinishedPage {
+		m.oldestChangeUs = 0
+	}
+	if needsSweep {
+		m.NeedsSweep.NotifyWaiter()
+	}
+}
+
+func (m *Monitor) observeFinish(control controlRecord, needsSweep bool) {
+	m.observeControl(control, needsSweep)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.oldestChangeUs, m.finishCount = 0, m.finishCount+1
+}
+
+func (m *Monitor) observeCursor(cursor *pb.PullCursor) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.cursor = cursor
+}
+
+func (m *Monitor) observePendingChange(timeUs int64) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.oldestChangeUs = cmp.Or(m.oldestChangeUs, timeUs)
+}
+
+// GetFinishCount returns the number of releases that have finished.
+func (m *Monitor) GetFinishCount() uint64 {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.finishCount
+}
+
+// GetStatus returns the fields that a Puller knows, at the wall time nowUs.
+func (m *Monitor) GetStatus(nowUs int64) *pb.PullStatus {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	status := &pb.PullStatus{
+		IsScanning: m.cursor.GetPosition() != nil && (m.cursor.Scan != nil || m.cursor.MinRound > m.progress.GetCut().GetRound()),
+		Cut:        m.progress.GetCut(), CutEpoch: m.progress.GetEpoch(),
+		PendingBytes: max(0, m.cursor.GetOffsets().GetContentBytes()-m.progress.GetOffsets().GetContentBytes()),
+	}
+	if m.oldestChangeUs != 0 {
+		status.LagUs = max(0, nowUs-m.oldestChangeUs)
+	}
+	return status
+}

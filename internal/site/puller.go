@@ -1,0 +1,314 @@
+package site
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/wakeup"
+)
+
+const (
+	// maxFetchingPageCount bounds the pages whose copies are being fetched.
+	maxFetchingPageCount = 16
+	// maxReleasePageCount bounds a release, and so the wait of a read, where cuts allow.
+	maxReleasePageCount = 16
+)
+
+// Puller copies a Source into a Replica. Its fields do not change while it runs.
+type Puller struct {
+	Replica Replica
+	Source  Source
+	// StartFetch waits for a storage node, and makes it execute request as a task of group.
+	StartFetch func(ctx context.Context, group *errgroup.Group, request *pb.FetchRequest) error
+	// Link is that of the bucket. Its epoch and RecoveryNumber are those for which PrepareInbox has been called.
+	Link           *pb.Link
+	RecoveryNumber uint64
+	// IsPaused stops everything but appends.
+	IsPaused bool
+	Monitor  *Monitor
+}
+
+// IsComplete reports whether a secondary with link is at a cut of its source.
+func IsComplete(link *pb.Link, recoveryNumber uint64) bool {
+	return link.IsComplete && link.RecoveryNumber >= recoveryNumber
+}
+
+// PrepareInbox resets the inbox unless it is of this epoch of the source, and no recovery has intervened. The bucket then
+// continues at startPosition, or without one by a scan.
+func (p *Puller) PrepareInbox(ctx context.Context, epoch uint32, startPosition *pb.FeedPosition) error {
+	control, err := p.finishRelease(ctx)
+	if stored := control.cursor; err != nil || stored.Position != nil && stored.Epoch == epoch && stored.RecoveryNumber == p.RecoveryNumber {
+		return err
+	}
+	cursor := &pb.PullCursor{Position: startPosition, ScanId: p.Link.ScanId, Epoch: epoch, RecoveryNumber: p.RecoveryNumber}
+	if startPosition == nil || !IsComplete(p.Link, p.RecoveryNumber) {
+		if cursor.Position, _, err = p.Source.WaitForCut(ctx); err != nil {
+			return err
+		}
+		cursor.Scan, cursor.ScanId = &pb.ScanPosition{}, object.NewRandomID()
+	}
+	return p.resetInbox(ctx, control, cursor)
+}
+
+func (p *Puller) resetInbox(ctx context.Context, control controlRecord, cursor *pb.PullCursor) error {
+	control, err := p.Replica.resetInbox(ctx, control, cursor)
+	if err == nil {
+		p.Monitor.observeFinish(control, true)
+	}
+	return err
+}
+
+// FinishRelease applies the released pages. It needs no source.
+func (p *Puller) FinishRelease(ctx context.Context) error {
+	_, err := p.finishRelease(ctx)
+	return err
+}
+
+func (p *Puller) finishRelease(ctx context.Context) (controlRecord, error) {
+	control, hasDiverged, err := p.Replica.finishRelease(ctx)
+	if err == nil {
+		p.Monitor.observeControl(control, hasDiverged)
+	}
+	return control, err
+}
+
+// Run pulls until it fails, or until it has finished the cut that ends a scan which the link does not name yet. It returns
+// that progress, and the caller records it in the link.
+func (p *Puller) Run(ctx context.Context) (*pb.PullProgress, error) {
+	for {
+		control, err := p.finishRelease(ctx)
+		switch {
+		case err != nil:
+			return nil, err
+		case control.cursor.Position == nil || control.cursor.Epoch != p.Link.Epoch || control.cursor.RecoveryNumber != p.RecoveryNumber:
+			return nil, object.NewError(object.Conflict, "another puller has reset the inbox")
+		case p.endsScan(control.progress):
+			return control.progress, nil
+		}
+		err = p.runSession(ctx, control)
+		if gap, isGap := errors.AsType[*gapError](err); isGap {
+			err = p.beginGapScan(ctx, gap)
+		}
+		if err != nil && !errors.Is(err, errScanEnded) {
+			return nil, err
+		}
+	}
+}
+
+func (p *Puller) endsScan(progress *pb.PullProgress) bool {
+	return progress.Cut != nil && progress.ScanId != p.Link.ScanId && progress.Epoch == p.Link.Epoch && progress.RecoveryNumber == p.RecoveryNumber
+}
+
+var errScanEnded = errors.New("the scan has ended")
+
+// gapError ends a session at a page of the source that has a gap.
+type gapError struct {
+	// lastPage is the page after which the source was read.
+	lastPage uint64
+	// page has no next position if the whole bucket must be scanned.
+	page *pb.ChangePage
+}
+
+func (*gapError) Error() string { return "the feed of the source has a gap" }
+
+// beginGapScan replaces the inbox by a scan of every key that it, the gap or the previous scan has.
+func (p *Puller) beginGapScan(ctx context.Context, gap *gapError) error {
+	control, err := p.finishRelease(ctx)
+	if err != nil || control.LastPage != gap.lastPage || p.endsScan(control.progress) {
+		return err // The next session meets the gap again.
+	}
+	cursor := &pb.PullCursor{
+		Position: gap.page.NextPosition, Scan: control.cursor.Scan, ScanId: object.NewRandomID(),
+		Epoch: control.cursor.Epoch, RecoveryNumber: control.cursor.RecoveryNumber,
+	}
+	if cursor.Position == nil {
+		if cursor.Position, _, err = p.Source.WaitForCut(ctx); err != nil {
+			return err
+		}
+		cursor.Scan = &pb.ScanPosition{}
+		return p.resetInbox(ctx, control, cursor)
+	}
+	for dropped := (&page{number: control.FinishedPage, changes: gap.page.Changes}); dropped != nil; {
+		for _, change := range dropped.changes {
+			cursor.Scan = extendScan(cursor.Scan, change)
+		}
+		if dropped, err = p.Replica.readPageAfter(ctx, dropped.number, control); err != nil {
+			return err
+		}
+	}
+	return p.resetInbox(ctx, control, cursor)
+}
+
+// extendScan returns the smallest span that has both scan, which may be nil, and the keys of change.
+func extendScan(scan *pb.ScanPosition, change *pb.Change) *pb.ScanPosition {
+	extended := &pb.ScanPosition{Key: change.Key, EndKey: append(bytes.Clone(change.Key), 0)}
+	if change.Type == pb.ChangeType_CHANGE_TYPE_GAP {
+		extended.EndKey = change.GapEndKey
+	}
+	if scan == nil {
+		return extended
+	}
+	if bytes.Compare(scan.Key, extended.Key) < 0 {
+		extended.Key, extended.Suffix = scan.Key, scan.Suffix
+	}
+	if len(scan.EndKey) == 0 || len(extended.EndKey) > 0 && bytes.Compare(scan.EndKey, extended.EndKey) > 0 {
+		extended.EndKey = scan.EndKey
+	}
+	return extended
+}
+
+// session is a run of a Puller from one state of the control record. Its first failure ends it.
+type session struct {
+	*Puller
+	start              controlRecord
+	isComplete         bool
+	appended, finished wakeup.Signal
+
+	mutex sync.Mutex
+	// progress is that of the last finished release. minRound also covers the pages that were fetched since.
+	progress *pb.PullProgress
+	minRound uint64
+}
+
+// pageFetch is the fetching of the copies of one page. The other fields are valid once done is closed.
+type pageFetch struct {
+	number uint64
+	header *pb.PageHeader
+	done   chan struct{}
+	// minRound is that of a cut without the versions that the source no longer has.
+	minRound uint64
+	err      error
+}
+
+func (f *pageFetch) hasSucceeded() bool {
+	select {
+	case <-f.done:
+		return f.err == nil
+	default:
+		return false
+	}
+}
+
+func (p *Puller) runSession(ctx context.Context, control controlRecord) error {
+	s := &session{
+		Puller: p, start: control, isComplete: IsComplete(p.Link, p.RecoveryNumber), appended: wakeup.NewSignal(), finished: wakeup.NewSignal(),
+		progress: control.progress, minRound: control.progress.MinRound,
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	fetches := make(chan *pageFetch, maxFetchingPageCount)
+	group.Go(func() error { return (&appender{session: s, control: control}).runAppends(ctx) })
+	group.Go(func() error { return s.runFetches(ctx, group, fetches) })
+	group.Go(func() error { return s.runReleases(ctx, fetches) })
+	return group.Wait()
+}
+
+// runFetches starts a fetch for each page of the inbox, in order.
+func (s *session) runFetches(ctx context.Context, group *errgroup.Group, fetches chan<- *pageFetch) error {
+	for number := s.start.FinishedPage; ; {
+		p, err := s.Replica.readPageAfter(ctx, number, s.start)
+		if err != nil {
+			return err
+		}
+		if p == nil {
+			if _, err := receiveValue(ctx, s.appended); err != nil {
+				return err
+			}
+			continue
+		}
+		fetch := &pageFetch{number: p.number, header: p.header, done: make(chan struct{})}
+		select {
+		case fetches <- fetch:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		if number = p.number; !s.IsPaused {
+			group.Go(func() error {
+				defer close(fetch.done)
+				fetch.minRound, fetch.err = s.fetchPage(ctx, p)
+				return nil // The earlier pages are released before the error ends the session.
+			})
+		}
+	}
+}
+
+func receiveValue[Value any](ctx context.Context, channel <-chan Value) (value Value, _ error) {
+	select {
+	case value = <-channel:
+		return value, nil
+	case <-ctx.Done():
+		return value, ctx.Err()
+	}
+}
+
+// runReleases releases the fetched pages up to their last cut, whenever the next page is not ready.
+func (s *session) runReleases(ctx context.Context, fetches <-chan *pageFetch) (err error) {
+	release := &pb.ReleasePages{FinishedPage: s.start.FinishedPage}
+	progress, pageCount := s.start.progress, 0
+	for next := (*pageFetch)(nil); ; next = nil {
+		if len(fetches) > 0 {
+			next = <-fetches
+		}
+		if release.Page != 0 && (next == nil || !next.hasSucceeded() || pageCount >= maxReleasePageCount || s.endsScan(progress)) {
+			if err := s.releasePages(ctx, release); err != nil {
+				return err
+			}
+			release, pageCount = &pb.ReleasePages{FinishedPage: release.Page}, 0
+		}
+		if next == nil {
+			if next, err = receiveValue(ctx, fetches); err != nil {
+				return err
+			}
+		}
+		s.Monitor.observePendingChange(next.header.TimeUs)
+		if _, err := receiveValue(ctx, next.done); err != nil {
+			return err
+		}
+		if pageCount++; next.err != nil {
+			return next.err
+		}
+		if fetched := s.makeProgress(progress, next); fetched != nil {
+			progress, release.Page, release.Progress = fetched, next.number, encodeMessage(fetched)
+		}
+	}
+}
+
+// makeProgress returns nil unless a release may end at the fetched page.
+func (s *session) makeProgress(previous *pb.PullProgress, fetch *pageFetch) *pb.PullProgress {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.minRound = max(s.minRound, fetch.minRound)
+	progress, cursor := previous.CloneVT(), s.start.cursor
+	progress.MinRound, progress.Offsets = s.minRound, fetch.header.Offsets
+	if cut := fetch.header.Cut; cut != nil && cut.Round >= s.minRound {
+		progress.Cut, progress.ScanId, progress.Epoch, progress.RecoveryNumber = cut, cursor.ScanId, cursor.Epoch, cursor.RecoveryNumber
+	} else if s.isComplete {
+		return nil
+	}
+	return progress
+}
+
+func (s *session) releasePages(ctx context.Context, release *pb.ReleasePages) error {
+	control, err := s.Replica.changeControl(ctx, &pb.LinkCommand{Operation: &pb.LinkCommand_ReleasePages{ReleasePages: release}})
+	if err != nil {
+		return fmt.Errorf("release page %d: %w", release.Page, err)
+	}
+	control, hasDiverged, err := s.Replica.applyRelease(ctx, control)
+	if err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	s.progress = control.progress
+	s.mutex.Unlock()
+	s.Monitor.observeFinish(control, hasDiverged)
+	if s.finished.NotifyWaiter(); s.endsScan(control.progress) {
+		return errScanEnded
+	}
+	return nil
+}

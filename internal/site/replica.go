@@ -1,0 +1,243 @@
+package site
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/metadataclient/feedclient"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// maxParallelCommands bounds the commands that one page has in flight.
+const maxParallelCommands = 64
+
+// Ranges is the part of *metadataclient.Client that a Replica uses.
+type Ranges interface {
+	Propose(ctx context.Context, key keys.RangeKey, command *pb.Command) (*pb.Outcome, error)
+	Query(ctx context.Context, key keys.RangeKey, query *pb.Query) (*pb.QueryResult, error)
+	LookupRanges(key keys.RangeKey, limit int) []keys.Span
+	WaitUntilArchived(ctx context.Context, key keys.RangeKey) (keys.RangeKey, error)
+}
+
+// Replica sends commands and queries to the ranges of a secondary bucket.
+type Replica struct {
+	Ranges   Ranges
+	BucketID uint64
+	// GetTime may be nil for a Replica that only reads.
+	GetTime func() *pb.CommandTime
+	// DeleteDelayUs postpones the removals of the source.
+	DeleteDelayUs int64
+}
+
+func (r Replica) makeKey(objectKey []byte) keys.RangeKey {
+	return keys.MakeObjectKey(r.BucketID, objectKey)
+}
+
+func (r Replica) getFeed() feedclient.Client { return feedclient.Client{Query: r.Ranges.Query} }
+
+func (r Replica) proposeCommand(ctx context.Context, key keys.RangeKey, command *pb.LinkCommand) (*pb.Outcome, error) {
+	return r.Ranges.Propose(ctx, key, &pb.Command{Time: r.GetTime(), Operation: &pb.Command_Link{Link: command}})
+}
+
+func (r Replica) runQuery(ctx context.Context, key keys.RangeKey, query *pb.LinkQuery) (*pb.LinkResult, error) {
+	result, err := r.Ranges.Query(ctx, key, &pb.Query{Operation: &pb.Query_Link{Link: query}})
+	return result.GetLink(), err
+}
+
+// controlRecord is a control record with its opaque fields decoded.
+type controlRecord struct {
+	*pb.LinkControl
+	cursor   *pb.PullCursor
+	progress *pb.PullProgress
+}
+
+func decodeControl(control *pb.LinkControl, err error) (controlRecord, error) {
+	record := controlRecord{control, &pb.PullCursor{}, &pb.PullProgress{}}
+	if err != nil {
+		return record, err
+	}
+	if err := record.cursor.UnmarshalVT(control.Cursor); err != nil {
+		return record, fmt.Errorf("decode the cursor of the inbox: %w", err)
+	}
+	if err := record.progress.UnmarshalVT(control.FinishedProgress); err != nil {
+		return record, fmt.Errorf("decode the progress of the inbox: %w", err)
+	}
+	return record, nil
+}
+
+// encodeMessage cannot fail, because it marshals into a buffer of the computed size.
+func encodeMessage(message interface{ MarshalVT() ([]byte, error) }) []byte {
+	encoded, _ := message.MarshalVT()
+	return encoded
+}
+
+func (r Replica) readControl(ctx context.Context) (controlRecord, error) {
+	result, err := r.runQuery(ctx, r.makeKey(nil), &pb.LinkQuery{Operation: &pb.LinkQuery_GetControl{GetControl: true}})
+	return decodeControl(result.GetControl(), err)
+}
+
+// ReadProgress returns what the bucket holds after its last finished release.
+func (r Replica) ReadProgress(ctx context.Context) (*pb.PullProgress, error) {
+	control, err := r.readControl(ctx)
+	return control.progress, err
+}
+
+func (r Replica) changeControl(ctx context.Context, command *pb.LinkCommand) (controlRecord, error) {
+	outcome, err := r.proposeCommand(ctx, r.makeKey(nil), command)
+	return decodeControl(outcome.GetLink().GetControl(), err)
+}
+
+// SkipVersion makes the link omit a version.
+func (r Replica) SkipVersion(ctx context.Context, version *pb.VersionKey) error {
+	_, err := r.changeControl(ctx, &pb.LinkCommand{Operation: &pb.LinkCommand_SkipVersion{SkipVersion: version}})
+	return err
+}
+
+// resetInbox drops the pages. control has no unfinished release.
+func (r Replica) resetInbox(ctx context.Context, control controlRecord, cursor *pb.PullCursor) (controlRecord, error) {
+	cursor.Offsets = control.progress.Offsets
+	request := &pb.ResetInbox{LastPage: control.LastPage, Cursor: encodeMessage(cursor)}
+	return r.changeControl(ctx, &pb.LinkCommand{Operation: &pb.LinkCommand_ResetInbox{ResetInbox: request}})
+}
+
+// CloseInbox finishes the released pages of a bucket that is being promoted, and drops the others.
+func (r Replica) CloseInbox(ctx context.Context) (*pb.PullProgress, error) {
+	control, _, err := r.finishRelease(ctx)
+	if err == nil {
+		control, err = r.resetInbox(ctx, control, &pb.PullCursor{})
+	}
+	return control.progress, err
+}
+
+// page is a page of the inbox, with its changes by key and then in their order.
+type page struct {
+	number  uint64
+	header  *pb.PageHeader
+	changes []*pb.Change
+}
+
+// readPageAfter returns nil at the end of the inbox. It omits the changes of the versions that control skips.
+func (r Replica) readPageAfter(ctx context.Context, number uint64, control controlRecord) (*page, error) {
+	result, err := r.runQuery(ctx, r.makeKey(nil), &pb.LinkQuery{Operation: &pb.LinkQuery_ReadPageAfter{ReadPageAfter: number}})
+	if result.GetPage() == nil {
+		return nil, err
+	}
+	read := &page{number: result.Page.Number, header: &pb.PageHeader{}}
+	if err := read.header.UnmarshalVT(result.Page.Header); err != nil {
+		return nil, fmt.Errorf("decode the header of page %d: %w", read.number, err)
+	}
+	for _, encoded := range result.Page.Changes {
+		change := &pb.Change{}
+		if err := change.UnmarshalVT(encoded); err != nil {
+			return nil, fmt.Errorf("decode a change of page %d: %w", read.number, err)
+		}
+		if !slices.ContainsFunc(control.SkippedVersions, func(skipped *pb.VersionKey) bool { return namesVersion(skipped, change) }) {
+			read.changes = append(read.changes, change)
+		}
+	}
+	slices.SortStableFunc(read.changes, func(left, right *pb.Change) int { return bytes.Compare(left.Key, right.Key) })
+	return read, nil
+}
+
+// namesVersion takes sequence 0 for the null version.
+func namesVersion(version *pb.VersionKey, change *pb.Change) bool {
+	id := change.Version.GetId()
+	return bytes.Equal(version.ObjectKey, change.Key) && id != nil && version.Tag == id.Tag &&
+		(version.Sequence == id.Sequence || version.Sequence == 0 && id.IsNull)
+}
+
+// sliceSender proposes the slice that begins with the change at index, to the range of key.
+type sliceSender func(key keys.RangeKey, slice *pb.PageSlice, index int) (*pb.Outcome, error)
+
+// visitSlices sends each change of p to its range. Cached boundaries only decide what is sent in parallel.
+func (r Replica) visitSlices(p *page, send sliceSender) error {
+	var group errgroup.Group
+	group.SetLimit(maxParallelCommands)
+	for start := 0; start < len(p.changes); {
+		first, end := start, len(p.changes)
+		if cached := r.Ranges.LookupRanges(r.makeKey(p.changes[first].Key), 1); len(cached) > 0 {
+			end = max(r.findChange(p, cached[0].End), first+1)
+		}
+		group.Go(func() error { return r.sendSlices(p, first, end, send) })
+		start = end
+	}
+	return group.Wait()
+}
+
+// findChange returns the index of the first change at or after key.
+func (r Replica) findChange(p *page, key keys.RangeKey) int {
+	index, _ := slices.BinarySearchFunc(p.changes, key, func(change *pb.Change, key keys.RangeKey) int {
+		return bytes.Compare(r.makeKey(change.Key), key)
+	})
+	return index
+}
+
+// sendSlices continues at the end key that each range had when it applied its command.
+func (r Replica) sendSlices(p *page, start, end int, send sliceSender) error {
+	encoded, offset := make([][]byte, 0, end-start), start
+	for _, change := range p.changes[start:end] {
+		encoded = append(encoded, encodeMessage(change))
+	}
+	for start < end {
+		span := keys.GetBucketSpan(r.BucketID)
+		if start > 0 {
+			span.Start = append(r.makeKey(p.changes[start-1].Key), 0)
+		}
+		if end < len(p.changes) {
+			span.End = r.makeKey(p.changes[end].Key)
+		}
+		slice := &pb.PageSlice{Page: p.number, StartKey: span.Start, EndKey: span.End, Changes: encoded[start-offset:]}
+		outcome, err := send(r.makeKey(p.changes[start].Key), slice, start)
+		if err != nil {
+			return err
+		}
+		next := r.findChange(p, outcome.RangeEndKey)
+		if next <= start {
+			return object.NewError(object.InternalError, "the range of key %q ends at %s", p.changes[start].Key, keys.RangeKey(outcome.RangeEndKey))
+		}
+		start = next
+	}
+	return nil
+}
+
+// finishRelease applies the released pages, if there are any.
+func (r Replica) finishRelease(ctx context.Context) (_ controlRecord, hasDiverged bool, _ error) {
+	control, err := r.readControl(ctx)
+	if err != nil || control.ReleasedPage == control.FinishedPage {
+		return control, false, err
+	}
+	return r.applyRelease(ctx, control)
+}
+
+func (r Replica) applyRelease(ctx context.Context, control controlRecord) (_ controlRecord, hasDiverged bool, _ error) {
+	for number := control.FinishedPage; number < control.ReleasedPage; {
+		p, err := r.readPageAfter(ctx, number, control)
+		if err != nil {
+			return control, false, err
+		}
+		if p == nil || p.number > control.ReleasedPage {
+			break // Another puller has finished the release.
+		}
+		isDiverged := make([]bool, len(p.changes))
+		if err := r.visitSlices(p, func(key keys.RangeKey, slice *pb.PageSlice, index int) (*pb.Outcome, error) {
+			slice.DeleteDelayUs = r.DeleteDelayUs
+			outcome, err := r.proposeCommand(ctx, key, &pb.LinkCommand{Operation: &pb.LinkCommand_ApplyPage{ApplyPage: slice}})
+			isDiverged[index] = outcome.GetLink().GetHasDiverged()
+			return outcome, err
+		}); err != nil {
+			return control, false, fmt.Errorf("apply page %d: %w", p.number, err)
+		}
+		number, hasDiverged = p.number, hasDiverged || slices.Contains(isDiverged, true)
+	}
+	finished, err := r.changeControl(ctx, &pb.LinkCommand{Operation: &pb.LinkCommand_FinishPages{FinishPages: control.ReleasedPage}})
+	if err == nil && (finished.FinishedPage != control.ReleasedPage || finished.ReleasedPage != control.ReleasedPage) {
+		err = object.NewError(object.Conflict, "another puller has released page %d", finished.ReleasedPage)
+	}
+	return finished, hasDiverged, err
+}

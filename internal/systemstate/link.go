@@ -1,0 +1,51 @@
+package systemstate
+
+import (
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// changeLink is a compare-and-set. Package controller/sites chooses the transitions.
+func changeLink(bucket *pb.Bucket, change *pb.LinkChange, request *pb.BeginBucketChange) error {
+	config, link := bucket.Config, change.Link
+	switch {
+	case !config.Link.EqualVT(change.Expected) || bucket.Id != change.BucketId:
+		return object.NewError(object.Conflict, "the link of bucket %q has changed meanwhile", bucket.Name)
+	case link == nil || link.Epoch < config.Link.GetEpoch() || link.Epoch > object.MaxEpoch:
+		return object.NewError(object.InvalidArgument, "the link of bucket %q cannot go from epoch %d to %d", bucket.Name, config.Link.GetEpoch(), link.GetEpoch())
+	case config.Versioning != pb.Versioning_VERSIONING_ENABLED:
+		return object.NewError(object.InvalidBucketState, "replication needs versioning to be enabled on bucket %q", bucket.Name)
+	}
+	if config.Link = link; link.Role == pb.LinkRole_LINK_ROLE_PRIMARY || link.Role == pb.LinkRole_LINK_ROLE_PROMOTING {
+		enableFeed(bucket, request)
+	}
+	return nil
+}
+
+// checkLinkedChange refuses what a linked bucket does not permit.
+func checkLinkedChange(bucket *pb.Bucket, change *pb.BucketChange) error {
+	_, setsFeed := change.Change.(*pb.BucketChange_SetFeed)
+	isRefused := change.GetDelete() || change.GetSetVersioning() == pb.Versioning_VERSIONING_SUSPENDED || setsFeed && !change.GetSetFeed()
+	if link := bucket.Config.Link; isRefused && object.IsLinked(link) {
+		return object.NewError(object.InvalidBucketState, "bucket %q is linked to site %q, so it keeps its versioning and its feed, "+
+			"and cannot be deleted; run `rangestore site unlink` first", bucket.Name, link.Peer)
+	}
+	return nil
+}
+
+// observeLink makes the controller read the linked buckets again.
+func (t *transaction) observeLink(bucket *pb.Bucket) {
+	if bucket.Config.Link != nil {
+		t.state.LinkChangeCount++
+		t.putState()
+	}
+}
+
+func (t *transaction) changeSites(change *pb.SiteConfigChange) (*pb.SystemResult, error) {
+	if !t.state.Sites.EqualVT(change.Expected) {
+		return nil, object.NewError(object.Conflict, "the peers have changed meanwhile; repeat the command")
+	}
+	t.state.Sites = change.Config
+	t.state.ConfigVersion++
+	return t.putState(), nil
+}
