@@ -57,6 +57,8 @@ type ScanNeed uint8
 // The values of ScanNeed.
 const (
 	ScanNotNeeded ScanNeed = iota
+	// ScanForRetirement may show that the volume is empty. AssessVolume never asks for it.
+	ScanForRetirement
 	// ScanForTracking is needed only before a disk that cannot be read is released.
 	ScanForTracking
 	// ScanRequired is needed for health, or to release former members.

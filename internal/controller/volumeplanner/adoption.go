@@ -12,7 +12,7 @@ import (
 
 // adopter offers the members that no record names to their records before they can be dropped. It does so permanently once a
 // volume range has been recovered, because a node that was down then can return at any time. It always does so for a retired
-// archive volume.
+// volume.
 type adopter struct {
 	// candidates has, by volume ID, the disks of the stale members that have not been offered yet.
 	candidates map[uint64][]*disk
@@ -22,10 +22,17 @@ type adopter struct {
 func (s *scheduler) addUnrecordedMember(d *disk, volumeID uint64) *staleMember {
 	v := s.volumes.getVolume(volumeID)
 	isRetired := v != nil && len(v.disks) == 0 && object.IsArchiveVolume(volumeID)
-	if (isRetired || s.recovery.GetVolumeEpoch() != 0) && !slices.Contains(s.candidates[volumeID], d) {
-		s.candidates[volumeID] = append(s.candidates[volumeID], d)
+	member := s.addStaleMember(d, volumeID)
+	if isRetired || s.recovery.GetVolumeEpoch() != 0 {
+		s.addCandidate(member)
 	}
-	return s.addStaleMember(d, volumeID)
+	return member
+}
+
+func (s *scheduler) addCandidate(member *staleMember) {
+	if candidates := s.candidates[member.volumeID]; !slices.Contains(candidates, member.disk) {
+		s.candidates[member.volumeID] = append(candidates, member.disk)
+	}
 }
 
 func (s *scheduler) removeCandidate(member *staleMember) {

@@ -26,6 +26,9 @@ func (s *state) computeRedundancy() redundancy {
 			nodeCount++
 		}
 	}
+	if s.keepsBaseCopies {
+		nodeCount = min(nodeCount, minCodedNodeCount-1)
+	}
 	code := s.settings.GetErasureCode()
 	parityCount := max(int(code.GetParityCount()), systemstate.MinParityCount)
 	if nodeCount < minCodedNodeCount {
@@ -107,7 +110,7 @@ func (s *state) describeCodeProblem() string {
 }
 
 func (s *state) isCodingEnabled() bool {
-	return s.redundancy.dataCount >= 2 && s.space.onlineNodeCount >= minCodedNodeCount
+	return s.redundancy.dataCount >= 2 && s.space.onlineNodeCount >= minCodedNodeCount && s.now >= s.codeDelayedUntil
 }
 
 func (s *state) areDomainsProtected() bool {

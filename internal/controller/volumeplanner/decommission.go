@@ -23,7 +23,9 @@ func (p *Planner) CheckDecommission(address string) error {
 	requiredCount := baseCopyCount
 	placementErr := p.checkEachDisk(disks, func(d *disk) error {
 		for _, v := range d.volumes {
-			requiredCount = max(requiredCount, len(v.disks))
+			if !check.isRetired(v) {
+				requiredCount = max(requiredCount, len(v.disks))
+			}
 		}
 		return check.checkPlacement(d)
 	})
@@ -43,8 +45,9 @@ func (p *Planner) CheckDecommission(address string) error {
 // decommissionCheck describes the nodes that would remain.
 type decommissionCheck struct {
 	*state
-	remainingCount                int
-	requiredBytes, availableBytes int64
+	// remainingCount counts those of the inServiceCount nodes that are live.
+	inServiceCount, remainingCount int
+	requiredBytes, availableBytes  int64
 	// spaciousCounts counts the remaining nodes with free space.
 	spaciousCounts failuredomain.Counts
 	// isProtected means that the leaving node is live, and that enough domains remain to survive the loss of one.
@@ -59,7 +62,8 @@ func (s *state) newDecommissionCheck(leaving *node) *decommissionCheck {
 	declaredCounts := countByDomain(s.nodeList, func(n *node) bool { return n != leaving && n.isInService() && n.hasDeclaredDomain() })
 	check := &decommissionCheck{
 		state: s, remainingCount: len(remaining), spaciousCounts: countByDomain(remaining, (*node).hasSpace),
-		isProtected: leaving.condition == conditionOnline && len(declaredCounts) >= failuredomain.MinProtectedCount,
+		inServiceCount: s.space.inServiceNodeCount - convertBool(leaving.isInService()),
+		isProtected:    leaving.condition == conditionOnline && len(declaredCounts) >= failuredomain.MinProtectedCount,
 	}
 	// Dead nodes and other decommissions compete for the same space.
 	for _, n := range s.nodeList {
@@ -74,10 +78,18 @@ func (s *state) newDecommissionCheck(leaving *node) *decommissionCheck {
 	return check
 }
 
+// isRetired reports whether the decommission would retire v instead of moving it.
+func (c *decommissionCheck) isRetired(v *volume) bool {
+	return c.mayRetireWhenEmpty(v) && v.isTooWide(c.inServiceCount)
+}
+
 // checkPlacement returns an error unless every volume of d fits on the remaining nodes. With isProtected, a volume that can
 // survive the loss of a domain must still be able to.
 func (c *decommissionCheck) checkPlacement(d *disk) error {
 	for _, v := range d.volumes {
+		if c.isRetired(v) {
+			continue
+		}
 		counts := addHolders(c.spaciousCounts, v, func(held *disk) bool {
 			return held != d && held.isReachable() && !held.node.hasSpace()
 		})

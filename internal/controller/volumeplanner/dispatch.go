@@ -123,15 +123,12 @@ func (s *scheduler) dispatchAction(v *volume, next action) {
 	case actionSeal:
 		s.startSeal(v)
 		return
-	case actionRetire:
-		s.startRetirement(v)
-		return
 	case actionWiden:
 		s.dispatchWidening(v)
 		return
-	case actionRelease:
+	case actionRelease, actionRetire:
 		if v.getSlotsIn(conditionOnline) == 0 {
-			s.startRelease(v, nil, next.priority)
+			s.startRecordChange(v, nil, next)
 			return
 		}
 		next.target = v.chooseExecutor()
@@ -153,10 +150,27 @@ func (s *scheduler) dispatchAction(v *volume, next action) {
 		n.waiting.pushVolume(v, next.priority)
 	case next.kind == actionSweep:
 		s.startSweep(v, n)
-	case next.kind == actionRelease:
-		s.startRelease(v, n, next.priority)
+	case next.kind == actionRelease, next.kind == actionRetire:
+		s.startRecordChange(v, n, next)
 	default:
 		s.startRepair(v, next)
+	}
+}
+
+func (s *scheduler) startRecordChange(v *volume, executor *node, next action) {
+	if next.kind == actionRetire {
+		s.startRetirement(v, executor, next.priority)
+	} else {
+		s.startRelease(v, executor, next.priority)
+	}
+}
+
+// startRecordTask runs a task that only writes a record. The load of executor, which may be nil, paces these writes.
+func (s *scheduler) startRecordTask(executor *node, level priority, task func(context.Context) (finish func())) {
+	if executor == nil {
+		s.startTask(task)
+	} else {
+		s.startNodeTask(executor, level, checkTaskLoad, task)
 	}
 }
 

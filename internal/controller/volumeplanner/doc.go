@@ -16,9 +16,17 @@
 //  8. No gateway gets a volume with a re-encoding uptime, and every later record of it has the same one.
 //  9. Archive volumes (see package archivestore) open only once a writer has asked for them, and are offered to no gateway.
 //  10. A replicated volume with fewer slots than a new one counts as degraded, and gets the missing slots.
+//  11. An object volume becomes a tombstone only after a scan that may release disks has found no reference to it, and no
+//     shard on its members that are online. A member of a tombstone that has shards is adopted, never dropped.
 //
-// Periodic work is proportional to the disks and open volumes. A sealed volume is evaluated only
-// when one of its disks changes, its task ends or its timer expires.
+// # Structure
+//
+// The state has the nodes, disks and volumes, and does no I/O. The allocator opens volumes and hands them to gateways. The
+// scheduler runs all other tasks. Each calls only the earlier ones, and one mutex guards all three.
+//
+// No hold of that mutex takes longer with more data: it covers a bounded number of volumes, or those of one disk. A tick is
+// proportional to the disks. A sealed volume is evaluated only when one of its disks changes, its task ends or its timer
+// expires; see backlog. A term loads the newest records first, and the allocator starts with those.
 //
 // # Placement and sealing
 //
@@ -43,7 +51,7 @@
 //
 // # Order of repairs
 //
-// Volumes with the fewest spare members go first. A node runs 4 rebuilds per disk at a time, with at most 64 MiB of chunks in
-// progress. Fill is stored bytes per capacity. A rebuild takes any node as a last resort, a decommissioning one too. A move
+// Volumes with the fewest spare members go first. A node gets 4 rebuilds per disk at a time, not counting less urgent ones.
+// Fill is stored bytes per capacity. A rebuild takes any node as a last resort, a decommissioning one too. A move
 // waits for a node that keeps the volume safe from the loss of a domain, if there is one that is not yet past the repair delay.
 package volumeplanner

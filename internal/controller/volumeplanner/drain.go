@@ -20,13 +20,13 @@ func (d *disk) getUsableBytes() int64 {
 // CheckDiskDrain returns why the other disks cannot take over the members of a disk of the storage node at
 // address, together with those of the disks that are draining already, or nil.
 func (p *Planner) CheckDiskDrain(address string, diskID uint64) error {
-	return p.checkNode(address, func(*node) error {
+	var sources []*disk
+	usableBytes := map[*node]int64{}
+	err := p.checkNode(address, func(*node) error {
 		leaving := p.disks[diskID]
 		if leaving == nil {
 			return object.NewError(object.ServiceUnavailable, "node %s has not reported disk %016x to the new controller", address, diskID)
 		}
-		var sources []*disk
-		usableBytes := map[*node]int64{}
 		for _, n := range p.nodeList {
 			for _, d := range n.disks {
 				if d == leaving || d.isDraining {
@@ -36,13 +36,12 @@ func (p *Planner) CheckDiskDrain(address string, diskID uint64) error {
 				}
 			}
 		}
-		for _, source := range sources {
-			if err := p.reserveTargets(source, usableBytes); err != nil {
-				return err
-			}
-		}
 		return nil
 	})
+	if err != nil {
+		return err
+	}
+	return p.checkEachDisk(sources, func(source *disk) error { return p.reserveTargets(source, usableBytes) })
 }
 
 // reserveTargets subtracts each member of source, at their mean size, from a node that may take it.

@@ -136,7 +136,7 @@ func (s *scheduler) inspectDisk(ctx context.Context, d *disk, bootID uint64) err
 		s.runLocked(func() {
 			for _, member := range page.Members {
 				if v := s.volumes.getVolume(member.VolumeId); v != nil && v.hasMember(d, member) {
-					v.memberSize = member.StoredBytes
+					s.setMemberSize(v, member.StoredBytes)
 				} else {
 					stale := s.addUnrecordedMember(d, member.VolumeId)
 					if member.ShardCount > 0 || member.IsDamaged {

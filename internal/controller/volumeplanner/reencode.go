@@ -50,19 +50,18 @@ func (s *state) recordNewCopies(volumeIDs []uint64) {
 }
 
 // countPendingReencodings returns 0 for a cluster that is too small for a code.
-func (s *state) countPendingReencodings() (count uint64) {
-	if s.redundancy.parityCount > 0 {
-		for _, state := range s.copiedVolumes {
-			count += uint64(convertBool(!state.isWatched))
-		}
-	}
-	return count
+func (s *state) countPendingReencodings() uint64 {
+	return uint64(convertBool(s.redundancy.parityCount > 0) * (len(s.copiedVolumes) - s.watchedCount))
 }
 
 // canReencode is false during an outage, which may have narrowed the code.
 func (s *scheduler) canReencode() bool {
 	return s.countNodes(conditionOffline)+s.countNodes(conditionUnknown) == 0 &&
-		s.allocator.canOpen(poolCoded, s.allocator.listPoolCandidates(poolCoded, nil))
+		s.allocator.canOpen(poolCoded, s.listReencodingCandidates())
+}
+
+func (s *scheduler) listReencodingCandidates() []*node {
+	return filterNodes(s.allocator.listPoolCandidates(poolCoded, nil), func(n *node) bool { return n.space.takesReencodings })
 }
 
 func (s *scheduler) planReencodings() {
@@ -71,7 +70,11 @@ func (s *scheduler) planReencodings() {
 		return
 	}
 	maxCount := s.countNodes(conditionOnline) / nodesPerReencoding
-	for v, state := range s.copiedVolumes {
+	visitedCount := 0
+	for v, state := range s.copiedVolumes { // The iteration starts at a random volume.
+		if visitedCount++; visitedCount > maxEvaluationCount {
+			break
+		}
 		switch {
 		case s.runningReencodingCount >= maxCount:
 			return
@@ -111,7 +114,7 @@ func (s *scheduler) startReencodingTask(v *volume, targetID uint64, finish func(
 func (s *scheduler) finishScan(v *volume, result *pb.VolumeTaskResult) {
 	state := s.copiedVolumes[v]
 	if result != nil {
-		state.isWatched = result.CopiedBytes == 0
+		setCountedFlag(&state.isWatched, &s.watchedCount, result.CopiedBytes == 0)
 	}
 	switch {
 	case result.GetCopiedBytes() > 0 && s.canReencode():
@@ -119,6 +122,8 @@ func (s *scheduler) finishScan(v *volume, result *pb.VolumeTaskResult) {
 	case result != nil && state.isWatched && !result.HasUndecidedCopies:
 		s.finishReencoding(v, true)
 		delete(s.copiedVolumes, v)
+		s.watchedCount--
+		s.backlog.addVolume(v)
 	default:
 		s.finishReencoding(v, false)
 	}
@@ -131,7 +136,7 @@ func (s *scheduler) finishScan(v *volume, result *pb.VolumeTaskResult) {
 // startMove opens a target for one task. A volume that gateways write to may hold an abandoned shard of the same
 // chunk, whose deletion could arrive after the move.
 func (s *scheduler) startMove(v *volume, uptime int64) {
-	target := s.allocator.startOpeningWithUptime(poolReencoding, s.allocator.chooseMembers(poolCoded, s.allocator.listPoolCandidates(poolCoded, nil), nil), uptime)
+	target := s.allocator.startOpeningWithUptime(poolReencoding, s.allocator.chooseMembers(poolCoded, s.listReencodingCandidates(), nil), uptime)
 	target.afterOpening = func(err error) {
 		if err != nil {
 			s.finishReencoding(v, false)

@@ -35,6 +35,11 @@ func (s *simulator) ReencodeVolume(ctx context.Context, _ string, request *pb.Re
 	record := s.records[request.VolumeId].CloneVT()
 	result := &pb.VolumeTaskResult{Volume: record, CopiedBytes: s.copiedBytes[record.Id], UptimeUs: s.GetMonotonic().Microseconds()}
 	if request.TargetVolumeId != 0 {
+		if s.moveChunks != nil {
+			if err := s.moveChunks(record.Id, request.TargetVolumeId); err != nil {
+				return nil, err
+			}
+		}
 		result.ReencodedBytes, s.copiedBytes[record.Id] = result.CopiedBytes, 0
 	} else if result.CopiedBytes == 0 {
 		record.Generation, record.HasLargeCopies = record.Generation+1, false

@@ -50,7 +50,7 @@ func (s *scheduler) checkRelease(d *disk) (blocker volumestate.Blocker, cause st
 		StaleCount: len(d.staleMembers), TaskCount: d.countTasks(),
 	}
 	incompleteCount := s.incompleteCount + s.backlog.countVolumes()
-	for v := range s.losses {
+	for v := range s.acceptedLosses {
 		if v.mayLackChunks && s.isLossAccepted(v, d) {
 			incompleteCount--
 		}
@@ -72,17 +72,20 @@ func (s *scheduler) describeBlocker(d *disk, blocker volumestate.Blocker) string
 		return fmt.Sprintf("%s; %s is kept until they are restored or deleted, or until the command is repeated with "+
 			"--accept-loss", s.describeLoss(lost), d.node.address)
 	}
-	for member, cause := range s.keptMembers {
-		if member.disk == d {
+	for _, member := range d.staleMembers {
+		if cause, isKept := s.keptMembers[member]; isKept {
 			return cause
 		}
 	}
-	for v, cause := range s.blockingCauses {
-		if slices.Contains(v.disks, d) || slices.Contains(v.formers, d) {
-			return fmt.Sprintf("volume %d is blocked: %s", v.id, cause)
+	for _, v := range slices.Concat(d.volumes, s.listFormerVolumes(d)) {
+		if v.failureCount > 0 {
+			return fmt.Sprintf("volume %d is blocked: %s", v.id, s.blockingCauses[v])
 		}
 	}
 	switch delay := s.describeVerification(d.node); {
+	case s.isNeededForWrites(d):
+		return fmt.Sprintf("new writes use %s, because fewer than %d other storage nodes have free space; add a node or disks",
+			d.node.address, s.redundancy.copyCount)
 	case delay != "" && blocker == volumestate.BlockerFormerMembers:
 		return fmt.Sprintf("%d volumes keep a replaced member on %s until their other members are verified; %s",
 			d.formerCount, d.node.address, delay)
@@ -92,6 +95,13 @@ func (s *scheduler) describeBlocker(d *disk, blocker volumestate.Blocker) string
 	default:
 		return ""
 	}
+}
+
+// isNeededForWrites reports whether d is on a decommissioning node, and has an open volume because other nodes are full.
+func (s *state) isNeededForWrites(d *disk) bool {
+	return d.node.isEvacuating() && s.space.fullNodeCount > 0 &&
+		slices.ContainsFunc(d.openVolumes, func(open *openVolume) bool { return !open.isClosing }) &&
+		len(filterNodes(s.listWritableNodes(nil), (*node).isInService)) < s.redundancy.copyCount
 }
 
 // describeVerification returns what the verification of the volumes waits for, apart from the node leaving, or "".
@@ -139,7 +149,7 @@ func (s *state) getStorableRefutedSlots(v *volume) slotset.Set {
 	return v.getEvidence().GetRefutedSlots()
 }
 
-// startRelease stores what a scan has shown in the record of v. The load of executor, which may be nil, paces these writes.
+// startRelease stores what a scan has shown in the record of v.
 func (s *scheduler) startRelease(v *volume, executor *node, level priority) {
 	v.isBusy = true
 	assessment, generation, hasNoOrphans := v.assessState(), v.generation, v.hasNoOrphans
@@ -148,7 +158,7 @@ func (s *scheduler) startRelease(v *volume, executor *node, level priority) {
 	for _, d := range s.listReleasedDisks(v, assessment) {
 		released[d.id] = true
 	}
-	task := func(ctx context.Context) func() {
+	s.startRecordTask(executor, level, func(ctx context.Context) func() {
 		record, err := s.records.GetVolume(ctx, v.id)
 		if err == nil && record.Generation == generation {
 			record = removeDisks(record, released)
@@ -169,12 +179,7 @@ func (s *scheduler) startRelease(v *volume, executor *node, level priority) {
 			s.finishTask(v, record)
 			s.evaluateVolume(v)
 		}
-	}
-	if executor == nil {
-		s.startTask(task)
-	} else {
-		s.startNodeTask(executor, level, checkTaskLoad, task)
-	}
+	})
 }
 
 // removeDisks returns the next generation of record, which names none of diskIDs.

@@ -45,6 +45,8 @@ type verifier struct {
 	// isVerifying is set from scanStartedAt until the end of that scan.
 	isVerifying   bool
 	scanStartedAt time.Duration
+	// retirementScanAt is the earliest start of a scan that only retires volumes.
+	retirementScanAt time.Duration
 	// holdCause is why the last scan has allowed no release, or "".
 	holdCause string
 }
@@ -165,13 +167,20 @@ func (s *scheduler) startReferenceScan() {
 	if len(s.scanQueues[volumestate.ScanForTracking]) > 0 && s.needsTracking() {
 		untracked = takeVolumes(volumestate.ScanForTracking, maxScanSize-len(required))
 	}
-	if len(required)+len(untracked) == 0 {
+	var empty []*volume
+	if count := len(required) + len(untracked); count > 0 || s.now >= s.retirementScanAt {
+		empty = takeVolumes(volumestate.ScanForRetirement, maxScanSize-count)
+	}
+	if len(required)+len(untracked)+len(empty) == 0 {
 		return
 	}
 	s.isVerifying, s.scanStartedAt = true, s.now
 	s.startTask(func(ctx context.Context) func() {
-		s.runReferenceScan(ctx, slices.Concat(required, untracked))
-		return func() { s.isVerifying = false }
+		s.runReferenceScan(ctx, slices.Concat(required, untracked, empty))
+		return func() {
+			s.isVerifying = false
+			s.retirementScanAt = s.now + max(retirementAge, retirementIdleFactor*(s.now-s.scanStartedAt))
+		}
 	})
 }
 
@@ -183,7 +192,7 @@ func (s *scheduler) runReferenceScan(ctx context.Context, queued []*volume) {
 		s.runLocked(func() {
 			for _, v := range page {
 				v.queuedScan = volumestate.ScanNotNeeded
-				if !v.isScanning && v.assessState().Scan != volumestate.ScanNotNeeded {
+				if !v.isScanning && s.getScanNeed(v, v.assessState()) != volumestate.ScanNotNeeded {
 					record := makeRecord(v.id, v.generation, int(v.dataCount), len(v.disks), v.disks)
 					record.IsSealed, record.ReencodingUptimeUs = true, v.reencodingUptime
 					requests = append(requests, referencescan.Request{Volume: record, OfflineSlots: v.getOfflineSlots()})
@@ -285,6 +294,7 @@ func (s *scheduler) applyScanResult(v scannedVolume, result *referencescan.Resul
 		return outcome
 	}
 	v.hasNoOrphans = v.wasSwept && !v.isSwept && v.generation == v.volume.generation && result.ExactSlots.GetCount() == len(v.disks)
+	s.recordEmptiness(v, result)
 	outcome.loss = referencescan.Loss{Count: result.LostCount, Digest: result.LostDigest, NamedChunks: lost}
 	s.limitAcceptedLosses(v.volume, outcome.loss)
 	if result.LostCount > 0 {
@@ -307,7 +317,7 @@ func (s *scheduler) finishReferenceScan(v *volume, outcome *failedScan, duration
 	if previous := s.failedScans[v]; previous != nil {
 		outcome.delay = previous.delay
 	}
-	if assessment.Scan == volumestate.ScanNotNeeded && assessment.Uncompared == 0 {
+	if s.getScanNeed(v, assessment) == volumestate.ScanNotNeeded && assessment.Uncompared == 0 {
 		s.setFailedScan(v, nil)
 	} else {
 		policy := backoff.Policy[time.Duration]{Min: minRescanDelay, Max: max(maxRetryDelay, scanIdleFactor*duration)}
@@ -331,14 +341,9 @@ func (s *scheduler) finishReferenceScan(v *volume, outcome *failedScan, duration
 	s.evaluateVolume(v)
 }
 
-// findFirstLoss returns the volume with the lowest ID that has lost chunks and that isSelected accepts, or nil.
-func (s *state) findFirstLoss(isSelected func(*volume) bool) (first *volume) {
-	for v := range s.losses {
-		if (first == nil || v.id < first.id) && isSelected(v) {
-			first = v
-		}
-	}
-	return first
+// findFirstLoss is findFirstVolume for the volumes that have lost chunks.
+func (s *state) findFirstLoss(isSelected func(*volume) bool) *volume {
+	return findFirstVolume(s.losses, isSelected)
 }
 
 // describeLoss names a lost version of v, which findFirstLoss has returned, and the nodes that may have it.

@@ -58,7 +58,7 @@ func newScheduler(state *state, runner *runner, allocator *allocator, scanner Sc
 		preemptibleTasks: map[*volume]*preemptibleTask{}, keptMembers: map[*staleMember]string{},
 		verifier:         verifier{scanner: scanner},
 		rebalancer:       rebalancer{moves: map[*volume]move{}},
-		copyCountPlanner: copyCountPlanner{wideningTargets: map[*disk]bool{}},
+		copyCountPlanner: copyCountPlanner{wideningTargets: map[*disk]int64{}},
 		adopter:          adopter{candidates: map[uint64][]*disk{}},
 	}
 }
@@ -94,7 +94,7 @@ const (
 	// actionReplace rebuilds a member on another disk.
 	actionReplace
 	actionSweep
-	// actionRetire turns a lost archive volume into a tombstone.
+	// actionRetire turns an empty volume, or a lost archive volume, into a tombstone.
 	actionRetire
 	// actionWiden adds a copy.
 	actionWiden
@@ -123,7 +123,9 @@ func (s *scheduler) evaluateVolume(v *volume) {
 		task.isPreempted = true
 		task.cancel()
 	}
-	s.setTimer(v, s.queueScan(v, assessment.Scan))
+	retirementNeed, retirementAt := s.getRetirementNeed(v)
+	s.setTimer(v, retirementAt)
+	s.setTimer(v, s.queueScan(v, max(assessment.Scan, retirementNeed)))
 	if v.isBusy {
 		return
 	}
@@ -166,8 +168,8 @@ func (s *scheduler) planAction(v *volume) action {
 		}
 		return action{dueAt: dueAt}
 	}
-	if s.isLostArchiveVolume(v) && isDue(v.retryAt) {
-		return action{kind: actionRetire, priority: prioritySeal}
+	if s.mayRetire(v) && isDue(v.releaseAt) {
+		return action{kind: actionRetire, priority: priorityLowestRepair}
 	}
 	if s.getStorableRefutedSlots(v) != v.storedRefutedSlots && isDue(v.releaseAt) {
 		return action{kind: actionRelease, priority: priorityHighestRepair} // A failover would lose the change.

@@ -62,6 +62,9 @@ func (s *simulator) RepairMember(ctx context.Context, address string, request *p
 			rebuilt.ShardCount = max(rebuilt.ShardCount, source.GetShardCount())
 			result.NeedsScan = result.NeedsScan && (source == nil || request.CompleteBootIds[slot] == 0)
 		}
+		if target.getUsedBytes()+rebuilt.StoredBytes-target.members[record.Id].GetStoredBytes() > simulatedCapacity/100*98 {
+			return nil, object.StorageFull
+		}
 		if result.NeedsScan {
 			result.UnreachableSlots, target.comparedBoot = request.OfflineSlots&^(1<<request.Slot), 0
 		}
@@ -95,6 +98,8 @@ func (s *simulator) DropStaleMember(_ context.Context, address string, request *
 			if info != nil && record.IsSealed {
 				info.IsSealed = true
 			}
+		case stored != nil && len(stored.Members) == 0 && info.GetShardCount() > 0:
+			return nil, object.ServiceUnavailable
 		case request.Action == pb.StaleMemberAction_STALE_MEMBER_ACTION_KEEP && (isFormer || info.GetShardCount() > 0):
 			if !isFormer {
 				record.FormerMembers = append(record.FormerMembers, &pb.VolumeMember{DiskId: request.DiskId, Address: address})

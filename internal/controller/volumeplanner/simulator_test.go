@@ -38,6 +38,14 @@ type simulatedDisk struct {
 	damagedVolumeIDs []uint64
 }
 
+func (d *simulatedDisk) getUsedBytes() int64 {
+	usedBytes := d.usedBytes
+	for _, member := range d.members {
+		usedBytes += member.StoredBytes
+	}
+	return usedBytes
+}
+
 type simulatedNode struct {
 	schedulingDelay time.Duration
 
@@ -84,6 +92,8 @@ type simulator struct {
 	writeCount int
 	// copiedBytes has the size of the large chunks in replicated volumes, by volume ID.
 	copiedBytes map[uint64]int64
+	// moveChunks, if set, is called with the mutex for each re-encoding.
+	moveChunks  func(sourceID, targetID uint64) error
 	isUpgrading bool
 	// referencedCounts has the number of referenced chunks by volume ID.
 	referencedCounts map[uint64]uint64
@@ -260,7 +270,7 @@ func (s *simulator) requireFullRedundancy() {
 			require.NotNil(s.t, d.members[record.Id], "volume %d slot %d", record.Id, slot)
 		}
 		require.Len(s.t, getAddresses(record), len(record.Members), "volume %d must be on distinct nodes", record.Id)
-		require.False(s.t, len(record.Members) > 0 && s.dependsOnOneDomain(record) && s.canSpread(record),
+		require.False(s.t, s.dependsOnOneDomain(record) && s.canSpread(record),
 			"volume %d is misplaced: %v", record.Id, s.countByDomain(record))
 	}
 }

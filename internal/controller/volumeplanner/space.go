@@ -26,17 +26,29 @@ type nodeSpace struct {
 	// isFull means that the node has disks that accept writes, but no space. isSpacious means that one of them is under
 	// object.FillingDiskPercent.
 	isFull, isSpacious bool
+	// takesReencodings means that one is under maxReencodingPercent.
+	takesReencodings bool
+	// objectBytes is stored on all disks. The other two are totals of those that accept writes, full or not.
+	objectBytes, usedBytes, writableBytes int64
 }
 
 // clusterSpace has the totals of the nodes.
 type clusterSpace struct {
-	onlineNodeCount, fullNodeCount, spaciousNodeCount int
+	inServiceNodeCount, onlineNodeCount, fullNodeCount, spaciousNodeCount int
+	// usedBytes and writableBytes omit the nodes that are not in service.
+	objectBytes, usedBytes, writableBytes int64
 }
 
 func (s *state) sumSpace(n *node) {
 	n.space = nodeSpace{isFull: !n.hasSpace() && slices.ContainsFunc(n.disks, (*disk).acceptsWrites)}
 	for _, d := range n.disks {
 		n.space.isSpacious = n.space.isSpacious || d.acceptsWrites() && !d.isFull() && d.hasAvailablePercent(100-object.FillingDiskPercent)
+		n.space.takesReencodings = n.space.takesReencodings || d.takesReencodings()
+		n.space.objectBytes += d.report.GetStoredBytes()
+		if d.acceptsWrites() {
+			n.space.usedBytes += d.report.CapacityBytes - d.report.AvailableBytes
+			n.space.writableBytes += d.report.CapacityBytes
+		}
 		if d.canTakeMember(s.now) {
 			n.space.diskCount++
 			n.space.availableBytes += d.report.AvailableBytes
@@ -51,11 +63,20 @@ func (s *state) sumClusterSpace() {
 	for _, n := range s.nodeList {
 		s.space.fullNodeCount += convertBool(n.space.isFull)
 		s.space.spaciousNodeCount += convertBool(n.space.isSpacious)
+		s.space.objectBytes += n.space.objectBytes
+		if n.isInService() {
+			s.space.inServiceNodeCount++
+			s.space.usedBytes, s.space.writableBytes = s.space.usedBytes+n.space.usedBytes, s.space.writableBytes+n.space.writableBytes
+		}
 	}
 }
 
 func (d *disk) hasAvailablePercent(percent int64) bool {
 	return d.report.GetAvailableBytes() > d.report.GetCapacityBytes()/100*percent
+}
+
+func (d *disk) takesReencodings() bool {
+	return d.acceptsWrites() && !d.isFull() && d.hasAvailablePercent(100-maxReencodingPercent)
 }
 
 // isFull is also true for a disk without a report.
@@ -82,10 +103,11 @@ func (s *state) markFullDisks(diskIDs []uint64) {
 	}
 }
 
-// isFreeSpaceLow reports whether the cluster has enough nodes for a code, a node is full, and any copies would go to
+// isFreeSpaceLow reports whether the cluster uses a code, a node is full, and any copies would go to
 // disks that are nearly full.
 func (s *state) isFreeSpaceLow() bool {
-	return s.space.onlineNodeCount >= minCodedNodeCount && s.settings.GetErasureCode().GetDataCount() >= 2 &&
+	return !s.keepsBaseCopies && s.now >= s.codeDelayedUntil && s.space.onlineNodeCount >= minCodedNodeCount &&
+		s.settings.GetErasureCode().GetDataCount() >= 2 &&
 		s.space.fullNodeCount > 0 && (s.now < s.scarceUntil || s.space.spaciousNodeCount < s.redundancy.copyCount)
 }
 

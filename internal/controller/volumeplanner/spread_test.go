@@ -96,7 +96,8 @@ func (s *simulator) countByDomain(record *pb.Volume) map[string]int {
 
 // dependsOnOneDomain reports whether too few members remain after the loss of some domain.
 func (s *simulator) dependsOnOneDomain(record *pb.Volume) bool {
-	return len(getAddresses(record))-slices.Max(slices.Collect(maps.Values(s.countByDomain(record)))) < int(record.Code.DataCount)
+	return len(record.Members) > 0 &&
+		len(getAddresses(record))-slices.Max(slices.Collect(maps.Values(s.countByDomain(record)))) < int(record.Code.DataCount)
 }
 
 // canSpread reports whether the live nodes allow a placement of record that is not exposed.

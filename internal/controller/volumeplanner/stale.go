@@ -71,12 +71,19 @@ func (s *state) adoptFormerMembers(v *volume, record *pb.Volume) {
 	}
 }
 
-// evaluateFormerVolumes evaluates the volumes that have a former member on d.
-func (s *scheduler) evaluateFormerVolumes(d *disk) {
+// listFormerVolumes returns the volumes that have a former member on d.
+func (s *state) listFormerVolumes(d *disk) (volumes []*volume) {
 	for id := range d.staleMembers {
 		if v := s.volumes.getVolume(id); v != nil && slices.Contains(v.formers, d) {
-			s.evaluateVolume(v)
+			volumes = append(volumes, v)
 		}
+	}
+	return volumes
+}
+
+func (s *scheduler) evaluateFormerVolumes(d *disk) {
+	for _, v := range s.listFormerVolumes(d) {
+		s.evaluateVolume(v)
 	}
 }
 
@@ -175,6 +182,9 @@ func (s *scheduler) finishStaleMemberTask(member *staleMember, v *volume, reques
 			s.keptMembers[member] = err.Error()
 		} else if err == nil {
 			delete(s.keptMembers, member)
+		}
+		if v != nil && len(v.disks) == 0 && errors.Is(err, object.ServiceUnavailable) {
+			s.addCandidate(member) // The member of a tombstone has shards, which only a sweep may delete.
 		}
 		member.dueAt = s.now + failedDropDelay
 		s.staleMembers = append(s.staleMembers, member)

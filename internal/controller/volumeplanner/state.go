@@ -23,6 +23,7 @@ type state struct {
 
 	topology
 	domainTotals
+	growth
 	// redundancy follows from settings and the nodes.
 	redundancy redundancy
 
@@ -37,6 +38,8 @@ type state struct {
 	// copiedVolumes may hold large chunks. A gateway has last reported one at lastCopyAt, unless that is 0.
 	copiedVolumes map[*volume]*reencoding
 	lastCopyAt    time.Duration
+	// watchedCount counts those with isWatched.
+	watchedCount int
 
 	backlog backlog
 }
@@ -44,7 +47,9 @@ type state struct {
 // volumeTotals is updated with each volume, so that a status does not visit all of them. The counts of the flags of a volume
 // omit the changes in the backlog.
 type volumeTotals struct {
-	tombstoneCount                  int
+	tombstoneCount int
+	// codedCount counts the object volumes with an erasure code.
+	codedCount                      int
 	degradedCount, unavailableCount int
 	// incompleteCount counts the volumes with mayLackChunks, and narrowCount those with lacksCopies.
 	incompleteCount, narrowCount int
@@ -85,7 +90,7 @@ func (s *state) updateHealth(v *volume) volumestate.Assessment {
 	s.risks.updateVolume(v, assessment.Usable)
 	s.evaluatePlacement(v)
 	setCountedFlag(&v.lacksCopies, &s.narrowCount, !v.isDegraded && !v.isMisplaced && len(v.disks) < s.getRequiredSlotCount(v))
-	if !assessment.MayLackChunks && !assessment.IsDegraded && assessment.Scan == volumestate.ScanNotNeeded {
+	if !assessment.MayLackChunks && !assessment.IsDegraded && s.getScanNeed(v, assessment) == volumestate.ScanNotNeeded {
 		s.setFailedScan(v, nil)
 		s.limitAcceptedLosses(v, referencescan.Loss{})
 	}

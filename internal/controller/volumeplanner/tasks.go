@@ -73,6 +73,9 @@ func (s *scheduler) startSeal(v *volume) {
 			if err == nil {
 				s.clearFailure(v)
 				s.finishTask(v, record)
+				if slices.ContainsFunc(infos, func(info *pb.MemberInfo) bool { return info != nil }) {
+					s.setMemberSize(v, v.memberSize)
+				}
 			} else {
 				s.recordFailure(v, "seal: "+err.Error())
 				s.finishTask(v, reloaded)
@@ -192,7 +195,8 @@ func (s *scheduler) finishRepair(v *volume, task *repairTask, result *pb.VolumeT
 	v.getEvidence().ClearDamage(task.slot)
 	v.missing &^= 1 << task.slot
 	v.repairFailedSlots &^= 1 << task.slot
-	v.memberSize, v.partialTarget, v.repairedAt, v.checkedDigest = result.MemberSize, nil, s.now, 0
+	s.setMemberSize(v, result.MemberSize)
+	v.partialTarget, v.repairedAt, v.checkedDigest = nil, s.now, 0
 }
 
 // resumeRepair continues a preempted replacement on its partial member, if the volume now needs that slot urgently.
@@ -260,7 +264,8 @@ func (s *scheduler) startSweep(v *volume, executor *node) {
 				v.sweepAt, v.executorOffset = s.now+failedSweepDelay, v.executorOffset+1
 			} else {
 				v.sweepAt = s.now + time.Duration(result.NextSweepDelayUs)*time.Microsecond
-				v.memberSize, v.checkedDigest = result.MemberSize, result.CheckedDigest
+				v.checkedDigest = result.CheckedDigest
+				s.setMemberSize(v, result.MemberSize)
 				if result.HasLargeCopies {
 					s.addCopiedVolume(v)
 				}

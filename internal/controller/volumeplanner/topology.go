@@ -230,6 +230,7 @@ func (s *state) computePlacementInputs() {
 	s.sumClusterSpace()
 	s.computeWeights()
 	s.observeDomains()
+	s.observeGrowth()
 	previousCount := s.redundancy.copyCount
 	if s.redundancy = s.computeRedundancy(); s.redundancy.copyCount != previousCount {
 		s.requestPass(passCopyCount)

@@ -13,13 +13,15 @@ import (
 // volume is the compact form of a record, with the planner's knowledge of its members.
 type volume struct {
 	id, generation uint64
-	// disks has nil for a vacant slot. It is empty for a tombstone: an ID that was never used, or a retired archive volume.
+	// disks has nil for a vacant slot. It is empty for a tombstone: an ID that was never used, or a retired volume.
 	disks             []*disk
 	dataCount         uint8
 	isSealed, isSwept bool
 	// wasSwept means that a record of this term had isSwept. hasNoOrphans means that a scan of the current record has then found
 	// only referenced chunks, which is all that another sweep could show.
 	wasSwept, hasNoOrphans bool
+	// isProvenEmpty means that a scan of the current record has found no reference to the volume, and no shard in it.
+	isProvenEmpty bool
 
 	// formers are the disks of pb.Volume.FormerMembers.
 	formers                              []*disk
@@ -55,6 +57,8 @@ type volume struct {
 	repairFailedSlots slotset.Set
 	// memberSize is the last known number of bytes in one member.
 	memberSize int64
+	// emptySince is when the sealed volume was first measured as empty, or 0.
+	emptySince time.Duration
 	// partialTarget holds the shards that a failed repair has already rebuilt.
 	partialTarget    *disk
 	checkedDigest    uint64
@@ -63,6 +67,17 @@ type volume struct {
 	reencodingUptime int64
 
 	retryAt, repairedAt, sweepAt, widenAt, releaseAt, timerAt time.Duration
+}
+
+func (v *volume) hasCodedObjects() bool { return v.dataCount > 1 && !object.IsArchiveVolume(v.id) }
+
+// setMemberSize takes a measurement of one member.
+func (s *state) setMemberSize(v *volume, size int64) {
+	if v.memberSize = size; size > 0 || !v.isSealed {
+		v.emptySince = 0
+	} else if v.emptySince == 0 {
+		v.emptySince = max(s.now, 1)
+	}
 }
 
 func (v *volume) selectSlots(isSelected func(*disk) bool) (slots slotset.Set) {
@@ -188,6 +203,7 @@ func (s *state) updateVolume(record *pb.Volume) (_ *volume, isChanged bool) {
 		if len(record.Members) == 0 {
 			s.tombstoneCount++
 		}
+		s.codedCount += convertBool(v.hasCodedObjects())
 	}
 	if record.Generation <= v.generation {
 		return v, false
@@ -195,7 +211,7 @@ func (s *state) updateVolume(record *pb.Volume) (_ *volume, isChanged bool) {
 	if v.generation != 0 && len(v.disks) == 0 && len(record.Members) > 0 {
 		// An adoption has replaced the tombstone.
 		v.dataCount, v.reencodingUptime = uint8(record.Code.GetDataCount()), record.ReencodingUptimeUs
-		s.tombstoneCount--
+		s.tombstoneCount, s.codedCount = s.tombstoneCount-1, s.codedCount+convertBool(v.hasCodedObjects())
 	}
 	if v.isSwept && !record.IsSwept || object.IsArchiveVolume(v.id) && !v.isSealed && record.IsSealed {
 		v.sweepAt = 0
@@ -207,7 +223,7 @@ func (s *state) updateVolume(record *pb.Volume) (_ *volume, isChanged bool) {
 		s.setQuarantinedBytes(v, record.QuarantinedBytes)
 	}
 	v.generation, v.isSealed, v.isSwept = record.Generation, record.IsSealed, record.IsSwept
-	v.wasSwept, v.hasNoOrphans = v.wasSwept || v.isSwept, false
+	v.wasSwept, v.hasNoOrphans, v.isProvenEmpty = v.wasSwept || v.isSwept, false, false
 	v.hasTrackingFlag = record.TracksFormerMembers
 	s.adoptFormerMembers(v, record)
 	if len(record.Members) == 0 && len(v.disks) > 0 {
@@ -261,8 +277,8 @@ func (s *state) retireVolume(v *volume) {
 	for slot := range v.disks {
 		s.replaceMember(v, slot, nil)
 	}
-	v.disks, v.dataCount = nil, 0
-	s.tombstoneCount++
+	s.tombstoneCount, s.codedCount = s.tombstoneCount+1, s.codedCount-convertBool(v.hasCodedObjects())
+	v.disks, v.dataCount, v.evidence, v.emptySince, v.wasSwept = nil, 0, volumestate.Evidence{}, 0, false
 }
 
 func getBootIDs(disks []*disk) []uint64 {

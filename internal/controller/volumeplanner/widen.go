@@ -17,11 +17,12 @@ const (
 	wideningDispatchCount = 8
 )
 
-// copyCountPlanner adds copies to replicated volumes. Unlike repair it waits for re-encoding, which frees space, and fills no disk
-// beyond object.FillingDiskPercent.
+// copyCountPlanner adds copies to replicated volumes. Unlike repair it waits for re-encoding, which frees space, and fills neither a
+// disk nor the cluster beyond object.FillingDiskPercent.
 type copyCountPlanner struct {
-	// wideningTargets has the disk of each running widening.
-	wideningTargets map[*disk]bool
+	// wideningTargets has the disk and the size of each running widening, and wideningBytes the sum of those.
+	wideningTargets map[*disk]int64
+	wideningBytes   int64
 	// waitingWidenings found no free target while others were running.
 	waitingWidenings volumeQueue
 	// wideningCause is why the last attempt did not start.
@@ -30,16 +31,23 @@ type copyCountPlanner struct {
 
 func (s *scheduler) awaitsReencoding(v *volume) bool {
 	state := s.copiedVolumes[v]
-	return state != nil && !state.isWatched && state.delay < maxReencodingWait && s.redundancy.dataCount > 1
+	return state != nil && !state.isWatched && state.delay < maxReencodingWait &&
+		s.redundancy.parityCount > 0 && s.settings.GetErasureCode().GetDataCount() > 1
 }
 
 func (s *scheduler) dispatchWidening(v *volume) {
 	if s.awaitsReencoding(v) {
-		s.postponeWidening(v, "its large chunks are re-encoded first")
+		s.postponeWidening(v, fmt.Sprintf("its large chunks are re-encoded first, on disks that are under %d%% full", maxReencodingPercent))
+		return
+	}
+	// An empty disk among full ones is needed for moves, which let the others take writes again.
+	if s.space.usedBytes+s.wideningBytes+v.memberSize >= s.space.writableBytes/100*object.FillingDiskPercent {
+		s.postponeWidening(v, fmt.Sprintf("it needs disks that stay under %d%% full on average", object.FillingDiskPercent))
 		return
 	}
 	isExcluded := func(d *disk) bool {
-		return s.wideningTargets[d] || d.report.GetAvailableBytes()-v.memberSize <= d.report.GetCapacityBytes()/100*(100-object.FillingDiskPercent)
+		_, isTarget := s.wideningTargets[d]
+		return isTarget || d.report.GetAvailableBytes()-v.memberSize <= d.report.GetCapacityBytes()/100*(100-object.FillingDiskPercent)
 	}
 	widened := &volume{disks: append(slices.Clone(v.disks), nil), dataCount: v.dataCount}
 	switch target := s.chooseTargetOutside(widened, len(v.disks), false, isExcluded); {
@@ -60,7 +68,8 @@ func (s *scheduler) postponeWidening(v *volume, cause string) {
 
 // startWidening adds a slot to the record of a sealed volume, and then has target fill it.
 func (s *scheduler) startWidening(v *volume, target *disk) {
-	v.isBusy, s.wideningTargets[target], s.wideningCause = true, true, ""
+	v.isBusy, s.wideningCause = true, ""
+	s.wideningTargets[target], s.wideningBytes = v.memberSize, s.wideningBytes+v.memberSize
 	id, slot := v.id, len(v.disks)
 	s.startTask(func(ctx context.Context) func() {
 		record, err := s.records.GetVolume(ctx, id)
@@ -86,8 +95,13 @@ func (s *scheduler) startWidening(v *volume, target *disk) {
 }
 
 func (s *scheduler) finishWidening(target *disk) {
+	s.wideningBytes -= s.wideningTargets[target]
 	delete(s.wideningTargets, target)
-	for count := 0; s.waitingWidenings.length > 0 && (count < wideningDispatchCount || len(s.wideningTargets) == 0); count++ {
+	for count := 0; s.waitingWidenings.length > 0 && count < wideningDispatchCount; count++ {
 		s.dispatchVolume(s.waitingWidenings.popVolume())
+	}
+	if s.waitingWidenings.length > 0 && len(s.wideningTargets) == 0 {
+		s.waitingWidenings = volumeQueue{}
+		s.requestPass(passCopyCount)
 	}
 }

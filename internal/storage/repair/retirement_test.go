@@ -1,0 +1,38 @@
+package repair_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// The member stands for an old image of a disk that returns after its volume was emptied and retired.
+func TestShardsOfARetiredVolumeAreAdoptedAndSwept(t *testing.T) {
+	t.Parallel()
+	for _, isReferenced := range []bool{false, true} {
+		t.Run(fmt.Sprintf("referenced=%t", isReferenced), func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 3)
+			c.openVolume(1, 2)
+			chunks := c.storeChunks(3, smallSize)
+			c.restartNode(1, "")
+			c.restartNode(2, "")
+			c.advanceUptime(2 * commitFloor)
+			if !isReferenced {
+				c.runLocked(func() { clear(c.referenced) })
+			}
+			require.NoError(t, c.PutVolume(t.Context(), &pb.Volume{Id: volumeID, Generation: 2, IsSealed: true, IsSwept: true}))
+			planner, _ := c.startPlanner(c)
+			c.waitUntil("the member is adopted", func() bool { return len(c.getRecord().Members) > 0 })
+			c.waitUntilHealthy(planner)
+			if isReferenced {
+				c.requireComplete(chunks...)
+			} else {
+				c.waitUntil("the shards are deleted", func() bool { return c.countShards(0)+c.countShards(1)+c.countShards(2) == 0 })
+			}
+		})
+	}
+}
