@@ -10,8 +10,13 @@
 
 **Cost.** One read of the system range per change. Before `upgrade finalize`, a queued change is dropped with its request.
 
-Enabling object lock is not stored if it fails its own wait for the archive: a stalled archive would then block every change of the bucket. Its client has to retry the 503; see `TestKnownIssueObjectLockIsNotEnabledAfterA503`.
+Enabling object lock was at first not stored if it fails its own wait for the archive: a stalled archive would then block every change of the bucket.
 
 Storing it after that failure was tried. It then survives a stall of 12 s, blocks the bucket's other changes for that long, and is dropped at the 60th attempt as before. Without that limit, a stalled archive would keep a lifecycle rule from being deleted. Letting other changes pass would enable the lock, which cannot be undone, after later acknowledged changes.
 
 Retrying it until another change of the bucket arrives was considered, and not built. It would still be dropped then, and could otherwise enable the lock days after its 503.
+
+**Resolved later.** The objections all concern order, and order matters only among changes that do not commute. The lock is now stored and retried without a limit.
+A list of changes whose outcome is the same on either side of it may pass, lifecycle rules among them. All others wait, so it never overrides a later retention,
+follows a suspension of versioning, or reaches another bucket of its name. It can take effect long after its 503, as every stored change can.
+`TestObjectLockIsEnabledByItselfAfterA503` stalls the archive for 20 minutes, across a failover.

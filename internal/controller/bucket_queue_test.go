@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/keys"
-	"github.com/rangestore/rangestore/internal/knownissue"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/systemstate"
@@ -82,18 +81,32 @@ func TestChangesOfAnUnavailableBucketDoNotAccumulate(t *testing.T) {
 	})
 }
 
-func TestKnownIssueObjectLockIsNotEnabledAfterA503(t *testing.T) {
+func TestObjectLockIsEnabledByItselfAfterA503(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t)
 		bucket := c.createBucket(1)
 		require.NoError(t, c.enableVersioning())
+		sendChange := func(change *pb.BucketChange) error { return c.sendChangeOnce(c.ctx, bucket.Name, change) }
+		makeObjectLock := func(days uint32) *pb.BucketChange {
+			retention := &pb.DefaultRetention{Mode: pb.RetentionMode_RETENTION_MODE_COMPLIANCE, Days: days}
+			return &pb.BucketChange{Change: &pb.BucketChange_SetObjectLock{SetObjectLock: &pb.SetObjectLock{DefaultRetention: retention}}}
+		}
 		c.isArchiveStalled.Store(true)
-		err := c.sendChangeOnce(c.ctx, bucket.Name, &pb.BucketChange{Change: &pb.BucketChange_SetObjectLock{SetObjectLock: &pb.SetObjectLock{}}})
-		require.ErrorIs(t, err, object.ServiceUnavailable)
+		require.ErrorIs(t, sendChange(makeObjectLock(1)), object.ServiceUnavailable)
+		require.ErrorIs(t, sendChange(makeObjectLock(2)), object.ServiceUnavailable)
+		require.NoError(t, sendChange(makeExpiration(1)), "a lifecycle rule does not wait for the archive")
+		suspension := &pb.BucketChange{Change: &pb.BucketChange_SetVersioning{SetVersioning: pb.Versioning_VERSIONING_SUSPENDED}}
+		require.ErrorIs(t, sendChange(suspension), object.ServiceUnavailable)
+		time.Sleep(10 * time.Minute)
+		c.setLeader(1)
+		time.Sleep(10 * time.Minute)
+		require.False(t, c.listBuckets()[0].Config.IsLockEnabled)
+
 		c.isArchiveStalled.Store(false)
 		time.Sleep(time.Minute)
-		bucket, err = c.changeBucket(makeExpiration(1))
-		require.NoError(t, err)
-		knownissue.RequireSymptom(t, !bucket.Config.IsLockEnabled, "enabling object lock is dropped while a range cannot be archived")
+		config := c.listBuckets()[0].Config
+		require.True(t, config.IsLockEnabled)
+		require.EqualValues(t, 2, config.DefaultRetention.Days)
+		require.Equal(t, pb.Versioning_VERSIONING_ENABLED, config.Versioning, "the suspension follows the lock, which refuses it")
 	})
 }

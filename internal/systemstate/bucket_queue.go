@@ -84,14 +84,10 @@ func (t *transaction) dequeueChange(change *pb.BucketChange) {
 	}
 }
 
-// ReadFirstQueuedChange returns the oldest stored change of a bucket, or nil.
-func ReadFirstQueuedChange(view statemachine.View, name string) (*pb.BeginBucketChange, error) {
+// ReadBucketQueue returns up to maxCount stored changes of a bucket, oldest first.
+func ReadBucketQueue(view statemachine.View, name string, maxCount int) ([]*pb.BeginBucketChange, error) {
 	lower, upper := getQueueBounds(name)
-	queue, err := scanRecords[pb.BeginBucketChange](view, lower, upper, 1)
-	if len(queue) == 0 {
-		return nil, err
-	}
-	return queue[0], err
+	return scanRecords[pb.BeginBucketChange](view, lower, upper, maxCount)
 }
 
 // ReadQueuedChanges returns the stored changes of all buckets.

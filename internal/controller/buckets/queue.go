@@ -23,8 +23,6 @@ const (
 	// refused after a further bucketOverflowTimeout.
 	bucketStoreDelay      = time.Second
 	bucketOverflowTimeout = 5 * time.Second
-	// maxStoredChangeAttempts keeps a stored change that cannot begin from blocking its bucket for good.
-	maxStoredChangeAttempts = 60
 )
 
 // bucketQueues runs the changes to one bucket in arrival order. Safety does not depend on it: the
@@ -114,14 +112,23 @@ func (c *Coordinator) ChangeBucket(ctx context.Context, change *pb.BucketChange,
 	// isClaimed is set by the queue before it runs the change, or by the request to keep it from doing so.
 	var isClaimed atomic.Bool
 	done := make(chan struct{})
-	defer c.enqueueBucketChange(change.GetName(), func() {
-		defer close(done)
-		if rejection = c.runStoredChanges(change.GetName()); rejection == nil && !isClaimed.Swap(true) {
-			bucket, rejection = c.runBucketChange(ctx, change, requester)
-		}
-	})()
 	// The quota monitor repeats its own changes.
 	mayStore := change.GetSetQuotaState() == nil
+	defer c.enqueueBucketChange(change.GetName(), func() {
+		defer close(done)
+		isLockWaiting, err := c.runStoredChanges(change.GetName())
+		if err == nil && isLockWaiting && !commutesWithObjectLock(change) {
+			err = errLockWaiting
+		}
+		if rejection = err; isClaimed.Swap(true) {
+			return
+		} else if err == nil {
+			bucket, rejection = c.runBucketChange(ctx, change, requester)
+		}
+		if mayStore && errors.Is(rejection, object.ServiceUnavailable) && (err != nil || change.GetSetObjectLock() != nil) {
+			rejection = cmp.Or(c.storeBucketChange(change, requester), rejection)
+		}
+	})()
 	if mayStore && !c.isDoneWithin(done, bucketStoreDelay) && !isClaimed.Load() {
 		switch err := c.storeBucketChange(change, requester); {
 		case err == nil:
@@ -160,7 +167,8 @@ func (c *Coordinator) ResumeStoredChanges(name string) {
 		return
 	}
 	c.enqueueBucketChange(name, func() {
-		if c.queues.resumedNames.Delete(name); c.runStoredChanges(name) != nil {
+		c.queues.resumedNames.Delete(name)
+		if isLockWaiting, err := c.runStoredChanges(name); isLockWaiting || err != nil {
 			// The reconciliation after a recovery needs the queue first.
 			c.term.StartTask(func() {
 				if c.term.SleepFor(bucketStoreDelay) {
@@ -171,32 +179,48 @@ func (c *Coordinator) ResumeStoredChanges(name string) {
 	})
 }
 
-// runStoredChanges runs in the queue of the bucket, before any newer change. It fails with SlowDown, or because the term has ended.
-func (c *Coordinator) runStoredChanges(name string) error {
-	for {
-		var queued *pb.BeginBucketChange
+var errLockWaiting = object.NewError(object.ServiceUnavailable, "an earlier change enables object lock, and waits for the metadata archive")
+
+// commutesWithObjectLock reports whether change and a SetObjectLock have the same outcomes in either order. Such a change does not wait
+// for the archive with it, so a lifecycle rule can be deleted during a stall.
+func commutesWithObjectLock(change *pb.BucketChange) bool {
+	switch change.GetChange().(type) {
+	case *pb.BucketChange_SetLifecycle, *pb.BucketChange_SetTags, *pb.BucketChange_SetEncryption, *pb.BucketChange_SetTenant,
+		*pb.BucketChange_SetQuotaBytes, *pb.BucketChange_SetQuotaState, *pb.BucketChange_SetFeed:
+		return true
+	default:
+		return false
+	}
+}
+
+// runStoredChanges runs in the queue of the bucket, before any newer change. Without an error, only changes of the object lock remain,
+// and only if isLockWaiting. It fails with SlowDown or ServiceUnavailable, or because the term has ended.
+func (c *Coordinator) runStoredChanges(name string) (isLockWaiting bool, _ error) {
+	for skippedCount := 0; ; {
+		var queue []*pb.BeginBucketChange
 		if err := c.term.ReadView(func(view statemachine.View) (err error) {
-			queued, err = systemstate.ReadFirstQueuedChange(view, name)
+			queue, err = systemstate.ReadBucketQueue(view, name, skippedCount+1)
 			return err
-		}); err != nil || queued == nil {
-			return err
+		}); err != nil || len(queue) <= skippedCount {
+			return skippedCount > 0, err
 		}
-		_, err := c.runBucketChange(c.term.GetContext(), queued.Change, queued.Requester)
-		for attemptCount := 1; errors.Is(err, object.ServiceUnavailable); attemptCount++ {
-			if attemptCount == maxStoredChangeAttempts || !c.term.SleepFor(bucketRetryDelay) {
-				c.logger.Warn("queued bucket change did not begin", "bucket", name, "error", err)
-				break
-			}
+		queued, err := queue[skippedCount], error(errLockWaiting)
+		if skippedCount == 0 || commutesWithObjectLock(queued.Change) {
 			_, err = c.runBucketChange(c.term.GetContext(), queued.Change, queued.Requester)
 		}
-		if c.term.GetContext().Err() != nil || errors.Is(err, object.SlowDown) {
-			return cmp.Or(c.term.GetContext().Err(), err)
+		isUnavailable := errors.Is(err, object.ServiceUnavailable)
+		if isUnavailable && queued.Change.GetSetObjectLock() != nil {
+			skippedCount++
+			continue
+		}
+		if c.term.GetContext().Err() != nil || isUnavailable || errors.Is(err, object.SlowDown) {
+			return false, cmp.Or(c.term.GetContext().Err(), err)
 		}
 		identity := &pb.BucketChange{Name: name, RequestId: queued.Change.RequestId}
 		if _, err := c.term.ProposeCommand(&pb.SystemCommand{
 			Operation: &pb.SystemCommand_DequeueBucketChange{DequeueBucketChange: identity},
 		}); err != nil {
-			return err
+			return false, err
 		}
 	}
 }
