@@ -26,6 +26,7 @@ type cache struct {
 	uploads map[identifier]*openUpload
 	// tokenSummaries is indexed by range key.
 	tokenSummaries map[string]*tokenSummary
+	filters        recordFilters
 	recentWrites   recentWrites
 	transaction    transaction
 	isUsed         atomic.Bool

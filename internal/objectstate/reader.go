@@ -26,6 +26,8 @@ type reader struct {
 	err       error
 	// partLog is nil until getPartLog. A transaction keeps it from one command to the next.
 	partLog *partLog
+	// filters is nil for a View.
+	filters *recordFilters
 
 	keyBuffer, valueBuffer []byte
 }
@@ -116,6 +118,9 @@ func (r *reader) getRecord(column keys.Column, key keys.RangeKey, suffix []byte)
 			return nil, false
 		}
 		return r.getValue(), r.err == nil
+	}
+	if r.filters.getFilter(column).excludesRecord(recordKey) {
+		return nil, false
 	}
 	value, closer, err := r.batch.Get(recordKey)
 	if err != nil {

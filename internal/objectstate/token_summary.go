@@ -78,6 +78,9 @@ func (t *transaction) loadTokenSummary() *tokenSummary {
 		}
 	}
 	prefix, upper := getKeyBounds(keys.ColumnToken, t.key)
+	if t.filters.getFilter(keys.ColumnToken).excludesRecord(prefix) {
+		upper = prefix
+	}
 	for recordKey := range t.scanRecords(prefix, upper) {
 		suffix := recordKey[len(prefix):]
 		if uploadID, isPack := parseTokenPackOwner(suffix); isPack && !summary.addOwner(uploadID) ||

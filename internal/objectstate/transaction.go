@@ -34,7 +34,7 @@ func (m *machine) beginTransaction(batch *pebble.Batch, key keys.RangeKey) *tran
 	c := m.entryCache
 	t := &c.transaction
 	t.span, t.state, t.batch, t.err = m.span, m.state, batch, nil
-	t.cache, t.tombstones, t.key = c, &m.tombstones, key
+	t.cache, t.filters, t.tombstones, t.key = c, &c.filters, &m.tombstones, key
 	return t
 }
 
@@ -193,7 +193,9 @@ func (t *transaction) allocateSequence() uint64 {
 }
 
 func (t *transaction) setRecord(column keys.Column, key keys.RangeKey, suffix, value []byte) {
-	t.recordFailure(t.batch.Set(t.bufferRecordKey(column, key, suffix), value, nil))
+	recordKey := t.bufferRecordKey(column, key, suffix)
+	t.filters.getFilter(column).addRecord(recordKey, len(suffix))
+	t.recordFailure(t.batch.Set(recordKey, value, nil))
 }
 
 func (t *transaction) setMessage(column keys.Column, key keys.RangeKey, suffix []byte, message marshaler) {
