@@ -65,6 +65,12 @@ func listSeededBugs() []seededBug {
 		original:    "!t.state.Recovery.GetHoldsDeletions() ||",
 		replacement: "true ||",
 		scenario:    "TestRecoveryOfAllRanges", expected: checker.HeldDeletion,
+	}, {
+		name: "a secondary applies versions on arrival", path: "internal/objectstate/copy.go",
+		original: "IsSealed: true, Size: part.Size})",
+		replacement: "IsSealed: true, Size: part.Size}); h := t.getHead(t.key); t.insertVersion(&h, incomingChange{Change: &pb.Change{Version: &pb.Version{" +
+			"Id: &pb.VersionID{Sequence: target.Sequence, Tag: target.Tag}, Size: part.Size, Etag: &pb.ETag{Digest: part.Md5}}}}); t.saveHead(&h)",
+		scenario: "TestSecondSite", expected: manifestBeforeImage,
 	}}
 }
 
