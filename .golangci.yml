@@ -8,16 +8,17 @@ linters:
     depguard:
       rules:
         interfaces:
-          files: ["**/internal/**", "!**/internal/{s3api,auth,admin,devcluster,bench,node}/**", "!$test"]
+          files: ["**/internal/**", "!**/internal/{s3api,accountapi,auth,admin,devcluster,bench,node}/**", "!$test"]
           deny:
             - {pkg: github.com/rangestore/rangestore/internal/s3api, desc: interface layer}
-            - {pkg: github.com/rangestore/rangestore/internal/auth, desc: interface layer}
+            - {pkg: github.com/rangestore/rangestore/internal/auth$, desc: interface layer}
+            - {pkg: github.com/rangestore/rangestore/internal/accountapi, desc: interface layer}
             - {pkg: github.com/rangestore/rangestore/internal/admin, desc: interface layer}
             - {pkg: github.com/rangestore/rangestore/internal/devcluster, desc: interface layer}
             - {pkg: github.com/rangestore/rangestore/internal/bench, desc: interface layer}
             - {pkg: github.com/rangestore/rangestore/internal/node, desc: interface layer}
         services:
-          files: ["**/internal/**", "!**/internal/{s3api,auth,admin,devcluster,bench,node,gateway,metadata,storage,controller,site}/**", "!$test"]
+          files: ["**/internal/**", "!**/internal/{s3api,accountapi,auth,admin,devcluster,bench,node,gateway,metadata,storage,controller,site}/**", "!$test"]
           deny:
             - {pkg: github.com/rangestore/rangestore/internal/gateway, desc: service layer}
             - {pkg: github.com/rangestore/rangestore/internal/metadata$, desc: service layer}
@@ -26,7 +27,7 @@ linters:
             - {pkg: github.com/rangestore/rangestore/internal/controller, desc: service layer}
             - {pkg: github.com/rangestore/rangestore/internal/site, desc: service layer}
         clients:
-          files: ["**/internal/**", "!**/internal/{s3api,auth,admin,devcluster,bench,node,gateway,metadata,storage,controller,site,metadataclient,volume,archivestore,keyring,membership}/**", "!$test"]
+          files: ["**/internal/**", "!**/internal/{s3api,accountapi,auth,admin,devcluster,bench,node,gateway,metadata,storage,controller,site,metadataclient,volume,archivestore,keyring,membership}/**", "!$test"]
           deny:
             - {pkg: github.com/rangestore/rangestore/internal/metadataclient, desc: client layer}
             - {pkg: github.com/rangestore/rangestore/internal/volume$, desc: client layer}
@@ -35,7 +36,7 @@ linters:
             - {pkg: github.com/rangestore/rangestore/internal/keyring, desc: client layer}
             - {pkg: github.com/rangestore/rangestore/internal/archivestore, desc: client layer}
         engines:
-          files: ["**/internal/**", "!**/internal/{s3api,auth,admin,devcluster,bench,node,gateway,metadata,storage,controller,site,metadataclient,volume,archivestore,keyring,membership,replica,objectstate,systemstate,volumefile}/**", "!$test"]
+          files: ["**/internal/**", "!**/internal/{s3api,accountapi,auth,admin,devcluster,bench,node,gateway,metadata,storage,controller,site,metadataclient,volume,archivestore,keyring,membership,replica,objectstate,systemstate,volumefile}/**", "!$test"]
           deny:
             - {pkg: github.com/rangestore/rangestore/internal/replica, desc: engine layer}
             - {pkg: github.com/rangestore/rangestore/internal/objectstate, desc: engine layer}

@@ -23,7 +23,7 @@ type bucketCommands struct {
 	Usage    bucketUsageCommand    `cmd:"" help:"Show the objects, versions, bytes and last write of a bucket."`
 	Rollback bucketRollbackCommand `cmd:"" help:"Give each key the state that it had at an earlier time, by adding versions."`
 	Show     bucketShowCommand     `cmd:"" help:"Show the versioning, retention settings, creator and tenant of a bucket."`
-	Set      bucketSetCommand      `cmd:"" help:"Change the maximum retention, the tenant, the quota or the change feed of a bucket."`
+	Set      bucketSetCommand      `cmd:"" help:"Change the retention bounds, the account, the tenant, the quota or the change feed of a bucket."`
 }
 
 type bucketArgument struct {
@@ -37,7 +37,10 @@ type bucketOutput struct {
 	// DefaultRetention is empty, or a mode and a period.
 	DefaultRetention string `json:"default_retention"`
 	MaxRetention     string `json:"max_retention"`
-	// Creator is an access key, or empty if none is recorded.
+	// MinRetention and Account are empty for none.
+	MinRetention string `json:"min_retention"`
+	Account      string `json:"account"`
+	// Creator is an access key or an account, or empty if none is recorded.
 	Creator    string `json:"creator"`
 	Tenant     string `json:"tenant"`
 	QuotaBytes int64  `json:"quota_bytes"`
@@ -52,18 +55,21 @@ func (f *outputFlags) printBucket(bucket *pb.Bucket) error {
 		Name: bucket.Name, Versioning: strings.ToLower(strings.TrimPrefix(config.Versioning.String(), "VERSIONING_")),
 		IsLockEnabled: config.IsLockEnabled, MaxRetention: object.FormatPeriod(object.GetMaxRetention(config)),
 		Creator: bucket.CreatorKeyId, Tenant: object.GetTenantName(bucket), QuotaBytes: config.Quota.GetMaxBytes(),
-		ID: fmt.Sprintf("%016x", bucket.Id), HasFeed: config.FeedId != 0,
+		ID: fmt.Sprintf("%016x", bucket.Id), HasFeed: config.FeedId != 0, Account: bucket.AccountId,
+	}
+	if minimum := object.GetMinRetention(config); minimum != nil {
+		output.MinRetention = object.FormatPeriod(minimum)
 	}
 	if rule := config.DefaultRetention; rule != nil {
 		mode := strings.TrimPrefix(rule.Mode.String(), "RETENTION_MODE_")
 		output.DefaultRetention = mode + " " + object.FormatPeriod(object.GetDefaultPeriod(config))
 	}
 	return f.printResult(output, func() {
-		table := newTable("BUCKET\tVERSIONING\tOBJECT LOCK\tDEFAULT RETENTION\tMAX RETENTION\tCREATOR\tTENANT\tQUOTA\tFEED")
+		table := newTable("BUCKET\tVERSIONING\tOBJECT LOCK\tDEFAULT RETENTION\tMAX RETENTION\tCREATOR\tTENANT\tQUOTA\tFEED\tMIN RETENTION\tACCOUNT")
 		defer table.Flush()
-		fmt.Fprintf(table, "%s\t%s\t%t\t%s\t%s\t%s\t%s\t%s\t%t\n", output.Name, output.Versioning, output.IsLockEnabled,
+		fmt.Fprintf(table, "%s\t%s\t%t\t%s\t%s\t%s\t%s\t%s\t%t\t%s\t%s\n", output.Name, output.Versioning, output.IsLockEnabled,
 			cmp.Or(output.DefaultRetention, "-"), output.MaxRetention, cmp.Or(output.Creator, "-"), output.Tenant,
-			formatQuota(output.QuotaBytes, config.Quota.GetIsExceeded()), output.HasFeed)
+			formatQuota(output.QuotaBytes, config.Quota.GetIsExceeded()), output.HasFeed, cmp.Or(output.MinRetention, "-"), cmp.Or(output.Account, "-"))
 	})
 }
 
@@ -88,64 +94,64 @@ type bucketSetCommand struct {
 	bucketArgument `embed:""`
 	adminFlags     `embed:""`
 	MaxRetention   string `placeholder:"PERIOD" help:"Limit for keys without write-bucket-config: 15y, 400d or default."`
+	MinRetention   string `placeholder:"PERIOD" help:"Shortest COMPLIANCE lock that such keys may set: 30d, 7y or none."`
+	Account        string `placeholder:"ID" help:"Give a bucket without an account to this one, permanently."`
 	Tenant         string `placeholder:"NAME" help:"Buckets with the same tenant have one share of the cluster: a name, or default."`
 	Quota          string `placeholder:"SIZE" help:"Limit on the bytes of versions and open uploads: 500GB, 2TiB or none."`
 	Feed           string `placeholder:"on|off" help:"Whether the bucket logs its changes. Turning it off drops the log."`
 }
 
-func (c *bucketSetCommand) Run(ctx context.Context) (err error) {
-	if c.MaxRetention == "" && c.Tenant == "" && c.Quota == "" && c.Feed == "" {
-		return errors.New("expected --max-retention, --tenant, --quota or --feed")
+// listChanges returns a change for each flag that is given. The account comes first, because it sets the tenant and the bounds.
+func (c *bucketSetCommand) listChanges() (changes []*pb.BucketChange, _ error) {
+	addChange := func(flagValue string, change *pb.BucketChange) {
+		if change.Name = c.Bucket; flagValue != "" {
+			changes = append(changes, change)
+		}
 	}
-	hasFeed := strings.EqualFold(c.Feed, "on")
-	if c.Feed != "" && !hasFeed && !strings.EqualFold(c.Feed, "off") {
-		return fmt.Errorf("--feed is %q, expected on or off", c.Feed)
+	quotaBytes, quotaErr := parseQuota(c.Quota)
+	maximum, maximumErr := parsePeriod("--max-retention", cmp.Or(c.MaxRetention, "default"), "default")
+	minimum, minimumErr := parsePeriod("--min-retention", cmp.Or(c.MinRetention, "none"), "none")
+	tenant, hasFeed := c.Tenant, strings.EqualFold(c.Feed, "on")
+	if strings.EqualFold(tenant, "default") {
+		tenant = ""
 	}
-	quotaBytes, err := parseQuota(c.Quota)
+	addChange(c.Account, &pb.BucketChange{Change: &pb.BucketChange_SetAccountId{SetAccountId: c.Account}})
+	addChange(c.Tenant, &pb.BucketChange{Change: &pb.BucketChange_SetTenant{SetTenant: tenant}})
+	addChange(c.Quota, &pb.BucketChange{Change: &pb.BucketChange_SetQuotaBytes{SetQuotaBytes: quotaBytes}})
+	addChange(c.Feed, &pb.BucketChange{Change: &pb.BucketChange_SetFeed{SetFeed: hasFeed}})
+	addChange(c.MaxRetention, &pb.BucketChange{Change: &pb.BucketChange_SetMaxRetention{SetMaxRetention: maximum}})
+	addChange(c.MinRetention, &pb.BucketChange{Change: &pb.BucketChange_SetMinRetention{SetMinRetention: minimum}})
+	switch {
+	case len(changes) == 0:
+		return nil, errors.New("expected --max-retention, --min-retention, --account, --tenant, --quota or --feed")
+	case c.Feed != "" && !hasFeed && !strings.EqualFold(c.Feed, "off"):
+		return nil, fmt.Errorf("--feed is %q, expected on or off", c.Feed)
+	}
+	return changes, cmp.Or(quotaErr, maximumErr, minimumErr)
+}
+
+func (c *bucketSetCommand) Run(ctx context.Context) error {
+	changes, err := c.listChanges()
 	if err != nil {
 		return err
-	}
-	var maximum *pb.RetentionPeriod
-	if c.MaxRetention != "" {
-		if maximum, err = parseMaxRetention(c.MaxRetention); err != nil {
-			return err
-		}
 	}
 	client, err := c.connectCluster(ctx)
 	if err != nil {
 		return err
 	}
 	var bucket *pb.Bucket
-	if tenant := c.Tenant; tenant != "" {
-		if strings.EqualFold(tenant, "default") {
-			tenant = ""
-		}
-		if bucket, err = client.SetTenant(ctx, c.Bucket, tenant); err != nil {
-			return err
-		}
-	}
-	if c.Quota != "" {
-		if bucket, err = client.SetQuota(ctx, c.Bucket, quotaBytes); err != nil {
-			return err
-		}
-	}
-	if c.Feed != "" {
-		if bucket, err = client.SetFeed(ctx, c.Bucket, hasFeed); err != nil {
-			return err
-		}
-	}
-	if maximum != nil {
-		if bucket, err = client.SetMaxRetention(ctx, c.Bucket, maximum); err != nil {
+	for _, change := range changes {
+		if bucket, err = client.ChangeBucket(ctx, change); err != nil {
 			return err
 		}
 	}
 	return c.printBucket(bucket)
 }
 
-// parseMaxRetention returns the zero period for "default".
-func parseMaxRetention(text string) (*pb.RetentionPeriod, error) {
+// parsePeriod returns the zero period for zeroName.
+func parsePeriod(flagName, text, zeroName string) (*pb.RetentionPeriod, error) {
 	normalized, period := strings.ToLower(strings.TrimSpace(text)), &pb.RetentionPeriod{}
-	if normalized == "default" {
+	if normalized == zeroName {
 		return period, nil
 	}
 	if match := periodPattern.FindStringSubmatch(normalized); match != nil {
@@ -158,7 +164,7 @@ func parseMaxRetention(text string) (*pb.RetentionPeriod, error) {
 		}
 	}
 	if period.SizeVT() == 0 || object.IsShorterPeriod(&pb.RetentionPeriod{Years: maxPeriodYears}, period) {
-		return nil, fmt.Errorf("--max-retention is %q, expected whole days or years from 1d to %dy, or default", text, maxPeriodYears)
+		return nil, fmt.Errorf("%s is %q, expected whole days or years from 1d to %dy, or %s", flagName, text, maxPeriodYears, zeroName)
 	}
 	return period, nil
 }

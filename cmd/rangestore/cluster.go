@@ -1,18 +1,21 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
 
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/systemstate"
 )
 
 const (
@@ -115,6 +118,7 @@ func (c *settingsCommand) Run(ctx context.Context) error {
 		"min-part-size": humanize.IBytes(uint64(settings.MinPartSize)), "range-max-size": humanize.IBytes(uint64(settings.RangeMaxSize)),
 		"reclaim-delay": formatDuration(settings.ReclaimDelayUs), "commit-floor": formatDuration(settings.CommitFloorUs),
 		"repair-delay": formatDuration(settings.RepairDelayUs), "scrub-interval": formatDuration(settings.ScrubIntervalUs),
+		"usage-interval": systemstate.GetUsageInterval(settings).String(), "trusted-proxies": cmp.Or(strings.Join(settings.TrustedProxies, ","), "none"),
 		"lifecycle-day": formatDuration(settings.LifecycleDayUs),
 	}
 	return c.printResult(values, func() {

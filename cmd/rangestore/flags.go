@@ -15,6 +15,7 @@ import (
 	"github.com/rangestore/rangestore/internal/bench"
 	"github.com/rangestore/rangestore/internal/devcluster"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/policy"
 	"github.com/rangestore/rangestore/internal/systemstate"
 )
 
@@ -35,20 +36,39 @@ func (c *erasureCode) UnmarshalText(text []byte) error {
 	return systemstate.ValidateParityCount(&pb.RedundancyCode{DataCount: c.dataCount, ParityCount: c.parityCount})
 }
 
+// networkList holds networks in normalized CIDR notation.
+type networkList struct{ networks []string }
+
+func (l *networkList) UnmarshalText(text []byte) error {
+	if l.networks = nil; strings.EqualFold(strings.TrimSpace(string(text)), "none") {
+		return nil
+	}
+	for element := range strings.SplitSeq(string(text), ",") {
+		network, err := policy.ParseNetwork(element)
+		if err != nil {
+			return fmt.Errorf("expected none, or networks such as 10.0.0.0/8 separated by commas: %w", err)
+		}
+		l.networks = append(l.networks, network.String())
+	}
+	return nil
+}
+
 // settingsFlags change the cluster-wide settings. A flag that is not given changes nothing.
 type settingsFlags struct {
-	Region        *string        `group:"Cluster settings" type:"region" help:"Region that buckets report (default us-east-1)."`
-	ErasureCode   *erasureCode   `group:"Cluster settings" placeholder:"4+3" help:"Data and parity shards of large chunks, used from 8 storage nodes."`
-	ReplicaCount  *uint32        `group:"Cluster settings" placeholder:"N" help:"Replicas of each range (3 or 5). The default, 0, means 3, and 5 from 7 metadata nodes."`
-	MinPartSize   *byteSize      `group:"Cluster settings" placeholder:"5MiB" help:"Minimum size of every part but the last."`
-	RangeMaxSize  *byteSize      `group:"Cluster settings" placeholder:"512MiB" help:"Size at which a range splits."`
-	ReclaimDelay  *time.Duration `group:"Cluster settings" placeholder:"15m" help:"Time that reads in progress have before deleted bytes are reclaimed."`
-	CommitFloor   *time.Duration `group:"Cluster settings" placeholder:"12h" help:"Longest time that one PUT or part may take."`
-	RepairDelay   *time.Duration `group:"Cluster settings" placeholder:"30m" help:"Time that a node may be away before its data is rebuilt elsewhere."`
-	ScrubInterval *time.Duration `group:"Cluster settings" placeholder:"720h" help:"Time between two checks of every stored byte."`
-	FeedRetention *time.Duration `group:"Cluster settings" placeholder:"168h" help:"Time for which a bucket's change feed keeps a change."`
-	FeedMaxSize   *byteSize      `group:"Cluster settings" placeholder:"1GiB" help:"Size beyond which a bucket's change feed drops its oldest changes."`
-	LifecycleDay  *time.Duration `group:"Cluster settings" placeholder:"24h" help:"For tests only: length of a day in lifecycle rules. Only a new cluster can shorten it."`
+	Region         *string        `group:"Cluster settings" type:"region" help:"Region that buckets report (default us-east-1)."`
+	ErasureCode    *erasureCode   `group:"Cluster settings" placeholder:"4+3" help:"Data and parity shards of large chunks, used from 8 storage nodes."`
+	ReplicaCount   *uint32        `group:"Cluster settings" placeholder:"N" help:"Replicas of each range (3 or 5). The default, 0, means 3, and 5 from 7 metadata nodes."`
+	MinPartSize    *byteSize      `group:"Cluster settings" placeholder:"5MiB" help:"Minimum size of every part but the last."`
+	RangeMaxSize   *byteSize      `group:"Cluster settings" placeholder:"512MiB" help:"Size at which a range splits."`
+	ReclaimDelay   *time.Duration `group:"Cluster settings" placeholder:"15m" help:"Time that reads in progress have before deleted bytes are reclaimed."`
+	CommitFloor    *time.Duration `group:"Cluster settings" placeholder:"12h" help:"Longest time that one PUT or part may take."`
+	RepairDelay    *time.Duration `group:"Cluster settings" placeholder:"30m" help:"Time that a node may be away before its data is rebuilt elsewhere."`
+	ScrubInterval  *time.Duration `group:"Cluster settings" placeholder:"720h" help:"Time between two checks of every stored byte."`
+	FeedRetention  *time.Duration `group:"Cluster settings" placeholder:"168h" help:"Time for which a bucket's change feed keeps a change."`
+	FeedMaxSize    *byteSize      `group:"Cluster settings" placeholder:"1GiB" help:"Size beyond which a bucket's change feed drops its oldest changes."`
+	UsageInterval  *time.Duration `group:"Cluster settings" placeholder:"10m" help:"Time between two samples of the usage of accounts."`
+	TrustedProxies *networkList   `group:"Cluster settings" placeholder:"CIDR,...|none" help:"Proxies whose X-Forwarded-For and X-Forwarded-Proto count in policies."`
+	LifecycleDay   *time.Duration `group:"Cluster settings" placeholder:"24h" help:"For tests only: length of a day in lifecycle rules. Only a new cluster can shorten it."`
 }
 
 func (f *settingsFlags) applyFlags(settings *pb.Settings) {
@@ -57,6 +77,9 @@ func (f *settingsFlags) applyFlags(settings *pb.Settings) {
 	}
 	if f.ErasureCode != nil {
 		settings.ErasureCode = &pb.RedundancyCode{DataCount: f.ErasureCode.dataCount, ParityCount: f.ErasureCode.parityCount}
+	}
+	if f.TrustedProxies != nil {
+		settings.TrustedProxies = f.TrustedProxies.networks
 	}
 	if f.ReplicaCount != nil {
 		settings.ReplicaCount = *f.ReplicaCount
@@ -69,7 +92,7 @@ func (f *settingsFlags) applyFlags(settings *pb.Settings) {
 	}
 	for target, duration := range map[*int64]*time.Duration{&settings.ReclaimDelayUs: f.ReclaimDelay, &settings.CommitFloorUs: f.CommitFloor,
 		&settings.RepairDelayUs: f.RepairDelay, &settings.ScrubIntervalUs: f.ScrubInterval, &settings.LifecycleDayUs: f.LifecycleDay,
-		&settings.FeedRetentionUs: f.FeedRetention} {
+		&settings.FeedRetentionUs: f.FeedRetention, &settings.UsageIntervalUs: f.UsageInterval} {
 		if duration != nil {
 			*target = duration.Microseconds()
 		}

@@ -1,13 +1,17 @@
 package main
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"fmt"
+	"os"
 	"strings"
 	"time"
 
 	"github.com/rangestore/rangestore/internal/admin"
 	"github.com/rangestore/rangestore/internal/auth"
+	"github.com/rangestore/rangestore/internal/authorization"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/systemstate"
@@ -28,9 +32,13 @@ type keyCommands struct {
 }
 
 type keyOutput struct {
-	AccessKey string        `json:"access_key"`
-	Name      string        `json:"name"`
-	Grants    []grantOutput `json:"grants"`
+	AccessKey  string        `json:"access_key"`
+	Name       string        `json:"name"`
+	Grants     []grantOutput `json:"grants"`
+	IsProvider bool          `json:"provider,omitempty"`
+	// Account and User are empty for a key with grants. A root key has only the account.
+	Account string `json:"account,omitempty"`
+	User    string `json:"user,omitempty"`
 	// State is active, disabled or expired.
 	State      string    `json:"state"`
 	CreatedAt  time.Time `json:"created_at,omitzero"`
@@ -64,6 +72,7 @@ func formatTime(value time.Time) string {
 // describeKey takes the cluster time.
 func describeKey(key *pb.AccessKey, now time.Time) keyOutput {
 	output := keyOutput{AccessKey: key.Id, Name: key.Name, Grants: []grantOutput{}, State: "active",
+		IsProvider: key.IsProvider, Account: key.AccountId, User: key.UserName,
 		CreatedAt: convertTime(key.CreatedAtUs), ExpiresAt: convertTime(key.ExpiresAtUs), LastUsedAt: convertTime(key.LastUsedAtUs)}
 	if key.IsDisabled {
 		output.State = "disabled"
@@ -81,7 +90,9 @@ func printKeys(keys ...keyOutput) {
 	defer table.Flush()
 	for _, key := range keys {
 		validity := strings.Join([]string{key.State, formatTime(key.CreatedAt), formatTime(key.ExpiresAt), formatTime(key.LastUsedAt)}, "\t")
-		if len(key.Grants) == 0 {
+		if key.IsProvider {
+			fmt.Fprintf(table, "%s\t%s\t-\t-\t(provider)\t%s\n", key.AccessKey, key.Name, validity)
+		} else if len(key.Grants) == 0 {
 			fmt.Fprintf(table, "%s\t%s\t-\t-\t-\t%s\n", key.AccessKey, key.Name, validity)
 		}
 		for _, grant := range key.Grants {
@@ -158,14 +169,23 @@ func parseExpiry(text string, now time.Time) (int64, error) {
 }
 
 type keyCreateCommand struct {
-	Name       string `arg:"" help:"Label of the key, such as the customer's name."`
-	Expires    string `default:"never" help:"A duration such as 90d, a date (00:00 UTC) or an RFC 3339 time."`
-	adminFlags `embed:""`
+	Name            string `arg:"" help:"Label of the key, such as the customer's name."`
+	Expires         string `default:"never" help:"A duration such as 90d, a date (00:00 UTC) or an RFC 3339 time."`
+	Provider        bool   `help:"Let the key manage every account, and act as its root."`
+	CredentialsFile string `type:"path" placeholder:"FILE" help:"Take over an existing key, from JSON with access_key and secret_key."`
+	adminFlags      `embed:""`
 }
 
 func (c *keyCreateCommand) Run(ctx context.Context) error {
+	created := systemstate.NewAccessKey(c.Name)
+	if created.IsProvider = c.Provider; c.CredentialsFile != "" {
+		imported, err := readCredentialsFile(c.CredentialsFile)
+		if err != nil {
+			return err
+		}
+		created.Id, created.Secret = imported.AccessKey, imported.SecretKey
+	}
 	key, _, err := c.updateKey(ctx, func(now time.Time) (_ *pb.AccessKeyChange, err error) {
-		created := systemstate.NewAccessKey(c.Name)
 		created.ExpiresAtUs, err = parseExpiry(c.Expires, now)
 		return &pb.AccessKeyChange{Change: &pb.AccessKeyChange_Create{Create: created}}, err
 	})
@@ -174,6 +194,18 @@ func (c *keyCreateCommand) Run(ctx context.Context) error {
 	}
 	output := credentialsOutput{AccessKey: key.Id, SecretKey: key.Secret}
 	return c.printResult(output, output.printText)
+}
+
+// readCredentialsFile accepts the output of `key create --json`. Its errors quote nothing of the file.
+func readCredentialsFile(path string) (credentials credentialsOutput, _ error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return credentials, fmt.Errorf("read --credentials-file: %w", err)
+	}
+	if json.Unmarshal(bytes.TrimPrefix(content, []byte("\uFEFF")), &credentials) != nil || credentials.AccessKey == "" || credentials.SecretKey == "" {
+		return credentials, fmt.Errorf("--credentials-file %s must hold a JSON object with the strings access_key and secret_key", path)
+	}
+	return credentials, nil
 }
 
 type keyListCommand struct {
@@ -211,11 +243,11 @@ type grantFlags struct {
 func (*grantFlags) Help() string {
 	var text strings.Builder
 	text.WriteString("Actions:\n\n")
-	for _, action := range auth.ListActions() {
+	for _, action := range authorization.ListActions() {
 		fmt.Fprintf(&text, "  %-20s %s\n", action.Action, action.Description)
 	}
 	text.WriteString("\nPresets:\n\n")
-	for _, preset := range auth.ListPresets() {
+	for _, preset := range authorization.ListPresets() {
 		fmt.Fprintf(&text, "  %-20s %s\n", preset.Name, preset.Actions)
 	}
 	return text.String()
@@ -224,12 +256,12 @@ func (*grantFlags) Help() string {
 func (f *grantFlags) changeGrant(ctx context.Context, actionNames []string, isRevocation bool) (err error) {
 	grant := &pb.Grant{Bucket: f.Bucket, Prefix: f.Prefix}
 	if len(actionNames) > 0 {
-		if grant.Actions, err = auth.ParseActions(actionNames); err != nil {
+		if grant.Actions, err = authorization.ParseActions(actionNames); err != nil {
 			return err
 		}
 	}
 	// Earlier releases stored grants on any name, and those can still be revoked.
-	if err := object.CheckBucketName(f.Bucket); err != nil && f.Bucket != auth.Wildcard && !isRevocation {
+	if err := object.CheckBucketName(f.Bucket); err != nil && f.Bucket != authorization.Wildcard && !isRevocation {
 		return fmt.Errorf("--bucket takes one bucket name, or * for all buckets: %w", err)
 	}
 	change := &pb.AccessKeyChange{Id: f.ID, Change: &pb.AccessKeyChange_Grant{Grant: grant}}

@@ -1,11 +1,11 @@
-// Package auth verifies AWS request signatures and payloads, and evaluates grants.
+// Package auth verifies AWS request signatures and payloads, and issues sessions.
 //
 // Invariants:
 //
-//  1. No request is anonymous or has a disabled or expired key, and an action that no grant allows is denied.
+//  1. No request is anonymous or has a disabled, expired or suspended key. A session ends with its parent key.
 //  2. The signature covers the method, path, query, host and every x-amz-* header.
 //  3. A Payload yields its last byte only after its length, hash and chunk signatures are verified.
-//  4. The access key is looked up for every request. Only derived signing keys are cached.
+//  4. The access key is looked up for every request. Only derived signing keys and opened tokens are cached.
 //  5. Errors never contain a secret or an expected signature.
 package auth
 
@@ -14,8 +14,12 @@ import (
 	"errors"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/accesscache"
+	"github.com/rangestore/rangestore/internal/authorization"
+	"github.com/rangestore/rangestore/internal/clusterkey"
 	"github.com/rangestore/rangestore/internal/httpserver"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -26,6 +30,8 @@ const (
 	AuthorizationHeaderMalformed      object.Code = "AuthorizationHeaderMalformed"
 	AuthorizationQueryParametersError object.Code = "AuthorizationQueryParametersError"
 	ContentSHA256Mismatch             object.Code = "XAmzContentSHA256Mismatch"
+	ExpiredToken                      object.Code = "ExpiredToken"
+	InvalidToken                      object.Code = "InvalidToken"
 	InvalidAccessKeyID                object.Code = "InvalidAccessKeyId"
 	MalformedTrailer                  object.Code = "MalformedTrailerError"
 	MissingContentLength              object.Code = "MissingContentLength"
@@ -41,22 +47,26 @@ const (
 	MaxPresignedLifetime = 7 * 24 * time.Hour
 )
 
-// KeyStore resolves access key IDs. An unknown ID gives object.NotFound.
+// KeyStore resolves access key IDs, as membership.Member does. An unknown ID gives object.NotFound.
 type KeyStore interface {
-	GetAccessKey(ctx context.Context, id string) (*pb.AccessKey, error)
+	GetPrincipal(ctx context.Context, keyID, accountID string) (*authorization.Principal, error)
 }
 
 // Authenticator verifies requests. It is safe for concurrent use.
 type Authenticator struct {
-	keys KeyStore
-	// signingKeys maps an access key ID to the *signingKey of its last valid request.
-	signingKeys sync.Map
-	// keyUses maps an access key ID to its *keyUse.
-	keyUses sync.Map
+	keys          KeyStore
+	getClusterKey func() *clusterkey.Key
+	// keyStates maps an access key ID to its *keyState.
+	keyStates sync.Map
+	// sessions holds opened tokens by their key ID. They never change, so its tracker reports nothing.
+	sessions *accesscache.Cache[string, *openedSession]
 }
 
-// NewAuthenticator returns an Authenticator for the access keys in keys.
-func NewAuthenticator(keys KeyStore) *Authenticator { return &Authenticator{keys: keys} }
+// NewAuthenticator returns an Authenticator for the access keys in keys. getClusterKey returns nil until the node has the key.
+func NewAuthenticator(keys KeyStore, getClusterKey func() *clusterkey.Key) *Authenticator {
+	return &Authenticator{keys: keys, getClusterKey: getClusterKey,
+		sessions: accesscache.NewCache[string, *openedSession](&accesscache.Tracker{}, sessionCacheSize)}
+}
 
 // Request is the input of Authenticate.
 type Request struct {
@@ -70,7 +80,13 @@ type Request struct {
 
 // Identity is the result of Authenticate.
 type Identity struct {
+	Principal *authorization.Principal
+	// AccessKey is Principal.Key.
 	AccessKey *pb.AccessKey
+	// Service is set even if the request is refused, unless its signature cannot be parsed.
+	Service Service
+	// Content is the verified body of a management request, which has no Payload.
+	Content []byte
 	// ClaimedKeyID is what the signature names, even if the request is refused.
 	ClaimedKeyID string
 	// SignedAt is the date in the signature, or the cluster's time if the signature has none.
@@ -80,18 +96,18 @@ type Identity struct {
 }
 
 // Authenticate verifies the signature of request at the cluster's wall time now, and fills in
-// identity. It does not read the body. Query parameters that stand for headers move from
+// identity. It reads the body only of a management request. Query parameters that stand for headers move from
 // request.Query to request.Header, and those of the signature are removed.
 func (a *Authenticator) Authenticate(request *Request, now time.Time, identity *Identity) error {
-	authorization, hasHeader := request.Header.Lookup("authorization")
+	headerValue, hasHeader := request.Header.Lookup("authorization")
 	isV4URL, isV2URL := request.Query.HasField("X-Amz-Algorithm"), request.Query.HasField("AWSAccessKeyId")
 	var signature signatureV4
 	var err error
 	switch {
 	case hasHeader && (isV4URL || isV2URL):
 		return object.NewError(object.InvalidArgument, "The request has both an Authorization header and a signature in its query.")
-	case authorization != "":
-		err = signature.parseHeader(authorization, request.Header, now)
+	case headerValue != "":
+		err = signature.parseHeader(headerValue, request.Header, now)
 	case isV4URL:
 		err = signature.parseQuery(request, now)
 	case isV2URL:
@@ -99,20 +115,34 @@ func (a *Authenticator) Authenticate(request *Request, now time.Time, identity *
 	default:
 		return object.NewError(object.AccessDenied, "The request is not signed, and anonymous access is not supported.")
 	}
-	if identity.ClaimedKeyID = signature.accessKeyID; err != nil {
+	if identity.ClaimedKeyID, identity.Service = signature.accessKeyID, signature.service; err != nil {
 		return err
 	}
 	return a.verifyV4(request, &signature, now, identity)
 }
 
-func (a *Authenticator) getAccessKey(ctx context.Context, id string) (*pb.AccessKey, error) {
-	accessKey, err := a.keys.GetAccessKey(ctx, id)
-	if errors.Is(err, object.NotFound) {
-		a.signingKeys.Delete(id)
-		a.keyUses.Delete(id)
-		return nil, object.NewError(InvalidAccessKeyID, "The access key ID does not exist.")
+// credential is what the ID in a signature stands for: an access key, or a session of one.
+type credential struct {
+	principal *authorization.Principal
+	secret    string
+	state     *keyState
+	// signingKey holds that of the last valid request.
+	signingKey *atomic.Pointer[signingKey]
+}
+
+func (a *Authenticator) getCredential(request *Request, keyID string) (credential, error) {
+	if token := findSessionToken(request); token != "" {
+		return a.getSessionCredential(request.Context, keyID, token)
 	}
-	return accessKey, err
+	principal, err := a.keys.GetPrincipal(request.Context, keyID, "")
+	if errors.Is(err, object.NotFound) {
+		a.keyStates.Delete(keyID)
+		return credential{}, object.NewError(InvalidAccessKeyID, "The access key ID does not exist.")
+	} else if err != nil {
+		return credential{}, err
+	}
+	state := a.getKeyState(principal.Key.Id)
+	return credential{principal: principal, secret: principal.Key.Secret, state: state, signingKey: &state.signingKey}, nil
 }
 
 // moveQueryHeaders turns x-amz-* query parameters into headers, because presigners put headers there.

@@ -14,6 +14,7 @@ import (
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/authorization"
 	"github.com/rangestore/rangestore/internal/httpserver"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -27,9 +28,9 @@ var (
 
 type testKeyStore map[string]string
 
-func (s testKeyStore) GetAccessKey(_ context.Context, id string) (*pb.AccessKey, error) {
+func (s testKeyStore) GetPrincipal(_ context.Context, id, _ string) (*authorization.Principal, error) {
 	if secret, found := s[id]; found {
-		return &pb.AccessKey{Id: id, Secret: secret}, nil
+		return &authorization.Principal{Key: &pb.AccessKey{Id: id, Secret: secret}}, nil
 	}
 	return nil, object.NotFound
 }
@@ -69,7 +70,7 @@ func convertRequest(request *http.Request) *Request {
 }
 
 func authenticateAt(request *http.Request, now time.Time) error {
-	return NewAuthenticator(newTestKeyStore()).Authenticate(convertRequest(request), now, new(Identity))
+	return NewAuthenticator(newTestKeyStore(), nil).Authenticate(convertRequest(request), now, new(Identity))
 }
 
 func TestSDKSignaturesAreAccepted(t *testing.T) {
@@ -124,7 +125,8 @@ func TestChangedRequestsAreRefused(t *testing.T) {
 		"unsigned host":   {replaceInAuthorization("host;", ""), object.AccessDenied},
 		"unknown key":     {replaceInAuthorization("AKIA", "NONE"), InvalidAccessKeyID},
 		"scope date":      {replaceInAuthorization("20130524", "20130525"), AuthorizationHeaderMalformed},
-		"scope service":   {replaceInAuthorization("/s3/", "/iam/"), AuthorizationHeaderMalformed},
+		"scope service":   {replaceInAuthorization("/s3/", "/ec2/"), AuthorizationHeaderMalformed},
+		"other service":   {replaceInAuthorization("/s3/", "/iam/"), SignatureDoesNotMatch},
 		"algorithm":       {replaceInAuthorization("AWS4-HMAC-SHA256", "AWS"), object.InvalidRequest},
 	} {
 		request := newHTTPRequest(t, "/bucket/key?versionId=1")
@@ -147,7 +149,7 @@ func TestClockSkewIsLimited(t *testing.T) {
 
 func TestCachedSigningKeyDoesNotOutliveItsSecret(t *testing.T) {
 	keys, request := newTestKeyStore(), signRequest(t, newHTTPRequest(t, "/"), "us-east-1")
-	authenticator := NewAuthenticator(keys)
+	authenticator := NewAuthenticator(keys, nil)
 	require.NoError(t, authenticator.Authenticate(convertRequest(request), testTime, new(Identity)))
 	keys[testCredentials.AccessKeyID] = "replaced"
 	require.ErrorIs(t, authenticator.Authenticate(convertRequest(request), testTime, new(Identity)), SignatureDoesNotMatch)
@@ -165,7 +167,7 @@ func presignRequest(t *testing.T, lifetimeSeconds int) *http.Request {
 func TestPresignedURL(t *testing.T) {
 	const week = 604800
 	request := convertRequest(presignRequest(t, week))
-	require.NoError(t, NewAuthenticator(newTestKeyStore()).Authenticate(request, testTime.Add(MaxPresignedLifetime), new(Identity)))
+	require.NoError(t, NewAuthenticator(newTestKeyStore(), nil).Authenticate(request, testTime.Add(MaxPresignedLifetime), new(Identity)))
 	require.Empty(t, request.Query)
 	require.Equal(t, "red", request.Header.Get("x-amz-meta-color"))
 
@@ -193,7 +195,7 @@ func TestUserOfURLMayDeclareThePayload(t *testing.T) {
 		request, identity := convertRequest(presignRequest(t, 60)), new(Identity)
 		request.Header = append(request.Header, httpserver.Field{Name: "x-amz-content-sha256", Value: test.payloadHash})
 		request.Body, request.ContentLength = strings.NewReader(test.body), int64(len(test.body))
-		require.NoError(t, NewAuthenticator(newTestKeyStore()).Authenticate(request, testTime, identity))
+		require.NoError(t, NewAuthenticator(newTestKeyStore(), nil).Authenticate(request, testTime, identity))
 		content, err := io.ReadAll(&identity.Payload)
 		require.ErrorIs(t, err, test.expectedError)
 		require.Equal(t, test.expectedContent, string(content))
@@ -249,17 +251,18 @@ func FuzzAuthenticate(f *testing.F) {
 	})
 }
 
-type constantKeyStore struct{ key *pb.AccessKey }
+type constantKeyStore struct{ principal authorization.Principal }
 
-func (s constantKeyStore) GetAccessKey(context.Context, string) (*pb.AccessKey, error) {
-	return s.key, nil
+func (s *constantKeyStore) GetPrincipal(context.Context, string, string) (*authorization.Principal, error) {
+	return &s.principal, nil
 }
 
 func BenchmarkAuthenticateUploadPart(b *testing.B) {
 	outgoing := newHTTPRequest(b, "/bucket/images/agent-0001/image-000001?partNumber=17&uploadId=0123456789abcdef0123456789abcdef")
 	outgoing.Header.Set("Content-Md5", "1B2M2Y8AsgTpgAmY7PhCfg==")
 	request, identity := convertRequest(signRequest(b, outgoing, "us-east-1")), new(Identity)
-	authenticator := NewAuthenticator(constantKeyStore{&pb.AccessKey{Id: testCredentials.AccessKeyID, Secret: testCredentials.SecretAccessKey}})
+	authenticator := NewAuthenticator(&constantKeyStore{authorization.Principal{
+		Key: &pb.AccessKey{Id: testCredentials.AccessKeyID, Secret: testCredentials.SecretAccessKey}}}, nil)
 	b.ReportAllocs()
 	for b.Loop() {
 		if err := authenticator.Authenticate(request, testTime, identity); err != nil {

@@ -7,15 +7,17 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/authorization"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
 func TestKeyUseIsReportedOncePerInterval(t *testing.T) {
-	authenticator, start := NewAuthenticator(nil), time.Unix(2e9, 0)
+	authenticator, start := NewAuthenticator(nil, nil), time.Unix(2e9, 0)
 	key := &pb.AccessKey{Id: "key", ExpiresAtUs: start.Add(time.Hour).UnixMicro()}
+	found := credential{principal: &authorization.Principal{Key: key}, state: authenticator.getKeyState(key.Id)}
 	var reported []time.Duration
 	for offset := time.Duration(0); offset < 2*time.Hour; offset += time.Second {
-		require.Equal(t, offset < time.Hour, authenticator.getKeyUse(key.Id).admitKey(key, start.Add(offset)) == nil, offset)
+		require.Equal(t, offset < time.Hour, found.admitRequest(start.Add(offset), new(Identity)) == nil, offset)
 		_ = authenticator.ReportKeyUses(1, func(uses *pb.KeyUses) error {
 			if offset < time.Minute {
 				return errors.New("no controller")

@@ -25,7 +25,7 @@ func (b encodedBody) openPayload(t testing.TB, wrap func(io.Reader) io.Reader) *
 	request := &httpserver.Request{ContentLength: int64(b.size), Body: wrap(strings.NewReader(b.text)), Header: httpserver.Fields{
 		{Name: "x-amz-decoded-content-length", Value: strconv.Itoa(b.size)}, {Name: "x-amz-trailer", Value: b.trailerName},
 	}}
-	key := deriveSigningKey(testCredentials.SecretAccessKey, "20130524/us-east-1"+scopeSuffix)
+	key := deriveSigningKey(testCredentials.SecretAccessKey, "20130524/us-east-1/s3"+scopeSuffix)
 	payload := new(Payload)
 	require.NoError(t, payload.openBody(request, b.payloadHash, chunkVerifier{key, "20130524T000000Z", b.seedSignature}))
 	return payload

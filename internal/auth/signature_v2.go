@@ -29,7 +29,7 @@ func (a *Authenticator) verifyV2(request *Request, now time.Time, identity *Iden
 	case expirySeconds > now.Add(MaxPresignedLifetime+MaxClockSkew).Unix():
 		return object.NewError(AuthorizationQueryParametersError, "Expires must be at most %.0f seconds in the future.", MaxPresignedLifetime.Seconds())
 	}
-	accessKey, err := a.getAccessKey(request.Context, accessKeyID)
+	found, err := a.getCredential(request, accessKeyID)
 	if err != nil {
 		return err
 	}
@@ -44,15 +44,15 @@ func (a *Authenticator) verifyV2(request *Request, now time.Time, identity *Iden
 		// boto3 repeats the two signed standard headers in the query.
 		return slices.Contains([]string{"AWSAccessKeyId", "Expires", "Signature", "content-type", "content-md5"}, parameter.Name)
 	})
-	mac := hmac.New(sha1.New, []byte(accessKey.Secret))
+	mac := hmac.New(sha1.New, []byte(found.secret))
 	mac.Write(buildStringToSignV2(request, expires))
 	if !hmac.Equal(base64.StdEncoding.AppendEncode(nil, mac.Sum(nil)), []byte(signature)) {
 		return newSignatureError()
 	}
-	if err := a.getKeyUse(accessKey.Id).admitKey(accessKey, now); err != nil {
+	if err := found.admitRequest(now, identity); err != nil {
 		return err
 	}
-	identity.AccessKey, identity.SignedAt = accessKey, now
+	identity.SignedAt = now
 	return identity.Payload.openBody(request.Request, unsignedPayload, chunkVerifier{})
 }
 

@@ -19,7 +19,7 @@ import (
 const (
 	algorithmV4     = "AWS4-HMAC-SHA256"
 	amzPrefix       = "x-amz-"
-	scopeSuffix     = "/s3/aws4_request"
+	scopeSuffix     = "/aws4_request"
 	timestampLayout = "20060102T150405Z"
 	dateSize        = len("20060102")
 )
@@ -27,7 +27,8 @@ const (
 // signatureV4 holds the fields of an Authorization header or a presigned URL.
 type signatureV4 struct {
 	accessKeyID string
-	// scope is date/region/s3/aws4_request. Any region is accepted.
+	service     Service
+	// scope is date/region/service/aws4_request. Any region is accepted.
 	scope         string
 	signedHeaders string
 	value         string
@@ -74,7 +75,7 @@ func (s *signatureV4) parseHeader(authorization string, header httpserver.Fields
 		return object.NewError(RequestTimeTooSkewed, "The request time %s differs from the cluster time %s by more than %v.",
 			s.timestamp, now.UTC().Format(timestampLayout), MaxClockSkew)
 	}
-	if s.payloadHash, found = header.Lookup("x-amz-content-sha256"); !found {
+	if s.payloadHash, found = header.Lookup("x-amz-content-sha256"); !found && s.service == ServiceS3 {
 		return object.NewError(object.InvalidRequest, "The request requires the header x-amz-content-sha256.")
 	}
 	return nil
@@ -93,6 +94,8 @@ func (s *signatureV4) parseQuery(request *Request, now time.Time) error {
 	seconds, err := strconv.ParseInt(query.Get("X-Amz-Expires"), 10, 32)
 	lifetime := time.Duration(seconds) * time.Second
 	switch {
+	case s.service != ServiceS3:
+		return object.NewError(object.AccessDenied, "A request for the service %s cannot be presigned.", s.service)
 	case err != nil || lifetime > MaxPresignedLifetime:
 		return object.NewError(AuthorizationQueryParametersError, "X-Amz-Expires must be a number of seconds up to %.0f.", MaxPresignedLifetime.Seconds())
 	case lifetime <= 0 || now.After(s.signedAt.Add(lifetime)):
@@ -137,10 +140,12 @@ func parseDigits(text string) (value int) {
 
 func (s *signatureV4) parseCredential(credential string, code object.Code) error {
 	id, scope, _ := strings.Cut(credential, "/")
-	if id == "" || strings.Count(scope, "/") != 3 || !strings.HasSuffix(scope, scopeSuffix) {
-		return object.NewError(code, "The credential must have the form ACCESS_KEY_ID/DATE/REGION%s.", scopeSuffix)
+	prefix, hasSuffix := strings.CutSuffix(scope, scopeSuffix)
+	service := Service(prefix[strings.LastIndexByte(prefix, '/')+1:])
+	if id == "" || strings.Count(scope, "/") != 3 || !hasSuffix || service != ServiceS3 && !service.IsManagement() {
+		return object.NewError(code, "The credential must have the form ACCESS_KEY_ID/DATE/REGION/%s%s.", ServiceS3, scopeSuffix)
 	}
-	s.accessKeyID, s.scope = id, scope
+	s.accessKeyID, s.scope, s.service = id, scope, service
 	if date, _, _ := strings.Cut(s.scope, "/"); date != s.timestamp[:dateSize] {
 		return object.NewError(code, "The credential date %q differs from the request date %s.", date, s.timestamp[:dateSize])
 	}
@@ -151,15 +156,17 @@ func (a *Authenticator) verifyV4(request *Request, signature *signatureV4, now t
 	if err := checkSignedHeaders(request.Header, signature.signedHeaders); err != nil {
 		return err
 	}
-	accessKey, err := a.getAccessKey(request.Context, signature.accessKeyID)
+	found, err := a.getCredential(request, signature.accessKeyID)
+	if err == nil && signature.service != ServiceS3 {
+		identity.Content, signature.payloadHash, err = readManagementBody(request)
+	}
 	if err != nil {
 		return err
 	}
-	cached, _ := a.signingKeys.Load(accessKey.Id)
-	key, _ := cached.(*signingKey)
-	isCached := key != nil && key.scope == signature.scope && key.secret == accessKey.Secret
+	key := found.signingKey.Load()
+	isCached := key != nil && key.scope == signature.scope && key.secret == found.secret
 	if !isCached {
-		key = deriveSigningKey(accessKey.Secret, signature.scope)
+		key = deriveSigningKey(found.secret, signature.scope)
 	}
 	// Most clients sign the normalized encoding of the path; some sign the path as they send it.
 	normalizedPath := EncodePath(request.DecodedPath)
@@ -168,14 +175,13 @@ func (a *Authenticator) verifyV4(request *Request, signature *signatureV4, now t
 		return newSignatureError()
 	}
 	if !isCached {
-		key.use = a.getKeyUse(accessKey.Id)
-		a.signingKeys.Store(accessKey.Id, key)
+		found.signingKey.Store(key)
 	}
-	if err := key.use.admitKey(accessKey, now); err != nil {
+	identity.SignedAt = signature.signedAt
+	if err := found.admitRequest(now, identity); err != nil || signature.service != ServiceS3 {
 		return err
 	}
 	moveQueryHeaders(request)
-	identity.AccessKey, identity.SignedAt = accessKey, signature.signedAt
 	return identity.Payload.openBody(request.Request, signature.payloadHash,
 		chunkVerifier{key: key, timestamp: signature.timestamp, previousSignature: signature.value})
 }
@@ -221,7 +227,6 @@ func containsName(signedHeaders, name string) bool {
 // signingKey is the key that one secret has in one scope.
 type signingKey struct {
 	secret, scope string
-	use           *keyUse
 	// signers holds *signer values, so that a request neither allocates nor hashes the key again.
 	signers sync.Pool
 }

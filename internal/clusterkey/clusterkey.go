@@ -120,6 +120,7 @@ func (s Secret) UnwrapKey(wrapped []byte) (*Key, error) {
 		key.dataKeys = append(key.dataKeys, &DataKey{
 			blobKeySource: deriveKey(source, "rangestore archive blobs", keySize),
 			accessSecrets: newSealer(source, "rangestore access secrets"),
+			sessions:      newSealer(source, "rangestore sessions"),
 			partKeyHalves: [2]cipher.Block{newBlock(partKeys[:keySize]), newBlock(partKeys[keySize:])},
 		})
 	}
@@ -137,6 +138,7 @@ type Key struct {
 type DataKey struct {
 	blobKeySource []byte
 	accessSecrets sealer
+	sessions      sealer
 	partKeyHalves [2]cipher.Block
 }
 
@@ -223,6 +225,17 @@ func (k *Key) OpenAccessSecret(accessKeyID string, sealed []byte) (string, error
 		return "", fmt.Errorf("open the secret of access key %s: %w", accessKeyID, err)
 	}
 	return string(secret), nil
+}
+
+// SealSession encrypts the content of the token of the session with this key ID. It uses the first data key, which every
+// node has. That alone forges nothing, because a session's secret also derives from that of its parent key.
+func (k *Key) SealSession(keyID string, content []byte) []byte {
+	return k.dataKeys[0].sessions.sealValue(keyID, content)
+}
+
+// OpenSession reverses SealSession.
+func (k *Key) OpenSession(keyID string, sealed []byte) ([]byte, error) {
+	return k.dataKeys[0].sessions.openValue(keyID, sealed)
 }
 
 // sealer is AES-256-GCM with a nonce that is a keyed hash of the input, so a nonce repeats only with the whole message.

@@ -130,7 +130,7 @@ func TestSlowRangesDoNotUseUpTheWaitForTheArchiveOfTheSystemRange(t *testing.T) 
 		}
 		change := &pb.BucketChange{Name: bucket.Name, Change: &pb.BucketChange_SetObjectLock{SetObjectLock: &pb.SetObjectLock{}}}
 		change.RequestId = []byte("lock")
-		_, err := controller.current.Load().newBucketCoordinator().ChangeBucket(t.Context(), change, nil)
+		_, err := controller.current.Load().newBucketCoordinator(func(string) {}).ChangeBucket(t.Context(), change, nil)
 		require.NoError(t, err)
 	})
 }

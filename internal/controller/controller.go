@@ -197,11 +197,18 @@ func (t *controllerTerm) handleRequest(ctx context.Context, request *pb.ControlR
 		}
 	case *pb.ControlRequest_ListRanges:
 		response.RangeReports, response.NextKey = t.directory.ListPage(operation.ListRanges.GetKey(), operation.ListRanges.GetLimit())
+	case *pb.ControlRequest_LoadPrincipals:
+		response.Principals, err = t.keys.LoadPrincipals(operation.LoadPrincipals.GetNames())
+	case *pb.ControlRequest_ReportUsage:
+		t.usage.AddReport(operation.ReportUsage)
 	case *pb.ControlRequest_Initialize:
 		return t.initializeCluster(ctx, operation.Initialize)
 	default:
 		confirmed, err := t.term.ConfirmState(ctx)
 		if err != nil {
+			return nil, err
+		}
+		if err := checkAccessFeatures(request, confirmed.Config.ClusterVersion); err != nil {
 			return nil, err
 		}
 		if needsTierLease(request) {
@@ -217,7 +224,7 @@ func (t *controllerTerm) handleConfirmedRequest(ctx context.Context, request *pb
 	response = &pb.ControlResponse{}
 	switch operation := request.Operation.(type) {
 	case *pb.ControlRequest_ChangeBucket:
-		response.Bucket, err = t.buckets.ChangeBucket(ctx, operation.ChangeBucket, request.BucketRequester)
+		response.Bucket, err = t.changeBucket(ctx, operation.ChangeBucket, request.BucketRequester)
 	case *pb.ControlRequest_RollBackKeys:
 		response.Rollback, err = t.buckets.RollBackKeys(ctx, operation.RollBackKeys, config.ClusterVersion)
 	case *pb.ControlRequest_Site:
@@ -237,6 +244,8 @@ func (t *controllerTerm) handleConfirmedRequest(ctx context.Context, request *pb
 		}
 	case *pb.ControlRequest_ChangeAccessKey:
 		response.AccessKeys, err = t.keys.ChangeAccessKey(ctx, operation.ChangeAccessKey, request.RequestId)
+	case *pb.ControlRequest_ChangeAccount:
+		response.Account, err = t.accounts.ChangeAccount(ctx, operation.ChangeAccount, request.RequestId)
 	case *pb.ControlRequest_RecordKeyUses:
 		err = t.keys.RecordKeyUses(operation.RecordKeyUses)
 	case *pb.ControlRequest_ListAccessKeys:
@@ -274,7 +283,7 @@ func needsTierLease(request *pb.ControlRequest) bool {
 	switch request.Operation.(type) {
 	case *pb.ControlRequest_ChangeAccessKey, *pb.ControlRequest_ChangeBucket, *pb.ControlRequest_UpdateSettings, *pb.ControlRequest_RollBackKeys,
 		*pb.ControlRequest_RotateSecret, *pb.ControlRequest_SetNodeState, *pb.ControlRequest_ConfirmClock, *pb.ControlRequest_ResumeDeletions,
-		*pb.ControlRequest_Site, *pb.ControlRequest_AcceptLoss, *pb.ControlRequest_EndQuarantine:
+		*pb.ControlRequest_Site, *pb.ControlRequest_ChangeAccount, *pb.ControlRequest_AcceptLoss, *pb.ControlRequest_EndQuarantine:
 		return true
 	default:
 		return false

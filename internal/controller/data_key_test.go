@@ -65,7 +65,7 @@ func TestRevertedRotationKeepsEveryDataKey(t *testing.T) {
 			require.EqualValues(t, 1, reverted.GetActiveIndex())
 			gateway := c.startGateway("gateway", "gateway:1")
 			time.Sleep(time.Second)
-			found, err := gateway.GetAccessKey(c.ctx, agent.Id)
+			found, err := gateway.getAccessKey(c.ctx, agent.Id)
 			require.NoError(t, err)
 			require.Equal(t, agent.Secret, found.Secret)
 		})

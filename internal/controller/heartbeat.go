@@ -6,6 +6,7 @@ import (
 	"github.com/rangestore/rangestore/internal/controller/term"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/systemstate"
 )
 
 func (t *controllerTerm) handleHeartbeat(ctx context.Context, heartbeat *pb.Heartbeat) (*pb.HeartbeatResponse, error) {
@@ -55,6 +56,7 @@ func (t *controllerTerm) handleHeartbeat(ctx context.Context, heartbeat *pb.Hear
 	response.NewerRanges = t.directory.ListNewerDescriptors(heartbeat.ChangedRanges)
 	if heartbeat.ConfigVersion != confirmed.Config.Version {
 		response.Config = confirmed.Config
+		response.AccessChange = systemstate.MergeAccessChanges(confirmed.AccessChanges, heartbeat.ConfigVersion, confirmed.Config.Version)
 		if config := confirmed.Config; heartbeat.Node.MaxClusterVersion < config.ClusterVersion {
 			// An older release exits at this version, but serves until then, and ignores the newer restrictions of a key.
 			response.Config = &pb.ClusterConfig{Version: config.Version, ClusterVersion: config.ClusterVersion, Settings: config.Settings}

@@ -170,7 +170,7 @@ func TestMigrationRevokesAGrantThatMayBeForAnEarlierBucket(t *testing.T) {
 			revoked, err := c.migrateData(&pb.UpgradeOptions{KeepsAmbiguousGrants: keepsGrants})
 			require.NoError(t, err)
 			require.NoError(t, c.nodes[0].WaitUntilReady(c.ctx))
-			key, err := c.nodes[0].GetAccessKey(c.ctx, former.Id)
+			key, err := c.nodes[0].getAccessKey(c.ctx, former.Id)
 			require.NoError(t, err)
 			if keepsGrants {
 				require.Empty(t, revoked)

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"testing"
@@ -196,12 +197,12 @@ func TestKeyChangesReachEveryNode(t *testing.T) {
 		time.Sleep(time.Second)
 		key := c.changeKey(&pb.AccessKeyChange{Change: &pb.AccessKeyChange_Create{Create: systemstate.NewAccessKey("agent")}})
 		for _, node := range []*testNode{connected, isolated} {
-			found, err := node.GetAccessKey(c.ctx, key.Id)
+			found, err := node.getAccessKey(c.ctx, key.Id)
 			require.NoError(t, err)
 			require.Equal(t, key.Secret, found.Secret)
 		}
 		c.changeKey(&pb.AccessKeyChange{Id: key.Id, Change: &pb.AccessKeyChange_Grant{Grant: &pb.Grant{Bucket: "b", Actions: []string{"*"}}}})
-		found, err := connected.GetAccessKey(c.ctx, key.Id)
+		found, err := connected.getAccessKey(c.ctx, key.Id)
 		require.NoError(t, err)
 		require.Len(t, found.Grants, 1)
 		listed := c.requireControlResponse(&pb.ControlRequest{Operation: &pb.ControlRequest_ListAccessKeys{ListAccessKeys: &pb.Empty{}}})
@@ -211,10 +212,10 @@ func TestKeyChangesReachEveryNode(t *testing.T) {
 		isolated.isCutOff.Store(true)
 		deletedAt := time.Now()
 		c.changeKey(&pb.AccessKeyChange{Id: key.Id, Change: &pb.AccessKeyChange_Delete{Delete: true}})
-		_, err = connected.GetAccessKey(c.ctx, key.Id)
+		_, err = connected.getAccessKey(c.ctx, key.Id)
 		require.ErrorIs(t, err, object.NotFound)
 		time.Sleep(5*time.Second - time.Since(deletedAt))
-		_, err = isolated.GetAccessKey(c.ctx, key.Id)
+		_, err = isolated.getAccessKey(c.ctx, key.Id)
 		require.ErrorIs(t, err, object.ServiceUnavailable)
 
 		c.stopAll()
@@ -242,4 +243,12 @@ func TestHeartbeatsShareReads(t *testing.T) {
 		require.Len(t, status.Nodes, 1003)
 		require.Empty(t, status.Checks)
 	})
+}
+
+func (n *testNode) getAccessKey(ctx context.Context, id string) (*pb.AccessKey, error) {
+	principal, err := n.GetPrincipal(ctx, id, "")
+	if err != nil {
+		return nil, err
+	}
+	return principal.Key, nil
 }

@@ -359,7 +359,7 @@ func TestRunningGatewayFollowsTheRecoveredAccessKeys(t *testing.T) {
 		}
 		gateway, system := c.startGateway("gateway", ""), c.archiveRange(keys.MakeSystemKey())
 		lostID := createKey()
-		_, err := gateway.GetAccessKey(c.ctx, lostID)
+		_, err := gateway.getAccessKey(c.ctx, lostID)
 		require.NoError(t, err)
 		gateway.isCutOff.Store(true)
 		c.recoverRanges(system)
@@ -367,9 +367,9 @@ func TestRunningGatewayFollowsTheRecoveredAccessKeys(t *testing.T) {
 		newID := createKey()
 		gateway.isCutOff.Store(false)
 		time.Sleep(3 * time.Second)
-		_, err = gateway.GetAccessKey(c.ctx, lostID)
+		_, err = gateway.getAccessKey(c.ctx, lostID)
 		require.ErrorIs(t, err, object.NotFound)
-		_, err = gateway.GetAccessKey(c.ctx, newID)
+		_, err = gateway.getAccessKey(c.ctx, newID)
 		require.NoError(t, err)
 	})
 }

@@ -46,7 +46,7 @@ func TestRevocationIsAnsweredOnlyOnceItIsArchived(t *testing.T) {
 				}
 				for _, requestID := range []string{"first", "first", rand.Text()} {
 					require.ErrorContains(t, sendChange(requestID), "is in force, but not archived yet")
-					key, err := gateway.GetAccessKey(c.ctx, id)
+					key, err := gateway.getAccessKey(c.ctx, id)
 					require.True(t, err != nil || key.IsDisabled || key.ExpiresAtUs != 0 || len(key.Grants) == 0)
 				}
 				c.isArchiveStalled.Store(false)

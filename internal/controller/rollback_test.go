@@ -23,7 +23,7 @@ func TestRollbackAuditsEveryKeyWhateverTheOutcome(t *testing.T) {
 			audited := map[string]*pb.Version{}
 			controller.auditRollback = func(_ *pb.RollbackRequest, key []byte, version *pb.Version) { audited[string(key)] = version }
 			controller.proposeObject = func(context.Context, keys.RangeKey, *pb.Command) (*pb.Outcome, error) { return outcome, proposalErr }
-			_, err := controller.current.Load().newBucketCoordinator().RollBackKeys(t.Context(), request, clusterversion.Latest)
+			_, err := controller.current.Load().newBucketCoordinator(func(string) {}).RollBackKeys(t.Context(), request, clusterversion.Latest)
 			require.Equal(t, proposalErr, err)
 			return audited
 		}

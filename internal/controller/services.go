@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/controller/accounts"
 	"github.com/rangestore/rangestore/internal/controller/buckets"
 	"github.com/rangestore/rangestore/internal/controller/credentials"
 	"github.com/rangestore/rangestore/internal/controller/directory"
@@ -48,6 +49,8 @@ type controllerTerm struct {
 	keys             *credentials.KeyManager
 	upgrader         *upgrade.Upgrader
 	buckets          *buckets.Coordinator
+	accounts         *accounts.Manager
+	usage            *accounts.UsageRecorder
 	reconciler       *recovery.Reconciler
 	sites            *sites.Manager
 	health           *health.Evaluator
@@ -167,7 +170,14 @@ func (t *controllerTerm) createServices(clusterRecovery *pb.ClusterRecovery) {
 	t.slowNodes = nodes.NewSlowNodeMonitor(nodes.SlowNodeMonitorOptions{
 		Term: t.term, Clock: t.clock, Logger: t.logger, Nodes: t.nodes,
 	})
-	t.buckets = t.newBucketCoordinator()
+	accountIndex := accounts.NewIndex(t.term)
+	t.buckets = t.newBucketCoordinator(accountIndex.InvalidateAccount)
+	accountOptions := accounts.Options{Term: t.term, Logger: t.logger, Keys: t.keys, Buckets: t.buckets}
+	t.accounts = accounts.NewManager(accountOptions, accountIndex)
+	t.usage = accounts.NewUsageRecorder(accountOptions, accountIndex, func() int64 {
+		now := t.timeline.GetCommandTime()
+		return now.WallUs + now.ElapsedUs
+	})
 	t.reconciler = recovery.New(recovery.Options{
 		Term: t.term, Logger: t.logger, Nodes: t.nodes, Timeline: t.timeline, Visitor: t.visitor,
 		ConfigWaiter: t.configWaiter, Buckets: t.buckets, Upgrader: t.upgrader, GetVolumeStatus: t.volumes.GetStatus,
@@ -181,11 +191,11 @@ func (t *controllerTerm) createServices(clusterRecovery *pb.ClusterRecovery) {
 	})
 }
 
-func (t *controllerTerm) newBucketCoordinator() *buckets.Coordinator {
+func (t *controllerTerm) newBucketCoordinator(onAccountChange func(accountID string)) *buckets.Coordinator {
 	return buckets.New(buckets.Options{
 		Term: t.term, Logger: t.logger, Timeline: t.timeline, Directory: t.directory, Visitor: t.visitor,
 		ProposeObject: t.proposeObject, QueryObject: t.queryObject, WaitUntilArchived: t.waitUntilArchived,
-		ArchiveRange: t.archiveRange, AuditRollback: t.auditRollback,
+		ArchiveRange: t.archiveRange, AuditRollback: t.auditRollback, OnAccountChange: onAccountChange,
 	})
 }
 
@@ -220,6 +230,8 @@ func (t *controllerTerm) runPlanners() {
 	t.term.StartTask(t.runNodeMaintenance)
 	t.term.StartTask(func() { t.keys.RunDataKeyRenewal(t.logger) })
 	t.term.StartTask(t.witnesses.Run)
+	t.term.StartTask(t.accounts.RunMonitor)
+	t.term.StartTask(t.usage.Run)
 	t.term.StartTask(t.reconciler.Run)
 	t.term.StartTask(t.slowNodes.Run)
 	t.runRangePlanner()

@@ -205,7 +205,7 @@ func (g *Gateway) changeBucket(ctx context.Context, caller *Caller, change *pb.B
 	change.SignedAtUs = caller.SignedAt
 	requester := &pb.BucketRequester{AccessKeyId: caller.AccessKeyID}
 	if grant, found := FindNamedGrant(ctx, change.Name); found {
-		change.ConfigVersion, requester.GrantedBucketId = grant.ConfigVersion, &grant.BucketID
+		change.ConfigVersion, requester.GrantedBucketId, requester.AccountId = grant.ConfigVersion, &grant.BucketID, grant.AccountID
 	}
 	_, err := g.metadata.CallController(ctx, &pb.ControlRequest{
 		Operation: &pb.ControlRequest_ChangeBucket{ChangeBucket: change}, BucketRequester: requester,

@@ -16,20 +16,14 @@ const maxCachedBucketCount = 100_000
 // bucketCache maps bucket names to IDs. An entry may be stale: IDs are never reused, so the ranges
 // answer NoSuchBucket for it. Absent names are not cached.
 type bucketCache struct {
-	mutex   sync.RWMutex
-	entries map[string]cachedBucket
+	mutex sync.RWMutex
+	// An entry is read-only. It has the tenant, the account, and the fields that never change.
+	entries map[string]*pb.Bucket
 	// recoveryNumber is that of the newest configuration version that a request has had.
 	recoveryNumber atomic.Uint64
 }
 
-type cachedBucket struct {
-	// bucket is read-only. It has the tenant, and the fields that never change.
-	bucket *pb.Bucket
-	// configVersion is that of the cluster configuration for which the tenant was last requested, or 0.
-	configVersion uint64
-}
-
-func (c *bucketCache) getEntry(name string) (entry cachedBucket, found bool) {
+func (c *bucketCache) getEntry(name string) (entry *pb.Bucket, found bool) {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
 	entry, found = c.entries[name]
@@ -39,31 +33,18 @@ func (c *bucketCache) getEntry(name string) (entry cachedBucket, found bool) {
 func (c *bucketCache) setBucket(name string, bucket *pb.Bucket) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if cached := c.entries[name].bucket; cached != nil && cached.Id == bucket.Id && cached.Tenant == bucket.Tenant {
+	if cached := c.entries[name]; cached != nil && cached.Id == bucket.Id && cached.Tenant == bucket.Tenant && cached.AccountId == bucket.AccountId {
 		return
 	}
 	if c.entries == nil || len(c.entries) >= maxCachedBucketCount {
-		c.entries = make(map[string]cachedBucket)
+		c.entries = make(map[string]*pb.Bucket)
 	}
 	// name may be a substring of a large request.
 	name = strings.Clone(name)
-	// configVersion is 0, because this lookup may be older than the entry that it replaces.
-	c.entries[name] = cachedBucket{bucket: &pb.Bucket{
+	c.entries[name] = &pb.Bucket{
 		Name: name, Id: bucket.Id, MinConfigVersion: bucket.MinConfigVersion, CreatorKeyId: bucket.CreatorKeyId, Tenant: bucket.Tenant,
-		CreatedAtUs: bucket.CreatedAtUs,
-	}}
-}
-
-// swapConfigVersion reports whether the entry of name had the version expected, which it then replaces.
-func (c *bucketCache) swapConfigVersion(name string, expected, updated uint64) bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	entry, found := c.entries[name]
-	if !found || entry.configVersion != expected {
-		return false
+		CreatedAtUs: bucket.CreatedAtUs, AccountId: bucket.AccountId,
 	}
-	c.entries[entry.bucket.Name] = cachedBucket{bucket: entry.bucket, configVersion: updated}
-	return true
 }
 
 // observeRecovery drops all entries after a recovery, because an ID may then belong to another name.
@@ -83,16 +64,9 @@ func (c *bucketCache) removeID(name string) {
 	delete(c.entries, name)
 }
 
-// GetCachedTenant returns the name of the tenant of a bucket without a lookup. It finds none if the caller has to call LoadTenant,
-// which one caller has to at each new version of the cluster configuration.
-func (g *Gateway) GetCachedTenant(ctx context.Context, name string, configVersion uint64) (tenant string, found bool) {
-	g.bucketIDs.observeRecovery(object.GetRecoveryNumber(configVersion))
-	entry, found := g.bucketIDs.getEntry(name)
-	if !found || checkNamedGrant(ctx, name, entry.bucket) != nil ||
-		entry.configVersion < configVersion && g.bucketIDs.swapConfigVersion(name, entry.configVersion, configVersion) {
-		return "", false
-	}
-	return object.GetTenantName(entry.bucket), true
+// ObserveConfigVersion precedes a request whose access key was read at that version of the cluster configuration.
+func (g *Gateway) ObserveConfigVersion(version uint64) {
+	g.bucketIDs.observeRecovery(object.GetRecoveryNumber(version))
 }
 
 // GuessTenant returns the last known name of the tenant of a bucket.
@@ -101,25 +75,14 @@ func (g *Gateway) GuessTenant(name string) (tenant string, found bool) {
 	if !found {
 		return "", false
 	}
-	return object.GetTenantName(entry.bucket), true
-}
-
-// LoadTenant reads the name of the tenant of a bucket linearizably.
-func (g *Gateway) LoadTenant(ctx context.Context, name string, configVersion uint64) (string, error) {
-	bucket, err := g.GetBucket(ctx, name)
-	if err != nil {
-		// The next request repeats the lookup.
-		g.bucketIDs.swapConfigVersion(name, configVersion, 0)
-		return "", err
-	}
-	return object.GetTenantName(bucket), nil
+	return object.GetTenantName(entry), true
 }
 
 // resolveBucket returns the ID of a bucket, which is possibly stale. It refuses only after a lookup, because the
 // grant may be for a later bucket than the cached one.
 func (g *Gateway) resolveBucket(ctx context.Context, name string) (uint64, error) {
-	if entry, found := g.bucketIDs.getEntry(name); found && checkNamedGrant(ctx, name, entry.bucket) == nil {
-		return entry.bucket.Id, nil
+	if entry, found := g.bucketIDs.getEntry(name); found && checkNamedGrant(ctx, name, entry) == nil {
+		return entry.Id, nil
 	}
 	bucket, err := g.GetBucket(ctx, name)
 	return bucket.GetId(), err

@@ -91,7 +91,7 @@ func (g *Gateway) DescribeReplicaAnswers(bucket string, start time.Time) (isRepl
 		return false, false
 	}
 	entry, _ := g.bucketIDs.getEntry(bucket)
-	stored, found := g.releases.states.Load(entry.bucket.GetId())
+	stored, found := g.releases.states.Load(entry.GetId())
 	if !found {
 		return false, false
 	}

@@ -62,7 +62,7 @@ func (r uploadRanges) ConfirmBucket(ctx context.Context, name, objectKey string)
 
 func (r uploadRanges) GetCachedBucket(name string) *pb.Bucket {
 	entry, _ := r.gateway.bucketIDs.getEntry(name)
-	return entry.bucket
+	return entry
 }
 
 func (r uploadRanges) RunInBucket(ctx context.Context, name string, operation func(bucketID uint64) error) error {

@@ -1,5 +1,5 @@
 // Package membership keeps a process in contact with the controller. Heartbeats carry the node's
-// report and range changes; responses carry the cluster time, the settings and the access keys.
+// report and range changes; responses carry the cluster time, the settings and the changes of access keys.
 //
 // Invariants:
 //
@@ -19,10 +19,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/accesscache"
+	"github.com/rangestore/rangestore/internal/authorization"
 	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/clustertime"
 	"github.com/rangestore/rangestore/internal/clusterversion"
-	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/starvation"
 	"github.com/rangestore/rangestore/internal/wakeup"
@@ -87,6 +88,9 @@ type Member struct {
 	latest      atomic.Pointer[snapshot]
 	wakeup      chan struct{}
 	metrics     metrics
+	tracker     accesscache.Tracker
+	principals  *accesscache.Cache[principalName, *authorization.Principal]
+	loader      principalLoader
 
 	// sampleMutex keeps isTimeUnreconciled consistent with the sample of clusterTime.
 	sampleMutex        sync.Mutex
@@ -100,8 +104,10 @@ type Member struct {
 // snapshot is the immutable result of one heartbeat.
 type snapshot struct {
 	// config is nil until the Member is ready.
-	config         *pb.ClusterConfig
-	accessKeys     map[string]*pb.AccessKey
+	config *pb.ClusterConfig
+	// version4Keys holds every key while the cluster version is below 5.
+	version4Keys   map[string]*authorization.Principal
+	controllerID   uint64
 	state          pb.NodeState
 	contacts       *pb.Contacts
 	contactsDigest uint32
@@ -118,12 +124,18 @@ type snapshot struct {
 // New returns a Member that does nothing until Run is called.
 func New(options Options) *Member {
 	member := &Member{options: options, clusterTime: clock.NewCluster(options.Clock), wakeup: make(chan struct{}, 1), metrics: newMetrics()}
+	member.principals = accesscache.NewCache[principalName, *authorization.Principal](&member.tracker, principalCacheSize)
+	member.loader = principalLoader{controller: options.Metadata, tracker: &member.tracker, queued: map[principalName]*principalLoad{},
+		requested: make(chan struct{}, 1)}
 	member.latest.Store(&snapshot{replaced: make(chan struct{})})
 	return member
 }
 
-// Run sends heartbeats until ctx ends.
+// Run sends heartbeats and loads access keys until ctx ends.
 func (m *Member) Run(ctx context.Context) {
+	var loads sync.WaitGroup
+	defer loads.Wait()
+	loads.Go(func() { m.loader.runLoads(ctx) })
 	var failureLoggedAt time.Time
 	succeededAt := time.Now()
 	for ctx.Err() == nil {
@@ -258,7 +270,7 @@ func (m *Member) acceptResponse(response *pb.HeartbeatResponse, requestedAt cloc
 		m.metrics.leaseExpirations.Inc()
 	}
 	next.state, next.confirmedAt, next.refusal = response.State, requestedAt.Monotonic, nil
-	next.settledUptime = response.Sample.SettledUptimeUs
+	next.settledUptime, next.controllerID = response.Sample.SettledUptimeUs, response.ControllerId
 	// A new controller has no lease yet. An earlier one reserves no dates after a step of the time.
 	lease := witness.NewLease(m.options.Clock, requestedAt, response.TierLease)
 	if lease.GetRemainingDuration() > 0 || hasStepped {
@@ -272,12 +284,7 @@ func (m *Member) acceptResponse(response *pb.HeartbeatResponse, requestedAt cloc
 	}
 	if response.Config != nil {
 		next.config = response.Config
-		next.accessKeys = make(map[string]*pb.AccessKey, len(next.config.AccessKeys))
-		for _, key := range next.config.AccessKeys {
-			key.ConfigVersion = next.config.Version
-			key.IsRoot = key.Id == next.config.RootKeyId
-			next.accessKeys[key.Id] = key
-		}
+		next.version4Keys = m.evictOutdatedRecords(next.config, response.AccessChange)
 		if m.options.OnConfig != nil {
 			m.options.OnConfig(next.config)
 		}
@@ -351,6 +358,9 @@ func (m *Member) GetClusterVersion() clusterversion.Version {
 	return m.latest.Load().config.GetClusterVersion()
 }
 
+// GetControllerID returns the ID of the controller that answered the last heartbeat.
+func (m *Member) GetControllerID() uint64 { return m.latest.Load().controllerID }
+
 // GetState returns the state that the operator has set for this node.
 func (m *Member) GetState() pb.NodeState { return m.latest.Load().state }
 
@@ -368,31 +378,4 @@ func (m *Member) yieldToHeartbeat(ctx context.Context) {
 		case <-ctx.Done():
 		}
 	}
-}
-
-// GetAccessKey returns the read-only key with this ID. It fails with object.NotFound only if the
-// key did not exist at some moment during the call, and with object.ServiceUnavailable if the
-// controller has not confirmed the configuration recently.
-func (m *Member) GetAccessKey(ctx context.Context, id string) (*pb.AccessKey, error) {
-	m.yieldToHeartbeat(ctx)
-	latest, calledAt := m.latest.Load(), m.options.Clock.GetMonotonic()
-	if key := latest.accessKeys[id]; key != nil && calledAt-latest.confirmedAt < maxConfigAge && !latest.lacksTierLease() {
-		return key, nil
-	}
-	m.SendHeartbeatSoon()
-	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
-	defer cancel()
-	latest, err := m.waitForSnapshot(ctx, func(s *snapshot) bool {
-		return s.config != nil && !s.lacksTierLease() &&
-			(s.confirmedAt >= calledAt || s.accessKeys[id] != nil && calledAt-s.confirmedAt < maxConfigAge)
-	})
-	if err != nil && m.IsReady() && m.latest.Load().lacksTierLease() {
-		return nil, errNoTierLease
-	} else if err != nil {
-		return nil, object.NewError(object.ServiceUnavailable, "the controller has not confirmed the access keys: %v", err)
-	}
-	if key := latest.accessKeys[id]; key != nil {
-		return key, nil
-	}
-	return nil, object.NewError(object.NotFound, "no access key has ID %q", id)
 }

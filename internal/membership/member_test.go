@@ -63,7 +63,7 @@ func TestKeysOfANewerClusterVersionAreNotServed(t *testing.T) {
 		member := New(Options{Metadata: &newerController{}, Clock: &clock.Local{}, Logger: slog.New(slog.DiscardHandler),
 			Report: func() *pb.NodeReport { return &pb.NodeReport{} }, OnConfig: func(*pb.ClusterConfig) { isReported.Store(true) }})
 		go member.Run(t.Context())
-		_, err := member.GetAccessKey(t.Context(), "key")
+		_, err := member.GetPrincipal(t.Context(), "key", "")
 		require.ErrorIs(t, err, object.ServiceUnavailable)
 		require.True(t, isReported.Load())
 	})

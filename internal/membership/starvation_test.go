@@ -22,9 +22,12 @@ import (
 type delayedController struct{ roundTrip atomic.Int64 }
 
 func (c *delayedController) CallController(ctx context.Context, request *pb.ControlRequest) (*pb.ControlResponse, error) {
+	if request.GetLoadPrincipals() != nil {
+		return &pb.ControlResponse{Principals: &pb.Principals{Principals: []*pb.Principal{{Key: &pb.AccessKey{Id: "key"}}}}}, nil
+	}
 	response := &pb.HeartbeatResponse{TierLease: &pb.TierLease{DurationUs: 30_000_000}, ClusterId: 1, Sample: &pb.TimeSample{}}
 	if request.GetHeartbeat().ConfigVersion == 0 {
-		response.Config = &pb.ClusterConfig{ClusterVersion: clusterversion.Latest, Version: 1, AccessKeys: []*pb.AccessKey{{Id: "key"}}}
+		response.Config = &pb.ClusterConfig{ClusterVersion: clusterversion.Latest, Version: 1}
 	}
 	return &pb.ControlResponse{Heartbeat: response}, clock.WaitForDuration(ctx, time.Duration(c.roundTrip.Load()))
 }
@@ -60,7 +63,7 @@ func TestRequestsOfAStarvedNodeWaitForAnOverdueHeartbeat(t *testing.T) {
 		member := startStarvedMember(t, heartbeatTimeout)
 		previous := member.latest.Load()
 		time.Sleep(minYieldAge)
-		_, err := member.GetAccessKey(t.Context(), "key")
+		_, err := member.GetPrincipal(t.Context(), "key", "")
 		require.NoError(t, err)
 		require.NotSame(t, previous, member.latest.Load())
 	})
@@ -70,7 +73,7 @@ func TestStarvationDoesNotExtendTheLease(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		member := startStarvedMember(t, time.Hour)
 		time.Sleep(maxConfigAge)
-		_, err := member.GetAccessKey(t.Context(), "key")
+		_, err := member.GetPrincipal(t.Context(), "key", "")
 		require.ErrorIs(t, err, object.ServiceUnavailable)
 	})
 }

@@ -51,10 +51,15 @@ func GetDefaultPeriod(config *pb.BucketConfig) *pb.RetentionPeriod {
 }
 
 // GetMaxRetention returns the longest retention for a key that may not change the lock configuration: the bucket's
-// setting, or else 10 years or the default retention plus a year, whichever is longer. It is never below the default.
+// setting, or else 10 years or the default retention plus a year, whichever is longer. The maximum of an account replaces
+// the latter, and limits the former. The result is never below the default.
 func GetMaxRetention(config *pb.BucketConfig) *pb.RetentionPeriod {
 	maximum, lowerBound := config.GetMaxRetention(), GetDefaultPeriod(config)
-	if maximum == nil {
+	if limits := config.GetAccountLimits(); limits != nil {
+		if ofAccount := (&pb.RetentionPeriod{Days: limits.MaxRetentionDays}); maximum == nil || IsShorterPeriod(ofAccount, maximum) {
+			maximum = ofAccount
+		}
+	} else if maximum == nil {
 		maximum = &pb.RetentionPeriod{Years: defaultMaxRetentionYears}
 		lowerBound.Years++
 	}
@@ -62,6 +67,39 @@ func GetMaxRetention(config *pb.BucketConfig) *pb.RetentionPeriod {
 		return lowerBound
 	}
 	return maximum
+}
+
+// GetMinRetention returns the longer of the minimums of the bucket and its account, or nil if it has none.
+func GetMinRetention(config *pb.BucketConfig) *pb.RetentionPeriod {
+	if days := config.GetAccountLimits().GetMinRetentionDays(); days > 0 {
+		if ofAccount := (&pb.RetentionPeriod{Days: days}); IsShorterPeriod(config.MinRetention, ofAccount) {
+			return ofAccount
+		}
+	}
+	return config.GetMinRetention()
+}
+
+// CheckDefaultRetention refuses a default retention that is outside the bounds of the bucket, which has an account.
+func CheckDefaultRetention(config *pb.BucketConfig) error {
+	period, minimum := GetDefaultPeriod(config), GetMinRetention(config)
+	maximum := GetMaxRetention(&pb.BucketConfig{MaxRetention: config.MaxRetention, AccountLimits: config.AccountLimits})
+	switch rule := config.DefaultRetention; {
+	case rule == nil:
+		return nil
+	case IsShorterPeriod(maximum, period):
+		return NewError(AccessDenied, "the default retention %s exceeds the maximum retention of %s", FormatPeriod(period), FormatPeriod(maximum))
+	case minimum != nil && (rule.Mode != pb.RetentionMode_RETENTION_MODE_COMPLIANCE || IsShorterPeriod(period, minimum)):
+		return NewError(AccessDenied, "the default retention must be COMPLIANCE for at least the minimum retention of %s", FormatPeriod(minimum))
+	}
+	return nil
+}
+
+// GetExceededQuota returns the quota of the bucket, or else of its account, that the controller has found exceeded, or nil.
+func GetExceededQuota(config *pb.BucketConfig) *pb.Quota {
+	if quota := config.GetQuota(); quota.GetIsExceeded() {
+		return quota
+	}
+	return config.GetAccountLimits().GetExceededQuota()
 }
 
 // IsShorterPeriod compares two periods with years of the mean calendar length.

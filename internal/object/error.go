@@ -19,13 +19,15 @@ type Code string
 
 func (c Code) Error() string { return string(c) }
 
-// Codes that reach S3 clients.
+// Codes that reach S3 and IAM clients.
 const (
 	AccessDenied                Code = "AccessDenied"
 	BadDigest                   Code = "BadDigest"
 	BucketAlreadyExists         Code = "BucketAlreadyExists"
 	BucketAlreadyOwnedByYou     Code = "BucketAlreadyOwnedByYou"
 	BucketNotEmpty              Code = "BucketNotEmpty"
+	DeleteConflict              Code = "DeleteConflict"
+	EntityAlreadyExists         Code = "EntityAlreadyExists"
 	EntityTooLarge              Code = "EntityTooLarge"
 	EntityTooSmall              Code = "EntityTooSmall"
 	IdempotentParameterMismatch Code = "IdempotentParameterMismatch"
@@ -38,8 +40,10 @@ const (
 	InvalidPartOrder            Code = "InvalidPartOrder"
 	InvalidRange                Code = "InvalidRange"
 	InvalidRequest              Code = "InvalidRequest"
+	LimitExceeded               Code = "LimitExceeded"
 	MethodNotAllowed            Code = "MethodNotAllowed"
 	NoSuchBucket                Code = "NoSuchBucket"
+	NoSuchEntity                Code = "NoSuchEntity"
 	NoSuchKey                   Code = "NoSuchKey"
 	NoSuchUpload                Code = "NoSuchUpload"
 	NoSuchVersion               Code = "NoSuchVersion"
@@ -51,6 +55,7 @@ const (
 	ServiceUnavailable Code = "ServiceUnavailable"
 	SlowDown           Code = "SlowDown"
 	StorageFull        Code = "InsufficientStorage"
+	TooManyBuckets     Code = "TooManyBuckets"
 )
 
 // Codes used between nodes.

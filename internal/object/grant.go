@@ -7,6 +7,8 @@ import (
 )
 
 const (
+	// MaxAccessKeyIDSize is the length of the longest ID of an access key.
+	MaxAccessKeyIDSize = 128
 	// GrantWildcard stands for every bucket or every action in a grant.
 	GrantWildcard = "*"
 	// CreateBucketAction is the grant action that allows CreateBucket.
@@ -30,6 +32,8 @@ func MayCreateBucket(key *pb.AccessKey, name string) bool {
 // The decision uses only immutable fields of the bucket, so a stale copy of the key never covers another key's later bucket.
 type NamedGrant struct {
 	AccessKeyID string
+	// AccountID, if set, replaces the grants: the buckets of that account are covered, and if BucketID is set only that one.
+	AccountID string
 	// BucketID is the bucket_id of the grants.
 	BucketID uint64
 	// ConfigVersion is that of the copy of the key. It is 0 for the stored key, and if the grants outlive their bucket.
@@ -53,6 +57,8 @@ func (g NamedGrant) CoversBucket(bucket *pb.Bucket) bool {
 	switch {
 	case bucket == nil:
 		return false
+	case g.AccountID != "":
+		return bucket.AccountId == g.AccountID && (g.BucketID == 0 || bucket.Id == g.BucketID)
 	case bucket.CreatorKeyId != "":
 		return bucket.Id == g.BucketID || bucket.CreatorKeyId == g.AccessKeyID
 	case g.BucketID != 0:
@@ -66,7 +72,7 @@ func (g NamedGrant) CoversBucket(bucket *pb.Bucket) bool {
 // CheckBucket returns AccessDenied unless the grants cover bucket, which must not be nil.
 func (g NamedGrant) CheckBucket(bucket *pb.Bucket) error {
 	if !g.CoversBucket(bucket) {
-		return NewError(AccessDenied, "The grant of the access key on the name %q does not cover the bucket that has this name now.", bucket.Name)
+		return NewError(AccessDenied, "The rights of the access key on the name %q do not cover the bucket that has this name now.", bucket.Name)
 	}
 	return nil
 }

@@ -80,7 +80,7 @@ func (t *transaction) addPutVersion(bucket *pb.BucketConfig, request *pb.PutObje
 	if request.ExpectedSource != nil && !t.hasExpectedSource(request) {
 		return nil, errSourceChanged
 	}
-	if err := t.lockNewVersion(bucket, details, t.command.IsRetentionBounded); err != nil {
+	if err := t.lockNewVersion(bucket, details, t.command.IsRetentionBounded, 0); err != nil {
 		return nil, err
 	}
 	v := &version{

@@ -7,9 +7,9 @@ import (
 
 // checkQuota refuses new bytes while the controller has found the bucket, which may be nil, at or above its quota.
 func checkQuota(bucket *pb.BucketConfig) error {
-	if quota := bucket.GetQuota(); quota.GetIsExceeded() {
+	if quota := object.GetExceededQuota(bucket); quota != nil {
 		return object.NewError(object.QuotaExceeded,
-			"the bucket has reached its quota of %d bytes: delete versions, abort uploads or have the quota raised", quota.MaxBytes)
+			"the bucket or its account has reached its quota of %d bytes: delete versions, abort uploads or have the quota raised", quota.MaxBytes)
 	}
 	return nil
 }

@@ -1,6 +1,9 @@
 package objectstate
 
 import (
+	"cmp"
+	"time"
+
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -16,16 +19,48 @@ func (t *transaction) checkMaxRetention(bucket *pb.BucketConfig, retention *pb.R
 	return object.CheckMaxRetention(bucket, retention, t.now.getPeriodStart())
 }
 
-// lockNewVersion sets the final retention of a version that is being committed.
-func (t *transaction) lockNewVersion(bucket *pb.BucketConfig, details *pb.VersionDetails, isBounded bool) error {
+// minRetentionMargin allows for the time between a client's choice of a date and the creation of the version or upload.
+const minRetentionMargin = 15 * time.Minute
+
+// checkMinRetention refuses the first retention of a version or upload from createdAt if it is weaker than the bucket's minimum.
+func checkMinRetention(bucket *pb.BucketConfig, retention *pb.Retention, createdAt int64) error {
+	minimum := object.GetMinRetention(bucket)
+	if minimum == nil || retention == nil {
+		return nil
+	}
+	if minRetainUntil := object.AddPeriod(createdAt, minimum) - minRetentionMargin.Microseconds(); !retention.EqualVT(raiseRetention(retention, minRetainUntil)) {
+		return object.NewError(object.AccessDenied, "the bucket's minimum retention of %s requires a COMPLIANCE lock until at least %s",
+			object.FormatPeriod(minimum), formatTime(minRetainUntil))
+	}
+	return nil
+}
+
+// checkUploadRetention refuses the retention of a bounded key's new upload if its completion would.
+func (t *transaction) checkUploadRetention(bucket *pb.BucketConfig, requested *pb.Retention) error {
+	final := requested
+	if requested != nil && hasComplianceDefault(bucket) {
+		final = raiseRetention(requested, object.AddPeriod(t.now.getPeriodStart(), object.GetDefaultPeriod(bucket)))
+	}
+	return cmp.Or(t.checkMaxRetention(bucket, requested), checkMinRetention(bucket, final, t.now.getPeriodStart()))
+}
+
+// lockNewVersion sets the final retention of a version that is being committed. createdAt is the initiation of its upload, or 0.
+func (t *transaction) lockNewVersion(bucket *pb.BucketConfig, details *pb.VersionDetails, isBounded bool, createdAt int64) error {
 	requested := details.Attributes.GetRetention()
 	if requested == nil || !isBounded {
 		applyDefaultRetention(bucket, details, t.now)
 		return nil
 	}
-	if err := t.checkMaxRetention(bucket, requested); err != nil || !hasComplianceDefault(bucket) {
+	if err := t.checkMaxRetention(bucket, requested); err != nil {
 		return err
 	}
+	if hasComplianceDefault(bucket) {
+		t.raiseToDefault(bucket, details, requested)
+	}
+	return checkMinRetention(bucket, details.Attributes.Retention, cmp.Or(createdAt, t.now.getPeriodStart()))
+}
+
+func (t *transaction) raiseToDefault(bucket *pb.BucketConfig, details *pb.VersionDetails, requested *pb.Retention) {
 	minimum := &pb.VersionDetails{}
 	applyDefaultRetention(bucket, minimum, t.now)
 	details.Attributes.Retention = raiseRetention(requested, minimum.Attributes.Retention.RetainUntilUs)
@@ -33,7 +68,6 @@ func (t *transaction) lockNewVersion(bucket *pb.BucketConfig, details *pb.Versio
 	if !t.predatesVersion3() && !requested.EqualVT(details.Attributes.Retention) {
 		details.RequestedRetention = requested
 	}
-	return nil
 }
 
 // checkUnknownCreator refuses to complete an upload with a retention outside the bounds, unless a key is known to be bound by
@@ -86,7 +120,13 @@ func (t *transaction) boundRetentionChange(
 		return requested, nil
 	}
 	bounded := requested
-	if v, _ := t.findVersion(t.key, id); v != nil && hasComplianceDefault(bucket) {
+	v, _ := t.findVersion(t.key, id)
+	if v != nil && active == nil {
+		if err := checkMinRetention(bucket, requested, min(v.lastModified, t.now.latestWall)); err != nil {
+			return nil, err
+		}
+	}
+	if v != nil && hasComplianceDefault(bucket) {
 		minRetainUntil := object.AddPeriod(min(v.getCommitWall(), t.now.latestWall), object.GetDefaultPeriod(bucket))
 		switch {
 		case minRetainUntil <= t.now.wall:

@@ -608,7 +608,11 @@ type BucketConfig struct {
 	// Absent unless the bucket has ever been linked to another site. From cluster version 5.
 	Link *Link `protobuf:"bytes,770,opt,name=link,proto3" json:"link,omitempty"`
 	// Only in the copy of a range, which sets it: the last page of the inbox that it has applied.
-	AppliedPage   uint64 `protobuf:"varint,771,opt,name=applied_page,json=appliedPage,proto3" json:"applied_page,omitempty"`
+	AppliedPage uint64 `protobuf:"varint,771,opt,name=applied_page,json=appliedPage,proto3" json:"applied_page,omitempty"`
+	// From cluster version 5, like the next one. Absent for none; see object.GetMinRetention.
+	MinRetention *RetentionPeriod `protobuf:"bytes,800,opt,name=min_retention,json=minRetention,proto3" json:"min_retention,omitempty"`
+	// Present if the bucket has an account.
+	AccountLimits *AccountLimits `protobuf:"bytes,801,opt,name=account_limits,json=accountLimits,proto3" json:"account_limits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -734,6 +738,316 @@ func (x *BucketConfig) GetAppliedPage() uint64 {
 	return 0
 }
 
+func (x *BucketConfig) GetMinRetention() *RetentionPeriod {
+	if x != nil {
+		return x.MinRetention
+	}
+	return nil
+}
+
+func (x *BucketConfig) GetAccountLimits() *AccountLimits {
+	if x != nil {
+		return x.AccountLimits
+	}
+	return nil
+}
+
+// AccountLimits is a bucket's copy of what its ranges enforce for its account.
+type AccountLimits struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	MinRetentionDays uint32                 `protobuf:"varint,1,opt,name=min_retention_days,json=minRetentionDays,proto3" json:"min_retention_days,omitempty"`
+	MaxRetentionDays uint32                 `protobuf:"varint,2,opt,name=max_retention_days,json=maxRetentionDays,proto3" json:"max_retention_days,omitempty"`
+	// Absent unless the account has reached it.
+	ExceededQuota *Quota `protobuf:"bytes,3,opt,name=exceeded_quota,json=exceededQuota,proto3" json:"exceeded_quota,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AccountLimits) Reset() {
+	*x = AccountLimits{}
+	mi := &file_bucket_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AccountLimits) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AccountLimits) ProtoMessage() {}
+
+func (x *AccountLimits) ProtoReflect() protoreflect.Message {
+	mi := &file_bucket_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AccountLimits.ProtoReflect.Descriptor instead.
+func (*AccountLimits) Descriptor() ([]byte, []int) {
+	return file_bucket_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *AccountLimits) GetMinRetentionDays() uint32 {
+	if x != nil {
+		return x.MinRetentionDays
+	}
+	return 0
+}
+
+func (x *AccountLimits) GetMaxRetentionDays() uint32 {
+	if x != nil {
+		return x.MaxRetentionDays
+	}
+	return 0
+}
+
+func (x *AccountLimits) GetExceededQuota() *Quota {
+	if x != nil {
+		return x.ExceededQuota
+	}
+	return nil
+}
+
+// BucketAccess is what gateways enforce for a bucket. It is from cluster version 5.
+type BucketAccess struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Policy        *BucketPolicy          `protobuf:"bytes,1,opt,name=policy,proto3" json:"policy,omitempty"`
+	Cors          *CorsRules             `protobuf:"bytes,2,opt,name=cors,proto3" json:"cors,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BucketAccess) Reset() {
+	*x = BucketAccess{}
+	mi := &file_bucket_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BucketAccess) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BucketAccess) ProtoMessage() {}
+
+func (x *BucketAccess) ProtoReflect() protoreflect.Message {
+	mi := &file_bucket_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BucketAccess.ProtoReflect.Descriptor instead.
+func (*BucketAccess) Descriptor() ([]byte, []int) {
+	return file_bucket_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *BucketAccess) GetPolicy() *BucketPolicy {
+	if x != nil {
+		return x.Policy
+	}
+	return nil
+}
+
+func (x *BucketAccess) GetCors() *CorsRules {
+	if x != nil {
+		return x.Cors
+	}
+	return nil
+}
+
+type BucketPolicy struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Document []byte                 `protobuf:"bytes,1,opt,name=document,proto3" json:"document,omitempty"`
+	// The ID of each user that the document names, by its ARN.
+	UserIds       []*Attribute `protobuf:"bytes,2,rep,name=user_ids,json=userIds,proto3" json:"user_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BucketPolicy) Reset() {
+	*x = BucketPolicy{}
+	mi := &file_bucket_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BucketPolicy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BucketPolicy) ProtoMessage() {}
+
+func (x *BucketPolicy) ProtoReflect() protoreflect.Message {
+	mi := &file_bucket_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BucketPolicy.ProtoReflect.Descriptor instead.
+func (*BucketPolicy) Descriptor() ([]byte, []int) {
+	return file_bucket_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *BucketPolicy) GetDocument() []byte {
+	if x != nil {
+		return x.Document
+	}
+	return nil
+}
+
+func (x *BucketPolicy) GetUserIds() []*Attribute {
+	if x != nil {
+		return x.UserIds
+	}
+	return nil
+}
+
+type CorsRules struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Rules         []*CorsRule            `protobuf:"bytes,1,rep,name=rules,proto3" json:"rules,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CorsRules) Reset() {
+	*x = CorsRules{}
+	mi := &file_bucket_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CorsRules) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CorsRules) ProtoMessage() {}
+
+func (x *CorsRules) ProtoReflect() protoreflect.Message {
+	mi := &file_bucket_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CorsRules.ProtoReflect.Descriptor instead.
+func (*CorsRules) Descriptor() ([]byte, []int) {
+	return file_bucket_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *CorsRules) GetRules() []*CorsRule {
+	if x != nil {
+		return x.Rules
+	}
+	return nil
+}
+
+type CorsRule struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Id             string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	AllowedOrigins []string               `protobuf:"bytes,2,rep,name=allowed_origins,json=allowedOrigins,proto3" json:"allowed_origins,omitempty"`
+	AllowedMethods []string               `protobuf:"bytes,3,rep,name=allowed_methods,json=allowedMethods,proto3" json:"allowed_methods,omitempty"`
+	AllowedHeaders []string               `protobuf:"bytes,4,rep,name=allowed_headers,json=allowedHeaders,proto3" json:"allowed_headers,omitempty"`
+	ExposedHeaders []string               `protobuf:"bytes,5,rep,name=exposed_headers,json=exposedHeaders,proto3" json:"exposed_headers,omitempty"`
+	MaxAgeSeconds  *uint32                `protobuf:"varint,6,opt,name=max_age_seconds,json=maxAgeSeconds,proto3,oneof" json:"max_age_seconds,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *CorsRule) Reset() {
+	*x = CorsRule{}
+	mi := &file_bucket_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CorsRule) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CorsRule) ProtoMessage() {}
+
+func (x *CorsRule) ProtoReflect() protoreflect.Message {
+	mi := &file_bucket_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CorsRule.ProtoReflect.Descriptor instead.
+func (*CorsRule) Descriptor() ([]byte, []int) {
+	return file_bucket_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *CorsRule) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *CorsRule) GetAllowedOrigins() []string {
+	if x != nil {
+		return x.AllowedOrigins
+	}
+	return nil
+}
+
+func (x *CorsRule) GetAllowedMethods() []string {
+	if x != nil {
+		return x.AllowedMethods
+	}
+	return nil
+}
+
+func (x *CorsRule) GetAllowedHeaders() []string {
+	if x != nil {
+		return x.AllowedHeaders
+	}
+	return nil
+}
+
+func (x *CorsRule) GetExposedHeaders() []string {
+	if x != nil {
+		return x.ExposedHeaders
+	}
+	return nil
+}
+
+func (x *CorsRule) GetMaxAgeSeconds() uint32 {
+	if x != nil && x.MaxAgeSeconds != nil {
+		return *x.MaxAgeSeconds
+	}
+	return 0
+}
+
 // BucketEncryption is what PutBucketEncryption can change. Every bucket has SSE-S3 as its default.
 type BucketEncryption struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -747,7 +1061,7 @@ type BucketEncryption struct {
 
 func (x *BucketEncryption) Reset() {
 	*x = BucketEncryption{}
-	mi := &file_bucket_proto_msgTypes[7]
+	mi := &file_bucket_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -759,7 +1073,7 @@ func (x *BucketEncryption) String() string {
 func (*BucketEncryption) ProtoMessage() {}
 
 func (x *BucketEncryption) ProtoReflect() protoreflect.Message {
-	mi := &file_bucket_proto_msgTypes[7]
+	mi := &file_bucket_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -772,7 +1086,7 @@ func (x *BucketEncryption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketEncryption.ProtoReflect.Descriptor instead.
 func (*BucketEncryption) Descriptor() ([]byte, []int) {
-	return file_bucket_proto_rawDescGZIP(), []int{7}
+	return file_bucket_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *BucketEncryption) GetIsBucketKeyEnabled() bool {
@@ -801,7 +1115,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_bucket_proto_msgTypes[8]
+	mi := &file_bucket_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -813,7 +1127,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_bucket_proto_msgTypes[8]
+	mi := &file_bucket_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -826,7 +1140,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_bucket_proto_rawDescGZIP(), []int{8}
+	return file_bucket_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Quota) GetMaxBytes() int64 {
@@ -854,7 +1168,7 @@ type QuotaState struct {
 
 func (x *QuotaState) Reset() {
 	*x = QuotaState{}
-	mi := &file_bucket_proto_msgTypes[9]
+	mi := &file_bucket_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -866,7 +1180,7 @@ func (x *QuotaState) String() string {
 func (*QuotaState) ProtoMessage() {}
 
 func (x *QuotaState) ProtoReflect() protoreflect.Message {
-	mi := &file_bucket_proto_msgTypes[9]
+	mi := &file_bucket_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -879,7 +1193,7 @@ func (x *QuotaState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaState.ProtoReflect.Descriptor instead.
 func (*QuotaState) Descriptor() ([]byte, []int) {
-	return file_bucket_proto_rawDescGZIP(), []int{9}
+	return file_bucket_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *QuotaState) GetBucketId() uint64 {
@@ -909,14 +1223,18 @@ type Bucket struct {
 	// The access key that created the bucket; empty if it was created before cluster version 3.
 	CreatorKeyId string `protobuf:"bytes,7,opt,name=creator_key_id,json=creatorKeyId,proto3" json:"creator_key_id,omitempty"`
 	// Empty if the bucket is its own tenant; see object.GetTenantName.
-	Tenant        string `protobuf:"bytes,8,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Tenant string `protobuf:"bytes,8,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	// From cluster version 5, like the next one. Empty if the bucket has no account. Once set, it never changes.
+	AccountId string `protobuf:"bytes,800,opt,name=account_id,json=accountId,proto3" json:"account_id,omitempty"`
+	// Like tags, it is not part of the header.
+	Access        *BucketAccess `protobuf:"bytes,801,opt,name=access,proto3" json:"access,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Bucket) Reset() {
 	*x = Bucket{}
-	mi := &file_bucket_proto_msgTypes[10]
+	mi := &file_bucket_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -928,7 +1246,7 @@ func (x *Bucket) String() string {
 func (*Bucket) ProtoMessage() {}
 
 func (x *Bucket) ProtoReflect() protoreflect.Message {
-	mi := &file_bucket_proto_msgTypes[10]
+	mi := &file_bucket_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -941,7 +1259,7 @@ func (x *Bucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bucket.ProtoReflect.Descriptor instead.
 func (*Bucket) Descriptor() ([]byte, []int) {
-	return file_bucket_proto_rawDescGZIP(), []int{10}
+	return file_bucket_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Bucket) GetName() string {
@@ -1000,6 +1318,20 @@ func (x *Bucket) GetTenant() string {
 	return ""
 }
 
+func (x *Bucket) GetAccountId() string {
+	if x != nil {
+		return x.AccountId
+	}
+	return ""
+}
+
+func (x *Bucket) GetAccess() *BucketAccess {
+	if x != nil {
+		return x.Access
+	}
+	return nil
+}
+
 // BucketChange is one idempotent request to the controller.
 type BucketChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1021,6 +1353,11 @@ type BucketChange struct {
 	//	*BucketChange_SetEncryption
 	//	*BucketChange_SetFeed
 	//	*BucketChange_ChangeLink
+	//	*BucketChange_SetPolicy
+	//	*BucketChange_SetCors
+	//	*BucketChange_SetMinRetention
+	//	*BucketChange_SetAccountId
+	//	*BucketChange_RefreshAccountLimits
 	Change     isBucketChange_Change `protobuf_oneof:"change"`
 	SignedAtUs int64                 `protobuf:"varint,9,opt,name=signed_at_us,json=signedAtUs,proto3" json:"signed_at_us,omitempty"`
 	// As in SDKAttempt, and set only by the fourth release.
@@ -1035,7 +1372,7 @@ type BucketChange struct {
 
 func (x *BucketChange) Reset() {
 	*x = BucketChange{}
-	mi := &file_bucket_proto_msgTypes[11]
+	mi := &file_bucket_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1047,7 +1384,7 @@ func (x *BucketChange) String() string {
 func (*BucketChange) ProtoMessage() {}
 
 func (x *BucketChange) ProtoReflect() protoreflect.Message {
-	mi := &file_bucket_proto_msgTypes[11]
+	mi := &file_bucket_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1060,7 +1397,7 @@ func (x *BucketChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketChange.ProtoReflect.Descriptor instead.
 func (*BucketChange) Descriptor() ([]byte, []int) {
-	return file_bucket_proto_rawDescGZIP(), []int{11}
+	return file_bucket_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *BucketChange) GetName() string {
@@ -1201,6 +1538,51 @@ func (x *BucketChange) GetChangeLink() *LinkChange {
 	return nil
 }
 
+func (x *BucketChange) GetSetPolicy() *BucketPolicy {
+	if x != nil {
+		if x, ok := x.Change.(*BucketChange_SetPolicy); ok {
+			return x.SetPolicy
+		}
+	}
+	return nil
+}
+
+func (x *BucketChange) GetSetCors() *CorsRules {
+	if x != nil {
+		if x, ok := x.Change.(*BucketChange_SetCors); ok {
+			return x.SetCors
+		}
+	}
+	return nil
+}
+
+func (x *BucketChange) GetSetMinRetention() *RetentionPeriod {
+	if x != nil {
+		if x, ok := x.Change.(*BucketChange_SetMinRetention); ok {
+			return x.SetMinRetention
+		}
+	}
+	return nil
+}
+
+func (x *BucketChange) GetSetAccountId() string {
+	if x != nil {
+		if x, ok := x.Change.(*BucketChange_SetAccountId); ok {
+			return x.SetAccountId
+		}
+	}
+	return ""
+}
+
+func (x *BucketChange) GetRefreshAccountLimits() bool {
+	if x != nil {
+		if x, ok := x.Change.(*BucketChange_RefreshAccountLimits); ok {
+			return x.RefreshAccountLimits
+		}
+	}
+	return false
+}
+
 func (x *BucketChange) GetSignedAtUs() int64 {
 	if x != nil {
 		return x.SignedAtUs
@@ -1291,6 +1673,28 @@ type BucketChange_ChangeLink struct {
 	ChangeLink *LinkChange `protobuf:"bytes,770,opt,name=change_link,json=changeLink,proto3,oneof"`
 }
 
+type BucketChange_SetPolicy struct {
+	// These five are from cluster version 5. An empty message removes the setting.
+	SetPolicy *BucketPolicy `protobuf:"bytes,800,opt,name=set_policy,json=setPolicy,proto3,oneof"`
+}
+
+type BucketChange_SetCors struct {
+	SetCors *CorsRules `protobuf:"bytes,801,opt,name=set_cors,json=setCors,proto3,oneof"`
+}
+
+type BucketChange_SetMinRetention struct {
+	SetMinRetention *RetentionPeriod `protobuf:"bytes,802,opt,name=set_min_retention,json=setMinRetention,proto3,oneof"`
+}
+
+type BucketChange_SetAccountId struct {
+	SetAccountId string `protobuf:"bytes,803,opt,name=set_account_id,json=setAccountId,proto3,oneof"`
+}
+
+type BucketChange_RefreshAccountLimits struct {
+	// Every change copies the limits of the account. This one changes nothing else.
+	RefreshAccountLimits bool `protobuf:"varint,804,opt,name=refresh_account_limits,json=refreshAccountLimits,proto3,oneof"`
+}
+
 func (*BucketChange_Create) isBucketChange_Change() {}
 
 func (*BucketChange_Delete) isBucketChange_Change() {}
@@ -1317,19 +1721,31 @@ func (*BucketChange_SetFeed) isBucketChange_Change() {}
 
 func (*BucketChange_ChangeLink) isBucketChange_Change() {}
 
+func (*BucketChange_SetPolicy) isBucketChange_Change() {}
+
+func (*BucketChange_SetCors) isBucketChange_Change() {}
+
+func (*BucketChange_SetMinRetention) isBucketChange_Change() {}
+
+func (*BucketChange_SetAccountId) isBucketChange_Change() {}
+
+func (*BucketChange_RefreshAccountLimits) isBucketChange_Change() {}
+
 // BucketRequester identifies the access key that requests a BucketChange. It is empty for an operator.
 type BucketRequester struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	AccessKeyId string                 `protobuf:"bytes,1,opt,name=access_key_id,json=accessKeyId,proto3" json:"access_key_id,omitempty"`
 	// Present if the request relies on a grant on the bucket's name: the bucket_id of that grant.
 	GrantedBucketId *uint64 `protobuf:"fixed64,2,opt,name=granted_bucket_id,json=grantedBucketId,proto3,oneof" json:"granted_bucket_id,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set for a principal of an account. granted_bucket_id is then 0 unless the request relies on that bucket's policy.
+	AccountId     string `protobuf:"bytes,800,opt,name=account_id,json=accountId,proto3" json:"account_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BucketRequester) Reset() {
 	*x = BucketRequester{}
-	mi := &file_bucket_proto_msgTypes[12]
+	mi := &file_bucket_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1341,7 +1757,7 @@ func (x *BucketRequester) String() string {
 func (*BucketRequester) ProtoMessage() {}
 
 func (x *BucketRequester) ProtoReflect() protoreflect.Message {
-	mi := &file_bucket_proto_msgTypes[12]
+	mi := &file_bucket_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1354,7 +1770,7 @@ func (x *BucketRequester) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketRequester.ProtoReflect.Descriptor instead.
 func (*BucketRequester) Descriptor() ([]byte, []int) {
-	return file_bucket_proto_rawDescGZIP(), []int{12}
+	return file_bucket_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *BucketRequester) GetAccessKeyId() string {
@@ -1371,6 +1787,13 @@ func (x *BucketRequester) GetGrantedBucketId() uint64 {
 	return 0
 }
 
+func (x *BucketRequester) GetAccountId() string {
+	if x != nil {
+		return x.AccountId
+	}
+	return ""
+}
+
 type CreateBucket struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	IsLockEnabled bool                   `protobuf:"varint,1,opt,name=is_lock_enabled,json=isLockEnabled,proto3" json:"is_lock_enabled,omitempty"`
@@ -1385,7 +1808,7 @@ type CreateBucket struct {
 
 func (x *CreateBucket) Reset() {
 	*x = CreateBucket{}
-	mi := &file_bucket_proto_msgTypes[13]
+	mi := &file_bucket_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1397,7 +1820,7 @@ func (x *CreateBucket) String() string {
 func (*CreateBucket) ProtoMessage() {}
 
 func (x *CreateBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_bucket_proto_msgTypes[13]
+	mi := &file_bucket_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1410,7 +1833,7 @@ func (x *CreateBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateBucket.ProtoReflect.Descriptor instead.
 func (*CreateBucket) Descriptor() ([]byte, []int) {
-	return file_bucket_proto_rawDescGZIP(), []int{13}
+	return file_bucket_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CreateBucket) GetIsLockEnabled() bool {
@@ -1450,7 +1873,7 @@ type SetObjectLock struct {
 
 func (x *SetObjectLock) Reset() {
 	*x = SetObjectLock{}
-	mi := &file_bucket_proto_msgTypes[14]
+	mi := &file_bucket_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1462,7 +1885,7 @@ func (x *SetObjectLock) String() string {
 func (*SetObjectLock) ProtoMessage() {}
 
 func (x *SetObjectLock) ProtoReflect() protoreflect.Message {
-	mi := &file_bucket_proto_msgTypes[14]
+	mi := &file_bucket_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1475,7 +1898,7 @@ func (x *SetObjectLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetObjectLock.ProtoReflect.Descriptor instead.
 func (*SetObjectLock) Descriptor() ([]byte, []int) {
-	return file_bucket_proto_rawDescGZIP(), []int{14}
+	return file_bucket_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SetObjectLock) GetDefaultRetention() *DefaultRetention {
@@ -1529,7 +1952,7 @@ const file_bucket_proto_rawDesc = "" +
 	"\x1d_expired_object_delete_marker\"|\n" +
 	"\tLifecycle\x12/\n" +
 	"\x05rules\x18\x01 \x03(\v2\x19.rangestore.LifecycleRuleR\x05rules\x12>\n" +
-	"\x1chas_transition_size_by_class\x18\x02 \x01(\bR\x18hasTransitionSizeByClass\"\xfa\x04\n" +
+	"\x1chas_transition_size_by_class\x18\x02 \x01(\bR\x18hasTransitionSizeByClass\"\x80\x06\n" +
 	"\fBucketConfig\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1549,7 +1972,29 @@ const file_bucket_proto_rawDesc = "" +
 	"encryption\x12\x18\n" +
 	"\afeed_id\x18\xe4\x05 \x01(\x06R\x06feedId\x12%\n" +
 	"\x04link\x18\x82\x06 \x01(\v2\x10.rangestore.LinkR\x04link\x12\"\n" +
-	"\fapplied_page\x18\x83\x06 \x01(\x04R\vappliedPage\"\x95\x01\n" +
+	"\fapplied_page\x18\x83\x06 \x01(\x04R\vappliedPage\x12A\n" +
+	"\rmin_retention\x18\xa0\x06 \x01(\v2\x1b.rangestore.RetentionPeriodR\fminRetention\x12A\n" +
+	"\x0eaccount_limits\x18\xa1\x06 \x01(\v2\x19.rangestore.AccountLimitsR\raccountLimits\"\xa5\x01\n" +
+	"\rAccountLimits\x12,\n" +
+	"\x12min_retention_days\x18\x01 \x01(\rR\x10minRetentionDays\x12,\n" +
+	"\x12max_retention_days\x18\x02 \x01(\rR\x10maxRetentionDays\x128\n" +
+	"\x0eexceeded_quota\x18\x03 \x01(\v2\x11.rangestore.QuotaR\rexceededQuota\"k\n" +
+	"\fBucketAccess\x120\n" +
+	"\x06policy\x18\x01 \x01(\v2\x18.rangestore.BucketPolicyR\x06policy\x12)\n" +
+	"\x04cors\x18\x02 \x01(\v2\x15.rangestore.CorsRulesR\x04cors\"\\\n" +
+	"\fBucketPolicy\x12\x1a\n" +
+	"\bdocument\x18\x01 \x01(\fR\bdocument\x120\n" +
+	"\buser_ids\x18\x02 \x03(\v2\x15.rangestore.AttributeR\auserIds\"7\n" +
+	"\tCorsRules\x12*\n" +
+	"\x05rules\x18\x01 \x03(\v2\x14.rangestore.CorsRuleR\x05rules\"\xff\x01\n" +
+	"\bCorsRule\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12'\n" +
+	"\x0fallowed_origins\x18\x02 \x03(\tR\x0eallowedOrigins\x12'\n" +
+	"\x0fallowed_methods\x18\x03 \x03(\tR\x0eallowedMethods\x12'\n" +
+	"\x0fallowed_headers\x18\x04 \x03(\tR\x0eallowedHeaders\x12'\n" +
+	"\x0fexposed_headers\x18\x05 \x03(\tR\x0eexposedHeaders\x12+\n" +
+	"\x0fmax_age_seconds\x18\x06 \x01(\rH\x00R\rmaxAgeSeconds\x88\x01\x01B\x12\n" +
+	"\x10_max_age_seconds\"\x95\x01\n" +
 	"\x10BucketEncryption\x121\n" +
 	"\x15is_bucket_key_enabled\x18\x01 \x01(\bR\x12isBucketKeyEnabled\x125\n" +
 	"\x14blocks_customer_keys\x18\x02 \x01(\bH\x00R\x12blocksCustomerKeys\x88\x01\x01B\x17\n" +
@@ -1561,7 +2006,7 @@ const file_bucket_proto_rawDesc = "" +
 	"\n" +
 	"QuotaState\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12'\n" +
-	"\x05quota\x18\x02 \x01(\v2\x11.rangestore.QuotaR\x05quota\"\x99\x02\n" +
+	"\x05quota\x18\x02 \x01(\v2\x11.rangestore.QuotaR\x05quota\"\xec\x02\n" +
 	"\x06Bucket\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\"\n" +
@@ -1570,7 +2015,10 @@ const file_bucket_proto_rawDesc = "" +
 	"\x04tags\x18\x05 \x03(\v2\x15.rangestore.AttributeR\x04tags\x12,\n" +
 	"\x12min_config_version\x18\x06 \x01(\x04R\x10minConfigVersion\x12$\n" +
 	"\x0ecreator_key_id\x18\a \x01(\tR\fcreatorKeyId\x12\x16\n" +
-	"\x06tenant\x18\b \x01(\tR\x06tenant\"\x9b\a\n" +
+	"\x06tenant\x18\b \x01(\tR\x06tenant\x12\x1e\n" +
+	"\n" +
+	"account_id\x18\xa0\x06 \x01(\tR\taccountId\x121\n" +
+	"\x06access\x18\xa1\x06 \x01(\v2\x18.rangestore.BucketAccessR\x06access\"\xba\t\n" +
 	"\fBucketChange\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -1590,16 +2038,24 @@ const file_bucket_proto_rawDesc = "" +
 	"\x0eset_encryption\x18\xf0\x01 \x01(\v2\x1c.rangestore.BucketEncryptionH\x00R\rsetEncryption\x12\x1c\n" +
 	"\bset_feed\x18\xe4\x05 \x01(\bH\x00R\asetFeed\x12:\n" +
 	"\vchange_link\x18\x82\x06 \x01(\v2\x16.rangestore.LinkChangeH\x00R\n" +
-	"changeLink\x12 \n" +
+	"changeLink\x12:\n" +
+	"\n" +
+	"set_policy\x18\xa0\x06 \x01(\v2\x18.rangestore.BucketPolicyH\x00R\tsetPolicy\x123\n" +
+	"\bset_cors\x18\xa1\x06 \x01(\v2\x15.rangestore.CorsRulesH\x00R\asetCors\x12J\n" +
+	"\x11set_min_retention\x18\xa2\x06 \x01(\v2\x1b.rangestore.RetentionPeriodH\x00R\x0fsetMinRetention\x12'\n" +
+	"\x0eset_account_id\x18\xa3\x06 \x01(\tH\x00R\fsetAccountId\x127\n" +
+	"\x16refresh_account_limits\x18\xa4\x06 \x01(\bH\x00R\x14refreshAccountLimits\x12 \n" +
 	"\fsigned_at_us\x18\t \x01(\x03R\n" +
 	"signedAtUs\x12&\n" +
 	"\x0fclock_offset_us\x18\x0e \x01(\x12R\rclockOffsetUs\x12\x19\n" +
 	"\btoken_id\x18\v \x01(\fR\atokenId\x12%\n" +
 	"\x0econfig_version\x18\f \x01(\x04R\rconfigVersionB\b\n" +
-	"\x06change\"|\n" +
+	"\x06change\"\x9c\x01\n" +
 	"\x0fBucketRequester\x12\"\n" +
 	"\raccess_key_id\x18\x01 \x01(\tR\vaccessKeyId\x12/\n" +
-	"\x11granted_bucket_id\x18\x02 \x01(\x06H\x00R\x0fgrantedBucketId\x88\x01\x01B\x14\n" +
+	"\x11granted_bucket_id\x18\x02 \x01(\x06H\x00R\x0fgrantedBucketId\x88\x01\x01\x12\x1e\n" +
+	"\n" +
+	"account_id\x18\xa0\x06 \x01(\tR\taccountIdB\x14\n" +
 	"\x12_granted_bucket_id\"\xcb\x01\n" +
 	"\fCreateBucket\x12&\n" +
 	"\x0fis_lock_enabled\x18\x01 \x01(\bR\risLockEnabled\x12)\n" +
@@ -1635,7 +2091,7 @@ func file_bucket_proto_rawDescGZIP() []byte {
 }
 
 var file_bucket_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_bucket_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_bucket_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_bucket_proto_goTypes = []any{
 	(Versioning)(0),          // 0: rangestore.Versioning
 	(RetentionMode)(0),       // 1: rangestore.RetentionMode
@@ -1647,16 +2103,21 @@ var file_bucket_proto_goTypes = []any{
 	(*LifecycleRule)(nil),    // 7: rangestore.LifecycleRule
 	(*Lifecycle)(nil),        // 8: rangestore.Lifecycle
 	(*BucketConfig)(nil),     // 9: rangestore.BucketConfig
-	(*BucketEncryption)(nil), // 10: rangestore.BucketEncryption
-	(*Quota)(nil),            // 11: rangestore.Quota
-	(*QuotaState)(nil),       // 12: rangestore.QuotaState
-	(*Bucket)(nil),           // 13: rangestore.Bucket
-	(*BucketChange)(nil),     // 14: rangestore.BucketChange
-	(*BucketRequester)(nil),  // 15: rangestore.BucketRequester
-	(*CreateBucket)(nil),     // 16: rangestore.CreateBucket
-	(*SetObjectLock)(nil),    // 17: rangestore.SetObjectLock
-	(*Link)(nil),             // 18: rangestore.Link
-	(*LinkChange)(nil),       // 19: rangestore.LinkChange
+	(*AccountLimits)(nil),    // 10: rangestore.AccountLimits
+	(*BucketAccess)(nil),     // 11: rangestore.BucketAccess
+	(*BucketPolicy)(nil),     // 12: rangestore.BucketPolicy
+	(*CorsRules)(nil),        // 13: rangestore.CorsRules
+	(*CorsRule)(nil),         // 14: rangestore.CorsRule
+	(*BucketEncryption)(nil), // 15: rangestore.BucketEncryption
+	(*Quota)(nil),            // 16: rangestore.Quota
+	(*QuotaState)(nil),       // 17: rangestore.QuotaState
+	(*Bucket)(nil),           // 18: rangestore.Bucket
+	(*BucketChange)(nil),     // 19: rangestore.BucketChange
+	(*BucketRequester)(nil),  // 20: rangestore.BucketRequester
+	(*CreateBucket)(nil),     // 21: rangestore.CreateBucket
+	(*SetObjectLock)(nil),    // 22: rangestore.SetObjectLock
+	(*Link)(nil),             // 23: rangestore.Link
+	(*LinkChange)(nil),       // 24: rangestore.LinkChange
 }
 var file_bucket_proto_depIdxs = []int32{
 	1,  // 0: rangestore.DefaultRetention.mode:type_name -> rangestore.RetentionMode
@@ -1668,30 +2129,41 @@ var file_bucket_proto_depIdxs = []int32{
 	3,  // 6: rangestore.BucketConfig.default_retention:type_name -> rangestore.DefaultRetention
 	8,  // 7: rangestore.BucketConfig.lifecycle:type_name -> rangestore.Lifecycle
 	4,  // 8: rangestore.BucketConfig.max_retention:type_name -> rangestore.RetentionPeriod
-	11, // 9: rangestore.BucketConfig.quota:type_name -> rangestore.Quota
-	10, // 10: rangestore.BucketConfig.encryption:type_name -> rangestore.BucketEncryption
-	18, // 11: rangestore.BucketConfig.link:type_name -> rangestore.Link
-	11, // 12: rangestore.QuotaState.quota:type_name -> rangestore.Quota
-	9,  // 13: rangestore.Bucket.config:type_name -> rangestore.BucketConfig
-	5,  // 14: rangestore.Bucket.tags:type_name -> rangestore.Attribute
-	16, // 15: rangestore.BucketChange.create:type_name -> rangestore.CreateBucket
-	0,  // 16: rangestore.BucketChange.set_versioning:type_name -> rangestore.Versioning
-	17, // 17: rangestore.BucketChange.set_object_lock:type_name -> rangestore.SetObjectLock
-	8,  // 18: rangestore.BucketChange.set_lifecycle:type_name -> rangestore.Lifecycle
-	6,  // 19: rangestore.BucketChange.set_tags:type_name -> rangestore.AttributeList
-	4,  // 20: rangestore.BucketChange.set_max_retention:type_name -> rangestore.RetentionPeriod
-	12, // 21: rangestore.BucketChange.set_quota_state:type_name -> rangestore.QuotaState
-	10, // 22: rangestore.BucketChange.set_encryption:type_name -> rangestore.BucketEncryption
-	19, // 23: rangestore.BucketChange.change_link:type_name -> rangestore.LinkChange
-	5,  // 24: rangestore.CreateBucket.tags:type_name -> rangestore.Attribute
-	18, // 25: rangestore.CreateBucket.link:type_name -> rangestore.Link
-	4,  // 26: rangestore.CreateBucket.max_retention:type_name -> rangestore.RetentionPeriod
-	3,  // 27: rangestore.SetObjectLock.default_retention:type_name -> rangestore.DefaultRetention
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	16, // 9: rangestore.BucketConfig.quota:type_name -> rangestore.Quota
+	15, // 10: rangestore.BucketConfig.encryption:type_name -> rangestore.BucketEncryption
+	23, // 11: rangestore.BucketConfig.link:type_name -> rangestore.Link
+	4,  // 12: rangestore.BucketConfig.min_retention:type_name -> rangestore.RetentionPeriod
+	10, // 13: rangestore.BucketConfig.account_limits:type_name -> rangestore.AccountLimits
+	16, // 14: rangestore.AccountLimits.exceeded_quota:type_name -> rangestore.Quota
+	12, // 15: rangestore.BucketAccess.policy:type_name -> rangestore.BucketPolicy
+	13, // 16: rangestore.BucketAccess.cors:type_name -> rangestore.CorsRules
+	5,  // 17: rangestore.BucketPolicy.user_ids:type_name -> rangestore.Attribute
+	14, // 18: rangestore.CorsRules.rules:type_name -> rangestore.CorsRule
+	16, // 19: rangestore.QuotaState.quota:type_name -> rangestore.Quota
+	9,  // 20: rangestore.Bucket.config:type_name -> rangestore.BucketConfig
+	5,  // 21: rangestore.Bucket.tags:type_name -> rangestore.Attribute
+	11, // 22: rangestore.Bucket.access:type_name -> rangestore.BucketAccess
+	21, // 23: rangestore.BucketChange.create:type_name -> rangestore.CreateBucket
+	0,  // 24: rangestore.BucketChange.set_versioning:type_name -> rangestore.Versioning
+	22, // 25: rangestore.BucketChange.set_object_lock:type_name -> rangestore.SetObjectLock
+	8,  // 26: rangestore.BucketChange.set_lifecycle:type_name -> rangestore.Lifecycle
+	6,  // 27: rangestore.BucketChange.set_tags:type_name -> rangestore.AttributeList
+	4,  // 28: rangestore.BucketChange.set_max_retention:type_name -> rangestore.RetentionPeriod
+	17, // 29: rangestore.BucketChange.set_quota_state:type_name -> rangestore.QuotaState
+	15, // 30: rangestore.BucketChange.set_encryption:type_name -> rangestore.BucketEncryption
+	24, // 31: rangestore.BucketChange.change_link:type_name -> rangestore.LinkChange
+	12, // 32: rangestore.BucketChange.set_policy:type_name -> rangestore.BucketPolicy
+	13, // 33: rangestore.BucketChange.set_cors:type_name -> rangestore.CorsRules
+	4,  // 34: rangestore.BucketChange.set_min_retention:type_name -> rangestore.RetentionPeriod
+	5,  // 35: rangestore.CreateBucket.tags:type_name -> rangestore.Attribute
+	23, // 36: rangestore.CreateBucket.link:type_name -> rangestore.Link
+	4,  // 37: rangestore.CreateBucket.max_retention:type_name -> rangestore.RetentionPeriod
+	3,  // 38: rangestore.SetObjectLock.default_retention:type_name -> rangestore.DefaultRetention
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_bucket_proto_init() }
@@ -1701,8 +2173,9 @@ func file_bucket_proto_init() {
 	}
 	file_link_proto_init()
 	file_bucket_proto_msgTypes[4].OneofWrappers = []any{}
-	file_bucket_proto_msgTypes[7].OneofWrappers = []any{}
-	file_bucket_proto_msgTypes[11].OneofWrappers = []any{
+	file_bucket_proto_msgTypes[11].OneofWrappers = []any{}
+	file_bucket_proto_msgTypes[12].OneofWrappers = []any{}
+	file_bucket_proto_msgTypes[16].OneofWrappers = []any{
 		(*BucketChange_Create)(nil),
 		(*BucketChange_Delete)(nil),
 		(*BucketChange_SetVersioning)(nil),
@@ -1716,15 +2189,20 @@ func file_bucket_proto_init() {
 		(*BucketChange_SetEncryption)(nil),
 		(*BucketChange_SetFeed)(nil),
 		(*BucketChange_ChangeLink)(nil),
+		(*BucketChange_SetPolicy)(nil),
+		(*BucketChange_SetCors)(nil),
+		(*BucketChange_SetMinRetention)(nil),
+		(*BucketChange_SetAccountId)(nil),
+		(*BucketChange_RefreshAccountLimits)(nil),
 	}
-	file_bucket_proto_msgTypes[12].OneofWrappers = []any{}
+	file_bucket_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bucket_proto_rawDesc), len(file_bucket_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   15,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -781,6 +781,10 @@ type Settings struct {
 	// The limits of the segments of each bucket's feed; 0 selects the default. From cluster version 5.
 	FeedRetentionUs int64 `protobuf:"varint,740,opt,name=feed_retention_us,json=feedRetentionUs,proto3" json:"feed_retention_us,omitempty"`
 	FeedMaxSize     int64 `protobuf:"varint,741,opt,name=feed_max_size,json=feedMaxSize,proto3" json:"feed_max_size,omitempty"`
+	// From cluster version 5: the networks, in CIDR notation, whose X-Forwarded headers count in policy conditions.
+	TrustedProxies []string `protobuf:"bytes,800,rep,name=trusted_proxies,json=trustedProxies,proto3" json:"trusted_proxies,omitempty"`
+	// From cluster version 5: the time between two samples of the usage of accounts; 0 selects the default.
+	UsageIntervalUs int64 `protobuf:"varint,801,opt,name=usage_interval_us,json=usageIntervalUs,proto3" json:"usage_interval_us,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -906,6 +910,20 @@ func (x *Settings) GetFeedMaxSize() int64 {
 	return 0
 }
 
+func (x *Settings) GetTrustedProxies() []string {
+	if x != nil {
+		return x.TrustedProxies
+	}
+	return nil
+}
+
+func (x *Settings) GetUsageIntervalUs() int64 {
+	if x != nil {
+		return x.UsageIntervalUs
+	}
+	return 0
+}
+
 var File_common_proto protoreflect.FileDescriptor
 
 const file_common_proto_rawDesc = "" +
@@ -980,7 +998,7 @@ const file_common_proto_rawDesc = "" +
 	"\x0eRedundancyCode\x12\x1d\n" +
 	"\n" +
 	"data_count\x18\x01 \x01(\rR\tdataCount\x12!\n" +
-	"\fparity_count\x18\x02 \x01(\rR\vparityCount\"\x8e\x04\n" +
+	"\fparity_count\x18\x02 \x01(\rR\vparityCount\"\xe5\x04\n" +
 	"\bSettings\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12=\n" +
 	"\ferasure_code\x18\x02 \x01(\v2\x1a.rangestore.RedundancyCodeR\verasureCode\x12\"\n" +
@@ -995,7 +1013,9 @@ const file_common_proto_rawDesc = "" +
 	" \x01(\x03R\x0fscrubIntervalUs\x12\x1a\n" +
 	"\brevision\x18\v \x01(\x04R\brevision\x12+\n" +
 	"\x11feed_retention_us\x18\xe4\x05 \x01(\x03R\x0ffeedRetentionUs\x12#\n" +
-	"\rfeed_max_size\x18\xe5\x05 \x01(\x03R\vfeedMaxSizeB.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
+	"\rfeed_max_size\x18\xe5\x05 \x01(\x03R\vfeedMaxSize\x12(\n" +
+	"\x0ftrusted_proxies\x18\xa0\x06 \x03(\tR\x0etrustedProxies\x12+\n" +
+	"\x11usage_interval_us\x18\xa1\x06 \x01(\x03R\x0fusageIntervalUsB.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
 
 var (
 	file_common_proto_rawDescOnce sync.Once

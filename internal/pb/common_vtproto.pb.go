@@ -240,6 +240,12 @@ func (m *Settings) CloneVT() *Settings {
 	r.Revision = m.Revision
 	r.FeedRetentionUs = m.FeedRetentionUs
 	r.FeedMaxSize = m.FeedMaxSize
+	r.UsageIntervalUs = m.UsageIntervalUs
+	if rhs := m.TrustedProxies; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.TrustedProxies = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -607,6 +613,18 @@ func (this *Settings) EqualVT(that *Settings) bool {
 		return false
 	}
 	if this.FeedMaxSize != that.FeedMaxSize {
+		return false
+	}
+	if len(this.TrustedProxies) != len(that.TrustedProxies) {
+		return false
+	}
+	for i, vx := range this.TrustedProxies {
+		vy := that.TrustedProxies[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.UsageIntervalUs != that.UsageIntervalUs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1232,6 +1250,24 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UsageIntervalUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UsageIntervalUs))
+		i--
+		dAtA[i] = 0x32
+		i--
+		dAtA[i] = 0x88
+	}
+	if len(m.TrustedProxies) > 0 {
+		for iNdEx := len(m.TrustedProxies) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.TrustedProxies[iNdEx])
+			copy(dAtA[i:], m.TrustedProxies[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.TrustedProxies[iNdEx])))
+			i--
+			dAtA[i] = 0x32
+			i--
+			dAtA[i] = 0x82
+		}
+	}
 	if m.FeedMaxSize != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FeedMaxSize))
 		i--
@@ -1598,6 +1634,15 @@ func (m *Settings) SizeVT() (n int) {
 	}
 	if m.FeedMaxSize != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FeedMaxSize))
+	}
+	if len(m.TrustedProxies) > 0 {
+		for _, s := range m.TrustedProxies {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.UsageIntervalUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UsageIntervalUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3350,6 +3395,57 @@ func (m *Settings) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FeedMaxSize |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 800:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TrustedProxies", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TrustedProxies = append(m.TrustedProxies, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 801:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UsageIntervalUs", wireType)
+			}
+			m.UsageIntervalUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UsageIntervalUs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -175,264 +175,6 @@ func (Severity) EnumDescriptor() ([]byte, []int) {
 	return file_system_proto_rawDescGZIP(), []int{2}
 }
 
-// Grant allows actions on the keys with a prefix in a bucket.
-type Grant struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// A bucket name, or "*" for all.
-	Bucket string `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
-	Prefix string `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
-	// Names defined by package auth, or "*" for all.
-	Actions []string `protobuf:"bytes,3,rep,name=actions,proto3" json:"actions,omitempty"`
-	// The bucket that had the name when the grant was stored; 0 if none did, or before cluster version 3.
-	// All grants of one key on one name have the same value. See object.NamedGrant.
-	BucketId uint64 `protobuf:"fixed64,4,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
-	// Only in the response to list_access_keys: the grant covers no existing bucket.
-	IsInactive    bool `protobuf:"varint,5,opt,name=is_inactive,json=isInactive,proto3" json:"is_inactive,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Grant) Reset() {
-	*x = Grant{}
-	mi := &file_system_proto_msgTypes[0]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Grant) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Grant) ProtoMessage() {}
-
-func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[0]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Grant.ProtoReflect.Descriptor instead.
-func (*Grant) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{0}
-}
-
-func (x *Grant) GetBucket() string {
-	if x != nil {
-		return x.Bucket
-	}
-	return ""
-}
-
-func (x *Grant) GetPrefix() string {
-	if x != nil {
-		return x.Prefix
-	}
-	return ""
-}
-
-func (x *Grant) GetActions() []string {
-	if x != nil {
-		return x.Actions
-	}
-	return nil
-}
-
-func (x *Grant) GetBucketId() uint64 {
-	if x != nil {
-		return x.BucketId
-	}
-	return 0
-}
-
-func (x *Grant) GetIsInactive() bool {
-	if x != nil {
-		return x.IsInactive
-	}
-	return false
-}
-
-type AccessKey struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	// Only in memory and in transit; format 1 also stored it.
-	Secret      string   `protobuf:"bytes,2,opt,name=secret,proto3" json:"secret,omitempty"`
-	Name        string   `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
-	Grants      []*Grant `protobuf:"bytes,4,rep,name=grants,proto3" json:"grants,omitempty"`
-	CreatedAtUs int64    `protobuf:"varint,5,opt,name=created_at_us,json=createdAtUs,proto3" json:"created_at_us,omitempty"`
-	// The secret as it is logged and stored, sealed by the cluster key.
-	SealedSecret []byte `protobuf:"bytes,15,opt,name=sealed_secret,json=sealedSecret,proto3" json:"sealed_secret,omitempty"`
-	// The version of the ClusterConfig that delivered this copy. Package membership sets it; it is not stored.
-	ConfigVersion uint64 `protobuf:"varint,12,opt,name=config_version,json=configVersion,proto3" json:"config_version,omitempty"`
-	// Package membership sets it; it is not stored.
-	IsRoot bool `protobuf:"varint,13,opt,name=is_root,json=isRoot,proto3" json:"is_root,omitempty"`
-	// The next three are from cluster version 3.
-	IsDisabled bool `protobuf:"varint,6,opt,name=is_disabled,json=isDisabled,proto3" json:"is_disabled,omitempty"`
-	// The cluster time from which the key is refused; 0 for never.
-	ExpiresAtUs int64 `protobuf:"varint,7,opt,name=expires_at_us,json=expiresAtUs,proto3" json:"expires_at_us,omitempty"`
-	// 0 if no use is recorded. A change does not raise the version of the ClusterConfig.
-	LastUsedAtUs  int64 `protobuf:"varint,8,opt,name=last_used_at_us,json=lastUsedAtUs,proto3" json:"last_used_at_us,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *AccessKey) Reset() {
-	*x = AccessKey{}
-	mi := &file_system_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *AccessKey) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*AccessKey) ProtoMessage() {}
-
-func (x *AccessKey) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use AccessKey.ProtoReflect.Descriptor instead.
-func (*AccessKey) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *AccessKey) GetId() string {
-	if x != nil {
-		return x.Id
-	}
-	return ""
-}
-
-func (x *AccessKey) GetSecret() string {
-	if x != nil {
-		return x.Secret
-	}
-	return ""
-}
-
-func (x *AccessKey) GetName() string {
-	if x != nil {
-		return x.Name
-	}
-	return ""
-}
-
-func (x *AccessKey) GetGrants() []*Grant {
-	if x != nil {
-		return x.Grants
-	}
-	return nil
-}
-
-func (x *AccessKey) GetCreatedAtUs() int64 {
-	if x != nil {
-		return x.CreatedAtUs
-	}
-	return 0
-}
-
-func (x *AccessKey) GetSealedSecret() []byte {
-	if x != nil {
-		return x.SealedSecret
-	}
-	return nil
-}
-
-func (x *AccessKey) GetConfigVersion() uint64 {
-	if x != nil {
-		return x.ConfigVersion
-	}
-	return 0
-}
-
-func (x *AccessKey) GetIsRoot() bool {
-	if x != nil {
-		return x.IsRoot
-	}
-	return false
-}
-
-func (x *AccessKey) GetIsDisabled() bool {
-	if x != nil {
-		return x.IsDisabled
-	}
-	return false
-}
-
-func (x *AccessKey) GetExpiresAtUs() int64 {
-	if x != nil {
-		return x.ExpiresAtUs
-	}
-	return 0
-}
-
-func (x *AccessKey) GetLastUsedAtUs() int64 {
-	if x != nil {
-		return x.LastUsedAtUs
-	}
-	return 0
-}
-
-// KeyUses holds keys with only id and last_used_at_us.
-type KeyUses struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Keys          []*AccessKey           `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *KeyUses) Reset() {
-	*x = KeyUses{}
-	mi := &file_system_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *KeyUses) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*KeyUses) ProtoMessage() {}
-
-func (x *KeyUses) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use KeyUses.ProtoReflect.Descriptor instead.
-func (*KeyUses) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *KeyUses) GetKeys() []*AccessKey {
-	if x != nil {
-		return x.Keys
-	}
-	return nil
-}
-
 // NodeReport is what a node says of itself in each heartbeat. Package membership sets wall_us,
 // replica_count, leader_count and recovering_count.
 type NodeReport struct {
@@ -487,7 +229,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_system_proto_msgTypes[3]
+	mi := &file_system_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -499,7 +241,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[3]
+	mi := &file_system_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -512,7 +254,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{3}
+	return file_system_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *NodeReport) GetName() string {
@@ -751,7 +493,7 @@ type ForeignCluster struct {
 
 func (x *ForeignCluster) Reset() {
 	*x = ForeignCluster{}
-	mi := &file_system_proto_msgTypes[4]
+	mi := &file_system_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -763,7 +505,7 @@ func (x *ForeignCluster) String() string {
 func (*ForeignCluster) ProtoMessage() {}
 
 func (x *ForeignCluster) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[4]
+	mi := &file_system_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -776,7 +518,7 @@ func (x *ForeignCluster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForeignCluster.ProtoReflect.Descriptor instead.
 func (*ForeignCluster) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{4}
+	return file_system_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *ForeignCluster) GetClusterId() uint64 {
@@ -810,7 +552,7 @@ type TrafficReport struct {
 
 func (x *TrafficReport) Reset() {
 	*x = TrafficReport{}
-	mi := &file_system_proto_msgTypes[5]
+	mi := &file_system_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -822,7 +564,7 @@ func (x *TrafficReport) String() string {
 func (*TrafficReport) ProtoMessage() {}
 
 func (x *TrafficReport) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[5]
+	mi := &file_system_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -835,7 +577,7 @@ func (x *TrafficReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrafficReport.ProtoReflect.Descriptor instead.
 func (*TrafficReport) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{5}
+	return file_system_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *TrafficReport) GetReceivedBytes() uint64 {
@@ -902,7 +644,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_system_proto_msgTypes[6]
+	mi := &file_system_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -914,7 +656,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[6]
+	mi := &file_system_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -927,7 +669,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{6}
+	return file_system_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *NodeStatus) GetReport() *NodeReport {
@@ -1046,7 +788,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_system_proto_msgTypes[7]
+	mi := &file_system_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1058,7 +800,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[7]
+	mi := &file_system_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1071,7 +813,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{7}
+	return file_system_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Heartbeat) GetNode() *NodeReport {
@@ -1138,10 +880,11 @@ func (x *Heartbeat) GetClusterVersion() uint32 {
 }
 
 type ClusterConfig struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	Version    uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Settings   *Settings              `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
-	AccessKeys []*AccessKey           `protobuf:"bytes,3,rep,name=access_keys,json=accessKeys,proto3" json:"access_keys,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Version  uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Settings *Settings              `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
+	// Only below cluster version 5. Later, nodes load the keys that they need.
+	AccessKeys []*AccessKey `protobuf:"bytes,3,rep,name=access_keys,json=accessKeys,proto3" json:"access_keys,omitempty"`
 	// Empty from a controller that supports only cluster version 2.
 	RootKeyId          string      `protobuf:"bytes,16,opt,name=root_key_id,json=rootKeyId,proto3" json:"root_key_id,omitempty"`
 	RewrapControllerId uint64      `protobuf:"fixed64,230,opt,name=rewrap_controller_id,json=rewrapControllerId,proto3" json:"rewrap_controller_id,omitempty"`
@@ -1154,7 +897,7 @@ type ClusterConfig struct {
 
 func (x *ClusterConfig) Reset() {
 	*x = ClusterConfig{}
-	mi := &file_system_proto_msgTypes[8]
+	mi := &file_system_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1166,7 +909,7 @@ func (x *ClusterConfig) String() string {
 func (*ClusterConfig) ProtoMessage() {}
 
 func (x *ClusterConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[8]
+	mi := &file_system_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1179,7 +922,7 @@ func (x *ClusterConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterConfig.ProtoReflect.Descriptor instead.
 func (*ClusterConfig) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{8}
+	return file_system_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ClusterConfig) GetVersion() uint64 {
@@ -1267,13 +1010,15 @@ type HeartbeatResponse struct {
 	TierLease *TierLease `protobuf:"bytes,250,opt,name=tier_lease,json=tierLease,proto3" json:"tier_lease,omitempty"`
 	// The sample is from a rebuilt system range, and the reconciliation may assign its uptime to the period before the outage.
 	IsTimeUnreconciled bool `protobuf:"varint,251,opt,name=is_time_unreconciled,json=isTimeUnreconciled,proto3" json:"is_time_unreconciled,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// With config: the subjects of all changes since the node's version. If it is absent, any record may have changed.
+	AccessChange  *AccessChange `protobuf:"bytes,800,opt,name=access_change,json=accessChange,proto3" json:"access_change,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HeartbeatResponse) Reset() {
 	*x = HeartbeatResponse{}
-	mi := &file_system_proto_msgTypes[9]
+	mi := &file_system_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1285,7 +1030,7 @@ func (x *HeartbeatResponse) String() string {
 func (*HeartbeatResponse) ProtoMessage() {}
 
 func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[9]
+	mi := &file_system_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1298,7 +1043,7 @@ func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
 func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{9}
+	return file_system_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *HeartbeatResponse) GetClusterId() uint64 {
@@ -1406,6 +1151,13 @@ func (x *HeartbeatResponse) GetIsTimeUnreconciled() bool {
 	return false
 }
 
+func (x *HeartbeatResponse) GetAccessChange() *AccessChange {
+	if x != nil {
+		return x.AccessChange
+	}
+	return nil
+}
+
 type LookupRanges struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -1416,7 +1168,7 @@ type LookupRanges struct {
 
 func (x *LookupRanges) Reset() {
 	*x = LookupRanges{}
-	mi := &file_system_proto_msgTypes[10]
+	mi := &file_system_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1428,7 +1180,7 @@ func (x *LookupRanges) String() string {
 func (*LookupRanges) ProtoMessage() {}
 
 func (x *LookupRanges) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[10]
+	mi := &file_system_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1441,7 +1193,7 @@ func (x *LookupRanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRanges.ProtoReflect.Descriptor instead.
 func (*LookupRanges) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{10}
+	return file_system_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LookupRanges) GetKey() []byte {
@@ -1489,6 +1241,10 @@ type ControlRequest struct {
 	//	*ControlRequest_EndQuarantine
 	//	*ControlRequest_RotateSecret
 	//	*ControlRequest_Site
+	//	*ControlRequest_LoadPrincipals
+	//	*ControlRequest_ChangeAccount
+	//	*ControlRequest_ReportUsage
+	//	*ControlRequest_GetCapacity
 	Operation isControlRequest_Operation `protobuf_oneof:"operation"`
 	// Random, and the same on every retry of update_settings, change_access_key or set_node_state,
 	// which then take effect once. Optional.
@@ -1505,7 +1261,7 @@ type ControlRequest struct {
 
 func (x *ControlRequest) Reset() {
 	*x = ControlRequest{}
-	mi := &file_system_proto_msgTypes[11]
+	mi := &file_system_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1517,7 +1273,7 @@ func (x *ControlRequest) String() string {
 func (*ControlRequest) ProtoMessage() {}
 
 func (x *ControlRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[11]
+	mi := &file_system_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1530,7 +1286,7 @@ func (x *ControlRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlRequest.ProtoReflect.Descriptor instead.
 func (*ControlRequest) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{11}
+	return file_system_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ControlRequest) GetOperation() isControlRequest_Operation {
@@ -1783,6 +1539,42 @@ func (x *ControlRequest) GetSite() *SiteRequest {
 	return nil
 }
 
+func (x *ControlRequest) GetLoadPrincipals() *PrincipalNames {
+	if x != nil {
+		if x, ok := x.Operation.(*ControlRequest_LoadPrincipals); ok {
+			return x.LoadPrincipals
+		}
+	}
+	return nil
+}
+
+func (x *ControlRequest) GetChangeAccount() *AccountChange {
+	if x != nil {
+		if x, ok := x.Operation.(*ControlRequest_ChangeAccount); ok {
+			return x.ChangeAccount
+		}
+	}
+	return nil
+}
+
+func (x *ControlRequest) GetReportUsage() *UsageReport {
+	if x != nil {
+		if x, ok := x.Operation.(*ControlRequest_ReportUsage); ok {
+			return x.ReportUsage
+		}
+	}
+	return nil
+}
+
+func (x *ControlRequest) GetGetCapacity() string {
+	if x != nil {
+		if x, ok := x.Operation.(*ControlRequest_GetCapacity); ok {
+			return x.GetCapacity
+		}
+	}
+	return ""
+}
+
 func (x *ControlRequest) GetRequestId() []byte {
 	if x != nil {
 		return x.RequestId
@@ -1946,6 +1738,25 @@ type ControlRequest_Site struct {
 	Site *SiteRequest `protobuf:"bytes,770,opt,name=site,proto3,oneof"`
 }
 
+type ControlRequest_LoadPrincipals struct {
+	// The next four are from cluster version 5. This returns principals.
+	LoadPrincipals *PrincipalNames `protobuf:"bytes,800,opt,name=load_principals,json=loadPrincipals,proto3,oneof"`
+}
+
+type ControlRequest_ChangeAccount struct {
+	// Returns account.
+	ChangeAccount *AccountChange `protobuf:"bytes,801,opt,name=change_account,json=changeAccount,proto3,oneof"`
+}
+
+type ControlRequest_ReportUsage struct {
+	ReportUsage *UsageReport `protobuf:"bytes,802,opt,name=report_usage,json=reportUsage,proto3,oneof"`
+}
+
+type ControlRequest_GetCapacity struct {
+	// The name of a bucket. Returns capacity.
+	GetCapacity string `protobuf:"bytes,803,opt,name=get_capacity,json=getCapacity,proto3,oneof"`
+}
+
 func (*ControlRequest_Heartbeat) isControlRequest_Operation() {}
 
 func (*ControlRequest_LookupRanges) isControlRequest_Operation() {}
@@ -2000,6 +1811,14 @@ func (*ControlRequest_RotateSecret) isControlRequest_Operation() {}
 
 func (*ControlRequest_Site) isControlRequest_Operation() {}
 
+func (*ControlRequest_LoadPrincipals) isControlRequest_Operation() {}
+
+func (*ControlRequest_ChangeAccount) isControlRequest_Operation() {}
+
+func (*ControlRequest_ReportUsage) isControlRequest_Operation() {}
+
+func (*ControlRequest_GetCapacity) isControlRequest_Operation() {}
+
 type Initialize struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Complete; see systemstate.GetDefaultSettings. Absent for the defaults.
@@ -2014,7 +1833,7 @@ type Initialize struct {
 
 func (x *Initialize) Reset() {
 	*x = Initialize{}
-	mi := &file_system_proto_msgTypes[12]
+	mi := &file_system_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2026,7 +1845,7 @@ func (x *Initialize) String() string {
 func (*Initialize) ProtoMessage() {}
 
 func (x *Initialize) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[12]
+	mi := &file_system_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2039,7 +1858,7 @@ func (x *Initialize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Initialize.ProtoReflect.Descriptor instead.
 func (*Initialize) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{12}
+	return file_system_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Initialize) GetSettings() *Settings {
@@ -2063,165 +1882,6 @@ func (x *Initialize) GetCallerWallUs() int64 {
 	return 0
 }
 
-type AccessKeyChange struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Unused by create.
-	Id string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	// Types that are valid to be assigned to Change:
-	//
-	//	*AccessKeyChange_Create
-	//	*AccessKeyChange_Grant
-	//	*AccessKeyChange_Revoke
-	//	*AccessKeyChange_Delete
-	//	*AccessKeyChange_SetDisabled
-	//	*AccessKeyChange_SetExpiresAtUs
-	Change        isAccessKeyChange_Change `protobuf_oneof:"change"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *AccessKeyChange) Reset() {
-	*x = AccessKeyChange{}
-	mi := &file_system_proto_msgTypes[13]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *AccessKeyChange) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*AccessKeyChange) ProtoMessage() {}
-
-func (x *AccessKeyChange) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[13]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use AccessKeyChange.ProtoReflect.Descriptor instead.
-func (*AccessKeyChange) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{13}
-}
-
-func (x *AccessKeyChange) GetId() string {
-	if x != nil {
-		return x.Id
-	}
-	return ""
-}
-
-func (x *AccessKeyChange) GetChange() isAccessKeyChange_Change {
-	if x != nil {
-		return x.Change
-	}
-	return nil
-}
-
-func (x *AccessKeyChange) GetCreate() *AccessKey {
-	if x != nil {
-		if x, ok := x.Change.(*AccessKeyChange_Create); ok {
-			return x.Create
-		}
-	}
-	return nil
-}
-
-func (x *AccessKeyChange) GetGrant() *Grant {
-	if x != nil {
-		if x, ok := x.Change.(*AccessKeyChange_Grant); ok {
-			return x.Grant
-		}
-	}
-	return nil
-}
-
-func (x *AccessKeyChange) GetRevoke() *Grant {
-	if x != nil {
-		if x, ok := x.Change.(*AccessKeyChange_Revoke); ok {
-			return x.Revoke
-		}
-	}
-	return nil
-}
-
-func (x *AccessKeyChange) GetDelete() bool {
-	if x != nil {
-		if x, ok := x.Change.(*AccessKeyChange_Delete); ok {
-			return x.Delete
-		}
-	}
-	return false
-}
-
-func (x *AccessKeyChange) GetSetDisabled() bool {
-	if x != nil {
-		if x, ok := x.Change.(*AccessKeyChange_SetDisabled); ok {
-			return x.SetDisabled
-		}
-	}
-	return false
-}
-
-func (x *AccessKeyChange) GetSetExpiresAtUs() int64 {
-	if x != nil {
-		if x, ok := x.Change.(*AccessKeyChange_SetExpiresAtUs); ok {
-			return x.SetExpiresAtUs
-		}
-	}
-	return 0
-}
-
-type isAccessKeyChange_Change interface {
-	isAccessKeyChange_Change()
-}
-
-type AccessKeyChange_Create struct {
-	// From systemstate.NewAccessKey, or an imported ID and secret.
-	Create *AccessKey `protobuf:"bytes,2,opt,name=create,proto3,oneof"`
-}
-
-type AccessKeyChange_Grant struct {
-	// Adds the actions to the key's grant for this bucket and prefix.
-	Grant *Grant `protobuf:"bytes,3,opt,name=grant,proto3,oneof"`
-}
-
-type AccessKeyChange_Revoke struct {
-	// Removes the actions, or without actions the whole grant, for this bucket and prefix.
-	Revoke *Grant `protobuf:"bytes,4,opt,name=revoke,proto3,oneof"`
-}
-
-type AccessKeyChange_Delete struct {
-	Delete bool `protobuf:"varint,5,opt,name=delete,proto3,oneof"`
-}
-
-type AccessKeyChange_SetDisabled struct {
-	// These two are from cluster version 3.
-	SetDisabled bool `protobuf:"varint,6,opt,name=set_disabled,json=setDisabled,proto3,oneof"`
-}
-
-type AccessKeyChange_SetExpiresAtUs struct {
-	SetExpiresAtUs int64 `protobuf:"varint,7,opt,name=set_expires_at_us,json=setExpiresAtUs,proto3,oneof"`
-}
-
-func (*AccessKeyChange_Create) isAccessKeyChange_Change() {}
-
-func (*AccessKeyChange_Grant) isAccessKeyChange_Change() {}
-
-func (*AccessKeyChange_Revoke) isAccessKeyChange_Change() {}
-
-func (*AccessKeyChange_Delete) isAccessKeyChange_Change() {}
-
-func (*AccessKeyChange_SetDisabled) isAccessKeyChange_Change() {}
-
-func (*AccessKeyChange_SetExpiresAtUs) isAccessKeyChange_Change() {}
-
 type ListRanges struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The first range returned contains or follows this key.
@@ -2234,7 +1894,7 @@ type ListRanges struct {
 
 func (x *ListRanges) Reset() {
 	*x = ListRanges{}
-	mi := &file_system_proto_msgTypes[14]
+	mi := &file_system_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2246,7 +1906,7 @@ func (x *ListRanges) String() string {
 func (*ListRanges) ProtoMessage() {}
 
 func (x *ListRanges) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[14]
+	mi := &file_system_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2259,7 +1919,7 @@ func (x *ListRanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRanges.ProtoReflect.Descriptor instead.
 func (*ListRanges) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{14}
+	return file_system_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListRanges) GetKey() []byte {
@@ -2291,7 +1951,7 @@ type SetNodeState struct {
 
 func (x *SetNodeState) Reset() {
 	*x = SetNodeState{}
-	mi := &file_system_proto_msgTypes[15]
+	mi := &file_system_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2303,7 +1963,7 @@ func (x *SetNodeState) String() string {
 func (*SetNodeState) ProtoMessage() {}
 
 func (x *SetNodeState) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[15]
+	mi := &file_system_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2316,7 +1976,7 @@ func (x *SetNodeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNodeState.ProtoReflect.Descriptor instead.
 func (*SetNodeState) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{15}
+	return file_system_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SetNodeState) GetName() string {
@@ -2365,7 +2025,7 @@ type HealthCheck struct {
 
 func (x *HealthCheck) Reset() {
 	*x = HealthCheck{}
-	mi := &file_system_proto_msgTypes[16]
+	mi := &file_system_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2377,7 +2037,7 @@ func (x *HealthCheck) String() string {
 func (*HealthCheck) ProtoMessage() {}
 
 func (x *HealthCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[16]
+	mi := &file_system_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2390,7 +2050,7 @@ func (x *HealthCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HealthCheck.ProtoReflect.Descriptor instead.
 func (*HealthCheck) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{16}
+	return file_system_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HealthCheck) GetCode() string {
@@ -2453,7 +2113,7 @@ type NodeProgress struct {
 
 func (x *NodeProgress) Reset() {
 	*x = NodeProgress{}
-	mi := &file_system_proto_msgTypes[17]
+	mi := &file_system_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2465,7 +2125,7 @@ func (x *NodeProgress) String() string {
 func (*NodeProgress) ProtoMessage() {}
 
 func (x *NodeProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[17]
+	mi := &file_system_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2478,7 +2138,7 @@ func (x *NodeProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeProgress.ProtoReflect.Descriptor instead.
 func (*NodeProgress) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{17}
+	return file_system_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *NodeProgress) GetName() string {
@@ -2562,7 +2222,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_system_proto_msgTypes[18]
+	mi := &file_system_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2574,7 +2234,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[18]
+	mi := &file_system_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2587,7 +2247,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{18}
+	return file_system_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ClusterStatus) GetIsHealthy() bool {
@@ -2713,7 +2373,7 @@ type StopSafety struct {
 
 func (x *StopSafety) Reset() {
 	*x = StopSafety{}
-	mi := &file_system_proto_msgTypes[19]
+	mi := &file_system_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2725,7 +2385,7 @@ func (x *StopSafety) String() string {
 func (*StopSafety) ProtoMessage() {}
 
 func (x *StopSafety) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[19]
+	mi := &file_system_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2738,7 +2398,7 @@ func (x *StopSafety) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopSafety.ProtoReflect.Descriptor instead.
 func (*StopSafety) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{19}
+	return file_system_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StopSafety) GetIsSafe() bool {
@@ -2777,13 +2437,16 @@ type ControlResponse struct {
 	ClockConfirmation *ClockConfirmation `protobuf:"bytes,40,opt,name=clock_confirmation,json=clockConfirmation,proto3" json:"clock_confirmation,omitempty"`
 	Reconciliation    *Reconciliation    `protobuf:"bytes,140,opt,name=reconciliation,proto3" json:"reconciliation,omitempty"`
 	Site              *SiteResponse      `protobuf:"bytes,770,opt,name=site,proto3" json:"site,omitempty"`
+	Principals        *Principals        `protobuf:"bytes,800,opt,name=principals,proto3" json:"principals,omitempty"`
+	Account           *Account           `protobuf:"bytes,801,opt,name=account,proto3" json:"account,omitempty"`
+	Capacity          *Capacity          `protobuf:"bytes,803,opt,name=capacity,proto3" json:"capacity,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ControlResponse) Reset() {
 	*x = ControlResponse{}
-	mi := &file_system_proto_msgTypes[20]
+	mi := &file_system_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2795,7 +2458,7 @@ func (x *ControlResponse) String() string {
 func (*ControlResponse) ProtoMessage() {}
 
 func (x *ControlResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[20]
+	mi := &file_system_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2808,7 +2471,7 @@ func (x *ControlResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlResponse.ProtoReflect.Descriptor instead.
 func (*ControlResponse) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{20}
+	return file_system_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ControlResponse) GetError() *Error {
@@ -2944,6 +2607,27 @@ func (x *ControlResponse) GetSite() *SiteResponse {
 	return nil
 }
 
+func (x *ControlResponse) GetPrincipals() *Principals {
+	if x != nil {
+		return x.Principals
+	}
+	return nil
+}
+
+func (x *ControlResponse) GetAccount() *Account {
+	if x != nil {
+		return x.Account
+	}
+	return nil
+}
+
+func (x *ControlResponse) GetCapacity() *Capacity {
+	if x != nil {
+		return x.Capacity
+	}
+	return nil
+}
+
 // SystemState is the one record of the system range that every heartbeat reads.
 type SystemState struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -2976,7 +2660,7 @@ type SystemState struct {
 
 func (x *SystemState) Reset() {
 	*x = SystemState{}
-	mi := &file_system_proto_msgTypes[21]
+	mi := &file_system_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2988,7 +2672,7 @@ func (x *SystemState) String() string {
 func (*SystemState) ProtoMessage() {}
 
 func (x *SystemState) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[21]
+	mi := &file_system_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3001,7 +2685,7 @@ func (x *SystemState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SystemState.ProtoReflect.Descriptor instead.
 func (*SystemState) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{21}
+	return file_system_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SystemState) GetSample() *TimeSample {
@@ -3114,7 +2798,7 @@ type NodeRecord struct {
 
 func (x *NodeRecord) Reset() {
 	*x = NodeRecord{}
-	mi := &file_system_proto_msgTypes[22]
+	mi := &file_system_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3126,7 +2810,7 @@ func (x *NodeRecord) String() string {
 func (*NodeRecord) ProtoMessage() {}
 
 func (x *NodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[22]
+	mi := &file_system_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3139,7 +2823,7 @@ func (x *NodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRecord.ProtoReflect.Descriptor instead.
 func (*NodeRecord) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{22}
+	return file_system_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *NodeRecord) GetReport() *NodeReport {
@@ -3180,7 +2864,7 @@ type PendingBucketChange struct {
 
 func (x *PendingBucketChange) Reset() {
 	*x = PendingBucketChange{}
-	mi := &file_system_proto_msgTypes[23]
+	mi := &file_system_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3192,7 +2876,7 @@ func (x *PendingBucketChange) String() string {
 func (*PendingBucketChange) ProtoMessage() {}
 
 func (x *PendingBucketChange) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[23]
+	mi := &file_system_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3205,7 +2889,7 @@ func (x *PendingBucketChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingBucketChange.ProtoReflect.Descriptor instead.
 func (*PendingBucketChange) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{23}
+	return file_system_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PendingBucketChange) GetRequestId() []byte {
@@ -3259,7 +2943,7 @@ type BeginBucketChange struct {
 
 func (x *BeginBucketChange) Reset() {
 	*x = BeginBucketChange{}
-	mi := &file_system_proto_msgTypes[24]
+	mi := &file_system_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3271,7 +2955,7 @@ func (x *BeginBucketChange) String() string {
 func (*BeginBucketChange) ProtoMessage() {}
 
 func (x *BeginBucketChange) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[24]
+	mi := &file_system_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3284,7 +2968,7 @@ func (x *BeginBucketChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginBucketChange.ProtoReflect.Descriptor instead.
 func (*BeginBucketChange) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{24}
+	return file_system_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *BeginBucketChange) GetChange() *BucketChange {
@@ -3336,7 +3020,7 @@ type AdvanceBucketChange struct {
 
 func (x *AdvanceBucketChange) Reset() {
 	*x = AdvanceBucketChange{}
-	mi := &file_system_proto_msgTypes[25]
+	mi := &file_system_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3348,7 +3032,7 @@ func (x *AdvanceBucketChange) String() string {
 func (*AdvanceBucketChange) ProtoMessage() {}
 
 func (x *AdvanceBucketChange) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[25]
+	mi := &file_system_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3361,7 +3045,7 @@ func (x *AdvanceBucketChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceBucketChange.ProtoReflect.Descriptor instead.
 func (*AdvanceBucketChange) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{25}
+	return file_system_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AdvanceBucketChange) GetName() string {
@@ -3402,7 +3086,7 @@ type SealAccessSecrets struct {
 
 func (x *SealAccessSecrets) Reset() {
 	*x = SealAccessSecrets{}
-	mi := &file_system_proto_msgTypes[26]
+	mi := &file_system_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3414,7 +3098,7 @@ func (x *SealAccessSecrets) String() string {
 func (*SealAccessSecrets) ProtoMessage() {}
 
 func (x *SealAccessSecrets) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[26]
+	mi := &file_system_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3427,7 +3111,7 @@ func (x *SealAccessSecrets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealAccessSecrets.ProtoReflect.Descriptor instead.
 func (*SealAccessSecrets) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{26}
+	return file_system_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SealAccessSecrets) GetKeys() []*AccessKey {
@@ -3468,6 +3152,8 @@ type SystemCommand struct {
 	//	*SystemCommand_PutFences
 	//	*SystemCommand_PutWitnessSet
 	//	*SystemCommand_ChangeSites
+	//	*SystemCommand_ChangeAccount
+	//	*SystemCommand_PutUsage
 	Operation isSystemCommand_Operation `protobuf_oneof:"operation"`
 	// System range: every command but begin_term is refused unless this is the current controller.
 	ControllerId uint64 `protobuf:"fixed64,20,opt,name=controller_id,json=controllerId,proto3" json:"controller_id,omitempty"`
@@ -3481,7 +3167,7 @@ type SystemCommand struct {
 
 func (x *SystemCommand) Reset() {
 	*x = SystemCommand{}
-	mi := &file_system_proto_msgTypes[27]
+	mi := &file_system_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3493,7 +3179,7 @@ func (x *SystemCommand) String() string {
 func (*SystemCommand) ProtoMessage() {}
 
 func (x *SystemCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[27]
+	mi := &file_system_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3506,7 +3192,7 @@ func (x *SystemCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SystemCommand.ProtoReflect.Descriptor instead.
 func (*SystemCommand) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{27}
+	return file_system_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SystemCommand) GetOperation() isSystemCommand_Operation {
@@ -3759,6 +3445,24 @@ func (x *SystemCommand) GetChangeSites() *SiteConfigChange {
 	return nil
 }
 
+func (x *SystemCommand) GetChangeAccount() *AccountChange {
+	if x != nil {
+		if x, ok := x.Operation.(*SystemCommand_ChangeAccount); ok {
+			return x.ChangeAccount
+		}
+	}
+	return nil
+}
+
+func (x *SystemCommand) GetPutUsage() *UsageDays {
+	if x != nil {
+		if x, ok := x.Operation.(*SystemCommand_PutUsage); ok {
+			return x.PutUsage
+		}
+	}
+	return nil
+}
+
 func (x *SystemCommand) GetControllerId() uint64 {
 	if x != nil {
 		return x.ControllerId
@@ -3913,6 +3617,16 @@ type SystemCommand_ChangeSites struct {
 	ChangeSites *SiteConfigChange `protobuf:"bytes,770,opt,name=change_sites,json=changeSites,proto3,oneof"`
 }
 
+type SystemCommand_ChangeAccount struct {
+	// From cluster version 5. Returns state, and the account in account_records.
+	ChangeAccount *AccountChange `protobuf:"bytes,800,opt,name=change_account,json=changeAccount,proto3,oneof"`
+}
+
+type SystemCommand_PutUsage struct {
+	// From cluster version 5. Replaces these records, and drops the expired ones of their accounts.
+	PutUsage *UsageDays `protobuf:"bytes,801,opt,name=put_usage,json=putUsage,proto3,oneof"`
+}
+
 func (*SystemCommand_PutVolume) isSystemCommand_Operation() {}
 
 func (*SystemCommand_BeginTerm) isSystemCommand_Operation() {}
@@ -3967,6 +3681,10 @@ func (*SystemCommand_PutWitnessSet) isSystemCommand_Operation() {}
 
 func (*SystemCommand_ChangeSites) isSystemCommand_Operation() {}
 
+func (*SystemCommand_ChangeAccount) isSystemCommand_Operation() {}
+
+func (*SystemCommand_PutUsage) isSystemCommand_Operation() {}
+
 type SystemQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Operation:
@@ -3978,19 +3696,21 @@ type SystemQuery struct {
 	//	*SystemQuery_GetWrappedClusterKey
 	//	*SystemQuery_GetRecoveryEpoch
 	//	*SystemQuery_GetClusterVersion
+	//	*SystemQuery_QueryAccount
 	Operation isSystemQuery_Operation `protobuf_oneof:"operation"`
 	// These extend get_bucket.
 	IncludesTags      bool `protobuf:"varint,20,opt,name=includes_tags,json=includesTags,proto3" json:"includes_tags,omitempty"`
 	IncludesLifecycle bool `protobuf:"varint,21,opt,name=includes_lifecycle,json=includesLifecycle,proto3" json:"includes_lifecycle,omitempty"`
 	// The result has the bucket's pending_change, if any.
 	IncludesPendingChange bool `protobuf:"varint,22,opt,name=includes_pending_change,json=includesPendingChange,proto3" json:"includes_pending_change,omitempty"`
+	IncludesAccess        bool `protobuf:"varint,801,opt,name=includes_access,json=includesAccess,proto3" json:"includes_access,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
 
 func (x *SystemQuery) Reset() {
 	*x = SystemQuery{}
-	mi := &file_system_proto_msgTypes[28]
+	mi := &file_system_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4002,7 +3722,7 @@ func (x *SystemQuery) String() string {
 func (*SystemQuery) ProtoMessage() {}
 
 func (x *SystemQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[28]
+	mi := &file_system_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4015,7 +3735,7 @@ func (x *SystemQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SystemQuery.ProtoReflect.Descriptor instead.
 func (*SystemQuery) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{28}
+	return file_system_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SystemQuery) GetOperation() isSystemQuery_Operation {
@@ -4088,6 +3808,15 @@ func (x *SystemQuery) GetGetClusterVersion() *Empty {
 	return nil
 }
 
+func (x *SystemQuery) GetQueryAccount() *AccountQuery {
+	if x != nil {
+		if x, ok := x.Operation.(*SystemQuery_QueryAccount); ok {
+			return x.QueryAccount
+		}
+	}
+	return nil
+}
+
 func (x *SystemQuery) GetIncludesTags() bool {
 	if x != nil {
 		return x.IncludesTags
@@ -4105,6 +3834,13 @@ func (x *SystemQuery) GetIncludesLifecycle() bool {
 func (x *SystemQuery) GetIncludesPendingChange() bool {
 	if x != nil {
 		return x.IncludesPendingChange
+	}
+	return false
+}
+
+func (x *SystemQuery) GetIncludesAccess() bool {
+	if x != nil {
+		return x.IncludesAccess
 	}
 	return false
 }
@@ -4148,6 +3884,11 @@ type SystemQuery_GetClusterVersion struct {
 	GetClusterVersion *Empty `protobuf:"bytes,580,opt,name=get_cluster_version,json=getClusterVersion,proto3,oneof"`
 }
 
+type SystemQuery_QueryAccount struct {
+	// System range, from cluster version 5: returns account_records, or NotFound without the account.
+	QueryAccount *AccountQuery `protobuf:"bytes,800,opt,name=query_account,json=queryAccount,proto3,oneof"`
+}
+
 func (*SystemQuery_GetBucket) isSystemQuery_Operation() {}
 
 func (*SystemQuery_ListBuckets) isSystemQuery_Operation() {}
@@ -4162,6 +3903,8 @@ func (*SystemQuery_GetRecoveryEpoch) isSystemQuery_Operation() {}
 
 func (*SystemQuery_GetClusterVersion) isSystemQuery_Operation() {}
 
+func (*SystemQuery_QueryAccount) isSystemQuery_Operation() {}
+
 type ListBuckets struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	AfterName string                 `protobuf:"bytes,1,opt,name=after_name,json=afterName,proto3" json:"after_name,omitempty"`
@@ -4169,14 +3912,16 @@ type ListBuckets struct {
 	Limit  uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
 	Prefix string `protobuf:"bytes,3,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	// Unless empty, only these buckets are read. Ascending.
-	Names         []string `protobuf:"bytes,4,rep,name=names,proto3" json:"names,omitempty"`
+	Names []string `protobuf:"bytes,4,rep,name=names,proto3" json:"names,omitempty"`
+	// Unless empty, only the buckets of this account are read.
+	AccountId     string `protobuf:"bytes,800,opt,name=account_id,json=accountId,proto3" json:"account_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListBuckets) Reset() {
 	*x = ListBuckets{}
-	mi := &file_system_proto_msgTypes[29]
+	mi := &file_system_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4188,7 +3933,7 @@ func (x *ListBuckets) String() string {
 func (*ListBuckets) ProtoMessage() {}
 
 func (x *ListBuckets) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[29]
+	mi := &file_system_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4201,7 +3946,7 @@ func (x *ListBuckets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBuckets.ProtoReflect.Descriptor instead.
 func (*ListBuckets) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{29}
+	return file_system_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListBuckets) GetAfterName() string {
@@ -4232,6 +3977,13 @@ func (x *ListBuckets) GetNames() []string {
 	return nil
 }
 
+func (x *ListBuckets) GetAccountId() string {
+	if x != nil {
+		return x.AccountId
+	}
+	return ""
+}
+
 type SystemResult struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Error         *Error                 `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
@@ -4252,14 +4004,15 @@ type SystemResult struct {
 	// get_bucket with NoSuchBucket: the last deleted bucket of that name, or 0.
 	DeletedBucketId uint64 `protobuf:"fixed64,21,opt,name=deleted_bucket_id,json=deletedBucketId,proto3" json:"deleted_bucket_id,omitempty"`
 	// 0 unless the range or an ancestor was rebuilt.
-	RecoveryEpoch uint64 `protobuf:"varint,140,opt,name=recovery_epoch,json=recoveryEpoch,proto3" json:"recovery_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RecoveryEpoch  uint64          `protobuf:"varint,140,opt,name=recovery_epoch,json=recoveryEpoch,proto3" json:"recovery_epoch,omitempty"`
+	AccountRecords *AccountRecords `protobuf:"bytes,800,opt,name=account_records,json=accountRecords,proto3" json:"account_records,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SystemResult) Reset() {
 	*x = SystemResult{}
-	mi := &file_system_proto_msgTypes[30]
+	mi := &file_system_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4271,7 +4024,7 @@ func (x *SystemResult) String() string {
 func (*SystemResult) ProtoMessage() {}
 
 func (x *SystemResult) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[30]
+	mi := &file_system_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4284,7 +4037,7 @@ func (x *SystemResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SystemResult.ProtoReflect.Descriptor instead.
 func (*SystemResult) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{30}
+	return file_system_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SystemResult) GetError() *Error {
@@ -4385,35 +4138,20 @@ func (x *SystemResult) GetRecoveryEpoch() uint64 {
 	return 0
 }
 
+func (x *SystemResult) GetAccountRecords() *AccountRecords {
+	if x != nil {
+		return x.AccountRecords
+	}
+	return nil
+}
+
 var File_system_proto protoreflect.FileDescriptor
 
 const file_system_proto_rawDesc = "" +
 	"\n" +
 	"\fsystem.proto\x12\n" +
-	"rangestore\x1a\rarchive.proto\x1a\fbucket.proto\x1a\vclock.proto\x1a\fcommon.proto\x1a\x13node_identity.proto\x1a\x0econtacts.proto\x1a\x0eevidence.proto\x1a\x0fintegrity.proto\x1a\vrange.proto\x1a\x11lost_chunks.proto\x1a\x14reconciliation.proto\x1a\x0erollback.proto\x1a\fsecret.proto\x1a\n" +
-	"site.proto\x1a\x0fslow_node.proto\x1a\rstorage.proto\x1a\x10tier_lease.proto\x1a\x14volume_control.proto\x1a\rwitness.proto\x1a\rupgrade.proto\x1a\x11witness_set.proto\"\x8f\x01\n" +
-	"\x05Grant\x12\x16\n" +
-	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x16\n" +
-	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x18\n" +
-	"\aactions\x18\x03 \x03(\tR\aactions\x12\x1b\n" +
-	"\tbucket_id\x18\x04 \x01(\x06R\bbucketId\x12\x1f\n" +
-	"\vis_inactive\x18\x05 \x01(\bR\n" +
-	"isInactive\"\xe7\x02\n" +
-	"\tAccessKey\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
-	"\x06secret\x18\x02 \x01(\tR\x06secret\x12\x12\n" +
-	"\x04name\x18\x03 \x01(\tR\x04name\x12)\n" +
-	"\x06grants\x18\x04 \x03(\v2\x11.rangestore.GrantR\x06grants\x12\"\n" +
-	"\rcreated_at_us\x18\x05 \x01(\x03R\vcreatedAtUs\x12#\n" +
-	"\rsealed_secret\x18\x0f \x01(\fR\fsealedSecret\x12%\n" +
-	"\x0econfig_version\x18\f \x01(\x04R\rconfigVersion\x12\x17\n" +
-	"\ais_root\x18\r \x01(\bR\x06isRoot\x12\x1f\n" +
-	"\vis_disabled\x18\x06 \x01(\bR\n" +
-	"isDisabled\x12\"\n" +
-	"\rexpires_at_us\x18\a \x01(\x03R\vexpiresAtUs\x12%\n" +
-	"\x0flast_used_at_us\x18\b \x01(\x03R\flastUsedAtUs\"4\n" +
-	"\aKeyUses\x12)\n" +
-	"\x04keys\x18\x01 \x03(\v2\x15.rangestore.AccessKeyR\x04keys\"\xeb\n" +
+	"rangestore\x1a\faccess.proto\x1a\rarchive.proto\x1a\fbucket.proto\x1a\vclock.proto\x1a\fcommon.proto\x1a\x13node_identity.proto\x1a\x0econtacts.proto\x1a\x0eevidence.proto\x1a\x0fintegrity.proto\x1a\vrange.proto\x1a\x11lost_chunks.proto\x1a\x14reconciliation.proto\x1a\x0erollback.proto\x1a\fsecret.proto\x1a\n" +
+	"site.proto\x1a\x0fslow_node.proto\x1a\rstorage.proto\x1a\x10tier_lease.proto\x1a\x14volume_control.proto\x1a\rwitness.proto\x1a\rupgrade.proto\x1a\x11witness_set.proto\"\xeb\n" +
 	"\n" +
 	"\n" +
 	"NodeReport\x12\x12\n" +
@@ -4505,7 +4243,7 @@ const file_system_proto_rawDesc = "" +
 	"\x14rewrap_controller_id\x18\xe6\x01 \x01(\x06R\x12rewrapControllerId\x12'\n" +
 	"\x0fcluster_version\x18\x0e \x01(\rR\x0eclusterVersion\x12.\n" +
 	"\x13wrapped_cluster_key\x18\x0f \x01(\fR\x11wrappedClusterKey\x12-\n" +
-	"\x05sites\x18\x82\x06 \x01(\v2\x16.rangestore.SiteConfigR\x05sites\"\xe8\x05\n" +
+	"\x05sites\x18\x82\x06 \x01(\v2\x16.rangestore.SiteConfigR\x05sites\"\xa8\x06\n" +
 	"\x11HeartbeatResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12#\n" +
@@ -4526,10 +4264,11 @@ const file_system_proto_rawDesc = "" +
 	"\x10registered_disks\x18\xf0\x01 \x03(\v2\x16.rangestore.DiskReportR\x0fregisteredDisks\x125\n" +
 	"\n" +
 	"tier_lease\x18\xfa\x01 \x01(\v2\x15.rangestore.TierLeaseR\ttierLease\x121\n" +
-	"\x14is_time_unreconciled\x18\xfb\x01 \x01(\bR\x12isTimeUnreconciled\"6\n" +
+	"\x14is_time_unreconciled\x18\xfb\x01 \x01(\bR\x12isTimeUnreconciled\x12>\n" +
+	"\raccess_change\x18\xa0\x06 \x01(\v2\x18.rangestore.AccessChangeR\faccessChange\"6\n" +
 	"\fLookupRanges\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\rR\x05limit\"\xc8\x0e\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\"\xba\x10\n" +
 	"\x0eControlRequest\x125\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x15.rangestore.HeartbeatH\x00R\theartbeat\x12?\n" +
 	"\rlookup_ranges\x18\x02 \x01(\v2\x18.rangestore.LookupRangesH\x00R\flookupRanges\x12?\n" +
@@ -4563,7 +4302,11 @@ const file_system_proto_rawDesc = "" +
 	"\x10resume_deletions\x18\x8d\x01 \x01(\v2\x11.rangestore.EmptyH\x00R\x0fresumeDeletions\x12;\n" +
 	"\x0eend_quarantine\x18\xf9\x03 \x01(\v2\x11.rangestore.EmptyH\x00R\rendQuarantine\x12@\n" +
 	"\rrotate_secret\x18\xe6\x01 \x01(\v2\x18.rangestore.RotateSecretH\x00R\frotateSecret\x12.\n" +
-	"\x04site\x18\x82\x06 \x01(\v2\x17.rangestore.SiteRequestH\x00R\x04site\x12\x1d\n" +
+	"\x04site\x18\x82\x06 \x01(\v2\x17.rangestore.SiteRequestH\x00R\x04site\x12F\n" +
+	"\x0fload_principals\x18\xa0\x06 \x01(\v2\x1a.rangestore.PrincipalNamesH\x00R\x0eloadPrincipals\x12C\n" +
+	"\x0echange_account\x18\xa1\x06 \x01(\v2\x19.rangestore.AccountChangeH\x00R\rchangeAccount\x12=\n" +
+	"\freport_usage\x18\xa2\x06 \x01(\v2\x17.rangestore.UsageReportH\x00R\vreportUsage\x12$\n" +
+	"\fget_capacity\x18\xa3\x06 \x01(\tH\x00R\vgetCapacity\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x14 \x01(\fR\trequestId\x12*\n" +
 	"\x11are_nodes_joining\x18Z \x01(\bR\x0fareNodesJoining\x12G\n" +
@@ -4574,16 +4317,7 @@ const file_system_proto_rawDesc = "" +
 	"Initialize\x120\n" +
 	"\bsettings\x18\x01 \x01(\v2\x14.rangestore.SettingsR\bsettings\x120\n" +
 	"\broot_key\x18\x02 \x01(\v2\x15.rangestore.AccessKeyR\arootKey\x12$\n" +
-	"\x0ecaller_wall_us\x18( \x01(\x03R\fcallerWallUs\"\xa0\x02\n" +
-	"\x0fAccessKeyChange\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\x12/\n" +
-	"\x06create\x18\x02 \x01(\v2\x15.rangestore.AccessKeyH\x00R\x06create\x12)\n" +
-	"\x05grant\x18\x03 \x01(\v2\x11.rangestore.GrantH\x00R\x05grant\x12+\n" +
-	"\x06revoke\x18\x04 \x01(\v2\x11.rangestore.GrantH\x00R\x06revoke\x12\x18\n" +
-	"\x06delete\x18\x05 \x01(\bH\x00R\x06delete\x12#\n" +
-	"\fset_disabled\x18\x06 \x01(\bH\x00R\vsetDisabled\x12+\n" +
-	"\x11set_expires_at_us\x18\a \x01(\x03H\x00R\x0esetExpiresAtUsB\b\n" +
-	"\x06change\"4\n" +
+	"\x0ecaller_wall_us\x18( \x01(\x03R\fcallerWallUs\"4\n" +
 	"\n" +
 	"ListRanges\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
@@ -4633,7 +4367,7 @@ const file_system_proto_rawDesc = "" +
 	"\n" +
 	"StopSafety\x12\x17\n" +
 	"\ais_safe\x18\x01 \x01(\bR\x06isSafe\x12/\n" +
-	"\x06checks\x18\x02 \x03(\v2\x17.rangestore.HealthCheckR\x06checks\"\x9c\b\n" +
+	"\x06checks\x18\x02 \x03(\v2\x17.rangestore.HealthCheckR\x06checks\"\xb8\t\n" +
 	"\x0fControlResponse\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.rangestore.ErrorR\x05error\x12;\n" +
 	"\theartbeat\x18\x02 \x01(\v2\x1d.rangestore.HeartbeatResponseR\theartbeat\x121\n" +
@@ -4656,7 +4390,12 @@ const file_system_proto_rawDesc = "" +
 	"\brollback\x18\xb5\x01 \x01(\v2\x1b.rangestore.RollbackOutcomeR\brollback\x12L\n" +
 	"\x12clock_confirmation\x18( \x01(\v2\x1d.rangestore.ClockConfirmationR\x11clockConfirmation\x12C\n" +
 	"\x0ereconciliation\x18\x8c\x01 \x01(\v2\x1a.rangestore.ReconciliationR\x0ereconciliation\x12-\n" +
-	"\x04site\x18\x82\x06 \x01(\v2\x18.rangestore.SiteResponseR\x04site\"\x90\x05\n" +
+	"\x04site\x18\x82\x06 \x01(\v2\x18.rangestore.SiteResponseR\x04site\x127\n" +
+	"\n" +
+	"principals\x18\xa0\x06 \x01(\v2\x16.rangestore.PrincipalsR\n" +
+	"principals\x12.\n" +
+	"\aaccount\x18\xa1\x06 \x01(\v2\x13.rangestore.AccountR\aaccount\x121\n" +
+	"\bcapacity\x18\xa3\x06 \x01(\v2\x14.rangestore.CapacityR\bcapacity\"\x90\x05\n" +
 	"\vSystemState\x12.\n" +
 	"\x06sample\x18\x02 \x01(\v2\x16.rangestore.TimeSampleR\x06sample\x12#\n" +
 	"\rcontroller_id\x18\x03 \x01(\x06R\fcontrollerId\x12%\n" +
@@ -4700,7 +4439,7 @@ const file_system_proto_rawDesc = "" +
 	"\fis_not_empty\x18\x04 \x01(\bR\n" +
 	"isNotEmpty\">\n" +
 	"\x11SealAccessSecrets\x12)\n" +
-	"\x04keys\x18\x01 \x03(\v2\x15.rangestore.AccessKeyR\x04keys\"\x9f\x0e\n" +
+	"\x04keys\x18\x01 \x03(\v2\x15.rangestore.AccessKeyR\x04keys\"\x9b\x0f\n" +
 	"\rSystemCommand\x123\n" +
 	"\n" +
 	"put_volume\x18\x01 \x01(\v2\x12.rangestore.VolumeH\x00R\tputVolume\x122\n" +
@@ -4737,12 +4476,14 @@ const file_system_proto_rawDesc = "" +
 	"\n" +
 	"put_fences\x18\x91\x01 \x01(\v2\x15.rangestore.FenceListH\x00R\tputFences\x12D\n" +
 	"\x0fput_witness_set\x18\x9c\x04 \x01(\v2\x19.rangestore.PutWitnessSetH\x00R\rputWitnessSet\x12B\n" +
-	"\fchange_sites\x18\x82\x06 \x01(\v2\x1c.rangestore.SiteConfigChangeH\x00R\vchangeSites\x12#\n" +
+	"\fchange_sites\x18\x82\x06 \x01(\v2\x1c.rangestore.SiteConfigChangeH\x00R\vchangeSites\x12C\n" +
+	"\x0echange_account\x18\xa0\x06 \x01(\v2\x19.rangestore.AccountChangeH\x00R\rchangeAccount\x125\n" +
+	"\tput_usage\x18\xa1\x06 \x01(\v2\x15.rangestore.UsageDaysH\x00R\bputUsage\x12#\n" +
 	"\rcontroller_id\x18\x14 \x01(\x06R\fcontrollerId\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x15 \x01(\fR\trequestId\x12)\n" +
 	"\x10required_version\x18\x1f \x01(\rR\x0frequiredVersionB\v\n" +
-	"\toperation\"\xa5\x04\n" +
+	"\toperation\"\x91\x05\n" +
 	"\vSystemQuery\x12\x1f\n" +
 	"\n" +
 	"get_bucket\x18\x01 \x01(\tH\x00R\tgetBucket\x12<\n" +
@@ -4751,17 +4492,21 @@ const file_system_proto_rawDesc = "" +
 	"\ffind_outcome\x18\x04 \x01(\fH\x00R\vfindOutcome\x12J\n" +
 	"\x17get_wrapped_cluster_key\x18d \x01(\v2\x11.rangestore.EmptyH\x00R\x14getWrappedClusterKey\x12B\n" +
 	"\x12get_recovery_epoch\x18\x8c\x01 \x01(\v2\x11.rangestore.EmptyH\x00R\x10getRecoveryEpoch\x12D\n" +
-	"\x13get_cluster_version\x18\xc4\x04 \x01(\v2\x11.rangestore.EmptyH\x00R\x11getClusterVersion\x12#\n" +
+	"\x13get_cluster_version\x18\xc4\x04 \x01(\v2\x11.rangestore.EmptyH\x00R\x11getClusterVersion\x12@\n" +
+	"\rquery_account\x18\xa0\x06 \x01(\v2\x18.rangestore.AccountQueryH\x00R\fqueryAccount\x12#\n" +
 	"\rincludes_tags\x18\x14 \x01(\bR\fincludesTags\x12-\n" +
 	"\x12includes_lifecycle\x18\x15 \x01(\bR\x11includesLifecycle\x126\n" +
-	"\x17includes_pending_change\x18\x16 \x01(\bR\x15includesPendingChangeB\v\n" +
-	"\toperation\"p\n" +
+	"\x17includes_pending_change\x18\x16 \x01(\bR\x15includesPendingChange\x12(\n" +
+	"\x0fincludes_access\x18\xa1\x06 \x01(\bR\x0eincludesAccessB\v\n" +
+	"\toperation\"\x90\x01\n" +
 	"\vListBuckets\x12\x1d\n" +
 	"\n" +
 	"after_name\x18\x01 \x01(\tR\tafterName\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x16\n" +
 	"\x06prefix\x18\x03 \x01(\tR\x06prefix\x12\x14\n" +
-	"\x05names\x18\x04 \x03(\tR\x05names\"\x8d\x05\n" +
+	"\x05names\x18\x04 \x03(\tR\x05names\x12\x1e\n" +
+	"\n" +
+	"account_id\x18\xa0\x06 \x01(\tR\taccountId\"\xd3\x05\n" +
 	"\fSystemResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.rangestore.ErrorR\x05error\x12,\n" +
 	"\abuckets\x18\x02 \x03(\v2\x12.rangestore.BucketR\abuckets\x12,\n" +
@@ -4778,7 +4523,8 @@ const file_system_proto_rawDesc = "" +
 	"\x12token_signed_at_us\x18\x16 \x01(\x03R\x0ftokenSignedAtUs\x121\n" +
 	"\x15token_clock_offset_us\x18\x17 \x01(\x12R\x12tokenClockOffsetUs\x12*\n" +
 	"\x11deleted_bucket_id\x18\x15 \x01(\x06R\x0fdeletedBucketId\x12&\n" +
-	"\x0erecovery_epoch\x18\x8c\x01 \x01(\x04R\rrecoveryEpoch*P\n" +
+	"\x0erecovery_epoch\x18\x8c\x01 \x01(\x04R\rrecoveryEpoch\x12D\n" +
+	"\x0faccount_records\x18\xa0\x06 \x01(\v2\x1a.rangestore.AccountRecordsR\x0eaccountRecords*P\n" +
 	"\bNodeRole\x12\x15\n" +
 	"\x11NODE_ROLE_GATEWAY\x10\x00\x12\x16\n" +
 	"\x12NODE_ROLE_METADATA\x10\x01\x12\x15\n" +
@@ -4806,236 +4552,251 @@ func file_system_proto_rawDescGZIP() []byte {
 }
 
 var file_system_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_system_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_system_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_system_proto_goTypes = []any{
 	(NodeRole)(0),                 // 0: rangestore.NodeRole
 	(NodeState)(0),                // 1: rangestore.NodeState
 	(Severity)(0),                 // 2: rangestore.Severity
-	(*Grant)(nil),                 // 3: rangestore.Grant
-	(*AccessKey)(nil),             // 4: rangestore.AccessKey
-	(*KeyUses)(nil),               // 5: rangestore.KeyUses
-	(*NodeReport)(nil),            // 6: rangestore.NodeReport
-	(*ForeignCluster)(nil),        // 7: rangestore.ForeignCluster
-	(*TrafficReport)(nil),         // 8: rangestore.TrafficReport
-	(*NodeStatus)(nil),            // 9: rangestore.NodeStatus
-	(*Heartbeat)(nil),             // 10: rangestore.Heartbeat
-	(*ClusterConfig)(nil),         // 11: rangestore.ClusterConfig
-	(*HeartbeatResponse)(nil),     // 12: rangestore.HeartbeatResponse
-	(*LookupRanges)(nil),          // 13: rangestore.LookupRanges
-	(*ControlRequest)(nil),        // 14: rangestore.ControlRequest
-	(*Initialize)(nil),            // 15: rangestore.Initialize
-	(*AccessKeyChange)(nil),       // 16: rangestore.AccessKeyChange
-	(*ListRanges)(nil),            // 17: rangestore.ListRanges
-	(*SetNodeState)(nil),          // 18: rangestore.SetNodeState
-	(*HealthCheck)(nil),           // 19: rangestore.HealthCheck
-	(*NodeProgress)(nil),          // 20: rangestore.NodeProgress
-	(*ClusterStatus)(nil),         // 21: rangestore.ClusterStatus
-	(*StopSafety)(nil),            // 22: rangestore.StopSafety
-	(*ControlResponse)(nil),       // 23: rangestore.ControlResponse
-	(*SystemState)(nil),           // 24: rangestore.SystemState
-	(*NodeRecord)(nil),            // 25: rangestore.NodeRecord
-	(*PendingBucketChange)(nil),   // 26: rangestore.PendingBucketChange
-	(*BeginBucketChange)(nil),     // 27: rangestore.BeginBucketChange
-	(*AdvanceBucketChange)(nil),   // 28: rangestore.AdvanceBucketChange
-	(*SealAccessSecrets)(nil),     // 29: rangestore.SealAccessSecrets
-	(*SystemCommand)(nil),         // 30: rangestore.SystemCommand
-	(*SystemQuery)(nil),           // 31: rangestore.SystemQuery
-	(*ListBuckets)(nil),           // 32: rangestore.ListBuckets
-	(*SystemResult)(nil),          // 33: rangestore.SystemResult
-	nil,                           // 34: rangestore.TrafficReport.ErrorCountsEntry
-	(*IntegrityStatus)(nil),       // 35: rangestore.IntegrityStatus
-	(*ArchiveStatus)(nil),         // 36: rangestore.ArchiveStatus
-	(*RecoveredRanges)(nil),       // 37: rangestore.RecoveredRanges
-	(*DiskReport)(nil),            // 38: rangestore.DiskReport
-	(*LatencyReport)(nil),         // 39: rangestore.LatencyReport
-	(BootBlockReason)(0),          // 40: rangestore.BootBlockReason
-	(*SecretReport)(nil),          // 41: rangestore.SecretReport
-	(*Exclusion)(nil),             // 42: rangestore.Exclusion
-	(*Reachability)(nil),          // 43: rangestore.Reachability
-	(*RangeReport)(nil),           // 44: rangestore.RangeReport
-	(*CarriedTime)(nil),           // 45: rangestore.CarriedTime
-	(*Settings)(nil),              // 46: rangestore.Settings
-	(*SiteConfig)(nil),            // 47: rangestore.SiteConfig
-	(*TimeSample)(nil),            // 48: rangestore.TimeSample
-	(*RangeDescriptor)(nil),       // 49: rangestore.RangeDescriptor
-	(*Contacts)(nil),              // 50: rangestore.Contacts
-	(*ExclusionList)(nil),         // 51: rangestore.ExclusionList
-	(*TierLease)(nil),             // 52: rangestore.TierLease
-	(*BucketChange)(nil),          // 53: rangestore.BucketChange
-	(*VolumeControlRequest)(nil),  // 54: rangestore.VolumeControlRequest
-	(*Empty)(nil),                 // 55: rangestore.Empty
-	(*AcceptLoss)(nil),            // 56: rangestore.AcceptLoss
-	(*ConfirmClock)(nil),          // 57: rangestore.ConfirmClock
-	(*RollbackRequest)(nil),       // 58: rangestore.RollbackRequest
+	(*NodeReport)(nil),            // 3: rangestore.NodeReport
+	(*ForeignCluster)(nil),        // 4: rangestore.ForeignCluster
+	(*TrafficReport)(nil),         // 5: rangestore.TrafficReport
+	(*NodeStatus)(nil),            // 6: rangestore.NodeStatus
+	(*Heartbeat)(nil),             // 7: rangestore.Heartbeat
+	(*ClusterConfig)(nil),         // 8: rangestore.ClusterConfig
+	(*HeartbeatResponse)(nil),     // 9: rangestore.HeartbeatResponse
+	(*LookupRanges)(nil),          // 10: rangestore.LookupRanges
+	(*ControlRequest)(nil),        // 11: rangestore.ControlRequest
+	(*Initialize)(nil),            // 12: rangestore.Initialize
+	(*ListRanges)(nil),            // 13: rangestore.ListRanges
+	(*SetNodeState)(nil),          // 14: rangestore.SetNodeState
+	(*HealthCheck)(nil),           // 15: rangestore.HealthCheck
+	(*NodeProgress)(nil),          // 16: rangestore.NodeProgress
+	(*ClusterStatus)(nil),         // 17: rangestore.ClusterStatus
+	(*StopSafety)(nil),            // 18: rangestore.StopSafety
+	(*ControlResponse)(nil),       // 19: rangestore.ControlResponse
+	(*SystemState)(nil),           // 20: rangestore.SystemState
+	(*NodeRecord)(nil),            // 21: rangestore.NodeRecord
+	(*PendingBucketChange)(nil),   // 22: rangestore.PendingBucketChange
+	(*BeginBucketChange)(nil),     // 23: rangestore.BeginBucketChange
+	(*AdvanceBucketChange)(nil),   // 24: rangestore.AdvanceBucketChange
+	(*SealAccessSecrets)(nil),     // 25: rangestore.SealAccessSecrets
+	(*SystemCommand)(nil),         // 26: rangestore.SystemCommand
+	(*SystemQuery)(nil),           // 27: rangestore.SystemQuery
+	(*ListBuckets)(nil),           // 28: rangestore.ListBuckets
+	(*SystemResult)(nil),          // 29: rangestore.SystemResult
+	nil,                           // 30: rangestore.TrafficReport.ErrorCountsEntry
+	(*IntegrityStatus)(nil),       // 31: rangestore.IntegrityStatus
+	(*ArchiveStatus)(nil),         // 32: rangestore.ArchiveStatus
+	(*RecoveredRanges)(nil),       // 33: rangestore.RecoveredRanges
+	(*DiskReport)(nil),            // 34: rangestore.DiskReport
+	(*LatencyReport)(nil),         // 35: rangestore.LatencyReport
+	(BootBlockReason)(0),          // 36: rangestore.BootBlockReason
+	(*SecretReport)(nil),          // 37: rangestore.SecretReport
+	(*Exclusion)(nil),             // 38: rangestore.Exclusion
+	(*Reachability)(nil),          // 39: rangestore.Reachability
+	(*RangeReport)(nil),           // 40: rangestore.RangeReport
+	(*CarriedTime)(nil),           // 41: rangestore.CarriedTime
+	(*Settings)(nil),              // 42: rangestore.Settings
+	(*AccessKey)(nil),             // 43: rangestore.AccessKey
+	(*SiteConfig)(nil),            // 44: rangestore.SiteConfig
+	(*TimeSample)(nil),            // 45: rangestore.TimeSample
+	(*RangeDescriptor)(nil),       // 46: rangestore.RangeDescriptor
+	(*Contacts)(nil),              // 47: rangestore.Contacts
+	(*ExclusionList)(nil),         // 48: rangestore.ExclusionList
+	(*TierLease)(nil),             // 49: rangestore.TierLease
+	(*AccessChange)(nil),          // 50: rangestore.AccessChange
+	(*BucketChange)(nil),          // 51: rangestore.BucketChange
+	(*VolumeControlRequest)(nil),  // 52: rangestore.VolumeControlRequest
+	(*Empty)(nil),                 // 53: rangestore.Empty
+	(*AccessKeyChange)(nil),       // 54: rangestore.AccessKeyChange
+	(*AcceptLoss)(nil),            // 55: rangestore.AcceptLoss
+	(*ConfirmClock)(nil),          // 56: rangestore.ConfirmClock
+	(*RollbackRequest)(nil),       // 57: rangestore.RollbackRequest
+	(*KeyUses)(nil),               // 58: rangestore.KeyUses
 	(*RotateSecret)(nil),          // 59: rangestore.RotateSecret
 	(*SiteRequest)(nil),           // 60: rangestore.SiteRequest
-	(*BucketRequester)(nil),       // 61: rangestore.BucketRequester
-	(*UpgradeOptions)(nil),        // 62: rangestore.UpgradeOptions
-	(*VolumeStatus)(nil),          // 63: rangestore.VolumeStatus
-	(*Redundancy)(nil),            // 64: rangestore.Redundancy
-	(*Error)(nil),                 // 65: rangestore.Error
-	(*RangeLocation)(nil),         // 66: rangestore.RangeLocation
-	(*Bucket)(nil),                // 67: rangestore.Bucket
-	(*VolumeControlResponse)(nil), // 68: rangestore.VolumeControlResponse
-	(*AcceptedLoss)(nil),          // 69: rangestore.AcceptedLoss
-	(*WitnessList)(nil),           // 70: rangestore.WitnessList
-	(*RollbackOutcome)(nil),       // 71: rangestore.RollbackOutcome
-	(*ClockConfirmation)(nil),     // 72: rangestore.ClockConfirmation
-	(*Reconciliation)(nil),        // 73: rangestore.Reconciliation
-	(*SiteResponse)(nil),          // 74: rangestore.SiteResponse
-	(*ClusterRecovery)(nil),       // 75: rangestore.ClusterRecovery
-	(*Mark)(nil),                  // 76: rangestore.Mark
-	(*WitnessSet)(nil),            // 77: rangestore.WitnessSet
-	(*CommandTime)(nil),           // 78: rangestore.CommandTime
-	(*Volume)(nil),                // 79: rangestore.Volume
-	(*MarkRecovered)(nil),         // 80: rangestore.MarkRecovered
-	(*AdvanceRecovery)(nil),       // 81: rangestore.AdvanceRecovery
-	(*ReconcileBucket)(nil),       // 82: rangestore.ReconcileBucket
-	(*FenceList)(nil),             // 83: rangestore.FenceList
-	(*PutWitnessSet)(nil),         // 84: rangestore.PutWitnessSet
-	(*SiteConfigChange)(nil),      // 85: rangestore.SiteConfigChange
+	(*PrincipalNames)(nil),        // 61: rangestore.PrincipalNames
+	(*AccountChange)(nil),         // 62: rangestore.AccountChange
+	(*UsageReport)(nil),           // 63: rangestore.UsageReport
+	(*BucketRequester)(nil),       // 64: rangestore.BucketRequester
+	(*UpgradeOptions)(nil),        // 65: rangestore.UpgradeOptions
+	(*VolumeStatus)(nil),          // 66: rangestore.VolumeStatus
+	(*Redundancy)(nil),            // 67: rangestore.Redundancy
+	(*Error)(nil),                 // 68: rangestore.Error
+	(*RangeLocation)(nil),         // 69: rangestore.RangeLocation
+	(*Bucket)(nil),                // 70: rangestore.Bucket
+	(*VolumeControlResponse)(nil), // 71: rangestore.VolumeControlResponse
+	(*AcceptedLoss)(nil),          // 72: rangestore.AcceptedLoss
+	(*WitnessList)(nil),           // 73: rangestore.WitnessList
+	(*RollbackOutcome)(nil),       // 74: rangestore.RollbackOutcome
+	(*ClockConfirmation)(nil),     // 75: rangestore.ClockConfirmation
+	(*Reconciliation)(nil),        // 76: rangestore.Reconciliation
+	(*SiteResponse)(nil),          // 77: rangestore.SiteResponse
+	(*Principals)(nil),            // 78: rangestore.Principals
+	(*Account)(nil),               // 79: rangestore.Account
+	(*Capacity)(nil),              // 80: rangestore.Capacity
+	(*ClusterRecovery)(nil),       // 81: rangestore.ClusterRecovery
+	(*Mark)(nil),                  // 82: rangestore.Mark
+	(*WitnessSet)(nil),            // 83: rangestore.WitnessSet
+	(*CommandTime)(nil),           // 84: rangestore.CommandTime
+	(*Volume)(nil),                // 85: rangestore.Volume
+	(*MarkRecovered)(nil),         // 86: rangestore.MarkRecovered
+	(*AdvanceRecovery)(nil),       // 87: rangestore.AdvanceRecovery
+	(*ReconcileBucket)(nil),       // 88: rangestore.ReconcileBucket
+	(*FenceList)(nil),             // 89: rangestore.FenceList
+	(*PutWitnessSet)(nil),         // 90: rangestore.PutWitnessSet
+	(*SiteConfigChange)(nil),      // 91: rangestore.SiteConfigChange
+	(*UsageDays)(nil),             // 92: rangestore.UsageDays
+	(*AccountQuery)(nil),          // 93: rangestore.AccountQuery
+	(*AccountRecords)(nil),        // 94: rangestore.AccountRecords
 }
 var file_system_proto_depIdxs = []int32{
-	3,   // 0: rangestore.AccessKey.grants:type_name -> rangestore.Grant
-	4,   // 1: rangestore.KeyUses.keys:type_name -> rangestore.AccessKey
-	0,   // 2: rangestore.NodeReport.role:type_name -> rangestore.NodeRole
-	35,  // 3: rangestore.NodeReport.integrity:type_name -> rangestore.IntegrityStatus
-	36,  // 4: rangestore.NodeReport.archive:type_name -> rangestore.ArchiveStatus
-	37,  // 5: rangestore.NodeReport.recovered_ranges:type_name -> rangestore.RecoveredRanges
-	38,  // 6: rangestore.NodeReport.disks:type_name -> rangestore.DiskReport
-	8,   // 7: rangestore.NodeReport.traffic:type_name -> rangestore.TrafficReport
-	7,   // 8: rangestore.NodeReport.foreign_clusters:type_name -> rangestore.ForeignCluster
-	39,  // 9: rangestore.NodeReport.latency:type_name -> rangestore.LatencyReport
-	40,  // 10: rangestore.NodeReport.boot_block_reason:type_name -> rangestore.BootBlockReason
-	41,  // 11: rangestore.NodeReport.secret:type_name -> rangestore.SecretReport
-	34,  // 12: rangestore.TrafficReport.error_counts:type_name -> rangestore.TrafficReport.ErrorCountsEntry
-	6,   // 13: rangestore.NodeStatus.report:type_name -> rangestore.NodeReport
-	1,   // 14: rangestore.NodeStatus.state:type_name -> rangestore.NodeState
-	42,  // 15: rangestore.NodeStatus.exclusions:type_name -> rangestore.Exclusion
-	43,  // 16: rangestore.NodeStatus.reachability:type_name -> rangestore.Reachability
-	6,   // 17: rangestore.Heartbeat.node:type_name -> rangestore.NodeReport
-	44,  // 18: rangestore.Heartbeat.changed_ranges:type_name -> rangestore.RangeReport
-	45,  // 19: rangestore.Heartbeat.carried_time:type_name -> rangestore.CarriedTime
-	46,  // 20: rangestore.ClusterConfig.settings:type_name -> rangestore.Settings
-	4,   // 21: rangestore.ClusterConfig.access_keys:type_name -> rangestore.AccessKey
-	47,  // 22: rangestore.ClusterConfig.sites:type_name -> rangestore.SiteConfig
-	48,  // 23: rangestore.HeartbeatResponse.sample:type_name -> rangestore.TimeSample
-	11,  // 24: rangestore.HeartbeatResponse.config:type_name -> rangestore.ClusterConfig
-	1,   // 25: rangestore.HeartbeatResponse.state:type_name -> rangestore.NodeState
-	49,  // 26: rangestore.HeartbeatResponse.newer_ranges:type_name -> rangestore.RangeDescriptor
-	50,  // 27: rangestore.HeartbeatResponse.contacts:type_name -> rangestore.Contacts
-	51,  // 28: rangestore.HeartbeatResponse.exclusions:type_name -> rangestore.ExclusionList
-	38,  // 29: rangestore.HeartbeatResponse.registered_disks:type_name -> rangestore.DiskReport
-	52,  // 30: rangestore.HeartbeatResponse.tier_lease:type_name -> rangestore.TierLease
-	10,  // 31: rangestore.ControlRequest.heartbeat:type_name -> rangestore.Heartbeat
-	13,  // 32: rangestore.ControlRequest.lookup_ranges:type_name -> rangestore.LookupRanges
-	53,  // 33: rangestore.ControlRequest.change_bucket:type_name -> rangestore.BucketChange
-	54,  // 34: rangestore.ControlRequest.volume:type_name -> rangestore.VolumeControlRequest
-	15,  // 35: rangestore.ControlRequest.initialize:type_name -> rangestore.Initialize
-	55,  // 36: rangestore.ControlRequest.finalize_upgrade:type_name -> rangestore.Empty
-	55,  // 37: rangestore.ControlRequest.migrate_data:type_name -> rangestore.Empty
-	55,  // 38: rangestore.ControlRequest.get_settings:type_name -> rangestore.Empty
-	46,  // 39: rangestore.ControlRequest.update_settings:type_name -> rangestore.Settings
-	16,  // 40: rangestore.ControlRequest.change_access_key:type_name -> rangestore.AccessKeyChange
-	55,  // 41: rangestore.ControlRequest.list_access_keys:type_name -> rangestore.Empty
-	55,  // 42: rangestore.ControlRequest.get_status:type_name -> rangestore.Empty
-	17,  // 43: rangestore.ControlRequest.list_ranges:type_name -> rangestore.ListRanges
-	18,  // 44: rangestore.ControlRequest.set_node_state:type_name -> rangestore.SetNodeState
-	56,  // 45: rangestore.ControlRequest.accept_loss:type_name -> rangestore.AcceptLoss
-	57,  // 46: rangestore.ControlRequest.confirm_clock:type_name -> rangestore.ConfirmClock
-	58,  // 47: rangestore.ControlRequest.roll_back_keys:type_name -> rangestore.RollbackRequest
-	5,   // 48: rangestore.ControlRequest.record_key_uses:type_name -> rangestore.KeyUses
-	55,  // 49: rangestore.ControlRequest.reconcile:type_name -> rangestore.Empty
-	55,  // 50: rangestore.ControlRequest.resume_deletions:type_name -> rangestore.Empty
-	55,  // 51: rangestore.ControlRequest.end_quarantine:type_name -> rangestore.Empty
-	59,  // 52: rangestore.ControlRequest.rotate_secret:type_name -> rangestore.RotateSecret
-	60,  // 53: rangestore.ControlRequest.site:type_name -> rangestore.SiteRequest
-	61,  // 54: rangestore.ControlRequest.bucket_requester:type_name -> rangestore.BucketRequester
-	62,  // 55: rangestore.ControlRequest.upgrade_options:type_name -> rangestore.UpgradeOptions
-	46,  // 56: rangestore.Initialize.settings:type_name -> rangestore.Settings
-	4,   // 57: rangestore.Initialize.root_key:type_name -> rangestore.AccessKey
-	4,   // 58: rangestore.AccessKeyChange.create:type_name -> rangestore.AccessKey
-	3,   // 59: rangestore.AccessKeyChange.grant:type_name -> rangestore.Grant
-	3,   // 60: rangestore.AccessKeyChange.revoke:type_name -> rangestore.Grant
-	1,   // 61: rangestore.SetNodeState.state:type_name -> rangestore.NodeState
-	2,   // 62: rangestore.HealthCheck.severity:type_name -> rangestore.Severity
-	1,   // 63: rangestore.NodeProgress.state:type_name -> rangestore.NodeState
-	2,   // 64: rangestore.ClusterStatus.severity:type_name -> rangestore.Severity
-	19,  // 65: rangestore.ClusterStatus.checks:type_name -> rangestore.HealthCheck
-	9,   // 66: rangestore.ClusterStatus.nodes:type_name -> rangestore.NodeStatus
-	63,  // 67: rangestore.ClusterStatus.volumes:type_name -> rangestore.VolumeStatus
-	20,  // 68: rangestore.ClusterStatus.progress:type_name -> rangestore.NodeProgress
-	48,  // 69: rangestore.ClusterStatus.time:type_name -> rangestore.TimeSample
-	64,  // 70: rangestore.ClusterStatus.range_redundancy:type_name -> rangestore.Redundancy
-	36,  // 71: rangestore.ClusterStatus.archive:type_name -> rangestore.ArchiveStatus
-	19,  // 72: rangestore.StopSafety.checks:type_name -> rangestore.HealthCheck
-	65,  // 73: rangestore.ControlResponse.error:type_name -> rangestore.Error
-	12,  // 74: rangestore.ControlResponse.heartbeat:type_name -> rangestore.HeartbeatResponse
-	66,  // 75: rangestore.ControlResponse.ranges:type_name -> rangestore.RangeLocation
-	67,  // 76: rangestore.ControlResponse.bucket:type_name -> rangestore.Bucket
-	68,  // 77: rangestore.ControlResponse.volume:type_name -> rangestore.VolumeControlResponse
-	46,  // 78: rangestore.ControlResponse.settings:type_name -> rangestore.Settings
-	4,   // 79: rangestore.ControlResponse.access_keys:type_name -> rangestore.AccessKey
-	21,  // 80: rangestore.ControlResponse.status:type_name -> rangestore.ClusterStatus
-	44,  // 81: rangestore.ControlResponse.range_reports:type_name -> rangestore.RangeReport
-	22,  // 82: rangestore.ControlResponse.stop_safety:type_name -> rangestore.StopSafety
-	69,  // 83: rangestore.ControlResponse.accepted_loss:type_name -> rangestore.AcceptedLoss
-	25,  // 84: rangestore.ControlResponse.node_tombstone:type_name -> rangestore.NodeRecord
-	70,  // 85: rangestore.ControlResponse.witnesses:type_name -> rangestore.WitnessList
-	71,  // 86: rangestore.ControlResponse.rollback:type_name -> rangestore.RollbackOutcome
-	72,  // 87: rangestore.ControlResponse.clock_confirmation:type_name -> rangestore.ClockConfirmation
-	73,  // 88: rangestore.ControlResponse.reconciliation:type_name -> rangestore.Reconciliation
-	74,  // 89: rangestore.ControlResponse.site:type_name -> rangestore.SiteResponse
-	48,  // 90: rangestore.SystemState.sample:type_name -> rangestore.TimeSample
-	46,  // 91: rangestore.SystemState.settings:type_name -> rangestore.Settings
-	75,  // 92: rangestore.SystemState.recovery:type_name -> rangestore.ClusterRecovery
-	76,  // 93: rangestore.SystemState.fences:type_name -> rangestore.Mark
-	77,  // 94: rangestore.SystemState.witness_set:type_name -> rangestore.WitnessSet
-	47,  // 95: rangestore.SystemState.sites:type_name -> rangestore.SiteConfig
-	6,   // 96: rangestore.NodeRecord.report:type_name -> rangestore.NodeReport
-	1,   // 97: rangestore.NodeRecord.state:type_name -> rangestore.NodeState
-	67,  // 98: rangestore.PendingBucketChange.target:type_name -> rangestore.Bucket
-	65,  // 99: rangestore.PendingBucketChange.error:type_name -> rangestore.Error
-	53,  // 100: rangestore.BeginBucketChange.change:type_name -> rangestore.BucketChange
-	78,  // 101: rangestore.BeginBucketChange.time:type_name -> rangestore.CommandTime
-	61,  // 102: rangestore.BeginBucketChange.requester:type_name -> rangestore.BucketRequester
-	4,   // 103: rangestore.SealAccessSecrets.keys:type_name -> rangestore.AccessKey
-	79,  // 104: rangestore.SystemCommand.put_volume:type_name -> rangestore.Volume
-	55,  // 105: rangestore.SystemCommand.begin_term:type_name -> rangestore.Empty
-	48,  // 106: rangestore.SystemCommand.put_sample:type_name -> rangestore.TimeSample
-	15,  // 107: rangestore.SystemCommand.initialize:type_name -> rangestore.Initialize
-	46,  // 108: rangestore.SystemCommand.put_settings:type_name -> rangestore.Settings
-	16,  // 109: rangestore.SystemCommand.change_access_key:type_name -> rangestore.AccessKeyChange
-	29,  // 110: rangestore.SystemCommand.seal_access_secrets:type_name -> rangestore.SealAccessSecrets
-	6,   // 111: rangestore.SystemCommand.register_node:type_name -> rangestore.NodeReport
-	18,  // 112: rangestore.SystemCommand.set_node_state:type_name -> rangestore.SetNodeState
-	27,  // 113: rangestore.SystemCommand.begin_bucket_change:type_name -> rangestore.BeginBucketChange
-	28,  // 114: rangestore.SystemCommand.advance_bucket_change:type_name -> rangestore.AdvanceBucketChange
-	5,   // 115: rangestore.SystemCommand.record_key_uses:type_name -> rangestore.KeyUses
-	80,  // 116: rangestore.SystemCommand.mark_recovered:type_name -> rangestore.MarkRecovered
-	81,  // 117: rangestore.SystemCommand.advance_recovery:type_name -> rangestore.AdvanceRecovery
-	82,  // 118: rangestore.SystemCommand.reconcile_bucket:type_name -> rangestore.ReconcileBucket
-	27,  // 119: rangestore.SystemCommand.queue_bucket_change:type_name -> rangestore.BeginBucketChange
-	53,  // 120: rangestore.SystemCommand.dequeue_bucket_change:type_name -> rangestore.BucketChange
-	83,  // 121: rangestore.SystemCommand.put_fences:type_name -> rangestore.FenceList
-	84,  // 122: rangestore.SystemCommand.put_witness_set:type_name -> rangestore.PutWitnessSet
-	85,  // 123: rangestore.SystemCommand.change_sites:type_name -> rangestore.SiteConfigChange
-	32,  // 124: rangestore.SystemQuery.list_buckets:type_name -> rangestore.ListBuckets
-	55,  // 125: rangestore.SystemQuery.get_wrapped_cluster_key:type_name -> rangestore.Empty
-	55,  // 126: rangestore.SystemQuery.get_recovery_epoch:type_name -> rangestore.Empty
-	55,  // 127: rangestore.SystemQuery.get_cluster_version:type_name -> rangestore.Empty
-	65,  // 128: rangestore.SystemResult.error:type_name -> rangestore.Error
-	67,  // 129: rangestore.SystemResult.buckets:type_name -> rangestore.Bucket
-	79,  // 130: rangestore.SystemResult.volumes:type_name -> rangestore.Volume
-	24,  // 131: rangestore.SystemResult.state:type_name -> rangestore.SystemState
-	4,   // 132: rangestore.SystemResult.access_key:type_name -> rangestore.AccessKey
-	25,  // 133: rangestore.SystemResult.node:type_name -> rangestore.NodeRecord
-	26,  // 134: rangestore.SystemResult.pending_change:type_name -> rangestore.PendingBucketChange
-	135, // [135:135] is the sub-list for method output_type
-	135, // [135:135] is the sub-list for method input_type
-	135, // [135:135] is the sub-list for extension type_name
-	135, // [135:135] is the sub-list for extension extendee
-	0,   // [0:135] is the sub-list for field type_name
+	0,   // 0: rangestore.NodeReport.role:type_name -> rangestore.NodeRole
+	31,  // 1: rangestore.NodeReport.integrity:type_name -> rangestore.IntegrityStatus
+	32,  // 2: rangestore.NodeReport.archive:type_name -> rangestore.ArchiveStatus
+	33,  // 3: rangestore.NodeReport.recovered_ranges:type_name -> rangestore.RecoveredRanges
+	34,  // 4: rangestore.NodeReport.disks:type_name -> rangestore.DiskReport
+	5,   // 5: rangestore.NodeReport.traffic:type_name -> rangestore.TrafficReport
+	4,   // 6: rangestore.NodeReport.foreign_clusters:type_name -> rangestore.ForeignCluster
+	35,  // 7: rangestore.NodeReport.latency:type_name -> rangestore.LatencyReport
+	36,  // 8: rangestore.NodeReport.boot_block_reason:type_name -> rangestore.BootBlockReason
+	37,  // 9: rangestore.NodeReport.secret:type_name -> rangestore.SecretReport
+	30,  // 10: rangestore.TrafficReport.error_counts:type_name -> rangestore.TrafficReport.ErrorCountsEntry
+	3,   // 11: rangestore.NodeStatus.report:type_name -> rangestore.NodeReport
+	1,   // 12: rangestore.NodeStatus.state:type_name -> rangestore.NodeState
+	38,  // 13: rangestore.NodeStatus.exclusions:type_name -> rangestore.Exclusion
+	39,  // 14: rangestore.NodeStatus.reachability:type_name -> rangestore.Reachability
+	3,   // 15: rangestore.Heartbeat.node:type_name -> rangestore.NodeReport
+	40,  // 16: rangestore.Heartbeat.changed_ranges:type_name -> rangestore.RangeReport
+	41,  // 17: rangestore.Heartbeat.carried_time:type_name -> rangestore.CarriedTime
+	42,  // 18: rangestore.ClusterConfig.settings:type_name -> rangestore.Settings
+	43,  // 19: rangestore.ClusterConfig.access_keys:type_name -> rangestore.AccessKey
+	44,  // 20: rangestore.ClusterConfig.sites:type_name -> rangestore.SiteConfig
+	45,  // 21: rangestore.HeartbeatResponse.sample:type_name -> rangestore.TimeSample
+	8,   // 22: rangestore.HeartbeatResponse.config:type_name -> rangestore.ClusterConfig
+	1,   // 23: rangestore.HeartbeatResponse.state:type_name -> rangestore.NodeState
+	46,  // 24: rangestore.HeartbeatResponse.newer_ranges:type_name -> rangestore.RangeDescriptor
+	47,  // 25: rangestore.HeartbeatResponse.contacts:type_name -> rangestore.Contacts
+	48,  // 26: rangestore.HeartbeatResponse.exclusions:type_name -> rangestore.ExclusionList
+	34,  // 27: rangestore.HeartbeatResponse.registered_disks:type_name -> rangestore.DiskReport
+	49,  // 28: rangestore.HeartbeatResponse.tier_lease:type_name -> rangestore.TierLease
+	50,  // 29: rangestore.HeartbeatResponse.access_change:type_name -> rangestore.AccessChange
+	7,   // 30: rangestore.ControlRequest.heartbeat:type_name -> rangestore.Heartbeat
+	10,  // 31: rangestore.ControlRequest.lookup_ranges:type_name -> rangestore.LookupRanges
+	51,  // 32: rangestore.ControlRequest.change_bucket:type_name -> rangestore.BucketChange
+	52,  // 33: rangestore.ControlRequest.volume:type_name -> rangestore.VolumeControlRequest
+	12,  // 34: rangestore.ControlRequest.initialize:type_name -> rangestore.Initialize
+	53,  // 35: rangestore.ControlRequest.finalize_upgrade:type_name -> rangestore.Empty
+	53,  // 36: rangestore.ControlRequest.migrate_data:type_name -> rangestore.Empty
+	53,  // 37: rangestore.ControlRequest.get_settings:type_name -> rangestore.Empty
+	42,  // 38: rangestore.ControlRequest.update_settings:type_name -> rangestore.Settings
+	54,  // 39: rangestore.ControlRequest.change_access_key:type_name -> rangestore.AccessKeyChange
+	53,  // 40: rangestore.ControlRequest.list_access_keys:type_name -> rangestore.Empty
+	53,  // 41: rangestore.ControlRequest.get_status:type_name -> rangestore.Empty
+	13,  // 42: rangestore.ControlRequest.list_ranges:type_name -> rangestore.ListRanges
+	14,  // 43: rangestore.ControlRequest.set_node_state:type_name -> rangestore.SetNodeState
+	55,  // 44: rangestore.ControlRequest.accept_loss:type_name -> rangestore.AcceptLoss
+	56,  // 45: rangestore.ControlRequest.confirm_clock:type_name -> rangestore.ConfirmClock
+	57,  // 46: rangestore.ControlRequest.roll_back_keys:type_name -> rangestore.RollbackRequest
+	58,  // 47: rangestore.ControlRequest.record_key_uses:type_name -> rangestore.KeyUses
+	53,  // 48: rangestore.ControlRequest.reconcile:type_name -> rangestore.Empty
+	53,  // 49: rangestore.ControlRequest.resume_deletions:type_name -> rangestore.Empty
+	53,  // 50: rangestore.ControlRequest.end_quarantine:type_name -> rangestore.Empty
+	59,  // 51: rangestore.ControlRequest.rotate_secret:type_name -> rangestore.RotateSecret
+	60,  // 52: rangestore.ControlRequest.site:type_name -> rangestore.SiteRequest
+	61,  // 53: rangestore.ControlRequest.load_principals:type_name -> rangestore.PrincipalNames
+	62,  // 54: rangestore.ControlRequest.change_account:type_name -> rangestore.AccountChange
+	63,  // 55: rangestore.ControlRequest.report_usage:type_name -> rangestore.UsageReport
+	64,  // 56: rangestore.ControlRequest.bucket_requester:type_name -> rangestore.BucketRequester
+	65,  // 57: rangestore.ControlRequest.upgrade_options:type_name -> rangestore.UpgradeOptions
+	42,  // 58: rangestore.Initialize.settings:type_name -> rangestore.Settings
+	43,  // 59: rangestore.Initialize.root_key:type_name -> rangestore.AccessKey
+	1,   // 60: rangestore.SetNodeState.state:type_name -> rangestore.NodeState
+	2,   // 61: rangestore.HealthCheck.severity:type_name -> rangestore.Severity
+	1,   // 62: rangestore.NodeProgress.state:type_name -> rangestore.NodeState
+	2,   // 63: rangestore.ClusterStatus.severity:type_name -> rangestore.Severity
+	15,  // 64: rangestore.ClusterStatus.checks:type_name -> rangestore.HealthCheck
+	6,   // 65: rangestore.ClusterStatus.nodes:type_name -> rangestore.NodeStatus
+	66,  // 66: rangestore.ClusterStatus.volumes:type_name -> rangestore.VolumeStatus
+	16,  // 67: rangestore.ClusterStatus.progress:type_name -> rangestore.NodeProgress
+	45,  // 68: rangestore.ClusterStatus.time:type_name -> rangestore.TimeSample
+	67,  // 69: rangestore.ClusterStatus.range_redundancy:type_name -> rangestore.Redundancy
+	32,  // 70: rangestore.ClusterStatus.archive:type_name -> rangestore.ArchiveStatus
+	15,  // 71: rangestore.StopSafety.checks:type_name -> rangestore.HealthCheck
+	68,  // 72: rangestore.ControlResponse.error:type_name -> rangestore.Error
+	9,   // 73: rangestore.ControlResponse.heartbeat:type_name -> rangestore.HeartbeatResponse
+	69,  // 74: rangestore.ControlResponse.ranges:type_name -> rangestore.RangeLocation
+	70,  // 75: rangestore.ControlResponse.bucket:type_name -> rangestore.Bucket
+	71,  // 76: rangestore.ControlResponse.volume:type_name -> rangestore.VolumeControlResponse
+	42,  // 77: rangestore.ControlResponse.settings:type_name -> rangestore.Settings
+	43,  // 78: rangestore.ControlResponse.access_keys:type_name -> rangestore.AccessKey
+	17,  // 79: rangestore.ControlResponse.status:type_name -> rangestore.ClusterStatus
+	40,  // 80: rangestore.ControlResponse.range_reports:type_name -> rangestore.RangeReport
+	18,  // 81: rangestore.ControlResponse.stop_safety:type_name -> rangestore.StopSafety
+	72,  // 82: rangestore.ControlResponse.accepted_loss:type_name -> rangestore.AcceptedLoss
+	21,  // 83: rangestore.ControlResponse.node_tombstone:type_name -> rangestore.NodeRecord
+	73,  // 84: rangestore.ControlResponse.witnesses:type_name -> rangestore.WitnessList
+	74,  // 85: rangestore.ControlResponse.rollback:type_name -> rangestore.RollbackOutcome
+	75,  // 86: rangestore.ControlResponse.clock_confirmation:type_name -> rangestore.ClockConfirmation
+	76,  // 87: rangestore.ControlResponse.reconciliation:type_name -> rangestore.Reconciliation
+	77,  // 88: rangestore.ControlResponse.site:type_name -> rangestore.SiteResponse
+	78,  // 89: rangestore.ControlResponse.principals:type_name -> rangestore.Principals
+	79,  // 90: rangestore.ControlResponse.account:type_name -> rangestore.Account
+	80,  // 91: rangestore.ControlResponse.capacity:type_name -> rangestore.Capacity
+	45,  // 92: rangestore.SystemState.sample:type_name -> rangestore.TimeSample
+	42,  // 93: rangestore.SystemState.settings:type_name -> rangestore.Settings
+	81,  // 94: rangestore.SystemState.recovery:type_name -> rangestore.ClusterRecovery
+	82,  // 95: rangestore.SystemState.fences:type_name -> rangestore.Mark
+	83,  // 96: rangestore.SystemState.witness_set:type_name -> rangestore.WitnessSet
+	44,  // 97: rangestore.SystemState.sites:type_name -> rangestore.SiteConfig
+	3,   // 98: rangestore.NodeRecord.report:type_name -> rangestore.NodeReport
+	1,   // 99: rangestore.NodeRecord.state:type_name -> rangestore.NodeState
+	70,  // 100: rangestore.PendingBucketChange.target:type_name -> rangestore.Bucket
+	68,  // 101: rangestore.PendingBucketChange.error:type_name -> rangestore.Error
+	51,  // 102: rangestore.BeginBucketChange.change:type_name -> rangestore.BucketChange
+	84,  // 103: rangestore.BeginBucketChange.time:type_name -> rangestore.CommandTime
+	64,  // 104: rangestore.BeginBucketChange.requester:type_name -> rangestore.BucketRequester
+	43,  // 105: rangestore.SealAccessSecrets.keys:type_name -> rangestore.AccessKey
+	85,  // 106: rangestore.SystemCommand.put_volume:type_name -> rangestore.Volume
+	53,  // 107: rangestore.SystemCommand.begin_term:type_name -> rangestore.Empty
+	45,  // 108: rangestore.SystemCommand.put_sample:type_name -> rangestore.TimeSample
+	12,  // 109: rangestore.SystemCommand.initialize:type_name -> rangestore.Initialize
+	42,  // 110: rangestore.SystemCommand.put_settings:type_name -> rangestore.Settings
+	54,  // 111: rangestore.SystemCommand.change_access_key:type_name -> rangestore.AccessKeyChange
+	25,  // 112: rangestore.SystemCommand.seal_access_secrets:type_name -> rangestore.SealAccessSecrets
+	3,   // 113: rangestore.SystemCommand.register_node:type_name -> rangestore.NodeReport
+	14,  // 114: rangestore.SystemCommand.set_node_state:type_name -> rangestore.SetNodeState
+	23,  // 115: rangestore.SystemCommand.begin_bucket_change:type_name -> rangestore.BeginBucketChange
+	24,  // 116: rangestore.SystemCommand.advance_bucket_change:type_name -> rangestore.AdvanceBucketChange
+	58,  // 117: rangestore.SystemCommand.record_key_uses:type_name -> rangestore.KeyUses
+	86,  // 118: rangestore.SystemCommand.mark_recovered:type_name -> rangestore.MarkRecovered
+	87,  // 119: rangestore.SystemCommand.advance_recovery:type_name -> rangestore.AdvanceRecovery
+	88,  // 120: rangestore.SystemCommand.reconcile_bucket:type_name -> rangestore.ReconcileBucket
+	23,  // 121: rangestore.SystemCommand.queue_bucket_change:type_name -> rangestore.BeginBucketChange
+	51,  // 122: rangestore.SystemCommand.dequeue_bucket_change:type_name -> rangestore.BucketChange
+	89,  // 123: rangestore.SystemCommand.put_fences:type_name -> rangestore.FenceList
+	90,  // 124: rangestore.SystemCommand.put_witness_set:type_name -> rangestore.PutWitnessSet
+	91,  // 125: rangestore.SystemCommand.change_sites:type_name -> rangestore.SiteConfigChange
+	62,  // 126: rangestore.SystemCommand.change_account:type_name -> rangestore.AccountChange
+	92,  // 127: rangestore.SystemCommand.put_usage:type_name -> rangestore.UsageDays
+	28,  // 128: rangestore.SystemQuery.list_buckets:type_name -> rangestore.ListBuckets
+	53,  // 129: rangestore.SystemQuery.get_wrapped_cluster_key:type_name -> rangestore.Empty
+	53,  // 130: rangestore.SystemQuery.get_recovery_epoch:type_name -> rangestore.Empty
+	53,  // 131: rangestore.SystemQuery.get_cluster_version:type_name -> rangestore.Empty
+	93,  // 132: rangestore.SystemQuery.query_account:type_name -> rangestore.AccountQuery
+	68,  // 133: rangestore.SystemResult.error:type_name -> rangestore.Error
+	70,  // 134: rangestore.SystemResult.buckets:type_name -> rangestore.Bucket
+	85,  // 135: rangestore.SystemResult.volumes:type_name -> rangestore.Volume
+	20,  // 136: rangestore.SystemResult.state:type_name -> rangestore.SystemState
+	43,  // 137: rangestore.SystemResult.access_key:type_name -> rangestore.AccessKey
+	21,  // 138: rangestore.SystemResult.node:type_name -> rangestore.NodeRecord
+	22,  // 139: rangestore.SystemResult.pending_change:type_name -> rangestore.PendingBucketChange
+	94,  // 140: rangestore.SystemResult.account_records:type_name -> rangestore.AccountRecords
+	141, // [141:141] is the sub-list for method output_type
+	141, // [141:141] is the sub-list for method input_type
+	141, // [141:141] is the sub-list for extension type_name
+	141, // [141:141] is the sub-list for extension extendee
+	0,   // [0:141] is the sub-list for field type_name
 }
 
 func init() { file_system_proto_init() }
@@ -5043,6 +4804,7 @@ func file_system_proto_init() {
 	if File_system_proto != nil {
 		return
 	}
+	file_access_proto_init()
 	file_archive_proto_init()
 	file_bucket_proto_init()
 	file_clock_proto_init()
@@ -5064,7 +4826,7 @@ func file_system_proto_init() {
 	file_witness_proto_init()
 	file_upgrade_proto_init()
 	file_witness_set_proto_init()
-	file_system_proto_msgTypes[11].OneofWrappers = []any{
+	file_system_proto_msgTypes[8].OneofWrappers = []any{
 		(*ControlRequest_Heartbeat)(nil),
 		(*ControlRequest_LookupRanges)(nil),
 		(*ControlRequest_ChangeBucket)(nil),
@@ -5092,17 +4854,13 @@ func file_system_proto_init() {
 		(*ControlRequest_EndQuarantine)(nil),
 		(*ControlRequest_RotateSecret)(nil),
 		(*ControlRequest_Site)(nil),
+		(*ControlRequest_LoadPrincipals)(nil),
+		(*ControlRequest_ChangeAccount)(nil),
+		(*ControlRequest_ReportUsage)(nil),
+		(*ControlRequest_GetCapacity)(nil),
 	}
-	file_system_proto_msgTypes[13].OneofWrappers = []any{
-		(*AccessKeyChange_Create)(nil),
-		(*AccessKeyChange_Grant)(nil),
-		(*AccessKeyChange_Revoke)(nil),
-		(*AccessKeyChange_Delete)(nil),
-		(*AccessKeyChange_SetDisabled)(nil),
-		(*AccessKeyChange_SetExpiresAtUs)(nil),
-	}
-	file_system_proto_msgTypes[18].OneofWrappers = []any{}
-	file_system_proto_msgTypes[27].OneofWrappers = []any{
+	file_system_proto_msgTypes[14].OneofWrappers = []any{}
+	file_system_proto_msgTypes[23].OneofWrappers = []any{
 		(*SystemCommand_PutVolume)(nil),
 		(*SystemCommand_BeginTerm)(nil),
 		(*SystemCommand_PutSample)(nil),
@@ -5130,8 +4888,10 @@ func file_system_proto_init() {
 		(*SystemCommand_PutFences)(nil),
 		(*SystemCommand_PutWitnessSet)(nil),
 		(*SystemCommand_ChangeSites)(nil),
+		(*SystemCommand_ChangeAccount)(nil),
+		(*SystemCommand_PutUsage)(nil),
 	}
-	file_system_proto_msgTypes[28].OneofWrappers = []any{
+	file_system_proto_msgTypes[24].OneofWrappers = []any{
 		(*SystemQuery_GetBucket)(nil),
 		(*SystemQuery_ListBuckets)(nil),
 		(*SystemQuery_ScanVolumes)(nil),
@@ -5139,6 +4899,7 @@ func file_system_proto_init() {
 		(*SystemQuery_GetWrappedClusterKey)(nil),
 		(*SystemQuery_GetRecoveryEpoch)(nil),
 		(*SystemQuery_GetClusterVersion)(nil),
+		(*SystemQuery_QueryAccount)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -5146,7 +4907,7 @@ func file_system_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_system_proto_rawDesc), len(file_system_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   32,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

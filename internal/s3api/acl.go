@@ -6,7 +6,7 @@ import (
 	"github.com/rangestore/rangestore/internal/object"
 )
 
-// Every bucket and object has the same ACL: full control for the one owner. Grants on access keys
+// Every bucket and object has the same ACL: full control for the bucket's owner. Grants and policies
 // decide access, so the operations here only report that ACL and accept requests to set it again.
 
 func (c *call) getBucketACL() error {
@@ -41,8 +41,9 @@ func (c *call) sendOwnerACL(err error) error {
 	}
 	c.document.startDocument("AccessControlPolicy")
 	c.document.writeOwner("Owner")
-	c.document.writeRaw(`<AccessControlList><Grant><Grantee xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance" xsi:type="CanonicalUser">` +
-		ownerFields + `</Grantee><Permission>FULL_CONTROL</Permission></Grant></AccessControlList>`)
+	c.document.writeRaw(`<AccessControlList><Grant><Grantee xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance" xsi:type="CanonicalUser">`)
+	c.document.writeOwnerFields()
+	c.document.writeRaw(`</Grantee><Permission>FULL_CONTROL</Permission></Grant></AccessControlList>`)
 	return c.sendDocument()
 }
 
@@ -55,9 +56,9 @@ func (c *call) checkOwnerACL() error {
 		return err
 	}
 	grants := root.allowChildren("Owner", "AccessControlList").getChild("AccessControlList").listChildren("Grant")
-	if len(grants) != 1 || grants[0].getChild("Grantee").getChild("ID").getTrimmedText() != ownerID ||
+	if len(grants) != 1 || grants[0].getChild("Grantee").getChild("ID").getTrimmedText() != c.document.ownerID ||
 		grants[0].getChild("Permission").getTrimmedText() != "FULL_CONTROL" {
-		root.recordError(object.NotImplemented, "Only the private ACL is implemented; use grants on access keys.")
+		root.recordError(object.NotImplemented, "Only the private ACL is implemented; use grants or policies.")
 	}
 	return root.getError()
 }

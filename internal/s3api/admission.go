@@ -2,14 +2,14 @@ package s3api
 
 import (
 	"context"
-	"errors"
 	"net/http"
 	"strings"
 
 	"github.com/rangestore/rangestore/internal/admission"
-	"github.com/rangestore/rangestore/internal/auth"
+	"github.com/rangestore/rangestore/internal/authorization"
 	"github.com/rangestore/rangestore/internal/gateway"
 	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
 )
 
 // maxManifestSize is the largest conditional write that counts as a manifest update.
@@ -38,9 +38,11 @@ func isRead(method string) bool { return method == http.MethodGet || method == h
 // a grant on one of its buckets. The gateway then admits each call that the request makes. A request of many calls
 // also waits here, so that overload refuses it before its body is read, or not at all.
 func (c *call) admitRequest() error {
-	tenant, err := c.resolveTenant()
-	if err != nil {
-		return err
+	tenant := c.getCallerTenant()
+	if record := c.findCoveredBucket(); record != nil {
+		if tenant, c.traffic = object.GetTenantName(record), c.server.traffic.getCounters(record.AccountId); c.traffic != nil {
+			c.traffic.requestCount.Add(1)
+		}
 	}
 	c.Context = c.withTenant(tenant)
 	size := c.identity.Payload.Size
@@ -51,7 +53,7 @@ func (c *call) admitRequest() error {
 		// The one chunk write of a small body admits it, which saves a second wait.
 		return nil
 	}
-	_, err = c.server.limiter.AdmitCall(c.Context, admission.OperationTransfer, int(min(size, object.ChunkSize)))
+	_, err := c.server.limiter.AdmitCall(c.Context, admission.OperationTransfer, int(min(size, object.ChunkSize)))
 	return err
 }
 
@@ -60,22 +62,15 @@ func (c *call) withTenant(tenant string) context.Context {
 	return admission.WithRequest(c.Context, admission.MakeOwner(tenant, c.bucket), c.getClass())
 }
 
-// resolveTenant returns the name of the tenant of c.bucket. The lookup, and a request that reaches no bucket, are charged
-// to the access key.
-func (c *call) resolveTenant() (string, error) {
-	accessKey := c.identity.AccessKey
-	if c.bucket == "" || !auth.IsBucketVisible(accessKey, c.bucket) {
-		return accessKey.Id, nil
+// findCoveredBucket returns the record of c.bucket, or nil if the request reaches none. Its handler then answers, because it
+// may create the bucket or have a recorded outcome.
+func (c *call) findCoveredBucket() *pb.Bucket {
+	record := c.bucketAccess.bucket.GetRecord()
+	if grant, isConfined := gateway.FindNamedGrant(c.Context, c.bucket); isConfined && !grant.CoversBucket(record) ||
+		!isConfined && !authorization.IsBucketVisible(c.identity.AccessKey, c.bucket) {
+		return nil
 	}
-	if tenant, found := c.server.gateway.GetCachedTenant(c.Context, c.bucket, accessKey.ConfigVersion); found {
-		return tenant, nil
-	}
-	tenant, err := c.server.gateway.LoadTenant(c.withTenant(accessKey.Id), c.bucket, accessKey.ConfigVersion)
-	if errors.Is(err, object.NoSuchBucket) || errors.Is(err, object.AccessDenied) {
-		// The handler answers, because the request may create the bucket or have a recorded outcome.
-		return accessKey.Id, nil
-	}
-	return tenant, err
+	return record
 }
 
 func (c *call) getClass() admission.Class {

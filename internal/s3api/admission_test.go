@@ -26,7 +26,7 @@ func TestNewConnectionGetsTheTenantOfAKnownBucket(t *testing.T) {
 		_, found := server.guessLabel(http.MethodPut, "", path)
 		require.False(t, found, path)
 	}
-	_, err := objects.LoadTenant(t.Context(), "images", 1)
+	_, err := objects.GetBucketAccess(t.Context(), "images")
 	require.NoError(t, err)
 	label, _ := server.guessLabel(http.MethodPut, "s3.test", "/images/key")
 	require.Equal(t, admission.Label{Tenant: admission.GetTenant("acme"), Class: admission.ClassBulk}, label)

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/rangestore/rangestore/internal/auth"
 	"github.com/rangestore/rangestore/internal/httpserver"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -54,13 +53,13 @@ func (c *call) parseAttributes() (*pb.ObjectAttributes, error) {
 		c.auditDetails = appendLock(nil, "", attributes)
 	}
 	if attributes.Tags != nil {
-		err = c.authorizeAction(auth.Tag, c.bucket, c.key)
+		err = c.authorizeAction(tagPermission, c.bucket, c.key)
 	}
 	if err == nil && attributes.Retention != nil {
-		err = c.authorizeAction(auth.SetRetention, c.bucket, c.key)
+		err = c.authorizeAction(retentionPermission, c.bucket, c.key)
 	}
 	if err == nil && attributes.LegalHold == pb.LegalHold_LEGAL_HOLD_ON {
-		err = c.authorizeAction(auth.SetLegalHold, c.bucket, c.key)
+		err = c.authorizeAction(legalHoldPermission, c.bucket, c.key)
 	}
 	return attributes, err
 }

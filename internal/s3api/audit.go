@@ -63,18 +63,31 @@ func (c *call) getLoggedKeyID() string {
 	if c.identity.AccessKey == nil && len(c.identity.ClaimedKeyID) > maxClaimedKeySize {
 		return ""
 	}
-	return c.identity.ClaimedKeyID
+	return cmp.Or(c.identity.AccessKey.GetId(), c.identity.ClaimedKeyID)
 }
 
 func truncateText(text string, maxSize int) string { return text[:min(len(text), maxSize)] }
 
 // describeRequest returns the fields that audit and access records share. The query is left out, because it may hold a signature.
 func (c *call) describeRequest(key, versionID string) []any {
-	return append(make([]any, 0, 40), "request_id", c.requestID.String(), "access_key", c.getLoggedKeyID(),
+	details := append(make([]any, 0, 48), "request_id", c.requestID.String(), "access_key", c.getLoggedKeyID(),
 		"authenticated", c.identity.AccessKey != nil, "remote_address", c.RemoteAddress, "method", truncateText(c.Method, maxLoggedNameSize),
 		"bucket", truncateText(c.bucket, maxLoggedNameSize), "key", truncateText(key, object.MaxKeySize),
 		"version_id", truncateText(versionID, maxLoggedNameSize))
+	if address, _ := c.findSource(); address.IsValid() {
+		details = append(details, "source_address", address.String())
+	}
+	principal := c.identity.Principal
+	if principal == nil {
+		return details
+	}
+	if principal.Session != nil {
+		details = append(details, "session_name", principal.Session.Name)
+	}
+	return append(details, "actor", principal.GetActor(), "account", cmp.Or(principal.GetAccountID(), c.findCoveredBucket().GetAccountId()))
 }
+
+func (c *call) getCallName() string { return cmp.Or(c.managementCall, c.operation.name) }
 
 // writeAuditRecord logs the outcome of the call for one object version, or for the bucket. versionID is that of the request.
 func (c *call) writeAuditRecord(key, versionID string, result gateway.VersionResult, err error) {
@@ -95,7 +108,7 @@ func (c *call) writeAuditRecord(key, versionID string, result gateway.VersionRes
 	} else if c.isOutcomeUnknown(err) {
 		details = append(details, "effect", "unknown")
 	}
-	c.server.auditLogger.Info(c.operation.name, append(details, c.auditDetails...)...)
+	c.server.auditLogger.Info(c.getCallName(), append(details, c.auditDetails...)...)
 }
 
 // auditLifecycleRules sets the details of the call's record. Rules that do not fit go into earlier records, which keeps each
@@ -127,7 +140,7 @@ func DescribeDeletion(addsMarker bool) string {
 
 func (c *call) writeAccessRecord(duration time.Duration, err error) {
 	transfer := c.response.GetTransfer()
-	c.server.accessLogger.Info(c.operation.name, append(c.describeRequest(c.key, cmp.Or(c.Query.Get("versionId"), c.result.VersionID)),
+	c.server.accessLogger.Info(c.getCallName(), append(c.describeRequest(c.key, cmp.Or(c.Query.Get("versionId"), c.result.VersionID)),
 		"status", cmp.Or(c.status, http.StatusOK), "result", getResultName(err), "request_length", transfer.ReceivedSize,
 		"response_length", transfer.SentSize, "duration_us", duration.Microseconds())...)
 }

@@ -80,7 +80,7 @@ func TestWriteThatMayHaveReplacedAnObjectIsAudited(t *testing.T) {
 		"response not sent":      {clusterversion.Version3, &pb.Version{ReplacesObject: true}, object.SlowDown, "replaced_version_id=null"},
 	} {
 		var log bytes.Buffer
-		c := &call{server: &Server{auditLogger: slog.New(slog.NewTextHandler(&log, nil))}, operation: &operation{setsRetention: true},
+		c := &call{server: &Server{cluster: testCluster{}, auditLogger: slog.New(slog.NewTextHandler(&log, nil))}, operation: &operation{setsRetention: true},
 			minCommandVersion: test.clusterVersion, result: gateway.VersionResult{Version: test.result}}
 		c.Request.Request = &httpserver.Request{Method: http.MethodPut}
 		require.Equal(t, test.expected != "", c.needsAuditRecord(test.err), name)

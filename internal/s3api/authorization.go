@@ -5,18 +5,10 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/rangestore/rangestore/internal/auth"
+	"github.com/rangestore/rangestore/internal/authorization"
 	"github.com/rangestore/rangestore/internal/gateway"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
-)
-
-// Values of operation.action that are not grant actions.
-const (
-	// anyGrant admits a key with any grant on the bucket. The handler checks the rest, if anything.
-	anyGrant auth.Action = "(any grant)"
-	// anyKey admits every authenticated key. The handler filters its result.
-	anyKey auth.Action = "(any key)"
 )
 
 func (c *call) authorizeOperation() error {
@@ -26,91 +18,148 @@ func (c *call) authorizeOperation() error {
 			return object.NewError(object.InvalidArgument, "x-amz-bypass-governance-retention must be true or false, not %q.", text)
 		}
 	}
+	c.server.gateway.ObserveConfigVersion(c.identity.AccessKey.ConfigVersion)
+	c.setListingConditions()
 	if err := c.authorizeRequiredAction(); err != nil {
 		return err
 	}
-	c.mayConfigureLock = c.operation.setsRetention && c.useOptionalGrant(auth.WriteBucketConfig, "")
+	c.document.ownerID = c.getOwnerID(c.bucketAccess.bucket)
+	if err := checkExpectedOwner(c.Header, "x-amz-expected-bucket-owner", c.document.ownerID); err != nil {
+		return err
+	}
+	// Every principal of an account is held to the retention bounds.
+	c.mayConfigureLock = c.operation.setsRetention && c.identity.Principal.Account == nil && c.useOptionalPermission(configureLockPermission, "")
 	return nil
 }
 
 func (c *call) authorizeRequiredAction() error {
-	switch action := c.operation.action; action {
-	case anyKey:
-		return nil
-	case anyGrant:
-		if !auth.IsBucketVisible(c.identity.AccessKey, c.bucket) {
-			return object.NewError(object.AccessDenied, "The access key has no grant on bucket %q.", c.bucket)
+	permission := c.operation.getPermission(c.Query.HasField("versionId"))
+	if !c.operation.isAuthorizedByHandler {
+		return c.authorizeAction(permission, c.bucket, c.key)
+	}
+	principal := c.identity.Principal
+	if principal.Account == nil && !authorization.IsBucketVisible(principal.Key, c.bucket) {
+		// A retry of DeleteBucket must get its outcome after the grant has ended with the bucket.
+		if permission.Grant == authorization.DeleteBucket {
+			return nil
 		}
-		c.confineToGrant("", c.bucket, "")
-		return nil
-	case auth.DeleteBucket:
-		// The handler authorizes, because a retry must get its outcome after the grant has ended with the bucket.
-		if auth.IsBucketVisible(c.identity.AccessKey, c.bucket) {
-			c.confineToGrant("", c.bucket, "")
+		return object.NewError(object.AccessDenied, "The access key has no grant on bucket %q.", c.bucket)
+	}
+	c.confineToBucket(&authorization.Request{Bucket: c.bucket}, nil)
+	_, err := c.getBucketAccess(c.bucket, false)
+	return err
+}
+
+// evaluateRequest looks up no bucket for a key that lacks the grant, so its denial reveals nothing. With isRequired,
+// a denial is never based on a cached bucket, whose name may have another owner or policy by now.
+func (c *call) evaluateRequest(request *authorization.Request, isRequired bool) (authorization.Decision, *authorization.Bucket, error) {
+	principal := c.identity.Principal
+	if request.Conditions = &c.conditions; principal.Account == nil && !principal.HasGrant(request) {
+		return authorization.DeniedWithoutGrant, nil, nil
+	}
+	for mustLoad := false; ; mustLoad = true {
+		access, err := c.getBucketAccess(request.Bucket, mustLoad)
+		if err != nil {
+			return authorization.DeniedWithoutAllow, nil, err
 		}
-		return nil
-	case auth.List:
-		return c.authorizeAction(action, c.bucket, c.Query.Get("prefix"))
+		if principal.User != nil || principal.Session != nil || access.bucket.HasPolicy() {
+			c.setConditions()
+		}
+		if decision := authorization.EvaluateRequest(principal, access.bucket, request); decision.IsAllowed() || access.isLoaded || !isRequired {
+			return decision, access.bucket, nil
+		}
+	}
+}
+
+// authorizeAction changes c.Context.
+func (c *call) authorizeAction(permission authorization.Permission, bucketName, key string) error {
+	request := &authorization.Request{Permission: permission, Bucket: bucketName, Key: key}
+	decision, bucket, err := c.evaluateRequest(request, true)
+	switch {
+	case err != nil:
+		return err
+	case !decision.IsAllowed():
+		return c.describeDenial(request, decision)
+	case decision != authorization.AllowedByBucketPolicy:
+		bucket = nil
+	}
+	c.confineToBucket(request, bucket)
+	return nil
+}
+
+func (c *call) describeDenial(request *authorization.Request, decision authorization.Decision) error {
+	switch {
+	case decision != authorization.DeniedWithoutGrant:
+		return object.NewError(object.AccessDenied, "The action %s on %q is denied, because %s.", request.Policy, request.Bucket+"/"+request.Key, decision.DescribeCause())
+	case request.Grant == authorization.AnyGrant:
+		return object.NewError(object.AccessDenied, "The access key has no grant on bucket %q.", request.Bucket)
 	default:
-		return c.authorizeAction(action, c.bucket, c.key)
+		return object.NewError(object.AccessDenied, "The access key has no grant for the action %q on %q.", request.Grant, request.Bucket+"/"+request.GetGrantedKey())
 	}
 }
 
-// isConfinementNeeded reports whether an allowed action is the first of the request that relies on a grant on the name of bucket.
-func (c *call) isConfinementNeeded(action auth.Action, bucket, key string) bool {
-	_, isConfined := gateway.FindNamedGrant(c.Context, bucket)
-	return !isConfined && !auth.IsAllowedOnEveryBucket(c.identity.AccessKey, action, key)
+// reliesOnNamedGrant reports whether an allowed request of a key without an account is the first of the call that needs a
+// grant on the name of its bucket.
+func (c *call) reliesOnNamedGrant(request *authorization.Request) bool {
+	_, isConfined := gateway.FindNamedGrant(c.Context, request.Bucket)
+	return !isConfined && !authorization.IsAllowedOnEveryBucket(c.identity.AccessKey, request.Grant, request.GetGrantedKey())
 }
 
-// confineToGrant keeps a request that relies on a grant on a name out of each bucket of that name that the grant does not cover.
-func (c *call) confineToGrant(action auth.Action, bucket, key string) {
-	if c.isConfinementNeeded(action, bucket, key) {
-		c.Context = gateway.WithNamedGrant(c.Context, bucket, object.GetNamedGrant(c.identity.AccessKey, bucket))
+// confineToBucket keeps an allowed request out of each bucket of its name that its decision does not cover. only, unless nil,
+// is the bucket whose policy has allowed it.
+func (c *call) confineToBucket(request *authorization.Request, only *authorization.Bucket) {
+	principal := c.identity.Principal
+	if request.Bucket == "" {
+		return
+	}
+	if principal.Account == nil {
+		if c.reliesOnNamedGrant(request) {
+			c.Context = gateway.WithNamedGrant(c.Context, request.Bucket, object.GetNamedGrant(principal.Key, request.Bucket))
+		}
+		return
+	}
+	if previous, found := gateway.FindNamedGrant(c.Context, request.Bucket); !found || previous.BucketID == 0 && only != nil {
+		c.Context = gateway.WithNamedGrant(c.Context, request.Bucket, object.NamedGrant{AccountID: principal.Account.Id, BucketID: only.GetRecord().GetId()})
 	}
 }
 
-// useOptionalGrant reports whether the access key has an action on c.bucket that the request can do without. It changes c.Context.
-func (c *call) useOptionalGrant(action auth.Action, key string) bool {
-	accessKey := c.identity.AccessKey
-	if !auth.IsAllowed(accessKey, action, c.bucket, key) {
+// useOptionalPermission reports whether the principal has a permission on c.bucket that the request can do without. It changes c.Context.
+func (c *call) useOptionalPermission(permission authorization.Permission, key string) bool {
+	request := &authorization.Request{Permission: permission, Bucket: c.bucket, Key: key}
+	decision, bucket, _ := c.evaluateRequest(request, false)
+	if !decision.IsAllowed() {
 		return false
 	}
 	// A grant for another bucket of this name must not deny a request that a grant on every bucket allows.
-	if c.isConfinementNeeded(action, c.bucket, key) && auth.IsBucketVisible(accessKey, auth.Wildcard) {
+	if accessKey := c.identity.AccessKey; authorization.IsBucketVisible(accessKey, authorization.Wildcard) && c.reliesOnNamedGrant(request) {
 		ctx := gateway.WithNamedGrant(c.withTenant(accessKey.Id), c.bucket, object.GetNamedGrant(accessKey, c.bucket))
 		if _, err := c.server.gateway.GetBucket(ctx, c.bucket); errors.Is(err, object.AccessDenied) {
 			reduced := accessKey.CloneVT()
 			reduced.Grants = slices.DeleteFunc(reduced.Grants, func(grant *pb.Grant) bool { return grant.Bucket == c.bucket })
-			c.identity.AccessKey = reduced
+			c.identity.AccessKey, c.identity.Principal = reduced, &authorization.Principal{Key: reduced}
 			return false
 		}
 	}
-	c.confineToGrant(action, c.bucket, key)
-	return true
-}
-
-// authorizeAction changes c.Context.
-func (c *call) authorizeAction(action auth.Action, bucket, key string) error {
-	if !auth.IsAllowed(c.identity.AccessKey, action, bucket, key) {
-		return object.NewError(object.AccessDenied, "The access key has no grant for the action %q on %q.", action, bucket+"/"+key)
+	if decision != authorization.AllowedByBucketPolicy {
+		bucket = nil
 	}
-	c.confineToGrant(action, bucket, key)
-	return nil
+	c.confineToBucket(request, bucket)
+	return true
 }
 
 func (c *call) authorizeBypass(key string) error {
 	if !c.bypassesGovernance {
 		return nil
 	}
-	return c.authorizeAction(auth.BypassGovernance, c.bucket, key)
+	return c.authorizeAction(bypassPermission, c.bucket, key)
 }
 
 func (c *call) authorizeDeletion(key, versionID string) error {
-	action := auth.Delete
+	permission := deletePermission
 	if versionID != "" {
-		action = auth.DeleteVersion
+		permission = deleteVersionPermission
 	}
-	if err := c.authorizeAction(action, c.bucket, key); err != nil {
+	if err := c.authorizeAction(permission, c.bucket, key); err != nil {
 		return err
 	}
 	return c.authorizeBypass(key)

@@ -9,7 +9,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/rangestore/rangestore/internal/auth"
+	"github.com/rangestore/rangestore/internal/authorization"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -32,7 +32,7 @@ func (c *call) createBucket() error {
 	if err := object.CheckBucketName(c.bucket); err != nil {
 		return err
 	}
-	if denial := c.authorizeAction(auth.CreateBucket, c.bucket, ""); denial != nil {
+	if denial := c.authorizeCreation(createBucketPermission); denial != nil {
 		// Some clients try to create the bucket before every upload, and go on after this error.
 		if _, err := c.getBucket(); err == nil {
 			return object.NewError(object.BucketAlreadyOwnedByYou, "The bucket %q exists.", c.bucket)
@@ -45,6 +45,11 @@ func (c *call) createBucket() error {
 	}
 	if err := ownershipModes.checkValue("x-amz-object-ownership", c.Header.Get("x-amz-object-ownership")); err != nil {
 		return err
+	}
+	for _, permission := range createLockedPermissions {
+		if err := c.authorizeCreation(permission); isLockEnabled && err != nil {
+			return err
+		}
 	}
 	create := &pb.CreateBucket{IsLockEnabled: isLockEnabled}
 	if create.Tags, err = c.readCreationTags(); err != nil {
@@ -61,18 +66,26 @@ func (c *call) createBucket() error {
 	return c.sendStatus(http.StatusOK, err)
 }
 
+// authorizeCreation ignores a bucket of another account that has the name, for which the request gets BucketAlreadyExists.
+func (c *call) authorizeCreation(permission authorization.Permission) error {
+	if principal := c.identity.Principal; principal.Account != nil {
+		c.bucketAccess = bucketAccess{isKnown: true, isLoaded: true}
+	}
+	return c.authorizeAction(permission, c.bucket, "")
+}
+
 // checkExistingBucket lets CreateBucket succeed again for the creator of the bucket, unless it would then wrongly assume a lock or tags.
 func (c *call) checkExistingBucket(create *pb.CreateBucket) error {
 	accessKey := c.identity.AccessKey
 	bucket, err := c.getBucket()
 	switch {
 	case errors.Is(err, object.AccessDenied):
-		return object.NewError(object.BucketAlreadyExists, "The bucket %q exists, and the grant of the access key does not cover it.", c.bucket)
+		return object.NewError(object.BucketAlreadyExists, "The bucket %q exists, and the rights of the access key do not cover it.", c.bucket)
 	case errors.Is(err, object.NoSuchBucket):
 		return object.NewError(object.BucketAlreadyOwnedByYou, "The bucket %q existed, and has been deleted during this request.", c.bucket)
 	case err != nil:
 		return err
-	case bucket.CreatorKeyId != accessKey.Id && (bucket.CreatorKeyId != "" || !accessKey.IsRoot):
+	case c.identity.Principal.Account == nil && bucket.CreatorKeyId != accessKey.Id && (bucket.CreatorKeyId != "" || !accessKey.IsRoot):
 		return object.NewError(object.BucketAlreadyOwnedByYou, "The bucket %q exists, and this access key is not its recorded creator.", c.bucket)
 	case create.IsLockEnabled && !bucket.Config.GetIsLockEnabled():
 		return object.NewError(object.BucketAlreadyOwnedByYou, "The bucket %q exists without object lock.", c.bucket)
@@ -103,14 +116,16 @@ func (c *call) readCreationTags() ([]*pb.Attribute, error) {
 	if err := root.getError(); err != nil || tags == nil {
 		return nil, err
 	}
-	return tags, cmp.Or(c.authorizeAction(auth.WriteBucketConfig, c.bucket, ""), normalizeTags(tags, maxBucketTagCount))
+	return tags, cmp.Or(c.authorizeCreation(tagBucketPermission), normalizeTags(tags, maxBucketTagCount))
 }
 
 func (c *call) deleteBucket() error {
-	if denial := c.authorizeAction(auth.DeleteBucket, c.bucket, ""); denial != nil {
+	if denial := c.authorizeAction(deleteBucketPermission, c.bucket, ""); denial != nil {
 		return c.sendStatus(http.StatusNoContent, c.server.gateway.ReplayDeleteBucket(c.Context, c.getCaller(), c.bucket, denial))
 	}
-	return c.sendStatus(http.StatusNoContent, c.server.gateway.DeleteBucket(c.Context, c.getCaller(), c.bucket))
+	err := c.server.gateway.DeleteBucket(c.Context, c.getCaller(), c.bucket)
+	c.evictBucket()
+	return c.sendStatus(http.StatusNoContent, err)
 }
 
 func (c *call) headBucket() error {
@@ -129,7 +144,7 @@ func (c *call) getBucketLocation() error {
 	return c.sendDocument()
 }
 
-// listBuckets lists the buckets on which the access key has a grant.
+// listBuckets lists the buckets of the account, or those on which the access key has a grant.
 func (c *call) listBuckets() error {
 	maxCount, err := parseCount(c.Query, "max-buckets", math.MaxInt32-1, math.MaxInt32-1)
 	if err != nil || maxCount == 0 {
@@ -166,9 +181,10 @@ func (c *call) listBuckets() error {
 
 func (c *call) listVisibleBuckets(prefix, afterName string, maxCount int) ([]*pb.Bucket, error) {
 	accessKey, selection := c.identity.AccessKey, &pb.ListBuckets{Prefix: prefix, AfterName: afterName}
-	seesEveryBucket := auth.IsBucketVisible(accessKey, auth.Wildcard)
+	selection.AccountId = c.identity.Principal.GetAccountID()
+	seesEveryBucket := selection.AccountId != "" || authorization.IsBucketVisible(accessKey, authorization.Wildcard)
 	if !seesEveryBucket {
-		if selection.Names = auth.ListGrantedBuckets(accessKey); len(selection.Names) == 0 {
+		if selection.Names = authorization.ListGrantedBuckets(accessKey); len(selection.Names) == 0 {
 			return nil, nil
 		}
 	}

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/rangestore/rangestore/internal/auth"
+	"github.com/rangestore/rangestore/internal/authorization"
 	"github.com/rangestore/rangestore/internal/object"
 )
 
@@ -25,7 +25,6 @@ var fixedFeatures = [...]fixedFeature{
 	{"GetBucketAbac", "abac", "AbacStatus", "<Status>Disabled</Status>", ""},
 	{"GetBucketAccelerateConfiguration", "accelerate", "AccelerateConfiguration", "", ""},
 	{"GetBucketAnalyticsConfiguration", "analytics", "ListBucketAnalyticsConfigurationResult", emptyListing, noSuchConfiguration},
-	{"GetBucketCors", "cors", "", "", "NoSuchCORSConfiguration"},
 	{"GetBucketIntelligentTieringConfiguration", "intelligent-tiering", "ListBucketIntelligentTieringConfigurationsOutput", emptyListing,
 		noSuchConfiguration},
 	{"GetBucketInventoryConfiguration", "inventory", "ListInventoryConfigurationsResult", emptyListing, noSuchConfiguration},
@@ -36,8 +35,6 @@ var fixedFeatures = [...]fixedFeature{
 	{"GetBucketNotificationConfiguration", "notification", "NotificationConfiguration", "", ""},
 	{"GetBucketOwnershipControls", "ownershipControls", "OwnershipControls",
 		"<Rule><ObjectOwnership>BucketOwnerEnforced</ObjectOwnership></Rule>", ""},
-	{"GetBucketPolicy", "policy", "", "", "NoSuchBucketPolicy"},
-	{"GetBucketPolicyStatus", "policyStatus", "", "", "NoSuchBucketPolicy"},
 	{"GetBucketReplication", "replication", "", "", "ReplicationConfigurationNotFoundError"},
 	{"GetBucketRequestPayment", "requestPayment", "RequestPaymentConfiguration", "<Payer>BucketOwner</Payer>", ""},
 	{"GetBucketWebsite", "website", "", "", "NoSuchWebsiteConfiguration"},
@@ -52,16 +49,16 @@ var equivalentContents = map[string]string{"accelerate": "<Status>Suspended</Sta
 func listFixedFeatureOperations() (operations []*operation) {
 	for _, feature := range fixedFeatures {
 		target, name := " /bucket?"+feature.subresource, strings.TrimPrefix(feature.operationName, "Get")
-		read := &operation{name: feature.operationName, route: "GET" + target, action: auth.ReadBucketConfig, handle: feature.sendState}
+		read := &operation{name: feature.operationName, route: "GET" + target, action: authorization.ReadBucketConfig, handle: feature.sendState}
 		operations = append(operations, read)
 		switch {
 		case feature.absentCode == noSuchConfiguration:
 			read.parameters = []string{"id", "continuation-token"}
 		case feature.root != "":
-			operations = append(operations, &operation{name: "Put" + name, route: "PUT" + target, action: auth.WriteBucketConfig,
+			operations = append(operations, &operation{name: "Put" + name, route: "PUT" + target, action: authorization.WriteBucketConfig,
 				handle: feature.confirmState, headers: []string{"x-amz-skip-destination-validation"}})
-		case feature.subresource != "policyStatus":
-			operations = append(operations, &operation{name: "Delete" + name, route: "DELETE" + target, action: auth.WriteBucketConfig,
+		default:
+			operations = append(operations, &operation{name: "Delete" + name, route: "DELETE" + target, action: authorization.WriteBucketConfig,
 				handle: (*call).confirmAbsence})
 		}
 	}

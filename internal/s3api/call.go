@@ -15,6 +15,7 @@ import (
 	"github.com/rangestore/rangestore/internal/gateway"
 	"github.com/rangestore/rangestore/internal/httpserver"
 	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/policy"
 )
 
 // call is the state of one request. Calls are pooled.
@@ -35,6 +36,14 @@ type call struct {
 	bypassesGovernance bool
 	// The fields of Header from sentHeaderCount come from the query.
 	sentHeaderCount int
+	bucketAccess    bucketAccess
+	// conditions has only those of a listing unless hasConditions is set.
+	conditions    policy.Conditions
+	hasConditions bool
+	// traffic is nil unless the request has been admitted to a bucket of an account.
+	traffic *trafficCounters
+	// managementCall names the IAM, STS or provider call, once it is known.
+	managementCall string
 	// mayConfigureLock is set only for an operation that sets a retention.
 	mayConfigureLock bool
 	// namesEncryption means that a header begins with encryptionHeader. customerKey is nil without SSE-C.
@@ -194,6 +203,24 @@ func (c *call) sendDocument() error {
 	}
 	c.sendDocumentWithStatus(http.StatusOK)
 	return nil
+}
+
+// sendContent sends a body that is not built by c.document.
+func (c *call) sendContent(status int, contentType string, body []byte) error {
+	if len(body) > maxUnchargedSize {
+		if err := c.chargeDocumentMemory(int64(cap(body))); err != nil {
+			return err
+		}
+	}
+	c.writeContent(status, contentType, body)
+	return nil
+}
+
+func (c *call) writeContent(status int, contentType string, body []byte) {
+	c.response.AddHeader("Content-Type", contentType)
+	c.sendHeader(status, int64(len(body)))
+	// A write fails only if the client is gone.
+	_, _ = c.response.Write(body)
 }
 
 func (c *call) sendDocumentWithStatus(status int) {

@@ -92,15 +92,8 @@ func getChangeTypeName(change *pb.Change) string {
 // sendJSON sends the response of a read with status 200.
 func (c *call) sendJSON(output any) error {
 	body, err := json.Marshal(output)
-	if err == nil && len(body) > maxUnchargedSize {
-		err = c.chargeDocumentMemory(int64(cap(body)))
-	}
 	if err != nil {
 		return err
 	}
-	c.response.AddHeader("Content-Type", "application/json")
-	c.sendHeader(http.StatusOK, int64(len(body)))
-	// A write fails only if the client is gone.
-	_, _ = c.response.Write(body)
-	return nil
+	return c.sendContent(http.StatusOK, "application/json", body)
 }

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 
+	"github.com/rangestore/rangestore/internal/accountapi"
 	"github.com/rangestore/rangestore/internal/auth"
 	"github.com/rangestore/rangestore/internal/httpserver"
 	"github.com/rangestore/rangestore/internal/object"
@@ -13,6 +14,7 @@ import (
 
 // Codes that only this package produces.
 const (
+	accessForbidden            object.Code = "AccessForbidden"
 	badRequest                 object.Code = "BadRequest"
 	clientDisconnected         object.Code = "ClientDisconnected"
 	headerTooLarge             object.Code = "RequestHeaderSectionTooLarge"
@@ -25,9 +27,12 @@ const (
 	invalidURI                 object.Code = "InvalidURI"
 	keyTooLong                 object.Code = "KeyTooLongError"
 	lockConfigurationNotFound  object.Code = "ObjectLockConfigurationNotFoundError"
+	malformedPolicy            object.Code = "MalformedPolicy"
 	malformedXML               object.Code = "MalformedXML"
 	maxMessageLengthExceeded   object.Code = "MaxMessageLengthExceeded"
 	metadataTooLarge           object.Code = "MetadataTooLarge"
+	noSuchBucketPolicy         object.Code = "NoSuchBucketPolicy"
+	noSuchCors                 object.Code = "NoSuchCORSConfiguration"
 	noSuchConfiguration        object.Code = "NoSuchConfiguration"
 	noSuchLifecycle            object.Code = "NoSuchLifecycleConfiguration"
 	noSuchObjectLock           object.Code = "NoSuchObjectLockConfiguration"
@@ -42,17 +47,21 @@ func getStatus(code object.Code) int {
 		auth.AuthorizationHeaderMalformed, auth.AuthorizationQueryParametersError, auth.ContentSHA256Mismatch,
 		auth.MalformedTrailer, auth.RequestTimeout, badRequest, clientDisconnected, headerTooLarge, object.InvalidBucketName,
 		invalidDigest, invalidEncryptionAlgorithm, invalidLocationConstraint, invalidStorageClass,
-		invalidRetentionPeriod, invalidTag, invalidURI, keyTooLong, malformedXML, maxMessageLengthExceeded, metadataTooLarge:
+		invalidRetentionPeriod, invalidTag, invalidURI, keyTooLong, malformedXML, maxMessageLengthExceeded, metadataTooLarge,
+		malformedPolicy, object.TooManyBuckets, auth.ExpiredToken, auth.InvalidToken, accountapi.MalformedPolicyDocument, accountapi.ValidationError:
 		return http.StatusBadRequest
-	case object.AccessDenied, object.QuotaExceeded, auth.InvalidAccessKeyID, auth.RequestTimeTooSkewed, auth.SignatureDoesNotMatch:
+	case object.AccessDenied, object.QuotaExceeded, auth.InvalidAccessKeyID, auth.RequestTimeTooSkewed, auth.SignatureDoesNotMatch,
+		accessForbidden:
 		return http.StatusForbidden
 	case object.NoSuchBucket, object.NoSuchKey, object.NoSuchUpload, object.NoSuchVersion,
-		lockConfigurationNotFound, noSuchLifecycle, noSuchObjectLock, noSuchTagSet:
+		lockConfigurationNotFound, noSuchLifecycle, noSuchObjectLock, noSuchTagSet, noSuchBucketPolicy, noSuchCors, object.NoSuchEntity:
 		return http.StatusNotFound
 	case object.MethodNotAllowed:
 		return http.StatusMethodNotAllowed
 	case object.BucketAlreadyExists, object.BucketAlreadyOwnedByYou, object.BucketNotEmpty, object.InvalidBucketState, object.OperationAborted,
 		object.FeedNotEnabled:
+		return http.StatusConflict
+	case object.EntityAlreadyExists, object.DeleteConflict, object.LimitExceeded:
 		return http.StatusConflict
 	case auth.MissingContentLength:
 		return http.StatusLengthRequired
@@ -101,18 +110,23 @@ func getResultName(err error) string {
 	return string(getClientCode(err))
 }
 
-// writeErrorFields writes Code and Message. The cause of an internal error goes only to the log.
-func (c *call) writeErrorFields(err error) {
-	code := getClientCode(err)
-	message := string(code)
+// describeError returns what the client sees. The cause of an internal error goes only to the log.
+func (c *call) describeError(err error) (code object.Code, message string) {
+	code = getClientCode(err)
+	message = string(code)
 	if code == object.InternalError {
 		c.logFailure("request failed", err)
 		message = "The request failed. The gateway's log has the cause under this request ID."
 	} else if coded, ok := errors.AsType[*object.Error](err); ok {
 		message = coded.Message
 	}
+	return code, replaceControlCharacters(message)
+}
+
+func (c *call) writeErrorFields(err error) {
+	code, message := c.describeError(err)
 	c.document.writeText("Code", string(code))
-	c.document.writeText("Message", replaceControlCharacters(message))
+	c.document.writeText("Message", message)
 }
 
 func (c *call) logFailure(message string, err error) {
@@ -131,6 +145,10 @@ func (c *call) sendError(err error) {
 		// Some clients take any complete response with status 200 for a success, even an Error document.
 		c.logFailure("copy failed after its status was sent", err)
 		c.response.AbortResponse()
+		return
+	}
+	if c.identity.Service.IsManagement() {
+		c.sendManagementError(err)
 		return
 	}
 	c.document.startPlainDocument("Error")

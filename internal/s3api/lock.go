@@ -1,6 +1,7 @@
 package s3api
 
 import (
+	"cmp"
 	"net/http"
 	"slices"
 	"strings"
@@ -41,11 +42,13 @@ func parseLockHeaders(header httpserver.Fields) (*pb.Retention, pb.LegalHold, er
 }
 
 func (c *call) addLockHeaders(attributes *pb.ObjectAttributes) {
-	if retention := attributes.GetRetention(); retention != nil {
+	if retention := attributes.GetRetention(); retention != nil && c.useOptionalPermission(readRetentionPermission, c.key) {
 		c.response.AddHeader("x-amz-object-lock-mode", retentionModeNames[retention.Mode])
 		c.response.AddHeader("x-amz-object-lock-retain-until-date", formatRetentionTime(retention.RetainUntilUs))
 	}
-	c.addOptionalHeader("x-amz-object-lock-legal-hold", legalHoldNames[attributes.GetLegalHold()])
+	if legalHold := attributes.GetLegalHold(); legalHold != pb.LegalHold_LEGAL_HOLD_UNSET && c.useOptionalPermission(readLegalHoldPermission, c.key) {
+		c.response.AddHeader("x-amz-object-lock-legal-hold", legalHoldNames[legalHold])
+	}
 }
 
 // getLockAttributes returns the attributes of a version in a bucket with object lock.
@@ -98,6 +101,11 @@ func (c *call) putRetention() error {
 	}
 	if retention != nil {
 		c.auditDetails = []any{"mode", retentionModeNames[retention.Mode], "retain_until", formatRetentionTime(retention.RetainUntilUs)}
+	}
+	c.setConditions()
+	c.setLockConditions(retention)
+	if err := cmp.Or(c.authorizeAction(retentionPermission, c.bucket, c.key), c.authorizeBypass(c.key)); err != nil {
+		return err
 	}
 	result, err := c.server.gateway.PutRetention(c.Context, c.getCaller(), c.getVersionName(), retention, c.bypassesGovernance)
 	return c.sendVersionStatus(http.StatusOK, result, err)

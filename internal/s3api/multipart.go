@@ -83,7 +83,7 @@ func (c *call) uploadPart() error {
 	if err != nil {
 		return err
 	}
-	c.countUnmeteredBytes(c.server.metrics.receivedBytes, part.Size)
+	c.countUnmeteredBytes(received, part.Size)
 	c.addETagHeader(part.MD5[:], 0)
 	c.addChecksumHeader(part.Checksum, 0)
 	c.addEncryptionHeaders()

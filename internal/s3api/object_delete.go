@@ -5,7 +5,6 @@ import (
 	"net/http"
 	"strings"
 
-	"github.com/rangestore/rangestore/internal/auth"
 	"github.com/rangestore/rangestore/internal/gateway"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -24,7 +23,7 @@ func (c *call) deleteObject() error {
 	if err != nil {
 		return err
 	}
-	request.KeepsNullVersion = !c.useOptionalGrant(auth.DeleteVersion, c.key)
+	request.KeepsNullVersion = !c.useOptionalPermission(deleteVersionPermission, c.key)
 	if request.Precondition, err = c.parsePrecondition(); err != nil {
 		return err
 	}
@@ -82,7 +81,7 @@ func (c *call) executeDeletions() (items []gateway.DeleteItem, results []gateway
 	}
 	for index := range items {
 		item := &items[index]
-		item.BypassGovernance, item.KeepsNullVersion = c.bypassesGovernance, !c.useOptionalGrant(auth.DeleteVersion, item.Key)
+		item.BypassGovernance, item.KeepsNullVersion = c.bypassesGovernance, !c.useOptionalPermission(deleteVersionPermission, item.Key)
 		if item.Refusal = cmp.Or(item.Refusal, checkKeySize(item.Key)); item.Refusal == nil {
 			item.Refusal = c.authorizeDeletion(item.Key, item.VersionID)
 		}

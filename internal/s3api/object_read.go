@@ -50,7 +50,7 @@ func (c *call) getObject() error {
 	if class := result.Version.Attributes.GetStorageClass(); class != object.StandardClass {
 		c.response.AddHeader(storageClassHeader, object.GetStorageClassName(class))
 	}
-	if tagCount := len(result.Version.GetAttributes().GetTags()); tagCount > 0 {
+	if tagCount := len(result.Version.GetAttributes().GetTags()); tagCount > 0 && c.useOptionalPermission(readTagsPermission, c.key) {
 		c.response.AddHeader("x-amz-tagging-count", strconv.Itoa(tagCount))
 	}
 	c.sendHeader(c.addSelectionHeaders(&request, &result), result.Length)
@@ -62,7 +62,7 @@ func (c *call) getObject() error {
 		client = c.meterDownload()
 	}
 	sentSize, err := result.Body.SendTo(client)
-	c.countUnmeteredBytes(c.server.metrics.sentBytes, sentSize)
+	c.countUnmeteredBytes(sent, sentSize)
 	return err
 }
 
@@ -141,6 +141,9 @@ func (c *call) describeReadError(result gateway.ObjectResult, err error) error {
 }
 
 func (c *call) getObjectAttributes() error {
+	if err := c.authorizeAction(getReadPermission(c.Query.Get("versionId")), c.bucket, c.key); err != nil {
+		return err
+	}
 	names := strings.FieldsFunc(c.Header.Join("x-amz-object-attributes"), func(r rune) bool { return r == ',' || r == ' ' })
 	supported := []string{"ETag", "Checksum", "ObjectParts", "StorageClass", "ObjectSize"}
 	if len(names) == 0 || slices.ContainsFunc(names, func(name string) bool { return !slices.Contains(supported, name) }) {

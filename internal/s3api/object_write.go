@@ -1,11 +1,11 @@
 package s3api
 
 import (
+	"cmp"
 	"net/http"
 	"net/url"
 	"strings"
 
-	"github.com/rangestore/rangestore/internal/auth"
 	"github.com/rangestore/rangestore/internal/gateway"
 	"github.com/rangestore/rangestore/internal/httpserver"
 	"github.com/rangestore/rangestore/internal/object"
@@ -27,7 +27,7 @@ func (c *call) putObject() error {
 	if err != nil {
 		return err
 	}
-	c.countUnmeteredBytes(c.server.metrics.receivedBytes, result.Version.Size)
+	c.countUnmeteredBytes(received, result.Version.Size)
 	c.addVersionETagHeader(result.Version)
 	c.addVersionChecksumHeaders(result.Version)
 	c.addEncryptionHeaders()
@@ -53,7 +53,7 @@ func (c *call) copyObject() error {
 	if request.ReplaceTags, err = c.parseDirective("x-amz-tagging-directive"); err != nil {
 		return err
 	}
-	request.LacksTagGrant = !request.ReplaceTags && !c.useOptionalGrant(auth.Tag, c.key)
+	request.LacksTagGrant = !request.ReplaceTags && !c.useOptionalPermission(tagPermission, c.key)
 	if request.ChecksumAlgorithm, err = c.parseChecksumAlgorithm(); err != nil {
 		return err
 	}
@@ -98,7 +98,11 @@ func (c *call) parseCopySource() (gateway.CopySource, error) {
 		return gateway.CopySource{}, err
 	}
 	// A retry gets its outcome even if the grant has since ended with the source's bucket.
-	refusal := c.authorizeAction(auth.Read, name.Bucket, name.Key)
+	refusal := c.authorizeAction(getReadPermission(name.VersionID), name.Bucket, name.Key)
+	if refusal == nil && c.Header.HasField(sourceOwnerHeader) {
+		access, err := c.getBucketAccess(name.Bucket, false)
+		refusal = cmp.Or(err, checkExpectedOwner(c.Header, sourceOwnerHeader, c.getOwnerID(access.bucket)))
+	}
 	key, err := c.parseCustomerKey(sourceKeyPrefix)
 	return gateway.CopySource{VersionName: name, Conditions: c.parseReadConditions("x-amz-copy-source-"), CustomerKey: key,
 		Refusal: refusal}, err

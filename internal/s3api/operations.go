@@ -4,7 +4,8 @@ import (
 	"net/http"
 	"slices"
 
-	"github.com/rangestore/rangestore/internal/auth"
+	"github.com/rangestore/rangestore/internal/authorization"
+	"github.com/rangestore/rangestore/internal/policy"
 )
 
 // operation describes one S3 operation. Its handler either sends a response or returns an error.
@@ -14,8 +15,10 @@ type operation struct {
 	route string
 	// isCopy means that x-amz-copy-source selects the operation.
 	isCopy bool
-	action auth.Action
-	handle func(*call) error
+	action authorization.Action
+	// isAuthorizedByHandler means that the router checks only that the key has some grant on the bucket.
+	isAuthorizedByHandler bool
+	handle                func(*call) error
 	// parameters and headers list the query parameters and x-amz-* headers that handle implements.
 	parameters, headers []string
 	// An audited operation or a deletion always writes an audit record.
@@ -27,8 +30,9 @@ type operation struct {
 	// storesMetadata means that handle implements the x-amz-meta-* headers.
 	storesMetadata bool
 
-	method, selector string
-	metrics          operationMetrics
+	method, selector                    string
+	policyAction, versionedPolicyAction policy.Action
+	metrics                             operationMetrics
 }
 
 // isUpload reports whether the method is one that sends content.
@@ -66,91 +70,101 @@ func listObjectOperations() []*operation {
 	copiedHeaders := []string{"x-amz-metadata-directive"}
 	return []*operation{
 		{
-			name: "UploadPartCopy", route: "PUT /bucket/key?uploadId", isCopy: true, action: auth.Write, handle: (*call).copyPart,
+			name: "UploadPartCopy", route: "PUT /bucket/key?uploadId", isCopy: true, action: authorization.Write, handle: (*call).copyPart,
 			parameters: []string{"partNumber"}, headers: slices.Concat(source, encryption, []string{"x-amz-copy-source-range"}), isConditional: true,
 			storesMetadata: true,
 		},
-		{name: "UploadPart", route: "PUT /bucket/key?uploadId", action: auth.Write, handle: (*call).uploadPart,
+		{name: "UploadPart", route: "PUT /bucket/key?uploadId", action: authorization.Write, handle: (*call).uploadPart,
 			parameters: []string{"partNumber"}, headers: encryption, isConditional: true, storesMetadata: true},
-		{name: "PutObjectRetention", route: "PUT /bucket/key?retention", action: auth.SetRetention, handle: (*call).putRetention,
+		{name: "PutObjectRetention", route: "PUT /bucket/key?retention", action: authorization.SetRetention, handle: (*call).putRetention,
 			setsRetention: true, parameters: version, headers: bypass, isAudited: true},
-		{name: "PutObjectLegalHold", route: "PUT /bucket/key?legal-hold", action: auth.SetLegalHold, handle: (*call).putLegalHold,
+		{name: "PutObjectLegalHold", route: "PUT /bucket/key?legal-hold", action: authorization.SetLegalHold, handle: (*call).putLegalHold,
 			parameters: version, isAudited: true},
-		{name: "PutObjectTagging", route: "PUT /bucket/key?tagging", action: auth.Tag, handle: (*call).putObjectTags, parameters: version},
-		{name: "PutObjectAcl", route: "PUT /bucket/key?acl", action: auth.Write, handle: (*call).putObjectACL, parameters: version},
-		{name: "CopyObject", route: "PUT /bucket/key", isCopy: true, action: auth.Write, handle: (*call).copyObject, setsRetention: true,
+		{name: "PutObjectTagging", route: "PUT /bucket/key?tagging", action: authorization.Tag, handle: (*call).putObjectTags, parameters: version},
+		{name: "PutObjectAcl", route: "PUT /bucket/key?acl", action: authorization.Write, handle: (*call).putObjectACL, parameters: version},
+		{name: "CopyObject", route: "PUT /bucket/key", isCopy: true, action: authorization.Write, handle: (*call).copyObject, setsRetention: true,
 			isConditional: true, storesMetadata: true, headers: slices.Concat(source, directives, attributes)},
-		{name: "PutObject", route: "PUT /bucket/key", action: auth.Write, handle: (*call).putObject, setsRetention: true,
+		{name: "PutObject", route: "PUT /bucket/key", action: authorization.Write, handle: (*call).putObject, setsRetention: true,
 			isConditional: true, storesMetadata: true, headers: attributes},
 
-		{name: "CreateMultipartUpload", route: "POST /bucket/key?uploads", action: auth.Write, handle: (*call).createUpload,
+		{name: "CreateMultipartUpload", route: "POST /bucket/key?uploads", action: authorization.Write, handle: (*call).createUpload,
 			setsRetention: true, isConditional: true, storesMetadata: true, headers: slices.Concat(attributes, copiedHeaders)},
-		{name: "CompleteMultipartUpload", route: "POST /bucket/key?uploadId", action: auth.Write, handle: (*call).completeUpload,
+		{name: "CompleteMultipartUpload", route: "POST /bucket/key?uploadId", action: authorization.Write, handle: (*call).completeUpload,
 			setsRetention: true, isConditional: true, storesMetadata: true, headers: append([]string{"x-amz-mp-object-size"}, encryption...)},
 
-		{name: "ListParts", route: "GET /bucket/key?uploadId", action: auth.Write, handle: (*call).listParts,
+		{name: "ListParts", route: "GET /bucket/key?uploadId", action: authorization.Write, handle: (*call).listParts,
 			parameters: []string{"max-parts", "part-number-marker", "encoding-type"}, headers: customerKey},
-		{name: "GetObjectRetention", route: "GET /bucket/key?retention", action: auth.Read, handle: (*call).getRetention, parameters: version},
-		{name: "GetObjectLegalHold", route: "GET /bucket/key?legal-hold", action: auth.Read, handle: (*call).getLegalHold, parameters: version},
-		{name: "GetObjectTagging", route: "GET /bucket/key?tagging", action: auth.Read, handle: (*call).getObjectTags, parameters: version},
-		{name: "GetObjectAcl", route: "GET /bucket/key?acl", action: auth.Read, handle: (*call).getObjectACL, parameters: version},
+		{name: "GetObjectRetention", route: "GET /bucket/key?retention", action: authorization.Read, handle: (*call).getRetention, parameters: version},
+		{name: "GetObjectLegalHold", route: "GET /bucket/key?legal-hold", action: authorization.Read, handle: (*call).getLegalHold, parameters: version},
+		{name: "GetObjectTagging", route: "GET /bucket/key?tagging", action: authorization.Read, handle: (*call).getObjectTags, parameters: version},
+		{name: "GetObjectAcl", route: "GET /bucket/key?acl", action: authorization.Read, handle: (*call).getObjectACL, parameters: version},
 		{
-			name: "GetObjectAttributes", route: "GET /bucket/key?attributes", action: auth.Read, handle: (*call).getObjectAttributes, isConditional: true,
+			name: "GetObjectAttributes", route: "GET /bucket/key?attributes", action: authorization.Read, handle: (*call).getObjectAttributes, isConditional: true,
 			parameters: version, headers: append([]string{"x-amz-object-attributes", "x-amz-max-parts", "x-amz-part-number-marker"}, customerKey...),
 		},
-		{name: "GetObject", route: "GET /bucket/key", action: auth.Read, handle: (*call).getObject, parameters: read, headers: readHeaders,
+		{name: "GetObject", route: "GET /bucket/key", action: authorization.Read, handle: (*call).getObject, parameters: read, headers: readHeaders,
 			isConditional: true},
-		{name: "HeadObject", route: "HEAD /bucket/key", action: auth.Read, handle: (*call).getObject, parameters: read, headers: readHeaders,
+		{name: "HeadObject", route: "HEAD /bucket/key", action: authorization.Read, handle: (*call).getObject, parameters: read, headers: readHeaders,
 			isConditional: true},
 
-		{name: "AbortMultipartUpload", route: "DELETE /bucket/key?uploadId", action: auth.Write, handle: (*call).abortUpload, isConditional: true},
-		{name: "DeleteObjectTagging", route: "DELETE /bucket/key?tagging", action: auth.Tag, handle: (*call).deleteObjectTags, parameters: version},
-		{name: "DeleteObject", route: "DELETE /bucket/key", action: anyGrant, handle: (*call).deleteObject, parameters: version, headers: bypass,
-			isDeletion: true, isConditional: true},
-		{name: "DeleteObjects", route: "POST /bucket?delete", action: anyGrant, handle: (*call).deleteObjects, headers: bypass, isDeletion: true},
+		{name: "AbortMultipartUpload", route: "DELETE /bucket/key?uploadId", action: authorization.Write, handle: (*call).abortUpload, isConditional: true},
+		{name: "DeleteObjectTagging", route: "DELETE /bucket/key?tagging", action: authorization.Tag, handle: (*call).deleteObjectTags, parameters: version},
+		{name: "DeleteObject", route: "DELETE /bucket/key", action: authorization.AnyGrant, handle: (*call).deleteObject, parameters: version, headers: bypass,
+			isDeletion: true, isConditional: true, isAuthorizedByHandler: true},
+		{name: "DeleteObjects", route: "POST /bucket?delete", action: authorization.AnyGrant, handle: (*call).deleteObjects, headers: bypass, isDeletion: true,
+			isAuthorizedByHandler: true},
 	}
 }
 
 func listBucketOperations() []*operation {
 	listing := func(parameters ...string) []string { return append(parameters, "prefix", "delimiter", "encoding-type") }
 	return []*operation{
-		{name: "ListBuckets", route: "GET /", action: anyKey, handle: (*call).listBuckets,
+		{name: "ListBuckets", route: "GET /", action: authorization.AnyKey, handle: (*call).listBuckets,
 			parameters: []string{"prefix", "max-buckets", "continuation-token", "bucket-region"}},
 
-		{name: "ListChanges", route: "GET /bucket?x-changes", action: auth.List, handle: (*call).listChanges,
+		{name: "ListChanges", route: "GET /bucket?x-changes", action: authorization.List, handle: (*call).listChanges,
 			parameters: []string{"cursor", "prefix", "max-changes", "wait"}},
-		{name: "ListObjectsV2", route: "GET /bucket?list-type", action: auth.List, handle: (*call).listObjectsV2,
+		{name: "ListObjectsV2", route: "GET /bucket?list-type", action: authorization.List, handle: (*call).listObjectsV2,
 			parameters: listing("max-keys", "continuation-token", "start-after", "fetch-owner")},
-		{name: "ListObjectVersions", route: "GET /bucket?versions", action: auth.List, handle: (*call).listVersions,
+		{name: "ListObjectVersions", route: "GET /bucket?versions", action: authorization.List, handle: (*call).listVersions,
 			parameters: listing("max-keys", "key-marker", "version-id-marker")},
-		{name: "ListMultipartUploads", route: "GET /bucket?uploads", action: auth.List, handle: (*call).listUploads,
+		{name: "ListMultipartUploads", route: "GET /bucket?uploads", action: authorization.List, handle: (*call).listUploads,
 			parameters: listing("max-uploads", "key-marker", "upload-id-marker")},
-		{name: "GetBucketLocation", route: "GET /bucket?location", action: anyGrant, handle: (*call).getBucketLocation},
-		{name: "GetBucketVersioning", route: "GET /bucket?versioning", action: auth.ReadBucketConfig, handle: (*call).getVersioning},
-		{name: "GetObjectLockConfiguration", route: "GET /bucket?object-lock", action: auth.ReadBucketConfig, handle: (*call).getLockConfiguration},
-		{name: "GetBucketLifecycleConfiguration", route: "GET /bucket?lifecycle", action: auth.ReadBucketConfig, handle: (*call).getLifecycle},
-		{name: "GetBucketTagging", route: "GET /bucket?tagging", action: auth.ReadBucketConfig, handle: (*call).getBucketTags},
-		{name: "GetBucketEncryption", route: "GET /bucket?encryption", action: auth.ReadBucketConfig, handle: (*call).getBucketEncryption},
-		{name: "GetBucketAcl", route: "GET /bucket?acl", action: auth.ReadBucketConfig, handle: (*call).getBucketACL},
-		{name: "ListObjects", route: "GET /bucket", action: auth.List, handle: (*call).listObjectsV1, parameters: listing("max-keys", "marker")},
-		{name: "HeadBucket", route: "HEAD /bucket", action: anyGrant, handle: (*call).headBucket},
+		{name: "GetBucketLocation", route: "GET /bucket?location", action: authorization.AnyGrant, handle: (*call).getBucketLocation},
+		{name: "GetBucketVersioning", route: "GET /bucket?versioning", action: authorization.ReadBucketConfig, handle: (*call).getVersioning},
+		{name: "GetObjectLockConfiguration", route: "GET /bucket?object-lock", action: authorization.ReadBucketConfig, handle: (*call).getLockConfiguration},
+		{name: "GetBucketLifecycleConfiguration", route: "GET /bucket?lifecycle", action: authorization.ReadBucketConfig, handle: (*call).getLifecycle},
+		{name: "GetBucketTagging", route: "GET /bucket?tagging", action: authorization.ReadBucketConfig, handle: (*call).getBucketTags},
+		{name: "GetBucketEncryption", route: "GET /bucket?encryption", action: authorization.ReadBucketConfig, handle: (*call).getBucketEncryption},
+		{name: "GetBucketAcl", route: "GET /bucket?acl", action: authorization.ReadBucketConfig, handle: (*call).getBucketACL},
+		{name: "GetBucketPolicy", route: "GET /bucket?policy", action: authorization.ReadBucketConfig, handle: (*call).getBucketPolicy},
+		{name: "GetBucketPolicyStatus", route: "GET /bucket?policyStatus", action: authorization.ReadBucketConfig, handle: (*call).getBucketPolicyStatus},
+		{name: "GetBucketCors", route: "GET /bucket?cors", action: authorization.ReadBucketConfig, handle: (*call).getBucketCors},
+		{name: "ListObjects", route: "GET /bucket", action: authorization.List, handle: (*call).listObjectsV1, parameters: listing("max-keys", "marker")},
+		{name: "HeadBucket", route: "HEAD /bucket", action: authorization.AnyGrant, handle: (*call).headBucket},
 
-		{name: "PutBucketVersioning", route: "PUT /bucket?versioning", action: auth.WriteBucketConfig, handle: (*call).putVersioning, isAudited: true},
-		{name: "PutObjectLockConfiguration", route: "PUT /bucket?object-lock", action: auth.WriteBucketConfig,
+		{name: "PutBucketVersioning", route: "PUT /bucket?versioning", action: authorization.WriteBucketConfig, handle: (*call).putVersioning, isAudited: true},
+		{name: "PutObjectLockConfiguration", route: "PUT /bucket?object-lock", action: authorization.WriteBucketConfig,
 			handle: (*call).putLockConfiguration, headers: []string{"x-amz-bucket-object-lock-token"}, isAudited: true},
-		{name: "PutBucketLifecycleConfiguration", route: "PUT /bucket?lifecycle", action: auth.WriteBucketConfig,
+		{name: "PutBucketLifecycleConfiguration", route: "PUT /bucket?lifecycle", action: authorization.WriteBucketConfig,
 			handle: (*call).putLifecycle, headers: []string{transitionSizeHeader}, isAudited: true},
-		{name: "PutBucketTagging", route: "PUT /bucket?tagging", action: auth.WriteBucketConfig, handle: (*call).putBucketTags},
-		{name: "PutBucketEncryption", route: "PUT /bucket?encryption", action: auth.WriteBucketConfig, handle: (*call).putBucketEncryption,
+		{name: "PutBucketTagging", route: "PUT /bucket?tagging", action: authorization.WriteBucketConfig, handle: (*call).putBucketTags},
+		{name: "PutBucketEncryption", route: "PUT /bucket?encryption", action: authorization.WriteBucketConfig, handle: (*call).putBucketEncryption,
 			isAudited: true},
-		{name: "PutBucketAcl", route: "PUT /bucket?acl", action: auth.WriteBucketConfig, handle: (*call).putBucketACL},
-		{name: "CreateBucket", route: "PUT /bucket", action: anyGrant, handle: (*call).createBucket,
-			headers: []string{"x-amz-bucket-object-lock-enabled", "x-amz-object-ownership"}, isAudited: true},
+		{name: "PutBucketAcl", route: "PUT /bucket?acl", action: authorization.WriteBucketConfig, handle: (*call).putBucketACL},
+		{name: "PutBucketPolicy", route: "PUT /bucket?policy", action: authorization.WriteBucketConfig, handle: (*call).putBucketPolicy, isAudited: true},
+		{name: "PutBucketCors", route: "PUT /bucket?cors", action: authorization.WriteBucketConfig, handle: (*call).putBucketCors, isAudited: true},
+		{name: "CreateBucket", route: "PUT /bucket", action: authorization.AnyGrant, handle: (*call).createBucket,
+			headers: []string{"x-amz-bucket-object-lock-enabled", "x-amz-object-ownership"}, isAudited: true, isAuthorizedByHandler: true},
 
-		{name: "DeleteBucketLifecycle", route: "DELETE /bucket?lifecycle", action: auth.WriteBucketConfig, handle: (*call).deleteLifecycle, isAudited: true},
-		{name: "DeleteBucketEncryption", route: "DELETE /bucket?encryption", action: auth.WriteBucketConfig,
+		{name: "DeleteBucketLifecycle", route: "DELETE /bucket?lifecycle", action: authorization.WriteBucketConfig, handle: (*call).deleteLifecycle, isAudited: true},
+		{name: "DeleteBucketEncryption", route: "DELETE /bucket?encryption", action: authorization.WriteBucketConfig,
 			handle: (*call).deleteBucketEncryption, isAudited: true},
-		{name: "DeleteBucketTagging", route: "DELETE /bucket?tagging", action: auth.WriteBucketConfig, handle: (*call).deleteBucketTags},
-		{name: "DeleteBucket", route: "DELETE /bucket", action: auth.DeleteBucket, handle: (*call).deleteBucket, isAudited: true},
+		{name: "DeleteBucketTagging", route: "DELETE /bucket?tagging", action: authorization.WriteBucketConfig, handle: (*call).deleteBucketTags},
+		{name: "DeleteBucketPolicy", route: "DELETE /bucket?policy", action: authorization.WriteBucketConfig, handle: (*call).deleteBucketPolicy,
+			isAudited: true},
+		{name: "DeleteBucketCors", route: "DELETE /bucket?cors", action: authorization.WriteBucketConfig, handle: (*call).deleteBucketCors, isAudited: true},
+		{name: "DeleteBucket", route: "DELETE /bucket", action: authorization.DeleteBucket, handle: (*call).deleteBucket, isAudited: true,
+			isAuthorizedByHandler: true},
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 const (
 	metadataPrefix     = "x-amz-meta-"
+	sourceOwnerHeader  = "x-amz-source-expected-bucket-owner"
 	maxClientTokenSize = 64
 	emptyContentMD5    = "1B2M2Y8AsgTpgAmY7PhCfg=="
 )
@@ -22,20 +23,21 @@ type router struct {
 	names      []string
 	// unknown stands for a request until its operation is selected.
 	unknown *operation
-	// peer stands for every request of another site.
-	peer *operation
+	// These stand for the requests that are not S3 operations. peer is for those of another site.
+	preflight, management, peer *operation
 }
 
 func newRouter(metrics *metrics) *router {
-	r := &router{operations: map[route][]*operation{}, unknown: &operation{name: "Unknown"}}
-	r.unknown.metrics = metrics.bindOperation(r.unknown.name)
-	r.peer = &operation{name: "Site", metrics: metrics.bindOperation("Site")}
+	newPlaceholder := func(name string) *operation { return &operation{name: name, metrics: metrics.bindOperation(name)} }
+	r := &router{operations: map[route][]*operation{}, unknown: newPlaceholder("Unknown"), preflight: newPlaceholder("Preflight"),
+		management: newPlaceholder("Management"), peer: newPlaceholder("Site")}
 	for _, candidate := range listOperations() {
 		var key route
 		var target string
 		key.method, target, _ = strings.Cut(candidate.route, " ")
 		key.path, candidate.selector, _ = strings.Cut(target, "?")
 		candidate.method, r.names = key.method, append(r.names, candidate.name)
+		candidate.resolvePermissions()
 		candidate.metrics = metrics.bindOperation(candidate.name)
 		r.operations[key] = append(r.operations[key], candidate)
 	}
@@ -63,8 +65,6 @@ func (r *router) findOperation(c *call) (*operation, error) {
 func newUnmatchedRequestError(c *call) error {
 	code := object.MethodNotAllowed
 	switch {
-	case c.Method == http.MethodOptions:
-		return object.NewError(object.NotImplemented, "CORS is not implemented, so a preflight request is refused.")
 	case c.Method == http.MethodPost && strings.HasPrefix(strings.ToLower(c.Header.Get("content-type")), "multipart/form-data"):
 		return object.NewError(object.NotImplemented, "An upload from a POST form is not implemented; use a presigned PUT.")
 	case c.Method == http.MethodPost:
@@ -182,13 +182,11 @@ func checkHeader(name, value string, selected *operation) error {
 		if !slices.Contains(selected.headers, name) {
 			return object.NewError(object.InvalidArgument, "The header %s does not apply to %s.", name, selected.name)
 		}
-	case "x-amz-security-token":
-		if value == "" {
-			return nil
-		}
-	case "x-amz-expected-bucket-owner", "x-amz-source-expected-bucket-owner":
-		if value != "" && value != ownerID {
-			return object.NewError(object.AccessDenied, "%s is %.64q, but the owner of every bucket is %q.", name, value, ownerID)
+	case "x-amz-security-token", "x-amz-expected-bucket-owner":
+		return nil
+	case sourceOwnerHeader:
+		if !selected.isCopy && value != "" {
+			return object.NewError(object.AccessDenied, "%s is set, but %s has no source.", name, selected.name)
 		}
 		return nil
 	}

@@ -2,8 +2,8 @@
 //
 // Invariants:
 //
-//  1. A handler runs only for an authenticated request whose key has the operation's grant. A
-//     request that is denied learns nothing about the bucket or object, not even that it exists.
+//  1. A handler runs only for an authenticated request whose principal has the operation's permission. A
+//     request that is denied learns nothing about the object, and without a grant or an account not even that the bucket exists.
 //  2. A subresource, S3 query parameter, x-amz-* header or XML element that is not implemented is answered with 501.
 //     Other query parameters are ignored.
 //  3. A request changes nothing unless its whole body has been received and verified.
@@ -11,6 +11,7 @@
 package s3api
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -24,9 +25,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sys/unix"
 
+	"github.com/rangestore/rangestore/internal/accesscache"
+	"github.com/rangestore/rangestore/internal/accountapi"
 	"github.com/rangestore/rangestore/internal/admission"
 	"github.com/rangestore/rangestore/internal/auditlog"
 	"github.com/rangestore/rangestore/internal/auth"
+	"github.com/rangestore/rangestore/internal/authorization"
+	"github.com/rangestore/rangestore/internal/clusterkey"
 	"github.com/rangestore/rangestore/internal/clustertime"
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/gateway"
@@ -39,6 +44,7 @@ import (
 // Cluster supplies access keys, time and settings. The last two are unknown until the node has joined.
 type Cluster interface {
 	auth.KeyStore
+	GetAccessTracker() *accesscache.Tracker
 	GetWall() (microseconds int64, isKnown bool)
 	GetTimeSample() *pb.TimeSample
 	GetSettings() *pb.Settings
@@ -51,6 +57,8 @@ type Options struct {
 	Cluster Cluster
 	// Peers answers other sites, and may be nil.
 	Peers *peer.Server
+	// GetKey returns the cluster key, or nil until the node has it.
+	GetKey func() *clusterkey.Key
 	// Domains enables virtual-hosted addressing: the host BUCKET.DOMAIN selects BUCKET. Each is a result of ParseDomain.
 	Domains []string
 	// CertificateFile and KeyFile enable HTTPS. They are read again when they change.
@@ -71,6 +79,11 @@ type Server struct {
 	cluster       Cluster
 	peers         *peer.Server
 	authenticator *auth.Authenticator
+	tracker       *accesscache.Tracker
+	buckets       *accesscache.Cache[string, *authorization.Bucket]
+	proxies       trustedProxies
+	traffic       accountTraffic
+	accounts      *accountapi.Service
 	router        *router
 	metrics       *metrics
 	http          *httpserver.Server
@@ -93,13 +106,16 @@ type Server struct {
 func NewServer(options Options) (*Server, error) {
 	s := &Server{
 		gateway: options.Gateway, peers: options.Peers, limiter: options.Limiter,
-		cluster: options.Cluster, authenticator: auth.NewAuthenticator(options.Cluster), scheme: "http", startedAt: time.Now(),
+		cluster: options.Cluster, authenticator: auth.NewAuthenticator(options.Cluster, options.GetKey), scheme: "http", startedAt: time.Now(),
 		logger: options.Logger, auditLogger: options.AuditLogger, accessLogger: options.AccessLogger, admissionMetrics: options.Admission,
 		largeDocumentSlots: admission.NewSemaphore(admission.CauseDocumentMemory, maxLargeDocumentCount, options.Admission),
 	}
 	if s.auditLogger == nil {
 		s.auditLogger = s.logger
 	}
+	s.tracker = s.cluster.GetAccessTracker()
+	s.buckets = accesscache.NewCache[string, *authorization.Bucket](s.tracker, bucketCacheSize)
+	s.accounts = accountapi.New(s.gateway, s.authenticator, s.tracker)
 	s.refusals.Logger = s.auditLogger
 	s.calls.New = func() any { return new(call) }
 	s.domains = slices.Clone(options.Domains)
@@ -185,7 +201,23 @@ func (c *call) executeOperation() error {
 		return c.servePeer()
 	}
 	c.sentHeaderCount = len(c.Header)
-	if err := c.server.authenticator.Authenticate(&c.Request, c.now, &c.identity); err != nil {
+	if c.Method == http.MethodOptions {
+		c.operation = c.server.router.preflight
+		return c.answerPreflight()
+	}
+	err := c.server.authenticator.Authenticate(&c.Request, c.now, &c.identity)
+	if c.identity.Service.IsManagement() {
+		if c.operation, c.bucket, c.key = c.server.router.management, "", ""; err != nil {
+			return err
+		}
+		return c.executeManagement()
+	}
+	if origin := c.Header.Get("origin"); origin != "" {
+		// A browser shows an error to the script only with these headers.
+		_, corsErr := c.addCorsHeaders(origin, c.Method, nil)
+		err = cmp.Or(err, corsErr)
+	}
+	if err != nil {
 		return c.server.router.explainAuthenticationError(c, err)
 	}
 	if err := c.server.router.selectOperation(c); err != nil {

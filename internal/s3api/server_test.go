@@ -25,7 +25,10 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/rangestore/rangestore/internal/accesscache"
 	"github.com/rangestore/rangestore/internal/auditlog"
+	"github.com/rangestore/rangestore/internal/authorization"
+	"github.com/rangestore/rangestore/internal/clusterkey"
 	"github.com/rangestore/rangestore/internal/clustertime"
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/gateway"
@@ -45,13 +48,15 @@ var testTime = time.Date(2040, 1, 2, 3, 4, 5, 0, time.UTC)
 // testCluster has the key "root", which may do anything, and gives any other key no grant.
 type testCluster struct{ now time.Time }
 
-func (testCluster) GetAccessKey(_ context.Context, id string) (*pb.AccessKey, error) {
+func (testCluster) GetPrincipal(_ context.Context, id, _ string) (*authorization.Principal, error) {
 	key := &pb.AccessKey{Id: id, Secret: testSecret}
 	if id == "root" {
 		key.Grants = []*pb.Grant{{Bucket: "*", Actions: []string{"*"}}}
 	}
-	return key, nil
+	return &authorization.Principal{Key: key}, nil
 }
+
+func (testCluster) GetAccessTracker() *accesscache.Tracker { return &accesscache.Tracker{} }
 
 func (c testCluster) GetTime() *pb.CommandTime { return &pb.CommandTime{WallUs: c.now.UnixMicro()} }
 func (c testCluster) GetWall() (int64, bool)   { return c.now.UnixMicro(), true }
@@ -92,6 +97,11 @@ func startServer(t *testing.T, options Options) *testServer {
 		options.Cluster = testCluster{testTime}
 	}
 	options.Logger = slog.New(slog.NewTextHandler(t.Output(), nil))
+	options.GetKey = func() *clusterkey.Key {
+		secret := clusterkey.Secret{}
+		key, _ := secret.UnwrapKey(secret.CreateWrappedKey())
+		return key
+	}
 	server, err := NewServer(options)
 	require.NoError(t, err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -138,7 +148,7 @@ func TestEveryOperationIsDeniedWithoutAGrant(t *testing.T) {
 	server := startServer(t, Options{Metrics: registry, AuditLogger: slog.New(slog.DiscardHandler)})
 	var expectedNames, deniedNames []string
 	for _, candidate := range listOperations() {
-		if candidate.action == anyKey {
+		if candidate.action == authorization.AnyKey {
 			continue
 		}
 		var headers []string
@@ -168,7 +178,7 @@ func TestUnsupportedAndInvalidRequestsAreRefused(t *testing.T) {
 		status                          int
 		code, requestLine, header, body string
 	}{
-		{501, "NotImplemented", "PUT /bucket?policy", "", ""},
+		{501, "NotImplemented", "PUT /bucket?website", "", ""},
 		{501, "NotImplemented", "DELETE /bucket?publicAccessBlock", "", ""},
 		{501, "NotImplemented", "PUT /bucket/key?renameObject", "", ""},
 		{501, "NotImplemented", "DELETE /bucket/key?retention", "", ""},
@@ -190,7 +200,7 @@ func TestUnsupportedAndInvalidRequestsAreRefused(t *testing.T) {
 		{501, "NotImplemented", "DELETE /bucket?logging=true", "", ""},
 		{501, "NotImplemented", "DELETE /bucket/key?versionid=1", "", ""},
 		{501, "NotImplemented", "GET /bucket/key?torrent", "", ""},
-		{501, "NotImplemented", "PUT /bucket/key", "x-amz-security-token: token", ""},
+		{400, "InvalidToken", "PUT /bucket/key", "x-amz-security-token: token", ""},
 		{501, "NotImplemented", "PUT /bucket", "x-amz-bucket-namespace: account-regional", ""},
 		{501, "NotImplemented", "DELETE /bucket/key", "x-amz-version-id: 1", ""},
 		{501, "NotImplemented", "PUT /bucket?requestPayment", "", "<RequestPaymentConfiguration><Payer>Requester</Payer></RequestPaymentConfiguration>"},
@@ -308,7 +318,7 @@ func TestRefusedDeletionIsAudited(t *testing.T) {
 	response := server.sendRequest("ungranted", "DELETE /bucket/line%0Abreak?versionId=7", nil)
 	require.NoError(t, server.Shutdown(t.Context()))
 	require.Regexp(t, `^[^\n]*msg=DeleteObject request_id=`+response.RequestId+
-		` access_key=ungranted .* bucket=bucket key="line\\nbreak" version_id=7 bypass_governance=false result=AccessDenied .*\n$`, log.String())
+		` access_key=ungranted .* bucket=bucket key="line\\nbreak" version_id=7 source_address=127.0.0.1 actor=ungranted account="" bypass_governance=false result=AccessDenied .*\n$`, log.String())
 	require.NotContains(t, log.String(), testSecret)
 }
 
@@ -398,7 +408,7 @@ func TestRefusalsAndAccessesNameTheirKey(t *testing.T) {
 func BenchmarkAuditRecord(b *testing.B) {
 	writer := auditlog.NewWriter(io.Discard, slog.Default())
 	defer writer.Close()
-	c := &call{server: &Server{auditLogger: writer.NewLogger()}, operation: &operation{name: "CompleteMultipartUpload"}, bucket: "backups"}
+	c := &call{server: &Server{cluster: testCluster{}, auditLogger: writer.NewLogger()}, operation: &operation{name: "CompleteMultipartUpload"}, bucket: "backups"}
 	c.Request.Request = &httpserver.Request{Method: http.MethodPost, RemoteAddress: "192.0.2.1:50000"}
 	retention := &pb.Retention{Mode: pb.RetentionMode_RETENTION_MODE_COMPLIANCE, RetainUntilUs: 2e15}
 	result := gateway.VersionResult{VersionID: "0000000000000001", Version: &pb.Version{Attributes: &pb.ObjectAttributes{Retention: retention}}}

@@ -4,8 +4,6 @@ import (
 	"io"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-
 	"github.com/rangestore/rangestore/internal/gateway"
 )
 
@@ -19,25 +17,25 @@ const (
 // transferMeter measures a large object body. In any other request it stays zero.
 type transferMeter struct {
 	call        *call
-	counter     prometheus.Counter
+	way         direction
 	pendingSize int
 	// start counts from Server.startedAt, and is 0 before the first byte. duration is 0 before the last.
 	start, duration time.Duration
 }
 
 func (c *call) meterUpload() io.Reader {
-	c.transfer = transferMeter{call: c, counter: c.server.metrics.receivedBytes}
+	c.transfer = transferMeter{call: c, way: received}
 	return &c.transfer
 }
 
 func (c *call) meterDownload() gateway.Client {
-	c.transfer = transferMeter{call: c, counter: c.server.metrics.sentBytes}
+	c.transfer = transferMeter{call: c, way: sent}
 	return &c.transfer
 }
 
-func (c *call) countUnmeteredBytes(counter prometheus.Counter, size int64) {
+func (c *call) countUnmeteredBytes(way direction, size int64) {
 	if c.transfer.call == nil {
-		counter.Add(float64(size))
+		c.countObjectBytes(way, size)
 	}
 }
 
@@ -67,7 +65,7 @@ func (m *transferMeter) startTransfer() {
 
 func (m *transferMeter) addBytes(count int) {
 	if m.pendingSize += count; m.pendingSize >= meterBatchSize {
-		m.counter.Add(float64(m.pendingSize))
+		m.call.countObjectBytes(m.way, int64(m.pendingSize))
 		m.pendingSize = 0
 	}
 }
@@ -76,7 +74,7 @@ func (m *transferMeter) addBytes(count int) {
 func (m *transferMeter) finishTransfer() {
 	if m.start != 0 && m.duration == 0 {
 		m.duration = max(1, time.Since(m.call.server.startedAt)-m.start)
-		m.counter.Add(float64(m.pendingSize))
+		m.call.countObjectBytes(m.way, int64(m.pendingSize))
 		m.call.server.metrics.transferDurations.Observe(m.duration.Seconds())
 	}
 }

@@ -13,9 +13,6 @@ import (
 const (
 	xmlDeclaration = `<?xml version="1.0" encoding="UTF-8"?>`
 	xmlNamespace   = ` xmlns="http://s3.amazonaws.com/doc/2006-03-01/"`
-	// ownerID names the one account that owns every bucket and object.
-	ownerID     = "rangestore"
-	ownerFields = "<ID>" + ownerID + "</ID><DisplayName>" + ownerID + "</DisplayName>"
 )
 
 // maxPooledDocumentSize exceeds a full page of ordinary keys.
@@ -30,6 +27,8 @@ type xmlWriter struct {
 	bytes  []byte
 	pooled *[]byte
 	root   string
+	// ownerID is that of the bucket, and needs no escaping.
+	ownerID string
 	// dateText is the formatted date of the last timestamp, whose day since the epoch was dateIndex.
 	dateText  [len("2006-01-02T")]byte
 	dateIndex int64
@@ -129,8 +128,13 @@ func (w *xmlWriter) writeTime(name string, microseconds int64) {
 
 func (w *xmlWriter) writeOwner(name string) {
 	w.openElement(name)
-	w.writeRaw(ownerFields)
+	w.writeOwnerFields()
 	w.closeElement(name)
+}
+
+func (w *xmlWriter) writeOwnerFields() {
+	w.bytes = append(append(append(w.bytes, "<ID>"...), w.ownerID...), "</ID><DisplayName>"...)
+	w.bytes = append(append(w.bytes, w.ownerID...), "</DisplayName>"...)
 }
 
 // appendEscaped appends text as XML character data. Like S3, it writes control characters as

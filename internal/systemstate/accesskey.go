@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/accesscache"
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -50,7 +51,10 @@ func (t *transaction) changeAccessKey(request *pb.AccessKeyChange) (*pb.SystemRe
 	if err != nil {
 		return nil, err
 	}
-	t.state.ConfigVersion++
+	// From cluster version 5, no node has a record of a key that did not exist.
+	if request.GetCreate() == nil || t.state.ClusterVersion < clusterversion.Version5 {
+		t.raiseConfigVersion(accesscache.GetKeySubject(key.Id))
+	}
 	result := t.putState()
 	key.Secret, key.SealedSecret, result.AccessKey = "", nil, key
 	return result, nil
@@ -65,7 +69,8 @@ func (t *transaction) createAccessKey(key *pb.AccessKey) error {
 		return err
 	}
 	if stored := (&pb.AccessKey{}); t.getRecord(makeRecordKey(kindAccessKey, key.Id), stored) {
-		if stored.Secret == key.Secret && bytes.Equal(stored.SealedSecret, key.SealedSecret) && stored.Name == key.Name {
+		if stored.Secret == key.Secret && bytes.Equal(stored.SealedSecret, key.SealedSecret) && stored.Name == key.Name &&
+			stored.AccountId == key.AccountId && stored.UserId == key.UserId && stored.IsProvider == key.IsProvider {
 			return nil
 		}
 		return object.NewError(object.Conflict, "access key %s exists with another name or secret", key.Id)
@@ -73,7 +78,13 @@ func (t *transaction) createAccessKey(key *pb.AccessKey) error {
 	if t.getRecord(makeRecordKey(kindDeletedAccessKey, key.Id), &pb.Empty{}) {
 		return object.NewError(object.Conflict, "access key %s was deleted, and its ID cannot be used again", key.Id)
 	}
-	key.CreatedAtUs = t.state.GetSample().GetWallUs()
+	// The proposer of an account's key answers with its own date.
+	if key.AccountId == "" {
+		key.CreatedAtUs = t.state.GetSample().GetWallUs()
+	}
+	if err := t.updateKeyOwner(key, true); err != nil {
+		return err
+	}
 	return t.putAccessKey(key)
 }
 
@@ -92,13 +103,14 @@ func (t *transaction) updateAccessKey(request *pb.AccessKeyChange) (*pb.AccessKe
 	case *pb.AccessKeyChange_Revoke:
 		err = removeGrant(key, change.Revoke)
 	case *pb.AccessKeyChange_SetDisabled:
-		key.IsDisabled = change.SetDisabled
+		if key.IsDisabled = change.SetDisabled; key.IsDisabled && t.state.ClusterVersion >= clusterversion.Version5 {
+			key.DisableCount++
+		}
 	case *pb.AccessKeyChange_SetExpiresAtUs:
 		key.ExpiresAtUs = change.SetExpiresAtUs
 	case *pb.AccessKeyChange_Delete:
-		t.deleteRecord(recordKey)
-		t.putRecord(makeRecordKey(kindDeletedAccessKey, key.Id), &pb.Empty{})
-		return key, nil
+		t.deleteAccessKey(key.Id)
+		return key, t.updateKeyOwner(key, false)
 	default:
 		err = object.NewError(object.InvalidArgument, "the request for access key %s names no change", key.Id)
 	}
@@ -106,6 +118,11 @@ func (t *transaction) updateAccessKey(request *pb.AccessKeyChange) (*pb.AccessKe
 		return nil, err
 	}
 	return key, t.putAccessKey(key)
+}
+
+func (t *transaction) deleteAccessKey(id string) {
+	t.deleteRecord(makeRecordKey(kindAccessKey, id))
+	t.putRecord(makeRecordKey(kindDeletedAccessKey, id), &pb.Empty{})
 }
 
 // recordKeyUses skips deleted keys, and the uses that another gateway's report has made redundant. It replaces a date that a
@@ -133,6 +150,9 @@ func (t *transaction) putAccessKey(key *pb.AccessKey) error {
 
 // storeGrant adds a grant to key, and from cluster version 3 binds it to the bucket that has its name.
 func (t *transaction) storeGrant(key *pb.AccessKey, added *pb.Grant) error {
+	if key.AccountId != "" {
+		return object.NewError(object.InvalidArgument, "access key %s belongs to account %s, so policies give it its rights", key.Id, key.AccountId)
+	}
 	if t.state.ClusterVersion < clusterversion.Version3 {
 		return addGrant(key, added)
 	}

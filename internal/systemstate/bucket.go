@@ -39,6 +39,10 @@ func (t *transaction) beginBucketChange(request *pb.BeginBucketChange) (*pb.Syst
 
 	published := t.getBucket(change.Name, change.GetSetTags() == nil)
 	target, rejection := t.makeTarget(published, request)
+	var newOwner *pb.Account
+	if rejection == nil {
+		newOwner, rejection = t.applyAccountLimits(published, target, request)
+	}
 	if rejection != nil {
 		outcome := makeResult(nil, rejection)
 		t.putOutcome(change.RequestId, outcome)
@@ -57,11 +61,14 @@ func (t *transaction) beginBucketChange(request *pb.BeginBucketChange) (*pb.Syst
 			t.deleteRecord(key)
 		}
 	} else if target.Config.EqualVT(published.Config) {
-		if target.Tenant != published.Tenant {
-			// Gateways read their cached tenants again at each version of the configuration.
+		if target.Tenant != published.Tenant && t.state.ClusterVersion < clusterversion.Version5 {
+			// Gateways then read their cached tenants again.
 			t.putChangedConfig()
 		}
 		return t.publishChange(pending, false), nil
+	}
+	if newOwner != nil {
+		t.addAccountBucket(newOwner, change.Name)
 	}
 	return t.putPendingStep(pending), nil
 }
@@ -126,6 +133,7 @@ func (t *transaction) putPendingStep(pending *pb.PendingBucketChange) *pb.System
 
 func (t *transaction) publishChange(pending *pb.PendingBucketChange, hasNewConfig bool) *pb.SystemResult {
 	bucket := pending.Target
+	t.evictChangedBucket(bucket)
 	if bucket.Config.State == pb.BucketState_BUCKET_STATE_DELETED {
 		t.deleteBucket(bucket)
 	} else {
@@ -157,7 +165,8 @@ func (t *transaction) makeTarget(published *pb.Bucket, request *pb.BeginBucketCh
 		createdAt := request.Time.GetWallUs() + request.Time.GetElapsedUs()
 		bucket := &pb.Bucket{Name: name, Id: request.NewBucketId, CreatedAtUs: createdAt, Config: config, Tags: create.Tags}
 		if request.Requester != nil {
-			bucket.CreatorKeyId = cmp.Or(request.Requester.AccessKeyId, t.state.RootKeyId)
+			bucket.AccountId = request.Requester.AccountId
+			bucket.CreatorKeyId = cmp.Or(bucket.AccountId, request.Requester.AccessKeyId, t.state.RootKeyId)
 		}
 		return bucket, t.setTenant(bucket, "")
 	}
@@ -192,6 +201,9 @@ func (t *transaction) makeTarget(published *pb.Bucket, request *pb.BeginBucketCh
 		return target, changeLink(target, change.ChangeLink, request)
 	case *pb.BucketChange_SetFeed:
 		setFeed(target, change.SetFeed, request)
+	case *pb.BucketChange_SetPolicy, *pb.BucketChange_SetCors, *pb.BucketChange_SetMinRetention, *pb.BucketChange_SetAccountId,
+		*pb.BucketChange_RefreshAccountLimits:
+		return target, applyAccessChange(target, request.Change)
 	case *pb.BucketChange_SetTenant:
 		return target, t.setTenant(target, change.SetTenant)
 	default:
@@ -216,17 +228,17 @@ func checkRequester(published *pb.Bucket, request *pb.BeginBucketChange) error {
 	case requester.GrantedBucketId == nil || request.Change.GetCreate() != nil:
 		return nil
 	default:
-		grant.AccessKeyID, grant.BucketID = requester.AccessKeyId, *requester.GrantedBucketId
+		grant.AccessKeyID, grant.AccountID, grant.BucketID = requester.AccessKeyId, requester.AccountId, *requester.GrantedBucketId
 		return grant.CheckBucket(published)
 	}
 }
 
-// setTenant selects, for an empty tenant, the creator of the bucket unless that is the root key.
+// setTenant selects, for an empty tenant, the account, or else the creator of the bucket unless that is the root key.
 func (t *transaction) setTenant(bucket *pb.Bucket, tenant string) error {
 	if !tenantPattern.MatchString(tenant) {
 		return object.NewError(object.InvalidArgument, "tenant %.130q does not match %v", tenant, tenantPattern)
 	}
-	if bucket.Tenant = tenant; tenant == "" && bucket.CreatorKeyId != t.state.RootKeyId {
+	if bucket.Tenant = cmp.Or(tenant, bucket.AccountId); bucket.Tenant == "" && bucket.CreatorKeyId != t.state.RootKeyId {
 		bucket.Tenant = bucket.CreatorKeyId
 	}
 	return nil

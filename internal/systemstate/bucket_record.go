@@ -8,25 +8,27 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/rangestore/rangestore/internal/accesscache"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/statemachine"
 )
 
-// A published bucket has three records, so that a lookup or a listing never reads its tags or its lifecycle,
+// A published bucket has up to four records, so that a lookup or a listing never reads its tags, its policy or its lifecycle,
 // which can have megabytes. Format 1 has only the kindBucket record. Since then only its lifecycle is read.
 const (
 	kindBucketHeader recordKind = 32 + iota // by name: pb.Bucket without tags and lifecycle
 	kindBucketTags                          // by name: pb.AttributeList
+	kindBucketAccess                        // by name: pb.BucketAccess, unless that is empty
 )
 
-// makeHeader returns a copy of bucket without tags and lifecycle.
+// makeHeader returns a copy of bucket without tags, access settings and lifecycle.
 func makeHeader(bucket *pb.Bucket) *pb.Bucket {
-	tags, lifecycle := bucket.Tags, bucket.Config.Lifecycle
-	bucket.Tags, bucket.Config.Lifecycle = nil, nil
+	tags, access, lifecycle := bucket.Tags, bucket.Access, bucket.Config.Lifecycle
+	bucket.Tags, bucket.Access, bucket.Config.Lifecycle = nil, nil, nil
 	header := bucket.CloneVT()
-	bucket.Tags, bucket.Config.Lifecycle = tags, lifecycle
+	bucket.Tags, bucket.Access, bucket.Config.Lifecycle = tags, access, lifecycle
 	return header
 }
 
@@ -66,6 +68,9 @@ func (t *transaction) getBucket(name string, needsLifecycle bool) *pb.Bucket {
 	if t.getRecord(makeRecordKey(kindBucketTags, name), tags) {
 		bucket.Tags = tags.Attributes
 	}
+	if access := (&pb.BucketAccess{}); t.getRecord(makeRecordKey(kindBucketAccess, name), access) {
+		bucket.Access = access
+	}
 	if needsLifecycle && t.getRecord(makeRecordKey(kindBucket, name), whole) {
 		bucket.Config.Lifecycle = whole.Config.GetLifecycle()
 	}
@@ -89,6 +94,7 @@ func (t *transaction) putBucket(bucket *pb.Bucket, writesLifecycle bool) {
 	}
 	t.putRecord(makeRecordKey(kindBucketHeader, bucket.Name), makeHeader(bucket))
 	t.putRecord(makeRecordKey(kindBucketTags, bucket.Name), &pb.AttributeList{Attributes: bucket.Tags})
+	t.putOrDeleteRecord(makeRecordKey(kindBucketAccess, bucket.Name), bucket.Access, bucket.Access == nil)
 	if writesLifecycle {
 		t.putRecord(key, &pb.Bucket{Config: &pb.BucketConfig{Lifecycle: bucket.Config.Lifecycle}})
 	}
@@ -100,6 +106,8 @@ func (t *transaction) deleteBucket(bucket *pb.Bucket) {
 	if t.state.HasBucketHeaders {
 		t.deleteRecord(makeRecordKey(kindBucketHeader, bucket.Name))
 		t.deleteRecord(makeRecordKey(kindBucketTags, bucket.Name))
+		t.deleteRecord(makeRecordKey(kindBucketAccess, bucket.Name))
+		t.removeAccountBucket(bucket)
 		tombstone.MinConfigVersion = t.endGrants(bucket.Name)
 	}
 	t.putRecord(makeRecordKey(kindDeletedBucket, bucket.Name), tombstone)
@@ -108,16 +116,16 @@ func (t *transaction) deleteBucket(bucket *pb.Bucket) {
 // endGrants removes the grants on a name from the keys that may not create it, and returns the first version of the
 // cluster configuration without them. It raises the version only if a key changes, because every node fetches each one.
 func (t *transaction) endGrants(name string) (configVersion uint64) {
-	hasChangedKey := false
+	var changedKeys []accesscache.Subject
 	visitRecords(t, kindAccessKey, func(key *pb.AccessKey) {
 		if isEnded := func(grant *pb.Grant) bool { return grant.Bucket == name }; slices.ContainsFunc(key.Grants, isEnded) &&
 			!object.MayCreateBucket(key, name) {
-			key.Grants, hasChangedKey = slices.DeleteFunc(key.Grants, isEnded), true
+			key.Grants, changedKeys = slices.DeleteFunc(key.Grants, isEnded), append(changedKeys, accesscache.GetKeySubject(key.Id))
 			t.putRecord(makeRecordKey(kindAccessKey, key.Id), key)
 		}
 	})
-	if hasChangedKey {
-		t.state.ConfigVersion++
+	if len(changedKeys) > 0 {
+		t.raiseConfigVersion(changedKeys...)
 		t.putState()
 	}
 	return t.state.ConfigVersion
@@ -156,6 +164,11 @@ func readBucket(view statemachine.View, query *pb.SystemQuery) (*pb.Bucket, erro
 	if query.IncludesTags {
 		tags, err := readRecord[pb.AttributeList](view, makeRecordKey(kindBucketTags, name))
 		if bucket.Tags = tags.GetAttributes(); err != nil {
+			return nil, err
+		}
+	}
+	if query.IncludesAccess {
+		if bucket.Access, err = readRecord[pb.BucketAccess](view, makeRecordKey(kindBucketAccess, name)); err != nil {
 			return nil, err
 		}
 	}
@@ -200,20 +213,25 @@ func listBuckets(view statemachine.View, list *pb.ListBuckets) (buckets []*pb.Bu
 	if limit == 0 {
 		limit = math.MaxInt
 	}
-	if len(list.Names) == 0 {
+	names := list.Names
+	if list.AccountId != "" {
+		if names, err = listAccountBucketNames(view, list.AccountId); err != nil {
+			return nil, err
+		}
+	} else if len(names) == 0 {
 		firstName := max(list.Prefix, list.AfterName+"\x00")
 		if !strings.HasPrefix(firstName, list.Prefix) {
 			return nil, nil
 		}
 		return scanRecords[pb.Bucket](view, makeRecordKey(kind, firstName), keys.GetPrefixEnd(makeRecordKey(kind, list.Prefix)), limit)
 	}
-	for _, name := range list.Names {
+	for _, name := range names {
 		if name <= list.AfterName || !strings.HasPrefix(name, list.Prefix) || len(buckets) == limit {
 			continue
 		}
 		if bucket, err := readRecord[pb.Bucket](view, makeRecordKey(kind, name)); err != nil {
 			return nil, err
-		} else if bucket != nil {
+		} else if bucket != nil && (list.AccountId == "" || bucket.AccountId == list.AccountId) {
 			buckets = append(buckets, bucket)
 		}
 	}

@@ -46,6 +46,6 @@ func (t *transaction) changeSites(change *pb.SiteConfigChange) (*pb.SystemResult
 		return nil, object.NewError(object.Conflict, "the peers have changed meanwhile; repeat the command")
 	}
 	t.state.Sites = change.Config
-	t.state.ConfigVersion++
+	t.raiseConfigVersion()
 	return t.putState(), nil
 }

@@ -15,6 +15,7 @@
 //  7. The grants on a bucket's name end with the bucket, except those of keys that may create it. From cluster
 //     version 3, a grant covers a later bucket of that name only if its own key creates it; see object.NamedGrant.
 //  8. After a recovery, the configuration version and every generation continue above those that lost commands can have used.
+//  9. An account exists while a bucket, also a pending one, or a key names it. An attached policy exists.
 package systemstate
 
 import (
@@ -144,6 +145,11 @@ func (t *transaction) applyOperation(command *pb.SystemCommand) (*pb.SystemResul
 		return t.putSettings(operation.PutSettings)
 	case *pb.SystemCommand_ChangeAccessKey:
 		return t.changeAccessKey(operation.ChangeAccessKey)
+	case *pb.SystemCommand_ChangeAccount:
+		return t.changeAccount(operation.ChangeAccount)
+	case *pb.SystemCommand_PutUsage:
+		t.putUsage(operation.PutUsage)
+		return nil, nil
 	case *pb.SystemCommand_RecordKeyUses:
 		t.recordKeyUses(operation.RecordKeyUses)
 		return nil, nil

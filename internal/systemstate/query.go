@@ -44,6 +44,10 @@ func RunQuery(view statemachine.View, key keys.RangeKey, encoded []byte) ([]byte
 		var state *pb.SystemState
 		state, err = ReadState(view)
 		result.State = &pb.SystemState{ClusterVersion: state.GetClusterVersion()}
+	case query.GetQueryAccount() != nil:
+		if result.AccountRecords, err = queryAccount(view, query.GetQueryAccount()); result.AccountRecords == nil {
+			rejection = newMissingAccountError(query.GetQueryAccount().AccountId)
+		}
 	case list != nil:
 		result.Buckets, err = listBuckets(view, list)
 	default:

@@ -52,6 +52,9 @@ func ValidateSettings(settings *pb.Settings) error {
 	case replicaCount != 0 && replicaCount != 3 && replicaCount != 5:
 		return object.NewError(object.InvalidArgument, "replica count is %d, expected 3, 5 or 0 (automatic)", replicaCount)
 	}
+	if interval := GetUsageInterval(settings); interval < minUsageInterval {
+		return object.NewError(object.InvalidArgument, "usage interval is %v, expected at least %v", interval, minUsageInterval)
+	}
 	for _, duration := range []struct {
 		name         string
 		microseconds int64
@@ -109,6 +112,6 @@ func (t *transaction) putSettings(settings *pb.Settings) (*pb.SystemResult, erro
 	}
 	settings.Revision++
 	t.state.Settings = settings
-	t.state.ConfigVersion++
+	t.raiseConfigVersion()
 	return t.putState(), nil
 }

@@ -30,7 +30,7 @@ func (t *transaction) sealAccessSecrets(request *pb.SealAccessSecrets) *pb.Syste
 // putChangedConfig stores the state, and makes the nodes of an initialized cluster fetch their configuration again.
 func (t *transaction) putChangedConfig() *pb.SystemResult {
 	if t.state.ConfigVersion > 0 {
-		t.state.ConfigVersion++
+		t.raiseConfigVersion()
 	}
 	return t.putState()
 }

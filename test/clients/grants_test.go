@@ -14,7 +14,7 @@ import (
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 	"github.com/stretchr/testify/require"
 
-	"github.com/rangestore/rangestore/internal/auth"
+	"github.com/rangestore/rangestore/internal/authorization"
 )
 
 // propagationLimit is the documented time after which a change of a key is in force on every gateway.
@@ -78,22 +78,22 @@ func newGrantFixture(t *testing.T, root *s3.Client) grantFixture {
 
 // grantCall is a request that needs one action, apart from the additional one that it names.
 type grantCall struct {
-	additionalAction auth.Action
+	additionalAction authorization.Action
 	send             func(*s3.Client) (any, error)
 }
 
-func (f grantFixture) listCalls(t *testing.T) map[auth.Action][]grantCall {
+func (f grantFixture) listCalls(t *testing.T) map[authorization.Action][]grantCall {
 	ctx, retainUntil := t.Context(), new(time.Now().Add(time.Hour))
-	return map[auth.Action][]grantCall{
-		auth.Read: {
+	return map[authorization.Action][]grantCall{
+		authorization.Read: {
 			{"", func(c *s3.Client) (any, error) {
 				return c.GetObject(ctx, &s3.GetObjectInput{Bucket: f.bucket, Key: f.key})
 			}},
-			{auth.Write, func(c *s3.Client) (any, error) {
+			{authorization.Write, func(c *s3.Client) (any, error) {
 				return c.CopyObject(ctx, &s3.CopyObjectInput{Bucket: f.bucket, Key: new("copy"), CopySource: new(*f.bucket + "/" + *f.key)})
 			}},
 		},
-		auth.List: {
+		authorization.List: {
 			{"", func(c *s3.Client) (any, error) { return c.ListObjectsV2(ctx, &s3.ListObjectsV2Input{Bucket: f.bucket}) }},
 			{"", func(c *s3.Client) (any, error) {
 				return c.ListObjectVersions(ctx, &s3.ListObjectVersionsInput{Bucket: f.bucket})
@@ -102,7 +102,7 @@ func (f grantFixture) listCalls(t *testing.T) map[auth.Action][]grantCall {
 				return c.ListMultipartUploads(ctx, &s3.ListMultipartUploadsInput{Bucket: f.bucket})
 			}},
 		},
-		auth.Write: {
+		authorization.Write: {
 			{"", func(c *s3.Client) (any, error) {
 				return c.PutObject(ctx, &s3.PutObjectInput{Bucket: f.bucket, Key: f.key})
 			}},
@@ -110,57 +110,57 @@ func (f grantFixture) listCalls(t *testing.T) map[auth.Action][]grantCall {
 				return c.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{Bucket: f.bucket, Key: f.key})
 			}},
 		},
-		auth.Tag: {
+		authorization.Tag: {
 			{"", func(c *s3.Client) (any, error) {
 				return c.DeleteObjectTagging(ctx, &s3.DeleteObjectTaggingInput{Bucket: f.bucket, Key: f.key})
 			}},
-			{auth.Write, func(c *s3.Client) (any, error) {
+			{authorization.Write, func(c *s3.Client) (any, error) {
 				return c.PutObject(ctx, &s3.PutObjectInput{Bucket: f.bucket, Key: f.key, Tagging: new("a=b")})
 			}},
 		},
-		auth.Delete: {{"", func(c *s3.Client) (any, error) {
+		authorization.Delete: {{"", func(c *s3.Client) (any, error) {
 			return c.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: f.bucket, Key: f.key})
 		}}},
-		auth.DeleteVersion: {{"", func(c *s3.Client) (any, error) {
+		authorization.DeleteVersion: {{"", func(c *s3.Client) (any, error) {
 			return c.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: f.bucket, Key: f.key, VersionId: f.versionID})
 		}}},
-		auth.SetRetention: {
+		authorization.SetRetention: {
 			{"", func(c *s3.Client) (any, error) {
 				return c.PutObjectRetention(ctx, &s3.PutObjectRetentionInput{Bucket: f.bucket, Key: f.key,
 					Retention: &types.ObjectLockRetention{Mode: types.ObjectLockRetentionModeCompliance, RetainUntilDate: retainUntil}})
 			}},
-			{auth.Write, func(c *s3.Client) (any, error) {
+			{authorization.Write, func(c *s3.Client) (any, error) {
 				return c.PutObject(ctx, &s3.PutObjectInput{Bucket: f.bucket, Key: f.key, ObjectLockMode: types.ObjectLockModeCompliance,
 					ObjectLockRetainUntilDate: retainUntil})
 			}},
 		},
-		auth.SetLegalHold: {
+		authorization.SetLegalHold: {
 			{"", func(c *s3.Client) (any, error) {
 				return c.PutObjectLegalHold(ctx, &s3.PutObjectLegalHoldInput{Bucket: f.bucket, Key: f.key,
 					LegalHold: &types.ObjectLockLegalHold{Status: types.ObjectLockLegalHoldStatusOff}})
 			}},
-			{auth.Write, func(c *s3.Client) (any, error) {
+			{authorization.Write, func(c *s3.Client) (any, error) {
 				return c.PutObject(ctx, &s3.PutObjectInput{Bucket: f.bucket, Key: f.key, ObjectLockLegalHoldStatus: types.ObjectLockLegalHoldStatusOn})
 			}},
 		},
-		auth.BypassGovernance: {
-			{auth.SetRetention, func(c *s3.Client) (any, error) {
+		authorization.BypassGovernance: {
+			{authorization.SetRetention, func(c *s3.Client) (any, error) {
 				return c.PutObjectRetention(ctx, &s3.PutObjectRetentionInput{Bucket: f.bucket, Key: f.key, VersionId: f.lockedVersionID,
 					BypassGovernanceRetention: new(true),
 					Retention:                 &types.ObjectLockRetention{Mode: types.ObjectLockRetentionModeGovernance, RetainUntilDate: new(retainUntil.Add(-time.Minute))}})
 			}},
-			{auth.DeleteVersion, func(c *s3.Client) (any, error) {
+			{authorization.DeleteVersion, func(c *s3.Client) (any, error) {
 				return c.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: f.bucket, Key: f.key, VersionId: f.lockedVersionID, BypassGovernanceRetention: new(true)})
 			}},
 		},
-		auth.ReadBucketConfig: {{"", func(c *s3.Client) (any, error) {
+		authorization.ReadBucketConfig: {{"", func(c *s3.Client) (any, error) {
 			return c.GetObjectLockConfiguration(ctx, &s3.GetObjectLockConfigurationInput{Bucket: f.bucket})
 		}}},
-		auth.WriteBucketConfig: {{"", func(c *s3.Client) (any, error) {
+		authorization.WriteBucketConfig: {{"", func(c *s3.Client) (any, error) {
 			return c.DeleteBucketLifecycle(ctx, &s3.DeleteBucketLifecycleInput{Bucket: f.bucket})
 		}}},
-		auth.CreateBucket: {{"", func(c *s3.Client) (any, error) { return c.CreateBucket(ctx, &s3.CreateBucketInput{Bucket: f.bucket}) }}},
-		auth.DeleteBucket: {{"", func(c *s3.Client) (any, error) { return c.DeleteBucket(ctx, &s3.DeleteBucketInput{Bucket: f.bucket}) }}},
+		authorization.CreateBucket: {{"", func(c *s3.Client) (any, error) { return c.CreateBucket(ctx, &s3.CreateBucketInput{Bucket: f.bucket}) }}},
+		authorization.DeleteBucket: {{"", func(c *s3.Client) (any, error) { return c.DeleteBucket(ctx, &s3.DeleteBucketInput{Bucket: f.bucket}) }}},
 	}
 }
 
@@ -168,28 +168,28 @@ func (f grantFixture) listCalls(t *testing.T) map[auth.Action][]grantCall {
 func TestEachActionAllowsAndDenies(t *testing.T) {
 	t.Parallel()
 	root := cluster.NewS3Client(0)
-	for _, entry := range auth.ListActions() {
+	for _, entry := range authorization.ListActions() {
 		t.Run(string(entry.Action), func(t *testing.T) {
 			t.Parallel()
 			var f grantFixture
 			switch entry.Action {
-			case auth.CreateBucket:
+			case authorization.CreateBucket:
 				f.bucket = new(newBucketName())
-			case auth.DeleteBucket:
+			case authorization.DeleteBucket:
 				f.bucket = createLockedBucket(t, root)
 			default:
 				f = newGrantFixture(t, root)
 			}
 			var otherActions []string
-			for _, other := range auth.ListActions() {
+			for _, other := range authorization.ListActions() {
 				if other != entry {
 					otherActions = append(otherActions, string(other.Action))
 				}
 			}
 			deniedScope := *f.bucket
-			if entry.Action == auth.CreateBucket {
+			if entry.Action == authorization.CreateBucket {
 				// A grant on an unused name needs create-bucket.
-				deniedScope = auth.Wildcard
+				deniedScope = authorization.Wildcard
 			}
 			deniedClient, calls := createKey(t, deniedScope, "", otherActions...).newClient(0), f.listCalls(t)[entry.Action]
 			waitUntilGranted(t, deniedClient, *f.bucket)

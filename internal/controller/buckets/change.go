@@ -64,6 +64,12 @@ func (c *Coordinator) auditBucketChange(change *pb.BucketChange, bucket *pb.Buck
 	if IsFeedChange(change) {
 		c.term.LogAudit("feed changed", "bucket", change.Name, "is_enabled", bucket.Config.FeedId != 0)
 	}
+	if minimum := change.GetSetMinRetention(); minimum != nil {
+		c.term.LogAudit("minimum retention changed", "bucket", change.Name, "min_retention", object.FormatPeriod(minimum))
+	}
+	if accountID := change.GetSetAccountId(); accountID != "" {
+		c.term.LogAudit("bucket account set", "bucket", change.Name, "account", accountID)
+	}
 	if IsTenantChange(change) {
 		c.term.LogAudit("tenant changed", "bucket", change.Name, "tenant", object.GetTenantName(bucket))
 	}
@@ -73,6 +79,16 @@ func (c *Coordinator) auditBucketChange(change *pb.BucketChange, bucket *pb.Buck
 func IsFeedChange(change *pb.BucketChange) bool {
 	_, isFeedChange := change.GetChange().(*pb.BucketChange_SetFeed)
 	return isFeedChange
+}
+
+// IsAccessChange reports whether change sets the policy, the CORS rules, the minimum retention or the account of a bucket.
+func IsAccessChange(change *pb.BucketChange) bool {
+	switch change.GetChange().(type) {
+	case *pb.BucketChange_SetPolicy, *pb.BucketChange_SetCors, *pb.BucketChange_SetMinRetention, *pb.BucketChange_SetAccountId:
+		return true
+	default:
+		return false
+	}
 }
 
 // IsTenantChange reports whether change sets the tenant of a bucket.
@@ -127,6 +143,7 @@ func (c *Coordinator) waitForArchiveIfRequired(change *pb.BucketChange) error {
 // finishPendingChange returns when the change is published or the term has ended.
 func (c *Coordinator) finishPendingChange(pending *pb.PendingBucketChange) {
 	defer c.haveQuotasChanged.Store(true)
+	defer c.onAccountChange(pending.GetTarget().GetAccountId())
 	for pending != nil && c.term.GetContext().Err() == nil {
 		target := pending.Target
 		err := c.configureRanges(target)

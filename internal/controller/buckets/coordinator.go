@@ -42,6 +42,8 @@ type Options struct {
 	WaitUntilArchived func(context.Context, *pb.RangeDescriptor) error
 	ArchiveRange      func(context.Context, keys.RangeKey) (endKey keys.RangeKey, err error)
 	AuditRollback     func(*pb.RollbackRequest, []byte, *pb.Version)
+	// OnAccountChange follows each change of a bucket, with its account ID or "".
+	OnAccountChange func(accountID string)
 }
 
 // Coordinator carries out the changes to buckets, and enforces their quotas.
@@ -56,6 +58,7 @@ type Coordinator struct {
 	waitUntilArchived func(context.Context, *pb.RangeDescriptor) error
 	archiveRange      func(context.Context, keys.RangeKey) (endKey keys.RangeKey, err error)
 	auditRollback     func(*pb.RollbackRequest, []byte, *pb.Version)
+	onAccountChange   func(accountID string)
 
 	queues bucketQueues
 	rounds feedclient.RoundReader
@@ -76,6 +79,7 @@ func New(options Options) *Coordinator {
 		waitUntilArchived: options.WaitUntilArchived,
 		archiveRange:      options.ArchiveRange,
 		auditRollback:     options.AuditRollback,
+		onAccountChange:   options.OnAccountChange,
 		rounds:            feedclient.RoundReader{Client: feedclient.Client{Query: options.QueryObject}},
 	}
 }

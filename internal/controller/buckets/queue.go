@@ -112,8 +112,8 @@ func (c *Coordinator) ChangeBucket(ctx context.Context, change *pb.BucketChange,
 	// isClaimed is set by the queue before it runs the change, or by the request to keep it from doing so.
 	var isClaimed atomic.Bool
 	done := make(chan struct{})
-	// The quota monitor repeats its own changes.
-	mayStore := change.GetSetQuotaState() == nil
+	// The monitors repeat their own changes.
+	mayStore := change.GetSetQuotaState() == nil && !change.GetRefreshAccountLimits()
 	defer c.enqueueBucketChange(change.GetName(), func() {
 		defer close(done)
 		isLockWaiting, err := c.runStoredChanges(change.GetName())

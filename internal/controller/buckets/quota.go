@@ -1,7 +1,6 @@
 package buckets
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"slices"
@@ -18,8 +17,8 @@ import (
 )
 
 const (
-	// quotaInterval is part of the documented bound on the overshoot of a quota.
-	quotaInterval = 2 * time.Second
+	// QuotaInterval is part of the documented bound on the overshoot of a quota.
+	QuotaInterval = 2 * time.Second
 	// An unavailable range delays both the next reading and its result by quotaUsageTimeout. The documented delay is their sum.
 	quotaUsageTimeout = 5 * time.Second
 )
@@ -28,7 +27,7 @@ const (
 func (c *Coordinator) RunQuotaMonitor(buckets []*pb.Bucket) {
 	// changingNames has the buckets with a running change, which an unavailable range can hold up.
 	var changingNames sync.Map
-	for c.term.SleepFor(quotaInterval) {
+	for c.term.SleepFor(QuotaInterval) {
 		if c.haveQuotasChanged.Swap(false) {
 			var err error
 			if buckets, err = c.listQuotaBuckets(); err != nil {
@@ -66,36 +65,59 @@ func (c *Coordinator) listQuotaBuckets() ([]*pb.Bucket, error) {
 	return buckets, nil
 }
 
-// ReadQuotaBuckets returns the buckets that have a quota, in key order.
+// ReadQuotaBuckets returns the buckets that have a quota.
 func ReadQuotaBuckets(view statemachine.View) ([]*pb.Bucket, error) {
 	buckets, err := systemstate.ReadBuckets(view)
 	buckets = slices.DeleteFunc(buckets, func(bucket *pb.Bucket) bool { return bucket.Config.Quota == nil })
-	slices.SortFunc(buckets, func(left, right *pb.Bucket) int { return cmp.Compare(left.Id, right.Id) })
 	return buckets, err
 }
 
-// findQuotaChanges queries each range that has one of buckets once. It skips the buckets with a range that does not answer.
-func (c *Coordinator) findQuotaChanges(buckets []*pb.Bucket) map[string]*pb.QuotaState {
-	if len(buckets) == 0 {
+// UsedBytes is the measured usage of one or more buckets.
+type UsedBytes struct {
+	Count int64
+	// IsLowerBound means that a range has not answered, or is still counting.
+	IsLowerBound bool
+}
+
+// ExceedsQuota returns the state that quota has, if the measurement cannot decide.
+func (u UsedBytes) ExceedsQuota(quota *pb.Quota) bool {
+	return u.Count >= quota.MaxBytes || u.IsLowerBound && quota.IsExceeded
+}
+
+// MeasureBuckets queries each range that has one of the buckets once. It sorts bucketIDs.
+func (c *Coordinator) MeasureBuckets(bucketIDs []uint64) map[uint64]UsedBytes {
+	if len(bucketIDs) == 0 {
 		return nil
 	}
+	slices.Sort(bucketIDs)
 	spans := slices.DeleteFunc(c.directory.SplitSpan(keys.SpaceObject.GetSpan()), func(span keys.Span) bool {
-		index := sort.Search(len(buckets), func(index int) bool { return string(keys.GetBucketSpan(buckets[index].Id).End) > string(span.Start) })
-		return index == len(buckets) || !span.Overlaps(keys.GetBucketSpan(buckets[index].Id))
+		index := sort.Search(len(bucketIDs), func(index int) bool { return string(keys.GetBucketSpan(bucketIDs[index]).End) > string(span.Start) })
+		return index == len(bucketIDs) || !span.Overlaps(keys.GetBucketSpan(bucketIDs[index]))
 	})
 	ctx, cancel := context.WithTimeout(c.term.GetContext(), quotaUsageTimeout)
 	defer cancel()
 	sums, err := metadataclient.SumUsage(ctx, c.queryObject, spans)
 	c.logQuotaFailure(err)
-	changes := map[string]*pb.QuotaState{}
+	measured := make(map[uint64]UsedBytes, len(bucketIDs))
+	for _, id := range bucketIDs {
+		if overlapsBucket := keys.GetBucketSpan(id).Overlaps; slices.ContainsFunc(sums.FailedSpans, overlapsBucket) {
+			measured[id] = UsedBytes{IsLowerBound: true}
+		} else {
+			measured[id] = UsedBytes{object.GetUsedBytes(sums.Buckets[id]), slices.ContainsFunc(sums.IncompleteSpans, overlapsBucket)}
+		}
+	}
+	return measured
+}
+
+func (c *Coordinator) findQuotaChanges(buckets []*pb.Bucket) map[string]*pb.QuotaState {
+	var bucketIDs []uint64
 	for _, bucket := range buckets {
-		quota := bucket.Config.Quota
-		isExceeded := object.GetUsedBytes(sums.Buckets[bucket.Id]) >= quota.MaxBytes
-		overlapsBucket := keys.GetBucketSpan(bucket.Id).Overlaps
-		isUnknown := slices.ContainsFunc(sums.FailedSpans, overlapsBucket) ||
-			!isExceeded && slices.ContainsFunc(sums.IncompleteSpans, overlapsBucket)
-		if isExceeded != quota.IsExceeded && !isUnknown {
-			changes[bucket.Name] = &pb.QuotaState{BucketId: bucket.Id, Quota: &pb.Quota{MaxBytes: quota.MaxBytes, IsExceeded: isExceeded}}
+		bucketIDs = append(bucketIDs, bucket.Id)
+	}
+	measured, changes := c.MeasureBuckets(bucketIDs), map[string]*pb.QuotaState{}
+	for _, bucket := range buckets {
+		if quota := bucket.Config.Quota; measured[bucket.Id].ExceedsQuota(quota) != quota.IsExceeded {
+			changes[bucket.Name] = &pb.QuotaState{BucketId: bucket.Id, Quota: &pb.Quota{MaxBytes: quota.MaxBytes, IsExceeded: !quota.IsExceeded}}
 		}
 	}
 	return changes

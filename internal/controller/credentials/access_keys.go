@@ -28,6 +28,15 @@ func (m *KeyManager) ChangeAccessKey(
 	return changed, err
 }
 
+// SettleChange returns once a committed change of rights is archived, and the live nodes have the configuration with it.
+func (m *KeyManager) SettleChange(ctx context.Context, configVersion uint64) error {
+	err := m.waitUntilSystemRangeIsArchived(ctx)
+	if m.configWaiter.WaitForDistribution(ctx, configVersion); err != nil {
+		return object.NewError(object.ServiceUnavailable, "the change is in force, but not archived yet, so a recovery could undo it: %v", err)
+	}
+	return nil
+}
+
 // isRevocation reports whether change can take a right away.
 func isRevocation(change *pb.AccessKeyChange) bool {
 	return change.GetDelete() || change.GetRevoke() != nil || change.GetSetDisabled() || change.GetSetExpiresAtUs() != 0
@@ -50,7 +59,7 @@ func (m *KeyManager) commitChange(
 		return nil, err
 	}
 	key := result.AccessKey
-	m.term.LogAudit("access key changed", "access_key", key.Id, "name", key.Name, "is_created", change.GetCreate() != nil,
+	m.term.LogAudit("access key changed", "access_key", key.Id, "name", key.Name, "is_created", change.GetCreate() != nil, "is_provider", key.IsProvider,
 		"granted", change.GetGrant(), "revoked", change.GetRevoke(), "is_deleted", change.GetDelete(), "is_disabled", key.IsDisabled,
 		"expires_at_us", key.ExpiresAtUs)
 	if created := change.GetCreate(); created != nil {

@@ -24,6 +24,8 @@ type State struct {
 	Recovery *pb.ClusterRecovery
 	// Config is nil until the cluster is initialized.
 	Config *pb.ClusterConfig
+	// AccessChanges are those of the last versions of Config.
+	AccessChanges []*pb.AccessChange
 	// NodeRecords is set only for ConfirmNodeRecords, whose caller may modify it.
 	NodeRecords []*pb.NodeRecord
 	// Fences is set with NodeRecords.
@@ -94,12 +96,17 @@ func (t *Term) LoadState(view statemachine.View) error {
 	}
 	next := &State{Sample: state.Sample, Recovery: state.Recovery, WitnessSet: state.WitnessSet, LinkChangeCount: state.LinkChangeCount}
 	if previous := t.confirmed.Load(); previous != nil {
-		next.Config = previous.Config
+		next.Config, next.AccessChanges = previous.Config, previous.AccessChanges
 	}
 	if state.ConfigVersion != next.Config.GetVersion() {
 		next.Config = &pb.ClusterConfig{Version: state.ConfigVersion, Settings: state.Settings, RootKeyId: state.RootKeyId,
 			ClusterVersion: state.ClusterVersion, WrappedClusterKey: state.WrappedClusterKey, RewrapControllerId: state.RewrapControllerId, Sites: state.Sites}
-		if next.Config.AccessKeys, err = systemstate.ReadAccessKeys(view); err != nil {
+		if state.ClusterVersion < clusterversion.Version5 {
+			next.Config.AccessKeys, err = systemstate.ReadAccessKeys(view)
+		} else {
+			next.AccessChanges, err = systemstate.ReadAccessChanges(view, state.ConfigVersion)
+		}
+		if err != nil {
 			return err
 		}
 		if err := t.decryptKeys(next.Config.AccessKeys...); err != nil {

@@ -103,7 +103,7 @@ func (t *Term) LocateSystemRange() *pb.RangeLocation {
 
 // LogAudit records a change that an operator asked for.
 func (t *Term) LogAudit(message string, attributes ...any) {
-	auditlog.DeriveLogger(t.logger).Info(message, attributes...)
+	auditlog.DeriveLogger(t.logger).Info(message, append(attributes, "actor", "cluster-secret")...)
 }
 
 // StartTask runs task on a goroutine that End waits for, unless the term has ended.

@@ -1,4 +1,4 @@
-package auth
+package authorization
 
 import (
 	"fmt"
@@ -129,9 +129,9 @@ func matchesBucket(grant *pb.Grant, bucket string) bool {
 	return grant.Bucket == bucket || grant.Bucket == Wildcard
 }
 
-// IsAllowedOnEveryBucket reports whether a grant on Wildcard allows action, or for an empty action any access.
+// IsAllowedOnEveryBucket reports whether a grant on Wildcard allows action, or for an empty action or AnyGrant any access.
 func IsAllowedOnEveryBucket(accessKey *pb.AccessKey, action Action, objectKey string) bool {
-	return IsAllowed(accessKey, action, Wildcard, objectKey) || action == "" && IsBucketVisible(accessKey, Wildcard)
+	return IsAllowed(accessKey, action, Wildcard, objectKey) || (action == "" || action == AnyGrant) && IsBucketVisible(accessKey, Wildcard)
 }
 
 // ListGrantedBuckets returns the sorted bucket names in the grants of accessKey.

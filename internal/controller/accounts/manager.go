@@ -1,0 +1,121 @@
+// Package accounts changes accounts, brings their limits to their buckets, and records their usage.
+//
+// Invariants:
+//
+//  1. A change that can take a right away is answered only once it is archived.
+//  2. A change of the retention bounds is answered only once every range of the account's buckets has it. If that
+//     fails, the monitor finishes it.
+//  3. A gateway's report is counted at most once.
+package accounts
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"log/slog"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/rangestore/rangestore/internal/controller/buckets"
+	"github.com/rangestore/rangestore/internal/controller/credentials"
+	"github.com/rangestore/rangestore/internal/controller/term"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/statemachine"
+	"github.com/rangestore/rangestore/internal/systemstate"
+)
+
+// maxParallelRefreshCount is the number of buckets of one account that get its limits at once.
+const maxParallelRefreshCount = 16
+
+// Term is the part of *term.Term that this package uses.
+type Term interface {
+	GetContext() context.Context
+	GetID() uint64
+	GetState() *term.State
+	ProposeCommand(command *pb.SystemCommand) (*pb.SystemResult, error)
+	ReadView(read func(statemachine.View) error) error
+	SleepFor(duration time.Duration) bool
+	StartTask(task func())
+}
+
+// Options holds the dependencies of the services of this package.
+type Options struct {
+	Term    Term
+	Logger  *slog.Logger
+	Keys    *credentials.KeyManager
+	Buckets *buckets.Coordinator
+}
+
+// Manager changes accounts.
+type Manager struct {
+	options Options
+	index   *Index
+}
+
+// NewManager returns the Manager of one term.
+func NewManager(options Options, index *Index) *Manager { return &Manager{options, index} }
+
+// ChangeAccount returns the changed account.
+func (m *Manager) ChangeAccount(ctx context.Context, change *pb.AccountChange, requestID []byte) (*pb.Account, error) {
+	if created := change.GetChangeKey().GetCreate(); created != nil {
+		sealed, err := m.options.Keys.SealAccessKey(created)
+		if err != nil {
+			return nil, err
+		}
+		change = change.CloneVT()
+		change.GetChangeKey().Change = &pb.AccessKeyChange_Create{Create: sealed}
+	}
+	result, err := m.options.Term.ProposeCommand(&pb.SystemCommand{RequestId: requestID, Operation: &pb.SystemCommand_ChangeAccount{ChangeAccount: change}})
+	if err != nil {
+		return nil, err
+	}
+	if change.GetChangeKey() == nil && change.GetChangeIdentities() == nil {
+		m.index.InvalidateAccount(change.AccountId)
+	}
+	var group errgroup.Group
+	if !isAddition(change) {
+		group.Go(func() error { return m.options.Keys.SettleChange(ctx, result.State.ConfigVersion) })
+	}
+	if update := change.GetUpdateSettings(); update != nil {
+		group.Go(func() error { return m.refreshBuckets(ctx, change.AccountId) })
+	}
+	return result.AccountRecords.Account, group.Wait()
+}
+
+// isAddition reports whether change only adds records that no node can have cached.
+func isAddition(change *pb.AccountChange) bool {
+	identities := change.GetChangeIdentities()
+	return change.GetCreate() != nil || change.GetChangeKey().GetCreate() != nil ||
+		identities != nil && identities.User.GetRevision() == 0 && identities.Policy.GetRevision() == 0
+}
+
+// refreshBuckets returns once each bucket of the account, also a pending one, has its current limits.
+func (m *Manager) refreshBuckets(ctx context.Context, accountID string) error {
+	var names []string
+	if err := m.options.Term.ReadView(func(view statemachine.View) (err error) {
+		names, err = systemstate.ListOutdatedBuckets(view, accountID)
+		return err
+	}); err != nil {
+		return err
+	}
+	var group errgroup.Group
+	group.SetLimit(maxParallelRefreshCount)
+	for _, name := range names {
+		group.Go(func() error {
+			change := &pb.BucketChange{Name: name, RequestId: []byte(rand.Text()), Change: &pb.BucketChange_RefreshAccountLimits{RefreshAccountLimits: true}}
+			if _, err := m.options.Buckets.ChangeBucket(ctx, change, nil); !errors.Is(err, object.NoSuchBucket) {
+				return err
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func logFailure(options Options, message string, err error) {
+	if err != nil && options.Term.GetContext().Err() == nil {
+		options.Logger.Warn(message, "error", err)
+	}
+}

@@ -1,0 +1,45 @@
+package accounts
+
+import (
+	"sync"
+
+	"github.com/rangestore/rangestore/internal/controller/buckets"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// RunMonitor compares the usage of accounts with their quotas, and brings changed limits to their buckets.
+func (m *Manager) RunMonitor() {
+	// changingIDs has the accounts with a running change, which an unavailable range can hold up.
+	var changingIDs sync.Map
+	for m.options.Term.SleepFor(buckets.QuotaInterval) {
+		entries, err := m.index.listEntries(func(e *entry) bool { return e.isOutdated || e.account.Settings.GetQuotaBytes() > 0 })
+		logFailure(m.options, "account quota check failed and will be retried", err)
+		measured := m.options.Buckets.MeasureBuckets(listBucketIDs(entries))
+		for _, current := range entries {
+			state := &pb.Quota{MaxBytes: current.account.Settings.GetQuotaBytes(), IsExceeded: current.account.IsQuotaExceeded}
+			if state.MaxBytes > 0 {
+				state.IsExceeded = current.sumUsedBytes(measured).ExceedsQuota(state)
+			}
+			if state.IsExceeded == current.account.IsQuotaExceeded && !current.isOutdated {
+				continue
+			}
+			if _, isChanging := changingIDs.LoadOrStore(current.account.Id, true); !isChanging {
+				m.options.Term.StartTask(func() {
+					defer changingIDs.Delete(current.account.Id)
+					logFailure(m.options, "account limits will be written again", m.applyQuotaState(current.account, state))
+				})
+			}
+		}
+	}
+}
+
+func (m *Manager) applyQuotaState(account *pb.Account, state *pb.Quota) error {
+	defer m.index.InvalidateAccount(account.Id)
+	if state.IsExceeded != account.IsQuotaExceeded {
+		change := &pb.AccountChange{AccountId: account.Id, Change: &pb.AccountChange_SetQuotaState{SetQuotaState: state}}
+		if _, err := m.options.Term.ProposeCommand(&pb.SystemCommand{Operation: &pb.SystemCommand_ChangeAccount{ChangeAccount: change}}); err != nil {
+			return err
+		}
+	}
+	return m.refreshBuckets(m.options.Term.GetContext(), account.Id)
+}

@@ -1,0 +1,222 @@
+package membership
+
+import (
+	"context"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/rangestore/rangestore/internal/accesscache"
+	"github.com/rangestore/rangestore/internal/authorization"
+	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/wakeup"
+)
+
+const (
+	// principalCacheSize holds about 100,000 keys with short policies.
+	principalCacheSize = 128 << 20
+	maxLoadCount       = 512
+)
+
+type principalName struct{ keyID, accountID string }
+
+// principalLoad is one name in one call to the controller.
+type principalLoad struct {
+	name principalName
+	done chan struct{}
+	// principal is nil if the key does not exist.
+	principal     *authorization.Principal
+	stamp         accesscache.Stamp
+	configVersion uint64
+	err           error
+}
+
+// principalLoader has one call in flight, which bounds the load that requests with unknown keys can cause.
+type principalLoader struct {
+	controller Controller
+	tracker    *accesscache.Tracker
+
+	mutex sync.Mutex
+	// queue has the loads whose call has not begun, and queued indexes it.
+	queue     []*principalLoad
+	queued    map[principalName]*principalLoad
+	requested chan struct{}
+}
+
+// startLoad returns a load whose call begins after this one.
+func (l *principalLoader) startLoad(name principalName) *principalLoad {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	load := l.queued[name]
+	if load == nil {
+		// The names may be substrings of a large request.
+		load = &principalLoad{name: principalName{strings.Clone(name.keyID), strings.Clone(name.accountID)}, done: make(chan struct{})}
+		l.queue, l.queued[load.name] = append(l.queue, load), load
+	}
+	wakeup.NotifyWaiter(l.requested)
+	return load
+}
+
+func (l *principalLoader) takeBatch() []*principalLoad {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	count := min(len(l.queue), maxLoadCount)
+	batch := l.queue[:count:count]
+	if l.queue = l.queue[count:]; len(l.queue) > 0 {
+		wakeup.NotifyWaiter(l.requested)
+	}
+	for _, load := range batch {
+		delete(l.queued, load.name)
+	}
+	return batch
+}
+
+func (l *principalLoader) runLoads(ctx context.Context) {
+	for {
+		select {
+		case <-l.requested:
+		case <-ctx.Done():
+			return
+		}
+		hasMiss := false
+		for batch := l.takeBatch(); len(batch) > 0; {
+			answered := batch[:l.callController(ctx, batch)]
+			for _, load := range answered {
+				hasMiss = hasMiss || load.principal == nil
+				close(load.done)
+			}
+			batch = batch[len(answered):]
+		}
+		if hasMiss {
+			_ = clock.WaitForDuration(ctx, minHeartbeatInterval)
+		}
+	}
+}
+
+// callController sets the results of the leading loads, and returns their number, which is at least 1.
+func (l *principalLoader) callController(ctx context.Context, batch []*principalLoad) int {
+	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
+	defer cancel()
+	request, stamp := &pb.PrincipalNames{}, l.tracker.TakeStamp()
+	for _, load := range batch {
+		request.Names = append(request.Names, &pb.PrincipalName{KeyId: load.name.keyID, AccountId: load.name.accountID})
+	}
+	response, err := l.controller.CallController(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_LoadPrincipals{LoadPrincipals: request}})
+	answers := response.GetPrincipals().GetPrincipals()
+	if err != nil || len(answers) == 0 || len(answers) > len(batch) {
+		for _, load := range batch {
+			load.err = newUnconfirmedError(err)
+		}
+		return len(batch)
+	}
+	for index, answer := range answers {
+		load := batch[index]
+		if load.stamp, load.configVersion = stamp, response.Principals.ConfigVersion; answer.Key != nil {
+			load.principal, load.err = authorization.NewPrincipal(answer)
+		}
+	}
+	return len(answers)
+}
+
+func newUnconfirmedError(cause error) error {
+	return object.NewError(object.ServiceUnavailable, "the controller has not confirmed the access keys: %v", cause)
+}
+
+// GetAccessTracker returns the tracker to which heartbeats report changed keys, accounts and buckets.
+func (m *Member) GetAccessTracker() *accesscache.Tracker { return &m.tracker }
+
+// GetPrincipal returns the key with this ID. accountID is empty, or gives a provider key the rights of that account's root.
+// It fails with object.NotFound only if the key or account did not exist at some moment during the call, and with
+// object.ServiceUnavailable if the controller has not confirmed the configuration recently.
+func (m *Member) GetPrincipal(ctx context.Context, keyID, accountID string) (*authorization.Principal, error) {
+	m.yieldToHeartbeat(ctx)
+	name, calledAt := principalName{keyID, accountID}, m.options.Clock.GetMonotonic()
+	// The snapshot is read first: its heartbeat has evicted what it outdates before storing it.
+	if latest := m.latest.Load(); latest.isUsable(calledAt) {
+		if principal := latest.version4Keys[keyID]; principal != nil && accountID == "" {
+			return principal, nil
+		}
+		if principal, found := m.principals.GetValue(name); found {
+			return principal, nil
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
+	defer cancel()
+	principal, err := m.loadPrincipal(ctx, name, calledAt)
+	if principal == nil && err == nil {
+		m.principals.RemoveEntry(name)
+		return nil, object.NewError(object.NotFound, "no access key has ID %.128q", keyID)
+	}
+	return principal, err
+}
+
+// loadPrincipal returns nil for a key that does not exist.
+func (m *Member) loadPrincipal(ctx context.Context, name principalName, calledAt time.Duration) (*authorization.Principal, error) {
+	if len(name.keyID) > object.MaxAccessKeyIDSize {
+		return nil, nil
+	}
+	latest, err := m.waitForUsableSnapshot(ctx, calledAt, func(s *snapshot) bool {
+		return s.config.ClusterVersion >= clusterversion.Version5 || s.confirmedAt >= calledAt || s.version4Keys[name.keyID] != nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	if latest.config.ClusterVersion < clusterversion.Version5 && name.accountID == "" {
+		return latest.version4Keys[name.keyID], nil
+	}
+	if principal, found := m.principals.GetValue(name); found {
+		return principal, nil
+	}
+	load := m.loader.startLoad(name)
+	select {
+	case <-load.done:
+	case <-ctx.Done():
+		return nil, newUnconfirmedError(ctx.Err())
+	}
+	if load.principal == nil || load.err != nil {
+		return nil, load.err
+	}
+	// A key must not meet a cached bucket policy that was replaced before the key was read.
+	if _, err = m.waitForUsableSnapshot(ctx, calledAt, func(s *snapshot) bool { return s.config.Version >= load.configVersion }); err != nil {
+		return nil, err
+	}
+	m.principals.PutEntry(load.name, load.principal.MakeCacheEntry(load.stamp))
+	return load.principal, nil
+}
+
+// isUsable reports whether a request from the monotonic time now may rely on the configuration.
+func (s *snapshot) isUsable(now time.Duration) bool {
+	return s.config != nil && now-s.confirmedAt < maxConfigAge && !s.lacksTierLease()
+}
+
+func (m *Member) waitForUsableSnapshot(ctx context.Context, calledAt time.Duration, isAcceptable func(*snapshot) bool) (*snapshot, error) {
+	isFinal := func(s *snapshot) bool { return s.isUsable(calledAt) && isAcceptable(s) }
+	if !isFinal(m.latest.Load()) {
+		m.SendHeartbeatSoon()
+	}
+	latest, err := m.waitForSnapshot(ctx, isFinal)
+	if err != nil && m.IsReady() && m.latest.Load().lacksTierLease() {
+		return nil, errNoTierLease
+	} else if err != nil {
+		return nil, newUnconfirmedError(err)
+	}
+	return latest, nil
+}
+
+// evictOutdatedRecords precedes the snapshot of a new configuration. It returns the keys in one below cluster version 5.
+func (m *Member) evictOutdatedRecords(config *pb.ClusterConfig, change *pb.AccessChange) map[string]*authorization.Principal {
+	if change != nil {
+		m.tracker.EvictSubjects(change.Subjects...)
+	} else {
+		m.tracker.EvictAll()
+	}
+	version4Keys := make(map[string]*authorization.Principal, len(config.AccessKeys))
+	for _, key := range config.AccessKeys {
+		key.ConfigVersion, key.IsRoot = config.Version, key.Id == config.RootKeyId
+		version4Keys[key.Id] = &authorization.Principal{Key: key}
+	}
+	return version4Keys
+}

@@ -1,0 +1,94 @@
+package s3api
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/rangestore/rangestore/internal/authorization"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/policy"
+)
+
+func (c *call) readBucketPolicy() ([]byte, error) {
+	bucket, err := c.server.gateway.GetBucketAccess(c.Context, c.bucket)
+	if err == nil && bucket.Access.GetPolicy() == nil {
+		err = object.NewError(noSuchBucketPolicy, "The bucket has no policy.")
+	}
+	return bucket.GetAccess().GetPolicy().GetDocument(), err
+}
+
+func (c *call) getBucketPolicy() error {
+	document, err := c.readBucketPolicy()
+	if err != nil {
+		return err
+	}
+	return c.sendContent(http.StatusOK, "application/json", document)
+}
+
+func (c *call) getBucketPolicyStatus() error {
+	if _, err := c.readBucketPolicy(); err != nil {
+		return err
+	}
+	c.document.startDocument("PolicyStatus")
+	c.document.writeBoolean("IsPublic", false)
+	return c.sendDocument()
+}
+
+func (c *call) putBucketPolicy() error {
+	document, err := c.readDocumentBytes()
+	if err != nil {
+		return err
+	}
+	bucket, err := c.getBucket()
+	if err != nil {
+		return err
+	}
+	stored := &pb.BucketPolicy{Document: document}
+	var lookupErr error
+	_, err = policy.CompileBucketPolicy(document, c.bucket, func(arn string) (string, error) {
+		if index := slices.IndexFunc(stored.UserIds, func(user *pb.Attribute) bool { return user.Name == arn }); index >= 0 {
+			return string(stored.UserIds[index].Value), nil
+		}
+		var user *pb.User
+		if user, lookupErr = c.findUser(bucket.AccountId, arn); user == nil {
+			return "", fmt.Errorf("the Principal %.128q is not the ARN of a user of the bucket's account", arn)
+		}
+		stored.UserIds = append(stored.UserIds, &pb.Attribute{Name: arn, Value: []byte(user.Id)})
+		return user.Id, nil
+	})
+	switch {
+	case lookupErr != nil:
+		return lookupErr
+	case errors.Is(err, policy.ErrPublicAccess):
+		return object.NewError(object.AccessDenied, "The policy is refused: %v.", err)
+	case err != nil:
+		return object.NewError(malformedPolicy, "The policy is refused: %v.", err)
+	}
+	c.auditDetails = []any{"policy", string(document)}
+	return c.setBucketPolicy(stored)
+}
+
+// findUser returns nil unless the account has a user with exactly this ARN.
+func (c *call) findUser(accountID, arn string) (*pb.User, error) {
+	name := arn[strings.LastIndexByte(arn, '/')+1:]
+	if accountID == "" || name == "" {
+		return nil, nil
+	}
+	records, err := c.server.gateway.QueryAccount(c.Context, &pb.AccountQuery{AccountId: accountID, Query: &pb.AccountQuery_GetUser{GetUser: name}})
+	if users := records.GetUsers(); len(users) == 1 && authorization.FormatUserARN(accountID, users[0]) == arn {
+		return users[0], err
+	}
+	return nil, err
+}
+
+func (c *call) deleteBucketPolicy() error { return c.setBucketPolicy(&pb.BucketPolicy{}) }
+
+func (c *call) setBucketPolicy(stored *pb.BucketPolicy) error {
+	err := c.server.gateway.PutBucketPolicy(c.Context, c.getCaller(), c.bucket, stored)
+	c.evictBucket()
+	return c.sendStatus(http.StatusNoContent, err)
+}

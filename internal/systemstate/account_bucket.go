@@ -1,0 +1,100 @@
+package systemstate
+
+import (
+	"github.com/rangestore/rangestore/internal/accesscache"
+	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// GetAccountLimits returns what the ranges of the account's buckets must enforce.
+func GetAccountLimits(account *pb.Account) *pb.AccountLimits {
+	settings := account.Settings
+	limits := &pb.AccountLimits{MinRetentionDays: settings.GetMinRetentionDays(), MaxRetentionDays: settings.GetMaxRetentionDays()}
+	if account.IsQuotaExceeded {
+		limits.ExceededQuota = &pb.Quota{MaxBytes: settings.GetQuotaBytes(), IsExceeded: true}
+	}
+	return limits
+}
+
+// applyAccessChange applies a change of the policy, the CORS rules, the minimum retention or the account.
+func applyAccessChange(target *pb.Bucket, request *pb.BucketChange) error {
+	access := &pb.BucketAccess{Policy: target.Access.GetPolicy(), Cors: target.Access.GetCors()}
+	switch change := request.Change.(type) {
+	case *pb.BucketChange_SetPolicy:
+		access.Policy = omitEmpty(change.SetPolicy)
+	case *pb.BucketChange_SetCors:
+		access.Cors = omitEmpty(change.SetCors)
+	case *pb.BucketChange_SetMinRetention:
+		target.Config.MinRetention = omitEmpty(change.SetMinRetention)
+		if maximum := object.GetMaxRetention(target.Config); object.IsShorterPeriod(maximum, change.SetMinRetention) {
+			return object.NewError(object.InvalidArgument, "the minimum retention %s exceeds the maximum retention %s of bucket %q",
+				object.FormatPeriod(change.SetMinRetention), object.FormatPeriod(maximum), target.Name)
+		}
+	case *pb.BucketChange_SetAccountId:
+		if target.AccountId != "" && target.AccountId != change.SetAccountId {
+			return object.NewError(object.InvalidBucketState, "bucket %q belongs to account %s, which cannot change", target.Name, target.AccountId)
+		}
+		target.AccountId, target.Tenant = change.SetAccountId, change.SetAccountId
+	}
+	target.Access = omitEmpty(access)
+	return nil
+}
+
+func omitEmpty[Message interface{ SizeVT() int }](message Message) (result Message) {
+	if message.SizeVT() > 0 {
+		return message
+	}
+	return result
+}
+
+// applyAccountLimits copies the limits of the account to target, which replaces published, and checks it against them.
+// It returns the account if the bucket is new to it.
+func (t *transaction) applyAccountLimits(published, target *pb.Bucket, request *pb.BeginBucketChange) (*pb.Account, error) {
+	if target.AccountId == "" {
+		return nil, nil
+	}
+	account, err := t.getAccount(target.AccountId)
+	if err != nil {
+		return nil, err
+	}
+	target.Config.AccountLimits = GetAccountLimits(account)
+	if request.Change.GetSetObjectLock() != nil && request.Requester.GetAccountId() != "" {
+		return nil, object.CheckDefaultRetention(target.Config)
+	}
+	if published.GetAccountId() != "" {
+		return nil, nil
+	}
+	if maxCount := account.Settings.GetMaxBuckets(); account.BucketCount >= maxCount {
+		return nil, object.NewError(object.TooManyBuckets, "account %s has reached its limit of %d buckets", account.Id, maxCount)
+	}
+	return account, nil
+}
+
+// addAccountBucket runs when the change begins, so that neither the limit nor a deletion of the account misses the bucket.
+func (t *transaction) addAccountBucket(account *pb.Account, name string) {
+	account.BucketCount++
+	t.putAccount(account)
+	t.putRecord(makeAccountKey(kindAccountBucket, account.Id, name), &pb.Bucket{Name: name})
+}
+
+func (t *transaction) removeAccountBucket(bucket *pb.Bucket) {
+	if account, err := t.getAccount(bucket.AccountId); bucket.AccountId != "" && err == nil {
+		account.BucketCount--
+		t.putAccount(account)
+		t.deleteRecord(makeAccountKey(kindAccountBucket, account.Id, bucket.Name))
+	}
+}
+
+// evictChangedBucket precedes the publication of target, and makes gateways read it if that changes how they treat its requests.
+func (t *transaction) evictChangedBucket(target *pb.Bucket) {
+	if t.state.ClusterVersion < clusterversion.Version5 {
+		return
+	}
+	published := t.getBucket(target.Name, false)
+	if published != nil && (target.Config.State == pb.BucketState_BUCKET_STATE_DELETED || target.Tenant != published.Tenant ||
+		target.AccountId != published.AccountId || !target.Access.EqualVT(published.Access)) {
+		t.raiseConfigVersion(accesscache.GetBucketSubject(target.Name))
+		t.putState()
+	}
+}
