@@ -19,7 +19,11 @@ func (t *controllerTerm) logUnknownOutcome(request *pb.ControlRequest) {
 			!buckets.IsFeedChange(change) {
 			return
 		}
-		details = []any{"change", operation.ChangeBucket}
+		change := operation.ChangeBucket.CloneVT()
+		if added := change.GetChangeNotifications().GetAddWebhook(); added != nil {
+			added.Url, added.SigningKey, added.SealedSigningKey = "", nil, nil
+		}
+		details = []any{"change", change}
 	case *pb.ControlRequest_ChangeAccessKey:
 		change := operation.ChangeAccessKey.CloneVT()
 		if created := change.GetCreate(); created != nil {

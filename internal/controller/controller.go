@@ -224,7 +224,9 @@ func (t *controllerTerm) handleConfirmedRequest(ctx context.Context, request *pb
 	response = &pb.ControlResponse{}
 	switch operation := request.Operation.(type) {
 	case *pb.ControlRequest_ChangeBucket:
-		response.Bucket, err = t.changeBucket(ctx, operation.ChangeBucket, request.BucketRequester)
+		if err = t.keys.SealWebhook(operation.ChangeBucket); err == nil {
+			response.Bucket, err = t.changeBucket(ctx, operation.ChangeBucket, request.BucketRequester)
+		}
 	case *pb.ControlRequest_RollBackKeys:
 		response.Rollback, err = t.buckets.RollBackKeys(ctx, operation.RollBackKeys, config.ClusterVersion)
 	case *pb.ControlRequest_Site:

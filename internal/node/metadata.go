@@ -99,8 +99,7 @@ func (n *Node) startMetadata(options MetadataOptions) error {
 	m.maintainer = maintenance.New(maintenance.Options{Store: store, Majority: n.metadata.RequireMajority(),
 		Feeds:  feedclient.Client{Query: n.metadata.Query},
 		Chunks: n.startVolumeClient("", 0), Cluster: n.member, Logger: logger, OnLifecycleEffect: n.makeLifecycleAuditor()})
-	m.collector = feed.NewCollector(feed.Options{Ranges: n.metadata, Cluster: n.member, GetCommitTime: m.stamper.GetTime, Logger: logger})
-	n.metrics.MustRegister(m.collector.ListCounters()...)
+	n.startFeeds(m)
 	m.witnessed = continuity.New(continuity.Options{Store: store, Changes: m.historyChanges, Server: n.server, Client: n.client,
 		Controller: n.metadata, Cluster: n.member, GetArchivedProgress: m.archiver.GetArchivedProgress, Logger: logger})
 	control := controller.New(controller.Options{Store: store, Metadata: n.metadata, Client: n.client, Clock: n.options.Clock, Logger: logger,
@@ -123,7 +122,6 @@ func (n *Node) startMetadata(options MetadataOptions) error {
 	})
 	n.startContactsFile(options.getFile(contactsFileName))
 	n.startWorker(m.maintainer.Run)
-	n.startWorker(m.collector.Run)
 	n.startWorker(func(ctx context.Context) { n.runSecretPurges(ctx, store, m.keyCopy) })
 	n.startWorker(m.archiver.Run)
 	return nil

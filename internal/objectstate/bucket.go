@@ -160,6 +160,7 @@ func (t *transaction) replaceBucket(config *pb.BucketConfig) error {
 	if config.FeedId != t.getBucket().GetFeedId() {
 		t.replaceFeed(span, config.FeedId)
 	}
+	t.configureDeliveries(span.Start, config)
 	t.state.HasExceededQuotas = t.state.HasExceededQuotas || object.GetExceededQuota(config) != nil
 	if len(rules) > 0 {
 		t.state.LifecycleWriteCount++

@@ -54,7 +54,9 @@ func (r *reader) getControl(controlKey keys.RangeKey) (*pb.FeedControl, error) {
 
 func (t *transaction) saveControl(controlKey keys.RangeKey, control *pb.FeedControl) {
 	t.setMessage(keys.ColumnFeed, controlKey, nil, control)
-	t.state.FeedWriteCount++
+	if t.state.FeedWriteCount++; hasPendingDelivery(control) {
+		t.state.DeliveryWriteCount++
+	}
 }
 
 func isControlKey(key keys.RangeKey) bool {
@@ -122,6 +124,8 @@ func (t *transaction) applyFeedCommand(command *pb.FeedCommand) *pb.Outcome {
 		control.Round = t.allocateSequence()
 	case *pb.FeedCommand_AppendSegment:
 		err = t.appendSegment(control, operation.AppendSegment)
+	case *pb.FeedCommand_AdvanceDelivery:
+		advanceDelivery(control, operation.AdvanceDelivery)
 	default:
 		err = object.NewError(object.NotImplemented, "feed operation %T is not implemented", operation)
 	}
@@ -159,6 +163,8 @@ func (t *transaction) storeSegment(controlKey keys.RangeKey, control *pb.FeedCon
 	}
 	if control.EmptyNumber = 0; len(segment.Changes) == 0 {
 		control.EmptyNumber = number
+	} else {
+		control.LastChangeNumber = number
 	}
 	segment.CreatedUptimeUs = t.now.latestUptime
 	t.setMessage(keys.ColumnFeed, controlKey, makeSegmentSuffix(number), segment)
@@ -229,6 +235,8 @@ func (r *reader) answerFeedQuery(key keys.RangeKey, bucket *pb.BucketConfig, que
 	result := &pb.FeedResult{Control: control}
 	if request := query.GetReadSegments(); request != nil {
 		r.readSegments(result, key, request)
+	} else if query.GetGetNotifications() {
+		result.Notifications = bucket.Notifications
 	}
 	return result, nil
 }

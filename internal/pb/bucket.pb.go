@@ -605,6 +605,8 @@ type BucketConfig struct {
 	Encryption *BucketEncryption `protobuf:"bytes,240,opt,name=encryption,proto3" json:"encryption,omitempty"`
 	// Random while the bucket has a change feed, and otherwise 0. From cluster version 5.
 	FeedId uint64 `protobuf:"fixed64,740,opt,name=feed_id,json=feedId,proto3" json:"feed_id,omitempty"`
+	// Absent without a webhook. From cluster version 5.
+	Notifications *Notifications `protobuf:"bytes,741,opt,name=notifications,proto3" json:"notifications,omitempty"`
 	// Absent unless the bucket has ever been linked to another site. From cluster version 5.
 	Link *Link `protobuf:"bytes,770,opt,name=link,proto3" json:"link,omitempty"`
 	// Only in the copy of a range, which sets it: the last page of the inbox that it has applied.
@@ -722,6 +724,13 @@ func (x *BucketConfig) GetFeedId() uint64 {
 		return x.FeedId
 	}
 	return 0
+}
+
+func (x *BucketConfig) GetNotifications() *Notifications {
+	if x != nil {
+		return x.Notifications
+	}
+	return nil
 }
 
 func (x *BucketConfig) GetLink() *Link {
@@ -1352,6 +1361,7 @@ type BucketChange struct {
 	//	*BucketChange_SetQuotaState
 	//	*BucketChange_SetEncryption
 	//	*BucketChange_SetFeed
+	//	*BucketChange_ChangeNotifications
 	//	*BucketChange_ChangeLink
 	//	*BucketChange_SetPolicy
 	//	*BucketChange_SetCors
@@ -1529,6 +1539,15 @@ func (x *BucketChange) GetSetFeed() bool {
 	return false
 }
 
+func (x *BucketChange) GetChangeNotifications() *NotificationChange {
+	if x != nil {
+		if x, ok := x.Change.(*BucketChange_ChangeNotifications); ok {
+			return x.ChangeNotifications
+		}
+	}
+	return nil
+}
+
 func (x *BucketChange) GetChangeLink() *LinkChange {
 	if x != nil {
 		if x, ok := x.Change.(*BucketChange_ChangeLink); ok {
@@ -1669,6 +1688,11 @@ type BucketChange_SetFeed struct {
 	SetFeed bool `protobuf:"varint,740,opt,name=set_feed,json=setFeed,proto3,oneof"`
 }
 
+type BucketChange_ChangeNotifications struct {
+	// Cluster version 5.
+	ChangeNotifications *NotificationChange `protobuf:"bytes,741,opt,name=change_notifications,json=changeNotifications,proto3,oneof"`
+}
+
 type BucketChange_ChangeLink struct {
 	ChangeLink *LinkChange `protobuf:"bytes,770,opt,name=change_link,json=changeLink,proto3,oneof"`
 }
@@ -1718,6 +1742,8 @@ func (*BucketChange_SetQuotaState) isBucketChange_Change() {}
 func (*BucketChange_SetEncryption) isBucketChange_Change() {}
 
 func (*BucketChange_SetFeed) isBucketChange_Change() {}
+
+func (*BucketChange_ChangeNotifications) isBucketChange_Change() {}
 
 func (*BucketChange_ChangeLink) isBucketChange_Change() {}
 
@@ -1914,7 +1940,7 @@ const file_bucket_proto_rawDesc = "" +
 	"\n" +
 	"\fbucket.proto\x12\n" +
 	"rangestore\x1a\n" +
-	"link.proto\"k\n" +
+	"link.proto\x1a\rwebhook.proto\"k\n" +
 	"\x10DefaultRetention\x12-\n" +
 	"\x04mode\x18\x01 \x01(\x0e2\x19.rangestore.RetentionModeR\x04mode\x12\x12\n" +
 	"\x04days\x18\x02 \x01(\rR\x04days\x12\x14\n" +
@@ -1952,7 +1978,7 @@ const file_bucket_proto_rawDesc = "" +
 	"\x1d_expired_object_delete_marker\"|\n" +
 	"\tLifecycle\x12/\n" +
 	"\x05rules\x18\x01 \x03(\v2\x19.rangestore.LifecycleRuleR\x05rules\x12>\n" +
-	"\x1chas_transition_size_by_class\x18\x02 \x01(\bR\x18hasTransitionSizeByClass\"\x80\x06\n" +
+	"\x1chas_transition_size_by_class\x18\x02 \x01(\bR\x18hasTransitionSizeByClass\"\xc2\x06\n" +
 	"\fBucketConfig\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1970,7 +1996,8 @@ const file_bucket_proto_rawDesc = "" +
 	"\n" +
 	"encryption\x18\xf0\x01 \x01(\v2\x1c.rangestore.BucketEncryptionR\n" +
 	"encryption\x12\x18\n" +
-	"\afeed_id\x18\xe4\x05 \x01(\x06R\x06feedId\x12%\n" +
+	"\afeed_id\x18\xe4\x05 \x01(\x06R\x06feedId\x12@\n" +
+	"\rnotifications\x18\xe5\x05 \x01(\v2\x19.rangestore.NotificationsR\rnotifications\x12%\n" +
 	"\x04link\x18\x82\x06 \x01(\v2\x10.rangestore.LinkR\x04link\x12\"\n" +
 	"\fapplied_page\x18\x83\x06 \x01(\x04R\vappliedPage\x12A\n" +
 	"\rmin_retention\x18\xa0\x06 \x01(\v2\x1b.rangestore.RetentionPeriodR\fminRetention\x12A\n" +
@@ -2018,7 +2045,8 @@ const file_bucket_proto_rawDesc = "" +
 	"\x06tenant\x18\b \x01(\tR\x06tenant\x12\x1e\n" +
 	"\n" +
 	"account_id\x18\xa0\x06 \x01(\tR\taccountId\x121\n" +
-	"\x06access\x18\xa1\x06 \x01(\v2\x18.rangestore.BucketAccessR\x06access\"\xba\t\n" +
+	"\x06access\x18\xa1\x06 \x01(\v2\x18.rangestore.BucketAccessR\x06access\"\x90\n" +
+	"\n" +
 	"\fBucketChange\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -2036,7 +2064,8 @@ const file_bucket_proto_rawDesc = "" +
 	"\x0fset_quota_bytes\x18\x1e \x01(\x03H\x00R\rsetQuotaBytes\x12@\n" +
 	"\x0fset_quota_state\x18\x1f \x01(\v2\x16.rangestore.QuotaStateH\x00R\rsetQuotaState\x12F\n" +
 	"\x0eset_encryption\x18\xf0\x01 \x01(\v2\x1c.rangestore.BucketEncryptionH\x00R\rsetEncryption\x12\x1c\n" +
-	"\bset_feed\x18\xe4\x05 \x01(\bH\x00R\asetFeed\x12:\n" +
+	"\bset_feed\x18\xe4\x05 \x01(\bH\x00R\asetFeed\x12T\n" +
+	"\x14change_notifications\x18\xe5\x05 \x01(\v2\x1e.rangestore.NotificationChangeH\x00R\x13changeNotifications\x12:\n" +
 	"\vchange_link\x18\x82\x06 \x01(\v2\x16.rangestore.LinkChangeH\x00R\n" +
 	"changeLink\x12:\n" +
 	"\n" +
@@ -2093,31 +2122,33 @@ func file_bucket_proto_rawDescGZIP() []byte {
 var file_bucket_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_bucket_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_bucket_proto_goTypes = []any{
-	(Versioning)(0),          // 0: rangestore.Versioning
-	(RetentionMode)(0),       // 1: rangestore.RetentionMode
-	(BucketState)(0),         // 2: rangestore.BucketState
-	(*DefaultRetention)(nil), // 3: rangestore.DefaultRetention
-	(*RetentionPeriod)(nil),  // 4: rangestore.RetentionPeriod
-	(*Attribute)(nil),        // 5: rangestore.Attribute
-	(*AttributeList)(nil),    // 6: rangestore.AttributeList
-	(*LifecycleRule)(nil),    // 7: rangestore.LifecycleRule
-	(*Lifecycle)(nil),        // 8: rangestore.Lifecycle
-	(*BucketConfig)(nil),     // 9: rangestore.BucketConfig
-	(*AccountLimits)(nil),    // 10: rangestore.AccountLimits
-	(*BucketAccess)(nil),     // 11: rangestore.BucketAccess
-	(*BucketPolicy)(nil),     // 12: rangestore.BucketPolicy
-	(*CorsRules)(nil),        // 13: rangestore.CorsRules
-	(*CorsRule)(nil),         // 14: rangestore.CorsRule
-	(*BucketEncryption)(nil), // 15: rangestore.BucketEncryption
-	(*Quota)(nil),            // 16: rangestore.Quota
-	(*QuotaState)(nil),       // 17: rangestore.QuotaState
-	(*Bucket)(nil),           // 18: rangestore.Bucket
-	(*BucketChange)(nil),     // 19: rangestore.BucketChange
-	(*BucketRequester)(nil),  // 20: rangestore.BucketRequester
-	(*CreateBucket)(nil),     // 21: rangestore.CreateBucket
-	(*SetObjectLock)(nil),    // 22: rangestore.SetObjectLock
-	(*Link)(nil),             // 23: rangestore.Link
-	(*LinkChange)(nil),       // 24: rangestore.LinkChange
+	(Versioning)(0),            // 0: rangestore.Versioning
+	(RetentionMode)(0),         // 1: rangestore.RetentionMode
+	(BucketState)(0),           // 2: rangestore.BucketState
+	(*DefaultRetention)(nil),   // 3: rangestore.DefaultRetention
+	(*RetentionPeriod)(nil),    // 4: rangestore.RetentionPeriod
+	(*Attribute)(nil),          // 5: rangestore.Attribute
+	(*AttributeList)(nil),      // 6: rangestore.AttributeList
+	(*LifecycleRule)(nil),      // 7: rangestore.LifecycleRule
+	(*Lifecycle)(nil),          // 8: rangestore.Lifecycle
+	(*BucketConfig)(nil),       // 9: rangestore.BucketConfig
+	(*AccountLimits)(nil),      // 10: rangestore.AccountLimits
+	(*BucketAccess)(nil),       // 11: rangestore.BucketAccess
+	(*BucketPolicy)(nil),       // 12: rangestore.BucketPolicy
+	(*CorsRules)(nil),          // 13: rangestore.CorsRules
+	(*CorsRule)(nil),           // 14: rangestore.CorsRule
+	(*BucketEncryption)(nil),   // 15: rangestore.BucketEncryption
+	(*Quota)(nil),              // 16: rangestore.Quota
+	(*QuotaState)(nil),         // 17: rangestore.QuotaState
+	(*Bucket)(nil),             // 18: rangestore.Bucket
+	(*BucketChange)(nil),       // 19: rangestore.BucketChange
+	(*BucketRequester)(nil),    // 20: rangestore.BucketRequester
+	(*CreateBucket)(nil),       // 21: rangestore.CreateBucket
+	(*SetObjectLock)(nil),      // 22: rangestore.SetObjectLock
+	(*Notifications)(nil),      // 23: rangestore.Notifications
+	(*Link)(nil),               // 24: rangestore.Link
+	(*NotificationChange)(nil), // 25: rangestore.NotificationChange
+	(*LinkChange)(nil),         // 26: rangestore.LinkChange
 }
 var file_bucket_proto_depIdxs = []int32{
 	1,  // 0: rangestore.DefaultRetention.mode:type_name -> rangestore.RetentionMode
@@ -2131,39 +2162,41 @@ var file_bucket_proto_depIdxs = []int32{
 	4,  // 8: rangestore.BucketConfig.max_retention:type_name -> rangestore.RetentionPeriod
 	16, // 9: rangestore.BucketConfig.quota:type_name -> rangestore.Quota
 	15, // 10: rangestore.BucketConfig.encryption:type_name -> rangestore.BucketEncryption
-	23, // 11: rangestore.BucketConfig.link:type_name -> rangestore.Link
-	4,  // 12: rangestore.BucketConfig.min_retention:type_name -> rangestore.RetentionPeriod
-	10, // 13: rangestore.BucketConfig.account_limits:type_name -> rangestore.AccountLimits
-	16, // 14: rangestore.AccountLimits.exceeded_quota:type_name -> rangestore.Quota
-	12, // 15: rangestore.BucketAccess.policy:type_name -> rangestore.BucketPolicy
-	13, // 16: rangestore.BucketAccess.cors:type_name -> rangestore.CorsRules
-	5,  // 17: rangestore.BucketPolicy.user_ids:type_name -> rangestore.Attribute
-	14, // 18: rangestore.CorsRules.rules:type_name -> rangestore.CorsRule
-	16, // 19: rangestore.QuotaState.quota:type_name -> rangestore.Quota
-	9,  // 20: rangestore.Bucket.config:type_name -> rangestore.BucketConfig
-	5,  // 21: rangestore.Bucket.tags:type_name -> rangestore.Attribute
-	11, // 22: rangestore.Bucket.access:type_name -> rangestore.BucketAccess
-	21, // 23: rangestore.BucketChange.create:type_name -> rangestore.CreateBucket
-	0,  // 24: rangestore.BucketChange.set_versioning:type_name -> rangestore.Versioning
-	22, // 25: rangestore.BucketChange.set_object_lock:type_name -> rangestore.SetObjectLock
-	8,  // 26: rangestore.BucketChange.set_lifecycle:type_name -> rangestore.Lifecycle
-	6,  // 27: rangestore.BucketChange.set_tags:type_name -> rangestore.AttributeList
-	4,  // 28: rangestore.BucketChange.set_max_retention:type_name -> rangestore.RetentionPeriod
-	17, // 29: rangestore.BucketChange.set_quota_state:type_name -> rangestore.QuotaState
-	15, // 30: rangestore.BucketChange.set_encryption:type_name -> rangestore.BucketEncryption
-	24, // 31: rangestore.BucketChange.change_link:type_name -> rangestore.LinkChange
-	12, // 32: rangestore.BucketChange.set_policy:type_name -> rangestore.BucketPolicy
-	13, // 33: rangestore.BucketChange.set_cors:type_name -> rangestore.CorsRules
-	4,  // 34: rangestore.BucketChange.set_min_retention:type_name -> rangestore.RetentionPeriod
-	5,  // 35: rangestore.CreateBucket.tags:type_name -> rangestore.Attribute
-	23, // 36: rangestore.CreateBucket.link:type_name -> rangestore.Link
-	4,  // 37: rangestore.CreateBucket.max_retention:type_name -> rangestore.RetentionPeriod
-	3,  // 38: rangestore.SetObjectLock.default_retention:type_name -> rangestore.DefaultRetention
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	23, // 11: rangestore.BucketConfig.notifications:type_name -> rangestore.Notifications
+	24, // 12: rangestore.BucketConfig.link:type_name -> rangestore.Link
+	4,  // 13: rangestore.BucketConfig.min_retention:type_name -> rangestore.RetentionPeriod
+	10, // 14: rangestore.BucketConfig.account_limits:type_name -> rangestore.AccountLimits
+	16, // 15: rangestore.AccountLimits.exceeded_quota:type_name -> rangestore.Quota
+	12, // 16: rangestore.BucketAccess.policy:type_name -> rangestore.BucketPolicy
+	13, // 17: rangestore.BucketAccess.cors:type_name -> rangestore.CorsRules
+	5,  // 18: rangestore.BucketPolicy.user_ids:type_name -> rangestore.Attribute
+	14, // 19: rangestore.CorsRules.rules:type_name -> rangestore.CorsRule
+	16, // 20: rangestore.QuotaState.quota:type_name -> rangestore.Quota
+	9,  // 21: rangestore.Bucket.config:type_name -> rangestore.BucketConfig
+	5,  // 22: rangestore.Bucket.tags:type_name -> rangestore.Attribute
+	11, // 23: rangestore.Bucket.access:type_name -> rangestore.BucketAccess
+	21, // 24: rangestore.BucketChange.create:type_name -> rangestore.CreateBucket
+	0,  // 25: rangestore.BucketChange.set_versioning:type_name -> rangestore.Versioning
+	22, // 26: rangestore.BucketChange.set_object_lock:type_name -> rangestore.SetObjectLock
+	8,  // 27: rangestore.BucketChange.set_lifecycle:type_name -> rangestore.Lifecycle
+	6,  // 28: rangestore.BucketChange.set_tags:type_name -> rangestore.AttributeList
+	4,  // 29: rangestore.BucketChange.set_max_retention:type_name -> rangestore.RetentionPeriod
+	17, // 30: rangestore.BucketChange.set_quota_state:type_name -> rangestore.QuotaState
+	15, // 31: rangestore.BucketChange.set_encryption:type_name -> rangestore.BucketEncryption
+	25, // 32: rangestore.BucketChange.change_notifications:type_name -> rangestore.NotificationChange
+	26, // 33: rangestore.BucketChange.change_link:type_name -> rangestore.LinkChange
+	12, // 34: rangestore.BucketChange.set_policy:type_name -> rangestore.BucketPolicy
+	13, // 35: rangestore.BucketChange.set_cors:type_name -> rangestore.CorsRules
+	4,  // 36: rangestore.BucketChange.set_min_retention:type_name -> rangestore.RetentionPeriod
+	5,  // 37: rangestore.CreateBucket.tags:type_name -> rangestore.Attribute
+	24, // 38: rangestore.CreateBucket.link:type_name -> rangestore.Link
+	4,  // 39: rangestore.CreateBucket.max_retention:type_name -> rangestore.RetentionPeriod
+	3,  // 40: rangestore.SetObjectLock.default_retention:type_name -> rangestore.DefaultRetention
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_bucket_proto_init() }
@@ -2172,6 +2205,7 @@ func file_bucket_proto_init() {
 		return
 	}
 	file_link_proto_init()
+	file_webhook_proto_init()
 	file_bucket_proto_msgTypes[4].OneofWrappers = []any{}
 	file_bucket_proto_msgTypes[11].OneofWrappers = []any{}
 	file_bucket_proto_msgTypes[12].OneofWrappers = []any{}
@@ -2188,6 +2222,7 @@ func file_bucket_proto_init() {
 		(*BucketChange_SetQuotaState)(nil),
 		(*BucketChange_SetEncryption)(nil),
 		(*BucketChange_SetFeed)(nil),
+		(*BucketChange_ChangeNotifications)(nil),
 		(*BucketChange_ChangeLink)(nil),
 		(*BucketChange_SetPolicy)(nil),
 		(*BucketChange_SetCors)(nil),

@@ -190,6 +190,7 @@ func (m *BucketConfig) CloneVT() *BucketConfig {
 	r.VersionedSinceUs = m.VersionedSinceUs
 	r.Encryption = m.Encryption.CloneVT()
 	r.FeedId = m.FeedId
+	r.Notifications = m.Notifications.CloneVT()
 	r.Link = m.Link.CloneVT()
 	r.AppliedPage = m.AppliedPage
 	r.MinRetention = m.MinRetention.CloneVT()
@@ -564,6 +565,15 @@ func (m *BucketChange_SetFeed) CloneVT() isBucketChange_Change {
 	return r
 }
 
+func (m *BucketChange_ChangeNotifications) CloneVT() isBucketChange_Change {
+	if m == nil {
+		return (*BucketChange_ChangeNotifications)(nil)
+	}
+	r := new(BucketChange_ChangeNotifications)
+	r.ChangeNotifications = m.ChangeNotifications.CloneVT()
+	return r
+}
+
 func (m *BucketChange_ChangeLink) CloneVT() isBucketChange_Change {
 	if m == nil {
 		return (*BucketChange_ChangeLink)(nil)
@@ -930,6 +940,9 @@ func (this *BucketConfig) EqualVT(that *BucketConfig) bool {
 		return false
 	}
 	if this.FeedId != that.FeedId {
+		return false
+	}
+	if !this.Notifications.EqualVT(that.Notifications) {
 		return false
 	}
 	if !this.Link.EqualVT(that.Link) {
@@ -1556,6 +1569,31 @@ func (this *BucketChange_SetFeed) EqualVT(thatIface isBucketChange_Change) bool 
 	}
 	if this.SetFeed != that.SetFeed {
 		return false
+	}
+	return true
+}
+
+func (this *BucketChange_ChangeNotifications) EqualVT(thatIface isBucketChange_Change) bool {
+	that, ok := thatIface.(*BucketChange_ChangeNotifications)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.ChangeNotifications, that.ChangeNotifications; p != q {
+		if p == nil {
+			p = &NotificationChange{}
+		}
+		if q == nil {
+			q = &NotificationChange{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
 	}
 	return true
 }
@@ -2219,6 +2257,18 @@ func (m *BucketConfig) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x30
 		i--
 		dAtA[i] = 0x92
+	}
+	if m.Notifications != nil {
+		size, err := m.Notifications.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2e
+		i--
+		dAtA[i] = 0xaa
 	}
 	if m.FeedId != 0 {
 		i -= 8
@@ -3153,6 +3203,27 @@ func (m *BucketChange_SetFeed) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	dAtA[i] = 0xa0
 	return len(dAtA) - i, nil
 }
+func (m *BucketChange_ChangeNotifications) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *BucketChange_ChangeNotifications) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.ChangeNotifications != nil {
+		size, err := m.ChangeNotifications.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2e
+		i--
+		dAtA[i] = 0xaa
+	}
+	return len(dAtA) - i, nil
+}
 func (m *BucketChange_ChangeLink) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -3638,6 +3709,10 @@ func (m *BucketConfig) SizeVT() (n int) {
 	if m.FeedId != 0 {
 		n += 10
 	}
+	if m.Notifications != nil {
+		l = m.Notifications.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.Link != nil {
 		l = m.Link.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -4032,6 +4107,18 @@ func (m *BucketChange_SetFeed) SizeVT() (n int) {
 	var l int
 	_ = l
 	n += 3
+	return n
+}
+func (m *BucketChange_ChangeNotifications) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.ChangeNotifications != nil {
+		l = m.ChangeNotifications.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	return n
 }
 func (m *BucketChange_ChangeLink) SizeVT() (n int) {
@@ -5347,6 +5434,42 @@ func (m *BucketConfig) UnmarshalVT(dAtA []byte) error {
 			}
 			m.FeedId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 741:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Notifications", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Notifications == nil {
+				m.Notifications = &Notifications{}
+			}
+			if err := m.Notifications.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 770:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Link", wireType)
@@ -7398,6 +7521,47 @@ func (m *BucketChange) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.Change = &BucketChange_SetFeed{SetFeed: b}
+		case 741:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangeNotifications", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Change.(*BucketChange_ChangeNotifications); ok {
+				if err := oneof.ChangeNotifications.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &NotificationChange{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Change = &BucketChange_ChangeNotifications{ChangeNotifications: v}
+			}
+			iNdEx = postIndex
 		case 770:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ChangeLink", wireType)

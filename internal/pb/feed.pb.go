@@ -169,7 +169,11 @@ type FeedControl struct {
 	// The sum of the sizes of the segment records.
 	Size int64 `protobuf:"varint,8,opt,name=size,proto3" json:"size,omitempty"`
 	// The number of the last segment if that has no change, and otherwise 0.
-	EmptyNumber   uint64 `protobuf:"varint,9,opt,name=empty_number,json=emptyNumber,proto3" json:"empty_number,omitempty"`
+	EmptyNumber uint64 `protobuf:"varint,9,opt,name=empty_number,json=emptyNumber,proto3" json:"empty_number,omitempty"`
+	// The number of the last segment with a change, or 0.
+	LastChangeNumber uint64 `protobuf:"varint,10,opt,name=last_change_number,json=lastChangeNumber,proto3" json:"last_change_number,omitempty"`
+	// One for each webhook that a notification rule names.
+	Deliveries    []*WebhookDelivery `protobuf:"bytes,11,rep,name=deliveries,proto3" json:"deliveries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -267,6 +271,73 @@ func (x *FeedControl) GetEmptyNumber() uint64 {
 	return 0
 }
 
+func (x *FeedControl) GetLastChangeNumber() uint64 {
+	if x != nil {
+		return x.LastChangeNumber
+	}
+	return 0
+}
+
+func (x *FeedControl) GetDeliveries() []*WebhookDelivery {
+	if x != nil {
+		return x.Deliveries
+	}
+	return nil
+}
+
+// WebhookDelivery is the position up to which a webhook has accepted its events.
+type WebhookDelivery struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	WebhookName   string                 `protobuf:"bytes,1,opt,name=webhook_name,json=webhookName,proto3" json:"webhook_name,omitempty"`
+	Position      *FeedPosition          `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WebhookDelivery) Reset() {
+	*x = WebhookDelivery{}
+	mi := &file_feed_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WebhookDelivery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WebhookDelivery) ProtoMessage() {}
+
+func (x *WebhookDelivery) ProtoReflect() protoreflect.Message {
+	mi := &file_feed_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WebhookDelivery.ProtoReflect.Descriptor instead.
+func (*WebhookDelivery) Descriptor() ([]byte, []int) {
+	return file_feed_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *WebhookDelivery) GetWebhookName() string {
+	if x != nil {
+		return x.WebhookName
+	}
+	return ""
+}
+
+func (x *WebhookDelivery) GetPosition() *FeedPosition {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
 // FeedSegment is a run of the changes of one round. The last segment of a round may end in a cut.
 type FeedSegment struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -281,7 +352,7 @@ type FeedSegment struct {
 
 func (x *FeedSegment) Reset() {
 	*x = FeedSegment{}
-	mi := &file_feed_proto_msgTypes[3]
+	mi := &file_feed_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -293,7 +364,7 @@ func (x *FeedSegment) String() string {
 func (*FeedSegment) ProtoMessage() {}
 
 func (x *FeedSegment) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[3]
+	mi := &file_feed_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -306,7 +377,7 @@ func (x *FeedSegment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedSegment.ProtoReflect.Descriptor instead.
 func (*FeedSegment) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{3}
+	return file_feed_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *FeedSegment) GetCreatedUptimeUs() int64 {
@@ -341,7 +412,7 @@ type OutboxID struct {
 
 func (x *OutboxID) Reset() {
 	*x = OutboxID{}
-	mi := &file_feed_proto_msgTypes[4]
+	mi := &file_feed_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -353,7 +424,7 @@ func (x *OutboxID) String() string {
 func (*OutboxID) ProtoMessage() {}
 
 func (x *OutboxID) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[4]
+	mi := &file_feed_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -366,7 +437,7 @@ func (x *OutboxID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutboxID.ProtoReflect.Descriptor instead.
 func (*OutboxID) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{4}
+	return file_feed_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *OutboxID) GetObjectKey() []byte {
@@ -389,6 +460,7 @@ type FeedCommand struct {
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*FeedCommand_OpenRound
+	//	*FeedCommand_AdvanceDelivery
 	//	*FeedCommand_AppendSegment
 	//	*FeedCommand_TrimOutbox
 	Operation     isFeedCommand_Operation `protobuf_oneof:"operation"`
@@ -398,7 +470,7 @@ type FeedCommand struct {
 
 func (x *FeedCommand) Reset() {
 	*x = FeedCommand{}
-	mi := &file_feed_proto_msgTypes[5]
+	mi := &file_feed_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -410,7 +482,7 @@ func (x *FeedCommand) String() string {
 func (*FeedCommand) ProtoMessage() {}
 
 func (x *FeedCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[5]
+	mi := &file_feed_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -423,7 +495,7 @@ func (x *FeedCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedCommand.ProtoReflect.Descriptor instead.
 func (*FeedCommand) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{5}
+	return file_feed_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FeedCommand) GetOperation() isFeedCommand_Operation {
@@ -440,6 +512,15 @@ func (x *FeedCommand) GetOpenRound() bool {
 		}
 	}
 	return false
+}
+
+func (x *FeedCommand) GetAdvanceDelivery() *WebhookDelivery {
+	if x != nil {
+		if x, ok := x.Operation.(*FeedCommand_AdvanceDelivery); ok {
+			return x.AdvanceDelivery
+		}
+	}
+	return nil
 }
 
 func (x *FeedCommand) GetAppendSegment() *AppendSegment {
@@ -465,8 +546,12 @@ type isFeedCommand_Operation interface {
 }
 
 type FeedCommand_OpenRound struct {
-	// These two are for the bucket's first key, and return the control record.
+	// These three are for the bucket's first key, and return the control record.
 	OpenRound bool `protobuf:"varint,1,opt,name=open_round,json=openRound,proto3,oneof"`
+}
+
+type FeedCommand_AdvanceDelivery struct {
+	AdvanceDelivery *WebhookDelivery `protobuf:"bytes,4,opt,name=advance_delivery,json=advanceDelivery,proto3,oneof"`
 }
 
 type FeedCommand_AppendSegment struct {
@@ -479,6 +564,8 @@ type FeedCommand_TrimOutbox struct {
 }
 
 func (*FeedCommand_OpenRound) isFeedCommand_Operation() {}
+
+func (*FeedCommand_AdvanceDelivery) isFeedCommand_Operation() {}
 
 func (*FeedCommand_AppendSegment) isFeedCommand_Operation() {}
 
@@ -495,7 +582,7 @@ type FeedLimits struct {
 
 func (x *FeedLimits) Reset() {
 	*x = FeedLimits{}
-	mi := &file_feed_proto_msgTypes[6]
+	mi := &file_feed_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -507,7 +594,7 @@ func (x *FeedLimits) String() string {
 func (*FeedLimits) ProtoMessage() {}
 
 func (x *FeedLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[6]
+	mi := &file_feed_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -520,7 +607,7 @@ func (x *FeedLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedLimits.ProtoReflect.Descriptor instead.
 func (*FeedLimits) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{6}
+	return file_feed_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FeedLimits) GetRetentionUs() int64 {
@@ -551,7 +638,7 @@ type AppendSegment struct {
 
 func (x *AppendSegment) Reset() {
 	*x = AppendSegment{}
-	mi := &file_feed_proto_msgTypes[7]
+	mi := &file_feed_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -563,7 +650,7 @@ func (x *AppendSegment) String() string {
 func (*AppendSegment) ProtoMessage() {}
 
 func (x *AppendSegment) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[7]
+	mi := &file_feed_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -576,7 +663,7 @@ func (x *AppendSegment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendSegment.ProtoReflect.Descriptor instead.
 func (*AppendSegment) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{7}
+	return file_feed_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AppendSegment) GetRound() uint64 {
@@ -617,7 +704,7 @@ type TrimOutbox struct {
 
 func (x *TrimOutbox) Reset() {
 	*x = TrimOutbox{}
-	mi := &file_feed_proto_msgTypes[8]
+	mi := &file_feed_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -629,7 +716,7 @@ func (x *TrimOutbox) String() string {
 func (*TrimOutbox) ProtoMessage() {}
 
 func (x *TrimOutbox) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[8]
+	mi := &file_feed_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -642,7 +729,7 @@ func (x *TrimOutbox) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimOutbox.ProtoReflect.Descriptor instead.
 func (*TrimOutbox) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{8}
+	return file_feed_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TrimOutbox) GetRecords() []*OutboxID {
@@ -658,6 +745,7 @@ type FeedQuery struct {
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*FeedQuery_GetControl
+	//	*FeedQuery_GetNotifications
 	//	*FeedQuery_RequestRound
 	//	*FeedQuery_ReadSegments
 	//	*FeedQuery_ReadOutbox
@@ -669,7 +757,7 @@ type FeedQuery struct {
 
 func (x *FeedQuery) Reset() {
 	*x = FeedQuery{}
-	mi := &file_feed_proto_msgTypes[9]
+	mi := &file_feed_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -681,7 +769,7 @@ func (x *FeedQuery) String() string {
 func (*FeedQuery) ProtoMessage() {}
 
 func (x *FeedQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[9]
+	mi := &file_feed_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -694,7 +782,7 @@ func (x *FeedQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedQuery.ProtoReflect.Descriptor instead.
 func (*FeedQuery) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{9}
+	return file_feed_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FeedQuery) GetOperation() isFeedQuery_Operation {
@@ -708,6 +796,15 @@ func (x *FeedQuery) GetGetControl() bool {
 	if x != nil {
 		if x, ok := x.Operation.(*FeedQuery_GetControl); ok {
 			return x.GetControl
+		}
+	}
+	return false
+}
+
+func (x *FeedQuery) GetGetNotifications() bool {
+	if x != nil {
+		if x, ok := x.Operation.(*FeedQuery_GetNotifications); ok {
+			return x.GetNotifications
 		}
 	}
 	return false
@@ -754,8 +851,12 @@ type isFeedQuery_Operation interface {
 }
 
 type FeedQuery_GetControl struct {
-	// These three are for the bucket's first key, and return the control record.
+	// These four are for the bucket's first key, and return the control record.
 	GetControl bool `protobuf:"varint,1,opt,name=get_control,json=getControl,proto3,oneof"`
+}
+
+type FeedQuery_GetNotifications struct {
+	GetNotifications bool `protobuf:"varint,6,opt,name=get_notifications,json=getNotifications,proto3,oneof"`
 }
 
 type FeedQuery_RequestRound struct {
@@ -777,6 +878,8 @@ type FeedQuery_ScanVersions struct {
 
 func (*FeedQuery_GetControl) isFeedQuery_Operation() {}
 
+func (*FeedQuery_GetNotifications) isFeedQuery_Operation() {}
+
 func (*FeedQuery_RequestRound) isFeedQuery_Operation() {}
 
 func (*FeedQuery_ReadSegments) isFeedQuery_Operation() {}
@@ -797,7 +900,7 @@ type ReadSegments struct {
 
 func (x *ReadSegments) Reset() {
 	*x = ReadSegments{}
-	mi := &file_feed_proto_msgTypes[10]
+	mi := &file_feed_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -809,7 +912,7 @@ func (x *ReadSegments) String() string {
 func (*ReadSegments) ProtoMessage() {}
 
 func (x *ReadSegments) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[10]
+	mi := &file_feed_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -822,7 +925,7 @@ func (x *ReadSegments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadSegments.ProtoReflect.Descriptor instead.
 func (*ReadSegments) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{10}
+	return file_feed_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReadSegments) GetPosition() *FeedPosition {
@@ -860,7 +963,7 @@ type ReadOutbox struct {
 
 func (x *ReadOutbox) Reset() {
 	*x = ReadOutbox{}
-	mi := &file_feed_proto_msgTypes[11]
+	mi := &file_feed_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -872,7 +975,7 @@ func (x *ReadOutbox) String() string {
 func (*ReadOutbox) ProtoMessage() {}
 
 func (x *ReadOutbox) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[11]
+	mi := &file_feed_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -885,7 +988,7 @@ func (x *ReadOutbox) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadOutbox.ProtoReflect.Descriptor instead.
 func (*ReadOutbox) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{11}
+	return file_feed_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReadOutbox) GetEndKey() []byte {
@@ -923,7 +1026,7 @@ type ScanVersions struct {
 
 func (x *ScanVersions) Reset() {
 	*x = ScanVersions{}
-	mi := &file_feed_proto_msgTypes[12]
+	mi := &file_feed_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -935,7 +1038,7 @@ func (x *ScanVersions) String() string {
 func (*ScanVersions) ProtoMessage() {}
 
 func (x *ScanVersions) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[12]
+	mi := &file_feed_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -948,7 +1051,7 @@ func (x *ScanVersions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanVersions.ProtoReflect.Descriptor instead.
 func (*ScanVersions) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{12}
+	return file_feed_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ScanVersions) GetEndKey() []byte {
@@ -985,13 +1088,15 @@ type FeedResult struct {
 	NextSuffix []byte `protobuf:"bytes,6,opt,name=next_suffix,json=nextSuffix,proto3" json:"next_suffix,omitempty"`
 	// read_outbox: one of the changes was committed without a round.
 	HasUnorderedChange bool `protobuf:"varint,7,opt,name=has_unordered_change,json=hasUnorderedChange,proto3" json:"has_unordered_change,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// get_notifications: those of the range's copy of the bucket.
+	Notifications *Notifications `protobuf:"bytes,8,opt,name=notifications,proto3" json:"notifications,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FeedResult) Reset() {
 	*x = FeedResult{}
-	mi := &file_feed_proto_msgTypes[13]
+	mi := &file_feed_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1003,7 +1108,7 @@ func (x *FeedResult) String() string {
 func (*FeedResult) ProtoMessage() {}
 
 func (x *FeedResult) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[13]
+	mi := &file_feed_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1016,7 +1121,7 @@ func (x *FeedResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedResult.ProtoReflect.Descriptor instead.
 func (*FeedResult) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{13}
+	return file_feed_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FeedResult) GetControl() *FeedControl {
@@ -1068,13 +1173,20 @@ func (x *FeedResult) GetHasUnorderedChange() bool {
 	return false
 }
 
+func (x *FeedResult) GetNotifications() *Notifications {
+	if x != nil {
+		return x.Notifications
+	}
+	return nil
+}
+
 var File_feed_proto protoreflect.FileDescriptor
 
 const file_feed_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"feed.proto\x12\n" +
-	"rangestore\"f\n" +
+	"rangestore\x1a\rwebhook.proto\"f\n" +
 	"\fFeedPosition\x12\x17\n" +
 	"\afeed_id\x18\x01 \x01(\x06R\x06feedId\x12%\n" +
 	"\x0esegment_number\x18\x02 \x01(\x04R\rsegmentNumber\x12\x16\n" +
@@ -1082,7 +1194,7 @@ const file_feed_proto_rawDesc = "" +
 	"\aFeedCut\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12(\n" +
 	"\x10resolved_time_us\x18\x02 \x01(\x03R\x0eresolvedTimeUs\x12!\n" +
-	"\fchange_count\x18\x03 \x01(\rR\vchangeCount\"\xb1\x02\n" +
+	"\fchange_count\x18\x03 \x01(\rR\vchangeCount\"\x9c\x03\n" +
 	"\vFeedControl\x12\x17\n" +
 	"\afeed_id\x18\x01 \x01(\x06R\x06feedId\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12!\n" +
@@ -1094,7 +1206,15 @@ const file_feed_proto_rawDesc = "" +
 	"last_round\x18\x06 \x01(\x04R\tlastRound\x12.\n" +
 	"\blast_cut\x18\a \x01(\v2\x13.rangestore.FeedCutR\alastCut\x12\x12\n" +
 	"\x04size\x18\b \x01(\x03R\x04size\x12!\n" +
-	"\fempty_number\x18\t \x01(\x04R\vemptyNumber\"z\n" +
+	"\fempty_number\x18\t \x01(\x04R\vemptyNumber\x12,\n" +
+	"\x12last_change_number\x18\n" +
+	" \x01(\x04R\x10lastChangeNumber\x12;\n" +
+	"\n" +
+	"deliveries\x18\v \x03(\v2\x1b.rangestore.WebhookDeliveryR\n" +
+	"deliveries\"j\n" +
+	"\x0fWebhookDelivery\x12!\n" +
+	"\fwebhook_name\x18\x01 \x01(\tR\vwebhookName\x124\n" +
+	"\bposition\x18\x02 \x01(\v2\x18.rangestore.FeedPositionR\bposition\"z\n" +
 	"\vFeedSegment\x12*\n" +
 	"\x11created_uptime_us\x18\x01 \x01(\x03R\x0fcreatedUptimeUs\x12%\n" +
 	"\x03cut\x18\x02 \x01(\v2\x13.rangestore.FeedCutR\x03cut\x12\x18\n" +
@@ -1102,10 +1222,11 @@ const file_feed_proto_rawDesc = "" +
 	"\bOutboxID\x12\x1d\n" +
 	"\n" +
 	"object_key\x18\x01 \x01(\fR\tobjectKey\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xba\x01\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\x84\x02\n" +
 	"\vFeedCommand\x12\x1f\n" +
 	"\n" +
-	"open_round\x18\x01 \x01(\bH\x00R\topenRound\x12B\n" +
+	"open_round\x18\x01 \x01(\bH\x00R\topenRound\x12H\n" +
+	"\x10advance_delivery\x18\x04 \x01(\v2\x1b.rangestore.WebhookDeliveryH\x00R\x0fadvanceDelivery\x12B\n" +
 	"\x0eappend_segment\x18\x02 \x01(\v2\x19.rangestore.AppendSegmentH\x00R\rappendSegment\x129\n" +
 	"\vtrim_outbox\x18\x03 \x01(\v2\x16.rangestore.TrimOutboxH\x00R\n" +
 	"trimOutboxB\v\n" +
@@ -1121,10 +1242,11 @@ const file_feed_proto_rawDesc = "" +
 	"\x06limits\x18\x04 \x01(\v2\x16.rangestore.FeedLimitsR\x06limits\"<\n" +
 	"\n" +
 	"TrimOutbox\x12.\n" +
-	"\arecords\x18\x01 \x03(\v2\x14.rangestore.OutboxIDR\arecords\"\x9f\x02\n" +
+	"\arecords\x18\x01 \x03(\v2\x14.rangestore.OutboxIDR\arecords\"\xce\x02\n" +
 	"\tFeedQuery\x12!\n" +
 	"\vget_control\x18\x01 \x01(\bH\x00R\n" +
-	"getControl\x12%\n" +
+	"getControl\x12-\n" +
+	"\x11get_notifications\x18\x06 \x01(\bH\x00R\x10getNotifications\x12%\n" +
 	"\rrequest_round\x18\x05 \x01(\bH\x00R\frequestRound\x12?\n" +
 	"\rread_segments\x18\x02 \x01(\v2\x18.rangestore.ReadSegmentsH\x00R\freadSegments\x129\n" +
 	"\vread_outbox\x18\x03 \x01(\v2\x16.rangestore.ReadOutboxH\x00R\n" +
@@ -1143,7 +1265,7 @@ const file_feed_proto_rawDesc = "" +
 	"\fScanVersions\x12\x17\n" +
 	"\aend_key\x18\x01 \x01(\fR\x06endKey\x12!\n" +
 	"\fstart_suffix\x18\x02 \x01(\fR\vstartSuffix\x12\x1b\n" +
-	"\tmax_count\x18\x03 \x01(\rR\bmaxCount\"\xaf\x02\n" +
+	"\tmax_count\x18\x03 \x01(\rR\bmaxCount\"\xf0\x02\n" +
 	"\n" +
 	"FeedResult\x121\n" +
 	"\acontrol\x18\x01 \x01(\v2\x17.rangestore.FeedControlR\acontrol\x12\x18\n" +
@@ -1153,7 +1275,8 @@ const file_feed_proto_rawDesc = "" +
 	"\bnext_key\x18\x05 \x01(\fR\anextKey\x12\x1f\n" +
 	"\vnext_suffix\x18\x06 \x01(\fR\n" +
 	"nextSuffix\x120\n" +
-	"\x14has_unordered_change\x18\a \x01(\bR\x12hasUnorderedChangeB.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
+	"\x14has_unordered_change\x18\a \x01(\bR\x12hasUnorderedChange\x12?\n" +
+	"\rnotifications\x18\b \x01(\v2\x19.rangestore.NotificationsR\rnotificationsB.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
 
 var (
 	file_feed_proto_rawDescOnce sync.Once
@@ -1167,43 +1290,49 @@ func file_feed_proto_rawDescGZIP() []byte {
 	return file_feed_proto_rawDescData
 }
 
-var file_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_feed_proto_goTypes = []any{
-	(*FeedPosition)(nil),  // 0: rangestore.FeedPosition
-	(*FeedCut)(nil),       // 1: rangestore.FeedCut
-	(*FeedControl)(nil),   // 2: rangestore.FeedControl
-	(*FeedSegment)(nil),   // 3: rangestore.FeedSegment
-	(*OutboxID)(nil),      // 4: rangestore.OutboxID
-	(*FeedCommand)(nil),   // 5: rangestore.FeedCommand
-	(*FeedLimits)(nil),    // 6: rangestore.FeedLimits
-	(*AppendSegment)(nil), // 7: rangestore.AppendSegment
-	(*TrimOutbox)(nil),    // 8: rangestore.TrimOutbox
-	(*FeedQuery)(nil),     // 9: rangestore.FeedQuery
-	(*ReadSegments)(nil),  // 10: rangestore.ReadSegments
-	(*ReadOutbox)(nil),    // 11: rangestore.ReadOutbox
-	(*ScanVersions)(nil),  // 12: rangestore.ScanVersions
-	(*FeedResult)(nil),    // 13: rangestore.FeedResult
+	(*FeedPosition)(nil),    // 0: rangestore.FeedPosition
+	(*FeedCut)(nil),         // 1: rangestore.FeedCut
+	(*FeedControl)(nil),     // 2: rangestore.FeedControl
+	(*WebhookDelivery)(nil), // 3: rangestore.WebhookDelivery
+	(*FeedSegment)(nil),     // 4: rangestore.FeedSegment
+	(*OutboxID)(nil),        // 5: rangestore.OutboxID
+	(*FeedCommand)(nil),     // 6: rangestore.FeedCommand
+	(*FeedLimits)(nil),      // 7: rangestore.FeedLimits
+	(*AppendSegment)(nil),   // 8: rangestore.AppendSegment
+	(*TrimOutbox)(nil),      // 9: rangestore.TrimOutbox
+	(*FeedQuery)(nil),       // 10: rangestore.FeedQuery
+	(*ReadSegments)(nil),    // 11: rangestore.ReadSegments
+	(*ReadOutbox)(nil),      // 12: rangestore.ReadOutbox
+	(*ScanVersions)(nil),    // 13: rangestore.ScanVersions
+	(*FeedResult)(nil),      // 14: rangestore.FeedResult
+	(*Notifications)(nil),   // 15: rangestore.Notifications
 }
 var file_feed_proto_depIdxs = []int32{
 	1,  // 0: rangestore.FeedControl.last_cut:type_name -> rangestore.FeedCut
-	1,  // 1: rangestore.FeedSegment.cut:type_name -> rangestore.FeedCut
-	7,  // 2: rangestore.FeedCommand.append_segment:type_name -> rangestore.AppendSegment
-	8,  // 3: rangestore.FeedCommand.trim_outbox:type_name -> rangestore.TrimOutbox
-	3,  // 4: rangestore.AppendSegment.segment:type_name -> rangestore.FeedSegment
-	6,  // 5: rangestore.AppendSegment.limits:type_name -> rangestore.FeedLimits
-	4,  // 6: rangestore.TrimOutbox.records:type_name -> rangestore.OutboxID
-	10, // 7: rangestore.FeedQuery.read_segments:type_name -> rangestore.ReadSegments
-	11, // 8: rangestore.FeedQuery.read_outbox:type_name -> rangestore.ReadOutbox
-	12, // 9: rangestore.FeedQuery.scan_versions:type_name -> rangestore.ScanVersions
-	0,  // 10: rangestore.ReadSegments.position:type_name -> rangestore.FeedPosition
-	2,  // 11: rangestore.FeedResult.control:type_name -> rangestore.FeedControl
-	0,  // 12: rangestore.FeedResult.next_position:type_name -> rangestore.FeedPosition
-	1,  // 13: rangestore.FeedResult.cuts:type_name -> rangestore.FeedCut
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	3,  // 1: rangestore.FeedControl.deliveries:type_name -> rangestore.WebhookDelivery
+	0,  // 2: rangestore.WebhookDelivery.position:type_name -> rangestore.FeedPosition
+	1,  // 3: rangestore.FeedSegment.cut:type_name -> rangestore.FeedCut
+	3,  // 4: rangestore.FeedCommand.advance_delivery:type_name -> rangestore.WebhookDelivery
+	8,  // 5: rangestore.FeedCommand.append_segment:type_name -> rangestore.AppendSegment
+	9,  // 6: rangestore.FeedCommand.trim_outbox:type_name -> rangestore.TrimOutbox
+	4,  // 7: rangestore.AppendSegment.segment:type_name -> rangestore.FeedSegment
+	7,  // 8: rangestore.AppendSegment.limits:type_name -> rangestore.FeedLimits
+	5,  // 9: rangestore.TrimOutbox.records:type_name -> rangestore.OutboxID
+	11, // 10: rangestore.FeedQuery.read_segments:type_name -> rangestore.ReadSegments
+	12, // 11: rangestore.FeedQuery.read_outbox:type_name -> rangestore.ReadOutbox
+	13, // 12: rangestore.FeedQuery.scan_versions:type_name -> rangestore.ScanVersions
+	0,  // 13: rangestore.ReadSegments.position:type_name -> rangestore.FeedPosition
+	2,  // 14: rangestore.FeedResult.control:type_name -> rangestore.FeedControl
+	0,  // 15: rangestore.FeedResult.next_position:type_name -> rangestore.FeedPosition
+	1,  // 16: rangestore.FeedResult.cuts:type_name -> rangestore.FeedCut
+	15, // 17: rangestore.FeedResult.notifications:type_name -> rangestore.Notifications
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_feed_proto_init() }
@@ -1211,13 +1340,16 @@ func file_feed_proto_init() {
 	if File_feed_proto != nil {
 		return
 	}
-	file_feed_proto_msgTypes[5].OneofWrappers = []any{
+	file_webhook_proto_init()
+	file_feed_proto_msgTypes[6].OneofWrappers = []any{
 		(*FeedCommand_OpenRound)(nil),
+		(*FeedCommand_AdvanceDelivery)(nil),
 		(*FeedCommand_AppendSegment)(nil),
 		(*FeedCommand_TrimOutbox)(nil),
 	}
-	file_feed_proto_msgTypes[9].OneofWrappers = []any{
+	file_feed_proto_msgTypes[10].OneofWrappers = []any{
 		(*FeedQuery_GetControl)(nil),
+		(*FeedQuery_GetNotifications)(nil),
 		(*FeedQuery_RequestRound)(nil),
 		(*FeedQuery_ReadSegments)(nil),
 		(*FeedQuery_ReadOutbox)(nil),
@@ -1229,7 +1361,7 @@ func file_feed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_feed_proto_rawDesc), len(file_feed_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -72,6 +72,14 @@ func (m *FeedControl) CloneVT() *FeedControl {
 	r.LastCut = m.LastCut.CloneVT()
 	r.Size = m.Size
 	r.EmptyNumber = m.EmptyNumber
+	r.LastChangeNumber = m.LastChangeNumber
+	if rhs := m.Deliveries; rhs != nil {
+		tmpContainer := make([]*WebhookDelivery, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Deliveries = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -80,6 +88,24 @@ func (m *FeedControl) CloneVT() *FeedControl {
 }
 
 func (m *FeedControl) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *WebhookDelivery) CloneVT() *WebhookDelivery {
+	if m == nil {
+		return (*WebhookDelivery)(nil)
+	}
+	r := new(WebhookDelivery)
+	r.WebhookName = m.WebhookName
+	r.Position = m.Position.CloneVT()
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *WebhookDelivery) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -159,6 +185,15 @@ func (m *FeedCommand_OpenRound) CloneVT() isFeedCommand_Operation {
 	}
 	r := new(FeedCommand_OpenRound)
 	r.OpenRound = m.OpenRound
+	return r
+}
+
+func (m *FeedCommand_AdvanceDelivery) CloneVT() isFeedCommand_Operation {
+	if m == nil {
+		return (*FeedCommand_AdvanceDelivery)(nil)
+	}
+	r := new(FeedCommand_AdvanceDelivery)
+	r.AdvanceDelivery = m.AdvanceDelivery.CloneVT()
 	return r
 }
 
@@ -266,6 +301,15 @@ func (m *FeedQuery_GetControl) CloneVT() isFeedQuery_Operation {
 	}
 	r := new(FeedQuery_GetControl)
 	r.GetControl = m.GetControl
+	return r
+}
+
+func (m *FeedQuery_GetNotifications) CloneVT() isFeedQuery_Operation {
+	if m == nil {
+		return (*FeedQuery_GetNotifications)(nil)
+	}
+	r := new(FeedQuery_GetNotifications)
+	r.GetNotifications = m.GetNotifications
 	return r
 }
 
@@ -390,6 +434,7 @@ func (m *FeedResult) CloneVT() *FeedResult {
 	r.Control = m.Control.CloneVT()
 	r.NextPosition = m.NextPosition.CloneVT()
 	r.HasUnorderedChange = m.HasUnorderedChange
+	r.Notifications = m.Notifications.CloneVT()
 	if rhs := m.Changes; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -510,11 +555,53 @@ func (this *FeedControl) EqualVT(that *FeedControl) bool {
 	if this.EmptyNumber != that.EmptyNumber {
 		return false
 	}
+	if this.LastChangeNumber != that.LastChangeNumber {
+		return false
+	}
+	if len(this.Deliveries) != len(that.Deliveries) {
+		return false
+	}
+	for i, vx := range this.Deliveries {
+		vy := that.Deliveries[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &WebhookDelivery{}
+			}
+			if q == nil {
+				q = &WebhookDelivery{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *FeedControl) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*FeedControl)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *WebhookDelivery) EqualVT(that *WebhookDelivery) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.WebhookName != that.WebhookName {
+		return false
+	}
+	if !this.Position.EqualVT(that.Position) {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *WebhookDelivery) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*WebhookDelivery)
 	if !ok {
 		return false
 	}
@@ -660,6 +747,31 @@ func (this *FeedCommand_TrimOutbox) EqualVT(thatIface isFeedCommand_Operation) b
 		}
 		if q == nil {
 			q = &TrimOutbox{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *FeedCommand_AdvanceDelivery) EqualVT(thatIface isFeedCommand_Operation) bool {
+	that, ok := thatIface.(*FeedCommand_AdvanceDelivery)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.AdvanceDelivery, that.AdvanceDelivery; p != q {
+		if p == nil {
+			p = &WebhookDelivery{}
+		}
+		if q == nil {
+			q = &WebhookDelivery{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -888,6 +1000,23 @@ func (this *FeedQuery_RequestRound) EqualVT(thatIface isFeedQuery_Operation) boo
 	return true
 }
 
+func (this *FeedQuery_GetNotifications) EqualVT(thatIface isFeedQuery_Operation) bool {
+	that, ok := thatIface.(*FeedQuery_GetNotifications)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.GetNotifications != that.GetNotifications {
+		return false
+	}
+	return true
+}
+
 func (this *ReadSegments) EqualVT(that *ReadSegments) bool {
 	if this == that {
 		return true
@@ -1008,6 +1137,9 @@ func (this *FeedResult) EqualVT(that *FeedResult) bool {
 		return false
 	}
 	if this.HasUnorderedChange != that.HasUnorderedChange {
+		return false
+	}
+	if !this.Notifications.EqualVT(that.Notifications) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1147,6 +1279,23 @@ func (m *FeedControl) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Deliveries) > 0 {
+		for iNdEx := len(m.Deliveries) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Deliveries[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x5a
+		}
+	}
+	if m.LastChangeNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastChangeNumber))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.EmptyNumber != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EmptyNumber))
 		i--
@@ -1197,6 +1346,56 @@ func (m *FeedControl) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FeedId))
 		i--
 		dAtA[i] = 0x9
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *WebhookDelivery) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *WebhookDelivery) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *WebhookDelivery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Position != nil {
+		size, err := m.Position.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x12
+	}
+	if len(m.WebhookName) > 0 {
+		i -= len(m.WebhookName)
+		copy(dAtA[i:], m.WebhookName)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.WebhookName)))
+		i--
+		dAtA[i] = 0xa
 	}
 	return len(dAtA) - i, nil
 }
@@ -1397,6 +1596,25 @@ func (m *FeedCommand_TrimOutbox) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x1a
+	}
+	return len(dAtA) - i, nil
+}
+func (m *FeedCommand_AdvanceDelivery) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *FeedCommand_AdvanceDelivery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.AdvanceDelivery != nil {
+		size, err := m.AdvanceDelivery.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x22
 	}
 	return len(dAtA) - i, nil
 }
@@ -1684,6 +1902,23 @@ func (m *FeedQuery_RequestRound) MarshalToSizedBufferVT(dAtA []byte) (int, error
 	dAtA[i] = 0x28
 	return len(dAtA) - i, nil
 }
+func (m *FeedQuery_GetNotifications) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *FeedQuery_GetNotifications) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i--
+	if m.GetNotifications {
+		dAtA[i] = 1
+	} else {
+		dAtA[i] = 0
+	}
+	i--
+	dAtA[i] = 0x30
+	return len(dAtA) - i, nil
+}
 func (m *ReadSegments) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -1873,6 +2108,16 @@ func (m *FeedResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Notifications != nil {
+		size, err := m.Notifications.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x42
+	}
 	if m.HasUnorderedChange {
 		i--
 		if m.HasUnorderedChange {
@@ -2013,6 +2258,33 @@ func (m *FeedControl) SizeVT() (n int) {
 	if m.EmptyNumber != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.EmptyNumber))
 	}
+	if m.LastChangeNumber != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastChangeNumber))
+	}
+	if len(m.Deliveries) > 0 {
+		for _, e := range m.Deliveries {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *WebhookDelivery) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.WebhookName)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Position != nil {
+		l = m.Position.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2099,6 +2371,18 @@ func (m *FeedCommand_TrimOutbox) SizeVT() (n int) {
 	_ = l
 	if m.TrimOutbox != nil {
 		l = m.TrimOutbox.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *FeedCommand_AdvanceDelivery) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.AdvanceDelivery != nil {
+		l = m.AdvanceDelivery.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -2226,6 +2510,15 @@ func (m *FeedQuery_RequestRound) SizeVT() (n int) {
 	n += 2
 	return n
 }
+func (m *FeedQuery_GetNotifications) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2
+	return n
+}
 func (m *ReadSegments) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -2325,6 +2618,10 @@ func (m *FeedResult) SizeVT() (n int) {
 	}
 	if m.HasUnorderedChange {
 		n += 2
+	}
+	if m.Notifications != nil {
+		l = m.Notifications.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2745,6 +3042,178 @@ func (m *FeedControl) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastChangeNumber", wireType)
+			}
+			m.LastChangeNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastChangeNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Deliveries", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Deliveries = append(m.Deliveries, &WebhookDelivery{})
+			if err := m.Deliveries[len(m.Deliveries)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *WebhookDelivery) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: WebhookDelivery: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: WebhookDelivery: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WebhookName", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WebhookName = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Position", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Position == nil {
+				m.Position = &FeedPosition{}
+			}
+			if err := m.Position.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3139,6 +3608,47 @@ func (m *FeedCommand) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Operation = &FeedCommand_TrimOutbox{TrimOutbox: v}
+			}
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AdvanceDelivery", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*FeedCommand_AdvanceDelivery); ok {
+				if err := oneof.AdvanceDelivery.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &WebhookDelivery{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &FeedCommand_AdvanceDelivery{AdvanceDelivery: v}
 			}
 			iNdEx = postIndex
 		default:
@@ -3692,6 +4202,27 @@ func (m *FeedQuery) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.Operation = &FeedQuery_RequestRound{RequestRound: b}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GetNotifications", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Operation = &FeedQuery_GetNotifications{GetNotifications: b}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4385,6 +4916,42 @@ func (m *FeedResult) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasUnorderedChange = bool(v != 0)
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Notifications", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Notifications == nil {
+				m.Notifications = &Notifications{}
+			}
+			if err := m.Notifications.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

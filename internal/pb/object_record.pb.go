@@ -76,8 +76,10 @@ type ObjectRangeState struct {
 	// As garbage_write_count, for the changes in outboxes, and for the control records of feeds. From cluster version 5.
 	OutboxWriteCount uint64 `protobuf:"varint,740,opt,name=outbox_write_count,json=outboxWriteCount,proto3" json:"outbox_write_count,omitempty"`
 	FeedWriteCount   uint64 `protobuf:"varint,741,opt,name=feed_write_count,json=feedWriteCount,proto3" json:"feed_write_count,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Likewise for the control records with a webhook that is behind.
+	DeliveryWriteCount uint64 `protobuf:"varint,742,opt,name=delivery_write_count,json=deliveryWriteCount,proto3" json:"delivery_write_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ObjectRangeState) Reset() {
@@ -295,6 +297,13 @@ func (x *ObjectRangeState) GetOutboxWriteCount() uint64 {
 func (x *ObjectRangeState) GetFeedWriteCount() uint64 {
 	if x != nil {
 		return x.FeedWriteCount
+	}
+	return 0
+}
+
+func (x *ObjectRangeState) GetDeliveryWriteCount() uint64 {
+	if x != nil {
+		return x.DeliveryWriteCount
 	}
 	return 0
 }
@@ -771,7 +780,8 @@ var File_object_record_proto protoreflect.FileDescriptor
 const file_object_record_proto_rawDesc = "" +
 	"\n" +
 	"\x13object_record.proto\x12\n" +
-	"rangestore\x1a\fobject.proto\x1a\x14reconciliation.proto\x1a\rwitness.proto\"\xd3\t\n" +
+	"rangestore\x1a\fobject.proto\x1a\x14reconciliation.proto\x1a\rwitness.proto\"\x86\n" +
+	"\n" +
 	"\x10ObjectRangeState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12&\n" +
@@ -801,7 +811,8 @@ const file_object_record_proto_rawDesc = "" +
 	"usageEpoch\x125\n" +
 	"\x16has_nonprimary_buckets\x18\x82\x06 \x01(\bR\x14hasNonprimaryBuckets\x12-\n" +
 	"\x12outbox_write_count\x18\xe4\x05 \x01(\x04R\x10outboxWriteCount\x12)\n" +
-	"\x10feed_write_count\x18\xe5\x05 \x01(\x04R\x0efeedWriteCount\"r\n" +
+	"\x10feed_write_count\x18\xe5\x05 \x01(\x04R\x0efeedWriteCount\x121\n" +
+	"\x14delivery_write_count\x18\xe6\x05 \x01(\x04R\x12deliveryWriteCount\"r\n" +
 	"\fDeletedDates\x12\x1d\n" +
 	"\n" +
 	"key_hashes\x18\x01 \x03(\aR\tkeyHashes\x12\x19\n" +

@@ -50,6 +50,7 @@ func (m *ObjectRangeState) CloneVT() *ObjectRangeState {
 	r.HasNonprimaryBuckets = m.HasNonprimaryBuckets
 	r.OutboxWriteCount = m.OutboxWriteCount
 	r.FeedWriteCount = m.FeedWriteCount
+	r.DeliveryWriteCount = m.DeliveryWriteCount
 	if rhs := m.UsageCursor; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -328,6 +329,9 @@ func (this *ObjectRangeState) EqualVT(that *ObjectRangeState) bool {
 	if this.FeedWriteCount != that.FeedWriteCount {
 		return false
 	}
+	if this.DeliveryWriteCount != that.DeliveryWriteCount {
+		return false
+	}
 	if this.HasNonprimaryBuckets != that.HasNonprimaryBuckets {
 		return false
 	}
@@ -577,6 +581,13 @@ func (m *ObjectRangeState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x30
 		i--
 		dAtA[i] = 0x90
+	}
+	if m.DeliveryWriteCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeliveryWriteCount))
+		i--
+		dAtA[i] = 0x2e
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.FeedWriteCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FeedWriteCount))
@@ -1305,6 +1316,9 @@ func (m *ObjectRangeState) SizeVT() (n int) {
 	}
 	if m.FeedWriteCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FeedWriteCount))
+	}
+	if m.DeliveryWriteCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DeliveryWriteCount))
 	}
 	if m.HasNonprimaryBuckets {
 		n += 3
@@ -2065,6 +2079,25 @@ func (m *ObjectRangeState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FeedWriteCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 742:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeliveryWriteCount", wireType)
+			}
+			m.DeliveryWriteCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeliveryWriteCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -32,7 +32,6 @@ var fixedFeatures = [...]fixedFeature{
 	{"GetBucketMetadataConfiguration", "metadataConfiguration", "", "", "MetadataConfigurationNotFound"},
 	{"GetBucketMetadataTableConfiguration", "metadataTable", "", "", "MetadataTableConfigurationNotFound"},
 	{"GetBucketMetricsConfiguration", "metrics", "ListMetricsConfigurationsResult", emptyListing, noSuchConfiguration},
-	{"GetBucketNotificationConfiguration", "notification", "NotificationConfiguration", "", ""},
 	{"GetBucketOwnershipControls", "ownershipControls", "OwnershipControls",
 		"<Rule><ObjectOwnership>BucketOwnerEnforced</ObjectOwnership></Rule>", ""},
 	{"GetBucketReplication", "replication", "", "", "ReplicationConfigurationNotFoundError"},

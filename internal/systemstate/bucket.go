@@ -200,7 +200,9 @@ func (t *transaction) makeTarget(published *pb.Bucket, request *pb.BeginBucketCh
 	case *pb.BucketChange_ChangeLink:
 		return target, changeLink(target, change.ChangeLink, request)
 	case *pb.BucketChange_SetFeed:
-		setFeed(target, change.SetFeed, request)
+		return target, setFeed(target, change.SetFeed, request)
+	case *pb.BucketChange_ChangeNotifications:
+		return target, changeNotifications(target, change.ChangeNotifications, request)
 	case *pb.BucketChange_SetPolicy, *pb.BucketChange_SetCors, *pb.BucketChange_SetMinRetention, *pb.BucketChange_SetAccountId,
 		*pb.BucketChange_RefreshAccountLimits:
 		return target, applyAccessChange(target, request.Change)

@@ -1,4 +1,4 @@
-// Package wakeup wakes a goroutine that waits on a channel of capacity 1.
+// Package wakeup wakes a goroutine that waits on a channel of capacity 1, or starts one. Requests coalesce.
 package wakeup
 
 // NotifyWaiter never blocks. Notifications that the waiter has not consumed coalesce.

@@ -62,7 +62,9 @@ func (c *Coordinator) auditBucketChange(change *pb.BucketChange, bucket *pb.Buck
 		c.term.LogAudit("quota changed", "bucket", change.Name, "quota_bytes", quota.GetMaxBytes(), "is_exceeded", quota.GetIsExceeded())
 	}
 	if IsFeedChange(change) {
-		c.term.LogAudit("feed changed", "bucket", change.Name, "is_enabled", bucket.Config.FeedId != 0)
+		notifications := change.GetChangeNotifications()
+		c.term.LogAudit("feed changed", "bucket", change.Name, "is_enabled", bucket.Config.FeedId != 0,
+			"added_webhook", notifications.GetAddWebhook().GetName(), "removed_webhook", notifications.GetRemoveWebhook())
 	}
 	if minimum := change.GetSetMinRetention(); minimum != nil {
 		c.term.LogAudit("minimum retention changed", "bucket", change.Name, "min_retention", object.FormatPeriod(minimum))
@@ -75,10 +77,10 @@ func (c *Coordinator) auditBucketChange(change *pb.BucketChange, bucket *pb.Buck
 	}
 }
 
-// IsFeedChange reports whether change enables or disables the change feed of a bucket.
+// IsFeedChange reports whether change is an operator's change of the feed or the webhooks of a bucket.
 func IsFeedChange(change *pb.BucketChange) bool {
-	_, isFeedChange := change.GetChange().(*pb.BucketChange_SetFeed)
-	return isFeedChange
+	_, setsFeed := change.GetChange().(*pb.BucketChange_SetFeed)
+	return setsFeed || change.GetChangeNotifications() != nil && change.GetChangeNotifications().GetSetRules() == nil
 }
 
 // IsAccessChange reports whether change sets the policy, the CORS rules, the minimum retention or the account of a bucket.

@@ -3,17 +3,19 @@ package feed
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
-	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/metadataclient/feedclient"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/wakeup"
 )
 
 const (
@@ -43,7 +45,9 @@ type Options struct {
 	Cluster Cluster
 	// GetCommitTime is metadata.TimeSource.GetTime.
 	GetCommitTime func() (stamp *pb.CommitTime, isValid bool)
-	Logger        *slog.Logger
+	// AfterRound, if set, gets the last known control record, which may be nil. It must not block.
+	AfterRound func(bucketID uint64, control *pb.FeedControl)
+	Logger     *slog.Logger
 }
 
 // Collector runs the rounds that are requested from one node. Safety does not depend on its being the only one.
@@ -51,20 +55,14 @@ type Collector struct {
 	Options
 	client                    feedclient.Client
 	changeCount, failureCount prometheus.Counter
-	ctx                       context.Context
-	stop                      context.CancelFunc
-	tasks                     sync.WaitGroup
-
-	mutex sync.Mutex
-	// isRequested has an entry exactly while a task runs the rounds of that bucket.
-	isRequested     map[uint64]bool
-	failureLoggedAt time.Time
+	tasks                     *wakeup.TaskGroup[uint64]
+	failureLog                rate.Sometimes
 }
 
 // NewCollector returns a Collector that accepts requests until Run returns.
 func NewCollector(options Options) *Collector {
 	c := &Collector{
-		Options: options, client: feedclient.Client{Query: options.Ranges.Query}, isRequested: map[uint64]bool{},
+		Options: options, client: feedclient.Client{Query: options.Ranges.Query}, failureLog: rate.Sometimes{Interval: failureLogInterval},
 		changeCount: prometheus.NewCounter(prometheus.CounterOpts{
 			Name: "rangestore_feed_changes_total", Help: "Changes that this node has appended to change feeds.",
 		}),
@@ -72,7 +70,7 @@ func NewCollector(options Options) *Collector {
 			Name: "rangestore_feed_round_failures_total", Help: "Rounds of change feeds that this node could not finish.",
 		}),
 	}
-	c.ctx, c.stop = context.WithCancel(context.Background())
+	c.tasks = wakeup.NewTaskGroup(c.collectChanges)
 	return c
 }
 
@@ -82,67 +80,34 @@ func (c *Collector) ListCounters() []prometheus.Collector {
 }
 
 // Run stops all rounds once ctx ends.
-func (c *Collector) Run(ctx context.Context) {
-	<-ctx.Done()
-	c.mutex.Lock()
-	c.stop()
-	c.mutex.Unlock()
-	c.tasks.Wait()
-}
+func (c *Collector) Run(ctx context.Context) { c.tasks.Run(ctx) }
 
 // RequestRound schedules a round of the bucket of key. It does not block. A failed round is repeated only on another request.
 func (c *Collector) RequestRound(key keys.RangeKey) {
 	bucketID, _, _ := key.ParseObjectKey()
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.ctx.Err() != nil {
+	c.tasks.RequestTask(bucketID)
+}
+
+// collectChanges runs one round, and returns when the next may begin.
+func (c *Collector) collectChanges(ctx context.Context, bucketID uint64) {
+	startedAt, r := time.Now(), c.newRound(bucketID)
+	err := r.runRound(ctx)
+	if c.AfterRound != nil {
+		c.AfterRound(bucketID, r.control)
+	}
+	switch {
+	case err == nil && r.isTruncated:
+		c.tasks.RequestTask(bucketID)
 		return
+	case err == nil, ctx.Err() != nil:
+	case errors.Is(err, object.Conflict), errors.Is(err, object.FeedNotEnabled), errors.Is(err, object.NoSuchBucket):
+		// A newer collector runs, or the feed has ended or has not reached every range.
+	default:
+		c.failureCount.Inc()
+		c.failureLog.Do(func() {
+			c.Logger.Warn("a round of a change feed failed and will be retried", "bucket_id", fmt.Sprintf("%016x", bucketID), "error", err)
+		})
 	}
-	if _, isRunning := c.isRequested[bucketID]; !isRunning {
-		c.tasks.Go(func() { c.runRounds(bucketID) })
-	}
-	c.isRequested[bucketID] = true
-}
-
-// takeRequest reports whether a round is due. If not, the bucket's task must end.
-func (c *Collector) takeRequest(bucketID uint64, hasBacklog bool) bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.ctx.Err() != nil || !c.isRequested[bucketID] && !hasBacklog {
-		delete(c.isRequested, bucketID)
-		return false
-	}
-	c.isRequested[bucketID] = false
-	return true
-}
-
-func (c *Collector) runRounds(bucketID uint64) {
-	for hasBacklog := false; c.takeRequest(bucketID, hasBacklog); {
-		startedAt, r := time.Now(), c.newRound(bucketID)
-		err := r.runRound(c.ctx)
-		if err != nil {
-			c.recordFailure(bucketID, err)
-		}
-		if hasBacklog = err == nil && r.isTruncated; !hasBacklog {
-			interval := max(minRoundInterval, intervalPerRange*time.Duration(len(r.spans)))
-			_ = clock.WaitForDuration(c.ctx, interval-time.Since(startedAt)) // takeRequest checks the context.
-		}
-	}
-}
-
-// recordFailure ignores the errors of a shutdown, of a newer collector, and of a feed that has ended or not reached every range.
-func (c *Collector) recordFailure(bucketID uint64, err error) {
-	if c.ctx.Err() != nil || errors.Is(err, object.Conflict) || errors.Is(err, object.FeedNotEnabled) || errors.Is(err, object.NoSuchBucket) {
-		return
-	}
-	c.failureCount.Inc()
-	c.mutex.Lock()
-	isDue := time.Since(c.failureLoggedAt) >= failureLogInterval
-	if isDue {
-		c.failureLoggedAt = time.Now()
-	}
-	c.mutex.Unlock()
-	if isDue {
-		c.Logger.Warn("a round of a change feed failed and will be retried", "key", keys.MakeObjectKey(bucketID, "").String(), "error", err)
-	}
+	interval := max(minRoundInterval, intervalPerRange*time.Duration(len(r.spans)))
+	_ = clock.WaitForDuration(ctx, interval-time.Since(startedAt)) // The task group checks the context.
 }

@@ -18,16 +18,29 @@ const (
 	maxRoundRequestCount   = 1024
 	roundRequestTimeout    = 2 * time.Second
 	feedPassesPerRetention = 4
+	deliveryCheckInterval  = 5 * time.Second
 )
 
 // makeOutboxJob requests a round at each poll for the buckets whose outbox is not empty.
 func (w *Worker) makeOutboxJob() job {
+	return w.makeBacklogJob("outbox", (*pb.ObjectRangeState).GetOutboxWriteCount, 0, objectstate.ListOutboxBuckets)
+}
+
+// makeDeliveryJob resumes the deliveries to webhooks that another leader has left. They start after each round.
+func (w *Worker) makeDeliveryJob() job {
+	return w.makeBacklogJob("webhooks", (*pb.ObjectRangeState).GetDeliveryWriteCount, deliveryCheckInterval, objectstate.ListPendingDeliveries)
+}
+
+// makeBacklogJob requests rounds until listBuckets returns none.
+func (w *Worker) makeBacklogJob(name string, getWriteCount func(*pb.ObjectRangeState) uint64, interval time.Duration,
+	listBuckets func(statemachine.View) ([]uint64, error),
+) job {
 	return job{
-		name:          "outbox",
-		getWriteCount: (*pb.ObjectRangeState).GetOutboxWriteCount,
-		getInterval:   func(*pb.Settings) time.Duration { return 0 },
+		name:          name,
+		getWriteCount: getWriteCount,
+		getInterval:   func(*pb.Settings) time.Duration { return interval },
 		runPass: func(ctx context.Context, startKey keys.RangeKey) (passResult, error) {
-			bucketCount, err := w.requestRounds(ctx, startKey, objectstate.ListOutboxBuckets)
+			bucketCount, err := w.requestRounds(ctx, startKey, listBuckets)
 			if bucketCount == 0 {
 				return passResult{dueUptime: noDueUptime}, err
 			}

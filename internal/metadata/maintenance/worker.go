@@ -123,6 +123,7 @@ const (
 	jobTraceExpiry
 	jobOutbox
 	jobFeedExpiry
+	jobDelivery
 	jobCount
 )
 
@@ -153,6 +154,7 @@ func New(options Options) *Worker {
 	w.jobs = [jobCount]job{
 		jobReclaim: w.makeReclaimJob(), jobLifecycle: w.makeLifecycleJob(), jobExpiry: w.makeExpiryJob(), jobBackfill: w.makeBackfillJob(),
 		jobTraceExpiry: w.makeTraceExpiryJob(), jobOutbox: w.makeOutboxJob(), jobFeedExpiry: w.makeFeedExpiryJob(),
+		jobDelivery: w.makeDeliveryJob(),
 	}
 	return w
 }
