@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -67,7 +68,11 @@ func (s *service) previewPrecondition(key keys.RangeKey, command *pb.Command) (w
 
 // logRejection proposes a check that is expected to fail, and returns its outcome.
 func (s *service) logRejection(ctx context.Context, label admission.Label, key keys.RangeKey, command []byte) ([]byte, error) {
-	if refusal := s.checkSample(key, command); refusal != nil {
+	refusal := s.checkSpace(key, command)
+	if refusal != nil && !errors.Is(refusal, object.StorageFull) {
+		return nil, refusal
+	}
+	if refusal = cmp.Or(refusal, s.checkSample(key, command)); refusal != nil {
 		return (&pb.Outcome{Error: object.EncodeError(refusal)}).MarshalVT()
 	}
 	type outcome struct {

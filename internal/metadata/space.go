@@ -7,11 +7,11 @@ import (
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/objectstate"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/replica"
 )
 
-// checkSpace returns object.StorageFull for a command that adds an object, an upload or a part to a range for which FindFullStore
-// names a store. If that disk is critical, it also refuses tags, and deletions that remove no version. The remaining space is for
-// other deletions, completions and locks. A retry whose token has an outcome is never refused.
+// checkSpace returns object.StorageFull for a command that the fullest required disk of its range does not admit; see
+// isRestrictedOnFullDisk. A retry whose token has an outcome is never refused.
 // Any other error is that of the read, such as a *replica.RedirectError.
 func (s *service) checkSpace(key keys.RangeKey, body []byte) error {
 	if s.FindFullStore == nil || key.GetSpace() != keys.SpaceObject {
@@ -23,13 +23,14 @@ func (s *service) checkSpace(key keys.RangeKey, body []byte) error {
 	}
 	// Apply rejects a command that cannot be decoded.
 	command := new(pb.Command)
-	if isRestricted := command.UnmarshalVT(body) == nil && s.isRestrictedOnFullDisk(key, command); !isRestricted {
+	level := s.Store.GetSpaceLevel(key)
+	if isRestricted := command.UnmarshalVT(body) == nil && isRestrictedOnFullDisk(command, level); !isRestricted {
 		return nil
 	}
 	view, err := s.Store.ReadLocal(key)
 	wouldOnlyAdd := false
 	if err == nil {
-		wouldOnlyAdd, err = objectstate.WouldOnlyAddRecords(view, key, command)
+		wouldOnlyAdd, err = objectstate.WouldOnlyAddRecords(view, key, command, level == replica.SpaceExhausted)
 		err = errors.Join(err, view.Iterator.Close())
 	}
 	if err != nil {
@@ -41,7 +42,22 @@ func (s *service) checkSpace(key keys.RangeKey, body []byte) error {
 	return nil
 }
 
-func (s *service) isRestrictedOnFullDisk(key keys.RangeKey, command *pb.Command) bool {
-	return command.GetPutObject() != nil || command.GetCreateUpload() != nil || command.GetCommitPart() != nil ||
-		(command.GetDeleteObject() != nil || len(command.GetPutTags().GetTags()) > 0) && s.Store.HasCriticalStore(key)
+// isRestrictedOnFullDisk leaves the last space to the requests that free some. Even a rejected request stores the outcome of its token.
+// Deletions that remove a version pass until replica.SpaceExhausted.
+func isRestrictedOnFullDisk(command *pb.Command, level replica.SpaceLevel) bool {
+	switch operation := command.Operation.(type) {
+	case *pb.Command_PutObject, *pb.Command_CreateUpload, *pb.Command_CommitPart:
+		return true
+	case *pb.Command_DeleteObject:
+		return level >= replica.SpaceCritical
+	case *pb.Command_PutTags:
+		return level >= replica.SpaceLow || level == replica.SpaceCritical && len(operation.PutTags.GetTags()) > 0
+	case *pb.Command_CompleteUpload, *pb.Command_PutRetention, *pb.Command_PutLegalHold, *pb.Command_CheckPrecondition,
+		*pb.Command_RejectRequest, *pb.Command_InheritTokens, *pb.Command_RollBackKeys:
+		return level >= replica.SpaceLow
+	case *pb.Command_AbortUpload:
+		return level == replica.SpaceExhausted
+	default:
+		return false
+	}
 }

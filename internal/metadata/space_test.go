@@ -7,7 +7,6 @@ import (
 
 	"github.com/rangestore/rangestore/internal/admission"
 	"github.com/rangestore/rangestore/internal/keys"
-	"github.com/rangestore/rangestore/internal/knownissue"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/objectstate/objectstatetest"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -15,7 +14,7 @@ import (
 	"github.com/rangestore/rangestore/internal/rpc/rpctest"
 )
 
-const fullMebibytes, criticalMebibytes = 250, 200
+const fullMebibytes, criticalMebibytes, lowMebibytes = 250, 200, 150
 
 func (n *singleNode) reportSpace(availableMebibytes int64) {
 	n.store.UpdateSpace(&pb.DiskReport{CapacityBytes: 1 << 30, AvailableBytes: availableMebibytes << 20})
@@ -72,12 +71,24 @@ func TestFullDiskRedirectsAfterALossOfLeadership(t *testing.T) {
 }
 
 // A rejection that apply returns has been logged, and has stored a token record.
-func TestKnownIssueTokenRecordsUseTheLastMetadataSpace(t *testing.T) {
-	var err error
-	runWithSingleNode(t, func(_ *testing.T, n *singleNode) {
-		n.reportSpace(1)
-		command := &pb.Command{Token: makeCreation("hold").Token, Operation: &pb.Command_PutLegalHold{PutLegalHold: &pb.PutLegalHold{}}}
-		err = n.sendCommand(pb.RequestKind_REQUEST_KIND_COMMAND, testKey, command)
+func TestLowDiskStoresNoFurtherTokenRecords(t *testing.T) {
+	runWithSingleNode(t, func(t *testing.T, n *singleNode) {
+		putLegalHold := func(token string) error {
+			command := &pb.Command{Token: makeCreation(token).Token, Operation: &pb.Command_PutLegalHold{PutLegalHold: &pb.PutLegalHold{}}}
+			return n.sendCommand(pb.RequestKind_REQUEST_KIND_COMMAND, testKey, command)
+		}
+		require.NoError(t, n.createObject("first"))
+		n.reportSpace(criticalMebibytes)
+		require.ErrorIs(t, putLegalHold("recorded"), object.InvalidRequest)
+		require.ErrorIs(t, n.checkCreation(testKey, "checked"), object.PreconditionFailed)
+		for _, availableMebibytes := range []int64{lowMebibytes, 1} {
+			n.reportSpace(availableMebibytes)
+			require.ErrorIs(t, putLegalHold("new"), object.StorageFull)
+			require.ErrorIs(t, n.checkCreation(testKey, "new"), object.StorageFull)
+			require.ErrorIs(t, putLegalHold("recorded"), object.InvalidRequest, "a retry gets its outcome")
+		}
+		require.ErrorIs(t, n.deleteVersion(nil), object.StorageFull)
+		n.reportSpace(lowMebibytes)
+		require.NoError(t, n.deleteVersion(nil))
 	})
-	knownissue.RequireSymptom(t, object.GetCode(err) == object.InvalidRequest, "a disk with 1 MiB free stores the outcome of a rejected request")
 }

@@ -7,8 +7,8 @@ import (
 )
 
 // WouldOnlyAddRecords reports whether command neither repeats a request with a recorded outcome nor deletes a version in the
-// state of view. It is a hint, and does not close the view.
-func WouldOnlyAddRecords(view statemachine.View, key keys.RangeKey, command *pb.Command) (bool, error) {
+// state of view. With countsDeletions, a deletion counts as an addition, of tombstones. It is a hint, and does not close the view.
+func WouldOnlyAddRecords(view statemachine.View, key keys.RangeKey, command *pb.Command, countsDeletions bool) (bool, error) {
 	r, err := newViewReader(view)
 	if err != nil {
 		return false, err
@@ -16,7 +16,7 @@ func WouldOnlyAddRecords(view statemachine.View, key keys.RangeKey, command *pb.
 	partNumber, bodyMD5 := command.GetCommitPart().GetPart().GetNumber(), command.GetPutObject().GetPart().GetMd5()
 	record, _ := r.findPartToken(key, command.Token, partNumber, bodyMD5, observeTime(r.state, command.Time).uptime)
 	deletion := command.GetDeleteObject()
-	wouldOnlyAdd := record == nil && (deletion == nil || !r.wouldRemoveVersion(key, deletion.Version))
+	wouldOnlyAdd := record == nil && (deletion == nil || countsDeletions || !r.wouldRemoveVersion(key, deletion.Version))
 	return wouldOnlyAdd, r.releaseView()
 }
 

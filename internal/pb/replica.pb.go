@@ -858,6 +858,8 @@ type RaftBatch struct {
 	// As in NodeReport.
 	RefusesNewData bool `protobuf:"varint,56,opt,name=refuses_new_data,json=refusesNewData,proto3" json:"refuses_new_data,omitempty"`
 	IsDiskCritical bool `protobuf:"varint,57,opt,name=is_disk_critical,json=isDiskCritical,proto3" json:"is_disk_critical,omitempty"`
+	// Only with is_disk_critical. The previous release omits it.
+	AvailableBytes *int64 `protobuf:"varint,650,opt,name=available_bytes,json=availableBytes,proto3,oneof" json:"available_bytes,omitempty"`
 	// Only for a recipient with a full disk: the sender and its live peers, without those whose disks are full.
 	WritableStoreIds []uint64 `protobuf:"fixed64,58,rep,packed,name=writable_store_ids,json=writableStoreIds,proto3" json:"writable_store_ids,omitempty"`
 	// The store ID and address of the system range's leader, if the sender is that store or is in contact with it. From cluster version 4.
@@ -1092,6 +1094,13 @@ func (x *RaftBatch) GetIsDiskCritical() bool {
 		return x.IsDiskCritical
 	}
 	return false
+}
+
+func (x *RaftBatch) GetAvailableBytes() int64 {
+	if x != nil && x.AvailableBytes != nil {
+		return *x.AvailableBytes
+	}
+	return 0
 }
 
 func (x *RaftBatch) GetWritableStoreIds() []uint64 {
@@ -1755,7 +1764,7 @@ const file_replica_proto_rawDesc = "" +
 	"\fCommitReport\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\"\xbf\x0e\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"\x82\x0f\n" +
 	"\tRaftBatch\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\"\n" +
@@ -1787,7 +1796,8 @@ const file_replica_proto_rawDesc = "" +
 	"\fis_disk_full\x187 \x01(\bR\n" +
 	"isDiskFull\x12(\n" +
 	"\x10refuses_new_data\x188 \x01(\bR\x0erefusesNewData\x12(\n" +
-	"\x10is_disk_critical\x189 \x01(\bR\x0eisDiskCritical\x12,\n" +
+	"\x10is_disk_critical\x189 \x01(\bR\x0eisDiskCritical\x12-\n" +
+	"\x0favailable_bytes\x18\x8a\x05 \x01(\x03H\x00R\x0eavailableBytes\x88\x01\x01\x12,\n" +
 	"\x12writable_store_ids\x18: \x03(\x06R\x10writableStoreIds\x12=\n" +
 	"\n" +
 	"controller\x183 \x01(\v2\x1d.rangestore.ReplicaDescriptorR\n" +
@@ -1808,7 +1818,8 @@ const file_replica_proto_rawDesc = "" +
 	"\x11echoed_sent_at_us\x18{ \x01(\x03R\x0eechoedSentAtUs\x126\n" +
 	"\vterm_probes\x18( \x03(\v2\x15.rangestore.TermProbeR\n" +
 	"termProbes\x128\n" +
-	"\fterm_answers\x18) \x03(\v2\x15.rangestore.TermProbeR\vtermAnswers\"\x97\x01\n" +
+	"\fterm_answers\x18) \x03(\v2\x15.rangestore.TermProbeR\vtermAnswersB\x12\n" +
+	"\x10_available_bytes\"\x97\x01\n" +
 	"\tTermProbe\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12\x1d\n" +
 	"\n" +
@@ -1935,6 +1946,7 @@ func file_replica_proto_init() {
 	file_range_proto_init()
 	file_witness_proto_init()
 	file_witness_set_proto_init()
+	file_replica_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

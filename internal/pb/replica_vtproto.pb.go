@@ -307,6 +307,10 @@ func (m *RaftBatch) CloneVT() *RaftBatch {
 		}
 		r.ContradictionReports = tmpContainer
 	}
+	if rhs := m.AvailableBytes; rhs != nil {
+		tmpVal := *rhs
+		r.AvailableBytes = &tmpVal
+	}
 	if rhs := m.WritableStoreIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1068,6 +1072,9 @@ func (this *RaftBatch) EqualVT(that *RaftBatch) bool {
 		return false
 	}
 	if !this.WitnessSet.EqualVT(that.WitnessSet) {
+		return false
+	}
+	if p, q := this.AvailableBytes, that.AvailableBytes; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1964,6 +1971,13 @@ func (m *RaftBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AvailableBytes != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.AvailableBytes))
+		i--
+		dAtA[i] = 0x28
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.WitnessSet != nil {
 		size, err := m.WitnessSet.MarshalToSizedBufferVT(dAtA[:i])
@@ -3204,6 +3218,9 @@ func (m *RaftBatch) SizeVT() (n int) {
 	if m.WitnessSet != nil {
 		l = m.WitnessSet.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.AvailableBytes != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.AvailableBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6001,6 +6018,26 @@ func (m *RaftBatch) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 650:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AvailableBytes", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AvailableBytes = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -15,6 +15,8 @@ import (
 // keeps a quorum without them. Otherwise they refuse new data in all their ranges, because all of those fill the same disk.
 type spaceState struct {
 	isFull, isCritical, refusesNewData atomic.Bool
+	// availableBytes is nil unless the disk is critical. Its target is immutable.
+	availableBytes atomic.Pointer[int64]
 	// writableStoreIDs are the store and its live peers, without those whose disks are full. The slice is immutable.
 	writableStoreIDs atomic.Pointer[[]uint64]
 }
@@ -33,8 +35,17 @@ func (s *spaceState) setWritableStoreIDs(storeIDs []uint64) {
 	}
 }
 
+func (s *spaceState) setAvailableBytes(availableBytes int64, isAnnounced bool) {
+	if isAnnounced {
+		s.availableBytes.Store(new(availableBytes))
+	} else {
+		s.availableBytes.Store(nil)
+	}
+}
+
 func (s *spaceState) stampBatch(batch *pb.RaftBatch, recipient *peer) {
 	batch.IsDiskFull, batch.IsDiskCritical, batch.RefusesNewData = s.isFull.Load(), s.isCritical.Load(), s.refusesNewData.Load()
+	batch.AvailableBytes = s.availableBytes.Load()
 	if recipient.space.isFull.Load() {
 		batch.WritableStoreIds = s.getWritableStoreIDs()
 	}
@@ -43,6 +54,7 @@ func (s *spaceState) stampBatch(batch *pb.RaftBatch, recipient *peer) {
 func (s *spaceState) recordBatch(batch *pb.RaftBatch) {
 	s.isFull.Store(batch.IsDiskFull)
 	s.isCritical.Store(batch.IsDiskCritical)
+	s.setAvailableBytes(batch.GetAvailableBytes(), batch.AvailableBytes != nil)
 	s.refusesNewData.Store(batch.RefusesNewData)
 	s.setWritableStoreIDs(batch.WritableStoreIds)
 }
@@ -101,6 +113,7 @@ func (s *Store) UpdateSpace(disk *pb.DiskReport) (refusesNewData bool) {
 	})
 	s.space.isFull.Store(isFull)
 	s.space.isCritical.Store(isCritical)
+	s.space.setAvailableBytes(disk.GetAvailableBytes(), isCritical)
 	if s.space.refusesNewData.Swap(refusesNewData) != refusesNewData {
 		s.logger.Info("disk space changed", "refuses_new_data", refusesNewData, "available_bytes", disk.GetAvailableBytes())
 	}
@@ -129,15 +142,48 @@ func (s *Store) FindFullStore(key keys.RangeKey) (address string) {
 	return ""
 }
 
-// HasCriticalStore reports whether this store leads the range of key, and a replica's store refuses new data with a critical disk.
-func (s *Store) HasCriticalStore(key keys.RangeKey) bool {
+// SpaceLevel is how little space a store has left. Each level refuses more commands than the one before.
+type SpaceLevel int
+
+// The values of SpaceLevel.
+const (
+	SpaceNotCritical SpaceLevel = iota
+	SpaceCritical
+	// SpaceLow keeps what a restart needs, apart from the records of deletions.
+	SpaceLow
+	// SpaceExhausted keeps what the store's own work needs.
+	SpaceExhausted
+)
+
+const lowSpaceSize, exhaustedSpaceSize = 160 << 20, 32 << 20
+
+func (s *spaceState) getLevel() SpaceLevel {
+	switch availableBytes := s.availableBytes.Load(); {
+	case !s.isCritical.Load():
+		return SpaceNotCritical
+	case availableBytes == nil || *availableBytes > lowSpaceSize:
+		return SpaceCritical
+	case *availableBytes > exhaustedSpaceSize:
+		return SpaceLow
+	default:
+		return SpaceExhausted
+	}
+}
+
+// GetSpaceLevel returns the highest level among the stores of the range of key that refuse new data, if this store leads it.
+func (s *Store) GetSpaceLevel(key keys.RangeKey) (level SpaceLevel) {
 	location, isLeader := s.LocateRange(key)
-	return isLeader && slices.ContainsFunc(location.Range.Replicas, func(listed *pb.ReplicaDescriptor) bool {
-		if p := s.getPeer(listed); p != nil {
-			return p.refusesNewData() && p.space.isCritical.Load()
+	if !isLeader {
+		return SpaceNotCritical
+	}
+	for _, listed := range location.Range.Replicas {
+		if p := s.getPeer(listed); p.refusesNewData() {
+			level = max(level, p.space.getLevel())
+		} else if p == nil && s.space.refusesNewData.Load() {
+			level = max(level, s.space.getLevel())
 		}
-		return s.space.refusesNewData.Load() && s.space.isCritical.Load()
-	})
+	}
+	return level
 }
 
 // refusesNewData is false for a nil peer, and for an unresponsive one, whose announcement is outdated.

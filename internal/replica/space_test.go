@@ -93,11 +93,15 @@ func TestLeaderLearnsThatARequiredFollowerIsCritical(t *testing.T) {
 	requireScriptPasses(t, 3, 3, func(s *simulation, key keys.RangeKey) {
 		s.moveLeader(key, 0)
 		s.reportSpace(900, 190, 900)
-		require.False(t, s.nodes[0].HasCriticalStore(key))
+		require.Equal(t, SpaceNotCritical, s.nodes[0].GetSpaceLevel(key))
 		s.reportSpace(900, 250, 250)
-		require.False(t, s.nodes[0].HasCriticalStore(key))
+		require.Equal(t, SpaceNotCritical, s.nodes[0].GetSpaceLevel(key))
 		s.reportSpace(900, 190, 250)
-		require.True(t, s.nodes[0].HasCriticalStore(key))
+		require.Equal(t, SpaceCritical, s.nodes[0].GetSpaceLevel(key))
+		s.reportSpace(900, 190, 150)
+		require.Equal(t, SpaceLow, s.nodes[0].GetSpaceLevel(key))
+		s.reportSpace(900, 20, 150)
+		require.Equal(t, SpaceExhausted, s.nodes[0].GetSpaceLevel(key))
 	})
 }
 

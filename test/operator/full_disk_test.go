@@ -13,6 +13,7 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/admin"
@@ -75,6 +76,8 @@ func TestFullMetadataDiskRefusesWritesThenStopsAndRecovers(t *testing.T) {
 	require.NoError(t, putObject(t.Context(), client, "deleted", "content"))
 	deleted, err := client.HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: new(bucket), Key: new("deleted")})
 	require.NoError(t, err)
+	upload, err := client.CreateMultipartUpload(t.Context(), &s3.CreateMultipartUploadInput{Bucket: new(bucket), Key: new("key")})
+	require.NoError(t, err)
 
 	filler := filepath.Join(node.DataDirectory, "filler")
 	fillFileSystem(t, filler, 240<<20)
@@ -95,12 +98,26 @@ func TestFullMetadataDiskRefusesWritesThenStopsAndRecovers(t *testing.T) {
 		require.NoError(t, err)
 	})
 
-	// Deletions of tags are still accepted, and their token records make Pebble create files.
+	fillFileSystem(t, filler, 24<<20)
+	waitUntil(t, "the exhausted disk refuses deletions", func() bool {
+		_, err := client.AbortMultipartUpload(t.Context(), &s3.AbortMultipartUploadInput{Bucket: new(bucket), Key: new("another key"),
+			UploadId: upload.UploadId})
+		return strings.Contains(fmt.Sprint(err), "InsufficientStorage")
+	})
+	_, err = client.DeleteObjectTagging(t.Context(), &s3.DeleteObjectTaggingInput{Bucket: new(bucket), Key: new("kept")})
+	require.ErrorContains(t, err, "InsufficientStorage")
+	requireObject(t, client, "kept", "content")
+
+	// The system range still accepts changes, which make Pebble create files.
 	fillFileSystem(t, filler, 0)
 	ctx, cancel := context.WithCancel(t.Context())
 	go func() { node.WaitForExit(); cancel() }()
+	tagging := &types.Tagging{}
+	for index := range 50 {
+		tagging.TagSet = append(tagging.TagSet, types.Tag{Key: new(fmt.Sprint(index)), Value: new(strings.Repeat("v", 256))})
+	}
 	for ctx.Err() == nil {
-		_, _ = client.DeleteObjectTagging(ctx, &s3.DeleteObjectTaggingInput{Bucket: new(bucket), Key: new(strings.Repeat("k", 1024))})
+		_, _ = client.PutBucketTagging(ctx, &s3.PutBucketTaggingInput{Bucket: new(bucket), Tagging: tagging})
 	}
 	log := string(readFile(t, node.LogFile))
 	require.NotContains(t, log, "goroutine ")

@@ -9,6 +9,7 @@ import (
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/objectstate"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/replica"
 	"github.com/rangestore/rangestore/internal/statemachine"
 )
 
@@ -40,6 +41,8 @@ func (w *Worker) runLifecyclePass(ctx context.Context, startKey keys.RangeKey) (
 		now := w.options.Cluster.GetReconciledTime()
 		if now == nil {
 			return objectstate.Step{}, errTimeUnreconciled
+		} else if w.options.Store.GetSpaceLevel(startKey) >= replica.SpaceLow {
+			return objectstate.Step{}, errSpaceLow
 		}
 		step, err := objectstate.ScanLifecycle(view, cursor, now, w.options.Cluster.GetSettings().LifecycleDayUs)
 		if step.Command != nil {

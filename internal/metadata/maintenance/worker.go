@@ -41,10 +41,14 @@ const (
 // errTimeUnreconciled ends a pass, which the next poll starts again.
 var errTimeUnreconciled = errors.New("the recovered cluster time is not reconciled yet")
 
+// errSpaceLow does the same for lifecycle rules, which may add delete markers.
+var errSpaceLow = errors.New("a metadata disk of the range is full")
+
 // RangeStore is the part of *replica.Store that the worker uses.
 type RangeStore interface {
 	GetIdentity() *pb.StoreIdentity
 	ListReplicas() []*pb.RangeReport
+	GetSpaceLevel(key keys.RangeKey) replica.SpaceLevel
 	ReadLocal(key keys.RangeKey) (statemachine.View, error)
 	Propose(key keys.RangeKey, command []byte, done func(result []byte, err error))
 }
@@ -280,9 +284,10 @@ func (w *Worker) runTask(ctx context.Context, j *job, t *task, startKey keys.Ran
 	t.lastEnd, t.delayFraction = time.Now(), 1
 }
 
-// logFailure ignores the errors of a lost leadership, a split, an unreconciled time and a shutdown.
+// logFailure ignores the errors of a lost leadership, a split, an unreconciled time, a full disk and a shutdown.
 func (w *Worker) logFailure(ctx context.Context, jobName string, startKey keys.RangeKey, err error) {
-	if _, isRedirect := errors.AsType[*replica.RedirectError](err); !isRedirect && !errors.Is(err, errTimeUnreconciled) && ctx.Err() == nil {
+	_, isRedirect := errors.AsType[*replica.RedirectError](err)
+	if !isRedirect && !errors.Is(err, errTimeUnreconciled) && !errors.Is(err, errSpaceLow) && ctx.Err() == nil {
 		w.options.Logger.Warn("range maintenance failed and will be retried", "job", jobName, "start_key", startKey.String(), "error", err)
 	}
 }

@@ -44,7 +44,7 @@ type fixture struct {
 	isFollower, isVolumePaused, hasDeadMember, dropsProposals atomic.Bool
 	proposalCount, backfillCount, deleteCallCount             atomic.Int64
 	clusterVersion                                            atomic.Uint32
-	isTimeUnreconciled                                        atomic.Bool
+	isTimeUnreconciled, isSpaceLow                            atomic.Bool
 	// reclaimDelayUs is the current setting.
 	reclaimDelayUs atomic.Int64
 	// deleted has the write ID of every deleted chunk.
@@ -285,6 +285,25 @@ func TestLifecycleStepDuringAChangeOfLeaderIsReported(t *testing.T) {
 		advanceTime(2 * lifecycleDay)
 		_, isReported := f.unknownEffects.Load(string(makeKey("a")))
 		require.True(t, isReported)
+	})
+}
+
+func (f *fixture) GetSpaceLevel(keys.RangeKey) replica.SpaceLevel {
+	if f.isSpaceLow.Load() {
+		return replica.SpaceLow
+	}
+	return replica.SpaceCritical
+}
+
+func TestLifecycleWaitsForSpace(t *testing.T) {
+	runWithWorker(t, &pb.Lifecycle{Rules: []*pb.LifecycleRule{{IsEnabled: true, ExpirationDays: 1}}}, func(t *testing.T, f *fixture) {
+		f.putObject("a")
+		f.isSpaceLow.Store(true)
+		advanceTime(2 * lifecycleDay)
+		require.Equal(t, 1, f.CountRecords(keys.ColumnVersion))
+		f.isSpaceLow.Store(false)
+		advanceTime(lifecycleDay)
+		require.Zero(t, f.CountRecords(keys.ColumnVersion))
 	})
 }
 
