@@ -91,10 +91,7 @@ func (c *Coder) decodeShard(code *pb.RedundancyCode, sources []buffer.Slice, slo
 	decoded := buffer.GetBuffer(size)
 	contents[slot] = decoded.Bytes[:0]
 	required := make([]bool, len(sources))
-	for index := range required {
-		// Parity is computed from all data shards.
-		required[index] = index == slot || slot >= int(code.DataCount) && index < int(code.DataCount)
-	}
+	required[slot] = true
 	if err := encoder.ReconstructSome(contents, required); err != nil {
 		return buffer.Slice{}, err
 	}

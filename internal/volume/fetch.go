@@ -88,7 +88,9 @@ func (f *shardFetch) isColumn(call *shardCall) bool {
 func (f *shardFetch) selectSlot() int {
 	best, bestRank := -1, 0
 	first := int(f.chunk.Index)
-	if size := len(f.chunk.WriteId); size > 0 {
+	if f.isRepair { // A rebuild reads the same members for all chunks, so that they can read ahead.
+		first = int(f.record.Id % uint64(len(f.record.disks)))
+	} else if size := len(f.chunk.WriteId); size > 0 {
 		first += int(f.chunk.WriteId[size-1])
 	}
 	for step := range f.record.disks {

@@ -211,7 +211,9 @@ func (f *osFile) callDirect(operation string, call func(descriptor int) error) e
 }
 
 func (f *osFile) Prefetch(offset, length int64) {
-	_ = unix.Fadvise(int(f.Fd()), offset, length, unix.FADV_WILLNEED) // It is only advice.
+	for end := offset + length; offset < end; offset += prefetchSize { // Linux shortens a longer request.
+		_ = unix.Fadvise(int(f.Fd()), offset, min(end-offset, prefetchSize), unix.FADV_WILLNEED) // It is only advice.
+	}
 }
 
 func (f *osFile) ReadDirectAt(destination []byte, offset int64) (count int, err error) {

@@ -21,8 +21,10 @@ const (
 	// requestTimeout bounds one request to a disk that has stalled on a live node.
 	requestTimeout = time.Minute
 	// Pages start small, because a sweep often needs only the first chunk.
-	minPageSize = 64
+	minPageSize = 16
 	maxPageSize = 4096
+	// maxListedShardCount bounds the entries in the pages of all tasks of a node, each about 420 bytes, unless the pages have minPageSize.
+	maxListedShardCount = 1 << 17
 )
 
 // memberStatusSet is what the members of a volume answered. A vacant slot is in none of the sets.
@@ -272,8 +274,10 @@ func (w *Worker) readNextChunk(ctx context.Context, cursors []*cursor) (*listedC
 func (w *Worker) fetchPages(ctx context.Context, cursors []*cursor) error {
 	for slices.ContainsFunc(cursors, (*cursor).needsPage) {
 		var group errgroup.Group
+		pageSize := max(minPageSize, maxListedShardCount/len(cursors)/int(max(1, w.runningTaskCount.Load())))
 		for _, c := range cursors {
 			if c.needsPage() {
+				c.request.Limit = min(c.request.Limit, uint32(pageSize))
 				group.Go(func() error { return c.fetchPage(ctx, w.options.Client) })
 			}
 		}

@@ -7,18 +7,22 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/rangestore/rangestore/internal/buffer"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
 	"github.com/rangestore/rangestore/internal/slotset"
+	"github.com/rangestore/rangestore/internal/volume"
 )
 
 const (
 	// maxRebuildCount is the number of chunks in progress for one member. Small shards need that many
 	// to share an fsync.
 	maxRebuildCount = 256
+	// maxWaitingCount is how many of those may wait for their buffers.
+	maxWaitingCount = 32
 	// overloadDelay is the wait before a write that the disk refused as overloaded is repeated.
 	overloadDelay = 50 * time.Millisecond
 )
@@ -71,21 +75,24 @@ func (p *rebuildPass) rebuildUnion(ctx context.Context) error {
 	return p.resolveUnrebuildable(ctx)
 }
 
+// rebuildMissingChunks keeps several chunks waiting for their buffers, so that no less urgent task gets one in between.
 func (p *rebuildPass) rebuildMissingChunks(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	chunks := make(chan *listedChunk)
+	group.SetLimit(1 + maxRebuildCount)
+	waitingSize := semaphore.NewWeighted(maxDiskBufferSize)
 	group.Go(func() error {
-		defer close(chunks)
-		workerCount := 0
 		return p.listMissingChunks(ctx, func(chunk *listedChunk) {
-			if workerCount < maxRebuildCount {
-				workerCount++
-				group.Go(func() error { return p.rebuildChunks(ctx, chunks) })
+			weight := min(max(p.getBufferSize(chunk, chunk.intact), maxDiskBufferSize/maxWaitingCount), maxDiskBufferSize)
+			if waitingSize.Acquire(ctx, weight) != nil {
+				return
 			}
-			select {
-			case chunks <- chunk:
-			case <-ctx.Done():
-			}
+			group.Go(func() error {
+				readErr, err := p.rebuildChunk(ctx, chunk, chunk.intact, func() { waitingSize.Release(weight) })
+				if err == nil && readErr != nil {
+					return p.recordReadFailure(chunk, readErr)
+				}
+				return err
+			})
 		})
 	})
 	return group.Wait()
@@ -127,20 +134,6 @@ func (p *rebuildPass) hasEnoughShards(holders slotset.Set) bool {
 	return (holders & p.members.present).GetCount() >= int(p.record.Code.GetDataCount())
 }
 
-// rebuildChunks writes the shards of chunks to the target.
-func (p *rebuildPass) rebuildChunks(ctx context.Context, chunks <-chan *listedChunk) error {
-	for chunk := range chunks {
-		readErr, err := p.rebuildChunk(ctx, chunk, chunk.intact)
-		if err == nil && readErr != nil {
-			err = p.recordReadFailure(chunk, readErr)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 func (p *rebuildPass) recordReadFailure(chunk *listedChunk, readErr error) error {
 	p.resultMutex.Lock()
 	defer p.resultMutex.Unlock()
@@ -154,13 +147,24 @@ func (p *rebuildPass) recordReadFailure(chunk *listedChunk, readErr error) error
 	return nil
 }
 
-// rebuildChunk writes the target's shard from those of holders. err is a failure of the target.
-func (p *rebuildPass) rebuildChunk(ctx context.Context, chunk *listedChunk, holders slotset.Set) (readErr, err error) {
-	size := min(int64(chunk.header.ChunkSize), maxBufferedSize)
-	if err := p.bufferedBytes.Acquire(ctx, size); err != nil {
+// getBufferSize returns the memory for reading the shard of chunk from holders: one copy, or the sources and the result.
+func (p *rebuildPass) getBufferSize(chunk *listedChunk, holders slotset.Set) int64 {
+	size := int64(buffer.GetCapacity(volume.GetShardSize(p.record.Code, int(chunk.header.ChunkSize))))
+	if dataCount := int64(p.record.Code.GetDataCount()); dataCount > 1 && !holders.HasSlot(p.slot) {
+		return size * (dataCount + 1)
+	}
+	return size
+}
+
+// rebuildChunk writes the target's shard from those of holders. It calls onReserved once it has its buffer. err is a
+// failure of the target.
+func (p *rebuildPass) rebuildChunk(ctx context.Context, chunk *listedChunk, holders slotset.Set, onReserved func()) (readErr, err error) {
+	reserved, err := p.buffers.reserveBytes(ctx, p.owner, p.getBufferSize(chunk, holders))
+	if err != nil {
 		return nil, err
 	}
-	defer p.bufferedBytes.Release(size)
+	defer reserved.releaseBytes()
+	onReserved()
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	shard, readErr := p.readShard(ctx, chunk, holders)
@@ -168,6 +172,7 @@ func (p *rebuildPass) rebuildChunk(ctx context.Context, chunk *listedChunk, hold
 		return readErr, nil
 	}
 	defer shard.Release()
+	reserved.shrinkTo(int64(buffer.GetCapacity(len(shard.Bytes))))
 	request := &pb.WriteShardRequest{Member: p.target, Header: p.sealHeader(chunk.header), IsRepair: true}
 	if err = p.sendShard(ctx, rpc.LaneShard, p.address, request, shard); err != nil {
 		return nil, err

@@ -47,7 +47,7 @@ func (w *Worker) reencodeVolume(ctx context.Context, request *pb.ReencodeVolumeR
 }
 
 // listLargeCopies returns the referenced large chunks that have an intact copy, and describes them in result.
-// A member of 8 GiB has at most 65,536.
+// A member has at most 65,536.
 func (w *Worker) listLargeCopies(ctx context.Context, source *pb.Volume, result *pb.VolumeTaskResult) ([]*listedChunk, error) {
 	if !source.IsSealed {
 		return nil, object.NewError(object.Conflict, "volume %d is not sealed", source.Id)
@@ -112,11 +112,12 @@ func (w *Worker) moveChunks(ctx context.Context, source *pb.Volume, targetID uin
 
 // moveChunk skips a chunk that has been deleted, replaced or damaged since it was listed.
 func (w *Worker) moveChunk(ctx context.Context, source, target *pb.Volume, chunk *listedChunk) (isMoved bool, err error) {
-	size := min(moveBufferFactor*int64(chunk.header.ChunkSize), maxBufferedSize)
-	if err := w.bufferedBytes.Acquire(ctx, size); err != nil {
+	owner := bufferOwner{diskID: target.Members[0].DiskId, spareCount: lowestUrgency}
+	reserved, err := w.buffers.reserveBytes(ctx, owner, moveBufferFactor*int64(chunk.header.ChunkSize))
+	if err != nil {
 		return false, err
 	}
-	defer w.bufferedBytes.Release(size)
+	defer reserved.releaseBytes()
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	data := w.readCopy(ctx, source, chunk)

@@ -25,6 +25,7 @@ type memberRepair struct {
 	slot    int
 	target  *pb.MemberID
 	members *memberStatusSet
+	owner   bufferOwner
 	// unchecked members are unreachable, have failed or have unread records, and may hold chunks that the others lack.
 	unchecked slotset.Set
 	// hasFormerShards means that the target already had shards of the slot.
@@ -51,6 +52,10 @@ func (w *Worker) repairMember(ctx context.Context, request *pb.RepairMemberReque
 		return nil, err
 	}
 	r := &memberRepair{Worker: w, request: request, record: record, slot: int(request.Slot), target: request.Target}
+	r.owner = bufferOwner{diskID: r.target.DiskId, spareCount: lowestUrgency, taskSequence: w.startedTaskCount.Add(1)}
+	if request.SpareCount != nil {
+		r.owner.spareCount = *request.SpareCount
+	}
 	if err := r.checkRequest(request.Generation); err != nil {
 		return nil, err
 	}

@@ -48,7 +48,7 @@ func (p *rebuildPass) resolveUnrebuildable(ctx context.Context) error {
 		}
 		// One failed read marks a shard as damaged, and the next may succeed.
 		if p.canRebuildFrom(chunk.present) {
-			if readErr, err := p.rebuildChunk(ctx, chunk, chunk.present); err != nil {
+			if readErr, err := p.rebuildChunk(ctx, chunk, chunk.present, func() {}); err != nil {
 				return err
 			} else if readErr == nil {
 				if state == pb.ChunkState_CHUNK_STATE_QUARANTINED && !chunk.isAbsentFromFullHistory && p.hasEnoughShards(chunk.present) {

@@ -4,8 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
-
-	"golang.org/x/sync/semaphore"
+	"sync/atomic"
 
 	"github.com/rangestore/rangestore/internal/buffer"
 	"github.com/rangestore/rangestore/internal/clusterkey"
@@ -26,9 +25,6 @@ var (
 	ReencodeVolume       = rpc.NewMethod[pb.ReencodeVolumeRequest, pb.VolumeTaskResult](144, rpc.LaneBackground)
 	AdoptMember          = rpc.NewMethod[pb.AdoptMemberRequest, pb.VolumeTaskResult](145, rpc.LaneBackground)
 )
-
-// maxBufferedSize bounds the chunk bytes that all repairs of a node have in progress.
-const maxBufferedSize = 64 << 20
 
 // Cluster is the node's view of the cluster. Its methods return zero values until the node has joined.
 type Cluster interface {
@@ -67,9 +63,12 @@ type Options struct {
 
 // Worker serves the tasks for one storage node.
 type Worker struct {
-	options       Options
-	address       string
-	bufferedBytes *semaphore.Weighted
+	options Options
+	address string
+	buffers bufferPool
+	// startedTaskCount orders the tasks, and runningTaskCount divides the memory for inventories among them.
+	startedTaskCount atomic.Uint64
+	runningTaskCount atomic.Int64
 	// lifetime ends when Run returns.
 	lifetime context.Context
 	stop     context.CancelFunc
@@ -85,7 +84,6 @@ func New(options Options) *Worker {
 	w := &Worker{
 		options:       options,
 		address:       options.Server.GetAddress(),
-		bufferedBytes: semaphore.NewWeighted(maxBufferedSize),
 		volumeLocks:   map[uint64]chan struct{}{},
 		comparedBoots: map[uint64]uint64{},
 	}
@@ -113,6 +111,8 @@ func bindToLifetime[Request any](w *Worker, run task[Request]) task[Request] {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		defer context.AfterFunc(w.lifetime, cancel)()
+		w.runningTaskCount.Add(1)
+		defer w.runningTaskCount.Add(-1)
 		return run(ctx, request)
 	}
 }
