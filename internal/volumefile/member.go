@@ -350,7 +350,7 @@ func (m *Member) tryUnload() bool {
 		return false
 	}
 	_ = m.file.punchHoles() // A rewrite returns the space that remains.
-	if size, allocated, err := m.file.file.GetSize(); err == nil && !m.file.totals.isWasteful(size, allocated, idleWasteDivisor) {
+	if size, allocated, err := m.file.file.GetSize(); err == nil && !isWasteful(m.file.totals.getNeededSize(), size, allocated, idleWasteDivisor) {
 		m.hasGarbage.Store(false) // ReclaimSpace would load the member again to find that out.
 	}
 	m.replaceFile(nil)
