@@ -40,7 +40,7 @@ type Options struct {
 	CheckClusterKey func(directory string, wrapped []byte) error
 	// BeforeMigration, if set, is called before Open writes to disks from before cluster version 4.
 	BeforeMigration func(isFormat1 bool) error
-	// MaxMemberSize is 0 for the default of 8 GiB.
+	// MaxMemberSize is 0 for the default of 64 GiB.
 	MaxMemberSize int64
 	// A disk fails if it hangs for OpenTimeout (default 20 s) at startup, or for StallTimeout (2 minutes) later.
 	OpenTimeout, StallTimeout time.Duration

@@ -43,8 +43,8 @@
 //
 // Shards of attempts that did not win are unreferenced, and are swept after the commit floor.
 //
-// A member accepts client writes only from its creation until it is sealed. It is sealed by the controller, at 8 GiB or
-// 2,097,152 shards, and by any restart of its node.
+// A member accepts client writes only from its creation until it is sealed. It is sealed by the controller, when it is
+// full (see package volumefile), and by any restart of its node.
 //
 // # Reads
 //

@@ -25,12 +25,15 @@
 // changes since the last footer. At most 128 members per disk are loaded, with two file descriptors each, unless more than that
 // are open or busy.
 //
+// A member is full at 64 GiB, at 8 GiB and 32,768 shards, or at 2,097,152 shards. So a volume holds up to 256 GiB of whole chunks
+// with 4 to 32 data shards.
+//
 // # Reclaiming space
 //
 // A deletion is a synced record. About a second later the node punches holes over the whole blocks of deleted records, merging
 // neighbors. Scattered small shards free few whole blocks, so a member is also rewritten: when over 5% of its space is unused
-// and it has not changed for 5 s, or, if it is sealed or holds blobs and is still changing, at 50%. The member keeps serving
-// meanwhile. A damaged member is repaired first. If the disk has no space for the copy, an idle sealed member is compacted in place:
+// and it has not changed for 5 s, or, if it is sealed or holds blobs and is still changing, at 50%. The padding
+// of its batches counts as used, up to the size of its shards. The member keeps serving meanwhile. A damaged member is repaired first. If the disk has no space for the copy, an idle sealed member is compacted in place:
 // its shards are appended again, a few at a time, and the start of the file is deallocated behind them.
 //
 // # On-disk format

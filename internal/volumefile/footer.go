@@ -15,6 +15,8 @@ const (
 	encodedEntrySize = 32
 	// A page is one block: checksum (4 bytes), entry count (4), padding, and the sorted entries.
 	entriesPerPage = BlockSize/encodedEntrySize - 1
+	// maxCheckpointCount gives a member of the default size a checkpoint every 512 MiB.
+	maxCheckpointCount = 128
 )
 
 var errFooterDamaged error = object.NewError(object.ShardDamaged, "footer is damaged")
@@ -106,7 +108,7 @@ func (f *memberFile) isFooterDue() bool {
 // isCheckpointDue reports whether an open member needs a footer, which bounds the seeks of the scan
 // after a crash. A member of small shards is scanned sequentially, and its footer would delay many writes.
 func (f *memberFile) isCheckpointDue(maxMemberSize int64) bool {
-	return f.end-f.footer.end > max(16<<20, maxMemberSize/16) && f.totals.ShardCount*alignedPayloadSize <= f.end
+	return f.end-f.footer.end > max(16<<20, maxMemberSize/maxCheckpointCount) && f.totals.ShardCount*alignedPayloadSize <= f.end
 }
 
 // appendFooter durably appends the whole index. The caller passes the result to installFooter.
@@ -170,6 +172,7 @@ func (f *memberFile) appendPage(pages []byte, entries []entry, offset int64) []b
 func (f *memberFile) installFooter(next footer) {
 	f.holes.addExtent(f.footer.start, f.footer.end)
 	f.deltaHeaders = nil
+	f.tableIndex.Store(nil)
 	f.footer, f.delta, f.isTailTorn, f.unsavedMarks = next, newDelta(), false, nil
 	f.setEnd(next.end)
 }

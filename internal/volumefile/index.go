@@ -68,6 +68,9 @@ type memberFile struct {
 	// unsavedMarks are applied to the index, but the disk had no space for their records.
 	unsavedMarks map[recordKind][]ChunkID
 
+	// tableIndex is nil until the header table of the footer has been read.
+	tableIndex atomic.Pointer[tableIndex]
+
 	delta *delta
 	// deltaHeaders has the rows of the records after the footer.
 	deltaHeaders      headerTable

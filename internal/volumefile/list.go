@@ -45,12 +45,17 @@ func (m *Member) ListShards(after *ChunkID, limit int) (*pb.ListShardsResponse, 
 	var entries []entry
 	var descriptors map[int64][]byte
 	err := m.useFile(func(f *memberFile) (err error) {
-		var table headerTable
-		if useTable {
-			table = f.readHeaderTable()
+		if useTable && f.tableIndex.Load() == nil && f.footer.start < f.footer.pagesOffset {
+			f.file.Prefetch(f.footer.start, f.footer.offset-f.footer.start) // The table and the pages share one seek.
 		}
 		entries, err = f.listEntries(after, limit+1)
-		descriptors = selectDescriptors(table, entries)
+		descriptors = make(map[int64][]byte, len(entries))
+		for _, e := range entries {
+			descriptors[e.offset] = nil
+		}
+		if useTable {
+			f.readTabledDescriptors(entries, descriptors)
+		}
 		return err
 	})
 	if err != nil {
@@ -101,20 +106,6 @@ func (f *memberFile) listEntries(after *ChunkID, limit int) (entries []entry, er
 		entries = append(entries, slices.DeleteFunc(page, func(e entry) bool { return after != nil && e.id == *after })...)
 	}
 	return entries[:min(len(entries), limit)], nil
-}
-
-// selectDescriptors returns the descriptors of entries by record offset, with nil for those that table lacks.
-func selectDescriptors(table headerTable, entries []entry) map[int64][]byte {
-	descriptors := make(map[int64][]byte, len(entries))
-	for _, e := range entries {
-		descriptors[e.offset] = nil
-	}
-	for offset, descriptor := range table.listRows() {
-		if _, isListed := descriptors[offset]; isListed {
-			descriptors[offset] = descriptor
-		}
-	}
-	return descriptors
 }
 
 func planHeaderReads(entries []entry, descriptors map[int64][]byte) [][]entry {

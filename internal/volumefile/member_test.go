@@ -387,3 +387,14 @@ func TestConcurrentChangesAreNotDamage(t *testing.T) {
 		requireShards(t, reopenMember(t, options), stable)
 	})
 }
+
+func TestOnlyLargeShardsFillAMemberBeyondEightGibibytes(t *testing.T) {
+	store := openStore(t, newTestOptions(NewMemoryFS()))
+	for shardSize, expectedSize := range map[int64]int64{1 << 10: 2 << 30, 64 << 10: 8 << 30, 512 << 10: 16 << 30, 2 << 20: 64 << 30, 8 << 20: 64 << 30} {
+		shardCount := int64(1)
+		for !store.isMemberFull(shardCount, shardCount*shardSize) {
+			shardCount++
+		}
+		require.InEpsilon(t, expectedSize, shardCount*shardSize, 0.04, "shards of %d bytes", shardSize)
+	}
+}

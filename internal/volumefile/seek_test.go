@@ -91,6 +91,28 @@ func TestListingTakesNoSeekPerShard(t *testing.T) {
 	})
 }
 
+func TestPageOfAListingReadsOnlyItsPartOfTheHeaderTable(t *testing.T) {
+	shards := makeShards(0, 2000, minTabledPayloadSize)
+	slices.SortFunc(shards, func(left, right testShard) int { return compareIDs(left.getID(), right.getID()) })
+	member, disk := createSealedMember(t, shards)
+	var after *ChunkID
+	for expected := range slices.Chunk(shards, 50) {
+		disk.TakeUsage()
+		page, err := member.ListShards(after, len(expected))
+		require.NoError(t, err)
+		require.Len(t, page.Shards, len(expected))
+		for index, shard := range expected {
+			require.True(t, page.Shards[index].Header.EqualVT(shard.getHeader()))
+		}
+		if usage := disk.TakeUsage(); after != nil && page.HasMore {
+			require.LessOrEqual(t, usage.TransferredBytes, int64(4*checksumBlockSize))
+			require.LessOrEqual(t, usage.SeekCount, int64(3))
+		}
+		after = new(expected[len(expected)-1].getID())
+	}
+	require.Greater(t, member.file.footer.pagesOffset-member.file.footer.start, int64(6*checksumBlockSize))
+}
+
 // A member of the first release has no table either.
 func TestListingWithoutHeaderTableHasBoundedPages(t *testing.T) {
 	shards := makeShards(0, 300, largeShardSize)

@@ -34,7 +34,7 @@ type Options struct {
 	FS        FS
 	Directory string
 	DiskID    uint64
-	// MaxMemberSize bounds the file that client writes produce. The default is 8 GiB.
+	// MaxMemberSize bounds the file that client writes produce. The default is 64 GiB.
 	MaxMemberSize int64
 	// MaxQueuedBytes bounds the writes that wait for the disk. The default is 512 MiB.
 	MaxQueuedBytes int64
@@ -85,7 +85,7 @@ type Store struct {
 
 // Open lists the members in a directory, which it creates if necessary. Each is recovered on first use.
 func Open(options Options) (*Store, error) {
-	options.MaxMemberSize = cmp.Or(options.MaxMemberSize, 8<<30)
+	options.MaxMemberSize = cmp.Or(options.MaxMemberSize, 64<<30)
 	options.MaxQueuedBytes = cmp.Or(options.MaxQueuedBytes, 512<<20)
 	options.MaxLoadedMembers = cmp.Or(options.MaxLoadedMembers, 128)
 	options.IdleDelay = cmp.Or(options.IdleDelay, 5*time.Second)
@@ -159,9 +159,14 @@ func (s *Store) newMember(volumeID uint64, slot uint32, isSealed bool) *Member {
 	return member
 }
 
-// getClientWriteLimit leaves room below MaxMemberSize for the last writes and the footer.
-func (s *Store) getClientWriteLimit() int64 {
-	return s.options.MaxMemberSize - s.options.MaxMemberSize/32
+// isMemberFull reports whether a member with shardCount shards in size bytes takes no more client writes. It leaves room below
+// the limit for the last writes and the footer.
+func (s *Store) isMemberFull(shardCount, size int64) bool {
+	maxSize := s.options.MaxMemberSize
+	if shardCount >= maxLargeShardCount {
+		maxSize = min(maxSize, maxDenseMemberSize)
+	}
+	return shardCount >= maxShardCount || size >= maxSize-maxSize/32
 }
 
 func (s *Store) createFile(path string, seed checksumSeed) (*memberFile, error) {
