@@ -95,8 +95,7 @@ func (s *Service) openDisk(directory string, policy openPolicy) (_ *disk, err er
 	if err := options.MountGuard.AdmitDirectory(directory); err != nil {
 		return nil, err
 	}
-	d := &disk{options: options, directory: directory, bootID: policy.bootID, scheduler: newScheduler(options.Admission),
-		stateChanged: make(chan struct{}, 1)}
+	d := &disk{options: options, directory: directory, bootID: policy.bootID, stateChanged: make(chan struct{}, 1)}
 	lock, err := options.FS.LockDirectory(directory)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, cmp.Or(policy.checkFormat(nil), err)
@@ -144,6 +143,7 @@ func (s *Service) openDisk(directory string, policy openPolicy) (_ *disk, err er
 	if err != nil {
 		return nil, err
 	}
+	d.scheduler = newScheduler(options.Admission, d.store.HasClientRequests)
 	d.checkIdentity()
 	return d, d.sampleSpace()
 }

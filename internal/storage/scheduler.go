@@ -1,8 +1,8 @@
 package storage
 
 import (
+	"cmp"
 	"context"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -21,8 +21,6 @@ const (
 )
 
 const (
-	// activityWindow is how long a request counts as competing with lower priorities.
-	activityWindow = 200 * time.Millisecond
 	// minRequestCost is charged for a request of any size.
 	minRequestCost = 4096
 	// maxBurst is how much unused time a paced priority may accumulate.
@@ -33,6 +31,8 @@ const (
 type priorityClass struct {
 	// contendedRate, in bytes per second, applies while a higher priority is active.
 	contendedRate int64
+	// activityWindow is how long after its start a request of a higher priority counts as active, even if it has ended.
+	activityWindow time.Duration
 	// readSlots bounds the concurrent reads, and with them the blocked threads.
 	readSlots *admission.Semaphore
 	// maxQueuedCost bounds queuedCost, the bytes that admitted requests hold.
@@ -41,7 +41,8 @@ type priorityClass struct {
 	// lastActivity is the time since scheduler.origin of the last request.
 	lastActivity atomic.Int64
 
-	mutex sync.Mutex
+	// pacingTurn has room for the one request that may use nextStart.
+	pacingTurn chan struct{}
 	// nextStart is the time since scheduler.origin from which the next paced request may run.
 	nextStart time.Duration
 }
@@ -49,19 +50,24 @@ type priorityClass struct {
 // scheduler shares one disk. A priority runs at full speed unless a higher one is active, and is
 // then limited to a fraction of a hard disk's bandwidth.
 type scheduler struct {
-	metrics *admission.Metrics
-	origin  time.Time
-	classes [priorityCount]priorityClass
+	metrics           *admission.Metrics
+	origin            time.Time
+	hasClientRequests func() bool
+	classes           [priorityCount]priorityClass
 }
 
-func newScheduler(metrics *admission.Metrics) *scheduler {
+func newScheduler(metrics *admission.Metrics, hasClientRequests func() bool) *scheduler {
 	newSlots := func(count int64) *admission.Semaphore {
 		return admission.NewSemaphore(admission.CauseStorage, count, metrics)
 	}
-	return &scheduler{metrics: metrics, origin: time.Now().Add(-activityWindow), classes: [priorityCount]priorityClass{
-		priorityClient:      {readSlots: newSlots(32), maxQueuedCost: 8192 * minRequestCost},
-		priorityRepair:      {contendedRate: 48 << 20, readSlots: newSlots(4), maxQueuedCost: 256 << 20},
-		priorityMaintenance: {contendedRate: 12 << 20},
+	// Repair uses the gaps between the requests of clients. Maintenance waits for a pause.
+	return &scheduler{metrics: metrics, origin: time.Now().Add(-time.Second), hasClientRequests: hasClientRequests, classes: [priorityCount]priorityClass{
+		priorityClient: {readSlots: newSlots(32), maxQueuedCost: 8192 * minRequestCost},
+		priorityRepair: {
+			contendedRate: 48 << 20, activityWindow: 5 * time.Millisecond, pacingTurn: make(chan struct{}, 1),
+			readSlots: newSlots(4), maxQueuedCost: 256 << 20,
+		},
+		priorityMaintenance: {contendedRate: 12 << 20, activityWindow: 200 * time.Millisecond, pacingTurn: make(chan struct{}, 1)},
 	}}
 }
 
@@ -91,35 +97,50 @@ func (s *scheduler) finishRequest(level priority, size int) {
 	s.classes[level].queuedCost.Add(-int64(size + minRequestCost))
 }
 
-// waitForRateLimit delays a transfer of size bytes as far as higher priorities require.
-func (s *scheduler) waitForRateLimit(ctx context.Context, level priority, size int64) error {
-	s.recordActivity(level)
-	now, isContended := time.Since(s.origin), false
+// isContended reports whether a priority above level uses the disk.
+func (s *scheduler) isContended(level priority) bool {
 	for higher := range level {
-		isContended = isContended || now-time.Duration(s.classes[higher].lastActivity.Load()) < activityWindow
+		if time.Since(s.origin)-time.Duration(s.classes[higher].lastActivity.Load()) < s.classes[level].activityWindow {
+			return true
+		}
 	}
-	if !isContended {
+	return level != priorityClient && s.hasClientRequests()
+}
+
+// waitForRateLimit delays a transfer of size bytes until the disk is uncontended, or the priority's rate allows it.
+func (s *scheduler) waitForRateLimit(ctx context.Context, level priority, size int64) error {
+	if s.recordActivity(level); !s.isContended(level) {
 		return ctx.Err()
 	}
 	class := &s.classes[level]
-	class.mutex.Lock()
-	start := max(class.nextStart, now-maxBurst)
-	class.nextStart = start + time.Duration(max(size, minRequestCost)*int64(time.Second)/class.contendedRate)
-	class.mutex.Unlock()
-	return clock.WaitForDuration(ctx, start-now)
+	select {
+	case class.pacingTurn <- struct{}{}:
+		defer func() { <-class.pacingTurn }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	for s.isContended(level) {
+		now := time.Since(s.origin)
+		if now >= class.nextStart {
+			class.nextStart = max(class.nextStart, now-maxBurst) + time.Duration(max(size, minRequestCost)*int64(time.Second)/class.contendedRate)
+			break
+		}
+		if err := clock.WaitForDuration(ctx, min(class.nextStart-now, class.activityWindow)); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
 }
 
-// runRead runs read in one of the priority's read slots, after waitForRateLimit, unless the deadline of label passes first.
+// runRead runs read in one of the priority's read slots, unless the deadline of label passes first. The rate limit applies
+// inside the slot, so that the reads that wait for one yield to a client that arrives meanwhile.
 func (s *scheduler) runRead(ctx context.Context, level priority, label admission.Label, size int64, read func() error) error {
-	if err := s.waitForRateLimit(ctx, level, size); err != nil {
-		return err
-	}
 	slots := s.classes[level].readSlots
 	if err := slots.AcquireWithLabel(ctx, label, 1); err != nil {
 		return err
 	}
 	defer slots.Release(1)
-	if err := s.metrics.CheckDeadline(label); err != nil {
+	if err := cmp.Or(s.waitForRateLimit(ctx, level, size), s.metrics.CheckDeadline(label)); err != nil {
 		return err
 	}
 	return read()

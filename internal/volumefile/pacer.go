@@ -53,6 +53,11 @@ func (s *Store) BeginClientRead() { s.pacer.readCount.Add(1) }
 // EndClientRead ends one BeginClientRead.
 func (s *Store) EndClientRead() { s.pacer.readCount.Add(-1) }
 
+// HasClientRequests reports whether a client's read or write is in progress. The archive does not count, because it never pauses.
+func (s *Store) HasClientRequests() bool {
+	return s.pacer.readCount.Load() > 0 || s.clientGroupCount.Load() > 0
+}
+
 // pacedFile is a File whose writes pass through a writePacer.
 type pacedFile struct {
 	File

@@ -55,6 +55,8 @@ type Store struct {
 	failed                    chan struct{}
 	queuedBytes, writtenBytes atomic.Int64
 	useCount                  atomic.Int64
+	// clientGroupCount counts the uncommitted groups of object volumes with client writes.
+	clientGroupCount atomic.Int64
 
 	openedAt    time.Time
 	commitSlots slotPool
