@@ -1,15 +1,10 @@
 package scale
 
 import (
-	"fmt"
 	"net/http"
-	"os"
-	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
-	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
 	"github.com/stretchr/testify/assert"
@@ -33,7 +28,7 @@ func listNodes(cluster *devtest.Cluster, role string) (nodes []*devcluster.Node)
 	return nodes
 }
 
-func restartNodes(t *testing.T, nodes ...*devcluster.Node) {
+func restartNodes(t testing.TB, nodes ...*devcluster.Node) {
 	for _, node := range nodes {
 		node.Kill()
 	}
@@ -46,7 +41,7 @@ func restartNodes(t *testing.T, nodes ...*devcluster.Node) {
 }
 
 // loadVolumes restarts the metadata nodes, and returns the node whose controller has loaded at least minCount volumes.
-func loadVolumes(t *testing.T, cluster *devtest.Cluster, minCount int) (controller *devcluster.Node) {
+func loadVolumes(t testing.TB, cluster *devtest.Cluster, minCount int) (controller *devcluster.Node) {
 	restartNodes(t, listNodes(cluster, "metadata")...)
 	require.Eventually(t, func() bool {
 		status, _ := GetClusterStatus(t.Context(), cluster.Admin)
@@ -57,46 +52,6 @@ func loadVolumes(t *testing.T, cluster *devtest.Cluster, minCount int) (controll
 		return true
 	}, agingTimeout, time.Second)
 	return controller
-}
-
-func TestStorageNodesWithManyMembersRejoin(t *testing.T) {
-	t.Parallel()
-	const storageNodeCount, diskCount, memberCountPerNode, copyCount = 4, 36, 25_000, 3
-	// On a shared disk, the syncs of so many files would delay those of all other tests by seconds.
-	directory := devcluster.MakeTmpfsDirectory()
-	require.NotEmpty(t, directory, "the test needs a writable /dev/shm")
-	t.Cleanup(func() { _ = os.RemoveAll(directory) })
-	cluster := devtest.Start(t, devtest.Options{Directory: directory, StorageNodeCount: storageNodeCount})
-	storageNodes := listNodes(cluster, "storage")
-	for _, node := range storageNodes {
-		for index := 1; index < diskCount; index++ {
-			node.Arguments = append(node.Arguments, "--data-dir", filepath.Join(cluster.Directory, fmt.Sprint(node.Name, "-disk-", index)))
-		}
-	}
-	restartNodes(t, storageNodes...)
-	cluster.WaitUntilHealthy(t)
-	bucket, key := "aged", "image"
-	_, err := cluster.NewS3Client(0).CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: &bucket})
-	require.NoError(t, err)
-
-	volumes := AgedVolumes{
-		FirstID: firstAgedVolumeID, Count: memberCountPerNode*storageNodeCount/copyCount + 1, DataCount: 1, ParityCount: copyCount - 1,
-	}
-	start := time.Now()
-	require.NoError(t, AddVolumes(t.Context(), cluster.Admin, volumes))
-	loadVolumes(t, cluster, volumes.Count)
-	cluster.WaitUntilHealthy(t)
-	t.Logf("aging took %v", time.Since(start))
-
-	for _, nodes := range [][]*devcluster.Node{storageNodes[:1], storageNodes, cluster.Nodes} {
-		start = time.Now()
-		restartNodes(t, nodes...)
-		cluster.WaitUntilHealthy(t)
-		t.Logf("healthy %v after the restart of %d nodes", time.Since(start), len(nodes))
-		_, err = cluster.NewS3Client(0).PutObject(t.Context(), &s3.PutObjectInput{Bucket: &bucket, Key: &key, Body: strings.NewReader(key)})
-		require.NoError(t, err)
-	}
-	cluster.RunCommand(t, "verify", bucket)
 }
 
 func readHeapMetrics(t require.TestingT, node *devcluster.Node) (heapSize, memoryLimit float64) {
@@ -117,7 +72,7 @@ func TestControllerWithManyVolumesStaysBelowItsMemoryLimit(t *testing.T) {
 	cluster := devtest.Start(t, devtest.Options{StorageNodeCount: 3})
 	volumes := AgedVolumes{FirstID: firstAgedVolumeID, Count: 2_000_000, DataCount: 4, ParityCount: 3, RecordsOnly: true}
 	start := time.Now()
-	require.NoError(t, AddVolumes(t.Context(), cluster.Admin, volumes))
+	require.NoError(t, AddVolumes(t.Context(), cluster.Admin, "", volumes))
 	t.Logf("aging took %v", time.Since(start))
 	for _, node := range listNodes(cluster, "metadata") {
 		node.Arguments = append(node.Arguments, "--cache-size", "1MiB")

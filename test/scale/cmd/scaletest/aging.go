@@ -11,6 +11,6 @@ type addVolumesCommand struct {
 	scale.AgedVolumes `embed:""`
 }
 
-func (c *addVolumesCommand) Run(ctx context.Context, client *admin.Client) error {
-	return scale.AddVolumes(ctx, client, c.AgedVolumes)
+func (c *addVolumesCommand) Run(ctx context.Context, client *admin.Client, dataset scale.Dataset) error {
+	return scale.AddVolumes(ctx, client, dataset.Bucket, c.AgedVolumes)
 }
