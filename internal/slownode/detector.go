@@ -4,7 +4,7 @@
 // Invariants:
 //
 //  1. An exclusion is only a preference. No quorum, copy count or placement rule depends on it.
-//  2. The nodes with an exclusion, silent ones included, are a minority of their role.
+//  2. The excluded nodes, silent ones included, are a minority of their role. An excluded disk counts as its share of its node.
 //  3. A disk is judged by its own node. Round trips are judged by a majority of at least two other nodes.
 //  4. No exclusion begins while the median of the role is high.
 //  5. Nodes measure round trips with probes only while a heartbeat's round trip is an outlier, and a bounded number of them.
@@ -275,29 +275,39 @@ func assignProbes(peers []*nodeState, probeAddresses map[string][]string, now ti
 	}
 }
 
+// getShare returns the fraction of the node that its selected signals cover. A disk covers only its part of the node's disks.
+func (n *nodeState) getShare(isSelected func(*signal) bool) float64 {
+	if isSelected(&n.silence) || isSelected(&n.network) {
+		return 1
+	}
+	selectedCount := 0
+	for _, disk := range n.disks {
+		if isSelected(&disk.signal) {
+			selectedCount++
+		}
+	}
+	return float64(selectedCount) / float64(max(1, len(n.disks)))
+}
+
 // updateExclusions begins the due exclusions only if all of them together leave a majority.
 func updateExclusions(peers []*nodeState, now time.Duration) {
-	excludedCount, dueCount := 0, 0
+	var excludedShare, plannedShare float64
 	for _, n := range peers {
-		isExcluded, isDue := false, false
 		for _, s := range n.listSignals() {
 			if now-s.abnormalAt >= cmp.Or(s.holdTime, minHoldTime) {
 				s.endExclusion(now)
 				s.score = min(s.score, 1) // An idle disk needs new samples.
 			}
-			isExcluded, isDue = isExcluded || s.exclusion != nil, isDue || s.isDue()
 		}
-		if isExcluded {
-			excludedCount++
-		} else if isDue {
-			dueCount++
-		}
+		excludedShare += n.getShare(func(s *signal) bool { return s.exclusion != nil })
+		plannedShare += n.getShare(func(s *signal) bool { return s.exclusion != nil || s.isDue() })
 	}
+	half := float64(len(peers)) / 2
 	for _, n := range peers {
 		for _, s := range n.listSignals() {
-			if 2*excludedCount >= len(peers) {
+			if excludedShare >= half {
 				s.endExclusion(now)
-			} else if s.isDue() && 2*(excludedCount+dueCount) < len(peers) {
+			} else if s.isDue() && plannedShare < half {
 				s.beginExclusion(n.status.Report, now)
 			}
 		}

@@ -168,6 +168,30 @@ func TestNothingIsExcludedIfHalfOfTheNodesAreSlow(t *testing.T) {
 	}
 }
 
+// With 20 disks a node, one slow disk in twenty puts one on every node.
+func TestSlowDisksOfAllNodesAreExcluded(t *testing.T) {
+	const nodeCount, diskCount = 24, 20
+	var detector Detector
+	var verdict *Verdict
+	for round := range int64(detectionTime / EvaluationInterval) {
+		statuses := make([]*pb.NodeStatus, nodeCount)
+		for index := range statuses {
+			report := &pb.NodeReport{Name: fmt.Sprint(index), Address: fmt.Sprint(index), BootId: 1}
+			for diskID := range uint64(diskCount) {
+				report.Disks = append(report.Disks, &pb.DiskReport{DiskId: diskID, Syncs: &pb.SyncTotals{Count: round, DurationUs: round * normalLatency.Microseconds()}})
+			}
+			report.Disks[index%diskCount].Syncs.DurationUs = round * slowLatency.Microseconds()
+			statuses[index] = &pb.NodeStatus{HasReported: true, Report: report}
+		}
+		verdict = detector.EvaluateNodes(statuses, 1, time.Hour+time.Duration(round)*EvaluationInterval)
+	}
+	for index := range nodeCount {
+		exclusions := verdict.Exclusions[fmt.Sprint(index)]
+		require.Len(t, exclusions, 1)
+		require.EqualValues(t, index%diskCount, exclusions[0].DiskId)
+	}
+}
+
 func TestDifferentCausesShareTheMinority(t *testing.T) {
 	s := newSimulation(t, 5)
 	s.nodes[1].isPaused, s.nodes[2].syncLatency = true, slowLatency
