@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"text/tabwriter"
 
@@ -32,6 +33,9 @@ func printHealth(status *admin.Status) {
 		fmt.Printf("%d nodes, %d ranges, %d volumes; controller on %s\n", len(status.Nodes), status.RangeCount, status.Volumes.Count, status.Controller)
 		fmt.Printf("%s used and %s free on the storage disks\n", formatSize(status.Capacity.UsedBytes), formatSize(status.Capacity.FreeBytes))
 	}
+	if status.Forecast != nil {
+		fmt.Println(describeForecast(status.Forecast))
+	}
 	if status.Archive != nil {
 		fmt.Println(describeArchive(status.Archive))
 	}
@@ -55,6 +59,21 @@ func printHealth(status *admin.Status) {
 	}
 	fmt.Println()
 	printNodes(status.Nodes)
+}
+
+func describeForecast(forecast *admin.Forecast) string {
+	description := fmt.Sprintf("%s of objects fit at %d+%d", formatSize(forecast.UsableBytes), forecast.DataCount, forecast.ParityCount)
+	if forecast.DataCount == 1 {
+		description = fmt.Sprintf("%s of objects fit as %d copies", formatSize(forecast.UsableBytes), forecast.ParityCount+1)
+	}
+	if forecast.DaysUntilFull != nil {
+		description += fmt.Sprintf(", for %.0f days at the recent growth", math.Floor(*forecast.DaysUntilFull))
+	}
+	description += fmt.Sprintf("; new objects survive the loss of any %d storage nodes", forecast.ParityCount)
+	if forecast.SurvivesDomainLoss {
+		description += ", or of one failure domain"
+	}
+	return description
 }
 
 func describeArchive(archive *admin.ArchiveStatus) string {

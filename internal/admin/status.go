@@ -27,6 +27,8 @@ type Status struct {
 	ClusterVersion uint32       `json:"cluster_version"`
 	Volumes        VolumeStatus `json:"volumes"`
 	Capacity       Capacity     `json:"capacity"`
+	// Forecast is nil while the controller starts, or runs an earlier release.
+	Forecast *Forecast `json:"forecast,omitempty"`
 	// Archive is nil while the data awaits its migration.
 	Archive *ArchiveStatus `json:"archive,omitempty"`
 	// ClusterTime is what the Date header reports. It is at most UnverifiedOffset ahead of the true time.
@@ -144,7 +146,7 @@ func GetStatus(ctx context.Context, metadata Reader) (*Status, error) {
 		status.Checks = append(status.Checks, Check{check.Code, FormatEnum(check.Severity), check.Summary, check.Count, check.Remedy, check.Details})
 	}
 	status.summarizeChecks()
-	status.Capacity = sumCapacity(cluster.Nodes)
+	status.Capacity, status.Forecast = sumCapacity(cluster.Nodes), makeForecast(cluster)
 	for _, node := range cluster.Nodes {
 		report := node.Report
 		entry := NodeStatus{Name: report.Name, Role: FormatEnum(report.Role), State: FormatEnum(node.State), Address: report.Address, AdminURL: report.AdminUrl,

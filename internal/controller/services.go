@@ -234,6 +234,7 @@ func (t *controllerTerm) runPlanners() {
 	t.term.StartTask(t.usage.Run)
 	t.term.StartTask(t.reconciler.Run)
 	t.term.StartTask(t.slowNodes.Run)
+	t.term.StartTask(t.health.RunGrowthSampler)
 	t.runRangePlanner()
 }
 

@@ -346,7 +346,8 @@ func (x *SweepVolumeRequest) GetRecordsLargeCopies() bool {
 	return false
 }
 
-// ReencodeVolumeRequest moves the referenced large chunks of a sealed, replicated volume to a coded one.
+// ReencodeVolumeRequest moves the referenced large chunks of a sealed volume to a coded one. The source may be coded from
+// cluster version 5.
 type ReencodeVolumeRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	VolumeId uint64                 `protobuf:"varint,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`

@@ -2216,8 +2216,10 @@ type ClusterStatus struct {
 	Archive *ArchiveStatus `protobuf:"bytes,200,opt,name=archive,proto3" json:"archive,omitempty"`
 	// How many more storage nodes may fail, in any failure domains, before the tier lease expires. Absent from earlier releases.
 	ToleratedWitnessFailureCount *uint32 `protobuf:"varint,541,opt,name=tolerated_witness_failure_count,json=toleratedWitnessFailureCount,proto3,oneof" json:"tolerated_witness_failure_count,omitempty"`
-	unknownFields                protoimpl.UnknownFields
-	sizeCache                    protoimpl.SizeCache
+	// The mean growth of the object shards over the last days. Absent until two samples are stored.
+	DailyGrowthBytes *int64 `protobuf:"varint,620,opt,name=daily_growth_bytes,json=dailyGrowthBytes,proto3,oneof" json:"daily_growth_bytes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -2358,6 +2360,13 @@ func (x *ClusterStatus) GetArchive() *ArchiveStatus {
 func (x *ClusterStatus) GetToleratedWitnessFailureCount() uint32 {
 	if x != nil && x.ToleratedWitnessFailureCount != nil {
 		return *x.ToleratedWitnessFailureCount
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetDailyGrowthBytes() int64 {
+	if x != nil && x.DailyGrowthBytes != nil {
+		return *x.DailyGrowthBytes
 	}
 	return 0
 }
@@ -2654,8 +2663,10 @@ type SystemState struct {
 	Sites      *SiteConfig `protobuf:"bytes,770,opt,name=sites,proto3" json:"sites,omitempty"`
 	// Counts the published changes of buckets that have a link.
 	LinkChangeCount uint64 `protobuf:"varint,771,opt,name=link_change_count,json=linkChangeCount,proto3" json:"link_change_count,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// About one per day, oldest first. From cluster version 5.
+	GrowthSamples []*GrowthSample `protobuf:"bytes,620,rep,name=growth_samples,json=growthSamples,proto3" json:"growth_samples,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SystemState) Reset() {
@@ -2786,6 +2797,66 @@ func (x *SystemState) GetLinkChangeCount() uint64 {
 	return 0
 }
 
+func (x *SystemState) GetGrowthSamples() []*GrowthSample {
+	if x != nil {
+		return x.GrowthSamples
+	}
+	return nil
+}
+
+// GrowthSample is the size of all object shards at one time.
+type GrowthSample struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	UptimeUs      int64                  `protobuf:"varint,1,opt,name=uptime_us,json=uptimeUs,proto3" json:"uptime_us,omitempty"`
+	StoredBytes   int64                  `protobuf:"varint,2,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GrowthSample) Reset() {
+	*x = GrowthSample{}
+	mi := &file_system_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GrowthSample) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GrowthSample) ProtoMessage() {}
+
+func (x *GrowthSample) ProtoReflect() protoreflect.Message {
+	mi := &file_system_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GrowthSample.ProtoReflect.Descriptor instead.
+func (*GrowthSample) Descriptor() ([]byte, []int) {
+	return file_system_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *GrowthSample) GetUptimeUs() int64 {
+	if x != nil {
+		return x.UptimeUs
+	}
+	return 0
+}
+
+func (x *GrowthSample) GetStoredBytes() int64 {
+	if x != nil {
+		return x.StoredBytes
+	}
+	return 0
+}
+
 // NodeRecord is a node's registration. Its report holds identity only, no measurements.
 type NodeRecord struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -2798,7 +2869,7 @@ type NodeRecord struct {
 
 func (x *NodeRecord) Reset() {
 	*x = NodeRecord{}
-	mi := &file_system_proto_msgTypes[18]
+	mi := &file_system_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2810,7 +2881,7 @@ func (x *NodeRecord) String() string {
 func (*NodeRecord) ProtoMessage() {}
 
 func (x *NodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[18]
+	mi := &file_system_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2823,7 +2894,7 @@ func (x *NodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRecord.ProtoReflect.Descriptor instead.
 func (*NodeRecord) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{18}
+	return file_system_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *NodeRecord) GetReport() *NodeReport {
@@ -2864,7 +2935,7 @@ type PendingBucketChange struct {
 
 func (x *PendingBucketChange) Reset() {
 	*x = PendingBucketChange{}
-	mi := &file_system_proto_msgTypes[19]
+	mi := &file_system_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2876,7 +2947,7 @@ func (x *PendingBucketChange) String() string {
 func (*PendingBucketChange) ProtoMessage() {}
 
 func (x *PendingBucketChange) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[19]
+	mi := &file_system_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2889,7 +2960,7 @@ func (x *PendingBucketChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingBucketChange.ProtoReflect.Descriptor instead.
 func (*PendingBucketChange) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{19}
+	return file_system_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PendingBucketChange) GetRequestId() []byte {
@@ -2943,7 +3014,7 @@ type BeginBucketChange struct {
 
 func (x *BeginBucketChange) Reset() {
 	*x = BeginBucketChange{}
-	mi := &file_system_proto_msgTypes[20]
+	mi := &file_system_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2955,7 +3026,7 @@ func (x *BeginBucketChange) String() string {
 func (*BeginBucketChange) ProtoMessage() {}
 
 func (x *BeginBucketChange) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[20]
+	mi := &file_system_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2968,7 +3039,7 @@ func (x *BeginBucketChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginBucketChange.ProtoReflect.Descriptor instead.
 func (*BeginBucketChange) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{20}
+	return file_system_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *BeginBucketChange) GetChange() *BucketChange {
@@ -3020,7 +3091,7 @@ type AdvanceBucketChange struct {
 
 func (x *AdvanceBucketChange) Reset() {
 	*x = AdvanceBucketChange{}
-	mi := &file_system_proto_msgTypes[21]
+	mi := &file_system_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3032,7 +3103,7 @@ func (x *AdvanceBucketChange) String() string {
 func (*AdvanceBucketChange) ProtoMessage() {}
 
 func (x *AdvanceBucketChange) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[21]
+	mi := &file_system_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3045,7 +3116,7 @@ func (x *AdvanceBucketChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceBucketChange.ProtoReflect.Descriptor instead.
 func (*AdvanceBucketChange) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{21}
+	return file_system_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AdvanceBucketChange) GetName() string {
@@ -3086,7 +3157,7 @@ type SealAccessSecrets struct {
 
 func (x *SealAccessSecrets) Reset() {
 	*x = SealAccessSecrets{}
-	mi := &file_system_proto_msgTypes[22]
+	mi := &file_system_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3098,7 +3169,7 @@ func (x *SealAccessSecrets) String() string {
 func (*SealAccessSecrets) ProtoMessage() {}
 
 func (x *SealAccessSecrets) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[22]
+	mi := &file_system_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3111,7 +3182,7 @@ func (x *SealAccessSecrets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealAccessSecrets.ProtoReflect.Descriptor instead.
 func (*SealAccessSecrets) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{22}
+	return file_system_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SealAccessSecrets) GetKeys() []*AccessKey {
@@ -3154,6 +3225,7 @@ type SystemCommand struct {
 	//	*SystemCommand_ChangeSites
 	//	*SystemCommand_ChangeAccount
 	//	*SystemCommand_PutUsage
+	//	*SystemCommand_AddGrowthSample
 	Operation isSystemCommand_Operation `protobuf_oneof:"operation"`
 	// System range: every command but begin_term is refused unless this is the current controller.
 	ControllerId uint64 `protobuf:"fixed64,20,opt,name=controller_id,json=controllerId,proto3" json:"controller_id,omitempty"`
@@ -3167,7 +3239,7 @@ type SystemCommand struct {
 
 func (x *SystemCommand) Reset() {
 	*x = SystemCommand{}
-	mi := &file_system_proto_msgTypes[23]
+	mi := &file_system_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3179,7 +3251,7 @@ func (x *SystemCommand) String() string {
 func (*SystemCommand) ProtoMessage() {}
 
 func (x *SystemCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[23]
+	mi := &file_system_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3192,7 +3264,7 @@ func (x *SystemCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SystemCommand.ProtoReflect.Descriptor instead.
 func (*SystemCommand) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{23}
+	return file_system_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SystemCommand) GetOperation() isSystemCommand_Operation {
@@ -3463,6 +3535,15 @@ func (x *SystemCommand) GetPutUsage() *UsageDays {
 	return nil
 }
 
+func (x *SystemCommand) GetAddGrowthSample() *GrowthSample {
+	if x != nil {
+		if x, ok := x.Operation.(*SystemCommand_AddGrowthSample); ok {
+			return x.AddGrowthSample
+		}
+	}
+	return nil
+}
+
 func (x *SystemCommand) GetControllerId() uint64 {
 	if x != nil {
 		return x.ControllerId
@@ -3627,6 +3708,11 @@ type SystemCommand_PutUsage struct {
 	PutUsage *UsageDays `protobuf:"bytes,801,opt,name=put_usage,json=putUsage,proto3,oneof"`
 }
 
+type SystemCommand_AddGrowthSample struct {
+	// From cluster version 5. Appends to SystemState.growth_samples, unless that has a later or an equally old one.
+	AddGrowthSample *GrowthSample `protobuf:"bytes,620,opt,name=add_growth_sample,json=addGrowthSample,proto3,oneof"`
+}
+
 func (*SystemCommand_PutVolume) isSystemCommand_Operation() {}
 
 func (*SystemCommand_BeginTerm) isSystemCommand_Operation() {}
@@ -3685,6 +3771,8 @@ func (*SystemCommand_ChangeAccount) isSystemCommand_Operation() {}
 
 func (*SystemCommand_PutUsage) isSystemCommand_Operation() {}
 
+func (*SystemCommand_AddGrowthSample) isSystemCommand_Operation() {}
+
 type SystemQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Operation:
@@ -3710,7 +3798,7 @@ type SystemQuery struct {
 
 func (x *SystemQuery) Reset() {
 	*x = SystemQuery{}
-	mi := &file_system_proto_msgTypes[24]
+	mi := &file_system_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3722,7 +3810,7 @@ func (x *SystemQuery) String() string {
 func (*SystemQuery) ProtoMessage() {}
 
 func (x *SystemQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[24]
+	mi := &file_system_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3735,7 +3823,7 @@ func (x *SystemQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SystemQuery.ProtoReflect.Descriptor instead.
 func (*SystemQuery) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{24}
+	return file_system_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SystemQuery) GetOperation() isSystemQuery_Operation {
@@ -3921,7 +4009,7 @@ type ListBuckets struct {
 
 func (x *ListBuckets) Reset() {
 	*x = ListBuckets{}
-	mi := &file_system_proto_msgTypes[25]
+	mi := &file_system_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3933,7 +4021,7 @@ func (x *ListBuckets) String() string {
 func (*ListBuckets) ProtoMessage() {}
 
 func (x *ListBuckets) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[25]
+	mi := &file_system_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3946,7 +4034,7 @@ func (x *ListBuckets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBuckets.ProtoReflect.Descriptor instead.
 func (*ListBuckets) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{25}
+	return file_system_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListBuckets) GetAfterName() string {
@@ -4012,7 +4100,7 @@ type SystemResult struct {
 
 func (x *SystemResult) Reset() {
 	*x = SystemResult{}
-	mi := &file_system_proto_msgTypes[26]
+	mi := &file_system_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4024,7 +4112,7 @@ func (x *SystemResult) String() string {
 func (*SystemResult) ProtoMessage() {}
 
 func (x *SystemResult) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[26]
+	mi := &file_system_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4037,7 +4125,7 @@ func (x *SystemResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SystemResult.ProtoReflect.Descriptor instead.
 func (*SystemResult) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{26}
+	return file_system_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SystemResult) GetError() *Error {
@@ -4341,7 +4429,7 @@ const file_system_proto_rawDesc = "" +
 	"\x17remaining_replica_count\x18\x04 \x01(\x04R\x15remainingReplicaCount\x124\n" +
 	"\x16remaining_member_count\x18\x05 \x01(\x04R\x14remainingMemberCount\x12(\n" +
 	"\x10moves_per_minute\x18\x06 \x01(\x01R\x0emovesPerMinute\x12%\n" +
-	"\x0eblocking_cause\x18\a \x01(\tR\rblockingCause\"\xa9\x06\n" +
+	"\x0eblocking_cause\x18\a \x01(\tR\rblockingCause\"\xf4\x06\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"is_healthy\x18\x01 \x01(\bR\tisHealthy\x120\n" +
@@ -4362,8 +4450,10 @@ const file_system_proto_rawDesc = "" +
 	"\x14running_change_count\x18\v \x01(\rR\x12runningChangeCount\x12B\n" +
 	"\x10range_redundancy\x18\xaa\x01 \x01(\v2\x16.rangestore.RedundancyR\x0frangeRedundancy\x124\n" +
 	"\aarchive\x18\xc8\x01 \x01(\v2\x19.rangestore.ArchiveStatusR\aarchive\x12K\n" +
-	"\x1ftolerated_witness_failure_count\x18\x9d\x04 \x01(\rH\x00R\x1ctoleratedWitnessFailureCount\x88\x01\x01B\"\n" +
-	" _tolerated_witness_failure_count\"V\n" +
+	"\x1ftolerated_witness_failure_count\x18\x9d\x04 \x01(\rH\x00R\x1ctoleratedWitnessFailureCount\x88\x01\x01\x122\n" +
+	"\x12daily_growth_bytes\x18\xec\x04 \x01(\x03H\x01R\x10dailyGrowthBytes\x88\x01\x01B\"\n" +
+	" _tolerated_witness_failure_countB\x15\n" +
+	"\x13_daily_growth_bytes\"V\n" +
 	"\n" +
 	"StopSafety\x12\x17\n" +
 	"\ais_safe\x18\x01 \x01(\bR\x06isSafe\x12/\n" +
@@ -4395,7 +4485,7 @@ const file_system_proto_rawDesc = "" +
 	"principals\x18\xa0\x06 \x01(\v2\x16.rangestore.PrincipalsR\n" +
 	"principals\x12.\n" +
 	"\aaccount\x18\xa1\x06 \x01(\v2\x13.rangestore.AccountR\aaccount\x121\n" +
-	"\bcapacity\x18\xa3\x06 \x01(\v2\x14.rangestore.CapacityR\bcapacity\"\x90\x05\n" +
+	"\bcapacity\x18\xa3\x06 \x01(\v2\x14.rangestore.CapacityR\bcapacity\"\xd2\x05\n" +
 	"\vSystemState\x12.\n" +
 	"\x06sample\x18\x02 \x01(\v2\x16.rangestore.TimeSampleR\x06sample\x12#\n" +
 	"\rcontroller_id\x18\x03 \x01(\x06R\fcontrollerId\x12%\n" +
@@ -4411,7 +4501,11 @@ const file_system_proto_rawDesc = "" +
 	"\vwitness_set\x18\x9c\x04 \x01(\v2\x16.rangestore.WitnessSetR\n" +
 	"witnessSet\x12-\n" +
 	"\x05sites\x18\x82\x06 \x01(\v2\x16.rangestore.SiteConfigR\x05sites\x12+\n" +
-	"\x11link_change_count\x18\x83\x06 \x01(\x04R\x0flinkChangeCount\"\x96\x01\n" +
+	"\x11link_change_count\x18\x83\x06 \x01(\x04R\x0flinkChangeCount\x12@\n" +
+	"\x0egrowth_samples\x18\xec\x04 \x03(\v2\x18.rangestore.GrowthSampleR\rgrowthSamples\"N\n" +
+	"\fGrowthSample\x12\x1b\n" +
+	"\tuptime_us\x18\x01 \x01(\x03R\buptimeUs\x12!\n" +
+	"\fstored_bytes\x18\x02 \x01(\x03R\vstoredBytes\"\x96\x01\n" +
 	"\n" +
 	"NodeRecord\x12.\n" +
 	"\x06report\x18\x01 \x01(\v2\x16.rangestore.NodeReportR\x06report\x12+\n" +
@@ -4439,7 +4533,7 @@ const file_system_proto_rawDesc = "" +
 	"\fis_not_empty\x18\x04 \x01(\bR\n" +
 	"isNotEmpty\">\n" +
 	"\x11SealAccessSecrets\x12)\n" +
-	"\x04keys\x18\x01 \x03(\v2\x15.rangestore.AccessKeyR\x04keys\"\x9b\x0f\n" +
+	"\x04keys\x18\x01 \x03(\v2\x15.rangestore.AccessKeyR\x04keys\"\xe4\x0f\n" +
 	"\rSystemCommand\x123\n" +
 	"\n" +
 	"put_volume\x18\x01 \x01(\v2\x12.rangestore.VolumeH\x00R\tputVolume\x122\n" +
@@ -4478,7 +4572,8 @@ const file_system_proto_rawDesc = "" +
 	"\x0fput_witness_set\x18\x9c\x04 \x01(\v2\x19.rangestore.PutWitnessSetH\x00R\rputWitnessSet\x12B\n" +
 	"\fchange_sites\x18\x82\x06 \x01(\v2\x1c.rangestore.SiteConfigChangeH\x00R\vchangeSites\x12C\n" +
 	"\x0echange_account\x18\xa0\x06 \x01(\v2\x19.rangestore.AccountChangeH\x00R\rchangeAccount\x125\n" +
-	"\tput_usage\x18\xa1\x06 \x01(\v2\x15.rangestore.UsageDaysH\x00R\bputUsage\x12#\n" +
+	"\tput_usage\x18\xa1\x06 \x01(\v2\x15.rangestore.UsageDaysH\x00R\bputUsage\x12G\n" +
+	"\x11add_growth_sample\x18\xec\x04 \x01(\v2\x18.rangestore.GrowthSampleH\x00R\x0faddGrowthSample\x12#\n" +
 	"\rcontroller_id\x18\x14 \x01(\x06R\fcontrollerId\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x15 \x01(\fR\trequestId\x12)\n" +
@@ -4552,7 +4647,7 @@ func file_system_proto_rawDescGZIP() []byte {
 }
 
 var file_system_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_system_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_system_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_system_proto_goTypes = []any{
 	(NodeRole)(0),                 // 0: rangestore.NodeRole
 	(NodeState)(0),                // 1: rangestore.NodeState
@@ -4575,228 +4670,231 @@ var file_system_proto_goTypes = []any{
 	(*StopSafety)(nil),            // 18: rangestore.StopSafety
 	(*ControlResponse)(nil),       // 19: rangestore.ControlResponse
 	(*SystemState)(nil),           // 20: rangestore.SystemState
-	(*NodeRecord)(nil),            // 21: rangestore.NodeRecord
-	(*PendingBucketChange)(nil),   // 22: rangestore.PendingBucketChange
-	(*BeginBucketChange)(nil),     // 23: rangestore.BeginBucketChange
-	(*AdvanceBucketChange)(nil),   // 24: rangestore.AdvanceBucketChange
-	(*SealAccessSecrets)(nil),     // 25: rangestore.SealAccessSecrets
-	(*SystemCommand)(nil),         // 26: rangestore.SystemCommand
-	(*SystemQuery)(nil),           // 27: rangestore.SystemQuery
-	(*ListBuckets)(nil),           // 28: rangestore.ListBuckets
-	(*SystemResult)(nil),          // 29: rangestore.SystemResult
-	nil,                           // 30: rangestore.TrafficReport.ErrorCountsEntry
-	(*IntegrityStatus)(nil),       // 31: rangestore.IntegrityStatus
-	(*ArchiveStatus)(nil),         // 32: rangestore.ArchiveStatus
-	(*RecoveredRanges)(nil),       // 33: rangestore.RecoveredRanges
-	(*DiskReport)(nil),            // 34: rangestore.DiskReport
-	(*LatencyReport)(nil),         // 35: rangestore.LatencyReport
-	(BootBlockReason)(0),          // 36: rangestore.BootBlockReason
-	(*SecretReport)(nil),          // 37: rangestore.SecretReport
-	(*Exclusion)(nil),             // 38: rangestore.Exclusion
-	(*Reachability)(nil),          // 39: rangestore.Reachability
-	(*RangeReport)(nil),           // 40: rangestore.RangeReport
-	(*CarriedTime)(nil),           // 41: rangestore.CarriedTime
-	(*Settings)(nil),              // 42: rangestore.Settings
-	(*AccessKey)(nil),             // 43: rangestore.AccessKey
-	(*SiteConfig)(nil),            // 44: rangestore.SiteConfig
-	(*TimeSample)(nil),            // 45: rangestore.TimeSample
-	(*RangeDescriptor)(nil),       // 46: rangestore.RangeDescriptor
-	(*Contacts)(nil),              // 47: rangestore.Contacts
-	(*ExclusionList)(nil),         // 48: rangestore.ExclusionList
-	(*TierLease)(nil),             // 49: rangestore.TierLease
-	(*AccessChange)(nil),          // 50: rangestore.AccessChange
-	(*BucketChange)(nil),          // 51: rangestore.BucketChange
-	(*VolumeControlRequest)(nil),  // 52: rangestore.VolumeControlRequest
-	(*Empty)(nil),                 // 53: rangestore.Empty
-	(*AccessKeyChange)(nil),       // 54: rangestore.AccessKeyChange
-	(*AcceptLoss)(nil),            // 55: rangestore.AcceptLoss
-	(*ConfirmClock)(nil),          // 56: rangestore.ConfirmClock
-	(*RollbackRequest)(nil),       // 57: rangestore.RollbackRequest
-	(*KeyUses)(nil),               // 58: rangestore.KeyUses
-	(*RotateSecret)(nil),          // 59: rangestore.RotateSecret
-	(*SiteRequest)(nil),           // 60: rangestore.SiteRequest
-	(*PrincipalNames)(nil),        // 61: rangestore.PrincipalNames
-	(*AccountChange)(nil),         // 62: rangestore.AccountChange
-	(*UsageReport)(nil),           // 63: rangestore.UsageReport
-	(*BucketRequester)(nil),       // 64: rangestore.BucketRequester
-	(*UpgradeOptions)(nil),        // 65: rangestore.UpgradeOptions
-	(*VolumeStatus)(nil),          // 66: rangestore.VolumeStatus
-	(*Redundancy)(nil),            // 67: rangestore.Redundancy
-	(*Error)(nil),                 // 68: rangestore.Error
-	(*RangeLocation)(nil),         // 69: rangestore.RangeLocation
-	(*Bucket)(nil),                // 70: rangestore.Bucket
-	(*VolumeControlResponse)(nil), // 71: rangestore.VolumeControlResponse
-	(*AcceptedLoss)(nil),          // 72: rangestore.AcceptedLoss
-	(*WitnessList)(nil),           // 73: rangestore.WitnessList
-	(*RollbackOutcome)(nil),       // 74: rangestore.RollbackOutcome
-	(*ClockConfirmation)(nil),     // 75: rangestore.ClockConfirmation
-	(*Reconciliation)(nil),        // 76: rangestore.Reconciliation
-	(*SiteResponse)(nil),          // 77: rangestore.SiteResponse
-	(*Principals)(nil),            // 78: rangestore.Principals
-	(*Account)(nil),               // 79: rangestore.Account
-	(*Capacity)(nil),              // 80: rangestore.Capacity
-	(*ClusterRecovery)(nil),       // 81: rangestore.ClusterRecovery
-	(*Mark)(nil),                  // 82: rangestore.Mark
-	(*WitnessSet)(nil),            // 83: rangestore.WitnessSet
-	(*CommandTime)(nil),           // 84: rangestore.CommandTime
-	(*Volume)(nil),                // 85: rangestore.Volume
-	(*MarkRecovered)(nil),         // 86: rangestore.MarkRecovered
-	(*AdvanceRecovery)(nil),       // 87: rangestore.AdvanceRecovery
-	(*ReconcileBucket)(nil),       // 88: rangestore.ReconcileBucket
-	(*FenceList)(nil),             // 89: rangestore.FenceList
-	(*PutWitnessSet)(nil),         // 90: rangestore.PutWitnessSet
-	(*SiteConfigChange)(nil),      // 91: rangestore.SiteConfigChange
-	(*UsageDays)(nil),             // 92: rangestore.UsageDays
-	(*AccountQuery)(nil),          // 93: rangestore.AccountQuery
-	(*AccountRecords)(nil),        // 94: rangestore.AccountRecords
+	(*GrowthSample)(nil),          // 21: rangestore.GrowthSample
+	(*NodeRecord)(nil),            // 22: rangestore.NodeRecord
+	(*PendingBucketChange)(nil),   // 23: rangestore.PendingBucketChange
+	(*BeginBucketChange)(nil),     // 24: rangestore.BeginBucketChange
+	(*AdvanceBucketChange)(nil),   // 25: rangestore.AdvanceBucketChange
+	(*SealAccessSecrets)(nil),     // 26: rangestore.SealAccessSecrets
+	(*SystemCommand)(nil),         // 27: rangestore.SystemCommand
+	(*SystemQuery)(nil),           // 28: rangestore.SystemQuery
+	(*ListBuckets)(nil),           // 29: rangestore.ListBuckets
+	(*SystemResult)(nil),          // 30: rangestore.SystemResult
+	nil,                           // 31: rangestore.TrafficReport.ErrorCountsEntry
+	(*IntegrityStatus)(nil),       // 32: rangestore.IntegrityStatus
+	(*ArchiveStatus)(nil),         // 33: rangestore.ArchiveStatus
+	(*RecoveredRanges)(nil),       // 34: rangestore.RecoveredRanges
+	(*DiskReport)(nil),            // 35: rangestore.DiskReport
+	(*LatencyReport)(nil),         // 36: rangestore.LatencyReport
+	(BootBlockReason)(0),          // 37: rangestore.BootBlockReason
+	(*SecretReport)(nil),          // 38: rangestore.SecretReport
+	(*Exclusion)(nil),             // 39: rangestore.Exclusion
+	(*Reachability)(nil),          // 40: rangestore.Reachability
+	(*RangeReport)(nil),           // 41: rangestore.RangeReport
+	(*CarriedTime)(nil),           // 42: rangestore.CarriedTime
+	(*Settings)(nil),              // 43: rangestore.Settings
+	(*AccessKey)(nil),             // 44: rangestore.AccessKey
+	(*SiteConfig)(nil),            // 45: rangestore.SiteConfig
+	(*TimeSample)(nil),            // 46: rangestore.TimeSample
+	(*RangeDescriptor)(nil),       // 47: rangestore.RangeDescriptor
+	(*Contacts)(nil),              // 48: rangestore.Contacts
+	(*ExclusionList)(nil),         // 49: rangestore.ExclusionList
+	(*TierLease)(nil),             // 50: rangestore.TierLease
+	(*AccessChange)(nil),          // 51: rangestore.AccessChange
+	(*BucketChange)(nil),          // 52: rangestore.BucketChange
+	(*VolumeControlRequest)(nil),  // 53: rangestore.VolumeControlRequest
+	(*Empty)(nil),                 // 54: rangestore.Empty
+	(*AccessKeyChange)(nil),       // 55: rangestore.AccessKeyChange
+	(*AcceptLoss)(nil),            // 56: rangestore.AcceptLoss
+	(*ConfirmClock)(nil),          // 57: rangestore.ConfirmClock
+	(*RollbackRequest)(nil),       // 58: rangestore.RollbackRequest
+	(*KeyUses)(nil),               // 59: rangestore.KeyUses
+	(*RotateSecret)(nil),          // 60: rangestore.RotateSecret
+	(*SiteRequest)(nil),           // 61: rangestore.SiteRequest
+	(*PrincipalNames)(nil),        // 62: rangestore.PrincipalNames
+	(*AccountChange)(nil),         // 63: rangestore.AccountChange
+	(*UsageReport)(nil),           // 64: rangestore.UsageReport
+	(*BucketRequester)(nil),       // 65: rangestore.BucketRequester
+	(*UpgradeOptions)(nil),        // 66: rangestore.UpgradeOptions
+	(*VolumeStatus)(nil),          // 67: rangestore.VolumeStatus
+	(*Redundancy)(nil),            // 68: rangestore.Redundancy
+	(*Error)(nil),                 // 69: rangestore.Error
+	(*RangeLocation)(nil),         // 70: rangestore.RangeLocation
+	(*Bucket)(nil),                // 71: rangestore.Bucket
+	(*VolumeControlResponse)(nil), // 72: rangestore.VolumeControlResponse
+	(*AcceptedLoss)(nil),          // 73: rangestore.AcceptedLoss
+	(*WitnessList)(nil),           // 74: rangestore.WitnessList
+	(*RollbackOutcome)(nil),       // 75: rangestore.RollbackOutcome
+	(*ClockConfirmation)(nil),     // 76: rangestore.ClockConfirmation
+	(*Reconciliation)(nil),        // 77: rangestore.Reconciliation
+	(*SiteResponse)(nil),          // 78: rangestore.SiteResponse
+	(*Principals)(nil),            // 79: rangestore.Principals
+	(*Account)(nil),               // 80: rangestore.Account
+	(*Capacity)(nil),              // 81: rangestore.Capacity
+	(*ClusterRecovery)(nil),       // 82: rangestore.ClusterRecovery
+	(*Mark)(nil),                  // 83: rangestore.Mark
+	(*WitnessSet)(nil),            // 84: rangestore.WitnessSet
+	(*CommandTime)(nil),           // 85: rangestore.CommandTime
+	(*Volume)(nil),                // 86: rangestore.Volume
+	(*MarkRecovered)(nil),         // 87: rangestore.MarkRecovered
+	(*AdvanceRecovery)(nil),       // 88: rangestore.AdvanceRecovery
+	(*ReconcileBucket)(nil),       // 89: rangestore.ReconcileBucket
+	(*FenceList)(nil),             // 90: rangestore.FenceList
+	(*PutWitnessSet)(nil),         // 91: rangestore.PutWitnessSet
+	(*SiteConfigChange)(nil),      // 92: rangestore.SiteConfigChange
+	(*UsageDays)(nil),             // 93: rangestore.UsageDays
+	(*AccountQuery)(nil),          // 94: rangestore.AccountQuery
+	(*AccountRecords)(nil),        // 95: rangestore.AccountRecords
 }
 var file_system_proto_depIdxs = []int32{
 	0,   // 0: rangestore.NodeReport.role:type_name -> rangestore.NodeRole
-	31,  // 1: rangestore.NodeReport.integrity:type_name -> rangestore.IntegrityStatus
-	32,  // 2: rangestore.NodeReport.archive:type_name -> rangestore.ArchiveStatus
-	33,  // 3: rangestore.NodeReport.recovered_ranges:type_name -> rangestore.RecoveredRanges
-	34,  // 4: rangestore.NodeReport.disks:type_name -> rangestore.DiskReport
+	32,  // 1: rangestore.NodeReport.integrity:type_name -> rangestore.IntegrityStatus
+	33,  // 2: rangestore.NodeReport.archive:type_name -> rangestore.ArchiveStatus
+	34,  // 3: rangestore.NodeReport.recovered_ranges:type_name -> rangestore.RecoveredRanges
+	35,  // 4: rangestore.NodeReport.disks:type_name -> rangestore.DiskReport
 	5,   // 5: rangestore.NodeReport.traffic:type_name -> rangestore.TrafficReport
 	4,   // 6: rangestore.NodeReport.foreign_clusters:type_name -> rangestore.ForeignCluster
-	35,  // 7: rangestore.NodeReport.latency:type_name -> rangestore.LatencyReport
-	36,  // 8: rangestore.NodeReport.boot_block_reason:type_name -> rangestore.BootBlockReason
-	37,  // 9: rangestore.NodeReport.secret:type_name -> rangestore.SecretReport
-	30,  // 10: rangestore.TrafficReport.error_counts:type_name -> rangestore.TrafficReport.ErrorCountsEntry
+	36,  // 7: rangestore.NodeReport.latency:type_name -> rangestore.LatencyReport
+	37,  // 8: rangestore.NodeReport.boot_block_reason:type_name -> rangestore.BootBlockReason
+	38,  // 9: rangestore.NodeReport.secret:type_name -> rangestore.SecretReport
+	31,  // 10: rangestore.TrafficReport.error_counts:type_name -> rangestore.TrafficReport.ErrorCountsEntry
 	3,   // 11: rangestore.NodeStatus.report:type_name -> rangestore.NodeReport
 	1,   // 12: rangestore.NodeStatus.state:type_name -> rangestore.NodeState
-	38,  // 13: rangestore.NodeStatus.exclusions:type_name -> rangestore.Exclusion
-	39,  // 14: rangestore.NodeStatus.reachability:type_name -> rangestore.Reachability
+	39,  // 13: rangestore.NodeStatus.exclusions:type_name -> rangestore.Exclusion
+	40,  // 14: rangestore.NodeStatus.reachability:type_name -> rangestore.Reachability
 	3,   // 15: rangestore.Heartbeat.node:type_name -> rangestore.NodeReport
-	40,  // 16: rangestore.Heartbeat.changed_ranges:type_name -> rangestore.RangeReport
-	41,  // 17: rangestore.Heartbeat.carried_time:type_name -> rangestore.CarriedTime
-	42,  // 18: rangestore.ClusterConfig.settings:type_name -> rangestore.Settings
-	43,  // 19: rangestore.ClusterConfig.access_keys:type_name -> rangestore.AccessKey
-	44,  // 20: rangestore.ClusterConfig.sites:type_name -> rangestore.SiteConfig
-	45,  // 21: rangestore.HeartbeatResponse.sample:type_name -> rangestore.TimeSample
+	41,  // 16: rangestore.Heartbeat.changed_ranges:type_name -> rangestore.RangeReport
+	42,  // 17: rangestore.Heartbeat.carried_time:type_name -> rangestore.CarriedTime
+	43,  // 18: rangestore.ClusterConfig.settings:type_name -> rangestore.Settings
+	44,  // 19: rangestore.ClusterConfig.access_keys:type_name -> rangestore.AccessKey
+	45,  // 20: rangestore.ClusterConfig.sites:type_name -> rangestore.SiteConfig
+	46,  // 21: rangestore.HeartbeatResponse.sample:type_name -> rangestore.TimeSample
 	8,   // 22: rangestore.HeartbeatResponse.config:type_name -> rangestore.ClusterConfig
 	1,   // 23: rangestore.HeartbeatResponse.state:type_name -> rangestore.NodeState
-	46,  // 24: rangestore.HeartbeatResponse.newer_ranges:type_name -> rangestore.RangeDescriptor
-	47,  // 25: rangestore.HeartbeatResponse.contacts:type_name -> rangestore.Contacts
-	48,  // 26: rangestore.HeartbeatResponse.exclusions:type_name -> rangestore.ExclusionList
-	34,  // 27: rangestore.HeartbeatResponse.registered_disks:type_name -> rangestore.DiskReport
-	49,  // 28: rangestore.HeartbeatResponse.tier_lease:type_name -> rangestore.TierLease
-	50,  // 29: rangestore.HeartbeatResponse.access_change:type_name -> rangestore.AccessChange
+	47,  // 24: rangestore.HeartbeatResponse.newer_ranges:type_name -> rangestore.RangeDescriptor
+	48,  // 25: rangestore.HeartbeatResponse.contacts:type_name -> rangestore.Contacts
+	49,  // 26: rangestore.HeartbeatResponse.exclusions:type_name -> rangestore.ExclusionList
+	35,  // 27: rangestore.HeartbeatResponse.registered_disks:type_name -> rangestore.DiskReport
+	50,  // 28: rangestore.HeartbeatResponse.tier_lease:type_name -> rangestore.TierLease
+	51,  // 29: rangestore.HeartbeatResponse.access_change:type_name -> rangestore.AccessChange
 	7,   // 30: rangestore.ControlRequest.heartbeat:type_name -> rangestore.Heartbeat
 	10,  // 31: rangestore.ControlRequest.lookup_ranges:type_name -> rangestore.LookupRanges
-	51,  // 32: rangestore.ControlRequest.change_bucket:type_name -> rangestore.BucketChange
-	52,  // 33: rangestore.ControlRequest.volume:type_name -> rangestore.VolumeControlRequest
+	52,  // 32: rangestore.ControlRequest.change_bucket:type_name -> rangestore.BucketChange
+	53,  // 33: rangestore.ControlRequest.volume:type_name -> rangestore.VolumeControlRequest
 	12,  // 34: rangestore.ControlRequest.initialize:type_name -> rangestore.Initialize
-	53,  // 35: rangestore.ControlRequest.finalize_upgrade:type_name -> rangestore.Empty
-	53,  // 36: rangestore.ControlRequest.migrate_data:type_name -> rangestore.Empty
-	53,  // 37: rangestore.ControlRequest.get_settings:type_name -> rangestore.Empty
-	42,  // 38: rangestore.ControlRequest.update_settings:type_name -> rangestore.Settings
-	54,  // 39: rangestore.ControlRequest.change_access_key:type_name -> rangestore.AccessKeyChange
-	53,  // 40: rangestore.ControlRequest.list_access_keys:type_name -> rangestore.Empty
-	53,  // 41: rangestore.ControlRequest.get_status:type_name -> rangestore.Empty
+	54,  // 35: rangestore.ControlRequest.finalize_upgrade:type_name -> rangestore.Empty
+	54,  // 36: rangestore.ControlRequest.migrate_data:type_name -> rangestore.Empty
+	54,  // 37: rangestore.ControlRequest.get_settings:type_name -> rangestore.Empty
+	43,  // 38: rangestore.ControlRequest.update_settings:type_name -> rangestore.Settings
+	55,  // 39: rangestore.ControlRequest.change_access_key:type_name -> rangestore.AccessKeyChange
+	54,  // 40: rangestore.ControlRequest.list_access_keys:type_name -> rangestore.Empty
+	54,  // 41: rangestore.ControlRequest.get_status:type_name -> rangestore.Empty
 	13,  // 42: rangestore.ControlRequest.list_ranges:type_name -> rangestore.ListRanges
 	14,  // 43: rangestore.ControlRequest.set_node_state:type_name -> rangestore.SetNodeState
-	55,  // 44: rangestore.ControlRequest.accept_loss:type_name -> rangestore.AcceptLoss
-	56,  // 45: rangestore.ControlRequest.confirm_clock:type_name -> rangestore.ConfirmClock
-	57,  // 46: rangestore.ControlRequest.roll_back_keys:type_name -> rangestore.RollbackRequest
-	58,  // 47: rangestore.ControlRequest.record_key_uses:type_name -> rangestore.KeyUses
-	53,  // 48: rangestore.ControlRequest.reconcile:type_name -> rangestore.Empty
-	53,  // 49: rangestore.ControlRequest.resume_deletions:type_name -> rangestore.Empty
-	53,  // 50: rangestore.ControlRequest.end_quarantine:type_name -> rangestore.Empty
-	59,  // 51: rangestore.ControlRequest.rotate_secret:type_name -> rangestore.RotateSecret
-	60,  // 52: rangestore.ControlRequest.site:type_name -> rangestore.SiteRequest
-	61,  // 53: rangestore.ControlRequest.load_principals:type_name -> rangestore.PrincipalNames
-	62,  // 54: rangestore.ControlRequest.change_account:type_name -> rangestore.AccountChange
-	63,  // 55: rangestore.ControlRequest.report_usage:type_name -> rangestore.UsageReport
-	64,  // 56: rangestore.ControlRequest.bucket_requester:type_name -> rangestore.BucketRequester
-	65,  // 57: rangestore.ControlRequest.upgrade_options:type_name -> rangestore.UpgradeOptions
-	42,  // 58: rangestore.Initialize.settings:type_name -> rangestore.Settings
-	43,  // 59: rangestore.Initialize.root_key:type_name -> rangestore.AccessKey
+	56,  // 44: rangestore.ControlRequest.accept_loss:type_name -> rangestore.AcceptLoss
+	57,  // 45: rangestore.ControlRequest.confirm_clock:type_name -> rangestore.ConfirmClock
+	58,  // 46: rangestore.ControlRequest.roll_back_keys:type_name -> rangestore.RollbackRequest
+	59,  // 47: rangestore.ControlRequest.record_key_uses:type_name -> rangestore.KeyUses
+	54,  // 48: rangestore.ControlRequest.reconcile:type_name -> rangestore.Empty
+	54,  // 49: rangestore.ControlRequest.resume_deletions:type_name -> rangestore.Empty
+	54,  // 50: rangestore.ControlRequest.end_quarantine:type_name -> rangestore.Empty
+	60,  // 51: rangestore.ControlRequest.rotate_secret:type_name -> rangestore.RotateSecret
+	61,  // 52: rangestore.ControlRequest.site:type_name -> rangestore.SiteRequest
+	62,  // 53: rangestore.ControlRequest.load_principals:type_name -> rangestore.PrincipalNames
+	63,  // 54: rangestore.ControlRequest.change_account:type_name -> rangestore.AccountChange
+	64,  // 55: rangestore.ControlRequest.report_usage:type_name -> rangestore.UsageReport
+	65,  // 56: rangestore.ControlRequest.bucket_requester:type_name -> rangestore.BucketRequester
+	66,  // 57: rangestore.ControlRequest.upgrade_options:type_name -> rangestore.UpgradeOptions
+	43,  // 58: rangestore.Initialize.settings:type_name -> rangestore.Settings
+	44,  // 59: rangestore.Initialize.root_key:type_name -> rangestore.AccessKey
 	1,   // 60: rangestore.SetNodeState.state:type_name -> rangestore.NodeState
 	2,   // 61: rangestore.HealthCheck.severity:type_name -> rangestore.Severity
 	1,   // 62: rangestore.NodeProgress.state:type_name -> rangestore.NodeState
 	2,   // 63: rangestore.ClusterStatus.severity:type_name -> rangestore.Severity
 	15,  // 64: rangestore.ClusterStatus.checks:type_name -> rangestore.HealthCheck
 	6,   // 65: rangestore.ClusterStatus.nodes:type_name -> rangestore.NodeStatus
-	66,  // 66: rangestore.ClusterStatus.volumes:type_name -> rangestore.VolumeStatus
+	67,  // 66: rangestore.ClusterStatus.volumes:type_name -> rangestore.VolumeStatus
 	16,  // 67: rangestore.ClusterStatus.progress:type_name -> rangestore.NodeProgress
-	45,  // 68: rangestore.ClusterStatus.time:type_name -> rangestore.TimeSample
-	67,  // 69: rangestore.ClusterStatus.range_redundancy:type_name -> rangestore.Redundancy
-	32,  // 70: rangestore.ClusterStatus.archive:type_name -> rangestore.ArchiveStatus
+	46,  // 68: rangestore.ClusterStatus.time:type_name -> rangestore.TimeSample
+	68,  // 69: rangestore.ClusterStatus.range_redundancy:type_name -> rangestore.Redundancy
+	33,  // 70: rangestore.ClusterStatus.archive:type_name -> rangestore.ArchiveStatus
 	15,  // 71: rangestore.StopSafety.checks:type_name -> rangestore.HealthCheck
-	68,  // 72: rangestore.ControlResponse.error:type_name -> rangestore.Error
+	69,  // 72: rangestore.ControlResponse.error:type_name -> rangestore.Error
 	9,   // 73: rangestore.ControlResponse.heartbeat:type_name -> rangestore.HeartbeatResponse
-	69,  // 74: rangestore.ControlResponse.ranges:type_name -> rangestore.RangeLocation
-	70,  // 75: rangestore.ControlResponse.bucket:type_name -> rangestore.Bucket
-	71,  // 76: rangestore.ControlResponse.volume:type_name -> rangestore.VolumeControlResponse
-	42,  // 77: rangestore.ControlResponse.settings:type_name -> rangestore.Settings
-	43,  // 78: rangestore.ControlResponse.access_keys:type_name -> rangestore.AccessKey
+	70,  // 74: rangestore.ControlResponse.ranges:type_name -> rangestore.RangeLocation
+	71,  // 75: rangestore.ControlResponse.bucket:type_name -> rangestore.Bucket
+	72,  // 76: rangestore.ControlResponse.volume:type_name -> rangestore.VolumeControlResponse
+	43,  // 77: rangestore.ControlResponse.settings:type_name -> rangestore.Settings
+	44,  // 78: rangestore.ControlResponse.access_keys:type_name -> rangestore.AccessKey
 	17,  // 79: rangestore.ControlResponse.status:type_name -> rangestore.ClusterStatus
-	40,  // 80: rangestore.ControlResponse.range_reports:type_name -> rangestore.RangeReport
+	41,  // 80: rangestore.ControlResponse.range_reports:type_name -> rangestore.RangeReport
 	18,  // 81: rangestore.ControlResponse.stop_safety:type_name -> rangestore.StopSafety
-	72,  // 82: rangestore.ControlResponse.accepted_loss:type_name -> rangestore.AcceptedLoss
-	21,  // 83: rangestore.ControlResponse.node_tombstone:type_name -> rangestore.NodeRecord
-	73,  // 84: rangestore.ControlResponse.witnesses:type_name -> rangestore.WitnessList
-	74,  // 85: rangestore.ControlResponse.rollback:type_name -> rangestore.RollbackOutcome
-	75,  // 86: rangestore.ControlResponse.clock_confirmation:type_name -> rangestore.ClockConfirmation
-	76,  // 87: rangestore.ControlResponse.reconciliation:type_name -> rangestore.Reconciliation
-	77,  // 88: rangestore.ControlResponse.site:type_name -> rangestore.SiteResponse
-	78,  // 89: rangestore.ControlResponse.principals:type_name -> rangestore.Principals
-	79,  // 90: rangestore.ControlResponse.account:type_name -> rangestore.Account
-	80,  // 91: rangestore.ControlResponse.capacity:type_name -> rangestore.Capacity
-	45,  // 92: rangestore.SystemState.sample:type_name -> rangestore.TimeSample
-	42,  // 93: rangestore.SystemState.settings:type_name -> rangestore.Settings
-	81,  // 94: rangestore.SystemState.recovery:type_name -> rangestore.ClusterRecovery
-	82,  // 95: rangestore.SystemState.fences:type_name -> rangestore.Mark
-	83,  // 96: rangestore.SystemState.witness_set:type_name -> rangestore.WitnessSet
-	44,  // 97: rangestore.SystemState.sites:type_name -> rangestore.SiteConfig
-	3,   // 98: rangestore.NodeRecord.report:type_name -> rangestore.NodeReport
-	1,   // 99: rangestore.NodeRecord.state:type_name -> rangestore.NodeState
-	70,  // 100: rangestore.PendingBucketChange.target:type_name -> rangestore.Bucket
-	68,  // 101: rangestore.PendingBucketChange.error:type_name -> rangestore.Error
-	51,  // 102: rangestore.BeginBucketChange.change:type_name -> rangestore.BucketChange
-	84,  // 103: rangestore.BeginBucketChange.time:type_name -> rangestore.CommandTime
-	64,  // 104: rangestore.BeginBucketChange.requester:type_name -> rangestore.BucketRequester
-	43,  // 105: rangestore.SealAccessSecrets.keys:type_name -> rangestore.AccessKey
-	85,  // 106: rangestore.SystemCommand.put_volume:type_name -> rangestore.Volume
-	53,  // 107: rangestore.SystemCommand.begin_term:type_name -> rangestore.Empty
-	45,  // 108: rangestore.SystemCommand.put_sample:type_name -> rangestore.TimeSample
-	12,  // 109: rangestore.SystemCommand.initialize:type_name -> rangestore.Initialize
-	42,  // 110: rangestore.SystemCommand.put_settings:type_name -> rangestore.Settings
-	54,  // 111: rangestore.SystemCommand.change_access_key:type_name -> rangestore.AccessKeyChange
-	25,  // 112: rangestore.SystemCommand.seal_access_secrets:type_name -> rangestore.SealAccessSecrets
-	3,   // 113: rangestore.SystemCommand.register_node:type_name -> rangestore.NodeReport
-	14,  // 114: rangestore.SystemCommand.set_node_state:type_name -> rangestore.SetNodeState
-	23,  // 115: rangestore.SystemCommand.begin_bucket_change:type_name -> rangestore.BeginBucketChange
-	24,  // 116: rangestore.SystemCommand.advance_bucket_change:type_name -> rangestore.AdvanceBucketChange
-	58,  // 117: rangestore.SystemCommand.record_key_uses:type_name -> rangestore.KeyUses
-	86,  // 118: rangestore.SystemCommand.mark_recovered:type_name -> rangestore.MarkRecovered
-	87,  // 119: rangestore.SystemCommand.advance_recovery:type_name -> rangestore.AdvanceRecovery
-	88,  // 120: rangestore.SystemCommand.reconcile_bucket:type_name -> rangestore.ReconcileBucket
-	23,  // 121: rangestore.SystemCommand.queue_bucket_change:type_name -> rangestore.BeginBucketChange
-	51,  // 122: rangestore.SystemCommand.dequeue_bucket_change:type_name -> rangestore.BucketChange
-	89,  // 123: rangestore.SystemCommand.put_fences:type_name -> rangestore.FenceList
-	90,  // 124: rangestore.SystemCommand.put_witness_set:type_name -> rangestore.PutWitnessSet
-	91,  // 125: rangestore.SystemCommand.change_sites:type_name -> rangestore.SiteConfigChange
-	62,  // 126: rangestore.SystemCommand.change_account:type_name -> rangestore.AccountChange
-	92,  // 127: rangestore.SystemCommand.put_usage:type_name -> rangestore.UsageDays
-	28,  // 128: rangestore.SystemQuery.list_buckets:type_name -> rangestore.ListBuckets
-	53,  // 129: rangestore.SystemQuery.get_wrapped_cluster_key:type_name -> rangestore.Empty
-	53,  // 130: rangestore.SystemQuery.get_recovery_epoch:type_name -> rangestore.Empty
-	53,  // 131: rangestore.SystemQuery.get_cluster_version:type_name -> rangestore.Empty
-	93,  // 132: rangestore.SystemQuery.query_account:type_name -> rangestore.AccountQuery
-	68,  // 133: rangestore.SystemResult.error:type_name -> rangestore.Error
-	70,  // 134: rangestore.SystemResult.buckets:type_name -> rangestore.Bucket
-	85,  // 135: rangestore.SystemResult.volumes:type_name -> rangestore.Volume
-	20,  // 136: rangestore.SystemResult.state:type_name -> rangestore.SystemState
-	43,  // 137: rangestore.SystemResult.access_key:type_name -> rangestore.AccessKey
-	21,  // 138: rangestore.SystemResult.node:type_name -> rangestore.NodeRecord
-	22,  // 139: rangestore.SystemResult.pending_change:type_name -> rangestore.PendingBucketChange
-	94,  // 140: rangestore.SystemResult.account_records:type_name -> rangestore.AccountRecords
-	141, // [141:141] is the sub-list for method output_type
-	141, // [141:141] is the sub-list for method input_type
-	141, // [141:141] is the sub-list for extension type_name
-	141, // [141:141] is the sub-list for extension extendee
-	0,   // [0:141] is the sub-list for field type_name
+	73,  // 82: rangestore.ControlResponse.accepted_loss:type_name -> rangestore.AcceptedLoss
+	22,  // 83: rangestore.ControlResponse.node_tombstone:type_name -> rangestore.NodeRecord
+	74,  // 84: rangestore.ControlResponse.witnesses:type_name -> rangestore.WitnessList
+	75,  // 85: rangestore.ControlResponse.rollback:type_name -> rangestore.RollbackOutcome
+	76,  // 86: rangestore.ControlResponse.clock_confirmation:type_name -> rangestore.ClockConfirmation
+	77,  // 87: rangestore.ControlResponse.reconciliation:type_name -> rangestore.Reconciliation
+	78,  // 88: rangestore.ControlResponse.site:type_name -> rangestore.SiteResponse
+	79,  // 89: rangestore.ControlResponse.principals:type_name -> rangestore.Principals
+	80,  // 90: rangestore.ControlResponse.account:type_name -> rangestore.Account
+	81,  // 91: rangestore.ControlResponse.capacity:type_name -> rangestore.Capacity
+	46,  // 92: rangestore.SystemState.sample:type_name -> rangestore.TimeSample
+	43,  // 93: rangestore.SystemState.settings:type_name -> rangestore.Settings
+	82,  // 94: rangestore.SystemState.recovery:type_name -> rangestore.ClusterRecovery
+	83,  // 95: rangestore.SystemState.fences:type_name -> rangestore.Mark
+	84,  // 96: rangestore.SystemState.witness_set:type_name -> rangestore.WitnessSet
+	45,  // 97: rangestore.SystemState.sites:type_name -> rangestore.SiteConfig
+	21,  // 98: rangestore.SystemState.growth_samples:type_name -> rangestore.GrowthSample
+	3,   // 99: rangestore.NodeRecord.report:type_name -> rangestore.NodeReport
+	1,   // 100: rangestore.NodeRecord.state:type_name -> rangestore.NodeState
+	71,  // 101: rangestore.PendingBucketChange.target:type_name -> rangestore.Bucket
+	69,  // 102: rangestore.PendingBucketChange.error:type_name -> rangestore.Error
+	52,  // 103: rangestore.BeginBucketChange.change:type_name -> rangestore.BucketChange
+	85,  // 104: rangestore.BeginBucketChange.time:type_name -> rangestore.CommandTime
+	65,  // 105: rangestore.BeginBucketChange.requester:type_name -> rangestore.BucketRequester
+	44,  // 106: rangestore.SealAccessSecrets.keys:type_name -> rangestore.AccessKey
+	86,  // 107: rangestore.SystemCommand.put_volume:type_name -> rangestore.Volume
+	54,  // 108: rangestore.SystemCommand.begin_term:type_name -> rangestore.Empty
+	46,  // 109: rangestore.SystemCommand.put_sample:type_name -> rangestore.TimeSample
+	12,  // 110: rangestore.SystemCommand.initialize:type_name -> rangestore.Initialize
+	43,  // 111: rangestore.SystemCommand.put_settings:type_name -> rangestore.Settings
+	55,  // 112: rangestore.SystemCommand.change_access_key:type_name -> rangestore.AccessKeyChange
+	26,  // 113: rangestore.SystemCommand.seal_access_secrets:type_name -> rangestore.SealAccessSecrets
+	3,   // 114: rangestore.SystemCommand.register_node:type_name -> rangestore.NodeReport
+	14,  // 115: rangestore.SystemCommand.set_node_state:type_name -> rangestore.SetNodeState
+	24,  // 116: rangestore.SystemCommand.begin_bucket_change:type_name -> rangestore.BeginBucketChange
+	25,  // 117: rangestore.SystemCommand.advance_bucket_change:type_name -> rangestore.AdvanceBucketChange
+	59,  // 118: rangestore.SystemCommand.record_key_uses:type_name -> rangestore.KeyUses
+	87,  // 119: rangestore.SystemCommand.mark_recovered:type_name -> rangestore.MarkRecovered
+	88,  // 120: rangestore.SystemCommand.advance_recovery:type_name -> rangestore.AdvanceRecovery
+	89,  // 121: rangestore.SystemCommand.reconcile_bucket:type_name -> rangestore.ReconcileBucket
+	24,  // 122: rangestore.SystemCommand.queue_bucket_change:type_name -> rangestore.BeginBucketChange
+	52,  // 123: rangestore.SystemCommand.dequeue_bucket_change:type_name -> rangestore.BucketChange
+	90,  // 124: rangestore.SystemCommand.put_fences:type_name -> rangestore.FenceList
+	91,  // 125: rangestore.SystemCommand.put_witness_set:type_name -> rangestore.PutWitnessSet
+	92,  // 126: rangestore.SystemCommand.change_sites:type_name -> rangestore.SiteConfigChange
+	63,  // 127: rangestore.SystemCommand.change_account:type_name -> rangestore.AccountChange
+	93,  // 128: rangestore.SystemCommand.put_usage:type_name -> rangestore.UsageDays
+	21,  // 129: rangestore.SystemCommand.add_growth_sample:type_name -> rangestore.GrowthSample
+	29,  // 130: rangestore.SystemQuery.list_buckets:type_name -> rangestore.ListBuckets
+	54,  // 131: rangestore.SystemQuery.get_wrapped_cluster_key:type_name -> rangestore.Empty
+	54,  // 132: rangestore.SystemQuery.get_recovery_epoch:type_name -> rangestore.Empty
+	54,  // 133: rangestore.SystemQuery.get_cluster_version:type_name -> rangestore.Empty
+	94,  // 134: rangestore.SystemQuery.query_account:type_name -> rangestore.AccountQuery
+	69,  // 135: rangestore.SystemResult.error:type_name -> rangestore.Error
+	71,  // 136: rangestore.SystemResult.buckets:type_name -> rangestore.Bucket
+	86,  // 137: rangestore.SystemResult.volumes:type_name -> rangestore.Volume
+	20,  // 138: rangestore.SystemResult.state:type_name -> rangestore.SystemState
+	44,  // 139: rangestore.SystemResult.access_key:type_name -> rangestore.AccessKey
+	22,  // 140: rangestore.SystemResult.node:type_name -> rangestore.NodeRecord
+	23,  // 141: rangestore.SystemResult.pending_change:type_name -> rangestore.PendingBucketChange
+	95,  // 142: rangestore.SystemResult.account_records:type_name -> rangestore.AccountRecords
+	143, // [143:143] is the sub-list for method output_type
+	143, // [143:143] is the sub-list for method input_type
+	143, // [143:143] is the sub-list for extension type_name
+	143, // [143:143] is the sub-list for extension extendee
+	0,   // [0:143] is the sub-list for field type_name
 }
 
 func init() { file_system_proto_init() }
@@ -4860,7 +4958,7 @@ func file_system_proto_init() {
 		(*ControlRequest_GetCapacity)(nil),
 	}
 	file_system_proto_msgTypes[14].OneofWrappers = []any{}
-	file_system_proto_msgTypes[23].OneofWrappers = []any{
+	file_system_proto_msgTypes[24].OneofWrappers = []any{
 		(*SystemCommand_PutVolume)(nil),
 		(*SystemCommand_BeginTerm)(nil),
 		(*SystemCommand_PutSample)(nil),
@@ -4890,8 +4988,9 @@ func file_system_proto_init() {
 		(*SystemCommand_ChangeSites)(nil),
 		(*SystemCommand_ChangeAccount)(nil),
 		(*SystemCommand_PutUsage)(nil),
+		(*SystemCommand_AddGrowthSample)(nil),
 	}
-	file_system_proto_msgTypes[24].OneofWrappers = []any{
+	file_system_proto_msgTypes[25].OneofWrappers = []any{
 		(*SystemQuery_GetBucket)(nil),
 		(*SystemQuery_ListBuckets)(nil),
 		(*SystemQuery_ScanVolumes)(nil),
@@ -4907,7 +5006,7 @@ func file_system_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_system_proto_rawDesc), len(file_system_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -772,6 +772,10 @@ func (m *ClusterStatus) CloneVT() *ClusterStatus {
 		tmpVal := *rhs
 		r.ToleratedWitnessFailureCount = &tmpVal
 	}
+	if rhs := m.DailyGrowthBytes; rhs != nil {
+		tmpVal := *rhs
+		r.DailyGrowthBytes = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -896,6 +900,13 @@ func (m *SystemState) CloneVT() *SystemState {
 		}
 		r.Fences = tmpContainer
 	}
+	if rhs := m.GrowthSamples; rhs != nil {
+		tmpContainer := make([]*GrowthSample, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.GrowthSamples = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -904,6 +915,24 @@ func (m *SystemState) CloneVT() *SystemState {
 }
 
 func (m *SystemState) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *GrowthSample) CloneVT() *GrowthSample {
+	if m == nil {
+		return (*GrowthSample)(nil)
+	}
+	r := new(GrowthSample)
+	r.UptimeUs = m.UptimeUs
+	r.StoredBytes = m.StoredBytes
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *GrowthSample) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -1313,6 +1342,15 @@ func (m *SystemCommand_PutUsage) CloneVT() isSystemCommand_Operation {
 	}
 	r := new(SystemCommand_PutUsage)
 	r.PutUsage = m.PutUsage.CloneVT()
+	return r
+}
+
+func (m *SystemCommand_AddGrowthSample) CloneVT() isSystemCommand_Operation {
+	if m == nil {
+		return (*SystemCommand_AddGrowthSample)(nil)
+	}
+	r := new(SystemCommand_AddGrowthSample)
+	r.AddGrowthSample = m.AddGrowthSample.CloneVT()
 	return r
 }
 
@@ -3042,6 +3080,9 @@ func (this *ClusterStatus) EqualVT(that *ClusterStatus) bool {
 	if this.SampleAgeUs != that.SampleAgeUs {
 		return false
 	}
+	if p, q := this.DailyGrowthBytes, that.DailyGrowthBytes; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3268,6 +3309,23 @@ func (this *SystemState) EqualVT(that *SystemState) bool {
 	if !this.WitnessSet.EqualVT(that.WitnessSet) {
 		return false
 	}
+	if len(this.GrowthSamples) != len(that.GrowthSamples) {
+		return false
+	}
+	for i, vx := range this.GrowthSamples {
+		vy := that.GrowthSamples[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &GrowthSample{}
+			}
+			if q == nil {
+				q = &GrowthSample{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	if !this.Sites.EqualVT(that.Sites) {
 		return false
 	}
@@ -3279,6 +3337,28 @@ func (this *SystemState) EqualVT(that *SystemState) bool {
 
 func (this *SystemState) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*SystemState)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *GrowthSample) EqualVT(that *GrowthSample) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.UptimeUs != that.UptimeUs {
+		return false
+	}
+	if this.StoredBytes != that.StoredBytes {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *GrowthSample) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*GrowthSample)
 	if !ok {
 		return false
 	}
@@ -4061,6 +4141,31 @@ func (this *SystemCommand_PutWitnessSet) EqualVT(thatIface isSystemCommand_Opera
 		}
 		if q == nil {
 			q = &PutWitnessSet{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *SystemCommand_AddGrowthSample) EqualVT(thatIface isSystemCommand_Operation) bool {
+	that, ok := thatIface.(*SystemCommand_AddGrowthSample)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.AddGrowthSample, that.AddGrowthSample; p != q {
+		if p == nil {
+			p = &GrowthSample{}
+		}
+		if q == nil {
+			q = &GrowthSample{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -6545,6 +6650,13 @@ func (m *ClusterStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DailyGrowthBytes != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.DailyGrowthBytes))
+		i--
+		dAtA[i] = 0x26
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.SampleAgeUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SampleAgeUs))
 		i--
@@ -7064,6 +7176,20 @@ func (m *SystemState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x92
 	}
+	if len(m.GrowthSamples) > 0 {
+		for iNdEx := len(m.GrowthSamples) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.GrowthSamples[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x26
+			i--
+			dAtA[i] = 0xe2
+		}
+	}
 	if m.WitnessSet != nil {
 		size, err := m.WitnessSet.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -7171,6 +7297,49 @@ func (m *SystemState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x12
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *GrowthSample) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *GrowthSample) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *GrowthSample) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.StoredBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StoredBytes))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.UptimeUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UptimeUs))
+		i--
+		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -8029,6 +8198,27 @@ func (m *SystemCommand_PutWitnessSet) MarshalToSizedBufferVT(dAtA []byte) (int, 
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x21
+		i--
+		dAtA[i] = 0xe2
+	}
+	return len(dAtA) - i, nil
+}
+func (m *SystemCommand_AddGrowthSample) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *SystemCommand_AddGrowthSample) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.AddGrowthSample != nil {
+		size, err := m.AddGrowthSample.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x26
 		i--
 		dAtA[i] = 0xe2
 	}
@@ -9565,6 +9755,9 @@ func (m *ClusterStatus) SizeVT() (n int) {
 	if m.SampleAgeUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SampleAgeUs))
 	}
+	if m.DailyGrowthBytes != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.DailyGrowthBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9742,12 +9935,34 @@ func (m *SystemState) SizeVT() (n int) {
 		l = m.WitnessSet.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if len(m.GrowthSamples) > 0 {
+		for _, e := range m.GrowthSamples {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	if m.Sites != nil {
 		l = m.Sites.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.LinkChangeCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LinkChangeCount))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *GrowthSample) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.UptimeUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UptimeUs))
+	}
+	if m.StoredBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StoredBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10183,6 +10398,18 @@ func (m *SystemCommand_PutWitnessSet) SizeVT() (n int) {
 	_ = l
 	if m.PutWitnessSet != nil {
 		l = m.PutWitnessSet.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *SystemCommand_AddGrowthSample) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.AddGrowthSample != nil {
+		l = m.AddGrowthSample.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -15792,6 +16019,26 @@ func (m *ClusterStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 620:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DailyGrowthBytes", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DailyGrowthBytes = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17088,6 +17335,40 @@ func (m *SystemState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 620:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GrowthSamples", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.GrowthSamples = append(m.GrowthSamples, &GrowthSample{})
+			if err := m.GrowthSamples[len(m.GrowthSamples)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 770:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Sites", wireType)
@@ -17139,6 +17420,95 @@ func (m *SystemState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LinkChangeCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *GrowthSample) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: GrowthSample: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: GrowthSample: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UptimeUs", wireType)
+			}
+			m.UptimeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UptimeUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoredBytes", wireType)
+			}
+			m.StoredBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StoredBytes |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -18986,6 +19356,47 @@ func (m *SystemCommand) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Operation = &SystemCommand_PutWitnessSet{PutWitnessSet: v}
+			}
+			iNdEx = postIndex
+		case 620:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AddGrowthSample", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*SystemCommand_AddGrowthSample); ok {
+				if err := oneof.AddGrowthSample.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &GrowthSample{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &SystemCommand_AddGrowthSample{AddGrowthSample: v}
 			}
 			iNdEx = postIndex
 		case 770:

@@ -451,8 +451,12 @@ type VolumeStatus struct {
 	LastVolumeId uint64 `protobuf:"varint,145,opt,name=last_volume_id,json=lastVolumeId,proto3" json:"last_volume_id,omitempty"`
 	// After a recovery: every member on a live disk has been offered to the record of its volume.
 	AreMembersAdopted bool `protobuf:"varint,146,opt,name=are_members_adopted,json=areMembersAdopted,proto3" json:"are_members_adopted,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The code of new large chunks. With one data shard they are copies.
+	NewChunkCode *RedundancyCode `protobuf:"bytes,625,opt,name=new_chunk_code,json=newChunkCode,proto3" json:"new_chunk_code,omitempty"`
+	// Failure domains are declared, and no new volume has more members in one than it can lose.
+	IsDomainLossTolerated bool `protobuf:"varint,626,opt,name=is_domain_loss_tolerated,json=isDomainLossTolerated,proto3" json:"is_domain_loss_tolerated,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *VolumeStatus) Reset() {
@@ -639,6 +643,20 @@ func (x *VolumeStatus) GetAreMembersAdopted() bool {
 	return false
 }
 
+func (x *VolumeStatus) GetNewChunkCode() *RedundancyCode {
+	if x != nil {
+		return x.NewChunkCode
+	}
+	return nil
+}
+
+func (x *VolumeStatus) GetIsDomainLossTolerated() bool {
+	if x != nil {
+		return x.IsDomainLossTolerated
+	}
+	return false
+}
+
 // DiskDrain is the progress of a disk whose members are moving away.
 type DiskDrain struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
@@ -779,7 +797,7 @@ var File_volume_control_proto protoreflect.FileDescriptor
 const file_volume_control_proto_rawDesc = "" +
 	"\n" +
 	"\x14volume_control.proto\x12\n" +
-	"rangestore\x1a\rstorage.proto\"\xc3\x02\n" +
+	"rangestore\x1a\fcommon.proto\x1a\rstorage.proto\"\xc3\x02\n" +
 	"\x0eGetOpenVolumes\x12\x1b\n" +
 	"\tnode_name\x18\x01 \x01(\tR\bnodeName\x12#\n" +
 	"\rlocal_address\x18\x02 \x01(\tR\flocalAddress\x12*\n" +
@@ -808,7 +826,7 @@ const file_volume_control_proto_rawDesc = "" +
 	"\x04path\x18\x02 \x01(\tR\x04path\"|\n" +
 	"\x15VolumeControlResponse\x12:\n" +
 	"\fopen_volumes\x18\x01 \x01(\v2\x17.rangestore.OpenVolumesR\vopenVolumes\x12'\n" +
-	"\x0fis_disk_rebuilt\x18\x8a\x05 \x01(\bR\risDiskRebuilt\"\x92\b\n" +
+	"\x0fis_disk_rebuilt\x18\x8a\x05 \x01(\bR\risDiskRebuilt\"\x8f\t\n" +
 	"\fVolumeStatus\x12\x1b\n" +
 	"\tis_loaded\x18\x01 \x01(\bR\bisLoaded\x12!\n" +
 	"\fvolume_count\x18\x02 \x01(\x04R\vvolumeCount\x12\x1d\n" +
@@ -837,7 +855,9 @@ const file_volume_control_proto_rawDesc = "" +
 	"\x10reencoding_count\x18\xa1\x01 \x01(\x04R\x0freencodingCount\x12(\n" +
 	"\x0freencoded_bytes\x18\xa2\x01 \x01(\x03R\x0ereencodedBytes\x12%\n" +
 	"\x0elast_volume_id\x18\x91\x01 \x01(\x04R\flastVolumeId\x12/\n" +
-	"\x13are_members_adopted\x18\x92\x01 \x01(\bR\x11areMembersAdopted\x1a?\n" +
+	"\x13are_members_adopted\x18\x92\x01 \x01(\bR\x11areMembersAdopted\x12A\n" +
+	"\x0enew_chunk_code\x18\xf1\x04 \x01(\v2\x1a.rangestore.RedundancyCodeR\fnewChunkCode\x128\n" +
+	"\x18is_domain_loss_tolerated\x18\xf2\x04 \x01(\bR\x15isDomainLossTolerated\x1a?\n" +
 	"\x11MemberCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa0\x01\n" +
@@ -877,22 +897,24 @@ var file_volume_control_proto_goTypes = []any{
 	(*Redundancy)(nil),            // 7: rangestore.Redundancy
 	nil,                           // 8: rangestore.VolumeStatus.MemberCountsEntry
 	(*Volume)(nil),                // 9: rangestore.Volume
+	(*RedundancyCode)(nil),        // 10: rangestore.RedundancyCode
 }
 var file_volume_control_proto_depIdxs = []int32{
-	9, // 0: rangestore.OpenVolumes.replicated:type_name -> rangestore.Volume
-	9, // 1: rangestore.OpenVolumes.coded:type_name -> rangestore.Volume
-	9, // 2: rangestore.OpenVolumes.alternatives:type_name -> rangestore.Volume
-	0, // 3: rangestore.VolumeControlRequest.get_open_volumes:type_name -> rangestore.GetOpenVolumes
-	3, // 4: rangestore.VolumeControlRequest.is_disk_rebuilt:type_name -> rangestore.FailedDirectory
-	1, // 5: rangestore.VolumeControlResponse.open_volumes:type_name -> rangestore.OpenVolumes
-	8, // 6: rangestore.VolumeStatus.member_counts:type_name -> rangestore.VolumeStatus.MemberCountsEntry
-	6, // 7: rangestore.VolumeStatus.disk_drains:type_name -> rangestore.DiskDrain
-	7, // 8: rangestore.VolumeStatus.redundancy:type_name -> rangestore.Redundancy
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	9,  // 0: rangestore.OpenVolumes.replicated:type_name -> rangestore.Volume
+	9,  // 1: rangestore.OpenVolumes.coded:type_name -> rangestore.Volume
+	9,  // 2: rangestore.OpenVolumes.alternatives:type_name -> rangestore.Volume
+	0,  // 3: rangestore.VolumeControlRequest.get_open_volumes:type_name -> rangestore.GetOpenVolumes
+	3,  // 4: rangestore.VolumeControlRequest.is_disk_rebuilt:type_name -> rangestore.FailedDirectory
+	1,  // 5: rangestore.VolumeControlResponse.open_volumes:type_name -> rangestore.OpenVolumes
+	8,  // 6: rangestore.VolumeStatus.member_counts:type_name -> rangestore.VolumeStatus.MemberCountsEntry
+	6,  // 7: rangestore.VolumeStatus.disk_drains:type_name -> rangestore.DiskDrain
+	7,  // 8: rangestore.VolumeStatus.redundancy:type_name -> rangestore.Redundancy
+	10, // 9: rangestore.VolumeStatus.new_chunk_code:type_name -> rangestore.RedundancyCode
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_volume_control_proto_init() }
@@ -900,6 +922,7 @@ func file_volume_control_proto_init() {
 	if File_volume_control_proto != nil {
 		return
 	}
+	file_common_proto_init()
 	file_storage_proto_init()
 	file_volume_control_proto_msgTypes[2].OneofWrappers = []any{
 		(*VolumeControlRequest_GetOpenVolumes)(nil),

@@ -204,6 +204,8 @@ func (m *VolumeStatus) CloneVT() *VolumeStatus {
 	r.ReencodedBytes = m.ReencodedBytes
 	r.LastVolumeId = m.LastVolumeId
 	r.AreMembersAdopted = m.AreMembersAdopted
+	r.NewChunkCode = m.NewChunkCode.CloneVT()
+	r.IsDomainLossTolerated = m.IsDomainLossTolerated
 	if rhs := m.MemberCounts; rhs != nil {
 		tmpContainer := make(map[string]uint64, len(rhs))
 		for k, v := range rhs {
@@ -629,6 +631,12 @@ func (this *VolumeStatus) EqualVT(that *VolumeStatus) bool {
 		return false
 	}
 	if !this.Redundancy.EqualVT(that.Redundancy) {
+		return false
+	}
+	if !this.NewChunkCode.EqualVT(that.NewChunkCode) {
+		return false
+	}
+	if this.IsDomainLossTolerated != that.IsDomainLossTolerated {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1140,6 +1148,30 @@ func (m *VolumeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsDomainLossTolerated {
+		i--
+		if m.IsDomainLossTolerated {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x27
+		i--
+		dAtA[i] = 0x90
+	}
+	if m.NewChunkCode != nil {
+		size, err := m.NewChunkCode.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x27
+		i--
+		dAtA[i] = 0x8a
 	}
 	if m.Redundancy != nil {
 		size, err := m.Redundancy.MarshalToSizedBufferVT(dAtA[:i])
@@ -1672,6 +1704,13 @@ func (m *VolumeStatus) SizeVT() (n int) {
 	if m.Redundancy != nil {
 		l = m.Redundancy.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.NewChunkCode != nil {
+		l = m.NewChunkCode.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsDomainLossTolerated {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3317,6 +3356,62 @@ func (m *VolumeStatus) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 625:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NewChunkCode", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.NewChunkCode == nil {
+				m.NewChunkCode = &RedundancyCode{}
+			}
+			if err := m.NewChunkCode.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 626:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDomainLossTolerated", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDomainLossTolerated = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -173,6 +173,9 @@ func (t *transaction) applyOperation(command *pb.SystemCommand) (*pb.SystemResul
 		t.state.Fences = operation.PutFences.GetFences()
 		t.putState()
 		return nil, nil
+	case *pb.SystemCommand_AddGrowthSample:
+		t.addGrowthSample(operation.AddGrowthSample)
+		return nil, nil
 	case *pb.SystemCommand_PutWitnessSet:
 		if put := operation.PutWitnessSet; put.GetSet().GetVersion() > t.state.WitnessSet.GetVersion() {
 			t.state.WitnessSet, t.state.Fences = put.Set, put.Fences

@@ -40,6 +40,9 @@ func (c clusterCollector) Collect(metrics chan<- prometheus.Metric) {
 	addGauge("cluster_quarantined_bytes", "Unreferenced bytes that are not swept.", float64(status.Volumes.QuarantinedBytes), nil)
 	addGauge("cluster_repaired_bytes", "Bytes rebuilt under the current controller.", float64(status.Volumes.RepairedBytes), nil)
 	addGauge("cluster_used_bytes", "Bytes of the shards on live nodes.", float64(status.Capacity.UsedBytes), nil)
+	if forecast := status.Forecast; forecast != nil {
+		addGauge("cluster_usable_bytes", "Bytes of large objects that still fit with the current code.", float64(forecast.UsableBytes), nil)
+	}
 	addGauge("cluster_free_bytes", "Free space of the storage disks of live nodes.", float64(status.Capacity.FreeBytes), nil)
 	if usages, err := admin.ListBucketUsage(ctx, c.options.Metadata); err == nil {
 		addBucketGauges(usages, addGauge)

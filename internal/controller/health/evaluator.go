@@ -21,6 +21,7 @@ type Term interface {
 	GetClusterVersion() clusterversion.Version
 	GetState() *term.State
 	GetStoreID() uint64
+	ProposeCommand(command *pb.SystemCommand) (*pb.SystemResult, error)
 	SleepFor(duration time.Duration) bool
 }
 
@@ -100,6 +101,7 @@ func (e *Evaluator) GetStatus() *pb.ClusterStatus {
 		RunningChangeCount: uint32(e.ranges.GetRunningCount()), ClusterVersion: e.term.GetClusterVersion(),
 	}
 	status.ToleratedWitnessFailureCount = new(uint32(e.lease.CountToleratedFailures(status.Nodes)))
+	status.DailyGrowthBytes = computeDailyGrowth(e.term.GetState().GrowthSamples)
 	requestRates := make(map[uint64]uint64)
 	for _, report := range topology.Ranges {
 		requestRates[report.Location.LeaderStoreId] += uint64(report.RequestsPerSecond)

@@ -34,6 +34,7 @@ type State struct {
 	WitnessSet *pb.WitnessSet
 	// LinkChangeCount is that of pb.SystemState.
 	LinkChangeCount uint64
+	GrowthSamples   []*pb.GrowthSample
 }
 
 // readRounds lets all requests that arrive before a read begins share it.
@@ -94,7 +95,8 @@ func (t *Term) LoadState(view statemachine.View) error {
 	if state.ControllerId != t.id {
 		return fmt.Errorf("controller %s has begun a later term", FormatID(state.ControllerId))
 	}
-	next := &State{Sample: state.Sample, Recovery: state.Recovery, WitnessSet: state.WitnessSet, LinkChangeCount: state.LinkChangeCount}
+	next := &State{Sample: state.Sample, Recovery: state.Recovery, WitnessSet: state.WitnessSet, LinkChangeCount: state.LinkChangeCount,
+		GrowthSamples: state.GrowthSamples}
 	if previous := t.confirmed.Load(); previous != nil {
 		next.Config, next.AccessChanges = previous.Config, previous.AccessChanges
 	}
