@@ -83,9 +83,12 @@
 // Large chunks that were stored as copies, during an outage or with fewer than 8 nodes, move to the erasure code at the
 // priority of repair. This starts once no storage node is offline within the repair delay, no repair runs, and no copies have
 // been written for 5 s. Gateways report such volumes, and sweeping finds the rest. Volumes that were swept before cluster
-// version 3 may keep their copies, and narrower codes stay.
+// version 3 may keep their copies, and other codes stay
+// unless the operator starts a conversion.
 //
 // A worker writes the stored bytes to a new volume, and then has the owner range change the chunk's volume ID. Versions and
 // locks do not change. The copies are deleted after --reclaim-delay. status and rangestore_cluster_volumes_reencoding count the
 // remaining volumes.
+//
+// A conversion is the same task with a coded source, all of whose chunks move.
 package repair

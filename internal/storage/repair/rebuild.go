@@ -167,7 +167,7 @@ func (p *rebuildPass) rebuildChunk(ctx context.Context, chunk *listedChunk, hold
 	onReserved()
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	shard, readErr := p.readShard(ctx, chunk, holders)
+	shard, readErr := p.readShard(ctx, p.record, chunk, holders&p.members.present, p.slot)
 	if readErr != nil {
 		return readErr, nil
 	}
@@ -209,29 +209,29 @@ func (p *rebuildPass) verifyWrittenShard(ctx context.Context, chunk *listedChunk
 	return nil
 }
 
-// readShard copies the slot's shard from its current member if it can, and otherwise rebuilds it.
-func (p *rebuildPass) readShard(ctx context.Context, chunk *listedChunk, holders slotset.Set) (buffer.Slice, error) {
+// readShard copies the shard of slot from its member if it can, and otherwise rebuilds it.
+func (w *Worker) readShard(ctx context.Context, record *pb.Volume, chunk *listedChunk, holders slotset.Set, slot int) (buffer.Slice, error) {
 	id := getChunkID(chunk.header.Chunk)
-	if holders.HasSlot(p.slot) {
+	if holders.HasSlot(slot) {
 		lane := rpc.LaneBackground
 		if !object.IsSmallChunk(chunk.header.ChunkSize) {
 			lane = rpc.LaneBulk
 		}
-		request := &pb.ReadShardRequest{Member: getMemberID(p.record, p.slot), Chunk: id, IsRepair: true}
-		if p.record.Code.GetDataCount() > 1 {
-			request.Slot = new(uint32(p.slot))
+		request := &pb.ReadShardRequest{Member: getMemberID(record, slot), Chunk: id, IsRepair: true}
+		if record.Code.GetDataCount() > 1 {
+			request.Slot = new(uint32(slot))
 		}
-		_, shard, err := rpc.ReadShard.WithLane(lane).CallWithPayload(ctx, p.options.Client, p.record.Members[p.slot].Address, request, buffer.Slice{})
+		_, shard, err := rpc.ReadShard.WithLane(lane).CallWithPayload(ctx, w.options.Client, record.Members[slot].Address, request, buffer.Slice{})
 		if err == nil {
 			return shard, nil
 		}
 		// A shard that may be intact must not count as lost.
 		isLost := errors.Is(err, object.ShardDamaged) || errors.Is(err, object.NoSuchShard) || errors.Is(err, object.NoSuchMember)
-		if !isLost && !p.canRebuildFrom(holders&^(1<<p.slot)) {
+		if !isLost && (holders&^(1<<slot)).GetCount() < int(record.Code.GetDataCount()) {
 			return buffer.Slice{}, err
 		}
 	}
-	return p.reconstructShard(ctx, p.record, chunk, holders, p.slot)
+	return w.reconstructShard(ctx, record, chunk, holders, slot)
 }
 
 // reconstructShard computes the shard of slot from those of the other holders.

@@ -12,12 +12,13 @@ import (
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
+	"github.com/rangestore/rangestore/internal/volume"
 )
 
 const (
 	// maxMoveCount is the number of chunks that one task re-encodes at a time.
 	maxMoveCount = 8
-	// moveBufferFactor times a chunk's size covers the copy that is read, the encoder's input and the parity shards.
+	// moveBufferFactor times a chunk's size covers the shards that are read, the encoder's input and the parity shards.
 	moveBufferFactor = 3
 )
 
@@ -33,7 +34,7 @@ func (w *Worker) reencodeVolume(ctx context.Context, request *pb.ReencodeVolumeR
 		return nil, err
 	}
 	result := &pb.VolumeTaskResult{Volume: source}
-	chunks, err := w.listLargeCopies(ctx, source, result)
+	chunks, err := w.listMovableChunks(ctx, source, result)
 	if err == nil && request.TargetVolumeId != 0 {
 		result.ReencodedBytes, err = w.moveChunks(ctx, source, request.TargetVolumeId, chunks)
 	} else if err == nil && source.HasLargeCopies && len(chunks) == 0 && !result.HasUndecidedCopies {
@@ -46,9 +47,9 @@ func (w *Worker) reencodeVolume(ctx context.Context, request *pb.ReencodeVolumeR
 	return result, nil
 }
 
-// listLargeCopies returns the referenced large chunks that have an intact copy, and describes them in result.
-// A member has at most 65,536.
-func (w *Worker) listLargeCopies(ctx context.Context, source *pb.Volume, result *pb.VolumeTaskResult) ([]*listedChunk, error) {
+// listMovableChunks returns the referenced, readable chunks that are coded or are large copies, and describes them in result.
+// A volume has at most 262,144.
+func (w *Worker) listMovableChunks(ctx context.Context, source *pb.Volume, result *pb.VolumeTaskResult) ([]*listedChunk, error) {
 	if !source.IsSealed {
 		return nil, object.NewError(object.Conflict, "volume %d is not sealed", source.Id)
 	}
@@ -64,7 +65,8 @@ func (w *Worker) listLargeCopies(ctx context.Context, source *pb.Volume, result 
 		} else if chunk == nil {
 			break
 		}
-		if chunk.header.Chunk.GetOwner() != nil && chunk.intact != 0 && isLargeCopy(source, chunk) {
+		if dataCount := int(source.Code.GetDataCount()); chunk.header.Chunk.GetOwner() != nil && chunk.intact.GetCount() >= dataCount &&
+			(dataCount > 1 || isLargeCopy(source, chunk)) {
 			listed = append(listed, chunk)
 		}
 	}
@@ -91,13 +93,15 @@ func (w *Worker) moveChunks(ctx context.Context, source *pb.Volume, targetID uin
 	var movedSize atomic.Int64
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(maxMoveCount)
-	for _, chunk := range chunks {
+	for index, chunk := range chunks {
 		floor, err := w.getCommitFloor()
 		if err != nil || floor.uptime+floor.lag/2 > target.ReencodingUptimeUs || groupContext.Err() != nil {
 			break
 		}
 		group.Go(func() error {
-			isMoved, err := w.moveChunk(groupContext, source, target, chunk)
+			// A chunk goes to all members, so their disks take turns to account for its buffer.
+			owner := bufferOwner{diskID: target.Members[index%len(target.Members)].DiskId, spareCount: lowestUrgency}
+			isMoved, err := w.moveChunk(groupContext, owner, source, target, chunk)
 			if isMoved {
 				movedSize.Add(int64(chunk.header.ChunkSize))
 			}
@@ -111,8 +115,7 @@ func (w *Worker) moveChunks(ctx context.Context, source *pb.Volume, targetID uin
 }
 
 // moveChunk skips a chunk that has been deleted, replaced or damaged since it was listed.
-func (w *Worker) moveChunk(ctx context.Context, source, target *pb.Volume, chunk *listedChunk) (isMoved bool, err error) {
-	owner := bufferOwner{diskID: target.Members[0].DiskId, spareCount: lowestUrgency}
+func (w *Worker) moveChunk(ctx context.Context, owner bufferOwner, source, target *pb.Volume, chunk *listedChunk) (isMoved bool, err error) {
 	reserved, err := w.buffers.reserveBytes(ctx, owner, moveBufferFactor*int64(chunk.header.ChunkSize))
 	if err != nil {
 		return false, err
@@ -120,7 +123,7 @@ func (w *Worker) moveChunk(ctx context.Context, source, target *pb.Volume, chunk
 	defer reserved.releaseBytes()
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	data := w.readCopy(ctx, source, chunk)
+	data := w.readChunk(ctx, source, chunk)
 	if data == nil {
 		return false, ctx.Err()
 	}
@@ -144,26 +147,31 @@ func (w *Worker) moveChunk(ctx context.Context, source, target *pb.Volume, chunk
 	return false, err
 }
 
-// readCopy returns the verified bytes of chunk, or nil if no member can supply them. It tries the local member first.
-func (w *Worker) readCopy(ctx context.Context, source *pb.Volume, chunk *listedChunk) *buffer.Buffer {
-	firstSlot := max(0, slices.IndexFunc(source.Members, func(member *pb.VolumeMember) bool { return member.Address == w.address }))
-	for offset := range source.Members {
-		slot := (firstSlot + offset) % len(source.Members)
-		if !chunk.intact.HasSlot(slot) {
-			continue
-		}
-		request := &pb.ReadShardRequest{Member: getMemberID(source, slot), Chunk: getChunkID(chunk.header.Chunk), IsRepair: true}
-		_, content, err := rpc.ReadShard.WithLane(rpc.LaneBulk).
-			CallWithPayload(ctx, w.options.Client, source.Members[slot].Address, request, buffer.Slice{})
-		if err == nil && len(content.Bytes) == int(chunk.header.ChunkSize) {
-			data := buffer.GetBuffer(len(content.Bytes))
-			copy(data.Bytes, content.Bytes)
-			content.Release()
-			return data
-		}
-		content.Release()
+// readChunk returns the verified bytes of chunk, or nil if the members cannot supply them. It prefers a local copy.
+func (w *Worker) readChunk(ctx context.Context, source *pb.Volume, chunk *listedChunk) *buffer.Buffer {
+	dataCount, firstSlot := int(source.Code.GetDataCount()), 0
+	if dataCount == 1 {
+		firstSlot = max(0, slices.IndexFunc(source.Members, func(member *pb.VolumeMember) bool { return member.Address == w.address }))
 	}
-	return nil
+	data := buffer.GetBuffer(int(chunk.header.ChunkSize))
+	shardSize := volume.GetShardSize(source.Code, len(data.Bytes))
+	var group errgroup.Group
+	for index := range dataCount {
+		group.Go(func() error {
+			shard, err := w.readShard(ctx, source, chunk, chunk.intact, firstSlot+index)
+			defer shard.Release()
+			if err == nil && len(shard.Bytes) != shardSize {
+				return object.ShardDamaged
+			}
+			copy(data.Bytes[min(index*shardSize, len(data.Bytes)):], shard.Bytes)
+			return err
+		})
+	}
+	if group.Wait() != nil {
+		data.Release()
+		return nil
+	}
+	return data
 }
 
 // writeCodedShards returns nil once every member of target has synced its shard of data.

@@ -1,6 +1,7 @@
 package repair_test
 
 import (
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -24,19 +25,25 @@ func startReencoding(t *testing.T, chunkCount int) (*cluster, []*testChunk) {
 	chunks := c.storeChunks(chunkCount, codedSize)
 	c.storeChunks(3, smallSize)
 	c.storePartialChunk(codedSize, 0, 1, 2)
+	c.openTarget()
+	return c, chunks
+}
+
+// openTarget seals the test's volume, lets the floor pass its writes, and opens a 2+2 target.
+func (c *cluster) openTarget() {
+	t := c.t
 	c.sealRecord()
 	c.advanceUptime(2 * commitFloor)
 	target := &pb.Volume{
 		Id: targetVolumeID, Generation: 1, Code: &pb.RedundancyCode{DataCount: 2, ParityCount: 2}, ReencodingUptimeUs: c.GetTime().UptimeUs,
 	}
-	for slot, n := range c.nodes {
+	for slot, n := range c.nodes[:4] {
 		request := &pb.OpenMemberRequest{Member: &pb.MemberID{DiskId: n.diskID, VolumeId: target.Id}, BootId: n.bootID, Slot: uint32(slot)}
 		_, err := rpc.OpenMember.Call(t.Context(), c.client, n.address, request)
 		require.NoError(t, err)
 		target.Members = append(target.Members, &pb.VolumeMember{DiskId: n.diskID, Address: n.address})
 	}
 	require.NoError(t, c.PutVolume(t.Context(), target))
-	return c, chunks
 }
 
 func (c *cluster) reencodeVolume(targetID uint64) (*pb.VolumeTaskResult, error) {
@@ -125,4 +132,25 @@ func TestRaisedFloorEndsTheMovesToATarget(t *testing.T) {
 	require.Zero(t, result.ReencodedBytes)
 	require.Less(t, moveCount.Load(), int64(len(chunks)/2))
 	c.requireReferencedIn(volumeID, chunks)
+}
+
+func TestCodedChunksMoveToAnotherCode(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5)
+	c.openVolume(3, 2)
+	chunks := c.storeChunks(12, codedSize) // Their sizes have every remainder by 3, so some last shards are padded.
+	c.storePartialChunk(codedSize, 0, 1, 2, 3, 4)
+	c.deleteShard(1, chunks[0])
+	c.flipBit(0, chunks[1].content)
+	for index := range 3 {
+		c.deleteShard(index, chunks[2])
+	}
+	c.openTarget()
+
+	result, err := c.reencodeVolume(targetVolumeID)
+	require.NoError(t, err)
+	require.Equal(t, result.CopiedBytes, result.ReencodedBytes)
+	c.runLocked(func() { require.EqualValues(t, volumeID, c.referenced[object.WriteID(chunks[2].reference.WriteId)]) })
+	c.requireReferencedIn(targetVolumeID, slices.Delete(chunks, 2, 3))
+	require.Equal(t, 13, c.countShards(4), "only the owner range deletes the former shards")
 }
