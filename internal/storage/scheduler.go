@@ -65,7 +65,7 @@ func newScheduler(metrics *admission.Metrics, hasClientRequests func() bool) *sc
 		priorityClient: {readSlots: newSlots(32), maxQueuedCost: 8192 * minRequestCost},
 		priorityRepair: {
 			contendedRate: 48 << 20, activityWindow: 5 * time.Millisecond, pacingTurn: make(chan struct{}, 1),
-			readSlots: newSlots(4), maxQueuedCost: 256 << 20,
+			readSlots: newSlots(2), maxQueuedCost: 256 << 20,
 		},
 		priorityMaintenance: {contendedRate: 12 << 20, activityWindow: 200 * time.Millisecond, pacingTurn: make(chan struct{}, 1)},
 	}}
