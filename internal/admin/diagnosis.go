@@ -25,7 +25,8 @@ const (
 		"start them with their original data directories instead, or start its storage nodes and run `rangestore recover`."
 	remedyQuarantine = "If the cause of a quarantine has passed, stop that node, delete any CORRUPT file in the named directory, " +
 		"and let that directory replace pebble/ beside it: no write is lost then. "
-	remedyConfirm = "Start the nodes that they wait for, with their original data directories. Only if one cannot return, " +
+	remedyConfirm = "Start the nodes that they wait for, with their original data directories, and the absent storage nodes. A range that " +
+		"lacks only one replica normally resumes by itself within 10 s. Only if it does not, a node cannot return, " +
 		"and no metadata disk was restored from an image or a copy, run `rangestore node confirm-disk --all`."
 )
 

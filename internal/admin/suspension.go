@@ -38,7 +38,8 @@ func makeEmptyCheck(definition *pb.HealthCheck) Check {
 func diagnoseObstacles(probes []probe) []Check {
 	for _, obstacle := range []pb.BootBlockReason{
 		pb.BootBlockReason_BOOT_BLOCK_REASON_DIVERGED_DISK, pb.BootBlockReason_BOOT_BLOCK_REASON_ROLLED_BACK,
-		pb.BootBlockReason_BOOT_BLOCK_REASON_ABSENT_WITNESSES, pb.BootBlockReason_BOOT_BLOCK_REASON_STALE_DISK,
+		pb.BootBlockReason_BOOT_BLOCK_REASON_ABSENT_WITNESSES, pb.BootBlockReason_BOOT_BLOCK_REASON_NO_EXEMPTION,
+		pb.BootBlockReason_BOOT_BLOCK_REASON_STALE_DISK,
 	} {
 		check := makeEmptyCheck(witness.DescribeBlockReason(obstacle))
 		for _, result := range probes {

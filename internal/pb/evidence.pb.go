@@ -36,16 +36,19 @@ const (
 	BootBlockReason_BOOT_BLOCK_REASON_STALE_DISK BootBlockReason = 3
 	// The disk has committed other entries than the witnesses know, as in a copy of the cluster that has served.
 	BootBlockReason_BOOT_BLOCK_REASON_DIVERGED_DISK BootBlockReason = 4
+	// The store leads a range with a bare majority, and too few witnesses answer to store its exemption.
+	BootBlockReason_BOOT_BLOCK_REASON_NO_EXEMPTION BootBlockReason = 540
 )
 
 // Enum value maps for BootBlockReason.
 var (
 	BootBlockReason_name = map[int32]string{
-		0: "BOOT_BLOCK_REASON_NONE",
-		1: "BOOT_BLOCK_REASON_ABSENT_WITNESSES",
-		2: "BOOT_BLOCK_REASON_ROLLED_BACK",
-		3: "BOOT_BLOCK_REASON_STALE_DISK",
-		4: "BOOT_BLOCK_REASON_DIVERGED_DISK",
+		0:   "BOOT_BLOCK_REASON_NONE",
+		1:   "BOOT_BLOCK_REASON_ABSENT_WITNESSES",
+		2:   "BOOT_BLOCK_REASON_ROLLED_BACK",
+		3:   "BOOT_BLOCK_REASON_STALE_DISK",
+		4:   "BOOT_BLOCK_REASON_DIVERGED_DISK",
+		540: "BOOT_BLOCK_REASON_NO_EXEMPTION",
 	}
 	BootBlockReason_value = map[string]int32{
 		"BOOT_BLOCK_REASON_NONE":             0,
@@ -53,6 +56,7 @@ var (
 		"BOOT_BLOCK_REASON_ROLLED_BACK":      2,
 		"BOOT_BLOCK_REASON_STALE_DISK":       3,
 		"BOOT_BLOCK_REASON_DIVERGED_DISK":    4,
+		"BOOT_BLOCK_REASON_NO_EXEMPTION":     540,
 	}
 )
 
@@ -416,13 +420,14 @@ const file_evidence_proto_rawDesc = "" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12'\n" +
-	"\x0fabstention_term\x18\x03 \x01(\x04R\x0eabstentionTerm*\xbf\x01\n" +
+	"\x0fabstention_term\x18\x03 \x01(\x04R\x0eabstentionTerm*\xe4\x01\n" +
 	"\x0fBootBlockReason\x12\x1a\n" +
 	"\x16BOOT_BLOCK_REASON_NONE\x10\x00\x12&\n" +
 	"\"BOOT_BLOCK_REASON_ABSENT_WITNESSES\x10\x01\x12!\n" +
 	"\x1dBOOT_BLOCK_REASON_ROLLED_BACK\x10\x02\x12 \n" +
 	"\x1cBOOT_BLOCK_REASON_STALE_DISK\x10\x03\x12#\n" +
-	"\x1fBOOT_BLOCK_REASON_DIVERGED_DISK\x10\x04B.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
+	"\x1fBOOT_BLOCK_REASON_DIVERGED_DISK\x10\x04\x12#\n" +
+	"\x1eBOOT_BLOCK_REASON_NO_EXEMPTION\x10\x9c\x04B.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
 
 var (
 	file_evidence_proto_rawDescOnce sync.Once

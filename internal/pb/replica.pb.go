@@ -607,9 +607,11 @@ type RecoveryReport struct {
 	// The boot of the reporting store.
 	BootId uint64 `protobuf:"fixed64,8,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
 	// The term and the log cover everything that the replica has ever acknowledged, even if its disk was restored.
-	IsRecovered   bool `protobuf:"varint,9,opt,name=is_recovered,json=isRecovered,proto3" json:"is_recovered,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsRecovered bool `protobuf:"varint,9,opt,name=is_recovered,json=isRecovered,proto3" json:"is_recovered,omitempty"`
+	// The applied History.exemption_epoch.
+	ExemptionEpoch uint64 `protobuf:"varint,540,opt,name=exemption_epoch,json=exemptionEpoch,proto3" json:"exemption_epoch,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RecoveryReport) Reset() {
@@ -703,6 +705,13 @@ func (x *RecoveryReport) GetIsRecovered() bool {
 		return x.IsRecovered
 	}
 	return false
+}
+
+func (x *RecoveryReport) GetExemptionEpoch() uint64 {
+	if x != nil {
+		return x.ExemptionEpoch
+	}
+	return 0
 }
 
 // DescriptorQuery is answered only by a store that knows a higher generation.
@@ -1743,7 +1752,7 @@ const file_replica_proto_rawDesc = "" +
 	"replica_id\x18\x02 \x01(\x04R\treplicaId\x12\x14\n" +
 	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\x12\x1d\n" +
 	"\n" +
-	"fence_term\x18\x04 \x01(\x04R\tfenceTerm\"\x9f\x02\n" +
+	"fence_term\x18\x04 \x01(\x04R\tfenceTerm\"\xc9\x02\n" +
 	"\x0eRecoveryReport\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12\x1d\n" +
 	"\n" +
@@ -1755,7 +1764,8 @@ const file_replica_proto_rawDesc = "" +
 	"\tlast_term\x18\x06 \x01(\x04R\blastTerm\x121\n" +
 	"\x05range\x18\a \x01(\v2\x1b.rangestore.RangeDescriptorR\x05range\x12\x17\n" +
 	"\aboot_id\x18\b \x01(\x06R\x06bootId\x12!\n" +
-	"\fis_recovered\x18\t \x01(\bR\visRecovered\"L\n" +
+	"\fis_recovered\x18\t \x01(\bR\visRecovered\x12(\n" +
+	"\x0fexemption_epoch\x18\x9c\x04 \x01(\x04R\x0eexemptionEpoch\"L\n" +
 	"\x0fDescriptorQuery\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12\x1e\n" +
 	"\n" +

@@ -179,6 +179,7 @@ func (m *RecoveryReport) CloneVT() *RecoveryReport {
 	r.Range = m.Range.CloneVT()
 	r.BootId = m.BootId
 	r.IsRecovered = m.IsRecovered
+	r.ExemptionEpoch = m.ExemptionEpoch
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -751,6 +752,9 @@ func (this *RecoveryReport) EqualVT(that *RecoveryReport) bool {
 		return false
 	}
 	if this.IsRecovered != that.IsRecovered {
+		return false
+	}
+	if this.ExemptionEpoch != that.ExemptionEpoch {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1790,6 +1794,13 @@ func (m *RecoveryReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ExemptionEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExemptionEpoch))
+		i--
+		dAtA[i] = 0x21
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.IsRecovered {
 		i--
@@ -3019,6 +3030,9 @@ func (m *RecoveryReport) SizeVT() (n int) {
 	}
 	if m.IsRecovered {
 		n += 2
+	}
+	if m.ExemptionEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExemptionEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4811,6 +4825,25 @@ func (m *RecoveryReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRecovered = bool(v != 0)
+		case 540:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExemptionEpoch", wireType)
+			}
+			m.ExemptionEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExemptionEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

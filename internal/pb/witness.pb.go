@@ -146,9 +146,11 @@ type History struct {
 	// A mark that the history does not contain. The range serves nothing while it is set.
 	ForgottenMark *Mark `protobuf:"bytes,4,opt,name=forgotten_mark,json=forgottenMark,proto3" json:"forgotten_mark,omitempty"`
 	// Set by the last rebuild. No command has it, so a release that does not know it only passes it on.
-	Loss          *RangeLoss `protobuf:"bytes,140,opt,name=loss,proto3" json:"loss,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Loss *RangeLoss `protobuf:"bytes,140,opt,name=loss,proto3" json:"loss,omitempty"`
+	// If not 0, every later commit has a wide quorum, or an exemption from a witness set with at least this exemption_epoch.
+	ExemptionEpoch uint64 `protobuf:"varint,540,opt,name=exemption_epoch,json=exemptionEpoch,proto3" json:"exemption_epoch,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *History) Reset() {
@@ -214,6 +216,13 @@ func (x *History) GetLoss() *RangeLoss {
 		return x.Loss
 	}
 	return nil
+}
+
+func (x *History) GetExemptionEpoch() uint64 {
+	if x != nil {
+		return x.ExemptionEpoch
+	}
+	return 0
 }
 
 // RangeLoss is what a range may lack after the rebuilds since deletions were last resumed.
@@ -473,9 +482,11 @@ type HistoryChange struct {
 	// From cluster version 3, with era_id: History.forgotten_mark is cleared, and History.epoch is raised to this value.
 	ClearsForgottenMark bool   `protobuf:"varint,6,opt,name=clears_forgotten_mark,json=clearsForgottenMark,proto3" json:"clears_forgotten_mark,omitempty"`
 	Epoch               uint64 `protobuf:"varint,7,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	RequiredVersion     uint32 `protobuf:"varint,31,opt,name=required_version,json=requiredVersion,proto3" json:"required_version,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// From cluster version 5: History.exemption_epoch is raised to this value.
+	ExemptionEpoch  uint64 `protobuf:"varint,540,opt,name=exemption_epoch,json=exemptionEpoch,proto3" json:"exemption_epoch,omitempty"`
+	RequiredVersion uint32 `protobuf:"varint,31,opt,name=required_version,json=requiredVersion,proto3" json:"required_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *HistoryChange) Reset() {
@@ -553,6 +564,13 @@ func (x *HistoryChange) GetClearsForgottenMark() bool {
 func (x *HistoryChange) GetEpoch() uint64 {
 	if x != nil {
 		return x.Epoch
+	}
+	return 0
+}
+
+func (x *HistoryChange) GetExemptionEpoch() uint64 {
+	if x != nil {
+		return x.ExemptionEpoch
 	}
 	return 0
 }
@@ -977,8 +995,9 @@ type WitnessState struct {
 	Stamp *WitnessStamp          `protobuf:"bytes,1,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	Boots []*BootEntry           `protobuf:"bytes,2,rep,name=boots,proto3" json:"boots,omitempty"`
 	// Marks and fences.
-	Marks         []*Mark     `protobuf:"bytes,3,rep,name=marks,proto3" json:"marks,omitempty"`
-	Dates         *DateLedger `protobuf:"bytes,560,opt,name=dates,proto3" json:"dates,omitempty"`
+	Marks         []*Mark      `protobuf:"bytes,3,rep,name=marks,proto3" json:"marks,omitempty"`
+	Exemptions    []*Exemption `protobuf:"bytes,540,rep,name=exemptions,proto3" json:"exemptions,omitempty"`
+	Dates         *DateLedger  `protobuf:"bytes,560,opt,name=dates,proto3" json:"dates,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1030,6 +1049,13 @@ func (x *WitnessState) GetBoots() []*BootEntry {
 func (x *WitnessState) GetMarks() []*Mark {
 	if x != nil {
 		return x.Marks
+	}
+	return nil
+}
+
+func (x *WitnessState) GetExemptions() []*Exemption {
+	if x != nil {
+		return x.Exemptions
 	}
 	return nil
 }
@@ -1457,16 +1483,17 @@ var File_witness_proto protoreflect.FileDescriptor
 const file_witness_proto_rawDesc = "" +
 	"\n" +
 	"\rwitness.proto\x12\n" +
-	"rangestore\x1a\fcommon.proto\x1a\vdates.proto\x1a\x0eevidence.proto\x1a\x11witness_set.proto\"<\n" +
+	"rangestore\x1a\fcommon.proto\x1a\vdates.proto\x1a\x0eevidence.proto\x1a\x0fexemption.proto\x1a\x11witness_set.proto\"<\n" +
 	"\x03Era\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12%\n" +
-	"\x0estart_progress\x18\x02 \x01(\x04R\rstartProgress\"\xc4\x01\n" +
+	"\x0estart_progress\x18\x02 \x01(\x04R\rstartProgress\"\xee\x01\n" +
 	"\aHistory\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12#\n" +
 	"\x04eras\x18\x02 \x03(\v2\x0f.rangestore.EraR\x04eras\x12\x19\n" +
 	"\bboot_ids\x18\x03 \x03(\x06R\abootIds\x127\n" +
 	"\x0eforgotten_mark\x18\x04 \x01(\v2\x10.rangestore.MarkR\rforgottenMark\x12*\n" +
-	"\x04loss\x18\x8c\x01 \x01(\v2\x15.rangestore.RangeLossR\x04loss\"\x98\x02\n" +
+	"\x04loss\x18\x8c\x01 \x01(\v2\x15.rangestore.RangeLossR\x04loss\x12(\n" +
+	"\x0fexemption_epoch\x18\x9c\x04 \x01(\x04R\x0eexemptionEpoch\"\x98\x02\n" +
 	"\tRangeLoss\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12*\n" +
 	"\x11complete_until_us\x18\x02 \x01(\x03R\x0fcompleteUntilUs\x12(\n" +
@@ -1489,7 +1516,7 @@ const file_witness_proto_rawDesc = "" +
 	" \x03(\v2\x0f.rangestore.EraR\x04eras\x12,\n" +
 	"\x11archived_progress\x18\x8c\x01 \x01(\x04R\x10archivedProgress\x12$\n" +
 	"\rprogress_term\x18\x9c\x04 \x01(\x04R\fprogressTerm\x12&\n" +
-	"\x0eprogress_index\x18\x9d\x04 \x01(\x04R\rprogressIndex\"\xaa\x02\n" +
+	"\x0eprogress_index\x18\x9d\x04 \x01(\x04R\rprogressIndex\"\xd4\x02\n" +
 	"\rHistoryChange\x12\x19\n" +
 	"\bboot_ids\x18\x01 \x03(\x06R\abootIds\x12\x15\n" +
 	"\x06era_id\x18\x02 \x01(\x06R\x05eraId\x12\x1f\n" +
@@ -1498,7 +1525,8 @@ const file_witness_proto_rawDesc = "" +
 	"\acommand\x18\x04 \x01(\fR\acommand\x127\n" +
 	"\x0eforgotten_mark\x18\x05 \x01(\v2\x10.rangestore.MarkR\rforgottenMark\x122\n" +
 	"\x15clears_forgotten_mark\x18\x06 \x01(\bR\x13clearsForgottenMark\x12\x14\n" +
-	"\x05epoch\x18\a \x01(\x04R\x05epoch\x12)\n" +
+	"\x05epoch\x18\a \x01(\x04R\x05epoch\x12(\n" +
+	"\x0fexemption_epoch\x18\x9c\x04 \x01(\x04R\x0eexemptionEpoch\x12)\n" +
 	"\x10required_version\x18\x1f \x01(\rR\x0frequiredVersion\"\xc9\x02\n" +
 	"\x05Claim\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x17\n" +
@@ -1533,11 +1561,14 @@ const file_witness_proto_rawDesc = "" +
 	"\x11removed_addresses\x18\n" +
 	" \x03(\tR\x10removedAddresses\x12'\n" +
 	"\x0fis_unregistered\x18\v \x01(\bR\x0eisUnregistered\x12/\n" +
-	"\x05stamp\x18\x9c\x04 \x01(\v2\x18.rangestore.WitnessStampR\x05stamp\"\xc2\x01\n" +
+	"\x05stamp\x18\x9c\x04 \x01(\v2\x18.rangestore.WitnessStampR\x05stamp\"\xfa\x01\n" +
 	"\fWitnessState\x12.\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x18.rangestore.WitnessStampR\x05stamp\x12+\n" +
 	"\x05boots\x18\x02 \x03(\v2\x15.rangestore.BootEntryR\x05boots\x12&\n" +
-	"\x05marks\x18\x03 \x03(\v2\x10.rangestore.MarkR\x05marks\x12-\n" +
+	"\x05marks\x18\x03 \x03(\v2\x10.rangestore.MarkR\x05marks\x126\n" +
+	"\n" +
+	"exemptions\x18\x9c\x04 \x03(\v2\x15.rangestore.ExemptionR\n" +
+	"exemptions\x12-\n" +
 	"\x05dates\x18\xb0\x04 \x01(\v2\x16.rangestore.DateLedgerR\x05dates\"b\n" +
 	"\x0fWitnessExchange\x12.\n" +
 	"\x05state\x18\x01 \x01(\v2\x18.rangestore.WitnessStateR\x05state\x12\x1f\n" +
@@ -1615,8 +1646,9 @@ var file_witness_proto_goTypes = []any{
 	(*TimeSample)(nil),      // 19: rangestore.TimeSample
 	(*WitnessStamp)(nil),    // 20: rangestore.WitnessStamp
 	(*BootEntry)(nil),       // 21: rangestore.BootEntry
-	(*DateLedger)(nil),      // 22: rangestore.DateLedger
-	(*WitnessSet)(nil),      // 23: rangestore.WitnessSet
+	(*Exemption)(nil),       // 22: rangestore.Exemption
+	(*DateLedger)(nil),      // 23: rangestore.DateLedger
+	(*WitnessSet)(nil),      // 24: rangestore.WitnessSet
 }
 var file_witness_proto_depIdxs = []int32{
 	1,  // 0: rangestore.History.eras:type_name -> rangestore.Era
@@ -1638,19 +1670,20 @@ var file_witness_proto_depIdxs = []int32{
 	20, // 16: rangestore.WitnessState.stamp:type_name -> rangestore.WitnessStamp
 	21, // 17: rangestore.WitnessState.boots:type_name -> rangestore.BootEntry
 	4,  // 18: rangestore.WitnessState.marks:type_name -> rangestore.Mark
-	22, // 19: rangestore.WitnessState.dates:type_name -> rangestore.DateLedger
-	11, // 20: rangestore.WitnessExchange.state:type_name -> rangestore.WitnessState
-	4,  // 21: rangestore.WitnessFrame.marks:type_name -> rangestore.Mark
-	21, // 22: rangestore.WitnessFrame.boots:type_name -> rangestore.BootEntry
-	11, // 23: rangestore.WitnessFrame.state:type_name -> rangestore.WitnessState
-	14, // 24: rangestore.WitnessList.witnesses:type_name -> rangestore.Witness
-	23, // 25: rangestore.WitnessList.set:type_name -> rangestore.WitnessSet
-	18, // 26: rangestore.ResumeRange.quarantine:type_name -> rangestore.UptimeInterval
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	22, // 19: rangestore.WitnessState.exemptions:type_name -> rangestore.Exemption
+	23, // 20: rangestore.WitnessState.dates:type_name -> rangestore.DateLedger
+	11, // 21: rangestore.WitnessExchange.state:type_name -> rangestore.WitnessState
+	4,  // 22: rangestore.WitnessFrame.marks:type_name -> rangestore.Mark
+	21, // 23: rangestore.WitnessFrame.boots:type_name -> rangestore.BootEntry
+	11, // 24: rangestore.WitnessFrame.state:type_name -> rangestore.WitnessState
+	14, // 25: rangestore.WitnessList.witnesses:type_name -> rangestore.Witness
+	24, // 26: rangestore.WitnessList.set:type_name -> rangestore.WitnessSet
+	18, // 27: rangestore.ResumeRange.quarantine:type_name -> rangestore.UptimeInterval
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_witness_proto_init() }
@@ -1661,6 +1694,7 @@ func file_witness_proto_init() {
 	file_common_proto_init()
 	file_dates_proto_init()
 	file_evidence_proto_init()
+	file_exemption_proto_init()
 	file_witness_set_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -96,8 +96,10 @@ type WitnessSet struct {
 	NextMembers []*WitnessMember `protobuf:"bytes,3,rep,name=next_members,json=nextMembers,proto3" json:"next_members,omitempty"`
 	// The members may lack a boot that followed one which knew only an earlier version, so they prove no such boot current.
 	MinProofVersion uint64 `protobuf:"varint,4,opt,name=min_proof_version,json=minProofVersion,proto3" json:"min_proof_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The version of the last set whose copy may have lacked an exemption. It is 0 only during the change to the first set.
+	ExemptionEpoch uint64 `protobuf:"varint,5,opt,name=exemption_epoch,json=exemptionEpoch,proto3" json:"exemption_epoch,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *WitnessSet) Reset() {
@@ -154,6 +156,13 @@ func (x *WitnessSet) GetNextMembers() []*WitnessMember {
 func (x *WitnessSet) GetMinProofVersion() uint64 {
 	if x != nil {
 		return x.MinProofVersion
+	}
+	return 0
+}
+
+func (x *WitnessSet) GetExemptionEpoch() uint64 {
+	if x != nil {
+		return x.ExemptionEpoch
 	}
 	return 0
 }
@@ -222,13 +231,14 @@ const file_witness_set_proto_rawDesc = "" +
 	"\rWitnessMember\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12%\n" +
-	"\x0efailure_domain\x18\x03 \x01(\tR\rfailureDomain\"\xc5\x01\n" +
+	"\x0efailure_domain\x18\x03 \x01(\tR\rfailureDomain\"\xee\x01\n" +
 	"\n" +
 	"WitnessSet\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x123\n" +
 	"\amembers\x18\x02 \x03(\v2\x19.rangestore.WitnessMemberR\amembers\x12<\n" +
 	"\fnext_members\x18\x03 \x03(\v2\x19.rangestore.WitnessMemberR\vnextMembers\x12*\n" +
-	"\x11min_proof_version\x18\x04 \x01(\x04R\x0fminProofVersion\"W\n" +
+	"\x11min_proof_version\x18\x04 \x01(\x04R\x0fminProofVersion\x12'\n" +
+	"\x0fexemption_epoch\x18\x05 \x01(\x04R\x0eexemptionEpoch\"W\n" +
 	"\fWitnessStamp\x12\x1d\n" +
 	"\n" +
 	"witness_id\x18\x01 \x01(\x06R\twitnessId\x12(\n" +

@@ -46,6 +46,7 @@ func (m *WitnessSet) CloneVT() *WitnessSet {
 	r := new(WitnessSet)
 	r.Version = m.Version
 	r.MinProofVersion = m.MinProofVersion
+	r.ExemptionEpoch = m.ExemptionEpoch
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]*WitnessMember, len(rhs))
 		for k, v := range rhs {
@@ -158,6 +159,9 @@ func (this *WitnessSet) EqualVT(that *WitnessSet) bool {
 		}
 	}
 	if this.MinProofVersion != that.MinProofVersion {
+		return false
+	}
+	if this.ExemptionEpoch != that.ExemptionEpoch {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -274,6 +278,11 @@ func (m *WitnessSet) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ExemptionEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExemptionEpoch))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.MinProofVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinProofVersion))
@@ -405,6 +414,9 @@ func (m *WitnessSet) SizeVT() (n int) {
 	}
 	if m.MinProofVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinProofVersion))
+	}
+	if m.ExemptionEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExemptionEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -683,6 +695,25 @@ func (m *WitnessSet) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MinProofVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExemptionEpoch", wireType)
+			}
+			m.ExemptionEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExemptionEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

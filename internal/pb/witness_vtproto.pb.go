@@ -46,6 +46,7 @@ func (m *History) CloneVT() *History {
 	r.Epoch = m.Epoch
 	r.ForgottenMark = m.ForgottenMark.CloneVT()
 	r.Loss = m.Loss.CloneVT()
+	r.ExemptionEpoch = m.ExemptionEpoch
 	if rhs := m.Eras; rhs != nil {
 		tmpContainer := make([]*Era, len(rhs))
 		for k, v := range rhs {
@@ -148,6 +149,7 @@ func (m *HistoryChange) CloneVT() *HistoryChange {
 	r.ForgottenMark = m.ForgottenMark.CloneVT()
 	r.ClearsForgottenMark = m.ClearsForgottenMark
 	r.Epoch = m.Epoch
+	r.ExemptionEpoch = m.ExemptionEpoch
 	r.RequiredVersion = m.RequiredVersion
 	if rhs := m.BootIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
@@ -347,6 +349,13 @@ func (m *WitnessState) CloneVT() *WitnessState {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Marks = tmpContainer
+	}
+	if rhs := m.Exemptions; rhs != nil {
+		tmpContainer := make([]*Exemption, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Exemptions = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -578,6 +587,9 @@ func (this *History) EqualVT(that *History) bool {
 	if !this.Loss.EqualVT(that.Loss) {
 		return false
 	}
+	if this.ExemptionEpoch != that.ExemptionEpoch {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -734,6 +746,9 @@ func (this *HistoryChange) EqualVT(that *HistoryChange) bool {
 		return false
 	}
 	if this.RequiredVersion != that.RequiredVersion {
+		return false
+	}
+	if this.ExemptionEpoch != that.ExemptionEpoch {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1023,6 +1038,23 @@ func (this *WitnessState) EqualVT(that *WitnessState) bool {
 			}
 			if q == nil {
 				q = &Mark{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if len(this.Exemptions) != len(that.Exemptions) {
+		return false
+	}
+	for i, vx := range this.Exemptions {
+		vy := that.Exemptions[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Exemption{}
+			}
+			if q == nil {
+				q = &Exemption{}
 			}
 			if !p.EqualVT(q) {
 				return false
@@ -1324,6 +1356,13 @@ func (m *History) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ExemptionEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExemptionEpoch))
+		i--
+		dAtA[i] = 0x21
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.Loss != nil {
 		size, err := m.Loss.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1604,6 +1643,13 @@ func (m *HistoryChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ExemptionEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExemptionEpoch))
+		i--
+		dAtA[i] = 0x21
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.RequiredVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequiredVersion))
@@ -2108,6 +2154,20 @@ func (m *WitnessState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x82
 	}
+	if len(m.Exemptions) > 0 {
+		for iNdEx := len(m.Exemptions) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Exemptions[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x21
+			i--
+			dAtA[i] = 0xe2
+		}
+	}
 	if len(m.Marks) > 0 {
 		for iNdEx := len(m.Marks) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Marks[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2581,6 +2641,9 @@ func (m *History) SizeVT() (n int) {
 		l = m.Loss.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ExemptionEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExemptionEpoch))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2707,6 +2770,9 @@ func (m *HistoryChange) SizeVT() (n int) {
 	}
 	if m.RequiredVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RequiredVersion))
+	}
+	if m.ExemptionEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExemptionEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2885,6 +2951,12 @@ func (m *WitnessState) SizeVT() (n int) {
 		for _, e := range m.Marks {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.Exemptions) > 0 {
+		for _, e := range m.Exemptions {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
 	if m.Dates != nil {
@@ -3321,6 +3393,25 @@ func (m *History) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 540:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExemptionEpoch", wireType)
+			}
+			m.ExemptionEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExemptionEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4154,6 +4245,25 @@ func (m *HistoryChange) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RequiredVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 540:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExemptionEpoch", wireType)
+			}
+			m.ExemptionEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExemptionEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5299,6 +5409,40 @@ func (m *WitnessState) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Marks = append(m.Marks, &Mark{})
 			if err := m.Marks[len(m.Marks)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 540:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Exemptions", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Exemptions = append(m.Exemptions, &Exemption{})
+			if err := m.Exemptions[len(m.Exemptions)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -290,6 +290,8 @@ func (b *Boot) GetBlockReason() pb.BootBlockReason {
 	switch verdict := b.getVerdict(); {
 	case b.store.getTick() < blockReasonTicks:
 		return pb.BootBlockReason_BOOT_BLOCK_REASON_NONE
+	case b.store.awaitsExemption():
+		return pb.BootBlockReason_BOOT_BLOCK_REASON_NO_EXEMPTION
 	case verdict.AwaitsWitnesses:
 		return pb.BootBlockReason_BOOT_BLOCK_REASON_ABSENT_WITNESSES
 	case verdict.IsStale && isRecovering:
@@ -299,8 +301,11 @@ func (b *Boot) GetBlockReason() pb.BootBlockReason {
 	}
 }
 
-// ListAwaitedWitnesses returns the addresses of the storage nodes that keep the store from voting.
+// ListAwaitedWitnesses returns the addresses of the storage nodes that keep the store from voting or from committing.
 func (s *Store) ListAwaitedWitnesses() []string {
+	if s.awaitsExemption() {
+		return s.exemptionWrites.ListAbsentAddresses()
+	}
 	s.boot.mutex.Lock()
 	defer s.boot.mutex.Unlock()
 	return s.boot.tracker.ListAwaitedWitnesses()

@@ -75,8 +75,12 @@ func TestCleanShutdownIsEvidenceButPowerLossIsNot(t *testing.T) {
 		s.nodes[0].restartFrom(s.nodes[0].stopCleanly())
 		require.True(t, s.tryWriteAmong(key, 0, 1))
 
+		// Only node 0 shares that write with node 1.
 		s.cutPower(0, 1)
-		require.False(t, s.tryWriteAmong(key, 0, 1))
+		require.False(t, s.tryWriteAmong(key, 0, 2))
+		if s.isVersion4 {
+			require.False(t, s.tryWriteAmong(key, 0, 1))
+		}
 		require.True(t, s.tryWriteAmong(key, s.listAll()...))
 		require.False(t, s.isLastEraIntact)
 	}))
@@ -623,7 +627,8 @@ func TestRollingRestartWithoutAMajorityOfTheWitnessesWaitsForThemOrTheOperator(t
 		requireScriptPasses(t, 3, 3, withNumbering(func(s *simulation, key keys.RangeKey) {
 			s.setWitnessesDown(0, 1, 2)
 			s.nodes[0].restartFrom(s.nodes[0].stopCleanly())
-			require.True(t, s.tryWriteAmong(key, s.listAll()...))
+			// From cluster version 5, the other two would need an exemption.
+			require.Equal(t, s.isVersion4, s.tryWriteAmong(key, s.listAll()...))
 			s.nodes[1].restartFrom(s.nodes[1].stopCleanly())
 			require.False(t, s.tryWriteAmong(key, s.listAll()...))
 			require.Equal(t, pb.BootBlockReason_BOOT_BLOCK_REASON_ABSENT_WITNESSES, s.nodes[1].boot.GetBlockReason())

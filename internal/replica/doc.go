@@ -22,6 +22,7 @@
 //  10. A damaged replica keeps its log and vote, and serves no record. A store discards readable records only
 //     while another voter can restore them; see damage.go and repair.go.
 //  11. A replica whose records are in doubt neither serves nor sends a snapshot; see unconfirmed.go.
+//  12. From cluster version 5, a bare majority commits only with an exemption that the witnesses have synced; see package widequorum.
 //
 // Lock order: Store.installMutex, replica.mutex, logWriter.flushMutex, registry.mutex, probeTracker.mutex,
 // then the leaf locks (apply permits, inbox, rounds, status, peer, queue).
@@ -33,7 +34,7 @@
 //
 //   - Command: The leader puts up to 192 queued commands of a range into one log entry, and keeps at most 8 entries in flight.
 //     While 192 commands are queued, it waits until a majority has at most 16 entries left to apply. It answers once a
-//     majority, itself included, has synced the entry and it has applied it.
+//     wide quorum, itself included, has synced the entry and it has applied it.
 //   - Command during a backlog: While its processors are busy and 16 bulk commands arrive per sync of the log, a store works in
 //     rounds of up to two sync times or 8 ms. Each has one sync, and one entry per range. The system and volume ranges do not
 //     wait.
@@ -131,7 +132,8 @@
 //   - with 5, 3 others that have recovered, or else all 4. One whose address has a new store, after an erased or corrupt
 //     disk, is not awaited.
 //
-// A round that counts a replica that has not recovered is repeated until it meets no new boot of one.
+// A round that counts a replica that has not recovered is repeated until it meets no new boot of one. It does without one voter
+// that has failed for 2 s, if the witnesses show that no commit has depended on that one; see recovery_resumption.go.
 //
 // This tolerates a minority of restored or erased disks at once, in every configuration since the images were taken. It costs
 // one election per range, and can wait for an absent node.
@@ -263,7 +265,7 @@
 //	go test ./internal/replica -run '^$' -bench .
 //
 // The model check steps real stores from one seeded thread, through elections, splits, moves, snapshots, crashes, absent
-// witnesses and restored or erased disks. The schedules must fail when a rule of recovery, of the witnesses or of the evidence
+// witnesses, power losses and restored or erased disks. The schedules must fail when a rule of recovery, of the witnesses or of the evidence
 // is removed; scripts cover the rarer rules. The linearizability test uses goroutines, RPC with delayed, dropped and duplicated
 // messages, and power losses.
 package replica

@@ -270,6 +270,9 @@ func (r *replica) checkContinuity() bool {
 		}
 		return false
 	}
+	if r.proposeExemptionEpoch() {
+		return true
+	}
 	hasNewBoot := slices.ContainsFunc(r.members, func(m *member) bool {
 		bootID := r.getAcknowledgedBoot(m)
 		return m.isListed && bootID != 0 && !r.isBootRecorded(bootID)
@@ -330,6 +333,7 @@ func (r *replica) applyHistoryChange(entry *raftpb.Entry) error {
 		history.ForgottenMark, history.Epoch = nil, max(history.Epoch, change.Epoch)
 		r.store.logger.Warn("the operator has resumed the range, which may lack acknowledged writes", "range", r.rangeID, "epoch", history.Epoch)
 	}
+	history.ExemptionEpoch = max(history.ExemptionEpoch, change.ExemptionEpoch)
 	if change.EraId != 0 {
 		history.Eras = witness.AppendEra(history.Eras, change.EraId, r.applied.Progress)
 	}
@@ -351,6 +355,10 @@ func (r *replica) applyHistoryChange(entry *raftpb.Entry) error {
 	r.applied.Index, r.applied.Term, r.applied.History = entry.GetIndex(), entry.GetTerm(), history
 	if err := r.commitAppliedState(batch, pebble.NoSync); err != nil {
 		return err
+	}
+	if change.ExemptionEpoch != 0 {
+		// A resumption after a power loss needs the applied epoch, and an idle store would sync nothing.
+		r.store.logWriter.enqueueWrite(&logWrite{isEmpty: true}, logCompletion{})
 	}
 	if c := &r.leadership.continuity; r.isLeader() && entry.GetTerm() == r.log.term {
 		c.isChangePending, c.isProven = false, c.isProven || change.EraId != 0

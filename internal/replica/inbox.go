@@ -93,7 +93,7 @@ func recycleSlice[Item any](items []Item) []Item {
 func (r *replica) handleInbox(in *inbox) {
 	r.pendingWriteCount -= in.finishedWriteCount
 	for _, response := range in.localResponses {
-		r.stepRaft(response)
+		r.stepResponse(response)
 	}
 	for _, m := range in.messages {
 		r.handleMessage(m)

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/replica/widequorum"
 )
 
 const (
@@ -31,6 +32,8 @@ type leadershipState struct {
 	control      *pendingControl
 	transfer     *leaderTransfer
 	continuity   continuityState
+	// quorum is nil in a replica that does not lead.
+	quorum *widequorum.Leader
 }
 
 type pendingControl struct {
@@ -51,11 +54,14 @@ func (r *replica) handleLeadershipChange() {
 	if r.isLeader() {
 		r.store.metrics.leadershipChanges.Inc()
 	}
+	control := r.leadership.control
+	r.leadership = leadershipState{activityTick: r.store.getTick()}
+	if r.isLeader() {
+		r.leadership.quorum = r.newCommitQuorum()
+	}
 	if r.isLeader() && r.applied.IsDamaged {
 		r.sendIntegrityReports() // A successor without a report would return the leadership.
 	}
-	control := r.leadership.control
-	r.leadership = leadershipState{activityTick: r.store.getTick()}
 	r.election = electionState{leaderContactTick: r.store.getTick(), lastCampaignTick: r.election.lastCampaignTick}
 	r.load, r.isQuiescent = loadState{}, false
 	for _, m := range r.members {
@@ -101,6 +107,10 @@ func (r *replica) handleResponse(sender *member, m message) {
 	}
 	sender.respondedBootID = m.senderBootID
 	r.recordApplyProgress(sender, m)
+	if m.GetType() == raftpb.MsgHeartbeatResp && widequorum.IsConfirmationContext(m.Context) {
+		r.leadership.quorum.RecordConfirmation(sender.replicaID, m.Context)
+		return
+	}
 	if m.GetType() == raftpb.MsgHeartbeatResp {
 		// A response with a context acknowledges every earlier read too, so the last one is enough.
 		if sender.heldResponse == nil || len(m.Context) > 0 {
@@ -114,7 +124,7 @@ func (r *replica) handleResponse(sender *member, m message) {
 		return
 	}
 	r.recordAcknowledgment(sender, m)
-	if r.stepRaft(m.Message); m.GetReject() {
+	if r.stepResponse(m.Message); m.GetReject() {
 		r.refreshFollowers()
 	}
 }
@@ -172,6 +182,7 @@ func (r *replica) listFailedStores() (storeIDs []uint64) {
 
 // runLeaderStep takes the decisions of a leader, and reports whether it stepped Raft.
 func (r *replica) runLeaderStep() (hasStepped bool) {
+	hasStepped = r.leadership.quorum.RunStep()
 	r.refreshFollowers() // An acknowledgment that commits nothing produces no Ready.
 	r.election.transferMessage = nil
 	if r.requests.hasQueued() && !r.hasLiveQuorum() {
@@ -222,6 +233,7 @@ func (r *replica) tickLeader() {
 	if r.isQuiescent {
 		return
 	}
+	r.leadership.quorum.RunTick()
 	if tick < r.leadership.activityTick+quiesceTicks || r.node.HasReady() || !r.canQuiesce() {
 		r.node.Tick()
 		return
@@ -245,7 +257,7 @@ func (r *replica) canQuiesce() bool {
 			return false
 		}
 	}
-	return r.hasLiveQuorum()
+	return r.hasLiveQuorum() && r.leadership.quorum.IsIdle()
 }
 
 // wakeLeader resumes the heartbeats for at least one round.
@@ -255,9 +267,13 @@ func (r *replica) wakeLeader() {
 
 // sendHeartbeat sends a heartbeat outside Raft's schedule. It confirms no read.
 func (r *replica) sendHeartbeat(recipient *member, flags messageFlags) {
+	r.sendMessage(recipient, r.makeHeartbeat(recipient), flags)
+}
+
+func (r *replica) makeHeartbeat(recipient *member) *raftpb.Message {
 	heartbeat := newRaftMessage(raftpb.MsgHeartbeat, r.replicaID, recipient.replicaID, r.log.term)
 	heartbeat.Commit = new(min(recipient.match, r.log.commit))
-	r.sendMessage(recipient, heartbeat, flags)
+	return heartbeat
 }
 
 // chooseSuccessor returns the voter that is best prepared to lead, or nil. It prefers preferredStoreID.

@@ -62,6 +62,8 @@ func (s *Store) ListCollectors() []prometheus.Collector {
 	return []prometheus.Collector{
 		m.elections, m.leadershipChanges, m.throttledSeconds, m.logSyncSeconds, m.roundTripSeconds, m.snapshots,
 		newGauge("rangestore_raft_apply_lag_entries", "Most committed entries that one replica has yet to apply.", s.getMaxApplyLag),
+		newGauge("rangestore_raft_exempting_ranges", "Ranges that this node leads, and that commit without a slow or absent replica.",
+			s.countExemptingRanges),
 		newGauge("rangestore_lsm_l0_sublevels", "Sublevels of L0, each of which every read must search.",
 			func() float64 { return float64(m.lsm.Load().Levels[0].Sublevels) }),
 		newGauge("rangestore_lsm_compaction_debt_bytes", "Bytes that compactions have yet to rewrite.",

@@ -54,7 +54,7 @@ type modelRun struct {
 // modelCoverage counts what the schedules reached.
 type modelCoverage struct {
 	writes, snapshots, splits, membershipChanges, jointRestores, victimChanges, erasures atomic.Int64
-	refusedRollbacks, witnessChanges, provenBoots                                        atomic.Int64
+	refusedRollbacks, witnessChanges, provenBoots, resumptions, refusedResumptions       atomic.Int64
 }
 
 func runSchedule(seed uint64, defect recoveryDefect, coverage *modelCoverage) any {
@@ -128,6 +128,12 @@ func (m *modelRun) runPhase(startEvent func(*simulatedNode, keys.RangeKey)) {
 		}
 	}
 	m.deliverSome(limit, m.random.IntN(2) == 0, m.connected...)
+	if m.resumptionRandom.IntN(4) > 0 && m.expireWideQuorums(m.connected...) {
+		m.deliverSome(limit, true, m.connected...)
+	}
+	if m.set != nil && m.resumptionRandom.IntN(12) == 0 {
+		m.cutPowerWithAbsentNode(key)
+	}
 	// The defects of recovery are tried without this event, which would only dilute their schedules.
 	if m.defect == defectNone && m.pathRandom.IntN(16) == 0 {
 		m.probeOldLeader(key)
@@ -339,7 +345,9 @@ func TestModelCheck(t *testing.T) {
 	t.Logf("%d restores of two disks at once, %d victim changes, %d erased disks, %d refused rollbacks",
 		coverage.jointRestores.Load(), coverage.victimChanges.Load(), coverage.erasures.Load(), coverage.refusedRollbacks.Load())
 	t.Logf("%d replaced witnesses, %d crashes of proven boots", coverage.witnessChanges.Load(), coverage.provenBoots.Load())
+	t.Logf("%d power losses resumed without a voter, %d did not", coverage.resumptions.Load(), coverage.refusedResumptions.Load())
 	if *scheduleCount >= defaultScheduleCount {
+		require.Positive(t, min(coverage.resumptions.Load(), coverage.refusedResumptions.Load()))
 		require.Positive(t, min(coverage.witnessChanges.Load(), coverage.provenBoots.Load()))
 		require.Positive(t, min(coverage.jointRestores.Load(), coverage.victimChanges.Load(), coverage.erasures.Load(), coverage.refusedRollbacks.Load()))
 		require.Positive(t, min(coverage.writes.Load(), coverage.snapshots.Load(), coverage.splits.Load(), coverage.membershipChanges.Load()))

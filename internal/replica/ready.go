@@ -80,7 +80,7 @@ func (r *replica) queueLogWrite(m *raftpb.Message, previous logState) {
 			response.peer.sendMessage(response)
 		}
 		for _, response := range completion.localResponses {
-			r.stepRaft(response)
+			r.stepResponse(response)
 		}
 		return
 	}

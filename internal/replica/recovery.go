@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rangestore/rangestore/internal/pb"
@@ -21,7 +22,7 @@ import (
 //     step 2, because the reported entries may never be committed.
 //
 // The replica has recovered once its log is not behind. Until then its own reports may omit what it
-// has acknowledged, and count only in a quorum of all voters; see recovery_quorum.go.
+// has acknowledged, and count only in a quorum of all voters; see recovery_quorum.go. recovery_resumption.go does without one of them.
 //
 // A replica that had recovered in a boot of which the store has provably lost nothing skips all this; see package evidence.
 type recoveryState struct {
@@ -43,6 +44,7 @@ type recoveryState struct {
 	// committed before the disk last lost a write.
 	recoveredIndex uint64
 	floor          witnessedFloor
+	resumption     resumptionState
 	// hasDiverged is set once the replica counts in Boot.divergedLogCount.
 	hasDiverged bool
 	// verdict is the last one that the replica has acted on. isRecorded is set once its pb.RecoveredRecord is queued.
@@ -149,7 +151,7 @@ func (r *replica) continueRecovery() bool {
 	if c.verdict.DefersRecovery {
 		return false
 	}
-	if c.nonce != 0 && r.evaluateRecoveryQuorum() && r.finishRecoveryRound() {
+	if c.nonce != 0 && r.evaluateRecoveryRound() {
 		return true
 	}
 	if tick := r.store.getTick(); tick >= c.retryTick {
@@ -170,16 +172,37 @@ func (c *recoveryState) findReport(replicaID uint64) *pb.RecoveryReport {
 	return nil
 }
 
-// finishRecoveryRound evaluates the reports, and reports whether that ended step 2.
-func (r *replica) finishRecoveryRound() bool {
-	c := &r.recovery
-	term, best := uint64(initialTerm), position{}
+// evaluateRecoveryRound acts on a round that is complete, or lacks only one absent voter. It reports whether it stepped Raft.
+func (r *replica) evaluateRecoveryRound() bool {
+	if _, hasQuorum := r.listSuspectIDs(raft.None); !hasQuorum {
+		absentID := r.findAbsentVoter()
+		return absentID != raft.None && r.evaluateRecoveryQuorum(absentID) && r.continueResumption(absentID)
+	}
+	if !r.evaluateRecoveryQuorum(raft.None) {
+		return false
+	}
+	if c := &r.recovery; c.resumption.remainingJumpCount > 0 {
+		c.fenceTerm, c.resumption.remainingJumpCount = 0, 0 // That fence bounds nothing yet, so the round counts as step 1.
+	}
+	return r.finishRecoveryRound()
+}
+
+// summarizeReports returns the highest term and the best log of the round.
+func (c *recoveryState) summarizeReports() (term uint64, best position) {
+	term = initialTerm
 	for _, report := range c.reports {
 		term = max(term, report.Term)
 		if reported := (position{report.LastTerm, report.LastIndex}); best.isBehind(reported) {
 			best = reported
 		}
 	}
+	return term, best
+}
+
+// finishRecoveryRound evaluates the reports, and reports whether that ended step 2.
+func (r *replica) finishRecoveryRound() bool {
+	c := &r.recovery
+	term, best := c.summarizeReports()
 	c.nonce, c.reports = 0, nil
 	if c.fenceTerm == 0 {
 		c.fenceTerm, c.retryTick = term+2, 0
@@ -286,6 +309,7 @@ func (r *replica) sendRecoveryReports() {
 		}
 		if !r.store.boot.isDiverged() {
 			report.LastIndex, report.LastTerm, report.Range = r.log.last.index, r.log.last.term, r.newest
+			report.ExemptionEpoch = r.applied.History.GetExemptionEpoch()
 		}
 		r.store.logWriter.enqueueWrite(nil, logCompletion{reportPeer: request.sender, report: report})
 	}

@@ -41,19 +41,21 @@ func (r *replica) hasRecoveredQuorum() bool {
 }
 
 // listSuspectIDs returns the boot IDs of the voters that have reported without having recovered, and
-// the IDs of the replaced stores. hasQuorum is false if one half still needs a report.
-func (r *replica) listSuspectIDs() (suspectIDs []uint64, hasQuorum bool) {
+// the IDs of the replaced stores. hasQuorum is false if one half still needs a report. None is needed from absentID.
+func (r *replica) listSuspectIDs(absentID uint64) (suspectIDs []uint64, hasQuorum bool) {
 	c := &r.recovery
+	isAccountedFor := func(replicaID uint64) bool { return replicaID == absentID || c.hasReportFrom(replicaID) }
 	for _, half := range [...]pb.ReplicaRole{roleIncoming, roleOutgoing} {
 		if r.meetsEveryQuorum(half, c.hasRecoveredReportFrom) {
 			continue
 		}
-		if !r.meetsEveryQuorum(half, c.hasReportFrom) {
+		if !r.meetsEveryQuorum(half, isAccountedFor) {
 			return nil, false
 		}
 		for _, listed := range r.newest.Replicas {
 			switch report := c.findReport(listed.ReplicaId); {
 			case listed.StoreId == r.store.storeID || listed.Role != roleVoter && listed.Role != half || report.GetIsRecovered():
+			case listed.ReplicaId == absentID:
 			case report != nil:
 				suspectIDs = append(suspectIDs, report.BootId)
 			case r.store.getPeer(listed).isReplaced.Load():
@@ -69,9 +71,9 @@ func (r *replica) listSuspectIDs() (suspectIDs []uint64, hasQuorum bool) {
 // evaluateRecoveryQuorum reports whether the round is complete. It starts the round again if a suspect
 // was not known before the round began: one voter could report and recover, and another then be
 // restored and report, so that a majority of the reports is wrong although only a minority ever was at once.
-func (r *replica) evaluateRecoveryQuorum() bool {
+func (r *replica) evaluateRecoveryQuorum(absentID uint64) bool {
 	c := &r.recovery
-	suspectIDs, hasQuorum := r.listSuspectIDs()
+	suspectIDs, hasQuorum := r.listSuspectIDs(absentID)
 	if !hasQuorum {
 		return false
 	}

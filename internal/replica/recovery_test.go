@@ -14,19 +14,25 @@ import (
 // again at cluster version 4. It returns the failure of each run, or nil for one that has passed.
 func runScript(voterCount, nodeCount int, defect recoveryDefect, script func(*simulation, keys.RangeKey)) (failures []any) {
 	for _, isVersion4 := range []bool{false, true} {
-		s, key := newSimulation(1, nodeCount), makeTestKey(0)
-		s.defect, s.isVersion4 = defect, isVersion4
-		failures = append(failures, s.runScript(func() {
-			s.bootstrapRanges(voterCount, 1)
-			s.moveLeader(key, 1)
-			script(s, key)
-			s.checkLiveness(key)
-		}))
+		s := newSimulation(1, nodeCount)
+		s.isVersion4 = isVersion4
+		failures = append(failures, runScriptOnce(s, voterCount, defect, script))
 		if s.set == nil {
 			break
 		}
 	}
 	return failures
+}
+
+func runScriptOnce(s *simulation, voterCount int, defect recoveryDefect, script func(*simulation, keys.RangeKey)) (failure any) {
+	s.defect = defect
+	return s.runScript(func() {
+		key := makeTestKey(0)
+		s.bootstrapRanges(voterCount, 1)
+		s.moveLeader(key, 1)
+		script(s, key)
+		s.checkLiveness(key)
+	})
 }
 
 func requireScriptPasses(t *testing.T, voterCount, nodeCount int, script func(*simulation, keys.RangeKey)) {

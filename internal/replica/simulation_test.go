@@ -30,6 +30,8 @@ type simulation struct {
 	witnessTier
 	// pathRandom is a stream of its own, so that the choice of request paths changes no other event of a seed.
 	pathRandom *rand.Rand
+	// resumptionRandom selects the phases that end with an exemption or a power loss.
+	resumptionRandom *rand.Rand
 
 	inFlight []simulatedBatch
 	// connected are the nodes that exchange batches and snapshots now. Other batches stay delayed.
@@ -84,6 +86,20 @@ const (
 	defectConfirmedStaleDisk
 	// defectNoWitnessRestarts counts a restarted witness like one that has run since the boot that it confirms.
 	defectNoWitnessRestarts
+	// defectNoExemptions hides the exemptions from a resumption.
+	defectNoExemptions
+	// defectNoTermJump lets a resumption fence only the terms that a recovery with all voters would.
+	defectNoTermJump
+	// defectNoConfirmation lets an exemption take effect as soon as the witnesses have it.
+	defectNoConfirmation
+	// defectNoCoveringPosition hides from a resumption what earlier exemptions have committed.
+	defectNoCoveringPosition
+	// defectNoExemptionMargin answers a query from a bare majority of the witnesses.
+	defectNoExemptionMargin
+	// defectNoExemptionEpoch keeps the first epoch, whatever the copy of the witnesses' state lacks.
+	defectNoExemptionEpoch
+	// defectNoUnappliedEpoch lets a new leader overlook an epoch that it has not applied.
+	defectNoUnappliedEpoch
 )
 
 type violation string
@@ -149,7 +165,7 @@ func newSimulation(seed uint64, nodeCount int) *simulation {
 		leaderBoots: map[rangeEvent]uint64{}, entryTerms: map[rangeEvent]uint64{},
 	}
 	s.witnessTier = newWitnessTier(seed)
-	s.pathRandom = rand.New(rand.NewPCG(seed, 2))
+	s.pathRandom, s.resumptionRandom = rand.New(rand.NewPCG(seed, 2)), rand.New(rand.NewPCG(seed, 3))
 	for index := range nodeCount {
 		node := &simulatedNode{simulation: s, index: index, fs: crashfs.NewFS(), host: simulatedHost{}, otherHost: simulatedHost{}}
 		s.nodes = append(s.nodes, node)
@@ -277,6 +293,7 @@ func (n *simulatedNode) sendBatch(address string, batch *pb.RaftBatch) error {
 	for input := (packed.Decoder{Data: batch.Messages}); len(input.Data) > 0; {
 		if m := readMessage(&input); m.rangeID != s.blockedRangeID && (s.isMessageLost == nil || !s.isMessageLost(to, m)) {
 			sent.Messages = appendMessage(sent.Messages, m)
+			n.applyConfirmationDefect(m)
 			s.messageCount++
 			s.appendCount += min(1, len(m.Entries))
 			if *shouldLog {
@@ -322,7 +339,9 @@ func (n *simulatedNode) runUntilIdle() {
 		})
 		hasWorked = n.scheduler.drainItems()+n.measurementQueue.drainItems() > 0
 		n.checkReplicas()
+		n.applyResumptionDefects()
 		hasWorked = n.consultWitnesses() || hasWorked
+		hasWorked = n.runExemptionRounds() || hasWorked
 		n.isBootRoundDue = n.isBootRoundDue && n.runBootRounds()
 		hasWorked = n.isBootRoundDue || hasWorked
 		hasWorked = !n.areReadersBusy && n.readQueue.drainItems() > 0 || hasWorked
@@ -376,7 +395,14 @@ func (s *simulation) deliverSome(limit int, shouldReorder bool, indexes ...int) 
 	}
 }
 
+// deliverAll acts as if the leaders had then waited in vain for the other nodes.
 func (s *simulation) deliverAll(indexes ...int) {
+	if s.deliverAllBatches(indexes...); s.expireWideQuorums(indexes...) {
+		s.deliverAllBatches(indexes...)
+	}
+}
+
+func (s *simulation) deliverAllBatches(indexes ...int) {
 	s.deliverSome(len(s.inFlight)+5000, false, indexes...)
 	if slices.ContainsFunc(s.inFlight, func(next simulatedBatch) bool { return s.areConnected(next.from, next.to) }) {
 		panic("the stores exchange messages forever:\n" + s.describeReplicas())
@@ -407,7 +433,7 @@ func (s *simulation) runTicks(count int, indexes ...int) {
 			s.nodes[index].hasHistoryChanged, s.nodes[index].isBootRoundDue = true, true
 			requireNoError(s.nodes[index].monitor.runStep())
 		}
-		s.deliverAll(indexes...)
+		s.deliverAllBatches(indexes...)
 	}
 }
 

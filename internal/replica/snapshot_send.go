@@ -90,7 +90,7 @@ func (s *Store) sendSnapshot(job snapshotJob) {
 			// Raft ignores the acknowledgment if the term has changed since the snapshot began.
 			acknowledgment := newRaftMessage(raftpb.MsgAppResp, recipient.replicaID, r.replicaID, header.SenderTerm)
 			acknowledgment.Index = new(header.Applied.Index)
-			r.stepRaft(acknowledgment)
+			r.stepResponse(acknowledgment)
 			r.truncationIndex = min(r.truncationIndex, header.Applied.Index)
 			if r.isLeader() && r.log.term == header.SenderTerm {
 				r.sendHeartbeat(recipient, 0) // Its response lets a learner be promoted without waiting for a tick.

@@ -11,13 +11,14 @@ import (
 
 // status is the part of a replica's state that other goroutines read.
 type status struct {
-	descriptor             *pb.RangeDescriptor
-	term                   uint64
-	applied                position
-	isLeader, isRecovering bool
-	canProbe               bool
-	hasFinishedRounds      bool
-	floor                  floorStatus
+	descriptor                    *pb.RangeDescriptor
+	term                          uint64
+	applied                       position
+	isLeader, isRecovering        bool
+	canProbe                      bool
+	hasExemption, awaitsExemption bool
+	hasFinishedRounds             bool
+	floor                         floorStatus
 	// leaderPeer is nil if the leader is local or unknown.
 	leaderPeer      *peer
 	machineState    []byte
@@ -64,6 +65,7 @@ func (r *replica) publishStatus() {
 	if next.isLeader {
 		next.laggingStoreIDs, next.history = r.listLaggingStores(), r.getHistoryStatus()
 		next.canProbe, next.failedStoreIDs = r.canProbe(), r.listFailedStores()
+		next.hasExemption, next.awaitsExemption = r.leadership.quorum.HasExemption(), r.leadership.quorum.IsBlocked()
 	}
 	r.statusMutex.Lock()
 	r.status = next

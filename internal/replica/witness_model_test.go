@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -28,6 +29,8 @@ type witnessTier struct {
 	// set is the one that the system range has committed. It stays nil with isVersion4.
 	set        *pb.WitnessSet
 	isVersion4 bool
+	// keepsFirstEpoch is defectNoExemptionEpoch.
+	keepsFirstEpoch bool
 	// isNumberingEnabled is unset until a storage node has joined. With isControllerUp, recovering stores learn listedWitnesses too.
 	isNumberingEnabled, isControllerUp bool
 	// areMarksLost drops the marks that leaders publish, and areAnswersLost some answers to boot rounds.
@@ -102,7 +105,13 @@ func (t *witnessTier) updateSet() {
 			current.Members = append(current.Members, &pb.WitnessMember{Address: address})
 		}
 	}
-	changer := witness.Changer{Commit: func(set *pb.WitnessSet, _ []*pb.Mark) error { t.set = set; return nil }}
+	changer := witness.Changer{Commit: func(set *pb.WitnessSet, _ []*pb.Mark) error {
+		if t.keepsFirstEpoch {
+			set.ExemptionEpoch = cmp.Or(t.set.GetExemptionEpoch(), set.ExemptionEpoch)
+		}
+		t.set = set
+		return nil
+	}}
 	changer.Exchange = func(quorum witness.Quorum, request *pb.WitnessExchange) map[string]*pb.WitnessState {
 		responses := map[string]*pb.WitnessState{}
 		for _, address := range quorum.ListAllAddresses() {

@@ -28,6 +28,7 @@ var errSystemRangeFenced = errors.New("a recovery has replaced the system range"
 //     acknowledged without knowing the change is in the copy, and whatever is acknowledged later is on the next members too.
 //  4. The change ends after a majority of the next members has synced the copy.
 //  5. If the copy may lack a boot, because one of too few sources may be restored, the set proves no earlier boot current.
+//  6. If the copy may lack an exemption, the set begins an exemption epoch, which every range has to log before it relies on the set.
 type Changer struct {
 	// SystemGeneration is that of the descriptor of the system range.
 	SystemGeneration   uint64
@@ -50,7 +51,7 @@ func (c Changer) ChangeSet(current *pb.WitnessSet, next []*pb.WitnessMember) err
 			return err
 		}
 		current = &pb.WitnessSet{Version: c.getNextVersion(current), Members: current.Members, NextMembers: next,
-			MinProofVersion: current.MinProofVersion}
+			MinProofVersion: current.MinProofVersion, ExemptionEpoch: current.ExemptionEpoch}
 		if err := c.Commit(current, collectFences(responses)); err != nil {
 			return err
 		}
@@ -65,7 +66,11 @@ func (c Changer) ChangeSet(current *pb.WitnessSet, next []*pb.WitnessMember) err
 	if _, err := c.runRound(current, &pb.WitnessExchange{State: copied}, current.NextMembers); err != nil {
 		return err
 	}
-	final := &pb.WitnessSet{Version: c.getNextVersion(current), Members: current.NextMembers, MinProofVersion: current.MinProofVersion}
+	final := &pb.WitnessSet{Version: c.getNextVersion(current), Members: current.NextMembers, MinProofVersion: current.MinProofVersion,
+		ExemptionEpoch: current.ExemptionEpoch}
+	if final.ExemptionEpoch == 0 || !newGroupQuorum(current.Members).HasEveryExemption(CollectAnswers(sources).HasMember) {
+		final.ExemptionEpoch = final.Version
+	}
 	if !isCopyProven(current.Members, sources, copied.Boots) {
 		final.MinProofVersion = final.Version
 	}

@@ -214,14 +214,14 @@ func (w *testWitnesses) makeChanger(systemGeneration uint64, destroyedAddresses 
 
 func TestChangeCopiesBootsMarksAndFencesToDisjointMembers(t *testing.T) {
 	members := makeMembers(6, 0)
-	w := newTestWitnesses(members, &pb.WitnessSet{Version: 1, Members: members[:3]})
+	w := newTestWitnesses(members, &pb.WitnessSet{Version: 1, Members: members[:3], ExemptionEpoch: 1})
 	span := keys.SpaceObject.GetSpan()
-	expected := &pb.WitnessState{Boots: []*pb.BootEntry{{StoreId: 1, Number: 2, BootId: 3}},
+	expected := &pb.WitnessState{Boots: []*pb.BootEntry{{StoreId: 1, Number: 2, BootId: 3}}, Exemptions: []*pb.Exemption{{RangeId: 4, Term: 5}},
 		Marks: []*pb.Mark{{StartKey: span.Start, EndKey: span.End, Progress: 5}, MakeFence(span, GetNextRebuildEpoch(0))}}
 	w.tables["witness-0"].MergeState(expected)
 	w.tables["witness-1"].MergeState(expected)
 	require.NoError(t, w.makeChanger(1).ChangeSet(w.committed, members[3:]))
-	require.True(t, w.committed.EqualVT(&pb.WitnessSet{Version: 3, Members: members[3:]}), "%v", w.committed)
+	require.True(t, w.committed.EqualVT(&pb.WitnessSet{Version: 3, Members: members[3:], ExemptionEpoch: 1}), "%v", w.committed)
 	for _, member := range members {
 		require.Same(t, w.committed, w.tables[member.Address].GetSet())
 	}
@@ -233,13 +233,14 @@ func TestChangeCopiesBootsMarksAndFencesToDisjointMembers(t *testing.T) {
 
 func TestChangeNeedsTheOldMajorityUnlessAllAbsentMembersAreDestroyed(t *testing.T) {
 	members := makeMembers(5, 3)
-	w := newTestWitnesses(members, &pb.WitnessSet{Version: 1, Members: members})
+	w := newTestWitnesses(members, &pb.WitnessSet{Version: 1, Members: members, ExemptionEpoch: 1})
 	w.downAddresses = []string{"witness-0", "witness-1", "witness-2"}
 	require.ErrorContains(t, w.makeChanger(1).ChangeSet(w.committed, members[3:]), "witness-0, witness-1, witness-2")
 	require.ErrorContains(t, w.makeChanger(1, "witness-0", "witness-1").ChangeSet(w.committed, members[3:]), ": witness-2")
 	require.EqualValues(t, 1, w.committed.Version)
 	require.NoError(t, w.makeChanger(1, w.downAddresses...).ChangeSet(w.committed, members[3:]))
 	require.Equal(t, w.committed.Version, w.committed.MinProofVersion)
+	require.Equal(t, w.committed.Version, w.committed.ExemptionEpoch)
 }
 
 // The system range is rebuilt from an archive that ends before a change, at each of its commits.

@@ -9,7 +9,7 @@ const RemedyRecover = "If the disks are lost, run `rangestore recover`, or `rang
 // DescribeBlockReason returns the health check, without findings, that reports stores with reason, or nil.
 func DescribeBlockReason(reason pb.BootBlockReason) *pb.HealthCheck {
 	switch reason {
-	case pb.BootBlockReason_BOOT_BLOCK_REASON_ABSENT_WITNESSES:
+	case pb.BootBlockReason_BOOT_BLOCK_REASON_ABSENT_WITNESSES, pb.BootBlockReason_BOOT_BLOCK_REASON_NO_EXEMPTION:
 		return DescribeSuspension(pb.Suspension_SUSPENSION_AWAITING_WITNESSES)
 	case pb.BootBlockReason_BOOT_BLOCK_REASON_ROLLED_BACK:
 		return DescribeSuspension(pb.Suspension_SUSPENSION_ROLLED_BACK)
@@ -45,7 +45,7 @@ func DescribeSuspension(suspension pb.Suspension) *pb.HealthCheck {
 				"If no replica is intact, run `rangestore recover`."}
 	}
 	return &pb.HealthCheck{Code: "ranges_awaiting_witnesses", Severity: pb.Severity_SEVERITY_CRITICAL,
-		Summary: "Restarted ranges that wait for the storage nodes to confirm that they have not been rolled back",
+		Summary: "Ranges that wait for the storage nodes to confirm that they were not rolled back, or to record that a replica is absent",
 		Remedy: "Start or reconnect a majority of the witnesses, which are up to 31 storage nodes, with their disks and their state-dir. " +
 			"If they cannot return, run `rangestore node confirm-disk --all --skip-absent-witnesses`, which states that no metadata disk " +
 			"was restored from an image or a copy, and then decommission them. If too few storage nodes run, that command names " +

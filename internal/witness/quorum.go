@@ -21,6 +21,8 @@ const (
 	RuleMarkProof
 	// RuleShutdownProof shares two members with every half. A group of one or two has no such margin.
 	RuleShutdownProof
+	// RuleExemption stores an exemption. It is RuleServing, except that it needs 3 of 4 members, so that any 3 share two with it.
+	RuleExemption
 )
 
 // GetMinCount returns how many of memberCount members satisfy the rule in any failure domains.
@@ -34,6 +36,8 @@ func (r Rule) GetMinCount(memberCount int) int {
 		return min(memberCount, (memberCount+1)/2+1)
 	case RuleShutdownProof:
 		return min(memberCount, memberCount/2+2)
+	case RuleExemption:
+		return max((memberCount+1)/2, min(memberCount-1, 3))
 	default:
 		panic("unknown quorum rule")
 	}
@@ -86,7 +90,7 @@ func (q Quorum) isMetInGroup(group []*pb.WitnessMember, rule Rule, isPresent Pre
 		return true
 	case rule == RuleMarkProof || rule == RuleShutdownProof:
 		return false
-	case rule == RuleServing && presentCount >= 2 && isOneFailureDomain(absent):
+	case (rule == RuleServing || rule == RuleExemption) && presentCount >= 2 && isOneFailureDomain(absent):
 		return true
 	default:
 		return len(slices.DeleteFunc(absent, q.isDestroyed)) == 0

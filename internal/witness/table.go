@@ -1,6 +1,9 @@
 package witness
 
 import (
+	"maps"
+	"slices"
+
 	"github.com/rangestore/rangestore/internal/clustertime"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -16,6 +19,8 @@ type Table struct {
 	marks, fences MarkMap
 	// boots holds the immutable latest entry of every metadata store, by store ID.
 	boots map[uint64]*pb.BootEntry
+	// exemptions holds the immutable latest one of every range that has had one, by range ID.
+	exemptions map[uint64]*pb.Exemption
 	// dates is immutable.
 	dates *pb.DateLedger
 	// observedBootIDs has pb.BootResponse.ObservedBootIds by store ID. It is never stored, and its slices are immutable.
@@ -45,7 +50,8 @@ func (t *Table) GetState() *pb.WitnessState {
 
 // GetStateWithoutMarks is GetState with only the fences in Marks. That is what a witness syncs before it acknowledges a change.
 func (t *Table) GetStateWithoutMarks() *pb.WitnessState {
-	return &pb.WitnessState{Stamp: t.MakeStamp(), Boots: t.ListBoots(), Marks: t.fences.ListMarks(), Dates: t.dates}
+	return &pb.WitnessState{Stamp: t.MakeStamp(), Boots: t.ListBoots(), Marks: t.fences.ListMarks(), Dates: t.dates,
+		Exemptions: slices.Collect(maps.Values(t.exemptions))}
 }
 
 // MergeState adds all of state but its witness ID. state may be nil, and must not be modified afterward.
@@ -54,6 +60,9 @@ func (t *Table) MergeState(state *pb.WitnessState) {
 	t.MergeDates(state.GetDates())
 	for _, entry := range state.GetBoots() {
 		t.MergeBoot(entry)
+	}
+	for _, exemption := range state.GetExemptions() {
+		t.mergeExemption(exemption)
 	}
 	for _, mark := range state.GetMarks() {
 		t.MergeMark(mark)

@@ -206,7 +206,8 @@ func TestStatusWithoutQuorumLeadsToConfirmDisk(t *testing.T) {
 	createBucket(t, client)
 	require.NoError(t, putObject(t.Context(), client, "key", "content"))
 	nodes := runJSON[[]admin.NodeStatus](t, cluster, "node", "list")
-	cluster.GetNode("metadata-2").Kill()
+	// With all 3 witnesses, the range would resume by itself.
+	killNodes(cluster, "metadata-2", "storage-2")
 	restarted := cluster.GetNode("metadata-1")
 	restarted.Kill()
 	eraseHostMemory(cluster, "metadata-1")

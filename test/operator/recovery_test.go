@@ -59,6 +59,7 @@ func getPartialStatus(t *testing.T, cluster *devtest.Cluster, expectedMessage st
 }
 
 // The four nodes that return could be two old images and two replicas that lag.
+// One of 3 witnesses stays away too, so the other two cannot show that the absent metadata node is not needed.
 func TestMajorityWaitsAfterPowerLossUntilAllDisksAreConfirmed(t *testing.T) {
 	t.Parallel()
 	cluster := devtest.Start(t, devtest.Options{MetadataNodeCount: 5, StorageNodeCount: 3,
@@ -68,7 +69,7 @@ func TestMajorityWaitsAfterPowerLossUntilAllDisksAreConfirmed(t *testing.T) {
 	createBucket(t, client)
 	require.NoError(t, putObject(t.Context(), client, "key", "content"))
 	nodes := runJSON[[]admin.NodeStatus](t, cluster, "node", "list")
-	killNodes(cluster, "metadata-0", "metadata-1", "metadata-2", "metadata-3", "metadata-4")
+	killNodes(cluster, "metadata-0", "metadata-1", "metadata-2", "metadata-3", "metadata-4", "storage-2")
 	eraseHostMemory(cluster, "metadata-0", "metadata-1", "metadata-2", "metadata-3")
 	startNodes(t, cluster, "metadata-0", "metadata-1", "metadata-2", "metadata-3")
 

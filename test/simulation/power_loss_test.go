@@ -1,7 +1,10 @@
 package simulation
 
 import (
+	"fmt"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -29,4 +32,51 @@ func TestAcknowledgedVersionsSurviveTheLossOfAllUnsyncedData(t *testing.T) {
 		require.NoError(t, s.objects.GetClient().GetError())
 	}
 	require.NoError(t, s.runOnWorkloads(workload.Workload.Verify))
+}
+
+// resumptionTimeout is the time within which service must resume without a command.
+const resumptionTimeout = 30 * time.Second
+
+// One metadata and one storage machine never return. The first power loss also restores the largest minority of a range's disks.
+func TestServiceResumesAfterPowerLossesWithDeadMachines(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{smallTopologySeed, fiveReplicaTopologySeed} {
+		t.Run(fmt.Sprintf("replicas=%d", selectTopology(seed).replicaCount), func(t *testing.T) {
+			t.Parallel()
+			s := startSimulation(t, seed)
+			for _, m := range s.listMachines() {
+				m.losesAllUnsyncedData = true
+			}
+			metadata := selectMany(s.random, s.metadataMachines, 1+s.replicaCount/2)
+			dead, restored := []*machine{metadata[0], selectOne(s.random, s.storageMachines...)}, metadata[1:]
+			surviving := slices.DeleteFunc(s.listMachines(), func(m *machine) bool { return slices.Contains(dead, m) })
+			s.startLoad()
+			var images []disk
+			for _, m := range restored {
+				s.waitForWrites()
+				images = append(images, m.disk.cloneWithUnsyncedData(0, nil))
+			}
+			s.waitForWrites()
+			s.stopMachines(s.listMachines()...)
+			swapDisks(restored, images)
+			s.requireResumption(surviving)
+
+			s.stopMachines(surviving...)
+			s.requireResumption(surviving)
+			s.stopLoad()
+			require.NoError(t, s.runOnWorkloads(workload.Workload.Verify))
+		})
+	}
+}
+
+func (s *simulation) requireResumption(machines []*machine) {
+	startedAt := time.Now()
+	s.startMachines(machines...)
+	write := s.objects.WriteObject(64 << 10)
+	require.True(s, write.Response.IsSuccess(), "%v", write)
+	s.waitForWrites()
+	s.objects.ReadAllVersions()
+	require.NoError(s, s.objects.GetClient().GetError())
+	s.Logf("service resumed within %v", time.Since(startedAt))
+	require.Less(s, time.Since(startedAt), resumptionTimeout)
 }

@@ -28,8 +28,8 @@ import (
 )
 
 const (
-	smallTopologySeed, fourNodeTopologySeed = 1, 2
-	codeRolledBack, codeAwaitingWitnesses   = "ranges_rolled_back", "ranges_awaiting_witnesses"
+	smallTopologySeed, fourNodeTopologySeed, fiveReplicaTopologySeed = 1, 2, 3
+	codeRolledBack, codeAwaitingWitnesses                            = "ranges_rolled_back", "ranges_awaiting_witnesses"
 	// refusalTimeout is how long a request is given to get an answer that it must not get.
 	refusalTimeout = 2 * time.Second
 )

@@ -1,5 +1,6 @@
 // Package continuity connects the ranges that a store leads to their witnesses: it publishes their
-// progress, resumes those that have restarted once the witnesses raise no objection, and registers the store's boot.
+// progress, resumes those that have restarted once the witnesses raise no objection, registers the store's boot, and
+// exchanges its exemptions.
 //
 // Invariants:
 //
@@ -96,6 +97,9 @@ func (w *Worker) Run(ctx context.Context) {
 	w.tasks.Go(func() { w.resumer.runResumer(ctx) })
 	w.tasks.Go(func() { w.refreshWitnesses(ctx) })
 	w.tasks.Go(func() { w.runBootRounds(ctx) })
+	for _, queue := range w.Store.ListExemptionQueues() {
+		w.tasks.Go(func() { w.runExemptionRounds(ctx, queue) })
+	}
 	(&publisher{Worker: w}).runPublisher(ctx)
 	w.tasks.Wait()
 }

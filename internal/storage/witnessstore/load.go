@@ -100,7 +100,7 @@ func (s *Store) mergeStateFiles(files *stateFiles, stateFrames []*pb.WitnessFram
 		frame := stateFrames[0]
 		fences, isComplete := openMarks(frame, s.options.GetKey())
 		s.mergeState(&pb.WitnessState{Stamp: frame.State.GetStamp(), Boots: frame.State.GetBoots(), Marks: fences,
-			Dates: frame.State.GetDates()})
+			Dates: frame.State.GetDates(), Exemptions: frame.State.GetExemptions()})
 		s.mergeStorageSets(frame.StorageSets)
 		if id := frame.State.GetStamp().GetWitnessId(); id != 0 && isComplete && !errors.Is(marksErr, fs.ErrNotExist) {
 			files.id, files.isIntact, s.table.ID = id, true, id

@@ -1,13 +1,13 @@
 // Package witnessstore is the witness in a storage node: it keeps the highest known progress of every range, the latest boot of
-// every metadata store, the fences of recoveries, and the witness set.
+// every metadata store, the exemptions, the fences of recoveries, and the witness set.
 //
 // Invariants:
 //
 //  1. A mark is replaced only by a claim whose history contains it or has a later epoch, so a rolled-back range erases no evidence.
 //  2. Losing marks, to damage or an old image, can hide a rollback but never reports one. Leaders send
 //     all marks again after the node restarts.
-//  3. Answers come from memory. A slow, full or failed disk does not delay them, except that a boot, a fence, new dates or a change
-//     of the set is synced before it is acknowledged.
+//  3. Answers come from memory. A slow, full or failed disk does not delay them, except that a boot, an exemption, a fence, new dates or a
+//     change of the set is synced before it is acknowledged.
 //  4. No file has an object key in plain text.
 //  5. The state is in one directory, outside the data disks, and has a random ID. A witness that has lost it takes a new ID, and so
 //     counts for no quorum until a change of the set has added it. It reports an ID only once that is durable.
@@ -117,6 +117,7 @@ func New(options Options) *Store {
 	witness.StoreFences.Handle(options.Server, s.storeFences)
 	witness.GrantLease.Handle(options.Server, s.grantLease)
 	witness.ExchangeState.Handle(options.Server, s.exchangeState)
+	witness.ExchangeExemptions.Handle(options.Server, s.exchangeExemptions)
 	return s
 }
 
@@ -180,7 +181,7 @@ func (s *Store) recordChange() {
 // mergeState requires the mutex.
 func (s *Store) mergeState(state *pb.WitnessState) {
 	s.mergeDates(state.GetDates())
-	hasTable := len(state.GetBoots())+len(state.GetMarks()) > 0
+	hasTable := len(state.GetBoots())+len(state.GetMarks())+len(state.GetExemptions()) > 0
 	if hasTable || witness.IsNewerSet(state.GetStamp().GetSet(), s.table.GetSet()) {
 		s.table.MergeState(state)
 		s.needsMarksRewrite = s.needsMarksRewrite || hasTable
@@ -288,6 +289,25 @@ func (s *Store) registerBoot(ctx context.Context, request *pb.BootRequest) (*pb.
 	response.RemovedAddresses = witness.ListRemovedAddresses(response.Entry, s.options.GetContacts().GetStorageNodes())
 	// A node that has not joined answers without an ID, and has no earlier entry with which it could confirm an old boot.
 	if request.IsReadOnly || !s.hasJoined() {
+		return response, nil
+	}
+	return response, s.waitForSync(ctx)
+}
+
+func (s *Store) exchangeExemptions(ctx context.Context, request *pb.ExemptionRequest) (*pb.ExemptionResponse, error) {
+	if err := s.waitForLoad(ctx); err != nil {
+		return nil, err
+	}
+	if !s.hasJoined() {
+		return nil, object.NewError(object.ServiceUnavailable, "the node stores no exemption before it has joined the cluster")
+	}
+	s.mutex.Lock()
+	response, hasChanged := s.table.ExchangeExemptions(request.CloneVT())
+	if hasChanged {
+		s.recordChange()
+	}
+	s.mutex.Unlock()
+	if witness.HasOnlyQueries(request) {
 		return response, nil
 	}
 	return response, s.waitForSync(ctx)

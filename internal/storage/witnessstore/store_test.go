@@ -270,6 +270,29 @@ func TestBootIsSyncedBeforeItIsAcknowledged(t *testing.T) {
 	})
 }
 
+func TestExemptionIsSyncedBeforeItIsAcknowledged(t *testing.T) {
+	n := newTestNode(t, ".")
+	exchange := func(s *Store, term, serial uint64) (*pb.ExemptionResponse, error) {
+		return s.exchangeExemptions(context.Background(), &pb.ExemptionRequest{Exemptions: []*pb.Exemption{{RangeId: 7, Term: term, Serial: serial}}})
+	}
+	n.runCrashingBoot(func(t *testing.T, s *Store) {
+		for _, serial := range []uint64{2, 1} {
+			_, err := exchange(s, 5, serial)
+			require.NoError(t, err)
+		}
+	})
+	n.runBoot(func(t *testing.T, s *Store) {
+		n.failOperations(stateDirectory, syscall.EIO)
+		response, err := exchange(s, 0, 0)
+		require.NoError(t, err)
+		require.True(t, response.Exemptions[0].EqualVT(&pb.Exemption{RangeId: 7, Term: 5, Serial: 2}), "%v", response)
+		for range 2 {
+			_, err = exchange(s, 6, 1)
+			require.ErrorIs(t, err, errUnwritable)
+		}
+	})
+}
+
 func TestExchangeIsSyncedBeforeItIsAcknowledged(t *testing.T) {
 	n := newTestNode(t, ".")
 	expected := &pb.WitnessState{Stamp: &pb.WitnessStamp{Set: &pb.WitnessSet{Version: 7}}, Boots: []*pb.BootEntry{{StoreId: 5, Number: 1, BootId: 11}},

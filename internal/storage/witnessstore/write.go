@@ -20,8 +20,8 @@ const (
 	syncInterval  = time.Second
 )
 
-// stateFiles are the two files of a witness. The state file has one frame with the ID, the set, the boots and the fences, and is
-// replaced atomically, so that no crash looks like damage. Marks are appended to the other, which is created first.
+// stateFiles are the two files of a witness. The state file has one frame with the ID, the set, the boots, the exemptions and the
+// fences, and is replaced atomically, so that no crash looks like damage. Marks are appended to the other, which is created first.
 type stateFiles struct {
 	id uint64
 	// isIntact is set if id was read from the state file.

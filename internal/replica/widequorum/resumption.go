@@ -1,0 +1,44 @@
+package widequorum
+
+import (
+	"slices"
+
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// The absent voter may have led terms of which only restored disks knew. A resumption has all others persist their highest term, and
+// then TermJumpCount more, each TermJump above the last and only after all have persisted that. So no term exceeds one that they
+// report by more than one unfinished jump plus the elections since, and the last jump is above every term.
+const (
+	// TermJump exceeds the number of elections that a bare majority can hold in 10 years.
+	TermJump      = 1 << 32
+	TermJumpCount = 2
+)
+
+// Reports summarizes the reports of all voters but one.
+type Reports struct {
+	// Range is the newest descriptor.
+	Range    *pb.RangeDescriptor
+	AbsentID uint64
+	// BestTerm and BestIndex are the end of the best log.
+	BestTerm, BestIndex uint64
+	// Epoch is the highest exemption epoch that one of them has applied.
+	Epoch uint64
+}
+
+// HasEveryCommit reports whether the best log has every committed entry, if at most a minority of the disks is restored.
+// answer must be to a query that began after the reports were complete.
+func (r Reports) HasEveryCommit(answer Answer) bool {
+	latest := answer.Latest
+	switch {
+	case r.Epoch == 0 || r.Epoch != answer.Epoch:
+		return false
+	case r.BestTerm > latest.GetTerm():
+		return true // A later leader had every entry that was committed under an exemption.
+	case r.BestTerm < latest.GetLogTerm() || r.BestTerm == latest.GetLogTerm() && r.BestIndex < latest.GetLogIndex():
+		return false
+	}
+	return !slices.ContainsFunc(r.Range.Replicas, func(listed *pb.ReplicaDescriptor) bool {
+		return getHalves(listed.Role) != 0 && listed.ReplicaId != r.AbsentID && slices.Contains(latest.GetReplicaIds(), listed.ReplicaId)
+	})
+}
