@@ -64,7 +64,7 @@ func (t *transaction) findPutOutcome(writeID object.WriteID) (outcome *pb.Outcom
 }
 
 func (t *transaction) addPutVersion(bucket *pb.BucketConfig, request *pb.PutObject) (*version, error) {
-	if err := checkQuota(bucket); err != nil {
+	if err := t.checkPutQuota(bucket, request.Part.Size); err != nil {
 		return nil, err
 	}
 	part := request.Part

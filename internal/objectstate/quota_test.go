@@ -29,3 +29,33 @@ func TestPartThatAQuotaRefusedNeverCommits(t *testing.T) {
 	applySuccessfully(t, store, "image", newCommit(2))
 	require.Len(t, reclaimGarbage(t, store, startUptime), 1)
 }
+
+func TestSmallWriteWithIfMatchUsesTheAllowanceOfAQuota(t *testing.T) {
+	allowing, exhausted := &pb.Quota{MaxBytes: 5, IsExceeded: true, HasAllowance: true}, &pb.Quota{MaxBytes: 5, IsExceeded: true}
+	ifMatch := &pb.Precondition{IfMatch: []string{"*"}}
+	for name, test := range map[string]struct {
+		bucketQuota, accountQuota *pb.Quota
+		precondition              *pb.Precondition
+		size                      int64
+		expected                  object.Code
+	}{
+		"bucket":            {allowing, nil, ifMatch, 8 << 20, ""},
+		"account":           {nil, allowing, ifMatch, 1, ""},
+		"wrong ETag":        {allowing, nil, &pb.Precondition{IfMatch: []string{"other"}}, 1, object.PreconditionFailed},
+		"large":             {allowing, nil, ifMatch, 8<<20 + 1, object.QuotaExceeded},
+		"unconditional":     {allowing, nil, nil, 1, object.QuotaExceeded},
+		"If-None-Match":     {allowing, nil, &pb.Precondition{IfNoneMatch: []string{"other"}}, 1, object.QuotaExceeded},
+		"exhausted bucket":  {exhausted, allowing, ifMatch, 1, object.QuotaExceeded},
+		"exhausted account": {allowing, exhausted, ifMatch, 1, object.QuotaExceeded},
+	} {
+		store := configureBucket(t, objectstatetest.NewStore(t), &pb.BucketConfig{Generation: 1})
+		newPut := func(size int64) *pb.Command {
+			return objectstatetest.NewPut(makeTime(0), objectstatetest.NewPart(1, size, startUptime, testVolumeID), nil)
+		}
+		applySuccessfully(t, store, "manifest", newPut(5))
+		configureBucket(t, store, &pb.BucketConfig{Generation: 2, Quota: test.bucketQuota, AccountLimits: &pb.AccountLimits{ExceededQuota: test.accountQuota}})
+		update := newPut(test.size)
+		update.Precondition = test.precondition
+		require.EqualValues(t, test.expected, store.ApplyCommand(makeKey("manifest"), update).Error.GetCode(), name)
+	}
+}

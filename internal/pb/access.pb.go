@@ -498,8 +498,10 @@ type Account struct {
 	RootKeyIds  []string `protobuf:"bytes,9,rep,name=root_key_ids,json=rootKeyIds,proto3" json:"root_key_ids,omitempty"`
 	// The controller has found the usage of all buckets at or above settings.quota_bytes.
 	IsQuotaExceeded bool `protobuf:"varint,10,opt,name=is_quota_exceeded,json=isQuotaExceeded,proto3" json:"is_quota_exceeded,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Quota.has_allowance.
+	HasQuotaAllowance bool `protobuf:"varint,650,opt,name=has_quota_allowance,json=hasQuotaAllowance,proto3" json:"has_quota_allowance,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Account) Reset() {
@@ -598,6 +600,13 @@ func (x *Account) GetRootKeyIds() []string {
 func (x *Account) GetIsQuotaExceeded() bool {
 	if x != nil {
 		return x.IsQuotaExceeded
+	}
+	return false
+}
+
+func (x *Account) GetHasQuotaAllowance() bool {
+	if x != nil {
+		return x.HasQuotaAllowance
 	}
 	return false
 }
@@ -2281,7 +2290,7 @@ const file_access_proto_rawDesc = "" +
 	"\x06delete\x18\x05 \x01(\bH\x00R\x06delete\x12#\n" +
 	"\fset_disabled\x18\x06 \x01(\bH\x00R\vsetDisabled\x12+\n" +
 	"\x11set_expires_at_us\x18\a \x01(\x03H\x00R\x0esetExpiresAtUsB\b\n" +
-	"\x06change\"\xd7\x02\n" +
+	"\x06change\"\x88\x03\n" +
 	"\aAccount\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\"\n" +
@@ -2296,7 +2305,8 @@ const file_access_proto_rawDesc = "" +
 	"\froot_key_ids\x18\t \x03(\tR\n" +
 	"rootKeyIds\x12*\n" +
 	"\x11is_quota_exceeded\x18\n" +
-	" \x01(\bR\x0fisQuotaExceeded\"\xca\x02\n" +
+	" \x01(\bR\x0fisQuotaExceeded\x12/\n" +
+	"\x13has_quota_allowance\x18\x8a\x05 \x01(\bR\x11hasQuotaAllowance\"\xca\x02\n" +
 	"\x0fAccountSettings\x12$\n" +
 	"\vquota_bytes\x18\x01 \x01(\x03H\x00R\n" +
 	"quotaBytes\x88\x01\x01\x12$\n" +

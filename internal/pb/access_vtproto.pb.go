@@ -201,6 +201,7 @@ func (m *Account) CloneVT() *Account {
 	r.UserCount = m.UserCount
 	r.PolicySize = m.PolicySize
 	r.IsQuotaExceeded = m.IsQuotaExceeded
+	r.HasQuotaAllowance = m.HasQuotaAllowance
 	if rhs := m.RootKeyIds; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1193,6 +1194,9 @@ func (this *Account) EqualVT(that *Account) bool {
 		}
 	}
 	if this.IsQuotaExceeded != that.IsQuotaExceeded {
+		return false
+	}
+	if this.HasQuotaAllowance != that.HasQuotaAllowance {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2712,6 +2716,18 @@ func (m *Account) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasQuotaAllowance {
+		i--
+		if m.HasQuotaAllowance {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.IsQuotaExceeded {
 		i--
@@ -4529,6 +4545,9 @@ func (m *Account) SizeVT() (n int) {
 	}
 	if m.IsQuotaExceeded {
 		n += 2
+	}
+	if m.HasQuotaAllowance {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6462,6 +6481,26 @@ func (m *Account) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsQuotaExceeded = bool(v != 0)
+		case 650:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasQuotaAllowance", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasQuotaAllowance = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1117,7 +1117,9 @@ type Quota struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	MaxBytes int64                  `protobuf:"varint,1,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	// The controller has found the usage at or above max_bytes, so new bytes are refused.
-	IsExceeded    bool `protobuf:"varint,2,opt,name=is_exceeded,json=isExceeded,proto3" json:"is_exceeded,omitempty"`
+	IsExceeded bool `protobuf:"varint,2,opt,name=is_exceeded,json=isExceeded,proto3" json:"is_exceeded,omitempty"`
+	// From cluster version 5, with is_exceeded: the excess is within the allowance for small writes with If-Match.
+	HasAllowance  bool `protobuf:"varint,650,opt,name=has_allowance,json=hasAllowance,proto3" json:"has_allowance,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1162,6 +1164,13 @@ func (x *Quota) GetMaxBytes() int64 {
 func (x *Quota) GetIsExceeded() bool {
 	if x != nil {
 		return x.IsExceeded
+	}
+	return false
+}
+
+func (x *Quota) GetHasAllowance() bool {
+	if x != nil {
+		return x.HasAllowance
 	}
 	return false
 }
@@ -2025,11 +2034,12 @@ const file_bucket_proto_rawDesc = "" +
 	"\x10BucketEncryption\x121\n" +
 	"\x15is_bucket_key_enabled\x18\x01 \x01(\bR\x12isBucketKeyEnabled\x125\n" +
 	"\x14blocks_customer_keys\x18\x02 \x01(\bH\x00R\x12blocksCustomerKeys\x88\x01\x01B\x17\n" +
-	"\x15_blocks_customer_keys\"E\n" +
+	"\x15_blocks_customer_keys\"k\n" +
 	"\x05Quota\x12\x1b\n" +
 	"\tmax_bytes\x18\x01 \x01(\x03R\bmaxBytes\x12\x1f\n" +
 	"\vis_exceeded\x18\x02 \x01(\bR\n" +
-	"isExceeded\"R\n" +
+	"isExceeded\x12$\n" +
+	"\rhas_allowance\x18\x8a\x05 \x01(\bR\fhasAllowance\"R\n" +
 	"\n" +
 	"QuotaState\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12'\n" +

@@ -363,6 +363,7 @@ func (m *Quota) CloneVT() *Quota {
 	r := new(Quota)
 	r.MaxBytes = m.MaxBytes
 	r.IsExceeded = m.IsExceeded
+	r.HasAllowance = m.HasAllowance
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1173,6 +1174,9 @@ func (this *Quota) EqualVT(that *Quota) bool {
 		return false
 	}
 	if this.IsExceeded != that.IsExceeded {
+		return false
+	}
+	if this.HasAllowance != that.HasAllowance {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2734,6 +2738,18 @@ func (m *Quota) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasAllowance {
+		i--
+		if m.HasAllowance {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.IsExceeded {
 		i--
 		if m.IsExceeded {
@@ -3874,6 +3890,9 @@ func (m *Quota) SizeVT() (n int) {
 	}
 	if m.IsExceeded {
 		n += 2
+	}
+	if m.HasAllowance {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6462,6 +6481,26 @@ func (m *Quota) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsExceeded = bool(v != 0)
+		case 650:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasAllowance", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasAllowance = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

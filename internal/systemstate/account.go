@@ -95,7 +95,7 @@ func (t *transaction) applyAccountChange(request *pb.AccountChange) (*pb.Account
 		}
 	case *pb.AccountChange_SetQuotaState:
 		if change.SetQuotaState.GetMaxBytes() == account.Settings.GetQuotaBytes() {
-			account.IsQuotaExceeded = change.SetQuotaState.GetIsExceeded()
+			account.IsQuotaExceeded, account.HasQuotaAllowance = change.SetQuotaState.GetIsExceeded(), change.SetQuotaState.GetHasAllowance()
 			t.putAccount(account)
 		}
 	case *pb.AccountChange_Delete:

@@ -7,12 +7,18 @@ import (
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
+// GetAccountQuota returns the quota with its state. MaxBytes is 0 if the account has none.
+func GetAccountQuota(account *pb.Account) *pb.Quota {
+	return &pb.Quota{MaxBytes: account.Settings.GetQuotaBytes(), IsExceeded: account.IsQuotaExceeded,
+		HasAllowance: account.IsQuotaExceeded && account.HasQuotaAllowance}
+}
+
 // GetAccountLimits returns what the ranges of the account's buckets must enforce.
 func GetAccountLimits(account *pb.Account) *pb.AccountLimits {
 	settings := account.Settings
 	limits := &pb.AccountLimits{MinRetentionDays: settings.GetMinRetentionDays(), MaxRetentionDays: settings.GetMaxRetentionDays()}
 	if account.IsQuotaExceeded {
-		limits.ExceededQuota = &pb.Quota{MaxBytes: settings.GetQuotaBytes(), IsExceeded: true}
+		limits.ExceededQuota = GetAccountQuota(account)
 	}
 	return limits
 }

@@ -15,6 +15,7 @@ func setQuota(bucket *pb.Bucket, maxBytes int64) error {
 		bucket.Config.Quota = nil
 	default:
 		bucket.Config.Quota = &pb.Quota{MaxBytes: maxBytes, IsExceeded: previous.GetIsExceeded() && maxBytes <= previous.MaxBytes}
+		bucket.Config.Quota.HasAllowance = bucket.Config.Quota.IsExceeded && previous.HasAllowance
 	}
 	return nil
 }
@@ -22,6 +23,6 @@ func setQuota(bucket *pb.Bucket, maxBytes int64) error {
 // setQuotaState ignores a finding about another bucket of this name, or about another quota.
 func setQuotaState(bucket *pb.Bucket, state *pb.QuotaState) {
 	if quota := bucket.Config.Quota; quota != nil && bucket.Id == state.GetBucketId() && quota.MaxBytes == state.Quota.GetMaxBytes() {
-		quota.IsExceeded = state.Quota.IsExceeded
+		quota.IsExceeded, quota.HasAllowance = state.Quota.IsExceeded, state.Quota.HasAllowance
 	}
 }

@@ -47,11 +47,18 @@ func TestQuota(t *testing.T) {
 	})
 	require.ErrorContains(t, err, "QuotaExceeded")
 
+	manifest, err := client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: new(bucket), Key: new("a")})
+	require.NoError(t, err)
+	_, err = client.PutObject(ctx, &s3.PutObjectInput{Bucket: new(bucket), Key: new("a"), IfMatch: manifest.ETag, Body: strings.NewReader(content)})
+	require.NoError(t, err, "a small write with If-Match passes")
+
 	requireObject(t, client, "a", content)
 	_, err = client.PutObjectRetention(ctx, &s3.PutObjectRetentionInput{Bucket: new(bucket), Key: new("a"),
 		Retention: &types.ObjectLockRetention{Mode: types.ObjectLockRetentionModeCompliance, RetainUntilDate: new(time.Now().Add(time.Hour))}})
 	require.NoError(t, err)
 	_, err = client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: new(bucket), Key: new("a")})
+	require.NoError(t, err)
+	_, err = client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: new(bucket), Key: new("a"), VersionId: manifest.VersionId})
 	require.NoError(t, err)
 	_, err = client.AbortMultipartUpload(ctx, &s3.AbortMultipartUploadInput{Bucket: new(bucket), Key: new("open"), UploadId: uploadID})
 	require.NoError(t, err)

@@ -3,8 +3,10 @@ package accounts
 import (
 	"sync"
 
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/controller/buckets"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/systemstate"
 )
 
 // RunMonitor compares the usage of accounts with their quotas, and brings changed limits to their buckets.
@@ -16,11 +18,11 @@ func (m *Manager) RunMonitor() {
 		logFailure(m.options, "account quota check failed and will be retried", err)
 		measured := m.options.Buckets.MeasureBuckets(listBucketIDs(entries))
 		for _, current := range entries {
-			state := &pb.Quota{MaxBytes: current.account.Settings.GetQuotaBytes(), IsExceeded: current.account.IsQuotaExceeded}
+			state := systemstate.GetAccountQuota(current.account)
 			if state.MaxBytes > 0 {
-				state.IsExceeded = current.sumUsedBytes(measured).ExceedsQuota(state)
+				state = current.sumUsedBytes(measured).AssessQuota(state, clusterversion.Version5)
 			}
-			if state.IsExceeded == current.account.IsQuotaExceeded && !current.isOutdated {
+			if state.EqualVT(systemstate.GetAccountQuota(current.account)) && !current.isOutdated {
 				continue
 			}
 			if _, isChanging := changingIDs.LoadOrStore(current.account.Id, true); !isChanging {
@@ -35,7 +37,7 @@ func (m *Manager) RunMonitor() {
 
 func (m *Manager) applyQuotaState(account *pb.Account, state *pb.Quota) error {
 	defer m.index.InvalidateAccount(account.Id)
-	if state.IsExceeded != account.IsQuotaExceeded {
+	if !state.EqualVT(systemstate.GetAccountQuota(account)) {
 		change := &pb.AccountChange{AccountId: account.Id, Change: &pb.AccountChange_SetQuotaState{SetQuotaState: state}}
 		if _, err := m.options.Term.ProposeCommand(&pb.SystemCommand{Operation: &pb.SystemCommand_ChangeAccount{ChangeAccount: change}}); err != nil {
 			return err

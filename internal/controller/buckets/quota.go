@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/metadataclient"
 	"github.com/rangestore/rangestore/internal/object"
@@ -21,6 +22,8 @@ const (
 	QuotaInterval = 2 * time.Second
 	// An unavailable range delays both the next reading and its result by quotaUsageTimeout. The documented delay is their sum.
 	quotaUsageTimeout = 5 * time.Second
+	// The allowance for small writes with If-Match is this, or 1% of a larger quota. It must exceed the overshoot.
+	minAllowanceSize = 1 << 30
 )
 
 // RunQuotaMonitor compares the usage of buckets with their quotas, and writes each change of the result to their ranges.
@@ -79,9 +82,12 @@ type UsedBytes struct {
 	IsLowerBound bool
 }
 
-// ExceedsQuota returns the state that quota has, if the measurement cannot decide.
-func (u UsedBytes) ExceedsQuota(quota *pb.Quota) bool {
-	return u.Count >= quota.MaxBytes || u.IsLowerBound && quota.IsExceeded
+// AssessQuota returns the next state of quota. It keeps what the measurement cannot decide.
+func (u UsedBytes) AssessQuota(quota *pb.Quota, version clusterversion.Version) *pb.Quota {
+	next := &pb.Quota{MaxBytes: quota.MaxBytes, IsExceeded: u.Count >= quota.MaxBytes || u.IsLowerBound && quota.IsExceeded}
+	isAllowanceUsed := u.Count-quota.MaxBytes >= max(minAllowanceSize, quota.MaxBytes/100) || u.IsLowerBound && quota.IsExceeded && !quota.HasAllowance
+	next.HasAllowance = next.IsExceeded && !isAllowanceUsed && version >= clusterversion.Version5
+	return next
 }
 
 // MeasureBuckets queries each range that has one of the buckets once. It sorts bucketIDs.
@@ -116,8 +122,8 @@ func (c *Coordinator) findQuotaChanges(buckets []*pb.Bucket) map[string]*pb.Quot
 	}
 	measured, changes := c.MeasureBuckets(bucketIDs), map[string]*pb.QuotaState{}
 	for _, bucket := range buckets {
-		if quota := bucket.Config.Quota; measured[bucket.Id].ExceedsQuota(quota) != quota.IsExceeded {
-			changes[bucket.Name] = &pb.QuotaState{BucketId: bucket.Id, Quota: &pb.Quota{MaxBytes: quota.MaxBytes, IsExceeded: !quota.IsExceeded}}
+		if next := measured[bucket.Id].AssessQuota(bucket.Config.Quota, c.term.GetClusterVersion()); !next.EqualVT(bucket.Config.Quota) {
+			changes[bucket.Name] = &pb.QuotaState{BucketId: bucket.Id, Quota: next}
 		}
 	}
 	return changes
