@@ -159,6 +159,9 @@ func (t *transaction) replaceBucket(config *pb.BucketConfig) error {
 	t.replaceLink(span, t.getBucket(), config)
 	if config.FeedId != t.getBucket().GetFeedId() {
 		t.replaceFeed(span, config.FeedId)
+	} else if secondary := pb.LinkRole_LINK_ROLE_SECONDARY; config.FeedId != 0 &&
+		t.getBucket().Link.GetRole() == secondary && config.Link.GetRole() != secondary {
+		t.recordGap(span) // The changes that a secondary has applied are not in its feed.
 	}
 	t.configureDeliveries(span.Start, config)
 	t.state.HasExceededQuotas = t.state.HasExceededQuotas || object.GetExceededQuota(config) != nil
