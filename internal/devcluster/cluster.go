@@ -98,7 +98,24 @@ func ConnectAdmin(directory string) (*admin.Client, error) {
 }
 
 // Start creates or reopens the cluster in options.Directory, and returns once it serves.
-func Start(ctx context.Context, options Options) (_ *Cluster, err error) {
+func Start(ctx context.Context, options Options) (*Cluster, error) {
+	cluster, err := startUndescribed(ctx, options)
+	if err != nil {
+		return nil, err
+	}
+	if err := cluster.writeDescription(); err != nil {
+		cluster.Stop()
+		return nil, err
+	}
+	return cluster, nil
+}
+
+func (c *Cluster) writeDescription() error {
+	return writeJSON(c.getPath(DescriptionFileName), c.Description)
+}
+
+// startUndescribed is Start without the file that tells clients that the cluster is ready.
+func startUndescribed(ctx context.Context, options Options) (_ *Cluster, err error) {
 	if options.Directory, err = filepath.Abs(options.Directory); err != nil {
 		return nil, err
 	}
@@ -217,7 +234,7 @@ func (c *Cluster) startCluster(ctx context.Context, options Options, nodes *layo
 	if err != nil {
 		return cmp.Or(context.Cause(ctx), err)
 	}
-	return writeJSON(c.getPath(DescriptionFileName), c.Description)
+	return nil
 }
 
 func (c *Cluster) configureCluster(ctx context.Context, options Options, nodes *layout) error {

@@ -40,6 +40,8 @@ type layout struct {
 	Nodes     []layoutNode `json:"nodes"`
 	AccessKey string       `json:"access_key"`
 	SecretKey string       `json:"secret_key"`
+	// InvitedEndpoints are those that the other cluster of StartSites has been given.
+	InvitedEndpoints []string `json:"invited_endpoints,omitempty"`
 }
 
 type layoutNode struct {
