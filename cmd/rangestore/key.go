@@ -29,6 +29,8 @@ type keyCommands struct {
 	Enable  keyEnableCommand  `cmd:"" help:"Accept a disabled key again."`
 	Set     keySetCommand     `cmd:"" help:"Change the expiry of a key."`
 	Delete  keyDeleteCommand  `cmd:"" help:"Delete a key."`
+	Export  keyExportCommand  `cmd:"" help:"Write the keys and accounts that have access to the buckets linked to a peer."`
+	Import  keyImportCommand  `cmd:"" help:"Give the keys and accounts of a peer's export their access here."`
 }
 
 type keyOutput struct {

@@ -1,15 +1,12 @@
 package main
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"strings"
 	"time"
-
-	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -58,12 +55,8 @@ func (c *siteInviteCommand) Run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	encoded, err := protojson.MarshalOptions{Multiline: true, UseProtoNames: true}.Marshal(invitation)
-	if err != nil {
+	if err := writeSecretMessage(c.Output, invitation); err != nil {
 		return err
-	}
-	if err := os.WriteFile(c.Output, encoded, 0o600); err != nil {
-		return fmt.Errorf("--output: %w", err)
 	}
 	return c.printResult(map[string]string{"peer": c.Peer, "file": c.Output}, func() {
 		fmt.Printf("Run `rangestore site add %s` at site %s, and then delete the file.\n", c.Output, c.Peer)
@@ -76,13 +69,9 @@ type siteAddCommand struct {
 }
 
 func (c *siteAddCommand) Run(ctx context.Context) error {
-	encoded, err := os.ReadFile(c.File)
-	if err != nil {
-		return err
-	}
 	invitation := &pb.Invitation{}
-	if err := (protojson.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(bytes.TrimPrefix(encoded, []byte("\ufeff")), invitation); err != nil {
-		return fmt.Errorf("%s is not a file of `rangestore site invite`: %w", c.File, err)
+	if err := readMessage(c.File, "site invite", invitation); err != nil {
+		return err
 	}
 	return c.changePeer(ctx, &pb.SiteRequest{Peer: invitation.Name, Operation: &pb.SiteRequest_AddPeer{AddPeer: invitation}}, "added")
 }

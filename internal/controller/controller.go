@@ -248,6 +248,10 @@ func (t *controllerTerm) handleConfirmedRequest(ctx context.Context, request *pb
 		response.AccessKeys, err = t.keys.ChangeAccessKey(ctx, operation.ChangeAccessKey, request.RequestId)
 	case *pb.ControlRequest_ChangeAccount:
 		response.Account, err = t.accounts.ChangeAccount(ctx, operation.ChangeAccount, request.RequestId)
+	case *pb.ControlRequest_ExportKeys:
+		response.KeyExport, err = t.accounts.ExportKeys(operation.ExportKeys)
+	case *pb.ControlRequest_ImportKeys:
+		response.KeyImport, err = t.accounts.ImportKeys(ctx, operation.ImportKeys)
 	case *pb.ControlRequest_RecordKeyUses:
 		err = t.keys.RecordKeyUses(operation.RecordKeyUses)
 	case *pb.ControlRequest_ListAccessKeys:
@@ -285,7 +289,7 @@ func needsTierLease(request *pb.ControlRequest) bool {
 	switch request.Operation.(type) {
 	case *pb.ControlRequest_ChangeAccessKey, *pb.ControlRequest_ChangeBucket, *pb.ControlRequest_UpdateSettings, *pb.ControlRequest_RollBackKeys,
 		*pb.ControlRequest_RotateSecret, *pb.ControlRequest_SetNodeState, *pb.ControlRequest_ConfirmClock, *pb.ControlRequest_ResumeDeletions,
-		*pb.ControlRequest_Site, *pb.ControlRequest_ChangeAccount, *pb.ControlRequest_AcceptLoss, *pb.ControlRequest_EndQuarantine:
+		*pb.ControlRequest_ImportKeys, *pb.ControlRequest_Site, *pb.ControlRequest_ChangeAccount, *pb.ControlRequest_AcceptLoss, *pb.ControlRequest_EndQuarantine:
 		return true
 	default:
 		return false

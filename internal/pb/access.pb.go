@@ -131,7 +131,9 @@ type AccessKey struct {
 	UserId     string `protobuf:"bytes,802,opt,name=user_id,json=userId,proto3" json:"user_id,omitempty"`
 	IsProvider bool   `protobuf:"varint,803,opt,name=is_provider,json=isProvider,proto3" json:"is_provider,omitempty"`
 	// How often the key has been disabled. A session ends when this changes.
-	DisableCount  uint32 `protobuf:"varint,804,opt,name=disable_count,json=disableCount,proto3" json:"disable_count,omitempty"`
+	DisableCount uint32 `protobuf:"varint,804,opt,name=disable_count,json=disableCount,proto3" json:"disable_count,omitempty"`
+	// The peer whose export the key is from.
+	ImportedFrom  string `protobuf:"bytes,740,opt,name=imported_from,json=importedFrom,proto3" json:"imported_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -276,6 +278,13 @@ func (x *AccessKey) GetDisableCount() uint32 {
 		return x.DisableCount
 	}
 	return 0
+}
+
+func (x *AccessKey) GetImportedFrom() string {
+	if x != nil {
+		return x.ImportedFrom
+	}
+	return ""
 }
 
 // KeyUses holds keys with only id and last_used_at_us.
@@ -500,8 +509,10 @@ type Account struct {
 	IsQuotaExceeded bool `protobuf:"varint,10,opt,name=is_quota_exceeded,json=isQuotaExceeded,proto3" json:"is_quota_exceeded,omitempty"`
 	// Quota.has_allowance.
 	HasQuotaAllowance bool `protobuf:"varint,650,opt,name=has_quota_allowance,json=hasQuotaAllowance,proto3" json:"has_quota_allowance,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// As in AccessKey.
+	ImportedFrom  string `protobuf:"bytes,740,opt,name=imported_from,json=importedFrom,proto3" json:"imported_from,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Account) Reset() {
@@ -609,6 +620,13 @@ func (x *Account) GetHasQuotaAllowance() bool {
 		return x.HasQuotaAllowance
 	}
 	return false
+}
+
+func (x *Account) GetImportedFrom() string {
+	if x != nil {
+		return x.ImportedFrom
+	}
+	return ""
 }
 
 // AccountSettings has every field in a stored account. In a change, an absent field keeps its value.
@@ -2259,7 +2277,7 @@ const file_access_proto_rawDesc = "" +
 	"\aactions\x18\x03 \x03(\tR\aactions\x12\x1b\n" +
 	"\tbucket_id\x18\x04 \x01(\x06R\bbucketId\x12\x1f\n" +
 	"\vis_inactive\x18\x05 \x01(\bR\n" +
-	"isInactive\"\x87\x04\n" +
+	"isInactive\"\xad\x04\n" +
 	"\tAccessKey\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06secret\x18\x02 \x01(\tR\x06secret\x12\x12\n" +
@@ -2279,7 +2297,8 @@ const file_access_proto_rawDesc = "" +
 	"\auser_id\x18\xa2\x06 \x01(\tR\x06userId\x12 \n" +
 	"\vis_provider\x18\xa3\x06 \x01(\bR\n" +
 	"isProvider\x12$\n" +
-	"\rdisable_count\x18\xa4\x06 \x01(\rR\fdisableCount\"4\n" +
+	"\rdisable_count\x18\xa4\x06 \x01(\rR\fdisableCount\x12$\n" +
+	"\rimported_from\x18\xe4\x05 \x01(\tR\fimportedFrom\"4\n" +
 	"\aKeyUses\x12)\n" +
 	"\x04keys\x18\x01 \x03(\v2\x15.rangestore.AccessKeyR\x04keys\"\xa0\x02\n" +
 	"\x0fAccessKeyChange\x12\x0e\n" +
@@ -2290,7 +2309,7 @@ const file_access_proto_rawDesc = "" +
 	"\x06delete\x18\x05 \x01(\bH\x00R\x06delete\x12#\n" +
 	"\fset_disabled\x18\x06 \x01(\bH\x00R\vsetDisabled\x12+\n" +
 	"\x11set_expires_at_us\x18\a \x01(\x03H\x00R\x0esetExpiresAtUsB\b\n" +
-	"\x06change\"\x88\x03\n" +
+	"\x06change\"\xae\x03\n" +
 	"\aAccount\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\"\n" +
@@ -2306,7 +2325,8 @@ const file_access_proto_rawDesc = "" +
 	"rootKeyIds\x12*\n" +
 	"\x11is_quota_exceeded\x18\n" +
 	" \x01(\bR\x0fisQuotaExceeded\x12/\n" +
-	"\x13has_quota_allowance\x18\x8a\x05 \x01(\bR\x11hasQuotaAllowance\"\xca\x02\n" +
+	"\x13has_quota_allowance\x18\x8a\x05 \x01(\bR\x11hasQuotaAllowance\x12$\n" +
+	"\rimported_from\x18\xe4\x05 \x01(\tR\fimportedFrom\"\xca\x02\n" +
 	"\x0fAccountSettings\x12$\n" +
 	"\vquota_bytes\x18\x01 \x01(\x03H\x00R\n" +
 	"quotaBytes\x88\x01\x01\x12$\n" +

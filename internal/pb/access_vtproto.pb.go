@@ -65,6 +65,7 @@ func (m *AccessKey) CloneVT() *AccessKey {
 	r.UserId = m.UserId
 	r.IsProvider = m.IsProvider
 	r.DisableCount = m.DisableCount
+	r.ImportedFrom = m.ImportedFrom
 	if rhs := m.Grants; rhs != nil {
 		tmpContainer := make([]*Grant, len(rhs))
 		for k, v := range rhs {
@@ -202,6 +203,7 @@ func (m *Account) CloneVT() *Account {
 	r.PolicySize = m.PolicySize
 	r.IsQuotaExceeded = m.IsQuotaExceeded
 	r.HasQuotaAllowance = m.HasQuotaAllowance
+	r.ImportedFrom = m.ImportedFrom
 	if rhs := m.RootKeyIds; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -939,6 +941,9 @@ func (this *AccessKey) EqualVT(that *AccessKey) bool {
 	if string(this.SealedSecret) != string(that.SealedSecret) {
 		return false
 	}
+	if this.ImportedFrom != that.ImportedFrom {
+		return false
+	}
 	if this.AccountId != that.AccountId {
 		return false
 	}
@@ -1197,6 +1202,9 @@ func (this *Account) EqualVT(that *Account) bool {
 		return false
 	}
 	if this.HasQuotaAllowance != that.HasQuotaAllowance {
+		return false
+	}
+	if this.ImportedFrom != that.ImportedFrom {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2407,6 +2415,15 @@ func (m *AccessKey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x82
 	}
+	if len(m.ImportedFrom) > 0 {
+		i -= len(m.ImportedFrom)
+		copy(dAtA[i:], m.ImportedFrom)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ImportedFrom)))
+		i--
+		dAtA[i] = 0x2e
+		i--
+		dAtA[i] = 0xa2
+	}
 	if len(m.SealedSecret) > 0 {
 		i -= len(m.SealedSecret)
 		copy(dAtA[i:], m.SealedSecret)
@@ -2716,6 +2733,15 @@ func (m *Account) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ImportedFrom) > 0 {
+		i -= len(m.ImportedFrom)
+		copy(dAtA[i:], m.ImportedFrom)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ImportedFrom)))
+		i--
+		dAtA[i] = 0x2e
+		i--
+		dAtA[i] = 0xa2
 	}
 	if m.HasQuotaAllowance {
 		i--
@@ -4386,6 +4412,10 @@ func (m *AccessKey) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	l = len(m.ImportedFrom)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	l = len(m.AccountId)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -4548,6 +4578,10 @@ func (m *Account) SizeVT() (n int) {
 	}
 	if m.HasQuotaAllowance {
 		n += 3
+	}
+	l = len(m.ImportedFrom)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5695,6 +5729,38 @@ func (m *AccessKey) UnmarshalVT(dAtA []byte) error {
 				m.SealedSecret = []byte{}
 			}
 			iNdEx = postIndex
+		case 740:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ImportedFrom", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ImportedFrom = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		case 800:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AccountId", wireType)
@@ -6501,6 +6567,38 @@ func (m *Account) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasQuotaAllowance = bool(v != 0)
+		case 740:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ImportedFrom", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ImportedFrom = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

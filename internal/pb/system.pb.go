@@ -1241,6 +1241,8 @@ type ControlRequest struct {
 	//	*ControlRequest_EndQuarantine
 	//	*ControlRequest_RotateSecret
 	//	*ControlRequest_Site
+	//	*ControlRequest_ExportKeys
+	//	*ControlRequest_ImportKeys
 	//	*ControlRequest_LoadPrincipals
 	//	*ControlRequest_ChangeAccount
 	//	*ControlRequest_ReportUsage
@@ -1539,6 +1541,24 @@ func (x *ControlRequest) GetSite() *SiteRequest {
 	return nil
 }
 
+func (x *ControlRequest) GetExportKeys() string {
+	if x != nil {
+		if x, ok := x.Operation.(*ControlRequest_ExportKeys); ok {
+			return x.ExportKeys
+		}
+	}
+	return ""
+}
+
+func (x *ControlRequest) GetImportKeys() *KeyExport {
+	if x != nil {
+		if x, ok := x.Operation.(*ControlRequest_ImportKeys); ok {
+			return x.ImportKeys
+		}
+	}
+	return nil
+}
+
 func (x *ControlRequest) GetLoadPrincipals() *PrincipalNames {
 	if x != nil {
 		if x, ok := x.Operation.(*ControlRequest_LoadPrincipals); ok {
@@ -1738,6 +1758,15 @@ type ControlRequest_Site struct {
 	Site *SiteRequest `protobuf:"bytes,770,opt,name=site,proto3,oneof"`
 }
 
+type ControlRequest_ExportKeys struct {
+	// The name of a peer.
+	ExportKeys string `protobuf:"bytes,740,opt,name=export_keys,json=exportKeys,proto3,oneof"`
+}
+
+type ControlRequest_ImportKeys struct {
+	ImportKeys *KeyExport `protobuf:"bytes,741,opt,name=import_keys,json=importKeys,proto3,oneof"`
+}
+
 type ControlRequest_LoadPrincipals struct {
 	// The next four are from cluster version 5. This returns principals.
 	LoadPrincipals *PrincipalNames `protobuf:"bytes,800,opt,name=load_principals,json=loadPrincipals,proto3,oneof"`
@@ -1810,6 +1839,10 @@ func (*ControlRequest_EndQuarantine) isControlRequest_Operation() {}
 func (*ControlRequest_RotateSecret) isControlRequest_Operation() {}
 
 func (*ControlRequest_Site) isControlRequest_Operation() {}
+
+func (*ControlRequest_ExportKeys) isControlRequest_Operation() {}
+
+func (*ControlRequest_ImportKeys) isControlRequest_Operation() {}
 
 func (*ControlRequest_LoadPrincipals) isControlRequest_Operation() {}
 
@@ -2446,6 +2479,8 @@ type ControlResponse struct {
 	ClockConfirmation *ClockConfirmation `protobuf:"bytes,40,opt,name=clock_confirmation,json=clockConfirmation,proto3" json:"clock_confirmation,omitempty"`
 	Reconciliation    *Reconciliation    `protobuf:"bytes,140,opt,name=reconciliation,proto3" json:"reconciliation,omitempty"`
 	Site              *SiteResponse      `protobuf:"bytes,770,opt,name=site,proto3" json:"site,omitempty"`
+	KeyExport         *KeyExport         `protobuf:"bytes,740,opt,name=key_export,json=keyExport,proto3" json:"key_export,omitempty"`
+	KeyImport         *KeyImportResult   `protobuf:"bytes,741,opt,name=key_import,json=keyImport,proto3" json:"key_import,omitempty"`
 	Principals        *Principals        `protobuf:"bytes,800,opt,name=principals,proto3" json:"principals,omitempty"`
 	Account           *Account           `protobuf:"bytes,801,opt,name=account,proto3" json:"account,omitempty"`
 	Capacity          *Capacity          `protobuf:"bytes,803,opt,name=capacity,proto3" json:"capacity,omitempty"`
@@ -2612,6 +2647,20 @@ func (x *ControlResponse) GetReconciliation() *Reconciliation {
 func (x *ControlResponse) GetSite() *SiteResponse {
 	if x != nil {
 		return x.Site
+	}
+	return nil
+}
+
+func (x *ControlResponse) GetKeyExport() *KeyExport {
+	if x != nil {
+		return x.KeyExport
+	}
+	return nil
+}
+
+func (x *ControlResponse) GetKeyImport() *KeyImportResult {
+	if x != nil {
+		return x.KeyImport
 	}
 	return nil
 }
@@ -3223,6 +3272,7 @@ type SystemCommand struct {
 	//	*SystemCommand_PutFences
 	//	*SystemCommand_PutWitnessSet
 	//	*SystemCommand_ChangeSites
+	//	*SystemCommand_ImportAccess
 	//	*SystemCommand_ChangeAccount
 	//	*SystemCommand_PutUsage
 	//	*SystemCommand_AddGrowthSample
@@ -3517,6 +3567,15 @@ func (x *SystemCommand) GetChangeSites() *SiteConfigChange {
 	return nil
 }
 
+func (x *SystemCommand) GetImportAccess() *ImportAccess {
+	if x != nil {
+		if x, ok := x.Operation.(*SystemCommand_ImportAccess); ok {
+			return x.ImportAccess
+		}
+	}
+	return nil
+}
+
 func (x *SystemCommand) GetChangeAccount() *AccountChange {
 	if x != nil {
 		if x, ok := x.Operation.(*SystemCommand_ChangeAccount); ok {
@@ -3698,6 +3757,10 @@ type SystemCommand_ChangeSites struct {
 	ChangeSites *SiteConfigChange `protobuf:"bytes,770,opt,name=change_sites,json=changeSites,proto3,oneof"`
 }
 
+type SystemCommand_ImportAccess struct {
+	ImportAccess *ImportAccess `protobuf:"bytes,740,opt,name=import_access,json=importAccess,proto3,oneof"`
+}
+
 type SystemCommand_ChangeAccount struct {
 	// From cluster version 5. Returns state, and the account in account_records.
 	ChangeAccount *AccountChange `protobuf:"bytes,800,opt,name=change_account,json=changeAccount,proto3,oneof"`
@@ -3766,6 +3829,8 @@ func (*SystemCommand_PutFences) isSystemCommand_Operation() {}
 func (*SystemCommand_PutWitnessSet) isSystemCommand_Operation() {}
 
 func (*SystemCommand_ChangeSites) isSystemCommand_Operation() {}
+
+func (*SystemCommand_ImportAccess) isSystemCommand_Operation() {}
 
 func (*SystemCommand_ChangeAccount) isSystemCommand_Operation() {}
 
@@ -4092,8 +4157,9 @@ type SystemResult struct {
 	// get_bucket with NoSuchBucket: the last deleted bucket of that name, or 0.
 	DeletedBucketId uint64 `protobuf:"fixed64,21,opt,name=deleted_bucket_id,json=deletedBucketId,proto3" json:"deleted_bucket_id,omitempty"`
 	// 0 unless the range or an ancestor was rebuilt.
-	RecoveryEpoch  uint64          `protobuf:"varint,140,opt,name=recovery_epoch,json=recoveryEpoch,proto3" json:"recovery_epoch,omitempty"`
-	AccountRecords *AccountRecords `protobuf:"bytes,800,opt,name=account_records,json=accountRecords,proto3" json:"account_records,omitempty"`
+	RecoveryEpoch  uint64           `protobuf:"varint,140,opt,name=recovery_epoch,json=recoveryEpoch,proto3" json:"recovery_epoch,omitempty"`
+	AccountRecords *AccountRecords  `protobuf:"bytes,800,opt,name=account_records,json=accountRecords,proto3" json:"account_records,omitempty"`
+	KeyImport      *KeyImportResult `protobuf:"bytes,740,opt,name=key_import,json=keyImport,proto3" json:"key_import,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -4233,12 +4299,19 @@ func (x *SystemResult) GetAccountRecords() *AccountRecords {
 	return nil
 }
 
+func (x *SystemResult) GetKeyImport() *KeyImportResult {
+	if x != nil {
+		return x.KeyImport
+	}
+	return nil
+}
+
 var File_system_proto protoreflect.FileDescriptor
 
 const file_system_proto_rawDesc = "" +
 	"\n" +
 	"\fsystem.proto\x12\n" +
-	"rangestore\x1a\faccess.proto\x1a\rarchive.proto\x1a\fbucket.proto\x1a\vclock.proto\x1a\fcommon.proto\x1a\x13node_identity.proto\x1a\x0econtacts.proto\x1a\x0eevidence.proto\x1a\x0fintegrity.proto\x1a\vrange.proto\x1a\x11lost_chunks.proto\x1a\x14reconciliation.proto\x1a\x0erollback.proto\x1a\fsecret.proto\x1a\n" +
+	"rangestore\x1a\faccess.proto\x1a\rarchive.proto\x1a\fbucket.proto\x1a\vclock.proto\x1a\fcommon.proto\x1a\x13node_identity.proto\x1a\x0econtacts.proto\x1a\x0eevidence.proto\x1a\x0fintegrity.proto\x1a\x10key_export.proto\x1a\vrange.proto\x1a\x11lost_chunks.proto\x1a\x14reconciliation.proto\x1a\x0erollback.proto\x1a\fsecret.proto\x1a\n" +
 	"site.proto\x1a\x0fslow_node.proto\x1a\rstorage.proto\x1a\x10tier_lease.proto\x1a\x14volume_control.proto\x1a\rwitness.proto\x1a\rupgrade.proto\x1a\x11witness_set.proto\"\xeb\n" +
 	"\n" +
 	"\n" +
@@ -4356,7 +4429,7 @@ const file_system_proto_rawDesc = "" +
 	"\raccess_change\x18\xa0\x06 \x01(\v2\x18.rangestore.AccessChangeR\faccessChange\"6\n" +
 	"\fLookupRanges\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\rR\x05limit\"\xba\x10\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\"\x99\x11\n" +
 	"\x0eControlRequest\x125\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x15.rangestore.HeartbeatH\x00R\theartbeat\x12?\n" +
 	"\rlookup_ranges\x18\x02 \x01(\v2\x18.rangestore.LookupRangesH\x00R\flookupRanges\x12?\n" +
@@ -4390,7 +4463,11 @@ const file_system_proto_rawDesc = "" +
 	"\x10resume_deletions\x18\x8d\x01 \x01(\v2\x11.rangestore.EmptyH\x00R\x0fresumeDeletions\x12;\n" +
 	"\x0eend_quarantine\x18\xf9\x03 \x01(\v2\x11.rangestore.EmptyH\x00R\rendQuarantine\x12@\n" +
 	"\rrotate_secret\x18\xe6\x01 \x01(\v2\x18.rangestore.RotateSecretH\x00R\frotateSecret\x12.\n" +
-	"\x04site\x18\x82\x06 \x01(\v2\x17.rangestore.SiteRequestH\x00R\x04site\x12F\n" +
+	"\x04site\x18\x82\x06 \x01(\v2\x17.rangestore.SiteRequestH\x00R\x04site\x12\"\n" +
+	"\vexport_keys\x18\xe4\x05 \x01(\tH\x00R\n" +
+	"exportKeys\x129\n" +
+	"\vimport_keys\x18\xe5\x05 \x01(\v2\x15.rangestore.KeyExportH\x00R\n" +
+	"importKeys\x12F\n" +
 	"\x0fload_principals\x18\xa0\x06 \x01(\v2\x1a.rangestore.PrincipalNamesH\x00R\x0eloadPrincipals\x12C\n" +
 	"\x0echange_account\x18\xa1\x06 \x01(\v2\x19.rangestore.AccountChangeH\x00R\rchangeAccount\x12=\n" +
 	"\freport_usage\x18\xa2\x06 \x01(\v2\x17.rangestore.UsageReportH\x00R\vreportUsage\x12$\n" +
@@ -4457,7 +4534,8 @@ const file_system_proto_rawDesc = "" +
 	"\n" +
 	"StopSafety\x12\x17\n" +
 	"\ais_safe\x18\x01 \x01(\bR\x06isSafe\x12/\n" +
-	"\x06checks\x18\x02 \x03(\v2\x17.rangestore.HealthCheckR\x06checks\"\xb8\t\n" +
+	"\x06checks\x18\x02 \x03(\v2\x17.rangestore.HealthCheckR\x06checks\"\xac\n" +
+	"\n" +
 	"\x0fControlResponse\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.rangestore.ErrorR\x05error\x12;\n" +
 	"\theartbeat\x18\x02 \x01(\v2\x1d.rangestore.HeartbeatResponseR\theartbeat\x121\n" +
@@ -4480,7 +4558,11 @@ const file_system_proto_rawDesc = "" +
 	"\brollback\x18\xb5\x01 \x01(\v2\x1b.rangestore.RollbackOutcomeR\brollback\x12L\n" +
 	"\x12clock_confirmation\x18( \x01(\v2\x1d.rangestore.ClockConfirmationR\x11clockConfirmation\x12C\n" +
 	"\x0ereconciliation\x18\x8c\x01 \x01(\v2\x1a.rangestore.ReconciliationR\x0ereconciliation\x12-\n" +
-	"\x04site\x18\x82\x06 \x01(\v2\x18.rangestore.SiteResponseR\x04site\x127\n" +
+	"\x04site\x18\x82\x06 \x01(\v2\x18.rangestore.SiteResponseR\x04site\x125\n" +
+	"\n" +
+	"key_export\x18\xe4\x05 \x01(\v2\x15.rangestore.KeyExportR\tkeyExport\x12;\n" +
+	"\n" +
+	"key_import\x18\xe5\x05 \x01(\v2\x1b.rangestore.KeyImportResultR\tkeyImport\x127\n" +
 	"\n" +
 	"principals\x18\xa0\x06 \x01(\v2\x16.rangestore.PrincipalsR\n" +
 	"principals\x12.\n" +
@@ -4533,7 +4615,7 @@ const file_system_proto_rawDesc = "" +
 	"\fis_not_empty\x18\x04 \x01(\bR\n" +
 	"isNotEmpty\">\n" +
 	"\x11SealAccessSecrets\x12)\n" +
-	"\x04keys\x18\x01 \x03(\v2\x15.rangestore.AccessKeyR\x04keys\"\xe4\x0f\n" +
+	"\x04keys\x18\x01 \x03(\v2\x15.rangestore.AccessKeyR\x04keys\"\xa6\x10\n" +
 	"\rSystemCommand\x123\n" +
 	"\n" +
 	"put_volume\x18\x01 \x01(\v2\x12.rangestore.VolumeH\x00R\tputVolume\x122\n" +
@@ -4570,7 +4652,8 @@ const file_system_proto_rawDesc = "" +
 	"\n" +
 	"put_fences\x18\x91\x01 \x01(\v2\x15.rangestore.FenceListH\x00R\tputFences\x12D\n" +
 	"\x0fput_witness_set\x18\x9c\x04 \x01(\v2\x19.rangestore.PutWitnessSetH\x00R\rputWitnessSet\x12B\n" +
-	"\fchange_sites\x18\x82\x06 \x01(\v2\x1c.rangestore.SiteConfigChangeH\x00R\vchangeSites\x12C\n" +
+	"\fchange_sites\x18\x82\x06 \x01(\v2\x1c.rangestore.SiteConfigChangeH\x00R\vchangeSites\x12@\n" +
+	"\rimport_access\x18\xe4\x05 \x01(\v2\x18.rangestore.ImportAccessH\x00R\fimportAccess\x12C\n" +
 	"\x0echange_account\x18\xa0\x06 \x01(\v2\x19.rangestore.AccountChangeH\x00R\rchangeAccount\x125\n" +
 	"\tput_usage\x18\xa1\x06 \x01(\v2\x15.rangestore.UsageDaysH\x00R\bputUsage\x12G\n" +
 	"\x11add_growth_sample\x18\xec\x04 \x01(\v2\x18.rangestore.GrowthSampleH\x00R\x0faddGrowthSample\x12#\n" +
@@ -4601,7 +4684,7 @@ const file_system_proto_rawDesc = "" +
 	"\x06prefix\x18\x03 \x01(\tR\x06prefix\x12\x14\n" +
 	"\x05names\x18\x04 \x03(\tR\x05names\x12\x1e\n" +
 	"\n" +
-	"account_id\x18\xa0\x06 \x01(\tR\taccountId\"\xd3\x05\n" +
+	"account_id\x18\xa0\x06 \x01(\tR\taccountId\"\x90\x06\n" +
 	"\fSystemResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.rangestore.ErrorR\x05error\x12,\n" +
 	"\abuckets\x18\x02 \x03(\v2\x12.rangestore.BucketR\abuckets\x12,\n" +
@@ -4619,7 +4702,9 @@ const file_system_proto_rawDesc = "" +
 	"\x15token_clock_offset_us\x18\x17 \x01(\x12R\x12tokenClockOffsetUs\x12*\n" +
 	"\x11deleted_bucket_id\x18\x15 \x01(\x06R\x0fdeletedBucketId\x12&\n" +
 	"\x0erecovery_epoch\x18\x8c\x01 \x01(\x04R\rrecoveryEpoch\x12D\n" +
-	"\x0faccount_records\x18\xa0\x06 \x01(\v2\x1a.rangestore.AccountRecordsR\x0eaccountRecords*P\n" +
+	"\x0faccount_records\x18\xa0\x06 \x01(\v2\x1a.rangestore.AccountRecordsR\x0eaccountRecords\x12;\n" +
+	"\n" +
+	"key_import\x18\xe4\x05 \x01(\v2\x1b.rangestore.KeyImportResultR\tkeyImport*P\n" +
 	"\bNodeRole\x12\x15\n" +
 	"\x11NODE_ROLE_GATEWAY\x10\x00\x12\x16\n" +
 	"\x12NODE_ROLE_METADATA\x10\x01\x12\x15\n" +
@@ -4711,40 +4796,43 @@ var file_system_proto_goTypes = []any{
 	(*KeyUses)(nil),               // 59: rangestore.KeyUses
 	(*RotateSecret)(nil),          // 60: rangestore.RotateSecret
 	(*SiteRequest)(nil),           // 61: rangestore.SiteRequest
-	(*PrincipalNames)(nil),        // 62: rangestore.PrincipalNames
-	(*AccountChange)(nil),         // 63: rangestore.AccountChange
-	(*UsageReport)(nil),           // 64: rangestore.UsageReport
-	(*BucketRequester)(nil),       // 65: rangestore.BucketRequester
-	(*UpgradeOptions)(nil),        // 66: rangestore.UpgradeOptions
-	(*VolumeStatus)(nil),          // 67: rangestore.VolumeStatus
-	(*Redundancy)(nil),            // 68: rangestore.Redundancy
-	(*Error)(nil),                 // 69: rangestore.Error
-	(*RangeLocation)(nil),         // 70: rangestore.RangeLocation
-	(*Bucket)(nil),                // 71: rangestore.Bucket
-	(*VolumeControlResponse)(nil), // 72: rangestore.VolumeControlResponse
-	(*AcceptedLoss)(nil),          // 73: rangestore.AcceptedLoss
-	(*WitnessList)(nil),           // 74: rangestore.WitnessList
-	(*RollbackOutcome)(nil),       // 75: rangestore.RollbackOutcome
-	(*ClockConfirmation)(nil),     // 76: rangestore.ClockConfirmation
-	(*Reconciliation)(nil),        // 77: rangestore.Reconciliation
-	(*SiteResponse)(nil),          // 78: rangestore.SiteResponse
-	(*Principals)(nil),            // 79: rangestore.Principals
-	(*Account)(nil),               // 80: rangestore.Account
-	(*Capacity)(nil),              // 81: rangestore.Capacity
-	(*ClusterRecovery)(nil),       // 82: rangestore.ClusterRecovery
-	(*Mark)(nil),                  // 83: rangestore.Mark
-	(*WitnessSet)(nil),            // 84: rangestore.WitnessSet
-	(*CommandTime)(nil),           // 85: rangestore.CommandTime
-	(*Volume)(nil),                // 86: rangestore.Volume
-	(*MarkRecovered)(nil),         // 87: rangestore.MarkRecovered
-	(*AdvanceRecovery)(nil),       // 88: rangestore.AdvanceRecovery
-	(*ReconcileBucket)(nil),       // 89: rangestore.ReconcileBucket
-	(*FenceList)(nil),             // 90: rangestore.FenceList
-	(*PutWitnessSet)(nil),         // 91: rangestore.PutWitnessSet
-	(*SiteConfigChange)(nil),      // 92: rangestore.SiteConfigChange
-	(*UsageDays)(nil),             // 93: rangestore.UsageDays
-	(*AccountQuery)(nil),          // 94: rangestore.AccountQuery
-	(*AccountRecords)(nil),        // 95: rangestore.AccountRecords
+	(*KeyExport)(nil),             // 62: rangestore.KeyExport
+	(*PrincipalNames)(nil),        // 63: rangestore.PrincipalNames
+	(*AccountChange)(nil),         // 64: rangestore.AccountChange
+	(*UsageReport)(nil),           // 65: rangestore.UsageReport
+	(*BucketRequester)(nil),       // 66: rangestore.BucketRequester
+	(*UpgradeOptions)(nil),        // 67: rangestore.UpgradeOptions
+	(*VolumeStatus)(nil),          // 68: rangestore.VolumeStatus
+	(*Redundancy)(nil),            // 69: rangestore.Redundancy
+	(*Error)(nil),                 // 70: rangestore.Error
+	(*RangeLocation)(nil),         // 71: rangestore.RangeLocation
+	(*Bucket)(nil),                // 72: rangestore.Bucket
+	(*VolumeControlResponse)(nil), // 73: rangestore.VolumeControlResponse
+	(*AcceptedLoss)(nil),          // 74: rangestore.AcceptedLoss
+	(*WitnessList)(nil),           // 75: rangestore.WitnessList
+	(*RollbackOutcome)(nil),       // 76: rangestore.RollbackOutcome
+	(*ClockConfirmation)(nil),     // 77: rangestore.ClockConfirmation
+	(*Reconciliation)(nil),        // 78: rangestore.Reconciliation
+	(*SiteResponse)(nil),          // 79: rangestore.SiteResponse
+	(*KeyImportResult)(nil),       // 80: rangestore.KeyImportResult
+	(*Principals)(nil),            // 81: rangestore.Principals
+	(*Account)(nil),               // 82: rangestore.Account
+	(*Capacity)(nil),              // 83: rangestore.Capacity
+	(*ClusterRecovery)(nil),       // 84: rangestore.ClusterRecovery
+	(*Mark)(nil),                  // 85: rangestore.Mark
+	(*WitnessSet)(nil),            // 86: rangestore.WitnessSet
+	(*CommandTime)(nil),           // 87: rangestore.CommandTime
+	(*Volume)(nil),                // 88: rangestore.Volume
+	(*MarkRecovered)(nil),         // 89: rangestore.MarkRecovered
+	(*AdvanceRecovery)(nil),       // 90: rangestore.AdvanceRecovery
+	(*ReconcileBucket)(nil),       // 91: rangestore.ReconcileBucket
+	(*FenceList)(nil),             // 92: rangestore.FenceList
+	(*PutWitnessSet)(nil),         // 93: rangestore.PutWitnessSet
+	(*SiteConfigChange)(nil),      // 94: rangestore.SiteConfigChange
+	(*ImportAccess)(nil),          // 95: rangestore.ImportAccess
+	(*UsageDays)(nil),             // 96: rangestore.UsageDays
+	(*AccountQuery)(nil),          // 97: rangestore.AccountQuery
+	(*AccountRecords)(nil),        // 98: rangestore.AccountRecords
 }
 var file_system_proto_depIdxs = []int32{
 	0,   // 0: rangestore.NodeReport.role:type_name -> rangestore.NodeRole
@@ -4800,101 +4888,106 @@ var file_system_proto_depIdxs = []int32{
 	54,  // 50: rangestore.ControlRequest.end_quarantine:type_name -> rangestore.Empty
 	60,  // 51: rangestore.ControlRequest.rotate_secret:type_name -> rangestore.RotateSecret
 	61,  // 52: rangestore.ControlRequest.site:type_name -> rangestore.SiteRequest
-	62,  // 53: rangestore.ControlRequest.load_principals:type_name -> rangestore.PrincipalNames
-	63,  // 54: rangestore.ControlRequest.change_account:type_name -> rangestore.AccountChange
-	64,  // 55: rangestore.ControlRequest.report_usage:type_name -> rangestore.UsageReport
-	65,  // 56: rangestore.ControlRequest.bucket_requester:type_name -> rangestore.BucketRequester
-	66,  // 57: rangestore.ControlRequest.upgrade_options:type_name -> rangestore.UpgradeOptions
-	43,  // 58: rangestore.Initialize.settings:type_name -> rangestore.Settings
-	44,  // 59: rangestore.Initialize.root_key:type_name -> rangestore.AccessKey
-	1,   // 60: rangestore.SetNodeState.state:type_name -> rangestore.NodeState
-	2,   // 61: rangestore.HealthCheck.severity:type_name -> rangestore.Severity
-	1,   // 62: rangestore.NodeProgress.state:type_name -> rangestore.NodeState
-	2,   // 63: rangestore.ClusterStatus.severity:type_name -> rangestore.Severity
-	15,  // 64: rangestore.ClusterStatus.checks:type_name -> rangestore.HealthCheck
-	6,   // 65: rangestore.ClusterStatus.nodes:type_name -> rangestore.NodeStatus
-	67,  // 66: rangestore.ClusterStatus.volumes:type_name -> rangestore.VolumeStatus
-	16,  // 67: rangestore.ClusterStatus.progress:type_name -> rangestore.NodeProgress
-	46,  // 68: rangestore.ClusterStatus.time:type_name -> rangestore.TimeSample
-	68,  // 69: rangestore.ClusterStatus.range_redundancy:type_name -> rangestore.Redundancy
-	33,  // 70: rangestore.ClusterStatus.archive:type_name -> rangestore.ArchiveStatus
-	15,  // 71: rangestore.StopSafety.checks:type_name -> rangestore.HealthCheck
-	69,  // 72: rangestore.ControlResponse.error:type_name -> rangestore.Error
-	9,   // 73: rangestore.ControlResponse.heartbeat:type_name -> rangestore.HeartbeatResponse
-	70,  // 74: rangestore.ControlResponse.ranges:type_name -> rangestore.RangeLocation
-	71,  // 75: rangestore.ControlResponse.bucket:type_name -> rangestore.Bucket
-	72,  // 76: rangestore.ControlResponse.volume:type_name -> rangestore.VolumeControlResponse
-	43,  // 77: rangestore.ControlResponse.settings:type_name -> rangestore.Settings
-	44,  // 78: rangestore.ControlResponse.access_keys:type_name -> rangestore.AccessKey
-	17,  // 79: rangestore.ControlResponse.status:type_name -> rangestore.ClusterStatus
-	41,  // 80: rangestore.ControlResponse.range_reports:type_name -> rangestore.RangeReport
-	18,  // 81: rangestore.ControlResponse.stop_safety:type_name -> rangestore.StopSafety
-	73,  // 82: rangestore.ControlResponse.accepted_loss:type_name -> rangestore.AcceptedLoss
-	22,  // 83: rangestore.ControlResponse.node_tombstone:type_name -> rangestore.NodeRecord
-	74,  // 84: rangestore.ControlResponse.witnesses:type_name -> rangestore.WitnessList
-	75,  // 85: rangestore.ControlResponse.rollback:type_name -> rangestore.RollbackOutcome
-	76,  // 86: rangestore.ControlResponse.clock_confirmation:type_name -> rangestore.ClockConfirmation
-	77,  // 87: rangestore.ControlResponse.reconciliation:type_name -> rangestore.Reconciliation
-	78,  // 88: rangestore.ControlResponse.site:type_name -> rangestore.SiteResponse
-	79,  // 89: rangestore.ControlResponse.principals:type_name -> rangestore.Principals
-	80,  // 90: rangestore.ControlResponse.account:type_name -> rangestore.Account
-	81,  // 91: rangestore.ControlResponse.capacity:type_name -> rangestore.Capacity
-	46,  // 92: rangestore.SystemState.sample:type_name -> rangestore.TimeSample
-	43,  // 93: rangestore.SystemState.settings:type_name -> rangestore.Settings
-	82,  // 94: rangestore.SystemState.recovery:type_name -> rangestore.ClusterRecovery
-	83,  // 95: rangestore.SystemState.fences:type_name -> rangestore.Mark
-	84,  // 96: rangestore.SystemState.witness_set:type_name -> rangestore.WitnessSet
-	45,  // 97: rangestore.SystemState.sites:type_name -> rangestore.SiteConfig
-	21,  // 98: rangestore.SystemState.growth_samples:type_name -> rangestore.GrowthSample
-	3,   // 99: rangestore.NodeRecord.report:type_name -> rangestore.NodeReport
-	1,   // 100: rangestore.NodeRecord.state:type_name -> rangestore.NodeState
-	71,  // 101: rangestore.PendingBucketChange.target:type_name -> rangestore.Bucket
-	69,  // 102: rangestore.PendingBucketChange.error:type_name -> rangestore.Error
-	52,  // 103: rangestore.BeginBucketChange.change:type_name -> rangestore.BucketChange
-	85,  // 104: rangestore.BeginBucketChange.time:type_name -> rangestore.CommandTime
-	65,  // 105: rangestore.BeginBucketChange.requester:type_name -> rangestore.BucketRequester
-	44,  // 106: rangestore.SealAccessSecrets.keys:type_name -> rangestore.AccessKey
-	86,  // 107: rangestore.SystemCommand.put_volume:type_name -> rangestore.Volume
-	54,  // 108: rangestore.SystemCommand.begin_term:type_name -> rangestore.Empty
-	46,  // 109: rangestore.SystemCommand.put_sample:type_name -> rangestore.TimeSample
-	12,  // 110: rangestore.SystemCommand.initialize:type_name -> rangestore.Initialize
-	43,  // 111: rangestore.SystemCommand.put_settings:type_name -> rangestore.Settings
-	55,  // 112: rangestore.SystemCommand.change_access_key:type_name -> rangestore.AccessKeyChange
-	26,  // 113: rangestore.SystemCommand.seal_access_secrets:type_name -> rangestore.SealAccessSecrets
-	3,   // 114: rangestore.SystemCommand.register_node:type_name -> rangestore.NodeReport
-	14,  // 115: rangestore.SystemCommand.set_node_state:type_name -> rangestore.SetNodeState
-	24,  // 116: rangestore.SystemCommand.begin_bucket_change:type_name -> rangestore.BeginBucketChange
-	25,  // 117: rangestore.SystemCommand.advance_bucket_change:type_name -> rangestore.AdvanceBucketChange
-	59,  // 118: rangestore.SystemCommand.record_key_uses:type_name -> rangestore.KeyUses
-	87,  // 119: rangestore.SystemCommand.mark_recovered:type_name -> rangestore.MarkRecovered
-	88,  // 120: rangestore.SystemCommand.advance_recovery:type_name -> rangestore.AdvanceRecovery
-	89,  // 121: rangestore.SystemCommand.reconcile_bucket:type_name -> rangestore.ReconcileBucket
-	24,  // 122: rangestore.SystemCommand.queue_bucket_change:type_name -> rangestore.BeginBucketChange
-	52,  // 123: rangestore.SystemCommand.dequeue_bucket_change:type_name -> rangestore.BucketChange
-	90,  // 124: rangestore.SystemCommand.put_fences:type_name -> rangestore.FenceList
-	91,  // 125: rangestore.SystemCommand.put_witness_set:type_name -> rangestore.PutWitnessSet
-	92,  // 126: rangestore.SystemCommand.change_sites:type_name -> rangestore.SiteConfigChange
-	63,  // 127: rangestore.SystemCommand.change_account:type_name -> rangestore.AccountChange
-	93,  // 128: rangestore.SystemCommand.put_usage:type_name -> rangestore.UsageDays
-	21,  // 129: rangestore.SystemCommand.add_growth_sample:type_name -> rangestore.GrowthSample
-	29,  // 130: rangestore.SystemQuery.list_buckets:type_name -> rangestore.ListBuckets
-	54,  // 131: rangestore.SystemQuery.get_wrapped_cluster_key:type_name -> rangestore.Empty
-	54,  // 132: rangestore.SystemQuery.get_recovery_epoch:type_name -> rangestore.Empty
-	54,  // 133: rangestore.SystemQuery.get_cluster_version:type_name -> rangestore.Empty
-	94,  // 134: rangestore.SystemQuery.query_account:type_name -> rangestore.AccountQuery
-	69,  // 135: rangestore.SystemResult.error:type_name -> rangestore.Error
-	71,  // 136: rangestore.SystemResult.buckets:type_name -> rangestore.Bucket
-	86,  // 137: rangestore.SystemResult.volumes:type_name -> rangestore.Volume
-	20,  // 138: rangestore.SystemResult.state:type_name -> rangestore.SystemState
-	44,  // 139: rangestore.SystemResult.access_key:type_name -> rangestore.AccessKey
-	22,  // 140: rangestore.SystemResult.node:type_name -> rangestore.NodeRecord
-	23,  // 141: rangestore.SystemResult.pending_change:type_name -> rangestore.PendingBucketChange
-	95,  // 142: rangestore.SystemResult.account_records:type_name -> rangestore.AccountRecords
-	143, // [143:143] is the sub-list for method output_type
-	143, // [143:143] is the sub-list for method input_type
-	143, // [143:143] is the sub-list for extension type_name
-	143, // [143:143] is the sub-list for extension extendee
-	0,   // [0:143] is the sub-list for field type_name
+	62,  // 53: rangestore.ControlRequest.import_keys:type_name -> rangestore.KeyExport
+	63,  // 54: rangestore.ControlRequest.load_principals:type_name -> rangestore.PrincipalNames
+	64,  // 55: rangestore.ControlRequest.change_account:type_name -> rangestore.AccountChange
+	65,  // 56: rangestore.ControlRequest.report_usage:type_name -> rangestore.UsageReport
+	66,  // 57: rangestore.ControlRequest.bucket_requester:type_name -> rangestore.BucketRequester
+	67,  // 58: rangestore.ControlRequest.upgrade_options:type_name -> rangestore.UpgradeOptions
+	43,  // 59: rangestore.Initialize.settings:type_name -> rangestore.Settings
+	44,  // 60: rangestore.Initialize.root_key:type_name -> rangestore.AccessKey
+	1,   // 61: rangestore.SetNodeState.state:type_name -> rangestore.NodeState
+	2,   // 62: rangestore.HealthCheck.severity:type_name -> rangestore.Severity
+	1,   // 63: rangestore.NodeProgress.state:type_name -> rangestore.NodeState
+	2,   // 64: rangestore.ClusterStatus.severity:type_name -> rangestore.Severity
+	15,  // 65: rangestore.ClusterStatus.checks:type_name -> rangestore.HealthCheck
+	6,   // 66: rangestore.ClusterStatus.nodes:type_name -> rangestore.NodeStatus
+	68,  // 67: rangestore.ClusterStatus.volumes:type_name -> rangestore.VolumeStatus
+	16,  // 68: rangestore.ClusterStatus.progress:type_name -> rangestore.NodeProgress
+	46,  // 69: rangestore.ClusterStatus.time:type_name -> rangestore.TimeSample
+	69,  // 70: rangestore.ClusterStatus.range_redundancy:type_name -> rangestore.Redundancy
+	33,  // 71: rangestore.ClusterStatus.archive:type_name -> rangestore.ArchiveStatus
+	15,  // 72: rangestore.StopSafety.checks:type_name -> rangestore.HealthCheck
+	70,  // 73: rangestore.ControlResponse.error:type_name -> rangestore.Error
+	9,   // 74: rangestore.ControlResponse.heartbeat:type_name -> rangestore.HeartbeatResponse
+	71,  // 75: rangestore.ControlResponse.ranges:type_name -> rangestore.RangeLocation
+	72,  // 76: rangestore.ControlResponse.bucket:type_name -> rangestore.Bucket
+	73,  // 77: rangestore.ControlResponse.volume:type_name -> rangestore.VolumeControlResponse
+	43,  // 78: rangestore.ControlResponse.settings:type_name -> rangestore.Settings
+	44,  // 79: rangestore.ControlResponse.access_keys:type_name -> rangestore.AccessKey
+	17,  // 80: rangestore.ControlResponse.status:type_name -> rangestore.ClusterStatus
+	41,  // 81: rangestore.ControlResponse.range_reports:type_name -> rangestore.RangeReport
+	18,  // 82: rangestore.ControlResponse.stop_safety:type_name -> rangestore.StopSafety
+	74,  // 83: rangestore.ControlResponse.accepted_loss:type_name -> rangestore.AcceptedLoss
+	22,  // 84: rangestore.ControlResponse.node_tombstone:type_name -> rangestore.NodeRecord
+	75,  // 85: rangestore.ControlResponse.witnesses:type_name -> rangestore.WitnessList
+	76,  // 86: rangestore.ControlResponse.rollback:type_name -> rangestore.RollbackOutcome
+	77,  // 87: rangestore.ControlResponse.clock_confirmation:type_name -> rangestore.ClockConfirmation
+	78,  // 88: rangestore.ControlResponse.reconciliation:type_name -> rangestore.Reconciliation
+	79,  // 89: rangestore.ControlResponse.site:type_name -> rangestore.SiteResponse
+	62,  // 90: rangestore.ControlResponse.key_export:type_name -> rangestore.KeyExport
+	80,  // 91: rangestore.ControlResponse.key_import:type_name -> rangestore.KeyImportResult
+	81,  // 92: rangestore.ControlResponse.principals:type_name -> rangestore.Principals
+	82,  // 93: rangestore.ControlResponse.account:type_name -> rangestore.Account
+	83,  // 94: rangestore.ControlResponse.capacity:type_name -> rangestore.Capacity
+	46,  // 95: rangestore.SystemState.sample:type_name -> rangestore.TimeSample
+	43,  // 96: rangestore.SystemState.settings:type_name -> rangestore.Settings
+	84,  // 97: rangestore.SystemState.recovery:type_name -> rangestore.ClusterRecovery
+	85,  // 98: rangestore.SystemState.fences:type_name -> rangestore.Mark
+	86,  // 99: rangestore.SystemState.witness_set:type_name -> rangestore.WitnessSet
+	45,  // 100: rangestore.SystemState.sites:type_name -> rangestore.SiteConfig
+	21,  // 101: rangestore.SystemState.growth_samples:type_name -> rangestore.GrowthSample
+	3,   // 102: rangestore.NodeRecord.report:type_name -> rangestore.NodeReport
+	1,   // 103: rangestore.NodeRecord.state:type_name -> rangestore.NodeState
+	72,  // 104: rangestore.PendingBucketChange.target:type_name -> rangestore.Bucket
+	70,  // 105: rangestore.PendingBucketChange.error:type_name -> rangestore.Error
+	52,  // 106: rangestore.BeginBucketChange.change:type_name -> rangestore.BucketChange
+	87,  // 107: rangestore.BeginBucketChange.time:type_name -> rangestore.CommandTime
+	66,  // 108: rangestore.BeginBucketChange.requester:type_name -> rangestore.BucketRequester
+	44,  // 109: rangestore.SealAccessSecrets.keys:type_name -> rangestore.AccessKey
+	88,  // 110: rangestore.SystemCommand.put_volume:type_name -> rangestore.Volume
+	54,  // 111: rangestore.SystemCommand.begin_term:type_name -> rangestore.Empty
+	46,  // 112: rangestore.SystemCommand.put_sample:type_name -> rangestore.TimeSample
+	12,  // 113: rangestore.SystemCommand.initialize:type_name -> rangestore.Initialize
+	43,  // 114: rangestore.SystemCommand.put_settings:type_name -> rangestore.Settings
+	55,  // 115: rangestore.SystemCommand.change_access_key:type_name -> rangestore.AccessKeyChange
+	26,  // 116: rangestore.SystemCommand.seal_access_secrets:type_name -> rangestore.SealAccessSecrets
+	3,   // 117: rangestore.SystemCommand.register_node:type_name -> rangestore.NodeReport
+	14,  // 118: rangestore.SystemCommand.set_node_state:type_name -> rangestore.SetNodeState
+	24,  // 119: rangestore.SystemCommand.begin_bucket_change:type_name -> rangestore.BeginBucketChange
+	25,  // 120: rangestore.SystemCommand.advance_bucket_change:type_name -> rangestore.AdvanceBucketChange
+	59,  // 121: rangestore.SystemCommand.record_key_uses:type_name -> rangestore.KeyUses
+	89,  // 122: rangestore.SystemCommand.mark_recovered:type_name -> rangestore.MarkRecovered
+	90,  // 123: rangestore.SystemCommand.advance_recovery:type_name -> rangestore.AdvanceRecovery
+	91,  // 124: rangestore.SystemCommand.reconcile_bucket:type_name -> rangestore.ReconcileBucket
+	24,  // 125: rangestore.SystemCommand.queue_bucket_change:type_name -> rangestore.BeginBucketChange
+	52,  // 126: rangestore.SystemCommand.dequeue_bucket_change:type_name -> rangestore.BucketChange
+	92,  // 127: rangestore.SystemCommand.put_fences:type_name -> rangestore.FenceList
+	93,  // 128: rangestore.SystemCommand.put_witness_set:type_name -> rangestore.PutWitnessSet
+	94,  // 129: rangestore.SystemCommand.change_sites:type_name -> rangestore.SiteConfigChange
+	95,  // 130: rangestore.SystemCommand.import_access:type_name -> rangestore.ImportAccess
+	64,  // 131: rangestore.SystemCommand.change_account:type_name -> rangestore.AccountChange
+	96,  // 132: rangestore.SystemCommand.put_usage:type_name -> rangestore.UsageDays
+	21,  // 133: rangestore.SystemCommand.add_growth_sample:type_name -> rangestore.GrowthSample
+	29,  // 134: rangestore.SystemQuery.list_buckets:type_name -> rangestore.ListBuckets
+	54,  // 135: rangestore.SystemQuery.get_wrapped_cluster_key:type_name -> rangestore.Empty
+	54,  // 136: rangestore.SystemQuery.get_recovery_epoch:type_name -> rangestore.Empty
+	54,  // 137: rangestore.SystemQuery.get_cluster_version:type_name -> rangestore.Empty
+	97,  // 138: rangestore.SystemQuery.query_account:type_name -> rangestore.AccountQuery
+	70,  // 139: rangestore.SystemResult.error:type_name -> rangestore.Error
+	72,  // 140: rangestore.SystemResult.buckets:type_name -> rangestore.Bucket
+	88,  // 141: rangestore.SystemResult.volumes:type_name -> rangestore.Volume
+	20,  // 142: rangestore.SystemResult.state:type_name -> rangestore.SystemState
+	44,  // 143: rangestore.SystemResult.access_key:type_name -> rangestore.AccessKey
+	22,  // 144: rangestore.SystemResult.node:type_name -> rangestore.NodeRecord
+	23,  // 145: rangestore.SystemResult.pending_change:type_name -> rangestore.PendingBucketChange
+	98,  // 146: rangestore.SystemResult.account_records:type_name -> rangestore.AccountRecords
+	80,  // 147: rangestore.SystemResult.key_import:type_name -> rangestore.KeyImportResult
+	148, // [148:148] is the sub-list for method output_type
+	148, // [148:148] is the sub-list for method input_type
+	148, // [148:148] is the sub-list for extension type_name
+	148, // [148:148] is the sub-list for extension extendee
+	0,   // [0:148] is the sub-list for field type_name
 }
 
 func init() { file_system_proto_init() }
@@ -4911,6 +5004,7 @@ func file_system_proto_init() {
 	file_contacts_proto_init()
 	file_evidence_proto_init()
 	file_integrity_proto_init()
+	file_key_export_proto_init()
 	file_range_proto_init()
 	file_lost_chunks_proto_init()
 	file_reconciliation_proto_init()
@@ -4952,6 +5046,8 @@ func file_system_proto_init() {
 		(*ControlRequest_EndQuarantine)(nil),
 		(*ControlRequest_RotateSecret)(nil),
 		(*ControlRequest_Site)(nil),
+		(*ControlRequest_ExportKeys)(nil),
+		(*ControlRequest_ImportKeys)(nil),
 		(*ControlRequest_LoadPrincipals)(nil),
 		(*ControlRequest_ChangeAccount)(nil),
 		(*ControlRequest_ReportUsage)(nil),
@@ -4986,6 +5082,7 @@ func file_system_proto_init() {
 		(*SystemCommand_PutFences)(nil),
 		(*SystemCommand_PutWitnessSet)(nil),
 		(*SystemCommand_ChangeSites)(nil),
+		(*SystemCommand_ImportAccess)(nil),
 		(*SystemCommand_ChangeAccount)(nil),
 		(*SystemCommand_PutUsage)(nil),
 		(*SystemCommand_AddGrowthSample)(nil),

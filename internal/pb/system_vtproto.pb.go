@@ -584,6 +584,24 @@ func (m *ControlRequest_Site) CloneVT() isControlRequest_Operation {
 	return r
 }
 
+func (m *ControlRequest_ExportKeys) CloneVT() isControlRequest_Operation {
+	if m == nil {
+		return (*ControlRequest_ExportKeys)(nil)
+	}
+	r := new(ControlRequest_ExportKeys)
+	r.ExportKeys = m.ExportKeys
+	return r
+}
+
+func (m *ControlRequest_ImportKeys) CloneVT() isControlRequest_Operation {
+	if m == nil {
+		return (*ControlRequest_ImportKeys)(nil)
+	}
+	r := new(ControlRequest_ImportKeys)
+	r.ImportKeys = m.ImportKeys.CloneVT()
+	return r
+}
+
 func (m *ControlRequest_LoadPrincipals) CloneVT() isControlRequest_Operation {
 	if m == nil {
 		return (*ControlRequest_LoadPrincipals)(nil)
@@ -831,6 +849,8 @@ func (m *ControlResponse) CloneVT() *ControlResponse {
 	r.ClockConfirmation = m.ClockConfirmation.CloneVT()
 	r.Reconciliation = m.Reconciliation.CloneVT()
 	r.Site = m.Site.CloneVT()
+	r.KeyExport = m.KeyExport.CloneVT()
+	r.KeyImport = m.KeyImport.CloneVT()
 	r.Principals = m.Principals.CloneVT()
 	r.Account = m.Account.CloneVT()
 	r.Capacity = m.Capacity.CloneVT()
@@ -1327,6 +1347,15 @@ func (m *SystemCommand_ChangeSites) CloneVT() isSystemCommand_Operation {
 	return r
 }
 
+func (m *SystemCommand_ImportAccess) CloneVT() isSystemCommand_Operation {
+	if m == nil {
+		return (*SystemCommand_ImportAccess)(nil)
+	}
+	r := new(SystemCommand_ImportAccess)
+	r.ImportAccess = m.ImportAccess.CloneVT()
+	return r
+}
+
 func (m *SystemCommand_ChangeAccount) CloneVT() isSystemCommand_Operation {
 	if m == nil {
 		return (*SystemCommand_ChangeAccount)(nil)
@@ -1496,6 +1525,7 @@ func (m *SystemResult) CloneVT() *SystemResult {
 	r.DeletedBucketId = m.DeletedBucketId
 	r.RecoveryEpoch = m.RecoveryEpoch
 	r.AccountRecords = m.AccountRecords.CloneVT()
+	r.KeyImport = m.KeyImport.CloneVT()
 	if rhs := m.Buckets; rhs != nil {
 		tmpContainer := make([]*Bucket, len(rhs))
 		for k, v := range rhs {
@@ -2715,6 +2745,48 @@ func (this *ControlRequest_CheckDomainSafeToStop) EqualVT(thatIface isControlReq
 	return true
 }
 
+func (this *ControlRequest_ExportKeys) EqualVT(thatIface isControlRequest_Operation) bool {
+	that, ok := thatIface.(*ControlRequest_ExportKeys)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.ExportKeys != that.ExportKeys {
+		return false
+	}
+	return true
+}
+
+func (this *ControlRequest_ImportKeys) EqualVT(thatIface isControlRequest_Operation) bool {
+	that, ok := thatIface.(*ControlRequest_ImportKeys)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.ImportKeys, that.ImportKeys; p != q {
+		if p == nil {
+			p = &KeyExport{}
+		}
+		if q == nil {
+			q = &KeyExport{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *ControlRequest_Site) EqualVT(thatIface isControlRequest_Operation) bool {
 	that, ok := thatIface.(*ControlRequest_Site)
 	if !ok {
@@ -3229,6 +3301,12 @@ func (this *ControlResponse) EqualVT(that *ControlResponse) bool {
 		return false
 	}
 	if !this.NodeTombstone.EqualVT(that.NodeTombstone) {
+		return false
+	}
+	if !this.KeyExport.EqualVT(that.KeyExport) {
+		return false
+	}
+	if !this.KeyImport.EqualVT(that.KeyImport) {
 		return false
 	}
 	if !this.Site.EqualVT(that.Site) {
@@ -4174,6 +4252,31 @@ func (this *SystemCommand_AddGrowthSample) EqualVT(thatIface isSystemCommand_Ope
 	return true
 }
 
+func (this *SystemCommand_ImportAccess) EqualVT(thatIface isSystemCommand_Operation) bool {
+	that, ok := thatIface.(*SystemCommand_ImportAccess)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.ImportAccess, that.ImportAccess; p != q {
+		if p == nil {
+			p = &ImportAccess{}
+		}
+		if q == nil {
+			q = &ImportAccess{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *SystemCommand_ChangeSites) EqualVT(thatIface isSystemCommand_Operation) bool {
 	that, ok := thatIface.(*SystemCommand_ChangeSites)
 	if !ok {
@@ -4576,6 +4679,9 @@ func (this *SystemResult) EqualVT(that *SystemResult) bool {
 		return false
 	}
 	if this.RecoveryEpoch != that.RecoveryEpoch {
+		return false
+	}
+	if !this.KeyImport.EqualVT(that.KeyImport) {
 		return false
 	}
 	if !this.AccountRecords.EqualVT(that.AccountRecords) {
@@ -6208,6 +6314,43 @@ func (m *ControlRequest_CheckDomainSafeToStop) MarshalToSizedBufferVT(dAtA []byt
 	dAtA[i] = 0xe2
 	return len(dAtA) - i, nil
 }
+func (m *ControlRequest_ExportKeys) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ControlRequest_ExportKeys) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i -= len(m.ExportKeys)
+	copy(dAtA[i:], m.ExportKeys)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ExportKeys)))
+	i--
+	dAtA[i] = 0x2e
+	i--
+	dAtA[i] = 0xa2
+	return len(dAtA) - i, nil
+}
+func (m *ControlRequest_ImportKeys) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ControlRequest_ImportKeys) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.ImportKeys != nil {
+		size, err := m.ImportKeys.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2e
+		i--
+		dAtA[i] = 0xaa
+	}
+	return len(dAtA) - i, nil
+}
 func (m *ControlRequest_Site) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -6931,6 +7074,30 @@ func (m *ControlResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x30
 		i--
 		dAtA[i] = 0x92
+	}
+	if m.KeyImport != nil {
+		size, err := m.KeyImport.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2e
+		i--
+		dAtA[i] = 0xaa
+	}
+	if m.KeyExport != nil {
+		size, err := m.KeyExport.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2e
+		i--
+		dAtA[i] = 0xa2
 	}
 	if m.NodeTombstone != nil {
 		size, err := m.NodeTombstone.MarshalToSizedBufferVT(dAtA[:i])
@@ -8224,6 +8391,27 @@ func (m *SystemCommand_AddGrowthSample) MarshalToSizedBufferVT(dAtA []byte) (int
 	}
 	return len(dAtA) - i, nil
 }
+func (m *SystemCommand_ImportAccess) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *SystemCommand_ImportAccess) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.ImportAccess != nil {
+		size, err := m.ImportAccess.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2e
+		i--
+		dAtA[i] = 0xa2
+	}
+	return len(dAtA) - i, nil
+}
 func (m *SystemCommand_ChangeSites) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -8631,6 +8819,18 @@ func (m *SystemResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x32
 		i--
 		dAtA[i] = 0x82
+	}
+	if m.KeyImport != nil {
+		size, err := m.KeyImport.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2e
+		i--
+		dAtA[i] = 0xa2
 	}
 	if m.RecoveryEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveryEpoch))
@@ -9501,6 +9701,28 @@ func (m *ControlRequest_CheckDomainSafeToStop) SizeVT() (n int) {
 	n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	return n
 }
+func (m *ControlRequest_ExportKeys) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.ExportKeys)
+	n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	return n
+}
+func (m *ControlRequest_ImportKeys) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.ImportKeys != nil {
+		l = m.ImportKeys.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *ControlRequest_Site) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -9862,6 +10084,14 @@ func (m *ControlResponse) SizeVT() (n int) {
 	}
 	if m.NodeTombstone != nil {
 		l = m.NodeTombstone.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.KeyExport != nil {
+		l = m.KeyExport.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.KeyImport != nil {
+		l = m.KeyImport.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Site != nil {
@@ -10414,6 +10644,18 @@ func (m *SystemCommand_AddGrowthSample) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *SystemCommand_ImportAccess) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.ImportAccess != nil {
+		l = m.ImportAccess.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *SystemCommand_ChangeSites) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -10655,6 +10897,10 @@ func (m *SystemResult) SizeVT() (n int) {
 	}
 	if m.RecoveryEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecoveryEpoch))
+	}
+	if m.KeyImport != nil {
+		l = m.KeyImport.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.AccountRecords != nil {
 		l = m.AccountRecords.SizeVT()
@@ -14562,6 +14808,79 @@ func (m *ControlRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Operation = &ControlRequest_CheckDomainSafeToStop{CheckDomainSafeToStop: string(dAtA[iNdEx:postIndex])}
 			iNdEx = postIndex
+		case 740:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExportKeys", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Operation = &ControlRequest_ExportKeys{ExportKeys: string(dAtA[iNdEx:postIndex])}
+			iNdEx = postIndex
+		case 741:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ImportKeys", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*ControlRequest_ImportKeys); ok {
+				if err := oneof.ImportKeys.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &KeyExport{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &ControlRequest_ImportKeys{ImportKeys: v}
+			}
+			iNdEx = postIndex
 		case 770:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Site", wireType)
@@ -16815,6 +17134,78 @@ func (m *ControlResponse) UnmarshalVT(dAtA []byte) error {
 				m.NodeTombstone = &NodeRecord{}
 			}
 			if err := m.NodeTombstone.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 740:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyExport", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.KeyExport == nil {
+				m.KeyExport = &KeyExport{}
+			}
+			if err := m.KeyExport.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 741:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyImport", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.KeyImport == nil {
+				m.KeyImport = &KeyImportResult{}
+			}
+			if err := m.KeyImport.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -19399,6 +19790,47 @@ func (m *SystemCommand) UnmarshalVT(dAtA []byte) error {
 				m.Operation = &SystemCommand_AddGrowthSample{AddGrowthSample: v}
 			}
 			iNdEx = postIndex
+		case 740:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ImportAccess", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*SystemCommand_ImportAccess); ok {
+				if err := oneof.ImportAccess.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &ImportAccess{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &SystemCommand_ImportAccess{ImportAccess: v}
+			}
+			iNdEx = postIndex
 		case 770:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ChangeSites", wireType)
@@ -20597,6 +21029,42 @@ func (m *SystemResult) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 740:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyImport", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.KeyImport == nil {
+				m.KeyImport = &KeyImportResult{}
+			}
+			if err := m.KeyImport.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 800:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AccountRecords", wireType)

@@ -3,6 +3,7 @@ package systemstate
 import (
 	"cmp"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/rangestore/rangestore/internal/accesscache"
@@ -166,17 +167,27 @@ func (t *transaction) deleteAccount(account *pb.Account) error {
 	if account.BucketCount > 0 {
 		return object.NewError(object.DeleteConflict, "account %s still has %d buckets", account.Id, account.BucketCount)
 	}
-	keyIDs := account.RootKeyIds
-	lower, upper := getAccountBounds(kindUser, account.Id)
-	visitBounds(t, lower, upper, func(user *pb.User) { keyIDs = append(keyIDs, user.KeyIds...) })
-	for _, id := range keyIDs {
+	for _, id := range t.deleteIdentities(account) {
 		t.deleteAccessKey(id)
 	}
-	for _, kind := range []recordKind{kindAccount, kindUser, kindManagedPolicy, kindUsageDay} {
-		lower, upper := getAccountBounds(kind, account.Id)
-		t.recordFailure("delete from", lower, t.batch.DeleteRange(lower, upper, nil))
-	}
+	t.deleteAccountRecords(account.Id, kindAccount, kindUsageDay)
 	t.deleteRecord(makeAccountKey(kindAccountName, "", account.Name))
 	t.raiseConfigVersion(accesscache.GetAccountSubject(account.Id))
 	return nil
+}
+
+// deleteIdentities deletes the users and policies of an account, and returns the IDs of all its keys.
+func (t *transaction) deleteIdentities(account *pb.Account) (keyIDs []string) {
+	keyIDs = slices.Clone(account.RootKeyIds)
+	lower, upper := getAccountBounds(kindUser, account.Id)
+	visitBounds(t, lower, upper, func(user *pb.User) { keyIDs = append(keyIDs, user.KeyIds...) })
+	t.deleteAccountRecords(account.Id, kindUser, kindManagedPolicy)
+	return keyIDs
+}
+
+func (t *transaction) deleteAccountRecords(accountID string, kinds ...recordKind) {
+	for _, kind := range kinds {
+		lower, upper := getAccountBounds(kind, accountID)
+		t.recordFailure("delete from", lower, t.batch.DeleteRange(lower, upper, nil))
+	}
 }

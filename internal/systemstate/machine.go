@@ -147,6 +147,8 @@ func (t *transaction) applyOperation(command *pb.SystemCommand) (*pb.SystemResul
 		return t.changeAccessKey(operation.ChangeAccessKey)
 	case *pb.SystemCommand_ChangeAccount:
 		return t.changeAccount(operation.ChangeAccount)
+	case *pb.SystemCommand_ImportAccess:
+		return t.importAccess(operation.ImportAccess), nil
 	case *pb.SystemCommand_PutUsage:
 		t.putUsage(operation.PutUsage)
 		return nil, nil

@@ -34,6 +34,7 @@ type Term interface {
 	GetContext() context.Context
 	GetID() uint64
 	GetState() *term.State
+	LogAudit(message string, attributes ...any)
 	ProposeCommand(command *pb.SystemCommand) (*pb.SystemResult, error)
 	ReadView(read func(statemachine.View) error) error
 	SleepFor(duration time.Duration) bool
