@@ -47,6 +47,10 @@ func printHealth(status *admin.Status) {
 		fmt.Printf("%d volumes hold copies that await re-encoding; %s are re-encoded\n",
 			volumes.ReencodingCount, humanize.IBytes(uint64(volumes.ReencodedBytes)))
 	}
+	for _, site := range status.Sites {
+		fmt.Printf("Site %s: this site is the primary of %d buckets and the secondary of %d, %d incomplete; lag %.1f s, %s pending\n",
+			site.Peer, site.PrimaryCount, site.SecondaryCount, site.IncompleteCount, site.LagSeconds, formatSize(site.PendingBytes))
+	}
 	for _, check := range status.Checks {
 		fmt.Printf("\n%s %s: %s (%d)\n", check.Severity, check.Code, check.Summary, check.Count)
 		for _, detail := range check.Details {

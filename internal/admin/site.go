@@ -59,6 +59,31 @@ type LinkOutput struct {
 	DivergedCount uint64  `json:"diverged_count"`
 }
 
+// SiteSummary sums up the buckets that are linked to one peer. The counts are by the role at this site.
+type SiteSummary struct {
+	Peer            string  `json:"peer"`
+	PrimaryCount    uint64  `json:"primary_count"`
+	SecondaryCount  uint64  `json:"secondary_count"`
+	FencedCount     uint64  `json:"fenced_count"`
+	IncompleteCount uint64  `json:"incomplete_count"`
+	IsUnreachable   bool    `json:"unreachable"`
+	LagSeconds      float64 `json:"lag_seconds"`
+	PendingBytes    int64   `json:"pending_bytes"`
+	DivergedCount   uint64  `json:"diverged_count"`
+	ReceivedBytes   uint64  `json:"received_bytes"`
+}
+
+func describePeers(peers []*pb.PeerSummary) (summaries []SiteSummary) {
+	for _, peer := range peers {
+		summaries = append(summaries, SiteSummary{
+			Peer: peer.Name, PrimaryCount: peer.PrimaryCount, SecondaryCount: peer.SecondaryCount, FencedCount: peer.FencedCount,
+			IncompleteCount: peer.IncompleteCount, IsUnreachable: peer.IsUnreachable, LagSeconds: clock.ConvertMicroseconds(peer.LagUs).Seconds(),
+			PendingBytes: peer.PendingBytes, DivergedCount: peer.DivergedCount, ReceivedBytes: peer.ReceivedBytes,
+		})
+	}
+	return summaries
+}
+
 // DescribeLinks never returns nil. A bucket that is being promoted is still a secondary.
 func DescribeLinks(links []*pb.LinkStatus) []LinkOutput {
 	outputs := []LinkOutput{}

@@ -36,6 +36,8 @@ type Status struct {
 	UnverifiedOffset float64   `json:"unverified_clock_offset_seconds"`
 	// Progress has an entry for each node that is being drained or decommissioned.
 	Progress []NodeProgress `json:"progress"`
+	// Sites has an entry for each peer that shares a bucket.
+	Sites []SiteSummary `json:"sites,omitempty"`
 	// Cluster is everything that the controller reported.
 	Cluster *pb.ClusterStatus `json:"-"`
 }
@@ -145,6 +147,7 @@ func GetStatus(ctx context.Context, metadata Reader) (*Status, error) {
 	for _, check := range cluster.Checks {
 		status.Checks = append(status.Checks, Check{check.Code, FormatEnum(check.Severity), check.Summary, check.Count, check.Remedy, check.Details})
 	}
+	status.Sites = describePeers(cluster.Peers)
 	status.summarizeChecks()
 	status.Capacity, status.Forecast = sumCapacity(cluster.Nodes), makeForecast(cluster)
 	for _, node := range cluster.Nodes {

@@ -187,7 +187,7 @@ func (t *controllerTerm) createServices(clusterRecovery *pb.ClusterRecovery) {
 	t.health = health.New(health.Options{
 		Term: t.term, Clock: t.clock, Nodes: t.nodes, Timeline: t.timeline, Lease: t.lease, Keyring: t.keyring,
 		Reconciler: t.reconciler, NodeStates: t.nodeStates, SlowNodes: t.slowNodes, Ranges: t.ranges,
-		Volumes: t.volumes, GetTopology: t.getTopology, Witnesses: t.witnesses,
+		Sites: t.sites, Volumes: t.volumes, GetTopology: t.getTopology, Witnesses: t.witnesses,
 	})
 }
 

@@ -88,7 +88,7 @@ func (g *Gateway) lookUpVersion(ctx context.Context, request *GetObjectRequest, 
 		}
 		return ObjectResult{}, nil, selectionErr
 	}
-	result := ObjectResult{VersionResult: describeVersion(version, layout.Versioning), IsLockEnabled: layout.IsLockEnabled, key: key}
+	result := ObjectResult{VersionResult: describeVersion(version, layout.Versioning), IsLockEnabled: layout.IsLockEnabled, Primary: layout.Primary, key: key}
 	sample := g.getConfirmedSample()
 	if sample == nil && (request.Conditions.IfModifiedSince != 0 || request.Conditions.IfUnmodifiedSince != 0) {
 		return ObjectResult{}, nil, object.NewError(object.ServiceUnavailable,

@@ -89,6 +89,8 @@ type ObjectResult struct {
 	VersionResult
 	// IsLockEnabled is the bucket's object lock setting.
 	IsLockEnabled bool
+	// Primary is nil unless the bucket has a secondary; see IsReplicated.
+	Primary *pb.PrimaryState
 	// HasUniqueDate means that no other content of the key has had the second of the version's LastModified.
 	HasUniqueDate bool
 	// IsNotModified means that the response is 304. Body is then nil.

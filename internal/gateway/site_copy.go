@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"time"
 
 	"github.com/rangestore/rangestore/internal/gateway/chunkcodec"
 	"github.com/rangestore/rangestore/internal/gateway/upload"
@@ -20,7 +21,7 @@ type CopiedPart struct {
 	Target *pb.CopyTarget
 	// UploadID is that of the open copy, or empty for the content of a PutObject.
 	UploadID []byte
-	// Part has the number, the size and the digests. Reader has GetTransferSize(Part) bytes.
+	// Part has the number, the size and the digests, and full chunks. Reader has GetTransferSize(Part) bytes.
 	Part   *pb.Part
 	Reader io.Reader
 }
@@ -48,6 +49,21 @@ func (g *Gateway) OpenStoredPart(ctx context.Context, key keys.RangeKey, content
 	return storedPartReader{g.OpenPart(ctx, ObjectName{Key: string(objectKey)}, head, part)}, GetTransferSize(part)
 }
 
+// ListOldUploads returns the key and the content ID of the open uploads with minAge, among the first maxCount.
+func (g *Gateway) ListOldUploads(ctx context.Context, bucket string, minAge time.Duration, maxCount int) (uploads []*pb.SourceContent, _ error) {
+	now, err := g.getTime(0)
+	if err != nil {
+		return nil, err
+	}
+	page, err := g.ListUploads(ctx, &ListRequest{Bucket: bucket, MaxEntries: maxCount})
+	for _, entry := range page.Entries {
+		if entry.LastModifiedUs <= now.WallUs+now.ElapsedUs-minAge.Microseconds() {
+			uploads = append(uploads, &pb.SourceContent{Key: entry.Key, ContentId: entry.UploadId})
+		}
+	}
+	return uploads, err
+}
+
 // StoreCopy compares a part with its digests, and commits it to its copy.
 func (g *Gateway) StoreCopy(ctx context.Context, copied *CopiedPart) (err error) {
 	part := copied.Part
@@ -56,9 +72,6 @@ func (g *Gateway) StoreCopy(ctx context.Context, copied *CopiedPart) (err error)
 		ChecksumAlgorithm: part.Checksum.GetAlgorithm(), ExpectedChecksum: part.Checksum.GetValue(),
 	}}
 	if part.Encryption == pb.PartEncryption_PART_ENCRYPTION_CUSTOMER_KEY {
-		if len(part.ChunkSizes) > 0 || len(part.CipherWriteId) != object.IDSize {
-			return object.NewError(object.NotImplemented, "its ciphertext has a layout that this release does not write")
-		}
 		ciphertext := newForeignCiphertext(part, copied.Reader)
 		request.Body, request.CustomerKey = Body{Reader: ciphertext, Size: part.Size}, ciphertext
 	}

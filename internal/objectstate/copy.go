@@ -10,7 +10,8 @@ import (
 )
 
 // A copy is the content of a version that a page of the inbox will add. That of a multipart version is an upload until it
-// is sealed. Afterward its part records, like those of a version, keep its chunks referenced.
+// is sealed. Afterward its part records, like those of a version, keep its chunks referenced. The copy of an upload that is
+// still open at the source has that upload's ID as its suffix, until a page claims it for a version.
 
 // copyIDFlag is the highest bit of the upload ID of a copy. No sequence has it.
 const copyIDFlag = 1 << 63
@@ -35,7 +36,7 @@ func (r *reader) getCopy(key keys.RangeKey, suffix []byte) *pb.CopyRecord {
 func (t *transaction) claimCopy(key keys.RangeKey, suffix []byte, page uint64) *pb.CopyRecord {
 	record := t.getCopy(key, suffix)
 	if record != nil && record.Page < page {
-		record.Page = page
+		record.Page, record.ExpiryUptimeUs = page, 0
 		t.setMessage(keys.ColumnCopy, key, suffix, record)
 	}
 	return record
@@ -97,15 +98,46 @@ func (t *transaction) prepareChange(bucket *pb.BucketConfig, slice *pb.PageSlice
 		return nil, err
 	}
 	state := &pb.CopyState{NeedsContent: true, UploadId: record.GetContentId(), IsResumed: record != nil}
-	if record == nil && source.PartCount > 0 {
-		state.UploadId = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, copyIDFlag|t.allocateSequence()), slice.Nonce)
-		t.setMessage(keys.ColumnUpload, change.rangeKey, state.UploadId, &pb.UploadRecord{
-			InitiatedAtUs: t.now.latestWall, InitiatedUptimeUs: t.now.latestUptime, HasPackedParts: true,
-		})
-		t.countUpload(change.rangeKey, identifier(state.UploadId), 1, 0)
-		t.setMessage(keys.ColumnCopy, change.rangeKey, suffix, &pb.CopyRecord{ContentId: state.UploadId, Page: slice.Page})
+	if record != nil || source.PartCount == 0 {
+		return state, nil
 	}
+	if prefetched := t.getCopy(change.rangeKey, source.ContentId); isPrefetched(prefetched) {
+		t.deleteRecord(keys.ColumnCopy, change.rangeKey, source.ContentId)
+		state.UploadId, state.IsResumed = prefetched.ContentId, true
+	} else {
+		state.UploadId = t.createCopyUpload(change.rangeKey, slice.Nonce)
+	}
+	t.setMessage(keys.ColumnCopy, change.rangeKey, suffix, &pb.CopyRecord{ContentId: state.UploadId, Page: slice.Page})
 	return state, nil
+}
+
+func (t *transaction) createCopyUpload(key keys.RangeKey, nonce uint64) (uploadID []byte) {
+	uploadID = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, copyIDFlag|t.allocateSequence()), nonce)
+	t.setMessage(keys.ColumnUpload, key, uploadID, &pb.UploadRecord{
+		InitiatedAtUs: t.now.latestWall, InitiatedUptimeUs: t.now.latestUptime, HasPackedParts: true,
+	})
+	t.countUpload(key, identifier(uploadID), 1, 0)
+	return uploadID
+}
+
+// isPrefetched reports whether record, which may be nil, is a copy that no page has claimed.
+func isPrefetched(record *pb.CopyRecord) bool { return record != nil && record.Page == 0 }
+
+func (t *transaction) openPrefetch(bucket *pb.BucketConfig, request *pb.OpenPrefetch) (uploadID []byte, _ error) {
+	if err := cmp.Or(checkRole(bucket.Link, pb.LinkRole_LINK_ROLE_SECONDARY), checkQuota(bucket)); err != nil {
+		return nil, err
+	}
+	record := t.getCopy(t.key, request.ContentId)
+	if _, objectKey, _ := t.key.ParseObjectKey(); len(request.ContentId) != object.IDSize || record != nil && !isPrefetched(record) ||
+		len(objectKey) == 0 || len(objectKey) > object.MaxKeySize {
+		return nil, object.NewError(object.InvalidArgument, "%.64x is not the ID of an upload of key %.64q", request.ContentId, objectKey)
+	}
+	if record == nil {
+		record = &pb.CopyRecord{ContentId: t.createCopyUpload(t.key, request.Nonce)}
+	}
+	record.ExpiryUptimeUs = t.now.latestUptime + request.LeaseUs
+	t.setMessage(keys.ColumnCopy, t.key, request.ContentId, record)
+	return record.ContentId, nil
 }
 
 // putCopy stores the content of a PutObject as a sealed copy.
@@ -177,10 +209,12 @@ func (t *transaction) dropCopy(key keys.RangeKey, suffix []byte, record *pb.Copy
 	t.addGarbage(key, contentID, nil)
 }
 
-func (t *transaction) dropCopies(request *pb.DropCopies) {
+func (t *transaction) dropCopies(link *pb.Link, request *pb.DropCopies) {
 	t.visitOwnVersions(request.Versions, func(key keys.RangeKey, version *pb.VersionKey) {
 		suffix := makeLinkSuffix(version.Sequence, version.Tag)
-		if record := t.getCopy(key, suffix); record != nil && record.Page <= request.FinishedPage {
+		record := t.getCopy(key, suffix)
+		isLeased := link.Role == pb.LinkRole_LINK_ROLE_SECONDARY && record.GetExpiryUptimeUs() > t.now.uptime
+		if record != nil && record.Page <= request.FinishedPage && !isLeased {
 			t.dropCopy(key, suffix, record)
 		}
 	})

@@ -40,12 +40,14 @@ func (t *transaction) applyLinkCommand(command *pb.LinkCommand) *pb.Outcome {
 	switch operation := command.Operation.(type) {
 	case *pb.LinkCommand_PreparePage:
 		outcome.Link, err = t.preparePage(bucket, operation.PreparePage)
+	case *pb.LinkCommand_OpenPrefetch:
+		outcome.UploadId, err = t.openPrefetch(bucket, operation.OpenPrefetch)
 	case *pb.LinkCommand_SealCopy:
 		err = t.sealCopy(operation.SealCopy)
 	case *pb.LinkCommand_ApplyPage:
 		outcome.Link, err = t.applyPage(bucket, operation.ApplyPage)
 	case *pb.LinkCommand_DropCopies:
-		t.dropCopies(operation.DropCopies)
+		t.dropCopies(bucket.Link, operation.DropCopies)
 	case *pb.LinkCommand_ResolveDiverged:
 		err = t.resolveDiverged(bucket.Link, operation.ResolveDiverged)
 	default:
@@ -88,9 +90,9 @@ func (r *reader) answerLinkQuery(key keys.RangeKey, query *pb.LinkQuery) *pb.Lin
 	switch operation := query.Operation.(type) {
 	case *pb.LinkQuery_ListCopies:
 		for _, record := range r.listLinkRecords(result, keys.ColumnCopy, key, operation.ListCopies) {
-			var copied pb.CopyRecord
-			r.decodeMessage(&copied, record.value)
-			result.Copies = append(result.Copies, &pb.ListedCopy{Version: record.version, Page: copied.Page})
+			listed := &pb.ListedCopy{Version: record.version, Record: &pb.CopyRecord{}}
+			r.decodeMessage(listed.Record, record.value)
+			result.Copies = append(result.Copies, listed)
 		}
 	case *pb.LinkQuery_ListDiverged:
 		for _, record := range r.listLinkRecords(result, keys.ColumnDiverged, key, operation.ListDiverged) {
@@ -144,9 +146,13 @@ func (t *transaction) visitOwnVersions(versions []*pb.VersionKey, visit func(key
 	}
 }
 
-// retireLostDates makes the dates from before a forced promotion count as modified, because lost writes may have had them.
-func retireLostDates(result *pb.QueryResult, link *pb.Link) {
+// describeLinkedVersion completes the answer about v in a bucket with link, which may be nil.
+func describeLinkedVersion(result *pb.QueryResult, link *pb.Link, v *version) {
+	// Lost writes may have had any date from before a forced promotion.
 	if promotion := link.GetPromotion(); promotion.GetIsForced() && result.ChangedAtUs != 0 {
 		result.ChangedAtUs = max(result.ChangedAtUs, promotion.TimeUs)
+	}
+	if object.IsLinked(link) && !object.IsReplica(link) {
+		result.Primary = &pb.PrimaryState{Epoch: link.Epoch, CommitTimeUs: v.getCommitWall()}
 	}
 }

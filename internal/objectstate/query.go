@@ -75,8 +75,7 @@ func (r *reader) answerQuery(key keys.RangeKey, encodedQuery []byte) (result *pb
 	result = &pb.QueryResult{Versioning: bucket.Versioning, IsLockEnabled: bucket.IsLockEnabled, Replica: r.describeReplica(bucket)}
 	switch operation := query.Operation.(type) {
 	case *pb.Query_GetObject:
-		err = r.getObject(result, key, operation.GetObject)
-		retireLostDates(result, bucket.Link)
+		err = r.getObject(result, key, bucket.Link, operation.GetObject)
 	case *pb.Query_GetParts:
 		err = r.getParts(result, key, operation.GetParts)
 	case *pb.Query_List:
@@ -111,12 +110,13 @@ func resolveByteRange(byteRange *pb.ByteRange, size int64) (offset, length int64
 	return first, last - first + 1, nil
 }
 
-func (r *reader) getObject(result *pb.QueryResult, key keys.RangeKey, request *pb.GetObject) error {
+func (r *reader) getObject(result *pb.QueryResult, key keys.RangeKey, link *pb.Link, request *pb.GetObject) error {
 	v, err := r.findReadVersion(key, request.Version)
 	if err != nil {
 		return err
 	}
 	r.describeChange(result, key, request.Version, v)
+	describeLinkedVersion(result, link, v)
 	if result.Version = v.describeVersion(); v.isDeleteMarker {
 		return nil
 	}

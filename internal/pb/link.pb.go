@@ -686,11 +686,13 @@ type CopyRecord struct {
 	// The highest page that needs the copy.
 	Page uint64 `protobuf:"varint,2,opt,name=page,proto3" json:"page,omitempty"`
 	// Until then, content_id is an open upload.
-	IsSealed      bool   `protobuf:"varint,3,opt,name=is_sealed,json=isSealed,proto3" json:"is_sealed,omitempty"`
-	Size          int64  `protobuf:"varint,4,opt,name=size,proto3" json:"size,omitempty"`
-	PartCount     uint32 `protobuf:"varint,5,opt,name=part_count,json=partCount,proto3" json:"part_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsSealed  bool   `protobuf:"varint,3,opt,name=is_sealed,json=isSealed,proto3" json:"is_sealed,omitempty"`
+	Size      int64  `protobuf:"varint,4,opt,name=size,proto3" json:"size,omitempty"`
+	PartCount uint32 `protobuf:"varint,5,opt,name=part_count,json=partCount,proto3" json:"part_count,omitempty"`
+	// Only while no page has claimed the copy of an open upload: the uptime until which it is kept.
+	ExpiryUptimeUs int64 `protobuf:"varint,6,opt,name=expiry_uptime_us,json=expiryUptimeUs,proto3" json:"expiry_uptime_us,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CopyRecord) Reset() {
@@ -754,6 +756,13 @@ func (x *CopyRecord) GetSize() int64 {
 func (x *CopyRecord) GetPartCount() uint32 {
 	if x != nil {
 		return x.PartCount
+	}
+	return 0
+}
+
+func (x *CopyRecord) GetExpiryUptimeUs() int64 {
+	if x != nil {
+		return x.ExpiryUptimeUs
 	}
 	return 0
 }
@@ -826,6 +835,7 @@ type LinkCommand struct {
 	//	*LinkCommand_ApplyPage
 	//	*LinkCommand_DropCopies
 	//	*LinkCommand_ResolveDiverged
+	//	*LinkCommand_OpenPrefetch
 	Operation     isLinkCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -958,6 +968,15 @@ func (x *LinkCommand) GetResolveDiverged() *ResolveDiverged {
 	return nil
 }
 
+func (x *LinkCommand) GetOpenPrefetch() *OpenPrefetch {
+	if x != nil {
+		if x, ok := x.Operation.(*LinkCommand_OpenPrefetch); ok {
+			return x.OpenPrefetch
+		}
+	}
+	return nil
+}
+
 type isLinkCommand_Operation interface {
 	isLinkCommand_Operation()
 }
@@ -1005,6 +1024,11 @@ type LinkCommand_ResolveDiverged struct {
 	ResolveDiverged *ResolveDiverged `protobuf:"bytes,10,opt,name=resolve_diverged,json=resolveDiverged,proto3,oneof"`
 }
 
+type LinkCommand_OpenPrefetch struct {
+	// Returns upload_id.
+	OpenPrefetch *OpenPrefetch `protobuf:"bytes,11,opt,name=open_prefetch,json=openPrefetch,proto3,oneof"`
+}
+
 func (*LinkCommand_AppendPages) isLinkCommand_Operation() {}
 
 func (*LinkCommand_ResetInbox) isLinkCommand_Operation() {}
@@ -1024,6 +1048,8 @@ func (*LinkCommand_ApplyPage) isLinkCommand_Operation() {}
 func (*LinkCommand_DropCopies) isLinkCommand_Operation() {}
 
 func (*LinkCommand_ResolveDiverged) isLinkCommand_Operation() {}
+
+func (*LinkCommand_OpenPrefetch) isLinkCommand_Operation() {}
 
 // AppendPages fails with Conflict unless the inbox ends at last_page.
 type AppendPages struct {
@@ -1289,6 +1315,68 @@ func (x *PageSlice) GetDeleteDelayUs() int64 {
 	return 0
 }
 
+// OpenPrefetch opens the copy of an upload that is open at the source, or renews its lease.
+type OpenPrefetch struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The ID of that upload.
+	ContentId     []byte `protobuf:"bytes,1,opt,name=content_id,json=contentId,proto3" json:"content_id,omitempty"`
+	Nonce         uint64 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	LeaseUs       int64  `protobuf:"varint,3,opt,name=lease_us,json=leaseUs,proto3" json:"lease_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OpenPrefetch) Reset() {
+	*x = OpenPrefetch{}
+	mi := &file_link_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OpenPrefetch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OpenPrefetch) ProtoMessage() {}
+
+func (x *OpenPrefetch) ProtoReflect() protoreflect.Message {
+	mi := &file_link_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OpenPrefetch.ProtoReflect.Descriptor instead.
+func (*OpenPrefetch) Descriptor() ([]byte, []int) {
+	return file_link_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *OpenPrefetch) GetContentId() []byte {
+	if x != nil {
+		return x.ContentId
+	}
+	return nil
+}
+
+func (x *OpenPrefetch) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *OpenPrefetch) GetLeaseUs() int64 {
+	if x != nil {
+		return x.LeaseUs
+	}
+	return 0
+}
+
 // CopyTarget is the version for which a content is copied.
 type CopyTarget struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1301,7 +1389,7 @@ type CopyTarget struct {
 
 func (x *CopyTarget) Reset() {
 	*x = CopyTarget{}
-	mi := &file_link_proto_msgTypes[13]
+	mi := &file_link_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1313,7 +1401,7 @@ func (x *CopyTarget) String() string {
 func (*CopyTarget) ProtoMessage() {}
 
 func (x *CopyTarget) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[13]
+	mi := &file_link_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1326,7 +1414,7 @@ func (x *CopyTarget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyTarget.ProtoReflect.Descriptor instead.
 func (*CopyTarget) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{13}
+	return file_link_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CopyTarget) GetPage() uint64 {
@@ -1364,7 +1452,7 @@ type SealCopy struct {
 
 func (x *SealCopy) Reset() {
 	*x = SealCopy{}
-	mi := &file_link_proto_msgTypes[14]
+	mi := &file_link_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1376,7 +1464,7 @@ func (x *SealCopy) String() string {
 func (*SealCopy) ProtoMessage() {}
 
 func (x *SealCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[14]
+	mi := &file_link_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1389,7 +1477,7 @@ func (x *SealCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealCopy.ProtoReflect.Descriptor instead.
 func (*SealCopy) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{14}
+	return file_link_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SealCopy) GetTarget() *CopyTarget {
@@ -1420,7 +1508,7 @@ func (x *SealCopy) GetSize() int64 {
 	return 0
 }
 
-// DropCopies turns those of the copies into garbage that no page after finished_page needs. It skips the versions beyond
+// DropCopies turns those of the copies into garbage that no page after finished_page needs, and no lease keeps. It skips the versions beyond
 // the range, and returns range_end_key.
 type DropCopies struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1432,7 +1520,7 @@ type DropCopies struct {
 
 func (x *DropCopies) Reset() {
 	*x = DropCopies{}
-	mi := &file_link_proto_msgTypes[15]
+	mi := &file_link_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1444,7 +1532,7 @@ func (x *DropCopies) String() string {
 func (*DropCopies) ProtoMessage() {}
 
 func (x *DropCopies) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[15]
+	mi := &file_link_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1457,7 +1545,7 @@ func (x *DropCopies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropCopies.ProtoReflect.Descriptor instead.
 func (*DropCopies) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{15}
+	return file_link_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DropCopies) GetVersions() []*VersionKey {
@@ -1486,7 +1574,7 @@ type ResolveDiverged struct {
 
 func (x *ResolveDiverged) Reset() {
 	*x = ResolveDiverged{}
-	mi := &file_link_proto_msgTypes[16]
+	mi := &file_link_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1498,7 +1586,7 @@ func (x *ResolveDiverged) String() string {
 func (*ResolveDiverged) ProtoMessage() {}
 
 func (x *ResolveDiverged) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[16]
+	mi := &file_link_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1511,7 +1599,7 @@ func (x *ResolveDiverged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveDiverged.ProtoReflect.Descriptor instead.
 func (*ResolveDiverged) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{16}
+	return file_link_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ResolveDiverged) GetVersions() []*VersionKey {
@@ -1550,7 +1638,7 @@ type LinkQuery struct {
 
 func (x *LinkQuery) Reset() {
 	*x = LinkQuery{}
-	mi := &file_link_proto_msgTypes[17]
+	mi := &file_link_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1562,7 +1650,7 @@ func (x *LinkQuery) String() string {
 func (*LinkQuery) ProtoMessage() {}
 
 func (x *LinkQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[17]
+	mi := &file_link_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1575,7 +1663,7 @@ func (x *LinkQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkQuery.ProtoReflect.Descriptor instead.
 func (*LinkQuery) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{17}
+	return file_link_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LinkQuery) GetOperation() isLinkQuery_Operation {
@@ -1664,7 +1752,7 @@ type ListLinkRecords struct {
 
 func (x *ListLinkRecords) Reset() {
 	*x = ListLinkRecords{}
-	mi := &file_link_proto_msgTypes[18]
+	mi := &file_link_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1676,7 +1764,7 @@ func (x *ListLinkRecords) String() string {
 func (*ListLinkRecords) ProtoMessage() {}
 
 func (x *ListLinkRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[18]
+	mi := &file_link_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1689,7 +1777,7 @@ func (x *ListLinkRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLinkRecords.ProtoReflect.Descriptor instead.
 func (*ListLinkRecords) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{18}
+	return file_link_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListLinkRecords) GetStartSuffix() []byte {
@@ -1719,7 +1807,7 @@ type CopyState struct {
 
 func (x *CopyState) Reset() {
 	*x = CopyState{}
-	mi := &file_link_proto_msgTypes[19]
+	mi := &file_link_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1731,7 +1819,7 @@ func (x *CopyState) String() string {
 func (*CopyState) ProtoMessage() {}
 
 func (x *CopyState) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[19]
+	mi := &file_link_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1744,7 +1832,7 @@ func (x *CopyState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyState.ProtoReflect.Descriptor instead.
 func (*CopyState) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{19}
+	return file_link_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CopyState) GetNeedsContent() bool {
@@ -1771,14 +1859,14 @@ func (x *CopyState) GetIsResumed() bool {
 type ListedCopy struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Version       *VersionKey            `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"`
-	Page          uint64                 `protobuf:"varint,2,opt,name=page,proto3" json:"page,omitempty"`
+	Record        *CopyRecord            `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListedCopy) Reset() {
 	*x = ListedCopy{}
-	mi := &file_link_proto_msgTypes[20]
+	mi := &file_link_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1790,7 +1878,7 @@ func (x *ListedCopy) String() string {
 func (*ListedCopy) ProtoMessage() {}
 
 func (x *ListedCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[20]
+	mi := &file_link_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1803,7 +1891,7 @@ func (x *ListedCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedCopy.ProtoReflect.Descriptor instead.
 func (*ListedCopy) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{20}
+	return file_link_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListedCopy) GetVersion() *VersionKey {
@@ -1813,11 +1901,11 @@ func (x *ListedCopy) GetVersion() *VersionKey {
 	return nil
 }
 
-func (x *ListedCopy) GetPage() uint64 {
+func (x *ListedCopy) GetRecord() *CopyRecord {
 	if x != nil {
-		return x.Page
+		return x.Record
 	}
-	return 0
+	return nil
 }
 
 type DivergedVersion struct {
@@ -1834,7 +1922,7 @@ type DivergedVersion struct {
 
 func (x *DivergedVersion) Reset() {
 	*x = DivergedVersion{}
-	mi := &file_link_proto_msgTypes[21]
+	mi := &file_link_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1846,7 +1934,7 @@ func (x *DivergedVersion) String() string {
 func (*DivergedVersion) ProtoMessage() {}
 
 func (x *DivergedVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[21]
+	mi := &file_link_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1859,7 +1947,7 @@ func (x *DivergedVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DivergedVersion.ProtoReflect.Descriptor instead.
 func (*DivergedVersion) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{21}
+	return file_link_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DivergedVersion) GetVersion() *VersionKey {
@@ -1916,7 +2004,7 @@ type LinkResult struct {
 
 func (x *LinkResult) Reset() {
 	*x = LinkResult{}
-	mi := &file_link_proto_msgTypes[22]
+	mi := &file_link_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1928,7 +2016,7 @@ func (x *LinkResult) String() string {
 func (*LinkResult) ProtoMessage() {}
 
 func (x *LinkResult) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[22]
+	mi := &file_link_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1941,7 +2029,7 @@ func (x *LinkResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkResult.ProtoReflect.Descriptor instead.
 func (*LinkResult) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{22}
+	return file_link_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LinkResult) GetControl() *LinkControl {
@@ -2000,6 +2088,60 @@ func (x *LinkResult) GetNextSuffix() []byte {
 	return nil
 }
 
+// PrimaryState accompanies a version of a primary.
+type PrimaryState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Epoch uint32                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The upper bound of the version's commit time.
+	CommitTimeUs  int64 `protobuf:"varint,2,opt,name=commit_time_us,json=commitTimeUs,proto3" json:"commit_time_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PrimaryState) Reset() {
+	*x = PrimaryState{}
+	mi := &file_link_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PrimaryState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PrimaryState) ProtoMessage() {}
+
+func (x *PrimaryState) ProtoReflect() protoreflect.Message {
+	mi := &file_link_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PrimaryState.ProtoReflect.Descriptor instead.
+func (*PrimaryState) Descriptor() ([]byte, []int) {
+	return file_link_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *PrimaryState) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *PrimaryState) GetCommitTimeUs() int64 {
+	if x != nil {
+		return x.CommitTimeUs
+	}
+	return 0
+}
+
 // ReplicaState accompanies each answer of a range about a secondary.
 type ReplicaState struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -2013,7 +2155,7 @@ type ReplicaState struct {
 
 func (x *ReplicaState) Reset() {
 	*x = ReplicaState{}
-	mi := &file_link_proto_msgTypes[23]
+	mi := &file_link_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2025,7 +2167,7 @@ func (x *ReplicaState) String() string {
 func (*ReplicaState) ProtoMessage() {}
 
 func (x *ReplicaState) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[23]
+	mi := &file_link_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2038,7 +2180,7 @@ func (x *ReplicaState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaState.ProtoReflect.Descriptor instead.
 func (*ReplicaState) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{23}
+	return file_link_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ReplicaState) GetAppliedPage() uint64 {
@@ -2113,7 +2255,7 @@ const file_link_proto_rawDesc = "" +
 	"\tInboxPage\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x16\n" +
 	"\x06header\x18\x02 \x01(\fR\x06header\x12\x18\n" +
-	"\achanges\x18\x03 \x03(\fR\achanges\"\x8f\x01\n" +
+	"\achanges\x18\x03 \x03(\fR\achanges\"\xb9\x01\n" +
 	"\n" +
 	"CopyRecord\x12\x1d\n" +
 	"\n" +
@@ -2122,10 +2264,11 @@ const file_link_proto_rawDesc = "" +
 	"\tis_sealed\x18\x03 \x01(\bR\bisSealed\x12\x12\n" +
 	"\x04size\x18\x04 \x01(\x03R\x04size\x12\x1d\n" +
 	"\n" +
-	"part_count\x18\x05 \x01(\rR\tpartCount\"n\n" +
+	"part_count\x18\x05 \x01(\rR\tpartCount\x12(\n" +
+	"\x10expiry_uptime_us\x18\x06 \x01(\x03R\x0eexpiryUptimeUs\"n\n" +
 	"\x0eDivergedRecord\x124\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1c.rangestore.DivergenceReasonR\x06reason\x12&\n" +
-	"\x0fsince_uptime_us\x18\x02 \x01(\x03R\rsinceUptimeUs\"\xe4\x04\n" +
+	"\x0fsince_uptime_us\x18\x02 \x01(\x03R\rsinceUptimeUs\"\xa5\x05\n" +
 	"\vLinkCommand\x12<\n" +
 	"\fappend_pages\x18\x01 \x01(\v2\x17.rangestore.AppendPagesH\x00R\vappendPages\x129\n" +
 	"\vreset_inbox\x18\x02 \x01(\v2\x16.rangestore.ResetInboxH\x00R\n" +
@@ -2140,7 +2283,8 @@ const file_link_proto_rawDesc = "" +
 	"\vdrop_copies\x18\t \x01(\v2\x16.rangestore.DropCopiesH\x00R\n" +
 	"dropCopies\x12H\n" +
 	"\x10resolve_diverged\x18\n" +
-	" \x01(\v2\x1b.rangestore.ResolveDivergedH\x00R\x0fresolveDivergedB\v\n" +
+	" \x01(\v2\x1b.rangestore.ResolveDivergedH\x00R\x0fresolveDiverged\x12?\n" +
+	"\ropen_prefetch\x18\v \x01(\v2\x18.rangestore.OpenPrefetchH\x00R\fopenPrefetchB\v\n" +
 	"\toperation\"o\n" +
 	"\vAppendPages\x12\x1b\n" +
 	"\tlast_page\x18\x01 \x01(\x04R\blastPage\x12+\n" +
@@ -2160,7 +2304,12 @@ const file_link_proto_rawDesc = "" +
 	"\aend_key\x18\x02 \x01(\fR\x06endKey\x12\x18\n" +
 	"\achanges\x18\x03 \x03(\fR\achanges\x12\x14\n" +
 	"\x05nonce\x18\x04 \x01(\x06R\x05nonce\x12&\n" +
-	"\x0fdelete_delay_us\x18\x05 \x01(\x03R\rdeleteDelayUs\"N\n" +
+	"\x0fdelete_delay_us\x18\x05 \x01(\x03R\rdeleteDelayUs\"^\n" +
+	"\fOpenPrefetch\x12\x1d\n" +
+	"\n" +
+	"content_id\x18\x01 \x01(\fR\tcontentId\x12\x14\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x19\n" +
+	"\blease_us\x18\x03 \x01(\x03R\aleaseUs\"N\n" +
 	"\n" +
 	"CopyTarget\x12\x12\n" +
 	"\x04page\x18\x01 \x01(\x04R\x04page\x12\x1a\n" +
@@ -2197,11 +2346,11 @@ const file_link_proto_rawDesc = "" +
 	"\rneeds_content\x18\x01 \x01(\bR\fneedsContent\x12\x1b\n" +
 	"\tupload_id\x18\x02 \x01(\fR\buploadId\x12\x1d\n" +
 	"\n" +
-	"is_resumed\x18\x03 \x01(\bR\tisResumed\"R\n" +
+	"is_resumed\x18\x03 \x01(\bR\tisResumed\"n\n" +
 	"\n" +
 	"ListedCopy\x120\n" +
-	"\aversion\x18\x01 \x01(\v2\x16.rangestore.VersionKeyR\aversion\x12\x12\n" +
-	"\x04page\x18\x02 \x01(\x04R\x04page\"\xda\x01\n" +
+	"\aversion\x18\x01 \x01(\v2\x16.rangestore.VersionKeyR\aversion\x12.\n" +
+	"\x06record\x18\x02 \x01(\v2\x16.rangestore.CopyRecordR\x06record\"\xda\x01\n" +
 	"\x0fDivergedVersion\x120\n" +
 	"\aversion\x18\x01 \x01(\v2\x16.rangestore.VersionKeyR\aversion\x122\n" +
 	"\x06record\x18\x02 \x01(\v2\x1a.rangestore.DivergedRecordR\x06record\x12\x17\n" +
@@ -2219,7 +2368,10 @@ const file_link_proto_rawDesc = "" +
 	"\x11diverged_versions\x18\x06 \x03(\v2\x1b.rangestore.DivergedVersionR\x10divergedVersions\x12\x19\n" +
 	"\bnext_key\x18\a \x01(\fR\anextKey\x12\x1f\n" +
 	"\vnext_suffix\x18\b \x01(\fR\n" +
-	"nextSuffix\"{\n" +
+	"nextSuffix\"J\n" +
+	"\fPrimaryState\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12$\n" +
+	"\x0ecommit_time_us\x18\x02 \x01(\x03R\fcommitTimeUs\"{\n" +
 	"\fReplicaState\x12!\n" +
 	"\fapplied_page\x18\x01 \x01(\x04R\vappliedPage\x12\x1f\n" +
 	"\vis_complete\x18\x02 \x01(\bR\n" +
@@ -2255,7 +2407,7 @@ func file_link_proto_rawDescGZIP() []byte {
 }
 
 var file_link_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_link_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_link_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_link_proto_goTypes = []any{
 	(LinkRole)(0),           // 0: rangestore.LinkRole
 	(DivergenceReason)(0),   // 1: rangestore.DivergenceReason
@@ -2273,25 +2425,27 @@ var file_link_proto_goTypes = []any{
 	(*ResetInbox)(nil),      // 13: rangestore.ResetInbox
 	(*ReleasePages)(nil),    // 14: rangestore.ReleasePages
 	(*PageSlice)(nil),       // 15: rangestore.PageSlice
-	(*CopyTarget)(nil),      // 16: rangestore.CopyTarget
-	(*SealCopy)(nil),        // 17: rangestore.SealCopy
-	(*DropCopies)(nil),      // 18: rangestore.DropCopies
-	(*ResolveDiverged)(nil), // 19: rangestore.ResolveDiverged
-	(*LinkQuery)(nil),       // 20: rangestore.LinkQuery
-	(*ListLinkRecords)(nil), // 21: rangestore.ListLinkRecords
-	(*CopyState)(nil),       // 22: rangestore.CopyState
-	(*ListedCopy)(nil),      // 23: rangestore.ListedCopy
-	(*DivergedVersion)(nil), // 24: rangestore.DivergedVersion
-	(*LinkResult)(nil),      // 25: rangestore.LinkResult
-	(*ReplicaState)(nil),    // 26: rangestore.ReplicaState
-	(*FeedPosition)(nil),    // 27: rangestore.FeedPosition
+	(*OpenPrefetch)(nil),    // 16: rangestore.OpenPrefetch
+	(*CopyTarget)(nil),      // 17: rangestore.CopyTarget
+	(*SealCopy)(nil),        // 18: rangestore.SealCopy
+	(*DropCopies)(nil),      // 19: rangestore.DropCopies
+	(*ResolveDiverged)(nil), // 20: rangestore.ResolveDiverged
+	(*LinkQuery)(nil),       // 21: rangestore.LinkQuery
+	(*ListLinkRecords)(nil), // 22: rangestore.ListLinkRecords
+	(*CopyState)(nil),       // 23: rangestore.CopyState
+	(*ListedCopy)(nil),      // 24: rangestore.ListedCopy
+	(*DivergedVersion)(nil), // 25: rangestore.DivergedVersion
+	(*LinkResult)(nil),      // 26: rangestore.LinkResult
+	(*PrimaryState)(nil),    // 27: rangestore.PrimaryState
+	(*ReplicaState)(nil),    // 28: rangestore.ReplicaState
+	(*FeedPosition)(nil),    // 29: rangestore.FeedPosition
 }
 var file_link_proto_depIdxs = []int32{
 	0,  // 0: rangestore.Link.role:type_name -> rangestore.LinkRole
 	5,  // 1: rangestore.Link.promotion:type_name -> rangestore.Promotion
 	3,  // 2: rangestore.LinkChange.expected:type_name -> rangestore.Link
 	3,  // 3: rangestore.LinkChange.link:type_name -> rangestore.Link
-	27, // 4: rangestore.Promotion.start_position:type_name -> rangestore.FeedPosition
+	29, // 4: rangestore.Promotion.start_position:type_name -> rangestore.FeedPosition
 	7,  // 5: rangestore.LinkControl.skipped_versions:type_name -> rangestore.VersionKey
 	1,  // 6: rangestore.DivergedRecord.reason:type_name -> rangestore.DivergenceReason
 	12, // 7: rangestore.LinkCommand.append_pages:type_name -> rangestore.AppendPages
@@ -2299,30 +2453,32 @@ var file_link_proto_depIdxs = []int32{
 	14, // 9: rangestore.LinkCommand.release_pages:type_name -> rangestore.ReleasePages
 	7,  // 10: rangestore.LinkCommand.skip_version:type_name -> rangestore.VersionKey
 	15, // 11: rangestore.LinkCommand.prepare_page:type_name -> rangestore.PageSlice
-	17, // 12: rangestore.LinkCommand.seal_copy:type_name -> rangestore.SealCopy
+	18, // 12: rangestore.LinkCommand.seal_copy:type_name -> rangestore.SealCopy
 	15, // 13: rangestore.LinkCommand.apply_page:type_name -> rangestore.PageSlice
-	18, // 14: rangestore.LinkCommand.drop_copies:type_name -> rangestore.DropCopies
-	19, // 15: rangestore.LinkCommand.resolve_diverged:type_name -> rangestore.ResolveDiverged
-	8,  // 16: rangestore.AppendPages.pages:type_name -> rangestore.InboxPage
-	16, // 17: rangestore.SealCopy.target:type_name -> rangestore.CopyTarget
-	7,  // 18: rangestore.DropCopies.versions:type_name -> rangestore.VersionKey
-	7,  // 19: rangestore.ResolveDiverged.versions:type_name -> rangestore.VersionKey
-	2,  // 20: rangestore.ResolveDiverged.resolution:type_name -> rangestore.Resolution
-	21, // 21: rangestore.LinkQuery.list_copies:type_name -> rangestore.ListLinkRecords
-	21, // 22: rangestore.LinkQuery.list_diverged:type_name -> rangestore.ListLinkRecords
-	7,  // 23: rangestore.ListedCopy.version:type_name -> rangestore.VersionKey
-	7,  // 24: rangestore.DivergedVersion.version:type_name -> rangestore.VersionKey
-	10, // 25: rangestore.DivergedVersion.record:type_name -> rangestore.DivergedRecord
-	6,  // 26: rangestore.LinkResult.control:type_name -> rangestore.LinkControl
-	8,  // 27: rangestore.LinkResult.page:type_name -> rangestore.InboxPage
-	22, // 28: rangestore.LinkResult.copy_states:type_name -> rangestore.CopyState
-	23, // 29: rangestore.LinkResult.copies:type_name -> rangestore.ListedCopy
-	24, // 30: rangestore.LinkResult.diverged_versions:type_name -> rangestore.DivergedVersion
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	19, // 14: rangestore.LinkCommand.drop_copies:type_name -> rangestore.DropCopies
+	20, // 15: rangestore.LinkCommand.resolve_diverged:type_name -> rangestore.ResolveDiverged
+	16, // 16: rangestore.LinkCommand.open_prefetch:type_name -> rangestore.OpenPrefetch
+	8,  // 17: rangestore.AppendPages.pages:type_name -> rangestore.InboxPage
+	17, // 18: rangestore.SealCopy.target:type_name -> rangestore.CopyTarget
+	7,  // 19: rangestore.DropCopies.versions:type_name -> rangestore.VersionKey
+	7,  // 20: rangestore.ResolveDiverged.versions:type_name -> rangestore.VersionKey
+	2,  // 21: rangestore.ResolveDiverged.resolution:type_name -> rangestore.Resolution
+	22, // 22: rangestore.LinkQuery.list_copies:type_name -> rangestore.ListLinkRecords
+	22, // 23: rangestore.LinkQuery.list_diverged:type_name -> rangestore.ListLinkRecords
+	7,  // 24: rangestore.ListedCopy.version:type_name -> rangestore.VersionKey
+	9,  // 25: rangestore.ListedCopy.record:type_name -> rangestore.CopyRecord
+	7,  // 26: rangestore.DivergedVersion.version:type_name -> rangestore.VersionKey
+	10, // 27: rangestore.DivergedVersion.record:type_name -> rangestore.DivergedRecord
+	6,  // 28: rangestore.LinkResult.control:type_name -> rangestore.LinkControl
+	8,  // 29: rangestore.LinkResult.page:type_name -> rangestore.InboxPage
+	23, // 30: rangestore.LinkResult.copy_states:type_name -> rangestore.CopyState
+	24, // 31: rangestore.LinkResult.copies:type_name -> rangestore.ListedCopy
+	25, // 32: rangestore.LinkResult.diverged_versions:type_name -> rangestore.DivergedVersion
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_link_proto_init() }
@@ -2342,8 +2498,9 @@ func file_link_proto_init() {
 		(*LinkCommand_ApplyPage)(nil),
 		(*LinkCommand_DropCopies)(nil),
 		(*LinkCommand_ResolveDiverged)(nil),
+		(*LinkCommand_OpenPrefetch)(nil),
 	}
-	file_link_proto_msgTypes[17].OneofWrappers = []any{
+	file_link_proto_msgTypes[18].OneofWrappers = []any{
 		(*LinkQuery_GetControl)(nil),
 		(*LinkQuery_ReadPageAfter)(nil),
 		(*LinkQuery_ListCopies)(nil),
@@ -2355,7 +2512,7 @@ func file_link_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_link_proto_rawDesc), len(file_link_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   24,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -191,6 +191,7 @@ func (m *CopyRecord) CloneVT() *CopyRecord {
 	r.IsSealed = m.IsSealed
 	r.Size = m.Size
 	r.PartCount = m.PartCount
+	r.ExpiryUptimeUs = m.ExpiryUptimeUs
 	if rhs := m.ContentId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -336,6 +337,15 @@ func (m *LinkCommand_ResolveDiverged) CloneVT() isLinkCommand_Operation {
 	return r
 }
 
+func (m *LinkCommand_OpenPrefetch) CloneVT() isLinkCommand_Operation {
+	if m == nil {
+		return (*LinkCommand_OpenPrefetch)(nil)
+	}
+	r := new(LinkCommand_OpenPrefetch)
+	r.OpenPrefetch = m.OpenPrefetch.CloneVT()
+	return r
+}
+
 func (m *AppendPages) CloneVT() *AppendPages {
 	if m == nil {
 		return (*AppendPages)(nil)
@@ -445,6 +455,29 @@ func (m *PageSlice) CloneVT() *PageSlice {
 }
 
 func (m *PageSlice) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *OpenPrefetch) CloneVT() *OpenPrefetch {
+	if m == nil {
+		return (*OpenPrefetch)(nil)
+	}
+	r := new(OpenPrefetch)
+	r.Nonce = m.Nonce
+	r.LeaseUs = m.LeaseUs
+	if rhs := m.ContentId; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.ContentId = tmpBytes
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *OpenPrefetch) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -654,7 +687,7 @@ func (m *ListedCopy) CloneVT() *ListedCopy {
 	}
 	r := new(ListedCopy)
 	r.Version = m.Version.CloneVT()
-	r.Page = m.Page
+	r.Record = m.Record.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -734,6 +767,24 @@ func (m *LinkResult) CloneVT() *LinkResult {
 }
 
 func (m *LinkResult) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *PrimaryState) CloneVT() *PrimaryState {
+	if m == nil {
+		return (*PrimaryState)(nil)
+	}
+	r := new(PrimaryState)
+	r.Epoch = m.Epoch
+	r.CommitTimeUs = m.CommitTimeUs
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *PrimaryState) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -987,6 +1038,9 @@ func (this *CopyRecord) EqualVT(that *CopyRecord) bool {
 		return false
 	}
 	if this.PartCount != that.PartCount {
+		return false
+	}
+	if this.ExpiryUptimeUs != that.ExpiryUptimeUs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1291,6 +1345,31 @@ func (this *LinkCommand_ResolveDiverged) EqualVT(thatIface isLinkCommand_Operati
 	return true
 }
 
+func (this *LinkCommand_OpenPrefetch) EqualVT(thatIface isLinkCommand_Operation) bool {
+	that, ok := thatIface.(*LinkCommand_OpenPrefetch)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.OpenPrefetch, that.OpenPrefetch; p != q {
+		if p == nil {
+			p = &OpenPrefetch{}
+		}
+		if q == nil {
+			q = &OpenPrefetch{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *AppendPages) EqualVT(that *AppendPages) bool {
 	if this == that {
 		return true
@@ -1412,6 +1491,31 @@ func (this *PageSlice) EqualVT(that *PageSlice) bool {
 
 func (this *PageSlice) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*PageSlice)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *OpenPrefetch) EqualVT(that *OpenPrefetch) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if string(this.ContentId) != string(that.ContentId) {
+		return false
+	}
+	if this.Nonce != that.Nonce {
+		return false
+	}
+	if this.LeaseUs != that.LeaseUs {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *OpenPrefetch) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*OpenPrefetch)
 	if !ok {
 		return false
 	}
@@ -1719,7 +1823,7 @@ func (this *ListedCopy) EqualVT(that *ListedCopy) bool {
 	if !this.Version.EqualVT(that.Version) {
 		return false
 	}
-	if this.Page != that.Page {
+	if !this.Record.EqualVT(that.Record) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1840,6 +1944,28 @@ func (this *LinkResult) EqualVT(that *LinkResult) bool {
 
 func (this *LinkResult) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*LinkResult)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *PrimaryState) EqualVT(that *PrimaryState) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Epoch != that.Epoch {
+		return false
+	}
+	if this.CommitTimeUs != that.CommitTimeUs {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *PrimaryState) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*PrimaryState)
 	if !ok {
 		return false
 	}
@@ -2320,6 +2446,11 @@ func (m *CopyRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ExpiryUptimeUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiryUptimeUs))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.PartCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PartCount))
 		i--
@@ -2623,6 +2754,25 @@ func (m *LinkCommand_ResolveDiverged) MarshalToSizedBufferVT(dAtA []byte) (int, 
 	}
 	return len(dAtA) - i, nil
 }
+func (m *LinkCommand_OpenPrefetch) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *LinkCommand_OpenPrefetch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.OpenPrefetch != nil {
+		size, err := m.OpenPrefetch.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5a
+	}
+	return len(dAtA) - i, nil
+}
 func (m *AppendPages) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2843,6 +2993,57 @@ func (m *PageSlice) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Page))
 		i--
 		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *OpenPrefetch) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *OpenPrefetch) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *OpenPrefetch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LeaseUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaseUs))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.Nonce != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Nonce))
+		i--
+		dAtA[i] = 0x11
+	}
+	if len(m.ContentId) > 0 {
+		i -= len(m.ContentId)
+		copy(dAtA[i:], m.ContentId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ContentId)))
+		i--
+		dAtA[i] = 0xa
 	}
 	return len(dAtA) - i, nil
 }
@@ -3322,10 +3523,15 @@ func (m *ListedCopy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Page != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Page))
+	if m.Record != nil {
+		size, err := m.Record.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
-		dAtA[i] = 0x10
+		dAtA[i] = 0x12
 	}
 	if m.Version != nil {
 		size, err := m.Version.MarshalToSizedBufferVT(dAtA[:i])
@@ -3527,6 +3733,49 @@ func (m *LinkResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *PrimaryState) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *PrimaryState) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *PrimaryState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CommitTimeUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitTimeUs))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Epoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Epoch))
+		i--
+		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -3778,6 +4027,9 @@ func (m *CopyRecord) SizeVT() (n int) {
 	if m.PartCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PartCount))
 	}
+	if m.ExpiryUptimeUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExpiryUptimeUs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3928,6 +4180,18 @@ func (m *LinkCommand_ResolveDiverged) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *LinkCommand_OpenPrefetch) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.OpenPrefetch != nil {
+		l = m.OpenPrefetch.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *AppendPages) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -4016,6 +4280,26 @@ func (m *PageSlice) SizeVT() (n int) {
 	l = len(m.StartKey)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *OpenPrefetch) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.ContentId)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Nonce != 0 {
+		n += 9
+	}
+	if m.LeaseUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeaseUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4212,8 +4496,9 @@ func (m *ListedCopy) SizeVT() (n int) {
 		l = m.Version.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Page != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Page))
+	if m.Record != nil {
+		l = m.Record.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4288,6 +4573,22 @@ func (m *LinkResult) SizeVT() (n int) {
 	l = len(m.NextSuffix)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *PrimaryState) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Epoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Epoch))
+	}
+	if m.CommitTimeUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CommitTimeUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5517,6 +5818,25 @@ func (m *CopyRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiryUptimeUs", wireType)
+			}
+			m.ExpiryUptimeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpiryUptimeUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6044,6 +6364,47 @@ func (m *LinkCommand) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Operation = &LinkCommand_ResolveDiverged{ResolveDiverged: v}
+			}
+			iNdEx = postIndex
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OpenPrefetch", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*LinkCommand_OpenPrefetch); ok {
+				if err := oneof.OpenPrefetch.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &OpenPrefetch{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &LinkCommand_OpenPrefetch{OpenPrefetch: v}
 			}
 			iNdEx = postIndex
 		default:
@@ -6610,6 +6971,120 @@ func (m *PageSlice) UnmarshalVT(dAtA []byte) error {
 				m.StartKey = []byte{}
 			}
 			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *OpenPrefetch) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: OpenPrefetch: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: OpenPrefetch: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ContentId", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ContentId = append(m.ContentId[:0], dAtA[iNdEx:postIndex]...)
+			if m.ContentId == nil {
+				m.ContentId = []byte{}
+			}
+			iNdEx = postIndex
+		case 2:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Nonce", wireType)
+			}
+			m.Nonce = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Nonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaseUs", wireType)
+			}
+			m.LeaseUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeaseUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7658,10 +8133,10 @@ func (m *ListedCopy) UnmarshalVT(dAtA []byte) error {
 			}
 			iNdEx = postIndex
 		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Page", wireType)
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Record", wireType)
 			}
-			m.Page = 0
+			var msglen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -7671,11 +8146,28 @@ func (m *ListedCopy) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Page |= uint64(b&0x7F) << shift
+				msglen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Record == nil {
+				m.Record = &CopyRecord{}
+			}
+			if err := m.Record.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8171,6 +8663,95 @@ func (m *LinkResult) UnmarshalVT(dAtA []byte) error {
 				m.NextSuffix = []byte{}
 			}
 			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *PrimaryState) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: PrimaryState: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: PrimaryState: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Epoch", wireType)
+			}
+			m.Epoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Epoch |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitTimeUs", wireType)
+			}
+			m.CommitTimeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommitTimeUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

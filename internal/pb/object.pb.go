@@ -4750,7 +4750,9 @@ type QueryResult struct {
 	Feed    *FeedResult `protobuf:"bytes,740,opt,name=feed,proto3" json:"feed,omitempty"`
 	Link    *LinkResult `protobuf:"bytes,770,opt,name=link,proto3" json:"link,omitempty"`
 	// Present if the bucket is a secondary, and the answer describes its versions.
-	Replica       *ReplicaState `protobuf:"bytes,771,opt,name=replica,proto3" json:"replica,omitempty"`
+	Replica *ReplicaState `protobuf:"bytes,771,opt,name=replica,proto3" json:"replica,omitempty"`
+	// get_object in a bucket that has a secondary.
+	Primary       *PrimaryState `protobuf:"bytes,772,opt,name=primary,proto3" json:"primary,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5005,6 +5007,13 @@ func (x *QueryResult) GetLink() *LinkResult {
 func (x *QueryResult) GetReplica() *ReplicaState {
 	if x != nil {
 		return x.Replica
+	}
+	return nil
+}
+
+func (x *QueryResult) GetPrimary() *PrimaryState {
+	if x != nil {
+		return x.Primary
 	}
 	return nil
 }
@@ -5380,7 +5389,7 @@ const file_object_proto_rawDesc = "" +
 	"\x06chunks\x18\x02 \x03(\v2\x1a.rangestore.ChunkReferenceR\x06chunks\x120\n" +
 	"\x14reencoding_uptime_us\x18\x03 \x01(\x03R\x12reencodingUptimeUs\"?\n" +
 	"\fCheckGarbage\x12/\n" +
-	"\arecords\x18\x01 \x03(\v2\x15.rangestore.GarbageIDR\arecords\"\xf0\v\n" +
+	"\arecords\x18\x01 \x03(\v2\x15.rangestore.GarbageIDR\arecords\"\xa5\f\n" +
 	"\vQueryResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.rangestore.ErrorR\x05error\x12-\n" +
 	"\aversion\x18\x02 \x01(\v2\x13.rangestore.VersionR\aversion\x126\n" +
@@ -5420,7 +5429,8 @@ const file_object_proto_rawDesc = "" +
 	"\bbody_md5\x18\x16 \x01(\fR\abodyMd5\x12+\n" +
 	"\x04feed\x18\xe4\x05 \x01(\v2\x16.rangestore.FeedResultR\x04feed\x12+\n" +
 	"\x04link\x18\x82\x06 \x01(\v2\x16.rangestore.LinkResultR\x04link\x123\n" +
-	"\areplica\x18\x83\x06 \x01(\v2\x18.rangestore.ReplicaStateR\areplica*\xe9\x02\n" +
+	"\areplica\x18\x83\x06 \x01(\v2\x18.rangestore.ReplicaStateR\areplica\x123\n" +
+	"\aprimary\x18\x84\x06 \x01(\v2\x18.rangestore.PrimaryStateR\aprimary*\xe9\x02\n" +
 	"\x11ChecksumAlgorithm\x12\x1b\n" +
 	"\x17CHECKSUM_ALGORITHM_NONE\x10\x00\x12\x1c\n" +
 	"\x18CHECKSUM_ALGORITHM_CRC32\x10\x01\x12\x1d\n" +
@@ -5570,6 +5580,7 @@ var file_object_proto_goTypes = []any{
 	(*ReferencePage)(nil),       // 88: rangestore.ReferencePage
 	(*FeedResult)(nil),          // 89: rangestore.FeedResult
 	(*ReplicaState)(nil),        // 90: rangestore.ReplicaState
+	(*PrimaryState)(nil),        // 91: rangestore.PrimaryState
 }
 var file_object_proto_depIdxs = []int32{
 	0,   // 0: rangestore.Checksum.algorithm:type_name -> rangestore.ChecksumAlgorithm
@@ -5701,11 +5712,12 @@ var file_object_proto_depIdxs = []int32{
 	89,  // 126: rangestore.QueryResult.feed:type_name -> rangestore.FeedResult
 	75,  // 127: rangestore.QueryResult.link:type_name -> rangestore.LinkResult
 	90,  // 128: rangestore.QueryResult.replica:type_name -> rangestore.ReplicaState
-	129, // [129:129] is the sub-list for method output_type
-	129, // [129:129] is the sub-list for method input_type
-	129, // [129:129] is the sub-list for extension type_name
-	129, // [129:129] is the sub-list for extension extendee
-	0,   // [0:129] is the sub-list for field type_name
+	91,  // 129: rangestore.QueryResult.primary:type_name -> rangestore.PrimaryState
+	130, // [130:130] is the sub-list for method output_type
+	130, // [130:130] is the sub-list for method input_type
+	130, // [130:130] is the sub-list for extension type_name
+	130, // [130:130] is the sub-list for extension extendee
+	0,   // [0:130] is the sub-list for field type_name
 }
 
 func init() { file_object_proto_init() }

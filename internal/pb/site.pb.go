@@ -638,7 +638,9 @@ type SourceContent struct {
 	// As in Version.
 	PartCount uint32 `protobuf:"varint,4,opt,name=part_count,json=partCount,proto3" json:"part_count,omitempty"`
 	// Ascending, and without volumes.
-	Parts         []*Part `protobuf:"bytes,5,rep,name=parts,proto3" json:"parts,omitempty"`
+	Parts []*Part `protobuf:"bytes,5,rep,name=parts,proto3" json:"parts,omitempty"`
+	// Only in list_open_parts.
+	AfterNumber   uint32 `protobuf:"varint,6,opt,name=after_number,json=afterNumber,proto3" json:"after_number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -706,6 +708,13 @@ func (x *SourceContent) GetParts() []*Part {
 		return x.Parts
 	}
 	return nil
+}
+
+func (x *SourceContent) GetAfterNumber() uint32 {
+	if x != nil {
+		return x.AfterNumber
+	}
+	return 0
 }
 
 type SourceContents struct {
@@ -1171,6 +1180,8 @@ type PeerRequest struct {
 	//	*PeerRequest_ScanVersions
 	//	*PeerRequest_ListParts
 	//	*PeerRequest_ReadParts
+	//	*PeerRequest_ListUploads
+	//	*PeerRequest_ListOpenParts
 	Operation     isPeerRequest_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1292,6 +1303,24 @@ func (x *PeerRequest) GetReadParts() *SourceContents {
 	return nil
 }
 
+func (x *PeerRequest) GetListUploads() *Empty {
+	if x != nil {
+		if x, ok := x.Operation.(*PeerRequest_ListUploads); ok {
+			return x.ListUploads
+		}
+	}
+	return nil
+}
+
+func (x *PeerRequest) GetListOpenParts() *SourceContents {
+	if x != nil {
+		if x, ok := x.Operation.(*PeerRequest_ListOpenParts); ok {
+			return x.ListOpenParts
+		}
+	}
+	return nil
+}
+
 type isPeerRequest_Operation interface {
 	isPeerRequest_Operation()
 }
@@ -1333,6 +1362,15 @@ type PeerRequest_ReadParts struct {
 	ReadParts *SourceContents `protobuf:"bytes,9,opt,name=read_parts,json=readParts,proto3,oneof"`
 }
 
+type PeerRequest_ListUploads struct {
+	// These two return contents; see site.UploadSource.
+	ListUploads *Empty `protobuf:"bytes,10,opt,name=list_uploads,json=listUploads,proto3,oneof"`
+}
+
+type PeerRequest_ListOpenParts struct {
+	ListOpenParts *SourceContents `protobuf:"bytes,11,opt,name=list_open_parts,json=listOpenParts,proto3,oneof"`
+}
+
 func (*PeerRequest_ExchangeStates) isPeerRequest_Operation() {}
 
 func (*PeerRequest_OfferBucket) isPeerRequest_Operation() {}
@@ -1348,6 +1386,10 @@ func (*PeerRequest_ScanVersions) isPeerRequest_Operation() {}
 func (*PeerRequest_ListParts) isPeerRequest_Operation() {}
 
 func (*PeerRequest_ReadParts) isPeerRequest_Operation() {}
+
+func (*PeerRequest_ListUploads) isPeerRequest_Operation() {}
+
+func (*PeerRequest_ListOpenParts) isPeerRequest_Operation() {}
 
 type ReadChanges struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1919,10 +1961,8 @@ type LinkStatus struct {
 	Pull          *PullStatus            `protobuf:"bytes,4,opt,name=pull,proto3" json:"pull,omitempty"`
 	IsUnreachable bool                   `protobuf:"varint,5,opt,name=is_unreachable,json=isUnreachable,proto3" json:"is_unreachable,omitempty"`
 	// Why the last exchange with the peer has failed.
-	ContactError string `protobuf:"bytes,6,opt,name=contact_error,json=contactError,proto3" json:"contact_error,omitempty"`
-	IsLagging    bool   `protobuf:"varint,7,opt,name=is_lagging,json=isLagging,proto3" json:"is_lagging,omitempty"`
-	// The bytes that this controller has had fetched from the peer, for all buckets.
-	ReceivedBytes uint64 `protobuf:"varint,8,opt,name=received_bytes,json=receivedBytes,proto3" json:"received_bytes,omitempty"`
+	ContactError  string `protobuf:"bytes,6,opt,name=contact_error,json=contactError,proto3" json:"contact_error,omitempty"`
+	IsLagging     bool   `protobuf:"varint,7,opt,name=is_lagging,json=isLagging,proto3" json:"is_lagging,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2006,7 +2046,119 @@ func (x *LinkStatus) GetIsLagging() bool {
 	return false
 }
 
-func (x *LinkStatus) GetReceivedBytes() uint64 {
+// PeerSummary sums up the buckets that are linked to one peer.
+type PeerSummary struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Name            string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	PrimaryCount    uint64                 `protobuf:"varint,2,opt,name=primary_count,json=primaryCount,proto3" json:"primary_count,omitempty"`
+	SecondaryCount  uint64                 `protobuf:"varint,3,opt,name=secondary_count,json=secondaryCount,proto3" json:"secondary_count,omitempty"`
+	FencedCount     uint64                 `protobuf:"varint,4,opt,name=fenced_count,json=fencedCount,proto3" json:"fenced_count,omitempty"`
+	IncompleteCount uint64                 `protobuf:"varint,5,opt,name=incomplete_count,json=incompleteCount,proto3" json:"incomplete_count,omitempty"`
+	IsUnreachable   bool                   `protobuf:"varint,6,opt,name=is_unreachable,json=isUnreachable,proto3" json:"is_unreachable,omitempty"`
+	// The highest of any bucket.
+	LagUs         int64  `protobuf:"varint,7,opt,name=lag_us,json=lagUs,proto3" json:"lag_us,omitempty"`
+	PendingBytes  int64  `protobuf:"varint,8,opt,name=pending_bytes,json=pendingBytes,proto3" json:"pending_bytes,omitempty"`
+	DivergedCount uint64 `protobuf:"varint,9,opt,name=diverged_count,json=divergedCount,proto3" json:"diverged_count,omitempty"`
+	// The bytes that this controller has had fetched from the peer.
+	ReceivedBytes uint64 `protobuf:"varint,10,opt,name=received_bytes,json=receivedBytes,proto3" json:"received_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PeerSummary) Reset() {
+	*x = PeerSummary{}
+	mi := &file_site_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PeerSummary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PeerSummary) ProtoMessage() {}
+
+func (x *PeerSummary) ProtoReflect() protoreflect.Message {
+	mi := &file_site_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PeerSummary.ProtoReflect.Descriptor instead.
+func (*PeerSummary) Descriptor() ([]byte, []int) {
+	return file_site_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *PeerSummary) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *PeerSummary) GetPrimaryCount() uint64 {
+	if x != nil {
+		return x.PrimaryCount
+	}
+	return 0
+}
+
+func (x *PeerSummary) GetSecondaryCount() uint64 {
+	if x != nil {
+		return x.SecondaryCount
+	}
+	return 0
+}
+
+func (x *PeerSummary) GetFencedCount() uint64 {
+	if x != nil {
+		return x.FencedCount
+	}
+	return 0
+}
+
+func (x *PeerSummary) GetIncompleteCount() uint64 {
+	if x != nil {
+		return x.IncompleteCount
+	}
+	return 0
+}
+
+func (x *PeerSummary) GetIsUnreachable() bool {
+	if x != nil {
+		return x.IsUnreachable
+	}
+	return false
+}
+
+func (x *PeerSummary) GetLagUs() int64 {
+	if x != nil {
+		return x.LagUs
+	}
+	return 0
+}
+
+func (x *PeerSummary) GetPendingBytes() int64 {
+	if x != nil {
+		return x.PendingBytes
+	}
+	return 0
+}
+
+func (x *PeerSummary) GetDivergedCount() uint64 {
+	if x != nil {
+		return x.DivergedCount
+	}
+	return 0
+}
+
+func (x *PeerSummary) GetReceivedBytes() uint64 {
 	if x != nil {
 		return x.ReceivedBytes
 	}
@@ -2024,7 +2176,7 @@ type SiteResponse struct {
 
 func (x *SiteResponse) Reset() {
 	*x = SiteResponse{}
-	mi := &file_site_proto_msgTypes[22]
+	mi := &file_site_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2036,7 +2188,7 @@ func (x *SiteResponse) String() string {
 func (*SiteResponse) ProtoMessage() {}
 
 func (x *SiteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_site_proto_msgTypes[22]
+	mi := &file_site_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2049,7 +2201,7 @@ func (x *SiteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteResponse.ProtoReflect.Descriptor instead.
 func (*SiteResponse) Descriptor() ([]byte, []int) {
-	return file_site_proto_rawDescGZIP(), []int{22}
+	return file_site_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SiteResponse) GetInvitation() *Invitation {
@@ -2132,7 +2284,7 @@ const file_site_proto_rawDesc = "" +
 	"\x05epoch\x18\x03 \x01(\rR\x05epoch\x12'\n" +
 	"\x0frecovery_number\x18\x04 \x01(\x04R\x0erecoveryNumber\x12\x1b\n" +
 	"\tmin_round\x18\x05 \x01(\x04R\bminRound\x122\n" +
-	"\aoffsets\x18\x06 \x01(\v2\x18.rangestore.InboxOffsetsR\aoffsets\"\xb8\x01\n" +
+	"\aoffsets\x18\x06 \x01(\v2\x18.rangestore.InboxOffsetsR\aoffsets\"\xdb\x01\n" +
 	"\rSourceContent\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12/\n" +
 	"\aversion\x18\x02 \x01(\v2\x15.rangestore.VersionIDR\aversion\x12\x1d\n" +
@@ -2140,7 +2292,8 @@ const file_site_proto_rawDesc = "" +
 	"content_id\x18\x03 \x01(\fR\tcontentId\x12\x1d\n" +
 	"\n" +
 	"part_count\x18\x04 \x01(\rR\tpartCount\x12&\n" +
-	"\x05parts\x18\x05 \x03(\v2\x10.rangestore.PartR\x05parts\"p\n" +
+	"\x05parts\x18\x05 \x03(\v2\x10.rangestore.PartR\x05parts\x12!\n" +
+	"\fafter_number\x18\x06 \x01(\rR\vafterNumber\"p\n" +
 	"\x0eSourceContents\x125\n" +
 	"\bcontents\x18\x01 \x03(\v2\x19.rangestore.SourceContentR\bcontents\x12'\n" +
 	"\x0fchecks_versions\x18\x02 \x01(\bR\x0echecksVersions\"\xb6\x01\n" +
@@ -2179,7 +2332,7 @@ const file_site_proto_rawDesc = "" +
 	"\x0ediverged_count\x18\t \x01(\x04R\rdivergedCount\";\n" +
 	"\n" +
 	"LinkStates\x12-\n" +
-	"\x06states\x18\x01 \x03(\v2\x15.rangestore.LinkStateR\x06states\"\xa5\x04\n" +
+	"\x06states\x18\x01 \x03(\v2\x15.rangestore.LinkStateR\x06states\"\xa3\x05\n" +
 	"\vPeerRequest\x12(\n" +
 	"\x04link\x18\x01 \x01(\v2\x14.rangestore.LinkNameR\x04link\x12A\n" +
 	"\x0fexchange_states\x18\x02 \x01(\v2\x16.rangestore.LinkStatesH\x00R\x0eexchangeStates\x12:\n" +
@@ -2192,7 +2345,10 @@ const file_site_proto_rawDesc = "" +
 	"\n" +
 	"list_parts\x18\b \x01(\v2\x1a.rangestore.SourceContentsH\x00R\tlistParts\x12;\n" +
 	"\n" +
-	"read_parts\x18\t \x01(\v2\x1a.rangestore.SourceContentsH\x00R\treadPartsB\v\n" +
+	"read_parts\x18\t \x01(\v2\x1a.rangestore.SourceContentsH\x00R\treadParts\x126\n" +
+	"\flist_uploads\x18\n" +
+	" \x01(\v2\x11.rangestore.EmptyH\x00R\vlistUploads\x12D\n" +
+	"\x0flist_open_parts\x18\v \x01(\v2\x1a.rangestore.SourceContentsH\x00R\rlistOpenPartsB\v\n" +
 	"\toperation\"Y\n" +
 	"\vReadChanges\x124\n" +
 	"\bposition\x18\x01 \x01(\v2\x18.rangestore.FeedPositionR\bposition\x12\x14\n" +
@@ -2246,7 +2402,7 @@ const file_site_proto_rawDesc = "" +
 	"\x10accepts_diverged\x18\x02 \x01(\bR\x0facceptsDiverged\x12-\n" +
 	"\x12accepts_incomplete\x18\x03 \x01(\bR\x11acceptsIncomplete\x12\x1d\n" +
 	"\n" +
-	"timeout_us\x18\x04 \x01(\x03R\ttimeoutUs\"\xa5\x02\n" +
+	"timeout_us\x18\x04 \x01(\x03R\ttimeoutUs\"\xfe\x01\n" +
 	"\n" +
 	"LinkStatus\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x1b\n" +
@@ -2256,8 +2412,19 @@ const file_site_proto_rawDesc = "" +
 	"\x0eis_unreachable\x18\x05 \x01(\bR\risUnreachable\x12#\n" +
 	"\rcontact_error\x18\x06 \x01(\tR\fcontactError\x12\x1d\n" +
 	"\n" +
-	"is_lagging\x18\a \x01(\bR\tisLagging\x12%\n" +
-	"\x0ereceived_bytes\x18\b \x01(\x04R\rreceivedBytes\"\xb3\x01\n" +
+	"is_lagging\x18\a \x01(\bR\tisLagging\"\xee\x02\n" +
+	"\vPeerSummary\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
+	"\rprimary_count\x18\x02 \x01(\x04R\fprimaryCount\x12'\n" +
+	"\x0fsecondary_count\x18\x03 \x01(\x04R\x0esecondaryCount\x12!\n" +
+	"\ffenced_count\x18\x04 \x01(\x04R\vfencedCount\x12)\n" +
+	"\x10incomplete_count\x18\x05 \x01(\x04R\x0fincompleteCount\x12%\n" +
+	"\x0eis_unreachable\x18\x06 \x01(\bR\risUnreachable\x12\x15\n" +
+	"\x06lag_us\x18\a \x01(\x03R\x05lagUs\x12#\n" +
+	"\rpending_bytes\x18\b \x01(\x03R\fpendingBytes\x12%\n" +
+	"\x0ediverged_count\x18\t \x01(\x04R\rdivergedCount\x12%\n" +
+	"\x0ereceived_bytes\x18\n" +
+	" \x01(\x04R\rreceivedBytes\"\xb3\x01\n" +
 	"\fSiteResponse\x126\n" +
 	"\n" +
 	"invitation\x18\x01 \x01(\v2\x16.rangestore.InvitationR\n" +
@@ -2277,7 +2444,7 @@ func file_site_proto_rawDescGZIP() []byte {
 	return file_site_proto_rawDescData
 }
 
-var file_site_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_site_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_site_proto_goTypes = []any{
 	(*Peer)(nil),             // 0: rangestore.Peer
 	(*SiteConfig)(nil),       // 1: rangestore.SiteConfig
@@ -2301,85 +2468,88 @@ var file_site_proto_goTypes = []any{
 	(*PeerSettings)(nil),     // 19: rangestore.PeerSettings
 	(*Promote)(nil),          // 20: rangestore.Promote
 	(*LinkStatus)(nil),       // 21: rangestore.LinkStatus
-	(*SiteResponse)(nil),     // 22: rangestore.SiteResponse
-	(*FeedPosition)(nil),     // 23: rangestore.FeedPosition
-	(*ScanPosition)(nil),     // 24: rangestore.ScanPosition
-	(*FeedCut)(nil),          // 25: rangestore.FeedCut
-	(*VersionID)(nil),        // 26: rangestore.VersionID
-	(*Part)(nil),             // 27: rangestore.Part
-	(LinkRole)(0),            // 28: rangestore.LinkRole
-	(*Promotion)(nil),        // 29: rangestore.Promotion
-	(*DefaultRetention)(nil), // 30: rangestore.DefaultRetention
-	(*RetentionPeriod)(nil),  // 31: rangestore.RetentionPeriod
-	(*Empty)(nil),            // 32: rangestore.Empty
-	(*ChangePage)(nil),       // 33: rangestore.ChangePage
-	(*ScanPage)(nil),         // 34: rangestore.ScanPage
-	(*VersionKey)(nil),       // 35: rangestore.VersionKey
-	(*Link)(nil),             // 36: rangestore.Link
+	(*PeerSummary)(nil),      // 22: rangestore.PeerSummary
+	(*SiteResponse)(nil),     // 23: rangestore.SiteResponse
+	(*FeedPosition)(nil),     // 24: rangestore.FeedPosition
+	(*ScanPosition)(nil),     // 25: rangestore.ScanPosition
+	(*FeedCut)(nil),          // 26: rangestore.FeedCut
+	(*VersionID)(nil),        // 27: rangestore.VersionID
+	(*Part)(nil),             // 28: rangestore.Part
+	(LinkRole)(0),            // 29: rangestore.LinkRole
+	(*Promotion)(nil),        // 30: rangestore.Promotion
+	(*DefaultRetention)(nil), // 31: rangestore.DefaultRetention
+	(*RetentionPeriod)(nil),  // 32: rangestore.RetentionPeriod
+	(*Empty)(nil),            // 33: rangestore.Empty
+	(*ChangePage)(nil),       // 34: rangestore.ChangePage
+	(*ScanPage)(nil),         // 35: rangestore.ScanPage
+	(*VersionKey)(nil),       // 36: rangestore.VersionKey
+	(*Link)(nil),             // 37: rangestore.Link
 }
 var file_site_proto_depIdxs = []int32{
 	0,  // 0: rangestore.SiteConfig.peers:type_name -> rangestore.Peer
 	1,  // 1: rangestore.SiteConfigChange.expected:type_name -> rangestore.SiteConfig
 	1,  // 2: rangestore.SiteConfigChange.config:type_name -> rangestore.SiteConfig
-	23, // 3: rangestore.PullCursor.position:type_name -> rangestore.FeedPosition
-	24, // 4: rangestore.PullCursor.scan:type_name -> rangestore.ScanPosition
+	24, // 3: rangestore.PullCursor.position:type_name -> rangestore.FeedPosition
+	25, // 4: rangestore.PullCursor.scan:type_name -> rangestore.ScanPosition
 	5,  // 5: rangestore.PullCursor.offsets:type_name -> rangestore.InboxOffsets
-	25, // 6: rangestore.PageHeader.cut:type_name -> rangestore.FeedCut
+	26, // 6: rangestore.PageHeader.cut:type_name -> rangestore.FeedCut
 	5,  // 7: rangestore.PageHeader.offsets:type_name -> rangestore.InboxOffsets
-	25, // 8: rangestore.PullProgress.cut:type_name -> rangestore.FeedCut
+	26, // 8: rangestore.PullProgress.cut:type_name -> rangestore.FeedCut
 	5,  // 9: rangestore.PullProgress.offsets:type_name -> rangestore.InboxOffsets
-	26, // 10: rangestore.SourceContent.version:type_name -> rangestore.VersionID
-	27, // 11: rangestore.SourceContent.parts:type_name -> rangestore.Part
+	27, // 10: rangestore.SourceContent.version:type_name -> rangestore.VersionID
+	28, // 11: rangestore.SourceContent.parts:type_name -> rangestore.Part
 	8,  // 12: rangestore.SourceContents.contents:type_name -> rangestore.SourceContent
 	11, // 13: rangestore.FetchRequest.link:type_name -> rangestore.LinkName
 	8,  // 14: rangestore.FetchRequest.contents:type_name -> rangestore.SourceContent
 	11, // 15: rangestore.LinkState.name:type_name -> rangestore.LinkName
-	28, // 16: rangestore.LinkState.role:type_name -> rangestore.LinkRole
-	29, // 17: rangestore.LinkState.promotion:type_name -> rangestore.Promotion
-	30, // 18: rangestore.LinkState.default_retention:type_name -> rangestore.DefaultRetention
-	31, // 19: rangestore.LinkState.max_retention:type_name -> rangestore.RetentionPeriod
+	29, // 16: rangestore.LinkState.role:type_name -> rangestore.LinkRole
+	30, // 17: rangestore.LinkState.promotion:type_name -> rangestore.Promotion
+	31, // 18: rangestore.LinkState.default_retention:type_name -> rangestore.DefaultRetention
+	32, // 19: rangestore.LinkState.max_retention:type_name -> rangestore.RetentionPeriod
 	13, // 20: rangestore.LinkState.pull:type_name -> rangestore.PullStatus
-	25, // 21: rangestore.PullStatus.cut:type_name -> rangestore.FeedCut
+	26, // 21: rangestore.PullStatus.cut:type_name -> rangestore.FeedCut
 	12, // 22: rangestore.LinkStates.states:type_name -> rangestore.LinkState
 	11, // 23: rangestore.PeerRequest.link:type_name -> rangestore.LinkName
 	14, // 24: rangestore.PeerRequest.exchange_states:type_name -> rangestore.LinkStates
 	12, // 25: rangestore.PeerRequest.offer_bucket:type_name -> rangestore.LinkState
-	32, // 26: rangestore.PeerRequest.get_state:type_name -> rangestore.Empty
-	32, // 27: rangestore.PeerRequest.wait_for_cut:type_name -> rangestore.Empty
+	33, // 26: rangestore.PeerRequest.get_state:type_name -> rangestore.Empty
+	33, // 27: rangestore.PeerRequest.wait_for_cut:type_name -> rangestore.Empty
 	16, // 28: rangestore.PeerRequest.read_changes:type_name -> rangestore.ReadChanges
-	24, // 29: rangestore.PeerRequest.scan_versions:type_name -> rangestore.ScanPosition
+	25, // 29: rangestore.PeerRequest.scan_versions:type_name -> rangestore.ScanPosition
 	9,  // 30: rangestore.PeerRequest.list_parts:type_name -> rangestore.SourceContents
 	9,  // 31: rangestore.PeerRequest.read_parts:type_name -> rangestore.SourceContents
-	23, // 32: rangestore.ReadChanges.position:type_name -> rangestore.FeedPosition
-	14, // 33: rangestore.PeerResponse.states:type_name -> rangestore.LinkStates
-	12, // 34: rangestore.PeerResponse.state:type_name -> rangestore.LinkState
-	23, // 35: rangestore.PeerResponse.position:type_name -> rangestore.FeedPosition
-	25, // 36: rangestore.PeerResponse.cut:type_name -> rangestore.FeedCut
-	33, // 37: rangestore.PeerResponse.change_page:type_name -> rangestore.ChangePage
-	34, // 38: rangestore.PeerResponse.scan_page:type_name -> rangestore.ScanPage
-	9,  // 39: rangestore.PeerResponse.contents:type_name -> rangestore.SourceContents
-	3,  // 40: rangestore.SiteRequest.invite_peer:type_name -> rangestore.Invitation
-	3,  // 41: rangestore.SiteRequest.add_peer:type_name -> rangestore.Invitation
-	19, // 42: rangestore.SiteRequest.set_peer:type_name -> rangestore.PeerSettings
-	32, // 43: rangestore.SiteRequest.remove_peer:type_name -> rangestore.Empty
-	15, // 44: rangestore.SiteRequest.forward:type_name -> rangestore.PeerRequest
-	32, // 45: rangestore.SiteRequest.get_status:type_name -> rangestore.Empty
-	32, // 46: rangestore.SiteRequest.replicate:type_name -> rangestore.Empty
-	32, // 47: rangestore.SiteRequest.demote:type_name -> rangestore.Empty
-	20, // 48: rangestore.SiteRequest.promote:type_name -> rangestore.Promote
-	32, // 49: rangestore.SiteRequest.unlink:type_name -> rangestore.Empty
-	32, // 50: rangestore.SiteRequest.prune:type_name -> rangestore.Empty
-	35, // 51: rangestore.SiteRequest.skip:type_name -> rangestore.VersionKey
-	36, // 52: rangestore.LinkStatus.link:type_name -> rangestore.Link
-	13, // 53: rangestore.LinkStatus.pull:type_name -> rangestore.PullStatus
-	3,  // 54: rangestore.SiteResponse.invitation:type_name -> rangestore.Invitation
-	17, // 55: rangestore.SiteResponse.peer_response:type_name -> rangestore.PeerResponse
-	21, // 56: rangestore.SiteResponse.links:type_name -> rangestore.LinkStatus
-	57, // [57:57] is the sub-list for method output_type
-	57, // [57:57] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	33, // 32: rangestore.PeerRequest.list_uploads:type_name -> rangestore.Empty
+	9,  // 33: rangestore.PeerRequest.list_open_parts:type_name -> rangestore.SourceContents
+	24, // 34: rangestore.ReadChanges.position:type_name -> rangestore.FeedPosition
+	14, // 35: rangestore.PeerResponse.states:type_name -> rangestore.LinkStates
+	12, // 36: rangestore.PeerResponse.state:type_name -> rangestore.LinkState
+	24, // 37: rangestore.PeerResponse.position:type_name -> rangestore.FeedPosition
+	26, // 38: rangestore.PeerResponse.cut:type_name -> rangestore.FeedCut
+	34, // 39: rangestore.PeerResponse.change_page:type_name -> rangestore.ChangePage
+	35, // 40: rangestore.PeerResponse.scan_page:type_name -> rangestore.ScanPage
+	9,  // 41: rangestore.PeerResponse.contents:type_name -> rangestore.SourceContents
+	3,  // 42: rangestore.SiteRequest.invite_peer:type_name -> rangestore.Invitation
+	3,  // 43: rangestore.SiteRequest.add_peer:type_name -> rangestore.Invitation
+	19, // 44: rangestore.SiteRequest.set_peer:type_name -> rangestore.PeerSettings
+	33, // 45: rangestore.SiteRequest.remove_peer:type_name -> rangestore.Empty
+	15, // 46: rangestore.SiteRequest.forward:type_name -> rangestore.PeerRequest
+	33, // 47: rangestore.SiteRequest.get_status:type_name -> rangestore.Empty
+	33, // 48: rangestore.SiteRequest.replicate:type_name -> rangestore.Empty
+	33, // 49: rangestore.SiteRequest.demote:type_name -> rangestore.Empty
+	20, // 50: rangestore.SiteRequest.promote:type_name -> rangestore.Promote
+	33, // 51: rangestore.SiteRequest.unlink:type_name -> rangestore.Empty
+	33, // 52: rangestore.SiteRequest.prune:type_name -> rangestore.Empty
+	36, // 53: rangestore.SiteRequest.skip:type_name -> rangestore.VersionKey
+	37, // 54: rangestore.LinkStatus.link:type_name -> rangestore.Link
+	13, // 55: rangestore.LinkStatus.pull:type_name -> rangestore.PullStatus
+	3,  // 56: rangestore.SiteResponse.invitation:type_name -> rangestore.Invitation
+	17, // 57: rangestore.SiteResponse.peer_response:type_name -> rangestore.PeerResponse
+	21, // 58: rangestore.SiteResponse.links:type_name -> rangestore.LinkStatus
+	59, // [59:59] is the sub-list for method output_type
+	59, // [59:59] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_site_proto_init() }
@@ -2402,6 +2572,8 @@ func file_site_proto_init() {
 		(*PeerRequest_ScanVersions)(nil),
 		(*PeerRequest_ListParts)(nil),
 		(*PeerRequest_ReadParts)(nil),
+		(*PeerRequest_ListUploads)(nil),
+		(*PeerRequest_ListOpenParts)(nil),
 	}
 	file_site_proto_msgTypes[18].OneofWrappers = []any{
 		(*SiteRequest_InvitePeer)(nil),
@@ -2424,7 +2596,7 @@ func file_site_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_site_proto_rawDesc), len(file_site_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

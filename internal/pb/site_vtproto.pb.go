@@ -238,6 +238,7 @@ func (m *SourceContent) CloneVT() *SourceContent {
 	r := new(SourceContent)
 	r.Version = m.Version.CloneVT()
 	r.PartCount = m.PartCount
+	r.AfterNumber = m.AfterNumber
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -510,6 +511,24 @@ func (m *PeerRequest_ReadParts) CloneVT() isPeerRequest_Operation {
 	return r
 }
 
+func (m *PeerRequest_ListUploads) CloneVT() isPeerRequest_Operation {
+	if m == nil {
+		return (*PeerRequest_ListUploads)(nil)
+	}
+	r := new(PeerRequest_ListUploads)
+	r.ListUploads = m.ListUploads.CloneVT()
+	return r
+}
+
+func (m *PeerRequest_ListOpenParts) CloneVT() isPeerRequest_Operation {
+	if m == nil {
+		return (*PeerRequest_ListOpenParts)(nil)
+	}
+	r := new(PeerRequest_ListOpenParts)
+	r.ListOpenParts = m.ListOpenParts.CloneVT()
+	return r
+}
+
 func (m *ReadChanges) CloneVT() *ReadChanges {
 	if m == nil {
 		return (*ReadChanges)(nil)
@@ -752,7 +771,6 @@ func (m *LinkStatus) CloneVT() *LinkStatus {
 	r.IsUnreachable = m.IsUnreachable
 	r.ContactError = m.ContactError
 	r.IsLagging = m.IsLagging
-	r.ReceivedBytes = m.ReceivedBytes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -761,6 +779,32 @@ func (m *LinkStatus) CloneVT() *LinkStatus {
 }
 
 func (m *LinkStatus) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *PeerSummary) CloneVT() *PeerSummary {
+	if m == nil {
+		return (*PeerSummary)(nil)
+	}
+	r := new(PeerSummary)
+	r.Name = m.Name
+	r.PrimaryCount = m.PrimaryCount
+	r.SecondaryCount = m.SecondaryCount
+	r.FencedCount = m.FencedCount
+	r.IncompleteCount = m.IncompleteCount
+	r.IsUnreachable = m.IsUnreachable
+	r.LagUs = m.LagUs
+	r.PendingBytes = m.PendingBytes
+	r.DivergedCount = m.DivergedCount
+	r.ReceivedBytes = m.ReceivedBytes
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *PeerSummary) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -1100,6 +1144,9 @@ func (this *SourceContent) EqualVT(that *SourceContent) bool {
 				return false
 			}
 		}
+	}
+	if this.AfterNumber != that.AfterNumber {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1557,6 +1604,56 @@ func (this *PeerRequest_ReadParts) EqualVT(thatIface isPeerRequest_Operation) bo
 		return false
 	}
 	if p, q := this.ReadParts, that.ReadParts; p != q {
+		if p == nil {
+			p = &SourceContents{}
+		}
+		if q == nil {
+			q = &SourceContents{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *PeerRequest_ListUploads) EqualVT(thatIface isPeerRequest_Operation) bool {
+	that, ok := thatIface.(*PeerRequest_ListUploads)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.ListUploads, that.ListUploads; p != q {
+		if p == nil {
+			p = &Empty{}
+		}
+		if q == nil {
+			q = &Empty{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *PeerRequest_ListOpenParts) EqualVT(thatIface isPeerRequest_Operation) bool {
+	that, ok := thatIface.(*PeerRequest_ListOpenParts)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.ListOpenParts, that.ListOpenParts; p != q {
 		if p == nil {
 			p = &SourceContents{}
 		}
@@ -2058,14 +2155,57 @@ func (this *LinkStatus) EqualVT(that *LinkStatus) bool {
 	if this.IsLagging != that.IsLagging {
 		return false
 	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *LinkStatus) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*LinkStatus)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *PeerSummary) EqualVT(that *PeerSummary) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Name != that.Name {
+		return false
+	}
+	if this.PrimaryCount != that.PrimaryCount {
+		return false
+	}
+	if this.SecondaryCount != that.SecondaryCount {
+		return false
+	}
+	if this.FencedCount != that.FencedCount {
+		return false
+	}
+	if this.IncompleteCount != that.IncompleteCount {
+		return false
+	}
+	if this.IsUnreachable != that.IsUnreachable {
+		return false
+	}
+	if this.LagUs != that.LagUs {
+		return false
+	}
+	if this.PendingBytes != that.PendingBytes {
+		return false
+	}
+	if this.DivergedCount != that.DivergedCount {
+		return false
+	}
 	if this.ReceivedBytes != that.ReceivedBytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *LinkStatus) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*LinkStatus)
+func (this *PeerSummary) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*PeerSummary)
 	if !ok {
 		return false
 	}
@@ -2677,6 +2817,11 @@ func (m *SourceContent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AfterNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AfterNumber))
+		i--
+		dAtA[i] = 0x30
 	}
 	if len(m.Parts) > 0 {
 		for iNdEx := len(m.Parts) - 1; iNdEx >= 0; iNdEx-- {
@@ -3361,6 +3506,44 @@ func (m *PeerRequest_ReadParts) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	}
 	return len(dAtA) - i, nil
 }
+func (m *PeerRequest_ListUploads) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *PeerRequest_ListUploads) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.ListUploads != nil {
+		size, err := m.ListUploads.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x52
+	}
+	return len(dAtA) - i, nil
+}
+func (m *PeerRequest_ListOpenParts) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *PeerRequest_ListOpenParts) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.ListOpenParts != nil {
+		size, err := m.ListOpenParts.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5a
+	}
+	return len(dAtA) - i, nil
+}
 func (m *ReadChanges) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -3976,11 +4159,6 @@ func (m *LinkStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.ReceivedBytes != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReceivedBytes))
-		i--
-		dAtA[i] = 0x40
-	}
 	if m.IsLagging {
 		i--
 		if m.IsLagging {
@@ -4038,6 +4216,96 @@ func (m *LinkStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.Bucket)
 		copy(dAtA[i:], m.Bucket)
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Bucket)))
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *PeerSummary) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *PeerSummary) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *PeerSummary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReceivedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReceivedBytes))
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.DivergedCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DivergedCount))
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.PendingBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PendingBytes))
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.LagUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LagUs))
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.IsUnreachable {
+		i--
+		if m.IsUnreachable {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.IncompleteCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IncompleteCount))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.FencedCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FencedCount))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.SecondaryCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SecondaryCount))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.PrimaryCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PrimaryCount))
+		i--
+		dAtA[i] = 0x10
+	}
+	if len(m.Name) > 0 {
+		i -= len(m.Name)
+		copy(dAtA[i:], m.Name)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Name)))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -4358,6 +4626,9 @@ func (m *SourceContent) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.AfterNumber != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AfterNumber))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4637,6 +4908,30 @@ func (m *PeerRequest_ReadParts) SizeVT() (n int) {
 	_ = l
 	if m.ReadParts != nil {
 		l = m.ReadParts.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *PeerRequest_ListUploads) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.ListUploads != nil {
+		l = m.ListUploads.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *PeerRequest_ListOpenParts) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.ListOpenParts != nil {
+		l = m.ListOpenParts.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -4944,6 +5239,44 @@ func (m *LinkStatus) SizeVT() (n int) {
 	}
 	if m.IsLagging {
 		n += 2
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *PeerSummary) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.Name)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.PrimaryCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PrimaryCount))
+	}
+	if m.SecondaryCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SecondaryCount))
+	}
+	if m.FencedCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FencedCount))
+	}
+	if m.IncompleteCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.IncompleteCount))
+	}
+	if m.IsUnreachable {
+		n += 2
+	}
+	if m.LagUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LagUs))
+	}
+	if m.PendingBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PendingBytes))
+	}
+	if m.DivergedCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DivergedCount))
 	}
 	if m.ReceivedBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReceivedBytes))
@@ -6575,6 +6908,25 @@ func (m *SourceContent) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AfterNumber", wireType)
+			}
+			m.AfterNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AfterNumber |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8039,6 +8391,88 @@ func (m *PeerRequest) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Operation = &PeerRequest_ReadParts{ReadParts: v}
+			}
+			iNdEx = postIndex
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ListUploads", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*PeerRequest_ListUploads); ok {
+				if err := oneof.ListUploads.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &Empty{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &PeerRequest_ListUploads{ListUploads: v}
+			}
+			iNdEx = postIndex
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ListOpenParts", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*PeerRequest_ListOpenParts); ok {
+				if err := oneof.ListOpenParts.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &SourceContents{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &PeerRequest_ListOpenParts{ListOpenParts: v}
 			}
 			iNdEx = postIndex
 		default:
@@ -9609,7 +10043,243 @@ func (m *LinkStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsLagging = bool(v != 0)
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *PeerSummary) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: PeerSummary: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: PeerSummary: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Name", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Name = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PrimaryCount", wireType)
+			}
+			m.PrimaryCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PrimaryCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SecondaryCount", wireType)
+			}
+			m.SecondaryCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SecondaryCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FencedCount", wireType)
+			}
+			m.FencedCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FencedCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IncompleteCount", wireType)
+			}
+			m.IncompleteCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IncompleteCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnreachable", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnreachable = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LagUs", wireType)
+			}
+			m.LagUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LagUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PendingBytes", wireType)
+			}
+			m.PendingBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PendingBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DivergedCount", wireType)
+			}
+			m.DivergedCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DivergedCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReceivedBytes", wireType)
 			}

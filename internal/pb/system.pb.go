@@ -2251,8 +2251,10 @@ type ClusterStatus struct {
 	ToleratedWitnessFailureCount *uint32 `protobuf:"varint,541,opt,name=tolerated_witness_failure_count,json=toleratedWitnessFailureCount,proto3,oneof" json:"tolerated_witness_failure_count,omitempty"`
 	// The mean growth of the object shards over the last days. Absent until two samples are stored.
 	DailyGrowthBytes *int64 `protobuf:"varint,620,opt,name=daily_growth_bytes,json=dailyGrowthBytes,proto3,oneof" json:"daily_growth_bytes,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// One for each peer that shares a bucket, in name order.
+	Peers         []*PeerSummary `protobuf:"bytes,770,rep,name=peers,proto3" json:"peers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -2402,6 +2404,13 @@ func (x *ClusterStatus) GetDailyGrowthBytes() int64 {
 		return *x.DailyGrowthBytes
 	}
 	return 0
+}
+
+func (x *ClusterStatus) GetPeers() []*PeerSummary {
+	if x != nil {
+		return x.Peers
+	}
+	return nil
 }
 
 type StopSafety struct {
@@ -4506,7 +4515,7 @@ const file_system_proto_rawDesc = "" +
 	"\x17remaining_replica_count\x18\x04 \x01(\x04R\x15remainingReplicaCount\x124\n" +
 	"\x16remaining_member_count\x18\x05 \x01(\x04R\x14remainingMemberCount\x12(\n" +
 	"\x10moves_per_minute\x18\x06 \x01(\x01R\x0emovesPerMinute\x12%\n" +
-	"\x0eblocking_cause\x18\a \x01(\tR\rblockingCause\"\xf4\x06\n" +
+	"\x0eblocking_cause\x18\a \x01(\tR\rblockingCause\"\xa4\a\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"is_healthy\x18\x01 \x01(\bR\tisHealthy\x120\n" +
@@ -4528,7 +4537,8 @@ const file_system_proto_rawDesc = "" +
 	"\x10range_redundancy\x18\xaa\x01 \x01(\v2\x16.rangestore.RedundancyR\x0frangeRedundancy\x124\n" +
 	"\aarchive\x18\xc8\x01 \x01(\v2\x19.rangestore.ArchiveStatusR\aarchive\x12K\n" +
 	"\x1ftolerated_witness_failure_count\x18\x9d\x04 \x01(\rH\x00R\x1ctoleratedWitnessFailureCount\x88\x01\x01\x122\n" +
-	"\x12daily_growth_bytes\x18\xec\x04 \x01(\x03H\x01R\x10dailyGrowthBytes\x88\x01\x01B\"\n" +
+	"\x12daily_growth_bytes\x18\xec\x04 \x01(\x03H\x01R\x10dailyGrowthBytes\x88\x01\x01\x12.\n" +
+	"\x05peers\x18\x82\x06 \x03(\v2\x17.rangestore.PeerSummaryR\x05peersB\"\n" +
 	" _tolerated_witness_failure_countB\x15\n" +
 	"\x13_daily_growth_bytes\"V\n" +
 	"\n" +
@@ -4804,35 +4814,36 @@ var file_system_proto_goTypes = []any{
 	(*UpgradeOptions)(nil),        // 67: rangestore.UpgradeOptions
 	(*VolumeStatus)(nil),          // 68: rangestore.VolumeStatus
 	(*Redundancy)(nil),            // 69: rangestore.Redundancy
-	(*Error)(nil),                 // 70: rangestore.Error
-	(*RangeLocation)(nil),         // 71: rangestore.RangeLocation
-	(*Bucket)(nil),                // 72: rangestore.Bucket
-	(*VolumeControlResponse)(nil), // 73: rangestore.VolumeControlResponse
-	(*AcceptedLoss)(nil),          // 74: rangestore.AcceptedLoss
-	(*WitnessList)(nil),           // 75: rangestore.WitnessList
-	(*RollbackOutcome)(nil),       // 76: rangestore.RollbackOutcome
-	(*ClockConfirmation)(nil),     // 77: rangestore.ClockConfirmation
-	(*Reconciliation)(nil),        // 78: rangestore.Reconciliation
-	(*SiteResponse)(nil),          // 79: rangestore.SiteResponse
-	(*KeyImportResult)(nil),       // 80: rangestore.KeyImportResult
-	(*Principals)(nil),            // 81: rangestore.Principals
-	(*Account)(nil),               // 82: rangestore.Account
-	(*Capacity)(nil),              // 83: rangestore.Capacity
-	(*ClusterRecovery)(nil),       // 84: rangestore.ClusterRecovery
-	(*Mark)(nil),                  // 85: rangestore.Mark
-	(*WitnessSet)(nil),            // 86: rangestore.WitnessSet
-	(*CommandTime)(nil),           // 87: rangestore.CommandTime
-	(*Volume)(nil),                // 88: rangestore.Volume
-	(*MarkRecovered)(nil),         // 89: rangestore.MarkRecovered
-	(*AdvanceRecovery)(nil),       // 90: rangestore.AdvanceRecovery
-	(*ReconcileBucket)(nil),       // 91: rangestore.ReconcileBucket
-	(*FenceList)(nil),             // 92: rangestore.FenceList
-	(*PutWitnessSet)(nil),         // 93: rangestore.PutWitnessSet
-	(*SiteConfigChange)(nil),      // 94: rangestore.SiteConfigChange
-	(*ImportAccess)(nil),          // 95: rangestore.ImportAccess
-	(*UsageDays)(nil),             // 96: rangestore.UsageDays
-	(*AccountQuery)(nil),          // 97: rangestore.AccountQuery
-	(*AccountRecords)(nil),        // 98: rangestore.AccountRecords
+	(*PeerSummary)(nil),           // 70: rangestore.PeerSummary
+	(*Error)(nil),                 // 71: rangestore.Error
+	(*RangeLocation)(nil),         // 72: rangestore.RangeLocation
+	(*Bucket)(nil),                // 73: rangestore.Bucket
+	(*VolumeControlResponse)(nil), // 74: rangestore.VolumeControlResponse
+	(*AcceptedLoss)(nil),          // 75: rangestore.AcceptedLoss
+	(*WitnessList)(nil),           // 76: rangestore.WitnessList
+	(*RollbackOutcome)(nil),       // 77: rangestore.RollbackOutcome
+	(*ClockConfirmation)(nil),     // 78: rangestore.ClockConfirmation
+	(*Reconciliation)(nil),        // 79: rangestore.Reconciliation
+	(*SiteResponse)(nil),          // 80: rangestore.SiteResponse
+	(*KeyImportResult)(nil),       // 81: rangestore.KeyImportResult
+	(*Principals)(nil),            // 82: rangestore.Principals
+	(*Account)(nil),               // 83: rangestore.Account
+	(*Capacity)(nil),              // 84: rangestore.Capacity
+	(*ClusterRecovery)(nil),       // 85: rangestore.ClusterRecovery
+	(*Mark)(nil),                  // 86: rangestore.Mark
+	(*WitnessSet)(nil),            // 87: rangestore.WitnessSet
+	(*CommandTime)(nil),           // 88: rangestore.CommandTime
+	(*Volume)(nil),                // 89: rangestore.Volume
+	(*MarkRecovered)(nil),         // 90: rangestore.MarkRecovered
+	(*AdvanceRecovery)(nil),       // 91: rangestore.AdvanceRecovery
+	(*ReconcileBucket)(nil),       // 92: rangestore.ReconcileBucket
+	(*FenceList)(nil),             // 93: rangestore.FenceList
+	(*PutWitnessSet)(nil),         // 94: rangestore.PutWitnessSet
+	(*SiteConfigChange)(nil),      // 95: rangestore.SiteConfigChange
+	(*ImportAccess)(nil),          // 96: rangestore.ImportAccess
+	(*UsageDays)(nil),             // 97: rangestore.UsageDays
+	(*AccountQuery)(nil),          // 98: rangestore.AccountQuery
+	(*AccountRecords)(nil),        // 99: rangestore.AccountRecords
 }
 var file_system_proto_depIdxs = []int32{
 	0,   // 0: rangestore.NodeReport.role:type_name -> rangestore.NodeRole
@@ -4907,87 +4918,88 @@ var file_system_proto_depIdxs = []int32{
 	46,  // 69: rangestore.ClusterStatus.time:type_name -> rangestore.TimeSample
 	69,  // 70: rangestore.ClusterStatus.range_redundancy:type_name -> rangestore.Redundancy
 	33,  // 71: rangestore.ClusterStatus.archive:type_name -> rangestore.ArchiveStatus
-	15,  // 72: rangestore.StopSafety.checks:type_name -> rangestore.HealthCheck
-	70,  // 73: rangestore.ControlResponse.error:type_name -> rangestore.Error
-	9,   // 74: rangestore.ControlResponse.heartbeat:type_name -> rangestore.HeartbeatResponse
-	71,  // 75: rangestore.ControlResponse.ranges:type_name -> rangestore.RangeLocation
-	72,  // 76: rangestore.ControlResponse.bucket:type_name -> rangestore.Bucket
-	73,  // 77: rangestore.ControlResponse.volume:type_name -> rangestore.VolumeControlResponse
-	43,  // 78: rangestore.ControlResponse.settings:type_name -> rangestore.Settings
-	44,  // 79: rangestore.ControlResponse.access_keys:type_name -> rangestore.AccessKey
-	17,  // 80: rangestore.ControlResponse.status:type_name -> rangestore.ClusterStatus
-	41,  // 81: rangestore.ControlResponse.range_reports:type_name -> rangestore.RangeReport
-	18,  // 82: rangestore.ControlResponse.stop_safety:type_name -> rangestore.StopSafety
-	74,  // 83: rangestore.ControlResponse.accepted_loss:type_name -> rangestore.AcceptedLoss
-	22,  // 84: rangestore.ControlResponse.node_tombstone:type_name -> rangestore.NodeRecord
-	75,  // 85: rangestore.ControlResponse.witnesses:type_name -> rangestore.WitnessList
-	76,  // 86: rangestore.ControlResponse.rollback:type_name -> rangestore.RollbackOutcome
-	77,  // 87: rangestore.ControlResponse.clock_confirmation:type_name -> rangestore.ClockConfirmation
-	78,  // 88: rangestore.ControlResponse.reconciliation:type_name -> rangestore.Reconciliation
-	79,  // 89: rangestore.ControlResponse.site:type_name -> rangestore.SiteResponse
-	62,  // 90: rangestore.ControlResponse.key_export:type_name -> rangestore.KeyExport
-	80,  // 91: rangestore.ControlResponse.key_import:type_name -> rangestore.KeyImportResult
-	81,  // 92: rangestore.ControlResponse.principals:type_name -> rangestore.Principals
-	82,  // 93: rangestore.ControlResponse.account:type_name -> rangestore.Account
-	83,  // 94: rangestore.ControlResponse.capacity:type_name -> rangestore.Capacity
-	46,  // 95: rangestore.SystemState.sample:type_name -> rangestore.TimeSample
-	43,  // 96: rangestore.SystemState.settings:type_name -> rangestore.Settings
-	84,  // 97: rangestore.SystemState.recovery:type_name -> rangestore.ClusterRecovery
-	85,  // 98: rangestore.SystemState.fences:type_name -> rangestore.Mark
-	86,  // 99: rangestore.SystemState.witness_set:type_name -> rangestore.WitnessSet
-	45,  // 100: rangestore.SystemState.sites:type_name -> rangestore.SiteConfig
-	21,  // 101: rangestore.SystemState.growth_samples:type_name -> rangestore.GrowthSample
-	3,   // 102: rangestore.NodeRecord.report:type_name -> rangestore.NodeReport
-	1,   // 103: rangestore.NodeRecord.state:type_name -> rangestore.NodeState
-	72,  // 104: rangestore.PendingBucketChange.target:type_name -> rangestore.Bucket
-	70,  // 105: rangestore.PendingBucketChange.error:type_name -> rangestore.Error
-	52,  // 106: rangestore.BeginBucketChange.change:type_name -> rangestore.BucketChange
-	87,  // 107: rangestore.BeginBucketChange.time:type_name -> rangestore.CommandTime
-	66,  // 108: rangestore.BeginBucketChange.requester:type_name -> rangestore.BucketRequester
-	44,  // 109: rangestore.SealAccessSecrets.keys:type_name -> rangestore.AccessKey
-	88,  // 110: rangestore.SystemCommand.put_volume:type_name -> rangestore.Volume
-	54,  // 111: rangestore.SystemCommand.begin_term:type_name -> rangestore.Empty
-	46,  // 112: rangestore.SystemCommand.put_sample:type_name -> rangestore.TimeSample
-	12,  // 113: rangestore.SystemCommand.initialize:type_name -> rangestore.Initialize
-	43,  // 114: rangestore.SystemCommand.put_settings:type_name -> rangestore.Settings
-	55,  // 115: rangestore.SystemCommand.change_access_key:type_name -> rangestore.AccessKeyChange
-	26,  // 116: rangestore.SystemCommand.seal_access_secrets:type_name -> rangestore.SealAccessSecrets
-	3,   // 117: rangestore.SystemCommand.register_node:type_name -> rangestore.NodeReport
-	14,  // 118: rangestore.SystemCommand.set_node_state:type_name -> rangestore.SetNodeState
-	24,  // 119: rangestore.SystemCommand.begin_bucket_change:type_name -> rangestore.BeginBucketChange
-	25,  // 120: rangestore.SystemCommand.advance_bucket_change:type_name -> rangestore.AdvanceBucketChange
-	59,  // 121: rangestore.SystemCommand.record_key_uses:type_name -> rangestore.KeyUses
-	89,  // 122: rangestore.SystemCommand.mark_recovered:type_name -> rangestore.MarkRecovered
-	90,  // 123: rangestore.SystemCommand.advance_recovery:type_name -> rangestore.AdvanceRecovery
-	91,  // 124: rangestore.SystemCommand.reconcile_bucket:type_name -> rangestore.ReconcileBucket
-	24,  // 125: rangestore.SystemCommand.queue_bucket_change:type_name -> rangestore.BeginBucketChange
-	52,  // 126: rangestore.SystemCommand.dequeue_bucket_change:type_name -> rangestore.BucketChange
-	92,  // 127: rangestore.SystemCommand.put_fences:type_name -> rangestore.FenceList
-	93,  // 128: rangestore.SystemCommand.put_witness_set:type_name -> rangestore.PutWitnessSet
-	94,  // 129: rangestore.SystemCommand.change_sites:type_name -> rangestore.SiteConfigChange
-	95,  // 130: rangestore.SystemCommand.import_access:type_name -> rangestore.ImportAccess
-	64,  // 131: rangestore.SystemCommand.change_account:type_name -> rangestore.AccountChange
-	96,  // 132: rangestore.SystemCommand.put_usage:type_name -> rangestore.UsageDays
-	21,  // 133: rangestore.SystemCommand.add_growth_sample:type_name -> rangestore.GrowthSample
-	29,  // 134: rangestore.SystemQuery.list_buckets:type_name -> rangestore.ListBuckets
-	54,  // 135: rangestore.SystemQuery.get_wrapped_cluster_key:type_name -> rangestore.Empty
-	54,  // 136: rangestore.SystemQuery.get_recovery_epoch:type_name -> rangestore.Empty
-	54,  // 137: rangestore.SystemQuery.get_cluster_version:type_name -> rangestore.Empty
-	97,  // 138: rangestore.SystemQuery.query_account:type_name -> rangestore.AccountQuery
-	70,  // 139: rangestore.SystemResult.error:type_name -> rangestore.Error
-	72,  // 140: rangestore.SystemResult.buckets:type_name -> rangestore.Bucket
-	88,  // 141: rangestore.SystemResult.volumes:type_name -> rangestore.Volume
-	20,  // 142: rangestore.SystemResult.state:type_name -> rangestore.SystemState
-	44,  // 143: rangestore.SystemResult.access_key:type_name -> rangestore.AccessKey
-	22,  // 144: rangestore.SystemResult.node:type_name -> rangestore.NodeRecord
-	23,  // 145: rangestore.SystemResult.pending_change:type_name -> rangestore.PendingBucketChange
-	98,  // 146: rangestore.SystemResult.account_records:type_name -> rangestore.AccountRecords
-	80,  // 147: rangestore.SystemResult.key_import:type_name -> rangestore.KeyImportResult
-	148, // [148:148] is the sub-list for method output_type
-	148, // [148:148] is the sub-list for method input_type
-	148, // [148:148] is the sub-list for extension type_name
-	148, // [148:148] is the sub-list for extension extendee
-	0,   // [0:148] is the sub-list for field type_name
+	70,  // 72: rangestore.ClusterStatus.peers:type_name -> rangestore.PeerSummary
+	15,  // 73: rangestore.StopSafety.checks:type_name -> rangestore.HealthCheck
+	71,  // 74: rangestore.ControlResponse.error:type_name -> rangestore.Error
+	9,   // 75: rangestore.ControlResponse.heartbeat:type_name -> rangestore.HeartbeatResponse
+	72,  // 76: rangestore.ControlResponse.ranges:type_name -> rangestore.RangeLocation
+	73,  // 77: rangestore.ControlResponse.bucket:type_name -> rangestore.Bucket
+	74,  // 78: rangestore.ControlResponse.volume:type_name -> rangestore.VolumeControlResponse
+	43,  // 79: rangestore.ControlResponse.settings:type_name -> rangestore.Settings
+	44,  // 80: rangestore.ControlResponse.access_keys:type_name -> rangestore.AccessKey
+	17,  // 81: rangestore.ControlResponse.status:type_name -> rangestore.ClusterStatus
+	41,  // 82: rangestore.ControlResponse.range_reports:type_name -> rangestore.RangeReport
+	18,  // 83: rangestore.ControlResponse.stop_safety:type_name -> rangestore.StopSafety
+	75,  // 84: rangestore.ControlResponse.accepted_loss:type_name -> rangestore.AcceptedLoss
+	22,  // 85: rangestore.ControlResponse.node_tombstone:type_name -> rangestore.NodeRecord
+	76,  // 86: rangestore.ControlResponse.witnesses:type_name -> rangestore.WitnessList
+	77,  // 87: rangestore.ControlResponse.rollback:type_name -> rangestore.RollbackOutcome
+	78,  // 88: rangestore.ControlResponse.clock_confirmation:type_name -> rangestore.ClockConfirmation
+	79,  // 89: rangestore.ControlResponse.reconciliation:type_name -> rangestore.Reconciliation
+	80,  // 90: rangestore.ControlResponse.site:type_name -> rangestore.SiteResponse
+	62,  // 91: rangestore.ControlResponse.key_export:type_name -> rangestore.KeyExport
+	81,  // 92: rangestore.ControlResponse.key_import:type_name -> rangestore.KeyImportResult
+	82,  // 93: rangestore.ControlResponse.principals:type_name -> rangestore.Principals
+	83,  // 94: rangestore.ControlResponse.account:type_name -> rangestore.Account
+	84,  // 95: rangestore.ControlResponse.capacity:type_name -> rangestore.Capacity
+	46,  // 96: rangestore.SystemState.sample:type_name -> rangestore.TimeSample
+	43,  // 97: rangestore.SystemState.settings:type_name -> rangestore.Settings
+	85,  // 98: rangestore.SystemState.recovery:type_name -> rangestore.ClusterRecovery
+	86,  // 99: rangestore.SystemState.fences:type_name -> rangestore.Mark
+	87,  // 100: rangestore.SystemState.witness_set:type_name -> rangestore.WitnessSet
+	45,  // 101: rangestore.SystemState.sites:type_name -> rangestore.SiteConfig
+	21,  // 102: rangestore.SystemState.growth_samples:type_name -> rangestore.GrowthSample
+	3,   // 103: rangestore.NodeRecord.report:type_name -> rangestore.NodeReport
+	1,   // 104: rangestore.NodeRecord.state:type_name -> rangestore.NodeState
+	73,  // 105: rangestore.PendingBucketChange.target:type_name -> rangestore.Bucket
+	71,  // 106: rangestore.PendingBucketChange.error:type_name -> rangestore.Error
+	52,  // 107: rangestore.BeginBucketChange.change:type_name -> rangestore.BucketChange
+	88,  // 108: rangestore.BeginBucketChange.time:type_name -> rangestore.CommandTime
+	66,  // 109: rangestore.BeginBucketChange.requester:type_name -> rangestore.BucketRequester
+	44,  // 110: rangestore.SealAccessSecrets.keys:type_name -> rangestore.AccessKey
+	89,  // 111: rangestore.SystemCommand.put_volume:type_name -> rangestore.Volume
+	54,  // 112: rangestore.SystemCommand.begin_term:type_name -> rangestore.Empty
+	46,  // 113: rangestore.SystemCommand.put_sample:type_name -> rangestore.TimeSample
+	12,  // 114: rangestore.SystemCommand.initialize:type_name -> rangestore.Initialize
+	43,  // 115: rangestore.SystemCommand.put_settings:type_name -> rangestore.Settings
+	55,  // 116: rangestore.SystemCommand.change_access_key:type_name -> rangestore.AccessKeyChange
+	26,  // 117: rangestore.SystemCommand.seal_access_secrets:type_name -> rangestore.SealAccessSecrets
+	3,   // 118: rangestore.SystemCommand.register_node:type_name -> rangestore.NodeReport
+	14,  // 119: rangestore.SystemCommand.set_node_state:type_name -> rangestore.SetNodeState
+	24,  // 120: rangestore.SystemCommand.begin_bucket_change:type_name -> rangestore.BeginBucketChange
+	25,  // 121: rangestore.SystemCommand.advance_bucket_change:type_name -> rangestore.AdvanceBucketChange
+	59,  // 122: rangestore.SystemCommand.record_key_uses:type_name -> rangestore.KeyUses
+	90,  // 123: rangestore.SystemCommand.mark_recovered:type_name -> rangestore.MarkRecovered
+	91,  // 124: rangestore.SystemCommand.advance_recovery:type_name -> rangestore.AdvanceRecovery
+	92,  // 125: rangestore.SystemCommand.reconcile_bucket:type_name -> rangestore.ReconcileBucket
+	24,  // 126: rangestore.SystemCommand.queue_bucket_change:type_name -> rangestore.BeginBucketChange
+	52,  // 127: rangestore.SystemCommand.dequeue_bucket_change:type_name -> rangestore.BucketChange
+	93,  // 128: rangestore.SystemCommand.put_fences:type_name -> rangestore.FenceList
+	94,  // 129: rangestore.SystemCommand.put_witness_set:type_name -> rangestore.PutWitnessSet
+	95,  // 130: rangestore.SystemCommand.change_sites:type_name -> rangestore.SiteConfigChange
+	96,  // 131: rangestore.SystemCommand.import_access:type_name -> rangestore.ImportAccess
+	64,  // 132: rangestore.SystemCommand.change_account:type_name -> rangestore.AccountChange
+	97,  // 133: rangestore.SystemCommand.put_usage:type_name -> rangestore.UsageDays
+	21,  // 134: rangestore.SystemCommand.add_growth_sample:type_name -> rangestore.GrowthSample
+	29,  // 135: rangestore.SystemQuery.list_buckets:type_name -> rangestore.ListBuckets
+	54,  // 136: rangestore.SystemQuery.get_wrapped_cluster_key:type_name -> rangestore.Empty
+	54,  // 137: rangestore.SystemQuery.get_recovery_epoch:type_name -> rangestore.Empty
+	54,  // 138: rangestore.SystemQuery.get_cluster_version:type_name -> rangestore.Empty
+	98,  // 139: rangestore.SystemQuery.query_account:type_name -> rangestore.AccountQuery
+	71,  // 140: rangestore.SystemResult.error:type_name -> rangestore.Error
+	73,  // 141: rangestore.SystemResult.buckets:type_name -> rangestore.Bucket
+	89,  // 142: rangestore.SystemResult.volumes:type_name -> rangestore.Volume
+	20,  // 143: rangestore.SystemResult.state:type_name -> rangestore.SystemState
+	44,  // 144: rangestore.SystemResult.access_key:type_name -> rangestore.AccessKey
+	22,  // 145: rangestore.SystemResult.node:type_name -> rangestore.NodeRecord
+	23,  // 146: rangestore.SystemResult.pending_change:type_name -> rangestore.PendingBucketChange
+	99,  // 147: rangestore.SystemResult.account_records:type_name -> rangestore.AccountRecords
+	81,  // 148: rangestore.SystemResult.key_import:type_name -> rangestore.KeyImportResult
+	149, // [149:149] is the sub-list for method output_type
+	149, // [149:149] is the sub-list for method input_type
+	149, // [149:149] is the sub-list for extension type_name
+	149, // [149:149] is the sub-list for extension extendee
+	0,   // [0:149] is the sub-list for field type_name
 }
 
 func init() { file_system_proto_init() }

@@ -53,6 +53,9 @@ func (c *call) getObject() error {
 	if tagCount := len(result.Version.GetAttributes().GetTags()); tagCount > 0 && c.useOptionalPermission(readTagsPermission, c.key) {
 		c.response.AddHeader("x-amz-tagging-count", strconv.Itoa(tagCount))
 	}
+	if result.Primary != nil {
+		c.addReplicationStatus(&result)
+	}
 	c.sendHeader(c.addSelectionHeaders(&request, &result), result.Length)
 	if result.Body == nil {
 		return nil

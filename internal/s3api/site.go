@@ -6,11 +6,15 @@ import (
 	"net/http"
 	"strings"
 
+	"github.com/rangestore/rangestore/internal/gateway"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/site/peer"
 )
 
-const bearerPrefix = "Bearer "
+const (
+	bearerPrefix            = "Bearer "
+	replicationStatusHeader = "x-amz-replication-status"
+)
 
 func (c *call) isOfPeer() bool {
 	return c.server.peers != nil && c.Method == http.MethodPost && c.Path == "/" && strings.HasPrefix(c.Header.Get("authorization"), bearerPrefix)
@@ -50,6 +54,15 @@ func (c *call) addReplicaHeaders(status int) {
 		c.response.AddHeader("x-rangestore-incomplete", "true")
 	}
 	if isReplica && status < http.StatusMultipleChoices && (c.operation.name == "GetObject" || c.operation.name == "HeadObject") {
-		c.response.AddHeader("x-amz-replication-status", "REPLICA")
+		c.response.AddHeader(replicationStatusHeader, "REPLICA")
 	}
+}
+
+// addReplicationStatus describes a version of a primary.
+func (c *call) addReplicationStatus(result *gateway.ObjectResult) {
+	status := "PENDING"
+	if c.server.gateway.IsReplicated(c.Context, c.bucket, result) {
+		status = "COMPLETED"
+	}
+	c.response.AddHeader(replicationStatusHeader, status)
 }

@@ -15,7 +15,7 @@ import (
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
-// neededCopy is a version of a page whose content is not here yet.
+// neededCopy is a content that is not here yet. change is nil for an open upload.
 type neededCopy struct {
 	change *pb.Change
 	state  *pb.CopyState
@@ -135,7 +135,7 @@ func matchesVersion(parts []*pb.Part, change *pb.Change) bool {
 // storeCopies has the storage nodes fetch the parts that are not here yet, and seals the copies.
 func (s *session) storeCopies(ctx context.Context, pageNumber uint64, copies []*neededCopy) error {
 	group, groupContext := errgroup.WithContext(ctx)
-	group.Go(func() error { return s.startFetches(groupContext, group, pageNumber, copies) })
+	group.Go(func() error { return s.Replica.startFetches(groupContext, group, s.StartFetch, pageNumber, copies) })
 	if err := group.Wait(); err != nil {
 		return err
 	}
@@ -161,17 +161,17 @@ func (s *session) storeCopies(ctx context.Context, pageNumber uint64, copies []*
 }
 
 // startFetches puts small parts of any versions into batches, and each large one into a request of its own.
-func (s *session) startFetches(ctx context.Context, group *errgroup.Group, pageNumber uint64, copies []*neededCopy) error {
+func (r Replica) startFetches(ctx context.Context, group *errgroup.Group, startFetch FetchStarter, pageNumber uint64, copies []*neededCopy) error {
 	request, partCount, size := &pb.FetchRequest{Page: pageNumber}, 0, int64(0)
 	for _, copied := range copies {
-		parts, err := s.findAbsentParts(ctx, copied)
+		parts, err := r.findAbsentParts(ctx, copied)
 		if err != nil {
 			return err
 		}
 		var content *pb.SourceContent
 		for _, part := range parts {
 			if partCount == MaxBatchPartCount || partCount > 0 && size+part.Size > MaxBatchSize {
-				if err := s.StartFetch(ctx, group, request); err != nil {
+				if err := startFetch(ctx, group, request); err != nil {
 					return err
 				}
 				request, partCount, size, content = &pb.FetchRequest{Page: pageNumber}, 0, 0, nil
@@ -186,19 +186,27 @@ func (s *session) startFetches(ctx context.Context, group *errgroup.Group, pageN
 	if partCount == 0 {
 		return nil
 	}
-	return s.StartFetch(ctx, group, request)
+	return startFetch(ctx, group, request)
 }
 
 // findAbsentParts returns the listed parts that no earlier attempt has stored.
-func (s *session) findAbsentParts(ctx context.Context, copied *neededCopy) ([]*pb.Part, error) {
+func (r Replica) findAbsentParts(ctx context.Context, copied *neededCopy) ([]*pb.Part, error) {
+	listed := copied.content.Parts
 	if !copied.state.IsResumed {
-		return copied.content.Parts, nil
+		return listed, nil
 	}
-	request := &pb.GetParts{ContentId: copied.state.UploadId, MaxParts: object.MaxPartCount}
-	result, err := s.Replica.Ranges.Query(ctx, s.Replica.makeKey(copied.change.Key), &pb.Query{Operation: &pb.Query_GetParts{GetParts: request}})
-	storedMD5s := map[uint32][]byte{}
+	first, last := listed[0].Number, listed[len(listed)-1].Number
+	request := &pb.GetParts{ContentId: copied.state.UploadId, AfterNumber: first - 1, MaxParts: min(last-first+1, object.MaxPartCount)}
+	result, err := r.Ranges.Query(ctx, r.makeKey(copied.content.Key), &pb.Query{Operation: &pb.Query_GetParts{GetParts: request}})
+	stored := map[uint32]*pb.Part{}
 	for _, part := range result.GetParts() {
-		storedMD5s[part.Number] = part.Md5
+		stored[part.Number] = part
 	}
-	return slices.DeleteFunc(slices.Clone(copied.content.Parts), func(part *pb.Part) bool { return bytes.Equal(storedMD5s[part.Number], part.Md5) }), err
+	return slices.DeleteFunc(slices.Clone(listed), func(part *pb.Part) bool { return HasEqualContent(stored[part.Number], part) }), err
+}
+
+// HasEqualContent reports whether a part record, which may be nil, has the content of a listed part.
+func HasEqualContent(record, listed *pb.Part) bool {
+	return record != nil && record.Size == listed.Size && bytes.Equal(record.Md5, listed.Md5) && record.Checksum.EqualVT(listed.Checksum) &&
+		(len(listed.CipherWriteId) == 0 || bytes.Equal(object.GetCipherWriteID(record), listed.CipherWriteId))
 }

@@ -21,12 +21,14 @@ const (
 	maxReleasePageCount = 16
 )
 
+// FetchStarter waits for a storage node, and makes it execute request as a task of group. A prefetch has page 0.
+type FetchStarter func(ctx context.Context, group *errgroup.Group, request *pb.FetchRequest) error
+
 // Puller copies a Source into a Replica. Its fields do not change while it runs.
 type Puller struct {
-	Replica Replica
-	Source  Source
-	// StartFetch waits for a storage node, and makes it execute request as a task of group.
-	StartFetch func(ctx context.Context, group *errgroup.Group, request *pb.FetchRequest) error
+	Replica    Replica
+	Source     Source
+	StartFetch FetchStarter
 	// Link is that of the bucket. Its epoch and RecoveryNumber are those for which PrepareInbox has been called.
 	Link           *pb.Link
 	RecoveryNumber uint64

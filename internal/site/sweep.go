@@ -88,8 +88,9 @@ func (r Replica) isResolvable(version *pb.DivergedVersion, resolution pb.Resolut
 	}
 }
 
-// DropUnusedCopies turns the copies that no page of the inbox needs into garbage.
-func (r Replica) DropUnusedCopies(ctx context.Context) error {
+// DropUnusedCopies turns the copies that no page of the inbox needs into garbage. With keepsLeases it spares the prefetched
+// ones whose lease has not ended, as the ranges of a secondary would.
+func (r Replica) DropUnusedCopies(ctx context.Context, keepsLeases bool) error {
 	control, err := r.readControl(ctx)
 	if err != nil {
 		return err
@@ -100,7 +101,7 @@ func (r Replica) DropUnusedCopies(ctx context.Context) error {
 	return r.visitRecords(ctx, keys.GetBucketSpan(r.BucketID), makeQuery, func(result *pb.LinkResult) error {
 		var versions []*pb.VersionKey
 		for _, listed := range result.Copies {
-			if listed.Page <= control.FinishedPage {
+			if record := listed.Record; record.Page <= control.FinishedPage && (!keepsLeases || record.ExpiryUptimeUs <= r.GetTime().GetUptimeUs()) {
 				versions = append(versions, listed.Version)
 			}
 		}

@@ -83,6 +83,7 @@ func TestSiteCopiesEveryKindOfVersionAndSwitchesOver(t *testing.T) {
 		a.runSite("replicate", "--all", "--to", "b")
 	}
 	require.Equal(t, "true", b.getHeader("null", "x-rangestore-incomplete"))
+	require.Equal(t, "PENDING", a.getHeader("null", "x-amz-replication-status"))
 	b.requireRefusal("--accept-incomplete", "promote", bucket, "--force")
 	a.waitForLink("the primary sees the backlog", func(link admin.LinkOutput) bool {
 		return link.State == "paused" && link.PendingBytes > 20<<20 && link.LagSeconds > 0 && !link.IsComplete
@@ -97,6 +98,7 @@ func TestSiteCopiesEveryKindOfVersionAndSwitchesOver(t *testing.T) {
 	a.requireEqualSecondary(b)
 	require.Empty(t, b.getHeader("null", "x-rangestore-incomplete"))
 	require.Equal(t, "REPLICA", b.getHeader("null", "x-amz-replication-status"))
+	waitUntil(t, "the primary reports the copy", func() bool { return a.getHeader("during/empty", "x-amz-replication-status") == "COMPLETED" })
 	require.Empty(t, b.listDiverged())
 	link := b.getLink()
 	require.Equal(t, admin.LinkOutput{Name: bucket, Peer: "a", Role: "secondary", State: "following", IsComplete: true, ResolvedTime: link.ResolvedTime}, link)
@@ -159,10 +161,15 @@ func TestSiteKeepsLockedVersionsAndFailsBack(t *testing.T) {
 	require.False(t, b.hasVersion("delayed", delayed))
 
 	// The primary reclaims a version before the secondary fetches it.
-	b.runSite("set", "a", "--paused=true")
+	b.runSite("set", "a", "--paused=true", "--max-lag", "1s")
 	a.putMultipart("transient", 2000, 2000)
 	a.deleteVersion("transient", new(a.getHeader("transient", "x-amz-version-id")))
-	time.Sleep(3 * time.Second)
+	b.waitForLink("the lag exceeds the time to reclaim", func(link admin.LinkOutput) bool { return link.LagSeconds > 3 })
+	status := runJSON[admin.Status](t, b.cluster, "status")
+	require.NotNil(t, findCheck(status, "site_lagging"))
+	require.Equal(t, []admin.SiteSummary{{
+		Peer: "a", SecondaryCount: 1, LagSeconds: status.Sites[0].LagSeconds, PendingBytes: 4000, DivergedCount: 2, ReceivedBytes: 30,
+	}}, status.Sites)
 	b.runSite("set", "a", "--paused=false")
 	a.runSite("wait", bucket)
 	require.False(t, b.hasVersion("transient", nil))
@@ -170,6 +177,7 @@ func TestSiteKeepsLockedVersionsAndFailsBack(t *testing.T) {
 	b.cluster.RunCommand(t, "bucket", "set", bucket, "--max-retention", "1d")
 	excessive := a.putVersion("excessive", 10, withRetention(types.ObjectLockModeGovernance, 72*time.Hour))
 	require.Contains(t, a.waitForBlock("maximum retention"), *excessive)
+	require.NotNil(t, findCheck(runJSON[admin.Status](t, a.cluster, "status"), "site_blocked"))
 	b.runSite("skip", bucket, "--key", "excessive", "--version-id", *excessive)
 	a.runSite("wait", bucket)
 	a.deleteVersion("excessive", excessive)
@@ -209,6 +217,9 @@ func TestSiteKeepsLockedVersionsAndFailsBack(t *testing.T) {
 	a.runSite("set", "b", "--endpoints", strings.Join(b.cluster.Endpoints, ","))
 	a.waitForLink("the former primary is fenced", func(link admin.LinkOutput) bool { return link.Role == "fenced" })
 	requireErrorCode(t, "BucketNotPrimary", putObject(ctx, a.client, "key", "content"))
+	fencedStatus, err := admin.GetStatus(ctx, a.cluster.Admin.Metadata)
+	require.NoError(t, err)
+	require.NotNil(t, findCheck(*fencedStatus, "bucket_fenced"))
 	b.runSite("set", "a", "--endpoints", strings.Join(a.cluster.Endpoints, ","))
 
 	a.runSite("demote", bucket)
@@ -222,11 +233,65 @@ func TestSiteKeepsLockedVersionsAndFailsBack(t *testing.T) {
 
 	// A removed peer has no access, and its bucket can be promoted and unlinked.
 	a.runSite("remove", "b")
-	b.waitForBlock("the site key is unknown")
+	b.waitForLink("the key is refused", func(link admin.LinkOutput) bool { return strings.Contains(link.Reason, "the site key is unknown") })
 	require.Equal(t, 5, b.promoteBucket("--force").Epoch)
 	b.runSite("unlink", bucket)
 	require.Greater(t, *b.putVersion("lost", 1), *a.putVersion("lost", 1))
 	uploads, err := b.client.ListMultipartUploads(ctx, &s3.ListMultipartUploadsInput{Bucket: new(bucket)})
 	require.NoError(t, err)
 	require.Empty(t, uploads.Uploads)
+}
+
+func (s *testSite) getReceivedBytes() int {
+	return int(runJSON[admin.Status](s.T, s.cluster, "status").Sites[0].ReceivedBytes)
+}
+
+func TestSitePrefetchesOpenUploadsAndSurvivesRecoveries(t *testing.T) {
+	const partSize = 100_000
+	a, b := startSites(t, devtest.Options{})
+	ctx, key := t.Context(), new(encryptedKeyPrefix+"image")
+	createBucket(t, a.client)
+	a.runSite("replicate", bucket, "--to", "b")
+	upload, err := a.client.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{Bucket: new(bucket), Key: key}, getKeyOptions(*key)...)
+	require.NoError(t, err)
+	parts := make([]types.CompletedPart, 4)
+	uploadPart := func(number int32) {
+		part, err := a.client.UploadPart(ctx, &s3.UploadPartInput{Bucket: new(bucket), Key: key, UploadId: upload.UploadId, PartNumber: &number,
+			Body: makeRandomBody(partSize)}, getKeyOptions(*key)...)
+		require.NoError(t, err)
+		parts[number-1] = types.CompletedPart{PartNumber: &number, ETag: part.ETag}
+	}
+	for number := range int32(4) {
+		uploadPart(number + 1)
+	}
+	waitUntil(t, "the open upload is prefetched", func() bool { return b.getReceivedBytes() == 4*partSize })
+	uploads, err := b.client.ListMultipartUploads(ctx, &s3.ListMultipartUploadsInput{Bucket: new(bucket)})
+	require.NoError(t, err)
+	require.Empty(t, uploads.Uploads)
+	uploadPart(2)
+	_, err = a.client.CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{Bucket: new(bucket), Key: key, UploadId: upload.UploadId,
+		MultipartUpload: &types.CompletedMultipartUpload{Parts: parts[:3]}}, getKeyOptions(*key)...)
+	require.NoError(t, err)
+	a.requireEqualSecondary(b)
+	require.Equal(t, 5*partSize, b.getReceivedBytes(), "only the replaced part is fetched again")
+
+	for _, recovered := range []*testSite{b, a} {
+		a.putVersion("before", 10, withRetention(types.ObjectLockModeCompliance, time.Hour))
+		a.runSite("wait", bucket)
+		b.runSite("set", "a", "--paused=true")
+		o := &outage{T: t, cluster: recovered.cluster}
+		a.putMultipart("pending", 2000, 2000)
+		o.waitUntilArchived()
+		eraseNodes(t, recovered.cluster, "metadata-0")
+		o.runRecover()
+		recovered.cluster.RunCommand(t, "range", "resume-deletions")
+		recovered.cluster.WaitUntilHealthy(t)
+		if recovered == b {
+			require.Equal(t, "true", b.getHeader("before", "x-rangestore-incomplete"))
+		}
+		b.runSite("set", "a", "--paused=false")
+		a.putVersion("after", 10)
+		a.requireEqualSecondary(b)
+		require.Empty(t, b.getHeader("before", "x-rangestore-incomplete"))
+	}
 }

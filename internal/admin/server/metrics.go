@@ -55,6 +55,14 @@ func (c clusterCollector) Collect(metrics chan<- prometheus.Metric) {
 		addGauge("archive_lag_seconds", "Age from which every acknowledged write is in the metadata archive.", archive.Lag, nil)
 		addGauge("archive_ranges_incomplete", "Ranges whose archive awaits a snapshot.", float64(archive.IncompleteRangeCount), nil)
 	}
+	for _, site := range status.Sites {
+		labels := prometheus.Labels{"peer": site.Peer}
+		addGauge("site_lag_seconds", "Age of the oldest change that a secondary is known to lack.", site.LagSeconds, labels)
+		addGauge("site_pending_bytes", "Object bytes that the secondaries know of and lack.", float64(site.PendingBytes), labels)
+		addGauge("site_diverged_versions", "Versions that the secondaries keep although their source differs.", float64(site.DivergedCount), labels)
+		metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc("rangestore_site_received_bytes_total",
+			"Object bytes fetched from the peer under the current controller.", nil, labels), prometheus.CounterValue, float64(site.ReceivedBytes))
+	}
 	for _, check := range status.Cluster.Checks {
 		addGauge("cluster_check_failing", "Items affected by a health check that does not pass.", float64(max(1, check.Count)),
 			prometheus.Labels{"code": check.Code, "severity": admin.FormatEnum(check.Severity)})

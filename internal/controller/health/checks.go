@@ -161,6 +161,13 @@ func getCheckDefinition(code string) checkDefinition {
 		// checkSecretRotation sets the next two remedies.
 		CodeSecretRotating: {warning, false, "Nodes in an unfinished rotation of the cluster secret", ""},
 		CodeSecretPurging:  {warning, false, "Nodes whose disks the old cluster secret still opens", ""},
+		CodeSiteLagging: {warning, false, "Buckets whose secondary is behind by more than --max-lag",
+			"Run `rangestore site status`. Check the link to the peer, and the --bandwidth and --paused of `rangestore site set` at the secondary."},
+		CodeSiteBlocked: {warning, false, "Buckets whose secondary cannot continue",
+			"Follow the remedy in the reason. The link then resumes by itself."},
+		CodeBucketFenced: {critical, false, "Buckets that refuse writes because their peer has been promoted",
+			"Send the clients to the peer, and run `rangestore site demote` here to follow it. If that promotion was not yours, " +
+				"run `rangestore site remove` and `rangestore site promote --force`."},
 		CodeNodeRemovalBlocked: {warning, false, "Drains or decommissions that make no progress",
 			"Remove the cause, or cancel with `rangestore node activate NAME` or `rangestore disk activate NAME DISK`."},
 	}[code]

@@ -31,6 +31,12 @@ type VolumePlanner interface {
 	CheckStop(addresses ...string) error
 }
 
+// Sites is the part of *sites.Manager that this package uses.
+type Sites interface {
+	ListLinks() []*pb.LinkStatus
+	SummarizeLinks(links []*pb.LinkStatus) []*pb.PeerSummary
+}
+
 // Options holds the dependencies of an Evaluator.
 type Options struct {
 	Term        Term
@@ -45,6 +51,7 @@ type Options struct {
 	SlowNodes   *nodes.SlowNodeMonitor
 	Ranges      *rangeplanner.Planner
 	Volumes     VolumePlanner
+	Sites       Sites
 	GetTopology func() *rangeplanner.Topology
 }
 
@@ -62,6 +69,7 @@ type Evaluator struct {
 	slowNodes   *nodes.SlowNodeMonitor
 	ranges      *rangeplanner.Planner
 	volumes     VolumePlanner
+	sites       Sites
 	getTopology func() *rangeplanner.Topology
 
 	archive archiveMonitor
@@ -82,6 +90,7 @@ func New(options Options) *Evaluator {
 		slowNodes:   options.SlowNodes,
 		ranges:      options.Ranges,
 		volumes:     options.Volumes,
+		sites:       options.Sites,
 		getTopology: options.GetTopology,
 	}
 }
@@ -117,6 +126,9 @@ func (e *Evaluator) GetStatus() *pb.ClusterStatus {
 	checks.checkDiskDrains(status.Volumes)
 	checks.checkPlacement(status, topology)
 	checks.checkClusterTime(sample)
+	links := e.sites.ListLinks()
+	checks.checkLinks(links)
+	status.Peers = e.sites.SummarizeLinks(links)
 	status.Archive = e.archive.observeCluster(status.Nodes, topology, e.clock.GetMonotonic())
 	checks.checkArchive(status)
 	if status.ClusterVersion < clusterversion.Latest {

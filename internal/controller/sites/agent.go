@@ -90,7 +90,9 @@ func (a *agent) stopRun() {
 func (a *agent) observePeer(state *pb.LinkState) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.peerState = state
+	if a.peerState = state; state.Pull != nil {
+		state.Pull.BlockingReason = peer.SanitizeMessage(state.Pull.BlockingReason)
+	}
 	a.peerChanged.NotifyWaiter()
 }
 

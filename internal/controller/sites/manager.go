@@ -101,14 +101,28 @@ func (m *Manager) getRecoveryNumber() uint64 {
 	return object.GetRecoveryNumber(m.Term.GetState().Config.GetVersion())
 }
 
-// Run follows the linked buckets until the term ends. It does nothing in a cluster that has never had one.
+// Run follows the linked buckets until the term ends. It does nothing in a cluster that has never had a peer.
 func (m *Manager) Run() {
 	defer m.directory.Close()
 	for isRunning := true; isRunning; isRunning = m.Term.SleepFor(refreshInterval) {
-		if err := m.refreshAgents(m.Term.GetState()); err != nil && m.Term.GetContext().Err() == nil {
+		state := m.Term.GetState()
+		if state.LinkChangeCount > 0 || state.Config.GetSites() != nil {
+			m.refreshNodes()
+		}
+		if err := m.refreshAgents(state); err != nil && m.Term.GetContext().Err() == nil {
 			m.Logger.Warn("reading the linked buckets failed, and will be repeated", "error", err)
 		}
 	}
+}
+
+func (m *Manager) refreshNodes() {
+	var addresses []string
+	for _, node := range m.ListStorageNodes() {
+		if node.IsLive && node.State != pb.NodeState_NODE_STATE_DECOMMISSIONED {
+			addresses = append(addresses, node.Report.Address)
+		}
+	}
+	m.dispatcher.SetNodes(addresses)
 }
 
 // confirmAgents makes the agents reflect every change that has been published.
@@ -126,13 +140,7 @@ func (m *Manager) refreshAgents(state *term.State) error {
 	}
 	m.refreshMutex.Lock()
 	defer m.refreshMutex.Unlock()
-	var addresses []string
-	for _, node := range m.ListStorageNodes() {
-		if node.IsLive && node.State != pb.NodeState_NODE_STATE_DECOMMISSIONED {
-			addresses = append(addresses, node.Report.Address)
-		}
-	}
-	if m.dispatcher.SetNodes(addresses); state.LinkChangeCount <= m.linkChangeCount && state.Config.Version <= m.configVersion {
+	if state.LinkChangeCount <= m.linkChangeCount && state.Config.Version <= m.configVersion {
 		return nil
 	}
 	var buckets []*pb.Bucket

@@ -144,7 +144,7 @@ func (r *run) finishPromotion(ctx context.Context) error {
 	if _, err := replica.ResolveDiverged(ctx, pb.Resolution_RESOLUTION_ADOPT); err != nil {
 		return err
 	}
-	if err := cmp.Or(replica.DropUnusedCopies(ctx), r.manager.waitUntilArchived(ctx)); err != nil {
+	if err := cmp.Or(replica.DropUnusedCopies(ctx, false), r.manager.waitUntilArchived(ctx)); err != nil {
 		return err
 	}
 	r.mutex.Lock()

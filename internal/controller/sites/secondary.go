@@ -79,7 +79,7 @@ func (r *run) pullChanges(ctx context.Context) error {
 	if epoch > link.Epoch {
 		return r.manager.changeLink(ctx, r.bucket, func(link *pb.Link) { link.Epoch, link.Promotion = epoch, nil })
 	}
-	progress, err := r.runPuller(ctx, puller)
+	progress, err := r.runPuller(ctx, puller, source)
 	if err != nil {
 		return err
 	}
@@ -114,10 +114,15 @@ func (r *run) waitForSource(ctx context.Context) (*pb.LinkState, error) {
 	return nil, err
 }
 
-// runPuller follows the peer's object lock configuration meanwhile.
-func (r *run) runPuller(ctx context.Context, puller *site.Puller) (progress *pb.PullProgress, err error) {
+// runPuller also prefetches open uploads, and follows the peer's object lock configuration.
+func (r *run) runPuller(ctx context.Context, puller *site.Puller, source peer.Source) (*pb.PullProgress, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	if !puller.IsPaused {
+		r.manager.Term.StartTask(func() {
+			(&site.Prefetcher{Replica: puller.Replica, Source: source, StartFetch: puller.StartFetch}).Run(ctx)
+		})
+	}
 	r.manager.Term.StartTask(func() {
 		for ctx.Err() == nil {
 			select {
@@ -153,7 +158,7 @@ func (r *run) runSweeps(ctx context.Context) {
 			r.mutex.Lock()
 			r.divergedCount = divergedCount
 			r.mutex.Unlock()
-			err = replica.DropUnusedCopies(ctx)
+			err = replica.DropUnusedCopies(ctx, true)
 		}
 		if clock.WaitForDuration(ctx, min(max(minSweepInterval, sweepPauseFactor*time.Since(startedAt)), time.Minute)) != nil {
 			return

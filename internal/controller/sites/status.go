@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -68,7 +70,7 @@ func (a *agent) getPullStatus() *pb.PullStatus {
 func (a *agent) getStatus() *pb.LinkStatus {
 	s, peerState := a.getAssignment(), a.getPeerState()
 	link := s.getLink()
-	status := &pb.LinkStatus{Bucket: s.bucket.Name, BucketId: s.bucket.Id, Link: link, ReceivedBytes: a.manager.dispatcher.GetReceivedBytes(link.Peer)}
+	status := &pb.LinkStatus{Bucket: s.bucket.Name, BucketId: s.bucket.Id, Link: link}
 	if object.IsReplica(link) {
 		status.Pull = a.getPullStatus()
 	} else {
@@ -99,6 +101,34 @@ func (m *Manager) ListLinks() (links []*pb.LinkStatus) {
 		links = append(links, a.getStatus())
 	}
 	return links
+}
+
+// SummarizeLinks returns a summary for each peer of links, in name order.
+func (m *Manager) SummarizeLinks(links []*pb.LinkStatus) []*pb.PeerSummary {
+	summaries := map[string]*pb.PeerSummary{}
+	for _, status := range links {
+		name, pull := status.Link.Peer, status.Pull
+		if summaries[name] == nil {
+			summaries[name] = &pb.PeerSummary{Name: name, IsUnreachable: status.IsUnreachable, ReceivedBytes: m.dispatcher.GetReceivedBytes(name)}
+		}
+		summary := summaries[name]
+		switch status.Link.Role {
+		case pb.LinkRole_LINK_ROLE_FENCED:
+			summary.FencedCount++
+			continue
+		case pb.LinkRole_LINK_ROLE_PRIMARY:
+			summary.PrimaryCount++
+		default:
+			summary.SecondaryCount++
+		}
+		if !pull.IsComplete {
+			summary.IncompleteCount++
+		}
+		summary.LagUs = max(summary.LagUs, pull.LagUs)
+		summary.PendingBytes += pull.PendingBytes
+		summary.DivergedCount += pull.DivergedCount
+	}
+	return slices.SortedFunc(maps.Values(summaries), func(left, right *pb.PeerSummary) int { return strings.Compare(left.Name, right.Name) })
 }
 
 func (m *Manager) getStatus(bucket string) (*pb.SiteResponse, error) {

@@ -30,7 +30,8 @@ var fetchParts = rpc.NewMethod[pb.FetchRequest, pb.Empty](87, rpc.LaneBackground
 // Dispatcher serves the links of a cluster in turn. It is safe for concurrent use.
 type Dispatcher struct {
 	client *rpc.Client
-	slots  *semaphore.Weighted
+	// A prefetch needs one of both, so that it leaves slots to the pages.
+	slots, prefetchSlots *semaphore.Weighted
 
 	mutex         sync.Mutex
 	nodes         []*storageNode
@@ -49,7 +50,8 @@ type storageNode struct {
 // NewDispatcher returns a Dispatcher without nodes.
 func NewDispatcher(client *rpc.Client) *Dispatcher {
 	return &Dispatcher{
-		client: client, slots: semaphore.NewWeighted(totalWeight), limiters: map[string]*rate.Limiter{}, receivedBytes: map[string]uint64{},
+		client: client, slots: semaphore.NewWeighted(totalWeight), prefetchSlots: semaphore.NewWeighted(totalWeight / 4 * 3),
+		limiters: map[string]*rate.Limiter{}, receivedBytes: map[string]uint64{},
 	}
 }
 
@@ -96,10 +98,19 @@ func (d *Dispatcher) StartFetch(ctx context.Context, group *errgroup.Group, requ
 			return err
 		}
 	}
+	var prefetchWeight int64
+	if request.Page == 0 {
+		prefetchWeight = weight
+		if err := d.prefetchSlots.Acquire(ctx, weight); err != nil {
+			return err
+		}
+	}
 	if err := d.slots.Acquire(ctx, weight); err != nil {
+		d.prefetchSlots.Release(prefetchWeight)
 		return err
 	}
-	group.Go(func() (err error) {
+	group.Go(func() error {
+		defer d.prefetchSlots.Release(prefetchWeight)
 		defer d.slots.Release(weight)
 		var failed []*storageNode
 		for {

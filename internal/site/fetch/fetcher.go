@@ -5,11 +5,13 @@ package fetch
 import (
 	"bytes"
 	"context"
+	"crypto/md5"
 	"io"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/rangestore/rangestore/internal/admission"
+	"github.com/rangestore/rangestore/internal/checksum"
 	"github.com/rangestore/rangestore/internal/gateway"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -36,6 +38,9 @@ func (f Fetcher) ServeFetches(server *rpc.Server) {
 
 // FetchParts returns once every part of request is verified, durable and committed.
 func (f Fetcher) FetchParts(ctx context.Context, request *pb.FetchRequest) error {
+	if err := checkParts(request.Contents); err != nil {
+		return err
+	}
 	source, err := f.OpenSource(request)
 	if err != nil {
 		return err
@@ -72,6 +77,20 @@ func (f Fetcher) FetchParts(ctx context.Context, request *pb.FetchRequest) error
 		}
 	}
 	return group.Wait()
+}
+
+// checkParts checks what the write path takes for granted.
+func checkParts(contents []*pb.SourceContent) error {
+	for _, content := range contents {
+		for _, part := range content.Parts {
+			hasCustomerKey := part.Encryption == pb.PartEncryption_PART_ENCRYPTION_CUSTOMER_KEY
+			if len(part.ChunkSizes) > 0 || hasCustomerKey != (len(part.CipherWriteId) == object.IDSize) || len(part.Md5) != md5.Size ||
+				!checksum.IsKnown(part.Checksum.GetAlgorithm()) {
+				return describeFailure(content, part, object.NewError(object.NotImplemented, "this release cannot store its digests or its ciphertext"))
+			}
+		}
+	}
+	return nil
 }
 
 func describeFailure(content *pb.SourceContent, part *pb.Part, err error) error {

@@ -13,8 +13,10 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"strings"
 	"sync/atomic"
 	"time"
+	"unicode"
 
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -189,7 +191,17 @@ func (c *Client) sendRequest(ctx context.Context, encoded []byte) (io.ReadCloser
 	} else if err != nil {
 		return nil, err
 	}
-	return nil, object.NewError(object.Code(fmt.Sprintf("%.64s", failure.Code)), "site %q answers: %.2000s", c.name, failure.Message)
+	return nil, object.NewError(object.Code(SanitizeMessage(failure.Code)), "site %q answers: %s", c.name, SanitizeMessage(failure.Message))
+}
+
+// SanitizeMessage bounds the text of a peer, and drops what a terminal would interpret.
+func SanitizeMessage(text string) string {
+	return strings.Map(func(character rune) rune {
+		if !unicode.IsPrint(character) {
+			return ' '
+		}
+		return character
+	}, fmt.Sprintf("%.2000s", text))
 }
 
 // readMessage closes body.

@@ -37,6 +37,7 @@ type Metadata interface {
 // Objects is the part of *gateway.Gateway that a Server uses.
 type Objects interface {
 	GetBucket(ctx context.Context, name string) (*pb.Bucket, error)
+	ListOldUploads(ctx context.Context, bucket string, minAge time.Duration, maxCount int) ([]*pb.SourceContent, error)
 	// OpenStoredPart returns the bytes of a part, or with SSE-C its stored form, and their number.
 	OpenStoredPart(ctx context.Context, key keys.RangeKey, contentID []byte, part *pb.Part) (io.ReadCloser, int64)
 }
@@ -131,7 +132,18 @@ func (s *Server) answerRequest(ctx context.Context, peerName string, request *pb
 	case *pb.PeerRequest_ScanVersions:
 		response.ScanPage, err = feed.ScanVersions(ctx, bucket.Id, operation.ScanVersions, site.MaxPageChangeCount)
 	case *pb.PeerRequest_ListParts:
-		response.Contents, err = s.listParts(ctx, bucket.Id, operation.ListParts)
+		response.Contents, err = listParts(ctx, operation.ListParts, func(ctx context.Context, content *pb.SourceContent) ([]*pb.Part, error) {
+			return s.listContent(ctx, keys.MakeObjectKey(bucket.Id, content.Key), content, operation.ListParts.ChecksVersions)
+		})
+	case *pb.PeerRequest_ListOpenParts:
+		response.Contents, err = listParts(ctx, operation.ListOpenParts, func(ctx context.Context, content *pb.SourceContent) ([]*pb.Part, error) {
+			scan := &pb.GetParts{ContentId: content.ContentId, AfterNumber: content.AfterNumber, MaxParts: content.PartCount}
+			parts, err := s.readPartRecords(ctx, keys.MakeObjectKey(bucket.Id, content.Key), scan)
+			return describeParts(parts), err
+		})
+	case *pb.PeerRequest_ListUploads:
+		response.Contents = &pb.SourceContents{}
+		response.Contents.Contents, err = s.objects.ListOldUploads(ctx, bucket.Name, site.MinPrefetchAge, site.MaxPrefetchedUploadCount)
 	default:
 		err = object.NewError(object.NotImplemented, "this site does not know the operation of the request")
 	}
@@ -143,7 +155,9 @@ func (s *Server) readPartRecords(ctx context.Context, key keys.RangeKey, request
 	return result.GetParts(), err
 }
 
-func (s *Server) listParts(ctx context.Context, bucketID uint64, request *pb.SourceContents) (*pb.SourceContents, error) {
+func listParts(ctx context.Context, request *pb.SourceContents,
+	listContent func(context.Context, *pb.SourceContent) ([]*pb.Part, error),
+) (*pb.SourceContents, error) {
 	partCount := 0
 	for _, content := range request.Contents {
 		partCount += int(max(1, content.PartCount))
@@ -157,7 +171,7 @@ func (s *Server) listParts(ctx context.Context, bucketID uint64, request *pb.Sou
 	for index, content := range request.Contents {
 		listed.Contents[index] = &pb.SourceContent{}
 		group.Go(func() (err error) {
-			listed.Contents[index].Parts, err = s.listContent(ctx, keys.MakeObjectKey(bucketID, content.Key), content, request.ChecksVersions)
+			listed.Contents[index].Parts, err = listContent(ctx, content)
 			return err
 		})
 	}
@@ -179,11 +193,16 @@ func (s *Server) listContent(ctx context.Context, key keys.RangeKey, content *pb
 				site.DescribeVersion(content.Key, content.Version), len(parts), partCount)
 		}
 	}
+	return describeParts(parts), err
+}
+
+// describeParts leaves out where the parts are stored.
+func describeParts(parts []*pb.Part) []*pb.Part {
 	for index, part := range parts {
 		parts[index] = &pb.Part{Number: part.Number, Size: part.Size, Md5: part.Md5, Checksum: part.Checksum}
 		if part.Encryption == pb.PartEncryption_PART_ENCRYPTION_CUSTOMER_KEY {
 			parts[index].Encryption, parts[index].CipherWriteId, parts[index].ChunkSizes = part.Encryption, object.GetCipherWriteID(part), part.ChunkSizes
 		}
 	}
-	return parts, err
+	return parts
 }

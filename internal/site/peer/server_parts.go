@@ -119,8 +119,9 @@ func (s *Server) openContent(ctx context.Context, key keys.RangeKey, content *pb
 	for _, requested := range content.Parts {
 		part := openPart{content: content, number: requested.Number}
 		index, found := slices.BinarySearchFunc(records, part.number, func(record *pb.Part, number uint32) int { return int(record.Number) - int(number) })
-		if !found {
-			return nil, part.describeFailure(object.NewError(object.NoSuchVersion, "the part has been reclaimed"))
+		// The receiver cannot verify ciphertext.
+		if !found || !site.HasEqualContent(records[index], requested) {
+			return nil, part.describeFailure(object.NewError(object.NoSuchVersion, "the part has been replaced or reclaimed"))
 		}
 		part.ReadCloser, part.size = s.objects.OpenStoredPart(ctx, key, content.ContentId, records[index])
 		opened = append(opened, part)

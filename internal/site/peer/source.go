@@ -8,7 +8,7 @@ import (
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
-// Source is a linked bucket of a peer. It implements site.Source and site.ContentSource.
+// Source is a linked bucket of a peer. It implements site.Source, site.ContentSource and site.UploadSource.
 type Source struct {
 	Client *Client
 	Link   *pb.LinkName
@@ -51,11 +51,24 @@ func (s Source) ScanVersions(ctx context.Context, position *pb.ScanPosition) (*p
 	return response.GetScanPage(), err
 }
 
+func (s Source) listContents(ctx context.Context, request *pb.PeerRequest) ([]*pb.SourceContent, error) {
+	response, err := s.callPeer(ctx, request, func(response *pb.PeerResponse) bool { return response.Contents != nil })
+	return response.GetContents().GetContents(), err
+}
+
 // ListParts implements site.Source.
 func (s Source) ListParts(ctx context.Context, request *pb.SourceContents) ([]*pb.SourceContent, error) {
-	response, err := s.callPeer(ctx, &pb.PeerRequest{Operation: &pb.PeerRequest_ListParts{ListParts: request}},
-		func(response *pb.PeerResponse) bool { return response.Contents != nil })
-	return response.GetContents().GetContents(), err
+	return s.listContents(ctx, &pb.PeerRequest{Operation: &pb.PeerRequest_ListParts{ListParts: request}})
+}
+
+// ListUploads implements site.UploadSource.
+func (s Source) ListUploads(ctx context.Context) ([]*pb.SourceContent, error) {
+	return s.listContents(ctx, &pb.PeerRequest{Operation: &pb.PeerRequest_ListUploads{ListUploads: &pb.Empty{}}})
+}
+
+// ListOpenParts implements site.UploadSource.
+func (s Source) ListOpenParts(ctx context.Context, uploads []*pb.SourceContent) ([]*pb.SourceContent, error) {
+	return s.listContents(ctx, &pb.PeerRequest{Operation: &pb.PeerRequest_ListOpenParts{ListOpenParts: &pb.SourceContents{Contents: uploads}}})
 }
 
 // ReadParts implements site.ContentSource.

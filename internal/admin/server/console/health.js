@@ -92,6 +92,21 @@ function renderRepair({ volumes, progress, checks, range_count: rangeCount, rang
   renderInto("repair", lines.length > 0 && createElement("h2", {}, "Repair"), ...lines.map((line) => createParagraph("", line)));
 }
 
+function renderSites({ sites = [] }) {
+  getElement("site-card").hidden = sites.length === 0;
+  renderInto("sites", ...createRows([
+    ["Site", "", (site) => site.peer],
+    ["Contact", "", (site) => (site.unreachable ? createText("critical", "unreachable") : "reachable")],
+    ["Primary here", "number", (site) => formatCount(site.primary_count)],
+    ["Secondary here", "number", (site) => formatCount(site.secondary_count)],
+    ["Fenced", "number", (site) => formatCount(site.fenced_count)],
+    ["Incomplete", "number", (site) => formatCount(site.incomplete_count)],
+    ["Lag", "number", (site) => `${site.lag_seconds.toFixed(1)} s`],
+    ["Pending", "number", (site) => formatBytes(site.pending_bytes)],
+    ["Diverged", "number", (site) => formatCount(site.diverged_count)],
+  ], sites));
+}
+
 function renderNodes({ nodes, disks, slow_nodes: slowNodes, unreported_nodes: unreportedNodes, partial: isPartial }) {
   const failedDisks = Map.groupBy((disks ?? []).filter((disk) => disk.state === "failed"), (disk) => disk.node);
   const getState = (node) => {
@@ -136,6 +151,7 @@ export function renderOverview(overview) {
   }
   renderInto("checks", ...overview.checks.map(createCheck));
   renderNodes(overview);
+  renderSites(overview);
 }
 
 // renderOverdue replaces a headline that may no longer be true. One that is already marked as stale stays.
