@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/gateway/clustercall"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -58,4 +59,10 @@ func (g *Gateway) IsReplicated(ctx context.Context, bucket string, result *Objec
 func (g *Gateway) callSites(ctx context.Context, request *pb.SiteRequest) (*pb.SiteResponse, error) {
 	response, err := g.metadata.CallController(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_Site{Site: request}})
 	return response.GetSite(), err
+}
+
+// ChangeLink replicates or unlinks a bucket.
+func (g *Gateway) ChangeLink(ctx context.Context, request *pb.SiteRequest) error {
+	_, err := g.callSites(ctx, request)
+	return clustercall.ConvertMetadataError(err)
 }

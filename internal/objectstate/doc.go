@@ -30,6 +30,8 @@
 //  14. A version ID finds a version only if both the sequence and the tag are equal. The tag never changes.
 //  15. In a bucket with a feed, each change of a version is added to the outbox in the batch of its mutation. A range that
 //     may have lost commands adds a gap.
+//  16. A secondary or fenced bucket accepts no client write and runs no lifecycle rule. Only applyPage adds a version from
+//     outside, each page once and in order, and it weakens no active retention. A sequence has its epoch in the high bits.
 //
 // The rest describes format version 4. The protobuf values are in proto/object_record.proto, and docs/metadata-format.md has
 // the lifetimes and sizes of the records.
@@ -68,8 +70,12 @@
 //   - 1e trace. Suffix: as for a version. Value: VersionTrace of a version that was removed from a bucket with versioning, or
 //     whose date the next version of its key could get: a recent one, or one beside an open upload.
 //   - 21 outbox. Suffix: sequence (8 bytes). Value: Varint round, then the Change; see package metadata/feed.
+//   - 22 copy. Suffix: sequence and tag of the version (8 bytes each), or the ID of an open upload of the source. Value: CopyRecord.
 //   - 25 feed. Suffix: none; the range key is the bucket's first key. Value: FeedControl.
 //   - 25 feed. Suffix: segment number (8 bytes). Value: FeedSegment.
+//   - 26 inbox. Suffix: none; the range key is the bucket's first key. Value: LinkControl; see package site.
+//   - 26 inbox. Suffix: page number (8 bytes). Value: InboxPage.
+//   - 27 diverged. Suffix: as for a copy. Value: DivergedRecord.
 //
 // The content ID is the write ID of a PutObject, or the upload ID of a multipart upload. A write ID is its start uptime in
 // milliseconds (6 bytes) and 10 random bytes.
@@ -89,7 +95,7 @@
 //     PutObject), content ID, whose last 8 bytes are the tag with flag 8. Then VersionDetails: headers, tags, checksum,
 //     retention, legal hold.
 //   - Part: 128 + checksum algorithm (1 byte), flags (1: has a sequence, 2: encrypted, 4: has chunk sizes, 8: SSE-C,
-//     16: the index of its data key follows; version 1 has neither the 128 nor flags), size, write ID, MD5, checksum,
+//     16: the index of its data key follows, 32: then the write ID of its cipher; version 1 has neither the 128 nor flags), size, write ID, MD5, checksum,
 //     chunk sizes, one volume ID per chunk. Chunks have 8 MiB unless the sizes list all but the last: their count, and
 //     for each one byte with its number of 32 KiB blocks less 1. For a PutObject also the sequence of its version.
 //   - Pack: 64 (1 byte), then for each part its number and its record with the length. It holds up to 64 consecutive numbers,

@@ -1961,8 +1961,10 @@ type LinkStatus struct {
 	Pull          *PullStatus            `protobuf:"bytes,4,opt,name=pull,proto3" json:"pull,omitempty"`
 	IsUnreachable bool                   `protobuf:"varint,5,opt,name=is_unreachable,json=isUnreachable,proto3" json:"is_unreachable,omitempty"`
 	// Why the last exchange with the peer has failed.
-	ContactError  string `protobuf:"bytes,6,opt,name=contact_error,json=contactError,proto3" json:"contact_error,omitempty"`
-	IsLagging     bool   `protobuf:"varint,7,opt,name=is_lagging,json=isLagging,proto3" json:"is_lagging,omitempty"`
+	ContactError string `protobuf:"bytes,6,opt,name=contact_error,json=contactError,proto3" json:"contact_error,omitempty"`
+	IsLagging    bool   `protobuf:"varint,7,opt,name=is_lagging,json=isLagging,proto3" json:"is_lagging,omitempty"`
+	// Only the root key can read this secondary.
+	LacksAccess   bool `protobuf:"varint,8,opt,name=lacks_access,json=lacksAccess,proto3" json:"lacks_access,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2042,6 +2044,13 @@ func (x *LinkStatus) GetContactError() string {
 func (x *LinkStatus) GetIsLagging() bool {
 	if x != nil {
 		return x.IsLagging
+	}
+	return false
+}
+
+func (x *LinkStatus) GetLacksAccess() bool {
+	if x != nil {
+		return x.LacksAccess
 	}
 	return false
 }
@@ -2402,7 +2411,7 @@ const file_site_proto_rawDesc = "" +
 	"\x10accepts_diverged\x18\x02 \x01(\bR\x0facceptsDiverged\x12-\n" +
 	"\x12accepts_incomplete\x18\x03 \x01(\bR\x11acceptsIncomplete\x12\x1d\n" +
 	"\n" +
-	"timeout_us\x18\x04 \x01(\x03R\ttimeoutUs\"\xfe\x01\n" +
+	"timeout_us\x18\x04 \x01(\x03R\ttimeoutUs\"\xa1\x02\n" +
 	"\n" +
 	"LinkStatus\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x1b\n" +
@@ -2412,7 +2421,8 @@ const file_site_proto_rawDesc = "" +
 	"\x0eis_unreachable\x18\x05 \x01(\bR\risUnreachable\x12#\n" +
 	"\rcontact_error\x18\x06 \x01(\tR\fcontactError\x12\x1d\n" +
 	"\n" +
-	"is_lagging\x18\a \x01(\bR\tisLagging\"\xee\x02\n" +
+	"is_lagging\x18\a \x01(\bR\tisLagging\x12!\n" +
+	"\flacks_access\x18\b \x01(\bR\vlacksAccess\"\xee\x02\n" +
 	"\vPeerSummary\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\rprimary_count\x18\x02 \x01(\x04R\fprimaryCount\x12'\n" +

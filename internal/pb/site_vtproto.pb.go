@@ -771,6 +771,7 @@ func (m *LinkStatus) CloneVT() *LinkStatus {
 	r.IsUnreachable = m.IsUnreachable
 	r.ContactError = m.ContactError
 	r.IsLagging = m.IsLagging
+	r.LacksAccess = m.LacksAccess
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2153,6 +2154,9 @@ func (this *LinkStatus) EqualVT(that *LinkStatus) bool {
 		return false
 	}
 	if this.IsLagging != that.IsLagging {
+		return false
+	}
+	if this.LacksAccess != that.LacksAccess {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4159,6 +4163,16 @@ func (m *LinkStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LacksAccess {
+		i--
+		if m.LacksAccess {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.IsLagging {
 		i--
 		if m.IsLagging {
@@ -5238,6 +5252,9 @@ func (m *LinkStatus) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.IsLagging {
+		n += 2
+	}
+	if m.LacksAccess {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -10043,6 +10060,26 @@ func (m *LinkStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsLagging = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksAccess", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksAccess = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -34,7 +34,6 @@ var fixedFeatures = [...]fixedFeature{
 	{"GetBucketMetricsConfiguration", "metrics", "ListMetricsConfigurationsResult", emptyListing, noSuchConfiguration},
 	{"GetBucketOwnershipControls", "ownershipControls", "OwnershipControls",
 		"<Rule><ObjectOwnership>BucketOwnerEnforced</ObjectOwnership></Rule>", ""},
-	{"GetBucketReplication", "replication", "", "", "ReplicationConfigurationNotFoundError"},
 	{"GetBucketRequestPayment", "requestPayment", "RequestPaymentConfiguration", "<Payer>BucketOwner</Payer>", ""},
 	{"GetBucketWebsite", "website", "", "", "NoSuchWebsiteConfiguration"},
 	{"GetPublicAccessBlock", "publicAccessBlock", "PublicAccessBlockConfiguration", "<BlockPublicAcls>true</BlockPublicAcls>" +

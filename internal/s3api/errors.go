@@ -54,7 +54,7 @@ func getStatus(code object.Code) int {
 		accessForbidden:
 		return http.StatusForbidden
 	case object.NoSuchBucket, object.NoSuchKey, object.NoSuchUpload, object.NoSuchVersion,
-		lockConfigurationNotFound, noSuchLifecycle, noSuchObjectLock, noSuchTagSet, noSuchBucketPolicy, noSuchCors, object.NoSuchEntity:
+		lockConfigurationNotFound, noSuchLifecycle, noSuchObjectLock, noSuchReplication, noSuchTagSet, noSuchBucketPolicy, noSuchCors, object.NoSuchEntity:
 		return http.StatusNotFound
 	case object.MethodNotAllowed:
 		return http.StatusMethodNotAllowed

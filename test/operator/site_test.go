@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/require"
@@ -246,12 +247,60 @@ func (s *testSite) getReceivedBytes() int {
 	return int(runJSON[admin.Status](s.T, s.cluster, "status").Sites[0].ReceivedBytes)
 }
 
+// requireReplicationCalls links the bucket through the S3 API.
+func (s *testSite) requireReplicationCalls(secondary *testSite) {
+	ctx, name := s.Context(), new(bucket)
+	rule := types.ReplicationRule{
+		ID: new("b"), Priority: new(int32(1)), Status: types.ReplicationRuleStatusEnabled, Filter: &types.ReplicationRuleFilter{},
+		DeleteMarkerReplication: &types.DeleteMarkerReplication{Status: types.DeleteMarkerReplicationStatusEnabled},
+		Destination:             &types.Destination{Bucket: new("arn:aws:s3:b::" + bucket)},
+	}
+	putRules := func(client *s3.Client, rules ...types.ReplicationRule) error {
+		_, err := client.PutBucketReplication(ctx, &s3.PutBucketReplicationInput{Bucket: name,
+			ReplicationConfiguration: &types.ReplicationConfiguration{Role: new(""), Rules: rules}})
+		return err
+	}
+	createKey := func(site *testSite) *s3.Client {
+		key := runJSON[map[string]any](s.T, site.cluster, "key", "create", "tenant")
+		site.cluster.RunCommand(s, "key", "grant", key["access_key"].(string), "--bucket", bucket, "--actions", "read,write-bucket-config")
+		return site.cluster.NewS3Client(0, func(options *s3.Options) {
+			options.Credentials = credentials.NewStaticCredentialsProvider(key["access_key"].(string), key["secret_key"].(string), "")
+		})
+	}
+	filtered, withoutMarkers, renamed, unknown := rule, rule, rule, rule
+	filtered.Filter, withoutMarkers.DeleteMarkerReplication = &types.ReplicationRuleFilter{Prefix: new("images/")}, nil
+	renamed.Destination, unknown.Destination = &types.Destination{Bucket: new("arn:aws:s3:b::other")}, &types.Destination{Bucket: new("arn:aws:s3:c::" + bucket)}
+	for _, rules := range [][]types.ReplicationRule{{filtered}, {withoutMarkers}, {renamed}, {unknown}, {rule, rule}} {
+		requireErrorCode(s.T, "InvalidRequest", putRules(s.client, rules...))
+	}
+	tenant := createKey(s)
+	requireErrorCode(s.T, "AccessDenied", putRules(tenant, rule))
+	require.NoError(s, putRules(s.client, rule))
+	stored, err := s.client.GetBucketReplication(ctx, &s3.GetBucketReplicationInput{Bucket: name})
+	require.NoError(s, err)
+	require.Equal(s, []types.ReplicationRule{rule}, stored.ReplicationConfiguration.Rules)
+	_, err = tenant.DeleteBucketReplication(ctx, &s3.DeleteBucketReplicationInput{Bucket: name})
+	requireErrorCode(s.T, "AccessDenied", err)
+	_, err = s.client.DeleteBucketReplication(ctx, &s3.DeleteBucketReplicationInput{Bucket: name})
+	require.NoError(s, err)
+	_, err = s.client.GetBucketReplication(ctx, &s3.GetBucketReplicationInput{Bucket: name})
+	requireErrorCode(s.T, "ReplicationConfigurationNotFoundError", err)
+	require.NoError(s, putRules(s.client, rule))
+
+	lacksAccess := func() bool {
+		return findCheck(runJSON[admin.Status](s.T, secondary.cluster, "status"), "site_no_access") != nil
+	}
+	waitUntil(s.T, "the secondary lacks a key", lacksAccess)
+	createKey(secondary)
+	waitUntil(s.T, "the secondary has a key", func() bool { return !lacksAccess() })
+}
+
 func TestSitePrefetchesOpenUploadsAndSurvivesRecoveries(t *testing.T) {
 	const partSize = 100_000
 	a, b := startSites(t, devtest.Options{})
 	ctx, key := t.Context(), new(encryptedKeyPrefix+"image")
 	createBucket(t, a.client)
-	a.runSite("replicate", bucket, "--to", "b")
+	a.requireReplicationCalls(b)
 	upload, err := a.client.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{Bucket: new(bucket), Key: key}, getKeyOptions(*key)...)
 	require.NoError(t, err)
 	parts := make([]types.CompletedPart, 4)

@@ -11,6 +11,7 @@ import (
 const (
 	CodeSiteLagging  = "site_lagging"
 	CodeSiteBlocked  = "site_blocked"
+	CodeSiteNoAccess = "site_no_access"
 	CodeBucketFenced = "bucket_fenced"
 )
 
@@ -22,6 +23,9 @@ func (l *checkList) checkLinks(links []*pb.LinkStatus) {
 			continue
 		case status.Pull.BlockingReason != "" && !status.IsUnreachable:
 			l.addFinding(CodeSiteBlocked, 1, "bucket %q with site %s: %s", status.Bucket, peer, status.Pull.BlockingReason)
+		}
+		if status.LacksAccess {
+			l.addFinding(CodeSiteNoAccess, 1, "bucket %q", status.Bucket)
 		}
 		if status.IsLagging {
 			l.addFinding(CodeSiteLagging, 1, "bucket %q with site %s: %s", status.Bucket, status.Link.Peer,

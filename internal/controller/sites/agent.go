@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/rangestore/rangestore/internal/backoff"
@@ -36,6 +37,8 @@ type agent struct {
 	manager  *Manager
 	bucketID uint64
 	monitor  *site.Monitor
+	// lacksAccess means that no key but the root key could read the secondary at the last check.
+	lacksAccess atomic.Bool
 
 	mutex      sync.Mutex
 	assignment assignment

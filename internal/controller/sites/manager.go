@@ -104,6 +104,7 @@ func (m *Manager) getRecoveryNumber() uint64 {
 // Run follows the linked buckets until the term ends. It does nothing in a cluster that has never had a peer.
 func (m *Manager) Run() {
 	defer m.directory.Close()
+	m.Term.StartTask(m.runAccessChecks)
 	for isRunning := true; isRunning; isRunning = m.Term.SleepFor(refreshInterval) {
 		state := m.Term.GetState()
 		if state.LinkChangeCount > 0 || state.Config.GetSites() != nil {

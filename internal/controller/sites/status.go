@@ -72,7 +72,7 @@ func (a *agent) getStatus() *pb.LinkStatus {
 	link := s.getLink()
 	status := &pb.LinkStatus{Bucket: s.bucket.Name, BucketId: s.bucket.Id, Link: link}
 	if object.IsReplica(link) {
-		status.Pull = a.getPullStatus()
+		status.Pull, status.LacksAccess = a.getPullStatus(), a.lacksAccess.Load()
 	} else {
 		status.Pull = cmp.Or(peerState.GetPull().CloneVT(), &pb.PullStatus{IsScanning: true})
 	}
