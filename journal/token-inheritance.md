@@ -41,3 +41,13 @@ never replaces an outcome, so a deposed controller's delayed command is harmless
 Parts from SDKs now leave tokens too, so the limit is reached sooner. Copying in parallel only moves it by a constant factor. Publishing the bucket before the copy
 ends needs every write to ask the predecessor meanwhile, and one that did not could execute twice. The creation completes by itself, so the 503 stays:
 `TestKnownIssueInheritingManyTokensOutlastsARequest`.
+
+A design that would end it, not built:
+
+1. The controller copies for at most 5 s. If pages remain, it publishes the bucket with its predecessor's ID, continues in the background, and then clears that ID.
+   A new controller resumes from the ID, and DeleteBucket first finishes the copy.
+2. While its cached bucket has the ID, a gateway copies the outcomes of one key before that key's first command with a token. A gateway learns the bucket's ID and that field
+   in one lookup, so none can miss it. It must copy the whole key, because one token has up to four record IDs, and may be in a pack.
+
+The copy must follow the resolution of the bucket's ID, not the creation of the token: a gateway can be two buckets behind. The gateway resolves that ID in eight places
+that propose a token, among them the batches of parts, and one omission would apply a retry twice. Those should become one function first.
