@@ -166,7 +166,7 @@ func (c *connection) closeGracefully() {
 	c.isIdle.Store(true)
 	c.socket.limitEachRead(c.server.options.Timeouts.Upload)
 	for err := error(nil); err == nil; {
-		err = c.socket.discardInput()
+		_, err = c.socket.discardInput(maxDiscardSize)
 	}
 }
 

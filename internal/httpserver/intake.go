@@ -22,7 +22,7 @@ const (
 	// The intake accepts and refuses in turn, and sleeps for pollInterval when it has nothing to do. Accepting has precedence:
 	// in the kernel's queue, a socket has no tenant and no timeout.
 	acceptBatchSize  = 1024
-	refusalBatchSize = 64
+	refusalBatchSize = 1024
 	pollInterval     = 5 * time.Millisecond
 	peekSize         = 2 << 10
 	// maxSchedulingDelay is the wait for a processor from which a gateway has no CPU time for the TLS handshakes of excess connections.

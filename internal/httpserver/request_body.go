@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// maxDiscardSize is the largest unread body that is discarded to keep the connection. A larger one costs more than a new connection.
-	maxDiscardSize   = 64 << 10
+	// maxDiscardSize is the largest unread body that is discarded to keep the connection. Decrypting a larger one costs more than a handshake.
+	maxDiscardSize   = 1 << 20
 	continueResponse = "HTTP/1.1 100 Continue\r\n\r\n"
 )
 
@@ -96,6 +96,18 @@ func (b *requestBody) canDiscardRest() bool {
 }
 
 func (b *requestBody) discardRest() bool {
+	c := b.connection
+	for b.err == nil && c.stream == c.socket && b.remainingSize > int64(len(c.input.unread)) {
+		b.remainingSize -= int64(len(c.input.unread))
+		c.input.replaceUnread(nil)
+		count, err := c.socket.discardInput(int(b.remainingSize))
+		if err != nil {
+			return false
+		}
+		if b.remainingSize -= int64(count); b.remainingSize == 0 {
+			return true
+		}
+	}
 	if b.err == nil {
 		_, _ = io.Copy(io.Discard, b)
 	}

@@ -125,18 +125,17 @@ func (s *socket) readBuffer() (*buffer.Buffer, error) {
 }
 
 // discardedBytes only gives recvfrom a length: with MSG_TRUNC, TCP copies nothing.
-var discardedBytes [1 << 20]byte
+var discardedBytes [maxDiscardSize]byte
 
-// discardInput drops at least one byte in the kernel, which makes refusing an upload cheaper than reading it.
-func (s *socket) discardInput() error {
+// discardInput drops 1 to maxSize bytes in the kernel, which makes refusing an upload cheaper than reading it.
+func (s *socket) discardInput(maxSize int) (count int, _ error) {
 	descriptor, err := s.SyscallConn()
 	if err != nil {
-		return err
+		return 0, err
 	}
-	var count int
 	var receiveErr error
 	receiveBytes := func(descriptor uintptr) (isDone bool) {
-		count, _, receiveErr = unix.Recvfrom(int(descriptor), discardedBytes[:], unix.MSG_TRUNC)
+		count, _, receiveErr = unix.Recvfrom(int(descriptor), discardedBytes[:maxSize], unix.MSG_TRUNC)
 		return receiveErr != unix.EAGAIN
 	}
 	s.startRead()
@@ -144,9 +143,9 @@ func (s *socket) discardInput() error {
 		err = descriptor.Read(receiveBytes)
 	}
 	if err = cmp.Or(err, receiveErr); err == nil && count == 0 {
-		return io.EOF
+		return 0, io.EOF
 	}
-	return err
+	return count, err
 }
 
 // Write serves TLS and probes.
