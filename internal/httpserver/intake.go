@@ -26,7 +26,7 @@ const (
 	pollInterval     = 5 * time.Millisecond
 	peekSize         = 2 << 10
 	// maxSchedulingDelay is the wait for a processor from which a gateway has no CPU time for the TLS handshakes of excess connections.
-	maxSchedulingDelay = 2 * time.Millisecond
+	maxSchedulingDelay = 250 * time.Microsecond
 	// schedulingSampleCount is the inverse weight of one wait in their moving average.
 	schedulingSampleCount = 8
 )
@@ -69,7 +69,7 @@ func (i *intake) serveBacklog() {
 	var schedulingDelay time.Duration
 	for i.isNeeded() && !i.server.isStopping.Load() {
 		hasMore := i.acceptSockets()
-		i.startSockets(schedulingDelay < maxSchedulingDelay)
+		i.startSockets(schedulingDelay < maxSchedulingDelay && !i.server.discards.isBacklogged())
 		if !i.refuseSockets() && !hasMore {
 			schedulingDelay += (i.yieldProcessor() - schedulingDelay) / schedulingSampleCount
 		}
@@ -79,15 +79,15 @@ func (i *intake) serveBacklog() {
 	}
 }
 
-// yieldProcessor returns how long the intake has waited for a processor afterwards.
+// yieldProcessor returns how long the intake has waited for a processor: behind the other goroutines, and behind the threads
+// of the processes that share its CPU.
 func (i *intake) yieldProcessor() time.Duration {
-	runnableAt := time.Now()
-	if i.isRunQueueFull() {
-		runtime.Gosched()
-	} else if i.isNeeded() {
-		runnableAt = runnableAt.Add(pollInterval)
+	if !i.isRunQueueFull() && i.isNeeded() {
 		time.Sleep(pollInterval)
 	}
+	runnableAt := time.Now()
+	runtime.Gosched()
+	_, _, _ = unix.Syscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // It cannot fail.
 	return time.Since(runnableAt)
 }
 

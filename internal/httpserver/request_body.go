@@ -9,11 +9,7 @@ import (
 	"slices"
 )
 
-const (
-	// maxDiscardSize is the largest unread body that is discarded to keep the connection. Decrypting a larger one costs more than a handshake.
-	maxDiscardSize   = 1 << 20
-	continueResponse = "HTTP/1.1 100 Continue\r\n\r\n"
-)
+const continueResponse = "HTTP/1.1 100 Continue\r\n\r\n"
 
 type requestBody struct {
 	connection *connection
@@ -85,33 +81,6 @@ func (b *requestBody) skipTrailer() error {
 		b.connection.input.replaceUnread(slices.Concat(excess, b.connection.input.unread))
 	}
 	return io.EOF
-}
-
-// canDiscardRest reports whether the next request can be reached cheaply.
-func (b *requestBody) canDiscardRest() bool {
-	if b.err != nil {
-		return errors.Is(b.err, io.EOF)
-	}
-	return !b.awaitsContinue && b.chunks == nil && b.remainingSize <= maxDiscardSize
-}
-
-func (b *requestBody) discardRest() bool {
-	c := b.connection
-	for b.err == nil && c.stream == c.socket && b.remainingSize > int64(len(c.input.unread)) {
-		b.remainingSize -= int64(len(c.input.unread))
-		c.input.replaceUnread(nil)
-		count, err := c.socket.discardInput(int(b.remainingSize))
-		if err != nil {
-			return false
-		}
-		if b.remainingSize -= int64(count); b.remainingSize == 0 {
-			return true
-		}
-	}
-	if b.err == nil {
-		_, _ = io.Copy(io.Discard, b)
-	}
-	return errors.Is(b.err, io.EOF)
 }
 
 func isTimeout(err error) bool { return errors.Is(err, os.ErrDeadlineExceeded) }

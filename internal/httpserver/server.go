@@ -7,6 +7,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -69,6 +70,7 @@ type Server struct {
 	// isKeepAliveDisabled is set before isStopping.
 	isKeepAliveDisabled atomic.Bool
 	unfinished          unfinishedHeaders
+	discards            discardGate
 	// startingCount counts the goroutines of new connections that have not run yet.
 	startingCount atomic.Int64
 
@@ -98,6 +100,7 @@ func New(options Options) *Server {
 		s.options.MaxConnectionCount = int(min(uint64(options.MaxConnectionCount), tenth*connectionDescriptorTenths))
 		s.maxQueuedCount = int(min(uint64(options.MaxConnectionCount), tenth*intakeDescriptorTenths))
 	}
+	s.discards.slots = make(chan struct{}, runtime.GOMAXPROCS(0))
 	s.allEnded.L, s.unfinished.maxSize = &s.mutex, maxUnfinishedSize
 	return s
 }
