@@ -17,7 +17,7 @@ const (
 	// maxSlotDuration keeps a slow client from holding a slot.
 	maxSlotDuration = 5 * time.Millisecond
 	// maxSlotWait is the wait for a slot from which refusals close their connections. The next request waits as long.
-	maxSlotWait = 250 * time.Millisecond
+	maxSlotWait = time.Second
 )
 
 // discardGate gives a low priority to the decryption of refused bodies, which TLS cannot skip. A burst of refusals would

@@ -19,10 +19,9 @@ import (
 const (
 	// maxStartingPerCore bounds the new connections in the run queue, in which the requests of all tenants wait behind them.
 	maxStartingPerCore = 8
-	// The intake accepts and refuses in turn, and sleeps for pollInterval when it has nothing to do. Accepting has precedence:
-	// in the kernel's queue, a socket has no tenant and no timeout.
-	acceptBatchSize  = 1024
-	refusalBatchSize = 1024
+	// The intake accepts, starts and refuses in turn, and sleeps for pollInterval when it has nothing to do.
+	acceptBatchSize  = 64
+	refusalBatchSize = 2 * acceptBatchSize
 	pollInterval     = 5 * time.Millisecond
 	peekSize         = 2 << 10
 	// maxSchedulingDelay is the wait for a processor from which a gateway has no CPU time for the TLS handshakes of excess connections.
@@ -38,6 +37,7 @@ type intake struct {
 	listener    net.Listener
 	disconnects *disconnectWatcher
 	queue       *admission.IntakeQueue
+	kernelQueue kernelQueue
 	// refusal is the buffer of formatRefusal.
 	refusal          []byte
 	maxStartingCount int64
@@ -47,8 +47,9 @@ type intake struct {
 
 func newIntake(server *Server, listener net.Listener, disconnects *disconnectWatcher) *intake {
 	return &intake{
-		server: server, listener: listener, disconnects: disconnects, maxStartingCount: int64(maxStartingPerCore * runtime.GOMAXPROCS(0)),
-		queue: admission.NewIntakeQueue(server.options.Limiter, server.maxQueuedCount, hasInputEnded),
+		server: server, listener: listener, disconnects: disconnects, kernelQueue: kernelQueue{listener: listener},
+		maxStartingCount: int64(maxStartingPerCore * runtime.GOMAXPROCS(0)),
+		queue:            admission.NewIntakeQueue(server.options.Limiter, server.maxQueuedCount, hasInputEnded),
 	}
 }
 
@@ -66,9 +67,12 @@ func (i *intake) serveBacklog() {
 	// The kernel holds a connection until its first bytes, which name the tenant.
 	i.setAcceptDeferral(1)
 	defer i.setAcceptDeferral(0)
+	i.kernelQueue.resetLength()
+	defer i.kernelQueue.resetLength()
 	var schedulingDelay time.Duration
 	for i.isNeeded() && !i.server.isStopping.Load() {
 		hasMore := i.acceptSockets()
+		i.kernelQueue.adjustLength(!hasMore, time.Now())
 		i.startSockets(schedulingDelay < maxSchedulingDelay && !i.server.discards.isBacklogged())
 		if !i.refuseSockets() && !hasMore {
 			schedulingDelay += (i.yieldProcessor() - schedulingDelay) / schedulingSampleCount
@@ -108,6 +112,7 @@ func (i *intake) acceptSockets() (hasMore bool) {
 			if err != nil {
 				return
 			}
+			i.kernelQueue.acceptedCount++
 			i.addSocket(descriptor, address)
 		}
 		hasMore = true
