@@ -33,7 +33,8 @@
 //
 // # Overload
 //
-// Once requests have waited over 1.5 s for 3 s, or their clients give up, a request gets 503 SlowDown after 1.5 s. Its bucket
+// Once requests have waited over 1.5 s for 3 s, or their clients give up, or a growthMonitor
+// sees the backlog grow steadily, a request gets 503 SlowDown after 1.5 s. Its bucket
 // then queues only what it can serve in a quarter of that wait, and the excess is refused on arrival, or after 1 s if refusals
 // outnumber the work. The queues for buffers and DeleteObjects do the same after a wait of 20 s, or once their clients give up.
 // New uploads wait only 1.5 s for buffers while Limiter.IsCongested.

@@ -134,17 +134,20 @@ func readResponse(stream connection) (status int, isReusable bool, err error) {
 
 // recorder collects outcomes. It is safe for concurrent use.
 type recorder struct {
-	startedAt time.Time
+	startedAt   time.Time
+	secondCount int
 
 	mutex              sync.Mutex
 	durationsByOutcome map[string][]time.Duration
-	successesBySecond  []int
+	// countsBySecond counts each outcome by the second in which the request ended.
+	countsBySecond map[string][]int
 	// lateRefusals has the durations until SlowDown of the requests that began after onsetDuration.
 	lateRefusals []time.Duration
 }
 
 func newRecorder(duration time.Duration) *recorder {
-	return &recorder{startedAt: time.Now(), durationsByOutcome: map[string][]time.Duration{}, successesBySecond: make([]int, duration/time.Second)}
+	return &recorder{startedAt: time.Now(), durationsByOutcome: map[string][]time.Duration{},
+		secondCount: int(duration / time.Second), countsBySecond: map[string][]int{}}
 }
 
 func (r *recorder) recordRequest(sender *client, sent request) {
@@ -154,19 +157,25 @@ func (r *recorder) recordRequest(sender *client, sent request) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.durationsByOutcome[outcome] = append(r.durationsByOutcome[outcome], duration)
-	if outcome == outcomeSuccess && second < len(r.successesBySecond) {
-		r.successesBySecond[second]++
-	} else if outcome == outcomeSlowDown && start.Sub(r.startedAt) > onsetDuration {
+	if r.countsBySecond[outcome] == nil {
+		r.countsBySecond[outcome] = make([]int, r.secondCount)
+	}
+	if second < r.secondCount {
+		r.countsBySecond[outcome][second]++
+	}
+	if outcome == outcomeSlowDown && start.Sub(r.startedAt) > onsetDuration {
 		r.lateRefusals = append(r.lateRefusals, duration)
 	}
 }
 
 // computeGoodput returns the successes per second after ignoredSeconds.
 func (r *recorder) computeGoodput() (goodput float64) {
-	for _, count := range r.successesBySecond[ignoredSeconds:] {
-		goodput += float64(count)
+	for second, count := range r.countsBySecond[outcomeSuccess] {
+		if second >= ignoredSeconds {
+			goodput += float64(count)
+		}
 	}
-	return goodput / float64(len(r.successesBySecond)-ignoredSeconds)
+	return goodput / float64(r.secondCount-ignoredSeconds)
 }
 
 // listDurations returns those of all outcomes.
@@ -199,7 +208,7 @@ func runClosedLoop(sender *client, requests []request, clientCount int, duration
 	var group sync.WaitGroup
 	for index := range clientCount {
 		group.Go(func() {
-			for time.Since(result.startedAt) < duration {
+			for ; time.Since(result.startedAt) < duration; index += clientCount {
 				result.recordRequest(sender, requests[index%len(requests)])
 			}
 		})

@@ -2,6 +2,7 @@ package load
 
 import (
 	"cmp"
+	"context"
 	"crypto/tls"
 	"flag"
 	"fmt"
@@ -60,16 +61,18 @@ func (c *pinnedCluster) startGateway(b *testing.B) {
 	b.Cleanup(releasePorts)
 	getAddress := func(offset int) string { return fmt.Sprint("127.0.0.1:", basePort+offset) }
 	arguments := []string{writePinnedExecutable(b, *gatewayCPUs), "gateway", "--name", "gateway-0", "--spool-dir", b.TempDir(),
-		"--s3-listen", getAddress(0), "--listen", getAddress(1), "--admin-listen", getAddress(2)}
+		"--s3-listen", getAddress(0), "--admin-listen", getAddress(1)}
 	for _, name := range []string{"--join", "--secret-file", "--tls-cert", "--tls-key"} {
 		if index := slices.Index(c.gateway.Arguments, name); index >= 0 {
 			arguments = append(arguments, c.gateway.Arguments[index:index+2]...)
 		}
 	}
-	c.gateway = &devcluster.Node{Name: "gateway-0", Arguments: arguments, AdminURL: "http://" + getAddress(2), LogFile: filepath.Join(b.TempDir(), "log")}
+	c.gateway = &devcluster.Node{Name: "gateway-0", Arguments: arguments, AdminURL: "http://" + getAddress(1), LogFile: filepath.Join(b.TempDir(), "log")}
 	require.NoError(b, c.gateway.Start())
 	b.Cleanup(c.gateway.Kill)
-	require.NoError(b, c.gateway.WaitUntilReady(b.Context()))
+	ctx, cancel := context.WithTimeout(b.Context(), 20*time.Second)
+	defer cancel()
+	require.NoError(b, c.gateway.WaitUntilReady(ctx))
 	scheme, _, _ := strings.Cut(c.Endpoints[0], "://")
 	c.Endpoints[0], c.Nodes = scheme+"://"+getAddress(0), append(c.Nodes, c.gateway)
 }
@@ -84,17 +87,24 @@ func (c *pinnedCluster) newClient(timeout time.Duration) *client {
 	return result
 }
 
-// prepareUploads creates bucket, which is a tenant by itself, and returns requests that overwrite keyCount objects.
-func (c *pinnedCluster) prepareUploads(b *testing.B, bucket string, keyCount int, body []byte) (requests []request) {
+// prepareParts creates bucket, which is a tenant by itself, and returns UploadPart requests that alternate between its uploads.
+func (c *pinnedCluster) prepareParts(b *testing.B, bucket string, uploadCount, partCount int, body []byte) []request {
 	signer := c.NewS3Client(0)
 	_, err := signer.CreateBucket(b.Context(), &s3.CreateBucketInput{Bucket: &bucket})
 	require.NoError(b, err)
-	for index := range keyCount {
-		signed, err := s3.NewPresignClient(signer).PresignPutObject(b.Context(), &s3.PutObjectInput{Bucket: &bucket, Key: new(fmt.Sprint("key-", index))})
+	requests, presigner := make([]request, uploadCount*partCount), s3.NewPresignClient(signer)
+	for uploadIndex := range uploadCount {
+		upload, err := signer.CreateMultipartUpload(b.Context(), &s3.CreateMultipartUploadInput{Bucket: &bucket, Key: new(fmt.Sprint("image-", uploadIndex))})
 		require.NoError(b, err)
-		target, err := url.Parse(signed.URL)
-		require.NoError(b, err)
-		requests = append(requests, request{fmt.Sprintf("PUT %s HTTP/1.1\r\nHost: %s\r\nContent-Length: %d\r\n", target.RequestURI(), target.Host, len(body)), body})
+		for partIndex := range partCount {
+			signed, err := presigner.PresignUploadPart(b.Context(),
+				&s3.UploadPartInput{Bucket: &bucket, Key: upload.Key, UploadId: upload.UploadId, PartNumber: new(int32(partIndex + 1))})
+			require.NoError(b, err)
+			target, err := url.Parse(signed.URL)
+			require.NoError(b, err)
+			requests[partIndex*uploadCount+uploadIndex] = request{
+				fmt.Sprintf("PUT %s HTTP/1.1\r\nHost: %s\r\nContent-Length: %d\r\n", target.RequestURI(), target.Host, len(body)), body}
+		}
 	}
 	return requests
 }

@@ -24,7 +24,7 @@ const (
 )
 
 var (
-	bodySize         = flag.Int("body-size", 256<<10, "the bytes of each PUT")
+	bodySize         = flag.Int("body-size", 256<<10, "the bytes of each part")
 	clientTimeout    = flag.Duration("client-timeout", 2*time.Second, "the time after which a client closes its connection")
 	overloadDuration = flag.Duration("overload-duration", 12*time.Second, "the duration of each overload")
 	expectsContinue  = flag.Bool("expect-continue", false, "send each body only after 100 Continue")
@@ -49,7 +49,7 @@ func BenchmarkOverload(b *testing.B) {
 func measureOverload(b *testing.B, cluster pinnedCluster, keepsConnections bool, factor float64) {
 	body := make([]byte, *bodySize)
 	_, _ = rand.Read(body)
-	uploads, probes := cluster.prepareUploads(b, "aggressor", peakClientCount, body), cluster.prepareUploads(b, "other", 8, make([]byte, 4<<10))
+	uploads, probes := cluster.prepareParts(b, "aggressor", peakClientCount, 250, body), cluster.prepareParts(b, "other", 4, 250, make([]byte, 4<<10))
 	aggressor, other := cluster.newClient(*clientTimeout), cluster.newClient(*clientTimeout)
 	defer aggressor.closeConnections()
 	defer other.closeConnections()
@@ -74,7 +74,7 @@ func measureOverload(b *testing.B, cluster pinnedCluster, keepsConnections bool,
 	b.ReportMetric(computeP99Milliseconds(result.lateRefusals), "slowdown-p99-ms")
 	b.ReportMetric(computeP99Milliseconds(probed.listDurations()), "other-p99-ms")
 	b.ReportMetric(cluster.sumMetrics(b, disruptionMetrics...)-disruptionCount, "disruptions")
-	b.Logf("outcomes %v, of the other tenant %v, successes by second %v", result, probed, result.successesBySecond)
+	b.Logf("outcomes %v, of the other tenant %v, by second %v", result, probed, result.countsBySecond)
 }
 
 // openConnections adds connections that have each served an anonymous request.
