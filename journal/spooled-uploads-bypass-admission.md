@@ -1,9 +1,8 @@
-# A burst of slow uploads bypasses admission (open)
+# A burst of slow uploads bypasses admission
 
 - **Found by** an independent check of real clients. 360 agents each sent 5 MiB at 1 MiB/s to one gateway, with storage links of 100 Mbit/s. 227 got `SlowDown` 50 s after their last byte. c72b3e0 does the same. No data is lost.
 - **Cause.** A spooled chunk holds no memory and no permit, so the gateway looks idle until the bodies end. Each then waits for memory as begun work.
 - **Two attempts failed,** because both refuse uploads that succeed today. When such a burst starts, no write has shown the capacity yet, so the gateway cannot tell it from one that the cluster can serve.
-- **Test.** `TestKnownIssueSpooledUploadIsRefusedLongAfterItsBody`.
 
 One run each, on real processes and a shared machine:
 
@@ -14,3 +13,12 @@ One run each, on real processes and a shared machine:
 | Continuations wait for `QueueTimeout` | **61** / 0 / 299, after 20 s | Not run |
 
 Left to try: count spooled bytes in the bucket's `BacklogBound`, once a wait has measured its rate. That would refuse later arrivals early, but not the first burst.
+
+## The fix: do not refuse what has been received
+
+Both attempts tried to refuse sooner, which needs a capacity that nobody knows yet. But the late refusal gains nothing either: the body has cost its transfer, the queue is advancing,
+and the retry adds the same work again. So a continuation now waits as long as its bucket gets any memory within 50 s, and only a stall refuses it. A client that gives up cancels its request.
+
+Its retry, and any other new upload of that bucket, is refused before its body once the oldest received body has waited 20 s, which is the time that the new one would be allowed to wait behind it.
+That refuses nothing that succeeded before, and no other tenant. `TestSpooledUploadsAreStoredAndLaterOnesAreRefusedBeforeTheirBodies` replaces the test of the known issue, in simulated time.
+The run with 360 agents was not repeated.

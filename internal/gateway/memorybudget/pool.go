@@ -60,6 +60,8 @@ type memoryShare struct {
 	// Only a bucket has the remaining fields. Both lists hold *memoryWaiter.
 	preferredWaiters, waiters list.List
 	bound                     admission.BacklogBound
+	// grantedAt is the time of the last grant to a waiter.
+	grantedAt time.Time
 }
 
 type memoryWaiter struct {
@@ -117,8 +119,8 @@ func (p *Pool) ReserveMemory(ctx context.Context, request Request) (Reservation,
 
 // waitForMemory is called with the mutex, and releases it.
 func (p *Pool) waitForMemory(share *memoryShare, w *memoryWaiter) error {
-	ctx, request, timeout := w.ctx, w.request, admission.QueueTimeout
-	if !request.IsContinuation && share.bound.IsExceeded(request.GetReservedSize(), w.enqueuedAt) {
+	ctx, request := w.ctx, w.request
+	if !request.IsContinuation && (share.bound.IsExceeded(request.GetReservedSize(), w.enqueuedAt) || share.hasOverdueContinuation()) {
 		isImmediate := p.refusalBudget.TakeToken()
 		p.mutex.Unlock()
 		if !isImmediate {
@@ -128,7 +130,7 @@ func (p *Pool) waitForMemory(share *memoryShare, w *memoryWaiter) error {
 	}
 	if !request.IsContinuation {
 		w.entry = share.bound.AddEntry(request.GetReservedSize())
-	} else if timeout = admission.SlowChunkWriteTimeout; p.prefersContinuations {
+	} else if p.prefersContinuations {
 		w.queue = &share.preferredWaiters
 	}
 	w.element = w.queue.PushBack(w)
@@ -137,23 +139,39 @@ func (p *Pool) waitForMemory(share *memoryShare, w *memoryWaiter) error {
 	p.grantMemory()
 	p.mutex.Unlock()
 
-	delay := timeout
-	if p.limiter != nil && !request.IsContinuation {
-		delay = admission.OverloadQueueTimeout
-	}
-	for {
+	for delay := admission.OverloadQueueTimeout; ; {
 		select {
 		case err := <-w.result:
 			return err
 		case <-ctx.Done():
 		case <-time.After(delay):
-			if delay = min(timeout-time.Since(w.enqueuedAt), congestionCheckInterval); delay > 0 && !p.limiter.IsCongested() {
+			if delay = p.getNextDelay(share, w); delay > 0 {
 				continue
 			}
 		}
 		p.withdrawWaiter(share, w)
 		return <-w.result
 	}
+}
+
+// getNextDelay returns the time until the next check of w, which is not positive if w has timed out. A continuation waits while
+// its queue advances: its body may have been received already, and a retry would only add that work again.
+func (p *Pool) getNextDelay(share *memoryShare, w *memoryWaiter) time.Duration {
+	if w.request.IsContinuation {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		return admission.SlowChunkWriteTimeout - min(time.Since(w.enqueuedAt), time.Since(share.grantedAt))
+	}
+	if p.limiter.IsCongested() {
+		return 0
+	}
+	return min(admission.QueueTimeout-time.Since(w.enqueuedAt), congestionCheckInterval)
+}
+
+// hasOverdueContinuation reports whether the transfers that precede any new one already wait longer than a new one may.
+func (s *memoryShare) hasOverdueContinuation() bool {
+	oldest := s.preferredWaiters.Front()
+	return oldest != nil && time.Since(oldest.Value.(*memoryWaiter).enqueuedAt) > admission.QueueTimeout
 }
 
 func (p *Pool) refuseRequest() error {
@@ -305,7 +323,7 @@ func (p *Pool) grantMemory() {
 		if !w.request.IsContinuation {
 			share.bound.RecordGrant(w.entry, now.Sub(w.enqueuedAt))
 		}
-		p.bypassedSize = 0
+		p.bypassedSize, share.grantedAt = 0, now
 		p.refusalBudget.AddWork(1 + w.request.GetReservedSize()/workUnitSize)
 		p.turnCount++
 		share.turn, share.parent.turn = p.turnCount, p.turnCount
