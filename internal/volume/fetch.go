@@ -45,6 +45,8 @@ type shardFetch struct {
 	// prefersLocal is false if the fetch should use the copy that other gateways use too.
 	prefersLocal               bool
 	isSequential, isUnverified bool
+	// With refreshesRecord, a failed or stalled member has the record looked up meanwhile. The fetch fails if that has changed.
+	refreshesRecord bool
 
 	pieces                 []shardRange
 	columnStart, columnEnd int
@@ -162,10 +164,13 @@ func (f *shardFetch) startCall(target shardRange) {
 
 func (f *shardFetch) getColumnSize() int64 { return int64(f.columnEnd - f.columnStart) }
 
+func (f *shardFetch) awaitsStalledNode() bool {
+	return slices.ContainsFunc(f.calls, func(call *shardCall) bool { return !call.isAnswered && f.record.disks[call.slot].isNodeStalled() })
+}
+
 // admitHedge charges the hedge budget for a large read that may only be queued behind others.
 func (f *shardFetch) admitHedge(waited time.Duration) bool {
-	if object.IsSmallChunk(f.getColumnSize()) || waited >= repairHedgeDelay ||
-		slices.ContainsFunc(f.calls, func(call *shardCall) bool { return !call.isAnswered && f.record.disks[call.slot].isNodeStalled() }) {
+	if object.IsSmallChunk(f.getColumnSize()) || waited >= repairHedgeDelay || f.awaitsStalledNode() {
 		return true
 	}
 	return f.client.readHedges.takeTokens(f.getColumnSize() * int64(f.record.Code.DataCount))
@@ -213,7 +218,12 @@ func (f *shardFetch) runFetch(ctx context.Context) ([]buffer.Slice, error) {
 		if waited > fetchTimeout || !slices.ContainsFunc(f.calls, func(call *shardCall) bool { return !call.isAnswered }) {
 			return nil, f.describeFailure()
 		}
+		if f.refreshesRecord && (f.isDegraded || f.awaitsStalledNode()) {
+			f.client.refreshRecordSoon(f.record)
+		}
 		select {
+		case <-f.record.superseded:
+			return nil, f.describeFailure()
 		case call := <-f.answers:
 			call.isAnswered = true
 			f.isDegraded = f.isDegraded || call.err != nil

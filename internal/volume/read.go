@@ -103,10 +103,8 @@ func (c *Client) readRange(ctx context.Context, key readKey) ([]buffer.Slice, er
 	}
 	for startedAt := time.Now(); ; {
 		fetch := newFetch(record)
+		fetch.refreshesRecord = true
 		pieces, readErr := fetch.runFetch(ctx)
-		if fetch.isDegraded && readErr == nil {
-			c.refreshRecordSoon(record)
-		}
 		if readErr == nil || ctx.Err() != nil {
 			return pieces, readErr
 		}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"math/bits"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -304,4 +305,30 @@ func TestUnverifiedReadsReturnTheChunkAlsoByReconstruction(t *testing.T) {
 		require.Len(t, pieces, 2)
 		require.True(t, bytes.Equal(chunk.content, slices.Concat(pieces[0].Bytes, pieces[1].Bytes)))
 	}
+}
+
+func TestReadDoesNotWaitForTheSilentHostsOfAStaleRecord(t *testing.T) {
+	runInSimulatedTime(t, 3, func(t *testing.T, cluster *testCluster) {
+		current := cluster.openVolume(1, 0, 1, 2)
+		chunk, client, stale := writeChunk(t, cluster.newClient(0), 200_000), cluster.newClient(0), current.CloneVT()
+		stale.Members[1].Address, stale.Members[2].Address = "silent:1", "silent:2"
+		cluster.updateUnderMutex(func() {
+			cluster.records[current.Id] = stale
+			cluster.chooseFault = func(address string, _ rpc.MethodID) rpc.Fault {
+				if strings.HasPrefix(address, "silent") {
+					return rpc.Fault{DropRequest: true, Delay: 5 * time.Second}
+				}
+				return rpc.Fault{}
+			}
+		})
+		require.NoError(t, readRange(t, client, chunk, 0, 10))
+		time.Sleep(time.Minute)
+
+		cluster.updateUnderMutex(func() { cluster.records[current.Id] = current })
+		_, err := rpc.DropMember.Call(t.Context(), cluster.nodes[0].Client, cluster.nodes[0].Address, cluster.getMemberID(current, 0))
+		require.NoError(t, err)
+		start := time.Now()
+		require.NoError(t, readRange(t, client, chunk, 0, 10))
+		require.Less(t, time.Since(start), 500*time.Millisecond)
+	})
 }

@@ -2,6 +2,7 @@ package volume
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -25,6 +26,8 @@ type volumeRecord struct {
 	fetchedAt time.Time
 	// isRefreshing is set while a background lookup runs.
 	isRefreshing atomic.Bool
+	// superseded is closed once that lookup has found other members, or none.
+	superseded chan struct{}
 }
 
 func (c *Client) newRecord(volume *pb.Volume) (*volumeRecord, error) {
@@ -36,7 +39,7 @@ func (c *Client) newRecord(volume *pb.Volume) (*volumeRecord, error) {
 		return nil, object.NewError(object.InternalError, "volume %d has %d members for the code %d+%d",
 			volume.GetId(), len(volume.GetMembers()), code.GetDataCount(), code.GetParityCount())
 	}
-	record := &volumeRecord{Volume: volume, disks: make([]*diskHealth, len(volume.Members)), fetchedAt: time.Now()}
+	record := &volumeRecord{Volume: volume, disks: make([]*diskHealth, len(volume.Members)), fetchedAt: time.Now(), superseded: make(chan struct{})}
 	for slot, member := range volume.Members {
 		if member.GetDiskId() != 0 {
 			record.disks[slot] = c.health.getDisk(member)
@@ -88,7 +91,10 @@ func (c *Client) refreshRecordSoon(record *volumeRecord) {
 		return
 	}
 	go func() {
-		if _, err := c.fetchRecord(c.ctx, record.Id); err != nil {
+		switch current, err := c.fetchRecord(c.ctx, record.Id); {
+		case errors.Is(err, errTombstone), err == nil && !slices.Equal(current.disks, record.disks):
+			close(record.superseded)
+		case err != nil:
 			record.isRefreshing.Store(false)
 		}
 	}()
