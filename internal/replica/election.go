@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rangestore/rangestore/internal/backoff"
+	"github.com/rangestore/rangestore/internal/slownode"
 )
 
 const (
@@ -40,7 +41,7 @@ func (r *replica) hasUsableLeader() bool {
 		return false
 	}
 	// Such a leader may be unable to transfer, because apply holds the replica's mutex while it reads.
-	if leader.peer.isReadStalled.Load() && r.store.getPenalty() != penaltyUnusable {
+	if leader.peer.isReadStalled.Load() && r.store.getStoreCondition().GetPenalty() != slownode.PenaltyUnusable {
 		return false
 	}
 	return r.isQuiescent || r.store.getTick() < r.election.leaderContactTick+leaderTimeoutTicks*uint64(leader.peer.getTimeoutFactor())
@@ -61,14 +62,6 @@ func (r *replica) canElect() bool {
 	return !r.store.logWriter.isStalled() && hasQuorum(r.record.Range, func(replicaID uint64) bool { return !r.findMember(replicaID).peer.isFailed() })
 }
 
-func (s *Store) delaysCampaigns() bool {
-	return s.getPenalty() >= penaltySlow || s.space.prefersOtherLeader()
-}
-
-func (p *peer) delaysCampaigns() bool {
-	return p.getPenalty() >= penaltySlow || p != nil && p.space.prefersOtherLeader()
-}
-
 // getRank orders the live voters, differently for each range, so that leaders spread evenly.
 func (r *replica) getRank() (rank uint64) {
 	replicas := r.record.Range.Replicas
@@ -77,7 +70,7 @@ func (r *replica) getRank() (rank uint64) {
 		if listed.ReplicaId == r.replicaID {
 			break
 		}
-		if p := r.findMember(listed.ReplicaId).peer; listed.Role != roleLearner && !p.isSuspect() && !p.isFailed() && !p.delaysCampaigns() {
+		if p := r.findMember(listed.ReplicaId).peer; listed.Role != roleLearner && !p.isSuspect() && !p.isFailed() && !p.getStoreCondition().DelaysCampaigns() {
 			rank++
 		}
 	}
@@ -132,7 +125,7 @@ func (r *replica) campaignIfDue(tick uint64) bool {
 	if e.campaignTick == 0 {
 		e.campaignTick = tick + r.getRank()*campaignStaggerTicks
 		switch {
-		case r.store.delaysCampaigns() && len(r.members) > 1:
+		case r.store.getStoreCondition().DelaysCampaigns() && len(r.members) > 1:
 			e.campaignTick += slowCampaignDelayTicks
 		case !hasLeader && len(r.members) > 1:
 			// A deposed leader, or the leader of a split's left side, is probably campaigning.
@@ -141,7 +134,7 @@ func (r *replica) campaignIfDue(tick uint64) bool {
 			e.campaignTick += r.getJitter(1 + uint64(len(r.store.registry.listRoutes())/idleCampaignsPerTick))
 		}
 	}
-	isUrgent := e.shouldCampaign || hasLeader && r.requests.hasQueued() && e.attemptCount == 0 && !r.store.delaysCampaigns()
+	isUrgent := e.shouldCampaign || hasLeader && r.requests.hasQueued() && e.attemptCount == 0 && !r.store.getStoreCondition().DelaysCampaigns()
 	// A candidate's vote may not be durable yet, and Raft refuses to campaign with an
 	// unapplied membership change.
 	if !isUrgent && tick < e.campaignTick || r.role == raft.StateCandidate && r.pendingWriteCount > 0 || r.applied.Index < r.log.commit {

@@ -192,7 +192,7 @@ func (r *replica) runLeaderStep() (hasStepped bool) {
 		hasStepped = r.releaseHeartbeatResponse(m) || hasStepped
 	}
 	r.yieldLeadership()
-	r.yieldSlowLeadership()
+	r.redirectIfNotIntact()
 	hasStepped = r.checkContinuity() || hasStepped
 	hasStepped = r.isServing() && r.serveReads() || hasStepped
 	if transfer := r.leadership.transfer; transfer != nil {

@@ -299,14 +299,8 @@ func (r *replica) retryApply() {
 	r.updateSuspicion()
 }
 
-// yieldLeadership precedes a leader's work on requests. It leaves a damaged leader none.
-func (r *replica) yieldLeadership() {
-	if r.getCondition() == conditionIntact {
-		return
-	}
-	if target := r.chooseSuccessor(0); target != nil {
-		r.beginTransfer(target)
-	}
+// redirectIfNotIntact precedes a leader's work on requests. It leaves a damaged leader none.
+func (r *replica) redirectIfNotIntact() {
 	if r.applied.IsDamaged {
 		r.redirectQueuedRequests(r.store.getTick())
 	} else if tick := r.store.getTick(); r.applied.IsUnconfirmed && tick > requestHoldTicks {

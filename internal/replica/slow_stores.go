@@ -29,45 +29,35 @@ func (p *peer) isSlow() bool {
 	return p != nil && p.transport.store.exclusions.Load().HasNode(p.address)
 }
 
-// leadershipPenalty ranks the stores that should not lead. It is only a preference.
-type leadershipPenalty int
-
-const (
-	penaltyNone leadershipPenalty = iota
-	// penaltyPartial is that of a store that fewer clients reach than a peer. It does not delay a campaign.
-	penaltyPartial
-	penaltySlow
-	// penaltyUnusable is that of a store that cannot answer requests: it is isolated from its clients, or its reads hang.
-	penaltyUnusable
-)
-
-func computePenalty(isPartiallyIsolated, isSlow, isUnusable bool) leadershipPenalty {
-	switch {
-	case isUnusable:
-		return penaltyUnusable
-	case isSlow:
-		return penaltySlow
-	case isPartiallyIsolated:
-		return penaltyPartial
-	default:
-		return penaltyNone
+func (s *Store) getStoreCondition() slownode.StoreCondition {
+	return slownode.StoreCondition{
+		IsIsolated: s.isIsolated(), IsPartiallyIsolated: s.GetIsolation().GetIsPartial(), IsExcluded: s.isSlow(),
+		IsReadStalled: s.isReadStalled(), IsFull: s.space.isFull.Load(), RefusesNewData: s.space.refusesNewData.Load(),
 	}
 }
 
-func (s *Store) getPenalty() leadershipPenalty {
-	return computePenalty(s.GetIsolation().GetIsPartial(), s.isSlow(), s.isIsolated() || s.isReadStalled())
+// getStoreCondition returns what the peer has announced, and the zero value for nil.
+func (p *peer) getStoreCondition() slownode.StoreCondition {
+	if p == nil {
+		return slownode.StoreCondition{}
+	}
+	return slownode.StoreCondition{
+		IsIsolated: p.isIsolated.Load(), IsPartiallyIsolated: p.isPartiallyIsolated.Load(), IsExcluded: p.isSlow(),
+		IsReadStalled: p.isReadStalled.Load(), IsFull: p.space.isFull.Load(), RefusesNewData: p.space.refusesNewData.Load(),
+	}
 }
 
-func (p *peer) getPenalty() leadershipPenalty {
-	return computePenalty(p != nil && p.isPartiallyIsolated.Load(), p.isSlow(), p != nil && (p.isIsolated.Load() || p.isReadStalled.Load()))
-}
-
-// yieldSlowLeadership starts a transfer if a successor has a lower penalty than the store.
-func (r *replica) yieldSlowLeadership() {
-	if r.leadership.transfer != nil || r.store.getPenalty() == penaltyNone {
+// yieldLeadership is the one rule by which a leader hands over unasked: its replica is not intact, or the successor's store has a lower penalty.
+func (r *replica) yieldLeadership() {
+	penalty, isIntact := r.store.getStoreCondition().GetPenalty(), r.getCondition() == conditionIntact
+	if r.leadership.transfer != nil || isIntact && penalty == slownode.PenaltyNone {
 		return
 	}
-	if target := r.chooseSuccessor(0); target != nil && target.peer.getPenalty() < r.store.getPenalty() {
+	switch target := r.chooseSuccessor(0); {
+	case target == nil:
+	case !isIntact:
+		r.beginTransfer(target)
+	case target.peer.getStoreCondition().GetPenalty() < penalty:
 		r.beginTransfer(target)
 		r.leadership.transfer.deadlineTick += (slowTransferFactor - 1) * transferTimeoutTicks
 	}
@@ -75,7 +65,8 @@ func (r *replica) yieldSlowLeadership() {
 
 // isBetterSuccessor prefers the lower penalty, then one without a backlog, and then the longer log.
 func isBetterSuccessor(candidate, best *member) bool {
-	if penalty, bestPenalty := candidate.peer.getPenalty(), best.peer.getPenalty(); penalty != bestPenalty {
+	penalty, bestPenalty := candidate.peer.getStoreCondition().GetPenalty(), best.peer.getStoreCondition().GetPenalty()
+	if penalty != bestPenalty {
 		return penalty < bestPenalty
 	}
 	if candidate.isBacklogged != best.isBacklogged {

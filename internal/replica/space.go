@@ -102,9 +102,6 @@ func (p *peer) mayReachStore(storeID uint64) bool {
 	return p.storeID == storeID || p.isUnresponsive() || len(storeIDs) == 0 || slices.Contains(storeIDs, storeID)
 }
 
-// prefersOtherLeader reports whether only this store's leadership would make its ranges refuse new data.
-func (s *spaceState) prefersOtherLeader() bool { return s.isFull.Load() && !s.refusesNewData.Load() }
-
 // UpdateSpace takes a measurement of the store's disk, and reports whether all ranges with a replica here must refuse new data.
 func (s *Store) UpdateSpace(disk *pb.DiskReport) (refusesNewData bool) {
 	isFull, isCritical := object.IsMetadataDiskFull(disk), object.IsMetadataDiskCritical(disk)

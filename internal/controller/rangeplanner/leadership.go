@@ -7,6 +7,7 @@ import (
 
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/slownode"
 )
 
 const (
@@ -53,7 +54,7 @@ func (p *pass) transferFullLeader(placed *placement) bool {
 	if slices.ContainsFunc(replicas, canTakeLeadership) {
 		return p.evacuateLeader(placed, replicas, "full disk")
 	}
-	return !placed.isSystemRange() && prefersOtherLeader(placed.leader.node) && p.transferToDrainingStore(placed)
+	return !placed.isSystemRange() && slownode.GetReportedCondition(placed.leader.node).BlocksNewData() && p.transferToDrainingStore(placed)
 }
 
 // transferToDrainingStore reports whether a draining store can lead. It starts the transfer if the limits allow.

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/rangestore/rangestore/internal/backoff"
-	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/slownode"
 )
 
 const (
@@ -187,7 +187,7 @@ func (p *Planner) FillProgress(topology *Topology, node *pb.NodeStatus, progress
 func (t *Topology) canLead(report *pb.RangeReport, replica *pb.ReplicaDescriptor) bool {
 	// A full or partially isolated target would return the leadership to a draining store that serves more requests.
 	leader, target := t.byStoreID[report.Location.LeaderStoreId], t.byStoreID[replica.StoreId]
-	if canLeadWhileDraining(leader, target) && (prefersOtherLeader(target) || isPartiallyIsolated(target) && !isPartiallyIsolated(leader)) {
+	if canLeadWhileDraining(leader, target) && (slownode.GetReportedCondition(target).BlocksNewData() || isPartiallyIsolated(target) && !isPartiallyIsolated(leader)) {
 		return false
 	}
 	// So would a target with an outdated exclusion. Moving the system range there ends each term before it publishes a new list.
@@ -205,12 +205,7 @@ func isCurrentVoter(report *pb.RangeReport, replica *pb.ReplicaDescriptor) bool 
 // node does not replace an alternative that all clients reach, which serves their reads even with a full disk.
 func canLeadWhileDraining(node, alternative *pb.NodeStatus) bool {
 	return node.GetState() == pb.NodeState_NODE_STATE_DRAINING && isResponsive(node) && !isSlow(node) &&
-		!slices.ContainsFunc(node.Report.Disks, object.IsMetadataDiskFull) && (!isPartiallyIsolated(node) || isPartiallyIsolated(alternative))
-}
-
-// prefersOtherLeader reports whether the disk of node makes a range refuse new data only while node leads it.
-func prefersOtherLeader(node *pb.NodeStatus) bool {
-	return slices.ContainsFunc(node.GetReport().GetDisks(), object.IsMetadataDiskFull) && !node.Report.RefusesNewData
+		!slownode.GetReportedCondition(node).IsFull && (!isPartiallyIsolated(node) || isPartiallyIsolated(alternative))
 }
 
 // lacksSpaceFor reports whether there are eligible stores without a replica of the range, and it fits on none of them.

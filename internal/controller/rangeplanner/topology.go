@@ -8,6 +8,7 @@ import (
 
 	"github.com/rangestore/rangestore/internal/controller/failuredomain"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/slownode"
 )
 
 const (
@@ -70,15 +71,11 @@ func isEligible(node *pb.NodeStatus) bool {
 	return isResponsive(node) && node.State == pb.NodeState_NODE_STATE_ACTIVE
 }
 
-// isSlow reports whether package slownode has excluded node, or its clients cannot reach it. Such a store hands over its
-// leaderships by itself.
-func isSlow(node *pb.NodeStatus) bool {
-	return len(node.GetExclusions()) > 0 || node.GetReport().GetLatency().GetIsolation() != nil && !isPartiallyIsolated(node)
-}
+// isSlow holds for a store that hands over its leaderships by itself.
+func isSlow(node *pb.NodeStatus) bool { return slownode.GetReportedCondition(node).IsSlow() }
 
-// isPartiallyIsolated reports whether only a few clients cannot reach node. It is a better leader than a full or draining store.
 func isPartiallyIsolated(node *pb.NodeStatus) bool {
-	return node.GetReport().GetLatency().GetIsolation().GetIsPartial()
+	return slownode.GetReportedCondition(node).IsPartiallyIsolated
 }
 
 // isLost reports whether another store has taken the address of the replica's store.
