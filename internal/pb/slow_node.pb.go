@@ -351,7 +351,8 @@ type LatencyReport struct {
 	OwnExclusions    []*Exclusion `protobuf:"bytes,5,rep,name=own_exclusions,json=ownExclusions,proto3" json:"own_exclusions,omitempty"`
 	// Set by a metadata node that is cut off from the storage nodes, the gateways or the controller.
 	Isolation *Isolation `protobuf:"bytes,6,opt,name=isolation,proto3" json:"isolation,omitempty"`
-	// The metadata nodes that have not answered the probes of a storage node or gateway, from cluster version 4.
+	// The metadata nodes that have not answered the probes of a storage node or gateway, from cluster version 4. Also the
+	// nodes of any role that answer no large probe.
 	UnreachableAddresses []string `protobuf:"bytes,7,rep,name=unreachable_addresses,json=unreachableAddresses,proto3" json:"unreachable_addresses,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache

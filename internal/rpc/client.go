@@ -47,6 +47,7 @@ type Client struct {
 // waits behind no other in a send queue, a socket or the peer's reader.
 type peer struct {
 	connections [int(admission.ClassCount) * slotsPerClass]atomic.Pointer[clientConnection]
+	path        pathProbe
 }
 
 // NewClient returns a client without connections.
@@ -129,6 +130,7 @@ func (c *Client) monitorConnections() {
 	c.options.Meter.RunTicker(c.ctx, livenessInterval, func(isCounted bool) {
 		if isCounted {
 			c.visitConnections((*clientConnection).checkLiveness)
+			c.checkPaths()
 		}
 	})
 }
@@ -171,7 +173,7 @@ func (c *Client) sendRequest(
 }
 
 func wrapUnreachable(address string, cause error) error {
-	if errors.Is(cause, ErrDifferentSecret) {
+	if errors.Is(cause, ErrDifferentSecret) || errors.Is(cause, errSilentPeer) {
 		return fmt.Errorf("%w: %s: %w", ErrUnreachable, address, cause)
 	}
 	// The cause is flattened, so that a closed client's context error is not taken for the caller's.

@@ -18,6 +18,7 @@
 //  6. Only a payload that the caller declares to be ciphertext travels outside TLS. An altered
 //     request payload closes the connection, and reaches no handler.
 //  7. A connection is open only while both sides hold a common cluster secret.
+//  8. A peer to which calls stall although small messages pass is reported by Client.IsStalled within about 4 seconds.
 package rpc
 
 import (
@@ -54,6 +55,8 @@ const (
 	LaneShard
 	// LaneBackground carries snapshots, repair and administration.
 	LaneBackground
+	// laneProbe carries only the calls of pathProbe.
+	laneProbe
 	// LaneBulk carries large shards, on several connections when one is busy.
 	LaneBulk
 )

@@ -73,6 +73,7 @@ type Server struct {
 func NewServer(address string, credentials *Credentials, logger *slog.Logger) *Server {
 	server := &Server{address: address, credentials: credentials, logger: logger}
 	server.ctx, server.cancel = context.WithCancel(context.Background())
+	methodEcho.HandleAsync(server, echoPayload)
 	return server
 }
 

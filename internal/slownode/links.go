@@ -57,9 +57,10 @@ func (m *Monitor) ProbeLinks(addresses []string) {
 }
 
 // listUnreachableAddresses requires the mutex.
-func (m *Monitor) listUnreachableAddresses(now time.Time) (addresses []string) {
+func (m *Monitor) listUnreachableAddresses(now time.Time) []string {
+	addresses := m.client.ListStalledAddresses()
 	for address, l := range m.links {
-		if !l.unansweredSince.IsZero() && now.Sub(l.unansweredSince) >= linkTimeout {
+		if !l.unansweredSince.IsZero() && now.Sub(l.unansweredSince) >= linkTimeout && !slices.Contains(addresses, address) {
 			addresses = append(addresses, address)
 		}
 	}
@@ -71,13 +72,14 @@ func (m *Monitor) IsLeaderUnreachable() bool { return m.isLeaderUnreachable.Load
 
 // LinkStatus is the immutable result of one evaluation. Its maps are keyed by node name.
 type LinkStatus struct {
-	// CutClientNames has the storage nodes and gateways that cannot reach a metadata node, in order.
+	// CutClientNames has the storage nodes and gateways that cannot reach a node, in order. A storage node needs minObserverCount of
+	// them, because one whose own link has failed reports all others.
 	CutClientNames map[string][]string
 	// IsLeaderUnreachable has those that cannot reach a leader, unless all of their role cannot: they still serve the other ranges.
 	IsLeaderUnreachable map[string]bool
 }
 
-type linkNames struct{ client, metadataNode string }
+type linkNames struct{ client, target string }
 
 // LinkDetector finds the failed links between nodes that send heartbeats. Its zero value is ready. It is not safe for concurrent use.
 type LinkDetector struct{ reportedSince map[linkNames]time.Duration }
@@ -85,12 +87,14 @@ type LinkDetector struct{ reportedSince map[linkNames]time.Duration }
 // EvaluateLinks takes one sample of every registered node. now is a monotonic time.
 func (d *LinkDetector) EvaluateLinks(statuses []*pb.NodeStatus, now time.Duration) *LinkStatus {
 	var clients []*pb.NodeReport
-	metadataNodes := map[string]*pb.NodeReport{}
+	targets := map[string]*pb.NodeReport{}
 	for _, status := range statuses {
 		switch report := status.Report; {
 		case !status.HasReported || status.SilenceUs > maxSilence.Microseconds() || report.IsStopping || status.State == pb.NodeState_NODE_STATE_DECOMMISSIONED:
 		case report.Role == pb.NodeRole_NODE_ROLE_METADATA:
-			metadataNodes[report.Address] = report
+			targets[report.Address] = report
+		case report.Role == pb.NodeRole_NODE_ROLE_STORAGE:
+			targets[report.Address], clients = report, append(clients, report)
 		default:
 			clients = append(clients, report)
 		}
@@ -100,19 +104,19 @@ func (d *LinkDetector) EvaluateLinks(statuses []*pb.NodeStatus, now time.Duratio
 	for _, client := range clients {
 		lacksLeader := false
 		for _, address := range client.Latency.GetUnreachableAddresses() {
-			metadataNode := metadataNodes[address]
-			if metadataNode == nil {
+			target := targets[address]
+			if target == nil {
 				continue
 			}
-			names := linkNames{client.Name, metadataNode.Name}
+			names := linkNames{client.Name, target.Name}
 			since, isKnown := d.reportedSince[names]
 			if !isKnown {
 				since = now
 			}
-			reportedSince[names], lacksLeader = since, lacksLeader || metadataNode.LeaderCount > 0
+			reportedSince[names], lacksLeader = since, lacksLeader || target.LeaderCount > 0
 			if now-since >= linkConfirmationTime {
-				verdict.CutClientNames[metadataNode.Name] = append(verdict.CutClientNames[metadataNode.Name], client.Name)
-				verdict.IsLeaderUnreachable[client.Name] = verdict.IsLeaderUnreachable[client.Name] || metadataNode.LeaderCount > 0
+				verdict.CutClientNames[target.Name] = append(verdict.CutClientNames[target.Name], client.Name)
+				verdict.IsLeaderUnreachable[client.Name] = verdict.IsLeaderUnreachable[client.Name] || target.LeaderCount > 0
 			}
 		}
 		hasConnectedNode[client.Role] = hasConnectedNode[client.Role] || !lacksLeader
@@ -122,8 +126,11 @@ func (d *LinkDetector) EvaluateLinks(statuses []*pb.NodeStatus, now time.Duratio
 			delete(verdict.IsLeaderUnreachable, client.Name)
 		}
 	}
-	for _, names := range verdict.CutClientNames {
-		slices.Sort(names)
+	for _, target := range targets {
+		names := verdict.CutClientNames[target.Name]
+		if slices.Sort(names); target.Role == pb.NodeRole_NODE_ROLE_STORAGE && len(names) < minObserverCount {
+			delete(verdict.CutClientNames, target.Name)
+		}
 	}
 	d.reportedSince = reportedSince
 	return verdict

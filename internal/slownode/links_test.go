@@ -8,17 +8,29 @@ import (
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
+func makeLinkStatus(name string, role pb.NodeRole, unreachableAddresses ...string) *pb.NodeStatus {
+	return &pb.NodeStatus{HasReported: true,
+		Report: &pb.NodeReport{Name: name, Address: name + ":1", Role: role, Latency: &pb.LatencyReport{UnreachableAddresses: unreachableAddresses}}}
+}
+
+func TestStorageNodeIsCutOnlyByReportsOfSeveralNodes(t *testing.T) {
+	const storage = pb.NodeRole_NODE_ROLE_STORAGE
+	statuses := []*pb.NodeStatus{makeLinkStatus("faulty", storage, "first:1", "second:1"),
+		makeLinkStatus("first", storage, "faulty:1"), makeLinkStatus("second", storage, "faulty:1")}
+	var detector LinkDetector
+	detector.EvaluateLinks(statuses, 0)
+	verdict := detector.EvaluateLinks(statuses, linkConfirmationTime)
+	require.Equal(t, map[string][]string{"faulty": {"first", "second"}}, verdict.CutClientNames)
+	require.Empty(t, verdict.IsLeaderUnreachable)
+}
+
 func TestLinkDetector(t *testing.T) {
-	makeStatus := func(name string, role pb.NodeRole, unreachableAddresses ...string) *pb.NodeStatus {
-		return &pb.NodeStatus{HasReported: true,
-			Report: &pb.NodeReport{Name: name, Address: name + ":1", Role: role, Latency: &pb.LatencyReport{UnreachableAddresses: unreachableAddresses}}}
-	}
-	leader, follower := makeStatus("leader", pb.NodeRole_NODE_ROLE_METADATA), makeStatus("follower", pb.NodeRole_NODE_ROLE_METADATA)
+	leader, follower := makeLinkStatus("leader", pb.NodeRole_NODE_ROLE_METADATA), makeLinkStatus("follower", pb.NodeRole_NODE_ROLE_METADATA)
 	leader.Report.LeaderCount = 1
 	statuses := []*pb.NodeStatus{leader, follower,
-		makeStatus("storage-1", pb.NodeRole_NODE_ROLE_STORAGE, "leader:1"),
-		makeStatus("storage-2", pb.NodeRole_NODE_ROLE_STORAGE, "follower:1", "unknown:1"),
-		makeStatus("gateway", pb.NodeRole_NODE_ROLE_GATEWAY, "leader:1"),
+		makeLinkStatus("storage-1", pb.NodeRole_NODE_ROLE_STORAGE, "leader:1"),
+		makeLinkStatus("storage-2", pb.NodeRole_NODE_ROLE_STORAGE, "follower:1", "unknown:1"),
+		makeLinkStatus("gateway", pb.NodeRole_NODE_ROLE_GATEWAY, "leader:1"),
 	}
 	var detector LinkDetector
 	require.Empty(t, detector.EvaluateLinks(statuses, 0).CutClientNames)

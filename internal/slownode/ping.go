@@ -17,11 +17,13 @@ const PingInterval = 300 * time.Millisecond
 
 var methodPing = rpc.NewMethod[pb.ClientPing, pb.Empty](216, rpc.LaneCommand)
 
-// SendPings tells the metadata nodes at listAddresses that this node reaches them, until ctx ends.
+// SendPings tells the metadata nodes at listAddresses that this node and its real calls reach them, until ctx ends.
 func SendPings(ctx context.Context, client *rpc.Client, ping *pb.ClientPing, listAddresses func() []string) {
 	for clock.WaitForDuration(ctx, PingInterval) == nil {
 		for _, address := range slices.Compact(slices.Sorted(slices.Values(listAddresses()))) {
-			_ = methodPing.Send(client, address, ping) // The recipient measures the loss.
+			if !client.IsStalled(address) {
+				_ = methodPing.Send(client, address, ping) // The recipient measures the loss.
+			}
 		}
 	}
 }

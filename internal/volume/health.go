@@ -328,7 +328,7 @@ func (h *healthMonitor) startProbe(disk *diskHealth) {
 	}
 	ProbeDisk.Start(h.client, disk.address, &pb.MemberID{DiskId: disk.diskID}, buffer.Slice{}, func(progress *pb.DiskProgress, _ buffer.Slice, err error) {
 		// A node that reports a failed disk is healthy: requests for that disk fail at once.
-		if isNodeFailure(err) {
+		if isNodeFailure(err) || h.client.IsStalled(disk.address) {
 			disk.probeResult.Store(probeFailed)
 		} else {
 			disk.schedulingDelay.Store(progress.GetSchedulingDelayUs() * int64(time.Microsecond))

@@ -33,13 +33,16 @@ func (l *checkList) checkProbes(node *pb.NodeStatus) {
 	}
 }
 
-// checkReachability reports a live metadata node that its clients or its peers cannot use.
+// checkReachability reports a live node that its clients or its peers cannot use.
 func (l *checkList) checkReachability(node *pb.NodeStatus, planner *rangeplanner.Planner, cutClientNames []string) {
 	report := node.Report
-	if !node.IsLive || report.Role != pb.NodeRole_NODE_ROLE_METADATA || node.State == pb.NodeState_NODE_STATE_DECOMMISSIONED {
+	if !node.IsLive || node.State == pb.NodeState_NODE_STATE_DECOMMISSIONED {
 		return
 	}
-	causes := planner.ListFailures(report)
+	var causes []string
+	if report.Role == pb.NodeRole_NODE_ROLE_METADATA {
+		causes = planner.ListFailures(report)
+	}
 	isolation := report.Latency.GetIsolation()
 	if isolation != nil {
 		causes = append(causes, describeIsolation(isolation))

@@ -103,7 +103,7 @@ func (m *SlowNodeMonitor) AddExclusions(response *pb.HeartbeatResponse, report *
 	}
 }
 
-// ListCutClients names the storage nodes and gateways that cannot reach a metadata node.
+// ListCutClients names the storage nodes and gateways that cannot reach node.
 func (m *SlowNodeMonitor) ListCutClients(node *pb.NodeStatus) []string {
 	if published := m.published.Load(); published != nil {
 		return published.links.CutClientNames[node.Report.Name]

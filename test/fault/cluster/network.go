@@ -11,6 +11,8 @@ import (
 
 const (
 	relayBufferSize = 32 << 10
+	// maxSmallSize lets a TLS handshake pass a node that drops large packets, which makes that fault harder to detect.
+	maxSmallSize = 4 << 10
 	// maxDelayedSegmentCount bounds the reads in flight on one direction of a delayed connection.
 	maxDelayedSegmentCount = 1024
 )
@@ -27,6 +29,7 @@ type Network struct {
 	mutex       sync.Mutex
 	blocked     map[link]bool
 	delays      map[*Node]time.Duration
+	dropsLarge  map[*Node]bool
 	changed     chan struct{} // closed and replaced when links are unblocked
 	connections map[*connection]bool
 
@@ -42,8 +45,8 @@ type connection struct {
 }
 
 func newNetwork() *Network {
-	return &Network{blocked: map[link]bool{}, delays: map[*Node]time.Duration{}, changed: make(chan struct{}),
-		connections: map[*connection]bool{}}
+	return &Network{blocked: map[link]bool{}, delays: map[*Node]time.Duration{}, dropsLarge: map[*Node]bool{},
+		changed: make(chan struct{}), connections: map[*connection]bool{}}
 }
 
 func (n *Network) startProxy(node *Node) error {
@@ -101,12 +104,21 @@ func (n *Network) Delay(sender *Node, delay time.Duration) {
 	n.delays[sender] = delay
 }
 
-// RemovePartitions unblocks all links and ends all delays.
+// DropLargePackets stalls each connection at the first read of over maxSmallSize bytes from sender, as a path with too small an MTU does.
+func (n *Network) DropLargePackets(sender *Node) {
+	n.identifyDialers()
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.dropsLarge[sender] = true
+}
+
+// RemovePartitions unblocks all links and ends all delays and drops.
 func (n *Network) RemovePartitions() {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	clear(n.blocked)
 	clear(n.delays)
+	clear(n.dropsLarge)
 	close(n.changed)
 	n.changed = make(chan struct{})
 }
@@ -132,7 +144,7 @@ func (n *Network) relayBytes(c *connection, source, destination net.Conn, isFrom
 	buffer := make([]byte, relayBufferSize)
 	for {
 		count, readError := source.Read(buffer)
-		if delay := n.waitUntilOpen(c, isFromDialer); delay > 0 {
+		if delay := n.waitUntilOpen(c, isFromDialer, count); delay > 0 {
 			n.relayDelayedBytes(c, source, destination, isFromDialer, segment{bytes.Clone(buffer[:count]), time.Now().Add(delay)})
 			return
 		}
@@ -158,7 +170,7 @@ func (n *Network) relayDelayedBytes(c *connection, source, destination net.Conn,
 		for readError := error(nil); readError == nil; {
 			var count int
 			count, readError = source.Read(buffer)
-			delay := n.waitUntilOpen(c, isFromDialer)
+			delay := n.waitUntilOpen(c, isFromDialer, count)
 			segments <- segment{bytes.Clone(buffer[:count]), time.Now().Add(delay)}
 		}
 	}()
@@ -171,16 +183,16 @@ func (n *Network) relayDelayedBytes(c *connection, source, destination net.Conn,
 	}
 }
 
-// waitUntilOpen returns the delay of the direction once it is not blocked.
-func (n *Network) waitUntilOpen(c *connection, isFromDialer bool) time.Duration {
+// waitUntilOpen returns the delay of the direction once it is not blocked for size bytes.
+func (n *Network) waitUntilOpen(c *connection, isFromDialer bool, size int) time.Duration {
 	for {
 		n.mutex.Lock()
 		direction := link{c.acceptor, c.dialer}
 		if isFromDialer {
 			direction = link{c.dialer, c.acceptor}
 		}
-		needsDialer := len(n.blocked)+len(n.delays) > 0 && !c.isIdentified && n.connections[c]
-		isBlocked, changed := n.blocked[direction], n.changed
+		needsDialer := len(n.blocked)+len(n.delays)+len(n.dropsLarge) > 0 && !c.isIdentified && n.connections[c]
+		isBlocked, changed := n.blocked[direction] || size > maxSmallSize && n.dropsLarge[direction.sender], n.changed
 		delay := n.delays[direction.sender]
 		n.mutex.Unlock()
 		switch {

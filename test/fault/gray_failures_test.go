@@ -1,0 +1,90 @@
+//go:build linux
+
+package fault
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/test/fault/cluster"
+	"github.com/rangestore/rangestore/test/fault/workload"
+)
+
+// maxDetectionTime is how long a long run lets status omit a gray failure.
+const maxDetectionTime = 10 * time.Second
+
+// namesNode reports whether a check has a detail about node.
+func (e *exclusionStatus) namesNode(node *cluster.Node) bool {
+	for _, check := range e.Checks {
+		if slices.ContainsFunc(check.Details, func(detail string) bool { return strings.HasPrefix(detail, node.Name) }) {
+			return true
+		}
+	}
+	return false
+}
+
+// waitUntilAvoided waits until status names all nodes, they lead nothing, and writes succeed.
+func (s *scenario) waitUntilAvoided(nodes ...*cluster.Node) {
+	start := time.Now()
+	s.waitForExclusionStatus(func(status *exclusionStatus) bool {
+		return !slices.ContainsFunc(nodes, func(node *cluster.Node) bool { return !status.namesNode(node) || status.getLeaderCount(node) > 0 })
+	})
+	s.waitForWrites()
+	s.logEvent("%v avoided after %v", nodes, time.Since(start).Round(time.Millisecond))
+}
+
+func (s *scenario) dropLargePackets(node *cluster.Node) {
+	s.cluster.Network.DropLargePackets(node)
+	s.waitUntilAvoided(node)
+	// No request goes to the node now, and the verdict must not end with them.
+	s.holdFault()
+	s.waitUntilAvoided(node)
+	s.cluster.Network.RemovePartitions()
+	s.waitForExclusionStatus(func(status *exclusionStatus) bool { return !status.namesNode(node) })
+}
+
+// Heartbeats and probes are small, so they pass.
+func TestLargePacketsAreDropped(t *testing.T) {
+	t.Parallel()
+	s := startSmallCluster(t)
+	listings := workload.NewListings(s.getWorkloadConfig(), 2000)
+	s.setUpWorkloads(listings)
+	s.startLoad()
+	faults := []fault{{"drop the large packets of", (*scenario).dropLargePackets}}
+	s.injectFaults(faults, func() *cluster.Node { return s.findLeader(listings.GetBucket(), listings.GetRandomKey(s.random)) }, selectSize(1, 5), 0)
+	s.verifyAfterRestart()
+}
+
+// One metadata node and two storage nodes fail in different ways at once. It is not parallel, for the reason of TestSlowNodes.
+func TestThreeGrayFailures(t *testing.T) {
+	if !*isLongRun {
+		t.Skip("it needs -long")
+	}
+	s := startScenario(t, cluster.Options{MetadataCount: 5, StorageCount: 8})
+	manifest := workload.NewManifest(s.getWorkloadConfig(), 4)
+	s.setUpWorkloads(manifest, workload.NewUploads(s.getWorkloadConfig(), workload.UploadOptions{RatePerMinute: 600, PartSize: partSize, LifecycleDay: lifecycleDay}))
+	s.startLoad()
+	for range 3 {
+		leader, storageNodes := s.findLeader(manifest.GetBucket(), workload.ManifestKey), s.selectNodes(cluster.Storage, 2)
+		s.logEvent("delay %v, pause %v, and drop the large packets of %v", leader, storageNodes[0], storageNodes[1])
+		start := time.Now()
+		s.cluster.Network.Delay(leader, 150*time.Millisecond)
+		storageNodes[0].Pause()
+		s.cluster.Network.DropLargePackets(storageNodes[1])
+		s.waitForExclusionStatus(func(status *exclusionStatus) bool {
+			return status.namesNode(leader) && status.namesNode(storageNodes[0])
+		})
+		assert.Less(t, time.Since(start), maxDetectionTime, "time until status names the delayed and the paused node")
+		s.waitUntilAvoided(append(storageNodes, leader)...)
+		s.cluster.Network.RemovePartitions()
+		storageNodes[0].Resume()
+		s.waitForExclusionStatus(func(status *exclusionStatus) bool { return !status.namesNode(leader) })
+		require.NoError(t, s.cluster.WaitUntilHealthy())
+	}
+	s.verifyAfterRestart()
+}
