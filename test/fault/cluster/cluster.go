@@ -41,6 +41,8 @@ type Options struct {
 	RackCount int
 	// InitFlags are passed to rangestore init.
 	InitFlags []string
+	// SkipsProxies lets the nodes reach each other directly, for measurements. The Network then has no effect.
+	SkipsProxies bool
 	// Logf receives the cause of each wait that lasts for several seconds.
 	Logf func(format string, arguments ...any)
 }
@@ -84,6 +86,9 @@ func (c *Cluster) Start(options Options) error {
 	}
 	c.Network = newNetwork()
 	for _, node := range c.nodes {
+		if options.SkipsProxies {
+			continue
+		}
 		if err := c.Network.startProxy(node); err != nil {
 			return err
 		}
@@ -130,6 +135,9 @@ func (c *Cluster) addNode(role Role) *Node {
 	c.addedCounts[role]++
 	node := &Node{Name: name, Role: role, binary: c.options.Binary, pathPrefix: filepath.Join(c.options.Directory, name),
 		listenAddress: c.allocateAddress(), proxyAddress: c.allocateAddress(), adminAddress: c.allocateAddress()}
+	if c.options.SkipsProxies {
+		node.proxyAddress = node.listenAddress
+	}
 	node.arguments = []string{string(role), "--name", name, "--admin-listen", node.adminAddress, "--test-clock-offset-file", node.getClockFile()}
 	if role != Gateway {
 		node.arguments = append(node.arguments, "--listen", node.listenAddress, "--advertise", node.proxyAddress, "--data-dir", node.getDataDirectory())
@@ -147,6 +155,9 @@ func (c *Cluster) addNode(role Role) *Node {
 	c.nodes = append(c.nodes, node)
 	return node
 }
+
+// GetJoinFlags returns the flags with which a command finds the cluster.
+func (c *Cluster) GetJoinFlags() []string { return c.joinFlags }
 
 // ListNodes returns the nodes with one of roles, or all nodes if none is given.
 func (c *Cluster) ListNodes(roles ...Role) []*Node {
