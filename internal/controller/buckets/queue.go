@@ -186,7 +186,8 @@ var errLockWaiting = object.NewError(object.ServiceUnavailable, "an earlier chan
 func commutesWithObjectLock(change *pb.BucketChange) bool {
 	switch change.GetChange().(type) {
 	case *pb.BucketChange_SetLifecycle, *pb.BucketChange_SetTags, *pb.BucketChange_SetEncryption, *pb.BucketChange_SetTenant,
-		*pb.BucketChange_SetQuotaBytes, *pb.BucketChange_SetQuotaState, *pb.BucketChange_SetFeed:
+		*pb.BucketChange_SetQuotaBytes, *pb.BucketChange_SetQuotaState, *pb.BucketChange_SetFeed, *pb.BucketChange_SetPolicy, *pb.BucketChange_SetCors,
+		*pb.BucketChange_RefreshAccountLimits:
 		return true
 	default:
 		return false
