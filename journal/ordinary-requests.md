@@ -19,7 +19,8 @@ SSE-C headers to listings, Terraform sets the public access block that the bucke
 The head record had one byte for the checksum kind, always below 128. It is now a varint with the class in the higher bits, so old
 records are unchanged and a `STANDARD` object costs nothing.
 
-DeletePublicAccessBlock and DeleteBucketOwnershipControls still get 501. The state that they ask for does not hold afterward.
+DeletePublicAccessBlock and DeleteBucketOwnershipControls first stayed 501, because the state that they ask for does not hold afterward. A run of
+OpenTofu showed that `destroy` then fails. It also polls until the GET answers 404, so a bare 204 would not do: the bucket records the removal, and only the report changes.
 
 ## The default CRC64NVME
 

@@ -252,6 +252,8 @@ func (t *controllerTerm) handleConfirmedRequest(ctx context.Context, request *pb
 		response.KeyExport, err = t.accounts.ExportKeys(operation.ExportKeys)
 	case *pb.ControlRequest_ImportKeys:
 		response.KeyImport, err = t.accounts.ImportKeys(ctx, operation.ImportKeys)
+	case *pb.ControlRequest_GetCapacity:
+		response.Capacity, err = t.accounts.GetCapacity(operation.GetCapacity)
 	case *pb.ControlRequest_RecordKeyUses:
 		err = t.keys.RecordKeyUses(operation.RecordKeyUses)
 	case *pb.ControlRequest_ListAccessKeys:

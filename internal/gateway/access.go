@@ -40,3 +40,14 @@ func (g *Gateway) ChangeAccount(ctx context.Context, change *pb.AccountChange) (
 	response, err := g.metadata.CallController(ctx, request)
 	return response.GetAccount(), clustercall.ConvertMetadataError(err)
 }
+
+// GetCapacity returns the quota and the usage that limit bucket. The total is 0 without a quota.
+func (g *Gateway) GetCapacity(ctx context.Context, bucket *pb.Bucket) (*pb.Capacity, error) {
+	response, err := g.metadata.CallController(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_GetCapacity{GetCapacity: bucket}})
+	return response.GetCapacity(), clustercall.ConvertMetadataError(err)
+}
+
+// SetFeatureRemoved records whether a client has deleted the configuration of a feature whose state is fixed.
+func (g *Gateway) SetFeatureRemoved(ctx context.Context, caller Caller, name string, removal *pb.FeatureRemoval) error {
+	return g.changeBucket(ctx, &caller, &pb.BucketChange{Name: name, Change: &pb.BucketChange_SetFeatureRemoval{SetFeatureRemoval: removal}})
+}

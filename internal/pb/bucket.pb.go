@@ -825,11 +825,13 @@ func (x *AccountLimits) GetExceededQuota() *Quota {
 
 // BucketAccess is what gateways enforce for a bucket. It is from cluster version 5.
 type BucketAccess struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Policy        *BucketPolicy          `protobuf:"bytes,1,opt,name=policy,proto3" json:"policy,omitempty"`
-	Cors          *CorsRules             `protobuf:"bytes,2,opt,name=cors,proto3" json:"cors,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Policy *BucketPolicy          `protobuf:"bytes,1,opt,name=policy,proto3" json:"policy,omitempty"`
+	Cors   *CorsRules             `protobuf:"bytes,2,opt,name=cors,proto3" json:"cors,omitempty"`
+	// The subresources of the fixed features that are reported as not configured, in ascending order.
+	RemovedFeatures []string `protobuf:"bytes,3,rep,name=removed_features,json=removedFeatures,proto3" json:"removed_features,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *BucketAccess) Reset() {
@@ -876,6 +878,65 @@ func (x *BucketAccess) GetCors() *CorsRules {
 	return nil
 }
 
+func (x *BucketAccess) GetRemovedFeatures() []string {
+	if x != nil {
+		return x.RemovedFeatures
+	}
+	return nil
+}
+
+type FeatureRemoval struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Subresource   string                 `protobuf:"bytes,1,opt,name=subresource,proto3" json:"subresource,omitempty"`
+	IsRemoved     bool                   `protobuf:"varint,2,opt,name=is_removed,json=isRemoved,proto3" json:"is_removed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeatureRemoval) Reset() {
+	*x = FeatureRemoval{}
+	mi := &file_bucket_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeatureRemoval) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeatureRemoval) ProtoMessage() {}
+
+func (x *FeatureRemoval) ProtoReflect() protoreflect.Message {
+	mi := &file_bucket_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeatureRemoval.ProtoReflect.Descriptor instead.
+func (*FeatureRemoval) Descriptor() ([]byte, []int) {
+	return file_bucket_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *FeatureRemoval) GetSubresource() string {
+	if x != nil {
+		return x.Subresource
+	}
+	return ""
+}
+
+func (x *FeatureRemoval) GetIsRemoved() bool {
+	if x != nil {
+		return x.IsRemoved
+	}
+	return false
+}
+
 type BucketPolicy struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Document []byte                 `protobuf:"bytes,1,opt,name=document,proto3" json:"document,omitempty"`
@@ -887,7 +948,7 @@ type BucketPolicy struct {
 
 func (x *BucketPolicy) Reset() {
 	*x = BucketPolicy{}
-	mi := &file_bucket_proto_msgTypes[9]
+	mi := &file_bucket_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -899,7 +960,7 @@ func (x *BucketPolicy) String() string {
 func (*BucketPolicy) ProtoMessage() {}
 
 func (x *BucketPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_bucket_proto_msgTypes[9]
+	mi := &file_bucket_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -912,7 +973,7 @@ func (x *BucketPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketPolicy.ProtoReflect.Descriptor instead.
 func (*BucketPolicy) Descriptor() ([]byte, []int) {
-	return file_bucket_proto_rawDescGZIP(), []int{9}
+	return file_bucket_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *BucketPolicy) GetDocument() []byte {
@@ -938,7 +999,7 @@ type CorsRules struct {
 
 func (x *CorsRules) Reset() {
 	*x = CorsRules{}
-	mi := &file_bucket_proto_msgTypes[10]
+	mi := &file_bucket_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -950,7 +1011,7 @@ func (x *CorsRules) String() string {
 func (*CorsRules) ProtoMessage() {}
 
 func (x *CorsRules) ProtoReflect() protoreflect.Message {
-	mi := &file_bucket_proto_msgTypes[10]
+	mi := &file_bucket_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -963,7 +1024,7 @@ func (x *CorsRules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CorsRules.ProtoReflect.Descriptor instead.
 func (*CorsRules) Descriptor() ([]byte, []int) {
-	return file_bucket_proto_rawDescGZIP(), []int{10}
+	return file_bucket_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CorsRules) GetRules() []*CorsRule {
@@ -987,7 +1048,7 @@ type CorsRule struct {
 
 func (x *CorsRule) Reset() {
 	*x = CorsRule{}
-	mi := &file_bucket_proto_msgTypes[11]
+	mi := &file_bucket_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -999,7 +1060,7 @@ func (x *CorsRule) String() string {
 func (*CorsRule) ProtoMessage() {}
 
 func (x *CorsRule) ProtoReflect() protoreflect.Message {
-	mi := &file_bucket_proto_msgTypes[11]
+	mi := &file_bucket_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1012,7 +1073,7 @@ func (x *CorsRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CorsRule.ProtoReflect.Descriptor instead.
 func (*CorsRule) Descriptor() ([]byte, []int) {
-	return file_bucket_proto_rawDescGZIP(), []int{11}
+	return file_bucket_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CorsRule) GetId() string {
@@ -1070,7 +1131,7 @@ type BucketEncryption struct {
 
 func (x *BucketEncryption) Reset() {
 	*x = BucketEncryption{}
-	mi := &file_bucket_proto_msgTypes[12]
+	mi := &file_bucket_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1082,7 +1143,7 @@ func (x *BucketEncryption) String() string {
 func (*BucketEncryption) ProtoMessage() {}
 
 func (x *BucketEncryption) ProtoReflect() protoreflect.Message {
-	mi := &file_bucket_proto_msgTypes[12]
+	mi := &file_bucket_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1095,7 +1156,7 @@ func (x *BucketEncryption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketEncryption.ProtoReflect.Descriptor instead.
 func (*BucketEncryption) Descriptor() ([]byte, []int) {
-	return file_bucket_proto_rawDescGZIP(), []int{12}
+	return file_bucket_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *BucketEncryption) GetIsBucketKeyEnabled() bool {
@@ -1126,7 +1187,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_bucket_proto_msgTypes[13]
+	mi := &file_bucket_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1138,7 +1199,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_bucket_proto_msgTypes[13]
+	mi := &file_bucket_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1151,7 +1212,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_bucket_proto_rawDescGZIP(), []int{13}
+	return file_bucket_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Quota) GetMaxBytes() int64 {
@@ -1186,7 +1247,7 @@ type QuotaState struct {
 
 func (x *QuotaState) Reset() {
 	*x = QuotaState{}
-	mi := &file_bucket_proto_msgTypes[14]
+	mi := &file_bucket_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1198,7 +1259,7 @@ func (x *QuotaState) String() string {
 func (*QuotaState) ProtoMessage() {}
 
 func (x *QuotaState) ProtoReflect() protoreflect.Message {
-	mi := &file_bucket_proto_msgTypes[14]
+	mi := &file_bucket_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1211,7 +1272,7 @@ func (x *QuotaState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaState.ProtoReflect.Descriptor instead.
 func (*QuotaState) Descriptor() ([]byte, []int) {
-	return file_bucket_proto_rawDescGZIP(), []int{14}
+	return file_bucket_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *QuotaState) GetBucketId() uint64 {
@@ -1252,7 +1313,7 @@ type Bucket struct {
 
 func (x *Bucket) Reset() {
 	*x = Bucket{}
-	mi := &file_bucket_proto_msgTypes[15]
+	mi := &file_bucket_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1264,7 +1325,7 @@ func (x *Bucket) String() string {
 func (*Bucket) ProtoMessage() {}
 
 func (x *Bucket) ProtoReflect() protoreflect.Message {
-	mi := &file_bucket_proto_msgTypes[15]
+	mi := &file_bucket_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1277,7 +1338,7 @@ func (x *Bucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bucket.ProtoReflect.Descriptor instead.
 func (*Bucket) Descriptor() ([]byte, []int) {
-	return file_bucket_proto_rawDescGZIP(), []int{15}
+	return file_bucket_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Bucket) GetName() string {
@@ -1376,6 +1437,7 @@ type BucketChange struct {
 	//	*BucketChange_SetCors
 	//	*BucketChange_SetMinRetention
 	//	*BucketChange_SetAccountId
+	//	*BucketChange_SetFeatureRemoval
 	//	*BucketChange_RefreshAccountLimits
 	Change     isBucketChange_Change `protobuf_oneof:"change"`
 	SignedAtUs int64                 `protobuf:"varint,9,opt,name=signed_at_us,json=signedAtUs,proto3" json:"signed_at_us,omitempty"`
@@ -1391,7 +1453,7 @@ type BucketChange struct {
 
 func (x *BucketChange) Reset() {
 	*x = BucketChange{}
-	mi := &file_bucket_proto_msgTypes[16]
+	mi := &file_bucket_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1403,7 +1465,7 @@ func (x *BucketChange) String() string {
 func (*BucketChange) ProtoMessage() {}
 
 func (x *BucketChange) ProtoReflect() protoreflect.Message {
-	mi := &file_bucket_proto_msgTypes[16]
+	mi := &file_bucket_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1416,7 +1478,7 @@ func (x *BucketChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketChange.ProtoReflect.Descriptor instead.
 func (*BucketChange) Descriptor() ([]byte, []int) {
-	return file_bucket_proto_rawDescGZIP(), []int{16}
+	return file_bucket_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *BucketChange) GetName() string {
@@ -1602,6 +1664,15 @@ func (x *BucketChange) GetSetAccountId() string {
 	return ""
 }
 
+func (x *BucketChange) GetSetFeatureRemoval() *FeatureRemoval {
+	if x != nil {
+		if x, ok := x.Change.(*BucketChange_SetFeatureRemoval); ok {
+			return x.SetFeatureRemoval
+		}
+	}
+	return nil
+}
+
 func (x *BucketChange) GetRefreshAccountLimits() bool {
 	if x != nil {
 		if x, ok := x.Change.(*BucketChange_RefreshAccountLimits); ok {
@@ -1707,7 +1778,7 @@ type BucketChange_ChangeLink struct {
 }
 
 type BucketChange_SetPolicy struct {
-	// These five are from cluster version 5. An empty message removes the setting.
+	// These six are from cluster version 5. An empty message removes the setting.
 	SetPolicy *BucketPolicy `protobuf:"bytes,800,opt,name=set_policy,json=setPolicy,proto3,oneof"`
 }
 
@@ -1721,6 +1792,10 @@ type BucketChange_SetMinRetention struct {
 
 type BucketChange_SetAccountId struct {
 	SetAccountId string `protobuf:"bytes,803,opt,name=set_account_id,json=setAccountId,proto3,oneof"`
+}
+
+type BucketChange_SetFeatureRemoval struct {
+	SetFeatureRemoval *FeatureRemoval `protobuf:"bytes,805,opt,name=set_feature_removal,json=setFeatureRemoval,proto3,oneof"`
 }
 
 type BucketChange_RefreshAccountLimits struct {
@@ -1764,6 +1839,8 @@ func (*BucketChange_SetMinRetention) isBucketChange_Change() {}
 
 func (*BucketChange_SetAccountId) isBucketChange_Change() {}
 
+func (*BucketChange_SetFeatureRemoval) isBucketChange_Change() {}
+
 func (*BucketChange_RefreshAccountLimits) isBucketChange_Change() {}
 
 // BucketRequester identifies the access key that requests a BucketChange. It is empty for an operator.
@@ -1780,7 +1857,7 @@ type BucketRequester struct {
 
 func (x *BucketRequester) Reset() {
 	*x = BucketRequester{}
-	mi := &file_bucket_proto_msgTypes[17]
+	mi := &file_bucket_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1792,7 +1869,7 @@ func (x *BucketRequester) String() string {
 func (*BucketRequester) ProtoMessage() {}
 
 func (x *BucketRequester) ProtoReflect() protoreflect.Message {
-	mi := &file_bucket_proto_msgTypes[17]
+	mi := &file_bucket_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1805,7 +1882,7 @@ func (x *BucketRequester) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketRequester.ProtoReflect.Descriptor instead.
 func (*BucketRequester) Descriptor() ([]byte, []int) {
-	return file_bucket_proto_rawDescGZIP(), []int{17}
+	return file_bucket_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *BucketRequester) GetAccessKeyId() string {
@@ -1843,7 +1920,7 @@ type CreateBucket struct {
 
 func (x *CreateBucket) Reset() {
 	*x = CreateBucket{}
-	mi := &file_bucket_proto_msgTypes[18]
+	mi := &file_bucket_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1855,7 +1932,7 @@ func (x *CreateBucket) String() string {
 func (*CreateBucket) ProtoMessage() {}
 
 func (x *CreateBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_bucket_proto_msgTypes[18]
+	mi := &file_bucket_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1868,7 +1945,7 @@ func (x *CreateBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateBucket.ProtoReflect.Descriptor instead.
 func (*CreateBucket) Descriptor() ([]byte, []int) {
-	return file_bucket_proto_rawDescGZIP(), []int{18}
+	return file_bucket_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CreateBucket) GetIsLockEnabled() bool {
@@ -1908,7 +1985,7 @@ type SetObjectLock struct {
 
 func (x *SetObjectLock) Reset() {
 	*x = SetObjectLock{}
-	mi := &file_bucket_proto_msgTypes[19]
+	mi := &file_bucket_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1920,7 +1997,7 @@ func (x *SetObjectLock) String() string {
 func (*SetObjectLock) ProtoMessage() {}
 
 func (x *SetObjectLock) ProtoReflect() protoreflect.Message {
-	mi := &file_bucket_proto_msgTypes[19]
+	mi := &file_bucket_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1933,7 +2010,7 @@ func (x *SetObjectLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetObjectLock.ProtoReflect.Descriptor instead.
 func (*SetObjectLock) Descriptor() ([]byte, []int) {
-	return file_bucket_proto_rawDescGZIP(), []int{19}
+	return file_bucket_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SetObjectLock) GetDefaultRetention() *DefaultRetention {
@@ -2014,10 +2091,15 @@ const file_bucket_proto_rawDesc = "" +
 	"\rAccountLimits\x12,\n" +
 	"\x12min_retention_days\x18\x01 \x01(\rR\x10minRetentionDays\x12,\n" +
 	"\x12max_retention_days\x18\x02 \x01(\rR\x10maxRetentionDays\x128\n" +
-	"\x0eexceeded_quota\x18\x03 \x01(\v2\x11.rangestore.QuotaR\rexceededQuota\"k\n" +
+	"\x0eexceeded_quota\x18\x03 \x01(\v2\x11.rangestore.QuotaR\rexceededQuota\"\x96\x01\n" +
 	"\fBucketAccess\x120\n" +
 	"\x06policy\x18\x01 \x01(\v2\x18.rangestore.BucketPolicyR\x06policy\x12)\n" +
-	"\x04cors\x18\x02 \x01(\v2\x15.rangestore.CorsRulesR\x04cors\"\\\n" +
+	"\x04cors\x18\x02 \x01(\v2\x15.rangestore.CorsRulesR\x04cors\x12)\n" +
+	"\x10removed_features\x18\x03 \x03(\tR\x0fremovedFeatures\"Q\n" +
+	"\x0eFeatureRemoval\x12 \n" +
+	"\vsubresource\x18\x01 \x01(\tR\vsubresource\x12\x1d\n" +
+	"\n" +
+	"is_removed\x18\x02 \x01(\bR\tisRemoved\"\\\n" +
 	"\fBucketPolicy\x12\x1a\n" +
 	"\bdocument\x18\x01 \x01(\fR\bdocument\x120\n" +
 	"\buser_ids\x18\x02 \x03(\v2\x15.rangestore.AttributeR\auserIds\"7\n" +
@@ -2055,7 +2137,7 @@ const file_bucket_proto_rawDesc = "" +
 	"\x06tenant\x18\b \x01(\tR\x06tenant\x12\x1e\n" +
 	"\n" +
 	"account_id\x18\xa0\x06 \x01(\tR\taccountId\x121\n" +
-	"\x06access\x18\xa1\x06 \x01(\v2\x18.rangestore.BucketAccessR\x06access\"\x90\n" +
+	"\x06access\x18\xa1\x06 \x01(\v2\x18.rangestore.BucketAccessR\x06access\"\xdf\n" +
 	"\n" +
 	"\fBucketChange\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
@@ -2082,7 +2164,8 @@ const file_bucket_proto_rawDesc = "" +
 	"set_policy\x18\xa0\x06 \x01(\v2\x18.rangestore.BucketPolicyH\x00R\tsetPolicy\x123\n" +
 	"\bset_cors\x18\xa1\x06 \x01(\v2\x15.rangestore.CorsRulesH\x00R\asetCors\x12J\n" +
 	"\x11set_min_retention\x18\xa2\x06 \x01(\v2\x1b.rangestore.RetentionPeriodH\x00R\x0fsetMinRetention\x12'\n" +
-	"\x0eset_account_id\x18\xa3\x06 \x01(\tH\x00R\fsetAccountId\x127\n" +
+	"\x0eset_account_id\x18\xa3\x06 \x01(\tH\x00R\fsetAccountId\x12M\n" +
+	"\x13set_feature_removal\x18\xa5\x06 \x01(\v2\x1a.rangestore.FeatureRemovalH\x00R\x11setFeatureRemoval\x127\n" +
 	"\x16refresh_account_limits\x18\xa4\x06 \x01(\bH\x00R\x14refreshAccountLimits\x12 \n" +
 	"\fsigned_at_us\x18\t \x01(\x03R\n" +
 	"signedAtUs\x12&\n" +
@@ -2130,7 +2213,7 @@ func file_bucket_proto_rawDescGZIP() []byte {
 }
 
 var file_bucket_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_bucket_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_bucket_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_bucket_proto_goTypes = []any{
 	(Versioning)(0),            // 0: rangestore.Versioning
 	(RetentionMode)(0),         // 1: rangestore.RetentionMode
@@ -2144,21 +2227,22 @@ var file_bucket_proto_goTypes = []any{
 	(*BucketConfig)(nil),       // 9: rangestore.BucketConfig
 	(*AccountLimits)(nil),      // 10: rangestore.AccountLimits
 	(*BucketAccess)(nil),       // 11: rangestore.BucketAccess
-	(*BucketPolicy)(nil),       // 12: rangestore.BucketPolicy
-	(*CorsRules)(nil),          // 13: rangestore.CorsRules
-	(*CorsRule)(nil),           // 14: rangestore.CorsRule
-	(*BucketEncryption)(nil),   // 15: rangestore.BucketEncryption
-	(*Quota)(nil),              // 16: rangestore.Quota
-	(*QuotaState)(nil),         // 17: rangestore.QuotaState
-	(*Bucket)(nil),             // 18: rangestore.Bucket
-	(*BucketChange)(nil),       // 19: rangestore.BucketChange
-	(*BucketRequester)(nil),    // 20: rangestore.BucketRequester
-	(*CreateBucket)(nil),       // 21: rangestore.CreateBucket
-	(*SetObjectLock)(nil),      // 22: rangestore.SetObjectLock
-	(*Notifications)(nil),      // 23: rangestore.Notifications
-	(*Link)(nil),               // 24: rangestore.Link
-	(*NotificationChange)(nil), // 25: rangestore.NotificationChange
-	(*LinkChange)(nil),         // 26: rangestore.LinkChange
+	(*FeatureRemoval)(nil),     // 12: rangestore.FeatureRemoval
+	(*BucketPolicy)(nil),       // 13: rangestore.BucketPolicy
+	(*CorsRules)(nil),          // 14: rangestore.CorsRules
+	(*CorsRule)(nil),           // 15: rangestore.CorsRule
+	(*BucketEncryption)(nil),   // 16: rangestore.BucketEncryption
+	(*Quota)(nil),              // 17: rangestore.Quota
+	(*QuotaState)(nil),         // 18: rangestore.QuotaState
+	(*Bucket)(nil),             // 19: rangestore.Bucket
+	(*BucketChange)(nil),       // 20: rangestore.BucketChange
+	(*BucketRequester)(nil),    // 21: rangestore.BucketRequester
+	(*CreateBucket)(nil),       // 22: rangestore.CreateBucket
+	(*SetObjectLock)(nil),      // 23: rangestore.SetObjectLock
+	(*Notifications)(nil),      // 24: rangestore.Notifications
+	(*Link)(nil),               // 25: rangestore.Link
+	(*NotificationChange)(nil), // 26: rangestore.NotificationChange
+	(*LinkChange)(nil),         // 27: rangestore.LinkChange
 }
 var file_bucket_proto_depIdxs = []int32{
 	1,  // 0: rangestore.DefaultRetention.mode:type_name -> rangestore.RetentionMode
@@ -2170,43 +2254,44 @@ var file_bucket_proto_depIdxs = []int32{
 	3,  // 6: rangestore.BucketConfig.default_retention:type_name -> rangestore.DefaultRetention
 	8,  // 7: rangestore.BucketConfig.lifecycle:type_name -> rangestore.Lifecycle
 	4,  // 8: rangestore.BucketConfig.max_retention:type_name -> rangestore.RetentionPeriod
-	16, // 9: rangestore.BucketConfig.quota:type_name -> rangestore.Quota
-	15, // 10: rangestore.BucketConfig.encryption:type_name -> rangestore.BucketEncryption
-	23, // 11: rangestore.BucketConfig.notifications:type_name -> rangestore.Notifications
-	24, // 12: rangestore.BucketConfig.link:type_name -> rangestore.Link
+	17, // 9: rangestore.BucketConfig.quota:type_name -> rangestore.Quota
+	16, // 10: rangestore.BucketConfig.encryption:type_name -> rangestore.BucketEncryption
+	24, // 11: rangestore.BucketConfig.notifications:type_name -> rangestore.Notifications
+	25, // 12: rangestore.BucketConfig.link:type_name -> rangestore.Link
 	4,  // 13: rangestore.BucketConfig.min_retention:type_name -> rangestore.RetentionPeriod
 	10, // 14: rangestore.BucketConfig.account_limits:type_name -> rangestore.AccountLimits
-	16, // 15: rangestore.AccountLimits.exceeded_quota:type_name -> rangestore.Quota
-	12, // 16: rangestore.BucketAccess.policy:type_name -> rangestore.BucketPolicy
-	13, // 17: rangestore.BucketAccess.cors:type_name -> rangestore.CorsRules
+	17, // 15: rangestore.AccountLimits.exceeded_quota:type_name -> rangestore.Quota
+	13, // 16: rangestore.BucketAccess.policy:type_name -> rangestore.BucketPolicy
+	14, // 17: rangestore.BucketAccess.cors:type_name -> rangestore.CorsRules
 	5,  // 18: rangestore.BucketPolicy.user_ids:type_name -> rangestore.Attribute
-	14, // 19: rangestore.CorsRules.rules:type_name -> rangestore.CorsRule
-	16, // 20: rangestore.QuotaState.quota:type_name -> rangestore.Quota
+	15, // 19: rangestore.CorsRules.rules:type_name -> rangestore.CorsRule
+	17, // 20: rangestore.QuotaState.quota:type_name -> rangestore.Quota
 	9,  // 21: rangestore.Bucket.config:type_name -> rangestore.BucketConfig
 	5,  // 22: rangestore.Bucket.tags:type_name -> rangestore.Attribute
 	11, // 23: rangestore.Bucket.access:type_name -> rangestore.BucketAccess
-	21, // 24: rangestore.BucketChange.create:type_name -> rangestore.CreateBucket
+	22, // 24: rangestore.BucketChange.create:type_name -> rangestore.CreateBucket
 	0,  // 25: rangestore.BucketChange.set_versioning:type_name -> rangestore.Versioning
-	22, // 26: rangestore.BucketChange.set_object_lock:type_name -> rangestore.SetObjectLock
+	23, // 26: rangestore.BucketChange.set_object_lock:type_name -> rangestore.SetObjectLock
 	8,  // 27: rangestore.BucketChange.set_lifecycle:type_name -> rangestore.Lifecycle
 	6,  // 28: rangestore.BucketChange.set_tags:type_name -> rangestore.AttributeList
 	4,  // 29: rangestore.BucketChange.set_max_retention:type_name -> rangestore.RetentionPeriod
-	17, // 30: rangestore.BucketChange.set_quota_state:type_name -> rangestore.QuotaState
-	15, // 31: rangestore.BucketChange.set_encryption:type_name -> rangestore.BucketEncryption
-	25, // 32: rangestore.BucketChange.change_notifications:type_name -> rangestore.NotificationChange
-	26, // 33: rangestore.BucketChange.change_link:type_name -> rangestore.LinkChange
-	12, // 34: rangestore.BucketChange.set_policy:type_name -> rangestore.BucketPolicy
-	13, // 35: rangestore.BucketChange.set_cors:type_name -> rangestore.CorsRules
+	18, // 30: rangestore.BucketChange.set_quota_state:type_name -> rangestore.QuotaState
+	16, // 31: rangestore.BucketChange.set_encryption:type_name -> rangestore.BucketEncryption
+	26, // 32: rangestore.BucketChange.change_notifications:type_name -> rangestore.NotificationChange
+	27, // 33: rangestore.BucketChange.change_link:type_name -> rangestore.LinkChange
+	13, // 34: rangestore.BucketChange.set_policy:type_name -> rangestore.BucketPolicy
+	14, // 35: rangestore.BucketChange.set_cors:type_name -> rangestore.CorsRules
 	4,  // 36: rangestore.BucketChange.set_min_retention:type_name -> rangestore.RetentionPeriod
-	5,  // 37: rangestore.CreateBucket.tags:type_name -> rangestore.Attribute
-	24, // 38: rangestore.CreateBucket.link:type_name -> rangestore.Link
-	4,  // 39: rangestore.CreateBucket.max_retention:type_name -> rangestore.RetentionPeriod
-	3,  // 40: rangestore.SetObjectLock.default_retention:type_name -> rangestore.DefaultRetention
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	12, // 37: rangestore.BucketChange.set_feature_removal:type_name -> rangestore.FeatureRemoval
+	5,  // 38: rangestore.CreateBucket.tags:type_name -> rangestore.Attribute
+	25, // 39: rangestore.CreateBucket.link:type_name -> rangestore.Link
+	4,  // 40: rangestore.CreateBucket.max_retention:type_name -> rangestore.RetentionPeriod
+	3,  // 41: rangestore.SetObjectLock.default_retention:type_name -> rangestore.DefaultRetention
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_bucket_proto_init() }
@@ -2217,9 +2302,9 @@ func file_bucket_proto_init() {
 	file_link_proto_init()
 	file_webhook_proto_init()
 	file_bucket_proto_msgTypes[4].OneofWrappers = []any{}
-	file_bucket_proto_msgTypes[11].OneofWrappers = []any{}
 	file_bucket_proto_msgTypes[12].OneofWrappers = []any{}
-	file_bucket_proto_msgTypes[16].OneofWrappers = []any{
+	file_bucket_proto_msgTypes[13].OneofWrappers = []any{}
+	file_bucket_proto_msgTypes[17].OneofWrappers = []any{
 		(*BucketChange_Create)(nil),
 		(*BucketChange_Delete)(nil),
 		(*BucketChange_SetVersioning)(nil),
@@ -2238,16 +2323,17 @@ func file_bucket_proto_init() {
 		(*BucketChange_SetCors)(nil),
 		(*BucketChange_SetMinRetention)(nil),
 		(*BucketChange_SetAccountId)(nil),
+		(*BucketChange_SetFeatureRemoval)(nil),
 		(*BucketChange_RefreshAccountLimits)(nil),
 	}
-	file_bucket_proto_msgTypes[17].OneofWrappers = []any{}
+	file_bucket_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bucket_proto_rawDesc), len(file_bucket_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

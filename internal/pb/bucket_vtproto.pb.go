@@ -232,6 +232,11 @@ func (m *BucketAccess) CloneVT() *BucketAccess {
 	r := new(BucketAccess)
 	r.Policy = m.Policy.CloneVT()
 	r.Cors = m.Cors.CloneVT()
+	if rhs := m.RemovedFeatures; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.RemovedFeatures = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -240,6 +245,24 @@ func (m *BucketAccess) CloneVT() *BucketAccess {
 }
 
 func (m *BucketAccess) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *FeatureRemoval) CloneVT() *FeatureRemoval {
+	if m == nil {
+		return (*FeatureRemoval)(nil)
+	}
+	r := new(FeatureRemoval)
+	r.Subresource = m.Subresource
+	r.IsRemoved = m.IsRemoved
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *FeatureRemoval) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -617,6 +640,15 @@ func (m *BucketChange_SetAccountId) CloneVT() isBucketChange_Change {
 	}
 	r := new(BucketChange_SetAccountId)
 	r.SetAccountId = m.SetAccountId
+	return r
+}
+
+func (m *BucketChange_SetFeatureRemoval) CloneVT() isBucketChange_Change {
+	if m == nil {
+		return (*BucketChange_SetFeatureRemoval)(nil)
+	}
+	r := new(BucketChange_SetFeatureRemoval)
+	r.SetFeatureRemoval = m.SetFeatureRemoval.CloneVT()
 	return r
 }
 
@@ -1005,11 +1037,42 @@ func (this *BucketAccess) EqualVT(that *BucketAccess) bool {
 	if !this.Cors.EqualVT(that.Cors) {
 		return false
 	}
+	if len(this.RemovedFeatures) != len(that.RemovedFeatures) {
+		return false
+	}
+	for i, vx := range this.RemovedFeatures {
+		vy := that.RemovedFeatures[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *BucketAccess) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*BucketAccess)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *FeatureRemoval) EqualVT(that *FeatureRemoval) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Subresource != that.Subresource {
+		return false
+	}
+	if this.IsRemoved != that.IsRemoved {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *FeatureRemoval) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*FeatureRemoval)
 	if !ok {
 		return false
 	}
@@ -1736,6 +1799,31 @@ func (this *BucketChange_RefreshAccountLimits) EqualVT(thatIface isBucketChange_
 	return true
 }
 
+func (this *BucketChange_SetFeatureRemoval) EqualVT(thatIface isBucketChange_Change) bool {
+	that, ok := thatIface.(*BucketChange_SetFeatureRemoval)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.SetFeatureRemoval, that.SetFeatureRemoval; p != q {
+		if p == nil {
+			p = &FeatureRemoval{}
+		}
+		if q == nil {
+			q = &FeatureRemoval{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *BucketRequester) EqualVT(that *BucketRequester) bool {
 	if this == that {
 		return true
@@ -2454,6 +2542,15 @@ func (m *BucketAccess) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.RemovedFeatures) > 0 {
+		for iNdEx := len(m.RemovedFeatures) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.RemovedFeatures[iNdEx])
+			copy(dAtA[i:], m.RemovedFeatures[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RemovedFeatures[iNdEx])))
+			i--
+			dAtA[i] = 0x1a
+		}
+	}
 	if m.Cors != nil {
 		size, err := m.Cors.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2471,6 +2568,56 @@ func (m *BucketAccess) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *FeatureRemoval) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *FeatureRemoval) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *FeatureRemoval) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsRemoved {
+		i--
+		if m.IsRemoved {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+	}
+	if len(m.Subresource) > 0 {
+		i -= len(m.Subresource)
+		copy(dAtA[i:], m.Subresource)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Subresource)))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -3359,6 +3506,27 @@ func (m *BucketChange_RefreshAccountLimits) MarshalToSizedBufferVT(dAtA []byte) 
 	dAtA[i] = 0xa0
 	return len(dAtA) - i, nil
 }
+func (m *BucketChange_SetFeatureRemoval) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *BucketChange_SetFeatureRemoval) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.SetFeatureRemoval != nil {
+		size, err := m.SetFeatureRemoval.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x32
+		i--
+		dAtA[i] = 0xaa
+	}
+	return len(dAtA) - i, nil
+}
 func (m *BucketRequester) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -3781,6 +3949,29 @@ func (m *BucketAccess) SizeVT() (n int) {
 	if m.Cors != nil {
 		l = m.Cors.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.RemovedFeatures) > 0 {
+		for _, s := range m.RemovedFeatures {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *FeatureRemoval) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.Subresource)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsRemoved {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4205,6 +4396,18 @@ func (m *BucketChange_RefreshAccountLimits) SizeVT() (n int) {
 	var l int
 	_ = l
 	n += 3
+	return n
+}
+func (m *BucketChange_SetFeatureRemoval) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.SetFeatureRemoval != nil {
+		l = m.SetFeatureRemoval.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	return n
 }
 func (m *BucketRequester) SizeVT() (n int) {
@@ -5864,6 +6067,141 @@ func (m *BucketAccess) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemovedFeatures", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RemovedFeatures = append(m.RemovedFeatures, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *FeatureRemoval) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: FeatureRemoval: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: FeatureRemoval: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Subresource", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Subresource = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRemoved", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRemoved = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7818,6 +8156,47 @@ func (m *BucketChange) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.Change = &BucketChange_RefreshAccountLimits{RefreshAccountLimits: b}
+		case 805:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SetFeatureRemoval", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Change.(*BucketChange_SetFeatureRemoval); ok {
+				if err := oneof.SetFeatureRemoval.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &FeatureRemoval{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Change = &BucketChange_SetFeatureRemoval{SetFeatureRemoval: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

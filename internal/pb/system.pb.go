@@ -1586,13 +1586,13 @@ func (x *ControlRequest) GetReportUsage() *UsageReport {
 	return nil
 }
 
-func (x *ControlRequest) GetGetCapacity() string {
+func (x *ControlRequest) GetGetCapacity() *Bucket {
 	if x != nil {
 		if x, ok := x.Operation.(*ControlRequest_GetCapacity); ok {
 			return x.GetCapacity
 		}
 	}
-	return ""
+	return nil
 }
 
 func (x *ControlRequest) GetRequestId() []byte {
@@ -1782,8 +1782,8 @@ type ControlRequest_ReportUsage struct {
 }
 
 type ControlRequest_GetCapacity struct {
-	// The name of a bucket. Returns capacity.
-	GetCapacity string `protobuf:"bytes,803,opt,name=get_capacity,json=getCapacity,proto3,oneof"`
+	// The header of a bucket. Returns capacity.
+	GetCapacity *Bucket `protobuf:"bytes,803,opt,name=get_capacity,json=getCapacity,proto3,oneof"`
 }
 
 func (*ControlRequest_Heartbeat) isControlRequest_Operation() {}
@@ -4438,7 +4438,7 @@ const file_system_proto_rawDesc = "" +
 	"\raccess_change\x18\xa0\x06 \x01(\v2\x18.rangestore.AccessChangeR\faccessChange\"6\n" +
 	"\fLookupRanges\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\rR\x05limit\"\x99\x11\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\"\xad\x11\n" +
 	"\x0eControlRequest\x125\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x15.rangestore.HeartbeatH\x00R\theartbeat\x12?\n" +
 	"\rlookup_ranges\x18\x02 \x01(\v2\x18.rangestore.LookupRangesH\x00R\flookupRanges\x12?\n" +
@@ -4479,8 +4479,8 @@ const file_system_proto_rawDesc = "" +
 	"importKeys\x12F\n" +
 	"\x0fload_principals\x18\xa0\x06 \x01(\v2\x1a.rangestore.PrincipalNamesH\x00R\x0eloadPrincipals\x12C\n" +
 	"\x0echange_account\x18\xa1\x06 \x01(\v2\x19.rangestore.AccountChangeH\x00R\rchangeAccount\x12=\n" +
-	"\freport_usage\x18\xa2\x06 \x01(\v2\x17.rangestore.UsageReportH\x00R\vreportUsage\x12$\n" +
-	"\fget_capacity\x18\xa3\x06 \x01(\tH\x00R\vgetCapacity\x12\x1d\n" +
+	"\freport_usage\x18\xa2\x06 \x01(\v2\x17.rangestore.UsageReportH\x00R\vreportUsage\x128\n" +
+	"\fget_capacity\x18\xa3\x06 \x01(\v2\x12.rangestore.BucketH\x00R\vgetCapacity\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x14 \x01(\fR\trequestId\x12*\n" +
 	"\x11are_nodes_joining\x18Z \x01(\bR\x0fareNodesJoining\x12G\n" +
@@ -4810,14 +4810,14 @@ var file_system_proto_goTypes = []any{
 	(*PrincipalNames)(nil),        // 63: rangestore.PrincipalNames
 	(*AccountChange)(nil),         // 64: rangestore.AccountChange
 	(*UsageReport)(nil),           // 65: rangestore.UsageReport
-	(*BucketRequester)(nil),       // 66: rangestore.BucketRequester
-	(*UpgradeOptions)(nil),        // 67: rangestore.UpgradeOptions
-	(*VolumeStatus)(nil),          // 68: rangestore.VolumeStatus
-	(*Redundancy)(nil),            // 69: rangestore.Redundancy
-	(*PeerSummary)(nil),           // 70: rangestore.PeerSummary
-	(*Error)(nil),                 // 71: rangestore.Error
-	(*RangeLocation)(nil),         // 72: rangestore.RangeLocation
-	(*Bucket)(nil),                // 73: rangestore.Bucket
+	(*Bucket)(nil),                // 66: rangestore.Bucket
+	(*BucketRequester)(nil),       // 67: rangestore.BucketRequester
+	(*UpgradeOptions)(nil),        // 68: rangestore.UpgradeOptions
+	(*VolumeStatus)(nil),          // 69: rangestore.VolumeStatus
+	(*Redundancy)(nil),            // 70: rangestore.Redundancy
+	(*PeerSummary)(nil),           // 71: rangestore.PeerSummary
+	(*Error)(nil),                 // 72: rangestore.Error
+	(*RangeLocation)(nil),         // 73: rangestore.RangeLocation
 	(*VolumeControlResponse)(nil), // 74: rangestore.VolumeControlResponse
 	(*AcceptedLoss)(nil),          // 75: rangestore.AcceptedLoss
 	(*WitnessList)(nil),           // 76: rangestore.WitnessList
@@ -4903,103 +4903,104 @@ var file_system_proto_depIdxs = []int32{
 	63,  // 54: rangestore.ControlRequest.load_principals:type_name -> rangestore.PrincipalNames
 	64,  // 55: rangestore.ControlRequest.change_account:type_name -> rangestore.AccountChange
 	65,  // 56: rangestore.ControlRequest.report_usage:type_name -> rangestore.UsageReport
-	66,  // 57: rangestore.ControlRequest.bucket_requester:type_name -> rangestore.BucketRequester
-	67,  // 58: rangestore.ControlRequest.upgrade_options:type_name -> rangestore.UpgradeOptions
-	43,  // 59: rangestore.Initialize.settings:type_name -> rangestore.Settings
-	44,  // 60: rangestore.Initialize.root_key:type_name -> rangestore.AccessKey
-	1,   // 61: rangestore.SetNodeState.state:type_name -> rangestore.NodeState
-	2,   // 62: rangestore.HealthCheck.severity:type_name -> rangestore.Severity
-	1,   // 63: rangestore.NodeProgress.state:type_name -> rangestore.NodeState
-	2,   // 64: rangestore.ClusterStatus.severity:type_name -> rangestore.Severity
-	15,  // 65: rangestore.ClusterStatus.checks:type_name -> rangestore.HealthCheck
-	6,   // 66: rangestore.ClusterStatus.nodes:type_name -> rangestore.NodeStatus
-	68,  // 67: rangestore.ClusterStatus.volumes:type_name -> rangestore.VolumeStatus
-	16,  // 68: rangestore.ClusterStatus.progress:type_name -> rangestore.NodeProgress
-	46,  // 69: rangestore.ClusterStatus.time:type_name -> rangestore.TimeSample
-	69,  // 70: rangestore.ClusterStatus.range_redundancy:type_name -> rangestore.Redundancy
-	33,  // 71: rangestore.ClusterStatus.archive:type_name -> rangestore.ArchiveStatus
-	70,  // 72: rangestore.ClusterStatus.peers:type_name -> rangestore.PeerSummary
-	15,  // 73: rangestore.StopSafety.checks:type_name -> rangestore.HealthCheck
-	71,  // 74: rangestore.ControlResponse.error:type_name -> rangestore.Error
-	9,   // 75: rangestore.ControlResponse.heartbeat:type_name -> rangestore.HeartbeatResponse
-	72,  // 76: rangestore.ControlResponse.ranges:type_name -> rangestore.RangeLocation
-	73,  // 77: rangestore.ControlResponse.bucket:type_name -> rangestore.Bucket
-	74,  // 78: rangestore.ControlResponse.volume:type_name -> rangestore.VolumeControlResponse
-	43,  // 79: rangestore.ControlResponse.settings:type_name -> rangestore.Settings
-	44,  // 80: rangestore.ControlResponse.access_keys:type_name -> rangestore.AccessKey
-	17,  // 81: rangestore.ControlResponse.status:type_name -> rangestore.ClusterStatus
-	41,  // 82: rangestore.ControlResponse.range_reports:type_name -> rangestore.RangeReport
-	18,  // 83: rangestore.ControlResponse.stop_safety:type_name -> rangestore.StopSafety
-	75,  // 84: rangestore.ControlResponse.accepted_loss:type_name -> rangestore.AcceptedLoss
-	22,  // 85: rangestore.ControlResponse.node_tombstone:type_name -> rangestore.NodeRecord
-	76,  // 86: rangestore.ControlResponse.witnesses:type_name -> rangestore.WitnessList
-	77,  // 87: rangestore.ControlResponse.rollback:type_name -> rangestore.RollbackOutcome
-	78,  // 88: rangestore.ControlResponse.clock_confirmation:type_name -> rangestore.ClockConfirmation
-	79,  // 89: rangestore.ControlResponse.reconciliation:type_name -> rangestore.Reconciliation
-	80,  // 90: rangestore.ControlResponse.site:type_name -> rangestore.SiteResponse
-	62,  // 91: rangestore.ControlResponse.key_export:type_name -> rangestore.KeyExport
-	81,  // 92: rangestore.ControlResponse.key_import:type_name -> rangestore.KeyImportResult
-	82,  // 93: rangestore.ControlResponse.principals:type_name -> rangestore.Principals
-	83,  // 94: rangestore.ControlResponse.account:type_name -> rangestore.Account
-	84,  // 95: rangestore.ControlResponse.capacity:type_name -> rangestore.Capacity
-	46,  // 96: rangestore.SystemState.sample:type_name -> rangestore.TimeSample
-	43,  // 97: rangestore.SystemState.settings:type_name -> rangestore.Settings
-	85,  // 98: rangestore.SystemState.recovery:type_name -> rangestore.ClusterRecovery
-	86,  // 99: rangestore.SystemState.fences:type_name -> rangestore.Mark
-	87,  // 100: rangestore.SystemState.witness_set:type_name -> rangestore.WitnessSet
-	45,  // 101: rangestore.SystemState.sites:type_name -> rangestore.SiteConfig
-	21,  // 102: rangestore.SystemState.growth_samples:type_name -> rangestore.GrowthSample
-	3,   // 103: rangestore.NodeRecord.report:type_name -> rangestore.NodeReport
-	1,   // 104: rangestore.NodeRecord.state:type_name -> rangestore.NodeState
-	73,  // 105: rangestore.PendingBucketChange.target:type_name -> rangestore.Bucket
-	71,  // 106: rangestore.PendingBucketChange.error:type_name -> rangestore.Error
-	52,  // 107: rangestore.BeginBucketChange.change:type_name -> rangestore.BucketChange
-	88,  // 108: rangestore.BeginBucketChange.time:type_name -> rangestore.CommandTime
-	66,  // 109: rangestore.BeginBucketChange.requester:type_name -> rangestore.BucketRequester
-	44,  // 110: rangestore.SealAccessSecrets.keys:type_name -> rangestore.AccessKey
-	89,  // 111: rangestore.SystemCommand.put_volume:type_name -> rangestore.Volume
-	54,  // 112: rangestore.SystemCommand.begin_term:type_name -> rangestore.Empty
-	46,  // 113: rangestore.SystemCommand.put_sample:type_name -> rangestore.TimeSample
-	12,  // 114: rangestore.SystemCommand.initialize:type_name -> rangestore.Initialize
-	43,  // 115: rangestore.SystemCommand.put_settings:type_name -> rangestore.Settings
-	55,  // 116: rangestore.SystemCommand.change_access_key:type_name -> rangestore.AccessKeyChange
-	26,  // 117: rangestore.SystemCommand.seal_access_secrets:type_name -> rangestore.SealAccessSecrets
-	3,   // 118: rangestore.SystemCommand.register_node:type_name -> rangestore.NodeReport
-	14,  // 119: rangestore.SystemCommand.set_node_state:type_name -> rangestore.SetNodeState
-	24,  // 120: rangestore.SystemCommand.begin_bucket_change:type_name -> rangestore.BeginBucketChange
-	25,  // 121: rangestore.SystemCommand.advance_bucket_change:type_name -> rangestore.AdvanceBucketChange
-	59,  // 122: rangestore.SystemCommand.record_key_uses:type_name -> rangestore.KeyUses
-	90,  // 123: rangestore.SystemCommand.mark_recovered:type_name -> rangestore.MarkRecovered
-	91,  // 124: rangestore.SystemCommand.advance_recovery:type_name -> rangestore.AdvanceRecovery
-	92,  // 125: rangestore.SystemCommand.reconcile_bucket:type_name -> rangestore.ReconcileBucket
-	24,  // 126: rangestore.SystemCommand.queue_bucket_change:type_name -> rangestore.BeginBucketChange
-	52,  // 127: rangestore.SystemCommand.dequeue_bucket_change:type_name -> rangestore.BucketChange
-	93,  // 128: rangestore.SystemCommand.put_fences:type_name -> rangestore.FenceList
-	94,  // 129: rangestore.SystemCommand.put_witness_set:type_name -> rangestore.PutWitnessSet
-	95,  // 130: rangestore.SystemCommand.change_sites:type_name -> rangestore.SiteConfigChange
-	96,  // 131: rangestore.SystemCommand.import_access:type_name -> rangestore.ImportAccess
-	64,  // 132: rangestore.SystemCommand.change_account:type_name -> rangestore.AccountChange
-	97,  // 133: rangestore.SystemCommand.put_usage:type_name -> rangestore.UsageDays
-	21,  // 134: rangestore.SystemCommand.add_growth_sample:type_name -> rangestore.GrowthSample
-	29,  // 135: rangestore.SystemQuery.list_buckets:type_name -> rangestore.ListBuckets
-	54,  // 136: rangestore.SystemQuery.get_wrapped_cluster_key:type_name -> rangestore.Empty
-	54,  // 137: rangestore.SystemQuery.get_recovery_epoch:type_name -> rangestore.Empty
-	54,  // 138: rangestore.SystemQuery.get_cluster_version:type_name -> rangestore.Empty
-	98,  // 139: rangestore.SystemQuery.query_account:type_name -> rangestore.AccountQuery
-	71,  // 140: rangestore.SystemResult.error:type_name -> rangestore.Error
-	73,  // 141: rangestore.SystemResult.buckets:type_name -> rangestore.Bucket
-	89,  // 142: rangestore.SystemResult.volumes:type_name -> rangestore.Volume
-	20,  // 143: rangestore.SystemResult.state:type_name -> rangestore.SystemState
-	44,  // 144: rangestore.SystemResult.access_key:type_name -> rangestore.AccessKey
-	22,  // 145: rangestore.SystemResult.node:type_name -> rangestore.NodeRecord
-	23,  // 146: rangestore.SystemResult.pending_change:type_name -> rangestore.PendingBucketChange
-	99,  // 147: rangestore.SystemResult.account_records:type_name -> rangestore.AccountRecords
-	81,  // 148: rangestore.SystemResult.key_import:type_name -> rangestore.KeyImportResult
-	149, // [149:149] is the sub-list for method output_type
-	149, // [149:149] is the sub-list for method input_type
-	149, // [149:149] is the sub-list for extension type_name
-	149, // [149:149] is the sub-list for extension extendee
-	0,   // [0:149] is the sub-list for field type_name
+	66,  // 57: rangestore.ControlRequest.get_capacity:type_name -> rangestore.Bucket
+	67,  // 58: rangestore.ControlRequest.bucket_requester:type_name -> rangestore.BucketRequester
+	68,  // 59: rangestore.ControlRequest.upgrade_options:type_name -> rangestore.UpgradeOptions
+	43,  // 60: rangestore.Initialize.settings:type_name -> rangestore.Settings
+	44,  // 61: rangestore.Initialize.root_key:type_name -> rangestore.AccessKey
+	1,   // 62: rangestore.SetNodeState.state:type_name -> rangestore.NodeState
+	2,   // 63: rangestore.HealthCheck.severity:type_name -> rangestore.Severity
+	1,   // 64: rangestore.NodeProgress.state:type_name -> rangestore.NodeState
+	2,   // 65: rangestore.ClusterStatus.severity:type_name -> rangestore.Severity
+	15,  // 66: rangestore.ClusterStatus.checks:type_name -> rangestore.HealthCheck
+	6,   // 67: rangestore.ClusterStatus.nodes:type_name -> rangestore.NodeStatus
+	69,  // 68: rangestore.ClusterStatus.volumes:type_name -> rangestore.VolumeStatus
+	16,  // 69: rangestore.ClusterStatus.progress:type_name -> rangestore.NodeProgress
+	46,  // 70: rangestore.ClusterStatus.time:type_name -> rangestore.TimeSample
+	70,  // 71: rangestore.ClusterStatus.range_redundancy:type_name -> rangestore.Redundancy
+	33,  // 72: rangestore.ClusterStatus.archive:type_name -> rangestore.ArchiveStatus
+	71,  // 73: rangestore.ClusterStatus.peers:type_name -> rangestore.PeerSummary
+	15,  // 74: rangestore.StopSafety.checks:type_name -> rangestore.HealthCheck
+	72,  // 75: rangestore.ControlResponse.error:type_name -> rangestore.Error
+	9,   // 76: rangestore.ControlResponse.heartbeat:type_name -> rangestore.HeartbeatResponse
+	73,  // 77: rangestore.ControlResponse.ranges:type_name -> rangestore.RangeLocation
+	66,  // 78: rangestore.ControlResponse.bucket:type_name -> rangestore.Bucket
+	74,  // 79: rangestore.ControlResponse.volume:type_name -> rangestore.VolumeControlResponse
+	43,  // 80: rangestore.ControlResponse.settings:type_name -> rangestore.Settings
+	44,  // 81: rangestore.ControlResponse.access_keys:type_name -> rangestore.AccessKey
+	17,  // 82: rangestore.ControlResponse.status:type_name -> rangestore.ClusterStatus
+	41,  // 83: rangestore.ControlResponse.range_reports:type_name -> rangestore.RangeReport
+	18,  // 84: rangestore.ControlResponse.stop_safety:type_name -> rangestore.StopSafety
+	75,  // 85: rangestore.ControlResponse.accepted_loss:type_name -> rangestore.AcceptedLoss
+	22,  // 86: rangestore.ControlResponse.node_tombstone:type_name -> rangestore.NodeRecord
+	76,  // 87: rangestore.ControlResponse.witnesses:type_name -> rangestore.WitnessList
+	77,  // 88: rangestore.ControlResponse.rollback:type_name -> rangestore.RollbackOutcome
+	78,  // 89: rangestore.ControlResponse.clock_confirmation:type_name -> rangestore.ClockConfirmation
+	79,  // 90: rangestore.ControlResponse.reconciliation:type_name -> rangestore.Reconciliation
+	80,  // 91: rangestore.ControlResponse.site:type_name -> rangestore.SiteResponse
+	62,  // 92: rangestore.ControlResponse.key_export:type_name -> rangestore.KeyExport
+	81,  // 93: rangestore.ControlResponse.key_import:type_name -> rangestore.KeyImportResult
+	82,  // 94: rangestore.ControlResponse.principals:type_name -> rangestore.Principals
+	83,  // 95: rangestore.ControlResponse.account:type_name -> rangestore.Account
+	84,  // 96: rangestore.ControlResponse.capacity:type_name -> rangestore.Capacity
+	46,  // 97: rangestore.SystemState.sample:type_name -> rangestore.TimeSample
+	43,  // 98: rangestore.SystemState.settings:type_name -> rangestore.Settings
+	85,  // 99: rangestore.SystemState.recovery:type_name -> rangestore.ClusterRecovery
+	86,  // 100: rangestore.SystemState.fences:type_name -> rangestore.Mark
+	87,  // 101: rangestore.SystemState.witness_set:type_name -> rangestore.WitnessSet
+	45,  // 102: rangestore.SystemState.sites:type_name -> rangestore.SiteConfig
+	21,  // 103: rangestore.SystemState.growth_samples:type_name -> rangestore.GrowthSample
+	3,   // 104: rangestore.NodeRecord.report:type_name -> rangestore.NodeReport
+	1,   // 105: rangestore.NodeRecord.state:type_name -> rangestore.NodeState
+	66,  // 106: rangestore.PendingBucketChange.target:type_name -> rangestore.Bucket
+	72,  // 107: rangestore.PendingBucketChange.error:type_name -> rangestore.Error
+	52,  // 108: rangestore.BeginBucketChange.change:type_name -> rangestore.BucketChange
+	88,  // 109: rangestore.BeginBucketChange.time:type_name -> rangestore.CommandTime
+	67,  // 110: rangestore.BeginBucketChange.requester:type_name -> rangestore.BucketRequester
+	44,  // 111: rangestore.SealAccessSecrets.keys:type_name -> rangestore.AccessKey
+	89,  // 112: rangestore.SystemCommand.put_volume:type_name -> rangestore.Volume
+	54,  // 113: rangestore.SystemCommand.begin_term:type_name -> rangestore.Empty
+	46,  // 114: rangestore.SystemCommand.put_sample:type_name -> rangestore.TimeSample
+	12,  // 115: rangestore.SystemCommand.initialize:type_name -> rangestore.Initialize
+	43,  // 116: rangestore.SystemCommand.put_settings:type_name -> rangestore.Settings
+	55,  // 117: rangestore.SystemCommand.change_access_key:type_name -> rangestore.AccessKeyChange
+	26,  // 118: rangestore.SystemCommand.seal_access_secrets:type_name -> rangestore.SealAccessSecrets
+	3,   // 119: rangestore.SystemCommand.register_node:type_name -> rangestore.NodeReport
+	14,  // 120: rangestore.SystemCommand.set_node_state:type_name -> rangestore.SetNodeState
+	24,  // 121: rangestore.SystemCommand.begin_bucket_change:type_name -> rangestore.BeginBucketChange
+	25,  // 122: rangestore.SystemCommand.advance_bucket_change:type_name -> rangestore.AdvanceBucketChange
+	59,  // 123: rangestore.SystemCommand.record_key_uses:type_name -> rangestore.KeyUses
+	90,  // 124: rangestore.SystemCommand.mark_recovered:type_name -> rangestore.MarkRecovered
+	91,  // 125: rangestore.SystemCommand.advance_recovery:type_name -> rangestore.AdvanceRecovery
+	92,  // 126: rangestore.SystemCommand.reconcile_bucket:type_name -> rangestore.ReconcileBucket
+	24,  // 127: rangestore.SystemCommand.queue_bucket_change:type_name -> rangestore.BeginBucketChange
+	52,  // 128: rangestore.SystemCommand.dequeue_bucket_change:type_name -> rangestore.BucketChange
+	93,  // 129: rangestore.SystemCommand.put_fences:type_name -> rangestore.FenceList
+	94,  // 130: rangestore.SystemCommand.put_witness_set:type_name -> rangestore.PutWitnessSet
+	95,  // 131: rangestore.SystemCommand.change_sites:type_name -> rangestore.SiteConfigChange
+	96,  // 132: rangestore.SystemCommand.import_access:type_name -> rangestore.ImportAccess
+	64,  // 133: rangestore.SystemCommand.change_account:type_name -> rangestore.AccountChange
+	97,  // 134: rangestore.SystemCommand.put_usage:type_name -> rangestore.UsageDays
+	21,  // 135: rangestore.SystemCommand.add_growth_sample:type_name -> rangestore.GrowthSample
+	29,  // 136: rangestore.SystemQuery.list_buckets:type_name -> rangestore.ListBuckets
+	54,  // 137: rangestore.SystemQuery.get_wrapped_cluster_key:type_name -> rangestore.Empty
+	54,  // 138: rangestore.SystemQuery.get_recovery_epoch:type_name -> rangestore.Empty
+	54,  // 139: rangestore.SystemQuery.get_cluster_version:type_name -> rangestore.Empty
+	98,  // 140: rangestore.SystemQuery.query_account:type_name -> rangestore.AccountQuery
+	72,  // 141: rangestore.SystemResult.error:type_name -> rangestore.Error
+	66,  // 142: rangestore.SystemResult.buckets:type_name -> rangestore.Bucket
+	89,  // 143: rangestore.SystemResult.volumes:type_name -> rangestore.Volume
+	20,  // 144: rangestore.SystemResult.state:type_name -> rangestore.SystemState
+	44,  // 145: rangestore.SystemResult.access_key:type_name -> rangestore.AccessKey
+	22,  // 146: rangestore.SystemResult.node:type_name -> rangestore.NodeRecord
+	23,  // 147: rangestore.SystemResult.pending_change:type_name -> rangestore.PendingBucketChange
+	99,  // 148: rangestore.SystemResult.account_records:type_name -> rangestore.AccountRecords
+	81,  // 149: rangestore.SystemResult.key_import:type_name -> rangestore.KeyImportResult
+	150, // [150:150] is the sub-list for method output_type
+	150, // [150:150] is the sub-list for method input_type
+	150, // [150:150] is the sub-list for extension type_name
+	150, // [150:150] is the sub-list for extension extendee
+	0,   // [0:150] is the sub-list for field type_name
 }
 
 func init() { file_system_proto_init() }

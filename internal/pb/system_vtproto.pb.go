@@ -634,7 +634,7 @@ func (m *ControlRequest_GetCapacity) CloneVT() isControlRequest_Operation {
 		return (*ControlRequest_GetCapacity)(nil)
 	}
 	r := new(ControlRequest_GetCapacity)
-	r.GetCapacity = m.GetCapacity
+	r.GetCapacity = m.GetCapacity.CloneVT()
 	return r
 }
 
@@ -2905,8 +2905,16 @@ func (this *ControlRequest_GetCapacity) EqualVT(thatIface isControlRequest_Opera
 	if this == nil && that != nil || this != nil && that == nil {
 		return false
 	}
-	if this.GetCapacity != that.GetCapacity {
-		return false
+	if p, q := this.GetCapacity, that.GetCapacity; p != q {
+		if p == nil {
+			p = &Bucket{}
+		}
+		if q == nil {
+			q = &Bucket{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
 	}
 	return true
 }
@@ -6466,13 +6474,18 @@ func (m *ControlRequest_GetCapacity) MarshalToVT(dAtA []byte) (int, error) {
 
 func (m *ControlRequest_GetCapacity) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
-	i -= len(m.GetCapacity)
-	copy(dAtA[i:], m.GetCapacity)
-	i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.GetCapacity)))
-	i--
-	dAtA[i] = 0x32
-	i--
-	dAtA[i] = 0x9a
+	if m.GetCapacity != nil {
+		size, err := m.GetCapacity.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x32
+		i--
+		dAtA[i] = 0x9a
+	}
 	return len(dAtA) - i, nil
 }
 func (m *Initialize) MarshalVT() (dAtA []byte, err error) {
@@ -9815,8 +9828,10 @@ func (m *ControlRequest_GetCapacity) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	l = len(m.GetCapacity)
-	n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	if m.GetCapacity != nil {
+		l = m.GetCapacity.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	return n
 }
 func (m *Initialize) SizeVT() (n int) {
@@ -15093,7 +15108,7 @@ func (m *ControlRequest) UnmarshalVT(dAtA []byte) error {
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field GetCapacity", wireType)
 			}
-			var stringLen uint64
+			var msglen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -15103,23 +15118,32 @@ func (m *ControlRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
+				msglen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
+			if msglen < 0 {
 				return protohelpers.ErrInvalidLength
 			}
-			postIndex := iNdEx + intStringLen
+			postIndex := iNdEx + msglen
 			if postIndex < 0 {
 				return protohelpers.ErrInvalidLength
 			}
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Operation = &ControlRequest_GetCapacity{GetCapacity: string(dAtA[iNdEx:postIndex])}
+			if oneof, ok := m.Operation.(*ControlRequest_GetCapacity); ok {
+				if err := oneof.GetCapacity.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &Bucket{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &ControlRequest_GetCapacity{GetCapacity: v}
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -216,5 +216,13 @@ func (c *call) putVersioning() error {
 		return err
 	}
 	c.auditDetails = []any{"status", versioningNames[versioning]}
-	return c.sendStatus(http.StatusOK, c.server.gateway.PutBucketVersioning(c.Context, c.getCaller(), c.bucket, pb.Versioning(versioning)))
+	err = c.server.gateway.PutBucketVersioning(c.Context, c.getCaller(), c.bucket, pb.Versioning(versioning))
+	if errors.Is(err, object.InvalidBucketState) {
+		if bucket, _ := c.getBucket(); bucket.GetConfig().GetIsLockEnabled() {
+			// Terraform recognizes this refusal by S3's text, and then goes on to delete the bucket.
+			err = object.NewError(object.InvalidBucketState,
+				"An Object Lock configuration is present on this bucket, so the versioning state cannot be changed.")
+		}
+	}
+	return c.sendStatus(http.StatusOK, err)
 }

@@ -9,12 +9,14 @@ import (
 
 	"github.com/rangestore/rangestore/internal/authorization"
 	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
 )
 
 // fixedFeature is a bucket feature that cannot be configured. Provisioning tools read and set its state all the same.
 type fixedFeature struct {
 	operationName, subresource string
-	// root and content form the response. A feature without root, or a request for an ID, gets absentCode.
+	// root and content form the response. A feature without root, or a request for an ID, gets absentCode. A feature with both
+	// is reported as absent after its deletion, which changes nothing else.
 	root, content string
 	absentCode    object.Code
 }
@@ -33,12 +35,12 @@ var fixedFeatures = [...]fixedFeature{
 	{"GetBucketMetadataTableConfiguration", "metadataTable", "", "", "MetadataTableConfigurationNotFound"},
 	{"GetBucketMetricsConfiguration", "metrics", "ListMetricsConfigurationsResult", emptyListing, noSuchConfiguration},
 	{"GetBucketOwnershipControls", "ownershipControls", "OwnershipControls",
-		"<Rule><ObjectOwnership>BucketOwnerEnforced</ObjectOwnership></Rule>", ""},
+		"<Rule><ObjectOwnership>BucketOwnerEnforced</ObjectOwnership></Rule>", "OwnershipControlsNotFoundError"},
 	{"GetBucketRequestPayment", "requestPayment", "RequestPaymentConfiguration", "<Payer>BucketOwner</Payer>", ""},
 	{"GetBucketWebsite", "website", "", "", "NoSuchWebsiteConfiguration"},
 	{"GetPublicAccessBlock", "publicAccessBlock", "PublicAccessBlockConfiguration", "<BlockPublicAcls>true</BlockPublicAcls>" +
 		"<IgnorePublicAcls>true</IgnorePublicAcls><BlockPublicPolicy>true</BlockPublicPolicy>" +
-		"<RestrictPublicBuckets>true</RestrictPublicBuckets>", ""},
+		"<RestrictPublicBuckets>true</RestrictPublicBuckets>", "NoSuchPublicAccessBlockConfiguration"},
 }
 
 // equivalentContents holds, by subresource, another content that requests the fixed state.
@@ -49,15 +51,17 @@ func listFixedFeatureOperations() (operations []*operation) {
 		target, name := " /bucket?"+feature.subresource, strings.TrimPrefix(feature.operationName, "Get")
 		read := &operation{name: feature.operationName, route: "GET" + target, action: authorization.ReadBucketConfig, handle: feature.sendState}
 		operations = append(operations, read)
-		switch {
-		case feature.absentCode == noSuchConfiguration:
+		if feature.absentCode == noSuchConfiguration {
 			read.parameters = []string{"id", "continuation-token"}
-		case feature.root != "":
+			continue
+		}
+		if feature.root != "" {
 			operations = append(operations, &operation{name: "Put" + name, route: "PUT" + target, action: authorization.WriteBucketConfig,
 				handle: feature.confirmState, headers: []string{"x-amz-skip-destination-validation"}})
-		default:
+		}
+		if feature.absentCode != "" {
 			operations = append(operations, &operation{name: "Delete" + name, route: "DELETE" + target, action: authorization.WriteBucketConfig,
-				handle: (*call).confirmAbsence})
+				handle: feature.removeState})
 		}
 	}
 	return operations
@@ -76,14 +80,23 @@ func (f fixedFeature) confirmState(c *call) error {
 	if !slices.ContainsFunc([]string{f.content, cmp.Or(equivalentContents[f.subresource], f.content)}, isRequested) {
 		return object.NewError(object.NotImplemented, "The only implemented %s is %s.", f.root, cmp.Or(f.content, "an empty one"))
 	}
-	_, err = c.getBucket()
-	return c.sendStatus(http.StatusOK, err)
+	return c.sendStatus(http.StatusOK, f.setRemoved(c, false))
 }
 
-// confirmAbsence deletes a configuration that no bucket has.
-func (c *call) confirmAbsence() error {
-	_, err := c.getBucket()
-	return c.sendStatus(http.StatusNoContent, err)
+func (f fixedFeature) removeState(c *call) error {
+	return c.sendStatus(http.StatusNoContent, f.setRemoved(c, true))
+}
+
+func (f fixedFeature) isRemoved(c *call) (bool, error) {
+	bucket, err := c.server.gateway.GetBucketAccess(c.Context, c.bucket)
+	return f.root == "" || slices.Contains(bucket.GetAccess().GetRemovedFeatures(), f.subresource), err
+}
+
+func (f fixedFeature) setRemoved(c *call, isRemoved bool) error {
+	if wasRemoved, err := f.isRemoved(c); err != nil || wasRemoved == isRemoved {
+		return err
+	}
+	return c.server.gateway.SetFeatureRemoved(c.Context, c.getCaller(), c.bucket, &pb.FeatureRemoval{Subresource: f.subresource, IsRemoved: isRemoved})
 }
 
 // isEquivalentElement ignores white space, the letter case of text and the order of children. No name repeats in expected.
@@ -95,10 +108,11 @@ func isEquivalentElement(expected, actual *xmlElement) bool {
 }
 
 func (f fixedFeature) sendState(c *call) error {
-	if _, err := c.getBucket(); err != nil {
+	isRemoved, err := f.isRemoved(c)
+	if err != nil {
 		return err
 	}
-	if f.root == "" || c.Query.HasField("id") {
+	if isRemoved || c.Query.HasField("id") {
 		return object.NewError(f.absentCode, "The bucket has no %s configuration.", f.subresource)
 	}
 	c.document.startDocument(f.root)

@@ -50,6 +50,7 @@ var policyActionNames = map[string]string{
 	"GetBucketMetadataConfiguration": "GetBucketMetadataTableConfiguration", "DeleteBucketMetadataConfiguration": "DeleteBucketMetadataTableConfiguration",
 	"GetBucketNotificationConfiguration": "GetBucketNotification", "PutBucketNotificationConfiguration": "PutBucketNotification",
 	"GetBucketReplication": "GetReplicationConfiguration", "PutBucketReplication": "PutReplicationConfiguration",
+	"DeletePublicAccessBlock": "PutBucketPublicAccessBlock", "DeleteBucketOwnershipControls": "PutBucketOwnershipControls",
 	"DeleteBucketReplication": "PutReplicationConfiguration",
 	"GetPublicAccessBlock":    "GetBucketPublicAccessBlock", "PutPublicAccessBlock": "PutBucketPublicAccessBlock",
 }

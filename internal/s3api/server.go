@@ -59,6 +59,8 @@ type Options struct {
 	Peers *peer.Server
 	// GetKey returns the cluster key, or nil until the node has it.
 	GetKey func() *clusterkey.Key
+	// GetUsableBytes returns the size of the objects that still fit in the cluster.
+	GetUsableBytes func(context.Context) (int64, error)
 	// Domains enables virtual-hosted addressing: the host BUCKET.DOMAIN selects BUCKET. Each is a result of ParseDomain.
 	Domains []string
 	// CertificateFile and KeyFile enable HTTPS. They are read again when they change.
@@ -74,20 +76,22 @@ type Options struct {
 
 // Server serves the S3 API.
 type Server struct {
-	gateway       *gateway.Gateway
-	limiter       *admission.Limiter
-	cluster       Cluster
-	peers         *peer.Server
-	authenticator *auth.Authenticator
-	tracker       *accesscache.Tracker
-	buckets       *accesscache.Cache[string, *authorization.Bucket]
-	proxies       trustedProxies
-	traffic       accountTraffic
-	accounts      *accountapi.Service
-	router        *router
-	metrics       *metrics
-	http          *httpserver.Server
-	scheme        string
+	gateway        *gateway.Gateway
+	limiter        *admission.Limiter
+	cluster        Cluster
+	peers          *peer.Server
+	authenticator  *auth.Authenticator
+	tracker        *accesscache.Tracker
+	buckets        *accesscache.Cache[string, *authorization.Bucket]
+	proxies        trustedProxies
+	traffic        accountTraffic
+	accounts       *accountapi.Service
+	capacities     *accesscache.Cache[uint64, cachedCapacity]
+	getUsableBytes func(context.Context) (int64, error)
+	router         *router
+	metrics        *metrics
+	http           *httpserver.Server
+	scheme         string
 	// domains is ordered by descending length, so the most specific one matches first.
 	domains                           []string
 	logger, auditLogger, accessLogger *slog.Logger
@@ -115,6 +119,7 @@ func NewServer(options Options) (*Server, error) {
 	}
 	s.tracker = s.cluster.GetAccessTracker()
 	s.buckets = accesscache.NewCache[string, *authorization.Bucket](s.tracker, bucketCacheSize)
+	s.capacities, s.getUsableBytes = accesscache.NewCache[uint64, cachedCapacity](s.tracker, capacityCacheSize), options.GetUsableBytes
 	s.accounts = accountapi.New(s.gateway, s.authenticator, s.tracker)
 	s.refusals.Logger = s.auditLogger
 	s.calls.New = func() any { return new(call) }
@@ -235,5 +240,8 @@ func (c *call) executeOperation() error {
 		return err
 	}
 	defer admission.FinishRequest(c.Context)
+	if c.namesSystemObject() {
+		return c.serveSystemObject()
+	}
 	return c.operation.handle(c)
 }

@@ -179,7 +179,7 @@ func TestUnsupportedAndInvalidRequestsAreRefused(t *testing.T) {
 		code, requestLine, header, body string
 	}{
 		{501, "NotImplemented", "PUT /bucket?website", "", ""},
-		{501, "NotImplemented", "DELETE /bucket?publicAccessBlock", "", ""},
+		{501, "NotImplemented", "DELETE /bucket?requestPayment", "", ""},
 		{501, "NotImplemented", "PUT /bucket/key?renameObject", "", ""},
 		{501, "NotImplemented", "DELETE /bucket/key?retention", "", ""},
 		{501, "NotImplemented", "PUT /bucket/key?partNumber=1", "", ""},

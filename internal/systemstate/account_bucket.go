@@ -1,6 +1,9 @@
 package systemstate
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/rangestore/rangestore/internal/accesscache"
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/object"
@@ -23,14 +26,20 @@ func GetAccountLimits(account *pb.Account) *pb.AccountLimits {
 	return limits
 }
 
-// applyAccessChange applies a change of the policy, the CORS rules, the minimum retention or the account.
+// applyAccessChange applies a change of the access settings, the minimum retention or the account.
 func applyAccessChange(target *pb.Bucket, request *pb.BucketChange) error {
-	access := &pb.BucketAccess{Policy: target.Access.GetPolicy(), Cors: target.Access.GetCors()}
+	access := cmp.Or(target.Access, &pb.BucketAccess{})
 	switch change := request.Change.(type) {
 	case *pb.BucketChange_SetPolicy:
 		access.Policy = omitEmpty(change.SetPolicy)
 	case *pb.BucketChange_SetCors:
 		access.Cors = omitEmpty(change.SetCors)
+	case *pb.BucketChange_SetFeatureRemoval:
+		name := change.SetFeatureRemoval.GetSubresource()
+		access.RemovedFeatures = slices.DeleteFunc(access.RemovedFeatures, func(removed string) bool { return removed == name })
+		if change.SetFeatureRemoval.GetIsRemoved() {
+			access.RemovedFeatures = slices.Sorted(slices.Values(append(access.RemovedFeatures, name)))
+		}
 	case *pb.BucketChange_SetMinRetention:
 		target.Config.MinRetention = omitEmpty(change.SetMinRetention)
 		if maximum := object.GetMaxRetention(target.Config); object.IsShorterPeriod(maximum, change.SetMinRetention) {

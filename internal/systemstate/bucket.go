@@ -204,7 +204,7 @@ func (t *transaction) makeTarget(published *pb.Bucket, request *pb.BeginBucketCh
 	case *pb.BucketChange_ChangeNotifications:
 		return target, changeNotifications(target, change.ChangeNotifications, request)
 	case *pb.BucketChange_SetPolicy, *pb.BucketChange_SetCors, *pb.BucketChange_SetMinRetention, *pb.BucketChange_SetAccountId,
-		*pb.BucketChange_RefreshAccountLimits:
+		*pb.BucketChange_RefreshAccountLimits, *pb.BucketChange_SetFeatureRemoval:
 		return target, applyAccessChange(target, request.Change)
 	case *pb.BucketChange_SetTenant:
 		return target, t.setTenant(target, change.SetTenant)

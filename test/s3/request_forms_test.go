@@ -80,6 +80,13 @@ func TestRequestForTheFixedStateSucceeds(t *testing.T) {
 		&s3.PutPublicAccessBlockInput{Bucket: f.bucket, PublicAccessBlockConfiguration: block}))
 	f.requirePresigned(200, "PUT", "?accelerate", "<AccelerateConfiguration>\r\n <Status> Suspended </Status></AccelerateConfiguration>")
 	f.requirePresigned(204, "DELETE", "?website", "")
+	for _, query := range []string{"?ownershipControls", "?publicAccessBlock"} {
+		state := f.requirePresigned(200, "GET", query, "")
+		f.requirePresigned(204, "DELETE", query, "")
+		f.requirePresigned(404, "GET", query, "")
+		f.requirePresigned(200, "PUT", query, state)
+		require.Equal(t, state, f.requirePresigned(200, "GET", query, ""))
+	}
 	f.requireSuccess(f.writer.CreateBucket(f.ctx, &s3.CreateBucketInput{Bucket: f.bucket}, withHeader("X-Amz-Bucket-Namespace", "global")))
 }
 

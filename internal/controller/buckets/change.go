@@ -83,10 +83,11 @@ func IsFeedChange(change *pb.BucketChange) bool {
 	return setsFeed || change.GetChangeNotifications() != nil && change.GetChangeNotifications().GetSetRules() == nil
 }
 
-// IsAccessChange reports whether change sets the policy, the CORS rules, the minimum retention or the account of a bucket.
+// IsAccessChange reports whether change sets the access settings, the minimum retention or the account of a bucket.
 func IsAccessChange(change *pb.BucketChange) bool {
 	switch change.GetChange().(type) {
-	case *pb.BucketChange_SetPolicy, *pb.BucketChange_SetCors, *pb.BucketChange_SetMinRetention, *pb.BucketChange_SetAccountId:
+	case *pb.BucketChange_SetPolicy, *pb.BucketChange_SetCors, *pb.BucketChange_SetMinRetention, *pb.BucketChange_SetAccountId,
+		*pb.BucketChange_SetFeatureRemoval:
 		return true
 	default:
 		return false
