@@ -71,8 +71,13 @@ func (g NamedGrant) CoversBucket(bucket *pb.Bucket) bool {
 
 // CheckBucket returns AccessDenied unless the grants cover bucket, which must not be nil.
 func (g NamedGrant) CheckBucket(bucket *pb.Bucket) error {
-	if !g.CoversBucket(bucket) {
-		return NewError(AccessDenied, "The rights of the access key on the name %q do not cover the bucket that has this name now.", bucket.Name)
+	switch {
+	case g.CoversBucket(bucket):
+		return nil
+	case g.AccountID != "":
+		return NewError(AccessDenied, "The bucket that has the name %q now is outside the account, or has another policy.", bucket.Name)
+	default:
+		// Replicas of two releases store this text in an outcome.
+		return NewError(AccessDenied, "The grant of the access key on the name %q does not cover the bucket that has this name now.", bucket.Name)
 	}
-	return nil
 }

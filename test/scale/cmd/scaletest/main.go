@@ -33,6 +33,7 @@ type commandLine struct {
 	CheckHistory  checkHistoryCommand  `cmd:"" help:"List and check every version that 'load-history' wrote."`
 	Features      featuresCommand      `cmd:"" help:"Time bursts of S3 operations and a large multipart image in a new bucket."`
 	AddVolumes    addVolumesCommand    `cmd:"" help:"Add sealed volumes with small objects of the bucket, as many as an old cluster has. The next controller loads them."`
+	AddAccounts   addAccountsCommand   `cmd:"" help:"Add accounts with users, policies and keys, and print one of those keys."`
 	Restart       restartCommand       `cmd:"" help:"Start the stopped cluster in --dir, and measure the idle CPU use and the restart of each metadata node."`
 }
 
