@@ -13,6 +13,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"github.com/rangestore/rangestore/internal/admin"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/systemstate"
@@ -113,7 +114,7 @@ func (c *settingsCommand) Run(ctx context.Context) error {
 	feedLimits := object.GetFeedLimits(settings)
 	values := map[string]string{
 		"feed-retention": formatDuration(feedLimits.RetentionUs), "feed-max-size": humanize.IBytes(uint64(feedLimits.MaxSize)),
-		"region": settings.Region, "erasure-code": fmt.Sprintf("%d+%d", settings.ErasureCode.GetDataCount(), settings.ErasureCode.GetParityCount()),
+		"region": settings.Region, "erasure-code": admin.FormatCode(settings.ErasureCode),
 		"replica-count": fmt.Sprint(settings.ReplicaCount),
 		"min-part-size": humanize.IBytes(uint64(settings.MinPartSize)), "range-max-size": humanize.IBytes(uint64(settings.RangeMaxSize)),
 		"reclaim-delay": formatDuration(settings.ReclaimDelayUs), "commit-floor": formatDuration(settings.CommitFloorUs),

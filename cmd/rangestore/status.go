@@ -51,6 +51,9 @@ func printHealth(status *admin.Status) {
 		fmt.Printf("Site %s: this site is the primary of %d buckets and the secondary of %d, %d incomplete; lag %.1f s, %s pending\n",
 			site.Peer, site.PrimaryCount, site.SecondaryCount, site.IncompleteCount, site.LagSeconds, formatSize(site.PendingBytes))
 	}
+	if status.Conversion != nil {
+		fmt.Println(describeConversion(status.Conversion))
+	}
 	for _, check := range status.Checks {
 		fmt.Printf("\n%s %s: %s (%d)\n", check.Severity, check.Code, check.Summary, check.Count)
 		for _, detail := range check.Details {

@@ -29,6 +29,9 @@ type Status struct {
 	Capacity       Capacity     `json:"capacity"`
 	// Forecast is nil while the controller starts, or runs an earlier release.
 	Forecast *Forecast `json:"forecast,omitempty"`
+	// VolumeCountsByCode has keys such as "4+3", and omits copies. Conversion is nil unless one is ordered.
+	VolumeCountsByCode map[string]uint64 `json:"volume_counts_by_code"`
+	Conversion         *ConversionStatus `json:"conversion,omitempty"`
 	// Archive is nil while the data awaits its migration.
 	Archive *ArchiveStatus `json:"archive,omitempty"`
 	// ClusterTime is what the Date header reports. It is at most UnverifiedOffset ahead of the true time.
@@ -149,6 +152,7 @@ func GetStatus(ctx context.Context, metadata Reader) (*Status, error) {
 	}
 	status.Sites = describePeers(cluster.Peers)
 	status.summarizeChecks()
+	status.describeCodes(volumes)
 	status.Capacity, status.Forecast = sumCapacity(cluster.Nodes), makeForecast(cluster)
 	for _, node := range cluster.Nodes {
 		report := node.Report

@@ -92,6 +92,9 @@ func (t *controllerTerm) updateSettings(ctx context.Context, settings *pb.Settin
 			return nil, err
 		}
 	}
+	if err := t.checkConversion(settings); err != nil {
+		return nil, err
+	}
 	result, err := t.term.ProposeCommand(&pb.SystemCommand{RequestId: requestID, Operation: &pb.SystemCommand_PutSettings{PutSettings: settings}})
 	if err != nil {
 		return nil, err

@@ -762,6 +762,61 @@ func (x *RedundancyCode) GetParityCount() uint32 {
 }
 
 // Settings are cluster-wide and stored in the system range.
+// Conversion orders the chunks of all sealed, coded volumes to be moved to one code. From cluster version 5.
+type Conversion struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The conversion pauses while Settings.erasure_code differs.
+	Code *RedundancyCode `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
+	// Volumes with more parity shards than the code are converted too.
+	AllowsLessParity bool `protobuf:"varint,2,opt,name=allows_less_parity,json=allowsLessParity,proto3" json:"allows_less_parity,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *Conversion) Reset() {
+	*x = Conversion{}
+	mi := &file_common_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Conversion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Conversion) ProtoMessage() {}
+
+func (x *Conversion) ProtoReflect() protoreflect.Message {
+	mi := &file_common_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Conversion.ProtoReflect.Descriptor instead.
+func (*Conversion) Descriptor() ([]byte, []int) {
+	return file_common_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Conversion) GetCode() *RedundancyCode {
+	if x != nil {
+		return x.Code
+	}
+	return nil
+}
+
+func (x *Conversion) GetAllowsLessParity() bool {
+	if x != nil {
+		return x.AllowsLessParity
+	}
+	return false
+}
+
 type Settings struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Region         string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
@@ -777,7 +832,8 @@ type Settings struct {
 	// Time between two scrubs of one volume member.
 	ScrubIntervalUs int64 `protobuf:"varint,10,opt,name=scrub_interval_us,json=scrubIntervalUs,proto3" json:"scrub_interval_us,omitempty"`
 	// Increases with every update. An update that does not carry the stored revision fails with Conflict.
-	Revision uint64 `protobuf:"varint,11,opt,name=revision,proto3" json:"revision,omitempty"`
+	Revision   uint64      `protobuf:"varint,11,opt,name=revision,proto3" json:"revision,omitempty"`
+	Conversion *Conversion `protobuf:"bytes,620,opt,name=conversion,proto3" json:"conversion,omitempty"`
 	// The limits of the segments of each bucket's feed; 0 selects the default. From cluster version 5.
 	FeedRetentionUs int64 `protobuf:"varint,740,opt,name=feed_retention_us,json=feedRetentionUs,proto3" json:"feed_retention_us,omitempty"`
 	FeedMaxSize     int64 `protobuf:"varint,741,opt,name=feed_max_size,json=feedMaxSize,proto3" json:"feed_max_size,omitempty"`
@@ -791,7 +847,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_common_proto_msgTypes[9]
+	mi := &file_common_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -803,7 +859,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[9]
+	mi := &file_common_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -816,7 +872,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{9}
+	return file_common_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Settings) GetRegion() string {
@@ -894,6 +950,13 @@ func (x *Settings) GetRevision() uint64 {
 		return x.Revision
 	}
 	return 0
+}
+
+func (x *Settings) GetConversion() *Conversion {
+	if x != nil {
+		return x.Conversion
+	}
+	return nil
 }
 
 func (x *Settings) GetFeedRetentionUs() int64 {
@@ -998,7 +1061,11 @@ const file_common_proto_rawDesc = "" +
 	"\x0eRedundancyCode\x12\x1d\n" +
 	"\n" +
 	"data_count\x18\x01 \x01(\rR\tdataCount\x12!\n" +
-	"\fparity_count\x18\x02 \x01(\rR\vparityCount\"\xe5\x04\n" +
+	"\fparity_count\x18\x02 \x01(\rR\vparityCount\"j\n" +
+	"\n" +
+	"Conversion\x12.\n" +
+	"\x04code\x18\x01 \x01(\v2\x1a.rangestore.RedundancyCodeR\x04code\x12,\n" +
+	"\x12allows_less_parity\x18\x02 \x01(\bR\x10allowsLessParity\"\x9e\x05\n" +
 	"\bSettings\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12=\n" +
 	"\ferasure_code\x18\x02 \x01(\v2\x1a.rangestore.RedundancyCodeR\verasureCode\x12\"\n" +
@@ -1011,7 +1078,10 @@ const file_common_proto_rawDesc = "" +
 	"\rreplica_count\x18\t \x01(\rR\freplicaCount\x12*\n" +
 	"\x11scrub_interval_us\x18\n" +
 	" \x01(\x03R\x0fscrubIntervalUs\x12\x1a\n" +
-	"\brevision\x18\v \x01(\x04R\brevision\x12+\n" +
+	"\brevision\x18\v \x01(\x04R\brevision\x127\n" +
+	"\n" +
+	"conversion\x18\xec\x04 \x01(\v2\x16.rangestore.ConversionR\n" +
+	"conversion\x12+\n" +
 	"\x11feed_retention_us\x18\xe4\x05 \x01(\x03R\x0ffeedRetentionUs\x12#\n" +
 	"\rfeed_max_size\x18\xe5\x05 \x01(\x03R\vfeedMaxSize\x12(\n" +
 	"\x0ftrusted_proxies\x18\xa0\x06 \x03(\tR\x0etrustedProxies\x12+\n" +
@@ -1029,7 +1099,7 @@ func file_common_proto_rawDescGZIP() []byte {
 	return file_common_proto_rawDescData
 }
 
-var file_common_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_common_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_common_proto_goTypes = []any{
 	(*Empty)(nil),          // 0: rangestore.Empty
 	(*Error)(nil),          // 1: rangestore.Error
@@ -1040,21 +1110,24 @@ var file_common_proto_goTypes = []any{
 	(*CommitTime)(nil),     // 6: rangestore.CommitTime
 	(*TimePosition)(nil),   // 7: rangestore.TimePosition
 	(*RedundancyCode)(nil), // 8: rangestore.RedundancyCode
-	(*Settings)(nil),       // 9: rangestore.Settings
-	(*DateLedger)(nil),     // 10: rangestore.DateLedger
-	(*DateInterval)(nil),   // 11: rangestore.DateInterval
+	(*Conversion)(nil),     // 9: rangestore.Conversion
+	(*Settings)(nil),       // 10: rangestore.Settings
+	(*DateLedger)(nil),     // 11: rangestore.DateLedger
+	(*DateInterval)(nil),   // 12: rangestore.DateInterval
 }
 var file_common_proto_depIdxs = []int32{
 	4,  // 0: rangestore.TimeSample.past_periods:type_name -> rangestore.DatePeriod
 	3,  // 1: rangestore.TimeSample.slew_totals:type_name -> rangestore.SlewTotals
-	10, // 2: rangestore.TimeSample.dates:type_name -> rangestore.DateLedger
-	11, // 3: rangestore.TimeSample.announced_dates:type_name -> rangestore.DateInterval
-	8,  // 4: rangestore.Settings.erasure_code:type_name -> rangestore.RedundancyCode
-	5,  // [5:5] is the sub-list for method output_type
-	5,  // [5:5] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	11, // 2: rangestore.TimeSample.dates:type_name -> rangestore.DateLedger
+	12, // 3: rangestore.TimeSample.announced_dates:type_name -> rangestore.DateInterval
+	8,  // 4: rangestore.Conversion.code:type_name -> rangestore.RedundancyCode
+	8,  // 5: rangestore.Settings.erasure_code:type_name -> rangestore.RedundancyCode
+	9,  // 6: rangestore.Settings.conversion:type_name -> rangestore.Conversion
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_common_proto_init() }
@@ -1069,7 +1142,7 @@ func file_common_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_common_proto_rawDesc), len(file_common_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

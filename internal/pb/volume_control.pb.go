@@ -455,8 +455,12 @@ type VolumeStatus struct {
 	NewChunkCode *RedundancyCode `protobuf:"bytes,625,opt,name=new_chunk_code,json=newChunkCode,proto3" json:"new_chunk_code,omitempty"`
 	// Failure domains are declared, and no new volume has more members in one than it can lose.
 	IsDomainLossTolerated bool `protobuf:"varint,626,opt,name=is_domain_loss_tolerated,json=isDomainLossTolerated,proto3" json:"is_domain_loss_tolerated,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The coded volumes of object bytes, without those that a conversion has emptied in this term.
+	StoredCodes []*CodeUsage `protobuf:"bytes,627,rep,name=stored_codes,json=storedCodes,proto3" json:"stored_codes,omitempty"`
+	// Present while Settings.conversion is.
+	Conversion    *ConversionProgress `protobuf:"bytes,628,opt,name=conversion,proto3" json:"conversion,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *VolumeStatus) Reset() {
@@ -657,6 +661,20 @@ func (x *VolumeStatus) GetIsDomainLossTolerated() bool {
 	return false
 }
 
+func (x *VolumeStatus) GetStoredCodes() []*CodeUsage {
+	if x != nil {
+		return x.StoredCodes
+	}
+	return nil
+}
+
+func (x *VolumeStatus) GetConversion() *ConversionProgress {
+	if x != nil {
+		return x.Conversion
+	}
+	return nil
+}
+
 // DiskDrain is the progress of a disk whose members are moving away.
 type DiskDrain struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
@@ -792,6 +810,128 @@ func (x *Redundancy) GetDegradedBytes() int64 {
 	return 0
 }
 
+type CodeUsage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Code          *RedundancyCode        `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
+	VolumeCount   uint64                 `protobuf:"varint,2,opt,name=volume_count,json=volumeCount,proto3" json:"volume_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CodeUsage) Reset() {
+	*x = CodeUsage{}
+	mi := &file_volume_control_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CodeUsage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CodeUsage) ProtoMessage() {}
+
+func (x *CodeUsage) ProtoReflect() protoreflect.Message {
+	mi := &file_volume_control_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CodeUsage.ProtoReflect.Descriptor instead.
+func (*CodeUsage) Descriptor() ([]byte, []int) {
+	return file_volume_control_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *CodeUsage) GetCode() *RedundancyCode {
+	if x != nil {
+		return x.Code
+	}
+	return nil
+}
+
+func (x *CodeUsage) GetVolumeCount() uint64 {
+	if x != nil {
+		return x.VolumeCount
+	}
+	return 0
+}
+
+type ConversionProgress struct {
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	Code                 *RedundancyCode        `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
+	RemainingVolumeCount uint64                 `protobuf:"varint,2,opt,name=remaining_volume_count,json=remainingVolumeCount,proto3" json:"remaining_volume_count,omitempty"`
+	// The chunk bytes that have moved in this term.
+	ConvertedBytes int64 `protobuf:"varint,3,opt,name=converted_bytes,json=convertedBytes,proto3" json:"converted_bytes,omitempty"`
+	// Why no further volume starts, or empty.
+	PauseCause    string `protobuf:"bytes,4,opt,name=pause_cause,json=pauseCause,proto3" json:"pause_cause,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConversionProgress) Reset() {
+	*x = ConversionProgress{}
+	mi := &file_volume_control_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConversionProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConversionProgress) ProtoMessage() {}
+
+func (x *ConversionProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_volume_control_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConversionProgress.ProtoReflect.Descriptor instead.
+func (*ConversionProgress) Descriptor() ([]byte, []int) {
+	return file_volume_control_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ConversionProgress) GetCode() *RedundancyCode {
+	if x != nil {
+		return x.Code
+	}
+	return nil
+}
+
+func (x *ConversionProgress) GetRemainingVolumeCount() uint64 {
+	if x != nil {
+		return x.RemainingVolumeCount
+	}
+	return 0
+}
+
+func (x *ConversionProgress) GetConvertedBytes() int64 {
+	if x != nil {
+		return x.ConvertedBytes
+	}
+	return 0
+}
+
+func (x *ConversionProgress) GetPauseCause() string {
+	if x != nil {
+		return x.PauseCause
+	}
+	return ""
+}
+
 var File_volume_control_proto protoreflect.FileDescriptor
 
 const file_volume_control_proto_rawDesc = "" +
@@ -826,7 +966,8 @@ const file_volume_control_proto_rawDesc = "" +
 	"\x04path\x18\x02 \x01(\tR\x04path\"|\n" +
 	"\x15VolumeControlResponse\x12:\n" +
 	"\fopen_volumes\x18\x01 \x01(\v2\x17.rangestore.OpenVolumesR\vopenVolumes\x12'\n" +
-	"\x0fis_disk_rebuilt\x18\x8a\x05 \x01(\bR\risDiskRebuilt\"\x8f\t\n" +
+	"\x0fis_disk_rebuilt\x18\x8a\x05 \x01(\bR\risDiskRebuilt\"\x8b\n" +
+	"\n" +
 	"\fVolumeStatus\x12\x1b\n" +
 	"\tis_loaded\x18\x01 \x01(\bR\bisLoaded\x12!\n" +
 	"\fvolume_count\x18\x02 \x01(\x04R\vvolumeCount\x12\x1d\n" +
@@ -857,7 +998,11 @@ const file_volume_control_proto_rawDesc = "" +
 	"\x0elast_volume_id\x18\x91\x01 \x01(\x04R\flastVolumeId\x12/\n" +
 	"\x13are_members_adopted\x18\x92\x01 \x01(\bR\x11areMembersAdopted\x12A\n" +
 	"\x0enew_chunk_code\x18\xf1\x04 \x01(\v2\x1a.rangestore.RedundancyCodeR\fnewChunkCode\x128\n" +
-	"\x18is_domain_loss_tolerated\x18\xf2\x04 \x01(\bR\x15isDomainLossTolerated\x1a?\n" +
+	"\x18is_domain_loss_tolerated\x18\xf2\x04 \x01(\bR\x15isDomainLossTolerated\x129\n" +
+	"\fstored_codes\x18\xf3\x04 \x03(\v2\x15.rangestore.CodeUsageR\vstoredCodes\x12?\n" +
+	"\n" +
+	"conversion\x18\xf4\x04 \x01(\v2\x1e.rangestore.ConversionProgressR\n" +
+	"conversion\x1a?\n" +
 	"\x11MemberCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa0\x01\n" +
@@ -871,7 +1016,16 @@ const file_volume_control_proto_rawDesc = "" +
 	"Redundancy\x126\n" +
 	"\x17tolerated_failure_count\x18\x01 \x01(\rR\x15toleratedFailureCount\x12%\n" +
 	"\x0edegraded_count\x18\x02 \x01(\x04R\rdegradedCount\x12%\n" +
-	"\x0edegraded_bytes\x18\x03 \x01(\x03R\rdegradedBytesB.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
+	"\x0edegraded_bytes\x18\x03 \x01(\x03R\rdegradedBytes\"^\n" +
+	"\tCodeUsage\x12.\n" +
+	"\x04code\x18\x01 \x01(\v2\x1a.rangestore.RedundancyCodeR\x04code\x12!\n" +
+	"\fvolume_count\x18\x02 \x01(\x04R\vvolumeCount\"\xc4\x01\n" +
+	"\x12ConversionProgress\x12.\n" +
+	"\x04code\x18\x01 \x01(\v2\x1a.rangestore.RedundancyCodeR\x04code\x124\n" +
+	"\x16remaining_volume_count\x18\x02 \x01(\x04R\x14remainingVolumeCount\x12'\n" +
+	"\x0fconverted_bytes\x18\x03 \x01(\x03R\x0econvertedBytes\x12\x1f\n" +
+	"\vpause_cause\x18\x04 \x01(\tR\n" +
+	"pauseCauseB.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
 
 var (
 	file_volume_control_proto_rawDescOnce sync.Once
@@ -885,7 +1039,7 @@ func file_volume_control_proto_rawDescGZIP() []byte {
 	return file_volume_control_proto_rawDescData
 }
 
-var file_volume_control_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_volume_control_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_volume_control_proto_goTypes = []any{
 	(*GetOpenVolumes)(nil),        // 0: rangestore.GetOpenVolumes
 	(*OpenVolumes)(nil),           // 1: rangestore.OpenVolumes
@@ -895,26 +1049,32 @@ var file_volume_control_proto_goTypes = []any{
 	(*VolumeStatus)(nil),          // 5: rangestore.VolumeStatus
 	(*DiskDrain)(nil),             // 6: rangestore.DiskDrain
 	(*Redundancy)(nil),            // 7: rangestore.Redundancy
-	nil,                           // 8: rangestore.VolumeStatus.MemberCountsEntry
-	(*Volume)(nil),                // 9: rangestore.Volume
-	(*RedundancyCode)(nil),        // 10: rangestore.RedundancyCode
+	(*CodeUsage)(nil),             // 8: rangestore.CodeUsage
+	(*ConversionProgress)(nil),    // 9: rangestore.ConversionProgress
+	nil,                           // 10: rangestore.VolumeStatus.MemberCountsEntry
+	(*Volume)(nil),                // 11: rangestore.Volume
+	(*RedundancyCode)(nil),        // 12: rangestore.RedundancyCode
 }
 var file_volume_control_proto_depIdxs = []int32{
-	9,  // 0: rangestore.OpenVolumes.replicated:type_name -> rangestore.Volume
-	9,  // 1: rangestore.OpenVolumes.coded:type_name -> rangestore.Volume
-	9,  // 2: rangestore.OpenVolumes.alternatives:type_name -> rangestore.Volume
+	11, // 0: rangestore.OpenVolumes.replicated:type_name -> rangestore.Volume
+	11, // 1: rangestore.OpenVolumes.coded:type_name -> rangestore.Volume
+	11, // 2: rangestore.OpenVolumes.alternatives:type_name -> rangestore.Volume
 	0,  // 3: rangestore.VolumeControlRequest.get_open_volumes:type_name -> rangestore.GetOpenVolumes
 	3,  // 4: rangestore.VolumeControlRequest.is_disk_rebuilt:type_name -> rangestore.FailedDirectory
 	1,  // 5: rangestore.VolumeControlResponse.open_volumes:type_name -> rangestore.OpenVolumes
-	8,  // 6: rangestore.VolumeStatus.member_counts:type_name -> rangestore.VolumeStatus.MemberCountsEntry
+	10, // 6: rangestore.VolumeStatus.member_counts:type_name -> rangestore.VolumeStatus.MemberCountsEntry
 	6,  // 7: rangestore.VolumeStatus.disk_drains:type_name -> rangestore.DiskDrain
 	7,  // 8: rangestore.VolumeStatus.redundancy:type_name -> rangestore.Redundancy
-	10, // 9: rangestore.VolumeStatus.new_chunk_code:type_name -> rangestore.RedundancyCode
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	12, // 9: rangestore.VolumeStatus.new_chunk_code:type_name -> rangestore.RedundancyCode
+	8,  // 10: rangestore.VolumeStatus.stored_codes:type_name -> rangestore.CodeUsage
+	9,  // 11: rangestore.VolumeStatus.conversion:type_name -> rangestore.ConversionProgress
+	12, // 12: rangestore.CodeUsage.code:type_name -> rangestore.RedundancyCode
+	12, // 13: rangestore.ConversionProgress.code:type_name -> rangestore.RedundancyCode
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_volume_control_proto_init() }
@@ -934,7 +1094,7 @@ func file_volume_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_volume_control_proto_rawDesc), len(file_volume_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -26,6 +26,9 @@
 //     6 times; flipped bits on 3 nodes. Also asserts: Everything is readable meanwhile; redundancy and flipped bytes return.
 //   - TestReencoding. Load in the long run: Objects written while 2 of 8 storage nodes are down; deletions. Faults: Crashes of
 //     3 storage nodes, the controller and all nodes during re-encoding. Also asserts: Stored bytes fall to the ratio of 4+3.
+//   - TestWideCodes. Load in the long run: Objects and locked versions on 21 storage nodes, which are converted from 4+3 to 12+4
+//     and 16+4 in turn, 20 times. Faults: During a conversion, a crash of 3 storage nodes, the controller or all nodes, a pause or an
+//     erased disk; after every third, 4 disks erased at once. Also asserts: The files have exactly the shards of the code for each chunk.
 //   - TestLiveCopyOfRetriedPutIsRepaired. Load in the long run: One retried PUT. Faults: Flipped bits in both copies. Also
 //     asserts: The live copy's bytes return.
 //   - TestMixedFaults. Load in the long run: All workloads and slow clients, on 7 metadata and 8 storage nodes. Faults: All; a

@@ -1,4 +1,5 @@
-// Package volumeplanner opens and seals volumes, and schedules their repair, verification, movement, sweeping and re-encoding.
+// Package volumeplanner opens and seals volumes, and schedules their repair, verification, movement, sweeping, re-encoding
+// and conversion.
 //
 // Invariants:
 //

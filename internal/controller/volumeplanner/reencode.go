@@ -60,13 +60,17 @@ func (s *scheduler) canReencode() bool {
 		s.allocator.canOpen(poolCoded, s.listReencodingCandidates())
 }
 
+// hasRunningRepairs ignores those that add copies, because they wait for re-encoding.
+func (s *scheduler) hasRunningRepairs() bool { return s.runningRepairCount > len(s.wideningTargets) }
+
 func (s *scheduler) listReencodingCandidates() []*node {
 	return filterNodes(s.allocator.listPoolCandidates(poolCoded, nil), func(n *node) bool { return n.space.takesReencodings })
 }
 
 func (s *scheduler) planReencodings() {
+	s.planConversions()
 	isSettled := s.lastCopyAt == 0 || s.now >= s.lastCopyAt+copySettleTime
-	if len(s.copiedVolumes) == 0 || s.now < s.planReencodingsAt || !isSettled || s.runningRepairCount > len(s.wideningTargets) || !s.canReencode() {
+	if len(s.copiedVolumes) == 0 || s.now < s.planReencodingsAt || !isSettled || s.hasRunningRepairs() || !s.canReencode() {
 		return
 	}
 	maxCount := s.countNodes(conditionOnline) / nodesPerReencoding
@@ -118,7 +122,7 @@ func (s *scheduler) finishScan(v *volume, result *pb.VolumeTaskResult) {
 	}
 	switch {
 	case result.GetCopiedBytes() > 0 && s.canReencode():
-		s.startMove(v, max(1, result.UptimeUs))
+		s.startMove(v, result.UptimeUs)
 	case result != nil && state.isWatched && !result.HasUndecidedCopies:
 		s.finishReencoding(v, true)
 		delete(s.copiedVolumes, v)
@@ -133,12 +137,24 @@ func (s *scheduler) finishScan(v *volume, result *pb.VolumeTaskResult) {
 	}
 }
 
-// startMove opens a target for one task. A volume that gateways write to may hold an abandoned shard of the same
-// chunk, whose deletion could arrive after the move.
-func (s *scheduler) startMove(v *volume, uptime int64) {
-	target := s.allocator.startOpeningWithUptime(poolReencoding, s.allocator.chooseMembers(poolCoded, s.listReencodingCandidates(), nil), uptime)
+// openReencodingTarget calls finish with nil after a failure. A volume that gateways write to may hold an abandoned shard of
+// the same chunk, whose deletion could arrive after the move.
+func (s *scheduler) openReencodingTarget(uptime int64, finish func(*openVolume)) {
+	members := s.allocator.chooseMembers(poolCoded, s.listReencodingCandidates(), nil)
+	target := s.allocator.startOpeningWithUptime(poolReencoding, members, max(1, uptime))
 	target.afterOpening = func(err error) {
 		if err != nil {
+			finish(nil)
+		} else {
+			finish(target)
+		}
+	}
+}
+
+// startMove opens a target for one task.
+func (s *scheduler) startMove(v *volume, uptime int64) {
+	s.openReencodingTarget(uptime, func(target *openVolume) {
+		if target == nil {
 			s.finishReencoding(v, false)
 			return
 		}
@@ -147,15 +163,18 @@ func (s *scheduler) startMove(v *volume, uptime int64) {
 			s.reencodedBytes += result.GetReencodedBytes()
 			s.finishReencoding(v, result.GetReencodedBytes() > 0)
 		})
-	}
+	})
 }
 
 func (s *scheduler) finishReencoding(v *volume, hasProgress bool) {
-	state := s.copiedVolumes[v]
-	state.delay = backoff.Policy[time.Duration]{Min: minReencodingDelay, Max: maxReencodingDelay}.GetNextDelay(state.delay)
-	if hasProgress {
-		state.delay = 0
-	}
-	state.isRunning, state.retryAt = false, s.now+state.delay
+	s.copiedVolumes[v].scheduleNextTask(s.now, hasProgress)
 	s.runningReencodingCount--
+}
+
+func (r *reencoding) scheduleNextTask(now time.Duration, hasProgress bool) {
+	r.delay = backoff.Policy[time.Duration]{Min: minReencodingDelay, Max: maxReencodingDelay}.GetNextDelay(r.delay)
+	if hasProgress {
+		r.delay = 0
+	}
+	r.isRunning, r.retryAt = false, now+r.delay
 }

@@ -10,20 +10,27 @@ import (
 type volumeRisk struct {
 	isCounted bool
 	// spareCount is the number of usable members beyond those that a read needs.
-	spareCount    uint8
+	spareCount uint8
+	// code is zero unless the volume counts in riskTotals.codeCounts.
+	code          volumeCode
 	degradedBytes int64
 }
 
 // riskTotals is updated with each volume, so that a status does not visit all of them.
 type riskTotals struct {
 	// volumeCounts is indexed by volumeRisk.spareCount.
-	volumeCounts  [64]int
+	volumeCounts [64]int
+	// codeCounts has the coded object volumes that no conversion has emptied.
+	codeCounts    map[volumeCode]int
 	degradedBytes int64
 }
 
 func (t *riskTotals) updateVolume(v *volume, usable slotset.Set) {
 	t.addRisk(v.risk, -1)
 	v.risk = volumeRisk{isCounted: len(v.disks) > 0, spareCount: uint8(max(0, usable.GetCount()-int(v.dataCount)))}
+	if !v.isConverted {
+		v.risk.code = v.getConvertibleCode()
+	}
 	if v.isDegraded && !object.IsArchiveVolume(v.id) {
 		v.risk.degradedBytes = v.estimateMemberSize() * int64(v.dataCount)
 	}
@@ -34,6 +41,9 @@ func (t *riskTotals) addRisk(risk volumeRisk, sign int) {
 	if risk.isCounted {
 		t.volumeCounts[risk.spareCount] += sign
 		t.degradedBytes += int64(sign) * risk.degradedBytes
+	}
+	if risk.code != (volumeCode{}) {
+		t.codeCounts[risk.code] += sign
 	}
 }
 

@@ -47,6 +47,7 @@ type scheduler struct {
 	verifier
 	rebalancer
 	reencoder
+	converter
 	copyCountPlanner
 	adopter
 }
@@ -59,6 +60,7 @@ func newScheduler(state *state, runner *runner, allocator *allocator, scanner Sc
 		verifier:         verifier{scanner: scanner},
 		rebalancer:       rebalancer{moves: map[*volume]move{}},
 		copyCountPlanner: copyCountPlanner{wideningTargets: map[*disk]int64{}},
+		converter:        converter{conversions: map[*volume]*reencoding{}},
 		adopter:          adopter{candidates: map[uint64][]*disk{}},
 	}
 }

@@ -36,6 +36,7 @@ func (p *Planner) GetStatus() *pb.VolumeStatus {
 		status.ReencodingCount, status.ReencodedBytes = p.countPendingReencodings(), p.scheduler.reencodedBytes
 		status.WriteFailure, status.Redundancy = p.allocator.describeWriteFailure(), p.risks.getRedundancy()
 		status.NewChunkCode, status.IsDomainLossTolerated = p.describeNewChunks()
+		status.StoredCodes, status.Conversion = p.listStoredCodes(), p.scheduler.describeConversion()
 		isCounted := map[*volume]bool{}
 		for member, cause := range p.scheduler.keptMembers {
 			if v := p.volumes.getVolume(member.volumeID); v != nil {

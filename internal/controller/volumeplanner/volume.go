@@ -36,6 +36,8 @@ type volume struct {
 	// lacksCopies means that the only defect is to have fewer copies than a new volume.
 	lacksCopies bool
 	risk        volumeRisk
+	// isConverted means that the last scan of a conversion has found no referenced chunk.
+	isConverted bool
 	// isBusy is set while the volume's one task runs.
 	isBusy       bool
 	failureCount uint8

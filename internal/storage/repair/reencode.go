@@ -57,6 +57,7 @@ func (w *Worker) listMovableChunks(ctx context.Context, source *pb.Volume, resul
 	if count := members.present.GetCount(); count < len(source.Members) {
 		return nil, object.NewError(object.ServiceUnavailable, "%d of the %d members of volume %d answer", count, len(source.Members), source.Id)
 	}
+	result.MemberSize = members.getMemberSize()
 	var listed, referenced []*listedChunk
 	for cursors := members.openCursors(); ; {
 		chunk, err := w.readNextChunk(ctx, cursors)

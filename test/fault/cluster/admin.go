@@ -35,6 +35,14 @@ type Status struct {
 		ReencodingCount int   `json:"reencoding_count"`
 		ReencodedBytes  int64 `json:"reencoded_bytes"`
 	} `json:"volumes"`
+	Conversion *struct {
+		RemainingVolumeCount int `json:"remaining_volume_count"`
+	} `json:"conversion"`
+	Forecast struct {
+		DataCount   int   `json:"data_count"`
+		ParityCount int   `json:"parity_count"`
+		UsableBytes int64 `json:"usable_bytes"`
+	} `json:"forecast"`
 	Checks json.RawMessage `json:"checks"`
 }
 
