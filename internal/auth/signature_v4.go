@@ -7,6 +7,7 @@ import (
 	"encoding/hex"
 	"hash"
 	"net/mail"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -191,18 +192,20 @@ func checkSignedHeaders(header httpserver.Fields, signedHeaders string) error {
 	if strings.Count(signedHeaders, ";") >= httpserver.MaxFieldCount {
 		return object.NewError(object.InvalidArgument, "SignedHeaders has more than %d names.", httpserver.MaxFieldCount)
 	}
-	for name, rest, hasMore := strings.Cut(signedHeaders, ";"); hasMore; name, rest, hasMore = strings.Cut(rest, ";") {
-		if containsName(rest, name) {
+	names := make([]string, 0, 16)
+	for name := range strings.SplitSeq(signedHeaders, ";") {
+		if slices.Contains(names, name) {
 			return object.NewError(object.InvalidArgument, "SignedHeaders repeats the name %.64q.", name)
 		}
+		names = append(names, name)
 	}
-	if !containsName(signedHeaders, "host") {
+	if !slices.Contains(names, "host") {
 		return object.NewError(object.AccessDenied, "The header host must be signed.")
 	}
 	for _, field := range header {
 		// The payload hash and the date are signed outside the header list.
 		if strings.HasPrefix(field.Name, amzPrefix) && field.Name != "x-amz-content-sha256" && field.Name != "x-amz-date" &&
-			!containsName(signedHeaders, field.Name) && !isDelegatedKeyHeader(field.Name, signedHeaders) {
+			!slices.Contains(names, field.Name) && !isDelegatedKeyHeader(field.Name, signedHeaders) {
 			return object.NewError(object.AccessDenied, "The header %s is present but not signed.", field.Name)
 		}
 	}
