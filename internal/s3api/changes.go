@@ -20,7 +20,7 @@ type changeOutput struct {
 	Size      int64  `json:"size"`
 	IsLatest  bool   `json:"is_latest"`
 	Time      string `json:"time"`
-	// AccessKey is shown only to the root key.
+	// AccessKey is shown only to root keys.
 	AccessKey string `json:"access_key,omitempty"`
 }
 
@@ -51,8 +51,9 @@ func (c *call) listChanges() error {
 		return err
 	}
 	output := changesOutput{Changes: make([]changeOutput, len(page.Changes)), Cursor: page.Cursor, IsTruncated: page.IsTruncated, IsReset: page.IsReset}
+	showsAccessKeys := c.isRootOfBucket()
 	for index, change := range page.Changes {
-		if output.Changes[index] = describeChange(change); c.identity.AccessKey.IsRoot {
+		if output.Changes[index] = describeChange(change); showsAccessKeys {
 			output.Changes[index].AccessKey = change.AccessKeyId
 		}
 	}
@@ -60,6 +61,13 @@ func (c *call) listChanges() error {
 		output.ResolvedTime = object.FormatChangeTime(page.Cut.ResolvedTimeUs)
 	}
 	return c.sendJSON(output)
+}
+
+// isRootOfBucket reports whether the request is signed with the root key of the cluster, or with one of the bucket's account.
+func (c *call) isRootOfBucket() bool {
+	principal := c.identity.Principal
+	return principal.Session == nil && (principal.Key.IsRoot ||
+		principal.Account != nil && principal.User == nil && principal.Account.Id == c.findCoveredBucket().GetAccountId())
 }
 
 func describeChange(change *pb.Change) changeOutput {
