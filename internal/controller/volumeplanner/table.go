@@ -2,7 +2,7 @@ package volumeplanner
 
 import "github.com/rangestore/rangestore/internal/object"
 
-const volumePageSize, slabSize = 256, 1024
+const volumePageSize = 256
 
 // volumePage has the volumes whose IDs differ only in their remainder by volumePageSize.
 type volumePage [volumePageSize]*volume
@@ -15,9 +15,6 @@ type volumeTable struct {
 	volumeCount int
 	// archiveVolumes includes tombstones.
 	archiveVolumes []*volume
-	// Volumes are never freed, so they and their first slots are allocated in slabs. That shortens each garbage collection.
-	freeVolumes []volume
-	freeSlots   []*disk
 }
 
 // getVolume returns nil for an unknown ID.
@@ -28,17 +25,8 @@ func (t *volumeTable) getVolume(id uint64) *volume {
 	return nil
 }
 
-// addVolume requires an unknown ID. The volume has no slots yet, and capacity for slotCount.
-func (t *volumeTable) addVolume(id uint64, slotCount int) *volume {
-	if len(t.freeVolumes) == 0 {
-		t.freeVolumes = make([]volume, slabSize)
-	}
-	if len(t.freeSlots) < slotCount {
-		t.freeSlots = make([]*disk, slabSize*slotCount)
-	}
-	v := &t.freeVolumes[0]
-	v.id, v.disks = id, t.freeSlots[:0:slotCount]
-	t.freeVolumes, t.freeSlots = t.freeVolumes[1:], t.freeSlots[slotCount:]
+// addVolume requires an unknown ID.
+func (t *volumeTable) addVolume(v *volume) {
 	page := t.pagesByNumber[v.id/volumePageSize]
 	if page == nil {
 		page = &volumePage{}
@@ -48,5 +36,4 @@ func (t *volumeTable) addVolume(id uint64, slotCount int) *volume {
 	if t.volumeCount++; object.IsArchiveVolume(v.id) {
 		t.archiveVolumes = append(t.archiveVolumes, v)
 	}
-	return v
 }

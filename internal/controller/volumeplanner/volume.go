@@ -197,10 +197,10 @@ func makeRecord(id, generation uint64, dataCount, slotCount int, disks []*disk) 
 func (s *state) updateVolume(record *pb.Volume) (_ *volume, isChanged bool) {
 	v := s.volumes.getVolume(record.Id)
 	if v == nil {
-		v = s.volumes.addVolume(record.Id, len(record.Members))
-		v.dataCount, v.reencodingUptime = uint8(record.Code.GetDataCount()), record.ReencodingUptimeUs
+		v = &volume{id: record.Id, dataCount: uint8(record.Code.GetDataCount()), reencodingUptime: record.ReencodingUptimeUs}
 		// A recovery may have lost the entries of replaced disks.
 		v.evidence.SetTracked(record.TracksFormerMembers && !s.areComparisonsInvalid() || !record.IsSealed)
+		s.volumes.addVolume(v)
 		s.reserveVolumeID(v.id)
 		if len(record.Members) == 0 {
 			s.tombstoneCount++
@@ -232,7 +232,7 @@ func (s *state) updateVolume(record *pb.Volume) (_ *volume, isChanged bool) {
 		s.retireVolume(v)
 	}
 	if addedCount := len(record.Members) - len(v.disks); addedCount > 0 {
-		v.disks = append(v.disks, make([]*disk, addedCount)...)
+		v.disks = slices.Concat(v.disks, make([]*disk, addedCount))
 	}
 	for slot, member := range record.Members {
 		var d *disk
