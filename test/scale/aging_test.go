@@ -2,8 +2,11 @@ package scale
 
 import (
 	"net/http"
+	"strings"
 	"testing"
 	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
@@ -43,6 +46,10 @@ func restartNodes(t testing.TB, nodes ...*devcluster.Node) {
 // loadVolumes restarts the metadata nodes, and returns the node whose controller has loaded at least minCount volumes.
 func loadVolumes(t testing.TB, cluster *devtest.Cluster, minCount int) (controller *devcluster.Node) {
 	restartNodes(t, listNodes(cluster, "metadata")...)
+	return waitUntilLoaded(t, cluster, minCount)
+}
+
+func waitUntilLoaded(t testing.TB, cluster *devtest.Cluster, minCount int) (controller *devcluster.Node) {
 	require.Eventually(t, func() bool {
 		status, _ := GetClusterStatus(t.Context(), cluster.Admin)
 		if !status.GetVolumes().GetIsLoaded() || status.Volumes.VolumeCount < uint64(minCount) {
@@ -86,4 +93,35 @@ func TestControllerWithManyVolumesStaysBelowItsMemoryLimit(t *testing.T) {
 		require.Greater(collector, heapSize, float64(initialMemoryLimit))
 		require.Less(collector, heapSize, memoryLimit)
 	}, time.Minute, time.Second)
+}
+
+// BenchmarkFailoverWithManyVolumes kills the controller of as many volume records as 1,000 full nodes have, and restarts a
+// gateway at the same time. Run it with -benchtime 3x.
+func BenchmarkFailoverWithManyVolumes(b *testing.B) {
+	cluster := devtest.Start(b, devtest.Options{StorageNodeCount: 3})
+	client, bucket, key := cluster.NewS3Client(0), "aged", "image"
+	_, err := client.CreateBucket(b.Context(), &s3.CreateBucketInput{Bucket: &bucket})
+	require.NoError(b, err)
+	volumes := AgedVolumes{FirstID: firstAgedVolumeID, Count: 1_600_000, DataCount: 4, ParityCount: 3, RecordsOnly: true}
+	require.NoError(b, AddVolumes(b.Context(), cluster.Admin, bucket, volumes))
+	controller := loadVolumes(b, cluster, volumes.Count)
+	for b.Loop() {
+		gateway := listNodes(cluster, "storage")[0]
+		gateway.Kill()
+		controller.Kill()
+		start := time.Now()
+		require.NoError(b, gateway.Start())
+		require.Eventually(b, func() bool {
+			_, err := client.PutObject(b.Context(), &s3.PutObjectInput{Bucket: &bucket, Key: &key, Body: strings.NewReader(key)},
+				func(options *s3.Options) { options.RetryMaxAttempts = 1 })
+			return err == nil
+		}, agingTimeout, 50*time.Millisecond)
+		writeTime := time.Since(start)
+		waitUntilLoaded(b, cluster, volumes.Count)
+		b.Logf("first write after %v, all records loaded after %v", writeTime, time.Since(start))
+		require.NoError(b, controller.Start())
+		require.NoError(b, controller.WaitUntilReady(b.Context()))
+		time.Sleep(10 * time.Second) // Its replicas catch up.
+		controller = waitUntilLoaded(b, cluster, volumes.Count)
+	}
 }

@@ -56,8 +56,8 @@ type agedCluster struct {
 	records map[uint64]*pb.Volume
 
 	rebuildCount atomic.Int64
-	// onScan is called during each reference scan.
-	onScan func()
+	// onScan is called during each reference scan, with the number of its volumes.
+	onScan func(int)
 }
 
 // newAgedCluster requires nodeCount to be a multiple of agedRackSize, and at least 60.
@@ -306,6 +306,6 @@ func (s agedScanner) ScanVolumes(_ context.Context, requests []referencescan.Req
 	for index, request := range requests {
 		report.Results[index] = referencescan.Result{IsSealed: true, ReferencedCount: 1, CompleteSlots: ^request.OfflineSlots}
 	}
-	s.onScan()
+	s.onScan(len(requests))
 	return report, nil
 }

@@ -124,11 +124,6 @@ func (a *allocator) addOpenVolume(id uint64, kind poolKind, disks []*disk) *open
 	return open
 }
 
-// hasOpenRecord reports whether the record of a volume is unsealed and names d.
-func (d *disk) hasOpenRecord(volumeID uint64) bool {
-	return slices.ContainsFunc(d.openVolumes, func(open *openVolume) bool { return open.id == volumeID && open.record != nil })
-}
-
 // applyRecord is state.updateVolume, and keeps the pools in step. The caller has the returned volume evaluated.
 func (a *allocator) applyRecord(record *pb.Volume) *volume {
 	v, isChanged := a.updateVolume(record)
@@ -161,6 +156,9 @@ func (a *allocator) adoptOpenVolume(v *volume, record *pb.Volume) {
 		open = a.addOpenVolume(v.id, kind, disks)
 	}
 	open.record, open.confirmedAt = record, a.now
+	for _, d := range disks {
+		d.openRecordIDs = append(d.openRecordIDs, v.id)
+	}
 }
 
 // closeVolume stops handing out an open volume, and has it sealed after delay.
@@ -191,6 +189,7 @@ func (a *allocator) removeOpenVolume(id uint64) {
 		delete(a.openVolumes, id)
 		for _, d := range open.disks {
 			d.openVolumes = slices.DeleteFunc(d.openVolumes, func(other *openVolume) bool { return other == open })
+			d.openRecordIDs = slices.DeleteFunc(d.openRecordIDs, func(other uint64) bool { return other == id })
 		}
 	}
 }

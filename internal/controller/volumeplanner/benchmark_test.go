@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"runtime"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -97,12 +98,17 @@ func measureLiveHeapMiB() float64 {
 // BenchmarkAgedCluster takes a planner for full nodes at 4+3 through a failover, idleness, the loss of a rack and a restart of
 // all nodes. Run it with -benchtime 1x. The CPU time includes the decoding of heartbeats, and no other RPC work.
 func BenchmarkAgedCluster(b *testing.B) {
-	const idleTime = 30 * time.Second
+	const idleTime = time.Minute
+	defer debug.SetGCPercent(debug.SetGCPercent(50)) // As in a node whose heap is at its memory limit.
 	for b.Loop() {
 		r := &agedRun{B: b, cluster: newAgedCluster(*agedNodeCount, *agedMemberGiB<<30), stop: func() {}}
 		c, initialHeapMiB := r.cluster, measureLiveHeapMiB()
 		r.reportFigure(float64(len(c.sealedDisks)), "volumes")
-		c.onScan = sync.OnceFunc(func() { r.reportFigure(measureLiveHeapMiB()-initialHeapMiB, "scan-heap-MiB") })
+		c.onScan = func(volumeCount int) {
+			if volumeCount == maxScanSize {
+				r.reportFigure(measureLiveHeapMiB()-initialHeapMiB, "full-scan-heap-MiB")
+			}
+		}
 
 		r.startPlanner()
 		var openCount uint64
@@ -112,7 +118,7 @@ func BenchmarkAgedCluster(b *testing.B) {
 		}
 		r.reportFigure(float64(openCount), "open-volumes")
 		r.reportFigure(measureLiveHeapMiB()-initialHeapMiB, "heap-MiB")
-		time.Sleep(secondScanDelay + idleTime)
+		time.Sleep(secondScanDelay)
 		r.maxLatency.Store(0)
 		cpuTime := readCPUTime()
 		time.Sleep(idleTime)

@@ -126,6 +126,35 @@ func TestStalledMoveDoesNotStopTheFillingOfANewNode(t *testing.T) {
 	})
 }
 
+// Each disk writes one member at a time, so the disks of the new node are the limit if all of them always have a move.
+func TestNewNodeFillsAtTheRateOfItsDisks(t *testing.T) {
+	const nodeCount, diskCount, volumeCount, writeTime = 6, 4, 400, 10 * time.Second
+	runSimulation(t, nodeCount, diskCount, func(s *simulator) {
+		s.addRandomVolumes(volumeCount, 1<<30)
+		s.startPlanner()
+		advanceTime(5 * time.Minute) // The members spread over the disks of their nodes.
+		s.stop()
+		s.addNode(diskCount)
+		writeSlots := map[uint64]chan struct{}{}
+		for diskID := range s.nodes[nodeCount].disks {
+			writeSlots[diskID] = make(chan struct{}, 1)
+		}
+		s.writeMember = func(diskID uint64) {
+			if slot := writeSlots[diskID]; slot != nil {
+				slot <- struct{}{}
+				time.Sleep(writeTime)
+				<-slot
+			}
+		}
+		s.startPlanner()
+		const writtenCount = volumeCount * baseCopyCount / (nodeCount + 1) / diskCount * 8 / 10
+		advanceTime(writtenCount*writeTime + 2*rebalanceInterval + time.Second)
+		for _, report := range s.ListStorageNodes()[nodeCount].Report.Disks {
+			require.GreaterOrEqual(t, report.StoredBytes>>30, int64(writtenCount))
+		}
+	})
+}
+
 func TestRebuiltVolumeIsSweptOnlyIfItHasAnUnreferencedChunk(t *testing.T) {
 	runSimulation(t, 4, 1, func(s *simulator) {
 		exactID, orphanedID := s.addSealedVolume(1, 0, 1, 2), s.addSealedVolume(1, 0, 1, 2)

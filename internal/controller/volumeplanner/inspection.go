@@ -197,7 +197,7 @@ func (s *scheduler) observeReports() {
 // observeReportedMembers handles the open and damaged members that a heartbeat lists.
 func (s *scheduler) observeReportedMembers(d *disk) {
 	for _, id := range d.report.OpenVolumeIds {
-		if d.unprovenCount == 0 && !d.isInBacklog && d.hasOpenRecord(id) {
+		if d.unprovenCount == 0 && !d.isInBacklog && slices.Contains(d.openRecordIDs, id) {
 			continue
 		}
 		switch v := s.volumes.getVolume(id); {

@@ -54,7 +54,8 @@ func (s *state) listPoolNodes(kind poolKind, excluded map[*node]bool) []*node {
 	for _, n := range s.nodeList {
 		switch {
 		case excluded[n]:
-		case slices.ContainsFunc(n.disks, func(d *disk) bool { return !d.isDraining && s.canOpenMember(kind, d) }):
+		case !kind.isArchive() && n.space.diskCount > 0,
+			slices.ContainsFunc(n.disks, func(d *disk) bool { return !d.isDraining && s.canOpenMember(kind, d) }):
 			if n.weight > 0 || kind.isArchive() {
 				nodes = append(nodes, n)
 			}

@@ -43,6 +43,9 @@ func (s *simulator) RepairMember(ctx context.Context, address string, request *p
 		<-ctx.Done()
 		return nil, ctx.Err()
 	}
+	if s.writeMember != nil {
+		s.writeMember(request.Target.DiskId)
+	}
 	time.Sleep(simulatedRepairTime)
 	return serveRequest(s, address, request.Target.DiskId, func(target *simulatedDisk) (*pb.VolumeTaskResult, error) {
 		if err := s.byAddress[address].repairErrs[request.Target.DiskId]; err != nil {

@@ -87,6 +87,8 @@ type simulator struct {
 	// isRepairStalled, if set, selects the repairs that end only when they are canceled.
 	isRepairStalled func(*pb.RepairMemberRequest) bool
 	sweepCount      int
+	// writeMember, if set, is called without the mutex for each repair, and takes the time of the target disk.
+	writeMember func(diskID uint64)
 	// sweptIDs has the volume of each sweep of a sealed one.
 	sweptIDs   []uint64
 	writeCount int

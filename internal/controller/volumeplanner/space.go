@@ -23,7 +23,9 @@ type nodeSpace struct {
 	// The first four are totals of the disks that can take a member.
 	diskCount                                  int
 	availableBytes, storedBytes, capacityBytes int64
-	// isFull means that the node has disks that accept writes, but no space. isSpacious means that one of them is under
+	// lacksSpace means that all disks are lost, full or draining.
+	lacksSpace bool
+	// isFull means that some of them accept writes all the same. isSpacious means that one of those is under
 	// object.FillingDiskPercent.
 	isFull, isSpacious bool
 	// takesReencodings means that one is under maxReencodingPercent.
@@ -40,7 +42,10 @@ type clusterSpace struct {
 }
 
 func (s *state) sumSpace(n *node) {
-	n.space = nodeSpace{isFull: !n.hasSpace() && slices.ContainsFunc(n.disks, (*disk).acceptsWrites)}
+	n.space = nodeSpace{lacksSpace: n.report != nil && !slices.ContainsFunc(n.disks, func(d *disk) bool {
+		return d.condition != conditionLost && !d.isFull() && !d.isDraining
+	})}
+	n.space.isFull = n.space.lacksSpace && slices.ContainsFunc(n.disks, (*disk).acceptsWrites)
 	for _, d := range n.disks {
 		n.space.isSpacious = n.space.isSpacious || d.acceptsWrites() && !d.isFull() && d.hasAvailablePercent(100-object.FillingDiskPercent)
 		n.space.takesReencodings = n.space.takesReencodings || d.takesReencodings()

@@ -2,7 +2,6 @@ package volumeplanner
 
 import (
 	"maps"
-	"slices"
 
 	"github.com/rangestore/rangestore/internal/controller/failuredomain"
 	"github.com/rangestore/rangestore/internal/slotset"
@@ -21,11 +20,7 @@ type domainTotals struct {
 func (n *node) isInService() bool { return n.isRegistered && !n.isEvacuating() }
 
 // hasSpace is true for a node that has not reported in this term.
-func (n *node) hasSpace() bool {
-	return n.report == nil || slices.ContainsFunc(n.disks, func(d *disk) bool {
-		return d.condition != conditionLost && !d.isFull() && !d.isDraining
-	})
-}
+func (n *node) hasSpace() bool { return !n.space.lacksSpace }
 
 // isPresent reports whether a member on d is there, or is expected to return. d may be nil.
 func (d *disk) isPresent() bool {

@@ -105,6 +105,8 @@ type disk struct {
 	// openVolumes includes those that are closing, which poolMemberCount omits.
 	openVolumes     []*openVolume
 	poolMemberCount [poolCount]int
+	// openRecordIDs has those of them that have a record. Each heartbeat is compared with it.
+	openRecordIDs []uint64
 	// staleMembers is indexed by volume ID. formerCount of them are former members, and all hold about staleBytes.
 	staleMembers map[uint64]*staleMember
 	formerCount  int
@@ -323,4 +325,5 @@ func (s *state) observeDisk(d *disk, isStateChanged bool) (_ diskChange, isChang
 // suspendDisk keeps new members off d, which has failed a request.
 func (s *state) suspendDisk(d *disk) {
 	d.suspendedUntil, d.node.needsObservation = s.now+suspensionTime, true
+	s.sumSpace(d.node)
 }
