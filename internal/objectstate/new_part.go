@@ -124,7 +124,8 @@ func (t *transaction) tryCommitNewPart(command []byte) (isApplied bool) {
 	if encodedToken == nil {
 		token = nil
 	} else if !upload.acceptsPackedToken(token) || getCommitDeadline(token) < max(t.state.UptimeUs, sample.UptimeUs) ||
-		!t.isCertainlyNewToken(upload, token.Id, part.WriteId) {
+		!t.isCertainlyNewToken(upload, token.Id, part.WriteId) || t.checkBucketWritable(t.getBucket()) != nil {
+		// The cache decides whether this path is taken, so it repeats every check of executeOnce.
 		return false
 	}
 	t.beginCommand(version, &sample)

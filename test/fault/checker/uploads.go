@@ -73,7 +73,7 @@ func indexUploads(operations []*history.Operation) map[objectID]*uploadRecord {
 		switch kind := operation.Request.Kind; {
 		case upload == nil:
 		case kind == history.UploadPart && operation.Request.Content != upload.creation.Request.Content:
-			// UploadPart has no token: an attempt may have committed even if the retry was refused.
+			// UploadPart may have no token: an attempt may have committed even if the retry was refused.
 			upload.isPartReplaced = true
 		case kind == history.CompleteUpload && operation.Response.IsSuccess():
 			upload.completion = operation

@@ -190,8 +190,12 @@ func newCall(operation *history.Operation, affinity int) *call {
 	if operation.Request.Kind.HasToken() {
 		operation.Token = rand.Text()
 	}
+	token := operation.Token
+	if operation.Request.Kind == history.UploadPart && operation.Request.PartNumber%2 == 0 {
+		token = rand.Text() // SDKs send one, and other clients do not. The checker relies on neither.
+	}
 	tokenHeaders := [...]string{"X-Amz-Client-Token", "Amz-Sdk-Invocation-Id"}
-	return &call{Request: &operation.Request, token: operation.Token, tokenHeader: tokenHeaders[affinity%2]}
+	return &call{Request: &operation.Request, token: token, tokenHeader: tokenHeaders[affinity%2]}
 }
 
 func (c *Client) recordOperation(operation *history.Operation) {
