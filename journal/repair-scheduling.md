@@ -20,6 +20,6 @@ would begin to rebuild at once, and one failed disk would make data unreadable; 
 
 ## The lease round
 
-The witness set had already cut the round from all nodes to at most 31. Each still got the set and sent it back, about 1.5 KB each way with host names of 30 characters. The request now has the set's version,
+The witness set had already cut the round from all nodes to at most 31. Each still got the set and sent it back: 1,652 and 1,942 bytes, with 36 disks, addresses of 29 characters and one interval of dates. It is now 37 and 320. The request now has the set's version,
 by which sets are ordered anyway, so a hash would add nothing. A witness that lacks that version answers with no grant, and is asked again with the set. The controller remembers nothing about who has
 it, which an old disk image would falsify.
