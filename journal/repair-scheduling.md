@@ -6,6 +6,7 @@ With members of 64 GiB a rebuild takes 20 minutes or more beside clients, where 
 |---|---|---|
 | A node's task slots were full of long rebuilds, so a volume that lost another member waited for one to end | A task counts only against its own priority and lower ones. The worker orders them by `spare_count`. The urgent task starts within the next tick. | Canceling a less urgent task for each urgent one: the planner would have to choose victims by disk, which the worker does anyway |
 | A volume became urgent while its own task waited at a low priority | The task is canceled and repeated on the same disk and slot, from 1 spare member down | Doing so at every change: each rolling restart would cancel every move |
+| Found in a review of the first two changes: the record write after a scan comes before a repair, and had the priority of a move. It could hold an urgent volume for as long as its node was saturated. | An action has the priority of the most urgent repair that follows it | |
 | Targets were chosen within a node by free space alone, so some disks had many tasks and others none | The running rebuilds of a disk are its load. 144 tasks are then 4 on each of 36 disks. | |
 | After a restart of 1,000 nodes, the limits of the nodes allowed 1.15 million goroutines | At most 8,192 tasks of a priority and above. At 48 MiB/s each that is 400 GB/s. | |
 | A restarted disk reports only the members that it has loaded, so it looked empty and attracted moves | A disk takes part from 1.5 s after its first inspection, which loads them all | File system usage as the fill: disks that share a file system, as in `dev`, would all look alike |

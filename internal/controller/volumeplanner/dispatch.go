@@ -136,7 +136,7 @@ func (s *scheduler) dispatchAction(v *volume, next action) {
 		next.target = v.chooseExecutor()
 	case actionReplace:
 		if next.target == nil {
-			isMove := next.priority == priorityMove && v.disks[next.slot].condition == conditionOnline
+			isMove := next.isMove && v.disks[next.slot].condition == conditionOnline
 			next.target = s.chooseRepairTarget(v, next.slot, isMove)
 		}
 		if next.target == nil {
@@ -176,7 +176,7 @@ func (s *scheduler) startRecordTask(executor *node, level priority, task func(co
 
 func describeMissingTarget(v *volume, blocked action) string {
 	cause := fmt.Sprintf("slot %d needs an active storage node with free space and no other member of the volume", blocked.slot)
-	if blocked.priority == priorityMove && v.disks[blocked.slot].node.hasDeclaredDomain() {
+	if blocked.isMove && v.disks[blocked.slot].node.hasDeclaredDomain() {
 		cause += fmt.Sprintf(", in a failure domain with fewer than %d members", v.getDomainLimit())
 	}
 	return cause

@@ -50,6 +50,27 @@ func TestUrgentRepairStartsOnSaturatedNodes(t *testing.T) {
 	})
 }
 
+// The scan after a rebuild leaves a write of the record, which has the priority of a move.
+func TestUrgentRepairDoesNotWaitForTheResultOfAScanToBeStored(t *testing.T) {
+	runSimulation(t, 6, 1, func(s *simulator) {
+		urgentID := s.addSealedVolume(1, 0, 1, 2)
+		for range 200 {
+			s.addCodedVolume(1, 0, 3, 4, 5)
+		}
+		s.startPlanner()
+		s.stallRepairs(func(request *pb.RepairMemberRequest) bool { return request.Target.VolumeId != urgentID })
+		s.failDisks(0)
+		advanceTime(time.Minute)
+		record := s.listAllRecords()[0]
+		require.NotEmpty(t, record.FormerMembers, "storage-1 is saturated, so the failed disk is not released yet")
+
+		s.takeRepairs()
+		s.failDisks(2)
+		advanceTime(time.Second)
+		require.True(t, slices.ContainsFunc(s.takeRepairs(), func(request *pb.RepairMemberRequest) bool { return request.Target.VolumeId == urgentID }))
+	})
+}
+
 func TestRunningRepairIsRepeatedOnItsTargetOnceItIsUrgent(t *testing.T) {
 	runSimulation(t, 12, 1, func(s *simulator) {
 		s.addCodedVolume(4, 0, 1, 2, 3, 4, 5, 6)

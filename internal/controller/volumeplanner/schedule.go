@@ -110,6 +110,8 @@ type action struct {
 	slot     int
 	// target is set for a replacement whose disk is already chosen.
 	target *disk
+	// isMove is set for the replacement of a member that is leaving or misplaced, and is not lost.
+	isMove bool
 	// isWidening is set for the replacement that ends a widening, and isBalancing for a move of the rebalancer.
 	isWidening, isBalancing bool
 	// isReread is set for a heal that runs during the volume's backoff, because a member has unread records.
@@ -176,14 +178,21 @@ func (s *scheduler) planAction(v *volume) action {
 	if s.getStorableRefutedSlots(v) != v.storedRefutedSlots && isDue(v.releaseAt) {
 		return action{kind: actionRelease, priority: priorityHighestRepair} // A failover would lose the change.
 	}
-	assessment := v.assessState()
-	if (len(s.listReleasedDisks(v, assessment)) > 0 || s.needsTrackingFlag(v, assessment) || v.hasNoOrphans) && isDue(v.releaseAt) {
-		return action{kind: actionRelease, priority: priorityMove}
+	assessment, repairs := v.assessState(), s.postponeSkippedHeals(v, s.listRepairs(v), isDue)
+	// An action that precedes a repair must not wait for less urgent tasks than that repair would.
+	level := priorityMove
+	for _, repair := range repairs {
+		level = max(level, repair.priority)
 	}
-	if repairs := s.postponeSkippedHeals(v, s.listRepairs(v), isDue); len(repairs) > 0 {
+	if (len(s.listReleasedDisks(v, assessment)) > 0 || s.needsTrackingFlag(v, assessment) || v.hasNoOrphans) && isDue(v.releaseAt) {
+		return action{kind: actionRelease, priority: level}
+	}
+	if len(repairs) > 0 {
 		// After a failure the next slot gets a turn, so that one blocked slot does not starve the others.
 		if isDue(v.retryAt) {
-			return repairs[int(v.failureCount)%len(repairs)]
+			next := repairs[int(v.failureCount)%len(repairs)]
+			next.priority = level
+			return next
 		}
 		// A damage report extends the backoff to damageReportLag after a heal, so more frequent rereads would starve the other repairs.
 		if last := repairs[len(repairs)-1]; s.isRereadAllowed(v, last) && isDue(v.repairedAt+damageReportLag) {
@@ -243,10 +252,10 @@ func (s *scheduler) listRepairs(v *volume) []action {
 	}
 	evacuated := v.selectSlots((*disk).isEvacuating)
 	for slot := range (evacuated &^ replaced).ListSlots() {
-		repairs = append(repairs, action{kind: actionReplace, priority: priorityMove, slot: slot})
+		repairs = append(repairs, action{kind: actionReplace, priority: priorityMove, slot: slot, isMove: true})
 	}
 	if v.isMisplaced && len(repairs) == 0 {
-		repairs = append(repairs, action{kind: actionReplace, priority: priorityMove, slot: v.chooseExcessSlot()})
+		repairs = append(repairs, action{kind: actionReplace, priority: priorityMove, slot: v.chooseExcessSlot(), isMove: true})
 	}
 	if planned, isPlanned := s.moves[v]; isPlanned {
 		repairs = append(repairs, action{kind: actionReplace, priority: priorityMove, slot: planned.slot, target: planned.target, isBalancing: true})
