@@ -12,6 +12,9 @@ import (
 	"github.com/rangestore/rangestore/internal/replica/widequorum"
 )
 
+// exemptionSilenceTicks is below suspicionTicks, so the successor of a silent leader does not wait for that one again.
+const exemptionSilenceTicks = 3
+
 // quorumHost is a leader as its widequorum.Leader sees it.
 type quorumHost struct {
 	replica *replica
@@ -75,7 +78,7 @@ func (h *quorumHost) StepAcknowledgment(replicaID, index uint64) {
 	h.replica.stepRaft(h.acknowledgment)
 }
 
-// GetDelayRank ignores a mere suspicion. Nodes lose power at slightly different times, and an exemption of the first one would let no
+// GetDelayRank ignores a reset connection. Nodes lose power at slightly different times, and an exemption of the first one would let no
 // other stay away.
 func (h *quorumHost) GetDelayRank(replicaID uint64) uint64 {
 	switch p := h.replica.findMember(replicaID).peer; {
@@ -85,7 +88,7 @@ func (h *quorumHost) GetDelayRank(replicaID uint64) uint64 {
 		return math.MaxUint64
 	case p.isImpaired():
 		return 2 + p.impairedTickCount.Load()
-	case p.isHandingOver.Load() || p.isSlow():
+	case p.measuredSilentTicks.Load() >= exemptionSilenceTicks || p.isHandingOver.Load() || p.isSlow():
 		return 1
 	default:
 		return 0

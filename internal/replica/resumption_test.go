@@ -131,7 +131,7 @@ func TestSilentFollowerDelaysCommitsOnce(t *testing.T) {
 
 func TestFollowerThatIsKnownToBeSlowOrDeadDelaysNoCommit(t *testing.T) {
 	for _, prepare := range []func(*simulation){
-		func(s *simulation) { s.runTicks(silenceTicks+1, 0, 1) },
+		func(s *simulation) { s.runTicks(suspicionTicks, 0, 1) },
 		func(s *simulation) { s.nodes[1].SetExclusions(slownode.NewSet([]*pb.Exclusion{{Address: "node-2"}})) },
 		func(s *simulation) { s.nodes[2].isHandingOver.Store(true); s.runTicks(1, s.listAll()...) },
 	} {
