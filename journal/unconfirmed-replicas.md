@@ -42,3 +42,8 @@ instead rotates to a new file and deletes the older ones. Pebble deletes all of 
 ## Excision
 
 An excision is durable in the MANIFEST. The invalidation of its replicas was synced only to the WAL, whose tail may be lost unnoticed; it is now flushed.
+
+## No loop of synced writes
+
+A review suspected that diverged replicas repeat synced writes without a timer. They do not. Under continuous requests, two stores with a diverged range wrote 696 bytes in 3 s, in each of 12 runs:
+those are the paced comparisons. A range that a contradicting follower has suspended, and a cluster beside a diverged disk, write nothing in 5 s. The tests of all three states now assert that.

@@ -39,5 +39,4 @@ After the changes of cluster version 5:
 - The default `state-dir` stayed the relative path `~/.local/state/rangestore` once, when the lookup of the user failed under an injected EMFILE. A container without an entry in `/etc/passwd` may do the same. The witness state is stored there.
 - `--accept-loss` compares numbers of lost chunks. A deletion and a new loss in one volume, between two scans, may pass as the accepted loss.
 - After a restart with 25,000 members a node, about 5,000 threads synced files at once, and delayed every other process on that disk by seconds.
-- Replicas that are diverged or unconfirmed may loop over synced writes without a timer.
 - A decommission in a 4+3 cluster with 4 old disk images succeeded while 12 versions were unreadable. The node probably had no member of that volume.

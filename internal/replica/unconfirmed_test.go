@@ -106,6 +106,27 @@ func TestDivergedRangeRefusesUntilAMajorityExists(t *testing.T) {
 	c.waitForConvergence()
 }
 
+func getWALSize(stores ...*Store) (size uint64) {
+	for _, s := range stores {
+		size += s.db.Metrics().WAL.BytesIn
+	}
+	return size
+}
+
+// A comparison writes under 1 KiB per store, and the first ones are 1 s apart.
+func TestDivergedRangeWritesOnlyForItsPacedComparisons(t *testing.T) {
+	key := makeTestKey(1)
+	c := startDivergedCluster(t, key)
+	stores := []*Store{c.nodes[0].getStore(), c.nodes[1].getStore()}
+	initialSize, startedAt := getWALSize(stores...), time.Now()
+	for time.Since(startedAt) < 3*time.Second {
+		leader := c.waitForDivergence(key, c.nodes[:2]...).getStore()
+		_, err := proposeCommand(leader, key, nil)
+		require.Error(t, err)
+	}
+	require.Less(t, float64(getWALSize(stores...)-initialSize)/time.Since(startedAt).Seconds(), float64(4<<10))
+}
+
 func TestUnconfirmedReplicaSendsNoSnapshot(t *testing.T) {
 	key := makeTestKey(1)
 	c := startDivergedCluster(t, key)
