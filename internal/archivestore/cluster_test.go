@@ -139,7 +139,7 @@ func (c *testCluster) startNode(address string, fileSystem *volumefile.MemoryFS)
 	volumes := volume.NewClient(volume.Options{Client: node.Client, Metadata: c, Logger: discardLogger})
 	ctx, cancel := context.WithCancel(c.t.Context())
 	go repair.New(repair.Options{Server: node.Server, Client: node.Client, Metadata: c, Volumes: volumes, Cluster: c,
-		ListDisks: node.Service.ListDisks, GetKey: func() *clusterkey.Key { return nil }, Logger: discardLogger}).Run(ctx)
+		CheckDisk: node.Service.CheckDisk, GetKey: func() *clusterkey.Key { return nil }, Logger: discardLogger}).Run(ctx)
 	node.stop = func() { cancel(); volumes.Close(); node.Stop(c.t) }
 	c.t.Cleanup(node.stop)
 	c.mutex.Lock()

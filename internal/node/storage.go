@@ -74,7 +74,7 @@ func (n *Node) startStorage(options StorageOptions, gatewayOptions GatewayOption
 	n.credentials.SetClusterID(service.GetClusterID())
 	volumes := n.startVolumeClient(n.address, gatewayOptions.CacheSize)
 	repairer := repair.New(repair.Options{Server: n.server, Client: n.client, Metadata: n.metadata.RequireMajority(), Volumes: volumes,
-		Cluster: n.member, ListDisks: service.ListDisks, GetKey: n.clusterKey.Load, CheckTierLease: n.member.CheckTierLease, Logger: n.options.Logger,
+		Cluster: n.member, CheckDisk: service.CheckDisk, GetKey: n.clusterKey.Load, CheckTierLease: n.member.CheckTierLease, Logger: n.options.Logger,
 	})
 	n.startWorker(service.Run)
 	witnessStore := witnessstore.New(witnessstore.Options{Server: n.server, FS: options.FS, Directories: options.StateDirectories,

@@ -717,10 +717,12 @@ func (x *DeleteShardsRequest) GetChunks() []*ChunkID {
 
 // ListShardsRequest pages through a member in chunk ID order, which is write start time order.
 type ListShardsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Member        *MemberID              `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
-	After         *ChunkID               `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
-	Limit         uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Member *MemberID              `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
+	After  *ChunkID               `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	Limit  uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Only the boot and the flags are needed, so the member is not loaded. The previous release ignores it.
+	OmitsShards   bool `protobuf:"varint,620,opt,name=omits_shards,json=omitsShards,proto3" json:"omits_shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -774,6 +776,13 @@ func (x *ListShardsRequest) GetLimit() uint32 {
 		return x.Limit
 	}
 	return 0
+}
+
+func (x *ListShardsRequest) GetOmitsShards() bool {
+	if x != nil {
+		return x.OmitsShards
+	}
+	return false
 }
 
 type ShardInfo struct {
@@ -1626,11 +1635,12 @@ const file_storage_proto_rawDesc = "" +
 	"\x05_slot\"p\n" +
 	"\x13DeleteShardsRequest\x12,\n" +
 	"\x06member\x18\x01 \x01(\v2\x14.rangestore.MemberIDR\x06member\x12+\n" +
-	"\x06chunks\x18\x02 \x03(\v2\x13.rangestore.ChunkIDR\x06chunks\"\x82\x01\n" +
+	"\x06chunks\x18\x02 \x03(\v2\x13.rangestore.ChunkIDR\x06chunks\"\xa6\x01\n" +
 	"\x11ListShardsRequest\x12,\n" +
 	"\x06member\x18\x01 \x01(\v2\x14.rangestore.MemberIDR\x06member\x12)\n" +
 	"\x05after\x18\x02 \x01(\v2\x13.rangestore.ChunkIDR\x05after\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"\x81\x01\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\"\n" +
+	"\fomits_shards\x18\xec\x04 \x01(\bR\vomitsShards\"\x81\x01\n" +
 	"\tShardInfo\x12/\n" +
 	"\x06header\x18\x01 \x01(\v2\x17.rangestore.ShardHeaderR\x06header\x12\x1d\n" +
 	"\n" +

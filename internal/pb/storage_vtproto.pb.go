@@ -243,6 +243,7 @@ func (m *ListShardsRequest) CloneVT() *ListShardsRequest {
 	r.Member = m.Member.CloneVT()
 	r.After = m.After.CloneVT()
 	r.Limit = m.Limit
+	r.OmitsShards = m.OmitsShards
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -837,6 +838,9 @@ func (this *ListShardsRequest) EqualVT(that *ListShardsRequest) bool {
 		return false
 	}
 	if this.Limit != that.Limit {
+		return false
+	}
+	if this.OmitsShards != that.OmitsShards {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1913,6 +1917,18 @@ func (m *ListShardsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OmitsShards {
+		i--
+		if m.OmitsShards {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x26
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.Limit != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Limit))
 		i--
@@ -2949,6 +2965,9 @@ func (m *ListShardsRequest) SizeVT() (n int) {
 	}
 	if m.Limit != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Limit))
+	}
+	if m.OmitsShards {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4852,6 +4871,26 @@ func (m *ListShardsRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 620:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmitsShards", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OmitsShards = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -21,7 +21,7 @@ func (s *Service) findShards(ctx context.Context, request *pb.FindShardsRequest)
 	if err != nil {
 		return nil, err
 	}
-	if err := member.LoadIndex(); err != nil {
+	if err := d.scheduler.runLoad(ctx, member.LoadIndex); err != nil {
 		return nil, err
 	}
 	response := &pb.FindShardsResponse{}

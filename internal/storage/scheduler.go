@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/rangestore/rangestore/internal/admission"
 	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/object"
@@ -23,6 +25,9 @@ const (
 const (
 	// minRequestCost is charged for a request of any size.
 	minRequestCost = 4096
+	// maxLoadCount bounds the members that background requests load at a time, and with them the blocked threads. It leaves room
+	// beside the long scans of the members that were open at a crash.
+	maxLoadCount = 8
 	// maxBurst is how much unused time a paced priority may accumulate.
 	maxBurst = 10 * time.Millisecond
 )
@@ -53,6 +58,7 @@ type scheduler struct {
 	metrics           *admission.Metrics
 	origin            time.Time
 	hasClientRequests func() bool
+	loadSlots         *semaphore.Weighted
 	classes           [priorityCount]priorityClass
 }
 
@@ -68,7 +74,7 @@ func newScheduler(metrics *admission.Metrics, hasClientRequests func() bool) *sc
 			readSlots: newSlots(2), maxQueuedCost: 256 << 20,
 		},
 		priorityMaintenance: {contendedRate: 12 << 20, activityWindow: 200 * time.Millisecond, pacingTurn: make(chan struct{}, 1)},
-	}}
+	}, loadSlots: semaphore.NewWeighted(maxLoadCount)}
 }
 
 func selectPriority(isRepair bool) priority {
@@ -144,4 +150,13 @@ func (s *scheduler) runRead(ctx context.Context, level priority, label admission
 		return err
 	}
 	return read()
+}
+
+// runLoad runs a background request's load of a member. After a restart of all nodes, thousands arrive at once.
+func (s *scheduler) runLoad(ctx context.Context, load func() error) error {
+	if err := s.loadSlots.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.loadSlots.Release(1)
+	return load()
 }

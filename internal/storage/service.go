@@ -206,6 +206,12 @@ func (s *Service) findDisk(diskID uint64) *disk {
 	return nil
 }
 
+// CheckDisk returns nil if the disk with diskID can serve requests.
+func (s *Service) CheckDisk(diskID uint64) error {
+	_, err := s.getDisk(diskID)
+	return err
+}
+
 // getDisk returns a disk that can serve requests.
 func (s *Service) getDisk(diskID uint64) (*disk, error) {
 	if s.ctx.Err() != nil {

@@ -86,10 +86,25 @@ func (m *Member) ListShards(after *ChunkID, limit int) (*pb.ListShardsResponse, 
 	if !response.HasMore {
 		m.verifyTotals()
 	}
+	m.setHistoryFlags(response)
+	return response, nil
+}
+
+// DescribeHistory is ListShards without shards. It reads nothing from a member that has been loaded once.
+func (m *Member) DescribeHistory() (*pb.ListShardsResponse, error) {
+	m.checkPath()
+	if err := m.LoadTotals(); err != nil {
+		return nil, err
+	}
+	response := &pb.ListShardsResponse{}
+	m.setHistoryFlags(response)
+	return response, nil
+}
+
+func (m *Member) setHistoryFlags(response *pb.ListShardsResponse) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	response.HasFullHistory, response.HasLostRecords, response.HasUnreadRecords = m.hasFullHistory, m.hasLostRecords, m.hasUnreadRecords()
-	return response, nil
 }
 
 func (f *memberFile) listEntries(after *ChunkID, limit int) (entries []entry, err error) {

@@ -109,12 +109,16 @@ func (m *Member) isDamaged() bool {
 	return m.totals.DamagedCount != 0 || m.hasLostRecords || m.loadErr != nil
 }
 
+// HasTotals reports whether LoadTotals would return without I/O.
+func (m *Member) HasTotals() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.hasTotals && m.loadErr == nil
+}
+
 // LoadTotals recovers the member unless that has succeeded before.
 func (m *Member) LoadTotals() error {
-	m.mutex.Lock()
-	isKnown := m.hasTotals && m.loadErr == nil
-	m.mutex.Unlock()
-	if isKnown {
+	if m.HasTotals() {
 		return nil
 	}
 	return m.LoadIndex()

@@ -78,3 +78,33 @@ func TestNodeThatIsSlowForAGatewayLowersNoCopyCount(t *testing.T) {
 		})
 	}
 }
+
+// Most volumes of 20 members would have a slow one by chance.
+func TestWideCodeAvoidsOneSlowDiskInTwenty(t *testing.T) {
+	runSimulation(t, 24, 20, func(s *simulator) {
+		s.setCode(16, 4)
+		s.startPlanner()
+		s.requireFullRedundancy()
+		isSlow := map[uint64]bool{}
+		for index := range s.nodes {
+			s.changeNode(index, func(n *simulatedNode) {
+				diskID := slices.Min(slices.Collect(maps.Keys(n.disks)))
+				n.exclusions, isSlow[diskID] = []*pb.Exclusion{{Address: n.address, DiskId: diskID}}, true
+			})
+		}
+		advanceTime(time.Second)
+		usedDiskIDs := map[uint64]bool{}
+		for index := range s.nodes {
+			volumes := s.getVolumes(index)
+			require.NotEmpty(t, volumes.Coded)
+			for _, record := range volumes.Coded {
+				require.Len(t, getAddresses(record), 20)
+				for _, member := range record.Members {
+					require.False(t, isSlow[member.DiskId], "volume %v", record)
+					usedDiskIDs[member.DiskId] = true
+				}
+			}
+		}
+		require.Greater(t, len(usedDiskIDs), 24*19*3/4, "the writes still spread over the other disks")
+	})
+}

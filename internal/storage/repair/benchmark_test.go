@@ -139,7 +139,7 @@ func startRebuildBenchmark(b *testing.B, code *pb.RedundancyCode) *rebuildBenchm
 	})
 	b.Cleanup(volumes.Close)
 	repair.New(repair.Options{Server: r.target.Server, Client: r.target.Client, Metadata: r.metadata, Volumes: volumes,
-		Cluster: r.metadata, ListDisks: r.target.Service.ListDisks, Logger: discardLogger, GetKey: r.key.Load})
+		Cluster: r.metadata, CheckDisk: r.target.Service.CheckDisk, Logger: discardLogger, GetKey: r.key.Load})
 	return r
 }
 

@@ -236,7 +236,7 @@ func (c *cluster) startNode(index int) {
 	require.NoError(c.t, err)
 	volumes := volume.NewClient(volume.Options{Client: client, Metadata: readOnlyMetadata{c.metadata}, LocalAddress: n.address, Logger: discardLogger})
 	worker := repair.New(repair.Options{
-		Server: server, Client: client, Metadata: c.metadata, Volumes: volumes, Cluster: c.metadata, ListDisks: service.ListDisks, Logger: discardLogger,
+		Server: server, Client: client, Metadata: c.metadata, Volumes: volumes, Cluster: c.metadata, CheckDisk: service.CheckDisk, Logger: discardLogger,
 		GetKey: c.key.Load, CheckTierLease: c.checkTierLease,
 	})
 	ctx, cancel := context.WithCancel(context.Background())

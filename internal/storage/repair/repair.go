@@ -39,7 +39,7 @@ type memberRepair struct {
 }
 
 func (w *Worker) repairMember(ctx context.Context, request *pb.RepairMemberRequest) (*pb.VolumeTaskResult, error) {
-	if err := w.checkLocalDisk(request.Target.GetDiskId()); err != nil {
+	if err := w.options.CheckDisk(request.Target.GetDiskId()); err != nil {
 		return nil, err
 	}
 	unlock, err := w.lockVolume(ctx, request.Target.VolumeId)
@@ -142,7 +142,7 @@ func (r *memberRepair) openCursors() []*cursor {
 func (r *memberRepair) assessSources(ctx context.Context) {
 	r.unchecked = r.members.unreachable | r.members.unread | r.members.failed
 	r.needsScan = r.request.ReliesOnScan
-	if (r.unchecked != 0 || r.needsScan) && (r.isTargetVerified(ctx) || r.hasCompleteMembers(ctx, 1)) {
+	if (r.unchecked != 0 || r.needsScan) && (r.isTargetVerified(ctx) || r.hasCompleteSource(ctx)) {
 		r.unchecked, r.needsScan = 0, false
 	}
 }
@@ -156,20 +156,32 @@ func (r *memberRepair) isTargetVerified(ctx context.Context) bool {
 	return err == nil && info.InventoryDigest == *r.request.VerifiedDigest
 }
 
-// hasCompleteMembers reports whether requiredCount present members are known to be complete.
-func (r *memberRepair) hasCompleteMembers(ctx context.Context, requiredCount int) bool {
+// openUndisputedCursors is openCursors without the members that this repair has found to be incomplete.
+func (r *memberRepair) openUndisputedCursors() []*cursor {
 	cursors := r.openCursors()
 	for slot := range r.incomplete.ListSlots() {
 		cursors[slot] = nil
 	}
-	return r.hasCompleteCursors(ctx, cursors, requiredCount)
+	return cursors
+}
+
+// hasCompleteSource reports whether a present member is known to be complete. It loads none, because every member of a restarted
+// node asks this.
+func (r *memberRepair) hasCompleteSource(ctx context.Context) bool {
+	cursors := r.openUndisputedCursors()
+	for _, c := range cursors {
+		if c != nil {
+			c.request.OmitsShards = true
+		}
+	}
+	return r.hasCompleteCursors(ctx, cursors, 1)
 }
 
 // checkUnreadTarget returns nil if every chunk that the target could hide is known to be on requiredCount members,
 // or to be neither referenced nor quarantined.
 func (r *memberRepair) checkUnreadTarget(ctx context.Context, requiredCount int) error {
 	return r.checkUnreadRecords(ctx, r.members, r.target, r.isTargetVerified(ctx) ||
-		!mayHoldUnknownChunks(r.record, r.target.DiskId) && r.hasCompleteMembers(ctx, requiredCount))
+		!mayHoldUnknownChunks(r.record, r.target.DiskId) && r.hasCompleteCursors(ctx, r.openUndisputedCursors(), requiredCount))
 }
 
 // hasSources reports whether the present members can supply the needed shards of the slot.

@@ -35,3 +35,23 @@ func TestComparisonAndSweepTakeNoSeekPerShard(t *testing.T) {
 	require.Less(t, c.takeMaxSeekCount(2), int64(maxSeekCount), "members that a move only lists")
 	c.requireComplete(chunks...)
 }
+
+// After a restart of all nodes no member is complete, so the comparison asks each one.
+func TestComparisonOfEqualMembersReadsNoHeader(t *testing.T) {
+	t.Parallel()
+	const chunkCount = 1000
+	c := newCluster(t, 3)
+	c.openVolume(1, 2)
+	c.storeChunks(chunkCount, 64<<10)
+	c.sealRecord()
+	c.restartAllNodes()
+	for index, n := range c.nodes {
+		require.Equal(t, chunkCount, c.countShards(index))
+		n.diskModel.TakeUsage()
+	}
+	require.True(t, c.requireRepair(0, 0).NeedsScan)
+	for _, n := range c.nodes {
+		// The header table has 100 bytes per shard. The monitor reads a few blocks at times that the test does not control.
+		require.Less(t, n.diskModel.TakeUsage().TransferredBytes, int64(50*chunkCount))
+	}
+}

@@ -9,7 +9,6 @@ import (
 	"github.com/rangestore/rangestore/internal/buffer"
 	"github.com/rangestore/rangestore/internal/clusterkey"
 	"github.com/rangestore/rangestore/internal/keys"
-	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
 	"github.com/rangestore/rangestore/internal/storage"
@@ -48,12 +47,13 @@ type ShardRebuilder interface {
 
 // Options are the dependencies of a Worker.
 type Options struct {
-	Server    *rpc.Server
-	Client    *rpc.Client
-	Metadata  Metadata
-	Volumes   ShardRebuilder
-	Cluster   Cluster
-	ListDisks func() []*pb.DiskReport
+	Server   *rpc.Server
+	Client   *rpc.Client
+	Metadata Metadata
+	Volumes  ShardRebuilder
+	Cluster  Cluster
+	// CheckDisk returns object.NoSuchDisk unless the node has a working disk with the ID.
+	CheckDisk func(diskID uint64) error
 	// GetKey returns the cluster key, or nil until the node has it. Shards are rebuilt without it.
 	GetKey func() *clusterkey.Key
 	// CheckTierLease fails if a recovery may have replaced the ranges that answer Metadata. It may be nil.
@@ -118,7 +118,7 @@ func bindToLifetime[Request any](w *Worker, run task[Request]) task[Request] {
 }
 
 func (w *Worker) exchangeComparedBoot(_ context.Context, request *pb.ComparedBoot) (*pb.ComparedBoot, error) {
-	if err := w.checkLocalDisk(request.DiskId); err != nil {
+	if err := w.options.CheckDisk(request.DiskId); err != nil {
 		return nil, err
 	}
 	w.mutex.Lock()
@@ -135,15 +135,6 @@ func (w *Worker) withdrawComparison(diskID uint64) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	delete(w.comparedBoots, diskID)
-}
-
-func (w *Worker) checkLocalDisk(diskID uint64) error {
-	for _, disk := range w.options.ListDisks() {
-		if disk.DiskId == diskID && !disk.IsFailed {
-			return nil
-		}
-	}
-	return object.NewError(object.NoSuchDisk, "node %s has no working disk %x", w.address, diskID)
 }
 
 // callLocal sends a request to one of the node's own disks, which may hang.
