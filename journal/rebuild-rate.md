@@ -48,3 +48,6 @@ With the count, a volume holds 256 GiB of whole chunks at any width, and members
 
 The padding of small batches exceeded the 5% of waste at which a member is rewritten, so each such member was written twice. A stored total would have changed the footer. The index already
 marks the last shard of each batch, so the padding is summed from it, and only when the simple test has found waste. A file that is mostly padding is still rewritten, because that copies little.
+
+Counting padding as needed for good ("Count the padding of batches as used space") failed `TestUploads`: parts of 8 KiB, one per batch, kept 1.5 times their size, and the manual promises 1.1.
+So the rewrite now only waits until clients have not written to the disk for 5 s. A backup window pays nothing, and the space returns by day.

@@ -32,8 +32,8 @@
 //
 // A deletion is a synced record. About a second later the node punches holes over the whole blocks of deleted records, merging
 // neighbors. Scattered small shards free few whole blocks, so a member is also rewritten: when over 5% of its space is unused
-// and it has not changed for 5 s, or, if it is sealed or holds blobs and is still changing, at 50%. The padding
-// of its batches counts as used, up to the size of its shards. The member keeps serving meanwhile. A damaged member is repaired first. If the disk has no space for the copy, an idle sealed member is compacted in place:
+// and it has not changed for 5 s, or, if it is sealed or holds blobs and is still changing, at 50%. Until clients have
+// not written to the disk for 5 s, the padding of its batches counts as used, up to the size of its shards. The member keeps serving meanwhile. A damaged member is repaired first. If the disk has no space for the copy, an idle sealed member is compacted in place:
 // its shards are appended again, a few at a time, and the start of the file is deallocated behind them.
 //
 // # On-disk format

@@ -38,6 +38,8 @@ type Member struct {
 	// These two are guarded by it. awaitedSpace is the free space that a due rewrite needs, or 0. compactedWaste is the
 	// allocated size beyond the needed one that the last compactInPlace has left.
 	awaitedSpace, compactedWaste int64
+	// awaitsIdleDisk, also guarded by it, means that only padding makes a rewrite due.
+	awaitsIdleDisk bool
 	// nextRestoreTime, also guarded by it, delays restoreFormerFileIfDue.
 	nextRestoreTime time.Time
 	// commitMutex is held by the one goroutine that may change file or its content.

@@ -3,11 +3,12 @@ package volumefile
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
 
-func TestPaddingCausesARewriteOnlyIfItIsMostOfTheFile(t *testing.T) {
+func TestRewriteForPaddingWaitsForAnIdleDisk(t *testing.T) {
 	for name, test := range map[string]struct {
 		shardSize, deletedCount int
 		isRewritten             bool
@@ -36,11 +37,22 @@ func TestPaddingCausesARewriteOnlyIfItIsMostOfTheFile(t *testing.T) {
 			}
 			require.NoError(t, member.DeleteShards(getIDs(deleted)))
 			member.store.Close()
+			options.IdleDelay = time.Hour
 			member = reopenMember(t, options)
+			other, err := member.store.CreateMember(testVolumeID+1, 0, false)
+			require.NoError(t, err)
+			require.NoError(t, writeShards(other, false, shards[0]))
 			initialSize, _ := getFileSize(t, member)
 			require.NoError(t, member.ReclaimSpace(t.Context(), skipThrottle))
 			size, _ := getFileSize(t, member)
 			require.Equal(t, test.isRewritten, size != initialSize, "sizes %d and %d", initialSize, size)
+
+			member.store.busyUntil.Store(0)
+			for _, pending := range member.store.ListReclaimableMembers() {
+				require.NoError(t, pending.ReclaimSpace(t.Context(), skipThrottle))
+			}
+			size, _ = getFileSize(t, member)
+			require.Less(t, size, initialSize*3/4)
 			requireShards(t, member, kept)
 		})
 	}

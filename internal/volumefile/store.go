@@ -57,6 +57,8 @@ type Store struct {
 	useCount                  atomic.Int64
 	// clientGroupCount counts the uncommitted groups of object volumes with client writes.
 	clientGroupCount atomic.Int64
+	// busyUntil is the time since openedAt at which the last of those is IdleDelay old.
+	busyUntil atomic.Int64
 
 	openedAt    time.Time
 	commitSlots slotPool
