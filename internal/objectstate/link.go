@@ -73,6 +73,14 @@ func (t *transaction) checkPartRole(uploadID []byte) error {
 	return object.CheckPrimary(t.getBucket().GetLink())
 }
 
+// checkPartDestination fails unless the bucket takes the parts of a client, or for the ID of a copy those of its source.
+func (t *transaction) checkPartDestination(uploadID []byte) error {
+	if bucket, err := t.getReplicaBucket(); err != nil || !isCopyID(uploadID) {
+		return t.checkBucketWritable(bucket)
+	}
+	return nil
+}
+
 // describeReplica returns nil unless the bucket is a secondary.
 func (r *reader) describeReplica(bucket *pb.BucketConfig) *pb.ReplicaState {
 	link := bucket.Link

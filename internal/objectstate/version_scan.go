@@ -13,7 +13,8 @@ import (
 // maxETagsPerChange bounds the consumed ETags in one change of a scan.
 const maxETagsPerChange = 256
 
-// versionScan is one page of pb.ScanVersions. A position within a key is the column and the suffix of the next record.
+// versionScan is one page of pb.ScanVersions. A position within a key is the column and the suffix of the next ETag, or of
+// the last returned version if there is one. So it skips no version at another site, whose versions may differ.
 type versionScan struct {
 	*reader
 	result         *pb.FeedResult
@@ -35,7 +36,7 @@ func (r *reader) scanKeyHistories(startKey keys.RangeKey, request *pb.ScanVersio
 		if bytes.Equal(key, startKey) {
 			position = request.StartSuffix
 		}
-		if keyCount == maxChangePageCount {
+		if keyCount == maxChangePageCount || s.isFull() {
 			s.result.NextKey = key
 			break
 		}
@@ -66,21 +67,23 @@ func (s *versionScan) addChange(change *pb.Change) {
 	s.result.Changes, s.size = append(s.result.Changes, encoded), s.size+len(encoded)
 }
 
-// scanKey adds the records of key from position, and returns the position of the first that does not fit, or nil.
+// scanKey adds the records of key from position, and returns the position at which the page is full, or nil.
 func (s *versionScan) scanKey(key keys.RangeKey, position []byte) (next []byte) {
 	h := s.getHead(key)
 	prefix, upper := getKeyBounds(keys.ColumnVersion, key)
-	if suffix, isAmongVersions := bytes.CutPrefix(position, []byte{byte(keys.ColumnVersion)}); isAmongVersions {
-		upper = slices.Concat(prefix, suffix, []byte{0})
-	} else if h.hasConsumedETags {
+	if suffix, isAmongVersions := bytes.CutPrefix(position, []byte{byte(keys.ColumnVersion)}); len(suffix) > 0 && isAmongVersions {
+		upper = slices.Concat(prefix, suffix)
+	} else if !isAmongVersions && h.hasConsumedETags {
 		if next = s.scanConsumedETags(key, position[min(1, len(position)):]); next != nil {
 			return next
 		}
 	}
+	next = []byte{byte(keys.ColumnVersion)}
 	for recordKey, value := range s.scanRecordsBackward(prefix, upper) {
 		if s.isFull() {
-			return slices.Concat([]byte{byte(keys.ColumnVersion)}, recordKey[len(prefix):])
+			return next
 		}
+		next = append(next[:1], recordKey[len(prefix):]...)
 		v := s.decodeVersion(recordKey[len(prefix):], value)
 		change := describeChangeOf(pb.ChangeType_CHANGE_TYPE_EXISTING, &h, v)
 		if change.TimeUs = v.getCommitWall(); change.IsLatest && h.current.hasUniqueETag {

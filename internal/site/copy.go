@@ -32,7 +32,7 @@ func DescribeVersion(key []byte, id *pb.VersionID) string {
 func (s *session) fetchPage(ctx context.Context, p *page) (minRound uint64, _ error) {
 	hasMissing, err := s.fetchCopies(ctx, p, false)
 	if err != nil && ctx.Err() == nil && !errors.Is(err, object.Conflict) {
-		// The source may be reclaiming the bytes of a removed version.
+		// The source may be reclaiming the bytes of a removed version, or another page with the version may have sealed its copy.
 		hasMissing, err = s.fetchCopies(ctx, p, true)
 	}
 	if err != nil || !hasMissing {

@@ -115,7 +115,8 @@ func (d *Dispatcher) StartFetch(ctx context.Context, group *errgroup.Group, requ
 		var failed []*storageNode
 		for {
 			node, err := d.callNode(ctx, request, failed, size)
-			if failed = append(failed, node); err == nil || len(failed) == maxAttemptCount || ctx.Err() != nil || errors.Is(err, object.Conflict) {
+			isObsolete := errors.Is(err, object.Conflict) || errors.Is(err, object.NoSuchUpload)
+			if failed = append(failed, node); err == nil || len(failed) == maxAttemptCount || ctx.Err() != nil || isObsolete {
 				return err
 			}
 		}
