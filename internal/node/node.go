@@ -281,7 +281,7 @@ func (n *Node) startAdminServer() {
 		return
 	}
 	server := adminserver.NewServer(adminserver.Options{NodeName: n.options.Name, Credentials: n.credentials,
-		Metadata: n.metadata, Transport: n.client, IsReady: n.isReady, Stopping: n.stopping, JoinAddresses: n.options.JoinAddresses,
+		Metadata: n.metadata, Member: n.member, Transport: n.client, IsReady: n.isReady, Stopping: n.stopping, JoinAddresses: n.options.JoinAddresses,
 		IsController: n.isController, S3Metrics: prometheus.Gatherers{n.metrics, n.trafficMetrics}, Logger: n.options.Logger})
 	go func() { _ = server.Serve(n.adminListener) }()
 	n.stopSteps = append(n.stopSteps, server.Close)

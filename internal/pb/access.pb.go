@@ -1780,6 +1780,7 @@ type UsageReport struct {
 	ReporterId    uint64                 `protobuf:"fixed64,2,opt,name=reporter_id,json=reporterId,proto3" json:"reporter_id,omitempty"`
 	Sequence      uint64                 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	Days          []*UsageDay            `protobuf:"bytes,4,rep,name=days,proto3" json:"days,omitempty"`
+	Histories     []*BucketHistory       `protobuf:"bytes,5,rep,name=histories,proto3" json:"histories,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1838,6 +1839,13 @@ func (x *UsageReport) GetSequence() uint64 {
 func (x *UsageReport) GetDays() []*UsageDay {
 	if x != nil {
 		return x.Days
+	}
+	return nil
+}
+
+func (x *UsageReport) GetHistories() []*BucketHistory {
+	if x != nil {
+		return x.Histories
 	}
 	return nil
 }
@@ -2270,7 +2278,7 @@ var File_access_proto protoreflect.FileDescriptor
 const file_access_proto_rawDesc = "" +
 	"\n" +
 	"\faccess.proto\x12\n" +
-	"rangestore\x1a\fbucket.proto\"\x8f\x01\n" +
+	"rangestore\x1a\fbucket.proto\x1a\vusage.proto\"\x8f\x01\n" +
 	"\x05Grant\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x18\n" +
@@ -2427,13 +2435,14 @@ const file_access_proto_rawDesc = "" +
 	"\n" +
 	"sent_bytes\x18\b \x01(\x04R\tsentBytes\"5\n" +
 	"\tUsageDays\x12(\n" +
-	"\x04days\x18\x01 \x03(\v2\x14.rangestore.UsageDayR\x04days\"\x99\x01\n" +
+	"\x04days\x18\x01 \x03(\v2\x14.rangestore.UsageDayR\x04days\"\xd2\x01\n" +
 	"\vUsageReport\x12#\n" +
 	"\rcontroller_id\x18\x01 \x01(\x06R\fcontrollerId\x12\x1f\n" +
 	"\vreporter_id\x18\x02 \x01(\x06R\n" +
 	"reporterId\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12(\n" +
-	"\x04days\x18\x04 \x03(\v2\x14.rangestore.UsageDayR\x04days\"J\n" +
+	"\x04days\x18\x04 \x03(\v2\x14.rangestore.UsageDayR\x04days\x127\n" +
+	"\thistories\x18\x05 \x03(\v2\x19.rangestore.BucketHistoryR\thistories\"J\n" +
 	"\bCapacity\x12\x1f\n" +
 	"\vtotal_bytes\x18\x01 \x01(\x03R\n" +
 	"totalBytes\x12\x1d\n" +
@@ -2510,6 +2519,7 @@ var file_access_proto_goTypes = []any{
 	(*AccessChange)(nil),     // 24: rangestore.AccessChange
 	(*Session)(nil),          // 25: rangestore.Session
 	(*Quota)(nil),            // 26: rangestore.Quota
+	(*BucketHistory)(nil),    // 27: rangestore.BucketHistory
 }
 var file_access_proto_depIdxs = []int32{
 	0,  // 0: rangestore.AccessKey.grants:type_name -> rangestore.Grant
@@ -2540,16 +2550,17 @@ var file_access_proto_depIdxs = []int32{
 	16, // 25: rangestore.AccountRecords.usage_days:type_name -> rangestore.UsageDay
 	16, // 26: rangestore.UsageDays.days:type_name -> rangestore.UsageDay
 	16, // 27: rangestore.UsageReport.days:type_name -> rangestore.UsageDay
-	20, // 28: rangestore.PrincipalNames.names:type_name -> rangestore.PrincipalName
-	1,  // 29: rangestore.Principal.key:type_name -> rangestore.AccessKey
-	4,  // 30: rangestore.Principal.account:type_name -> rangestore.Account
-	7,  // 31: rangestore.Principal.user:type_name -> rangestore.User
-	22, // 32: rangestore.Principals.principals:type_name -> rangestore.Principal
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	27, // 28: rangestore.UsageReport.histories:type_name -> rangestore.BucketHistory
+	20, // 29: rangestore.PrincipalNames.names:type_name -> rangestore.PrincipalName
+	1,  // 30: rangestore.Principal.key:type_name -> rangestore.AccessKey
+	4,  // 31: rangestore.Principal.account:type_name -> rangestore.Account
+	7,  // 32: rangestore.Principal.user:type_name -> rangestore.User
+	22, // 33: rangestore.Principals.principals:type_name -> rangestore.Principal
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_access_proto_init() }
@@ -2558,6 +2569,7 @@ func file_access_proto_init() {
 		return
 	}
 	file_bucket_proto_init()
+	file_usage_proto_init()
 	file_access_proto_msgTypes[3].OneofWrappers = []any{
 		(*AccessKeyChange_Create)(nil),
 		(*AccessKeyChange_Grant)(nil),

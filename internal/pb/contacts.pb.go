@@ -42,7 +42,9 @@ type Contacts struct {
 	// Likewise: the members of metadata_addresses that are decommissioned.
 	DecommissionedMetadataAddresses []string `protobuf:"bytes,8,rep,name=decommissioned_metadata_addresses,json=decommissionedMetadataAddresses,proto3" json:"decommissioned_metadata_addresses,omitempty"`
 	// Likewise, from cluster version 5.
-	WitnessSet    *WitnessSet `protobuf:"bytes,540,opt,name=witness_set,json=witnessSet,proto3" json:"witness_set,omitempty"`
+	WitnessSet *WitnessSet `protobuf:"bytes,540,opt,name=witness_set,json=witnessSet,proto3" json:"witness_set,omitempty"`
+	// Likewise: the metadata nodes that are not decommissioned, for the console of a cluster without a controller.
+	MetadataNodes []*NamedAddress `protobuf:"bytes,800,rep,name=metadata_nodes,json=metadataNodes,proto3" json:"metadata_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -140,6 +142,13 @@ func (x *Contacts) GetWitnessSet() *WitnessSet {
 	return nil
 }
 
+func (x *Contacts) GetMetadataNodes() []*NamedAddress {
+	if x != nil {
+		return x.MetadataNodes
+	}
+	return nil
+}
+
 type NamedAddress struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -206,7 +215,7 @@ var File_contacts_proto protoreflect.FileDescriptor
 const file_contacts_proto_rawDesc = "" +
 	"\n" +
 	"\x0econtacts.proto\x12\n" +
-	"rangestore\x1a\vrange.proto\x1a\x11witness_set.proto\"\xe5\x03\n" +
+	"rangestore\x1a\vrange.proto\x1a\x11witness_set.proto\"\xa7\x04\n" +
 	"\bContacts\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12B\n" +
@@ -218,7 +227,8 @@ const file_contacts_proto_rawDesc = "" +
 	"\x0fcluster_version\x18\a \x01(\rR\x0eclusterVersion\x12J\n" +
 	"!decommissioned_metadata_addresses\x18\b \x03(\tR\x1fdecommissionedMetadataAddresses\x128\n" +
 	"\vwitness_set\x18\x9c\x04 \x01(\v2\x16.rangestore.WitnessSetR\n" +
-	"witnessSet\"c\n" +
+	"witnessSet\x12@\n" +
+	"\x0emetadata_nodes\x18\xa0\x06 \x03(\v2\x18.rangestore.NamedAddressR\rmetadataNodes\"c\n" +
 	"\fNamedAddress\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12%\n" +
@@ -247,11 +257,12 @@ var file_contacts_proto_depIdxs = []int32{
 	2, // 0: rangestore.Contacts.system_location:type_name -> rangestore.RangeLocation
 	1, // 1: rangestore.Contacts.storage_nodes:type_name -> rangestore.NamedAddress
 	3, // 2: rangestore.Contacts.witness_set:type_name -> rangestore.WitnessSet
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	1, // 3: rangestore.Contacts.metadata_nodes:type_name -> rangestore.NamedAddress
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_contacts_proto_init() }

@@ -52,6 +52,13 @@ func (m *Contacts) CloneVT() *Contacts {
 		copy(tmpContainer, rhs)
 		r.DecommissionedMetadataAddresses = tmpContainer
 	}
+	if rhs := m.MetadataNodes; rhs != nil {
+		tmpContainer := make([]*NamedAddress, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.MetadataNodes = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -147,6 +154,23 @@ func (this *Contacts) EqualVT(that *Contacts) bool {
 	if !this.WitnessSet.EqualVT(that.WitnessSet) {
 		return false
 	}
+	if len(this.MetadataNodes) != len(that.MetadataNodes) {
+		return false
+	}
+	for i, vx := range this.MetadataNodes {
+		vy := that.MetadataNodes[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &NamedAddress{}
+			}
+			if q == nil {
+				q = &NamedAddress{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -211,6 +235,20 @@ func (m *Contacts) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.MetadataNodes) > 0 {
+		for iNdEx := len(m.MetadataNodes) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.MetadataNodes[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x32
+			i--
+			dAtA[i] = 0x82
+		}
 	}
 	if m.WitnessSet != nil {
 		size, err := m.WitnessSet.MarshalToSizedBufferVT(dAtA[:i])
@@ -397,6 +435,12 @@ func (m *Contacts) SizeVT() (n int) {
 	if m.WitnessSet != nil {
 		l = m.WitnessSet.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.MetadataNodes) > 0 {
+		for _, e := range m.MetadataNodes {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -701,6 +745,40 @@ func (m *Contacts) UnmarshalVT(dAtA []byte) error {
 				m.WitnessSet = &WitnessSet{}
 			}
 			if err := m.WitnessSet.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 800:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MetadataNodes", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MetadataNodes = append(m.MetadataNodes, &NamedAddress{})
+			if err := m.MetadataNodes[len(m.MetadataNodes)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

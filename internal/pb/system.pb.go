@@ -3284,6 +3284,7 @@ type SystemCommand struct {
 	//	*SystemCommand_ImportAccess
 	//	*SystemCommand_ChangeAccount
 	//	*SystemCommand_PutUsage
+	//	*SystemCommand_AddBucketHistories
 	//	*SystemCommand_AddGrowthSample
 	Operation isSystemCommand_Operation `protobuf_oneof:"operation"`
 	// System range: every command but begin_term is refused unless this is the current controller.
@@ -3603,6 +3604,15 @@ func (x *SystemCommand) GetPutUsage() *UsageDays {
 	return nil
 }
 
+func (x *SystemCommand) GetAddBucketHistories() *BucketHistories {
+	if x != nil {
+		if x, ok := x.Operation.(*SystemCommand_AddBucketHistories); ok {
+			return x.AddBucketHistories
+		}
+	}
+	return nil
+}
+
 func (x *SystemCommand) GetAddGrowthSample() *GrowthSample {
 	if x != nil {
 		if x, ok := x.Operation.(*SystemCommand_AddGrowthSample); ok {
@@ -3780,6 +3790,11 @@ type SystemCommand_PutUsage struct {
 	PutUsage *UsageDays `protobuf:"bytes,801,opt,name=put_usage,json=putUsage,proto3,oneof"`
 }
 
+type SystemCommand_AddBucketHistories struct {
+	// From cluster version 5.
+	AddBucketHistories *BucketHistories `protobuf:"bytes,802,opt,name=add_bucket_histories,json=addBucketHistories,proto3,oneof"`
+}
+
 type SystemCommand_AddGrowthSample struct {
 	// From cluster version 5. Appends to SystemState.growth_samples, unless that has a later or an equally old one.
 	AddGrowthSample *GrowthSample `protobuf:"bytes,620,opt,name=add_growth_sample,json=addGrowthSample,proto3,oneof"`
@@ -3845,6 +3860,8 @@ func (*SystemCommand_ChangeAccount) isSystemCommand_Operation() {}
 
 func (*SystemCommand_PutUsage) isSystemCommand_Operation() {}
 
+func (*SystemCommand_AddBucketHistories) isSystemCommand_Operation() {}
+
 func (*SystemCommand_AddGrowthSample) isSystemCommand_Operation() {}
 
 type SystemQuery struct {
@@ -3859,6 +3876,7 @@ type SystemQuery struct {
 	//	*SystemQuery_GetRecoveryEpoch
 	//	*SystemQuery_GetClusterVersion
 	//	*SystemQuery_QueryAccount
+	//	*SystemQuery_ListBucketHistories
 	Operation isSystemQuery_Operation `protobuf_oneof:"operation"`
 	// These extend get_bucket.
 	IncludesTags      bool `protobuf:"varint,20,opt,name=includes_tags,json=includesTags,proto3" json:"includes_tags,omitempty"`
@@ -3979,6 +3997,15 @@ func (x *SystemQuery) GetQueryAccount() *AccountQuery {
 	return nil
 }
 
+func (x *SystemQuery) GetListBucketHistories() *ListBucketHistories {
+	if x != nil {
+		if x, ok := x.Operation.(*SystemQuery_ListBucketHistories); ok {
+			return x.ListBucketHistories
+		}
+	}
+	return nil
+}
+
 func (x *SystemQuery) GetIncludesTags() bool {
 	if x != nil {
 		return x.IncludesTags
@@ -4051,6 +4078,11 @@ type SystemQuery_QueryAccount struct {
 	QueryAccount *AccountQuery `protobuf:"bytes,800,opt,name=query_account,json=queryAccount,proto3,oneof"`
 }
 
+type SystemQuery_ListBucketHistories struct {
+	// System range, from cluster version 5: returns bucket_histories.
+	ListBucketHistories *ListBucketHistories `protobuf:"bytes,802,opt,name=list_bucket_histories,json=listBucketHistories,proto3,oneof"`
+}
+
 func (*SystemQuery_GetBucket) isSystemQuery_Operation() {}
 
 func (*SystemQuery_ListBuckets) isSystemQuery_Operation() {}
@@ -4066,6 +4098,8 @@ func (*SystemQuery_GetRecoveryEpoch) isSystemQuery_Operation() {}
 func (*SystemQuery_GetClusterVersion) isSystemQuery_Operation() {}
 
 func (*SystemQuery_QueryAccount) isSystemQuery_Operation() {}
+
+func (*SystemQuery_ListBucketHistories) isSystemQuery_Operation() {}
 
 type ListBuckets struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -4166,11 +4200,12 @@ type SystemResult struct {
 	// get_bucket with NoSuchBucket: the last deleted bucket of that name, or 0.
 	DeletedBucketId uint64 `protobuf:"fixed64,21,opt,name=deleted_bucket_id,json=deletedBucketId,proto3" json:"deleted_bucket_id,omitempty"`
 	// 0 unless the range or an ancestor was rebuilt.
-	RecoveryEpoch  uint64           `protobuf:"varint,140,opt,name=recovery_epoch,json=recoveryEpoch,proto3" json:"recovery_epoch,omitempty"`
-	AccountRecords *AccountRecords  `protobuf:"bytes,800,opt,name=account_records,json=accountRecords,proto3" json:"account_records,omitempty"`
-	KeyImport      *KeyImportResult `protobuf:"bytes,740,opt,name=key_import,json=keyImport,proto3" json:"key_import,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	RecoveryEpoch   uint64           `protobuf:"varint,140,opt,name=recovery_epoch,json=recoveryEpoch,proto3" json:"recovery_epoch,omitempty"`
+	AccountRecords  *AccountRecords  `protobuf:"bytes,800,opt,name=account_records,json=accountRecords,proto3" json:"account_records,omitempty"`
+	BucketHistories []*BucketHistory `protobuf:"bytes,801,rep,name=bucket_histories,json=bucketHistories,proto3" json:"bucket_histories,omitempty"`
+	KeyImport       *KeyImportResult `protobuf:"bytes,740,opt,name=key_import,json=keyImport,proto3" json:"key_import,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SystemResult) Reset() {
@@ -4308,6 +4343,13 @@ func (x *SystemResult) GetAccountRecords() *AccountRecords {
 	return nil
 }
 
+func (x *SystemResult) GetBucketHistories() []*BucketHistory {
+	if x != nil {
+		return x.BucketHistories
+	}
+	return nil
+}
+
 func (x *SystemResult) GetKeyImport() *KeyImportResult {
 	if x != nil {
 		return x.KeyImport
@@ -4321,7 +4363,7 @@ const file_system_proto_rawDesc = "" +
 	"\n" +
 	"\fsystem.proto\x12\n" +
 	"rangestore\x1a\faccess.proto\x1a\rarchive.proto\x1a\fbucket.proto\x1a\vclock.proto\x1a\fcommon.proto\x1a\x13node_identity.proto\x1a\x0econtacts.proto\x1a\x0eevidence.proto\x1a\x0fintegrity.proto\x1a\x10key_export.proto\x1a\vrange.proto\x1a\x11lost_chunks.proto\x1a\x14reconciliation.proto\x1a\x0erollback.proto\x1a\fsecret.proto\x1a\n" +
-	"site.proto\x1a\x0fslow_node.proto\x1a\rstorage.proto\x1a\x10tier_lease.proto\x1a\x14volume_control.proto\x1a\rwitness.proto\x1a\rupgrade.proto\x1a\x11witness_set.proto\"\xeb\n" +
+	"site.proto\x1a\x0fslow_node.proto\x1a\rstorage.proto\x1a\x10tier_lease.proto\x1a\x14volume_control.proto\x1a\rwitness.proto\x1a\rupgrade.proto\x1a\vusage.proto\x1a\x11witness_set.proto\"\xeb\n" +
 	"\n" +
 	"\n" +
 	"NodeReport\x12\x12\n" +
@@ -4625,7 +4667,7 @@ const file_system_proto_rawDesc = "" +
 	"\fis_not_empty\x18\x04 \x01(\bR\n" +
 	"isNotEmpty\">\n" +
 	"\x11SealAccessSecrets\x12)\n" +
-	"\x04keys\x18\x01 \x03(\v2\x15.rangestore.AccessKeyR\x04keys\"\xa6\x10\n" +
+	"\x04keys\x18\x01 \x03(\v2\x15.rangestore.AccessKeyR\x04keys\"\xf8\x10\n" +
 	"\rSystemCommand\x123\n" +
 	"\n" +
 	"put_volume\x18\x01 \x01(\v2\x12.rangestore.VolumeH\x00R\tputVolume\x122\n" +
@@ -4665,13 +4707,14 @@ const file_system_proto_rawDesc = "" +
 	"\fchange_sites\x18\x82\x06 \x01(\v2\x1c.rangestore.SiteConfigChangeH\x00R\vchangeSites\x12@\n" +
 	"\rimport_access\x18\xe4\x05 \x01(\v2\x18.rangestore.ImportAccessH\x00R\fimportAccess\x12C\n" +
 	"\x0echange_account\x18\xa0\x06 \x01(\v2\x19.rangestore.AccountChangeH\x00R\rchangeAccount\x125\n" +
-	"\tput_usage\x18\xa1\x06 \x01(\v2\x15.rangestore.UsageDaysH\x00R\bputUsage\x12G\n" +
+	"\tput_usage\x18\xa1\x06 \x01(\v2\x15.rangestore.UsageDaysH\x00R\bputUsage\x12P\n" +
+	"\x14add_bucket_histories\x18\xa2\x06 \x01(\v2\x1b.rangestore.BucketHistoriesH\x00R\x12addBucketHistories\x12G\n" +
 	"\x11add_growth_sample\x18\xec\x04 \x01(\v2\x18.rangestore.GrowthSampleH\x00R\x0faddGrowthSample\x12#\n" +
 	"\rcontroller_id\x18\x14 \x01(\x06R\fcontrollerId\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x15 \x01(\fR\trequestId\x12)\n" +
 	"\x10required_version\x18\x1f \x01(\rR\x0frequiredVersionB\v\n" +
-	"\toperation\"\x91\x05\n" +
+	"\toperation\"\xe9\x05\n" +
 	"\vSystemQuery\x12\x1f\n" +
 	"\n" +
 	"get_bucket\x18\x01 \x01(\tH\x00R\tgetBucket\x12<\n" +
@@ -4681,7 +4724,8 @@ const file_system_proto_rawDesc = "" +
 	"\x17get_wrapped_cluster_key\x18d \x01(\v2\x11.rangestore.EmptyH\x00R\x14getWrappedClusterKey\x12B\n" +
 	"\x12get_recovery_epoch\x18\x8c\x01 \x01(\v2\x11.rangestore.EmptyH\x00R\x10getRecoveryEpoch\x12D\n" +
 	"\x13get_cluster_version\x18\xc4\x04 \x01(\v2\x11.rangestore.EmptyH\x00R\x11getClusterVersion\x12@\n" +
-	"\rquery_account\x18\xa0\x06 \x01(\v2\x18.rangestore.AccountQueryH\x00R\fqueryAccount\x12#\n" +
+	"\rquery_account\x18\xa0\x06 \x01(\v2\x18.rangestore.AccountQueryH\x00R\fqueryAccount\x12V\n" +
+	"\x15list_bucket_histories\x18\xa2\x06 \x01(\v2\x1f.rangestore.ListBucketHistoriesH\x00R\x13listBucketHistories\x12#\n" +
 	"\rincludes_tags\x18\x14 \x01(\bR\fincludesTags\x12-\n" +
 	"\x12includes_lifecycle\x18\x15 \x01(\bR\x11includesLifecycle\x126\n" +
 	"\x17includes_pending_change\x18\x16 \x01(\bR\x15includesPendingChange\x12(\n" +
@@ -4694,7 +4738,7 @@ const file_system_proto_rawDesc = "" +
 	"\x06prefix\x18\x03 \x01(\tR\x06prefix\x12\x14\n" +
 	"\x05names\x18\x04 \x03(\tR\x05names\x12\x1e\n" +
 	"\n" +
-	"account_id\x18\xa0\x06 \x01(\tR\taccountId\"\x90\x06\n" +
+	"account_id\x18\xa0\x06 \x01(\tR\taccountId\"\xd7\x06\n" +
 	"\fSystemResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.rangestore.ErrorR\x05error\x12,\n" +
 	"\abuckets\x18\x02 \x03(\v2\x12.rangestore.BucketR\abuckets\x12,\n" +
@@ -4712,7 +4756,8 @@ const file_system_proto_rawDesc = "" +
 	"\x15token_clock_offset_us\x18\x17 \x01(\x12R\x12tokenClockOffsetUs\x12*\n" +
 	"\x11deleted_bucket_id\x18\x15 \x01(\x06R\x0fdeletedBucketId\x12&\n" +
 	"\x0erecovery_epoch\x18\x8c\x01 \x01(\x04R\rrecoveryEpoch\x12D\n" +
-	"\x0faccount_records\x18\xa0\x06 \x01(\v2\x1a.rangestore.AccountRecordsR\x0eaccountRecords\x12;\n" +
+	"\x0faccount_records\x18\xa0\x06 \x01(\v2\x1a.rangestore.AccountRecordsR\x0eaccountRecords\x12E\n" +
+	"\x10bucket_histories\x18\xa1\x06 \x03(\v2\x19.rangestore.BucketHistoryR\x0fbucketHistories\x12;\n" +
 	"\n" +
 	"key_import\x18\xe4\x05 \x01(\v2\x1b.rangestore.KeyImportResultR\tkeyImport*P\n" +
 	"\bNodeRole\x12\x15\n" +
@@ -4842,8 +4887,11 @@ var file_system_proto_goTypes = []any{
 	(*SiteConfigChange)(nil),      // 95: rangestore.SiteConfigChange
 	(*ImportAccess)(nil),          // 96: rangestore.ImportAccess
 	(*UsageDays)(nil),             // 97: rangestore.UsageDays
-	(*AccountQuery)(nil),          // 98: rangestore.AccountQuery
-	(*AccountRecords)(nil),        // 99: rangestore.AccountRecords
+	(*BucketHistories)(nil),       // 98: rangestore.BucketHistories
+	(*AccountQuery)(nil),          // 99: rangestore.AccountQuery
+	(*ListBucketHistories)(nil),   // 100: rangestore.ListBucketHistories
+	(*AccountRecords)(nil),        // 101: rangestore.AccountRecords
+	(*BucketHistory)(nil),         // 102: rangestore.BucketHistory
 }
 var file_system_proto_depIdxs = []int32{
 	0,   // 0: rangestore.NodeReport.role:type_name -> rangestore.NodeRole
@@ -4981,26 +5029,29 @@ var file_system_proto_depIdxs = []int32{
 	96,  // 132: rangestore.SystemCommand.import_access:type_name -> rangestore.ImportAccess
 	64,  // 133: rangestore.SystemCommand.change_account:type_name -> rangestore.AccountChange
 	97,  // 134: rangestore.SystemCommand.put_usage:type_name -> rangestore.UsageDays
-	21,  // 135: rangestore.SystemCommand.add_growth_sample:type_name -> rangestore.GrowthSample
-	29,  // 136: rangestore.SystemQuery.list_buckets:type_name -> rangestore.ListBuckets
-	54,  // 137: rangestore.SystemQuery.get_wrapped_cluster_key:type_name -> rangestore.Empty
-	54,  // 138: rangestore.SystemQuery.get_recovery_epoch:type_name -> rangestore.Empty
-	54,  // 139: rangestore.SystemQuery.get_cluster_version:type_name -> rangestore.Empty
-	98,  // 140: rangestore.SystemQuery.query_account:type_name -> rangestore.AccountQuery
-	72,  // 141: rangestore.SystemResult.error:type_name -> rangestore.Error
-	66,  // 142: rangestore.SystemResult.buckets:type_name -> rangestore.Bucket
-	89,  // 143: rangestore.SystemResult.volumes:type_name -> rangestore.Volume
-	20,  // 144: rangestore.SystemResult.state:type_name -> rangestore.SystemState
-	44,  // 145: rangestore.SystemResult.access_key:type_name -> rangestore.AccessKey
-	22,  // 146: rangestore.SystemResult.node:type_name -> rangestore.NodeRecord
-	23,  // 147: rangestore.SystemResult.pending_change:type_name -> rangestore.PendingBucketChange
-	99,  // 148: rangestore.SystemResult.account_records:type_name -> rangestore.AccountRecords
-	81,  // 149: rangestore.SystemResult.key_import:type_name -> rangestore.KeyImportResult
-	150, // [150:150] is the sub-list for method output_type
-	150, // [150:150] is the sub-list for method input_type
-	150, // [150:150] is the sub-list for extension type_name
-	150, // [150:150] is the sub-list for extension extendee
-	0,   // [0:150] is the sub-list for field type_name
+	98,  // 135: rangestore.SystemCommand.add_bucket_histories:type_name -> rangestore.BucketHistories
+	21,  // 136: rangestore.SystemCommand.add_growth_sample:type_name -> rangestore.GrowthSample
+	29,  // 137: rangestore.SystemQuery.list_buckets:type_name -> rangestore.ListBuckets
+	54,  // 138: rangestore.SystemQuery.get_wrapped_cluster_key:type_name -> rangestore.Empty
+	54,  // 139: rangestore.SystemQuery.get_recovery_epoch:type_name -> rangestore.Empty
+	54,  // 140: rangestore.SystemQuery.get_cluster_version:type_name -> rangestore.Empty
+	99,  // 141: rangestore.SystemQuery.query_account:type_name -> rangestore.AccountQuery
+	100, // 142: rangestore.SystemQuery.list_bucket_histories:type_name -> rangestore.ListBucketHistories
+	72,  // 143: rangestore.SystemResult.error:type_name -> rangestore.Error
+	66,  // 144: rangestore.SystemResult.buckets:type_name -> rangestore.Bucket
+	89,  // 145: rangestore.SystemResult.volumes:type_name -> rangestore.Volume
+	20,  // 146: rangestore.SystemResult.state:type_name -> rangestore.SystemState
+	44,  // 147: rangestore.SystemResult.access_key:type_name -> rangestore.AccessKey
+	22,  // 148: rangestore.SystemResult.node:type_name -> rangestore.NodeRecord
+	23,  // 149: rangestore.SystemResult.pending_change:type_name -> rangestore.PendingBucketChange
+	101, // 150: rangestore.SystemResult.account_records:type_name -> rangestore.AccountRecords
+	102, // 151: rangestore.SystemResult.bucket_histories:type_name -> rangestore.BucketHistory
+	81,  // 152: rangestore.SystemResult.key_import:type_name -> rangestore.KeyImportResult
+	153, // [153:153] is the sub-list for method output_type
+	153, // [153:153] is the sub-list for method input_type
+	153, // [153:153] is the sub-list for extension type_name
+	153, // [153:153] is the sub-list for extension extendee
+	0,   // [0:153] is the sub-list for field type_name
 }
 
 func init() { file_system_proto_init() }
@@ -5030,6 +5081,7 @@ func file_system_proto_init() {
 	file_volume_control_proto_init()
 	file_witness_proto_init()
 	file_upgrade_proto_init()
+	file_usage_proto_init()
 	file_witness_set_proto_init()
 	file_system_proto_msgTypes[8].OneofWrappers = []any{
 		(*ControlRequest_Heartbeat)(nil),
@@ -5098,6 +5150,7 @@ func file_system_proto_init() {
 		(*SystemCommand_ImportAccess)(nil),
 		(*SystemCommand_ChangeAccount)(nil),
 		(*SystemCommand_PutUsage)(nil),
+		(*SystemCommand_AddBucketHistories)(nil),
 		(*SystemCommand_AddGrowthSample)(nil),
 	}
 	file_system_proto_msgTypes[25].OneofWrappers = []any{
@@ -5109,6 +5162,7 @@ func file_system_proto_init() {
 		(*SystemQuery_GetRecoveryEpoch)(nil),
 		(*SystemQuery_GetClusterVersion)(nil),
 		(*SystemQuery_QueryAccount)(nil),
+		(*SystemQuery_ListBucketHistories)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

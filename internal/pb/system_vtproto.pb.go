@@ -1381,6 +1381,15 @@ func (m *SystemCommand_PutUsage) CloneVT() isSystemCommand_Operation {
 	return r
 }
 
+func (m *SystemCommand_AddBucketHistories) CloneVT() isSystemCommand_Operation {
+	if m == nil {
+		return (*SystemCommand_AddBucketHistories)(nil)
+	}
+	r := new(SystemCommand_AddBucketHistories)
+	r.AddBucketHistories = m.AddBucketHistories.CloneVT()
+	return r
+}
+
 func (m *SystemCommand_AddGrowthSample) CloneVT() isSystemCommand_Operation {
 	if m == nil {
 		return (*SystemCommand_AddGrowthSample)(nil)
@@ -1491,6 +1500,15 @@ func (m *SystemQuery_QueryAccount) CloneVT() isSystemQuery_Operation {
 	return r
 }
 
+func (m *SystemQuery_ListBucketHistories) CloneVT() isSystemQuery_Operation {
+	if m == nil {
+		return (*SystemQuery_ListBucketHistories)(nil)
+	}
+	r := new(SystemQuery_ListBucketHistories)
+	r.ListBucketHistories = m.ListBucketHistories.CloneVT()
+	return r
+}
+
 func (m *ListBuckets) CloneVT() *ListBuckets {
 	if m == nil {
 		return (*ListBuckets)(nil)
@@ -1556,6 +1574,13 @@ func (m *SystemResult) CloneVT() *SystemResult {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.TokenRequestId = tmpBytes
+	}
+	if rhs := m.BucketHistories; rhs != nil {
+		tmpContainer := make([]*BucketHistory, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.BucketHistories = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -4384,6 +4409,31 @@ func (this *SystemCommand_PutUsage) EqualVT(thatIface isSystemCommand_Operation)
 	return true
 }
 
+func (this *SystemCommand_AddBucketHistories) EqualVT(thatIface isSystemCommand_Operation) bool {
+	that, ok := thatIface.(*SystemCommand_AddBucketHistories)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.AddBucketHistories, that.AddBucketHistories; p != q {
+		if p == nil {
+			p = &BucketHistories{}
+		}
+		if q == nil {
+			q = &BucketHistories{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *SystemQuery) EqualVT(that *SystemQuery) bool {
 	if this == that {
 		return true
@@ -4600,6 +4650,31 @@ func (this *SystemQuery_QueryAccount) EqualVT(thatIface isSystemQuery_Operation)
 	return true
 }
 
+func (this *SystemQuery_ListBucketHistories) EqualVT(thatIface isSystemQuery_Operation) bool {
+	that, ok := thatIface.(*SystemQuery_ListBucketHistories)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.ListBucketHistories, that.ListBucketHistories; p != q {
+		if p == nil {
+			p = &ListBucketHistories{}
+		}
+		if q == nil {
+			q = &ListBucketHistories{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *ListBuckets) EqualVT(that *ListBuckets) bool {
 	if this == that {
 		return true
@@ -4718,6 +4793,23 @@ func (this *SystemResult) EqualVT(that *SystemResult) bool {
 	}
 	if !this.AccountRecords.EqualVT(that.AccountRecords) {
 		return false
+	}
+	if len(this.BucketHistories) != len(that.BucketHistories) {
+		return false
+	}
+	for i, vx := range this.BucketHistories {
+		vy := that.BucketHistories[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &BucketHistory{}
+			}
+			if q == nil {
+				q = &BucketHistory{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -8526,6 +8618,27 @@ func (m *SystemCommand_PutUsage) MarshalToSizedBufferVT(dAtA []byte) (int, error
 	}
 	return len(dAtA) - i, nil
 }
+func (m *SystemCommand_AddBucketHistories) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *SystemCommand_AddBucketHistories) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.AddBucketHistories != nil {
+		size, err := m.AddBucketHistories.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x32
+		i--
+		dAtA[i] = 0x92
+	}
+	return len(dAtA) - i, nil
+}
 func (m *SystemQuery) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -8759,6 +8872,27 @@ func (m *SystemQuery_QueryAccount) MarshalToSizedBufferVT(dAtA []byte) (int, err
 	}
 	return len(dAtA) - i, nil
 }
+func (m *SystemQuery_ListBucketHistories) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *SystemQuery_ListBucketHistories) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.ListBucketHistories != nil {
+		size, err := m.ListBucketHistories.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x32
+		i--
+		dAtA[i] = 0x92
+	}
+	return len(dAtA) - i, nil
+}
 func (m *ListBuckets) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -8858,6 +8992,20 @@ func (m *SystemResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.BucketHistories) > 0 {
+		for iNdEx := len(m.BucketHistories) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.BucketHistories[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x32
+			i--
+			dAtA[i] = 0x8a
+		}
 	}
 	if m.AccountRecords != nil {
 		size, err := m.AccountRecords.MarshalToSizedBufferVT(dAtA[:i])
@@ -10751,6 +10899,18 @@ func (m *SystemCommand_PutUsage) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *SystemCommand_AddBucketHistories) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.AddBucketHistories != nil {
+		l = m.AddBucketHistories.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *SystemQuery) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -10865,6 +11025,18 @@ func (m *SystemQuery_QueryAccount) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *SystemQuery_ListBucketHistories) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.ListBucketHistories != nil {
+		l = m.ListBucketHistories.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *ListBuckets) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -10964,6 +11136,12 @@ func (m *SystemResult) SizeVT() (n int) {
 	if m.AccountRecords != nil {
 		l = m.AccountRecords.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.BucketHistories) > 0 {
+		for _, e := range m.BucketHistories {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -20056,6 +20234,47 @@ func (m *SystemCommand) UnmarshalVT(dAtA []byte) error {
 				m.Operation = &SystemCommand_PutUsage{PutUsage: v}
 			}
 			iNdEx = postIndex
+		case 802:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AddBucketHistories", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*SystemCommand_AddBucketHistories); ok {
+				if err := oneof.AddBucketHistories.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &BucketHistories{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &SystemCommand_AddBucketHistories{AddBucketHistories: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -20477,6 +20696,47 @@ func (m *SystemQuery) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IncludesAccess = bool(v != 0)
+		case 802:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ListBucketHistories", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*SystemQuery_ListBucketHistories); ok {
+				if err := oneof.ListBucketHistories.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &ListBucketHistories{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &SystemQuery_ListBucketHistories{ListBucketHistories: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -21200,6 +21460,40 @@ func (m *SystemResult) UnmarshalVT(dAtA []byte) error {
 				m.AccountRecords = &AccountRecords{}
 			}
 			if err := m.AccountRecords.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 801:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BucketHistories", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BucketHistories = append(m.BucketHistories, &BucketHistory{})
+			if err := m.BucketHistories[len(m.BucketHistories)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -290,6 +290,244 @@ func (x *UsagePage) GetIsIncomplete() bool {
 	return false
 }
 
+// BucketHour counts the S3 requests for one bucket that have ended in one hour.
+type BucketHour struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Hours since 1970.
+	Hour uint32 `protobuf:"varint,1,opt,name=hour,proto3" json:"hour,omitempty"`
+	// The object versions that were created, and their size.
+	WrittenCount uint64 `protobuf:"varint,2,opt,name=written_count,json=writtenCount,proto3" json:"written_count,omitempty"`
+	WrittenBytes uint64 `protobuf:"varint,3,opt,name=written_bytes,json=writtenBytes,proto3" json:"written_bytes,omitempty"`
+	FailedCount  uint64 `protobuf:"varint,4,opt,name=failed_count,json=failedCount,proto3" json:"failed_count,omitempty"`
+	// The S3 error code and the time of the last failed request.
+	LastErrorCode string `protobuf:"bytes,5,opt,name=last_error_code,json=lastErrorCode,proto3" json:"last_error_code,omitempty"`
+	LastErrorUs   int64  `protobuf:"varint,6,opt,name=last_error_us,json=lastErrorUs,proto3" json:"last_error_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BucketHour) Reset() {
+	*x = BucketHour{}
+	mi := &file_usage_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BucketHour) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BucketHour) ProtoMessage() {}
+
+func (x *BucketHour) ProtoReflect() protoreflect.Message {
+	mi := &file_usage_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BucketHour.ProtoReflect.Descriptor instead.
+func (*BucketHour) Descriptor() ([]byte, []int) {
+	return file_usage_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *BucketHour) GetHour() uint32 {
+	if x != nil {
+		return x.Hour
+	}
+	return 0
+}
+
+func (x *BucketHour) GetWrittenCount() uint64 {
+	if x != nil {
+		return x.WrittenCount
+	}
+	return 0
+}
+
+func (x *BucketHour) GetWrittenBytes() uint64 {
+	if x != nil {
+		return x.WrittenBytes
+	}
+	return 0
+}
+
+func (x *BucketHour) GetFailedCount() uint64 {
+	if x != nil {
+		return x.FailedCount
+	}
+	return 0
+}
+
+func (x *BucketHour) GetLastErrorCode() string {
+	if x != nil {
+		return x.LastErrorCode
+	}
+	return ""
+}
+
+func (x *BucketHour) GetLastErrorUs() int64 {
+	if x != nil {
+		return x.LastErrorUs
+	}
+	return 0
+}
+
+// BucketHistory has the hours with a write or a failure, in any order.
+type BucketHistory struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Hours         []*BucketHour          `protobuf:"bytes,2,rep,name=hours,proto3" json:"hours,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BucketHistory) Reset() {
+	*x = BucketHistory{}
+	mi := &file_usage_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BucketHistory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BucketHistory) ProtoMessage() {}
+
+func (x *BucketHistory) ProtoReflect() protoreflect.Message {
+	mi := &file_usage_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BucketHistory.ProtoReflect.Descriptor instead.
+func (*BucketHistory) Descriptor() ([]byte, []int) {
+	return file_usage_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *BucketHistory) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *BucketHistory) GetHours() []*BucketHour {
+	if x != nil {
+		return x.Hours
+	}
+	return nil
+}
+
+type BucketHistories struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Histories     []*BucketHistory       `protobuf:"bytes,1,rep,name=histories,proto3" json:"histories,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BucketHistories) Reset() {
+	*x = BucketHistories{}
+	mi := &file_usage_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BucketHistories) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BucketHistories) ProtoMessage() {}
+
+func (x *BucketHistories) ProtoReflect() protoreflect.Message {
+	mi := &file_usage_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BucketHistories.ProtoReflect.Descriptor instead.
+func (*BucketHistories) Descriptor() ([]byte, []int) {
+	return file_usage_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *BucketHistories) GetHistories() []*BucketHistory {
+	if x != nil {
+		return x.Histories
+	}
+	return nil
+}
+
+// ListBucketHistories reads in name order. A page may be shorter than limit, and only the last is empty.
+type ListBucketHistories struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FirstName     string                 `protobuf:"bytes,1,opt,name=first_name,json=firstName,proto3" json:"first_name,omitempty"`
+	Limit         uint32                 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListBucketHistories) Reset() {
+	*x = ListBucketHistories{}
+	mi := &file_usage_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListBucketHistories) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListBucketHistories) ProtoMessage() {}
+
+func (x *ListBucketHistories) ProtoReflect() protoreflect.Message {
+	mi := &file_usage_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListBucketHistories.ProtoReflect.Descriptor instead.
+func (*ListBucketHistories) Descriptor() ([]byte, []int) {
+	return file_usage_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ListBucketHistories) GetFirstName() string {
+	if x != nil {
+		return x.FirstName
+	}
+	return ""
+}
+
+func (x *ListBucketHistories) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
 var File_usage_proto protoreflect.FileDescriptor
 
 const file_usage_proto_rawDesc = "" +
@@ -315,7 +553,24 @@ const file_usage_proto_rawDesc = "" +
 	"\tUsagePage\x12'\n" +
 	"\x05terms\x18\x01 \x03(\v2\x11.rangestore.UsageR\x05terms\x12\x19\n" +
 	"\bnext_key\x18\x02 \x01(\fR\anextKey\x12#\n" +
-	"\ris_incomplete\x18\x03 \x01(\bR\fisIncompleteB.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
+	"\ris_incomplete\x18\x03 \x01(\bR\fisIncomplete\"\xd9\x01\n" +
+	"\n" +
+	"BucketHour\x12\x12\n" +
+	"\x04hour\x18\x01 \x01(\rR\x04hour\x12#\n" +
+	"\rwritten_count\x18\x02 \x01(\x04R\fwrittenCount\x12#\n" +
+	"\rwritten_bytes\x18\x03 \x01(\x04R\fwrittenBytes\x12!\n" +
+	"\ffailed_count\x18\x04 \x01(\x04R\vfailedCount\x12&\n" +
+	"\x0flast_error_code\x18\x05 \x01(\tR\rlastErrorCode\x12\"\n" +
+	"\rlast_error_us\x18\x06 \x01(\x03R\vlastErrorUs\"Q\n" +
+	"\rBucketHistory\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12,\n" +
+	"\x05hours\x18\x02 \x03(\v2\x16.rangestore.BucketHourR\x05hours\"J\n" +
+	"\x0fBucketHistories\x127\n" +
+	"\thistories\x18\x01 \x03(\v2\x19.rangestore.BucketHistoryR\thistories\"J\n" +
+	"\x13ListBucketHistories\x12\x1d\n" +
+	"\n" +
+	"first_name\x18\x01 \x01(\tR\tfirstName\x12\x14\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limitB.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
 
 var (
 	file_usage_proto_rawDescOnce sync.Once
@@ -329,21 +584,27 @@ func file_usage_proto_rawDescGZIP() []byte {
 	return file_usage_proto_rawDescData
 }
 
-var file_usage_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_usage_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_usage_proto_goTypes = []any{
-	(*Usage)(nil),        // 0: rangestore.Usage
-	(*UsageSegment)(nil), // 1: rangestore.UsageSegment
-	(*GetUsage)(nil),     // 2: rangestore.GetUsage
-	(*UsagePage)(nil),    // 3: rangestore.UsagePage
+	(*Usage)(nil),               // 0: rangestore.Usage
+	(*UsageSegment)(nil),        // 1: rangestore.UsageSegment
+	(*GetUsage)(nil),            // 2: rangestore.GetUsage
+	(*UsagePage)(nil),           // 3: rangestore.UsagePage
+	(*BucketHour)(nil),          // 4: rangestore.BucketHour
+	(*BucketHistory)(nil),       // 5: rangestore.BucketHistory
+	(*BucketHistories)(nil),     // 6: rangestore.BucketHistories
+	(*ListBucketHistories)(nil), // 7: rangestore.ListBucketHistories
 }
 var file_usage_proto_depIdxs = []int32{
 	0, // 0: rangestore.UsageSegment.changes:type_name -> rangestore.Usage
 	0, // 1: rangestore.UsagePage.terms:type_name -> rangestore.Usage
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	4, // 2: rangestore.BucketHistory.hours:type_name -> rangestore.BucketHour
+	5, // 3: rangestore.BucketHistories.histories:type_name -> rangestore.BucketHistory
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_usage_proto_init() }
@@ -357,7 +618,7 @@ func file_usage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_usage_proto_rawDesc), len(file_usage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -40,9 +40,7 @@ func isRead(method string) bool { return method == http.MethodGet || method == h
 func (c *call) admitRequest() error {
 	tenant := c.getCallerTenant()
 	if record := c.findCoveredBucket(); record != nil {
-		if tenant, c.traffic = object.GetTenantName(record), c.server.traffic.getCounters(record.AccountId); c.traffic != nil {
-			c.traffic.requestCount.Add(1)
-		}
+		tenant, c.traffic.accountID = object.GetTenantName(record), record.AccountId
 	}
 	c.Context = c.withTenant(tenant)
 	size := c.identity.Payload.Size

@@ -72,9 +72,7 @@ func (c *call) parseObjectBody() (gateway.Body, error) {
 		return gateway.Body{}, object.NewError(auth.MissingContentLength, "An upload requires Content-Length or chunked transfer encoding.")
 	}
 	body, err := c.parseBody()
-	if body.Size >= minMeteredSize || body.Size == gateway.UnknownSize {
-		body.Reader = c.meterUpload()
-	}
+	body.Reader = c.meterUpload(body.Size)
 	body.IsDeferred = (body.Size >= minDeferredSize || body.Size == gateway.UnknownSize) && c.Header.HasField("expect")
 	if payloadHash := c.Header.Get("x-amz-content-sha256"); len(payloadHash) == 2*sha256.Size {
 		body.DeclaredSHA256 = strings.ToLower(payloadHash)

@@ -40,8 +40,7 @@ type call struct {
 	// conditions has only those of a listing unless hasConditions is set.
 	conditions    policy.Conditions
 	hasConditions bool
-	// traffic is nil unless the request has been admitted to a bucket of an account.
-	traffic *trafficCounters
+	traffic       callTraffic
 	// managementCall names the IAM, STS or provider call, once it is known.
 	managementCall string
 	// mayConfigureLock is set only for an operation that sets a retention.

@@ -14,21 +14,15 @@ type metrics struct {
 	durations                *prometheus.HistogramVec
 	transferDurations        prometheus.Histogram
 	receivedBytes, sentBytes prometheus.Counter
+	durationCounts           *DurationCounts
 }
 
 // Names of the metrics that heartbeats summarize.
 const (
 	RequestsMetric      = "rangestore_s3_requests_total"
-	TransferMetric      = "rangestore_s3_transfer_duration_seconds"
-	DurationMetric      = "rangestore_s3_request_duration_seconds"
 	ReceivedBytesMetric = "rangestore_s3_received_bytes_total"
 	SentBytesMetric     = "rangestore_s3_sent_bytes_total"
 )
-
-// GetDurationBounds returns the upper bounds, in seconds, of the buckets of DurationMetric and TransferMetric.
-func GetDurationBounds() []float64 {
-	return []float64{.001, .0025, .005, .01, .025, .05, .1, .25, .5, 1, 2.5, 5, 7.5, 10, 15, 20, 30, 45, 60, 90, 150, 300, 600}
-}
 
 // GetErrorStatus returns the HTTP status of the error code in a result label of RequestsMetric.
 func GetErrorStatus(code string) int { return getStatus(object.Code(code)) }
@@ -39,18 +33,20 @@ type operationMetrics struct {
 	durations prometheus.Observer
 }
 
-func newMetrics(registerer prometheus.Registerer) (*metrics, error) {
+func newMetrics(registerer prometheus.Registerer, durationCounts *DurationCounts) (*metrics, error) {
+	bounds := []float64{.001, .0025, .005, .01, .025, .05, .1, .25, .5, 1, 2.5, 5, 7.5, 10, 15, 20, 30, 45, 60, 90, 150, 300, 600}
 	m := &metrics{
+		durationCounts: durationCounts,
 		requests: prometheus.NewCounterVec(prometheus.CounterOpts{
 			Name: RequestsMetric, Help: "S3 requests by operation and result (OK or the S3 error code).",
 		}, []string{"operation", "result"}),
 		durations: prometheus.NewHistogramVec(prometheus.HistogramOpts{
-			Name: DurationMetric, Help: "Time from the request header to the end of the response, without the transfer of a large object body.",
-			Buckets: GetDurationBounds(),
+			Name: "rangestore_s3_request_duration_seconds", Buckets: bounds,
+			Help: "Time from the request header to the end of the response, without the transfer of an upload or of a large download.",
 		}, []string{"operation"}),
 		transferDurations: prometheus.NewHistogram(prometheus.HistogramOpts{
-			Name: TransferMetric, Help: "Time from the first to the last byte of an object body of 256 KiB or more.",
-			Buckets: GetDurationBounds(),
+			Name: "rangestore_s3_transfer_duration_seconds", Buckets: bounds,
+			Help: "Time from the first to the last byte of an object body of 256 KiB or more.",
 		}),
 		receivedBytes: prometheus.NewCounter(prometheus.CounterOpts{
 			Name: ReceivedBytesMetric, Help: "Object bytes received in uploads.",
@@ -74,8 +70,14 @@ func (m *metrics) bindOperation(name string) operationMetrics {
 	return operationMetrics{m.requests.WithLabelValues(name, getResultName(nil)), m.durations.WithLabelValues(name)}
 }
 
+func (m *metrics) recordTransfer(duration time.Duration) {
+	m.transferDurations.Observe(duration.Seconds())
+	m.durationCounts.transfers.addDuration(duration)
+}
+
 func (m *metrics) recordRequest(selected *operation, err error, duration time.Duration) {
 	selected.metrics.durations.Observe(duration.Seconds())
+	m.durationCounts.requests.addDuration(duration)
 	if err == nil {
 		selected.metrics.successes.Inc()
 	} else {

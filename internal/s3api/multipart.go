@@ -83,7 +83,6 @@ func (c *call) uploadPart() error {
 	if err != nil {
 		return err
 	}
-	c.countUnmeteredBytes(received, part.Size)
 	c.addETagHeader(part.MD5[:], 0)
 	c.addChecksumHeader(part.Checksum, 0)
 	c.addEncryptionHeaders()
@@ -171,6 +170,7 @@ func (c *call) completeUpload() error {
 	if err := compareCompletedVersion(&request, checksumType, result.Version); err != nil {
 		return err
 	}
+	c.traffic.written = result.Version
 	if c.setResult(result); result.IsEncrypted {
 		c.addEncryptionHeaders()
 	}

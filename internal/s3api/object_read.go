@@ -65,7 +65,9 @@ func (c *call) getObject() error {
 		client = c.meterDownload()
 	}
 	sentSize, err := result.Body.SendTo(client)
-	c.countUnmeteredBytes(sent, sentSize)
+	if result.Length < minMeteredSize {
+		c.countObjectBytes(sent, sentSize)
+	}
 	return err
 }
 

@@ -27,7 +27,7 @@ func (c *call) putObject() error {
 	if err != nil {
 		return err
 	}
-	c.countUnmeteredBytes(received, result.Version.Size)
+	c.traffic.written = result.Version
 	c.addVersionETagHeader(result.Version)
 	c.addVersionChecksumHeaders(result.Version)
 	c.addEncryptionHeaders()
@@ -68,6 +68,7 @@ func (c *call) copyObject() error {
 }
 
 func (c *call) sendCopyResult(result gateway.CopyObjectResult) error {
+	c.traffic.written = result.Version
 	c.setResult(result.VersionResult)
 	c.addOptionalHeader("x-amz-copy-source-version-id", result.SourceVersionID)
 	c.addEncryptionHeaders()

@@ -68,9 +68,10 @@ type Options struct {
 	Timeouts                 httpserver.Timeouts
 	// AuditLogger receives locks, deletions and refusals, and defaults to Logger. AccessLogger, if set, receives every request.
 	Logger, AuditLogger, AccessLogger *slog.Logger
-	// Limiter is that of Gateway. It, Metrics and Admission may be nil.
+	// Limiter is that of Gateway. It, Metrics, Durations and Admission may be nil.
 	Limiter   *admission.Limiter
 	Metrics   prometheus.Registerer
+	Durations *DurationCounts
 	Admission *admission.Metrics
 }
 
@@ -84,7 +85,7 @@ type Server struct {
 	tracker        *accesscache.Tracker
 	buckets        *accesscache.Cache[string, *authorization.Bucket]
 	proxies        trustedProxies
-	traffic        accountTraffic
+	traffic        trafficTable
 	accounts       *accountapi.Service
 	capacities     *accesscache.Cache[uint64, cachedCapacity]
 	getUsableBytes func(context.Context) (int64, error)
@@ -126,7 +127,7 @@ func NewServer(options Options) (*Server, error) {
 	s.domains = slices.Clone(options.Domains)
 	slices.SortFunc(s.domains, func(left, right string) int { return len(right) - len(left) })
 	var err error
-	if s.metrics, err = newMetrics(options.Metrics); err != nil {
+	if s.metrics, err = newMetrics(options.Metrics, cmp.Or(options.Durations, new(DurationCounts))); err != nil {
 		return nil, err
 	}
 	s.router = newRouter(s.metrics)
@@ -184,6 +185,7 @@ func (s *Server) serveRequest(response httpserver.ResponseWriter, request *https
 		c.writeAccessRecord(duration, err)
 	}
 	s.metrics.recordRequest(c.operation, err, duration-c.transfer.duration)
+	c.recordTraffic(err, duration)
 }
 
 func (c *call) executeOperation() error {

@@ -8,35 +8,30 @@ import (
 )
 
 const (
-	// minMeteredSize is the size of an object body from which its bytes count as they pass, and its time counts apart.
+	// minMeteredSize is the size from which a body counts as a transfer. A smaller download fits the socket, and does not wait for the client.
 	minMeteredSize = 256 << 10
 	// meterBatchSize bounds the updates of the shared counter.
 	meterBatchSize = 128 << 10
 )
 
-// transferMeter measures a large object body. In any other request it stays zero.
+// transferMeter measures an upload or a large download. In any other request it stays zero.
 type transferMeter struct {
 	call        *call
 	way         direction
+	isSmall     bool
 	pendingSize int
 	// start counts from Server.startedAt, and is 0 before the first byte. duration is 0 before the last.
 	start, duration time.Duration
 }
 
-func (c *call) meterUpload() io.Reader {
-	c.transfer = transferMeter{call: c, way: received}
+func (c *call) meterUpload(size int64) io.Reader {
+	c.transfer = transferMeter{call: c, way: received, isSmall: size != gateway.UnknownSize && size < minMeteredSize}
 	return &c.transfer
 }
 
 func (c *call) meterDownload() gateway.Client {
 	c.transfer = transferMeter{call: c, way: sent}
 	return &c.transfer
-}
-
-func (c *call) countUnmeteredBytes(way direction, size int64) {
-	if c.transfer.call == nil {
-		c.countObjectBytes(way, size)
-	}
 }
 
 func (m *transferMeter) Read(destination []byte) (int, error) {
@@ -75,6 +70,8 @@ func (m *transferMeter) finishTransfer() {
 	if m.start != 0 && m.duration == 0 {
 		m.duration = max(1, time.Since(m.call.server.startedAt)-m.start)
 		m.call.countObjectBytes(m.way, int64(m.pendingSize))
-		m.call.server.metrics.transferDurations.Observe(m.duration.Seconds())
+		if !m.isSmall {
+			m.call.server.metrics.recordTransfer(m.duration)
+		}
 	}
 }

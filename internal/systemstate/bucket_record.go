@@ -107,6 +107,7 @@ func (t *transaction) deleteBucket(bucket *pb.Bucket) {
 		t.deleteRecord(makeRecordKey(kindBucketHeader, bucket.Name))
 		t.deleteRecord(makeRecordKey(kindBucketTags, bucket.Name))
 		t.deleteRecord(makeRecordKey(kindBucketAccess, bucket.Name))
+		t.deleteRecord(makeRecordKey(kindBucketHistory, bucket.Name))
 		t.removeAccountBucket(bucket)
 		tombstone.MinConfigVersion = t.endGrants(bucket.Name)
 	}

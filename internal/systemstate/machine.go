@@ -152,6 +152,9 @@ func (t *transaction) applyOperation(command *pb.SystemCommand) (*pb.SystemResul
 	case *pb.SystemCommand_PutUsage:
 		t.putUsage(operation.PutUsage)
 		return nil, nil
+	case *pb.SystemCommand_AddBucketHistories:
+		t.addBucketHistories(operation.AddBucketHistories)
+		return nil, nil
 	case *pb.SystemCommand_RecordKeyUses:
 		t.recordKeyUses(operation.RecordKeyUses)
 		return nil, nil

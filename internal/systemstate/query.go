@@ -48,6 +48,8 @@ func RunQuery(view statemachine.View, key keys.RangeKey, encoded []byte) ([]byte
 		if result.AccountRecords, err = queryAccount(view, query.GetQueryAccount()); result.AccountRecords == nil {
 			rejection = newMissingAccountError(query.GetQueryAccount().AccountId)
 		}
+	case query.GetListBucketHistories() != nil:
+		result.BucketHistories, err = listBucketHistories(view, query.GetListBucketHistories())
 	case list != nil:
 		result.Buckets, err = listBuckets(view, list)
 	default:

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/chromedp/cdproto/page"
 	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/require"
 
@@ -24,7 +25,8 @@ type jsonObject = map[string]any
 type scriptedConsole struct {
 	consolePage
 	// overview is nil while the node hangs.
-	overview atomic.Pointer[jsonObject]
+	overview        atomic.Pointer[jsonObject]
+	refusesPassword atomic.Bool
 }
 
 // setOverview changes fields of the overview of a healthy cluster, whose gateway has reported traffic.
@@ -46,7 +48,9 @@ func openScriptedConsole(t *testing.T, buckets []jsonObject) *scriptedConsole {
 	c.setOverview(nil, nil)
 	mux.Handle("/", http.FileServer(http.Dir("../../internal/admin/server/console")))
 	mux.HandleFunc("/api/overview", func(writer http.ResponseWriter, request *http.Request) {
-		if overview := c.overview.Load(); overview != nil {
+		if c.refusesPassword.Load() {
+			writer.WriteHeader(http.StatusUnauthorized)
+		} else if overview := c.overview.Load(); overview != nil {
 			_ = json.NewEncoder(writer).Encode(overview)
 		} else {
 			<-request.Context().Done()
@@ -71,7 +75,7 @@ func TestConsoleShowsWhatIsUnknown(t *testing.T) {
 	})
 	c.waitForText("#buckets", `upgraded\tnot counted yet`)
 	c.waitForText("#buckets", `leaderless\tunavailable`)
-	c.waitForText("#buckets", `(?s)filled\t55.0 MiB.*empty\t0 B`)
+	c.waitForText("#buckets", `(?s)empty\t60.0 MiB.*filled\t55.0 MiB`)
 	c.waitForText("#errors", "^None in 0 requests since .*; earlier ones are unknown")
 
 	c.setOverview(jsonObject{"volumes_loaded": false, "unreported_nodes": []string{"storage-0"}}, nil)
@@ -94,8 +98,26 @@ func TestConsoleShowsWhatIsUnknown(t *testing.T) {
 	c.evaluateScript(`globalThis.headlines = [], new MutationObserver(() => headlines.push(document.title))
 		.observe(document.querySelector("title"), {childList: true})`)
 	c.overview.Store(nil)
+	waitUntil(t, "old values are marked", func() bool { return c.evaluateScript("document.body.className") == "stale unanswered" })
+	require.Contains(t, c.getText("#request-plot"), "all: unknown")
 	c.waitForText("#health", "^No answer from this node")
 	require.Regexp(t, "Waiting for this node.*No answer from this node", c.evaluateScript("headlines"))
+}
+
+func TestConsoleWorksWithoutStorageAndAsksForANewPassword(t *testing.T) {
+	t.Parallel()
+	c := openScriptedConsole(t, []jsonObject{})
+	_, err := chromedp.Call(c.tab, page.AddScriptToEvaluateOnNewDocument, page.AddScriptToEvaluateOnNewDocumentParams{
+		Source: `Object.defineProperty(window, "localStorage", { get() { throw new DOMException("blocked", "SecurityError"); } })`})
+	require.NoError(t, err)
+	c.setOverview(jsonObject{"nodes": []admin.NodeStatus{
+		{Name: "storage-0", Role: "storage", State: "active", Live: true}, {Name: "storage-1", Role: "storage", State: "decommissioned"}}}, nil)
+	c.runActions(chromedp.Reload())
+	c.waitForText("#banner", `^Healthy\s+1 of 1 node live`)
+	c.waitForText("#request-plot", "all: 0")
+
+	c.refusesPassword.Store(true)
+	c.waitForText("#banner", "(?s)^Sign in again.*rangestore admin-token")
 }
 
 func TestConsoleEstimatesALongTransferClosely(t *testing.T) {
@@ -110,5 +132,5 @@ func TestConsoleEstimatesALongTransferClosely(t *testing.T) {
 	waitUntil(t, "the transfers are sampled", func() bool { return c.evaluateScript(script) != "0" })
 	seconds, err := strconv.ParseFloat(c.evaluateScript(script), 64)
 	require.NoError(t, err)
-	require.InEpsilon(t, 11, seconds, 0.5)
+	require.InEpsilon(t, 11, seconds, 0.1)
 }

@@ -42,7 +42,7 @@ func TestConsoleShowsTrafficAndBuckets(t *testing.T) {
 	require.NoError(t, err)
 	page := openConsole(t, cluster)
 
-	page.waitForText("#buckets", `^Name\tSize\tLast write.*\ncustomer-42\t20.0 MiB\t.* min ago\t1\t1\t0 B`)
+	page.waitForText("#buckets", `^Name\tSize\tLast write.*\ncustomer-42\t20.0 MiB\t.* min ago\t.*\t1\t1\t0 B`)
 	page.waitForText("#bucket-count", "^10 of 71 buckets")
 	page.waitForText("#capacity", `(?s)iB free.*MiB used`)
 	page.waitForText("#nodes", "(?s)metadata-0.*<img src=rack>.*storage-3")
@@ -182,6 +182,11 @@ func TestConsoleShowsHungNodesAndLostQuorum(t *testing.T) {
 	require.NotRegexp(t, "Can lose|Cannot lose|--join|In key order", page.getText("main"))
 	page.waitForText("#nodes", "(?s)metadata-1\tdown.*metadata-0\tanswers")
 	require.Equal(t, "stale", page.evaluateScript("document.body.className"))
+	// A new browser gets the names from the node.
+	page.evaluateScript("localStorage.clear()")
+	page.runActions(chromedp.Reload())
+	page.waitForText("#nodes", "(?s)metadata-1\tdown.*metadata-0\tanswers.*storage-3\tunknown")
+	page.waitForText("#bucket-error", "No controller answers$")
 	page.checkLayout("no-quorum")
 
 	require.NoError(t, cluster.GetNode("metadata-1").Start())

@@ -1,11 +1,13 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"embed"
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"net/url"
 	"slices"
 	"strings"
 	"time"
@@ -55,21 +57,27 @@ type trafficSample struct {
 	WallUs int64 `json:"wall_us"`
 }
 
-func addConsole(mux *http.ServeMux, client *admin.Client) {
+func addConsole(mux *http.ServeMux, client *admin.Client, member Member) {
 	files := http.FileServerFS(consoleFiles)
 	mux.Handle("GET /{$}", http.RedirectHandler("/console/", http.StatusFound))
 	mux.HandleFunc("GET /console/", func(writer http.ResponseWriter, request *http.Request) {
 		writer.Header().Set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'")
 		files.ServeHTTP(writer, request)
 	})
-	mux.Handle("GET /api/overview", newJSONHandler(func(ctx context.Context) (any, error) { return getOverview(ctx, client), nil }))
-	mux.Handle("GET /api/ranges", newJSONHandler(func(ctx context.Context) (any, error) {
+	mux.Handle("GET /api/overview", newJSONHandler(func(ctx context.Context, _ url.Values) (any, error) {
+		return getOverview(ctx, client, member), nil
+	}))
+	mux.Handle("GET /api/ranges", newJSONHandler(func(ctx context.Context, _ url.Values) (any, error) {
 		return admin.ListRanges(ctx, client.Metadata, keys.GetFullSpan())
 	}))
-	mux.Handle("GET /api/buckets", newJSONHandler(func(ctx context.Context) (any, error) { return admin.ListBucketUsage(ctx, client.Metadata) }))
+	histories := historyReader{client.Metadata, member}
+	mux.Handle("GET /api/buckets", newJSONHandler(func(ctx context.Context, _ url.Values) (any, error) { return histories.listBucketRows(ctx) }))
+	mux.Handle("GET /api/history", newJSONHandler(func(ctx context.Context, query url.Values) (any, error) {
+		return histories.getHistory(ctx, query.Get("bucket"))
+	}))
 }
 
-func getOverview(ctx context.Context, client *admin.Client) overview {
+func getOverview(ctx context.Context, client *admin.Client, member Member) overview {
 	statusContext, cancel := context.WithTimeout(ctx, overviewTimeout)
 	defer cancel()
 	status, err := admin.GetStatus(statusContext, client.Metadata)
@@ -81,6 +89,7 @@ func getOverview(ctx context.Context, client *admin.Client) overview {
 			// The console has no command-line options.
 			status.Checks[index].Remedy = strings.TrimPrefix(status.Checks[index].Remedy, admin.RemedyCheckOptions)
 		}
+		addKnownNodes(status, member.GetContacts())
 		return overview{Status: status, IsPartial: true}
 	}
 	result := overview{Status: status, Disks: status.ListDisks(), SlowNodes: []string{}, UnreportedNodes: []string{},
@@ -106,6 +115,19 @@ func getOverview(ctx context.Context, client *admin.Client) overview {
 	return result
 }
 
+// addKnownNodes names the metadata nodes of a diagnosis that have not answered, and adds the storage nodes, which it has not asked.
+func addKnownNodes(status *admin.Status, contacts *pb.Contacts) {
+	for _, known := range contacts.GetMetadataNodes() {
+		if index := slices.IndexFunc(status.Nodes, func(node admin.NodeStatus) bool { return node.Address == known.Address }); index >= 0 {
+			status.Nodes[index].Name = cmp.Or(status.Nodes[index].Name, known.Name)
+		}
+	}
+	for _, known := range contacts.GetStorageNodes() {
+		status.Nodes = append(status.Nodes,
+			admin.NodeStatus{Name: known.Name, Address: known.Address, Role: admin.FormatEnum(pb.NodeRole_NODE_ROLE_STORAGE), State: "unknown"})
+	}
+}
+
 // countToleratedStorageFailures considers the tier lease and the copies of a write, but not the stored volumes.
 func countToleratedStorageFailures(cluster *pb.ClusterStatus) *int {
 	const minCopyCount = 2
@@ -121,11 +143,11 @@ func countToleratedStorageFailures(cluster *pb.ClusterStatus) *int {
 	return new(max(0, min(int(*cluster.ToleratedWitnessFailureCount), activeCount-minCopyCount)))
 }
 
-func newJSONHandler(getValue func(context.Context) (any, error)) http.HandlerFunc {
+func newJSONHandler(getValue func(context.Context, url.Values) (any, error)) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
 		ctx, cancel := context.WithTimeout(request.Context(), pageTimeout)
 		defer cancel()
-		value, err := getValue(ctx)
+		value, err := getValue(ctx, request.URL.Query())
 		if err != nil {
 			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 			return

@@ -23,6 +23,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/rangestore/rangestore/internal/admin"
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/metadataclient"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
@@ -33,12 +34,20 @@ const (
 	headerTimeout = 10 * time.Second
 )
 
+// Member is what the node knows of its cluster from heartbeats, also while no controller answers.
+type Member interface {
+	GetWall() (microseconds int64, isKnown bool)
+	GetClusterVersion() clusterversion.Version
+	GetContacts() *pb.Contacts
+}
+
 // Options configure a node's admin pages.
 type Options struct {
 	NodeName string
 	// Credentials give the HTTP basic authentication passwords, and the keys that verify the requests of SendContacts.
 	Credentials *rpc.Credentials
 	Metadata    *metadataclient.Client
+	Member      Member
 	Transport   *rpc.Client
 	IsReady     func() bool
 	// JoinAddresses are asked for a diagnosis when the controller does not answer.
@@ -56,7 +65,7 @@ func NewServer(options Options) *http.Server {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), clusterCollector{options})
 	private := http.NewServeMux()
-	addConsole(private, &admin.Client{Transport: options.Transport, Metadata: options.Metadata, JoinAddresses: options.JoinAddresses})
+	addConsole(private, &admin.Client{Transport: options.Transport, Metadata: options.Metadata, JoinAddresses: options.JoinAddresses}, options.Member)
 	addTokenAPI(private, options.Metadata, options.Transport)
 	private.HandleFunc("GET /debug/pprof/", pprof.Index)
 	private.HandleFunc("GET /debug/pprof/profile", pprof.Profile)

@@ -1,6 +1,7 @@
 package accounts
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -25,7 +26,7 @@ type pendingUsage struct {
 	sampledAt, storedBytes int64
 }
 
-// UsageRecorder commits the traffic that gateways report, and samples of the stored bytes.
+// UsageRecorder commits the traffic of accounts and buckets that gateways report, and samples of the stored bytes.
 type UsageRecorder struct {
 	options Options
 	index   *Index
@@ -35,11 +36,13 @@ type UsageRecorder struct {
 	// sequences holds the last counted report of each reporter.
 	sequences map[uint64]uint64
 	pending   map[string]*pendingUsage
+	histories pendingHistories
 }
 
 // NewUsageRecorder returns the UsageRecorder of one term. getWall returns the cluster time in microseconds.
 func NewUsageRecorder(options Options, index *Index, getWall func() int64) *UsageRecorder {
-	return &UsageRecorder{options: options, index: index, getWall: getWall, sequences: map[uint64]uint64{}, pending: map[string]*pendingUsage{}}
+	return &UsageRecorder{options: options, index: index, getWall: getWall, sequences: map[uint64]uint64{}, pending: map[string]*pendingUsage{},
+		histories: pendingHistories{}}
 }
 
 // AddReport ignores a repeated report, and one that an earlier controller may have counted.
@@ -50,6 +53,7 @@ func (r *UsageRecorder) AddReport(report *pb.UsageReport) {
 		return
 	}
 	r.sequences[report.ReporterId] = report.Sequence
+	r.histories.addTerms(report.Histories)
 	for _, day := range report.Days {
 		pending := r.getPendingLocked(day.AccountId)
 		object.AddTraffic(findDay(&pending.traffic, day.AccountId, day.Day), day)
@@ -84,7 +88,7 @@ func (r *UsageRecorder) Run() {
 		}
 		if isSampleDue || time.Since(committedAt) >= maxCommitDelay {
 			committedAt = time.Now()
-			logFailure(r.options, "usage commit failed", r.commitPending())
+			logFailure(r.options, "usage commit failed", errors.Join(r.commitPending(), r.commitHistories()))
 		}
 	}
 }

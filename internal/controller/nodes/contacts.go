@@ -67,6 +67,9 @@ func (p *ContactPublisher) PublishContacts() {
 	contacts := &pb.Contacts{ClusterId: p.term.GetClusterID(), WitnessSet: p.getWitnessSet()}
 	contacts.SystemLocation = p.term.LocateSystemRange()
 	for _, node := range p.nodes.ListNodes(pb.NodeRole_NODE_ROLE_METADATA) {
+		if node.State != pb.NodeState_NODE_STATE_DECOMMISSIONED {
+			contacts.MetadataNodes = append(contacts.MetadataNodes, &pb.NamedAddress{Name: node.Report.Name, Address: node.Report.Address})
+		}
 		if node.IsLive {
 			contacts.MetadataAddresses = append(contacts.MetadataAddresses, node.Report.Address)
 			if node.State == pb.NodeState_NODE_STATE_DECOMMISSIONED {

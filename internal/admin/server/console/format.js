@@ -7,6 +7,8 @@ export const formatSeconds = (value) => (value >= 1 ? `${formatRate(value)} s` :
 // formatPercent rounds down, as the health checks do.
 export const formatPercent = (fraction) => `${Math.floor(100 * fraction)}%`;
 export const formatClockTime = (time) => new Date(time).toLocaleTimeString("en-GB");
+export const formatDateTime = (time) => new Date(time).toLocaleString("en-GB", { dateStyle: "medium", timeStyle: "medium" });
+export const formatWeekdayTime = (time) => new Date(time).toLocaleString("en-GB", { weekday: "short", hour: "2-digit", minute: "2-digit" });
 
 export function formatBytes(value) {
   const exponent = Math.min(5, Math.floor(Math.log2(Math.max(1, value)) / 10));

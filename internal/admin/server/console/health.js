@@ -2,6 +2,7 @@
 
 import { createBar, createElement, createParagraph, createRows, createText, getElement, renderInto } from "./dom.js";
 import { formatBytes, formatClockTime, formatCount, formatPercent, formatQuantity } from "./format.js";
+import { loadList, storeList } from "./storage.js";
 
 const storageKey = "nodes-1";
 const visibleDetailCount = 3;
@@ -10,7 +11,7 @@ const maxLinkCount = 5;
 const fillingFraction = 0.85, fullFraction = 0.95;
 
 // knownNodes are those of the controller's last answer, which name the nodes during an outage.
-let knownNodes = JSON.parse(localStorage.getItem(storageKey)) ?? [];
+let knownNodes = loadList(storageKey);
 let answeredAt;
 
 const createUnknown = () => createText("muted", "unknown");
@@ -111,6 +112,7 @@ function renderNodes({ nodes, disks, slow_nodes: slowNodes, unreported_nodes: un
   const failedDisks = Map.groupBy((disks ?? []).filter((disk) => disk.state === "failed"), (disk) => disk.node);
   const getState = (node) => {
     if (node.state === "decommissioned") return ["muted", node.state];
+    if (isPartial && node.role === "storage") return ["muted", "unknown"];
     if (!node.live) return ["critical", "down"];
     if (isPartial) return ["muted", "answers"];
     if (unreportedNodes.includes(node.name)) return ["warning", "not reported"];
@@ -141,10 +143,11 @@ export function renderOverview(overview) {
     renderHeadline("critical", overview.description, `This diagnosis comes from the metadata nodes that answer. ${describeStaleness()}`);
   } else {
     knownNodes = overview.nodes.map(({ name, address, admin_url, live }) => ({ name, address, admin_url, live }));
-    localStorage.setItem(storageKey, JSON.stringify(knownNodes));
+    storeList(storageKey, knownNodes);
     answeredAt = Date.now();
-    renderHeadline(overview.severity, overview.description,
-      `${formatCount(overview.nodes.filter((node) => node.live).length - overview.unreported_nodes.length)} of ${formatQuantity(overview.nodes.length, "node")} live, ` +
+    const members = overview.nodes.filter((node) => node.state !== "decommissioned");
+    const liveCount = members.filter((node) => node.live && !overview.unreported_nodes.includes(node.name)).length;
+    renderHeadline(overview.severity, overview.description, `${formatCount(liveCount)} of ${formatQuantity(members.length, "node")} live, ` +
       `controller on ${overview.controller}. `, `Updated ${formatClockTime(answeredAt)}.`);
     renderCapacity(overview);
     renderRepair(overview);
@@ -157,13 +160,21 @@ export function renderOverview(overview) {
 // renderOverdue replaces a headline that may no longer be true. One that is already marked as stale stays.
 export function renderOverdue() {
   if (document.body.className) return;
-  document.body.className = "stale";
+  document.body.className = "stale unanswered";
   renderHeadline("warning", "Waiting for this node", `The state of the cluster is unknown. ${describeStaleness()}`);
+}
+
+// renderSignedOut reports that the node has refused the page's password.
+export function renderSignedOut() {
+  document.body.className = "stale unanswered";
+  renderHeadline("warning", "Sign in again", "The password has changed with the cluster secret. Get the new one from ",
+    createElement("code", {}, "rangestore admin-token"), ", and ", createElement("a", { href: `${location.origin}/console/` }, "sign in"), ".");
+  renderInto("checks");
 }
 
 // renderUnreachable reports that the node which served the page has no overview.
 export function renderUnreachable(cause) {
-  document.body.className = "stale unreachable";
+  document.body.className = "stale unanswered";
   const others = knownNodes.filter((node) => node.live && /^https?:\/\//.test(node.admin_url) && node.admin_url !== location.origin);
   renderHeadline("critical", cause, `The state of the cluster is unknown. ${describeStaleness()}`, others.length > 0 && " Try the console of",
     ...others.slice(0, maxLinkCount).flatMap((node, index) => [index ? ", " : " ", createElement("a", { href: node.admin_url }, node.name)]));

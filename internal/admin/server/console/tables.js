@@ -1,30 +1,35 @@
 // The searchable tables of buckets and ranges.
 
 import { createElement, createRows, createText, getElement, renderInto } from "./dom.js";
-import { formatAge, formatBytes, formatCount, formatQuantity } from "./format.js";
+import { formatAge, formatBytes, formatCount, formatDateTime, formatQuantity } from "./format.js";
+import { describeWrites, showBucketSummary } from "./history.js";
 
 const firstRowCount = 10, addedRowCount = 100;
 const maxListedLeaderCount = 3;
 const rowLimits = { bucket: firstRowCount, range: firstRowCount };
-let buckets, ranges, rangesByBucket = new Map();
+let buckets, selectedBucket, ranges, rangesByBucket = new Map();
 // clockOffset is the cluster time less the browser's.
 let clockOffset = 0;
 
 const getWriteTime = (bucket) => Date.parse(bucket.last_write) || 0;
+// getSize returns what a quota limits.
+const getSize = (bucket) => bucket.version_bytes + bucket.upload_bytes;
+const getFailedCount = (bucket) => bucket.recent?.failed_count ?? 0;
+const getQuery = (noun) => getElement(`${noun}-search`).value.trim().toLowerCase();
+const containsQuery = (query, ...terms) => terms.some((term) => term.toLowerCase().includes(query));
 const bucketOrders = {
-  size: (left, right) => right.version_bytes - left.version_bytes || right.upload_bytes - left.upload_bytes,
+  size: (left, right) => getSize(right) - getSize(left),
+  failures: (left, right) => getFailedCount(right) - getFailedCount(left),
   lastWrite: (left, right) => getWriteTime(left) - getWriteTime(right),
   // The list arrives in name order.
   name: () => 0,
 };
 
-// renderTable shows the items of which a term contains the search text. noun is the prefix of the element IDs.
-function renderTable(noun, columns, items, listTerms) {
-  const query = getElement(`${noun}-search`).value.trim().toLowerCase();
-  const matches = items.filter((item) => listTerms(item).some((term) => term.toLowerCase().includes(query)));
+// renderTable shows the first of matches. noun is the prefix of the element IDs.
+function renderTable(noun, columns, matches) {
   const shown = matches.slice(0, rowLimits[noun]);
   renderInto(`${noun}s`, ...createRows(columns.filter(Boolean), shown));
-  renderInto(`${noun}-count`, `${formatCount(shown.length)} of ${formatQuantity(matches.length, query ? `matching ${noun}` : noun)}`);
+  renderInto(`${noun}-count`, `${formatCount(shown.length)} of ${formatQuantity(matches.length, getQuery(noun) ? `matching ${noun}` : noun)}`);
   getElement(`${noun}-more`).hidden = shown.length === matches.length;
 }
 
@@ -38,36 +43,51 @@ function describeRanges({ name }) {
 
 function renderBuckets() {
   if (!buckets) return;
-  const getUsageCell = (format, property) => (bucket) => (bucket.complete
-    ? format(bucket[property])
+  const getUsageCell = (format, getValue) => (bucket) => (bucket.complete
+    ? format(getValue(bucket))
     : bucket.unavailable ? createText("critical", "unavailable") : createText("muted", "not counted yet"));
+  const hasHistory = buckets.some((bucket) => bucket.recent), query = getQuery("bucket");
+  showBucketSummary(buckets.find((bucket) => bucket.name === selectedBucket));
   renderTable("bucket", [
-    ["Name", "", (bucket) => bucket.name],
-    ["Size", "number", getUsageCell(formatBytes, "version_bytes")],
+    ["Name", "", ({ name }) => createElement("button", { className: "name", value: name, ariaPressed: name === selectedBucket }, name)],
+    ["Size", "number", getUsageCell(formatBytes, getSize)],
     ["Last write", "", (bucket) => (bucket.last_write
-      ? createElement("time", { title: bucket.last_write }, formatAge(Date.now() + clockOffset - getWriteTime(bucket)))
+      ? createElement("time", { title: formatDateTime(bucket.last_write) }, formatAge(Date.now() + clockOffset - getWriteTime(bucket)))
       : createText("muted", bucket.complete ? "never" : "unknown"))],
+    hasHistory && ["Written in 24 h", "number", ({ recent }) => (recent.written_count ? describeWrites(recent) : createText("muted", "nothing"))],
+    hasHistory && ["Failed in 24 h", "number", (bucket) => createText(getFailedCount(bucket) ? "critical" : "muted", formatCount(getFailedCount(bucket)))],
     buckets.some((bucket) => bucket.quota_bytes) && ["Quota", "number", ({ quota_bytes: quota, quota_exceeded: isExceeded }) =>
       (isExceeded ? createText("critical", `${formatBytes(quota)}, exceeded`) : quota ? formatBytes(quota) : "")],
-    ["Objects", "number", getUsageCell(formatCount, "object_count")],
-    ["Versions", "number", getUsageCell(formatCount, "version_count")],
-    ["Open uploads", "number", getUsageCell(formatBytes, "upload_bytes")],
+    ["Objects", "number", getUsageCell(formatCount, (bucket) => bucket.object_count)],
+    ["Versions", "number", getUsageCell(formatCount, (bucket) => bucket.version_count)],
+    ["In open uploads", "number", getUsageCell(formatBytes, (bucket) => bucket.upload_bytes)],
     buckets.some((bucket) => bucket.tenant !== bucket.name) && ["Tenant", "", (bucket) => bucket.tenant],
     ["Range and leader", "live-only", describeRanges],
-  ], buckets.toSorted(bucketOrders[getElement("bucket-order").value]), (bucket) => [bucket.name, bucket.tenant]);
+  ], buckets.filter((bucket) => containsQuery(query, bucket.name, bucket.tenant)).sort(bucketOrders[getElement("bucket-order").value]));
+}
+
+// findRanges returns the ranges of the bucket that query names, in key order. Other matches come with the busiest first.
+function findRanges(query) {
+  return rangesByBucket.get(query) ?? ranges
+    .filter((range) => [range.range_id, range.leader || "no leader"].some((term) => term.toLowerCase().startsWith(query)) ||
+      containsQuery(query, range.content, ...range.buckets))
+    .sort((left, right) => !right.leader - !left.leader || right.requests_per_second - left.requests_per_second || right.size - left.size);
 }
 
 function renderRanges() {
   if (!ranges) return;
+  const query = getQuery("range");
+  // The content names only the first buckets of a range.
+  const describeContent = ({ content }) =>
+    (rangesByBucket.has(query) && !content.split(/,? /).includes(query) ? `${content} including ${query}` : content);
   renderTable("range", [
     ["ID", "", (range) => range.range_id],
     ["Leader", "", (range) => range.leader || createText("critical", "no leader")],
     ["Requests per second", "number", (range) => formatCount(range.requests_per_second)],
     ["Metadata size", "number", (range) => formatBytes(range.size)],
-    ["Content", "text", (range) => range.content],
+    ["Content", "text", describeContent],
     ["Replicas", "", (range) => range.replicas.toSorted().join(", ")],
-  ], ranges.toSorted((left, right) => !right.leader - !left.leader || right.requests_per_second - left.requests_per_second || right.size - left.size),
-  (range) => [range.range_id, range.leader || "no leader", range.content, ...range.buckets]);
+  ], findRanges(query));
 }
 
 function renderRangeMap() {
@@ -84,6 +104,8 @@ export function setClusterTime(time) {
   clockOffset = Date.parse(time) - Date.now() || 0;
 }
 
+export const getSelectedBucket = () => selectedBucket;
+
 export function showBuckets(list) {
   buckets = list;
   renderBuckets();
@@ -98,6 +120,14 @@ export function showRanges(list) {
   renderRanges();
   renderBuckets();
 }
+
+getElement("buckets").addEventListener("click", ({ target, currentTarget }) => {
+  if (!target.matches("button.name")) return;
+  selectedBucket = target.value;
+  renderBuckets();
+  currentTarget.dispatchEvent(new Event("bucket-selected"));
+  getElement("history").scrollIntoView({ block: "nearest" });
+});
 
 for (const [noun, renderList] of [["bucket", renderBuckets], ["range", renderRanges]]) {
   getElement(`${noun}-card`).addEventListener("input", renderList);

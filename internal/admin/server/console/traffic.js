@@ -3,6 +3,7 @@
 import { createElement, createParagraph, createRows, renderInto } from "./dom.js";
 import { formatBytes, formatClockTime, formatCount, formatPercent, formatQuantity, formatRate, formatSeconds } from "./format.js";
 import { drawPlot } from "./plot.js";
+import { loadList, storeList } from "./storage.js";
 
 const storageKey = "traffic-1";
 const historyMilliseconds = 30 * 60_000;
@@ -14,7 +15,7 @@ const maxGapMilliseconds = 2 * errorWindowMilliseconds;
 const maxErrorRowCount = 5;
 const minAlertCount = 10, minAlertFraction = 0.05;
 
-let samples = JSON.parse(localStorage.getItem(storageKey)) ?? [];
+let samples = loadList(storageKey);
 // current is the sample of the last poll, if that had counters.
 let current;
 // latestCounters has the last counters of each gateway's boot, so that the errors of an outage count once it has ended.
@@ -73,7 +74,7 @@ export function recordTraffic(overview) {
   current = hasBaseline ? sample : undefined;
   if (overview) [countedSince, countedAt] = [hasBaseline ? countedSince : time, time];
   samples = [...samples, current].filter((sample) => sample?.time > time - historyMilliseconds && sample.time <= time);
-  localStorage.setItem(storageKey, JSON.stringify(samples));
+  storeList(storageKey, samples);
 }
 
 function renderErrors() {

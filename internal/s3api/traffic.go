@@ -1,0 +1,142 @@
+package s3api
+
+import (
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// maxUnknownBucketCount bounds the entries of one report whose names may belong to no bucket. Any client can send those.
+const maxUnknownBucketCount = 256
+
+// callTraffic is what one request adds to the usage of an account and to the history of its bucket.
+type callTraffic struct {
+	// accountID is empty unless the request has been admitted to a bucket of an account.
+	accountID                string
+	receivedBytes, sentBytes int64
+	// written is the object version that the request has created.
+	written *pb.Version
+}
+
+type trafficKey struct {
+	bucket, accountID string
+	hour              uint32
+}
+
+type trafficEntry struct {
+	usage   pb.UsageDay
+	history pb.BucketHour
+}
+
+// trafficTable holds the traffic since the last report.
+type trafficTable struct {
+	mutex        sync.Mutex
+	entries      map[trafficKey]*trafficEntry
+	unknownCount int
+}
+
+// getEntryLocked returns nil if the table has no room for the key of an unknown bucket.
+func (t *trafficTable) getEntryLocked(key trafficKey, isKnownBucket bool) *trafficEntry {
+	if entry := t.entries[key]; entry != nil {
+		return entry
+	}
+	if !isKnownBucket {
+		if t.unknownCount == maxUnknownBucketCount || object.CheckBucketName(key.bucket) != nil {
+			return nil
+		}
+		t.unknownCount++
+	}
+	if t.entries == nil {
+		t.entries = map[trafficKey]*trafficEntry{}
+	}
+	// The name aliases the buffer of a connection.
+	key.bucket = strings.Clone(key.bucket)
+	t.entries[key] = &trafficEntry{}
+	return t.entries[key]
+}
+
+// TakeTraffic returns what has been counted since the previous call.
+func (s *Server) TakeTraffic() (days []*pb.UsageDay, histories []*pb.BucketHistory) {
+	s.traffic.mutex.Lock()
+	entries := s.traffic.entries
+	s.traffic.entries, s.traffic.unknownCount = nil, 0
+	s.traffic.mutex.Unlock()
+	for key, entry := range entries {
+		if entry.history.SizeVT() > 0 {
+			entry.history.Hour = key.hour
+			histories = append(histories, &pb.BucketHistory{Name: key.bucket, Hours: []*pb.BucketHour{&entry.history}})
+		}
+		if key.accountID != "" {
+			entry.usage.AccountId, entry.usage.Day = key.accountID, object.GetDay(object.GetHourStart(key.hour))
+			days = append(days, &entry.usage)
+		}
+	}
+	return days, histories
+}
+
+// isFailure is false for the errors with which a working client expects to be answered.
+func (c *call) isFailure(err error) bool {
+	if err == nil {
+		return false
+	}
+	switch getStatus(getClientCode(err)) {
+	case http.StatusPreconditionFailed, http.StatusConflict:
+		return false
+	case http.StatusNotModified, http.StatusNotFound, http.StatusRequestedRangeNotSatisfiable:
+		return !isRead(c.Method)
+	default:
+		return true
+	}
+}
+
+// recordTraffic counts a request that has ended with err after duration.
+func (c *call) recordTraffic(err error, duration time.Duration) {
+	traffic, isFailure := &c.traffic, c.isFailure(err)
+	if c.bucket == "" || traffic.accountID == "" && traffic.written == nil && !isFailure {
+		return
+	}
+	isKnownBucket := c.bucketAccess.bucket != nil || traffic.written != nil
+	if !isKnownBucket {
+		_, isKnownBucket = c.server.buckets.GetValue(c.bucket)
+	}
+	endedAt, table := c.now.Add(duration).UnixMicro(), &c.server.traffic
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	entry := table.getEntryLocked(trafficKey{c.bucket, traffic.accountID, object.GetHour(endedAt)}, isKnownBucket)
+	if entry == nil {
+		return
+	}
+	entry.usage.RequestCount++
+	entry.usage.ReceivedBytes += uint64(traffic.receivedBytes)
+	entry.usage.SentBytes += uint64(traffic.sentBytes)
+	switch history := &entry.history; {
+	case isFailure:
+		history.FailedCount++
+		history.LastErrorCode, history.LastErrorUs = getResultName(err), endedAt
+	case traffic.written != nil:
+		history.WrittenCount++
+		history.WrittenBytes += uint64(traffic.written.Size)
+	}
+}
+
+// direction tells an upload from a download.
+type direction uint8
+
+const (
+	received direction = iota
+	sent
+)
+
+// countObjectBytes adds to the metrics, and to the usage of the bucket's account.
+func (c *call) countObjectBytes(way direction, size int64) {
+	metric, sum := c.server.metrics.receivedBytes, &c.traffic.receivedBytes
+	if way == sent {
+		metric, sum = c.server.metrics.sentBytes, &c.traffic.sentBytes
+	}
+	metric.Add(float64(size))
+	*sum += size
+}
