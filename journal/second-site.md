@@ -43,6 +43,9 @@ needed no change: a part record without a garbage record is a reference. A later
 - **Reading a prefetched part by its number alone.** An SSE-C part that is sent again has the same ETag and other ciphertext, which the receiver cannot verify. The source now
   compares the cipher's write ID too.
 - **A context value to mark incomplete responses** would cost every request an allocation. The gateway keeps the time of the last such answer for each secondary instead.
+- **A scan position that names the next version.** It is right for the site that returns it. But the other site continues at the same position, and so skipped its own versions
+  before that one: a comparison kept a removed version, or did not fetch a missing one. The cluster tests had no page boundary, and the model has no windows.
+  `TestSecondaryIsAlwaysAtACut`, with pages of 1 to 8 changes, found it in its first run. A position now names the last returned version.
 - **Adopting any epoch of the peer.** A hostile primary could claim the last one, and so prevent a promotion. The last two are reserved.
 
 ## Models
@@ -50,4 +53,14 @@ needed no change: a part record without a garbage record is a reference. A later
 `internal/site` has two, as tests. The secondary's covers a split at any step, a gap, a recovery, missing bytes, repeated commands and a reader, in 1.4 and 1.6 million states, and
 detects 11 omissions. The roles' covers any order of demotions, promotions, fences and failback up to epoch 4, in 77,000 states, and detects 5. A first instance with 3 segments
 missed 6 omissions, because no key changed only between two cuts. One with the reader and the faults together had 5 million states and took 42 s with its omissions, so they are separate.
-Not modeled: the composition with the feed, copies, locks, and the windows of a scan.
+Not modeled: the composition with the feed, copies, locks, and the windows of a scan. The package's other tests run the puller on real state machines for the last three.
+
+## What remains
+
+- Pullers at the leaders of their buckets, and notifications in place of long polls, for 100,000 linked buckets.
+- A scan has one span, and reads one page per round trip. Parallel spans would speed up a bucket of many small versions.
+- Any `recover` at the secondary scans every linked bucket in full.
+- Fetches compete as one tenant's uploads, and not in a class below all clients.
+- Two pending pages with the same version, one from a scan and one from the feed, both fetch it. The later fetch fails, and its page is checked again.
+- An SSE-C part whose record has chunk sizes blocks the link until `site skip`.
+- An import needs more than a `site.Source`: a null version that replaces another one blocks the link.

@@ -166,7 +166,7 @@ func getCheckDefinition(code string) checkDefinition {
 		CodeSiteBlocked: {warning, false, "Buckets whose secondary cannot continue",
 			"Follow the remedy in the reason. The link then resumes by itself."},
 		CodeSiteNoAccess: {warning, false, "Secondaries that only the root key can read",
-			"Access keys are not replicated. Create the keys that a restore needs here, with `rangestore key create` and `rangestore key grant`."},
+			"Access keys are not replicated. Create the keys that a restore needs here, or copy them with `rangestore key export` and `rangestore key import`."},
 		CodeBucketFenced: {critical, false, "Buckets that refuse writes because their peer has been promoted",
 			"Send the clients to the peer, and run `rangestore site demote` here to follow it. If that promotion was not yours, " +
 				"run `rangestore site remove` and `rangestore site promote --force`."},
