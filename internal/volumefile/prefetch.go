@@ -16,6 +16,7 @@ func (m *Member) PrefetchShard(id ChunkID, offset, length int) {
 		if !exists || err != nil {
 			return err
 		}
+		m.store.recentReads.recordRead(id)
 		end := min(int(found.payloadSize), (offset+length+prefetchSize-1)/prefetchSize*prefetchSize)
 		if start := offset &^ (checksumBlockSize - 1); start < end {
 			f.file.Prefetch(found.getPayloadOffset()+int64(start), int64(end-start))
@@ -30,6 +31,9 @@ func (m *Member) PrefetchNeighbors(id ChunkID) {
 		unitSize := int64(neighborhoodSize)
 		if found.payloadSize < minTabledPayloadSize {
 			unitSize = prefetchSize
+		}
+		if found.payloadSize >= alignedPayloadSize {
+			m.store.recentReads.recordRead(id)
 		}
 		start, end := found.offset/unitSize*unitSize, (found.getEnd()+unitSize-1)/unitSize*unitSize
 		if f.prefetchedEnd.Swap(end) != end {

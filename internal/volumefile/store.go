@@ -60,6 +60,8 @@ type Store struct {
 	// busyUntil is the time since openedAt at which the last of those is IdleDelay old.
 	busyUntil atomic.Int64
 
+	recentReads recentReads
+
 	openedAt    time.Time
 	commitSlots slotPool
 	// commitStarts holds for each slot the time since openedAt at which it was acquired, or 0.
