@@ -7,6 +7,7 @@ import (
 	"net/http/httputil"
 	"os"
 	"slices"
+	"strconv"
 )
 
 const continueResponse = "HTTP/1.1 100 Continue\r\n\r\n"
@@ -14,10 +15,11 @@ const continueResponse = "HTTP/1.1 100 Continue\r\n\r\n"
 type requestBody struct {
 	connection *connection
 	// chunks is nil unless the body has chunked transfer encoding, and reads from encoded.
-	chunks        io.Reader
-	encoded       *bufio.Reader
-	remainingSize int64
-	receivedSize  int64
+	chunks  io.Reader
+	encoded *bufio.Reader
+	// remainingSize is negative for a chunked body, whose client may announce announcedSize bytes of content.
+	remainingSize, announcedSize int64
+	receivedSize                 int64
 	// awaitsContinue means that the client does not send the body before it gets 100 Continue.
 	awaitsContinue bool
 	// err is io.EOF once the body has been read to its end.
@@ -29,6 +31,8 @@ func (b *requestBody) startBody(c *connection, expectsContinue bool) {
 	if b.remainingSize == 0 {
 		b.err = io.EOF
 	} else if b.remainingSize < 0 {
+		size, _ := c.request.Header.Lookup("x-amz-decoded-content-length")
+		b.announcedSize, _ = strconv.ParseInt(size, 10, 64) // A wrong value delays only this body.
 		b.encoded = bufio.NewReader(&c.input)
 		b.chunks = httputil.NewChunkedReader(b.encoded)
 	}
@@ -46,10 +50,12 @@ func (b *requestBody) Read(destination []byte) (count int, err error) {
 		b.connection.probe.allowProbe()
 	}
 	if b.chunks != nil {
+		b.connection.socket.batchInput(b.announcedSize - b.receivedSize - int64(len(destination)))
 		if count, err = b.chunks.Read(destination); errors.Is(err, io.EOF) {
 			err = b.skipTrailer()
 		}
 	} else {
+		b.connection.socket.batchInput(b.remainingSize)
 		count, err = b.connection.input.Read(destination[:min(int64(len(destination)), b.remainingSize)])
 		if b.remainingSize -= int64(count); b.remainingSize == 0 {
 			err = io.EOF

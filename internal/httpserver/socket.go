@@ -18,6 +18,11 @@ const (
 	checksPerTimeout = 4
 	// maxUnsentSize bounds the bytes that wait in the kernel for a client to open its window.
 	maxUnsentSize = 1 << 20
+	// A large body wakes its reader for inputBatchSize bytes at a time, unless they take maxBatchDelay.
+	inputBatchSize = 256 << 10
+	maxBatchDelay  = 2 * time.Second
+	// maxBufferedInputSize exceeds the input that TLS and the header's buffer can hold.
+	maxBufferedInputSize = 128 << 10
 )
 
 // clockOrigin lets a read take the monotonic time alone, which costs half as much as time.Now.
@@ -34,6 +39,9 @@ type socket struct {
 	// A read fails at readDeadline. The runtime's timer is set to timerDeadline, which is moved only if it is too late
 	// or has passed, so most requests do not touch it. Both count from clockOrigin.
 	readDeadline, timerDeadline time.Duration
+
+	// isBatching means that SO_RCVLOWAT is inputBatchSize. isBatchLate keeps it off for the rest of a body.
+	isBatching, isBatchLate bool
 
 	// recordInput, unless it is nil, gets the size of each read.
 	recordInput func(count int)
@@ -69,6 +77,7 @@ func (s *socket) setResetOnClose(isEnabled bool) {
 
 func (s *socket) limitAllReads(timeout time.Duration) {
 	s.readTimeout, s.renewsReadDeadline, s.hasReadDeadline = timeout, false, false
+	s.batchInput(0)
 }
 
 // limitEachRead does not count the time between reads, in which the handler may wait for memory.
@@ -76,12 +85,40 @@ func (s *socket) limitEachRead(timeout time.Duration) {
 	s.readTimeout, s.renewsReadDeadline = timeout, true
 }
 
+// batchInput precedes a read while the client has still to send remainingSize bytes. A slow client would otherwise wake a
+// thread for each packet, which costs more than copying it.
+func (s *socket) batchInput(remainingSize int64) {
+	isLarge := remainingSize >= inputBatchSize+maxBufferedInputSize
+	s.isBatchLate = s.isBatchLate && isLarge
+	s.setBatching(isLarge && !s.isBatchLate)
+}
+
+func (s *socket) setBatching(isEnabled bool) {
+	if s.isBatching == isEnabled {
+		return
+	}
+	minSize := 1
+	if s.isBatching = isEnabled; isEnabled {
+		minSize = inputBatchSize
+	}
+	s.useDescriptor(func(descriptor int) {
+		_ = unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVLOWAT, minSize) // It fails only on a closed socket.
+	})
+}
+
 func (s *socket) limitWrites(timeout time.Duration) { s.writeTimeout, s.stalledDuration = timeout, 0 }
+
+func (s *socket) getBatchDelay() time.Duration {
+	return min(maxBatchDelay, s.readTimeout/checksPerTimeout)
+}
 
 // startRead sets readDeadline.
 func (s *socket) startRead() {
 	if s.renewsReadDeadline || !s.hasReadDeadline {
 		s.readDeadline, s.hasReadDeadline = time.Since(clockOrigin)+s.readTimeout, true
+	}
+	if s.isBatching {
+		s.readDeadline -= s.readTimeout - s.getBatchDelay()
 	}
 	if s.timerDeadline == 0 || s.timerDeadline > s.readDeadline {
 		s.setReadTimer()
@@ -93,10 +130,18 @@ func (s *socket) setReadTimer() {
 	_ = s.SetReadDeadline(clockOrigin.Add(s.readDeadline))
 }
 
-// resumeRead reports whether err is the timeout of an earlier read, and then sets the timer for this one.
+// resumeRead reports whether err is the timeout of an earlier read or of a batch, and then sets the timer for this one.
 func (s *socket) resumeRead(err error) bool {
-	if err == nil || s.timerDeadline == s.readDeadline || !isTimeout(err) {
+	if err == nil || !isTimeout(err) {
 		return false
+	}
+	if s.timerDeadline == s.readDeadline {
+		if !s.isBatching {
+			return false
+		}
+		s.setBatching(false)
+		s.isBatchLate = true
+		s.readDeadline += s.readTimeout - s.getBatchDelay()
 	}
 	s.setReadTimer()
 	return true
@@ -130,7 +175,7 @@ var discardedBytes [maxDiscardSize]byte
 // discardInput drops 1 to maxSize bytes in the kernel, which makes refusing an upload cheaper than reading it.
 func (s *socket) discardInput(maxSize int) (count int, _ error) {
 	descriptor, err := s.SyscallConn()
-	if err != nil {
+	if s.batchInput(0); err != nil {
 		return 0, err
 	}
 	var receiveErr error
