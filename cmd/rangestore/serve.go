@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/alecthomas/kong"
 	"github.com/dustin/go-humanize"
 
@@ -23,7 +24,9 @@ import (
 const (
 	// minBufferSize holds one chunk in each direction.
 	minBufferSize = 16 << 20
-	minCacheSize  = 1 << 20
+	// spoolMemoryDivisor gives the default share of the spool in the memory of the host.
+	spoolMemoryDivisor = 8
+	minCacheSize       = 1 << 20
 	// defaultSpoolDirectory is on a disk by convention, whereas /tmp may be memory.
 	defaultSpoolDirectory = "/var/tmp"
 	// storageCloseTimeout ends a stop that waits for a hung disk. With drainTimeout it is below the systemd unit's TimeoutStopSec.
@@ -64,14 +67,15 @@ func (f memberFlags) getMountGuard() mountpoint.Guard {
 }
 
 type gatewayFlags struct {
-	S3Listen   string   `name:"s3-listen" env:"RANGESTORE_S3_LISTEN" required:"" placeholder:"HOST:PORT" help:"Address of the S3 API."`
-	TLSCert    string   `name:"tls-cert" type:"path" and:"tls" placeholder:"FILE" help:"Certificate chain for HTTPS, reloaded when it changes."`
-	TLSKey     string   `name:"tls-key" type:"path" and:"tls" placeholder:"FILE" help:"Private key for HTTPS."`
-	Domain     []string `type:"domain" help:"Domain under which buckets are also addressed as host names."`
-	BufferSize byteSize `default:"256MiB" help:"Memory for request and response bodies."`
-	SpoolDir   string   `type:"path" placeholder:"DIR" help:"Directory for the encrypted bodies of slow uploads (default /var/tmp)."`
-	AccessLog  string   `type:"path" placeholder:"FILE" help:"File to which a JSON line is appended for every S3 request."`
-	CacheSize  byteSize `default:"64MiB" help:"Memory for recently used small chunks."`
+	S3Listen    string    `name:"s3-listen" env:"RANGESTORE_S3_LISTEN" required:"" placeholder:"HOST:PORT" help:"Address of the S3 API."`
+	TLSCert     string    `name:"tls-cert" type:"path" and:"tls" placeholder:"FILE" help:"Certificate chain for HTTPS, reloaded when it changes."`
+	TLSKey      string    `name:"tls-key" type:"path" and:"tls" placeholder:"FILE" help:"Private key for HTTPS."`
+	Domain      []string  `type:"domain" help:"Domain under which buckets are also addressed as host names."`
+	BufferSize  byteSize  `default:"256MiB" help:"Memory for request and response bodies."`
+	SpoolMemory *byteSize `placeholder:"SIZE" help:"Memory for the bodies of slow uploads, before --spool-dir is used (default an eighth of the host's or container's)."`
+	SpoolDir    string    `type:"path" placeholder:"DIR" help:"Directory for the encrypted bodies of slow uploads (default /var/tmp)."`
+	AccessLog   string    `type:"path" placeholder:"FILE" help:"File to which a JSON line is appended for every S3 request."`
+	CacheSize   byteSize  `default:"64MiB" help:"Memory for recently used small chunks."`
 }
 
 func (f *gatewayFlags) Validate() error {
@@ -92,6 +96,14 @@ func checkMinSize(flagName string, size, minimum byteSize) error {
 	return nil
 }
 
+func (f *gatewayFlags) getSpoolMemory() byteSize {
+	if f.SpoolMemory != nil {
+		return *f.SpoolMemory
+	}
+	size, _ := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)() // After an error it is 0, and files serve.
+	return byteSize(size / spoolMemoryDivisor)
+}
+
 // getOptions uses otherDirectories for the spool if the default one is full or missing.
 func (f *gatewayFlags) getOptions(otherDirectories ...string) node.GatewayOptions {
 	spoolDirectories := append([]string{defaultSpoolDirectory}, otherDirectories...)
@@ -99,7 +111,8 @@ func (f *gatewayFlags) getOptions(otherDirectories ...string) node.GatewayOption
 		spoolDirectories = []string{f.SpoolDir}
 	}
 	return node.GatewayOptions{S3Address: f.S3Listen, CertificateFile: f.TLSCert, KeyFile: f.TLSKey, Domains: f.Domain,
-		BufferSize: int64(f.BufferSize), CacheSize: int64(f.CacheSize), SpoolDirectories: spoolDirectories, AccessLogFile: f.AccessLog}
+		BufferSize: int64(f.BufferSize), CacheSize: int64(f.CacheSize), SpoolDirectories: spoolDirectories,
+		SpoolMemorySize: int64(f.getSpoolMemory()), AccessLogFile: f.AccessLog}
 }
 
 type metadataCommand struct {
@@ -127,7 +140,7 @@ type storageCommand struct {
 
 func (c *storageCommand) Run(ctx context.Context) error {
 	c.closeTimeout = storageCloseTimeout
-	return c.runNode(ctx, c.memberFlags, c.BufferSize+c.CacheSize, func(options node.Options) (*node.Node, error) {
+	return c.runNode(ctx, c.memberFlags, c.BufferSize+c.CacheSize+c.getSpoolMemory(), func(options node.Options) (*node.Node, error) {
 		storageOptions := node.StorageOptions{Directories: c.DataDir, StateDirectories: c.getMountGuard().StateDirectories}
 		return node.StartStorage(options, storageOptions, c.getOptions(c.DataDir...))
 	})
@@ -139,7 +152,7 @@ type gatewayCommand struct {
 }
 
 func (c *gatewayCommand) Run(ctx context.Context) error {
-	return c.runNode(ctx, memberFlags{}, c.BufferSize+c.CacheSize, func(options node.Options) (*node.Node, error) {
+	return c.runNode(ctx, memberFlags{}, c.BufferSize+c.CacheSize+c.getSpoolMemory(), func(options node.Options) (*node.Node, error) {
 		return node.StartGateway(options, c.getOptions(os.TempDir()))
 	})
 }

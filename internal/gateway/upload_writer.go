@@ -13,10 +13,10 @@ import (
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
-func (g *Gateway) newUploadWriter(spoolDirectories []string) *upload.Writer {
+func (g *Gateway) newUploadWriter(spoolDirectories []string, spoolMemorySize int64) *upload.Writer {
 	return upload.NewWriter(upload.Options{
 		Ranges: uploadRanges{g}, Volumes: g.volumes, Cluster: g.cluster, RequireKey: g.requireKey, Budget: g.budget,
-		Gate: g.calls, Rounds: &g.rounds, SpoolDirectories: spoolDirectories, Logger: g.logger,
+		Gate: g.calls, Rounds: &g.rounds, SpoolDirectories: spoolDirectories, SpoolMemorySize: spoolMemorySize, Logger: g.logger,
 	})
 }
 

@@ -26,7 +26,7 @@ const testWriteDuration = 10 * time.Millisecond
 func newLimitedGateway(t *testing.T) (*fakeCluster, *Gateway, *atomic.Int32) {
 	cluster, g := newFakeCluster(t)
 	g.calls.Limiter = admission.NewLimiter(1, nil)
-	g.uploads = g.newUploadWriter([]string{t.TempDir()})
+	g.uploads = g.newUploadWriter([]string{t.TempDir()}, 0)
 	batchCount := new(atomic.Int32)
 	cluster.beforeWrite = func(int) {
 		batchCount.Add(1)

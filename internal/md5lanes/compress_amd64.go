@@ -9,7 +9,7 @@ var hasLanes = cpu.X86.HasAVX512F && cpu.X86.HasBMI1
 // compressLanes adds size bytes of each source to its lane. size is a positive multiple of md5.BlockSize.
 //
 //go:noescape
-func compressLanes(state *laneState, sources *[laneCount]*byte, size int, constants *[64]uint32)
+func compressLanes(state *laneState, sources *[LaneCount]*byte, size int, constants *[64]uint32)
 
 // compressPair is compressLanes for two sources, in integer registers.
 //

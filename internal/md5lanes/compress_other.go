@@ -4,7 +4,7 @@ package md5lanes
 
 const hasLanes = false
 
-func compressLanes(*laneState, *[laneCount]*byte, int, *[64]uint32) {
+func compressLanes(*laneState, *[LaneCount]*byte, int, *[64]uint32) {
 	panic("compressLanes is called although hasLanes is false")
 }
 

@@ -28,9 +28,9 @@ func SumMessages(messages []Message) {
 		}
 		return
 	}
-	lanes := new([laneCount]messageLane)
+	lanes := new([LaneCount]messageLane)
 	for {
-		batch, size := make([]*write, 0, laneCount), stepSize
+		batch, size := make([]*write, 0, LaneCount), stepSize
 		for index := range lanes {
 			lane := &lanes[index]
 			if lane.advanceLane(); lane.digest == nil && len(messages) > 0 {

@@ -24,8 +24,33 @@ type bodyReader struct {
 	hasEnded bool
 	// isSlow means that the previous chunk was spooled, and that the next would be too.
 	isSlow bool
+	// digests is zero until getDigester. lastHashing adds the previous chunk to it.
+	digests     digester
+	lastHashing *hashTask
 	// probe receives the byte that shows a body to be longer than declared.
 	probe [1]byte
+}
+
+func (r *bodyReader) getDigester() digester {
+	if r.digests.md5 == nil {
+		r.digests = newDigester(r.body.ChecksumAlgorithm)
+	}
+	return r.digests
+}
+
+// startHashing adds the last result of readChunk to the digester.
+func (r *bodyReader) startHashing(chunk *buffer.Buffer) *hashTask {
+	r.lastHashing = r.writer.hasher.startTask(r.getDigester(), chunk, r.lastHashing)
+	r.digests.hashedSize = 0
+	return r.lastHashing
+}
+
+func (r *bodyReader) newArrivingChunk() *arrivingChunk {
+	chunk := &arrivingChunk{hasher: &r.writer.hasher.arrivals, md5: r.getDigester().md5}
+	if r.lastHashing != nil {
+		chunk.previous = r.lastHashing.done
+	}
+	return chunk
 }
 
 // getMemoryRequest describes the buffer of the next chunk.
@@ -47,8 +72,11 @@ func (r *bodyReader) readChunk(
 		return r.readDirectly(request.Size, memory)
 	}
 	receiver := &chunkReceiver{writer: r.writer, owner: admission.GetOwner(ctx), request: request}
+	if request.Size > minPassSize {
+		receiver.arrival = r.newArrivingChunk()
+	}
 	defer receiver.discardChunk()
-	if memory.GetSize() == 0 && r.isSlow && receiver.tryStartInSpool() {
+	if memory.GetSize() == 0 && r.isSlow && (receiver.tryStartInSpoolMemory() || receiver.tryStartInSpool()) {
 		return r.receiveChunk(ctx, receiver)
 	}
 	if memory.GetSize() == 0 {
@@ -74,25 +102,34 @@ func (r *bodyReader) readDirectly(capacity int, memory memorybudget.Reservation)
 }
 
 func (r *bodyReader) receiveChunk(ctx context.Context, receiver *chunkReceiver) (memorybudget.Buffer, error) {
-	capacity, size, startedAt, isSpooled := receiver.request.Size, 0, time.Now(), r.isSlow
-	block := r.getReadBuffer(ctx, !isSpooled && capacity > fastReadSize)
+	capacity, size, startedAt := receiver.request.Size, 0, time.Now()
+	location := receiver.getLocation()
+	block := r.getReadBuffer(ctx, location == inPool && capacity > fastReadSize)
 	defer block.ReleaseBuffer()
 	for size < capacity && !r.hasEnded {
-		count, err := r.readBytes(block.Bytes[:min(len(block.Bytes), capacity-size)])
-		if err == nil {
-			isSpooled, err = receiver.appendBytes(ctx, block.Bytes[:count])
+		var count int
+		var err error
+		if location == inSpoolMemory {
+			// Nothing takes this memory away, so the bytes need no copy.
+			if count, err = r.readBytes(receiver.data.Bytes[size:min(size+fastReadSize, capacity)]); err == nil {
+				receiver.recordAppend(count)
+			}
+		} else if count, err = r.readBytes(block.Bytes[:min(len(block.Bytes), capacity-size)]); err == nil {
+			location, err = receiver.appendBytes(ctx, block.Bytes[:count])
 		}
 		if size += count; err != nil {
 			return memorybudget.Buffer{}, err
 		}
-		if isSpooled && len(block.Bytes) > spool.BlockSize {
+		if location != inPool && len(block.Bytes) > spool.BlockSize {
 			block.ReleaseBuffer()
 			block = r.getReadBuffer(ctx, false)
 		}
 	}
 	maxDuration := maxFillIntervalCount * memorybudget.PaceInterval * time.Duration(size) / object.ChunkSize
-	r.isSlow = isSpooled && time.Since(startedAt) > maxDuration
-	return receiver.takeChunk(ctx)
+	r.isSlow = location != inPool && time.Since(startedAt) > maxDuration
+	data, err := receiver.takeChunk(ctx)
+	r.digests.hashedSize = receiver.arrival.stopHashing()
+	return data, err
 }
 
 func (r *bodyReader) getReadBuffer(ctx context.Context, isFast bool) memorybudget.Buffer {

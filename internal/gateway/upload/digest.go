@@ -13,7 +13,11 @@ import (
 )
 
 // digester computes the MD5 and the optional checksum of one body.
-type digester struct{ md5, checksum hash.Hash }
+type digester struct {
+	md5, checksum hash.Hash
+	// hashedSize is the prefix of the next chunk that md5 has already.
+	hashedSize int
+}
 
 func newDigester(algorithm pb.ChecksumAlgorithm) digester {
 	return digester{md5: md5.New(), checksum: checksum.New(algorithm)}

@@ -16,7 +16,8 @@ const hashTimePerMiB = 4 * time.Millisecond
 // chunkHasher hashes large chunks while they are stored. If writes take longer than hashing, a chunk
 // spends the difference waiting for others with which it can share a pass of multi-lane MD5.
 type chunkHasher struct {
-	batcher md5lanes.Batcher
+	arrivals arrivalHasher
+	batcher  md5lanes.Batcher
 	// writeTime is the moving average of the duration of large chunk writes. Updates may be lost.
 	writeTime atomic.Int64
 	taskCount atomic.Int64
@@ -40,7 +41,8 @@ func (h *chunkHasher) recordWrite(startedAt time.Time) {
 // startTask adds data to digests after the data of previous, unless that is nil. The two digests run on separate cores.
 func (h *chunkHasher) startTask(digests digester, data *buffer.Buffer, previous *hashTask) *hashTask {
 	task := &hashTask{done: make(chan struct{}), sequence: h.taskCount.Add(1)}
-	slack := time.Duration(h.writeTime.Load()) - hashTimePerMiB*time.Duration(len(data.Bytes))>>20
+	unhashed := data.Bytes[digests.hashedSize:]
+	slack := time.Duration(h.writeTime.Load()) - hashTimePerMiB*time.Duration(len(unhashed))>>20
 	if task.runStart = task.sequence; previous != nil && previous.sequence+1 == task.sequence {
 		task.runStart = previous.runStart
 	}
@@ -65,7 +67,7 @@ func (h *chunkHasher) startTask(digests digester, data *buffer.Buffer, previous 
 		if previous != nil {
 			<-previous.done
 		}
-		if h.batcher.Write(ctx, digests.md5, data.Bytes); task.checksummed != nil {
+		if h.batcher.Write(ctx, digests.md5, unhashed); task.checksummed != nil {
 			<-task.checksummed
 		}
 		data.Release()

@@ -162,8 +162,7 @@ func (w *partWrite) commitSingleChunk(ctx context.Context) (*pb.Outcome, error) 
 	data, single := w.onlyChunk.Buffer, &w.single
 	w.part.Size, single.ctx = int64(len(data.Bytes)), ctx
 	if !object.IsSmallChunk(len(data.Bytes)) {
-		single.digests = newDigester(w.request.Body.ChecksumAlgorithm)
-		single.hashing = w.writer.hasher.startTask(single.digests, data, nil)
+		single.digests, single.hashing = w.reader.getDigester(), w.reader.startHashing(data)
 		defer single.hashing.waitUntilDone()
 	}
 	err := w.writer.Ranges.RunInBucket(ctx, w.request.Bucket, w.runAttempt)
@@ -202,12 +201,11 @@ func (w *partWrite) commitStream(ctx context.Context, bucketID uint64, first mem
 		first.ReleaseBuffer()
 		return nil, err
 	}
-	digests := newDigester(w.request.Body.ChecksumAlgorithm)
-	if err := w.storeChunks(ctx, digests, first); err != nil {
+	if err := w.storeChunks(ctx, first); err != nil {
 		return nil, err
 	}
 	w.part.Size = w.reader.readSize
-	if err := cmp.Or(w.finishDigests(digests), w.applyTransferDuration()); err != nil {
+	if err := cmp.Or(w.finishDigests(w.reader.getDigester()), w.applyTransferDuration()); err != nil {
 		return nil, err
 	}
 	if source, isCopy := w.request.Body.Reader.(CopySource); isCopy {
@@ -224,13 +222,10 @@ type chunkOutcome struct {
 }
 
 // chunkPipeline is the chunks of one write that are being hashed and stored, in order.
-type chunkPipeline struct {
-	pending     []chan chunkOutcome
-	lastHashing *hashTask
-}
+type chunkPipeline struct{ pending []chan chunkOutcome }
 
 // storeChunks takes over data, and reads the rest of the body while earlier chunks are hashed and stored.
-func (w *partWrite) storeChunks(ctx context.Context, digests digester, data memorybudget.Buffer) (err error) {
+func (w *partWrite) storeChunks(ctx context.Context, data memorybudget.Buffer) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	var pipeline chunkPipeline
 	defer func() {
@@ -240,7 +235,7 @@ func (w *partWrite) storeChunks(ctx context.Context, digests digester, data memo
 		}
 	}()
 	for len(data.Bytes) > 0 {
-		if w.startChunk(ctx, &pipeline, digests, data); w.reader.hasEnded {
+		if w.startChunk(ctx, &pipeline, data); w.reader.hasEnded {
 			return w.collectChunks(&pipeline, 0)
 		}
 		memory, err := w.waitForPipeline(ctx, &pipeline)
@@ -256,12 +251,10 @@ func (w *partWrite) storeChunks(ctx context.Context, digests digester, data memo
 }
 
 // startChunk releases data once it is hashed and stored, whatever the client does meanwhile.
-func (w *partWrite) startChunk(
-	ctx context.Context, pipeline *chunkPipeline, digests digester, data memorybudget.Buffer,
-) {
+func (w *partWrite) startChunk(ctx context.Context, pipeline *chunkPipeline, data memorybudget.Buffer) {
 	index, done := uint32(len(w.part.VolumeIds)+len(pipeline.pending)), make(chan chunkOutcome, 1)
-	hashing := w.writer.hasher.startTask(digests, data.Buffer, pipeline.lastHashing)
-	pipeline.lastHashing, pipeline.pending = hashing, append(pipeline.pending, done)
+	hashing := w.reader.startHashing(data.Buffer)
+	pipeline.pending = append(pipeline.pending, done)
 	go func() {
 		volumeID, err := w.storeChunk(ctx, index, data.Bytes)
 		hashing.waitUntilDone()

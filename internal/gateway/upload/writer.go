@@ -7,7 +7,7 @@
 //  2. A part is committed only under the range key that its chunks name as their owner. Otherwise the sweeper would
 //     find them unreferenced.
 //  3. Object bytes leave for a disk only encrypted, and each attempt has its own write ID and key.
-//  4. While memory is scarce, a write that waits for its client holds none; its bytes are in the spool.
+//  4. While memory is scarce, a write that waits for its client holds none of a pool; its bytes are in the spool.
 package upload
 
 import (
@@ -78,7 +78,9 @@ type Options struct {
 	Rounds     *feedclient.RoundReader
 	// SpoolDirectories hold the bodies of slow uploads, in order of preference.
 	SpoolDirectories []string
-	Logger           *slog.Logger
+	// SpoolMemorySize is the memory that holds them first.
+	SpoolMemorySize int64
+	Logger          *slog.Logger
 }
 
 // Writer is safe for concurrent use. It has no goroutine of its own.
@@ -90,6 +92,7 @@ type Writer struct {
 	writeQueues [admission.ClassCount]writeQueue
 
 	spool                        *spool.Spool
+	spoolMemory                  admission.Usage
 	spooledChunks, spoolFailures prometheus.Counter
 	// spoolFailureMinute is the minute of the last message about the spool.
 	spoolFailureMinute atomic.Int64
@@ -101,7 +104,7 @@ func NewWriter(options Options) *Writer {
 		Options: options,
 		writes:  runningWrites{countByUptime: map[int64]int{}},
 		spooledChunks: prometheus.NewCounter(prometheus.CounterOpts{
-			Name: "rangestore_gateway_spooled_chunks_total", Help: "Chunks of slow uploads that went through the spool.",
+			Name: "rangestore_gateway_spooled_chunks_total", Help: "Chunks of slow uploads that went through the spool's memory or files.",
 		}),
 		spoolFailures: prometheus.NewCounter(prometheus.CounterOpts{
 			Name: "rangestore_gateway_spool_failures_total", Help: "Spool files that could not be created, written or read.",
@@ -165,7 +168,10 @@ func (w *partWrite) releaseWrite() {
 	writer.spareWrites.Put(w)
 }
 
-// GetSpoolSize returns the bytes in the spool.
+// GetSpoolMemorySize returns the bytes of the buffers in the spool.
+func (writer *Writer) GetSpoolMemorySize() int64 { return writer.spoolMemory.GetSize() }
+
+// GetSpoolSize returns the bytes in the spool's files.
 func (writer *Writer) GetSpoolSize() int64 { return writer.spool.GetSize() }
 
 // CountBatchedWrites returns the number of small writes whose batches are being stored.

@@ -78,6 +78,8 @@ func (n *Node) Start() error {
 		command.Stderr, command.ExtraFiles = writer, []*os.File{reader}
 	}
 	command.Env = append(os.Environ(), fmt.Sprintf("GOMAXPROCS=%d", min(runtime.GOMAXPROCS(0), maxThreadCount)))
+	// The scenarios check the memory against fixed sizes, and must reach the spool's files.
+	command.Env = append(command.Env, "RANGESTORE_SPOOL_MEMORY=64MiB")
 	command.Env = append(command.Env, n.environment...)
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	if err := command.Start(); err != nil {
