@@ -94,6 +94,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The spool of {{ $labels.instance }} fails, so slow uploads hold buffer memory. Check --spool-dir."
+      - alert: RangestoreWebhookFailing
+        expr: increase(rangestore_webhook_failures_total[5m]) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "A webhook does not accept its events from {{ $labels.instance }}, whose log names it and the cause."
+      - alert: RangestoreFeedFailing
+        expr: increase(rangestore_feed_round_failures_total[5m]) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot collect a change feed. Its log names the bucket ID and the cause."
       - alert: RangestoreLogFailing
         expr: increase(rangestore_log_lost_records_total[15m]) > 0 or increase(rangestore_log_write_failures_total[15m]) > 0
         labels: {severity: warning}
