@@ -24,7 +24,7 @@ const testBucketID = 0x7a00ff
 // testCluster serves a collector from object ranges without Raft.
 type testCluster struct {
 	*objectstatetest.Store
-	t         *testing.T
+	t         testing.TB
 	collector *Collector
 	// mutex serializes the requests. disturb, unless nil, runs before each, and may ask for its response to be lost.
 	mutex       sync.Mutex
@@ -33,8 +33,8 @@ type testCluster struct {
 	proposals   []objectstatetest.Request
 }
 
-func newTestCluster(t *testing.T) *testCluster {
-	c := &testCluster{Store: objectstatetest.NewStore(t), t: t}
+func newTestCluster(t testing.TB, store *objectstatetest.Store) *testCluster {
+	c := &testCluster{Store: store, t: t}
 	require.Nil(t, c.ConfigureBucket(testBucketID, &pb.BucketConfig{Generation: 1, Versioning: pb.Versioning_VERSIONING_ENABLED, FeedId: 1}))
 	c.collector = NewCollector(Options{Ranges: c, Cluster: c, Logger: slog.New(slog.DiscardHandler), GetCommitTime: func() (*pb.CommitTime, bool) {
 		return &pb.CommitTime{EarliestWallUs: c.GetReconciledTime().WallUs}, true
@@ -173,7 +173,7 @@ func (h *randomHistory) groupByKey(ids []int) map[string][]int {
 func TestRandomHistoriesKeepTheInvariants(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(12) {
-		h := &randomHistory{testCluster: newTestCluster(t), random: rand.New(rand.NewPCG(seed, 0))}
+		h := &randomHistory{testCluster: newTestCluster(t, objectstatetest.NewStore(t)), random: rand.New(rand.NewPCG(seed, 0))}
 		h.disturb = h.runSteps
 		earlierCounts := map[uint64]int{}
 		for range 40 {
@@ -203,7 +203,7 @@ func TestRandomHistoriesKeepTheInvariants(t *testing.T) {
 
 func TestBacklogBeyondOneRoundEndsInOneCut(t *testing.T) {
 	t.Parallel()
-	c := newTestCluster(t)
+	c := newTestCluster(t, objectstatetest.NewStore(t))
 	const writeCount = maxRoundSize / 900
 	var requests []objectstatetest.Request
 	for id := range writeCount {
