@@ -60,6 +60,32 @@ Without the first rule a week of polls would leave 600,000 records, and without 
 A demoted primary keeps its feed, and a secondary applies pages without adding to it. After a switchover and back, an old cursor continued
 without the changes in between. Leaving the role of secondary now adds a gap.
 
+## Cost
+
+The nightly backup on 8 cores of an idle machine, 3,000 agents, 100 buckets, SDK headers, 15 s per run, alternating. The second build differs in one line, with which
+CreateBucket enables the feed. No consumer read it.
+
+| | Parts/s | µs per part | Completion p50, ms | Manifest p99, ms |
+|---|---|---|---|---|
+| No feed | 36,663, 41,177, 42,211, 41,650, 45,052 | 204, 171, 165, 172, 165 | 47, 40, 38, 40, 38 | 260, 205, 187, 189, 195 |
+| Feed | 41,320, 41,982, 41,677, 38,017, 41,462 | 181, 176, 179, 188, 170 | 53, 52, 52, 55, 49 | 253, 212, 207, 257, 210 |
+
+The rate is inside the noise. The CPU time rises by about 5%, which I expect to be mostly the 100 rounds a second with three commands each; I have not profiled it.
+The round read adds 12 ms to a completion on saturated cores, and nothing to a manifest, where it overlaps the chunk sync. Listings stayed at or below 57 ms with the feed, and restores 59 ms.
+
+On 4 shared cores, a consumer of the busiest bucket saw 2,195 changes 0.69 s (median) and at most 1.77 s after their commit, 16 of its 18 pages ended at a cut, and its copy equaled the listing.
+PUTs of 4 KiB took 0.30 and 0.24 ms of CPU without the feed, and 0.32 and 0.25 ms with it.
+
+`BenchmarkChange` on a busy machine, in rounds of 10,000 random keys:
+
+| Changes | Collection and trim, µs each | Slowest round | Empty round afterward | Scan, µs per version |
+|---|---|---|---|---|
+| 100,000 | 6.5 | 89 ms | 6.8 ms | 13 |
+| 2,000,000 | 10.5 | 500 ms | 3.8 ms | 22 |
+
+I had feared the outbox's tombstones, since every record is deleted a second after its write. The existing rewrite of dense spans covers the column, and an empty round does not get slower.
+A scan seeks four times per key, for the order from the oldest version and the consumed ETags. One forward pass that reverses the versions of small keys would be faster, if a scan ever limits a backfill.
+
 ## Checks
 
 `TestModel` enumerates 0.4, 0.9 and 1.4 million states in 3 s: overlapping collectors with a split, a loss in another range, and a loss in the range of the control record.
