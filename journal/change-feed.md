@@ -92,3 +92,14 @@ A scan seeks four times per key, for the order from the oldest version and the c
 Each of 14 omitted rules gives a violation. It has 3 writes, or 2 with a loss. It does not combine a loss with a split or with overlapping collectors, and has one loss.
 `TestRandomHistoriesKeepTheInvariants` runs the real collector on real ranges with splits, duplicates and lost responses.
 `TestFeedContinuesThroughFaultsAndResetsAfterARecovery` does so on processes, with pauses, kills and `recover`.
+
+Throwaway variants of that test also ended with a copy equal to the listing: with 50 automatic splits and a killed gateway (no reset), after a power loss of all metadata nodes (one reset),
+and after a recovery of 7 ranges without that of the control record (one reset).
+
+## Open
+
+- A power loss without evidence resets every feed, and so makes each secondary scan. If a range can prove that it has lost nothing, it should not propose `ResumeRange`; the feed needs no change for that.
+- After a gap, a client scans its whole prefix, and skips the changes up to the new scan. Only the second site uses the gap's span.
+- A stalled feed or a failing webhook has a metric and an alert, but no health check. Outboxes grow without limit while a feed is stalled.
+- A waiting consumer polls the control record, from every 100 ms down to once a second. That is too many reads for 100,000 waiting consumers.
+- Not measured: a feed over thousands of ranges, and tens of thousands of buckets that are active at once.
