@@ -192,13 +192,27 @@ func (r *rebuildBenchmark) startClients(ctx context.Context, group *sync.WaitGro
 
 func (r *rebuildBenchmark) sumRebuiltBytes() (size int64) {
 	for index, disk := range slices.Repeat(r.target.Service.ListDisks(), tasksPerDisk) {
-		member := &pb.MemberID{DiskId: disk.DiskId, VolumeId: uint64(index + 1)}
-		info, _ := rpc.GetMember.Call(r.b.Context(), r.target.Client, r.target.Address, member) // It may not exist yet.
-		size += info.GetStoredBytes()
+		size += r.getStoredBytes(&pb.MemberID{DiskId: disk.DiskId, VolumeId: uint64(index + 1)})
 	}
 	return size
 }
 
+func (r *rebuildBenchmark) getStoredBytes(member *pb.MemberID) int64 {
+	info, _ := rpc.GetMember.Call(r.b.Context(), r.target.Client, r.target.Address, member) // It may not exist yet.
+	return info.GetStoredBytes()
+}
+
+func (r *rebuildBenchmark) startRepairs(ctx context.Context, group *sync.WaitGroup, requests ...*pb.RepairMemberRequest) {
+	for _, request := range requests {
+		group.Go(func() {
+			if _, err := repair.RepairMember.Call(ctx, r.target.Client, r.target.Address, request); err != nil && ctx.Err() == nil {
+				r.b.Error(err)
+			}
+		})
+	}
+}
+
+// measureRates finally starts the repair of a volume without a spare member, and times its first shard.
 func (r *rebuildBenchmark) measureRates(hasRebuilds, hasClients bool) {
 	ctx, cancel := context.WithCancel(r.b.Context())
 	var group sync.WaitGroup
@@ -212,17 +226,23 @@ func (r *rebuildBenchmark) measureRates(hasRebuilds, hasClients bool) {
 			r.startClients(ctx, &group, r.target, index)
 		}
 	}
+	var requests []*pb.RepairMemberRequest
 	for index, disk := range slices.Repeat(r.target.Service.ListDisks(), tasksPerDisk) {
-		request := &pb.RepairMemberRequest{Target: &pb.MemberID{DiskId: disk.DiskId, VolumeId: uint64(index + 1)}, Generation: 1,
-			Slot: uint32(index) % (r.code.DataCount + r.code.ParityCount), ReliesOnScan: true}
-		group.Go(func() {
-			if !hasRebuilds {
-				return
+		requests = append(requests, &pb.RepairMemberRequest{Target: &pb.MemberID{DiskId: disk.DiskId, VolumeId: uint64(index + 1)}, Generation: 1,
+			Slot: uint32(index) % (r.code.DataCount + r.code.ParityCount), ReliesOnScan: true, SpareCount: new(r.code.ParityCount - 1)})
+	}
+	urgent := requests[len(requests)-1]
+	if hasRebuilds {
+		r.startRepairs(ctx, &group, requests[:len(requests)-1]...)
+		defer func() {
+			urgent.SpareCount = new(uint32(0))
+			r.startRepairs(ctx, &group, urgent)
+			start := time.Now()
+			for r.getStoredBytes(urgent.Target) == 0 && !r.b.Failed() {
+				time.Sleep(10 * time.Millisecond)
 			}
-			if _, err := repair.RepairMember.Call(ctx, r.target.Client, r.target.Address, request); err != nil && ctx.Err() == nil {
-				r.b.Error(err)
-			}
-		})
+			r.b.ReportMetric(float64(time.Since(start).Milliseconds()), "urgent-start-ms")
+		}()
 	}
 	time.Sleep(rebuildWarmup)
 	r.latencyMutex.Lock()
