@@ -25,11 +25,12 @@ A range must still commit with fewer, and something that survives the power loss
 So all that answer first persist the old term, then one jump, then the second. `TestModelCheckNeedsBothTermJumps` fails with fewer.
 
 **How many witnesses.** A write must succeed whenever the tier has its lease, which takes half of them, or the loss of a failure domain would stop the service. A read must then exceed that by one
-more, because one witness may be restored. With 4 witnesses that would be all, and the default cluster could not resume without a storage node. There the write
-needs 3 instead, or all outside one failure domain, and a read needs 3. This is a real trade: 2 of 4 storage nodes and 1 of 3 metadata nodes used to be survivable together, and now need a command unless
-they are one failure domain. Letting the exempt replica store its own exemption would cover a node that runs but does not vote. It was rejected, because such a boot is unnumbered, so an image without the record can still pass for current.
-With 3, no rule allows an absent witness: a record on it and on the restored one
-leaves no trace.
+more, because one witness may be restored. With up to 4 witnesses that is all of them: a record on the absent one and on the restored one leaves no trace.
+
+"Resume after a power loss without one metadata node" made an exception for 4, the size of `rangestore dev`: writes needed 3, so that reads could do with 3. We guessed that nobody relied on surviving
+2 of 4 storage nodes and 1 of 3 metadata nodes together. The simulation's own minority fault is exactly that, and it stalled. The exception also needed an operator's override, which gave up the margin.
+"Store an exemption on any serving quorum" removed it. Letting the exempt replica store its own exemption was rejected too: it helps only while that node runs, and a boot that does not vote is unnumbered,
+so an image without the record can still pass for current.
 
 **No exemption on a mere suspicion.** A reset connection could trigger it at once, and shorten the failover after a crash of a process. But nodes lose power at slightly different times.
 The survivors of the first would exempt it within milliseconds, and then none of them could stay away.

@@ -336,17 +336,30 @@ func TestJointConfigurationNeedsAWideQuorumInEachHalf(t *testing.T) {
 	})
 }
 
-func TestBareMajorityWaitsForTheWitnessesOrTheOperator(t *testing.T) {
-	requireResumptionScriptPasses(t, 3, 3, func(s *simulation, key keys.RangeKey) {
+// Half of the witnesses grant the tier lease, so they must suffice. One absent and one restored witness could then hide the exemption.
+func TestTwoOfFourWitnessesStoreAnExemptionAndThreeAllowNoResumption(t *testing.T) {
+	requireResumptionNeedsRule(t, 3, defectNoExemptionMargin, func(s *simulation, key keys.RangeKey) {
 		s.listedWitnesses = s.listedWitnesses[:4]
 		s.runTicks(1, s.listAll()...)
-		s.setWitnessesDown(0, 1)
+		images, oldWitness := s.takeImages(0), s.witnesses[getWitnessAddress(1)].cloneWitness()
+		s.setWitnessesDown(2, 3)
+		require.True(t, s.writeAmong(key, 1, 0).isSuccess())
+		s.witnesses[getWitnessAddress(1)] = oldWitness
+		s.setWitnessesDown(0)
+		s.cutPowerAndRestore(images, s.listAll()...)
+		require.False(t, s.tryWriteAmong(key, 0, 2))
+	})
+}
+
+func TestBareMajorityWaitsForTheWitnessesOrTheOperator(t *testing.T) {
+	requireResumptionScriptPasses(t, 3, 3, func(s *simulation, key keys.RangeKey) {
+		s.setWitnessesDown(0, 1, 2)
 		outcome := s.nodes[1].startWrite(key)
 		s.runTicks(recoveryTestTicks, 0, 1)
 		require.False(t, outcome.isAnswered)
 		require.Equal(t, pb.BootBlockReason_BOOT_BLOCK_REASON_NO_EXEMPTION, s.nodes[1].boot.GetBlockReason())
-		require.Equal(t, s.listedWitnesses[:2], s.nodes[1].ListAwaitedWitnesses())
-		s.applyRequest(&pb.StoreRequest{ConfirmDisk: true, SkipAbsentWitnesses: true}, 0, 1)
+		require.Equal(t, s.listedWitnesses[:3], s.nodes[1].ListAwaitedWitnesses())
+		s.applyRequest(&pb.StoreRequest{DestroyedWitnessAddresses: s.listedWitnesses[:1]}, 0, 1)
 		s.runTicks(heartbeatTicks, 0, 1)
 		require.True(t, outcome.isSuccess())
 		require.Empty(t, s.nodes[1].ListAwaitedWitnesses())

@@ -24,7 +24,7 @@ func HasOnlyQueries(request *pb.ExemptionRequest) bool {
 
 // HasEveryExemption reports whether the present members have the latest exemption of every range, although one may be restored.
 func (q Quorum) HasEveryExemption(isPresent Presence) bool {
-	return q.ListAbsentQuorum(RuleExemption, isPresent, MarginOneRestored) == nil
+	return q.ListAbsentQuorum(RuleServing, isPresent, MarginOneRestored) == nil
 }
 
 // ExchangeExemptions answers request, which must not be modified afterward, from memory. It reports whether that has changed the table.

@@ -10,7 +10,7 @@ import (
 type Rule uint8
 
 const (
-	// RuleServing grants the tier lease: half, or at least 2 members and all that are outside one failure domain.
+	// RuleServing grants the tier lease and stores an exemption: half, or at least 2 members and all that are outside one failure domain.
 	// Two such quorums can be disjoint, so a recovery fences a member of each; see ListUnfencedQuorum.
 	RuleServing Rule = iota
 	// RuleHalf shares a member with every majority.
@@ -21,8 +21,6 @@ const (
 	RuleMarkProof
 	// RuleShutdownProof shares two members with every half. A group of one or two has no such margin.
 	RuleShutdownProof
-	// RuleExemption stores an exemption. It is RuleServing, except that it needs 3 of 4 members, so that any 3 share two with it.
-	RuleExemption
 )
 
 // GetMinCount returns how many of memberCount members satisfy the rule in any failure domains.
@@ -36,8 +34,6 @@ func (r Rule) GetMinCount(memberCount int) int {
 		return min(memberCount, (memberCount+1)/2+1)
 	case RuleShutdownProof:
 		return min(memberCount, memberCount/2+2)
-	case RuleExemption:
-		return max((memberCount+1)/2, min(memberCount-1, 3))
 	default:
 		panic("unknown quorum rule")
 	}
@@ -90,7 +86,7 @@ func (q Quorum) isMetInGroup(group []*pb.WitnessMember, rule Rule, isPresent Pre
 		return true
 	case rule == RuleMarkProof || rule == RuleShutdownProof:
 		return false
-	case (rule == RuleServing || rule == RuleExemption) && presentCount >= 2 && isOneFailureDomain(absent):
+	case rule == RuleServing && presentCount >= 2 && isOneFailureDomain(absent):
 		return true
 	default:
 		return len(slices.DeleteFunc(absent, q.isDestroyed)) == 0

@@ -70,9 +70,7 @@ func TestQuorumIntersections(t *testing.T) {
 			require.Equal(t, 1, getMinIntersection(listFences(MarginNone), serving), description)
 			require.Equal(t, min(2, (memberCount+1)/2), getMinIntersection(listFences(MarginOneRestored), serving), description)
 			queries := listMasks(memberCount, 0, func(mask memberMask) bool { return quorum.HasEveryExemption(mask.hasMember) })
-			require.Subset(t, listQuorums(RuleExemption), majorities, description)
-			require.True(t, memberCount == 4 || slices.Equal(serving, listQuorums(RuleExemption)), description)
-			require.Equal(t, min(2, (memberCount+1)/2), getMinIntersection(queries, listQuorums(RuleExemption)), description)
+			require.Equal(t, min(2, (memberCount+1)/2), getMinIntersection(queries, serving), description)
 			require.GreaterOrEqual(t, getMinIntersection(queries, majorities), min(2, memberCount), description)
 		}
 	}

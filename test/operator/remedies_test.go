@@ -191,19 +191,9 @@ func TestRemediesForAbsentWitnesses(t *testing.T) {
 }
 
 // Half of the storage nodes are lost permanently, and the metadata nodes then restart one at a time.
-func TestRemedyForABareMajorityWithTwoOfFourWitnesses(t *testing.T) {
+func TestRemedyForARestartWithoutWitnessesInAServingCluster(t *testing.T) {
 	o := startOutage(t)
 	killNodes(o.cluster, "storage-0", "storage-1", "metadata-0")
-	o.runLastCommand("ranges_awaiting_witnesses")
-	o.requireService("old")
-}
-
-// Half of the witnesses are down. Of exactly 4, the other half would store no exemption for metadata-0.
-func TestRemedyForARestartWithoutWitnessesInAServingCluster(t *testing.T) {
-	o, lostNames := startOutageWithOptions(t, devtest.Options{StorageNodeCount: 6}), []string{"storage-0", "storage-1", "storage-3"}
-	killNodes(o.cluster, lostNames...)
-	o.putObject("old") // Those may have had every copy.
-	killNodes(o.cluster, "metadata-0")
 	startNodes(t, o.cluster, "metadata-0")
 	o.waitForRemedy("replicas_awaiting_witnesses")
 	o.requireService("old")
@@ -215,10 +205,10 @@ func TestRemedyForARestartWithoutWitnessesInAServingCluster(t *testing.T) {
 	mayVote := o.startWatchedNode("metadata-1")
 
 	// Once they are replaced and decommissioned, no restart needs an operator.
-	for _, name := range lostNames {
+	for _, name := range storageNames[:2] {
 		o.addReplacementNode(name)
 	}
-	for _, name := range lostNames {
+	for _, name := range storageNames[:2] {
 		waitUntil(t, name+" is being decommissioned", func() bool {
 			return startProcess(t, "node", "decommission", name, "--no-wait", "--dir", o.cluster.Directory).waitForExitCode() == 0
 		})
@@ -229,8 +219,7 @@ func TestRemedyForARestartWithoutWitnessesInAServingCluster(t *testing.T) {
 		return check != nil && strings.Contains(strings.Join(check.Details, " "), o.getAddress("storage-0"))
 	})
 	require.False(t, mayVote())
-	o.cluster.RunCommand(t, "node", "confirm-disk", "--all", "--destroyed-storage-nodes",
-		o.getAddress("storage-0")+","+o.getAddress("storage-1")+","+o.getAddress("storage-3"))
+	o.cluster.RunCommand(t, "node", "confirm-disk", "--all", "--destroyed-storage-nodes", o.getAddress("storage-0")+","+o.getAddress("storage-1"))
 	waitUntil(t, "metadata-1 may vote", mayVote)
 	waitUntil(t, "the witness set has changed", func() bool { return findCheck(o.getStatus(), "witness_set_outdated") == nil })
 	for _, name := range metadataNames {

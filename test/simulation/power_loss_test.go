@@ -40,7 +40,7 @@ const resumptionTimeout = 30 * time.Second
 // One metadata and one storage machine never return. The first power loss also restores the largest minority of a range's disks.
 func TestServiceResumesAfterPowerLossesWithDeadMachines(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{smallTopologySeed, fiveReplicaTopologySeed} {
+	for _, seed := range []uint64{fourNodeTopologySeed, fiveReplicaTopologySeed} {
 		t.Run(fmt.Sprintf("replicas=%d", selectTopology(seed).replicaCount), func(t *testing.T) {
 			t.Parallel()
 			s := startSimulation(t, seed)

@@ -95,8 +95,6 @@ type Verdict struct {
 	WitnessSet *pb.WitnessSet
 	// DestroyedAddresses is that field of Override, without the witnesses that have answered since with their states.
 	DestroyedAddresses []string
-	// SkipsAbsentWitnesses is set once an operator has excused absent witnesses.
-	SkipsAbsentWitnesses bool
 	// Floors has the highest witnessed mark of each range, by range ID.
 	Floors map[uint64]*pb.Mark
 }
@@ -475,7 +473,7 @@ func (t *Tracker) GetVerdict() *Verdict {
 		WitnessAddresses: t.listNamedAddresses(), WitnessSet: t.set}
 	verdict.IsTrusted = verdict.MayVote && (t.IsFormatted || t.override.IsConfirmed && !t.wasStale)
 	verdict.AwaitsWitnesses = !verdict.MayVote && (!t.isChecked || t.entry != nil)
-	verdict.DestroyedAddresses, verdict.SkipsAbsentWitnesses = slices.Clone(t.override.DestroyedAddresses), t.isForced()
+	verdict.DestroyedAddresses = slices.Clone(t.override.DestroyedAddresses)
 	if verdict.MayVote {
 		verdict.ProvenBootIDs = t.record.GetProvenBootIds()
 	}

@@ -20,12 +20,10 @@ type Answer struct {
 	Epoch uint64
 }
 
-// Witnesses are the ones that a store knows, with the statements of an operator.
+// Witnesses are the ones that a store knows, with those that an operator has named as destroyed.
 type Witnesses struct {
 	Set                *pb.WitnessSet
 	DestroyedAddresses []string
-	// SkipsAbsent lets any serving quorum store an exemption.
-	SkipsAbsent bool
 }
 
 type call struct {
@@ -103,12 +101,8 @@ func (r *Round) HasQuorum(responses map[string]*pb.ExemptionResponse) bool {
 	if witness.HasOnlyQueries(r.Request) {
 		return quorum.HasEveryExemption(answers.HasMember)
 	}
-	rule := witness.RuleExemption
-	if r.witnesses.SkipsAbsent {
-		rule = witness.RuleServing
-	}
 	// A destroyed witness is absent from every later query, which allows for all that absent ones may have stored.
-	return quorum.IsMet(rule, func(member *pb.WitnessMember) bool {
+	return quorum.IsMet(witness.RuleServing, func(member *pb.WitnessMember) bool {
 		return answers.HasMember(member) || slices.Contains(r.witnesses.DestroyedAddresses, member.Address)
 	})
 }
