@@ -247,13 +247,14 @@ func TestRecoverNeedsAFlagToSkipUnreachableNodes(t *testing.T) {
 	d.requireService("old", "after")
 }
 
+// One of 3 witnesses stays away too, so the ranges do not resume by themselves.
 func TestRecoverLeavesRangesThatAwaitAConfirmation(t *testing.T) {
-	o := startOutage(t)
-	killNodes(o.cluster, metadataNames...)
+	o := startOutageWithOptions(t, devtest.Options{StorageNodeCount: 3})
+	killNodes(o.cluster, append(metadataNames, "storage-0")...)
 	eraseHostMemory(o.cluster, metadataNames...)
 	startNodes(t, o.cluster, "metadata-0", "metadata-1")
 	o.requireRefusal("rangestore node confirm-disk --all", "--skip-absent-nodes", "--accept-loss")
-	startNodes(t, o.cluster, "metadata-2")
+	startNodes(t, o.cluster, "metadata-2", "storage-0")
 	require.Empty(t, o.runRecover().Ranges)
 	requireObject(t, o.client, "old", "old")
 }
