@@ -11,7 +11,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/test/fault/client"
 	"github.com/rangestore/rangestore/test/fault/cluster"
+	"github.com/rangestore/rangestore/test/fault/history"
 	"github.com/rangestore/rangestore/test/fault/workload"
 )
 
@@ -87,4 +89,42 @@ func TestThreeGrayFailures(t *testing.T) {
 		require.NoError(t, s.cluster.WaitUntilHealthy())
 	}
 	s.verifyAfterRestart()
+}
+
+// Two hosts lose power, which resets no connection, and all three that hold an object are replaced. A gateway still has their record.
+func TestSilentHostsAreReplaced(t *testing.T) {
+	if !*isLongRun {
+		t.Skip("it needs -long")
+	}
+	t.Parallel()
+	s := startScenario(t, cluster.Options{MetadataCount: 3, StorageCount: 3, GatewayCount: 1})
+	options := s.getWorkloadConfig().Client
+	options.DropProbability, options.AttemptTimeout, options.OperationTimeout = 0, 3*time.Second, 10*time.Second
+	reader := client.New(options)
+	t.Cleanup(reader.Close)
+	sendRequest := func(kind history.Kind, key string, content history.Content) {
+		operation := reader.Send(0, history.Request{Kind: kind, Bucket: "backups", Key: key, Content: content})
+		require.True(t, operation.Response.IsSuccess(), "%+v", operation.Response)
+	}
+	sendRequest(history.CreateBucket, "", history.Content{})
+	sendRequest(history.PutObject, "image", history.Content{ID: 1, Size: 200_000})
+	sendRequest(history.GetObject, "image", history.Content{})
+
+	originalNodes := s.cluster.ListNodes(cluster.Storage)
+	for range originalNodes {
+		_, err := s.cluster.AddNode(cluster.Storage, "")
+		require.NoError(t, err)
+	}
+	require.NoError(t, s.cluster.WaitUntilHealthy())
+	for _, node := range originalNodes[:2] {
+		node.Pause()
+		defer node.Resume()
+	}
+	require.NoError(t, s.cluster.WaitUntilDead(false, originalNodes[:2]...))
+	for _, node := range originalNodes {
+		require.NoError(t, s.cluster.WaitUntil(func() error { return s.cluster.SetNodeState("decommission", node) }))
+		require.NoError(t, s.cluster.WaitUntilDecommissioned(node))
+	}
+	require.NoError(t, s.cluster.RemoveNode(originalNodes[2]))
+	sendRequest(history.GetObject, "image", history.Content{})
 }
