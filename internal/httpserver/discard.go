@@ -18,6 +18,8 @@ const (
 	maxSlotDuration = 5 * time.Millisecond
 	// maxSlotWait is the wait for a slot from which refusals close their connections. The next request waits as long.
 	maxSlotWait = time.Second
+	// closingDuration is how long they do so after the intake has reset a connection.
+	closingDuration = 100 * time.Millisecond
 )
 
 // discardGate gives a low priority to the decryption of refused bodies, which TLS cannot skip. A burst of refusals would
@@ -27,9 +29,21 @@ type discardGate struct {
 	waiterCount atomic.Int64
 	// isLate means that the last slot was granted after maxSlotWait.
 	isLate atomic.Bool
+	// closesUntil counts from clockOrigin.
+	closesUntil atomic.Int64
 }
 
 func (g *discardGate) isBacklogged() bool { return g.waiterCount.Load() > 0 && g.isLate.Load() }
+
+// recordReset follows the reset of a new connection, which shows that the CPUs are saturated and that clients lack connections.
+// One that a refusal keeps would then bring the next excess request at once, whose discard costs four resets.
+func (g *discardGate) recordReset() {
+	g.closesUntil.Store(int64(time.Since(clockOrigin) + closingDuration))
+}
+
+func (g *discardGate) keepsConnections() bool {
+	return !g.isBacklogged() && int64(time.Since(clockOrigin)) >= g.closesUntil.Load()
+}
 
 func (g *discardGate) acquireSlot() (release func()) {
 	start := time.Now()
@@ -57,7 +71,7 @@ func (b *requestBody) canDiscardRest() bool {
 		return errors.Is(b.err, io.EOF)
 	}
 	return !b.awaitsContinue && b.chunks == nil && b.remainingSize <= maxDiscardSize &&
-		(!b.needsDiscardSlot() || !b.connection.server.discards.isBacklogged())
+		(!b.needsDiscardSlot() || b.connection.server.discards.keepsConnections())
 }
 
 // discardRest reports whether it has reached the end of the body. Without TLS, the kernel drops the bytes that it still has.

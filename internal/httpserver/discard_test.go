@@ -3,6 +3,7 @@ package httpserver
 import (
 	"bufio"
 	"crypto/tls"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -29,6 +30,10 @@ func TestRefusedHTTPSUploadKeepsItsConnectionUnlessDiscardsAreBacklogged(t *test
 	client.sendText(formatPut("/", 2, "") + "ab")
 	require.Equal(t, "ab", client.readResponse(http.MethodPut).body)
 
+	server.discards.recordReset()
+	require.NotZero(t, server.discards.closesUntil.Swap(math.MaxInt64))
+	require.False(t, server.discards.keepsConnections(), "while the intake resets connections")
+	server.discards.closesUntil.Store(0)
 	server.discards.waiterCount.Add(1)
 	server.discards.isLate.Store(true)
 	client.sendText(refusedRequest)

@@ -20,10 +20,12 @@ const (
 	// maxStartingPerCore bounds the new connections in the run queue, in which the requests of all tenants wait behind them.
 	maxStartingPerCore = 8
 	// The intake accepts, starts and refuses in turn, and sleeps for pollInterval when it has nothing to do.
-	acceptBatchSize  = 64
+	acceptBatchSize  = 16
 	refusalBatchSize = 2 * acceptBatchSize
 	pollInterval     = 5 * time.Millisecond
-	peekSize         = 2 << 10
+	// The intake works for at most 1/coresPerIntake of the time of the cores, so that a flood leaves the rest to admitted requests.
+	coresPerIntake = 3
+	peekSize       = 2 << 10
 	// maxSchedulingDelay is the wait for a processor from which a gateway has no CPU time for the TLS handshakes of excess connections.
 	maxSchedulingDelay = 250 * time.Microsecond
 	// schedulingSampleCount is the inverse weight of one wait in their moving average.
@@ -71,10 +73,15 @@ func (i *intake) serveBacklog() {
 	defer i.kernelQueue.resetLength()
 	var schedulingDelay time.Duration
 	for i.isNeeded() && !i.server.isStopping.Load() {
+		start := time.Now()
 		hasMore := i.acceptSockets()
-		i.kernelQueue.adjustLength(!hasMore, time.Now())
+		i.kernelQueue.adjustLength(!hasMore, start)
 		i.startSockets(schedulingDelay < maxSchedulingDelay && !i.server.discards.isBacklogged())
-		if !i.refuseSockets() && !hasMore {
+		hasMore = i.refuseSockets() || hasMore
+		if coreCount := runtime.GOMAXPROCS(0); hasMore && coreCount < coresPerIntake {
+			time.Sleep(min(time.Since(start), pollInterval) * time.Duration(coresPerIntake-coreCount) / time.Duration(coreCount))
+			schedulingDelay = max(schedulingDelay, maxSchedulingDelay)
+		} else if !hasMore {
 			schedulingDelay += (i.yieldProcessor() - schedulingDelay) / schedulingSampleCount
 		}
 	}
@@ -187,6 +194,7 @@ func (i *intake) refuseSocket(descriptor int) {
 	const sendFlags = unix.MSG_DONTWAIT | unix.MSG_NOSIGNAL
 	if i.server.options.TLS != nil {
 		_ = unix.Close(descriptor)
+		i.server.discards.recordReset()
 		return
 	}
 	peeked := i.peekBytes(descriptor)

@@ -49,7 +49,7 @@ func BenchmarkOverload(b *testing.B) {
 func measureOverload(b *testing.B, cluster pinnedCluster, keepsConnections bool, factor float64) {
 	body := make([]byte, *bodySize)
 	_, _ = rand.Read(body)
-	uploads, probes := cluster.prepareParts(b, "aggressor", peakClientCount, 250, body), cluster.prepareParts(b, "other", 4, 250, make([]byte, 4<<10))
+	uploads, probes := cluster.prepareParts(b, "aggressor", peakClientCount, 100, body), cluster.prepareParts(b, "other", 4, 250, make([]byte, 4<<10))
 	aggressor, other := cluster.newClient(*clientTimeout), cluster.newClient(*clientTimeout)
 	defer aggressor.closeConnections()
 	defer other.closeConnections()
