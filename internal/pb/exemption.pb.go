@@ -27,14 +27,16 @@ const (
 type Exemption struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	RangeId uint64                 `protobuf:"fixed64,1,opt,name=range_id,json=rangeId,proto3" json:"range_id,omitempty"`
-	// 0 in a query, which therefore replaces nothing.
+	// 0 in a query and in the record of a jump, which therefore replace nothing.
 	Term   uint64 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	Serial uint64 `protobuf:"varint,3,opt,name=serial,proto3" json:"serial,omitempty"`
 	// Empty if the leader has returned to wide quorums.
 	ReplicaIds []uint64 `protobuf:"varint,4,rep,packed,name=replica_ids,json=replicaIds,proto3" json:"replica_ids,omitempty"`
 	// A log that is not behind this position has every entry that was committed under an earlier exemption.
-	LogTerm       uint64 `protobuf:"varint,5,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
-	LogIndex      uint64 `protobuf:"varint,6,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
+	LogTerm  uint64 `protobuf:"varint,5,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
+	LogIndex uint64 `protobuf:"varint,6,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
+	// The term to which a resumption is about to jump. A witness keeps the highest one, whichever exemption it keeps.
+	JumpTerm      uint64 `protobuf:"varint,7,opt,name=jump_term,json=jumpTerm,proto3" json:"jump_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -107,6 +109,13 @@ func (x *Exemption) GetLogTerm() uint64 {
 func (x *Exemption) GetLogIndex() uint64 {
 	if x != nil {
 		return x.LogIndex
+	}
+	return 0
+}
+
+func (x *Exemption) GetJumpTerm() uint64 {
+	if x != nil {
+		return x.JumpTerm
 	}
 	return 0
 }
@@ -213,7 +222,7 @@ var File_exemption_proto protoreflect.FileDescriptor
 const file_exemption_proto_rawDesc = "" +
 	"\n" +
 	"\x0fexemption.proto\x12\n" +
-	"rangestore\x1a\x11witness_set.proto\"\xab\x01\n" +
+	"rangestore\x1a\x11witness_set.proto\"\xc8\x01\n" +
 	"\tExemption\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +
@@ -221,7 +230,8 @@ const file_exemption_proto_rawDesc = "" +
 	"\vreplica_ids\x18\x04 \x03(\x04R\n" +
 	"replicaIds\x12\x19\n" +
 	"\blog_term\x18\x05 \x01(\x04R\alogTerm\x12\x1b\n" +
-	"\tlog_index\x18\x06 \x01(\x04R\blogIndex\"I\n" +
+	"\tlog_index\x18\x06 \x01(\x04R\blogIndex\x12\x1b\n" +
+	"\tjump_term\x18\a \x01(\x04R\bjumpTerm\"I\n" +
 	"\x10ExemptionRequest\x125\n" +
 	"\n" +
 	"exemptions\x18\x01 \x03(\v2\x15.rangestore.ExemptionR\n" +

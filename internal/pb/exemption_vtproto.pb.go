@@ -30,6 +30,7 @@ func (m *Exemption) CloneVT() *Exemption {
 	r.Serial = m.Serial
 	r.LogTerm = m.LogTerm
 	r.LogIndex = m.LogIndex
+	r.JumpTerm = m.JumpTerm
 	if rhs := m.ReplicaIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -121,6 +122,9 @@ func (this *Exemption) EqualVT(that *Exemption) bool {
 		return false
 	}
 	if this.LogIndex != that.LogIndex {
+		return false
+	}
+	if this.JumpTerm != that.JumpTerm {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -231,6 +235,11 @@ func (m *Exemption) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.JumpTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.JumpTerm))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.LogIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LogIndex))
@@ -408,6 +417,9 @@ func (m *Exemption) SizeVT() (n int) {
 	}
 	if m.LogIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LogIndex))
+	}
+	if m.JumpTerm != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.JumpTerm))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -636,6 +648,25 @@ func (m *Exemption) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LogIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field JumpTerm", wireType)
+			}
+			m.JumpTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.JumpTerm |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

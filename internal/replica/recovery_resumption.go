@@ -18,6 +18,8 @@ const (
 // witnesses have no objection. If step 1 was one, step 2 is repeated with higher terms.
 type resumptionState struct {
 	remainingJumpCount int
+	// recordedJumpTerm is the highest one that the witnesses have synced. The request is repeated at recordTick.
+	recordedJumpTerm, recordTick uint64
 	// The query for the round with queriedNonce is repeated at queryTick, until answer is set.
 	queriedNonce, queryTick uint64
 	answer                  *widequorum.Answer
@@ -66,6 +68,9 @@ func (r *replica) continueResumption(absentID uint64) bool {
 		return false
 	}
 	if c.fenceTerm != 0 && s.remainingJumpCount > 0 {
+		if !r.recordJump(c.fenceTerm + uint64(s.remainingJumpCount)*widequorum.TermJump) {
+			return false
+		}
 		s.remainingJumpCount--
 		c.fenceTerm += widequorum.TermJump
 		c.nonce, c.reports, c.retryTick = 0, nil, 0
@@ -89,10 +94,24 @@ func (r *replica) continueResumption(absentID uint64) bool {
 		c.nonce, c.reports, c.retryTick = 0, nil, r.store.getTick()+refusalTicks
 		return false
 	}
-	if c.fenceTerm == 0 {
-		s.remainingJumpCount = widequorum.TermJumpCount
+	if c.fenceTerm != 0 {
+		return r.finishRecoveryRound()
 	}
-	return r.finishRecoveryRound()
+	r.finishRecoveryRound()
+	c.fenceTerm, s.remainingJumpCount = max(c.fenceTerm, answer.Latest.GetJumpTerm()), widequorum.TermJumpCount
+	return false
+}
+
+// recordJump reports whether the witnesses have synced jumpTerm, and otherwise asks them to.
+func (r *replica) recordJump(jumpTerm uint64) (isRecorded bool) {
+	s, tick := &r.recovery.resumption, r.store.getTick()
+	if s.recordedJumpTerm < jumpTerm && tick >= s.recordTick {
+		s.recordTick = tick + widequorum.RetryTicks
+		r.store.exemptionWrites.AddRequest(&pb.Exemption{RangeId: r.rangeID, JumpTerm: jumpTerm}, func(widequorum.Answer) {
+			r.postCall(func() { s.recordedJumpTerm = max(s.recordedJumpTerm, jumpTerm) })
+		})
+	}
+	return s.recordedJumpTerm >= jumpTerm
 }
 
 // queryExemption returns the answer to a query that began after the current round was complete, or nil.

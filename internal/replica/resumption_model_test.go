@@ -62,6 +62,9 @@ func (s *simulation) applyQueryDefects(addresses []string, responses map[string]
 			if s.defect == defectNoCoveringPosition {
 				exemption.LogTerm, exemption.LogIndex = 0, 0
 			}
+			if s.defect == defectNoJumpTerm {
+				exemption.JumpTerm = 0
+			}
 		}
 		if s.defect == defectNoExemptions {
 			response.Exemptions = nil

@@ -100,6 +100,8 @@ const (
 	defectNoExemptionEpoch
 	// defectNoUnappliedEpoch lets a new leader overlook an epoch that it has not applied.
 	defectNoUnappliedEpoch
+	// defectNoJumpTerm hides the jumps of earlier resumptions.
+	defectNoJumpTerm
 )
 
 type violation string

@@ -19,7 +19,7 @@ func CompareExemptions(left, right *pb.Exemption) int {
 
 // HasOnlyQueries reports whether request stores nothing.
 func HasOnlyQueries(request *pb.ExemptionRequest) bool {
-	return !slices.ContainsFunc(request.Exemptions, func(exemption *pb.Exemption) bool { return exemption.Term != 0 })
+	return !slices.ContainsFunc(request.Exemptions, func(exemption *pb.Exemption) bool { return exemption.Term != 0 || exemption.JumpTerm != 0 })
 }
 
 // HasEveryExemption reports whether the present members have the latest exemption of every range, although one may be restored.
@@ -39,12 +39,28 @@ func (t *Table) ExchangeExemptions(request *pb.ExemptionRequest) (response *pb.E
 	return response, hasChanged
 }
 
-func (t *Table) mergeExemption(added *pb.Exemption) (isHigher bool) {
+// MergeExemptions returns the higher of two records of one range, with the higher jump term. Either may be nil, and neither is
+// modified. The result is stored itself if added changes nothing.
+func MergeExemptions(stored, added *pb.Exemption) *pb.Exemption {
+	merged, jumpTerm := stored, max(stored.GetJumpTerm(), added.GetJumpTerm())
+	if CompareExemptions(added, stored) > 0 || stored == nil && jumpTerm != 0 {
+		merged = added
+	}
+	if merged.GetJumpTerm() < jumpTerm {
+		merged = merged.CloneVT()
+		merged.JumpTerm = jumpTerm
+	}
+	return merged
+}
+
+func (t *Table) mergeExemption(added *pb.Exemption) (hasChanged bool) {
 	if t.exemptions == nil {
 		t.exemptions = map[uint64]*pb.Exemption{}
 	}
-	if isHigher = CompareExemptions(added, t.exemptions[added.RangeId]) > 0; isHigher {
-		t.exemptions[added.RangeId] = added
+	stored := t.exemptions[added.RangeId]
+	merged := MergeExemptions(stored, added)
+	if merged != stored {
+		t.exemptions[added.RangeId] = merged
 	}
-	return isHigher
+	return merged != stored
 }

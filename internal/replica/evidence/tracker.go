@@ -93,7 +93,7 @@ type Verdict struct {
 	WitnessAddresses []string
 	// WitnessSet is the newest known set, or nil.
 	WitnessSet *pb.WitnessSet
-	// DestroyedAddresses is that field of Override, without the witnesses that have answered since with their states.
+	// DestroyedAddresses is that field of Override, without the witnesses that have since answered with their states, or left the set.
 	DestroyedAddresses []string
 	// Floors has the highest witnessed mark of each range, by range ID.
 	Floors map[uint64]*pb.Mark
@@ -158,6 +158,12 @@ func (t *Tracker) AdoptWitnesses(addresses []string) {
 func (t *Tracker) AdoptSet(set *pb.WitnessSet) {
 	if !witness.IsNewerSet(set, t.set) {
 		return
+	}
+	// The statement ends with the membership of the destroyed witness, because another one may have its address.
+	for _, former := range t.set.GetMembers() {
+		if !slices.ContainsFunc(set.Members, func(member *pb.WitnessMember) bool { return member.Id == former.Id }) && former.Id != 0 {
+			t.forgetDestroyedAddress(former.Address)
+		}
 	}
 	t.wasProven, t.set = t.isProven(), set
 	// An earlier answer may precede the copy of a boot to that witness.
@@ -411,9 +417,13 @@ func (t *Tracker) countAnswer(address string, answer *pb.BootResponse) bool {
 	isMember := !slices.Contains(t.getQuorum().ListAbsentAddresses(t.answered.HasMember), address)
 	// Without a set, an erased node needs the statement for its registration.
 	if isMember && (id != 0 && t.set != nil || !answer.IsUnregistered) {
-		t.override.DestroyedAddresses = slices.DeleteFunc(t.override.DestroyedAddresses, func(named string) bool { return named == address })
+		t.forgetDestroyedAddress(address)
 	}
 	return isMember && !slices.Contains(t.override.DestroyedAddresses, address)
+}
+
+func (t *Tracker) forgetDestroyedAddress(address string) {
+	t.override.DestroyedAddresses = slices.DeleteFunc(t.override.DestroyedAddresses, func(named string) bool { return named == address })
 }
 
 // isDiskBoot reports whether bootID is the last numbered boot of the disk, or one of which that has lost nothing.

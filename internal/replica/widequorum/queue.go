@@ -12,7 +12,7 @@ import (
 
 // Answer is what a quorum of the witnesses has for one range.
 type Answer struct {
-	// Latest is nil if the range has had no exemption.
+	// Latest is nil if the range has had no exemption and no jump.
 	Latest *pb.Exemption
 	// HasConflict is set if a witness has another exemption with the term and serial of the sent one. That is from a copy of the cluster.
 	HasConflict bool
@@ -103,7 +103,14 @@ func (r *Round) HasQuorum(responses map[string]*pb.ExemptionResponse) bool {
 	}
 	// A destroyed witness is absent from every later query, which allows for all that absent ones may have stored.
 	return quorum.IsMet(witness.RuleServing, func(member *pb.WitnessMember) bool {
-		return answers.HasMember(member) || slices.Contains(r.witnesses.DestroyedAddresses, member.Address)
+		return answers.HasMember(member) || r.witnesses.isDestroyed(member)
+	})
+}
+
+// isDestroyed is false for the successor at a named address, which does answer later queries.
+func (w Witnesses) isDestroyed(member *pb.WitnessMember) bool {
+	return slices.Contains(w.DestroyedAddresses, member.Address) && !slices.ContainsFunc(w.Set.Members, func(former *pb.WitnessMember) bool {
+		return former.Address == member.Address && former.Id != member.Id
 	})
 }
 
@@ -127,10 +134,9 @@ func (r *Round) FinishRound(responses map[string]*pb.ExemptionResponse) (newer *
 	for _, c := range r.calls {
 		answer := Answer{Epoch: r.witnesses.Set.ExemptionEpoch}
 		for _, exemption := range stored[c.sent.RangeId] {
-			if witness.CompareExemptions(exemption, answer.Latest) > 0 {
-				answer.Latest = exemption.CloneVT()
-			}
-			answer.HasConflict = answer.HasConflict || witness.CompareExemptions(exemption, c.sent) == 0 && !exemption.EqualVT(c.sent)
+			answer.Latest = witness.MergeExemptions(answer.Latest, exemption.CloneVT())
+			isSame := exemption.EqualVT(witness.MergeExemptions(c.sent, exemption))
+			answer.HasConflict = answer.HasConflict || witness.CompareExemptions(exemption, c.sent) == 0 && !isSame
 		}
 		c.done(answer)
 	}

@@ -9,6 +9,9 @@ import (
 // The absent voter may have led terms of which only restored disks knew. A resumption has all others persist their highest term, and
 // then TermJumpCount more, each TermJump above the last and only after all have persisted that. So no term exceeds one that they
 // report by more than one unfinished jump plus the elections since, and the last jump is above every term.
+//
+// That needs an intact voter in any two resumptions. Of 3 voters they may share only the restored one. So the witnesses sync the
+// last term of a resumption before its first jump, and a later one starts from there.
 const (
 	// TermJump exceeds the number of elections that a bare majority can hold in 10 years.
 	TermJump      = 1 << 32
