@@ -23,6 +23,7 @@ A range must still commit with fewer, and something that survives the power loss
 
 **Two jumps, not one.** The first design jumped once. An interrupted resumption can leave its fence on the two disks that are restored next, and the next resumption then picks the same term.
 So all that answer first persist the old term, then one jump, then the second. `TestModelCheckNeedsBothTermJumps` fails with fewer.
+That model has 5 voters. At 3 the two jumps were not enough, so the witnesses now also record the term; the [check](wide-quorum-check.md) has the history.
 
 **How many witnesses.** A write must succeed whenever the tier has its lease, which takes half of them, or the loss of a failure domain would stop the service. A read must then exceed that by one
 more, because one witness may be restored. With up to 4 witnesses that is all of them: a record on the absent one and on the restored one leaves no trace.
