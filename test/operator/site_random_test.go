@@ -1,0 +1,203 @@
+package operator
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/admin"
+	"github.com/rangestore/rangestore/internal/devcluster/devtest"
+	"github.com/rangestore/rangestore/internal/knownissue"
+)
+
+var (
+	siteSeed       = flag.Uint64("site-seed", 1, "seed of the events of TestSitesConvergeAfterRandomEvents")
+	siteEventCount = flag.Int("site-event-count", 5, "number of those events")
+	siteEventNames = flag.String("site-events", "", "comma-separated names of those events; the default is all")
+)
+
+// siteEvents changes the roles and the health of two sites under load.
+type siteEvents struct {
+	*testing.T
+	random             *rand.Rand
+	primary, secondary *testSite
+	load               *siteLoad
+	unusedEndpoint     string
+	hasForcedPromotion bool
+}
+
+func (e *siteEvents) chooseSite() *testSite {
+	return []*testSite{e.primary, e.secondary}[e.random.IntN(2)]
+}
+
+func (e *siteEvents) sleepRandomly() {
+	time.Sleep(time.Duration(e.random.IntN(1500)) * time.Millisecond)
+}
+
+func (e *siteEvents) cutLink() (restore func()) {
+	a, b := e.primary, e.secondary
+	a.runSite("set", b.name, "--endpoints", e.unusedEndpoint)
+	b.runSite("set", a.name, "--endpoints", e.unusedEndpoint)
+	return func() {
+		a.runSite("set", b.name, "--endpoints", strings.Join(b.cluster.Endpoints, ","))
+		b.runSite("set", a.name, "--endpoints", strings.Join(a.cluster.Endpoints, ","))
+	}
+}
+
+func (e *siteEvents) restartMetadataNode() {
+	site := e.chooseSite()
+	site.cluster.GetNode("metadata-0").Kill()
+	e.sleepRandomly()
+	require.NoError(e, site.cluster.GetNode("metadata-0").Start())
+	site.cluster.WaitUntilHealthy(e)
+}
+
+func (e *siteEvents) pauseStorageNode() {
+	node := e.chooseSite().cluster.GetNode(fmt.Sprint("storage-", e.random.IntN(3)))
+	node.SendSignal(syscall.SIGSTOP)
+	e.sleepRandomly()
+	node.SendSignal(syscall.SIGCONT)
+}
+
+func (e *siteEvents) splitRange() {
+	prefix := []string{"images/", "manifests/", "objects/"}[e.random.IntN(3)]
+	e.chooseSite().cluster.RunCommand(e, "range", "split", "--bucket", bucket, "--key", fmt.Sprint(prefix, e.random.IntN(10)))
+}
+
+func (e *siteEvents) switchOver() {
+	e.primary.runSite("demote", bucket)
+	e.secondary.promoteBucket("--accept-diverged", "--timeout", testTimeout.String())
+	e.primary, e.secondary = e.secondary, e.primary
+}
+
+// forcePromotion lets both sites accept writes for a while.
+func (e *siteEvents) forcePromotion() {
+	e.secondary.waitForLink("the secondary is complete", func(link admin.LinkOutput) bool { return link.IsComplete })
+	e.load.mayHaveTwoWinners.Store(true)
+	e.hasForcedPromotion = true
+	restoreLink := e.cutLink()
+	e.sleepRandomly()
+	e.secondary.promoteBucket("--force")
+	e.sleepRandomly()
+	restoreLink()
+	e.primary.waitForLink("the former primary is fenced", func(link admin.LinkOutput) bool { return link.Role == "fenced" })
+	e.primary.runSite("demote", bucket)
+	e.primary, e.secondary = e.secondary, e.primary
+}
+
+func (e *siteEvents) unlinkForAWhile() {
+	e.primary.runSite("unlink", bucket)
+	e.sleepRandomly()
+	e.primary.runSite("replicate", bucket, "--to", e.secondary.name)
+}
+
+func (e *siteEvents) rollBack() {
+	time.Sleep(2 * time.Second)
+	e.primary.cluster.RunCommand(e, "bucket", "rollback", bucket, "--prefix", "manifests/", "--yes",
+		"--to", time.Now().Add(-time.Second).Format(time.RFC3339Nano))
+}
+
+// recoverSite rebuilds a site from its archive, which lacks the last writes.
+func (e *siteEvents) recoverSite(site *testSite) {
+	o := &outage{T: e.T, cluster: site.cluster}
+	e.load.mayHaveLostWrites.Store(e.load.mayHaveLostWrites.Load() || site == e.primary)
+	e.sleepRandomly()
+	eraseNodes(e.T, site.cluster, "metadata-0")
+	o.runRecover()
+	site.cluster.RunCommand(e, "range", "resume-deletions")
+}
+
+var etagPattern = regexp.MustCompile(`"[0-9a-f]{32}(-\d+)?"`)
+
+// describeBucket omits the ETags once a write may have been lost; see TestKnownIssueLostDeletionChangesAnETagAtOneSite.
+func (e *siteEvents) describeBucket(site *testSite) []string {
+	lines := site.describeBucket()
+	for index, line := range lines {
+		if e.hasForcedPromotion || e.load.mayHaveLostWrites.Load() {
+			lines[index] = etagPattern.ReplaceAllString(line, "")
+		}
+	}
+	return lines
+}
+
+// Clients write to both sites throughout. A failure prints the events, which the seed repeats; the clients' timing differs.
+func TestSitesConvergeAfterRandomEvents(t *testing.T) {
+	a, b := startSites(t, devtest.Options{ChangeSettings: withoutReclaimDelay})
+	createBucket(t, a.client)
+	a.runSite("replicate", bucket, "--to", "b")
+	e := &siteEvents{T: t, random: rand.New(rand.NewPCG(*siteSeed, 0)), primary: a, secondary: b, load: newSiteLoad(t, a, b),
+		unusedEndpoint: fmt.Sprint("http://127.0.0.1:", reservePorts(t))}
+	events := map[string]func(){
+		"restart": e.restartMetadataNode, "pause": e.pauseStorageNode, "split": e.splitRange, "switch": e.switchOver, "force": e.forcePromotion,
+		"unlink": e.unlinkForAWhile, "rollback": e.rollBack,
+		"recover-primary": func() { e.recoverSite(e.primary) }, "recover-secondary": func() { e.recoverSite(e.secondary) },
+	}
+	names := slices.Sorted(maps.Keys(events))
+	if *siteEventNames != "" {
+		names = strings.Split(*siteEventNames, ",")
+	}
+	var group sync.WaitGroup
+	ctx, cancel := context.WithCancel(t.Context())
+	stopLoad := func() {
+		cancel()
+		group.Wait()
+	}
+	defer stopLoad()
+	e.load.startClients(ctx, &group)
+	consumers := map[*testSite]*siteConsumer{a: {site: a}, b: {site: b}}
+	for _, consumer := range consumers {
+		group.Go(func() { consumer.followFeed(ctx) })
+	}
+	for range *siteEventCount {
+		e.sleepRandomly()
+		name := names[e.random.IntN(len(names))]
+		t.Logf("%s: %s, with primary %s", time.Now().Format(time.StampMilli), name, e.primary.name)
+		require.Contains(t, events, name)
+		events[name]()
+	}
+	waitUntil(t, "each kind of client has succeeded", e.load.hasProgressed)
+	stopLoad()
+
+	// Each promotion hands the versions that only that site has to the other.
+	for range 2 {
+		consumers[e.primary].requireEqualToListing()
+		e.switchOver()
+	}
+	e.primary.runSite("wait", bucket, "--timeout", testTimeout.String())
+	require.Equal(t, e.describeBucket(e.primary), e.describeBucket(e.secondary))
+	require.Empty(t, e.secondary.listDiverged())
+	e.load.requireLockedImages(e.secondary)
+}
+
+// The deletion makes the first version current with a new ETag, because its own is consumed. A replica never takes that back.
+func TestKnownIssueLostDeletionChangesAnETagAtOneSite(t *testing.T) {
+	a, b := startSites(t, devtest.Options{})
+	createBucket(t, a.client)
+	a.runSite("replicate", bucket, "--to", "b")
+	first := a.putVersion("manifest", 10)
+	etag := a.getHeader("manifest", "etag")
+	second := a.putVersion("manifest", 20, func(input *s3.PutObjectInput) { input.IfMatch = &etag })
+	a.runSite("wait", bucket)
+	e := &siteEvents{T: t, primary: a, secondary: b, unusedEndpoint: fmt.Sprint("http://127.0.0.1:", reservePorts(t))}
+	restoreLink := e.cutLink()
+	b.promoteBucket("--force")
+	a.deleteVersion("manifest", second)
+	restoreLink()
+	a.waitForLink("the former primary is fenced", func(link admin.LinkOutput) bool { return link.Role == "fenced" })
+	a.runSite("demote", bucket)
+	b.runSite("wait", bucket)
+	require.True(t, a.hasVersion("manifest", second))
+	knownissue.RequireSymptom(t, a.describeVersion("manifest", first) != b.describeVersion("manifest", first), "the sites report different ETags")
+}
