@@ -85,8 +85,10 @@ func (c *call) executeQueryCall() error {
 	if !isKnown || c.Method != http.MethodPost && c.Method != http.MethodGet {
 		return object.NewError(object.NotImplemented, "The %s call %.64q is not implemented for the method %.16s.", strings.ToUpper(string(c.Service)), name, c.Method)
 	}
-	if c.response.CallName = name; c.Service == auth.ServiceIAM && c.Principal.Account == nil {
-		return object.NewError(object.AccessDenied, "Only the keys and sessions of an account may call IAM.")
+	// Otherwise a session could create a key that outlives it.
+	isOwnSession := c.Principal.Session != nil && c.Principal.Session.Role != authorization.ProviderRole
+	if c.response.CallName = name; c.Service == auth.ServiceIAM && (c.Principal.Account == nil || isOwnSession) {
+		return object.NewError(object.AccessDenied, "Only the keys of an account, and sessions of the role provider, may call IAM.")
 	}
 	if err := operation.checkParameters(name, parameters); err != nil {
 		return err

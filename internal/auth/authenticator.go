@@ -121,6 +121,15 @@ func (a *Authenticator) Authenticate(request *Request, now time.Time, identity *
 	return a.verifyV4(request, &signature, now, identity)
 }
 
+// RefreshIdentity gives an authenticated request the current rights of its key, or refuses it if the key or session has ended by now.
+func (a *Authenticator) RefreshIdentity(request *Request, now time.Time, identity *Identity) error {
+	found, err := a.getCredential(request, identity.ClaimedKeyID)
+	if err != nil {
+		return err
+	}
+	return found.admitRequest(now, identity)
+}
+
 // credential is what the ID in a signature stands for: an access key, or a session of one.
 type credential struct {
 	principal *authorization.Principal

@@ -145,9 +145,8 @@ func (g *Gateway) copyObject(ctx context.Context, request *CopyObjectRequest, at
 	}
 	if request.ReplaceTags {
 		attributes.Tags = request.Attributes.GetTags()
-	} else if request.LacksTagGrant && len(attributes.Tags) > 0 {
-		return nil, object.NewError(object.AccessDenied,
-			`copying the source's tags to key %q needs the action "tag"; x-amz-tagging-directive REPLACE omits them`, request.Key)
+	} else if request.TagRefusal != nil && len(attributes.Tags) > 0 {
+		return nil, request.TagRefusal
 	}
 	outcome, err := attempt.transferBytes(ctx, &source, func(ctx context.Context, body Body) (*pb.Outcome, error) {
 		body.ChecksumAlgorithm = cmp.Or(request.ChecksumAlgorithm, source.Version.Checksum.GetAlgorithm())

@@ -199,8 +199,8 @@ type CopyObjectRequest struct {
 	// Attributes supplies retention and legal hold, headers if ReplaceHeaders, and tags if ReplaceTags.
 	Attributes                  *pb.ObjectAttributes
 	ReplaceHeaders, ReplaceTags bool
-	// LacksTagGrant refuses a copy that would inherit tags.
-	LacksTagGrant bool
+	// TagRefusal, if set, is the error of a copy that would inherit tags.
+	TagRefusal error
 	// Each of these permits a copy onto the source that changes nothing else.
 	NamesStorageClass, NamesEncryption bool
 	// ChecksumAlgorithm defaults to that of the source.

@@ -9,6 +9,7 @@ import (
 	"github.com/rangestore/rangestore/internal/gateway"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/policy"
 )
 
 func (c *call) authorizeOperation() error {
@@ -30,6 +31,21 @@ func (c *call) authorizeOperation() error {
 	// Every principal of an account is held to the retention bounds.
 	c.mayConfigureLock = c.operation.setsRetention && c.identity.Principal.Account == nil && c.useOptionalPermission(configureLockPermission, "")
 	return nil
+}
+
+// refreshIdentity follows the body of a request that transfers no object. A body has no minimum rate, so a client could
+// otherwise keep a request open, and complete it long after a revocation.
+func (c *call) refreshIdentity() error {
+	return c.server.authenticator.RefreshIdentity(&c.Request, c.getCurrentTime(), &c.identity)
+}
+
+// repeatAuthorization is refreshIdentity for an S3 operation.
+func (c *call) repeatAuthorization() error {
+	if err := c.refreshIdentity(); err != nil {
+		return err
+	}
+	c.bucketAccess.isKnown = false
+	return c.authorizeOperation()
 }
 
 func (c *call) authorizeRequiredAction() error {
@@ -145,6 +161,14 @@ func (c *call) useOptionalPermission(permission authorization.Permission, key st
 	}
 	c.confineToBucket(request, bucket)
 	return true
+}
+
+// authorizeSource judges the source of a copy like a read, for which the lock of the copy does not count. It changes c.Context.
+func (c *call) authorizeSource(permission authorization.Permission, source gateway.VersionName) error {
+	c.setConditions()
+	defer func(conditions policy.Conditions) { c.conditions = conditions }(c.conditions)
+	c.setLockConditions(nil)
+	return c.authorizeAction(permission, source.Bucket, source.Key)
 }
 
 func (c *call) authorizeBypass(key string) error {

@@ -108,8 +108,20 @@ func (c *call) readDocumentBytes() ([]byte, error) {
 	return c.readVerifiedBody(body)
 }
 
-// readVerifiedBody reads an XML body within the memory limits, and checks its digests.
+// readVerifiedBody reads an XML body, checks its digests, and authorizes the operation again.
 func (c *call) readVerifiedBody(body gateway.Body) ([]byte, error) {
+	content, err := c.readBoundedBody(body)
+	if err == nil {
+		err = verifyDigests(body, content)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return content, c.repeatAuthorization()
+}
+
+// readBoundedBody reads an XML body within the memory limits.
+func (c *call) readBoundedBody(body gateway.Body) ([]byte, error) {
 	if body.Size > maxDocumentSize {
 		return nil, newDocumentSizeError()
 	}
@@ -125,14 +137,10 @@ func (c *call) readVerifiedBody(body gateway.Body) ([]byte, error) {
 			return nil, err
 		}
 		if buffer.Len() <= smallDocumentSize {
-			return buffer.Bytes(), verifyDigests(body, buffer.Bytes())
+			return buffer.Bytes(), nil
 		}
 	}
-	content, err := c.readLargeDocument(io.MultiReader(bytes.NewReader(buffer.Bytes()), body.Reader), body.Size)
-	if err != nil {
-		return nil, err
-	}
-	return content, verifyDigests(body, content)
+	return c.readLargeDocument(io.MultiReader(bytes.NewReader(buffer.Bytes()), body.Reader), body.Size)
 }
 
 // readLargeDocument receives the body like an upload, and takes a slot only when it is complete.

@@ -105,6 +105,10 @@ func (c *call) readCreationTags() ([]*pb.Attribute, error) {
 		return nil, nil
 	}
 	root, err := c.readDocument("CreateBucketConfiguration")
+	if err == nil {
+		// The right may have ended while the body arrived.
+		err = c.authorizeCreation(createBucketPermission)
+	}
 	if err != nil {
 		return nil, err
 	}

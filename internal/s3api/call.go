@@ -150,6 +150,12 @@ func (c *call) requireVersion5(feature string) error {
 	return object.NewError(object.NotImplemented, "%s needs cluster version %d; run `rangestore upgrade finalize`.", feature, clusterversion.Version5)
 }
 
+// getCurrentTime returns the cluster's wall time, which has passed c.now if the body was slow.
+func (c *call) getCurrentTime() time.Time {
+	wall, _ := c.server.cluster.GetWall() // It was known at the arrival.
+	return time.UnixMicro(wall)
+}
+
 func (c *call) getObjectName() gateway.ObjectName {
 	return gateway.ObjectName{Bucket: c.bucket, Key: c.key}
 }

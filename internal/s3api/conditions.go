@@ -101,5 +101,5 @@ func (c *call) setConditions() {
 func (c *call) setLockConditions(retention *pb.Retention) {
 	const day = int64(24 * time.Hour / time.Microsecond)
 	c.conditions.IsLockCheckedElsewhere, c.conditions.LockMode = false, retentionModeNames[retention.GetMode()]
-	c.conditions.RemainingDays = (max(0, retention.GetRetainUntilUs()-c.now.UnixMicro()) + day - 1) / day
+	c.conditions.RemainingDays = (max(0, retention.GetRetainUntilUs()-c.getCurrentTime().UnixMicro()) + day - 1) / day
 }

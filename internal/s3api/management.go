@@ -7,6 +7,9 @@ import (
 
 // executeManagement serves an authenticated request for the IAM, STS or provider API.
 func (c *call) executeManagement() error {
+	if err := c.refreshIdentity(); err != nil {
+		return err
+	}
 	c.Context = c.withTenant(c.getCallerTenant())
 	defer admission.FinishRequest(c.Context)
 	c.setConditions()
@@ -16,7 +19,7 @@ func (c *call) executeManagement() error {
 	}
 	response, err := c.server.accounts.HandleRequest(c.Context, &accountapi.Request{
 		Service: c.identity.Service, Method: c.Method, Path: c.DecodedPath, Query: c.Query, Body: c.identity.Content,
-		Principal: c.identity.Principal, Conditions: &c.conditions, Now: c.now, ID: c.requestID.String(),
+		Principal: c.identity.Principal, Conditions: &c.conditions, Now: c.getCurrentTime(), ID: c.requestID.String(),
 	})
 	if c.managementCall, c.auditDetails = response.CallName, response.AuditDetails; err != nil {
 		return err

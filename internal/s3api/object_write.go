@@ -53,7 +53,9 @@ func (c *call) copyObject() error {
 	if request.ReplaceTags, err = c.parseDirective("x-amz-tagging-directive"); err != nil {
 		return err
 	}
-	request.LacksTagGrant = !request.ReplaceTags && !c.useOptionalPermission(tagPermission, c.key)
+	if !request.ReplaceTags && request.Source.Refusal == nil {
+		request.TagRefusal = c.authorizeCopiedTags(request.Source.VersionName)
+	}
 	if request.ChecksumAlgorithm, err = c.parseChecksumAlgorithm(); err != nil {
 		return err
 	}
@@ -65,6 +67,18 @@ func (c *call) copyObject() error {
 		return err
 	}
 	return c.sendCopyResult(result)
+}
+
+// authorizeCopiedTags returns the error of a copy whose source turns out to have tags.
+func (c *call) authorizeCopiedTags(source gateway.VersionName) error {
+	if !c.useOptionalPermission(tagPermission, c.key) {
+		return object.NewError(object.AccessDenied,
+			`copying the source's tags to key %q needs the action "tag"; x-amz-tagging-directive REPLACE omits them`, c.key)
+	}
+	if source.VersionID != "" {
+		return c.authorizeSource(readVersionTagsPermission, source)
+	}
+	return c.authorizeSource(readTagsPermission, source)
 }
 
 func (c *call) sendCopyResult(result gateway.CopyObjectResult) error {
@@ -99,7 +113,7 @@ func (c *call) parseCopySource() (gateway.CopySource, error) {
 		return gateway.CopySource{}, err
 	}
 	// A retry gets its outcome even if the grant has since ended with the source's bucket.
-	refusal := c.authorizeAction(getReadPermission(name.VersionID), name.Bucket, name.Key)
+	refusal := c.authorizeSource(getReadPermission(name.VersionID), name)
 	if refusal == nil && c.Header.HasField(sourceOwnerHeader) {
 		access, err := c.getBucketAccess(name.Bucket, false)
 		refusal = cmp.Or(err, checkExpectedOwner(c.Header, sourceOwnerHeader, c.getOwnerID(access.bucket)))

@@ -10,21 +10,22 @@ import (
 
 // The permissions that handlers check, besides that of their operation.
 var (
-	readPermission          = authorization.NewPermission(authorization.Read, "s3:GetObject")
-	readVersionPermission   = authorization.NewPermission(authorization.Read, "s3:GetObjectVersion")
-	readTagsPermission      = authorization.NewPermission(authorization.Read, "s3:GetObjectTagging")
-	readRetentionPermission = authorization.NewPermission(authorization.Read, "s3:GetObjectRetention")
-	readLegalHoldPermission = authorization.NewPermission(authorization.Read, "s3:GetObjectLegalHold")
-	tagPermission           = authorization.NewPermission(authorization.Tag, "s3:PutObjectTagging")
-	retentionPermission     = authorization.NewPermission(authorization.SetRetention, "s3:PutObjectRetention")
-	legalHoldPermission     = authorization.NewPermission(authorization.SetLegalHold, "s3:PutObjectLegalHold")
-	bypassPermission        = authorization.NewPermission(authorization.BypassGovernance, "s3:BypassGovernanceRetention")
-	deletePermission        = authorization.NewPermission(authorization.Delete, "s3:DeleteObject")
-	deleteVersionPermission = authorization.NewPermission(authorization.DeleteVersion, "s3:DeleteObjectVersion")
-	createBucketPermission  = authorization.NewPermission(authorization.CreateBucket, "s3:CreateBucket")
-	deleteBucketPermission  = authorization.NewPermission(authorization.DeleteBucket, "s3:DeleteBucket")
-	tagBucketPermission     = authorization.NewPermission(authorization.WriteBucketConfig, "s3:PutBucketTagging")
-	configureLockPermission = authorization.NewPermission(authorization.WriteBucketConfig, "s3:PutBucketObjectLockConfiguration")
+	readPermission            = authorization.NewPermission(authorization.Read, "s3:GetObject")
+	readVersionPermission     = authorization.NewPermission(authorization.Read, "s3:GetObjectVersion")
+	readTagsPermission        = authorization.NewPermission(authorization.Read, "s3:GetObjectTagging")
+	readVersionTagsPermission = authorization.NewPermission(authorization.Read, "s3:GetObjectVersionTagging")
+	readRetentionPermission   = authorization.NewPermission(authorization.Read, "s3:GetObjectRetention")
+	readLegalHoldPermission   = authorization.NewPermission(authorization.Read, "s3:GetObjectLegalHold")
+	tagPermission             = authorization.NewPermission(authorization.Tag, "s3:PutObjectTagging")
+	retentionPermission       = authorization.NewPermission(authorization.SetRetention, "s3:PutObjectRetention")
+	legalHoldPermission       = authorization.NewPermission(authorization.SetLegalHold, "s3:PutObjectLegalHold")
+	bypassPermission          = authorization.NewPermission(authorization.BypassGovernance, "s3:BypassGovernanceRetention")
+	deletePermission          = authorization.NewPermission(authorization.Delete, "s3:DeleteObject")
+	deleteVersionPermission   = authorization.NewPermission(authorization.DeleteVersion, "s3:DeleteObjectVersion")
+	createBucketPermission    = authorization.NewPermission(authorization.CreateBucket, "s3:CreateBucket")
+	deleteBucketPermission    = authorization.NewPermission(authorization.DeleteBucket, "s3:DeleteBucket")
+	tagBucketPermission       = authorization.NewPermission(authorization.WriteBucketConfig, "s3:PutBucketTagging")
+	configureLockPermission   = authorization.NewPermission(authorization.WriteBucketConfig, "s3:PutBucketObjectLockConfiguration")
 	// A grant of create-bucket includes these two at the creation.
 	createLockedPermissions = [...]authorization.Permission{
 		authorization.NewPermission(authorization.CreateBucket, "s3:PutBucketObjectLockConfiguration"),

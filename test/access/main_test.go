@@ -92,13 +92,17 @@ func (c client) sendRequest(request *http.Request) response {
 }
 
 func (c client) sendSigned(service, requestLine, body string, headers ...string) response {
+	return c.sendRequest(c.newSignedRequest(service, requestLine, body, headers...))
+}
+
+func (c client) newSignedRequest(service, requestLine, body string, headers ...string) *http.Request {
 	request, hash := c.newRequest(requestLine, body, headers...), fmt.Sprintf("%x", sha256.Sum256([]byte(body)))
 	if service == "s3" {
 		request.Header.Set("X-Amz-Content-Sha256", hash)
 	}
 	signer := v4.NewSigner(func(options *v4.SignerOptions) { options.DisableURIPathEscaping = true })
 	require.NoError(c, signer.SignHTTP(c.Context(), c.credentials, request, hash, service, "us-east-1", time.Now()))
-	return c.sendRequest(request)
+	return request
 }
 
 func (c client) callS3(requestLine, body string, headers ...string) response {
