@@ -37,6 +37,7 @@ type agedCluster struct {
 	tb                          testing.TB
 	storageNodes, metadataNodes []*devcluster.Node
 	volumeCount, writtenCount   int
+	logSizes                    map[*devcluster.Node]int
 }
 
 // startLargeNodes starts a cluster without volumes. executable is empty for this release.
@@ -47,7 +48,8 @@ func startLargeNodes(tb testing.TB, executable string) *agedCluster {
 	tb.Cleanup(func() { _ = os.RemoveAll(directory) })
 	cluster := devtest.Start(tb, devtest.Options{Directory: directory, StorageNodeCount: *agedNodeCount, NodeExecutable: executable,
 		Environment: []string{"RANGESTORE_STOP_DELAY=0s"}})
-	c := &agedCluster{Cluster: cluster, tb: tb, storageNodes: listNodes(cluster, "storage"), metadataNodes: listNodes(cluster, "metadata")}
+	c := &agedCluster{Cluster: cluster, tb: tb, storageNodes: listNodes(cluster, "storage"), metadataNodes: listNodes(cluster, "metadata"),
+		logSizes: map[*devcluster.Node]int{}}
 	for _, node := range c.storageNodes {
 		for index := 1; index < agedDiskCount; index++ {
 			node.Arguments = append(node.Arguments, "--data-dir", filepath.Join(directory, fmt.Sprint(node.Name, "-disk-", index)))
@@ -87,7 +89,22 @@ func (c *agedCluster) runEvent(description string, event func()) {
 	c.writtenCount++
 	servingDelay := time.Since(start)
 	c.WaitUntilHealthy(c.tb)
+	defer c.logScans()
 	c.tb.Logf("%s: serving after %.1f s, healthy after %.1f s", description, servingDelay.Seconds(), time.Since(start).Seconds())
+}
+
+// logScans logs the reference scans that have finished since its last call.
+func (c *agedCluster) logScans() {
+	for _, node := range c.metadataNodes {
+		content, err := os.ReadFile(node.LogFile)
+		require.NoError(c.tb, err)
+		for line := range strings.Lines(string(content[c.logSizes[node]:])) {
+			if _, details, isScan := strings.Cut(line, "reference scan finished"); isScan {
+				c.tb.Log("scan:", strings.TrimSpace(details))
+			}
+		}
+		c.logSizes[node] = len(content)
+	}
 }
 
 // rollNodes restarts one node after another with this release, as the manual describes.
