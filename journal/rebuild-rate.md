@@ -22,7 +22,7 @@ MB/s written by the target. The 4-core runs are single ones on a shared machine,
 | Repair is paced only while a client request is in progress | 32 | 772; 1,002 | 783; 717 | 261; 255 | 246; 236 |
 
 With 20 target disks on 4 cores, 2 read slots for repair in place of 4 cut the clients' p99 at 16+4 from 123 to 135 ms to 63 to 69 ms for reads, and from 211 to 240 ms to 127 to 137 ms for writes.
-The rate did not fall.
+The rate did not fall: on 32 cores it is then 768, 715 and 805 MB/s at 4+3 beside clients, and 203, 227 and 218 at 16+4.
 
 ## Decisions
 
