@@ -55,6 +55,11 @@ detects 11 omissions. The roles' covers any order of demotions, promotions, fenc
 missed 6 omissions, because no key changed only between two cuts. One with the reader and the faults together had 5 million states and took 42 s with its omissions, so they are separate.
 Not modeled: the composition with the feed, copies, locks, and the windows of a scan. The package's other tests run the puller on real state machines for the last three.
 
+## An unrelated memory peak
+
+In 3 of 18 runs of `TestSecondSite`, one node of either role had a peak resident size of about 1.1 GiB, against 0.1 to 0.3 GiB for the others. The traces of the collector that were read show
+a heap of that size only in the first 0.2 s of each process: the allocation of `tuneRuntime`, which should stay untouched. So the runtime probably still clears it now and then.
+
 ## What remains
 
 - Pullers at the leaders of their buckets, and notifications in place of long polls, for 100,000 linked buckets.
