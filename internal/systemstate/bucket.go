@@ -60,7 +60,7 @@ func (t *transaction) beginBucketChange(request *pb.BeginBucketChange) (*pb.Syst
 			pending.PredecessorId, target.MinConfigVersion = predecessor.Id, predecessor.MinConfigVersion
 			t.deleteRecord(key)
 		}
-	} else if target.Config.EqualVT(published.Config) {
+	} else if newOwner == nil && target.Config.EqualVT(published.Config) {
 		if target.Tenant != published.Tenant && t.state.ClusterVersion < clusterversion.Version5 {
 			// Gateways then read their cached tenants again.
 			t.putChangedConfig()
