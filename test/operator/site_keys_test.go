@@ -173,3 +173,28 @@ func TestImportedKeysReachOnlyLinkedBuckets(t *testing.T) {
 	require.Equal(t, 1, a.copyKeys(b, unchanged).AccountCount)
 	require.NoError(t, b.readWithKey(agent, bucket))
 }
+
+func TestImportAfterAPromotionBringsThePolicyAndTheAccount(t *testing.T) {
+	a, b := startSites(t, devtest.Options{})
+	createBucket(t, a.client)
+	a.runSite("replicate", bucket, "--to", "b")
+	a.changeAccount(&pb.AccountChange{Change: &pb.AccountChange_Create{Create: &pb.Account{Name: "customer"}}})
+	a.cluster.RunCommand(t, "bucket", "set", bucket, "--account", "111122223333")
+	agent, user := a.createKey("agent", bucket), a.createUserKey("user")
+	_, err := a.client.PutBucketPolicy(t.Context(), &s3.PutBucketPolicyInput{Bucket: new(bucket),
+		Policy: new(`{"Statement": {"Effect": "Deny", "Principal": "*", "Action": "s3:ListBucket", "Resource": "*"}}`)})
+	require.NoError(t, err)
+	a.requireEqualSecondary(b)
+	a.runSite("demote", bucket)
+	b.promoteBucket()
+
+	unchanged := func(content string) string { return content }
+	require.Empty(t, a.copyKeys(b, unchanged).Omissions)
+	requireErrorCode(t, "AccessDenied", b.readWithKey(agent, bucket))
+
+	// From now on the primary's own policy counts.
+	_, err = b.client.DeleteBucketPolicy(t.Context(), &s3.DeleteBucketPolicyInput{Bucket: new(bucket)})
+	require.NoError(t, err)
+	a.copyKeys(b, unchanged)
+	waitUntil(t, "the agent and the user can list", func() bool { return b.readWithKey(agent, bucket) == nil && b.readWithKey(user, bucket) == nil })
+}

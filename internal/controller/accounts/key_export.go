@@ -175,7 +175,7 @@ func (i *keyImport) proposeRequest(request *pb.ImportAccess) error {
 	return nil
 }
 
-// configureBuckets copies the settings that limit the imported keys, and then the account, to each secondary.
+// configureBuckets copies the settings that limit the imported keys, and then the account, to each bucket.
 func (i *keyImport) configureBuckets(ctx context.Context) error {
 	isImported := map[string]bool{}
 	if err := i.options.Term.ReadView(func(view statemachine.View) error {
@@ -211,16 +211,22 @@ func (i *keyImport) configureBuckets(ctx context.Context) error {
 }
 
 func listBucketChanges(bucket *pb.Bucket, exported *pb.ExportedBucket) (changes []*pb.BucketChange) {
+	policy, rules, minimum := exported.Access.GetPolicy(), exported.Access.GetCors(), exported.MinRetention
 	if !object.IsReplica(bucket.Config.Link) {
-		return nil
+		if bucket.AccountId != "" {
+			return nil
+		}
+		// A bucket that was promoted before its first import lacks these. A primary keeps those that it has.
+		policy, rules = cmp.Or(bucket.Access.GetPolicy(), policy), cmp.Or(bucket.Access.GetCors(), rules)
+		minimum = cmp.Or(bucket.Config.MinRetention, minimum)
 	}
-	if policy := exported.Access.GetPolicy(); !policy.EqualVT(bucket.Access.GetPolicy()) {
+	if !policy.EqualVT(bucket.Access.GetPolicy()) {
 		changes = append(changes, &pb.BucketChange{Change: &pb.BucketChange_SetPolicy{SetPolicy: cmp.Or(policy, &pb.BucketPolicy{})}})
 	}
-	if rules := exported.Access.GetCors(); !rules.EqualVT(bucket.Access.GetCors()) {
+	if !rules.EqualVT(bucket.Access.GetCors()) {
 		changes = append(changes, &pb.BucketChange{Change: &pb.BucketChange_SetCors{SetCors: cmp.Or(rules, &pb.CorsRules{})}})
 	}
-	if minimum := exported.MinRetention; minimum != nil && !minimum.EqualVT(bucket.Config.MinRetention) {
+	if minimum != nil && !minimum.EqualVT(bucket.Config.MinRetention) {
 		changes = append(changes, &pb.BucketChange{Change: &pb.BucketChange_SetMinRetention{SetMinRetention: minimum}})
 	}
 	if id := exported.AccountId; id != "" && id != bucket.AccountId {
