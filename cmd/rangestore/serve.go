@@ -126,7 +126,7 @@ type metadataCommand struct {
 func (c *metadataCommand) Validate() error { return checkCacheSize(c.CacheSize) }
 
 func (c *metadataCommand) Run(ctx context.Context) error {
-	return c.runNode(ctx, c.memberFlags, c.CacheSize, func(options node.Options) (*node.Node, error) {
+	return c.runNode(ctx, c.memberFlags, c.CacheSize, 0, func(options node.Options) (*node.Node, error) {
 		return node.StartMetadata(options, node.MetadataOptions{Directory: c.DataDir, TmpfsDirectory: c.TmpfsDir, CacheSize: int64(c.CacheSize)})
 	})
 }
@@ -140,7 +140,7 @@ type storageCommand struct {
 
 func (c *storageCommand) Run(ctx context.Context) error {
 	c.closeTimeout = storageCloseTimeout
-	return c.runNode(ctx, c.memberFlags, c.BufferSize+c.CacheSize+c.getSpoolMemory(), func(options node.Options) (*node.Node, error) {
+	return c.runNode(ctx, c.memberFlags, c.BufferSize+c.CacheSize, c.getSpoolMemory(), func(options node.Options) (*node.Node, error) {
 		storageOptions := node.StorageOptions{Directories: c.DataDir, StateDirectories: c.getMountGuard().StateDirectories}
 		return node.StartStorage(options, storageOptions, c.getOptions(c.DataDir...))
 	})
@@ -152,13 +152,13 @@ type gatewayCommand struct {
 }
 
 func (c *gatewayCommand) Run(ctx context.Context) error {
-	return c.runNode(ctx, memberFlags{}, c.BufferSize+c.CacheSize+c.getSpoolMemory(), func(options node.Options) (*node.Node, error) {
+	return c.runNode(ctx, memberFlags{}, c.BufferSize+c.CacheSize, c.getSpoolMemory(), func(options node.Options) (*node.Node, error) {
 		return node.StartGateway(options, c.getOptions(os.TempDir()))
 	})
 }
 
 // runNode runs a node until ctx ends, and then stops it gracefully.
-func (f *nodeFlags) runNode(ctx context.Context, member memberFlags, configuredMemory byteSize, start func(node.Options) (*node.Node, error)) error {
+func (f *nodeFlags) runNode(ctx context.Context, member memberFlags, configuredMemory, spoolMemory byteSize, start func(node.Options) (*node.Node, error)) error {
 	secret, err := f.readSecret()
 	if err != nil {
 		return err
@@ -166,7 +166,7 @@ func (f *nodeFlags) runNode(ctx context.Context, member memberFlags, configuredM
 	if err := checkMemory(int64(configuredMemory)); err != nil {
 		return err
 	}
-	tuneRuntime(int64(configuredMemory), int(f.Cores))
+	tuneRuntime(int64(configuredMemory), int64(spoolMemory), int(f.Cores))
 	logWriter := auditlog.NewMainWriter(os.Stderr, func(stream io.Writer) *slog.Logger { return auditlog.DeriveLogger(f.newLogger(stream)) })
 	defer logWriter.Close()
 	logger := f.newLogger(logWriter)
