@@ -33,7 +33,7 @@ func (c *call) authorizeOperation() error {
 	return nil
 }
 
-// refreshIdentity follows the body of a request that transfers no object. A body has no minimum rate, so a client could
+// refreshIdentity follows a wait whose length the client chooses, in a request that transfers no object. The client could
 // otherwise keep a request open, and complete it long after a revocation.
 func (c *call) refreshIdentity() error {
 	return c.server.authenticator.RefreshIdentity(&c.Request, c.getCurrentTime(), &c.identity)

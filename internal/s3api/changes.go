@@ -50,6 +50,10 @@ func (c *call) listChanges() error {
 	if c.transfer.duration += min(time.Since(startedAt), request.Timeout); err != nil {
 		return err
 	}
+	// The page may have changes from after a revocation.
+	if err := c.repeatAuthorization(); err != nil {
+		return err
+	}
 	output := changesOutput{Changes: make([]changeOutput, len(page.Changes)), Cursor: page.Cursor, IsTruncated: page.IsTruncated, IsReset: page.IsReset}
 	showsAccessKeys := c.isRootOfBucket()
 	for index, change := range page.Changes {

@@ -73,6 +73,28 @@ func TestDelayedDocumentDoesNotOutlastItsSession(t *testing.T) {
 	sendBody().requireError(400, "ExpiredToken")
 }
 
+func TestWaitForChangesDoesNotOutlastARevocation(t *testing.T) {
+	t.Parallel()
+	customer := createAccount(t, "")
+	sharedCluster.RunCommand(t, "bucket", "set", customer.bucket[1:], "--feed", "on")
+	agent, listing := customer.createUser("agent", makeAllow("s3:*", "*")), "GET "+customer.bucket+"?x-changes&cursor="
+	cursor := url.QueryEscape(agent.callS3(listing+"now", "").requireSuccess().getValue("cursor"))
+	request := agent.newSignedRequest("s3", listing+cursor+"&wait=20", "")
+	connection, err := net.Dial("tcp", request.URL.Host)
+	require.NoError(t, err)
+	defer connection.Close()
+	require.NoError(t, request.Write(connection))
+
+	customer.callIAM("DeleteUserPolicy", "UserName", "agent", "PolicyName", "own").requireSuccess()
+	customer.callS3("PUT "+customer.bucket+"/later", "").requireSuccess()
+	received, err := http.ReadResponse(bufio.NewReader(connection), request)
+	require.NoError(t, err)
+	defer received.Body.Close()
+	content, err := io.ReadAll(received.Body)
+	require.NoError(t, err)
+	require.NotContains(t, string(content), "later")
+}
+
 func TestSessionWithOwnRightsCannotCallIAM(t *testing.T) {
 	t.Parallel()
 	customer := createAccount(t, "")
@@ -115,6 +137,8 @@ func TestIdentifiersOfAnotherKeyOrBucketReachNothing(t *testing.T) {
 	own, other := createAccount(t, ""), createAccount(t, "")
 	agent := other.createUser("agent", makeAllow("s3:*", other.getResource("/own/*")),
 		makeAllow("s3:List*", other.getResource("")).withCondition("StringLike", "s3:prefix", "own/*"))
+	sharedCluster.RunCommand(t, "bucket", "set", own.bucket[1:], "--feed", "on")
+	sharedCluster.RunCommand(t, "bucket", "set", other.bucket[1:], "--feed", "on")
 	var versionID string
 	for _, key := range []string{"/hidden-1", "/hidden-2", "/hidden"} {
 		versionID = other.callS3("PUT "+other.bucket+key, "content").requireSuccess().header.Get("X-Amz-Version-Id")
@@ -122,7 +146,7 @@ func TestIdentifiersOfAnotherKeyOrBucketReachNothing(t *testing.T) {
 	upload := "?uploadId=" + other.callS3("POST "+other.bucket+"/hidden?uploads", "").requireSuccess().getValue("UploadId")
 	other.callS3("PUT "+other.bucket+"/hidden"+upload+"&partNumber=1", "part").requireSuccess()
 	token := url.QueryEscape(other.callS3("GET "+other.bucket+"?list-type=2&max-keys=1", "").requireSuccess().getValue("NextContinuationToken"))
-	cursor := url.QueryEscape(other.callS3("GET "+other.bucket+"?x-changes&max-changes=1", "").getValue("cursor"))
+	cursor := url.QueryEscape(other.callS3("GET "+other.bucket+"?x-changes&max-changes=1", "").requireSuccess().getValue("cursor"))
 	for _, attempt := range []struct {
 		caller              client
 		bucket, key, prefix string
