@@ -34,6 +34,8 @@ A part of 4 KiB costs about 250 µs, which bounds one core at 50% for 3 times. S
 | The intake works at most a third of the time of the cores | A gateway with one core, 10 times, new connections: 7% before (at a higher peak), and 46% after. |
 | While new HTTPS connections are reset, a refusal closes its connection | HTTPS, kept, one core, 3 times: 39% before and 50% after, which is within the noise. The profile shows why it should help: surplus connections cycled through the decryption at 800 per second. |
 
+With all changes, on one core at 3 times: HTTP kept 91% and 65%; HTTP new 66%, 63%, 81% and 75%; HTTPS kept 50%, 47% and 42%; HTTPS new 80% and 95%. **The target of 70% is not held reliably over HTTP, and is missed on kept HTTPS connections.**
+
 ## Wrong guesses and failures
 
 - **"The intake yields too often."** It did not yield at all while it had work. It simply was one thread among nine.
