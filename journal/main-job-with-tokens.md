@@ -1,0 +1,64 @@
+# The main job with the tokens that SDKs send
+
+## Problem
+
+Earlier measurements of the main job sent no request tokens. AWS SDKs send one with every part, and a CRC32. With them ce83044 loses a third of its rate, and misses the listing gate.
+The aim was twice its rate on 8 server cores, inside the gates, with a listing p99 under 40 ms.
+
+## Method
+
+`rangestore dev --min-part-size 1KiB` ran on 8 cores of an idle 32-core virtual machine, and an independent driver that checks every answer on 16 others: 3,000 agents, 100 customers, images of about 50
+parts of 4 KiB, 20 listings and 100 restores a second. Every run had a new cluster, and the builds alternated. Lists have all runs, in order. No run had a wrong answer or an unexpected error.
+Profiles are from `perf` on three cores of a busy machine, with 1,200 agents. One binary varies by 25% there, so only their shares count.
+
+@RESULT@
+
+## Each change's own gain
+
+| Change | Own gain | Record |
+|---|---|---|
+| Token packs | Apply: 35 to 14% of the samples | [token-of-a-part.md](token-of-a-part.md) |
+| A listing passes the writes that cannot change it | Not measured alone | [listing-overtook-a-stamped-write.md](listing-overtook-a-stamped-write.md) |
+| Token digests without a clone and with pooled state | 2.8 to 1.3% of the samples | |
+| Filters for absent heads and tokens | Apply of the other commands: 4.5 to 3.6%; far more for small PUTs | [record-filters.md](record-filters.md) |
+| Signed header names are split once | `BenchmarkAuthenticateUploadPart`: 2.84; 2.83; 2.88 µs to 1.84; 2.05; 2.83 | |
+
+The token digests allocated more in the released binary than in tests. In a profile-guided build `sha256.Sum256` no longer inlines its constructor, so its state, input and result escape.
+A test with `AllocsPerRun` cannot see that, because tests are built without the profile.
+
+## What did not help
+
+Runs of 10 s, with all of the above but the last row. ce83044 made 28,750; 30,912; 34,494 parts/s in this series, at 260; 239; 218 µs, with listing p99s of 220; 111; 105 ms.
+
+| Variant | Parts/s | µs per part | Listing p99, ms | Verdict |
+|---|---|---|---|---|
+| None | 44,439; 46,784; 44,832 | 168; 159; 167 | 55; 49; 56 | |
+| A gateway's batch starts with as many writes as are being stored, or after 12 ms | 46,137; 46,674; 47,079 | 161; 159; 159 | 37; 43; 42 | @BATCH@ |
+| Metadata rounds of 4 log writes, up to 14 ms | 44,427; 47,192; 46,305 | 165; 156; 160 | 67; 43; 45 | Inside the noise, and adds latency |
+| No compression in level 0, and no entropy coding in the archive | 44,733; 44,961; 48,962 | 165; 166; 152 | 48; 53; 35 | Inside the noise, and writes more |
+| Memtables of 16 MiB, for shorter skip lists | 41,749; 43,401; 43,342 | 179; 173; 174 | 59; 59; 44 | Slower |
+| 2 cores per node instead of 4 | 42,330; 42,398; 43,215 | 170; 169; 166 | 57; 70; 68 | Slower |
+
+I expected the restructuring since ce83044, with date traces and version tags, to have slowed the job without tokens. Two pairs of clusters that shared their cores showed 197 and 194 µs against 201 and 189 for
+ce83044, which excludes only a large regression.
+
+## What remains
+
+The profile is flat. No function outside the kernel has more than 2.5% of the samples but `memmove`, whose largest caller has 0.7%.
+
+| Share | Work |
+|---|---|
+| 13% | Client sockets and HTTP: two reads and a write for each request |
+| 10% | Signature, grants, routing, token, response headers |
+| 13% | The gateway's write path, of which MD5, AES and CRC are 3 |
+| 15% | Internal sockets, TLS and dispatch |
+| 9% | Member files |
+| 13% | Apply, of which new parts are 3.3 and memtable inserts 3.1 |
+| 10% | Raft and its log |
+| 7% | WAL, flushes and the archive, which compresses each entry for a tail and again for a log |
+| 3% | Queries and precondition checks on the metadata nodes |
+| 7% | Scheduler and monitor thread |
+
+Three quarters are user code that runs with cold caches: a connection wakes twice in 55 ms, and seven processes share 8 cores. Verifying a signature takes 2 µs in a benchmark and 5.5 here.
+Twice the rate needs another quarter of the CPU time. These were considered, and each is worth about 1%: no read that ends in `EAGAIN`, logs that reuse the frames of tails, token packs without
+write IDs, one cipher key for a batch, and followers that apply several entries at once. Only removing the commit from the path of a part can give more: that bounds the gain at the 30% of the three metadata rows.
