@@ -127,33 +127,6 @@ func TestStalledBatchesDelayALaterWriteOnlyBriefly(t *testing.T) {
 	})
 }
 
-func TestSaturatedGatewayFormsLargerBatches(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		cluster, g, _ := newLimitedGateway(t)
-		g.uploads.Gate.GetSchedulingDelay = func() time.Duration { return 5 * time.Millisecond }
-		const lastSize = 50_001
-		cluster.beforeWrite = func(size int) {
-			if size < lastSize {
-				time.Sleep(time.Second)
-			}
-		}
-		var writes sync.WaitGroup
-		for index := range 8 {
-			writes.Go(func() { assert.NoError(t, putBulkObject(t.Context(), g, index, makeBody(generateBytes(100)))) })
-		}
-		time.Sleep(2 * upload.MaxSaturatedBatchDelay)
-		start := time.Now()
-		// These are more than a quarter of the stalled writes, which starts a batch on an idle gateway.
-		for index := range 3 {
-			writes.Go(func() {
-				assert.NoError(t, putBulkObject(t.Context(), g, 8+index, makeBody(generateBytes(lastSize))))
-				assert.Equal(t, upload.MaxSaturatedBatchDelay, time.Since(start))
-			})
-		}
-		writes.Wait()
-	})
-}
-
 func TestPanicOfALeaderFailsOnlyItsBatch(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const writeCount = 200

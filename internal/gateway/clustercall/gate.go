@@ -4,24 +4,16 @@ package clustercall
 import (
 	"context"
 	"errors"
-	"time"
 
 	"github.com/rangestore/rangestore/internal/admission"
 	"github.com/rangestore/rangestore/internal/object"
 )
 
 // Gate passes every call to the cluster through the limiter. A request is thus charged for each key and chunk that it
-// touches, and holds nothing while it waits for its client. Its fields may be nil.
+// touches, and holds nothing while it waits for its client. Both fields may be nil.
 type Gate struct {
 	Limiter *admission.Limiter
 	Metrics *admission.Metrics
-	// GetSchedulingDelay, unless nil, returns how long the goroutines of the process wait for a processor.
-	GetSchedulingDelay func() time.Duration
-}
-
-// IsSchedulingDelayed reports whether goroutines wait at least minDelay for a processor.
-func (g Gate) IsSchedulingDelayed(minDelay time.Duration) bool {
-	return g.GetSchedulingDelay != nil && g.GetSchedulingDelay() >= minDelay
 }
 
 // RunAdmitted runs call once gate has admitted it.

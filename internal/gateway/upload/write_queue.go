@@ -4,8 +4,6 @@ import (
 	"slices"
 	"sync"
 	"time"
-
-	"github.com/rangestore/rangestore/internal/admission"
 )
 
 const (
@@ -16,11 +14,6 @@ const (
 	batchDivisor = 4
 	// MaxBatchDelay bounds the wait of a write for others.
 	MaxBatchDelay = 8 * time.Millisecond
-	// From minSaturatedDelay of waiting for a processor, a write would spend the time in a run queue anyway. A bulk batch then
-	// starts with as many writes as are being stored, or after MaxSaturatedBatchDelay. See journal/write-batches.md.
-	minSaturatedDelay = 2 * time.Millisecond
-	// MaxSaturatedBatchDelay replaces MaxBatchDelay on a gateway without idle processors.
-	MaxSaturatedBatchDelay = 12 * time.Millisecond
 )
 
 // writeQueue forms the admitted small writes of one class into batches. It has no goroutine: the first write of a
@@ -37,33 +30,26 @@ type writeQueue struct {
 	// timer is running while isLingering.
 	timer       *time.Timer
 	isLingering bool
-	// isSaturated is that of the last addWrite.
-	isSaturated bool
 }
 
 func (q *writeQueue) addWrite(write *chunkCommit) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.isSaturated = write.label.Class == admission.ClassBulk && write.writer.Gate.IsSchedulingDelayed(minSaturatedDelay)
 	q.waiting, q.waitingSize = append(q.waiting, write), q.waitingSize+write.storedSize
 	q.wakeLeaderIfDue()
 }
 
 // wakeLeaderIfDue requires the mutex.
 func (q *writeQueue) wakeLeaderIfDue() {
-	divisor, delay := batchDivisor, MaxBatchDelay
-	if q.isSaturated {
-		divisor, delay = 1, MaxSaturatedBatchDelay
-	}
 	switch {
 	case q.hasLeader || len(q.waiting) == 0:
-	case len(q.waiting)*divisor >= q.runningCount || q.waitingSize >= maxBatchSize:
+	case len(q.waiting)*batchDivisor >= q.runningCount || q.waitingSize >= maxBatchSize:
 		q.wakeLeader()
 	case q.timer == nil:
-		q.isLingering, q.timer = true, time.AfterFunc(delay, q.endLingering)
+		q.isLingering, q.timer = true, time.AfterFunc(MaxBatchDelay, q.endLingering)
 	case !q.isLingering:
 		q.isLingering = true
-		q.timer.Reset(delay)
+		q.timer.Reset(MaxBatchDelay)
 	}
 }
 
