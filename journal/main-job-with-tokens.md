@@ -34,7 +34,7 @@ This host was also noisier than that of the 10 s runs: its vCPUs waited 4 to 27 
 | HEAD | 53,633; 45,495; 63,407 | 63,535; 62,821; 52,739 | 182; 194; 162 | 163; 168; 188 |
 | DELETE | 10,651; 12,571; 15,332 | 20,885; 13,832; 14,039 | 397; 377; 318 | 414; 409; 390 |
 
-PUT gained 1.28 times. GET and HEAD overlap. A DELETE may cost more CPU time than before, which was not traced. Lock extensions have only been profiled.
+PUT gained 1.28 times. GET and HEAD overlap. A DELETE may cost more CPU time than before. In one profile the filters were under 1.2% of it, and the seek in `recordDeletedDate` 5%; ce83044 was not profiled. Lock extensions have only been profiled.
 
 ## Each change's own gain
 
