@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/rangestore/rangestore/internal/keys"
@@ -74,7 +75,7 @@ func (r *replica) isApplyUrgent() bool {
 }
 
 func (r *replica) hasPendingApply() bool {
-	return len(r.applying.queue.entries) > 0 && !r.applying.isPostponed && !r.isApplyDeferred()
+	return len(r.applying.pending) > 0 && !r.applying.isPostponed
 }
 
 // canApply reports whether there are committed entries that the replica may apply now.
@@ -82,14 +83,17 @@ func (r *replica) canApply() bool {
 	return r.hasPendingApply() && (r.hasPermit.Load() || r.isApplyUrgent() || r.store.applyPermits.tryAcquire(r))
 }
 
-// applyPendingEntries applies the queue in as few batches as its control entries allow.
+// applyPendingEntries handles the oldest MsgStorageApply.
 func (r *replica) applyPendingEntries() error {
-	q := &r.applying.queue
-	if err := r.applyOrSkipEntries(q.entries); err != nil || r.removal != nil {
+	m := r.applying.pending[0]
+	if err := r.applyOrSkipEntries(m.Entries); err != nil {
 		return err
 	}
-	if count := int(r.applied.Index + 1 - q.entries[0].GetIndex()); count > 0 {
-		r.stepRaft(q.removeEntries(count))
+	if r.applying.isPostponed {
+		m.Entries = m.Entries[r.applied.Index+1-m.Entries[0].GetIndex():]
+		return nil
 	}
+	r.applying.pending = slices.Delete(r.applying.pending, 0, 1)
+	r.stepRaft(m.Responses[0])
 	return nil
 }

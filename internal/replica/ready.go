@@ -47,7 +47,7 @@ func (r *replica) handleReady() {
 		case raftpb.MsgStorageAppend:
 			r.queueLogWrite(m, previous)
 		case raftpb.MsgStorageApply:
-			r.applying.queue.addMessage(m, r.store.getTick())
+			r.applying.pending = append(r.applying.pending, m)
 		default:
 			r.sendRaftMessage(m)
 		}
@@ -99,8 +99,6 @@ func (r *replica) wrapMessage(recipient *member, m *raftpb.Message, flags messag
 	progress := r.applied.Index
 	if isFromLeader(m) {
 		progress = r.truncationIndex
-	} else if r.isApplyDeferred() {
-		progress += uint64(len(r.applying.queue.entries))
 	} else if r.isBacklogged() {
 		flags |= flagBacklogged
 	}

@@ -129,7 +129,7 @@ func (r *replica) resetRaftNode(record *pb.RangeRecord, applied *pb.AppliedRecor
 	}
 	r.log.evictEntries(r.log.last.index)
 	r.log = raftLog{replica: r, logState: state, lastTermStart: state.last.index}
-	r.applied, r.controlIndex, r.applying.queue, r.applying.isPostponed = applied, state.last.index, applyQueue{}, false
+	r.applied, r.controlIndex, r.applying.pending, r.applying.isPostponed = applied, state.last.index, nil, false
 	r.role, r.leaderID, r.isQuiescent = raft.StateFollower, raft.None, false
 	r.setRecord(record)
 	if err := r.resetMachine(); err != nil {
