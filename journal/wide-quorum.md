@@ -47,3 +47,33 @@ power loss follows without another node. It is mixed with splits, moves, snapsho
 | The position in a revocation; the margin for a restored witness; the new epoch; the search of unapplied entries | A script each |
 
 A wrong guess: the first script for the heartbeats passed without them. The resumed range had stored an exemption of a higher term, which the witnesses prefer. The loss needs the old leader to commit in between.
+
+## Results
+
+2,500 schedules had no failure, with 1,603 resumptions without a voter. In `TestServiceResumesAfterPowerLossesWithDeadMachines`, service resumed within 5.7 to 7.5 s after each of 40 power losses, at 3 and 5 replicas,
+measured until the reads of all versions had finished.
+
+The slowest PUT of 8 clients, in ms, while each of three metadata nodes failed in turn. Three clusters shared 4 cores, which explains the outliers.
+
+| Replicas | Fault | Majority commits | Wide quorums | And no second wait for a silent leader |
+|---|---|---|---|---|
+| 3 | SIGKILL | 257, 43, 394 | 247, 412, 299 | 174, 485, 464 |
+| 3 | SIGSTOP | 503, 618, 562 | 821, 623, 606 | 517, 595, 779 |
+| 5 | SIGKILL | 143, 40, 268 | 339, 68, 35 | 43, 24, 328 |
+| 5 | SIGSTOP | 625, 518, 27 | 594, 564, 741 | 817, 701, 487 |
+| 5, one already dead | SIGKILL | 722, 14, 402 | 259, 805, 678 | 492, 390, 568 |
+| 5, one already dead | SIGSTOP | 15, 45, 27 | 605, 883, 582 | 309, 310, 296 |
+| All | SIGTERM | 15 to 43 | 18 to 29 | 16 to 32 |
+
+With the witnesses on a real disk, SIGKILL at 3 replicas went from 22 to 37 ms to 190 to 484 ms. SIGSTOP went from about 530 ms to 815 to 936 ms, because the new leader measured the delay of its
+predecessor again. A peer that has really been silent for 3 ticks is therefore exempted at once. Witnesses on hard disks were not measured.
+
+**Cost to the main job: about 2% of the rate, and 1.3 ms per commit.** The rule was switched every 500 ms within one load of 500 agents, on 4 cores with an emulated round trip; [commit-latency.md](commit-latency.md) has the method.
+
+| Replicas | 1,000 parts/s, majority / wide | Commit in ms, majority / wide |
+|---|---|---|
+| 5 | 10.3 / 9.7, 11.7 / 12.0, 10.2 / 10.0, 11.9 / 11.4, 11.2 / 11.1 | 17.7 / 18.8, 15.8 / 16.4, 17.3 / 19.9, 15.9 / 17.0, 17.3 / 18.7 |
+| 3 | 12.4 / 11.8, 13.6 / 13.4, 12.5 / 12.2, 11.8 / 11.8 | 13.0 / 14.3, 12.3 / 13.8, 13.4 / 14.7, 13.6 / 14.6 |
+
+Separate loads on 32 cores, at 5 replicas and with a real disk, were too noisy to show it: 39.2, 45.6, 41.7, 33.2, 33.9 and 35.1 with a majority, and 40.4, 42.7, 41.0, 46.6, 35.7 and 37.8 with wide quorums.
+Unequal machines will lose more, because the third fastest follower decides; the earlier prototype lost 5 to 8% on 75 of them.
