@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -41,10 +42,12 @@ type replica struct {
 	// The mutex of the store's applyPermits guards isAwaitingPermit, and changes of hasPermit.
 	hasPermit        atomic.Bool
 	isAwaitingPermit bool
+	permits          *applyPermits
 
 	inboxMutex  sync.Mutex
 	inbox       inbox
 	isScheduled bool
+	scheduledAt time.Time
 	hasNewWork  bool
 
 	probes probeTracker
@@ -298,7 +301,7 @@ func (r *replica) runReadyLoop() error {
 	}
 	// A permit that has arrived since the last check is kept for the wakeup that it has scheduled.
 	if hasApplied || !r.hasPendingApply() {
-		r.store.applyPermits.releasePermit(r)
+		r.releasePermit()
 	}
 	if hasApplied {
 		r.store.applyRate.appliedSize.Add(int64(r.applying.wakeupSize))
@@ -345,7 +348,7 @@ func (r *replica) stopReplica() {
 		r.releaseMembers()
 		r.log.evictEntries(r.log.last.index)
 	}
-	r.store.applyPermits.releasePermit(r)
+	r.releasePermit()
 	r.queueUnscheduledRequests()
 	r.redirectQueuedRequests(^uint64(0))
 }
