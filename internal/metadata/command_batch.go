@@ -2,7 +2,6 @@ package metadata
 
 import (
 	"encoding/binary"
-	"github.com/rangestore/rangestore/internal/prototype"
 	"sync"
 	"time"
 
@@ -17,8 +16,6 @@ import (
 
 // maxResultDelay is how long the result of a bulk command waits for the others of its batch, so that a slow range delays no other.
 const maxResultDelay = 2 * time.Millisecond
-
-var switchPrompt = prototype.GetSwitch("prompt")
 
 // commandBatch collects the results of one pb.CommandBatch.
 type commandBatch struct {
@@ -98,7 +95,7 @@ func (b *commandBatch) addResult(index uint32, result []byte, generation uint64,
 			b.timer.Stop()
 		}
 		b.reply.Send(&b.unsent, nil)
-	case b.reply.GetLabel().Class != admission.ClassBulk || switchPrompt.Load() == 1:
+	case b.reply.GetLabel().Class != admission.ClassBulk:
 		b.sendPartialResults()
 	case b.timer == nil:
 		b.timer = time.AfterFunc(maxResultDelay, b.sendDelayedResults)

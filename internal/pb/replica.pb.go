@@ -892,7 +892,6 @@ type RaftBatch struct {
 	// The sender's monotonic time, if it measures the round trip, and the last such value that it has
 	// received from the recipient, plus the time since.
 	SentAtUs       int64 `protobuf:"varint,122,opt,name=sent_at_us,json=sentAtUs,proto3" json:"sent_at_us,omitempty"`
-	SentAtNs       int64 `protobuf:"varint,559,opt,name=sent_at_ns,json=sentAtNs,proto3" json:"sent_at_ns,omitempty"`
 	EchoedSentAtUs int64 `protobuf:"varint,123,opt,name=echoed_sent_at_us,json=echoedSentAtUs,proto3" json:"echoed_sent_at_us,omitempty"`
 	// From cluster version 3. A batch with these has no other content, and no liveness information.
 	TermProbes    []*TermProbe `protobuf:"bytes,40,rep,name=term_probes,json=termProbes,proto3" json:"term_probes,omitempty"`
@@ -1193,13 +1192,6 @@ func (x *RaftBatch) GetApplyRate() int64 {
 func (x *RaftBatch) GetSentAtUs() int64 {
 	if x != nil {
 		return x.SentAtUs
-	}
-	return 0
-}
-
-func (x *RaftBatch) GetSentAtNs() int64 {
-	if x != nil {
-		return x.SentAtNs
 	}
 	return 0
 }
@@ -1782,7 +1774,7 @@ const file_replica_proto_rawDesc = "" +
 	"\fCommitReport\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\"\xa1\x0f\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"\x82\x0f\n" +
 	"\tRaftBatch\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\"\n" +
@@ -1832,9 +1824,7 @@ const file_replica_proto_rawDesc = "" +
 	"\n" +
 	"apply_rate\x18y \x01(\x03R\tapplyRate\x12\x1c\n" +
 	"\n" +
-	"sent_at_us\x18z \x01(\x03R\bsentAtUs\x12\x1d\n" +
-	"\n" +
-	"sent_at_ns\x18\xaf\x04 \x01(\x03R\bsentAtNs\x12)\n" +
+	"sent_at_us\x18z \x01(\x03R\bsentAtUs\x12)\n" +
 	"\x11echoed_sent_at_us\x18{ \x01(\x03R\x0eechoedSentAtUs\x126\n" +
 	"\vterm_probes\x18( \x03(\v2\x15.rangestore.TermProbeR\n" +
 	"termProbes\x128\n" +

@@ -260,7 +260,6 @@ func (m *RaftBatch) CloneVT() *RaftBatch {
 	r.SchedulingDelayUs = m.SchedulingDelayUs
 	r.ApplyRate = m.ApplyRate
 	r.SentAtUs = m.SentAtUs
-	r.SentAtNs = m.SentAtNs
 	r.EchoedSentAtUs = m.EchoedSentAtUs
 	if rhs := m.Messages; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -1077,9 +1076,6 @@ func (this *RaftBatch) EqualVT(that *RaftBatch) bool {
 		return false
 	}
 	if !this.WitnessSet.EqualVT(that.WitnessSet) {
-		return false
-	}
-	if this.SentAtNs != that.SentAtNs {
 		return false
 	}
 	if p, q := this.AvailableBytes, that.AvailableBytes; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
@@ -1993,13 +1989,6 @@ func (m *RaftBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x28
 		i--
 		dAtA[i] = 0xd0
-	}
-	if m.SentAtNs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SentAtNs))
-		i--
-		dAtA[i] = 0x22
-		i--
-		dAtA[i] = 0xf8
 	}
 	if m.WitnessSet != nil {
 		size, err := m.WitnessSet.MarshalToSizedBufferVT(dAtA[:i])
@@ -3243,9 +3232,6 @@ func (m *RaftBatch) SizeVT() (n int) {
 	if m.WitnessSet != nil {
 		l = m.WitnessSet.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.SentAtNs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.SentAtNs))
 	}
 	if m.AvailableBytes != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.AvailableBytes))
@@ -6065,25 +6051,6 @@ func (m *RaftBatch) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 559:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SentAtNs", wireType)
-			}
-			m.SentAtNs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.SentAtNs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 650:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AvailableBytes", wireType)

@@ -75,47 +75,17 @@ func (r *replica) isApplyUrgent() bool {
 }
 
 func (r *replica) hasPendingApply() bool {
-	return len(r.applying.pending) > 0 && !r.applying.isPostponed && !r.isApplyDeferred()
-}
-
-func (r *replica) isApplyDeferred() bool {
-	return r.log.commit < r.applied.Index+uint64(switchLazy.Load()) && r.store.getTick() < r.applying.pendingTick+2 && r.applying.pendingSize < 32<<10 && !r.isLeader() && !r.isQuiescent &&
-		r.controlIndex <= r.applied.Index && !r.isAppliedReportPending && !r.isApplyUrgent()
-}
-
-func (r *replica) tryAcquirePermit() bool {
-	if r.permits == nil {
-		r.permits = &r.store.applyPermits
-		if limit := int(switchFollower.Load()); limit > 0 && !r.isLeader() {
-			r.permits = &r.store.followerPermits
-			r.permits.setLimit(limit)
-		}
-	}
-	return r.permits.tryAcquire(r)
-}
-
-func (r *replica) releasePermit() {
-	if r.hasPermit.Load() {
-		r.permits.releasePermit(r)
-		r.permits = nil
-	}
+	return len(r.applying.pending) > 0 && !r.applying.isPostponed
 }
 
 // canApply reports whether there are committed entries that the replica may apply now.
 func (r *replica) canApply() bool {
-	return r.hasPendingApply() && (r.hasPermit.Load() || r.isApplyUrgent() || r.tryAcquirePermit())
+	return r.hasPendingApply() && (r.hasPermit.Load() || r.isApplyUrgent() || r.store.applyPermits.tryAcquire(r))
 }
 
 // applyPendingEntries handles the oldest MsgStorageApply.
 func (r *replica) applyPendingEntries() error {
 	m := r.applying.pending[0]
-	if switchLazy.Load() > 0 {
-		for _, next := range r.applying.pending[1:] {
-			m.Entries = append(slices.Clip(m.Entries), next.Entries...)
-			m.Responses[0].Entries = m.Entries
-		}
-		r.applying.pending = r.applying.pending[:1]
-	}
 	if err := r.applyOrSkipEntries(m.Entries); err != nil {
 		return err
 	}

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"go.etcd.io/raft/v3/raftpb"
-	"time"
 
 	"github.com/rangestore/rangestore/internal/packed"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -31,17 +30,13 @@ func (s *Store) receiveBatch(batch *pb.RaftBatch) {
 	if !sender.recordBatch(batch) {
 		return
 	}
-	now := time.Now()
-	if len(batch.Messages) > 0 {
-		stageWire.Record(time.Unix(0, batch.SentAtNs), 1)
-	}
 	for input := (packed.Decoder{Data: batch.Messages}); len(input.Data) > 0; {
 		m := readMessage(&input)
 		if input.IsMalformed {
 			s.logger.Error("dropped a malformed Raft message", "peer", sender.address)
 			break
 		}
-		m.peer, m.senderBootID, m.at = sender, batch.FromBootId, now
+		m.peer, m.senderBootID = sender, batch.FromBootId
 		s.dispatchMessage(m)
 	}
 	for _, request := range batch.RecoveryRequests {

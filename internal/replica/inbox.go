@@ -1,6 +1,5 @@
 package replica
 
-import "time"
 import "go.etcd.io/raft/v3/raftpb"
 
 // inbox is the work that other goroutines have queued for a replica.
@@ -30,9 +29,6 @@ func (r *replica) postToInbox(change func(*inbox)) {
 	r.inboxMutex.Lock()
 	change(&r.inbox)
 	wasScheduled := r.isScheduled
-	if !r.hasNewWork {
-		r.scheduledAt = time.Now()
-	}
 	r.isScheduled, r.hasNewWork = true, true
 	r.inboxMutex.Unlock()
 	if !wasScheduled {
@@ -56,8 +52,6 @@ func (r *replica) processInbox() {
 	r.mutex.Lock()
 	r.inboxMutex.Lock()
 	in := r.inbox
-	stageScheduler.Record(r.scheduledAt, 1)
-	r.scheduledAt = time.Time{}
 	r.inbox, r.hasNewWork = r.spareInbox, false
 	r.inbox.heldProposals = in.heldProposals
 	r.inboxMutex.Unlock()
@@ -102,7 +96,6 @@ func (r *replica) handleInbox(in *inbox) {
 		r.stepResponse(response)
 	}
 	for _, m := range in.messages {
-		stageInbox.Record(m.at, 1)
 		r.handleMessage(m)
 	}
 	for _, call := range in.calls {

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"encoding/binary"
-	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -34,7 +33,6 @@ type message struct {
 	progress uint64
 	// senderBootID is set in an incoming message. The peer may have restarted since.
 	senderBootID uint64
-	at           time.Time
 }
 
 // appendMessage encodes m as a sequence of varints and fields, without reflection.

@@ -4,7 +4,6 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
-	"time"
 )
 
 // handleReady sends messages and queues log writes, which then overlap with apply.
@@ -19,14 +18,6 @@ func (r *replica) handleReady() {
 		for _, entry := range ready.Entries {
 			if isControlEntry(entry) {
 				r.controlIndex = entry.GetIndex()
-			}
-		}
-	}
-	if r.isLeader() && r.log.commit > previous.commit {
-		// The proposed entries are at the end of the log.
-		for offset := range r.requests.entries {
-			if e := &r.requests.entries[offset]; e.committedAt.IsZero() && r.log.last.index-uint64(len(r.requests.entries)-1-offset) <= r.log.commit {
-				e.committedAt = time.Now()
 			}
 		}
 	}
@@ -56,10 +47,6 @@ func (r *replica) handleReady() {
 		case raftpb.MsgStorageAppend:
 			r.queueLogWrite(m, previous)
 		case raftpb.MsgStorageApply:
-			if len(r.applying.pending) == 0 {
-				r.applying.pendingTick, r.applying.pendingSize = r.store.getTick(), 0
-			}
-			r.applying.pendingSize += getDataSize(m.Entries)
 			r.applying.pending = append(r.applying.pending, m)
 		default:
 			r.sendRaftMessage(m)
@@ -79,7 +66,7 @@ func (r *replica) queueLogWrite(m *raftpb.Message, previous logState) {
 	} else if len(m.Responses) == 0 {
 		return
 	}
-	completion := logCompletion{replica: r, localResponses: m.Responses[:0], canWait: !r.isApplyUrgent() && switchUrgent.Load() == 0}
+	completion := logCompletion{replica: r, localResponses: m.Responses[:0], canWait: !r.isApplyUrgent()}
 	for _, response := range m.Responses {
 		if response.GetTo() == r.replicaID {
 			completion.localResponses = append(completion.localResponses, response)
@@ -110,9 +97,6 @@ func isStorageResponse(responses []*raftpb.Message) bool {
 
 func (r *replica) wrapMessage(recipient *member, m *raftpb.Message, flags messageFlags) message {
 	progress := r.applied.Index
-	if len(r.applying.pending) > 0 && r.isApplyDeferred() {
-		progress = r.log.commit
-	}
 	if isFromLeader(m) {
 		progress = r.truncationIndex
 	} else if r.isBacklogged() {

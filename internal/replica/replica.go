@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -42,12 +41,10 @@ type replica struct {
 	// The mutex of the store's applyPermits guards isAwaitingPermit, and changes of hasPermit.
 	hasPermit        atomic.Bool
 	isAwaitingPermit bool
-	permits          *applyPermits
 
 	inboxMutex  sync.Mutex
 	inbox       inbox
 	isScheduled bool
-	scheduledAt time.Time
 	hasNewWork  bool
 
 	probes probeTracker
@@ -301,7 +298,7 @@ func (r *replica) runReadyLoop() error {
 	}
 	// A permit that has arrived since the last check is kept for the wakeup that it has scheduled.
 	if hasApplied || !r.hasPendingApply() {
-		r.releasePermit()
+		r.store.applyPermits.releasePermit(r)
 	}
 	if hasApplied {
 		r.store.applyRate.appliedSize.Add(int64(r.applying.wakeupSize))
@@ -348,7 +345,7 @@ func (r *replica) stopReplica() {
 		r.releaseMembers()
 		r.log.evictEntries(r.log.last.index)
 	}
-	r.releasePermit()
+	r.store.applyPermits.releasePermit(r)
 	r.queueUnscheduledRequests()
 	r.redirectQueuedRequests(^uint64(0))
 }

@@ -2,7 +2,6 @@ package upload
 
 import (
 	"context"
-	"github.com/rangestore/rangestore/internal/prototype"
 	"slices"
 	"time"
 
@@ -14,8 +13,6 @@ import (
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
-
-var stageStore = prototype.GetStage("0store")
 
 // writeBatch is the writes that one leader stores together. Each has its own outcome.
 type writeBatch struct {
@@ -104,9 +101,7 @@ func (b *writeBatch) storeChunks() {
 		// One client must not end the writes of others. The volume client has its own timeouts.
 		ctx = context.WithoutCancel(ctx)
 	}
-	writtenAt := time.Now()
 	volumeID, err := writer.Volumes.WriteChunks(ctx, headers, stored)
-	stageStore.Record(writtenAt, len(headers))
 	remaining := stored.Bytes
 	b.runStep(func(c *chunkCommit) error {
 		if err != nil {

@@ -1,7 +1,6 @@
 package widequorum
 
 import (
-	"github.com/rangestore/rangestore/internal/prototype"
 	"math"
 	"slices"
 
@@ -39,14 +38,7 @@ type gate struct {
 
 func getMajorityCount(voterCount int) int { return voterCount/2 + 1 }
 
-var switchNarrow = prototype.GetSwitch("narrow")
-
-func getWideCount(voterCount int) int {
-	if switchNarrow.Load() == 1 {
-		return getMajorityCount(voterCount)
-	}
-	return min(voterCount, (voterCount-1)/2+2)
-}
+func getWideCount(voterCount int) int { return min(voterCount, (voterCount-1)/2+2) }
 
 // setDescriptor keeps the indexes of the replicas that remain.
 func (g *gate) setDescriptor(descriptor *pb.RangeDescriptor) {
