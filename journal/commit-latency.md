@@ -6,7 +6,7 @@ In the main job on separate machines, the commit of a part takes several times i
 
 ## Method
 
-A measurement build timed each stage, and delayed every internal message by 1 ms; with the timer's granularity a round trip took about 3 ms. Five metadata nodes with 5 replicas had 4 cores each and shared one disk.
+A measurement build, "Trace the stages of a commit on an emulated network", timed each stage, and delayed every internal message by 1 ms; with the timer's granularity a round trip took about 3 ms. Five metadata nodes with 5 replicas had 4 cores each and shared one disk.
 Eight storage nodes on a tmpfs shared 8 cores, and the driver had 4. 3,000 agents sent parts of 1 KiB with SDK headers. That gives a metadata node about the load that it has among 15 at 120,000 parts/s.
 The build preceded "Keep the token of a new part in the part log", and the host was contended.
 
@@ -52,4 +52,4 @@ We expected the rounds and the limit of 8 entries to be the cause. Removing eith
 
 - Repeat the last four rows with switches that alternate, on 32 cores. On 4 cores the nodes compete with the driver, so no change of priorities within a node can show.
 - Not tried: followers that sync without waiting for their round, results without the 2 ms wait for their batch, and sending from the log writer without a hand-off.
-- Even at the floor of each wait, the commit would keep about 15 ms under this load. A larger gain needs fewer commits on a part's path, as with bulk commits of part records.
+- Since no stage dominates, a large gain probably needs fewer commits on a part's path, as with bulk commits of part records.
