@@ -1,0 +1,100 @@
+// Package s3source reads the versions of a bucket at any S3 service, for an import. It sends only GET and HEAD requests, and
+// takes no setting from the environment. Nothing calls it yet.
+package s3source
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/aws/ratelimit"
+	"github.com/aws/aws-sdk-go-v2/aws/retry"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/aws/smithy-go"
+
+	"github.com/rangestore/rangestore/internal/site/importscan"
+)
+
+// maxAttemptCount bounds the attempts of one request. The SDK's backoff between them grows to 20 s.
+const maxAttemptCount = 10
+
+var (
+	// ErrVersionGone means that the source has removed or replaced a version since its listing. The next pass finds the change.
+	ErrVersionGone = errors.New("the source no longer has this version")
+	// ErrUnsupported means that no retry can import a version, so it must be reported as skipped.
+	ErrUnsupported = errors.New("it cannot be imported")
+
+	errEmptyResponse = errors.New("the response has no document")
+)
+
+// Config names a bucket. Only HTTPClient is optional.
+type Config struct {
+	Endpoint, Region, Bucket string
+	Credentials              aws.CredentialsProvider
+	HTTPClient               aws.HTTPClient
+}
+
+// Source is safe for concurrent use. Only the context of a call limits its duration.
+type Source struct {
+	client *s3.Client
+	bucket string
+	// Versioning is empty if it was never enabled.
+	Versioning types.BucketVersioningStatus
+	// ObjectLock is nil if the bucket had no object lock when it was opened. It can be enabled later, so open a Source for each pass.
+	ObjectLock *types.ObjectLockConfiguration
+}
+
+// OpenSource reads the configuration of a bucket.
+func OpenSource(ctx context.Context, config Config) (*Source, error) {
+	endpoint, err := url.Parse(config.Endpoint)
+	if err != nil || endpoint.Host == "" || endpoint.Scheme != "http" && endpoint.Scheme != "https" {
+		return nil, fmt.Errorf("endpoint %q is not an http or https URL", config.Endpoint)
+	}
+	source := &Source{bucket: config.Bucket, client: s3.New(s3.Options{
+		BaseEndpoint: &config.Endpoint, Region: config.Region, Credentials: config.Credentials, HTTPClient: config.HTTPClient, UsePathStyle: true,
+		Retryer: retry.NewStandard(func(options *retry.StandardOptions) {
+			// The default quota of retries would fail all requests once the source has throttled for a while.
+			options.MaxAttempts, options.RateLimiter = maxAttemptCount, ratelimit.None
+			options.Retryables = append(options.Retryables, retry.RetryableHTTPStatusCode{Codes: map[int]struct{}{http.StatusTooManyRequests: {}}})
+		}),
+	})}
+	versioning, err := source.client.GetBucketVersioning(ctx, &s3.GetBucketVersioningInput{Bucket: &source.bucket})
+	if err != nil {
+		return nil, fmt.Errorf("read the versioning of bucket %q: %w", config.Bucket, err)
+	}
+	source.Versioning = versioning.Status
+	lock, err := source.client.GetObjectLockConfiguration(ctx, &s3.GetObjectLockConfigurationInput{Bucket: &source.bucket})
+	if err == nil && lock.ObjectLockConfiguration == nil {
+		err = errEmptyResponse
+	}
+	if err == nil {
+		source.ObjectLock = lock.ObjectLockConfiguration
+	} else if !hasErrorCode(err, "ObjectLockConfigurationNotFoundError", "NotImplemented") {
+		return nil, fmt.Errorf("read the object lock configuration of bucket %q: %w", config.Bucket, err)
+	}
+	return source, nil
+}
+
+func hasErrorCode(err error, codes ...string) bool {
+	apiError, isAPIError := errors.AsType[smithy.APIError](err)
+	return isAPIError && slices.Contains(codes, apiError.ErrorCode())
+}
+
+// describeFailure names the version in err, which may be nil, and classifies the answers of the source.
+func describeFailure(version importscan.Version, err error) error {
+	switch {
+	case err == nil:
+		return nil
+	// MethodNotAllowed is the answer for a delete marker, which can replace a null version.
+	case hasErrorCode(err, "NoSuchKey", "NoSuchVersion", "NotFound", "PreconditionFailed", "MethodNotAllowed"):
+		err = fmt.Errorf("%w: %w", ErrVersionGone, err)
+	case hasErrorCode(err, "InvalidObjectState"):
+		err = fmt.Errorf("%w: it is archived: %w", ErrUnsupported, err)
+	}
+	return fmt.Errorf("version %s of key %q: %w", version.ID, version.Key, err)
+}
