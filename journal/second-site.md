@@ -68,4 +68,4 @@ a heap of that size only in the first 0.2 s of each process: the allocation of `
 - Fetches compete as one tenant's uploads, and not in a class below all clients.
 - Two pending pages with the same version, one from a scan and one from the feed, both fetch it. The later fetch fails, and its page is checked again.
 - An SSE-C part whose record has chunk sizes blocks the link until `site skip`.
-- An import needs more than a `site.Source`: a null version that replaces another one blocks the link.
+- An [import](import.md) needs more than a `site.Source`: a null version that replaces another one blocks the link.

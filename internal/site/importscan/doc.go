@@ -1,5 +1,5 @@
 // Package importscan compares the version listing of a foreign S3 bucket with the versions that were imported from it.
-// It does no I/O. Nothing calls it yet.
+// It does no I/O. Nothing calls it yet; journal/import.md has the plan.
 //
 // # Protocol of a pass
 //

@@ -1,5 +1,5 @@
 // Package s3source reads the versions of a bucket at any S3 service, for an import. It sends only GET and HEAD requests, and
-// takes no setting from the environment. Nothing calls it yet.
+// takes no setting from the environment. Nothing calls it yet; journal/import.md has the plan.
 package s3source
 
 import (
