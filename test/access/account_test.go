@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -64,7 +65,11 @@ func TestProviderManagesAnAccountFromCreationToDeletion(t *testing.T) {
 	name := described.getValue("name")
 	require.JSONEq(t, fmt.Sprintf(`{"id": %q, "name": %q, "quota_bytes": 0, "max_buckets": 1, "min_retention_days": 0,
 		"max_retention_days": 3653, "suspended": false}`, customer.id, name), described.body)
-	require.Contains(t, provider.callProvider("GET", "", "").listValues("name"), name)
+	// Repeated runs create more accounts than one page holds.
+	for names := provider.callProvider("GET", "", "").listValues("name"); !slices.Contains(names, name); {
+		require.Len(t, names, 1000)
+		names = provider.callProvider("GET", "?after="+names[len(names)-1], "").listValues("name")
+	}
 	require.NotContains(t, provider.callProvider("GET", "?after="+name, "").listValues("name"), name)
 	provider.callProvider("POST", "", fmt.Sprintf(`{"name": %q}`, strings.ToUpper(name))).requireError(409, "EntityAlreadyExists")
 	for _, body := range []string{`{"quota": 1}`, `{"quota_bytes": -1}`, `{"quota_bytes": "1"}`, `{"suspended": true, "suspended": false}`, `[]`,
