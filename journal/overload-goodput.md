@@ -48,3 +48,5 @@ With all changes, on one core at 3 times: HTTP kept 91% and 65%; HTTP new 66%, 6
 ## Open
 
 Over HTTPS on a saturated CPU, about one needless handshake per served request remains. The next step is to let a granted transfer hold capacity until its first chunk write, so that the limiter's queue shows the backlog without gaps.
+
+With the cluster on one core and a gateway on three, one run over HTTP gave 101% at 3 times and 81% at 10 times. HTTPS has not been measured with a gateway of that size: run `BenchmarkOverload` with `-gateway-cpus` on an idle host.
