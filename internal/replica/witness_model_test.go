@@ -26,6 +26,8 @@ type witnessTier struct {
 	witnessRandom   *rand.Rand
 	witnesses       map[string]*simulatedWitness
 	listedWitnesses []string
+	// failureDomains has those of the witnesses, by address.
+	failureDomains map[string]string
 	// set is the one that the system range has committed. It stays nil with isVersion4.
 	set        *pb.WitnessSet
 	isVersion4 bool
@@ -94,7 +96,7 @@ func (t *witnessTier) updateSet() {
 	current := t.set
 	var next []*pb.WitnessMember
 	for _, address := range t.listedWitnesses {
-		next = append(next, &pb.WitnessMember{Address: address, Id: t.witnesses[address].ID})
+		next = append(next, &pb.WitnessMember{Address: address, Id: t.witnesses[address].ID, FailureDomain: t.failureDomains[address]})
 	}
 	if t.isVersion4 || !witness.IsChanging(current) && slices.EqualFunc(next, current.GetMembers(), (*pb.WitnessMember).EqualVT) {
 		return

@@ -13,6 +13,8 @@
 //     no member rebuilt.
 //   - go test ./test/simulation -race: The same under the race detector, which takes several minutes per seed.
 //   - go test ./test/simulation -timeout 0 -seed 100 -seed-count 50 -fault-count 18: More seeds, each with more faults.
+//   - go test ./test/simulation -timeout 0 -v -run ResumptionsUnder -resumption-count 3 -seed-count 6: Power losses during
+//     partitions, decommissions and changes of the witness set, with restored disks and an absent metadata node.
 //   - go test ./test/simulation -v -run SeededBugs -seeded-bugs: Removes the sync of the volume files, and that of the Raft
 //     log, with go build -overlay. Each must cause a report of a lost write, both after a power loss that keeps no
 //     unsynced data and under the random faults of the default seeds.

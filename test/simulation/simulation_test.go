@@ -134,19 +134,20 @@ func (s *simulation) startLoad() {
 	}
 }
 
+func (s *simulation) countWrites() (count int64) {
+	for _, current := range s.workloads {
+		require.NoError(s, current.GetClient().GetError(), "workload %s", current.GetName())
+		count += current.GetClient().GetWriteCount()
+	}
+	return count
+}
+
 // waitForWrites waits until more writes are acknowledged, so that the next fault has some to lose.
 func (s *simulation) waitForWrites() {
 	const minWriteCount = 20
-	getWriteCount := func() (count int64) {
-		for _, current := range s.workloads {
-			require.NoError(s, current.GetClient().GetError(), "workload %s", current.GetName())
-			count += current.GetClient().GetWriteCount()
-		}
-		return count
-	}
-	initialCount := getWriteCount()
+	initialCount := s.countWrites()
 	s.waitUntil(func() error {
-		if count := getWriteCount() - initialCount; count < minWriteCount {
+		if count := s.countWrites() - initialCount; count < minWriteCount {
 			return fmt.Errorf("%d writes were acknowledged, expected %d", count, minWriteCount)
 		}
 		return nil

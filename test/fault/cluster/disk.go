@@ -202,3 +202,10 @@ func flipBit(path string, offset int64, bit int) error {
 	_, err = file.WriteAt(value[:], offset)
 	return err
 }
+
+// CutPower kills all nodes and erases the marks in host memory, so that no metadata disk can prove that it is current.
+// Unlike a real power loss, it keeps unsynced writes.
+func (c *Cluster) CutPower() error {
+	Kill(c.nodes...)
+	return errors.Join(os.RemoveAll(c.tmpfsDirectory), os.Mkdir(c.tmpfsDirectory, 0o700))
+}
