@@ -45,6 +45,8 @@
 //   - TestUpgradeInTheDocumentedOrder, TestUpgradeInAnotherOrderWithARollback and TestUpgradeWithFailuresBeforeFinalization.
 //     Load: Uploads, a manifest, locks, listings and objects on a cluster of the previous release. Faults: A restart of each
 //     node with the other release; before the finalization, a crash of all nodes, erased disks and decommissions.
+//   - TestIdleRangesResumeAfterTheFinalization and TestPowerLossesAroundTheFinalization (long run only). The same load. Faults:
+//     A power loss after the finalization, restored metadata disks, and a metadata node that stays away.
 //   - TestSlowNodes. Load in the long run: 2 writers update one key. Faults: The controller's node and a storage node delay all
 //     that they send by 150 ms. Also asserts: Both are named by status; the metadata node loses its leaderships, and regains
 //     some afterwards.
