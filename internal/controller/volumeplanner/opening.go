@@ -62,7 +62,12 @@ func (a *allocator) fillPoolsIfStale() {
 // no member on every node, and only the replicated one must survive the failure of a node.
 func (a *allocator) fillPools() {
 	a.isPoolStale = false
-	for _, kind := range a.listFilledPools() {
+	kinds := a.listFilledPools()
+	// A partial step would make the placement depend on the order in which openings end. Each of those repeats this call.
+	if a.openingCount+len(kinds)*maxOpeningStepCount > maxOpeningCount {
+		return
+	}
+	for _, kind := range kinds {
 		candidates := a.listPoolCandidates(kind, nil)
 		target := 1 // Open volumes may be among the records that are yet to be loaded.
 		if a.isLoaded {
