@@ -1,11 +1,13 @@
 package repair_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -31,7 +33,13 @@ func TestShardsOfARetiredVolumeAreAdoptedAndSwept(t *testing.T) {
 			if isReferenced {
 				c.requireComplete(chunks...)
 			} else {
-				c.waitUntil("the shards are deleted", func() bool { return c.countShards(0)+c.countShards(1)+c.countShards(2) == 0 })
+				for index := range c.nodes {
+					c.waitUntil("the shards are deleted", func() bool {
+						// The planner may already have removed the emptied member.
+						info, err := c.getMemberInfo(index)
+						return errors.Is(err, object.NoSuchMember) || err == nil && info.ShardCount == 0
+					})
+				}
 			}
 		})
 	}
