@@ -84,3 +84,10 @@ planned no change afterward, and destroyed them. The policy parser was fuzzed fo
 - Deleting a bucket scans all keys for grants on its name, in apply.
 - `key list` returns all keys in one response.
 - A mistyped action is refused, but so is a real AWS action that is not implemented. A policy copied from AWS may need editing.
+
+## The main job with many accounts
+
+Five alternating runs of 10 s on 8 cores, with the headers of SDKs. An empty cluster and its root key: 33,431; 38,044; 43,486; 44,820; 43,015 parts/s.
+After `scaletest add-accounts` (10,000 accounts and 100,000 keys in 14 to 17 s), as a user whose 20th statement allows the request: 33,848; 47,148; 45,119; 41,232; 41,813.
+The medians give 97.2%, and the means 103%, so the cost is below the noise, and 3% is not resolved. The first of those runs had a restore p99 of 105 ms.
+All agents shared one key and one account, so the loading of 3,000 distinct keys was not timed.

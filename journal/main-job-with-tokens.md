@@ -86,3 +86,9 @@ The profile is flat. No function outside the kernel has more than 2.5% of the sa
 Three quarters are user code that runs with cold caches: a connection wakes twice in 55 ms, and seven processes share 8 cores. Verifying a signature takes 2 µs in a benchmark and 5.5 here.
 Twice the rate needs another quarter of the CPU time. These were considered, and each is worth about 1%: no read that ends in `EAGAIN`, logs that reuse the frames of tails, token packs without
 write IDs, one cipher key for a batch, and followers that apply several entries at once. Only removing the commit from the path of a part can give more: that bounds the gain at the 30% of the three metadata rows.
+
+## Without the disk
+
+Three alternating runs of 30 s on tmpfs, with all of this release: 41,951; 48,121; 51,292 parts/s at 186; 163; 153 µs, with listing p99s of 55; 61; 59 ms.
+ce83044 made 25,559; 35,932; 36,560 at 308; 218; 215 µs, with 111; 160; 223 ms. The medians give 1.34. The cores stay busy there, but the per-second counts
+of both builds still fall by a third to a half over the run, so the disk is not the only cause of the decline. That was not profiled.
