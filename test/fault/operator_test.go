@@ -311,6 +311,11 @@ func (h *operatorHistory) failRack() {
 				h.addNode(role, rack)
 			}
 		}
+		// A volume of 5+2 or 6+2 from before the third rack needs a fourth, with two nodes.
+		if attempt == 4 {
+			h.addNode(cluster.Storage, formatRack(maxRackCount))
+			h.addNode(cluster.Storage, formatRack(maxRackCount))
+		}
 		h.waitUntilHealthy()
 	}
 	h.waitUntilHealthy()

@@ -77,6 +77,24 @@ func listObjectVolumes(t *testing.T, cluster *devtest.Cluster) (volumes []*pb.Vo
 	return volumes
 }
 
+// hasLargeChunk reports whether every member of some volume has a shard of a large chunk.
+func hasLargeChunk(t *testing.T, cluster *devtest.Cluster) bool {
+	return slices.ContainsFunc(listObjectVolumes(t, cluster), func(volume *pb.Volume) bool {
+		holders := map[string]bool{}
+		for _, member := range volume.Members {
+			id := &pb.MemberID{DiskId: member.DiskId, VolumeId: volume.Id}
+			listing, err := rpc.ListShards.Call(t.Context(), cluster.Admin.Transport, member.Address, &pb.ListShardsRequest{Member: id})
+			require.NoError(t, err)
+			for _, shard := range listing.Shards {
+				if !object.IsSmallChunk(shard.Header.ChunkSize) {
+					holders[member.Address] = true
+				}
+			}
+		}
+		return len(holders) > 0 && len(holders) == len(volume.Members)
+	})
+}
+
 // deleteSmallChunks loses every copy of the small objects without a trace on the disks, and returns a member that had one.
 func deleteSmallChunks(t *testing.T, cluster *devtest.Cluster) (holder *pb.VolumeMember) {
 	for _, volume := range listObjectVolumes(t, cluster) {
@@ -140,6 +158,7 @@ func TestReferenceScanSparesASlowPutAndNamesALostVersion(t *testing.T) {
 	require.NoError(t, putObject(ctx, client, "lost", "content"))
 	half := strings.Repeat("x", 24<<20)
 	finishPut := startSlowPut(t, client, "slow", half)
+	waitUntil(t, "the slow PUT has stored a chunk", func() bool { return hasLargeChunk(t, cluster) })
 
 	var requests []referencescan.Request
 	for _, volume := range listObjectVolumes(t, cluster) {
