@@ -3,7 +3,7 @@ linters:
   default: standard
   enable: [bodyclose, copyloopvar, depguard, errorlint, gocritic, misspell, nolintlint, revive, unconvert, unparam, usestdlibvars]
   settings:
-    # The layers of docs/architecture.md: a package imports only from its own layer or a lower one.
+    # The layers of docs/internals/architecture.md: a package imports only from its own layer or a lower one.
     # Each rule names the packages that may import a layer, so an unlisted package is in the base layer.
     depguard:
       rules:
@@ -42,6 +42,52 @@ linters:
             - {pkg: github.com/rangestore/rangestore/internal/objectstate, desc: engine layer}
             - {pkg: github.com/rangestore/rangestore/internal/systemstate, desc: engine layer}
             - {pkg: github.com/rangestore/rangestore/internal/volumefile, desc: engine layer}
+        # The services of the controller, in the order of its package comment. Each rule names the packages that may import one.
+        controller-directory:
+          files: ["**/internal/controller/*/**", "!**/internal/controller/{directory,timeline,lease,nodes,credentials,upgrade,buckets,accounts,recovery,sites,health}/**", "!$test"]
+          deny: [{pkg: github.com/rangestore/rangestore/internal/controller/directory, desc: later service}]
+        controller-timeline:
+          files: ["**/internal/controller/*/**", "!**/internal/controller/{timeline,lease,nodes,credentials,upgrade,buckets,accounts,recovery,sites,health}/**", "!$test"]
+          deny: [{pkg: github.com/rangestore/rangestore/internal/controller/timeline, desc: later service}]
+        controller-lease:
+          files: ["**/internal/controller/*/**", "!**/internal/controller/{lease,nodes,credentials,upgrade,buckets,accounts,recovery,sites,health}/**", "!$test"]
+          deny: [{pkg: github.com/rangestore/rangestore/internal/controller/lease, desc: later service}]
+        controller-nodes:
+          files: ["**/internal/controller/*/**", "!**/internal/controller/{nodes,credentials,upgrade,buckets,accounts,recovery,sites,health}/**", "!$test"]
+          deny: [{pkg: github.com/rangestore/rangestore/internal/controller/nodes, desc: later service}]
+        controller-credentials:
+          files: ["**/internal/controller/*/**", "!**/internal/controller/{credentials,upgrade,buckets,accounts,recovery,sites,health}/**", "!$test"]
+          deny: [{pkg: github.com/rangestore/rangestore/internal/controller/credentials, desc: later service}]
+        controller-upgrade:
+          files: ["**/internal/controller/*/**", "!**/internal/controller/{upgrade,buckets,accounts,recovery,sites,health}/**", "!$test"]
+          deny: [{pkg: github.com/rangestore/rangestore/internal/controller/upgrade, desc: later service}]
+        controller-buckets:
+          files: ["**/internal/controller/*/**", "!**/internal/controller/{buckets,accounts,recovery,sites,health}/**", "!$test"]
+          deny: [{pkg: github.com/rangestore/rangestore/internal/controller/buckets, desc: later service}]
+        controller-accounts:
+          files: ["**/internal/controller/*/**", "!**/internal/controller/{accounts,recovery,sites,health}/**", "!$test"]
+          deny: [{pkg: github.com/rangestore/rangestore/internal/controller/accounts, desc: later service}]
+        controller-recovery:
+          files: ["**/internal/controller/*/**", "!**/internal/controller/{recovery,sites,health}/**", "!$test"]
+          deny: [{pkg: github.com/rangestore/rangestore/internal/controller/recovery, desc: later service}]
+        controller-sites:
+          files: ["**/internal/controller/*/**", "!**/internal/controller/{sites,health}/**", "!$test"]
+          deny: [{pkg: github.com/rangestore/rangestore/internal/controller/sites, desc: later service}]
+        controller-health:
+          files: ["**/internal/controller/*/**", "!**/internal/controller/health/**", "!$test"]
+          deny: [{pkg: github.com/rangestore/rangestore/internal/controller/health, desc: later service}]
+        # The other subpackages with their own state.
+        gateway-subpackages:
+          files: ["**/internal/gateway/*/**", "!$test"]
+          deny:
+            - {pkg: github.com/rangestore/rangestore/internal/gateway$, desc: parent package}
+            - {pkg: github.com/rangestore/rangestore/internal/gateway/upload, desc: write pipeline}
+        admin-subpackages:
+          files: ["**/internal/admin/*/**", "!$test"]
+          deny: [{pkg: github.com/rangestore/rangestore/internal/admin/, desc: sibling package}]
+        replica-subpackages:
+          files: ["**/internal/replica/*/**", "!$test"]
+          deny: [{pkg: github.com/rangestore/rangestore/internal/replica, desc: parent or sibling package}]
         tests:
           files: ["**/internal/**", "**/cmd/rangestore/**", "!$test"]
           deny:

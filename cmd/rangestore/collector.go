@@ -45,9 +45,9 @@ func (u heapUsage) selectCollectionPercent() int {
 }
 
 // selectMemoryLimit exceeds minLimit only if that leaves too little space for garbage. A limit below the live heap
-// frees nothing, and makes the collector run without a pause; see journal/memory-limit.md.
+// frees nothing, and makes the collector run without a pause; see journal/decisions/memory-limit.md.
 func (u heapUsage) selectMemoryLimit(minLimit int64) int64 {
-	requiredSize := u.overheadSize + u.liveSize + max(garbageSize, u.scannedSize/2)
+	requiredSize := u.overheadSize + u.liveSize + max(garbageSize, u.scannedSize)
 	return max(minLimit, (requiredSize+memoryLimitStep-1)/memoryLimitStep*memoryLimitStep)
 }
 

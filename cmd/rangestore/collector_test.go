@@ -36,7 +36,7 @@ func TestMemoryLimitLeavesSpaceForGarbage(t *testing.T) {
 	}{
 		"full buffers":         {heapUsage{600 * mebibyte, 50 * mebibyte, 100 * mebibyte}, minLimit},
 		"large cache":          {heapUsage{900 * mebibyte, 50 * mebibyte, 100 * mebibyte}, 1216 * mebibyte},
-		"large heap, pointers": {heapUsage{4096 * mebibyte, 4096 * mebibyte, 256 * mebibyte}, 6400 * mebibyte},
+		"large heap, pointers": {heapUsage{4096 * mebibyte, 4096 * mebibyte, 256 * mebibyte}, 8448 * mebibyte},
 	} {
 		require.Equal(t, test.expectedLimit, test.usage.selectMemoryLimit(minLimit), name)
 	}

@@ -173,14 +173,15 @@ func parseExpiry(text string, now time.Time) (int64, error) {
 type keyCreateCommand struct {
 	Name            string `arg:"" help:"Label of the key, such as the customer's name."`
 	Expires         string `default:"never" help:"A duration such as 90d, a date (00:00 UTC) or an RFC 3339 time."`
-	Provider        bool   `help:"Let the key manage every account, and act as its root."`
+	Provider        bool   `xor:"role" help:"Let the key manage every account, and act as its root."`
+	Root            bool   `xor:"role" help:"Make it the root key of the cluster. The former one keeps its grants until you delete it."`
 	CredentialsFile string `type:"path" placeholder:"FILE" help:"Take over an existing key, from JSON with access_key and secret_key."`
 	adminFlags      `embed:""`
 }
 
 func (c *keyCreateCommand) Run(ctx context.Context) error {
 	created := systemstate.NewAccessKey(c.Name)
-	if created.IsProvider = c.Provider; c.CredentialsFile != "" {
+	if created.IsProvider, created.IsRoot = c.Provider, c.Root; c.CredentialsFile != "" {
 		imported, err := readCredentialsFile(c.CredentialsFile)
 		if err != nil {
 			return err
@@ -198,8 +199,14 @@ func (c *keyCreateCommand) Run(ctx context.Context) error {
 	return c.printResult(output, output.printText)
 }
 
+// credentialsInput is the content of a credentials file. Only an import uses the session token.
+type credentialsInput struct {
+	credentialsOutput
+	SessionToken string `json:"session_token"`
+}
+
 // readCredentialsFile accepts the output of `key create --json`. Its errors quote nothing of the file.
-func readCredentialsFile(path string) (credentials credentialsOutput, _ error) {
+func readCredentialsFile(path string) (credentials credentialsInput, _ error) {
 	content, err := os.ReadFile(path)
 	if err != nil {
 		return credentials, fmt.Errorf("read --credentials-file: %w", err)

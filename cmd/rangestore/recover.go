@@ -101,8 +101,8 @@ func printNextSteps(result recovery.Result) {
 		"Run `rangestore range resume-deletions`. Until then the rebuilt ranges delete no version.",
 	}
 	if result.Ranges[0].Space == "system" {
-		steps = slices.Insert(steps, 0, "Repeat the changes of keys, grants, buckets, settings and node states since that time: "+
-			"a key that was revoked then works again.")
+		steps = slices.Insert(steps, 0, "Repeat the changes of keys, grants, buckets, settings and node states since that time. "+
+			"An acknowledged revocation of a key stays in force, unless its archive was lost or the metadata had two histories.")
 	}
 	if len(result.AbsentMembers) > 0 {
 		steps = append(steps, "Start or decommission the nodes at "+strings.Join(result.AbsentMembers, ", ")+".")

@@ -104,16 +104,24 @@ func convertDuration(duration *time.Duration) *int64 {
 	return new(duration.Microseconds())
 }
 
-func (c *siteSetCommand) Run(ctx context.Context) error {
+// parseBandwidth returns nil for an empty text, and 0 for no limit.
+func parseBandwidth(text string) (*int64, error) {
+	if text == "" {
+		return nil, nil
+	}
+	var size byteSize
+	if !strings.EqualFold(text, "none") && (size.UnmarshalText([]byte(strings.TrimSuffix(text, "/s"))) != nil || size <= 0) {
+		return nil, fmt.Errorf("--bandwidth is %q, expected bytes per second such as 500MiB, or none", text)
+	}
+	return new(int64(size)), nil
+}
+
+func (c *siteSetCommand) Run(ctx context.Context) (err error) {
 	settings := &pb.PeerSettings{
 		Endpoints: c.Endpoints, IsPaused: c.Paused, DeleteDelayUs: convertDuration(c.DeleteDelay), MaxLagUs: convertDuration(c.MaxLag),
 	}
-	if c.Bandwidth != "" {
-		var size byteSize
-		if !strings.EqualFold(c.Bandwidth, "none") && (size.UnmarshalText([]byte(strings.TrimSuffix(c.Bandwidth, "/s"))) != nil || size <= 0) {
-			return fmt.Errorf("--bandwidth is %q, expected bytes per second such as 500MiB, or none", c.Bandwidth)
-		}
-		settings.Bandwidth = new(int64(size))
+	if settings.Bandwidth, err = parseBandwidth(c.Bandwidth); err != nil {
+		return err
 	}
 	if settings.SizeVT() == 0 {
 		return errors.New("expected --endpoints, --bandwidth, --paused, --delete-delay or --max-lag")

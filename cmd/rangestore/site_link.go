@@ -43,7 +43,7 @@ func (f *linkFlags) selectBuckets(ctx context.Context, isQualified func(*pb.Buck
 	buckets, err := admin.ListBuckets(ctx, client.Metadata)
 	var names []string
 	for _, bucket := range buckets {
-		if isQualified(bucket.Config) {
+		if isQualified(bucket.Config) && !object.HasActiveImport(bucket.Config.Link) {
 			names = append(names, bucket.Name)
 		}
 	}
@@ -178,7 +178,7 @@ func (c *siteSkipCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	skipped := &pb.VersionKey{ObjectKey: []byte(c.Key), Sequence: id.Sequence, Tag: id.Tag}
+	skipped := &pb.VersionKey{ObjectKey: []byte(c.Key), Sequence: id.Sequence, Tag: id.Tag, ForeignId: []byte(c.VersionID)}
 	flags := &linkFlags{Bucket: c.Bucket, adminFlags: c.adminFlags}
 	return flags.sendRequests(ctx, nil, "The link of bucket %s omits that version.", &pb.SiteRequest{Operation: &pb.SiteRequest_Skip{Skip: skipped}})
 }
@@ -186,7 +186,7 @@ func (c *siteSkipCommand) Run(ctx context.Context) error {
 type sitePromoteCommand struct {
 	linkFlags        `embed:""`
 	Timeout          time.Duration `default:"10m" help:"Longest wait for the last writes of the demoted primary."`
-	AcceptDiverged   bool          `env:"-" help:"Promote although a diverged version is the current one of its key."`
+	AcceptDiverged   bool          `env:"-" help:"Promote although a diverged version is absent at the source, or is the current one of its key."`
 	Force            bool          `env:"-" help:"Promote without the primary, and give up the writes that have not arrived."`
 	AcceptIncomplete bool          `env:"-" help:"With --force: promote although the first copy has not ended."`
 }
@@ -222,9 +222,17 @@ func (c *sitePromoteCommand) Run(ctx context.Context) error {
 	return printBuckets(&c.linkFlags, results, err, func(output promotionOutput) {
 		fmt.Printf("Bucket %s is the primary, in epoch %d. It has kept %d diverged versions.\n", output.Name, output.Epoch, output.DivergedCount)
 		if output.LostSince != nil {
-			fmt.Printf("  It may lack the writes since %s.\n", output.LostSince.Format(time.RFC3339Nano))
+			fmt.Println("  " + formatLostWrites(*output.LostSince))
 		}
 	})
+}
+
+// formatLostWrites describes the writes that a forced promotion gives up. lostSince is the Unix epoch if the secondary has applied no cut.
+func formatLostWrites(lostSince time.Time) string {
+	if lostSince.UnixMicro() == 0 {
+		return "The other site has not yet confirmed a time up to which all writes have arrived, so any write that it accepted may be missing."
+	}
+	return fmt.Sprintf("It may lack the writes since %s.", lostSince.Format(time.RFC3339Nano))
 }
 
 type siteDivergedCommand struct {
@@ -243,7 +251,7 @@ type divergedOutput struct {
 func (c *siteDivergedCommand) Run(ctx context.Context) error {
 	results, err := runForBuckets(ctx, &c.linkFlags, hasRole(pb.LinkRole_LINK_ROLE_SECONDARY), func(client *admin.Client, bucket string) (outputs []divergedOutput, _ error) {
 		err := client.VisitDiverged(ctx, bucket, func(diverged *pb.DivergedVersion) {
-			id := &pb.VersionID{Sequence: diverged.Version.Sequence, Tag: diverged.Version.Tag, IsNull: diverged.IsNull}
+			id := &pb.VersionID{Sequence: diverged.Version.Sequence, Tag: diverged.Version.Tag, IsNull: diverged.IsNull, ForeignId: diverged.Version.ForeignId}
 			output := divergedOutput{
 				Key: string(diverged.Version.ObjectKey), VersionID: object.FormatVersionID(id), IsLatest: diverged.IsLatest,
 				Reason: admin.FormatEnum(diverged.Record.Reason),

@@ -51,6 +51,9 @@ func printHealth(status *admin.Status) {
 		fmt.Printf("Site %s: this site is the primary of %d buckets and the secondary of %d, %d incomplete; lag %.1f s, %s pending\n",
 			site.Peer, site.PrimaryCount, site.SecondaryCount, site.IncompleteCount, site.LagSeconds, formatSize(site.PendingBytes))
 	}
+	for _, running := range status.Imports {
+		fmt.Println(summarizeImport(running))
+	}
 	if status.Conversion != nil {
 		fmt.Println(describeConversion(status.Conversion))
 	}

@@ -13,7 +13,7 @@ var rangeFailureFormats = map[string]string{
 	"ranges_unavailable":        "ranges have no quorum (%d)",
 	"ranges_rolled_back":        "ranges were rolled back (%d)",
 	"ranges_unconfirmed":        "ranges await a majority with equal checksums (%d)",
-	"ranges_awaiting_witnesses": "ranges await the storage nodes after a restart (%d)",
+	"ranges_awaiting_witnesses": "ranges await the storage nodes (%d)",
 	"storage_quorum_lost":       "too many storage nodes are absent (%d)",
 }
 

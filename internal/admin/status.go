@@ -41,6 +41,8 @@ type Status struct {
 	Progress []NodeProgress `json:"progress"`
 	// Sites has an entry for each peer that shares a bucket.
 	Sites []SiteSummary `json:"sites,omitempty"`
+	// Imports has those that have not ended.
+	Imports []ImportOutput `json:"imports,omitempty"`
 	// Cluster is everything that the controller reported.
 	Cluster *pb.ClusterStatus `json:"-"`
 }
@@ -150,7 +152,7 @@ func GetStatus(ctx context.Context, metadata Reader) (*Status, error) {
 	for _, check := range cluster.Checks {
 		status.Checks = append(status.Checks, Check{check.Code, FormatEnum(check.Severity), check.Summary, check.Count, check.Remedy, check.Details})
 	}
-	status.Sites = describePeers(cluster.Peers)
+	status.Sites, status.Imports = describePeers(cluster.Peers), DescribeImports(cluster.Imports)
 	status.summarizeChecks()
 	status.describeCodes(volumes)
 	status.Capacity, status.Forecast = sumCapacity(cluster.Nodes), makeForecast(cluster)

@@ -45,6 +45,19 @@ type BucketUsage struct {
 // ListBucketUsage returns the usage of every bucket in name order. It sends one query to each object range.
 // A range that does not answer makes only its buckets unavailable.
 func ListBucketUsage(ctx context.Context, metadata Reader) ([]BucketUsage, error) {
+	return SampleBucketUsage(ctx, recallingReader{metadata})
+}
+
+// recallingReader makes the usage include the parts of delegated uploads, which lose their delegations.
+type recallingReader struct{ Reader }
+
+func (r recallingReader) Query(ctx context.Context, key keys.RangeKey, query *pb.Query) (*pb.QueryResult, error) {
+	query.GetGetUsage().RecallsParts = true
+	return r.Reader.Query(ctx, key, query)
+}
+
+// SampleBucketUsage is ListBucketUsage for periodic callers. It omits the parts that only their gateways have.
+func SampleBucketUsage(ctx context.Context, metadata Reader) ([]BucketUsage, error) {
 	buckets, err := ListBuckets(ctx, metadata)
 	if err != nil || len(buckets) == 0 {
 		return []BucketUsage{}, err
@@ -65,7 +78,7 @@ func (i Inspector) GetBucketUsage(ctx context.Context, name string) (BucketUsage
 	if err != nil {
 		return BucketUsage{}, err
 	}
-	usages, err := readUsage(ctx, i, []*pb.Bucket{bucket})
+	usages, err := readUsage(ctx, recallingReader{i}, []*pb.Bucket{bucket})
 	if err != nil {
 		return BucketUsage{}, err
 	}

@@ -2,7 +2,7 @@ package admission
 
 import "time"
 
-// journal/admission.md has the measurements behind these values.
+// journal/decisions/admission.md has the measurements behind these values.
 const (
 	// The lowest limit keeps batches large when the delay has another cause than the gateway's own calls.
 	minLimitPerCore = 32

@@ -13,7 +13,7 @@
 //
 // # Order
 //
-// docs/admission.md defines the tenants and classes. Every call from a gateway to the cluster has a cost: 1 for a command, and
+// docs/internals/admission.md defines the tenants and classes. Every call from a gateway to the cluster has a cost: 1 for a command, and
 // more for each 32 listed entries, 32 KiB written or 64 KiB read. So a DeleteObjects pays for each key, and a copy for its
 // reads and writes. Waiting for a client costs nothing.
 //
@@ -42,7 +42,7 @@
 // A large upload or a copy is refused before its body is read; work that has begun waits up to 20 s. A
 // request is canceled 0.25 s after its client has closed the connection, but not after a half-close.
 //
-// During a backlog or a burst, new connections wait in an IntakeQueue, in fair order. Those of a tenant whose calls wait are served in
-// proportion to the work, and an overload refuses the rest unread, so that refusals leave the CPU time to that work.
+// During a backlog or a burst, new connections wait in an IntakeQueue, in fair order. Those of a tenant whose calls wait are served as
+// the connectionPacer allows, and an overload refuses the rest unread, so that refusals leave the CPU time to that work.
 // A TLS connection cannot be answered unread, so it is served while there is CPU time to spare, and otherwise reset.
 package admission

@@ -30,6 +30,8 @@ type flow[Backlog any] struct {
 	virtualTime int64
 	backlogged  flowHeap[Backlog]
 	backlog     Backlog
+	// waits is kept only for the tenants of a waitQueue.
+	waits recentWaits
 }
 
 // flowScheduler implements hierarchical start-time fair queuing. Its methods take and return the flows of buckets.

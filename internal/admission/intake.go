@@ -5,45 +5,8 @@ import (
 	"time"
 )
 
-const (
-	// During a backlog, a gateway serves one new connection for each costPerConnection that it admits, and
-	// minConnectionRatePerCore more per second.
-	costPerConnection        = 16
-	minConnectionRatePerCore = 20
-	maxConnectionBurst       = 64
-	// maxSkippedTurnCount bounds one search for a flow that needs no token.
-	maxSkippedTurnCount = 32
-)
-
-// intakeBudget is a token bucket for new connections. Serving one costs as much as a small request, even if that ends in a refusal,
-// so clients that reconnect after each error could take all CPU time.
-type intakeBudget struct {
-	// tokenCost is the time in which one token accrues without any work.
-	tokenCost time.Duration
-	// balance counts costPerConnection for each token.
-	balance    int64
-	refilledAt time.Time
-}
-
-func newIntakeBudget(coreCount int) intakeBudget {
-	return intakeBudget{tokenCost: time.Second / time.Duration(coreCount*minConnectionRatePerCore)}
-}
-
-func (b *intakeBudget) addWork(cost int64) {
-	b.balance = min(b.balance+cost, maxConnectionBurst*costPerConnection)
-}
-
-func (b *intakeBudget) takeToken(now time.Time) bool {
-	if tokenCount := int64(now.Sub(b.refilledAt) / b.tokenCost); tokenCount > 0 {
-		b.addWork(min(tokenCount, maxConnectionBurst) * costPerConnection)
-		b.refilledAt = now
-	}
-	if b.balance < costPerConnection {
-		return false
-	}
-	b.balance -= costPerConnection
-	return true
-}
+// maxSkippedTurnCount bounds one search for a flow that may start a connection.
+const maxSkippedTurnCount = 32
 
 // HasBacklog reports whether new requests wait so long that new connections must pass through an IntakeQueue.
 func (l *Limiter) HasBacklog() bool {
@@ -92,7 +55,7 @@ func (q *IntakeQueue) AddSocket(descriptor int, label Label) { q.appendSocket(de
 
 // AddUnlabeledSocket takes the IP address of the client for its tenant, whose calls are assumed to wait.
 func (q *IntakeQueue) AddUnlabeledSocket(descriptor int, address []byte) {
-	q.appendSocket(descriptor, Label{Tenant: GetTenant(string(address)), Class: ClassBulk}, false)
+	q.appendSocket(descriptor, makeAddressLabel(address), false)
 }
 
 func (q *IntakeQueue) appendSocket(descriptor int, label Label, isLabeled bool) {
@@ -139,13 +102,10 @@ func (q *IntakeQueue) selectFlow() (_ *flow[[]*list.Element], isOverloaded bool)
 	calls, now := &q.limiter.queue, time.Now()
 	calls.mutex.Lock()
 	defer calls.mutex.Unlock()
-	isPacing := !calls.isEmpty() && calls.hasBacklog()
 	for range maxSkippedTurnCount {
 		f := q.scheduler.getNextFlow()
 		q.scheduler.chargeNextFlow(1)
-		tenantFlow := calls.scheduler.tenantFlows[f.key]
-		hasWaiters := tenantFlow != nil && tenantFlow.isBacklogged() || !f.backlog[0].Value.(*queuedSocket).isLabeled
-		if !isPacing || !hasWaiters || q.limiter.intake.takeToken(now) {
+		if q.limiter.admitConnection(f.key, f.backlog[0].Value.(*queuedSocket).isLabeled, now) {
 			return f, calls.isOverloaded
 		}
 	}

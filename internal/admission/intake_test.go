@@ -42,9 +42,55 @@ func TestConnectionsArePacedOnlyDuringABacklog(t *testing.T) {
 		require.IsDecreasing(t, admitted, "an overload serves the newest sockets")
 		time.Sleep(time.Second)
 		require.Len(t, takeAll(queue.TakeAdmitted), minConnectionRatePerCore)
-		queue.limiter.makePermit(sharedPool, 3*costPerConnection, time.Now())
+		queue.limiter.pacer.recordCall(3*costPerConnection, false)
 		require.Len(t, takeAll(queue.TakeAdmitted), 3)
 	})
+}
+
+// answerCalls ends count calls of floodLabel, each of which has waited for wait. The queue is then empty.
+func answerCalls(limiter *Limiter, count int, wait time.Duration) {
+	calls := &limiter.queue
+	for range count {
+		w := &waiter{request: &request{}, result: make(chan error, 1)}
+		limiter.controller.limit = 0
+		calls.addWaiter(w, floodLabel.getFlowKey(), 8, true, time.Now().Add(-wait))
+		limiter.controller.limit = limiter.controller.minLimit
+		calls.grantWaiters(time.Now())
+		w.permit.FinishCall(true)
+	}
+}
+
+func TestOverloadStartsConnectionsOnlyWhileTheirRequestsCanBeServed(t *testing.T) {
+	const callCount = costPerConnection / 2
+	refusedAddress, otherAddress := []byte{192, 0, 2, 1}, []byte{192, 0, 2, 2}
+	for name, test := range map[string]struct {
+		address            []byte
+		countAfterLongWait int
+	}{"tenant": {nil, 1}, "refused address": {refusedAddress, 1}, "other address": {otherAddress, 1 + 2*callCount*refillPerCall/costPerConnection}} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				queue := NewIntakeQueue(NewLimiter(2, nil), 2000, nil)
+				queue.limiter.queue.isOverloaded = true
+				queue.limiter.RecordRefusedAddress(refusedAddress)
+				for descriptor := range 1000 {
+					if test.address == nil {
+						queue.AddSocket(descriptor, floodLabel)
+					} else {
+						queue.AddUnlabeledSocket(descriptor, test.address)
+					}
+				}
+				answerCalls(queue.limiter, callCount, 0)
+				require.Len(t, takeAll(queue.TakeAdmitted), maxConnectionBurst+callCount*refillPerCall/costPerConnection, "an empty queue does not end the pacing")
+
+				answerCalls(queue.limiter, 2*callCount, intakeTargetWait+1)
+				require.Len(t, takeAll(queue.TakeAdmitted), test.countAfterLongWait)
+				time.Sleep(longWaitMemory)
+				const timeTokenCount = int(2 * minConnectionRatePerCore * longWaitMemory / time.Second)
+				require.Len(t, takeAll(queue.TakeAdmitted), 1+2*callCount*refillPerCall/costPerConnection+timeTokenCount-test.countAfterLongWait)
+				time.Sleep(2 * overloadInterval)
+			})
+		})
+	}
 }
 
 func TestConnectionsOfOtherTenantsWaitForNoFlood(t *testing.T) {

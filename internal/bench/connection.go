@@ -27,7 +27,7 @@ const (
 )
 
 // connection is an HTTP/1.1 connection on which one worker writes and reads directly. http.Transport
-// would add two goroutine switches to each request; see journal/bench-client.md.
+// would add two goroutine switches to each request; see journal/decisions/bench-client.md.
 type connection struct {
 	socket       net.Conn
 	reader       *bufio.Reader

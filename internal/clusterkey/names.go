@@ -54,6 +54,21 @@ func (k *Key) OpenOwner(writeID []byte, sealed *pb.ChunkOwner) (*pb.ChunkOwner, 
 	return &pb.ChunkOwner{RangeKey: rangeKey, ContentId: sealed.ContentId, PartNumber: sealed.PartNumber}, nil
 }
 
+const partRecordPurpose = "part record"
+
+// SealPartRecord returns pb.ShardHeader.sealed_part. partCipher is NewPartCipher of the part's write ID.
+func SealPartRecord(partCipher cipher.AEAD, record []byte) []byte {
+	size := len(partRecordPurpose) + partCipher.NonceSize() + len(record) + partCipher.Overhead()
+	return sealName(partCipher, append(make([]byte, 0, size), partRecordPurpose...), record)
+}
+
+// OpenPartRecord reverses SealPartRecord.
+func (k *Key) OpenPartRecord(writeID, sealed []byte) ([]byte, error) {
+	return k.openWithAnyKey(func(dataKey *DataKey) ([]byte, error) {
+		return dataKey.openName(writeID, []byte(partRecordPurpose), sealed)
+	})
+}
+
 const marksPurpose = "witness marks"
 
 // SealMarks encrypts encoded witness marks, whose spans are object keys. The result begins with a random key ID.

@@ -83,10 +83,11 @@ func chooseClockError(random *rand.Rand) time.Duration {
 }
 
 // visitRandomHistories calls visit for histories with wrong clocks, of which some begin under an earlier release.
-func visitRandomHistories(visit func(*timeHistory)) {
+// The histories of each length have about totalEventCount events together.
+func visitRandomHistories(totalEventCount int, visit func(*timeHistory)) {
 	for _, eventCount := range []int{0, 1, 2, 3, 4, 6, 10, 4 * maxPastPeriodCount} {
 		random := rand.New(rand.NewPCG(1, uint64(eventCount)))
-		for range 2000 / (eventCount + 1) {
+		for range totalEventCount / max(1, eventCount) {
 			h, finalizeIndex := newTimeHistory(chooseClockError(random)), max(0, random.IntN(8)-3)
 			for index := range eventCount {
 				if index == finalizeIndex {
@@ -116,8 +117,8 @@ func visitRandomHistories(visit func(*timeHistory)) {
 }
 
 // countMislocatedTimes returns the true times that are accepted with wrong bounds, and all that are accepted.
-func countMislocatedTimes(changeHistory func(*timeHistory)) (mislocatedCount, acceptedCount int) {
-	visitRandomHistories(func(h *timeHistory) {
+func countMislocatedTimes(totalEventCount int, changeHistory func(*timeHistory)) (mislocatedCount, acceptedCount int) {
+	visitRandomHistories(totalEventCount, func(h *timeHistory) {
 		changeHistory(h)
 		for _, moment := range h.moments {
 			if first, last, err := h.locateTrueTime(moment); err == nil {
@@ -132,9 +133,9 @@ func countMislocatedTimes(changeHistory func(*timeHistory)) (mislocatedCount, ac
 }
 
 func TestTrueTimeIsLocatedOrRefused(t *testing.T) {
-	mislocatedCount, acceptedCount := countMislocatedTimes(func(*timeHistory) {})
+	mislocatedCount, acceptedCount := countMislocatedTimes(10_000, func(*timeHistory) {})
 	require.Zero(t, mislocatedCount)
-	require.Greater(t, acceptedCount, 3000)
+	require.Greater(t, acceptedCount, 20_000)
 }
 
 func TestTimeModelDetectsSeededOmissions(t *testing.T) {
@@ -144,13 +145,13 @@ func TestTimeModelDetectsSeededOmissions(t *testing.T) {
 		"no unlisted steps":         func(h *timeHistory) { h.sample.Epoch = 0 },
 		"no periods":                func(h *timeHistory) { h.sample.PastPeriods, h.sample.Epoch = nil, 0 },
 	} {
-		mislocatedCount, _ := countMislocatedTimes(omit)
+		mislocatedCount, _ := countMislocatedTimes(2000, omit)
 		require.Positive(t, mislocatedCount, name)
 	}
 }
 
 func TestClusterTimeIsLocatedInItsPeriod(t *testing.T) {
-	visitRandomHistories(func(h *timeHistory) {
+	visitRandomHistories(10_000, func(h *timeHistory) {
 		timeline := NewTimeline(h.sample)
 		for _, moment := range h.moments {
 			if position, err := timeline.LocateClusterTime(moment.wall, 0); err == nil {

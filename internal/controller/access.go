@@ -12,11 +12,12 @@ import (
 // checkAccessFeatures keeps the fields of accounts and policies out of the log while a replica may not know them.
 func checkAccessFeatures(request *pb.ControlRequest, version clusterversion.Version) error {
 	settings := request.GetUpdateSettings()
-	isNew := request.GetChangeAccount() != nil || request.GetChangeAccessKey().GetCreate().GetIsProvider() ||
+	created := request.GetChangeAccessKey().GetCreate()
+	isNew := request.GetChangeAccount() != nil || created.GetIsProvider() || created.GetIsRoot() ||
 		buckets.IsAccessChange(request.GetChangeBucket()) || len(settings.GetTrustedProxies()) > 0 || settings.GetUsageIntervalUs() != 0
 	if isNew && version < clusterversion.Version5 {
-		return object.NewError(object.NotImplemented, "accounts, policies, CORS and minimum retentions need cluster version %d, and the cluster has %d; "+
-			"run `rangestore upgrade finalize`", clusterversion.Version5, version)
+		return object.NewError(object.NotImplemented, "accounts, policies, CORS, minimum retentions and a new root key need cluster version %d, "+
+			"and the cluster has %d; run `rangestore upgrade finalize`", clusterversion.Version5, version)
 	}
 	return nil
 }

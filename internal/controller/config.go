@@ -55,7 +55,7 @@ func (t *controllerTerm) initializeCluster(ctx context.Context, request *pb.Init
 	if command.RootKey == nil {
 		command.RootKey = systemstate.NewAccessKey("root")
 	}
-	command.RootKey.Grants = []*pb.Grant{{Bucket: "*", Actions: []string{"*"}}}
+	command.RootKey.Grants = systemstate.ListRootGrants()
 	var err error
 	if command.RootKey, err = t.keys.SealAccessKey(command.RootKey); err != nil {
 		return nil, err

@@ -10,7 +10,8 @@
 //  3. A heartbeat is answered from a linearizable read that began after the heartbeat arrived.
 //
 // This package dispatches requests, and creates the services anew for each term. Each service has its own state and lock,
-// and declares the part of term.Term that it uses. A service calls only those above it in this list:
+// and declares the part of term.Term that it uses. A service imports only those above it in this list, which depguard enforces.
+// It reaches a later one only through a function in its options:
 //
 //   - directory: The newest report of each range.
 //   - timeline: The cluster time.
@@ -19,7 +20,9 @@
 //   - credentials: Access keys and the cluster secret.
 //   - upgrade: The cluster version.
 //   - buckets: Bucket changes, quotas and rollbacks.
+//   - accounts: Accounts, their identities and their usage.
 //   - recovery: The reconciliation of recovered ranges.
+//   - sites: The links to other sites, and imports.
 //   - health: Health checks and stop safety.
 //
 // The packages rangeplanner and volumeplanner decide where replicas and volume members belong.

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -14,10 +15,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/clustertime"
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
-	"github.com/rangestore/rangestore/internal/knownissue"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/objectstate"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -72,6 +73,7 @@ func TestRecreatedBucketInheritsEveryTokenAcrossSplitsAndFailover(t *testing.T) 
 		}
 		c.interceptObject.Store(&interceptor)
 		bucket := c.createBucket(1)
+		c.waitForInheritance()
 		for index := range keyCount * tokenCount {
 			require.ErrorIs(t, c.proposeRejection(makeTestKey(bucket, index%keyCount), index, object.InvalidRequest), object.NoSuchKey, "token %d", index)
 		}
@@ -93,6 +95,7 @@ func TestLargeOutcomesAreInheritedWithinTheCommandSizeLimit(t *testing.T) {
 		require.NoError(t, c.deleteBucket())
 
 		bucket := c.createBucket(1)
+		c.waitForInheritance()
 		for index := range tokenCount {
 			require.ErrorIs(t, c.proposeRejection(keys.MakeObjectKey(bucket.Id, objectKey), index, object.InvalidRequest), object.PreconditionFailed)
 		}
@@ -155,26 +158,51 @@ func TestBucketWhoseCreationWasLostRepeatsNoVersionID(t *testing.T) {
 	})
 }
 
-// The pages of 2,048 outcomes are copied one by one while CreateBucket waits. Each delay stands for hundreds of them.
-func TestKnownIssueInheritingManyTokensOutlastsARequest(t *testing.T) {
-	const requestTimeout = 30 * time.Second
+// Each delay stands for hundreds of pages. The last of the successors has the most predecessors that a bucket can have.
+func TestInheritingManyTokensDelaysNoBucketChange(t *testing.T) {
+	const tokenCount, successorCount, pageDuration = 2100, 4, 20 * time.Second
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t)
-		predecessor := c.createBucket(1)
-		for index := range 2100 {
-			require.ErrorIs(t, c.proposeRejection(makeTestKey(predecessor, 0), index, object.NoSuchKey), object.NoSuchKey)
+		bucket := c.createBucket(1)
+		for index := range tokenCount {
+			require.ErrorIs(t, c.proposeRejection(makeTestKey(bucket, 0), index, object.NoSuchKey), object.NoSuchKey)
 		}
-		require.NoError(t, c.deleteBucket())
 		c.interceptObject.Store(new(func(_ keys.RangeKey, command *pb.Command) error {
 			if command.GetInheritTokens() != nil {
-				time.Sleep(requestTimeout * 2 / 3)
+				return clock.WaitForDuration(c.ctx, pageDuration)
 			}
-			return c.ctx.Err()
+			return nil
 		}))
 		startedAt := time.Now()
-		c.createBucket(1)
-		knownissue.RequireSymptom(t, time.Since(startedAt) > requestTimeout, "recreating a bucket with millions of request tokens times out")
+		var predecessorIDs []uint64
+		for range successorCount {
+			require.NoError(t, c.deleteBucket())
+			predecessorIDs = slices.Insert(predecessorIDs, 0, bucket.Id)
+			bucket = c.createBucket(1)
+			require.Equal(t, predecessorIDs, bucket.PredecessorIds)
+		}
+		_, err := c.changeBucket(&pb.BucketChange{Change: &pb.BucketChange_SetVersioning{SetVersioning: pb.Versioning_VERSIONING_ENABLED}})
+		require.NoError(t, err)
+		require.Less(t, time.Since(startedAt), pageDuration)
+
+		time.Sleep(pageDuration)
+		require.NoError(t, c.deleteBucket())
+		c.interceptObject.Store(nil)
+		successor := c.createBucket(1)
+		require.Equal(t, []uint64{bucket.Id}, successor.PredecessorIds, "the deletion has waited for the copy")
+		c.waitForInheritance()
+		for index := range tokenCount {
+			require.ErrorIs(t, c.proposeRejection(makeTestKey(successor, 0), index, object.InvalidRequest), object.NoSuchKey, "token %d", index)
+		}
 	})
+}
+
+// waitForInheritance uses a change without an effect to read the bucket.
+func (c *testCluster) waitForInheritance() {
+	require.Eventually(c, func() bool {
+		bucket, err := c.changeBucket(&pb.BucketChange{Change: &pb.BucketChange_SetTenant{}})
+		return err == nil && len(bucket.PredecessorIds) == 0
+	}, time.Minute, 100*time.Millisecond)
 }
 
 // A range that gets its first sequence below version 3 refuses every rollback to before a minute later.
@@ -183,14 +211,20 @@ func TestRecreatedBucketIsPreparedWithTheClusterVersion(t *testing.T) {
 		c := newTestCluster(t)
 		require.ErrorIs(t, c.proposeRejection(makeTestKey(c.createBucket(1), 0), 0, object.NoSuchKey), object.NoSuchKey)
 		require.NoError(t, c.deleteBucket())
+		var mutex sync.Mutex
 		var versions []clusterversion.Version
 		c.interceptObject.Store(new(func(_ keys.RangeKey, command *pb.Command) error {
 			if command.GetInheritTokens() != nil || command.GetConfigureBucket() != nil {
+				mutex.Lock()
+				defer mutex.Unlock()
 				versions = append(versions, command.RequiredVersion)
 			}
 			return c.ctx.Err()
 		}))
 		c.createBucket(1)
+		c.waitForInheritance()
+		mutex.Lock()
+		defer mutex.Unlock()
 		require.Equal(t, []clusterversion.Version{0, 0}, versions, "the commands name no version of their own")
 	})
 }

@@ -106,7 +106,7 @@ func (t *controllerTerm) loadState() error {
 		return nil
 	}
 
-	var quotaBuckets []*pb.Bucket
+	var published []*pb.Bucket
 	var pendingChanges []*pb.PendingBucketChange
 	var queuedChanges []*pb.BeginBucketChange
 	err = t.term.ReadView(func(view statemachine.View) error {
@@ -114,9 +114,9 @@ func (t *controllerTerm) loadState() error {
 		var changesErr, queueErr error
 		queuedChanges, queueErr = systemstate.ReadQueuedChanges(view)
 		pendingChanges, changesErr = systemstate.ReadPendingChanges(view)
-		var quotasErr error
-		quotaBuckets, quotasErr = buckets.ReadQuotaBuckets(view)
-		return errors.Join(nodesErr, changesErr, queueErr, quotasErr, t.term.LoadState(view))
+		var bucketsErr error
+		published, bucketsErr = systemstate.ReadBuckets(view)
+		return errors.Join(nodesErr, changesErr, queueErr, bucketsErr, t.term.LoadState(view))
 	})
 	if err != nil {
 		return err
@@ -128,6 +128,9 @@ func (t *controllerTerm) loadState() error {
 	for _, queued := range queuedChanges {
 		t.buckets.ResumeStoredChanges(queued.Change.Name)
 	}
+	for _, bucket := range published {
+		t.buckets.StartInheritance(bucket)
+	}
 	t.contactPublisher.PublishContacts()
 	close(t.loaded)
 	t.logger.Info("controller term began", "controller_id", term.FormatID(t.term.GetID()),
@@ -137,7 +140,7 @@ func (t *controllerTerm) loadState() error {
 	t.term.StartTask(t.timeline.Run)
 	t.term.StartTask(t.contactPublisher.Run)
 	t.term.StartTask(t.runPlanners)
-	t.term.StartTask(func() { t.buckets.RunQuotaMonitor(quotaBuckets) })
+	t.term.StartTask(func() { t.buckets.RunQuotaMonitor(buckets.KeepQuotaBuckets(published)) })
 	return nil
 }
 
@@ -152,7 +155,8 @@ func (t *controllerTerm) createServices(clusterRecovery *pb.ClusterRecovery) {
 		MakeReservation: t.timeline.MakeReservation, GetReservedDuration: t.timeline.GetReservedDuration,
 	})
 	t.witnesses = lease.NewSetManager(lease.SetManagerOptions{
-		Renewer: t.lease, Logger: t.logger, ExchangeState: t.exchangeWitnessState, ListStorageNodes: t.ListStorageNodes,
+		Term: t.term, Renewer: t.lease, Logger: t.logger, ExchangeState: t.exchangeWitnessState,
+		ListStorageNodes: t.ListStorageNodes, ListDestroyedAddresses: t.listDestroyedAddresses,
 	})
 	t.registrar = nodes.NewRegistrar(nodes.RegistrarOptions{
 		Term: t.term, Logger: t.logger, Nodes: t.nodes, Timeline: t.timeline, Lease: t.lease,

@@ -13,7 +13,7 @@ func newVolumePlanner(options Options, t *controllerTerm, recovery *pb.ClusterRe
 	})
 	return volumeplanner.New(volumeplanner.Options{
 		Cluster: t, Metadata: majority, Scanner: scanner, Client: options.Client,
-		Clock: options.Clock, Logger: options.Logger, Recovery: recovery,
+		Clock: options.Clock, Logger: options.Logger, Meter: options.Meter, Recovery: recovery,
 	})
 }
 

@@ -1,7 +1,7 @@
 // Package crc32c computes CRC-32C, with AVX-512 where the CPU has it.
 //
 // The standard library reads three interleaved streams, which is slow for bytes that are not in the
-// CPU cache. This package reads one; see journal/large-objects.md.
+// CPU cache. This package reads one; see journal/decisions/large-objects.md.
 package crc32c
 
 import "hash/crc32"

@@ -45,6 +45,7 @@ func (g *Gateway) queryBucket(ctx context.Context, name string, query *pb.System
 		return nil, object.NewError(object.InternalError, "lookup of bucket %q returned %d records", name, len(result.Buckets))
 	}
 	bucket := result.Buckets[0]
+	g.inheritor.observeBucket(ctx, bucket)
 	g.bucketIDs.setBucket(name, bucket)
 	if err := checkNamedGrant(ctx, name, bucket); err != nil {
 		return nil, err

@@ -120,6 +120,10 @@ func (r *CopyObjectRequest) describeExpectedSource(version *pb.Version) (*pb.Exp
 	if err != nil || r.Source.ObjectName != r.ObjectName {
 		return nil, err
 	}
+	if selector != nil && !selector.IsNull {
+		// Unlike the client's text, this ID has only fields of the cluster version.
+		selector = version.Id
+	}
 	return &pb.ExpectedSource{
 		Selector: selector, Sequence: version.Id.Sequence, Etag: version.Etag, HasCopiedTags: !r.ReplaceTags,
 	}, nil

@@ -38,8 +38,11 @@ func FuzzVersionMarker(f *testing.F) {
 		if id, err := ParseVersionID(text); err != nil {
 			require.ErrorIs(t, err, object.InvalidArgument)
 		} else if text != "" {
-			require.Equal(t, strings.ToLower(text), object.FormatVersionID(id))
-			require.True(t, id.IsNull || id.Sequence != 0, "%q must not select the current version", text)
+			require.Equal(t, text, object.FormatVersionID(id))
+			require.True(t, id.IsNull || id.Sequence != 0 || len(id.ForeignId) > 0, "%q must not select the current version", text)
+			if id.Sequence != 0 {
+				require.Equal(t, strings.ToLower(text), string(object.AppendVersionID(nil, id.Sequence, id.Tag, false)))
+			}
 		}
 		if _, err := parseVersionMarker(text); err != nil {
 			require.ErrorIs(t, err, object.InvalidArgument)
@@ -48,7 +51,14 @@ func FuzzVersionMarker(f *testing.F) {
 		entry := &pb.ListEntry{Sequence: expected.Sequence, IsNull: isNull, VersionTag: uint64(len(text))}
 		actual, err := parseVersionMarker(FormatVersionMarker(entry))
 		require.NoError(t, err)
+		if !isNull {
+			expected.ForeignId = AppendListedVersionID(nil, entry)
+		}
 		require.True(t, expected.EqualVT(actual))
+		entry.IsNull, entry.ForeignId = false, []byte("id")
+		actual, err = parseVersionMarker(FormatVersionMarker(entry))
+		require.NoError(t, err)
+		require.True(t, actual.EqualVT(&pb.VersionID{Sequence: expected.Sequence}))
 	})
 }
 

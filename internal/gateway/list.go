@@ -30,6 +30,9 @@ func (g *Gateway) ListVersions(ctx context.Context, request *ListRequest) (ListP
 		return ListPage{}, object.NewError(object.InvalidArgument, "version-id-marker requires key-marker")
 	}
 	afterVersion, err := parseVersionMarker(request.IDMarker)
+	if err == nil {
+		err = g.checkSelectorSupported(ctx, afterVersion)
+	}
 	if err != nil {
 		return ListPage{}, err
 	}

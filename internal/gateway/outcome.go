@@ -36,20 +36,21 @@ func (g *Gateway) replayBodyWithoutBucket(
 	if !errors.Is(err, object.NoSuchBucket) || token.IsGenerated {
 		return outcome, err
 	}
-	bucketID, lookupErr := g.findLastBucketID(ctx, name.Bucket)
-	if bucketID == 0 {
-		return nil, cmp.Or(lookupErr, err)
-	}
-	result, queryErr := g.metadata.Query(ctx, keys.MakeObjectKey(bucketID, name.Key), makeOutcomeQuery(token))
-	if outcome, queryErr = decodeFoundOutcome(result, clustercall.ConvertMetadataError(queryErr)); outcome == nil {
-		return nil, cmp.Or(queryErr, err)
-	}
-	if checkBody != nil && len(result.BodyMd5) > 0 {
-		if err := checkBody(result.BodyMd5); err != nil {
-			return nil, err
+	bucketIDs, lookupErr := g.findLastBucketIDs(ctx, name.Bucket)
+	for _, bucketID := range bucketIDs {
+		result, queryErr := g.metadata.Query(ctx, keys.MakeObjectKey(bucketID, name.Key), makeOutcomeQuery(token))
+		outcome, queryErr := decodeFoundOutcome(result, clustercall.ConvertMetadataError(queryErr))
+		if outcome == nil && (queryErr == nil || errors.Is(queryErr, object.NoSuchBucket)) {
+			continue
 		}
+		if checkBody != nil && len(result.GetBodyMd5()) > 0 {
+			if err := checkBody(result.BodyMd5); err != nil {
+				return nil, err
+			}
+		}
+		return outcome, queryErr
 	}
-	return outcome, queryErr
+	return nil, cmp.Or(lookupErr, err)
 }
 
 // checkReplayedBody fails unless body has recordedMD5. It is for a write that no range has compared with its record.
@@ -63,16 +64,20 @@ func (g *Gateway) checkReplayedBody(caller *Caller, name ObjectName, body *Body,
 	return err
 }
 
-// findLastBucketID returns the ID of the bucket that has or last had a name, or 0. It checks no grant: the ID serves only to find
-// the outcomes of the caller's own tokens.
-func (g *Gateway) findLastBucketID(ctx context.Context, name string) (uint64, error) {
+// findLastBucketIDs returns the ID of the bucket that has or last had a name, or none, followed by its predecessor_ids. It checks
+// no grant: the IDs serve only to find the outcomes of the caller's own tokens.
+func (g *Gateway) findLastBucketIDs(ctx context.Context, name string) ([]uint64, error) {
 	result, err := g.metadata.QuerySystem(ctx, keys.MakeSystemKey(), &pb.SystemQuery{Operation: &pb.SystemQuery_GetBucket{GetBucket: name}})
-	if errors.Is(err, object.NoSuchBucket) {
-		return result.GetDeletedBucketId(), nil
-	} else if err != nil {
-		return 0, clustercall.ConvertMetadataError(err)
+	switch {
+	case err == nil:
+		return append([]uint64{result.Buckets[0].Id}, result.Buckets[0].PredecessorIds...), nil
+	case !errors.Is(err, object.NoSuchBucket):
+		return nil, clustercall.ConvertMetadataError(err)
+	case result.GetDeletedBucketId() == 0:
+		return nil, nil
+	default:
+		return append([]uint64{result.DeletedBucketId}, result.DeletedPredecessorIds...), nil
 	}
-	return result.Buckets[0].Id, nil
 }
 
 func makeOutcomeQuery(token *pb.RequestToken) *pb.Query {

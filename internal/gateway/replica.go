@@ -91,7 +91,11 @@ func (g *Gateway) DescribeReplicaAnswers(bucket string, start time.Time) (isRepl
 		return false, false
 	}
 	entry, _ := g.bucketIDs.getEntry(bucket)
-	stored, found := g.releases.states.Load(entry.GetId())
+	return g.releases.describeAnswers(entry.GetId(), start)
+}
+
+func (w *releaseWaiter) describeAnswers(bucketID uint64, start time.Time) (isReplica, isIncomplete bool) {
+	stored, found := w.states.Load(bucketID)
 	if !found {
 		return false, false
 	}

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	minScanFanout = 4
+	minScanFanout = 8
 	maxScanFanout = 64
 )
 
@@ -49,7 +49,7 @@ func (s *spanScanner) collectEntries(ctx context.Context) ([]*pb.ListEntry, erro
 	fanout := minScanFanout
 	for scanCount := 0; len(s.entries) < s.limit && s.cursor != nil; scanCount++ {
 		// At the yield so far, at least as many ranges again are needed.
-		if scanCount >= 2 && len(s.speculative) == 0 && len(s.entries) <= s.limit/2 {
+		if scanCount > 0 && len(s.speculative) == 0 && len(s.entries) <= s.limit/2 {
 			s.startSpeculativeScans(ctx, fanout)
 			fanout = min(4*fanout, maxScanFanout)
 		}

@@ -77,6 +77,10 @@ func (r uploadRanges) StampCommand(signedAt int64, command *pb.Command, recent *
 	return r.gateway.stampCommand(signedAt, command, recent)
 }
 
+func (r uploadRanges) InheritToken(ctx context.Context, bucketID uint64, objectKey string, token *pb.RequestToken) error {
+	return r.gateway.inheritor.inheritToken(ctx, bucketID, objectKey, token)
+}
+
 func (r uploadRanges) StartProposals(proposals []*metadataclient.Proposal) {
 	r.gateway.metadata.StartProposals(proposals)
 }

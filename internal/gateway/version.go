@@ -48,7 +48,7 @@ func (g *Gateway) DeleteObjects(ctx context.Context, caller Caller, bucket strin
 	_, bucketErr := g.resolveBucket(ctx, bucket)
 	if caller.hasToken() && errors.Is(bucketErr, object.NoSuchBucket) {
 		// The items may have outcomes in a deleted bucket.
-		if lastID, err := g.findLastBucketID(ctx, bucket); lastID == 0 {
+		if lastIDs, err := g.findLastBucketIDs(ctx, bucket); len(lastIDs) == 0 {
 			return nil, cmp.Or(err, bucketErr)
 		}
 	} else if bucketErr != nil {

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"strings"
 	"time"
@@ -15,13 +14,7 @@ import (
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
-const (
-	nullVersionID     = object.NullVersionID
-	versionFieldWidth = 16
-	// nullMarkerPrefix starts a version-id-marker that names a null version by its sequence. A plain
-	// "null" would lose its position once that version is deleted or replaced.
-	nullMarkerPrefix = "null."
-)
+const nullVersionID = object.NullVersionID
 
 const (
 	// finalizationTimeout allows for several heartbeat intervals.
@@ -31,27 +24,26 @@ const (
 
 // AppendListedVersionID appends the text of the ID of an entry of ListVersions.
 func AppendListedVersionID(destination []byte, entry *pb.ListEntry) []byte {
+	if len(entry.ForeignId) > 0 {
+		return append(destination, entry.ForeignId...)
+	}
 	return object.AppendVersionID(destination, entry.Sequence, entry.VersionTag, entry.IsNull)
 }
 
 // FormatVersionMarker returns the version-id-marker that continues a listing after entry, even once that is deleted.
 func FormatVersionMarker(entry *pb.ListEntry) string {
-	if entry.IsNull {
-		return string(object.AppendVersionID([]byte(nullMarkerPrefix), entry.Sequence, 0, false))
+	switch {
+	case entry.IsNull:
+		return string(object.AppendVersionID([]byte(object.NullMarkerPrefix), entry.Sequence, 0, false))
+	case len(entry.ForeignId) > 0:
+		return string(object.AppendVersionID([]byte(object.ForeignMarkerPrefix), entry.Sequence, 0, false))
+	default:
+		return string(AppendListedVersionID(nil, entry))
 	}
-	return string(AppendListedVersionID(nil, entry))
 }
 
-// parseVersionField returns 0 unless text has 16 hexadecimal digits.
-func parseVersionField(text string) uint64 {
-	var encoded [8]byte
-	if !decodeHex(encoded[:], text) {
-		return 0
-	}
-	return binary.BigEndian.Uint64(encoded[:])
-}
-
-// ParseVersionID returns nil for the empty text, which selects the current version.
+// ParseVersionID returns nil for the empty text, which selects the current version. Only the range knows whether the bucket
+// has foreign IDs, so it refuses a text that can only be one.
 func ParseVersionID(text string) (*pb.VersionID, error) {
 	switch text {
 	case "":
@@ -59,48 +51,70 @@ func ParseVersionID(text string) (*pb.VersionID, error) {
 	case nullVersionID:
 		return &pb.VersionID{IsNull: true}, nil
 	}
-	tagOffset := min(len(text), versionFieldWidth)
-	id := &pb.VersionID{Sequence: parseVersionField(text[:tagOffset]), Tag: parseVersionField(text[tagOffset:])}
-	if id.Sequence == 0 || id.Tag == 0 && tagOffset < len(text) {
-		return nil, object.NewError(object.InvalidArgument,
-			"version ID %.64q is neither null nor one or two nonzero numbers of 16 hexadecimal digits", text)
+	id := &pb.VersionID{}
+	if id.Sequence, id.Tag = object.ParseLocalID(text); id.Sequence != 0 && text == strings.ToLower(text) {
+		return id, nil
+	}
+	if id.ForeignId = []byte(text); !object.IsForeignID(text) {
+		return nil, object.NewMalformedIDError(text)
 	}
 	return id, nil
 }
 
 // parseVersionMarker accepts a version ID or the result of FormatVersionMarker. A marker is only a position, so the
-// result has no tag.
+// result has no tag. It has the text of an ID instead, which may be a foreign one.
 func parseVersionMarker(text string) (*pb.VersionID, error) {
-	if field, isNull := strings.CutPrefix(text, nullMarkerPrefix); isNull && parseVersionField(field) != 0 {
-		return &pb.VersionID{Sequence: parseVersionField(field), IsNull: true}, nil
+	for _, prefix := range [...]string{object.NullMarkerPrefix, object.ForeignMarkerPrefix} {
+		if field, isPosition := strings.CutPrefix(text, prefix); isPosition {
+			if sequence, tag := object.ParseLocalID(field); sequence != 0 && tag == 0 {
+				return &pb.VersionID{Sequence: sequence, IsNull: prefix == object.NullMarkerPrefix}, nil
+			}
+		}
 	}
 	id, err := ParseVersionID(text)
-	if id != nil {
-		id.Tag = 0
+	if id != nil && !id.IsNull {
+		id.Tag, id.ForeignId = 0, []byte(text)
 	}
 	return id, err
 }
 
-// resolveVersionID is ParseVersionID for a selector that is sent to a range. A replica of the fourth release would
-// ignore its tag in a query, and stop at it in a command.
+// resolveVersionID is ParseVersionID for a selector that is sent to a range.
 func (g *Gateway) resolveVersionID(ctx context.Context, text string) (*pb.VersionID, error) {
 	id, err := ParseVersionID(text)
+	if err != nil {
+		return nil, err
+	}
+	return id, g.checkSelectorSupported(ctx, id)
+}
+
+// checkSelectorSupported adapts id, which may be nil, to the cluster version. A replica of the fourth release would ignore
+// its tag and its foreign ID in a query, and stop at them in a command.
+func (g *Gateway) checkSelectorSupported(ctx context.Context, id *pb.VersionID) error {
 	// Admin commands have no Cluster, and take their IDs from listings.
-	if id.GetTag() == 0 || g.cluster == nil || g.cluster.GetClusterVersion() >= clusterversion.Version5 {
-		return id, err
+	if id == nil || g.cluster == nil || g.cluster.GetClusterVersion() >= clusterversion.Version5 {
+		return nil
+	}
+	if id.Sequence != 0 && id.Tag == 0 {
+		id.ForeignId = nil
+	}
+	if id.Tag == 0 && len(id.ForeignId) == 0 {
+		return nil
 	}
 	// Another gateway may have learned of the finalization first, and issued the ID.
 	query := &pb.SystemQuery{Operation: &pb.SystemQuery_GetClusterVersion{GetClusterVersion: &pb.Empty{}}}
 	result, err := g.metadata.QuerySystem(ctx, keys.MakeSystemKey(), query)
 	if isOfFourthRelease := errors.Is(err, object.InvalidArgument); err != nil && !isOfFourthRelease {
-		return nil, clustercall.ConvertMetadataError(err)
+		return clustercall.ConvertMetadataError(err)
 	}
 	if result.GetState().GetClusterVersion() < clusterversion.Version5 {
-		return nil, object.NewError(object.InvalidArgument,
+		if id.Tag == 0 {
+			return object.NewMalformedIDError(string(id.ForeignId))
+		}
+		return object.NewError(object.InvalidArgument,
 			"version ID %q is not of this cluster, which issues IDs of that length only from cluster version %d",
-			text, clusterversion.Version5)
+			object.FormatVersionID(id), clusterversion.Version5)
 	}
-	return id, g.waitForVersion5(ctx)
+	return g.waitForVersion5(ctx)
 }
 
 func (g *Gateway) waitForVersion5(ctx context.Context) error {

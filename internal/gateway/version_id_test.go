@@ -72,7 +72,7 @@ func TestVersionIDOfAnotherClusterFindsNothing(t *testing.T) {
 		otherIDs, ownIDs := addEachKindOfVersion(t, other, otherGateway), addEachKindOfVersion(t, cluster, g)
 		cluster.clusterVersion = version5
 		for index, otherID := range otherIDs {
-			require.Equal(t, ownIDs[index][:versionFieldWidth], otherID[:versionFieldWidth], "the sequences are equal")
+			require.Equal(t, ownIDs[index][:16], otherID[:16], "the sequences are equal")
 			requireNoSuchVersion(t, cluster, g, otherID)
 		}
 		for _, ownID := range ownIDs {
@@ -114,7 +114,7 @@ func TestVersionKeepsItsID(t *testing.T) {
 		page, err := g.ListVersions(t.Context(), request)
 		require.NoError(t, err)
 		require.Equal(t, expectedIDs[index], string(AppendListedVersionID(nil, page.Entries[0])))
-		require.Len(t, expectedIDs[index], versionFieldWidth*(1+index/4))
+		require.Len(t, expectedIDs[index], 16*(1+index/4))
 		request.KeyMarker, request.IDMarker = page.NextKeyMarker, page.NextIDMarker
 	}
 }

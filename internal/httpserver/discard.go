@@ -3,7 +3,6 @@ package httpserver
 import (
 	"errors"
 	"io"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,43 +15,39 @@ const (
 	maxUngatedSize = 64 << 10
 	// maxSlotDuration keeps a slow client from holding a slot.
 	maxSlotDuration = 5 * time.Millisecond
-	// maxSlotWait is the wait for a slot from which refusals close their connections. The next request waits as long.
-	maxSlotWait = time.Second
-	// closingDuration is how long they do so after the intake has reset a connection.
+	// maxSlotWait is the wait for a slot and a processor that shows the CPUs to be saturated, as a reset of the intake does.
+	maxSlotWait = 50 * time.Millisecond
+	// closingDuration is how long refusals then close their connections.
 	closingDuration = 100 * time.Millisecond
 )
 
 // discardGate gives a low priority to the decryption of refused bodies, which TLS cannot skip. A burst of refusals would
 // otherwise fill the run queue, in which the admitted requests of all tenants wait.
 type discardGate struct {
-	slots       chan struct{}
-	waiterCount atomic.Int64
-	// isLate means that the last slot was granted after maxSlotWait.
-	isLate atomic.Bool
+	slots chan struct{}
 	// closesUntil counts from clockOrigin.
 	closesUntil atomic.Int64
 }
 
-func (g *discardGate) isBacklogged() bool { return g.waiterCount.Load() > 0 && g.isLate.Load() }
+func (g *discardGate) isFull() bool { return len(g.slots) == cap(g.slots) }
 
-// recordReset follows the reset of a new connection, which shows that the CPUs are saturated and that clients lack connections.
-// One that a refusal keeps would then bring the next excess request at once, whose discard costs four resets.
-func (g *discardGate) recordReset() {
+// recordSaturation makes refusals close their connections. One that is kept would bring the next excess request at once, whose
+// discard costs four resets. The intake does not replace it.
+func (g *discardGate) recordSaturation() {
 	g.closesUntil.Store(int64(time.Since(clockOrigin) + closingDuration))
 }
 
 func (g *discardGate) keepsConnections() bool {
-	return !g.isBacklogged() && int64(time.Since(clockOrigin)) >= g.closesUntil.Load()
+	return int64(time.Since(clockOrigin)) >= g.closesUntil.Load()
 }
 
 func (g *discardGate) acquireSlot() (release func()) {
 	start := time.Now()
-	g.waiterCount.Add(1)
 	g.slots <- struct{}{}
-	g.waiterCount.Add(-1)
-	g.isLate.Store(time.Since(start) > maxSlotWait)
 	// The next holder would otherwise run ahead of the run queue.
-	runtime.Gosched()
+	if yieldProcessor(); time.Since(start) > maxSlotWait {
+		g.recordSaturation()
+	}
 	freeSlot := sync.OnceFunc(func() { <-g.slots })
 	timer := time.AfterFunc(maxSlotDuration, freeSlot)
 	return func() {

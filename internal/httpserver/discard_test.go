@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestRefusedHTTPSUploadKeepsItsConnectionUnlessDiscardsAreBacklogged(t *testing.T) {
+func TestRefusedHTTPSUploadKeepsItsConnectionUnlessTheCPUsAreSaturated(t *testing.T) {
 	reference := httptest.NewTLSServer(nil)
 	defer reference.Close()
 	server, connect := startServer(t, Options{TLS: &tls.Config{Certificates: reference.TLS.Certificates}})
@@ -30,12 +30,8 @@ func TestRefusedHTTPSUploadKeepsItsConnectionUnlessDiscardsAreBacklogged(t *test
 	client.sendText(formatPut("/", 2, "") + "ab")
 	require.Equal(t, "ab", client.readResponse(http.MethodPut).body)
 
-	server.discards.recordReset()
+	server.discards.recordSaturation()
 	require.NotZero(t, server.discards.closesUntil.Swap(math.MaxInt64))
-	require.False(t, server.discards.keepsConnections(), "while the intake resets connections")
-	server.discards.closesUntil.Store(0)
-	server.discards.waiterCount.Add(1)
-	server.discards.isLate.Store(true)
 	client.sendText(refusedRequest)
 	require.True(t, client.readResponse(http.MethodPut).closesConnection)
 }
@@ -46,6 +42,20 @@ func TestSlowClientsHoldNoDiscardSlot(t *testing.T) {
 		defer gate.acquireSlot()()
 		defer gate.acquireSlot()()
 		require.Equal(t, maxSlotDuration, time.Since(start))
-		require.False(t, gate.isBacklogged())
+		require.Zero(t, gate.closesUntil.Load())
+	})
+}
+
+func TestLateDiscardSlotShowsSaturation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate := discardGate{slots: make(chan struct{}, 1)}
+		for range maxSlotWait/maxSlotDuration + 2 {
+			go gate.acquireSlot()
+		}
+		time.Sleep(maxSlotWait + time.Nanosecond)
+		require.True(t, gate.isFull())
+		require.Zero(t, gate.closesUntil.Load())
+		time.Sleep(2 * maxSlotDuration)
+		require.NotZero(t, gate.closesUntil.Load())
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"net"
+	"net/netip"
 	"os"
 	"runtime"
 	"strconv"
@@ -76,13 +77,13 @@ func (i *intake) serveBacklog() {
 		start := time.Now()
 		hasMore := i.acceptSockets()
 		i.kernelQueue.adjustLength(!hasMore, start)
-		i.startSockets(schedulingDelay < maxSchedulingDelay && !i.server.discards.isBacklogged())
+		i.startSockets(schedulingDelay < maxSchedulingDelay && !i.server.discards.isFull())
 		hasMore = i.refuseSockets() || hasMore
 		if coreCount := runtime.GOMAXPROCS(0); hasMore && coreCount < coresPerIntake {
 			time.Sleep(min(time.Since(start), pollInterval) * time.Duration(coresPerIntake-coreCount) / time.Duration(coreCount))
 			schedulingDelay = max(schedulingDelay, maxSchedulingDelay)
 		} else if !hasMore {
-			schedulingDelay += (i.yieldProcessor() - schedulingDelay) / schedulingSampleCount
+			schedulingDelay += (i.measureSchedulingDelay() - schedulingDelay) / schedulingSampleCount
 		}
 	}
 	for !i.queue.IsEmpty() {
@@ -90,16 +91,20 @@ func (i *intake) serveBacklog() {
 	}
 }
 
-// yieldProcessor returns how long the intake has waited for a processor: behind the other goroutines, and behind the threads
-// of the processes that share its CPU.
-func (i *intake) yieldProcessor() time.Duration {
+// measureSchedulingDelay sleeps unless the intake has work, and returns how long it has then waited for a processor.
+func (i *intake) measureSchedulingDelay() time.Duration {
 	if !i.isRunQueueFull() && i.isNeeded() {
 		time.Sleep(pollInterval)
 	}
 	runnableAt := time.Now()
+	yieldProcessor()
+	return time.Since(runnableAt)
+}
+
+// yieldProcessor waits behind the other goroutines, and behind the threads of the processes that share the CPU.
+func yieldProcessor() {
 	runtime.Gosched()
 	_, _, _ = unix.Syscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // It cannot fail.
-	return time.Since(runnableAt)
 }
 
 func (i *intake) setAcceptDeferral(seconds int) {
@@ -135,14 +140,21 @@ func (i *intake) addSocket(descriptor int, address unix.Sockaddr) {
 			return
 		}
 	}
-	var host []byte
+	var host netip.Addr
 	switch address := address.(type) {
 	case *unix.SockaddrInet4:
-		host = address.Addr[:]
+		host = netip.AddrFrom4(address.Addr)
 	case *unix.SockaddrInet6:
-		host = address.Addr[:]
+		host = netip.AddrFrom16(address.Addr)
 	}
-	i.queue.AddUnlabeledSocket(descriptor, host)
+	i.queue.AddUnlabeledSocket(descriptor, host.Unmap().AsSlice())
+}
+
+// recordRefusal follows a response with status 503. Without TLS, the intake knows the tenant of a connection instead.
+func (c *connection) recordRefusal() {
+	if address, isTCP := c.socket.RemoteAddr().(*net.TCPAddr); isTCP && c.stream != c.socket {
+		c.server.options.Limiter.RecordRefusedAddress(address.AddrPort().Addr().Unmap().AsSlice())
+	}
 }
 
 // peekTarget reads the start of a header without validation, and leaves its bytes in the socket. Missing values are empty.
@@ -194,10 +206,15 @@ func (i *intake) refuseSocket(descriptor int) {
 	const sendFlags = unix.MSG_DONTWAIT | unix.MSG_NOSIGNAL
 	if i.server.options.TLS != nil {
 		_ = unix.Close(descriptor)
-		i.server.discards.recordReset()
+		i.server.discards.recordSaturation()
 		return
 	}
 	peeked := i.peekBytes(descriptor)
+	if len(peeked) == 0 {
+		// A client discards a response that precedes its request. The Limiter refuses that request instead.
+		i.startSocket(descriptor)
+		return
+	}
 	refusal := i.formatRefusal(bytes.HasPrefix(peeked, []byte("HEAD ")))
 	if i.hasWholeRequest(descriptor, peeked) || hasInputEnded(descriptor) {
 		// Without unread input, closing sends no reset, and the response shares a segment with the FIN.

@@ -98,6 +98,18 @@ func TestIntakeLabelsAndRefusesASocketWithoutTheHandler(t *testing.T) {
 	require.Equal(t, [][3]string{{"PUT", "h", "/bucket/key"}, {"GET", "b.c:1", "/"}, {"PU", "", ""}}, targets)
 }
 
+func TestIntakeSendsNoResponseBeforeARequest(t *testing.T) {
+	i, _ := newTestIntake(t, Options{})
+	i.setAcceptDeferral(0)
+	client := connectClient(t, i.listener)
+	for deadline := time.Now().Add(testTimeout); i.queue.IsEmpty(); i.acceptSockets() {
+		require.Positive(t, time.Until(deadline))
+	}
+	i.refuseSocket(i.queue.TakeOldest())
+	client.sendText(formatPut("/", 2, "") + "ab")
+	require.Equal(t, "ab", client.readResponse(http.MethodPut).body)
+}
+
 func TestIntakeRefusalHasCommonFieldsAndNoBodyForHead(t *testing.T) {
 	i, sendRequest := newTestIntake(t, Options{SlowDownDocument: "slow down", AppendRefusalFields: func(header []byte) []byte {
 		return append(header, "Request-Id: 7\r\n"...)

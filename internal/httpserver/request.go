@@ -1,5 +1,5 @@
 // Package httpserver is the HTTP/1.1 server under the S3 API. A small request costs it one read,
-// one write and one allocation; journal/http-server.md compares it with net/http. It enforces the
+// one write and one allocation; journal/decisions/http-server.md compares it with net/http. It enforces the
 // limits on header size and on stalled transfers.
 //
 // Invariants:

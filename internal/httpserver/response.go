@@ -81,6 +81,8 @@ func (r *response) WriteHeader(status int, contentLength int64) {
 	c := r.connection
 	if status < http.StatusBadRequest {
 		c.socket.limitWrites(c.server.options.Timeouts.Download)
+	} else if status == http.StatusServiceUnavailable {
+		c.recordRefusal()
 	}
 	if c.body.awaitsContinue && c.request.ContentLength == 0 {
 		// Some versions of botocore misread the next response if an empty upload gets no 100 Continue.

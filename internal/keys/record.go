@@ -26,14 +26,16 @@ const (
 	ColumnShare
 	ColumnTrace
 
-	ColumnOutbox   Column = 0x21
-	ColumnCopy     Column = 0x22
-	ColumnFeed     Column = 0x25
-	ColumnInbox    Column = 0x26
-	ColumnDiverged Column = 0x27
+	ColumnDelegation Column = 0x1f
+	ColumnOutbox     Column = 0x21
+	ColumnCopy       Column = 0x22
+	ColumnFeed       Column = 0x25
+	ColumnInbox      Column = 0x26
+	ColumnDiverged   Column = 0x27
+	ColumnAlias      Column = 0x28
 
 	FirstColumn = ColumnSystem
-	LastColumn  = ColumnDiverged
+	LastColumn  = ColumnAlias
 )
 
 // IsTransient reports whether the records of c soon move to another column. They have a bounded size and the range's
@@ -56,7 +58,9 @@ func (s Space) GetColumns() []Column {
 	default:
 		return []Column{
 			ColumnBucket, ColumnLive, ColumnVersion, ColumnUpload, ColumnPart, ColumnToken, ColumnETag, ColumnGarbage, ColumnPartLog,
-			ColumnUsage, ColumnUsageLog, ColumnShare, ColumnTrace, ColumnOutbox, ColumnCopy, ColumnFeed, ColumnInbox, ColumnDiverged,
+			ColumnUsage, ColumnUsageLog, ColumnShare, ColumnTrace, ColumnDelegation,
+			ColumnOutbox, ColumnCopy, ColumnFeed, ColumnInbox, ColumnDiverged,
+			ColumnAlias,
 		}
 	}
 }

@@ -13,7 +13,7 @@ import (
 
 // readForQuery calls done with a view in which query has the result that it has after the commands that were stamped before
 // this call. A listing of objects does not wait for commands that leave the objects as they are, or that add keys under common
-// prefixes which it already has. See journal/listing-overtook-a-stamped-write.md.
+// prefixes which it already has. See journal/bugs/listing-overtook-a-stamped-write.md.
 func (s *service) readForQuery(label admission.Label, key keys.RangeKey, query []byte, done replica.Reader) {
 	readAfterCommands := func() { s.Store.ReadSpan(label, key, objectstate.GetListedSpan(key, query), done) }
 	listing := objectstate.ParseObjectListing(key, query)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
@@ -41,6 +42,10 @@ func (s *service) scanReferences(ctx context.Context, voters *replica.Voters, ke
 	answers, err := s.collectAnswers(ctx, voters, leader, key, encoded)
 	if err != nil {
 		return nil, err
+	}
+	// Decoding and merging equal pages would cost as much as reading them.
+	if !slices.ContainsFunc(answers, func(answer replicaAnswer) bool { return !bytes.Equal(answer.result, leader.result) }) && leaderPage != nil {
+		return leader.result, nil
 	}
 	var pages []*pb.ReferencePage
 	var storeIDs []uint64

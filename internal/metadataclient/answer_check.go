@@ -12,6 +12,11 @@ type AnswerCheck func(key keys.RangeKey, generation uint64, needsLease bool) err
 // SetAnswerCheck makes the client retry a request whose answer fails check.
 func (c *Client) SetAnswerCheck(check AnswerCheck) { c.answerCheck.Store(&check) }
 
+// CheckGrant fails if an answer from the range that has given grant for key would now be discarded.
+func (c *Client) CheckGrant(key keys.RangeKey, grant *pb.DelegationGrant) error {
+	return c.checkAnswer(key, grant.RecoveryEpoch, true) // A recovery raises the generation to its epoch.
+}
+
 func (c *Client) checkAnswer(key keys.RangeKey, generation uint64, needsLease bool) error {
 	if check := c.answerCheck.Load(); check != nil {
 		return (*check)(key, generation, needsLease)

@@ -96,9 +96,11 @@ func (n *Node) startMetadata(options MetadataOptions) error {
 	m.archiver = archive.NewWriter(archive.Options{Store: store, Blobs: n.blobs, Cluster: n.member,
 		Requests: m.archiveRequests, Logger: logger,
 		SendAudit: n.sendArchiveAudit})
+	volumes := n.startVolumeClient("", 0)
 	m.maintainer = maintenance.New(maintenance.Options{Store: store, Majority: n.metadata.RequireMajority(),
 		Feeds:  feedclient.Client{Query: n.metadata.Query},
-		Chunks: n.startVolumeClient("", 0), Cluster: n.member, Logger: logger, OnLifecycleEffect: n.makeLifecycleAuditor()})
+		Chunks: volumes, Volumes: volumes, GetKey: n.clusterKey.Load,
+		Cluster: n.member, Logger: logger, OnLifecycleEffect: n.makeLifecycleAuditor()})
 	n.startFeeds(m)
 	m.witnessed = continuity.New(continuity.Options{Store: store, Changes: m.historyChanges, Server: n.server, Client: n.client,
 		Controller: n.metadata, Cluster: n.member, GetArchivedProgress: m.archiver.GetArchivedProgress, Logger: logger})
@@ -189,6 +191,7 @@ func (n *Node) joinAsMetadataNode(m *metadataComponents) {
 		},
 	}, func(report *pb.NodeReport) {
 		report.StoreId, report.StoreBytes, report.ReclaimBacklog = identity.StoreId, store.GetDiskUsage(), m.maintainer.GetReclaimBacklog()
+		report.StalledFeeds = m.maintainer.GetStalledFeeds()
 		report.Disks, report.Integrity = []*pb.DiskReport{store.DescribeDisk()}, store.DescribeIntegrity()
 		report.BootBlockReason, report.Latency.Isolation = store.GetBoot().GetBlockReason(), store.GetIsolation()
 		report.RecoveredRanges = m.maintainer.GetRecoveredRanges()
@@ -239,7 +242,7 @@ func (n *Node) registerMetadataServices(m *metadataComponents) {
 		Credentials: n.credentials, Store: m.store, FailureDomain: n.options.FailureDomain, WaitUntilArchived: waitUntilArchived,
 		AuditLogger: auditlog.DeriveLogger(n.options.Logger), HandleControl: handleControl,
 		GetSystemLocation: n.metadata.GetSystemLocation, FindFullStore: m.store.FindFullStore, GetRecoveredTime: n.getRecoveredTime,
-		Stamper: &m.stamper, RequestRound: m.collector.RequestRound})
+		Stamper: &m.stamper, RequestRound: m.collector.RequestRound, RecallDelegation: m.maintainer.RecallDelegation})
 	adminserver.RegisterLocalStatus(adminserver.LocalStatusOptions{Server: n.server, Credentials: n.credentials, Metadata: n.metadata,
 		NodeName: n.options.Name, Store: m.store, GetBootBlockReason: m.store.GetBoot().GetBlockReason})
 }

@@ -34,6 +34,7 @@ import (
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
+	"github.com/rangestore/rangestore/internal/s3api"
 	"github.com/rangestore/rangestore/internal/slownode"
 	"github.com/rangestore/rangestore/internal/starvation"
 	"github.com/rangestore/rangestore/internal/storage/witnessstore"
@@ -86,12 +87,11 @@ type Node struct {
 	member      *membership.Member
 	slowNodes   *slownode.Monitor
 	gateway     atomic.Pointer[gateway.Gateway] // nil on a metadata node
+	s3Server    atomic.Pointer[s3api.Server]    // nil on a metadata node
 	blobs       *archivestore.Client            // nil except on a metadata node
 	meter       *starvation.Meter
-	// Heartbeats gather only trafficMetrics, so that they wait for no other collector.
-	metrics, trafficMetrics *prometheus.Registry
-	traffic                 trafficSummary
-	admission               *admission.Metrics
+	metrics     *prometheus.Registry
+	admission   *admission.Metrics
 	// witnessStore is nil except on a storage node.
 	witnessStore atomic.Pointer[witnessstore.Store]
 	// clusterKey and config are nil until the first configuration has arrived.
@@ -120,7 +120,7 @@ func startNode(options Options, role pb.NodeRole, startRole func(*Node) error) (
 	n := &Node{options: options, role: role, bootID: object.NewRandomID(), metrics: prometheus.NewRegistry(), failures: make(chan error, 1),
 		stopping: make(chan struct{}), isController: func() bool { return false }}
 	n.admission = admission.NewMetrics()
-	n.meter, n.trafficMetrics = starvation.NewMeter(), prometheus.NewRegistry()
+	n.meter = starvation.NewMeter()
 	n.metrics.MustRegister(n.admission, n.meter.NewCollector())
 	n.metrics.MustRegister(options.LogMetrics...)
 	n.startWorker(n.meter.Run)
@@ -218,7 +218,7 @@ func (n *Node) joinCluster(options membership.Options, addToReport func(*pb.Node
 	}
 	options.Report = func() *pb.NodeReport {
 		report := &pb.NodeReport{Name: n.options.Name, Role: n.role, Address: n.address, AdminUrl: n.adminURL,
-			FailureDomain: n.options.FailureDomain, BootId: n.bootID, Version: n.options.Version, Traffic: n.summarizeTraffic(),
+			FailureDomain: n.options.FailureDomain, BootId: n.bootID, Version: n.options.Version, Traffic: n.s3Server.Load().MakeTrafficReport(),
 			MaxClusterVersion: clusterversion.Latest, Latency: n.slowNodes.MakeReport(), Secret: n.keyring.MakeReport()}
 		report.ForeignClusters = n.credentials.ListForeignClusters(adminserver.MaxForeignContactAge)
 		if objects := n.gateway.Load(); objects != nil {
@@ -282,7 +282,7 @@ func (n *Node) startAdminServer() {
 	}
 	server := adminserver.NewServer(adminserver.Options{NodeName: n.options.Name, Credentials: n.credentials,
 		Metadata: n.metadata, Member: n.member, Transport: n.client, IsReady: n.isReady, Stopping: n.stopping, JoinAddresses: n.options.JoinAddresses,
-		IsController: n.isController, S3Metrics: prometheus.Gatherers{n.metrics, n.trafficMetrics}, Logger: n.options.Logger})
+		IsController: n.isController, S3Metrics: n.metrics, Logger: n.options.Logger})
 	go func() { _ = server.Serve(n.adminListener) }()
 	n.stopSteps = append(n.stopSteps, server.Close)
 }
@@ -320,9 +320,6 @@ func (n *Node) GetBootID() uint64 { return n.bootID }
 
 // GetFailure returns a channel that receives the first error after which the node cannot continue.
 func (n *Node) GetFailure() <-chan error { return n.failures }
-
-// WaitUntilReady returns once the node has joined the cluster.
-func (n *Node) WaitUntilReady(ctx context.Context) error { return n.member.WaitUntilReady(ctx) }
 
 // DrainRequests fails the readiness probe, serves for Options.StopDelay, finishes the S3 requests in progress
 // and hands over leadership. Close must follow.

@@ -73,6 +73,10 @@ const (
 	ShardDamaged Code = "ShardDamaged"
 	// ShardUnreadable replaces ShardDamaged after a failed read, for a request that asks for the difference.
 	ShardUnreadable Code = "ShardUnreadable"
+	// ShardFenced means that the shards are synced, but that a recall has fenced the write ID of one.
+	ShardFenced Code = "ShardFenced"
+	// KeyDelegated refuses a command or query until the delegation of its key has been recalled.
+	KeyDelegated Code = "KeyDelegated"
 )
 
 // VersionRaisedMessage is the message of the SlowDown with which a range refuses a deletion whose token is from below cluster version 4.

@@ -22,7 +22,7 @@ func SplitVersionSequence(sequence uint64) (epoch uint32, rangeSequence uint64) 
 	return uint32(sequence >> epochShift), sequence & (1<<epochShift - 1)
 }
 
-// IsLinked reports whether link, which may be nil, has a peer.
+// IsLinked reports whether link, which may be nil, has a peer or the source of an import.
 func IsLinked(link *pb.Link) bool { return link.GetRole() != pb.LinkRole_LINK_ROLE_NONE }
 
 // IsReplica reports whether the versions of a bucket with link, which may be nil, come from its peer.
@@ -32,11 +32,13 @@ func IsReplica(link *pb.Link) bool {
 
 // CheckPrimary fails unless a bucket with link, which may be nil, accepts the writes of clients.
 func CheckPrimary(link *pb.Link) error {
-	switch link.GetRole() {
-	case pb.LinkRole_LINK_ROLE_NONE, pb.LinkRole_LINK_ROLE_PRIMARY:
+	switch role := link.GetRole(); {
+	case role == pb.LinkRole_LINK_ROLE_NONE, role == pb.LinkRole_LINK_ROLE_PRIMARY:
 		return nil
-	case pb.LinkRole_LINK_ROLE_FENCED:
+	case role == pb.LinkRole_LINK_ROLE_FENCED:
 		return NewError(BucketNotPrimary, "the bucket is fenced, because site %q has been promoted; write to that site", link.Peer)
+	case HasActiveImport(link):
+		return NewError(BucketNotPrimary, "the bucket is being imported; write to its source, or run `rangestore import finish`")
 	default:
 		return NewError(BucketNotPrimary, "the bucket is a secondary; write to site %q, or run `rangestore site promote`", link.Peer)
 	}

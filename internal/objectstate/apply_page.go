@@ -2,6 +2,7 @@ package objectstate
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/md5"
 
 	"github.com/rangestore/rangestore/internal/checksum"
@@ -57,18 +58,21 @@ func isValidETag(value *pb.ETag) bool {
 func decodeETag(value *pb.ETag) etag { return etag{[md5.Size]byte(value.Digest), value.PartCount} }
 
 // validateChange checks what the records rely on.
-func validateChange(link *pb.Link, change *pb.Change) error {
+func validateChange(bucket *pb.BucketConfig, change *pb.Change) error {
 	isValid := len(change.Key) > 0 && len(change.Key) <= object.MaxKeySize && change.Type != pb.ChangeType_CHANGE_TYPE_GAP &&
 		(change.CurrentEtag == nil || isValidETag(change.CurrentEtag)) &&
 		(change.Version == nil) == (change.Type == pb.ChangeType_CHANGE_TYPE_CONSUMED_ETAGS)
 	for _, consumed := range change.ConsumedEtags {
 		isValid = isValid && isValidETag(consumed)
 	}
+	if id := change.Version.GetId(); len(id.GetForeignId()) > 0 {
+		isValid = isValid && bucket.HasForeignIds && id.Tag != 0 && object.IsForeignID(string(id.ForeignId))
+	}
 	if !isValid || change.Version != nil && !isValidVersion(change.Version) {
 		return object.NewError(object.InvalidRequest, "the change of type %s is malformed", change.Type)
 	}
-	if epoch, _ := object.SplitVersionSequence(change.Version.GetId().GetSequence()); epoch > link.Epoch {
-		return object.NewError(object.InvalidRequest, "it is of epoch %d, but the link has epoch %d", epoch, link.Epoch)
+	if epoch, _ := object.SplitVersionSequence(change.Version.GetId().GetSequence()); epoch > bucket.Link.Epoch {
+		return object.NewError(object.InvalidRequest, "it is of epoch %d, but the link has epoch %d", epoch, bucket.Link.Epoch)
 	}
 	return nil
 }
@@ -81,6 +85,10 @@ func isValidVersion(source *pb.Version) bool {
 	if source.IsDeleteMarker {
 		return source.Attributes == nil
 	}
+	return isValidContent(source)
+}
+
+func isValidContent(source *pb.Version) bool {
 	retention, algorithm := source.Attributes.GetRetention(), source.Checksum.GetAlgorithm()
 	return isValidETag(source.Etag) && source.Size >= 0 && source.PartCount <= object.MaxPartCount &&
 		checksum.IsKnown(algorithm) && len(source.Checksum.GetValue()) == checksum.GetSize(algorithm) &&
@@ -88,7 +96,9 @@ func isValidVersion(source *pb.Version) bool {
 			retention.RetainUntilUs > 0 && retention.RetainUntilUs < maxIncomingDateUs)
 }
 
-func hasVersionID(v *version, id *pb.VersionID) bool { return v.tag == id.Tag && v.isNull == id.IsNull }
+func hasVersionID(v *version, id *pb.VersionID) bool {
+	return v.tag == id.Tag && v.isNull == id.IsNull && bytes.Equal(v.details.GetForeignId(), id.ForeignId)
+}
 
 // isSameVersion reports whether a change that adds a version can describe v. Either site may have replaced its ETag.
 func isSameVersion(v *version, change *pb.Change) bool {
@@ -98,10 +108,6 @@ func isSameVersion(v *version, change *pb.Change) bool {
 	}
 	return v.isDeleteMarker || v.size == source.Size && v.partCount == source.PartCount &&
 		(v.hasUniqueETag || change.HasUniqueEtag || v.etag == decodeETag(source.Etag))
-}
-
-func (t *transaction) hasOtherNullVersion(change incomingChange) bool {
-	return change.Version.Id.IsNull && t.getHead(change.rangeKey).nullSequence != 0
 }
 
 // applyPage applies a page once, and never after a later one. It skips what preparePage would reject, a version without
@@ -115,7 +121,7 @@ func (t *transaction) applyPage(bucket *pb.BucketConfig, slice *pb.PageSlice) (*
 	t.allocateSequence()
 	result := &pb.LinkResult{}
 	for _, change := range changes {
-		if validateChange(bucket.Link, change.Change) == nil {
+		if validateChange(bucket, change.Change) == nil {
 			isDiverged := t.applyChange(change, slice)
 			result.HasDiverged = result.HasDiverged || isDiverged
 		}
@@ -168,7 +174,7 @@ func (t *transaction) saveReplicaHead(h *head) {
 // source has retired are unknown here.
 func (t *transaction) insertVersion(h *head, change incomingChange) {
 	source := change.Version
-	if source.Id.IsNull && h.nullSequence != 0 {
+	if t.findVersionWithText(h.key, source.Id) != nil {
 		return
 	}
 	v := &version{
@@ -181,17 +187,19 @@ func (t *transaction) insertVersion(h *head, change incomingChange) {
 	if !v.isDeleteMarker {
 		suffix := makeLinkSuffix(v.sequence, v.tag)
 		record := t.getCopy(h.key, suffix)
-		if !record.GetIsSealed() || record.Size != source.Size || record.PartCount != source.PartCount {
+		if !record.GetIsSealed() || record.Size != source.Size || record.PartCount != source.PartCount || !t.isCopyOf(record, source) {
 			return
 		}
+		described := cmp.Or(t.getImportedVersion(record), source)
 		t.deleteRecord(keys.ColumnCopy, h.key, suffix)
-		v.size, v.etag, v.hasUniqueETag = source.Size, decodeETag(source.Etag), change.HasUniqueEtag
+		v.size, v.etag, v.hasUniqueETag = source.Size, decodeETag(source.Etag), change.HasUniqueEtag || record.HasUniqueEtag
 		v.contentID, v.partCount = identifier(record.ContentId), record.PartCount
-		v.details = &pb.VersionDetails{Attributes: source.Attributes, Checksum: source.Checksum, RequestedRetention: change.RequestedRetention}
-		if retention := source.Attributes.GetRetention(); retention != nil {
+		v.details = &pb.VersionDetails{Attributes: described.Attributes, Checksum: described.Checksum, RequestedRetention: change.RequestedRetention}
+		if retention := described.Attributes.GetRetention(); retention != nil {
 			v.details.RetentionEndUptimeUs = computeRetentionEnd(retention.RetainUntilUs, t.now)
 		}
 	}
+	t.addAlias(h.key, v, source.Id.ForeignId)
 	t.saveVersion(h.key, v)
 	if t.countVersion(h.key, v, 1); v.isNull {
 		h.nullSequence = v.sequence
@@ -215,6 +223,9 @@ func (t *transaction) mergeVersion(h *head, v *version, change *pb.Change) (isDi
 		if v.sequence == h.current.sequence {
 			h.current.etag, h.current.hasUniqueETag = decodeETag(source.Etag), true
 		}
+	} else if v.hasUniqueETag && change.Type == pb.ChangeType_CHANGE_TYPE_EXISTING && checkUnlocked(v.details, t.now, false) == nil {
+		// The source has lost the deletion that replaced the ETag. The head keeps its own, because the original stays consumed.
+		v.etag, v.hasUniqueETag = decodeETag(source.Etag), false
 	}
 	if object.AddsVersion(change) || change.Type == pb.ChangeType_CHANGE_TYPE_TAGS_SET {
 		v.details.Attributes.Tags = source.Attributes.GetTags()
@@ -229,13 +240,17 @@ func (t *transaction) mergeVersion(h *head, v *version, change *pb.Change) (isDi
 	return isDiverged
 }
 
+// combineRetentions returns the later date with the stricter mode. other may be nil.
+func combineRetentions(active, other *pb.Retention) *pb.Retention {
+	return &pb.Retention{Mode: max(active.Mode, other.GetMode()), RetainUntilUs: max(active.RetainUntilUs, other.GetRetainUntilUs())}
+}
+
 // mergeLock never weakens an active retention, and lifts a hold only for its release.
 func (t *transaction) mergeLock(details *pb.VersionDetails, change *pb.Change) (isStronger bool) {
 	own, source := details.Attributes, change.Version.Attributes
 	retention := source.GetRetention()
 	if active := getActiveRetention(details, t.now); active != nil && !isNoWeaker(retention, active) {
-		retention = &pb.Retention{Mode: max(active.Mode, retention.GetMode()), RetainUntilUs: max(active.RetainUntilUs, retention.GetRetainUntilUs())}
-		isStronger = true
+		retention, isStronger = combineRetentions(active, retention), true
 	}
 	if !retention.EqualVT(own.Retention) {
 		t.replaceRetention(details, retention)

@@ -125,7 +125,11 @@ func (r *reader) checkBucketWritable(bucket *pb.BucketConfig) error {
 }
 
 func (t *transaction) configureBucket(config *pb.BucketConfig) *pb.Outcome {
-	return &pb.Outcome{Error: object.EncodeError(t.replaceBucket(config)), RangeEndKey: t.span.End}
+	outcome := &pb.Outcome{Error: object.EncodeError(t.replaceBucket(config)), RangeEndKey: t.span.End}
+	if bucketID, _, _ := t.key.ParseObjectKey(); outcome.Error == nil && !allowsDelegation(config) {
+		outcome.Delegations = t.listDelegations(t.getBucketSpan(bucketID), false)
+	}
+	return outcome
 }
 
 func (t *transaction) replaceBucket(config *pb.BucketConfig) error {

@@ -26,10 +26,12 @@ type cache struct {
 	uploads map[identifier]*openUpload
 	// tokenSummaries is indexed by range key.
 	tokenSummaries map[string]*tokenSummary
-	filters        recordFilters
-	recentWrites   recentWrites
-	transaction    transaction
-	isUsed         atomic.Bool
+	// delegations has all those of the range, by range key. It is nil until getDelegation.
+	delegations  map[string]*pb.Delegation
+	filters      recordFilters
+	recentWrites recentWrites
+	transaction  transaction
+	isUsed       atomic.Bool
 }
 
 // idleCache drops its cache when the range goes idle, because a store has thousands of idle ranges

@@ -1,6 +1,7 @@
 package objectstate
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 
@@ -56,19 +57,25 @@ func (t *transaction) preparePage(bucket *pb.BucketConfig, slice *pb.PageSlice) 
 	if err = cmp.Or(err, checkPagePending(bucket, slice.Page)); err != nil {
 		return nil, err
 	}
-	result := &pb.LinkResult{}
+	// An import can replace a version by another one with its ID.
+	result, removed := &pb.LinkResult{}, map[versionName]bool{}
 	for _, change := range changes {
-		state, err := t.prepareChange(bucket, slice, change)
+		state, err := t.prepareChange(bucket, slice, change, removed)
 		if err != nil {
 			return result, err
+		}
+		if isImporting(bucket) && removesVersion(change.Change) {
+			t.noteImportedRemoval(removed, change)
 		}
 		result.CopyStates = append(result.CopyStates, state)
 	}
 	return result, nil
 }
 
-func (t *transaction) prepareChange(bucket *pb.BucketConfig, slice *pb.PageSlice, change incomingChange) (*pb.CopyState, error) {
-	if err := validateChange(bucket.Link, change.Change); err != nil || change.Version == nil || removesVersion(change.Change) {
+func (t *transaction) prepareChange(
+	bucket *pb.BucketConfig, slice *pb.PageSlice, change incomingChange, removed map[versionName]bool,
+) (*pb.CopyState, error) {
+	if err := validateChange(bucket, change.Change); err != nil || change.Version == nil || removesVersion(change.Change) {
 		return &pb.CopyState{}, err
 	}
 	source, existing := change.Version, t.getVersion(change.rangeKey, change.Version.Id.Sequence)
@@ -77,10 +84,14 @@ func (t *transaction) prepareChange(bucket *pb.BucketConfig, slice *pb.PageSlice
 			return nil, err
 		}
 	}
+	isTextTaken := func() bool {
+		holder := t.findVersionWithText(change.rangeKey, source.Id)
+		return holder != nil && !removed[versionName{string(change.Key), holder.sequence}]
+	}
 	switch {
 	case !object.AddsVersion(change.Change):
 		return &pb.CopyState{}, nil
-	case existing != nil && !isSameVersion(existing, change.Change), existing == nil && t.hasOtherNullVersion(change):
+	case existing != nil && !isSameVersion(existing, change.Change), existing == nil && isTextTaken():
 		return nil, object.NewError(object.InvalidRequest, "this site has other content under that version ID")
 	case existing != nil:
 		// A pending removal must not take the content from under the page.
@@ -90,7 +101,13 @@ func (t *transaction) prepareChange(bucket *pb.BucketConfig, slice *pb.PageSlice
 		return &pb.CopyState{}, nil
 	}
 	suffix := makeLinkSuffix(source.Id.Sequence, source.Id.Tag)
-	record := t.claimCopy(change.rangeKey, suffix, slice.Page)
+	record := t.getCopy(change.rangeKey, suffix)
+	if record != nil {
+		if err := t.dropStaleCopy(change.rangeKey, suffix, record, source, slice.Page); err != nil {
+			return nil, err
+		}
+		record = t.claimCopy(change.rangeKey, suffix, slice.Page)
+	}
 	if record.GetIsSealed() {
 		return &pb.CopyState{}, nil
 	}
@@ -107,7 +124,11 @@ func (t *transaction) prepareChange(bucket *pb.BucketConfig, slice *pb.PageSlice
 	} else {
 		state.UploadId = t.createCopyUpload(change.rangeKey, slice.Nonce)
 	}
-	t.setMessage(keys.ColumnCopy, change.rangeKey, suffix, &pb.CopyRecord{ContentId: state.UploadId, Page: slice.Page})
+	if record = (&pb.CopyRecord{ContentId: state.UploadId, Page: slice.Page}); isImporting(bucket) {
+		listed := &pb.Version{Size: source.Size, Etag: source.Etag, LastModifiedUs: source.LastModifiedUs}
+		record.ImportedVersion = t.appendMessage(nil, listed, listed.SizeVT())
+	}
+	t.setMessage(keys.ColumnCopy, change.rangeKey, suffix, record)
 	return state, nil
 }
 
@@ -147,7 +168,7 @@ func (t *transaction) putCopy(target *pb.CopyTarget, part *pb.Part) *pb.Outcome 
 		return outcome
 	}
 	suffix := makeLinkSuffix(target.Sequence, target.Tag)
-	record := t.claimCopy(t.key, suffix, target.Page)
+	record := t.getCopy(t.key, suffix)
 	if record != nil && identifier(record.ContentId) == writeID {
 		return nil
 	}
@@ -158,18 +179,29 @@ func (t *transaction) putCopy(target *pb.CopyTarget, part *pb.Part) *pb.Outcome 
 	if err == nil {
 		err = cmp.Or(checkPagePending(bucket, target.Page), checkQuota(bucket))
 	}
-	if err != nil || record != nil {
+	var imported *pb.Version
+	if err == nil {
+		imported, err = t.checkImportTarget(bucket, target, record)
+	}
+	if err != nil || record != nil && t.claimCopy(t.key, suffix, target.Page) != nil {
 		outcome := makeRejection(err)
 		t.discardWrite(writeID, t.appendPart(nil, part, 0), outcome)
 		return outcome
 	}
 	t.savePutPart(part, target.Sequence)
-	t.setMessage(keys.ColumnCopy, t.key, suffix, &pb.CopyRecord{ContentId: part.WriteId, Page: target.Page, IsSealed: true, Size: part.Size})
+	t.setMessage(keys.ColumnCopy, t.key, suffix, &pb.CopyRecord{
+		ContentId: part.WriteId, Page: target.Page, IsSealed: true, Size: part.Size,
+		ImportedVersion: target.ImportedVersion, HasUniqueEtag: imported != nil && !bytes.Equal(imported.Etag.Digest, part.Md5),
+	})
 	return nil
 }
 
-func (t *transaction) sealCopy(request *pb.SealCopy) error {
+func (t *transaction) sealCopy(bucket *pb.BucketConfig, request *pb.SealCopy) error {
 	suffix := makeLinkSuffix(request.Target.GetSequence(), request.Target.GetTag())
+	imported, err := t.checkImportTarget(bucket, request.Target, t.getCopy(t.key, suffix))
+	if err != nil {
+		return err
+	}
 	record := t.claimCopy(t.key, suffix, request.Target.GetPage())
 	if record.GetIsSealed() || t.getVersion(t.key, request.Target.GetSequence()) != nil {
 		return nil
@@ -181,6 +213,12 @@ func (t *transaction) sealCopy(request *pb.SealCopy) error {
 	complete := &pb.CompleteUpload{UploadId: record.ContentId, EtagDigest: request.EtagDigest, ExpectedSize: &request.Size}
 	for _, number := range request.PartNumbers {
 		complete.Parts = append(complete.Parts, &pb.PartRun{First: number, Count: 1})
+	}
+	if imported != nil {
+		if err := t.verifyImportedParts(complete, imported, request.ArePartsReadTwice); err != nil {
+			return err
+		}
+		record.ImportedVersion, record.HasUniqueEtag = request.Target.ImportedVersion, !bytes.Equal(imported.Etag.Digest, complete.EtagDigest)
 	}
 	partCount, err := countParts(complete.Parts)
 	if err != nil {

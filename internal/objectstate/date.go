@@ -122,7 +122,7 @@ func (t *transaction) recordRemovedDate(h *head, v *version) {
 // Without, it needs one as long as a later version can get that date: an open upload, or a PutObject that is in progress.
 func (t *transaction) recordDeletedDate(key keys.RangeKey, v *version, date int64) {
 	isVersioned := t.getBucket().GetVersioning() != pb.Versioning_VERSIONING_NEVER_ENABLED
-	hasUpload := !isVersioned && t.findFirstRecordKey(getKeyBounds(keys.ColumnUpload, key)) != nil
+	hasUpload := !isVersioned && t.hasAnyRecord(keys.ColumnUpload, key)
 	isRecent := t.now.commit.latest-date < recentDateAge.Microseconds()
 	if t.version < clusterversion.Version5 || !isRecent || date != v.lastModified {
 		t.recordForgottenDate(key, date)

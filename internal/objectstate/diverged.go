@@ -44,7 +44,8 @@ func (t *transaction) applyRemoval(h *head, v *version, changeType pb.ChangeType
 	if reason == divergenceRemoved && (delay == 0 || v.isDeleteMarker) && t.removeReplicaVersion(h, v) {
 		return true
 	}
-	if t.getDivergence(h.key, v).Reason < reason {
+	// The next pass of an import meets the version again.
+	if t.getDivergence(h.key, v).Reason < reason && !isImporting(t.getBucket()) {
 		t.saveDivergence(h.key, v, reason)
 	}
 	return false
@@ -109,9 +110,16 @@ func (r *reader) describeDiverged(record linkRecord) *pb.DivergedVersion {
 	if r.checkDecoded(v != nil, "diverged", record.value); v == nil {
 		return described
 	}
+	described.Version.ForeignId = v.details.ForeignId
 	described.IsNull, described.IsLatest = v.isNull, r.getHead(record.key).current.sequence == v.sequence
-	if described.LockEndUptimeUs = v.details.RetentionEndUptimeUs; v.details.Attributes.GetLegalHold() == pb.LegalHold_LEGAL_HOLD_ON {
-		described.LockEndUptimeUs = math.MaxInt64
-	}
+	described.LockEndUptimeUs = getLockEnd(v)
 	return described
+}
+
+// getLockEnd returns the uptime before which v stays locked.
+func getLockEnd(v *version) int64 {
+	if v.details.GetAttributes().GetLegalHold() == pb.LegalHold_LEGAL_HOLD_ON {
+		return math.MaxInt64
+	}
+	return v.details.GetRetentionEndUptimeUs()
 }

@@ -8,7 +8,8 @@
 //  2. A command is checked in this order: write ID (parts, fences, commit floor), request token,
 //     bucket state, precondition, retention. A rejected command changes no version and no upload.
 //  3. A write ID commits at most once. Once it loses its reference, a fence or the commit floor
-//     refuses it forever, and a garbage record owns its chunks until they are deleted.
+//     refuses it forever, and a garbage record owns its chunks until they are deleted. The floor does not refuse the
+//     write IDs of a delegation until that has ended; see delegation.go.
 //  4. A request token has one outcome, which is stored in the batch of its mutation. A deleted
 //     bucket keeps its outcomes until they expire, and records no new one.
 //  5. The head of a key never has an ETag that an If-Match write has consumed, and no write wins against one. The record of a
@@ -27,13 +28,14 @@
 //     removes no version and changes no lock.
 //  13. A recovered range reuses no sequence, and reports no chunk as reclaimable that a lost command may have committed. It
 //     accepts no client write until it is reconciled, and holds deletions until an operator resumes them; see recovery.go.
-//  14. A version ID finds a version only if both the sequence and the tag are equal. The tag never changes.
+//  14. A version ID finds a version only if both the sequence and the tag are equal. The tag never changes. An imported
+//     version is found by its foreign ID, which has an alias record for as long as it exists. No two versions of a key have one text.
 //  15. In a bucket with a feed, each change of a version is added to the outbox in the batch of its mutation. A range that
 //     may have lost commands adds a gap.
 //  16. A secondary or fenced bucket accepts no client write and runs no lifecycle rule. Only applyPage adds a version from
 //     outside, each page once and in order, and it weakens no active retention. A sequence has its epoch in the high bits.
 //
-// The rest describes format version 4. The protobuf values are in proto/object_record.proto, and docs/metadata-format.md has
+// The rest describes format version 4. The protobuf values are in proto/object_record.proto, and docs/internals/metadata-format.md has
 // the lifetimes and sizes of the records.
 //
 // # Record keys
@@ -69,6 +71,7 @@
 //   - 1d share. Suffix: content ID. Value: Varint: the versions with this content, less one; absent for 0.
 //   - 1e trace. Suffix: as for a version. Value: VersionTrace of a version that was removed from a bucket with versioning, or
 //     whose date the next version of its key could get: a recent one, or one beside an open upload.
+//   - 1f delegation. Suffix: none. Value: Delegation; see package delegation. From version 5.
 //   - 21 outbox. Suffix: sequence (8 bytes). Value: Varint round, then the Change; see package metadata/feed.
 //   - 22 copy. Suffix: sequence and tag of the version (8 bytes each), or the ID of an open upload of the source. Value: CopyRecord.
 //   - 25 feed. Suffix: none; the range key is the bucket's first key. Value: FeedControl.
@@ -76,6 +79,7 @@
 //   - 26 inbox. Suffix: none; the range key is the bucket's first key. Value: LinkControl; see package site.
 //   - 26 inbox. Suffix: page number (8 bytes). Value: InboxPage.
 //   - 27 diverged. Suffix: as for a copy. Value: DivergedRecord.
+//   - 28 alias. Suffix: the foreign ID of an imported version. Value: Varint: its sequence.
 //
 // The content ID is the write ID of a PutObject, or the upload ID of a multipart upload. A write ID is its start uptime in
 // milliseconds (6 bytes) and 10 random bytes.

@@ -274,7 +274,7 @@ func (r *reader) getWriteState(volumeID uint64, chunk *pb.ChunkReference) pb.Chu
 			return pb.ChunkState_CHUNK_STATE_REFERENCED
 		}
 	}
-	if r.hasRecord(keys.ColumnGarbage, owner.RangeKey, chunk.WriteId) {
+	if r.hasRecord(keys.ColumnGarbage, owner.RangeKey, chunk.WriteId) || r.isWriteDelegated(owner.RangeKey, writeID) {
 		return pb.ChunkState_CHUNK_STATE_UNDECIDED
 	}
 	isBehindFloor, isQuarantined := r.isBehindFloor(writeID), r.isQuarantined(volumeID, writeID.GetStartUptime())

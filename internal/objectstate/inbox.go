@@ -25,8 +25,8 @@ func (r *reader) readLinkControl(key keys.RangeKey) *pb.LinkControl {
 
 // readPageAfter returns nil at the end of the inbox.
 func (r *reader) readPageAfter(key keys.RangeKey, number uint64) *pb.InboxPage {
-	prefix, upper := getKeyBounds(keys.ColumnInbox, key)
-	for _, value := range r.scanRecords(append(prefix, makePageSuffix(number+1)...), upper) {
+	upper, _ := getSkipBounds(key)
+	for _, value := range r.scanRecords(makeRecordKey(keys.ColumnInbox, key, makePageSuffix(number+1)), upper) {
 		page := &pb.InboxPage{}
 		r.decodeMessage(page, value)
 		return page
@@ -54,6 +54,8 @@ func (t *transaction) changeInbox(link *pb.Link, command *pb.LinkCommand) (*pb.L
 		}
 	case *pb.LinkCommand_SkipVersion:
 		skipVersion(control, operation.SkipVersion)
+	case *pb.LinkCommand_RecordSkips:
+		err = t.recordSkips(control, operation.RecordSkips)
 	default:
 		err = object.NewError(object.NotImplemented, "link command has no operation")
 	}
@@ -92,7 +94,9 @@ func (t *transaction) resetInbox(control *pb.LinkControl, request *pb.ResetInbox
 	}
 	control.LastPage, control.Cursor = t.allocateSequence(), request.Cursor
 	control.ReleasedPage = control.LastPage
-	t.finishPages(control)
+	if t.finishPages(control); request.KeptPassNumber != 0 {
+		t.dropOtherSkips(request.KeptPassNumber)
+	}
 	return nil
 }
 

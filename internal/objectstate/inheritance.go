@@ -21,6 +21,9 @@ func (r *reader) scanTokens(key keys.RangeKey, request *pb.ScanTokens) *pb.Query
 	if !ok {
 		return &pb.QueryResult{Error: object.EncodeError(object.NewError(object.InvalidArgument, "key %s is not in a bucket", key))}
 	}
+	if request.Token != nil {
+		return &pb.QueryResult{TokenPage: &pb.TokenPage{Records: r.listTokenRecords(key, request.Token)}}
+	}
 	page, span := &pb.TokenPage{}, r.getBucketSpan(bucketID)
 	if !bytes.Equal(span.End, keys.GetBucketSpan(bucketID).End) {
 		page.NextKey = span.End
@@ -54,7 +57,25 @@ func (r *reader) scanTokens(key keys.RangeKey, request *pb.ScanTokens) *pb.Query
 	return &pb.QueryResult{TokenPage: page}
 }
 
-// inheritTokens replaces no outcome, so a duplicate that arrives after the bucket was published changes nothing.
+// listTokenRecords returns those results of scanTokens that findPartToken can read for token.
+func (r *reader) listTokenRecords(key keys.RangeKey, token *pb.RequestToken) (records []*pb.TokenRecord) {
+	_, objectKey, _ := key.ParseObjectKey()
+	for index, id := range [][]byte{token.Id, token.FormerId, token.OperationId, token.Attempt.GetNonce()} {
+		if len(id) == 0 {
+			continue
+		}
+		record := r.getOutcomeRecord(key, kindToken, id)
+		if index == 0 && record.GetExpiryUptimeUs() < r.state.UptimeUs {
+			record = r.findPackedToken(key, id, anyPartNumber)
+		}
+		if record != nil && record.ExpiryUptimeUs >= r.state.UptimeUs {
+			records = append(records, &pb.TokenRecord{ObjectKey: objectKey, TokenId: bytes.Clone(id), Record: r.appendMessage(nil, record, record.SizeVT())})
+		}
+	}
+	return records
+}
+
+// inheritTokens replaces no outcome, so it may be repeated while the bucket serves requests.
 func (t *transaction) inheritTokens(request *pb.TokenRecords) *pb.Outcome {
 	bucketID, _, ok := t.key.ParseObjectKey()
 	if !ok {

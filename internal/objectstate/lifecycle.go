@@ -81,7 +81,7 @@ func (r *reader) findLifecycleActions(key keys.RangeKey, cursor []byte, now comm
 		}
 	}
 	switch {
-	case len(scan.rules) == 0, r.state.Recovery.GetHoldsDeletions(), object.CheckPrimary(r.readBucket(key).GetLink()) != nil:
+	case len(scan.rules) == 0, r.state.Recovery.GetHoldsDeletions(), suspendsLifecycle(r.readBucket(key).GetLink()):
 	case column == keys.ColumnUpload:
 		nextCursor = scan.scanUploads(cursor, upper)
 	default:
@@ -91,6 +91,10 @@ func (r *reader) findLifecycleActions(key keys.RangeKey, cursor []byte, now comm
 		nextCursor = upper
 	}
 	return scan.actions, nextCursor
+}
+
+func suspendsLifecycle(link *pb.Link) bool {
+	return object.CheckPrimary(link) != nil || object.IsRereading(link)
 }
 
 func (s *lifecycleScan) hasAge(startUptime int64, dayCount uint32) bool {

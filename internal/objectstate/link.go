@@ -28,11 +28,19 @@ func checkRole(link *pb.Link, permitted ...pb.LinkRole) error {
 // getReplicaBucket returns the bucket of the command's key, and fails unless that takes versions from outside.
 func (t *transaction) getReplicaBucket() (*pb.BucketConfig, error) {
 	bucket := t.getBucket()
-	return bucket, cmp.Or(t.checkReconciled(), checkRole(bucket.GetLink(), pb.LinkRole_LINK_ROLE_SECONDARY, pb.LinkRole_LINK_ROLE_PROMOTING))
+	return bucket, cmp.Or(t.checkReconciled(), checkBucketExists(bucket),
+		checkRole(bucket.GetLink(), pb.LinkRole_LINK_ROLE_SECONDARY, pb.LinkRole_LINK_ROLE_PROMOTING))
 }
 
 func (t *transaction) applyLinkCommand(command *pb.LinkCommand) *pb.Outcome {
+	if request := command.GetMergeRereads(); request != nil {
+		return &pb.Outcome{RangeEndKey: t.span.End, Error: object.EncodeError(t.mergeRereads(request))}
+	}
 	bucket, err := t.getReplicaBucket()
+	// The reread has no pages, but stores its cursor and its skips.
+	if object.IsRereading(bucket.GetLink()) && (command.GetResetInbox() != nil || command.GetRecordSkips() != nil) {
+		err = t.checkReconciled()
+	}
 	if err != nil {
 		return makeRejection(err)
 	}
@@ -43,7 +51,7 @@ func (t *transaction) applyLinkCommand(command *pb.LinkCommand) *pb.Outcome {
 	case *pb.LinkCommand_OpenPrefetch:
 		outcome.UploadId, err = t.openPrefetch(bucket, operation.OpenPrefetch)
 	case *pb.LinkCommand_SealCopy:
-		err = t.sealCopy(operation.SealCopy)
+		err = t.sealCopy(bucket, operation.SealCopy)
 	case *pb.LinkCommand_ApplyPage:
 		outcome.Link, err = t.applyPage(bucket, operation.ApplyPage)
 	case *pb.LinkCommand_DropCopies:
@@ -60,8 +68,14 @@ func (t *transaction) applyLinkCommand(command *pb.LinkCommand) *pb.Outcome {
 // replaceLink precedes the storing of config for span, the keys of its bucket in this range.
 func (t *transaction) replaceLink(span keys.Span, stored, config *pb.BucketConfig) {
 	t.state.HasNonprimaryBuckets = t.state.HasNonprimaryBuckets || object.CheckPrimary(config.Link) != nil
-	if object.IsLinked(stored.GetLink()) && !object.IsLinked(config.Link) {
-		t.deleteRecords(span.GetBounds(keys.ColumnInbox))
+	// The control record of an import stays for its reread, and its skips for the report.
+	lower, upper := span.GetBounds(keys.ColumnInbox)
+	link := stored.GetLink()
+	if config.State == pb.BucketState_BUCKET_STATE_DELETED && link.GetImport() != nil {
+		t.deleteRecords(lower, upper)
+	} else if object.HasPeer(link) && !object.IsLinked(config.Link) || object.HasActiveImport(link) && !object.HasActiveImport(config.Link) {
+		upper, _ = getSkipBounds(span.Start)
+		t.deleteRecords(lower, upper)
 	}
 }
 
@@ -106,6 +120,8 @@ func (r *reader) answerLinkQuery(key keys.RangeKey, query *pb.LinkQuery) *pb.Lin
 		for _, record := range r.listLinkRecords(result, keys.ColumnDiverged, key, operation.ListDiverged) {
 			result.DivergedVersions = append(result.DivergedVersions, r.describeDiverged(record))
 		}
+	case *pb.LinkQuery_ListSkips:
+		r.listSkips(result, key, operation.ListSkips)
 	case *pb.LinkQuery_ReadPageAfter:
 		result.Page = r.readPageAfter(key, operation.ReadPageAfter)
 	default:

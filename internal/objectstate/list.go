@@ -37,6 +37,8 @@ type lister struct {
 	checksum pb.Checksum
 	// previousKey is the key of the last version that precedes the iterator.
 	previousKey keys.RangeKey
+	// hasForeignIDs is that of the bucket.
+	hasForeignIDs bool
 }
 
 func getListColumn(kind pb.ListKind) (column keys.Column, isKnown bool) {
@@ -53,7 +55,7 @@ func getListColumn(kind pb.ListKind) (column keys.Column, isKnown bool) {
 }
 
 // listEntries returns an encoded QueryResult that has only the list field.
-func (r *reader) listEntries(startKey keys.RangeKey, request *pb.List) ([]byte, error) {
+func (r *reader) listEntries(startKey keys.RangeKey, bucket *pb.BucketConfig, request *pb.List) ([]byte, error) {
 	column, isKnown := getListColumn(request.Kind)
 	if !isKnown || request.Limit > maxListLimit {
 		return nil, object.NewError(object.InvalidArgument, "list kind %d is unknown, or limit %d is above %d", request.Kind, request.Limit, maxListLimit)
@@ -61,7 +63,7 @@ func (r *reader) listEntries(startKey keys.RangeKey, request *pb.List) ([]byte, 
 	bucketID, _, _ := startKey.ParseObjectKey()
 	prefix := keys.MakeObjectKey(bucketID, request.Prefix)
 	listingEnd := keys.RangeKey(keys.GetPrefixEnd(prefix))
-	l := &lister{reader: r, request: request, encoded: make([]byte, listHeaderSize, 256)}
+	l := &lister{reader: r, request: request, encoded: make([]byte, listHeaderSize, 256), hasForeignIDs: bucket.HasForeignIds}
 
 	var startSuffix []byte
 	if bytes.Compare(startKey, prefix) >= 0 {
@@ -96,18 +98,18 @@ func (l *lister) findStartSuffix(key keys.RangeKey) ([]byte, error) {
 		return nil, nil
 	}
 	h := l.getHead(key)
-	if h.current.sequence == 0 {
-		return nil, nil
+	sequence, err := l.findMarkerSequence(&h, request.AfterVersion)
+	if err != nil || h.current.sequence == 0 {
+		return nil, err
 	}
-	sequence := cmp.Or(request.AfterVersion.Sequence, h.nullSequence)
-	if sequence == 0 {
+	if sequence = cmp.Or(sequence, h.nullSequence); sequence == 0 {
 		sequence = l.findRemovedNullSequence(key)
 	}
 	if sequence == 0 {
 		return nil, object.NewError(object.InvalidArgument,
 			"version-id-marker is null, but the key has no null version; continue with the NextVersionIdMarker of the previous page")
 	}
-	if request.AfterVersion.Sequence == 0 && l.mayNullHaveMoved(key, sequence) {
+	if request.AfterVersion.Sequence == 0 && request.AfterVersion.IsNull && l.mayNullHaveMoved(key, sequence) {
 		return nil, object.NewError(object.InvalidArgument,
 			"version-id-marker is null, but the key has had null versions at several positions; "+
 				"continue with the NextVersionIdMarker of the previous page")
@@ -169,6 +171,9 @@ func (l *lister) decodeEntry(key keys.RangeKey, suffix, value []byte) {
 		details := l.decodeVersionFields(&l.version, suffix, value)
 		l.setSummaryEntry(&l.version.summary, !bytes.Equal(key, l.previousKey))
 		l.entry.VersionTag = l.version.tag
+		if l.hasForeignIDs {
+			l.entry.ForeignId, _ = protowire.ConsumeBytes(l.findField(details, detailsForeignIDField))
+		}
 		l.decodeListedDetails(details).copyToEntry(&l.entry)
 		l.previousKey = append(l.previousKey[:0], key...)
 		if l.request.IncludesVersions {

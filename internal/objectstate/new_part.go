@@ -113,22 +113,29 @@ func (t *transaction) tryCommitNewPart(command []byte) (isApplied bool) {
 	isDecoded := tokenFields.isExhausted() && timeFields.isExhausted() && operationFields.isExhausted() && partFields.isExhausted() &&
 		checksumFields.isExhausted() && volumeIDs.isExhausted() &&
 		uint32(part.Encryption) <= uint32(pb.PartEncryption_PART_ENCRYPTION_CLUSTER_KEY)
-	if !isDecoded || validatePart(&part) != nil || len(uploadID) != object.IDSize || t.checkFloor(object.WriteID(part.WriteId)) != nil {
+	if encodedToken == nil {
+		token = nil
+	}
+	if !isDecoded || validatePart(&part) != nil || len(uploadID) != object.IDSize || t.getDelegation(t.key) != nil {
 		return false
 	}
 	upload := t.getOpenUpload(identifier(uploadID))
-	if checkPartAccepted(upload, &part) != nil || upload.mayHavePart(part.Number) ||
-		t.checkPartRole(uploadID) != nil || t.checkPartQuota() != nil || t.mayHaveQuotaFence(object.WriteID(part.WriteId)) {
-		return false
-	}
-	if encodedToken == nil {
-		token = nil
-	} else if !upload.acceptsPackedToken(token) || getCommitDeadline(token) < max(t.state.UptimeUs, sample.UptimeUs) ||
-		!t.isCertainlyNewToken(upload, token.Id, part.WriteId) || t.checkBucketWritable(t.getBucket()) != nil {
-		// The cache decides whether this path is taken, so it repeats every check of executeOnce.
+	if !t.isCertainlyNewPart(upload, &part, token, max(t.state.UptimeUs, sample.UptimeUs)) {
 		return false
 	}
 	t.beginCommand(version, &sample)
 	t.saveUploadPart(upload, &part, token)
 	return true
+}
+
+// isCertainlyNewPart reports whether the only effect of a valid part is saveUploadPart. upload and token may be nil.
+func (t *transaction) isCertainlyNewPart(upload *openUpload, part *pb.Part, token *pb.RequestToken, uptime int64) bool {
+	writeID := object.WriteID(part.WriteId)
+	if t.checkFloor(writeID) != nil || checkPartAccepted(upload, part) != nil || upload.mayHavePart(part.Number) ||
+		t.checkPartRole(upload.id[:]) != nil || t.checkPartQuota() != nil || t.mayHaveQuotaFence(writeID) {
+		return false
+	}
+	// The cache decides whether this holds, so it repeats every check of executeOnce.
+	return token == nil || upload.acceptsPackedToken(token) && getCommitDeadline(token) >= uptime &&
+		t.isCertainlyNewToken(upload, token.Id, part.WriteId) && t.checkBucketWritable(t.getBucket()) == nil
 }

@@ -14,7 +14,7 @@ import (
 
 // The part log of a range holds the newest parts of its open packed uploads, as one record, a segment, per Raft entry.
 // Segments are replicated records like any other, and the state of the range alone decides when they are written out
-// to packs. So views, restarts, snapshots and checksums need no special case. See journal/part-log.md.
+// to packs. So views, restarts, snapshots and checksums need no special case. See journal/decisions/part-log.md.
 
 // A log is written out above a size that grows with its open uploads, so that a write-out fills their packs instead of
 // rewriting each for a few parts. The limit bounds the memory of a range, the duration of a write-out, and what a query

@@ -15,7 +15,7 @@ import (
 
 // The request token of an UploadPart that adds a part number needs no record of its own. It enters the part log with its
 // part, and leaves it for a token pack. Each entry repeats the part record, so it outlives the part and the upload. Any other
-// outcome, and a later expiry, is an ordinary token record, which takes precedence. See journal/token-of-a-part.md.
+// outcome, and a later expiry, is an ordinary token record, which takes precedence. See journal/decisions/token-of-a-part.md.
 
 // These select the packed tokens that a lookup examines. Any other value is a part number, which a token ID implies.
 const (
@@ -25,12 +25,6 @@ const (
 
 // tokenPackSuffixSize covers the kind, the pack number, the upload ID and the number of the first part.
 const tokenPackSuffixSize = 1 + partNumberSize + object.IDSize + partNumberSize
-
-// isPackableToken reports whether token is that of an UploadPart, whose part record describes its outcome.
-func isPackableToken(token *pb.RequestToken) bool {
-	return token != nil && len(token.Id) == object.IDSize && len(token.DeclaredBody) > 0 &&
-		!token.IsGenerated && token.Attempt == nil && len(token.FormerId)+len(token.OperationId) == 0
-}
 
 // packedToken is an entry of a token pack or of the part log. Its slices alias the encoding.
 type packedToken struct {

@@ -246,8 +246,13 @@ func (h *tokenHistory) checkFinalState() {
 	}
 	columns := []keys.Column{keys.ColumnPart, keys.ColumnGarbage}
 	require.Equal(h.t, h.ordinary.DumpRecords(columns...), h.packed.DumpRecords(columns...))
-	stores := append(h.listStores(), copyTokens(h.t, h.packed))
+	onDemand := configureBucket(h.t, objectstatetest.NewStore(h.t), &pb.BucketConfig{Generation: 1})
+	stores := append(h.listStores(), copyTokens(h.t, h.packed), onDemand)
 	for _, earlier := range h.sent {
+		if token := earlier.command.Token; token != nil {
+			page := h.packed.RunQuery(makeKey(earlier.upload.key), &pb.Query{Operation: &pb.Query_ScanTokens{ScanTokens: &pb.ScanTokens{Token: token}}}).TokenPage
+			applySuccessfully(h.t, onDemand, "", &pb.Command{Operation: &pb.Command_InheritTokens{InheritTokens: &pb.TokenRecords{Records: page.Records}}})
+		}
 		h.compareRecordedOutcome(earlier, stores)
 	}
 	advanceFloors(h.t, h.packed, makeTime(h.offset+2*day), partTokenFloorLag)

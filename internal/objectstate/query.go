@@ -1,6 +1,7 @@
 package objectstate
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 
@@ -57,6 +58,9 @@ func (r *reader) answerQuery(key keys.RangeKey, encodedQuery []byte) (result *pb
 	}
 	// A deleted bucket keeps its outcomes.
 	if token := query.GetFindOutcome(); token != nil {
+		if r.readDelegation(key) != nil {
+			return &pb.QueryResult{Error: object.EncodeError(errKeyDelegated)}, nil
+		}
 		if record, err := r.findPartToken(key, token, anyPartNumber, nil, max(r.state.UptimeUs, token.StartedUptimeUs)); record != nil {
 			return &pb.QueryResult{Outcome: record.Outcome, BodyMd5: record.BodyMd5, Error: object.EncodeError(err)}, nil
 		}
@@ -79,7 +83,7 @@ func (r *reader) answerQuery(key keys.RangeKey, encodedQuery []byte) (result *pb
 	case *pb.Query_GetParts:
 		err = r.getParts(result, key, operation.GetParts)
 	case *pb.Query_List:
-		encodedList, err = r.listEntries(key, operation.List)
+		encodedList, err = r.listEntries(key, bucket, operation.List)
 	case *pb.Query_PlanRollback:
 		result.RollbackPlan, err = r.planRollback(key, bucket, operation.PlanRollback)
 	case *pb.Query_Link:
@@ -172,6 +176,9 @@ func (r *reader) getParts(result *pb.QueryResult, key keys.RangeKey, request *pb
 	}
 	if request.AfterNumber >= object.MaxPartCount {
 		return nil // A query for the upload alone must not pay for reading the part log.
+	}
+	if bytes.Equal(r.readDelegation(key).GetUploadId(), request.ContentId) {
+		return errKeyDelegated
 	}
 	r.openParts(key, identifier(request.ContentId)).scanParts(request.AfterNumber+1, func(part *partRecord) bool {
 		if result.HasMoreParts = uint32(len(result.Parts)) == request.MaxParts; result.HasMoreParts {

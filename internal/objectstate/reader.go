@@ -139,6 +139,12 @@ func (r *reader) hasRecord(column keys.Column, key keys.RangeKey, suffix []byte)
 	return found
 }
 
+// hasAnyRecord reports whether key has a record in column, with any suffix.
+func (r *reader) hasAnyRecord(column keys.Column, key keys.RangeKey) bool {
+	return !r.filters.getFilter(column).excludesRecord(r.bufferRecordKey(column, key, nil)) &&
+		r.findFirstRecordKey(getKeyBounds(column, key)) != nil
+}
+
 // getValue returns the value at the iterator's position.
 func (r *reader) getValue() []byte {
 	value, err := r.iterator.ValueAndErr()

@@ -231,7 +231,7 @@ func makeVersionSuffix(sequence uint64) (suffix [versionSuffixSize]byte) {
 }
 
 func (v *version) describeID() *pb.VersionID {
-	return &pb.VersionID{Sequence: v.sequence, IsNull: v.isNull, Tag: v.tag}
+	return &pb.VersionID{Sequence: v.sequence, IsNull: v.isNull, Tag: v.tag, ForeignId: v.details.GetForeignId()}
 }
 
 // describeVersion converts v for a query result.

@@ -9,8 +9,9 @@ import (
 	"github.com/rangestore/rangestore/internal/keys"
 )
 
-// Most lookups of apply find nothing: the head of a new key, and the token of a first attempt. Each still walks the skip list
-// of every memtable. A busy range therefore keeps a Bloom filter of those columns in its cache. See journal/record-filters.md.
+// Most lookups of apply find nothing: the head of a new key, the token of a first attempt, the uploads of a deleted key, and
+// the copy and the alias of a version that arrives. Each still walks the skip list of every memtable. A busy range therefore
+// keeps a Bloom filter of those columns in its cache. See journal/decisions/record-filters.md.
 
 const (
 	// A word of a filter serves recordsPerWord records, so about 1 in 200 absent ones is read.
@@ -26,7 +27,7 @@ const (
 	maxFilterStepCount    = 8192
 )
 
-var filteredColumns = [...]keys.Column{keys.ColumnLive, keys.ColumnToken, keys.ColumnETag}
+var filteredColumns = [...]keys.Column{keys.ColumnLive, keys.ColumnToken, keys.ColumnETag, keys.ColumnUpload, keys.ColumnCopy, keys.ColumnAlias}
 
 // recordFilters is indexed like filteredColumns.
 type recordFilters [len(filteredColumns)]recordFilter

@@ -26,9 +26,9 @@ type filterHistory struct {
 func (h *filterHistory) runOperation(t *transaction) {
 	column, key := filteredColumns[h.random.IntN(len(filteredColumns))], keys.MakeObjectKey(1, fmt.Sprint(h.random.IntN(h.keyCount), "\x00"))
 	suffix := make([]byte, h.random.IntN(2))
-	prefix, recordKey := makeRecordKey(column, key, nil), makeRecordKey(column, key, suffix)
+	recordKey := makeRecordKey(column, key, suffix)
 	exists, filter := h.records[string(recordKey)], t.filters.getFilter(column)
-	if t.hasRecord(column, key, suffix) != exists || exists && filter.excludesRecord(prefix) {
+	if t.hasRecord(column, key, suffix) != exists || exists && !t.hasAnyRecord(column, key) {
 		h.t.Fatalf("record %x: expected existence %t", recordKey, exists)
 	}
 	if !exists {

@@ -43,6 +43,7 @@ func (t *transaction) markRecovered(epoch uint64) *pb.Outcome {
 		}
 		t.state.Sequence = max(t.state.Sequence/sequencesPerRecovery+1, object.GetRecoveryNumber(epoch)) * sequencesPerRecovery
 		t.recordLostCommands()
+		t.revokeDelegations(revocationByRecovery)
 	}
 	return &pb.Outcome{RangeEndKey: t.span.End}
 }

@@ -58,7 +58,9 @@ func (r *reader) openGarbageCursor(start []byte) (*garbageCursor, error) {
 type pageBuilder struct {
 	page      *pb.ReferencePage
 	volumeIDs []uint64
-	digests   map[uint64]*pb.VolumeDigest
+	hashes    []chunkHash
+	// recentIndexes has, by the low bits of a volume ID, 1 plus the index of the last of hashes with those bits.
+	recentIndexes [256]int32
 	// remainingCount is the number of chunks after which the page is full.
 	remainingCount int
 }
@@ -72,7 +74,7 @@ func (b *pageBuilder) addPart(prefix []byte, part *partRecord, isGarbage bool) {
 	for d := (packed.Decoder{Data: part.volumeIDs}); len(d.Data) > 0; index++ {
 		volumeID := d.ReadVarint()
 		if len(b.volumeIDs) == 0 {
-			b.addToDigest(volumeID, object.HashChunk(part.writeID, index), isGarbage)
+			b.addHash(volumeID, object.HashChunk(part.writeID, index), isGarbage)
 		} else if _, isListed := slices.BinarySearch(b.volumeIDs, volumeID); isListed && !isGarbage {
 			b.page.Chunks = append(b.page.Chunks, &pb.ReferencedChunk{
 				VolumeId: volumeID, Position: makePosition(prefix, part.number), WriteId: bytes.Clone(part.writeID[:]), Index: index,
@@ -83,19 +85,47 @@ func (b *pageBuilder) addPart(prefix []byte, part *partRecord, isGarbage bool) {
 	b.remainingCount -= max(1, int(index))
 }
 
-func (b *pageBuilder) addToDigest(volumeID, hash uint64, isGarbage bool) {
-	digest := b.digests[volumeID]
-	if digest == nil {
-		digest = &pb.VolumeDigest{VolumeId: volumeID}
-		b.digests[volumeID] = digest
+// chunkHash is the digest of some chunks of one volume.
+type chunkHash struct {
+	volumeID, hash uint64
+	count          uint32
+	isGarbage      bool
+}
+
+// addHash adds to a recent entry if it can, so that an image in few volumes leaves little to sort.
+func (b *pageBuilder) addHash(volumeID, hash uint64, isGarbage bool) {
+	index := &b.recentIndexes[uint8(volumeID)]
+	if *index == 0 || b.hashes[*index-1].volumeID != volumeID || b.hashes[*index-1].isGarbage != isGarbage {
+		b.hashes = append(b.hashes, chunkHash{volumeID: volumeID, isGarbage: isGarbage})
+		*index = int32(len(b.hashes))
 	}
-	if isGarbage {
-		digest.GarbageCount++
-		digest.GarbageDigest ^= hash
-	} else {
-		digest.ReferencedCount++
-		digest.ReferencedDigest ^= hash
+	b.hashes[*index-1].count++
+	b.hashes[*index-1].hash ^= hash
+}
+
+// sumHashes sorts hashes. That is cheaper than a map when a load balancer has spread each image over thousands of volumes.
+func sumHashes(hashes []chunkHash) (digests []*pb.VolumeDigest) {
+	const slabSize = 256
+	slices.SortFunc(hashes, func(left, right chunkHash) int { return cmp.Compare(left.volumeID, right.volumeID) })
+	var digest *pb.VolumeDigest
+	var slab []pb.VolumeDigest
+	for index, chunk := range hashes {
+		if digest == nil || digest.VolumeId != chunk.volumeID {
+			if len(slab) == 0 {
+				slab = make([]pb.VolumeDigest, min(slabSize, len(hashes)-index))
+			}
+			digest, slab = &slab[0], slab[1:]
+			digest.VolumeId, digests = chunk.volumeID, append(digests, digest)
+		}
+		if chunk.isGarbage {
+			digest.GarbageCount += uint64(chunk.count)
+			digest.GarbageDigest ^= chunk.hash
+		} else {
+			digest.ReferencedCount += uint64(chunk.count)
+			digest.ReferencedDigest ^= chunk.hash
+		}
 	}
+	return digests
 }
 
 func sortDigests(digests map[uint64]*pb.VolumeDigest) []*pb.VolumeDigest {
@@ -109,7 +139,7 @@ func (r *reader) scanReferences(request *pb.ScanReferences) *pb.ReferencePage {
 	lower, upper := r.span.GetBounds(keys.ColumnPart)
 	start := selectGreater(lower, request.Start)
 	page := &pb.ReferencePage{
-		End: start, RangeEndKey: r.span.End, FloorUptimeUs: r.state.FloorUptimeUs, Recovery: r.state.Recovery,
+		End: start, RangeEndKey: r.span.End, FloorUptimeUs: r.getSettledFloor(), Recovery: r.state.Recovery,
 		LastQuarantinedVolumeId: r.getLastQuarantinedVolumeID(),
 	}
 	end := selectLesser(upper, request.End)
@@ -121,7 +151,7 @@ func (r *reader) scanReferences(request *pb.ScanReferences) *pb.ReferencePage {
 		return page
 	}
 	builder := pageBuilder{
-		page: page, volumeIDs: request.VolumeIds, digests: map[uint64]*pb.VolumeDigest{},
+		page: page, volumeIDs: request.VolumeIds,
 		remainingCount: int(min(request.MaxChunkCount, maxPageChunkCount)),
 	}
 	var part partRecord
@@ -159,7 +189,7 @@ func (r *reader) scanReferences(request *pb.ScanReferences) *pb.ReferencePage {
 		return !isEnded
 	})
 	r.recordFailure(garbage.iterator.Close())
-	page.Digests = sortDigests(builder.digests)
+	page.Digests = sumHashes(builder.hashes)
 	return page
 }
 

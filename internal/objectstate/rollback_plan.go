@@ -12,7 +12,7 @@ import (
 )
 
 // The state of a key at a time is the version with the highest sequence among those that existed then, whether it
-// still exists or has left a trace. See journal/bucket-rollback.md.
+// still exists or has left a trace. See journal/decisions/bucket-rollback.md.
 
 const (
 	// maxRollbackKeyCount bounds the keys of one plan, and so the apply time of its command.

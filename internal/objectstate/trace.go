@@ -46,7 +46,7 @@ func (t *transaction) storeTrace(key keys.RangeKey, v *version, lifetime int64) 
 	trace := &pb.VersionTrace{
 		ExpiryUptimeUs: t.now.latestUptime + lifetime, LastModifiedUs: v.lastModified, RemovedAtUs: t.getLatestDate(),
 	}
-	trace.IsNull = v.isNull && t.state.FormatVersion >= clusterversion.Version4
+	trace.IsNull, trace.ForeignId = v.isNull && t.state.FormatVersion >= clusterversion.Version4, v.details.GetForeignId()
 	if t.usesCommitTime() {
 		trace.CreatedUptimeUs, trace.Created, trace.Removed = v.createdUptime, v.commit.describeTime(), t.now.commit.describeTime()
 	}

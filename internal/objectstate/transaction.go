@@ -92,7 +92,16 @@ func (t *transaction) applyCommand(command *pb.Command) *pb.Outcome {
 	if t.beginCommand(command.RequiredVersion, command.Time); !t.predatesVersion4() || command.CommitTime != nil {
 		t.now.observeCommitTime(command.CommitTime)
 	}
+	if err := t.changeDelegation(); err != nil {
+		return makeRejection(err)
+	}
+	return t.addGrant(t.applyOperation(command))
+}
+
+func (t *transaction) applyOperation(command *pb.Command) *pb.Outcome {
 	switch operation := command.Operation.(type) {
+	case *pb.Command_ChangeDelegation:
+		return nil
 	case *pb.Command_CommitPart:
 		return t.commitPart(operation.CommitPart)
 	case *pb.Command_PutObject:

@@ -10,7 +10,7 @@ import (
 )
 
 // A bucket's usage is the sum, over its ranges, of a total in the usage column and the changes in the range's usage log.
-// An entry writes one segment of the log, however many buckets it changes. See journal/bucket-usage.md.
+// An entry writes one segment of the log, however many buckets it changes. See journal/decisions/bucket-usage.md.
 
 // The log is added to the totals at a length that grows with its buckets, so that this costs less than the segments did.
 // Every replica must do so at the same entry, so these values are part of the format.
@@ -189,6 +189,8 @@ func (r *reader) getUsage(key keys.RangeKey, request *pb.GetUsage) *pb.QueryResu
 			page.Terms = append(page.Terms, &changes.logged)
 		}
 	}
-	page.NextKey = bytes.Clone(span.End)
+	if page.NextKey = bytes.Clone(span.End); request.RecallsParts {
+		page.Delegations = r.listDelegations(span, true)
+	}
 	return &pb.QueryResult{UsagePage: page}
 }

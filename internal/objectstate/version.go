@@ -1,6 +1,9 @@
 package objectstate
 
 import (
+	"cmp"
+	"errors"
+
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/packed"
@@ -76,7 +79,9 @@ func (r *reader) getVersion(key keys.RangeKey, sequence uint64) *version {
 	return r.decodeVersion(suffix[:], value)
 }
 
-func selectsCurrent(id *pb.VersionID) bool { return id.GetSequence() == 0 && !id.GetIsNull() }
+func selectsCurrent(id *pb.VersionID) bool {
+	return id == nil || id.Sequence == 0 && !id.IsNull && len(id.ForeignId) == 0
+}
 
 func (r *reader) findCurrentVersion(h head) (*version, error) {
 	if v := r.getVersion(h.key, h.current.sequence); v != nil {
@@ -105,11 +110,14 @@ func (r *reader) findVersion(key keys.RangeKey, id *pb.VersionID) (*version, err
 		return r.findCurrentVersion(r.getHead(key))
 	}
 	sequence := id.Sequence
-	if sequence == 0 {
+	if sequence == 0 && id.IsNull {
 		sequence = r.getHead(key).nullSequence
 	}
 	if v := r.getVersion(key, sequence); v != nil && v.isNull == id.IsNull && v.tag == id.Tag {
 		return v, nil
+	}
+	if v, err := r.findAliasedVersion(key, id); v != nil || err != nil {
+		return v, err
 	}
 	return nil, object.NewError(object.NoSuchVersion, "the version does not exist")
 }
@@ -154,17 +162,21 @@ func (t *transaction) addVersion(bucket *pb.BucketConfig, h *head, v *version, c
 	return nil
 }
 
+func (t *transaction) checkRemovable(v *version, bypassGovernance bool) error {
+	return cmp.Or(checkUnlocked(v.details, t.now, bypassGovernance), t.checkDeletionHold(v), t.checkRereadHold(v))
+}
+
 // removeVersion deletes the record of v and turns its content into garbage, unless v is locked. No
 // other function deletes a version. The caller sets the new current version and saves h.
 func (t *transaction) removeVersion(h *head, v *version, bypassGovernance bool) error {
-	if err := checkUnlocked(v.details, t.now, bypassGovernance); err != nil {
-		return err
-	}
-	if err := t.checkDeletionHold(v); err != nil {
+	if err := t.checkRemovable(v, bypassGovernance); err != nil {
 		return err
 	}
 	suffix := makeVersionSuffix(v.sequence)
 	t.deleteRecord(keys.ColumnVersion, h.key, suffix[:])
+	if foreignID := v.details.GetForeignId(); len(foreignID) > 0 {
+		t.deleteRecord(keys.ColumnAlias, h.key, foreignID)
+	}
 	t.countVersion(h.key, v, -1)
 	t.addTrace(h.key, v)
 	if v.isNull {
@@ -263,7 +275,10 @@ func (t *transaction) deleteObject(bucket *pb.BucketConfig, request *pb.DeleteOb
 	var v *version
 	if !selectsCurrent(request.Version) {
 		// Deleting a version that does not exist succeeds.
-		if v, _ = t.findVersion(t.key, request.Version); v == nil {
+		var err error
+		if v, err = t.findVersion(t.key, request.Version); errors.Is(err, object.InvalidArgument) {
+			return nil, err
+		} else if v == nil {
 			target = summary{}
 		} else if v.sequence != h.current.sequence {
 			target = v.summary
@@ -303,6 +318,9 @@ func (t *transaction) updateVersion(id *pb.VersionID, update func(details *pb.Ve
 	}
 	if err := update(v.details); err != nil {
 		return nil, err
+	}
+	if t.command.GetPutTags() != nil && awaitsReread(t.getBucket(), v) {
+		v.details.HasClientTags = true
 	}
 	t.saveVersion(t.key, v)
 	t.recordUpdate(v)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/md5"
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"github.com/rangestore/rangestore/internal/keys"
@@ -86,6 +87,9 @@ func (s *versionScan) scanKey(key keys.RangeKey, position []byte) (next []byte) 
 		next = append(next[:1], recordKey[len(prefix):]...)
 		v := s.decodeVersion(recordKey[len(prefix):], value)
 		change := describeChangeOf(pb.ChangeType_CHANGE_TYPE_EXISTING, &h, v)
+		if change.LockEndUptimeUs = getLockEnd(v); s.state.Recovery.GetHoldsDeletions() {
+			change.LockEndUptimeUs = math.MaxInt64
+		}
 		if change.TimeUs = v.getCommitWall(); change.IsLatest && h.current.hasUniqueETag {
 			change.CurrentEtag = h.current.etag.describeETag()
 		}

@@ -611,6 +611,8 @@ type BucketConfig struct {
 	Link *Link `protobuf:"bytes,770,opt,name=link,proto3" json:"link,omitempty"`
 	// Only in the copy of a range, which sets it: the last page of the inbox that it has applied.
 	AppliedPage uint64 `protobuf:"varint,771,opt,name=applied_page,json=appliedPage,proto3" json:"applied_page,omitempty"`
+	// The bucket was created by an import, or as the secondary of such a bucket. From cluster version 5.
+	HasForeignIds bool `protobuf:"varint,743,opt,name=has_foreign_ids,json=hasForeignIds,proto3" json:"has_foreign_ids,omitempty"`
 	// From cluster version 5, like the next one. Absent for none; see object.GetMinRetention.
 	MinRetention *RetentionPeriod `protobuf:"bytes,800,opt,name=min_retention,json=minRetention,proto3" json:"min_retention,omitempty"`
 	// Present if the bucket has an account.
@@ -745,6 +747,13 @@ func (x *BucketConfig) GetAppliedPage() uint64 {
 		return x.AppliedPage
 	}
 	return 0
+}
+
+func (x *BucketConfig) GetHasForeignIds() bool {
+	if x != nil {
+		return x.HasForeignIds
+	}
+	return false
 }
 
 func (x *BucketConfig) GetMinRetention() *RetentionPeriod {
@@ -1306,9 +1315,11 @@ type Bucket struct {
 	// From cluster version 5, like the next one. Empty if the bucket has no account. Once set, it never changes.
 	AccountId string `protobuf:"bytes,800,opt,name=account_id,json=accountId,proto3" json:"account_id,omitempty"`
 	// Like tags, it is not part of the header.
-	Access        *BucketAccess `protobuf:"bytes,801,opt,name=access,proto3" json:"access,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Access *BucketAccess `protobuf:"bytes,801,opt,name=access,proto3" json:"access,omitempty"`
+	// From cluster version 5. The deleted buckets of this name, newest first, whose request tokens may not all be copied to this one yet.
+	PredecessorIds []uint64 `protobuf:"fixed64,700,rep,packed,name=predecessor_ids,json=predecessorIds,proto3" json:"predecessor_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Bucket) Reset() {
@@ -1407,6 +1418,13 @@ func (x *Bucket) GetAccountId() string {
 func (x *Bucket) GetAccess() *BucketAccess {
 	if x != nil {
 		return x.Access
+	}
+	return nil
+}
+
+func (x *Bucket) GetPredecessorIds() []uint64 {
+	if x != nil {
+		return x.PredecessorIds
 	}
 	return nil
 }
@@ -1912,8 +1930,12 @@ type CreateBucket struct {
 	// From cluster version 3.
 	Tags []*Attribute `protobuf:"bytes,2,rep,name=tags,proto3" json:"tags,omitempty"`
 	// These two create a secondary, which has versioning. From cluster version 5.
-	Link          *Link            `protobuf:"bytes,770,opt,name=link,proto3" json:"link,omitempty"`
-	MaxRetention  *RetentionPeriod `protobuf:"bytes,771,opt,name=max_retention,json=maxRetention,proto3" json:"max_retention,omitempty"`
+	Link         *Link            `protobuf:"bytes,770,opt,name=link,proto3" json:"link,omitempty"`
+	MaxRetention *RetentionPeriod `protobuf:"bytes,771,opt,name=max_retention,json=maxRetention,proto3" json:"max_retention,omitempty"`
+	// Only for a link with an import: that of its source.
+	Versioning Versioning `protobuf:"varint,773,opt,name=versioning,proto3,enum=rangestore.Versioning" json:"versioning,omitempty"`
+	// As in BucketConfig; only with link.
+	HasForeignIds bool `protobuf:"varint,743,opt,name=has_foreign_ids,json=hasForeignIds,proto3" json:"has_foreign_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1974,6 +1996,20 @@ func (x *CreateBucket) GetMaxRetention() *RetentionPeriod {
 		return x.MaxRetention
 	}
 	return nil
+}
+
+func (x *CreateBucket) GetVersioning() Versioning {
+	if x != nil {
+		return x.Versioning
+	}
+	return Versioning_VERSIONING_NEVER_ENABLED
+}
+
+func (x *CreateBucket) GetHasForeignIds() bool {
+	if x != nil {
+		return x.HasForeignIds
+	}
+	return false
 }
 
 type SetObjectLock struct {
@@ -2064,7 +2100,7 @@ const file_bucket_proto_rawDesc = "" +
 	"\x1d_expired_object_delete_marker\"|\n" +
 	"\tLifecycle\x12/\n" +
 	"\x05rules\x18\x01 \x03(\v2\x19.rangestore.LifecycleRuleR\x05rules\x12>\n" +
-	"\x1chas_transition_size_by_class\x18\x02 \x01(\bR\x18hasTransitionSizeByClass\"\xc2\x06\n" +
+	"\x1chas_transition_size_by_class\x18\x02 \x01(\bR\x18hasTransitionSizeByClass\"\xeb\x06\n" +
 	"\fBucketConfig\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -2085,7 +2121,8 @@ const file_bucket_proto_rawDesc = "" +
 	"\afeed_id\x18\xe4\x05 \x01(\x06R\x06feedId\x12@\n" +
 	"\rnotifications\x18\xe5\x05 \x01(\v2\x19.rangestore.NotificationsR\rnotifications\x12%\n" +
 	"\x04link\x18\x82\x06 \x01(\v2\x10.rangestore.LinkR\x04link\x12\"\n" +
-	"\fapplied_page\x18\x83\x06 \x01(\x04R\vappliedPage\x12A\n" +
+	"\fapplied_page\x18\x83\x06 \x01(\x04R\vappliedPage\x12'\n" +
+	"\x0fhas_foreign_ids\x18\xe7\x05 \x01(\bR\rhasForeignIds\x12A\n" +
 	"\rmin_retention\x18\xa0\x06 \x01(\v2\x1b.rangestore.RetentionPeriodR\fminRetention\x12A\n" +
 	"\x0eaccount_limits\x18\xa1\x06 \x01(\v2\x19.rangestore.AccountLimitsR\raccountLimits\"\xa5\x01\n" +
 	"\rAccountLimits\x12,\n" +
@@ -2125,7 +2162,7 @@ const file_bucket_proto_rawDesc = "" +
 	"\n" +
 	"QuotaState\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12'\n" +
-	"\x05quota\x18\x02 \x01(\v2\x11.rangestore.QuotaR\x05quota\"\xec\x02\n" +
+	"\x05quota\x18\x02 \x01(\v2\x11.rangestore.QuotaR\x05quota\"\x96\x03\n" +
 	"\x06Bucket\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\"\n" +
@@ -2137,7 +2174,8 @@ const file_bucket_proto_rawDesc = "" +
 	"\x06tenant\x18\b \x01(\tR\x06tenant\x12\x1e\n" +
 	"\n" +
 	"account_id\x18\xa0\x06 \x01(\tR\taccountId\x121\n" +
-	"\x06access\x18\xa1\x06 \x01(\v2\x18.rangestore.BucketAccessR\x06access\"\xdf\n" +
+	"\x06access\x18\xa1\x06 \x01(\v2\x18.rangestore.BucketAccessR\x06access\x12(\n" +
+	"\x0fpredecessor_ids\x18\xbc\x05 \x03(\x06R\x0epredecessorIds\"\xdf\n" +
 	"\n" +
 	"\fBucketChange\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
@@ -2178,12 +2216,16 @@ const file_bucket_proto_rawDesc = "" +
 	"\x11granted_bucket_id\x18\x02 \x01(\x06H\x00R\x0fgrantedBucketId\x88\x01\x01\x12\x1e\n" +
 	"\n" +
 	"account_id\x18\xa0\x06 \x01(\tR\taccountIdB\x14\n" +
-	"\x12_granted_bucket_id\"\xcb\x01\n" +
+	"\x12_granted_bucket_id\"\xad\x02\n" +
 	"\fCreateBucket\x12&\n" +
 	"\x0fis_lock_enabled\x18\x01 \x01(\bR\risLockEnabled\x12)\n" +
 	"\x04tags\x18\x02 \x03(\v2\x15.rangestore.AttributeR\x04tags\x12%\n" +
 	"\x04link\x18\x82\x06 \x01(\v2\x10.rangestore.LinkR\x04link\x12A\n" +
-	"\rmax_retention\x18\x83\x06 \x01(\v2\x1b.rangestore.RetentionPeriodR\fmaxRetention\"Z\n" +
+	"\rmax_retention\x18\x83\x06 \x01(\v2\x1b.rangestore.RetentionPeriodR\fmaxRetention\x127\n" +
+	"\n" +
+	"versioning\x18\x85\x06 \x01(\x0e2\x16.rangestore.VersioningR\n" +
+	"versioning\x12'\n" +
+	"\x0fhas_foreign_ids\x18\xe7\x05 \x01(\bR\rhasForeignIds\"Z\n" +
 	"\rSetObjectLock\x12I\n" +
 	"\x11default_retention\x18\x01 \x01(\v2\x1c.rangestore.DefaultRetentionR\x10defaultRetention*\\\n" +
 	"\n" +
@@ -2286,12 +2328,13 @@ var file_bucket_proto_depIdxs = []int32{
 	5,  // 38: rangestore.CreateBucket.tags:type_name -> rangestore.Attribute
 	25, // 39: rangestore.CreateBucket.link:type_name -> rangestore.Link
 	4,  // 40: rangestore.CreateBucket.max_retention:type_name -> rangestore.RetentionPeriod
-	3,  // 41: rangestore.SetObjectLock.default_retention:type_name -> rangestore.DefaultRetention
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	0,  // 41: rangestore.CreateBucket.versioning:type_name -> rangestore.Versioning
+	3,  // 42: rangestore.SetObjectLock.default_retention:type_name -> rangestore.DefaultRetention
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_bucket_proto_init() }

@@ -193,6 +193,7 @@ func (m *BucketConfig) CloneVT() *BucketConfig {
 	r.Notifications = m.Notifications.CloneVT()
 	r.Link = m.Link.CloneVT()
 	r.AppliedPage = m.AppliedPage
+	r.HasForeignIds = m.HasForeignIds
 	r.MinRetention = m.MinRetention.CloneVT()
 	r.AccountLimits = m.AccountLimits.CloneVT()
 	if len(m.unknownFields) > 0 {
@@ -436,6 +437,11 @@ func (m *Bucket) CloneVT() *Bucket {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Tags = tmpContainer
+	}
+	if rhs := m.PredecessorIds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.PredecessorIds = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -691,6 +697,8 @@ func (m *CreateBucket) CloneVT() *CreateBucket {
 	r.IsLockEnabled = m.IsLockEnabled
 	r.Link = m.Link.CloneVT()
 	r.MaxRetention = m.MaxRetention.CloneVT()
+	r.Versioning = m.Versioning
+	r.HasForeignIds = m.HasForeignIds
 	if rhs := m.Tags; rhs != nil {
 		tmpContainer := make([]*Attribute, len(rhs))
 		for k, v := range rhs {
@@ -976,6 +984,9 @@ func (this *BucketConfig) EqualVT(that *BucketConfig) bool {
 		return false
 	}
 	if !this.Notifications.EqualVT(that.Notifications) {
+		return false
+	}
+	if this.HasForeignIds != that.HasForeignIds {
 		return false
 	}
 	if !this.Link.EqualVT(that.Link) {
@@ -1317,6 +1328,15 @@ func (this *Bucket) EqualVT(that *Bucket) bool {
 	}
 	if this.Tenant != that.Tenant {
 		return false
+	}
+	if len(this.PredecessorIds) != len(that.PredecessorIds) {
+		return false
+	}
+	for i, vx := range this.PredecessorIds {
+		vy := that.PredecessorIds[i]
+		if vx != vy {
+			return false
+		}
 	}
 	if this.AccountId != that.AccountId {
 		return false
@@ -1875,10 +1895,16 @@ func (this *CreateBucket) EqualVT(that *CreateBucket) bool {
 			}
 		}
 	}
+	if this.HasForeignIds != that.HasForeignIds {
+		return false
+	}
 	if !this.Link.EqualVT(that.Link) {
 		return false
 	}
 	if !this.MaxRetention.EqualVT(that.MaxRetention) {
+		return false
+	}
+	if this.Versioning != that.Versioning {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2349,6 +2375,18 @@ func (m *BucketConfig) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x30
 		i--
 		dAtA[i] = 0x92
+	}
+	if m.HasForeignIds {
+		i--
+		if m.HasForeignIds {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2e
+		i--
+		dAtA[i] = 0xb8
 	}
 	if m.Notifications != nil {
 		size, err := m.Notifications.MarshalToSizedBufferVT(dAtA[:i])
@@ -3014,6 +3052,17 @@ func (m *Bucket) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x82
 	}
+	if len(m.PredecessorIds) > 0 {
+		for iNdEx := len(m.PredecessorIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.PredecessorIds[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PredecessorIds)*8))
+		i--
+		dAtA[i] = 0x2b
+		i--
+		dAtA[i] = 0xe2
+	}
 	if len(m.Tenant) > 0 {
 		i -= len(m.Tenant)
 		copy(dAtA[i:], m.Tenant)
@@ -3612,6 +3661,13 @@ func (m *CreateBucket) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Versioning != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Versioning))
+		i--
+		dAtA[i] = 0x30
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.MaxRetention != nil {
 		size, err := m.MaxRetention.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3635,6 +3691,18 @@ func (m *CreateBucket) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x30
 		i--
 		dAtA[i] = 0x92
+	}
+	if m.HasForeignIds {
+		i--
+		if m.HasForeignIds {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2e
+		i--
+		dAtA[i] = 0xb8
 	}
 	if len(m.Tags) > 0 {
 		for iNdEx := len(m.Tags) - 1; iNdEx >= 0; iNdEx-- {
@@ -3897,6 +3965,9 @@ func (m *BucketConfig) SizeVT() (n int) {
 		l = m.Notifications.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.HasForeignIds {
+		n += 3
+	}
 	if m.Link != nil {
 		l = m.Link.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -4142,6 +4213,9 @@ func (m *Bucket) SizeVT() (n int) {
 	l = len(m.Tenant)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.PredecessorIds) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.PredecessorIds)*8)) + len(m.PredecessorIds)*8
 	}
 	l = len(m.AccountId)
 	if l > 0 {
@@ -4446,6 +4520,9 @@ func (m *CreateBucket) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.HasForeignIds {
+		n += 3
+	}
 	if m.Link != nil {
 		l = m.Link.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -4453,6 +4530,9 @@ func (m *CreateBucket) SizeVT() (n int) {
 	if m.MaxRetention != nil {
 		l = m.MaxRetention.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Versioning != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Versioning))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5692,6 +5772,26 @@ func (m *BucketConfig) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 743:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasForeignIds", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasForeignIds = bool(v != 0)
 		case 770:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Link", wireType)
@@ -7219,6 +7319,58 @@ func (m *Bucket) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Tenant = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 700:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.PredecessorIds = append(m.PredecessorIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.PredecessorIds) == 0 {
+					m.PredecessorIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.PredecessorIds = append(m.PredecessorIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field PredecessorIds", wireType)
+			}
 		case 800:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AccountId", wireType)
@@ -8428,6 +8580,26 @@ func (m *CreateBucket) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 743:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasForeignIds", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasForeignIds = bool(v != 0)
 		case 770:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Link", wireType)
@@ -8500,6 +8672,25 @@ func (m *CreateBucket) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 773:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Versioning", wireType)
+			}
+			m.Versioning = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Versioning |= Versioning(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

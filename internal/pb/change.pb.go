@@ -135,9 +135,11 @@ type Change struct {
 	// OutboxID.sequence. It increases within a key. 0 in a scan.
 	Sequence uint64 `protobuf:"varint,14,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// GAP: an object key, exclusive. Empty for the end of the bucket.
-	GapEndKey     []byte `protobuf:"bytes,15,opt,name=gap_end_key,json=gapEndKey,proto3" json:"gap_end_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	GapEndKey []byte `protobuf:"bytes,15,opt,name=gap_end_key,json=gapEndKey,proto3" json:"gap_end_key,omitempty"`
+	// Only in a scan: the uptime of the scanned cluster before which the version cannot be removed.
+	LockEndUptimeUs int64 `protobuf:"varint,773,opt,name=lock_end_uptime_us,json=lockEndUptimeUs,proto3" json:"lock_end_uptime_us,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Change) Reset() {
@@ -273,6 +275,13 @@ func (x *Change) GetGapEndKey() []byte {
 		return x.GapEndKey
 	}
 	return nil
+}
+
+func (x *Change) GetLockEndUptimeUs() int64 {
+	if x != nil {
+		return x.LockEndUptimeUs
+	}
+	return 0
 }
 
 // ChangePage is a run of a feed.
@@ -569,7 +578,7 @@ const file_change_proto_rawDesc = "" +
 	"\n" +
 	"\fchange.proto\x12\n" +
 	"rangestore\x1a\n" +
-	"feed.proto\x1a\fobject.proto\"\x85\x05\n" +
+	"feed.proto\x1a\fobject.proto\"\xb3\x05\n" +
 	"\x06Change\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12*\n" +
 	"\x04type\x18\x02 \x01(\x0e2\x16.rangestore.ChangeTypeR\x04type\x12-\n" +
@@ -588,7 +597,8 @@ const file_change_proto_rawDesc = "" +
 	"\atime_us\x18\f \x01(\x03R\x06timeUs\x12\"\n" +
 	"\raccess_key_id\x18\r \x01(\tR\vaccessKeyId\x12\x1a\n" +
 	"\bsequence\x18\x0e \x01(\x04R\bsequence\x12\x1e\n" +
-	"\vgap_end_key\x18\x0f \x01(\fR\tgapEndKey\"\xdb\x01\n" +
+	"\vgap_end_key\x18\x0f \x01(\fR\tgapEndKey\x12,\n" +
+	"\x12lock_end_uptime_us\x18\x85\x06 \x01(\x03R\x0flockEndUptimeUs\"\xdb\x01\n" +
 	"\n" +
 	"ChangePage\x12,\n" +
 	"\achanges\x18\x01 \x03(\v2\x12.rangestore.ChangeR\achanges\x12'\n" +

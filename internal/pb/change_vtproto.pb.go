@@ -36,6 +36,7 @@ func (m *Change) CloneVT() *Change {
 	r.TimeUs = m.TimeUs
 	r.AccessKeyId = m.AccessKeyId
 	r.Sequence = m.Sequence
+	r.LockEndUptimeUs = m.LockEndUptimeUs
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -243,6 +244,9 @@ func (this *Change) EqualVT(that *Change) bool {
 	if string(this.GapEndKey) != string(that.GapEndKey) {
 		return false
 	}
+	if this.LockEndUptimeUs != that.LockEndUptimeUs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -436,6 +440,13 @@ func (m *Change) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LockEndUptimeUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LockEndUptimeUs))
+		i--
+		dAtA[i] = 0x30
+		i--
+		dAtA[i] = 0xa8
 	}
 	if len(m.GapEndKey) > 0 {
 		i -= len(m.GapEndKey)
@@ -899,6 +910,9 @@ func (m *Change) SizeVT() (n int) {
 	l = len(m.GapEndKey)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LockEndUptimeUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LockEndUptimeUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1452,6 +1466,25 @@ func (m *Change) UnmarshalVT(dAtA []byte) error {
 				m.GapEndKey = []byte{}
 			}
 			iNdEx = postIndex
+		case 773:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LockEndUptimeUs", wireType)
+			}
+			m.LockEndUptimeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LockEndUptimeUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

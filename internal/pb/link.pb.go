@@ -206,7 +206,9 @@ type Link struct {
 	// Absent unless this site has begun the epoch by a promotion.
 	Promotion *Promotion `protobuf:"bytes,10,opt,name=promotion,proto3" json:"promotion,omitempty"`
 	// The epoch that has last fenced this site.
-	PeerEpoch     uint32 `protobuf:"varint,11,opt,name=peer_epoch,json=peerEpoch,proto3" json:"peer_epoch,omitempty"`
+	PeerEpoch uint32 `protobuf:"varint,11,opt,name=peer_epoch,json=peerEpoch,proto3" json:"peer_epoch,omitempty"`
+	// Present if an import has created the bucket. There is no peer until it has ended.
+	Import        *Import `protobuf:"bytes,773,opt,name=import,proto3" json:"import,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -316,6 +318,13 @@ func (x *Link) GetPeerEpoch() uint32 {
 		return x.PeerEpoch
 	}
 	return 0
+}
+
+func (x *Link) GetImport() *Import {
+	if x != nil {
+		return x.Import
+	}
+	return nil
 }
 
 // LinkChange fails with Conflict unless the bucket has the ID and the expected link.
@@ -471,8 +480,11 @@ type LinkControl struct {
 	FinishedProgress []byte `protobuf:"bytes,6,opt,name=finished_progress,json=finishedProgress,proto3" json:"finished_progress,omitempty"`
 	// The versions that an operator has given up.
 	SkippedVersions []*VersionKey `protobuf:"bytes,7,rep,name=skipped_versions,json=skippedVersions,proto3" json:"skipped_versions,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The last pass of an import that has recorded a skip, and the number of its skips.
+	SkipPassNumber uint64 `protobuf:"varint,773,opt,name=skip_pass_number,json=skipPassNumber,proto3" json:"skip_pass_number,omitempty"`
+	SkippedCount   uint64 `protobuf:"varint,774,opt,name=skipped_count,json=skippedCount,proto3" json:"skipped_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LinkControl) Reset() {
@@ -554,12 +566,28 @@ func (x *LinkControl) GetSkippedVersions() []*VersionKey {
 	return nil
 }
 
+func (x *LinkControl) GetSkipPassNumber() uint64 {
+	if x != nil {
+		return x.SkipPassNumber
+	}
+	return 0
+}
+
+func (x *LinkControl) GetSkippedCount() uint64 {
+	if x != nil {
+		return x.SkippedCount
+	}
+	return 0
+}
+
 // VersionKey names the records of one version.
 type VersionKey struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ObjectKey     []byte                 `protobuf:"bytes,1,opt,name=object_key,json=objectKey,proto3" json:"object_key,omitempty"`
-	Sequence      uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Tag           uint64                 `protobuf:"fixed64,3,opt,name=tag,proto3" json:"tag,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ObjectKey []byte                 `protobuf:"bytes,1,opt,name=object_key,json=objectKey,proto3" json:"object_key,omitempty"`
+	Sequence  uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Tag       uint64                 `protobuf:"fixed64,3,opt,name=tag,proto3" json:"tag,omitempty"`
+	// That of VersionID. Only in a listing of diverged versions, and for a skipped version, where it is the text of any ID.
+	ForeignId     []byte `protobuf:"bytes,743,opt,name=foreign_id,json=foreignId,proto3" json:"foreign_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -613,6 +641,13 @@ func (x *VersionKey) GetTag() uint64 {
 		return x.Tag
 	}
 	return 0
+}
+
+func (x *VersionKey) GetForeignId() []byte {
+	if x != nil {
+		return x.ForeignId
+	}
+	return nil
 }
 
 // InboxPage is an immutable run of changes.
@@ -691,8 +726,12 @@ type CopyRecord struct {
 	PartCount uint32 `protobuf:"varint,5,opt,name=part_count,json=partCount,proto3" json:"part_count,omitempty"`
 	// Only while no page has claimed the copy of an open upload: the uptime until which it is kept.
 	ExpiryUptimeUs int64 `protobuf:"varint,6,opt,name=expiry_uptime_us,json=expiryUptimeUs,proto3" json:"expiry_uptime_us,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Only in an import: the encoded Version without its ID. Until the copy is sealed it has only what a listing shows.
+	ImportedVersion []byte `protobuf:"bytes,743,opt,name=imported_version,json=importedVersion,proto3" json:"imported_version,omitempty"`
+	// The ETag of imported_version is no digest of the sealed content.
+	HasUniqueEtag bool `protobuf:"varint,744,opt,name=has_unique_etag,json=hasUniqueEtag,proto3" json:"has_unique_etag,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CopyRecord) Reset() {
@@ -767,6 +806,20 @@ func (x *CopyRecord) GetExpiryUptimeUs() int64 {
 	return 0
 }
 
+func (x *CopyRecord) GetImportedVersion() []byte {
+	if x != nil {
+		return x.ImportedVersion
+	}
+	return nil
+}
+
+func (x *CopyRecord) GetHasUniqueEtag() bool {
+	if x != nil {
+		return x.HasUniqueEtag
+	}
+	return false
+}
+
 type DivergedRecord struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Reason DivergenceReason       `protobuf:"varint,1,opt,name=reason,proto3,enum=rangestore.DivergenceReason" json:"reason,omitempty"`
@@ -836,6 +889,8 @@ type LinkCommand struct {
 	//	*LinkCommand_DropCopies
 	//	*LinkCommand_ResolveDiverged
 	//	*LinkCommand_OpenPrefetch
+	//	*LinkCommand_MergeRereads
+	//	*LinkCommand_RecordSkips
 	Operation     isLinkCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -977,6 +1032,24 @@ func (x *LinkCommand) GetOpenPrefetch() *OpenPrefetch {
 	return nil
 }
 
+func (x *LinkCommand) GetMergeRereads() *MergeRereads {
+	if x != nil {
+		if x, ok := x.Operation.(*LinkCommand_MergeRereads); ok {
+			return x.MergeRereads
+		}
+	}
+	return nil
+}
+
+func (x *LinkCommand) GetRecordSkips() *RecordSkips {
+	if x != nil {
+		if x, ok := x.Operation.(*LinkCommand_RecordSkips); ok {
+			return x.RecordSkips
+		}
+	}
+	return nil
+}
+
 type isLinkCommand_Operation interface {
 	isLinkCommand_Operation()
 }
@@ -1029,6 +1102,15 @@ type LinkCommand_OpenPrefetch struct {
 	OpenPrefetch *OpenPrefetch `protobuf:"bytes,11,opt,name=open_prefetch,json=openPrefetch,proto3,oneof"`
 }
 
+type LinkCommand_MergeRereads struct {
+	MergeRereads *MergeRereads `protobuf:"bytes,743,opt,name=merge_rereads,json=mergeRereads,proto3,oneof"`
+}
+
+type LinkCommand_RecordSkips struct {
+	// For the range of the bucket's first key. Returns the control record.
+	RecordSkips *RecordSkips `protobuf:"bytes,773,opt,name=record_skips,json=recordSkips,proto3,oneof"`
+}
+
 func (*LinkCommand_AppendPages) isLinkCommand_Operation() {}
 
 func (*LinkCommand_ResetInbox) isLinkCommand_Operation() {}
@@ -1050,6 +1132,10 @@ func (*LinkCommand_DropCopies) isLinkCommand_Operation() {}
 func (*LinkCommand_ResolveDiverged) isLinkCommand_Operation() {}
 
 func (*LinkCommand_OpenPrefetch) isLinkCommand_Operation() {}
+
+func (*LinkCommand_MergeRereads) isLinkCommand_Operation() {}
+
+func (*LinkCommand_RecordSkips) isLinkCommand_Operation() {}
 
 // AppendPages fails with Conflict unless the inbox ends at last_page.
 type AppendPages struct {
@@ -1114,11 +1200,13 @@ func (x *AppendPages) GetCursor() []byte {
 
 // ResetInbox drops the pages. It fails with Conflict unless the inbox ends at last_page, and has no unfinished release.
 type ResetInbox struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	LastPage      uint64                 `protobuf:"varint,1,opt,name=last_page,json=lastPage,proto3" json:"last_page,omitempty"`
-	Cursor        []byte                 `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	LastPage uint64                 `protobuf:"varint,1,opt,name=last_page,json=lastPage,proto3" json:"last_page,omitempty"`
+	Cursor   []byte                 `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// Unless 0, the skips of all other passes of an import are dropped.
+	KeptPassNumber uint64 `protobuf:"varint,773,opt,name=kept_pass_number,json=keptPassNumber,proto3" json:"kept_pass_number,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ResetInbox) Reset() {
@@ -1163,6 +1251,13 @@ func (x *ResetInbox) GetCursor() []byte {
 		return x.Cursor
 	}
 	return nil
+}
+
+func (x *ResetInbox) GetKeptPassNumber() uint64 {
+	if x != nil {
+		return x.KeptPassNumber
+	}
+	return 0
 }
 
 // ReleasePages fails with Conflict unless finished_page is both the finished and the released page.
@@ -1379,12 +1474,14 @@ func (x *OpenPrefetch) GetLeaseUs() int64 {
 
 // CopyTarget is the version for which a content is copied.
 type CopyTarget struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Page          uint64                 `protobuf:"varint,1,opt,name=page,proto3" json:"page,omitempty"`
-	Sequence      uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Tag           uint64                 `protobuf:"fixed64,3,opt,name=tag,proto3" json:"tag,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Page     uint64                 `protobuf:"varint,1,opt,name=page,proto3" json:"page,omitempty"`
+	Sequence uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Tag      uint64                 `protobuf:"fixed64,3,opt,name=tag,proto3" json:"tag,omitempty"`
+	// As in a sealed CopyRecord.
+	ImportedVersion []byte `protobuf:"bytes,743,opt,name=imported_version,json=importedVersion,proto3" json:"imported_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CopyTarget) Reset() {
@@ -1438,21 +1535,77 @@ func (x *CopyTarget) GetTag() uint64 {
 	return 0
 }
 
-// SealCopy compares the parts of an open copy as CompleteUpload does.
-type SealCopy struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Target *CopyTarget            `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
-	// Ascending.
-	PartNumbers   []uint32 `protobuf:"varint,2,rep,packed,name=part_numbers,json=partNumbers,proto3" json:"part_numbers,omitempty"`
-	EtagDigest    []byte   `protobuf:"bytes,3,opt,name=etag_digest,json=etagDigest,proto3" json:"etag_digest,omitempty"`
-	Size          int64    `protobuf:"varint,4,opt,name=size,proto3" json:"size,omitempty"`
+func (x *CopyTarget) GetImportedVersion() []byte {
+	if x != nil {
+		return x.ImportedVersion
+	}
+	return nil
+}
+
+// MergeRereads merges locks and tags of the source into the versions of an import that is rereading. It skips the changes beyond
+// the range, and returns range_end_key.
+type MergeRereads struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Encoded Change messages, by key.
+	Changes       [][]byte `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
+func (x *MergeRereads) Reset() {
+	*x = MergeRereads{}
+	mi := &file_link_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MergeRereads) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MergeRereads) ProtoMessage() {}
+
+func (x *MergeRereads) ProtoReflect() protoreflect.Message {
+	mi := &file_link_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MergeRereads.ProtoReflect.Descriptor instead.
+func (*MergeRereads) Descriptor() ([]byte, []int) {
+	return file_link_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *MergeRereads) GetChanges() [][]byte {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+// SealCopy compares the parts of an open copy as CompleteUpload does. That of an import has no other field than target and
+// are_parts_read_twice, and fails with BadDigest if the parts are not those of the imported version.
+type SealCopy struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Target *CopyTarget            `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
+	// Ascending.
+	PartNumbers       []uint32 `protobuf:"varint,2,rep,packed,name=part_numbers,json=partNumbers,proto3" json:"part_numbers,omitempty"`
+	EtagDigest        []byte   `protobuf:"bytes,3,opt,name=etag_digest,json=etagDigest,proto3" json:"etag_digest,omitempty"`
+	Size              int64    `protobuf:"varint,4,opt,name=size,proto3" json:"size,omitempty"`
+	ArePartsReadTwice bool     `protobuf:"varint,743,opt,name=are_parts_read_twice,json=arePartsReadTwice,proto3" json:"are_parts_read_twice,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
 func (x *SealCopy) Reset() {
 	*x = SealCopy{}
-	mi := &file_link_proto_msgTypes[15]
+	mi := &file_link_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1464,7 +1617,7 @@ func (x *SealCopy) String() string {
 func (*SealCopy) ProtoMessage() {}
 
 func (x *SealCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[15]
+	mi := &file_link_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1477,7 +1630,7 @@ func (x *SealCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealCopy.ProtoReflect.Descriptor instead.
 func (*SealCopy) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{15}
+	return file_link_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SealCopy) GetTarget() *CopyTarget {
@@ -1508,6 +1661,13 @@ func (x *SealCopy) GetSize() int64 {
 	return 0
 }
 
+func (x *SealCopy) GetArePartsReadTwice() bool {
+	if x != nil {
+		return x.ArePartsReadTwice
+	}
+	return false
+}
+
 // DropCopies turns those of the copies into garbage that no page after finished_page needs, and no lease keeps. It skips the versions beyond
 // the range, and returns range_end_key.
 type DropCopies struct {
@@ -1520,7 +1680,7 @@ type DropCopies struct {
 
 func (x *DropCopies) Reset() {
 	*x = DropCopies{}
-	mi := &file_link_proto_msgTypes[16]
+	mi := &file_link_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1532,7 +1692,7 @@ func (x *DropCopies) String() string {
 func (*DropCopies) ProtoMessage() {}
 
 func (x *DropCopies) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[16]
+	mi := &file_link_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1545,7 +1705,7 @@ func (x *DropCopies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropCopies.ProtoReflect.Descriptor instead.
 func (*DropCopies) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{16}
+	return file_link_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DropCopies) GetVersions() []*VersionKey {
@@ -1574,7 +1734,7 @@ type ResolveDiverged struct {
 
 func (x *ResolveDiverged) Reset() {
 	*x = ResolveDiverged{}
-	mi := &file_link_proto_msgTypes[17]
+	mi := &file_link_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1586,7 +1746,7 @@ func (x *ResolveDiverged) String() string {
 func (*ResolveDiverged) ProtoMessage() {}
 
 func (x *ResolveDiverged) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[17]
+	mi := &file_link_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1599,7 +1759,7 @@ func (x *ResolveDiverged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveDiverged.ProtoReflect.Descriptor instead.
 func (*ResolveDiverged) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{17}
+	return file_link_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ResolveDiverged) GetVersions() []*VersionKey {
@@ -1631,6 +1791,7 @@ type LinkQuery struct {
 	//	*LinkQuery_ReadPageAfter
 	//	*LinkQuery_ListCopies
 	//	*LinkQuery_ListDiverged
+	//	*LinkQuery_ListSkips
 	Operation     isLinkQuery_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1638,7 +1799,7 @@ type LinkQuery struct {
 
 func (x *LinkQuery) Reset() {
 	*x = LinkQuery{}
-	mi := &file_link_proto_msgTypes[18]
+	mi := &file_link_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1650,7 +1811,7 @@ func (x *LinkQuery) String() string {
 func (*LinkQuery) ProtoMessage() {}
 
 func (x *LinkQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[18]
+	mi := &file_link_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1663,7 +1824,7 @@ func (x *LinkQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkQuery.ProtoReflect.Descriptor instead.
 func (*LinkQuery) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{18}
+	return file_link_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LinkQuery) GetOperation() isLinkQuery_Operation {
@@ -1709,6 +1870,15 @@ func (x *LinkQuery) GetListDiverged() *ListLinkRecords {
 	return nil
 }
 
+func (x *LinkQuery) GetListSkips() *ListSkips {
+	if x != nil {
+		if x, ok := x.Operation.(*LinkQuery_ListSkips); ok {
+			return x.ListSkips
+		}
+	}
+	return nil
+}
+
 type isLinkQuery_Operation interface {
 	isLinkQuery_Operation()
 }
@@ -1732,6 +1902,11 @@ type LinkQuery_ListDiverged struct {
 	ListDiverged *ListLinkRecords `protobuf:"bytes,4,opt,name=list_diverged,json=listDiverged,proto3,oneof"`
 }
 
+type LinkQuery_ListSkips struct {
+	// For the range of the bucket's first key.
+	ListSkips *ListSkips `protobuf:"bytes,773,opt,name=list_skips,json=listSkips,proto3,oneof"`
+}
+
 func (*LinkQuery_GetControl) isLinkQuery_Operation() {}
 
 func (*LinkQuery_ReadPageAfter) isLinkQuery_Operation() {}
@@ -1739,6 +1914,8 @@ func (*LinkQuery_ReadPageAfter) isLinkQuery_Operation() {}
 func (*LinkQuery_ListCopies) isLinkQuery_Operation() {}
 
 func (*LinkQuery_ListDiverged) isLinkQuery_Operation() {}
+
+func (*LinkQuery_ListSkips) isLinkQuery_Operation() {}
 
 type ListLinkRecords struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1752,7 +1929,7 @@ type ListLinkRecords struct {
 
 func (x *ListLinkRecords) Reset() {
 	*x = ListLinkRecords{}
-	mi := &file_link_proto_msgTypes[19]
+	mi := &file_link_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1764,7 +1941,7 @@ func (x *ListLinkRecords) String() string {
 func (*ListLinkRecords) ProtoMessage() {}
 
 func (x *ListLinkRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[19]
+	mi := &file_link_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1777,7 +1954,7 @@ func (x *ListLinkRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLinkRecords.ProtoReflect.Descriptor instead.
 func (*ListLinkRecords) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{19}
+	return file_link_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListLinkRecords) GetStartSuffix() []byte {
@@ -1807,7 +1984,7 @@ type CopyState struct {
 
 func (x *CopyState) Reset() {
 	*x = CopyState{}
-	mi := &file_link_proto_msgTypes[20]
+	mi := &file_link_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1819,7 +1996,7 @@ func (x *CopyState) String() string {
 func (*CopyState) ProtoMessage() {}
 
 func (x *CopyState) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[20]
+	mi := &file_link_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1832,7 +2009,7 @@ func (x *CopyState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyState.ProtoReflect.Descriptor instead.
 func (*CopyState) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{20}
+	return file_link_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CopyState) GetNeedsContent() bool {
@@ -1866,7 +2043,7 @@ type ListedCopy struct {
 
 func (x *ListedCopy) Reset() {
 	*x = ListedCopy{}
-	mi := &file_link_proto_msgTypes[21]
+	mi := &file_link_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1878,7 +2055,7 @@ func (x *ListedCopy) String() string {
 func (*ListedCopy) ProtoMessage() {}
 
 func (x *ListedCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[21]
+	mi := &file_link_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1891,7 +2068,7 @@ func (x *ListedCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedCopy.ProtoReflect.Descriptor instead.
 func (*ListedCopy) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{21}
+	return file_link_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListedCopy) GetVersion() *VersionKey {
@@ -1922,7 +2099,7 @@ type DivergedVersion struct {
 
 func (x *DivergedVersion) Reset() {
 	*x = DivergedVersion{}
-	mi := &file_link_proto_msgTypes[22]
+	mi := &file_link_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1934,7 +2111,7 @@ func (x *DivergedVersion) String() string {
 func (*DivergedVersion) ProtoMessage() {}
 
 func (x *DivergedVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[22]
+	mi := &file_link_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1947,7 +2124,7 @@ func (x *DivergedVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DivergedVersion.ProtoReflect.Descriptor instead.
 func (*DivergedVersion) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{22}
+	return file_link_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DivergedVersion) GetVersion() *VersionKey {
@@ -1996,15 +2173,16 @@ type LinkResult struct {
 	Copies           []*ListedCopy      `protobuf:"bytes,5,rep,name=copies,proto3" json:"copies,omitempty"`
 	DivergedVersions []*DivergedVersion `protobuf:"bytes,6,rep,name=diverged_versions,json=divergedVersions,proto3" json:"diverged_versions,omitempty"`
 	// The range key and the record suffix at which a listing continues.
-	NextKey       []byte `protobuf:"bytes,7,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
-	NextSuffix    []byte `protobuf:"bytes,8,opt,name=next_suffix,json=nextSuffix,proto3" json:"next_suffix,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NextKey         []byte            `protobuf:"bytes,7,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
+	NextSuffix      []byte            `protobuf:"bytes,8,opt,name=next_suffix,json=nextSuffix,proto3" json:"next_suffix,omitempty"`
+	SkippedVersions []*SkippedVersion `protobuf:"bytes,773,rep,name=skipped_versions,json=skippedVersions,proto3" json:"skipped_versions,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *LinkResult) Reset() {
 	*x = LinkResult{}
-	mi := &file_link_proto_msgTypes[23]
+	mi := &file_link_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2016,7 +2194,7 @@ func (x *LinkResult) String() string {
 func (*LinkResult) ProtoMessage() {}
 
 func (x *LinkResult) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[23]
+	mi := &file_link_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2029,7 +2207,7 @@ func (x *LinkResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkResult.ProtoReflect.Descriptor instead.
 func (*LinkResult) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{23}
+	return file_link_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LinkResult) GetControl() *LinkControl {
@@ -2088,6 +2266,13 @@ func (x *LinkResult) GetNextSuffix() []byte {
 	return nil
 }
 
+func (x *LinkResult) GetSkippedVersions() []*SkippedVersion {
+	if x != nil {
+		return x.SkippedVersions
+	}
+	return nil
+}
+
 // PrimaryState accompanies a version of a primary.
 type PrimaryState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2100,7 +2285,7 @@ type PrimaryState struct {
 
 func (x *PrimaryState) Reset() {
 	*x = PrimaryState{}
-	mi := &file_link_proto_msgTypes[24]
+	mi := &file_link_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2112,7 +2297,7 @@ func (x *PrimaryState) String() string {
 func (*PrimaryState) ProtoMessage() {}
 
 func (x *PrimaryState) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[24]
+	mi := &file_link_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2125,7 +2310,7 @@ func (x *PrimaryState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrimaryState.ProtoReflect.Descriptor instead.
 func (*PrimaryState) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{24}
+	return file_link_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *PrimaryState) GetEpoch() uint32 {
@@ -2155,7 +2340,7 @@ type ReplicaState struct {
 
 func (x *ReplicaState) Reset() {
 	*x = ReplicaState{}
-	mi := &file_link_proto_msgTypes[25]
+	mi := &file_link_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2167,7 +2352,7 @@ func (x *ReplicaState) String() string {
 func (*ReplicaState) ProtoMessage() {}
 
 func (x *ReplicaState) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[25]
+	mi := &file_link_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2180,7 +2365,7 @@ func (x *ReplicaState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaState.ProtoReflect.Descriptor instead.
 func (*ReplicaState) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{25}
+	return file_link_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ReplicaState) GetAppliedPage() uint64 {
@@ -2211,7 +2396,7 @@ const file_link_proto_rawDesc = "" +
 	"\n" +
 	"link.proto\x12\n" +
 	"rangestore\x1a\n" +
-	"feed.proto\"\xf1\x02\n" +
+	"feed.proto\x1a\fimport.proto\"\x9e\x03\n" +
 	"\x04Link\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04peer\x18\x02 \x01(\tR\x04peer\x12(\n" +
@@ -2226,7 +2411,8 @@ const file_link_proto_rawDesc = "" +
 	"\tpromotion\x18\n" +
 	" \x01(\v2\x15.rangestore.PromotionR\tpromotion\x12\x1d\n" +
 	"\n" +
-	"peer_epoch\x18\v \x01(\rR\tpeerEpoch\"}\n" +
+	"peer_epoch\x18\v \x01(\rR\tpeerEpoch\x12+\n" +
+	"\x06import\x18\x85\x06 \x01(\v2\x12.rangestore.ImportR\x06import\"}\n" +
 	"\n" +
 	"LinkChange\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x06R\bbucketId\x12,\n" +
@@ -2237,7 +2423,7 @@ const file_link_proto_rawDesc = "" +
 	"\x0estart_position\x18\x02 \x01(\v2\x18.rangestore.FeedPositionR\rstartPosition\x12(\n" +
 	"\x10resolved_time_us\x18\x03 \x01(\x03R\x0eresolvedTimeUs\x12%\n" +
 	"\x0ediverged_count\x18\x04 \x01(\x04R\rdivergedCount\x12\x17\n" +
-	"\atime_us\x18\x05 \x01(\x03R\x06timeUs\"\xa9\x02\n" +
+	"\atime_us\x18\x05 \x01(\x03R\x06timeUs\"\xfa\x02\n" +
 	"\vLinkControl\x12\x1b\n" +
 	"\tlast_page\x18\x01 \x01(\x04R\blastPage\x12#\n" +
 	"\rreleased_page\x18\x02 \x01(\x04R\freleasedPage\x12#\n" +
@@ -2245,17 +2431,21 @@ const file_link_proto_rawDesc = "" +
 	"\x06cursor\x18\x04 \x01(\fR\x06cursor\x12+\n" +
 	"\x11released_progress\x18\x05 \x01(\fR\x10releasedProgress\x12+\n" +
 	"\x11finished_progress\x18\x06 \x01(\fR\x10finishedProgress\x12A\n" +
-	"\x10skipped_versions\x18\a \x03(\v2\x16.rangestore.VersionKeyR\x0fskippedVersions\"Y\n" +
+	"\x10skipped_versions\x18\a \x03(\v2\x16.rangestore.VersionKeyR\x0fskippedVersions\x12)\n" +
+	"\x10skip_pass_number\x18\x85\x06 \x01(\x04R\x0eskipPassNumber\x12$\n" +
+	"\rskipped_count\x18\x86\x06 \x01(\x04R\fskippedCount\"y\n" +
 	"\n" +
 	"VersionKey\x12\x1d\n" +
 	"\n" +
 	"object_key\x18\x01 \x01(\fR\tobjectKey\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x10\n" +
-	"\x03tag\x18\x03 \x01(\x06R\x03tag\"U\n" +
+	"\x03tag\x18\x03 \x01(\x06R\x03tag\x12\x1e\n" +
+	"\n" +
+	"foreign_id\x18\xe7\x05 \x01(\fR\tforeignId\"U\n" +
 	"\tInboxPage\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x16\n" +
 	"\x06header\x18\x02 \x01(\fR\x06header\x12\x18\n" +
-	"\achanges\x18\x03 \x03(\fR\achanges\"\xb9\x01\n" +
+	"\achanges\x18\x03 \x03(\fR\achanges\"\x8e\x02\n" +
 	"\n" +
 	"CopyRecord\x12\x1d\n" +
 	"\n" +
@@ -2265,10 +2455,12 @@ const file_link_proto_rawDesc = "" +
 	"\x04size\x18\x04 \x01(\x03R\x04size\x12\x1d\n" +
 	"\n" +
 	"part_count\x18\x05 \x01(\rR\tpartCount\x12(\n" +
-	"\x10expiry_uptime_us\x18\x06 \x01(\x03R\x0eexpiryUptimeUs\"n\n" +
+	"\x10expiry_uptime_us\x18\x06 \x01(\x03R\x0eexpiryUptimeUs\x12*\n" +
+	"\x10imported_version\x18\xe7\x05 \x01(\fR\x0fimportedVersion\x12'\n" +
+	"\x0fhas_unique_etag\x18\xe8\x05 \x01(\bR\rhasUniqueEtag\"n\n" +
 	"\x0eDivergedRecord\x124\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1c.rangestore.DivergenceReasonR\x06reason\x12&\n" +
-	"\x0fsince_uptime_us\x18\x02 \x01(\x03R\rsinceUptimeUs\"\xa5\x05\n" +
+	"\x0fsince_uptime_us\x18\x02 \x01(\x03R\rsinceUptimeUs\"\xa6\x06\n" +
 	"\vLinkCommand\x12<\n" +
 	"\fappend_pages\x18\x01 \x01(\v2\x17.rangestore.AppendPagesH\x00R\vappendPages\x129\n" +
 	"\vreset_inbox\x18\x02 \x01(\v2\x16.rangestore.ResetInboxH\x00R\n" +
@@ -2284,16 +2476,19 @@ const file_link_proto_rawDesc = "" +
 	"dropCopies\x12H\n" +
 	"\x10resolve_diverged\x18\n" +
 	" \x01(\v2\x1b.rangestore.ResolveDivergedH\x00R\x0fresolveDiverged\x12?\n" +
-	"\ropen_prefetch\x18\v \x01(\v2\x18.rangestore.OpenPrefetchH\x00R\fopenPrefetchB\v\n" +
+	"\ropen_prefetch\x18\v \x01(\v2\x18.rangestore.OpenPrefetchH\x00R\fopenPrefetch\x12@\n" +
+	"\rmerge_rereads\x18\xe7\x05 \x01(\v2\x18.rangestore.MergeRereadsH\x00R\fmergeRereads\x12=\n" +
+	"\frecord_skips\x18\x85\x06 \x01(\v2\x17.rangestore.RecordSkipsH\x00R\vrecordSkipsB\v\n" +
 	"\toperation\"o\n" +
 	"\vAppendPages\x12\x1b\n" +
 	"\tlast_page\x18\x01 \x01(\x04R\blastPage\x12+\n" +
 	"\x05pages\x18\x02 \x03(\v2\x15.rangestore.InboxPageR\x05pages\x12\x16\n" +
-	"\x06cursor\x18\x03 \x01(\fR\x06cursor\"A\n" +
+	"\x06cursor\x18\x03 \x01(\fR\x06cursor\"l\n" +
 	"\n" +
 	"ResetInbox\x12\x1b\n" +
 	"\tlast_page\x18\x01 \x01(\x04R\blastPage\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"c\n" +
+	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12)\n" +
+	"\x10kept_pass_number\x18\x85\x06 \x01(\x04R\x0ekeptPassNumber\"c\n" +
 	"\fReleasePages\x12#\n" +
 	"\rfinished_page\x18\x01 \x01(\x04R\ffinishedPage\x12\x12\n" +
 	"\x04page\x18\x02 \x01(\x04R\x04page\x12\x1a\n" +
@@ -2309,18 +2504,22 @@ const file_link_proto_rawDesc = "" +
 	"\n" +
 	"content_id\x18\x01 \x01(\fR\tcontentId\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x19\n" +
-	"\blease_us\x18\x03 \x01(\x03R\aleaseUs\"N\n" +
+	"\blease_us\x18\x03 \x01(\x03R\aleaseUs\"z\n" +
 	"\n" +
 	"CopyTarget\x12\x12\n" +
 	"\x04page\x18\x01 \x01(\x04R\x04page\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x10\n" +
-	"\x03tag\x18\x03 \x01(\x06R\x03tag\"\x92\x01\n" +
+	"\x03tag\x18\x03 \x01(\x06R\x03tag\x12*\n" +
+	"\x10imported_version\x18\xe7\x05 \x01(\fR\x0fimportedVersion\"(\n" +
+	"\fMergeRereads\x12\x18\n" +
+	"\achanges\x18\x01 \x03(\fR\achanges\"\xc4\x01\n" +
 	"\bSealCopy\x12.\n" +
 	"\x06target\x18\x01 \x01(\v2\x16.rangestore.CopyTargetR\x06target\x12!\n" +
 	"\fpart_numbers\x18\x02 \x03(\rR\vpartNumbers\x12\x1f\n" +
 	"\vetag_digest\x18\x03 \x01(\fR\n" +
 	"etagDigest\x12\x12\n" +
-	"\x04size\x18\x04 \x01(\x03R\x04size\"e\n" +
+	"\x04size\x18\x04 \x01(\x03R\x04size\x120\n" +
+	"\x14are_parts_read_twice\x18\xe7\x05 \x01(\bR\x11arePartsReadTwice\"e\n" +
 	"\n" +
 	"DropCopies\x122\n" +
 	"\bversions\x18\x01 \x03(\v2\x16.rangestore.VersionKeyR\bversions\x12#\n" +
@@ -2330,14 +2529,16 @@ const file_link_proto_rawDesc = "" +
 	"\n" +
 	"resolution\x18\x02 \x01(\x0e2\x16.rangestore.ResolutionR\n" +
 	"resolution\x12&\n" +
-	"\x0fdelete_delay_us\x18\x03 \x01(\x03R\rdeleteDelayUs\"\xe9\x01\n" +
+	"\x0fdelete_delay_us\x18\x03 \x01(\x03R\rdeleteDelayUs\"\xa2\x02\n" +
 	"\tLinkQuery\x12!\n" +
 	"\vget_control\x18\x01 \x01(\bH\x00R\n" +
 	"getControl\x12(\n" +
 	"\x0fread_page_after\x18\x02 \x01(\x04H\x00R\rreadPageAfter\x12>\n" +
 	"\vlist_copies\x18\x03 \x01(\v2\x1b.rangestore.ListLinkRecordsH\x00R\n" +
 	"listCopies\x12B\n" +
-	"\rlist_diverged\x18\x04 \x01(\v2\x1b.rangestore.ListLinkRecordsH\x00R\flistDivergedB\v\n" +
+	"\rlist_diverged\x18\x04 \x01(\v2\x1b.rangestore.ListLinkRecordsH\x00R\flistDiverged\x127\n" +
+	"\n" +
+	"list_skips\x18\x85\x06 \x01(\v2\x15.rangestore.ListSkipsH\x00R\tlistSkipsB\v\n" +
 	"\toperation\"M\n" +
 	"\x0fListLinkRecords\x12!\n" +
 	"\fstart_suffix\x18\x01 \x01(\fR\vstartSuffix\x12\x17\n" +
@@ -2356,7 +2557,7 @@ const file_link_proto_rawDesc = "" +
 	"\x06record\x18\x02 \x01(\v2\x1a.rangestore.DivergedRecordR\x06record\x12\x17\n" +
 	"\ais_null\x18\x03 \x01(\bR\x06isNull\x12\x1b\n" +
 	"\tis_latest\x18\x04 \x01(\bR\bisLatest\x12+\n" +
-	"\x12lock_end_uptime_us\x18\x05 \x01(\x03R\x0flockEndUptimeUs\"\xfb\x02\n" +
+	"\x12lock_end_uptime_us\x18\x05 \x01(\x03R\x0flockEndUptimeUs\"\xc3\x03\n" +
 	"\n" +
 	"LinkResult\x121\n" +
 	"\acontrol\x18\x01 \x01(\v2\x17.rangestore.LinkControlR\acontrol\x12)\n" +
@@ -2368,7 +2569,8 @@ const file_link_proto_rawDesc = "" +
 	"\x11diverged_versions\x18\x06 \x03(\v2\x1b.rangestore.DivergedVersionR\x10divergedVersions\x12\x19\n" +
 	"\bnext_key\x18\a \x01(\fR\anextKey\x12\x1f\n" +
 	"\vnext_suffix\x18\b \x01(\fR\n" +
-	"nextSuffix\"J\n" +
+	"nextSuffix\x12F\n" +
+	"\x10skipped_versions\x18\x85\x06 \x03(\v2\x1a.rangestore.SkippedVersionR\x0fskippedVersions\"J\n" +
 	"\fPrimaryState\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12$\n" +
 	"\x0ecommit_time_us\x18\x02 \x01(\x03R\fcommitTimeUs\"{\n" +
@@ -2407,7 +2609,7 @@ func file_link_proto_rawDescGZIP() []byte {
 }
 
 var file_link_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_link_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_link_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_link_proto_goTypes = []any{
 	(LinkRole)(0),           // 0: rangestore.LinkRole
 	(DivergenceReason)(0),   // 1: rangestore.DivergenceReason
@@ -2427,58 +2629,68 @@ var file_link_proto_goTypes = []any{
 	(*PageSlice)(nil),       // 15: rangestore.PageSlice
 	(*OpenPrefetch)(nil),    // 16: rangestore.OpenPrefetch
 	(*CopyTarget)(nil),      // 17: rangestore.CopyTarget
-	(*SealCopy)(nil),        // 18: rangestore.SealCopy
-	(*DropCopies)(nil),      // 19: rangestore.DropCopies
-	(*ResolveDiverged)(nil), // 20: rangestore.ResolveDiverged
-	(*LinkQuery)(nil),       // 21: rangestore.LinkQuery
-	(*ListLinkRecords)(nil), // 22: rangestore.ListLinkRecords
-	(*CopyState)(nil),       // 23: rangestore.CopyState
-	(*ListedCopy)(nil),      // 24: rangestore.ListedCopy
-	(*DivergedVersion)(nil), // 25: rangestore.DivergedVersion
-	(*LinkResult)(nil),      // 26: rangestore.LinkResult
-	(*PrimaryState)(nil),    // 27: rangestore.PrimaryState
-	(*ReplicaState)(nil),    // 28: rangestore.ReplicaState
-	(*FeedPosition)(nil),    // 29: rangestore.FeedPosition
+	(*MergeRereads)(nil),    // 18: rangestore.MergeRereads
+	(*SealCopy)(nil),        // 19: rangestore.SealCopy
+	(*DropCopies)(nil),      // 20: rangestore.DropCopies
+	(*ResolveDiverged)(nil), // 21: rangestore.ResolveDiverged
+	(*LinkQuery)(nil),       // 22: rangestore.LinkQuery
+	(*ListLinkRecords)(nil), // 23: rangestore.ListLinkRecords
+	(*CopyState)(nil),       // 24: rangestore.CopyState
+	(*ListedCopy)(nil),      // 25: rangestore.ListedCopy
+	(*DivergedVersion)(nil), // 26: rangestore.DivergedVersion
+	(*LinkResult)(nil),      // 27: rangestore.LinkResult
+	(*PrimaryState)(nil),    // 28: rangestore.PrimaryState
+	(*ReplicaState)(nil),    // 29: rangestore.ReplicaState
+	(*Import)(nil),          // 30: rangestore.Import
+	(*FeedPosition)(nil),    // 31: rangestore.FeedPosition
+	(*RecordSkips)(nil),     // 32: rangestore.RecordSkips
+	(*ListSkips)(nil),       // 33: rangestore.ListSkips
+	(*SkippedVersion)(nil),  // 34: rangestore.SkippedVersion
 }
 var file_link_proto_depIdxs = []int32{
 	0,  // 0: rangestore.Link.role:type_name -> rangestore.LinkRole
 	5,  // 1: rangestore.Link.promotion:type_name -> rangestore.Promotion
-	3,  // 2: rangestore.LinkChange.expected:type_name -> rangestore.Link
-	3,  // 3: rangestore.LinkChange.link:type_name -> rangestore.Link
-	29, // 4: rangestore.Promotion.start_position:type_name -> rangestore.FeedPosition
-	7,  // 5: rangestore.LinkControl.skipped_versions:type_name -> rangestore.VersionKey
-	1,  // 6: rangestore.DivergedRecord.reason:type_name -> rangestore.DivergenceReason
-	12, // 7: rangestore.LinkCommand.append_pages:type_name -> rangestore.AppendPages
-	13, // 8: rangestore.LinkCommand.reset_inbox:type_name -> rangestore.ResetInbox
-	14, // 9: rangestore.LinkCommand.release_pages:type_name -> rangestore.ReleasePages
-	7,  // 10: rangestore.LinkCommand.skip_version:type_name -> rangestore.VersionKey
-	15, // 11: rangestore.LinkCommand.prepare_page:type_name -> rangestore.PageSlice
-	18, // 12: rangestore.LinkCommand.seal_copy:type_name -> rangestore.SealCopy
-	15, // 13: rangestore.LinkCommand.apply_page:type_name -> rangestore.PageSlice
-	19, // 14: rangestore.LinkCommand.drop_copies:type_name -> rangestore.DropCopies
-	20, // 15: rangestore.LinkCommand.resolve_diverged:type_name -> rangestore.ResolveDiverged
-	16, // 16: rangestore.LinkCommand.open_prefetch:type_name -> rangestore.OpenPrefetch
-	8,  // 17: rangestore.AppendPages.pages:type_name -> rangestore.InboxPage
-	17, // 18: rangestore.SealCopy.target:type_name -> rangestore.CopyTarget
-	7,  // 19: rangestore.DropCopies.versions:type_name -> rangestore.VersionKey
-	7,  // 20: rangestore.ResolveDiverged.versions:type_name -> rangestore.VersionKey
-	2,  // 21: rangestore.ResolveDiverged.resolution:type_name -> rangestore.Resolution
-	22, // 22: rangestore.LinkQuery.list_copies:type_name -> rangestore.ListLinkRecords
-	22, // 23: rangestore.LinkQuery.list_diverged:type_name -> rangestore.ListLinkRecords
-	7,  // 24: rangestore.ListedCopy.version:type_name -> rangestore.VersionKey
-	9,  // 25: rangestore.ListedCopy.record:type_name -> rangestore.CopyRecord
-	7,  // 26: rangestore.DivergedVersion.version:type_name -> rangestore.VersionKey
-	10, // 27: rangestore.DivergedVersion.record:type_name -> rangestore.DivergedRecord
-	6,  // 28: rangestore.LinkResult.control:type_name -> rangestore.LinkControl
-	8,  // 29: rangestore.LinkResult.page:type_name -> rangestore.InboxPage
-	23, // 30: rangestore.LinkResult.copy_states:type_name -> rangestore.CopyState
-	24, // 31: rangestore.LinkResult.copies:type_name -> rangestore.ListedCopy
-	25, // 32: rangestore.LinkResult.diverged_versions:type_name -> rangestore.DivergedVersion
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	30, // 2: rangestore.Link.import:type_name -> rangestore.Import
+	3,  // 3: rangestore.LinkChange.expected:type_name -> rangestore.Link
+	3,  // 4: rangestore.LinkChange.link:type_name -> rangestore.Link
+	31, // 5: rangestore.Promotion.start_position:type_name -> rangestore.FeedPosition
+	7,  // 6: rangestore.LinkControl.skipped_versions:type_name -> rangestore.VersionKey
+	1,  // 7: rangestore.DivergedRecord.reason:type_name -> rangestore.DivergenceReason
+	12, // 8: rangestore.LinkCommand.append_pages:type_name -> rangestore.AppendPages
+	13, // 9: rangestore.LinkCommand.reset_inbox:type_name -> rangestore.ResetInbox
+	14, // 10: rangestore.LinkCommand.release_pages:type_name -> rangestore.ReleasePages
+	7,  // 11: rangestore.LinkCommand.skip_version:type_name -> rangestore.VersionKey
+	15, // 12: rangestore.LinkCommand.prepare_page:type_name -> rangestore.PageSlice
+	19, // 13: rangestore.LinkCommand.seal_copy:type_name -> rangestore.SealCopy
+	15, // 14: rangestore.LinkCommand.apply_page:type_name -> rangestore.PageSlice
+	20, // 15: rangestore.LinkCommand.drop_copies:type_name -> rangestore.DropCopies
+	21, // 16: rangestore.LinkCommand.resolve_diverged:type_name -> rangestore.ResolveDiverged
+	16, // 17: rangestore.LinkCommand.open_prefetch:type_name -> rangestore.OpenPrefetch
+	18, // 18: rangestore.LinkCommand.merge_rereads:type_name -> rangestore.MergeRereads
+	32, // 19: rangestore.LinkCommand.record_skips:type_name -> rangestore.RecordSkips
+	8,  // 20: rangestore.AppendPages.pages:type_name -> rangestore.InboxPage
+	17, // 21: rangestore.SealCopy.target:type_name -> rangestore.CopyTarget
+	7,  // 22: rangestore.DropCopies.versions:type_name -> rangestore.VersionKey
+	7,  // 23: rangestore.ResolveDiverged.versions:type_name -> rangestore.VersionKey
+	2,  // 24: rangestore.ResolveDiverged.resolution:type_name -> rangestore.Resolution
+	23, // 25: rangestore.LinkQuery.list_copies:type_name -> rangestore.ListLinkRecords
+	23, // 26: rangestore.LinkQuery.list_diverged:type_name -> rangestore.ListLinkRecords
+	33, // 27: rangestore.LinkQuery.list_skips:type_name -> rangestore.ListSkips
+	7,  // 28: rangestore.ListedCopy.version:type_name -> rangestore.VersionKey
+	9,  // 29: rangestore.ListedCopy.record:type_name -> rangestore.CopyRecord
+	7,  // 30: rangestore.DivergedVersion.version:type_name -> rangestore.VersionKey
+	10, // 31: rangestore.DivergedVersion.record:type_name -> rangestore.DivergedRecord
+	6,  // 32: rangestore.LinkResult.control:type_name -> rangestore.LinkControl
+	8,  // 33: rangestore.LinkResult.page:type_name -> rangestore.InboxPage
+	24, // 34: rangestore.LinkResult.copy_states:type_name -> rangestore.CopyState
+	25, // 35: rangestore.LinkResult.copies:type_name -> rangestore.ListedCopy
+	26, // 36: rangestore.LinkResult.diverged_versions:type_name -> rangestore.DivergedVersion
+	34, // 37: rangestore.LinkResult.skipped_versions:type_name -> rangestore.SkippedVersion
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_link_proto_init() }
@@ -2487,6 +2699,7 @@ func file_link_proto_init() {
 		return
 	}
 	file_feed_proto_init()
+	file_import_proto_init()
 	file_link_proto_msgTypes[8].OneofWrappers = []any{
 		(*LinkCommand_AppendPages)(nil),
 		(*LinkCommand_ResetInbox)(nil),
@@ -2499,12 +2712,15 @@ func file_link_proto_init() {
 		(*LinkCommand_DropCopies)(nil),
 		(*LinkCommand_ResolveDiverged)(nil),
 		(*LinkCommand_OpenPrefetch)(nil),
+		(*LinkCommand_MergeRereads)(nil),
+		(*LinkCommand_RecordSkips)(nil),
 	}
-	file_link_proto_msgTypes[18].OneofWrappers = []any{
+	file_link_proto_msgTypes[19].OneofWrappers = []any{
 		(*LinkQuery_GetControl)(nil),
 		(*LinkQuery_ReadPageAfter)(nil),
 		(*LinkQuery_ListCopies)(nil),
 		(*LinkQuery_ListDiverged)(nil),
+		(*LinkQuery_ListSkips)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2512,7 +2728,7 @@ func file_link_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_link_proto_rawDesc), len(file_link_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -36,6 +36,7 @@ func (m *Link) CloneVT() *Link {
 	r.HistoryStartUs = m.HistoryStartUs
 	r.Promotion = m.Promotion.CloneVT()
 	r.PeerEpoch = m.PeerEpoch
+	r.Import = m.Import.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -95,6 +96,8 @@ func (m *LinkControl) CloneVT() *LinkControl {
 	r.LastPage = m.LastPage
 	r.ReleasedPage = m.ReleasedPage
 	r.FinishedPage = m.FinishedPage
+	r.SkipPassNumber = m.SkipPassNumber
+	r.SkippedCount = m.SkippedCount
 	if rhs := m.Cursor; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -139,6 +142,11 @@ func (m *VersionKey) CloneVT() *VersionKey {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.ObjectKey = tmpBytes
+	}
+	if rhs := m.ForeignId; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.ForeignId = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -192,10 +200,16 @@ func (m *CopyRecord) CloneVT() *CopyRecord {
 	r.Size = m.Size
 	r.PartCount = m.PartCount
 	r.ExpiryUptimeUs = m.ExpiryUptimeUs
+	r.HasUniqueEtag = m.HasUniqueEtag
 	if rhs := m.ContentId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.ContentId = tmpBytes
+	}
+	if rhs := m.ImportedVersion; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.ImportedVersion = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -346,6 +360,24 @@ func (m *LinkCommand_OpenPrefetch) CloneVT() isLinkCommand_Operation {
 	return r
 }
 
+func (m *LinkCommand_MergeRereads) CloneVT() isLinkCommand_Operation {
+	if m == nil {
+		return (*LinkCommand_MergeRereads)(nil)
+	}
+	r := new(LinkCommand_MergeRereads)
+	r.MergeRereads = m.MergeRereads.CloneVT()
+	return r
+}
+
+func (m *LinkCommand_RecordSkips) CloneVT() isLinkCommand_Operation {
+	if m == nil {
+		return (*LinkCommand_RecordSkips)(nil)
+	}
+	r := new(LinkCommand_RecordSkips)
+	r.RecordSkips = m.RecordSkips.CloneVT()
+	return r
+}
+
 func (m *AppendPages) CloneVT() *AppendPages {
 	if m == nil {
 		return (*AppendPages)(nil)
@@ -381,6 +413,7 @@ func (m *ResetInbox) CloneVT() *ResetInbox {
 	}
 	r := new(ResetInbox)
 	r.LastPage = m.LastPage
+	r.KeptPassNumber = m.KeptPassNumber
 	if rhs := m.Cursor; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -489,6 +522,11 @@ func (m *CopyTarget) CloneVT() *CopyTarget {
 	r.Page = m.Page
 	r.Sequence = m.Sequence
 	r.Tag = m.Tag
+	if rhs := m.ImportedVersion; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.ImportedVersion = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -500,6 +538,31 @@ func (m *CopyTarget) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
+func (m *MergeRereads) CloneVT() *MergeRereads {
+	if m == nil {
+		return (*MergeRereads)(nil)
+	}
+	r := new(MergeRereads)
+	if rhs := m.Changes; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.Changes = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *MergeRereads) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
 func (m *SealCopy) CloneVT() *SealCopy {
 	if m == nil {
 		return (*SealCopy)(nil)
@@ -507,6 +570,7 @@ func (m *SealCopy) CloneVT() *SealCopy {
 	r := new(SealCopy)
 	r.Target = m.Target.CloneVT()
 	r.Size = m.Size
+	r.ArePartsReadTwice = m.ArePartsReadTwice
 	if rhs := m.PartNumbers; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -629,6 +693,15 @@ func (m *LinkQuery_ListDiverged) CloneVT() isLinkQuery_Operation {
 	}
 	r := new(LinkQuery_ListDiverged)
 	r.ListDiverged = m.ListDiverged.CloneVT()
+	return r
+}
+
+func (m *LinkQuery_ListSkips) CloneVT() isLinkQuery_Operation {
+	if m == nil {
+		return (*LinkQuery_ListSkips)(nil)
+	}
+	r := new(LinkQuery_ListSkips)
+	r.ListSkips = m.ListSkips.CloneVT()
 	return r
 }
 
@@ -759,6 +832,13 @@ func (m *LinkResult) CloneVT() *LinkResult {
 		copy(tmpBytes, rhs)
 		r.NextSuffix = tmpBytes
 	}
+	if rhs := m.SkippedVersions; rhs != nil {
+		tmpContainer := make([]*SkippedVersion, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.SkippedVersions = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -844,6 +924,9 @@ func (this *Link) EqualVT(that *Link) bool {
 		return false
 	}
 	if this.PeerEpoch != that.PeerEpoch {
+		return false
+	}
+	if !this.Import.EqualVT(that.Import) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -953,6 +1036,12 @@ func (this *LinkControl) EqualVT(that *LinkControl) bool {
 			}
 		}
 	}
+	if this.SkipPassNumber != that.SkipPassNumber {
+		return false
+	}
+	if this.SkippedCount != that.SkippedCount {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -976,6 +1065,9 @@ func (this *VersionKey) EqualVT(that *VersionKey) bool {
 		return false
 	}
 	if this.Tag != that.Tag {
+		return false
+	}
+	if string(this.ForeignId) != string(that.ForeignId) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1041,6 +1133,12 @@ func (this *CopyRecord) EqualVT(that *CopyRecord) bool {
 		return false
 	}
 	if this.ExpiryUptimeUs != that.ExpiryUptimeUs {
+		return false
+	}
+	if string(this.ImportedVersion) != string(that.ImportedVersion) {
+		return false
+	}
+	if this.HasUniqueEtag != that.HasUniqueEtag {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1370,6 +1468,56 @@ func (this *LinkCommand_OpenPrefetch) EqualVT(thatIface isLinkCommand_Operation)
 	return true
 }
 
+func (this *LinkCommand_MergeRereads) EqualVT(thatIface isLinkCommand_Operation) bool {
+	that, ok := thatIface.(*LinkCommand_MergeRereads)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.MergeRereads, that.MergeRereads; p != q {
+		if p == nil {
+			p = &MergeRereads{}
+		}
+		if q == nil {
+			q = &MergeRereads{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *LinkCommand_RecordSkips) EqualVT(thatIface isLinkCommand_Operation) bool {
+	that, ok := thatIface.(*LinkCommand_RecordSkips)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.RecordSkips, that.RecordSkips; p != q {
+		if p == nil {
+			p = &RecordSkips{}
+		}
+		if q == nil {
+			q = &RecordSkips{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *AppendPages) EqualVT(that *AppendPages) bool {
 	if this == that {
 		return true
@@ -1419,6 +1567,9 @@ func (this *ResetInbox) EqualVT(that *ResetInbox) bool {
 		return false
 	}
 	if string(this.Cursor) != string(that.Cursor) {
+		return false
+	}
+	if this.KeptPassNumber != that.KeptPassNumber {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1536,11 +1687,39 @@ func (this *CopyTarget) EqualVT(that *CopyTarget) bool {
 	if this.Tag != that.Tag {
 		return false
 	}
+	if string(this.ImportedVersion) != string(that.ImportedVersion) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *CopyTarget) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*CopyTarget)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *MergeRereads) EqualVT(that *MergeRereads) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if len(this.Changes) != len(that.Changes) {
+		return false
+	}
+	for i, vx := range this.Changes {
+		vy := that.Changes[i]
+		if string(vx) != string(vy) {
+			return false
+		}
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *MergeRereads) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*MergeRereads)
 	if !ok {
 		return false
 	}
@@ -1568,6 +1747,9 @@ func (this *SealCopy) EqualVT(that *SealCopy) bool {
 		return false
 	}
 	if this.Size != that.Size {
+		return false
+	}
+	if this.ArePartsReadTwice != that.ArePartsReadTwice {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1767,6 +1949,31 @@ func (this *LinkQuery_ListDiverged) EqualVT(thatIface isLinkQuery_Operation) boo
 	return true
 }
 
+func (this *LinkQuery_ListSkips) EqualVT(thatIface isLinkQuery_Operation) bool {
+	that, ok := thatIface.(*LinkQuery_ListSkips)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.ListSkips, that.ListSkips; p != q {
+		if p == nil {
+			p = &ListSkips{}
+		}
+		if q == nil {
+			q = &ListSkips{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *ListLinkRecords) EqualVT(that *ListLinkRecords) bool {
 	if this == that {
 		return true
@@ -1939,6 +2146,23 @@ func (this *LinkResult) EqualVT(that *LinkResult) bool {
 	if string(this.NextSuffix) != string(that.NextSuffix) {
 		return false
 	}
+	if len(this.SkippedVersions) != len(that.SkippedVersions) {
+		return false
+	}
+	for i, vx := range this.SkippedVersions {
+		vy := that.SkippedVersions[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &SkippedVersion{}
+			}
+			if q == nil {
+				q = &SkippedVersion{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2025,6 +2249,18 @@ func (m *Link) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Import != nil {
+		size, err := m.Import.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x30
+		i--
+		dAtA[i] = 0xaa
 	}
 	if m.PeerEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PeerEpoch))
@@ -2260,6 +2496,20 @@ func (m *LinkControl) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SkippedCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SkippedCount))
+		i--
+		dAtA[i] = 0x30
+		i--
+		dAtA[i] = 0xb0
+	}
+	if m.SkipPassNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SkipPassNumber))
+		i--
+		dAtA[i] = 0x30
+		i--
+		dAtA[i] = 0xa8
+	}
 	if len(m.SkippedVersions) > 0 {
 		for iNdEx := len(m.SkippedVersions) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.SkippedVersions[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2340,6 +2590,15 @@ func (m *VersionKey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ForeignId) > 0 {
+		i -= len(m.ForeignId)
+		copy(dAtA[i:], m.ForeignId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ForeignId)))
+		i--
+		dAtA[i] = 0x2e
+		i--
+		dAtA[i] = 0xba
 	}
 	if m.Tag != 0 {
 		i -= 8
@@ -2445,6 +2704,27 @@ func (m *CopyRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasUniqueEtag {
+		i--
+		if m.HasUniqueEtag {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2e
+		i--
+		dAtA[i] = 0xc0
+	}
+	if len(m.ImportedVersion) > 0 {
+		i -= len(m.ImportedVersion)
+		copy(dAtA[i:], m.ImportedVersion)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ImportedVersion)))
+		i--
+		dAtA[i] = 0x2e
+		i--
+		dAtA[i] = 0xba
 	}
 	if m.ExpiryUptimeUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiryUptimeUs))
@@ -2773,6 +3053,48 @@ func (m *LinkCommand_OpenPrefetch) MarshalToSizedBufferVT(dAtA []byte) (int, err
 	}
 	return len(dAtA) - i, nil
 }
+func (m *LinkCommand_MergeRereads) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *LinkCommand_MergeRereads) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.MergeRereads != nil {
+		size, err := m.MergeRereads.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2e
+		i--
+		dAtA[i] = 0xba
+	}
+	return len(dAtA) - i, nil
+}
+func (m *LinkCommand_RecordSkips) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *LinkCommand_RecordSkips) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.RecordSkips != nil {
+		size, err := m.RecordSkips.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x30
+		i--
+		dAtA[i] = 0xaa
+	}
+	return len(dAtA) - i, nil
+}
 func (m *AppendPages) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2859,6 +3181,13 @@ func (m *ResetInbox) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.KeptPassNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeptPassNumber))
+		i--
+		dAtA[i] = 0x30
+		i--
+		dAtA[i] = 0xa8
 	}
 	if len(m.Cursor) > 0 {
 		i -= len(m.Cursor)
@@ -3078,6 +3407,15 @@ func (m *CopyTarget) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.ImportedVersion) > 0 {
+		i -= len(m.ImportedVersion)
+		copy(dAtA[i:], m.ImportedVersion)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ImportedVersion)))
+		i--
+		dAtA[i] = 0x2e
+		i--
+		dAtA[i] = 0xba
+	}
 	if m.Tag != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Tag))
@@ -3093,6 +3431,48 @@ func (m *CopyTarget) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Page))
 		i--
 		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *MergeRereads) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *MergeRereads) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *MergeRereads) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Changes) > 0 {
+		for iNdEx := len(m.Changes) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Changes[iNdEx])
+			copy(dAtA[i:], m.Changes[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Changes[iNdEx])))
+			i--
+			dAtA[i] = 0xa
+		}
 	}
 	return len(dAtA) - i, nil
 }
@@ -3126,6 +3506,18 @@ func (m *SealCopy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ArePartsReadTwice {
+		i--
+		if m.ArePartsReadTwice {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2e
+		i--
+		dAtA[i] = 0xb8
 	}
 	if m.Size != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Size))
@@ -3383,6 +3775,27 @@ func (m *LinkQuery_ListDiverged) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x22
+	}
+	return len(dAtA) - i, nil
+}
+func (m *LinkQuery_ListSkips) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *LinkQuery_ListSkips) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.ListSkips != nil {
+		size, err := m.ListSkips.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x30
+		i--
+		dAtA[i] = 0xaa
 	}
 	return len(dAtA) - i, nil
 }
@@ -3654,6 +4067,20 @@ func (m *LinkResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.SkippedVersions) > 0 {
+		for iNdEx := len(m.SkippedVersions) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.SkippedVersions[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x30
+			i--
+			dAtA[i] = 0xaa
+		}
+	}
 	if len(m.NextSuffix) > 0 {
 		i -= len(m.NextSuffix)
 		copy(dAtA[i:], m.NextSuffix)
@@ -3874,6 +4301,10 @@ func (m *Link) SizeVT() (n int) {
 	if m.PeerEpoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PeerEpoch))
 	}
+	if m.Import != nil {
+		l = m.Import.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3958,6 +4389,12 @@ func (m *LinkControl) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.SkipPassNumber != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SkipPassNumber))
+	}
+	if m.SkippedCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SkippedCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3977,6 +4414,10 @@ func (m *VersionKey) SizeVT() (n int) {
 	}
 	if m.Tag != 0 {
 		n += 9
+	}
+	l = len(m.ForeignId)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4029,6 +4470,13 @@ func (m *CopyRecord) SizeVT() (n int) {
 	}
 	if m.ExpiryUptimeUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExpiryUptimeUs))
+	}
+	l = len(m.ImportedVersion)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HasUniqueEtag {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4192,6 +4640,30 @@ func (m *LinkCommand_OpenPrefetch) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *LinkCommand_MergeRereads) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.MergeRereads != nil {
+		l = m.MergeRereads.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *LinkCommand_RecordSkips) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.RecordSkips != nil {
+		l = m.RecordSkips.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *AppendPages) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -4227,6 +4699,9 @@ func (m *ResetInbox) SizeVT() (n int) {
 	l = len(m.Cursor)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.KeptPassNumber != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeptPassNumber))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4320,6 +4795,26 @@ func (m *CopyTarget) SizeVT() (n int) {
 	if m.Tag != 0 {
 		n += 9
 	}
+	l = len(m.ImportedVersion)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *MergeRereads) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if len(m.Changes) > 0 {
+		for _, b := range m.Changes {
+			l = len(b)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4347,6 +4842,9 @@ func (m *SealCopy) SizeVT() (n int) {
 	}
 	if m.Size != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Size))
+	}
+	if m.ArePartsReadTwice {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4445,6 +4943,18 @@ func (m *LinkQuery_ListDiverged) SizeVT() (n int) {
 	if m.ListDiverged != nil {
 		l = m.ListDiverged.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *LinkQuery_ListSkips) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.ListSkips != nil {
+		l = m.ListSkips.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
 }
@@ -4573,6 +5083,12 @@ func (m *LinkResult) SizeVT() (n int) {
 	l = len(m.NextSuffix)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.SkippedVersions) > 0 {
+		for _, e := range m.SkippedVersions {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4865,6 +5381,42 @@ func (m *Link) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 773:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Import", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Import == nil {
+				m.Import = &Import{}
+			}
+			if err := m.Import.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5406,6 +5958,44 @@ func (m *LinkControl) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 773:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkipPassNumber", wireType)
+			}
+			m.SkipPassNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SkipPassNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 774:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkippedCount", wireType)
+			}
+			m.SkippedCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SkippedCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5520,6 +6110,40 @@ func (m *VersionKey) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Tag = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 743:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForeignId", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ForeignId = append(m.ForeignId[:0], dAtA[iNdEx:postIndex]...)
+			if m.ForeignId == nil {
+				m.ForeignId = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5837,6 +6461,60 @@ func (m *CopyRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 743:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ImportedVersion", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ImportedVersion = append(m.ImportedVersion[:0], dAtA[iNdEx:postIndex]...)
+			if m.ImportedVersion == nil {
+				m.ImportedVersion = []byte{}
+			}
+			iNdEx = postIndex
+		case 744:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasUniqueEtag", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasUniqueEtag = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6407,6 +7085,88 @@ func (m *LinkCommand) UnmarshalVT(dAtA []byte) error {
 				m.Operation = &LinkCommand_OpenPrefetch{OpenPrefetch: v}
 			}
 			iNdEx = postIndex
+		case 743:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MergeRereads", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*LinkCommand_MergeRereads); ok {
+				if err := oneof.MergeRereads.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &MergeRereads{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &LinkCommand_MergeRereads{MergeRereads: v}
+			}
+			iNdEx = postIndex
+		case 773:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordSkips", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*LinkCommand_RecordSkips); ok {
+				if err := oneof.RecordSkips.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &RecordSkips{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &LinkCommand_RecordSkips{RecordSkips: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6649,6 +7409,25 @@ func (m *ResetInbox) UnmarshalVT(dAtA []byte) error {
 				m.Cursor = []byte{}
 			}
 			iNdEx = postIndex
+		case 773:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeptPassNumber", wireType)
+			}
+			m.KeptPassNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeptPassNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7184,6 +7963,123 @@ func (m *CopyTarget) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Tag = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 743:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ImportedVersion", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ImportedVersion = append(m.ImportedVersion[:0], dAtA[iNdEx:postIndex]...)
+			if m.ImportedVersion == nil {
+				m.ImportedVersion = []byte{}
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *MergeRereads) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: MergeRereads: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: MergeRereads: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Changes", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Changes = append(m.Changes, make([]byte, postIndex-iNdEx))
+			copy(m.Changes[len(m.Changes)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7400,6 +8296,26 @@ func (m *SealCopy) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 743:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ArePartsReadTwice", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ArePartsReadTwice = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7799,6 +8715,47 @@ func (m *LinkQuery) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Operation = &LinkQuery_ListDiverged{ListDiverged: v}
+			}
+			iNdEx = postIndex
+		case 773:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ListSkips", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*LinkQuery_ListSkips); ok {
+				if err := oneof.ListSkips.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &ListSkips{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &LinkQuery_ListSkips{ListSkips: v}
 			}
 			iNdEx = postIndex
 		default:
@@ -8661,6 +9618,40 @@ func (m *LinkResult) UnmarshalVT(dAtA []byte) error {
 			m.NextSuffix = append(m.NextSuffix[:0], dAtA[iNdEx:postIndex]...)
 			if m.NextSuffix == nil {
 				m.NextSuffix = []byte{}
+			}
+			iNdEx = postIndex
+		case 773:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkippedVersions", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SkippedVersions = append(m.SkippedVersions, &SkippedVersion{})
+			if err := m.SkippedVersions[len(m.SkippedVersions)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		default:

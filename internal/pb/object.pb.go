@@ -815,7 +815,10 @@ type VersionID struct {
 	IsNull   bool   `protobuf:"varint,2,opt,name=is_null,json=isNull,proto3" json:"is_null,omitempty"`
 	// Random, and never 0 for a version that has one. A null version has none, and nor has one from below cluster
 	// version 5. A selector finds only a version with an equal tag.
-	Tag           uint64 `protobuf:"fixed64,3,opt,name=tag,proto3" json:"tag,omitempty"`
+	Tag uint64 `protobuf:"fixed64,3,opt,name=tag,proto3" json:"tag,omitempty"`
+	// The text of the ID of an imported version that is not null. In a selector it is the client's text, unless sequence and
+	// tag reproduce that. From cluster version 5.
+	ForeignId     []byte `protobuf:"bytes,743,opt,name=foreign_id,json=foreignId,proto3" json:"foreign_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -869,6 +872,13 @@ func (x *VersionID) GetTag() uint64 {
 		return x.Tag
 	}
 	return 0
+}
+
+func (x *VersionID) GetForeignId() []byte {
+	if x != nil {
+		return x.ForeignId
+	}
+	return nil
 }
 
 type Version struct {
@@ -1280,6 +1290,7 @@ type Command struct {
 	//	*Command_Feed
 	//	*Command_Link
 	//	*Command_EndQuarantine
+	//	*Command_ChangeDelegation
 	Operation isCommand_Operation `protobuf_oneof:"operation"`
 	// The sender may not change the bucket's lock configuration, so its default and maximum retention bind it.
 	IsRetentionBounded bool `protobuf:"varint,25,opt,name=is_retention_bounded,json=isRetentionBounded,proto3" json:"is_retention_bounded,omitempty"`
@@ -1293,6 +1304,8 @@ type Command struct {
 	CommitTime *CommitTime `protobuf:"bytes,40,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
 	// VersionID.tag of the versions and delete markers that the command adds. From cluster version 5.
 	VersionTag uint64 `protobuf:"fixed64,580,opt,name=version_tag,json=versionTag,proto3" json:"version_tag,omitempty"`
+	// From cluster version 5.
+	Delegation *DelegationChange `protobuf:"bytes,662,opt,name=delegation,proto3" json:"delegation,omitempty"`
 	// The round of the bucket's feed, read after the request's body had ended; 0 if it is unknown. From cluster version 5.
 	FeedRound uint64 `protobuf:"varint,741,opt,name=feed_round,json=feedRound,proto3" json:"feed_round,omitempty"`
 	// The sender of a command that can change a version. From cluster version 5.
@@ -1629,6 +1642,15 @@ func (x *Command) GetEndQuarantine() *EndQuarantine {
 	return nil
 }
 
+func (x *Command) GetChangeDelegation() *Empty {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_ChangeDelegation); ok {
+			return x.ChangeDelegation
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetIsRetentionBounded() bool {
 	if x != nil {
 		return x.IsRetentionBounded
@@ -1669,6 +1691,13 @@ func (x *Command) GetVersionTag() uint64 {
 		return x.VersionTag
 	}
 	return 0
+}
+
+func (x *Command) GetDelegation() *DelegationChange {
+	if x != nil {
+		return x.Delegation
+	}
+	return nil
 }
 
 func (x *Command) GetFeedRound() uint64 {
@@ -1824,6 +1853,11 @@ type Command_EndQuarantine struct {
 	EndQuarantine *EndQuarantine `protobuf:"bytes,500,opt,name=end_quarantine,json=endQuarantine,proto3,oneof"`
 }
 
+type Command_ChangeDelegation struct {
+	// Has no effect besides that of the field delegation. From cluster version 5.
+	ChangeDelegation *Empty `protobuf:"bytes,661,opt,name=change_delegation,json=changeDelegation,proto3,oneof"`
+}
+
 func (*Command_PutObject) isCommand_Operation() {}
 
 func (*Command_CreateUpload) isCommand_Operation() {}
@@ -1883,6 +1917,8 @@ func (*Command_Feed) isCommand_Operation() {}
 func (*Command_Link) isCommand_Operation() {}
 
 func (*Command_EndQuarantine) isCommand_Operation() {}
+
+func (*Command_ChangeDelegation) isCommand_Operation() {}
 
 // PutObject stores one part with number 1; its content ID is its write ID.
 type PutObject struct {
@@ -2957,6 +2993,10 @@ type Outcome struct {
 	LifecycleEffects []*LifecycleEffect `protobuf:"bytes,12,rep,name=lifecycle_effects,json=lifecycleEffects,proto3" json:"lifecycle_effects,omitempty"`
 	// raise_sequence: the last sequence that the range has used.
 	Sequence uint64 `protobuf:"varint,13,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// Not part of a recorded outcome.
+	Grant *DelegationGrant `protobuf:"bytes,661,opt,name=grant,proto3" json:"grant,omitempty"`
+	// configure_bucket: as in UsagePage, those whose holders can still acknowledge a part that the configuration may refuse.
+	Delegations [][]byte `protobuf:"bytes,662,rep,name=delegations,proto3" json:"delegations,omitempty"`
 	// feed.open_round and feed.append_segment.
 	FeedControl *FeedControl `protobuf:"bytes,740,opt,name=feed_control,json=feedControl,proto3" json:"feed_control,omitempty"`
 	// The bucket has a feed, and the command has changed a version without a round. Not part of a recorded outcome.
@@ -3071,6 +3111,20 @@ func (x *Outcome) GetSequence() uint64 {
 		return x.Sequence
 	}
 	return 0
+}
+
+func (x *Outcome) GetGrant() *DelegationGrant {
+	if x != nil {
+		return x.Grant
+	}
+	return nil
+}
+
+func (x *Outcome) GetDelegations() [][]byte {
+	if x != nil {
+		return x.Delegations
+	}
+	return nil
 }
 
 func (x *Outcome) GetFeedControl() *FeedControl {
@@ -3337,7 +3391,9 @@ func (x *TokenRecords) GetRecords() []*TokenRecord {
 type ScanTokens struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// next_suffix of the previous page.
-	StartSuffix   []byte `protobuf:"bytes,1,opt,name=start_suffix,json=startSuffix,proto3" json:"start_suffix,omitempty"`
+	StartSuffix []byte `protobuf:"bytes,1,opt,name=start_suffix,json=startSuffix,proto3" json:"start_suffix,omitempty"`
+	// From cluster version 5. If set, the only page has the records of the request's key that can decide a command with this token.
+	Token         *RequestToken `protobuf:"bytes,700,opt,name=token,proto3" json:"token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3375,6 +3431,13 @@ func (*ScanTokens) Descriptor() ([]byte, []int) {
 func (x *ScanTokens) GetStartSuffix() []byte {
 	if x != nil {
 		return x.StartSuffix
+	}
+	return nil
+}
+
+func (x *ScanTokens) GetToken() *RequestToken {
+	if x != nil {
+		return x.Token
 	}
 	return nil
 }
@@ -4259,8 +4322,10 @@ type ListEntry struct {
 	VersionTag   uint64       `protobuf:"fixed64,14,opt,name=version_tag,json=versionTag,proto3" json:"version_tag,omitempty"`
 	StorageClass StorageClass `protobuf:"varint,15,opt,name=storage_class,json=storageClass,proto3,enum=rangestore.StorageClass" json:"storage_class,omitempty"`
 	// On request: the version without its headers, tags and content ID, and the upper bound of its commit time.
-	Version       *Version `protobuf:"bytes,650,opt,name=version,proto3" json:"version,omitempty"`
-	CommitTimeUs  int64    `protobuf:"varint,651,opt,name=commit_time_us,json=commitTimeUs,proto3" json:"commit_time_us,omitempty"`
+	Version      *Version `protobuf:"bytes,650,opt,name=version,proto3" json:"version,omitempty"`
+	CommitTimeUs int64    `protobuf:"varint,651,opt,name=commit_time_us,json=commitTimeUs,proto3" json:"commit_time_us,omitempty"`
+	// That of VersionID; only in a listing of versions.
+	ForeignId     []byte `protobuf:"bytes,743,opt,name=foreign_id,json=foreignId,proto3" json:"foreign_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4412,6 +4477,13 @@ func (x *ListEntry) GetCommitTimeUs() int64 {
 		return x.CommitTimeUs
 	}
 	return 0
+}
+
+func (x *ListEntry) GetForeignId() []byte {
+	if x != nil {
+		return x.ForeignId
+	}
+	return nil
 }
 
 type ListResult struct {
@@ -5023,7 +5095,7 @@ var File_object_proto protoreflect.FileDescriptor
 const file_object_proto_rawDesc = "" +
 	"\n" +
 	"\fobject.proto\x12\n" +
-	"rangestore\x1a\fbucket.proto\x1a\fcommon.proto\x1a\vdates.proto\x1a\n" +
+	"rangestore\x1a\fbucket.proto\x1a\fcommon.proto\x1a\vdates.proto\x1a\x10delegation.proto\x1a\n" +
 	"feed.proto\x1a\n" +
 	"link.proto\x1a\x14reconciliation.proto\x1a\x10references.proto\x1a\x0erollback.proto\x1a\vusage.proto\x1a\rwitness.proto\"\x9e\x01\n" +
 	"\bChecksum\x12;\n" +
@@ -5062,11 +5134,13 @@ const file_object_proto_rawDesc = "" +
 	"chunkSizes\x12$\n" +
 	"\x0edata_key_index\x18\n" +
 	" \x01(\rR\fdataKeyIndex\x12'\n" +
-	"\x0fcipher_write_id\x18\x82\x06 \x01(\fR\rcipherWriteId\"R\n" +
+	"\x0fcipher_write_id\x18\x82\x06 \x01(\fR\rcipherWriteId\"r\n" +
 	"\tVersionID\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x17\n" +
 	"\ais_null\x18\x02 \x01(\bR\x06isNull\x12\x10\n" +
-	"\x03tag\x18\x03 \x01(\x06R\x03tag\"\x95\x03\n" +
+	"\x03tag\x18\x03 \x01(\x06R\x03tag\x12\x1e\n" +
+	"\n" +
+	"foreign_id\x18\xe7\x05 \x01(\fR\tforeignId\"\x95\x03\n" +
 	"\aVersion\x12%\n" +
 	"\x02id\x18\x01 \x01(\v2\x15.rangestore.VersionIDR\x02id\x12(\n" +
 	"\x10is_delete_marker\x18\x02 \x01(\bR\x0eisDeleteMarker\x12\x12\n" +
@@ -5104,7 +5178,7 @@ const file_object_proto_rawDesc = "" +
 	"\x10_clock_offset_us\"M\n" +
 	"\fPrecondition\x12\x19\n" +
 	"\bif_match\x18\x01 \x03(\tR\aifMatch\x12\"\n" +
-	"\rif_none_match\x18\x02 \x03(\tR\vifNoneMatch\"\xac\x12\n" +
+	"\rif_none_match\x18\x02 \x03(\tR\vifNoneMatch\"\xae\x13\n" +
 	"\aCommand\x12+\n" +
 	"\x04time\x18\x01 \x01(\v2\x17.rangestore.CommandTimeR\x04time\x12.\n" +
 	"\x05token\x18\x02 \x01(\v2\x18.rangestore.RequestTokenR\x05token\x12<\n" +
@@ -5143,7 +5217,8 @@ const file_object_proto_rawDesc = "" +
 	"\rrecount_usage\x18\x8f\x01 \x01(\x04H\x00R\frecountUsage\x12.\n" +
 	"\x04feed\x18\xe4\x05 \x01(\v2\x17.rangestore.FeedCommandH\x00R\x04feed\x12.\n" +
 	"\x04link\x18\x82\x06 \x01(\v2\x17.rangestore.LinkCommandH\x00R\x04link\x12C\n" +
-	"\x0eend_quarantine\x18\xf4\x03 \x01(\v2\x19.rangestore.EndQuarantineH\x00R\rendQuarantine\x120\n" +
+	"\x0eend_quarantine\x18\xf4\x03 \x01(\v2\x19.rangestore.EndQuarantineH\x00R\rendQuarantine\x12A\n" +
+	"\x11change_delegation\x18\x95\x05 \x01(\v2\x11.rangestore.EmptyH\x00R\x10changeDelegation\x120\n" +
 	"\x14is_retention_bounded\x18\x19 \x01(\bR\x12isRetentionBounded\x12,\n" +
 	"\x12keeps_null_version\x18\x1a \x01(\bR\x10keepsNullVersion\x12*\n" +
 	"\x11source_version_id\x18\x1b \x01(\tR\x0fsourceVersionId\x12)\n" +
@@ -5151,7 +5226,10 @@ const file_object_proto_rawDesc = "" +
 	"\vcommit_time\x18( \x01(\v2\x16.rangestore.CommitTimeR\n" +
 	"commitTime\x12 \n" +
 	"\vversion_tag\x18\xc4\x04 \x01(\x06R\n" +
-	"versionTag\x12\x1e\n" +
+	"versionTag\x12=\n" +
+	"\n" +
+	"delegation\x18\x96\x05 \x01(\v2\x1c.rangestore.DelegationChangeR\n" +
+	"delegation\x12\x1e\n" +
 	"\n" +
 	"feed_round\x18\xe5\x05 \x01(\x04R\tfeedRound\x12#\n" +
 	"\raccess_key_id\x18\xe6\x05 \x01(\tR\vaccessKeyIdB\v\n" +
@@ -5232,7 +5310,7 @@ const file_object_proto_rawDesc = "" +
 	"\x0eApplyLifecycle\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\fR\x06cursor\x12\x15\n" +
 	"\x06day_us\x18\x02 \x01(\x03R\x05dayUs\x122\n" +
-	"\x15planned_action_hashes\x18\x03 \x03(\x06R\x13plannedActionHashes\"\xa7\x05\n" +
+	"\x15planned_action_hashes\x18\x03 \x03(\x06R\x13plannedActionHashes\"\xfe\x05\n" +
 	"\aOutcome\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.rangestore.ErrorR\x05error\x12-\n" +
 	"\aversion\x18\x02 \x01(\v2\x13.rangestore.VersionR\aversion\x126\n" +
@@ -5247,7 +5325,9 @@ const file_object_proto_rawDesc = "" +
 	"\brollback\x18G \x01(\v2\x1b.rangestore.RollbackOutcomeR\brollback\x12E\n" +
 	"\x10rollback_effects\x18H \x03(\v2\x1a.rangestore.RollbackEffectR\x0frollbackEffects\x12H\n" +
 	"\x11lifecycle_effects\x18\f \x03(\v2\x1b.rangestore.LifecycleEffectR\x10lifecycleEffects\x12\x1a\n" +
-	"\bsequence\x18\r \x01(\x04R\bsequence\x12;\n" +
+	"\bsequence\x18\r \x01(\x04R\bsequence\x122\n" +
+	"\x05grant\x18\x95\x05 \x01(\v2\x1b.rangestore.DelegationGrantR\x05grant\x12!\n" +
+	"\vdelegations\x18\x96\x05 \x03(\fR\vdelegations\x12;\n" +
 	"\ffeed_control\x18\xe4\x05 \x01(\v2\x17.rangestore.FeedControlR\vfeedControl\x12)\n" +
 	"\x10lacks_feed_round\x18\xe5\x05 \x01(\bR\x0elacksFeedRound\x12+\n" +
 	"\x04link\x18\x82\x06 \x01(\v2\x16.rangestore.LinkResultR\x04link\"^\n" +
@@ -5268,10 +5348,11 @@ const file_object_proto_rawDesc = "" +
 	"\btoken_id\x18\x02 \x01(\fR\atokenId\x12\x16\n" +
 	"\x06record\x18\x03 \x01(\fR\x06record\"A\n" +
 	"\fTokenRecords\x121\n" +
-	"\arecords\x18\x01 \x03(\v2\x17.rangestore.TokenRecordR\arecords\"/\n" +
+	"\arecords\x18\x01 \x03(\v2\x17.rangestore.TokenRecordR\arecords\"`\n" +
 	"\n" +
 	"ScanTokens\x12!\n" +
-	"\fstart_suffix\x18\x01 \x01(\fR\vstartSuffix\"z\n" +
+	"\fstart_suffix\x18\x01 \x01(\fR\vstartSuffix\x12/\n" +
+	"\x05token\x18\xbc\x05 \x01(\v2\x18.rangestore.RequestTokenR\x05token\"z\n" +
 	"\tTokenPage\x121\n" +
 	"\arecords\x18\x01 \x03(\v2\x17.rangestore.TokenRecordR\arecords\x12\x19\n" +
 	"\bnext_key\x18\x02 \x01(\fR\anextKey\x12\x1f\n" +
@@ -5345,7 +5426,7 @@ const file_object_proto_rawDesc = "" +
 	"\rafter_version\x18\x05 \x01(\v2\x15.rangestore.VersionIDR\fafterVersion\x12&\n" +
 	"\x0fafter_upload_id\x18\x06 \x01(\fR\rafterUploadId\x12,\n" +
 	"\x11includes_versions\x18\x8a\x05 \x01(\bR\x10includesVersions\x123\n" +
-	"\x15includes_commit_times\x18\x8b\x05 \x01(\bR\x13includesCommitTimes\"\xa0\x05\n" +
+	"\x15includes_commit_times\x18\x8b\x05 \x01(\bR\x13includesCommitTimes\"\xc0\x05\n" +
 	"\tListEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12(\n" +
 	"\x10is_common_prefix\x18\x02 \x01(\bR\x0eisCommonPrefix\x12\x12\n" +
@@ -5366,7 +5447,9 @@ const file_object_proto_rawDesc = "" +
 	"versionTag\x12=\n" +
 	"\rstorage_class\x18\x0f \x01(\x0e2\x18.rangestore.StorageClassR\fstorageClass\x12.\n" +
 	"\aversion\x18\x8a\x05 \x01(\v2\x13.rangestore.VersionR\aversion\x12%\n" +
-	"\x0ecommit_time_us\x18\x8b\x05 \x01(\x03R\fcommitTimeUs\"X\n" +
+	"\x0ecommit_time_us\x18\x8b\x05 \x01(\x03R\fcommitTimeUs\x12\x1e\n" +
+	"\n" +
+	"foreign_id\x18\xe7\x05 \x01(\fR\tforeignId\"X\n" +
 	"\n" +
 	"ListResult\x12/\n" +
 	"\aentries\x18\x01 \x03(\v2\x15.rangestore.ListEntryR\aentries\x12\x19\n" +
@@ -5560,27 +5643,29 @@ var file_object_proto_goTypes = []any{
 	(*LinkCommand)(nil),         // 68: rangestore.LinkCommand
 	(*EndQuarantine)(nil),       // 69: rangestore.EndQuarantine
 	(*CommitTime)(nil),          // 70: rangestore.CommitTime
-	(*CopyTarget)(nil),          // 71: rangestore.CopyTarget
-	(Versioning)(0),             // 72: rangestore.Versioning
-	(*RollbackOutcome)(nil),     // 73: rangestore.RollbackOutcome
-	(*FeedControl)(nil),         // 74: rangestore.FeedControl
-	(*LinkResult)(nil),          // 75: rangestore.LinkResult
-	(*GetUsage)(nil),            // 76: rangestore.GetUsage
-	(*PlanRollback)(nil),        // 77: rangestore.PlanRollback
-	(*InspectRange)(nil),        // 78: rangestore.InspectRange
-	(*ScanReferences)(nil),      // 79: rangestore.ScanReferences
-	(*FindContentVersions)(nil), // 80: rangestore.FindContentVersions
-	(*FeedQuery)(nil),           // 81: rangestore.FeedQuery
-	(*LinkQuery)(nil),           // 82: rangestore.LinkQuery
-	(*AttributeList)(nil),       // 83: rangestore.AttributeList
-	(*DateInterval)(nil),        // 84: rangestore.DateInterval
-	(*UsagePage)(nil),           // 85: rangestore.UsagePage
-	(*RollbackPlan)(nil),        // 86: rangestore.RollbackPlan
-	(*RangeInspection)(nil),     // 87: rangestore.RangeInspection
-	(*ReferencePage)(nil),       // 88: rangestore.ReferencePage
-	(*FeedResult)(nil),          // 89: rangestore.FeedResult
-	(*ReplicaState)(nil),        // 90: rangestore.ReplicaState
-	(*PrimaryState)(nil),        // 91: rangestore.PrimaryState
+	(*DelegationChange)(nil),    // 71: rangestore.DelegationChange
+	(*CopyTarget)(nil),          // 72: rangestore.CopyTarget
+	(Versioning)(0),             // 73: rangestore.Versioning
+	(*RollbackOutcome)(nil),     // 74: rangestore.RollbackOutcome
+	(*DelegationGrant)(nil),     // 75: rangestore.DelegationGrant
+	(*FeedControl)(nil),         // 76: rangestore.FeedControl
+	(*LinkResult)(nil),          // 77: rangestore.LinkResult
+	(*GetUsage)(nil),            // 78: rangestore.GetUsage
+	(*PlanRollback)(nil),        // 79: rangestore.PlanRollback
+	(*InspectRange)(nil),        // 80: rangestore.InspectRange
+	(*ScanReferences)(nil),      // 81: rangestore.ScanReferences
+	(*FindContentVersions)(nil), // 82: rangestore.FindContentVersions
+	(*FeedQuery)(nil),           // 83: rangestore.FeedQuery
+	(*LinkQuery)(nil),           // 84: rangestore.LinkQuery
+	(*AttributeList)(nil),       // 85: rangestore.AttributeList
+	(*DateInterval)(nil),        // 86: rangestore.DateInterval
+	(*UsagePage)(nil),           // 87: rangestore.UsagePage
+	(*RollbackPlan)(nil),        // 88: rangestore.RollbackPlan
+	(*RangeInspection)(nil),     // 89: rangestore.RangeInspection
+	(*ReferencePage)(nil),       // 90: rangestore.ReferencePage
+	(*FeedResult)(nil),          // 91: rangestore.FeedResult
+	(*ReplicaState)(nil),        // 92: rangestore.ReplicaState
+	(*PrimaryState)(nil),        // 93: rangestore.PrimaryState
 }
 var file_object_proto_depIdxs = []int32{
 	0,   // 0: rangestore.Checksum.algorithm:type_name -> rangestore.ChecksumAlgorithm
@@ -5627,97 +5712,101 @@ var file_object_proto_depIdxs = []int32{
 	67,  // 41: rangestore.Command.feed:type_name -> rangestore.FeedCommand
 	68,  // 42: rangestore.Command.link:type_name -> rangestore.LinkCommand
 	69,  // 43: rangestore.Command.end_quarantine:type_name -> rangestore.EndQuarantine
-	70,  // 44: rangestore.Command.commit_time:type_name -> rangestore.CommitTime
-	10,  // 45: rangestore.PutObject.attributes:type_name -> rangestore.ObjectAttributes
-	11,  // 46: rangestore.PutObject.part:type_name -> rangestore.Part
-	19,  // 47: rangestore.PutObject.expected_source:type_name -> rangestore.ExpectedSource
-	71,  // 48: rangestore.PutObject.copy:type_name -> rangestore.CopyTarget
-	12,  // 49: rangestore.ExpectedSource.selector:type_name -> rangestore.VersionID
-	8,   // 50: rangestore.ExpectedSource.etag:type_name -> rangestore.ETag
-	10,  // 51: rangestore.CreateUpload.attributes:type_name -> rangestore.ObjectAttributes
-	7,   // 52: rangestore.CreateUpload.checksum:type_name -> rangestore.Checksum
-	11,  // 53: rangestore.CommitPart.part:type_name -> rangestore.Part
-	22,  // 54: rangestore.CompleteUpload.parts:type_name -> rangestore.PartRun
-	22,  // 55: rangestore.CompleteUpload.checksum_parts:type_name -> rangestore.PartRun
-	7,   // 56: rangestore.CompleteUpload.expected_checksum:type_name -> rangestore.Checksum
-	7,   // 57: rangestore.CompleteUpload.masked_checksum:type_name -> rangestore.Checksum
-	12,  // 58: rangestore.DeleteObject.version:type_name -> rangestore.VersionID
-	12,  // 59: rangestore.PutRetention.version:type_name -> rangestore.VersionID
-	9,   // 60: rangestore.PutRetention.retention:type_name -> rangestore.Retention
-	12,  // 61: rangestore.PutLegalHold.version:type_name -> rangestore.VersionID
-	2,   // 62: rangestore.PutLegalHold.legal_hold:type_name -> rangestore.LegalHold
-	12,  // 63: rangestore.PutTags.version:type_name -> rangestore.VersionID
-	58,  // 64: rangestore.PutTags.tags:type_name -> rangestore.Attribute
-	30,  // 65: rangestore.RemoveGarbage.records:type_name -> rangestore.GarbageID
-	53,  // 66: rangestore.MoveChunk.chunk:type_name -> rangestore.ChunkReference
-	62,  // 67: rangestore.Outcome.error:type_name -> rangestore.Error
-	13,  // 68: rangestore.Outcome.version:type_name -> rangestore.Version
-	72,  // 69: rangestore.Outcome.versioning:type_name -> rangestore.Versioning
-	11,  // 70: rangestore.Outcome.part:type_name -> rangestore.Part
-	73,  // 71: rangestore.Outcome.rollback:type_name -> rangestore.RollbackOutcome
-	36,  // 72: rangestore.Outcome.rollback_effects:type_name -> rangestore.RollbackEffect
-	37,  // 73: rangestore.Outcome.lifecycle_effects:type_name -> rangestore.LifecycleEffect
-	74,  // 74: rangestore.Outcome.feed_control:type_name -> rangestore.FeedControl
-	75,  // 75: rangestore.Outcome.link:type_name -> rangestore.LinkResult
-	13,  // 76: rangestore.RollbackEffect.version:type_name -> rangestore.Version
-	13,  // 77: rangestore.LifecycleEffect.version:type_name -> rangestore.Version
-	38,  // 78: rangestore.TokenRecords.records:type_name -> rangestore.TokenRecord
-	38,  // 79: rangestore.TokenPage.records:type_name -> rangestore.TokenRecord
-	46,  // 80: rangestore.Query.get_object:type_name -> rangestore.GetObject
-	47,  // 81: rangestore.Query.get_parts:type_name -> rangestore.GetParts
-	49,  // 82: rangestore.Query.list:type_name -> rangestore.List
-	54,  // 83: rangestore.Query.check_chunks:type_name -> rangestore.CheckChunks
-	40,  // 84: rangestore.Query.scan_tokens:type_name -> rangestore.ScanTokens
-	76,  // 85: rangestore.Query.get_usage:type_name -> rangestore.GetUsage
-	77,  // 86: rangestore.Query.plan_rollback:type_name -> rangestore.PlanRollback
-	78,  // 87: rangestore.Query.inspect_range:type_name -> rangestore.InspectRange
-	55,  // 88: rangestore.Query.check_garbage:type_name -> rangestore.CheckGarbage
-	79,  // 89: rangestore.Query.scan_references:type_name -> rangestore.ScanReferences
-	80,  // 90: rangestore.Query.find_content_versions:type_name -> rangestore.FindContentVersions
-	14,  // 91: rangestore.Query.find_outcome:type_name -> rangestore.RequestToken
-	81,  // 92: rangestore.Query.feed:type_name -> rangestore.FeedQuery
-	82,  // 93: rangestore.Query.link:type_name -> rangestore.LinkQuery
-	62,  // 94: rangestore.CopyClaimResult.error:type_name -> rangestore.Error
-	12,  // 95: rangestore.GetObject.version:type_name -> rangestore.VersionID
-	45,  // 96: rangestore.GetObject.range:type_name -> rangestore.ByteRange
-	7,   // 97: rangestore.Upload.checksum:type_name -> rangestore.Checksum
-	16,  // 98: rangestore.Upload.precondition:type_name -> rangestore.Precondition
-	83,  // 99: rangestore.Upload.headers:type_name -> rangestore.AttributeList
-	1,   // 100: rangestore.Upload.storage_class:type_name -> rangestore.StorageClass
-	4,   // 101: rangestore.List.kind:type_name -> rangestore.ListKind
-	12,  // 102: rangestore.List.after_version:type_name -> rangestore.VersionID
-	0,   // 103: rangestore.ListEntry.checksum_algorithm:type_name -> rangestore.ChecksumAlgorithm
-	1,   // 104: rangestore.ListEntry.storage_class:type_name -> rangestore.StorageClass
-	13,  // 105: rangestore.ListEntry.version:type_name -> rangestore.Version
-	50,  // 106: rangestore.ListResult.entries:type_name -> rangestore.ListEntry
-	52,  // 107: rangestore.ChunkReference.owner:type_name -> rangestore.ChunkOwner
-	53,  // 108: rangestore.CheckChunks.chunks:type_name -> rangestore.ChunkReference
-	30,  // 109: rangestore.CheckGarbage.records:type_name -> rangestore.GarbageID
-	62,  // 110: rangestore.QueryResult.error:type_name -> rangestore.Error
-	13,  // 111: rangestore.QueryResult.version:type_name -> rangestore.Version
-	72,  // 112: rangestore.QueryResult.versioning:type_name -> rangestore.Versioning
-	11,  // 113: rangestore.QueryResult.parts:type_name -> rangestore.Part
-	6,   // 114: rangestore.QueryResult.date_uniqueness:type_name -> rangestore.DateUniqueness
-	84,  // 115: rangestore.QueryResult.retired_dates:type_name -> rangestore.DateInterval
-	48,  // 116: rangestore.QueryResult.upload:type_name -> rangestore.Upload
-	51,  // 117: rangestore.QueryResult.list:type_name -> rangestore.ListResult
-	5,   // 118: rangestore.QueryResult.chunk_states:type_name -> rangestore.ChunkState
-	41,  // 119: rangestore.QueryResult.token_page:type_name -> rangestore.TokenPage
-	85,  // 120: rangestore.QueryResult.usage_page:type_name -> rangestore.UsagePage
-	86,  // 121: rangestore.QueryResult.rollback_plan:type_name -> rangestore.RollbackPlan
-	87,  // 122: rangestore.QueryResult.inspection:type_name -> rangestore.RangeInspection
-	88,  // 123: rangestore.QueryResult.reference_page:type_name -> rangestore.ReferencePage
-	13,  // 124: rangestore.QueryResult.content_versions:type_name -> rangestore.Version
-	35,  // 125: rangestore.QueryResult.outcome:type_name -> rangestore.Outcome
-	89,  // 126: rangestore.QueryResult.feed:type_name -> rangestore.FeedResult
-	75,  // 127: rangestore.QueryResult.link:type_name -> rangestore.LinkResult
-	90,  // 128: rangestore.QueryResult.replica:type_name -> rangestore.ReplicaState
-	91,  // 129: rangestore.QueryResult.primary:type_name -> rangestore.PrimaryState
-	130, // [130:130] is the sub-list for method output_type
-	130, // [130:130] is the sub-list for method input_type
-	130, // [130:130] is the sub-list for extension type_name
-	130, // [130:130] is the sub-list for extension extendee
-	0,   // [0:130] is the sub-list for field type_name
+	60,  // 44: rangestore.Command.change_delegation:type_name -> rangestore.Empty
+	70,  // 45: rangestore.Command.commit_time:type_name -> rangestore.CommitTime
+	71,  // 46: rangestore.Command.delegation:type_name -> rangestore.DelegationChange
+	10,  // 47: rangestore.PutObject.attributes:type_name -> rangestore.ObjectAttributes
+	11,  // 48: rangestore.PutObject.part:type_name -> rangestore.Part
+	19,  // 49: rangestore.PutObject.expected_source:type_name -> rangestore.ExpectedSource
+	72,  // 50: rangestore.PutObject.copy:type_name -> rangestore.CopyTarget
+	12,  // 51: rangestore.ExpectedSource.selector:type_name -> rangestore.VersionID
+	8,   // 52: rangestore.ExpectedSource.etag:type_name -> rangestore.ETag
+	10,  // 53: rangestore.CreateUpload.attributes:type_name -> rangestore.ObjectAttributes
+	7,   // 54: rangestore.CreateUpload.checksum:type_name -> rangestore.Checksum
+	11,  // 55: rangestore.CommitPart.part:type_name -> rangestore.Part
+	22,  // 56: rangestore.CompleteUpload.parts:type_name -> rangestore.PartRun
+	22,  // 57: rangestore.CompleteUpload.checksum_parts:type_name -> rangestore.PartRun
+	7,   // 58: rangestore.CompleteUpload.expected_checksum:type_name -> rangestore.Checksum
+	7,   // 59: rangestore.CompleteUpload.masked_checksum:type_name -> rangestore.Checksum
+	12,  // 60: rangestore.DeleteObject.version:type_name -> rangestore.VersionID
+	12,  // 61: rangestore.PutRetention.version:type_name -> rangestore.VersionID
+	9,   // 62: rangestore.PutRetention.retention:type_name -> rangestore.Retention
+	12,  // 63: rangestore.PutLegalHold.version:type_name -> rangestore.VersionID
+	2,   // 64: rangestore.PutLegalHold.legal_hold:type_name -> rangestore.LegalHold
+	12,  // 65: rangestore.PutTags.version:type_name -> rangestore.VersionID
+	58,  // 66: rangestore.PutTags.tags:type_name -> rangestore.Attribute
+	30,  // 67: rangestore.RemoveGarbage.records:type_name -> rangestore.GarbageID
+	53,  // 68: rangestore.MoveChunk.chunk:type_name -> rangestore.ChunkReference
+	62,  // 69: rangestore.Outcome.error:type_name -> rangestore.Error
+	13,  // 70: rangestore.Outcome.version:type_name -> rangestore.Version
+	73,  // 71: rangestore.Outcome.versioning:type_name -> rangestore.Versioning
+	11,  // 72: rangestore.Outcome.part:type_name -> rangestore.Part
+	74,  // 73: rangestore.Outcome.rollback:type_name -> rangestore.RollbackOutcome
+	36,  // 74: rangestore.Outcome.rollback_effects:type_name -> rangestore.RollbackEffect
+	37,  // 75: rangestore.Outcome.lifecycle_effects:type_name -> rangestore.LifecycleEffect
+	75,  // 76: rangestore.Outcome.grant:type_name -> rangestore.DelegationGrant
+	76,  // 77: rangestore.Outcome.feed_control:type_name -> rangestore.FeedControl
+	77,  // 78: rangestore.Outcome.link:type_name -> rangestore.LinkResult
+	13,  // 79: rangestore.RollbackEffect.version:type_name -> rangestore.Version
+	13,  // 80: rangestore.LifecycleEffect.version:type_name -> rangestore.Version
+	38,  // 81: rangestore.TokenRecords.records:type_name -> rangestore.TokenRecord
+	14,  // 82: rangestore.ScanTokens.token:type_name -> rangestore.RequestToken
+	38,  // 83: rangestore.TokenPage.records:type_name -> rangestore.TokenRecord
+	46,  // 84: rangestore.Query.get_object:type_name -> rangestore.GetObject
+	47,  // 85: rangestore.Query.get_parts:type_name -> rangestore.GetParts
+	49,  // 86: rangestore.Query.list:type_name -> rangestore.List
+	54,  // 87: rangestore.Query.check_chunks:type_name -> rangestore.CheckChunks
+	40,  // 88: rangestore.Query.scan_tokens:type_name -> rangestore.ScanTokens
+	78,  // 89: rangestore.Query.get_usage:type_name -> rangestore.GetUsage
+	79,  // 90: rangestore.Query.plan_rollback:type_name -> rangestore.PlanRollback
+	80,  // 91: rangestore.Query.inspect_range:type_name -> rangestore.InspectRange
+	55,  // 92: rangestore.Query.check_garbage:type_name -> rangestore.CheckGarbage
+	81,  // 93: rangestore.Query.scan_references:type_name -> rangestore.ScanReferences
+	82,  // 94: rangestore.Query.find_content_versions:type_name -> rangestore.FindContentVersions
+	14,  // 95: rangestore.Query.find_outcome:type_name -> rangestore.RequestToken
+	83,  // 96: rangestore.Query.feed:type_name -> rangestore.FeedQuery
+	84,  // 97: rangestore.Query.link:type_name -> rangestore.LinkQuery
+	62,  // 98: rangestore.CopyClaimResult.error:type_name -> rangestore.Error
+	12,  // 99: rangestore.GetObject.version:type_name -> rangestore.VersionID
+	45,  // 100: rangestore.GetObject.range:type_name -> rangestore.ByteRange
+	7,   // 101: rangestore.Upload.checksum:type_name -> rangestore.Checksum
+	16,  // 102: rangestore.Upload.precondition:type_name -> rangestore.Precondition
+	85,  // 103: rangestore.Upload.headers:type_name -> rangestore.AttributeList
+	1,   // 104: rangestore.Upload.storage_class:type_name -> rangestore.StorageClass
+	4,   // 105: rangestore.List.kind:type_name -> rangestore.ListKind
+	12,  // 106: rangestore.List.after_version:type_name -> rangestore.VersionID
+	0,   // 107: rangestore.ListEntry.checksum_algorithm:type_name -> rangestore.ChecksumAlgorithm
+	1,   // 108: rangestore.ListEntry.storage_class:type_name -> rangestore.StorageClass
+	13,  // 109: rangestore.ListEntry.version:type_name -> rangestore.Version
+	50,  // 110: rangestore.ListResult.entries:type_name -> rangestore.ListEntry
+	52,  // 111: rangestore.ChunkReference.owner:type_name -> rangestore.ChunkOwner
+	53,  // 112: rangestore.CheckChunks.chunks:type_name -> rangestore.ChunkReference
+	30,  // 113: rangestore.CheckGarbage.records:type_name -> rangestore.GarbageID
+	62,  // 114: rangestore.QueryResult.error:type_name -> rangestore.Error
+	13,  // 115: rangestore.QueryResult.version:type_name -> rangestore.Version
+	73,  // 116: rangestore.QueryResult.versioning:type_name -> rangestore.Versioning
+	11,  // 117: rangestore.QueryResult.parts:type_name -> rangestore.Part
+	6,   // 118: rangestore.QueryResult.date_uniqueness:type_name -> rangestore.DateUniqueness
+	86,  // 119: rangestore.QueryResult.retired_dates:type_name -> rangestore.DateInterval
+	48,  // 120: rangestore.QueryResult.upload:type_name -> rangestore.Upload
+	51,  // 121: rangestore.QueryResult.list:type_name -> rangestore.ListResult
+	5,   // 122: rangestore.QueryResult.chunk_states:type_name -> rangestore.ChunkState
+	41,  // 123: rangestore.QueryResult.token_page:type_name -> rangestore.TokenPage
+	87,  // 124: rangestore.QueryResult.usage_page:type_name -> rangestore.UsagePage
+	88,  // 125: rangestore.QueryResult.rollback_plan:type_name -> rangestore.RollbackPlan
+	89,  // 126: rangestore.QueryResult.inspection:type_name -> rangestore.RangeInspection
+	90,  // 127: rangestore.QueryResult.reference_page:type_name -> rangestore.ReferencePage
+	13,  // 128: rangestore.QueryResult.content_versions:type_name -> rangestore.Version
+	35,  // 129: rangestore.QueryResult.outcome:type_name -> rangestore.Outcome
+	91,  // 130: rangestore.QueryResult.feed:type_name -> rangestore.FeedResult
+	77,  // 131: rangestore.QueryResult.link:type_name -> rangestore.LinkResult
+	92,  // 132: rangestore.QueryResult.replica:type_name -> rangestore.ReplicaState
+	93,  // 133: rangestore.QueryResult.primary:type_name -> rangestore.PrimaryState
+	134, // [134:134] is the sub-list for method output_type
+	134, // [134:134] is the sub-list for method input_type
+	134, // [134:134] is the sub-list for extension type_name
+	134, // [134:134] is the sub-list for extension extendee
+	0,   // [0:134] is the sub-list for field type_name
 }
 
 func init() { file_object_proto_init() }
@@ -5728,6 +5817,7 @@ func file_object_proto_init() {
 	file_bucket_proto_init()
 	file_common_proto_init()
 	file_dates_proto_init()
+	file_delegation_proto_init()
 	file_feed_proto_init()
 	file_link_proto_init()
 	file_reconciliation_proto_init()
@@ -5767,6 +5857,7 @@ func file_object_proto_init() {
 		(*Command_Feed)(nil),
 		(*Command_Link)(nil),
 		(*Command_EndQuarantine)(nil),
+		(*Command_ChangeDelegation)(nil),
 	}
 	file_object_proto_msgTypes[16].OneofWrappers = []any{}
 	file_object_proto_msgTypes[35].OneofWrappers = []any{

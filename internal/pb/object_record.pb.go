@@ -71,6 +71,8 @@ type ObjectRangeState struct {
 	Recovery *RangeRecovery `protobuf:"bytes,140,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	// The epoch of the last recount_usage.
 	UsageEpoch uint64 `protobuf:"varint,141,opt,name=usage_epoch,json=usageEpoch,proto3" json:"usage_epoch,omitempty"`
+	// As garbage_write_count, for delegations. From cluster version 5.
+	DelegationWriteCount uint64 `protobuf:"varint,661,opt,name=delegation_write_count,json=delegationWriteCount,proto3" json:"delegation_write_count,omitempty"`
 	// A bucket in the range has been a secondary or fenced at some time.
 	HasNonprimaryBuckets bool `protobuf:"varint,770,opt,name=has_nonprimary_buckets,json=hasNonprimaryBuckets,proto3" json:"has_nonprimary_buckets,omitempty"`
 	// As garbage_write_count, for the changes in outboxes, and for the control records of feeds. From cluster version 5.
@@ -280,6 +282,13 @@ func (x *ObjectRangeState) GetUsageEpoch() uint64 {
 	return 0
 }
 
+func (x *ObjectRangeState) GetDelegationWriteCount() uint64 {
+	if x != nil {
+		return x.DelegationWriteCount
+	}
+	return 0
+}
+
 func (x *ObjectRangeState) GetHasNonprimaryBuckets() bool {
 	if x != nil {
 		return x.HasNonprimaryBuckets
@@ -381,7 +390,11 @@ type VersionDetails struct {
 	// What the client asked for, if the bucket's default has raised that to attributes.retention. From cluster version 3.
 	RequestedRetention *Retention `protobuf:"bytes,4,opt,name=requested_retention,json=requestedRetention,proto3" json:"requested_retention,omitempty"`
 	// A rollback has created the version from the content of another. From cluster version 3.
-	IsRestored    bool `protobuf:"varint,20,opt,name=is_restored,json=isRestored,proto3" json:"is_restored,omitempty"`
+	IsRestored bool `protobuf:"varint,20,opt,name=is_restored,json=isRestored,proto3" json:"is_restored,omitempty"`
+	// That of VersionID. From cluster version 5.
+	ForeignId []byte `protobuf:"bytes,743,opt,name=foreign_id,json=foreignId,proto3" json:"foreign_id,omitempty"`
+	// A client has set the tags of an imported version while its bucket was rereading. From cluster version 5.
+	HasClientTags bool `protobuf:"varint,744,opt,name=has_client_tags,json=hasClientTags,proto3" json:"has_client_tags,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -447,6 +460,20 @@ func (x *VersionDetails) GetRequestedRetention() *Retention {
 func (x *VersionDetails) GetIsRestored() bool {
 	if x != nil {
 		return x.IsRestored
+	}
+	return false
+}
+
+func (x *VersionDetails) GetForeignId() []byte {
+	if x != nil {
+		return x.ForeignId
+	}
+	return nil
+}
+
+func (x *VersionDetails) GetHasClientTags() bool {
+	if x != nil {
+		return x.HasClientTags
 	}
 	return false
 }
@@ -780,7 +807,7 @@ var File_object_record_proto protoreflect.FileDescriptor
 const file_object_record_proto_rawDesc = "" +
 	"\n" +
 	"\x13object_record.proto\x12\n" +
-	"rangestore\x1a\fobject.proto\x1a\x14reconciliation.proto\x1a\rwitness.proto\"\x86\n" +
+	"rangestore\x1a\fobject.proto\x1a\x14reconciliation.proto\x1a\rwitness.proto\"\xbd\n" +
 	"\n" +
 	"\x10ObjectRangeState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
@@ -809,6 +836,7 @@ const file_object_record_proto_rawDesc = "" +
 	"\brecovery\x18\x8c\x01 \x01(\v2\x19.rangestore.RangeRecoveryR\brecovery\x12 \n" +
 	"\vusage_epoch\x18\x8d\x01 \x01(\x04R\n" +
 	"usageEpoch\x125\n" +
+	"\x16delegation_write_count\x18\x95\x05 \x01(\x04R\x14delegationWriteCount\x125\n" +
 	"\x16has_nonprimary_buckets\x18\x82\x06 \x01(\bR\x14hasNonprimaryBuckets\x12-\n" +
 	"\x12outbox_write_count\x18\xe4\x05 \x01(\x04R\x10outboxWriteCount\x12)\n" +
 	"\x10feed_write_count\x18\xe5\x05 \x01(\x04R\x0efeedWriteCount\x121\n" +
@@ -817,7 +845,7 @@ const file_object_record_proto_rawDesc = "" +
 	"\n" +
 	"key_hashes\x18\x01 \x03(\aR\tkeyHashes\x12\x19\n" +
 	"\bdates_us\x18\x02 \x03(\x03R\adatesUs\x12(\n" +
-	"\x10unlisted_date_us\x18\x03 \x01(\x03R\x0eunlistedDateUs\"\xa0\x02\n" +
+	"\x10unlisted_date_us\x18\x03 \x01(\x03R\x0eunlistedDateUs\"\xe9\x02\n" +
 	"\x0eVersionDetails\x12<\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x1c.rangestore.ObjectAttributesR\n" +
@@ -826,7 +854,10 @@ const file_object_record_proto_rawDesc = "" +
 	"\x17retention_end_uptime_us\x18\x03 \x01(\x03R\x14retentionEndUptimeUs\x12F\n" +
 	"\x13requested_retention\x18\x04 \x01(\v2\x15.rangestore.RetentionR\x12requestedRetention\x12\x1f\n" +
 	"\vis_restored\x18\x14 \x01(\bR\n" +
-	"isRestored\"\x95\x03\n" +
+	"isRestored\x12\x1e\n" +
+	"\n" +
+	"foreign_id\x18\xe7\x05 \x01(\fR\tforeignId\x12'\n" +
+	"\x0fhas_client_tags\x18\xe8\x05 \x01(\bR\rhasClientTags\"\x95\x03\n" +
 	"\fUploadRecord\x12&\n" +
 	"\x0finitiated_at_us\x18\x01 \x01(\x03R\rinitiatedAtUs\x12.\n" +
 	"\x13initiated_uptime_us\x18\x02 \x01(\x03R\x11initiatedUptimeUs\x124\n" +

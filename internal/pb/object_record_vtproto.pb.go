@@ -47,6 +47,7 @@ func (m *ObjectRangeState) CloneVT() *ObjectRangeState {
 	r.DeletedDates = m.DeletedDates.CloneVT()
 	r.Recovery = m.Recovery.CloneVT()
 	r.UsageEpoch = m.UsageEpoch
+	r.DelegationWriteCount = m.DelegationWriteCount
 	r.HasNonprimaryBuckets = m.HasNonprimaryBuckets
 	r.OutboxWriteCount = m.OutboxWriteCount
 	r.FeedWriteCount = m.FeedWriteCount
@@ -111,6 +112,12 @@ func (m *VersionDetails) CloneVT() *VersionDetails {
 	r.RetentionEndUptimeUs = m.RetentionEndUptimeUs
 	r.RequestedRetention = m.RequestedRetention.CloneVT()
 	r.IsRestored = m.IsRestored
+	r.HasClientTags = m.HasClientTags
+	if rhs := m.ForeignId; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.ForeignId = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -323,6 +330,9 @@ func (this *ObjectRangeState) EqualVT(that *ObjectRangeState) bool {
 	if this.UsageEpoch != that.UsageEpoch {
 		return false
 	}
+	if this.DelegationWriteCount != that.DelegationWriteCount {
+		return false
+	}
 	if this.OutboxWriteCount != that.OutboxWriteCount {
 		return false
 	}
@@ -401,6 +411,12 @@ func (this *VersionDetails) EqualVT(that *VersionDetails) bool {
 		return false
 	}
 	if this.IsRestored != that.IsRestored {
+		return false
+	}
+	if string(this.ForeignId) != string(that.ForeignId) {
+		return false
+	}
+	if this.HasClientTags != that.HasClientTags {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -602,6 +618,13 @@ func (m *ObjectRangeState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2e
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.DelegationWriteCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DelegationWriteCount))
+		i--
+		dAtA[i] = 0x29
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.UsageEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UsageEpoch))
@@ -880,6 +903,27 @@ func (m *VersionDetails) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasClientTags {
+		i--
+		if m.HasClientTags {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2e
+		i--
+		dAtA[i] = 0xc0
+	}
+	if len(m.ForeignId) > 0 {
+		i -= len(m.ForeignId)
+		copy(dAtA[i:], m.ForeignId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ForeignId)))
+		i--
+		dAtA[i] = 0x2e
+		i--
+		dAtA[i] = 0xba
 	}
 	if m.IsRestored {
 		i--
@@ -1311,6 +1355,9 @@ func (m *ObjectRangeState) SizeVT() (n int) {
 	if m.UsageEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UsageEpoch))
 	}
+	if m.DelegationWriteCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DelegationWriteCount))
+	}
 	if m.OutboxWriteCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OutboxWriteCount))
 	}
@@ -1372,6 +1419,13 @@ func (m *VersionDetails) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.IsRestored {
+		n += 3
+	}
+	l = len(m.ForeignId)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HasClientTags {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -2045,6 +2099,25 @@ func (m *ObjectRangeState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 661:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DelegationWriteCount", wireType)
+			}
+			m.DelegationWriteCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DelegationWriteCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 740:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OutboxWriteCount", wireType)
@@ -2518,6 +2591,60 @@ func (m *VersionDetails) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRestored = bool(v != 0)
+		case 743:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForeignId", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ForeignId = append(m.ForeignId[:0], dAtA[iNdEx:postIndex]...)
+			if m.ForeignId == nil {
+				m.ForeignId = []byte{}
+			}
+			iNdEx = postIndex
+		case 744:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasClientTags", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasClientTags = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -181,6 +181,11 @@ func (m *VersionID) CloneVT() *VersionID {
 	r.Sequence = m.Sequence
 	r.IsNull = m.IsNull
 	r.Tag = m.Tag
+	if rhs := m.ForeignId; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.ForeignId = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -335,6 +340,7 @@ func (m *Command) CloneVT() *Command {
 	r.RequiredVersion = m.RequiredVersion
 	r.CommitTime = m.CommitTime.CloneVT()
 	r.VersionTag = m.VersionTag
+	r.Delegation = m.Delegation.CloneVT()
 	r.FeedRound = m.FeedRound
 	r.AccessKeyId = m.AccessKeyId
 	if m.Operation != nil {
@@ -618,6 +624,15 @@ func (m *Command_EndQuarantine) CloneVT() isCommand_Operation {
 	}
 	r := new(Command_EndQuarantine)
 	r.EndQuarantine = m.EndQuarantine.CloneVT()
+	return r
+}
+
+func (m *Command_ChangeDelegation) CloneVT() isCommand_Operation {
+	if m == nil {
+		return (*Command_ChangeDelegation)(nil)
+	}
+	r := new(Command_ChangeDelegation)
+	r.ChangeDelegation = m.ChangeDelegation.CloneVT()
 	return r
 }
 
@@ -1023,6 +1038,7 @@ func (m *Outcome) CloneVT() *Outcome {
 	r.Part = m.Part.CloneVT()
 	r.Rollback = m.Rollback.CloneVT()
 	r.Sequence = m.Sequence
+	r.Grant = m.Grant.CloneVT()
 	r.FeedControl = m.FeedControl.CloneVT()
 	r.LacksFeedRound = m.LacksFeedRound
 	r.Link = m.Link.CloneVT()
@@ -1049,6 +1065,15 @@ func (m *Outcome) CloneVT() *Outcome {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.LifecycleEffects = tmpContainer
+	}
+	if rhs := m.Delegations; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.Delegations = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1171,6 +1196,7 @@ func (m *ScanTokens) CloneVT() *ScanTokens {
 		return (*ScanTokens)(nil)
 	}
 	r := new(ScanTokens)
+	r.Token = m.Token.CloneVT()
 	if rhs := m.StartSuffix; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1576,6 +1602,11 @@ func (m *ListEntry) CloneVT() *ListEntry {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.UploadId = tmpBytes
+	}
+	if rhs := m.ForeignId; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.ForeignId = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -2012,6 +2043,9 @@ func (this *VersionID) EqualVT(that *VersionID) bool {
 	if this.Tag != that.Tag {
 		return false
 	}
+	if string(this.ForeignId) != string(that.ForeignId) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2219,6 +2253,9 @@ func (this *Command) EqualVT(that *Command) bool {
 		return false
 	}
 	if this.VersionTag != that.VersionTag {
+		return false
+	}
+	if !this.Delegation.EqualVT(that.Delegation) {
 		return false
 	}
 	if this.FeedRound != that.FeedRound {
@@ -2913,6 +2950,31 @@ func (this *Command_EndQuarantine) EqualVT(thatIface isCommand_Operation) bool {
 	return true
 }
 
+func (this *Command_ChangeDelegation) EqualVT(thatIface isCommand_Operation) bool {
+	that, ok := thatIface.(*Command_ChangeDelegation)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.ChangeDelegation, that.ChangeDelegation; p != q {
+		if p == nil {
+			p = &Empty{}
+		}
+		if q == nil {
+			q = &Empty{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *Command_Feed) EqualVT(thatIface isCommand_Operation) bool {
 	that, ok := thatIface.(*Command_Feed)
 	if !ok {
@@ -3517,6 +3579,18 @@ func (this *Outcome) EqualVT(that *Outcome) bool {
 			}
 		}
 	}
+	if !this.Grant.EqualVT(that.Grant) {
+		return false
+	}
+	if len(this.Delegations) != len(that.Delegations) {
+		return false
+	}
+	for i, vx := range this.Delegations {
+		vy := that.Delegations[i]
+		if string(vx) != string(vy) {
+			return false
+		}
+	}
 	if !this.FeedControl.EqualVT(that.FeedControl) {
 		return false
 	}
@@ -3654,6 +3728,9 @@ func (this *ScanTokens) EqualVT(that *ScanTokens) bool {
 		return false
 	}
 	if string(this.StartSuffix) != string(that.StartSuffix) {
+		return false
+	}
+	if !this.Token.EqualVT(that.Token) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4344,6 +4421,9 @@ func (this *ListEntry) EqualVT(that *ListEntry) bool {
 		return false
 	}
 	if this.CommitTimeUs != that.CommitTimeUs {
+		return false
+	}
+	if string(this.ForeignId) != string(that.ForeignId) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5085,6 +5165,15 @@ func (m *VersionID) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.ForeignId) > 0 {
+		i -= len(m.ForeignId)
+		copy(dAtA[i:], m.ForeignId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ForeignId)))
+		i--
+		dAtA[i] = 0x2e
+		i--
+		dAtA[i] = 0xba
+	}
 	if m.Tag != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Tag))
@@ -5492,6 +5581,18 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2e
 		i--
 		dAtA[i] = 0xa8
+	}
+	if m.Delegation != nil {
+		size, err := m.Delegation.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x29
+		i--
+		dAtA[i] = 0xb2
 	}
 	if m.VersionTag != 0 {
 		i -= 8
@@ -6126,6 +6227,27 @@ func (m *Command_EndQuarantine) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		dAtA[i] = 0x1f
 		i--
 		dAtA[i] = 0xa2
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Command_ChangeDelegation) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_ChangeDelegation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.ChangeDelegation != nil {
+		size, err := m.ChangeDelegation.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x29
+		i--
+		dAtA[i] = 0xaa
 	}
 	return len(dAtA) - i, nil
 }
@@ -7218,6 +7340,29 @@ func (m *Outcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa2
 	}
+	if len(m.Delegations) > 0 {
+		for iNdEx := len(m.Delegations) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Delegations[iNdEx])
+			copy(dAtA[i:], m.Delegations[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Delegations[iNdEx])))
+			i--
+			dAtA[i] = 0x29
+			i--
+			dAtA[i] = 0xb2
+		}
+	}
+	if m.Grant != nil {
+		size, err := m.Grant.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x29
+		i--
+		dAtA[i] = 0xaa
+	}
 	if len(m.RollbackEffects) > 0 {
 		for iNdEx := len(m.RollbackEffects) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.RollbackEffects[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -7572,6 +7717,18 @@ func (m *ScanTokens) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Token != nil {
+		size, err := m.Token.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2b
+		i--
+		dAtA[i] = 0xe2
 	}
 	if len(m.StartSuffix) > 0 {
 		i -= len(m.StartSuffix)
@@ -8477,6 +8634,15 @@ func (m *ListEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ForeignId) > 0 {
+		i -= len(m.ForeignId)
+		copy(dAtA[i:], m.ForeignId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ForeignId)))
+		i--
+		dAtA[i] = 0x2e
+		i--
+		dAtA[i] = 0xba
 	}
 	if m.CommitTimeUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitTimeUs))
@@ -9402,6 +9568,10 @@ func (m *VersionID) SizeVT() (n int) {
 	if m.Tag != 0 {
 		n += 9
 	}
+	l = len(m.ForeignId)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9582,6 +9752,10 @@ func (m *Command) SizeVT() (n int) {
 	}
 	if m.VersionTag != 0 {
 		n += 10
+	}
+	if m.Delegation != nil {
+		l = m.Delegation.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.FeedRound != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FeedRound))
@@ -9917,6 +10091,18 @@ func (m *Command_EndQuarantine) SizeVT() (n int) {
 	_ = l
 	if m.EndQuarantine != nil {
 		l = m.EndQuarantine.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Command_ChangeDelegation) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.ChangeDelegation != nil {
+		l = m.ChangeDelegation.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -10358,6 +10544,16 @@ func (m *Outcome) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Grant != nil {
+		l = m.Grant.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.Delegations) > 0 {
+		for _, b := range m.Delegations {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	if m.FeedControl != nil {
 		l = m.FeedControl.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -10467,6 +10663,10 @@ func (m *ScanTokens) SizeVT() (n int) {
 	l = len(m.StartSuffix)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Token != nil {
+		l = m.Token.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10917,6 +11117,10 @@ func (m *ListEntry) SizeVT() (n int) {
 	}
 	if m.CommitTimeUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CommitTimeUs))
+	}
+	l = len(m.ForeignId)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12258,6 +12462,40 @@ func (m *VersionID) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Tag = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 743:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForeignId", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ForeignId = append(m.ForeignId[:0], dAtA[iNdEx:postIndex]...)
+			if m.ForeignId == nil {
+				m.ForeignId = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14560,6 +14798,83 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			}
 			m.VersionTag = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 661:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangeDelegation", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*Command_ChangeDelegation); ok {
+				if err := oneof.ChangeDelegation.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &Empty{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &Command_ChangeDelegation{ChangeDelegation: v}
+			}
+			iNdEx = postIndex
+		case 662:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Delegation", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Delegation == nil {
+				m.Delegation = &DelegationChange{}
+			}
+			if err := m.Delegation.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 740:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Feed", wireType)
@@ -17444,6 +17759,74 @@ func (m *Outcome) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 661:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Grant", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Grant == nil {
+				m.Grant = &DelegationGrant{}
+			}
+			if err := m.Grant.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 662:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Delegations", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Delegations = append(m.Delegations, make([]byte, postIndex-iNdEx))
+			copy(m.Delegations[len(m.Delegations)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		case 740:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FeedControl", wireType)
@@ -18185,6 +18568,42 @@ func (m *ScanTokens) UnmarshalVT(dAtA []byte) error {
 			m.StartSuffix = append(m.StartSuffix[:0], dAtA[iNdEx:postIndex]...)
 			if m.StartSuffix == nil {
 				m.StartSuffix = []byte{}
+			}
+			iNdEx = postIndex
+		case 700:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Token", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Token == nil {
+				m.Token = &RequestToken{}
+			}
+			if err := m.Token.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		default:
@@ -20586,6 +21005,40 @@ func (m *ListEntry) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 743:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForeignId", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ForeignId = append(m.ForeignId[:0], dAtA[iNdEx:postIndex]...)
+			if m.ForeignId == nil {
+				m.ForeignId = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -94,6 +94,8 @@ const (
 	RequestKind_REQUEST_KIND_ARCHIVE_BARRIER RequestKind = 5
 	// body is a CopyClaim.
 	RequestKind_REQUEST_KIND_COPY_CLAIM RequestKind = 100
+	// body is empty. The answer is an empty Outcome, once the leader has tried to end the key's delegation.
+	RequestKind_REQUEST_KIND_RECALL RequestKind = 661
 	// body is a RaiseFloor. The answer is the Outcome of its command.
 	RequestKind_REQUEST_KIND_RAISE_FLOOR RequestKind = 510
 )
@@ -108,6 +110,7 @@ var (
 		4:   "REQUEST_KIND_CONFIRMED_QUERY",
 		5:   "REQUEST_KIND_ARCHIVE_BARRIER",
 		100: "REQUEST_KIND_COPY_CLAIM",
+		661: "REQUEST_KIND_RECALL",
 		510: "REQUEST_KIND_RAISE_FLOOR",
 	}
 	RequestKind_value = map[string]int32{
@@ -118,6 +121,7 @@ var (
 		"REQUEST_KIND_CONFIRMED_QUERY": 4,
 		"REQUEST_KIND_ARCHIVE_BARRIER": 5,
 		"REQUEST_KIND_COPY_CLAIM":      100,
+		"REQUEST_KIND_RECALL":          661,
 		"REQUEST_KIND_RAISE_FLOOR":     510,
 	}
 )
@@ -1176,7 +1180,7 @@ const file_range_proto_rawDesc = "" +
 	"\x12REPLICA_ROLE_VOTER\x10\x00\x12\x18\n" +
 	"\x14REPLICA_ROLE_LEARNER\x10\x01\x12\x1f\n" +
 	"\x1bREPLICA_ROLE_INCOMING_VOTER\x10\x02\x12\x1f\n" +
-	"\x1bREPLICA_ROLE_OUTGOING_VOTER\x10\x03*\xf8\x01\n" +
+	"\x1bREPLICA_ROLE_OUTGOING_VOTER\x10\x03*\x92\x02\n" +
 	"\vRequestKind\x12\x18\n" +
 	"\x14REQUEST_KIND_COMMAND\x10\x00\x12\x16\n" +
 	"\x12REQUEST_KIND_QUERY\x10\x01\x12\x1d\n" +
@@ -1184,7 +1188,8 @@ const file_range_proto_rawDesc = "" +
 	"\x14REQUEST_KIND_CONTROL\x10\x03\x12 \n" +
 	"\x1cREQUEST_KIND_CONFIRMED_QUERY\x10\x04\x12 \n" +
 	"\x1cREQUEST_KIND_ARCHIVE_BARRIER\x10\x05\x12\x1b\n" +
-	"\x17REQUEST_KIND_COPY_CLAIM\x10d\x12\x1d\n" +
+	"\x17REQUEST_KIND_COPY_CLAIM\x10d\x12\x18\n" +
+	"\x13REQUEST_KIND_RECALL\x10\x95\x05\x12\x1d\n" +
 	"\x18REQUEST_KIND_RAISE_FLOOR\x10\xfe\x03B.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
 
 var (

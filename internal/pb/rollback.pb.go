@@ -443,7 +443,9 @@ type VersionTrace struct {
 	Created         *CommitTime `protobuf:"bytes,6,opt,name=created,proto3" json:"created,omitempty"`
 	Removed         *CommitTime `protobuf:"bytes,7,opt,name=removed,proto3" json:"removed,omitempty"`
 	// From format version 4.
-	IsNull        bool `protobuf:"varint,20,opt,name=is_null,json=isNull,proto3" json:"is_null,omitempty"`
+	IsNull bool `protobuf:"varint,20,opt,name=is_null,json=isNull,proto3" json:"is_null,omitempty"`
+	// That of VersionID. From cluster version 5.
+	ForeignId     []byte `protobuf:"bytes,743,opt,name=foreign_id,json=foreignId,proto3" json:"foreign_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -534,6 +536,13 @@ func (x *VersionTrace) GetIsNull() bool {
 	return false
 }
 
+func (x *VersionTrace) GetForeignId() []byte {
+	if x != nil {
+		return x.ForeignId
+	}
+	return nil
+}
+
 var File_rollback_proto protoreflect.FileDescriptor
 
 const file_rollback_proto_rawDesc = "" +
@@ -569,7 +578,7 @@ const file_rollback_proto_rawDesc = "" +
 	"\x04keys\x18\x02 \x01(\v2\x18.rangestore.RollBackKeysR\x04keys\x12\x1f\n" +
 	"\vbucket_name\x18\x03 \x01(\tR\n" +
 	"bucketName\x12\x17\n" +
-	"\atime_us\x18\x04 \x01(\x03R\x06timeUs\"\xce\x02\n" +
+	"\atime_us\x18\x04 \x01(\x03R\x06timeUs\"\xee\x02\n" +
 	"\fVersionTrace\x12(\n" +
 	"\x10expiry_uptime_us\x18\x01 \x01(\x03R\x0eexpiryUptimeUs\x12(\n" +
 	"\x10last_modified_us\x18\x02 \x01(\x03R\x0elastModifiedUs\x12\"\n" +
@@ -579,7 +588,9 @@ const file_rollback_proto_rawDesc = "" +
 	"\x11created_uptime_us\x18\x05 \x01(\x03R\x0fcreatedUptimeUs\x120\n" +
 	"\acreated\x18\x06 \x01(\v2\x16.rangestore.CommitTimeR\acreated\x120\n" +
 	"\aremoved\x18\a \x01(\v2\x16.rangestore.CommitTimeR\aremoved\x12\x17\n" +
-	"\ais_null\x18\x14 \x01(\bR\x06isNullB.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
+	"\ais_null\x18\x14 \x01(\bR\x06isNull\x12\x1e\n" +
+	"\n" +
+	"foreign_id\x18\xe7\x05 \x01(\fR\tforeignIdB.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
 
 var (
 	file_rollback_proto_rawDescOnce sync.Once

@@ -194,6 +194,11 @@ func (m *VersionTrace) CloneVT() *VersionTrace {
 		copy(tmpBytes, rhs)
 		r.ContentId = tmpBytes
 	}
+	if rhs := m.ForeignId; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.ForeignId = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -435,6 +440,9 @@ func (this *VersionTrace) EqualVT(that *VersionTrace) bool {
 		return false
 	}
 	if this.IsNull != that.IsNull {
+		return false
+	}
+	if string(this.ForeignId) != string(that.ForeignId) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -835,6 +843,15 @@ func (m *VersionTrace) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.ForeignId) > 0 {
+		i -= len(m.ForeignId)
+		copy(dAtA[i:], m.ForeignId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ForeignId)))
+		i--
+		dAtA[i] = 0x2e
+		i--
+		dAtA[i] = 0xba
+	}
 	if m.IsNull {
 		i--
 		if m.IsNull {
@@ -1074,6 +1091,10 @@ func (m *VersionTrace) SizeVT() (n int) {
 	}
 	if m.IsNull {
 		n += 3
+	}
+	l = len(m.ForeignId)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2200,6 +2221,40 @@ func (m *VersionTrace) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsNull = bool(v != 0)
+		case 743:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForeignId", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ForeignId = append(m.ForeignId[:0], dAtA[iNdEx:postIndex]...)
+			if m.ForeignId == nil {
+				m.ForeignId = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

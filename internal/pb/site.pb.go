@@ -325,17 +325,20 @@ func (x *Invitation) GetCustomerKeys() [][]byte {
 type PullCursor struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Position *FeedPosition          `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
-	// The remainder of the scan; absent once it has been read.
-	Scan   *ScanPosition `protobuf:"bytes,2,opt,name=scan,proto3" json:"scan,omitempty"`
-	ScanId uint64        `protobuf:"fixed64,3,opt,name=scan_id,json=scanId,proto3" json:"scan_id,omitempty"`
+	// The remainder of the scan: its first span, which is absent once all have been read, and the others in key order.
+	Scan       *ScanPosition   `protobuf:"bytes,2,opt,name=scan,proto3" json:"scan,omitempty"`
+	LaterScans []*ScanPosition `protobuf:"bytes,774,rep,name=later_scans,json=laterScans,proto3" json:"later_scans,omitempty"`
+	ScanId     uint64          `protobuf:"fixed64,3,opt,name=scan_id,json=scanId,proto3" json:"scan_id,omitempty"`
 	// A cut below this round does not end the scan.
 	MinRound uint64 `protobuf:"varint,4,opt,name=min_round,json=minRound,proto3" json:"min_round,omitempty"`
 	// The epoch of the source, and the local recovery number, at the reset of the inbox.
 	Epoch          uint32 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	RecoveryNumber uint64 `protobuf:"varint,6,opt,name=recovery_number,json=recoveryNumber,proto3" json:"recovery_number,omitempty"`
 	// The round of the last cut in the inbox.
-	LastRound     uint64        `protobuf:"varint,7,opt,name=last_round,json=lastRound,proto3" json:"last_round,omitempty"`
-	Offsets       *InboxOffsets `protobuf:"bytes,8,opt,name=offsets,proto3" json:"offsets,omitempty"`
+	LastRound uint64        `protobuf:"varint,7,opt,name=last_round,json=lastRound,proto3" json:"last_round,omitempty"`
+	Offsets   *InboxOffsets `protobuf:"bytes,8,opt,name=offsets,proto3" json:"offsets,omitempty"`
+	// An import has only this, recovery_number and offsets.
+	Import        *ImportCursor `protobuf:"bytes,773,opt,name=import,proto3" json:"import,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -384,6 +387,13 @@ func (x *PullCursor) GetScan() *ScanPosition {
 	return nil
 }
 
+func (x *PullCursor) GetLaterScans() []*ScanPosition {
+	if x != nil {
+		return x.LaterScans
+	}
+	return nil
+}
+
 func (x *PullCursor) GetScanId() uint64 {
 	if x != nil {
 		return x.ScanId
@@ -426,11 +436,20 @@ func (x *PullCursor) GetOffsets() *InboxOffsets {
 	return nil
 }
 
+func (x *PullCursor) GetImport() *ImportCursor {
+	if x != nil {
+		return x.Import
+	}
+	return nil
+}
+
 // InboxOffsets are sums over all pages so far.
 type InboxOffsets struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ChangeBytes   int64                  `protobuf:"varint,1,opt,name=change_bytes,json=changeBytes,proto3" json:"change_bytes,omitempty"`
-	ContentBytes  int64                  `protobuf:"varint,2,opt,name=content_bytes,json=contentBytes,proto3" json:"content_bytes,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	ChangeBytes  int64                  `protobuf:"varint,1,opt,name=change_bytes,json=changeBytes,proto3" json:"change_bytes,omitempty"`
+	ContentBytes int64                  `protobuf:"varint,2,opt,name=content_bytes,json=contentBytes,proto3" json:"content_bytes,omitempty"`
+	// The changes that add a version or delete marker.
+	AdditionCount int64 `protobuf:"varint,773,opt,name=addition_count,json=additionCount,proto3" json:"addition_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -475,6 +494,13 @@ func (x *InboxOffsets) GetChangeBytes() int64 {
 func (x *InboxOffsets) GetContentBytes() int64 {
 	if x != nil {
 		return x.ContentBytes
+	}
+	return 0
+}
+
+func (x *InboxOffsets) GetAdditionCount() int64 {
+	if x != nil {
+		return x.AdditionCount
 	}
 	return 0
 }
@@ -921,6 +947,7 @@ type LinkState struct {
 	MaxRetention     *RetentionPeriod       `protobuf:"bytes,7,opt,name=max_retention,json=maxRetention,proto3" json:"max_retention,omitempty"`
 	// Only of a secondary, in an exchange.
 	Pull          *PullStatus `protobuf:"bytes,8,opt,name=pull,proto3" json:"pull,omitempty"`
+	HasForeignIds bool        `protobuf:"varint,743,opt,name=has_foreign_ids,json=hasForeignIds,proto3" json:"has_foreign_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1009,6 +1036,13 @@ func (x *LinkState) GetPull() *PullStatus {
 		return x.Pull
 	}
 	return nil
+}
+
+func (x *LinkState) GetHasForeignIds() bool {
+	if x != nil {
+		return x.HasForeignIds
+	}
+	return false
 }
 
 type PullStatus struct {
@@ -1563,6 +1597,7 @@ type SiteRequest struct {
 	//	*SiteRequest_Unlink
 	//	*SiteRequest_Prune
 	//	*SiteRequest_Skip
+	//	*SiteRequest_Import
 	Operation     isSiteRequest_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1727,6 +1762,15 @@ func (x *SiteRequest) GetSkip() *VersionKey {
 	return nil
 }
 
+func (x *SiteRequest) GetImport() *ImportOperation {
+	if x != nil {
+		if x, ok := x.Operation.(*SiteRequest_Import); ok {
+			return x.Import
+		}
+	}
+	return nil
+}
+
 type isSiteRequest_Operation interface {
 	isSiteRequest_Operation()
 }
@@ -1783,6 +1827,11 @@ type SiteRequest_Skip struct {
 	Skip *VersionKey `protobuf:"bytes,14,opt,name=skip,proto3,oneof"`
 }
 
+type SiteRequest_Import struct {
+	// Returns imports.
+	Import *ImportOperation `protobuf:"bytes,773,opt,name=import,proto3,oneof"`
+}
+
 func (*SiteRequest_InvitePeer) isSiteRequest_Operation() {}
 
 func (*SiteRequest_AddPeer) isSiteRequest_Operation() {}
@@ -1806,6 +1855,8 @@ func (*SiteRequest_Unlink) isSiteRequest_Operation() {}
 func (*SiteRequest_Prune) isSiteRequest_Operation() {}
 
 func (*SiteRequest_Skip) isSiteRequest_Operation() {}
+
+func (*SiteRequest_Import) isSiteRequest_Operation() {}
 
 // PeerSettings has the fields of Peer that change.
 type PeerSettings struct {
@@ -2179,6 +2230,7 @@ type SiteResponse struct {
 	Invitation    *Invitation            `protobuf:"bytes,1,opt,name=invitation,proto3" json:"invitation,omitempty"`
 	PeerResponse  *PeerResponse          `protobuf:"bytes,2,opt,name=peer_response,json=peerResponse,proto3" json:"peer_response,omitempty"`
 	Links         []*LinkStatus          `protobuf:"bytes,3,rep,name=links,proto3" json:"links,omitempty"`
+	Imports       []*ImportStatus        `protobuf:"bytes,773,rep,name=imports,proto3" json:"imports,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2234,6 +2286,13 @@ func (x *SiteResponse) GetLinks() []*LinkStatus {
 	return nil
 }
 
+func (x *SiteResponse) GetImports() []*ImportStatus {
+	if x != nil {
+		return x.Imports
+	}
+	return nil
+}
+
 var File_site_proto protoreflect.FileDescriptor
 
 const file_site_proto_rawDesc = "" +
@@ -2241,7 +2300,7 @@ const file_site_proto_rawDesc = "" +
 	"\n" +
 	"site.proto\x12\n" +
 	"rangestore\x1a\fbucket.proto\x1a\fchange.proto\x1a\fcommon.proto\x1a\n" +
-	"feed.proto\x1a\n" +
+	"feed.proto\x1a\fimport.proto\x1a\n" +
 	"link.proto\x1a\fobject.proto\"\xbe\x02\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +
@@ -2267,21 +2326,25 @@ const file_site_proto_rawDesc = "" +
 	"\tendpoints\x18\x02 \x03(\tR\tendpoints\x12'\n" +
 	"\x0fca_certificates\x18\x03 \x01(\fR\x0ecaCertificates\x12\x19\n" +
 	"\bsite_key\x18\x04 \x01(\tR\asiteKey\x12#\n" +
-	"\rcustomer_keys\x18\x05 \x03(\fR\fcustomerKeys\"\xb8\x02\n" +
+	"\rcustomer_keys\x18\x05 \x03(\fR\fcustomerKeys\"\xa7\x03\n" +
 	"\n" +
 	"PullCursor\x124\n" +
 	"\bposition\x18\x01 \x01(\v2\x18.rangestore.FeedPositionR\bposition\x12,\n" +
-	"\x04scan\x18\x02 \x01(\v2\x18.rangestore.ScanPositionR\x04scan\x12\x17\n" +
+	"\x04scan\x18\x02 \x01(\v2\x18.rangestore.ScanPositionR\x04scan\x12:\n" +
+	"\vlater_scans\x18\x86\x06 \x03(\v2\x18.rangestore.ScanPositionR\n" +
+	"laterScans\x12\x17\n" +
 	"\ascan_id\x18\x03 \x01(\x06R\x06scanId\x12\x1b\n" +
 	"\tmin_round\x18\x04 \x01(\x04R\bminRound\x12\x14\n" +
 	"\x05epoch\x18\x05 \x01(\rR\x05epoch\x12'\n" +
 	"\x0frecovery_number\x18\x06 \x01(\x04R\x0erecoveryNumber\x12\x1d\n" +
 	"\n" +
 	"last_round\x18\a \x01(\x04R\tlastRound\x122\n" +
-	"\aoffsets\x18\b \x01(\v2\x18.rangestore.InboxOffsetsR\aoffsets\"V\n" +
+	"\aoffsets\x18\b \x01(\v2\x18.rangestore.InboxOffsetsR\aoffsets\x121\n" +
+	"\x06import\x18\x85\x06 \x01(\v2\x18.rangestore.ImportCursorR\x06import\"~\n" +
 	"\fInboxOffsets\x12!\n" +
 	"\fchange_bytes\x18\x01 \x01(\x03R\vchangeBytes\x12#\n" +
-	"\rcontent_bytes\x18\x02 \x01(\x03R\fcontentBytes\"\x80\x01\n" +
+	"\rcontent_bytes\x18\x02 \x01(\x03R\fcontentBytes\x12&\n" +
+	"\x0eaddition_count\x18\x85\x06 \x01(\x03R\radditionCount\"\x80\x01\n" +
 	"\n" +
 	"PageHeader\x12%\n" +
 	"\x03cut\x18\x01 \x01(\v2\x13.rangestore.FeedCutR\x03cut\x122\n" +
@@ -2316,7 +2379,7 @@ const file_site_proto_rawDesc = "" +
 	"\bLinkName\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\rR\x05epoch\"\x9b\x03\n" +
+	"\x05epoch\x18\x03 \x01(\rR\x05epoch\"\xc4\x03\n" +
 	"\tLinkState\x12(\n" +
 	"\x04name\x18\x01 \x01(\v2\x14.rangestore.LinkNameR\x04name\x12(\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x14.rangestore.LinkRoleR\x04role\x12$\n" +
@@ -2325,7 +2388,8 @@ const file_site_proto_rawDesc = "" +
 	"\x0fis_lock_enabled\x18\x05 \x01(\bR\risLockEnabled\x12I\n" +
 	"\x11default_retention\x18\x06 \x01(\v2\x1c.rangestore.DefaultRetentionR\x10defaultRetention\x12@\n" +
 	"\rmax_retention\x18\a \x01(\v2\x1b.rangestore.RetentionPeriodR\fmaxRetention\x12*\n" +
-	"\x04pull\x18\b \x01(\v2\x16.rangestore.PullStatusR\x04pull\"\xbb\x02\n" +
+	"\x04pull\x18\b \x01(\v2\x16.rangestore.PullStatusR\x04pull\x12'\n" +
+	"\x0fhas_foreign_ids\x18\xe7\x05 \x01(\bR\rhasForeignIds\"\xbb\x02\n" +
 	"\n" +
 	"PullStatus\x12\x1b\n" +
 	"\tis_paused\x18\x01 \x01(\bR\bisPaused\x12'\n" +
@@ -2372,7 +2436,7 @@ const file_site_proto_rawDesc = "" +
 	"\vchange_page\x18\x06 \x01(\v2\x16.rangestore.ChangePageR\n" +
 	"changePage\x121\n" +
 	"\tscan_page\x18\a \x01(\v2\x14.rangestore.ScanPageR\bscanPage\x126\n" +
-	"\bcontents\x18\b \x01(\v2\x1a.rangestore.SourceContentsR\bcontents\"\xa3\x05\n" +
+	"\bcontents\x18\b \x01(\v2\x1a.rangestore.SourceContentsR\bcontents\"\xdb\x05\n" +
 	"\vSiteRequest\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x12\n" +
 	"\x04peer\x18\x02 \x01(\tR\x04peer\x129\n" +
@@ -2391,7 +2455,8 @@ const file_site_proto_rawDesc = "" +
 	"\apromote\x18\v \x01(\v2\x13.rangestore.PromoteH\x00R\apromote\x12+\n" +
 	"\x06unlink\x18\f \x01(\v2\x11.rangestore.EmptyH\x00R\x06unlink\x12)\n" +
 	"\x05prune\x18\r \x01(\v2\x11.rangestore.EmptyH\x00R\x05prune\x12,\n" +
-	"\x04skip\x18\x0e \x01(\v2\x16.rangestore.VersionKeyH\x00R\x04skipB\v\n" +
+	"\x04skip\x18\x0e \x01(\v2\x16.rangestore.VersionKeyH\x00R\x04skip\x126\n" +
+	"\x06import\x18\x85\x06 \x01(\v2\x1b.rangestore.ImportOperationH\x00R\x06importB\v\n" +
 	"\toperation\"\x80\x02\n" +
 	"\fPeerSettings\x12\x1c\n" +
 	"\tendpoints\x18\x01 \x03(\tR\tendpoints\x12!\n" +
@@ -2434,13 +2499,14 @@ const file_site_proto_rawDesc = "" +
 	"\rpending_bytes\x18\b \x01(\x03R\fpendingBytes\x12%\n" +
 	"\x0ediverged_count\x18\t \x01(\x04R\rdivergedCount\x12%\n" +
 	"\x0ereceived_bytes\x18\n" +
-	" \x01(\x04R\rreceivedBytes\"\xb3\x01\n" +
+	" \x01(\x04R\rreceivedBytes\"\xe8\x01\n" +
 	"\fSiteResponse\x126\n" +
 	"\n" +
 	"invitation\x18\x01 \x01(\v2\x16.rangestore.InvitationR\n" +
 	"invitation\x12=\n" +
 	"\rpeer_response\x18\x02 \x01(\v2\x18.rangestore.PeerResponseR\fpeerResponse\x12,\n" +
-	"\x05links\x18\x03 \x03(\v2\x16.rangestore.LinkStatusR\x05linksB.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
+	"\x05links\x18\x03 \x03(\v2\x16.rangestore.LinkStatusR\x05links\x123\n" +
+	"\aimports\x18\x85\x06 \x03(\v2\x18.rangestore.ImportStatusR\aimportsB.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
 
 var (
 	file_site_proto_rawDescOnce sync.Once
@@ -2482,18 +2548,21 @@ var file_site_proto_goTypes = []any{
 	(*SiteResponse)(nil),     // 23: rangestore.SiteResponse
 	(*FeedPosition)(nil),     // 24: rangestore.FeedPosition
 	(*ScanPosition)(nil),     // 25: rangestore.ScanPosition
-	(*FeedCut)(nil),          // 26: rangestore.FeedCut
-	(*VersionID)(nil),        // 27: rangestore.VersionID
-	(*Part)(nil),             // 28: rangestore.Part
-	(LinkRole)(0),            // 29: rangestore.LinkRole
-	(*Promotion)(nil),        // 30: rangestore.Promotion
-	(*DefaultRetention)(nil), // 31: rangestore.DefaultRetention
-	(*RetentionPeriod)(nil),  // 32: rangestore.RetentionPeriod
-	(*Empty)(nil),            // 33: rangestore.Empty
-	(*ChangePage)(nil),       // 34: rangestore.ChangePage
-	(*ScanPage)(nil),         // 35: rangestore.ScanPage
-	(*VersionKey)(nil),       // 36: rangestore.VersionKey
-	(*Link)(nil),             // 37: rangestore.Link
+	(*ImportCursor)(nil),     // 26: rangestore.ImportCursor
+	(*FeedCut)(nil),          // 27: rangestore.FeedCut
+	(*VersionID)(nil),        // 28: rangestore.VersionID
+	(*Part)(nil),             // 29: rangestore.Part
+	(LinkRole)(0),            // 30: rangestore.LinkRole
+	(*Promotion)(nil),        // 31: rangestore.Promotion
+	(*DefaultRetention)(nil), // 32: rangestore.DefaultRetention
+	(*RetentionPeriod)(nil),  // 33: rangestore.RetentionPeriod
+	(*Empty)(nil),            // 34: rangestore.Empty
+	(*ChangePage)(nil),       // 35: rangestore.ChangePage
+	(*ScanPage)(nil),         // 36: rangestore.ScanPage
+	(*VersionKey)(nil),       // 37: rangestore.VersionKey
+	(*ImportOperation)(nil),  // 38: rangestore.ImportOperation
+	(*Link)(nil),             // 39: rangestore.Link
+	(*ImportStatus)(nil),     // 40: rangestore.ImportStatus
 }
 var file_site_proto_depIdxs = []int32{
 	0,  // 0: rangestore.SiteConfig.peers:type_name -> rangestore.Peer
@@ -2501,65 +2570,69 @@ var file_site_proto_depIdxs = []int32{
 	1,  // 2: rangestore.SiteConfigChange.config:type_name -> rangestore.SiteConfig
 	24, // 3: rangestore.PullCursor.position:type_name -> rangestore.FeedPosition
 	25, // 4: rangestore.PullCursor.scan:type_name -> rangestore.ScanPosition
-	5,  // 5: rangestore.PullCursor.offsets:type_name -> rangestore.InboxOffsets
-	26, // 6: rangestore.PageHeader.cut:type_name -> rangestore.FeedCut
-	5,  // 7: rangestore.PageHeader.offsets:type_name -> rangestore.InboxOffsets
-	26, // 8: rangestore.PullProgress.cut:type_name -> rangestore.FeedCut
-	5,  // 9: rangestore.PullProgress.offsets:type_name -> rangestore.InboxOffsets
-	27, // 10: rangestore.SourceContent.version:type_name -> rangestore.VersionID
-	28, // 11: rangestore.SourceContent.parts:type_name -> rangestore.Part
-	8,  // 12: rangestore.SourceContents.contents:type_name -> rangestore.SourceContent
-	11, // 13: rangestore.FetchRequest.link:type_name -> rangestore.LinkName
-	8,  // 14: rangestore.FetchRequest.contents:type_name -> rangestore.SourceContent
-	11, // 15: rangestore.LinkState.name:type_name -> rangestore.LinkName
-	29, // 16: rangestore.LinkState.role:type_name -> rangestore.LinkRole
-	30, // 17: rangestore.LinkState.promotion:type_name -> rangestore.Promotion
-	31, // 18: rangestore.LinkState.default_retention:type_name -> rangestore.DefaultRetention
-	32, // 19: rangestore.LinkState.max_retention:type_name -> rangestore.RetentionPeriod
-	13, // 20: rangestore.LinkState.pull:type_name -> rangestore.PullStatus
-	26, // 21: rangestore.PullStatus.cut:type_name -> rangestore.FeedCut
-	12, // 22: rangestore.LinkStates.states:type_name -> rangestore.LinkState
-	11, // 23: rangestore.PeerRequest.link:type_name -> rangestore.LinkName
-	14, // 24: rangestore.PeerRequest.exchange_states:type_name -> rangestore.LinkStates
-	12, // 25: rangestore.PeerRequest.offer_bucket:type_name -> rangestore.LinkState
-	33, // 26: rangestore.PeerRequest.get_state:type_name -> rangestore.Empty
-	33, // 27: rangestore.PeerRequest.wait_for_cut:type_name -> rangestore.Empty
-	16, // 28: rangestore.PeerRequest.read_changes:type_name -> rangestore.ReadChanges
-	25, // 29: rangestore.PeerRequest.scan_versions:type_name -> rangestore.ScanPosition
-	9,  // 30: rangestore.PeerRequest.list_parts:type_name -> rangestore.SourceContents
-	9,  // 31: rangestore.PeerRequest.read_parts:type_name -> rangestore.SourceContents
-	33, // 32: rangestore.PeerRequest.list_uploads:type_name -> rangestore.Empty
-	9,  // 33: rangestore.PeerRequest.list_open_parts:type_name -> rangestore.SourceContents
-	24, // 34: rangestore.ReadChanges.position:type_name -> rangestore.FeedPosition
-	14, // 35: rangestore.PeerResponse.states:type_name -> rangestore.LinkStates
-	12, // 36: rangestore.PeerResponse.state:type_name -> rangestore.LinkState
-	24, // 37: rangestore.PeerResponse.position:type_name -> rangestore.FeedPosition
-	26, // 38: rangestore.PeerResponse.cut:type_name -> rangestore.FeedCut
-	34, // 39: rangestore.PeerResponse.change_page:type_name -> rangestore.ChangePage
-	35, // 40: rangestore.PeerResponse.scan_page:type_name -> rangestore.ScanPage
-	9,  // 41: rangestore.PeerResponse.contents:type_name -> rangestore.SourceContents
-	3,  // 42: rangestore.SiteRequest.invite_peer:type_name -> rangestore.Invitation
-	3,  // 43: rangestore.SiteRequest.add_peer:type_name -> rangestore.Invitation
-	19, // 44: rangestore.SiteRequest.set_peer:type_name -> rangestore.PeerSettings
-	33, // 45: rangestore.SiteRequest.remove_peer:type_name -> rangestore.Empty
-	15, // 46: rangestore.SiteRequest.forward:type_name -> rangestore.PeerRequest
-	33, // 47: rangestore.SiteRequest.get_status:type_name -> rangestore.Empty
-	33, // 48: rangestore.SiteRequest.replicate:type_name -> rangestore.Empty
-	33, // 49: rangestore.SiteRequest.demote:type_name -> rangestore.Empty
-	20, // 50: rangestore.SiteRequest.promote:type_name -> rangestore.Promote
-	33, // 51: rangestore.SiteRequest.unlink:type_name -> rangestore.Empty
-	33, // 52: rangestore.SiteRequest.prune:type_name -> rangestore.Empty
-	36, // 53: rangestore.SiteRequest.skip:type_name -> rangestore.VersionKey
-	37, // 54: rangestore.LinkStatus.link:type_name -> rangestore.Link
-	13, // 55: rangestore.LinkStatus.pull:type_name -> rangestore.PullStatus
-	3,  // 56: rangestore.SiteResponse.invitation:type_name -> rangestore.Invitation
-	17, // 57: rangestore.SiteResponse.peer_response:type_name -> rangestore.PeerResponse
-	21, // 58: rangestore.SiteResponse.links:type_name -> rangestore.LinkStatus
-	59, // [59:59] is the sub-list for method output_type
-	59, // [59:59] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	25, // 5: rangestore.PullCursor.later_scans:type_name -> rangestore.ScanPosition
+	5,  // 6: rangestore.PullCursor.offsets:type_name -> rangestore.InboxOffsets
+	26, // 7: rangestore.PullCursor.import:type_name -> rangestore.ImportCursor
+	27, // 8: rangestore.PageHeader.cut:type_name -> rangestore.FeedCut
+	5,  // 9: rangestore.PageHeader.offsets:type_name -> rangestore.InboxOffsets
+	27, // 10: rangestore.PullProgress.cut:type_name -> rangestore.FeedCut
+	5,  // 11: rangestore.PullProgress.offsets:type_name -> rangestore.InboxOffsets
+	28, // 12: rangestore.SourceContent.version:type_name -> rangestore.VersionID
+	29, // 13: rangestore.SourceContent.parts:type_name -> rangestore.Part
+	8,  // 14: rangestore.SourceContents.contents:type_name -> rangestore.SourceContent
+	11, // 15: rangestore.FetchRequest.link:type_name -> rangestore.LinkName
+	8,  // 16: rangestore.FetchRequest.contents:type_name -> rangestore.SourceContent
+	11, // 17: rangestore.LinkState.name:type_name -> rangestore.LinkName
+	30, // 18: rangestore.LinkState.role:type_name -> rangestore.LinkRole
+	31, // 19: rangestore.LinkState.promotion:type_name -> rangestore.Promotion
+	32, // 20: rangestore.LinkState.default_retention:type_name -> rangestore.DefaultRetention
+	33, // 21: rangestore.LinkState.max_retention:type_name -> rangestore.RetentionPeriod
+	13, // 22: rangestore.LinkState.pull:type_name -> rangestore.PullStatus
+	27, // 23: rangestore.PullStatus.cut:type_name -> rangestore.FeedCut
+	12, // 24: rangestore.LinkStates.states:type_name -> rangestore.LinkState
+	11, // 25: rangestore.PeerRequest.link:type_name -> rangestore.LinkName
+	14, // 26: rangestore.PeerRequest.exchange_states:type_name -> rangestore.LinkStates
+	12, // 27: rangestore.PeerRequest.offer_bucket:type_name -> rangestore.LinkState
+	34, // 28: rangestore.PeerRequest.get_state:type_name -> rangestore.Empty
+	34, // 29: rangestore.PeerRequest.wait_for_cut:type_name -> rangestore.Empty
+	16, // 30: rangestore.PeerRequest.read_changes:type_name -> rangestore.ReadChanges
+	25, // 31: rangestore.PeerRequest.scan_versions:type_name -> rangestore.ScanPosition
+	9,  // 32: rangestore.PeerRequest.list_parts:type_name -> rangestore.SourceContents
+	9,  // 33: rangestore.PeerRequest.read_parts:type_name -> rangestore.SourceContents
+	34, // 34: rangestore.PeerRequest.list_uploads:type_name -> rangestore.Empty
+	9,  // 35: rangestore.PeerRequest.list_open_parts:type_name -> rangestore.SourceContents
+	24, // 36: rangestore.ReadChanges.position:type_name -> rangestore.FeedPosition
+	14, // 37: rangestore.PeerResponse.states:type_name -> rangestore.LinkStates
+	12, // 38: rangestore.PeerResponse.state:type_name -> rangestore.LinkState
+	24, // 39: rangestore.PeerResponse.position:type_name -> rangestore.FeedPosition
+	27, // 40: rangestore.PeerResponse.cut:type_name -> rangestore.FeedCut
+	35, // 41: rangestore.PeerResponse.change_page:type_name -> rangestore.ChangePage
+	36, // 42: rangestore.PeerResponse.scan_page:type_name -> rangestore.ScanPage
+	9,  // 43: rangestore.PeerResponse.contents:type_name -> rangestore.SourceContents
+	3,  // 44: rangestore.SiteRequest.invite_peer:type_name -> rangestore.Invitation
+	3,  // 45: rangestore.SiteRequest.add_peer:type_name -> rangestore.Invitation
+	19, // 46: rangestore.SiteRequest.set_peer:type_name -> rangestore.PeerSettings
+	34, // 47: rangestore.SiteRequest.remove_peer:type_name -> rangestore.Empty
+	15, // 48: rangestore.SiteRequest.forward:type_name -> rangestore.PeerRequest
+	34, // 49: rangestore.SiteRequest.get_status:type_name -> rangestore.Empty
+	34, // 50: rangestore.SiteRequest.replicate:type_name -> rangestore.Empty
+	34, // 51: rangestore.SiteRequest.demote:type_name -> rangestore.Empty
+	20, // 52: rangestore.SiteRequest.promote:type_name -> rangestore.Promote
+	34, // 53: rangestore.SiteRequest.unlink:type_name -> rangestore.Empty
+	34, // 54: rangestore.SiteRequest.prune:type_name -> rangestore.Empty
+	37, // 55: rangestore.SiteRequest.skip:type_name -> rangestore.VersionKey
+	38, // 56: rangestore.SiteRequest.import:type_name -> rangestore.ImportOperation
+	39, // 57: rangestore.LinkStatus.link:type_name -> rangestore.Link
+	13, // 58: rangestore.LinkStatus.pull:type_name -> rangestore.PullStatus
+	3,  // 59: rangestore.SiteResponse.invitation:type_name -> rangestore.Invitation
+	17, // 60: rangestore.SiteResponse.peer_response:type_name -> rangestore.PeerResponse
+	21, // 61: rangestore.SiteResponse.links:type_name -> rangestore.LinkStatus
+	40, // 62: rangestore.SiteResponse.imports:type_name -> rangestore.ImportStatus
+	63, // [63:63] is the sub-list for method output_type
+	63, // [63:63] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_site_proto_init() }
@@ -2571,6 +2644,7 @@ func file_site_proto_init() {
 	file_change_proto_init()
 	file_common_proto_init()
 	file_feed_proto_init()
+	file_import_proto_init()
 	file_link_proto_init()
 	file_object_proto_init()
 	file_site_proto_msgTypes[15].OneofWrappers = []any{
@@ -2598,6 +2672,7 @@ func file_site_proto_init() {
 		(*SiteRequest_Unlink)(nil),
 		(*SiteRequest_Prune)(nil),
 		(*SiteRequest_Skip)(nil),
+		(*SiteRequest_Import)(nil),
 	}
 	file_site_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}

@@ -161,6 +161,14 @@ func (m *PullCursor) CloneVT() *PullCursor {
 	r.RecoveryNumber = m.RecoveryNumber
 	r.LastRound = m.LastRound
 	r.Offsets = m.Offsets.CloneVT()
+	r.Import = m.Import.CloneVT()
+	if rhs := m.LaterScans; rhs != nil {
+		tmpContainer := make([]*ScanPosition, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.LaterScans = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -179,6 +187,7 @@ func (m *InboxOffsets) CloneVT() *InboxOffsets {
 	r := new(InboxOffsets)
 	r.ChangeBytes = m.ChangeBytes
 	r.ContentBytes = m.ContentBytes
+	r.AdditionCount = m.AdditionCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -358,6 +367,7 @@ func (m *LinkState) CloneVT() *LinkState {
 	r.DefaultRetention = m.DefaultRetention.CloneVT()
 	r.MaxRetention = m.MaxRetention.CloneVT()
 	r.Pull = m.Pull.CloneVT()
+	r.HasForeignIds = m.HasForeignIds
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -702,6 +712,15 @@ func (m *SiteRequest_Skip) CloneVT() isSiteRequest_Operation {
 	return r
 }
 
+func (m *SiteRequest_Import) CloneVT() isSiteRequest_Operation {
+	if m == nil {
+		return (*SiteRequest_Import)(nil)
+	}
+	r := new(SiteRequest_Import)
+	r.Import = m.Import.CloneVT()
+	return r
+}
+
 func (m *PeerSettings) CloneVT() *PeerSettings {
 	if m == nil {
 		return (*PeerSettings)(nil)
@@ -822,6 +841,13 @@ func (m *SiteResponse) CloneVT() *SiteResponse {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Links = tmpContainer
+	}
+	if rhs := m.Imports; rhs != nil {
+		tmpContainer := make([]*ImportStatus, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Imports = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1020,6 +1046,26 @@ func (this *PullCursor) EqualVT(that *PullCursor) bool {
 	if !this.Offsets.EqualVT(that.Offsets) {
 		return false
 	}
+	if !this.Import.EqualVT(that.Import) {
+		return false
+	}
+	if len(this.LaterScans) != len(that.LaterScans) {
+		return false
+	}
+	for i, vx := range this.LaterScans {
+		vy := that.LaterScans[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &ScanPosition{}
+			}
+			if q == nil {
+				q = &ScanPosition{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1040,6 +1086,9 @@ func (this *InboxOffsets) EqualVT(that *InboxOffsets) bool {
 		return false
 	}
 	if this.ContentBytes != that.ContentBytes {
+		return false
+	}
+	if this.AdditionCount != that.AdditionCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1299,6 +1348,9 @@ func (this *LinkState) EqualVT(that *LinkState) bool {
 		return false
 	}
 	if !this.Pull.EqualVT(that.Pull) {
+		return false
+	}
+	if this.HasForeignIds != that.HasForeignIds {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2064,6 +2116,31 @@ func (this *SiteRequest_Skip) EqualVT(thatIface isSiteRequest_Operation) bool {
 	return true
 }
 
+func (this *SiteRequest_Import) EqualVT(thatIface isSiteRequest_Operation) bool {
+	that, ok := thatIface.(*SiteRequest_Import)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Import, that.Import; p != q {
+		if p == nil {
+			p = &ImportOperation{}
+		}
+		if q == nil {
+			q = &ImportOperation{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *PeerSettings) EqualVT(that *PeerSettings) bool {
 	if this == that {
 		return true
@@ -2238,6 +2315,23 @@ func (this *SiteResponse) EqualVT(that *SiteResponse) bool {
 			}
 			if q == nil {
 				q = &LinkStatus{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if len(this.Imports) != len(that.Imports) {
+		return false
+	}
+	for i, vx := range this.Imports {
+		vy := that.Imports[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &ImportStatus{}
+			}
+			if q == nil {
+				q = &ImportStatus{}
 			}
 			if !p.EqualVT(q) {
 				return false
@@ -2558,6 +2652,32 @@ func (m *PullCursor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.LaterScans) > 0 {
+		for iNdEx := len(m.LaterScans) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.LaterScans[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x30
+			i--
+			dAtA[i] = 0xb2
+		}
+	}
+	if m.Import != nil {
+		size, err := m.Import.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x30
+		i--
+		dAtA[i] = 0xaa
+	}
 	if m.Offsets != nil {
 		size, err := m.Offsets.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2646,6 +2766,13 @@ func (m *InboxOffsets) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AdditionCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AdditionCount))
+		i--
+		dAtA[i] = 0x30
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.ContentBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ContentBytes))
@@ -3082,6 +3209,18 @@ func (m *LinkState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasForeignIds {
+		i--
+		if m.HasForeignIds {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2e
+		i--
+		dAtA[i] = 0xb8
 	}
 	if m.Pull != nil {
 		size, err := m.Pull.MarshalToSizedBufferVT(dAtA[:i])
@@ -3998,6 +4137,27 @@ func (m *SiteRequest_Skip) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *SiteRequest_Import) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *SiteRequest_Import) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Import != nil {
+		size, err := m.Import.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x30
+		i--
+		dAtA[i] = 0xaa
+	}
+	return len(dAtA) - i, nil
+}
 func (m *PeerSettings) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -4356,6 +4516,20 @@ func (m *SiteResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Imports) > 0 {
+		for iNdEx := len(m.Imports) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Imports[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x30
+			i--
+			dAtA[i] = 0xaa
+		}
+	}
 	if len(m.Links) > 0 {
 		for iNdEx := len(m.Links) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Links[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -4542,6 +4716,16 @@ func (m *PullCursor) SizeVT() (n int) {
 		l = m.Offsets.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Import != nil {
+		l = m.Import.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.LaterScans) > 0 {
+		for _, e := range m.LaterScans {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4557,6 +4741,9 @@ func (m *InboxOffsets) SizeVT() (n int) {
 	}
 	if m.ContentBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ContentBytes))
+	}
+	if m.AdditionCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AdditionCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4753,6 +4940,9 @@ func (m *LinkState) SizeVT() (n int) {
 	if m.Pull != nil {
 		l = m.Pull.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HasForeignIds {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5173,6 +5363,18 @@ func (m *SiteRequest_Skip) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *SiteRequest_Import) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Import != nil {
+		l = m.Import.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *PeerSettings) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -5320,6 +5522,12 @@ func (m *SiteResponse) SizeVT() (n int) {
 		for _, e := range m.Links {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.Imports) > 0 {
+		for _, e := range m.Imports {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
 	n += len(m.unknownFields)
@@ -6296,6 +6504,76 @@ func (m *PullCursor) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 773:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Import", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Import == nil {
+				m.Import = &ImportCursor{}
+			}
+			if err := m.Import.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 774:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LaterScans", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LaterScans = append(m.LaterScans, &ScanPosition{})
+			if err := m.LaterScans[len(m.LaterScans)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6381,6 +6659,25 @@ func (m *InboxOffsets) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ContentBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 773:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AdditionCount", wireType)
+			}
+			m.AdditionCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AdditionCount |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7655,6 +7952,26 @@ func (m *LinkState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 743:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasForeignIds", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasForeignIds = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9529,6 +9846,47 @@ func (m *SiteRequest) UnmarshalVT(dAtA []byte) error {
 				m.Operation = &SiteRequest_Skip{Skip: v}
 			}
 			iNdEx = postIndex
+		case 773:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Import", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*SiteRequest_Import); ok {
+				if err := oneof.Import.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &ImportOperation{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &SiteRequest_Import{Import: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10489,6 +10847,40 @@ func (m *SiteResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Links = append(m.Links, &LinkStatus{})
 			if err := m.Links[len(m.Links)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 773:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Imports", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Imports = append(m.Imports, &ImportStatus{})
+			if err := m.Imports[len(m.Imports)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -107,9 +107,11 @@ type Volume struct {
 	// From cluster version 5. former_members has every replaced disk that the volume may need.
 	TracksFormerMembers bool `protobuf:"varint,500,opt,name=tracks_former_members,json=tracksFormerMembers,proto3" json:"tracks_former_members,omitempty"`
 	// From cluster version 5. Bit i is set from a scan that missed a referenced chunk in slot i until one that finds all there.
-	RefutedSlots  uint64 `protobuf:"varint,501,opt,name=refuted_slots,json=refutedSlots,proto3" json:"refuted_slots,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RefutedSlots uint64 `protobuf:"varint,501,opt,name=refuted_slots,json=refutedSlots,proto3" json:"refuted_slots,omitempty"`
+	// From cluster version 5. The number of slots that were not vacant while the volume was open, or 0 if that is unknown.
+	InitialMemberCount uint32 `protobuf:"varint,502,opt,name=initial_member_count,json=initialMemberCount,proto3" json:"initial_member_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Volume) Reset() {
@@ -247,6 +249,13 @@ func (x *Volume) GetRefutedSlots() uint64 {
 	return 0
 }
 
+func (x *Volume) GetInitialMemberCount() uint32 {
+	if x != nil {
+		return x.InitialMemberCount
+	}
+	return 0
+}
+
 type MemberID struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	DiskId        uint64                 `protobuf:"fixed64,1,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
@@ -357,6 +366,8 @@ type ShardHeader struct {
 	Chunk *ChunkReference        `protobuf:"bytes,1,opt,name=chunk,proto3" json:"chunk,omitempty"`
 	// The size of the whole chunk, not of this shard.
 	ChunkSize uint32 `protobuf:"varint,2,opt,name=chunk_size,json=chunkSize,proto3" json:"chunk_size,omitempty"`
+	// The encrypted record of a part with a delegation's write ID. From cluster version 5.
+	SealedPart []byte `protobuf:"bytes,3,opt,name=sealed_part,json=sealedPart,proto3" json:"sealed_part,omitempty"`
 	// Set instead of an owner in archive volumes, which exist from cluster version 3.
 	BlobName      string `protobuf:"bytes,70,opt,name=blob_name,json=blobName,proto3" json:"blob_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -405,6 +416,13 @@ func (x *ShardHeader) GetChunkSize() uint32 {
 		return x.ChunkSize
 	}
 	return 0
+}
+
+func (x *ShardHeader) GetSealedPart() []byte {
+	if x != nil {
+		return x.SealedPart
+	}
+	return nil
 }
 
 func (x *ShardHeader) GetBlobName() string {
@@ -1034,6 +1052,174 @@ func (x *FindShardsResponse) GetIsIntact() []bool {
 	return nil
 }
 
+// RecallShardsRequest fences the write IDs of a delegation at a member, and then reads their shards.
+type RecallShardsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Member        *MemberID              `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
+	DelegationId  []byte                 `protobuf:"bytes,2,opt,name=delegation_id,json=delegationId,proto3" json:"delegation_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecallShardsRequest) Reset() {
+	*x = RecallShardsRequest{}
+	mi := &file_storage_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecallShardsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecallShardsRequest) ProtoMessage() {}
+
+func (x *RecallShardsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_storage_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecallShardsRequest.ProtoReflect.Descriptor instead.
+func (*RecallShardsRequest) Descriptor() ([]byte, []int) {
+	return file_storage_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *RecallShardsRequest) GetMember() *MemberID {
+	if x != nil {
+		return x.Member
+	}
+	return nil
+}
+
+func (x *RecallShardsRequest) GetDelegationId() []byte {
+	if x != nil {
+		return x.DelegationId
+	}
+	return nil
+}
+
+type RecalledShard struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Header        *ShardHeader           `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
+	Content       []byte                 `protobuf:"bytes,2,opt,name=content,proto3" json:"content,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecalledShard) Reset() {
+	*x = RecalledShard{}
+	mi := &file_storage_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecalledShard) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecalledShard) ProtoMessage() {}
+
+func (x *RecalledShard) ProtoReflect() protoreflect.Message {
+	mi := &file_storage_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecalledShard.ProtoReflect.Descriptor instead.
+func (*RecalledShard) Descriptor() ([]byte, []int) {
+	return file_storage_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *RecalledShard) GetHeader() *ShardHeader {
+	if x != nil {
+		return x.Header
+	}
+	return nil
+}
+
+func (x *RecalledShard) GetContent() []byte {
+	if x != nil {
+		return x.Content
+	}
+	return nil
+}
+
+type RecallShardsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The intact ones.
+	Shards []*RecalledShard `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
+	// These are all that the member has ever acknowledged and not deleted.
+	HasFullHistory bool `protobuf:"varint,2,opt,name=has_full_history,json=hasFullHistory,proto3" json:"has_full_history,omitempty"`
+	// The time since the node's start.
+	RunningTimeUs int64 `protobuf:"varint,3,opt,name=running_time_us,json=runningTimeUs,proto3" json:"running_time_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecallShardsResponse) Reset() {
+	*x = RecallShardsResponse{}
+	mi := &file_storage_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecallShardsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecallShardsResponse) ProtoMessage() {}
+
+func (x *RecallShardsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_storage_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecallShardsResponse.ProtoReflect.Descriptor instead.
+func (*RecallShardsResponse) Descriptor() ([]byte, []int) {
+	return file_storage_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *RecallShardsResponse) GetShards() []*RecalledShard {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+func (x *RecallShardsResponse) GetHasFullHistory() bool {
+	if x != nil {
+		return x.HasFullHistory
+	}
+	return false
+}
+
+func (x *RecallShardsResponse) GetRunningTimeUs() int64 {
+	if x != nil {
+		return x.RunningTimeUs
+	}
+	return 0
+}
+
 type MemberInfo struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	VolumeId    uint64                 `protobuf:"varint,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
@@ -1056,7 +1242,7 @@ type MemberInfo struct {
 
 func (x *MemberInfo) Reset() {
 	*x = MemberInfo{}
-	mi := &file_storage_proto_msgTypes[14]
+	mi := &file_storage_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1068,7 +1254,7 @@ func (x *MemberInfo) String() string {
 func (*MemberInfo) ProtoMessage() {}
 
 func (x *MemberInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[14]
+	mi := &file_storage_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1081,7 +1267,7 @@ func (x *MemberInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberInfo.ProtoReflect.Descriptor instead.
 func (*MemberInfo) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{14}
+	return file_storage_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *MemberInfo) GetVolumeId() uint64 {
@@ -1165,7 +1351,7 @@ type ConfirmRepairRequest struct {
 
 func (x *ConfirmRepairRequest) Reset() {
 	*x = ConfirmRepairRequest{}
-	mi := &file_storage_proto_msgTypes[15]
+	mi := &file_storage_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1177,7 +1363,7 @@ func (x *ConfirmRepairRequest) String() string {
 func (*ConfirmRepairRequest) ProtoMessage() {}
 
 func (x *ConfirmRepairRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[15]
+	mi := &file_storage_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1190,7 +1376,7 @@ func (x *ConfirmRepairRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmRepairRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmRepairRequest) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{15}
+	return file_storage_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ConfirmRepairRequest) GetMember() *MemberID {
@@ -1219,7 +1405,7 @@ type ListMembersRequest struct {
 
 func (x *ListMembersRequest) Reset() {
 	*x = ListMembersRequest{}
-	mi := &file_storage_proto_msgTypes[16]
+	mi := &file_storage_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1231,7 +1417,7 @@ func (x *ListMembersRequest) String() string {
 func (*ListMembersRequest) ProtoMessage() {}
 
 func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[16]
+	mi := &file_storage_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1244,7 +1430,7 @@ func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMembersRequest.ProtoReflect.Descriptor instead.
 func (*ListMembersRequest) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{16}
+	return file_storage_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListMembersRequest) GetDiskId() uint64 {
@@ -1278,7 +1464,7 @@ type ListMembersResponse struct {
 
 func (x *ListMembersResponse) Reset() {
 	*x = ListMembersResponse{}
-	mi := &file_storage_proto_msgTypes[17]
+	mi := &file_storage_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1290,7 +1476,7 @@ func (x *ListMembersResponse) String() string {
 func (*ListMembersResponse) ProtoMessage() {}
 
 func (x *ListMembersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[17]
+	mi := &file_storage_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1303,7 +1489,7 @@ func (x *ListMembersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMembersResponse.ProtoReflect.Descriptor instead.
 func (*ListMembersResponse) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{17}
+	return file_storage_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListMembersResponse) GetMembers() []*MemberInfo {
@@ -1348,7 +1534,7 @@ type DiskReport struct {
 
 func (x *DiskReport) Reset() {
 	*x = DiskReport{}
-	mi := &file_storage_proto_msgTypes[18]
+	mi := &file_storage_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1360,7 +1546,7 @@ func (x *DiskReport) String() string {
 func (*DiskReport) ProtoMessage() {}
 
 func (x *DiskReport) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[18]
+	mi := &file_storage_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1373,7 +1559,7 @@ func (x *DiskReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskReport.ProtoReflect.Descriptor instead.
 func (*DiskReport) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{18}
+	return file_storage_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DiskReport) GetDiskId() uint64 {
@@ -1478,7 +1664,7 @@ type MountPosition struct {
 
 func (x *MountPosition) Reset() {
 	*x = MountPosition{}
-	mi := &file_storage_proto_msgTypes[19]
+	mi := &file_storage_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1490,7 +1676,7 @@ func (x *MountPosition) String() string {
 func (*MountPosition) ProtoMessage() {}
 
 func (x *MountPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[19]
+	mi := &file_storage_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1503,7 +1689,7 @@ func (x *MountPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MountPosition.ProtoReflect.Descriptor instead.
 func (*MountPosition) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{19}
+	return file_storage_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *MountPosition) GetDistance() int32 {
@@ -1533,7 +1719,7 @@ type DiskProgress struct {
 
 func (x *DiskProgress) Reset() {
 	*x = DiskProgress{}
-	mi := &file_storage_proto_msgTypes[20]
+	mi := &file_storage_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1545,7 +1731,7 @@ func (x *DiskProgress) String() string {
 func (*DiskProgress) ProtoMessage() {}
 
 func (x *DiskProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[20]
+	mi := &file_storage_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1558,7 +1744,7 @@ func (x *DiskProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskProgress.ProtoReflect.Descriptor instead.
 func (*DiskProgress) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{20}
+	return file_storage_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DiskProgress) GetCommitAgeUs() int64 {
@@ -1583,7 +1769,7 @@ const file_storage_proto_rawDesc = "" +
 	"rangestore\x1a\fcommon.proto\x1a\fobject.proto\x1a\x0fslow_node.proto\"A\n" +
 	"\fVolumeMember\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x04R\x06diskId\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"\x8f\x05\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xc2\x05\n" +
 	"\x06Volume\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
@@ -1601,17 +1787,20 @@ const file_storage_proto_rawDesc = "" +
 	"\x13uncompared_disk_ids\x18F \x03(\x06R\x11uncomparedDiskIds\x126\n" +
 	"\x17tracks_uncompared_disks\x18G \x01(\bR\x15tracksUncomparedDisks\x123\n" +
 	"\x15tracks_former_members\x18\xf4\x03 \x01(\bR\x13tracksFormerMembers\x12$\n" +
-	"\rrefuted_slots\x18\xf5\x03 \x01(\x04R\frefutedSlots\"@\n" +
+	"\rrefuted_slots\x18\xf5\x03 \x01(\x04R\frefutedSlots\x121\n" +
+	"\x14initial_member_count\x18\xf6\x03 \x01(\rR\x12initialMemberCount\"@\n" +
 	"\bMemberID\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x1b\n" +
 	"\tvolume_id\x18\x02 \x01(\x04R\bvolumeId\":\n" +
 	"\aChunkID\x12\x19\n" +
 	"\bwrite_id\x18\x01 \x01(\fR\awriteId\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\rR\x05index\"{\n" +
+	"\x05index\x18\x02 \x01(\rR\x05index\"\x9c\x01\n" +
 	"\vShardHeader\x120\n" +
 	"\x05chunk\x18\x01 \x01(\v2\x1a.rangestore.ChunkReferenceR\x05chunk\x12\x1d\n" +
 	"\n" +
-	"chunk_size\x18\x02 \x01(\rR\tchunkSize\x12\x1b\n" +
+	"chunk_size\x18\x02 \x01(\rR\tchunkSize\x12\x1f\n" +
+	"\vsealed_part\x18\x03 \x01(\fR\n" +
+	"sealedPart\x12\x1b\n" +
 	"\tblob_name\x18F \x01(\tR\bblobName\"\x8b\x01\n" +
 	"\x11OpenMemberRequest\x12,\n" +
 	"\x06member\x18\x01 \x01(\v2\x14.rangestore.MemberIDR\x06member\x12\x17\n" +
@@ -1657,7 +1846,17 @@ const file_storage_proto_rawDesc = "" +
 	"\x06member\x18\x01 \x01(\v2\x14.rangestore.MemberIDR\x06member\x12+\n" +
 	"\x06chunks\x18\x02 \x03(\v2\x13.rangestore.ChunkIDR\x06chunks\"1\n" +
 	"\x12FindShardsResponse\x12\x1b\n" +
-	"\tis_intact\x18\x01 \x03(\bR\bisIntact\"\xda\x02\n" +
+	"\tis_intact\x18\x01 \x03(\bR\bisIntact\"h\n" +
+	"\x13RecallShardsRequest\x12,\n" +
+	"\x06member\x18\x01 \x01(\v2\x14.rangestore.MemberIDR\x06member\x12#\n" +
+	"\rdelegation_id\x18\x02 \x01(\fR\fdelegationId\"Z\n" +
+	"\rRecalledShard\x12/\n" +
+	"\x06header\x18\x01 \x01(\v2\x17.rangestore.ShardHeaderR\x06header\x12\x18\n" +
+	"\acontent\x18\x02 \x01(\fR\acontent\"\x9b\x01\n" +
+	"\x14RecallShardsResponse\x121\n" +
+	"\x06shards\x18\x01 \x03(\v2\x19.rangestore.RecalledShardR\x06shards\x12(\n" +
+	"\x10has_full_history\x18\x02 \x01(\bR\x0ehasFullHistory\x12&\n" +
+	"\x0frunning_time_us\x18\x03 \x01(\x03R\rrunningTimeUs\"\xda\x02\n" +
 	"\n" +
 	"MemberInfo\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x04R\bvolumeId\x12\x12\n" +
@@ -1719,7 +1918,7 @@ func file_storage_proto_rawDescGZIP() []byte {
 	return file_storage_proto_rawDescData
 }
 
-var file_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_storage_proto_goTypes = []any{
 	(*VolumeMember)(nil),         // 0: rangestore.VolumeMember
 	(*Volume)(nil),               // 1: rangestore.Volume
@@ -1735,22 +1934,25 @@ var file_storage_proto_goTypes = []any{
 	(*ListShardsResponse)(nil),   // 11: rangestore.ListShardsResponse
 	(*FindShardsRequest)(nil),    // 12: rangestore.FindShardsRequest
 	(*FindShardsResponse)(nil),   // 13: rangestore.FindShardsResponse
-	(*MemberInfo)(nil),           // 14: rangestore.MemberInfo
-	(*ConfirmRepairRequest)(nil), // 15: rangestore.ConfirmRepairRequest
-	(*ListMembersRequest)(nil),   // 16: rangestore.ListMembersRequest
-	(*ListMembersResponse)(nil),  // 17: rangestore.ListMembersResponse
-	(*DiskReport)(nil),           // 18: rangestore.DiskReport
-	(*MountPosition)(nil),        // 19: rangestore.MountPosition
-	(*DiskProgress)(nil),         // 20: rangestore.DiskProgress
-	(*RedundancyCode)(nil),       // 21: rangestore.RedundancyCode
-	(*ChunkReference)(nil),       // 22: rangestore.ChunkReference
-	(*SyncTotals)(nil),           // 23: rangestore.SyncTotals
+	(*RecallShardsRequest)(nil),  // 14: rangestore.RecallShardsRequest
+	(*RecalledShard)(nil),        // 15: rangestore.RecalledShard
+	(*RecallShardsResponse)(nil), // 16: rangestore.RecallShardsResponse
+	(*MemberInfo)(nil),           // 17: rangestore.MemberInfo
+	(*ConfirmRepairRequest)(nil), // 18: rangestore.ConfirmRepairRequest
+	(*ListMembersRequest)(nil),   // 19: rangestore.ListMembersRequest
+	(*ListMembersResponse)(nil),  // 20: rangestore.ListMembersResponse
+	(*DiskReport)(nil),           // 21: rangestore.DiskReport
+	(*MountPosition)(nil),        // 22: rangestore.MountPosition
+	(*DiskProgress)(nil),         // 23: rangestore.DiskProgress
+	(*RedundancyCode)(nil),       // 24: rangestore.RedundancyCode
+	(*ChunkReference)(nil),       // 25: rangestore.ChunkReference
+	(*SyncTotals)(nil),           // 26: rangestore.SyncTotals
 }
 var file_storage_proto_depIdxs = []int32{
-	21, // 0: rangestore.Volume.code:type_name -> rangestore.RedundancyCode
+	24, // 0: rangestore.Volume.code:type_name -> rangestore.RedundancyCode
 	0,  // 1: rangestore.Volume.members:type_name -> rangestore.VolumeMember
 	0,  // 2: rangestore.Volume.former_members:type_name -> rangestore.VolumeMember
-	22, // 3: rangestore.ShardHeader.chunk:type_name -> rangestore.ChunkReference
+	25, // 3: rangestore.ShardHeader.chunk:type_name -> rangestore.ChunkReference
 	2,  // 4: rangestore.OpenMemberRequest.member:type_name -> rangestore.MemberID
 	2,  // 5: rangestore.WriteShardRequest.member:type_name -> rangestore.MemberID
 	4,  // 6: rangestore.WriteShardRequest.header:type_name -> rangestore.ShardHeader
@@ -1764,15 +1966,18 @@ var file_storage_proto_depIdxs = []int32{
 	10, // 14: rangestore.ListShardsResponse.shards:type_name -> rangestore.ShardInfo
 	2,  // 15: rangestore.FindShardsRequest.member:type_name -> rangestore.MemberID
 	3,  // 16: rangestore.FindShardsRequest.chunks:type_name -> rangestore.ChunkID
-	2,  // 17: rangestore.ConfirmRepairRequest.member:type_name -> rangestore.MemberID
-	14, // 18: rangestore.ListMembersResponse.members:type_name -> rangestore.MemberInfo
-	23, // 19: rangestore.DiskReport.syncs:type_name -> rangestore.SyncTotals
-	19, // 20: rangestore.DiskReport.mount_position:type_name -> rangestore.MountPosition
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	2,  // 17: rangestore.RecallShardsRequest.member:type_name -> rangestore.MemberID
+	4,  // 18: rangestore.RecalledShard.header:type_name -> rangestore.ShardHeader
+	15, // 19: rangestore.RecallShardsResponse.shards:type_name -> rangestore.RecalledShard
+	2,  // 20: rangestore.ConfirmRepairRequest.member:type_name -> rangestore.MemberID
+	17, // 21: rangestore.ListMembersResponse.members:type_name -> rangestore.MemberInfo
+	26, // 22: rangestore.DiskReport.syncs:type_name -> rangestore.SyncTotals
+	22, // 23: rangestore.DiskReport.mount_position:type_name -> rangestore.MountPosition
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_storage_proto_init() }
@@ -1790,7 +1995,7 @@ func file_storage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_storage_proto_rawDesc), len(file_storage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

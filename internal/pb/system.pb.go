@@ -202,9 +202,11 @@ type NodeReport struct {
 	// Absent unless the node leads a recovered range.
 	RecoveredRanges *RecoveredRanges `protobuf:"bytes,140,opt,name=recovered_ranges,json=recoveredRanges,proto3" json:"recovered_ranges,omitempty"`
 	// The metadata disk is full, and a range has no quorum without full disks. No range with a replica on it accepts new data.
-	RefusesNewData bool           `protobuf:"varint,145,opt,name=refuses_new_data,json=refusesNewData,proto3" json:"refuses_new_data,omitempty"`
-	Disks          []*DiskReport  `protobuf:"bytes,20,rep,name=disks,proto3" json:"disks,omitempty"`
-	Traffic        *TrafficReport `protobuf:"bytes,30,opt,name=traffic,proto3" json:"traffic,omitempty"`
+	RefusesNewData bool `protobuf:"varint,145,opt,name=refuses_new_data,json=refusesNewData,proto3" json:"refuses_new_data,omitempty"`
+	// Absent unless changes in the ranges that the node leads have waited for a cut for a minute.
+	StalledFeeds *StalledFeeds  `protobuf:"bytes,773,opt,name=stalled_feeds,json=stalledFeeds,proto3" json:"stalled_feeds,omitempty"`
+	Disks        []*DiskReport  `protobuf:"bytes,20,rep,name=disks,proto3" json:"disks,omitempty"`
+	Traffic      *TrafficReport `protobuf:"bytes,30,opt,name=traffic,proto3" json:"traffic,omitempty"`
 	// How long the node's goroutines wait for a CPU.
 	SchedulingDelayUs int64 `protobuf:"varint,120,opt,name=scheduling_delay_us,json=schedulingDelayUs,proto3" json:"scheduling_delay_us,omitempty"`
 	// A graceful stop has begun.
@@ -390,6 +392,13 @@ func (x *NodeReport) GetRefusesNewData() bool {
 	return false
 }
 
+func (x *NodeReport) GetStalledFeeds() *StalledFeeds {
+	if x != nil {
+		return x.StalledFeeds
+	}
+	return nil
+}
+
 func (x *NodeReport) GetDisks() []*DiskReport {
 	if x != nil {
 		return x.Disks
@@ -481,6 +490,59 @@ func (x *NodeReport) GetNodeId() uint64 {
 	return 0
 }
 
+type StalledFeeds struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Count uint64                 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	// The lowest few.
+	BucketIds     []uint64 `protobuf:"fixed64,2,rep,packed,name=bucket_ids,json=bucketIds,proto3" json:"bucket_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StalledFeeds) Reset() {
+	*x = StalledFeeds{}
+	mi := &file_system_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StalledFeeds) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StalledFeeds) ProtoMessage() {}
+
+func (x *StalledFeeds) ProtoReflect() protoreflect.Message {
+	mi := &file_system_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StalledFeeds.ProtoReflect.Descriptor instead.
+func (*StalledFeeds) Descriptor() ([]byte, []int) {
+	return file_system_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *StalledFeeds) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *StalledFeeds) GetBucketIds() []uint64 {
+	if x != nil {
+		return x.BucketIds
+	}
+	return nil
+}
+
 // ForeignCluster is a cluster that a node is in contact with, but does not belong to.
 type ForeignCluster struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -493,7 +555,7 @@ type ForeignCluster struct {
 
 func (x *ForeignCluster) Reset() {
 	*x = ForeignCluster{}
-	mi := &file_system_proto_msgTypes[1]
+	mi := &file_system_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -505,7 +567,7 @@ func (x *ForeignCluster) String() string {
 func (*ForeignCluster) ProtoMessage() {}
 
 func (x *ForeignCluster) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[1]
+	mi := &file_system_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -518,7 +580,7 @@ func (x *ForeignCluster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForeignCluster.ProtoReflect.Descriptor instead.
 func (*ForeignCluster) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{1}
+	return file_system_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ForeignCluster) GetClusterId() uint64 {
@@ -552,7 +614,7 @@ type TrafficReport struct {
 
 func (x *TrafficReport) Reset() {
 	*x = TrafficReport{}
-	mi := &file_system_proto_msgTypes[2]
+	mi := &file_system_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -564,7 +626,7 @@ func (x *TrafficReport) String() string {
 func (*TrafficReport) ProtoMessage() {}
 
 func (x *TrafficReport) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[2]
+	mi := &file_system_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -577,7 +639,7 @@ func (x *TrafficReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrafficReport.ProtoReflect.Descriptor instead.
 func (*TrafficReport) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{2}
+	return file_system_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *TrafficReport) GetReceivedBytes() uint64 {
@@ -644,7 +706,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_system_proto_msgTypes[3]
+	mi := &file_system_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -656,7 +718,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[3]
+	mi := &file_system_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -669,7 +731,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{3}
+	return file_system_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *NodeStatus) GetReport() *NodeReport {
@@ -788,7 +850,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_system_proto_msgTypes[4]
+	mi := &file_system_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -800,7 +862,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[4]
+	mi := &file_system_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -813,7 +875,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{4}
+	return file_system_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Heartbeat) GetNode() *NodeReport {
@@ -897,7 +959,7 @@ type ClusterConfig struct {
 
 func (x *ClusterConfig) Reset() {
 	*x = ClusterConfig{}
-	mi := &file_system_proto_msgTypes[5]
+	mi := &file_system_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -909,7 +971,7 @@ func (x *ClusterConfig) String() string {
 func (*ClusterConfig) ProtoMessage() {}
 
 func (x *ClusterConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[5]
+	mi := &file_system_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -922,7 +984,7 @@ func (x *ClusterConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterConfig.ProtoReflect.Descriptor instead.
 func (*ClusterConfig) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{5}
+	return file_system_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ClusterConfig) GetVersion() uint64 {
@@ -1018,7 +1080,7 @@ type HeartbeatResponse struct {
 
 func (x *HeartbeatResponse) Reset() {
 	*x = HeartbeatResponse{}
-	mi := &file_system_proto_msgTypes[6]
+	mi := &file_system_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1030,7 +1092,7 @@ func (x *HeartbeatResponse) String() string {
 func (*HeartbeatResponse) ProtoMessage() {}
 
 func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[6]
+	mi := &file_system_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1043,7 +1105,7 @@ func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
 func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{6}
+	return file_system_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *HeartbeatResponse) GetClusterId() uint64 {
@@ -1168,7 +1230,7 @@ type LookupRanges struct {
 
 func (x *LookupRanges) Reset() {
 	*x = LookupRanges{}
-	mi := &file_system_proto_msgTypes[7]
+	mi := &file_system_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1180,7 +1242,7 @@ func (x *LookupRanges) String() string {
 func (*LookupRanges) ProtoMessage() {}
 
 func (x *LookupRanges) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[7]
+	mi := &file_system_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1193,7 +1255,7 @@ func (x *LookupRanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRanges.ProtoReflect.Descriptor instead.
 func (*LookupRanges) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{7}
+	return file_system_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LookupRanges) GetKey() []byte {
@@ -1263,7 +1325,7 @@ type ControlRequest struct {
 
 func (x *ControlRequest) Reset() {
 	*x = ControlRequest{}
-	mi := &file_system_proto_msgTypes[8]
+	mi := &file_system_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1275,7 +1337,7 @@ func (x *ControlRequest) String() string {
 func (*ControlRequest) ProtoMessage() {}
 
 func (x *ControlRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[8]
+	mi := &file_system_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1288,7 +1350,7 @@ func (x *ControlRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlRequest.ProtoReflect.Descriptor instead.
 func (*ControlRequest) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{8}
+	return file_system_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ControlRequest) GetOperation() isControlRequest_Operation {
@@ -1866,7 +1928,7 @@ type Initialize struct {
 
 func (x *Initialize) Reset() {
 	*x = Initialize{}
-	mi := &file_system_proto_msgTypes[9]
+	mi := &file_system_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1878,7 +1940,7 @@ func (x *Initialize) String() string {
 func (*Initialize) ProtoMessage() {}
 
 func (x *Initialize) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[9]
+	mi := &file_system_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1891,7 +1953,7 @@ func (x *Initialize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Initialize.ProtoReflect.Descriptor instead.
 func (*Initialize) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{9}
+	return file_system_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Initialize) GetSettings() *Settings {
@@ -1927,7 +1989,7 @@ type ListRanges struct {
 
 func (x *ListRanges) Reset() {
 	*x = ListRanges{}
-	mi := &file_system_proto_msgTypes[10]
+	mi := &file_system_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1939,7 +2001,7 @@ func (x *ListRanges) String() string {
 func (*ListRanges) ProtoMessage() {}
 
 func (x *ListRanges) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[10]
+	mi := &file_system_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1952,7 +2014,7 @@ func (x *ListRanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRanges.ProtoReflect.Descriptor instead.
 func (*ListRanges) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{10}
+	return file_system_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListRanges) GetKey() []byte {
@@ -1984,7 +2046,7 @@ type SetNodeState struct {
 
 func (x *SetNodeState) Reset() {
 	*x = SetNodeState{}
-	mi := &file_system_proto_msgTypes[11]
+	mi := &file_system_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1996,7 +2058,7 @@ func (x *SetNodeState) String() string {
 func (*SetNodeState) ProtoMessage() {}
 
 func (x *SetNodeState) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[11]
+	mi := &file_system_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2009,7 +2071,7 @@ func (x *SetNodeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNodeState.ProtoReflect.Descriptor instead.
 func (*SetNodeState) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{11}
+	return file_system_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SetNodeState) GetName() string {
@@ -2058,7 +2120,7 @@ type HealthCheck struct {
 
 func (x *HealthCheck) Reset() {
 	*x = HealthCheck{}
-	mi := &file_system_proto_msgTypes[12]
+	mi := &file_system_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2070,7 +2132,7 @@ func (x *HealthCheck) String() string {
 func (*HealthCheck) ProtoMessage() {}
 
 func (x *HealthCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[12]
+	mi := &file_system_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2083,7 +2145,7 @@ func (x *HealthCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HealthCheck.ProtoReflect.Descriptor instead.
 func (*HealthCheck) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{12}
+	return file_system_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *HealthCheck) GetCode() string {
@@ -2146,7 +2208,7 @@ type NodeProgress struct {
 
 func (x *NodeProgress) Reset() {
 	*x = NodeProgress{}
-	mi := &file_system_proto_msgTypes[13]
+	mi := &file_system_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2158,7 +2220,7 @@ func (x *NodeProgress) String() string {
 func (*NodeProgress) ProtoMessage() {}
 
 func (x *NodeProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[13]
+	mi := &file_system_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2171,7 +2233,7 @@ func (x *NodeProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeProgress.ProtoReflect.Descriptor instead.
 func (*NodeProgress) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{13}
+	return file_system_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *NodeProgress) GetName() string {
@@ -2252,14 +2314,16 @@ type ClusterStatus struct {
 	// The mean growth of the object shards over the last days. Absent until two samples are stored.
 	DailyGrowthBytes *int64 `protobuf:"varint,620,opt,name=daily_growth_bytes,json=dailyGrowthBytes,proto3,oneof" json:"daily_growth_bytes,omitempty"`
 	// One for each peer that shares a bucket, in name order.
-	Peers         []*PeerSummary `protobuf:"bytes,770,rep,name=peers,proto3" json:"peers,omitempty"`
+	Peers []*PeerSummary `protobuf:"bytes,770,rep,name=peers,proto3" json:"peers,omitempty"`
+	// Those that have not ended, in name order.
+	Imports       []*ImportStatus `protobuf:"bytes,773,rep,name=imports,proto3" json:"imports,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_system_proto_msgTypes[14]
+	mi := &file_system_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2271,7 +2335,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[14]
+	mi := &file_system_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2284,7 +2348,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{14}
+	return file_system_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ClusterStatus) GetIsHealthy() bool {
@@ -2413,6 +2477,13 @@ func (x *ClusterStatus) GetPeers() []*PeerSummary {
 	return nil
 }
 
+func (x *ClusterStatus) GetImports() []*ImportStatus {
+	if x != nil {
+		return x.Imports
+	}
+	return nil
+}
+
 type StopSafety struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	IsSafe bool                   `protobuf:"varint,1,opt,name=is_safe,json=isSafe,proto3" json:"is_safe,omitempty"`
@@ -2424,7 +2495,7 @@ type StopSafety struct {
 
 func (x *StopSafety) Reset() {
 	*x = StopSafety{}
-	mi := &file_system_proto_msgTypes[15]
+	mi := &file_system_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2436,7 +2507,7 @@ func (x *StopSafety) String() string {
 func (*StopSafety) ProtoMessage() {}
 
 func (x *StopSafety) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[15]
+	mi := &file_system_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2449,7 +2520,7 @@ func (x *StopSafety) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopSafety.ProtoReflect.Descriptor instead.
 func (*StopSafety) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{15}
+	return file_system_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StopSafety) GetIsSafe() bool {
@@ -2499,7 +2570,7 @@ type ControlResponse struct {
 
 func (x *ControlResponse) Reset() {
 	*x = ControlResponse{}
-	mi := &file_system_proto_msgTypes[16]
+	mi := &file_system_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2511,7 +2582,7 @@ func (x *ControlResponse) String() string {
 func (*ControlResponse) ProtoMessage() {}
 
 func (x *ControlResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[16]
+	mi := &file_system_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2524,7 +2595,7 @@ func (x *ControlResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlResponse.ProtoReflect.Descriptor instead.
 func (*ControlResponse) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{16}
+	return file_system_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ControlResponse) GetError() *Error {
@@ -2729,7 +2800,7 @@ type SystemState struct {
 
 func (x *SystemState) Reset() {
 	*x = SystemState{}
-	mi := &file_system_proto_msgTypes[17]
+	mi := &file_system_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2741,7 +2812,7 @@ func (x *SystemState) String() string {
 func (*SystemState) ProtoMessage() {}
 
 func (x *SystemState) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[17]
+	mi := &file_system_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2754,7 +2825,7 @@ func (x *SystemState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SystemState.ProtoReflect.Descriptor instead.
 func (*SystemState) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{17}
+	return file_system_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SystemState) GetSample() *TimeSample {
@@ -2873,7 +2944,7 @@ type GrowthSample struct {
 
 func (x *GrowthSample) Reset() {
 	*x = GrowthSample{}
-	mi := &file_system_proto_msgTypes[18]
+	mi := &file_system_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2885,7 +2956,7 @@ func (x *GrowthSample) String() string {
 func (*GrowthSample) ProtoMessage() {}
 
 func (x *GrowthSample) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[18]
+	mi := &file_system_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2898,7 +2969,7 @@ func (x *GrowthSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrowthSample.ProtoReflect.Descriptor instead.
 func (*GrowthSample) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{18}
+	return file_system_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GrowthSample) GetUptimeUs() int64 {
@@ -2927,7 +2998,7 @@ type NodeRecord struct {
 
 func (x *NodeRecord) Reset() {
 	*x = NodeRecord{}
-	mi := &file_system_proto_msgTypes[19]
+	mi := &file_system_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2939,7 +3010,7 @@ func (x *NodeRecord) String() string {
 func (*NodeRecord) ProtoMessage() {}
 
 func (x *NodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[19]
+	mi := &file_system_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2952,7 +3023,7 @@ func (x *NodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRecord.ProtoReflect.Descriptor instead.
 func (*NodeRecord) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{19}
+	return file_system_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *NodeRecord) GetReport() *NodeReport {
@@ -2993,7 +3064,7 @@ type PendingBucketChange struct {
 
 func (x *PendingBucketChange) Reset() {
 	*x = PendingBucketChange{}
-	mi := &file_system_proto_msgTypes[20]
+	mi := &file_system_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3005,7 +3076,7 @@ func (x *PendingBucketChange) String() string {
 func (*PendingBucketChange) ProtoMessage() {}
 
 func (x *PendingBucketChange) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[20]
+	mi := &file_system_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3018,7 +3089,7 @@ func (x *PendingBucketChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingBucketChange.ProtoReflect.Descriptor instead.
 func (*PendingBucketChange) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{20}
+	return file_system_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PendingBucketChange) GetRequestId() []byte {
@@ -3072,7 +3143,7 @@ type BeginBucketChange struct {
 
 func (x *BeginBucketChange) Reset() {
 	*x = BeginBucketChange{}
-	mi := &file_system_proto_msgTypes[21]
+	mi := &file_system_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3084,7 +3155,7 @@ func (x *BeginBucketChange) String() string {
 func (*BeginBucketChange) ProtoMessage() {}
 
 func (x *BeginBucketChange) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[21]
+	mi := &file_system_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3097,7 +3168,7 @@ func (x *BeginBucketChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginBucketChange.ProtoReflect.Descriptor instead.
 func (*BeginBucketChange) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{21}
+	return file_system_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *BeginBucketChange) GetChange() *BucketChange {
@@ -3149,7 +3220,7 @@ type AdvanceBucketChange struct {
 
 func (x *AdvanceBucketChange) Reset() {
 	*x = AdvanceBucketChange{}
-	mi := &file_system_proto_msgTypes[22]
+	mi := &file_system_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3161,7 +3232,7 @@ func (x *AdvanceBucketChange) String() string {
 func (*AdvanceBucketChange) ProtoMessage() {}
 
 func (x *AdvanceBucketChange) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[22]
+	mi := &file_system_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3174,7 +3245,7 @@ func (x *AdvanceBucketChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceBucketChange.ProtoReflect.Descriptor instead.
 func (*AdvanceBucketChange) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{22}
+	return file_system_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AdvanceBucketChange) GetName() string {
@@ -3215,7 +3286,7 @@ type SealAccessSecrets struct {
 
 func (x *SealAccessSecrets) Reset() {
 	*x = SealAccessSecrets{}
-	mi := &file_system_proto_msgTypes[23]
+	mi := &file_system_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3227,7 +3298,7 @@ func (x *SealAccessSecrets) String() string {
 func (*SealAccessSecrets) ProtoMessage() {}
 
 func (x *SealAccessSecrets) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[23]
+	mi := &file_system_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3240,7 +3311,7 @@ func (x *SealAccessSecrets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealAccessSecrets.ProtoReflect.Descriptor instead.
 func (*SealAccessSecrets) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{23}
+	return file_system_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SealAccessSecrets) GetKeys() []*AccessKey {
@@ -3270,6 +3341,7 @@ type SystemCommand struct {
 	//	*SystemCommand_SetNodeState
 	//	*SystemCommand_BeginBucketChange
 	//	*SystemCommand_AdvanceBucketChange
+	//	*SystemCommand_EndInheritance
 	//	*SystemCommand_RecordKeyUses
 	//	*SystemCommand_MarkRecovered
 	//	*SystemCommand_AdvanceRecovery
@@ -3299,7 +3371,7 @@ type SystemCommand struct {
 
 func (x *SystemCommand) Reset() {
 	*x = SystemCommand{}
-	mi := &file_system_proto_msgTypes[24]
+	mi := &file_system_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3311,7 +3383,7 @@ func (x *SystemCommand) String() string {
 func (*SystemCommand) ProtoMessage() {}
 
 func (x *SystemCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[24]
+	mi := &file_system_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3324,7 +3396,7 @@ func (x *SystemCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SystemCommand.ProtoReflect.Descriptor instead.
 func (*SystemCommand) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{24}
+	return file_system_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SystemCommand) GetOperation() isSystemCommand_Operation {
@@ -3473,6 +3545,15 @@ func (x *SystemCommand) GetAdvanceBucketChange() *AdvanceBucketChange {
 	if x != nil {
 		if x, ok := x.Operation.(*SystemCommand_AdvanceBucketChange); ok {
 			return x.AdvanceBucketChange
+		}
+	}
+	return nil
+}
+
+func (x *SystemCommand) GetEndInheritance() *Bucket {
+	if x != nil {
+		if x, ok := x.Operation.(*SystemCommand_EndInheritance); ok {
+			return x.EndInheritance
 		}
 	}
 	return nil
@@ -3721,6 +3802,11 @@ type SystemCommand_AdvanceBucketChange struct {
 	AdvanceBucketChange *AdvanceBucketChange `protobuf:"bytes,11,opt,name=advance_bucket_change,json=advanceBucketChange,proto3,oneof"`
 }
 
+type SystemCommand_EndInheritance struct {
+	// Cluster version 5. Clears the predecessor_ids of the bucket that has this name and ID.
+	EndInheritance *Bucket `protobuf:"bytes,700,opt,name=end_inheritance,json=endInheritance,proto3,oneof"`
+}
+
 type SystemCommand_RecordKeyUses struct {
 	RecordKeyUses *KeyUses `protobuf:"bytes,32,opt,name=record_key_uses,json=recordKeyUses,proto3,oneof"`
 }
@@ -3832,6 +3918,8 @@ func (*SystemCommand_BeginBucketChange) isSystemCommand_Operation() {}
 
 func (*SystemCommand_AdvanceBucketChange) isSystemCommand_Operation() {}
 
+func (*SystemCommand_EndInheritance) isSystemCommand_Operation() {}
+
 func (*SystemCommand_RecordKeyUses) isSystemCommand_Operation() {}
 
 func (*SystemCommand_MarkRecovered) isSystemCommand_Operation() {}
@@ -3890,7 +3978,7 @@ type SystemQuery struct {
 
 func (x *SystemQuery) Reset() {
 	*x = SystemQuery{}
-	mi := &file_system_proto_msgTypes[25]
+	mi := &file_system_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3902,7 +3990,7 @@ func (x *SystemQuery) String() string {
 func (*SystemQuery) ProtoMessage() {}
 
 func (x *SystemQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[25]
+	mi := &file_system_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3915,7 +4003,7 @@ func (x *SystemQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SystemQuery.ProtoReflect.Descriptor instead.
 func (*SystemQuery) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{25}
+	return file_system_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SystemQuery) GetOperation() isSystemQuery_Operation {
@@ -4117,7 +4205,7 @@ type ListBuckets struct {
 
 func (x *ListBuckets) Reset() {
 	*x = ListBuckets{}
-	mi := &file_system_proto_msgTypes[26]
+	mi := &file_system_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4129,7 +4217,7 @@ func (x *ListBuckets) String() string {
 func (*ListBuckets) ProtoMessage() {}
 
 func (x *ListBuckets) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[26]
+	mi := &file_system_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4142,7 +4230,7 @@ func (x *ListBuckets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBuckets.ProtoReflect.Descriptor instead.
 func (*ListBuckets) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{26}
+	return file_system_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListBuckets) GetAfterName() string {
@@ -4199,6 +4287,8 @@ type SystemResult struct {
 	TokenClockOffsetUs int64 `protobuf:"zigzag64,23,opt,name=token_clock_offset_us,json=tokenClockOffsetUs,proto3" json:"token_clock_offset_us,omitempty"`
 	// get_bucket with NoSuchBucket: the last deleted bucket of that name, or 0.
 	DeletedBucketId uint64 `protobuf:"fixed64,21,opt,name=deleted_bucket_id,json=deletedBucketId,proto3" json:"deleted_bucket_id,omitempty"`
+	// The predecessor_ids that it had.
+	DeletedPredecessorIds []uint64 `protobuf:"fixed64,700,rep,packed,name=deleted_predecessor_ids,json=deletedPredecessorIds,proto3" json:"deleted_predecessor_ids,omitempty"`
 	// 0 unless the range or an ancestor was rebuilt.
 	RecoveryEpoch   uint64           `protobuf:"varint,140,opt,name=recovery_epoch,json=recoveryEpoch,proto3" json:"recovery_epoch,omitempty"`
 	AccountRecords  *AccountRecords  `protobuf:"bytes,800,opt,name=account_records,json=accountRecords,proto3" json:"account_records,omitempty"`
@@ -4210,7 +4300,7 @@ type SystemResult struct {
 
 func (x *SystemResult) Reset() {
 	*x = SystemResult{}
-	mi := &file_system_proto_msgTypes[27]
+	mi := &file_system_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4222,7 +4312,7 @@ func (x *SystemResult) String() string {
 func (*SystemResult) ProtoMessage() {}
 
 func (x *SystemResult) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[27]
+	mi := &file_system_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4235,7 +4325,7 @@ func (x *SystemResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SystemResult.ProtoReflect.Descriptor instead.
 func (*SystemResult) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{27}
+	return file_system_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SystemResult) GetError() *Error {
@@ -4329,6 +4419,13 @@ func (x *SystemResult) GetDeletedBucketId() uint64 {
 	return 0
 }
 
+func (x *SystemResult) GetDeletedPredecessorIds() []uint64 {
+	if x != nil {
+		return x.DeletedPredecessorIds
+	}
+	return nil
+}
+
 func (x *SystemResult) GetRecoveryEpoch() uint64 {
 	if x != nil {
 		return x.RecoveryEpoch
@@ -4362,9 +4459,8 @@ var File_system_proto protoreflect.FileDescriptor
 const file_system_proto_rawDesc = "" +
 	"\n" +
 	"\fsystem.proto\x12\n" +
-	"rangestore\x1a\faccess.proto\x1a\rarchive.proto\x1a\fbucket.proto\x1a\vclock.proto\x1a\fcommon.proto\x1a\x13node_identity.proto\x1a\x0econtacts.proto\x1a\x0eevidence.proto\x1a\x0fintegrity.proto\x1a\x10key_export.proto\x1a\vrange.proto\x1a\x11lost_chunks.proto\x1a\x14reconciliation.proto\x1a\x0erollback.proto\x1a\fsecret.proto\x1a\n" +
-	"site.proto\x1a\x0fslow_node.proto\x1a\rstorage.proto\x1a\x10tier_lease.proto\x1a\x14volume_control.proto\x1a\rwitness.proto\x1a\rupgrade.proto\x1a\vusage.proto\x1a\x11witness_set.proto\"\xeb\n" +
-	"\n" +
+	"rangestore\x1a\faccess.proto\x1a\rarchive.proto\x1a\fbucket.proto\x1a\vclock.proto\x1a\fcommon.proto\x1a\fimport.proto\x1a\x13node_identity.proto\x1a\x0econtacts.proto\x1a\x0eevidence.proto\x1a\x0fintegrity.proto\x1a\x10key_export.proto\x1a\vrange.proto\x1a\x11lost_chunks.proto\x1a\x14reconciliation.proto\x1a\x0erollback.proto\x1a\fsecret.proto\x1a\n" +
+	"site.proto\x1a\x0fslow_node.proto\x1a\rstorage.proto\x1a\x10tier_lease.proto\x1a\x14volume_control.proto\x1a\rwitness.proto\x1a\rupgrade.proto\x1a\vusage.proto\x1a\x11witness_set.proto\"\xab\v\n" +
 	"\n" +
 	"NodeReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
@@ -4387,7 +4483,8 @@ const file_system_proto_rawDesc = "" +
 	"\tintegrity\x18F \x01(\v2\x1b.rangestore.IntegrityStatusR\tintegrity\x124\n" +
 	"\aarchive\x18\xc8\x01 \x01(\v2\x19.rangestore.ArchiveStatusR\aarchive\x12G\n" +
 	"\x10recovered_ranges\x18\x8c\x01 \x01(\v2\x1b.rangestore.RecoveredRangesR\x0frecoveredRanges\x12)\n" +
-	"\x10refuses_new_data\x18\x91\x01 \x01(\bR\x0erefusesNewData\x12,\n" +
+	"\x10refuses_new_data\x18\x91\x01 \x01(\bR\x0erefusesNewData\x12>\n" +
+	"\rstalled_feeds\x18\x85\x06 \x01(\v2\x18.rangestore.StalledFeedsR\fstalledFeeds\x12,\n" +
 	"\x05disks\x18\x14 \x03(\v2\x16.rangestore.DiskReportR\x05disks\x123\n" +
 	"\atraffic\x18\x1e \x01(\v2\x19.rangestore.TrafficReportR\atraffic\x12.\n" +
 	"\x13scheduling_delay_us\x18x \x01(\x03R\x11schedulingDelayUs\x12 \n" +
@@ -4402,7 +4499,11 @@ const file_system_proto_rawDesc = "" +
 	"\x11boot_block_reason\x183 \x01(\x0e2\x1b.rangestore.BootBlockReasonR\x0fbootBlockReason\x121\n" +
 	"\x06secret\x18\xe6\x01 \x01(\v2\x18.rangestore.SecretReportR\x06secret\x124\n" +
 	"\x16silent_since_uptime_us\x18\xf0\x01 \x01(\x03R\x13silentSinceUptimeUs\x12\x18\n" +
-	"\anode_id\x18\x88\x04 \x01(\x06R\x06nodeId\"E\n" +
+	"\anode_id\x18\x88\x04 \x01(\x06R\x06nodeId\"C\n" +
+	"\fStalledFeeds\x12\x14\n" +
+	"\x05count\x18\x01 \x01(\x04R\x05count\x12\x1d\n" +
+	"\n" +
+	"bucket_ids\x18\x02 \x03(\x06R\tbucketIds\"E\n" +
 	"\x0eForeignCluster\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x14\n" +
@@ -4557,7 +4658,7 @@ const file_system_proto_rawDesc = "" +
 	"\x17remaining_replica_count\x18\x04 \x01(\x04R\x15remainingReplicaCount\x124\n" +
 	"\x16remaining_member_count\x18\x05 \x01(\x04R\x14remainingMemberCount\x12(\n" +
 	"\x10moves_per_minute\x18\x06 \x01(\x01R\x0emovesPerMinute\x12%\n" +
-	"\x0eblocking_cause\x18\a \x01(\tR\rblockingCause\"\xa4\a\n" +
+	"\x0eblocking_cause\x18\a \x01(\tR\rblockingCause\"\xd9\a\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"is_healthy\x18\x01 \x01(\bR\tisHealthy\x120\n" +
@@ -4580,7 +4681,8 @@ const file_system_proto_rawDesc = "" +
 	"\aarchive\x18\xc8\x01 \x01(\v2\x19.rangestore.ArchiveStatusR\aarchive\x12K\n" +
 	"\x1ftolerated_witness_failure_count\x18\x9d\x04 \x01(\rH\x00R\x1ctoleratedWitnessFailureCount\x88\x01\x01\x122\n" +
 	"\x12daily_growth_bytes\x18\xec\x04 \x01(\x03H\x01R\x10dailyGrowthBytes\x88\x01\x01\x12.\n" +
-	"\x05peers\x18\x82\x06 \x03(\v2\x17.rangestore.PeerSummaryR\x05peersB\"\n" +
+	"\x05peers\x18\x82\x06 \x03(\v2\x17.rangestore.PeerSummaryR\x05peers\x123\n" +
+	"\aimports\x18\x85\x06 \x03(\v2\x18.rangestore.ImportStatusR\aimportsB\"\n" +
 	" _tolerated_witness_failure_countB\x15\n" +
 	"\x13_daily_growth_bytes\"V\n" +
 	"\n" +
@@ -4667,7 +4769,7 @@ const file_system_proto_rawDesc = "" +
 	"\fis_not_empty\x18\x04 \x01(\bR\n" +
 	"isNotEmpty\">\n" +
 	"\x11SealAccessSecrets\x12)\n" +
-	"\x04keys\x18\x01 \x03(\v2\x15.rangestore.AccessKeyR\x04keys\"\xf8\x10\n" +
+	"\x04keys\x18\x01 \x03(\v2\x15.rangestore.AccessKeyR\x04keys\"\xb8\x11\n" +
 	"\rSystemCommand\x123\n" +
 	"\n" +
 	"put_volume\x18\x01 \x01(\v2\x12.rangestore.VolumeH\x00R\tputVolume\x122\n" +
@@ -4692,7 +4794,8 @@ const file_system_proto_rawDesc = "" +
 	"\x0eset_node_state\x18\t \x01(\v2\x18.rangestore.SetNodeStateH\x00R\fsetNodeState\x12O\n" +
 	"\x13begin_bucket_change\x18\n" +
 	" \x01(\v2\x1d.rangestore.BeginBucketChangeH\x00R\x11beginBucketChange\x12U\n" +
-	"\x15advance_bucket_change\x18\v \x01(\v2\x1f.rangestore.AdvanceBucketChangeH\x00R\x13advanceBucketChange\x12=\n" +
+	"\x15advance_bucket_change\x18\v \x01(\v2\x1f.rangestore.AdvanceBucketChangeH\x00R\x13advanceBucketChange\x12>\n" +
+	"\x0fend_inheritance\x18\xbc\x05 \x01(\v2\x12.rangestore.BucketH\x00R\x0eendInheritance\x12=\n" +
 	"\x0frecord_key_uses\x18  \x01(\v2\x13.rangestore.KeyUsesH\x00R\rrecordKeyUses\x12C\n" +
 	"\x0emark_recovered\x18\x8c\x01 \x01(\v2\x19.rangestore.MarkRecoveredH\x00R\rmarkRecovered\x12I\n" +
 	"\x10advance_recovery\x18\x8d\x01 \x01(\v2\x1b.rangestore.AdvanceRecoveryH\x00R\x0fadvanceRecovery\x12I\n" +
@@ -4738,7 +4841,7 @@ const file_system_proto_rawDesc = "" +
 	"\x06prefix\x18\x03 \x01(\tR\x06prefix\x12\x14\n" +
 	"\x05names\x18\x04 \x03(\tR\x05names\x12\x1e\n" +
 	"\n" +
-	"account_id\x18\xa0\x06 \x01(\tR\taccountId\"\xd7\x06\n" +
+	"account_id\x18\xa0\x06 \x01(\tR\taccountId\"\x90\a\n" +
 	"\fSystemResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.rangestore.ErrorR\x05error\x12,\n" +
 	"\abuckets\x18\x02 \x03(\v2\x12.rangestore.BucketR\abuckets\x12,\n" +
@@ -4754,7 +4857,8 @@ const file_system_proto_rawDesc = "" +
 	"\x10token_request_id\x18\x14 \x01(\fR\x0etokenRequestId\x12+\n" +
 	"\x12token_signed_at_us\x18\x16 \x01(\x03R\x0ftokenSignedAtUs\x121\n" +
 	"\x15token_clock_offset_us\x18\x17 \x01(\x12R\x12tokenClockOffsetUs\x12*\n" +
-	"\x11deleted_bucket_id\x18\x15 \x01(\x06R\x0fdeletedBucketId\x12&\n" +
+	"\x11deleted_bucket_id\x18\x15 \x01(\x06R\x0fdeletedBucketId\x127\n" +
+	"\x17deleted_predecessor_ids\x18\xbc\x05 \x03(\x06R\x15deletedPredecessorIds\x12&\n" +
 	"\x0erecovery_epoch\x18\x8c\x01 \x01(\x04R\rrecoveryEpoch\x12D\n" +
 	"\x0faccount_records\x18\xa0\x06 \x01(\v2\x1a.rangestore.AccountRecordsR\x0eaccountRecords\x12E\n" +
 	"\x10bucket_histories\x18\xa1\x06 \x03(\v2\x19.rangestore.BucketHistoryR\x0fbucketHistories\x12;\n" +
@@ -4787,271 +4891,276 @@ func file_system_proto_rawDescGZIP() []byte {
 }
 
 var file_system_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_system_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_system_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_system_proto_goTypes = []any{
 	(NodeRole)(0),                 // 0: rangestore.NodeRole
 	(NodeState)(0),                // 1: rangestore.NodeState
 	(Severity)(0),                 // 2: rangestore.Severity
 	(*NodeReport)(nil),            // 3: rangestore.NodeReport
-	(*ForeignCluster)(nil),        // 4: rangestore.ForeignCluster
-	(*TrafficReport)(nil),         // 5: rangestore.TrafficReport
-	(*NodeStatus)(nil),            // 6: rangestore.NodeStatus
-	(*Heartbeat)(nil),             // 7: rangestore.Heartbeat
-	(*ClusterConfig)(nil),         // 8: rangestore.ClusterConfig
-	(*HeartbeatResponse)(nil),     // 9: rangestore.HeartbeatResponse
-	(*LookupRanges)(nil),          // 10: rangestore.LookupRanges
-	(*ControlRequest)(nil),        // 11: rangestore.ControlRequest
-	(*Initialize)(nil),            // 12: rangestore.Initialize
-	(*ListRanges)(nil),            // 13: rangestore.ListRanges
-	(*SetNodeState)(nil),          // 14: rangestore.SetNodeState
-	(*HealthCheck)(nil),           // 15: rangestore.HealthCheck
-	(*NodeProgress)(nil),          // 16: rangestore.NodeProgress
-	(*ClusterStatus)(nil),         // 17: rangestore.ClusterStatus
-	(*StopSafety)(nil),            // 18: rangestore.StopSafety
-	(*ControlResponse)(nil),       // 19: rangestore.ControlResponse
-	(*SystemState)(nil),           // 20: rangestore.SystemState
-	(*GrowthSample)(nil),          // 21: rangestore.GrowthSample
-	(*NodeRecord)(nil),            // 22: rangestore.NodeRecord
-	(*PendingBucketChange)(nil),   // 23: rangestore.PendingBucketChange
-	(*BeginBucketChange)(nil),     // 24: rangestore.BeginBucketChange
-	(*AdvanceBucketChange)(nil),   // 25: rangestore.AdvanceBucketChange
-	(*SealAccessSecrets)(nil),     // 26: rangestore.SealAccessSecrets
-	(*SystemCommand)(nil),         // 27: rangestore.SystemCommand
-	(*SystemQuery)(nil),           // 28: rangestore.SystemQuery
-	(*ListBuckets)(nil),           // 29: rangestore.ListBuckets
-	(*SystemResult)(nil),          // 30: rangestore.SystemResult
-	nil,                           // 31: rangestore.TrafficReport.ErrorCountsEntry
-	(*IntegrityStatus)(nil),       // 32: rangestore.IntegrityStatus
-	(*ArchiveStatus)(nil),         // 33: rangestore.ArchiveStatus
-	(*RecoveredRanges)(nil),       // 34: rangestore.RecoveredRanges
-	(*DiskReport)(nil),            // 35: rangestore.DiskReport
-	(*LatencyReport)(nil),         // 36: rangestore.LatencyReport
-	(BootBlockReason)(0),          // 37: rangestore.BootBlockReason
-	(*SecretReport)(nil),          // 38: rangestore.SecretReport
-	(*Exclusion)(nil),             // 39: rangestore.Exclusion
-	(*Reachability)(nil),          // 40: rangestore.Reachability
-	(*RangeReport)(nil),           // 41: rangestore.RangeReport
-	(*CarriedTime)(nil),           // 42: rangestore.CarriedTime
-	(*Settings)(nil),              // 43: rangestore.Settings
-	(*AccessKey)(nil),             // 44: rangestore.AccessKey
-	(*SiteConfig)(nil),            // 45: rangestore.SiteConfig
-	(*TimeSample)(nil),            // 46: rangestore.TimeSample
-	(*RangeDescriptor)(nil),       // 47: rangestore.RangeDescriptor
-	(*Contacts)(nil),              // 48: rangestore.Contacts
-	(*ExclusionList)(nil),         // 49: rangestore.ExclusionList
-	(*TierLease)(nil),             // 50: rangestore.TierLease
-	(*AccessChange)(nil),          // 51: rangestore.AccessChange
-	(*BucketChange)(nil),          // 52: rangestore.BucketChange
-	(*VolumeControlRequest)(nil),  // 53: rangestore.VolumeControlRequest
-	(*Empty)(nil),                 // 54: rangestore.Empty
-	(*AccessKeyChange)(nil),       // 55: rangestore.AccessKeyChange
-	(*AcceptLoss)(nil),            // 56: rangestore.AcceptLoss
-	(*ConfirmClock)(nil),          // 57: rangestore.ConfirmClock
-	(*RollbackRequest)(nil),       // 58: rangestore.RollbackRequest
-	(*KeyUses)(nil),               // 59: rangestore.KeyUses
-	(*RotateSecret)(nil),          // 60: rangestore.RotateSecret
-	(*SiteRequest)(nil),           // 61: rangestore.SiteRequest
-	(*KeyExport)(nil),             // 62: rangestore.KeyExport
-	(*PrincipalNames)(nil),        // 63: rangestore.PrincipalNames
-	(*AccountChange)(nil),         // 64: rangestore.AccountChange
-	(*UsageReport)(nil),           // 65: rangestore.UsageReport
-	(*Bucket)(nil),                // 66: rangestore.Bucket
-	(*BucketRequester)(nil),       // 67: rangestore.BucketRequester
-	(*UpgradeOptions)(nil),        // 68: rangestore.UpgradeOptions
-	(*VolumeStatus)(nil),          // 69: rangestore.VolumeStatus
-	(*Redundancy)(nil),            // 70: rangestore.Redundancy
-	(*PeerSummary)(nil),           // 71: rangestore.PeerSummary
-	(*Error)(nil),                 // 72: rangestore.Error
-	(*RangeLocation)(nil),         // 73: rangestore.RangeLocation
-	(*VolumeControlResponse)(nil), // 74: rangestore.VolumeControlResponse
-	(*AcceptedLoss)(nil),          // 75: rangestore.AcceptedLoss
-	(*WitnessList)(nil),           // 76: rangestore.WitnessList
-	(*RollbackOutcome)(nil),       // 77: rangestore.RollbackOutcome
-	(*ClockConfirmation)(nil),     // 78: rangestore.ClockConfirmation
-	(*Reconciliation)(nil),        // 79: rangestore.Reconciliation
-	(*SiteResponse)(nil),          // 80: rangestore.SiteResponse
-	(*KeyImportResult)(nil),       // 81: rangestore.KeyImportResult
-	(*Principals)(nil),            // 82: rangestore.Principals
-	(*Account)(nil),               // 83: rangestore.Account
-	(*Capacity)(nil),              // 84: rangestore.Capacity
-	(*ClusterRecovery)(nil),       // 85: rangestore.ClusterRecovery
-	(*Mark)(nil),                  // 86: rangestore.Mark
-	(*WitnessSet)(nil),            // 87: rangestore.WitnessSet
-	(*CommandTime)(nil),           // 88: rangestore.CommandTime
-	(*Volume)(nil),                // 89: rangestore.Volume
-	(*MarkRecovered)(nil),         // 90: rangestore.MarkRecovered
-	(*AdvanceRecovery)(nil),       // 91: rangestore.AdvanceRecovery
-	(*ReconcileBucket)(nil),       // 92: rangestore.ReconcileBucket
-	(*FenceList)(nil),             // 93: rangestore.FenceList
-	(*PutWitnessSet)(nil),         // 94: rangestore.PutWitnessSet
-	(*SiteConfigChange)(nil),      // 95: rangestore.SiteConfigChange
-	(*ImportAccess)(nil),          // 96: rangestore.ImportAccess
-	(*UsageDays)(nil),             // 97: rangestore.UsageDays
-	(*BucketHistories)(nil),       // 98: rangestore.BucketHistories
-	(*AccountQuery)(nil),          // 99: rangestore.AccountQuery
-	(*ListBucketHistories)(nil),   // 100: rangestore.ListBucketHistories
-	(*AccountRecords)(nil),        // 101: rangestore.AccountRecords
-	(*BucketHistory)(nil),         // 102: rangestore.BucketHistory
+	(*StalledFeeds)(nil),          // 4: rangestore.StalledFeeds
+	(*ForeignCluster)(nil),        // 5: rangestore.ForeignCluster
+	(*TrafficReport)(nil),         // 6: rangestore.TrafficReport
+	(*NodeStatus)(nil),            // 7: rangestore.NodeStatus
+	(*Heartbeat)(nil),             // 8: rangestore.Heartbeat
+	(*ClusterConfig)(nil),         // 9: rangestore.ClusterConfig
+	(*HeartbeatResponse)(nil),     // 10: rangestore.HeartbeatResponse
+	(*LookupRanges)(nil),          // 11: rangestore.LookupRanges
+	(*ControlRequest)(nil),        // 12: rangestore.ControlRequest
+	(*Initialize)(nil),            // 13: rangestore.Initialize
+	(*ListRanges)(nil),            // 14: rangestore.ListRanges
+	(*SetNodeState)(nil),          // 15: rangestore.SetNodeState
+	(*HealthCheck)(nil),           // 16: rangestore.HealthCheck
+	(*NodeProgress)(nil),          // 17: rangestore.NodeProgress
+	(*ClusterStatus)(nil),         // 18: rangestore.ClusterStatus
+	(*StopSafety)(nil),            // 19: rangestore.StopSafety
+	(*ControlResponse)(nil),       // 20: rangestore.ControlResponse
+	(*SystemState)(nil),           // 21: rangestore.SystemState
+	(*GrowthSample)(nil),          // 22: rangestore.GrowthSample
+	(*NodeRecord)(nil),            // 23: rangestore.NodeRecord
+	(*PendingBucketChange)(nil),   // 24: rangestore.PendingBucketChange
+	(*BeginBucketChange)(nil),     // 25: rangestore.BeginBucketChange
+	(*AdvanceBucketChange)(nil),   // 26: rangestore.AdvanceBucketChange
+	(*SealAccessSecrets)(nil),     // 27: rangestore.SealAccessSecrets
+	(*SystemCommand)(nil),         // 28: rangestore.SystemCommand
+	(*SystemQuery)(nil),           // 29: rangestore.SystemQuery
+	(*ListBuckets)(nil),           // 30: rangestore.ListBuckets
+	(*SystemResult)(nil),          // 31: rangestore.SystemResult
+	nil,                           // 32: rangestore.TrafficReport.ErrorCountsEntry
+	(*IntegrityStatus)(nil),       // 33: rangestore.IntegrityStatus
+	(*ArchiveStatus)(nil),         // 34: rangestore.ArchiveStatus
+	(*RecoveredRanges)(nil),       // 35: rangestore.RecoveredRanges
+	(*DiskReport)(nil),            // 36: rangestore.DiskReport
+	(*LatencyReport)(nil),         // 37: rangestore.LatencyReport
+	(BootBlockReason)(0),          // 38: rangestore.BootBlockReason
+	(*SecretReport)(nil),          // 39: rangestore.SecretReport
+	(*Exclusion)(nil),             // 40: rangestore.Exclusion
+	(*Reachability)(nil),          // 41: rangestore.Reachability
+	(*RangeReport)(nil),           // 42: rangestore.RangeReport
+	(*CarriedTime)(nil),           // 43: rangestore.CarriedTime
+	(*Settings)(nil),              // 44: rangestore.Settings
+	(*AccessKey)(nil),             // 45: rangestore.AccessKey
+	(*SiteConfig)(nil),            // 46: rangestore.SiteConfig
+	(*TimeSample)(nil),            // 47: rangestore.TimeSample
+	(*RangeDescriptor)(nil),       // 48: rangestore.RangeDescriptor
+	(*Contacts)(nil),              // 49: rangestore.Contacts
+	(*ExclusionList)(nil),         // 50: rangestore.ExclusionList
+	(*TierLease)(nil),             // 51: rangestore.TierLease
+	(*AccessChange)(nil),          // 52: rangestore.AccessChange
+	(*BucketChange)(nil),          // 53: rangestore.BucketChange
+	(*VolumeControlRequest)(nil),  // 54: rangestore.VolumeControlRequest
+	(*Empty)(nil),                 // 55: rangestore.Empty
+	(*AccessKeyChange)(nil),       // 56: rangestore.AccessKeyChange
+	(*AcceptLoss)(nil),            // 57: rangestore.AcceptLoss
+	(*ConfirmClock)(nil),          // 58: rangestore.ConfirmClock
+	(*RollbackRequest)(nil),       // 59: rangestore.RollbackRequest
+	(*KeyUses)(nil),               // 60: rangestore.KeyUses
+	(*RotateSecret)(nil),          // 61: rangestore.RotateSecret
+	(*SiteRequest)(nil),           // 62: rangestore.SiteRequest
+	(*KeyExport)(nil),             // 63: rangestore.KeyExport
+	(*PrincipalNames)(nil),        // 64: rangestore.PrincipalNames
+	(*AccountChange)(nil),         // 65: rangestore.AccountChange
+	(*UsageReport)(nil),           // 66: rangestore.UsageReport
+	(*Bucket)(nil),                // 67: rangestore.Bucket
+	(*BucketRequester)(nil),       // 68: rangestore.BucketRequester
+	(*UpgradeOptions)(nil),        // 69: rangestore.UpgradeOptions
+	(*VolumeStatus)(nil),          // 70: rangestore.VolumeStatus
+	(*Redundancy)(nil),            // 71: rangestore.Redundancy
+	(*PeerSummary)(nil),           // 72: rangestore.PeerSummary
+	(*ImportStatus)(nil),          // 73: rangestore.ImportStatus
+	(*Error)(nil),                 // 74: rangestore.Error
+	(*RangeLocation)(nil),         // 75: rangestore.RangeLocation
+	(*VolumeControlResponse)(nil), // 76: rangestore.VolumeControlResponse
+	(*AcceptedLoss)(nil),          // 77: rangestore.AcceptedLoss
+	(*WitnessList)(nil),           // 78: rangestore.WitnessList
+	(*RollbackOutcome)(nil),       // 79: rangestore.RollbackOutcome
+	(*ClockConfirmation)(nil),     // 80: rangestore.ClockConfirmation
+	(*Reconciliation)(nil),        // 81: rangestore.Reconciliation
+	(*SiteResponse)(nil),          // 82: rangestore.SiteResponse
+	(*KeyImportResult)(nil),       // 83: rangestore.KeyImportResult
+	(*Principals)(nil),            // 84: rangestore.Principals
+	(*Account)(nil),               // 85: rangestore.Account
+	(*Capacity)(nil),              // 86: rangestore.Capacity
+	(*ClusterRecovery)(nil),       // 87: rangestore.ClusterRecovery
+	(*Mark)(nil),                  // 88: rangestore.Mark
+	(*WitnessSet)(nil),            // 89: rangestore.WitnessSet
+	(*CommandTime)(nil),           // 90: rangestore.CommandTime
+	(*Volume)(nil),                // 91: rangestore.Volume
+	(*MarkRecovered)(nil),         // 92: rangestore.MarkRecovered
+	(*AdvanceRecovery)(nil),       // 93: rangestore.AdvanceRecovery
+	(*ReconcileBucket)(nil),       // 94: rangestore.ReconcileBucket
+	(*FenceList)(nil),             // 95: rangestore.FenceList
+	(*PutWitnessSet)(nil),         // 96: rangestore.PutWitnessSet
+	(*SiteConfigChange)(nil),      // 97: rangestore.SiteConfigChange
+	(*ImportAccess)(nil),          // 98: rangestore.ImportAccess
+	(*UsageDays)(nil),             // 99: rangestore.UsageDays
+	(*BucketHistories)(nil),       // 100: rangestore.BucketHistories
+	(*AccountQuery)(nil),          // 101: rangestore.AccountQuery
+	(*ListBucketHistories)(nil),   // 102: rangestore.ListBucketHistories
+	(*AccountRecords)(nil),        // 103: rangestore.AccountRecords
+	(*BucketHistory)(nil),         // 104: rangestore.BucketHistory
 }
 var file_system_proto_depIdxs = []int32{
 	0,   // 0: rangestore.NodeReport.role:type_name -> rangestore.NodeRole
-	32,  // 1: rangestore.NodeReport.integrity:type_name -> rangestore.IntegrityStatus
-	33,  // 2: rangestore.NodeReport.archive:type_name -> rangestore.ArchiveStatus
-	34,  // 3: rangestore.NodeReport.recovered_ranges:type_name -> rangestore.RecoveredRanges
-	35,  // 4: rangestore.NodeReport.disks:type_name -> rangestore.DiskReport
-	5,   // 5: rangestore.NodeReport.traffic:type_name -> rangestore.TrafficReport
-	4,   // 6: rangestore.NodeReport.foreign_clusters:type_name -> rangestore.ForeignCluster
-	36,  // 7: rangestore.NodeReport.latency:type_name -> rangestore.LatencyReport
-	37,  // 8: rangestore.NodeReport.boot_block_reason:type_name -> rangestore.BootBlockReason
-	38,  // 9: rangestore.NodeReport.secret:type_name -> rangestore.SecretReport
-	31,  // 10: rangestore.TrafficReport.error_counts:type_name -> rangestore.TrafficReport.ErrorCountsEntry
-	3,   // 11: rangestore.NodeStatus.report:type_name -> rangestore.NodeReport
-	1,   // 12: rangestore.NodeStatus.state:type_name -> rangestore.NodeState
-	39,  // 13: rangestore.NodeStatus.exclusions:type_name -> rangestore.Exclusion
-	40,  // 14: rangestore.NodeStatus.reachability:type_name -> rangestore.Reachability
-	3,   // 15: rangestore.Heartbeat.node:type_name -> rangestore.NodeReport
-	41,  // 16: rangestore.Heartbeat.changed_ranges:type_name -> rangestore.RangeReport
-	42,  // 17: rangestore.Heartbeat.carried_time:type_name -> rangestore.CarriedTime
-	43,  // 18: rangestore.ClusterConfig.settings:type_name -> rangestore.Settings
-	44,  // 19: rangestore.ClusterConfig.access_keys:type_name -> rangestore.AccessKey
-	45,  // 20: rangestore.ClusterConfig.sites:type_name -> rangestore.SiteConfig
-	46,  // 21: rangestore.HeartbeatResponse.sample:type_name -> rangestore.TimeSample
-	8,   // 22: rangestore.HeartbeatResponse.config:type_name -> rangestore.ClusterConfig
-	1,   // 23: rangestore.HeartbeatResponse.state:type_name -> rangestore.NodeState
-	47,  // 24: rangestore.HeartbeatResponse.newer_ranges:type_name -> rangestore.RangeDescriptor
-	48,  // 25: rangestore.HeartbeatResponse.contacts:type_name -> rangestore.Contacts
-	49,  // 26: rangestore.HeartbeatResponse.exclusions:type_name -> rangestore.ExclusionList
-	35,  // 27: rangestore.HeartbeatResponse.registered_disks:type_name -> rangestore.DiskReport
-	50,  // 28: rangestore.HeartbeatResponse.tier_lease:type_name -> rangestore.TierLease
-	51,  // 29: rangestore.HeartbeatResponse.access_change:type_name -> rangestore.AccessChange
-	7,   // 30: rangestore.ControlRequest.heartbeat:type_name -> rangestore.Heartbeat
-	10,  // 31: rangestore.ControlRequest.lookup_ranges:type_name -> rangestore.LookupRanges
-	52,  // 32: rangestore.ControlRequest.change_bucket:type_name -> rangestore.BucketChange
-	53,  // 33: rangestore.ControlRequest.volume:type_name -> rangestore.VolumeControlRequest
-	12,  // 34: rangestore.ControlRequest.initialize:type_name -> rangestore.Initialize
-	54,  // 35: rangestore.ControlRequest.finalize_upgrade:type_name -> rangestore.Empty
-	54,  // 36: rangestore.ControlRequest.migrate_data:type_name -> rangestore.Empty
-	54,  // 37: rangestore.ControlRequest.get_settings:type_name -> rangestore.Empty
-	43,  // 38: rangestore.ControlRequest.update_settings:type_name -> rangestore.Settings
-	55,  // 39: rangestore.ControlRequest.change_access_key:type_name -> rangestore.AccessKeyChange
-	54,  // 40: rangestore.ControlRequest.list_access_keys:type_name -> rangestore.Empty
-	54,  // 41: rangestore.ControlRequest.get_status:type_name -> rangestore.Empty
-	13,  // 42: rangestore.ControlRequest.list_ranges:type_name -> rangestore.ListRanges
-	14,  // 43: rangestore.ControlRequest.set_node_state:type_name -> rangestore.SetNodeState
-	56,  // 44: rangestore.ControlRequest.accept_loss:type_name -> rangestore.AcceptLoss
-	57,  // 45: rangestore.ControlRequest.confirm_clock:type_name -> rangestore.ConfirmClock
-	58,  // 46: rangestore.ControlRequest.roll_back_keys:type_name -> rangestore.RollbackRequest
-	59,  // 47: rangestore.ControlRequest.record_key_uses:type_name -> rangestore.KeyUses
-	54,  // 48: rangestore.ControlRequest.reconcile:type_name -> rangestore.Empty
-	54,  // 49: rangestore.ControlRequest.resume_deletions:type_name -> rangestore.Empty
-	54,  // 50: rangestore.ControlRequest.end_quarantine:type_name -> rangestore.Empty
-	60,  // 51: rangestore.ControlRequest.rotate_secret:type_name -> rangestore.RotateSecret
-	61,  // 52: rangestore.ControlRequest.site:type_name -> rangestore.SiteRequest
-	62,  // 53: rangestore.ControlRequest.import_keys:type_name -> rangestore.KeyExport
-	63,  // 54: rangestore.ControlRequest.load_principals:type_name -> rangestore.PrincipalNames
-	64,  // 55: rangestore.ControlRequest.change_account:type_name -> rangestore.AccountChange
-	65,  // 56: rangestore.ControlRequest.report_usage:type_name -> rangestore.UsageReport
-	66,  // 57: rangestore.ControlRequest.get_capacity:type_name -> rangestore.Bucket
-	67,  // 58: rangestore.ControlRequest.bucket_requester:type_name -> rangestore.BucketRequester
-	68,  // 59: rangestore.ControlRequest.upgrade_options:type_name -> rangestore.UpgradeOptions
-	43,  // 60: rangestore.Initialize.settings:type_name -> rangestore.Settings
-	44,  // 61: rangestore.Initialize.root_key:type_name -> rangestore.AccessKey
-	1,   // 62: rangestore.SetNodeState.state:type_name -> rangestore.NodeState
-	2,   // 63: rangestore.HealthCheck.severity:type_name -> rangestore.Severity
-	1,   // 64: rangestore.NodeProgress.state:type_name -> rangestore.NodeState
-	2,   // 65: rangestore.ClusterStatus.severity:type_name -> rangestore.Severity
-	15,  // 66: rangestore.ClusterStatus.checks:type_name -> rangestore.HealthCheck
-	6,   // 67: rangestore.ClusterStatus.nodes:type_name -> rangestore.NodeStatus
-	69,  // 68: rangestore.ClusterStatus.volumes:type_name -> rangestore.VolumeStatus
-	16,  // 69: rangestore.ClusterStatus.progress:type_name -> rangestore.NodeProgress
-	46,  // 70: rangestore.ClusterStatus.time:type_name -> rangestore.TimeSample
-	70,  // 71: rangestore.ClusterStatus.range_redundancy:type_name -> rangestore.Redundancy
-	33,  // 72: rangestore.ClusterStatus.archive:type_name -> rangestore.ArchiveStatus
-	71,  // 73: rangestore.ClusterStatus.peers:type_name -> rangestore.PeerSummary
-	15,  // 74: rangestore.StopSafety.checks:type_name -> rangestore.HealthCheck
-	72,  // 75: rangestore.ControlResponse.error:type_name -> rangestore.Error
-	9,   // 76: rangestore.ControlResponse.heartbeat:type_name -> rangestore.HeartbeatResponse
-	73,  // 77: rangestore.ControlResponse.ranges:type_name -> rangestore.RangeLocation
-	66,  // 78: rangestore.ControlResponse.bucket:type_name -> rangestore.Bucket
-	74,  // 79: rangestore.ControlResponse.volume:type_name -> rangestore.VolumeControlResponse
-	43,  // 80: rangestore.ControlResponse.settings:type_name -> rangestore.Settings
-	44,  // 81: rangestore.ControlResponse.access_keys:type_name -> rangestore.AccessKey
-	17,  // 82: rangestore.ControlResponse.status:type_name -> rangestore.ClusterStatus
-	41,  // 83: rangestore.ControlResponse.range_reports:type_name -> rangestore.RangeReport
-	18,  // 84: rangestore.ControlResponse.stop_safety:type_name -> rangestore.StopSafety
-	75,  // 85: rangestore.ControlResponse.accepted_loss:type_name -> rangestore.AcceptedLoss
-	22,  // 86: rangestore.ControlResponse.node_tombstone:type_name -> rangestore.NodeRecord
-	76,  // 87: rangestore.ControlResponse.witnesses:type_name -> rangestore.WitnessList
-	77,  // 88: rangestore.ControlResponse.rollback:type_name -> rangestore.RollbackOutcome
-	78,  // 89: rangestore.ControlResponse.clock_confirmation:type_name -> rangestore.ClockConfirmation
-	79,  // 90: rangestore.ControlResponse.reconciliation:type_name -> rangestore.Reconciliation
-	80,  // 91: rangestore.ControlResponse.site:type_name -> rangestore.SiteResponse
-	62,  // 92: rangestore.ControlResponse.key_export:type_name -> rangestore.KeyExport
-	81,  // 93: rangestore.ControlResponse.key_import:type_name -> rangestore.KeyImportResult
-	82,  // 94: rangestore.ControlResponse.principals:type_name -> rangestore.Principals
-	83,  // 95: rangestore.ControlResponse.account:type_name -> rangestore.Account
-	84,  // 96: rangestore.ControlResponse.capacity:type_name -> rangestore.Capacity
-	46,  // 97: rangestore.SystemState.sample:type_name -> rangestore.TimeSample
-	43,  // 98: rangestore.SystemState.settings:type_name -> rangestore.Settings
-	85,  // 99: rangestore.SystemState.recovery:type_name -> rangestore.ClusterRecovery
-	86,  // 100: rangestore.SystemState.fences:type_name -> rangestore.Mark
-	87,  // 101: rangestore.SystemState.witness_set:type_name -> rangestore.WitnessSet
-	45,  // 102: rangestore.SystemState.sites:type_name -> rangestore.SiteConfig
-	21,  // 103: rangestore.SystemState.growth_samples:type_name -> rangestore.GrowthSample
-	3,   // 104: rangestore.NodeRecord.report:type_name -> rangestore.NodeReport
-	1,   // 105: rangestore.NodeRecord.state:type_name -> rangestore.NodeState
-	66,  // 106: rangestore.PendingBucketChange.target:type_name -> rangestore.Bucket
-	72,  // 107: rangestore.PendingBucketChange.error:type_name -> rangestore.Error
-	52,  // 108: rangestore.BeginBucketChange.change:type_name -> rangestore.BucketChange
-	88,  // 109: rangestore.BeginBucketChange.time:type_name -> rangestore.CommandTime
-	67,  // 110: rangestore.BeginBucketChange.requester:type_name -> rangestore.BucketRequester
-	44,  // 111: rangestore.SealAccessSecrets.keys:type_name -> rangestore.AccessKey
-	89,  // 112: rangestore.SystemCommand.put_volume:type_name -> rangestore.Volume
-	54,  // 113: rangestore.SystemCommand.begin_term:type_name -> rangestore.Empty
-	46,  // 114: rangestore.SystemCommand.put_sample:type_name -> rangestore.TimeSample
-	12,  // 115: rangestore.SystemCommand.initialize:type_name -> rangestore.Initialize
-	43,  // 116: rangestore.SystemCommand.put_settings:type_name -> rangestore.Settings
-	55,  // 117: rangestore.SystemCommand.change_access_key:type_name -> rangestore.AccessKeyChange
-	26,  // 118: rangestore.SystemCommand.seal_access_secrets:type_name -> rangestore.SealAccessSecrets
-	3,   // 119: rangestore.SystemCommand.register_node:type_name -> rangestore.NodeReport
-	14,  // 120: rangestore.SystemCommand.set_node_state:type_name -> rangestore.SetNodeState
-	24,  // 121: rangestore.SystemCommand.begin_bucket_change:type_name -> rangestore.BeginBucketChange
-	25,  // 122: rangestore.SystemCommand.advance_bucket_change:type_name -> rangestore.AdvanceBucketChange
-	59,  // 123: rangestore.SystemCommand.record_key_uses:type_name -> rangestore.KeyUses
-	90,  // 124: rangestore.SystemCommand.mark_recovered:type_name -> rangestore.MarkRecovered
-	91,  // 125: rangestore.SystemCommand.advance_recovery:type_name -> rangestore.AdvanceRecovery
-	92,  // 126: rangestore.SystemCommand.reconcile_bucket:type_name -> rangestore.ReconcileBucket
-	24,  // 127: rangestore.SystemCommand.queue_bucket_change:type_name -> rangestore.BeginBucketChange
-	52,  // 128: rangestore.SystemCommand.dequeue_bucket_change:type_name -> rangestore.BucketChange
-	93,  // 129: rangestore.SystemCommand.put_fences:type_name -> rangestore.FenceList
-	94,  // 130: rangestore.SystemCommand.put_witness_set:type_name -> rangestore.PutWitnessSet
-	95,  // 131: rangestore.SystemCommand.change_sites:type_name -> rangestore.SiteConfigChange
-	96,  // 132: rangestore.SystemCommand.import_access:type_name -> rangestore.ImportAccess
-	64,  // 133: rangestore.SystemCommand.change_account:type_name -> rangestore.AccountChange
-	97,  // 134: rangestore.SystemCommand.put_usage:type_name -> rangestore.UsageDays
-	98,  // 135: rangestore.SystemCommand.add_bucket_histories:type_name -> rangestore.BucketHistories
-	21,  // 136: rangestore.SystemCommand.add_growth_sample:type_name -> rangestore.GrowthSample
-	29,  // 137: rangestore.SystemQuery.list_buckets:type_name -> rangestore.ListBuckets
-	54,  // 138: rangestore.SystemQuery.get_wrapped_cluster_key:type_name -> rangestore.Empty
-	54,  // 139: rangestore.SystemQuery.get_recovery_epoch:type_name -> rangestore.Empty
-	54,  // 140: rangestore.SystemQuery.get_cluster_version:type_name -> rangestore.Empty
-	99,  // 141: rangestore.SystemQuery.query_account:type_name -> rangestore.AccountQuery
-	100, // 142: rangestore.SystemQuery.list_bucket_histories:type_name -> rangestore.ListBucketHistories
-	72,  // 143: rangestore.SystemResult.error:type_name -> rangestore.Error
-	66,  // 144: rangestore.SystemResult.buckets:type_name -> rangestore.Bucket
-	89,  // 145: rangestore.SystemResult.volumes:type_name -> rangestore.Volume
-	20,  // 146: rangestore.SystemResult.state:type_name -> rangestore.SystemState
-	44,  // 147: rangestore.SystemResult.access_key:type_name -> rangestore.AccessKey
-	22,  // 148: rangestore.SystemResult.node:type_name -> rangestore.NodeRecord
-	23,  // 149: rangestore.SystemResult.pending_change:type_name -> rangestore.PendingBucketChange
-	101, // 150: rangestore.SystemResult.account_records:type_name -> rangestore.AccountRecords
-	102, // 151: rangestore.SystemResult.bucket_histories:type_name -> rangestore.BucketHistory
-	81,  // 152: rangestore.SystemResult.key_import:type_name -> rangestore.KeyImportResult
-	153, // [153:153] is the sub-list for method output_type
-	153, // [153:153] is the sub-list for method input_type
-	153, // [153:153] is the sub-list for extension type_name
-	153, // [153:153] is the sub-list for extension extendee
-	0,   // [0:153] is the sub-list for field type_name
+	33,  // 1: rangestore.NodeReport.integrity:type_name -> rangestore.IntegrityStatus
+	34,  // 2: rangestore.NodeReport.archive:type_name -> rangestore.ArchiveStatus
+	35,  // 3: rangestore.NodeReport.recovered_ranges:type_name -> rangestore.RecoveredRanges
+	4,   // 4: rangestore.NodeReport.stalled_feeds:type_name -> rangestore.StalledFeeds
+	36,  // 5: rangestore.NodeReport.disks:type_name -> rangestore.DiskReport
+	6,   // 6: rangestore.NodeReport.traffic:type_name -> rangestore.TrafficReport
+	5,   // 7: rangestore.NodeReport.foreign_clusters:type_name -> rangestore.ForeignCluster
+	37,  // 8: rangestore.NodeReport.latency:type_name -> rangestore.LatencyReport
+	38,  // 9: rangestore.NodeReport.boot_block_reason:type_name -> rangestore.BootBlockReason
+	39,  // 10: rangestore.NodeReport.secret:type_name -> rangestore.SecretReport
+	32,  // 11: rangestore.TrafficReport.error_counts:type_name -> rangestore.TrafficReport.ErrorCountsEntry
+	3,   // 12: rangestore.NodeStatus.report:type_name -> rangestore.NodeReport
+	1,   // 13: rangestore.NodeStatus.state:type_name -> rangestore.NodeState
+	40,  // 14: rangestore.NodeStatus.exclusions:type_name -> rangestore.Exclusion
+	41,  // 15: rangestore.NodeStatus.reachability:type_name -> rangestore.Reachability
+	3,   // 16: rangestore.Heartbeat.node:type_name -> rangestore.NodeReport
+	42,  // 17: rangestore.Heartbeat.changed_ranges:type_name -> rangestore.RangeReport
+	43,  // 18: rangestore.Heartbeat.carried_time:type_name -> rangestore.CarriedTime
+	44,  // 19: rangestore.ClusterConfig.settings:type_name -> rangestore.Settings
+	45,  // 20: rangestore.ClusterConfig.access_keys:type_name -> rangestore.AccessKey
+	46,  // 21: rangestore.ClusterConfig.sites:type_name -> rangestore.SiteConfig
+	47,  // 22: rangestore.HeartbeatResponse.sample:type_name -> rangestore.TimeSample
+	9,   // 23: rangestore.HeartbeatResponse.config:type_name -> rangestore.ClusterConfig
+	1,   // 24: rangestore.HeartbeatResponse.state:type_name -> rangestore.NodeState
+	48,  // 25: rangestore.HeartbeatResponse.newer_ranges:type_name -> rangestore.RangeDescriptor
+	49,  // 26: rangestore.HeartbeatResponse.contacts:type_name -> rangestore.Contacts
+	50,  // 27: rangestore.HeartbeatResponse.exclusions:type_name -> rangestore.ExclusionList
+	36,  // 28: rangestore.HeartbeatResponse.registered_disks:type_name -> rangestore.DiskReport
+	51,  // 29: rangestore.HeartbeatResponse.tier_lease:type_name -> rangestore.TierLease
+	52,  // 30: rangestore.HeartbeatResponse.access_change:type_name -> rangestore.AccessChange
+	8,   // 31: rangestore.ControlRequest.heartbeat:type_name -> rangestore.Heartbeat
+	11,  // 32: rangestore.ControlRequest.lookup_ranges:type_name -> rangestore.LookupRanges
+	53,  // 33: rangestore.ControlRequest.change_bucket:type_name -> rangestore.BucketChange
+	54,  // 34: rangestore.ControlRequest.volume:type_name -> rangestore.VolumeControlRequest
+	13,  // 35: rangestore.ControlRequest.initialize:type_name -> rangestore.Initialize
+	55,  // 36: rangestore.ControlRequest.finalize_upgrade:type_name -> rangestore.Empty
+	55,  // 37: rangestore.ControlRequest.migrate_data:type_name -> rangestore.Empty
+	55,  // 38: rangestore.ControlRequest.get_settings:type_name -> rangestore.Empty
+	44,  // 39: rangestore.ControlRequest.update_settings:type_name -> rangestore.Settings
+	56,  // 40: rangestore.ControlRequest.change_access_key:type_name -> rangestore.AccessKeyChange
+	55,  // 41: rangestore.ControlRequest.list_access_keys:type_name -> rangestore.Empty
+	55,  // 42: rangestore.ControlRequest.get_status:type_name -> rangestore.Empty
+	14,  // 43: rangestore.ControlRequest.list_ranges:type_name -> rangestore.ListRanges
+	15,  // 44: rangestore.ControlRequest.set_node_state:type_name -> rangestore.SetNodeState
+	57,  // 45: rangestore.ControlRequest.accept_loss:type_name -> rangestore.AcceptLoss
+	58,  // 46: rangestore.ControlRequest.confirm_clock:type_name -> rangestore.ConfirmClock
+	59,  // 47: rangestore.ControlRequest.roll_back_keys:type_name -> rangestore.RollbackRequest
+	60,  // 48: rangestore.ControlRequest.record_key_uses:type_name -> rangestore.KeyUses
+	55,  // 49: rangestore.ControlRequest.reconcile:type_name -> rangestore.Empty
+	55,  // 50: rangestore.ControlRequest.resume_deletions:type_name -> rangestore.Empty
+	55,  // 51: rangestore.ControlRequest.end_quarantine:type_name -> rangestore.Empty
+	61,  // 52: rangestore.ControlRequest.rotate_secret:type_name -> rangestore.RotateSecret
+	62,  // 53: rangestore.ControlRequest.site:type_name -> rangestore.SiteRequest
+	63,  // 54: rangestore.ControlRequest.import_keys:type_name -> rangestore.KeyExport
+	64,  // 55: rangestore.ControlRequest.load_principals:type_name -> rangestore.PrincipalNames
+	65,  // 56: rangestore.ControlRequest.change_account:type_name -> rangestore.AccountChange
+	66,  // 57: rangestore.ControlRequest.report_usage:type_name -> rangestore.UsageReport
+	67,  // 58: rangestore.ControlRequest.get_capacity:type_name -> rangestore.Bucket
+	68,  // 59: rangestore.ControlRequest.bucket_requester:type_name -> rangestore.BucketRequester
+	69,  // 60: rangestore.ControlRequest.upgrade_options:type_name -> rangestore.UpgradeOptions
+	44,  // 61: rangestore.Initialize.settings:type_name -> rangestore.Settings
+	45,  // 62: rangestore.Initialize.root_key:type_name -> rangestore.AccessKey
+	1,   // 63: rangestore.SetNodeState.state:type_name -> rangestore.NodeState
+	2,   // 64: rangestore.HealthCheck.severity:type_name -> rangestore.Severity
+	1,   // 65: rangestore.NodeProgress.state:type_name -> rangestore.NodeState
+	2,   // 66: rangestore.ClusterStatus.severity:type_name -> rangestore.Severity
+	16,  // 67: rangestore.ClusterStatus.checks:type_name -> rangestore.HealthCheck
+	7,   // 68: rangestore.ClusterStatus.nodes:type_name -> rangestore.NodeStatus
+	70,  // 69: rangestore.ClusterStatus.volumes:type_name -> rangestore.VolumeStatus
+	17,  // 70: rangestore.ClusterStatus.progress:type_name -> rangestore.NodeProgress
+	47,  // 71: rangestore.ClusterStatus.time:type_name -> rangestore.TimeSample
+	71,  // 72: rangestore.ClusterStatus.range_redundancy:type_name -> rangestore.Redundancy
+	34,  // 73: rangestore.ClusterStatus.archive:type_name -> rangestore.ArchiveStatus
+	72,  // 74: rangestore.ClusterStatus.peers:type_name -> rangestore.PeerSummary
+	73,  // 75: rangestore.ClusterStatus.imports:type_name -> rangestore.ImportStatus
+	16,  // 76: rangestore.StopSafety.checks:type_name -> rangestore.HealthCheck
+	74,  // 77: rangestore.ControlResponse.error:type_name -> rangestore.Error
+	10,  // 78: rangestore.ControlResponse.heartbeat:type_name -> rangestore.HeartbeatResponse
+	75,  // 79: rangestore.ControlResponse.ranges:type_name -> rangestore.RangeLocation
+	67,  // 80: rangestore.ControlResponse.bucket:type_name -> rangestore.Bucket
+	76,  // 81: rangestore.ControlResponse.volume:type_name -> rangestore.VolumeControlResponse
+	44,  // 82: rangestore.ControlResponse.settings:type_name -> rangestore.Settings
+	45,  // 83: rangestore.ControlResponse.access_keys:type_name -> rangestore.AccessKey
+	18,  // 84: rangestore.ControlResponse.status:type_name -> rangestore.ClusterStatus
+	42,  // 85: rangestore.ControlResponse.range_reports:type_name -> rangestore.RangeReport
+	19,  // 86: rangestore.ControlResponse.stop_safety:type_name -> rangestore.StopSafety
+	77,  // 87: rangestore.ControlResponse.accepted_loss:type_name -> rangestore.AcceptedLoss
+	23,  // 88: rangestore.ControlResponse.node_tombstone:type_name -> rangestore.NodeRecord
+	78,  // 89: rangestore.ControlResponse.witnesses:type_name -> rangestore.WitnessList
+	79,  // 90: rangestore.ControlResponse.rollback:type_name -> rangestore.RollbackOutcome
+	80,  // 91: rangestore.ControlResponse.clock_confirmation:type_name -> rangestore.ClockConfirmation
+	81,  // 92: rangestore.ControlResponse.reconciliation:type_name -> rangestore.Reconciliation
+	82,  // 93: rangestore.ControlResponse.site:type_name -> rangestore.SiteResponse
+	63,  // 94: rangestore.ControlResponse.key_export:type_name -> rangestore.KeyExport
+	83,  // 95: rangestore.ControlResponse.key_import:type_name -> rangestore.KeyImportResult
+	84,  // 96: rangestore.ControlResponse.principals:type_name -> rangestore.Principals
+	85,  // 97: rangestore.ControlResponse.account:type_name -> rangestore.Account
+	86,  // 98: rangestore.ControlResponse.capacity:type_name -> rangestore.Capacity
+	47,  // 99: rangestore.SystemState.sample:type_name -> rangestore.TimeSample
+	44,  // 100: rangestore.SystemState.settings:type_name -> rangestore.Settings
+	87,  // 101: rangestore.SystemState.recovery:type_name -> rangestore.ClusterRecovery
+	88,  // 102: rangestore.SystemState.fences:type_name -> rangestore.Mark
+	89,  // 103: rangestore.SystemState.witness_set:type_name -> rangestore.WitnessSet
+	46,  // 104: rangestore.SystemState.sites:type_name -> rangestore.SiteConfig
+	22,  // 105: rangestore.SystemState.growth_samples:type_name -> rangestore.GrowthSample
+	3,   // 106: rangestore.NodeRecord.report:type_name -> rangestore.NodeReport
+	1,   // 107: rangestore.NodeRecord.state:type_name -> rangestore.NodeState
+	67,  // 108: rangestore.PendingBucketChange.target:type_name -> rangestore.Bucket
+	74,  // 109: rangestore.PendingBucketChange.error:type_name -> rangestore.Error
+	53,  // 110: rangestore.BeginBucketChange.change:type_name -> rangestore.BucketChange
+	90,  // 111: rangestore.BeginBucketChange.time:type_name -> rangestore.CommandTime
+	68,  // 112: rangestore.BeginBucketChange.requester:type_name -> rangestore.BucketRequester
+	45,  // 113: rangestore.SealAccessSecrets.keys:type_name -> rangestore.AccessKey
+	91,  // 114: rangestore.SystemCommand.put_volume:type_name -> rangestore.Volume
+	55,  // 115: rangestore.SystemCommand.begin_term:type_name -> rangestore.Empty
+	47,  // 116: rangestore.SystemCommand.put_sample:type_name -> rangestore.TimeSample
+	13,  // 117: rangestore.SystemCommand.initialize:type_name -> rangestore.Initialize
+	44,  // 118: rangestore.SystemCommand.put_settings:type_name -> rangestore.Settings
+	56,  // 119: rangestore.SystemCommand.change_access_key:type_name -> rangestore.AccessKeyChange
+	27,  // 120: rangestore.SystemCommand.seal_access_secrets:type_name -> rangestore.SealAccessSecrets
+	3,   // 121: rangestore.SystemCommand.register_node:type_name -> rangestore.NodeReport
+	15,  // 122: rangestore.SystemCommand.set_node_state:type_name -> rangestore.SetNodeState
+	25,  // 123: rangestore.SystemCommand.begin_bucket_change:type_name -> rangestore.BeginBucketChange
+	26,  // 124: rangestore.SystemCommand.advance_bucket_change:type_name -> rangestore.AdvanceBucketChange
+	67,  // 125: rangestore.SystemCommand.end_inheritance:type_name -> rangestore.Bucket
+	60,  // 126: rangestore.SystemCommand.record_key_uses:type_name -> rangestore.KeyUses
+	92,  // 127: rangestore.SystemCommand.mark_recovered:type_name -> rangestore.MarkRecovered
+	93,  // 128: rangestore.SystemCommand.advance_recovery:type_name -> rangestore.AdvanceRecovery
+	94,  // 129: rangestore.SystemCommand.reconcile_bucket:type_name -> rangestore.ReconcileBucket
+	25,  // 130: rangestore.SystemCommand.queue_bucket_change:type_name -> rangestore.BeginBucketChange
+	53,  // 131: rangestore.SystemCommand.dequeue_bucket_change:type_name -> rangestore.BucketChange
+	95,  // 132: rangestore.SystemCommand.put_fences:type_name -> rangestore.FenceList
+	96,  // 133: rangestore.SystemCommand.put_witness_set:type_name -> rangestore.PutWitnessSet
+	97,  // 134: rangestore.SystemCommand.change_sites:type_name -> rangestore.SiteConfigChange
+	98,  // 135: rangestore.SystemCommand.import_access:type_name -> rangestore.ImportAccess
+	65,  // 136: rangestore.SystemCommand.change_account:type_name -> rangestore.AccountChange
+	99,  // 137: rangestore.SystemCommand.put_usage:type_name -> rangestore.UsageDays
+	100, // 138: rangestore.SystemCommand.add_bucket_histories:type_name -> rangestore.BucketHistories
+	22,  // 139: rangestore.SystemCommand.add_growth_sample:type_name -> rangestore.GrowthSample
+	30,  // 140: rangestore.SystemQuery.list_buckets:type_name -> rangestore.ListBuckets
+	55,  // 141: rangestore.SystemQuery.get_wrapped_cluster_key:type_name -> rangestore.Empty
+	55,  // 142: rangestore.SystemQuery.get_recovery_epoch:type_name -> rangestore.Empty
+	55,  // 143: rangestore.SystemQuery.get_cluster_version:type_name -> rangestore.Empty
+	101, // 144: rangestore.SystemQuery.query_account:type_name -> rangestore.AccountQuery
+	102, // 145: rangestore.SystemQuery.list_bucket_histories:type_name -> rangestore.ListBucketHistories
+	74,  // 146: rangestore.SystemResult.error:type_name -> rangestore.Error
+	67,  // 147: rangestore.SystemResult.buckets:type_name -> rangestore.Bucket
+	91,  // 148: rangestore.SystemResult.volumes:type_name -> rangestore.Volume
+	21,  // 149: rangestore.SystemResult.state:type_name -> rangestore.SystemState
+	45,  // 150: rangestore.SystemResult.access_key:type_name -> rangestore.AccessKey
+	23,  // 151: rangestore.SystemResult.node:type_name -> rangestore.NodeRecord
+	24,  // 152: rangestore.SystemResult.pending_change:type_name -> rangestore.PendingBucketChange
+	103, // 153: rangestore.SystemResult.account_records:type_name -> rangestore.AccountRecords
+	104, // 154: rangestore.SystemResult.bucket_histories:type_name -> rangestore.BucketHistory
+	83,  // 155: rangestore.SystemResult.key_import:type_name -> rangestore.KeyImportResult
+	156, // [156:156] is the sub-list for method output_type
+	156, // [156:156] is the sub-list for method input_type
+	156, // [156:156] is the sub-list for extension type_name
+	156, // [156:156] is the sub-list for extension extendee
+	0,   // [0:156] is the sub-list for field type_name
 }
 
 func init() { file_system_proto_init() }
@@ -5064,6 +5173,7 @@ func file_system_proto_init() {
 	file_bucket_proto_init()
 	file_clock_proto_init()
 	file_common_proto_init()
+	file_import_proto_init()
 	file_node_identity_proto_init()
 	file_contacts_proto_init()
 	file_evidence_proto_init()
@@ -5083,7 +5193,7 @@ func file_system_proto_init() {
 	file_upgrade_proto_init()
 	file_usage_proto_init()
 	file_witness_set_proto_init()
-	file_system_proto_msgTypes[8].OneofWrappers = []any{
+	file_system_proto_msgTypes[9].OneofWrappers = []any{
 		(*ControlRequest_Heartbeat)(nil),
 		(*ControlRequest_LookupRanges)(nil),
 		(*ControlRequest_ChangeBucket)(nil),
@@ -5118,8 +5228,8 @@ func file_system_proto_init() {
 		(*ControlRequest_ReportUsage)(nil),
 		(*ControlRequest_GetCapacity)(nil),
 	}
-	file_system_proto_msgTypes[14].OneofWrappers = []any{}
-	file_system_proto_msgTypes[24].OneofWrappers = []any{
+	file_system_proto_msgTypes[15].OneofWrappers = []any{}
+	file_system_proto_msgTypes[25].OneofWrappers = []any{
 		(*SystemCommand_PutVolume)(nil),
 		(*SystemCommand_BeginTerm)(nil),
 		(*SystemCommand_PutSample)(nil),
@@ -5136,6 +5246,7 @@ func file_system_proto_init() {
 		(*SystemCommand_SetNodeState)(nil),
 		(*SystemCommand_BeginBucketChange)(nil),
 		(*SystemCommand_AdvanceBucketChange)(nil),
+		(*SystemCommand_EndInheritance)(nil),
 		(*SystemCommand_RecordKeyUses)(nil),
 		(*SystemCommand_MarkRecovered)(nil),
 		(*SystemCommand_AdvanceRecovery)(nil),
@@ -5153,7 +5264,7 @@ func file_system_proto_init() {
 		(*SystemCommand_AddBucketHistories)(nil),
 		(*SystemCommand_AddGrowthSample)(nil),
 	}
-	file_system_proto_msgTypes[25].OneofWrappers = []any{
+	file_system_proto_msgTypes[26].OneofWrappers = []any{
 		(*SystemQuery_GetBucket)(nil),
 		(*SystemQuery_ListBuckets)(nil),
 		(*SystemQuery_ScanVolumes)(nil),
@@ -5170,7 +5281,7 @@ func file_system_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_system_proto_rawDesc), len(file_system_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -45,6 +45,7 @@ func (m *NodeReport) CloneVT() *NodeReport {
 	r.Archive = m.Archive.CloneVT()
 	r.RecoveredRanges = m.RecoveredRanges.CloneVT()
 	r.RefusesNewData = m.RefusesNewData
+	r.StalledFeeds = m.StalledFeeds.CloneVT()
 	r.Traffic = m.Traffic.CloneVT()
 	r.SchedulingDelayUs = m.SchedulingDelayUs
 	r.IsStopping = m.IsStopping
@@ -78,6 +79,28 @@ func (m *NodeReport) CloneVT() *NodeReport {
 }
 
 func (m *NodeReport) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *StalledFeeds) CloneVT() *StalledFeeds {
+	if m == nil {
+		return (*StalledFeeds)(nil)
+	}
+	r := new(StalledFeeds)
+	r.Count = m.Count
+	if rhs := m.BucketIds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.BucketIds = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *StalledFeeds) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -801,6 +824,13 @@ func (m *ClusterStatus) CloneVT() *ClusterStatus {
 		}
 		r.Peers = tmpContainer
 	}
+	if rhs := m.Imports; rhs != nil {
+		tmpContainer := make([]*ImportStatus, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Imports = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1255,6 +1285,15 @@ func (m *SystemCommand_AdvanceBucketChange) CloneVT() isSystemCommand_Operation 
 	return r
 }
 
+func (m *SystemCommand_EndInheritance) CloneVT() isSystemCommand_Operation {
+	if m == nil {
+		return (*SystemCommand_EndInheritance)(nil)
+	}
+	r := new(SystemCommand_EndInheritance)
+	r.EndInheritance = m.EndInheritance.CloneVT()
+	return r
+}
+
 func (m *SystemCommand_RecordKeyUses) CloneVT() isSystemCommand_Operation {
 	if m == nil {
 		return (*SystemCommand_RecordKeyUses)(nil)
@@ -1575,6 +1614,11 @@ func (m *SystemResult) CloneVT() *SystemResult {
 		copy(tmpBytes, rhs)
 		r.TokenRequestId = tmpBytes
 	}
+	if rhs := m.DeletedPredecessorIds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.DeletedPredecessorIds = tmpContainer
+	}
 	if rhs := m.BucketHistories; rhs != nil {
 		tmpContainer := make([]*BucketHistory, len(rhs))
 		for k, v := range rhs {
@@ -1723,11 +1767,42 @@ func (this *NodeReport) EqualVT(that *NodeReport) bool {
 	if this.WitnessId != that.WitnessId {
 		return false
 	}
+	if !this.StalledFeeds.EqualVT(that.StalledFeeds) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *NodeReport) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*NodeReport)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *StalledFeeds) EqualVT(that *StalledFeeds) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Count != that.Count {
+		return false
+	}
+	if len(this.BucketIds) != len(that.BucketIds) {
+		return false
+	}
+	for i, vx := range this.BucketIds {
+		vy := that.BucketIds[i]
+		if vx != vy {
+			return false
+		}
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *StalledFeeds) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*StalledFeeds)
 	if !ok {
 		return false
 	}
@@ -3212,6 +3287,23 @@ func (this *ClusterStatus) EqualVT(that *ClusterStatus) bool {
 			}
 		}
 	}
+	if len(this.Imports) != len(that.Imports) {
+		return false
+	}
+	for i, vx := range this.Imports {
+		vy := that.Imports[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &ImportStatus{}
+			}
+			if q == nil {
+				q = &ImportStatus{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -4309,6 +4401,31 @@ func (this *SystemCommand_AddGrowthSample) EqualVT(thatIface isSystemCommand_Ope
 	return true
 }
 
+func (this *SystemCommand_EndInheritance) EqualVT(thatIface isSystemCommand_Operation) bool {
+	that, ok := thatIface.(*SystemCommand_EndInheritance)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.EndInheritance, that.EndInheritance; p != q {
+		if p == nil {
+			p = &Bucket{}
+		}
+		if q == nil {
+			q = &Bucket{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *SystemCommand_ImportAccess) EqualVT(thatIface isSystemCommand_Operation) bool {
 	that, ok := thatIface.(*SystemCommand_ImportAccess)
 	if !ok {
@@ -4788,6 +4905,15 @@ func (this *SystemResult) EqualVT(that *SystemResult) bool {
 	if this.RecoveryEpoch != that.RecoveryEpoch {
 		return false
 	}
+	if len(this.DeletedPredecessorIds) != len(that.DeletedPredecessorIds) {
+		return false
+	}
+	for i, vx := range this.DeletedPredecessorIds {
+		vy := that.DeletedPredecessorIds[i]
+		if vx != vy {
+			return false
+		}
+	}
 	if !this.KeyImport.EqualVT(that.KeyImport) {
 		return false
 	}
@@ -4850,6 +4976,18 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.StalledFeeds != nil {
+		size, err := m.StalledFeeds.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x30
+		i--
+		dAtA[i] = 0xaa
 	}
 	if m.WitnessId != 0 {
 		i -= 8
@@ -5119,6 +5257,53 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Name)))
 		i--
 		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *StalledFeeds) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *StalledFeeds) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *StalledFeeds) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.BucketIds) > 0 {
+		for iNdEx := len(m.BucketIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.BucketIds[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.BucketIds)*8))
+		i--
+		dAtA[i] = 0x12
+	}
+	if m.Count != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Count))
+		i--
+		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -6922,6 +7107,20 @@ func (m *ClusterStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Imports) > 0 {
+		for iNdEx := len(m.Imports) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Imports[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x30
+			i--
+			dAtA[i] = 0xaa
+		}
+	}
 	if len(m.Peers) > 0 {
 		for iNdEx := len(m.Peers) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Peers[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -8534,6 +8733,27 @@ func (m *SystemCommand_AddGrowthSample) MarshalToSizedBufferVT(dAtA []byte) (int
 	}
 	return len(dAtA) - i, nil
 }
+func (m *SystemCommand_EndInheritance) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *SystemCommand_EndInheritance) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.EndInheritance != nil {
+		size, err := m.EndInheritance.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2b
+		i--
+		dAtA[i] = 0xe2
+	}
+	return len(dAtA) - i, nil
+}
 func (m *SystemCommand_ImportAccess) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -9031,6 +9251,17 @@ func (m *SystemResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa2
 	}
+	if len(m.DeletedPredecessorIds) > 0 {
+		for iNdEx := len(m.DeletedPredecessorIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.DeletedPredecessorIds[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DeletedPredecessorIds)*8))
+		i--
+		dAtA[i] = 0x2b
+		i--
+		dAtA[i] = 0xe2
+	}
 	if m.RecoveryEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveryEpoch))
 		i--
@@ -9281,6 +9512,26 @@ func (m *NodeReport) SizeVT() (n int) {
 	}
 	if m.WitnessId != 0 {
 		n += 10
+	}
+	if m.StalledFeeds != nil {
+		l = m.StalledFeeds.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *StalledFeeds) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Count != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Count))
+	}
+	if len(m.BucketIds) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.BucketIds)*8)) + len(m.BucketIds)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10187,6 +10438,12 @@ func (m *ClusterStatus) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.Imports) > 0 {
+		for _, e := range m.Imports {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -10851,6 +11108,18 @@ func (m *SystemCommand_AddGrowthSample) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *SystemCommand_EndInheritance) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.EndInheritance != nil {
+		l = m.EndInheritance.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *SystemCommand_ImportAccess) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -11128,6 +11397,9 @@ func (m *SystemResult) SizeVT() (n int) {
 	}
 	if m.RecoveryEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecoveryEpoch))
+	}
+	if len(m.DeletedPredecessorIds) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.DeletedPredecessorIds)*8)) + len(m.DeletedPredecessorIds)*8
 	}
 	if m.KeyImport != nil {
 		l = m.KeyImport.SizeVT()
@@ -11948,6 +12220,164 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 			}
 			m.WitnessId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 773:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StalledFeeds", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.StalledFeeds == nil {
+				m.StalledFeeds = &StalledFeeds{}
+			}
+			if err := m.StalledFeeds.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *StalledFeeds) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: StalledFeeds: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: StalledFeeds: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Count", wireType)
+			}
+			m.Count = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Count |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.BucketIds = append(m.BucketIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.BucketIds) == 0 {
+					m.BucketIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.BucketIds = append(m.BucketIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field BucketIds", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16638,6 +17068,40 @@ func (m *ClusterStatus) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 773:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Imports", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Imports = append(m.Imports, &ImportStatus{})
+			if err := m.Imports[len(m.Imports)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -20070,6 +20534,47 @@ func (m *SystemCommand) UnmarshalVT(dAtA []byte) error {
 				m.Operation = &SystemCommand_AddGrowthSample{AddGrowthSample: v}
 			}
 			iNdEx = postIndex
+		case 700:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndInheritance", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*SystemCommand_EndInheritance); ok {
+				if err := oneof.EndInheritance.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &Bucket{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &SystemCommand_EndInheritance{EndInheritance: v}
+			}
+			iNdEx = postIndex
 		case 740:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ImportAccess", wireType)
@@ -21390,6 +21895,58 @@ func (m *SystemResult) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 700:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.DeletedPredecessorIds = append(m.DeletedPredecessorIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.DeletedPredecessorIds) == 0 {
+					m.DeletedPredecessorIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.DeletedPredecessorIds = append(m.DeletedPredecessorIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeletedPredecessorIds", wireType)
 			}
 		case 740:
 			if wireType != 2 {

@@ -184,8 +184,10 @@ func (x *UsageSegment) GetChanges() []*Usage {
 
 // GetUsage reads the counters from the request's key, which is the first key of a bucket or of a range, to end_key.
 type GetUsage struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	EndKey        []byte                 `protobuf:"bytes,1,opt,name=end_key,json=endKey,proto3" json:"end_key,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	EndKey []byte                 `protobuf:"bytes,1,opt,name=end_key,json=endKey,proto3" json:"end_key,omitempty"`
+	// The counters must include the parts of delegated uploads, so metadataclient recalls those.
+	RecallsParts  bool `protobuf:"varint,661,opt,name=recalls_parts,json=recallsParts,proto3" json:"recalls_parts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -227,6 +229,13 @@ func (x *GetUsage) GetEndKey() []byte {
 	return nil
 }
 
+func (x *GetUsage) GetRecallsParts() bool {
+	if x != nil {
+		return x.RecallsParts
+	}
+	return false
+}
+
 type UsagePage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A bucket may have several terms.
@@ -234,7 +243,9 @@ type UsagePage struct {
 	// The key at which the next query starts.
 	NextKey []byte `protobuf:"bytes,2,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
 	// The range has records that its counters do not include yet.
-	IsIncomplete  bool `protobuf:"varint,3,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
+	IsIncomplete bool `protobuf:"varint,3,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
+	// With recalls_parts: the delegations in the page, as their IDs followed by their range keys.
+	Delegations   [][]byte `protobuf:"bytes,661,rep,name=delegations,proto3" json:"delegations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -288,6 +299,13 @@ func (x *UsagePage) GetIsIncomplete() bool {
 		return x.IsIncomplete
 	}
 	return false
+}
+
+func (x *UsagePage) GetDelegations() [][]byte {
+	if x != nil {
+		return x.Delegations
+	}
+	return nil
 }
 
 // BucketHour counts the S3 requests for one bucket that have ended in one hour.
@@ -547,13 +565,15 @@ const file_usage_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12+\n" +
-	"\achanges\x18\x02 \x03(\v2\x11.rangestore.UsageR\achanges\"#\n" +
+	"\achanges\x18\x02 \x03(\v2\x11.rangestore.UsageR\achanges\"I\n" +
 	"\bGetUsage\x12\x17\n" +
-	"\aend_key\x18\x01 \x01(\fR\x06endKey\"t\n" +
+	"\aend_key\x18\x01 \x01(\fR\x06endKey\x12$\n" +
+	"\rrecalls_parts\x18\x95\x05 \x01(\bR\frecallsParts\"\x97\x01\n" +
 	"\tUsagePage\x12'\n" +
 	"\x05terms\x18\x01 \x03(\v2\x11.rangestore.UsageR\x05terms\x12\x19\n" +
 	"\bnext_key\x18\x02 \x01(\fR\anextKey\x12#\n" +
-	"\ris_incomplete\x18\x03 \x01(\bR\fisIncomplete\"\xd9\x01\n" +
+	"\ris_incomplete\x18\x03 \x01(\bR\fisIncomplete\x12!\n" +
+	"\vdelegations\x18\x95\x05 \x03(\fR\vdelegations\"\xd9\x01\n" +
 	"\n" +
 	"BucketHour\x12\x12\n" +
 	"\x04hour\x18\x01 \x01(\rR\x04hour\x12#\n" +

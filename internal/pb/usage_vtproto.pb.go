@@ -73,6 +73,7 @@ func (m *GetUsage) CloneVT() *GetUsage {
 		return (*GetUsage)(nil)
 	}
 	r := new(GetUsage)
+	r.RecallsParts = m.RecallsParts
 	if rhs := m.EndKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -106,6 +107,15 @@ func (m *UsagePage) CloneVT() *UsagePage {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.NextKey = tmpBytes
+	}
+	if rhs := m.Delegations; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.Delegations = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -290,6 +300,9 @@ func (this *GetUsage) EqualVT(that *GetUsage) bool {
 	if string(this.EndKey) != string(that.EndKey) {
 		return false
 	}
+	if this.RecallsParts != that.RecallsParts {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -328,6 +341,15 @@ func (this *UsagePage) EqualVT(that *UsagePage) bool {
 	}
 	if this.IsIncomplete != that.IsIncomplete {
 		return false
+	}
+	if len(this.Delegations) != len(that.Delegations) {
+		return false
+	}
+	for i, vx := range this.Delegations {
+		vy := that.Delegations[i]
+		if string(vx) != string(vy) {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -618,6 +640,18 @@ func (m *GetUsage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RecallsParts {
+		i--
+		if m.RecallsParts {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x29
+		i--
+		dAtA[i] = 0xa8
+	}
 	if len(m.EndKey) > 0 {
 		i -= len(m.EndKey)
 		copy(dAtA[i:], m.EndKey)
@@ -657,6 +691,17 @@ func (m *UsagePage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Delegations) > 0 {
+		for iNdEx := len(m.Delegations) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Delegations[iNdEx])
+			copy(dAtA[i:], m.Delegations[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Delegations[iNdEx])))
+			i--
+			dAtA[i] = 0x29
+			i--
+			dAtA[i] = 0xaa
+		}
 	}
 	if m.IsIncomplete {
 		i--
@@ -960,6 +1005,9 @@ func (m *GetUsage) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.RecallsParts {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -982,6 +1030,12 @@ func (m *UsagePage) SizeVT() (n int) {
 	}
 	if m.IsIncomplete {
 		n += 2
+	}
+	if len(m.Delegations) > 0 {
+		for _, b := range m.Delegations {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1442,6 +1496,26 @@ func (m *GetUsage) UnmarshalVT(dAtA []byte) error {
 				m.EndKey = []byte{}
 			}
 			iNdEx = postIndex
+		case 661:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecallsParts", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RecallsParts = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1581,6 +1655,38 @@ func (m *UsagePage) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsIncomplete = bool(v != 0)
+		case 661:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Delegations", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Delegations = append(m.Delegations, make([]byte, postIndex-iNdEx))
+			copy(m.Delegations[len(m.Delegations)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

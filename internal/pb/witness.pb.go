@@ -1134,7 +1134,9 @@ type WitnessFrame struct {
 	// An encoded StorageSetRecord.
 	StorageSets []byte `protobuf:"bytes,11,opt,name=storage_sets,json=storageSets,proto3" json:"storage_sets,omitempty"`
 	// Only in the state file. Its fences are in marks and sealed_marks.
-	State         *WitnessState `protobuf:"bytes,540,opt,name=state,proto3" json:"state,omitempty"`
+	State *WitnessState `protobuf:"bytes,540,opt,name=state,proto3" json:"state,omitempty"`
+	// Only in the file witness-placement, which only releases before cluster version 5 write.
+	Placement     *WitnessPlacement `protobuf:"bytes,10,opt,name=placement,proto3" json:"placement,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1211,6 +1213,67 @@ func (x *WitnessFrame) GetState() *WitnessState {
 	return nil
 }
 
+func (x *WitnessFrame) GetPlacement() *WitnessPlacement {
+	if x != nil {
+		return x.Placement
+	}
+	return nil
+}
+
+// WitnessPlacement was written to all working disks of a node whenever they, or those with its witness files, had changed.
+type WitnessPlacement struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Generation uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The witness file of this disk was kept current until a later generation.
+	HasCopy       bool `protobuf:"varint,3,opt,name=has_copy,json=hasCopy,proto3" json:"has_copy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WitnessPlacement) Reset() {
+	*x = WitnessPlacement{}
+	mi := &file_witness_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WitnessPlacement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WitnessPlacement) ProtoMessage() {}
+
+func (x *WitnessPlacement) ProtoReflect() protoreflect.Message {
+	mi := &file_witness_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WitnessPlacement.ProtoReflect.Descriptor instead.
+func (*WitnessPlacement) Descriptor() ([]byte, []int) {
+	return file_witness_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *WitnessPlacement) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *WitnessPlacement) GetHasCopy() bool {
+	if x != nil {
+		return x.HasCopy
+	}
+	return false
+}
+
 type Witness struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
@@ -1222,7 +1285,7 @@ type Witness struct {
 
 func (x *Witness) Reset() {
 	*x = Witness{}
-	mi := &file_witness_proto_msgTypes[13]
+	mi := &file_witness_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1234,7 +1297,7 @@ func (x *Witness) String() string {
 func (*Witness) ProtoMessage() {}
 
 func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_witness_proto_msgTypes[13]
+	mi := &file_witness_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1247,7 +1310,7 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witness.ProtoReflect.Descriptor instead.
 func (*Witness) Descriptor() ([]byte, []int) {
-	return file_witness_proto_rawDescGZIP(), []int{13}
+	return file_witness_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Witness) GetAddress() string {
@@ -1282,7 +1345,7 @@ type WitnessList struct {
 
 func (x *WitnessList) Reset() {
 	*x = WitnessList{}
-	mi := &file_witness_proto_msgTypes[14]
+	mi := &file_witness_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1294,7 +1357,7 @@ func (x *WitnessList) String() string {
 func (*WitnessList) ProtoMessage() {}
 
 func (x *WitnessList) ProtoReflect() protoreflect.Message {
-	mi := &file_witness_proto_msgTypes[14]
+	mi := &file_witness_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1307,7 +1370,7 @@ func (x *WitnessList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessList.ProtoReflect.Descriptor instead.
 func (*WitnessList) Descriptor() ([]byte, []int) {
-	return file_witness_proto_rawDescGZIP(), []int{14}
+	return file_witness_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *WitnessList) GetWitnesses() []*Witness {
@@ -1337,7 +1400,7 @@ type RangeCheck struct {
 
 func (x *RangeCheck) Reset() {
 	*x = RangeCheck{}
-	mi := &file_witness_proto_msgTypes[15]
+	mi := &file_witness_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1349,7 +1412,7 @@ func (x *RangeCheck) String() string {
 func (*RangeCheck) ProtoMessage() {}
 
 func (x *RangeCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_witness_proto_msgTypes[15]
+	mi := &file_witness_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1362,7 +1425,7 @@ func (x *RangeCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeCheck.ProtoReflect.Descriptor instead.
 func (*RangeCheck) Descriptor() ([]byte, []int) {
-	return file_witness_proto_rawDescGZIP(), []int{15}
+	return file_witness_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RangeCheck) GetIsRolledBack() bool {
@@ -1390,7 +1453,7 @@ type ResumeRange struct {
 
 func (x *ResumeRange) Reset() {
 	*x = ResumeRange{}
-	mi := &file_witness_proto_msgTypes[16]
+	mi := &file_witness_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1402,7 +1465,7 @@ func (x *ResumeRange) String() string {
 func (*ResumeRange) ProtoMessage() {}
 
 func (x *ResumeRange) ProtoReflect() protoreflect.Message {
-	mi := &file_witness_proto_msgTypes[16]
+	mi := &file_witness_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1415,7 +1478,7 @@ func (x *ResumeRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeRange.ProtoReflect.Descriptor instead.
 func (*ResumeRange) Descriptor() ([]byte, []int) {
-	return file_witness_proto_rawDescGZIP(), []int{16}
+	return file_witness_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ResumeRange) GetQuarantine() *UptimeInterval {
@@ -1436,7 +1499,7 @@ type UptimeInterval struct {
 
 func (x *UptimeInterval) Reset() {
 	*x = UptimeInterval{}
-	mi := &file_witness_proto_msgTypes[17]
+	mi := &file_witness_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1448,7 +1511,7 @@ func (x *UptimeInterval) String() string {
 func (*UptimeInterval) ProtoMessage() {}
 
 func (x *UptimeInterval) ProtoReflect() protoreflect.Message {
-	mi := &file_witness_proto_msgTypes[17]
+	mi := &file_witness_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1461,7 +1524,7 @@ func (x *UptimeInterval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UptimeInterval.ProtoReflect.Descriptor instead.
 func (*UptimeInterval) Descriptor() ([]byte, []int) {
-	return file_witness_proto_rawDescGZIP(), []int{17}
+	return file_witness_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *UptimeInterval) GetStartUs() int64 {
@@ -1573,7 +1636,7 @@ const file_witness_proto_rawDesc = "" +
 	"\x0fWitnessExchange\x12.\n" +
 	"\x05state\x18\x01 \x01(\v2\x18.rangestore.WitnessStateR\x05state\x12\x1f\n" +
 	"\vneeds_table\x18\x02 \x01(\bR\n" +
-	"needsTable\"\xff\x01\n" +
+	"needsTable\"\xb5\x02\n" +
 	"\fWitnessFrame\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12&\n" +
@@ -1581,8 +1644,14 @@ const file_witness_proto_rawDesc = "" +
 	"\x05boots\x18\x03 \x03(\v2\x15.rangestore.BootEntryR\x05boots\x12!\n" +
 	"\fsealed_marks\x18\t \x01(\fR\vsealedMarks\x12!\n" +
 	"\fstorage_sets\x18\v \x01(\fR\vstorageSets\x12/\n" +
-	"\x05state\x18\x9c\x04 \x01(\v2\x18.rangestore.WitnessStateR\x05stateJ\x04\b\n" +
-	"\x10\v\"U\n" +
+	"\x05state\x18\x9c\x04 \x01(\v2\x18.rangestore.WitnessStateR\x05state\x12:\n" +
+	"\tplacement\x18\n" +
+	" \x01(\v2\x1c.rangestore.WitnessPlacementR\tplacement\"Y\n" +
+	"\x10WitnessPlacement\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\x04R\n" +
+	"generation\x12\x19\n" +
+	"\bhas_copy\x18\x03 \x01(\bR\ahasCopyJ\x04\b\x02\x10\x03J\x04\b\x04\x10\x05\"U\n" +
 	"\aWitness\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x17\n" +
@@ -1622,68 +1691,70 @@ func file_witness_proto_rawDescGZIP() []byte {
 }
 
 var file_witness_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_witness_proto_goTypes = []any{
-	(Suspension)(0),         // 0: rangestore.Suspension
-	(*Era)(nil),             // 1: rangestore.Era
-	(*History)(nil),         // 2: rangestore.History
-	(*RangeLoss)(nil),       // 3: rangestore.RangeLoss
-	(*Mark)(nil),            // 4: rangestore.Mark
-	(*HistoryChange)(nil),   // 5: rangestore.HistoryChange
-	(*Claim)(nil),           // 6: rangestore.Claim
-	(*WitnessRequest)(nil),  // 7: rangestore.WitnessRequest
-	(*WitnessResponse)(nil), // 8: rangestore.WitnessResponse
-	(*BootRequest)(nil),     // 9: rangestore.BootRequest
-	(*BootResponse)(nil),    // 10: rangestore.BootResponse
-	(*WitnessState)(nil),    // 11: rangestore.WitnessState
-	(*WitnessExchange)(nil), // 12: rangestore.WitnessExchange
-	(*WitnessFrame)(nil),    // 13: rangestore.WitnessFrame
-	(*Witness)(nil),         // 14: rangestore.Witness
-	(*WitnessList)(nil),     // 15: rangestore.WitnessList
-	(*RangeCheck)(nil),      // 16: rangestore.RangeCheck
-	(*ResumeRange)(nil),     // 17: rangestore.ResumeRange
-	(*UptimeInterval)(nil),  // 18: rangestore.UptimeInterval
-	(*TimeSample)(nil),      // 19: rangestore.TimeSample
-	(*WitnessStamp)(nil),    // 20: rangestore.WitnessStamp
-	(*BootEntry)(nil),       // 21: rangestore.BootEntry
-	(*Exemption)(nil),       // 22: rangestore.Exemption
-	(*DateLedger)(nil),      // 23: rangestore.DateLedger
-	(*WitnessSet)(nil),      // 24: rangestore.WitnessSet
+	(Suspension)(0),          // 0: rangestore.Suspension
+	(*Era)(nil),              // 1: rangestore.Era
+	(*History)(nil),          // 2: rangestore.History
+	(*RangeLoss)(nil),        // 3: rangestore.RangeLoss
+	(*Mark)(nil),             // 4: rangestore.Mark
+	(*HistoryChange)(nil),    // 5: rangestore.HistoryChange
+	(*Claim)(nil),            // 6: rangestore.Claim
+	(*WitnessRequest)(nil),   // 7: rangestore.WitnessRequest
+	(*WitnessResponse)(nil),  // 8: rangestore.WitnessResponse
+	(*BootRequest)(nil),      // 9: rangestore.BootRequest
+	(*BootResponse)(nil),     // 10: rangestore.BootResponse
+	(*WitnessState)(nil),     // 11: rangestore.WitnessState
+	(*WitnessExchange)(nil),  // 12: rangestore.WitnessExchange
+	(*WitnessFrame)(nil),     // 13: rangestore.WitnessFrame
+	(*WitnessPlacement)(nil), // 14: rangestore.WitnessPlacement
+	(*Witness)(nil),          // 15: rangestore.Witness
+	(*WitnessList)(nil),      // 16: rangestore.WitnessList
+	(*RangeCheck)(nil),       // 17: rangestore.RangeCheck
+	(*ResumeRange)(nil),      // 18: rangestore.ResumeRange
+	(*UptimeInterval)(nil),   // 19: rangestore.UptimeInterval
+	(*TimeSample)(nil),       // 20: rangestore.TimeSample
+	(*WitnessStamp)(nil),     // 21: rangestore.WitnessStamp
+	(*BootEntry)(nil),        // 22: rangestore.BootEntry
+	(*Exemption)(nil),        // 23: rangestore.Exemption
+	(*DateLedger)(nil),       // 24: rangestore.DateLedger
+	(*WitnessSet)(nil),       // 25: rangestore.WitnessSet
 }
 var file_witness_proto_depIdxs = []int32{
 	1,  // 0: rangestore.History.eras:type_name -> rangestore.Era
 	4,  // 1: rangestore.History.forgotten_mark:type_name -> rangestore.Mark
 	3,  // 2: rangestore.History.loss:type_name -> rangestore.RangeLoss
-	19, // 3: rangestore.RangeLoss.newest_sample:type_name -> rangestore.TimeSample
+	20, // 3: rangestore.RangeLoss.newest_sample:type_name -> rangestore.TimeSample
 	1,  // 4: rangestore.Mark.eras:type_name -> rangestore.Era
 	4,  // 5: rangestore.HistoryChange.forgotten_mark:type_name -> rangestore.Mark
 	2,  // 6: rangestore.Claim.history:type_name -> rangestore.History
 	6,  // 7: rangestore.WitnessRequest.claims:type_name -> rangestore.Claim
 	4,  // 8: rangestore.WitnessResponse.conflicts:type_name -> rangestore.Mark
-	20, // 9: rangestore.WitnessResponse.stamp:type_name -> rangestore.WitnessStamp
-	21, // 10: rangestore.BootRequest.entry:type_name -> rangestore.BootEntry
+	21, // 9: rangestore.WitnessResponse.stamp:type_name -> rangestore.WitnessStamp
+	22, // 10: rangestore.BootRequest.entry:type_name -> rangestore.BootEntry
 	6,  // 11: rangestore.BootRequest.spans:type_name -> rangestore.Claim
-	21, // 12: rangestore.BootResponse.entry:type_name -> rangestore.BootEntry
+	22, // 12: rangestore.BootResponse.entry:type_name -> rangestore.BootEntry
 	4,  // 13: rangestore.BootResponse.marks:type_name -> rangestore.Mark
 	4,  // 14: rangestore.BootResponse.fences:type_name -> rangestore.Mark
-	20, // 15: rangestore.BootResponse.stamp:type_name -> rangestore.WitnessStamp
-	20, // 16: rangestore.WitnessState.stamp:type_name -> rangestore.WitnessStamp
-	21, // 17: rangestore.WitnessState.boots:type_name -> rangestore.BootEntry
+	21, // 15: rangestore.BootResponse.stamp:type_name -> rangestore.WitnessStamp
+	21, // 16: rangestore.WitnessState.stamp:type_name -> rangestore.WitnessStamp
+	22, // 17: rangestore.WitnessState.boots:type_name -> rangestore.BootEntry
 	4,  // 18: rangestore.WitnessState.marks:type_name -> rangestore.Mark
-	22, // 19: rangestore.WitnessState.exemptions:type_name -> rangestore.Exemption
-	23, // 20: rangestore.WitnessState.dates:type_name -> rangestore.DateLedger
+	23, // 19: rangestore.WitnessState.exemptions:type_name -> rangestore.Exemption
+	24, // 20: rangestore.WitnessState.dates:type_name -> rangestore.DateLedger
 	11, // 21: rangestore.WitnessExchange.state:type_name -> rangestore.WitnessState
 	4,  // 22: rangestore.WitnessFrame.marks:type_name -> rangestore.Mark
-	21, // 23: rangestore.WitnessFrame.boots:type_name -> rangestore.BootEntry
+	22, // 23: rangestore.WitnessFrame.boots:type_name -> rangestore.BootEntry
 	11, // 24: rangestore.WitnessFrame.state:type_name -> rangestore.WitnessState
-	14, // 25: rangestore.WitnessList.witnesses:type_name -> rangestore.Witness
-	24, // 26: rangestore.WitnessList.set:type_name -> rangestore.WitnessSet
-	18, // 27: rangestore.ResumeRange.quarantine:type_name -> rangestore.UptimeInterval
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	14, // 25: rangestore.WitnessFrame.placement:type_name -> rangestore.WitnessPlacement
+	15, // 26: rangestore.WitnessList.witnesses:type_name -> rangestore.Witness
+	25, // 27: rangestore.WitnessList.set:type_name -> rangestore.WitnessSet
+	19, // 28: rangestore.ResumeRange.quarantine:type_name -> rangestore.UptimeInterval
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_witness_proto_init() }
@@ -1702,7 +1773,7 @@ func file_witness_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_witness_proto_rawDesc), len(file_witness_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -7,8 +7,12 @@ import (
 	"github.com/rangestore/rangestore/internal/keys"
 )
 
-// reservedWorkerCount is the number of scheduler workers that apply permits leave free for Raft messages.
-const reservedWorkerCount = 2
+const (
+	// reservedWorkerCount is the number of scheduler workers that apply permits leave free for Raft messages.
+	reservedWorkerCount = 2
+	// maxDeferredEntryCount keeps a follower that defers its apply from pacing bursts. See journal/decisions/paced-rounds.md.
+	maxDeferredEntryCount = maxApplyLag / 2
+)
 
 // applyPermits limits the replicas that apply client commands at once. A replica without a permit
 // handles its messages and returns its worker, so heartbeats, votes and appends wait for no backlog.
@@ -78,13 +82,46 @@ func (r *replica) hasPendingApply() bool {
 	return len(r.applying.pending) > 0 && !r.applying.isPostponed
 }
 
-// canApply reports whether there are committed entries that the replica may apply now.
-func (r *replica) canApply() bool {
-	return r.hasPendingApply() && (r.hasPermit.Load() || r.isApplyUrgent() || r.store.applyPermits.tryAcquire(r))
+// isApplyDeferrable reports whether the replica is a follower in a paced store, and nothing waits for its applied state.
+func (r *replica) isApplyDeferrable() bool {
+	return r.store.rounds.getDuration() > 0 && !r.isLeader() && r.controlIndex <= r.applied.Index && !r.isAppliedReportPending && !r.isBacklogged()
 }
 
-// applyPendingEntries handles the oldest MsgStorageApply.
+// isBatchDue reports whether a deferrable apply has collected enough entries, or has seen a tick.
+func (r *replica) isBatchDue() bool {
+	var count, size int64
+	for _, m := range r.applying.pending {
+		count, size = count+int64(len(m.Entries)), size+getDataSize(m.Entries)
+	}
+	behindTick := r.applying.behindTick
+	return count >= maxDeferredEntryCount || size >= maxAppliedSizePerWakeup || behindTick != 0 && behindTick < r.store.getTick()
+}
+
+// canApply reports whether there are committed entries that the replica may apply now.
+func (r *replica) canApply() bool {
+	switch {
+	case !r.hasPendingApply():
+		return false
+	case r.hasPermit.Load() || r.isApplyUrgent():
+		return true
+	default:
+		return (!r.isApplyDeferrable() || r.isBatchDue()) && r.store.applyPermits.tryAcquire(r)
+	}
+}
+
+// mergePendingMessages moves entries into the oldest MsgStorageApply, so that they share a batch.
+func (a *applyState) mergePendingMessages() {
+	first := a.pending[0]
+	for len(a.pending) > 1 && getDataSize(first.Entries)+getDataSize(a.pending[1].Entries) <= maxApplyBatchSize {
+		first.Entries = slices.Concat(first.Entries, a.pending[1].Entries)
+		first.Responses = append(first.Responses, a.pending[1].Responses...)
+		a.pending = slices.Delete(a.pending, 1, 2)
+	}
+}
+
+// applyPendingEntries applies one batch.
 func (r *replica) applyPendingEntries() error {
+	r.applying.mergePendingMessages()
 	m := r.applying.pending[0]
 	if err := r.applyOrSkipEntries(m.Entries); err != nil {
 		return err
@@ -94,6 +131,8 @@ func (r *replica) applyPendingEntries() error {
 		return nil
 	}
 	r.applying.pending = slices.Delete(r.applying.pending, 0, 1)
-	r.stepRaft(m.Responses[0])
+	for _, response := range m.Responses {
+		r.stepRaft(response)
+	}
 	return nil
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/packed"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/replica/engine"
 	"github.com/rangestore/rangestore/internal/statemachine"
 )
 
@@ -153,7 +154,7 @@ func (b *segmentBuilder) addEntry(entry *raftpb.Entry) (err error) {
 		err = b.addControl(entry)
 	}
 	if b.isFinished {
-		return errStopScan
+		return engine.ErrStopScan
 	}
 	b.cursor.Index = entry.GetIndex()
 	return err

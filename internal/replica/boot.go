@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/replica/engine"
 	"github.com/rangestore/rangestore/internal/replica/evidence"
 	"github.com/rangestore/rangestore/internal/witness"
 )
@@ -43,11 +44,11 @@ func (q *syncSequence) commitWithRecord(batch *pebble.Batch, record *pb.BootReco
 	defer q.mutex.Unlock()
 	if record != nil {
 		q.mark.BootID, q.mark.Number = record.BootId, record.Number
-		err = putRecord(batch, bootRecordKey, record)
+		err = engine.PutRecord(batch, bootRecordKey, record)
 	}
 	if q.mark.BootID != 0 {
 		q.mark.Sequence++
-		err = errors.Join(err, putRecord(batch, sequenceRecordKey, &pb.SequenceRecord{Sequence: q.mark.Sequence}))
+		err = errors.Join(err, engine.PutRecord(batch, sequenceRecordKey, &pb.SequenceRecord{Sequence: q.mark.Sequence}))
 	}
 	if err == nil {
 		err = batch.Commit(pebble.Sync)
@@ -98,8 +99,8 @@ func (s *Store) GetBoot() *Boot { return &s.boot }
 func (b *Boot) loadEvidence(s *Store, isFormatted bool) (err error) {
 	start := evidence.Start{StoreID: s.storeID, BootID: s.bootID, IsFormatted: isFormatted}
 	previous, sequence := &pb.BootRecord{}, &pb.SequenceRecord{}
-	isNumbered, bootErr := getRecord(s.db, bootRecordKey, previous)
-	_, sequenceErr := getRecord(s.db, sequenceRecordKey, sequence)
+	isNumbered, bootErr := engine.GetRecord(s.db, bootRecordKey, previous)
+	_, sequenceErr := engine.GetRecord(s.db, sequenceRecordKey, sequence)
 	b.recovered, err = loadLocalRecords[pb.RecoveredRecord](s.db, prefixRecovered)
 	if err := errors.Join(err, bootErr, sequenceErr, s.syncs.page.Close()); err != nil {
 		return err
@@ -127,7 +128,7 @@ func (b *Boot) closeEvidence(hasFailed bool) (err error) {
 		batch := b.store.db.NewBatch()
 		defer batch.Close()
 		// The sequence stays, because the disk has every acknowledged write without this record too.
-		err = errors.Join(putRecord(batch, bootRecordKey, record), batch.Commit(pebble.Sync))
+		err = errors.Join(engine.PutRecord(batch, bootRecordKey, record), batch.Commit(pebble.Sync))
 	}
 	return errors.Join(err, b.store.syncs.page.Close())
 }

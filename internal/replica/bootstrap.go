@@ -7,6 +7,7 @@ import (
 
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/replica/engine"
 )
 
 // The position at which the log of a new range begins.
@@ -72,7 +73,7 @@ func (s *Store) joinCluster(clusterID uint64, plan *pb.BootstrapPlan) error {
 		r.election.shouldCampaign = r.getRank() == 0
 		replicas = append(replicas, r)
 	}
-	if err := s.engine.inventory.setClusterID(clusterID); err != nil {
+	if err := s.engine.SetClusterID(clusterID); err != nil {
 		return errors.Join(err, batch.Close())
 	}
 	if err := s.commitIdentity(batch, identity); err != nil {
@@ -87,8 +88,8 @@ func (s *Store) joinCluster(clusterID uint64, plan *pb.BootstrapPlan) error {
 // commitIdentity adds identity to batch, commits it durably and closes it.
 func (s *Store) commitIdentity(batch *pebble.Batch, identity *pb.StoreIdentity) error {
 	defer batch.Close()
-	record := &pb.StoreRecord{FormatVersion: formatVersion, Identity: identity, NeedsPurge: s.needsPurge.Load(), HasScheduledComparisons: true}
-	if err := putRecord(batch, []byte{prefixStore}, record); err != nil {
+	record := &pb.StoreRecord{FormatVersion: engine.FormatVersion, Identity: identity, NeedsPurge: s.needsPurge.Load(), HasScheduledComparisons: true}
+	if err := engine.PutRecord(batch, []byte{prefixStore}, record); err != nil {
 		return err
 	}
 	return s.syncs.commitSynced(batch)
@@ -102,6 +103,6 @@ func newInitialAppliedRecord(machineState []byte, size int64) *pb.AppliedRecord 
 
 func putRangeRecords(batch *pebble.Batch, record *pb.RangeRecord, applied *pb.AppliedRecord) error {
 	return errors.Join(
-		putRecord(batch, makeLocalKey(prefixRange, record.Range.RangeId), record),
-		putRecord(batch, makeLocalKey(prefixApplied, record.Range.RangeId), applied))
+		engine.PutRecord(batch, makeLocalKey(prefixRange, record.Range.RangeId), record),
+		engine.PutRecord(batch, makeLocalKey(prefixApplied, record.Range.RangeId), applied))
 }

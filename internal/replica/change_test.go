@@ -11,6 +11,7 @@ import (
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/replica/engine"
 )
 
 // The leader crashes after each step of a move. The next change either finishes or reverts it.
@@ -123,7 +124,7 @@ func TestLogIsTruncatedOnEveryReplica(t *testing.T) {
 		}
 		for _, node := range s.nodes {
 			entryCount := 0
-			require.NoError(t, scanRecords(node.db, []byte{prefixEntry}, []byte{prefixEntry + 1}, func(_, _ []byte) error {
+			require.NoError(t, engine.ScanRecords(node.db, []byte{prefixEntry}, []byte{prefixEntry + 1}, func(_, _ []byte) error {
 				entryCount++
 				return nil
 			}))

@@ -158,7 +158,7 @@ func (s *Store) digestRecords(view pebble.Reader, header []byte, bounds []pebble
 
 // isAwaitingChecksums reports whether a live member has yet to answer an undecided comparison.
 func (r *replica) isAwaitingChecksums() bool {
-	return r.store.getTick() < r.comparison.deadlineTick && slices.ContainsFunc(r.members, func(m *member) bool {
+	return r.store.getTick() < r.comparison.deadlineTick && slices.ContainsFunc(r.members, func(m *raftMember) bool {
 		return m.isListed && !m.peer.isUnresponsive() && r.comparison.checksums[m.replicaID] == "" && r.getMemberCondition(m) != conditionInvalid
 	})
 }

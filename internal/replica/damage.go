@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -15,61 +14,15 @@ import (
 
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/pb"
-	"github.com/rangestore/rangestore/internal/wakeup"
+	"github.com/rangestore/rangestore/internal/replica/engine"
 )
 
 const (
 	monitorInterval = 250 * time.Millisecond
 	// discardDelayTicks lets the peers of a store announce their own damage, and finish restart recovery.
 	discardDelayTicks = 20
-	// corruptionRetryDelay slows Pebble's background jobs, which repeat a failed read without a delay.
-	corruptionRetryDelay = 5 * time.Millisecond
-	maxReportedCount     = 8
+	maxReportedCount  = 8
 )
-
-// damagedFiles is the set of an engine's files in which a read has failed.
-type damagedFiles struct {
-	wakeup wakeup.Signal
-
-	mutex  sync.Mutex
-	causes map[string]error
-	// version increases with each new file.
-	version uint64
-}
-
-func (d *damagedFiles) addFile(name string, cause error) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	if d.causes[name] == nil {
-		d.causes[name] = cause
-		d.version++
-		d.wakeup.NotifyWaiter()
-	}
-}
-
-func (d *damagedFiles) removeFile(name string) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	delete(d.causes, name)
-}
-
-func (d *damagedFiles) removeAllFiles() {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	d.causes = map[string]error{}
-}
-
-func (d *damagedFiles) listFiles() (causes map[string]error, version uint64) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	return maps.Clone(d.causes), d.version
-}
-
-func (d *damagedFiles) isEmpty() bool {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	return len(d.causes) == 0
-}
 
 // damageMap is the damage in the files that the store still needs. It is immutable.
 type damageMap struct {
@@ -125,7 +78,7 @@ func (m *damageMonitor) runMonitor(ctx context.Context) {
 	for {
 		select {
 		case <-ticker.C:
-		case <-m.store.engine.damage.wakeup:
+		case <-m.store.engine.Damage.Wakeup:
 		case <-ctx.Done():
 			return
 		}
@@ -138,7 +91,7 @@ func (m *damageMonitor) runMonitor(ctx context.Context) {
 // runStep wakes only the replicas that are damaged, overlap damage, or take part in a comparison of checksums.
 func (m *damageMonitor) runStep() error {
 	s := m.store
-	s.engine.checkAppendedFileNames()
+	s.engine.CheckAppendedFileNames()
 	damage, err := m.locateDamage()
 	if err != nil {
 		return err
@@ -169,19 +122,19 @@ func (m *damageMonitor) runStep() error {
 // locateDamage also forgets the damaged files that have become obsolete.
 func (m *damageMonitor) locateDamage() (*damageMap, error) {
 	e := m.store.engine
-	causes, version := e.damage.listFiles()
+	causes, version := e.Damage.ListFiles()
 	damage := &damageMap{version: version}
 	if len(causes) == 0 {
 		return damage, nil
 	}
-	tables, err := e.listTables()
+	tables, err := e.ListTables()
 	if err != nil {
 		return nil, err
 	}
 	var bounds []pebble.KeyRange
 	for _, name := range slices.Sorted(maps.Keys(causes)) {
-		tableNumber, _ := tableKind.parseName(name)
-		isLocal := name == e.inventory.manifest.Load().getName()
+		tableNumber, _ := engine.TableKind.ParseName(name)
+		isLocal := name == e.GetManifestName()
 		for _, table := range tables[tableNumber] {
 			isLocal = isLocal || bytes.Compare(table.Smallest.UserKey, []byte{byte(keys.FirstColumn)}) < 0
 			end := table.Largest.UserKey
@@ -190,21 +143,21 @@ func (m *damageMonitor) locateDamage() (*damageMap, error) {
 			}
 			bounds = append(bounds, pebble.KeyRange{Start: table.Smallest.UserKey, End: end})
 		}
-		isWAL := name == e.inventory.wal.Load().getName()
+		isWAL := name == e.GetWALName()
 		if (isWAL || isLocal || len(tables[tableNumber]) > 0) && !slices.Contains(m.current.Load().names, name) {
 			m.store.logger.Error("a metadata file is damaged", "file", name, "error", causes[name])
 		}
 		switch {
 		case isWAL:
-			if _, err := e.db.AsyncFlush(); err != nil {
+			if _, err := e.DB.AsyncFlush(); err != nil {
 				return nil, err
 			}
 		case isLocal:
-			damage.names, damage.localCause = append(damage.names, name), fmt.Errorf("%w: file %s: %w", errCorrupt, name, causes[name])
+			damage.names, damage.localCause = append(damage.names, name), fmt.Errorf("%w: file %s: %w", engine.ErrCorrupt, name, causes[name])
 		case len(tables[tableNumber]) > 0:
 			damage.names = append(damage.names, name)
 		default:
-			e.damage.removeFile(name)
+			e.Damage.RemoveFile(name)
 		}
 	}
 	damage.bounds = mergeReplicatedBounds(bounds)
@@ -236,7 +189,7 @@ func (m *damageMonitor) canDiscard(damage *damageMap) bool {
 		}
 		r, isSafe := entry.replica, false
 		r.updateUnderMutex(func() {
-			isSafe = r.hasIntactSource() && (damage != nil || !slices.ContainsFunc(r.members, func(other *member) bool {
+			isSafe = r.hasIntactSource() && (damage != nil || !slices.ContainsFunc(r.members, func(other *raftMember) bool {
 				return other.isListed && other.peer.isFailed()
 			}))
 		})
@@ -284,7 +237,7 @@ func (m *damageMonitor) exciseTables(damage *damageMap) error {
 	defer m.discardTick.Store(0)
 	for _, bound := range damage.bounds {
 		// If a further table is damaged, the next attempt includes it.
-		if err := s.db.Excise(s.ctx, bound); err != nil && !isCorruption(err) && !errors.Is(err, context.Canceled) {
+		if err := s.db.Excise(s.ctx, bound); err != nil && !engine.IsCorruption(err) && !errors.Is(err, context.Canceled) {
 			return fmt.Errorf("excise damaged tables: %w", err)
 		}
 	}

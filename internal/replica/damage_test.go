@@ -21,6 +21,8 @@ import (
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/replica/engine"
+	"github.com/rangestore/rangestore/internal/replica/engine/enginetest"
 	"github.com/rangestore/rangestore/internal/rpc"
 )
 
@@ -116,11 +118,11 @@ func (c *damageCluster) findLeader(key keys.RangeKey) (leader *testNode) {
 
 // findTable returns the largest table whose keys begin with prefix.
 func (c *damageCluster) findTable(node *testNode, prefix byte) (name string, size int) {
-	tables, err := node.getStore().engine.listTables()
+	tables, err := node.getStore().engine.ListTables()
 	require.NoError(c.t, err)
 	for number, parts := range tables {
 		if parts[0].Smallest.UserKey[0] == prefix && int(parts[0].Size) > size {
-			name, size = tableKind.formatName(number), int(parts[0].Size)
+			name, size = engine.TableKind.FormatName(number), int(parts[0].Size)
 		}
 	}
 	require.NotZero(c.t, size)
@@ -128,13 +130,13 @@ func (c *damageCluster) findTable(node *testNode, prefix byte) (name string, siz
 }
 
 func getPebblePath(node *testNode, name string) string {
-	return node.fs.PathJoin(node.directory, pebbleDirectory, name)
+	return node.fs.PathJoin(node.directory, engine.PebbleDirectory, name)
 }
 
 // flipVersionBit damages the records of one range, in a table that spans all.
 func (c *damageCluster) flipVersionBit(node *testNode, rangeIndex int) {
 	name, size := c.findTable(node, byte(keys.ColumnVersion))
-	flipBit(c.t, node.fs, getPebblePath(node, name), size*(2*rangeIndex+1)/(2*damageRangeCount))
+	enginetest.FlipBit(c.t, node.fs, getPebblePath(node, name), size*(2*rangeIndex+1)/(2*damageRangeCount))
 }
 
 // waitForRepair expects that each store has repaired replicas in place, and has no damage left.
@@ -167,13 +169,13 @@ func TestScrubberRepairsLatentTableDamage(t *testing.T) {
 		"flipped bit": func(c *damageCluster, node *testNode, _ string) { c.flipVersionBit(node, 1) },
 		"deleted":     func(c *damageCluster, node *testNode, path string) { require.NoError(c.t, node.fs.Remove(path)) },
 		"replaced by rename": func(c *damageCluster, node *testNode, path string) {
-			writeFile(c.t, node.fs, path+".copy", readFile(c.t, node.fs, path))
-			flipBit(c.t, node.fs, path+".copy", 100)
+			enginetest.WriteFile(c.t, node.fs, path+".copy", enginetest.ReadFile(c.t, node.fs, path))
+			enginetest.FlipBit(c.t, node.fs, path+".copy", 100)
 			require.NoError(c.t, node.fs.Rename(path+".copy", path))
 		},
 		"truncated while stopped": func(c *damageCluster, node *testNode, path string) {
 			node.stopStore()
-			writeFile(c.t, node.fs, path, readFile(c.t, node.fs, path)[:1000])
+			enginetest.WriteFile(c.t, node.fs, path, enginetest.ReadFile(c.t, node.fs, path)[:1000])
 			node.startStore()
 		},
 	} {
@@ -199,12 +201,12 @@ func TestExcisionSurvivesTheLossOfTheWALTail(t *testing.T) {
 	require.NoError(t, s.db.Flush())
 	c.flipVersionBit(node, 1)
 	table, _ := c.findTable(node, byte(keys.ColumnVersion))
-	s.engine.damage.addFile(table, errCorrupt)
+	s.engine.Damage.AddFile(table, engine.ErrCorrupt)
 	damage, err := s.monitor.locateDamage()
 	require.NoError(t, err)
 	require.NoError(t, s.monitor.exciseTables(damage))
 	node.stopStore()
-	writeFile(t, node.fs, getPebblePath(node, s.engine.inventory.wal.Load().name), nil)
+	enginetest.WriteFile(t, node.fs, getPebblePath(node, s.engine.GetWALName()), nil)
 	node.startStore()
 	require.Equal(t, s.storeID, node.getStore().storeID)
 	require.EqualValues(t, damageRangeCount, node.getStore().DescribeIntegrity().DamagedReplicaCount)
@@ -241,7 +243,7 @@ func TestHarmlessReadErrorDamagesNothing(t *testing.T) {
 	c.faults[leader.index].Store(&readFault{table, &fs.PathError{Op: "read", Path: table, Err: syscall.ENOMEM}})
 	c.appendToKey(key, []byte("second"))
 	require.NotErrorIs(t, <-leader.failures, ErrQuarantined)
-	require.True(t, s.engine.damage.isEmpty())
+	require.True(t, s.engine.Damage.IsEmpty())
 	leader.stopStore()
 	c.faults[leader.index].Store(nil)
 	leader.startStore()
@@ -346,16 +348,16 @@ func TestTransientReadErrorOnAllReplicasLosesNothing(t *testing.T) {
 func TestUnconfinedDamageQuarantinesOnceThatIsSafe(t *testing.T) {
 	for name, damage := range map[string]func(*damageCluster, *testNode){
 		"flipped bit in the MANIFEST": func(c *damageCluster, node *testNode) {
-			flipBit(c.t, node.fs, getPebblePath(node, node.getStore().engine.inventory.manifest.Load().name), 20)
+			enginetest.FlipBit(c.t, node.fs, getPebblePath(node, node.getStore().engine.GetManifestName()), 20)
 		},
 		"MANIFEST replaced by rename": func(c *damageCluster, node *testNode) {
-			path := getPebblePath(node, node.getStore().engine.inventory.manifest.Load().name)
-			writeFile(c.t, node.fs, path+".copy", readFile(c.t, node.fs, path))
+			path := getPebblePath(node, node.getStore().engine.GetManifestName())
+			enginetest.WriteFile(c.t, node.fs, path+".copy", enginetest.ReadFile(c.t, node.fs, path))
 			require.NoError(c.t, node.fs.Rename(path+".copy", path))
 		},
 		"flipped bit in local records": func(c *damageCluster, node *testNode) {
 			table, _ := c.findTable(node, prefixRange)
-			flipBit(c.t, node.fs, getPebblePath(node, table), 20)
+			enginetest.FlipBit(c.t, node.fs, getPebblePath(node, table), 20)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -385,7 +387,7 @@ func TestUnconfinedDamageQuarantinesOnceThatIsSafe(t *testing.T) {
 func TestQuarantineWaitsForTheRecoveryOfOtherVoters(t *testing.T) {
 	requireScriptPasses(t, 3, 3, func(s *simulation, key keys.RangeKey) {
 		damaged := s.nodes[0]
-		damaged.engine.damage.addFile(damaged.engine.inventory.manifest.Load().name, errCorrupt)
+		damaged.engine.Damage.AddFile(damaged.engine.GetManifestName(), engine.ErrCorrupt)
 		s.runTicks(discardDelayTicks/2, s.listAll()...)
 		require.NotZero(t, damaged.monitor.discardTick.Load())
 
@@ -407,11 +409,11 @@ func TestDamagedWALOfRunningStoreIsFlushed(t *testing.T) {
 	node, s := c.nodes[0], c.nodes[0].getStore()
 	c.appendToKey(makeTestKey(0), nil)
 	c.waitForConvergence()
-	wal := s.engine.inventory.wal.Load()
-	flipBit(t, node.fs, getPebblePath(node, wal.name), 20)
+	wal := s.engine.GetWALName()
+	enginetest.FlipBit(t, node.fs, getPebblePath(node, wal), 20)
 	s.SetScrubInterval(time.Hour)
 	waitUntil(t, func() error {
-		if s.db.Metrics().WAL.Files > 1 || s.engine.inventory.wal.Load() == wal {
+		if s.db.Metrics().WAL.Files > 1 || s.engine.GetWALName() == wal {
 			return errors.New("the WAL is still needed")
 		}
 		return nil
@@ -427,7 +429,7 @@ func TestScrubberResumesItsPassAfterRestart(t *testing.T) {
 	c := startDamageCluster(t, newMemoryFS)
 	node := c.nodes[0]
 	remaining, size := c.findTable(node, byte(keys.ColumnVersion))
-	number, _ := tableKind.parseName(remaining)
+	number, _ := engine.TableKind.ParseName(remaining)
 	passStart := time.Now().UnixMicro()
 	position := &pb.ScrubRecord{PassStartUs: passStart, NextTable: number, EndTable: number + 1}
 	encoded, err := position.MarshalVT()
@@ -435,13 +437,13 @@ func TestScrubberResumesItsPassAfterRestart(t *testing.T) {
 	c.nodes[1].stopStore()
 	c.nodes[2].stopStore()
 	node.stopStore()
-	flipBit(t, node.fs, getPebblePath(node, remaining), size/2)
+	enginetest.FlipBit(t, node.fs, getPebblePath(node, remaining), size/2)
 	for range 2 { // The second start finds the table in the record.
 		node.startStore()
 		node.getStore().SetScrubInterval(time.Hour)
 		waitUntil(t, func() error {
 			position.Reset()
-			_, err := getRecord(node.getStore().db, scrubRecordKey, position)
+			_, err := engine.GetRecord(node.getStore().db, scrubRecordKey, position)
 			if files := node.getStore().DescribeIntegrity().DamagedFiles; !slices.Equal(files, []string{remaining}) || position.NextTable != number+1 {
 				return errors.Join(err, fmt.Errorf("damaged files %v at position %v", files, position))
 			}
@@ -488,7 +490,7 @@ func TestOnlyQuarantinesOfTheClusterAreListed(t *testing.T) {
 	t.Parallel()
 	node := newTestCluster(t, 1, newMemoryFS).nodes[0]
 	for _, clusterID := range []uint64{testClusterID, testClusterID + 1, testClusterID, testClusterID} {
-		require.NoError(t, errors.Join(node.getStore().SetClusterID(clusterID), node.getStore().engine.markCorrupt()))
+		require.NoError(t, errors.Join(node.getStore().SetClusterID(clusterID), node.getStore().engine.MarkCorrupt()))
 		node.stopStore()
 		node.startStore()
 	}
@@ -501,4 +503,20 @@ func TestOnlyQuarantinesOfTheClusterAreListed(t *testing.T) {
 	require.Empty(t, listPaths())
 	require.NoError(t, s.SetClusterID(testClusterID))
 	require.Len(t, listPaths(), 3)
+}
+
+// Whenever the replicas were blocked, the monitor gets discardDelayTicks without a retry.
+func TestBlockedReplicasRetryAtTheSameTick(t *testing.T) {
+	requireScriptPasses(t, 3, 3, func(s *simulation, key keys.RangeKey) {
+		node := s.nodes[0]
+		r, startTick := node.findReplica(key), node.getTick()
+		for blockedTick := range uint64(repairableRetryTicks) {
+			r.repair.blockedTick = startTick + blockedTick
+			for node.tickCount.Store(r.repair.blockedTick); !r.isRetryDue(); {
+				node.tickCount.Add(1)
+			}
+			require.Zero(t, node.getTick()%readRetryTicks)
+		}
+		node.tickCount.Store(startTick)
+	})
 }

@@ -1,5 +1,5 @@
 // Package replica replicates many ranges per node: one etcd Raft group per range, over one Pebble
-// instance, behind statemachine.Machine. docs/replication.md is the overview; the sections below have the details.
+// instance, behind statemachine.Machine. docs/internals/replication.md is the overview; the sections below have the details.
 //
 // Invariants:
 //
@@ -18,7 +18,7 @@
 //  7. Timers affect only liveness. They count the store's ticks, which stop while the process is paused and
 //     slow down while it is starved. No Raft message waits for another range's apply; see apply_permits.go.
 //  8. A leader serves only if it is known not to have been rolled back; see history.go.
-//  9. No crash looks like damage, and no damage but a lost WAL tail goes unnoticed at open; see gap_check.go.
+//  9. No crash looks like damage, and no damage but a lost WAL tail goes unnoticed at open; see package engine.
 //  10. A damaged replica keeps its log and vote, and serves no record. A store discards readable records only
 //     while another voter can restore them; see damage.go and repair.go.
 //  11. A replica whose records are in doubt neither serves nor sends a snapshot; see unconfirmed.go.
@@ -35,9 +35,9 @@
 //   - Command: The leader puts up to 192 queued commands of a range into one log entry, and keeps at most 8 entries in flight.
 //     While 192 commands are queued, it waits until a majority has at most 16 entries left to apply. It answers once a
 //     wide quorum, itself included, has synced the entry and it has applied it.
-//   - Command during a backlog: While its processors are busy and 16 bulk commands arrive per sync of the log, a store works in
-//     rounds of up to two sync times or 8 ms. Each has one sync, and one entry per range. The system and volume ranges do not
-//     wait.
+//   - Command under load: While the round trips of its heartbeats exceed their minimum by 1 ms or more, a busy store works in
+//     rounds of that length, up to 8 ms. Each has one sync, and one entry per range. The system and volume ranges do not wait.
+//     Its followers then apply up to 8 entries or 64 KiB at once, and at least once per tick.
 //   - Read: The leader asks the voters for their terms, on connections that carry no entries. When a majority is still in its
 //     term, the bounds are checked and an iterator is opened on the applied state in one step. During a split or membership
 //     change, and after a refusal or 300 ms, it uses Raft's ReadIndex instead. No clock or lease is
@@ -113,7 +113,7 @@
 // # Empty, corrupt and restored disks
 //
 //   - Empty: The store gets a new ID. Its old replicas count as dead, and new ones arrive as learners.
-//   - Corrupt: Replicas are repaired in place, or the store is quarantined and starts empty; see docs/metadata-damage.md.
+//   - Corrupt: Replicas are repaired in place, or the store is quarantined and starts empty; see docs/internals/metadata-damage.md.
 //   - Restored from an image: Every replica recovers after a restart, unless the store has evidence.
 //
 // A recovering replica ignores Raft traffic and takes two rounds among the other voters:

@@ -20,6 +20,7 @@ import (
 	"github.com/rangestore/rangestore/internal/crashfs"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/replica/engine"
 	"github.com/rangestore/rangestore/internal/rpc"
 )
 
@@ -176,7 +177,7 @@ func checkHistory(t *testing.T, c *testCluster, histories [][]listOperation) {
 	for index := range faultKeyCount {
 		key := makeTestKey(index)
 		prefix := keys.AppendRecordKey(nil, keys.ColumnVersion, key)
-		require.NoError(t, scanRecords(c.waitForLeader(key).getStore().db, prefix, keys.GetPrefixEnd(prefix), func(recordKey, command []byte) error {
+		require.NoError(t, engine.ScanRecords(c.waitForLeader(key).getStore().db, prefix, keys.GetPrefixEnd(prefix), func(recordKey, command []byte) error {
 			commandID := binary.BigEndian.Uint64(command)
 			if commandID != 0 && finalLengths[commandID] != 0 {
 				return fmt.Errorf("command %x was applied twice", commandID)

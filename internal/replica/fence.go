@@ -9,6 +9,7 @@ import (
 
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/replica/engine"
 	"github.com/rangestore/rangestore/internal/witness"
 )
 
@@ -31,7 +32,7 @@ func isFencedBy(descriptor *pb.RangeDescriptor, fence *pb.Mark) bool {
 
 func (s *Store) loadFences() (err error) {
 	record := &pb.FenceRecord{}
-	if _, err := getRecord(s.db, fenceRecordKey, record); err != nil {
+	if _, err := engine.GetRecord(s.db, fenceRecordKey, record); err != nil {
 		return err
 	}
 	s.fenced.mergeFences(record.Fences)
@@ -78,7 +79,7 @@ func (s *Store) FenceSpans(fences []*pb.Mark) error {
 	if s.fenced.mergeFences(fences) {
 		record, batch := &pb.FenceRecord{Fences: s.fenced.listFences(keys.GetFullSpan())}, s.db.NewBatch()
 		defer batch.Close()
-		if err := errors.Join(putRecord(batch, fenceRecordKey, record), s.syncs.commitSynced(batch)); err != nil {
+		if err := errors.Join(engine.PutRecord(batch, fenceRecordKey, record), s.syncs.commitSynced(batch)); err != nil {
 			s.failStore(fmt.Errorf("record the fences: %w", err))
 		}
 	}

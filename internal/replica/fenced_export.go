@@ -14,6 +14,7 @@ import (
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/packed"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/replica/engine"
 )
 
 // A fenced replica that its recovery has not surveyed may have the last copy of acknowledged writes. Before it is deleted or
@@ -46,11 +47,11 @@ func (s *Store) MarkReplicasSurveyed(epoch uint64, needsExport func(key keys.Ran
 				fenced.HasUnappliedCommands = fenced.HasUnappliedCommands || containsCommand(segment.Steps, needsExport)
 				return nil
 			})
-			if err != nil && !isCorruption(err) {
+			if err != nil && !engine.IsCorruption(err) {
 				return err
 			}
 			s.fenced.putReplica(fenced)
-			if err := putRecord(batch, makeLocalKey(prefixFenced, fenced.Range.RangeId), fenced); err != nil {
+			if err := engine.PutRecord(batch, makeLocalKey(prefixFenced, fenced.Range.RangeId), fenced); err != nil {
 				return err
 			}
 		}
@@ -79,8 +80,8 @@ func (s *Store) exportFencedReplica(fenced *pb.FencedReplicaRecord, view pebble.
 	if isSystemReplica(fenced) {
 		name = systemExportPrefix + name
 	}
-	path := e.getPath(exportDirectory, name)
-	if _, err := e.fs.Stat(path); err == nil || fenced.IsSurveyed && !fenced.HasUnappliedCommands || fenced.Applied.IsDamaged {
+	path := e.GetPath(exportDirectory, name)
+	if _, err := e.FS.Stat(path); err == nil || fenced.IsSurveyed && !fenced.HasUnappliedCommands || fenced.Applied.IsDamaged {
 		return nil
 	}
 	bounds := listFencedReplicaBounds(fenced)
@@ -93,23 +94,17 @@ func (s *Store) exportFencedReplica(fenced *pb.FencedReplicaRecord, view pebble.
 		100*(disk.CapacityBytes-disk.AvailableBytes+fenced.Applied.Size) > maxExportFillPercent*disk.CapacityBytes {
 		return object.NewError(object.StorageFull, "the disk lacks space to export %d bytes to %q", fenced.Applied.Size, path)
 	}
-	tables := newTableWriter(e, fmt.Sprintf("%016x", s.newID()), nil)
-	defer tables.removeFiles()
-	if err := tables.openTable(); err != nil {
-		return err
-	}
-	for _, bound := range bounds {
-		if err := scanRecords(view, bound.Start, bound.End, tables.table.Set); isCorruption(err) {
-			s.logger.Error("the export of a fenced replica is incomplete", "path", path, "error", err)
-		} else if err != nil {
-			return err
+	err := e.ExportTable(fmt.Sprintf("%016x", s.newID()), path, func(addRecord func(key, value []byte) error) error {
+		for _, bound := range bounds {
+			if err := engine.ScanRecords(view, bound.Start, bound.End, addRecord); engine.IsCorruption(err) {
+				s.logger.Error("the export of a fenced replica is incomplete", "path", path, "error", err)
+			} else if err != nil {
+				return err
+			}
 		}
-	}
-	err := errors.Join(tables.table.Close(), e.fs.MkdirAll(e.getPath(exportDirectory), 0o700), e.syncDirectory(e.directory))
-	if tables.table = nil; err != nil {
-		return err
-	}
-	if err := errors.Join(e.fs.Rename(tables.paths[0], path), e.syncDirectory(e.getPath(exportDirectory))); err != nil {
+		return nil
+	})
+	if err != nil {
 		return err
 	}
 	s.logger.Warn("exported a fenced replica; it may hold writes that the cluster has lost", "path", path, "has_records", !fenced.IsSurveyed,
@@ -119,14 +114,14 @@ func (s *Store) exportFencedReplica(fenced *pb.FencedReplicaRecord, view pebble.
 
 // ListKeptFiles describes the exports and the quarantined stores, which only an operator deletes. DescribeIntegrity repeats its last result.
 func (s *Store) ListKeptFiles() (kept *pb.IntegrityStatus, err error) {
-	names, err := s.engine.fs.List(s.engine.getPath(exportDirectory))
+	names, err := s.engine.FS.List(s.engine.GetPath(exportDirectory))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
 	kept = &pb.IntegrityStatus{ExportedReplicaCount: uint32(len(names))}
 	for _, name := range names {
 		if strings.HasPrefix(name, systemExportPrefix) {
-			kept.SystemExportPaths = append(kept.SystemExportPaths, s.engine.getPath(exportDirectory, name))
+			kept.SystemExportPaths = append(kept.SystemExportPaths, s.engine.GetPath(exportDirectory, name))
 		}
 	}
 	if kept.QuarantinePaths, err = s.ListQuarantines(); err != nil {

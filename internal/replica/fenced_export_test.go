@@ -5,25 +5,23 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/sstable"
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/replica/engine/enginetest"
 	"github.com/rangestore/rangestore/internal/witness"
 )
 
 // readExportOfRange1 returns the values by key.
 func readExportOfRange1(t *testing.T, s *Store) map[string]string {
-	file, err := s.engine.fs.Open(s.engine.getPath(exportDirectory, "0000000000000001.sst"))
+	file, err := s.engine.FS.Open(s.engine.GetPath(exportDirectory, "0000000000000001.sst"))
 	require.NoError(t, err)
 	defer file.Close()
 	content, err := io.ReadAll(file)
 	require.NoError(t, err)
-	options := s.engine.options.Clone()
-	options.EnsureDefaults()
-	reader, err := sstable.NewMemReader(content, options.MakeReaderOptions())
+	reader, err := sstable.NewMemReader(content, s.engine.MakeReaderOptions())
 	require.NoError(t, err)
 	defer reader.Close()
 	iterator, err := reader.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)
@@ -68,16 +66,6 @@ func TestUnsurveyedReplicaIsExportedBeforeItIsOverwrittenOrDeleted(t *testing.T)
 	})
 }
 
-// usageFS reports a disk of 100 GiB.
-type usageFS struct {
-	vfs.FS
-	availableBytes uint64
-}
-
-func (f usageFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
-	return vfs.DiskUsage{AvailBytes: f.availableBytes, UsedBytes: 100<<30 - f.availableBytes, TotalBytes: 100 << 30}, nil
-}
-
 func TestNearlyFullDiskKeepsAFencedReplicaOrItsExport(t *testing.T) {
 	runInSimulatedTime(t, func(t *testing.T) {
 		node := startFilledCluster(t, 1).nodes[0]
@@ -85,7 +73,7 @@ func TestNearlyFullDiskKeepsAFencedReplicaOrItsExport(t *testing.T) {
 		fileSystem := node.fs
 		restartWithSpace := func(availableBytes uint64) *Store {
 			node.stopStore()
-			node.fs = usageFS{fileSystem, availableBytes}
+			node.fs = enginetest.UsageFS{FS: fileSystem, AvailableBytes: availableBytes}
 			node.startStore()
 			return node.getStore()
 		}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/replica/engine"
 	"github.com/rangestore/rangestore/internal/witness"
 )
 
@@ -161,19 +162,19 @@ func (s *Store) relocateRecords(fenced *pb.FencedReplicaRecord) error {
 	relocated.IsRelocated = true
 	sources, _ := getFencedBounds(fenced)
 	destinations, prefixSize := getFencedBounds(relocated)
-	tables := newTableWriter(s.engine, fmt.Sprintf("%016x", s.newID()), slices.Concat(destinations, sources))
-	defer tables.removeFiles()
+	tables := engine.NewTableWriter(s.engine, fmt.Sprintf("%016x", s.newID()), slices.Concat(destinations, sources))
+	defer tables.RemoveFiles()
 	prefixed := bytes.Clone(destinations[0].Start)
 	err := scanBounds(s.db, sources, func(key, value []byte) error {
 		prefixed = append(prefixed[:prefixSize], key...)
-		return tables.putRecord(prefixed, value)
+		return tables.PutRecord(prefixed, value)
 	})
 	if err != nil {
 		return err
 	}
 	batch := s.db.NewBatch()
 	defer batch.Close()
-	if err := errors.Join(tables.finishBounds(), putRecord(batch, makeLocalKey(prefixFenced, rangeID), relocated)); err != nil {
+	if err := errors.Join(tables.FinishBounds(), engine.PutRecord(batch, makeLocalKey(prefixFenced, rangeID), relocated)); err != nil {
 		return err
 	}
 	if err := s.ingestDurably(tables, batch); err != nil {
@@ -192,7 +193,7 @@ func (s *Store) invalidateFencedReplicas(span keys.Span) error {
 			fenced = fenced.CloneVT()
 			fenced.Applied.IsDamaged = true
 			s.fenced.putReplica(fenced)
-			if err := putRecord(batch, makeLocalKey(prefixFenced, fenced.Range.RangeId), fenced); err != nil {
+			if err := engine.PutRecord(batch, makeLocalKey(prefixFenced, fenced.Range.RangeId), fenced); err != nil {
 				return err
 			}
 		}

@@ -11,7 +11,7 @@ import (
 )
 
 // Appending costs far less than applying, so a slower follower would build an unbounded backlog, and
-// stall its range as soon as a failure makes the majority need it. See journal/liveness-under-overload.md.
+// stall its range as soon as a failure makes the majority need it. See journal/decisions/liveness-under-overload.md.
 const (
 	// maxApplyLag is how many entries a follower may have left to apply before it paces bursts.
 	maxApplyLag = 16
@@ -67,12 +67,12 @@ func (r *replica) isBacklogged() bool {
 	return r.applying.behindTick != 0 && r.store.getTick() >= r.applying.behindTick+backlogTicks
 }
 
-func (r *replica) isLaggingInApply(m *member) bool {
+func (r *replica) isLaggingInApply(m *raftMember) bool {
 	return m.peer != nil && m.applied+maxApplyLag < r.applied.Index
 }
 
 // recordApplyProgress reads a follower's response of the current term.
-func (r *replica) recordApplyProgress(sender *member, response message) {
+func (r *replica) recordApplyProgress(sender *raftMember, response message) {
 	appliedCount := response.progress - min(response.progress, sender.applied)
 	sender.applied, sender.isBacklogged = sender.applied+appliedCount, response.flags&flagBacklogged != 0
 	if sender.applyCredit = min(sender.applyCredit+appliedCount, maxApplyCredit); !r.isLaggingInApply(sender) {
@@ -88,7 +88,7 @@ func (r *replica) isBurstHeld() bool {
 	if !r.hasBurst() {
 		return false
 	}
-	isReady := func(m *member) bool { return !r.isLaggingInApply(m) || m.applyCredit >= burstEntryCost }
+	isReady := func(m *raftMember) bool { return !r.isLaggingInApply(m) || m.applyCredit >= burstEntryCost }
 	for _, m := range r.members {
 		if m.isListed && m.isBacklogged && !isReady(m) && !m.peer.isFailed() && !m.peer.isSuspect() && !m.peer.isSlow() &&
 			m.peer.applyRate.Load()*maxApplyRateRatio >= r.store.applyRate.peak.Load() {

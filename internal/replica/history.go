@@ -223,13 +223,13 @@ func (r *replica) getHistoryStatus() historyStatus {
 	return current
 }
 
-func (r *replica) recordAcknowledgment(sender *member, m message) {
+func (r *replica) recordAcknowledgment(sender *raftMember, m message) {
 	if m.GetType() == raftpb.MsgAppResp && !m.GetReject() && m.GetIndex() >= r.log.lastTermStart {
 		sender.acknowledgedBootID = m.senderBootID
 	}
 }
 
-func (r *replica) getAcknowledgedBoot(m *member) uint64 {
+func (r *replica) getAcknowledgedBoot(m *raftMember) uint64 {
 	if m.peer == nil {
 		return r.store.bootID
 	}
@@ -273,7 +273,7 @@ func (r *replica) checkContinuity() bool {
 	if r.proposeExemptionEpoch() {
 		return true
 	}
-	hasNewBoot := slices.ContainsFunc(r.members, func(m *member) bool {
+	hasNewBoot := slices.ContainsFunc(r.members, func(m *raftMember) bool {
 		bootID := r.getAcknowledgedBoot(m)
 		return m.isListed && bootID != 0 && !r.isBootRecorded(bootID)
 	})

@@ -110,7 +110,7 @@ func TestIsolatedStoreLeadsIfNoOtherCan(t *testing.T) {
 
 func TestHungReadFailsOver(t *testing.T) {
 	runManyRanges(t, func(s *simulation) {
-		read := s.nodes[0].engine.reads.beginRead()
+		read := s.nodes[0].engine.Reads.BeginRead()
 		s.runTicks(readStallTicks/2, s.listAll()...)
 		require.Zero(t, s.messageCount)
 		// The store's replicas do nothing, as if apply were the reader.
@@ -131,7 +131,7 @@ func TestHungReadFailsOver(t *testing.T) {
 // Node 0 has the only current log, so it must be elected, and then pass the leadership on.
 func TestStoreWithAHungReadStillVotes(t *testing.T) {
 	requireScriptPasses(t, 3, 3, func(s *simulation, key keys.RangeKey) {
-		s.nodes[0].engine.reads.beginRead()
+		s.nodes[0].engine.Reads.BeginRead()
 		s.runTicks(2*readStallTicks, s.listAll()...)
 		require.True(t, s.writeAmong(key, 1, 0).isSuccess())
 		s.inFlight = nil

@@ -45,7 +45,7 @@ type pendingControl struct {
 // leaderTransfer hands leadership to a follower in three steps: the follower applies the log up to
 // index while commands continue; commands are held until it has every entry; Raft transfers.
 type leaderTransfer struct {
-	target              *member
+	target              *raftMember
 	index, deadlineTick uint64
 	isHolding, isSent   bool
 }
@@ -100,7 +100,7 @@ func (r *replica) refreshFollowers() {
 	}
 }
 
-func (r *replica) handleResponse(sender *member, m message) {
+func (r *replica) handleResponse(sender *raftMember, m message) {
 	if m.GetTerm() != r.log.term || !r.isLeader() {
 		r.stepRaft(m.Message)
 		return
@@ -131,7 +131,7 @@ func (r *replica) handleResponse(sender *member, m message) {
 
 // releaseHeartbeatResponse steps the held response, but only once per tick while Raft probes the
 // sender's log. Raft answers each with another full append, and each round of reads causes one.
-func (r *replica) releaseHeartbeatResponse(sender *member) (hasStepped bool) {
+func (r *replica) releaseHeartbeatResponse(sender *raftMember) (hasStepped bool) {
 	response, tick := sender.heldResponse, r.store.getTick()
 	if response == nil || sender.state == tracker.StateProbe && sender.probeTick == tick {
 		return false
@@ -152,13 +152,13 @@ func (r *replica) getEvictionIndex() uint64 {
 	return index
 }
 
-func (r *replica) isKeepingUp(m *member) bool {
+func (r *replica) isKeepingUp(m *raftMember) bool {
 	return m.peer == nil || !m.peer.isImpaired() && m.state == tracker.StateReplicate && m.match+maxFollowerLag >= r.log.commit &&
 		m.hasRespondedInCurrentBoot() && !r.isStalledFollower(m) &&
 		(!m.isBacklogged || m.applied+maxFollowerLag >= r.applied.Index)
 }
 
-func (r *replica) isStalledFollower(m *member) bool {
+func (r *replica) isStalledFollower(m *raftMember) bool {
 	return m.match < r.log.commit && m.stalledTickCount >= maxStalledTicks*m.peer.getTimeoutFactor()
 }
 
@@ -266,18 +266,18 @@ func (r *replica) wakeLeader() {
 }
 
 // sendHeartbeat sends a heartbeat outside Raft's schedule. It confirms no read.
-func (r *replica) sendHeartbeat(recipient *member, flags messageFlags) {
+func (r *replica) sendHeartbeat(recipient *raftMember, flags messageFlags) {
 	r.sendMessage(recipient, r.makeHeartbeat(recipient), flags)
 }
 
-func (r *replica) makeHeartbeat(recipient *member) *raftpb.Message {
+func (r *replica) makeHeartbeat(recipient *raftMember) *raftpb.Message {
 	heartbeat := newRaftMessage(raftpb.MsgHeartbeat, r.replicaID, recipient.replicaID, r.log.term)
 	heartbeat.Commit = new(min(recipient.match, r.log.commit))
 	return heartbeat
 }
 
 // chooseSuccessor returns the voter that is best prepared to lead, or nil. It prefers preferredStoreID.
-func (r *replica) chooseSuccessor(preferredStoreID uint64) (best *member) {
+func (r *replica) chooseSuccessor(preferredStoreID uint64) (best *raftMember) {
 	replicas := r.record.Range.Replicas
 	for offset := range replicas {
 		listed := replicas[(r.rangeID/7%uint64(len(replicas))+uint64(offset))%uint64(len(replicas))]
@@ -299,7 +299,7 @@ func (r *replica) chooseSuccessor(preferredStoreID uint64) (best *member) {
 }
 
 // beginTransfer does nothing while another transfer runs.
-func (r *replica) beginTransfer(target *member) {
+func (r *replica) beginTransfer(target *raftMember) {
 	if r.leadership.transfer == nil {
 		r.leadership.transfer = &leaderTransfer{target: target, index: r.log.commit, deadlineTick: r.store.getTick() + transferTimeoutTicks}
 		r.wakeLeader()
@@ -369,7 +369,7 @@ func (r *replica) notifyChangedMembers(previous *pb.RangeDescriptor) {
 
 // handleMissingNotice answers a store that lacks its replica. A candidate sends a snapshot too,
 // because the range may need that replica's vote to elect any leader.
-func (r *replica) handleMissingNotice(sender *member, term uint64) {
+func (r *replica) handleMissingNotice(sender *raftMember, term uint64) {
 	tick := r.store.getTick()
 	switch {
 	case !sender.isListed:

@@ -9,6 +9,7 @@ import (
 
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/replica/engine"
 	"github.com/rangestore/rangestore/internal/statemachine"
 )
 
@@ -106,7 +107,7 @@ func makeVoters(stores ...*Store) (voters []*pb.ReplicaDescriptor) {
 func dumpRecords(s *Store, span keys.Span) (map[string]string, error) {
 	records := map[string]string{}
 	for _, bound := range getColumnBounds(span) {
-		err := scanRecords(s.db, bound.Start, bound.End, func(key, value []byte) error {
+		err := engine.ScanRecords(s.db, bound.Start, bound.End, func(key, value []byte) error {
 			records[string(key)] = string(value)
 			return nil
 		})

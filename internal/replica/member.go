@@ -7,8 +7,8 @@ import (
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
-// member is a replica of the range as this replica sees it.
-type member struct {
+// raftMember is a replica of the range as this replica sees it.
+type raftMember struct {
 	replicaID uint64
 	// peer is nil for the local replica.
 	peer *peer
@@ -51,7 +51,7 @@ type follower struct {
 }
 
 // hasRespondedInCurrentBoot is true for the local replica.
-func (m *member) hasRespondedInCurrentBoot() bool {
+func (m *raftMember) hasRespondedInCurrentBoot() bool {
 	return m.peer == nil || m.respondedBootID == m.peer.bootID.Load()
 }
 
@@ -64,8 +64,8 @@ func (r *replica) releaseMembers() {
 	}
 }
 
-func (r *replica) addMember(replicaID uint64, p *peer) *member {
-	m := &member{replicaID: replicaID, peer: p, wasSilent: p.isUnresponsive()}
+func (r *replica) addMember(replicaID uint64, p *peer) *raftMember {
+	m := &raftMember{replicaID: replicaID, peer: p, wasSilent: p.isUnresponsive()}
 	if p != nil {
 		m.bootID = p.bootID.Load()
 	}
@@ -73,7 +73,7 @@ func (r *replica) addMember(replicaID uint64, p *peer) *member {
 	return m
 }
 
-func (r *replica) findMember(replicaID uint64) *member {
+func (r *replica) findMember(replicaID uint64) *raftMember {
 	for _, m := range r.members {
 		if m.replicaID == replicaID {
 			return m

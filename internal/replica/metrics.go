@@ -70,7 +70,7 @@ func (s *Store) ListCollectors() []prometheus.Collector {
 			func() float64 { return float64(m.lsm.Load().Compact.EstimatedDebt) }),
 		prometheus.NewCounterFunc(prometheus.CounterOpts{
 			Name: "rangestore_lsm_write_stalls_total", Help: "Times that all writes waited for a flush or a compaction.",
-		}, func() float64 { return float64(s.engine.writeStallCount.Load()) }),
+		}, func() float64 { return float64(s.engine.GetWriteStallCount()) }),
 	}
 }
 

@@ -8,13 +8,14 @@ import (
 	"slices"
 
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/replica/engine"
 	"github.com/rangestore/rangestore/internal/statemachine"
 )
 
 // migrateStore raises the format version before the store writes anything that the first release would misread.
 // record is nil for a new store.
 func (s *Store) migrateStore(record *pb.StoreRecord, records map[uint64]*pb.RangeRecord, appliedRecords map[uint64]*pb.AppliedRecord) error {
-	isFormat1 := record != nil && record.FormatVersion < formatVersion
+	isFormat1 := record != nil && record.FormatVersion < engine.FormatVersion
 	if s.needsPurge.Store(isFormat1 || record.GetNeedsPurge()); record == nil || record.HasScheduledComparisons {
 		return nil
 	}
@@ -35,7 +36,7 @@ func (s *Store) migrateStore(record *pb.StoreRecord, records map[uint64]*pb.Rang
 		applied.IsUnconfirmed = applied.IsUnconfirmed || isFormat1
 		// The second release forgot the comparison after its migration if the first start was interrupted.
 		applied.CheckedAtUs = cmp.Or(applied.CheckedAtUs, overdueCheckTime)
-		if err := putRecord(batch, makeLocalKey(prefixApplied, rangeID), applied); err != nil {
+		if err := engine.PutRecord(batch, makeLocalKey(prefixApplied, rangeID), applied); err != nil {
 			return errors.Join(err, batch.Close())
 		}
 	}

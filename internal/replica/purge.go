@@ -3,8 +3,6 @@ package replica
 import (
 	"context"
 	"errors"
-	"io/fs"
-	"slices"
 	"time"
 
 	"github.com/rangestore/rangestore/internal/clock"
@@ -63,62 +61,10 @@ func (s *Store) compactSystemRecords(ctx context.Context) error {
 	defer s.endUse()
 	lower, upper := keys.SpaceSystem.GetSpan().GetBounds(keys.ColumnSystem)
 	// A store that once held the range no longer knows its ID, so all logs are compacted.
-	err := errors.Join(s.engine.purgeWALs(), s.db.Compact(ctx, lower, upper, false),
+	err := errors.Join(s.engine.PurgeWALs(), s.db.Compact(ctx, lower, upper, false),
 		s.db.Compact(ctx, []byte{prefixEntry}, []byte{prefixEntry + 1}, false))
 	if err != nil {
 		return err
 	}
-	return s.engine.waitForTableDeletion(ctx)
-}
-
-// waitForTableDeletion returns once the tables that are obsolete now are deleted. An open iterator delays that.
-func (e *engine) waitForTableDeletion(ctx context.Context) error {
-	names, err := e.fs.List(e.getPath(pebbleDirectory))
-	for ; err == nil; err = clock.WaitForDuration(ctx, purgePollInterval) {
-		// A table that was being written becomes live later.
-		levels, err := e.db.SSTables()
-		if err != nil {
-			return err
-		}
-		isLive := map[uint64]bool{}
-		for _, table := range slices.Concat(levels...) {
-			isLive[uint64(table.BackingSSTNum)] = true
-		}
-		names = slices.DeleteFunc(names, func(name string) bool {
-			if number, isTable := tableKind.parseName(name); !isTable || isLive[number] {
-				return true
-			}
-			_, err := e.fs.Stat(e.getPath(pebbleDirectory, name))
-			return errors.Is(err, fs.ErrNotExist)
-		})
-		if len(names) == 0 {
-			return nil
-		}
-		// Closing a file-only snapshot makes tables obsolete, but only the next flush or compaction deletes them.
-		if err := e.db.Flush(); err != nil {
-			return err
-		}
-	}
-	return err
-}
-
-// purgeWALs flushes, and deletes the WAL files of all earlier writes. Pebble would keep them for reuse, and overwrite only their beginning.
-func (e *engine) purgeWALs() error {
-	e.isPurgingWALs.Store(true)
-	defer e.isPurgingWALs.Store(false)
-	// A rotation that began before the flag was set has ended after the first flush.
-	err := e.db.Flush()
-	lastNumber, _ := walKind.parseName(e.inventory.wal.Load().getName())
-	if err := errors.Join(err, e.db.Flush()); err != nil {
-		return err
-	}
-	names, err := e.fs.List(e.getPath(pebbleDirectory))
-	for _, name := range names {
-		if number, isWAL := walKind.parseName(name); isWAL && number <= lastNumber {
-			if removalErr := e.fs.Remove(e.getPath(pebbleDirectory, name)); !errors.Is(removalErr, fs.ErrNotExist) {
-				err = errors.Join(err, removalErr)
-			}
-		}
-	}
-	return errors.Join(err, e.syncDirectory(e.getPath(pebbleDirectory)))
+	return s.engine.WaitForTableDeletion(ctx)
 }

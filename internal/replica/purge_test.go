@@ -26,6 +26,6 @@ func TestTablesOfAClosedSnapshotAreDeletedInAnIdleStore(t *testing.T) {
 
 		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 		defer cancel()
-		require.NoError(t, s.engine.waitForTableDeletion(ctx))
+		require.NoError(t, s.engine.WaitForTableDeletion(ctx))
 	})
 }

@@ -16,14 +16,12 @@ import (
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/packed"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/replica/engine"
 	"github.com/rangestore/rangestore/internal/rpc"
 	"github.com/rangestore/rangestore/internal/statemachine"
 )
 
 const (
-	// The memtables are charged to the cache.
-	builderMemTableSize = 32 << 20
-	builderCacheSize    = 4 * builderMemTableSize
 	// A store that refuses a rebuilt replica is asked again, because it may be busy, registering its boot or behind a split.
 	installRetryInterval       = 100 * time.Millisecond
 	maxRefusedInstallCount     = 150
@@ -39,12 +37,12 @@ type RangeBuilder struct {
 	ctx    context.Context
 	store  *Store
 	name   string
-	engine *engine
+	engine *engine.Engine
 	// target is the span of the rebuilt range, and span that of the source so far.
 	target, span keys.Span
 	machine      statemachine.Machine
 	// tables holds the base until the first command or split.
-	tables *tableWriter
+	tables *engine.TableWriter
 	batch  *pebble.Batch
 	loss   *pb.RangeLoss
 }
@@ -101,31 +99,24 @@ func (s *Store) checkFence(descriptor *pb.RangeDescriptor) error {
 }
 
 func (s *Store) openBuilder(ctx context.Context, target keys.Span) (b *RangeBuilder, err error) {
-	options := &pebble.Options{FS: s.engine.fs, Logger: s.engine.options.Logger, FormatMajorVersion: pebbleFormat, DisableWAL: true,
-		CacheSize: builderCacheSize, MemTableSize: builderMemTableSize, L0StopWritesThreshold: s.engine.options.L0StopWritesThreshold,
-		// The read that meets damage fails.
-		EventListener: &pebble.EventListener{BackgroundError: s.engine.options.EventListener.BackgroundError,
-			DataCorruption: func(pebble.DataCorruptionInfo) {}},
+	b = &RangeBuilder{ctx: ctx, store: s, name: fmt.Sprintf("%016x", s.newID()), target: target}
+	if b.engine, err = s.engine.OpenTemporary(b.name); err != nil {
+		return nil, err
 	}
-	b = &RangeBuilder{ctx: ctx, store: s, name: fmt.Sprintf("%016x", s.newID()), target: target,
-		engine: &engine{options: options, fs: s.engine.fs, directory: s.engine.directory}}
-	if b.engine.db, err = pebble.Open(b.engine.getPath(snapshotDirectory, b.name), options); err != nil {
-		return nil, fmt.Errorf("open a temporary database: %w", err)
-	}
-	b.batch = b.engine.db.NewIndexedBatch()
+	b.batch = b.engine.DB.NewIndexedBatch()
 	return b, nil
 }
 
 func (b *RangeBuilder) closeBuilder() error {
 	if b.tables != nil {
-		b.tables.removeFiles()
+		b.tables.RemoveFiles()
 	}
-	return errors.Join(b.batch.Close(), b.engine.db.Close(), b.engine.fs.RemoveAll(b.engine.getPath(snapshotDirectory, b.name)))
+	return errors.Join(b.batch.Close(), b.engine.RemoveTemporary(b.name))
 }
 
 // BeginBase takes the span and the range state of the base.
 func (b *RangeBuilder) BeginBase(span keys.Span, machineState []byte) error {
-	b.tables = newTableWriter(b.engine, b.name, getColumnBounds(span))
+	b.tables = engine.NewTableWriter(b.engine, b.name, getColumnBounds(span))
 	return b.resetMachine(span, machineState)
 }
 
@@ -134,7 +125,7 @@ func (b *RangeBuilder) PutRecord(key, value []byte) error {
 	if err := b.ctx.Err(); err != nil {
 		return err
 	}
-	return b.tables.putRecord(key, value)
+	return b.tables.PutRecord(key, value)
 }
 
 // GetMachineState returns the range state after the base and the steps so far.
@@ -160,11 +151,11 @@ func (b *RangeBuilder) ingestBase() error {
 		return b.ctx.Err()
 	}
 	b.tables = nil
-	defer tables.removeFiles()
-	if err := tables.finishBounds(); err != nil {
+	defer tables.RemoveFiles()
+	if err := tables.FinishBounds(); err != nil {
 		return err
 	}
-	return tables.ingestTables()
+	return tables.IngestTables()
 }
 
 // ApplySteps applies steps and then, unless splitKey is empty, a split. A step is the keys and commands of one log entry,
@@ -207,8 +198,8 @@ func (b *RangeBuilder) applyCommands(commands []byte) error {
 
 func (b *RangeBuilder) commitBatch() error {
 	err := errors.Join(b.batch.Commit(pebble.NoSync), b.batch.Close())
-	b.batch = b.engine.db.NewIndexedBatch()
-	return errors.Join(err, b.machine.OptimizeRecords(b.engine.db))
+	b.batch = b.engine.DB.NewIndexedBatch()
+	return errors.Join(err, b.machine.OptimizeRecords(b.engine.DB))
 }
 
 // applySplit continues with the side of a split that has the rebuilt range.
@@ -275,7 +266,7 @@ func (b *RangeBuilder) LoadFencedReplica(storeID, rangeID, firstUncertainProgres
 			return b.ApplySteps(steps, segment.SplitKey)
 		})
 	}
-	if isCorruption(err) {
+	if engine.IsCorruption(err) {
 		return fmt.Errorf("%w: %w", ErrUnusableSource, err)
 	}
 	return err
@@ -283,7 +274,7 @@ func (b *RangeBuilder) LoadFencedReplica(storeID, rangeID, firstUncertainProgres
 
 func (b *RangeBuilder) measureRecords() (*pb.RebuildResponse, error) {
 	response := &pb.RebuildResponse{}
-	return response, scanBounds(b.engine.db, getColumnBounds(b.target), func(key, value []byte) error {
+	return response, scanBounds(b.engine.DB, getColumnBounds(b.target), func(key, value []byte) error {
 		response.RecordCount++
 		if keys.Column(key[0]) == keys.ColumnVersion {
 			response.VersionCount++
@@ -299,7 +290,7 @@ func (b *RangeBuilder) measureRecords() (*pb.RebuildResponse, error) {
 func (b *RangeBuilder) installReplica(listed *pb.ReplicaDescriptor, header *pb.SnapshotHeader) error {
 	descriptor, refusalCount, unreachableCount := header.Record.Range, 0, 0
 	for {
-		_, err := b.store.streamSnapshot(b.ctx, listed, header, b.engine.db, math.MaxInt64)
+		_, err := b.store.streamSnapshot(b.ctx, listed, header, b.engine.DB, math.MaxInt64)
 		switch {
 		case err == nil:
 			return nil

@@ -7,10 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/keys"
 )
 
 // failLocalRecords makes the table of node's range records unreadable. The errors end at the third question about a quarantine.
@@ -59,21 +58,33 @@ func TestRunningStoreResumesAfterReadErrors(t *testing.T) {
 	c.waitForConvergence()
 }
 
-func TestFailedWALRotationHaltsWithItsCause(t *testing.T) {
-	t.Parallel()
-	var isFailing atomic.Bool
-	failures := make(chan error)
-	e, err := openTestEngine(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if isFailing.Load() && operation.Kind == errorfs.OpCreate {
-			return &fs.PathError{Op: "open", Path: operation.Path, Err: syscall.EIO}
+func TestRefusedReadStopsTheStoreAndDiscardsNothing(t *testing.T) {
+	for _, code := range []syscall.Errno{syscall.EACCES, syscall.EINVAL} {
+		for _, reader := range []string{"client", "scrubber"} {
+			t.Run(reader+" "+code.Error(), func(t *testing.T) {
+				c, key := startDamageCluster(t, newMemoryFS), makeTestKey(1)
+				leader := c.findLeader(key)
+				s := leader.getStore()
+				table, _ := c.findTable(leader, byte(keys.ColumnLive))
+				c.faults[leader.index].Store(&readFault{table, &fs.PathError{Op: "read", Path: table, Err: code}})
+				if reader == "scrubber" {
+					s.SetScrubInterval(testScrubInterval)
+				} else {
+					_, err := dumpRecords(s, keys.SpaceObject.GetSpan())
+					require.ErrorIs(t, err, code)
+					require.True(t, s.isStopped())
+				}
+				failure := <-leader.failures
+				require.ErrorIs(t, failure, code)
+				require.NotErrorIs(t, failure, ErrQuarantined)
+				require.True(t, s.engine.Damage.IsEmpty())
+				c.checkKeys()
+				leader.stopStore()
+				c.faults[leader.index].Store(nil)
+				leader.startStore()
+				require.Equal(t, s.storeID, leader.getStore().storeID)
+				c.waitForConvergence()
+			})
 		}
-		return nil
-	})), func(err error) { failures <- err })
-	require.NoError(t, err)
-	require.NoError(t, e.db.Set([]byte{prefixStore}, nil, pebble.Sync))
-	isFailing.Store(true)
-	go func() { _ = e.db.Flush() }() // It never returns.
-	failure := <-failures
-	require.ErrorIs(t, failure, syscall.EIO)
-	require.False(t, isCorruption(failure))
+	}
 }

@@ -12,8 +12,10 @@ func (r *replica) handleReady() {
 	previous, wasLeader := r.log.logState, r.isLeader()
 	if state := ready.HardState; state != nil {
 		r.log.term, r.log.vote, r.log.commit = state.GetTerm(), state.GetVote(), state.GetCommit()
+		previous.assertSuccessor(r.rangeID, r.log.logState)
 	}
 	if len(ready.Entries) > 0 {
+		r.assertAppendIndex(ready.Entries[0].GetIndex())
 		r.log.appendEntries(ready.Entries)
 		for _, entry := range ready.Entries {
 			if isControlEntry(entry) {
@@ -95,7 +97,7 @@ func isStorageResponse(responses []*raftpb.Message) bool {
 	return len(responses) == 1 && responses[0].GetType() == raftpb.MsgStorageAppendResp
 }
 
-func (r *replica) wrapMessage(recipient *member, m *raftpb.Message, flags messageFlags) message {
+func (r *replica) wrapMessage(recipient *raftMember, m *raftpb.Message, flags messageFlags) message {
 	progress := r.applied.Index
 	if isFromLeader(m) {
 		progress = r.truncationIndex
@@ -127,6 +129,6 @@ func (r *replica) sendRaftMessage(m *raftpb.Message) {
 	r.sendMessage(recipient, m, 0)
 }
 
-func (r *replica) sendMessage(recipient *member, m *raftpb.Message, flags messageFlags) {
+func (r *replica) sendMessage(recipient *raftMember, m *raftpb.Message, flags messageFlags) {
 	recipient.peer.sendMessage(r.wrapMessage(recipient, m, flags))
 }

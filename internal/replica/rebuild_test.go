@@ -14,6 +14,7 @@ import (
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/packed"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/replica/engine"
 	"github.com/rangestore/rangestore/internal/witness"
 )
 
@@ -164,8 +165,8 @@ func TestFencedReplicaOutlivesPartialReplacementAndCrash(t *testing.T) {
 			require.NoError(t, s.DeleteFencedReplica(1))
 			require.Equal(t, expected, readRecords(t, s, objectSpan))
 			failOnRecord := func(key, _ []byte) error { return fmt.Errorf("record %x remains", key) }
-			require.NoError(t, scanRecords(s.db, []byte{prefixFenced}, []byte{prefixRelocated + 1}, failOnRecord))
-			require.NoError(t, scanRecords(s.db, makeEntryKey(1, 0), makeEntryKey(2, 0), failOnRecord))
+			require.NoError(t, engine.ScanRecords(s.db, []byte{prefixFenced}, []byte{prefixRelocated + 1}, failOnRecord))
+			require.NoError(t, engine.ScanRecords(s.db, makeEntryKey(1, 0), makeEntryKey(2, 0), failOnRecord))
 		}
 	})
 }

@@ -2,12 +2,14 @@ package replica
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/replica/engine"
 )
 
 // The first bytes of a store's local records, all below keys.FirstColumn. A big-endian range ID
@@ -29,11 +31,6 @@ const (
 // slows every new iterator until the memtable is flushed.
 const maxPointDeletes = 2048
 
-type encodable interface {
-	SizeVT() int
-	MarshalToSizedBufferVT([]byte) (int, error)
-}
-
 func makeLocalKey(prefix byte, rangeID uint64) []byte {
 	return binary.BigEndian.AppendUint64(append(make([]byte, 0, 17), prefix), rangeID)
 }
@@ -42,55 +39,10 @@ func makeEntryKey(rangeID, index uint64) []byte {
 	return binary.BigEndian.AppendUint64(makeLocalKey(prefixEntry, rangeID), index)
 }
 
-// putRecord encodes record directly into batch.
-func putRecord(batch *pebble.Batch, key []byte, record encodable) error {
-	operation := batch.SetDeferred(len(key), record.SizeVT())
-	copy(operation.Key, key)
-	if _, err := record.MarshalToSizedBufferVT(operation.Value); err != nil {
-		return err
-	}
-	return operation.Finish()
-}
-
-func getRecord(reader pebble.Reader, key []byte, record interface{ UnmarshalVT([]byte) error }) (isFound bool, err error) {
-	value, closer, err := reader.Get(key)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return false, nil
-	} else if err != nil {
-		return false, fmt.Errorf("read record %x: %w", key, err)
-	}
-	defer closer.Close()
-	if err := record.UnmarshalVT(value); err != nil {
-		return false, fmt.Errorf("%w: record %x: %w", errCorrupt, key, err)
-	}
-	return true, nil
-}
-
-// errStopScan ends scanRecords without an error.
-var errStopScan = errors.New("scan stopped")
-
-// scanRecords visits the records in [lower, upper). key and value are valid only during the visit.
-func scanRecords(reader pebble.Reader, lower, upper []byte, visit func(key, value []byte) error) error {
-	iterator, err := reader.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
-	if err != nil {
-		return err
-	}
-	for isValid := iterator.First(); isValid && err == nil; isValid = iterator.Next() {
-		var value []byte
-		if value, err = iterator.ValueAndErr(); err == nil {
-			err = visit(iterator.Key(), value)
-		}
-	}
-	if errors.Is(err, errStopScan) {
-		err = nil
-	}
-	return errors.Join(err, iterator.Close())
-}
-
-// scanBounds is scanRecords for each of bounds.
+// scanBounds is engine.ScanRecords for each of bounds.
 func scanBounds(reader pebble.Reader, bounds []pebble.KeyRange, visit func(key, value []byte) error) error {
 	for _, bound := range bounds {
-		if err := scanRecords(reader, bound.Start, bound.End, visit); err != nil {
+		if err := engine.ScanRecords(reader, bound.Start, bound.End, visit); err != nil {
 			return err
 		}
 	}
@@ -103,10 +55,10 @@ func loadLocalRecords[Record any, Pointer interface {
 	UnmarshalVT([]byte) error
 }](reader pebble.Reader, prefix byte) (map[uint64]*Record, error) {
 	records := map[uint64]*Record{}
-	return records, scanRecords(reader, []byte{prefix}, []byte{prefix + 1}, func(key, value []byte) error {
+	return records, engine.ScanRecords(reader, []byte{prefix}, []byte{prefix + 1}, func(key, value []byte) error {
 		record := new(Record)
 		if len(key) != 9 || Pointer(record).UnmarshalVT(value) != nil {
-			return fmt.Errorf("%w: record %x cannot be decoded", errCorrupt, key)
+			return fmt.Errorf("%w: record %x cannot be decoded", engine.ErrCorrupt, key)
 		}
 		records[binary.BigEndian.Uint64(key[1:])] = record
 		return nil
@@ -126,20 +78,41 @@ func getColumnBounds(span keys.Span) (bounds []pebble.KeyRange) {
 func clearBounds(reader pebble.Reader, batch *pebble.Batch, bounds ...pebble.KeyRange) error {
 	for _, bound := range bounds {
 		count := 0
-		err := scanRecords(reader, bound.Start, bound.End, func(key, _ []byte) error {
+		err := engine.ScanRecords(reader, bound.Start, bound.End, func(key, _ []byte) error {
 			if count++; count <= maxPointDeletes {
 				return batch.Delete(key, nil)
 			}
 			if err := batch.DeleteRange(key, bound.End, nil); err != nil {
 				return err
 			}
-			return errStopScan
+			return engine.ErrStopScan
 		})
 		if pebble.IsCorruptionError(err) {
 			err = batch.DeleteRange(bound.Start, bound.End, nil)
 		}
 		if err != nil {
 			return err
+		}
+	}
+	return nil
+}
+
+// checkRangeRecords returns engine.ErrCorrupt unless the local records describe whole, disjoint replicas of the store.
+func checkRangeRecords(storeID uint64, records map[uint64]*pb.RangeRecord, appliedRecords map[uint64]*pb.AppliedRecord) error {
+	if len(appliedRecords) != len(records) {
+		return fmt.Errorf("%w: %d ranges have %d applied records", engine.ErrCorrupt, len(records), len(appliedRecords))
+	}
+	var descriptors []*pb.RangeDescriptor
+	for rangeID, record := range records {
+		if appliedRecords[rangeID] == nil || findStoreReplica(record.Range, storeID) == nil {
+			return fmt.Errorf("%w: the records of range %x are incomplete", engine.ErrCorrupt, rangeID)
+		}
+		descriptors = append(descriptors, record.Range)
+	}
+	slices.SortFunc(descriptors, func(left, right *pb.RangeDescriptor) int { return slices.Compare(left.StartKey, right.StartKey) })
+	for index := 1; index < len(descriptors); index++ {
+		if left, right := descriptors[index-1], descriptors[index]; getSpan(left).Overlaps(getSpan(right)) {
+			return fmt.Errorf("%w: ranges %x and %x overlap", engine.ErrCorrupt, left.RangeId, right.RangeId)
 		}
 	}
 	return nil

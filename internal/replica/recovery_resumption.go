@@ -18,12 +18,15 @@ const (
 // witnesses have no objection. If step 1 was one, step 2 is repeated with higher terms.
 type resumptionState struct {
 	remainingJumpCount int
-	// recordedJumpTerm is the highest one that the witnesses have synced. The request is repeated at recordTick.
-	recordedJumpTerm, recordTick uint64
-	// The query for the round with queriedNonce is repeated at queryTick, until answer is set.
-	queriedNonce, queryTick uint64
-	answer                  *widequorum.Answer
-	hasLoggedRefusal        bool
+	calls              witnessCalls
+	hasLoggedRefusal   bool
+}
+
+// witnessCalls is the query and the jump record that follow the round with nonce. An unanswered one is repeated at retryTick.
+type witnessCalls struct {
+	nonce, retryTick uint64
+	answer           *widequorum.Answer
+	isJumpRecorded   bool
 }
 
 // findAbsentVoter returns the only voter without a report if the round may do without it, and otherwise raft.None.
@@ -67,15 +70,6 @@ func (r *replica) continueResumption(absentID uint64) bool {
 	if r.pendingWriteCount > 0 {
 		return false
 	}
-	if c.fenceTerm != 0 && s.remainingJumpCount > 0 {
-		if !r.recordJump(c.fenceTerm + uint64(s.remainingJumpCount)*widequorum.TermJump) {
-			return false
-		}
-		s.remainingJumpCount--
-		c.fenceTerm += widequorum.TermJump
-		c.nonce, c.reports, c.retryTick = 0, nil, 0
-		return false
-	}
 	answer := r.queryExemption()
 	if answer == nil {
 		return false
@@ -94,41 +88,54 @@ func (r *replica) continueResumption(absentID uint64) bool {
 		c.nonce, c.reports, c.retryTick = 0, nil, r.store.getTick()+refusalTicks
 		return false
 	}
-	if c.fenceTerm != 0 {
+	switch {
+	case c.fenceTerm == 0:
+		r.finishRecoveryRound()
+		c.fenceTerm, s.remainingJumpCount = max(c.fenceTerm, answer.Latest.GetJumpTerm()), widequorum.TermJumpCount
+	case s.remainingJumpCount == 0:
 		return r.finishRecoveryRound()
+	case r.recordJump(c.fenceTerm + widequorum.TermJump):
+		s.remainingJumpCount--
+		c.fenceTerm += widequorum.TermJump
+		c.nonce, c.reports, c.retryTick = 0, nil, 0
 	}
-	r.finishRecoveryRound()
-	c.fenceTerm, s.remainingJumpCount = max(c.fenceTerm, answer.Latest.GetJumpTerm()), widequorum.TermJumpCount
 	return false
-}
-
-// recordJump reports whether the witnesses have synced jumpTerm, and otherwise asks them to.
-func (r *replica) recordJump(jumpTerm uint64) (isRecorded bool) {
-	s, tick := &r.recovery.resumption, r.store.getTick()
-	if s.recordedJumpTerm < jumpTerm && tick >= s.recordTick {
-		s.recordTick = tick + widequorum.RetryTicks
-		r.store.exemptionWrites.AddRequest(&pb.Exemption{RangeId: r.rangeID, JumpTerm: jumpTerm}, func(widequorum.Answer) {
-			r.postCall(func() { s.recordedJumpTerm = max(s.recordedJumpTerm, jumpTerm) })
-		})
-	}
-	return s.recordedJumpTerm >= jumpTerm
 }
 
 // queryExemption returns the answer to a query that began after the current round was complete, or nil.
 func (r *replica) queryExemption() *widequorum.Answer {
-	s, nonce, tick := &r.recovery.resumption, r.recovery.nonce, r.store.getTick()
-	if s.queriedNonce != nonce {
-		s.queriedNonce, s.queryTick, s.answer = nonce, 0, nil
+	calls := &r.recovery.resumption.calls
+	if calls.nonce != r.recovery.nonce {
+		*calls = witnessCalls{nonce: r.recovery.nonce}
 	}
-	if s.answer == nil && tick >= s.queryTick {
-		s.queryTick = tick + widequorum.RetryTicks
-		r.store.exemptionQueries.AddRequest(&pb.Exemption{RangeId: r.rangeID}, func(answer widequorum.Answer) {
-			r.postCall(func() {
-				if s.queriedNonce == nonce {
-					s.answer = &answer
-				}
-			})
+	if calls.answer == nil {
+		r.callWitnesses(r.store.exemptionQueries, 0, func(answer widequorum.Answer) { calls.answer = &answer })
+	}
+	return calls.answer
+}
+
+// recordJump reports whether the witnesses have synced jumpTerm since they answered the current round's query, and otherwise asks them to.
+func (r *replica) recordJump(jumpTerm uint64) (isRecorded bool) {
+	calls := &r.recovery.resumption.calls
+	if !calls.isJumpRecorded {
+		r.callWitnesses(r.store.exemptionWrites, jumpTerm, func(widequorum.Answer) { calls.isJumpRecorded = true })
+	}
+	return calls.isJumpRecorded
+}
+
+// callWitnesses adds a request to queue if one is due. handleAnswer runs only while the round is current.
+func (r *replica) callWitnesses(queue *widequorum.Queue, jumpTerm uint64, handleAnswer func(widequorum.Answer)) {
+	calls, nonce, tick := &r.recovery.resumption.calls, r.recovery.nonce, r.store.getTick()
+	if tick < calls.retryTick {
+		return
+	}
+	calls.retryTick = tick + widequorum.RetryTicks
+	queue.AddRequest(&pb.Exemption{RangeId: r.rangeID, JumpTerm: jumpTerm}, func(answer widequorum.Answer) {
+		r.postCall(func() {
+			if calls.nonce == nonce {
+				calls.retryTick = 0
+				handleAnswer(answer)
+			}
 		})
-	}
-	return s.answer
+	})
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/replica/engine"
 	"github.com/rangestore/rangestore/internal/witness"
 )
 
@@ -69,7 +70,7 @@ func (r *replica) destroyReplica() error {
 	defer batch.Close()
 	var err error
 	if r.isFenced {
-		err = putRecord(batch, makeLocalKey(prefixFenced, r.rangeID), r.makeFencedRecord())
+		err = engine.PutRecord(batch, makeLocalKey(prefixFenced, r.rangeID), r.makeFencedRecord())
 	} else {
 		err = errors.Join(clearBounds(s.db, batch, getColumnBounds(r.span)...),
 			s.logs.deleteEntries(batch, r.rangeID, r.applied.TruncatedIndex+1, r.log.last.index+1))
@@ -78,7 +79,7 @@ func (r *replica) destroyReplica() error {
 		s.logs.deleteState(batch, r.rangeID),
 		batch.Delete(makeLocalKey(prefixRange, r.rangeID), nil),
 		batch.Delete(makeLocalKey(prefixApplied, r.rangeID), nil),
-		putRecord(batch, makeLocalKey(prefixTombstone, r.rangeID), r.removal))
+		engine.PutRecord(batch, makeLocalKey(prefixTombstone, r.rangeID), r.removal))
 	if err != nil || s.isStopped() {
 		return err
 	}

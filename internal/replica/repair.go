@@ -10,6 +10,7 @@ import (
 
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/replica/engine"
 )
 
 const (
@@ -74,14 +75,14 @@ func (r *replica) getCondition() pb.ReplicaCondition {
 }
 
 // getIntegrityReport returns nil once the member's last report has expired.
-func (r *replica) getIntegrityReport(m *member) *pb.IntegrityReport {
+func (r *replica) getIntegrityReport(m *raftMember) *pb.IntegrityReport {
 	if m.integrity == nil || r.store.getTick() > m.integrityTick+reportExpiryTicks {
 		return nil
 	}
 	return m.integrity
 }
 
-func (r *replica) getMemberCondition(m *member) pb.ReplicaCondition {
+func (r *replica) getMemberCondition(m *raftMember) pb.ReplicaCondition {
 	if m.peer == nil {
 		return r.getCondition()
 	}
@@ -89,13 +90,13 @@ func (r *replica) getMemberCondition(m *member) pb.ReplicaCondition {
 }
 
 // isFitSuccessor reports whether m is intact, or at least in a better condition than this replica.
-func (r *replica) isFitSuccessor(m *member) bool {
+func (r *replica) isFitSuccessor(m *raftMember) bool {
 	condition := r.getMemberCondition(m)
 	return condition == conditionIntact || condition < r.getCondition()
 }
 
 // listIntactVoters returns the other live voters that know of no damage in their records.
-func (r *replica) listIntactVoters() (voters []*member) {
+func (r *replica) listIntactVoters() (voters []*raftMember) {
 	for _, listed := range r.record.Range.Replicas {
 		m := r.findMember(listed.ReplicaId)
 		if m.peer != nil && !m.peer.isFailed() && listed.Role != roleLearner && r.getMemberCondition(m) == conditionIntact {
@@ -108,11 +109,11 @@ func (r *replica) listIntactVoters() (voters []*member) {
 // hasIntactSource reports whether another voter can send a current snapshot, and no member waits for one.
 // A sole intact voter must have read its records, because it may have damage that it has not found.
 func (r *replica) hasIntactSource() bool {
-	if slices.ContainsFunc(r.members, func(m *member) bool { return r.getIntegrityReport(m).GetNeedsSnapshot() }) {
+	if slices.ContainsFunc(r.members, func(m *raftMember) bool { return r.getIntegrityReport(m).GetNeedsSnapshot() }) {
 		return false
 	}
 	voters := r.listIntactVoters()
-	return slices.ContainsFunc(voters, func(m *member) bool {
+	return slices.ContainsFunc(voters, func(m *raftMember) bool {
 		isCurrent := r.isLeader() && r.isKeepingUp(m) || m.replicaID == r.leaderID && r.hasUsableLeader()
 		return isCurrent && (len(voters) > 1 || r.getIntegrityReport(m).GetIsScanned())
 	})
@@ -156,8 +157,8 @@ func (r *replica) applyOrSkipEntries(entries []*raftpb.Entry) error {
 		_ = batch.Close() // It was never committed.
 	}
 	intact := &pb.AppliedRecord{}
-	if isFound, err := getRecord(r.store.db, makeLocalKey(prefixApplied, r.rangeID), intact); err != nil || !isFound {
-		return fmt.Errorf("%w: the applied record is unreadable after: %w", errCorrupt, cause)
+	if isFound, err := engine.GetRecord(r.store.db, makeLocalKey(prefixApplied, r.rangeID), intact); err != nil || !isFound {
+		return fmt.Errorf("%w: the applied record is unreadable after: %w", engine.ErrCorrupt, cause)
 	}
 	r.store.logger.Error("a replica cannot read its records and stops serving", "range", r.rangeID, "error", cause)
 	r.applied, r.repair.blockedTick = intact.CloneVT(), r.store.getTick()
@@ -387,5 +388,5 @@ func (r *replica) handleIntegrityReport(report *pb.IntegrityReport) {
 }
 
 func (r *replica) hasImpairedMember() bool {
-	return slices.ContainsFunc(r.members, func(m *member) bool { return r.getMemberCondition(m) != conditionIntact })
+	return slices.ContainsFunc(r.members, func(m *raftMember) bool { return r.getMemberCondition(m) != conditionIntact })
 }

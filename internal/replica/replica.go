@@ -17,7 +17,7 @@ import (
 const (
 	maxAppendSize      = 512 << 10
 	maxInflightAppends = 256
-	// maxInflightSize per round trip must exceed a range's write rate; see journal/wake-ups.md.
+	// maxInflightSize per round trip must exceed a range's write rate; see journal/decisions/wake-ups.md.
 	maxInflightSize   = 2 << 20
 	maxApplyBatchSize = 128 << 10
 	// A replica yields its worker at either limit. The other replicas of a store with a backlog wait
@@ -61,7 +61,7 @@ type replica struct {
 	span       keys.Span
 	applied    *pb.AppliedRecord
 	machine    statemachine.Machine
-	members    []*member
+	members    []*raftMember
 	// newest is the newest committed descriptor that any store has reported.
 	newest *pb.RangeDescriptor
 
@@ -167,7 +167,7 @@ func (r *replica) setRecord(record *pb.RangeRecord) {
 		r.setNewestDescriptor(record.Range)
 	}
 	r.releaseMembers()
-	r.members = slices.DeleteFunc(r.members, func(m *member) bool { return wasRemoved(record.Range, m.replicaID) })
+	r.members = slices.DeleteFunc(r.members, func(m *raftMember) bool { return wasRemoved(record.Range, m.replicaID) })
 	for _, listed := range record.Range.Replicas {
 		m := r.findMember(listed.ReplicaId)
 		if m == nil {
@@ -327,7 +327,7 @@ func (r *replica) takeDecisions() bool {
 
 func (r *replica) needsTicks() bool {
 	switch {
-	case r.requests.hasQueued() || r.isRecovering() || r.needsFloorQuery():
+	case r.requests.hasQueued() || r.hasPendingApply() || r.isRecovering() || r.needsFloorQuery():
 		return true
 	case r.isLeader():
 		return !r.isQuiescent

@@ -48,7 +48,7 @@ func TestBurstWaitsOnlyWhileQuorumLagsInApply(t *testing.T) {
 				require.True(t, s.writeAmong(key, 1, 0, 2).isSuccess())
 			}
 			r := s.nodes[1].findReplica(key)
-			followers := slices.DeleteFunc(slices.Clone(r.members), func(m *member) bool { return m.peer == nil })
+			followers := slices.DeleteFunc(slices.Clone(r.members), func(m *raftMember) bool { return m.peer == nil })
 			for _, m := range followers[:laggingCount] {
 				m.applied = 1
 			}

@@ -100,6 +100,12 @@ func (n *simulatedNode) applyResumptionDefects() {
 		switch r := entry.replica; {
 		case s.defect == defectNoTermJump:
 			r.recovery.resumption.remainingJumpCount = 0
+		case s.defect == defectNoSecondJumpRecord && r.recovery.resumption.remainingJumpCount == 1:
+			r.recovery.resumption.calls = witnessCalls{nonce: r.recovery.nonce, answer: &widequorum.Answer{Epoch: s.set.GetExemptionEpoch()}, isJumpRecorded: true}
+		case s.defect == defectNoQueryBeforeJump && r.recovery.resumption.remainingJumpCount > 0:
+			if calls := &r.recovery.resumption.calls; calls.nonce != r.recovery.nonce {
+				*calls = witnessCalls{nonce: r.recovery.nonce, answer: &widequorum.Answer{Epoch: s.set.GetExemptionEpoch()}}
+			}
 		case s.defect == defectNoUnappliedEpoch && r.isLeader() && r.applied.Term != r.log.term:
 			if epoch := r.applied.History.GetExemptionEpoch(); epoch != r.leadership.quorum.GetEpoch() {
 				r.leadership.quorum = widequorum.NewLeader(newQuorumHost(r), r.record.Range, r.replicaID, r.log.term, r.log.commit, epoch)

@@ -133,13 +133,10 @@ func TestModelCheckOfSuccessiveResumptions(t *testing.T) {
 	}
 }
 
-// Few schedules expose this. successive_resumptions_test.go has a script for it.
+// Few schedules expose this, so the search starts at a seed that has. successive_resumptions_test.go has a script for it.
 func TestModelCheckFailsWithoutJumpTerms(t *testing.T) {
-	const minScheduleCount = 1000
-	if *resumptionScheduleCount < minScheduleCount {
-		t.Skipf("requires -replica.resumption-schedules of at least %d", minScheduleCount)
-	}
-	for seed := range *resumptionScheduleCount {
+	const startSeed, maxScheduleCount = 202, 2000
+	for seed := uint64(startSeed); seed < startSeed+maxScheduleCount; seed++ {
 		if failure, isViolation := runResumptionSchedule(seed, defectNoJumpTerm, &modelCoverage{}).(violation); isViolation {
 			t.Logf("seed %d: %v", seed, failure)
 			return

@@ -102,6 +102,10 @@ const (
 	defectNoUnappliedEpoch
 	// defectNoJumpTerm hides the jumps of earlier resumptions.
 	defectNoJumpTerm
+	// defectNoSecondJumpRecord lets the record of a resumption's first jump count for the second.
+	defectNoSecondJumpRecord
+	// defectNoQueryBeforeJump records a jump without a query that shows the witness set to be current.
+	defectNoQueryBeforeJump
 )
 
 type violation string
@@ -199,7 +203,7 @@ func (s *simulation) runScript(script func()) (failure any) {
 			if failure == nil {
 				requireNoError(node.Close())
 			} else {
-				_ = node.engine.closeEngine() // The panic may have left a replica locked.
+				_ = node.engine.Close() // The panic may have left a replica locked.
 			}
 		}
 	}()
@@ -288,7 +292,7 @@ func (n *simulatedNode) sendBatch(address string, batch *pb.RaftBatch) error {
 	if s.defect == defectNoAdoptedWitnesses {
 		sent.WitnessAddresses = nil
 	}
-	if s.defect == defectNoWitnessPointer {
+	if s.defect == defectNoWitnessPointer || s.areSetsLost {
 		sent.WitnessSet = nil
 	}
 	sent.Messages = nil

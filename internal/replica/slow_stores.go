@@ -64,7 +64,7 @@ func (r *replica) yieldLeadership() {
 }
 
 // isBetterSuccessor prefers the lower penalty, then one without a backlog, and then the longer log.
-func isBetterSuccessor(candidate, best *member) bool {
+func isBetterSuccessor(candidate, best *raftMember) bool {
 	penalty, bestPenalty := candidate.peer.getStoreCondition().GetPenalty(), best.peer.getStoreCondition().GetPenalty()
 	if penalty != bestPenalty {
 		return penalty < bestPenalty

@@ -13,6 +13,7 @@ import (
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/packed"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/replica/engine"
 	"github.com/rangestore/rangestore/internal/witness"
 )
 
@@ -41,7 +42,7 @@ type incomingSnapshot struct {
 
 	mutex       sync.Mutex
 	sequence    uint64
-	tables      *tableWriter
+	tables      *engine.TableWriter
 	isDiscarded bool
 }
 
@@ -173,10 +174,10 @@ func (v *snapshotReceiver) receiveChunk(transfer *incomingSnapshot, request *pb.
 	put := func(key, value []byte) error { return batch.Set(key, value, nil) }
 	// Only tables overwrite the records of a fenced replica.
 	if transfer.tables == nil && (!request.IsLast || len(s.fenced.listOverlappingReplicas(transfer.span)) > 0) {
-		transfer.tables = newTableWriter(s.engine, fmt.Sprintf("%016x", transfer.id), getColumnBounds(transfer.span))
+		transfer.tables = engine.NewTableWriter(s.engine, fmt.Sprintf("%016x", transfer.id), getColumnBounds(transfer.span))
 	}
 	if transfer.tables != nil {
-		put = transfer.tables.putRecord
+		put = transfer.tables.PutRecord
 	} else if transfer.replica != nil {
 		put = nil // The deletions must precede the records, and are known only under the replica's mutex.
 	}
@@ -189,7 +190,7 @@ func (v *snapshotReceiver) receiveChunk(transfer *incomingSnapshot, request *pb.
 		return nil
 	}
 	if transfer.tables != nil {
-		if err := transfer.tables.finishBounds(); err != nil {
+		if err := transfer.tables.FinishBounds(); err != nil {
 			return err
 		}
 	}
@@ -332,7 +333,7 @@ func (s *Store) commitSnapshot(transfer *incomingSnapshot, batch *pebble.Batch, 
 		return err
 	}
 	for _, fenced := range replaced {
-		if err := putRecord(batch, makeLocalKey(prefixFenced, fenced.Range.RangeId), fenced); err != nil {
+		if err := engine.PutRecord(batch, makeLocalKey(prefixFenced, fenced.Range.RangeId), fenced); err != nil {
 			return err
 		}
 	}
@@ -343,12 +344,12 @@ func (s *Store) commitSnapshot(transfer *incomingSnapshot, batch *pebble.Batch, 
 }
 
 // ingestDurably adds tables and the local records in batch to the store in one atomic step.
-func (s *Store) ingestDurably(tables *tableWriter, batch *pebble.Batch) error {
+func (s *Store) ingestDurably(tables *engine.TableWriter, batch *pebble.Batch) error {
 	// An ingestion can become durable before earlier unsynced batches, such as the split that made room for it.
-	if err := errors.Join(tables.putBatch(batch), s.db.LogData(nil, pebble.Sync)); err != nil {
+	if err := errors.Join(tables.PutBatch(batch), s.db.LogData(nil, pebble.Sync)); err != nil {
 		return err
 	}
-	if err := tables.ingestTables(); err != nil {
+	if err := tables.IngestTables(); err != nil {
 		return err
 	}
 	return s.syncs.syncEarlierWrites(s.db)
@@ -357,7 +358,7 @@ func (s *Store) ingestDurably(tables *tableWriter, batch *pebble.Batch) error {
 // discardTransfer requires the transfer's mutex.
 func (v *snapshotReceiver) discardTransfer(transfer *incomingSnapshot) {
 	if transfer.tables != nil && !transfer.isDiscarded {
-		transfer.tables.removeFiles()
+		transfer.tables.RemoveFiles()
 	}
 	transfer.isDiscarded = true
 	v.mutex.Lock()

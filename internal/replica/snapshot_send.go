@@ -13,6 +13,7 @@ import (
 	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/packed"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/replica/engine"
 )
 
 const (
@@ -28,7 +29,7 @@ const (
 // they stream in bounded memory and so that a replica without leadership can send one.
 type snapshotJob struct {
 	replica       *replica
-	recipient     *member
+	recipient     *raftMember
 	onlyIfMissing bool
 }
 
@@ -47,7 +48,7 @@ func (p *pacer) waitForRateLimit(ctx context.Context, size int, rate int64) erro
 	return clock.WaitForDuration(ctx, delay)
 }
 
-func (r *replica) requestSnapshot(recipient *member, onlyIfMissing bool) {
+func (r *replica) requestSnapshot(recipient *raftMember, onlyIfMissing bool) {
 	if !recipient.isSnapshotQueued {
 		recipient.isSnapshotQueued = true
 		r.store.snapshotQueue.pushItem(snapshotJob{r, recipient, onlyIfMissing})
@@ -130,10 +131,10 @@ func (s *Store) streamSnapshot(ctx context.Context, recipient *pb.ReplicaDescrip
 func readSnapshotChunk(view pebble.Reader, chunk []byte, bounds []pebble.KeyRange) ([]byte, []pebble.KeyRange, error) {
 	for ; len(bounds) > 0; bounds = bounds[1:] {
 		isFull := false
-		err := scanRecords(view, bounds[0].Start, bounds[0].End, func(key, value []byte) error {
+		err := engine.ScanRecords(view, bounds[0].Start, bounds[0].End, func(key, value []byte) error {
 			if isFull = len(chunk) >= snapshotChunkSize; isFull {
 				bounds[0].Start = bytes.Clone(key)
-				return errStopScan
+				return engine.ErrStopScan
 			}
 			chunk = packed.AppendField(packed.AppendField(chunk, key), value)
 			return nil

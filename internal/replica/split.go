@@ -10,6 +10,7 @@ import (
 
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/replica/engine"
 )
 
 const (
@@ -137,7 +138,7 @@ func measureSpan(ctx context.Context, db *pebble.DB, span keys.Span, estimatedSi
 			profile.size, unsampledSize = profile.size+unsampledSize, 0
 			return errors.Join(err, ctx.Err())
 		}
-		err := scanRecords(db, bound.Start, bound.End, func(key, value []byte) error {
+		err := engine.ScanRecords(db, bound.Start, bound.End, func(key, value []byte) error {
 			lastKey = append(lastKey[:0], key...)
 			if unsampledSize += int64(len(key) + len(value)); unsampledSize > max(estimatedSize, profile.size)/sizeSampleCount {
 				return addSample()
@@ -200,7 +201,7 @@ func (r *replica) applySplit(control *pb.RangeControl) error {
 	rightApplied.IsDamaged, rightApplied.CheckedAtUs = r.applied.IsDamaged, r.getInheritedCheckTime()
 	rightApplied.IsUnconfirmed = r.applied.IsUnconfirmed
 	r.inheritCheckpoint(rightRecord.Range, rightApplied)
-	err := putRecord(batch, makeLocalKey(prefixRange, r.rangeID), leftRecord)
+	err := engine.PutRecord(batch, makeLocalKey(prefixRange, r.rangeID), leftRecord)
 	if isRightRemoved {
 		err = errors.Join(err, clearBounds(batch, batch, getColumnBounds(getSpan(rightRecord.Range))...))
 	} else {

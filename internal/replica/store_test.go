@@ -14,6 +14,7 @@ import (
 	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/replica/engine"
 )
 
 func TestCommandsSurviveFailoverAndRestart(t *testing.T) {
@@ -155,7 +156,7 @@ func TestEmptyOrCorruptDiskRejoinsAsNewStore(t *testing.T) {
 		"empty":    func(_ *testing.T, node *testNode) { node.fs = newMemoryFS() },
 		"manifest": func(t *testing.T, node *testNode) { overwriteFiles(t, node.fs, "MANIFEST") },
 		"tables":   func(t *testing.T, node *testNode) { overwriteFiles(t, node.fs, ".sst") },
-		"marked":   func(t *testing.T, node *testNode) { require.NoError(t, node.getStore().engine.markCorrupt()) },
+		"marked":   func(t *testing.T, node *testNode) { require.NoError(t, node.getStore().engine.MarkCorrupt()) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			runInSimulatedTime(t, func(t *testing.T) {
@@ -209,7 +210,7 @@ func TestOpenRefusesWrongUse(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, plan.EqualVT(s.GetIdentity().Plan))
 	batch := s.db.NewBatch()
-	require.NoError(t, putRecord(batch, []byte{prefixStore}, &pb.StoreRecord{FormatVersion: formatVersion + 1}))
+	require.NoError(t, engine.PutRecord(batch, []byte{prefixStore}, &pb.StoreRecord{FormatVersion: engine.FormatVersion + 1}))
 	require.NoError(t, batch.Commit(pebble.Sync))
 	require.NoError(t, s.Close())
 	_, err = open(options)

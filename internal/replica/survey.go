@@ -7,6 +7,7 @@ import (
 
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/replica/engine"
 )
 
 // SurveyStore describes the store, and its running and fenced replicas. Only for a fenced one does it read the log.
@@ -32,7 +33,7 @@ func (s *Store) SurveyStore() (*pb.StoreInventory, error) {
 			}
 			return nil
 		})
-		if err != nil && !isCorruption(err) {
+		if err != nil && !engine.IsCorruption(err) {
 			return nil, err
 		}
 		survivor.IsDamaged = survivor.IsDamaged || err != nil
@@ -64,7 +65,7 @@ func visitUnappliedSegments(reader pebble.Reader, fenced *pb.FencedReplicaRecord
 			return err
 		}
 		if !builder.isFinished && cursor.Index < fenced.LastIndex {
-			return fmt.Errorf("%w: range %x lacks log entry %d", errCorrupt, rangeID, cursor.Index+1)
+			return fmt.Errorf("%w: range %x lacks log entry %d", engine.ErrCorrupt, rangeID, cursor.Index+1)
 		}
 		if err := visit(builder.segment); err != nil {
 			return err

@@ -21,7 +21,7 @@ import (
 //   - its log has no unapplied split or membership change, which it publishes before it sends one. Another replica
 //     could apply that first, and answer commands for the right side or count another quorum.
 //
-// In every other case, and after a refusal or a timeout, the reads go through ReadIndex. See journal/term-probes.md.
+// In every other case, and after a refusal or a timeout, the reads go through ReadIndex. See journal/decisions/term-probes.md.
 
 const probeTimeoutTicks = 3
 

@@ -98,7 +98,7 @@ func (r *replica) setUnconfirmed(isUnconfirmed bool) {
 // compareUnconfirmedReplicas repeats the comparison while any member needs one: a member may have skipped or lost its digest.
 func (r *replica) compareUnconfirmedReplicas() {
 	s, c := r.store, &r.confirmation
-	if !r.applied.IsUnconfirmed && !slices.ContainsFunc(r.members, func(m *member) bool { return r.getIntegrityReport(m).GetIsUnconfirmed() }) {
+	if !r.applied.IsUnconfirmed && !slices.ContainsFunc(r.members, func(m *raftMember) bool { return r.getIntegrityReport(m).GetIsUnconfirmed() }) {
 		c.recheckDelay = 0
 	} else if s.getTick() >= c.recheckTick && r.canProposeChecksum() && s.monitor.comparisonBudget.Add(-1) >= 0 {
 		c.recheckDelay = recheckBackoff.GetNextDelay(c.recheckDelay)

@@ -12,6 +12,8 @@ import (
 
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/replica/engine"
+	"github.com/rangestore/rangestore/internal/replica/engine/enginetest"
 )
 
 func (n *testNode) deleteLiveRecord(key keys.RangeKey) {
@@ -23,7 +25,7 @@ func (c *damageCluster) stopAsRelease(version uint32) {
 	for _, node := range c.nodes {
 		s := node.getStore()
 		batch := s.db.NewBatch()
-		require.NoError(c.t, putRecord(batch, []byte{prefixStore}, &pb.StoreRecord{FormatVersion: version, Identity: s.GetIdentity()}))
+		require.NoError(c.t, engine.PutRecord(batch, []byte{prefixStore}, &pb.StoreRecord{FormatVersion: version, Identity: s.GetIdentity()}))
 		require.NoError(c.t, errors.Join(batch.Commit(pebble.Sync), batch.Close()))
 		node.stopStore()
 	}
@@ -133,7 +135,7 @@ func TestUnconfirmedReplicaSendsNoSnapshot(t *testing.T) {
 	s, intact := c.nodes[0].getStore(), c.nodes[1].getStore().registry.findByKey(key)
 	intact.updateUnderMutex(intact.invalidateRecords)
 	r := s.registry.findByKey(key)
-	var recipient *member
+	var recipient *raftMember
 	r.updateUnderMutex(func() { recipient = r.findMember(intact.replicaID) })
 	s.sendSnapshot(snapshotJob{replica: r, recipient: recipient})
 	require.Zero(t, c.nodes[1].getStore().DescribeIntegrity().RepairCount)
@@ -190,8 +192,8 @@ func TestPurgeLeavesNoEarlierWriteInAWAL(t *testing.T) {
 		names, err := node.fs.List(getPebblePath(node, ""))
 		require.NoError(t, err)
 		for _, name := range names {
-			if _, isWAL := walKind.parseName(name); isWAL {
-				require.False(t, bytes.Contains(readFile(t, node.fs, getPebblePath(node, name)), secret), name)
+			if _, isWAL := engine.WALKind.ParseName(name); isWAL {
+				require.False(t, bytes.Contains(enginetest.ReadFile(t, node.fs, getPebblePath(node, name)), secret), name)
 			}
 		}
 		require.NoError(t, s.db.Flush())

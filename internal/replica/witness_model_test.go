@@ -37,6 +37,8 @@ type witnessTier struct {
 	isNumberingEnabled, isControllerUp bool
 	// areMarksLost drops the marks that leaders publish, and areAnswersLost some answers to boot rounds.
 	areMarksLost, areAnswersLost bool
+	// areSetsLost drops the witness sets that stores send each other.
+	areSetsLost bool
 	// isRolledBack is set while restored disks continue another history, which may reuse terms and indexes.
 	isRolledBack bool
 	// isLastEraIntact is set if the last resumption needed no quarantine.

@@ -52,6 +52,13 @@ func (c *Client) ListStalledAddresses() (addresses []string) {
 	return addresses
 }
 
+// ProbePath sends address a large probe although no call has stalled. It does not block.
+func (c *Client) ProbePath(address string) {
+	if target, found := c.peers.Load(address); found {
+		c.startPathProbe(address, &target.(*peer).path)
+	}
+}
+
 // checkPaths follows checkLiveness. A new stall has every peer probed: if this node is the cause, all then stall together,
 // and none seems better than the others.
 func (c *Client) checkPaths() {

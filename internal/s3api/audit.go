@@ -2,7 +2,9 @@ package s3api
 
 import (
 	"cmp"
+	"context"
 	"errors"
+	"log/slog"
 	"net/http"
 	"time"
 
@@ -108,7 +110,16 @@ func (c *call) writeAuditRecord(key, versionID string, result gateway.VersionRes
 	} else if c.isOutcomeUnknown(err) {
 		details = append(details, "effect", "unknown")
 	}
-	c.server.auditLogger.Info(c.getCallName(), append(details, c.auditDetails...)...)
+	c.writeRecord(c.server.auditLogger, append(details, c.auditDetails...))
+}
+
+// writeRecord is logger.Info without its walk of the stack, which no record shows.
+func (c *call) writeRecord(logger *slog.Logger, details []any) {
+	if ctx := context.Background(); logger.Enabled(ctx, slog.LevelInfo) {
+		record := slog.NewRecord(time.Now(), slog.LevelInfo, c.getCallName(), 0)
+		record.Add(details...)
+		_ = logger.Handler().Handle(ctx, record) // The writer reports lost records.
+	}
 }
 
 // auditLifecycleRules sets the details of the call's record. Rules that do not fit go into earlier records, which keeps each
@@ -140,7 +151,7 @@ func DescribeDeletion(addsMarker bool) string {
 
 func (c *call) writeAccessRecord(duration time.Duration, err error) {
 	transfer := c.response.GetTransfer()
-	c.server.accessLogger.Info(c.getCallName(), append(c.describeRequest(c.key, cmp.Or(c.Query.Get("versionId"), c.result.VersionID)),
+	c.writeRecord(c.server.accessLogger, append(c.describeRequest(c.key, cmp.Or(c.Query.Get("versionId"), c.result.VersionID)),
 		"status", cmp.Or(c.status, http.StatusOK), "result", getResultName(err), "request_length", transfer.ReceivedSize,
-		"response_length", transfer.SentSize, "duration_us", duration.Microseconds())...)
+		"response_length", transfer.SentSize, "duration_us", duration.Microseconds()))
 }

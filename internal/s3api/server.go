@@ -68,10 +68,9 @@ type Options struct {
 	Timeouts                 httpserver.Timeouts
 	// AuditLogger receives locks, deletions and refusals, and defaults to Logger. AccessLogger, if set, receives every request.
 	Logger, AuditLogger, AccessLogger *slog.Logger
-	// Limiter is that of Gateway. It, Metrics, Durations and Admission may be nil.
+	// Limiter is that of Gateway. It, Metrics and Admission may be nil.
 	Limiter   *admission.Limiter
 	Metrics   prometheus.Registerer
-	Durations *DurationCounts
 	Admission *admission.Metrics
 }
 
@@ -127,7 +126,7 @@ func NewServer(options Options) (*Server, error) {
 	s.domains = slices.Clone(options.Domains)
 	slices.SortFunc(s.domains, func(left, right string) int { return len(right) - len(left) })
 	var err error
-	if s.metrics, err = newMetrics(options.Metrics, cmp.Or(options.Durations, new(DurationCounts))); err != nil {
+	if s.metrics, err = newMetrics(options.Metrics); err != nil {
 		return nil, err
 	}
 	s.router = newRouter(s.metrics)

@@ -133,10 +133,10 @@ const (
 
 // countObjectBytes adds to the metrics, and to the usage of the bucket's account.
 func (c *call) countObjectBytes(way direction, size int64) {
-	metric, sum := c.server.metrics.receivedBytes, &c.traffic.receivedBytes
+	total, sum := &c.server.metrics.totals.receivedBytes, &c.traffic.receivedBytes
 	if way == sent {
-		metric, sum = c.server.metrics.sentBytes, &c.traffic.sentBytes
+		total, sum = &c.server.metrics.totals.sentBytes, &c.traffic.sentBytes
 	}
-	metric.Add(float64(size))
+	total.Add(uint64(size))
 	*sum += size
 }

@@ -1,6 +1,7 @@
 package site
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -31,11 +32,18 @@ type appender struct {
 func (a *appender) runAppends(ctx context.Context) (err error) {
 	for err == nil {
 		isScanning := a.control.cursor.Scan != nil
+		if !isScanning {
+			a.releaseScanSlotIfIdle(a.control.cursor)
+		}
 		switch mayAppend, mayScan := a.checkSpace(); {
 		case mayAppend && (!isScanning || time.Since(a.feedReadAt) >= feedReadInterval):
 			err = a.appendChanges(ctx, !isScanning)
 		case mayScan && isScanning:
-			err = a.appendScanPage(ctx)
+			if a.ScanSlot.acquireSlot(ctx, feedReadInterval) {
+				err = a.appendScanPages(ctx)
+			} else {
+				err = ctx.Err()
+			}
 		default:
 			select {
 			case <-a.finished:
@@ -87,30 +95,9 @@ func (a *appender) appendChanges(ctx context.Context, waits bool) error {
 	return a.appendPages(ctx, cursor, pages...)
 }
 
-func (a *appender) appendScanPage(ctx context.Context) error {
-	cursor := a.control.cursor.CloneVT()
-	source, err := a.Source.ScanVersions(ctx, cursor.Scan)
-	if err != nil {
-		return err
-	}
-	difference, err := a.Replica.compareScanPage(ctx, cursor.Scan, limitScanPage(source, cursor.Scan))
-	if err != nil {
-		return err
-	}
-	if cursor.Scan = difference.NextPosition; cursor.Scan == nil {
-		_, cut, err := a.Source.WaitForCut(ctx)
-		if err != nil {
-			return err
-		}
-		cursor.MinRound = cut.GetRound()
-	}
-	return a.appendPages(ctx, cursor, a.makePage(cursor, difference.Changes, nil))
-}
-
 // makePage also advances the offsets of cursor.
 func (a *appender) makePage(cursor *pb.PullCursor, changes []*pb.Change, cut *pb.FeedCut) *pb.InboxPage {
-	made, header := &pb.InboxPage{}, &pb.PageHeader{Cut: cut}
-	header.Offsets = &pb.InboxOffsets{ChangeBytes: cursor.Offsets.GetChangeBytes(), ContentBytes: cursor.Offsets.GetContentBytes()}
+	made, header := &pb.InboxPage{}, &pb.PageHeader{Cut: cut, Offsets: cmp.Or(cursor.Offsets.CloneVT(), &pb.InboxOffsets{})}
 	if len(changes) > 0 {
 		header.TimeUs = a.Replica.GetTime().GetWallUs()
 	}
@@ -121,6 +108,9 @@ func (a *appender) makePage(cursor *pb.PullCursor, changes []*pb.Change, cut *pb
 		if object.HasContent(change) {
 			header.Offsets.ContentBytes += change.Version.GetSize()
 		}
+		if object.AddsVersion(change) {
+			header.Offsets.AdditionCount++
+		}
 		made.Changes = append(made.Changes, encodeMessage(change))
 		header.Offsets.ChangeBytes += int64(change.SizeVT())
 	}
@@ -128,7 +118,7 @@ func (a *appender) makePage(cursor *pb.PullCursor, changes []*pb.Change, cut *pb
 	return made
 }
 
-func (a *appender) appendPages(ctx context.Context, cursor *pb.PullCursor, pages ...*pb.InboxPage) (err error) {
+func (a *appender) appendPages(ctx context.Context, cursor *pb.PullCursor, pages ...*pb.InboxPage) error {
 	if len(pages) == 0 {
 		return nil
 	}
@@ -140,8 +130,11 @@ func (a *appender) appendPages(ctx context.Context, cursor *pb.PullCursor, pages
 		}
 	}
 	request := &pb.AppendPages{LastPage: a.control.LastPage, Pages: pages, Cursor: encodeMessage(cursor)}
-	if a.control, err = a.Replica.changeControl(ctx, &pb.LinkCommand{Operation: &pb.LinkCommand_AppendPages{AppendPages: request}}); err == nil {
-		a.Monitor.observeCursor(a.control.cursor)
+	control, err := a.Replica.changeControl(ctx, &pb.LinkCommand{Operation: &pb.LinkCommand_AppendPages{AppendPages: request}})
+	if err == nil {
+		a.control = control
+		a.lastPage.Store(control.LastPage)
+		a.Monitor.observeCursor(control)
 		a.appended.NotifyWaiter()
 	}
 	return err

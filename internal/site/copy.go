@@ -23,6 +23,13 @@ type neededCopy struct {
 	content *pb.SourceContent
 }
 
+func (c *neededCopy) getKey() []byte {
+	if c.change != nil {
+		return c.change.Key
+	}
+	return c.content.Key
+}
+
 // DescribeVersion names a version in a message.
 func DescribeVersion(key []byte, id *pb.VersionID) string {
 	return fmt.Sprintf("version %s of key %q", object.FormatVersionID(id), key)
@@ -44,7 +51,7 @@ func (s *session) fetchPage(ctx context.Context, p *page) (minRound uint64, _ er
 }
 
 func (s *session) fetchCopies(ctx context.Context, p *page, checksVersions bool) (hasMissing bool, _ error) {
-	needed, err := s.preparePage(ctx, p)
+	needed, err := s.Replica.preparePage(ctx, p)
 	for len(needed) > 0 && err == nil {
 		request, partCount := &pb.SourceContents{ChecksVersions: checksVersions}, uint32(0)
 		for _, copied := range needed {
@@ -65,11 +72,11 @@ func (s *session) fetchCopies(ctx context.Context, p *page, checksVersions bool)
 	return hasMissing, err
 }
 
-func (s *session) preparePage(ctx context.Context, p *page) (needed []*neededCopy, _ error) {
+func (r Replica) preparePage(ctx context.Context, p *page) (needed []*neededCopy, _ error) {
 	states := make([]*pb.CopyState, len(p.changes))
-	err := s.Replica.visitSlices(p, func(key keys.RangeKey, slice *pb.PageSlice, index int) (*pb.Outcome, error) {
+	err := r.visitSlices(p, func(key keys.RangeKey, slice *pb.PageSlice, index int) (*pb.Outcome, error) {
 		slice.Nonce = object.NewRandomID()
-		outcome, err := s.Replica.proposeCommand(ctx, key, &pb.LinkCommand{Operation: &pb.LinkCommand_PreparePage{PreparePage: slice}})
+		outcome, err := r.proposeCommand(ctx, key, &pb.LinkCommand{Operation: &pb.LinkCommand_PreparePage{PreparePage: slice}})
 		// A rejection follows the states of the earlier changes.
 		if index += copy(states[index:], outcome.GetLink().GetCopyStates()); err != nil && outcome.GetLink() != nil {
 			err = fmt.Errorf("%s: %w", DescribeVersion(p.changes[index].Key, p.changes[index].Version.GetId()), err)
@@ -195,14 +202,19 @@ func (r Replica) findAbsentParts(ctx context.Context, copied *neededCopy) ([]*pb
 	if !copied.state.IsResumed {
 		return listed, nil
 	}
-	first, last := listed[0].Number, listed[len(listed)-1].Number
+	stored, err := r.readStoredParts(ctx, copied, listed[0].Number, listed[len(listed)-1].Number)
+	return slices.DeleteFunc(slices.Clone(listed), func(part *pb.Part) bool { return HasEqualContent(stored[part.Number], part) }), err
+}
+
+// readStoredParts returns the part records of an open copy with the numbers from first to last.
+func (r Replica) readStoredParts(ctx context.Context, copied *neededCopy, first, last uint32) (map[uint32]*pb.Part, error) {
 	request := &pb.GetParts{ContentId: copied.state.UploadId, AfterNumber: first - 1, MaxParts: min(last-first+1, object.MaxPartCount)}
-	result, err := r.Ranges.Query(ctx, r.makeKey(copied.content.Key), &pb.Query{Operation: &pb.Query_GetParts{GetParts: request}})
+	result, err := r.Ranges.Query(ctx, r.makeKey(copied.getKey()), &pb.Query{Operation: &pb.Query_GetParts{GetParts: request}})
 	stored := map[uint32]*pb.Part{}
 	for _, part := range result.GetParts() {
 		stored[part.Number] = part
 	}
-	return slices.DeleteFunc(slices.Clone(listed), func(part *pb.Part) bool { return HasEqualContent(stored[part.Number], part) }), err
+	return stored, err
 }
 
 // HasEqualContent reports whether a part record, which may be nil, has the content of a listed part.

@@ -12,8 +12,8 @@
 //  5. Apply. The pages are applied in order. A range stores its last applied page, and ignores that one and earlier ones.
 //  6. Finish. The control record drops the pages. A gateway holds an answer until the range's applied page is finished.
 //
-// A scan reads the same page of the source and of the secondary, and appends their difference. No scan page follows a newer
-// change, because each read begins after the previous append. The scan ends at a cut that was opened after its last page.
+// A scan reads the same page of the source and of the secondary, in several spans at once, and appends their difference. No scan page
+// follows a newer change, because each read begins after the last append of the feed. The scan ends at a cut that was opened after its last page.
 // A gap drops the unreleased pages and scans their keys too, so the comparison never misses a change from before it.
 //
 // Invariants:
@@ -24,4 +24,14 @@
 //  3. No change weakens an active retention or removes a locked version. Only its release lifts a legal hold.
 //  4. If the source has removed a version before it was fetched, no cut that has the version is released.
 //  5. An incomplete bucket releases each page by itself. It becomes complete at the cut that ends a scan of all keys.
+//
+// # Imports
+//
+// An Importer uses the same steps for a bucket at any S3 service, which has no feed. It repeats a comparison of all keys, a pass,
+// in parallel spans; see package importscan. The cursor holds the intervals of keys that remain. The bucket stays incomplete.
+//
+//  6. A comparison sees the result of every earlier page of its keys: spans are disjoint, and a pass begins or resumes only with
+//     an empty inbox.
+//  7. A difference that a pass leaves is in its list of skips before the cursor passes its key, or before its page is released.
+//  8. A final pass has begun after the request to finish, and no recovery has followed.
 package site

@@ -39,6 +39,8 @@ type testRanges struct {
 	t         *testing.T
 	config    *pb.BucketConfig
 	elapsedUs atomic.Int64
+	// interceptCommand, unless nil, precedes each command of a Replica, and may fail it.
+	interceptCommand func() error
 	// observeCommand, unless nil, follows each command of a Replica, and may replace its outcome by an error.
 	observeCommand func(objectstatetest.Request, *pb.Command, *pb.Outcome) error
 }
@@ -123,6 +125,11 @@ func (r *testRanges) Propose(ctx context.Context, key keys.RangeKey, command *pb
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
+	if r.interceptCommand != nil {
+		if err := r.interceptCommand(); err != nil {
+			return nil, err
+		}
+	}
 	request := r.newRequest(key, command)
 	outcome := r.ApplyRequest(request)
 	if r.observeCommand != nil {
@@ -142,8 +149,8 @@ func (r *testRanges) LookupRanges(key keys.RangeKey, _ int) []keys.Span {
 	return slices.DeleteFunc(r.ListSpans(), func(span keys.Span) bool { return !span.Contains(key) })
 }
 
-func (r *testRanges) WaitUntilArchived(context.Context, keys.RangeKey) (keys.RangeKey, error) {
-	return nil, nil
+func (r *testRanges) WaitUntilArchived(_ context.Context, key keys.RangeKey) (keys.RangeKey, error) {
+	return r.LookupRanges(key, 1)[0].End, nil
 }
 
 // testSource implements site.Source on the outboxes of a primary. The number of a segment is the round of its cut, minus 1.
@@ -244,9 +251,14 @@ type testLink struct {
 	observeCommand func(request objectstatetest.Request, progress *pb.PullProgress) error
 }
 
-// newTestLink uses epoch 2, so that the sequences of versions differ from those of their ranges.
+// newTestLink makes the test parallel.
 func newTestLink(t *testing.T) *testLink {
 	t.Parallel()
+	return makeTestLink(t)
+}
+
+// makeTestLink uses epoch 2, so that the sequences of versions differ from those of their ranges.
+func makeTestLink(t *testing.T) *testLink {
 	l := &testLink{
 		t: t, secondary: newTestRanges(t, 0, &pb.Link{Role: pb.LinkRole_LINK_ROLE_SECONDARY, Epoch: 2}),
 		primary: &testSource{

@@ -13,9 +13,13 @@ type Monitor struct {
 	// NeedsSweep is notified when the bucket may have new diverged versions or unused copies.
 	NeedsSweep wakeup.Signal
 
-	mutex    sync.Mutex
-	cursor   *pb.PullCursor
-	progress *pb.PullProgress
+	mutex sync.Mutex
+	// control is the last control record that a command has returned.
+	control controlRecord
+	// census is the size of an import's source, which the cursor gets only when the inbox has space.
+	census *pb.VersionTotals
+	// versionCount is that of an import's bucket.
+	versionCount int64
 	// oldestChangeUs is the time of the oldest change that is known not to be finished, or 0.
 	oldestChangeUs int64
 	finishCount    uint64
@@ -27,7 +31,7 @@ func NewMonitor() *Monitor { return &Monitor{NeedsSweep: wakeup.NewSignal()} }
 func (m *Monitor) observeControl(control controlRecord, needsSweep bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.cursor, m.progress = control.cursor, control.progress; control.LastPage == control.FinishedPage {
+	if m.control = control; control.LastPage == control.FinishedPage {
 		m.oldestChangeUs = 0
 	}
 	if needsSweep {
@@ -42,10 +46,13 @@ func (m *Monitor) observeFinish(control controlRecord, needsSweep bool) {
 	m.oldestChangeUs, m.finishCount = 0, m.finishCount+1
 }
 
-func (m *Monitor) observeCursor(cursor *pb.PullCursor) {
+func (m *Monitor) observeCursor(control controlRecord) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.cursor = cursor
+	// A release may have finished since the command.
+	if control.FinishedPage >= m.control.GetFinishedPage() {
+		m.control = control
+	}
 }
 
 func (m *Monitor) observePendingChange(timeUs int64) {
@@ -65,10 +72,11 @@ func (m *Monitor) GetFinishCount() uint64 {
 func (m *Monitor) GetStatus(nowUs int64) *pb.PullStatus {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	cursor, progress := m.control.cursor, m.control.progress
 	status := &pb.PullStatus{
-		IsScanning: m.cursor.GetPosition() != nil && (m.cursor.Scan != nil || m.cursor.MinRound > m.progress.GetCut().GetRound()),
-		Cut:        m.progress.GetCut(), CutEpoch: m.progress.GetEpoch(),
-		PendingBytes: max(0, m.cursor.GetOffsets().GetContentBytes()-m.progress.GetOffsets().GetContentBytes()),
+		IsScanning: cursor.GetPosition() != nil && (cursor.Scan != nil || cursor.MinRound > progress.GetCut().GetRound()),
+		Cut:        progress.GetCut(), CutEpoch: progress.GetEpoch(),
+		PendingBytes: max(0, cursor.GetOffsets().GetContentBytes()-progress.GetOffsets().GetContentBytes()),
 	}
 	if m.oldestChangeUs != 0 {
 		status.LagUs = max(0, nowUs-m.oldestChangeUs)

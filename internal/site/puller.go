@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -35,6 +36,8 @@ type Puller struct {
 	// IsPaused stops everything but appends.
 	IsPaused bool
 	Monitor  *Monitor
+	// ScanSlot is nil for a scan that needs none.
+	ScanSlot *ScanSlot
 }
 
 // IsComplete reports whether a secondary with link is at a cut of its source.
@@ -60,7 +63,7 @@ func (p *Puller) PrepareInbox(ctx context.Context, epoch uint32, startPosition *
 }
 
 func (p *Puller) resetInbox(ctx context.Context, control controlRecord, cursor *pb.PullCursor) error {
-	control, err := p.Replica.resetInbox(ctx, control, cursor)
+	control, err := p.Replica.resetInbox(ctx, control, cursor, 0)
 	if err == nil {
 		p.Monitor.observeFinish(control, true)
 	}
@@ -127,7 +130,7 @@ func (p *Puller) beginGapScan(ctx context.Context, gap *gapError) error {
 		return err // The next session meets the gap again.
 	}
 	cursor := &pb.PullCursor{
-		Position: gap.page.NextPosition, Scan: control.cursor.Scan, ScanId: object.NewRandomID(),
+		Position: gap.page.NextPosition, Scan: joinScans(control.cursor), ScanId: object.NewRandomID(),
 		Epoch: control.cursor.Epoch, RecoveryNumber: control.cursor.RecoveryNumber,
 	}
 	if cursor.Position == nil {
@@ -172,11 +175,16 @@ type session struct {
 	start              controlRecord
 	isComplete         bool
 	appended, finished wakeup.Signal
+	// lastPage is the last page that the session has appended, or 0.
+	lastPage atomic.Uint64
+	// sealCopies is fetchPage, or its counterpart of an import.
+	sealCopies func(context.Context, *page) (minRound uint64, _ error)
 
 	mutex sync.Mutex
 	// progress is that of the last finished release. minRound also covers the pages that were fetched since.
-	progress *pb.PullProgress
-	minRound uint64
+	progress     *pb.PullProgress
+	finishedPage uint64
+	minRound     uint64
 }
 
 // pageFetch is the fetching of the copies of one page. The other fields are valid once done is closed.
@@ -198,14 +206,24 @@ func (f *pageFetch) hasSucceeded() bool {
 	}
 }
 
-func (p *Puller) runSession(ctx context.Context, control controlRecord) error {
-	s := &session{
+func (p *Puller) newSession(control controlRecord) *session {
+	return &session{
 		Puller: p, start: control, isComplete: IsComplete(p.Link, p.RecoveryNumber), appended: wakeup.NewSignal(), finished: wakeup.NewSignal(),
-		progress: control.progress, minRound: control.progress.MinRound,
+		progress: control.progress, finishedPage: control.FinishedPage, minRound: control.progress.MinRound,
 	}
+}
+
+func (p *Puller) runSession(ctx context.Context, control controlRecord) error {
+	s := p.newSession(control)
+	s.sealCopies = s.fetchPage
+	return s.runPipeline(ctx, (&appender{session: s, control: control}).runAppends)
+}
+
+// runPipeline fetches, releases and applies the pages of the inbox, to which runAppends adds, until one of them fails.
+func (s *session) runPipeline(ctx context.Context, runAppends func(context.Context) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	fetches := make(chan *pageFetch, maxFetchingPageCount)
-	group.Go(func() error { return (&appender{session: s, control: control}).runAppends(ctx) })
+	group.Go(func() error { return runAppends(ctx) })
 	group.Go(func() error { return s.runFetches(ctx, group, fetches) })
 	group.Go(func() error { return s.runReleases(ctx, fetches) })
 	return group.Wait()
@@ -214,9 +232,14 @@ func (p *Puller) runSession(ctx context.Context, control controlRecord) error {
 // runFetches starts a fetch for each page of the inbox, in order.
 func (s *session) runFetches(ctx context.Context, group *errgroup.Group, fetches chan<- *pageFetch) error {
 	for number := s.start.FinishedPage; ; {
+		lastPage := max(s.start.LastPage, s.lastPage.Load())
 		p, err := s.Replica.readPageAfter(ctx, number, s.start)
 		if err != nil {
 			return err
+		}
+		if p == nil && number < lastPage {
+			// No release of this session would follow, so a wait for one would not end.
+			return object.NewError(object.Conflict, "another puller has finished or dropped page %d", lastPage)
 		}
 		if p == nil {
 			if _, err := receiveValue(ctx, s.appended); err != nil {
@@ -233,7 +256,7 @@ func (s *session) runFetches(ctx context.Context, group *errgroup.Group, fetches
 		if number = p.number; !s.IsPaused {
 			group.Go(func() error {
 				defer close(fetch.done)
-				fetch.minRound, fetch.err = s.fetchPage(ctx, p)
+				fetch.minRound, fetch.err = s.sealCopies(ctx, p)
 				return nil // The earlier pages are released before the error ends the session.
 			})
 		}
@@ -306,7 +329,7 @@ func (s *session) releasePages(ctx context.Context, release *pb.ReleasePages) er
 		return err
 	}
 	s.mutex.Lock()
-	s.progress = control.progress
+	s.progress, s.finishedPage = control.progress, control.FinishedPage
 	s.mutex.Unlock()
 	s.Monitor.observeFinish(control, hasDiverged)
 	if s.finished.NotifyWaiter(); s.endsScan(control.progress) {

@@ -99,10 +99,10 @@ func (r Replica) SkipVersion(ctx context.Context, version *pb.VersionKey) error 
 	return err
 }
 
-// resetInbox drops the pages. control has no unfinished release.
-func (r Replica) resetInbox(ctx context.Context, control controlRecord, cursor *pb.PullCursor) (controlRecord, error) {
+// resetInbox drops the pages. control has no unfinished release. keptPassNumber is as in pb.ResetInbox.
+func (r Replica) resetInbox(ctx context.Context, control controlRecord, cursor *pb.PullCursor, keptPassNumber uint64) (controlRecord, error) {
 	cursor.Offsets = control.progress.Offsets
-	request := &pb.ResetInbox{LastPage: control.LastPage, Cursor: encodeMessage(cursor)}
+	request := &pb.ResetInbox{LastPage: control.LastPage, Cursor: encodeMessage(cursor), KeptPassNumber: keptPassNumber}
 	return r.changeControl(ctx, &pb.LinkCommand{Operation: &pb.LinkCommand_ResetInbox{ResetInbox: request}})
 }
 
@@ -110,7 +110,7 @@ func (r Replica) resetInbox(ctx context.Context, control controlRecord, cursor *
 func (r Replica) CloseInbox(ctx context.Context) (*pb.PullProgress, error) {
 	control, _, err := r.finishRelease(ctx)
 	if err == nil {
-		control, err = r.resetInbox(ctx, control, &pb.PullCursor{})
+		control, err = r.resetInbox(ctx, control, &pb.PullCursor{}, 0)
 	}
 	return control.progress, err
 }
@@ -148,6 +148,9 @@ func (r Replica) readPageAfter(ctx context.Context, number uint64, control contr
 // namesVersion takes sequence 0 for the null version.
 func namesVersion(version *pb.VersionKey, change *pb.Change) bool {
 	id := change.Version.GetId()
+	if len(id.GetForeignId()) > 0 {
+		return bytes.Equal(version.ObjectKey, change.Key) && bytes.Equal(version.ForeignId, id.ForeignId)
+	}
 	return bytes.Equal(version.ObjectKey, change.Key) && id != nil && version.Tag == id.Tag &&
 		(version.Sequence == id.Sequence || version.Sequence == 0 && id.IsNull)
 }

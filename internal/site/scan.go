@@ -58,11 +58,11 @@ func compareScanPoints(left, right scanPoint) int {
 		compareBooleans(right.isBeforeKey, left.isBeforeKey), cmp.Compare(left.sequence, right.sequence))
 }
 
-// limitScanPage ends a page at the first key before which it has maxScanLeadContentSize.
-func limitScanPage(scanned *pb.ScanPage, position *pb.ScanPosition) *pb.ScanPage {
+// limitScanPage ends a page at the first key before which it has maxContentSize.
+func limitScanPage(scanned *pb.ScanPage, position *pb.ScanPosition, maxContentSize int64) *pb.ScanPage {
 	var size int64
 	for index, change := range scanned.Changes {
-		if size >= maxScanLeadContentSize && !bytes.Equal(change.Key, scanned.Changes[index-1].Key) {
+		if size >= maxContentSize && !bytes.Equal(change.Key, scanned.Changes[index-1].Key) {
 			return &pb.ScanPage{Changes: scanned.Changes[:index], NextPosition: &pb.ScanPosition{Key: change.Key, EndKey: position.EndKey}}
 		}
 		size += change.Version.GetSize()

@@ -12,7 +12,6 @@ package slownode
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -55,7 +54,7 @@ type nodeState struct {
 	status           *pb.NodeStatus
 	hasNewReport     bool
 	silence, network signal
-	disks            map[uint64]*diskState
+	disks            []*diskState
 	suspectedUntil   time.Duration
 }
 
@@ -103,17 +102,17 @@ func (d *Detector) EvaluateNodes(statuses []*pb.NodeStatus, controllerStoreID ui
 func (n *nodeState) observeStatus(status *pb.NodeStatus, now time.Duration) {
 	isFirstReport := status.HasReported && !n.status.GetHasReported()
 	n.hasNewReport, n.status = status.HasReported && status.Report != n.status.GetReport(), status
-	disks := make(map[uint64]*diskState, len(status.Report.Disks))
+	disks := make([]*diskState, 0, len(status.Report.Disks))
 	for _, report := range status.Report.Disks {
 		if report.IsFailed || report.Syncs == nil {
 			continue
 		}
-		disk := n.disks[report.DiskId]
+		disk := n.findDisk(report.DiskId, len(disks))
 		if disk == nil {
 			disk = &diskState{signal: signal{cause: pb.ExclusionCause_EXCLUSION_CAUSE_DISK, diskID: report.DiskId}, totals: report.Syncs}
 		}
 		disk.takeSample(report.Syncs, now)
-		disks[report.DiskId] = disk
+		disks = append(disks, disk)
 	}
 	n.disks = disks
 	if !isFirstReport {
@@ -126,6 +125,16 @@ func (n *nodeState) observeStatus(status *pb.NodeStatus, now time.Duration) {
 			}
 		}
 	}
+}
+
+// findDisk returns nil for a new disk. A disk keeps its index unless an earlier one of the report has failed or returned.
+func (n *nodeState) findDisk(diskID uint64, expectedIndex int) *diskState {
+	for offset := range n.disks {
+		if disk := n.disks[(expectedIndex+offset)%len(n.disks)]; disk.diskID == diskID {
+			return disk
+		}
+	}
+	return nil
 }
 
 // takeSample uses the mean of the syncs since the last report or, if none has finished, the age of a long one.
@@ -142,8 +151,9 @@ func (d *diskState) takeSample(totals *pb.SyncTotals, now time.Duration) {
 
 func (n *nodeState) listSignals() []*signal {
 	signals := []*signal{&n.silence, &n.network}
-	for _, id := range slices.Sorted(maps.Keys(n.disks)) {
-		signals = append(signals, &n.disks[id].signal)
+	signals = slices.Grow(signals, len(n.disks))
+	for _, disk := range n.disks {
+		signals = append(signals, &disk.signal)
 	}
 	return signals
 }

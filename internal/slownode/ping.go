@@ -2,6 +2,7 @@ package slownode
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -15,12 +16,22 @@ import (
 // PingInterval is the time between two pings from a storage node or gateway to a metadata node.
 const PingInterval = 300 * time.Millisecond
 
+// pingsPerPathProbe is the number of intervals after which the next metadata node gets a large probe. A controller may send
+// large messages only to an operator's commands, whose stalls no node sees.
+const pingsPerPathProbe = 32
+
 var methodPing = rpc.NewMethod[pb.ClientPing, pb.Empty](216, rpc.LaneCommand)
 
 // SendPings tells the metadata nodes at listAddresses that this node and its real calls reach them, until ctx ends.
 func SendPings(ctx context.Context, client *rpc.Client, ping *pb.ClientPing, listAddresses func() []string) {
-	for clock.WaitForDuration(ctx, PingInterval) == nil {
-		for _, address := range slices.Compact(slices.Sorted(slices.Values(listAddresses()))) {
+	probeIndex := rand.Uint32()
+	for intervalCount := 1; clock.WaitForDuration(ctx, PingInterval) == nil; intervalCount++ {
+		addresses := slices.Compact(slices.Sorted(slices.Values(listAddresses())))
+		if intervalCount%pingsPerPathProbe == 0 && len(addresses) > 0 {
+			probeIndex++
+			client.ProbePath(addresses[probeIndex%uint32(len(addresses))])
+		}
+		for _, address := range addresses {
 			if !client.IsStalled(address) {
 				_ = methodPing.Send(client, address, ping) // The recipient measures the loss.
 			}

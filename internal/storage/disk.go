@@ -138,7 +138,7 @@ func (s *Service) openDisk(directory string, policy openPolicy) (_ *disk, err er
 	_ = readStateFile(options.FS, filepath.Join(directory, clusterKeyFileName), &d.storedClusterKey)
 	d.store, err = volumefile.Open(volumefile.Options{
 		FS: s.metrics.newMeteredFS(options.FS, directory), Directory: d.getMemberDirectory(), DiskID: d.id,
-		MaxMemberSize: options.MaxMemberSize, Logger: options.Logger,
+		Logger: options.Logger,
 	})
 	if err != nil {
 		return nil, err

@@ -40,8 +40,6 @@ type Options struct {
 	CheckClusterKey func(directory string, wrapped []byte) error
 	// BeforeMigration, if set, is called before Open writes to disks from before cluster version 4.
 	BeforeMigration func(isFormat1 bool) error
-	// MaxMemberSize is 0 for the default of 64 GiB.
-	MaxMemberSize int64
 	// A disk fails if it hangs for OpenTimeout (default 20 s) at startup, or for StallTimeout (2 minutes) later.
 	OpenTimeout, StallTimeout time.Duration
 	// IsDiskSlow reports whether a disk is excluded for its sync latency. It may be nil.
@@ -61,8 +59,9 @@ type Options struct {
 type Service struct {
 	options Options
 	// slots has one entry per directory.
-	slots   []*diskSlot
-	metrics *Metrics
+	slots    []*diskSlot
+	metrics  *Metrics
+	openedAt time.Time
 	// ctx ends with Close.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -88,7 +87,7 @@ func Open(options Options) (_ *Service, err error) {
 	if options.FS == nil {
 		options.FS = volumefile.OSFS{}
 	}
-	s := &Service{options: options, history: map[uint64]diskHistory{}}
+	s := &Service{options: options, openedAt: time.Now(), history: map[uint64]diskHistory{}}
 	s.metrics = newMetrics(s)
 	for _, directory := range options.Directories {
 		s.slots = append(s.slots, &diskSlot{directory: directory})

@@ -43,9 +43,12 @@ func ValidateSecret(key *pb.AccessKey) error {
 // changeAccessKey returns the key without its secret, so that no outcome record holds one.
 func (t *transaction) changeAccessKey(request *pb.AccessKeyChange) (*pb.SystemResult, error) {
 	key, err := request.GetCreate(), error(nil)
-	if key != nil {
+	switch {
+	case key.GetIsRoot():
+		err = t.replaceRootKey(key)
+	case key != nil:
 		err = t.createAccessKey(key)
-	} else {
+	default:
 		key, err = t.updateAccessKey(request)
 	}
 	if err != nil {
@@ -58,6 +61,23 @@ func (t *transaction) changeAccessKey(request *pb.AccessKeyChange) (*pb.SystemRe
 	result := t.putState()
 	key.Secret, key.SealedSecret, result.AccessKey = "", nil, key
 	return result, nil
+}
+
+// ListRootGrants returns the grants with which a root key is created.
+func ListRootGrants() []*pb.Grant { return []*pb.Grant{{Bucket: "*", Actions: []string{"*"}}} }
+
+// replaceRootKey creates key as the root key. The former one keeps its grants, so that its clients can move before it is deleted.
+func (t *transaction) replaceRootKey(key *pb.AccessKey) error {
+	if key.IsProvider || key.AccountId != "" {
+		return object.NewError(object.InvalidArgument, "the root key %s cannot be a provider key or belong to an account", key.Id)
+	}
+	key.IsRoot, key.Grants = false, ListRootGrants()
+	if err := t.createAccessKey(key); err != nil {
+		return err
+	}
+	t.raiseConfigVersion(accesscache.GetKeySubject(t.state.RootKeyId), accesscache.GetKeySubject(key.Id))
+	t.state.RootKeyId = key.Id
+	return nil
 }
 
 // createAccessKey refuses the ID of a deleted key, whose request tokens may still be stored.

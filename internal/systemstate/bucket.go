@@ -58,6 +58,9 @@ func (t *transaction) beginBucketChange(request *pb.BeginBucketChange) (*pb.Syst
 		t.endFormat1Grants(change.Name)
 		if key, predecessor := makeRecordKey(kindDeletedBucket, change.Name), (&pb.Bucket{}); t.getRecord(key, predecessor) {
 			pending.PredecessorId, target.MinConfigVersion = predecessor.Id, predecessor.MinConfigVersion
+			if t.state.ClusterVersion >= clusterversion.Version5 {
+				target.PredecessorIds = append([]uint64{predecessor.Id}, predecessor.PredecessorIds...)
+			}
 			t.deleteRecord(key)
 		}
 	} else if newOwner == nil && target.Config.EqualVT(published.Config) {
@@ -120,9 +123,23 @@ func (t *transaction) advanceBucketChange(report *pb.AdvanceBucketChange) *pb.Sy
 		pending.Error = object.EncodeError(object.NewError(object.BucketNotEmpty,
 			"bucket %q holds versions, delete markers or multipart uploads", report.Name))
 	default:
-		pending.Target.Config = &pb.BucketConfig{Generation: config.Generation, State: pb.BucketState_BUCKET_STATE_DELETED}
+		pending.Target.Config = &pb.BucketConfig{Generation: config.Generation, State: pb.BucketState_BUCKET_STATE_DELETED, Link: config.Link}
 	}
 	return t.putPendingStep(pending)
+}
+
+// endInheritance also changes the target of a pending change, which would otherwise publish the predecessors again.
+func (t *transaction) endInheritance(identity *pb.Bucket) {
+	key, header := makeRecordKey(kindBucketHeader, identity.GetName()), &pb.Bucket{}
+	if !t.getRecord(key, header) || header.Id != identity.Id {
+		return
+	}
+	header.PredecessorIds = nil
+	t.putRecord(key, header)
+	if key, pending := makeRecordKey(kindPendingChange, header.Name), (&pb.PendingBucketChange{}); t.getRecord(key, pending) && pending.Target.Id == header.Id {
+		pending.Target.PredecessorIds = nil
+		t.putRecord(key, pending)
+	}
 }
 
 func (t *transaction) putPendingStep(pending *pb.PendingBucketChange) *pb.SystemResult {
@@ -138,8 +155,8 @@ func (t *transaction) publishChange(pending *pb.PendingBucketChange, hasNewConfi
 		t.deleteBucket(bucket)
 	} else {
 		t.putBucket(bucket, hasNewConfig)
-		t.observeLink(bucket)
 	}
+	t.observeLink(bucket)
 	if t.state.HasBucketHeaders {
 		bucket = makeHeader(bucket)
 	}
@@ -159,7 +176,8 @@ func (t *transaction) makeTarget(published *pb.Bucket, request *pb.BeginBucketCh
 			return nil, newBucketExistsError(name)
 		}
 		config := &pb.BucketConfig{IsLockEnabled: create.IsLockEnabled, Link: create.Link, MaxRetention: create.MaxRetention}
-		if create.IsLockEnabled || create.Link != nil {
+		config.HasForeignIds, config.Versioning = create.HasForeignIds, create.Versioning
+		if create.IsLockEnabled || object.HasPeer(create.Link) {
 			config.Versioning = pb.Versioning_VERSIONING_ENABLED
 		}
 		createdAt := request.Time.GetWallUs() + request.Time.GetElapsedUs()

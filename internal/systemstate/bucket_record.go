@@ -102,7 +102,7 @@ func (t *transaction) putBucket(bucket *pb.Bucket, writesLifecycle bool) {
 
 func (t *transaction) deleteBucket(bucket *pb.Bucket) {
 	t.deleteRecord(makeRecordKey(kindBucket, bucket.Name))
-	tombstone := &pb.Bucket{Id: bucket.Id}
+	tombstone := &pb.Bucket{Id: bucket.Id, PredecessorIds: bucket.PredecessorIds}
 	if t.state.HasBucketHeaders {
 		t.deleteRecord(makeRecordKey(kindBucketHeader, bucket.Name))
 		t.deleteRecord(makeRecordKey(kindBucketTags, bucket.Name))
@@ -182,14 +182,17 @@ func readBucket(view statemachine.View, query *pb.SystemQuery) (*pb.Bucket, erro
 	return bucket, nil
 }
 
-// readDeletedBucketID returns the ID of the last deleted bucket of a name that has no published bucket, or 0.
-func readDeletedBucketID(view statemachine.View, name string) (uint64, error) {
+// readDeletedBucket returns the ID of the last deleted bucket of a name that has no published bucket, or 0, and its predecessor_ids.
+func readDeletedBucket(view statemachine.View, name string) (id uint64, predecessorIDs []uint64, _ error) {
 	tombstone, err := readRecord[pb.Bucket](view, makeRecordKey(kindDeletedBucket, name))
 	if tombstone != nil || err != nil {
-		return tombstone.GetId(), err
+		return tombstone.GetId(), tombstone.GetPredecessorIds(), err
 	}
 	creation, err := readRecord[pb.PendingBucketChange](view, makeRecordKey(kindPendingChange, name))
-	return creation.GetPredecessorId(), err
+	if ids := creation.GetTarget().GetPredecessorIds(); len(ids) > 0 {
+		predecessorIDs = ids[1:]
+	}
+	return creation.GetPredecessorId(), predecessorIDs, err
 }
 
 // readPendingConfig returns nil, or the pending change of the queried bucket with only the configuration of its target.

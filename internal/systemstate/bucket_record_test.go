@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -198,4 +199,43 @@ func TestMissingBucketNamesItsPredecessor(t *testing.T) {
 		_, err = r.beginChange(makeCreate("b"))
 		require.NoError(t, err)
 	}
+}
+
+func TestPredecessorsLastUntilTheInheritanceEnds(t *testing.T) {
+	r := newVersion3Range(t)
+	_, err := r.applyCommand(&pb.SystemCommand{
+		RequiredVersion: clusterversion.Version5, Operation: &pb.SystemCommand_RaiseClusterVersion{RaiseClusterVersion: clusterversion.Version5},
+	})
+	require.NoError(t, err)
+	query := &pb.SystemQuery{Operation: &pb.SystemQuery_GetBucket{GetBucket: "b"}}
+	endInheritance := func(id uint64) {
+		_, err := r.applyCommand(&pb.SystemCommand{Operation: &pb.SystemCommand_EndInheritance{EndInheritance: &pb.Bucket{Name: "b", Id: id}}})
+		require.NoError(t, err)
+	}
+	var ids []uint64
+	for range 2 {
+		bucket, err := r.runChange(withRequester("root", makeCreate("b")))
+		require.NoError(t, err)
+		ids = append([]uint64{bucket.Id}, ids...)
+		r.runChanges(withRequester("root", makeDelete()))
+	}
+	// The second query follows the beginning of a creation.
+	var begun *pb.SystemResult
+	for range 2 {
+		result, err := r.runQuery(keys.SpaceSystem.GetSpan(), keys.MakeSystemKey(), query)
+		require.ErrorIs(t, err, object.NoSuchBucket)
+		require.Equal(t, ids, append([]uint64{result.DeletedBucketId}, result.DeletedPredecessorIds...))
+		begun, err = r.beginChange(withRequester("root", makeCreate("b")))
+		require.NoError(t, err)
+	}
+	r.advanceChange(begun.PendingChange, false)
+	endInheritance(ids[0])
+	require.Equal(t, ids, r.querySystem(query).Buckets[0].PredecessorIds, "the delayed command of a former bucket ends nothing")
+
+	begun, err = r.beginChange(&pb.BeginBucketChange{Requester: &pb.BucketRequester{},
+		Change: &pb.BucketChange{Name: "b", Change: &pb.BucketChange_SetVersioning{SetVersioning: pb.Versioning_VERSIONING_ENABLED}}})
+	require.NoError(t, err)
+	endInheritance(begun.PendingChange.Target.Id)
+	r.advanceChange(begun.PendingChange, false)
+	require.Empty(t, r.querySystem(query).Buckets[0].PredecessorIds)
 }

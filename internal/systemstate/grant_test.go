@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/accesscache"
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
@@ -146,6 +147,28 @@ func TestTenantIsTheCreatorOrTheBucketUnlessItIsSet(t *testing.T) {
 		tenant, err = setTenant("")
 		require.NoError(t, err)
 		require.Equal(t, expected, tenant)
+	}
+}
+
+func TestTenantChangeEvictsTheBucketAtVersion5(t *testing.T) {
+	r := newVersion3Range(t)
+	_, err := r.applyCommand(&pb.SystemCommand{
+		RequiredVersion: clusterversion.Version5, Operation: &pb.SystemCommand_RaiseClusterVersion{RaiseClusterVersion: clusterversion.Version5},
+	})
+	require.NoError(t, err)
+	_, err = r.runChange(withRequester("root", makeCreate("b")))
+	require.NoError(t, err)
+	knownVersion := r.beginTerm(2).ConfigVersion
+	for index, tenant := range []string{"acme", "other", ""} {
+		_, err := r.runChange(withRequester("", makeChange(&pb.BucketChange{Change: &pb.BucketChange_SetTenant{SetTenant: tenant}})))
+		require.NoError(t, err)
+		currentVersion := r.beginTerm(uint64(3 + index)).ConfigVersion
+		require.Greater(t, currentVersion, knownVersion, "tenant %q", tenant)
+		changes, err := ReadAccessChanges(r.openView(keys.SpaceSystem.GetSpan()), currentVersion)
+		require.NoError(t, err)
+		evicted := MergeAccessChanges(changes, knownVersion, currentVersion).GetSubjects()
+		require.Equal(t, []accesscache.Subject{accesscache.GetBucketSubject("b")}, evicted, "tenant %q", tenant)
+		knownVersion = currentVersion
 	}
 }
 

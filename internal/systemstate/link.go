@@ -13,6 +13,9 @@ func changeLink(bucket *pb.Bucket, change *pb.LinkChange, request *pb.BeginBucke
 		return object.NewError(object.Conflict, "the link of bucket %q has changed meanwhile", bucket.Name)
 	case link == nil || link.Epoch < config.Link.GetEpoch() || link.Epoch > object.MaxEpoch:
 		return object.NewError(object.InvalidArgument, "the link of bucket %q cannot go from epoch %d to %d", bucket.Name, config.Link.GetEpoch(), link.GetEpoch())
+	case object.HasActiveImport(config.Link) || !object.IsLinked(link):
+		config.Link = link // An import keeps the versioning of its source, and needs no feed.
+		return nil
 	case config.Versioning != pb.Versioning_VERSIONING_ENABLED:
 		return object.NewError(object.InvalidBucketState, "replication needs versioning to be enabled on bucket %q", bucket.Name)
 	}
@@ -26,7 +29,11 @@ func changeLink(bucket *pb.Bucket, change *pb.LinkChange, request *pb.BeginBucke
 func checkLinkedChange(bucket *pb.Bucket, change *pb.BucketChange) error {
 	_, setsFeed := change.Change.(*pb.BucketChange_SetFeed)
 	isRefused := change.GetDelete() || change.GetSetVersioning() == pb.Versioning_VERSIONING_SUSPENDED || setsFeed && !change.GetSetFeed()
-	if link := bucket.Config.Link; isRefused && object.IsLinked(link) {
+	link := bucket.Config.Link
+	if change.GetDelete() && object.HasActiveImport(link) {
+		return object.NewError(object.InvalidBucketState, "bucket %q cannot be deleted before its import has ended; see `rangestore import status`", bucket.Name)
+	}
+	if isRefused && object.HasPeer(link) {
 		return object.NewError(object.InvalidBucketState, "bucket %q is linked to site %q, so it keeps its versioning and its feed, "+
 			"and cannot be deleted; run `rangestore site unlink` first", bucket.Name, link.Peer)
 	}

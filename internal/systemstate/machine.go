@@ -9,8 +9,8 @@
 //  4. A bucket has at most one pending change. A configuration is published only after the
 //     controller has reported that every range of the bucket has it, and each step of a change has
 //     a higher generation than the step before.
-//  5. A bucket ID is used once. A new bucket is published only after it has inherited the request
-//     tokens of the last bucket of its name.
+//  5. A bucket ID is used once. A bucket has the request tokens of all earlier buckets of its name, except those that
+//     its predecessor_ids still have.
 //  6. A request ID has one outcome, and a token ID one request, for at least outcomeEpochDuration of uptime.
 //  7. The grants on a bucket's name end with the bucket, except those of keys that may create it. From cluster
 //     version 3, a grant covers a later bucket of that name only if its own key creates it; see object.NamedGrant.
@@ -200,6 +200,9 @@ func (t *transaction) applyOperation(command *pb.SystemCommand) (*pb.SystemResul
 		return nil, nil
 	case *pb.SystemCommand_AdvanceBucketChange:
 		return t.advanceBucketChange(operation.AdvanceBucketChange), nil
+	case *pb.SystemCommand_EndInheritance:
+		t.endInheritance(operation.EndInheritance)
+		return nil, nil
 	case *pb.SystemCommand_AdvanceRecovery:
 		return t.advanceRecovery(operation.AdvanceRecovery), nil
 	case *pb.SystemCommand_ReconcileBucket:

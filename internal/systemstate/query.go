@@ -56,7 +56,7 @@ func RunQuery(view statemachine.View, key keys.RangeKey, encoded []byte) ([]byte
 		var bucket *pb.Bucket
 		if bucket, err = readBucket(view, query); bucket == nil {
 			if err == nil {
-				result.DeletedBucketId, err = readDeletedBucketID(view, query.GetGetBucket())
+				result.DeletedBucketId, result.DeletedPredecessorIds, err = readDeletedBucket(view, query.GetGetBucket())
 			}
 			rejection = object.NewError(object.NoSuchBucket, "no bucket is named %.64q", query.GetGetBucket())
 		} else {

@@ -24,7 +24,7 @@ const (
 	kindUsedBucketID                           // by ID: empty
 	kindOutcome                                // by epoch and request ID: pb.SystemResult
 	kindDeletedAccessKey                       // by ID: empty
-	kindDeletedBucket                          // by name, until the name is used again: pb.Bucket with only its ID and min_config_version
+	kindDeletedBucket                          // by name, until the name is used again: pb.Bucket with only its ID, predecessor_ids and min_config_version
 )
 
 // outcomeEpochDuration groups outcomes, so that one range deletion expires a whole epoch. An

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// journal/scale.md has the measurements behind these values.
+// journal/decisions/scale.md has the measurements behind these values.
 const (
 	// A disk's average weighs a new sample by 1/diskSampleDivisor, and the client's by 1/typicalSampleDivisor.
 	diskSampleDivisor    = 8

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/delegation"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/wakeup"
@@ -40,6 +41,9 @@ type openVolumeSet struct {
 	replicated, coded []*openVolume
 	// candidates is replicated, followed by the controller's alternatives.
 	candidates []*openVolume
+	// These describe the first candidates; see PinVolumes.
+	pinnedIDs          []uint64
+	pinnedMemberCounts []byte
 	// These are the fields of pb.OpenVolumes.
 	isFull, isCodedOpening, forbidsCopies bool
 }
@@ -51,6 +55,23 @@ func (s *openVolumeSet) lacksSpace(isSmall bool) bool {
 
 // AreDisksFull reports whether the controller's last answer had no volume because the disks are full.
 func (c *Client) AreDisksFull() bool { return c.openVolumes.Load().isFull }
+
+// PinVolumes names a few volumes, to which the client keeps its small chunks for delegation.Lifetime, unless they fail or the
+// controller offers others. The results are read-only.
+func (c *Client) PinVolumes() (volumeIDs []uint64, memberCounts []byte) {
+	c.pinnedUntil.Store(int64(time.Since(c.latencies.origin) + delegation.Lifetime))
+	volumes := c.openVolumes.Load()
+	return volumes.pinnedIDs, volumes.pinnedMemberCounts
+}
+
+// listCandidates returns the volumes among which a small chunk chooses by latency.
+func (c *Client) listCandidates(now time.Time) []*openVolume {
+	volumes := c.openVolumes.Load()
+	if len(volumes.pinnedIDs) > 0 && now.Sub(c.latencies.origin) < time.Duration(c.pinnedUntil.Load()) {
+		return volumes.candidates[:len(volumes.pinnedIDs)]
+	}
+	return volumes.candidates
+}
 
 func (c *Client) requestRefresh() { wakeup.NotifyWaiter(c.refreshRequests) }
 
@@ -119,6 +140,13 @@ func (c *Client) refreshOpenVolumes() error {
 		next.coded = previous.coded
 	}
 	next.candidates = slices.Concat(next.replicated, c.adoptVolumes(offered.GetAlternatives(), known))
+	for _, volume := range next.candidates[:min(len(next.candidates), delegation.MaxVolumeCount)] {
+		if volume.countMembers() < minDelegatedCopyCount {
+			break
+		}
+		next.pinnedIDs = append(next.pinnedIDs, volume.Id)
+		next.pinnedMemberCounts = append(next.pinnedMemberCounts, byte(volume.countMembers()))
+	}
 	c.openVolumes.Store(next)
 	if !slices.Equal(next.replicated, previous.replicated) || !slices.Equal(next.coded, previous.coded) || next.isFull != previous.isFull {
 		c.health.broadcastChange()
@@ -168,14 +196,15 @@ func (c *Client) adoptVolumes(offered []*pb.Volume, known map[uint64]*openVolume
 }
 
 // hasRedundancy reports whether a chunk written now would survive the loss of a member.
-func (r *volumeRecord) hasRedundancy() bool {
-	memberCount := 0
+func (r *volumeRecord) hasRedundancy() bool { return r.countMembers() > int(r.Code.DataCount) }
+
+func (r *volumeRecord) countMembers() (memberCount int) {
 	for _, disk := range r.disks {
 		if disk != nil {
 			memberCount++
 		}
 	}
-	return memberCount > int(r.Code.DataCount)
+	return memberCount
 }
 
 // getTransferCost prefers a volume with a local member.

@@ -16,7 +16,10 @@ import (
 // minRecordAge limits how often a failing member causes a background lookup of its volume.
 const minRecordAge = time.Second
 
-var errTombstone = object.NewError(object.InternalError, "the volume record is a tombstone, which has no members")
+var (
+	errTombstone = object.NewError(object.InternalError, "the volume record is a tombstone, which has no members")
+	errNoRecord  = errors.New("it was retired or lost")
+)
 
 // volumeRecord is an immutable volume record with the health of its members.
 type volumeRecord struct {
@@ -74,7 +77,7 @@ func (c *Client) getRecord(ctx context.Context, volumeID uint64) (*volumeRecord,
 func (c *Client) fetchRecord(ctx context.Context, volumeID uint64) (*volumeRecord, error) {
 	volume, err := c.options.Metadata.GetVolume(ctx, volumeID)
 	if object.GetCode(err) == object.NotFound {
-		return nil, object.NewError(object.InternalError, "volume %d has no record", volumeID)
+		return nil, fmt.Errorf("%w: %w", object.NewError(object.InternalError, "volume %d has no record", volumeID), errNoRecord)
 	} else if err != nil {
 		return nil, fmt.Errorf("look up volume %d: %w", volumeID, err)
 	}

@@ -17,7 +17,7 @@ const (
 )
 
 // delta holds the entries that have changed since the footer. An insertion costs one probe of a hash table, and the
-// entries are sorted only when a listing or a footer needs their order; see journal/shard-batches.md.
+// entries are sorted only when a listing or a footer needs their order; see journal/decisions/shard-batches.md.
 //
 // It has one writer at a time. Readers may run concurrently, and never wait for the disk, a sort or the growth of the table.
 type delta struct {

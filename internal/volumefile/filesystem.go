@@ -75,7 +75,7 @@ func alignDown[T int | int64](value T) T { return value &^ (BlockSize - 1) }
 
 func alignUp[T int | int64](value T) T { return alignDown(value + BlockSize - 1) }
 
-// OSFS is the operating system's file system. It writes with direct I/O; see journal/direct-io.md.
+// OSFS is the operating system's file system. It writes with direct I/O; see journal/decisions/direct-io.md.
 type OSFS struct{}
 
 // MakeDirectory implements FS.

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/delegation"
 	"github.com/rangestore/rangestore/internal/diskerror"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -86,6 +87,8 @@ type Member struct {
 	lossCount uint64
 	// hasFullHistory is pb.ListShardsResponse.HasFullHistory.
 	hasFullHistory bool
+	// fences needs no stored form, because a restart seals the member.
+	fences map[delegation.ID]struct{}
 }
 
 // IsArchive reports whether the member belongs to an archive volume.

@@ -20,7 +20,7 @@ const (
 )
 
 // writePacer shares a slow disk between large writes and client reads. A cold read is a chain of up to
-// six dependent operations, and each would otherwise wait behind two whole batches; see journal/hard-disks.md.
+// six dependent operations, and each would otherwise wait behind two whole batches; see journal/decisions/hard-disks.md.
 type writePacer struct {
 	// semaphore is held by the one large write in progress on a slow disk.
 	semaphore chan struct{}

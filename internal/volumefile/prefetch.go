@@ -16,7 +16,7 @@ func (m *Member) PrefetchShard(id ChunkID, offset, length int) {
 		if !exists || err != nil {
 			return err
 		}
-		m.store.recentReads.recordRead(id)
+		m.store.recentReads.recordRead(id, allSections)
 		end := min(int(found.payloadSize), (offset+length+prefetchSize-1)/prefetchSize*prefetchSize)
 		if start := offset &^ (checksumBlockSize - 1); start < end {
 			f.file.Prefetch(found.getPayloadOffset()+int64(start), int64(end-start))
@@ -33,7 +33,7 @@ func (m *Member) PrefetchNeighbors(id ChunkID) {
 			unitSize = prefetchSize
 		}
 		if found.payloadSize >= alignedPayloadSize {
-			m.store.recentReads.recordRead(id)
+			m.store.recentReads.recordRead(id, allSections)
 		}
 		start, end := found.offset/unitSize*unitSize, (found.getEnd()+unitSize-1)/unitSize*unitSize
 		if f.prefetchedEnd.Swap(end) != end {

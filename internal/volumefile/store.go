@@ -24,7 +24,7 @@ const (
 	// unreadableSuffix marks a member's former file, which repair has replaced because it was unreadable.
 	unreadableSuffix = ".unreadable"
 	// commitSlotCount is the number of batches that one disk writes concurrently. A low count makes
-	// batches large; see journal/group-commit.md.
+	// batches large; see journal/decisions/group-commit.md.
 	commitSlotCount = 2
 	maxSpareGroups  = 6
 )

@@ -9,6 +9,10 @@ type Volume struct {
 	IsSealed, IsArchive  bool
 	// FormerCount is the number of former members in the record.
 	FormerCount int
+	// UnreadFormerCount is the number of those that are not online.
+	UnreadFormerCount int
+	// HolderCount is the result of CountHolders.
+	HolderCount int
 	// HasUncomparedFormer means that one of them was replaced without a complete member, under the rule for archive volumes.
 	HasUncomparedFormer bool
 	// Online slots have a working disk on a live node. The nodes of Unreported slots have not had the time to report.
@@ -78,7 +82,9 @@ type Assessment struct {
 	NeedsFormerMembers bool
 	// MayReleaseFormerMembers means that the former members may leave the record, and be deleted.
 	MayReleaseFormerMembers bool
-	Scan                    ScanNeed
+	// MayLackQuarantinedChunks means that the disks that are not online stay in the record nevertheless.
+	MayLackQuarantinedChunks bool
+	Scan                     ScanNeed
 }
 
 // AssessVolume returns the health of v, and what may be done with its former members.
@@ -109,6 +115,9 @@ func AssessVolume(v *Volume) Assessment {
 	result.MayLackChunks = lacksSources || !v.Evidence.isTracked
 	result.NeedsFormerMembers = lacksSources || awaitsProof
 	result.MayReleaseFormerMembers = slots[MemberVerified] == all
+	// An online former member counts too, because it can fail before its comparison has removed it from the record.
+	result.MayLackQuarantinedChunks = v.Evidence.isQuarantined && !v.Evidence.isQuarantineLossAccepted &&
+		v.FormerCount > min(v.HolderCount, v.Online.GetCount())-v.DataCount && v.UnreadFormerCount > 0
 	switch {
 	case v.Unreported != 0:
 	case v.Online&v.Evidence.compared != 0,

@@ -23,6 +23,11 @@ type Evidence struct {
 	isTracked bool
 	// isUnreferenced means that no chunk of the volume is or can become referenced.
 	isUnreferenced bool
+	// isQuarantined is that of the last scan. isQuarantineLossAccepted is the operator's answer to it.
+	isQuarantined, isQuarantineLossAccepted bool
+	// hasInvalidatedLagging means that a scan has invalidated the lagging members since the last return or replacement of a member.
+	// It limits that to one comparison, because the shards of an interrupted write can differ permanently.
+	hasInvalidatedLagging bool
 }
 
 // ScanResult is the outcome of a reference scan for one sealed volume.
@@ -31,10 +36,14 @@ type ScanResult struct {
 	Complete, Incomplete slotset.Set
 	// Damaged members have reported damage, which may concern unreferenced chunks only.
 	Damaged slotset.Set
+	// Lagging members lack shards that another member has. It is empty unless every member has answered.
+	Lagging slotset.Set
 	// IsUnreferenced means that no part record references the volume, and that no member accepts writes.
 	IsUnreferenced bool
 	// IsProvisional means that a recovery has lost references, or may yet restore some. Nothing is released then.
 	IsProvisional bool
+	// IsQuarantined means that the quarantine of some range may cover chunks of the volume.
+	IsQuarantined bool
 }
 
 // GetUnprovenSlots returns the members that are not known to be complete.
@@ -55,6 +64,9 @@ func (e *Evidence) IsUnreferenced() bool { return e.isUnreferenced }
 // SetTracked records whether the record names every replaced disk that the volume may need.
 func (e *Evidence) SetTracked(isTracked bool) { e.isTracked = isTracked }
 
+// AcceptQuarantineLoss gives up the quarantined chunks that the members may lack.
+func (e *Evidence) AcceptQuarantineLoss() { e.isQuarantineLossAccepted = true }
+
 // InvalidateMembers forgets all proofs for members that have restarted, or may have lost chunks.
 func (e *Evidence) InvalidateMembers(slots slotset.Set) {
 	e.unproven |= slots
@@ -71,7 +83,7 @@ func (e *Evidence) ReplaceMember(slot int) {
 }
 
 // RepeatComparisons follows the return of a member, which may have chunks that the compared ones lack.
-func (e *Evidence) RepeatComparisons() { e.compared = 0 }
+func (e *Evidence) RepeatComparisons() { e.compared, e.hasInvalidatedLagging = 0, false }
 
 // RecordDamage notes members that have reported damage.
 func (e *Evidence) RecordDamage(slots slotset.Set) {
@@ -126,7 +138,7 @@ func (e *Evidence) RecordScan(result ScanResult, dataCount int) {
 	e.refuted &^= complete
 	proven := complete &^ (e.damaged | result.Damaged)
 	e.RecordCompleteMembers(proven)
-	e.scanning = 0
+	e.scanning, e.isQuarantined = 0, result.IsQuarantined
 	if result.IsProvisional {
 		e.verified, e.isTracked, e.isUnreferenced = 0, false, false
 		return
@@ -134,7 +146,19 @@ func (e *Evidence) RecordScan(result ScanResult, dataCount int) {
 	e.verified |= proven
 	e.isUnreferenced = result.IsUnreferenced
 	e.isTracked = e.isTracked || result.IsUnreferenced || complete.GetCount() >= dataCount
+	if result.IsQuarantined && result.IsUnreferenced {
+		e.verified = proven // A member may have been rebuilt without a source, which only a scan of all members shows.
+		e.invalidateLaggingMembers(result.Lagging)
+	}
 	e.assertInvariants()
+}
+
+// invalidateLaggingMembers causes a comparison of slots. It clears isUnreferenced, so that the comparison needs its sources.
+func (e *Evidence) invalidateLaggingMembers(slots slotset.Set) {
+	if slots != 0 && !e.hasInvalidatedLagging {
+		e.InvalidateMembers(slots)
+		e.hasInvalidatedLagging, e.isUnreferenced = true, false
+	}
 }
 
 func (e *Evidence) assertInvariants() {

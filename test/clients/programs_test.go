@@ -119,7 +119,7 @@ func checkRestic(restic *program) {
 	restic.requireFiles("restored/source", files)
 }
 
-// This follows the recipe in docs/clients.md.
+// This follows the recipe in docs/use/clients.md.
 func TestResticRecipeKeepsPrunedSnapshots(t *testing.T) {
 	t.Parallel()
 	bucket, root := newBucketName(), cluster.NewS3Client(0)

@@ -128,6 +128,11 @@ func (d *dataset) writeBatch() {
 			Content: upload.Content, Offset: index * smallSize, Length: smallSize}, http.StatusOK)
 		upload.PartETags = append(upload.PartETags, part.ETag)
 	}
+	// Another upload of the key recalls the parts, so that the damaged metadata has their records.
+	other := upload
+	other.UploadID = ""
+	other.Kind, other.UploadID = history.AbortUpload, d.sendRequest(other, http.StatusOK).UploadID
+	d.sendRequest(other, http.StatusNoContent)
 	upload.Kind = history.CompleteUpload
 	d.upload = &upload
 	d.logger.Info("wrote a batch", "batch_count", d.batchCount)

@@ -17,7 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 
-	"github.com/rangestore/rangestore/internal/replica"
+	"github.com/rangestore/rangestore/internal/replica/engine"
 )
 
 const blockSize = 4096
@@ -160,7 +160,7 @@ func selectTables(lowest, highest byte) func([]file, []uint64) []file {
 // readKeyPrefix reports false for a table that is incomplete, or has only range deletions.
 func readKeyPrefix(table file) (prefix byte, exists bool) {
 	options := &pebble.Options{}
-	replica.SetTableOptions(options)
+	engine.SetTableOptions(options)
 	options.EnsureDefaults()
 	reader, err := sstable.NewMemReader(table.content, options.MakeReaderOptions())
 	if err != nil {

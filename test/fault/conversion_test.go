@@ -3,8 +3,6 @@
 package fault
 
 import (
-	"bytes"
-	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -12,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/test/fault/checker"
 	"github.com/rangestore/rangestore/test/fault/cluster"
 	"github.com/rangestore/rangestore/test/fault/workload"
 )
@@ -44,18 +43,14 @@ func TestWideCodes(t *testing.T) {
 	// The codes alternate, so that every round moves every large chunk. That takes about a second.
 	for round, roundCount := 0, selectSize(6, 20); round < roundCount; round++ {
 		dataCount := 12 + 4*(round%2)
-		for _, arguments := range [][]string{{"settings", fmt.Sprintf("--erasure-code=%d+%d", dataCount, wideParityCount)}, {"conversion", "start"}} {
-			require.NoError(t, s.cluster.WaitUntil(func() error { return s.tryAdminCommand(arguments) }))
-		}
+		s.startConversion(dataCount)
 		time.Sleep(time.Duration(100+s.random.IntN(400)) * time.Millisecond)
 		status := s.waitForStatus(func(status *cluster.Status) bool { return status.Conversion != nil })
 		s.logEvent("fault with %d volumes to convert to %d+%d", status.Conversion.RemainingVolumeCount, dataCount, wideParityCount)
 		interruptions[round%len(interruptions)]()
 		objects.DeleteRandomObject(s.random)
 		objects.WriteObjects(2)
-		status = s.waitForStatus(func(status *cluster.Status) bool {
-			return status.Healthy && status.Conversion != nil && status.Conversion.RemainingVolumeCount == 0
-		})
+		status = s.waitForConversion()
 		require.Equal(t, []int{dataCount, wideParityCount}, []int{status.Forecast.DataCount, status.Forecast.ParityCount})
 		require.Positive(t, status.Forecast.UsableBytes)
 		if round%3 == 2 {
@@ -72,52 +67,107 @@ func TestWideCodes(t *testing.T) {
 	s.verifyAfterRestart()
 }
 
+// Each conversion meets a fault that undoes moves, or that brings back or damages shards.
+func TestConversionAcrossDisasters(t *testing.T) {
+	if !*isLongRun {
+		t.Skip("it needs -long")
+	}
+	t.Parallel()
+	s := startScenario(t, cluster.Options{MetadataCount: 3, StorageCount: 21, GatewayCount: 1, InitFlags: []string{"--erasure-code=4+3"}})
+	objects := workload.NewObjects(s.getWorkloadConfig(), false)
+	s.setUpWorkloads(objects)
+	objects.WriteObjects(300)
+	time.Sleep(checker.MaxArchiveLag) // A recovery then loses only moves and volume records.
+	recoverMetadata := func(storageCount int, flags ...string) {
+		nodes := append(s.cluster.ListNodes(cluster.Metadata), s.selectNodes(cluster.Storage, storageCount)...)
+		cluster.Kill(nodes...)
+		require.NoError(t, s.cluster.EraseDisks(nodes...))
+		s.startNodes(nodes...)
+		_, err := s.cluster.RecoverRanges(s.Context(), flags...)
+		require.NoError(t, err)
+		s.readWithoutCache(objects)
+		s.runUntilSuccess("range", "resume-deletions")
+	}
+	restored := s.selectNodes(cluster.Storage, parityCount)
+	disasters := []func(){
+		func() { recoverMetadata(0) },
+		func() {
+			require.NoError(t, s.cluster.CutPower())
+			s.startNodes(s.cluster.ListNodes()...)
+		},
+		func() {
+			// The workers among them continue after the sweeper has deleted the shards of their unfinished moves.
+			paused := s.selectNodes(cluster.Storage, wideParityCount)
+			for _, node := range paused {
+				node.Pause()
+				defer node.Resume()
+			}
+			time.Sleep(3 * commitFloor)
+		},
+		func() {
+			cluster.Kill(restored...)
+			for _, node := range restored {
+				require.NoError(t, node.SaveDiskImage())
+			}
+			s.startNodes(restored...)
+		},
+		func() {
+			cluster.Kill(restored...)
+			for _, node := range restored {
+				require.NoError(t, node.RestoreDiskImage())
+			}
+			s.startNodes(restored...)
+		},
+		// Two erased nodes could have had the only archive of later writes. With the flag, `recover` also searches for lost moves.
+		func() { recoverMetadata(2, "--accept-loss") },
+	}
+	for round, injectDisaster := range disasters {
+		dataCount := 16 - 4*(round%2)
+		s.startConversion(dataCount)
+		time.Sleep(time.Duration(100+s.random.IntN(400)) * time.Millisecond)
+		status := s.waitForStatus(func(status *cluster.Status) bool { return status.Conversion != nil })
+		s.logEvent("disaster %d with %d volumes to convert to %d+%d", round, status.Conversion.RemainingVolumeCount, dataCount, wideParityCount)
+		injectDisaster()
+		s.startConversion(dataCount) // A recovery may have lost the order.
+		s.waitForConversion()
+		s.runUntilSuccess("range", "end-quarantine", "--accept-loss")
+		require.NoError(t, s.cluster.WaitUntil(func() error { return s.checkShardCounts(objects, dataCount) }))
+		s.readWithoutCache(objects)
+	}
+	s.verifyAfterRestart()
+}
+
+func (s *scenario) runUntilSuccess(arguments ...string) {
+	require.NoError(s, s.cluster.WaitUntil(func() error { return s.tryAdminCommand(arguments) }))
+}
+
+func (s *scenario) startConversion(dataCount int) {
+	s.runUntilSuccess("settings", fmt.Sprintf("--erasure-code=%d+%d", dataCount, wideParityCount))
+	s.runUntilSuccess("conversion", "start")
+}
+
+func (s *scenario) waitForConversion() *cluster.Status {
+	return s.waitForStatus(func(status *cluster.Status) bool {
+		return status.Healthy && status.Conversion != nil && status.Conversion.RemainingVolumeCount == 0
+	})
+}
+
 func (s *scenario) crashNodes(nodes ...*cluster.Node) {
 	cluster.Kill(nodes...)
 	s.startNodes(nodes...)
 }
 
-// checkShardCounts reads the member files. It returns nil if they have as many large chunks as the objects, and of each exactly
-// the shards of the code, on different nodes.
+// checkShardCounts reads the member files, and requires exactly the shards of the code for each large chunk of the objects.
 func (s *scenario) checkShardCounts(objects *workload.Objects, dataCount int) error {
-	// A deleted shard of a chunk of minChunkSize contains a hole, and ciphertext has no such run of zeros.
-	const minChunkSize, fullChunkSize = 256 << 10, 8 << 20
-	zeros := make([]byte, 1024)
-	type chunk struct {
-		writeID string
-		size    int
-	}
-	holders := map[chunk][]string{}
-	var foreignErr error
+	inventory := cluster.ShardInventory{}
 	for _, node := range s.cluster.ListNodes(cluster.Storage) {
-		err := node.VisitShards(func(shard cluster.Shard) {
-			if shard.ChunkSize < minChunkSize || bytes.Contains(shard.Payload, zeros) {
-				return
-			}
-			if len(shard.Payload) != (shard.ChunkSize+dataCount-1)/dataCount {
-				foreignErr = fmt.Errorf("%s has a shard of %d bytes of a chunk of %d bytes", node.Name, len(shard.Payload), shard.ChunkSize)
-			}
-			id := chunk{shard.WriteID, shard.ChunkSize}
-			holders[id] = append(holders[id], node.Name)
-		})
-		if err != nil || foreignErr != nil {
-			return cmp.Or(err, foreignErr)
+		if err := node.VisitMemberFiles(func(fileName string, data []byte) { inventory.AddMemberFile(node.Name, fileName, data) }); err != nil {
+			return err
 		}
 	}
-	for id, names := range holders {
-		if nodeCount := len(slices.Compact(slices.Clone(names))); len(names) != dataCount+wideParityCount || nodeCount != len(names) {
-			return fmt.Errorf("a chunk of write %x has %d shards on %d nodes, expected %d", id.writeID, len(names), nodeCount, dataCount+wideParityCount)
-		}
+	if err := inventory.CheckExactShards(objects.ListSizes(), dataCount, wideParityCount); err != nil {
+		return err
 	}
-	// Encryption adds less than sizeStep to a chunk.
-	minCount, maxCount := 0, 0
-	for _, content := range objects.ListContents() {
-		minCount += (content.Size + fullChunkSize - minChunkSize) / fullChunkSize
-		maxCount += (content.Size + fullChunkSize - minChunkSize + sizeStep) / fullChunkSize
-	}
-	if len(holders) < minCount || len(holders) > maxCount {
-		return fmt.Errorf("the files have %d large chunks, expected %d to %d", len(holders), minCount, maxCount)
-	}
-	s.logEvent("each of %d large chunks has %d shards", len(holders), dataCount+wideParityCount)
+	s.logEvent("each of %d large chunks has %d shards", len(inventory), dataCount+wideParityCount)
 	return nil
 }

@@ -1,4 +1,4 @@
-// Package fault is the black-box fault suite; see docs/fault-testing.md.
+// Package fault is the black-box fault suite; see docs/internals/fault-testing.md.
 //
 // Its tests start rangestore processes, inject faults under S3 load, and check
 // the recorded histories. Nothing in this tree imports the system's code.
@@ -29,6 +29,8 @@
 //   - TestWideCodes. Load in the long run: Objects and locked versions on 21 storage nodes, which are converted from 4+3 to 12+4
 //     and 16+4 in turn, 20 times. Faults: During a conversion, a crash of 3 storage nodes, the controller or all nodes, a pause or an
 //     erased disk; after every third, 4 disks erased at once. Also asserts: The files have exactly the shards of the code for each chunk.
+//   - TestConversionAcrossDisasters. Only in the long run: Conversions on 21 storage nodes. Faults: The loss of all metadata disks,
+//     also with 2 storage disks; a power loss; 4 nodes paused beyond the commit floor; old images of 3. Also asserts: The same count of shards.
 //   - TestLiveCopyOfRetriedPutIsRepaired. Load in the long run: One retried PUT. Faults: Flipped bits in both copies. Also
 //     asserts: The live copy's bytes return.
 //   - TestMixedFaults. Load in the long run: All workloads and slow clients, on 7 metadata and 8 storage nodes. Faults: All; a
@@ -47,6 +49,10 @@
 //     node with the other release; before the finalization, a crash of all nodes, erased disks and decommissions.
 //   - TestIdleRangesResumeAfterTheFinalization and TestPowerLossesAroundTheFinalization (long run only). The same load. Faults:
 //     A power loss after the finalization, restored metadata disks, and a metadata node that stays away.
+//   - TestPowerLossWithDeadNodes (long run only). The same load. Faults: A power loss after which a metadata and a storage node
+//     stay away, and a minority has old disks. Also asserts: Writes resume within 30 s, without a command.
+//   - TestTwoOfSixNodesAreReplaced and TestFullClusterGrowsToEightNodes (long run only; the second needs root). Faults: Two hosts
+//     are replaced at once under the same load; seven disks fill. Also asserts: Writes resume within 90 s of the eighth node's start.
 //   - TestSlowNodes. Load in the long run: 2 writers update one key. Faults: The controller's node and a storage node delay all
 //     that they send by 150 ms. Also asserts: Both are named by status; the metadata node loses its leaderships, and regains
 //     some afterwards.

@@ -62,6 +62,21 @@ func TestLargePacketsAreDropped(t *testing.T) {
 	s.verifyAfterRestart()
 }
 
+// No node gets a large message from the controller, so only the operator's commands can stall.
+func TestLargePacketsOfAnIdleControllerAreDropped(t *testing.T) {
+	if !*isLongRun {
+		t.Skip("it needs -long")
+	}
+	t.Parallel()
+	s := startSmallCluster(t)
+	for range 2 {
+		status, err := s.cluster.GetStatus()
+		require.NoError(t, err)
+		nodes := s.cluster.ListNodes(cluster.Metadata)
+		s.dropLargePackets(nodes[slices.IndexFunc(nodes, func(node *cluster.Node) bool { return node.Name == status.Controller })])
+	}
+}
+
 // One metadata node and two storage nodes fail in different ways at once. It is not parallel, for the reason of TestSlowNodes.
 func TestThreeGrayFailures(t *testing.T) {
 	if !*isLongRun {

@@ -32,6 +32,7 @@ var (
 	seed            = flag.Uint64("seed", 0, "seed of the workloads and the fault schedule; random by default")
 	outputDirectory = flag.String("output-directory", os.TempDir(), "parent of the data directories, and of the logs and histories of failed scenarios")
 	keepsData       = flag.Bool("keep-data", false, "also keep the data directories of failed scenarios")
+	reclaimTimeout  = flag.Duration("reclaim-timeout", cluster.ProgressTimeout, "longest wait until the stored bytes match the live data")
 )
 
 const (
@@ -193,6 +194,9 @@ func (s *scenario) verifyAfterRestart() {
 		group.Go(func() { assert.NoError(s, current.Verify(), "workload %s", current.GetName()) })
 	}
 	group.Wait()
+	if s.Failed() {
+		s.FailNow() // A cluster that has lost data would stay unhealthy for the whole ProgressTimeout.
+	}
 	require.NoError(s, s.cluster.WaitUntilHealthy())
 	s.logEvent("verified")
 }

@@ -66,6 +66,9 @@ func TestOperatorHistories(t *testing.T) {
 	for index := range selectSize(1, 4) {
 		// The name seeds the scenario.
 		t.Run(fmt.Sprint("history-", index), func(t *testing.T) {
+			if *isLongRun {
+				t.Parallel() // In sequence, the histories take longer than any other scenario.
+			}
 			diskBandwidth.RLock()
 			defer diskBandwidth.RUnlock()
 			runOperatorHistory(t, []int{minCodedNodeCount, 4}[(*seed+uint64(index))%2], selectSize(1, 3))

@@ -24,7 +24,7 @@ import (
 func TestRecoveryOfAllRanges(t *testing.T) {
 	t.Parallel()
 	s := startScenario(t, cluster.Options{MetadataCount: 3, StorageCount: selectSize(4, 8), InitFlags: []string{"--range-max-size=1MiB"}})
-	s.runDisasters(func(d *disaster) {
+	s.runDisasters(func(d *recoveryFixture) {
 		d.eraseAndRecover(append(s.cluster.ListNodes(cluster.Metadata), s.selectNodes(cluster.Storage, 1)...))
 	})
 }
@@ -33,7 +33,7 @@ func TestRecoveryOfAllRanges(t *testing.T) {
 func TestRecoveryOfSomeRanges(t *testing.T) {
 	t.Parallel()
 	s := startScenario(t, cluster.Options{MetadataCount: 6, StorageCount: selectSize(4, 8), InitFlags: []string{"--range-max-size=1MiB"}})
-	s.runDisasters(func(d *disaster) {
+	s.runDisasters(func(d *recoveryFixture) {
 		d.selectPartialLoss() // waits until the balancer has spread the ranges
 		source := s.selectNodes(cluster.Metadata, 1)[0]
 		s.logEvent("decommission %v", source)
@@ -46,8 +46,8 @@ func TestRecoveryOfSomeRanges(t *testing.T) {
 	})
 }
 
-// disaster is one loss of disks, and the workloads that run through it.
-type disaster struct {
+// recoveryFixture is one loss of disks, and the workloads that run through it.
+type recoveryFixture struct {
 	*scenario
 	sequences *workload.Sequences
 	registers *workload.Registers
@@ -62,16 +62,16 @@ type disaster struct {
 }
 
 // runDisasters calls injectFailure under load, once or in the long run several times. Ranges split until each failure.
-func (s *scenario) runDisasters(injectFailure func(*disaster)) {
+func (s *scenario) runDisasters(injectFailure func(*recoveryFixture)) {
 	config := s.getWorkloadConfig()
 	lossless := []workload.Workload{workload.NewManifest(config, 10), workload.NewRegisters(config), workload.NewListings(config, 2000),
 		workload.NewLocks(config, true), workload.NewObjects(config, true), workload.NewLongUploads(config),
 		workload.NewUploads(config, workload.UploadOptions{RatePerMinute: 1000, PartSize: partSize})}
 	registers := workload.NewLossyRegisters(config)
 	s.setUpWorkloads(append(slices.Clip(lossless), registers)...)
-	var disasters []*disaster
+	var disasters []*recoveryFixture
 	for index := range selectSize(1, 5) {
-		d := &disaster{scenario: s, sequences: workload.NewSequences(fmt.Sprint("sequences-", index), config), registers: registers,
+		d := &recoveryFixture{scenario: s, sequences: workload.NewSequences(fmt.Sprint("sequences-", index), config), registers: registers,
 			losslessWorkloads: lossless}
 		d.runUnderLoad(injectFailure)
 		disasters = append(disasters, d)
@@ -82,7 +82,7 @@ func (s *scenario) runDisasters(injectFailure func(*disaster)) {
 	}
 }
 
-func (d *disaster) runUnderLoad(injectFailure func(*disaster)) {
+func (d *recoveryFixture) runUnderLoad(injectFailure func(*recoveryFixture)) {
 	require.NoError(d, d.sequences.Setup())
 	d.workloads = append(d.workloads, d.sequences)
 	running := append(slices.Clip(d.losslessWorkloads), d.sequences, d.registers)
@@ -114,7 +114,7 @@ func (d *disaster) runUnderLoad(injectFailure func(*disaster)) {
 }
 
 // restrictHoldToRebuiltRanges makes a refusal by any other range a violation. No workload may run.
-func (d *disaster) restrictHoldToRebuiltRanges() {
+func (d *recoveryFixture) restrictHoldToRebuiltRanges() {
 	for _, current := range d.losslessWorkloads {
 		recorded := current.GetClient().GetHistory()
 		for _, operation := range recorded.ListOperations() {
@@ -128,7 +128,7 @@ func (d *disaster) restrictHoldToRebuiltRanges() {
 }
 
 // containsObject relies on the order of bounds.Buckets: a bound with an object key is in the first or the last of them.
-func (d *disaster) containsObject(bounds cluster.Bounds, bucket, key string) bool {
+func (d *recoveryFixture) containsObject(bounds cluster.Bounds, bucket, key string) bool {
 	parseKey := func(bound string, bucketIndex int) string {
 		_, quoted, isObjectKey := strings.Cut(bound, `/"`)
 		if !isObjectKey || bounds.Buckets[bucketIndex] != bucket {
@@ -142,7 +142,7 @@ func (d *disaster) containsObject(bounds cluster.Bounds, bucket, key string) boo
 		checker.Span{Start: parseKey(bounds.StartKey, 0), End: parseKey(bounds.EndKey, len(bounds.Buckets)-1)}.ContainsKey(key)
 }
 
-func (d *disaster) splitBucket() {
+func (d *recoveryFixture) splitBucket() {
 	bucket := d.sequences.GetBucket()
 	for range 8 {
 		require.NoError(d, d.cluster.SplitRange(bucket, d.sequences.GetActiveKey(d.random)))
@@ -154,7 +154,7 @@ func (d *disaster) splitBucket() {
 	d.keyPrefix, _, _ = strings.Cut(last.StartKey, `"`)
 }
 
-func (d *disaster) splitActiveRanges(ctx context.Context, random *rand.Rand) {
+func (d *recoveryFixture) splitActiveRanges(ctx context.Context, random *rand.Rand) {
 	for ; ctx.Err() == nil; time.Sleep(time.Duration(random.Int64N(int64(time.Second)))) {
 		// The failure interrupts a split, so an error is expected.
 		_, _ = d.cluster.RunCommand(ctx, "range", "split", "--bucket", d.sequences.GetBucket(), "--key", d.sequences.GetActiveKey(random))
@@ -162,7 +162,7 @@ func (d *disaster) splitActiveRanges(ctx context.Context, random *rand.Rand) {
 }
 
 // convertBounds clips a range that overlaps the bucket of d.sequences to that bucket.
-func (d *disaster) convertBounds(bounds cluster.Bounds) checker.Span {
+func (d *recoveryFixture) convertBounds(bounds cluster.Bounds) checker.Span {
 	parseKey := func(bound string) string {
 		quoted, isInBucket := strings.CutPrefix(bound, d.keyPrefix)
 		if !isInBucket {
@@ -176,7 +176,7 @@ func (d *disaster) convertBounds(bounds cluster.Bounds) checker.Span {
 }
 
 // selectPartialLoss returns the nodes of one range of d.sequences, and the spans that have a quorum without those nodes.
-func (d *disaster) selectPartialLoss() (nodes []*cluster.Node, quorumSpans []checker.Span) {
+func (d *recoveryFixture) selectPartialLoss() (nodes []*cluster.Node, quorumSpans []checker.Span) {
 	const replicaCount = 3
 	require.NoError(d, d.cluster.WaitUntil(func() error {
 		ranges, err := d.cluster.ListRanges(d.sequences.GetBucket())
@@ -201,7 +201,7 @@ func (d *disaster) selectPartialLoss() (nodes []*cluster.Node, quorumSpans []che
 }
 
 // eraseAndRecover restarts nodes on empty disks and runs `rangestore recover`. All workloads send requests meanwhile.
-func (d *disaster) eraseAndRecover(nodes []*cluster.Node) {
+func (d *recoveryFixture) eraseAndRecover(nodes []*cluster.Node) {
 	recorded, recovery := d.sequences.GetClient().GetHistory(), &d.sequences.Recovery
 	d.logEvent("erase the disks of %v", nodes)
 	d.failedAt, recovery.FailureStart = time.Now(), recorded.GetTime()
@@ -215,7 +215,8 @@ func (d *disaster) eraseAndRecover(nodes []*cluster.Node) {
 	}
 	d.startNodes(nodes...)
 	ranges, err := d.cluster.RecoverRanges(d.Context())
-	require.NoError(d, err)
+	require.NoError(d, err, "without the report of recover, the checkers of %s and %s also report the permitted losses as violations",
+		d.sequences.GetName(), d.registers.GetName())
 	require.NotEmpty(d, ranges, "rebuilt ranges")
 	d.rebuiltRanges, recovery.RecoveryEnd = ranges, recorded.GetTime()
 	for _, current := range d.losslessWorkloads {
@@ -247,7 +248,7 @@ func (d *disaster) eraseAndRecover(nodes []*cluster.Node) {
 		sourceCounts, d.sequences.GetName(), len(recovery.QuorumSpans), recovery.FailureStart-completeUntil)
 }
 
-func (d *disaster) resumeDeletions() {
+func (d *recoveryFixture) resumeDeletions() {
 	recorded, recovery := d.sequences.GetClient().GetHistory(), &d.sequences.Recovery
 	d.logEvent("resume deletions")
 	recovery.ResumeStart = recorded.GetTime()
@@ -256,7 +257,7 @@ func (d *disaster) resumeDeletions() {
 	d.setDeletionsHeld(false)
 }
 
-func (d *disaster) setDeletionsHeld(areHeld bool) {
+func (d *recoveryFixture) setDeletionsHeld(areHeld bool) {
 	for _, current := range d.losslessWorkloads {
 		current.GetClient().SetDeletionsHeld(areHeld)
 	}

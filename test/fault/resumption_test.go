@@ -33,6 +33,42 @@ func (s *scenario) startNodesExcept(absent ...*cluster.Node) {
 	s.startNodes(slices.DeleteFunc(s.cluster.ListNodes(), func(node *cluster.Node) bool { return slices.Contains(absent, node) })...)
 }
 
+// A minority of the other metadata nodes returns with old disks. SIGKILL drops no unsynced write; package simulation does.
+func TestPowerLossWithDeadNodes(t *testing.T) {
+	if !*isLongRun {
+		t.Skip("requires -long")
+	}
+	t.Parallel()
+	const maxOutage = 30 * time.Second
+	for replicaCount, metadataCount := range map[int]int{3: 3, 5: 7} {
+		t.Run(fmt.Sprintf("replicas=%d", replicaCount), func(t *testing.T) {
+			s := startScenario(t, cluster.Options{MetadataCount: metadataCount, StorageCount: 5, GatewayCount: 2})
+			s.startMixedLoad()
+			restored := s.selectNodes(cluster.Metadata, replicaCount/2)
+			for _, node := range restored {
+				node.Pause()
+				require.NoError(t, node.SaveDiskImage())
+				node.Resume()
+			}
+			s.holdFault()
+			s.waitForWrites()
+			require.NoError(t, s.cluster.CutPower())
+			for _, node := range restored {
+				require.NoError(t, node.RestoreDiskImage())
+			}
+			startedAt := time.Now()
+			s.startNodesExcept(s.selectNodes(cluster.Metadata, 1, restored...)[0], s.selectNodes(cluster.Storage, 1)[0])
+			s.waitForWrites()
+			s.logEvent("every workload writes after %v", time.Since(startedAt).Round(time.Millisecond))
+			require.Less(t, time.Since(startedAt), maxOutage, "time until every workload writes")
+			s.stopLoad()
+			for _, current := range s.workloads {
+				require.NoError(t, current.Verify(), "workload %s", current.GetName())
+			}
+		})
+	}
+}
+
 // No range has a write after the finalization, so each has to enable wide quorums by itself.
 func TestIdleRangesResumeAfterTheFinalization(t *testing.T) {
 	s := startUpgradeForResumption(t, 3)

@@ -4,6 +4,7 @@ package fault
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -18,7 +19,10 @@ import (
 	"github.com/rangestore/rangestore/test/fault/workload"
 )
 
-const maxWriteGap = 2 * time.Second
+const (
+	maxWriteGap          = 2 * time.Second
+	delegatedPartsMetric = "rangestore_gateway_delegated_parts_total"
+)
 
 // diskBandwidth keeps the scenarios that saturate the disk apart from the one that measures the write gap.
 var diskBandwidth sync.RWMutex
@@ -96,13 +100,41 @@ func TestLongUploads(t *testing.T) {
 	s.verifyAfterRestart()
 }
 
+// Gateways fail while they hold acknowledged parts that no range has, and then the power fails.
+func TestDelegatedUploads(t *testing.T) {
+	t.Parallel()
+	s := startSmallCluster(t)
+	s.setUpWorkloads(workload.NewLongUploads(s.getWorkloadConfig()))
+	s.startLoad()
+	selectHolder := func() (holder *cluster.Node) {
+		holder = s.selectNodes(cluster.Storage, 1)[0]
+		initialCount, err := holder.ReadMetric(delegatedPartsMetric)
+		require.NoError(t, err)
+		require.NoError(t, s.cluster.WaitUntil(func() error {
+			if partCount, err := holder.ReadMetric(delegatedPartsMetric); err != nil || partCount == initialCount {
+				return errors.Join(fmt.Errorf("%s acknowledges no delegated part", holder), err)
+			}
+			return nil
+		}))
+		return holder
+	}
+	faults := []fault{{"kill", (*scenario).killNode}, {"pause", (*scenario).pauseNode}, {"isolate", (*scenario).isolateNode}}
+	s.injectFaults(faults, selectHolder, len(faults), selectSize(0, 3*time.Minute))
+	selectHolder()
+	s.logEvent("cut the power")
+	require.NoError(t, s.cluster.CutPower())
+	s.startNodesExcept()
+	s.waitForWrites()
+	s.verifyAfterRestart()
+}
+
 // waitForReclaiming waits until the storage nodes use at most 10% more than
 // requiredBytes, both by their own account and by that of the file system.
 func (s *scenario) waitForReclaiming(requiredBytes int64) error {
 	const fixedBytesPerNode = 2 << 20
 	nodes := s.cluster.ListNodes(cluster.Storage)
 	limit := requiredBytes + requiredBytes/10 + selectSize(fixedBytesPerNode*int64(len(nodes)), 0)
-	return s.cluster.WaitUntil(func() error {
+	return s.cluster.WaitWithTimeout(*reclaimTimeout, func() error {
 		status, err := s.cluster.GetStatus()
 		require.NoError(s, err)
 		var reportedBytes, allocatedBytes int64

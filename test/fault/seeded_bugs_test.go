@@ -51,6 +51,11 @@ func listSeededBugs() []seededBug {
 		replacement: "",
 		scenario:    "TestLongUploads", expected: checker.LostVersion,
 	}, {
+		name: "a recall omits a part", path: "internal/volumefile/recall.go",
+		original:    "case err == nil && !found.isDamaged():",
+		replacement: "case index == 1:\ncase err == nil && !found.isDamaged():",
+		scenario:    "TestDelegatedUploads", expected: checker.LostUpload,
+	}, {
 		name: "no retention check", path: "internal/objectstate/lock.go",
 		original:    "return checkRetentionReleased(details, now, bypassGovernance)",
 		replacement: "return nil",
@@ -67,8 +72,8 @@ func listSeededBugs() []seededBug {
 		scenario:    "TestRecoveryOfAllRanges", expected: checker.HeldDeletion,
 	}, {
 		name: "a secondary applies versions on arrival", path: "internal/objectstate/copy.go",
-		original: "IsSealed: true, Size: part.Size})",
-		replacement: "IsSealed: true, Size: part.Size}); h := t.getHead(t.key); t.insertVersion(&h, incomingChange{Change: &pb.Change{Version: &pb.Version{" +
+		original: "part.Md5),\n\t})",
+		replacement: "part.Md5),\n\t}); h := t.getHead(t.key); t.insertVersion(&h, incomingChange{Change: &pb.Change{Version: &pb.Version{" +
 			"Id: &pb.VersionID{Sequence: target.Sequence, Tag: target.Tag}, Size: part.Size, Etag: &pb.ETag{Digest: part.Md5}}}}); t.saveHead(&h)",
 		scenario: "TestSecondSite", expected: manifestBeforeImage,
 	}}
@@ -85,7 +90,8 @@ func TestSeededBugs(t *testing.T) {
 			t.Parallel()
 			binary, err := buildBinary(t.TempDir(), "-overlay", overlayPath)
 			require.NoError(t, err)
-			output, err := exec.Command(os.Args[0], "-test.run=^"+bug.scenario+"$", "-binary="+binary,
+			// After a loss, the stored bytes never match the live data. The scenario then continues with the reads that report it.
+			output, err := exec.Command(os.Args[0], "-test.run=^"+bug.scenario+"$", "-binary="+binary, "-reclaim-timeout=30s",
 				"-output-directory="+t.TempDir(), fmt.Sprintf("-seed=%d", *seed)).CombinedOutput()
 			require.Error(t, err, "%s passed with -seed=%d", bug.scenario, *seed)
 			_, evidence, isReported := strings.Cut(string(output), string(bug.expected))

@@ -26,14 +26,18 @@ type upgradeScenario struct {
 func startUpgradeScenario(t *testing.T, options cluster.Options) upgradeScenario {
 	options.Binary, options.InitFlags = release.BuildExecutable(t, release.Predecessor), []string{"--range-max-size=1MiB"}
 	s := upgradeScenario{startScenario(t, options), options.Binary}
+	s.startMixedLoad()
+	// The commands of this release must work during the whole upgrade.
+	s.cluster.SetBinary(*binaryPath)
+	return s
+}
+
+func (s *scenario) startMixedLoad() {
 	config := s.getWorkloadConfig()
 	uploadOptions := workload.UploadOptions{RatePerMinute: 1000, PartSize: partSize, LifecycleDay: lifecycleDay}
 	s.setUpWorkloads(workload.NewManifest(config, 4), workload.NewListings(config, 2000), workload.NewLocks(config, true),
 		workload.NewObjects(config, true), workload.NewUploads(config, uploadOptions))
 	s.startLoad()
-	// The commands of this release must work during the whole upgrade.
-	s.cluster.SetBinary(*binaryPath)
-	return s
 }
 
 // installBinary restarts one node after the other, as the manual describes.

@@ -31,7 +31,7 @@ func TestAcceptedReplicasRestoreRangesWithoutAMajority(t *testing.T) {
 		status, err := admin.GetStatus(t.Context(), cluster.Admin.Metadata)
 		return err == nil && findCheck(*status, "replicas_diverged") != nil && findCheck(*status, "ranges_unconfirmed") != nil
 	})
-	o := &outage{T: t, cluster: cluster}
+	o := &failureFixture{T: t, cluster: cluster}
 	require.Contains(t, o.waitForRemedy("replicas_diverged"), "see ranges_unconfirmed")
 	require.Contains(t, o.waitForRemedy("ranges_unconfirmed"), "`rangestore node accept-replicas NAME`")
 	singleAttemptClient := cluster.NewS3Client(0, func(options *s3.Options) { options.Retryer = aws.NopRetryer{} })

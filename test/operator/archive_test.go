@@ -17,7 +17,7 @@ import (
 )
 
 func TestErasedArchiveIsWrittenAgain(t *testing.T) {
-	o := startOutage(t)
+	o := startFailureFixture(t)
 	o.waitUntilArchived()
 	rangeCount := len(runJSON[[]admin.Range](t, o.cluster, "range", "list"))
 	killNodes(o.cluster, storageNames...)
@@ -40,7 +40,7 @@ func TestErasedArchiveIsWrittenAgain(t *testing.T) {
 }
 
 func TestNullVersionThatWasLockedJustBeforeADisasterIsKept(t *testing.T) {
-	o, name, key, nullID := startOutage(t), new("unversioned"), new("key"), new("null")
+	o, name, key, nullID := startFailureFixture(t), new("unversioned"), new("key"), new("null")
 	putContent := func(content string) *string {
 		output, err := o.client.PutObject(t.Context(), &s3.PutObjectInput{Bucket: name, Key: key, Body: strings.NewReader(content)})
 		require.NoError(t, err)
@@ -72,7 +72,7 @@ func TestNullVersionThatWasLockedJustBeforeADisasterIsKept(t *testing.T) {
 
 func TestBytesThatARollbackSharesSurviveARecovery(t *testing.T) {
 	const size = 1 << 20
-	o := startOutageWithOptions(t,
+	o := startFailureFixtureWithOptions(t,
 		devtest.Options{ChangeSettings: func(settings *pb.Settings) { settings.ReclaimDelayUs = time.Second.Microseconds() }})
 	putVersion := func(content string) *string {
 		output, err := o.client.PutObject(t.Context(), &s3.PutObjectInput{Bucket: new(bucket), Key: new("key"), Body: strings.NewReader(content)})

@@ -14,7 +14,7 @@ import (
 )
 
 // getDataKeyIndex returns that of the first part of an object.
-func (o *outage) getDataKeyIndex(key string) uint32 {
+func (o *failureFixture) getDataKeyIndex(key string) uint32 {
 	buckets, err := o.cluster.Admin.Metadata.QuerySystem(o.Context(), keys.MakeSystemKey(),
 		&pb.SystemQuery{Operation: &pb.SystemQuery_GetBucket{GetBucket: bucket}})
 	require.NoError(o, err)
@@ -25,7 +25,7 @@ func (o *outage) getDataKeyIndex(key string) uint32 {
 }
 
 func TestStorageNodesAloneRecoverEveryDataKey(t *testing.T) {
-	d := startDisaster(t, devtest.Options{})
+	d := startRecoveryFixture(t, devtest.Options{})
 	objectKeys := []string{"old", "first", "second"}
 	// One node misses the second rotation, and so has a wrapped key that lacks the last data key.
 	for index, flags := range [][]string{nil, {"--skip-absent-nodes"}} {

@@ -23,14 +23,14 @@ var (
 
 // clockedCluster is a cluster whose nodes share an offset of their wall clocks.
 type clockedCluster struct {
-	*outage
+	*failureFixture
 	offsetFile string
 }
 
 func startClockedCluster(t *testing.T) *clockedCluster {
 	offsetFile := filepath.Join(t.TempDir(), "offset")
 	options := devtest.Options{Environment: []string{clockOffsetVariable + "=" + offsetFile}}
-	return &clockedCluster{startOutageWithOptions(t, options), offsetFile}
+	return &clockedCluster{startFailureFixtureWithOptions(t, options), offsetFile}
 }
 
 func (c *clockedCluster) setClocks(offset time.Duration) {

@@ -11,7 +11,7 @@ import (
 
 // The erased nodes look like empty hosts at the addresses of nodes that a recovery has fenced behind a partition.
 func TestErasedStorageMajorityJoinsOnceNamedAsDestroyed(t *testing.T) {
-	o := startOutage(t)
+	o := startFailureFixture(t)
 	eraseNodes(t, o.cluster, storageNames[:3]...)
 	require.Contains(t, o.waitForRemedy("storage_quorum_lost"), "--destroyed-storage-nodes")
 	var addresses []string
@@ -27,7 +27,7 @@ func TestErasedStorageMajorityJoinsOnceNamedAsDestroyed(t *testing.T) {
 }
 
 func TestRecoverPassesDestroyedStorageNodesToTheRebuiltTier(t *testing.T) {
-	o := startOutageWithOptions(t, devtest.Options{StorageNodeCount: 3})
+	o := startFailureFixtureWithOptions(t, devtest.Options{StorageNodeCount: 3})
 	o.waitUntilArchived()
 	addresses := o.getAddress("storage-1") + "," + o.getAddress("storage-2")
 	eraseNodes(t, o.cluster, append([]string{"storage-1", "storage-2"}, metadataNames...)...)

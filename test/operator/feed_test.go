@@ -21,7 +21,7 @@ const chainCount = 4
 
 // catalog follows the feed of a bucket in which each chain writes its steps one after another, in turn to 3 prefixes.
 type catalog struct {
-	*outage
+	*failureFixture
 	cursor string
 	// keys holds the key of each version ID.
 	keys       map[string]string
@@ -35,7 +35,7 @@ func makeStepKey(chain, step int) string {
 }
 
 // startChains returns a function that ends the writes.
-func (o *outage) startChains(name string) (stop func()) {
+func (o *failureFixture) startChains(name string) (stop func()) {
 	ctx, cancel := context.WithCancel(o.Context())
 	var writers sync.WaitGroup
 	for chain := range chainCount {
@@ -105,7 +105,7 @@ func (c *catalog) requireEqualToListing() {
 }
 
 func TestFeedContinuesThroughFaultsAndResetsAfterARecovery(t *testing.T) {
-	c := &catalog{outage: startOutage(t), keys: map[string]string{}, checksCuts: true}
+	c := &catalog{failureFixture: startFailureFixture(t), keys: map[string]string{}, checksCuts: true}
 	c.cluster.RunCommand(t, "bucket", "set", bucket, "--feed", "on")
 	c.followUntilPresent()
 
@@ -140,7 +140,7 @@ func TestFeedContinuesThroughFaultsAndResetsAfterARecovery(t *testing.T) {
 }
 
 func TestFeedDropsTheSegmentsOfAnIdleBucket(t *testing.T) {
-	o := startOutage(t)
+	o := startFailureFixture(t)
 	requireFailure(t, `--feed is "yes", expected on or off`, "bucket", "set", bucket, "--feed", "yes", "--dir", o.cluster.Directory)
 	require.Equal(t, true, runJSON[map[string]any](t, o.cluster, "bucket", "set", bucket, "--feed", "on")["feed"])
 	settings := runJSON[map[string]string](t, o.cluster, "settings", "--feed-retention", "4s")

@@ -19,7 +19,7 @@ import (
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
-func (o *outage) waitForFencedReplicas(name string, count int) {
+func (o *failureFixture) waitForFencedReplicas(name string, count int) {
 	waitUntil(o.T, "the replicas of "+name+" are fenced", func() bool {
 		return strings.Count(string(readFile(o.T, o.cluster.GetNode(name).LogFile)), "a recovery has fenced the replica") >= count
 	})
@@ -27,7 +27,7 @@ func (o *outage) waitForFencedReplicas(name string, count int) {
 
 // The former disks have splits that the archive may lack, and the gateways have their descriptors.
 func TestFormerTierIsFencedAndNeverDisplacesTheRebuiltOne(t *testing.T) {
-	d := startDisaster(t, devtest.Options{})
+	d := startRecoveryFixture(t, devtest.Options{})
 	for _, key := range []string{"n", "o"} {
 		d.cluster.RunCommand(t, "range", "split", "--bucket", bucket, "--key", key)
 	}
@@ -56,7 +56,7 @@ func TestFormerTierIsFencedAndNeverDisplacesTheRebuiltOne(t *testing.T) {
 }
 
 func TestPausedMajorityIsFencedWhenItResumes(t *testing.T) {
-	d := startDisaster(t, devtest.Options{MetadataNodeCount: 5})
+	d := startRecoveryFixture(t, devtest.Options{MetadataNodeCount: 5})
 	d.cluster.WaitUntilHealthy(t)
 	ranges := runJSON[[]admin.Range](t, d.cluster, "range", "list")
 	paused := ranges[slices.IndexFunc(ranges, func(listed admin.Range) bool { return strings.HasSuffix(listed.StartKey, `"m"`) })].Replicas
@@ -81,7 +81,7 @@ func TestPausedMajorityIsFencedWhenItResumes(t *testing.T) {
 
 // The paused tier answers until it learns of the fence. The gateways had its routes, and it has a deletion that the archive may lack.
 func TestResumedTierServesNoGatewayAndDeletesNoBytes(t *testing.T) {
-	d := startDisaster(t, devtest.Options{ChangeSettings: func(settings *pb.Settings) { settings.ReclaimDelayUs = time.Second.Microseconds() }})
+	d := startRecoveryFixture(t, devtest.Options{ChangeSettings: func(settings *pb.Settings) { settings.ReclaimDelayUs = time.Second.Microseconds() }})
 	var clients []*s3.Client
 	for index := range storageNames {
 		clients = append(clients, d.cluster.NewS3Client(index))

@@ -33,7 +33,7 @@ import (
 
 const (
 	// newestFixtureVersion is the last format in testdata. The test writes a fixture of a later one itself.
-	newestFixtureVersion = clusterversion.Version4
+	newestFixtureVersion = clusterversion.Version5
 	fixtureStorageCount  = 8
 	// Objects with this prefix are encrypted with fixtureCustomerKey.
 	customerKeyPrefix = "sse-c"
@@ -62,6 +62,8 @@ type format3FixtureRecord struct {
 	SharedVersionID string
 	// The agent may read the prefix "manifest".
 	AgentKey, AgentSecret string
+	// Account is nil before format 5.
+	Account *fixtureAccount
 }
 
 func writeFixtureVersions(t *testing.T, client *s3.Client) {
@@ -123,6 +125,7 @@ func writeFixture(t *testing.T, outputDirectory string) {
 	record := format3FixtureRecord{AgentKey: agent["access_key"], AgentSecret: agent["secret_key"]}
 	cluster.RunCommand(t, "key", "grant", record.AgentKey, "--bucket", bucket, "--prefix", "manifest", "--actions", "read")
 	cluster.RunCommand(t, "bucket", "set", bucket, "--quota", "1GiB", "--tenant", "acme")
+	record.Account = writeFixtureAccount(t, cluster)
 	record.RollbackTime, record.SharedVersionID = writeFixtureRollback(t, cluster)
 	rotation := newSecretRotation(t, cluster)
 	rotation.writeNewFile(rand.Text() + rand.Text())
@@ -136,13 +139,13 @@ func writeFixture(t *testing.T, outputDirectory string) {
 	_, err := client.DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: new(bucket), Key: new("deleted/größe.txt")})
 	require.NoError(t, err)
 	record.TokenOutcomes = sendTokenRequests(t, client)
-	// This part stays in the part log. Those of the completed uploads are in packs.
+	// This part stays with its delegation or in the part log. Those of the completed uploads are in packs.
 	uploadParts(t, client, openUploadKey, 3000)
 	record.Versions, record.Usage = describeVersions(t, client), runJSON[admin.BucketUsage](t, cluster, "bucket", "usage", bucket)
 	encodedRecord, err := json.MarshalIndent(record, "", "  ")
 	require.NoError(t, err)
 	cluster.WaitUntilHealthy(t)
-	(&outage{T: t, cluster: cluster}).waitUntilArchived()
+	(&failureFixture{T: t, cluster: cluster}).waitUntilArchived()
 	var storedBytes int64
 	for _, node := range runJSON[admin.Status](t, cluster, "status").Nodes {
 		storedBytes += node.StoredBytes
@@ -269,6 +272,9 @@ func checkFormat3Fixture(t *testing.T, cluster *devtest.Cluster, withOffset func
 	requireObject(t, agent, "manifest", "manifest 1")
 	_, err := getObject(t.Context(), agent, "compliance")
 	require.ErrorContains(t, err, "AccessDenied")
+	if expected.Account != nil {
+		checkFixtureAccount(t, cluster, withOffset, expected.Account)
+	}
 
 	deleteVersion(t, client, sharedKey, expected.SharedVersionID)
 	requireObject(t, client, sharedKey, "original")

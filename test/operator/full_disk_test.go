@@ -138,7 +138,7 @@ func TestFullMetadataDiskRefusesWritesThenStopsAndRecovers(t *testing.T) {
 
 func TestRemedyForFullStorageDisks(t *testing.T) {
 	t.Parallel()
-	o := &outage{T: t, cluster: devtest.Start(t, devtest.Options{Directory: t.TempDir(), MetadataNodeCount: 1, StorageNodeCount: 3})}
+	o := &failureFixture{T: t, cluster: devtest.Start(t, devtest.Options{Directory: t.TempDir(), MetadataNodeCount: 1, StorageNodeCount: 3})}
 	o.client = o.cluster.NewS3Client(0, func(options *s3.Options) { options.Retryer = aws.NopRetryer{} })
 	createBucket(t, o.client)
 	o.putObject("old")

@@ -38,7 +38,7 @@ func TestAlertsAndDashboardUseExportedMetrics(t *testing.T) {
 	require.Contains(t, exported, `rangestore_node_live{node="storage-2",role="storage"} 0`)
 	require.Contains(t, exported, `rangestore_cluster_check_failing{code="nodes_dead",severity="warning"} 1`)
 
-	checkReference := string(readFile(t, "../../docs/controller.md"))
+	runbooks := string(readFile(t, "../../docs/operate/runbooks.md"))
 	metricPattern := regexp.MustCompile(`\b((?:rangestore|process|go)_\w+)(?:\{([^}]*)\})?`)
 	matcherPattern := regexp.MustCompile(`(\w+)(?:=~|!=|=)"([^"]*)"`)
 	groupingPattern := regexp.MustCompile(`by \(([^)]+)\)`)
@@ -57,7 +57,7 @@ func TestAlertsAndDashboardUseExportedMetrics(t *testing.T) {
 					switch {
 					case matcher[1] == "code":
 						// Only a failing check has a series.
-						require.Contains(t, checkReference, "`"+value+"`", query)
+						require.Contains(t, runbooks, "`"+value+"`", query)
 					case matcher[1] == "class" || strings.HasPrefix(match[1], "rangestore_disk_"):
 						require.Contains(t, series, fmt.Sprintf("%s=%q", matcher[1], value), query)
 					}

@@ -20,7 +20,7 @@ import (
 )
 
 // beginArchiveLag copies the archive. The returned function sets it back to that copy, and erases the named nodes.
-func (o *outage) beginArchiveLag() (eraseWithLag func(names ...string)) {
+func (o *failureFixture) beginArchiveLag() (eraseWithLag func(names ...string)) {
 	var holderNames []string
 	for _, node := range o.cluster.Nodes {
 		if node.Role == "storage" {
@@ -54,12 +54,12 @@ func (o *outage) beginArchiveLag() (eraseWithLag func(names ...string)) {
 	}
 }
 
-func (o *outage) hasCheck(code string) bool {
+func (o *failureFixture) hasCheck(code string) bool {
 	return strings.Contains(string(o.cluster.RunCommand(o.T, "status", "--json")), `"`+code+`"`)
 }
 
 func TestRecoveryWithALongLagHoldsDeletionsAndKeepsLostBytes(t *testing.T) {
-	o := startOutageWithOptions(t, devtest.Options{StorageNodeCount: 5,
+	o := startFailureFixtureWithOptions(t, devtest.Options{StorageNodeCount: 5,
 		ChangeSettings: func(settings *pb.Settings) { settings.CommitFloorUs = (10 * time.Second).Microseconds() }})
 	putVersion := func(content string) *string {
 		output, err := o.client.PutObject(t.Context(), &s3.PutObjectInput{Bucket: new(bucket), Key: new("key"), Body: strings.NewReader(content)})
@@ -110,7 +110,7 @@ func TestSurvivingObjectsStayReadableAfterALongLag(t *testing.T) {
 	t.Parallel()
 	for _, erasedContent := range []string{"(volume records)", "(system records)"} {
 		t.Run(erasedContent, func(t *testing.T) {
-			o := startOutageWithOptions(t, devtest.Options{MetadataNodeCount: 6, StorageNodeCount: 8})
+			o := startFailureFixtureWithOptions(t, devtest.Options{MetadataNodeCount: 6, StorageNodeCount: 8})
 			eraseWithLag := o.beginArchiveLag()
 			contents := map[string]string{"copied": "small", "coded": strings.Repeat("large", 1<<17)}
 			for index := range 8 {

@@ -14,7 +14,7 @@ import (
 )
 
 func TestRecoverThroughAnErasedNodeKeepsAStoppedQuorum(t *testing.T) {
-	d := startDisaster(t, devtest.Options{})
+	d := startRecoveryFixture(t, devtest.Options{})
 	d.putObject("unarchived")
 	killNodes(d.cluster, metadataNames...)
 	eraseNodes(t, d.cluster, "metadata-0")
@@ -25,7 +25,7 @@ func TestRecoverThroughAnErasedNodeKeepsAStoppedQuorum(t *testing.T) {
 
 // waitUntilWitnessed returns once a storage node can prove committed what the named nodes have applied. Unlike the
 // archive, that takes milliseconds.
-func (o *outage) waitUntilWitnessed(names ...string) {
+func (o *failureFixture) waitUntilWitnessed(names ...string) {
 	var replicas []*pb.SurvivingReplica
 	for _, name := range names {
 		survey, err := rebuild.SurveyStore.Call(o.Context(), o.cluster.Admin.Transport, o.getAddress(name), &pb.Empty{})
@@ -43,7 +43,7 @@ func (o *outage) waitUntilWitnessed(names ...string) {
 }
 
 func TestRecoverWaitsForTheOnlySurvivingReplica(t *testing.T) {
-	d := startDisaster(t, devtest.Options{})
+	d := startRecoveryFixture(t, devtest.Options{})
 	killNodes(d.cluster, "metadata-0")
 	d.putObject("unarchived")
 	d.waitUntilWitnessed("metadata-1", "metadata-2")
@@ -56,7 +56,7 @@ func TestRecoverWaitsForTheOnlySurvivingReplica(t *testing.T) {
 }
 
 func TestRecoverNamesNodesThatLeftBeforeTheOthersWereErased(t *testing.T) {
-	d := startDisaster(t, devtest.Options{MetadataNodeCount: 5})
+	d := startRecoveryFixture(t, devtest.Options{MetadataNodeCount: 5})
 	systemNames, addresses := d.killNodesOutsideSystemRange()
 	expectedMessage, flags := "do not answer: "+strings.Join(addresses, ", "), d.makeJoinFlags(d.getAddress(systemNames[0]))
 	d.requireRefusal(expectedMessage, flags...)
@@ -65,7 +65,7 @@ func TestRecoverNamesNodesThatLeftBeforeTheOthersWereErased(t *testing.T) {
 }
 
 func TestRecoverRefusesWhereSeveralAddressesReachOneNode(t *testing.T) {
-	o := startOutage(t)
+	o := startFailureFixture(t)
 	flags := append(o.makeJoinFlags(o.getAddress("metadata-2")), "--skip-absent-nodes", "--accept-loss")
 	for _, name := range metadataNames[:2] {
 		flags = append(flags, "--address-map", o.getAddress(name)+"="+o.getAddress("metadata-2"))
@@ -75,7 +75,7 @@ func TestRecoverRefusesWhereSeveralAddressesReachOneNode(t *testing.T) {
 
 // The absent nodes cannot be told from a part of the cluster that has acknowledged and archived later writes.
 func TestNewTierNeedsBothFlagsIfTwoStorageNodesAreAbsentToo(t *testing.T) {
-	d := startDisaster(t, devtest.Options{StorageNodeCount: 5})
+	d := startRecoveryFixture(t, devtest.Options{StorageNodeCount: 5})
 	killNodes(d.cluster, append([]string{"storage-3", "storage-4"}, metadataNames...)...)
 	flags := append(d.makeJoinFlags(d.addReplacementNode("metadata-0"), d.getAddress("storage-1")), "--skip-absent-nodes")
 	d.requireRefusal("--accept-loss", flags...)
@@ -87,7 +87,7 @@ func TestNewTierNeedsBothFlagsIfTwoStorageNodesAreAbsentToo(t *testing.T) {
 
 // The absent nodes cannot be told from a part of the cluster that still serves.
 func TestAcceptedLossWaivesNoFence(t *testing.T) {
-	d := startDisaster(t, devtest.Options{})
+	d := startRecoveryFixture(t, devtest.Options{})
 	killNodes(d.cluster, "storage-2", "storage-3", "metadata-0", "metadata-1")
 	d.requireRefusal("--destroyed-storage-nodes", "--skip-absent-nodes", "--accept-loss")
 }

@@ -23,7 +23,7 @@ import (
 )
 
 // deleteBlobs removes the selected blobs of the archive from every disk.
-func (o *outage) deleteBlobs(isSelected func(archive.Name) bool) {
+func (o *failureFixture) deleteBlobs(isSelected func(archive.Name) bool) {
 	var addresses []string
 	for _, name := range storageNames {
 		addresses = append(addresses, o.getAddress(name))
@@ -59,7 +59,7 @@ func (o *outage) deleteBlobs(isSelected func(archive.Name) bool) {
 }
 
 func TestRecoverStatesTheLossOfBlobs(t *testing.T) {
-	o := startOutage(t)
+	o := startFailureFixture(t)
 	lost := runJSON[[]admin.Range](t, o.cluster, "range", "list", "--bucket", bucket)[0]
 	o.waitUntilArchived()
 	eraseNodes(t, o.cluster, metadataNames...)
@@ -77,7 +77,7 @@ func TestRecoverStatesTheLossOfBlobs(t *testing.T) {
 }
 
 func TestRecoverRefusesWithoutAnArchive(t *testing.T) {
-	o := startOutage(t)
+	o := startFailureFixture(t)
 	o.waitUntilArchived()
 	eraseNodes(t, o.cluster, metadataNames...)
 	o.deleteBlobs(func(archive.Name) bool { return true })
@@ -85,7 +85,7 @@ func TestRecoverRefusesWithoutAnArchive(t *testing.T) {
 }
 
 func TestRecoverWithoutAMajorityOfTheStorageNodes(t *testing.T) {
-	d := startDisaster(t, devtest.Options{})
+	d := startRecoveryFixture(t, devtest.Options{})
 	killNodes(d.cluster, "storage-0", "storage-1")
 	eraseNodes(t, d.cluster, metadataNames...)
 	d.requireRefusal("--destroyed-storage-nodes", "--accept-loss")
@@ -99,7 +99,7 @@ func TestRecoverWithoutAMajorityOfTheStorageNodes(t *testing.T) {
 
 // Each replica has lost other records, so `node accept-replicas` cannot help.
 func TestRecoverReplacesDivergedReplicas(t *testing.T) {
-	d := startDisaster(t, devtest.Options{})
+	d := startRecoveryFixture(t, devtest.Options{})
 	for _, name := range metadataNames {
 		d.stopCleanly(name)
 	}

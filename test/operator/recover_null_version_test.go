@@ -34,7 +34,7 @@ func pauseNode(t *testing.T, node *devcluster.Node) {
 }
 
 func TestUncommittedDeletionKeepsANullVersionThatWasLockedLater(t *testing.T) {
-	o := startOutageWithOptions(t, devtest.Options{})
+	o := startFailureFixtureWithOptions(t, devtest.Options{})
 	ctx, c, key := t.Context(), o.client, new("key")
 	visitBuckets := func(visit func(name *string)) {
 		var group sync.WaitGroup

@@ -14,7 +14,7 @@ import (
 
 // The metadata tier is erased right after each acknowledgment, which the periodic archiving would mostly miss.
 func TestRecoverKeepsAcknowledgedRevocationsAndLegalHolds(t *testing.T) {
-	o := startOutageWithOptions(t, devtest.Options{})
+	o := startFailureFixtureWithOptions(t, devtest.Options{})
 	ctx, key := t.Context(), systemstate.NewAccessKey("agent")
 	_, err := o.cluster.Admin.ChangeAccessKey(ctx, &pb.AccessKeyChange{Change: &pb.AccessKeyChange_Create{Create: key}})
 	require.NoError(t, err)

@@ -16,7 +16,7 @@ import (
 func TestRecoverWaitsForNodesThatOpenTheirDisksSlowly(t *testing.T) {
 	// startupDelay exceeds the timeouts for nodes that do not answer.
 	const startupDelay = 8 * time.Second
-	d := startDisaster(t, devtest.Options{})
+	d := startRecoveryFixture(t, devtest.Options{})
 	killNodes(d.cluster, metadataNames...)
 	var pipePaths []string
 	for _, name := range metadataNames {

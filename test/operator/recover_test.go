@@ -21,16 +21,16 @@ import (
 	"github.com/rangestore/rangestore/internal/devcluster/devtest"
 )
 
-// disaster is an outage of a cluster whose archive has a locked version, an open upload, a setting and a split.
-type disaster struct {
-	*outage
+// recoveryFixture is a failureFixture for a cluster whose archive has a locked version, an open upload, a setting and a split.
+type recoveryFixture struct {
+	*failureFixture
 	locked   *s3.HeadObjectOutput
 	uploadID *string
 	partETag *string
 }
 
-func startDisaster(t *testing.T, options devtest.Options) *disaster {
-	d := &disaster{outage: startOutageWithOptions(t, options)}
+func startRecoveryFixture(t *testing.T, options devtest.Options) *recoveryFixture {
+	d := &recoveryFixture{failureFixture: startFailureFixtureWithOptions(t, options)}
 	_, err := d.client.PutObject(t.Context(), &s3.PutObjectInput{Bucket: new(bucket), Key: new("locked"), Body: strings.NewReader("locked"),
 		ObjectLockMode: types.ObjectLockModeCompliance, ObjectLockRetainUntilDate: new(time.Now().Add(time.Hour))})
 	require.NoError(t, err)
@@ -47,14 +47,14 @@ func startDisaster(t *testing.T, options devtest.Options) *disaster {
 	return d
 }
 
-func (d *disaster) headLockedVersion(versionID *string) *s3.HeadObjectOutput {
+func (d *recoveryFixture) headLockedVersion(versionID *string) *s3.HeadObjectOutput {
 	head, err := d.client.HeadObject(d.Context(), &s3.HeadObjectInput{Bucket: new(bucket), Key: new("locked"), VersionId: versionID})
 	require.NoError(d, err)
 	return head
 }
 
 // requireRecovered does not wait, because `recover` returns only once the cluster serves.
-func (d *disaster) requireRecovered() {
+func (d *recoveryFixture) requireRecovered() {
 	requireObject(d.T, d.client, "old", "old")
 	requireObject(d.T, d.client, "locked", "locked")
 	require.Equal(d, d.locked.ObjectLockRetainUntilDate, d.headLockedVersion(d.locked.VersionId).ObjectLockRetainUntilDate)
@@ -71,7 +71,7 @@ func (d *disaster) requireRecovered() {
 }
 
 // waitUntilArchived returns once the archive has every earlier write.
-func (o *outage) waitUntilArchived() {
+func (o *failureFixture) waitUntilArchived() {
 	calledAt := time.Now()
 	waitUntil(o.T, "the archive is current", func() bool {
 		age := time.Since(calledAt)
@@ -80,16 +80,16 @@ func (o *outage) waitUntilArchived() {
 	})
 }
 
-func (o *outage) getAddress(name string) string {
+func (o *failureFixture) getAddress(name string) string {
 	arguments := o.cluster.GetNode(name).Arguments
 	return arguments[slices.Index(arguments, "--listen")+1]
 }
 
-func (o *outage) makeJoinFlags(addresses ...string) []string {
+func (o *failureFixture) makeJoinFlags(addresses ...string) []string {
 	return []string{"--join", strings.Join(addresses, ","), "--secret-file", filepath.Join(o.cluster.Directory, "secret")}
 }
 
-func (o *outage) runRecover(flags ...string) recovery.Result {
+func (o *failureFixture) runRecover(flags ...string) recovery.Result {
 	if !slices.Contains(flags, "--join") {
 		flags = append(flags, "--dir", o.cluster.Directory)
 	}
@@ -99,7 +99,7 @@ func (o *outage) runRecover(flags ...string) recovery.Result {
 }
 
 // requireRefusal expects `recover` to fail with expectedMessage before it has changed a node.
-func (o *outage) requireRefusal(expectedMessage string, flags ...string) {
+func (o *failureFixture) requireRefusal(expectedMessage string, flags ...string) {
 	if !slices.Contains(flags, "--join") {
 		flags = append(flags, "--dir", o.cluster.Directory)
 	}
@@ -108,7 +108,7 @@ func (o *outage) requireRefusal(expectedMessage string, flags ...string) {
 }
 
 // startRecoverUntil returns a run of `recover` that has just printed a line with prefix.
-func (o *outage) startRecoverUntil(prefix string) *exec.Cmd {
+func (o *failureFixture) startRecoverUntil(prefix string) *exec.Cmd {
 	command := exec.CommandContext(o.Context(), o.cluster.Executable, "recover", "--dir", o.cluster.Directory)
 	diagnostics, err := command.StderrPipe()
 	require.NoError(o, err)
@@ -128,7 +128,7 @@ func countRebuiltRanges(ranges []recovery.RecoveredRange) int {
 const fenceRecord = `"msg":"spans fenced"`
 
 func TestRecoverErasedTier(t *testing.T) {
-	d := startDisaster(t, devtest.Options{})
+	d := startRecoveryFixture(t, devtest.Options{})
 	require.Empty(t, d.runRecover().Ranges)
 	require.NotContains(t, readLogs(t, d.cluster.Nodes), fenceRecord)
 
@@ -157,7 +157,7 @@ func TestRecoverErasedTier(t *testing.T) {
 }
 
 func TestRecoverAfterARestartOfAllNodesButOne(t *testing.T) {
-	d := startDisaster(t, devtest.Options{StorageNodeCount: 8})
+	d := startRecoveryFixture(t, devtest.Options{StorageNodeCount: 8})
 	large := strings.Repeat("large", 1<<17)
 	require.NoError(t, putObject(t.Context(), d.client, "large", large))
 	d.waitUntilArchived()
@@ -174,7 +174,7 @@ func TestRecoverAfterARestartOfAllNodesButOne(t *testing.T) {
 }
 
 func TestRecoverOntoFewerNodesAtOtherAddresses(t *testing.T) {
-	d := startDisaster(t, devtest.Options{})
+	d := startRecoveryFixture(t, devtest.Options{})
 	killNodes(d.cluster, metadataNames...)
 	addresses := []string{d.addReplacementNode("metadata-0"), d.addReplacementNode("metadata-1")}
 	d.requireRefusal("add that of a storage node to --join", d.makeJoinFlags(addresses...)...)
@@ -210,7 +210,7 @@ func TestRecoverRebuildsOnlyRangesWithoutAQuorum(t *testing.T) {
 	t.Parallel()
 	for _, content := range []string{"(system records)", "(volume records)", bucket} {
 		t.Run(content, func(t *testing.T) {
-			d := startDisaster(t, devtest.Options{MetadataNodeCount: 5})
+			d := startRecoveryFixture(t, devtest.Options{MetadataNodeCount: 5})
 			ranges := waitForStablePlacement(t, d.cluster)
 			erased := ranges[slices.IndexFunc(ranges, func(listed admin.Range) bool { return listed.Content == content })].Replicas[1:]
 			d.putObject("a write just before")
@@ -233,7 +233,7 @@ func TestRecoverRebuildsOnlyRangesWithoutAQuorum(t *testing.T) {
 }
 
 func TestRecoverNeedsAFlagToSkipUnreachableNodes(t *testing.T) {
-	d := startDisaster(t, devtest.Options{})
+	d := startRecoveryFixture(t, devtest.Options{})
 	killNodes(d.cluster, "metadata-0")
 	d.cluster.GetNode("metadata-1").SendSignal(syscall.SIGSTOP)
 	d.requireRefusal("do not answer: " + d.getAddress("metadata-0") + ", " + d.getAddress("metadata-1"))
@@ -249,7 +249,7 @@ func TestRecoverNeedsAFlagToSkipUnreachableNodes(t *testing.T) {
 
 // One of 3 witnesses stays away too, so the ranges do not resume by themselves.
 func TestRecoverLeavesRangesThatAwaitAConfirmation(t *testing.T) {
-	o := startOutageWithOptions(t, devtest.Options{StorageNodeCount: 3})
+	o := startFailureFixtureWithOptions(t, devtest.Options{StorageNodeCount: 3})
 	killNodes(o.cluster, append(metadataNames, "storage-0")...)
 	eraseHostMemory(o.cluster, metadataNames...)
 	startNodes(t, o.cluster, "metadata-0", "metadata-1")
@@ -260,7 +260,7 @@ func TestRecoverLeavesRangesThatAwaitAConfirmation(t *testing.T) {
 }
 
 func TestRecoverContinuesAfterItIsKilled(t *testing.T) {
-	d := startDisaster(t, devtest.Options{})
+	d := startRecoveryFixture(t, devtest.Options{})
 	rangeCount := len(runJSON[[]admin.Range](t, d.cluster, "range", "list"))
 	eraseNodes(t, d.cluster, metadataNames...)
 	for _, step := range []string{"Reading", "Rebuilding"} {
@@ -282,7 +282,7 @@ func TestRecoverContinuesAfterItIsKilled(t *testing.T) {
 }
 
 func TestRecoverContinuesAfterANodeIsKilled(t *testing.T) {
-	d := startDisaster(t, devtest.Options{})
+	d := startRecoveryFixture(t, devtest.Options{})
 	eraseNodes(t, d.cluster, metadataNames...)
 	command := d.startRecoverUntil("Rebuilt 1 of")
 	killNodes(d.cluster, "metadata-1")
@@ -293,7 +293,7 @@ func TestRecoverContinuesAfterANodeIsKilled(t *testing.T) {
 }
 
 func TestConcurrentRecoveriesRebuildEachRangeOnce(t *testing.T) {
-	d := startDisaster(t, devtest.Options{})
+	d := startRecoveryFixture(t, devtest.Options{})
 	rangeCount := len(runJSON[[]admin.Range](t, d.cluster, "range", "list"))
 	eraseNodes(t, d.cluster, metadataNames...)
 	other := startProcess(t, "recover", "--json", "--dir", d.cluster.Directory)
@@ -312,7 +312,7 @@ func TestConcurrentRecoveriesRebuildEachRangeOnce(t *testing.T) {
 }
 
 func TestRecoverRefusesWithoutEnoughStorageNodes(t *testing.T) {
-	d := startDisaster(t, devtest.Options{})
+	d := startRecoveryFixture(t, devtest.Options{})
 	killNodes(d.cluster, allNames...)
 	eraseNodes(t, d.cluster, metadataNames...)
 	d.requireRefusal("no storage node with data")
@@ -324,7 +324,7 @@ func TestRecoverRefusesWithoutEnoughStorageNodes(t *testing.T) {
 }
 
 func TestRecoverRefusesWhereOnlyItsHostIsCutOff(t *testing.T) {
-	o, closedAddress := startOutage(t), fmt.Sprint("127.0.0.1:", reservePorts(t))
+	o, closedAddress := startFailureFixture(t), fmt.Sprint("127.0.0.1:", reservePorts(t))
 	flags := append(o.makeJoinFlags(o.getAddress("metadata-2")), "--skip-absent-nodes", "--accept-loss")
 	for _, name := range metadataNames[:2] {
 		flags = append(flags, "--address-map", o.getAddress(name)+"="+closedAddress)
@@ -333,7 +333,7 @@ func TestRecoverRefusesWhereOnlyItsHostIsCutOff(t *testing.T) {
 }
 
 // killNodesOutsideSystemRange returns the addresses of the killed nodes. The controller outlives them, and removes them from the contacts.
-func (d *disaster) killNodesOutsideSystemRange() (systemNames, addresses []string) {
+func (d *recoveryFixture) killNodesOutsideSystemRange() (systemNames, addresses []string) {
 	systemNames = runJSON[[]admin.Range](d.T, d.cluster, "range", "list")[0].Replicas
 	for _, node := range d.cluster.Nodes {
 		if node.Role == "metadata" && !slices.Contains(systemNames, node.Name) {
@@ -352,7 +352,7 @@ func (d *disaster) killNodesOutsideSystemRange() (systemNames, addresses []strin
 }
 
 func TestRecoverNamesNodesThatLeftAServingCluster(t *testing.T) {
-	d := startDisaster(t, devtest.Options{MetadataNodeCount: 5})
+	d := startRecoveryFixture(t, devtest.Options{MetadataNodeCount: 5})
 	systemNames, addresses := d.killNodesOutsideSystemRange()
 	flags := d.makeJoinFlags(d.getAddress(systemNames[0]))
 	d.requireRefusal("do not answer: "+strings.Join(addresses, ", "), flags...)

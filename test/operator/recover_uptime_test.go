@@ -13,7 +13,7 @@ import (
 )
 
 // readNewestSample is rebuild.FindNewestSample for the replicas in space.
-func (o *outage) readNewestSample(space keys.Space) *pb.TimeSample {
+func (o *failureFixture) readNewestSample(space keys.Space) *pb.TimeSample {
 	var surveys []*pb.StoreInventory
 	for _, name := range metadataNames {
 		survey, err := rebuild.SurveyStore.Call(o.Context(), o.cluster.Admin.Transport, o.getAddress(name), &pb.Empty{})
@@ -27,7 +27,7 @@ func (o *outage) readNewestSample(space keys.Space) *pb.TimeSample {
 }
 
 func TestRebuiltSystemRangeHasTheUptimeOfTheObjectRanges(t *testing.T) {
-	o := startOutageWithOptions(t, devtest.Options{})
+	o := startFailureFixtureWithOptions(t, devtest.Options{})
 	archived := o.readNewestSample(keys.SpaceObject)
 	require.NotNil(t, archived)
 	o.waitUntilArchived()

@@ -22,20 +22,20 @@ var (
 	remedyCommand = regexp.MustCompile("`rangestore ([^`]+)`")
 )
 
-// outage is a cluster with the object "old", which a test brings into a state in which it refuses.
-type outage struct {
+// failureFixture is a cluster with the object "old", which a test brings into a state in which it refuses.
+type failureFixture struct {
 	*testing.T
 	cluster *devtest.Cluster
 	client  *s3.Client
 }
 
-func startOutage(t *testing.T) *outage {
-	return startOutageWithOptions(t, devtest.Options{StorageNodeCount: len(storageNames)})
+func startFailureFixture(t *testing.T) *failureFixture {
+	return startFailureFixtureWithOptions(t, devtest.Options{StorageNodeCount: len(storageNames)})
 }
 
-func startOutageWithOptions(t *testing.T, options devtest.Options) *outage {
+func startFailureFixtureWithOptions(t *testing.T, options devtest.Options) *failureFixture {
 	t.Parallel()
-	o := &outage{T: t, cluster: devtest.Start(t, options)}
+	o := &failureFixture{T: t, cluster: devtest.Start(t, options)}
 	o.cluster.WaitUntilHealthy(t)
 	o.client = o.cluster.NewS3Client(len(storageNames) - 2)
 	createBucket(t, o.client)
@@ -67,11 +67,11 @@ func eraseHostMemory(cluster *devtest.Cluster, names ...string) {
 	}
 }
 
-func (o *outage) putObject(key string) {
+func (o *failureFixture) putObject(key string) {
 	waitUntil(o.T, "the cluster stores "+key, func() bool { return putObject(o.Context(), o.client, key, key) == nil })
 }
 
-func (o *outage) requireService(keys ...string) {
+func (o *failureFixture) requireService(keys ...string) {
 	for _, key := range keys {
 		waitUntil(o.T, "the cluster serves "+key, func() bool {
 			content, err := getObject(o.Context(), o.client, key)
@@ -81,14 +81,14 @@ func (o *outage) requireService(keys ...string) {
 	o.putObject("after the remedy")
 }
 
-func (o *outage) getStatus() admin.Status {
+func (o *failureFixture) getStatus() admin.Status {
 	p := startProcess(o.T, "status", "--json", "--dir", o.cluster.Directory)
 	p.waitForExitCode()
 	return decodeJSON[admin.Status](o.T, p.output.Bytes())
 }
 
 // waitForRemedy returns the remedy of a check once `status` reports it.
-func (o *outage) waitForRemedy(code string) string {
+func (o *failureFixture) waitForRemedy(code string) string {
 	var check *admin.Check
 	waitUntil(o.T, "status reports "+code, func() bool {
 		check = findCheck(o.getStatus(), code)
@@ -98,18 +98,18 @@ func (o *outage) waitForRemedy(code string) string {
 }
 
 // getLastCommand returns the arguments of the last resort that the remedy of a check names.
-func (o *outage) getLastCommand(code string) []string {
+func (o *failureFixture) getLastCommand(code string) []string {
 	commands := remedyCommand.FindAllStringSubmatch(o.waitForRemedy(code), -1)
 	require.NotEmpty(o, commands, "the remedy of %s names no command", code)
 	return append(strings.Fields(commands[len(commands)-1][1]), "--dir", o.cluster.Directory)
 }
 
-func (o *outage) runLastCommand(code string) {
+func (o *failureFixture) runLastCommand(code string) {
 	startProcess(o.T, o.getLastCommand(code)...).requireSuccess(o.T)
 }
 
 // copyDisks stops the nodes, copies their directories, and starts them.
-func (o *outage) copyDisks(names ...string) {
+func (o *failureFixture) copyDisks(names ...string) {
 	killNodes(o.cluster, names...)
 	for _, directory := range listDirectories(o.cluster, names...) {
 		require.NoError(o, os.CopyFS(directory+".copy", os.DirFS(directory)))
@@ -118,7 +118,7 @@ func (o *outage) copyDisks(names ...string) {
 }
 
 // swapDisks exchanges the directories of stopped nodes with their copies.
-func (o *outage) swapDisks(names ...string) {
+func (o *failureFixture) swapDisks(names ...string) {
 	for _, directory := range listDirectories(o.cluster, names...) {
 		require.NoError(o, os.Rename(directory, directory+".swap"))
 		require.NoError(o, os.Rename(directory+".copy", directory))
@@ -127,7 +127,7 @@ func (o *outage) swapDisks(names ...string) {
 }
 
 // restoreMetadataTier loses the object "new", of which the witnesses know.
-func (o *outage) restoreMetadataTier() {
+func (o *failureFixture) restoreMetadataTier() {
 	o.copyDisks(metadataNames...)
 	o.putObject("new")
 	o.cluster.WaitUntilHealthy(o.T)
@@ -138,14 +138,14 @@ func (o *outage) restoreMetadataTier() {
 }
 
 func TestClusterResumesWithoutOneNodeOfEachTierAfterACrash(t *testing.T) {
-	o := startOutage(t)
+	o := startFailureFixture(t)
 	killNodes(o.cluster, allNames...)
 	startNodes(t, o.cluster, "metadata-0", "metadata-2", "storage-1", "storage-2", "storage-3")
 	o.requireService("old")
 }
 
 func TestCleanRestartNeedsNoMarkInHostMemory(t *testing.T) {
-	o := startOutage(t)
+	o := startFailureFixture(t)
 	killNodes(o.cluster, "metadata-0")
 	o.stopCleanly("metadata-1")
 	eraseHostMemory(o.cluster, "metadata-1")
@@ -154,7 +154,7 @@ func TestCleanRestartNeedsNoMarkInHostMemory(t *testing.T) {
 }
 
 func TestRemedyForAMissingMajority(t *testing.T) {
-	o := startOutage(t)
+	o := startFailureFixture(t)
 	killNodes(o.cluster, "metadata-0", "metadata-1")
 	require.Contains(t, o.waitForRemedy("controller_unavailable"), "Start or reconnect the named metadata nodes")
 	require.Contains(t, o.waitForRemedy("ranges_unavailable"), "Start or reconnect the named metadata nodes")
@@ -164,7 +164,7 @@ func TestRemedyForAMissingMajority(t *testing.T) {
 
 // One of 3 witnesses stays away too, so the ranges do not resume by themselves.
 func TestRemedyForRecoveringReplicas(t *testing.T) {
-	o := startOutageWithOptions(t, devtest.Options{StorageNodeCount: 3})
+	o := startFailureFixtureWithOptions(t, devtest.Options{StorageNodeCount: 3})
 	killNodes(o.cluster, append(metadataNames, "storage-0")...)
 	eraseHostMemory(o.cluster, metadataNames...)
 	startNodes(t, o.cluster, "metadata-0", "metadata-1")
@@ -173,7 +173,7 @@ func TestRemedyForRecoveringReplicas(t *testing.T) {
 }
 
 func TestRemediesForAbsentWitnesses(t *testing.T) {
-	o := startOutage(t)
+	o := startFailureFixture(t)
 	killNodes(o.cluster, slices.Concat(metadataNames, storageNames[:2])...)
 	eraseHostMemory(o.cluster, metadataNames...)
 	startNodes(t, o.cluster, metadataNames...)
@@ -192,7 +192,7 @@ func TestRemediesForAbsentWitnesses(t *testing.T) {
 
 // Half of the storage nodes are lost permanently, and the metadata nodes then restart one at a time.
 func TestRemedyForARestartWithoutWitnessesInAServingCluster(t *testing.T) {
-	o := startOutage(t)
+	o := startFailureFixture(t)
 	killNodes(o.cluster, "storage-0", "storage-1", "metadata-0")
 	startNodes(t, o.cluster, "metadata-0")
 	o.waitForRemedy("replicas_awaiting_witnesses")
@@ -233,7 +233,7 @@ func TestRemedyForARestartWithoutWitnessesInAServingCluster(t *testing.T) {
 }
 
 // startWatchedNode starts a metadata node, and returns a function that reports whether this boot may vote.
-func (o *outage) startWatchedNode(name string) func() bool {
+func (o *failureFixture) startWatchedNode(name string) func() bool {
 	logFile := o.cluster.GetNode(name).LogFile
 	logSize := len(readFile(o.T, logFile))
 	startNodes(o.T, o.cluster, name)
@@ -241,7 +241,7 @@ func (o *outage) startWatchedNode(name string) func() bool {
 }
 
 // addReplacementNode starts an empty node with another name and other addresses than the stopped one, and returns its internal address.
-func (o *outage) addReplacementNode(name string) string {
+func (o *failureFixture) addReplacementNode(name string) string {
 	node, port := *o.cluster.GetNode(name), reservePorts(o.T)
 	node.Name, node.LogFile, node.Arguments = name+"-new", node.LogFile+".new", slices.Clone(node.Arguments)
 	getAddress := func(offset int) string { return fmt.Sprint("127.0.0.1:", port+offset) }
@@ -257,7 +257,7 @@ func (o *outage) addReplacementNode(name string) string {
 }
 
 func TestRemedyForAStaleDiskBesideALostOne(t *testing.T) {
-	o := startOutage(t)
+	o := startFailureFixture(t)
 	o.copyDisks("metadata-1")
 	o.cluster.WaitUntilHealthy(t)
 	o.putObject("new")
@@ -273,7 +273,7 @@ func TestRemedyForAStaleDiskBesideALostOne(t *testing.T) {
 
 // The old copy that stays in place has been started once.
 func TestRemedyForARollbackIsAMajorityOfNewerDisks(t *testing.T) {
-	o := startOutage(t)
+	o := startFailureFixture(t)
 	o.restoreMetadataTier()
 	require.Contains(t, o.waitForRemedy("ranges_rolled_back"), "put back the newest copy")
 	requireFailure(t, "some were restored", "node", "confirm-disk", "--all", "--dir", o.cluster.Directory)
@@ -285,7 +285,7 @@ func TestRemedyForARollbackIsAMajorityOfNewerDisks(t *testing.T) {
 }
 
 func TestRemedyForARollbackWithoutNewerDisks(t *testing.T) {
-	o := startOutage(t)
+	o := startFailureFixture(t)
 	o.restoreMetadataTier()
 	o.runLastCommand("ranges_rolled_back")
 	o.requireService("old", "new")
@@ -298,19 +298,19 @@ func TestRemedyForARollbackWithoutNewerDisks(t *testing.T) {
 // All disks but that of storage-3 are restored, and the cluster has served again when that node returns.
 func TestRemediesForALateWitness(t *testing.T) {
 	t.Parallel()
-	for name, applyRemedy := range map[string]func(*outage){
-		"recover": func(o *outage) {
+	for name, applyRemedy := range map[string]func(*failureFixture){
+		"recover": func(o *failureFixture) {
 			// Both histories have served, so the ranges that are suspended lose the writes of one.
 			requireFailure(o.T, "--accept-loss", o.getLastCommand("ranges_rolled_back")...)
 			require.NotEmpty(o, o.runRecover("--accept-loss").Ranges)
 		},
-		"erase the witness": func(o *outage) {
+		"erase the witness": func(o *failureFixture) {
 			eraseNodes(o.T, o.cluster, "storage-3")
 			o.cluster.RunCommand(o.T, "node", "confirm-disk", "--all")
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			o, restored := startOutage(t), allNames[:len(allNames)-1]
+			o, restored := startFailureFixture(t), allNames[:len(allNames)-1]
 			o.copyDisks(restored...)
 			o.putObject("lost")
 			o.cluster.WaitUntilHealthy(t)
@@ -330,9 +330,37 @@ func TestRemediesForALateWitness(t *testing.T) {
 	}
 }
 
+// Only the earlier history has written to the object range. The metadata disks of the later one are then lost, so the archive of the late
+// storage node has the only continuation of that range.
+func TestRecoverFromTheArchiveKeepsTheLaterHistory(t *testing.T) {
+	o, restored := startFailureFixture(t), allNames[:len(allNames)-1]
+	o.waitUntilArchived()
+	o.copyDisks(restored...)
+	o.putObject("lost")
+	o.cluster.WaitUntilHealthy(t)
+	o.waitUntilArchived()
+	o.stopCleanly("storage-3")
+	killNodes(o.cluster, restored...)
+	o.swapDisks(restored...)
+	startNodes(t, o.cluster, restored...)
+	waitUntil(t, "the later history serves", func() bool {
+		content, err := getObject(t.Context(), o.client, "old")
+		return err == nil && content == "old"
+	})
+
+	killNodes(o.cluster, metadataNames...)
+	startNodes(t, o.cluster, "storage-3")
+	eraseNodes(t, o.cluster, metadataNames...)
+	requireFailure(t, "--accept-loss", "recover", "--dir", o.cluster.Directory)
+	o.runRecover("--accept-loss")
+	o.requireService("old")
+	_, err := getObject(t.Context(), o.client, "lost")
+	require.ErrorContains(t, err, "NoSuchKey")
+}
+
 // A copy of all disks has served, and that of metadata-2 stays in place afterward.
 func TestRemedyForADivergedDisk(t *testing.T) {
-	o := startOutage(t)
+	o := startFailureFixture(t)
 	restartWithOtherDisks := func(swapped ...string) {
 		o.cluster.WaitUntilHealthy(t)
 		for _, name := range allNames {
@@ -353,7 +381,7 @@ func TestRemedyForADivergedDisk(t *testing.T) {
 }
 
 func TestRemedyForUnavailableData(t *testing.T) {
-	o := startOutage(t)
+	o := startFailureFixture(t)
 	killNodes(o.cluster, storageNames...)
 	require.Contains(t, o.waitForRemedy("data_unavailable"), "Start or reconnect the dead storage nodes")
 	o.waitForRemedy("writes_failing")

@@ -112,7 +112,7 @@ func restartGracefully(t *testing.T, node *devcluster.Node) {
 	waitUntil(t, node.Name+" is ready", func() bool { return passesProbe(node, "ready") })
 }
 
-// The nodes restart as docs/operations.md describes, but without its wait for full redundancy, which safe-to-stop must not need.
+// The nodes restart as docs/operate/restart.md describes, but without its wait for full redundancy, which safe-to-stop must not need.
 func TestRollingRestartFailsNoRequest(t *testing.T) {
 	t.Parallel()
 	for name, storageNodeCount := range map[string]int{"copies": 4, "erasure code": 8} {

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func (o *outage) stopCleanly(name string) {
+func (o *failureFixture) stopCleanly(name string) {
 	o.cluster.GetNode(name).SendSignal(syscall.SIGTERM)
 	o.cluster.GetNode(name).WaitForExit()
 }
@@ -19,8 +19,8 @@ func (o *outage) stopCleanly(name string) {
 func TestRestoredDiskDoesNotFormAMajorityWithALaggingOne(t *testing.T) {
 	t.Parallel()
 	const name = "metadata-1"
-	for history, restore := range map[string]func(*outage){
-		"under the running process": func(o *outage) {
+	for history, restore := range map[string]func(*failureFixture){
+		"under the running process": func(o *failureFixture) {
 			node := o.cluster.GetNode(name)
 			require.NoError(o, os.CopyFS(node.DataDirectory+".image", os.DirFS(node.DataDirectory+".copy")))
 			o.swapDisks(name)
@@ -30,14 +30,14 @@ func TestRestoredDiskDoesNotFormAMajorityWithALaggingOne(t *testing.T) {
 				require.NoError(o, errors.Join(os.RemoveAll(node.DataDirectory), os.Rename(node.DataDirectory+".image", node.DataDirectory)))
 			}
 		},
-		"on another host": func(o *outage) {
+		"on another host": func(o *failureFixture) {
 			killNodes(o.cluster, name)
 			o.swapDisks(name)
 			eraseHostMemory(o.cluster, name)
 		},
 	} {
 		t.Run(history, func(t *testing.T) {
-			o := startOutage(t)
+			o := startFailureFixture(t)
 			o.stopCleanly(name)
 			directory := o.cluster.GetNode(name).DataDirectory
 			require.NoError(t, os.CopyFS(directory+".copy", os.DirFS(directory)))

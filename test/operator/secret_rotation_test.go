@@ -307,7 +307,7 @@ func TestRecoverNeedsOnlyTheNewSecret(t *testing.T) {
 	t.Parallel()
 	for name, isArchiveOlder := range map[string]bool{"current archive": false, "archive from before the rotation": true} {
 		t.Run(name, func(t *testing.T) {
-			d := startDisaster(t, devtest.Options{})
+			d := startRecoveryFixture(t, devtest.Options{})
 			rotation := newSecretRotation(t, d.cluster)
 			if isArchiveOlder {
 				killNodes(d.cluster, storageNames...)

@@ -41,7 +41,7 @@ func TestSecretsNeedTheClusterSecret(t *testing.T) {
 	}
 	require.NotEmpty(t, findFilesWithText(t, cluster.Nodes, created["access_key"]))
 	require.Empty(t, findFilesWithText(t, cluster.Nodes, cluster.SecretKey, created["secret_key"], content))
-	// docs/storage.md lists these as plain text.
+	// docs/internals/storage.md lists these as plain text.
 	for _, text := range []string{"plain-key", "plain-metadata", "plain-tag"} {
 		require.NotEmpty(t, findFilesWithText(t, cluster.Nodes, text), text)
 	}

@@ -19,7 +19,6 @@ import (
 
 	"github.com/rangestore/rangestore/internal/admin"
 	"github.com/rangestore/rangestore/internal/devcluster/devtest"
-	"github.com/rangestore/rangestore/internal/knownissue"
 )
 
 var (
@@ -111,7 +110,7 @@ func (e *siteEvents) rollBack() {
 
 // recoverSite rebuilds a site from its archive, which lacks the last writes.
 func (e *siteEvents) recoverSite(site *testSite) {
-	o := &outage{T: e.T, cluster: site.cluster}
+	o := &failureFixture{T: e.T, cluster: site.cluster}
 	e.load.mayHaveLostWrites.Store(e.load.mayHaveLostWrites.Load() || site == e.primary)
 	e.sleepRandomly()
 	eraseNodes(e.T, site.cluster, "metadata-0")
@@ -121,7 +120,8 @@ func (e *siteEvents) recoverSite(site *testSite) {
 
 var etagPattern = regexp.MustCompile(`"[0-9a-f]{32}(-\d+)?"`)
 
-// describeBucket omits the ETags once a write may have been lost; see TestKnownIssueLostDeletionChangesAnETagAtOneSite.
+// describeBucket omits the ETags once a write may have been lost. That write may have consumed one at its site only;
+// see docs/operate/sites.md.
 func (e *siteEvents) describeBucket(site *testSite) []string {
 	lines := site.describeBucket()
 	for index, line := range lines {
@@ -181,8 +181,8 @@ func TestSitesConvergeAfterRandomEvents(t *testing.T) {
 	e.load.requireLockedImages(e.secondary)
 }
 
-// The deletion makes the first version current with a new ETag, because its own is consumed. A replica never takes that back.
-func TestKnownIssueLostDeletionChangesAnETagAtOneSite(t *testing.T) {
+// The lost deletion makes the first version current with a new ETag, because its own is consumed.
+func TestFailbackRestoresAnETagThatALostDeletionReplaced(t *testing.T) {
 	a, b := startSites(t, devtest.Options{})
 	createBucket(t, a.client)
 	a.runSite("replicate", bucket, "--to", "b")
@@ -199,5 +199,11 @@ func TestKnownIssueLostDeletionChangesAnETagAtOneSite(t *testing.T) {
 	a.runSite("demote", bucket)
 	b.runSite("wait", bucket)
 	require.True(t, a.hasVersion("manifest", second))
-	knownissue.RequireSymptom(t, a.describeVersion("manifest", first) != b.describeVersion("manifest", first), "the sites report different ETags")
+	require.Equal(t, b.describeVersion("manifest", first), a.describeVersion("manifest", first))
+
+	// The version becomes current at both sites, and its original ETag wins at neither.
+	b.deleteVersion("manifest", second)
+	b.runSite("wait", bucket)
+	require.NotEqual(t, etag, b.getHeader("manifest", "etag"))
+	require.Equal(t, b.getHeader("manifest", "etag"), a.getHeader("manifest", "etag"))
 }

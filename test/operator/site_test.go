@@ -144,6 +144,8 @@ func TestSiteKeepsLockedVersionsAndFailsBack(t *testing.T) {
 	ctx := t.Context()
 	createBucket(t, a.client)
 	a.runSite("replicate", bucket, "--to", "b")
+	// A version that both the first scan and the feed name can be fetched twice, and the test counts the received bytes.
+	a.runSite("wait", bucket)
 	governed := a.putVersion("governed", 10, withRetention(types.ObjectLockModeGovernance, time.Hour))
 	shortened := a.putVersion("shortened", 10, withRetention(types.ObjectLockModeGovernance, time.Hour))
 	delayed := a.putVersion("delayed", 10)
@@ -328,7 +330,7 @@ func TestSitePrefetchesOpenUploadsAndSurvivesRecoveries(t *testing.T) {
 		a.putVersion("before", 10, withRetention(types.ObjectLockModeCompliance, time.Hour))
 		a.runSite("wait", bucket)
 		b.runSite("set", "a", "--paused=true")
-		o := &outage{T: t, cluster: recovered.cluster}
+		o := &failureFixture{T: t, cluster: recovered.cluster}
 		a.putMultipart("pending", 2000, 2000)
 		o.waitUntilArchived()
 		eraseNodes(t, recovered.cluster, "metadata-0")

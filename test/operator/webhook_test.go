@@ -97,7 +97,7 @@ func (r *receiver) waitForEvents(expected ...string) {
 	require.Equal(r.t, expected, r.events)
 }
 
-func (o *outage) addWebhook(name, bucketName, url string) {
+func (o *failureFixture) addWebhook(name, bucketName, url string) {
 	path := filepath.Join(o.TempDir(), "key")
 	require.NoError(o, os.WriteFile(path, []byte(signingKey+"\r\n"), 0o600))
 	o.cluster.RunCommand(o, "webhook", "add", name, "--bucket", bucketName, "--url", url+"/events", "--signing-key-file", path)
@@ -107,7 +107,7 @@ func makeQueue(name string, events ...types.Event) types.QueueConfiguration {
 	return types.QueueConfiguration{Id: &name, QueueArn: new("arn:rangestore:sqs::" + name + ":webhook"), Events: events}
 }
 
-func (o *outage) putNotifications(queues ...types.QueueConfiguration) error {
+func (o *failureFixture) putNotifications(queues ...types.QueueConfiguration) error {
 	_, err := o.client.PutBucketNotificationConfiguration(o.Context(), &s3.PutBucketNotificationConfigurationInput{
 		Bucket: new(bucket), NotificationConfiguration: &types.NotificationConfiguration{QueueConfigurations: queues},
 	})
@@ -115,7 +115,7 @@ func (o *outage) putNotifications(queues ...types.QueueConfiguration) error {
 }
 
 func TestWebhooksGetTheirEventsInOrder(t *testing.T) {
-	o, all, images := startOutage(t), startReceiver(t), startReceiver(t)
+	o, all, images := startFailureFixture(t), startReceiver(t), startReceiver(t)
 	require.NoError(t, createNamedBucket(t, o.client, "other"))
 	o.addWebhook("foreign", "other", all.URL)
 	o.addWebhook("all", bucket, all.URL)

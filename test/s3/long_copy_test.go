@@ -15,6 +15,8 @@ import (
 
 	"github.com/rangestore/rangestore/internal/devcluster/devtest"
 	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/systemstate"
 	"github.com/rangestore/rangestore/test/seededbug"
 )
 
@@ -79,7 +81,9 @@ func (h headerHook) Do(request *http.Request) (*http.Response, error) {
 // end before it.
 func TestLongCopySendsItsHeaderEarly(t *testing.T) {
 	executable := seededbug.BuildExecutable(t, "../../internal/s3api/keep_alive.go", "25 * time.Second", "time.Second")
-	cluster := devtest.Start(t, devtest.Options{MetadataNodeCount: 1, StorageNodeCount: 3})
+	// With the default minimum no upload is delegated. A delegated one could not be recalled from the stopped nodes.
+	cluster := devtest.Start(t, devtest.Options{MetadataNodeCount: 1, StorageNodeCount: 3,
+		ChangeSettings: func(settings *pb.Settings) { settings.MinPartSize = systemstate.GetDefaultSettings().MinPartSize }})
 	gatewayNode := cluster.GetNode("storage-0")
 	gatewayNode.Kill()
 	gatewayNode.Arguments[0] = executable

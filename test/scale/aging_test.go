@@ -61,15 +61,19 @@ func waitUntilLoaded(t testing.TB, cluster *devtest.Cluster, minCount int) (cont
 	return controller
 }
 
-func readHeapMetrics(t require.TestingT, node *devcluster.Node) (heapSize, memoryLimit float64) {
+// readProcessMetrics returns the first value of each gauge and counter.
+func readProcessMetrics(t require.TestingT, node *devcluster.Node) map[string]float64 {
 	response, err := http.Get(node.AdminURL + "/metrics")
 	require.NoError(t, err)
 	defer response.Body.Close()
 	parser := expfmt.NewTextParser(model.UTF8Validation)
 	families, err := parser.TextToMetricFamilies(response.Body)
 	require.NoError(t, err)
-	getValue := func(name string) float64 { return families[name].Metric[0].Gauge.GetValue() }
-	return getValue("go_memstats_heap_alloc_bytes"), getValue("go_gc_gomemlimit_bytes")
+	values := map[string]float64{}
+	for name, family := range families {
+		values[name] = family.Metric[0].Gauge.GetValue() + family.Metric[0].Counter.GetValue()
+	}
+	return values
 }
 
 // Above its memory limit, Go's collector runs without a pause.
@@ -89,7 +93,8 @@ func TestControllerWithManyVolumesStaysBelowItsMemoryLimit(t *testing.T) {
 	t.Logf("loading took %v", time.Since(start))
 	// The limit follows the heap after each collection, and a smaller heap per volume needs more volumes here.
 	require.EventuallyWithT(t, func(collector *assert.CollectT) {
-		heapSize, memoryLimit := readHeapMetrics(collector, controller)
+		metrics := readProcessMetrics(collector, controller)
+		heapSize, memoryLimit := metrics["go_memstats_heap_alloc_bytes"], metrics["go_gc_gomemlimit_bytes"]
 		require.Greater(collector, heapSize, float64(initialMemoryLimit))
 		require.Less(collector, heapSize, memoryLimit)
 	}, time.Minute, time.Second)

@@ -13,6 +13,10 @@ import (
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
+func listLatencies(result *bench.Result) map[string]bench.Latency {
+	return map[string]bench.Latency{"part": result.UploadPart, "listing": result.Listing, "restore": result.Restore, "catalog": result.CatalogLag}
+}
+
 // reportNightly runs the nightly backup, and reports its rate and gates. options has its load.
 func reportNightly(b *testing.B, cluster *devtest.Cluster, options bench.Options) {
 	options.Endpoints, options.AccessKey, options.SecretKey, options.Region = cluster.Endpoints, cluster.AccessKey, cluster.SecretKey, cluster.Region
@@ -22,7 +26,7 @@ func reportNightly(b *testing.B, cluster *devtest.Cluster, options bench.Options
 	require.NoError(b, result.Check())
 	b.ReportMetric(0, "ns/op")
 	b.ReportMetric(result.PartsPerSecond, "parts/s")
-	for name, latency := range map[string]bench.Latency{"part": result.UploadPart, "listing": result.Listing, "restore": result.Restore, "catalog": result.CatalogLag} {
+	for name, latency := range listLatencies(result) {
 		b.ReportMetric(latency.P99, name+"-p99-ms")
 	}
 }

@@ -143,7 +143,10 @@ func (c *agedCluster) recoverMetadata() {
 func TestStorageNodesWithManyMembersRejoin(t *testing.T) {
 	t.Parallel()
 	c := startLargeNodes(t, release.BuildExecutable(t, release.Predecessor))
-	c.runEvent("aging", c.addVolumes)
+	c.runEvent("aging", func() {
+		c.addVolumes()
+		c.WaitUntilHealthy(t) // On 2 cores the previous release needs longer to load them than a client retries.
+	})
 	c.runEvent("rolling upgrade", c.rollNodes)
 	c.runEvent("finalization", func() { c.RunCommand(t, "upgrade", "finalize") })
 	c.runEvent("restart of one storage node", func() { restartNodes(t, c.storageNodes[0]) })

@@ -56,7 +56,11 @@ type cluster struct {
 }
 
 func startCluster(t *testing.T, seed uint64, logger *slog.Logger, settingsOverrides ...func(*pb.Settings)) *cluster {
-	c := &cluster{T: t, topology: selectTopology(seed), random: rand.New(rand.NewPCG(seed, 1)), logger: logger,
+	return startClusterWithTopology(t, seed, selectTopology(seed), logger, settingsOverrides...)
+}
+
+func startClusterWithTopology(t *testing.T, seed uint64, shape topology, logger *slog.Logger, settingsOverrides ...func(*pb.Settings)) *cluster {
+	c := &cluster{T: t, topology: shape, random: rand.New(rand.NewPCG(seed, 1)), logger: logger,
 		network: &network{random: rand.New(rand.NewPCG(seed, 2)), blockedLinks: map[link]bool{}}}
 	t.Cleanup(c.stopCluster)
 	for index := range c.metadataCount {

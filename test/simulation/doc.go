@@ -15,6 +15,8 @@
 //   - go test ./test/simulation -timeout 0 -seed 100 -seed-count 50 -fault-count 18: More seeds, each with more faults.
 //   - go test ./test/simulation -timeout 0 -v -run ResumptionsUnder -resumption-count 3 -seed-count 6: Power losses during
 //     partitions, decommissions and changes of the witness set, with restored disks and an absent metadata node.
+//   - go test ./test/simulation -timeout 0 -v -run ConversionKeeps -conversion-seed-count 6 -wide-codes: Conversions between 4+3,
+//     12+4 and 16+4 under each kind of fault. Before and after each fault, the synced member files must have every shard.
 //   - go test ./test/simulation -v -run SeededBugs -seeded-bugs: Removes the sync of the volume files, and that of the Raft
 //     log, with go build -overlay. Each must cause a report of a lost write, both after a power loss that keeps no
 //     unsynced data and under the random faults of the default seeds.

@@ -38,8 +38,8 @@ func TestAcknowledgedVersionsSurviveTheLossOfAllUnsyncedData(t *testing.T) {
 const resumptionTimeout = 30 * time.Second
 
 // One metadata and one storage machine never return. The first power loss also restores the largest minority of a range's disks.
+// Its timeout is real time, so it does not share the process with the other simulations.
 func TestServiceResumesAfterPowerLossesWithDeadMachines(t *testing.T) {
-	t.Parallel()
 	for _, seed := range []uint64{fourNodeTopologySeed, fiveReplicaTopologySeed} {
 		t.Run(fmt.Sprintf("replicas=%d", selectTopology(seed).replicaCount), func(t *testing.T) {
 			t.Parallel()

@@ -42,6 +42,16 @@ func TestSeededBugs(t *testing.T) {
 	}
 }
 
+// Without its fence, a holder acknowledges a part of an upload that another gateway has closed.
+func TestSeededBugsOfDelegation(t *testing.T) {
+	overlayPath := seededbug.WriteOverlay(t, "../../internal/volumefile/commit.go", "m.hasFencedShard(headers)", "false")
+	if !*runsSeededBugs {
+		t.Skip("the substitution applies; running it requires -seeded-bugs")
+	}
+	t.Parallel()
+	requireReport(t, overlayPath, "TestOtherGatewaysSeeDelegatedParts", checker.NotLinearizable, checker.LostUpload)
+}
+
 // requireReport runs a test with an overlay, and requires that it fails with a violation of one of rules.
 func requireReport(t *testing.T, overlayPath, testName string, rules ...checker.Rule) {
 	output, err := exec.Command("go", "test", "-count=1", "-overlay", overlayPath, "-run=^"+testName+"$", ".",

@@ -68,13 +68,17 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 			t.Parallel()
 			s := startSimulation(t, seed)
 			s.startLoad()
-			s.injectFaults()
+			s.injectFaults(listFaults())
 			s.verifyAfterPowerLoss()
 		})
 	}
 }
 
 func startSimulation(t *testing.T, seed uint64) *simulation {
+	return startSimulationWithTopology(t, seed, selectTopology(seed))
+}
+
+func startSimulationWithTopology(t *testing.T, seed uint64, shape topology) *simulation {
 	acquireClusterSemaphore(t)
 	directory, err := os.MkdirTemp(*outputDirectory, fmt.Sprintf("rangestore-simulation-%d-", seed))
 	require.NoError(t, err)
@@ -82,7 +86,7 @@ func startSimulation(t *testing.T, seed uint64) *simulation {
 	require.NoError(t, err)
 	s := &simulation{stopLoad: func() {}, confirmsClocks: seed%2 == 1}
 	t.Cleanup(func() { s.checkHistories(t, directory); _ = logFile.Close() })
-	s.cluster = startCluster(t, seed, slog.New(slog.NewTextHandler(logFile, nil)))
+	s.cluster = startClusterWithTopology(t, seed, shape, slog.New(slog.NewTextHandler(logFile, nil)))
 	s.faultProbability = selectOne(s.random, 0.002, 0.01, 0.03)
 	config := workload.Config{Seed: seed, Client: client.Options{
 		Region: "us-east-1", AccessKey: s.rootKey.Id, SecretKey: s.rootKey.Secret, AttemptTimeout: 20 * time.Second,
@@ -163,11 +167,11 @@ func (s *simulation) waitUntilHealthy() *admin.Status {
 	return s.cluster.waitUntilHealthy()
 }
 
-func (s *simulation) injectFaults() {
+func (s *simulation) injectFaults(faults []fault) {
 	s.network.setFaultProbability(s.faultProbability)
 	var schedule []fault
 	for len(schedule) < *faultCount {
-		schedule = append(schedule, selectMany(s.random, listFaults(), len(listFaults()))...)
+		schedule = append(schedule, selectMany(s.random, faults, len(faults))...)
 	}
 	for _, current := range schedule[:*faultCount] {
 		s.waitForWrites()

@@ -29,6 +29,7 @@ const (
 // relinkMetadata is the part of *metadataclient.Client that a relinker uses.
 type relinkMetadata interface {
 	GetVolume(ctx context.Context, volumeID uint64) (*pb.Volume, error)
+	ScanVolumes(ctx context.Context, firstVolumeID uint64, visit func(*pb.Volume)) error
 	Query(ctx context.Context, key keys.RangeKey, query *pb.Query) (*pb.QueryResult, error)
 	Propose(ctx context.Context, key keys.RangeKey, command *pb.Command) (*pb.Outcome, error)
 }
@@ -75,12 +76,7 @@ func (r *coordinator) relinkChunks(ctx context.Context) (chunkCount int, err err
 	if len(linker.spans) == 0 {
 		return 0, nil
 	}
-	var targets []*pb.Volume
-	err = r.Metadata.ScanVolumes(ctx, 0, func(volume *pb.Volume) {
-		if volume.ReencodingUptimeUs != 0 {
-			targets = append(targets, volume)
-		}
-	})
+	targets, err := linker.listTargets(ctx)
 	if err == nil {
 		linker.key, err = r.GetClusterKey(ctx)
 	}
@@ -97,6 +93,29 @@ func (r *coordinator) relinkChunks(ctx context.Context) (chunkCount int, err err
 		return chunkCount, fmt.Errorf("search for the chunks of lost re-encodings: %w. Repeat the command", err)
 	}
 	return chunkCount, nil
+}
+
+// listTargets returns the volumes to which a lost command may have moved a chunk, newest first. A range refuses a target that
+// began before its commit floor, and the quarantine starts at the floor of the recovered state. After a conversion, all volumes
+// have been targets.
+func (l *relinker) listTargets(ctx context.Context) (targets []*pb.Volume, _ error) {
+	minUptimeUs := int64(math.MaxInt64)
+	for _, span := range l.spans {
+		for key := span.Start; span.Contains(key); {
+			result, err := l.metadata.Query(ctx, key, &pb.Query{Operation: &pb.Query_InspectRange{InspectRange: &pb.InspectRange{}}})
+			if err != nil {
+				return nil, err
+			}
+			minUptimeUs, key = min(minUptimeUs, result.Inspection.Recovery.GetQuarantineStartUptimeUs()), result.Inspection.NextKey
+		}
+	}
+	err := l.metadata.ScanVolumes(ctx, 0, func(volume *pb.Volume) {
+		if volume.ReencodingUptimeUs != 0 && volume.ReencodingUptimeUs >= minUptimeUs {
+			targets = append(targets, volume)
+		}
+	})
+	slices.Reverse(targets)
+	return targets, err
 }
 
 // relinkVolume moves each chunk that target can supply, if the volume that its part names cannot and has deleted a copy.

@@ -21,6 +21,15 @@ type relinkCluster struct {
 	// members has a letter for each member of a volume: "i" for an intact shard, "d" for a deleted one, "g" for a member that is
 	// gone, and "u" for an unreachable one. A volume without letters has no record.
 	members map[uint64]string
+	// records are those of ScanVolumes.
+	records []*pb.Volume
+}
+
+func (c *relinkCluster) ScanVolumes(_ context.Context, _ uint64, visit func(*pb.Volume)) error {
+	for _, record := range c.records {
+		visit(record)
+	}
+	return nil
 }
 
 func (c *relinkCluster) GetVolume(_ context.Context, volumeID uint64) (*pb.Volume, error) {
@@ -91,4 +100,24 @@ func TestLostReencodingIsRepeatedOnlyIfItsSourceWasReclaimed(t *testing.T) {
 			require.Equal(t, []uint64{test.expectedVolumeID}, parts[0].VolumeIds)
 		})
 	}
+}
+
+func TestOnlyTargetsFromTheRecoveredFloorOnAreSearched(t *testing.T) {
+	const floorUptimeUs = 900e6
+	now, key := &pb.CommandTime{WallUs: 1.8e15, UptimeUs: 1000e6}, keys.MakeObjectKey(1, "image")
+	c := &relinkCluster{store: objectstatetest.NewStore(t)}
+	for index, uptimeUs := range []int64{0, floorUptimeUs - 1, floorUptimeUs, 0, 2000e6} {
+		c.records = append(c.records, &pb.Volume{Id: uint64(1 + index), ReencodingUptimeUs: uptimeUs})
+	}
+	for _, command := range []*pb.Command{
+		{Time: now, Operation: &pb.Command_AdvanceFloor{AdvanceFloor: &pb.AdvanceFloor{LagUs: now.UptimeUs - floorUptimeUs}}},
+		{RequiredVersion: clusterversion.Version3, Operation: &pb.Command_MarkRecovered{MarkRecovered: &pb.MarkRecovered{Epoch: 1 << 32}}},
+		{Time: &pb.CommandTime{WallUs: now.WallUs + 5000e6, UptimeUs: now.UptimeUs + 5000e6}, RequiredVersion: clusterversion.Version3,
+			Operation: &pb.Command_ReconcileRange{ReconcileRange: &pb.ReconcileRange{Epoch: 1 << 32, LastVolumeId: 5, FloorLagUs: 10e6}}},
+	} {
+		require.Nil(t, c.store.ApplyCommand(key, command).Error)
+	}
+	targets, err := (&relinker{metadata: c, spans: []keys.Span{keys.SpaceObject.GetSpan()}}).listTargets(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, []*pb.Volume{c.records[4], c.records[2]}, targets)
 }

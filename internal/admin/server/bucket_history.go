@@ -61,7 +61,7 @@ func (r historyReader) listBucketRows(ctx context.Context) ([]bucketRow, error) 
 			sums[history.Name], firstName = sumHours(listHours(history, wall, recentHourCount+1)), history.Name+"\x00"
 		}
 	}
-	usages, err := admin.ListBucketUsage(ctx, r.metadata)
+	usages, err := admin.SampleBucketUsage(ctx, r.metadata)
 	rows := make([]bucketRow, len(usages))
 	for index, usage := range usages {
 		if rows[index] = (bucketRow{usage, sums[usage.Name]}); hasHistory && sums[usage.Name] == nil {

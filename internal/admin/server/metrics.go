@@ -44,7 +44,7 @@ func (c clusterCollector) Collect(metrics chan<- prometheus.Metric) {
 		addGauge("cluster_usable_bytes", "Bytes of large objects that still fit with the current code.", float64(forecast.UsableBytes), nil)
 	}
 	addGauge("cluster_free_bytes", "Free space of the storage disks of live nodes.", float64(status.Capacity.FreeBytes), nil)
-	if usages, err := admin.ListBucketUsage(ctx, c.options.Metadata); err == nil {
+	if usages, err := admin.SampleBucketUsage(ctx, c.options.Metadata); err == nil {
 		addBucketGauges(usages, addGauge)
 	} else {
 		c.options.Logger.Warn("collect bucket metrics", "error", err)
@@ -62,6 +62,17 @@ func (c clusterCollector) Collect(metrics chan<- prometheus.Metric) {
 		addGauge("site_diverged_versions", "Versions that the secondaries keep although their source differs.", float64(site.DivergedCount), labels)
 		metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc("rangestore_site_received_bytes_total",
 			"Object bytes fetched from the peer under the current controller.", nil, labels), prometheus.CounterValue, float64(site.ReceivedBytes))
+	}
+	for _, running := range status.Imports {
+		labels := prometheus.Labels{"bucket": running.Name}
+		addGauge("import_versions", "Versions and delete markers that have been imported.", float64(running.VersionCount), labels)
+		addGauge("import_skipped_versions", "Versions that the import could not make equal to the source.", float64(running.SkippedCount), labels)
+		addGauge("import_lag_seconds", "Age from which the import may lack writes of its source.", running.LagSeconds, labels)
+		if progress := running.Progress; progress != nil && progress.RemainingSeconds != nil {
+			addGauge("import_remaining_seconds", "Estimated time until the pass or the reread ends.", *progress.RemainingSeconds, labels)
+		}
+		metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc("rangestore_import_received_bytes_total",
+			"Object bytes fetched from the source under the current controller.", nil, labels), prometheus.CounterValue, float64(running.ReceivedBytes))
 	}
 	for _, check := range status.Cluster.Checks {
 		addGauge("cluster_check_failing", "Items affected by a health check that does not pass.", float64(max(1, check.Count)),

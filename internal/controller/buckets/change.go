@@ -29,6 +29,7 @@ const (
 // runBucketChange runs in the queue of the bucket, and returns the outcome of change. It stops before the change has begun if ctx ends.
 func (c *Coordinator) runBucketChange(ctx context.Context, change *pb.BucketChange, requester *pb.BucketRequester) (*pb.Bucket, error) {
 	if change.GetDelete() {
+		c.waitForFewPredecessors(ctx, change.Name)
 		// The next bucket of this name inherits no dates, so those that a stop may repeat must have passed.
 		_ = clock.WaitForDuration(ctx, clustertime.GetRemainingOverlap(c.timeline.GetPresent()))
 	}
@@ -154,7 +155,7 @@ func (c *Coordinator) finishPendingChange(pending *pb.PendingBucketChange) {
 			err = c.skipLostSequences(target)
 		}
 		if err == nil && pending.PredecessorId != 0 {
-			err = c.inheritTokens(pending.PredecessorId, target)
+			err = c.prepareSuccessor(pending.PredecessorId, target)
 		}
 		if err != nil && !errors.Is(err, object.BucketNotEmpty) {
 			return
@@ -168,7 +169,9 @@ func (c *Coordinator) finishPendingChange(pending *pb.PendingBucketChange) {
 			c.term.SleepFor(bucketRetryDelay)
 			continue
 		}
-		pending = result.PendingChange
+		if pending = result.PendingChange; pending == nil {
+			c.StartInheritance(target)
+		}
 	}
 }
 

@@ -3,6 +3,7 @@ package buckets
 import (
 	"context"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -62,6 +63,8 @@ type Coordinator struct {
 
 	queues bucketQueues
 	rounds feedclient.RoundReader
+	// inheritingIDs has the ID of each bucket for which StartInheritance runs a task.
+	inheritingIDs sync.Map
 	// haveQuotasChanged makes the quota monitor read the buckets again.
 	haveQuotasChanged atomic.Bool
 }

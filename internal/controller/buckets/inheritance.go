@@ -2,21 +2,88 @@ package buckets
 
 import (
 	"bytes"
+	"context"
 	"slices"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/objectstate"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/statemachine"
+	"github.com/rangestore/rangestore/internal/systemstate"
 )
 
-// inheritTokens copies the outcomes of request tokens from a deleted bucket to the unpublished bucket
-// that takes its name, so that a retry is not executed again there. A deleted bucket records no new
-// outcome, so the copy is complete. It fails only because the term has ended.
-func (c *Coordinator) inheritTokens(predecessorID uint64, bucket *pb.Bucket) error {
+// maxPredecessorCount bounds the queries that a gateway adds to a write during an inheritance.
+const maxPredecessorCount = 4
+
+// prepareSuccessor runs before a bucket that takes the name of a deleted one is published. Below cluster version 5 no gateway
+// asks the predecessor, so all tokens are copied first. It fails only because the term has ended.
+func (c *Coordinator) prepareSuccessor(predecessorID uint64, bucket *pb.Bucket) error {
+	if len(bucket.PredecessorIds) == 0 && !c.copyTokens(predecessorID, bucket, func() bool { return true }) {
+		return c.term.GetContext().Err()
+	}
+	if err := c.inheritSequence(predecessorID, bucket); err != nil {
+		return err
+	}
+	c.waitForUnusedDate(bucket)
+	return nil
+}
+
+// StartInheritance copies the tokens of the predecessors of a published bucket in the background, and then clears its
+// predecessor_ids. If the bucket is deleted first, its successor takes them over.
+func (c *Coordinator) StartInheritance(bucket *pb.Bucket) {
+	if len(bucket.PredecessorIds) == 0 {
+		return
+	} else if _, isRunning := c.inheritingIDs.LoadOrStore(bucket.Id, true); isRunning {
+		return
+	}
+	isInheriting := func() bool {
+		published, err := c.readHeader(bucket.Name)
+		return c.term.GetContext().Err() == nil && (err != nil || published.GetId() == bucket.Id && len(published.PredecessorIds) > 0)
+	}
+	c.term.StartTask(func() {
+		defer c.inheritingIDs.Delete(bucket.Id)
+		// A copy replaces no record, so that of the newest predecessor prevails.
+		for _, predecessorID := range bucket.PredecessorIds {
+			if !c.copyTokens(predecessorID, bucket, isInheriting) {
+				return
+			}
+		}
+		for isInheriting() {
+			operation := &pb.SystemCommand_EndInheritance{EndInheritance: &pb.Bucket{Name: bucket.Name, Id: bucket.Id}}
+			if _, err := c.term.ProposeCommand(&pb.SystemCommand{RequiredVersion: clusterversion.Version5, Operation: operation}); err != nil {
+				c.term.SleepFor(bucketRetryDelay)
+			}
+		}
+	})
+}
+
+// waitForFewPredecessors precedes the deletion of a bucket, whose successor would have one predecessor more.
+func (c *Coordinator) waitForFewPredecessors(ctx context.Context, name string) {
+	for {
+		if bucket, _ := c.readHeader(name); len(bucket.GetPredecessorIds()) < maxPredecessorCount || clock.WaitForDuration(ctx, bucketRetryDelay) != nil {
+			return
+		}
+	}
+}
+
+// readHeader returns nil if no published bucket has name.
+func (c *Coordinator) readHeader(name string) (bucket *pb.Bucket, err error) {
+	err = c.term.ReadView(func(view statemachine.View) (err error) {
+		bucket, err = systemstate.ReadBucketHeader(view, name)
+		return err
+	})
+	return bucket, err
+}
+
+// copyTokens copies the outcomes of request tokens from a deleted bucket to one that has taken its name, so that a retry is not
+// executed again there. A deleted bucket records no new outcome, so the copy is complete unless the term or isNeeded has ended it.
+func (c *Coordinator) copyTokens(predecessorID uint64, bucket *pb.Bucket, isNeeded func() bool) (isComplete bool) {
 	for page := (&pb.TokenPage{NextKey: keys.GetBucketSpan(predecessorID).Start}); len(page.NextKey) > 0; {
-		if err := c.term.GetContext().Err(); err != nil {
-			return err
+		if c.term.GetContext().Err() != nil || !isNeeded() {
+			return false
 		}
 		query := &pb.Query{Operation: &pb.Query_ScanTokens{ScanTokens: &pb.ScanTokens{StartSuffix: page.NextSuffix}}}
 		result, err := c.queryObject(c.term.GetContext(), page.NextKey, query)
@@ -29,11 +96,7 @@ func (c *Coordinator) inheritTokens(predecessorID uint64, bucket *pb.Bucket) err
 		}
 		page = result.TokenPage
 	}
-	if err := c.inheritSequence(predecessorID, bucket); err != nil {
-		return err
-	}
-	c.waitForUnusedDate(bucket)
-	return nil
+	return true
 }
 
 // inheritSequence keeps the version IDs of a deleted bucket from naming versions of the bucket that takes its name.

@@ -60,19 +60,17 @@ func (c *Coordinator) logQuotaFailure(err error) {
 func (c *Coordinator) listQuotaBuckets() ([]*pb.Bucket, error) {
 	var buckets []*pb.Bucket
 	if err := c.term.ReadView(func(view statemachine.View) (err error) {
-		buckets, err = ReadQuotaBuckets(view)
+		buckets, err = systemstate.ReadBuckets(view)
 		return err
 	}); err != nil {
 		return nil, err
 	}
-	return buckets, nil
+	return KeepQuotaBuckets(buckets), nil
 }
 
-// ReadQuotaBuckets returns the buckets that have a quota.
-func ReadQuotaBuckets(view statemachine.View) ([]*pb.Bucket, error) {
-	buckets, err := systemstate.ReadBuckets(view)
-	buckets = slices.DeleteFunc(buckets, func(bucket *pb.Bucket) bool { return bucket.Config.Quota == nil })
-	return buckets, err
+// KeepQuotaBuckets removes the buckets that have no quota, in place.
+func KeepQuotaBuckets(buckets []*pb.Bucket) []*pb.Bucket {
+	return slices.DeleteFunc(buckets, func(bucket *pb.Bucket) bool { return bucket.Config.Quota == nil })
 }
 
 // UsedBytes is the measured usage of one or more buckets.

@@ -1,6 +1,7 @@
 package credentials
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -22,7 +23,7 @@ func (m *KeyManager) ChangeAccessKey(
 			// ServiceUnavailable would make the caller retry until its own timeout, which hides this message.
 			return nil, object.NewError(object.InternalError,
 				"the change of access key %s is in force, but not archived yet, so `rangestore recover` could undo it; "+
-					"repeat the command once `rangestore status` shows a current archive: %v", change.Id, archiveErr)
+					"repeat the command once `rangestore status` shows a current archive: %v", cmp.Or(change.Id, change.GetCreate().GetId()), archiveErr)
 		}
 	}
 	return changed, err
@@ -39,7 +40,8 @@ func (m *KeyManager) SettleChange(ctx context.Context, configVersion uint64) err
 
 // isRevocation reports whether change can take a right away.
 func isRevocation(change *pb.AccessKeyChange) bool {
-	return change.GetDelete() || change.GetRevoke() != nil || change.GetSetDisabled() || change.GetSetExpiresAtUs() != 0
+	return change.GetDelete() || change.GetRevoke() != nil || change.GetSetDisabled() || change.GetSetExpiresAtUs() != 0 ||
+		change.GetCreate().GetIsRoot()
 }
 
 func (m *KeyManager) commitChange(
@@ -60,12 +62,13 @@ func (m *KeyManager) commitChange(
 	}
 	key := result.AccessKey
 	m.term.LogAudit("access key changed", "access_key", key.Id, "name", key.Name, "is_created", change.GetCreate() != nil, "is_provider", key.IsProvider,
-		"granted", change.GetGrant(), "revoked", change.GetRevoke(), "is_deleted", change.GetDelete(), "is_disabled", key.IsDisabled,
-		"expires_at_us", key.ExpiresAtUs)
+		"is_new_root", change.GetCreate().GetIsRoot(), "granted", change.GetGrant(), "revoked", change.GetRevoke(),
+		"is_deleted", change.GetDelete(), "is_disabled", key.IsDisabled, "expires_at_us", key.ExpiresAtUs)
 	if created := change.GetCreate(); created != nil {
-		// A node asks the controller about a key that it does not know, so there is nothing to wait for.
 		key.Secret = created.Secret
-	} else {
+	}
+	// A node asks the controller about a key that it does not know, so only a change of a known one needs a wait.
+	if change.GetCreate() == nil || isRevocation(change) {
 		m.configWaiter.WaitForDistribution(ctx, result.State.ConfigVersion)
 	}
 	return []*pb.AccessKey{key}, nil

@@ -46,6 +46,7 @@ const (
 	CodeClockSkew             = "clock_skew"
 	CodeClockUnverified       = "clock_unverified"
 	CodeReclaimBacklog        = "reclaim_backlog"
+	CodeFeedStalled           = "feed_stalled"
 	CodeArchiveLagging        = "archive_lagging"
 	CodeNodeRemovalBlocked    = "node_removal_blocked"
 
@@ -137,6 +138,9 @@ func getCheckDefinition(code string) checkDefinition {
 			"Check time synchronization on these nodes. If their clocks are correct, the cluster time is wrong: run `rangestore clock confirm`."},
 		CodeClockUnverified: {warning, false, "Cluster time that has advanced by more than monotonic clocks have measured",
 			"Check that the clocks of the metadata nodes are correct, and then run `rangestore clock confirm`."},
+		CodeFeedStalled: {warning, false, "Change feeds that have reached no cut for a minute, although changes wait",
+			"Their consumers, webhooks and second sites fall behind. A feed needs every range of its bucket and a valid cluster time; " +
+				"see the other checks, and the warnings of the metadata nodes."},
 		CodeReclaimBacklog: {warning, false, "Garbage records that await reclaiming",
 			"Reclaiming needs every member of a volume: start the dead storage nodes, or decommission those that will not return."},
 		CodeArchiveLagging: {warning, false, "Causes for which the metadata archive is over 10 s behind, which also delays reclaiming",
@@ -165,6 +169,10 @@ func getCheckDefinition(code string) checkDefinition {
 			"Run `rangestore site status`. Check the link to the peer, and the --bandwidth and --paused of `rangestore site set` at the secondary."},
 		CodeSiteBlocked: {warning, false, "Buckets whose secondary cannot continue",
 			"Follow the remedy in the reason. The link then resumes by itself."},
+		CodeImportBlocked: {warning, false, "Imports that cannot continue",
+			"Follow the remedy in the reason, or make the source reachable. The import then resumes by itself."},
+		CodeImportSkipped: {warning, false, "Imports that have skipped versions",
+			"Run `rangestore import status BUCKET --report FILE`. Remove the causes, or accept them with `rangestore import finish --accept-skipped`."},
 		CodeSiteNoAccess: {warning, false, "Secondaries that only the root key can read",
 			"Access keys are not replicated. Create the keys that a restore needs here, or copy them with `rangestore key export` and `rangestore key import`."},
 		CodeBucketFenced: {critical, false, "Buckets that refuse writes because their peer has been promoted",
@@ -217,7 +225,7 @@ func (l *checkList) checkGaps(topology *rangeplanner.Topology) {
 	}
 }
 
-func (l *checkList) checkRanges(topology *rangeplanner.Topology, planner *rangeplanner.Planner) *pb.Redundancy {
+func (l *checkList) checkRanges(topology *rangeplanner.Topology, planner *rangeplanner.Planner, nodes []*pb.NodeStatus) *pb.Redundancy {
 	l.checkGaps(topology)
 	redundancy := &pb.Redundancy{}
 	for index, report := range topology.Ranges {
@@ -227,7 +235,7 @@ func (l *checkList) checkRanges(topology *rangeplanner.Topology, planner *rangep
 		}
 		switch {
 		case report.Suspension != pb.Suspension_SUSPENSION_NONE:
-			l.addSuspendedRange(report)
+			l.addSuspendedRange(report, nodes)
 		case planner.IsUnavailable(report, health):
 			l.addRange(CodeRangesUnavailable, report, health)
 		case !health.HasLeader:
@@ -333,6 +341,9 @@ func (l *checkList) checkNode(node *pb.NodeStatus, topology *rangeplanner.Topolo
 	l.checkIntegrity(report)
 	l.checkExclusions(node)
 	l.checkProbes(node)
+	if stalled := report.StalledFeeds; stalled != nil {
+		l.addFinding(CodeFeedStalled, stalled.Count, "%s: %d buckets, among them those with the IDs %016x", report.Name, stalled.Count, stalled.BucketIds)
+	}
 	if report.ReclaimBacklog > maxReclaimBacklog {
 		l.addFinding(CodeReclaimBacklog, report.ReclaimBacklog, "%s: %d records", report.Name, report.ReclaimBacklog)
 	}

@@ -33,6 +33,7 @@ type VolumePlanner interface {
 
 // Sites is the part of *sites.Manager that this package uses.
 type Sites interface {
+	ListImports() []*pb.ImportStatus
 	ListLinks() []*pb.LinkStatus
 	SummarizeLinks(links []*pb.LinkStatus) []*pb.PeerSummary
 }
@@ -118,7 +119,7 @@ func (e *Evaluator) GetStatus() *pb.ClusterStatus {
 	localStoreID := e.term.GetStoreID()
 
 	var checks checkList
-	status.RangeRedundancy = checks.checkRanges(topology, e.ranges)
+	status.RangeRedundancy = checks.checkRanges(topology, e.ranges, status.Nodes)
 	checks.checkVolumes(status.Volumes)
 	checks.checkTierLease(e.lease)
 	checks.addWitnessSetFinding(e.witnesses.CheckSet())
@@ -128,7 +129,7 @@ func (e *Evaluator) GetStatus() *pb.ClusterStatus {
 	checks.checkClusterTime(sample)
 	links := e.sites.ListLinks()
 	checks.checkLinks(links)
-	status.Peers = e.sites.SummarizeLinks(links)
+	status.Peers, status.Imports = e.sites.SummarizeLinks(links), checks.checkImports(e.sites.ListImports())
 	status.Archive = e.archive.observeCluster(status.Nodes, topology, e.clock.GetMonotonic())
 	checks.checkArchive(status)
 	if status.ClusterVersion < clusterversion.Latest {

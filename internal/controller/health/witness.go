@@ -1,6 +1,7 @@
 package health
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/rangestore/rangestore/internal/controller/lease"
@@ -30,8 +31,15 @@ func (l *checkList) addWitnessSetFinding(cause error) {
 	}
 }
 
-func (l *checkList) addSuspendedRange(report *pb.RangeReport) {
+// addSuspendedRange reports a range as electing if it awaits the witnesses before any storage node has joined.
+// Its leader then only has to learn that there are none.
+func (l *checkList) addSuspendedRange(report *pb.RangeReport, nodes []*pb.NodeStatus) {
 	descriptor := report.Location.Range
+	isStorageNode := func(node *pb.NodeStatus) bool { return node.Report.Role == pb.NodeRole_NODE_ROLE_STORAGE }
+	if report.Suspension == pb.Suspension_SUSPENSION_AWAITING_WITNESSES && !slices.ContainsFunc(nodes, isStorageNode) {
+		l.addFinding(CodeRangesElecting, 1, "range %016x at %v", descriptor.RangeId, keys.RangeKey(descriptor.StartKey))
+		return
+	}
 	l.addWitnessFinding(witness.DescribeSuspension(report.Suspension), "range %016x at %v", descriptor.RangeId,
 		keys.RangeKey(descriptor.StartKey))
 }

@@ -269,3 +269,17 @@ func (r *Renewer) CheckLastRenewal() error {
 	}
 	return nil
 }
+
+// commitSet holds roundSlot, so that no round has the set without its fences.
+func (r *Renewer) commitSet(ctx context.Context, set *pb.WitnessSet, fences []*pb.Mark) error {
+	return r.runRound(ctx, func(*leaseRound) error {
+		r.combiner.AddFences(fences)
+		operation := &pb.SystemCommand_PutWitnessSet{PutWitnessSet: &pb.PutWitnessSet{Set: set, Fences: r.combiner.GetFences()}}
+		if _, err := r.term.ProposeCommand(&pb.SystemCommand{RequiredVersion: clusterversion.Version5, Operation: operation}); err != nil {
+			return err
+		}
+		r.adoptSet(set)
+		_, err := r.term.ConfirmNodeRecords(ctx)
+		return err
+	})
+}

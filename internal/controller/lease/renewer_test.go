@@ -52,3 +52,21 @@ func TestRoundSendsTheSetOnlyToWitnessesThatLackIt(t *testing.T) {
 		require.Equal(t, newer.Version, tier.renewer.GetWitnessSet().Version)
 	})
 }
+
+func TestRoundSizeIsIndependentOfTheNodeCount(t *testing.T) {
+	const maxSizePerWitness = 1 << 10
+	runTier(t, clusterversion.Version5, strings.Repeat("abcdefghij", 100), func(tier *testTier) {
+		var callCount, totalSize atomic.Int64
+		tier.renewer.grantLease = func(ctx context.Context, address string, request *pb.TierLeaseRequest) (*pb.TierLease, error) {
+			grant, err := tier.grantLease(ctx, address, request)
+			callCount.Add(1)
+			totalSize.Add(int64(request.SizeVT() + grant.SizeVT()))
+			return grant, err
+		}
+		require.NoError(t, tier.renewer.renewTierLease(tier.ctx))
+		synctest.Wait()
+		require.EqualValues(t, witness.MaxCount, callCount.Load())
+		t.Logf("%d bytes per witness", totalSize.Load()/witness.MaxCount)
+		require.Less(t, totalSize.Load(), int64(witness.MaxCount*maxSizePerWitness))
+	})
+}

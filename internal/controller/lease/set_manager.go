@@ -15,7 +15,9 @@ import (
 )
 
 const (
+	// A check ranks all storage nodes, so each nodesPerInterval of them add another setCheckInterval.
 	setCheckInterval = 100 * time.Millisecond
+	nodesPerInterval = 100
 	setRetryInterval = 500 * time.Millisecond
 	// copyTimeout allows for the marks of all ranges.
 	copyTimeout = 20 * time.Second
@@ -25,11 +27,13 @@ var errChangeInProgress = errors.New("the change is in progress")
 
 // SetManagerOptions holds the dependencies of a SetManager.
 type SetManagerOptions struct {
+	Term    Term
 	Renewer *Renewer
 	Logger  *slog.Logger
 	// ExchangeState calls witness.ExchangeState. If it is nil, the controller creates no witness set.
-	ExchangeState    func(context.Context, string, *pb.WitnessExchange) (*pb.WitnessState, error)
-	ListStorageNodes func() []*pb.NodeStatus
+	ExchangeState          func(context.Context, string, *pb.WitnessExchange) (*pb.WitnessState, error)
+	ListStorageNodes       func() []*pb.NodeStatus
+	ListDestroyedAddresses func() []string
 }
 
 // SetManager changes the witness set whenever witness.SelectMembers differs from it.
@@ -46,9 +50,10 @@ func NewSetManager(options SetManagerOptions) *SetManager {
 
 // Run returns when the term ends.
 func (m *SetManager) Run() {
-	for interval := time.Duration(0); m.Renewer.term.SleepFor(interval); {
-		if err := m.updateSet(m.Renewer.term.GetContext()); err == nil {
-			interval = setCheckInterval
+	for interval := time.Duration(0); m.Term.SleepFor(interval); {
+		nodes := m.ListStorageNodes()
+		if err := m.updateSet(m.Term.GetContext(), nodes); err == nil {
+			interval = setCheckInterval * time.Duration(1+len(nodes)/nodesPerInterval)
 			m.failure.Store(nil)
 		} else if interval = setRetryInterval; m.failure.Swap(&err) == nil {
 			m.Logger.Warn("the witness set cannot change yet", "error", err)
@@ -57,7 +62,7 @@ func (m *SetManager) Run() {
 }
 
 func (m *SetManager) isEnabled() bool {
-	return m.ExchangeState != nil && m.Renewer.term.GetClusterVersion() >= clusterversion.Version5
+	return m.ExchangeState != nil && m.Term.GetClusterVersion() >= clusterversion.Version5
 }
 
 // planChange returns the members that should succeed those of set, or nil.
@@ -65,23 +70,23 @@ func (m *SetManager) planChange(set *pb.WitnessSet, nodes []*pb.NodeStatus) []*p
 	if witness.IsChanging(set) {
 		return set.NextMembers
 	}
-	next := witness.SelectMembers(set.GetMembers(), nodes, m.Renewer.listDestroyedAddresses())
+	next := witness.SelectMembers(set.GetMembers(), nodes, m.ListDestroyedAddresses())
 	if slices.EqualFunc(next, set.GetMembers(), (*pb.WitnessMember).EqualVT) {
 		return nil
 	}
 	return next
 }
 
-func (m *SetManager) updateSet(ctx context.Context) error {
+func (m *SetManager) updateSet(ctx context.Context, nodes []*pb.NodeStatus) error {
 	if !m.isEnabled() {
 		return nil
 	}
-	r, nodes := m.Renewer, m.ListStorageNodes()
+	r := m.Renewer
 	set := r.GetWitnessSet()
 	next := m.planChange(set, nodes)
 	switch {
-	case next == nil && witness.IsNewerSet(set, r.term.GetState().WitnessSet):
-		return m.commitSet(ctx, set, nil)
+	case next == nil && witness.IsNewerSet(set, m.Term.GetState().WitnessSet):
+		return r.commitSet(ctx, set, nil)
 	case next == nil || slices.ContainsFunc(nodes, func(node *pb.NodeStatus) bool { return node.IsLive && !node.HasReported }):
 		return nil
 	case set == nil:
@@ -91,9 +96,9 @@ func (m *SetManager) updateSet(ctx context.Context) error {
 		}
 		set = witness.ConvertStorageSet(MakeStorageSet(nodes))
 	}
-	changer := witness.Changer{SystemGeneration: r.getSystemGeneration(), DestroyedAddresses: r.listDestroyedAddresses(),
+	changer := witness.Changer{SystemGeneration: r.getSystemGeneration(), DestroyedAddresses: m.ListDestroyedAddresses(),
 		Exchange: m.exchangeStates,
-		Commit:   func(set *pb.WitnessSet, fences []*pb.Mark) error { return m.commitSet(ctx, set, fences) }}
+		Commit:   func(set *pb.WitnessSet, fences []*pb.Mark) error { return r.commitSet(ctx, set, fences) }}
 	if err := changer.ChangeSet(set, next); err != nil {
 		return err
 	}
@@ -107,7 +112,7 @@ func (m *SetManager) exchangeStates(quorum witness.Quorum, request *pb.WitnessEx
 	if request.NeedsTable || len(request.State.GetMarks()) > 0 {
 		timeout = copyTimeout
 	}
-	ctx, cancel := context.WithTimeout(m.Renewer.term.GetContext(), timeout)
+	ctx, cancel := context.WithTimeout(m.Term.GetContext(), timeout)
 	defer cancel()
 	hasMajority := func(states map[string]*pb.WitnessState) bool {
 		return quorum.IsMet(witness.RuleMajority, witness.CollectAnswers(states).HasMember)
@@ -116,21 +121,6 @@ func (m *SetManager) exchangeStates(quorum witness.Quorum, request *pb.WitnessEx
 		func(ctx context.Context, address string) (*pb.WitnessState, error) {
 			return m.ExchangeState(ctx, address, request)
 		})
-}
-
-// commitSet holds roundSlot, so that no round has the set without its fences.
-func (m *SetManager) commitSet(ctx context.Context, set *pb.WitnessSet, fences []*pb.Mark) error {
-	r := m.Renewer
-	return r.runRound(ctx, func(*leaseRound) error {
-		r.combiner.AddFences(fences)
-		operation := &pb.SystemCommand_PutWitnessSet{PutWitnessSet: &pb.PutWitnessSet{Set: set, Fences: r.combiner.GetFences()}}
-		if _, err := r.term.ProposeCommand(&pb.SystemCommand{RequiredVersion: clusterversion.Version5, Operation: operation}); err != nil {
-			return err
-		}
-		r.adoptSet(set)
-		_, err := r.term.ConfirmNodeRecords(ctx)
-		return err
-	})
 }
 
 // CheckMembers fails while the set differs from the one that the storage nodes should have.

@@ -95,7 +95,8 @@ func (t *testTier) startTerm() {
 	t.renewer = New(Options{Term: t, Clock: bubbleClock{time.Now()}, GrantLease: t.grantLease, ListDestroyedAddresses: t.listDestroyedAddresses,
 		MakeReservation:     func() *pb.DateLedger { return nil },
 		GetReservedDuration: func(*pb.DateLedger) time.Duration { return witness.LeaseDuration }})
-	t.manager = NewSetManager(SetManagerOptions{Renewer: t.renewer, Logger: slog.New(slog.DiscardHandler), ExchangeState: t.exchangeState,
+	t.manager = NewSetManager(SetManagerOptions{Term: t, ListDestroyedAddresses: t.listDestroyedAddresses,
+		Renewer: t.renewer, Logger: slog.New(slog.DiscardHandler), ExchangeState: t.exchangeState,
 		ListStorageNodes: t.listNodes})
 	tasks.Go(t.renewer.Run)
 	tasks.Go(t.manager.Run)
@@ -226,6 +227,22 @@ func TestErasedMajorityStopsServiceUntilItIsNamedAsDestroyed(t *testing.T) {
 		tier.applyChange(func() { tier.destroyedAddresses = []string{"storage-1", "storage-2"} })
 		tier.applyChange(func() { tier.destroyedAddresses = nil })
 		tier.requireMembers(101, 102, 103)
+		require.True(tier, tier.hasLease())
+		require.NoError(tier, tier.manager.CheckSet())
+	})
+}
+
+func TestErasedHalfStopsNoServiceButKeepsTheSet(t *testing.T) {
+	runTier(t, clusterversion.Version5, "abcd", func(tier *testTier) {
+		tier.applyChange(func() { tier.eraseNode(0); tier.eraseNode(1) })
+		tier.startTerm()
+		require.True(tier, tier.hasLease())
+		tier.requireMembers(1, 2, 3, 4)
+		require.ErrorContains(tier, tier.manager.CheckSet(), "storage-0, storage-1")
+
+		tier.applyChange(func() { tier.destroyedAddresses = []string{"storage-0", "storage-1"} })
+		tier.applyChange(func() { tier.destroyedAddresses = nil })
+		tier.requireMembers(101, 102, 3, 4)
 		require.True(tier, tier.hasLease())
 		require.NoError(tier, tier.manager.CheckSet())
 	})

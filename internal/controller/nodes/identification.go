@@ -148,7 +148,8 @@ func (n *node) getTakeoverSilence(successor *pb.NodeReport) time.Duration {
 	}
 }
 
-// makeRegistration returns report without its measurements. previous is the node's stored registration, or nil.
+// makeRegistration returns report without its measurements. previous is the node's stored registration, or nil. It is
+// also the result if nothing has changed.
 func (r *Registry) makeRegistration(report, previous *pb.NodeReport) *pb.NodeReport {
 	registration := &pb.NodeReport{
 		Name: report.Name, Role: report.Role, Address: report.Address, AdminUrl: report.AdminUrl,
@@ -162,14 +163,23 @@ func (r *Registry) makeRegistration(report, previous *pb.NodeReport) *pb.NodeRep
 			registration.NodeId = systemstate.GetNodeID(previous)
 		}
 	}
-	for _, disk := range report.Disks {
-		registered := &pb.DiskReport{DiskId: disk.DiskId, Path: disk.Path, MountPosition: disk.MountPosition}
+	registration.Disks = make([]*pb.DiskReport, len(report.Disks))
+	for index, disk := range report.Disks {
+		registered := pb.DiskReport{DiskId: disk.DiskId, Path: disk.Path, MountPosition: disk.MountPosition}
 		// The volume planner of a later term needs IsFailed for the decommission of a stopped node.
 		registered.IsFailed = disk.IsFailed && report.Role == pb.NodeRole_NODE_ROLE_STORAGE
 		if last := findLastDisk(disk, report, previous); last != nil {
 			registered.DiskId, registered.MountPosition = last.DiskId, last.MountPosition
 		}
-		registration.Disks = append(registration.Disks, registered)
+		// Every heartbeat comes here, so an unchanged disk allocates nothing.
+		if index < len(previous.GetDisks()) && registered.EqualVT(previous.Disks[index]) {
+			registration.Disks[index] = previous.Disks[index]
+		} else {
+			registration.Disks[index] = registered.CloneVT()
+		}
+	}
+	if registration.EqualVT(previous) {
+		return previous
 	}
 	return registration
 }
@@ -189,6 +199,9 @@ func findLastDisk(disk *pb.DiskReport, report, previous *pb.NodeReport) *pb.Disk
 
 // mayChangeStorageSet reports whether the claim of the process of report can add, move, displace or erase a storage node.
 func (c claim) mayChangeStorageSet(report *pb.NodeReport) bool {
+	if c.isInPlace && c.registration == c.previous && !slices.ContainsFunc(report.Disks, (*pb.DiskReport).GetIsFailed) {
+		return false
+	}
 	if c.isInPlace && c.previous.FailureDomain == report.FailureDomain &&
 		!witness.HasLostAllDisks(lease.ListWitnessDisks(c.previous), witness.ListDiskIDs(report.Disks)) {
 		return false

@@ -18,6 +18,10 @@ import (
 // By then the excluded nodes have reported theirs, and the silent ones are excluded again.
 const adoptionRounds = 6
 
+// maxEntriesPerRound limits the mean number of exclusions that all heartbeat responses together carry per evaluation. Among
+// tens of thousands of disks some change in every one, and each node gets the whole list.
+const maxEntriesPerRound = 20_000
+
 // SlowNodeMonitorOptions holds the dependencies of a SlowNodeMonitor.
 type SlowNodeMonitorOptions struct {
 	Term   Term
@@ -54,11 +58,44 @@ type publishedExclusions struct {
 	links          *slownode.LinkStatus
 }
 
+// exclusionPublisher decides when the nodes get a new list. The planners do not wait for it.
+type exclusionPublisher struct {
+	// list is immutable.
+	list       *pb.ExclusionList
+	isOutdated bool
+	// delayRounds is the number of evaluations for which a change of disks alone still waits.
+	delayRounds int
+}
+
+// updateList is called once per evaluation. It publishes the exclusion of a whole node, and its end, at once.
+func (p *exclusionPublisher) updateList(verdict *slownode.Verdict, hasChanged bool, nodeCount int) {
+	p.isOutdated, p.delayRounds = p.isOutdated || hasChanged || p.list == nil, p.delayRounds-1
+	if !p.isOutdated {
+		return
+	}
+	exclusions := slices.Concat(slices.Collect(maps.Values(verdict.Exclusions))...)
+	if p.delayRounds > 0 && maps.Equal(collectNodeExclusions(exclusions), collectNodeExclusions(p.list.GetExclusions())) {
+		return
+	}
+	p.list = &pb.ExclusionList{Version: object.NewRandomID(), Exclusions: exclusions}
+	p.isOutdated, p.delayRounds = false, len(exclusions)*nodeCount/maxEntriesPerRound
+}
+
+func collectNodeExclusions(exclusions []*pb.Exclusion) map[*pb.Exclusion]bool {
+	collected := map[*pb.Exclusion]bool{}
+	for _, exclusion := range exclusions {
+		if exclusion.DiskId == 0 {
+			collected[exclusion] = true
+		}
+	}
+	return collected
+}
+
 // Run publishes the exclusions to the planners and to the nodes.
 func (m *SlowNodeMonitor) Run() {
 	var detector slownode.Detector
 	var linkDetector slownode.LinkDetector
-	var list *pb.ExclusionList
+	var publisher exclusionPublisher
 	previous := &slownode.Verdict{}
 	for round := 1; m.term.SleepFor(slownode.EvaluationInterval); round++ {
 		nodes, now := m.nodes.ListNodes(), m.clock.GetMonotonic()
@@ -68,10 +105,10 @@ func (m *SlowNodeMonitor) Run() {
 			m.nodes.setExclusions(verdict.Exclusions)
 			m.logExclusions(previous, verdict)
 		}
-		if round == adoptionRounds || round > adoptionRounds && hasChanged {
-			list = &pb.ExclusionList{Version: object.NewRandomID(), Exclusions: slices.Concat(slices.Collect(maps.Values(verdict.Exclusions))...)}
+		if round >= adoptionRounds {
+			publisher.updateList(verdict, hasChanged, len(nodes))
 		}
-		m.published.Store(&publishedExclusions{list: list, probeAddresses: verdict.ProbeAddresses, links: linkDetector.EvaluateLinks(nodes, now)})
+		m.published.Store(&publishedExclusions{list: publisher.list, probeAddresses: verdict.ProbeAddresses, links: linkDetector.EvaluateLinks(nodes, now)})
 		previous = verdict
 	}
 }

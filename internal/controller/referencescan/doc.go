@@ -22,5 +22,5 @@
 //  4. Each part is read at most three times. Memory grows with the requested volumes and the ranges, and by one entry for every
 //     262,144 chunks. A failed request is repeated from its position.
 //
-// A scan stores nothing, so a new controller starts it again. See journal/reference-scan.md.
+// A scan stores nothing, so a new controller starts it again. See journal/decisions/reference-scan.md.
 package referencescan

@@ -79,5 +79,8 @@ func (s *scan) raiseFloor(ctx context.Context, covered *span, key keys.RangeKey)
 	if err != nil {
 		return nil, err
 	}
+	if state.FloorUptimeUs < s.floorUptime {
+		return nil, fmt.Errorf("the range of key %s has yet to recall a delegated upload from before the scan", key)
+	}
 	return state.RangeEndKey, s.checkRangeState(covered, state)
 }

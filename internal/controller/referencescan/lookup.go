@@ -80,20 +80,21 @@ func (s *scan) lookUpSpan(ctx context.Context, covered *span, volumeIDs []uint64
 	return s.lookUpBatch(ctx, batch)
 }
 
-// lookUpBatch takes chunks in key order.
+// lookUpBatch takes chunks in key order. A range can name thousands of volumes, so the readers of pages share callCount lookups.
 func (s *scan) lookUpBatch(ctx context.Context, chunks []*pb.ReferencedChunk) error {
 	byVolumeID := map[uint64][]*pb.ReferencedChunk{}
 	for _, chunk := range chunks {
 		byVolumeID[chunk.VolumeId] = append(byVolumeID[chunk.VolumeId], chunk)
 	}
-	for _, volumeID := range slices.Sorted(maps.Keys(byVolumeID)) {
-		for request := range slices.Chunk(byVolumeID[volumeID], maxLookupCount) {
-			if err := s.lookUpVolumeChunks(ctx, s.indexByVolumeID[volumeID], request); err != nil {
+	volumeIDs := slices.Sorted(maps.Keys(byVolumeID))
+	return runConcurrently(ctx, len(volumeIDs), s.callCount/s.getPageConcurrency(), func(ctx context.Context, index int) error {
+		for request := range slices.Chunk(byVolumeID[volumeIDs[index]], maxLookupCount) {
+			if err := s.lookUpVolumeChunks(ctx, s.indexByVolumeID[volumeIDs[index]], request); err != nil {
 				return err
 			}
 		}
-	}
-	return nil
+		return nil
+	})
 }
 
 // missingChunk was referenced before the lookup, and some members lack it.

@@ -196,6 +196,7 @@ func (s *scan) waitForArchive(ctx context.Context) error {
 				}
 				s.mutex.Lock()
 				s.report.AreDeletionsHeld = s.report.AreDeletionsHeld || state.Recovery.GetHoldsDeletions()
+				s.report.LastQuarantinedVolumeID = max(s.report.LastQuarantinedVolumeID, state.LastQuarantinedVolumeId)
 				s.mutex.Unlock()
 				if archivedEnd == nil {
 					archivedEnd = state.RangeEndKey

@@ -93,6 +93,8 @@ type Report struct {
 	AreDeletionsHeld bool
 	// IsArchiveLagging means that a recovery could still restore references, so that no disk may be given up either.
 	IsArchiveLagging bool
+	// LastQuarantinedVolumeID is the highest ID of a volume that may have quarantined chunks, or 0.
+	LastQuarantinedVolumeID uint64
 	// LostChunks has up to MaxLostChunkCount chunks, in the order of their keys.
 	LostChunks []LostChunk
 }
@@ -196,11 +198,22 @@ func (s *Scanner) ScanVolumes(ctx context.Context, requests []Request) (*Report,
 	return &report, nil
 }
 
-// runStep calls run for each index below count, up to concurrency at a time, and stops at the first error.
+// runStep is runConcurrently with a report of its progress.
 func (s *scan) runStep(ctx context.Context, description string, count, concurrency int,
 	run func(ctx context.Context, index int) error,
 ) error {
 	s.progress.beginStep(description, count)
+	return runConcurrently(ctx, count, concurrency, func(ctx context.Context, index int) error {
+		err := run(ctx, index)
+		if err == nil {
+			s.progress.finishItem()
+		}
+		return err
+	})
+}
+
+// runConcurrently calls run for each index below count, up to concurrency at a time, and stops at the first error.
+func runConcurrently(ctx context.Context, count, concurrency int, run func(ctx context.Context, index int) error) error {
 	group, groupContext := errgroup.WithContext(ctx)
 	var nextIndex atomic.Int64
 	for range min(concurrency, count) {
@@ -213,7 +226,6 @@ func (s *scan) runStep(ctx context.Context, description string, count, concurren
 				if err := run(groupContext, index); err != nil {
 					return err
 				}
-				s.progress.finishItem()
 			}
 		})
 	}

@@ -174,3 +174,29 @@ func TestStalledDiskCostsNoTimeoutPerMember(t *testing.T) {
 		require.NoError(t, caller.callDisk(t.Context(), 2, func(context.Context) error { return nil }))
 	})
 }
+
+// delayedMembers answers each lookup after lookupDelay.
+type delayedMembers struct {
+	Members
+	lookupDelay time.Duration
+}
+
+func (d delayedMembers) FindShards(ctx context.Context, address string, request *pb.FindShardsRequest,
+) (*pb.FindShardsResponse, error) {
+	time.Sleep(d.lookupDelay)
+	return d.Members.FindShards(ctx, address, request)
+}
+
+func TestVolumesOfOneRangeAreLookedUpConcurrently(t *testing.T) {
+	runQuietModel(t, 100, func(t *testing.T, m *model, scanner *Scanner) {
+		const lookupDelay = 20 * time.Second
+		for id := uint64(1); id <= scannedVolumeCount; id++ {
+			m.members[id][0].isIntact[chunkID{index: 9}] = true // An orphan.
+		}
+		scanner.options.Members, scanner.limits = delayedMembers{m, lookupDelay}, New(Options{}).limits
+		startedAt := time.Now()
+		requireCompleteVolumes(t, m, scanner)
+		require.EqualValues(t, scannedVolumeCount, m.lookupCount)
+		require.Less(t, time.Since(startedAt), 2*lookupDelay)
+	})
+}

@@ -37,6 +37,8 @@ type agent struct {
 	manager  *Manager
 	bucketID uint64
 	monitor  *site.Monitor
+	// runsImport means that the agent serves the import of the bucket, and not its link to a peer.
+	runsImport bool
 	// lacksAccess means that no key but the root key could read the secondary at the last check.
 	lacksAccess atomic.Bool
 
@@ -49,17 +51,33 @@ type agent struct {
 	peerState     *pb.LinkState
 	divergedCount uint64
 	failure       failure
+	// These two are of an import.
+	activity      importActivity
+	sourceContact contact
 }
 
 // failure is the last of the errors since the agent made progress.
 type failure struct {
 	err         error
 	since, last time.Time
-	finishCount uint64
+	// progress is that at last.
+	progress progressMark
 }
 
-func newAgent(m *Manager, bucket *pb.Bucket) *agent {
-	return &agent{manager: m, bucketID: bucket.Id, monitor: site.NewMonitor()}
+// progressMark changes whenever an agent makes progress.
+type progressMark struct {
+	finishCount uint64
+	// Only an import counts its received bytes.
+	isOfImport    bool
+	receivedBytes uint64
+}
+
+func (a *agent) getProgressMark(bucket string) progressMark {
+	mark := progressMark{finishCount: a.monitor.GetFinishCount(), isOfImport: a.runsImport}
+	if a.runsImport {
+		mark.receivedBytes = a.manager.getImportedBytes(bucket)
+	}
+	return mark
 }
 
 func (a *agent) getAssignment() assignment {
@@ -81,6 +99,7 @@ func (a *agent) setAssignment(next assignment) {
 	ctx, cancel := context.WithCancel(a.manager.Term.GetContext())
 	r := &run{agent: a, assignment: next, peerChanged: wakeup.NewSignal()}
 	a.cancelRun, a.peerChanged, a.failure = cancel, r.peerChanged, failure{}
+	a.activity, a.sourceContact = importActivity{}, contact{}
 	a.manager.Term.StartTask(func() { r.runRole(ctx) })
 }
 
@@ -119,6 +138,7 @@ type run struct {
 	*agent
 	assignment
 	peerChanged wakeup.Signal
+	scanSlot    site.ScanSlot
 }
 
 func (a *agent) makeReplica(s assignment) site.Replica {
@@ -127,21 +147,22 @@ func (a *agent) makeReplica(s assignment) site.Replica {
 
 // runRole repeats the work of the role until the assignment changes.
 func (r *run) runRole(ctx context.Context) {
+	defer r.scanSlot.ReleaseSlot()
 	var work func(context.Context) error
-	switch r.getLink().Role {
-	case pb.LinkRole_LINK_ROLE_PRIMARY:
+	switch role := r.getLink().Role; {
+	case r.runsImport:
+		work = r.selectImportWork()
+	case role == pb.LinkRole_LINK_ROLE_PRIMARY:
 		work = r.watchForPromotion
-	case pb.LinkRole_LINK_ROLE_SECONDARY:
+	case role == pb.LinkRole_LINK_ROLE_SECONDARY:
 		// Without its peer, the delay of the pending removals is unknown.
 		if work = r.pullChanges; r.peer != nil {
 			r.manager.Term.StartTask(func() { r.runSweeps(ctx) })
 		}
-	case pb.LinkRole_LINK_ROLE_PROMOTING:
+	case role == pb.LinkRole_LINK_ROLE_PROMOTING:
 		work = r.finishPromotion
-	default:
-		return
 	}
-	for delay := time.Duration(0); ctx.Err() == nil; {
+	for delay := time.Duration(0); work != nil && ctx.Err() == nil; {
 		startedAt := time.Now()
 		if err := work(ctx); ctx.Err() == nil {
 			r.recordFailure(err)
@@ -161,13 +182,18 @@ func (r *run) recordFailure(err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	previous, now := r.failure, time.Now()
-	if r.failure = (failure{err, now, now, r.monitor.GetFinishCount()}); err == nil {
+	if r.failure = (failure{err, now, now, r.getProgressMark(r.bucket.Name)}); err == nil {
 		return
 	}
-	if previous.isCurrent(r.failure.finishCount) {
+	if previous.isCurrent(r.failure.progress) {
 		r.failure.since = previous.since
 	}
-	if !errors.Is(err, object.Conflict) && (previous.err == nil || previous.err.Error() != err.Error()) {
+	switch {
+	case errors.Is(err, object.Conflict):
+	// The text of a source's error has the ID of its request.
+	case r.runsImport && (previous.err == nil || now.Truncate(time.Minute).After(previous.last)):
+		r.manager.Logger.Warn("import failed, and will be retried", "bucket", r.bucket.Name, "error", err)
+	case !r.runsImport && (previous.err == nil || previous.err.Error() != err.Error()):
 		r.manager.Logger.Warn("link failed, and will be retried", "bucket", r.bucket.Name, "peer", r.getLink().Peer, "error", err)
 	}
 }

@@ -116,7 +116,7 @@ func (m *Manager) acceptOffer(ctx context.Context, peerName string, offer *pb.Li
 	if err := checkPeerEpoch(link, name.Epoch); err != nil {
 		return nil, err
 	}
-	create := &pb.CreateBucket{IsLockEnabled: offer.IsLockEnabled, Link: link, MaxRetention: offer.MaxRetention}
+	create := &pb.CreateBucket{IsLockEnabled: offer.IsLockEnabled, Link: link, MaxRetention: offer.MaxRetention, HasForeignIds: offer.HasForeignIds}
 	bucket, err := m.changeBucket(ctx, &pb.BucketChange{Name: name.Bucket, Change: &pb.BucketChange_Create{Create: create}})
 	if errors.Is(err, object.BucketAlreadyOwnedByYou) {
 		return nil, object.NewError(object.BucketAlreadyExists, "bucket %q exists here, and is not a secondary of this link; "+
@@ -127,4 +127,11 @@ func (m *Manager) acceptOffer(ctx context.Context, peerName string, offer *pb.Li
 	}
 	m.Term.LogAudit("secondary created", "bucket", name.Bucket, "peer", peerName)
 	return &pb.PeerResponse{State: peer.DescribeLink(bucket), IsCreated: true}, m.waitUntilArchived(ctx)
+}
+
+// getContact returns the outcome of the last exchanges with the peer of a running agent.
+func (m *Manager) getContact(peerName string) contact {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return *m.contacts[peerName]
 }

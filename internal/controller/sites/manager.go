@@ -1,4 +1,4 @@
-// Package sites runs the links of the cluster: one agent for each linked bucket, and one exchange of states for each peer.
+// Package sites runs the links and imports of the cluster: one agent for each linked bucket, and one exchange of states for each peer.
 // Package site describes what a secondary does.
 //
 // # Roles
@@ -11,6 +11,17 @@
 //	secondary -> promoting  promote, after the peer's final cut; or promote --force, also from fenced.
 //	promoting -> primary    The agent has finished the released pages, dropped the others, and put the diverged versions
 //	                        into its own feed.
+//
+// # Imports
+//
+// An import has an agent too. Its phase is part of the link, and changes by the same compare-and-set.
+//
+//	copying   -> finishing  finish. A pass that begins now is final.
+//	finishing -> copying    finish --abort, or that pass has skipped a version, and the request does not accept that.
+//	finishing -> promoting  It has ended, and is archived. The bucket takes epoch 1.
+//	promoting -> rereading  The phase is archived, so no recovery brings the passes back. The bucket accepts writes.
+//	rereading -> finished   The reread has ended and is archived, or finish --skip-reread.
+//	copying, finishing -> canceling -> canceled   cancel. It promotes without a final pass or a reread.
 //
 // Invariants:
 //
@@ -27,6 +38,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/rangestore/rangestore/internal/clusterkey"
 	"github.com/rangestore/rangestore/internal/clusterversion"
@@ -78,19 +91,27 @@ type Manager struct {
 	Options
 	directory  *peer.Directory
 	dispatcher *fetch.Dispatcher
+	// Each has maxRunningPassCount.
+	passSlots, finalPassSlots *semaphore.Weighted
 
 	// refreshMutex serializes the reads of the buckets. These fields are from the last of them.
 	refreshMutex                   sync.Mutex
 	linkChangeCount, configVersion uint64
 
-	mutex    sync.Mutex
-	agents   map[string]*agent
-	contacts map[string]*contact
+	mutex sync.Mutex
+	// These two are replaced, and never modified.
+	agents, importAgents map[string]*agent
+	contacts             map[string]*contact
+	scanSlots            map[scanClass]*semaphore.Weighted
 }
 
 // New returns the Manager of one term.
 func New(options Options) *Manager {
-	m := &Manager{Options: options, dispatcher: fetch.NewDispatcher(options.Client), agents: map[string]*agent{}, contacts: map[string]*contact{}}
+	m := &Manager{
+		Options: options, dispatcher: fetch.NewDispatcher(options.Client), contacts: map[string]*contact{},
+		passSlots: semaphore.NewWeighted(maxRunningPassCount), finalPassSlots: semaphore.NewWeighted(maxRunningPassCount),
+		scanSlots: map[scanClass]*semaphore.Weighted{},
+	}
 	m.directory = &peer.Directory{GetConfig: m.getSiteConfig, GetKey: options.GetKey}
 	return m
 }
@@ -152,33 +173,37 @@ func (m *Manager) refreshAgents(state *term.State) error {
 		return err
 	}
 	m.linkChangeCount, m.configVersion = max(m.linkChangeCount, state.LinkChangeCount), max(m.configVersion, state.Config.Version)
-	m.replaceAgents(slices.DeleteFunc(buckets, func(bucket *pb.Bucket) bool { return !object.IsLinked(bucket.Config.Link) }))
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.agents, m.importAgents = m.replaceAgents(m.agents, buckets, false), m.replaceAgents(m.importAgents, buckets, true)
 	return nil
 }
 
-func (m *Manager) replaceAgents(buckets []*pb.Bucket) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	previous := m.agents
-	m.agents = map[string]*agent{}
+// replaceAgents returns the agents of the links among buckets, or of the imports, and stops the others of previous.
+func (m *Manager) replaceAgents(previous map[string]*agent, buckets []*pb.Bucket, runsImports bool) map[string]*agent {
+	agents := map[string]*agent{}
 	for _, bucket := range buckets {
 		link := bucket.Config.Link
-		a := previous[bucket.Name]
-		if a != nil && a.bucketID == bucket.Id {
-			delete(previous, bucket.Name)
-		} else {
-			a = newAgent(m, bucket)
+		if runsImports && link.GetImport() == nil || !runsImports && !object.HasPeer(link) {
+			continue
 		}
-		m.agents[bucket.Name] = a
+		a := previous[bucket.Name]
+		if a == nil || a.bucketID != bucket.Id {
+			a = &agent{manager: m, bucketID: bucket.Id, monitor: site.NewMonitor(), runsImport: runsImports}
+		}
+		agents[bucket.Name] = a
 		a.setAssignment(assignment{bucket, peer.FindPeer(m.getSiteConfig(), link.Peer), m.getRecoveryNumber()})
-		if m.contacts[link.Peer] == nil {
+		if !runsImports && m.contacts[link.Peer] == nil {
 			m.contacts[link.Peer] = &contact{succeededAt: time.Now()}
 			m.Term.StartTask(func() { m.runExchanges(link.Peer) })
 		}
 	}
-	for _, a := range previous {
-		a.stopRun()
+	for name, a := range previous {
+		if agents[name] != a {
+			a.stopRun()
+		}
 	}
+	return agents
 }
 
 // findAgent returns nil unless the bucket is linked.
@@ -201,7 +226,7 @@ func (m *Manager) listAgents() (agents []*agent) {
 // HandleRequest serves an operator, or a peer that a gateway has authenticated.
 func (m *Manager) HandleRequest(ctx context.Context, request *pb.SiteRequest) (response *pb.SiteResponse, err error) {
 	if m.Term.GetState().Config.ClusterVersion < clusterversion.Version5 {
-		return nil, object.NewError(object.InvalidRequest, "a second site needs cluster version %d; run `rangestore upgrade finalize`", clusterversion.Version5)
+		return nil, object.NewError(object.InvalidRequest, "a second site or an import needs cluster version %d; run `rangestore upgrade finalize`", clusterversion.Version5)
 	}
 	if err := m.confirmAgents(ctx); err != nil {
 		return nil, err
@@ -220,6 +245,8 @@ func (m *Manager) HandleRequest(ctx context.Context, request *pb.SiteRequest) (r
 		response.PeerResponse, err = m.answerPeer(ctx, request.Peer, operation.Forward)
 	case *pb.SiteRequest_GetStatus:
 		response, err = m.getStatus(request.Bucket)
+	case *pb.SiteRequest_Import:
+		response.Imports, err = m.handleImportRequest(ctx, request.Bucket, operation.Import)
 	case *pb.SiteRequest_Replicate:
 		err = m.replicateBucket(ctx, request.Bucket, request.Peer)
 	default:

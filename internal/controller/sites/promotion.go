@@ -3,7 +3,6 @@ package sites
 import (
 	"cmp"
 	"context"
-	"errors"
 	"time"
 
 	"github.com/rangestore/rangestore/internal/clock"
@@ -47,10 +46,8 @@ func (a *agent) beginPromotion(ctx context.Context, request *pb.Promote) error {
 		if s, err = a.waitForFinalCut(ctx, s); err != nil {
 			return err
 		}
-		if !request.AcceptsDiverged {
-			if err := a.checkNoCurrentDiverged(ctx, s); err != nil {
-				return err
-			}
+		if err := a.settleDiverged(ctx, s, request.AcceptsDiverged); err != nil {
+			return err
 		}
 	}
 	if link := s.getLink(); link.Role == pb.LinkRole_LINK_ROLE_SECONDARY && !site.IsComplete(link, s.recoveryNumber) && !request.AcceptsIncomplete {
@@ -115,24 +112,33 @@ func (a *agent) waitForFinalCut(ctx context.Context, s assignment) (assignment, 
 	return s, err
 }
 
-var errCurrentDiverged = errors.New("a diverged version is current")
-
-func (a *agent) checkNoCurrentDiverged(ctx context.Context, s assignment) error {
-	var current *pb.VersionKey
-	err := a.makeReplica(s).VisitDiverged(ctx, func(versions []*pb.DivergedVersion) error {
+// settleDiverged executes the removals that are due, because a promotion cancels them. Without acceptsDiverged, it refuses a
+// promotion that would change a key's current version, or undo a deletion that the secondary has missed.
+func (a *agent) settleDiverged(ctx context.Context, s assignment, acceptsDiverged bool) error {
+	if s.peer == nil { // The delay of the pending removals is unknown.
+		return newPendingError("the peer of bucket %q has been removed meanwhile", s.bucket.Name)
+	}
+	replica, uptime := a.makeReplica(s), a.manager.GetTime().GetUptimeUs()
+	if _, err := replica.ResolveDiverged(ctx, pb.Resolution_RESOLUTION_EXPIRE); err != nil {
+		return err
+	}
+	return replica.VisitDiverged(ctx, func(versions []*pb.DivergedVersion) error {
 		for _, version := range versions {
-			if version.IsLatest {
-				current = version.Version
-				return errCurrentDiverged
+			switch key, reason := version.Version.ObjectKey, version.Record.Reason; {
+			// Even without a delay, a removal is due only with the next sample of the uptime.
+			case reason == pb.DivergenceReason_DIVERGENCE_REASON_REMOVED && replica.DeleteDelayUs == 0 && uptime < version.Record.SinceUptimeUs:
+				return newPendingError("a version of key %q in bucket %q is being removed", key, s.bucket.Name)
+			case acceptsDiverged:
+			case reason == pb.DivergenceReason_DIVERGENCE_REASON_ABSENT:
+				return object.NewError(object.InvalidBucketState, "the source has deleted or lost a version of key %q in bucket %q; see `rangestore site diverged`, "+
+					"and either run `rangestore site prune` to remove such versions, or add --accept-diverged to keep them", key, s.bucket.Name)
+			case version.IsLatest:
+				return object.NewError(object.InvalidBucketState, "the current version of key %q in bucket %q differs from the source; "+
+					"see `rangestore site diverged`, and add --accept-diverged to keep such versions", key, s.bucket.Name)
 			}
 		}
 		return nil
 	})
-	if current != nil {
-		return object.NewError(object.InvalidBucketState, "the current version of key %q in bucket %q differs from the source; "+
-			"see `rangestore site diverged`, and add --accept-diverged to keep such versions", current.ObjectKey, s.bucket.Name)
-	}
-	return err
 }
 
 // finishPromotion takes one of the two steps from the role promoting to primary.

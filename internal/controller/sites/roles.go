@@ -65,6 +65,8 @@ func (m *Manager) replicateBucket(ctx context.Context, name, peerName string) er
 	}
 	link := bucket.Config.Link
 	switch {
+	case object.HasActiveImport(link):
+		return newNotLinkedError(bucket)
 	case bucket.Config.Versioning != pb.Versioning_VERSIONING_ENABLED:
 		return object.NewError(object.InvalidBucketState, "replication needs versioning to be enabled on bucket %q", name)
 	case object.IsLinked(link) && link.Peer != peerName:
@@ -107,10 +109,10 @@ func (m *Manager) changeLinkedBucket(ctx context.Context, request *pb.SiteReques
 	a := m.findAgent(request.Bucket)
 	if a == nil {
 		bucket, err := m.readBucket(request.Bucket)
-		if err != nil || request.GetUnlink() != nil {
+		if err != nil || request.GetUnlink() != nil && !object.HasActiveImport(bucket.Config.Link) {
 			return &pb.SiteResponse{}, cmp.Or(err, m.waitUntilArchived(ctx))
 		}
-		return nil, newNotLinkedError(bucket.Name)
+		return nil, newNotLinkedError(bucket)
 	}
 	s := a.getAssignment()
 	role := s.getLink().Role
@@ -140,8 +142,11 @@ func (m *Manager) changeLinkedBucket(ctx context.Context, request *pb.SiteReques
 	return &pb.SiteResponse{Links: []*pb.LinkStatus{a.getStatus()}}, m.waitUntilArchived(ctx)
 }
 
-func newNotLinkedError(bucket string) error {
-	return object.NewError(object.InvalidBucketState, "bucket %q is not linked; see `rangestore site replicate`", bucket)
+func newNotLinkedError(bucket *pb.Bucket) error {
+	if object.HasActiveImport(bucket.Config.Link) {
+		return newImportStateError("bucket %q can have a second site once its import has ended; see `rangestore import status`", bucket.Name)
+	}
+	return object.NewError(object.InvalidBucketState, "bucket %q is not linked; see `rangestore site replicate`", bucket.Name)
 }
 
 // giveUpVersions skips one version, or without one prunes the absent ones.

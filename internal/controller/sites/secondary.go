@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/object"
@@ -17,6 +18,8 @@ import (
 const (
 	// maxPeerEpoch leaves one epoch to each parity.
 	maxPeerEpoch = object.MaxEpoch - 2
+	// maxRunningScanCount bounds the scans of one scanClass.
+	maxRunningScanCount = 16
 	// The sweeps of a bucket with diverged versions take at most 1/sweepPauseFactor of the time.
 	sweepPauseFactor  = 20
 	minSweepInterval  = time.Second
@@ -45,12 +48,29 @@ func hasCurrentFeed(link *pb.Link, state *pb.LinkState) bool {
 	return epoch >= link.Epoch && !isOwnEpoch(link, epoch) && state.GetRole() != pb.LinkRole_LINK_ROLE_PROMOTING
 }
 
+// scanClass selects the links whose scans share slots. So no scan for a gap waits for a backfill, and none for another peer.
+type scanClass struct {
+	peerName   string
+	isComplete bool
+}
+
+func (m *Manager) getScanSlots(class scanClass) *semaphore.Weighted {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.scanSlots[class] == nil {
+		m.scanSlots[class] = semaphore.NewWeighted(maxRunningScanCount)
+	}
+	return m.scanSlots[class]
+}
+
 // pullChanges returns nil when it has changed the link.
 func (r *run) pullChanges(ctx context.Context) error {
 	link := r.getLink()
 	puller := &site.Puller{
 		Replica: r.makeReplica(r.assignment), Link: link, RecoveryNumber: r.recoveryNumber, IsPaused: r.peer.GetIsPaused(), Monitor: r.monitor,
+		ScanSlot: &r.scanSlot,
 	}
+	r.scanSlot.Slots = r.manager.getScanSlots(scanClass{link.Peer, site.IsComplete(link, r.recoveryNumber)})
 	// Reads wait for this, whether or not the peer answers.
 	if err := puller.FinishRelease(ctx); err != nil {
 		return err

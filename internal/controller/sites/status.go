@@ -32,13 +32,19 @@ func describeError(err error) string {
 	return strings.TrimSuffix(strings.Replace(err.Error(), code+": ", "", 1), ": "+code)
 }
 
-func (f failure) isCurrent(finishCount uint64) bool {
-	return f.err != nil && f.finishCount == finishCount && time.Since(f.last) < failureLifetime
+// isCurrent keeps the failure of an import while no bytes arrive, because one attempt at its source can take minutes.
+func (f failure) isCurrent(progress progressMark) bool {
+	return f.err != nil && f.progress.finishCount == progress.finishCount &&
+		(time.Since(f.last) < failureLifetime || progress.isOfImport && progress == f.progress)
+}
+
+func (f failure) isBlocking(progress progressMark) bool {
+	return f.isCurrent(progress) && (!isTransient(f.err) || f.last.Sub(f.since) >= transientTimeout)
 }
 
 // describeBlock returns the cause and the remedy of a failure that blocks the link, or "".
-func (f failure) describeBlock(finishCount uint64) string {
-	if !f.isCurrent(finishCount) || isTransient(f.err) && f.last.Sub(f.since) < transientTimeout {
+func (f failure) describeBlock(progress progressMark) string {
+	if !f.isBlocking(progress) {
 		return ""
 	}
 	cause := describeError(f.err)
@@ -57,13 +63,13 @@ func (f failure) describeBlock(finishCount uint64) string {
 
 // getPullStatus describes the bucket as a secondary.
 func (a *agent) getPullStatus() *pb.PullStatus {
-	status, finishCount := a.monitor.GetStatus(getLatestWall(a.manager.GetTime())), a.monitor.GetFinishCount()
+	status, progress := a.monitor.GetStatus(getLatestWall(a.manager.GetTime())), a.getProgressMark(a.getAssignment().bucket.Name)
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	s := a.assignment
 	status.IsPaused, status.IsComplete = s.peer.GetIsPaused(), site.IsComplete(s.getLink(), s.recoveryNumber)
 	status.IsScanning = status.IsScanning || !status.IsComplete
-	status.DivergedCount, status.BlockingReason = a.divergedCount, a.failure.describeBlock(finishCount)
+	status.DivergedCount, status.BlockingReason = a.divergedCount, a.failure.describeBlock(progress)
 	return status
 }
 
@@ -82,9 +88,7 @@ func (a *agent) getStatus() *pb.LinkStatus {
 	case peerState != nil && peerState.Role == pb.LinkRole_LINK_ROLE_NONE:
 		status.Pull.BlockingReason = "site " + link.Peer + " answers: " + describeError(site.NewUnlinkedError(s.bucket.Name))
 	}
-	a.manager.mutex.Lock()
-	contact := *a.manager.contacts[link.Peer]
-	a.manager.mutex.Unlock()
+	contact := a.manager.getContact(link.Peer)
 	if silence := time.Since(contact.succeededAt); silence > unreachableTimeout {
 		status.IsUnreachable, status.Pull.LagUs = true, max(status.Pull.LagUs, silence.Microseconds())
 		if contact.err != nil {
@@ -138,6 +142,9 @@ func (m *Manager) getStatus(bucket string) (*pb.SiteResponse, error) {
 	if a := m.findAgent(bucket); a != nil {
 		return &pb.SiteResponse{Links: []*pb.LinkStatus{a.getStatus()}}, nil
 	}
-	_, err := m.readBucket(bucket)
-	return nil, cmp.Or(err, newNotLinkedError(bucket))
+	stored, err := m.readBucket(bucket)
+	if err != nil {
+		return nil, err
+	}
+	return nil, newNotLinkedError(stored)
 }

@@ -26,10 +26,9 @@ type State struct {
 	Config *pb.ClusterConfig
 	// AccessChanges are those of the last versions of Config.
 	AccessChanges []*pb.AccessChange
-	// NodeRecords is set only for ConfirmNodeRecords, whose caller may modify it.
+	// NodeRecords is set only for ConfirmNodeRecords, whose caller may modify it, and only until the cluster has a witness set.
 	NodeRecords []*pb.NodeRecord
-	// Fences is set with NodeRecords.
-	Fences []*pb.Mark
+	Fences      []*pb.Mark
 	// WitnessSet is nil until the cluster has one.
 	WitnessSet *pb.WitnessSet
 	// LinkChangeCount is that of pb.SystemState.
@@ -96,7 +95,7 @@ func (t *Term) LoadState(view statemachine.View) error {
 		return fmt.Errorf("controller %s has begun a later term", FormatID(state.ControllerId))
 	}
 	next := &State{Sample: state.Sample, Recovery: state.Recovery, WitnessSet: state.WitnessSet, LinkChangeCount: state.LinkChangeCount,
-		GrowthSamples: state.GrowthSamples}
+		GrowthSamples: state.GrowthSamples, Fences: state.Fences}
 	if previous := t.confirmed.Load(); previous != nil {
 		next.Config, next.AccessChanges = previous.Config, previous.AccessChanges
 	}
@@ -115,8 +114,7 @@ func (t *Term) LoadState(view statemachine.View) error {
 			return err
 		}
 	}
-	if t.needsRecords.Load() {
-		next.Fences = state.Fences
+	if t.needsRecords.Load() && state.WitnessSet == nil {
 		if next.NodeRecords, err = systemstate.ReadNodes(view); err != nil {
 			return err
 		}
@@ -146,7 +144,7 @@ func (t *Term) IsSampled() bool {
 // GetState returns the result of the last linearizable read. It is nil before LoadState.
 func (t *Term) GetState() *State { return t.confirmed.Load() }
 
-// ConfirmNodeRecords is ConfirmState with State.NodeRecords and State.Fences. Calls must not overlap.
+// ConfirmNodeRecords is ConfirmState with State.NodeRecords. Calls must not overlap.
 func (t *Term) ConfirmNodeRecords(ctx context.Context) (*State, error) {
 	t.needsRecords.Store(true)
 	defer t.needsRecords.Store(false)

@@ -73,9 +73,9 @@ type Timeline struct {
 	listStatuses  func() []*pb.NodeStatus
 	exchangeDates func(context.Context, *pb.DateLedger) (*pb.DateLedger, error)
 
-	uptime     uptimeSource
-	reports    clockReports
-	settlement settlement
+	uptime    uptimeSource
+	reports   clockReports
+	watermark writeWatermark
 	// readingArrived wakes the sampler while it waits for the voters' clocks.
 	readingArrived chan struct{}
 	// isConfirming is set during ConfirmClock.
@@ -125,7 +125,7 @@ func (t *Timeline) GetCommandTime() *pb.CommandTime { return t.GetTime(t.term.Ge
 
 // ObserveCluster advances the settled uptime. It takes nodes and topology as they were at or after the monotonic time now.
 func (t *Timeline) ObserveCluster(nodes []*pb.NodeStatus, topology *rangeplanner.Topology, now time.Duration) {
-	t.settlement.observeCluster(nodes, topology, now)
+	t.watermark.observeCluster(nodes, topology, now)
 }
 
 // CheckContinuity ends the term after a system suspend, so that the next one treats it as a stop.
@@ -269,7 +269,7 @@ func (t *Timeline) commitNextSample() {
 		}
 		t.isSkewed = isSkewed
 	}
-	sample.SettledUptimeUs = max(sample.SettledUptimeUs, t.settlement.settledUptime.Load())
+	sample.SettledUptimeUs = max(sample.SettledUptimeUs, t.watermark.settledUptime.Load())
 	// After a refusal, the next sample covers this interval too.
 	_ = t.commitSample(sample)
 }

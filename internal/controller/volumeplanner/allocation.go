@@ -9,12 +9,13 @@ import (
 
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/volumestate"
 )
 
 const (
 	// baseCopyCount applies while the erasure code is not in use; see computeRedundancy.
 	baseCopyCount = 3
-	minCopyCount  = 2
+	minCopyCount  = volumestate.MinCopyCount
 	// minCodedNodeCount is the number of live nodes from which coded volumes open.
 	minCodedNodeCount = 8
 	maxOpeningCount   = 256

@@ -105,7 +105,8 @@ func BenchmarkAgedCluster(b *testing.B) {
 		c, initialHeapMiB := r.cluster, measureLiveHeapMiB()
 		r.reportFigure(float64(len(c.sealedDisks)), "volumes")
 		c.onScan = func(volumeCount int) {
-			if volumeCount == maxScanSize {
+			if 2*volumeCount > len(c.sealedDisks) {
+				r.reportFigure(float64(volumeCount), "scanned-volumes")
 				r.reportFigure(measureLiveHeapMiB()-initialHeapMiB, "full-scan-heap-MiB")
 			}
 		}

@@ -88,13 +88,18 @@ func (s *scheduler) describeConversionPause() string {
 		return "no conversion is ordered, or the volumes are not loaded yet"
 	case !code.EqualVT(s.settings.ErasureCode):
 		return fmt.Sprintf("erasure-code is no longer %d+%d", code.DataCount, code.ParityCount)
-	case !s.redundancy.matchesCode(code) || !s.canReencode():
-		return "a storage node is offline, or too few have free space for the code"
-	case s.hasRunningRepairs():
-		return "repairs or moves are running"
+	case !s.redundancy.matchesCode(code) || !s.allocator.canOpen(poolCoded, s.listReencodingCandidates()):
+		return "too few storage nodes are online and have free space for the code"
+	case s.getConversionLimit() <= 0:
+		return "repairs are running"
 	default:
 		return ""
 	}
+}
+
+// getConversionLimit gives each running repair the place of one task. A large cluster nearly always has some.
+func (s *scheduler) getConversionLimit() int {
+	return s.space.onlineNodeCount/nodesPerConversion - (s.runningRepairCount - s.optionalRepairCount)
 }
 
 func (s *scheduler) describeConversion() *pb.ConversionProgress {
@@ -122,7 +127,7 @@ func (s *scheduler) planConversions() {
 	if !hasUnconverted && len(s.conversions) == 0 {
 		return
 	}
-	maxCount := s.countNodes(conditionOnline) / nodesPerConversion
+	maxCount := s.getConversionLimit()
 	if s.runningConversionCount >= maxCount || s.describeConversionPause() != "" {
 		maxCount = 0
 	}

@@ -1,6 +1,8 @@
 package volumeplanner
 
 import (
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,15 +11,15 @@ import (
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
-// addConversionSources adds sealed volumes with chunks, and returns their IDs.
-func (s *simulator) addConversionSources(volumeCount, dataCount, parityCount int) (ids []uint64) {
+// addConversionSources adds sealed volumes with chunks in 4 data shards, and returns their IDs.
+func (s *simulator) addConversionSources(volumeCount, parityCount int) (ids []uint64) {
 	for index := range volumeCount {
 		var nodeIndexes []int
-		for slot := range dataCount + parityCount {
+		for slot := range 4 + parityCount {
 			nodeIndexes = append(nodeIndexes, (index+slot)%len(s.nodes))
 		}
 		id := s.addSealedVolume(1<<20, nodeIndexes...)
-		s.records[id].Code = &pb.RedundancyCode{DataCount: uint32(dataCount), ParityCount: uint32(parityCount)}
+		s.records[id].Code = &pb.RedundancyCode{DataCount: 4, ParityCount: uint32(parityCount)}
 		s.copiedBytes[id], ids = 1<<20, append(ids, id)
 	}
 	return ids
@@ -42,22 +44,28 @@ func (s *simulator) countUnmovedVolumes(ids []uint64) (volumeCount int) {
 func TestConversionFollowsItsOrderAndSharesTargets(t *testing.T) {
 	runSimulation(t, 22, 1, func(s *simulator) {
 		code := &pb.RedundancyCode{DataCount: 16, ParityCount: 4}
-		narrow, safer := s.addConversionSources(100, 4, 3), s.addConversionSources(5, 4, 5)
+		narrow, safer := s.addConversionSources(100, 3), s.addConversionSources(5, 5)
 		s.setCode(code.DataCount, code.ParityCount)
 		s.startPlanner()
 		advanceTime(time.Minute)
 		require.Empty(t, s.listTargets(), "a new code converts nothing")
 		require.Nil(t, s.planner.GetStatus().Conversion)
 
-		s.stopNode(21)
+		for index := 19; index < 22; index++ {
+			s.stopNode(index)
+		}
 		advanceTime(time.Second)
 		s.setConversion(&pb.Conversion{Code: code})
 		advanceTime(time.Minute)
 		progress := s.planner.GetStatus().Conversion
-		require.EqualValues(t, len(narrow), progress.RemainingVolumeCount)
-		require.Contains(t, progress.PauseCause, "offline")
+		narrowedVolumes := s.listRecords(func(record *pb.Volume) bool { return record.Code.GetDataCount() == 15 })
+		require.EqualValues(t, len(narrow)+len(narrowedVolumes), progress.RemainingVolumeCount)
+		require.Contains(t, progress.PauseCause, "too few storage nodes are online")
+		require.Empty(t, s.listTargets())
 
-		s.restartNode(21)
+		for index := 19; index < 22; index++ {
+			s.restartNode(index)
+		}
 		advanceTime(3 * simulatedMoveTime)
 		s.setConversion(nil)
 		advanceTime(2 * simulatedMoveTime)
@@ -89,12 +97,57 @@ func TestConversionFollowsItsOrderAndSharesTargets(t *testing.T) {
 
 func TestConversionPausesWhileTheCodeDiffers(t *testing.T) {
 	runSimulation(t, 22, 1, func(s *simulator) {
-		s.addConversionSources(3, 4, 3)
+		s.addConversionSources(3, 3)
 		s.setCode(12, 4)
 		s.setConversion(&pb.Conversion{Code: &pb.RedundancyCode{DataCount: 16, ParityCount: 4}})
 		s.startPlanner()
 		advanceTime(time.Minute)
 		require.Empty(t, s.listTargets())
 		require.Equal(t, "erasure-code is no longer 16+4", s.planner.GetStatus().Conversion.PauseCause)
+	})
+}
+
+// Each node has members of 7 sources, whose repairs never end.
+func TestConversionContinuesBesideFewRepairs(t *testing.T) {
+	runSimulation(t, 30, 1, func(s *simulator) {
+		sources := s.addConversionSources(30, 3)
+		s.setCode(16, 4)
+		s.settings.RepairDelayUs = (5 * time.Second).Microseconds()
+		s.isRepairStalled = func(request *pb.RepairMemberRequest) bool { return slices.Contains(sources, request.Target.VolumeId) }
+		s.stopNode(6)
+		s.startPlanner()
+		advanceTime(10 * time.Second)
+		s.setConversion(&pb.Conversion{Code: &pb.RedundancyCode{DataCount: 16, ParityCount: 4}})
+		advanceTime(simulatedMoveTime / 2)
+		require.Len(t, s.listTargets(), 29/nodesPerConversion-7)
+		advanceTime(5 * simulatedMoveTime)
+		require.Equal(t, 7, s.countUnmovedVolumes(sources[:7]), "a degraded volume waits for its repair")
+		require.Zero(t, s.countUnmovedVolumes(sources[7:]))
+		require.Empty(t, s.planner.GetStatus().Conversion.PauseCause)
+
+		s.stopNode(16)
+		s.stopNode(26)
+		advanceTime(10 * time.Second)
+		require.Equal(t, "repairs are running", s.planner.GetStatus().Conversion.PauseCause)
+	})
+}
+
+func TestConversionSpreadsItsTargets(t *testing.T) {
+	const nodeCount, memberCount = 50, 20
+	runSimulation(t, nodeCount, 3, func(s *simulator) {
+		s.addConversionSources(nodeCount, 3)
+		s.setCode(16, 4)
+		s.startPlanner()
+		advanceTime(5 * time.Second)
+		s.setConversion(&pb.Conversion{Code: &pb.RedundancyCode{DataCount: 16, ParityCount: 4}})
+		advanceTime(simulatedMoveTime / 2)
+		targets, countByAddress := s.listTargets(), map[string]int{}
+		require.Len(t, targets, nodeCount/nodesPerConversion)
+		for _, target := range targets {
+			for _, member := range target.Members {
+				countByAddress[member.Address]++
+			}
+		}
+		require.LessOrEqual(t, slices.Max(slices.Collect(maps.Values(countByAddress))), len(targets)*memberCount/nodeCount+1)
 	})
 }

@@ -14,6 +14,8 @@ const (
 	checkTaskLoad   = 1
 	// maxTaskCount is the same kind of limit for the cluster. It bounds the controller's memory.
 	maxTaskCount = 8192
+	// taskWindowStep is the least scheduler.taskWindow, and the most that a tick adds to it.
+	taskWindowStep = 512
 	// maxDispatchCount bounds the time for which one round holds the mutex.
 	maxDispatchCount = 256
 )
@@ -23,7 +25,19 @@ func (n *node) isSaturated(level priority) bool {
 }
 
 func (s *scheduler) hasTaskSlot(level priority) bool {
-	return s.taskCounts.sumFrom(level) < maxTaskCount
+	taskCount, settledCount := s.taskCounts.sumFrom(level), min(s.rebuildCounts.sumFrom(level), s.tickRebuildCounts.sumFrom(level))
+	return taskCount < maxTaskCount && taskCount-settledCount < s.taskWindow
+}
+
+// adjustTaskWindow is called once per tick. Thousands of comparisons at once can fill the run queue of the process, so that its Raft
+// heartbeats are late and the term ends. A rebuild takes no CPU here once it runs, so it does not count toward the window.
+func (s *scheduler) adjustTaskWindow(isStarved bool) {
+	if isStarved {
+		s.taskWindow = max(taskWindowStep, s.taskWindow/2)
+	} else {
+		s.taskWindow = min(s.taskWindow, s.taskCounts.sumFrom(priorityNone)-s.rebuildCounts.sumFrom(priorityNone)) + taskWindowStep
+	}
+	s.tickRebuildCounts = s.rebuildCounts
 }
 
 // canStartTask reports whether the limits of n and of the cluster allow another task.

@@ -52,7 +52,8 @@
 //
 // # Order of repairs
 //
-// Volumes with the fewest spare members go first. A node gets 4 rebuilds per disk at a time, not counting less urgent ones.
+// Volumes with the fewest spare members go first. A node gets 4 rebuilds per disk at a time, not counting less urgent ones. While the
+// controller's process is starved of CPU, it runs 512 other tasks at a time.
 // Fill is stored bytes per capacity. A rebuild takes any node as a last resort, a decommissioning one too. A move
 // waits for a node that keeps the volume safe from the loss of a domain, if there is one that is not yet past the repair delay.
 package volumeplanner

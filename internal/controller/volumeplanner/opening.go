@@ -131,6 +131,7 @@ func (a *allocator) startOpeningWithUptime(kind poolKind, disks []*disk, reencod
 	a.openingCount++
 	record := makeRecord(open.id, 1, dataCount, slotCount, disks)
 	record.ReencodingUptimeUs = reencodingUptime
+	a.setInitialMemberCount(record)
 	bootIDs := getBootIDs(disks)
 	a.startTask(func(ctx context.Context) func() {
 		var group errgroup.Group

@@ -53,7 +53,7 @@ func (s *state) listPoolNodes(kind poolKind, excluded map[*node]bool) []*node {
 	var nodes, draining []*node
 	for _, n := range s.nodeList {
 		switch {
-		case excluded[n]:
+		case excluded[n], n.condition != conditionOnline, !kind.isArchive() && n.hasOnlyFullDisks():
 		case !kind.isArchive() && n.space.diskCount > 0,
 			slices.ContainsFunc(n.disks, func(d *disk) bool { return !d.isDraining && s.canOpenMember(kind, d) }):
 			if n.weight > 0 || kind.isArchive() {

@@ -12,9 +12,14 @@ import (
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
+	"github.com/rangestore/rangestore/internal/starvation"
 )
 
-const tickInterval = 100 * time.Millisecond
+const (
+	// A tick visits every node and disk, so each nodesPerTick nodes add another tickInterval, up to the interval of heartbeats.
+	tickInterval, maxTickInterval = 100 * time.Millisecond, 500 * time.Millisecond
+	nodesPerTick                  = 400
+)
 
 // Cluster is the controller's view of the cluster.
 type Cluster interface {
@@ -33,6 +38,8 @@ type Options struct {
 	Client   *rpc.Client
 	Clock    clock.Clock
 	Logger   *slog.Logger
+	// Meter may be nil.
+	Meter *starvation.Meter
 	// Recovery is the state at the start of the term, or nil. The recovery of a volume range ends the term.
 	Recovery *pb.ClusterRecovery
 }
@@ -48,6 +55,7 @@ type Planner struct {
 	loader    *loader
 
 	cluster Cluster
+	meter   *starvation.Meter
 	// observeMutex orders readings of the cluster. It is taken before runner.mutex.
 	observeMutex sync.Mutex
 }
@@ -58,7 +66,7 @@ func New(options Options) *Planner {
 }
 
 func newPlanner(options Options, storage storageClient, seed uint64) *Planner {
-	p := &Planner{state: newState(options.Recovery, seed), cluster: options.Cluster}
+	p := &Planner{state: newState(options.Recovery, seed), cluster: options.Cluster, meter: options.Meter}
 	p.runner = &runner{
 		records: options.Metadata, storage: storage, logger: options.Logger, wakeups: make(chan struct{}, 1),
 		onLock: func() { p.now = options.Clock.GetMonotonic() },
@@ -72,19 +80,28 @@ func newPlanner(options Options, storage storageClient, seed uint64) *Planner {
 // Run plans until ctx ends, and returns when its tasks have stopped.
 func (p *Planner) Run(ctx context.Context) {
 	p.runLocked(func() { p.term = ctx })
-	ticker := time.NewTicker(tickInterval)
+	ticker, interval := time.NewTicker(tickInterval), tickInterval
 	defer ticker.Stop()
 	for p.runTick(); ctx.Err() == nil; {
 		select {
 		case <-ctx.Done():
 		case <-ticker.C:
 			p.runTick()
+			if next := p.getTickInterval(); next != interval {
+				interval = next
+				ticker.Reset(interval)
+			}
 		case <-p.wakeups:
 			p.runLocked(p.startDueWork)
 		}
 	}
 	p.runLocked(func() { p.term = nil })
 	p.tasks.Wait()
+}
+
+func (p *Planner) getTickInterval() (interval time.Duration) {
+	p.runLocked(func() { interval = min(tickInterval*time.Duration(1+len(p.nodeList)/nodesPerTick), maxTickInterval) })
+	return interval
 }
 
 // HandleRequest serves a gateway or a storage node. It waits up to 2 seconds if a volume must be opened first.
@@ -133,6 +150,7 @@ func (p *Planner) runTick() {
 			p.allocator.checkOpenVolumes()
 		}
 		if p.isLoaded {
+			p.scheduler.adjustTaskWindow(p.meter.IsStarved())
 			p.scheduler.planBackgroundWork()
 		}
 		p.startDueWork()

@@ -140,7 +140,7 @@ func (s *scheduler) finishScan(v *volume, result *pb.VolumeTaskResult) {
 // openReencodingTarget calls finish with nil after a failure. A volume that gateways write to may hold an abandoned shard of
 // the same chunk, whose deletion could arrive after the move.
 func (s *scheduler) openReencodingTarget(uptime int64, finish func(*openVolume)) {
-	members := s.allocator.chooseMembers(poolCoded, s.listReencodingCandidates(), nil)
+	members := s.allocator.chooseMembers(poolReencoding, s.listReencodingCandidates(), nil)
 	target := s.allocator.startOpeningWithUptime(poolReencoding, members, max(1, uptime))
 	target.afterOpening = func(err error) {
 		if err != nil {

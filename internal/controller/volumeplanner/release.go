@@ -81,6 +81,14 @@ func (s *scheduler) describeBlocker(d *disk, blocker volumestate.Blocker) string
 		if v.failureCount > 0 {
 			return fmt.Sprintf("volume %d is blocked: %s", v.id, s.blockingCauses[v])
 		}
+		if assessment := v.assessState(); assessment.MayReleaseFormerMembers && assessment.MayLackQuarantinedChunks && d.condition != conditionOnline {
+			if index := slices.IndexFunc(v.formers, func(former *disk) bool { return former.condition == conditionOnline }); index >= 0 {
+				return fmt.Sprintf("volume %d may lack a quarantined chunk, so an absent disk of %s is kept until the replaced member on %s "+
+					"has been compared", v.id, d.node.address, v.formers[index].node.address)
+			}
+			return fmt.Sprintf("volume %d has lost more members than its parity count, so an absent disk of %s may have the last copy of a "+
+				"quarantined chunk; restore its disks, run `rangestore range end-quarantine`, or repeat the command with --accept-loss", v.id, d.node.address)
+		}
 	}
 	switch delay := s.describeVerification(d.node); {
 	case s.isNeededForWrites(d):
@@ -123,7 +131,7 @@ func (s *state) listReleasedDisks(v *volume, assessment volumestate.Assessment) 
 		if object.IsArchiveVolume(v.id) { // No scan has shown that the volume can do without the disk.
 			isAbsent = isAbsent && (d.condition == conditionLost || d.node.isEvacuating())
 		}
-		if isAbsent && assessment.MayReleaseFormerMembers || s.isLossAccepted(v, d) {
+		if isAbsent && assessment.MayReleaseFormerMembers && !assessment.MayLackQuarantinedChunks || s.isLossAccepted(v, d) {
 			disks = append(disks, d)
 		}
 	}
@@ -228,6 +236,10 @@ func (d *disk) isLeaving() bool {
 	return d.isEvacuating() || d.report == nil && slices.ContainsFunc(d.node.disks, (*disk).isEvacuating)
 }
 
+func (d *disk) isOnDeadLeavingNode() bool {
+	return d.node.isEvacuating() && (d.condition == conditionOffline || d.condition == conditionOverdue)
+}
+
 // AcceptLoss lets the drain of a disk of the storage node at address end although the chunks that the scans have not found
 // are missing. For diskID 0 it does so for the node's decommission. It returns those of the chunks that the scans have
 // named, and the number of all. The acceptance covers no other chunks, and ends with the term.
@@ -248,9 +260,25 @@ func (p *Planner) AcceptLoss(address string, diskID uint64) (lost []referencesca
 			lost, lostCount = append(lost, failed.loss.NamedChunks...), lostCount+failed.loss.Count
 			p.scheduler.evaluateVolume(v)
 		}
+		for _, d := range n.disks {
+			if d.isLeaving() && (diskID == 0 || d.id == diskID || d.report == nil) {
+				p.scheduler.acceptQuarantineLoss(d)
+			}
+		}
 		return nil
 	})
 	return lost, lostCount, err
+}
+
+// acceptQuarantineLoss gives up the quarantined chunks for which volumes keep d.
+func (s *scheduler) acceptQuarantineLoss(d *disk) {
+	for _, v := range s.listFormerVolumes(d) {
+		if v.assessState().MayLackQuarantinedChunks {
+			s.logger.Warn("the operator has accepted that a volume may lack quarantined chunks", "volume_id", v.id, "node", d.node.address)
+			v.getEvidence().AcceptQuarantineLoss()
+			s.evaluateVolume(v)
+		}
+	}
 }
 
 // CheckRemoval returns nil once no volume needs the storage node at address, so that it can be marked DECOMMISSIONED and

@@ -124,6 +124,25 @@ func TestFailedDiskIsKeptUntilEveryMemberIsVerifiedAndNamesTheOfflineNode(t *tes
 	})
 }
 
+// The first node may be replaced before or after its decommission, but the volume then has a spare member again.
+func TestDecommissionOfADeadNodeAwaitsNoRepairDelayOfAnother(t *testing.T) {
+	for _, pause := range []time.Duration{0, simulatedDelay / 4} {
+		for index := range 2 {
+			runSimulation(t, 6, 1, func(s *simulator) {
+				s.addSealedVolume(1, 0, 1, 2)
+				s.startPlanner()
+				advanceTime(time.Minute)
+				s.stopNode(0)
+				s.stopNode(1)
+				advanceTime(pause)
+				s.setState(pb.NodeState_NODE_STATE_DECOMMISSIONING, index)
+				advanceTime(simulatedDelay / 2)
+				require.NoError(t, s.planner.CheckRemoval(s.nodes[index].address), "pause %v", pause)
+			})
+		}
+	}
+}
+
 func TestFormerMemberIsUsedBesideAStoppedDecommissionedNode(t *testing.T) {
 	runSimulation(t, 5, 1, func(s *simulator) {
 		id := s.addSealedVolume(1, 1, 2, 3)

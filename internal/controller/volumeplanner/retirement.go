@@ -49,6 +49,9 @@ func (v *volume) canProveEmpty() bool {
 
 // getScanNeed returns the most urgent reason for a scan of v.
 func (s *state) getScanNeed(v *volume, assessment volumestate.Assessment) volumestate.ScanNeed {
+	if assessment.MayLackQuarantinedChunks && assessment.MayReleaseFormerMembers && slices.ContainsFunc(v.formers, (*disk).isLeaving) {
+		return volumestate.ScanRequired // Only a scan finds that the quarantine has ended.
+	}
 	need, _ := s.getRetirementNeed(v)
 	return max(need, assessment.Scan)
 }
@@ -67,7 +70,8 @@ func (s *state) recordEmptiness(v scannedVolume, result *referencescan.Result) {
 
 // mayRetire reports whether the record of v can become a tombstone.
 func (s *scheduler) mayRetire(v *volume) bool {
-	return v.isProvenEmpty && s.mayRetireWhenEmpty(v) && !s.awaitsAdoption(v.id) || s.isLostArchiveVolume(v)
+	return v.isProvenEmpty && s.mayRetireWhenEmpty(v) && !s.awaitsAdoption(v.id) && !v.assessState().MayLackQuarantinedChunks ||
+		s.isLostArchiveVolume(v)
 }
 
 // isLostArchiveVolume reports whether every member is on a lost disk, or on a dead node that is being decommissioned.

@@ -1,6 +1,7 @@
 package volumeplanner
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -16,8 +17,8 @@ import (
 )
 
 const (
-	// maxScanSize is the number of volumes in one scan. It bounds the memory of their records and results.
-	maxScanSize = 1 << 19
+	// maxScanSize is the number of volumes in one scan. Each takes about 1 KB, but a further scan would read all parts again.
+	maxScanSize = 1 << 22
 	// A scan begins once no volume has been queued for scanSettleTime, or the first one has waited for maxScanWait.
 	scanSettleTime = 500 * time.Millisecond
 	maxScanWait    = 5 * time.Second
@@ -49,6 +50,8 @@ type verifier struct {
 	retirementScanAt time.Duration
 	// holdCause is why the last scan has allowed no release, or "".
 	holdCause string
+	// lastQuarantinedVolumeID is that of the last scan.
+	lastQuarantinedVolumeID uint64
 }
 
 // scanOutcomes has what the reference scans have found, beyond the evidence of each volume.
@@ -225,7 +228,7 @@ func (s *scheduler) runReferenceScan(ctx context.Context, queued []*volume) {
 			for index := start; index < min(start+maxDispatchCount, len(scanned)); index++ {
 				v, outcome := scanned[index], &failedScan{}
 				if err == nil {
-					s.holdCause = describeHold(report)
+					s.holdCause, s.lastQuarantinedVolumeID = describeHold(report), report.LastQuarantinedVolumeID
 					outcome = s.applyScanResult(v, &report.Results[index], lostChunks[v.id], records[index])
 				}
 				s.finishReferenceScan(v.volume, outcome, duration)
@@ -269,6 +272,10 @@ func (s *scheduler) applyScanResult(v scannedVolume, result *referencescan.Resul
 		Incomplete:     result.IncompleteSlots & v.online,
 		IsUnreferenced: result.ReferencedCount == 0 && (result.IsSealed || v.isAbandoned),
 		IsProvisional:  s.holdCause != "",
+		IsQuarantined:  v.id <= s.lastQuarantinedVolumeID,
+	}
+	if len(v.formers) > 0 && slices.Equal(v.disks, v.volume.disks) {
+		verdict.Lagging = findLaggingSlots(result.Infos)
 	}
 	for slot, info := range result.Infos {
 		if info.GetIsDamaged() {
@@ -308,6 +315,21 @@ func (s *scheduler) applyScanResult(v scannedVolume, result *referencescan.Resul
 		outcome.verifiedDigests[slot] = &result.Infos[slot].InventoryDigest
 	}
 	return outcome
+}
+
+// findLaggingSlots returns the slots whose inventory differs from the largest one in infos, or none if a member has not answered.
+// A damaged member is omitted, because its damage already causes a comparison.
+func findLaggingSlots(infos []*pb.MemberInfo) (slots slotset.Set) {
+	if len(infos) == 0 || slices.Contains(infos, nil) {
+		return 0
+	}
+	largest := slices.MaxFunc(infos, func(a, b *pb.MemberInfo) int { return cmp.Compare(a.ShardCount, b.ShardCount) })
+	for slot, info := range infos {
+		if !info.IsDamaged && (info.ShardCount != largest.ShardCount || info.InventoryDigest != largest.InventoryDigest) {
+			slots |= 1 << slot
+		}
+	}
+	return slots
 }
 
 func (s *scheduler) finishReferenceScan(v *volume, outcome *failedScan, duration time.Duration) {

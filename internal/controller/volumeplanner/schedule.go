@@ -2,6 +2,7 @@ package volumeplanner
 
 import (
 	"container/heap"
+	"slices"
 	"time"
 
 	"github.com/rangestore/rangestore/internal/backoff"
@@ -27,6 +28,10 @@ type scheduler struct {
 	timers timerHeap
 	// taskCounts counts the tasks that add load to a node.
 	taskCounts priorityCounts
+	// rebuildCounts counts those of them that write a whole member, and tickRebuildCounts is its value at the last tick.
+	rebuildCounts, tickRebuildCounts priorityCounts
+	// taskWindow bounds the tasks, apart from the rebuilds that began before the last tick.
+	taskWindow int
 	// releasedNodes have waiting volumes, and have finished a task since those were last tried.
 	releasedNodes []*node
 	// blockingCauses holds the reason for which the last repair or move of a volume failed.
@@ -54,7 +59,7 @@ type scheduler struct {
 
 func newScheduler(state *state, runner *runner, allocator *allocator, scanner Scanner) *scheduler {
 	return &scheduler{
-		state: state, runner: runner, allocator: allocator, evaluationLimit: maxEvaluationCount,
+		state: state, runner: runner, allocator: allocator, evaluationLimit: maxEvaluationCount, taskWindow: taskWindowStep,
 		blockingCauses: map[*volume]string{}, skippedChunks: map[*volume]skippedChunks{}, failedTargets: map[*volume][]*disk{},
 		preemptibleTasks: map[*volume]*preemptibleTask{}, keptMembers: map[*staleMember]string{},
 		verifier:         verifier{scanner: scanner},
@@ -127,9 +132,9 @@ func (s *scheduler) evaluateVolume(v *volume) {
 		task.isPreempted = true
 		task.cancel()
 	}
-	retirementNeed, retirementAt := s.getRetirementNeed(v)
+	_, retirementAt := s.getRetirementNeed(v)
 	s.setTimer(v, retirementAt)
-	s.setTimer(v, s.queueScan(v, max(assessment.Scan, retirementNeed)))
+	s.setTimer(v, s.queueScan(v, s.getScanNeed(v, assessment)))
 	if v.isBusy {
 		return
 	}
@@ -240,7 +245,8 @@ func (s *scheduler) listRepairs(v *volume) []action {
 		}
 	}
 	replaced := v.getSlotsOn(nil) | v.getSlotsIn(conditionLost) | v.getSlotsIn(conditionOverdue)
-	if spareCount <= 0 {
+	// The removal of a dead node waits until all other members are verified, which an offline one cannot be.
+	if spareCount <= 0 || slices.ContainsFunc(v.formers, (*disk).isOnDeadLeavingNode) {
 		replaced |= v.getOfflineSlots()
 	}
 	replaced |= incomplete & v.repairFailedSlots

@@ -9,6 +9,7 @@ import (
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/slotset"
+	"github.com/rangestore/rangestore/internal/volumestate"
 )
 
 // The chunks of a simulated volume are numbered in the order of their writes. A member has the first ShardCount of them, and
@@ -34,6 +35,15 @@ func (s *simulator) findMember(record *pb.Volume, slot int) *pb.MemberInfo {
 	return d.members[record.Id]
 }
 
+func (s *simulator) hasSource(record *pb.Volume) bool {
+	for slot := range record.Members {
+		if s.findMember(record, slot) != nil {
+			return true
+		}
+	}
+	return false
+}
+
 func (s *simulator) RepairMember(ctx context.Context, address string, request *pb.RepairMemberRequest) (*pb.VolumeTaskResult, error) {
 	s.mutex.Lock()
 	s.repairs = append(s.repairs, request)
@@ -54,6 +64,9 @@ func (s *simulator) RepairMember(ctx context.Context, address string, request *p
 		record := s.records[request.Target.VolumeId].CloneVT()
 		if record.Generation != request.Generation {
 			return nil, object.Conflict
+		}
+		if record.Members[request.Slot].DiskId == 0 && !s.hasSource(record) && !volumestate.MayFillWithoutSource(volumestate.GetMembership(record)) {
+			return nil, object.ServiceUnavailable
 		}
 		rebuilt := &pb.MemberInfo{VolumeId: record.Id, Slot: request.Slot, IsSealed: true}
 		rebuilt.ShardCount = target.members[record.Id].GetShardCount()
@@ -96,6 +109,13 @@ func (s *simulator) DropStaleMember(_ context.Context, address string, request *
 			return nil, err
 		}
 		isFormer := namesDisk(record.GetFormerMembers(), request.DiskId)
+		restoreChunks := func() {
+			for slot := range record.Members {
+				if member := s.findMember(record, slot); member != nil && member.ShardCount < info.GetShardCount() {
+					member.ShardCount, record.Generation, record.IsSwept = info.ShardCount, stored.Generation+1, false
+				}
+			}
+		}
 		switch {
 		case namesDisk(record.GetMembers(), request.DiskId):
 			if info != nil && record.IsSealed {
@@ -107,12 +127,11 @@ func (s *simulator) DropStaleMember(_ context.Context, address string, request *
 			if !isFormer {
 				record.FormerMembers = append(record.FormerMembers, &pb.VolumeMember{DiskId: request.DiskId, Address: address})
 			}
-			for slot := range record.Members {
-				if member := s.findMember(record, slot); member != nil && member.ShardCount < info.GetShardCount() {
-					member.ShardCount, record.Generation, record.IsSwept = info.ShardCount, stored.Generation+1, false
-				}
-			}
+			restoreChunks()
 		default:
+			if isFormer && request.VolumeId <= s.lastQuarantinedVolumeID {
+				restoreChunks()
+			}
 			if delete(d.members, request.VolumeId); isFormer {
 				removeFormerMember(record, request.DiskId)
 			}
@@ -144,16 +163,17 @@ func (s *simulator) makeScanReport(requests []referencescan.Request) *references
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.scannedCount += len(requests)
-	report := &referencescan.Report{AreDeletionsHeld: s.areDeletionsHeld}
+	report := &referencescan.Report{AreDeletionsHeld: s.areDeletionsHeld, LastQuarantinedVolumeID: s.lastQuarantinedVolumeID}
 	for _, request := range requests {
 		record := request.Volume
-		result := referencescan.Result{ReferencedCount: s.referencedCounts[record.Id]}
+		result := referencescan.Result{ReferencedCount: s.referencedCounts[record.Id], Infos: make([]*pb.MemberInfo, len(record.Members))}
 		var readableCount uint64
 		for slot, member := range record.Members {
 			if n := s.byAddress[member.Address]; n == nil || !n.isLive || request.OfflineSlots.HasSlot(slot) {
 				continue
 			}
 			info, slots := s.findMember(record, slot), slotset.Set(1)<<slot
+			result.Infos[slot] = info.CloneVT()
 			result.IsSealed, readableCount = true, max(readableCount, info.GetShardCount())
 			if info != nil && info.ShardCount == result.ReferencedCount {
 				result.ExactSlots |= slots

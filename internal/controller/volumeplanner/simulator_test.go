@@ -17,6 +17,7 @@ import (
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
+	"github.com/rangestore/rangestore/internal/starvation"
 )
 
 const (
@@ -75,6 +76,8 @@ type simulator struct {
 	startTime time.Time
 	planner   *Planner
 	stop      func()
+	// meter is that of the next planner, and may be nil.
+	meter *starvation.Meter
 
 	mutex     sync.Mutex
 	settings  *pb.Settings
@@ -104,6 +107,10 @@ type simulator struct {
 	// recordWriteErr fails the planner's writes of records with refuted slots.
 	recordWriteErr   error
 	areDeletionsHeld bool
+	// lastQuarantinedVolumeID is that of every scan.
+	lastQuarantinedVolumeID uint64
+	// recovery is that of the next planner, and may be nil.
+	recovery *pb.ClusterRecovery
 	// scannedCount adds up the volumes of all reference scans. extraScanTime is a time.Duration.
 	scannedCount  int
 	extraScanTime atomic.Int64
@@ -208,7 +215,8 @@ func (s *simulator) startPlanner() {
 }
 
 func (s *simulator) launchPlanner() (planner *Planner, stop func()) {
-	options := Options{Cluster: s, Metadata: s, Scanner: simulatedScanner{s}, Clock: s, Logger: slog.New(slog.DiscardHandler)}
+	options := Options{Cluster: s, Metadata: s, Scanner: simulatedScanner{s}, Clock: s, Logger: slog.New(slog.DiscardHandler), Meter: s.meter,
+		Recovery: s.recovery}
 	planner = newPlanner(options, s, 1)
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup

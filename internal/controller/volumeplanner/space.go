@@ -76,6 +76,9 @@ func (s *state) sumClusterSpace() {
 	}
 }
 
+// hasOnlyFullDisks spares the requests in a full cluster a visit of every disk. Lost disks count as full.
+func (n *node) hasOnlyFullDisks() bool { return n.space.lacksSpace && len(n.drainingDiskIDs) == 0 }
+
 func (d *disk) hasAvailablePercent(percent int64) bool {
 	return d.report.GetAvailableBytes() > d.report.GetCapacityBytes()/100*percent
 }
@@ -122,7 +125,8 @@ func (s *state) isOutOfSpace(avoided map[*node]bool) bool {
 	for _, n := range s.nodeList {
 		if !avoided[n] && slices.ContainsFunc(n.disks, (*disk).isReachable) {
 			reachableCount++
-			spaciousCount += convertBool(slices.ContainsFunc(n.disks, func(d *disk) bool { return d.isReachable() && !d.isFull() }))
+			spaciousCount += convertBool(!n.hasOnlyFullDisks() &&
+				slices.ContainsFunc(n.disks, func(d *disk) bool { return d.isReachable() && !d.isFull() }))
 		}
 	}
 	return spaciousCount < min(reachableCount, s.redundancy.copyCount)

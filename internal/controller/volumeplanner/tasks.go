@@ -50,6 +50,7 @@ func (s *scheduler) startSeal(v *volume) {
 	record.HasLargeCopies = s.copiedVolumes[v] != nil
 	// No member of an open volume has been replaced.
 	record.TracksFormerMembers = s.version >= clusterversion.Version5 && !object.IsArchiveVolume(v.id)
+	s.setInitialMemberCount(record)
 	online := v.getSlotsIn(conditionOnline)
 	s.startTask(func(ctx context.Context) func() {
 		var group sync.WaitGroup
@@ -129,6 +130,7 @@ func (s *scheduler) startRepair(v *volume, next action) {
 	task.bootIDs, task.absent = getBootIDs(task.disks), ^v.getSlotsIn(conditionOnline)
 	load := copyTaskLoad
 	target.rebuildCount += convertBool(next.kind == actionReplace)
+	s.rebuildCounts[next.priority] += convertBool(next.kind == actionReplace)
 	if next.kind == actionHeal {
 		load = checkTaskLoad
 		// The disk's comparison must not be recorded while the member may be partial.
@@ -147,6 +149,7 @@ func (s *scheduler) startRepair(v *volume, next action) {
 			delete(s.moves, v)
 			if next.kind == actionReplace {
 				target.rebuildCount--
+				s.rebuildCounts[next.priority]--
 				s.awaitSizeReport(target)
 			}
 			// The task may have withdrawn the comparison, without which the next planner knows no complete member on the disk.

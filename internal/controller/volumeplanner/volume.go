@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/slotset"
@@ -26,6 +27,8 @@ type volume struct {
 	// formers are the disks of pb.Volume.FormerMembers.
 	formers                              []*disk
 	hasUncomparedFormer, hasTrackingFlag bool
+	// holderCount is the last result of volumestate.CountHolders.
+	holderCount uint8
 	// storedRefutedSlots is pb.Volume.RefutedSlots.
 	storedRefutedSlots slotset.Set
 
@@ -110,9 +113,13 @@ func (v *volume) chooseExecutor() *disk {
 }
 
 func (v *volume) assessState() volumestate.Assessment {
+	unreadFormerCount := 0
+	for _, d := range v.formers {
+		unreadFormerCount += convertBool(d.condition != conditionOnline)
+	}
 	return volumestate.AssessVolume(&volumestate.Volume{
 		SlotCount: len(v.disks), DataCount: int(v.dataCount), IsSealed: v.isSealed, IsArchive: object.IsArchiveVolume(v.id),
-		FormerCount: len(v.formers), HasUncomparedFormer: v.hasUncomparedFormer,
+		FormerCount: len(v.formers), UnreadFormerCount: unreadFormerCount, HolderCount: int(v.holderCount), HasUncomparedFormer: v.hasUncomparedFormer,
 		Online: v.getSlotsIn(conditionOnline), Unreported: v.getSlotsIn(conditionUnknown),
 		IsRepairBlocked: v.failureCount > 0, Evidence: *v.getEvidence(),
 	})
@@ -193,6 +200,13 @@ func makeRecord(id, generation uint64, dataCount, slotCount int, disks []*disk) 
 	return record
 }
 
+// setInitialMemberCount completes a record whose members are those of the open volume.
+func (s *state) setInitialMemberCount(record *pb.Volume) {
+	if s.version >= clusterversion.Version5 && !object.IsArchiveVolume(record.Id) {
+		record.InitialMemberCount = uint32(volumestate.GetMembership(record).MemberCount)
+	}
+}
+
 // updateVolume adopts a record unless the planner has the same or a newer one. New members start unproven.
 func (s *state) updateVolume(record *pb.Volume) (_ *volume, isChanged bool) {
 	v := s.volumes.getVolume(record.Id)
@@ -227,6 +241,13 @@ func (s *state) updateVolume(record *pb.Volume) (_ *volume, isChanged bool) {
 	v.generation, v.isSealed, v.isSwept = record.Generation, record.IsSealed, record.IsSwept
 	v.wasSwept, v.hasNoOrphans, v.isProvenEmpty = v.wasSwept || v.isSwept, false, false
 	v.hasTrackingFlag = record.TracksFormerMembers
+	membership := volumestate.GetMembership(record)
+	membership.MayBeAdopted = s.recovery.GetVolumeEpoch() != 0
+	if s.version == clusterversion.Version4 && !membership.MayBeAdopted {
+		// No record can have the count yet, so assuming the lowest would block ordinary decommissions during an upgrade.
+		membership.InitialMemberCount = membership.SlotCount
+	}
+	v.holderCount = uint8(volumestate.CountHolders(membership, int(v.holderCount)))
 	s.adoptFormerMembers(v, record)
 	if len(record.Members) == 0 && len(v.disks) > 0 {
 		s.retireVolume(v)
@@ -280,7 +301,7 @@ func (s *state) retireVolume(v *volume) {
 		s.replaceMember(v, slot, nil)
 	}
 	s.tombstoneCount, s.codedCount = s.tombstoneCount+1, s.codedCount-convertBool(v.hasCodedObjects())
-	v.disks, v.dataCount, v.evidence, v.emptySince, v.wasSwept = nil, 0, volumestate.Evidence{}, 0, false
+	v.disks, v.dataCount, v.holderCount, v.evidence, v.emptySince, v.wasSwept = nil, 0, 0, volumestate.Evidence{}, 0, false
 }
 
 func getBootIDs(disks []*disk) []uint64 {

@@ -32,7 +32,12 @@ type copyCountPlanner struct {
 func (s *scheduler) awaitsReencoding(v *volume) bool {
 	state := s.copiedVolumes[v]
 	return state != nil && !state.isWatched && state.delay < maxReencodingWait &&
-		s.redundancy.parityCount > 0 && s.settings.GetErasureCode().GetDataCount() > 1
+		s.redundancy.parityCount > 0 && s.settings.GetErasureCode().GetDataCount() > 1 && (!s.hasDrainedNode() || s.canReencode())
+}
+
+// hasDrainedNode matters because a node stays drained until an operator activates it, and takes no re-encoded shards.
+func (s *state) hasDrainedNode() bool {
+	return slices.ContainsFunc(s.nodeList, func(n *node) bool { return n.state == pb.NodeState_NODE_STATE_DRAINING })
 }
 
 func (s *scheduler) dispatchWidening(v *volume) {

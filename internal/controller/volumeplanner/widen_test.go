@@ -69,3 +69,23 @@ func TestLargeChunksAreReencodedBeforeTheirVolumeGetsACopy(t *testing.T) {
 		require.Positive(t, s.planner.GetStatus().ReencodedBytes)
 	})
 }
+
+func TestVolumeGetsItsCopyWhileDrainedNodesPreventReencoding(t *testing.T) {
+	runSimulation(t, 0, 1, func(s *simulator) {
+		racks := s.addRacks(4, 3, 1)
+		id := s.addSealedVolume(1<<20, racks[0][0], racks[0][1], racks[1][0])
+		s.records[id].HasLargeCopies, s.copiedBytes[id] = true, 1<<20
+		for _, index := range racks[1] {
+			s.nodes[index].state = pb.NodeState_NODE_STATE_DRAINING
+		}
+		s.startPlanner()
+		advanceTime(time.Minute)
+		require.Zero(t, s.planner.GetStatus().ReencodedBytes)
+		require.Len(t, s.getRecord(id).Members, 4)
+
+		s.setState(pb.NodeState_NODE_STATE_ACTIVE, racks[1]...)
+		advanceTime(time.Minute)
+		s.requireFullRedundancy()
+		require.Positive(t, s.planner.GetStatus().ReencodedBytes)
+	})
+}

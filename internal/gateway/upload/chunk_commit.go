@@ -23,6 +23,9 @@ const MaxGroupedChunkSize = 1 << 20
 // ChunkRetentionTimeout is how long a body stays in memory while its range has no leader. It outlasts an ordinary failover.
 const ChunkRetentionTimeout = time.Second
 
+// emptyOutcome is read-only.
+var emptyOutcome = &pb.Outcome{}
+
 // chunkCommit is one attempt to store a body of one chunk and to commit it. Small chunks share a writeBatch, and a large one
 // is a batch by itself. From its admission until wakeup receives a value, only the batch's leader uses a chunkCommit
 // and its partWrite, so the request's goroutine is woken once instead of after each step.
@@ -43,22 +46,27 @@ type chunkCommit struct {
 	round *feedclient.RoundRead
 
 	// These are set before partWrite.wakeup receives a value. With none of them, proposal is ready.
-	isLeader, awaitsRound bool
-	err                   error
+	isLeader, awaitsRound, isAcknowledged bool
+	err                                   error
 
-	call admission.PendingCall
+	timeline writeTimeline
+	call     admission.PendingCall
 	// permit covers the chunk write and the command.
-	permit   admission.Permit
-	md5      [md5.Size]byte
-	header   chunkHeader
-	volumeID [1]uint64
-	proposal metadataclient.Proposal
+	permit    admission.Permit
+	md5       [md5.Size]byte
+	header    chunkHeader
+	volumeID  [1]uint64
+	proposal  metadataclient.Proposal
+	delegated delegatedWrite
 }
 
 // commitChunk returns once nothing refers to c.content. After the end of c.ctx, the limiter or the leader drops the write
 // before its next step.
 func (c *chunkCommit) commitChunk() (*pb.Outcome, error) {
 	writer := c.writer
+	if err := writer.Ranges.InheritToken(c.ctx, c.bucketID, c.request.Key, c.command.Token); err != nil {
+		return nil, err
+	}
 	c.label, c.storedSize = admission.GetLabel(c.ctx), chunkcodec.GetEncryptedSize(len(c.content))
 	if object.IsSmallChunk(c.storedSize) {
 		c.queue = &writer.writeQueues[c.label.Class]
@@ -66,7 +74,7 @@ func (c *chunkCommit) commitChunk() (*pb.Outcome, error) {
 		return nil, c.err
 	}
 	defer c.memory.ReleaseMemory()
-	c.round = writer.Rounds.StartRead(c.bucketID, &c.command)
+	c.round, c.timeline.queuedAt = writer.Rounds.StartRead(c.bucketID, &c.command), time.Now()
 	writer.Gate.Limiter.StartCall(c.ctx, &c.call, admission.OperationChunkCommit, c.storedSize, c)
 	if <-c.wakeup; c.isLeader {
 		c.leadBatch()
@@ -74,6 +82,11 @@ func (c *chunkCommit) commitChunk() (*pb.Outcome, error) {
 	}
 	if c.err != nil {
 		return nil, c.err
+	}
+	if c.isAcknowledged {
+		c.permit.FinishCall(true)
+		writer.stageTimes.recordWrite(&c.timeline)
+		return emptyOutcome, nil
 	}
 	if c.awaitsRound {
 		c.command.FeedRound = c.round.WaitForRound()
@@ -90,6 +103,9 @@ func (c *chunkCommit) commitChunk() (*pb.Outcome, error) {
 	outcome, err := writer.Ranges.FinishProposal(c.ctx, &c.proposal)
 	writer.Gate.FinishCall(c.ctx, c.permit, admission.OperationCommand, err)
 	writer.Rounds.ObserveOutcome(c.rangeKey, outcome)
+	if err == nil {
+		writer.stageTimes.recordWrite(&c.timeline)
+	}
 	return outcome, clustercall.ConvertMetadataError(err)
 }
 
@@ -127,7 +143,7 @@ func (c *chunkCommit) failCommit(err error) {
 }
 
 // prepareChunk fails if the chunk must not be stored. Unless the chunk has a hashTask, c.md5 must be set.
-func (c *chunkCommit) prepareChunk(now *pb.CommandTime) error {
+func (c *chunkCommit) prepareChunk(now *pb.CommandTime, instant time.Time) error {
 	if c.ctx.Err() != nil {
 		return clustercall.ConvertVolumeError("store chunk", context.Cause(c.ctx))
 	}
@@ -140,7 +156,10 @@ func (c *chunkCommit) prepareChunk(now *pb.CommandTime) error {
 			return err
 		}
 	}
-	return c.startAttemptAt(c.bucketID, now)
+	if c.startDelegatedWrite(instant); c.delegated.writeID == nil {
+		return c.startAttemptWithID(c.bucketID, object.NewWriteID(getWriteUptime(now)))
+	}
+	return c.startAttemptWithID(c.bucketID, *c.delegated.writeID)
 }
 
 // prepareProposal fails if the stored chunk must not be committed. recent is that of StampCommand.

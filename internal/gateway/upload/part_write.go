@@ -25,6 +25,8 @@ type partWrite struct {
 	request Request
 	// contentID is nil for PutObject, whose content ID is its write ID.
 	contentID []byte
+	// held is nil unless the gateway holds the upload of the part.
+	held *heldUpload
 	// command points to part, of which the caller sets only the number.
 	command pb.Command
 	part    pb.Part
@@ -57,6 +59,10 @@ type partWrite struct {
 
 func (w *partWrite) storeAndCommitPart(ctx context.Context) (*pb.Outcome, error) {
 	uptime := w.writer.Cluster.GetTimeSample().GetUptimeUs()
+	if w.held != nil {
+		// The write ID may have the start of the current delegation, and its command may follow the end of that.
+		uptime = min(uptime, w.held.getCountedUptime())
+	}
 	w.writer.writes.addWrites(uptime, 1)
 	defer w.writer.writes.addWrites(uptime, -1)
 	if w.request.Body.Size > object.MaxPartSize {
@@ -176,6 +182,9 @@ func (w *partWrite) commitInBucket(bucketID uint64) (err error) {
 			"bucket %q has been created again while its former range did not answer", w.request.Bucket)
 	}
 	single := &w.single
+	if w.held != nil && w.attempt.partWrite != nil {
+		w.command.Delegation = w.held.releaseUpload() // The first attempt has used the part number.
+	}
 	if content := w.onlyChunk.Bytes; len(content) > 0 {
 		w.attempt = chunkCommit{
 			partWrite: w, ctx: single.ctx, bucketID: bucketID, content: content,
@@ -295,15 +304,19 @@ func (w *partWrite) startAttempt(bucketID uint64) error {
 	if err != nil {
 		return err
 	}
-	return w.startAttemptAt(bucketID, now)
+	return w.startAttemptWithID(bucketID, object.NewWriteID(getWriteUptime(now)))
 }
 
-// startAttemptAt requires that now was read after the write was counted in Writer.writes.
-func (w *partWrite) startAttemptAt(bucketID uint64, now *pb.CommandTime) error {
+// getWriteUptime returns the start of a new write ID. now must be read after the write was counted in Writer.writes.
+func getWriteUptime(now *pb.CommandTime) int64 {
+	return now.UptimeUs + min(now.ElapsedUs, object.MaxWriteIDLead.Microseconds())
+}
+
+func (w *partWrite) startAttemptWithID(bucketID uint64, writeID object.WriteID) error {
 	if put := w.command.GetPutObject(); put != nil && bucketID != w.datedStart.bucketID {
 		put.StartedAtUs = 0 // A recreated bucket does not know the dates of its predecessor.
 	}
-	w.writeID = object.NewWriteID(now.UptimeUs + min(now.ElapsedUs, object.MaxWriteIDLead.Microseconds()))
+	w.writeID = writeID
 	w.part.WriteId, w.part.Encryption = w.writeID[:], pb.PartEncryption_PART_ENCRYPTION_CLUSTER_KEY
 	w.rangeKey = keys.MakeObjectKey(bucketID, w.request.Key)
 	w.owner.RangeKey, w.owner.ContentId, w.owner.PartNumber = w.rangeKey, w.contentID, w.part.Number

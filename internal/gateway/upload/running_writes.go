@@ -23,7 +23,7 @@ func (r *runningWrites) addWrites(uptime int64, count int) {
 // GetOldestWriteUptime returns an uptime before which no write began that the writer may still commit.
 func (writer *Writer) GetOldestWriteUptime() int64 {
 	// A write that is counted after this reading also takes its ID after it.
-	oldest := writer.Cluster.GetTimeSample().GetUptimeUs()
+	oldest := writer.holder.pruneUploads(writer.Cluster.GetTimeSample().GetUptimeUs())
 	writer.writes.mutex.Lock()
 	defer writer.writes.mutex.Unlock()
 	for uptime := range writer.writes.countByUptime {

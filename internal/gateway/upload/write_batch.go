@@ -2,6 +2,7 @@ package upload
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -19,6 +20,8 @@ type writeBatch struct {
 	writer *Writer
 	// writes has those that the leader has not yet returned to their requests. During a step, nil replaces one that failed.
 	writes []*chunkCommit
+	// isFenced means that a recall has fenced the write ID of at least one.
+	isFenced bool
 }
 
 // leadBatch stores and proposes the batch that begins with c.
@@ -78,7 +81,7 @@ func (b *writeBatch) hashSmallChunks() (storedSize int) {
 
 // storeChunks encrypts the chunks into one buffer and writes them to one volume. Only the writes that are durable remain.
 func (b *writeBatch) storeChunks() {
-	writer := b.writer
+	writer, takenAt := b.writer, time.Now()
 	stored, headers := buffer.GetBuffer(b.hashSmallChunks()), make([]*pb.ShardHeader, 0, len(b.writes))
 	defer stored.Release()
 	stored.Bytes = stored.Bytes[:0]
@@ -86,11 +89,12 @@ func (b *writeBatch) storeChunks() {
 	b.runStep(func(c *chunkCommit) error {
 		if err != nil {
 			return err
-		} else if err := c.prepareChunk(now); err != nil {
+		} else if err := c.prepareChunk(now, takenAt); err != nil {
 			return err
 		}
 		stored.Bytes = c.getCodec().AppendChunk(stored.Bytes, c.content)
 		headers = append(headers, c.describeChunk(&c.header, 0, c.storedSize))
+		c.header.shard.SealedPart = c.sealPartRecord()
 		return nil
 	})
 	if len(b.writes) == 0 {
@@ -102,7 +106,10 @@ func (b *writeBatch) storeChunks() {
 		ctx = context.WithoutCancel(ctx)
 	}
 	volumeID, err := writer.Volumes.WriteChunks(ctx, headers, stored)
-	remaining := stored.Bytes
+	remaining, storedAt := stored.Bytes, time.Now()
+	if b.isFenced = errors.Is(err, object.ShardFenced); b.isFenced {
+		err = nil
+	}
 	b.runStep(func(c *chunkCommit) error {
 		if err != nil {
 			writer.Gate.FinishCall(c.ctx, c.permit, admission.OperationChunkWrite, err)
@@ -113,6 +120,7 @@ func (b *writeBatch) storeChunks() {
 			// The next update of an object with a precondition begins by reading it.
 			writer.Volumes.CacheChunk(c.getCodec().MakeAddress(c.part.WriteId, volumeID), remaining[:c.storedSize])
 		}
+		c.timeline.takenAt, c.timeline.storedAt = takenAt, storedAt
 		c.volumeID[0], c.part.VolumeIds, remaining = volumeID, c.volumeID[:], remaining[c.storedSize:]
 		return nil
 	})
@@ -129,13 +137,18 @@ func (b *writeBatch) proposeCommands() {
 		}
 		return err
 	})
+	now, acknowledgedCount := time.Now(), int64(0)
 	for _, c := range b.writes {
-		if c.awaitsRound = !c.round.IsDone(); c.awaitsRound {
+		if c.isAcknowledged = c.tryAcknowledge(b.isFenced, now); c.isAcknowledged {
+			acknowledgedCount++
+			c.wakeup <- struct{}{}
+		} else if c.awaitsRound = !c.round.IsDone(); c.awaitsRound {
 			c.wakeup <- struct{}{}
 		} else {
 			c.command.FeedRound, proposals = c.round.WaitForRound(), append(proposals, &c.proposal)
 		}
 	}
+	b.writer.holder.countAcknowledgedParts(acknowledgedCount)
 	if b.writes = nil; len(proposals) > 0 {
 		b.writer.Ranges.StartProposals(proposals)
 	}

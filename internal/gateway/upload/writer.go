@@ -3,7 +3,7 @@
 // Invariants:
 //
 //  1. A part is proposed only after its body has reached io.EOF, its digests have matched and every chunk is durable.
-//     A Writer never deletes a chunk.
+//     The holder of a delegation may acknowledge it then instead; see package delegation. A Writer never deletes a chunk.
 //  2. A part is committed only under the range key that its chunks name as their owner. Otherwise the sweeper would
 //     find them unreferenced.
 //  3. Object bytes leave for a disk only encrypted, and each attempt has its own write ID and key.
@@ -23,6 +23,7 @@ import (
 	"github.com/rangestore/rangestore/internal/admission"
 	"github.com/rangestore/rangestore/internal/buffer"
 	"github.com/rangestore/rangestore/internal/clusterkey"
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/gateway/clustercall"
 	"github.com/rangestore/rangestore/internal/gateway/memorybudget"
 	"github.com/rangestore/rangestore/internal/keys"
@@ -48,6 +49,8 @@ type Ranges interface {
 	GetTime(signedAt int64) (*pb.CommandTime, error)
 	// StampCommand prepares a command for StartProposals. recent is the time of the previous one of its batch, or nil.
 	StampCommand(signedAt int64, command *pb.Command, recent *pb.CommandTime) error
+	// InheritToken must precede StartProposals, which cannot wait for it.
+	InheritToken(ctx context.Context, bucketID uint64, objectKey string, token *pb.RequestToken) error
 	StartProposals(proposals []*metadataclient.Proposal)
 	FinishProposal(ctx context.Context, proposal *metadataclient.Proposal) (*pb.Outcome, error)
 	// ProposeCommand stamps, admits and commits a command.
@@ -64,6 +67,7 @@ type Volumes interface {
 type Cluster interface {
 	GetTimeSample() *pb.TimeSample
 	GetSettings() *pb.Settings
+	GetClusterVersion() clusterversion.Version
 }
 
 // Options are the dependencies of a Writer.
@@ -76,6 +80,8 @@ type Options struct {
 	Budget     *memorybudget.Budget
 	Gate       clustercall.Gate
 	Rounds     *feedclient.RoundReader
+	// Delegations may be nil.
+	Delegations *DelegationClients
 	// SpoolDirectories hold the bodies of slow uploads, in order of preference.
 	SpoolDirectories []string
 	// SpoolMemorySize is the memory that holds them first.
@@ -90,6 +96,8 @@ type Writer struct {
 	writes      runningWrites
 	spareWrites sync.Pool
 	writeQueues [admission.ClassCount]writeQueue
+	stageTimes  stageTimes
+	holder      holder
 
 	spool                        *spool.Spool
 	spoolMemory                  admission.Usage
@@ -103,6 +111,7 @@ func NewWriter(options Options) *Writer {
 	writer := &Writer{
 		Options: options,
 		writes:  runningWrites{countByUptime: map[int64]int{}},
+		holder:  holder{uploads: map[[object.IDSize]byte]*heldUpload{}},
 		spooledChunks: prometheus.NewCounter(prometheus.CounterOpts{
 			Name: "rangestore_gateway_spooled_chunks_total", Help: "Chunks of slow uploads that went through the spool's memory or files.",
 		}),
@@ -139,7 +148,11 @@ func (writer *Writer) PutPart(
 	w.uploadID, w.contentID, w.part.Number = uploadID, w.uploadID[:], number
 	w.commitPart.UploadId, w.commitPart.Part = w.contentID, &w.part
 	w.operation.CommitPart, w.command.Operation = &w.commitPart, &w.operation
+	if w.held = writer.holder.findUpload(request.Bucket, request.Key, uploadID); w.held != nil && !w.isDelegable() {
+		w.command.Delegation = w.held.releaseUpload()
+	}
 	outcome, err := w.storeAndCommitPart(ctx)
+	writer.holder.observeOutcome(w.held, w.command.Delegation, outcome)
 	if err == nil {
 		stored = StoredPart{Size: w.part.Size, MD5: [md5.Size]byte(w.part.Md5), Checksum: w.part.Checksum,
 			LastModifiedUs: w.command.Time.WallUs + w.command.Time.ElapsedUs}
@@ -185,9 +198,12 @@ func (writer *Writer) CountBatchedWrites() (writeCount int) {
 	return writeCount
 }
 
-// ListCounters returns the counters of the spool.
+// ListCounters returns the counters of the spool, of the stages of writes and of delegation.
 func (writer *Writer) ListCounters() []prometheus.Collector {
-	return []prometheus.Collector{writer.spooledChunks, writer.spoolFailures}
+	return append(writer.stageTimes.listCounters(), writer.spooledChunks, writer.spoolFailures,
+		prometheus.NewCounterFunc(prometheus.CounterOpts{
+			Name: "rangestore_gateway_delegated_parts_total", Help: "Parts that were acknowledged before their range had them.",
+		}, func() float64 { return float64(writer.holder.acknowledgedCount.Load()) }))
 }
 
 func (writer *Writer) recordSpoolFailure(err error) {

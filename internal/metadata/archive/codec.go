@@ -2,6 +2,7 @@ package archive
 
 import (
 	"fmt"
+	"hash/maphash"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -21,6 +22,7 @@ const (
 type Codec struct {
 	encoder *zstd.Encoder
 	decoder *zstd.Decoder
+	seed    maphash.Seed
 }
 
 // NewCodec returns a Codec that decodes on up to GOMAXPROCS goroutines at once.
@@ -29,11 +31,35 @@ func NewCodec() *Codec {
 	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false),
 		zstd.WithEncoderConcurrency(encoderCount), zstd.WithWindowSize(encoderWindowSize))
 	decoder, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(maxDecodedSize))
-	return &Codec{encoder, decoder}
+	return &Codec{encoder, decoder, maphash.MakeSeed()}
 }
 
 // CompressFields returns a piece, or the steps of a segment, from fields that each have a varint length.
 func (c *Codec) CompressFields(fields []byte) []byte { return c.encoder.EncodeAll(fields, nil) }
+
+// frame is the compressed form of inputSize bytes.
+type frame struct {
+	inputSize  int
+	inputHash  uint64
+	compressed []byte
+}
+
+func (c *Codec) makeFrame(input, compressed []byte) frame {
+	return frame{len(input), maphash.Bytes(c.seed, input), compressed}
+}
+
+// compressWithFrames is CompressFields, but copies those of frames whose inputs, in order, are a prefix of fields.
+func (c *Codec) compressWithFrames(fields []byte, frames []frame) (compressed []byte) {
+	for _, f := range frames {
+		if f.inputSize > len(fields) || f.inputHash != maphash.Bytes(c.seed, fields[:f.inputSize]) {
+			break
+		}
+		if compressed, fields = append(compressed, f.compressed...), fields[f.inputSize:]; len(fields) == 0 {
+			return compressed
+		}
+	}
+	return c.encoder.EncodeAll(fields, compressed)
+}
 
 // DecodePiece appends the records of a piece to destination, in the encoding of pb.SnapshotRequest.Records.
 func (c *Codec) DecodePiece(destination, piece []byte) ([]byte, error) {

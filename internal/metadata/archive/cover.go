@@ -44,7 +44,7 @@ type State struct {
 	Size int64
 	// The state includes every command that was acknowledged before Time.
 	Time
-	// UnverifiedOffsetUs is how far Time may be ahead of the real time. It is set only in Cover.States.
+	// UnverifiedOffsetUs is how far Time may be ahead of the real time. It is set only in the states that a Cover lists.
 	UnverifiedOffsetUs int64
 
 	// previous is nil for a base.
@@ -77,7 +77,9 @@ type Gap struct {
 type Cover struct {
 	// States has the restorable states that no segment continues, in no order. They overlap.
 	States []*State
-	Gaps   []Gap
+	// EarlierStates has the other restorable states, in no order.
+	EarlierStates []*State
+	Gaps          []Gap
 	// Defects names the causes for which any span may have newer states.
 	Defects []string
 	// Failures is that of the listing.
@@ -134,10 +136,10 @@ func (c *Cover) findUnverifiedOffsets(ctx context.Context) error {
 	for _, summary := range c.summaries {
 		offsets[summary.time], maxOffsetUs = max(offsets[summary.time], summary.unverifiedOffsetUs), max(maxOffsetUs, summary.unverifiedOffsetUs)
 	}
-	for _, state := range c.States {
+	for _, state := range c.states {
 		var isFound bool
 		if state.UnverifiedOffsetUs, isFound = offsets[state.Time]; !isFound {
-			state.UnverifiedOffsetUs = maxOffsetUs // The collector has just deleted the log.
+			state.UnverifiedOffsetUs = maxOffsetUs // The log was not read, or the collector has just deleted it.
 		}
 	}
 	return err
@@ -275,6 +277,8 @@ func (c *Cover) findStates() {
 		}
 		if isLast {
 			c.States = append(c.States, state)
+		} else {
+			c.EarlierStates = append(c.EarlierStates, state)
 		}
 	}
 	slices.SortFunc(bases, func(left, right *State) int {

@@ -71,11 +71,12 @@ func (w *Writer) writeLogs(r *trackedRange, buffer *[]byte) (err error) {
 		defer w.mutex.Unlock()
 		if r.isWritingLog = false; err != nil {
 			pending.size += r.pending.size
+			pending.frames, pending.framedSize = nil, 0 // Only successful logs bound their memory.
 			r.pending = pending
 		}
 	}()
 	for !hasReached(cursor, target) {
-		encoded, err := w.encodeSegment(cursor, target, buffer)
+		encoded, err := w.encodeSegment(cursor, target, pending.frames, buffer)
 		if err != nil {
 			return err
 		}

@@ -41,8 +41,7 @@ type tailAdvance struct {
 type encodedSegment struct {
 	segment *pb.ArchiveSegment
 	end     *pb.ArchiveCursor
-	// stepsSize is that before compression.
-	stepsSize int
+	steps   frame
 }
 
 func (w *Writer) runTailRounds(ctx context.Context) {
@@ -122,7 +121,7 @@ func (t *tailRound) confirmRanges(ranges []*trackedRange) {
 // addSteps returns only the error of a write. It reads the state and the tail of r without the mutex, because only rounds set them.
 func (t *tailRound) addSteps(ctx context.Context, r *trackedRange, buffer *[]byte) error {
 	for cursor, target := r.tail, r.state.Applied; !hasReached(cursor, target); {
-		encoded, err := t.encodeSegment(cursor, target, buffer)
+		encoded, err := t.encodeSegment(cursor, target, nil, buffer)
 		if err != nil {
 			t.handleRangeError(r, err)
 			return nil
@@ -142,18 +141,18 @@ func (t *tailRound) addSteps(ctx context.Context, r *trackedRange, buffer *[]byt
 	return nil
 }
 
-// encodeSegment returns the first segment from start toward target, without a time.
-func (w *Writer) encodeSegment(start, target *pb.ArchiveCursor, buffer *[]byte) (encodedSegment, error) {
+// encodeSegment returns the first segment from start toward target, without a time. It may reuse frames.
+func (w *Writer) encodeSegment(start, target *pb.ArchiveCursor, frames []frame, buffer *[]byte) (encodedSegment, error) {
 	segment, end, err := w.Store.ReadSegment(start, target.Index, w.limits.segmentSize, (*buffer)[:0])
 	if err != nil {
 		return encodedSegment{}, err
 	}
-	*buffer, segment.Steps = segment.Steps, w.codec.CompressFields(segment.Steps)
+	*buffer, segment.Steps = segment.Steps, w.codec.compressWithFrames(segment.Steps, frames)
 	const maxFramingSize = 128
 	if size := segment.SizeVT(); size > archivestore.MaxBlobSize-maxFramingSize {
 		err = fmt.Errorf("%w: entry %d takes %d bytes, which exceeds a blob", replica.ErrLogGap, end.Index, size)
 	}
-	return encodedSegment{segment, end, len(*buffer)}, err
+	return encodedSegment{segment, end, w.codec.makeFrame(*buffer, segment.Steps)}, err
 }
 
 func (t *tailRound) flushTail(ctx context.Context) error {
@@ -176,7 +175,7 @@ func (t *tailRound) flushTail(ctx context.Context) error {
 		if r.pending.since.IsZero() {
 			r.pending = pendingSteps{since: t.startedAt, tailOffset: t.tailSize}
 		}
-		r.pending.size += advance.stepsSize
+		r.pending.addSteps(advance.steps, t.limits)
 	}
 	t.tailSize += int64(t.size)
 	t.tail, t.size, t.advances = &pb.ArchiveTail{}, 0, nil

@@ -44,6 +44,17 @@ type pendingSteps struct {
 	// tailOffset is Writer.tailSize before the first.
 	tailOffset        int64
 	hasUnreadableTail bool
+	// frames has the first framedSize bytes as the tails do, so that the log need not compress them again.
+	frames     []frame
+	framedSize int
+}
+
+// addSteps keeps no frame after a small one, which compresses better together with others.
+func (p *pendingSteps) addSteps(steps frame, limits limits) {
+	if p.framedSize == p.size && steps.inputSize >= limits.minReusedSize && p.size+steps.inputSize <= limits.segmentSize {
+		p.frames, p.framedSize = append(p.frames, steps), p.framedSize+steps.inputSize
+	}
+	p.size += steps.inputSize
 }
 
 func (r *trackedRange) isActive() bool { return r.checkpoint != nil && r.gapIndex == 0 }

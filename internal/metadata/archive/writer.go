@@ -63,6 +63,8 @@ type limits struct {
 	segmentSize int
 	// tailWindowSize is how much a store writes to tails until a range must have copied its steps to a log.
 	tailWindowSize int64
+	// minReusedSize is the size from which a log reuses the compressed steps of a tail.
+	minReusedSize int
 	// minRenewalSize is the size of the logs below which a range keeps its base.
 	minRenewalSize int64
 	// minRenewalInterval separates two bases of a range.
@@ -105,7 +107,8 @@ type job struct {
 // NewWriter returns a Writer that does nothing until Run.
 func NewWriter(options Options) *Writer {
 	return newWriter(options,
-		limits{segmentSize: 4 << 20, tailWindowSize: 64 << 20, minRenewalSize: 64 << 10, minRenewalInterval: time.Minute})
+		limits{segmentSize: 4 << 20, tailWindowSize: 64 << 20, minReusedSize: 32 << 10,
+			minRenewalSize: 64 << 10, minRenewalInterval: time.Minute})
 }
 
 func newWriter(options Options, limits limits) *Writer {

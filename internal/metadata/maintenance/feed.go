@@ -88,7 +88,8 @@ func (w *Worker) requestRounds(
 		w.passes.Go(func() {
 			ctx, cancel := context.WithTimeout(ctx, roundRequestTimeout)
 			defer cancel()
-			_, _ = w.rounds.Client.RequestRound(ctx, bucketID) // The next pass repeats it.
+			control, _ := w.rounds.Client.RequestRound(ctx, bucketID) // The next pass repeats it.
+			w.feedWatch.observeRequest(bucketID, control)
 			w.roundRequests.Delete(bucketID)
 			<-w.roundRequestSlots
 		})

@@ -1,6 +1,6 @@
 // Package maintenance does the background work of the object ranges that a store leads: it reclaims
 // garbage, executes lifecycle rules, expires request tokens and fences, backfills usage counters,
-// and requests the rounds of change feeds.
+// requests the rounds of change feeds, and recalls delegations.
 //
 // Invariants:
 //
@@ -23,6 +23,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
+	"github.com/rangestore/rangestore/internal/clusterkey"
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/metadataclient/feedclient"
@@ -78,8 +81,11 @@ type Options struct {
 	Majority MajorityReader
 	Feeds    feedclient.Client
 	Chunks   ChunkDeleter
-	Cluster  Cluster
-	Logger   *slog.Logger
+	Volumes  RecallVolumes
+	// GetKey returns the cluster key, or nil until the node has it.
+	GetKey  func() *clusterkey.Key
+	Cluster Cluster
+	Logger  *slog.Logger
 	// OnLifecycleEffect may be nil. It must not block. With isUnknown, the effect was proposed and may or may not have happened.
 	OnLifecycleEffect func(effect *pb.LifecycleEffect, isUnknown bool)
 }
@@ -128,6 +134,7 @@ const (
 	jobOutbox
 	jobFeedExpiry
 	jobDelivery
+	jobRecall
 	jobCount
 )
 
@@ -144,6 +151,9 @@ type Worker struct {
 	// roundRequests has the IDs of the buckets with a request in flight.
 	roundRequests     sync.Map
 	roundRequestSlots chan struct{}
+	feedWatch         feedWatch
+	// recalls is keyed by delegation ID.
+	recalls singleflight.Group
 	// ranges is used only by Run.
 	ranges map[uint64]*[jobCount]task
 	// mutex guards the tasks.
@@ -158,7 +168,7 @@ func New(options Options) *Worker {
 	w.jobs = [jobCount]job{
 		jobReclaim: w.makeReclaimJob(), jobLifecycle: w.makeLifecycleJob(), jobExpiry: w.makeExpiryJob(), jobBackfill: w.makeBackfillJob(),
 		jobTraceExpiry: w.makeTraceExpiryJob(), jobOutbox: w.makeOutboxJob(), jobFeedExpiry: w.makeFeedExpiryJob(),
-		jobDelivery: w.makeDeliveryJob(),
+		jobDelivery: w.makeDeliveryJob(), jobRecall: w.makeRecallJob(),
 	}
 	return w
 }

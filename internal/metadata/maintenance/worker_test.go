@@ -18,6 +18,7 @@ import (
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/metadata/maintenance"
+	"github.com/rangestore/rangestore/internal/metadataclient/feedclient"
 	"github.com/rangestore/rangestore/internal/objectstate/objectstatetest"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/replica"
@@ -62,6 +63,7 @@ func runWithWorker(t *testing.T, lifecycle *pb.Lifecycle, test func(*testing.T, 
 		f.SplitRange(makeKey("m"))
 		f.reclaimDelayUs.Store(reclaimDelay.Microseconds())
 		f.worker = maintenance.New(maintenance.Options{Store: f, Majority: f, Chunks: f, Cluster: f, Logger: slog.New(slog.DiscardHandler),
+			Feeds: feedclient.Client{Query: f.Query},
 			OnLifecycleEffect: func(effect *pb.LifecycleEffect, isUnknown bool) {
 				if isUnknown {
 					f.unknownEffects.Store(string(effect.RangeKey), effect)

@@ -17,7 +17,10 @@ const defectDiverged = "two copies of the range have accepted different writes, 
 //  1. A history that a majority of the witnesses contradicts is abandoned. An era begins only with the consent of a majority,
 //     and a witness keeps its marks, so that history cannot have served after theirs. So is every replica on a store with such a history.
 //  2. Otherwise the history on the metadata disks is kept. The ranges that need no rebuild serve it too.
-//  3. Without such a disk, the state that a majority has witnessed is kept, or else the one that was archived last.
+//  3. The archive has both histories, and the clocks after a restore cannot order them. So an archived state counts only as far
+//     as the witnesses of the kept history know it; see isUnwitnessed.
+//  4. Of the remaining states, the one that a majority has witnessed is kept, or else the one that was archived last. Two
+//     histories remain only if witnesses are absent or have lost their marks.
 type historyRule struct {
 	// witnesses has the marks of each storage node that has answered and that leaders send marks to.
 	witnesses []*witness.MarkMap
@@ -28,6 +31,11 @@ type historyRule struct {
 	hasTwoHistories bool
 	// isStoreAbandoned is keyed by address.
 	isStoreAbandoned map[string]bool
+	// hasUndecidedFork is set by selectKeptHistory if some range has two histories of which a majority contradicts neither.
+	hasUndecidedFork bool
+	// isMajorityRequired and keptWitnesses are set by assessWitnesses. The second omits those of an abandoned history, and is nil if none is.
+	isMajorityRequired bool
+	keptWitnesses      []*witness.MarkMap
 }
 
 // HasAbandonedHistory reports whether defects, those of a plan or a loss, state a choice between two histories.
@@ -52,8 +60,8 @@ func (r *historyRule) areForked(left, right *candidate) bool {
 }
 
 // listMarks returns the marks of all witnesses. The highest one alone could hide a shorter history.
-func (r *historyRule) listMarks(span keys.Span) (marks []*pb.Mark) {
-	for _, witnessed := range r.witnesses {
+func listMarks(witnesses []*witness.MarkMap, span keys.Span) (marks []*pb.Mark) {
+	for _, witnessed := range witnesses {
 		marks = append(marks, witnessed.ListOverlapping(span)...)
 	}
 	return marks
@@ -79,11 +87,66 @@ func (r *historyRule) findAbandonedStores(candidates []*candidate) {
 	}
 }
 
+// isAbandoned reports whether a majority of the witnesses has another history of span than own.
+func (r *historyRule) isAbandoned(span keys.Span, own *pb.Mark) bool {
+	return r.hasMajority(span, func(mark *pb.Mark) bool { return r.isContradicted(own, mark) || r.isContradicted(mark, own) })
+}
+
+// assessWitnesses prepares isUnwitnessed, once the cluster is known to have two histories.
+func (r *historyRule) assessWitnesses() {
+	kept := slices.DeleteFunc(slices.Clone(r.witnesses), func(witnessed *witness.MarkMap) bool {
+		return slices.ContainsFunc(witnessed.ListMarks(), func(mark *pb.Mark) bool { return r.isAbandoned(witness.GetSpan(mark), mark) })
+	})
+	if len(kept) < len(r.witnesses) {
+		r.keptWitnesses = kept
+	} else {
+		r.isMajorityRequired = r.hasUndecidedFork
+	}
+}
+
+// isUnwitnessed reports whether c is an archived state with commands that may be of the abandoned history. If some witnesses are
+// known to have that history, those are the commands that all others lack. Otherwise they are those that a majority lacks: the
+// later history has then ended before a majority had witnessed it, and only the part that both share is certain.
+func (r *historyRule) isUnwitnessed(span keys.Span, c *candidate) bool {
+	lacksState := func(mark *pb.Mark) bool {
+		return mark.Epoch == c.mark.Epoch && (mark.Progress < c.mark.Progress || hasDiverged(c.mark, mark))
+	}
+	if c.isReplica() {
+		return false
+	}
+	if r.isMajorityRequired {
+		return r.hasMajority(span, lacksState)
+	}
+	marks := listMarks(r.keptWitnesses, span)
+	return len(marks) > 0 && !slices.ContainsFunc(marks, func(mark *pb.Mark) bool { return !lacksState(mark) })
+}
+
+// dropUnwitnessed returns candidates without the unwitnessed ones, unless that would leave no state of their last epoch.
+func (r *historyRule) dropUnwitnessed(span keys.Span, candidates []*candidate) []*candidate {
+	witnessed := slices.DeleteFunc(slices.Clone(candidates), func(c *candidate) bool { return r.isUnwitnessed(span, c) })
+	if len(witnessed) == 0 || chooseNewest(witnessed).mark.Epoch < chooseNewest(candidates).mark.Epoch {
+		return candidates
+	}
+	return witnessed
+}
+
+// hasFork reports whether a candidate contradicts another, or a mark that is not abandoned. Histories that a rebuild has replaced do not count.
+func (r *historyRule) hasFork(span keys.Span, candidates []*candidate) bool {
+	marks := listMarks(r.witnesses, span)
+	return slices.ContainsFunc(candidates, func(c *candidate) bool {
+		isForked := slices.ContainsFunc(candidates, func(other *candidate) bool { return r.areForked(c, other) }) ||
+			slices.ContainsFunc(marks, func(mark *pb.Mark) bool { return r.isContradicted(c.mark, mark) && !r.isAbandoned(span, mark) })
+		return isForked && !slices.ContainsFunc(marks, func(mark *pb.Mark) bool { return mark.Epoch > c.mark.Epoch })
+	})
+}
+
 // selectKeptHistory returns the candidates of the history that span keeps. All candidates contain span.
 func (r *historyRule) selectKeptHistory(span keys.Span, candidates []*candidate) (kept []*candidate) {
 	admitted := slices.DeleteFunc(slices.Clone(candidates), func(c *candidate) bool {
 		return r.isStoreAbandoned[c.source.Address] || r.hasMajority(span, func(mark *pb.Mark) bool { return r.isContradicted(c.mark, mark) })
 	})
+	r.hasUndecidedFork = r.hasUndecidedFork || r.hasFork(span, admitted)
+	admitted = r.dropUnwitnessed(span, admitted)
 	getRank := func(c *candidate) int {
 		switch {
 		case c.isReplica():

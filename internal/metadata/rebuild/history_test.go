@@ -2,6 +2,7 @@ package rebuild
 
 import (
 	"fmt"
+	"hash/crc32"
 	"math/rand/v2"
 	"testing"
 
@@ -38,11 +39,17 @@ type modelTier struct {
 	expected map[string]modelState
 	// isImageAllowed is set, by first key, if neither a disk nor a witness knows that the later history has begun.
 	isImageAllowed map[string]bool
+	// isImageLast is set, by first key, if the archive has no command of either history.
+	isImageLast map[string]bool
+}
+
+func makeArchived(span keys.Span, state modelState, wallUs int64) *archive.State {
+	position := archive.Position{RangeID: uint64(crc32.ChecksumIEEE(span.Start)), EraID: state.eras[len(state.eras)-1].Id, Progress: state.progress}
+	return &archive.State{Span: span, History: &pb.History{Eras: state.eras}, Position: position, Time: archive.Time{WallUs: wallUs}}
 }
 
 func (m *modelTier) addArchived(span keys.Span, state modelState, wallUs int64) {
-	m.cover.States = append(m.cover.States, &archive.State{Span: span, History: &pb.History{Eras: state.eras},
-		Position: archive.Position{EraID: state.eras[len(state.eras)-1].Id, Progress: state.progress}, Time: archive.Time{WallUs: wallUs}})
+	m.cover.States = append(m.cover.States, makeArchived(span, state, wallUs))
 }
 
 func (m *modelTier) addReplica(address string, span keys.Span, state modelState) {
@@ -57,9 +64,10 @@ func (m *modelTier) addMark(witnessIndex int, span keys.Span, state modelState) 
 }
 
 // generateTier returns a cluster in which a minority of the witnesses, and maybe one metadata disk, has the earlier history.
-// In each range, the later one has left a replica, marks at the other witnesses, or a later time in the archive.
+// In each range, the later one may have left a replica, marks at the other witnesses, and a state in the archive, with any time.
 func generateTier(random *rand.Rand) *modelTier {
-	m, isTrue := &modelTier{expected: map[string]modelState{}, isImageAllowed: map[string]bool{}}, func() bool { return random.IntN(2) == 0 }
+	m := &modelTier{expected: map[string]modelState{}, isImageAllowed: map[string]bool{}, isImageLast: map[string]bool{}}
+	isTrue := func() bool { return random.IntN(2) == 0 }
 	witnessCount := 3 + random.IntN(5)
 	lateCount, hasEarlierDisk := 1+random.IntN((witnessCount-1)/2), random.IntN(4) == 0
 	m.request.StorageAddresses = make([]string, witnessCount)
@@ -73,20 +81,24 @@ func generateTier(random *rand.Rand) *modelTier {
 		earlier := continueImage(image, uint64(3*random.IntN(2)), minCommandCount+random.IntN(4))
 		later := continueImage(image, 4, minCommandCount+random.IntN(3))
 		hasReplica, isWitnessed, isClockRight := isTrue(), isTrue() || hasEarlierDisk && isSystem, isTrue()
-		if !hasReplica && !isWitnessed {
-			isClockRight, m.isImageAllowed[string(span.Start)] = true, true
-		}
+		isArchived := isTrue() || !hasReplica && (isSystem || isWitnessed && later.progress > imageProgress)
+		m.isImageAllowed[string(span.Start)] = !hasReplica && !isWitnessed
+		m.cover.EarlierStates = append(m.cover.EarlierStates, makeArchived(span, image, testWallUs-2))
 		if hasReplica {
 			m.addReplica("later", span, later)
 		}
-		if !hasReplica || isTrue() {
+		if isArchived {
 			m.addArchived(span, later, map[bool]int64{true: testWallUs + 1, false: testWallUs - 1}[isClockRight])
 		}
 		if hasEarlierDisk {
 			m.addReplica("earlier", span, earlier)
 		}
-		if isTrue() {
+		isEarlierArchived := isTrue()
+		m.isImageLast[string(span.Start)] = !isArchived && (!isEarlierArchived || earlier.progress == imageProgress)
+		if isEarlierArchived {
 			m.addArchived(span, earlier, testWallUs)
+		} else if !isArchived {
+			m.addArchived(span, image, testWallUs-2)
 		}
 		for witnessIndex := range witnessCount {
 			switch {
@@ -108,7 +120,8 @@ func (m *modelTier) findDeviation() string {
 	for _, plan := range planRanges(&m.request, &m.cover, m.answers) {
 		expected := m.expected[string(plan.StartKey)]
 		isLater := plan.Source.Address == "later" || plan.Source.Position.GetEraId() == expected.eras[len(expected.eras)-1].Id
-		if m.isImageAllowed[string(plan.StartKey)] && plan.Progress == imageProgress && len(plan.Defects) > 0 {
+		if m.isImageAllowed[string(plan.StartKey)] && plan.Progress == imageProgress &&
+			(len(plan.Defects) > 0 || m.isImageLast[string(plan.StartKey)]) {
 			continue
 		}
 		if plan.Progress != expected.progress || plan.Progress > imageProgress && !isLater {

@@ -41,14 +41,18 @@ type candidate struct {
 type planner struct {
 	historyRule
 	cover *archive.Cover
+	// states are the archived ones among the candidates.
+	states []*archive.State
 	// absentCount counts the storage nodes that have not answered.
 	absentCount int
 }
 
 // planRanges returns plans that cover request.Spans. Adjacent keys with one source become one range.
 func planRanges(request *pb.PlanRequest, cover *archive.Cover, answers []*pb.WitnessFenceResponse) []*pb.RangePlan {
-	p := &planner{cover: cover, absentCount: len(request.StorageAddresses) - len(answers)}
-	p.witnessCount, p.hasTwoHistories = min(len(request.StorageAddresses), witness.MaxCount), request.HasAbandonedHistory
+	p := &planner{cover: cover, states: cover.States, absentCount: len(request.StorageAddresses) - len(answers)}
+	p.witnessCount = min(len(request.StorageAddresses), witness.MaxCount)
+	// An earlier round has replaced the marks of the ranges that had the fork.
+	p.hasTwoHistories, p.hasUndecidedFork = request.HasAbandonedHistory, request.HasAbandonedHistory
 	for _, answer := range answers {
 		marks := &witness.MarkMap{}
 		for _, mark := range answer.Marks {
@@ -59,11 +63,29 @@ func planRanges(request *pb.PlanRequest, cover *archive.Cover, answers []*pb.Wit
 		}
 	}
 	plans := p.planSpans(request)
-	if !p.hasTwoHistories && slices.ContainsFunc(plans, func(plan *pb.RangePlan) bool { return HasAbandonedHistory(plan.Defects) }) {
-		p.hasTwoHistories = true
-		return p.planSpans(request)
+	hasDefect := slices.ContainsFunc(plans, func(plan *pb.RangePlan) bool { return HasAbandonedHistory(plan.Defects) })
+	if p.hasTwoHistories = p.hasUndecidedFork || hasDefect; !p.hasTwoHistories {
+		return plans
 	}
-	return plans
+	p.assessWitnesses()
+	p.states = slices.Concat(p.states, p.listLastWitnessedStates())
+	return p.planSpans(request)
+}
+
+// listLastWitnessedStates returns, for each range and epoch, the last of the earlier archived states that is not unwitnessed.
+func (p *planner) listLastWitnessedStates() (states []*archive.State) {
+	if p.keptWitnesses == nil && !p.isMajorityRequired {
+		return nil
+	}
+	isListed := map[archive.Position]bool{}
+	for _, state := range slices.SortedFunc(slices.Values(p.cover.EarlierStates), func(left, right *archive.State) int {
+		return cmp.Compare(right.Progress, left.Progress)
+	}) {
+		if key := (archive.Position{RangeID: state.RangeID, Epoch: state.Epoch}); !isListed[key] && !p.isUnwitnessed(state.Span, makeArchivedCandidate(state)) {
+			states, isListed[key] = append(states, state), true
+		}
+	}
+	return states
 }
 
 func (p *planner) planSpans(request *pb.PlanRequest) (plans []*pb.RangePlan) {
@@ -107,13 +129,17 @@ func canExtend(plan *pb.RangePlan, span keys.Span) bool {
 	return bytes.Equal(plan.EndKey, span.Start) && keys.RangeKey(plan.StartKey).GetSpace() == span.Start.GetSpace()
 }
 
+func makeArchivedCandidate(state *archive.State) *candidate {
+	position := &pb.ArchivePosition{RangeId: state.RangeID, Epoch: state.Epoch, EraId: state.EraID, Progress: state.Progress}
+	return &candidate{source: &pb.RebuildSource{Position: position}, span: state.Span, rangeStart: state.Span.Start,
+		history: state.History, mark: makeMark(state.History, state.Progress), provenProgress: state.Progress, lastProgress: state.Progress,
+		wallUs: state.WallUs, uptimeUs: state.UptimeUs, unverifiedOffsetUs: state.UnverifiedOffsetUs, size: state.Size}
+}
+
 // listCandidates returns the candidates in the order of their first keys.
 func (p *planner) listCandidates(request *pb.PlanRequest) (candidates []*candidate) {
-	for _, state := range p.cover.States {
-		position := &pb.ArchivePosition{RangeId: state.RangeID, Epoch: state.Epoch, EraId: state.EraID, Progress: state.Progress}
-		candidates = append(candidates, &candidate{source: &pb.RebuildSource{Position: position}, span: state.Span, rangeStart: state.Span.Start,
-			history: state.History, mark: makeMark(state.History, state.Progress), provenProgress: state.Progress, lastProgress: state.Progress,
-			wallUs: state.WallUs, uptimeUs: state.UptimeUs, unverifiedOffsetUs: state.UnverifiedOffsetUs, size: state.Size})
+	for _, state := range p.states {
+		candidates = append(candidates, makeArchivedCandidate(state))
 	}
 	for _, store := range request.Stores {
 		for _, survivor := range store.Replicas {
@@ -182,7 +208,7 @@ func makeMark(history *pb.History, progress uint64) *pb.Mark {
 // entries. Nor does the archive, which has no terms.
 func (p *planner) findProvenProgress(c *candidate) uint64 {
 	provenProgress := c.mark.Progress
-	for _, mark := range p.listMarks(c.span) {
+	for _, mark := range listMarks(p.witnesses, c.span) {
 		if mark.RangeId == c.source.RangeId && mark.Term <= c.lastTerm && !p.isContradicted(c.mark, mark) {
 			provenProgress = max(provenProgress, min(mark.Progress, c.lastProgress))
 		}
@@ -216,7 +242,7 @@ func (p *planner) extendPlan(plan *pb.RangePlan, span keys.Span, chosen *candida
 		addDefect("the only source is the replica on %s, which may lack records", chosen.source.Address)
 	}
 	plan.EndKey, plan.Source, plan.Size, plan.Progress = span.End, chosen.source, chosen.size, chosen.provenProgress
-	epoch, marks := chosen.history.GetEpoch(), p.listMarks(span)
+	epoch, marks := chosen.history.GetEpoch(), listMarks(p.witnesses, span)
 	plan.FirstUncertainProgress, plan.EarlierLoss = plan.Progress+1, getRecordedLoss(chosen.history, span.Start)
 	isWitnessed, lastArchived := len(marks) > 0, p.findLastArchived(chosen, kept)
 	archivedAtUs := max(0, lastArchived.wallUs-lastArchived.unverifiedOffsetUs)

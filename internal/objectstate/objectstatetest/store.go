@@ -15,7 +15,7 @@ import (
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/objectstate"
 	"github.com/rangestore/rangestore/internal/pb"
-	"github.com/rangestore/rangestore/internal/replica"
+	"github.com/rangestore/rangestore/internal/replica/engine"
 	"github.com/rangestore/rangestore/internal/statemachine"
 )
 
@@ -76,7 +76,7 @@ func (s *Store) openDB() {
 		options.L0StopWritesThreshold = 200
 		options.CompactionConcurrencyRange = func() (lower, upper int) { return 1, 4 }
 	}
-	replica.SetTableOptions(options)
+	engine.SetTableOptions(options)
 	var err error
 	s.DB, err = pebble.Open(s.directory, options)
 	require.NoError(s.t, err)
@@ -130,11 +130,20 @@ func (s *Store) ApplyBatch(requests ...Request) [][]byte {
 	for _, r := range changed {
 		require.NoError(s.t, r.machine.FinishEntry(batch))
 	}
+	// The benchmarks, which use a disk, measure only the machine.
+	isChecked := s.directory == ""
+	if isChecked {
+		s.assertWritesInRanges(batch, changed)
+	}
 	s.commitBatch(batch)
 	for _, r := range changed {
 		s.mutex.Lock()
-		r.state = r.machine.EncodeState()
+		previous, next := r.state, r.machine.EncodeState()
+		r.state = next
 		s.mutex.Unlock()
+		if isChecked {
+			s.assertMonotonicState(previous, next)
+		}
 		require.NoError(s.t, r.machine.OptimizeRecords(s.DB))
 	}
 	return results

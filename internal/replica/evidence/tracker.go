@@ -382,17 +382,17 @@ func (t *Tracker) RecordAnswers(round *Round, answers map[string]*pb.BootRespons
 	unaskedAddresses := t.getQuorum().ListAbsentAddresses(func(member *pb.WitnessMember) bool {
 		return t.answered.HasMember(member) || slices.Contains(round.Addresses, member.Address)
 	})
-	isExcused := round.isForced && len(unaskedAddresses) == 0
+	isExempt := round.isForced && len(unaskedAddresses) == 0
 	switch {
 	case round.IsReadOnly:
-		t.isChecked = t.isChecked || isExcused || t.hasMajorities(t.answered)
+		t.isChecked = t.isChecked || isExempt || t.hasMajorities(t.answered)
 	case t.entry.Number <= t.highestNumber || !slices.Equal(t.entry.WitnessAddresses, t.getTarget()):
 	case t.hasMajorities(t.acknowledged):
 		t.isRegistered = true
 		if t.set == nil {
 			t.lists.replaceNamed(t.entry.WitnessAddresses)
 		}
-	case isExcused && !t.canAbsentWitnessesProve():
+	case isExempt && !t.canAbsentWitnessesProve():
 		t.isRegistered = true
 	}
 	return hasAdvanced

@@ -16,8 +16,9 @@
 //     a witness keeps only the latest of each range.
 //  4. A resumption relies only on a witness set of the epoch that the range has applied, and reads so many witnesses that one may be
 //     restored; see witness.Quorum.HasEveryExemption.
-//  5. The witnesses sync the term of a jump before any voter persists it.
+//  5. Before any voter persists the term of a jump, all that report have persisted the previous term, a later query has shown the
+//     witness set to be current, and that set or a later one has synced the term.
 //
 // Elections need only a majority. A resumption therefore cannot learn the terms in which the absent voter has led, and jumps above
-// all of them instead; see TermJump. journal/wide-quorum.md has the alternatives and the costs.
+// all of them instead; see TermJump. journal/decisions/wide-quorum.md has the alternatives and the costs.
 package widequorum

@@ -10,8 +10,12 @@ import (
 // then TermJumpCount more, each TermJump above the last and only after all have persisted that. So no term exceeds one that they
 // report by more than one unfinished jump plus the elections since, and the last jump is above every term.
 //
-// That needs an intact voter in any two resumptions. Of 3 voters they may share only the restored one. So the witnesses sync the
-// last term of a resumption before its first jump, and a later one starts from there.
+// That needs an intact voter in any two resumptions. Of 3 voters they may share only the restored one. So each jump is preceded by a
+// query of the witnesses, and then by their record of its term, from which a later resumption starts.
+//
+// A change of the witness set can lose that record, but then begins an epoch. The query has shown the former set to be current after
+// all reporting voters had persisted the term before the jump. So the entry of the epoch is committed in at least that term, and a
+// later resumption, which needs a voter that has applied it, starts at most one jump below the lost record.
 const (
 	// TermJump exceeds the number of elections that a bare majority can hold in 10 years.
 	TermJump      = 1 << 32

@@ -13,6 +13,7 @@ import (
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
+	"github.com/rangestore/rangestore/internal/site"
 )
 
 const (
@@ -25,7 +26,10 @@ const (
 	rateBurstSize = 256 << 10
 )
 
-var fetchParts = rpc.NewMethod[pb.FetchRequest, pb.Empty](87, rpc.LaneBackground)
+var (
+	fetchParts = rpc.NewMethod[pb.FetchRequest, pb.Empty](87, rpc.LaneBackground)
+	runImport  = rpc.NewMethod[pb.ImportRequest, pb.ImportResponse](97, rpc.LaneBackground)
+)
 
 // Dispatcher serves the links of a cluster in turn. It is safe for concurrent use.
 type Dispatcher struct {
@@ -92,14 +96,51 @@ func (d *Dispatcher) StartFetch(ctx context.Context, group *errgroup.Group, requ
 			size += part.Size
 		}
 	}
-	limiter, weight := d.getLimits(request.Peer, bandwidth)
-	for remainingSize := size; bandwidth > 0 && remainingSize > 0; remainingSize -= rateBurstSize {
+	send := func(ctx context.Context, address string) error {
+		_, err := fetchParts.Call(ctx, d.client, address, request)
+		return err
+	}
+	return d.startTransfer(ctx, group, transfer{request.Peer, size, request.Page == 0, send}, bandwidth)
+}
+
+// MakeImportName returns the name that stands for a peer in the import of bucket. No peer has it.
+func MakeImportName(bucket string) string { return "import " + bucket }
+
+// StartImport is StartFetch for an import. Its task calls handle with the response.
+func (d *Dispatcher) StartImport(
+	ctx context.Context, group *errgroup.Group, request *pb.ImportRequest, bandwidth int64, handle func(*pb.ImportResponse),
+) error {
+	var size int64
+	for _, task := range request.Tasks {
+		size += site.GetTransferSize(request.Step, task)
+	}
+	send := func(ctx context.Context, address string) error {
+		response, err := runImport.Call(ctx, d.client, address, request)
+		if err == nil {
+			handle(response)
+		}
+		return err
+	}
+	return d.startTransfer(ctx, group, transfer{MakeImportName(request.Bucket), size, false, send}, bandwidth)
+}
+
+// transfer is a request that any storage node can execute.
+type transfer struct {
+	peerName   string
+	size       int64
+	isPrefetch bool
+	send       func(ctx context.Context, address string) error
+}
+
+func (d *Dispatcher) startTransfer(ctx context.Context, group *errgroup.Group, request transfer, bandwidth int64) error {
+	limiter, weight := d.getLimits(request.peerName, bandwidth)
+	for remainingSize := request.size; bandwidth > 0 && remainingSize > 0; remainingSize -= rateBurstSize {
 		if err := limiter.WaitN(ctx, int(min(remainingSize, rateBurstSize))); err != nil {
 			return err
 		}
 	}
 	var prefetchWeight int64
-	if request.Page == 0 {
+	if request.isPrefetch {
 		prefetchWeight = weight
 		if err := d.prefetchSlots.Acquire(ctx, weight); err != nil {
 			return err
@@ -114,7 +155,7 @@ func (d *Dispatcher) StartFetch(ctx context.Context, group *errgroup.Group, requ
 		defer d.slots.Release(weight)
 		var failed []*storageNode
 		for {
-			node, err := d.callNode(ctx, request, failed, size)
+			node, err := d.callNode(ctx, request, failed)
 			isObsolete := errors.Is(err, object.Conflict) || errors.Is(err, object.NoSuchUpload)
 			if failed = append(failed, node); err == nil || len(failed) == maxAttemptCount || ctx.Err() != nil || isObsolete {
 				return err
@@ -154,7 +195,7 @@ func (d *Dispatcher) chooseNode(failed []*storageNode) *storageNode {
 	return node
 }
 
-func (d *Dispatcher) callNode(ctx context.Context, request *pb.FetchRequest, failed []*storageNode, size int64) (*storageNode, error) {
+func (d *Dispatcher) callNode(ctx context.Context, request transfer, failed []*storageNode) (*storageNode, error) {
 	node := d.chooseNode(failed)
 	if node == nil {
 		return nil, object.NewError(object.ServiceUnavailable, "no storage node is live")
@@ -162,11 +203,11 @@ func (d *Dispatcher) callNode(ctx context.Context, request *pb.FetchRequest, fai
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(node.live, cancel)()
-	_, err := fetchParts.Call(ctx, d.client, node.address, request)
+	err := request.send(ctx, node.address)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if node.requestCount--; err == nil {
-		d.receivedBytes[request.Peer] += uint64(size)
+		d.receivedBytes[request.peerName] += uint64(request.size)
 	} else if _, isAnswer := errors.AsType[*object.Error](err); !isAnswer {
 		err = object.NewError(object.ServiceUnavailable, "storage node %s has not answered: %v", node.address, err)
 	}

@@ -1,5 +1,5 @@
 // Package fetch moves the bytes of a link. A Dispatcher spreads requests over the storage nodes, where a Fetcher reads
-// the parts from the source, and stores them as copies.
+// the parts from the source, and stores them as copies. An Importer does that for an S3 service.
 package fetch
 
 import (
@@ -10,7 +10,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/rangestore/rangestore/internal/admission"
 	"github.com/rangestore/rangestore/internal/checksum"
 	"github.com/rangestore/rangestore/internal/gateway"
 	"github.com/rangestore/rangestore/internal/object"
@@ -25,8 +24,7 @@ const maxParallelWrites = 128
 // Fetcher executes requests on a storage node.
 type Fetcher struct {
 	OpenSource func(*pb.FetchRequest) (site.ContentSource, error)
-	// StoreCopy is that of *gateway.Gateway.
-	StoreCopy func(context.Context, *gateway.CopiedPart) error
+	StoreCopy  CopyStorer
 }
 
 // ServeFetches makes server execute the requests of a Dispatcher.
@@ -69,11 +67,7 @@ func (f Fetcher) FetchParts(ctx context.Context, request *pb.FetchRequest) error
 				}
 				copied.Reader = bytes.NewReader(data)
 			}
-			group.Go(func() error {
-				ctx := site.WithLabel(ctx, request.Peer, copied.Bucket)
-				defer admission.FinishRequest(ctx)
-				return describeFailure(content, part, f.StoreCopy(ctx, copied))
-			})
+			group.Go(func() error { return describeFailure(content, part, f.StoreCopy.storePart(ctx, request.Peer, copied)) })
 		}
 	}
 	return group.Wait()

@@ -93,6 +93,9 @@ func TestScannerRejectsInvalidListings(t *testing.T) {
 	for index := range versions {
 		versions[index] = Version{Key: "k", ID: strconv.Itoa(index)}
 	}
-	_, err := NewScanner("").AddPage(Page{Versions: versions})
-	require.EqualError(t, err, `key "k" has more than 1048576 versions`)
+	scanner := NewScanner("")
+	window, err := scanner.AddPage(Page{Versions: versions})
+	require.NoError(t, err)
+	require.Equal(t, Window{LastKey: "k", OversizedKey: "k"}, window)
+	require.Equal(t, Marker{Key: "k"}, scanner.GetMarker())
 }

@@ -1,12 +1,12 @@
 // Package importscan compares the version listing of a foreign S3 bucket with the versions that were imported from it.
-// It does no I/O. Nothing calls it yet; journal/import.md has the plan.
+// Package site applies the result.
 //
 // # Protocol of a pass
 //
-//  1. A Scanner joins listing pages into a Window of whole keys.
+//  1. A Scanner joins listing pages into a Window of whole keys. A Walker runs one for each of several spans of keys.
 //  2. Compare returns the Plan for that window and the local versions of its keys.
-//  3. The caller applies the removals, then the additions, and only then stores Window.LastKey as its cursor.
-//  4. After any failure it drops the plan, and continues with a new Scanner at the cursor.
+//  3. The caller applies the removals, then the additions, and only then subtracts the window from the intervals that remain.
+//  4. After any failure it drops the plan, and walks those intervals again.
 //
 // Invariants:
 //

@@ -41,11 +41,13 @@ type Window struct {
 	// IsLast extends the window to the end of the bucket.
 	IsLast   bool
 	Versions []Version
+	// OversizedKey, unless empty, has more than MaxKeyVersionCount versions. The window has none of them.
+	OversizedKey string
 }
 
 // ContainsKey reports whether the local versions of key belong to the comparison of w.
 func (w Window) ContainsKey(key string) bool {
-	return key > w.AfterKey && (w.IsLast || key <= w.LastKey)
+	return key > w.AfterKey && (w.IsLast || key <= w.LastKey) && key != w.OversizedKey
 }
 
 // Scanner joins the pages of a listing into windows. It must be discarded after an error.
@@ -65,6 +67,14 @@ func NewScanner(afterKey string) *Scanner {
 // GetMarker returns the marker of the page that AddPage expects.
 func (s *Scanner) GetMarker() Marker { return s.marker }
 
+// getReachedKey returns the last key that the pages have had.
+func (s *Scanner) getReachedKey() string {
+	if len(s.pending) > 0 {
+		return s.pending[0].Key
+	}
+	return s.afterKey
+}
+
 // AddPage returns the keys that page completes.
 func (s *Scanner) AddPage(page Page) (Window, error) {
 	window := Window{AfterKey: s.afterKey, IsLast: page.Next == nil}
@@ -78,7 +88,9 @@ func (s *Scanner) AddPage(page Page) (Window, error) {
 		case s.pendingIDs[version.ID]:
 			return Window{}, fmt.Errorf("%w: it repeats version %q of key %q", ErrInconsistentListing, version.ID, version.Key)
 		case len(s.pending) == MaxKeyVersionCount:
-			return Window{}, fmt.Errorf("key %q has more than %d versions", version.Key, MaxKeyVersionCount)
+			*s = *NewScanner(version.Key)
+			window.LastKey, window.OversizedKey, window.IsLast = version.Key, version.Key, false
+			return window, nil
 		}
 		s.pending, s.pendingIDs[version.ID] = append(s.pending, version), true
 	}
@@ -93,5 +105,8 @@ func (s *Scanner) AddPage(page Page) (Window, error) {
 
 func (s *Scanner) completeKey(window *Window) {
 	window.Versions = append(window.Versions, s.pending...)
-	s.afterKey, s.pending, s.pendingIDs = s.pending[0].Key, nil, map[string]bool{}
+	for _, version := range s.pending {
+		delete(s.pendingIDs, version.ID)
+	}
+	s.afterKey, s.pending = s.pending[0].Key, s.pending[:0]
 }

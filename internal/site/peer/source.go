@@ -84,5 +84,6 @@ func DescribeLink(bucket *pb.Bucket) *pb.LinkState {
 	return &pb.LinkState{
 		Name: &pb.LinkName{Bucket: bucket.Name, Id: link.Id, Epoch: link.Epoch}, Role: link.Role, HasOddEpochs: link.HasOddEpochs,
 		Promotion: link.Promotion, IsLockEnabled: config.IsLockEnabled, DefaultRetention: config.DefaultRetention, MaxRetention: config.MaxRetention,
+		HasForeignIds: config.HasForeignIds,
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"testing/iotest"
 	"testing/synctest"
 	"time"
 
@@ -69,7 +70,7 @@ func sendListing(children string) http.HandlerFunc {
 }
 
 func sendHead(headers ...string) http.HandlerFunc {
-	return sendResponse(http.StatusOK, "", append(headers, "ETag", *quoteETag(multipartVersion), "Content-Length", "10")...)
+	return sendResponse(http.StatusOK, "", append(headers, "ETag", quoteETag(multipartVersion), "Content-Length", "10")...)
 }
 
 func newMockService() mockService {
@@ -81,7 +82,7 @@ func newMockService() mockService {
 		"legal-hold":  sendError(http.StatusNotFound, noLockCode),
 		"HEAD":        sendHead(),
 		"GET": func(writer http.ResponseWriter, request *http.Request) {
-			writer.Header().Set("ETag", *quoteETag(multipartVersion))
+			writer.Header().Set("ETag", quoteETag(multipartVersion))
 			http.ServeContent(writer, request, "", time.Time{}, strings.NewReader("0123456789"))
 		},
 	}
@@ -197,9 +198,14 @@ func TestDescribeVersion(t *testing.T) {
 	service["tagging"] = sendDocument("<Tagging><TagSet><Tag><Key>b</Key><Value>1</Value></Tag><Tag><Key>a</Key><Value/></Tag></TagSet></Tagging>")
 	service["retention"] = sendDocument("<Retention><Mode>COMPLIANCE</Mode><RetainUntilDate>1970-01-01T00:00:02.5Z</RetainUntilDate></Retention>")
 	service["legal-hold"] = sendDocument("<LegalHold><Status>ON</Status></LegalHold>")
-	version, err := source.DescribeVersion(t.Context(), multipartVersion)
+	description, err := source.DescribeVersion(t.Context(), multipartVersion)
 	require.NoError(t, err)
+	change, err := MakeAddition(importscan.SequencedVersion{Version: multipartVersion, Sequence: 5})
+	require.NoError(t, err)
+	require.Equal(t, multipartVersion, MakeListedVersion(change))
+	version := description.CompleteVersion(change.Version)
 	expected := &pb.Version{
+		Id:   &pb.VersionID{Sequence: 5, Tag: version.Id.Tag, ForeignId: []byte(multipartVersion.ID)},
 		Size: 10, LastModifiedUs: 1_234_000, PartCount: 3, Etag: &pb.ETag{Digest: bytes.Repeat([]byte{1}, 16), PartCount: 3},
 		Checksum: &pb.Checksum{Algorithm: checksum.CRC32, Value: []byte{1, 2, 3, 4}, IsComposite: true},
 		Attributes: &pb.ObjectAttributes{
@@ -213,9 +219,12 @@ func TestDescribeVersion(t *testing.T) {
 	}
 	require.True(t, expected.EqualVT(version), "version: %v", version)
 
-	version, err = source.DescribeVersion(t.Context(), importscan.Version{Key: "other", IsDeleteMarker: true, LastModifiedMs: 1})
+	marker := importscan.Version{Key: "other", ID: "null", IsDeleteMarker: true, LastModifiedMs: 1}
+	change, err = MakeAddition(importscan.SequencedVersion{Version: marker, Sequence: 5})
 	require.NoError(t, err)
-	require.True(t, version.EqualVT(&pb.Version{IsDeleteMarker: true, LastModifiedUs: 1000}), "version: %v", version)
+	require.Equal(t, marker, MakeListedVersion(change))
+	expected = &pb.Version{Id: &pb.VersionID{Sequence: 5, IsNull: true}, IsDeleteMarker: true, LastModifiedUs: 1000}
+	require.True(t, expected.EqualVT(change.Version), "version: %v", change.Version)
 }
 
 func TestDescribeVersionClassifiesFailures(t *testing.T) {
@@ -272,6 +281,7 @@ func TestPartsAreListedAndRead(t *testing.T) {
 	}
 	for _, handlers := range [][2]http.HandlerFunc{
 		{sendPagesWithGaps, nil}, {sendParts(""), sendPartHead}, {sendError(http.StatusNotImplemented, "NotImplemented"), sendPartHead},
+		{sendParts(strings.Repeat("<Part><PartNumber>1</PartNumber><Size>36</Size></Part>", 3)), sendPartHead},
 	} {
 		source, service := openMock(t, "attributes", handlers[0])
 		service["HEAD"] = handlers[1]
@@ -304,4 +314,30 @@ func TestReadPartRejectsOtherBytes(t *testing.T) {
 		_, err := source.ReadPart(t.Context(), multipartVersion, Part{4, 6})
 		require.ErrorContains(t, err, message)
 	}
+}
+
+func TestVersionRequestRetriesThrottlingAndMarksAShortBody(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		responses := []http.HandlerFunc{sendError(http.StatusServiceUnavailable, "SlowDown"), sendResponse(http.StatusTooManyRequests, ""), sendHead()}
+		source, service := openMock(t, "GET", func(writer http.ResponseWriter, request *http.Request) {
+			require.Contains(t, request.Header.Get("Authorization"), "x-amz-checksum-mode")
+			responses[0](writer, request)
+			responses = responses[1:]
+		})
+		_, body, err := source.OpenVersion(t.Context(), multipartVersion, true)
+		require.NoError(t, errors.Join(err, body.Close()))
+		require.Empty(t, responses)
+
+		service["GET"] = sendError(http.StatusServiceUnavailable, "SlowDown")
+		_, _, err = source.OpenVersion(t.Context(), multipartVersion, true)
+		require.True(t, IsThrottled(err), err)
+		service["tagging"] = sendError(http.StatusOK, "InternalError")
+		_, err = source.RereadVersion(t.Context(), multipartVersion)
+		require.ErrorContains(t, err, `the document is a "Error", expected a Tagging`)
+
+		_, err = io.ReadAll(markedBody{io.NopCloser(iotest.ErrReader(io.ErrUnexpectedEOF))})
+		require.ErrorAs(t, err, &BodyError{})
+		require.NotErrorIs(t, err, io.ErrUnexpectedEOF, "the write path would take that for the end of the body")
+	})
 }

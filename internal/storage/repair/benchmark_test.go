@@ -70,6 +70,9 @@ type rebuildBenchmark struct {
 	sources []*storagetest.Node
 	zeros   buffer.Slice
 
+	root      string
+	hardDisks diskArrayFS
+
 	latencyMutex                  sync.Mutex
 	readLatencies, writeLatencies []time.Duration
 }
@@ -88,25 +91,47 @@ func BenchmarkRebuild(b *testing.B) {
 	}
 }
 
-func startRebuildBenchmark(b *testing.B, code *pb.RedundancyCode) *rebuildBenchmark {
+func newRebuildBenchmark(b *testing.B, code *pb.RedundancyCode, sourceCount int) *rebuildBenchmark {
 	r := &rebuildBenchmark{b: b, code: code, zeros: buffer.GetBuffer(volume.GetShardSize(code, object.ChunkSize)).GetSlice(),
-		cluster: &cluster{metadata: &metadata{uptime: time.Hour, records: map[uint64]*pb.Volume{}}}}
+		root: b.TempDir(), hardDisks: diskArrayFS{disks: map[string]*volumefile.ModelFS{}},
+		cluster: &cluster{metadata: &metadata{uptime: time.Hour, records: map[uint64]*pb.Volume{}, referenced: map[object.WriteID]uint64{}}}}
 	clear(r.zeros.Bytes)
-	root, dataCount, slotCount := b.TempDir(), int(code.DataCount), int(code.DataCount+code.ParityCount)
-	hardDisks := diskArrayFS{disks: map[string]*volumefile.ModelFS{}}
-	addDirectory := func() string {
-		directory := filepath.Join(root, fmt.Sprint(len(hardDisks.disks)))
-		disk := volumefile.NewModelFS(hardDisks.SparseFS, volumefile.DiskModel{SeekTime: 8 * time.Millisecond, BytesPerSecond: 200 << 20})
-		disk.IsDelaying, hardDisks.disks[directory] = true, disk
-		return directory
+	for range sourceCount {
+		r.sources = append(r.sources, storagetest.Start(b, storage.Options{Directories: []string{r.addDirectory()}, FS: r.hardDisks.SparseFS}))
 	}
-	for range max(*targetDiskCount*dataCount/(dataCount+1), slotCount-1) {
-		r.sources = append(r.sources, storagetest.Start(b, storage.Options{Directories: []string{addDirectory()}, FS: hardDisks.SparseFS}))
-	}
-	directories := make([]string, *targetDiskCount)
+	return r
+}
+
+func (r *rebuildBenchmark) addDirectory() string {
+	directory := filepath.Join(r.root, fmt.Sprint(len(r.hardDisks.disks)))
+	disk := volumefile.NewModelFS(r.hardDisks.SparseFS, volumefile.DiskModel{SeekTime: 8 * time.Millisecond, BytesPerSecond: 200 << 20})
+	disk.IsDelaying, r.hardDisks.disks[directory] = true, disk
+	return directory
+}
+
+// startWorker restarts the sources on their hard disks, and starts the target.
+func (r *rebuildBenchmark) startWorker(diskCount int) {
+	directories := make([]string, diskCount)
 	for index := range directories {
-		directories[index] = addDirectory()
+		directories[index] = r.addDirectory()
 	}
+	for index, source := range r.sources {
+		source.Stop(r.b)
+		source.Options.FS = r.hardDisks
+		r.sources[index] = storagetest.Start(r.b, source.Options)
+	}
+	r.target = storagetest.Start(r.b, storage.Options{Directories: directories, FS: r.hardDisks})
+	volumes := volume.NewClient(volume.Options{
+		Client: r.target.Client, Metadata: readOnlyMetadata{r.metadata}, LocalAddress: r.target.Address, Logger: discardLogger,
+	})
+	r.b.Cleanup(volumes.Close)
+	repair.New(repair.Options{Server: r.target.Server, Client: r.target.Client, Metadata: r.metadata, Volumes: volumes,
+		Cluster: r.metadata, CheckDisk: r.target.Service.CheckDisk, Logger: discardLogger, GetKey: r.key.Load})
+}
+
+func startRebuildBenchmark(b *testing.B, code *pb.RedundancyCode) *rebuildBenchmark {
+	dataCount, slotCount := int(code.DataCount), int(code.DataCount+code.ParityCount)
+	r := newRebuildBenchmark(b, code, max(*targetDiskCount*dataCount/(dataCount+1), slotCount-1))
 	var group errgroup.Group
 	for index := range *targetDiskCount * tasksPerDisk {
 		record := &pb.Volume{Id: uint64(index + 1), Generation: 1, Code: code, IsSealed: true, Members: make([]*pb.VolumeMember, slotCount)}
@@ -128,18 +153,7 @@ func startRebuildBenchmark(b *testing.B, code *pb.RedundancyCode) *rebuildBenchm
 		}
 	}
 	require.NoError(b, group.Wait())
-	for index, source := range r.sources {
-		source.Stop(b)
-		source.Options.FS = hardDisks
-		r.sources[index] = storagetest.Start(b, source.Options)
-	}
-	r.target = storagetest.Start(b, storage.Options{Directories: directories, FS: hardDisks})
-	volumes := volume.NewClient(volume.Options{
-		Client: r.target.Client, Metadata: readOnlyMetadata{r.metadata}, LocalAddress: r.target.Address, Logger: discardLogger,
-	})
-	b.Cleanup(volumes.Close)
-	repair.New(repair.Options{Server: r.target.Server, Client: r.target.Client, Metadata: r.metadata, Volumes: volumes,
-		Cluster: r.metadata, CheckDisk: r.target.Service.CheckDisk, Logger: discardLogger, GetKey: r.key.Load})
+	r.startWorker(*targetDiskCount)
 	return r
 }
 

@@ -51,6 +51,26 @@ func TestFormerMemberThatLacksAChunkSuppliesTheOthers(t *testing.T) {
 	c.requireComplete(chunks[1:]...)
 }
 
+func TestFormerMemberThatLacksAChunkIsNotCompleteWhileTheRecordedMemberIsUnreachable(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	c.openVolume(2, 1)
+	chunks := c.storeChunks(3, codedSize)
+	c.requireRepair(0, 3)
+	c.deleteShard(0, chunks[0])
+	c.restartNode(1, "")
+	c.setUnreachable(3)
+	result := c.repairSlotUntilSuccess(0, 0)
+	require.Contains(t, result.SkippedCause, "is referenced")
+	require.Zero(t, result.CompleteSlots)
+	c.requireFormerMembers(3) // Node 3 has one of the last two shards of chunks[0].
+
+	c.setUnreachable()
+	planner, _ := c.startPlanner(c)
+	c.waitUntilHealthy(planner)
+	c.requireComplete(chunks...)
+}
+
 func TestVolumeWithoutAnAnsweringMemberKeepsItsRecord(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 5)

@@ -81,8 +81,8 @@ func (w *Worker) listMovableChunks(ctx context.Context, source *pb.Volume, resul
 	return referenced, err
 }
 
-// moveChunks returns the size of the chunks that have moved. It leaves the others to another target once
-// half of this one's time before the commit floor has passed, or a reference scan has raised the floor.
+// moveChunks returns the size of the chunks that have moved, and an error only if none has. It leaves the others to another target
+// once this one is full or fails, half of its time before the commit floor has passed, or a reference scan has raised the floor.
 func (w *Worker) moveChunks(ctx context.Context, source *pb.Volume, targetID uint64, chunks []*listedChunk) (int64, error) {
 	target, err := w.options.Metadata.GetVolume(ctx, targetID)
 	if err != nil {
@@ -91,6 +91,8 @@ func (w *Worker) moveChunks(ctx context.Context, source *pb.Volume, targetID uin
 	if target.ReencodingUptimeUs == 0 || slices.ContainsFunc(target.Members, func(member *pb.VolumeMember) bool { return member.DiskId == 0 }) {
 		return 0, object.NewError(object.InvalidArgument, "volume %d was not opened for re-encoding, or has a vacant slot", targetID)
 	}
+	// Member files are in about this order, and so is their read-ahead. A rebuild will read the target in it too.
+	slices.SortFunc(chunks, func(a, b *listedChunk) int { return compareChunks(a.header.Chunk, b.header.Chunk) })
 	var movedSize atomic.Int64
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(maxMoveCount)
@@ -109,9 +111,14 @@ func (w *Worker) moveChunks(ctx context.Context, source *pb.Volume, targetID uin
 			return err
 		})
 	}
-	if err := group.Wait(); !errors.Is(err, errFloorPassed) {
-		return movedSize.Load(), err
+	err = group.Wait()
+	if err == nil || errors.Is(err, errFloorPassed) {
+		return movedSize.Load(), nil
 	}
+	if movedSize.Load() == 0 {
+		return 0, err
+	}
+	w.options.Logger.Info("re-encoding continues on another target", "volume_id", source.Id, "target_volume_id", targetID, "cause", err)
 	return movedSize.Load(), nil
 }
 

@@ -154,3 +154,53 @@ func TestCodedChunksMoveToAnotherCode(t *testing.T) {
 	c.requireReferencedIn(targetVolumeID, slices.Delete(chunks, 2, 3))
 	require.Equal(t, 13, c.countShards(4), "only the owner range deletes the former shards")
 }
+
+// The owners of the chunks are in random order.
+func TestChunksMoveInTheOrderOfTheMemberFiles(t *testing.T) {
+	const maxMoveCount = 8
+	t.Parallel()
+	c, chunks := startReencoding(t, 40)
+	var writeIDs, movedIDs []string
+	for _, chunk := range chunks {
+		writeIDs = append(writeIDs, string(chunk.reference.WriteId))
+	}
+	slices.Sort(writeIDs)
+	c.runLocked(func() {
+		c.beforeMove = func(move *pb.MoveChunk) {
+			c.runLocked(func() { movedIDs = append(movedIDs, string(move.Chunk.WriteId)) })
+		}
+	})
+	_, err := c.reencodeVolume(targetVolumeID)
+	require.NoError(t, err)
+	c.requireReferencedIn(targetVolumeID, chunks)
+	for earlierCount, id := range movedIDs {
+		require.Less(t, slices.Index(writeIDs, id), earlierCount+maxMoveCount)
+	}
+}
+
+// A member seals itself when it is full. An error would hide the progress from the planner, and make it back off.
+func TestMovesBeforeTheSealOfATargetAreReported(t *testing.T) {
+	t.Parallel()
+	c, chunks := startReencoding(t, 40)
+	var moveCount atomic.Int64
+	c.runLocked(func() {
+		c.beforeMove = func(*pb.MoveChunk) {
+			if moveCount.Add(1) >= 20 {
+				_, err := rpc.SealMember.Call(t.Context(), c.client, c.nodes[3].address, &pb.MemberID{DiskId: c.nodes[3].diskID, VolumeId: targetVolumeID})
+				assert.NoError(t, err)
+			}
+		}
+	})
+	result, err := c.reencodeVolume(targetVolumeID)
+	require.NoError(t, err)
+	var movedSize int64
+	for _, chunk := range chunks {
+		c.runLocked(func() { chunk.volumeID = c.referenced[object.WriteID(chunk.reference.WriteId)] })
+		if chunk.volumeID == targetVolumeID {
+			movedSize += int64(len(chunk.content))
+		}
+	}
+	require.Equal(t, movedSize, result.ReencodedBytes)
+	require.Less(t, result.ReencodedBytes, result.CopiedBytes)
+	c.requireComplete(chunks...)
+}

@@ -3,6 +3,7 @@ package repair_test
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -31,6 +32,11 @@ func TestShardsOfARetiredVolumeAreAdoptedAndSwept(t *testing.T) {
 			c.waitUntil("the member is adopted", func() bool { return len(c.getRecord().Members) > 0 })
 			c.waitUntilHealthy(planner)
 			if isReferenced {
+				// The planner may have reported its health before it read the adopted record.
+				c.waitUntil("every slot is filled", func() bool {
+					return !slices.ContainsFunc(c.getRecord().Members, func(member *pb.VolumeMember) bool { return member.DiskId == 0 })
+				})
+				c.waitUntilHealthy(planner)
 				c.requireComplete(chunks...)
 			} else {
 				for index := range c.nodes {

@@ -27,12 +27,14 @@ import (
 const stateDirectory = "/state"
 
 // testNode is a storage node whose files outlast its boots.
+const replacementDiskID = 100
+
 type testNode struct {
 	t           *testing.T
 	fileSystem  *volumefile.MemoryFS
 	directories []string
 	clusterID   atomic.Uint64
-	// diskMask has one character for each disk: x if it has failed.
+	// diskMask has one character for each disk: x if it has failed, and r if a replacement with replacementDiskID is at its path.
 	diskMask atomic.Value
 	key      atomic.Pointer[clusterkey.Key]
 	// reloadKey is called instead of reading a disk.
@@ -63,6 +65,9 @@ func (*testNode) GetHighestVolumeID() uint64 { return 0 }
 func (n *testNode) ListDisks() (disks []*pb.DiskReport) {
 	for index, state := range n.diskMask.Load().(string) {
 		disks = append(disks, &pb.DiskReport{DiskId: uint64(index + 1), Path: getDiskPath(index), IsFailed: state == 'x'})
+		if state == 'r' {
+			disks[index].DiskId = replacementDiskID
+		}
 	}
 	return disks
 }

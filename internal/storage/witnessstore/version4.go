@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/rangestore/rangestore/internal/clusterversion"
@@ -35,6 +36,8 @@ type diskCopies struct {
 	updateDue wakeup.Signal
 	// lostSince is when mergeAtStart first found the files lost.
 	lostSince time.Time
+	// hasLeaseFences means that the fences of the other nodes have replaced lost ones.
+	hasLeaseFences atomic.Bool
 	// files holds a *diskFile for each diskKey.
 	files sync.Map
 }
@@ -46,6 +49,10 @@ type diskKey struct {
 
 // diskFile belongs to the holder of its mutex, who may hang on the disk.
 type diskFile struct {
+	// placement is nil if the disk has none. It and hasFrames, which describes the witness file, are those of the first read.
+	placement *pb.WitnessPlacement
+	hasFrames bool
+
 	mutex     sync.Mutex
 	isDeleted bool
 	// copiedCount is Store.changeCount as of the last copy, at copiedAt.
@@ -58,11 +65,36 @@ type diskFile struct {
 func (c *diskCopies) listLeaseDisks() []*pb.DiskReport {
 	disks := []*pb.DiskReport{{}}
 	for _, disk := range c.store.options.Disks.ListDisks() {
-		if _, isMerged := c.files.Load(diskKey{disk.DiskId, disk.Path}); isMerged || !c.store.hasJoined() {
+		if file, isRead := c.files.Load(diskKey{disk.DiskId, disk.Path}); isRead && c.hasFences(file.(*diskFile)) || !c.store.hasJoined() {
 			disks = append(disks, disk)
 		}
 	}
 	return disks
+}
+
+// isCurrent reports whether the previous release has written all its fences to file, as far as the read disks tell. That release
+// wrote to two disks at a time, and left its earlier files on the others.
+func (c *diskCopies) isCurrent(file *diskFile) bool {
+	if file.placement == nil {
+		return true
+	}
+	for _, other := range c.files.Range {
+		if other.(*diskFile).placement.GetGeneration() > file.placement.Generation {
+			return false
+		}
+	}
+	return file.placement.HasCopy && file.hasFrames
+}
+
+// hasFences reports whether the table has the fences of the disk of file. Any unread disk may hold those of a disk without a current file.
+func (c *diskCopies) hasFences(file *diskFile) bool {
+	if c.isCurrent(file) || c.hasLeaseFences.Load() {
+		return true
+	}
+	return !slices.ContainsFunc(c.store.options.Disks.ListDisks(), func(disk *pb.DiskReport) bool {
+		_, isRead := c.files.Load(diskKey{disk.DiskId, disk.Path})
+		return !isRead
+	})
 }
 
 func (s *Store) hasWitnessSet() bool {
@@ -73,10 +105,14 @@ func (s *Store) hasWitnessSet() bool {
 
 // diskRead is the content of one disk.
 type diskRead struct {
-	key          diskKey
-	frames       []*pb.WitnessFrame
-	hasPlacement bool
-	err          error
+	key       diskKey
+	frames    []*pb.WitnessFrame
+	placement *pb.WitnessPlacement
+	err       error
+}
+
+func (r diskRead) makeFile() *diskFile {
+	return &diskFile{placement: r.placement, hasFrames: len(r.frames) > 0}
 }
 
 func (c *diskCopies) readDisk(key diskKey) diskRead {
@@ -86,8 +122,10 @@ func (c *diskCopies) readDisk(key diskKey) diskRead {
 	}
 	read.frames = slices.DeleteFunc(read.frames, func(frame *pb.WitnessFrame) bool { return frame.ClusterId != options.Disks.GetClusterID() })
 	read.err = errors.Join(read.err, c.store.loadKey(read.frames))
-	placement, _ := readFrames(options.FS, filepath.Join(key.directory, placementFileName)) // An unreadable one proves no loss.
-	read.hasPlacement = len(placement) > 0
+	// An unreadable placement proves no loss.
+	if frames, _ := readFrames(options.FS, filepath.Join(key.directory, placementFileName)); len(frames) > 0 {
+		read.placement = frames[0].Placement
+	}
 	return read
 }
 
@@ -116,12 +154,12 @@ func (c *diskCopies) mergeAtStart(ctx context.Context, hasState bool) error {
 		}
 	}
 	hasReadAllDisks := len(reads) == len(disks) && !slices.ContainsFunc(reads, func(read diskRead) bool { return read.err != nil })
-	hasFrames, hasPlacement := false, false
 	for _, read := range reads {
 		c.mergeDisk(read, hasReadAllDisks)
-		hasFrames, hasPlacement = hasFrames || len(read.frames) > 0, hasPlacement || read.hasPlacement
 	}
-	if hasState || hasFrames || !hasPlacement || s.options.GetContacts().GetWitnessSet() != nil {
+	hasCurrentFrames := slices.ContainsFunc(reads, func(read diskRead) bool { return len(read.frames) > 0 && c.isCurrent(read.makeFile()) })
+	hasPlacement := slices.ContainsFunc(reads, func(read diskRead) bool { return read.placement != nil })
+	if hasState || hasCurrentFrames || !hasPlacement || s.options.GetContacts().GetWitnessSet() != nil {
 		return nil
 	}
 	return c.mergeLeaseFences()
@@ -139,6 +177,7 @@ func (c *diskCopies) mergeLeaseFences() error {
 	c.store.mutex.Lock()
 	defer c.store.mutex.Unlock()
 	c.store.mergeState(&pb.WitnessState{Marks: lease.Fences})
+	c.hasLeaseFences.Store(true)
 	return nil
 }
 
@@ -160,7 +199,7 @@ func (c *diskCopies) mergeDisk(read diskRead, hasReadAllDisks bool) {
 		s.mergeStorageSets(frame.StorageSets)
 	}
 	if read.err == nil {
-		c.files.LoadOrStore(read.key, &diskFile{})
+		c.files.LoadOrStore(read.key, read.makeFile())
 	}
 }
 
@@ -208,7 +247,7 @@ func (c *diskCopies) updateDisk(ctx context.Context, key diskKey, isLast bool) {
 	case file.isDeleted:
 	case s.hasWitnessSet():
 		file.isDeleted = s.hasSyncedState() && c.deleteFiles(key.directory) == nil
-	case s.getClusterVersion() == clusterversion.Version4:
+	case s.getClusterVersion() == clusterversion.Version4 && c.hasFences(file):
 		c.copyTable(ctx, key.directory, file, isLast)
 	}
 }

@@ -1,7 +1,11 @@
 package witnessstore
 
 import (
+	"fmt"
+	"io/fs"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -11,6 +15,7 @@ import (
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/volumefile"
 	"github.com/rangestore/rangestore/internal/witness"
 )
 
@@ -20,6 +25,10 @@ var testFence = witness.MakeFence(keys.GetFullSpan(), witness.GetNextRebuildEpoc
 func (n *testNode) writeDiskFile(diskIndex int, name string, frame *pb.WitnessFrame) {
 	frame.ClusterId = 1
 	require.NoError(n.t, replaceFile(n.t.Context(), n.fileSystem, filepath.Join(getDiskPath(diskIndex), name), []*pb.WitnessFrame{frame}))
+}
+
+func (n *testNode) writePlacement(diskIndex int, generation uint64, hasCopy bool) {
+	n.writeDiskFile(diskIndex, placementFileName, &pb.WitnessFrame{Placement: &pb.WitnessPlacement{Generation: generation, HasCopy: hasCopy}})
 }
 
 func makeBootFrame(number uint64) *pb.WitnessFrame {
@@ -38,7 +47,7 @@ func TestFilesOnTheDataDisksMigrateAndAreDeletedWithTheFirstSet(t *testing.T) {
 	n := newTestNode(t, "..")
 	n.writeDiskFile(0, diskFileName, makeBootFrame(2))
 	n.writeDiskFile(1, diskFileName, makeBootFrame(3))
-	n.writeDiskFile(1, placementFileName, &pb.WitnessFrame{})
+	n.writePlacement(1, 1, true)
 	n.runCrashingBoot(func(t *testing.T, s *Store) {
 		require.EqualValues(t, 13, readBoot(t, s).Entry.BootId)
 		_, err := s.exchangeState(t.Context(), &pb.WitnessExchange{State: &pb.WitnessState{Stamp: &pb.WitnessStamp{Set: &pb.WitnessSet{Version: 1}}}})
@@ -110,9 +119,135 @@ func TestGrantOmitsTheIDOfADiskUntilItsFencesAreMerged(t *testing.T) {
 	})
 }
 
+func TestGrantWithTheIDOfAReturningDiskHasTheFence(t *testing.T) { testReturningDisks(t, 3) }
+
+func TestGrantWithTheIDOfADiskWithoutAWitnessFileHasTheFence(t *testing.T) { testReturningDisks(t, 2) }
+
+// The first fencedDiskCount disks have the fence, and all have a placement file. The node has since run on only disk 4.
+// A replacement is empty.
+func testReturningDisks(t *testing.T, fencedDiskCount int) {
+	for _, diskMasks := range [][]string{{"xxx.", "...."}, {"xxx.", "xx..", ".x.."}, {"xx..", "x..."}, {"xxx.", "xxr.", "xx..", "...."}} {
+		t.Run(fmt.Sprint(diskMasks), func(t *testing.T) {
+			n := newTestNode(t, diskMasks[0])
+			n.version = clusterversion.Version4
+			for diskIndex := range 4 {
+				n.writePlacement(diskIndex, 1, diskIndex < fencedDiskCount || diskIndex == 3)
+			}
+			for diskIndex := range fencedDiskCount {
+				n.writeDiskFile(diskIndex, diskFileName, makeBootFrame(1))
+			}
+			n.writeDiskFile(3, diskFileName, &pb.WitnessFrame{Boots: makeBootFrame(3).Boots})
+			n.fileSystem.SetInterceptor(func(_ volumefile.Operation, path string) error {
+				if index := strings.IndexByte(n.diskMask.Load().(string), 'r'); index >= 0 && strings.HasPrefix(path, getDiskPath(index)) {
+					return fs.ErrNotExist
+				}
+				return nil
+			})
+			n.runBoot(func(t *testing.T, s *Store) {
+				var grantedIDs []uint64
+				for _, diskMask := range diskMasks {
+					n.diskMask.Store(diskMask)
+					for range 3 {
+						grant, err := s.grantLease(t.Context(), &pb.TierLeaseRequest{})
+						require.NoError(t, err)
+						grantedIDs = grant.DiskIds
+						require.Contains(t, grantedIDs, uint64(4))
+						if slices.ContainsFunc(grantedIDs, func(id uint64) bool { return id >= 1 && id <= 3 }) {
+							require.Len(t, grant.Fences, 1, "disk mask %s, granted IDs %v", diskMask, grantedIDs)
+						}
+						time.Sleep(diskCheckInterval)
+						synctest.Wait()
+					}
+				}
+				lastMask := diskMasks[len(diskMasks)-1]
+				for diskIndex := range fencedDiskCount {
+					require.Equal(t, lastMask[diskIndex] == '.', slices.Contains(grantedIDs, uint64(diskIndex+1)), "disk %d", diskIndex+1)
+				}
+				require.Equal(t, fencedDiskCount == 3 || lastMask == "....", slices.Contains(grantedIDs, 3))
+				require.Equal(t, slices.Contains(diskMasks, "xxr."), slices.Contains(grantedIDs, replacementDiskID), "an empty replacement is usable")
+			})
+		})
+	}
+}
+
+// outdatedPlacements are those of a disk whose witness file the previous release has stopped writing before generation 2.
+var outdatedPlacements = map[string]*pb.WitnessPlacement{
+	"the file of a clean stop":       {Generation: 2},
+	"the file of a disk that failed": {Generation: 1, HasCopy: true},
+}
+
+// The previous release has stored the fence on disks 1 and 2, and crashed. Disk 3 has an earlier file, and disk 4 has none.
+func newNodeWithOutdatedFile(t *testing.T, diskMask string, placement *pb.WitnessPlacement, hasCurrentFiles bool) *testNode {
+	n := newTestNode(t, diskMask)
+	n.version = clusterversion.Version4
+	for diskIndex := range 2 {
+		if hasCurrentFiles {
+			n.writeDiskFile(diskIndex, diskFileName, makeBootFrame(2))
+			n.writePlacement(diskIndex, 2, true)
+		}
+	}
+	n.writeDiskFile(2, diskFileName, &pb.WitnessFrame{Boots: makeBootFrame(1).Boots})
+	n.writePlacement(2, placement.Generation, placement.HasCopy)
+	n.writePlacement(3, 2, false)
+	return n
+}
+
+func TestOutdatedWitnessFileGetsNoDiskIntoAGrantWithoutTheFence(t *testing.T) {
+	for name, placement := range outdatedPlacements {
+		t.Run(name, func(t *testing.T) {
+			n := newNodeWithOutdatedFile(t, "xx..", placement, true)
+			n.runBoot(func(t *testing.T, s *Store) {
+				time.Sleep(time.Minute)
+				_, err := s.grantLease(t.Context(), &pb.TierLeaseRequest{})
+				require.Error(t, err)
+				n.diskMask.Store("....")
+				time.Sleep(2 * loadRetryInterval)
+				grant, err := s.grantLease(t.Context(), &pb.TierLeaseRequest{})
+				require.NoError(t, err)
+				require.Subset(t, grant.DiskIds, []uint64{1, 2, 3, 4})
+				require.Len(t, grant.Fences, 1)
+			})
+		})
+	}
+}
+
+// The node has a state, because it has run on only the added disk 5.
+func TestLateDiskWithAnOutdatedWitnessFileIsInNoGrantWithoutTheFence(t *testing.T) {
+	for name, placement := range outdatedPlacements {
+		t.Run(name, func(t *testing.T) {
+			n := newNodeWithOutdatedFile(t, "xxxx.", placement, true)
+			n.runBoot(func(t *testing.T, s *Store) {
+				for _, diskMask := range []string{"xxx..", "xx...", "....."} {
+					n.diskMask.Store(diskMask)
+					time.Sleep(2 * diskCheckInterval)
+					grant, err := s.grantLease(t.Context(), &pb.TierLeaseRequest{})
+					require.NoError(t, err)
+					require.Equal(t, diskMask == ".....", len(grant.Fences) == 1)
+					require.Equal(t, diskMask == ".....", slices.Contains(grant.DiskIds, 3), "disk mask %s", diskMask)
+				}
+			})
+		})
+	}
+}
+
+func TestOutdatedWitnessFileDoesNotReplaceLostOnes(t *testing.T) {
+	for name, placement := range outdatedPlacements {
+		t.Run(name, func(t *testing.T) {
+			n := newNodeWithOutdatedFile(t, "....", placement, false)
+			n.lease.Store(&pb.TierLease{DurationUs: 1, Fences: []*pb.Mark{testFence}})
+			n.runBoot(func(t *testing.T, s *Store) {
+				time.Sleep(2 * witness.LeaseDuration)
+				grant, err := s.grantLease(t.Context(), &pb.TierLeaseRequest{})
+				require.NoError(t, err)
+				require.Len(t, grant.Fences, 1)
+			})
+		})
+	}
+}
+
 func TestWitnessWhoseFilesWereLostBeforeTheMigrationWaitsForTheFencesOfALease(t *testing.T) {
 	n := newTestNode(t, ".")
-	n.writeDiskFile(0, placementFileName, &pb.WitnessFrame{})
+	n.writePlacement(0, 1, true)
 	n.runBoot(func(t *testing.T, s *Store) {
 		time.Sleep(time.Minute)
 		require.True(t, describeWitness(s).IsWitnessUnavailable)

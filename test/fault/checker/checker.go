@@ -1,5 +1,5 @@
 // Package checker checks recorded histories against the guarantees in
-// docs/guarantees.md. Its functions are pure: they use no cluster and no clock.
+// docs/use/guarantees.md. Its functions are pure: they use no cluster and no clock.
 //
 // CheckResponses reports every operation without a definitive response. The
 // other checkers allow such a mutation to take effect at any time after its call.

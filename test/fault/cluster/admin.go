@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"os/exec"
 	"slices"
@@ -96,6 +98,11 @@ func (c *Cluster) queryJSON(result any, arguments ...string) error {
 
 // WaitUntil calls check until it returns nil. It fails after ProgressTimeout, or when a process has crashed.
 func (c *Cluster) WaitUntil(check func() error) error {
+	return c.WaitWithTimeout(ProgressTimeout, check)
+}
+
+// WaitWithTimeout is WaitUntil with another timeout.
+func (c *Cluster) WaitWithTimeout(timeout time.Duration, check func() error) error {
 	logTime := firstLogTime
 	for start := time.Now(); ; time.Sleep(pollInterval) {
 		if err := c.CheckProcesses(); err != nil {
@@ -105,8 +112,8 @@ func (c *Cluster) WaitUntil(check func() error) error {
 		if err == nil {
 			return nil
 		}
-		if time.Since(start) > ProgressTimeout {
-			return fmt.Errorf("timeout after %v: %w", ProgressTimeout, err)
+		if time.Since(start) > timeout {
+			return fmt.Errorf("timeout after %v: %w", timeout, err)
 		}
 		if time.Since(start) > logTime {
 			c.options.Logf("waiting for over %v: %v", logTime, err)
@@ -167,6 +174,22 @@ func (n *Node) checkProbe(probe string) error {
 		return fmt.Errorf("probe %s of %s returned status %d", probe, n.Name, response.StatusCode)
 	}
 	return nil
+}
+
+// ReadMetric returns the value of a metric without labels.
+func (n *Node) ReadMetric(name string) (value float64, err error) {
+	client := http.Client{Timeout: commandTimeout, Transport: &http.Transport{DisableKeepAlives: true}}
+	response, err := client.Get("http://" + n.adminAddress + "/metrics")
+	if err != nil {
+		return 0, err
+	}
+	defer response.Body.Close()
+	page, err := io.ReadAll(response.Body)
+	_, line, _ := strings.Cut(string(page), "\n"+name+" ")
+	if _, scanErr := fmt.Sscan(line, &value); err != nil || scanErr != nil {
+		return 0, fmt.Errorf("read metric %s of %s: %w", name, n.Name, errors.Join(err, scanErr))
+	}
+	return value, nil
 }
 
 // FindLeader returns the node that leads the range of a key.

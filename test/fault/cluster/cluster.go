@@ -1,6 +1,6 @@
 // Package cluster runs rangestore processes on loopback and injects faults
 // into them. It uses only the command line, signals, files and sockets, needs
-// no privileges, and requires Linux for /proc.
+// no privileges but for Options.StorageDiskSize, and requires Linux for /proc.
 package cluster
 
 import (
@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"syscall"
 )
 
 // Ports come from below the ephemeral range, so that no outgoing connection
@@ -39,6 +40,8 @@ type Options struct {
 	MetadataCount, StorageCount, GatewayCount int
 	// RackCount, unless 0, spreads the metadata and storage nodes over the failure domains rack-0, rack-1 and so on.
 	RackCount int
+	// StorageDiskSize, unless 0, gives each storage node a tmpfs of that many bytes. It needs the right to mount.
+	StorageDiskSize int64
 	// InitFlags are passed to rangestore init.
 	InitFlags []string
 	// SkipsProxies lets the nodes reach each other directly, for measurements. The Network then has no effect.
@@ -67,6 +70,7 @@ type Cluster struct {
 	joinFlags   []string
 	// tmpfsDirectory holds the marks of the metadata nodes until Close.
 	tmpfsDirectory string
+	mountPoints    []string
 }
 
 // Start starts and initializes a cluster. The caller must call Close, also after an error.
@@ -95,7 +99,7 @@ func (c *Cluster) Start(options Options) error {
 	}
 	for _, node := range c.nodes {
 		node.arguments = append(node.arguments, c.joinFlags...)
-		if err := errors.Join(node.SetClockOffset(0), node.Start()); err != nil {
+		if err := errors.Join(node.SetClockOffset(0), c.mountDisk(node), node.Start()); err != nil {
 			return err
 		}
 	}
@@ -156,6 +160,15 @@ func (c *Cluster) addNode(role Role) *Node {
 	return node
 }
 
+func (c *Cluster) mountDisk(node *Node) error {
+	if node.Role != Storage || c.options.StorageDiskSize == 0 {
+		return nil
+	}
+	directory := node.getDataDirectory()
+	c.mountPoints = append(c.mountPoints, directory)
+	return errors.Join(os.Mkdir(directory, 0o700), syscall.Mount("disk", directory, "tmpfs", 0, fmt.Sprint("size=", c.options.StorageDiskSize)))
+}
+
 // GetJoinFlags returns the flags with which a command finds the cluster.
 func (c *Cluster) GetJoinFlags() []string { return c.joinFlags }
 
@@ -188,6 +201,9 @@ func (c *Cluster) CheckProcesses() (err error) {
 func (c *Cluster) Close() {
 	Kill(c.nodes...)
 	_ = os.RemoveAll(c.tmpfsDirectory)
+	for _, directory := range c.mountPoints {
+		_ = syscall.Unmount(directory, syscall.MNT_DETACH) // The removal of the directory then fails.
+	}
 	if c.Network != nil {
 		c.Network.closeProxies()
 	}

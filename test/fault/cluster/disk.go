@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -12,8 +11,6 @@ import (
 	"path/filepath"
 	"slices"
 	"syscall"
-
-	"google.golang.org/protobuf/encoding/protowire"
 )
 
 // statBlockSize is the unit of syscall.Stat_t.Blocks.
@@ -102,62 +99,6 @@ func (n *Node) FlipRandomBits(random *rand.Rand, count int) error {
 				err = errors.Join(err, flipBit(path, offset, random.IntN(8)))
 			}
 			offsets[index] -= info.Size()
-		}
-		return err
-	})
-}
-
-// Shard is what a disk reveals of one shard of an object. ChunkSize includes the overhead of encryption.
-type Shard struct {
-	WriteID   string
-	ChunkSize int
-	Payload   []byte
-}
-
-// findField returns the encoded value of a field of a Protobuf message, or nil.
-func findField(message []byte, expected protowire.Number) []byte {
-	for {
-		number, _, size := protowire.ConsumeField(message)
-		if size < 0 {
-			return nil
-		} else if number == expected {
-			return message[protowire.SizeTag(number):size]
-		}
-		message = message[size:]
-	}
-}
-
-// decodeShard reads a ShardHeader of proto/storage.proto.
-func decodeShard(descriptor, payload []byte) Shard {
-	reference, _ := protowire.ConsumeBytes(findField(descriptor, 1))
-	writeID, _ := protowire.ConsumeString(findField(reference, 2))
-	chunkSize, _ := protowire.ConsumeVarint(findField(descriptor, 2))
-	return Shard{writeID, int(chunkSize), payload}
-}
-
-// VisitShards calls visit for each shard of an object in the node's member files, whose layout internal/volumefile/doc.go describes.
-func (n *Node) VisitShards(visit func(Shard)) error {
-	const marker, kindShard, fixedHeaderSize = "\xb7\x5e", 1, 14
-	const checksumBlockSize, minAlignedSize, alignment = 32 << 10, 256 << 10, 4096
-	return n.visitFiles(func(path string, _ fs.FileInfo) error {
-		if filepath.Ext(path) != ".member" {
-			return nil
-		}
-		data, err := os.ReadFile(path)
-		for offset := 0; offset+fixedHeaderSize <= len(data); offset++ {
-			header := data[offset:]
-			if string(header[:len(marker)]) != marker || header[6] != kindShard || header[7] > 1 {
-				continue
-			}
-			payloadSize, descriptorSize := int(binary.LittleEndian.Uint32(header[8:])), int(binary.LittleEndian.Uint16(header[12:]))
-			start := offset + fixedHeaderSize + descriptorSize + 4*((payloadSize+checksumBlockSize-1)/checksumBlockSize)
-			if payloadSize >= minAlignedSize {
-				start = (start + alignment - 1) / alignment * alignment
-			}
-			if start+payloadSize <= len(data) {
-				visit(decodeShard(header[fixedHeaderSize:][:descriptorSize], data[start:][:payloadSize]))
-				offset = start + payloadSize - 1
-			}
 		}
 		return err
 	})

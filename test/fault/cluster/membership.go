@@ -22,7 +22,7 @@ func (c *Cluster) AddNode(role Role, failureDomain string) (*Node, error) {
 	node := c.addNode(role)
 	node.FailureDomain = failureDomain
 	node.arguments = append(node.arguments, c.joinFlags...)
-	return node, errors.Join(c.Network.startProxy(node), node.SetClockOffset(0), node.Start())
+	return node, errors.Join(c.Network.startProxy(node), node.SetClockOffset(0), c.mountDisk(node), node.Start())
 }
 
 // RemoveNode kills a node permanently and erases its disk. Admin commands, gateways and new nodes get the

@@ -38,8 +38,8 @@ func (c *Cluster) ListRanges(bucket string) (ranges []Range, err error) {
 }
 
 // RecoverRanges runs rangestore recover once.
-func (c *Cluster) RecoverRanges(ctx context.Context) ([]RebuiltRange, error) {
-	output, err := c.runCommandWithTimeout(ctx, ProgressTimeout, "recover", "--json")
+func (c *Cluster) RecoverRanges(ctx context.Context, flags ...string) ([]RebuiltRange, error) {
+	output, err := c.runCommandWithTimeout(ctx, ProgressTimeout, append([]string{"recover", "--json"}, flags...)...)
 	if err != nil {
 		return nil, err
 	}

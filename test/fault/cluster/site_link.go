@@ -16,6 +16,11 @@ type SiteLink struct {
 	listeners []net.Listener
 	// open is held for writing while the link is cut.
 	open sync.RWMutex
+
+	mutex sync.Mutex
+	// bytesPerSecond is 0 for no limit. idleAt is when the link will have sent the segments so far.
+	bytesPerSecond float64
+	idleAt         time.Time
 }
 
 // StartSiteLink returns a link that delays each direction by half of roundTrip. The caller must call Close.
@@ -63,7 +68,7 @@ func (l *SiteLink) relayBytes(source, destination net.Conn) {
 		for err := error(nil); err == nil; {
 			var count int
 			count, err = source.Read(buffer)
-			segments <- segment{bytes.Clone(buffer[:count]), time.Now().Add(l.delay)}
+			segments <- segment{bytes.Clone(buffer[:count]), l.scheduleSegment(count).Add(l.delay)}
 		}
 	}()
 	for next := range segments {
@@ -75,6 +80,26 @@ func (l *SiteLink) relayBytes(source, destination net.Conn) {
 			destination.Close()
 		}
 	}
+}
+
+// LimitRate makes all connections and both directions share bytesPerSecond, or with 0 removes the limit.
+func (l *SiteLink) LimitRate(bytesPerSecond float64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.bytesPerSecond = bytesPerSecond
+}
+
+// scheduleSegment returns the time at which the last of size bytes enters the link.
+func (l *SiteLink) scheduleSegment(size int) time.Time {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if now := time.Now(); l.idleAt.Before(now) {
+		l.idleAt = now
+	}
+	if l.bytesPerSecond > 0 {
+		l.idleAt = l.idleAt.Add(time.Duration(float64(size) / l.bytesPerSecond * float64(time.Second)))
+	}
+	return l.idleAt
 }
 
 // CutLink stalls every connection until restore is called.

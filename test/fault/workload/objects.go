@@ -70,6 +70,14 @@ func (o *Objects) writeContent(affinity int, content history.Content) *history.O
 	return write
 }
 
+// ListSizes returns the size of each acknowledged version that was not deleted.
+func (o *Objects) ListSizes() (sizes []int) {
+	for _, content := range o.ListContents() {
+		sizes = append(sizes, content.Size)
+	}
+	return sizes
+}
+
 // DeleteRandomObject deletes a version that was written, unless there is none. It must not run concurrently with itself.
 func (o *Objects) DeleteRandomObject(random *rand.Rand) {
 	o.mutex.Lock()

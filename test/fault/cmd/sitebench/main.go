@@ -41,6 +41,7 @@ var (
 	isBackfill    = flag.Bool("backfill", false, "link the buckets after the load")
 	roundTrip     = flag.Duration("round-trip", 80*time.Millisecond, "round trip of the link")
 	bandwidth     = flag.String("bandwidth", "none", "value of `site set --bandwidth`")
+	linkRate      = flag.Float64("link-rate", 0, "Gbit/s that the link carries, or 0 for no limit")
 	metadataCount = flag.Int("metadata-nodes", 3, "metadata nodes of each site")
 )
 
@@ -66,7 +67,9 @@ func (s *site) startSite() (err error) {
 		Region: s.Credentials.Region, BaseEndpoint: &s.ListEndpoints()[0], UsePathStyle: true,
 		Credentials: credentials.NewStaticCredentialsProvider(s.Credentials.AccessKey, s.Credentials.SecretKey, ""),
 	})
-	s.link, err = s.StartSiteLink(*roundTrip)
+	if s.link, err = s.StartSiteLink(*roundTrip); err == nil {
+		s.link.LimitRate(*linkRate * 1e9 / 8)
+	}
 	return err
 }
 

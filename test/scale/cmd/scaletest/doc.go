@@ -1,5 +1,5 @@
 // Command scaletest loads very large buckets and measures a cluster that holds them. Results go to
-// standard output as JSON, and progress to standard error. See docs/scale-testing.md.
+// standard output as JSON, and progress to standard error. See docs/reference/scale-testing.md.
 //
 // An interrupted load resumes when it is run again with the same flags. A retry repeats its write ID, so it adds no version and
 // stores no request token. longest_pause_ms is the longest time without any acknowledgment, and batch.max_ms the longest stall

@@ -1,0 +1,176 @@
+package volumeplanner
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// addQuarantinedChunk gives an unreferenced chunk to the members of volumeID on the listed nodes.
+func (s *simulator) addQuarantinedChunk(volumeID uint64, nodeIndexes ...int) {
+	for _, index := range nodeIndexes {
+		s.changeNode(index, func(n *simulatedNode) {
+			for _, d := range n.disks {
+				d.members[volumeID].ShardCount++
+			}
+		})
+	}
+}
+
+// listShardCounts returns the number of shards of each current member of volumeID, which is 0 if it does not answer.
+func (s *simulator) listShardCounts(volumeID uint64) (shardCounts []uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for slot := range s.records[volumeID].Members {
+		shardCounts = append(shardCounts, s.findMember(s.records[volumeID], slot).GetShardCount())
+	}
+	return shardCounts
+}
+
+// reconnectNode ends the absence of a node without a new boot, as the end of a partition does.
+func (s *simulator) reconnectNode(index int) {
+	s.changeNode(index, func(n *simulatedNode) { n.isLive, n.isUnreportedInTerm = true, false })
+}
+
+// An adoption has found one member, and has stored no initial member count.
+func TestOnlyDiskOfARecoveredVolumeIsKeptAfterAFailover(t *testing.T) {
+	runAtBothVersions(t, 6, func(s *simulator) {
+		s.records[s.addQuarantinedVolume(0)].InitialMemberCount = 0
+		s.recovery = &pb.ClusterRecovery{VolumeEpoch: 1, ReconciledVolumeEpoch: 1}
+		s.decommissionStoppedNode(0)
+		for term := range 2 {
+			s.startPlanner()
+			advanceTime(time.Minute)
+			s.requireFullRedundancy()
+			require.ErrorContains(s.t, s.planner.CheckRemoval("storage-0"), "quarantined chunk", "term %d", term)
+		}
+		s.changeNode(0, func(*simulatedNode) { s.lastQuarantinedVolumeID = 0 })
+		advanceTime(time.Minute)
+		require.NoError(s.t, s.planner.CheckRemoval("storage-0"))
+	})
+}
+
+// The term changes between the rebuild and the scan, so the second one has only the record.
+func TestQuarantineKeepsNoSingleDeadNodeAfterAFailover(t *testing.T) {
+	for name, recovery := range map[string]*pb.ClusterRecovery{"power loss": nil, "recovery": {VolumeEpoch: 1, ReconciledVolumeEpoch: 1}} {
+		t.Run(name, func(t *testing.T) {
+			runAtBothVersions(t, 6, func(s *simulator) {
+				id := s.addQuarantinedVolume(0, 1, 2)
+				s.addQuarantinedChunk(id, 0, 1)
+				s.recovery = recovery
+				s.decommissionStoppedNode(0)
+				s.extraScanTime.Store(int64(time.Hour))
+				s.startPlanner()
+				advanceTime(time.Minute)
+				require.Len(s.t, s.getRecord(id).FormerMembers, 1)
+				s.extraScanTime.Store(0)
+				s.startPlanner()
+				advanceTime(time.Minute)
+				if err := s.planner.CheckRemoval("storage-0"); s.isUpgrading && recovery != nil {
+					require.ErrorContains(s.t, err, "quarantined chunk", "an adoption may have created the record")
+				} else {
+					require.NoError(s.t, err)
+					require.Equal(s.t, []uint64{1, 1, 1}, s.listShardCounts(id))
+				}
+			})
+		})
+	}
+}
+
+func TestFormerMemberThatFailsBeforeItsComparisonIsKept(t *testing.T) {
+	runAtBothVersions(t, 6, func(s *simulator) {
+		id := s.addQuarantinedVolume(0, 1, 2)
+		s.addQuarantinedChunk(id, 0, 1, 2)
+		for index := range 3 {
+			s.decommissionStoppedNode(index)
+		}
+		s.startPlanner()
+		advanceTime(time.Minute)
+		require.Equal(s.t, []uint64{0, 0, 0}, s.listShardCounts(id))
+
+		s.changeNode(0, func(n *simulatedNode) { n.dropErr = object.ServiceUnavailable })
+		s.reconnectNode(0)
+		advanceTime(time.Minute)
+		require.Error(s.t, s.planner.CheckRemoval("storage-1"))
+		s.stopNode(0)
+		advanceTime(time.Minute)
+		require.Len(s.t, s.getRecord(id).FormerMembers, 3)
+		require.ErrorContains(s.t, s.planner.CheckRemoval("storage-0"), "quarantined chunk")
+
+		s.changeNode(0, func(n *simulatedNode) { n.dropErr = nil })
+		s.reconnectNode(0)
+		advanceTime(time.Minute)
+		require.Equal(s.t, []uint64{1, 1, 1}, s.listShardCounts(id))
+		require.Empty(s.t, s.getRecord(id).FormerMembers)
+	})
+}
+
+// Only two slots can be rebuilt, and stay empty. The third member returns in the same boot, so it still counts as complete.
+func TestEmptyMembersAreComparedWithAReturnedOneBeforeARelease(t *testing.T) {
+	for name, isTermChanged := range map[string]bool{"same term": false, "next term": true} {
+		t.Run(name, func(t *testing.T) {
+			runAtBothVersions(t, 5, func(s *simulator) {
+				id := s.addQuarantinedVolume(0, 1, 2)
+				s.addQuarantinedChunk(id, 0, 1, 2)
+				for index := range 3 {
+					s.decommissionStoppedNode(index)
+				}
+				s.startPlanner()
+				advanceTime(time.Minute)
+				record := s.getRecord(id)
+				require.Len(s.t, record.FormerMembers, 2)
+				require.Equal(s.t, []uint64{0, 0, 0}, s.listShardCounts(id))
+
+				for index := range 3 {
+					if getAddresses(record)[s.nodes[index].address] {
+						s.changeNode(index, func(n *simulatedNode) { n.state = s.nodes[3].state })
+						s.reconnectNode(index)
+					}
+				}
+				if isTermChanged {
+					s.startPlanner()
+				}
+				advanceTime(time.Minute)
+				require.Equal(s.t, []uint64{1, 1, 1}, s.listShardCounts(id))
+				require.Empty(s.t, s.getRecord(id).FormerMembers)
+				s.requireFullRedundancy()
+			})
+		})
+	}
+}
+
+// The record names no former member once the only one has filled a vacant slot, so the empty member counts as a holder.
+func TestKnownIssueFormerMemberInAVacantSlotHidesAnEmptyMember(t *testing.T) {
+	runSimulation(t, 3, 1, func(s *simulator) {
+		id := s.addQuarantinedVolume(0, 1)
+		s.addQuarantinedChunk(id, 0, 1)
+		s.decommissionStoppedNode(0)
+		s.decommissionStoppedNode(1)
+		s.startPlanner()
+		advanceTime(time.Minute)
+		require.Len(t, s.getRecord(id).FormerMembers, 1)
+
+		s.stopNode(2) // Its empty member misses the comparison.
+		for index := range 2 {
+			s.changeNode(index, func(n *simulatedNode) { n.state = s.nodes[2].state })
+			s.reconnectNode(index)
+		}
+		advanceTime(time.Minute)
+		require.Empty(t, s.getRecord(id).FormerMembers)
+
+		s.decommissionStoppedNode(0)
+		s.decommissionStoppedNode(1)
+		s.reconnectNode(2)
+		s.addNode(1)
+		s.addNode(1)
+		s.startPlanner()
+		advanceTime(time.Minute)
+		require.Equal(t, []uint64{0, 0, 0}, s.listShardCounts(id))
+		require.NoError(t, s.planner.CheckRemoval("storage-0"))
+		require.NoError(t, s.planner.CheckRemoval("storage-1"))
+	})
+}

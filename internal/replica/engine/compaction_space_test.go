@@ -1,0 +1,105 @@
+package engine
+
+import (
+	"errors"
+	"log/slog"
+	"runtime"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/replica/engine/enginetest"
+)
+
+func flushTestKey(e *Engine) error {
+	return errors.Join(e.DB.Set([]byte("key"), nil, pebble.Sync), e.DB.Flush())
+}
+
+// The disk passes the check at startup, and nothing but a pending compaction writes a table.
+func TestCompactionThatDoesNotFitIsDeferred(t *testing.T) {
+	var isFull atomic.Bool
+	isFull.Store(true)
+	for name, limitSpace := range map[string]func(vfs.FS) vfs.FS{
+		"failed write": func(disk vfs.FS) vfs.FS { return failOperations(disk, &isFull, errorfs.OpFileWrite, ".sst") },
+		"reserve":      func(disk vfs.FS) vfs.FS { return enginetest.UsageFS{FS: disk, AvailableBytes: minOpenSpace} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			disk := vfs.NewMem()
+			e, err := LockDirectory(Options{FS: disk, Directory: "/store", Logger: slog.New(slog.DiscardHandler)}, func(err error) { t.Error(err) })
+			require.NoError(t, err)
+			e.options.DisableAutomaticCompactions = true
+			require.NoError(t, e.OpenDatabase())
+			for range 2 * e.options.L0CompactionThreshold {
+				require.NoError(t, flushTestKey(e))
+			}
+			require.NoError(t, e.Close())
+
+			e, err = openTestEngine(limitSpace(disk), func(error) {})
+			require.NoError(t, err)
+			for !e.IsHalted() && e.compactionFS.retryTime.Load() == nil {
+				runtime.Gosched()
+			}
+			require.False(t, e.IsHalted())
+			require.NoError(t, errors.Join(e.DB.Set([]byte("later"), nil, pebble.Sync), e.Close()))
+
+			e, err = openTestEngine(disk, func(err error) { t.Error(err) })
+			require.NoError(t, err)
+			require.NoError(t, e.DB.Compact(t.Context(), []byte("a"), []byte("z"), false))
+			for _, key := range []string{"key", "later"} {
+				_, closer, err := e.DB.Get([]byte(key))
+				require.NoError(t, err)
+				require.NoError(t, closer.Close())
+			}
+			require.NoError(t, e.Close())
+		})
+	}
+}
+
+// openStallingEngine opens an engine with minOpenSpace, whose writes stall as soon as a compaction is due.
+// Compactions find availableSize bytes.
+func openStallingEngine(t *testing.T, availableSize uint64) *Engine {
+	options := Options{FS: enginetest.UsageFS{FS: vfs.NewMem(), AvailableBytes: minOpenSpace}, Directory: "/store", Logger: slog.New(slog.DiscardHandler)}
+	e, err := LockDirectory(options, func(error) {})
+	require.NoError(t, err)
+	e.compactionFS.FS = enginetest.UsageFS{FS: e.compactionFS.FS, AvailableBytes: availableSize}
+	e.options.L0StopWritesThreshold = e.options.L0CompactionThreshold
+	require.NoError(t, e.OpenDatabase())
+	return e
+}
+
+// The message of a full disk names minOpenSpace as the remedy.
+func TestStalledWritesResumeWithTheMinimumSpace(t *testing.T) {
+	t.Parallel()
+	e, finished := openStallingEngine(t, minOpenSpace), make(chan error, 1)
+	go func() {
+		var err error
+		for range e.options.L0StopWritesThreshold + 2 {
+			err = errors.Join(err, flushTestKey(e))
+		}
+		finished <- err
+	}()
+	select {
+	case <-e.halted:
+		require.NoError(t, e.haltCause)
+	case err := <-finished:
+		require.NoError(t, errors.Join(err, e.Close()))
+	}
+	require.Positive(t, e.writeStallCount.Load())
+}
+
+func TestWritesThatWaitForADeferredCompactionHaltTheEngine(t *testing.T) {
+	t.Parallel()
+	e := openStallingEngine(t, spaceCheckSize)
+	go func() { // It never ends, and the engine cannot be closed.
+		for err := error(nil); err == nil; {
+			err = flushTestKey(e)
+		}
+	}()
+	<-e.halted
+	require.ErrorContains(t, e.haltCause, fullDiskMessage)
+}

@@ -1,0 +1,223 @@
+package volume
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/rangestore/rangestore/internal/buffer"
+	"github.com/rangestore/rangestore/internal/delegation"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/rpc"
+)
+
+// RecallShards fences a delegation at one member, and returns its shards.
+var RecallShards = rpc.NewMethod[pb.RecallShardsRequest, pb.RecallShardsResponse](45, rpc.LaneShard)
+
+const (
+	// recallTimeout covers the load of a member after a restart.
+	recallTimeout = 5 * time.Second
+	// recallGracePeriod is how long a recall that has read a member with a full history waits for the others, which may save writing the chunks again.
+	recallGracePeriod = 100 * time.Millisecond
+	// RecallStartupPeriod is how long after its start a member cannot outvote a node that does not answer. After a power loss that
+	// node may be starting too, and have the only intact copy.
+	RecallStartupPeriod = 10 * time.Second
+)
+
+// minDelegatedCopyCount lets a recall end without one member.
+const minDelegatedCopyCount = 3
+
+// RecallAge says for how long a delegation has been open. It matters only if a majority of a volume's disks cannot be read, which
+// must not block an upload and every reference scan for good.
+type RecallAge int
+
+// The ages, in ascending order.
+const (
+	RecallBeforeRepairDelay RecallAge = iota
+	// RecallAfterRepairDelay gives up the erased and failed disks.
+	RecallAfterRepairDelay
+	// RecallAfterCommitFloor also gives up a majority of nodes that do not answer.
+	RecallAfterCommitFloor
+)
+
+// RecallRequest names one replicated volume of a delegation.
+type RecallRequest struct {
+	DelegationID delegation.ID
+	Age          RecallAge
+	VolumeID     uint64
+	// InitialMemberCount is the number of members that have synced each acknowledged chunk.
+	InitialMemberCount int
+}
+
+// RecalledChunk is a chunk with a write ID of a delegation.
+type RecalledChunk struct {
+	*pb.RecalledShard
+	// VolumeID is 0 unless every member of that volume has the chunk.
+	VolumeID uint64
+	// silentAddresses are the nodes of that volume that have not answered.
+	silentAddresses []string
+}
+
+type recallAnswer struct {
+	response *pb.RecallShardsResponse
+	address  string
+	isFormer bool
+	err      error
+}
+
+// volumeRecall collects the answers of one volume's current and former members.
+type volumeRecall struct {
+	RecallRequest
+	// diskCount includes the former members.
+	memberCount, diskCount int
+	// silentAddresses has the node of each disk that has neither been read, nor is known to be missing.
+	silentAddresses []string
+	// nodeStartTimes has one entry for each disk that has been read.
+	nodeStartTimes []time.Time
+	hasFullHistory bool
+	shards         map[object.WriteID]*pb.RecalledShard
+	// copyCounts counts the current members with each shard.
+	copyCounts map[object.WriteID]int
+	// unacknowledged has the indexes of the write IDs that a member with a full history lacks.
+	unacknowledged uint64
+	lastErr        error
+}
+
+// isCovered reports whether the recall may end with the answers that it has.
+func (r *volumeRecall) isCovered() bool {
+	readCount, silentCount := len(r.nodeStartTimes), len(r.silentAddresses)
+	startingCount := 0
+	for _, startTime := range r.nodeStartTimes {
+		if silentCount > 0 && time.Since(startTime) < RecallStartupPeriod {
+			startingCount++
+		}
+	}
+	switch {
+	case r.hasFullHistory || delegation.HasReadQuorum(r.InitialMemberCount, r.diskCount, readCount-startingCount):
+		return true
+	case r.Age == RecallAfterRepairDelay:
+		return readCount > 0 && silentCount <= r.InitialMemberCount/2
+	case r.Age == RecallAfterCommitFloor:
+		return readCount > 0 || silentCount == 0
+	default:
+		return false
+	}
+}
+
+func (r *volumeRecall) addAnswer(answer recallAnswer) {
+	if answer.err == nil || errors.Is(answer.err, object.NoSuchDisk) || errors.Is(answer.err, object.NoSuchMember) {
+		index := slices.Index(r.silentAddresses, answer.address)
+		r.silentAddresses = slices.Delete(r.silentAddresses, index, index+1)
+	}
+	if answer.err != nil {
+		r.lastErr = answer.err
+		return
+	}
+	r.nodeStartTimes = append(r.nodeStartTimes, time.Now().Add(-time.Duration(answer.response.RunningTimeUs)*time.Microsecond))
+	r.hasFullHistory = r.hasFullHistory || answer.response.HasFullHistory
+	missing := uint64(math.MaxUint64)
+	for _, shard := range answer.response.Shards {
+		if id := shard.Header.GetChunk().GetWriteId(); len(id) == object.IDSize && len(shard.Header.SealedPart) > 0 {
+			if r.shards[object.WriteID(id)], missing = shard, missing&^(1<<id[delegation.IDSize]); !answer.isFormer {
+				r.copyCounts[object.WriteID(id)]++
+			}
+		}
+	}
+	if answer.response.HasFullHistory {
+		r.unacknowledged |= missing
+	}
+}
+
+// RecallChunks fences a delegation in a replicated volume, and returns every chunk there that its holder can have acknowledged.
+// It may return others too.
+func (c *Client) RecallChunks(ctx context.Context, request RecallRequest) ([]RecalledChunk, error) {
+	if cached, ok := c.records.getValue(request.VolumeID); ok && request.Age == RecallBeforeRepairDelay {
+		if chunks, err := c.recallFromMembers(ctx, cached.Volume, request); err == nil {
+			return chunks, nil
+		}
+	}
+	record, err := c.fetchRecord(ctx, request.VolumeID)
+	if errors.Is(err, errTombstone) || request.Age == RecallAfterCommitFloor && errors.Is(err, errNoRecord) {
+		return nil, nil // No reference scan passes an open delegation, so the volume was sealed before it.
+	} else if err != nil {
+		return nil, err
+	}
+	return c.recallFromMembers(ctx, record.Volume, request)
+}
+
+func (c *Client) recallFromMembers(ctx context.Context, volume *pb.Volume, request RecallRequest) ([]RecalledChunk, error) {
+	callContext, cancel := context.WithTimeout(ctx, recallTimeout)
+	defer cancel()
+	r := volumeRecall{RecallRequest: request, shards: map[object.WriteID]*pb.RecalledShard{}, copyCounts: map[object.WriteID]int{}}
+	answers := make(chan recallAnswer, len(volume.Members)+len(volume.FormerMembers))
+	for index, member := range slices.Concat(volume.Members, volume.FormerMembers) {
+		if member.GetDiskId() == 0 {
+			continue
+		}
+		isFormer := index >= len(volume.Members)
+		if r.silentAddresses = append(r.silentAddresses, member.Address); !isFormer {
+			r.memberCount++
+		}
+		go func() {
+			response, err := RecallShards.Call(callContext, c.options.Client, member.Address, &pb.RecallShardsRequest{
+				Member: &pb.MemberID{DiskId: member.DiskId, VolumeId: volume.Id}, DelegationId: request.DelegationID[:],
+			})
+			answers <- recallAnswer{response, member.Address, isFormer, err}
+		}()
+	}
+	var grace *time.Timer
+	r.diskCount = len(r.silentAddresses)
+	for range r.diskCount {
+		if r.addAnswer(<-answers); r.hasFullHistory && len(r.shards) == 0 {
+			break
+		} else if grace == nil && r.hasFullHistory {
+			grace = time.AfterFunc(recallGracePeriod, cancel)
+			defer grace.Stop()
+		}
+	}
+	if err := ctx.Err(); err != nil {
+		// A slow member may not have had its recallTimeout.
+		return nil, object.NewError(object.ServiceUnavailable, "the recall from volume %d has ended early: %v", volume.Id, err)
+	}
+	if !r.isCovered() {
+		return nil, object.NewError(object.ServiceUnavailable,
+			"volume %d may hold acknowledged parts, but %d of its %d disks have been read, and those on the nodes %v do not answer: %v",
+			volume.Id, len(r.nodeStartTimes), r.diskCount, r.silentAddresses, r.lastErr)
+	}
+	return r.listChunks(), nil
+}
+
+func (r *volumeRecall) listChunks() (chunks []RecalledChunk) {
+	for writeID, shard := range r.shards {
+		if r.unacknowledged&(1<<writeID[delegation.IDSize]) != 0 {
+			continue
+		}
+		chunk := RecalledChunk{RecalledShard: shard, silentAddresses: r.silentAddresses}
+		if r.copyCounts[writeID] == r.memberCount {
+			chunk.VolumeID = r.VolumeID
+		}
+		chunks = append(chunks, chunk)
+	}
+	return chunks
+}
+
+// RewriteChunks stores at least one recalled chunk on every member of an open volume, and returns its ID.
+func (c *Client) RewriteChunks(ctx context.Context, chunks []RecalledChunk) (volumeID uint64, err error) {
+	var headers []*pb.ShardHeader
+	var content []byte
+	var silentAddresses []string
+	for _, chunk := range chunks {
+		headers, content = append(headers, chunk.Header), append(content, chunk.Content...)
+		silentAddresses = append(silentAddresses, chunk.silentAddresses...)
+	}
+	data := buffer.GetBuffer(len(content))
+	defer data.Release()
+	copy(data.Bytes, content)
+	if volumeID, err = c.writeChunks(ctx, headers, data, silentAddresses); errors.Is(err, object.ShardFenced) {
+		return volumeID, nil
+	}
+	return volumeID, err
+}

@@ -1,0 +1,2 @@
+// Package docs checks the Markdown pages of the manual.
+package docs
