@@ -24,13 +24,14 @@ const (
 	Version3
 	Version4
 	Version5
+	Version6
 )
 
-// MinServing is the version of the previous release, and the lowest at which this build serves requests.
+// MinServing is the version of the oldest release from which this one rolls, and the lowest at which it serves requests.
 const MinServing Version = Version4
 
 // Latest is the highest version that this build supports, and that of a new cluster.
-const Latest Version = Version5
+const Latest Version = Version6
 
 // ErrUnsupported marks a command or a record of a newer build. It is not damage.
 var ErrUnsupported = errors.New("a newer release of rangestore is required")
