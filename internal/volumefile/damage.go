@@ -66,6 +66,7 @@ func (m *Member) reloadIfChanged() {
 	m.mutex.Lock()
 	m.isSealed = true
 	m.mutex.Unlock()
+	defer m.beginGeneration()
 	if m.reloadFile(true) != nil || m.store.GetFailure() != nil {
 		return
 	}

@@ -74,6 +74,7 @@ func (m *Member) ListShards(after *ChunkID, limit int) (*pb.ListShardsResponse, 
 	}
 	response := &pb.ListShardsResponse{HasMore: count < len(entries)}
 	var damaged []entry
+	generation := m.generation.Load()
 	if response.Shards, damaged, err = m.describeShards(entries[:count], descriptors); err != nil {
 		return nil, err
 	}
@@ -82,7 +83,7 @@ func (m *Member) ListShards(after *ChunkID, limit int) (*pb.ListShardsResponse, 
 	} else if isRebuilt {
 		return m.ListShards(after, limit)
 	}
-	m.markDamaged(damaged)
+	m.markDamaged(generation, damaged)
 	if !response.HasMore {
 		m.verifyTotals()
 	}

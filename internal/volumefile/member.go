@@ -25,6 +25,8 @@ type Member struct {
 	path     string
 	seed     checksumSeed
 	lastUse  atomic.Int64
+	// generation counts the files that have replaced the one at path. It changes under commitMutex and mutex.
+	generation atomic.Uint64
 	// nextPathCheck is the time since Store.openedAt from which a read checks the path again.
 	nextPathCheck atomic.Int64
 	// hasGarbage means that the member may have space to reclaim. Only markGarbage sets it.
@@ -317,6 +319,17 @@ func (m *Member) replaceFile(next *memberFile) {
 		m.publishTotals()
 	}
 	m.store.setLoaded(m, next != nil)
+}
+
+// beginGeneration follows the replacement of the file at path, under the same hold of commitMutex. It discards the damage
+// that was found in the former file, because an intact shard can have an equal entry in the new one.
+func (m *Member) beginGeneration() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.generation.Add(1)
+	for _, group := range m.queue {
+		group.damagedEntries = nil
+	}
 }
 
 // writeFooterIfDue needs commitMutex. After a failure the index stays in memory and remains valid.

@@ -351,6 +351,38 @@ func TestRewriteReturnsScatteredSmallShards(t *testing.T) {
 	}
 }
 
+// A read fails on a deallocated record, and reports that after a rewrite has put the shard at the same offset of a new file.
+func TestFailureInAFormerFileIsNotDamage(t *testing.T) {
+	member := createMember(t, newTestOptions(NewMemoryFS()))
+	shards := makeShards(0, 3, 20_000)
+	require.NoError(t, writeShards(member, false, shards...))
+	replaceAndRewrite := func() entry {
+		require.NoError(t, writeShards(member, true, shards[2]))
+		require.NoError(t, member.rewriteFile(t.Context(), skipThrottle))
+		return findEntry(t, member, shards[2])
+	}
+	failed := replaceAndRewrite()
+	generation := member.generation.Load()
+	require.Equal(t, failed, replaceAndRewrite())
+	member.markDamaged(generation, []entry{failed})
+	require.NoError(t, member.commitMarks(nil, []entry{failed}, generation))
+	requireShards(t, member, shards)
+
+	// The file is replaced while the mark is queued.
+	member.commitMutex.Lock()
+	generation, result := member.generation.Load(), make(chan error)
+	go func() { result <- member.commitMarks(nil, []entry{failed}, generation) }()
+	require.Eventually(t, func() bool {
+		member.mutex.Lock()
+		defer member.mutex.Unlock()
+		return len(member.queue) > 0
+	}, time.Minute, time.Millisecond)
+	member.beginGeneration()
+	member.commitMutex.Unlock()
+	require.NoError(t, <-result)
+	requireShards(t, member, shards)
+}
+
 // Reads, scrubs and rewrites race with deletions and replacements, which deallocate the bytes that
 // they are about to read. None may take that for damage.
 func TestConcurrentChangesAreNotDamage(t *testing.T) {

@@ -39,7 +39,7 @@ func (m *Member) FenceDelegation(id delegation.ID) error {
 		m.fences[id] = struct{}{}
 	}
 	m.mutex.Unlock()
-	return m.commitMarks(nil, nil)
+	return m.commitMarks(nil, nil, 0)
 }
 
 // ReadDelegatedShards returns the intact shards with a write ID of id. It fails if read errors may hide one.

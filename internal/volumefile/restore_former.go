@@ -45,6 +45,7 @@ func (m *Member) restoreFormerFileIfDue(ctx context.Context, throttle Throttle) 
 	m.hasFormerFile = false
 	m.mutex.Unlock()
 	m.store.options.Logger.Warn("restored a member file that has become readable again", "path", m.path)
+	defer m.beginGeneration()
 	return errors.Join(m.syncName(), m.reloadFile(true))
 }
 

@@ -19,14 +19,14 @@ func TestReadErrorAfterAnAppendLeavesTheTotalsCorrect(t *testing.T) {
 		"insertion":   {func(m *Member, _ entry) error { return writeShards(m, true, shards[3], shards[3]) }, 4, 1},
 		"replacement": {func(m *Member, _ entry) error { return writeShards(m, true, shards[0], shards[0]) }, 3, 0},
 		"deletion":    {func(m *Member, _ entry) error { return m.DeleteShards(getIDs(shards[:2])) }, 1, 0},
-		"damage":      {func(m *Member, e entry) error { return m.commitMarks(nil, []entry{e, e}) }, 3, 2},
-		"both marks":  {func(m *Member, e entry) error { return m.commitMarks([]ChunkID{e.id}, []entry{e}) }, 2, 1},
+		"damage":      {func(m *Member, e entry) error { return m.commitMarks(nil, []entry{e, e}, 0) }, 3, 2},
+		"both marks":  {func(m *Member, e entry) error { return m.commitMarks([]ChunkID{e.id}, []entry{e}, 0) }, 2, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			fileSystem := NewMemoryFS()
 			member := createMember(t, newTestOptions(fileSystem))
 			require.NoError(t, writeShards(member, false, shards[:3]...))
-			member.markDamaged([]entry{findEntry(t, member, shards[0])})
+			member.markDamaged(0, []entry{findEntry(t, member, shards[0])})
 			require.NoError(t, sealWithFooter(member))
 			intact, file := findEntry(t, member, shards[1]), member.file
 
