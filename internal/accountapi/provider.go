@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"net/http"
 	"slices"
 	"strconv"
 	"strings"
@@ -62,6 +63,9 @@ func (c *call) executeProviderCall() error {
 		if !slices.Contains(operation.parameters, parameter.Name) || c.Query[:index].HasField(parameter.Name) {
 			return object.NewError(object.InvalidArgument, "The query parameter %.64q is unknown or repeated.", parameter.Name)
 		}
+	}
+	if c.Method != http.MethodGet {
+		c.targetAccountID = accountID
 	}
 	output, err := operation.handle(c, accountID)
 	if err != nil {

@@ -93,6 +93,9 @@ func (c *call) executeQueryCall() error {
 	if err := operation.checkParameters(name, parameters); err != nil {
 		return err
 	}
+	if !strings.HasPrefix(name, "Get") && !strings.HasPrefix(name, "List") {
+		c.targetAccountID = c.Principal.GetAccountID()
+	}
 	result, err := operation.handle(&queryCall{c, policy.MustFindAction(string(c.Service) + ":" + name), parameters})
 	if err != nil {
 		return err

@@ -5,9 +5,11 @@
 //  1. An IAM call reads and changes only the account of its principal, and no user reaches a root key.
 //  2. A call, parameter or field that is not implemented is refused, and changes nothing.
 //  3. A change is atomic. It fails, and the call starts over, if a user or policy that it replaces has changed since the call read it.
+//  4. A call other than a read answers NoSuchEntity only once that absence is archived.
 package accountapi
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -41,6 +43,7 @@ const (
 type Store interface {
 	QueryAccount(ctx context.Context, query *pb.AccountQuery) (*pb.AccountRecords, error)
 	ChangeAccount(ctx context.Context, change *pb.AccountChange) (*pb.Account, error)
+	WaitUntilAccessIsArchived(ctx context.Context) error
 }
 
 // SessionIssuer is the part of *auth.Authenticator that this package uses.
@@ -88,6 +91,8 @@ type call struct {
 	service  *Service
 	ctx      context.Context
 	response Response
+	// targetAccountID is the account that the call may change. It is empty for a read.
+	targetAccountID string
 }
 
 // HandleRequest repeats a call that conflicts with a concurrent one.
@@ -100,7 +105,12 @@ func (s *Service) HandleRequest(ctx context.Context, request *Request) (Response
 		}
 		err := execute()
 		if errors.Is(err, object.NotFound) {
-			return c.response, object.NewError(object.NoSuchEntity, "The account does not exist.")
+			err = object.NewError(object.NoSuchEntity, "The account does not exist.")
+		}
+		if errors.Is(err, object.NoSuchEntity) && c.targetAccountID != "" {
+			// The caller may be repeating a removal whose outcome was unknown, and takes this answer for its success.
+			s.tracker.EvictSubjects(accesscache.GetAccountSubject(c.targetAccountID))
+			return c.response, cmp.Or(s.store.WaitUntilAccessIsArchived(ctx), err)
 		}
 		if !errors.Is(err, object.Conflict) {
 			return c.response, err

@@ -3,11 +3,16 @@ package gateway
 import (
 	"context"
 	"crypto/rand"
+	"time"
 
 	"github.com/rangestore/rangestore/internal/gateway/clustercall"
 	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
+
+// accessArchiveTimeout is as long as the controller waits for the archive after a revocation.
+const accessArchiveTimeout = 10 * time.Second
 
 // GetBucketAccess is GetBucket with the policy and the CORS rules.
 func (g *Gateway) GetBucketAccess(ctx context.Context, name string) (*pb.Bucket, error) {
@@ -39,6 +44,16 @@ func (g *Gateway) ChangeAccount(ctx context.Context, change *pb.AccountChange) (
 	request := &pb.ControlRequest{RequestId: []byte(rand.Text()), Operation: &pb.ControlRequest_ChangeAccount{ChangeAccount: change}}
 	response, err := g.metadata.CallController(ctx, request)
 	return response.GetAccount(), clustercall.ConvertMetadataError(err)
+}
+
+// WaitUntilAccessIsArchived returns nil once the archive has every committed change of keys, accounts and buckets.
+func (g *Gateway) WaitUntilAccessIsArchived(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, accessArchiveTimeout)
+	defer cancel()
+	if _, err := g.metadata.WaitUntilArchived(ctx, keys.MakeSystemKey()); err != nil {
+		return object.NewError(object.ServiceUnavailable, "an earlier change may not be archived yet, so a recovery could undo it: %v", err)
+	}
+	return nil
 }
 
 // GetCapacity returns the quota and the usage that limit bucket. The total is 0 without a quota.
