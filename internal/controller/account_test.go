@@ -161,3 +161,40 @@ func TestAccessFeaturesWaitForFinalization(t *testing.T) {
 		require.NoError(t, checkAccessFeatures(request, clusterversion.Version5))
 	}
 }
+
+// newClusterAtVersion returns a cluster whose upgrade has ended at version.
+func newClusterAtVersion(t *testing.T, version clusterversion.Version) *testCluster {
+	c := newVersion4Cluster(t)
+	_, err := c.nodes[0].controller.current.Load().upgrader.RaiseClusterVersion(version)
+	require.NoError(t, err)
+	time.Sleep(5 * time.Second)
+	return c
+}
+
+func TestTaggingKeepsTheLifecycleOfABucketWithOutdatedLimits(t *testing.T) {
+	for _, version := range []clusterversion.Version{clusterversion.Version5, clusterversion.Latest} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newClusterAtVersion(t, version)
+			c.createAccount()
+			for _, change := range []*pb.BucketChange{
+				{Change: &pb.BucketChange_Create{Create: &pb.CreateBucket{}}},
+				{Change: &pb.BucketChange_SetAccountId{SetAccountId: testAccountID}},
+				{Change: &pb.BucketChange_SetLifecycle{SetLifecycle: &pb.Lifecycle{Rules: []*pb.LifecycleRule{{Id: "expire"}}}}},
+			} {
+				_, err := c.changeBucket(change)
+				require.NoError(t, err)
+			}
+			update := &pb.AccountChange_UpdateSettings{UpdateSettings: &pb.AccountSettings{MinRetentionDays: new(uint32(30))}}
+			_, err := c.nodes[0].controller.current.Load().term.ProposeCommand(&pb.SystemCommand{
+				Operation: &pb.SystemCommand_ChangeAccount{ChangeAccount: &pb.AccountChange{AccountId: testAccountID, Change: update}}})
+			require.NoError(t, err)
+			_, err = c.changeBucket(&pb.BucketChange{Change: &pb.BucketChange_SetTags{SetTags: &pb.AttributeList{Attributes: []*pb.Attribute{{Name: "tag"}}}}})
+			require.NoError(t, err)
+			result, err := c.querySystem(c.ctx, keys.MakeSystemKey(), &pb.SystemQuery{
+				Operation: &pb.SystemQuery_GetBucket{GetBucket: "bucket"}, IncludesTags: true, IncludesLifecycle: true})
+			require.NoError(t, err)
+			require.Len(t, result.Buckets[0].Tags, 1)
+			require.Len(t, result.Buckets[0].Config.Lifecycle.GetRules(), 1, "cluster version %d", version)
+		})
+	}
+}

@@ -151,6 +151,16 @@ func ListOutdatedBuckets(view statemachine.View, accountID string) (outdated []s
 	return outdated, err
 }
 
+// HasOutdatedLimits reports whether the published bucket with this name belongs to an account, and lacks its limits.
+func HasOutdatedLimits(view statemachine.View, name string) (bool, error) {
+	bucket, err := ReadBucketHeader(view, name)
+	if bucket.GetAccountId() == "" {
+		return false, err
+	}
+	account, err := ReadAccount(view, bucket.AccountId)
+	return account != nil && !GetAccountLimits(account).EqualVT(bucket.Config.AccountLimits), err
+}
+
 // listAccountBucketNames returns the names, ascending, of the account's buckets. Some may not be published yet.
 func listAccountBucketNames(view statemachine.View, accountID string) (names []string, _ error) {
 	lower, upper := getAccountBounds(kindAccountBucket, accountID)

@@ -162,7 +162,7 @@ func (i *keyImport) makeRequests() (requests []*pb.ImportAccess, err error) {
 
 func (i *keyImport) proposeRequest(request *pb.ImportAccess) error {
 	request.Peer = i.result.Peer
-	outcome, err := i.options.Term.ProposeCommand(&pb.SystemCommand{Operation: &pb.SystemCommand_ImportAccess{ImportAccess: request}})
+	outcome, err := i.options.Buckets.ProposeAccountCommand(&pb.SystemCommand{Operation: &pb.SystemCommand_ImportAccess{ImportAccess: request}})
 	if err != nil {
 		return err
 	}

@@ -10,7 +10,6 @@ package accounts
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"log/slog"
 	"time"
@@ -53,10 +52,14 @@ type Options struct {
 type Manager struct {
 	options Options
 	index   *Index
+	// importSlot is full while an import runs.
+	importSlot chan struct{}
 }
 
 // NewManager returns the Manager of one term.
-func NewManager(options Options, index *Index) *Manager { return &Manager{options, index} }
+func NewManager(options Options, index *Index) *Manager {
+	return &Manager{options: options, index: index, importSlot: make(chan struct{}, 1)}
+}
 
 // ChangeAccount returns the changed account.
 func (m *Manager) ChangeAccount(ctx context.Context, change *pb.AccountChange, requestID []byte) (*pb.Account, error) {
@@ -68,7 +71,11 @@ func (m *Manager) ChangeAccount(ctx context.Context, change *pb.AccountChange, r
 		change = change.CloneVT()
 		change.GetChangeKey().Change = &pb.AccessKeyChange_Create{Create: sealed}
 	}
-	result, err := m.options.Term.ProposeCommand(&pb.SystemCommand{RequestId: requestID, Operation: &pb.SystemCommand_ChangeAccount{ChangeAccount: change}})
+	proposeCommand := m.options.Term.ProposeCommand
+	if change.GetUpdateSettings() != nil {
+		proposeCommand = m.options.Buckets.ProposeAccountCommand
+	}
+	result, err := proposeCommand(&pb.SystemCommand{RequestId: requestID, Operation: &pb.SystemCommand_ChangeAccount{ChangeAccount: change}})
 	if err != nil {
 		return nil, err
 	}
@@ -105,8 +112,7 @@ func (m *Manager) refreshBuckets(ctx context.Context, accountID string) error {
 	group.SetLimit(maxParallelRefreshCount)
 	for _, name := range names {
 		group.Go(func() error {
-			change := &pb.BucketChange{Name: name, RequestId: []byte(rand.Text()), Change: &pb.BucketChange_RefreshAccountLimits{RefreshAccountLimits: true}}
-			if _, err := m.options.Buckets.ChangeBucket(ctx, change, nil); !errors.Is(err, object.NoSuchBucket) {
+			if _, err := m.options.Buckets.ChangeBucket(ctx, buckets.MakeLimitsRefresh(name), nil); !errors.Is(err, object.NoSuchBucket) {
 				return err
 			}
 			return nil

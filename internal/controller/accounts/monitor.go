@@ -39,7 +39,7 @@ func (m *Manager) applyQuotaState(account *pb.Account, state *pb.Quota) error {
 	defer m.index.InvalidateAccount(account.Id)
 	if !state.EqualVT(systemstate.GetAccountQuota(account)) {
 		change := &pb.AccountChange{AccountId: account.Id, Change: &pb.AccountChange_SetQuotaState{SetQuotaState: state}}
-		if _, err := m.options.Term.ProposeCommand(&pb.SystemCommand{Operation: &pb.SystemCommand_ChangeAccount{ChangeAccount: change}}); err != nil {
+		if _, err := m.options.Buckets.ProposeAccountCommand(&pb.SystemCommand{Operation: &pb.SystemCommand_ChangeAccount{ChangeAccount: change}}); err != nil {
 			return err
 		}
 	}

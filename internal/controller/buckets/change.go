@@ -111,10 +111,9 @@ func (c *Coordinator) beginBucketChange(change *pb.BucketChange, requester *pb.B
 	begin := &pb.BeginBucketChange{
 		Change: change, NewBucketId: object.NewRandomID(), Requester: cmp.Or(requester, &pb.BucketRequester{}),
 	}
-	command := &pb.SystemCommand{Operation: &pb.SystemCommand_BeginBucketChange{BeginBucketChange: begin}}
 	begin.Time = c.timeline.GetCommandTime()
 	begin.Time.SignedAtUs = change.GetSignedAtUs()
-	return c.term.ProposeCommand(command)
+	return c.proposeBucketChange(begin)
 }
 
 func (c *Coordinator) waitForArchiveIfRequired(change *pb.BucketChange) error {

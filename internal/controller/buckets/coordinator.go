@@ -67,6 +67,8 @@ type Coordinator struct {
 	inheritingIDs sync.Map
 	// haveQuotasChanged makes the quota monitor read the buckets again.
 	haveQuotasChanged atomic.Bool
+	// limitsMutex keeps the limits of accounts unchanged while it is held exclusively.
+	limitsMutex sync.RWMutex
 }
 
 // New returns the Coordinator of one term.
