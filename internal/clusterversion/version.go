@@ -4,6 +4,7 @@
 //
 //  1. The cluster version is replicated in the system range. It only rises, and only to a version that every node supports.
 //  2. A proposer uses a feature only from the cluster version that introduced it, and names that version in the command.
+//     A leader logs nothing that the release of the cluster's version would not know; see Gate.
 //  3. A replica applies a command exactly as every other build does, or stops with ErrUnsupported. It never skips
 //     or rejects what it does not know, because a newer build would have executed it.
 //  4. Below MinServing a node gets no configuration, so the version that it knows is 0 or at least MinServing.

@@ -13,11 +13,15 @@ import (
 func checkAccessFeatures(request *pb.ControlRequest, version clusterversion.Version) error {
 	settings := request.GetUpdateSettings()
 	created := request.GetChangeAccessKey().GetCreate()
-	isNew := request.GetChangeAccount() != nil || created.GetIsProvider() || created.GetIsRoot() ||
+	isNew := request.GetChangeAccount() != nil || created.GetIsProvider() ||
 		buckets.IsAccessChange(request.GetChangeBucket()) || len(settings.GetTrustedProxies()) > 0 || settings.GetUsageIntervalUs() != 0
 	if isNew && version < clusterversion.Version5 {
-		return object.NewError(object.NotImplemented, "accounts, policies, CORS, minimum retentions and a new root key need cluster version %d, "+
+		return object.NewError(object.NotImplemented, "accounts, policies, CORS and minimum retentions need cluster version %d, "+
 			"and the cluster has %d; run `rangestore upgrade finalize`", clusterversion.Version5, version)
+	}
+	if created.GetIsRoot() && version < clusterversion.Version6 {
+		return object.NewError(object.NotImplemented, "a new root key needs cluster version %d, and the cluster has %d; "+
+			"run `rangestore upgrade finalize`", clusterversion.Version6, version)
 	}
 	return nil
 }

@@ -158,7 +158,9 @@ func TestAccessFeaturesWaitForFinalization(t *testing.T) {
 			Change: &pb.AccessKeyChange_Create{Create: &pb.AccessKey{IsRoot: true}}}}},
 	} {
 		require.ErrorContains(t, checkAccessFeatures(request, clusterversion.Version4), "upgrade finalize")
-		require.NoError(t, checkAccessFeatures(request, clusterversion.Version5))
+		require.NoError(t, checkAccessFeatures(request, clusterversion.Version6))
+		isRefused := checkAccessFeatures(request, clusterversion.Version5) != nil
+		require.Equal(t, request.GetChangeAccessKey().GetCreate().GetIsRoot(), isRefused)
 	}
 }
 

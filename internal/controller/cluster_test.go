@@ -238,8 +238,13 @@ func (c *testCluster) splitRange(key keys.RangeKey) {
 
 // applyCommand requires the mutex.
 func (c *testCluster) applyCommand(key keys.RangeKey, command []byte) ([]byte, error) {
-	batch := c.db.NewIndexedBatch()
 	machine := c.ranges[c.findRange(key)].machine
+	if key.GetSpace() == keys.SpaceSystem {
+		if err := systemstate.CheckCommand(command, 0, machine.EncodeState()); err != nil {
+			return nil, err
+		}
+	}
+	batch := c.db.NewIndexedBatch()
 	result, err := machine.Apply(batch, key, command, true)
 	return result, errors.Join(err, machine.FinishEntry(batch), batch.Commit(pebble.NoSync), batch.Close())
 }

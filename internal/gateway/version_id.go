@@ -87,17 +87,20 @@ func (g *Gateway) resolveVersionID(ctx context.Context, text string) (*pb.Versio
 	return id, g.checkSelectorSupported(ctx, id)
 }
 
-// checkSelectorSupported adapts id, which may be nil, to the cluster version. A replica of the fourth release would ignore
-// its tag and its foreign ID in a query, and stop at them in a command.
+// checkSelectorSupported adapts id, which may be nil, to the cluster version. A replica of version 4 would ignore its tag in a query,
+// and stop at it in a command. So would one of version 5 with its foreign ID.
 func (g *Gateway) checkSelectorSupported(ctx context.Context, id *pb.VersionID) error {
 	// Admin commands have no Cluster, and take their IDs from listings.
-	if id == nil || g.cluster == nil || g.cluster.GetClusterVersion() >= clusterversion.Version5 {
+	if id == nil || g.cluster == nil || g.cluster.GetClusterVersion() >= clusterversion.Version6 {
 		return nil
 	}
-	if id.Sequence != 0 && id.Tag == 0 {
-		id.ForeignId = nil
-	}
-	if id.Tag == 0 && len(id.ForeignId) == 0 {
+	required := clusterversion.Version6
+	if id.Sequence != 0 {
+		// `upgrade finalize` returns only once every serving gateway has version 6, so no version has been imported yet.
+		if id.ForeignId, required = nil, clusterversion.Version5; id.Tag == 0 || g.cluster.GetClusterVersion() >= required {
+			return nil
+		}
+	} else if len(id.ForeignId) == 0 {
 		return nil
 	}
 	// Another gateway may have learned of the finalization first, and issued the ID.
@@ -106,24 +109,24 @@ func (g *Gateway) checkSelectorSupported(ctx context.Context, id *pb.VersionID) 
 	if isOfFourthRelease := errors.Is(err, object.InvalidArgument); err != nil && !isOfFourthRelease {
 		return clustercall.ConvertMetadataError(err)
 	}
-	if result.GetState().GetClusterVersion() < clusterversion.Version5 {
+	if result.GetState().GetClusterVersion() < required {
 		if id.Tag == 0 {
 			return object.NewMalformedIDError(string(id.ForeignId))
 		}
 		return object.NewError(object.InvalidArgument,
 			"version ID %q is not of this cluster, which issues IDs of that length only from cluster version %d",
-			object.FormatVersionID(id), clusterversion.Version5)
+			object.FormatVersionID(id), required)
 	}
-	return g.waitForVersion5(ctx)
+	return g.waitForClusterVersion(ctx, required)
 }
 
-func (g *Gateway) waitForVersion5(ctx context.Context) error {
+func (g *Gateway) waitForClusterVersion(ctx context.Context, required clusterversion.Version) error {
 	ctx, cancel := context.WithTimeout(ctx, finalizationTimeout)
 	defer cancel()
-	for g.cluster.GetClusterVersion() < clusterversion.Version5 {
+	for g.cluster.GetClusterVersion() < required {
 		if clock.WaitForDuration(ctx, finalizationPollInterval) != nil {
 			return object.NewError(object.ServiceUnavailable,
-				"the node has not received cluster version %d yet", clusterversion.Version5)
+				"the node has not received cluster version %d yet", required)
 		}
 	}
 	return nil

@@ -25,7 +25,7 @@ func startService(t *testing.T, endpoint *rpctest.Endpoint) *replica.Store {
 
 func startServiceWithStamper(t *testing.T, endpoint *rpctest.Endpoint, stamper *CommitStamper) *replica.Store {
 	store, err := replica.Open(replica.Options{Directory: "store", FS: vfs.NewMem(), Address: endpoint.Address,
-		Server: endpoint.Server, Client: endpoint.Client, Clock: new(clock.Local), NewMachine: NewMachine,
+		Server: endpoint.Server, Client: endpoint.Client, Clock: new(clock.Local), NewMachine: NewMachine, CheckCommand: CheckCommand,
 		Stamper: stamper})
 	require.NoError(t, err)
 	t.Cleanup(func() {

@@ -17,7 +17,7 @@ import (
 
 // checkPrecondition returns an encoded pb.Outcome, which is empty for "proceed".
 func (s *service) checkPrecondition(ctx context.Context, label admission.Label, key keys.RangeKey, body []byte) ([]byte, error) {
-	if err := checkCommand(key, body); err != nil {
+	if err := objectstate.CommandSchema.CheckMessage(body); err != nil {
 		return nil, err
 	}
 	command := new(pb.Command)

@@ -34,7 +34,9 @@ func getVolume(ctx context.Context, querySystem systemReader, volumeID uint64) (
 // otherwise returns object.Conflict.
 func (c *Client) PutVolume(ctx context.Context, volume *pb.Volume) error {
 	command := &pb.SystemCommand{Operation: &pb.SystemCommand_PutVolume{PutVolume: volume}}
-	if volume.TracksFormerMembers || volume.RefutedSlots != 0 || volume.InitialMemberCount != 0 {
+	if volume.InitialMemberCount != 0 {
+		command.RequiredVersion = clusterversion.Version6
+	} else if volume.TracksFormerMembers || volume.RefutedSlots != 0 {
 		command.RequiredVersion = clusterversion.Version5
 	}
 	_, err := c.ProposeSystem(ctx, keys.MakeVolumeKey(volume.Id), command)

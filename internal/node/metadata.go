@@ -134,7 +134,8 @@ func (n *Node) openMetadataStore(m *metadataComponents, options MetadataOptions)
 	store, err := replica.Open(replica.Options{
 		Admission: n.admission,
 		Directory: options.Directory, FS: options.FS, Address: n.address, Server: n.server, Client: n.client, Clock: n.options.Clock,
-		NewMachine: metadata.NewMachine, CacheSize: options.CacheSize, Logger: n.options.Logger, OnFatal: n.reportFailure,
+		NewMachine: metadata.NewMachine, CheckCommand: metadata.CheckCommand,
+		CacheSize: options.CacheSize, Logger: n.options.Logger, OnFatal: n.reportFailure,
 		OnHistoryChange: m.historyChanges.NotifyWaiter, Meter: n.meter, BeforeMigration: n.waitForUpgrade, MayQuarantine: n.mayQuarantine,
 		OpenMarkPage: options.openMarkPage, CheckpointRequests: m.archiveRequests, Stamper: &m.stamper,
 		OnLeadershipChange: func(span keys.Span, _ bool) {

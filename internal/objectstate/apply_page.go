@@ -223,7 +223,8 @@ func (t *transaction) mergeVersion(h *head, v *version, change *pb.Change) (isDi
 		if v.sequence == h.current.sequence {
 			h.current.etag, h.current.hasUniqueETag = decodeETag(source.Etag), true
 		}
-	} else if v.hasUniqueETag && change.Type == pb.ChangeType_CHANGE_TYPE_EXISTING && checkUnlocked(v.details, t.now, false) == nil {
+	} else if v.hasUniqueETag && change.Type == pb.ChangeType_CHANGE_TYPE_EXISTING && t.version >= clusterversion.Version6 &&
+		checkUnlocked(v.details, t.now, false) == nil {
 		// The source has lost the deletion that replaced the ETag. The head keeps its own, because the original stays consumed.
 		v.etag, v.hasUniqueETag = decodeETag(source.Etag), false
 	}

@@ -169,6 +169,9 @@ func (t *transaction) putCopy(target *pb.CopyTarget, part *pb.Part) *pb.Outcome 
 	}
 	suffix := makeLinkSuffix(target.Sequence, target.Tag)
 	record := t.getCopy(t.key, suffix)
+	if record != nil && len(target.ImportedVersion) == 0 { // That of an import may be stale, which its page number shows.
+		record = t.claimCopy(t.key, suffix, target.Page)
+	}
 	if record != nil && identifier(record.ContentId) == writeID {
 		return nil
 	}

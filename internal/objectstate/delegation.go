@@ -176,7 +176,7 @@ func allowsDelegation(bucket *pb.BucketConfig) bool {
 func (t *transaction) grantDelegation(uploadID []byte) (isGranted bool) {
 	next := t.command.Delegation.GetNext()
 	if len(next.GetId()) != delegation.IDSize || len(next.VolumeIds) > delegation.MaxVolumeCount ||
-		len(next.MemberCounts) != len(next.VolumeIds) || t.version < clusterversion.Version5 ||
+		len(next.MemberCounts) != len(next.VolumeIds) || t.version < clusterversion.Version6 ||
 		t.isBehindFloor(delegation.ID(next.Id).MakeWriteID(0)) || !allowsDelegation(t.getBucket()) {
 		return false
 	}

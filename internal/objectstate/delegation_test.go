@@ -72,7 +72,7 @@ func (u *delegatedUpload) makeEnd() *pb.DelegationChange {
 }
 
 func (u *delegatedUpload) applyCommand(command *pb.Command, change *pb.DelegationChange) *pb.Outcome {
-	command.Delegation, command.RequiredVersion = change, clusterversion.Version5
+	command.Delegation, command.RequiredVersion = change, clusterversion.Version6
 	return u.store.ApplyCommand(makeKey(delegatedKey), command)
 }
 

@@ -71,7 +71,7 @@
 //   - 1d share. Suffix: content ID. Value: Varint: the versions with this content, less one; absent for 0.
 //   - 1e trace. Suffix: as for a version. Value: VersionTrace of a version that was removed from a bucket with versioning, or
 //     whose date the next version of its key could get: a recent one, or one beside an open upload.
-//   - 1f delegation. Suffix: none. Value: Delegation; see package delegation. From version 5.
+//   - 1f delegation. Suffix: none. Value: Delegation; see package delegation. From version 6.
 //   - 21 outbox. Suffix: sequence (8 bytes). Value: Varint round, then the Change; see package metadata/feed.
 //   - 22 copy. Suffix: sequence and tag of the version (8 bytes each), or the ID of an open upload of the source. Value: CopyRecord.
 //   - 25 feed. Suffix: none; the range key is the bucket's first key. Value: FeedControl.
@@ -79,7 +79,7 @@
 //   - 26 inbox. Suffix: none; the range key is the bucket's first key. Value: LinkControl; see package site.
 //   - 26 inbox. Suffix: page number (8 bytes). Value: InboxPage.
 //   - 27 diverged. Suffix: as for a copy. Value: DivergedRecord.
-//   - 28 alias. Suffix: the foreign ID of an imported version. Value: Varint: its sequence.
+//   - 28 alias. Suffix: the foreign ID of an imported version. Value: Varint: its sequence. From version 6.
 //
 // The content ID is the write ID of a PutObject, or the upload ID of a multipart upload. A write ID is its start uptime in
 // milliseconds (6 bytes) and 10 random bytes.

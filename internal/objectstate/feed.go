@@ -220,7 +220,7 @@ func ListExpiredFeeds(view statemachine.View, limits *pb.FeedLimits, uptime int6
 
 func (r *reader) answerFeedQuery(key keys.RangeKey, bucket *pb.BucketConfig, query *pb.FeedQuery) (*pb.FeedResult, error) {
 	if request := query.GetScanVersions(); request != nil {
-		return r.scanKeyHistories(key, request), nil
+		return r.scanKeyHistories(key, bucket, request), nil
 	}
 	if err := r.checkFeedEnabled(bucket); err != nil {
 		return nil, err

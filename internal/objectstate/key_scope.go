@@ -7,6 +7,7 @@ import (
 
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/statemachine"
 )
 
 // Field numbers of operations of pb.Command, and of Query.list.
@@ -49,13 +50,21 @@ func GetListedSpan(startKey keys.RangeKey, encoded []byte) *keys.Span {
 	return &keys.Span{Start: selectGreater(startKey, prefix), End: keys.GetPrefixEnd(prefix)}
 }
 
-// RequestsRound reports whether an encoded query is pb.FeedQuery.request_round.
-func RequestsRound(encoded []byte) bool {
+// RequestsRound reports whether an encoded query is pb.FeedQuery.request_round, and the bucket of key has a feed.
+func RequestsRound(view statemachine.View, key keys.RangeKey, encoded []byte) bool {
 	if !hasAnyField(encoded, feedField) {
 		return false
 	}
 	query := &pb.Query{}
-	return query.UnmarshalVT(encoded) == nil && query.GetFeed().GetRequestRound()
+	if query.UnmarshalVT(encoded) != nil || !query.GetFeed().GetRequestRound() {
+		return false
+	}
+	r, err := newViewReader(view)
+	if err != nil {
+		return false // RunQuery reports the error.
+	}
+	feedErr := r.checkFeedEnabled(r.readBucket(key))
+	return r.releaseView() == nil && feedErr == nil
 }
 
 // hasAnyField reports whether an encoded message has one of numbers before its first malformed field.

@@ -20,12 +20,14 @@ type versionScan struct {
 	*reader
 	result         *pb.FeedResult
 	size, maxCount int
+	isImport       bool
 }
 
-func (r *reader) scanKeyHistories(startKey keys.RangeKey, request *pb.ScanVersions) *pb.FeedResult {
+func (r *reader) scanKeyHistories(startKey keys.RangeKey, bucket *pb.BucketConfig, request *pb.ScanVersions) *pb.FeedResult {
 	remaining := keys.Span{Start: startKey, End: selectLesser(r.span.End, request.EndKey)}
 	s := versionScan{
 		reader: r, result: &pb.FeedResult{NextKey: remaining.End}, maxCount: min(max(1, int(request.MaxCount)), maxChangePageCount),
+		isImport: isImporting(bucket),
 	}
 	for keyCount := 0; r.err == nil; keyCount++ {
 		// A key without a version can have consumed ETags.
@@ -87,8 +89,12 @@ func (s *versionScan) scanKey(key keys.RangeKey, position []byte) (next []byte) 
 		next = append(next[:1], recordKey[len(prefix):]...)
 		v := s.decodeVersion(recordKey[len(prefix):], value)
 		change := describeChangeOf(pb.ChangeType_CHANGE_TYPE_EXISTING, &h, v)
-		if change.LockEndUptimeUs = getLockEnd(v); s.state.Recovery.GetHoldsDeletions() {
+		switch {
+		case !s.isImport: // A site of cluster version 5 refuses the field.
+		case s.state.Recovery.GetHoldsDeletions():
 			change.LockEndUptimeUs = math.MaxInt64
+		default:
+			change.LockEndUptimeUs = getLockEnd(v)
 		}
 		if change.TimeUs = v.getCommitWall(); change.IsLatest && h.current.hasUniqueETag {
 			change.CurrentEtag = h.current.etag.describeETag()

@@ -117,7 +117,7 @@ type AccessKey struct {
 	SealedSecret []byte `protobuf:"bytes,15,opt,name=sealed_secret,json=sealedSecret,proto3" json:"sealed_secret,omitempty"`
 	// The version of the ClusterConfig at which this copy was read. It is not stored.
 	ConfigVersion uint64 `protobuf:"varint,12,opt,name=config_version,json=configVersion,proto3" json:"config_version,omitempty"`
-	// This is the root key of the cluster. It is not stored. From cluster version 5, a created key with it replaces the root key.
+	// This is the root key of the cluster. It is not stored. From cluster version 6, a created key with it replaces the root key.
 	IsRoot bool `protobuf:"varint,13,opt,name=is_root,json=isRoot,proto3" json:"is_root,omitempty"`
 	// The next three are from cluster version 3.
 	IsDisabled bool `protobuf:"varint,6,opt,name=is_disabled,json=isDisabled,proto3" json:"is_disabled,omitempty"`

@@ -611,7 +611,7 @@ type BucketConfig struct {
 	Link *Link `protobuf:"bytes,770,opt,name=link,proto3" json:"link,omitempty"`
 	// Only in the copy of a range, which sets it: the last page of the inbox that it has applied.
 	AppliedPage uint64 `protobuf:"varint,771,opt,name=applied_page,json=appliedPage,proto3" json:"applied_page,omitempty"`
-	// The bucket was created by an import, or as the secondary of such a bucket. From cluster version 5.
+	// The bucket was created by an import, or as the secondary of such a bucket. From cluster version 6.
 	HasForeignIds bool `protobuf:"varint,743,opt,name=has_foreign_ids,json=hasForeignIds,proto3" json:"has_foreign_ids,omitempty"`
 	// From cluster version 5, like the next one. Absent for none; see object.GetMinRetention.
 	MinRetention *RetentionPeriod `protobuf:"bytes,800,opt,name=min_retention,json=minRetention,proto3" json:"min_retention,omitempty"`
@@ -1316,7 +1316,7 @@ type Bucket struct {
 	AccountId string `protobuf:"bytes,800,opt,name=account_id,json=accountId,proto3" json:"account_id,omitempty"`
 	// Like tags, it is not part of the header.
 	Access *BucketAccess `protobuf:"bytes,801,opt,name=access,proto3" json:"access,omitempty"`
-	// From cluster version 5. The deleted buckets of this name, newest first, whose request tokens may not all be copied to this one yet.
+	// From cluster version 6. The deleted buckets of this name, newest first, whose request tokens may not all be copied to this one yet.
 	PredecessorIds []uint64 `protobuf:"fixed64,700,rep,packed,name=predecessor_ids,json=predecessorIds,proto3" json:"predecessor_ids,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache

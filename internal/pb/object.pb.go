@@ -817,7 +817,7 @@ type VersionID struct {
 	// version 5. A selector finds only a version with an equal tag.
 	Tag uint64 `protobuf:"fixed64,3,opt,name=tag,proto3" json:"tag,omitempty"`
 	// The text of the ID of an imported version that is not null. In a selector it is the client's text, unless sequence and
-	// tag reproduce that. From cluster version 5.
+	// tag reproduce that. From cluster version 6.
 	ForeignId     []byte `protobuf:"bytes,743,opt,name=foreign_id,json=foreignId,proto3" json:"foreign_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1304,7 +1304,7 @@ type Command struct {
 	CommitTime *CommitTime `protobuf:"bytes,40,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
 	// VersionID.tag of the versions and delete markers that the command adds. From cluster version 5.
 	VersionTag uint64 `protobuf:"fixed64,580,opt,name=version_tag,json=versionTag,proto3" json:"version_tag,omitempty"`
-	// From cluster version 5.
+	// From cluster version 6.
 	Delegation *DelegationChange `protobuf:"bytes,662,opt,name=delegation,proto3" json:"delegation,omitempty"`
 	// The round of the bucket's feed, read after the request's body had ended; 0 if it is unknown. From cluster version 5.
 	FeedRound uint64 `protobuf:"varint,741,opt,name=feed_round,json=feedRound,proto3" json:"feed_round,omitempty"`
@@ -1854,7 +1854,7 @@ type Command_EndQuarantine struct {
 }
 
 type Command_ChangeDelegation struct {
-	// Has no effect besides that of the field delegation. From cluster version 5.
+	// Has no effect besides that of the field delegation. From cluster version 6.
 	ChangeDelegation *Empty `protobuf:"bytes,661,opt,name=change_delegation,json=changeDelegation,proto3,oneof"`
 }
 
@@ -3392,7 +3392,7 @@ type ScanTokens struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// next_suffix of the previous page.
 	StartSuffix []byte `protobuf:"bytes,1,opt,name=start_suffix,json=startSuffix,proto3" json:"start_suffix,omitempty"`
-	// From cluster version 5. If set, the only page has the records of the request's key that can decide a command with this token.
+	// From cluster version 6. If set, the only page has the records of the request's key that can decide a command with this token.
 	Token         *RequestToken `protobuf:"bytes,700,opt,name=token,proto3" json:"token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

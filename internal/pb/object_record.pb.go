@@ -71,7 +71,7 @@ type ObjectRangeState struct {
 	Recovery *RangeRecovery `protobuf:"bytes,140,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	// The epoch of the last recount_usage.
 	UsageEpoch uint64 `protobuf:"varint,141,opt,name=usage_epoch,json=usageEpoch,proto3" json:"usage_epoch,omitempty"`
-	// As garbage_write_count, for delegations. From cluster version 5.
+	// As garbage_write_count, for delegations. From cluster version 6.
 	DelegationWriteCount uint64 `protobuf:"varint,661,opt,name=delegation_write_count,json=delegationWriteCount,proto3" json:"delegation_write_count,omitempty"`
 	// A bucket in the range has been a secondary or fenced at some time.
 	HasNonprimaryBuckets bool `protobuf:"varint,770,opt,name=has_nonprimary_buckets,json=hasNonprimaryBuckets,proto3" json:"has_nonprimary_buckets,omitempty"`
@@ -391,9 +391,9 @@ type VersionDetails struct {
 	RequestedRetention *Retention `protobuf:"bytes,4,opt,name=requested_retention,json=requestedRetention,proto3" json:"requested_retention,omitempty"`
 	// A rollback has created the version from the content of another. From cluster version 3.
 	IsRestored bool `protobuf:"varint,20,opt,name=is_restored,json=isRestored,proto3" json:"is_restored,omitempty"`
-	// That of VersionID. From cluster version 5.
+	// That of VersionID. From cluster version 6.
 	ForeignId []byte `protobuf:"bytes,743,opt,name=foreign_id,json=foreignId,proto3" json:"foreign_id,omitempty"`
-	// A client has set the tags of an imported version while its bucket was rereading. From cluster version 5.
+	// A client has set the tags of an imported version while its bucket was rereading. From cluster version 6.
 	HasClientTags bool `protobuf:"varint,744,opt,name=has_client_tags,json=hasClientTags,proto3" json:"has_client_tags,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -444,7 +444,7 @@ type VersionTrace struct {
 	Removed         *CommitTime `protobuf:"bytes,7,opt,name=removed,proto3" json:"removed,omitempty"`
 	// From format version 4.
 	IsNull bool `protobuf:"varint,20,opt,name=is_null,json=isNull,proto3" json:"is_null,omitempty"`
-	// That of VersionID. From cluster version 5.
+	// That of VersionID. From cluster version 6.
 	ForeignId     []byte `protobuf:"bytes,743,opt,name=foreign_id,json=foreignId,proto3" json:"foreign_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

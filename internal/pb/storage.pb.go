@@ -108,7 +108,7 @@ type Volume struct {
 	TracksFormerMembers bool `protobuf:"varint,500,opt,name=tracks_former_members,json=tracksFormerMembers,proto3" json:"tracks_former_members,omitempty"`
 	// From cluster version 5. Bit i is set from a scan that missed a referenced chunk in slot i until one that finds all there.
 	RefutedSlots uint64 `protobuf:"varint,501,opt,name=refuted_slots,json=refutedSlots,proto3" json:"refuted_slots,omitempty"`
-	// From cluster version 5. The number of slots that were not vacant while the volume was open, or 0 if that is unknown.
+	// From cluster version 6. The number of slots that were not vacant while the volume was open, or 0 if that is unknown.
 	InitialMemberCount uint32 `protobuf:"varint,502,opt,name=initial_member_count,json=initialMemberCount,proto3" json:"initial_member_count,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
@@ -366,7 +366,7 @@ type ShardHeader struct {
 	Chunk *ChunkReference        `protobuf:"bytes,1,opt,name=chunk,proto3" json:"chunk,omitempty"`
 	// The size of the whole chunk, not of this shard.
 	ChunkSize uint32 `protobuf:"varint,2,opt,name=chunk_size,json=chunkSize,proto3" json:"chunk_size,omitempty"`
-	// The encrypted record of a part with a delegation's write ID. From cluster version 5.
+	// The encrypted record of a part with a delegation's write ID. From cluster version 6.
 	SealedPart []byte `protobuf:"bytes,3,opt,name=sealed_part,json=sealedPart,proto3" json:"sealed_part,omitempty"`
 	// Set instead of an owner in archive volumes, which exist from cluster version 3.
 	BlobName      string `protobuf:"bytes,70,opt,name=blob_name,json=blobName,proto3" json:"blob_name,omitempty"`

@@ -3803,7 +3803,7 @@ type SystemCommand_AdvanceBucketChange struct {
 }
 
 type SystemCommand_EndInheritance struct {
-	// Cluster version 5. Clears the predecessor_ids of the bucket that has this name and ID.
+	// Cluster version 6. Clears the predecessor_ids of the bucket that has this name and ID.
 	EndInheritance *Bucket `protobuf:"bytes,700,opt,name=end_inheritance,json=endInheritance,proto3,oneof"`
 }
 

@@ -67,7 +67,7 @@ func (r *testRanges) newPart(number uint32, size int64) *pb.Part {
 }
 
 func (r *testRanges) newRequest(key keys.RangeKey, command *pb.Command) objectstatetest.Request {
-	command.Time, command.RequiredVersion = r.getTime(), clusterversion.Version5
+	command.Time, command.RequiredVersion = r.getTime(), clusterversion.Latest
 	object.AssignVersionTag(command)
 	return objectstatetest.NewRequest(r.t, key, command)
 }

@@ -44,7 +44,7 @@ func ValidateSecret(key *pb.AccessKey) error {
 func (t *transaction) changeAccessKey(request *pb.AccessKeyChange) (*pb.SystemResult, error) {
 	key, err := request.GetCreate(), error(nil)
 	switch {
-	case key.GetIsRoot():
+	case key.GetIsRoot() && t.state.ClusterVersion >= clusterversion.Version6:
 		err = t.replaceRootKey(key)
 	case key != nil:
 		err = t.createAccessKey(key)

@@ -58,7 +58,7 @@ func (t *transaction) beginBucketChange(request *pb.BeginBucketChange) (*pb.Syst
 		t.endFormat1Grants(change.Name)
 		if key, predecessor := makeRecordKey(kindDeletedBucket, change.Name), (&pb.Bucket{}); t.getRecord(key, predecessor) {
 			pending.PredecessorId, target.MinConfigVersion = predecessor.Id, predecessor.MinConfigVersion
-			if t.state.ClusterVersion >= clusterversion.Version5 {
+			if t.state.ClusterVersion >= clusterversion.Version6 {
 				target.PredecessorIds = append([]uint64{predecessor.Id}, predecessor.PredecessorIds...)
 			}
 			t.deleteRecord(key)
@@ -123,7 +123,10 @@ func (t *transaction) advanceBucketChange(report *pb.AdvanceBucketChange) *pb.Sy
 		pending.Error = object.EncodeError(object.NewError(object.BucketNotEmpty,
 			"bucket %q holds versions, delete markers or multipart uploads", report.Name))
 	default:
-		pending.Target.Config = &pb.BucketConfig{Generation: config.Generation, State: pb.BucketState_BUCKET_STATE_DELETED, Link: config.Link}
+		pending.Target.Config = &pb.BucketConfig{Generation: config.Generation, State: pb.BucketState_BUCKET_STATE_DELETED}
+		if config.Link.GetImport() != nil { // Its agent has to learn of the deletion.
+			pending.Target.Config.Link = config.Link
+		}
 	}
 	return t.putPendingStep(pending)
 }

@@ -201,12 +201,25 @@ func TestMissingBucketNamesItsPredecessor(t *testing.T) {
 	}
 }
 
-func TestPredecessorsLastUntilTheInheritanceEnds(t *testing.T) {
+func newRangeAtVersion(t *testing.T, version clusterversion.Version) *testRange {
 	r := newVersion3Range(t)
-	_, err := r.applyCommand(&pb.SystemCommand{
-		RequiredVersion: clusterversion.Version5, Operation: &pb.SystemCommand_RaiseClusterVersion{RaiseClusterVersion: clusterversion.Version5},
-	})
+	_, err := r.applyCommand(&pb.SystemCommand{RequiredVersion: version, Operation: &pb.SystemCommand_RaiseClusterVersion{RaiseClusterVersion: version}})
 	require.NoError(t, err)
+	return r
+}
+
+// A replica of version 5 applies the same commands, and would diverge.
+func TestBucketHasNoPredecessorsAtVersion5(t *testing.T) {
+	r := newRangeAtVersion(t, clusterversion.Version5)
+	r.runChanges(withRequester("root", makeCreate("b")), withRequester("root", makeDelete()))
+	bucket, err := r.runChange(withRequester("root", makeCreate("b")))
+	require.NoError(t, err)
+	require.Empty(t, bucket.PredecessorIds)
+}
+
+func TestPredecessorsLastUntilTheInheritanceEnds(t *testing.T) {
+	r := newRangeAtVersion(t, clusterversion.Version6)
+	var err error
 	query := &pb.SystemQuery{Operation: &pb.SystemQuery_GetBucket{GetBucket: "b"}}
 	endInheritance := func(id uint64) {
 		_, err := r.applyCommand(&pb.SystemCommand{Operation: &pb.SystemCommand_EndInheritance{EndInheritance: &pb.Bucket{Name: "b", Id: id}}})

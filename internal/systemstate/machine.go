@@ -20,6 +20,7 @@ package systemstate
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -33,6 +34,25 @@ import (
 
 // CommandSchema describes the commands that this build can apply to the system range and the volume ranges.
 var CommandSchema = clusterversion.NewSchema(&pb.SystemCommand{})
+
+var commandGate = clusterversion.NewGate(&pb.SystemCommand{})
+
+// CheckCommand is replica.Options.CheckCommand for the system range and the volume ranges. rangeState may be nil.
+// Only the command that raises the cluster version may require the new one.
+func CheckCommand(encoded []byte, clusterVersion clusterversion.Version, rangeState []byte) error {
+	if len(rangeState) > 0 {
+		clusterVersion = max(clusterVersion, clusterversion.Version(rangeState[0]))
+	}
+	err := commandGate.CheckMessage(encoded, clusterVersion)
+	if !errors.Is(err, clusterversion.ErrNotFinalized) {
+		return err
+	}
+	command := &pb.SystemCommand{}
+	if err := command.UnmarshalVT(encoded); err != nil {
+		return err
+	}
+	return commandGate.CheckMessage(encoded, max(clusterVersion, command.GetRaiseClusterVersion()))
+}
 
 type machine struct {
 	span keys.Span

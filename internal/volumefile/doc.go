@@ -68,7 +68,7 @@
 //
 // The kinds:
 //   - 1 shard. Descriptor: Protobuf ShardHeader: owner, write ID, index, chunk size. Payload: The shard. From cluster
-//     version 3 the sender has encrypted the owner's range key. From version 5 a delegated part has its encrypted record too.
+//     version 3 the sender has encrypted the owner's range key. From version 6 a delegated part has its encrypted record too.
 //   - 2 deletion, 3 damage. Payload: Chunk IDs: write ID (16 bytes) and big-endian index (4).
 //   - 4 footer. Descriptor: 8 bytes each: shard count, damaged count, stored bytes, digest of all shards, digest of intact
 //     shards; then, if there is a header table, its size (4). Payload: The first chunk ID of each index page.

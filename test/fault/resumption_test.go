@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/test/fault/cluster"
+	"github.com/rangestore/rangestore/test/release"
 )
 
 // startUpgradeForResumption returns a cluster under load whose nodes all run this release, and that is not finalized.
@@ -19,7 +20,8 @@ func startUpgradeForResumption(t *testing.T, metadataCount int) upgradeScenario 
 		t.Skip("requires -long")
 	}
 	t.Parallel()
-	s := startUpgradeScenario(t, cluster.Options{MetadataCount: metadataCount, StorageCount: 5})
+	s := startUpgradeScenario(t, cluster.Options{MetadataCount: metadataCount, StorageCount: 5},
+		release.BuildExecutable(t, release.Version4), 4)
 	for _, node := range s.cluster.ListNodes() {
 		node.SetBinary(*binaryPath)
 	}

@@ -15,21 +15,28 @@ import (
 	"github.com/rangestore/rangestore/test/release"
 )
 
-const predecessorClusterVersion = 4
+const latestClusterVersion = 6
 
-// upgradeScenario begins with a cluster of the previous release under load.
+// upgradeScenario begins with a cluster of an earlier release under load.
 type upgradeScenario struct {
 	*scenario
-	predecessorPath string
+	predecessorPath    string
+	predecessorVersion int
 }
 
-func startUpgradeScenario(t *testing.T, options cluster.Options) upgradeScenario {
-	options.Binary, options.InitFlags = release.BuildExecutable(t, release.Predecessor), []string{"--range-max-size=1MiB"}
-	s := upgradeScenario{startScenario(t, options), options.Binary}
+func startUpgradeScenario(t *testing.T, options cluster.Options, predecessorPath string, predecessorVersion int) upgradeScenario {
+	options.Binary, options.InitFlags = predecessorPath, []string{"--range-max-size=1MiB"}
+	s := upgradeScenario{startScenario(t, options), predecessorPath, predecessorVersion}
 	s.startMixedLoad()
 	// The commands of this release must work during the whole upgrade.
 	s.cluster.SetBinary(*binaryPath)
 	return s
+}
+
+func runUpgradeScenarios(t *testing.T, options cluster.Options, run func(upgradeScenario)) {
+	release.RunForEachPredecessor(t, func(t *testing.T, executable string, version int) {
+		run(startUpgradeScenario(t, options, executable, version))
+	})
 }
 
 func (s *scenario) startMixedLoad() {
@@ -64,11 +71,11 @@ func (s upgradeScenario) getClusterVersion() int {
 
 // finalizeAndVerify finalizes under load, and requires a definitive response to every request of the scenario.
 func (s upgradeScenario) finalizeAndVerify() {
-	require.Equal(s, predecessorClusterVersion, s.getClusterVersion())
+	require.Equal(s, s.predecessorVersion, s.getClusterVersion())
 	s.logEvent("finalize")
 	_, err := s.cluster.RunCommand(s.Context(), "upgrade", "finalize")
 	require.NoError(s, err)
-	require.Equal(s, predecessorClusterVersion+1, s.getClusterVersion())
+	require.Equal(s, latestClusterVersion, s.getClusterVersion())
 	s.waitForHealthAndWrites()
 	// The sweeper examines the chunks from before the finalization only after the commit floor has passed them.
 	time.Sleep(commitFloor)
@@ -80,64 +87,67 @@ func (s upgradeScenario) finalizeAndVerify() {
 
 func TestUpgradeInTheDocumentedOrder(t *testing.T) {
 	t.Parallel()
-	s := startUpgradeScenario(t, cluster.Options{MetadataCount: 3, StorageCount: 4})
-	s.installBinary(*binaryPath, s.cluster.ListNodes(cluster.Metadata)...)
-	storageNodes := s.cluster.ListNodes(cluster.Storage)
-	s.installBinary(*binaryPath, storageNodes[1:]...)
-	_, err := s.cluster.RunCommand(s.Context(), "upgrade", "finalize")
-	require.ErrorContains(t, err, storageNodes[0].Name)
-	s.installBinary(*binaryPath, storageNodes[0])
-	s.finalizeAndVerify()
+	runUpgradeScenarios(t, cluster.Options{MetadataCount: 3, StorageCount: 4}, func(s upgradeScenario) {
+		s.installBinary(*binaryPath, s.cluster.ListNodes(cluster.Metadata)...)
+		storageNodes := s.cluster.ListNodes(cluster.Storage)
+		s.installBinary(*binaryPath, storageNodes[1:]...)
+		_, err := s.cluster.RunCommand(s.Context(), "upgrade", "finalize")
+		require.ErrorContains(s, err, storageNodes[0].Name)
+		s.installBinary(*binaryPath, storageNodes[0])
+		s.finalizeAndVerify()
+	})
 }
 
 // The storage nodes go first. A majority of each tier then returns to the previous release, and is upgraded again.
 func TestUpgradeInAnotherOrderWithARollback(t *testing.T) {
 	t.Parallel()
-	s := startUpgradeScenario(t, cluster.Options{MetadataCount: 3, StorageCount: 4})
-	s.installBinary(*binaryPath, s.selectNodes(cluster.Storage, 4)...)
-	s.installBinary(*binaryPath, s.selectNodes(cluster.Metadata, 3)...)
-	reverted := slices.Concat(s.selectNodes(cluster.Metadata, 2), s.selectNodes(cluster.Storage, 3))
-	s.installBinary(s.predecessorPath, reverted...)
-	s.random.Shuffle(len(reverted), func(left, right int) {
-		reverted[left], reverted[right] = reverted[right], reverted[left]
+	runUpgradeScenarios(t, cluster.Options{MetadataCount: 3, StorageCount: 4}, func(s upgradeScenario) {
+		s.installBinary(*binaryPath, s.selectNodes(cluster.Storage, 4)...)
+		s.installBinary(*binaryPath, s.selectNodes(cluster.Metadata, 3)...)
+		reverted := slices.Concat(s.selectNodes(cluster.Metadata, 2), s.selectNodes(cluster.Storage, 3))
+		s.installBinary(s.predecessorPath, reverted...)
+		s.random.Shuffle(len(reverted), func(left, right int) {
+			reverted[left], reverted[right] = reverted[right], reverted[left]
+		})
+		s.installBinary(*binaryPath, reverted...)
+		s.finalizeAndVerify()
 	})
-	s.installBinary(*binaryPath, reverted...)
-	s.finalizeAndVerify()
 }
 
 // Neither a restart, a repair nor a decommission waits for the finalization.
 func TestUpgradeWithFailuresBeforeFinalization(t *testing.T) {
 	t.Parallel()
-	s := startUpgradeScenario(t, cluster.Options{MetadataCount: 3, StorageCount: 5})
-	storageNodes := s.selectNodes(cluster.Storage, 5)
-	s.installBinary(*binaryPath, s.cluster.ListNodes(cluster.Metadata)...)
-	s.installBinary(*binaryPath, storageNodes[:2]...)
+	runUpgradeScenarios(t, cluster.Options{MetadataCount: 3, StorageCount: 5}, func(s upgradeScenario) {
+		storageNodes := s.selectNodes(cluster.Storage, 5)
+		s.installBinary(*binaryPath, s.cluster.ListNodes(cluster.Metadata)...)
+		s.installBinary(*binaryPath, storageNodes[:2]...)
 
-	s.logEvent("kill and restart the nodes of both releases")
-	s.restartAllNodes()
-	s.waitForHealthAndWrites()
-
-	for _, node := range []*cluster.Node{storageNodes[0], s.selectNodes(cluster.Metadata, 1)[0]} {
-		s.logEvent("erase the disk of %v", node)
-		s.eraseDisks(func() {}, node)
+		s.logEvent("kill and restart the nodes of both releases")
+		s.restartAllNodes()
 		s.waitForHealthAndWrites()
-	}
 
-	// Both nodes have only run the previous release.
-	deadNode, liveNode := storageNodes[2], storageNodes[3]
-	s.logEvent("destroy and decommission %v", deadNode)
-	require.NoError(t, s.cluster.RemoveNode(deadNode))
-	s.decommissionNode(deadNode)
-	s.waitForHealthAndWrites()
-	s.logEvent("replace and decommission %v", liveNode)
-	_, err := s.cluster.AddNode(cluster.Storage, "")
-	require.NoError(t, err)
-	s.waitForHealthAndWrites()
-	s.decommissionNode(liveNode)
-	require.NoError(t, s.cluster.RemoveNode(liveNode))
+		for _, node := range []*cluster.Node{storageNodes[0], s.selectNodes(cluster.Metadata, 1)[0]} {
+			s.logEvent("erase the disk of %v", node)
+			s.eraseDisks(func() {}, node)
+			s.waitForHealthAndWrites()
+		}
 
-	s.installBinary(*binaryPath, storageNodes[4])
-	s.finalizeAndVerify()
+		// Both nodes have only run the previous release.
+		deadNode, liveNode := storageNodes[2], storageNodes[3]
+		s.logEvent("destroy and decommission %v", deadNode)
+		require.NoError(s, s.cluster.RemoveNode(deadNode))
+		s.decommissionNode(deadNode)
+		s.waitForHealthAndWrites()
+		s.logEvent("replace and decommission %v", liveNode)
+		_, err := s.cluster.AddNode(cluster.Storage, "")
+		require.NoError(s, err)
+		s.waitForHealthAndWrites()
+		s.decommissionNode(liveNode)
+		require.NoError(s, s.cluster.RemoveNode(liveNode))
+
+		s.installBinary(*binaryPath, storageNodes[4])
+		s.finalizeAndVerify()
+	})
 }
 
 func (s upgradeScenario) decommissionNode(node *cluster.Node) {

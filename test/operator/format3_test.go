@@ -175,7 +175,7 @@ func testWrittenFixture(t *testing.T, directory string, version clusterversion.V
 	})
 	type starter func(*testing.T, string, time.Duration) (*devtest.Cluster, func(*s3.Options))
 	starters := map[string]starter{"with all disks": startFixture, "from the archive alone": recoverFixture}
-	if version == clusterversion.MinServing {
+	if version >= clusterversion.MinServing && version < clusterversion.Latest {
 		starters["after finalize"] = finalizeFixture
 	}
 	for name, startCluster := range starters {
@@ -223,7 +223,7 @@ func readSealedNames(t *testing.T, cluster *devtest.Cluster, path string) (names
 	return names
 }
 
-// finalizeFixture is startFixture for the previous release's format, followed by `upgrade finalize`.
+// finalizeFixture is startFixture for the format of a release from which this one rolls, followed by `upgrade finalize`.
 func finalizeFixture(t *testing.T, path string, offset time.Duration) (*devtest.Cluster, func(*s3.Options)) {
 	cluster, withOffset := startFixture(t, path, offset)
 	require.NotNil(t, findCheck(runJSON[admin.Status](t, cluster, "status"), "upgrade_unfinalized"))

@@ -63,12 +63,15 @@ func requireRefusalOfRelease(t *testing.T, cluster *devtest.Cluster, path, expec
 // No request is retried. The fault suite rolls under more kinds of load, and in other orders.
 func TestRollingUpgradeFailsNoRequest(t *testing.T) {
 	t.Parallel()
-	predecessorPath := release.BuildExecutable(t, release.Predecessor)
+	release.RunForEachPredecessor(t, testRollingUpgrade)
+}
+
+func testRollingUpgrade(t *testing.T, predecessorPath string, predecessorVersion int) {
 	cluster := devtest.Start(t, devtest.Options{NodeExecutable: predecessorPath, Environment: []string{stopDelayAssignment}})
 	createBucket(t, cluster.NewS3Client(0))
 	imageCount, stopLoad := startLoad(t, cluster)
 	for _, node := range cluster.Nodes {
-		require.Equal(t, clusterversion.MinServing, runJSON[admin.Status](t, cluster, "status").ClusterVersion)
+		require.EqualValues(t, predecessorVersion, runJSON[admin.Status](t, cluster, "status").ClusterVersion)
 		if node != cluster.Nodes[0] {
 			requireFailure(t, node.Name, "upgrade", "finalize", "--dir", cluster.Directory)
 		}
@@ -82,7 +85,7 @@ func TestRollingUpgradeFailsNoRequest(t *testing.T) {
 	require.NoError(t, stopLoad())
 	cluster.WaitUntilHealthy(t)
 
-	requireRefusalOfRelease(t, cluster, predecessorPath, `version 5\b.* up to (version )?4\b`)
+	requireRefusalOfRelease(t, cluster, predecessorPath, fmt.Sprintf(`version %d\b.* up to (version )?%d\b`, clusterversion.Latest, predecessorVersion))
 	require.NotContains(t, readLogs(t, cluster.Nodes), "corrupt")
 	expected := fmt.Sprintf("%[1]d of %[1]d versions are intact.\n", 3*imageCount.Load())
 	require.Equal(t, expected, string(cluster.RunCommand(t, "verify", bucket)))

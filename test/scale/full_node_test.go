@@ -139,10 +139,10 @@ func (c *agedCluster) recoverMetadata() {
 	require.NotContains(c.tb, string(c.RunCommand(c.tb, "recover")), "unreadable")
 }
 
-// The volumes come from the previous release, whose storage nodes could not restart with them.
+// The volumes come from the release of cluster version 4, whose storage nodes could not restart with them.
 func TestStorageNodesWithManyMembersRejoin(t *testing.T) {
 	t.Parallel()
-	c := startLargeNodes(t, release.BuildExecutable(t, release.Predecessor))
+	c := startLargeNodes(t, release.BuildExecutable(t, release.Version4))
 	c.runEvent("aging", func() {
 		c.addVolumes()
 		c.WaitUntilHealthy(t) // On 2 cores the previous release needs longer to load them than a client retries.

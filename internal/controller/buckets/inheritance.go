@@ -18,7 +18,7 @@ import (
 // maxPredecessorCount bounds the queries that a gateway adds to a write during an inheritance.
 const maxPredecessorCount = 4
 
-// prepareSuccessor runs before a bucket that takes the name of a deleted one is published. Below cluster version 5 no gateway
+// prepareSuccessor runs before a bucket that takes the name of a deleted one is published. Below cluster version 6 no gateway
 // asks the predecessor, so all tokens are copied first. It fails only because the term has ended.
 func (c *Coordinator) prepareSuccessor(predecessorID uint64, bucket *pb.Bucket) error {
 	if len(bucket.PredecessorIds) == 0 && !c.copyTokens(predecessorID, bucket, func() bool { return true }) {
@@ -53,7 +53,7 @@ func (c *Coordinator) StartInheritance(bucket *pb.Bucket) {
 		}
 		for isInheriting() {
 			operation := &pb.SystemCommand_EndInheritance{EndInheritance: &pb.Bucket{Name: bucket.Name, Id: bucket.Id}}
-			if _, err := c.term.ProposeCommand(&pb.SystemCommand{RequiredVersion: clusterversion.Version5, Operation: operation}); err != nil {
+			if _, err := c.term.ProposeCommand(&pb.SystemCommand{RequiredVersion: clusterversion.Version6, Operation: operation}); err != nil {
 				c.term.SleepFor(bucketRetryDelay)
 			}
 		}

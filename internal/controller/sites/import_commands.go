@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/site/peer"
@@ -31,6 +32,10 @@ func (m *Manager) handleImportRequest(ctx context.Context, bucket string, reques
 		return m.ListImports(), nil
 	}
 	if settings := request.GetStart(); settings != nil {
+		if version := m.Term.GetState().Config.ClusterVersion; version < clusterversion.Version6 {
+			return nil, object.NewError(object.InvalidRequest, "an import needs cluster version %d, and the cluster has %d; "+
+				"run `rangestore upgrade finalize`", clusterversion.Version6, version)
+		}
 		if err := m.startImport(ctx, bucket, settings); err != nil {
 			return nil, err
 		}

@@ -15,7 +15,6 @@ import (
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/statemachine"
-	"github.com/rangestore/rangestore/internal/systemstate"
 )
 
 // Store is the part of *replica.Store that the controller uses.
@@ -170,16 +169,15 @@ func (t *Term) ProposeCommand(command *pb.SystemCommand) (*pb.SystemResult, erro
 	if err != nil {
 		return nil, err
 	}
-	// Parts of a command come from the request of another build, and an unknown field would stop every replica.
-	if err := systemstate.CommandSchema.CheckMessage(encoded); err != nil {
-		return nil, object.NewError(object.NotImplemented, "the controller cannot apply this change: %v", err)
-	}
 	result, done := &pb.SystemResult{}, make(chan error, 1)
 	t.store.Propose(keys.MakeSystemKey(), encoded, func(encodedResult []byte, err error) {
 		if err == nil {
 			err = result.UnmarshalVT(encodedResult)
 		}
-		if err == nil && result.IsDeposed {
+		if errors.Is(err, clusterversion.ErrUnsupported) || errors.Is(err, clusterversion.ErrNotFinalized) {
+			// Parts of a command come from a request, which must not end the term.
+			result.Error, err = object.EncodeError(object.NewError(object.NotImplemented, "the controller cannot apply this change: %v", err)), nil
+		} else if err == nil && result.IsDeposed {
 			err = object.DecodeError(result.Error)
 		}
 		done <- err

@@ -202,7 +202,7 @@ func makeRecord(id, generation uint64, dataCount, slotCount int, disks []*disk) 
 
 // setInitialMemberCount completes a record whose members are those of the open volume.
 func (s *state) setInitialMemberCount(record *pb.Volume) {
-	if s.version >= clusterversion.Version5 && !object.IsArchiveVolume(record.Id) {
+	if s.version >= clusterversion.Version6 && !object.IsArchiveVolume(record.Id) {
 		record.InitialMemberCount = uint32(volumestate.GetMembership(record).MemberCount)
 	}
 }

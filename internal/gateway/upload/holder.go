@@ -115,7 +115,7 @@ func (writer *Writer) CreateUpload(bucket *pb.Bucket, key string, command *pb.Co
 	h, cluster := &writer.holder, writer.Cluster
 	// Otherwise only the last part of an upload can be small.
 	hasSmallParts := object.IsSmallChunk(chunkcodec.GetEncryptedSize(int(cluster.GetSettings().GetMinPartSize())))
-	if !hasSmallParts || writer.Delegations == nil || cluster.GetClusterVersion() < clusterversion.Version5 || !h.trySpendCredit() {
+	if !hasSmallParts || writer.Delegations == nil || cluster.GetClusterVersion() < clusterversion.Version6 || !h.trySpendCredit() {
 		return propose()
 	}
 	uptime := cluster.GetTimeSample().GetUptimeUs()
