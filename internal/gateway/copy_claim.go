@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -48,7 +49,7 @@ func (a *copyAttempt) reportStart(openedVersionID string) {
 func (a *copyAttempt) transferBytes(
 	ctx context.Context, source *ObjectResult, store func(context.Context, Body) (*pb.Outcome, error),
 ) (*pb.Outcome, error) {
-	reader := &copySourceReader{ObjectReader: source.Body, onChunk: func() {}, beforeCommit: func() error { return nil }}
+	reader := &copySourceReader{ObjectReader: source.Body, onChunk: func() {}, beforeCommit: a.source.BeforeCommit}
 	body := Body{Reader: upload.CopySource(reader), Size: source.Length}
 	if source.Length <= object.ChunkSize {
 		return store(ctx, body)
@@ -65,7 +66,7 @@ func (a *copyAttempt) transferBytes(
 	if outcome, err := a.gateway.findOutcome(ctx, a.target, a.token); outcome != nil || err != nil {
 		return outcome, err
 	}
-	reader.ctx, reader.beforeCommit = copyContext, func() error { return a.waitForClient(copyContext, ctx) }
+	reader.ctx, reader.waitForClient = copyContext, func() error { return a.waitForClient(copyContext, ctx, cancel) }
 	return store(copyContext, body)
 }
 
@@ -94,11 +95,13 @@ func (a *copyAttempt) waitForClaim(ctx context.Context, onWait func()) error {
 // holdClaim renews the claim until copyContext ends, and then releases it. It cancels a copy for which no client waits.
 // A failure costs at most a second copy, so errors are ignored.
 func (a *copyAttempt) holdClaim(copyContext, requestContext context.Context, cancelCopy context.CancelFunc) {
-	for awaitedAt := time.Now(); clock.WaitForDuration(copyContext, claimRenewalInterval) == nil; {
-		if result, _ := a.updateClaim(copyContext, false); result.GetHasWaiter() || requestContext.Err() == nil {
-			awaitedAt = time.Now()
-		} else if time.Since(awaitedAt) >= copyGracePeriod {
-			cancelCopy()
+	// A renewal can wait for an unavailable range, so the grace period has its own timer.
+	grace := time.AfterFunc(math.MaxInt64, cancelCopy)
+	defer grace.Stop()
+	defer context.AfterFunc(requestContext, func() { grace.Reset(copyGracePeriod) })()
+	for clock.WaitForDuration(copyContext, claimRenewalInterval) == nil {
+		if result, _ := a.updateClaim(copyContext, false); result.GetHasWaiter() && requestContext.Err() != nil {
+			grace.Reset(copyGracePeriod)
 		}
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(copyContext), claimRenewalInterval)
@@ -106,19 +109,25 @@ func (a *copyAttempt) holdClaim(copyContext, requestContext context.Context, can
 	_, _ = a.updateClaim(ctx, true)
 }
 
-// waitForClient returns nil once the request's client or a retry waits for the copy. A commit without one could replace a write
-// that the client has made after giving up.
-func (a *copyAttempt) waitForClient(copyContext, requestContext context.Context) error {
+// waitForClient returns nil once the request's client or a retry waits for the copy, and cancels the copy when that is no longer
+// known. A proposal that is sent or repeated later could replace a write that the client has made after giving up.
+func (a *copyAttempt) waitForClient(copyContext, requestContext context.Context, cancelCopy context.CancelFunc) error {
+	if requestContext.Err() == nil {
+		stop := context.AfterFunc(requestContext, cancelCopy)
+		context.AfterFunc(copyContext, func() { stop() })
+		return nil
+	}
 	// The first answer may report a waiter that has gone since.
-	for isCurrent := false; requestContext.Err() != nil; isCurrent = true {
+	for isCurrent := false; ; isCurrent = true {
 		if result, _ := a.updateClaim(copyContext, false); isCurrent && result.GetHasWaiter() {
-			break
+			// If the commit takes longer, the retry gets the claim, and finds the outcome or copies again.
+			time.AfterFunc(claimRenewalInterval, cancelCopy)
+			return nil
 		}
 		if err := clock.WaitForDuration(copyContext, claimPollInterval); err != nil {
 			return clustercall.ConvertMetadataError(err)
 		}
 	}
-	return nil
 }
 
 // copySourceReader is the body of a copy. It fetches only bytes of the chunk whose buffer the copy holds, so a copy that
@@ -126,12 +135,20 @@ func (a *copyAttempt) waitForClient(copyContext, requestContext context.Context)
 type copySourceReader struct {
 	*ObjectReader
 	onChunk func()
-	// beforeCommit fails if the stored bytes must not be committed.
-	beforeCommit func() error
+	// These fail if the stored bytes must not be committed. Both may be nil.
+	beforeCommit, waitForClient func() error
 }
 
-// CheckCommit implements upload.CopySource.
-func (r *copySourceReader) CheckCommit() error { return r.beforeCommit() }
+// CheckCommit implements upload.CommitChecker.
+func (r *copySourceReader) CheckCommit() (err error) {
+	if r.beforeCommit != nil {
+		err = r.beforeCommit()
+	}
+	if err == nil && r.waitForClient != nil {
+		err = r.waitForClient()
+	}
+	return err
+}
 
 // StartChunk implements upload.CopySource. It allows the next size bytes to be fetched.
 func (r *copySourceReader) StartChunk(size int) {

@@ -4,10 +4,12 @@ import (
 	"context"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/gateway/requesttoken"
+	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -147,4 +149,56 @@ func TestCanceledCopyIsNotCommitted(t *testing.T) {
 		require.ErrorIs(t, err, object.ServiceUnavailable)
 		require.Equal(t, 1, countVersions(t, g))
 	})
+}
+
+// interruptedRange is unavailable for outageDuration from the first proposal, which calls onOutage.
+type interruptedRange struct {
+	*fakeCluster
+	outageDuration time.Duration
+	onOutage       func()
+}
+
+func (r interruptedRange) Propose(ctx context.Context, key keys.RangeKey, command *pb.Command) (*pb.Outcome, error) {
+	r.onOutage()
+	select {
+	case <-ctx.Done():
+		return nil, object.NewError(object.ServiceUnavailable, "the request ended before its range answered")
+	case <-time.After(r.outageDuration):
+		return r.fakeCluster.Propose(ctx, key, command)
+	}
+}
+
+func makeLongCopy(t *testing.T, g *Gateway) *CopyObjectRequest {
+	source := VersionName{ObjectName: ObjectName{Bucket: testBucket, Key: "source"}}
+	putBytes(t, g, source.Key, generateBytes(object.ChunkSize+1))
+	return &CopyObjectRequest{Caller: testCaller, ObjectName: testName, Source: CopySource{VersionName: source}}
+}
+
+func TestCopyIsNotProposedAgainAfterItsClientHasGone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster, g := newFakeCluster(t)
+		request := makeLongCopy(t, g)
+		ctx, cancel := context.WithCancel(t.Context())
+		g.inheritor.Metadata = interruptedRange{cluster, copyGracePeriod / 2, cancel}
+		_, err := g.CopyObject(ctx, request)
+		require.ErrorIs(t, err, object.ServiceUnavailable)
+		require.Equal(t, 1, countVersions(t, g))
+	})
+}
+
+func TestCopyIsNotCommittedIfItsLastCheckFindsNoClient(t *testing.T) {
+	for _, caller := range []Caller{{}, testCaller} {
+		synctest.Test(t, func(t *testing.T) {
+			_, g := newFakeCluster(t)
+			request := makeLongCopy(t, g)
+			ctx, cancel := context.WithCancel(t.Context())
+			request.Caller, request.Source.BeforeCommit = caller, func() error {
+				cancel()
+				return nil
+			}
+			_, err := g.CopyObject(ctx, request)
+			require.ErrorIs(t, err, object.ServiceUnavailable)
+			require.Equal(t, 1, countVersions(t, g))
+		})
+	}
 }

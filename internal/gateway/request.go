@@ -189,6 +189,9 @@ type CopySource struct {
 	// OnStart, unless nil, is called once a copy of several chunks has passed its checks and got its first buffer, or waits
 	// for an earlier attempt. It must not block. sourceVersionID is empty if the outcome may name another version.
 	OnStart func(sourceVersionID string)
+	// BeforeCommit, unless nil, is called after the source has been read. It fails if the copy must not be committed, and
+	// returns only once the request's context shows whether the client still waits.
+	BeforeCommit func() error
 }
 
 // CopyObjectRequest is the input of CopyObject.

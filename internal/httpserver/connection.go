@@ -178,8 +178,9 @@ func (c *connection) writeBuffers(head, tail []byte) error {
 
 // writeUntil is writeBuffers that stops without an error at deadline, unless that is zero. It returns the count of bytes taken.
 func (c *connection) writeUntil(head, tail []byte, deadline time.Time) (takenCount int, err error) {
-	if len(head) > 0 && c.probe.forbidProbe() {
-		head, takenCount = head[len(probeText):], len(probeText)
+	if len(head) > 0 {
+		takenCount = c.probe.forbidProbe()
+		head = head[takenCount:]
 	}
 	if c.stream == c.socket {
 		count, err := c.socket.writeUntil(head, tail, deadline)

@@ -3,6 +3,7 @@ package httpserver
 import (
 	"context"
 	"crypto/tls"
+	"io"
 	"net"
 	"net/http"
 	"testing"
@@ -75,4 +76,70 @@ func TestCloseAfterCompleteRequestCancelsIt(t *testing.T) {
 		require.NoError(t, client.socket.Close())
 		require.Eventually(t, func() bool { return ctx.Err() != nil }, testTimeout, time.Millisecond)
 	})
+}
+
+// connectThroughProxy connects through a TCP proxy that forwards a FIN as a half-close, and notices a reset only at its next write.
+func connectThroughProxy(t *testing.T, server net.Addr) *testClient {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	client := connectClient(t, listener)
+	front, err := listener.Accept()
+	require.NoError(t, err)
+	back, err := net.Dial("tcp", server.String())
+	require.NoError(t, err)
+	go func() {
+		_, _ = io.Copy(back, front)
+		_ = back.(*net.TCPConn).CloseWrite()
+	}()
+	go func() {
+		_, _ = io.Copy(front, back)
+		_, _ = front.Close(), back.Close()
+	}()
+	return client
+}
+
+func TestCloseBehindATCPProxyCancelsTheRequest(t *testing.T) {
+	t.Parallel()
+	contexts := make(chan context.Context)
+	_, listener := startListeningServer(t, Options{Handler: func(_ ResponseWriter, request *Request) {
+		contexts <- request.Context
+		<-t.Context().Done()
+	}})
+	client := connectThroughProxy(t, listener.Addr())
+	client.sendText(formatPut("/", 0, ""))
+	ctx := <-contexts
+	require.NoError(t, client.socket.Close())
+	require.Eventually(t, func() bool { return ctx.Err() != nil }, testTimeout, time.Millisecond)
+}
+
+func TestConfirmClientDetectsACloseAfterAHalfClose(t *testing.T) {
+	t.Parallel()
+	for _, isClosed := range []bool{false, true} {
+		resume, results := make(chan struct{}), make(chan error, 1)
+		_, listener := startListeningServer(t, Options{Handler: func(response ResponseWriter, request *Request) {
+			select {
+			case <-resume:
+			case <-t.Context().Done():
+			}
+			response.ConfirmClient()
+			results <- request.Context.Err()
+			sendText(response, http.StatusOK, "done")
+		}})
+		client := connectThroughProxy(t, listener.Addr())
+		client.sendText(formatPut("/", 0, ""))
+		require.NoError(t, client.socket.(*net.TCPConn).CloseWrite())
+		_, err := client.reader.Peek(len(probeSchedule))
+		require.NoError(t, err)
+		if isClosed {
+			require.NoError(t, client.socket.Close())
+		}
+		close(resume)
+		if err := <-results; isClosed {
+			require.ErrorIs(t, err, context.Canceled)
+		} else {
+			require.NoError(t, err)
+			require.Equal(t, "done", client.readResponse(http.MethodPut).body)
+		}
+	}
 }

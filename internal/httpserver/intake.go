@@ -275,7 +275,7 @@ func (i *intake) startSocket(descriptor int) {
 	switch socket := i.convertDescriptor(descriptor); {
 	case socket == nil:
 	case hasEnded:
-		i.server.probeAcceptedSocket(socket, i.disconnects)
+		i.server.probeAcceptedSocket(socket, 0, i.disconnects)
 	default:
 		i.server.startConnection(newConnection(i.server, socket), i.disconnects)
 	}

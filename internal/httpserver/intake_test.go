@@ -73,7 +73,7 @@ func TestIntakeServesHalfClosedSocketButNotClosedOne(t *testing.T) {
 		require.NoError(t, socket.SetLinger(0))
 		return socket.Close()
 	})
-	time.Sleep(2 * probeInterval)
+	time.Sleep(2 * ProbeInterval)
 	require.Equal(t, "ab", startClient("/half-closed", (*net.TCPConn).CloseWrite).readResponse(http.MethodPut).body)
 	require.Equal(t, "/half-closed", <-paths)
 	require.Empty(t, paths)

@@ -103,7 +103,7 @@ func AppendQuery(parameters Fields, rawQuery string) (Fields, error) {
 // Request is valid until the handler returns; its strings stay valid afterwards.
 type Request struct {
 	// Context is canceled when Shutdown gives up, and admission.DisconnectDelay after the client has
-	// closed the connection.
+	// closed the connection. Behind a TCP proxy that takes twice as long.
 	Context context.Context
 	Method  string
 	// Path and RawQuery are still percent-encoded.
@@ -132,6 +132,9 @@ type ResponseWriter interface {
 	WriteWithin(data []byte, timeout time.Duration) (int, error)
 	// WaitUntilWritable waits for the client, and estimates how many bytes can then be written without waiting.
 	WaitUntilWritable() (int, error)
+	// ConfirmClient returns at once unless the client has closed at least its sending side. It then probes the client again, and
+	// cancels the request's Context if that has gone. After WriteHeader, the handler must write in each ProbeInterval instead.
+	ConfirmClient()
 	// AbortResponse ends the connection so that the client cannot take a started response for complete.
 	AbortResponse()
 	// GetTransfer describes the request and its response so far.

@@ -33,8 +33,8 @@ func (c *call) authorizeOperation() error {
 	return nil
 }
 
-// refreshIdentity follows a wait whose length the client chooses, in a request that transfers no object. The client could
-// otherwise keep a request open, and complete it long after a revocation.
+// refreshIdentity follows a wait whose length the client chooses. The client could otherwise keep a request open, and complete
+// it long after a revocation. A request that transfers an object uses authorizeCommit.
 func (c *call) refreshIdentity() error {
 	return c.server.authenticator.RefreshIdentity(&c.Request, c.getCurrentTime(), &c.identity)
 }

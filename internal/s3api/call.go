@@ -45,6 +45,8 @@ type call struct {
 	managementCall string
 	// mayConfigureLock is set only for an operation that sets a retention.
 	mayConfigureLock bool
+	// mayCopyTags is set only for a CopyObject that keeps the tags of its source.
+	mayCopyTags bool
 	// namesEncryption means that a header begins with encryptionHeader. customerKey is nil without SSE-C.
 	namesEncryption bool
 	customerKey     *gateway.CustomerKey

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/admission"
 	"github.com/rangestore/rangestore/internal/httpserver"
 )
 
@@ -40,13 +41,18 @@ func (k *keepAlive) startSending(sourceVersionID string) {
 			// Even lenient parsers refuse an open comment. It follows the start tag, which s3cmd expects after the declaration.
 			text += "<" + k.root + xmlNamespace + "><!--"
 		}
-		for delay := time.Until(k.dueAt); ; delay, text = keepAliveInterval, " " {
+		var writtenAt time.Time
+		for delay := time.Until(k.dueAt); ; delay, text = httpserver.ProbeInterval, " " {
 			select {
 			case <-k.stopping:
 				return
 			case <-time.After(delay):
 			}
-			if !c.hasStartedDocument {
+			// After a FIN, the white space probes the client.
+			if c.hasStartedDocument && time.Since(writtenAt) < keepAliveInterval && !admission.IsAbandoned(c.Context) {
+				continue
+			}
+			if writtenAt = time.Now(); !c.hasStartedDocument {
 				c.addOptionalHeader("x-amz-copy-source-version-id", sourceVersionID)
 				c.addEncryptionHeaders()
 				c.response.AddHeader("Content-Type", "application/xml")

@@ -6,12 +6,14 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/admission"
 	"github.com/rangestore/rangestore/internal/httpserver"
 )
 
@@ -29,7 +31,7 @@ func (r *bodyRecorder) Write(data []byte) (int, error) { return r.body.Write(dat
 func TestUnfinishedCopyResponseWithoutFramingIsMalformed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		response := new(bodyRecorder)
-		c := &call{response: response}
+		c := &call{response: response, Context: t.Context()}
 		c.Request.Request = &httpserver.Request{IsHTTP10: true}
 		keepAlive := c.newKeepAlive("CopyObjectResult")
 		keepAlive.startSending("")
@@ -48,4 +50,21 @@ func TestUnfinishedCopyResponseWithoutFramingIsMalformed(t *testing.T) {
 		require.NoError(t, xml.Unmarshal(response.body.Bytes(), &result))
 		require.Equal(t, "etag", result.ETag)
 	})
+}
+
+func TestKeepAliveProbesAClientThatHasSentAFIN(t *testing.T) {
+	for hasFIN, expectedText := range map[bool]string{false: " ", true: strings.Repeat(" ", int(keepAliveInterval/httpserver.ProbeInterval))} {
+		synctest.Test(t, func(t *testing.T) {
+			var hasInputEnded atomic.Bool
+			hasInputEnded.Store(hasFIN)
+			response := new(bodyRecorder)
+			c := &call{response: response, Context: admission.WithInputEndedFlag(t.Context(), &hasInputEnded)}
+			c.Request.Request = &httpserver.Request{}
+			keepAlive := c.newKeepAlive("CopyObjectResult")
+			keepAlive.startSending("")
+			time.Sleep(keepAliveDelay + keepAliveInterval + time.Millisecond)
+			keepAlive.stopSending()
+			require.Equal(t, xmlDeclaration+"\n"+expectedText, response.body.String())
+		})
+	}
 }

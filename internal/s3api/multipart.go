@@ -111,7 +111,7 @@ func (c *call) copyPart() error {
 	}
 	keepAlive := c.newKeepAlive("CopyPartResult")
 	defer keepAlive.stopSending()
-	request.Source.OnStart = keepAlive.startSending
+	request.Source.OnStart, request.Source.BeforeCommit = keepAlive.startSending, c.checkCopyCommit
 	result, err := c.server.gateway.CopyPart(c.Context, &request)
 	if keepAlive.stopSending(); err != nil {
 		return err
@@ -129,7 +129,7 @@ func (c *call) copyPart() error {
 }
 
 func (c *call) completeUpload() error {
-	request := gateway.CompleteUploadRequest{Caller: c.getCaller(), UploadName: c.getUploadName()}
+	request := gateway.CompleteUploadRequest{UploadName: c.getUploadName()}
 	var err error
 	if request.Precondition, err = c.parsePrecondition(); err != nil {
 		return err
@@ -159,6 +159,8 @@ func (c *call) completeUpload() error {
 	if request.Parts, err = parseCompletedParts(content); err != nil {
 		return err
 	}
+	// The caller has the rights that it has kept until the end of the body.
+	request.Caller = c.getCaller()
 	checksumType, err := c.checkDeclaredChecksum(&request)
 	if err != nil {
 		return err

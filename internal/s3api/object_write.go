@@ -55,13 +55,14 @@ func (c *call) copyObject() error {
 	}
 	if !request.ReplaceTags && request.Source.Refusal == nil {
 		request.TagRefusal = c.authorizeCopiedTags(request.Source.VersionName)
+		c.mayCopyTags = request.TagRefusal == nil
 	}
 	if request.ChecksumAlgorithm, err = c.parseChecksumAlgorithm(); err != nil {
 		return err
 	}
 	keepAlive := c.newKeepAlive("CopyObjectResult")
 	defer keepAlive.stopSending()
-	request.Source.OnStart = keepAlive.startSending
+	request.Source.OnStart, request.Source.BeforeCommit = keepAlive.startSending, c.checkCopyCommit
 	result, err := c.server.gateway.CopyObject(c.Context, &request)
 	if keepAlive.stopSending(); err != nil {
 		return err

@@ -43,6 +43,9 @@ func (m *transferMeter) Read(destination []byte) (int, error) {
 	return count, err
 }
 
+// CheckCommit implements upload.CommitChecker.
+func (m *transferMeter) CheckCommit() error { return m.call.authorizeCommit() }
+
 func (m *transferMeter) WriteWithin(data []byte, timeout time.Duration) (int, error) {
 	m.startTransfer()
 	count, err := m.call.response.WriteWithin(data, timeout)

@@ -1,7 +1,6 @@
 package upload
 
 import (
-	"cmp"
 	"context"
 	"crypto/cipher"
 	"time"
@@ -146,6 +145,19 @@ func (w *partWrite) applyTransferDuration() error {
 	return nil
 }
 
+// checkCommit runs once, after the body has been read, and fails if the write must not be committed.
+func (w *partWrite) checkCommit(ctx context.Context) error {
+	if checker, isChecked := w.request.Body.Reader.(CommitChecker); isChecked {
+		if err := checker.CheckCommit(); err != nil {
+			return err
+		}
+	}
+	if ctx.Err() != nil {
+		return clustercall.ConvertMetadataError(context.Cause(ctx))
+	}
+	return w.applyTransferDuration()
+}
+
 // singleChunk is the state that the attempts of commitSingleChunk share.
 type singleChunk struct {
 	ctx     context.Context
@@ -162,7 +174,7 @@ func (w *partWrite) commitSingleChunk(ctx context.Context) (*pb.Outcome, error) 
 			w.onlyChunk.ReleaseBuffer()
 		}
 	}()
-	if err := w.applyTransferDuration(); err != nil {
+	if err := w.checkCommit(ctx); err != nil {
 		return nil, err
 	}
 	data, single := w.onlyChunk.Buffer, &w.single
@@ -214,13 +226,11 @@ func (w *partWrite) commitStream(ctx context.Context, bucketID uint64, first mem
 		return nil, err
 	}
 	w.part.Size = w.reader.readSize
-	if err := cmp.Or(w.finishDigests(w.reader.getDigester()), w.applyTransferDuration()); err != nil {
+	if err := w.finishDigests(w.reader.getDigester()); err != nil {
 		return nil, err
 	}
-	if source, isCopy := w.request.Body.Reader.(CopySource); isCopy {
-		if err := source.CheckCommit(); err != nil {
-			return nil, err
-		}
+	if err := w.checkCommit(ctx); err != nil {
+		return nil, err
 	}
 	return w.writer.Ranges.ProposeCommand(ctx, w.request.SignedAt, w.rangeKey, &w.command)
 }

@@ -84,7 +84,12 @@ type CopySource interface {
 	io.Reader
 	// StartChunk precedes the reads of the next size bytes, once the write holds their buffer.
 	StartChunk(size int)
-	// CheckCommit precedes the commit of a body above MaxGroupedChunkSize, and fails if that must not happen.
+}
+
+// CommitChecker is a Body.Reader that can refuse its write.
+type CommitChecker interface {
+	// CheckCommit follows the last read and, for a body above MaxGroupedChunkSize, the last chunk write. It fails if the
+	// write must not be committed.
 	CheckCommit() error
 }
 
