@@ -40,7 +40,7 @@ func (r *recordedResponse) AbortResponse()                  { r.isAborted = true
 func simulateCopy(t *testing.T, duration time.Duration, err error) *recordedResponse {
 	response := &recordedResponse{header: http.Header{}}
 	synctest.Test(t, func(t *testing.T) {
-		c := &call{server: &Server{logger: slog.New(slog.DiscardHandler)}, response: response, operation: &operation{}}
+		c := &call{server: &Server{logger: slog.New(slog.DiscardHandler)}, response: response, operation: &operation{}, Context: t.Context()}
 		c.Request.Request = &httpserver.Request{}
 		keepAlive := c.newKeepAlive("CopyObjectResult")
 		keepAlive.startSending("")
