@@ -2,11 +2,13 @@ package s3api
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"slices"
 	"strconv"
 	"strings"
 
+	"github.com/rangestore/rangestore/internal/checksum"
 	"github.com/rangestore/rangestore/internal/gateway"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -38,14 +40,17 @@ func (c *call) checkDeclaredChecksum(request *gateway.CompleteUploadRequest) (ch
 	} else if err != nil {
 		return "", err
 	}
-	return checksumType, compareChecksumType(checksumType, page.Upload.GetChecksum())
+	// The range combines the checksums of the parts in the same way.
+	combiner := checksum.NewCombiner(cmp.Or(page.Upload.GetChecksum(), request.ExpectedChecksum))
+	return checksumType, compareChecksumType(checksumType, combiner.GetChecksum())
 }
 
 func compareChecksumType(declaredType string, actual *pb.Checksum) error {
 	if declaredType == "" || actual == nil || declaredType == getChecksumType(actual) {
 		return nil
 	}
-	return object.NewError(object.BadDigest, "The request has a checksum of type %s, but the upload has the type %s.", declaredType, getChecksumType(actual))
+	return object.NewError(object.BadDigest, "The request has a checksum of type %s, but the upload's %s checksum has the type %s.",
+		declaredType, checksum.GetAlgorithmName(actual.Algorithm), getChecksumType(actual))
 }
 
 // compareCompletedVersion checks the result of a Complete. It can fail only for a repeated request, which has changed nothing,
