@@ -129,6 +129,25 @@ func (r *CopyObjectRequest) describeExpectedSource(version *pb.Version) (*pb.Exp
 	}, nil
 }
 
+// checkKeptAttributes refuses the headers and tags of a request that the copy would lack, because it keeps those of its source.
+func (r *CopyObjectRequest) checkKeptAttributes(source *pb.ObjectAttributes) error {
+	for _, header := range r.Attributes.GetHeaders() {
+		// HTTP libraries and caches add these two to any request.
+		isImplicit := header.Name == "content-type" || header.Name == "cache-control"
+		if !r.ReplaceHeaders && !isImplicit && !slices.ContainsFunc(source.GetHeaders(), header.EqualVT) {
+			return object.NewError(object.NotImplemented,
+				"the header %s differs from that of the source, which needs x-amz-metadata-directive REPLACE", header.Name)
+		}
+	}
+	for _, tag := range r.Attributes.GetTags() {
+		// A caller who may not read the source's tags must not learn them by comparison.
+		if !r.ReplaceTags && (r.TagRefusal != nil || !slices.ContainsFunc(source.GetTags(), tag.EqualVT)) {
+			return object.NewError(object.NotImplemented, "the tag %q of x-amz-tagging needs x-amz-tagging-directive REPLACE", tag.Name)
+		}
+	}
+	return nil
+}
+
 func (g *Gateway) copyObject(ctx context.Context, request *CopyObjectRequest, attempt *copyAttempt) (*pb.Outcome, error) {
 	source, err := g.openCopySource(ctx, &request.Source, nil)
 	if err != nil {
@@ -137,6 +156,9 @@ func (g *Gateway) copyObject(ctx context.Context, request *CopyObjectRequest, at
 	defer source.Body.Close()
 	expectedSource, err := request.describeExpectedSource(source.Version)
 	if err != nil {
+		return nil, err
+	}
+	if err := request.checkKeptAttributes(source.Version.Attributes); err != nil {
 		return nil, err
 	}
 	attributes := &pb.ObjectAttributes{

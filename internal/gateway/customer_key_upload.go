@@ -38,17 +38,34 @@ func (g *Gateway) checkUpload(ctx context.Context, request *UploadPartRequest, i
 }
 
 // selectListedParts checks whether a Complete may lack its key. As in S3, it needs one only for a checksum of the object.
-// Without it, the listed part checksums cannot be compared, but the ETags cover them.
-func selectListedParts(request *CompleteUploadRequest, id *uploadID) ([]CompletedPart, error) {
+// Without it, the values of the listed part checksums cannot be compared. Each part must then have been stored with such a
+// checksum, which its ETag covers.
+func (g *Gateway) selectListedParts(ctx context.Context, request *CompleteUploadRequest, id *uploadID) ([]CompletedPart, error) {
 	hasKey := id.hasFlag(uploadHasCustomerKey)
 	if !hasKey || request.CustomerKey != nil || request.ExpectedChecksum != nil || id.getChecksumAlgorithm() != checksum.None {
 		return request.Parts, request.CustomerKey.checkPresence(hasKey)
 	}
-	parts := slices.Clone(request.Parts)
-	for index := range parts {
-		parts[index].Checksum = nil
+	parts, checksumSizes := slices.Clone(request.Parts), map[uint32]int{}
+	for index, part := range request.Parts {
+		if parts[index].Checksum = nil; len(part.Checksum) > 0 {
+			checksumSizes[part.Number] = len(part.Checksum)
+		}
 	}
-	return parts, nil
+	if len(checksumSizes) == 0 {
+		return parts, nil
+	}
+	var refusal error
+	err := g.runInBucket(ctx, request.Bucket, func(bucketID uint64) error {
+		return g.visitParts(ctx, keys.MakeObjectKey(bucketID, request.Key), id[:], func(part *pb.Part) {
+			if size, isListed := checksumSizes[part.Number]; isListed && size != len(part.Checksum.GetValue()) {
+				refusal = object.NewError(object.InvalidPart, "part %d is listed with a checksum that it was not uploaded with", part.Number)
+			}
+		})
+	})
+	if errors.Is(err, object.NoSuchBucket) {
+		return parts, nil // The request may repeat one that has succeeded.
+	}
+	return parts, cmp.Or(err, refusal)
 }
 
 // maskCompletion checks the key of a Complete, and computes the checksum of the object, which the range cannot.

@@ -45,3 +45,12 @@ func TestCompletionWithTheWrongChecksumTypeCommitsNothing(t *testing.T) {
 		f.requireSuccess(f.writer.AbortMultipartUpload(f.ctx, makeAbort(upload)))
 	}
 }
+
+func TestCompletionWithoutTheCustomerKeyRefusesAChecksumThatNoPartHas(t *testing.T) {
+	f := newFixture(t, versionedBucket)
+	upload := f.useCustomerKey(firstKey).openUpload("key", generateBytes(1, minPartSize))
+	part := &upload.MultipartUpload.Parts[0]
+	part.ChecksumCRC32, part.ChecksumSHA256 = nil, new(base64.StdEncoding.EncodeToString(make([]byte, 32)))
+	f.expectError(400, "InvalidPart")(f.writer.CompleteMultipartUpload(f.ctx, upload))
+	f.requireEntryCounts(0, 0)
+}

@@ -91,3 +91,22 @@ func TestUploadPartCopyAssemblesRanges(t *testing.T) {
 	require.Equal(t, computeChecksum(types.ChecksumAlgorithmCrc64nvme, expected), *f.completeUpload(upload).ChecksumCRC64NVME)
 	f.requireBytes(f.makeGet("key", nil), expected)
 }
+
+func TestCopyRefusesAttributesThatItWouldNotStore(t *testing.T) {
+	f := newFixture(t, versionedBucket)
+	source := f.makePut("source", "content")
+	source.Metadata, source.Tagging = map[string]string{"night": "6"}, new("expire=yes")
+	f.requireSuccess(f.writer.PutObject(f.ctx, source))
+	copyObject := func(input s3.CopyObjectInput) (*s3.CopyObjectOutput, error) {
+		input.Bucket, input.Key, input.CopySource = f.bucket, new("copy"), new(*f.bucket+"/source")
+		return f.writer.CopyObject(f.ctx, &input)
+	}
+	for _, input := range []s3.CopyObjectInput{
+		{Metadata: map[string]string{"night": "7"}}, {Metadata: map[string]string{"host": "a"}, MetadataDirective: "COPY"},
+		{ContentDisposition: new("inline")}, {Tagging: new("expire=no"), MetadataDirective: "REPLACE"},
+	} {
+		f.expectError(501, "NotImplemented")(copyObject(input))
+	}
+	f.requireEntryCounts(1, 0)
+	f.requireSuccess(copyObject(s3.CopyObjectInput{Metadata: source.Metadata, Tagging: source.Tagging, ContentType: new("application/xml")}))
+}
