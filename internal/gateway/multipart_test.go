@@ -116,3 +116,17 @@ func TestCompletionMayOnlyRepeatTheMetadataOfItsUpload(t *testing.T) {
 	plain := uploadOnePart(t, g, &CreateUploadRequest{ObjectName: testName}, "a").UploadName
 	require.ErrorIs(t, g.CheckRepeatedMetadata(t.Context(), plain, metadata), object.NotImplemented)
 }
+
+func TestPartsOfAReplacedVersionAreListedByPosition(t *testing.T) {
+	cluster, g := newFakeCluster(t)
+	cluster.changeConfig(func(config *pb.BucketConfig) { config.Versioning = pb.Versioning_VERSIONING_SUSPENDED })
+	putParts(t, g, [][]byte{generateBytes(1), generateBytes(2), generateBytes(3)})
+	head, err := g.HeadObject(t.Context(), &GetObjectRequest{VersionName: currentTestVersion})
+	require.NoError(t, err)
+	putBytes(t, g, testName.Key, []byte("new"))
+	page, err := g.ListPartsByPosition(t.Context(), &head, 2, MaxPageSize)
+	require.NoError(t, err)
+	require.Len(t, page.Parts, 1)
+	require.EqualValues(t, 3, page.Parts[0].Number)
+	require.EqualValues(t, 3, page.Parts[0].Size)
+}
