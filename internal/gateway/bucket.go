@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/gateway/clustercall"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
@@ -106,14 +107,37 @@ func makeBucketDeletion(name string) *pb.BucketChange {
 // ReplayDeleteBucket answers a DeleteBucket that the caller's grants do not allow, with its recorded outcome or else with
 // denial. The first attempt of the same request may have ended those grants.
 func (g *Gateway) ReplayDeleteBucket(ctx context.Context, caller Caller, name string, denial error) error {
-	if !caller.hasToken() {
-		return denial
+	return g.replayChange(ctx, &caller, makeBucketDeletion(name), denial)
+}
+
+// ReplayPutBucketPolicy answers a PutBucketPolicy that a lookup has refused, with its recorded outcome or else with refusal. The
+// bucket, or a user that document names, may have been deleted since the first attempt.
+func (g *Gateway) ReplayPutBucketPolicy(ctx context.Context, caller Caller, name string, document []byte, refusal error) error {
+	if len(document) == 0 || !isRejection(refusal) {
+		return refusal
 	}
-	requestID := caller.getTokenBuilder().DeriveChangeID(makeBucketDeletion(name))
-	if err := g.findChangeOutcome(ctx, requestID); !errors.Is(err, object.NotFound) {
+	return g.replayChange(ctx, &caller, makePolicyRequest(name, document), refusal)
+}
+
+// makePolicyRequest returns what the client has sent of a policy change, which lacks the IDs of the users.
+func makePolicyRequest(name string, document []byte) *pb.BucketChange {
+	return &pb.BucketChange{Name: name, Change: &pb.BucketChange_SetPolicy{SetPolicy: &pb.BucketPolicy{Document: document}}}
+}
+
+func (g *Gateway) replayChange(ctx context.Context, caller *Caller, change *pb.BucketChange, refusal error) error {
+	if !caller.hasToken() {
+		return refusal
+	}
+	if err := g.findChangeOutcome(ctx, caller.getTokenBuilder().DeriveChangeID(change)); !errors.Is(err, object.NotFound) {
 		return err
 	}
-	return denial
+	return refusal
+}
+
+// RecordsUnchangedSettings reports whether a request for a setting that a bucket has already must be sent as a change, so that
+// its token gets an outcome.
+func (g *Gateway) RecordsUnchangedSettings(caller Caller) bool {
+	return caller.hasToken() && g.cluster.GetClusterVersion() >= clusterversion.Version5
 }
 
 // findChangeOutcome returns the recorded outcome of a bucket change, or NotFound.
@@ -201,7 +225,15 @@ func (g *Gateway) changeBucket(ctx context.Context, caller *Caller, change *pb.B
 	if object.CheckBucketName(change.Name) != nil {
 		return object.NewError(object.NoSuchBucket, "no bucket is named %.64q", change.Name)
 	}
-	change.RequestId = caller.getTokenBuilder().DeriveChangeID(change)
+	requestID := caller.getTokenBuilder().DeriveChangeID(change)
+	if policy := change.GetSetPolicy(); caller.hasToken() && len(policy.GetUserIds()) > 0 && g.cluster.GetClusterVersion() >= clusterversion.Version6 {
+		// Only an attempt before that version has an ID that depends on the users.
+		if err := g.findChangeOutcome(ctx, requestID); !errors.Is(err, object.NotFound) {
+			return err
+		}
+		requestID = caller.getTokenBuilder().DeriveChangeID(makePolicyRequest(change.Name, policy.Document))
+	}
+	change.RequestId = requestID
 	change.TokenId = caller.getTokenBuilder().DeriveChangeTokenID(change)
 	change.SignedAtUs = caller.SignedAt
 	requester := &pb.BucketRequester{AccessKeyId: caller.AccessKeyID}

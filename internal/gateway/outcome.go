@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/gateway/clustercall"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
@@ -19,6 +20,28 @@ func (g *Gateway) findOutcome(ctx context.Context, name ObjectName, token *pb.Re
 	}
 	outcome, err := decodeFoundOutcome(g.queryObject(ctx, name, makeOutcomeQuery(token)))
 	return g.replayWithoutBucket(ctx, name, token, outcome, err)
+}
+
+// ConfirmObjectACL returns the outcome of a PutObjectAcl, which changes nothing: the recorded one of its token, or else the
+// result of findVersion.
+func (g *Gateway) ConfirmObjectACL(ctx context.Context, caller Caller, name VersionName, findVersion func() error) error {
+	if !caller.hasToken() || g.cluster.GetClusterVersion() < clusterversion.Version6 {
+		return findVersion()
+	}
+	result := &pb.Command_RejectRequest{RejectRequest: &pb.Error{}}
+	command := &pb.Command{Operation: result}
+	token, err := g.newToken(&caller, 0, command, name.VersionID)
+	if err != nil {
+		return err
+	}
+	if err := findVersion(); err != nil && !isRejection(err) {
+		return err
+	} else if err != nil {
+		result.RejectRequest = object.EncodeError(err)
+	}
+	command.Token = token
+	_, err = g.proposeInBucket(ctx, &caller, name.ObjectName, command)
+	return err
 }
 
 // replayWithoutBucket returns outcome and err, the result of a request. If that has found no bucket, it returns instead the

@@ -177,6 +177,9 @@ func (t *transaction) executeOperation(bucket *pb.BucketConfig) (*pb.Outcome, er
 	case *pb.Command_PutLegalHold:
 		return t.putLegalHold(bucket, operation.PutLegalHold)
 	case *pb.Command_RejectRequest:
+		if t.version >= clusterversion.Version6 && operation.RejectRequest.GetCode() == "" {
+			return &pb.Outcome{}, nil
+		}
 		return &pb.Outcome{}, object.DecodeError(operation.RejectRequest)
 	case *pb.Command_PutTags:
 		return t.updateVersion(operation.PutTags.GetVersion(), func(details *pb.VersionDetails) error {

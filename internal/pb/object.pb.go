@@ -1785,7 +1785,8 @@ type Command_ApplyLifecycle struct {
 
 type Command_RejectRequest struct {
 	// Makes this error the outcome of the token, unless the token has one. It is for a rejection
-	// that depends on another key, such as the source of a copy.
+	// that depends on another key, such as the source of a copy. From cluster version 6, an error without a code records
+	// the success of a request that changes nothing.
 	RejectRequest *Error `protobuf:"bytes,19,opt,name=reject_request,json=rejectRequest,proto3,oneof"`
 }
 

@@ -22,7 +22,7 @@ func (c *call) getObjectACL() error {
 func (c *call) putBucketACL() error {
 	err := c.checkOwnerACL()
 	if err == nil {
-		_, err = c.getBucket()
+		err = fixedFeature{subresource: "acl"}.setRemoved(c, false)
 	}
 	return c.sendStatus(http.StatusOK, err)
 }
@@ -30,7 +30,10 @@ func (c *call) putBucketACL() error {
 func (c *call) putObjectACL() error {
 	err := c.checkOwnerACL()
 	if err == nil {
-		_, err = c.headVersion()
+		err = c.server.gateway.ConfirmObjectACL(c.Context, c.getCaller(), c.getVersionName(), func() error {
+			_, err := c.headVersion()
+			return err
+		})
 	}
 	return c.sendStatus(http.StatusOK, err)
 }

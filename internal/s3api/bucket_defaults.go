@@ -93,10 +93,15 @@ func (f fixedFeature) isRemoved(c *call) (bool, error) {
 }
 
 func (f fixedFeature) setRemoved(c *call, isRemoved bool) error {
-	if wasRemoved, err := f.isRemoved(c); err != nil || wasRemoved == isRemoved {
-		return err
+	caller := c.getCaller()
+	if !c.server.gateway.RecordsUnchangedSettings(caller) {
+		if wasRemoved, err := f.isRemoved(c); err != nil || wasRemoved == isRemoved || f.root == "" {
+			return err
+		}
 	}
-	return c.server.gateway.SetFeatureRemoved(c.Context, c.getCaller(), c.bucket, &pb.FeatureRemoval{Subresource: f.subresource, IsRemoved: isRemoved})
+	// A feature without root is always absent, so the bucket does not store its removal.
+	removal := &pb.FeatureRemoval{Subresource: f.subresource, IsRemoved: isRemoved && f.root != ""}
+	return c.server.gateway.SetFeatureRemoved(c.Context, caller, c.bucket, removal)
 }
 
 // isEquivalentElement ignores white space, the letter case of text and the order of children. No name repeats in expected.

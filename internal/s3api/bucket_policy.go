@@ -43,9 +43,19 @@ func (c *call) putBucketPolicy() error {
 	if err != nil {
 		return err
 	}
+	stored, err := c.resolveBucketPolicy(document)
+	if err != nil {
+		return c.sendStatus(http.StatusNoContent, c.server.gateway.ReplayPutBucketPolicy(c.Context, c.getCaller(), c.bucket, document, err))
+	}
+	c.auditDetails = []any{"policy", string(document)}
+	return c.setBucketPolicy(stored)
+}
+
+// resolveBucketPolicy validates a policy, and binds it to the users that it names.
+func (c *call) resolveBucketPolicy(document []byte) (*pb.BucketPolicy, error) {
 	bucket, err := c.getBucket()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	stored := &pb.BucketPolicy{Document: document}
 	var lookupErr error
@@ -62,14 +72,13 @@ func (c *call) putBucketPolicy() error {
 	})
 	switch {
 	case lookupErr != nil:
-		return lookupErr
+		return nil, lookupErr
 	case errors.Is(err, policy.ErrPublicAccess):
-		return object.NewError(object.AccessDenied, "The policy is refused: %v.", err)
+		return nil, object.NewError(object.AccessDenied, "The policy is refused: %v.", err)
 	case err != nil:
-		return object.NewError(malformedPolicy, "The policy is refused: %v.", err)
+		return nil, object.NewError(malformedPolicy, "The policy is refused: %v.", err)
 	}
-	c.auditDetails = []any{"policy", string(document)}
-	return c.setBucketPolicy(stored)
+	return stored, nil
 }
 
 // findUser returns nil unless the account has a user with exactly this ARN.

@@ -21,19 +21,23 @@ func (b Builder) DeriveChangeID(change *pb.BucketChange) []byte {
 	return digestID(b.GetText(), b.AccessKeyID, string(encoded))
 }
 
-// DeriveChangeTokenID returns the ID of the client's token in the scope of one operation on a bucket, or nil.
+// DeriveChangeTokenID returns the ID of the client's token in the scope of one operation on a bucket, or nil. It only
+// detects the reuse of a token, so a release may narrow the scope.
 func (b Builder) DeriveChangeTokenID(change *pb.BucketChange) []byte {
 	if !b.HasToken() {
 		return nil
 	}
 	message := change.ProtoReflect()
 	field := message.WhichOneof(message.Descriptor().Oneofs().ByName("change"))
-	operation := int(field.Number())
-	switch change.Change.(type) {
-	case *pb.BucketChange_SetTags, *pb.BucketChange_SetLifecycle, *pb.BucketChange_SetEncryption:
+	operation := strconv.Itoa(int(field.Number()))
+	switch change := change.Change.(type) {
+	case *pb.BucketChange_SetTags, *pb.BucketChange_SetLifecycle, *pb.BucketChange_SetEncryption,
+		*pb.BucketChange_SetPolicy, *pb.BucketChange_SetCors:
 		if proto.Size(message.Get(field).Message().Interface()) == 0 {
-			operation = -operation // The Delete call of a setting stores an empty one.
+			operation = "-" + operation // The Delete call of a setting stores an empty one.
 		}
+	case *pb.BucketChange_SetFeatureRemoval:
+		operation += " " + change.SetFeatureRemoval.GetSubresource() + " " + strconv.FormatBool(change.SetFeatureRemoval.GetIsRemoved())
 	}
-	return digestID(b.GetText(), b.getWindow().String(), b.AccessKeyID, change.Name, strconv.Itoa(operation))
+	return digestID(b.GetText(), b.getWindow().String(), b.AccessKeyID, change.Name, operation)
 }

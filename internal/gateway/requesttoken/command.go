@@ -28,6 +28,8 @@ func getOperationName(command *pb.Command) string {
 		return "put-legal-hold"
 	case *pb.Command_PutTags:
 		return "put-tags"
+	case *pb.Command_RejectRequest:
+		return "put-acl" // Any other request that uses this command has the token of its own.
 	default:
 		panic("command takes no request token")
 	}
