@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -49,6 +50,9 @@ func (t *transaction) lockNewVersion(bucket *pb.BucketConfig, details *pb.Versio
 	requested := details.Attributes.GetRetention()
 	if requested == nil || !isBounded {
 		applyDefaultRetention(bucket, details, t.now)
+		if isBounded && t.version >= clusterversion.Version6 {
+			t.raiseDefaultToMinimum(bucket, details)
+		}
 		return nil
 	}
 	if err := t.checkMaxRetention(bucket, requested); err != nil {
@@ -58,6 +62,14 @@ func (t *transaction) lockNewVersion(bucket *pb.BucketConfig, details *pb.Versio
 		t.raiseToDefault(bucket, details, requested)
 	}
 	return checkMinRetention(bucket, details.Attributes.Retention, cmp.Or(createdAt, t.now.getPeriodStart()))
+}
+
+// raiseDefaultToMinimum follows applyDefaultRetention. A default that was set before the minimum can be weaker.
+func (t *transaction) raiseDefaultToMinimum(bucket *pb.BucketConfig, details *pb.VersionDetails) {
+	if minimum, retention := object.GetMinRetention(bucket), details.Attributes.GetRetention(); minimum != nil && retention != nil {
+		details.Attributes.Retention = raiseRetention(retention, object.AddPeriod(t.now.getPeriodStart(), minimum))
+		details.RetentionEndUptimeUs = computeRetentionEnd(details.Attributes.Retention.RetainUntilUs, t.now)
+	}
 }
 
 func (t *transaction) raiseToDefault(bucket *pb.BucketConfig, details *pb.VersionDetails, requested *pb.Retention) {

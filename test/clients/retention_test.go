@@ -247,3 +247,13 @@ func TestRetryKeepsItsOutcomeWhenItsKeyGainsAnExemption(t *testing.T) {
 	require.Equal(t, "OK", getErrorCode(client.PutObject(t.Context(), f.makePut(governance, 1), token)))
 	f.requireLock(compliance, 7)
 }
+
+func TestDefaultRetentionGivesAtLeastALaterMinimum(t *testing.T) {
+	f := newRetentionFixture(t)
+	f.setDefault(governance, 1)
+	cluster.RunCommand(t, "bucket", "set", *f.bucket, "--min-retention", "2y")
+	putText(t, f.agent, f.bucket, *f.key, "content")
+	f.requireLock(compliance, 2)
+	putText(t, f.root, f.bucket, *f.key, "content")
+	f.requireLock(governance, 1)
+}
