@@ -100,7 +100,7 @@ func (n *Node) startMetadata(options MetadataOptions) error {
 	m.maintainer = maintenance.New(maintenance.Options{Store: store, Majority: n.metadata.RequireMajority(),
 		Feeds:  feedclient.Client{Query: n.metadata.Query},
 		Chunks: volumes, Volumes: volumes, GetKey: n.clusterKey.Load,
-		Cluster: n.member, Logger: logger, OnLifecycleEffect: n.makeLifecycleAuditor()})
+		Cluster: n.member, Controller: n.metadata, Logger: logger, OnLifecycleEffect: n.makeLifecycleAuditor()})
 	n.startFeeds(m)
 	m.witnessed = continuity.New(continuity.Options{Store: store, Changes: m.historyChanges, Server: n.server, Client: n.client,
 		Controller: n.metadata, Cluster: n.member, GetArchivedProgress: m.archiver.GetArchivedProgress, Logger: logger})

@@ -29,6 +29,8 @@ type Step struct {
 	NextCursor []byte
 	// PlannedEffects are the lifecycle actions that Command is expected to execute. Each names the version on which it acts.
 	PlannedEffects []*pb.LifecycleEffect
+	// requiredUptimes is empty unless the bucket has a secondary. It has the lifecycleAction.contentUptime of each effect.
+	requiredUptimes []int64
 }
 
 // expiryWindow is a bounded run of records in the token or the trace column.

@@ -31,6 +31,8 @@ type lifecycleAction struct {
 	// versionID is nil for an upload.
 	versionID *pb.VersionID
 	ruleID    string
+	// contentUptime is the creation uptime of the version whose content the action removes, or 0.
+	contentUptime int64
 }
 
 // computeHash returns a value that is part of logged commands, and so must never change.
@@ -182,6 +184,9 @@ func (s *lifecycleScan) scanVersions(firstKey keys.RangeKey, cursor, upper []byt
 		kind, ruleID := s.selectVersionAction(key, &v, s.decodeVersionFields(&v, suffix, value), position)
 		if kind != actionNone {
 			action := lifecycleAction{kind: kind, key: bytes.Clone(key), versionID: v.describeID(), ruleID: ruleID}
+			if kind == actionDeleteVersion && !v.isDeleteMarker {
+				action.contentUptime = v.createdUptime
+			}
 			s.actions = append(s.actions, action)
 		}
 		isMarkerPending = kind == actionDeleteVersion && position.newerCount == 0
@@ -285,7 +290,11 @@ func ScanLifecycle(view statemachine.View, cursor []byte, now *pb.CommandTime, d
 		step.Key, _ = r.parseRecordKey(nil, start)
 		actions, step.NextCursor = r.findLifecycleActions(step.Key, start, observeTime(r.state, now), day)
 		request := &pb.ApplyLifecycle{Cursor: start, DayUs: day}
+		hasPeer := len(actions) > 0 && object.HasPeer(r.readBucket(step.Key).GetLink())
 		for _, action := range actions {
+			if hasPeer {
+				step.requiredUptimes = append(step.requiredUptimes, action.contentUptime)
+			}
 			request.PlannedActionHashes = append(request.PlannedActionHashes, action.computeHash())
 			effect := &pb.LifecycleEffect{RuleId: action.ruleID, RangeKey: action.key, UploadId: action.uploadID}
 			if action.kind != actionAbortUpload {
@@ -299,4 +308,27 @@ func ScanLifecycle(view statemachine.View, cursor []byte, now *pb.CommandTime, d
 		break
 	}
 	return step, r.releaseView()
+}
+
+// GetRequiredUptime returns the uptime until which a secondary must have the versions for all of a lifecycle step, or 0.
+func (s *Step) GetRequiredUptime() (uptime int64) {
+	for _, required := range s.requiredUptimes {
+		uptime = max(uptime, required)
+	}
+	return uptime
+}
+
+// OmitUnreplicated spares the versions that were created after replicatedUptime, because a secondary may lack them.
+func (s *Step) OmitUnreplicated(replicatedUptime int64) {
+	request := s.Command.GetApplyLifecycle()
+	for index, required := range slices.Backward(s.requiredUptimes) {
+		if required > replicatedUptime {
+			request.PlannedActionHashes = slices.Delete(request.PlannedActionHashes, index, index+1)
+			s.PlannedEffects = slices.Delete(s.PlannedEffects, index, index+1)
+		}
+	}
+	// A command without hashes would execute every action.
+	if s.requiredUptimes = nil; len(s.PlannedEffects) == 0 {
+		s.Command = nil
+	}
 }

@@ -37,7 +37,8 @@ func (w *Worker) makeLifecycleJob() job {
 
 // runLifecyclePass is due again after every interval, because versions age without any write.
 func (w *Worker) runLifecyclePass(ctx context.Context, startKey keys.RangeKey) (passResult, error) {
-	return passResult{}, w.runSteps(ctx, startKey, func(view statemachine.View, cursor []byte) (objectstate.Step, error) {
+	filter := &replicationFilter{Worker: w}
+	return passResult{}, w.runSteps(ctx, startKey, filter.filterStep, func(view statemachine.View, cursor []byte) (objectstate.Step, error) {
 		now := w.options.Cluster.GetReconciledTime()
 		if now == nil {
 			return objectstate.Step{}, errTimeUnreconciled
@@ -82,7 +83,7 @@ type expiryScan func(view statemachine.View, cursor []byte, now *pb.CommandTime,
 func (w *Worker) makeExpiryPass(scan expiryScan) func(context.Context, keys.RangeKey) (passResult, error) {
 	return func(ctx context.Context, startKey keys.RangeKey) (passResult, error) {
 		result := passResult{dueUptime: noDueUptime}
-		err := w.runSteps(ctx, startKey, func(view statemachine.View, cursor []byte) (objectstate.Step, error) {
+		err := w.runSteps(ctx, startKey, nil, func(view statemachine.View, cursor []byte) (objectstate.Step, error) {
 			now := w.options.Cluster.GetReconciledTime()
 			if now == nil {
 				return objectstate.Step{}, errTimeUnreconciled
@@ -95,14 +96,20 @@ func (w *Worker) makeExpiryPass(scan expiryScan) func(context.Context, keys.Rang
 	}
 }
 
-// runSteps scans a range in bounded steps, each on a fresh view, and proposes their commands in turn.
-func (w *Worker) runSteps(ctx context.Context, startKey keys.RangeKey, scan func(view statemachine.View, cursor []byte) (objectstate.Step, error)) error {
+// runSteps scans a range in bounded steps, each on a fresh view, and proposes their commands in turn. filter, unless nil,
+// may reduce a step after its view is closed.
+func (w *Worker) runSteps(ctx context.Context, startKey keys.RangeKey, filter func(context.Context, *objectstate.Step),
+	scan func(view statemachine.View, cursor []byte) (objectstate.Step, error),
+) error {
 	var step objectstate.Step
 	for ctx.Err() == nil {
 		err := w.readRange(startKey, func(view statemachine.View) (err error) {
 			step, err = scan(view, step.NextCursor)
 			return err
 		})
+		if err == nil && step.Command != nil && filter != nil {
+			filter(ctx, &step)
+		}
 		if err == nil && step.Command != nil {
 			err = w.proposeCommand(ctx, step.Key, step.Command, step.PlannedEffects...)
 		}

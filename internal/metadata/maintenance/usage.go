@@ -28,7 +28,7 @@ func (w *Worker) makeBackfillJob() job {
 }
 
 func (w *Worker) runBackfillPass(ctx context.Context, startKey keys.RangeKey) (passResult, error) {
-	return passResult{dueUptime: noDueUptime}, w.runSteps(ctx, startKey, func(view statemachine.View, _ []byte) (objectstate.Step, error) {
+	return passResult{dueUptime: noDueUptime}, w.runSteps(ctx, startKey, nil, func(view statemachine.View, _ []byte) (objectstate.Step, error) {
 		state, err := objectstate.DecodeState(view.State)
 		if err != nil || !objectstate.NeedsUsageBackfill(state) {
 			return objectstate.Step{}, err

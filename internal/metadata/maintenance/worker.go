@@ -85,7 +85,9 @@ type Options struct {
 	// GetKey returns the cluster key, or nil until the node has it.
 	GetKey  func() *clusterkey.Key
 	Cluster Cluster
-	Logger  *slog.Logger
+	// Controller reports the progress of secondaries.
+	Controller Controller
+	Logger     *slog.Logger
 	// OnLifecycleEffect may be nil. It must not block. With isUnknown, the effect was proposed and may or may not have happened.
 	OnLifecycleEffect func(effect *pb.LifecycleEffect, isUnknown bool)
 }
@@ -152,6 +154,8 @@ type Worker struct {
 	roundRequests     sync.Map
 	roundRequestSlots chan struct{}
 	feedWatch         feedWatch
+	// checkpoints has the last feedCheckpoint of each primary bucket in which a lifecycle rule has been due.
+	checkpoints sync.Map
 	// recalls is keyed by delegation ID.
 	recalls singleflight.Group
 	// ranges is used only by Run.

@@ -54,6 +54,8 @@ type fixture struct {
 	unknownEffects sync.Map
 	// droppedProposal is the last lifecycle step of the first range under dropsProposals.
 	droppedProposal atomic.Pointer[objectstatetest.Request]
+	// pullStatus is what the secondary has reported.
+	pullStatus atomic.Pointer[pb.PullStatus]
 }
 
 func runWithWorker(t *testing.T, lifecycle *pb.Lifecycle, test func(*testing.T, *fixture)) {
@@ -62,7 +64,7 @@ func runWithWorker(t *testing.T, lifecycle *pb.Lifecycle, test func(*testing.T, 
 		require.Nil(t, f.ConfigureBucket(bucketID, &pb.BucketConfig{Generation: 1, IsLockEnabled: true, Lifecycle: lifecycle}))
 		f.SplitRange(makeKey("m"))
 		f.reclaimDelayUs.Store(reclaimDelay.Microseconds())
-		f.worker = maintenance.New(maintenance.Options{Store: f, Majority: f, Chunks: f, Cluster: f, Logger: slog.New(slog.DiscardHandler),
+		f.worker = maintenance.New(maintenance.Options{Store: f, Majority: f, Chunks: f, Cluster: f, Controller: f, Logger: slog.New(slog.DiscardHandler),
 			Feeds: feedclient.Client{Query: f.Query},
 			OnLifecycleEffect: func(effect *pb.LifecycleEffect, isUnknown bool) {
 				if isUnknown {
