@@ -122,6 +122,9 @@ func (t *transaction) applyPage(bucket *pb.BucketConfig, slice *pb.PageSlice) (*
 	result := &pb.LinkResult{}
 	for _, change := range changes {
 		if validateChange(bucket, change.Change) == nil {
+			if t.version >= clusterversion.Version6 && !isImporting(bucket) {
+				t.now.sourceCommit = change.TimeUs
+			}
 			isDiverged := t.applyChange(change, slice)
 			result.HasDiverged = result.HasDiverged || isDiverged
 		}
@@ -138,7 +141,9 @@ func (t *transaction) applyChange(change incomingChange, slice *pb.PageSlice) (i
 	source := change.Version
 	switch v := t.getVersion(h.key, source.GetId().GetSequence()); {
 	case v == nil && object.AddsVersion(change.Change):
-		t.insertVersion(&h, change)
+		isDiverged = t.insertVersion(&h, change)
+	case v == nil && change.Type == pb.ChangeType_CHANGE_TYPE_REMOVED:
+		t.traceOmittedVersion(h.key, source)
 	case v == nil || !hasVersionID(v, source.Id):
 	case removesVersion(change.Change):
 		isDiverged = !t.applyRemoval(&h, v, change.Type, slice.DeleteDelayUs)
@@ -171,11 +176,12 @@ func (t *transaction) saveReplicaHead(h *head) {
 }
 
 // insertVersion adds a version at the position of its sequence. Its date counts as shared, because the dates that the
-// source has retired are unknown here.
-func (t *transaction) insertVersion(h *head, change incomingChange) {
+// source has retired are unknown here. It reports whether another version has become diverged.
+func (t *transaction) insertVersion(h *head, change incomingChange) (isDiverged bool) {
 	source := change.Version
-	if t.findVersionWithText(h.key, source.Id) != nil {
-		return
+	holder := t.findVersionWithText(h.key, source.Id)
+	if holder != nil && !t.mayYieldNullID(holder) {
+		return false
 	}
 	v := &version{
 		summary: summary{
@@ -188,7 +194,7 @@ func (t *transaction) insertVersion(h *head, change incomingChange) {
 		suffix := makeLinkSuffix(v.sequence, v.tag)
 		record := t.getCopy(h.key, suffix)
 		if !record.GetIsSealed() || record.Size != source.Size || record.PartCount != source.PartCount || !t.isCopyOf(record, source) {
-			return
+			return false
 		}
 		described := cmp.Or(t.getImportedVersion(record), source)
 		t.deleteRecord(keys.ColumnCopy, h.key, suffix)
@@ -199,6 +205,13 @@ func (t *transaction) insertVersion(h *head, change incomingChange) {
 			v.details.RetentionEndUptimeUs = computeRetentionEnd(retention.RetainUntilUs, t.now)
 		}
 	}
+	if t.now.sourceCommit != 0 {
+		v.details = cmp.Or(v.details, &pb.VersionDetails{})
+		v.details.SourceCommitUs = t.now.sourceCommit
+	}
+	if holder != nil {
+		t.yieldNullID(h, holder)
+	}
 	t.addAlias(h.key, v, source.Id.ForeignId)
 	t.saveVersion(h.key, v)
 	if t.countVersion(h.key, v, 1); v.isNull {
@@ -208,37 +221,50 @@ func (t *transaction) insertVersion(h *head, change incomingChange) {
 		t.setCurrentVersion(h, v)
 		h.removedDate = 0
 	}
+	return holder != nil
 }
 
-// mergeVersion changes the ETag, the tags and the lock of v, and reports whether that lock stays stronger than the source's.
+// mergeVersion changes the ETag, the tags and the lock of v. It reports whether that lock stays stronger than the source's, or postpones the ETag.
 func (t *transaction) mergeVersion(h *head, v *version, change *pb.Change) (isDiverged bool) {
 	source := change.Version
 	if v.details.Attributes == nil {
 		v.details.Attributes = &pb.ObjectAttributes{}
 	}
-	if change.HasUniqueEtag || change.Type == pb.ChangeType_CHANGE_TYPE_ETAG_REPLACED {
-		if checkUnlocked(v.details, t.now, false) == nil {
-			v.etag, v.hasUniqueETag = decodeETag(source.Etag), true
-		}
-		if v.sequence == h.current.sequence {
-			h.current.etag, h.current.hasUniqueETag = decodeETag(source.Etag), true
-		}
-	} else if v.hasUniqueETag && change.Type == pb.ChangeType_CHANGE_TYPE_EXISTING && t.version >= clusterversion.Version6 &&
-		checkUnlocked(v.details, t.now, false) == nil {
-		// The source has lost the deletion that replaced the ETag. The head keeps its own, because the original stays consumed.
-		v.etag, v.hasUniqueETag = decodeETag(source.Etag), false
-	}
+	pendingETag := t.mergeETag(h, v, change)
 	if object.AddsVersion(change) || change.Type == pb.ChangeType_CHANGE_TYPE_TAGS_SET {
 		v.details.Attributes.Tags = source.Attributes.GetTags()
 	}
 	isDiverged = t.mergeLock(v.details, change)
+	// The change may have ended the lock.
+	pendingETag = t.replaceETag(v, pendingETag)
 	t.saveVersion(h.key, v)
-	if isDiverged {
-		t.saveDivergence(h.key, v, divergenceLock)
+	if isDiverged = isDiverged || pendingETag != nil; isDiverged {
+		t.saveDivergence(h.key, v, divergenceLock, pendingETag)
 	} else {
 		t.limitDivergence(h.key, v, divergenceNone)
 	}
 	return isDiverged
+}
+
+// mergeETag gives v the ETag of its source, or returns that if the lock of v postpones it.
+func (t *transaction) mergeETag(h *head, v *version, change *pb.Change) (pending *pb.PendingETag) {
+	source := change.Version.Etag
+	isUnique := change.HasUniqueEtag || change.Type == pb.ChangeType_CHANGE_TYPE_ETAG_REPLACED
+	if isUnique && v.sequence == h.current.sequence {
+		h.current.etag, h.current.hasUniqueETag = decodeETag(source), true
+	}
+	keepsPending := t.version >= clusterversion.Version6
+	switch isScanned := keepsPending && change.Type == pb.ChangeType_CHANGE_TYPE_EXISTING; {
+	// In the second case the source has lost the deletion that replaced the ETag. The head keeps its own, because the original stays consumed.
+	case isUnique, isScanned && v.hasUniqueETag:
+		pending = &pb.PendingETag{Digest: source.Digest, PartCount: source.PartCount, IsUnique: isUnique}
+	case keepsPending && !isScanned:
+		pending = t.getDivergence(h.key, v).PendingEtag
+	}
+	if pending = t.replaceETag(v, pending); !keepsPending {
+		return nil
+	}
+	return pending
 }
 
 // combineRetentions returns the later date with the stricter mode. other may be nil.

@@ -10,6 +10,7 @@ import (
 	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/clustertime"
 	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/packed"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -98,23 +99,33 @@ func (v *version) getCommitWall() int64 {
 	return v.lastModified
 }
 
+// sourceTimeUncertainty is how long before its time a change of a peer may have taken effect. The feed has only the upper bound.
+const sourceTimeUncertainty = time.Second
+
 // cutoff divides the changes of a range into those before and after the time of a rollback.
 type cutoff struct {
 	*pb.TimePosition
 	// includesUncertain puts a change that may be on either side before that time.
 	includesUncertain bool
+	// timeUs is compared with the times of a peer, which belong to none of this cluster's periods.
+	timeUs int64
+	// link is nil unless the bucket has had a promotion.
+	link *pb.Link
 }
 
 // makeCutoffs returns the cutoffs of the changes that certainly, and that possibly, precede the time of request.
-func (r *reader) makeCutoffs(request *pb.PlanRollback) [2]cutoff {
-	certain := cutoff{TimePosition: request.FirstPosition}
+func (r *reader) makeCutoffs(request *pb.PlanRollback, link *pb.Link) [2]cutoff {
+	certain := cutoff{TimePosition: request.FirstPosition, timeUs: request.TimeUs}
+	if link.GetEpoch() > 0 {
+		certain.link = link
+	}
 	if certain.TimePosition == nil {
 		certain.TimePosition = &pb.TimePosition{WallUs: request.TimeUs, EndUptimeUs: math.MaxInt64, LastWallUs: r.state.WallUs, LastUptimeUs: r.state.UptimeUs}
 	}
 	if request.LastPosition == nil || request.AcceptsUncertainTime {
 		return [2]cutoff{certain, certain}
 	}
-	return [2]cutoff{certain, {request.LastPosition, true}}
+	return [2]cutoff{certain, {request.LastPosition, true, certain.timeUs, certain.link}}
 }
 
 func (c cutoff) includesCommit(commit commitTime) bool {
@@ -148,23 +159,41 @@ func (c cutoff) includesChange(commit commitTime, date, uptime int64) bool {
 	return c.includesCommit(commit)
 }
 
+// includesSourceTime reports whether a peer has made a change before the cutoff. sourceTime is 0 for any other change.
+func (c cutoff) includesSourceTime(sourceTime int64) bool {
+	return sourceTime != 0 && (sourceTime <= c.timeUs || c.includesUncertain && sourceTime <= c.timeUs+sourceTimeUncertainty.Microseconds())
+}
+
+// includesSourceCreation is includesSourceTime for a version. If that has arrived below cluster version 6, only its date
+// bounds the time of its creation.
+func (c cutoff) includesSourceCreation(sequence uint64, sourceTime, date int64) bool {
+	if epoch, _ := object.SplitVersionSequence(sequence); sourceTime == 0 && c.includesUncertain && c.link != nil && (epoch%2 == 1) != c.link.HasOddEpochs {
+		sourceTime = date
+	}
+	return c.includesSourceTime(sourceTime)
+}
+
+// includesVersion needs the details of v if c has a link.
 func (c cutoff) includesVersion(v *version) bool {
-	return c.includesChange(v.commit, v.lastModified, v.createdUptime)
+	return c.includesChange(v.commit, v.lastModified, v.createdUptime) ||
+		c.includesSourceCreation(v.sequence, v.details.GetSourceCommitUs(), v.lastModified)
 }
 
 // includesTracedVersion reports whether the version of trace had been created and not removed.
-func (c cutoff) includesTracedVersion(trace *pb.VersionTrace) bool {
-	return c.includesCreation(trace) && !c.includesRemoval(trace)
+func (c cutoff) includesTracedVersion(sequence uint64, trace *pb.VersionTrace) bool {
+	return c.includesCreation(sequence, trace) && !c.includesRemoval(trace)
 }
 
 func (c cutoff) includesRemoval(trace *pb.VersionTrace) bool {
-	return c.includesChange(decodeCommitTime(trace.Removed), trace.RemovedAtUs, trace.ExpiryUptimeUs-traceLifetime)
+	return c.includesChange(decodeCommitTime(trace.Removed), trace.RemovedAtUs, trace.ExpiryUptimeUs-traceLifetime) ||
+		c.includesSourceTime(trace.SourceRemovedUs)
 }
 
-func (c cutoff) includesCreation(trace *pb.VersionTrace) bool {
+func (c cutoff) includesCreation(sequence uint64, trace *pb.VersionTrace) bool {
 	if trace.Removed == nil {
 		// The third release recorded no uptime of the creation.
 		return trace.LastModifiedUs <= c.WallUs
 	}
-	return c.includesChange(decodeCommitTime(trace.Created), trace.LastModifiedUs, trace.CreatedUptimeUs)
+	return c.includesChange(decodeCommitTime(trace.Created), trace.LastModifiedUs, trace.CreatedUptimeUs) ||
+		c.includesSourceCreation(sequence, trace.SourceCreatedUs, trace.LastModifiedUs)
 }

@@ -86,7 +86,7 @@ func (t *transaction) prepareChange(
 	}
 	isTextTaken := func() bool {
 		holder := t.findVersionWithText(change.rangeKey, source.Id)
-		return holder != nil && !removed[versionName{string(change.Key), holder.sequence}]
+		return holder != nil && !t.mayYieldNullID(holder) && !removed[versionName{string(change.Key), holder.sequence}]
 	}
 	switch {
 	case !object.AddsVersion(change.Change):

@@ -3,6 +3,7 @@ package objectstate
 import (
 	"math"
 
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -24,8 +25,24 @@ func (r *reader) getDivergence(key keys.RangeKey, v *version) *pb.DivergedRecord
 	return record
 }
 
-func (t *transaction) saveDivergence(key keys.RangeKey, v *version, reason pb.DivergenceReason) {
-	t.setMessage(keys.ColumnDiverged, key, makeLinkSuffix(v.sequence, v.tag), &pb.DivergedRecord{Reason: reason, SinceUptimeUs: t.now.latestUptime})
+func (t *transaction) saveDivergence(key keys.RangeKey, v *version, reason pb.DivergenceReason, pendingETag *pb.PendingETag) {
+	record := &pb.DivergedRecord{Reason: reason, SinceUptimeUs: t.now.latestUptime, PendingEtag: pendingETag}
+	t.setMessage(keys.ColumnDiverged, key, makeLinkSuffix(v.sequence, v.tag), record)
+}
+
+// replaceETag gives the record of v, which the caller saves, the ETag of its source. It returns that instead while v is locked.
+func (t *transaction) replaceETag(v *version, source *pb.PendingETag) (pending *pb.PendingETag) {
+	if source == nil {
+		return nil
+	}
+	value := decodeETag(&pb.ETag{Digest: source.Digest, PartCount: source.PartCount})
+	if checkUnlocked(v.details, t.now, false) == nil {
+		v.etag, v.hasUniqueETag = value, source.IsUnique
+	}
+	if v.etag == value {
+		return nil
+	}
+	return source
 }
 
 // limitDivergence makes v an ordinary version if its reason is above maxReason.
@@ -46,9 +63,28 @@ func (t *transaction) applyRemoval(h *head, v *version, changeType pb.ChangeType
 	}
 	// The next pass of an import meets the version again.
 	if t.getDivergence(h.key, v).Reason < reason && !isImporting(t.getBucket()) {
-		t.saveDivergence(h.key, v, reason)
+		t.saveDivergence(h.key, v, reason, nil)
 	}
 	return false
+}
+
+// mayYieldNullID reports whether v is a null version that another one of a peer may replace. The format version decides,
+// because a page that has been prepared under it must be applied under it too.
+func (t *transaction) mayYieldNullID(v *version) bool {
+	return v.isNull && t.state.FormatVersion >= clusterversion.Version6 && !isImporting(t.getBucket()) &&
+		(v.isDeleteMarker || checkUnlocked(v.details, t.now, false) == nil)
+}
+
+// yieldNullID treats a replaced null version like any other that the source lacks. If it stays, its sequence becomes its ID.
+// The caller saves h.
+func (t *transaction) yieldNullID(h *head, v *version) {
+	if t.applyRemoval(h, v, pb.ChangeType_CHANGE_TYPE_ABSENT, 0) {
+		return
+	}
+	if v.isNull, h.nullSequence = false, 0; v.sequence == h.current.sequence {
+		h.current.isNull = false
+	}
+	t.saveVersion(h.key, v)
 }
 
 // removeReplicaVersion is deleteVersion without a change in the feed or in an older version. The caller saves h.
@@ -92,9 +128,13 @@ func (t *transaction) resolveVersion(key keys.RangeKey, v *version, request *pb.
 		t.storeChange(&h, describeChangeOf(pb.ChangeType_CHANGE_TYPE_EXISTING, &h, v), lowestRound)
 	case request.Resolution == pb.Resolution_RESOLUTION_PRUNE:
 		if record.Reason == divergenceAbsent {
-			t.saveDivergence(key, v, divergenceRemoved)
+			t.saveDivergence(key, v, divergenceRemoved, nil)
 		}
 	case record.Reason == divergenceLock && checkUnlocked(v.details, t.now, false) == nil:
+		if record.PendingEtag != nil {
+			t.replaceETag(v, record.PendingEtag)
+			t.saveVersion(key, v)
+		}
 		t.limitDivergence(key, v, divergenceNone)
 	case record.Reason == divergenceRemoved && (v.isDeleteMarker || t.now.uptime >= record.SinceUptimeUs+request.DeleteDelayUs):
 		if t.removeReplicaVersion(&h, v) {

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"math"
 
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -67,7 +68,8 @@ func (t *transaction) discardVersionContent(key keys.RangeKey, v *version) {
 	}
 	switch {
 	case !t.releaseContent(key, v.contentID):
-	case v.partCount == 0 && v.size == 0:
+	// A secondary lists the parts of a removed version, even of an empty one.
+	case v.partCount == 0 && v.size == 0 && (t.version < clusterversion.Version6 || !object.HasPeer(t.getBucket().GetLink())):
 		t.deletePartRecord(key, v.contentID, 1)
 	default:
 		t.addGarbage(key, v.contentID, nil)

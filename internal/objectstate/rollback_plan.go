@@ -20,6 +20,8 @@ const (
 	maxTraceScanCount   = 4096
 	// maxLinearVersionCount is the number of newer versions of one key from which a binary search is cheaper than a scan.
 	maxLinearVersionCount = 64
+	// maxRollbackScanCount ends a plan at the next key.
+	maxRollbackScanCount = 1 << 16
 )
 
 // keyState is the version of a key that was current at a cutoff, or the zero value if it had none.
@@ -61,10 +63,14 @@ func (r *reader) findTraces(span keys.Span, cutoffs [2]cutoff) (traces []keyTrac
 		previousKey = append(previousKey[:0], key...)
 		var trace pb.VersionTrace
 		r.decodeMessage(&trace, value)
-		r.checkDecoded(len(suffix) == versionSuffixSize, "trace", recordKey)
-		existed := [2]bool{cutoffs[0].includesTracedVersion(&trace), cutoffs[1].includesTracedVersion(&trace)}
-		isTransient := cutoffs[1].includesUncertain && !cutoffs[0].includesCreation(&trace) && !cutoffs[0].includesRemoval(&trace) && cutoffs[1].includesRemoval(&trace)
-		if r.err != nil || !existed[0] && !existed[1] && !isTransient {
+		if r.checkDecoded(len(suffix) == versionSuffixSize, "trace", recordKey); r.err != nil {
+			continue
+		}
+		sequence := ^binary.BigEndian.Uint64(suffix)
+		existed := [2]bool{cutoffs[0].includesTracedVersion(sequence, &trace), cutoffs[1].includesTracedVersion(sequence, &trace)}
+		isTransient := cutoffs[1].includesUncertain && !cutoffs[0].includesCreation(sequence, &trace) &&
+			!cutoffs[0].includesRemoval(&trace) && cutoffs[1].includesRemoval(&trace)
+		if !existed[0] && !existed[1] && !isTransient {
 			continue
 		}
 		if len(traces) == 0 || !bytes.Equal(traces[len(traces)-1].key, key) {
@@ -74,7 +80,7 @@ func (r *reader) findTraces(span keys.Span, cutoffs [2]cutoff) (traces []keyTrac
 		found.hasTransientVersion = found.hasTransientVersion || isTransient
 		for index, state := range found.states {
 			if existed[index] && state.sequence == 0 {
-				found.states[index] = keyState{^binary.BigEndian.Uint64(suffix), trace.ContentId, true}
+				found.states[index] = keyState{sequence, trace.ContentId, true}
 			}
 		}
 	}
@@ -83,9 +89,8 @@ func (r *reader) findTraces(span keys.Span, cutoffs [2]cutoff) (traces []keyTrac
 
 // findVersionsAt returns the first key within the bounds, or nil, its current version, and its newest version that
 // c includes, which has sequence 0 if there is none.
-func (r *reader) findVersionsAt(lower, upper []byte, c cutoff) (key keys.RangeKey, current, target version) {
+func (r *reader) findVersionsAt(lower, upper []byte, c cutoff) (key keys.RangeKey, current, target version, scannedCount int) {
 	var prefix []byte
-	scannedCount := 0
 	for recordKey, value := range r.scanRecords(lower, upper) {
 		if key == nil {
 			var suffix []byte
@@ -94,25 +99,32 @@ func (r *reader) findVersionsAt(lower, upper []byte, c cutoff) (key keys.RangeKe
 		} else if !bytes.HasPrefix(recordKey, prefix) {
 			break
 		}
-		if r.decodeVersionFields(&target, recordKey[len(prefix):], value); scannedCount == 0 {
+		if details := r.decodeVersionFields(&target, recordKey[len(prefix):], value); c.link != nil {
+			target.details = &pb.VersionDetails{}
+			r.decodeMessage(target.details, details)
+		}
+		if scannedCount == 0 {
 			current = target
 		}
 		if c.includesVersion(&target) {
-			return key, current, target
+			return key, current, target, scannedCount
 		}
-		if scannedCount++; scannedCount == maxLinearVersionCount {
-			break
+		// A link can add a version below older ones, so that commit times do not rise with sequences.
+		if scannedCount++; scannedCount == maxLinearVersionCount && c.link == nil {
+			return key, current, r.searchVersionAt(key, &current, c), scannedCount
 		}
 	}
-	if scannedCount < maxLinearVersionCount {
-		return key, current, version{}
-	}
+	return key, current, version{}, scannedCount
+}
+
+// searchVersionAt finds the target of findVersionsAt by a binary search.
+func (r *reader) searchVersionAt(key keys.RangeKey, current *version, c cutoff) version {
 	// Bounds of commit times may overlap, but the search ends at an included version whose successor is not.
 	index := sort.Search(int(current.sequence), func(index int) bool {
 		v := r.findVersionUpTo(key, current.sequence-uint64(index))
 		return v == nil || c.includesVersion(v)
 	})
-	return key, current, *cmp.Or(r.findVersionUpTo(key, current.sequence-uint64(index)), &version{})
+	return *cmp.Or(r.findVersionUpTo(key, current.sequence-uint64(index)), &version{})
 }
 
 // getContentID returns nil for a delete marker and for the zero value.
@@ -127,6 +139,12 @@ func (v *version) getContentID() []byte {
 func (r *reader) planKey(plan *pb.RollbackPlan, link *pb.Link, current *version, history keyTrace) {
 	_, objectKey, _ := history.key.ParseObjectKey()
 	target := history.states[0]
+	if target.isRemoved && link != nil {
+		// A promotion of the peer can have brought the version back.
+		if returned := r.getVersion(history.key, target.sequence); returned != nil {
+			target = keyState{sequence: returned.sequence, contentID: returned.getContentID()}
+		}
+	}
 	switch plan.ScannedKeyCount++; {
 	case target.sequence != history.states[1].sequence || history.hasTransientVersion:
 		plan.UncertainKeys = append(plan.UncertainKeys, objectKey)
@@ -150,11 +168,12 @@ func (r *reader) planRollback(startKey keys.RangeKey, bucket *pb.BucketConfig, r
 	span := keys.Span{Start: startKey, End: selectLesser(request.EndKey, r.getBucketSpan(bucketID).End)}
 	plan := &pb.RollbackPlan{HistoryStartUs: max(r.getTraceStart(), bucket.VersionedSinceUs, bucket.Link.GetHistoryStartUs())}
 	var traces []keyTrace
-	cutoffs := r.makeCutoffs(request)
+	cutoffs := r.makeCutoffs(request, bucket.Link)
 	traces, span.End = r.findTraces(span, cutoffs)
+	scannedVersionCount := 0
 	for lower, upper := span.GetBounds(keys.ColumnVersion); ; {
-		key, current, certain := r.findVersionsAt(lower, upper, cutoffs[0])
-		_, _, possible := r.findVersionsAt(lower, upper, cutoffs[1])
+		key, current, certain, scannedCount := r.findVersionsAt(lower, upper, cutoffs[0])
+		_, _, possible, _ := r.findVersionsAt(lower, upper, cutoffs[1])
 		// These keys have no version any more.
 		for ; len(traces) > 0 && (key == nil || bytes.Compare(traces[0].key, key) < 0); traces = traces[1:] {
 			r.planKey(plan, bucket.Link, &version{}, traces[0])
@@ -163,10 +182,11 @@ func (r *reader) planRollback(startKey keys.RangeKey, bucket *pb.BucketConfig, r
 			plan.NextKey = span.End
 			return plan, nil
 		}
-		if plan.ScannedKeyCount >= maxRollbackKeyCount {
+		if plan.ScannedKeyCount >= maxRollbackKeyCount || scannedVersionCount >= maxRollbackScanCount {
 			plan.NextKey = key
 			return plan, nil
 		}
+		scannedVersionCount += scannedCount
 		history := keyTrace{key: key}
 		if len(traces) > 0 && bytes.Equal(traces[0].key, key) {
 			history, traces = traces[0], traces[1:]

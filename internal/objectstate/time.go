@@ -18,6 +18,8 @@ type commandTime struct {
 	earliestWall int64
 	signedAt     int64
 	commit       commitTime
+	// sourceCommit is the time at which a peer has committed the change that is being applied, or 0.
+	sourceCommit int64
 }
 
 // getPeriodStart returns the date from which the default and the maximum retention count.

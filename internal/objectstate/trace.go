@@ -50,12 +50,27 @@ func (t *transaction) storeTrace(key keys.RangeKey, v *version, lifetime int64) 
 	if t.usesCommitTime() {
 		trace.CreatedUptimeUs, trace.Created, trace.Removed = v.createdUptime, v.commit.describeTime(), t.now.commit.describeTime()
 	}
+	trace.SourceCreatedUs, trace.SourceRemovedUs = v.details.GetSourceCommitUs(), t.now.sourceCommit
 	if !v.isDeleteMarker {
 		trace.ContentId = v.contentID[:]
 	}
 	suffix := makeVersionSuffix(v.sequence)
 	t.setMessage(keys.ColumnTrace, key, suffix[:], trace)
 	t.state.TraceWriteCount++
+}
+
+// traceOmittedVersion records the removal of a version that has never arrived, because the source had reclaimed it.
+// Its date is the only bound of its creation.
+func (t *transaction) traceOmittedVersion(key keys.RangeKey, source *pb.Version) {
+	if suffix := makeVersionSuffix(source.Id.Sequence); t.now.sourceCommit != 0 && !t.hasRecord(keys.ColumnTrace, key, suffix[:]) {
+		t.addTrace(key, &version{
+			summary: summary{
+				sequence: source.Id.Sequence, isNull: source.Id.IsNull, isDeleteMarker: source.IsDeleteMarker,
+				lastModified: roundDownToMillisecond(source.LastModifiedUs),
+			},
+			createdUptime: t.now.latestUptime, commit: t.now.commit, details: &pb.VersionDetails{SourceCommitUs: source.LastModifiedUs},
+		})
+	}
 }
 
 // hasTraceAfter reports whether a version of key with a higher sequence has been removed.

@@ -2,6 +2,7 @@ package objectstate
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/md5"
 	"encoding/binary"
 	"math"
@@ -26,7 +27,7 @@ type versionScan struct {
 func (r *reader) scanKeyHistories(startKey keys.RangeKey, bucket *pb.BucketConfig, request *pb.ScanVersions) *pb.FeedResult {
 	remaining := keys.Span{Start: startKey, End: selectLesser(r.span.End, request.EndKey)}
 	s := versionScan{
-		reader: r, result: &pb.FeedResult{NextKey: remaining.End}, maxCount: min(max(1, int(request.MaxCount)), maxChangePageCount),
+		reader: r, result: &pb.FeedResult{NextKey: remaining.End, HoldsDeletions: r.state.Recovery.GetHoldsDeletions()}, maxCount: min(max(1, int(request.MaxCount)), maxChangePageCount),
 		isImport: isImporting(bucket),
 	}
 	for keyCount := 0; r.err == nil; keyCount++ {
@@ -96,7 +97,7 @@ func (s *versionScan) scanKey(key keys.RangeKey, position []byte) (next []byte) 
 		default:
 			change.LockEndUptimeUs = getLockEnd(v)
 		}
-		if change.TimeUs = v.getCommitWall(); change.IsLatest && h.current.hasUniqueETag {
+		if change.TimeUs = cmp.Or(v.details.SourceCommitUs, v.getCommitWall()); change.IsLatest && h.current.hasUniqueETag {
 			change.CurrentEtag = h.current.etag.describeETag()
 		}
 		s.addChange(change)

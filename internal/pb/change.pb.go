@@ -434,9 +434,11 @@ type ScanPage struct {
 	// EXISTING and CONSUMED_ETAGS, in key order. A key has its consumed ETags first, and then its versions, oldest first.
 	Changes []*Change `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
 	// Absent after the last page.
-	NextPosition  *ScanPosition `protobuf:"bytes,2,opt,name=next_position,json=nextPosition,proto3" json:"next_position,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NextPosition *ScanPosition `protobuf:"bytes,2,opt,name=next_position,json=nextPosition,proto3" json:"next_position,omitempty"`
+	// A recovery has rebuilt the range, and no operator has accepted its lost writes yet.
+	HoldsDeletions bool `protobuf:"varint,790,opt,name=holds_deletions,json=holdsDeletions,proto3" json:"holds_deletions,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ScanPage) Reset() {
@@ -481,6 +483,13 @@ func (x *ScanPage) GetNextPosition() *ScanPosition {
 		return x.NextPosition
 	}
 	return nil
+}
+
+func (x *ScanPage) GetHoldsDeletions() bool {
+	if x != nil {
+		return x.HoldsDeletions
+	}
+	return false
 }
 
 // ChangeCursor is the state of a client that reads the changes of a prefix.
@@ -609,10 +618,11 @@ const file_change_proto_rawDesc = "" +
 	"\fScanPosition\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
 	"\x06suffix\x18\x02 \x01(\fR\x06suffix\x12\x17\n" +
-	"\aend_key\x18\x03 \x01(\fR\x06endKey\"w\n" +
+	"\aend_key\x18\x03 \x01(\fR\x06endKey\"\xa1\x01\n" +
 	"\bScanPage\x12,\n" +
 	"\achanges\x18\x01 \x03(\v2\x12.rangestore.ChangeR\achanges\x12=\n" +
-	"\rnext_position\x18\x02 \x01(\v2\x18.rangestore.ScanPositionR\fnextPosition\"\xe4\x01\n" +
+	"\rnext_position\x18\x02 \x01(\v2\x18.rangestore.ScanPositionR\fnextPosition\x12(\n" +
+	"\x0fholds_deletions\x18\x96\x06 \x01(\bR\x0eholdsDeletions\"\xe4\x01\n" +
 	"\fChangeCursor\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x124\n" +
 	"\bposition\x18\x02 \x01(\v2\x18.rangestore.FeedPositionR\bposition\x12,\n" +

@@ -135,6 +135,7 @@ func (m *ScanPage) CloneVT() *ScanPage {
 	}
 	r := new(ScanPage)
 	r.NextPosition = m.NextPosition.CloneVT()
+	r.HoldsDeletions = m.HoldsDeletions
 	if rhs := m.Changes; rhs != nil {
 		tmpContainer := make([]*Change, len(rhs))
 		for k, v := range rhs {
@@ -365,6 +366,9 @@ func (this *ScanPage) EqualVT(that *ScanPage) bool {
 		}
 	}
 	if !this.NextPosition.EqualVT(that.NextPosition) {
+		return false
+	}
+	if this.HoldsDeletions != that.HoldsDeletions {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -740,6 +744,18 @@ func (m *ScanPage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HoldsDeletions {
+		i--
+		if m.HoldsDeletions {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x31
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.NextPosition != nil {
 		size, err := m.NextPosition.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -987,6 +1003,9 @@ func (m *ScanPage) SizeVT() (n int) {
 	if m.NextPosition != nil {
 		l = m.NextPosition.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HoldsDeletions {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1953,6 +1972,26 @@ func (m *ScanPage) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 790:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HoldsDeletions", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HoldsDeletions = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1090,8 +1090,10 @@ type FeedResult struct {
 	HasUnorderedChange bool `protobuf:"varint,7,opt,name=has_unordered_change,json=hasUnorderedChange,proto3" json:"has_unordered_change,omitempty"`
 	// get_notifications: those of the range's copy of the bucket.
 	Notifications *Notifications `protobuf:"bytes,8,opt,name=notifications,proto3" json:"notifications,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// scan_versions: RangeRecovery.holds_deletions.
+	HoldsDeletions bool `protobuf:"varint,790,opt,name=holds_deletions,json=holdsDeletions,proto3" json:"holds_deletions,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FeedResult) Reset() {
@@ -1180,6 +1182,13 @@ func (x *FeedResult) GetNotifications() *Notifications {
 	return nil
 }
 
+func (x *FeedResult) GetHoldsDeletions() bool {
+	if x != nil {
+		return x.HoldsDeletions
+	}
+	return false
+}
+
 var File_feed_proto protoreflect.FileDescriptor
 
 const file_feed_proto_rawDesc = "" +
@@ -1265,7 +1274,7 @@ const file_feed_proto_rawDesc = "" +
 	"\fScanVersions\x12\x17\n" +
 	"\aend_key\x18\x01 \x01(\fR\x06endKey\x12!\n" +
 	"\fstart_suffix\x18\x02 \x01(\fR\vstartSuffix\x12\x1b\n" +
-	"\tmax_count\x18\x03 \x01(\rR\bmaxCount\"\xf0\x02\n" +
+	"\tmax_count\x18\x03 \x01(\rR\bmaxCount\"\x9a\x03\n" +
 	"\n" +
 	"FeedResult\x121\n" +
 	"\acontrol\x18\x01 \x01(\v2\x17.rangestore.FeedControlR\acontrol\x12\x18\n" +
@@ -1276,7 +1285,8 @@ const file_feed_proto_rawDesc = "" +
 	"\vnext_suffix\x18\x06 \x01(\fR\n" +
 	"nextSuffix\x120\n" +
 	"\x14has_unordered_change\x18\a \x01(\bR\x12hasUnorderedChange\x12?\n" +
-	"\rnotifications\x18\b \x01(\v2\x19.rangestore.NotificationsR\rnotificationsB.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
+	"\rnotifications\x18\b \x01(\v2\x19.rangestore.NotificationsR\rnotifications\x12(\n" +
+	"\x0fholds_deletions\x18\x96\x06 \x01(\bR\x0eholdsDeletionsB.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
 
 var (
 	file_feed_proto_rawDescOnce sync.Once

@@ -435,6 +435,7 @@ func (m *FeedResult) CloneVT() *FeedResult {
 	r.NextPosition = m.NextPosition.CloneVT()
 	r.HasUnorderedChange = m.HasUnorderedChange
 	r.Notifications = m.Notifications.CloneVT()
+	r.HoldsDeletions = m.HoldsDeletions
 	if rhs := m.Changes; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -1140,6 +1141,9 @@ func (this *FeedResult) EqualVT(that *FeedResult) bool {
 		return false
 	}
 	if !this.Notifications.EqualVT(that.Notifications) {
+		return false
+	}
+	if this.HoldsDeletions != that.HoldsDeletions {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2108,6 +2112,18 @@ func (m *FeedResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HoldsDeletions {
+		i--
+		if m.HoldsDeletions {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x31
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.Notifications != nil {
 		size, err := m.Notifications.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2622,6 +2638,9 @@ func (m *FeedResult) SizeVT() (n int) {
 	if m.Notifications != nil {
 		l = m.Notifications.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HoldsDeletions {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4952,6 +4971,26 @@ func (m *FeedResult) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 790:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HoldsDeletions", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HoldsDeletions = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

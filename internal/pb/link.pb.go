@@ -820,18 +820,81 @@ func (x *CopyRecord) GetHasUniqueEtag() bool {
 	return false
 }
 
+type PendingETag struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Digest    []byte                 `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	PartCount uint32                 `protobuf:"varint,2,opt,name=part_count,json=partCount,proto3" json:"part_count,omitempty"`
+	// As Change.has_unique_etag.
+	IsUnique      bool `protobuf:"varint,3,opt,name=is_unique,json=isUnique,proto3" json:"is_unique,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PendingETag) Reset() {
+	*x = PendingETag{}
+	mi := &file_link_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PendingETag) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PendingETag) ProtoMessage() {}
+
+func (x *PendingETag) ProtoReflect() protoreflect.Message {
+	mi := &file_link_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PendingETag.ProtoReflect.Descriptor instead.
+func (*PendingETag) Descriptor() ([]byte, []int) {
+	return file_link_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *PendingETag) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *PendingETag) GetPartCount() uint32 {
+	if x != nil {
+		return x.PartCount
+	}
+	return 0
+}
+
+func (x *PendingETag) GetIsUnique() bool {
+	if x != nil {
+		return x.IsUnique
+	}
+	return false
+}
+
 type DivergedRecord struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Reason DivergenceReason       `protobuf:"varint,1,opt,name=reason,proto3,enum=rangestore.DivergenceReason" json:"reason,omitempty"`
 	// When the version got that reason.
 	SinceUptimeUs int64 `protobuf:"varint,2,opt,name=since_uptime_us,json=sinceUptimeUs,proto3" json:"since_uptime_us,omitempty"`
+	// With the reason LOCK: the ETag that the version has at the source, and gets here once it is unlocked. From cluster version 6.
+	PendingEtag   *PendingETag `protobuf:"bytes,790,opt,name=pending_etag,json=pendingEtag,proto3" json:"pending_etag,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DivergedRecord) Reset() {
 	*x = DivergedRecord{}
-	mi := &file_link_proto_msgTypes[7]
+	mi := &file_link_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -843,7 +906,7 @@ func (x *DivergedRecord) String() string {
 func (*DivergedRecord) ProtoMessage() {}
 
 func (x *DivergedRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[7]
+	mi := &file_link_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -856,7 +919,7 @@ func (x *DivergedRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DivergedRecord.ProtoReflect.Descriptor instead.
 func (*DivergedRecord) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{7}
+	return file_link_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DivergedRecord) GetReason() DivergenceReason {
@@ -871,6 +934,13 @@ func (x *DivergedRecord) GetSinceUptimeUs() int64 {
 		return x.SinceUptimeUs
 	}
 	return 0
+}
+
+func (x *DivergedRecord) GetPendingEtag() *PendingETag {
+	if x != nil {
+		return x.PendingEtag
+	}
+	return nil
 }
 
 // LinkCommand fails with Conflict if the role of the range's copy of the bucket does not permit it.
@@ -898,7 +968,7 @@ type LinkCommand struct {
 
 func (x *LinkCommand) Reset() {
 	*x = LinkCommand{}
-	mi := &file_link_proto_msgTypes[8]
+	mi := &file_link_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -910,7 +980,7 @@ func (x *LinkCommand) String() string {
 func (*LinkCommand) ProtoMessage() {}
 
 func (x *LinkCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[8]
+	mi := &file_link_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -923,7 +993,7 @@ func (x *LinkCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkCommand.ProtoReflect.Descriptor instead.
 func (*LinkCommand) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{8}
+	return file_link_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LinkCommand) GetOperation() isLinkCommand_Operation {
@@ -1149,7 +1219,7 @@ type AppendPages struct {
 
 func (x *AppendPages) Reset() {
 	*x = AppendPages{}
-	mi := &file_link_proto_msgTypes[9]
+	mi := &file_link_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1161,7 +1231,7 @@ func (x *AppendPages) String() string {
 func (*AppendPages) ProtoMessage() {}
 
 func (x *AppendPages) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[9]
+	mi := &file_link_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1174,7 +1244,7 @@ func (x *AppendPages) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendPages.ProtoReflect.Descriptor instead.
 func (*AppendPages) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{9}
+	return file_link_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AppendPages) GetLastPage() uint64 {
@@ -1211,7 +1281,7 @@ type ResetInbox struct {
 
 func (x *ResetInbox) Reset() {
 	*x = ResetInbox{}
-	mi := &file_link_proto_msgTypes[10]
+	mi := &file_link_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1223,7 +1293,7 @@ func (x *ResetInbox) String() string {
 func (*ResetInbox) ProtoMessage() {}
 
 func (x *ResetInbox) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[10]
+	mi := &file_link_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1236,7 +1306,7 @@ func (x *ResetInbox) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResetInbox.ProtoReflect.Descriptor instead.
 func (*ResetInbox) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{10}
+	return file_link_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ResetInbox) GetLastPage() uint64 {
@@ -1272,7 +1342,7 @@ type ReleasePages struct {
 
 func (x *ReleasePages) Reset() {
 	*x = ReleasePages{}
-	mi := &file_link_proto_msgTypes[11]
+	mi := &file_link_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1284,7 +1354,7 @@ func (x *ReleasePages) String() string {
 func (*ReleasePages) ProtoMessage() {}
 
 func (x *ReleasePages) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[11]
+	mi := &file_link_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1297,7 +1367,7 @@ func (x *ReleasePages) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleasePages.ProtoReflect.Descriptor instead.
 func (*ReleasePages) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{11}
+	return file_link_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReleasePages) GetFinishedPage() uint64 {
@@ -1340,7 +1410,7 @@ type PageSlice struct {
 
 func (x *PageSlice) Reset() {
 	*x = PageSlice{}
-	mi := &file_link_proto_msgTypes[12]
+	mi := &file_link_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1352,7 +1422,7 @@ func (x *PageSlice) String() string {
 func (*PageSlice) ProtoMessage() {}
 
 func (x *PageSlice) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[12]
+	mi := &file_link_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1365,7 +1435,7 @@ func (x *PageSlice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageSlice.ProtoReflect.Descriptor instead.
 func (*PageSlice) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{12}
+	return file_link_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PageSlice) GetPage() uint64 {
@@ -1423,7 +1493,7 @@ type OpenPrefetch struct {
 
 func (x *OpenPrefetch) Reset() {
 	*x = OpenPrefetch{}
-	mi := &file_link_proto_msgTypes[13]
+	mi := &file_link_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1435,7 +1505,7 @@ func (x *OpenPrefetch) String() string {
 func (*OpenPrefetch) ProtoMessage() {}
 
 func (x *OpenPrefetch) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[13]
+	mi := &file_link_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1448,7 +1518,7 @@ func (x *OpenPrefetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenPrefetch.ProtoReflect.Descriptor instead.
 func (*OpenPrefetch) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{13}
+	return file_link_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *OpenPrefetch) GetContentId() []byte {
@@ -1486,7 +1556,7 @@ type CopyTarget struct {
 
 func (x *CopyTarget) Reset() {
 	*x = CopyTarget{}
-	mi := &file_link_proto_msgTypes[14]
+	mi := &file_link_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1498,7 +1568,7 @@ func (x *CopyTarget) String() string {
 func (*CopyTarget) ProtoMessage() {}
 
 func (x *CopyTarget) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[14]
+	mi := &file_link_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1511,7 +1581,7 @@ func (x *CopyTarget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyTarget.ProtoReflect.Descriptor instead.
 func (*CopyTarget) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{14}
+	return file_link_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CopyTarget) GetPage() uint64 {
@@ -1554,7 +1624,7 @@ type MergeRereads struct {
 
 func (x *MergeRereads) Reset() {
 	*x = MergeRereads{}
-	mi := &file_link_proto_msgTypes[15]
+	mi := &file_link_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1566,7 +1636,7 @@ func (x *MergeRereads) String() string {
 func (*MergeRereads) ProtoMessage() {}
 
 func (x *MergeRereads) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[15]
+	mi := &file_link_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1579,7 +1649,7 @@ func (x *MergeRereads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeRereads.ProtoReflect.Descriptor instead.
 func (*MergeRereads) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{15}
+	return file_link_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *MergeRereads) GetChanges() [][]byte {
@@ -1605,7 +1675,7 @@ type SealCopy struct {
 
 func (x *SealCopy) Reset() {
 	*x = SealCopy{}
-	mi := &file_link_proto_msgTypes[16]
+	mi := &file_link_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1617,7 +1687,7 @@ func (x *SealCopy) String() string {
 func (*SealCopy) ProtoMessage() {}
 
 func (x *SealCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[16]
+	mi := &file_link_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1630,7 +1700,7 @@ func (x *SealCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealCopy.ProtoReflect.Descriptor instead.
 func (*SealCopy) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{16}
+	return file_link_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SealCopy) GetTarget() *CopyTarget {
@@ -1680,7 +1750,7 @@ type DropCopies struct {
 
 func (x *DropCopies) Reset() {
 	*x = DropCopies{}
-	mi := &file_link_proto_msgTypes[17]
+	mi := &file_link_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1692,7 +1762,7 @@ func (x *DropCopies) String() string {
 func (*DropCopies) ProtoMessage() {}
 
 func (x *DropCopies) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[17]
+	mi := &file_link_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1705,7 +1775,7 @@ func (x *DropCopies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropCopies.ProtoReflect.Descriptor instead.
 func (*DropCopies) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{17}
+	return file_link_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DropCopies) GetVersions() []*VersionKey {
@@ -1734,7 +1804,7 @@ type ResolveDiverged struct {
 
 func (x *ResolveDiverged) Reset() {
 	*x = ResolveDiverged{}
-	mi := &file_link_proto_msgTypes[18]
+	mi := &file_link_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1746,7 +1816,7 @@ func (x *ResolveDiverged) String() string {
 func (*ResolveDiverged) ProtoMessage() {}
 
 func (x *ResolveDiverged) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[18]
+	mi := &file_link_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1759,7 +1829,7 @@ func (x *ResolveDiverged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveDiverged.ProtoReflect.Descriptor instead.
 func (*ResolveDiverged) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{18}
+	return file_link_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ResolveDiverged) GetVersions() []*VersionKey {
@@ -1799,7 +1869,7 @@ type LinkQuery struct {
 
 func (x *LinkQuery) Reset() {
 	*x = LinkQuery{}
-	mi := &file_link_proto_msgTypes[19]
+	mi := &file_link_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1811,7 +1881,7 @@ func (x *LinkQuery) String() string {
 func (*LinkQuery) ProtoMessage() {}
 
 func (x *LinkQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[19]
+	mi := &file_link_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1824,7 +1894,7 @@ func (x *LinkQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkQuery.ProtoReflect.Descriptor instead.
 func (*LinkQuery) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{19}
+	return file_link_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LinkQuery) GetOperation() isLinkQuery_Operation {
@@ -1929,7 +1999,7 @@ type ListLinkRecords struct {
 
 func (x *ListLinkRecords) Reset() {
 	*x = ListLinkRecords{}
-	mi := &file_link_proto_msgTypes[20]
+	mi := &file_link_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1941,7 +2011,7 @@ func (x *ListLinkRecords) String() string {
 func (*ListLinkRecords) ProtoMessage() {}
 
 func (x *ListLinkRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[20]
+	mi := &file_link_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1954,7 +2024,7 @@ func (x *ListLinkRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLinkRecords.ProtoReflect.Descriptor instead.
 func (*ListLinkRecords) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{20}
+	return file_link_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListLinkRecords) GetStartSuffix() []byte {
@@ -1984,7 +2054,7 @@ type CopyState struct {
 
 func (x *CopyState) Reset() {
 	*x = CopyState{}
-	mi := &file_link_proto_msgTypes[21]
+	mi := &file_link_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1996,7 +2066,7 @@ func (x *CopyState) String() string {
 func (*CopyState) ProtoMessage() {}
 
 func (x *CopyState) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[21]
+	mi := &file_link_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2009,7 +2079,7 @@ func (x *CopyState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyState.ProtoReflect.Descriptor instead.
 func (*CopyState) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{21}
+	return file_link_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CopyState) GetNeedsContent() bool {
@@ -2043,7 +2113,7 @@ type ListedCopy struct {
 
 func (x *ListedCopy) Reset() {
 	*x = ListedCopy{}
-	mi := &file_link_proto_msgTypes[22]
+	mi := &file_link_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2055,7 +2125,7 @@ func (x *ListedCopy) String() string {
 func (*ListedCopy) ProtoMessage() {}
 
 func (x *ListedCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[22]
+	mi := &file_link_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2068,7 +2138,7 @@ func (x *ListedCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedCopy.ProtoReflect.Descriptor instead.
 func (*ListedCopy) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{22}
+	return file_link_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListedCopy) GetVersion() *VersionKey {
@@ -2099,7 +2169,7 @@ type DivergedVersion struct {
 
 func (x *DivergedVersion) Reset() {
 	*x = DivergedVersion{}
-	mi := &file_link_proto_msgTypes[23]
+	mi := &file_link_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2111,7 +2181,7 @@ func (x *DivergedVersion) String() string {
 func (*DivergedVersion) ProtoMessage() {}
 
 func (x *DivergedVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[23]
+	mi := &file_link_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2124,7 +2194,7 @@ func (x *DivergedVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DivergedVersion.ProtoReflect.Descriptor instead.
 func (*DivergedVersion) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{23}
+	return file_link_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DivergedVersion) GetVersion() *VersionKey {
@@ -2182,7 +2252,7 @@ type LinkResult struct {
 
 func (x *LinkResult) Reset() {
 	*x = LinkResult{}
-	mi := &file_link_proto_msgTypes[24]
+	mi := &file_link_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2194,7 +2264,7 @@ func (x *LinkResult) String() string {
 func (*LinkResult) ProtoMessage() {}
 
 func (x *LinkResult) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[24]
+	mi := &file_link_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2207,7 +2277,7 @@ func (x *LinkResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkResult.ProtoReflect.Descriptor instead.
 func (*LinkResult) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{24}
+	return file_link_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LinkResult) GetControl() *LinkControl {
@@ -2285,7 +2355,7 @@ type PrimaryState struct {
 
 func (x *PrimaryState) Reset() {
 	*x = PrimaryState{}
-	mi := &file_link_proto_msgTypes[25]
+	mi := &file_link_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2297,7 +2367,7 @@ func (x *PrimaryState) String() string {
 func (*PrimaryState) ProtoMessage() {}
 
 func (x *PrimaryState) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[25]
+	mi := &file_link_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2310,7 +2380,7 @@ func (x *PrimaryState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrimaryState.ProtoReflect.Descriptor instead.
 func (*PrimaryState) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{25}
+	return file_link_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PrimaryState) GetEpoch() uint32 {
@@ -2340,7 +2410,7 @@ type ReplicaState struct {
 
 func (x *ReplicaState) Reset() {
 	*x = ReplicaState{}
-	mi := &file_link_proto_msgTypes[26]
+	mi := &file_link_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2352,7 +2422,7 @@ func (x *ReplicaState) String() string {
 func (*ReplicaState) ProtoMessage() {}
 
 func (x *ReplicaState) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[26]
+	mi := &file_link_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2365,7 +2435,7 @@ func (x *ReplicaState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaState.ProtoReflect.Descriptor instead.
 func (*ReplicaState) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{26}
+	return file_link_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ReplicaState) GetAppliedPage() uint64 {
@@ -2457,10 +2527,16 @@ const file_link_proto_rawDesc = "" +
 	"part_count\x18\x05 \x01(\rR\tpartCount\x12(\n" +
 	"\x10expiry_uptime_us\x18\x06 \x01(\x03R\x0eexpiryUptimeUs\x12*\n" +
 	"\x10imported_version\x18\xe7\x05 \x01(\fR\x0fimportedVersion\x12'\n" +
-	"\x0fhas_unique_etag\x18\xe8\x05 \x01(\bR\rhasUniqueEtag\"n\n" +
+	"\x0fhas_unique_etag\x18\xe8\x05 \x01(\bR\rhasUniqueEtag\"a\n" +
+	"\vPendingETag\x12\x16\n" +
+	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x1d\n" +
+	"\n" +
+	"part_count\x18\x02 \x01(\rR\tpartCount\x12\x1b\n" +
+	"\tis_unique\x18\x03 \x01(\bR\bisUnique\"\xab\x01\n" +
 	"\x0eDivergedRecord\x124\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1c.rangestore.DivergenceReasonR\x06reason\x12&\n" +
-	"\x0fsince_uptime_us\x18\x02 \x01(\x03R\rsinceUptimeUs\"\xa6\x06\n" +
+	"\x0fsince_uptime_us\x18\x02 \x01(\x03R\rsinceUptimeUs\x12;\n" +
+	"\fpending_etag\x18\x96\x06 \x01(\v2\x17.rangestore.PendingETagR\vpendingEtag\"\xa6\x06\n" +
 	"\vLinkCommand\x12<\n" +
 	"\fappend_pages\x18\x01 \x01(\v2\x17.rangestore.AppendPagesH\x00R\vappendPages\x129\n" +
 	"\vreset_inbox\x18\x02 \x01(\v2\x16.rangestore.ResetInboxH\x00R\n" +
@@ -2609,7 +2685,7 @@ func file_link_proto_rawDescGZIP() []byte {
 }
 
 var file_link_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_link_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_link_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_link_proto_goTypes = []any{
 	(LinkRole)(0),           // 0: rangestore.LinkRole
 	(DivergenceReason)(0),   // 1: rangestore.DivergenceReason
@@ -2621,76 +2697,78 @@ var file_link_proto_goTypes = []any{
 	(*VersionKey)(nil),      // 7: rangestore.VersionKey
 	(*InboxPage)(nil),       // 8: rangestore.InboxPage
 	(*CopyRecord)(nil),      // 9: rangestore.CopyRecord
-	(*DivergedRecord)(nil),  // 10: rangestore.DivergedRecord
-	(*LinkCommand)(nil),     // 11: rangestore.LinkCommand
-	(*AppendPages)(nil),     // 12: rangestore.AppendPages
-	(*ResetInbox)(nil),      // 13: rangestore.ResetInbox
-	(*ReleasePages)(nil),    // 14: rangestore.ReleasePages
-	(*PageSlice)(nil),       // 15: rangestore.PageSlice
-	(*OpenPrefetch)(nil),    // 16: rangestore.OpenPrefetch
-	(*CopyTarget)(nil),      // 17: rangestore.CopyTarget
-	(*MergeRereads)(nil),    // 18: rangestore.MergeRereads
-	(*SealCopy)(nil),        // 19: rangestore.SealCopy
-	(*DropCopies)(nil),      // 20: rangestore.DropCopies
-	(*ResolveDiverged)(nil), // 21: rangestore.ResolveDiverged
-	(*LinkQuery)(nil),       // 22: rangestore.LinkQuery
-	(*ListLinkRecords)(nil), // 23: rangestore.ListLinkRecords
-	(*CopyState)(nil),       // 24: rangestore.CopyState
-	(*ListedCopy)(nil),      // 25: rangestore.ListedCopy
-	(*DivergedVersion)(nil), // 26: rangestore.DivergedVersion
-	(*LinkResult)(nil),      // 27: rangestore.LinkResult
-	(*PrimaryState)(nil),    // 28: rangestore.PrimaryState
-	(*ReplicaState)(nil),    // 29: rangestore.ReplicaState
-	(*Import)(nil),          // 30: rangestore.Import
-	(*FeedPosition)(nil),    // 31: rangestore.FeedPosition
-	(*RecordSkips)(nil),     // 32: rangestore.RecordSkips
-	(*ListSkips)(nil),       // 33: rangestore.ListSkips
-	(*SkippedVersion)(nil),  // 34: rangestore.SkippedVersion
+	(*PendingETag)(nil),     // 10: rangestore.PendingETag
+	(*DivergedRecord)(nil),  // 11: rangestore.DivergedRecord
+	(*LinkCommand)(nil),     // 12: rangestore.LinkCommand
+	(*AppendPages)(nil),     // 13: rangestore.AppendPages
+	(*ResetInbox)(nil),      // 14: rangestore.ResetInbox
+	(*ReleasePages)(nil),    // 15: rangestore.ReleasePages
+	(*PageSlice)(nil),       // 16: rangestore.PageSlice
+	(*OpenPrefetch)(nil),    // 17: rangestore.OpenPrefetch
+	(*CopyTarget)(nil),      // 18: rangestore.CopyTarget
+	(*MergeRereads)(nil),    // 19: rangestore.MergeRereads
+	(*SealCopy)(nil),        // 20: rangestore.SealCopy
+	(*DropCopies)(nil),      // 21: rangestore.DropCopies
+	(*ResolveDiverged)(nil), // 22: rangestore.ResolveDiverged
+	(*LinkQuery)(nil),       // 23: rangestore.LinkQuery
+	(*ListLinkRecords)(nil), // 24: rangestore.ListLinkRecords
+	(*CopyState)(nil),       // 25: rangestore.CopyState
+	(*ListedCopy)(nil),      // 26: rangestore.ListedCopy
+	(*DivergedVersion)(nil), // 27: rangestore.DivergedVersion
+	(*LinkResult)(nil),      // 28: rangestore.LinkResult
+	(*PrimaryState)(nil),    // 29: rangestore.PrimaryState
+	(*ReplicaState)(nil),    // 30: rangestore.ReplicaState
+	(*Import)(nil),          // 31: rangestore.Import
+	(*FeedPosition)(nil),    // 32: rangestore.FeedPosition
+	(*RecordSkips)(nil),     // 33: rangestore.RecordSkips
+	(*ListSkips)(nil),       // 34: rangestore.ListSkips
+	(*SkippedVersion)(nil),  // 35: rangestore.SkippedVersion
 }
 var file_link_proto_depIdxs = []int32{
 	0,  // 0: rangestore.Link.role:type_name -> rangestore.LinkRole
 	5,  // 1: rangestore.Link.promotion:type_name -> rangestore.Promotion
-	30, // 2: rangestore.Link.import:type_name -> rangestore.Import
+	31, // 2: rangestore.Link.import:type_name -> rangestore.Import
 	3,  // 3: rangestore.LinkChange.expected:type_name -> rangestore.Link
 	3,  // 4: rangestore.LinkChange.link:type_name -> rangestore.Link
-	31, // 5: rangestore.Promotion.start_position:type_name -> rangestore.FeedPosition
+	32, // 5: rangestore.Promotion.start_position:type_name -> rangestore.FeedPosition
 	7,  // 6: rangestore.LinkControl.skipped_versions:type_name -> rangestore.VersionKey
 	1,  // 7: rangestore.DivergedRecord.reason:type_name -> rangestore.DivergenceReason
-	12, // 8: rangestore.LinkCommand.append_pages:type_name -> rangestore.AppendPages
-	13, // 9: rangestore.LinkCommand.reset_inbox:type_name -> rangestore.ResetInbox
-	14, // 10: rangestore.LinkCommand.release_pages:type_name -> rangestore.ReleasePages
-	7,  // 11: rangestore.LinkCommand.skip_version:type_name -> rangestore.VersionKey
-	15, // 12: rangestore.LinkCommand.prepare_page:type_name -> rangestore.PageSlice
-	19, // 13: rangestore.LinkCommand.seal_copy:type_name -> rangestore.SealCopy
-	15, // 14: rangestore.LinkCommand.apply_page:type_name -> rangestore.PageSlice
-	20, // 15: rangestore.LinkCommand.drop_copies:type_name -> rangestore.DropCopies
-	21, // 16: rangestore.LinkCommand.resolve_diverged:type_name -> rangestore.ResolveDiverged
-	16, // 17: rangestore.LinkCommand.open_prefetch:type_name -> rangestore.OpenPrefetch
-	18, // 18: rangestore.LinkCommand.merge_rereads:type_name -> rangestore.MergeRereads
-	32, // 19: rangestore.LinkCommand.record_skips:type_name -> rangestore.RecordSkips
-	8,  // 20: rangestore.AppendPages.pages:type_name -> rangestore.InboxPage
-	17, // 21: rangestore.SealCopy.target:type_name -> rangestore.CopyTarget
-	7,  // 22: rangestore.DropCopies.versions:type_name -> rangestore.VersionKey
-	7,  // 23: rangestore.ResolveDiverged.versions:type_name -> rangestore.VersionKey
-	2,  // 24: rangestore.ResolveDiverged.resolution:type_name -> rangestore.Resolution
-	23, // 25: rangestore.LinkQuery.list_copies:type_name -> rangestore.ListLinkRecords
-	23, // 26: rangestore.LinkQuery.list_diverged:type_name -> rangestore.ListLinkRecords
-	33, // 27: rangestore.LinkQuery.list_skips:type_name -> rangestore.ListSkips
-	7,  // 28: rangestore.ListedCopy.version:type_name -> rangestore.VersionKey
-	9,  // 29: rangestore.ListedCopy.record:type_name -> rangestore.CopyRecord
-	7,  // 30: rangestore.DivergedVersion.version:type_name -> rangestore.VersionKey
-	10, // 31: rangestore.DivergedVersion.record:type_name -> rangestore.DivergedRecord
-	6,  // 32: rangestore.LinkResult.control:type_name -> rangestore.LinkControl
-	8,  // 33: rangestore.LinkResult.page:type_name -> rangestore.InboxPage
-	24, // 34: rangestore.LinkResult.copy_states:type_name -> rangestore.CopyState
-	25, // 35: rangestore.LinkResult.copies:type_name -> rangestore.ListedCopy
-	26, // 36: rangestore.LinkResult.diverged_versions:type_name -> rangestore.DivergedVersion
-	34, // 37: rangestore.LinkResult.skipped_versions:type_name -> rangestore.SkippedVersion
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	10, // 8: rangestore.DivergedRecord.pending_etag:type_name -> rangestore.PendingETag
+	13, // 9: rangestore.LinkCommand.append_pages:type_name -> rangestore.AppendPages
+	14, // 10: rangestore.LinkCommand.reset_inbox:type_name -> rangestore.ResetInbox
+	15, // 11: rangestore.LinkCommand.release_pages:type_name -> rangestore.ReleasePages
+	7,  // 12: rangestore.LinkCommand.skip_version:type_name -> rangestore.VersionKey
+	16, // 13: rangestore.LinkCommand.prepare_page:type_name -> rangestore.PageSlice
+	20, // 14: rangestore.LinkCommand.seal_copy:type_name -> rangestore.SealCopy
+	16, // 15: rangestore.LinkCommand.apply_page:type_name -> rangestore.PageSlice
+	21, // 16: rangestore.LinkCommand.drop_copies:type_name -> rangestore.DropCopies
+	22, // 17: rangestore.LinkCommand.resolve_diverged:type_name -> rangestore.ResolveDiverged
+	17, // 18: rangestore.LinkCommand.open_prefetch:type_name -> rangestore.OpenPrefetch
+	19, // 19: rangestore.LinkCommand.merge_rereads:type_name -> rangestore.MergeRereads
+	33, // 20: rangestore.LinkCommand.record_skips:type_name -> rangestore.RecordSkips
+	8,  // 21: rangestore.AppendPages.pages:type_name -> rangestore.InboxPage
+	18, // 22: rangestore.SealCopy.target:type_name -> rangestore.CopyTarget
+	7,  // 23: rangestore.DropCopies.versions:type_name -> rangestore.VersionKey
+	7,  // 24: rangestore.ResolveDiverged.versions:type_name -> rangestore.VersionKey
+	2,  // 25: rangestore.ResolveDiverged.resolution:type_name -> rangestore.Resolution
+	24, // 26: rangestore.LinkQuery.list_copies:type_name -> rangestore.ListLinkRecords
+	24, // 27: rangestore.LinkQuery.list_diverged:type_name -> rangestore.ListLinkRecords
+	34, // 28: rangestore.LinkQuery.list_skips:type_name -> rangestore.ListSkips
+	7,  // 29: rangestore.ListedCopy.version:type_name -> rangestore.VersionKey
+	9,  // 30: rangestore.ListedCopy.record:type_name -> rangestore.CopyRecord
+	7,  // 31: rangestore.DivergedVersion.version:type_name -> rangestore.VersionKey
+	11, // 32: rangestore.DivergedVersion.record:type_name -> rangestore.DivergedRecord
+	6,  // 33: rangestore.LinkResult.control:type_name -> rangestore.LinkControl
+	8,  // 34: rangestore.LinkResult.page:type_name -> rangestore.InboxPage
+	25, // 35: rangestore.LinkResult.copy_states:type_name -> rangestore.CopyState
+	26, // 36: rangestore.LinkResult.copies:type_name -> rangestore.ListedCopy
+	27, // 37: rangestore.LinkResult.diverged_versions:type_name -> rangestore.DivergedVersion
+	35, // 38: rangestore.LinkResult.skipped_versions:type_name -> rangestore.SkippedVersion
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_link_proto_init() }
@@ -2700,7 +2778,7 @@ func file_link_proto_init() {
 	}
 	file_feed_proto_init()
 	file_import_proto_init()
-	file_link_proto_msgTypes[8].OneofWrappers = []any{
+	file_link_proto_msgTypes[9].OneofWrappers = []any{
 		(*LinkCommand_AppendPages)(nil),
 		(*LinkCommand_ResetInbox)(nil),
 		(*LinkCommand_ReleasePages)(nil),
@@ -2715,7 +2793,7 @@ func file_link_proto_init() {
 		(*LinkCommand_MergeRereads)(nil),
 		(*LinkCommand_RecordSkips)(nil),
 	}
-	file_link_proto_msgTypes[19].OneofWrappers = []any{
+	file_link_proto_msgTypes[20].OneofWrappers = []any{
 		(*LinkQuery_GetControl)(nil),
 		(*LinkQuery_ReadPageAfter)(nil),
 		(*LinkQuery_ListCopies)(nil),
@@ -2728,7 +2806,7 @@ func file_link_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_link_proto_rawDesc), len(file_link_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -395,8 +395,10 @@ type VersionDetails struct {
 	ForeignId []byte `protobuf:"bytes,743,opt,name=foreign_id,json=foreignId,proto3" json:"foreign_id,omitempty"`
 	// A client has set the tags of an imported version while its bucket was rereading. From cluster version 6.
 	HasClientTags bool `protobuf:"varint,744,opt,name=has_client_tags,json=hasClientTags,proto3" json:"has_client_tags,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Change.time_us of a version that has arrived from a peer. From cluster version 6.
+	SourceCommitUs int64 `protobuf:"varint,790,opt,name=source_commit_us,json=sourceCommitUs,proto3" json:"source_commit_us,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *VersionDetails) Reset() {
@@ -476,6 +478,13 @@ func (x *VersionDetails) GetHasClientTags() bool {
 		return x.HasClientTags
 	}
 	return false
+}
+
+func (x *VersionDetails) GetSourceCommitUs() int64 {
+	if x != nil {
+		return x.SourceCommitUs
+	}
+	return 0
 }
 
 type UploadRecord struct {
@@ -845,7 +854,7 @@ const file_object_record_proto_rawDesc = "" +
 	"\n" +
 	"key_hashes\x18\x01 \x03(\aR\tkeyHashes\x12\x19\n" +
 	"\bdates_us\x18\x02 \x03(\x03R\adatesUs\x12(\n" +
-	"\x10unlisted_date_us\x18\x03 \x01(\x03R\x0eunlistedDateUs\"\xe9\x02\n" +
+	"\x10unlisted_date_us\x18\x03 \x01(\x03R\x0eunlistedDateUs\"\x94\x03\n" +
 	"\x0eVersionDetails\x12<\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x1c.rangestore.ObjectAttributesR\n" +
@@ -857,7 +866,8 @@ const file_object_record_proto_rawDesc = "" +
 	"isRestored\x12\x1e\n" +
 	"\n" +
 	"foreign_id\x18\xe7\x05 \x01(\fR\tforeignId\x12'\n" +
-	"\x0fhas_client_tags\x18\xe8\x05 \x01(\bR\rhasClientTags\"\x95\x03\n" +
+	"\x0fhas_client_tags\x18\xe8\x05 \x01(\bR\rhasClientTags\x12)\n" +
+	"\x10source_commit_us\x18\x96\x06 \x01(\x03R\x0esourceCommitUs\"\x95\x03\n" +
 	"\fUploadRecord\x12&\n" +
 	"\x0finitiated_at_us\x18\x01 \x01(\x03R\rinitiatedAtUs\x12.\n" +
 	"\x13initiated_uptime_us\x18\x02 \x01(\x03R\x11initiatedUptimeUs\x124\n" +

@@ -113,6 +113,7 @@ func (m *VersionDetails) CloneVT() *VersionDetails {
 	r.RequestedRetention = m.RequestedRetention.CloneVT()
 	r.IsRestored = m.IsRestored
 	r.HasClientTags = m.HasClientTags
+	r.SourceCommitUs = m.SourceCommitUs
 	if rhs := m.ForeignId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -417,6 +418,9 @@ func (this *VersionDetails) EqualVT(that *VersionDetails) bool {
 		return false
 	}
 	if this.HasClientTags != that.HasClientTags {
+		return false
+	}
+	if this.SourceCommitUs != that.SourceCommitUs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -903,6 +907,13 @@ func (m *VersionDetails) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SourceCommitUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SourceCommitUs))
+		i--
+		dAtA[i] = 0x31
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.HasClientTags {
 		i--
@@ -1427,6 +1438,9 @@ func (m *VersionDetails) SizeVT() (n int) {
 	}
 	if m.HasClientTags {
 		n += 3
+	}
+	if m.SourceCommitUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SourceCommitUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2645,6 +2659,25 @@ func (m *VersionDetails) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasClientTags = bool(v != 0)
+		case 790:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceCommitUs", wireType)
+			}
+			m.SourceCommitUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SourceCommitUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -189,6 +189,8 @@ func (m *VersionTrace) CloneVT() *VersionTrace {
 	r.Created = m.Created.CloneVT()
 	r.Removed = m.Removed.CloneVT()
 	r.IsNull = m.IsNull
+	r.SourceCreatedUs = m.SourceCreatedUs
+	r.SourceRemovedUs = m.SourceRemovedUs
 	if rhs := m.ContentId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -443,6 +445,12 @@ func (this *VersionTrace) EqualVT(that *VersionTrace) bool {
 		return false
 	}
 	if string(this.ForeignId) != string(that.ForeignId) {
+		return false
+	}
+	if this.SourceCreatedUs != that.SourceCreatedUs {
+		return false
+	}
+	if this.SourceRemovedUs != that.SourceRemovedUs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -843,6 +851,20 @@ func (m *VersionTrace) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SourceRemovedUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SourceRemovedUs))
+		i--
+		dAtA[i] = 0x31
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.SourceCreatedUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SourceCreatedUs))
+		i--
+		dAtA[i] = 0x31
+		i--
+		dAtA[i] = 0xb0
+	}
 	if len(m.ForeignId) > 0 {
 		i -= len(m.ForeignId)
 		copy(dAtA[i:], m.ForeignId)
@@ -1095,6 +1117,12 @@ func (m *VersionTrace) SizeVT() (n int) {
 	l = len(m.ForeignId)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SourceCreatedUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SourceCreatedUs))
+	}
+	if m.SourceRemovedUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SourceRemovedUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2255,6 +2283,44 @@ func (m *VersionTrace) UnmarshalVT(dAtA []byte) error {
 				m.ForeignId = []byte{}
 			}
 			iNdEx = postIndex
+		case 790:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceCreatedUs", wireType)
+			}
+			m.SourceCreatedUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SourceCreatedUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 791:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceRemovedUs", wireType)
+			}
+			m.SourceRemovedUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SourceRemovedUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -62,7 +62,7 @@ func (a *appender) checkSpace() (mayAppend, mayScan bool) {
 	cursor, finished := a.control.cursor, a.progress.Offsets
 	changeSize := cursor.Offsets.GetChangeBytes() - finished.GetChangeBytes()
 	if a.isComplete {
-		hasCut := cursor.LastRound >= a.minRound && cursor.LastRound > a.progress.Cut.GetRound()
+		hasCut := cursor.LastRound >= a.minRound && cursor.LastRound > getFinishedRound(cursor, a.progress)
 		return changeSize < maxInboxSize || !hasCut, true
 	}
 	contentSize := cursor.Offsets.GetContentBytes() - finished.GetContentBytes()

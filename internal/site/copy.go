@@ -35,22 +35,23 @@ func DescribeVersion(key []byte, id *pb.VersionID) string {
 	return fmt.Sprintf("version %s of key %q", object.FormatVersionID(id), key)
 }
 
-// fetchPage seals the copies of a page. If the source has removed one of its versions, it returns the round of a cut after that.
-func (s *session) fetchPage(ctx context.Context, p *page) (minRound uint64, _ error) {
-	hasMissing, err := s.fetchCopies(ctx, p, false)
+// fetchPage seals the copies of a page, except those of the versions that the source has reclaimed.
+func (s *session) fetchPage(ctx context.Context, p *page) ([]omission, error) {
+	missing, err := s.fetchCopies(ctx, p, false)
 	if err != nil && ctx.Err() == nil && !errors.Is(err, object.Conflict) {
 		// The source may be reclaiming the bytes of a removed version, or another page with the version may have sealed its copy.
-		hasMissing, err = s.fetchCopies(ctx, p, true)
+		missing, err = s.fetchCopies(ctx, p, true)
 	}
-	if err != nil || !hasMissing {
-		return 0, err
+	if err != nil || len(missing) == 0 {
+		return listOmissions(p.changes, nil, 0), err
 	}
 	s.Monitor.NeedsSweep.NotifyWaiter()
 	_, cut, err := s.Source.WaitForCut(ctx)
-	return cut.GetRound(), err
+	return listOmissions(p.changes, missing, cut.GetRound()), err
 }
 
-func (s *session) fetchCopies(ctx context.Context, p *page, checksVersions bool) (hasMissing bool, _ error) {
+func (s *session) fetchCopies(ctx context.Context, p *page, checksVersions bool) (missing map[versionName]bool, _ error) {
+	missing = map[versionName]bool{}
 	needed, err := s.Replica.preparePage(ctx, p)
 	for len(needed) > 0 && err == nil {
 		request, partCount := &pb.SourceContents{ChecksVersions: checksVersions}, uint32(0)
@@ -65,14 +66,20 @@ func (s *session) fetchCopies(ctx context.Context, p *page, checksVersions bool)
 		}
 		var listed []*neededCopy
 		if listed, err = s.listParts(ctx, request, needed[:len(request.Contents)]); err == nil {
-			hasMissing, needed = hasMissing || len(listed) < len(request.Contents), needed[len(request.Contents):]
+			for _, copied := range needed[:len(request.Contents)] {
+				if len(copied.content.Parts) == 0 {
+					missing[getVersionName(copied.change)] = true
+				}
+			}
+			needed = needed[len(request.Contents):]
 			err = s.storeCopies(ctx, p.number, listed)
 		}
 	}
-	return hasMissing, err
+	return missing, err
 }
 
 func (r Replica) preparePage(ctx context.Context, p *page) (needed []*neededCopy, _ error) {
+	p = &page{number: p.number, changes: p.listCheckedChanges()}
 	states := make([]*pb.CopyState, len(p.changes))
 	err := r.visitSlices(p, func(key keys.RangeKey, slice *pb.PageSlice, index int) (*pb.Outcome, error) {
 		slice.Nonce = object.NewRandomID()
@@ -85,7 +92,7 @@ func (r Replica) preparePage(ctx context.Context, p *page) (needed []*neededCopy
 	})
 	isNeeded := map[versionName]bool{}
 	for index, change := range p.changes {
-		if name := (versionName{string(change.Key), change.Version.GetId().GetSequence()}); states[index].GetNeedsContent() && !isNeeded[name] {
+		if name := getVersionName(change); states[index].GetNeedsContent() && !isNeeded[name] {
 			needed, isNeeded[name] = append(needed, &neededCopy{change: change, state: states[index]}), true
 		}
 	}

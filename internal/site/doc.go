@@ -22,7 +22,8 @@
 //     a change, every later read reflects the cut that contains it. Diverged and skipped versions are excepted.
 //  2. A version has the ID, order, ETag, date, parts, checksum, headers, tags and lock of its source.
 //  3. No change weakens an active retention or removes a locked version. Only its release lifts a legal hold.
-//  4. If the source has removed a version before it was fetched, no cut that has the version is released.
+//  4. If the source has removed a version before it was fetched, no cut that has the version is released: only one after its
+//     removal in the feed, or one that was opened after the fetch.
 //  5. An incomplete bucket releases each page by itself. It becomes complete at the cut that ends a scan of all keys.
 //
 // # Imports

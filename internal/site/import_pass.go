@@ -150,8 +150,8 @@ var errInboxEmpty = errors.New("the last page is finished")
 // runSession finishes the pages of the inbox, and with listsSource also those of the remaining keys. It returns the control record then.
 func (i *Importer) runSession(ctx context.Context, control controlRecord, listsSource bool) (controlRecord, error) {
 	s := i.makePuller().newSession(control)
-	s.sealCopies = func(ctx context.Context, p *page) (uint64, error) {
-		return 0, i.fetchPage(ctx, control.cursor.Import, p)
+	s.sealCopies = func(ctx context.Context, p *page) ([]omission, error) {
+		return nil, i.fetchPage(ctx, control.cursor.Import, p)
 	}
 	a := newImportAppender(i, s, control)
 	err := s.runPipeline(ctx, func(ctx context.Context) error {

@@ -74,7 +74,7 @@ func (m *Monitor) GetStatus(nowUs int64) *pb.PullStatus {
 	defer m.mutex.Unlock()
 	cursor, progress := m.control.cursor, m.control.progress
 	status := &pb.PullStatus{
-		IsScanning: cursor.GetPosition() != nil && (cursor.Scan != nil || cursor.MinRound > progress.GetCut().GetRound()),
+		IsScanning: cursor.GetPosition() != nil && (cursor.Scan != nil || cursor.MinRound != 0 && cursor.ScanId != progress.GetScanId()),
 		Cut:        progress.GetCut(), CutEpoch: progress.GetEpoch(),
 		PendingBytes: max(0, cursor.GetOffsets().GetContentBytes()-progress.GetOffsets().GetContentBytes()),
 	}

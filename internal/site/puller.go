@@ -53,11 +53,15 @@ func (p *Puller) PrepareInbox(ctx context.Context, epoch uint32, startPosition *
 		return err
 	}
 	cursor := &pb.PullCursor{Position: startPosition, ScanId: p.Link.ScanId, Epoch: epoch, RecoveryNumber: p.RecoveryNumber}
+	position, cut, err := p.Source.WaitForCut(ctx)
+	if err != nil {
+		return err
+	}
 	if startPosition == nil || !IsComplete(p.Link, p.RecoveryNumber) {
-		if cursor.Position, _, err = p.Source.WaitForCut(ctx); err != nil {
-			return err
-		}
-		cursor.Scan, cursor.ScanId = &pb.ScanPosition{}, object.NewRandomID()
+		cursor.Position, cursor.Scan, cursor.ScanId = position, &pb.ScanPosition{}, object.NewRandomID()
+	} else {
+		// The promotion has added the diverged versions to the feed in key order, so an earlier cut can have a manifest without its image.
+		cursor.MinRound = cut.Round
 	}
 	return p.resetInbox(ctx, control, cursor)
 }
@@ -178,23 +182,23 @@ type session struct {
 	// lastPage is the last page that the session has appended, or 0.
 	lastPage atomic.Uint64
 	// sealCopies is fetchPage, or its counterpart of an import.
-	sealCopies func(context.Context, *page) (minRound uint64, _ error)
+	sealCopies func(context.Context, *page) ([]omission, error)
 
 	mutex sync.Mutex
-	// progress is that of the last finished release. minRound also covers the pages that were fetched since.
+	// progress is that of the last finished release. omitted and minRound also cover the pages that were fetched since.
 	progress     *pb.PullProgress
 	finishedPage uint64
+	omitted      omissionTracker
 	minRound     uint64
 }
 
 // pageFetch is the fetching of the copies of one page. The other fields are valid once done is closed.
 type pageFetch struct {
-	number uint64
-	header *pb.PageHeader
-	done   chan struct{}
-	// minRound is that of a cut without the versions that the source no longer has.
-	minRound uint64
-	err      error
+	number    uint64
+	header    *pb.PageHeader
+	done      chan struct{}
+	omissions []omission
+	err       error
 }
 
 func (f *pageFetch) hasSucceeded() bool {
@@ -209,13 +213,21 @@ func (f *pageFetch) hasSucceeded() bool {
 func (p *Puller) newSession(control controlRecord) *session {
 	return &session{
 		Puller: p, start: control, isComplete: IsComplete(p.Link, p.RecoveryNumber), appended: wakeup.NewSignal(), finished: wakeup.NewSignal(),
-		progress: control.progress, finishedPage: control.FinishedPage, minRound: control.progress.MinRound,
+		progress: control.progress, finishedPage: control.FinishedPage, omitted: omissionTracker{rounds: map[versionName]uint64{}},
 	}
 }
 
 func (p *Puller) runSession(ctx context.Context, control controlRecord) error {
 	s := p.newSession(control)
 	s.sealCopies = s.fetchPage
+	// Only an incomplete bucket releases pages with an omitted version. The stored round can be of a former feed, and so of any size.
+	if !s.isComplete && control.progress.MinRound != 0 {
+		_, cut, err := p.Source.WaitForCut(ctx)
+		if err != nil {
+			return err
+		}
+		s.omitted.untrackedRound = cut.Round
+	}
 	return s.runPipeline(ctx, (&appender{session: s, control: control}).runAppends)
 }
 
@@ -256,7 +268,7 @@ func (s *session) runFetches(ctx context.Context, group *errgroup.Group, fetches
 		if number = p.number; !s.IsPaused {
 			group.Go(func() error {
 				defer close(fetch.done)
-				fetch.minRound, fetch.err = s.sealCopies(ctx, p)
+				fetch.omissions, fetch.err = s.sealCopies(ctx, p)
 				return nil // The earlier pages are released before the error ends the session.
 			})
 		}
@@ -308,11 +320,13 @@ func (s *session) runReleases(ctx context.Context, fetches <-chan *pageFetch) (e
 func (s *session) makeProgress(previous *pb.PullProgress, fetch *pageFetch) *pb.PullProgress {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.minRound = max(s.minRound, fetch.minRound)
+	s.minRound = s.omitted.addPage(fetch.omissions)
 	progress, cursor := previous.CloneVT(), s.start.cursor
 	progress.MinRound, progress.Offsets = s.minRound, fetch.header.Offsets
 	if cut := fetch.header.Cut; cut != nil && cut.Round >= s.minRound {
 		progress.Cut, progress.ScanId, progress.Epoch, progress.RecoveryNumber = cut, cursor.ScanId, cursor.Epoch, cursor.RecoveryNumber
+		s.omitted.clearOmissions()
+		progress.MinRound = 0
 	} else if s.isComplete {
 		return nil
 	}

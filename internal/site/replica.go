@@ -71,6 +71,14 @@ func decodeControl(control *pb.LinkControl, err error) (controlRecord, error) {
 	return record, nil
 }
 
+// getFinishedRound returns the round of the last finished cut, or 0 if that precedes the reset of the inbox, and so may be of another feed.
+func getFinishedRound(cursor *pb.PullCursor, progress *pb.PullProgress) uint64 {
+	if progress.GetEpoch() != cursor.GetEpoch() || progress.GetScanId() != cursor.GetScanId() {
+		return 0
+	}
+	return progress.GetCut().GetRound()
+}
+
 // encodeMessage cannot fail, because it marshals into a buffer of the computed size.
 func encodeMessage(message interface{ MarshalVT() ([]byte, error) }) []byte {
 	encoded, _ := message.MarshalVT()
@@ -93,10 +101,41 @@ func (r Replica) changeControl(ctx context.Context, command *pb.LinkCommand) (co
 	return decodeControl(outcome.GetLink().GetControl(), err)
 }
 
-// SkipVersion makes the link omit a version.
+// SkipVersion makes the link omit a version. The ID null means the first such version that the inbox has for the key, and no later one.
 func (r Replica) SkipVersion(ctx context.Context, version *pb.VersionKey) error {
+	if string(version.ForeignId) == object.NullVersionID {
+		sequence, err := r.findNullSequence(ctx, version.ObjectKey)
+		if err != nil {
+			return err
+		}
+		version = &pb.VersionKey{ObjectKey: version.ObjectKey, Sequence: sequence, ForeignId: version.ForeignId}
+	}
 	_, err := r.changeControl(ctx, &pb.LinkCommand{Operation: &pb.LinkCommand_SkipVersion{SkipVersion: version}})
 	return err
+}
+
+// findNullSequence returns the first null version of objectKey that can block the link, or else one that is skipped already.
+func (r Replica) findNullSequence(ctx context.Context, objectKey []byte) (uint64, error) {
+	control, err := r.readControl(ctx)
+	if err != nil {
+		return 0, err
+	}
+	for p := (&page{number: control.FinishedPage}); p != nil; {
+		for _, change := range p.listCheckedChanges() {
+			if id := change.Version.GetId(); id.GetIsNull() && bytes.Equal(change.Key, objectKey) && change.Type != pb.ChangeType_CHANGE_TYPE_ABSENT {
+				return id.Sequence, nil
+			}
+		}
+		if p, err = r.readPageAfter(ctx, p.number, control); err != nil {
+			return 0, err
+		}
+	}
+	for _, skipped := range control.SkippedVersions {
+		if bytes.Equal(skipped.ObjectKey, objectKey) && string(skipped.ForeignId) == object.NullVersionID {
+			return skipped.Sequence, nil
+		}
+	}
+	return 0, object.NewError(object.NoSuchVersion, "no null version of key %q is waiting to be copied", objectKey)
 }
 
 // resetInbox drops the pages. control has no unfinished release. keptPassNumber is as in pb.ResetInbox.
@@ -120,15 +159,33 @@ type page struct {
 	number  uint64
 	header  *pb.PageHeader
 	changes []*pb.Change
+	// unchecked has the changes that stand in for those of skipped versions. They are applied, but not prepared.
+	unchecked map[*pb.Change]bool
 }
 
-// readPageAfter returns nil at the end of the inbox. It omits the changes of the versions that control skips.
+// listCheckedChanges returns the changes that can block the link.
+func (p *page) listCheckedChanges() []*pb.Change {
+	return slices.DeleteFunc(slices.Clone(p.changes), func(change *pb.Change) bool { return p.unchecked[change] })
+}
+
+// reduceSkippedChange removes the content and the retention from change. If the version is here, its holds, its tags
+// and its removal still arrive, and it becomes diverged if it differs.
+func reduceSkippedChange(change *pb.Change) {
+	if object.AddsVersion(change) {
+		change.Type = pb.ChangeType_CHANGE_TYPE_ABSENT
+	}
+	if attributes := change.Version.Attributes; attributes != nil {
+		attributes.Retention = nil
+	}
+}
+
+// readPageAfter returns nil at the end of the inbox. It reduces the changes of the versions that control skips.
 func (r Replica) readPageAfter(ctx context.Context, number uint64, control controlRecord) (*page, error) {
 	result, err := r.runQuery(ctx, r.makeKey(nil), &pb.LinkQuery{Operation: &pb.LinkQuery_ReadPageAfter{ReadPageAfter: number}})
 	if result.GetPage() == nil {
 		return nil, err
 	}
-	read := &page{number: result.Page.Number, header: &pb.PageHeader{}}
+	read := &page{number: result.Page.Number, header: &pb.PageHeader{}, unchecked: map[*pb.Change]bool{}}
 	if err := read.header.UnmarshalVT(result.Page.Header); err != nil {
 		return nil, fmt.Errorf("decode the header of page %d: %w", read.number, err)
 	}
@@ -137,15 +194,17 @@ func (r Replica) readPageAfter(ctx context.Context, number uint64, control contr
 		if err := change.UnmarshalVT(encoded); err != nil {
 			return nil, fmt.Errorf("decode a change of page %d: %w", read.number, err)
 		}
-		if !slices.ContainsFunc(control.SkippedVersions, func(skipped *pb.VersionKey) bool { return namesVersion(skipped, change) }) {
-			read.changes = append(read.changes, change)
+		if slices.ContainsFunc(control.SkippedVersions, func(skipped *pb.VersionKey) bool { return namesVersion(skipped, change) }) {
+			reduceSkippedChange(change)
+			read.unchecked[change] = true
 		}
+		read.changes = append(read.changes, change)
 	}
 	slices.SortStableFunc(read.changes, func(left, right *pb.Change) int { return bytes.Compare(left.Key, right.Key) })
 	return read, nil
 }
 
-// namesVersion takes sequence 0 for the null version.
+// namesVersion takes sequence 0, which an earlier release has stored, for any null version.
 func namesVersion(version *pb.VersionKey, change *pb.Change) bool {
 	id := change.Version.GetId()
 	if len(id.GetForeignId()) > 0 {

@@ -14,8 +14,9 @@ import (
 const (
 	// MaxPageChangeCount is the number of changes that a Source should return at once.
 	MaxPageChangeCount = 4096
-	// maxLocalChangeCount bounds the versions that are read here for one page of the source.
+	// No further versions are read here for one page of the source after either limit. The size keeps their difference within one command.
 	maxLocalChangeCount = 2 * MaxPageChangeCount
+	maxLocalChangeSize  = 2 << 20
 )
 
 // scanPoint orders the changes of a scan. Consumed ETags have sequence 0.
@@ -75,12 +76,14 @@ func limitScanPage(scanned *pb.ScanPage, position *pb.ScanPosition, maxContentSi
 func (r Replica) compareScanPage(ctx context.Context, position *pb.ScanPosition, source *pb.ScanPage) (*pb.ScanPage, error) {
 	end, difference := getPageEnd(source), &pb.ScanPage{NextPosition: source.NextPosition}
 	local := &pb.ScanPage{NextPosition: position}
-	for isFirst := true; isFirst || compareScanPoints(getPageEnd(local), end) < 0 && len(local.Changes) < maxLocalChangeCount; isFirst = false {
+	for size, continues := 0, true; continues; {
 		scanned, err := r.getFeed().ScanVersions(ctx, r.BucketID, local.NextPosition, MaxPageChangeCount)
 		if err != nil {
 			return nil, err
 		}
 		local.Changes, local.NextPosition = append(local.Changes, scanned.Changes...), scanned.NextPosition
+		size += scanned.SizeVT()
+		continues = compareScanPoints(getPageEnd(local), end) < 0 && len(local.Changes) < maxLocalChangeCount && size < maxLocalChangeSize
 	}
 	if localEnd := getPageEnd(local); compareScanPoints(localEnd, end) < 0 {
 		end, difference.NextPosition = localEnd, local.NextPosition

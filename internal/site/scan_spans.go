@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -97,6 +98,11 @@ func (a *appender) readScanSteps(ctx context.Context, scans []*pb.ScanPosition) 
 			source, err := a.Source.ScanVersions(ctx, scan)
 			if err != nil {
 				return err
+			}
+			if source.HoldsDeletions {
+				// Until its operator has dealt with the loss, the last cut is the only state that is known to be consistent.
+				return object.NewError(object.InvalidBucketState, "the primary has run `rangestore recover`, so it may have a manifest whose image it has lost; "+
+					"check the backups there, and then run `rangestore range resume-deletions` there")
 			}
 			steps[index].densePrefix = getDensePrefix(source)
 			steps[index].difference, err = a.Replica.compareScanPage(ctx, scan, limitScanPage(source, scan, maxScanLeadContentSize/int64(len(scans))))

@@ -16,6 +16,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
+
+	"github.com/rangestore/rangestore/internal/object"
 )
 
 const (
@@ -28,11 +30,44 @@ const (
 type siteLoad struct {
 	t     *testing.T
 	sites []*testSite
-	// These two are set before the event that ends a promise.
-	mayHaveTwoWinners, mayHaveLostWrites  atomic.Bool
+	// isRecovering is set while the primary runs `recover`.
+	isRecovering                          atomic.Bool
 	winCount, restoreCount, mutationCount atomic.Int64
-	// images maps the version ID of each acknowledged image to its key, and winners an ETag to the image of the write that has replaced it.
+	// images maps the version ID of each acknowledged image to its key, and winners an ETag to the manifestWrite that has replaced it.
 	images, winners sync.Map
+	// doubtfulImages has the version IDs of the images that a recovery may have lost, and forcedEpochs the epochs that a forced promotion has ended.
+	doubtfulImages, forcedEpochs sync.Map
+}
+
+// excuseLostWrites follows a recovery of the primary. Every promise holds again for the later writes.
+func (l *siteLoad) excuseLostWrites() {
+	for id := range l.images.Range {
+		l.doubtfulImages.Store(id, nil)
+	}
+	l.winners.Clear()
+	l.isRecovering.Store(false)
+}
+
+func (l *siteLoad) mayHaveLostImage(versionID string) bool {
+	isRecovering := l.isRecovering.Load()
+	_, isDoubtful := l.doubtfulImages.Load(versionID)
+	return isRecovering || isDoubtful
+}
+
+// manifestWrite is a conditional write that has succeeded.
+type manifestWrite struct {
+	imageID string
+	epoch   uint32
+}
+
+// mayBothWin reports whether a forced promotion or a recovery can have lost one of two writes.
+func (l *siteLoad) mayBothWin(first, second manifestWrite) bool {
+	for epoch := min(first.epoch, second.epoch); epoch < max(first.epoch, second.epoch); epoch++ {
+		if _, isForced := l.forcedEpochs.Load(epoch); isForced {
+			return true
+		}
+	}
+	return l.isRecovering.Load()
 }
 
 func newSiteLoad(t *testing.T, sites ...*testSite) *siteLoad { return &siteLoad{t: t, sites: sites} }
@@ -72,12 +107,16 @@ func (l *siteLoad) backUpImage(ctx context.Context, client *s3.Client) {
 	if current, err := client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: new(bucket), Key: update.Key}); err == nil {
 		update.IfMatch, update.IfNoneMatch = current.ETag, nil
 	}
-	if _, err := client.PutObject(ctx, update); err != nil || update.IfMatch == nil {
+	manifest, err := client.PutObject(ctx, update)
+	if err != nil || update.IfMatch == nil {
 		return
 	}
 	l.winCount.Add(1)
-	if other, found := l.winners.LoadOrStore(*update.IfMatch, *image.VersionId); found && !l.mayHaveTwoWinners.Load() && !l.mayHaveLostWrites.Load() {
-		l.t.Errorf("the manifests of %s and %s have both replaced ETag %s", other, *image.VersionId, *update.IfMatch)
+	sequence, _ := object.ParseLocalID(*manifest.VersionId)
+	epoch, _ := object.SplitVersionSequence(sequence)
+	write := manifestWrite{*image.VersionId, epoch}
+	if other, found := l.winners.Swap(*update.IfMatch, write); found && !l.mayBothWin(other.(manifestWrite), write) {
+		l.t.Errorf("the manifests of %s and %s have both replaced ETag %s", other.(manifestWrite).imageID, *image.VersionId, *update.IfMatch)
 	}
 }
 
@@ -99,7 +138,7 @@ func (l *siteLoad) restoreImage(ctx context.Context, client *s3.Client) {
 	key, versionID, _ := strings.Cut(string(content), " ")
 	_, err = client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: new(bucket), Key: &key, VersionId: &versionID})
 	_, isAbsent := errors.AsType[*types.NotFound](err)
-	if failure, _ := errors.AsType[*smithyhttp.ResponseError](err); isAbsent && !isIncomplete(failure.Response) && !l.mayHaveLostWrites.Load() {
+	if failure, _ := errors.AsType[*smithyhttp.ResponseError](err); isAbsent && !isIncomplete(failure.Response) && !l.mayHaveLostImage(versionID) {
 		l.t.Errorf("manifest %s at %s names the absent image %s", *manifest.VersionId, *client.Options().BaseEndpoint, content)
 	} else if err == nil {
 		l.restoreCount.Add(1)
@@ -151,7 +190,7 @@ func (l *siteLoad) mutateObject(ctx context.Context, client *s3.Client) {
 func (l *siteLoad) requireLockedImages(site *testSite) {
 	imageCount := 0
 	for id, key := range l.images.Range {
-		if imageCount++; !l.mayHaveLostWrites.Load() && !site.hasVersion(key.(string), new(id.(string))) {
+		if imageCount++; !l.mayHaveLostImage(id.(string)) && !site.hasVersion(key.(string), new(id.(string))) {
 			l.t.Errorf("site %s lacks the acknowledged image %s %s", site.name, key, id)
 		}
 	}

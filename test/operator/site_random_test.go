@@ -34,7 +34,7 @@ type siteEvents struct {
 	primary, secondary *testSite
 	load               *siteLoad
 	unusedEndpoint     string
-	hasForcedPromotion bool
+	mayHaveLostWrites  bool
 }
 
 func (e *siteEvents) chooseSite() *testSite {
@@ -84,8 +84,8 @@ func (e *siteEvents) switchOver() {
 // forcePromotion lets both sites accept writes for a while.
 func (e *siteEvents) forcePromotion() {
 	e.secondary.waitForLink("the secondary is complete", func(link admin.LinkOutput) bool { return link.IsComplete })
-	e.load.mayHaveTwoWinners.Store(true)
-	e.hasForcedPromotion = true
+	e.load.forcedEpochs.Store(e.primary.getLink().Epoch, nil)
+	e.mayHaveLostWrites = true
 	restoreLink := e.cutLink()
 	e.sleepRandomly()
 	e.secondary.promoteBucket("--force")
@@ -111,7 +111,11 @@ func (e *siteEvents) rollBack() {
 // recoverSite rebuilds a site from its archive, which lacks the last writes.
 func (e *siteEvents) recoverSite(site *testSite) {
 	o := &failureFixture{T: e.T, cluster: site.cluster}
-	e.load.mayHaveLostWrites.Store(e.load.mayHaveLostWrites.Load() || site == e.primary)
+	if site == e.primary {
+		e.mayHaveLostWrites = true
+		e.load.isRecovering.Store(true)
+		defer e.load.excuseLostWrites()
+	}
 	e.sleepRandomly()
 	eraseNodes(e.T, site.cluster, "metadata-0")
 	o.runRecover()
@@ -120,16 +124,37 @@ func (e *siteEvents) recoverSite(site *testSite) {
 
 var etagPattern = regexp.MustCompile(`"[0-9a-f]{32}(-\d+)?"`)
 
-// describeBucket omits the ETags once a write may have been lost. That write may have consumed one at its site only;
-// see docs/operate/sites.md.
-func (e *siteEvents) describeBucket(site *testSite) []string {
-	lines := site.describeBucket()
-	for index, line := range lines {
-		if e.hasForcedPromotion || e.load.mayHaveLostWrites.Load() {
-			lines[index] = etagPattern.ReplaceAllString(line, "")
+// hasReplacedHeadETag reports whether the current version of key shows another ETag without its version ID than with it.
+func (s *testSite) hasReplacedHeadETag(key string) bool {
+	versionID := s.getHeader(key, "x-amz-version-id")
+	output, err := s.client.HeadObject(s.Context(), &s3.HeadObjectInput{Bucket: new(bucket), Key: &key, VersionId: &versionID})
+	require.NoError(s, err)
+	return *output.ETag != s.getHeader(key, "etag")
+}
+
+// requireEqualSites allows two differences of ETags, and only after a lost write; see docs/operate/site-failover.md. That write has
+// replaced the ETag of a version that is now locked and diverged, or has won at one site against that of a current version.
+func (e *siteEvents) requireEqualSites() {
+	expected, actual, diverged := e.primary.describeBucket(), e.secondary.describeBucket(), e.secondary.listDiverged()
+	remainingDiverged, key := maps.Clone(diverged), ""
+	for index := range min(len(expected), len(actual)) {
+		fields := strings.Fields(expected[index])
+		isCurrent := fields[0] == "current"
+		if !isCurrent {
+			key = fields[0]
+		}
+		if expected[index] == actual[index] || !e.mayHaveLostWrites {
+			continue
+		}
+		if isCurrent && (e.primary.hasReplacedHeadETag(key) || e.secondary.hasReplacedHeadETag(key) ||
+			diverged[e.secondary.getHeader(key, "x-amz-version-id")] == "lock") || !isCurrent && diverged[fields[1]] == "lock" {
+			e.Logf("a lost write has left two ETags: %.60s", expected[index])
+			delete(remainingDiverged, fields[1])
+			expected[index], actual[index] = etagPattern.ReplaceAllString(expected[index], ""), etagPattern.ReplaceAllString(actual[index], "")
 		}
 	}
-	return lines
+	require.Equal(e, expected, actual)
+	require.Empty(e, remainingDiverged)
 }
 
 // Clients write to both sites throughout. A failure prints the events, which the seed repeats; the clients' timing differs.
@@ -176,8 +201,7 @@ func TestSitesConvergeAfterRandomEvents(t *testing.T) {
 		e.switchOver()
 	}
 	e.primary.runSite("wait", bucket, "--timeout", testTimeout.String())
-	require.Equal(t, e.describeBucket(e.primary), e.describeBucket(e.secondary))
-	require.Empty(t, e.secondary.listDiverged())
+	e.requireEqualSites()
 	e.load.requireLockedImages(e.secondary)
 }
 

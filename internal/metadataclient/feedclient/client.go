@@ -73,7 +73,7 @@ func (c Client) WaitForCut(ctx context.Context, bucketID uint64) (*pb.FeedPositi
 }
 
 // ReadChanges returns the changes from request.Position. At the end of the feed it waits up to timeout for another segment,
-// which may hold only a cut.
+// which may hold only a cut. It requests that cut if the feed ends without one, because no outbox may be left to do so.
 func (c Client) ReadChanges(
 	ctx context.Context, bucketID uint64, request *pb.ReadSegments, timeout time.Duration,
 ) (*pb.ChangePage, error) {
@@ -85,7 +85,13 @@ func (c Client) ReadChanges(
 		}
 		next, delay := result.NextPosition, min(changePollBackoff.GetDelay(pollCount), time.Until(deadline))
 		isTruncated := next != nil && next.SegmentNumber < result.Control.NextNumber
-		if isTruncated || !next.EqualVT(request.Position) || delay <= 0 || clock.WaitForDuration(ctx, delay) != nil {
+		waits := !isTruncated && next.EqualVT(request.Position) && delay > 0
+		if waits && pollCount == 0 && result.Control.LastCut == nil {
+			if _, err := c.RequestRound(ctx, bucketID); err != nil {
+				return nil, err
+			}
+		}
+		if !waits || clock.WaitForDuration(ctx, delay) != nil {
 			page := &pb.ChangePage{Cuts: result.Cuts, NextPosition: next, IsTruncated: isTruncated, Round: result.Control.Round}
 			page.Changes, err = decodeChanges(result.Changes)
 			return page, err
@@ -104,7 +110,7 @@ func (c Client) ScanVersions(ctx context.Context, bucketID uint64, position *pb.
 	if err != nil {
 		return nil, err
 	}
-	page := &pb.ScanPage{}
+	page := &pb.ScanPage{HoldsDeletions: result.HoldsDeletions}
 	if bytes.Compare(result.NextKey, span.End) < 0 {
 		_, objectKey, _ := keys.RangeKey(result.NextKey).ParseObjectKey()
 		page.NextPosition = &pb.ScanPosition{Key: objectKey, Suffix: result.NextSuffix, EndKey: position.GetEndKey()}
