@@ -66,7 +66,11 @@ func (c *verifyCommand) Run(ctx context.Context) error {
 		for _, failure := range result.Failures {
 			fmt.Printf("%q version %s: %s\n", failure.Key, failure.VersionID, failure.Error)
 		}
-		fmt.Printf("%d of %d versions are intact.\n", result.VersionCount-result.FailureCount, result.VersionCount)
+		existingCount := result.VersionCount - result.DeletedCount
+		fmt.Printf("%d of %d versions are intact.\n", existingCount-result.FailureCount, existingCount)
+		if result.DeletedCount > 0 {
+			fmt.Printf("%d more were deleted during the verification, and not read.\n", result.DeletedCount)
+		}
 		if result.UnencryptedCount > 0 {
 			fmt.Printf("%d are unencrypted, because the first release wrote them. A copy is encrypted.\n", result.UnencryptedCount)
 		}
@@ -75,7 +79,7 @@ func (c *verifyCommand) Run(ctx context.Context) error {
 		}
 	})
 	if err == nil && result.FailureCount > 0 {
-		err = fmt.Errorf("bucket %q: %d of %d versions are damaged or unreadable", c.Bucket, result.FailureCount, result.VersionCount)
+		err = fmt.Errorf("bucket %q: %d of %d versions are damaged or unreadable", c.Bucket, result.FailureCount, result.VersionCount-result.DeletedCount)
 	}
 	return err
 }

@@ -219,7 +219,9 @@ func (r *ObjectReader) peekBytes() ([]byte, error) {
 				r.gateway.volumes.ReportUnreadableChunk(first.address, &pb.ChunkOwner{RangeKey: r.key, ContentId: r.contentID, PartNumber: first.partNumber})
 			}
 		}
-		r.err = clustercall.ConvertVolumeError("read chunk", first.err)
+		if r.err = clustercall.ConvertVolumeError("read chunk", first.err); errors.Is(first.err, volume.ErrLookupFailed) {
+			r.err = errors.Join(r.err, volume.ErrLookupFailed)
+		}
 		return nil, r.err
 	}
 	return first.slices[0].Bytes, nil

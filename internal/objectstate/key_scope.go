@@ -67,6 +67,24 @@ func RequestsRound(view statemachine.View, key keys.RangeKey, encoded []byte) bo
 	return r.releaseView() == nil && feedErr == nil
 }
 
+// OmitsVersionTag reports whether an encoded query selects a version that has a tag by its sequence alone.
+func OmitsVersionTag(view statemachine.View, key keys.RangeKey, encoded []byte) bool {
+	query := &pb.Query{}
+	if key.GetSpace() != keys.SpaceObject || query.UnmarshalVT(encoded) != nil {
+		return false
+	}
+	id := query.GetGetObject().GetVersion()
+	if id.GetSequence() == 0 || id.Tag != 0 {
+		return false
+	}
+	r, err := newViewReader(view)
+	if err != nil {
+		return false // RunQuery reports the error.
+	}
+	v := r.getVersion(key, id.Sequence)
+	return r.releaseView() == nil && v != nil && v.tag != 0
+}
+
 // hasAnyField reports whether an encoded message has one of numbers before its first malformed field.
 func hasAnyField(encoded []byte, numbers ...protowire.Number) bool {
 	for {

@@ -479,10 +479,12 @@ func (x *RangeReport) GetFailedStoreIds() []uint64 {
 
 // RangeRequest is served by the leader of the range that contains key.
 type RangeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Kind          RequestKind            `protobuf:"varint,1,opt,name=kind,proto3,enum=rangestore.RequestKind" json:"kind,omitempty"`
-	Key           []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
-	Body          []byte                 `protobuf:"bytes,3,opt,name=body,proto3" json:"body,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Kind  RequestKind            `protobuf:"varint,1,opt,name=kind,proto3,enum=rangestore.RequestKind" json:"kind,omitempty"`
+	Key   []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	Body  []byte                 `protobuf:"bytes,3,opt,name=body,proto3" json:"body,omitempty"`
+	// The highest cluster version that the caller of a query supports, or 0 if that is below 6.
+	CallerVersion uint32 `protobuf:"varint,4,opt,name=caller_version,json=callerVersion,proto3" json:"caller_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -536,6 +538,13 @@ func (x *RangeRequest) GetBody() []byte {
 		return x.Body
 	}
 	return nil
+}
+
+func (x *RangeRequest) GetCallerVersion() uint32 {
+	if x != nil {
+		return x.CallerVersion
+	}
+	return 0
 }
 
 type RangeResponse struct {
@@ -1123,11 +1132,12 @@ const file_range_proto_rawDesc = "" +
 	"suspension\x12\x1f\n" +
 	"\vis_diverged\x183 \x01(\bR\n" +
 	"isDiverged\x12(\n" +
-	"\x10failed_store_ids\x18\x06 \x03(\x04R\x0efailedStoreIds\"a\n" +
+	"\x10failed_store_ids\x18\x06 \x03(\x04R\x0efailedStoreIds\"\x88\x01\n" +
 	"\fRangeRequest\x12+\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x17.rangestore.RequestKindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x12\n" +
-	"\x04body\x18\x03 \x01(\fR\x04body\"\xb6\x01\n" +
+	"\x04body\x18\x03 \x01(\fR\x04body\x12%\n" +
+	"\x0ecaller_version\x18\x04 \x01(\rR\rcallerVersion\"\xb6\x01\n" +
 	"\rRangeResponse\x12\x12\n" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12\x1f\n" +
 	"\vis_redirect\x18\x02 \x01(\bR\n" +

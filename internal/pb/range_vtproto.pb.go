@@ -132,6 +132,7 @@ func (m *RangeRequest) CloneVT() *RangeRequest {
 	}
 	r := new(RangeRequest)
 	r.Kind = m.Kind
+	r.CallerVersion = m.CallerVersion
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -525,6 +526,9 @@ func (this *RangeRequest) EqualVT(that *RangeRequest) bool {
 		return false
 	}
 	if string(this.Body) != string(that.Body) {
+		return false
+	}
+	if this.CallerVersion != that.CallerVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1156,6 +1160,11 @@ func (m *RangeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CallerVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CallerVersion))
+		i--
+		dAtA[i] = 0x20
 	}
 	if len(m.Body) > 0 {
 		i -= len(m.Body)
@@ -1832,6 +1841,9 @@ func (m *RangeRequest) SizeVT() (n int) {
 	l = len(m.Body)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.CallerVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CallerVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2963,6 +2975,25 @@ func (m *RangeRequest) UnmarshalVT(dAtA []byte) error {
 				m.Body = []byte{}
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CallerVersion", wireType)
+			}
+			m.CallerVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CallerVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

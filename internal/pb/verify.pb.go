@@ -95,9 +95,11 @@ func (x *VersionSection) GetLastNumber() uint32 {
 }
 
 type CheckSectionsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Bucket        string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
-	Sections      []*VersionSection      `protobuf:"bytes,2,rep,name=sections,proto3" json:"sections,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Bucket   string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	Sections []*VersionSection      `protobuf:"bytes,2,rep,name=sections,proto3" json:"sections,omitempty"`
+	// The bucket whose versions were listed. A command before cluster version 6 sends 0.
+	BucketId      uint64 `protobuf:"fixed64,3,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -146,14 +148,21 @@ func (x *CheckSectionsRequest) GetSections() []*VersionSection {
 	return nil
 }
 
+func (x *CheckSectionsRequest) GetBucketId() uint64 {
+	if x != nil {
+		return x.BucketId
+	}
+	return 0
+}
+
 type SectionResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Without headers and tags. Absent if the version is deleted, or its record is unreadable.
+	// Without headers and tags. Absent if the version is deleted.
 	Version *Version `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"`
 	// The size of the intact parts.
 	CheckedBytes  int64 `protobuf:"varint,2,opt,name=checked_bytes,json=checkedBytes,proto3" json:"checked_bytes,omitempty"`
 	HasPlainBytes bool  `protobuf:"varint,3,opt,name=has_plain_bytes,json=hasPlainBytes,proto3" json:"has_plain_bytes,omitempty"`
-	// Why the record or a part is unreadable or wrong.
+	// Why a part is unreadable or wrong.
 	Failure string `protobuf:"bytes,4,opt,name=failure,proto3" json:"failure,omitempty"`
 	// If not 0, the section was too large, and continues after this part number.
 	NextAfterNumber uint32 `protobuf:"varint,5,opt,name=next_after_number,json=nextAfterNumber,proto3" json:"next_after_number,omitempty"`
@@ -283,10 +292,11 @@ const file_verify_proto_rawDesc = "" +
 	"version_id\x18\x02 \x01(\tR\tversionId\x12!\n" +
 	"\fafter_number\x18\x03 \x01(\rR\vafterNumber\x12\x1f\n" +
 	"\vlast_number\x18\x04 \x01(\rR\n" +
-	"lastNumber\"f\n" +
+	"lastNumber\"\x83\x01\n" +
 	"\x14CheckSectionsRequest\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x126\n" +
-	"\bsections\x18\x02 \x03(\v2\x1a.rangestore.VersionSectionR\bsections\"\xd1\x01\n" +
+	"\bsections\x18\x02 \x03(\v2\x1a.rangestore.VersionSectionR\bsections\x12\x1b\n" +
+	"\tbucket_id\x18\x03 \x01(\x06R\bbucketId\"\xd1\x01\n" +
 	"\rSectionResult\x12-\n" +
 	"\aversion\x18\x01 \x01(\v2\x13.rangestore.VersionR\aversion\x12#\n" +
 	"\rchecked_bytes\x18\x02 \x01(\x03R\fcheckedBytes\x12&\n" +

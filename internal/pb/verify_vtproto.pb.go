@@ -5,6 +5,7 @@
 package pb
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -49,6 +50,7 @@ func (m *CheckSectionsRequest) CloneVT() *CheckSectionsRequest {
 	}
 	r := new(CheckSectionsRequest)
 	r.Bucket = m.Bucket
+	r.BucketId = m.BucketId
 	if rhs := m.Sections; rhs != nil {
 		tmpContainer := make([]*VersionSection, len(rhs))
 		for k, v := range rhs {
@@ -164,6 +166,9 @@ func (this *CheckSectionsRequest) EqualVT(that *CheckSectionsRequest) bool {
 				return false
 			}
 		}
+	}
+	if this.BucketId != that.BucketId {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -325,6 +330,12 @@ func (m *CheckSectionsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.BucketId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.BucketId))
+		i--
+		dAtA[i] = 0x19
 	}
 	if len(m.Sections) > 0 {
 		for iNdEx := len(m.Sections) - 1; iNdEx >= 0; iNdEx-- {
@@ -502,6 +513,9 @@ func (m *CheckSectionsRequest) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.BucketId != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -800,6 +814,16 @@ func (m *CheckSectionsRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BucketId", wireType)
+			}
+			m.BucketId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BucketId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -19,6 +19,8 @@ const minRecordAge = time.Second
 var (
 	errTombstone = object.NewError(object.InternalError, "the volume record is a tombstone, which has no members")
 	errNoRecord  = errors.New("it was retired or lost")
+	// ErrLookupFailed marks a failed read that says nothing about the chunk, because the record of its volume was unavailable.
+	ErrLookupFailed = errors.New("the lookup failed")
 )
 
 // volumeRecord is an immutable volume record with the health of its members.
@@ -79,7 +81,7 @@ func (c *Client) fetchRecord(ctx context.Context, volumeID uint64) (*volumeRecor
 	if object.GetCode(err) == object.NotFound {
 		return nil, fmt.Errorf("%w: %w", object.NewError(object.InternalError, "volume %d has no record", volumeID), errNoRecord)
 	} else if err != nil {
-		return nil, fmt.Errorf("look up volume %d: %w", volumeID, err)
+		return nil, fmt.Errorf("volume %d: %w: %w", volumeID, ErrLookupFailed, err)
 	}
 	record, err := c.newRecord(volume)
 	if err == nil {

@@ -3,6 +3,7 @@ package operator
 import (
 	"fmt"
 	"net/http"
+	"os/exec"
 	"slices"
 	"strings"
 	"testing"
@@ -89,6 +90,16 @@ func testRollingUpgrade(t *testing.T, predecessorPath string, predecessorVersion
 	require.NotContains(t, readLogs(t, cluster.Nodes), "corrupt")
 	expected := fmt.Sprintf("%[1]d of %[1]d versions are intact.\n", 3*imageCount.Load())
 	require.Equal(t, expected, string(cluster.RunCommand(t, "verify", bucket)))
+
+	// The command of version 4 knows no version tags, so it must not pass the versions that it cannot read.
+	output, err := exec.CommandContext(t.Context(), predecessorPath, "verify", bucket, "--dir", cluster.Directory).CombinedOutput()
+	if predecessorVersion == 4 {
+		require.Error(t, err, "%s", output)
+		require.Contains(t, string(output), "use a newer release")
+	} else {
+		require.NoError(t, err, "%s", output)
+		require.Contains(t, string(output), expected)
+	}
 }
 
 func TestThisReleaseRefusesTheNextClusterVersion(t *testing.T) {

@@ -2,6 +2,7 @@ package verify
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/md5"
 	"errors"
@@ -9,11 +10,13 @@ import (
 	"io"
 	"log/slog"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/rangestore/rangestore/internal/admission"
+	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/clusterkey"
 	"github.com/rangestore/rangestore/internal/gateway"
 	"github.com/rangestore/rangestore/internal/metadataclient"
@@ -28,7 +31,8 @@ const (
 	checkerConcurrency = 16
 	checkerBufferSize  = 256 << 20
 	// maxCheckedSize ends a section after the part that reaches it.
-	maxCheckedSize = 2 * sectionSize
+	maxCheckedSize     = 2 * sectionSize
+	overloadRetryDelay = time.Second
 )
 
 var checkSections = rpc.NewMethod[pb.CheckSectionsRequest, pb.CheckSectionsResponse](74, rpc.LaneBackground)
@@ -72,47 +76,59 @@ func RegisterChecker(server *rpc.Server, options CheckerOptions) (closeChecker f
 	}
 }
 
-// checkSections fails only if ctx ends.
+// checkSections fails after an error that is not about the bytes of a version, such as an unavailable range.
 func (c *checker) checkSections(ctx context.Context, request *pb.CheckSectionsRequest) (*pb.CheckSectionsResponse, error) {
+	// The lookup also replaces the gateway's cached ID of that name.
+	if bucket, err := c.objects.GetBucket(ctx, request.Bucket); err != nil {
+		return nil, err
+	} else if request.BucketId != 0 && bucket.Id != request.BucketId {
+		return nil, object.NewError(object.NoSuchBucket, "another bucket has taken the name %q during the verification", request.Bucket)
+	}
 	response := &pb.CheckSectionsResponse{Results: make([]*pb.SectionResult, len(request.Sections))}
-	var reads errgroup.Group
+	reads, readContext := errgroup.WithContext(ctx)
 	for index, section := range request.Sections {
-		if c.readers.Acquire(ctx, 1) != nil {
+		if c.readers.Acquire(readContext, 1) != nil {
 			break
 		}
-		reads.Go(func() error {
+		reads.Go(func() (err error) {
 			defer c.readers.Release(1)
-			response.Results[index] = c.checkSection(ctx, request.Bucket, section)
-			return nil
+			for {
+				response.Results[index], err = c.checkSection(readContext, request.Bucket, section)
+				if !errors.Is(err, object.SlowDown) || clock.WaitForDuration(readContext, overloadRetryDelay) != nil {
+					return err
+				}
+			}
 		})
 	}
-	return response, errors.Join(reads.Wait(), context.Cause(ctx))
+	return response, cmp.Or(reads.Wait(), context.Cause(ctx))
 }
 
 // checkSection accepts a version that is deleted or replaced meanwhile.
-func (c *checker) checkSection(ctx context.Context, bucket string, section *pb.VersionSection) (result *pb.SectionResult) {
+func (c *checker) checkSection(ctx context.Context, bucket string, section *pb.VersionSection) (result *pb.SectionResult, _ error) {
 	name := gateway.VersionName{ObjectName: gateway.ObjectName{Bucket: bucket, Key: string(section.Key)}, VersionID: section.VersionId}
 	for {
 		head, err := c.objects.HeadObject(ctx, &gateway.GetObjectRequest{VersionName: name, IgnoresEncryption: true})
 		switch {
 		case errors.Is(err, object.NoSuchVersion), errors.Is(err, object.MethodNotAllowed):
-			return &pb.SectionResult{}
+			return &pb.SectionResult{}, nil
 		case err != nil:
-			return &pb.SectionResult{Version: result.GetVersion(), Failure: err.Error()}
+			return nil, fmt.Errorf("look up version %s of key %q: %w", name.VersionID, name.Key, err)
 		case result != nil && bytes.Equal(result.Version.ContentId, head.Version.ContentId):
-			return result
+			return result, nil
 		}
 		result = &pb.SectionResult{Version: head.Version.CloneVT()}
 		if attributes := result.Version.Attributes; attributes != nil {
 			attributes.Headers, attributes.Tags = nil, nil
 		}
-		if err = c.checkParts(ctx, name.ObjectName, &head, section, result); err == nil {
-			return result
+		if err := c.checkParts(ctx, name.ObjectName, &head, section, result); err != nil {
+			return nil, fmt.Errorf("read version %s of key %q: %w", name.VersionID, name.Key, err)
+		} else if result.Failure == "" {
+			return result, nil
 		}
-		result.Failure = err.Error()
 	}
 }
 
+// checkParts sets result.Failure if the bytes of a part are wrong, or the storage nodes cannot deliver them.
 func (c *checker) checkParts(ctx context.Context, name gateway.ObjectName, head *gateway.ObjectResult, section *pb.VersionSection,
 	result *pb.SectionResult,
 ) error {
@@ -130,8 +146,11 @@ func (c *checker) checkParts(ctx context.Context, name gateway.ObjectName, head 
 				return nil
 			}
 			result.HasPlainBytes = result.HasPlainBytes || gateway.HasPlainBytes(part)
-			if err := c.checkPart(ctx, name, head, part); err != nil {
-				return fmt.Errorf("part %d: %w", part.Number, err)
+			if err := c.checkPart(ctx, name, head, part); errors.Is(err, object.SlowDown) || errors.Is(err, volume.ErrLookupFailed) {
+				return err
+			} else if err != nil {
+				result.Failure = fmt.Sprintf("part %d: %v", part.Number, err)
+				return nil
 			}
 			result.CheckedBytes, cost, afterNumber = result.CheckedBytes+part.Size, cost+max(part.Size, minPartCost), part.Number
 		}

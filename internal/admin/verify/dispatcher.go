@@ -24,12 +24,13 @@ const (
 // checkFunction has one process check sections.
 type checkFunction func(context.Context, *pb.CheckSectionsRequest) (*pb.CheckSectionsResponse, error)
 
-// dispatcher spreads sections over the storage nodes. A node can only confirm that a section is intact or deleted. After any other answer
-// the command reads the section itself, so an overloaded or partitioned node never makes a version count as damaged.
+// dispatcher spreads sections over the storage nodes. A node can only confirm that a section is intact. After any other answer
+// the command reads the section itself, so no node makes a version count as damaged or deleted.
 type dispatcher struct {
-	bucket string
-	nodes  []checkFunction
-	local  checkFunction
+	bucket   string
+	bucketID uint64
+	nodes    []checkFunction
+	local    checkFunction
 	// onChecked receives the size of each section that is read.
 	onChecked func(int64)
 
@@ -39,15 +40,19 @@ type dispatcher struct {
 	excludedUntil []time.Time
 }
 
-// runTasks returns when tasks is closed and all are done, or when ctx ends.
-func (d *dispatcher) runTasks(ctx context.Context, tasks <-chan sectionTask) {
+// runTasks returns when tasks is closed and all are done or dropped. It drops them once ctx has ended, which cancel must
+// cause. It calls that if the command cannot check a section itself.
+func (d *dispatcher) runTasks(ctx context.Context, cancel context.CancelCauseFunc, tasks <-chan sectionTask) {
 	d.callCounts, d.excludedUntil = make([]int, len(d.nodes)), make([]time.Time, len(d.nodes))
 	var workers sync.WaitGroup
 	for range max(callsPerNode*len(d.nodes), checkerConcurrency) {
 		workers.Go(func() {
 			for first := range tasks {
 				for batch := fillBatch(first, tasks); len(batch) > 0 && ctx.Err() == nil; {
-					batch = d.runBatch(ctx, batch)
+					var err error
+					if batch, err = d.runBatch(ctx, batch); err != nil {
+						cancel(err)
+					}
 				}
 			}
 		})
@@ -73,7 +78,7 @@ func fillBatch(first sectionTask, tasks <-chan sectionTask) []sectionTask {
 }
 
 // runBatch returns the tasks that continue those of batch.
-func (d *dispatcher) runBatch(ctx context.Context, batch []sectionTask) (following []sectionTask) {
+func (d *dispatcher) runBatch(ctx context.Context, batch []sectionTask) (following []sectionTask, _ error) {
 	recordResult := func(task sectionTask, result *pb.SectionResult) {
 		d.onChecked(result.CheckedBytes)
 		if next, hasNext := task.recordResult(result); hasNext {
@@ -83,24 +88,28 @@ func (d *dispatcher) runBatch(ctx context.Context, batch []sectionTask) (followi
 	if results := d.callAnyNode(ctx, batch); results != nil {
 		var unconfirmed []sectionTask
 		for index, task := range batch {
-			if results[index].Failure == "" {
+			if results[index].Failure == "" && results[index].Version != nil {
 				recordResult(task, results[index])
 			} else {
 				unconfirmed = append(unconfirmed, task)
 			}
 		}
-		batch = unconfirmed
-	}
-	if response, err := d.local(ctx, d.makeRequest(batch)); err == nil {
-		for index, task := range batch {
-			recordResult(task, response.Results[index])
+		if batch = unconfirmed; len(batch) == 0 {
+			return following, nil
 		}
 	}
-	return following
+	response, err := d.local(ctx, d.makeRequest(batch))
+	if err != nil {
+		return nil, err
+	}
+	for index, task := range batch {
+		recordResult(task, response.Results[index])
+	}
+	return following, nil
 }
 
 func (d *dispatcher) makeRequest(batch []sectionTask) *pb.CheckSectionsRequest {
-	request := &pb.CheckSectionsRequest{Bucket: d.bucket}
+	request := &pb.CheckSectionsRequest{Bucket: d.bucket, BucketId: d.bucketID}
 	for _, task := range batch {
 		request.Sections = append(request.Sections, &pb.VersionSection{Key: task.check.entry.Key, VersionId: task.check.versionID,
 			AfterNumber: task.afterNumber, LastNumber: task.lastNumber})

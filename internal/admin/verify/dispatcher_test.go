@@ -72,7 +72,7 @@ func checkFakeVersions(t *testing.T, d *dispatcher, versions ...*fakeVersion) (c
 	}
 	close(tasks)
 	d.onChecked = func(int64) {}
-	d.runTasks(t.Context(), tasks)
+	d.runTasks(t.Context(), func(err error) { t.Error(err) }, tasks)
 	for _, check := range checks {
 		<-check.done
 	}
@@ -102,6 +102,8 @@ func TestOnlyDamageFailsAVersionWhateverTheNodesDo(t *testing.T) {
 		return versions[section.Key[0]].checkSection(section)
 	})
 	overloaded := makeCheckFunction(func(*pb.VersionSection) *pb.SectionResult { return &pb.SectionResult{Failure: "SlowDown"} })
+	// It looks in a former bucket of that name.
+	outdated := makeCheckFunction(func(*pb.VersionSection) *pb.SectionResult { return &pb.SectionResult{} })
 	dead := func(context.Context, *pb.CheckSectionsRequest) (*pb.CheckSectionsResponse, error) {
 		return nil, rpc.ErrUnreachable
 	}
@@ -110,7 +112,7 @@ func TestOnlyDamageFailsAVersionWhateverTheNodesDo(t *testing.T) {
 		return nil, ctx.Err()
 	}
 	for name, nodes := range map[string][]checkFunction{
-		"none": nil, "working": {working, working}, "mixed": {dead, paused, overloaded, working}, "failing": {dead, paused},
+		"none": nil, "working": {working, working}, "mixed": {dead, paused, overloaded, working}, "failing": {dead, paused}, "outdated": {outdated},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			for index, check := range checkFakeVersions(t, &dispatcher{nodes: nodes, local: working}, versions...) {

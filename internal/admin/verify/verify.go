@@ -1,18 +1,16 @@
 // Package verify compares the bytes of a bucket with its records, and reports its versions.
 //
 // The command lists the versions, and divides each into sections of parts. The storage nodes read those, and the command
-// records the outcomes in listing order, so one marker describes its progress. Before cluster version 5 it reads them itself.
+// records the outcomes in listing order, so one marker describes its progress. Without nodes of this release it reads them itself.
 package verify
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/rangestore/rangestore/internal/admin"
 	"github.com/rangestore/rangestore/internal/clusterkey"
@@ -36,8 +34,9 @@ type Result struct {
 	TotalCount   uint64 `json:"total_count"`
 	IsTotalKnown bool   `json:"total_known"`
 	CheckedBytes int64  `json:"checked_bytes"`
-	// VersionCount omits delete markers.
+	// VersionCount omits delete markers. It includes DeletedCount, the listed versions that were deleted before they had been read.
 	VersionCount uint64 `json:"version_count"`
+	DeletedCount uint64 `json:"deleted_count"`
 	FailureCount uint64 `json:"failure_count"`
 	// UnencryptedCount is the number of versions with bytes of format 1, which the disks hold in plain text.
 	UnencryptedCount uint64 `json:"unencrypted_count"`
@@ -115,11 +114,7 @@ func CheckBucket(ctx context.Context, client *admin.Client, options Options) (Re
 		return Result{}, fmt.Errorf("--since, --until and --metadata-only need cluster version %d, and the cluster has %d; run `rangestore upgrade finalize`",
 			clusterversion.Version5, status.ClusterVersion)
 	}
-	key, err := client.GetClusterKey(ctx)
-	if err != nil {
-		return Result{}, err
-	}
-	local := newChecker(CheckerOptions{client.Transport, client.Metadata, func() *clusterkey.Key { return key }})
+	local := newLocalChecker(client)
 	defer local.volumes.Close()
 	v := &verifier{Options: options, objects: local.objects}
 	if err := v.loadCheckpoint(bucket.Id, status.ClusterTime); err != nil {
@@ -130,7 +125,7 @@ func CheckBucket(ctx context.Context, client *admin.Client, options Options) (Re
 	}
 	defer v.report.closeFile()
 	v.progress = v.state.Result
-	if err := v.checkVersions(ctx, &dispatcher{bucket: v.Bucket, nodes: listCheckingNodes(client, status), local: local.checkSections,
+	if err := v.checkVersions(ctx, &dispatcher{bucket: v.Bucket, bucketID: bucket.Id, nodes: listCheckingNodes(client, status), local: local.checkWithCurrentKey,
 		onChecked: func(size int64) { v.updateProgress(func(progress *Result) { progress.CheckedBytes += size }) },
 	}); err != nil {
 		return v.state.Result, errors.Join(err, v.saveCheckpoint())
@@ -141,9 +136,43 @@ func CheckBucket(ctx context.Context, client *admin.Client, options Options) (Re
 	return v.state.Result, v.removeCheckpoint()
 }
 
+// localChecker is the checker of the command.
+type localChecker struct {
+	*checker
+	client *admin.Client
+	key    atomic.Pointer[clusterkey.Key]
+	// keyMutex keeps an earlier key from replacing a later one.
+	keyMutex sync.Mutex
+}
+
+func newLocalChecker(client *admin.Client) *localChecker {
+	local := &localChecker{client: client}
+	local.checker = newChecker(CheckerOptions{client.Transport, client.Metadata, local.key.Load})
+	return local
+}
+
+// checkWithCurrentKey loads the cluster key first, because a rotation during the verification adds a data key.
+func (l *localChecker) checkWithCurrentKey(ctx context.Context, request *pb.CheckSectionsRequest) (*pb.CheckSectionsResponse, error) {
+	if err := l.loadKey(ctx); err != nil {
+		return nil, err
+	}
+	return l.checkSections(ctx, request)
+}
+
+func (l *localChecker) loadKey(ctx context.Context) error {
+	l.keyMutex.Lock()
+	defer l.keyMutex.Unlock()
+	key, err := l.client.GetClusterKey(ctx)
+	if err == nil {
+		l.key.Store(key)
+	}
+	return err
+}
+
+// listCheckingNodes omits the nodes of earlier releases, which can read a former bucket of the same name.
 func listCheckingNodes(client *admin.Client, status *admin.Status) (nodes []checkFunction) {
 	for _, node := range status.Cluster.Nodes {
-		if status.ClusterVersion >= clusterversion.Version5 && node.Report.Role == pb.NodeRole_NODE_ROLE_STORAGE && node.IsLive &&
+		if node.Report.MaxClusterVersion >= clusterversion.Version6 && node.Report.Role == pb.NodeRole_NODE_ROLE_STORAGE && node.IsLive &&
 			node.State == pb.NodeState_NODE_STATE_ACTIVE && len(node.Exclusions) == 0 {
 			nodes = append(nodes, func(ctx context.Context, request *pb.CheckSectionsRequest) (*pb.CheckSectionsResponse, error) {
 				return checkSections.Call(ctx, client.Transport, node.Report.Address, request)
@@ -159,15 +188,20 @@ func (v *verifier) checkVersions(ctx context.Context, sections *dispatcher) erro
 	defer cancel(nil)
 	checks, tasks := make(chan *versionCheck, maxUnrecordedCount), make(chan sectionTask, maxQueuedTaskCount)
 	request := v.makeListRequest(v.state.KeyMarker, v.state.IDMarker, v.IsMetadataOnly)
-	var workers errgroup.Group
-	if !v.state.IsTotalKnown {
-		workers.Go(func() error { return v.countVersions(ctx) })
+	var workers sync.WaitGroup
+	cancelOnError := func(err error) {
+		if err != nil {
+			cancel(err)
+		}
 	}
-	workers.Go(func() error { sections.runTasks(ctx, tasks); return nil })
-	workers.Go(func() error {
+	if !v.state.IsTotalKnown {
+		workers.Go(func() { cancelOnError(v.countVersions(ctx)) })
+	}
+	workers.Go(func() { sections.runTasks(ctx, cancel, tasks) })
+	workers.Go(func() {
 		defer close(checks)
 		defer close(tasks)
-		return v.visitVersions(ctx, request, func(entry *pb.ListEntry) {
+		cancelOnError(v.visitVersions(ctx, request, func(entry *pb.ListEntry) {
 			check := &versionCheck{entry: entry, versionID: string(gateway.AppendListedVersionID(nil, entry)), done: make(chan struct{})}
 			if v.IsMetadataOnly {
 				check.version = entry.Version
@@ -178,7 +212,7 @@ func (v *verifier) checkVersions(ctx context.Context, sections *dispatcher) erro
 				}
 			}
 			checks <- check
-		})
+		}))
 	})
 	savedAt := time.Now()
 	for check := range checks {
@@ -194,13 +228,11 @@ func (v *verifier) checkVersions(ctx context.Context, sections *dispatcher) erro
 		if err == nil && time.Since(savedAt) >= checkpointInterval {
 			savedAt, err = time.Now(), v.saveCheckpoint()
 		}
-		if err != nil {
-			cancel(err)
-		}
+		cancelOnError(err)
 	}
-	err := workers.Wait()
+	workers.Wait()
 	v.updateProgress(v.exchangeProgress)
-	return cmp.Or(context.Cause(ctx), err)
+	return context.Cause(ctx)
 }
 
 // countVersions runs beside the verification, which therefore starts at once.
@@ -265,6 +297,8 @@ func (v *verifier) recordVersion(check *versionCheck) error {
 	}
 	if v.IsMetadataOnly {
 		state.Audit.countVersion(check.version)
+	} else if check.version == nil {
+		state.DeletedCount++
 	}
 	switch check.describeEncryption() {
 	case encryptionNone:

@@ -30,7 +30,7 @@ type versionCheck struct {
 
 // outcome combines the results of the sections of a version.
 type outcome struct {
-	// version is nil if its record is unreadable, or without failure if it has been deleted.
+	// version is nil if it has been deleted.
 	version       *pb.Version
 	checkedBytes  int64
 	hasPlainBytes bool
@@ -67,7 +67,7 @@ func (t sectionTask) recordResult(result *pb.SectionResult) (next sectionTask, h
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.checkedBytes, c.hasPlainBytes = c.checkedBytes+result.CheckedBytes, c.hasPlainBytes || result.HasPlainBytes
-	c.isDeleted = c.isDeleted || result.Version == nil && result.Failure == ""
+	c.isDeleted = c.isDeleted || result.Version == nil
 	c.isReplaced = c.isReplaced || c.version != nil && result.Version != nil && !bytes.Equal(c.version.ContentId, result.Version.ContentId)
 	c.version = cmp.Or(c.version, result.Version)
 	if result.Failure != "" && (c.failure == "" || t.afterNumber < c.failedAfterNumber) {
