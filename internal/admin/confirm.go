@@ -11,6 +11,7 @@ import (
 	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
+	"github.com/rangestore/rangestore/internal/witness"
 )
 
 // Confirmation is the result of ConfirmDisks.
@@ -64,8 +65,9 @@ func (c *Client) ConfirmDisks(ctx context.Context, node string, options ConfirmO
 	if len(blocked) > 0 && !slices.ContainsFunc(ranges, (*probedRange).canResumeByConfirmation) {
 		return result, fmt.Errorf("no disk was confirmed, because that cannot help: %s\n%s", describeMissingMajority(blocked), remedyStartNodes)
 	}
-	request := &pb.StoreRequest{ConfirmDisk: true, RecheckWitnesses: node == "",
-		SkipAbsentWitnesses: options.SkipsAbsentWitnesses || len(options.DestroyedAddresses) > 0, DestroyedWitnessAddresses: options.DestroyedAddresses}
+	request := c.MakeDestroyedStatement(ctx, options.DestroyedAddresses)
+	request.ConfirmDisk, request.RecheckWitnesses = true, node == ""
+	request.SkipAbsentWitnesses = options.SkipsAbsentWitnesses || len(options.DestroyedAddresses) > 0
 	for _, target := range targets {
 		err = errors.Join(err, c.confirmNode(ctx, target, request, &result))
 	}
@@ -76,6 +78,16 @@ func (c *Client) ConfirmDisks(ctx context.Context, node string, options ConfirmO
 		err = errors.Join(err, c.waitForBootRegistration(ctx, addresses))
 	}
 	return result, err
+}
+
+// MakeDestroyedStatement names the witnesses at addresses as destroyed, except those that answer there now. A metadata node may
+// already know such a successor as the member, and be unable to reach it.
+func (c *Client) MakeDestroyedStatement(ctx context.Context, addresses []string) *pb.StoreRequest {
+	ids := CallConcurrently(ctx, addresses, func(ctx context.Context, address string) uint64 {
+		response, _ := witness.RegisterBoot.Call(ctx, c.Transport, address, &pb.BootRequest{IsReadOnly: true})
+		return response.GetStamp().GetWitnessId()
+	})
+	return &pb.StoreRequest{DestroyedWitnessAddresses: addresses, RunningWitnessIds: slices.DeleteFunc(ids, func(id uint64) bool { return id == 0 })}
 }
 
 // waitForBootRegistration fails if the metadata nodes at addresses still wait for storage nodes after ControllerTimeout.

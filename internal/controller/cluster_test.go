@@ -145,7 +145,7 @@ func newUninitializedCluster(t *testing.T, storedCommands ...*pb.SystemCommand) 
 			Archive: &pb.ArchiveStatus{RangeCount: 1}})
 		node.index = index
 		node.controller = New(Options{Store: node, Clock: &node.clock, Logger: c.logger, Keyring: newTestKeyring(c.logger),
-			GrantLease: c.grantLease, ListDestroyedAddresses: c.listDestroyedAddresses})
+			GrantLease: c.grantLease, ListDestroyedWitnesses: c.listDestroyedWitnesses})
 		node.controller.proposeObject, node.controller.queryObject = c.proposeObject, c.queryObject
 		node.controller.querySystem, node.controller.waitUntilArchived = c.querySystem, c.waitUntilArchived
 		node.controller.archiveRange = func(ctx context.Context, _ keys.RangeKey) (keys.RangeKey, error) {

@@ -43,8 +43,8 @@ type Options struct {
 	CheckWitness func(ctx context.Context, address string, isNewNode bool) error
 	// ExchangeWitnessState calls witness.ExchangeState. If it is nil, the controller creates no witness set.
 	ExchangeWitnessState func(ctx context.Context, address string, request *pb.WitnessExchange) (*pb.WitnessState, error)
-	// ListDestroyedAddresses returns the storage nodes that an operator has named as destroyed.
-	ListDestroyedAddresses func() []string
+	// ListDestroyedWitnesses returns the storage nodes that an operator has named as destroyed.
+	ListDestroyedWitnesses func() witness.Destroyed
 	// GrantLease calls witness.GrantLease. If it is nil, the controller obtains no lease.
 	GrantLease func(ctx context.Context, address string, request *pb.TierLeaseRequest) (*pb.TierLease, error)
 	// WaitUntilArchived returns nil once the archive has everything that the range has applied.
@@ -87,7 +87,7 @@ type Controller struct {
 
 	grantLease             func(context.Context, string, *pb.TierLeaseRequest) (*pb.TierLease, error)
 	exchangeWitnessState   func(context.Context, string, *pb.WitnessExchange) (*pb.WitnessState, error)
-	listDestroyedAddresses func() []string
+	listDestroyedWitnesses func() witness.Destroyed
 	newSiteManager         func(*controllerTerm) *sites.Manager
 	auditRollback          func(*pb.RollbackRequest, []byte, *pb.Version)
 
@@ -101,7 +101,7 @@ func New(options Options) *Controller {
 		store: options.Store, clock: options.Clock, logger: options.Logger, announceContacts: options.AnnounceContacts,
 		querySystem: options.Metadata.QuerySystem, waitUntilArchived: options.WaitUntilArchived, archiveRange: options.Metadata.WaitUntilArchived,
 		keyring: options.Keyring, auditRollback: options.AuditRollback, meter: options.Meter, grantLease: options.GrantLease,
-		exchangeWitnessState: options.ExchangeWitnessState, listDestroyedAddresses: options.ListDestroyedAddresses,
+		exchangeWitnessState: options.ExchangeWitnessState, listDestroyedWitnesses: options.ListDestroyedWitnesses,
 		proposeObject: options.Metadata.Propose, queryObject: options.Metadata.Query, checkWitness: options.CheckWitness,
 		changeRange: func(ctx context.Context, address string, request *pb.ChangeRangeRequest) error {
 			_, err := rpc.ChangeRange.Call(ctx, options.Client, address, request)

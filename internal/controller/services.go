@@ -151,12 +151,12 @@ func (t *controllerTerm) createServices(clusterRecovery *pb.ClusterRecovery) {
 		Term: t.term, Directory: t.directory, QueryObject: t.queryObject,
 	})
 	t.lease = lease.New(lease.Options{
-		Term: t.term, Clock: t.clock, GrantLease: t.grantLease, ListDestroyedAddresses: t.listDestroyedAddresses,
+		Term: t.term, Clock: t.clock, GrantLease: t.grantLease, ListDestroyedWitnesses: t.listDestroyedWitnesses,
 		MakeReservation: t.timeline.MakeReservation, GetReservedDuration: t.timeline.GetReservedDuration,
 	})
 	t.witnesses = lease.NewSetManager(lease.SetManagerOptions{
 		Term: t.term, Renewer: t.lease, Logger: t.logger, ExchangeState: t.exchangeWitnessState,
-		ListStorageNodes: t.ListStorageNodes, ListDestroyedAddresses: t.listDestroyedAddresses,
+		ListStorageNodes: t.ListStorageNodes, ListDestroyedWitnesses: t.listDestroyedWitnesses,
 	})
 	t.registrar = nodes.NewRegistrar(nodes.RegistrarOptions{
 		Term: t.term, Logger: t.logger, Nodes: t.nodes, Timeline: t.timeline, Lease: t.lease,

@@ -29,11 +29,11 @@ func (g *fakeGrantors) grantLease(_ context.Context, address string, _ *pb.TierL
 	return &pb.TierLease{}, nil
 }
 
-func (g *fakeGrantors) listDestroyedAddresses() (addresses []string) {
+func (g *fakeGrantors) listDestroyedWitnesses() (destroyed witness.Destroyed) {
 	for address := range g.destroyedGrantors.Range {
-		addresses = append(addresses, address.(string))
+		destroyed = append(destroyed, &pb.WitnessMember{Address: address.(string)})
 	}
-	return addresses
+	return destroyed
 }
 
 func TestTierLeaseOutlastsAFailoverAndExpiresWithoutAQuorum(t *testing.T) {

@@ -1027,8 +1027,10 @@ type StoreRequest struct {
 	SkipAbsentWitnesses bool `protobuf:"varint,11,opt,name=skip_absent_witnesses,json=skipAbsentWitnesses,proto3" json:"skip_absent_witnesses,omitempty"`
 	// With skip_absent_witnesses: storage nodes that never return with their disks, and so count toward that half.
 	DestroyedWitnessAddresses []string `protobuf:"bytes,13,rep,name=destroyed_witness_addresses,json=destroyedWitnessAddresses,proto3" json:"destroyed_witness_addresses,omitempty"`
-	unknownFields             protoimpl.UnknownFields
-	sizeCache                 protoimpl.SizeCache
+	// The witnesses that have answered the command at those addresses, and so are not the destroyed ones.
+	RunningWitnessIds []uint64 `protobuf:"fixed64,556,rep,packed,name=running_witness_ids,json=runningWitnessIds,proto3" json:"running_witness_ids,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *StoreRequest) Reset() {
@@ -1092,6 +1094,13 @@ func (x *StoreRequest) GetSkipAbsentWitnesses() bool {
 func (x *StoreRequest) GetDestroyedWitnessAddresses() []string {
 	if x != nil {
 		return x.DestroyedWitnessAddresses
+	}
+	return nil
+}
+
+func (x *StoreRequest) GetRunningWitnessIds() []uint64 {
+	if x != nil {
+		return x.RunningWitnessIds
 	}
 	return nil
 }
@@ -1178,14 +1187,15 @@ const file_range_proto_rawDesc = "" +
 	"cluster_id\x18\x02 \x01(\x04R\tclusterId\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12%\n" +
 	"\x0efailure_domain\x18\x04 \x01(\tR\rfailureDomain\x12-\n" +
-	"\x04plan\x18\x05 \x01(\v2\x19.rangestore.BootstrapPlanR\x04plan\"\x91\x02\n" +
+	"\x04plan\x18\x05 \x01(\v2\x19.rangestore.BootstrapPlanR\x04plan\"\xc2\x02\n" +
 	"\fStoreRequest\x127\n" +
 	"\tbootstrap\x18\x01 \x01(\v2\x19.rangestore.BootstrapPlanR\tbootstrap\x12!\n" +
 	"\fconfirm_disk\x18\x02 \x01(\bR\vconfirmDisk\x12+\n" +
 	"\x11recheck_witnesses\x18\n" +
 	" \x01(\bR\x10recheckWitnesses\x122\n" +
 	"\x15skip_absent_witnesses\x18\v \x01(\bR\x13skipAbsentWitnesses\x12>\n" +
-	"\x1bdestroyed_witness_addresses\x18\r \x03(\tR\x19destroyedWitnessAddressesJ\x04\b\f\x10\r*\x81\x01\n" +
+	"\x1bdestroyed_witness_addresses\x18\r \x03(\tR\x19destroyedWitnessAddresses\x12/\n" +
+	"\x13running_witness_ids\x18\xac\x04 \x03(\x06R\x11runningWitnessIdsJ\x04\b\f\x10\r*\x81\x01\n" +
 	"\vReplicaRole\x12\x16\n" +
 	"\x12REPLICA_ROLE_VOTER\x10\x00\x12\x18\n" +
 	"\x14REPLICA_ROLE_LEARNER\x10\x01\x12\x1f\n" +

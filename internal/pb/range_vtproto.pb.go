@@ -5,6 +5,7 @@
 package pb
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -348,6 +349,11 @@ func (m *StoreRequest) CloneVT() *StoreRequest {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
 		r.DestroyedWitnessAddresses = tmpContainer
+	}
+	if rhs := m.RunningWitnessIds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.RunningWitnessIds = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -813,6 +819,15 @@ func (this *StoreRequest) EqualVT(that *StoreRequest) bool {
 	}
 	for i, vx := range this.DestroyedWitnessAddresses {
 		vy := that.DestroyedWitnessAddresses[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.RunningWitnessIds) != len(that.RunningWitnessIds) {
+		return false
+	}
+	for i, vx := range this.RunningWitnessIds {
+		vy := that.RunningWitnessIds[i]
 		if vx != vy {
 			return false
 		}
@@ -1654,6 +1669,17 @@ func (m *StoreRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.RunningWitnessIds) > 0 {
+		for iNdEx := len(m.RunningWitnessIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RunningWitnessIds[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RunningWitnessIds)*8))
+		i--
+		dAtA[i] = 0x22
+		i--
+		dAtA[i] = 0xe2
+	}
 	if len(m.DestroyedWitnessAddresses) > 0 {
 		for iNdEx := len(m.DestroyedWitnessAddresses) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.DestroyedWitnessAddresses[iNdEx])
@@ -2043,6 +2069,9 @@ func (m *StoreRequest) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if len(m.RunningWitnessIds) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.RunningWitnessIds)*8)) + len(m.RunningWitnessIds)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4261,6 +4290,58 @@ func (m *StoreRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.DestroyedWitnessAddresses = append(m.DestroyedWitnessAddresses, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 556:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.RunningWitnessIds = append(m.RunningWitnessIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.RunningWitnessIds) == 0 {
+					m.RunningWitnessIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.RunningWitnessIds = append(m.RunningWitnessIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field RunningWitnessIds", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -319,7 +319,7 @@ func (b *Boot) ApplyRequest(request *pb.StoreRequest) {
 		"destroyed_witnesses", request.DestroyedWitnessAddresses)
 	b.updateTracker(func(tracker *evidence.Tracker) {
 		tracker.ApplyOverride(evidence.Override{IsConfirmed: request.ConfirmDisk, SkipsAbsentWitnesses: request.SkipAbsentWitnesses,
-			DestroyedAddresses: request.DestroyedWitnessAddresses})
+			DestroyedAddresses: request.DestroyedWitnessAddresses, RunningWitnessIDs: request.RunningWitnessIds})
 		// The request of `recover` only names destroyed witnesses, and must not replace a pending confirmation.
 		if request.ConfirmDisk || request.RecheckWitnesses || request.SkipAbsentWitnesses {
 			b.request, b.requestExpiryTick = request, b.store.getTick()+overrideTicks
@@ -328,9 +328,9 @@ func (b *Boot) ApplyRequest(request *pb.StoreRequest) {
 	b.store.notifyHistoryChange()
 }
 
-// ListDestroyedAddresses returns the storage nodes that an operator has named as destroyed, and that have not answered since.
-func (b *Boot) ListDestroyedAddresses() []string {
-	return b.getVerdict().DestroyedAddresses
+// ListDestroyedWitnesses returns the members that an operator has named as destroyed, and that have not answered since.
+func (b *Boot) ListDestroyedWitnesses() witness.Destroyed {
+	return b.getVerdict().Destroyed
 }
 
 // getRequest returns the operator's request if it still applies, or nil.

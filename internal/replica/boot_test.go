@@ -618,10 +618,11 @@ func TestFollowerDoesNotAcknowledgeEntriesThatContradictItsOwn(t *testing.T) {
 func TestDestroyedWitnessesOfARecoveryKeepAPendingConfirmation(t *testing.T) {
 	requireScriptPasses(t, 3, 3, withNumbering(func(s *simulation, key keys.RangeKey) {
 		s.moveLeader(key, 0)
+		addresses := s.nodes[0].boot.getVerdict().WitnessAddresses[:1]
 		s.applyRequest(&pb.StoreRequest{ConfirmDisk: true, SkipAbsentWitnesses: true}, 0)
-		s.applyRequest(&pb.StoreRequest{DestroyedWitnessAddresses: []string{"destroyed:1"}}, 0)
+		s.applyRequest(&pb.StoreRequest{DestroyedWitnessAddresses: addresses}, 0)
 		require.True(t, s.nodes[0].ListHistories()[0].MayResume(WitnessAnswers{}))
-		require.Equal(t, []string{"destroyed:1"}, s.nodes[0].boot.ListDestroyedAddresses())
+		require.Equal(t, addresses, s.nodes[0].boot.ListDestroyedWitnesses().ListAddresses())
 	}))
 }
 

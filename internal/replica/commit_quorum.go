@@ -153,5 +153,5 @@ func (s *Store) ListExemptionQueues() []*widequorum.Queue {
 // GetWitnesses returns the argument for a round of an exemption queue.
 func (b *Boot) GetWitnesses() widequorum.Witnesses {
 	verdict := b.getVerdict()
-	return widequorum.Witnesses{Set: verdict.WitnessSet, DestroyedAddresses: verdict.DestroyedAddresses}
+	return widequorum.Witnesses{Set: verdict.WitnessSet, Destroyed: verdict.Destroyed}
 }

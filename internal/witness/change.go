@@ -31,8 +31,8 @@ var errSystemRangeFenced = errors.New("a recovery has replaced the system range"
 //  6. If the copy may lack an exemption, the set begins an exemption epoch, which every range has to log before it relies on the set.
 type Changer struct {
 	// SystemGeneration is that of the descriptor of the system range.
-	SystemGeneration   uint64
-	DestroyedAddresses []string
+	SystemGeneration uint64
+	Destroyed        Destroyed
 	// Exchange calls ExchangeState on the members of quorum, and returns the responses by address.
 	Exchange func(quorum Quorum, request *pb.WitnessExchange) map[string]*pb.WitnessState
 	// Commit stores set in the system range, with the fences that witnesses have returned.
@@ -90,7 +90,7 @@ func (c Changer) getNextVersion(set *pb.WitnessSet) uint64 {
 
 // runRound fails unless a majority of each group answers, and none knows a newer set than known or a fence of the system range.
 func (c Changer) runRound(known *pb.WitnessSet, request *pb.WitnessExchange, groups ...[]*pb.WitnessMember) (map[string]*pb.WitnessState, error) {
-	quorum := newGroupQuorum(groups...).WithDestroyed(c.DestroyedAddresses)
+	quorum := newGroupQuorum(groups...).WithDestroyed(c.Destroyed)
 	responses := c.Exchange(quorum, request)
 	fences, answers := collectFences(responses), CollectAnswers(responses)
 	if c.SystemGeneration < findFenceEpoch(fences, keys.MakeSystemKey()) {

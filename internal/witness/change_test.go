@@ -76,7 +76,7 @@ func callTables[R Response](m *fenceModel, addresses []string, prefersUnfenced b
 
 // obtainsUnfencedLease runs one renewal of a new controller.
 func (m *fenceModel) obtainsUnfencedLease() bool {
-	quorum := NewQuorum(m.set).WithDestroyed(m.destroyedAddresses)
+	quorum := NewQuorum(m.set).WithDestroyed(NewQuorum(m.set).ListMembersAt(m.destroyedAddresses))
 	grants := callTables(m, quorum.ListAllAddresses(), m.random.IntN(2) == 0, func(table *Table) *pb.TierLease {
 		table.AdoptSet(m.set)
 		return NewGrantor(&manualClock{}).GrantLease(&pb.TierLeaseRequest{}, table)
@@ -93,9 +93,9 @@ func (m *fenceModel) obtainsUnfencedLease() bool {
 
 // changeSet lets a recovery run between any two rounds.
 func (m *fenceModel) changeSet() {
-	changer := Changer{SystemGeneration: 1, DestroyedAddresses: m.destroyedAddresses}
+	changer := Changer{SystemGeneration: 1, Destroyed: newGroupQuorum(m.members).ListMembersAt(m.destroyedAddresses)}
 	if m.seededBug == "change without the old majority" {
-		changer.DestroyedAddresses = NewQuorum(m.set).ListAllAddresses()[1:]
+		changer.Destroyed = newGroupQuorum(m.members).ListMembersAt(NewQuorum(m.set).ListAllAddresses()[1:])
 	}
 	changer.Exchange = func(quorum Quorum, request *pb.WitnessExchange) map[string]*pb.WitnessState {
 		if m.random.IntN(8) == 0 {
@@ -199,7 +199,7 @@ func newTestWitnesses(members []*pb.WitnessMember, set *pb.WitnessSet) *testWitn
 }
 
 func (w *testWitnesses) makeChanger(systemGeneration uint64, destroyedAddresses ...string) Changer {
-	return Changer{SystemGeneration: systemGeneration, DestroyedAddresses: destroyedAddresses,
+	return Changer{SystemGeneration: systemGeneration, Destroyed: NewQuorum(w.committed).ListMembersAt(destroyedAddresses),
 		Commit: func(set *pb.WitnessSet, _ []*pb.Mark) error { w.committed = set; return nil },
 		Exchange: func(quorum Quorum, request *pb.WitnessExchange) map[string]*pb.WitnessState {
 			responses := map[string]*pb.WitnessState{}

@@ -57,5 +57,5 @@ func ListUnfencedQuorum(set *pb.WitnessSet, responses map[string]*pb.WitnessFenc
 	if set == nil {
 		quorum = newReportedQuorum(responses)
 	}
-	return quorum.WithDestroyed(destroyedAddresses).ListAbsentQuorum(RuleServing, CollectAnswers(responses).HasMember, margin)
+	return quorum.WithDestroyed(quorum.ListMembersAt(destroyedAddresses)).ListAbsentQuorum(RuleServing, CollectAnswers(responses).HasMember, margin)
 }

@@ -75,7 +75,7 @@ func runLeaseSchedule(seed uint64, seededBug string) bool {
 			sets, destroyedAddresses = []*pb.StorageSet{omitNodes(sets[0], lostAddresses), omitNodes(sets[len(sets)-1], lostAddresses)}, nil
 		}
 		owners := CollectDiskOwners(registeredDisks, grants, destroyedAddresses)
-		if !NewStorageQuorum(sets...).WithDestroyed(destroyedAddresses).IsMet(RuleServing, owners.HasMember) {
+		if quorum := NewStorageQuorum(sets...); !quorum.WithDestroyed(quorum.ListMembersAt(destroyedAddresses)).IsMet(RuleServing, owners.HasMember) {
 			return nil
 		}
 		for _, grant := range grants {

@@ -53,8 +53,8 @@ func (a Answers) HasMember(member *pb.WitnessMember) bool {
 
 // Quorum is the groups of witnesses in each of which a rule must hold. It is immutable.
 type Quorum struct {
-	groups             [][]*pb.WitnessMember
-	destroyedAddresses []string
+	groups    [][]*pb.WitnessMember
+	destroyed Destroyed
 }
 
 // NewQuorum returns the Quorum of set: its members and, during a change, its next members.
@@ -64,10 +64,10 @@ func NewQuorum(set *pb.WitnessSet) Quorum {
 
 func newGroupQuorum(groups ...[]*pb.WitnessMember) Quorum { return Quorum{groups: groups} }
 
-// WithDestroyed returns q with the nodes that an operator has named as destroyed. They never answer from their states again.
+// WithDestroyed returns q with the members that an operator has named as destroyed. They never answer from their states again.
 // So all other members of a group share one with every quorum that can still form, and satisfy every rule but the proofs.
-func (q Quorum) WithDestroyed(addresses []string) Quorum {
-	q.destroyedAddresses = addresses
+func (q Quorum) WithDestroyed(destroyed Destroyed) Quorum {
+	q.destroyed = destroyed
 	return q
 }
 
@@ -89,7 +89,7 @@ func (q Quorum) isMetInGroup(group []*pb.WitnessMember, rule Rule, isPresent Pre
 	case rule == RuleServing && presentCount >= 2 && isOneFailureDomain(absent):
 		return true
 	default:
-		return len(slices.DeleteFunc(absent, q.isDestroyed)) == 0
+		return len(slices.DeleteFunc(absent, q.destroyed.HasMember)) == 0
 	}
 }
 
@@ -102,10 +102,6 @@ func (q Quorum) CountToleratedFailures(rule Rule, isPresent Presence) int {
 		}
 	}
 	return max(0, toleratedCount)
-}
-
-func (q Quorum) isDestroyed(member *pb.WitnessMember) bool {
-	return slices.Contains(q.destroyedAddresses, member.Address)
 }
 
 func isOneFailureDomain(members []*pb.WitnessMember) bool {
@@ -126,7 +122,7 @@ const (
 // ListAbsentQuorum returns the absent members of a group in which they satisfy rule together with the margin, or nil.
 // Destroyed members are not absent. A group without absent members needs no margin, because no answer could add one.
 func (q Quorum) ListAbsentQuorum(rule Rule, isPresent Presence, margin Margin) []string {
-	isAbsent := func(member *pb.WitnessMember) bool { return !isPresent(member) && !q.isDestroyed(member) }
+	isAbsent := func(member *pb.WitnessMember) bool { return !isPresent(member) && !q.destroyed.HasMember(member) }
 	for _, group := range q.groups {
 		isMetWith := func(restored *pb.WitnessMember) bool {
 			return q.isMetInGroup(group, rule, func(member *pb.WitnessMember) bool { return member == restored || isAbsent(member) })
@@ -157,5 +153,5 @@ func (q Quorum) ListAllAddresses() []string {
 
 // ListAbsentAddresses returns the sorted addresses of the members that are neither present nor destroyed.
 func (q Quorum) ListAbsentAddresses(isPresent Presence) []string {
-	return q.ListAddresses(func(member *pb.WitnessMember) bool { return !isPresent(member) && !q.isDestroyed(member) })
+	return q.ListAddresses(func(member *pb.WitnessMember) bool { return !isPresent(member) && !q.destroyed.HasMember(member) })
 }

@@ -83,7 +83,7 @@ func TestQuorumWithoutDestroyedMembersMeetsEveryLaterOne(t *testing.T) {
 		for destroyedCount := range memberCount {
 			destroyed := memberMask(1)<<destroyedCount - 1
 			quorum := newGroupQuorum(members)
-			quorum = quorum.WithDestroyed(quorum.ListAddresses(destroyed.hasMember))
+			quorum = quorum.WithDestroyed(quorum.ListMembersAt(quorum.ListAddresses(destroyed.hasMember)))
 			listQuorums := func(rule Rule) []memberMask {
 				return listMasks(memberCount, destroyed, func(mask memberMask) bool { return quorum.IsMet(rule, mask.hasMember) })
 			}

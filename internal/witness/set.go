@@ -25,20 +25,19 @@ func isStayingStorageNode(node *pb.NodeStatus) bool {
 
 // SelectMembers returns the members that should succeed current. A node joins while it is live. It stays, also while it is down,
 // until it begins to leave the cluster, reports another state, or is named as destroyed. Above MaxCount, the failure domains take turns.
-func SelectMembers(current []*pb.WitnessMember, nodes []*pb.NodeStatus, destroyedAddresses []string) []*pb.WitnessMember {
+func SelectMembers(current []*pb.WitnessMember, nodes []*pb.NodeStatus, destroyed Destroyed) []*pb.WitnessMember {
 	currentIDs := map[string]uint64{}
 	for _, member := range current {
-		currentIDs[member.Address] = member.Id
+		if !destroyed.HasMember(member) {
+			currentIDs[member.Address] = member.Id
+		}
 	}
 	byAddress := map[string]*pb.WitnessMember{}
 	for _, node := range nodes {
 		report := node.Report
-		member := &pb.WitnessMember{Address: report.Address, FailureDomain: report.FailureDomain}
+		member := &pb.WitnessMember{Address: report.Address, FailureDomain: report.FailureDomain, Id: currentIDs[report.Address]}
 		if node.IsLive && !report.IsWitnessUnavailable {
-			member.Id = report.WitnessId
-		}
-		if !slices.Contains(destroyedAddresses, report.Address) {
-			member.Id = cmp.Or(member.Id, currentIDs[report.Address])
+			member.Id = cmp.Or(report.WitnessId, member.Id)
 		}
 		if member.Id != 0 && isStayingStorageNode(node) {
 			byAddress[member.Address] = member

@@ -284,12 +284,13 @@ func (r *coordinator) waitForServiceOrLoss(ctx context.Context) ([]keys.Span, er
 // sendDestroyedAddresses passes DestroyedAddresses to the metadata nodes that are not in hasReceived, which is keyed by address.
 // It confirms no disk and skips no other witness.
 func (r *coordinator) sendDestroyedAddresses(ctx context.Context, hasReceived map[string]bool) {
-	if len(r.DestroyedAddresses) == 0 {
+	addresses := slices.DeleteFunc(slices.Collect(maps.Keys(r.tier.stores)), func(address string) bool { return hasReceived[address] })
+	if len(r.DestroyedAddresses) == 0 || len(addresses) == 0 {
 		return
 	}
-	addresses := slices.DeleteFunc(slices.Collect(maps.Keys(r.tier.stores)), func(address string) bool { return hasReceived[address] })
+	request := r.MakeDestroyedStatement(ctx, r.DestroyedAddresses)
 	for index, err := range admin.CallConcurrently(ctx, addresses, func(ctx context.Context, address string) error {
-		_, err := rpc.ManageStore.Call(ctx, r.Transport, address, &pb.StoreRequest{DestroyedWitnessAddresses: r.DestroyedAddresses})
+		_, err := rpc.ManageStore.Call(ctx, r.Transport, address, request)
 		return err
 	}) {
 		hasReceived[addresses[index]] = err == nil

@@ -42,7 +42,7 @@ type Options struct {
 	Clock clock.Clock
 	// GrantLease calls witness.GrantLease. If it is nil, the controller obtains no lease.
 	GrantLease             func(context.Context, string, *pb.TierLeaseRequest) (*pb.TierLease, error)
-	ListDestroyedAddresses func() []string
+	ListDestroyedWitnesses func() witness.Destroyed
 	// MakeReservation returns the dates of a lease that has begun before the call, or nil.
 	MakeReservation func() *pb.DateLedger
 	// GetReservedDuration returns for how long the cluster time stays within reserved, which may be nil.
@@ -54,7 +54,7 @@ type Renewer struct {
 	term                   Term
 	clock                  clock.Clock
 	grantLease             func(context.Context, string, *pb.TierLeaseRequest) (*pb.TierLease, error)
-	listDestroyedAddresses func() []string
+	listDestroyedWitnesses func() witness.Destroyed
 	makeReservation        func() *pb.DateLedger
 	getReservedDuration    func(*pb.DateLedger) time.Duration
 
@@ -81,7 +81,7 @@ func New(options Options) *Renewer {
 		term:                   options.Term,
 		clock:                  options.Clock,
 		grantLease:             options.GrantLease,
-		listDestroyedAddresses: options.ListDestroyedAddresses,
+		listDestroyedWitnesses: options.ListDestroyedWitnesses,
 		makeReservation:        options.MakeReservation,
 		getReservedDuration:    options.GetReservedDuration,
 		renewalDue:             wakeup.NewSignal(),
@@ -222,11 +222,11 @@ func (r *Renewer) requestGrant(ctx context.Context, address string, request *pb.
 // collectGrants returns a lease as soon as a serving quorum has granted it, or else the witnesses that have not answered with
 // their state. The other calls continue, so that their nodes learn the set too. The caller holds roundSlot.
 func (r *Renewer) collectGrants(ctx context.Context, round *leaseRound) (_ *pb.TierLease, silentAddresses []string) {
-	request, destroyedAddresses := r.makeLeaseRequest(round), r.listDestroyedAddresses()
-	quorum := round.getQuorum().WithDestroyed(destroyedAddresses)
+	request, destroyed := r.makeLeaseRequest(round), r.listDestroyedWitnesses()
+	quorum := round.getQuorum().WithDestroyed(destroyed)
 	getPresence := func(grants map[string]*pb.TierLease) witness.Presence {
 		if round.set == nil {
-			return witness.CollectDiskOwners(round.registeredDisks, grants, destroyedAddresses).HasMember
+			return witness.CollectDiskOwners(round.registeredDisks, grants, destroyed.ListAddresses()).HasMember
 		}
 		return witness.CollectAnswers(grants).HasMember
 	}

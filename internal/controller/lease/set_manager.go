@@ -33,7 +33,7 @@ type SetManagerOptions struct {
 	// ExchangeState calls witness.ExchangeState. If it is nil, the controller creates no witness set.
 	ExchangeState          func(context.Context, string, *pb.WitnessExchange) (*pb.WitnessState, error)
 	ListStorageNodes       func() []*pb.NodeStatus
-	ListDestroyedAddresses func() []string
+	ListDestroyedWitnesses func() witness.Destroyed
 }
 
 // SetManager changes the witness set whenever witness.SelectMembers differs from it.
@@ -70,7 +70,7 @@ func (m *SetManager) planChange(set *pb.WitnessSet, nodes []*pb.NodeStatus) []*p
 	if witness.IsChanging(set) {
 		return set.NextMembers
 	}
-	next := witness.SelectMembers(set.GetMembers(), nodes, m.ListDestroyedAddresses())
+	next := witness.SelectMembers(set.GetMembers(), nodes, m.ListDestroyedWitnesses())
 	if slices.EqualFunc(next, set.GetMembers(), (*pb.WitnessMember).EqualVT) {
 		return nil
 	}
@@ -96,7 +96,7 @@ func (m *SetManager) updateSet(ctx context.Context, nodes []*pb.NodeStatus) erro
 		}
 		set = witness.ConvertStorageSet(MakeStorageSet(nodes))
 	}
-	changer := witness.Changer{SystemGeneration: r.getSystemGeneration(), DestroyedAddresses: m.ListDestroyedAddresses(),
+	changer := witness.Changer{SystemGeneration: r.getSystemGeneration(), Destroyed: m.ListDestroyedWitnesses(),
 		Exchange: m.exchangeStates,
 		Commit:   func(set *pb.WitnessSet, fences []*pb.Mark) error { return r.commitSet(ctx, set, fences) }}
 	if err := changer.ChangeSet(set, next); err != nil {

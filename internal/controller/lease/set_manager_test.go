@@ -37,12 +37,12 @@ type testTier struct {
 	renewer *Renewer
 	manager *SetManager
 
-	mutex              sync.Mutex
-	version            clusterversion.Version
-	state              term.State
-	nodes              []*pb.NodeStatus
-	tables             map[string]*witness.Table
-	destroyedAddresses []string
+	mutex     sync.Mutex
+	version   clusterversion.Version
+	state     term.State
+	nodes     []*pb.NodeStatus
+	tables    map[string]*witness.Table
+	destroyed witness.Destroyed
 	// exchangeLimit is how many more calls of ExchangeState succeed, or negative.
 	exchangeLimit int
 }
@@ -92,10 +92,10 @@ func (t *testTier) startTerm() {
 	ctx, cancel := context.WithCancel(t.Context())
 	var tasks sync.WaitGroup
 	t.ctx, t.endTerm = ctx, func() { cancel(); tasks.Wait(); synctest.Wait() }
-	t.renewer = New(Options{Term: t, Clock: bubbleClock{time.Now()}, GrantLease: t.grantLease, ListDestroyedAddresses: t.listDestroyedAddresses,
+	t.renewer = New(Options{Term: t, Clock: bubbleClock{time.Now()}, GrantLease: t.grantLease, ListDestroyedWitnesses: t.listDestroyedWitnesses,
 		MakeReservation:     func() *pb.DateLedger { return nil },
 		GetReservedDuration: func(*pb.DateLedger) time.Duration { return witness.LeaseDuration }})
-	t.manager = NewSetManager(SetManagerOptions{Term: t, ListDestroyedAddresses: t.listDestroyedAddresses,
+	t.manager = NewSetManager(SetManagerOptions{Term: t, ListDestroyedWitnesses: t.listDestroyedWitnesses,
 		Renewer: t.renewer, Logger: slog.New(slog.DiscardHandler), ExchangeState: t.exchangeState,
 		ListStorageNodes: t.listNodes})
 	tasks.Go(t.renewer.Run)
@@ -112,10 +112,15 @@ func (t *testTier) listNodes() (nodes []*pb.NodeStatus) {
 	return nodes
 }
 
-func (t *testTier) listDestroyedAddresses() []string {
+func (t *testTier) listDestroyedWitnesses() witness.Destroyed {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.destroyedAddresses
+	return t.destroyed
+}
+
+// nameDestroyed requires the mutex.
+func (t *testTier) nameDestroyed(addresses ...string) {
+	t.destroyed = witness.NewQuorum(t.state.WitnessSet).ListMembersAt(addresses)
 }
 
 // findTable requires the mutex.
@@ -222,10 +227,10 @@ func TestErasedMajorityStopsServiceUntilItIsNamedAsDestroyed(t *testing.T) {
 		tier.applyChange(func() { tier.eraseNode(1); tier.eraseNode(2) })
 		require.False(tier, tier.hasLease())
 		require.Equal(tier, []string{"storage-1", "storage-2"}, tier.renewer.ListBlockingAddresses())
-		tier.applyChange(func() { tier.destroyedAddresses = []string{"storage-1"} })
+		tier.applyChange(func() { tier.nameDestroyed("storage-1") })
 		require.False(tier, tier.hasLease())
-		tier.applyChange(func() { tier.destroyedAddresses = []string{"storage-1", "storage-2"} })
-		tier.applyChange(func() { tier.destroyedAddresses = nil })
+		tier.applyChange(func() { tier.nameDestroyed("storage-1", "storage-2") })
+		tier.applyChange(func() { tier.nameDestroyed() })
 		tier.requireMembers(101, 102, 103)
 		require.True(tier, tier.hasLease())
 		require.NoError(tier, tier.manager.CheckSet())
@@ -240,8 +245,8 @@ func TestErasedHalfStopsNoServiceButKeepsTheSet(t *testing.T) {
 		tier.requireMembers(1, 2, 3, 4)
 		require.ErrorContains(tier, tier.manager.CheckSet(), "storage-0, storage-1")
 
-		tier.applyChange(func() { tier.destroyedAddresses = []string{"storage-0", "storage-1"} })
-		tier.applyChange(func() { tier.destroyedAddresses = nil })
+		tier.applyChange(func() { tier.nameDestroyed("storage-0", "storage-1") })
+		tier.applyChange(func() { tier.nameDestroyed() })
 		tier.requireMembers(101, 102, 3, 4)
 		require.True(tier, tier.hasLease())
 		require.NoError(tier, tier.manager.CheckSet())
@@ -265,7 +270,7 @@ func TestLossOfADomainWithMostWitnessesStopsNoServiceButKeepsTheSet(t *testing.T
 		require.True(tier, tier.manager.IsWitness("storage-0"))
 		require.ErrorContains(tier, tier.manager.CheckSet(), "storage-0, storage-1, storage-2")
 
-		tier.applyChange(func() { tier.destroyedAddresses = []string{"storage-0", "storage-1", "storage-2"} })
+		tier.applyChange(func() { tier.nameDestroyed("storage-0", "storage-1", "storage-2") })
 		tier.requireMembers(4, 5, 6)
 		require.False(tier, tier.manager.IsWitness("storage-0"))
 	})

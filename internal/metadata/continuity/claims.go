@@ -29,7 +29,7 @@ func (w *Worker) checkClaims(ctx context.Context, list *pb.WitnessList, claims [
 	boot := w.Store.GetBoot()
 	boot.AdoptWitnessSet(list.GetSet())
 	set := boot.GetWitnessSet()
-	quorum := witness.NewQuorum(set).WithDestroyed(boot.ListDestroyedAddresses())
+	quorum := witness.NewQuorum(set).WithDestroyed(boot.ListDestroyedWitnesses())
 	addresses := quorum.ListAllAddresses()
 	if set == nil {
 		// At cluster version 4 the first nodes have the marks, and a majority of all nodes has any fence.

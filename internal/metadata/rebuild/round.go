@@ -198,7 +198,8 @@ func (r *Round) checkFenceHolders(responses map[string]*pb.WitnessFenceResponse,
 	if addresses := witness.ListUnfencedQuorum(r.witnessSet, responses, r.options.DestroyedAddresses, margin); addresses != nil {
 		return fmt.Errorf("%w: %s", ErrUnfencedQuorum, strings.Join(addresses, ", "))
 	}
-	quorum, answers := witness.NewQuorum(r.witnessSet).WithDestroyed(r.options.DestroyedAddresses), witness.CollectAnswers(responses)
+	quorum, answers := witness.NewQuorum(r.witnessSet), witness.CollectAnswers(responses)
+	quorum = quorum.WithDestroyed(quorum.ListMembersAt(r.options.DestroyedAddresses))
 	if !quorum.IsMet(witness.RuleMajority, answers.HasMember) {
 		return fmt.Errorf("%w: %s", ErrNoWitnessMajority, strings.Join(quorum.ListAbsentAddresses(answers.HasMember), ", "))
 	}

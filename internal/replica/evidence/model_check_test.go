@@ -250,9 +250,9 @@ func TestErasedWitnessStaysDestroyedUntilItHasJoined(t *testing.T) {
 	runRounds(true)
 	tracker.ApplyOverride(Override{DestroyedAddresses: addresses})
 	runRounds(true)
-	require.Equal(t, addresses, tracker.GetVerdict().DestroyedAddresses)
+	require.Equal(t, addresses, tracker.GetVerdict().Destroyed.ListAddresses())
 	runRounds(false)
-	require.Empty(t, tracker.GetVerdict().DestroyedAddresses)
+	require.Empty(t, tracker.GetVerdict().Destroyed)
 }
 
 // runBootAfterDecommission runs a boot on the second host, which reaches a bare majority of the witnesses that remain after the

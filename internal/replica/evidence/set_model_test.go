@@ -59,7 +59,8 @@ func (m *bootModel) changeSet(nextAddresses []string, listReachable func() []str
 	for _, address := range nextAddresses {
 		next = append(next, &pb.WitnessMember{Address: address, Id: m.tables[address].ID})
 	}
-	changer := witness.Changer{DestroyedAddresses: m.destroyed}
+	changer := witness.Changer{Destroyed: witness.NewQuorum(&pb.WitnessSet{Members: m.set.Members,
+		NextMembers: slices.Concat(m.set.NextMembers, next)}).ListMembersAt(m.destroyed)}
 	changer.Exchange = func(quorum witness.Quorum, request *pb.WitnessExchange) map[string]*pb.WitnessState {
 		reachable, responses := listReachable(), map[string]*pb.WitnessState{}
 		if request = request.CloneVT(); m.seededBug == "no copy" && request.State != nil {
@@ -257,11 +258,60 @@ func TestWitnessWithAnotherStateStaysDestroyedUntilItIsAMember(t *testing.T) {
 	tracker.ApplyOverride(Override{DestroyedAddresses: []string{"erased"}})
 	for index, set := range []*pb.WitnessSet{{Members: []*pb.WitnessMember{former}},
 		{Members: []*pb.WitnessMember{former}, NextMembers: []*pb.WitnessMember{successor}}, {Members: []*pb.WitnessMember{successor}}} {
-		require.NotEmpty(t, tracker.GetVerdict().DestroyedAddresses)
 		set.Version = uint64(index + 1)
 		tracker.AdoptSet(set)
 		_, round := tracker.PlanRound(Progress{})
 		tracker.RecordAnswers(round, map[string]*pb.BootResponse{"erased": {Entry: round.Entry, Stamp: &pb.WitnessStamp{WitnessId: 2}}})
+		require.Equal(t, set.Members[0] == former, tracker.GetVerdict().Destroyed.HasMember(former))
 	}
-	require.Empty(t, tracker.GetVerdict().DestroyedAddresses)
+	require.Empty(t, tracker.GetVerdict().Destroyed)
+}
+
+// Two of three witnesses are destroyed, leave the set, and get successors at their addresses, which the store never reaches.
+// The check covers every time of one statement and of its repetition, and every subset of the sets that the store learns.
+func TestModelCheckCountsNoSuccessorAsDestroyed(t *testing.T) {
+	survivor, addresses := &pb.WitnessMember{Address: "a", Id: 1}, []string{"b", "c"}
+	former := []*pb.WitnessMember{survivor, {Address: "b", Id: 2}, {Address: "c", Id: 3}}
+	successors := []*pb.WitnessMember{survivor, {Address: "b", Id: 4}, {Address: "c", Id: 5}}
+	for _, groups := range [][][]*pb.WitnessMember{{former, former[:1], successors}, {former, successors}} {
+		sets := []*pb.WitnessSet{{Version: 1, Members: former}}
+		for index, next := range groups[1:] {
+			sets = append(sets, &pb.WitnessSet{Version: uint64(2*index + 2), Members: groups[index], NextMembers: next},
+				&pb.WitnessSet{Version: uint64(2*index + 3), Members: next})
+		}
+		for schedule := range 1 << (2 * len(sets)) {
+			tracker := NewTracker(Start{StoreID: 1, BootID: 1, IsFormatted: true})
+			for index, set := range sets {
+				if index == 0 || schedule>>(2*index)&1 == 1 {
+					tracker.AdoptSet(set)
+				}
+				if schedule>>(2*index)&2 == 2 {
+					statement := Override{DestroyedAddresses: addresses}
+					if slices.Contains(slices.Concat(set.Members, set.NextMembers), successors[1]) {
+						statement.RunningWitnessIDs = []uint64{4, 5}
+					}
+					tracker.ApplyOverride(statement)
+				}
+				destroyed := tracker.GetVerdict().Destroyed
+				require.False(t, slices.ContainsFunc(successors, destroyed.HasMember), "schedule %b", schedule)
+				if slices.Contains(slices.Concat(tracker.set.Members, tracker.set.NextMembers), successors[1]) {
+					require.False(t, tracker.hasMajorities(witness.Answers{"a": 1}), "schedule %b", schedule)
+				}
+			}
+		}
+	}
+}
+
+func TestStatementBeforeTheFirstSetEndsWithTheListedNode(t *testing.T) {
+	for _, isListed := range []bool{true, false} {
+		tracker := NewTracker(Start{StoreID: 1, BootID: 1, IsFormatted: true})
+		if tracker.SetWitnesses([]string{"a"}); isListed {
+			tracker.SetWitnesses([]string{"a", "b"})
+		}
+		tracker.ApplyOverride(Override{DestroyedAddresses: []string{"b"}})
+		require.Equal(t, isListed, len(tracker.GetVerdict().Destroyed) > 0)
+		tracker.SetWitnesses([]string{"a"})
+		tracker.SetWitnesses([]string{"a", "b"})
+		require.Empty(t, tracker.GetVerdict().Destroyed)
+	}
 }

@@ -46,7 +46,9 @@ type Override struct {
 	// SkipsAbsentWitnesses lets half of the witnesses, with the destroyed ones, stand for a majority; see canAbsentWitnessesProve.
 	SkipsAbsentWitnesses bool
 	// DestroyedAddresses are witnesses that never answer from their disks again, and so count toward that half.
+	// They name the members that the store knows at that time, except those with RunningWitnessIDs.
 	DestroyedAddresses []string
+	RunningWitnessIDs  []uint64
 }
 
 // Progress summarizes the replicas of the store.
@@ -93,8 +95,8 @@ type Verdict struct {
 	WitnessAddresses []string
 	// WitnessSet is the newest known set, or nil.
 	WitnessSet *pb.WitnessSet
-	// DestroyedAddresses is that field of Override, without the witnesses that have since answered with their states, or left the set.
-	DestroyedAddresses []string
+	// Destroyed are the members that an Override has named, and that have neither answered with their states nor left since.
+	Destroyed witness.Destroyed
 	// Floors has the highest witnessed mark of each range, by range ID.
 	Floors map[uint64]*pb.Mark
 }
@@ -102,7 +104,9 @@ type Verdict struct {
 // Tracker is the state machine of one boot. It does no I/O, and is not safe for concurrent use.
 type Tracker struct {
 	Start
-	override Override
+	// override has addresses only until the store knows any witness. They are then resolved to destroyed.
+	override  Override
+	destroyed witness.Destroyed
 	// hasMark and isClosed are the two forms of local evidence.
 	hasMark, isClosed bool
 	// needsNumber is set if an earlier boot may have been numbered.
@@ -151,6 +155,7 @@ func NewTracker(start Start) *Tracker {
 func (t *Tracker) AdoptWitnesses(addresses []string) {
 	if !t.IsFormatted && t.entry == nil && t.lists.adoptAddresses(addresses) {
 		t.needsNumber = true
+		t.resolveDestroyedAddresses()
 	}
 }
 
@@ -159,13 +164,8 @@ func (t *Tracker) AdoptSet(set *pb.WitnessSet) {
 	if !witness.IsNewerSet(set, t.set) {
 		return
 	}
-	// The statement ends with the membership of the destroyed witness, because another one may have its address.
-	for _, former := range t.set.GetMembers() {
-		if !slices.ContainsFunc(set.Members, func(member *pb.WitnessMember) bool { return member.Id == former.Id }) && former.Id != 0 {
-			t.forgetDestroyedAddress(former.Address)
-		}
-	}
 	t.wasProven, t.set = t.isProven(), set
+	t.resolveDestroyedAddresses()
 	// An earlier answer may precede the copy of a boot to that witness.
 	for _, answers := range []witness.Answers{t.answered, t.confirmed, t.acknowledged, t.uninterrupted} {
 		clear(answers)
@@ -178,6 +178,7 @@ func (t *Tracker) SetWitnesses(addresses []string) {
 	if len(addresses) > 0 {
 		t.lists.listed = addresses
 		clear(t.acknowledged)
+		t.resolveDestroyedAddresses()
 	}
 }
 
@@ -186,7 +187,32 @@ func (t *Tracker) ApplyOverride(added Override) {
 	o := &t.override
 	o.SkipsAbsentWitnesses = o.SkipsAbsentWitnesses || added.SkipsAbsentWitnesses
 	o.DestroyedAddresses = append(o.DestroyedAddresses, added.DestroyedAddresses...)
+	o.RunningWitnessIDs = append(o.RunningWitnessIDs, added.RunningWitnessIDs...)
 	o.IsConfirmed = o.IsConfirmed || added.IsConfirmed
+	t.resolveDestroyedAddresses()
+}
+
+// resolveDestroyedAddresses follows every change of the known witnesses. An address names one member: the successor at that
+// address only if an earlier statement has named its predecessor. An address without a member is dropped.
+func (t *Tracker) resolveDestroyedAddresses() {
+	known := witness.NewQuorum(t.set)
+	if t.set == nil {
+		known = witness.NewAddressQuorum(append(t.lists.listGroups(), t.lists.listed)...)
+	}
+	if len(known.ListAllAddresses()) == 0 {
+		return
+	}
+	previous := t.destroyed
+	t.destroyed = slices.DeleteFunc(known.ListMembersAt(previous.ListAddresses()), func(member *pb.WitnessMember) bool { return !previous.HasMember(member) })
+	for _, address := range slices.Compact(slices.Sorted(slices.Values(t.override.DestroyedAddresses))) {
+		for _, member := range known.ListMembersAt([]string{address}) {
+			if !t.destroyed.HasMember(member) && !slices.Contains(t.override.RunningWitnessIDs, member.Id) {
+				t.destroyed = append(t.destroyed, member)
+				break
+			}
+		}
+	}
+	t.override.DestroyedAddresses, t.override.RunningWitnessIDs = nil, nil
 }
 
 // isForced reports whether absent witnesses are excused. A mark can be outdated only by a boot on another
@@ -240,7 +266,7 @@ func (t *Tracker) hasMajorities(answers witness.Answers) bool {
 	if t.set == nil {
 		return t.lists.hasMajorities(answers)
 	}
-	return t.getQuorum().WithDestroyed(t.override.DestroyedAddresses).IsMet(witness.RuleMajority, answers.HasMember)
+	return t.getQuorum().WithDestroyed(t.destroyed).IsMet(witness.RuleMajority, answers.HasMember)
 }
 
 // isAccountedFor reports whether member has this boot, or never returns with its state. Until the boot is numbered, an answer suffices.
@@ -249,7 +275,7 @@ func (t *Tracker) isAccountedFor(member *pb.WitnessMember) bool {
 	if t.entry == nil {
 		present = t.answered
 	}
-	return present.HasMember(member) || !t.answered.HasMember(member) && slices.Contains(t.override.DestroyedAddresses, member.Address)
+	return present.HasMember(member) || !t.answered.HasMember(member) && t.destroyed.HasMember(member)
 }
 
 // canAbsentWitnessesProve reports whether the witnesses that lack this boot, with one that is restored, suffice to prove an
@@ -323,7 +349,7 @@ func (t *Tracker) PlanRound(progress Progress) (record *pb.BootRecord, round *Ro
 		}
 	}
 	round.Addresses = t.getQuorum().ListAddresses(func(member *pb.WitnessMember) bool {
-		return !finished.HasMember(member) || slices.Contains(t.override.DestroyedAddresses, member.Address)
+		return !finished.HasMember(member) || t.destroyed.HasMember(member)
 	})
 	if len(round.Addresses) == 0 && t.isChecked && (t.entry == nil || t.isRegistered) {
 		round = nil
@@ -416,14 +442,10 @@ func (t *Tracker) countAnswer(address string, answer *pb.BootResponse) bool {
 	}
 	isMember := !slices.Contains(t.getQuorum().ListAbsentAddresses(t.answered.HasMember), address)
 	// Without a set, an erased node needs the statement for its registration.
-	if isMember && (id != 0 && t.set != nil || !answer.IsUnregistered) {
-		t.forgetDestroyedAddress(address)
+	if id != 0 && t.set != nil || !answer.IsUnregistered {
+		t.destroyed = slices.DeleteFunc(t.destroyed, witness.Answers{address: id}.HasMember)
 	}
-	return isMember && !slices.Contains(t.override.DestroyedAddresses, address)
-}
-
-func (t *Tracker) forgetDestroyedAddress(address string) {
-	t.override.DestroyedAddresses = slices.DeleteFunc(t.override.DestroyedAddresses, func(named string) bool { return named == address })
+	return isMember && !slices.Contains(t.destroyed.ListAddresses(), address)
 }
 
 // isDiskBoot reports whether bootID is the last numbered boot of the disk, or one of which that has lost nothing.
@@ -483,7 +505,7 @@ func (t *Tracker) GetVerdict() *Verdict {
 		WitnessAddresses: t.listNamedAddresses(), WitnessSet: t.set}
 	verdict.IsTrusted = verdict.MayVote && (t.IsFormatted || t.override.IsConfirmed && !t.wasStale)
 	verdict.AwaitsWitnesses = !verdict.MayVote && (!t.isChecked || t.entry != nil)
-	verdict.DestroyedAddresses = slices.Clone(t.override.DestroyedAddresses)
+	verdict.Destroyed = slices.Clone(t.destroyed)
 	if verdict.MayVote {
 		verdict.ProvenBootIDs = t.record.GetProvenBootIds()
 	}

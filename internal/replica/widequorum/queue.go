@@ -22,8 +22,8 @@ type Answer struct {
 
 // Witnesses are the ones that a store knows, with those that an operator has named as destroyed.
 type Witnesses struct {
-	Set                *pb.WitnessSet
-	DestroyedAddresses []string
+	Set       *pb.WitnessSet
+	Destroyed witness.Destroyed
 }
 
 type call struct {
@@ -103,14 +103,7 @@ func (r *Round) HasQuorum(responses map[string]*pb.ExemptionResponse) bool {
 	}
 	// A destroyed witness is absent from every later query, which allows for all that absent ones may have stored.
 	return quorum.IsMet(witness.RuleServing, func(member *pb.WitnessMember) bool {
-		return answers.HasMember(member) || r.witnesses.isDestroyed(member)
-	})
-}
-
-// isDestroyed is false for the successor at a named address, which does answer later queries.
-func (w Witnesses) isDestroyed(member *pb.WitnessMember) bool {
-	return slices.Contains(w.DestroyedAddresses, member.Address) && !slices.ContainsFunc(w.Set.Members, func(former *pb.WitnessMember) bool {
-		return former.Address == member.Address && former.Id != member.Id
+		return answers.HasMember(member) || r.witnesses.Destroyed.HasMember(member)
 	})
 }
 
@@ -120,7 +113,7 @@ func (r *Round) FinishRound(responses map[string]*pb.ExemptionResponse) (newer *
 		return newer
 	}
 	if !r.HasQuorum(responses) {
-		quorum := witness.NewQuorum(r.witnesses.Set).WithDestroyed(r.witnesses.DestroyedAddresses)
+		quorum := witness.NewQuorum(r.witnesses.Set).WithDestroyed(r.witnesses.Destroyed)
 		r.queue.setAbsentAddresses(quorum.ListAbsentAddresses(witness.CollectAnswers(responses).HasMember))
 		return nil
 	}

@@ -18,7 +18,7 @@ func TestSuccessorOfADestroyedWitnessCountsOnlyWithItsAnswer(t *testing.T) {
 	set := &pb.WitnessSet{Members: members, NextMembers: []*pb.WitnessMember{members[0], {Address: "b", Id: 4}, members[2]}}
 	queue := NewQueue()
 	queue.AddRequest(&pb.Exemption{RangeId: 1, Term: 1, Serial: 1}, func(Answer) {})
-	round := queue.TakeRound(Witnesses{Set: set, DestroyedAddresses: []string{"b"}})
+	round := queue.TakeRound(Witnesses{Set: set, Destroyed: members[1:2]})
 	require.False(t, round.HasQuorum(map[string]*pb.ExemptionResponse{"a": makeResponse(1)}))
 	require.True(t, round.HasQuorum(map[string]*pb.ExemptionResponse{"a": makeResponse(1), "b": makeResponse(4)}))
 }
