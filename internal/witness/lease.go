@@ -34,7 +34,7 @@ var GrantLease = rpc.NewMethod[pb.TierLeaseRequest, pb.TierLease](184, rpc.LaneC
 //     change, or the change learns of its fences. The system range stores them, because the new set may have a quorum that lacks them.
 //  5. A witness that has lost its state may have been a quorum's only member with a fence. It is another member, and the former
 //     one is absent until it is named as destroyed, because its state may run on another host behind a partition.
-//  6. A recovery that skips metadata nodes satisfies 3 although any one fenced witness is restored from an earlier image.
+//  6. A recovery beside which former metadata nodes may run satisfies 3 although any one fenced witness is restored from an earlier image.
 type Lease struct {
 	clock     clock.Clock
 	start     clock.Reading

@@ -131,7 +131,7 @@ func TestMembersJoinWhileLiveAndStayUntilTheyLeave(t *testing.T) {
 	nodes[2].State = pb.NodeState_NODE_STATE_DECOMMISSIONING
 	nodes[3].Report.WitnessId = 40
 	require.ElementsMatch(t, []uint64{1, 2, 40, 5}, listIDs(SelectMembers(current, nodes, nil)))
-	require.ElementsMatch(t, []uint64{2, 40, 5}, listIDs(SelectMembers(current, nodes, []string{"node-0", "node-3", "node-4"})))
+	require.ElementsMatch(t, []uint64{2, 40, 5}, listIDs(SelectMembers(current, nodes, newGroupQuorum(current).ListMembersAt([]string{"node-0", "node-3", "node-4"}))))
 }
 
 // The loss of any one domain then leaves a majority, although that domain has most storage nodes.

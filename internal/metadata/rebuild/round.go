@@ -17,8 +17,8 @@
 //  6. Every replica of a rebuilt range has its loss, which a later rebuild includes until deletions are resumed. So the
 //     report depends on no response and no run.
 //  7. A round fences a member of every serving quorum; see witness.Lease. It does so even if every metadata address answers,
-//     because new hosts may have taken the addresses of nodes that still run behind a partition. A round that skips
-//     metadata nodes does so although any one fenced witness is restored later.
+//     because new hosts may have taken the addresses of nodes that still run behind a partition. It does so although any one
+//     fenced witness is restored later, unless every metadata node answers and shows that its address has not changed hosts.
 //  8. Before any rebuild, a member of every serving quorum has all dates that the former tier has reserved.
 //  9. Of two histories, all ranges keep the same one; see historyRule.
 package rebuild
@@ -84,6 +84,7 @@ type Round struct {
 	LeaseExpiry time.Time
 
 	options FenceOptions
+	margin  witness.Margin
 	fences  []*pb.Mark
 	// witnessSet is the newest one that a storage node knows, or nil.
 	witnessSet *pb.WitnessSet
@@ -91,7 +92,7 @@ type Round struct {
 
 // FenceSpans durably stops the ranges in options.Spans. Even after an error they may serve no more until a later round has rebuilt them.
 func FenceSpans(ctx context.Context, client *rpc.Client, options FenceOptions) (*Round, error) {
-	round := &Round{options: options}
+	round := &Round{options: options, margin: chooseMargin(ctx, client, options)}
 	if err := round.chooseEpoch(ctx, client); err != nil {
 		return nil, err
 	}
@@ -127,6 +128,15 @@ func FenceSpans(ctx context.Context, client *rpc.Client, options FenceOptions) (
 		return nil, fmt.Errorf("fence the metadata nodes: %w", err)
 	}
 	return round, nil
+}
+
+// chooseMargin returns MarginNone only with evidence that no former metadata node runs.
+func chooseMargin(ctx context.Context, client *rpc.Client, options FenceOptions) witness.Margin {
+	_, err := callNodes(ctx, client, checkHost, options.MetadataAddresses, &pb.FenceRequest{ClusterId: options.ClusterID}, witnessTimeout)
+	if err != nil || options.SkipsMetadataNodes {
+		return witness.MarginOneRestored
+	}
+	return witness.MarginNone
 }
 
 // spreadDates gives the reserved dates of all fenced witnesses to each of them. They meet the quorum of the last former
@@ -191,11 +201,7 @@ func (r *Round) checkFenceHolders(responses map[string]*pb.WitnessFenceResponse,
 	if err := r.checkMajority(len(responses), cause); err != nil {
 		return err
 	}
-	margin := witness.MarginNone
-	if r.options.SkipsMetadataNodes {
-		margin = witness.MarginOneRestored
-	}
-	if addresses := witness.ListUnfencedQuorum(r.witnessSet, responses, r.options.DestroyedAddresses, margin); addresses != nil {
+	if addresses := witness.ListUnfencedQuorum(r.witnessSet, responses, r.options.DestroyedAddresses, r.margin); addresses != nil {
 		return fmt.Errorf("%w: %s", ErrUnfencedQuorum, strings.Join(addresses, ", "))
 	}
 	quorum, answers := witness.NewQuorum(r.witnessSet), witness.CollectAnswers(responses)

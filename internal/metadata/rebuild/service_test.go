@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -24,6 +25,7 @@ import (
 	"github.com/rangestore/rangestore/internal/packed"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/replica"
+	"github.com/rangestore/rangestore/internal/replica/evidence"
 	"github.com/rangestore/rangestore/internal/rpc/rpctest"
 	"github.com/rangestore/rangestore/internal/statemachine"
 	"github.com/rangestore/rangestore/internal/storage/witnessstore"
@@ -41,14 +43,25 @@ var (
 // testCluster has empty metadata nodes, 3 witnesses and an archive in memory.
 type testCluster struct {
 	testing.TB
-	options  FenceOptions
-	services []*Service
+	options   FenceOptions
+	services  []*Service
+	nodeCount int
 	// witnessDisks and stopWitnesses are in the order of options.StorageAddresses.
 	witnessDisks  []witnessDisk
 	stopWitnesses []func()
 	key           *clusterkey.Key
 	blobs         archivetest.Store
 	directory     []*pb.RangeLocation
+	// hasNewHosts is set if the hosts of the metadata nodes have no mark of a former node.
+	hasNewHosts atomic.Bool
+}
+
+func (c *testCluster) openMarkPage(uint64) (*evidence.Page, error) {
+	page := evidence.NewHeapPage()
+	if len(c.services) == c.nodeCount && !c.hasNewHosts.Load() {
+		page.WriteMark(evidence.Mark{BootID: 1})
+	}
+	return page, nil
 }
 
 type witnessDisk string
@@ -58,7 +71,7 @@ func (witnessDisk) GetHighestVolumeID() uint64    { return 0 }
 func (d witnessDisk) ListDisks() []*pb.DiskReport { return []*pb.DiskReport{{Path: string(d)}} }
 
 func startCluster(t testing.TB, nodeCount int) *testCluster {
-	c := &testCluster{TB: t, options: FenceOptions{ClusterID: testClusterID}}
+	c := &testCluster{TB: t, nodeCount: nodeCount, options: FenceOptions{ClusterID: testClusterID}}
 	secret, err := clusterkey.ParseSecret([]byte("0123456789abcdef"))
 	require.NoError(t, err)
 	c.key, err = secret.UnwrapKey(secret.CreateUnsaltedKey())
@@ -68,7 +81,7 @@ func startCluster(t testing.TB, nodeCount int) *testCluster {
 	for range nodeCount {
 		endpoint := rpctest.Start(t, "", nil)
 		store, err := replica.Open(replica.Options{Directory: t.TempDir(), Address: endpoint.Address, Server: endpoint.Server,
-			Client: endpoint.Client, Clock: new(clock.Local), NewMachine: metadata.NewMachine})
+			Client: endpoint.Client, Clock: new(clock.Local), NewMachine: metadata.NewMachine, OpenMarkPage: c.openMarkPage})
 		require.NoError(t, err)
 		t.Cleanup(func() { require.NoError(t, store.Close()) })
 		c.options.MetadataAddresses = append(c.options.MetadataAddresses, endpoint.Address)

@@ -52,6 +52,21 @@ func TestRoundThatSkipsMetadataNodesFencesOneWitnessBeyondAMajority(t *testing.T
 	require.True(t, set.EqualVT(c.services[0].Store.GetBoot().GetWitnessSet()))
 }
 
+// The former metadata nodes could run behind a partition, although all their addresses answer.
+func TestRoundOnNewHostsFencesOneWitnessBeyondAMajority(t *testing.T) {
+	c := startCluster(t, 1)
+	c.exchangeState(c.options.StorageAddresses[0], c.makeWitnessSet())
+	c.stopWitnesses[2]()
+	c.hasNewHosts.Store(true)
+	_, err := c.fenceSpans(keys.GetFullSpan())
+	require.ErrorIs(t, err, ErrUnfencedQuorum)
+	c.requireNoFence()
+
+	c.hasNewHosts.Store(false)
+	_, err = c.fenceSpans(keys.GetFullSpan())
+	require.NoError(t, err)
+}
+
 // Most storage nodes answer, but one is no member and one has another state. No rebuilt range could resume.
 func TestRoundChecksTheWitnessSetBeforeItFences(t *testing.T) {
 	c := startCluster(t, 1)
