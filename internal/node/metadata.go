@@ -107,7 +107,7 @@ func (n *Node) startMetadata(options MetadataOptions) error {
 	control := controller.New(controller.Options{Store: store, Metadata: n.metadata, Client: n.client, Clock: n.options.Clock, Logger: logger,
 		Meter: n.meter, AnnounceContacts: n.announceContacts, Keyring: n.keyring, AuditRollback: n.makeRollbackAuditor(),
 		CheckWitness: m.witnessed.CheckWitness, ExchangeWitnessState: n.exchangeWitnessState,
-		WaitUntilArchived: m.archiver.WaitUntilArchived, GrantLease: n.requestTierLease, ListDestroyedAddresses: store.GetBoot().ListDestroyedAddresses})
+		WaitUntilArchived: m.archiver.WaitUntilArchived, GrantLease: n.requestTierLease, ListDestroyedWitnesses: store.GetBoot().ListDestroyedWitnesses})
 	m.control.Store(control)
 	control.NotifyLeadershipChange()
 	n.registerMetadataServices(m)
