@@ -67,7 +67,7 @@ type settingsFlags struct {
 	FeedRetention  *time.Duration `group:"Cluster settings" placeholder:"168h" help:"Time for which a bucket's change feed keeps a change."`
 	FeedMaxSize    *byteSize      `group:"Cluster settings" placeholder:"1GiB" help:"Size beyond which a bucket's change feed drops its oldest changes."`
 	UsageInterval  *time.Duration `group:"Cluster settings" placeholder:"10m" help:"Time between two samples of the usage of accounts."`
-	TrustedProxies *networkList   `group:"Cluster settings" placeholder:"CIDR,...|none" help:"Proxies whose X-Forwarded-For and X-Forwarded-Proto count in policies."`
+	TrustedProxies *networkList   `group:"Cluster settings" placeholder:"CIDR,...|none" help:"HTTP proxies whose X-Forwarded-For and X-Forwarded-Proto count in policies. Never a TCP load balancer, which passes on a client's own."`
 	LifecycleDay   *time.Duration `group:"Cluster settings" placeholder:"24h" help:"For tests only: length of a day in lifecycle rules. Only a new cluster can shorten it."`
 }
 
