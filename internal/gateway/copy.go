@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/rangestore/rangestore/internal/checksum"
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/gateway/requesttoken"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -232,7 +233,7 @@ func (g *Gateway) copyPart(ctx context.Context, request *CopyPartRequest, attemp
 	return attempt.transferBytes(ctx, &source, func(ctx context.Context, body Body) (*pb.Outcome, error) {
 		part, outcome, err := g.uploadPart(ctx, &UploadPartRequest{
 			Caller: request.Caller, UploadName: request.UploadName, PartNumber: request.PartNumber, Body: body,
-		}, token, source.VersionID)
+		}, token, source.VersionID, g.describePartSource(request, source.Version))
 		if err == nil && outcome.Part == nil {
 			// This attempt's own write has committed.
 			outcome = &pb.Outcome{SourceVersionId: source.VersionID, Part: &pb.Part{
@@ -241,6 +242,17 @@ func (g *Gateway) copyPart(ctx context.Context, request *CopyPartRequest, attemp
 		}
 		return outcome, err
 	})
+}
+
+// describePartSource returns nil unless the source is the current or null version of the upload's own key. The upload then
+// completes only while that is still version. Any other version ID names content that no write replaces.
+func (g *Gateway) describePartSource(request *CopyPartRequest, version *pb.Version) *pb.ExpectedSource {
+	selector, _ := ParseVersionID(request.Source.VersionID) // The read has accepted it.
+	if request.Source.ObjectName != request.ObjectName || selector != nil && !selector.IsNull ||
+		g.cluster.GetClusterVersion() < clusterversion.Version6 {
+		return nil
+	}
+	return &pb.ExpectedSource{Selector: selector, Sequence: version.Id.Sequence, Etag: version.Etag}
 }
 
 // openCopySource is openObject with the errors that S3 gives for the source of a copy.

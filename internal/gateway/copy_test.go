@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/gateway/requesttoken"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
@@ -201,4 +202,67 @@ func TestCopyIsNotCommittedIfItsLastCheckFindsNoClient(t *testing.T) {
 			require.Equal(t, 1, countVersions(t, g))
 		})
 	}
+}
+
+// startSelfCopy opens an upload of testName. Each call of copyPart adds a part from that key to the completion.
+func startSelfCopy(t *testing.T, g *Gateway, caller Caller, sourceVersionID string) (copyPart func(), complete *CompleteUploadRequest) {
+	id, err := g.CreateUpload(t.Context(), &CreateUploadRequest{ObjectName: testName})
+	require.NoError(t, err)
+	complete = &CompleteUploadRequest{UploadName: UploadName{ObjectName: testName, UploadID: id}}
+	return func() {
+		number := uint32(len(complete.Parts) + 1)
+		result, err := g.CopyPart(t.Context(), &CopyPartRequest{
+			Caller: caller, UploadName: complete.UploadName, PartNumber: number, Source: makeSelfCopy(caller, sourceVersionID).Source,
+		})
+		require.NoError(t, err)
+		complete.Parts = append(complete.Parts, CompletedPart{Number: number, ETag: string(object.AppendETag(nil, result.Part.Md5, 0))})
+	}, complete
+}
+
+func TestMultipartSelfCopyRevertsNoConcurrentWrite(t *testing.T) {
+	for _, caller := range []Caller{{}, testCaller} {
+		for _, sourceVersionID := range []string{"", nullVersionID} {
+			// The write precedes the commit of the first part, the second part or the completion, or is left out.
+			for writeIndex := range 4 {
+				cluster, g := newFakeCluster(t)
+				cluster.changeConfig(func(config *pb.BucketConfig) { config.Versioning = pb.Versioning_VERSIONING_SUSPENDED })
+				putBytes(t, g, testName.Key, []byte("old"))
+				copyPart, complete := startSelfCopy(t, g, caller, sourceVersionID)
+				overwriteKey := func() { putBytes(t, cluster.newGateway(0), testName.Key, []byte("new")) }
+				for index := range 2 {
+					if index == writeIndex {
+						cluster.runBeforeNextWrite(overwriteKey)
+					}
+					copyPart()
+				}
+				if writeIndex == 2 {
+					overwriteKey()
+				}
+				if _, err := g.CompleteUpload(t.Context(), complete); writeIndex < 3 {
+					require.ErrorIs(t, err, object.PreconditionFailed)
+					requireContent(t, g, nil, []byte("new"))
+				} else {
+					require.NoError(t, err)
+					requireContent(t, g, nil, []byte("oldold"))
+				}
+			}
+		}
+	}
+}
+
+func TestMultipartCopyOfANamedVersionRestoresIt(t *testing.T) {
+	_, g := newFakeCluster(t)
+	copyPart, complete := startSelfCopy(t, g, testCaller, putBytes(t, g, testName.Key, []byte("old")).VersionID)
+	copyPart()
+	putBytes(t, g, testName.Key, []byte("new"))
+	_, err := g.CompleteUpload(t.Context(), complete)
+	require.NoError(t, err)
+	requireContent(t, g, nil, []byte("old"))
+}
+
+func TestCopiedPartNamesNoSourceBeforeVersion6(t *testing.T) {
+	cluster, g := newFakeCluster(t)
+	cluster.clusterVersion = clusterversion.Version5
+	request := &CopyPartRequest{UploadName: UploadName{ObjectName: testName}, Source: makeSelfCopy(testCaller, "").Source}
+	require.Nil(t, g.describePartSource(request, putBytes(t, g, testName.Key, []byte("old")).Version))
 }

@@ -77,7 +77,7 @@ func (t *transaction) addPutVersion(bucket *pb.BucketConfig, request *pb.PutObje
 	if err != nil {
 		return nil, err
 	}
-	if request.ExpectedSource != nil && !t.hasExpectedSource(request) {
+	if request.ExpectedSource != nil && !t.hasExpectedSource(request.ExpectedSource, request.Attributes.GetTags()) {
 		return nil, errSourceChanged
 	}
 	if err := t.lockNewVersion(bucket, details, t.command.IsRetentionBounded, 0); err != nil {
@@ -102,9 +102,8 @@ func (t *transaction) addPutVersion(bucket *pb.BucketConfig, request *pb.PutObje
 var errSourceChanged = object.NewError(object.Conflict, "the source of the copy has changed since it was read")
 
 // hasExpectedSource reports whether a copy onto its own key would read the same version, ETag and tags now.
-func (t *transaction) hasExpectedSource(request *pb.PutObject) bool {
-	expected := request.ExpectedSource
+func (t *transaction) hasExpectedSource(expected *pb.ExpectedSource, copiedTags []*pb.Attribute) bool {
 	v, err := t.findReadVersion(t.key, expected.Selector)
 	return err == nil && v.sequence == expected.Sequence && v.describeOutcome().Etag.EqualVT(expected.Etag) &&
-		(!expected.HasCopiedTags || slices.EqualFunc(v.details.Attributes.GetTags(), request.Attributes.GetTags(), (*pb.Attribute).EqualVT))
+		(!expected.HasCopiedTags || slices.EqualFunc(v.details.Attributes.GetTags(), copiedTags, (*pb.Attribute).EqualVT))
 }

@@ -2144,11 +2144,13 @@ func (x *CreateUpload) GetNonce() uint64 {
 }
 
 type CommitPart struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	UploadId      []byte                 `protobuf:"bytes,1,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
-	Part          *Part                  `protobuf:"bytes,2,opt,name=part,proto3" json:"part,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	UploadId []byte                 `protobuf:"bytes,1,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
+	Part     *Part                  `protobuf:"bytes,2,opt,name=part,proto3" json:"part,omitempty"`
+	// The current or null version of the upload's own key from which the part was copied. From cluster version 6.
+	ExpectedSource *ExpectedSource `protobuf:"bytes,585,opt,name=expected_source,json=expectedSource,proto3" json:"expected_source,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CommitPart) Reset() {
@@ -2191,6 +2193,13 @@ func (x *CommitPart) GetUploadId() []byte {
 func (x *CommitPart) GetPart() *Part {
 	if x != nil {
 		return x.Part
+	}
+	return nil
+}
+
+func (x *CommitPart) GetExpectedSource() *ExpectedSource {
+	if x != nil {
+		return x.ExpectedSource
 	}
 	return nil
 }
@@ -5254,11 +5263,12 @@ const file_object_proto_rawDesc = "" +
 	"attributes\x18\x01 \x01(\v2\x1c.rangestore.ObjectAttributesR\n" +
 	"attributes\x120\n" +
 	"\bchecksum\x18\x02 \x01(\v2\x14.rangestore.ChecksumR\bchecksum\x12\x14\n" +
-	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"O\n" +
+	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\x95\x01\n" +
 	"\n" +
 	"CommitPart\x12\x1b\n" +
 	"\tupload_id\x18\x01 \x01(\fR\buploadId\x12$\n" +
-	"\x04part\x18\x02 \x01(\v2\x10.rangestore.PartR\x04part\"5\n" +
+	"\x04part\x18\x02 \x01(\v2\x10.rangestore.PartR\x04part\x12D\n" +
+	"\x0fexpected_source\x18\xc9\x04 \x01(\v2\x1a.rangestore.ExpectedSourceR\x0eexpectedSource\"5\n" +
 	"\aPartRun\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\rR\x05first\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\"\xc1\x03\n" +
@@ -5725,89 +5735,90 @@ var file_object_proto_depIdxs = []int32{
 	10,  // 53: rangestore.CreateUpload.attributes:type_name -> rangestore.ObjectAttributes
 	7,   // 54: rangestore.CreateUpload.checksum:type_name -> rangestore.Checksum
 	11,  // 55: rangestore.CommitPart.part:type_name -> rangestore.Part
-	22,  // 56: rangestore.CompleteUpload.parts:type_name -> rangestore.PartRun
-	22,  // 57: rangestore.CompleteUpload.checksum_parts:type_name -> rangestore.PartRun
-	7,   // 58: rangestore.CompleteUpload.expected_checksum:type_name -> rangestore.Checksum
-	7,   // 59: rangestore.CompleteUpload.masked_checksum:type_name -> rangestore.Checksum
-	12,  // 60: rangestore.DeleteObject.version:type_name -> rangestore.VersionID
-	12,  // 61: rangestore.PutRetention.version:type_name -> rangestore.VersionID
-	9,   // 62: rangestore.PutRetention.retention:type_name -> rangestore.Retention
-	12,  // 63: rangestore.PutLegalHold.version:type_name -> rangestore.VersionID
-	2,   // 64: rangestore.PutLegalHold.legal_hold:type_name -> rangestore.LegalHold
-	12,  // 65: rangestore.PutTags.version:type_name -> rangestore.VersionID
-	58,  // 66: rangestore.PutTags.tags:type_name -> rangestore.Attribute
-	30,  // 67: rangestore.RemoveGarbage.records:type_name -> rangestore.GarbageID
-	53,  // 68: rangestore.MoveChunk.chunk:type_name -> rangestore.ChunkReference
-	62,  // 69: rangestore.Outcome.error:type_name -> rangestore.Error
-	13,  // 70: rangestore.Outcome.version:type_name -> rangestore.Version
-	73,  // 71: rangestore.Outcome.versioning:type_name -> rangestore.Versioning
-	11,  // 72: rangestore.Outcome.part:type_name -> rangestore.Part
-	74,  // 73: rangestore.Outcome.rollback:type_name -> rangestore.RollbackOutcome
-	36,  // 74: rangestore.Outcome.rollback_effects:type_name -> rangestore.RollbackEffect
-	37,  // 75: rangestore.Outcome.lifecycle_effects:type_name -> rangestore.LifecycleEffect
-	75,  // 76: rangestore.Outcome.grant:type_name -> rangestore.DelegationGrant
-	76,  // 77: rangestore.Outcome.feed_control:type_name -> rangestore.FeedControl
-	77,  // 78: rangestore.Outcome.link:type_name -> rangestore.LinkResult
-	13,  // 79: rangestore.RollbackEffect.version:type_name -> rangestore.Version
-	13,  // 80: rangestore.LifecycleEffect.version:type_name -> rangestore.Version
-	38,  // 81: rangestore.TokenRecords.records:type_name -> rangestore.TokenRecord
-	14,  // 82: rangestore.ScanTokens.token:type_name -> rangestore.RequestToken
-	38,  // 83: rangestore.TokenPage.records:type_name -> rangestore.TokenRecord
-	46,  // 84: rangestore.Query.get_object:type_name -> rangestore.GetObject
-	47,  // 85: rangestore.Query.get_parts:type_name -> rangestore.GetParts
-	49,  // 86: rangestore.Query.list:type_name -> rangestore.List
-	54,  // 87: rangestore.Query.check_chunks:type_name -> rangestore.CheckChunks
-	40,  // 88: rangestore.Query.scan_tokens:type_name -> rangestore.ScanTokens
-	78,  // 89: rangestore.Query.get_usage:type_name -> rangestore.GetUsage
-	79,  // 90: rangestore.Query.plan_rollback:type_name -> rangestore.PlanRollback
-	80,  // 91: rangestore.Query.inspect_range:type_name -> rangestore.InspectRange
-	55,  // 92: rangestore.Query.check_garbage:type_name -> rangestore.CheckGarbage
-	81,  // 93: rangestore.Query.scan_references:type_name -> rangestore.ScanReferences
-	82,  // 94: rangestore.Query.find_content_versions:type_name -> rangestore.FindContentVersions
-	14,  // 95: rangestore.Query.find_outcome:type_name -> rangestore.RequestToken
-	83,  // 96: rangestore.Query.feed:type_name -> rangestore.FeedQuery
-	84,  // 97: rangestore.Query.link:type_name -> rangestore.LinkQuery
-	62,  // 98: rangestore.CopyClaimResult.error:type_name -> rangestore.Error
-	12,  // 99: rangestore.GetObject.version:type_name -> rangestore.VersionID
-	45,  // 100: rangestore.GetObject.range:type_name -> rangestore.ByteRange
-	7,   // 101: rangestore.Upload.checksum:type_name -> rangestore.Checksum
-	16,  // 102: rangestore.Upload.precondition:type_name -> rangestore.Precondition
-	85,  // 103: rangestore.Upload.headers:type_name -> rangestore.AttributeList
-	1,   // 104: rangestore.Upload.storage_class:type_name -> rangestore.StorageClass
-	4,   // 105: rangestore.List.kind:type_name -> rangestore.ListKind
-	12,  // 106: rangestore.List.after_version:type_name -> rangestore.VersionID
-	0,   // 107: rangestore.ListEntry.checksum_algorithm:type_name -> rangestore.ChecksumAlgorithm
-	1,   // 108: rangestore.ListEntry.storage_class:type_name -> rangestore.StorageClass
-	13,  // 109: rangestore.ListEntry.version:type_name -> rangestore.Version
-	50,  // 110: rangestore.ListResult.entries:type_name -> rangestore.ListEntry
-	52,  // 111: rangestore.ChunkReference.owner:type_name -> rangestore.ChunkOwner
-	53,  // 112: rangestore.CheckChunks.chunks:type_name -> rangestore.ChunkReference
-	30,  // 113: rangestore.CheckGarbage.records:type_name -> rangestore.GarbageID
-	62,  // 114: rangestore.QueryResult.error:type_name -> rangestore.Error
-	13,  // 115: rangestore.QueryResult.version:type_name -> rangestore.Version
-	73,  // 116: rangestore.QueryResult.versioning:type_name -> rangestore.Versioning
-	11,  // 117: rangestore.QueryResult.parts:type_name -> rangestore.Part
-	6,   // 118: rangestore.QueryResult.date_uniqueness:type_name -> rangestore.DateUniqueness
-	86,  // 119: rangestore.QueryResult.retired_dates:type_name -> rangestore.DateInterval
-	48,  // 120: rangestore.QueryResult.upload:type_name -> rangestore.Upload
-	51,  // 121: rangestore.QueryResult.list:type_name -> rangestore.ListResult
-	5,   // 122: rangestore.QueryResult.chunk_states:type_name -> rangestore.ChunkState
-	41,  // 123: rangestore.QueryResult.token_page:type_name -> rangestore.TokenPage
-	87,  // 124: rangestore.QueryResult.usage_page:type_name -> rangestore.UsagePage
-	88,  // 125: rangestore.QueryResult.rollback_plan:type_name -> rangestore.RollbackPlan
-	89,  // 126: rangestore.QueryResult.inspection:type_name -> rangestore.RangeInspection
-	90,  // 127: rangestore.QueryResult.reference_page:type_name -> rangestore.ReferencePage
-	13,  // 128: rangestore.QueryResult.content_versions:type_name -> rangestore.Version
-	35,  // 129: rangestore.QueryResult.outcome:type_name -> rangestore.Outcome
-	91,  // 130: rangestore.QueryResult.feed:type_name -> rangestore.FeedResult
-	77,  // 131: rangestore.QueryResult.link:type_name -> rangestore.LinkResult
-	92,  // 132: rangestore.QueryResult.replica:type_name -> rangestore.ReplicaState
-	93,  // 133: rangestore.QueryResult.primary:type_name -> rangestore.PrimaryState
-	134, // [134:134] is the sub-list for method output_type
-	134, // [134:134] is the sub-list for method input_type
-	134, // [134:134] is the sub-list for extension type_name
-	134, // [134:134] is the sub-list for extension extendee
-	0,   // [0:134] is the sub-list for field type_name
+	19,  // 56: rangestore.CommitPart.expected_source:type_name -> rangestore.ExpectedSource
+	22,  // 57: rangestore.CompleteUpload.parts:type_name -> rangestore.PartRun
+	22,  // 58: rangestore.CompleteUpload.checksum_parts:type_name -> rangestore.PartRun
+	7,   // 59: rangestore.CompleteUpload.expected_checksum:type_name -> rangestore.Checksum
+	7,   // 60: rangestore.CompleteUpload.masked_checksum:type_name -> rangestore.Checksum
+	12,  // 61: rangestore.DeleteObject.version:type_name -> rangestore.VersionID
+	12,  // 62: rangestore.PutRetention.version:type_name -> rangestore.VersionID
+	9,   // 63: rangestore.PutRetention.retention:type_name -> rangestore.Retention
+	12,  // 64: rangestore.PutLegalHold.version:type_name -> rangestore.VersionID
+	2,   // 65: rangestore.PutLegalHold.legal_hold:type_name -> rangestore.LegalHold
+	12,  // 66: rangestore.PutTags.version:type_name -> rangestore.VersionID
+	58,  // 67: rangestore.PutTags.tags:type_name -> rangestore.Attribute
+	30,  // 68: rangestore.RemoveGarbage.records:type_name -> rangestore.GarbageID
+	53,  // 69: rangestore.MoveChunk.chunk:type_name -> rangestore.ChunkReference
+	62,  // 70: rangestore.Outcome.error:type_name -> rangestore.Error
+	13,  // 71: rangestore.Outcome.version:type_name -> rangestore.Version
+	73,  // 72: rangestore.Outcome.versioning:type_name -> rangestore.Versioning
+	11,  // 73: rangestore.Outcome.part:type_name -> rangestore.Part
+	74,  // 74: rangestore.Outcome.rollback:type_name -> rangestore.RollbackOutcome
+	36,  // 75: rangestore.Outcome.rollback_effects:type_name -> rangestore.RollbackEffect
+	37,  // 76: rangestore.Outcome.lifecycle_effects:type_name -> rangestore.LifecycleEffect
+	75,  // 77: rangestore.Outcome.grant:type_name -> rangestore.DelegationGrant
+	76,  // 78: rangestore.Outcome.feed_control:type_name -> rangestore.FeedControl
+	77,  // 79: rangestore.Outcome.link:type_name -> rangestore.LinkResult
+	13,  // 80: rangestore.RollbackEffect.version:type_name -> rangestore.Version
+	13,  // 81: rangestore.LifecycleEffect.version:type_name -> rangestore.Version
+	38,  // 82: rangestore.TokenRecords.records:type_name -> rangestore.TokenRecord
+	14,  // 83: rangestore.ScanTokens.token:type_name -> rangestore.RequestToken
+	38,  // 84: rangestore.TokenPage.records:type_name -> rangestore.TokenRecord
+	46,  // 85: rangestore.Query.get_object:type_name -> rangestore.GetObject
+	47,  // 86: rangestore.Query.get_parts:type_name -> rangestore.GetParts
+	49,  // 87: rangestore.Query.list:type_name -> rangestore.List
+	54,  // 88: rangestore.Query.check_chunks:type_name -> rangestore.CheckChunks
+	40,  // 89: rangestore.Query.scan_tokens:type_name -> rangestore.ScanTokens
+	78,  // 90: rangestore.Query.get_usage:type_name -> rangestore.GetUsage
+	79,  // 91: rangestore.Query.plan_rollback:type_name -> rangestore.PlanRollback
+	80,  // 92: rangestore.Query.inspect_range:type_name -> rangestore.InspectRange
+	55,  // 93: rangestore.Query.check_garbage:type_name -> rangestore.CheckGarbage
+	81,  // 94: rangestore.Query.scan_references:type_name -> rangestore.ScanReferences
+	82,  // 95: rangestore.Query.find_content_versions:type_name -> rangestore.FindContentVersions
+	14,  // 96: rangestore.Query.find_outcome:type_name -> rangestore.RequestToken
+	83,  // 97: rangestore.Query.feed:type_name -> rangestore.FeedQuery
+	84,  // 98: rangestore.Query.link:type_name -> rangestore.LinkQuery
+	62,  // 99: rangestore.CopyClaimResult.error:type_name -> rangestore.Error
+	12,  // 100: rangestore.GetObject.version:type_name -> rangestore.VersionID
+	45,  // 101: rangestore.GetObject.range:type_name -> rangestore.ByteRange
+	7,   // 102: rangestore.Upload.checksum:type_name -> rangestore.Checksum
+	16,  // 103: rangestore.Upload.precondition:type_name -> rangestore.Precondition
+	85,  // 104: rangestore.Upload.headers:type_name -> rangestore.AttributeList
+	1,   // 105: rangestore.Upload.storage_class:type_name -> rangestore.StorageClass
+	4,   // 106: rangestore.List.kind:type_name -> rangestore.ListKind
+	12,  // 107: rangestore.List.after_version:type_name -> rangestore.VersionID
+	0,   // 108: rangestore.ListEntry.checksum_algorithm:type_name -> rangestore.ChecksumAlgorithm
+	1,   // 109: rangestore.ListEntry.storage_class:type_name -> rangestore.StorageClass
+	13,  // 110: rangestore.ListEntry.version:type_name -> rangestore.Version
+	50,  // 111: rangestore.ListResult.entries:type_name -> rangestore.ListEntry
+	52,  // 112: rangestore.ChunkReference.owner:type_name -> rangestore.ChunkOwner
+	53,  // 113: rangestore.CheckChunks.chunks:type_name -> rangestore.ChunkReference
+	30,  // 114: rangestore.CheckGarbage.records:type_name -> rangestore.GarbageID
+	62,  // 115: rangestore.QueryResult.error:type_name -> rangestore.Error
+	13,  // 116: rangestore.QueryResult.version:type_name -> rangestore.Version
+	73,  // 117: rangestore.QueryResult.versioning:type_name -> rangestore.Versioning
+	11,  // 118: rangestore.QueryResult.parts:type_name -> rangestore.Part
+	6,   // 119: rangestore.QueryResult.date_uniqueness:type_name -> rangestore.DateUniqueness
+	86,  // 120: rangestore.QueryResult.retired_dates:type_name -> rangestore.DateInterval
+	48,  // 121: rangestore.QueryResult.upload:type_name -> rangestore.Upload
+	51,  // 122: rangestore.QueryResult.list:type_name -> rangestore.ListResult
+	5,   // 123: rangestore.QueryResult.chunk_states:type_name -> rangestore.ChunkState
+	41,  // 124: rangestore.QueryResult.token_page:type_name -> rangestore.TokenPage
+	87,  // 125: rangestore.QueryResult.usage_page:type_name -> rangestore.UsagePage
+	88,  // 126: rangestore.QueryResult.rollback_plan:type_name -> rangestore.RollbackPlan
+	89,  // 127: rangestore.QueryResult.inspection:type_name -> rangestore.RangeInspection
+	90,  // 128: rangestore.QueryResult.reference_page:type_name -> rangestore.ReferencePage
+	13,  // 129: rangestore.QueryResult.content_versions:type_name -> rangestore.Version
+	35,  // 130: rangestore.QueryResult.outcome:type_name -> rangestore.Outcome
+	91,  // 131: rangestore.QueryResult.feed:type_name -> rangestore.FeedResult
+	77,  // 132: rangestore.QueryResult.link:type_name -> rangestore.LinkResult
+	92,  // 133: rangestore.QueryResult.replica:type_name -> rangestore.ReplicaState
+	93,  // 134: rangestore.QueryResult.primary:type_name -> rangestore.PrimaryState
+	135, // [135:135] is the sub-list for method output_type
+	135, // [135:135] is the sub-list for method input_type
+	135, // [135:135] is the sub-list for extension type_name
+	135, // [135:135] is the sub-list for extension extendee
+	0,   // [0:135] is the sub-list for field type_name
 }
 
 func init() { file_object_proto_init() }

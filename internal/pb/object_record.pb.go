@@ -503,8 +503,10 @@ type UploadRecord struct {
 	TracksDeletedDates bool `protobuf:"varint,11,opt,name=tracks_deleted_dates,json=tracksDeletedDates,proto3" json:"tracks_deleted_dates,omitempty"`
 	// The request tokens of new part numbers go through the part log into token packs. From cluster version 5.
 	HasPackedTokens bool `protobuf:"varint,660,opt,name=has_packed_tokens,json=hasPackedTokens,proto3" json:"has_packed_tokens,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// That of its parts, which the completion requires. It has sequence 0, which no version has, if theirs differ. From cluster version 6.
+	ExpectedSource *ExpectedSource `protobuf:"bytes,585,opt,name=expected_source,json=expectedSource,proto3" json:"expected_source,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *UploadRecord) Reset() {
@@ -591,6 +593,13 @@ func (x *UploadRecord) GetHasPackedTokens() bool {
 		return x.HasPackedTokens
 	}
 	return false
+}
+
+func (x *UploadRecord) GetExpectedSource() *ExpectedSource {
+	if x != nil {
+		return x.ExpectedSource
+	}
+	return nil
 }
 
 // OutcomeRecord is the value of a request token and of a write ID fence.
@@ -867,7 +876,7 @@ const file_object_record_proto_rawDesc = "" +
 	"\n" +
 	"foreign_id\x18\xe7\x05 \x01(\fR\tforeignId\x12'\n" +
 	"\x0fhas_client_tags\x18\xe8\x05 \x01(\bR\rhasClientTags\x12)\n" +
-	"\x10source_commit_us\x18\x96\x06 \x01(\x03R\x0esourceCommitUs\"\x95\x03\n" +
+	"\x10source_commit_us\x18\x96\x06 \x01(\x03R\x0esourceCommitUs\"\xdb\x03\n" +
 	"\fUploadRecord\x12&\n" +
 	"\x0finitiated_at_us\x18\x01 \x01(\x03R\rinitiatedAtUs\x12.\n" +
 	"\x13initiated_uptime_us\x18\x02 \x01(\x03R\x11initiatedUptimeUs\x124\n" +
@@ -877,7 +886,8 @@ const file_object_record_proto_rawDesc = "" +
 	"\fprecondition\x18\n" +
 	" \x01(\v2\x18.rangestore.PreconditionR\fprecondition\x120\n" +
 	"\x14tracks_deleted_dates\x18\v \x01(\bR\x12tracksDeletedDates\x12+\n" +
-	"\x11has_packed_tokens\x18\x94\x05 \x01(\bR\x0fhasPackedTokens\"\x9f\x02\n" +
+	"\x11has_packed_tokens\x18\x94\x05 \x01(\bR\x0fhasPackedTokens\x12D\n" +
+	"\x0fexpected_source\x18\xc9\x04 \x01(\v2\x1a.rangestore.ExpectedSourceR\x0eexpectedSource\"\x9f\x02\n" +
 	"\rOutcomeRecord\x12(\n" +
 	"\x10expiry_uptime_us\x18\x01 \x01(\x03R\x0eexpiryUptimeUs\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\fR\vfingerprint\x12\x19\n" +
@@ -924,8 +934,9 @@ var file_object_record_proto_goTypes = []any{
 	(*Checksum)(nil),         // 10: rangestore.Checksum
 	(*Retention)(nil),        // 11: rangestore.Retention
 	(*Precondition)(nil),     // 12: rangestore.Precondition
-	(*Outcome)(nil),          // 13: rangestore.Outcome
-	(*SDKAttempt)(nil),       // 14: rangestore.SDKAttempt
+	(*ExpectedSource)(nil),   // 13: rangestore.ExpectedSource
+	(*Outcome)(nil),          // 14: rangestore.Outcome
+	(*SDKAttempt)(nil),       // 15: rangestore.SDKAttempt
 }
 var file_object_record_proto_depIdxs = []int32{
 	1,  // 0: rangestore.ObjectRangeState.deleted_dates:type_name -> rangestore.DeletedDates
@@ -936,14 +947,15 @@ var file_object_record_proto_depIdxs = []int32{
 	11, // 5: rangestore.VersionDetails.requested_retention:type_name -> rangestore.Retention
 	2,  // 6: rangestore.UploadRecord.details:type_name -> rangestore.VersionDetails
 	12, // 7: rangestore.UploadRecord.precondition:type_name -> rangestore.Precondition
-	13, // 8: rangestore.OutcomeRecord.outcome:type_name -> rangestore.Outcome
-	14, // 9: rangestore.OutcomeRecord.attempt:type_name -> rangestore.SDKAttempt
-	6,  // 10: rangestore.GarbageRecord.moved_chunk:type_name -> rangestore.MovedChunk
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	13, // 8: rangestore.UploadRecord.expected_source:type_name -> rangestore.ExpectedSource
+	14, // 9: rangestore.OutcomeRecord.outcome:type_name -> rangestore.Outcome
+	15, // 10: rangestore.OutcomeRecord.attempt:type_name -> rangestore.SDKAttempt
+	6,  // 11: rangestore.GarbageRecord.moved_chunk:type_name -> rangestore.MovedChunk
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_object_record_proto_init() }

@@ -143,6 +143,7 @@ func (m *UploadRecord) CloneVT() *UploadRecord {
 	r.Precondition = m.Precondition.CloneVT()
 	r.TracksDeletedDates = m.TracksDeletedDates
 	r.HasPackedTokens = m.HasPackedTokens
+	r.ExpectedSource = m.ExpectedSource.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -458,6 +459,9 @@ func (this *UploadRecord) EqualVT(that *UploadRecord) bool {
 		return false
 	}
 	if this.TracksDeletedDates != that.TracksDeletedDates {
+		return false
+	}
+	if !this.ExpectedSource.EqualVT(that.ExpectedSource) {
 		return false
 	}
 	if this.HasPackedTokens != that.HasPackedTokens {
@@ -1028,6 +1032,18 @@ func (m *UploadRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.ExpectedSource != nil {
+		size, err := m.ExpectedSource.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x24
+		i--
+		dAtA[i] = 0xca
+	}
 	if m.TracksDeletedDates {
 		i--
 		if m.TracksDeletedDates {
@@ -1474,6 +1490,10 @@ func (m *UploadRecord) SizeVT() (n int) {
 	}
 	if m.TracksDeletedDates {
 		n += 2
+	}
+	if m.ExpectedSource != nil {
+		l = m.ExpectedSource.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.HasPackedTokens {
 		n += 3
@@ -2899,6 +2919,42 @@ func (m *UploadRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.TracksDeletedDates = bool(v != 0)
+		case 585:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpectedSource", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ExpectedSource == nil {
+				m.ExpectedSource = &ExpectedSource{}
+			}
+			if err := m.ExpectedSource.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 660:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HasPackedTokens", wireType)

@@ -703,6 +703,7 @@ func (m *CommitPart) CloneVT() *CommitPart {
 	}
 	r := new(CommitPart)
 	r.Part = m.Part.CloneVT()
+	r.ExpectedSource = m.ExpectedSource.CloneVT()
 	if rhs := m.UploadId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -3122,6 +3123,9 @@ func (this *CommitPart) EqualVT(that *CommitPart) bool {
 		return false
 	}
 	if !this.Part.EqualVT(that.Part) {
+		return false
+	}
+	if !this.ExpectedSource.EqualVT(that.ExpectedSource) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -6539,6 +6543,18 @@ func (m *CommitPart) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ExpectedSource != nil {
+		size, err := m.ExpectedSource.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x24
+		i--
+		dAtA[i] = 0xca
 	}
 	if m.Part != nil {
 		size, err := m.Part.MarshalToSizedBufferVT(dAtA[:i])
@@ -10221,6 +10237,10 @@ func (m *CommitPart) SizeVT() (n int) {
 	if m.Part != nil {
 		l = m.Part.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ExpectedSource != nil {
+		l = m.ExpectedSource.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -15655,6 +15675,42 @@ func (m *CommitPart) UnmarshalVT(dAtA []byte) error {
 				m.Part = &Part{}
 			}
 			if err := m.Part.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 585:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpectedSource", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ExpectedSource == nil {
+				m.ExpectedSource = &ExpectedSource{}
+			}
+			if err := m.ExpectedSource.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -23,6 +23,6 @@ That stays open while such gateways run: `TestKnownIssueFormerGatewayAnswersARep
 | Copy under another token, then store the outcome with `inherit_tokens` | Between the two commands, or after a crash there, a former gateway copies again without a guard |
 | Refuse such copies | `rclone sync` fails, as above |
 
-A later check showed that `aws s3 cp` onto the same key still replaces a concurrent write from 8 MiB, where it uses UploadPartCopy. Each of those requests is linearizable, and the completion is an unconditional write. Guarding it would answer 412 to a request without a condition, so only the manual changed, which had not named CopyObject.
+A later check showed that `aws s3 cp` onto the same key still replaces a concurrent write from 8 MiB, where it uses UploadPartCopy. Each of those requests is linearizable, and the completion is an unconditional write. Guarding it would answer 412 to a request without a condition, so only the manual changed, which had not named CopyObject. That was [fixed later](multipart-self-copy-reverts-a-write.md).
 
 **Closed.** That release no longer runs beside this one, and the test went with it: see [one predecessor](../decisions/one-predecessor.md).

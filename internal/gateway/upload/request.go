@@ -27,6 +27,8 @@ type Request struct {
 	Token *pb.RequestToken
 	// SourceVersionID is that of a copy.
 	SourceVersionID string
+	// PartSource is CommitPart.expected_source.
+	PartSource *pb.ExpectedSource
 }
 
 // Object is what a PutObject commits besides its bytes.

@@ -146,7 +146,7 @@ func (writer *Writer) PutPart(
 ) (stored StoredPart, _ *pb.Outcome, _ error) {
 	w := writer.takeWrite(request)
 	w.uploadID, w.contentID, w.part.Number = uploadID, w.uploadID[:], number
-	w.commitPart.UploadId, w.commitPart.Part = w.contentID, &w.part
+	w.commitPart.UploadId, w.commitPart.Part, w.commitPart.ExpectedSource = w.contentID, &w.part, request.PartSource
 	w.operation.CommitPart, w.command.Operation = &w.commitPart, &w.operation
 	if w.held = writer.holder.findUpload(request.Bucket, request.Key, uploadID); w.held != nil && !w.isDelegable() {
 		w.command.Delegation = w.held.releaseUpload()
