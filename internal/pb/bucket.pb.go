@@ -839,8 +839,10 @@ type BucketAccess struct {
 	Cors   *CorsRules             `protobuf:"bytes,2,opt,name=cors,proto3" json:"cors,omitempty"`
 	// The subresources of the fixed features that are reported as not configured, in ascending order.
 	RemovedFeatures []string `protobuf:"bytes,3,rep,name=removed_features,json=removedFeatures,proto3" json:"removed_features,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// From cluster version 6: a client, and not `key import`, has last set or deleted the policy. It is not exported.
+	IsPolicyLocal bool `protobuf:"varint,800,opt,name=is_policy_local,json=isPolicyLocal,proto3" json:"is_policy_local,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BucketAccess) Reset() {
@@ -892,6 +894,13 @@ func (x *BucketAccess) GetRemovedFeatures() []string {
 		return x.RemovedFeatures
 	}
 	return nil
+}
+
+func (x *BucketAccess) GetIsPolicyLocal() bool {
+	if x != nil {
+		return x.IsPolicyLocal
+	}
+	return false
 }
 
 type FeatureRemoval struct {
@@ -2128,11 +2137,12 @@ const file_bucket_proto_rawDesc = "" +
 	"\rAccountLimits\x12,\n" +
 	"\x12min_retention_days\x18\x01 \x01(\rR\x10minRetentionDays\x12,\n" +
 	"\x12max_retention_days\x18\x02 \x01(\rR\x10maxRetentionDays\x128\n" +
-	"\x0eexceeded_quota\x18\x03 \x01(\v2\x11.rangestore.QuotaR\rexceededQuota\"\x96\x01\n" +
+	"\x0eexceeded_quota\x18\x03 \x01(\v2\x11.rangestore.QuotaR\rexceededQuota\"\xbf\x01\n" +
 	"\fBucketAccess\x120\n" +
 	"\x06policy\x18\x01 \x01(\v2\x18.rangestore.BucketPolicyR\x06policy\x12)\n" +
 	"\x04cors\x18\x02 \x01(\v2\x15.rangestore.CorsRulesR\x04cors\x12)\n" +
-	"\x10removed_features\x18\x03 \x03(\tR\x0fremovedFeatures\"Q\n" +
+	"\x10removed_features\x18\x03 \x03(\tR\x0fremovedFeatures\x12'\n" +
+	"\x0fis_policy_local\x18\xa0\x06 \x01(\bR\risPolicyLocal\"Q\n" +
 	"\x0eFeatureRemoval\x12 \n" +
 	"\vsubresource\x18\x01 \x01(\tR\vsubresource\x12\x1d\n" +
 	"\n" +

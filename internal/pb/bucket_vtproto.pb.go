@@ -233,6 +233,7 @@ func (m *BucketAccess) CloneVT() *BucketAccess {
 	r := new(BucketAccess)
 	r.Policy = m.Policy.CloneVT()
 	r.Cors = m.Cors.CloneVT()
+	r.IsPolicyLocal = m.IsPolicyLocal
 	if rhs := m.RemovedFeatures; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1056,6 +1057,9 @@ func (this *BucketAccess) EqualVT(that *BucketAccess) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.IsPolicyLocal != that.IsPolicyLocal {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2580,6 +2584,18 @@ func (m *BucketAccess) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsPolicyLocal {
+		i--
+		if m.IsPolicyLocal {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x32
+		i--
+		dAtA[i] = 0x80
+	}
 	if len(m.RemovedFeatures) > 0 {
 		for iNdEx := len(m.RemovedFeatures) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.RemovedFeatures[iNdEx])
@@ -4026,6 +4042,9 @@ func (m *BucketAccess) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.IsPolicyLocal {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6199,6 +6218,26 @@ func (m *BucketAccess) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RemovedFeatures = append(m.RemovedFeatures, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 800:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPolicyLocal", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPolicyLocal = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -111,11 +111,15 @@ func (t *transaction) applyAccountChange(request *pb.AccountChange) (*pb.Account
 	return account, err
 }
 
-func (t *transaction) createAccount(id string, request *pb.Account) (*pb.Account, error) {
-	account := &pb.Account{Id: id, Name: request.Name, CreatedAtUs: t.state.GetSample().GetWallUs(), Settings: &pb.AccountSettings{
+func makeDefaultAccountSettings() *pb.AccountSettings {
+	return &pb.AccountSettings{
 		QuotaBytes: new(int64), MaxBuckets: new(uint32(defaultMaxBucketCount)), MinRetentionDays: new(uint32),
 		MaxRetentionDays: new(uint32(defaultMaxRetentionDays)), IsSuspended: new(bool),
-	}}
+	}
+}
+
+func (t *transaction) createAccount(id string, request *pb.Account) (*pb.Account, error) {
+	account := &pb.Account{Id: id, Name: request.Name, CreatedAtUs: t.state.GetSample().GetWallUs(), Settings: makeDefaultAccountSettings()}
 	nameKey := makeAccountKey(kindAccountName, "", account.Name)
 	switch {
 	case !accountIDPattern.MatchString(id):

@@ -56,6 +56,15 @@ func applyAccessChange(target *pb.Bucket, request *pb.BucketChange) error {
 	return nil
 }
 
+// recordPolicyOrigin lets a later import tell a client's policy from its own.
+func (t *transaction) recordPolicyOrigin(target *pb.Bucket, request *pb.BeginBucketChange) {
+	if request.Change.GetSetPolicy() != nil && t.state.ClusterVersion >= clusterversion.Version6 {
+		access := cmp.Or(target.Access, &pb.BucketAccess{})
+		access.IsPolicyLocal = request.Requester.GetAccessKeyId() != ""
+		target.Access = omitEmpty(access)
+	}
+}
+
 func omitEmpty[Message interface{ SizeVT() int }](message Message) (result Message) {
 	if message.SizeVT() > 0 {
 		return message
@@ -66,6 +75,7 @@ func omitEmpty[Message interface{ SizeVT() int }](message Message) (result Messa
 // applyAccountLimits copies the limits of the account to target, which replaces published, and checks it against them.
 // It returns the account if the bucket is new to it.
 func (t *transaction) applyAccountLimits(published, target *pb.Bucket, request *pb.BeginBucketChange) (*pb.Account, error) {
+	t.recordPolicyOrigin(target, request)
 	// A change of the tags has not read the lifecycle, so it must leave the configuration as it is.
 	if target.AccountId == "" || request.Change.GetSetTags() != nil && t.state.ClusterVersion >= clusterversion.Version6 {
 		return nil, nil
@@ -81,7 +91,10 @@ func (t *transaction) applyAccountLimits(published, target *pb.Bucket, request *
 	if published.GetAccountId() != "" {
 		return nil, nil
 	}
-	if maxCount := account.Settings.GetMaxBuckets(); account.BucketCount >= maxCount {
+	// The account has such a bucket at the peer already.
+	isImported := account.ImportedFrom != "" && request.Change.GetSetAccountId() != "" && object.IsLinked(target.Config.Link) &&
+		t.state.ClusterVersion >= clusterversion.Version6
+	if maxCount := account.Settings.GetMaxBuckets(); account.BucketCount >= maxCount && !isImported {
 		return nil, object.NewError(object.TooManyBuckets, "account %s has reached its limit of %d buckets", account.Id, maxCount)
 	}
 	return account, nil

@@ -15,6 +15,11 @@ func ReadAccount(view statemachine.View, id string) (*pb.Account, error) {
 	return readRecord[pb.Account](view, makeRecordKey(kindAccount, id))
 }
 
+// ReadUser returns nil if the account has no user with the name.
+func ReadUser(view statemachine.View, accountID, name string) (*pb.User, error) {
+	return readRecord[pb.User](view, makeAccountKey(kindUser, accountID, name))
+}
+
 // ReadAccounts returns all accounts in ID order.
 func ReadAccounts(view statemachine.View) ([]*pb.Account, error) {
 	return scanKind[pb.Account](view, kindAccount)
@@ -72,7 +77,7 @@ func listAccounts(view statemachine.View, page *pb.NamePage) ([]*pb.Account, err
 func readUserWithKeys(view statemachine.View, name string, records *pb.AccountRecords) error {
 	keyIDs := records.Account.RootKeyIds
 	if name != "" {
-		user, err := readRecord[pb.User](view, makeAccountKey(kindUser, records.Account.Id, name))
+		user, err := ReadUser(view, records.Account.Id, name)
 		if user == nil {
 			return err
 		}
@@ -93,7 +98,7 @@ func newInconsistencyError(kind, name string) error {
 	return object.NewError(object.InternalError, "%s %q is referenced, but has no record", kind, name)
 }
 
-// ReadPrincipal returns the key with its sealed secret, or an empty result if the key or the account does not exist.
+// ReadPrincipal returns the key with its sealed secret, or an empty result if the key, its account or one of its policies does not exist.
 func ReadPrincipal(view statemachine.View, name *pb.PrincipalName) (*pb.Principal, error) {
 	key, err := readRecord[pb.AccessKey](view, makeRecordKey(kindAccessKey, name.KeyId))
 	if key == nil || name.AccountId != "" && !key.IsProvider {
@@ -116,10 +121,14 @@ func ReadPrincipal(view statemachine.View, name *pb.PrincipalName) (*pb.Principa
 	if principal.User, err = readRecord[pb.User](view, makeAccountKey(kindUser, accountID, key.UserName)); principal.User.GetId() != key.UserId {
 		return &pb.Principal{}, err
 	}
-	return principal, addAttachedDocuments(view, accountID, principal.User)
+	if isComplete, err := addAttachedDocuments(view, accountID, principal.User); !isComplete {
+		return &pb.Principal{}, err
+	}
+	return principal, nil
 }
 
-func addAttachedDocuments(view statemachine.View, accountID string, user *pb.User) error {
+// addAttachedDocuments finds a policy missing only after an inconsistent import by an earlier release. That policy may have had a Deny.
+func addAttachedDocuments(view statemachine.View, accountID string, user *pb.User) (isComplete bool, _ error) {
 	for _, attachment := range user.Attachments {
 		if attachment.IsBuiltin {
 			continue
@@ -127,11 +136,11 @@ func addAttachedDocuments(view statemachine.View, accountID string, user *pb.Use
 		managed, err := readRecord[pb.ManagedPolicy](view, makeAccountKey(kindManagedPolicy, accountID, attachment.Name))
 		index := slices.IndexFunc(managed.GetVersions(), func(version *pb.PolicyDocument) bool { return version.Name == managed.DefaultVersionId })
 		if index < 0 {
-			return errors.Join(err, newInconsistencyError("the default version of policy", attachment.Name))
+			return false, err
 		}
 		user.InlinePolicies = append(user.InlinePolicies, managed.Versions[index])
 	}
-	return nil
+	return true, nil
 }
 
 // ListOutdatedBuckets returns the names of the account's buckets that may lack its limits.

@@ -27,10 +27,13 @@ func ReadKeyExport(view statemachine.View, peer string) (*pb.KeyExport, error) {
 		}
 		access, err := ReadBucketAccess(view, bucket.Name)
 		if id := bucket.AccountId; err == nil && id != "" && accounts[id] == nil {
-			accounts[id], err = readWholeAccount(view, id)
+			accounts[id], err = ReadWholeAccount(view, id)
 		}
 		if err != nil {
 			return nil, err
+		}
+		if access != nil {
+			access.IsPolicyLocal = false
 		}
 		linked[bucket.Name], export.Buckets = bucket, append(export.Buckets, &pb.ExportedBucket{
 			Name: bucket.Name, LinkId: link.Id, AccountId: bucket.AccountId, Access: access, MinRetention: bucket.Config.MinRetention,
@@ -58,8 +61,8 @@ func ReadBucketAccess(view statemachine.View, name string) (*pb.BucketAccess, er
 	return readRecord[pb.BucketAccess](view, makeRecordKey(kindBucketAccess, name))
 }
 
-// readWholeAccount returns an account with its users and policies.
-func readWholeAccount(view statemachine.View, id string) (*pb.AccountRecords, error) {
+// ReadWholeAccount returns an account with its users and policies.
+func ReadWholeAccount(view statemachine.View, id string) (*pb.AccountRecords, error) {
 	account, accountErr := ReadAccount(view, id)
 	all := &pb.NamePage{Limit: math.MaxInt32}
 	users, usersErr := scanNamePage[pb.User](view, kindUser, id, all)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/rangestore/rangestore/internal/accesscache"
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -61,10 +62,12 @@ func (i *accessImport) importKey(exported *pb.AccessKey) (isImported bool) {
 	if key.IsDisabled && !stored.IsDisabled {
 		key.DisableCount++
 	}
+	// The import replaces all keys of its account, so it would delete one that it omits.
+	adoptsKey := key.AccountId != "" && i.state.ClusterVersion >= clusterversion.Version6
 	switch {
 	case !accessKeyIDPattern.MatchString(id):
 		i.addOmission("access key %.130q has an invalid ID", id)
-	case isStored && (stored.ImportedFrom != i.peer || stored.AccountId != key.AccountId):
+	case isStored && (stored.ImportedFrom != i.peer && !adoptsKey || stored.AccountId != key.AccountId):
 		i.addOmission("access key %s exists here, and was not imported from this peer", id)
 	case i.getRecord(makeRecordKey(kindDeletedAccessKey, id), &pb.Empty{}):
 		i.addOmission("access key %s was deleted here", id)

@@ -14,5 +14,17 @@ The file comes from the other site, so the import trusts it only with the linked
 Exporting accounts alone would have widened their rights: a bucket policy that denies a user is not replicated. So the file also has each bucket's policy,
 and the import sets it before it gives the bucket to the account.
 
-One command replaces one account, so a gateway never sees a user without its policies. That bounds an account to the 8 MiB of a command, which is half the
-limit of its policies. Paging within an account would need a staging area.
+One command replaces one account, so a gateway never sees a user without its policies. A command holds 8 MiB, which is half the
+limit of an account's policies. A larger account is stored suspended, gets its other policies through the commands of IAM, and is then resumed.
+
+## Accounts and bucket policies change together
+
+Neither order is safe. With the keys first, a new user lacks its `Deny`. With the policies first, a deleted user loses it.
+
+| Option | Result |
+|---|---|
+| One command with an account and its buckets' policies | Rejected. 1,000 policies of 20 KiB do not fit, keys with grants span accounts, and it would help only after `upgrade finalize` |
+| An intermediate policy with the denials of both | Rejected. It can exceed 20 KiB, and one ARN can have two user IDs |
+| Suspend, wait for the gateways, set the policies, replace the account | Chosen. It needs no new command, and a failure leaves the account refused. The account is unavailable meanwhile, so this happens only if both it and a policy change |
+
+At a primary, the file is not the only author of a policy, and no common ancestor is stored. The import keeps the bucket's own `Deny` statements there: a surplus one is visible and can be removed, and a lost one is neither.

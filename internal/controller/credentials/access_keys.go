@@ -38,6 +38,11 @@ func (m *KeyManager) SettleChange(ctx context.Context, configVersion uint64) err
 	return nil
 }
 
+// WaitForConfigExpiry returns nil once no gateway serves with the rights from before configVersion.
+func (m *KeyManager) WaitForConfigExpiry(ctx context.Context, configVersion uint64) error {
+	return m.configWaiter.WaitForConfigExpiry(ctx, configVersion)
+}
+
 // isRevocation reports whether change can take a right away.
 func isRevocation(change *pb.AccessKeyChange) bool {
 	return change.GetDelete() || change.GetRevoke() != nil || change.GetSetDisabled() || change.GetSetExpiresAtUs() != 0 ||

@@ -30,7 +30,9 @@ func (*fakeCluster) GetContext() context.Context                 { return contex
 func (c *fakeCluster) GetState() *term.State                     { return &term.State{Config: c.config} }
 func (*fakeCluster) LogAudit(string, ...any)                     {}
 func (*fakeCluster) WaitForDistribution(context.Context, uint64) {}
-func (c *fakeCluster) ListNodes(...pb.NodeRole) []*pb.NodeStatus { return []*pb.NodeStatus{c.node} }
+
+func (*fakeCluster) WaitForConfigExpiry(context.Context, uint64) error { return nil }
+func (c *fakeCluster) ListNodes(...pb.NodeRole) []*pb.NodeStatus       { return []*pb.NodeStatus{c.node} }
 
 func (c *fakeCluster) ProposeCommand(command *pb.SystemCommand) (*pb.SystemResult, error) {
 	wrapped := command.GetReplaceWrappedKey()

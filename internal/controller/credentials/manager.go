@@ -35,6 +35,7 @@ type Nodes interface {
 // ConfigWaiter is the part of *nodes.ConfigWaiter that this package uses.
 type ConfigWaiter interface {
 	WaitForDistribution(ctx context.Context, version uint64)
+	WaitForConfigExpiry(ctx context.Context, version uint64) error
 }
 
 // Options holds the dependencies of a KeyManager.
