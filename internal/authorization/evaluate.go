@@ -127,12 +127,16 @@ func (p *Principal) combineEffects(request policy.Request, resource []byte, buck
 	for _, compiled := range p.policies {
 		ownEffect = max(ownEffect, compiled.Evaluate(request, resource))
 	}
+	sessionEffect := policy.Allow
+	if p.sessionPolicy != nil {
+		sessionEffect = p.sessionPolicy.Evaluate(request, resource)
+	}
 	switch effect := max(ownEffect, bucketEffect); {
-	case effect == policy.Deny:
+	case effect == policy.Deny || sessionEffect == policy.Deny:
 		return DeniedByPolicy
 	case effect == policy.NoEffect:
 		return DeniedWithoutAllow
-	case p.sessionPolicy != nil && p.sessionPolicy.Evaluate(request, resource) != policy.Allow:
+	case sessionEffect != policy.Allow:
 		return DeniedBySession
 	case ownEffect == policy.Allow:
 		return Allowed

@@ -91,7 +91,7 @@ func (c *call) evaluateRequest(request *authorization.Request, isRequired bool) 
 func (c *call) authorizeAction(permission authorization.Permission, bucketName, key string) error {
 	request := &authorization.Request{Permission: permission, Bucket: bucketName, Key: key}
 	decision, bucket, err := c.evaluateRequest(request, true)
-	switch {
+	switch c.traffic.isAuthorized = decision.IsAllowed(); {
 	case err != nil:
 		return err
 	case !decision.IsAllowed():
@@ -186,5 +186,30 @@ func (c *call) authorizeDeletion(key, versionID string) error {
 	if err := c.authorizeAction(permission, c.bucket, key); err != nil {
 		return err
 	}
+	if versionID == "" {
+		if err := c.checkUnversionedDeletion(key); err != nil {
+			return err
+		}
+	}
 	return c.authorizeBypass(key)
+}
+
+// checkUnversionedDeletion applies a Deny of s3:DeleteObjectVersion to a bucket that has never had versioning, as S3 does. No Allow is needed.
+func (c *call) checkUnversionedDeletion(key string) error {
+	request := &authorization.Request{Permission: authorization.Permission{Grant: deletePermission.Grant, Policy: deleteVersionPermission.Policy},
+		Bucket: c.bucket, Key: key}
+	for {
+		decision, bucket, err := c.evaluateRequest(request, false)
+		if decision != authorization.DeniedByPolicy || bucket == nil || bucket.Record.Config.GetVersioning() != pb.Versioning_VERSIONING_NEVER_ENABLED {
+			return err
+		}
+		if c.bucketAccess.isLoaded {
+			c.traffic.isAuthorized = false
+			return c.describeDenial(request, decision)
+		}
+		// A change of the versioning evicts no cached bucket.
+		if _, err := c.getBucketAccess(c.bucket, true); err != nil {
+			return err
+		}
+	}
 }

@@ -3,6 +3,7 @@ package s3api
 import (
 	"cmp"
 	"net/http"
+	"slices"
 	"strings"
 
 	"github.com/rangestore/rangestore/internal/gateway"
@@ -86,6 +87,7 @@ func (c *call) executeDeletions() (items []gateway.DeleteItem, results []gateway
 			item.Refusal = c.authorizeDeletion(item.Key, item.VersionID)
 		}
 	}
+	c.traffic.isAuthorized = slices.ContainsFunc(items, func(item gateway.DeleteItem) bool { return item.Refusal == nil })
 	results, err = c.server.gateway.DeleteObjects(c.Context, c.getCaller(), c.bucket, items)
 	return items, results, isQuiet, err
 }

@@ -16,7 +16,10 @@ const maxUnknownBucketCount = 256
 // callTraffic is what one request adds to the usage of an account and to the history of its bucket.
 type callTraffic struct {
 	// accountID is empty unless the request has been admitted to a bucket of an account.
-	accountID                string
+	accountID string
+	// isAuthorized is the result of the last decision that the request needed. A handler can make it after the admission.
+	isAuthorized bool
+	// These are the bytes that the table lacks.
 	receivedBytes, sentBytes int64
 	// written is the object version that the request has created.
 	written *pb.Version
@@ -96,6 +99,9 @@ func (c *call) isFailure(err error) bool {
 // recordTraffic counts a request that has ended with err after duration.
 func (c *call) recordTraffic(err error, duration time.Duration) {
 	traffic, isFailure := &c.traffic, c.isFailure(err)
+	if !traffic.isAuthorized {
+		traffic.accountID = ""
+	}
 	if c.bucket == "" || traffic.accountID == "" && traffic.written == nil && !isFailure {
 		return
 	}
@@ -111,8 +117,7 @@ func (c *call) recordTraffic(err error, duration time.Duration) {
 		return
 	}
 	entry.usage.RequestCount++
-	entry.usage.ReceivedBytes += uint64(traffic.receivedBytes)
-	entry.usage.SentBytes += uint64(traffic.sentBytes)
+	traffic.moveBytes(&entry.usage)
 	switch history := &entry.history; {
 	case isFailure:
 		history.FailedCount++
@@ -121,6 +126,23 @@ func (c *call) recordTraffic(err error, duration time.Duration) {
 		history.WrittenCount++
 		history.WrittenBytes += uint64(traffic.written.Size)
 	}
+}
+
+func (t *callTraffic) moveBytes(usage *pb.UsageDay) {
+	usage.ReceivedBytes += uint64(t.receivedBytes)
+	usage.SentBytes += uint64(t.sentBytes)
+	t.receivedBytes, t.sentBytes = 0, 0
+}
+
+// recordRunningTransfer puts the bytes so far into the next report, because a transfer can outlast many reports, and its gateway.
+func (c *call) recordRunningTransfer() {
+	if c.traffic.accountID == "" {
+		return
+	}
+	key, table := trafficKey{c.bucket, c.traffic.accountID, object.GetHour(c.getCurrentTime().UnixMicro())}, &c.server.traffic
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	c.traffic.moveBytes(&table.getEntryLocked(key, true).usage)
 }
 
 // direction tells an upload from a download.

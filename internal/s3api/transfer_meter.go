@@ -64,6 +64,7 @@ func (m *transferMeter) startTransfer() {
 func (m *transferMeter) addBytes(count int) {
 	if m.pendingSize += count; m.pendingSize >= meterBatchSize {
 		m.call.countObjectBytes(m.way, int64(m.pendingSize))
+		m.call.recordRunningTransfer()
 		m.pendingSize = 0
 	}
 }

@@ -2,8 +2,6 @@ package access_test
 
 import (
 	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -185,17 +183,34 @@ func TestUsageCountsEachTransferOnce(t *testing.T) {
 	path := fmt.Sprintf("/%s/usage?from=%s&to=%s", customer.id, today.AddDate(0, 0, -1).Format(time.DateOnly), today.AddDate(0, 0, 1).Format(time.DateOnly))
 	require.EventuallyWithT(t, func(t *assert.CollectT) {
 		usage := getProvider(customer.T).callProvider("GET", path, "")
-		sumValues := func(name string) (sum int) {
-			for _, text := range usage.listValues(name) {
-				value, _ := strconv.Atoi(text)
-				sum += value
-			}
-			return sum
-		}
+		sumValues := usage.sumValues
 		require.Equal(t, []int{5, len(large) + 5, len(large) + 10}, []int{sumValues("request_count"), sumValues("received_bytes"), sumValues("sent_bytes")})
 		require.Contains(t, usage.listValues("stored_bytes"), strconv.Itoa(len(large)+5))
 		require.Greater(t, sumValues("byte_hours"), 2000, "the bytes of one second are 1,000 byte-hours")
 	}, 30*time.Second, 200*time.Millisecond)
 	getProvider(t).callProvider("GET", "/"+customer.id+"/usage?from=yesterday", "").requireError(400, "InvalidArgument")
 	require.JSONEq(t, `{"days": []}`, getProvider(t).callProvider("GET", "/"+customer.id+"/usage?to=2020-01-01", "").body)
+}
+
+func TestDeniedRequestsAreNotBilled(t *testing.T) {
+	t.Parallel()
+	customer := createAccount(t, "")
+	writer := customer.createUser("writer", makeAllow("s3:PutObject", "*"))
+	writer.callS3("DELETE "+customer.bucket+"/image", "").requireDenial()
+	writer.callS3("DELETE "+customer.bucket, "").requireDenial()
+	writer.callS3("PUT "+customer.bucket+"/copy", "", "X-Amz-Copy-Source: "+customer.bucket+"/image").requireDenial()
+	require.Contains(t, writer.callS3("POST "+customer.bucket+"?delete", "<Delete><Object><Key>image</Key></Object></Delete>").body, "AccessDenied")
+	writer.callS3("PUT "+customer.bucket+"/image", "content").requireSuccess()
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		usage := getProvider(customer.T).callProvider("GET", "/"+customer.id+"/usage", "")
+		require.Equal(t, []int{7, 1}, []int{usage.sumValues("received_bytes"), usage.sumValues("request_count")})
+	}, 30*time.Second, 200*time.Millisecond)
+}
+
+func (r response) sumValues(name string) (sum int) {
+	for _, text := range r.listValues(name) {
+		value, _ := strconv.Atoi(text)
+		sum += value
+	}
+	return sum
 }

@@ -128,3 +128,18 @@ func TestCorsRulesApplyToPreflightsAndErrors(t *testing.T) {
 	customer.callS3("DELETE "+customer.bucket+"?cors", "").requireSuccess()
 	customer.callS3("GET "+customer.bucket+"?cors", "").requireError(404, "NoSuchCORSConfiguration")
 }
+
+func TestDenyOfVersionDeletionProtectsUnversionedObjects(t *testing.T) {
+	t.Parallel()
+	customer := createAccount(t, "")
+	customer.bucket = "/" + makeName("unversioned")
+	customer.callS3("PUT "+customer.bucket, "").requireSuccess()
+	path, denial := customer.bucket+"/image", makeDeny("s3:DeleteObjectVersion", customer.getResource("/*"))
+	customer.createUser("deleter", makeAllow("s3:DeleteObject", "*")).callS3("DELETE "+path, "").requireSuccess()
+	customer.assumeRole(customer.id, "self", "Policy", makePolicy(makeAllow("s3:*", "*"), denial)).useIssuedKey().callS3("DELETE "+path, "").requireDenial()
+	customer.putBucketPolicy(denial.withPrincipal("*")).requireSuccess()
+	customer.callS3("DELETE "+path, "").requireDenial()
+	require.Contains(t, customer.callS3("POST "+customer.bucket+"?delete", "<Delete><Object><Key>image</Key></Object></Delete>").body, "AccessDenied")
+	customer.atOtherGateway().callS3("PUT "+customer.bucket+"?versioning", "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>").requireSuccess()
+	customer.callS3("DELETE "+path, "").requireSuccess()
+}

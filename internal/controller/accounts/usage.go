@@ -16,7 +16,9 @@ import (
 const (
 	// maxCommitDelay bounds the traffic that a change of the controller loses, if the usage interval is longer.
 	maxCommitDelay = 30 * time.Second
-	usageTick      = 250 * time.Millisecond
+	// maxSampleInterval gives each day a sample, without which addSample would charge nothing for it.
+	maxSampleInterval = 12 * time.Hour
+	usageTick         = 250 * time.Millisecond
 )
 
 // pendingUsage is what the next commit adds to the records of one account.
@@ -80,7 +82,7 @@ func findDay(days *[]*pb.UsageDay, accountID string, day uint32) *pb.UsageDay {
 func (r *UsageRecorder) Run() {
 	var sampledAt, committedAt time.Time
 	for r.options.Term.SleepFor(usageTick) {
-		interval := systemstate.GetUsageInterval(r.options.Term.GetState().Config.GetSettings())
+		interval := min(systemstate.GetUsageInterval(r.options.Term.GetState().Config.GetSettings()), maxSampleInterval)
 		isSampleDue := time.Since(sampledAt) >= interval-usageTick
 		if isSampleDue {
 			sampledAt = time.Now()
@@ -168,6 +170,7 @@ func addSample(days *[]*pb.UsageDay, accountID string, sampledAt, storedBytes in
 		midnight := object.GetDayStart(today.Day)
 		previous.ByteHours += getByteHours(midnight - start)
 		today.ByteHours += getByteHours(sampledAt - max(start, midnight))
+		previous.SampledAtUs = max(start, midnight)
 	}
 	today.StoredBytes, today.SampledAtUs = storedBytes, max(sampledAt, today.SampledAtUs)
 }

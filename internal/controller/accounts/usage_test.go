@@ -28,3 +28,12 @@ func TestSamplesChargeEachHourOnceToItsDay(t *testing.T) {
 	}
 	require.Equal(t, [][3]float64{{0, 10, 2*100 + 2*10}, {1, 1, 3*10 + 1000}, {4, 5, 0}}, actual)
 }
+
+func TestClockThatWasAheadPastMidnightChargesNoHourTwice(t *testing.T) {
+	t.Parallel()
+	var days []*pb.UsageDay
+	for _, hour := range []int64{4, 25, 5, 23, 26} {
+		addSample(&days, "account", object.GetDayStart(20_000)+hour*time.Hour.Microseconds(), 1)
+	}
+	require.Equal(t, []float64{20, 2}, []float64{days[0].ByteHours, days[1].ByteHours})
+}
