@@ -183,7 +183,7 @@ func (q *queryCall) changeIdentities(change *pb.IdentityChange) error {
 // compileDocument returns the parameter with this name, if it is a valid policy.
 func (q *queryCall) compileDocument(parameter string) ([]byte, error) {
 	document := []byte(q.parameters[parameter])
-	if _, err := policy.CompileIdentityPolicy(document); err != nil {
+	if err := policy.CheckNewIdentityPolicy(document); err != nil {
 		return nil, object.NewError(MalformedPolicyDocument, "The policy is refused: %v.", err)
 	}
 	return document, nil

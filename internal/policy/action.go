@@ -60,6 +60,11 @@ func MustFindAction(name string) Action {
 	return action
 }
 
+// isOnObject reports whether the resource of an action of S3 is an object. actionNames lists those together.
+func (a Action) isOnObject() bool { return a >= firstObjectAction && a <= lastObjectAction }
+
+var firstObjectAction, lastObjectAction = MustFindAction("s3:RestoreObject"), MustFindAction("s3:ListMultipartUploadParts")
+
 func (a Action) String() string { return actionNames[a] }
 
 // actionSet has one bit for each Action.

@@ -32,7 +32,20 @@ func CompileBucketPolicy(document []byte, bucket string, resolveUser UserResolve
 	return (&compiler{bucket: bucket, resolveUser: resolveUser}).compileDocument(document)
 }
 
+// CheckNewIdentityPolicy is CompileIdentityPolicy for a document that a client sends. It also refuses malformed ARNs.
+func CheckNewIdentityPolicy(document []byte) error {
+	_, err := (&compiler{isNew: true}).compileDocument(document)
+	return err
+}
+
+// CheckNewBucketPolicy is CompileBucketPolicy for a document that a client sends. It also refuses statements that cannot match.
+func CheckNewBucketPolicy(document []byte, bucket string, resolveUser UserResolver) error {
+	_, err := (&compiler{isNew: true, bucket: bucket, resolveUser: resolveUser}).compileDocument(document)
+	return err
+}
+
 type compiler struct {
+	isNew bool
 	// bucket is empty for an identity policy.
 	bucket       string
 	resolveUser  UserResolver
@@ -101,7 +114,7 @@ func (c *compiler) compileStatement(value any) (s statement, _ error) {
 	default:
 		return s, errors.New("the Effect must be Allow or Deny")
 	}
-	for _, compileElement := range []func(*statement, map[string]any) error{c.addActions, c.addResources, c.addConditions, c.addUsers} {
+	for _, compileElement := range []func(*statement, map[string]any) error{c.addActions, c.addResources, c.addConditions, c.addUsers, c.checkApplicability} {
 		if err := compileElement(&s, members); err != nil {
 			return s, err
 		}
@@ -128,6 +141,9 @@ func (c *compiler) addResources(s *statement, members map[string]any) error {
 	for _, text := range texts {
 		if text != "*" && (!strings.HasPrefix(text, "arn:") || strings.Count(text, ":") < 5) {
 			return fmt.Errorf(`the Resource %.128q is neither an ARN nor "*"`, text)
+		}
+		if err := checkARN(text); err != nil && c.isNew {
+			return err
 		}
 		// Otherwise a mistyped name would disable a Deny.
 		if bucketPart, _, _ := strings.Cut(text, "/"); c.bucket != "" && !compilePattern(bucketPart).matchesText([]byte(S3ResourcePrefix+c.bucket)) {

@@ -45,6 +45,17 @@ func (p pattern) matchesText(text []byte) bool {
 	return p[len(p)-1].isSuffix(text)
 }
 
+// matchesExtension reports whether p matches some text that begins with prefix, which is ASCII, and is longer.
+func (p pattern) matchesExtension(prefix []byte) bool {
+	head := p[0]
+	if len(head.text) <= len(prefix) && len(p) == 1 {
+		return false
+	}
+	head.text = head.text[:min(len(head.text), len(prefix))]
+	_, isMatch := head.cutPrefix(prefix)
+	return isMatch
+}
+
 func (s segment) cutPrefix(text []byte) (rest []byte, isMatch bool) {
 	if !s.hasWildcard {
 		return bytes.CutPrefix(text, s.text)
