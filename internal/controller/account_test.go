@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/accesscache"
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
@@ -199,4 +200,17 @@ func TestTaggingKeepsTheLifecycleOfABucketWithOutdatedLimits(t *testing.T) {
 			require.Len(t, result.Buckets[0].Config.Lifecycle.GetRules(), 1, "cluster version %d", version)
 		})
 	}
+}
+
+func TestFinalizationEvictsTheBucketsThatChangedUnreported(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newVersion4Cluster(t)
+		tracker := c.nodes[1].GetAccessTracker()
+		cache := accesscache.NewCache[string, bool](tracker, 1<<20)
+		cache.PutEntry("deleted", accesscache.Entry[bool]{Stamp: tracker.TakeStamp(), Subjects: []accesscache.Subject{accesscache.GetBucketSubject("deleted")}})
+		require.NoError(t, c.finalizeUpgrade(nil))
+		time.Sleep(5 * time.Second)
+		_, found := cache.GetValue("deleted")
+		require.False(t, found)
+	})
 }

@@ -283,8 +283,12 @@ func (m *Member) acceptResponse(response *pb.HeartbeatResponse, requestedAt cloc
 		m.options.OnContacts(next.contacts)
 	}
 	if response.Config != nil {
+		change := response.AccessChange
+		if next.config.GetClusterVersion() != response.Config.ClusterVersion {
+			change = nil // The changes of buckets below cluster version 5 were not reported.
+		}
 		next.config = response.Config
-		next.version4Keys = m.evictOutdatedRecords(next.config, response.AccessChange)
+		next.version4Keys = m.evictOutdatedRecords(next.config, change)
 		if m.options.OnConfig != nil {
 			m.options.OnConfig(next.config)
 		}

@@ -187,6 +187,14 @@ func (m *Member) loadPrincipal(ctx context.Context, name principalName, calledAt
 	return load.principal, nil
 }
 
+// ConfirmAccessRecords precedes the use of a cached record by a request without a principal. It fails like GetPrincipal.
+func (m *Member) ConfirmAccessRecords(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
+	defer cancel()
+	_, err := m.waitForUsableSnapshot(ctx, m.options.Clock.GetMonotonic(), func(*snapshot) bool { return true })
+	return err
+}
+
 // isUsable reports whether a request from the monotonic time now may rely on the configuration.
 func (s *snapshot) isUsable(now time.Duration) bool {
 	return s.config != nil && now-s.confirmedAt < maxConfigAge && !s.lacksTierLease()

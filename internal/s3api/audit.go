@@ -17,7 +17,7 @@ const (
 	// maxClaimedKeySize is below the size of a generated secret, which a client may send in place of the ID.
 	maxClaimedKeySize = 32
 	maxLoggedNameSize = 128
-	// maxLoggedRulesSize bounds the lifecycle rules of one record. loggedRuleOverhead is added to each rule for its field names.
+	// maxLoggedRulesSize bounds the lifecycle or CORS rules of one record. loggedRuleOverhead is added to each rule for its field names.
 	maxLoggedRulesSize = 4 << 10
 	loggedRuleOverhead = 64
 )
@@ -122,9 +122,9 @@ func (c *call) writeRecord(logger *slog.Logger, details []any) {
 	}
 }
 
-// auditLifecycleRules sets the details of the call's record. Rules that do not fit go into earlier records, which keeps each
+// auditRules sets the details of the call's record. Rules that do not fit go into earlier records, which keeps each
 // below the line limit of a system journal.
-func (c *call) auditLifecycleRules(rules []*pb.LifecycleRule, err error) {
+func auditRules[Rule interface{ SizeVT() int }](c *call, rules []Rule, err error) {
 	start, size := 0, 0
 	for index, rule := range rules {
 		if size += rule.SizeVT() + loggedRuleOverhead; size > maxLoggedRulesSize && index > start {

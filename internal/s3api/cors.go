@@ -65,8 +65,9 @@ func (c *call) putBucketCors() error {
 	if err := root.getError(); err != nil {
 		return err
 	}
-	c.auditDetails = []any{"rule_count", len(rules.Rules)}
-	return c.sendStatus(http.StatusOK, c.setBucketCors(rules))
+	err = c.setBucketCors(rules)
+	auditRules(c, rules.Rules, err)
+	return c.sendStatus(http.StatusOK, err)
 }
 
 func parseCorsRule(element *xmlElement) *pb.CorsRule {
@@ -156,6 +157,9 @@ func (c *call) answerPreflight() error {
 	headerNames := strings.FieldsFunc(strings.ToLower(c.Header.Join("access-control-request-headers")), func(r rune) bool { return r == ',' || r == ' ' })
 	if len(headerNames) > httpserver.MaxFieldCount {
 		return object.NewError(badRequest, "Access-Control-Request-Headers has more than %d names.", httpserver.MaxFieldCount)
+	}
+	if err := c.server.cluster.ConfirmAccessRecords(c.Context); err != nil {
+		return err
 	}
 	isAllowed, err := c.addCorsHeaders(origin, method, headerNames)
 	if err == nil && !isAllowed {

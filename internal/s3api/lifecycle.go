@@ -36,7 +36,7 @@ func (c *call) putLifecycle() error {
 	lifecycle := &pb.Lifecycle{Rules: rules, HasTransitionSizeByClass: strings.EqualFold(transitionSize, transitionSizeByClass)}
 	c.addTransitionSizeHeader(lifecycle)
 	err = c.server.gateway.PutBucketLifecycle(c.Context, c.getCaller(), c.bucket, lifecycle)
-	c.auditLifecycleRules(rules, err)
+	auditRules(c, rules, err)
 	return c.sendStatus(http.StatusOK, err)
 }
 

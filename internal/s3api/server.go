@@ -45,6 +45,7 @@ import (
 type Cluster interface {
 	auth.KeyStore
 	GetAccessTracker() *accesscache.Tracker
+	ConfirmAccessRecords(ctx context.Context) error
 	GetWall() (microseconds int64, isKnown bool)
 	GetTimeSample() *pb.TimeSample
 	GetSettings() *pb.Settings

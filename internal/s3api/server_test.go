@@ -56,6 +56,8 @@ func (testCluster) GetPrincipal(_ context.Context, id, _ string) (*authorization
 	return &authorization.Principal{Key: key}, nil
 }
 
+func (testCluster) ConfirmAccessRecords(context.Context) error { return nil }
+
 func (testCluster) GetAccessTracker() *accesscache.Tracker { return &accesscache.Tracker{} }
 
 func (c testCluster) GetTime() *pb.CommandTime { return &pb.CommandTime{WallUs: c.now.UnixMicro()} }
