@@ -13,9 +13,7 @@ import (
 var (
 	listingActions = makeActionSet("ListBucket ListBucketVersions ListBucketMultipartUploads")
 	// lockingActions are checked for requests that can set a retention.
-	lockingActions = makeActionSet("PutObject PutObjectRetention PutObjectLegalHold PutObjectTagging BypassGovernanceRetention")
-	// inertActions allow nothing, so they fit every statement.
-	inertActions     = makeActionSet("HeadBucket RestoreObject")
+	lockingActions   = makeActionSet("PutObject PutObjectRetention PutObjectLegalHold PutObjectTagging BypassGovernanceRetention")
 	listAllMyBuckets = MustFindAction("s3:ListAllMyBuckets")
 
 	// regionalResourceTypes begin the resources of S3 whose ARNs have a region and an account. None exists here.
@@ -78,11 +76,8 @@ func (s *statement) checkAction(text, bucketARN string) error {
 	cause := errors.New("does not apply to any Resource of the statement; an object needs BUCKET/KEY or BUCKET/*, and a bucket only BUCKET")
 	for index := range actionNames {
 		action := Action(index)
-		if !actions.hasAction(action) || action == Extension || action == listAllMyBuckets {
+		if !actions.hasAction(action) || action == listAllMyBuckets {
 			continue
-		}
-		if inertActions.hasAction(action) {
-			return nil
 		}
 		if action.isOnObject() && !hasObjects || !action.isOnObject() && !hasBucket {
 			continue
