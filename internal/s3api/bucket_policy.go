@@ -13,18 +13,30 @@ import (
 	"github.com/rangestore/rangestore/internal/policy"
 )
 
-func (c *call) readBucketPolicy() ([]byte, error) {
+func (c *call) readBucketPolicy() (*pb.Bucket, error) {
 	bucket, err := c.server.gateway.GetBucketAccess(c.Context, c.bucket)
 	if err == nil && bucket.Access.GetPolicy() == nil {
 		err = object.NewError(noSuchBucketPolicy, "The bucket has no policy.")
 	}
-	return bucket.GetAccess().GetPolicy().GetDocument(), err
+	return bucket, err
 }
 
 func (c *call) getBucketPolicy() error {
-	document, err := c.readBucketPolicy()
+	bucket, err := c.readBucketPolicy()
 	if err != nil {
 		return err
+	}
+	// As in AWS, a deleted user appears by its ID, because a later user with its ARN is not meant.
+	document, deletedIDs := bucket.Access.Policy.Document, map[string]string{}
+	for _, bound := range bucket.Access.Policy.UserIds {
+		if user, err := c.findUser(bucket.AccountId, bound.Name); err != nil {
+			return err
+		} else if bucket.AccountId != "" && user.GetId() != string(bound.Value) {
+			deletedIDs[bound.Name] = string(bound.Value)
+		}
+	}
+	if len(deletedIDs) > 0 {
+		document = policy.ReplacePrincipals(document, deletedIDs)
 	}
 	return c.sendContent(http.StatusOK, "application/json", document)
 }
@@ -59,7 +71,7 @@ func (c *call) resolveBucketPolicy(document []byte) (*pb.BucketPolicy, error) {
 	}
 	stored := &pb.BucketPolicy{Document: document}
 	var lookupErr error
-	_, err = policy.CompileBucketPolicy(document, c.bucket, func(arn string) (string, error) {
+	err = policy.CheckNewBucketPolicy(document, c.bucket, func(arn string) (string, error) {
 		if index := slices.IndexFunc(stored.UserIds, func(user *pb.Attribute) bool { return user.Name == arn }); index >= 0 {
 			return string(stored.UserIds[index].Value), nil
 		}

@@ -143,3 +143,18 @@ func TestDenyOfVersionDeletionProtectsUnversionedObjects(t *testing.T) {
 	customer.atOtherGateway().callS3("PUT "+customer.bucket+"?versioning", "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>").requireSuccess()
 	customer.callS3("DELETE "+path, "").requireSuccess()
 }
+
+func TestBucketPolicyShowsADeletedUserByItsID(t *testing.T) {
+	t.Parallel()
+	customer := createAccount(t, "")
+	userID := customer.callIAM("CreateUser", "UserName", "agent").requireSuccess().getValue("UserId")
+	customer.createUser("other")
+	customer.putBucketPolicy(makeDeny("s3:DeleteObject", customer.getResource("")).withPrincipal("*")).requireError(400, "MalformedPolicy")
+	denyDeletion := func(arn string) statement {
+		return makeDeny("s3:DeleteObject", customer.getResource("/*")).withPrincipal(arn)
+	}
+	customer.putBucketPolicy(denyDeletion(customer.getUserARN("agent")), denyDeletion(customer.getUserARN("other"))).requireSuccess()
+	customer.callIAM("DeleteUser", "UserName", "agent").requireSuccess()
+	customer.createUser("agent")
+	require.JSONEq(t, makePolicy(denyDeletion(userID), denyDeletion(customer.getUserARN("other"))), customer.callS3("GET "+customer.bucket+"?policy", "").body)
+}
