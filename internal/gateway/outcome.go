@@ -44,8 +44,8 @@ func (g *Gateway) ConfirmObjectACL(ctx context.Context, caller Caller, name Vers
 	return err
 }
 
-// replayWithoutBucket returns outcome and err, the result of a request. If that has found no bucket, it returns instead the
-// outcome that token has in the last bucket of that name, if it has one.
+// replayWithoutBucket returns outcome and err, the result of a request. If that has found no bucket or no space, it returns instead
+// the outcome that token has in the last bucket of that name, if it has one.
 func (g *Gateway) replayWithoutBucket(
 	ctx context.Context, name ObjectName, token *pb.RequestToken, outcome *pb.Outcome, err error,
 ) (*pb.Outcome, error) {
@@ -56,7 +56,7 @@ func (g *Gateway) replayWithoutBucket(
 func (g *Gateway) replayBodyWithoutBucket(
 	ctx context.Context, name ObjectName, token *pb.RequestToken, outcome *pb.Outcome, err error, checkBody func(recordedMD5 []byte) error,
 ) (*pb.Outcome, error) {
-	if !errors.Is(err, object.NoSuchBucket) || token.IsGenerated {
+	if err == nil || token.IsGenerated || !errors.Is(err, object.NoSuchBucket) && !errors.Is(err, object.StorageFull) {
 		return outcome, err
 	}
 	bucketIDs, lookupErr := g.findLastBucketIDs(ctx, name.Bucket)

@@ -21,6 +21,27 @@ func TestFullStorageDisksRefuseWritesWithoutBytes(t *testing.T) {
 	require.NoError(t, err)
 }
 
+func TestRetryGetsItsOutcomeWhileStorageDisksAreFull(t *testing.T) {
+	c, g := newFakeCluster(t)
+	sendRequests := func() (versionID, uploadID string) {
+		put, err := g.PutObject(t.Context(), &PutObjectRequest{Caller: testCaller, ObjectName: testName, Body: makeBody(nil)})
+		require.NoError(t, err)
+		uploadID, err = g.CreateUpload(t.Context(), &CreateUploadRequest{Caller: testCaller, ObjectName: testName})
+		require.NoError(t, err)
+		_, err = g.UploadPart(t.Context(), &UploadPartRequest{
+			Caller: testCaller, UploadName: UploadName{ObjectName: testName, UploadID: uploadID}, PartNumber: 1, Body: makeBody(nil),
+		})
+		require.NoError(t, err)
+		return put.VersionID, uploadID
+	}
+	versionID, uploadID := sendRequests()
+	c.areDisksFull = true
+	retriedVersionID, retriedUploadID := sendRequests()
+	require.Equal(t, []string{versionID, uploadID}, []string{retriedVersionID, retriedUploadID})
+	_, err := g.CreateUpload(t.Context(), &CreateUploadRequest{Caller: Caller{ClientToken: "other"}, ObjectName: testName})
+	require.ErrorIs(t, err, object.StorageFull)
+}
+
 func TestUnreadableChunkIsReportedWithItsOwner(t *testing.T) {
 	for name, write := range map[string]func(*Gateway){
 		"put":       func(g *Gateway) { putBytes(t, g, testName.Key, generateBytes(10)) },
