@@ -192,6 +192,12 @@ func (c *keyCreateCommand) Run(ctx context.Context) error {
 		created.ExpiresAtUs, err = parseExpiry(c.Expires, now)
 		return &pb.AccessKeyChange{Change: &pb.AccessKeyChange_Create{Create: created}}, err
 	})
+	if err == nil && c.CredentialsFile != "" && created.ExpiresAtUs != 0 {
+		// If the key exists already, its creation changes nothing.
+		_, _, err = c.updateKey(ctx, func(time.Time) (*pb.AccessKeyChange, error) {
+			return &pb.AccessKeyChange{Id: key.Id, Change: &pb.AccessKeyChange_SetExpiresAtUs{SetExpiresAtUs: created.ExpiresAtUs}}, nil
+		})
+	}
 	if err != nil {
 		return err
 	}

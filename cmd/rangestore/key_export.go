@@ -3,8 +3,10 @@ package main
 import (
 	"context"
 	"fmt"
+	"strings"
 
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/systemstate"
 )
 
 type keyExportCommand struct {
@@ -24,6 +26,10 @@ func (c *keyExportCommand) Run(ctx context.Context) error {
 	}
 	if err := writeSecretMessage(c.Output, export); err != nil {
 		return err
+	}
+	if ids := systemstate.ListOmittedAccounts(export); len(ids) > 0 {
+		return fmt.Errorf("%s lacks the accounts %s, whose records do not fit into an export; it has all else, and its import suspends those accounts",
+			c.Output, strings.Join(ids, ", "))
 	}
 	output := map[string]any{"peer": c.Peer, "file": c.Output, "key_count": len(export.Keys), "account_count": len(export.Accounts)}
 	return c.printResult(output, func() {

@@ -45,3 +45,22 @@ func TestChangeDuringAFailoverIsAuditedWithoutItsSecret(t *testing.T) {
 		require.NotContains(t, c.log.String(), key.Secret)
 	})
 }
+
+func TestChangeOfAccessDuringAFailoverIsAudited(t *testing.T) {
+	for expected, request := range map[string]*pb.ControlRequest{
+		"operation=import_keys": {Operation: &pb.ControlRequest_ImportKeys{ImportKeys: &pb.KeyExport{}}},
+		testAccountID: {Operation: &pb.ControlRequest_ChangeBucket{ChangeBucket: &pb.BucketChange{
+			Change: &pb.BucketChange_SetAccountId{SetAccountId: testAccountID}}}},
+		"set_min_retention": {Operation: &pb.ControlRequest_ChangeBucket{ChangeBucket: &pb.BucketChange{
+			Change: &pb.BucketChange_SetMinRetention{SetMinRetention: &pb.RetentionPeriod{}}}}},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newTestCluster(t)
+			c.setLeader(-1)
+			_, err := c.nodes[0].controller.HandleRequest(c.ctx, request)
+			require.Error(t, err)
+			c.stopAll()
+			require.Regexp(t, "unknown outcome.*"+expected, c.log.String())
+		})
+	}
+}

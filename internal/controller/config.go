@@ -16,7 +16,7 @@ func (t *controllerTerm) logUnknownOutcome(request *pb.ControlRequest) {
 	switch operation := request.Operation.(type) {
 	case *pb.ControlRequest_ChangeBucket:
 		if change := operation.ChangeBucket; change.GetSetMaxRetention() == nil && !buckets.IsQuotaChange(change) && !buckets.IsTenantChange(change) &&
-			!buckets.IsFeedChange(change) {
+			!buckets.IsFeedChange(change) && change.GetSetMinRetention() == nil && change.GetSetAccountId() == "" {
 			return
 		}
 		change := operation.ChangeBucket.CloneVT()
@@ -35,7 +35,7 @@ func (t *controllerTerm) logUnknownOutcome(request *pb.ControlRequest) {
 	case *pb.ControlRequest_RollBackKeys:
 		details = []any{"bucket", operation.RollBackKeys.GetBucketName()}
 	case *pb.ControlRequest_Initialize, *pb.ControlRequest_FinalizeUpgrade, *pb.ControlRequest_RotateSecret, *pb.ControlRequest_ResumeDeletions,
-		*pb.ControlRequest_EndQuarantine:
+		*pb.ControlRequest_EndQuarantine, *pb.ControlRequest_ImportKeys:
 	default:
 		return
 	}

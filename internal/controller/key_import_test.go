@@ -284,3 +284,19 @@ func TestImportFollowsLoweredLimitsAndAuditsThePolicy(t *testing.T) {
 		require.Regexp(t, "bucket policy imported.*"+testUserARN, c.log.String())
 	})
 }
+
+func TestSecondaryKeepsItsOwnDenyUntilTheFileHasIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newImportingCluster(t, clusterversion.Latest)
+		c.createLinkedBucket("acme", pb.LinkRole_LINK_ROLE_SECONDARY)
+		c.changeNamedBucket("acme", &pb.BucketChange{Change: &pb.BucketChange_SetPolicy{SetPolicy: makeBucketPolicy("Deny", "*")}})
+		for _, effect := range []policy.Effect{policy.Allow, policy.NoEffect} {
+			require.NotEmpty(t, c.importKeys(exportedRights{policy.Allow, effect}.makeExport()).Omissions)
+			require.False(t, c.mayRead("acme", "acme"))
+		}
+		for _, effect := range []policy.Effect{policy.Deny, policy.NoEffect} {
+			require.Empty(t, c.importKeys(exportedRights{policy.Allow, effect}.makeExport()).Omissions)
+		}
+		require.True(t, c.mayRead("acme", "acme"))
+	})
+}

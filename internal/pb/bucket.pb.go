@@ -1877,9 +1877,11 @@ type BucketRequester struct {
 	// Present if the request relies on a grant on the bucket's name: the bucket_id of that grant.
 	GrantedBucketId *uint64 `protobuf:"fixed64,2,opt,name=granted_bucket_id,json=grantedBucketId,proto3,oneof" json:"granted_bucket_id,omitempty"`
 	// Set for a principal of an account. granted_bucket_id is then 0 unless the request relies on that bucket's policy.
-	AccountId     string `protobuf:"bytes,800,opt,name=account_id,json=accountId,proto3" json:"account_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AccountId string `protobuf:"bytes,800,opt,name=account_id,json=accountId,proto3" json:"account_id,omitempty"`
+	// From cluster version 6: an import sets a policy with statements of a client, so BucketAccess.is_policy_local stays.
+	KeepsPolicyLocal bool `protobuf:"varint,801,opt,name=keeps_policy_local,json=keepsPolicyLocal,proto3" json:"keeps_policy_local,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *BucketRequester) Reset() {
@@ -1931,6 +1933,13 @@ func (x *BucketRequester) GetAccountId() string {
 		return x.AccountId
 	}
 	return ""
+}
+
+func (x *BucketRequester) GetKeepsPolicyLocal() bool {
+	if x != nil {
+		return x.KeepsPolicyLocal
+	}
+	return false
 }
 
 type CreateBucket struct {
@@ -2220,12 +2229,13 @@ const file_bucket_proto_rawDesc = "" +
 	"\x0fclock_offset_us\x18\x0e \x01(\x12R\rclockOffsetUs\x12\x19\n" +
 	"\btoken_id\x18\v \x01(\fR\atokenId\x12%\n" +
 	"\x0econfig_version\x18\f \x01(\x04R\rconfigVersionB\b\n" +
-	"\x06change\"\x9c\x01\n" +
+	"\x06change\"\xcb\x01\n" +
 	"\x0fBucketRequester\x12\"\n" +
 	"\raccess_key_id\x18\x01 \x01(\tR\vaccessKeyId\x12/\n" +
 	"\x11granted_bucket_id\x18\x02 \x01(\x06H\x00R\x0fgrantedBucketId\x88\x01\x01\x12\x1e\n" +
 	"\n" +
-	"account_id\x18\xa0\x06 \x01(\tR\taccountIdB\x14\n" +
+	"account_id\x18\xa0\x06 \x01(\tR\taccountId\x12-\n" +
+	"\x12keeps_policy_local\x18\xa1\x06 \x01(\bR\x10keepsPolicyLocalB\x14\n" +
 	"\x12_granted_bucket_id\"\xad\x02\n" +
 	"\fCreateBucket\x12&\n" +
 	"\x0fis_lock_enabled\x18\x01 \x01(\bR\risLockEnabled\x12)\n" +

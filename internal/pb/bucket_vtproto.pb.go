@@ -675,6 +675,7 @@ func (m *BucketRequester) CloneVT() *BucketRequester {
 	r := new(BucketRequester)
 	r.AccessKeyId = m.AccessKeyId
 	r.AccountId = m.AccountId
+	r.KeepsPolicyLocal = m.KeepsPolicyLocal
 	if rhs := m.GrantedBucketId; rhs != nil {
 		tmpVal := *rhs
 		r.GrantedBucketId = &tmpVal
@@ -1861,6 +1862,9 @@ func (this *BucketRequester) EqualVT(that *BucketRequester) bool {
 		return false
 	}
 	if this.AccountId != that.AccountId {
+		return false
+	}
+	if this.KeepsPolicyLocal != that.KeepsPolicyLocal {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3622,6 +3626,18 @@ func (m *BucketRequester) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KeepsPolicyLocal {
+		i--
+		if m.KeepsPolicyLocal {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x32
+		i--
+		dAtA[i] = 0x88
+	}
 	if len(m.AccountId) > 0 {
 		i -= len(m.AccountId)
 		copy(dAtA[i:], m.AccountId)
@@ -4519,6 +4535,9 @@ func (m *BucketRequester) SizeVT() (n int) {
 	l = len(m.AccountId)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.KeepsPolicyLocal {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8514,6 +8533,26 @@ func (m *BucketRequester) UnmarshalVT(dAtA []byte) error {
 			}
 			m.AccountId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 801:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsPolicyLocal", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsPolicyLocal = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

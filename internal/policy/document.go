@@ -65,11 +65,12 @@ func AppendDenials(document, other []byte) []byte {
 	members, statements := decodeStatements(document)
 	otherMembers, others := decodeStatements(other)
 	missing := listMissingStatements(others, statements)
-	if !slices.ContainsFunc(missing, isAllow) && len(listMissingStatements(statements, others)) == 0 {
-		return other
-	}
+	hasMissingAllow := slices.ContainsFunc(missing, isAllow)
 	if missing = slices.DeleteFunc(missing, isAllow); len(missing) == 0 {
 		return document
+	}
+	if !hasMissingAllow && len(listMissingStatements(statements, others)) == 0 {
+		return other
 	}
 	if members == nil {
 		members = otherMembers

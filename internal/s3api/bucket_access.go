@@ -81,9 +81,10 @@ func (c *call) getOwnerID(bucket *authorization.Bucket) string {
 	return cmp.Or(c.identity.Principal.GetAccountID(), bucket.GetRecord().GetAccountId(), defaultOwnerID)
 }
 
+// checkExpectedOwner does not name the owner, because the caller's grant may be for an earlier bucket of that name.
 func checkExpectedOwner(header httpserver.Fields, name, ownerID string) error {
 	if expected := header.Join(name); expected != "" && expected != ownerID {
-		return object.NewError(object.AccessDenied, "%s is %.64q, but the owner of the bucket is %q.", name, expected, ownerID)
+		return object.NewError(object.AccessDenied, "%s is %.64q, which is not the owner of the bucket.", name, expected)
 	}
 	return nil
 }

@@ -60,7 +60,7 @@ func applyAccessChange(target *pb.Bucket, request *pb.BucketChange) error {
 func (t *transaction) recordPolicyOrigin(target *pb.Bucket, request *pb.BeginBucketChange) {
 	if request.Change.GetSetPolicy() != nil && t.state.ClusterVersion >= clusterversion.Version6 {
 		access := cmp.Or(target.Access, &pb.BucketAccess{})
-		access.IsPolicyLocal = request.Requester.GetAccessKeyId() != ""
+		access.IsPolicyLocal = request.Requester.GetAccessKeyId() != "" || request.Requester.GetKeepsPolicyLocal()
 		target.Access = omitEmpty(access)
 	}
 }

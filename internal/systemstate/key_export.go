@@ -56,6 +56,19 @@ func ReadKeyExport(view statemachine.View, peer string) (*pb.KeyExport, error) {
 	return export, nil
 }
 
+// ListOmittedAccounts returns the sorted IDs of the accounts that own a bucket of export, and are not in it.
+func ListOmittedAccounts(export *pb.KeyExport) []string {
+	ids := map[string]bool{}
+	for _, bucket := range export.Buckets {
+		ids[bucket.AccountId] = true
+	}
+	delete(ids, "")
+	for _, records := range export.Accounts {
+		delete(ids, records.Account.GetId())
+	}
+	return slices.Sorted(maps.Keys(ids))
+}
+
 // ReadBucketAccess returns the policy and the CORS rules of a bucket, or nil.
 func ReadBucketAccess(view statemachine.View, name string) (*pb.BucketAccess, error) {
 	return readRecord[pb.BucketAccess](view, makeRecordKey(kindBucketAccess, name))

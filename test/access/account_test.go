@@ -216,3 +216,22 @@ func (r response) sumValues(name string) (sum int) {
 	}
 	return sum
 }
+
+func TestRepeatedCreationOfAKeySetsItsExpiry(t *testing.T) {
+	t.Parallel()
+	id, file := makeName("migrated"), filepath.Join(t.TempDir(), "credentials")
+	require.NoError(t, os.WriteFile(file, fmt.Appendf(nil, `{"access_key": %q, "secret_key": "migrated-secret"}`, id), 0o600))
+	createKey(t, id, "--credentials-file", file)
+	migrated := createKey(t, id, "--credentials-file", file, "--expires", "2s")
+	waitForStatus(2*changeTimeout, 403, func() response { return migrated.callQuery("sts", "GetCallerIdentity") })
+}
+
+func TestWrongExpectedOwnerDoesNotRevealTheAccount(t *testing.T) {
+	t.Parallel()
+	customer, former, name := createAccount(t, ""), createKey(t, "former"), makeName("bucket")
+	sharedCluster.RunCommand(t, "key", "grant", former.credentials.AccessKeyID, "--bucket", name, "--actions", "all")
+	customer.callS3("PUT /"+name, "").requireSuccess()
+	denied := former.callS3("GET /"+name, "", "X-Amz-Expected-Bucket-Owner: 000000000001")
+	denied.requireDenial()
+	require.NotContains(t, denied.body, customer.id)
+}

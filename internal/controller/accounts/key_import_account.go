@@ -39,6 +39,9 @@ func (i *keyImport) prepareAccounts() error {
 	for _, key := range i.storedKeys {
 		keyCounts[key.AccountId]++
 	}
+	for _, id := range systemstate.ListOmittedAccounts(i.export) {
+		i.addOmission("the file lacks account %.32q, and any earlier copy is suspended", id)
+	}
 	for _, records := range i.export.Accounts {
 		id := records.Account.GetId()
 		buckets, stored := bucketsByID[id], i.storedAccounts[id]

@@ -57,6 +57,8 @@ func (i *keyImport) planBucketChanges(b *bucketImport) {
 		} else {
 			target = stored
 		}
+	case local.Access.GetIsPolicyLocal():
+		target = appendDenials(target, stored)
 	}
 	if !target.EqualVT(b.exported.Access.GetPolicy()) {
 		i.addOmission("bucket %q keeps a policy, or Deny statements, of its own", name)
@@ -67,7 +69,9 @@ func (i *keyImport) planBucketChanges(b *bucketImport) {
 	if b.account != nil && !isOwned {
 		i.addOmission("bucket %q belongs to account %s here", name, local.AccountId)
 	}
-	if !target.EqualVT(stored) {
+	// Once the file has a client's policy, it is an imported one, which a later file replaces.
+	isAdopted := isOwned && local.Access.GetIsPolicyLocal() && object.IsReplica(local.Config.Link) && target.EqualVT(b.exported.Access.GetPolicy())
+	if !target.EqualVT(stored) || isAdopted {
 		if _, err := authorization.NewBucket(&pb.Bucket{Name: name, Access: &pb.BucketAccess{Policy: target}}); err != nil || target.SizeVT() > maxImportSize {
 			b.isRefused = true
 			i.addOmission("bucket %q cannot get its policy: %v", name, cmp.Or[any](err, "it is too large"))
@@ -132,7 +136,8 @@ func (i *keyImport) completeBucket(ctx context.Context, b *bucketImport) {
 func (i *keyImport) changeBucket(ctx context.Context, b *bucketImport, change *pb.BucketChange) error {
 	change.Name, change.RequestId = b.local.Name, []byte(rand.Text())
 	// The name may belong to another bucket by now.
-	_, err := i.options.Buckets.ChangeBucket(ctx, change, &pb.BucketRequester{GrantedBucketId: &b.local.Id})
+	_, err := i.options.Buckets.ChangeBucket(ctx, change, &pb.BucketRequester{GrantedBucketId: &b.local.Id,
+		KeepsPolicyLocal: b.local.Access.GetIsPolicyLocal() && !change.GetSetPolicy().EqualVT(b.exported.Access.GetPolicy())})
 	if isRejection(err) {
 		i.addOmission("bucket %q: %v", change.Name, err)
 		return err
