@@ -132,6 +132,15 @@ type Key struct {
 	dataKeys     []*DataKey
 	activeIndex  uint32
 	customerKeys []byte
+	// forks are the keys of other histories of the cluster, which only OpenBlob uses.
+	forks []*Key
+}
+
+// WithFork returns a copy of k that also opens the archive blobs of fork.
+func (k *Key) WithFork(fork *Key) *Key {
+	extended := *k
+	extended.forks = append(slices.Clone(k.forks), fork)
+	return &extended
 }
 
 // DataKey holds the keys that are derived from one data key.
@@ -186,9 +195,13 @@ func (k *Key) SealBlob(destination, writeID []byte, name string, data []byte) []
 // OpenBlob reverses SealBlob. It does not change sealed.
 func (k *Key) OpenBlob(writeID []byte, name string, sealed []byte) ([]byte, error) {
 	destination := make([]byte, 0, len(sealed))
-	return k.openWithAnyKey(func(dataKey *DataKey) ([]byte, error) {
+	opened, err := k.openWithAnyKey(func(dataKey *DataKey) ([]byte, error) {
 		return dataKey.newBlobCipher(writeID).Open(destination, nil, sealed, []byte(name))
 	})
+	for index := 0; err != nil && index < len(k.forks); index++ {
+		opened, err = k.forks[index].OpenBlob(writeID, name, sealed)
+	}
+	return opened, err
 }
 
 // newBlobCipher returns AES-256-GCM under a key that belongs to one write of an archive blob.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -27,6 +28,7 @@ func (n *Node) openArchive(ctx context.Context, storageAddresses []string) (arch
 
 // unwrapNewestKey returns a cluster key with every data key that is active in one of wrappedKeys, and as many others as
 // possible. With an older one, the newer blobs would count as damaged, and a recovery would lose their writes.
+// A rotation that is repeated after a recovery forks the keys, so the result also opens the blobs of every fork.
 func unwrapNewestKey(credentials *rpc.Credentials, wrappedKeys [][]byte) (*clusterkey.Key, error) {
 	wrappedKeys = slices.SortedFunc(slices.Values(wrappedKeys), func(left, right []byte) int {
 		leftList, rightList := clusterkey.DescribeDataKeys(left), clusterkey.DescribeDataKeys(right)
@@ -39,8 +41,21 @@ func unwrapNewestKey(credentials *rpc.Credentials, wrappedKeys [][]byte) (*clust
 		}
 		var key *clusterkey.Key
 		if key, err = credentials.UnwrapKey(wrapped); err == nil {
-			return key, nil
+			return addForks(credentials, key, wrapped, wrappedKeys), nil
 		}
 	}
 	return nil, err
+}
+
+// addForks extends key, the content of chosen, by each of wrappedKeys that is no predecessor of chosen and that a secret unwraps.
+func addForks(credentials *rpc.Credentials, key *clusterkey.Key, chosen []byte, wrappedKeys [][]byte) *clusterkey.Key {
+	for _, wrapped := range wrappedKeys {
+		if bytes.Equal(wrapped, chosen) || clusterkey.IsSuperseded(wrapped, chosen) {
+			continue
+		}
+		if fork, err := credentials.UnwrapKey(wrapped); err == nil {
+			key = key.WithFork(fork)
+		}
+	}
+	return key
 }

@@ -34,3 +34,33 @@ func TestArchiveIsReadWithEveryActiveDataKey(t *testing.T) {
 		require.NotNil(t, key.FindDataKey(1))
 	}
 }
+
+// A rotation was repeated after a recovery, so two wrapped keys have different data keys at one index.
+func TestArchiveIsReadWithEveryForkOfTheDataKeys(t *testing.T) {
+	credentials, err := rpc.NewCredentials([]byte(rand.Text()))
+	require.NoError(t, err)
+	secret, writeID := credentials.GetSecret(), make([]byte, 16)
+	original := secret.CreateWrappedKey()
+	wrappedKeys, blobs := [][]byte{original}, [][]byte{}
+	for rotationCount := range 3 {
+		wrapped := original
+		for range max(1, rotationCount) {
+			wrapped, err = secret.RewrapKey(wrapped, secret)
+			require.NoError(t, err)
+			wrapped, err = secret.AddDataKey(wrapped)
+			require.NoError(t, err)
+			wrapped, err = secret.ActivateDataKey(wrapped)
+			require.NoError(t, err)
+		}
+		fork, err := secret.UnwrapKey(wrapped)
+		require.NoError(t, err)
+		wrappedKeys, blobs = append(wrappedKeys, wrapped), append(blobs, fork.SealBlob(nil, writeID, "name", []byte("content")))
+	}
+	key, err := unwrapNewestKey(credentials, wrappedKeys)
+	require.NoError(t, err)
+	for _, blob := range blobs {
+		content, err := key.OpenBlob(writeID, "name", blob)
+		require.NoError(t, err)
+		require.Equal(t, "content", string(content))
+	}
+}
