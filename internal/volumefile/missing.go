@@ -5,6 +5,9 @@ import (
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
+// placeholderSize is the payload size of the records that AddMissingShard writes.
+const placeholderSize = 1
+
 // AddMissingShard durably gives the member a damaged shard with header, unless it has one of that chunk. Its payload is one byte
 // with a wrong checksum, so no read returns it. A member with unread records is reported already, and gets none: the next load
 // would let it replace the real record.

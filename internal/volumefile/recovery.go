@@ -289,7 +289,7 @@ func (f *memberFile) indexDamagedShards(reader *sequentialReader, offset, limit 
 	return false, nil
 }
 
-// replayRecords applies the records that start in [offset, limit). If isSynced, a shard is indexed
+// replayRecords applies the records that start in [offset, limit). If isSynced, a shard that can be no placeholder is indexed
 // without reading its payload: a read or a scrub reports damage there. Otherwise a shard with an
 // invalid payload is a torn write, and is dropped.
 func (f *memberFile) replayRecords(reader *sequentialReader, offset, limit int64, isSynced bool) error {
@@ -314,6 +314,11 @@ func (f *memberFile) replayRecord(reader *sequentialReader, header recordHeader,
 		isIntact, descriptor := err == nil, bytes.Clone(header.descriptor) // Reading the payload replaces the window.
 		if isIntact && !isSynced {
 			_, isIntact = reader.readPayload(header.layout)
+		} else if isIntact && header.payloadSize == placeholderSize {
+			// A crash may have come between a placeholder and its mark.
+			if _, hasPayload := reader.readPayload(header.layout); !hasPayload {
+				header.flags |= flagDamaged
+			}
 		}
 		if isIntact {
 			f.cacheDescriptor(header.layout, descriptor)
