@@ -113,6 +113,11 @@ func (c *Client) ChangeAccessKey(ctx context.Context, change *pb.AccessKeyChange
 
 // SetNodeState drains, decommissions or reactivates a node.
 func (c *Client) SetNodeState(ctx context.Context, name string, state pb.NodeState) error {
+	if state == pb.NodeState_NODE_STATE_DECOMMISSIONING {
+		if err := c.checkRelease(ctx, name, 0); err != nil {
+			return err
+		}
+	}
 	_, err := c.sendChange(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_SetNodeState{SetNodeState: &pb.SetNodeState{Name: name, State: state}}})
 	return err
 }

@@ -91,6 +91,11 @@ func (c *Client) SetDiskState(ctx context.Context, disk DiskStatus, state pb.Nod
 		return object.NewError(object.InvalidRequest, "node %q cannot open %s, and the cluster knows no disk of that directory; "+
 			"it can be detached once `rangestore status` says Healthy", disk.Node, disk.Directory)
 	}
+	if state == pb.NodeState_NODE_STATE_DRAINING {
+		if err := c.checkRelease(ctx, disk.Node, disk.diskID); err != nil {
+			return err
+		}
+	}
 	change := &pb.SetNodeState{Name: disk.Node, State: state, DiskId: disk.diskID}
 	_, err := c.sendChange(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_SetNodeState{SetNodeState: change}})
 	return err

@@ -57,6 +57,9 @@ func (c *Client) GetNodeProgress(ctx context.Context, target *pb.NodeStatus) (_ 
 		return c.getUnlistedProgress(ctx, target, status.Cluster.Nodes)
 	}
 	node := status.Cluster.Nodes[index]
+	if err := status.checkRelease(node.Report.Name, 0); err != nil && node.State == pb.NodeState_NODE_STATE_DECOMMISSIONING {
+		return NodeProgress{}, false, err
+	}
 	for _, progress := range status.Progress {
 		if progress.Name == node.Report.Name {
 			return progress, node.State == pb.NodeState_NODE_STATE_DRAINING && progress.RemainingLeaderCount == 0, nil
