@@ -279,8 +279,10 @@ type FencedReplicaRecord struct {
 	IsSurveyed bool `protobuf:"varint,7,opt,name=is_surveyed,json=isSurveyed,proto3" json:"is_surveyed,omitempty"`
 	// With is_surveyed: a rebuild may omit commands of the log, so the log is exported.
 	HasUnappliedCommands bool `protobuf:"varint,8,opt,name=has_unapplied_commands,json=hasUnappliedCommands,proto3" json:"has_unapplied_commands,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// With is_surveyed, for the system range: no unapplied command has a wrapped cluster key, so only those are exported.
+	HasKeylessExport bool `protobuf:"varint,580,opt,name=has_keyless_export,json=hasKeylessExport,proto3" json:"has_keyless_export,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *FencedReplicaRecord) Reset() {
@@ -365,6 +367,13 @@ func (x *FencedReplicaRecord) GetIsSurveyed() bool {
 func (x *FencedReplicaRecord) GetHasUnappliedCommands() bool {
 	if x != nil {
 		return x.HasUnappliedCommands
+	}
+	return false
+}
+
+func (x *FencedReplicaRecord) GetHasKeylessExport() bool {
+	if x != nil {
+		return x.HasKeylessExport
 	}
 	return false
 }
@@ -1165,7 +1174,7 @@ const file_rebuild_proto_rawDesc = "" +
 	"\x05stamp\x18\x9c\x04 \x01(\v2\x18.rangestore.WitnessStampR\x05stamp\x12-\n" +
 	"\x05dates\x18\xb0\x04 \x01(\v2\x16.rangestore.DateLedgerR\x05dates\"7\n" +
 	"\vFenceRecord\x12(\n" +
-	"\x06fences\x18\x01 \x03(\v2\x10.rangestore.MarkR\x06fences\"\xd4\x02\n" +
+	"\x06fences\x18\x01 \x03(\v2\x10.rangestore.MarkR\x06fences\"\x83\x03\n" +
 	"\x13FencedReplicaRecord\x121\n" +
 	"\x05range\x18\x01 \x01(\v2\x1b.rangestore.RangeDescriptorR\x05range\x123\n" +
 	"\aapplied\x18\x02 \x01(\v2\x19.rangestore.AppliedRecordR\aapplied\x12\x1d\n" +
@@ -1177,7 +1186,8 @@ const file_rebuild_proto_rawDesc = "" +
 	"fenceEpoch\x12\x1f\n" +
 	"\vis_surveyed\x18\a \x01(\bR\n" +
 	"isSurveyed\x124\n" +
-	"\x16has_unapplied_commands\x18\b \x01(\bR\x14hasUnappliedCommands\"\xc1\x03\n" +
+	"\x16has_unapplied_commands\x18\b \x01(\bR\x14hasUnappliedCommands\x12-\n" +
+	"\x12has_keyless_export\x18\xc4\x04 \x01(\bR\x10hasKeylessExport\"\xc1\x03\n" +
 	"\x10SurvivingReplica\x121\n" +
 	"\x05range\x18\x01 \x01(\v2\x1b.rangestore.RangeDescriptorR\x05range\x12-\n" +
 	"\ahistory\x18\x02 \x01(\v2\x13.rangestore.HistoryR\ahistory\x12\x1a\n" +

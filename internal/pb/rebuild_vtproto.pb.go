@@ -130,6 +130,7 @@ func (m *FencedReplicaRecord) CloneVT() *FencedReplicaRecord {
 	r.FenceEpoch = m.FenceEpoch
 	r.IsSurveyed = m.IsSurveyed
 	r.HasUnappliedCommands = m.HasUnappliedCommands
+	r.HasKeylessExport = m.HasKeylessExport
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -614,6 +615,9 @@ func (this *FencedReplicaRecord) EqualVT(that *FencedReplicaRecord) bool {
 		return false
 	}
 	if this.HasUnappliedCommands != that.HasUnappliedCommands {
+		return false
+	}
+	if this.HasKeylessExport != that.HasKeylessExport {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1344,6 +1348,18 @@ func (m *FencedReplicaRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasKeylessExport {
+		i--
+		if m.HasKeylessExport {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x24
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.HasUnappliedCommands {
 		i--
@@ -2249,6 +2265,9 @@ func (m *FencedReplicaRecord) SizeVT() (n int) {
 	}
 	if m.HasUnappliedCommands {
 		n += 2
+	}
+	if m.HasKeylessExport {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3354,6 +3373,26 @@ func (m *FencedReplicaRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasUnappliedCommands = bool(v != 0)
+		case 580:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasKeylessExport", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasKeylessExport = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1235,9 +1235,11 @@ type MemberInfo struct {
 	// Read errors hide records, so the member may hold any shard besides those that it lists.
 	HasUnreadRecords bool `protobuf:"varint,9,opt,name=has_unread_records,json=hasUnreadRecords,proto3" json:"has_unread_records,omitempty"`
 	// Read errors hide the whole file. has_unread_records is set too.
-	IsUnreadable  bool `protobuf:"varint,10,opt,name=is_unreadable,json=isUnreadable,proto3" json:"is_unreadable,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsUnreadable bool `protobuf:"varint,10,opt,name=is_unreadable,json=isUnreadable,proto3" json:"is_unreadable,omitempty"`
+	// ListShardsResponse.has_full_history. Releases before cluster version 6 do not set it.
+	HasFullHistory bool `protobuf:"varint,505,opt,name=has_full_history,json=hasFullHistory,proto3" json:"has_full_history,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *MemberInfo) Reset() {
@@ -1336,6 +1338,13 @@ func (x *MemberInfo) GetHasUnreadRecords() bool {
 func (x *MemberInfo) GetIsUnreadable() bool {
 	if x != nil {
 		return x.IsUnreadable
+	}
+	return false
+}
+
+func (x *MemberInfo) GetHasFullHistory() bool {
+	if x != nil {
+		return x.HasFullHistory
 	}
 	return false
 }
@@ -1856,7 +1865,7 @@ const file_storage_proto_rawDesc = "" +
 	"\x14RecallShardsResponse\x121\n" +
 	"\x06shards\x18\x01 \x03(\v2\x19.rangestore.RecalledShardR\x06shards\x12(\n" +
 	"\x10has_full_history\x18\x02 \x01(\bR\x0ehasFullHistory\x12&\n" +
-	"\x0frunning_time_us\x18\x03 \x01(\x03R\rrunningTimeUs\"\xda\x02\n" +
+	"\x0frunning_time_us\x18\x03 \x01(\x03R\rrunningTimeUs\"\x85\x03\n" +
 	"\n" +
 	"MemberInfo\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x04R\bvolumeId\x12\x12\n" +
@@ -1872,7 +1881,8 @@ const file_storage_proto_rawDesc = "" +
 	"loss_count\x18\b \x01(\x04R\tlossCount\x12,\n" +
 	"\x12has_unread_records\x18\t \x01(\bR\x10hasUnreadRecords\x12#\n" +
 	"\ris_unreadable\x18\n" +
-	" \x01(\bR\fisUnreadable\"i\n" +
+	" \x01(\bR\fisUnreadable\x12)\n" +
+	"\x10has_full_history\x18\xf9\x03 \x01(\bR\x0ehasFullHistory\"i\n" +
 	"\x14ConfirmRepairRequest\x12,\n" +
 	"\x06member\x18\x01 \x01(\v2\x14.rangestore.MemberIDR\x06member\x12\x1d\n" +
 	"\n" +

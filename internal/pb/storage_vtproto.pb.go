@@ -437,6 +437,7 @@ func (m *MemberInfo) CloneVT() *MemberInfo {
 	r.LossCount = m.LossCount
 	r.HasUnreadRecords = m.HasUnreadRecords
 	r.IsUnreadable = m.IsUnreadable
+	r.HasFullHistory = m.HasFullHistory
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1185,6 +1186,9 @@ func (this *MemberInfo) EqualVT(that *MemberInfo) bool {
 		return false
 	}
 	if this.IsUnreadable != that.IsUnreadable {
+		return false
+	}
+	if this.HasFullHistory != that.HasFullHistory {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2580,6 +2584,18 @@ func (m *MemberInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasFullHistory {
+		i--
+		if m.HasFullHistory {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.IsUnreadable {
 		i--
 		if m.IsUnreadable {
@@ -3495,6 +3511,9 @@ func (m *MemberInfo) SizeVT() (n int) {
 	}
 	if m.IsUnreadable {
 		n += 2
+	}
+	if m.HasFullHistory {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6493,6 +6512,26 @@ func (m *MemberInfo) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsUnreadable = bool(v != 0)
+		case 505:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasFullHistory", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasFullHistory = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

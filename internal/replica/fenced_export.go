@@ -22,15 +22,16 @@ import (
 // Of a surveyed replica, the rebuild omits only entries that are not proven committed, so its export has no records.
 const (
 	exportDirectory = "fenced"
-	// systemExportPrefix begins the name of an export of the system range, which has the wrapped cluster key.
+	// systemExportPrefix begins the name of an export of the system range that may have a wrapped cluster key.
 	systemExportPrefix = "system-"
 	// maxExportFillPercent is the usage of the file system that an export may reach. The replica is deleted right afterwards.
 	maxExportFillPercent = 99
 )
 
 // MarkReplicasSurveyed records that the recovery with epoch has the replicas that it has fenced among its possible sources.
-// The log of such a replica is exported only if needsExport accepts one of its unapplied commands.
-func (s *Store) MarkReplicasSurveyed(epoch uint64, needsExport func(key keys.RangeKey, command []byte) bool) error {
+// The log of such a replica is exported only if needsExport accepts one of its unapplied commands. An export of the system range
+// omits the applied entries unless hasWrappedKey accepts an unapplied one, so that it delays no rotation of the secret.
+func (s *Store) MarkReplicasSurveyed(epoch uint64, needsExport, hasWrappedKey func(key keys.RangeKey, command []byte) bool) error {
 	if err := s.beginUse(); err != nil {
 		return err
 	}
@@ -42,14 +43,16 @@ func (s *Store) MarkReplicasSurveyed(epoch uint64, needsExport func(key keys.Ran
 	for _, fenced := range s.fenced.listReplicas() {
 		if fenced.FenceEpoch == epoch {
 			fenced = fenced.CloneVT()
-			fenced.IsSurveyed = true
+			fenced.IsSurveyed, fenced.HasKeylessExport = true, isSystemReplica(fenced)
 			err := visitUnappliedSegments(s.db, fenced, func(segment *pb.ArchiveSegment) error {
 				fenced.HasUnappliedCommands = fenced.HasUnappliedCommands || containsCommand(segment.Steps, needsExport)
+				fenced.HasKeylessExport = fenced.HasKeylessExport && !containsCommand(segment.Steps, hasWrappedKey)
 				return nil
 			})
 			if err != nil && !engine.IsCorruption(err) {
 				return err
 			}
+			fenced.HasKeylessExport = fenced.HasKeylessExport && err == nil
 			s.fenced.putReplica(fenced)
 			if err := engine.PutRecord(batch, makeLocalKey(prefixFenced, fenced.Range.RangeId), fenced); err != nil {
 				return err
@@ -77,7 +80,7 @@ func isSystemReplica(fenced *pb.FencedReplicaRecord) bool {
 // exportFencedReplica returns once the export is durable, unless none is needed. After an error the replica must be kept.
 func (s *Store) exportFencedReplica(fenced *pb.FencedReplicaRecord, view pebble.Reader) error {
 	e, name := s.engine, fmt.Sprintf("%016x.sst", fenced.Range.RangeId)
-	if isSystemReplica(fenced) {
+	if isSystemReplica(fenced) && !fenced.HasKeylessExport {
 		name = systemExportPrefix + name
 	}
 	path := e.GetPath(exportDirectory, name)
@@ -90,6 +93,11 @@ func (s *Store) exportFencedReplica(fenced *pb.FencedReplicaRecord, view pebble.
 		bounds = slices.DeleteFunc(bounds, func(bound pebble.KeyRange) bool {
 			return slices.ContainsFunc(recordBounds, func(other pebble.KeyRange) bool { return bytes.Equal(bound.Start, other.Start) })
 		})
+		for index, bound := range bounds {
+			if rangeID := fenced.Range.RangeId; fenced.HasKeylessExport && bytes.Equal(bound.Start, makeEntryKey(rangeID, 0)) {
+				bounds[index].Start = makeEntryKey(rangeID, fenced.Applied.Index+1)
+			}
+		}
 	} else if disk := s.DescribeDisk(); disk.CapacityBytes > 0 &&
 		100*(disk.CapacityBytes-disk.AvailableBytes+fenced.Applied.Size) > maxExportFillPercent*disk.CapacityBytes {
 		return object.NewError(object.StorageFull, "the disk lacks space to export %d bytes to %q", fenced.Applied.Size, path)

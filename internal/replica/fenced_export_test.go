@@ -9,14 +9,19 @@ import (
 
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/packed"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/replica/engine/enginetest"
 	"github.com/rangestore/rangestore/internal/witness"
 )
 
-// readExportOfRange1 returns the values by key.
 func readExportOfRange1(t *testing.T, s *Store) map[string]string {
-	file, err := s.engine.FS.Open(s.engine.GetPath(exportDirectory, "0000000000000001.sst"))
+	return readExport(t, s, "0000000000000001.sst")
+}
+
+// readExport returns the values by key.
+func readExport(t *testing.T, s *Store, name string) map[string]string {
+	file, err := s.engine.FS.Open(s.engine.GetPath(exportDirectory, name))
 	require.NoError(t, err)
 	defer file.Close()
 	content, err := io.ReadAll(file)
@@ -48,9 +53,9 @@ func TestUnsurveyedReplicaIsExportedBeforeItIsOverwrittenOrDeleted(t *testing.T)
 		source, overwritten, deleted := c.nodes[0].getStore(), c.nodes[1].getStore(), c.nodes[2].getStore()
 		expected := readRecords(t, source, objectSpan)
 		fenceStores(t, objectSpan, firstEpoch, c.getStores()...)
-		require.NoError(t, source.MarkReplicasSurveyed(firstEpoch, acceptCommand))
+		require.NoError(t, source.MarkReplicasSurveyed(firstEpoch, acceptCommand, acceptCommand))
 		// A later recovery prefers the range of firstEpoch to this replica.
-		require.NoError(t, deleted.MarkReplicasSurveyed(witness.GetNextRebuildEpoch(firstEpoch), acceptCommand))
+		require.NoError(t, deleted.MarkReplicasSurveyed(witness.GetNextRebuildEpoch(firstEpoch), acceptCommand, acceptCommand))
 		require.NoError(t, rebuildFromRange1(t, source, makeRebuiltRecord(10, objectSpan, firstEpoch, source, overwritten)))
 		require.NoError(t, deleted.DeleteFencedReplica(1))
 
@@ -97,5 +102,34 @@ func TestPurgeWaitsForAFencedSystemReplicaAndKeepsItsExport(t *testing.T) {
 		require.Equal(t, 2, countExports(t, s))
 		require.Len(t, s.DescribeIntegrity().SystemExportPaths, 1)
 		require.NotEmpty(t, readExportOfRange1(t, s))
+	})
+}
+
+func TestExportOfASurveyedSystemReplicaDelaysARotationOnlyWithAnUnappliedKey(t *testing.T) {
+	runInSimulatedTime(t, func(t *testing.T) {
+		for _, unapplied := range []string{"bucket", "wrapped key"} {
+			s := startFilledCluster(t, 1).nodes[0].getStore()
+			fenced := &pb.FencedReplicaRecord{Range: makeRebuiltRecord(2, keys.SpaceSystem.GetSpan(), 1, s).Range,
+				Applied: newInitialAppliedRecord(nil, 0), FenceEpoch: firstEpoch}
+			fenced.Applied.Index++
+			fenced.LastIndex = fenced.Applied.Index + 1
+			for index, command := range []string{"wrapped key", unapplied} {
+				value := packed.AppendField(packed.AppendField([]byte{1, 0, entryKindCommands, 0}, keys.MakeSystemKey()), []byte(command))
+				require.NoError(t, s.db.Set(makeEntryKey(2, fenced.Applied.Index+uint64(index)), value, nil))
+			}
+			s.fenced.putReplica(fenced)
+			hasWrappedKey := func(_ keys.RangeKey, command []byte) bool { return string(command) == "wrapped key" }
+			require.NoError(t, s.MarkReplicasSurveyed(firstEpoch, acceptCommand, hasWrappedKey))
+			require.NoError(t, s.DeleteFencedReplica(2))
+			require.Equal(t, 1, countExports(t, s))
+			if unapplied == "wrapped key" {
+				require.Len(t, s.DescribeIntegrity().SystemExportPaths, 1)
+				continue
+			}
+			require.Empty(t, s.DescribeIntegrity().SystemExportPaths)
+			exported := readExport(t, s, "0000000000000002.sst")
+			require.Contains(t, exported[string(makeEntryKey(2, fenced.LastIndex))], unapplied)
+			require.NotContains(t, exported, string(makeEntryKey(2, fenced.Applied.Index)))
+		}
 	})
 }

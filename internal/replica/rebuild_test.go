@@ -125,7 +125,7 @@ func TestRebuildAppliesTheProvenStepsAndExportsTheLog(t *testing.T) {
 		require.Equal(t, []*pb.UnappliedSplit{{Key: makeTestKey(5), Progress: described.Progress + 2}}, described.Splits)
 
 		require.ErrorIs(t, rebuildFromRange1(t, survivor, makeRebuiltRecord(10, objectSpan, firstEpoch, c.getStores()...)), ErrUnusableSource)
-		require.NoError(t, survivor.MarkReplicasSurveyed(firstEpoch, acceptCommand))
+		require.NoError(t, survivor.MarkReplicasSurveyed(firstEpoch, acceptCommand, acceptCommand))
 		for index, span := range []keys.Span{leftOfKey5, rightOfKey5} {
 			record := makeRebuiltRecord(11+uint64(index), span, firstEpoch, c.getStores()...)
 			require.NoError(t, rebuildFromPrefixOfRange1(t, survivor, record, described.Progress+5))

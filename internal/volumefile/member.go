@@ -144,7 +144,7 @@ func (m *Member) GetInfo() (*pb.MemberInfo, error) {
 	return &pb.MemberInfo{
 		VolumeId: m.volumeID, Slot: m.slot, IsSealed: m.isSealed, IsDamaged: m.isDamaged(), LossCount: m.lossCount,
 		ShardCount: uint64(m.totals.ShardCount), StoredBytes: m.totals.StoredBytes, InventoryDigest: m.totals.IntactDigest,
-		HasUnreadRecords: m.hasUnreadRecords(), IsUnreadable: errors.Is(m.loadErr, errFileUnreadable),
+		HasUnreadRecords: m.hasUnreadRecords(), IsUnreadable: errors.Is(m.loadErr, errFileUnreadable), HasFullHistory: m.hasFullHistory,
 	}, nil
 }
 

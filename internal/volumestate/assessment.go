@@ -116,8 +116,9 @@ func AssessVolume(v *Volume) Assessment {
 	result.NeedsFormerMembers = lacksSources || awaitsProof
 	result.MayReleaseFormerMembers = slots[MemberVerified] == all
 	// An online former member counts too, because it can fail before its comparison has removed it from the record.
-	result.MayLackQuarantinedChunks = v.Evidence.isQuarantined && !v.Evidence.isQuarantineLossAccepted &&
-		v.FormerCount > min(v.HolderCount, v.Online.GetCount())-v.DataCount && v.UnreadFormerCount > 0
+	exceedsParity := v.FormerCount > min(v.HolderCount, v.Online.GetCount())-v.DataCount
+	result.MayLackQuarantinedChunks = v.Evidence.isQuarantined && !v.Evidence.isQuarantineLossAccepted && v.UnreadFormerCount > 0 &&
+		(v.Evidence.fullHistory&v.Online).GetCount() < v.DataCount && (v.Evidence.isRecovered || exceedsParity)
 	switch {
 	case v.Unreported != 0:
 	case v.Online&v.Evidence.compared != 0,

@@ -17,14 +17,16 @@ type Evidence struct {
 	// verified members had every referenced chunk in a scan. They are neither unproven nor damaged.
 	verified slotset.Set
 	damaged  slotset.Set
+	// fullHistory members had run since the volume opened, in a scan of their current boot.
+	fullHistory slotset.Set
 	// scanning members have not been invalidated since the running scan began.
 	scanning slotset.Set
 
 	isTracked bool
 	// isUnreferenced means that no chunk of the volume is or can become referenced.
 	isUnreferenced bool
-	// isQuarantined is that of the last scan. isQuarantineLossAccepted is the operator's answer to it.
-	isQuarantined, isQuarantineLossAccepted bool
+	// isQuarantined and isRecovered are those of the last scan. isQuarantineLossAccepted is the operator's answer to it.
+	isQuarantined, isRecovered, isQuarantineLossAccepted bool
 	// hasInvalidatedLagging means that a scan has invalidated the lagging members since the last return or replacement of a member.
 	// It limits that to one comparison, because the shards of an interrupted write can differ permanently.
 	hasInvalidatedLagging bool
@@ -38,12 +40,16 @@ type ScanResult struct {
 	Damaged slotset.Set
 	// Lagging members lack shards that another member has. It is empty unless every member has answered.
 	Lagging slotset.Set
+	// FullHistory members have run since the volume opened, and so have every acknowledged chunk.
+	FullHistory slotset.Set
 	// IsUnreferenced means that no part record references the volume, and that no member accepts writes.
 	IsUnreferenced bool
 	// IsProvisional means that a recovery has lost references, or may yet restore some. Nothing is released then.
 	IsProvisional bool
 	// IsQuarantined means that the quarantine of some range may cover chunks of the volume.
 	IsQuarantined bool
+	// IsRecovered means that a recovery has rebuilt some range, so that quarantined chunks may hold acknowledged writes.
+	IsRecovered bool
 }
 
 // GetUnprovenSlots returns the members that are not known to be complete.
@@ -73,6 +79,7 @@ func (e *Evidence) InvalidateMembers(slots slotset.Set) {
 	e.compared &^= slots
 	e.verified &^= slots
 	e.scanning &^= slots
+	e.fullHistory &^= slots
 }
 
 // ReplaceMember records that slot has another disk, or none.
@@ -88,6 +95,7 @@ func (e *Evidence) RepeatComparisons() { e.compared, e.hasInvalidatedLagging = 0
 // RecordDamage notes members that have reported damage.
 func (e *Evidence) RecordDamage(slots slotset.Set) {
 	e.damaged |= slots
+	e.fullHistory &^= slots
 	e.verified &^= slots
 }
 
@@ -138,7 +146,8 @@ func (e *Evidence) RecordScan(result ScanResult, dataCount int) {
 	e.refuted &^= complete
 	proven := complete &^ (e.damaged | result.Damaged)
 	e.RecordCompleteMembers(proven)
-	e.scanning, e.isQuarantined = 0, result.IsQuarantined
+	e.fullHistory = result.FullHistory & proven
+	e.scanning, e.isQuarantined, e.isRecovered = 0, result.IsQuarantined, result.IsRecovered
 	if result.IsProvisional {
 		e.verified, e.isTracked, e.isUnreferenced = 0, false, false
 		return

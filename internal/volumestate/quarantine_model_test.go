@@ -8,36 +8,38 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/slotset"
 )
 
 const (
-	quarantineDiskCount = 10
-	quarantineStepCount = 100
-	maxModelSlotCount   = 5
+	quarantineHistoryCount = 6 * historyCount
+	quarantineDiskCount    = 10
+	quarantineStepCount    = 100
+	maxModelSlotCount      = 5
 
 	omitHolderCount  omission = "every slot counts as a holder"
-	omitFillOrder    omission = "a vacant slot is filled without a source before any member is replaced"
 	omitLowestCount  omission = "a record without an initial member count is assumed to have had no vacant slot"
 	omitStoredCount  omission = "the initial member count is the slot count"
 	omitFormerCounts omission = "slots that are filled beside a former member count as holders"
 	omitAdoption     omission = "an adopted record is assumed to have had 2 members"
+	omitRestores     omission = "members that have restarted after a recovery are assumed to be no old images"
 	omitOnlineFormer omission = "an online former member does not count although it is not compared yet"
 	omitLaggingSlots omission = "an empty member is not compared with one that has returned"
 )
 
-type quarantineDisk struct{ isOnline, hasChunk bool }
+type quarantineDisk struct{ isOnline, hasChunk, hasFullHistory bool }
 
-// quarantineModel is a sealed, replicated volume whose only chunk is quarantined. No disk is an old image.
+// quarantineModel is a sealed, replicated volume whose only chunk is quarantined. After a recovery, a disk may return as an old image.
 type quarantineModel struct {
 	random   *rand.Rand
 	omission omission
 	disks    []*quarantineDisk
 	// members has nil for a vacant slot.
-	members, formers                []*quarantineDisk
-	initialMemberCount, holderCount int
-	isAdopted                       bool
-	evidence                        Evidence
+	members, formers       []*quarantineDisk
+	initialMemberCount     int
+	isAdopted, isRecovered bool
+	evidence               Evidence
 }
 
 func newQuarantineModel(seed uint64, omitted omission) *quarantineModel {
@@ -46,16 +48,22 @@ func newQuarantineModel(seed uint64, omitted omission) *quarantineModel {
 	if m.isAdopted = seed%6 >= 4; m.isAdopted {
 		memberCount--
 	}
+	m.isRecovered = m.isAdopted || seed%12 >= 6
 	for index := range quarantineDiskCount {
 		m.disks = append(m.disks, &quarantineDisk{isOnline: index >= memberCount || m.random.IntN(2) == 0, hasChunk: index < memberCount})
 	}
 	copy(m.members, m.disks[:memberCount])
+	for _, d := range m.disks[:memberCount] {
+		d.hasFullHistory = m.random.IntN(4) == 0
+	}
+	for _, d := range m.disks[1:memberCount] {
+		d.hasChunk = d.hasFullHistory || !m.isRecovered || m.random.IntN(2) == 0
+	}
 	if seed%6 < 2 { // The other records are adopted, or of cluster version 4.
 		if m.initialMemberCount = memberCount; omitted == omitStoredCount {
 			m.initialMemberCount = modelSlotCount
 		}
 	}
-	m.loadRecord()
 	return m
 }
 
@@ -71,22 +79,16 @@ func countDisks(disks []*quarantineDisk, isCounted func(*quarantineDisk) bool) (
 func (d *quarantineDisk) isSource() bool  { return d.isOnline && d.hasChunk }
 func (d *quarantineDisk) isPresent() bool { return d.isOnline }
 
-func (m *quarantineModel) getMembership() Membership {
-	return Membership{SlotCount: len(m.members), DataCount: 1, FormerCount: len(m.formers), InitialMemberCount: m.initialMemberCount,
-		MemberCount: countDisks(m.members, func(*quarantineDisk) bool { return true }), MayBeAdopted: m.isAdopted && m.omission != omitAdoption}
-}
-
-func (m *quarantineModel) loadRecord() {
-	record := m.getMembership()
+func (m *quarantineModel) countHolders() int {
+	record := &pb.Volume{Code: &pb.RedundancyCode{DataCount: 1}, InitialMemberCount: uint32(m.initialMemberCount)}
 	switch {
-	case m.omission == omitHolderCount:
-		m.holderCount = record.SlotCount
+	case m.omission == omitHolderCount, m.omission == omitLowestCount && m.initialMemberCount == 0:
+		return len(m.members)
 	case m.omission == omitFormerCounts:
-		record.FormerCount = 0
-	case m.omission == omitLowestCount && record.InitialMemberCount == 0:
-		record.InitialMemberCount = record.SlotCount
+		return countDisks(m.members, func(*quarantineDisk) bool { return true })
+	default:
+		return CountHolders(record)
 	}
-	m.holderCount = CountHolders(record, m.holderCount)
 }
 
 func (m *quarantineModel) selectSlots(isSelected func(*quarantineDisk) bool) (slots slotset.Set) {
@@ -106,13 +108,8 @@ func (m *quarantineModel) repairSlot(slot int, target *quarantineDisk) {
 		m.evidence.RecordCompleteMembers(1 << slot)
 		return
 	}
-	mayLackSource := replaced != nil || MayFillWithoutSource(m.getMembership()) || m.omission == omitFillOrder
-	if !target.isOnline || slices.Contains(m.members, target) ||
-		countDisks(m.members, (*quarantineDisk).isPresent) == 0 && !target.hasChunk && !mayLackSource {
+	if !target.isOnline || slices.Contains(m.members, target) {
 		return
-	}
-	if replaced == nil && slices.Equal(m.formers, []*quarantineDisk{target}) {
-		return // See TestKnownIssueFormerMemberInAVacantSlotHidesAnEmptyMember in package volumeplanner.
 	}
 	target.hasChunk = target.hasChunk || m.selectSlots((*quarantineDisk).isSource) != 0
 	m.formers = slices.DeleteFunc(m.formers, func(d *quarantineDisk) bool { return d == target })
@@ -125,6 +122,8 @@ func (m *quarantineModel) repairSlot(slot int, target *quarantineDisk) {
 
 func (m *quarantineModel) scanMembers() {
 	result := ScanResult{Complete: m.selectSlots((*quarantineDisk).isPresent), IsUnreferenced: true, IsQuarantined: true}
+	result.IsRecovered = m.isRecovered && m.omission != map[bool]omission{true: omitAdoption, false: omitRestores}[m.isAdopted]
+	result.FullHistory = m.selectSlots(func(d *quarantineDisk) bool { return d.hasFullHistory })
 	sources := m.selectSlots((*quarantineDisk).isSource)
 	if result.Complete.GetCount() == len(m.members) && len(m.formers) > 0 && sources != 0 && m.omission != omitLaggingSlots {
 		result.Lagging = result.Complete &^ sources
@@ -135,7 +134,7 @@ func (m *quarantineModel) scanMembers() {
 
 // releaseFormerMembers erases the unread former members that the assessment releases, and compared after its comparison.
 func (m *quarantineModel) releaseFormerMembers(compared *quarantineDisk) (isBlocked bool) {
-	volume := &Volume{SlotCount: len(m.members), DataCount: 1, IsSealed: true, HolderCount: m.holderCount, Evidence: m.evidence,
+	volume := &Volume{SlotCount: len(m.members), DataCount: 1, IsSealed: true, HolderCount: m.countHolders(), Evidence: m.evidence,
 		Online:      m.selectSlots((*quarantineDisk).isPresent),
 		FormerCount: len(m.formers), UnreadFormerCount: len(m.formers) - countDisks(m.formers, (*quarantineDisk).isPresent)}
 	if m.omission == omitOnlineFormer {
@@ -152,7 +151,7 @@ func (m *quarantineModel) releaseFormerMembers(compared *quarantineDisk) (isBloc
 			}
 		}
 		isReleased := d.isOnline && d == compared || !d.isOnline && !assessment.MayLackQuarantinedChunks
-		d.hasChunk = d.hasChunk && !isReleased
+		d.hasChunk, d.hasFullHistory = d.hasChunk && !isReleased, d.hasFullHistory && !isReleased
 		return isReleased
 	})
 	return assessment.MayLackQuarantinedChunks
@@ -172,7 +171,7 @@ func (m *quarantineModel) runHistory() (blockedCount int, err error) {
 		case choice < 13:
 			m.repairSlot(m.random.IntN(len(m.members)), d)
 		case choice < 14:
-			m.holderCount, m.evidence = 0, Evidence{} // A failover.
+			m.evidence = Evidence{} // A failover.
 		case choice < 19:
 			if choice < 17 {
 				m.scanMembers()
@@ -183,7 +182,7 @@ func (m *quarantineModel) runHistory() (blockedCount int, err error) {
 		case len(m.members) < maxModelSlotCount && m.random.IntN(4) == 0:
 			m.members = append(m.members, nil)
 		}
-		if m.loadRecord(); countDisks(m.disks, func(d *quarantineDisk) bool { return d.hasChunk }) == 0 {
+		if countDisks(m.disks, func(d *quarantineDisk) bool { return d.hasChunk }) == 0 {
 			return blockedCount, fmt.Errorf("step %d: the last copy of the quarantined chunk was released", step)
 		}
 	}
@@ -193,21 +192,21 @@ func (m *quarantineModel) runHistory() (blockedCount int, err error) {
 func TestNoReleaseLosesAQuarantinedChunk(t *testing.T) {
 	t.Parallel()
 	blockedHistoryCount := 0
-	for seed := range uint64(historyCount) {
+	for seed := range uint64(quarantineHistoryCount) {
 		blockedCount, err := newQuarantineModel(seed, omitNothing).runHistory()
 		require.NoError(t, err, "seed %d", seed)
 		blockedHistoryCount += min(blockedCount, 1)
 	}
-	require.Greater(t, blockedHistoryCount, historyCount/100, "too few histories reach the rule")
+	require.Greater(t, blockedHistoryCount, quarantineHistoryCount/100, "too few histories reach the rule")
 }
 
 func TestQuarantineModelDetectsEachOmission(t *testing.T) {
 	t.Parallel()
-	for _, omitted := range []omission{omitHolderCount, omitFillOrder, omitLowestCount, omitStoredCount, omitFormerCounts,
-		omitAdoption, omitOnlineFormer, omitLaggingSlots} {
+	for _, omitted := range []omission{omitHolderCount, omitLowestCount, omitStoredCount, omitFormerCounts,
+		omitAdoption, omitRestores, omitOnlineFormer, omitLaggingSlots} {
 		t.Run(string(omitted), func(t *testing.T) {
 			t.Parallel()
-			for seed := range uint64(historyCount) {
+			for seed := range uint64(quarantineHistoryCount) {
 				if _, err := newQuarantineModel(seed, omitted).runHistory(); err != nil {
 					t.Logf("seed %d: %v", seed, err)
 					return

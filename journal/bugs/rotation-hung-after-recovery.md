@@ -11,4 +11,4 @@ closes, and Pebble deletes them only at its next flush or compaction. An idle no
 
 **Test.** `TestTablesOfAClosedSnapshotAreDeletedInAnIdleStore`, which shows the race deterministically.
 
-The original script can still time out for another reason: a survivor exported a replica of the system range, and a rotation waits until an operator removes that file (last-copies-deleted-unasked.md). All 5 timeouts in 8 runs had this cause, which `status` names.
+The original script can still time out for another reason: a survivor exported a replica of the system range, and a rotation waits until an operator removes that file (last-copies-deleted-unasked.md). All 5 timeouts in 8 runs had this cause, which `status` names. [It was fixed later](rotation-waited-for-an-export.md).

@@ -182,6 +182,9 @@ func (s *scan) compareDigests(ctx context.Context) error {
 		infos, absent := s.members.sealMembers(ctx, s.requests[index])
 		v, result := &s.volumes[index], &s.report.Results[index]
 		for slot, info := range infos {
+			if info.GetHasFullHistory() && !info.IsDamaged {
+				result.FullHistorySlots |= 1 << slot
+			}
 			switch {
 			case info == nil:
 			case v.isMatchedBy(info):

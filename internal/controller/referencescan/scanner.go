@@ -61,6 +61,8 @@ type Result struct {
 	IncompleteSlots slotset.Set
 	// ExactSlots have the referenced chunks and no others.
 	ExactSlots slotset.Set
+	// FullHistorySlots have run since the volume opened, and are undamaged. So they have the unreferenced chunks too.
+	FullHistorySlots slotset.Set
 	// IsSealed means that a member has answered before the commit floors were raised. Otherwise a write may still commit.
 	IsSealed        bool
 	ReferencedCount uint64

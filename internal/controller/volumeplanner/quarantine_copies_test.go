@@ -41,7 +41,6 @@ func TestLastCopyOfAQuarantinedChunkWithTwoCopiesIsKept(t *testing.T) {
 					advanceTime(time.Minute)
 					s.requireFullRedundancy()
 					require.ErrorContains(s.t, s.planner.CheckRemoval("storage-0"), "quarantined chunk")
-					s.isUpgrading = false // See TestKnownIssueFailoverBeforeFinalizationReleasesTwoCopies.
 				}
 				s.changeNode(0, func(*simulatedNode) { s.lastQuarantinedVolumeID = 0 })
 				advanceTime(time.Minute)
@@ -51,20 +50,8 @@ func TestLastCopyOfAQuarantinedChunkWithTwoCopiesIsKept(t *testing.T) {
 	}
 }
 
-func TestKnownIssueFailoverBeforeFinalizationReleasesTwoCopies(t *testing.T) {
-	runAtBothVersions(t, 6, func(s *simulator) {
-		s.addQuarantinedVolume(0, 1)
-		s.decommissionStoppedNode(0)
-		s.decommissionStoppedNode(1)
-		for range 2 {
-			s.startPlanner()
-			advanceTime(time.Minute)
-		}
-		require.Equal(s.t, s.isUpgrading, s.planner.CheckRemoval("storage-0") == nil)
-	})
-}
-
-func TestQuarantineKeepsNoNodeOfAVolumeWhoseThirdCopyHadASource(t *testing.T) {
+// A slot that was filled after the volume opened may have had no source.
+func TestTwoDeadNodesAreReleasedOnlyIfTheVolumeOpenedWithThreeMembers(t *testing.T) {
 	for _, nodeIndexes := range [][]int{{0, 1}, {0, 1, 2}} {
 		runAtBothVersions(t, 6, func(s *simulator) {
 			s.addQuarantinedVolume(nodeIndexes...)
@@ -74,7 +61,7 @@ func TestQuarantineKeepsNoNodeOfAVolumeWhoseThirdCopyHadASource(t *testing.T) {
 			s.decommissionStoppedNode(1)
 			s.startPlanner()
 			advanceTime(time.Minute)
-			require.NoError(s.t, s.planner.CheckRemoval("storage-0"), "opened on nodes %v", nodeIndexes)
+			require.Equal(s.t, len(nodeIndexes) == 3 && !s.isUpgrading, s.planner.CheckRemoval("storage-0") == nil, "opened on nodes %v", nodeIndexes)
 		})
 	}
 }
@@ -92,7 +79,7 @@ func TestInitialMemberCountReleasesTwoDeadNodesAfterAFailover(t *testing.T) {
 		s.extraScanTime.Store(0)
 		s.startPlanner()
 		advanceTime(time.Minute)
-		require.NoError(s.t, s.planner.CheckRemoval("storage-0"))
+		require.Equal(s.t, !s.isUpgrading, s.planner.CheckRemoval("storage-0") == nil)
 	})
 }
 
@@ -106,7 +93,7 @@ func TestRecordsHaveTheirInitialMemberCountOnlyAfterFinalization(t *testing.T) {
 		s.getVolumes(0)
 		recordCounts := map[int]int{}
 		for _, record := range s.listRecords(func(record *pb.Volume) bool { return !object.IsArchiveVolume(record.Id) && len(record.Members) > 0 }) {
-			memberCount := volumestate.GetMembership(record).MemberCount
+			memberCount := volumestate.CountMembers(record)
 			recordCounts[memberCount]++
 			require.EqualValues(s.t, memberCount*convertBool(!s.isUpgrading), record.InitialMemberCount, "%v", record)
 		}

@@ -40,7 +40,7 @@ func (s *simulator) reconnectNode(index int) {
 func TestOnlyDiskOfARecoveredVolumeIsKeptAfterAFailover(t *testing.T) {
 	runAtBothVersions(t, 6, func(s *simulator) {
 		s.records[s.addQuarantinedVolume(0)].InitialMemberCount = 0
-		s.recovery = &pb.ClusterRecovery{VolumeEpoch: 1, ReconciledVolumeEpoch: 1}
+		s.recovery = &pb.ClusterRecovery{Epoch: 1, VolumeEpoch: 1, ReconciledVolumeEpoch: 1}
 		s.decommissionStoppedNode(0)
 		for term := range 2 {
 			s.startPlanner()
@@ -55,8 +55,8 @@ func TestOnlyDiskOfARecoveredVolumeIsKeptAfterAFailover(t *testing.T) {
 }
 
 // The term changes between the rebuild and the scan, so the second one has only the record.
-func TestQuarantineKeepsNoSingleDeadNodeAfterAFailover(t *testing.T) {
-	for name, recovery := range map[string]*pb.ClusterRecovery{"power loss": nil, "recovery": {VolumeEpoch: 1, ReconciledVolumeEpoch: 1}} {
+func TestQuarantineKeepsASingleDeadNodeOnlyAfterARecovery(t *testing.T) {
+	for name, recovery := range map[string]*pb.ClusterRecovery{"power loss": nil, "recovery": {Epoch: 1, VolumeEpoch: 1, ReconciledVolumeEpoch: 1}} {
 		t.Run(name, func(t *testing.T) {
 			runAtBothVersions(t, 6, func(s *simulator) {
 				id := s.addQuarantinedVolume(0, 1, 2)
@@ -70,8 +70,8 @@ func TestQuarantineKeepsNoSingleDeadNodeAfterAFailover(t *testing.T) {
 				s.extraScanTime.Store(0)
 				s.startPlanner()
 				advanceTime(time.Minute)
-				if err := s.planner.CheckRemoval("storage-0"); s.isUpgrading && recovery != nil {
-					require.ErrorContains(s.t, err, "quarantined chunk", "an adoption may have created the record")
+				if err := s.planner.CheckRemoval("storage-0"); recovery != nil {
+					require.ErrorContains(s.t, err, "quarantined chunk", "the other members may be old images")
 				} else {
 					require.NoError(s.t, err)
 					require.Equal(s.t, []uint64{1, 1, 1}, s.listShardCounts(id))
@@ -105,8 +105,13 @@ func TestFormerMemberThatFailsBeforeItsComparisonIsKept(t *testing.T) {
 		s.reconnectNode(0)
 		advanceTime(time.Minute)
 		require.Equal(s.t, []uint64{1, 1, 1}, s.listShardCounts(id))
-		require.Empty(s.t, s.getRecord(id).FormerMembers)
+		s.requireReleaseIfOpenedWithThreeMembers(id)
 	})
+}
+
+// requireReleaseIfOpenedWithThreeMembers expects two dead former members to stay if the record lacks its initial member count.
+func (s *simulator) requireReleaseIfOpenedWithThreeMembers(volumeID uint64) {
+	require.Len(s.t, s.getRecord(volumeID).FormerMembers, 2*convertBool(s.isUpgrading))
 }
 
 // Only two slots can be rebuilt, and stay empty. The third member returns in the same boot, so it still counts as complete.
@@ -136,15 +141,15 @@ func TestEmptyMembersAreComparedWithAReturnedOneBeforeARelease(t *testing.T) {
 				}
 				advanceTime(time.Minute)
 				require.Equal(s.t, []uint64{1, 1, 1}, s.listShardCounts(id))
-				require.Empty(s.t, s.getRecord(id).FormerMembers)
+				s.requireReleaseIfOpenedWithThreeMembers(id)
 				s.requireFullRedundancy()
 			})
 		})
 	}
 }
 
-// The record names no former member once the only one has filled a vacant slot, so the empty member counts as a holder.
-func TestKnownIssueFormerMemberInAVacantSlotHidesAnEmptyMember(t *testing.T) {
+// The record names no former member once the two original members have returned, although the third is empty.
+func TestFormerMemberInAVacantSlotHidesNoEmptyMember(t *testing.T) {
 	runSimulation(t, 3, 1, func(s *simulator) {
 		id := s.addQuarantinedVolume(0, 1)
 		s.addQuarantinedChunk(id, 0, 1)
@@ -152,7 +157,7 @@ func TestKnownIssueFormerMemberInAVacantSlotHidesAnEmptyMember(t *testing.T) {
 		s.decommissionStoppedNode(1)
 		s.startPlanner()
 		advanceTime(time.Minute)
-		require.Len(t, s.getRecord(id).FormerMembers, 1)
+		require.True(t, getAddresses(s.getRecord(id))["storage-2"])
 
 		s.stopNode(2) // Its empty member misses the comparison.
 		for index := range 2 {
@@ -170,7 +175,19 @@ func TestKnownIssueFormerMemberInAVacantSlotHidesAnEmptyMember(t *testing.T) {
 		s.startPlanner()
 		advanceTime(time.Minute)
 		require.Equal(t, []uint64{0, 0, 0}, s.listShardCounts(id))
-		require.NoError(t, s.planner.CheckRemoval("storage-0"))
-		require.NoError(t, s.planner.CheckRemoval("storage-1"))
+		require.ErrorContains(t, s.planner.CheckRemoval("storage-0"), "quarantined chunk")
+		require.ErrorContains(t, s.planner.CheckRemoval("storage-1"), "quarantined chunk")
+	})
+}
+
+func TestMemberWithAFullHistoryReleasesADeadNodeAfterARecovery(t *testing.T) {
+	runAtBothVersions(t, 6, func(s *simulator) {
+		id := s.addQuarantinedVolume(0, 1, 2)
+		s.nodes[1].disks[firstDiskID+1].members[id].HasFullHistory = true
+		s.recovery = &pb.ClusterRecovery{Epoch: 1}
+		s.decommissionStoppedNode(0)
+		s.startPlanner()
+		advanceTime(time.Minute)
+		require.NoError(s.t, s.planner.CheckRemoval("storage-0"))
 	})
 }

@@ -46,7 +46,7 @@ func TestDeadNodeIsKeptWhileItMayHaveTheLastCopyOfAQuarantinedChunk(t *testing.T
 func TestQuarantineKeepsNoNodeWithinTheParityCountOrOfALaterVolume(t *testing.T) {
 	for deadCount, lastQuarantinedVolumeID := range map[int]uint64{2: 1, 3: 0} {
 		runSimulation(t, 6, 1, func(s *simulator) {
-			s.addSealedVolume(0, 0, 1, 2)
+			s.addQuarantinedVolume(0, 1, 2)
 			s.lastQuarantinedVolumeID = lastQuarantinedVolumeID
 			for index := range deadCount {
 				s.decommissionStoppedNode(index)

@@ -129,3 +129,30 @@ func TestLossWithAnUnstoredRefutationCannotBeAccepted(t *testing.T) {
 		s.requireRemovalAfterAcceptedLoss("storage-0")
 	})
 }
+
+// No record can name the refuted slots, and the members' nodes have recorded their comparisons.
+func TestRefutedMembersStayDegradedAfterAFailoverBeforeFinalization(t *testing.T) {
+	runSimulation(t, 4, 1, func(s *simulator) {
+		for index := range 4 {
+			s.restartNode(index) // The first simulated boot ID equals repair.WithdrawnBootID.
+		}
+		s.isUpgrading = true
+		s.referencedCounts[s.addSealedVolume(1, 1, 2, 3)]++
+		for index := 1; index < 4; index++ {
+			s.nodes[index].repairErrs = map[uint64]error{firstDiskID + uint64(index): rpc.ErrUnreachable}
+		}
+		s.decommissionStoppedNode(0)
+		s.startPlanner()
+		advanceTime(time.Minute)
+		require.NotZero(t, s.planner.GetStatus().DegradedCount)
+		for index := range 4 {
+			s.changeNode(index, func(n *simulatedNode) { n.state, n.repairErrs = s.nodes[1].state, nil })
+		}
+		s.reconnectNode(0)
+		s.startPlanner()
+		for range 600 {
+			advanceTime(tickInterval)
+			require.NotZero(t, s.planner.GetStatus().DegradedCount)
+		}
+	})
+}

@@ -86,7 +86,7 @@ func (s *scheduler) describeBlocker(d *disk, blocker volumestate.Blocker) string
 				return fmt.Sprintf("volume %d may lack a quarantined chunk, so an absent disk of %s is kept until the replaced member on %s "+
 					"has been compared", v.id, d.node.address, v.formers[index].node.address)
 			}
-			return fmt.Sprintf("volume %d has lost more members than its parity count, so an absent disk of %s may have the last copy of a "+
+			return fmt.Sprintf("the members of volume %d cannot prove that they are complete, so an absent disk of %s may have the last copy of a "+
 				"quarantined chunk; restore its disks, run `rangestore range end-quarantine`, or repeat the command with --accept-loss", v.id, d.node.address)
 		}
 	}

@@ -215,10 +215,17 @@ func (s *scheduler) runReferenceScan(ctx context.Context, queued []*volume) {
 	}
 	lostChunks := map[uint64][]referencescan.LostChunk{}
 	var records []*pb.Volume
+	var withdrawals map[*disk]bool
 	if err != nil {
 		s.logger.Warn("reference scan failed", "volume_count", len(scanned), "error", err)
 	} else {
 		records = s.storeRefutations(ctx, scanned, report.Results)
+		withdrawals = s.withdrawRefutedComparisons(ctx, scanned, report.Results, records)
+		defer s.runLocked(func() {
+			for d := range withdrawals {
+				d.repairCount--
+			}
+		})
 		for _, chunk := range report.LostChunks {
 			lostChunks[chunk.VolumeID] = append(lostChunks[chunk.VolumeID], chunk)
 		}
@@ -229,7 +236,7 @@ func (s *scheduler) runReferenceScan(ctx context.Context, queued []*volume) {
 				v, outcome := scanned[index], &failedScan{}
 				if err == nil {
 					s.holdCause, s.lastQuarantinedVolumeID = describeHold(report), report.LastQuarantinedVolumeID
-					outcome = s.applyScanResult(v, &report.Results[index], lostChunks[v.id], records[index])
+					outcome = s.applyScanResult(v, &report.Results[index], lostChunks[v.id], records[index], withdrawals)
 				}
 				s.finishReferenceScan(v.volume, outcome, duration)
 			}
@@ -263,8 +270,9 @@ func (v *volume) beginScan() scannedVolume {
 }
 
 // applyScanResult returns the facts that the planner keeps if the volume needs another scan. record is the one
-// that storeRefutations has written, or nil.
+// that storeRefutations has written, or nil. withdrawals is the result of withdrawRefutedComparisons.
 func (s *scheduler) applyScanResult(v scannedVolume, result *referencescan.Result, lost []referencescan.LostChunk, record *pb.Volume,
+	withdrawals map[*disk]bool,
 ) *failedScan {
 	outcome := &failedScan{}
 	verdict := volumestate.ScanResult{
@@ -273,6 +281,8 @@ func (s *scheduler) applyScanResult(v scannedVolume, result *referencescan.Resul
 		IsUnreferenced: result.ReferencedCount == 0 && (result.IsSealed || v.isAbandoned),
 		IsProvisional:  s.holdCause != "",
 		IsQuarantined:  v.id <= s.lastQuarantinedVolumeID,
+		IsRecovered:    s.recovery.GetEpoch() != 0,
+		FullHistory:    result.FullHistorySlots,
 	}
 	if len(v.formers) > 0 && slices.Equal(v.disks, v.volume.disks) {
 		verdict.Lagging = findLaggingSlots(result.Infos)
@@ -283,7 +293,10 @@ func (s *scheduler) applyScanResult(v scannedVolume, result *referencescan.Resul
 		}
 	}
 	// A proof could end the reason for the scan, and then no later term would find the refutation again.
-	isStored := s.getUnstoredRefutations(v, result)&^slotset.Set(record.GetRefutedSlots()) == 0
+	isStored := true
+	for slot := range (v.getUnstoredRefutations(result) &^ slotset.Set(record.GetRefutedSlots())).ListSlots() {
+		isStored = isStored && s.version < clusterversion.Version5 && withdrawals[v.disks[slot]]
+	}
 	if !isStored {
 		verdict.Complete, verdict.IsUnreferenced = 0, false
 	}

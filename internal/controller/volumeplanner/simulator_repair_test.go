@@ -9,7 +9,6 @@ import (
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/slotset"
-	"github.com/rangestore/rangestore/internal/volumestate"
 )
 
 // The chunks of a simulated volume are numbered in the order of their writes. A member has the first ShardCount of them, and
@@ -35,15 +34,6 @@ func (s *simulator) findMember(record *pb.Volume, slot int) *pb.MemberInfo {
 	return d.members[record.Id]
 }
 
-func (s *simulator) hasSource(record *pb.Volume) bool {
-	for slot := range record.Members {
-		if s.findMember(record, slot) != nil {
-			return true
-		}
-	}
-	return false
-}
-
 func (s *simulator) RepairMember(ctx context.Context, address string, request *pb.RepairMemberRequest) (*pb.VolumeTaskResult, error) {
 	s.mutex.Lock()
 	s.repairs = append(s.repairs, request)
@@ -64,9 +54,6 @@ func (s *simulator) RepairMember(ctx context.Context, address string, request *p
 		record := s.records[request.Target.VolumeId].CloneVT()
 		if record.Generation != request.Generation {
 			return nil, object.Conflict
-		}
-		if record.Members[request.Slot].DiskId == 0 && !s.hasSource(record) && !volumestate.MayFillWithoutSource(volumestate.GetMembership(record)) {
-			return nil, object.ServiceUnavailable
 		}
 		rebuilt := &pb.MemberInfo{VolumeId: record.Id, Slot: request.Slot, IsSealed: true}
 		rebuilt.ShardCount = target.members[record.Id].GetShardCount()
@@ -175,6 +162,9 @@ func (s *simulator) makeScanReport(requests []referencescan.Request) *references
 			info, slots := s.findMember(record, slot), slotset.Set(1)<<slot
 			result.Infos[slot] = info.CloneVT()
 			result.IsSealed, readableCount = true, max(readableCount, info.GetShardCount())
+			if info.GetHasFullHistory() {
+				result.FullHistorySlots |= slots
+			}
 			if info != nil && info.ShardCount == result.ReferencedCount {
 				result.ExactSlots |= slots
 			}

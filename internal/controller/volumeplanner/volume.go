@@ -27,7 +27,7 @@ type volume struct {
 	// formers are the disks of pb.Volume.FormerMembers.
 	formers                              []*disk
 	hasUncomparedFormer, hasTrackingFlag bool
-	// holderCount is the last result of volumestate.CountHolders.
+	// holderCount is the result of volumestate.CountHolders.
 	holderCount uint8
 	// storedRefutedSlots is pb.Volume.RefutedSlots.
 	storedRefutedSlots slotset.Set
@@ -203,7 +203,7 @@ func makeRecord(id, generation uint64, dataCount, slotCount int, disks []*disk) 
 // setInitialMemberCount completes a record whose members are those of the open volume.
 func (s *state) setInitialMemberCount(record *pb.Volume) {
 	if s.version >= clusterversion.Version6 && !object.IsArchiveVolume(record.Id) {
-		record.InitialMemberCount = uint32(volumestate.GetMembership(record).MemberCount)
+		record.InitialMemberCount = uint32(volumestate.CountMembers(record))
 	}
 }
 
@@ -241,13 +241,7 @@ func (s *state) updateVolume(record *pb.Volume) (_ *volume, isChanged bool) {
 	v.generation, v.isSealed, v.isSwept = record.Generation, record.IsSealed, record.IsSwept
 	v.wasSwept, v.hasNoOrphans, v.isProvenEmpty = v.wasSwept || v.isSwept, false, false
 	v.hasTrackingFlag = record.TracksFormerMembers
-	membership := volumestate.GetMembership(record)
-	membership.MayBeAdopted = s.recovery.GetVolumeEpoch() != 0
-	if s.version == clusterversion.Version4 && !membership.MayBeAdopted {
-		// No record can have the count yet, so assuming the lowest would block ordinary decommissions during an upgrade.
-		membership.InitialMemberCount = membership.SlotCount
-	}
-	v.holderCount = uint8(volumestate.CountHolders(membership, int(v.holderCount)))
+	v.holderCount = uint8(volumestate.CountHolders(record))
 	s.adoptFormerMembers(v, record)
 	if len(record.Members) == 0 && len(v.disks) > 0 {
 		s.retireVolume(v)

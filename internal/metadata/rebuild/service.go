@@ -106,7 +106,7 @@ func (s *Service) fenceSpans(ctx context.Context, request *pb.FenceRequest) (*pb
 	}
 	// The fences of one request have one epoch.
 	if len(request.Fences) > 0 {
-		if err := s.Store.MarkReplicasSurveyed(request.Fences[0].Epoch, needsExport); err != nil {
+		if err := s.Store.MarkReplicasSurveyed(request.Fences[0].Epoch, needsExport, hasWrappedKey); err != nil {
 			return nil, err
 		}
 	}
@@ -132,6 +132,12 @@ func needsExport(key keys.RangeKey, encoded []byte) bool {
 	default:
 		return true
 	}
+}
+
+// hasWrappedKey is also true for a command of the system range that cannot be decoded.
+func hasWrappedKey(_ keys.RangeKey, encoded []byte) bool {
+	command := &pb.SystemCommand{}
+	return command.UnmarshalVT(encoded) != nil || command.GetCreateClusterKey() != nil || command.GetReplaceWrappedKey() != nil
 }
 
 // discardingBuilder makes a restoration only read its blobs.

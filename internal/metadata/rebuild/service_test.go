@@ -354,6 +354,18 @@ func TestOnlyRequestedChangesOfTheSystemRangeAreWorthAnExport(t *testing.T) {
 	}
 }
 
+func TestCommandsWithAWrappedKeyAreRecognized(t *testing.T) {
+	for command, expected := range map[*pb.SystemCommand]bool{
+		{Operation: &pb.SystemCommand_CreateClusterKey{CreateClusterKey: []byte("key")}}:       true,
+		{Operation: &pb.SystemCommand_ReplaceWrappedKey{ReplaceWrappedKey: []byte("key")}}:     true,
+		{Operation: &pb.SystemCommand_ChangeAccessKey{ChangeAccessKey: &pb.AccessKeyChange{}}}: false,
+	} {
+		encoded, err := clusterversion.EncodeCommand(command, clusterversion.Version3)
+		require.NoError(t, err)
+		require.Equal(t, expected, hasWrappedKey(keys.MakeSystemKey(), encoded), command)
+	}
+}
+
 // New hosts may answer at the addresses of metadata nodes that still run beside the absent storage nodes.
 func TestRoundThatSkipsNoAddressRespectsTheLease(t *testing.T) {
 	c := startCluster(t, 1)

@@ -11,7 +11,6 @@ import (
 	"github.com/rangestore/rangestore/internal/rpc"
 	"github.com/rangestore/rangestore/internal/slotset"
 	"github.com/rangestore/rangestore/internal/storage"
-	"github.com/rangestore/rangestore/internal/volumestate"
 )
 
 // maxPassCount bounds how often a repair lists the members again because a shard that was listed
@@ -70,9 +69,7 @@ func (w *Worker) repairMember(ctx context.Context, request *pb.RepairMemberReque
 		return nil, object.NewError(object.InternalError, "the member of volume %d on disk %x is unreadable", record.Id, r.target.DiskId)
 	}
 	r.hasFormerShards = targetInfo.GetShardCount() > 0 && !targetInfo.IsUnreadable && holdsSlot(record, r.slot, targetInfo)
-	isSourceOptional := request.IsUnreferenced &&
-		(record.Members[r.slot].DiskId != 0 || volumestate.MayFillWithoutSource(volumestate.GetMembership(record)))
-	if r.members.present == 0 && !r.hasFormerShards && !isSourceOptional {
+	if r.members.present == 0 && !r.hasFormerShards && !request.IsUnreferenced {
 		return nil, object.NewError(object.ServiceUnavailable, "none of the %d members answers, and %d are unreachable",
 			len(record.Members), r.members.unreachable.GetCount())
 	}
