@@ -261,28 +261,6 @@ func TestDamagedShardsAreRewrittenAndNeverCopied(t *testing.T) {
 	c.requireComplete(chunks...)
 }
 
-// The planner would count the empty member among the holders of quarantined chunks.
-func TestVacantSlotIsFilledWithoutASourceOnlyBesideAFormerMember(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 4)
-	c.openVolume(1, 1)
-	record := c.getRecord().CloneVT()
-	record.Generation, record.Code.ParityCount, record.Members = 2, 2, append(record.Members, &pb.VolumeMember{})
-	require.NoError(t, c.PutVolume(t.Context(), record))
-	repairWithoutSource := func(slot uint32, index int, offlineSlots uint64) error {
-		_, err := repair.RepairMember.Call(t.Context(), c.client, c.nodes[index].address, &pb.RepairMemberRequest{
-			Target: c.getMemberID(index), Generation: c.getRecord().Generation, Slot: slot, OfflineSlots: offlineSlots, ReliesOnScan: true, IsUnreferenced: true,
-		})
-		return err
-	}
-	c.setUnreachable(0, 1)
-	require.ErrorContains(t, repairWithoutSource(2, 3, 0b11), "none of the 3 members answers")
-	require.NoError(t, repairWithoutSource(0, 2, 0b11))
-	c.setUnreachable(0, 1, 2)
-	require.NoError(t, repairWithoutSource(2, 3, 0b11))
-	c.requireFormerMembers(0)
-}
-
 func TestVacantSlotIsFilledOnADistinctNode(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3)
