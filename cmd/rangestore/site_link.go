@@ -25,6 +25,8 @@ type linkFlags struct {
 	Bucket     string `arg:"" optional:"" help:"Bucket name."`
 	All        bool   `env:"-" help:"Select the existing buckets that qualify."`
 	adminFlags `embed:""`
+	// changesRoles makes --all wait for the archive also for the buckets that an earlier attempt has changed.
+	changesRoles bool
 }
 
 // hasRole returns a function that selects the buckets with one of roles.
@@ -69,7 +71,9 @@ func runForBuckets[Result any](ctx context.Context, f *linkFlags, isQualified fu
 			return nil
 		})
 	}
-	_ = group.Wait()
+	if _ = group.Wait(); f.All && f.changesRoles && len(names) == 0 {
+		return []Result{}, client.WaitUntilRolesArchived(ctx)
+	}
 	succeeded := []Result{}
 	for index, result := range results {
 		if failures[index] == nil {
@@ -133,10 +137,27 @@ type siteWaitCommand struct {
 
 func (c *siteWaitCommand) Run(ctx context.Context) error {
 	deadline := time.Now().Add(c.Timeout)
-	return c.runCommand(ctx, hasRole(pb.LinkRole_LINK_ROLE_PRIMARY), "The secondary of bucket %s has every earlier write.",
-		func(client *admin.Client, bucket string) error {
-			return client.WaitForSecondary(ctx, bucket, time.Until(deadline).Round(100*time.Millisecond))
-		})
+	// A fenced bucket is selected in order to fail.
+	isQualified := hasRole(pb.LinkRole_LINK_ROLE_PRIMARY, pb.LinkRole_LINK_ROLE_FENCED)
+	results, err := runForBuckets(ctx, &c.linkFlags, isQualified, func(client *admin.Client, bucket string) (waitOutput, error) {
+		if err := client.WaitForSecondary(ctx, bucket, time.Until(deadline).Round(100*time.Millisecond)); err != nil {
+			return waitOutput{}, err
+		}
+		links, err := client.ListLinks(ctx, bucket)
+		return waitOutput{bucket, err == nil && len(links[0].Pull.SkippedDigests) > 0}, err
+	})
+	return printBuckets(&c.linkFlags, results, err, func(output waitOutput) {
+		exception := ""
+		if output.HasSkippedVersions {
+			exception = ", except the versions that `rangestore site skip` has given up"
+		}
+		fmt.Printf("The secondary of bucket %s has every earlier write%s.\n", output.Name, exception)
+	})
+}
+
+type waitOutput struct {
+	Name               string `json:"name"`
+	HasSkippedVersions bool   `json:"has_skipped_versions,omitempty"`
 }
 
 type siteDemoteCommand struct {
@@ -144,6 +165,7 @@ type siteDemoteCommand struct {
 }
 
 func (c *siteDemoteCommand) Run(ctx context.Context) error {
+	c.changesRoles = true
 	return c.sendRequests(ctx, hasRole(pb.LinkRole_LINK_ROLE_PRIMARY, pb.LinkRole_LINK_ROLE_FENCED), "Bucket %s is a secondary.",
 		&pb.SiteRequest{Operation: &pb.SiteRequest_Demote{Demote: &pb.Empty{}}})
 }
@@ -153,6 +175,7 @@ type siteUnlinkCommand struct {
 }
 
 func (c *siteUnlinkCommand) Run(ctx context.Context) error {
+	c.changesRoles = true
 	return c.sendRequests(ctx, hasRole(pb.LinkRole_LINK_ROLE_PRIMARY, pb.LinkRole_LINK_ROLE_FENCED), "Bucket %s is not linked.",
 		&pb.SiteRequest{Operation: &pb.SiteRequest_Unlink{Unlink: &pb.Empty{}}})
 }
@@ -203,6 +226,7 @@ func (c *sitePromoteCommand) Run(ctx context.Context) error {
 	if c.AcceptIncomplete && !c.Force {
 		return errors.New("--accept-incomplete needs --force")
 	}
+	c.changesRoles = true
 	isQualified, deadline := hasRole(pb.LinkRole_LINK_ROLE_SECONDARY, pb.LinkRole_LINK_ROLE_PROMOTING), time.Now().Add(c.Timeout)
 	if c.Force {
 		isQualified = func(config *pb.BucketConfig) bool { return object.CheckPrimary(config.Link) != nil }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/metadataclient/feedclient"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -17,6 +18,7 @@ const (
 	linkPollInterval = 200 * time.Millisecond
 	// minPromotionAttempt is the least time that a request gets to begin and finish a promotion.
 	minPromotionAttempt = 2 * time.Second
+	roleArchiveTimeout  = 10 * time.Second
 )
 
 // CallSites sends a request about peers or links to the controller.
@@ -97,7 +99,7 @@ func DescribeLinks(links []*pb.LinkStatus) []LinkOutput {
 			output.Role = "secondary"
 		}
 		if pull.Cut != nil {
-			output.ResolvedTime = time.UnixMicro(pull.Cut.ResolvedTimeUs).UTC().Format(time.RFC3339Nano)
+			output.ResolvedTime = time.UnixMicro(object.GetConfirmedTime(pull.Cut)).UTC().Format(time.RFC3339Nano)
 		}
 		outputs = append(outputs, output)
 	}
@@ -120,13 +122,16 @@ func getLinkState(status *pb.LinkStatus) (state, reason string) {
 	}
 }
 
-// WaitForSecondary returns once the secondary of a bucket is complete, and has every write from before the call.
+// WaitForSecondary returns once the secondary of a bucket is complete, and has every write from before the call that it has not skipped.
 func (c *Client) WaitForSecondary(ctx context.Context, bucket string, timeout time.Duration) error {
 	links, err := c.ListLinks(ctx, bucket)
 	if err != nil {
 		return err
 	}
 	status, link := links[0], links[0].Link
+	if object.IsFenced(link) {
+		return fmt.Errorf("bucket %q is fenced, because site %q has been promoted, which may lack the last writes of this site", bucket, link.Peer)
+	}
 	if link.Role != pb.LinkRole_LINK_ROLE_PRIMARY {
 		return fmt.Errorf("bucket %q is not the primary; run the command at site %q", bucket, link.Peer)
 	}
@@ -150,6 +155,17 @@ func (c *Client) WaitForSecondary(ctx context.Context, bucket string, timeout ti
 		reason = "the change feed has not reached the present"
 	}
 	return fmt.Errorf("site %q does not have every write of bucket %q after %s; state: %s. %s", link.Peer, bucket, timeout, state, reason)
+}
+
+// WaitUntilRolesArchived returns once `recover` can undo no change of roles so far.
+func (c *Client) WaitUntilRolesArchived(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, roleArchiveTimeout)
+	defer cancel()
+	if _, err := c.Metadata.WaitUntilArchived(ctx, keys.MakeSystemKey()); err != nil {
+		return fmt.Errorf("the roles are not archived yet, so `rangestore recover` could undo them; "+
+			"repeat the command once `rangestore status` shows a current archive: %w", err)
+	}
+	return nil
 }
 
 // PromoteBucket returns once the bucket accepts writes.

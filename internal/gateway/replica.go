@@ -105,11 +105,14 @@ func (w *releaseWaiter) describeAnswers(bucketID uint64, start time.Time) (isRep
 	return !state.answeredAt.Before(start), !state.incompleteAt.Before(start)
 }
 
-// queryPrimary is a query of the feed. That of a secondary lacks the changes from its source.
+// queryPrimary is a query of the feed. That of a secondary or a fenced bucket lacks the changes of the primary.
 func (g *Gateway) queryPrimary(ctx context.Context, key keys.RangeKey, query *pb.Query) (*pb.QueryResult, error) {
 	result, err := g.metadata.Query(ctx, key, query)
 	if result.GetReplica() != nil {
 		return nil, object.NewError(object.FeedNotEnabled, "the bucket is a secondary; read the change feed of its primary")
+	}
+	if result.GetPrimary().GetIsFenced() {
+		return nil, object.NewError(object.BucketNotPrimary, "the bucket is fenced; read the change feed of the promoted site")
 	}
 	return result, err
 }

@@ -89,7 +89,7 @@ type ObjectResult struct {
 	VersionResult
 	// IsLockEnabled is the bucket's object lock setting.
 	IsLockEnabled bool
-	// Primary is nil unless the bucket has a secondary; see IsReplicated.
+	// Primary is nil unless the bucket has a secondary; see GetReplicationStatus.
 	Primary *pb.PrimaryState
 	// HasUniqueDate means that no other content of the key has had the second of the version's LastModified.
 	HasUniqueDate bool

@@ -52,7 +52,7 @@ func (r uploadRanges) ConfirmBucket(ctx context.Context, name, objectKey string)
 	err = r.gateway.runInBucket(ctx, name, func(bucketID uint64) error {
 		confirmedID = bucketID
 		_, err := r.gateway.metadata.Query(ctx, keys.MakeObjectKey(bucketID, objectKey), query)
-		if errors.Is(err, object.NoSuchKey) {
+		if errors.Is(err, object.NoSuchKey) || errors.Is(err, object.BucketNotPrimary) {
 			return nil
 		}
 		return clustercall.ConvertMetadataError(err)

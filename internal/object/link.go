@@ -1,9 +1,19 @@
 package object
 
-import "github.com/rangestore/rangestore/internal/pb"
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/rangestore/rangestore/internal/pb"
+)
 
 // BucketNotPrimary is the code of a write to a secondary or a fenced bucket.
 const BucketNotPrimary Code = "BucketNotPrimary"
+
+// SecondaryReportLifetime is how long a gateway relies on what the controller has told it of a secondary.
+const SecondaryReportLifetime = 3 * time.Second
 
 const (
 	// The sequence of a version is its epoch << epochShift | a sequence of its range.
@@ -30,13 +40,27 @@ func IsReplica(link *pb.Link) bool {
 	return link.GetRole() == pb.LinkRole_LINK_ROLE_SECONDARY || link.GetRole() == pb.LinkRole_LINK_ROLE_PROMOTING
 }
 
+// IsFenced reports whether a bucket with link, which may be nil, knows that its peer has replaced it as the primary.
+func IsFenced(link *pb.Link) bool { return link.GetRole() == pb.LinkRole_LINK_ROLE_FENCED }
+
+// DigestVersionName identifies a version, by its key and the text of its ID, among the few that a secondary has skipped.
+func DigestVersionName(objectKey []byte, versionID string) uint64 {
+	digest := sha256.Sum256(slices.Concat([]byte(versionID), []byte{0}, objectKey))
+	return binary.BigEndian.Uint64(digest[:])
+}
+
+// GetConfirmedTime returns a wall time before which cut, which may be nil, has every write, by the clocks of either site.
+func GetConfirmedTime(cut *pb.FeedCut) int64 {
+	return max(0, cut.GetResolvedTimeUs()-cut.GetClockLeadUs())
+}
+
 // CheckPrimary fails unless a bucket with link, which may be nil, accepts the writes of clients.
 func CheckPrimary(link *pb.Link) error {
 	switch role := link.GetRole(); {
 	case role == pb.LinkRole_LINK_ROLE_NONE, role == pb.LinkRole_LINK_ROLE_PRIMARY:
 		return nil
 	case role == pb.LinkRole_LINK_ROLE_FENCED:
-		return NewError(BucketNotPrimary, "the bucket is fenced, because site %q has been promoted; write to that site", link.Peer)
+		return NewError(BucketNotPrimary, "the bucket is fenced, because site %q has been promoted; use that site", link.Peer)
 	case HasActiveImport(link):
 		return NewError(BucketNotPrimary, "the bucket is being imported; write to its source, or run `rangestore import finish`")
 	default:

@@ -25,6 +25,14 @@ func checkRole(link *pb.Link, permitted ...pb.LinkRole) error {
 	return nil
 }
 
+// checkUnfenced refuses a read whose answer the promoted site may have changed.
+func checkUnfenced(link *pb.Link) error {
+	if object.IsFenced(link) {
+		return object.CheckPrimary(link)
+	}
+	return nil
+}
+
 // getReplicaBucket returns the bucket of the command's key, and fails unless that takes versions from outside.
 func (t *transaction) getReplicaBucket() (*pb.BucketConfig, error) {
 	bucket := t.getBucket()
@@ -172,11 +180,17 @@ func (t *transaction) visitOwnVersions(versions []*pb.VersionKey, visit func(key
 
 // describeLinkedVersion completes the answer about v in a bucket with link, which may be nil.
 func describeLinkedVersion(result *pb.QueryResult, link *pb.Link, v *version) {
-	// Lost writes may have had any date from before a forced promotion.
-	if promotion := link.GetPromotion(); promotion.GetIsForced() && result.ChangedAtUs != 0 {
-		result.ChangedAtUs = max(result.ChangedAtUs, promotion.TimeUs)
+	lastLostDate := link.GetLostDatesUntilUs()
+	if promotion := link.GetPromotion(); promotion.GetIsForced() {
+		lastLostDate = max(lastLostDate, promotion.TimeUs)
+	}
+	// The writes that a forced promotion has lost may have had any date until then, also that of v.
+	if lastLostDate != 0 && result.ChangedAtUs != 0 {
+		if result.ChangedAtUs = max(result.ChangedAtUs, lastLostDate); v.lastModified/microsecondsPerSecond <= lastLostDate/microsecondsPerSecond {
+			result.DateUniqueness = dateShared
+		}
 	}
 	if object.IsLinked(link) && !object.IsReplica(link) {
-		result.Primary = &pb.PrimaryState{Epoch: link.Epoch, CommitTimeUs: v.getCommitWall()}
+		result.Primary = &pb.PrimaryState{Epoch: link.Epoch, CommitTimeUs: v.getCommitWall(), CommitUptimeUs: v.createdUptime}
 	}
 }

@@ -83,13 +83,17 @@ func (r *reader) answerQuery(key keys.RangeKey, encodedQuery []byte) (result *pb
 	case *pb.Query_GetParts:
 		err = r.getParts(result, key, operation.GetParts)
 	case *pb.Query_List:
-		encodedList, err = r.listEntries(key, bucket, operation.List)
+		if err = checkUnfenced(bucket.Link); err == nil {
+			encodedList, err = r.listEntries(key, bucket, operation.List)
+		}
 	case *pb.Query_PlanRollback:
 		result.RollbackPlan, err = r.planRollback(key, bucket, operation.PlanRollback)
 	case *pb.Query_Link:
 		return &pb.QueryResult{Link: r.answerLinkQuery(key, operation.Link)}, nil
 	case *pb.Query_Feed:
-		result.Feed, err = r.answerFeedQuery(key, bucket, operation.Feed)
+		if result.Feed, err = r.answerFeedQuery(key, bucket, operation.Feed); object.IsFenced(bucket.Link) {
+			result.Primary = &pb.PrimaryState{IsFenced: true}
+		}
 	case *pb.Query_FindOutcome:
 	default:
 		err = object.NewError(object.NotImplemented, "query has no operation that this build knows")
@@ -116,6 +120,10 @@ func resolveByteRange(byteRange *pb.ByteRange, size int64) (offset, length int64
 
 func (r *reader) getObject(result *pb.QueryResult, key keys.RangeKey, link *pb.Link, request *pb.GetObject) error {
 	v, err := r.findReadVersion(key, request.Version)
+	// The promoted site may have another current or null version, and one that is missing here.
+	if err != nil || selectsCurrent(request.Version) || request.Version.IsNull {
+		err = cmp.Or(checkUnfenced(link), err)
+	}
 	if err != nil {
 		return err
 	}

@@ -95,7 +95,11 @@ type FeedCut struct {
 	// Every change whose commit time is at most this precedes the cut.
 	ResolvedTimeUs int64 `protobuf:"varint,2,opt,name=resolved_time_us,json=resolvedTimeUs,proto3" json:"resolved_time_us,omitempty"`
 	// In a page: the number of its changes that precede the cut.
-	ChangeCount   uint32 `protobuf:"varint,3,opt,name=change_count,json=changeCount,proto3" json:"change_count,omitempty"`
+	ChangeCount uint32 `protobuf:"varint,3,opt,name=change_count,json=changeCount,proto3" json:"change_count,omitempty"`
+	// The uptime at resolved_time_us, which no step of the time takes back. From cluster version 6.
+	ResolvedUptimeUs int64 `protobuf:"varint,790,opt,name=resolved_uptime_us,json=resolvedUptimeUs,proto3" json:"resolved_uptime_us,omitempty"`
+	// Only at a secondary: by how much resolved_time_us may be ahead of the true time.
+	ClockLeadUs   int64 `protobuf:"varint,791,opt,name=clock_lead_us,json=clockLeadUs,proto3" json:"clock_lead_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -147,6 +151,20 @@ func (x *FeedCut) GetResolvedTimeUs() int64 {
 func (x *FeedCut) GetChangeCount() uint32 {
 	if x != nil {
 		return x.ChangeCount
+	}
+	return 0
+}
+
+func (x *FeedCut) GetResolvedUptimeUs() int64 {
+	if x != nil {
+		return x.ResolvedUptimeUs
+	}
+	return 0
+}
+
+func (x *FeedCut) GetClockLeadUs() int64 {
+	if x != nil {
+		return x.ClockLeadUs
 	}
 	return 0
 }
@@ -1199,11 +1217,13 @@ const file_feed_proto_rawDesc = "" +
 	"\fFeedPosition\x12\x17\n" +
 	"\afeed_id\x18\x01 \x01(\x06R\x06feedId\x12%\n" +
 	"\x0esegment_number\x18\x02 \x01(\x04R\rsegmentNumber\x12\x16\n" +
-	"\x06offset\x18\x03 \x01(\rR\x06offset\"l\n" +
+	"\x06offset\x18\x03 \x01(\rR\x06offset\"\xc0\x01\n" +
 	"\aFeedCut\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12(\n" +
 	"\x10resolved_time_us\x18\x02 \x01(\x03R\x0eresolvedTimeUs\x12!\n" +
-	"\fchange_count\x18\x03 \x01(\rR\vchangeCount\"\x9c\x03\n" +
+	"\fchange_count\x18\x03 \x01(\rR\vchangeCount\x12-\n" +
+	"\x12resolved_uptime_us\x18\x96\x06 \x01(\x03R\x10resolvedUptimeUs\x12#\n" +
+	"\rclock_lead_us\x18\x97\x06 \x01(\x03R\vclockLeadUs\"\x9c\x03\n" +
 	"\vFeedControl\x12\x17\n" +
 	"\afeed_id\x18\x01 \x01(\x06R\x06feedId\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12!\n" +

@@ -47,6 +47,8 @@ func (m *FeedCut) CloneVT() *FeedCut {
 	r.Round = m.Round
 	r.ResolvedTimeUs = m.ResolvedTimeUs
 	r.ChangeCount = m.ChangeCount
+	r.ResolvedUptimeUs = m.ResolvedUptimeUs
+	r.ClockLeadUs = m.ClockLeadUs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -511,6 +513,12 @@ func (this *FeedCut) EqualVT(that *FeedCut) bool {
 		return false
 	}
 	if this.ChangeCount != that.ChangeCount {
+		return false
+	}
+	if this.ResolvedUptimeUs != that.ResolvedUptimeUs {
+		return false
+	}
+	if this.ClockLeadUs != that.ClockLeadUs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1234,6 +1242,20 @@ func (m *FeedCut) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ClockLeadUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClockLeadUs))
+		i--
+		dAtA[i] = 0x31
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.ResolvedUptimeUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ResolvedUptimeUs))
+		i--
+		dAtA[i] = 0x31
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.ChangeCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChangeCount))
@@ -2236,6 +2258,12 @@ func (m *FeedCut) SizeVT() (n int) {
 	if m.ChangeCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ChangeCount))
 	}
+	if m.ResolvedUptimeUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ResolvedUptimeUs))
+	}
+	if m.ClockLeadUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClockLeadUs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2827,6 +2855,44 @@ func (m *FeedCut) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ChangeCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 790:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResolvedUptimeUs", wireType)
+			}
+			m.ResolvedUptimeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ResolvedUptimeUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 791:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockLeadUs", wireType)
+			}
+			m.ClockLeadUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClockLeadUs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

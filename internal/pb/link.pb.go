@@ -205,8 +205,12 @@ type Link struct {
 	HistoryStartUs int64 `protobuf:"varint,9,opt,name=history_start_us,json=historyStartUs,proto3" json:"history_start_us,omitempty"`
 	// Absent unless this site has begun the epoch by a promotion.
 	Promotion *Promotion `protobuf:"bytes,10,opt,name=promotion,proto3" json:"promotion,omitempty"`
-	// The epoch that has last fenced this site.
+	// The highest epoch that has fenced this site, or from which it has become a secondary. It bounds the epochs that a peer can claim.
 	PeerEpoch uint32 `protobuf:"varint,11,opt,name=peer_epoch,json=peerEpoch,proto3" json:"peer_epoch,omitempty"`
+	// Random for each demotion. From cluster version 6, like the next one.
+	DemotionId uint64 `protobuf:"fixed64,790,opt,name=demotion_id,json=demotionId,proto3" json:"demotion_id,omitempty"`
+	// The highest Promotion.time_us of the earlier forced promotions.
+	LostDatesUntilUs int64 `protobuf:"varint,791,opt,name=lost_dates_until_us,json=lostDatesUntilUs,proto3" json:"lost_dates_until_us,omitempty"`
 	// Present if an import has created the bucket. There is no peer until it has ended.
 	Import        *Import `protobuf:"bytes,773,opt,name=import,proto3" json:"import,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -320,6 +324,20 @@ func (x *Link) GetPeerEpoch() uint32 {
 	return 0
 }
 
+func (x *Link) GetDemotionId() uint64 {
+	if x != nil {
+		return x.DemotionId
+	}
+	return 0
+}
+
+func (x *Link) GetLostDatesUntilUs() int64 {
+	if x != nil {
+		return x.LostDatesUntilUs
+	}
+	return 0
+}
+
 func (x *Link) GetImport() *Import {
 	if x != nil {
 		return x.Import
@@ -396,8 +414,10 @@ type Promotion struct {
 	// The resolved time of the last cut of the former primary that this site has.
 	ResolvedTimeUs int64  `protobuf:"varint,3,opt,name=resolved_time_us,json=resolvedTimeUs,proto3" json:"resolved_time_us,omitempty"`
 	DivergedCount  uint64 `protobuf:"varint,4,opt,name=diverged_count,json=divergedCount,proto3" json:"diverged_count,omitempty"`
-	// The wall time at which the promotion ended.
-	TimeUs        int64 `protobuf:"varint,5,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
+	// After a forced promotion, the latest date that a lost write can have: MaxInt64 while the former primary may accept writes.
+	TimeUs int64 `protobuf:"varint,5,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
+	// After a planned promotion, the Link.demotion_id of the former primary, if that has one. From cluster version 6.
+	DemotionId    uint64 `protobuf:"fixed64,790,opt,name=demotion_id,json=demotionId,proto3" json:"demotion_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -463,6 +483,13 @@ func (x *Promotion) GetDivergedCount() uint64 {
 func (x *Promotion) GetTimeUs() int64 {
 	if x != nil {
 		return x.TimeUs
+	}
+	return 0
+}
+
+func (x *Promotion) GetDemotionId() uint64 {
+	if x != nil {
+		return x.DemotionId
 	}
 	return 0
 }
@@ -2348,7 +2375,11 @@ type PrimaryState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch uint32                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The upper bound of the version's commit time.
-	CommitTimeUs  int64 `protobuf:"varint,2,opt,name=commit_time_us,json=commitTimeUs,proto3" json:"commit_time_us,omitempty"`
+	CommitTimeUs int64 `protobuf:"varint,2,opt,name=commit_time_us,json=commitTimeUs,proto3" json:"commit_time_us,omitempty"`
+	// The upper bound of its uptime, or 0 from an earlier release.
+	CommitUptimeUs int64 `protobuf:"varint,791,opt,name=commit_uptime_us,json=commitUptimeUs,proto3" json:"commit_uptime_us,omitempty"`
+	// Only in an answer about the feed.
+	IsFenced      bool `protobuf:"varint,790,opt,name=is_fenced,json=isFenced,proto3" json:"is_fenced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2395,6 +2426,20 @@ func (x *PrimaryState) GetCommitTimeUs() int64 {
 		return x.CommitTimeUs
 	}
 	return 0
+}
+
+func (x *PrimaryState) GetCommitUptimeUs() int64 {
+	if x != nil {
+		return x.CommitUptimeUs
+	}
+	return 0
+}
+
+func (x *PrimaryState) GetIsFenced() bool {
+	if x != nil {
+		return x.IsFenced
+	}
+	return false
 }
 
 // ReplicaState accompanies each answer of a range about a secondary.
@@ -2466,7 +2511,7 @@ const file_link_proto_rawDesc = "" +
 	"\n" +
 	"link.proto\x12\n" +
 	"rangestore\x1a\n" +
-	"feed.proto\x1a\fimport.proto\"\x9e\x03\n" +
+	"feed.proto\x1a\fimport.proto\"\xf0\x03\n" +
 	"\x04Link\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04peer\x18\x02 \x01(\tR\x04peer\x12(\n" +
@@ -2481,19 +2526,24 @@ const file_link_proto_rawDesc = "" +
 	"\tpromotion\x18\n" +
 	" \x01(\v2\x15.rangestore.PromotionR\tpromotion\x12\x1d\n" +
 	"\n" +
-	"peer_epoch\x18\v \x01(\rR\tpeerEpoch\x12+\n" +
+	"peer_epoch\x18\v \x01(\rR\tpeerEpoch\x12 \n" +
+	"\vdemotion_id\x18\x96\x06 \x01(\x06R\n" +
+	"demotionId\x12.\n" +
+	"\x13lost_dates_until_us\x18\x97\x06 \x01(\x03R\x10lostDatesUntilUs\x12+\n" +
 	"\x06import\x18\x85\x06 \x01(\v2\x12.rangestore.ImportR\x06import\"}\n" +
 	"\n" +
 	"LinkChange\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x06R\bbucketId\x12,\n" +
 	"\bexpected\x18\x02 \x01(\v2\x10.rangestore.LinkR\bexpected\x12$\n" +
-	"\x04link\x18\x03 \x01(\v2\x10.rangestore.LinkR\x04link\"\xd3\x01\n" +
+	"\x04link\x18\x03 \x01(\v2\x10.rangestore.LinkR\x04link\"\xf5\x01\n" +
 	"\tPromotion\x12\x1b\n" +
 	"\tis_forced\x18\x01 \x01(\bR\bisForced\x12?\n" +
 	"\x0estart_position\x18\x02 \x01(\v2\x18.rangestore.FeedPositionR\rstartPosition\x12(\n" +
 	"\x10resolved_time_us\x18\x03 \x01(\x03R\x0eresolvedTimeUs\x12%\n" +
 	"\x0ediverged_count\x18\x04 \x01(\x04R\rdivergedCount\x12\x17\n" +
-	"\atime_us\x18\x05 \x01(\x03R\x06timeUs\"\xfa\x02\n" +
+	"\atime_us\x18\x05 \x01(\x03R\x06timeUs\x12 \n" +
+	"\vdemotion_id\x18\x96\x06 \x01(\x06R\n" +
+	"demotionId\"\xfa\x02\n" +
 	"\vLinkControl\x12\x1b\n" +
 	"\tlast_page\x18\x01 \x01(\x04R\blastPage\x12#\n" +
 	"\rreleased_page\x18\x02 \x01(\x04R\freleasedPage\x12#\n" +
@@ -2646,10 +2696,12 @@ const file_link_proto_rawDesc = "" +
 	"\bnext_key\x18\a \x01(\fR\anextKey\x12\x1f\n" +
 	"\vnext_suffix\x18\b \x01(\fR\n" +
 	"nextSuffix\x12F\n" +
-	"\x10skipped_versions\x18\x85\x06 \x03(\v2\x1a.rangestore.SkippedVersionR\x0fskippedVersions\"J\n" +
+	"\x10skipped_versions\x18\x85\x06 \x03(\v2\x1a.rangestore.SkippedVersionR\x0fskippedVersions\"\x93\x01\n" +
 	"\fPrimaryState\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12$\n" +
-	"\x0ecommit_time_us\x18\x02 \x01(\x03R\fcommitTimeUs\"{\n" +
+	"\x0ecommit_time_us\x18\x02 \x01(\x03R\fcommitTimeUs\x12)\n" +
+	"\x10commit_uptime_us\x18\x97\x06 \x01(\x03R\x0ecommitUptimeUs\x12\x1c\n" +
+	"\tis_fenced\x18\x96\x06 \x01(\bR\bisFenced\"{\n" +
 	"\fReplicaState\x12!\n" +
 	"\fapplied_page\x18\x01 \x01(\x04R\vappliedPage\x12\x1f\n" +
 	"\vis_complete\x18\x02 \x01(\bR\n" +

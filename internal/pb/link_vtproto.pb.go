@@ -36,6 +36,8 @@ func (m *Link) CloneVT() *Link {
 	r.HistoryStartUs = m.HistoryStartUs
 	r.Promotion = m.Promotion.CloneVT()
 	r.PeerEpoch = m.PeerEpoch
+	r.DemotionId = m.DemotionId
+	r.LostDatesUntilUs = m.LostDatesUntilUs
 	r.Import = m.Import.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -77,6 +79,7 @@ func (m *Promotion) CloneVT() *Promotion {
 	r.ResolvedTimeUs = m.ResolvedTimeUs
 	r.DivergedCount = m.DivergedCount
 	r.TimeUs = m.TimeUs
+	r.DemotionId = m.DemotionId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -881,6 +884,8 @@ func (m *PrimaryState) CloneVT() *PrimaryState {
 	r := new(PrimaryState)
 	r.Epoch = m.Epoch
 	r.CommitTimeUs = m.CommitTimeUs
+	r.CommitUptimeUs = m.CommitUptimeUs
+	r.IsFenced = m.IsFenced
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -953,6 +958,12 @@ func (this *Link) EqualVT(that *Link) bool {
 	if !this.Import.EqualVT(that.Import) {
 		return false
 	}
+	if this.DemotionId != that.DemotionId {
+		return false
+	}
+	if this.LostDatesUntilUs != that.LostDatesUntilUs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1007,6 +1018,9 @@ func (this *Promotion) EqualVT(that *Promotion) bool {
 		return false
 	}
 	if this.TimeUs != that.TimeUs {
+		return false
+	}
+	if this.DemotionId != that.DemotionId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2237,6 +2251,12 @@ func (this *PrimaryState) EqualVT(that *PrimaryState) bool {
 	if this.CommitTimeUs != that.CommitTimeUs {
 		return false
 	}
+	if this.IsFenced != that.IsFenced {
+		return false
+	}
+	if this.CommitUptimeUs != that.CommitUptimeUs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2301,6 +2321,21 @@ func (m *Link) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LostDatesUntilUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostDatesUntilUs))
+		i--
+		dAtA[i] = 0x31
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.DemotionId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.DemotionId))
+		i--
+		dAtA[i] = 0x31
+		i--
+		dAtA[i] = 0xb1
 	}
 	if m.Import != nil {
 		size, err := m.Import.MarshalToSizedBufferVT(dAtA[:i])
@@ -2479,6 +2514,14 @@ func (m *Promotion) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DemotionId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.DemotionId))
+		i--
+		dAtA[i] = 0x31
+		i--
+		dAtA[i] = 0xb1
 	}
 	if m.TimeUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeUs))
@@ -4313,6 +4356,25 @@ func (m *PrimaryState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CommitUptimeUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitUptimeUs))
+		i--
+		dAtA[i] = 0x31
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.IsFenced {
+		i--
+		if m.IsFenced {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x31
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.CommitTimeUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitTimeUs))
 		i--
@@ -4424,6 +4486,12 @@ func (m *Link) SizeVT() (n int) {
 		l = m.Import.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.DemotionId != 0 {
+		n += 10
+	}
+	if m.LostDatesUntilUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LostDatesUntilUs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4470,6 +4538,9 @@ func (m *Promotion) SizeVT() (n int) {
 	}
 	if m.TimeUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeUs))
+	}
+	if m.DemotionId != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5249,6 +5320,12 @@ func (m *PrimaryState) SizeVT() (n int) {
 	if m.CommitTimeUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CommitTimeUs))
 	}
+	if m.IsFenced {
+		n += 3
+	}
+	if m.CommitUptimeUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CommitUptimeUs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5560,6 +5637,35 @@ func (m *Link) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 790:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DemotionId", wireType)
+			}
+			m.DemotionId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DemotionId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 791:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostDatesUntilUs", wireType)
+			}
+			m.LostDatesUntilUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LostDatesUntilUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5857,6 +5963,16 @@ func (m *Promotion) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 790:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DemotionId", wireType)
+			}
+			m.DemotionId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DemotionId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10042,6 +10158,45 @@ func (m *PrimaryState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CommitTimeUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 790:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsFenced", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsFenced = bool(v != 0)
+		case 791:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitUptimeUs", wireType)
+			}
+			m.CommitUptimeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommitUptimeUs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -23,7 +23,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Peer is another site.
+// Peer is another site. One without either key has been removed, and only keeps the settings of its buckets.
 type Peer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -38,8 +38,10 @@ type Peer struct {
 	IsPaused      bool  `protobuf:"varint,7,opt,name=is_paused,json=isPaused,proto3" json:"is_paused,omitempty"`
 	DeleteDelayUs int64 `protobuf:"varint,8,opt,name=delete_delay_us,json=deleteDelayUs,proto3" json:"delete_delay_us,omitempty"`
 	MaxLagUs      int64 `protobuf:"varint,9,opt,name=max_lag_us,json=maxLagUs,proto3" json:"max_lag_us,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The wall time of the last contact while the peer is unreachable, and otherwise 0. From cluster version 6.
+	UnreachableSinceUs int64 `protobuf:"varint,790,opt,name=unreachable_since_us,json=unreachableSinceUs,proto3" json:"unreachable_since_us,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Peer) Reset() {
@@ -131,6 +133,13 @@ func (x *Peer) GetDeleteDelayUs() int64 {
 func (x *Peer) GetMaxLagUs() int64 {
 	if x != nil {
 		return x.MaxLagUs
+	}
+	return 0
+}
+
+func (x *Peer) GetUnreachableSinceUs() int64 {
+	if x != nil {
+		return x.UnreachableSinceUs
 	}
 	return 0
 }
@@ -948,6 +957,12 @@ type LinkState struct {
 	// Only of a secondary, in an exchange.
 	Pull          *PullStatus `protobuf:"bytes,8,opt,name=pull,proto3" json:"pull,omitempty"`
 	HasForeignIds bool        `protobuf:"varint,743,opt,name=has_foreign_ids,json=hasForeignIds,proto3" json:"has_foreign_ids,omitempty"`
+	// As in Link.
+	DemotionId uint64 `protobuf:"fixed64,790,opt,name=demotion_id,json=demotionId,proto3" json:"demotion_id,omitempty"`
+	// Only in an exchange: the wall time of the site.
+	TimeUs int64 `protobuf:"varint,791,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
+	// Only for get_state: as in Invitation.
+	CustomerKeys  [][]byte `protobuf:"bytes,792,rep,name=customer_keys,json=customerKeys,proto3" json:"customer_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1045,6 +1060,27 @@ func (x *LinkState) GetHasForeignIds() bool {
 	return false
 }
 
+func (x *LinkState) GetDemotionId() uint64 {
+	if x != nil {
+		return x.DemotionId
+	}
+	return 0
+}
+
+func (x *LinkState) GetTimeUs() int64 {
+	if x != nil {
+		return x.TimeUs
+	}
+	return 0
+}
+
+func (x *LinkState) GetCustomerKeys() [][]byte {
+	if x != nil {
+		return x.CustomerKeys
+	}
+	return nil
+}
+
 type PullStatus struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	IsPaused bool                   `protobuf:"varint,1,opt,name=is_paused,json=isPaused,proto3" json:"is_paused,omitempty"`
@@ -1058,8 +1094,10 @@ type PullStatus struct {
 	LagUs         int64    `protobuf:"varint,7,opt,name=lag_us,json=lagUs,proto3" json:"lag_us,omitempty"`
 	PendingBytes  int64    `protobuf:"varint,8,opt,name=pending_bytes,json=pendingBytes,proto3" json:"pending_bytes,omitempty"`
 	DivergedCount uint64   `protobuf:"varint,9,opt,name=diverged_count,json=divergedCount,proto3" json:"diverged_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The object.DigestVersionName of each version that an operator has given up.
+	SkippedDigests []uint64 `protobuf:"fixed64,790,rep,packed,name=skipped_digests,json=skippedDigests,proto3" json:"skipped_digests,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PullStatus) Reset() {
@@ -1153,6 +1191,13 @@ func (x *PullStatus) GetDivergedCount() uint64 {
 		return x.DivergedCount
 	}
 	return 0
+}
+
+func (x *PullStatus) GetSkippedDigests() []uint64 {
+	if x != nil {
+		return x.SkippedDigests
+	}
+	return nil
 }
 
 type LinkStates struct {
@@ -1478,15 +1523,17 @@ func (x *ReadChanges) GetWaits() bool {
 }
 
 type PeerResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	States        *LinkStates            `protobuf:"bytes,1,opt,name=states,proto3" json:"states,omitempty"`
-	State         *LinkState             `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
-	IsCreated     bool                   `protobuf:"varint,3,opt,name=is_created,json=isCreated,proto3" json:"is_created,omitempty"`
-	Position      *FeedPosition          `protobuf:"bytes,4,opt,name=position,proto3" json:"position,omitempty"`
-	Cut           *FeedCut               `protobuf:"bytes,5,opt,name=cut,proto3" json:"cut,omitempty"`
-	ChangePage    *ChangePage            `protobuf:"bytes,6,opt,name=change_page,json=changePage,proto3" json:"change_page,omitempty"`
-	ScanPage      *ScanPage              `protobuf:"bytes,7,opt,name=scan_page,json=scanPage,proto3" json:"scan_page,omitempty"`
-	Contents      *SourceContents        `protobuf:"bytes,8,opt,name=contents,proto3" json:"contents,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	States     *LinkStates            `protobuf:"bytes,1,opt,name=states,proto3" json:"states,omitempty"`
+	State      *LinkState             `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
+	IsCreated  bool                   `protobuf:"varint,3,opt,name=is_created,json=isCreated,proto3" json:"is_created,omitempty"`
+	Position   *FeedPosition          `protobuf:"bytes,4,opt,name=position,proto3" json:"position,omitempty"`
+	Cut        *FeedCut               `protobuf:"bytes,5,opt,name=cut,proto3" json:"cut,omitempty"`
+	ChangePage *ChangePage            `protobuf:"bytes,6,opt,name=change_page,json=changePage,proto3" json:"change_page,omitempty"`
+	ScanPage   *ScanPage              `protobuf:"bytes,7,opt,name=scan_page,json=scanPage,proto3" json:"scan_page,omitempty"`
+	Contents   *SourceContents        `protobuf:"bytes,8,opt,name=contents,proto3" json:"contents,omitempty"`
+	// With change_page: the wall time of the site at the arrival of the request.
+	TimeUs        int64 `protobuf:"varint,790,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1575,6 +1622,13 @@ func (x *PeerResponse) GetContents() *SourceContents {
 		return x.Contents
 	}
 	return nil
+}
+
+func (x *PeerResponse) GetTimeUs() int64 {
+	if x != nil {
+		return x.TimeUs
+	}
+	return 0
 }
 
 // SiteRequest is an idempotent request to the controller.
@@ -2301,7 +2355,7 @@ const file_site_proto_rawDesc = "" +
 	"site.proto\x12\n" +
 	"rangestore\x1a\fbucket.proto\x1a\fchange.proto\x1a\fcommon.proto\x1a\n" +
 	"feed.proto\x1a\fimport.proto\x1a\n" +
-	"link.proto\x1a\fobject.proto\"\xbe\x02\n" +
+	"link.proto\x1a\fobject.proto\"\xf1\x02\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +
 	"\x11sealed_issued_key\x18\x02 \x01(\fR\x0fsealedIssuedKey\x12.\n" +
@@ -2312,7 +2366,8 @@ const file_site_proto_rawDesc = "" +
 	"\tis_paused\x18\a \x01(\bR\bisPaused\x12&\n" +
 	"\x0fdelete_delay_us\x18\b \x01(\x03R\rdeleteDelayUs\x12\x1c\n" +
 	"\n" +
-	"max_lag_us\x18\t \x01(\x03R\bmaxLagUs\"f\n" +
+	"max_lag_us\x18\t \x01(\x03R\bmaxLagUs\x121\n" +
+	"\x14unreachable_since_us\x18\x96\x06 \x01(\x03R\x12unreachableSinceUs\"f\n" +
 	"\n" +
 	"SiteConfig\x12&\n" +
 	"\x05peers\x18\x01 \x03(\v2\x10.rangestore.PeerR\x05peers\x120\n" +
@@ -2379,7 +2434,7 @@ const file_site_proto_rawDesc = "" +
 	"\bLinkName\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\rR\x05epoch\"\xc4\x03\n" +
+	"\x05epoch\x18\x03 \x01(\rR\x05epoch\"\xa6\x04\n" +
 	"\tLinkState\x12(\n" +
 	"\x04name\x18\x01 \x01(\v2\x14.rangestore.LinkNameR\x04name\x12(\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x14.rangestore.LinkRoleR\x04role\x12$\n" +
@@ -2389,7 +2444,11 @@ const file_site_proto_rawDesc = "" +
 	"\x11default_retention\x18\x06 \x01(\v2\x1c.rangestore.DefaultRetentionR\x10defaultRetention\x12@\n" +
 	"\rmax_retention\x18\a \x01(\v2\x1b.rangestore.RetentionPeriodR\fmaxRetention\x12*\n" +
 	"\x04pull\x18\b \x01(\v2\x16.rangestore.PullStatusR\x04pull\x12'\n" +
-	"\x0fhas_foreign_ids\x18\xe7\x05 \x01(\bR\rhasForeignIds\"\xbb\x02\n" +
+	"\x0fhas_foreign_ids\x18\xe7\x05 \x01(\bR\rhasForeignIds\x12 \n" +
+	"\vdemotion_id\x18\x96\x06 \x01(\x06R\n" +
+	"demotionId\x12\x18\n" +
+	"\atime_us\x18\x97\x06 \x01(\x03R\x06timeUs\x12$\n" +
+	"\rcustomer_keys\x18\x98\x06 \x03(\fR\fcustomerKeys\"\xe5\x02\n" +
 	"\n" +
 	"PullStatus\x12\x1b\n" +
 	"\tis_paused\x18\x01 \x01(\bR\bisPaused\x12'\n" +
@@ -2402,7 +2461,8 @@ const file_site_proto_rawDesc = "" +
 	"\tcut_epoch\x18\x06 \x01(\rR\bcutEpoch\x12\x15\n" +
 	"\x06lag_us\x18\a \x01(\x03R\x05lagUs\x12#\n" +
 	"\rpending_bytes\x18\b \x01(\x03R\fpendingBytes\x12%\n" +
-	"\x0ediverged_count\x18\t \x01(\x04R\rdivergedCount\";\n" +
+	"\x0ediverged_count\x18\t \x01(\x04R\rdivergedCount\x12(\n" +
+	"\x0fskipped_digests\x18\x96\x06 \x03(\x06R\x0eskippedDigests\";\n" +
 	"\n" +
 	"LinkStates\x12-\n" +
 	"\x06states\x18\x01 \x03(\v2\x15.rangestore.LinkStateR\x06states\"\xa3\x05\n" +
@@ -2425,7 +2485,7 @@ const file_site_proto_rawDesc = "" +
 	"\toperation\"Y\n" +
 	"\vReadChanges\x124\n" +
 	"\bposition\x18\x01 \x01(\v2\x18.rangestore.FeedPositionR\bposition\x12\x14\n" +
-	"\x05waits\x18\x02 \x01(\bR\x05waits\"\x8b\x03\n" +
+	"\x05waits\x18\x02 \x01(\bR\x05waits\"\xa5\x03\n" +
 	"\fPeerResponse\x12.\n" +
 	"\x06states\x18\x01 \x01(\v2\x16.rangestore.LinkStatesR\x06states\x12+\n" +
 	"\x05state\x18\x02 \x01(\v2\x15.rangestore.LinkStateR\x05state\x12\x1d\n" +
@@ -2436,7 +2496,8 @@ const file_site_proto_rawDesc = "" +
 	"\vchange_page\x18\x06 \x01(\v2\x16.rangestore.ChangePageR\n" +
 	"changePage\x121\n" +
 	"\tscan_page\x18\a \x01(\v2\x14.rangestore.ScanPageR\bscanPage\x126\n" +
-	"\bcontents\x18\b \x01(\v2\x1a.rangestore.SourceContentsR\bcontents\"\xdb\x05\n" +
+	"\bcontents\x18\b \x01(\v2\x1a.rangestore.SourceContentsR\bcontents\x12\x18\n" +
+	"\atime_us\x18\x96\x06 \x01(\x03R\x06timeUs\"\xdb\x05\n" +
 	"\vSiteRequest\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x12\n" +
 	"\x04peer\x18\x02 \x01(\tR\x04peer\x129\n" +

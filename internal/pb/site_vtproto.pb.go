@@ -30,6 +30,7 @@ func (m *Peer) CloneVT() *Peer {
 	r.IsPaused = m.IsPaused
 	r.DeleteDelayUs = m.DeleteDelayUs
 	r.MaxLagUs = m.MaxLagUs
+	r.UnreachableSinceUs = m.UnreachableSinceUs
 	if rhs := m.SealedIssuedKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -368,6 +369,17 @@ func (m *LinkState) CloneVT() *LinkState {
 	r.MaxRetention = m.MaxRetention.CloneVT()
 	r.Pull = m.Pull.CloneVT()
 	r.HasForeignIds = m.HasForeignIds
+	r.DemotionId = m.DemotionId
+	r.TimeUs = m.TimeUs
+	if rhs := m.CustomerKeys; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.CustomerKeys = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -393,6 +405,11 @@ func (m *PullStatus) CloneVT() *PullStatus {
 	r.LagUs = m.LagUs
 	r.PendingBytes = m.PendingBytes
 	r.DivergedCount = m.DivergedCount
+	if rhs := m.SkippedDigests; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.SkippedDigests = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -570,6 +587,7 @@ func (m *PeerResponse) CloneVT() *PeerResponse {
 	r.ChangePage = m.ChangePage.CloneVT()
 	r.ScanPage = m.ScanPage.CloneVT()
 	r.Contents = m.Contents.CloneVT()
+	r.TimeUs = m.TimeUs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -897,6 +915,9 @@ func (this *Peer) EqualVT(that *Peer) bool {
 		return false
 	}
 	if this.MaxLagUs != that.MaxLagUs {
+		return false
+	}
+	if this.UnreachableSinceUs != that.UnreachableSinceUs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1353,6 +1374,21 @@ func (this *LinkState) EqualVT(that *LinkState) bool {
 	if this.HasForeignIds != that.HasForeignIds {
 		return false
 	}
+	if this.DemotionId != that.DemotionId {
+		return false
+	}
+	if this.TimeUs != that.TimeUs {
+		return false
+	}
+	if len(this.CustomerKeys) != len(that.CustomerKeys) {
+		return false
+	}
+	for i, vx := range this.CustomerKeys {
+		vy := that.CustomerKeys[i]
+		if string(vx) != string(vy) {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1395,6 +1431,15 @@ func (this *PullStatus) EqualVT(that *PullStatus) bool {
 	}
 	if this.DivergedCount != that.DivergedCount {
 		return false
+	}
+	if len(this.SkippedDigests) != len(that.SkippedDigests) {
+		return false
+	}
+	for i, vx := range this.SkippedDigests {
+		vy := that.SkippedDigests[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1770,6 +1815,9 @@ func (this *PeerResponse) EqualVT(that *PeerResponse) bool {
 		return false
 	}
 	if !this.Contents.EqualVT(that.Contents) {
+		return false
+	}
+	if this.TimeUs != that.TimeUs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2377,6 +2425,13 @@ func (m *Peer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UnreachableSinceUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnreachableSinceUs))
+		i--
+		dAtA[i] = 0x31
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.MaxLagUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxLagUs))
@@ -3210,6 +3265,32 @@ func (m *LinkState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.CustomerKeys) > 0 {
+		for iNdEx := len(m.CustomerKeys) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.CustomerKeys[iNdEx])
+			copy(dAtA[i:], m.CustomerKeys[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.CustomerKeys[iNdEx])))
+			i--
+			dAtA[i] = 0x31
+			i--
+			dAtA[i] = 0xc2
+		}
+	}
+	if m.TimeUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeUs))
+		i--
+		dAtA[i] = 0x31
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.DemotionId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.DemotionId))
+		i--
+		dAtA[i] = 0x31
+		i--
+		dAtA[i] = 0xb1
+	}
 	if m.HasForeignIds {
 		i--
 		if m.HasForeignIds {
@@ -3329,6 +3410,17 @@ func (m *PullStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.SkippedDigests) > 0 {
+		for iNdEx := len(m.SkippedDigests) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SkippedDigests[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SkippedDigests)*8))
+		i--
+		dAtA[i] = 0x31
+		i--
+		dAtA[i] = 0xb2
 	}
 	if m.DivergedCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DivergedCount))
@@ -3769,6 +3861,13 @@ func (m *PeerResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TimeUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeUs))
+		i--
+		dAtA[i] = 0x31
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.Contents != nil {
 		size, err := m.Contents.MarshalToSizedBufferVT(dAtA[:i])
@@ -4605,6 +4704,9 @@ func (m *Peer) SizeVT() (n int) {
 	if m.MaxLagUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxLagUs))
 	}
+	if m.UnreachableSinceUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnreachableSinceUs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4944,6 +5046,18 @@ func (m *LinkState) SizeVT() (n int) {
 	if m.HasForeignIds {
 		n += 3
 	}
+	if m.DemotionId != 0 {
+		n += 10
+	}
+	if m.TimeUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TimeUs))
+	}
+	if len(m.CustomerKeys) > 0 {
+		for _, b := range m.CustomerKeys {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4982,6 +5096,9 @@ func (m *PullStatus) SizeVT() (n int) {
 	}
 	if m.DivergedCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DivergedCount))
+	}
+	if len(m.SkippedDigests) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.SkippedDigests)*8)) + len(m.SkippedDigests)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5193,6 +5310,9 @@ func (m *PeerResponse) SizeVT() (n int) {
 	if m.Contents != nil {
 		l = m.Contents.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.TimeUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TimeUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5802,6 +5922,25 @@ func (m *Peer) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MaxLagUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 790:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreachableSinceUs", wireType)
+			}
+			m.UnreachableSinceUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnreachableSinceUs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7972,6 +8111,67 @@ func (m *LinkState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasForeignIds = bool(v != 0)
+		case 790:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DemotionId", wireType)
+			}
+			m.DemotionId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DemotionId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 791:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeUs", wireType)
+			}
+			m.TimeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimeUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 792:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CustomerKeys", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CustomerKeys = append(m.CustomerKeys, make([]byte, postIndex-iNdEx))
+			copy(m.CustomerKeys[len(m.CustomerKeys)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8226,6 +8426,58 @@ func (m *PullStatus) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 790:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.SkippedDigests = append(m.SkippedDigests, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.SkippedDigests) == 0 {
+					m.SkippedDigests = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.SkippedDigests = append(m.SkippedDigests, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkippedDigests", wireType)
 			}
 		default:
 			iNdEx = preIndex
@@ -9239,6 +9491,25 @@ func (m *PeerResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 790:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeUs", wireType)
+			}
+			m.TimeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimeUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -60,9 +60,5 @@ func (c *call) addReplicaHeaders(status int) {
 
 // addReplicationStatus describes a version of a primary.
 func (c *call) addReplicationStatus(result *gateway.ObjectResult) {
-	status := "PENDING"
-	if c.server.gateway.IsReplicated(c.Context, c.bucket, result) {
-		status = "COMPLETED"
-	}
-	c.response.AddHeader(replicationStatusHeader, status)
+	c.response.AddHeader(replicationStatusHeader, string(c.server.gateway.GetReplicationStatus(c.Context, c.bucket, result)))
 }

@@ -2,6 +2,7 @@ package site
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -17,6 +18,8 @@ const maxIdleInboxSize = 64 << 10
 type ScanSlot struct {
 	Slots  *semaphore.Weighted
 	isHeld bool
+	// isWaiting means that the last attempt has got no slot.
+	isWaiting atomic.Bool
 }
 
 // acquireSlot reports whether the claim holds a slot, after waiting for one for at most timeout.
@@ -27,8 +30,12 @@ func (s *ScanSlot) acquireSlot(ctx context.Context, timeout time.Duration) bool 
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	s.isHeld = s.Slots.Acquire(ctx, 1) == nil
+	s.isWaiting.Store(!s.isHeld)
 	return s.isHeld
 }
+
+// IsWaiting reports whether the scan waits for its turn. Any goroutine may call it.
+func (s *ScanSlot) IsWaiting() bool { return s.isWaiting.Load() }
 
 // ReleaseSlot does nothing without a slot. While a Puller with s runs, only that may call it.
 func (s *ScanSlot) ReleaseSlot() {

@@ -28,7 +28,7 @@ func (t *transaction) beginBucketChange(request *pb.BeginBucketChange) (*pb.Syst
 		return nil, object.NewError(object.SlowDown, "the recovered bucket records are not reconciled with the object ranges yet")
 	}
 	if pending := (&pb.PendingBucketChange{}); t.getRecord(makeRecordKey(kindPendingChange, change.Name), pending) {
-		return &pb.SystemResult{PendingChange: pending}, nil
+		return t.mergeFence(pending, change), nil
 	}
 	if request.Requester == nil && t.state.ClusterVersion >= clusterversion.Version3 {
 		return nil, object.NewError(object.SlowDown, "the cluster version was raised during the change of bucket %q", change.Name)

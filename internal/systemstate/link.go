@@ -1,8 +1,10 @@
 package systemstate
 
 import (
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/statemachine"
 )
 
 // changeLink is a compare-and-set. Package controller/sites chooses the transitions.
@@ -23,6 +25,30 @@ func changeLink(bucket *pb.Bucket, change *pb.LinkChange, request *pb.BeginBucke
 		enableFeed(bucket, request)
 	}
 	return nil
+}
+
+// IsFence reports whether change fences a primary.
+func IsFence(change *pb.BucketChange) bool { return object.IsFenced(change.GetChangeLink().GetLink()) }
+
+// mergeFence returns the pending change that precedes change. A fence becomes part of it, because it can wait for an
+// unavailable range while the others accept writes.
+func (t *transaction) mergeFence(pending *pb.PendingBucketChange, change *pb.BucketChange) *pb.SystemResult {
+	fence, link := change.GetChangeLink(), pending.Target.Config.Link
+	if t.state.ClusterVersion < clusterversion.Version6 || !IsFence(change) || fence.BucketId != pending.Target.Id ||
+		link.GetRole() != pb.LinkRole_LINK_ROLE_PRIMARY || link.Epoch != fence.Link.Epoch {
+		return &pb.SystemResult{PendingChange: pending}
+	}
+	link.Role, link.PeerEpoch = fence.Link.Role, fence.Link.PeerEpoch
+	return t.putPendingStep(pending)
+}
+
+// ReadLatestBucket returns the target of the pending change of a bucket, or else its header, or nil.
+func ReadLatestBucket(view statemachine.View, name string) (*pb.Bucket, error) {
+	pending, err := readRecord[pb.PendingBucketChange](view, makeRecordKey(kindPendingChange, name))
+	if pending != nil || err != nil {
+		return pending.GetTarget(), err
+	}
+	return ReadBucketHeader(view, name)
 }
 
 // checkLinkedChange refuses what a linked bucket does not permit.

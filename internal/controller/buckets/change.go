@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,8 +20,11 @@ import (
 )
 
 const (
-	// maxParallelRanges is the number of ranges of one bucket that are configured at once.
+	// maxParallelRanges is the number of ranges of one bucket that are configured at once. A range counts for at most
+	// rangeSlotTimeout, or fenceSlotTimeout for a fenced bucket, so that the unavailable ones do not hold up the others.
 	maxParallelRanges = 64
+	rangeSlotTimeout  = time.Second
+	fenceSlotTimeout  = 20 * time.Millisecond
 	bucketRetryDelay  = 200 * time.Millisecond
 	// ArchiveTimeout bounds the wait for the archive of the system range.
 	ArchiveTimeout = 5 * time.Second
@@ -178,9 +182,18 @@ func (c *Coordinator) finishPendingChange(pending *pb.PendingBucketChange) {
 // BucketNotEmpty, or because the term has ended.
 func (c *Coordinator) configureRanges(bucket *pb.Bucket) error {
 	group, ctx := errgroup.WithContext(c.term.GetContext())
-	group.SetLimit(maxParallelRanges)
+	slots, slotTimeout := make(chan struct{}, maxParallelRanges), rangeSlotTimeout
+	if object.IsFenced(bucket.Config.Link) {
+		slotTimeout = fenceSlotTimeout
+	}
 	for _, span := range c.directory.SplitSpan(keys.GetBucketSpan(bucket.Id)) {
-		group.Go(func() error { return c.configureSpan(ctx, bucket, span) })
+		slots <- struct{}{}
+		group.Go(func() error {
+			releaseSlot := sync.OnceFunc(func() { <-slots })
+			defer releaseSlot()
+			defer time.AfterFunc(slotTimeout, releaseSlot).Stop()
+			return c.configureSpan(ctx, bucket, span)
+		})
 	}
 	return group.Wait()
 }
@@ -203,6 +216,8 @@ func (c *Coordinator) configureSpan(ctx context.Context, bucket *pb.Bucket, span
 		case errors.Is(err, object.BucketNotEmpty) && bucket.Config.State != pb.BucketState_BUCKET_STATE_ACTIVE:
 			// After the freeze, only a recovery brings versions back. Reconciliation then gives them a bucket.
 			return err
+		case errors.Is(err, object.Conflict) && c.isSuperseded(bucket):
+			return nil // The system range ignores the report, and returns the present step.
 		default:
 			c.waitForBucketRetry(ctx, bucket, key, err)
 		}

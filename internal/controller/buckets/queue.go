@@ -101,6 +101,9 @@ func (c *Coordinator) ChangeBucket(ctx context.Context, change *pb.BucketChange,
 			return nil, err
 		}
 	}
+	if systemstate.IsFence(change) {
+		return c.fenceBucket(ctx, change, requester)
+	}
 	if c.queues.getDepth() >= maxQueuedBucketChanges {
 		return nil, object.NewError(object.SlowDown, "%d bucket changes are queued", maxQueuedBucketChanges)
 	}

@@ -20,7 +20,7 @@ var retryBackoff = backoff.Policy[time.Duration]{Min: 50 * time.Millisecond, Max
 // assignment is what one run of an agent depends on. It is read-only.
 type assignment struct {
 	bucket *pb.Bucket
-	// peer is nil once it has been removed.
+	// peer is nil for an import, and if an earlier release has removed it.
 	peer           *pb.Peer
 	recoveryNumber uint64
 }
@@ -28,7 +28,16 @@ type assignment struct {
 func (s assignment) getLink() *pb.Link { return s.bucket.Config.Link }
 
 func (s assignment) isEqual(other assignment) bool {
-	return s.getLink().EqualVT(other.getLink()) && s.peer.EqualVT(other.peer) && s.recoveryNumber == other.recoveryNumber
+	return s.getLink().EqualVT(other.getLink()) && isSamePeer(s.peer, other.peer) && s.recoveryNumber == other.recoveryNumber
+}
+
+// isSamePeer ignores the time of the last contact.
+func isSamePeer(left, right *pb.Peer) bool {
+	if left != nil && right != nil && left.UnreachableSinceUs != right.UnreachableSinceUs {
+		left = left.CloneVT()
+		left.UnreachableSinceUs = right.UnreachableSinceUs
+	}
+	return left.EqualVT(right)
 }
 
 // agent does what the role of one linked bucket requires. A change of its assignment starts a new run, and since every step is
@@ -41,6 +50,8 @@ type agent struct {
 	runsImport bool
 	// lacksAccess means that no key but the root key could read the secondary at the last check.
 	lacksAccess atomic.Bool
+	// fenceStartedAt is nil unless a primary has learned of a higher epoch.
+	fenceStartedAt atomic.Pointer[time.Time]
 
 	mutex      sync.Mutex
 	assignment assignment
@@ -51,6 +62,7 @@ type agent struct {
 	peerState     *pb.LinkState
 	divergedCount uint64
 	failure       failure
+	stallReason   string
 	// These two are of an import.
 	activity      importActivity
 	sourceContact contact
@@ -96,9 +108,14 @@ func (a *agent) setAssignment(next assignment) {
 	if a.cancelRun != nil {
 		a.cancelRun()
 	}
+	a.fenceStartedAt.Store(nil)
+	// What a removed peer has claimed ends with it, and only a new contact fences a promoted bucket.
+	if peer.IsRemoved(next.peer) || next.getLink().Role == pb.LinkRole_LINK_ROLE_PROMOTING {
+		a.peerState = nil
+	}
 	ctx, cancel := context.WithCancel(a.manager.Term.GetContext())
 	r := &run{agent: a, assignment: next, peerChanged: wakeup.NewSignal()}
-	a.cancelRun, a.peerChanged, a.failure = cancel, r.peerChanged, failure{}
+	a.cancelRun, a.peerChanged, a.failure, a.stallReason = cancel, r.peerChanged, failure{}, ""
 	a.activity, a.sourceContact = importActivity{}, contact{}
 	a.manager.Term.StartTask(func() { r.runRole(ctx) })
 }
@@ -112,6 +129,9 @@ func (a *agent) stopRun() {
 func (a *agent) observePeer(state *pb.LinkState) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	if peer.IsRemoved(a.assignment.peer) {
+		return
+	}
 	if a.peerState = state; state.Pull != nil {
 		state.Pull.BlockingReason = peer.SanitizeMessage(state.Pull.BlockingReason)
 	}
@@ -127,7 +147,7 @@ func (a *agent) getPeerState() *pb.LinkState {
 func (a *agent) describeState() *pb.LinkState {
 	s := a.getAssignment()
 	state := peer.DescribeLink(s.bucket)
-	if object.IsReplica(s.getLink()) {
+	if state.TimeUs = getLatestWall(a.manager.GetTime()); object.IsReplica(s.getLink()) {
 		state.Pull = a.getPullStatus()
 	}
 	return state
@@ -139,10 +159,15 @@ type run struct {
 	assignment
 	peerChanged wakeup.Signal
 	scanSlot    site.ScanSlot
+	pull        pullActivity
 }
 
 func (a *agent) makeReplica(s assignment) site.Replica {
-	return site.Replica{Ranges: a.manager.Metadata, BucketID: a.bucketID, GetTime: a.manager.GetTime, DeleteDelayUs: s.peer.GetDeleteDelayUs()}
+	replica := site.Replica{Ranges: a.manager.Metadata, BucketID: a.bucketID, GetTime: a.manager.GetTime, DeleteDelayUs: s.peer.GetDeleteDelayUs()}
+	if !a.runsImport && peer.IsRemoved(s.peer) {
+		replica.DeleteDelayUs = unknownDeleteDelay.Microseconds()
+	}
+	return replica
 }
 
 // runRole repeats the work of the role until the assignment changes.
@@ -155,10 +180,9 @@ func (r *run) runRole(ctx context.Context) {
 	case role == pb.LinkRole_LINK_ROLE_PRIMARY:
 		work = r.watchForPromotion
 	case role == pb.LinkRole_LINK_ROLE_SECONDARY:
-		// Without its peer, the delay of the pending removals is unknown.
-		if work = r.pullChanges; r.peer != nil {
-			r.manager.Term.StartTask(func() { r.runSweeps(ctx) })
-		}
+		work = r.pullChanges
+		r.manager.Term.StartTask(func() { r.runSweeps(ctx) })
+		r.manager.Term.StartTask(func() { r.runStallChecks(ctx) })
 	case role == pb.LinkRole_LINK_ROLE_PROMOTING:
 		work = r.finishPromotion
 	}
@@ -198,13 +222,19 @@ func (r *run) recordFailure(err error) {
 	}
 }
 
-// watchForPromotion fences a primary.
+// watchForPromotion fences a primary. After a forced promotion, it also notes when the former primary has stopped.
 func (r *run) watchForPromotion(ctx context.Context) error {
 	for {
-		if epoch := r.getPeerState().GetName().GetEpoch(); epoch > r.getLink().Epoch {
+		state := r.getPeerState()
+		if epoch := state.GetName().GetEpoch(); epoch > r.getLink().Epoch {
+			r.fenceStartedAt.CompareAndSwap(nil, new(time.Now()))
 			return r.manager.changeLink(ctx, r.bucket, func(link *pb.Link) {
-				link.Role, link.PeerEpoch = pb.LinkRole_LINK_ROLE_FENCED, min(epoch, maxPeerEpoch)
+				link.Role, link.PeerEpoch = pb.LinkRole_LINK_ROLE_FENCED, limitPeerEpoch(link.Epoch, epoch)
 			})
+		}
+		hasPeerStopped := peer.IsRemoved(r.peer) || state != nil && state.Role != pb.LinkRole_LINK_ROLE_PRIMARY && state.Role != pb.LinkRole_LINK_ROLE_PROMOTING
+		if hasPeerStopped && r.getLink().Promotion.GetTimeUs() == unknownLastLostDate {
+			return r.manager.changeLink(ctx, r.bucket, func(link *pb.Link) { link.Promotion.TimeUs = r.manager.getLastLostDate(state.GetTimeUs()) })
 		}
 		select {
 		case <-r.peerChanged:

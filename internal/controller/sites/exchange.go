@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/site/peer"
@@ -27,13 +29,39 @@ type contact struct {
 	err         error
 }
 
+func (c contact) isUnreachable() bool { return time.Since(c.succeededAt) > unreachableTimeout }
+
+// loadContact continues an outage that an earlier controller has stored.
+func (m *Manager) loadContact(peerName string) *contact {
+	loaded := &contact{succeededAt: time.Now()}
+	if sinceUs := peer.FindPeer(m.getSiteConfig(), peerName).GetUnreachableSinceUs(); sinceUs != 0 {
+		loaded.succeededAt = loaded.succeededAt.Add(-max(unreachableTimeout, clock.ConvertMicroseconds(m.getWall()-sinceUs)))
+	}
+	return loaded
+}
+
+// storeContact records the start and the end of an outage. The next exchange repeats a failure.
+func (m *Manager) storeContact(peerName string) {
+	last, stored := m.getContact(peerName), peer.FindPeer(m.getSiteConfig(), peerName)
+	if stored == nil || last.isUnreachable() == (stored.UnreachableSinceUs != 0) || !m.hasClusterVersion(clusterversion.Version6) {
+		return
+	}
+	_, _ = m.changeSiteConfig(m.Term.GetContext(), func(config *pb.SiteConfig) error {
+		if changed := peer.FindPeer(config, peerName); changed != nil {
+			if changed.UnreachableSinceUs = 0; last.isUnreachable() {
+				changed.UnreachableSinceUs = m.getWall() - time.Since(last.succeededAt).Microseconds()
+			}
+		}
+		return nil
+	})
+}
+
 // runExchanges tells the peer of every bucket that it shares with this site, so that a stale primary is fenced, and
 // a primary knows the progress of its secondary.
 func (m *Manager) runExchanges(peerName string) {
 	for isRunning := true; isRunning; isRunning = m.Term.SleepFor(exchangeInterval) {
-		agents := slices.DeleteFunc(m.listAgents(), func(a *agent) bool { return a.getAssignment().getLink().Peer != peerName })
 		var err error
-		for page := range slices.Chunk(agents, maxExchangedCount) {
+		for page := range slices.Chunk(m.listPeerAgents(peerName), maxExchangedCount) {
 			if err = m.exchangeStates(peerName, page); err != nil {
 				break
 			}
@@ -43,6 +71,7 @@ func (m *Manager) runExchanges(peerName string) {
 			m.contacts[peerName].succeededAt = time.Now()
 		}
 		m.mutex.Unlock()
+		m.storeContact(peerName)
 	}
 }
 
@@ -82,7 +111,7 @@ func (m *Manager) findSharedAgent(peerName string, name *pb.LinkName) *agent {
 }
 
 func (m *Manager) answerPeer(ctx context.Context, peerName string, request *pb.PeerRequest) (*pb.PeerResponse, error) {
-	if peer.FindPeer(m.getSiteConfig(), peerName) == nil {
+	if peer.IsRemoved(peer.FindPeer(m.getSiteConfig(), peerName)) {
 		return nil, object.NewError(object.AccessDenied, "site %q has been removed", peerName)
 	}
 	if offer := request.GetOfferBucket(); offer != nil {
@@ -112,11 +141,18 @@ func (m *Manager) acceptOffer(ctx context.Context, peerName string, offer *pb.Li
 	if err := object.CheckBucketName(name.GetBucket()); err != nil {
 		return nil, err
 	}
-	link := &pb.Link{Id: name.Id, Peer: peerName, Role: pb.LinkRole_LINK_ROLE_SECONDARY, Epoch: name.Epoch, HasOddEpochs: !offer.HasOddEpochs}
+	link := &pb.Link{
+		Id: name.Id, Peer: peerName, Role: pb.LinkRole_LINK_ROLE_SECONDARY, Epoch: name.Epoch, PeerEpoch: name.Epoch, HasOddEpochs: !offer.HasOddEpochs,
+	}
 	if err := checkPeerEpoch(link, name.Epoch); err != nil {
 		return nil, err
 	}
-	create := &pb.CreateBucket{IsLockEnabled: offer.IsLockEnabled, Link: link, MaxRetention: offer.MaxRetention, HasForeignIds: offer.HasForeignIds}
+	create := &pb.CreateBucket{IsLockEnabled: offer.IsLockEnabled, Link: link, HasForeignIds: offer.HasForeignIds}
+	// An earlier release sends its setting, and not the effective maximum.
+	maximum := object.GetMaxRetention(&pb.BucketConfig{MaxRetention: offer.MaxRetention, DefaultRetention: offer.DefaultRetention})
+	if !maximum.EqualVT(object.GetMaxRetention(nil)) {
+		create.MaxRetention = maximum
+	}
 	bucket, err := m.changeBucket(ctx, &pb.BucketChange{Name: name.Bucket, Change: &pb.BucketChange_Create{Create: create}})
 	if errors.Is(err, object.BucketAlreadyOwnedByYou) {
 		return nil, object.NewError(object.BucketAlreadyExists, "bucket %q exists here, and is not a secondary of this link; "+

@@ -27,12 +27,15 @@
 //
 //  1. One site has the even epochs and the other the odd ones, and an epoch is archived before it is used. So no version ID
 //     names two contents.
-//  2. A former primary continues without a scan only after a planned promotion from its own epoch.
-//  3. No epoch of a peer is adopted that would leave none for a promotion.
+//  2. A former primary continues without a scan only after a planned promotion that has followed its own last demotion.
+//  3. No epoch of a peer is adopted that would leave none for a promotion, and without a command at this site, a peer uses up
+//     at most maxEpochLead epochs.
+//  4. Only an operator at this site lowers the delete delay, or raises the maximum retention of a secondary.
 package sites
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"maps"
 	"slices"
@@ -54,7 +57,10 @@ import (
 	"github.com/rangestore/rangestore/internal/systemstate"
 )
 
-const refreshInterval = 250 * time.Millisecond
+const (
+	refreshInterval           = 250 * time.Millisecond
+	maxLinkChangeAttemptCount = 3
+)
 
 // Term is the part of *term.Term that this package uses.
 type Term interface {
@@ -94,6 +100,9 @@ type Manager struct {
 	// Each has maxRunningPassCount.
 	passSlots, finalPassSlots *semaphore.Weighted
 
+	// configMutex serializes the changes of the site configuration.
+	configMutex sync.Mutex
+
 	// refreshMutex serializes the reads of the buckets. These fields are from the last of them.
 	refreshMutex                   sync.Mutex
 	linkChangeCount, configVersion uint64
@@ -117,6 +126,10 @@ func New(options Options) *Manager {
 }
 
 func (m *Manager) getSiteConfig() *pb.SiteConfig { return m.Term.GetState().Config.GetSites() }
+
+func (m *Manager) hasClusterVersion(version clusterversion.Version) bool {
+	return m.Term.GetState().Config.GetClusterVersion() >= version
+}
 
 func (m *Manager) getRecoveryNumber() uint64 {
 	return object.GetRecoveryNumber(m.Term.GetState().Config.GetVersion())
@@ -194,7 +207,7 @@ func (m *Manager) replaceAgents(previous map[string]*agent, buckets []*pb.Bucket
 		agents[bucket.Name] = a
 		a.setAssignment(assignment{bucket, peer.FindPeer(m.getSiteConfig(), link.Peer), m.getRecoveryNumber()})
 		if !runsImports && m.contacts[link.Peer] == nil {
-			m.contacts[link.Peer] = &contact{succeededAt: time.Now()}
+			m.contacts[link.Peer] = m.loadContact(link.Peer)
 			m.Term.StartTask(func() { m.runExchanges(link.Peer) })
 		}
 	}
@@ -223,9 +236,14 @@ func (m *Manager) listAgents() (agents []*agent) {
 	return agents
 }
 
+// listPeerAgents is listAgents for the buckets that are linked to one peer.
+func (m *Manager) listPeerAgents(peerName string) []*agent {
+	return slices.DeleteFunc(m.listAgents(), func(a *agent) bool { return a.getAssignment().getLink().Peer != peerName })
+}
+
 // HandleRequest serves an operator, or a peer that a gateway has authenticated.
 func (m *Manager) HandleRequest(ctx context.Context, request *pb.SiteRequest) (response *pb.SiteResponse, err error) {
-	if m.Term.GetState().Config.ClusterVersion < clusterversion.Version5 {
+	if !m.hasClusterVersion(clusterversion.Version5) {
 		return nil, object.NewError(object.InvalidRequest, "a second site or an import needs cluster version %d; run `rangestore upgrade finalize`", clusterversion.Version5)
 	}
 	if err := m.confirmAgents(ctx); err != nil {
@@ -250,7 +268,12 @@ func (m *Manager) HandleRequest(ctx context.Context, request *pb.SiteRequest) (r
 	case *pb.SiteRequest_Replicate:
 		err = m.replicateBucket(ctx, request.Bucket, request.Peer)
 	default:
-		response, err = m.changeLinkedBucket(ctx, request)
+		// The agent changes the link too.
+		for range maxLinkChangeAttemptCount {
+			if response, err = m.changeLinkedBucket(ctx, request); !errors.Is(err, object.Conflict) {
+				break
+			}
+		}
 	}
 	return response, err
 }

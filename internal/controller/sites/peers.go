@@ -23,6 +23,11 @@ const (
 	// maxSiteConfigSize bounds what every node receives.
 	maxSiteConfigSize = 1 << 20
 	minSiteKeySize    = 32
+	// maxLearnedSubkeyCount bounds the SSE-C subkeys that peers can add without an invitation.
+	maxLearnedSubkeyCount = 256
+	maxSubkeySize         = 64
+	// unknownDeleteDelay makes the removals wait.
+	unknownDeleteDelay = 200 * 365 * 24 * time.Hour
 )
 
 // siteNamePattern fits into the region of an ARN.
@@ -64,31 +69,54 @@ func (m *Manager) waitUntilArchived(ctx context.Context) error {
 	return nil
 }
 
-// changePeer passes a copy of the configuration and of the peer, which is new if it has neither key, to change.
-func (m *Manager) changePeer(ctx context.Context, name, auditMessage string, change func(*pb.SiteConfig, *pb.Peer) error) error {
-	expected := m.getSiteConfig()
-	config := cmp.Or(expected.CloneVT(), &pb.SiteConfig{})
-	changed := peer.FindPeer(config, name)
-	if changed == nil {
-		changed = &pb.Peer{Name: name, MaxLagUs: defaultMaxLag.Microseconds()}
-		config.Peers = append(config.Peers, changed)
-		slices.SortFunc(config.Peers, func(left, right *pb.Peer) int { return strings.Compare(left.Name, right.Name) })
+// changeSiteConfig passes a copy of the configuration to change. It returns once the agents reflect the result, with its version.
+func (m *Manager) changeSiteConfig(ctx context.Context, change func(*pb.SiteConfig) error) (configVersion uint64, _ error) {
+	m.configMutex.Lock()
+	defer m.configMutex.Unlock()
+	state, err := m.Term.ConfirmState(ctx)
+	if err != nil {
+		return 0, err
 	}
-	if err := change(config, changed); err != nil {
-		return err
+	expected := state.Config.GetSites()
+	config := cmp.Or(expected.CloneVT(), &pb.SiteConfig{})
+	if err := change(config); err != nil || config.EqualVT(expected) {
+		return state.Config.GetVersion(), err
 	}
 	if config.SizeVT() > maxSiteConfigSize {
-		return object.NewError(object.InvalidArgument, "the peers would take %d bytes, expected at most %d", config.SizeVT(), maxSiteConfigSize)
+		return 0, object.NewError(object.InvalidArgument, "the peers would take %d bytes, expected at most %d", config.SizeVT(), maxSiteConfigSize)
 	}
 	result, err := m.Term.ProposeCommand(&pb.SystemCommand{
 		Operation: &pb.SystemCommand_ChangeSites{ChangeSites: &pb.SiteConfigChange{Expected: expected, Config: config}},
+	})
+	if err != nil {
+		return 0, err
+	}
+	// A failure only delays the agents until the next refresh.
+	_ = m.confirmAgents(ctx)
+	return result.State.ConfigVersion, nil
+}
+
+// changePeer passes a copy of the configuration and of the peer, which it adds if necessary, to change.
+func (m *Manager) changePeer(ctx context.Context, name, auditMessage string, change func(*pb.SiteConfig, *pb.Peer) error) error {
+	var changed *pb.Peer
+	configVersion, err := m.changeSiteConfig(ctx, func(config *pb.SiteConfig) error {
+		if changed = peer.FindPeer(config, name); changed == nil {
+			changed = &pb.Peer{Name: name, MaxLagUs: defaultMaxLag.Microseconds()}
+			// An earlier release has deleted the delay with the peer.
+			if slices.ContainsFunc(m.listPeerAgents(name), func(a *agent) bool { return object.IsReplica(a.getAssignment().getLink()) }) {
+				changed.DeleteDelayUs = unknownDeleteDelay.Microseconds()
+			}
+			config.Peers = append(config.Peers, changed)
+			slices.SortFunc(config.Peers, func(left, right *pb.Peer) int { return strings.Compare(left.Name, right.Name) })
+		}
+		return change(config, changed)
 	})
 	if err != nil {
 		return err
 	}
 	m.Term.LogAudit(auditMessage, "peer", name, "endpoints", changed.Endpoints, "bandwidth", changed.Bandwidth,
 		"is_paused", changed.IsPaused, "delete_delay_us", changed.DeleteDelayUs)
-	m.WaitForDistribution(ctx, result.State.ConfigVersion)
+	m.WaitForDistribution(ctx, configVersion)
 	return cmp.Or(m.confirmAgents(ctx), m.waitUntilArchived(ctx))
 }
 
@@ -126,14 +154,37 @@ func (m *Manager) addPeer(ctx context.Context, invitation *pb.Invitation) error 
 		if bytes.Equal(known[0], invitation.CustomerKeys[0]) {
 			return object.NewError(object.InvalidArgument, "this site has written the invitation; add it at the invited site")
 		}
-		for _, subkey := range invitation.CustomerKeys {
-			if !slices.ContainsFunc(known, func(other []byte) bool { return bytes.Equal(other, subkey) }) {
-				config.SealedCustomerKeys = append(config.SealedCustomerKeys, key.SealCustomerSubkey(subkey))
-			}
+		for _, subkey := range selectUnknownSubkeys(invitation.CustomerKeys, known) {
+			config.SealedCustomerKeys = append(config.SealedCustomerKeys, key.SealCustomerSubkey(subkey))
 		}
 		added.SealedReceivedKey = peer.SealSiteKey(key, invitation.SiteKey)
 		added.Endpoints, added.CaCertificates = invitation.Endpoints, invitation.CaCertificates
 		return nil
+	})
+}
+
+func selectUnknownSubkeys(subkeys, known [][]byte) [][]byte {
+	return slices.DeleteFunc(slices.Clone(subkeys), func(subkey []byte) bool {
+		return slices.ContainsFunc(known, func(other []byte) bool { return bytes.Equal(other, subkey) })
+	})
+}
+
+// learnSubkeys returns once the gateways have the SSE-C subkeys of a source, which may have got some since its invitation.
+func (m *Manager) learnSubkeys(ctx context.Context, peerName string, subkeys [][]byte) error {
+	key := m.GetKey()
+	if known, err := key.ListCustomerSubkeys(m.getSiteConfig().GetSealedCustomerKeys()); err != nil || len(selectUnknownSubkeys(subkeys, known)) == 0 {
+		return err
+	}
+	return m.changePeer(ctx, peerName, "site has sent SSE-C subkeys", func(config *pb.SiteConfig, _ *pb.Peer) error {
+		known, err := key.ListCustomerSubkeys(config.SealedCustomerKeys)
+		for _, subkey := range selectUnknownSubkeys(subkeys, known) {
+			if len(config.SealedCustomerKeys) >= maxLearnedSubkeyCount || len(subkey) > maxSubkeySize {
+				return object.NewError(object.InvalidRequest, "site %q has SSE-C subkeys that this site accepts only in an invitation: "+
+					"run `rangestore site invite` there, and `rangestore site add` here", peerName)
+			}
+			config.SealedCustomerKeys = append(config.SealedCustomerKeys, key.SealCustomerSubkey(subkey))
+		}
+		return err
 	})
 }
 
@@ -155,10 +206,13 @@ func (m *Manager) setPeer(ctx context.Context, name string, settings *pb.PeerSet
 	})
 }
 
-// removePeer revokes both keys. The peer's buckets stay linked, and unreachable.
+// removePeer revokes both keys. The peer's buckets stay linked and unreachable, and keep its settings.
 func (m *Manager) removePeer(ctx context.Context, name string) error {
 	return m.changePeer(ctx, name, "site removed", func(config *pb.SiteConfig, removed *pb.Peer) error {
-		config.Peers = slices.DeleteFunc(config.Peers, func(listed *pb.Peer) bool { return listed == removed })
+		removed.SealedIssuedKey, removed.SealedReceivedKey, removed.Endpoints, removed.CaCertificates = nil, nil, nil, nil
+		if len(m.listPeerAgents(name)) == 0 {
+			config.Peers = slices.DeleteFunc(config.Peers, func(listed *pb.Peer) bool { return listed == removed })
+		}
 		return nil
 	})
 }

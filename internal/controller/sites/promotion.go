@@ -3,16 +3,48 @@ package sites
 import (
 	"cmp"
 	"context"
+	"math"
 	"time"
 
 	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/metadataclient/feedclient"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/site"
+	"github.com/rangestore/rangestore/internal/site/peer"
 )
 
-const promotionPollInterval = 50 * time.Millisecond
+const (
+	promotionPollInterval = 50 * time.Millisecond
+	// unknownLastLostDate is the Promotion.TimeUs while the former primary may accept writes.
+	unknownLastLostDate = math.MaxInt64
+	// maxPeerClockLead bounds for how long a peer can keep date conditions from matching.
+	maxPeerClockLead = 24 * time.Hour
+)
+
+// getLastLostDate bounds the dates of a former primary that has stopped. peerWallUs is its wall time since then, or 0.
+func (m *Manager) getLastLostDate(peerWallUs int64) int64 {
+	now := getLatestWall(m.GetTime())
+	return min(max(now, peerWallUs), now+maxPeerClockLead.Microseconds())
+}
+
+// keepLostDates completes link, which replaces previous, so that the dates of the writes that a promotion has lost stay retired.
+func (m *Manager) keepLostDates(previous, link *pb.Link) {
+	lastDate := previous.GetPromotion().GetTimeUs()
+	if lastDate == unknownLastLostDate {
+		lastDate = m.getLastLostDate(0)
+	}
+	switch {
+	case !previous.GetPromotion().GetIsForced():
+	case link.Promotion != nil && !object.IsLinked(link):
+		link.Promotion.TimeUs = lastDate
+	case link.Epoch != previous.Epoch || link.Promotion == nil:
+		if m.hasClusterVersion(clusterversion.Version6) {
+			link.LostDatesUntilUs = max(link.LostDatesUntilUs, lastDate)
+		}
+	}
+}
 
 // newPendingError returns the answer to a promotion that the caller repeats.
 func newPendingError(format string, arguments ...any) error {
@@ -40,10 +72,10 @@ func (a *agent) promoteBucket(ctx context.Context, request *pb.Promote) error {
 }
 
 func (a *agent) beginPromotion(ctx context.Context, request *pb.Promote) error {
-	s := a.getAssignment()
+	s, promotion := a.getAssignment(), &pb.Promotion{IsForced: request.IsForced}
 	if !request.IsForced {
 		var err error
-		if s, err = a.waitForFinalCut(ctx, s); err != nil {
+		if s, err = a.waitForFinalCut(ctx, s, promotion); err != nil {
 			return err
 		}
 		if err := a.settleDiverged(ctx, s, request.AcceptsDiverged); err != nil {
@@ -54,9 +86,9 @@ func (a *agent) beginPromotion(ctx context.Context, request *pb.Promote) error {
 		return object.NewError(object.InvalidBucketState, "bucket %q is incomplete, so a manifest may name an image that it lacks; "+
 			"to promote it anyway, add --accept-incomplete", s.bucket.Name)
 	}
-	peerEpoch := min(a.getPeerState().GetName().GetEpoch(), maxPeerEpoch)
+	peerEpoch := a.getPeerState().GetName().GetEpoch()
 	return a.manager.changeLink(ctx, s.bucket, func(link *pb.Link) {
-		link.Role, link.Promotion = pb.LinkRole_LINK_ROLE_PROMOTING, &pb.Promotion{IsForced: request.IsForced}
+		link.Role, link.Promotion = pb.LinkRole_LINK_ROLE_PROMOTING, promotion
 		if !request.IsForced {
 			peerEpoch = 0 // A peer that has been promoted meanwhile fences this site.
 		}
@@ -64,8 +96,8 @@ func (a *agent) beginPromotion(ctx context.Context, request *pb.Promote) error {
 	})
 }
 
-// waitForFinalCut returns the assignment under which the bucket has every write of its demoted peer.
-func (a *agent) waitForFinalCut(ctx context.Context, s assignment) (assignment, error) {
+// waitForFinalCut returns the assignment under which the bucket has every write of its demoted peer, and names that demotion in promotion.
+func (a *agent) waitForFinalCut(ctx context.Context, s assignment, promotion *pb.Promotion) (assignment, error) {
 	name, link := s.bucket.Name, s.getLink()
 	const forceRemedy = "`rangestore site promote --force` does not need it, and gives up the writes that have not arrived"
 	if link.Role == pb.LinkRole_LINK_ROLE_FENCED {
@@ -89,6 +121,9 @@ func (a *agent) waitForFinalCut(ctx context.Context, s assignment) (assignment, 
 	case !hasCurrentFeed(link, state):
 		return s, object.NewError(object.InvalidBucketState, "this site was the last primary of bucket %q: "+
 			"promote site %q, or resume here with --force, which loses nothing while that site is a secondary", name, link.Peer)
+	}
+	if a.manager.hasClusterVersion(clusterversion.Version6) {
+		promotion.DemotionId = state.DemotionId
 	}
 	// The peer's ranges have refused writes since before its state was read.
 	_, cut, err := source.WaitForCut(ctx)
@@ -115,7 +150,7 @@ func (a *agent) waitForFinalCut(ctx context.Context, s assignment) (assignment, 
 // settleDiverged executes the removals that are due, because a promotion cancels them. Without acceptsDiverged, it refuses a
 // promotion that would change a key's current version, or undo a deletion that the secondary has missed.
 func (a *agent) settleDiverged(ctx context.Context, s assignment, acceptsDiverged bool) error {
-	if s.peer == nil { // The delay of the pending removals is unknown.
+	if peer.IsRemoved(s.peer) { // The pending removals wait.
 		return newPendingError("the peer of bucket %q has been removed meanwhile", s.bucket.Name)
 	}
 	replica, uptime := a.makeReplica(s), a.manager.GetTime().GetUptimeUs()
@@ -157,7 +192,9 @@ func (r *run) finishPromotion(ctx context.Context) error {
 	r.divergedCount = 0
 	r.mutex.Unlock()
 	return r.manager.changeLink(ctx, r.bucket, func(link *pb.Link) {
-		link.Role, link.Promotion.TimeUs = pb.LinkRole_LINK_ROLE_PRIMARY, getLatestWall(r.manager.GetTime())
+		if link.Role = pb.LinkRole_LINK_ROLE_PRIMARY; link.Promotion.IsForced {
+			link.Promotion.TimeUs = unknownLastLostDate
+		}
 	})
 }
 
@@ -167,7 +204,10 @@ func (r *run) recordStartPosition(ctx context.Context, replica site.Replica) err
 	if err != nil {
 		return err
 	}
-	promotion.ResolvedTimeUs = progress.Cut.GetResolvedTimeUs()
+	// A recovery may have lost what an earlier cut had.
+	if site.IsComplete(r.getLink(), r.recoveryNumber) {
+		promotion.ResolvedTimeUs = object.GetConfirmedTime(progress.Cut)
+	}
 	if err := replica.VisitDiverged(ctx, func(versions []*pb.DivergedVersion) error {
 		promotion.DivergedCount += uint64(len(versions))
 		return nil

@@ -34,14 +34,16 @@ func (r *pendingRemovalRange) Propose(context.Context, keys.RangeKey, *pb.Comman
 func TestPromotionExecutesNoRemovalBeforeTheDeleteDelay(t *testing.T) {
 	t.Parallel()
 	const bucketID = 1
+	siteKey := []byte("sealed")
 	for name, test := range map[string]struct {
 		peer                 *pb.Peer
 		expectedCommandCount int
 		expectedErr          error
 	}{
-		"no delay":       {&pb.Peer{}, 1, nil},
-		"a delay":        {&pb.Peer{DeleteDelayUs: time.Hour.Microseconds()}, 0, nil},
+		"no delay":       {&pb.Peer{SealedIssuedKey: siteKey}, 1, nil},
+		"a delay":        {&pb.Peer{SealedIssuedKey: siteKey, DeleteDelayUs: time.Hour.Microseconds()}, 0, nil},
 		"a removed peer": {nil, 0, object.OperationAborted},
+		"no keys":        {&pb.Peer{}, 0, object.OperationAborted},
 	} {
 		ranges := &pendingRemovalRange{endKey: keys.GetBucketSpan(bucketID).End}
 		getTime := func() *pb.CommandTime { return &pb.CommandTime{UptimeUs: time.Minute.Microseconds()} }

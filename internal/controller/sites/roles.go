@@ -6,6 +6,8 @@ import (
 	"crypto/rand"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/site/peer"
@@ -29,6 +31,7 @@ func (m *Manager) changeLink(ctx context.Context, bucket *pb.Bucket, change func
 	expected := bucket.Config.Link
 	link := cmp.Or(expected.CloneVT(), &pb.Link{})
 	change(link)
+	m.keepLostDates(expected, link)
 	request := &pb.BucketChange_ChangeLink{ChangeLink: &pb.LinkChange{BucketId: bucket.Id, Expected: expected, Link: link}}
 	if link.Role != expected.GetRole() {
 		// A change that has begun takes effect even if its outcome stays unknown.
@@ -52,7 +55,7 @@ func (m *Manager) readBucket(name string) (bucket *pb.Bucket, _ error) {
 
 // takeNextEpoch gives link the lowest epoch of this site above its own and the peer's.
 func takeNextEpoch(link *pb.Link, peerEpoch uint32) {
-	if link.Epoch = max(link.Epoch, link.PeerEpoch, peerEpoch) + 1; !isOwnEpoch(link, link.Epoch) {
+	if link.Epoch = max(link.Epoch, link.PeerEpoch, limitPeerEpoch(link.Epoch, peerEpoch)) + 1; !isOwnEpoch(link, link.Epoch) {
 		link.Epoch++
 	}
 }
@@ -85,11 +88,16 @@ func (m *Manager) replicateBucket(ctx context.Context, name, peerName string) er
 	if err != nil {
 		return makeFinal(err)
 	}
+	if a := m.findAgent(name); a != nil && response.IsCreated {
+		// The gateways may still rely on a report of the lost secondary.
+		a.observePeer(cmp.Or(response.State, &pb.LinkState{}))
+		err = clock.WaitForDuration(ctx, object.SecondaryReportLifetime)
+	}
 	if !object.IsLinked(link) {
 		err = m.changeLink(ctx, bucket, func(link *pb.Link) {
 			link.Id, link.Peer, link.Role, link.Promotion = offered.Config.Link.Id, peerName, pb.LinkRole_LINK_ROLE_PRIMARY, nil
 			if !response.IsCreated {
-				takeNextEpoch(link, min(response.GetState().GetName().GetEpoch(), maxPeerEpoch))
+				takeNextEpoch(link, response.GetState().GetName().GetEpoch())
 			}
 		})
 	}
@@ -121,7 +129,7 @@ func (m *Manager) changeLinkedBucket(ctx context.Context, request *pb.SiteReques
 	case *pb.SiteRequest_Promote:
 		err = a.promoteBucket(ctx, operation.Promote)
 	case *pb.SiteRequest_Demote:
-		err = m.demoteBucket(ctx, s)
+		err = m.demoteBucket(ctx, s, a.getPeerState().GetName().GetEpoch())
 	case *pb.SiteRequest_Unlink:
 		if object.IsReplica(s.getLink()) {
 			return nil, object.NewError(object.InvalidBucketState, "bucket %q is a secondary: unlink its primary, "+
@@ -161,14 +169,24 @@ func (a *agent) giveUpVersions(ctx context.Context, s assignment, skipped *pb.Ve
 	return err
 }
 
-func (m *Manager) demoteBucket(ctx context.Context, s assignment) error {
+// demoteBucket also lets a secondary follow a peer whose epoch is further ahead. peerEpoch is the last that the peer has claimed, or 0.
+func (m *Manager) demoteBucket(ctx context.Context, s assignment, peerEpoch uint32) error {
+	acceptEpoch := func(link *pb.Link) {
+		link.PeerEpoch = max(link.PeerEpoch, link.Epoch, limitPeerEpoch(max(link.Epoch, link.PeerEpoch), peerEpoch))
+	}
 	switch s.getLink().Role {
 	case pb.LinkRole_LINK_ROLE_SECONDARY:
-		return nil
+		if peerEpoch <= s.getLink().PeerEpoch+maxEpochLead {
+			return nil
+		}
+		return m.changeLink(ctx, s.bucket, acceptEpoch)
 	case pb.LinkRole_LINK_ROLE_PROMOTING:
 		return object.NewError(object.InvalidBucketState, "bucket %q is being promoted; repeat the command once it is the primary", s.bucket.Name)
 	}
 	return m.changeLink(ctx, s.bucket, func(link *pb.Link) {
 		link.Role, link.IsComplete, link.RecoveryNumber = pb.LinkRole_LINK_ROLE_SECONDARY, true, s.recoveryNumber
+		if acceptEpoch(link); m.hasClusterVersion(clusterversion.Version6) {
+			link.DemotionId = object.NewRandomID()
+		}
 	})
 }

@@ -1,8 +1,8 @@
 package sites
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -18,6 +18,8 @@ import (
 const (
 	// maxPeerEpoch leaves one epoch to each parity.
 	maxPeerEpoch = object.MaxEpoch - 2
+	// maxEpochLead bounds how far a peer can raise the epoch of this site.
+	maxEpochLead = 64
 	// maxRunningScanCount bounds the scans of one scanClass.
 	maxRunningScanCount = 16
 	// The sweeps of a bucket with diverged versions take at most 1/sweepPauseFactor of the time.
@@ -28,17 +30,37 @@ const (
 
 func isOwnEpoch(link *pb.Link, epoch uint32) bool { return epoch%2 == 1 == link.HasOddEpochs }
 
+// limitPeerEpoch returns as much of a peer's claim as a site in ownEpoch stores. If the claim is true, that site is fenced again.
+func limitPeerEpoch(ownEpoch, claimedEpoch uint32) uint32 {
+	return min(claimedEpoch, ownEpoch+maxEpochLead, maxPeerEpoch)
+}
+
 func checkPeerEpoch(link *pb.Link, epoch uint32) error {
 	if isOwnEpoch(link, epoch) || epoch > maxPeerEpoch {
 		return object.NewError(object.InvalidRequest, "site %q claims epoch %d, which cannot be its own", link.Peer, epoch)
 	}
+	if epoch > max(link.Epoch, link.PeerEpoch+maxEpochLead) {
+		return object.NewError(object.InvalidRequest, "site %q claims epoch %d, which is over %d beyond epoch %d; "+
+			"if you trust it, run `rangestore site demote` at the secondary", link.Peer, epoch, maxEpochLead, link.PeerEpoch)
+	}
 	return nil
+}
+
+// findStartPosition returns nil unless a former primary with link has everything that precedes the feed of its peer in state.
+// One that was fenced, or has been demoted again, may have been restored to an earlier state than the promotion has seen.
+func findStartPosition(link *pb.Link, state *pb.LinkState) *pb.FeedPosition {
+	epoch, promotion := state.Name.Epoch, state.Promotion
+	isOtherDemotion := promotion.GetDemotionId() != 0 && promotion.DemotionId != link.DemotionId
+	if epoch != link.Epoch+1 || promotion.GetIsForced() || link.PeerEpoch >= epoch || isOtherDemotion {
+		return nil
+	}
+	return promotion.GetStartPosition()
 }
 
 func (m *Manager) openSource(bucket *pb.Bucket, epoch uint32) (peer.Source, error) {
 	link := bucket.Config.Link
 	client, err := m.directory.GetClient(link.Peer)
-	return peer.Source{Client: client, Link: &pb.LinkName{Bucket: bucket.Name, Id: link.Id, Epoch: epoch}}, err
+	return peer.Source{Client: client, Link: &pb.LinkName{Bucket: bucket.Name, Id: link.Id, Epoch: epoch}, GetWall: m.getWall}, err
 }
 
 // hasCurrentFeed reports whether a secondary with link should pull from a peer in state. After a demotion neither site has
@@ -70,6 +92,7 @@ func (r *run) pullChanges(ctx context.Context) error {
 		Replica: r.makeReplica(r.assignment), Link: link, RecoveryNumber: r.recoveryNumber, IsPaused: r.peer.GetIsPaused(), Monitor: r.monitor,
 		ScanSlot: &r.scanSlot,
 	}
+	puller.Replica.Ranges = observedRanges{puller.Replica.Ranges, &r.pull}
 	r.scanSlot.Slots = r.manager.getScanSlots(scanClass{link.Peer, site.IsComplete(link, r.recoveryNumber)})
 	// Reads wait for this, whether or not the peer answers.
 	if err := puller.FinishRelease(ctx); err != nil {
@@ -85,15 +108,11 @@ func (r *run) pullChanges(ctx context.Context) error {
 		return err
 	}
 	puller.Source = source
-	puller.StartFetch = func(ctx context.Context, group *errgroup.Group, request *pb.FetchRequest) error {
+	puller.StartFetch = r.pull.observeFetches(func(ctx context.Context, group *errgroup.Group, request *pb.FetchRequest) error {
 		request.Link, request.Peer = source.Link, link.Peer
 		return r.manager.dispatcher.StartFetch(ctx, group, request, r.peer.GetBandwidth())
-	}
-	var startPosition *pb.FeedPosition
-	if epoch == link.Epoch+1 && !state.Promotion.GetIsForced() {
-		startPosition = state.Promotion.GetStartPosition()
-	}
-	if err := puller.PrepareInbox(ctx, epoch, startPosition); err != nil {
+	})
+	if err := puller.PrepareInbox(ctx, epoch, findStartPosition(link, state)); err != nil {
 		return err
 	}
 	if epoch > link.Epoch {
@@ -109,6 +128,8 @@ func (r *run) pullChanges(ctx context.Context) error {
 	})
 }
 
+func (m *Manager) getWall() int64 { return getLatestWall(m.GetTime()) }
+
 func getLatestWall(now *pb.CommandTime) int64 { return now.GetWallUs() + now.GetElapsedUs() }
 
 // waitForSource returns a state of the peer in which it has a feed to follow.
@@ -120,7 +141,10 @@ func (r *run) waitForSource(ctx context.Context) (*pb.LinkState, error) {
 			break
 		}
 		if hasCurrentFeed(r.getLink(), state) {
-			return state, errors.Join(checkPeerEpoch(r.getLink(), state.Name.Epoch), r.followLockConfig(ctx, state))
+			if err := checkPeerEpoch(r.getLink(), state.Name.Epoch); err != nil {
+				return nil, err
+			}
+			return state, cmp.Or(r.manager.learnSubkeys(ctx, r.getLink().Peer, state.CustomerKeys), r.followLockConfig(ctx, state))
 		}
 		r.recordFailure(nil)
 		for isWaiting := true; isWaiting && err == nil; isWaiting = !hasCurrentFeed(r.getLink(), r.getPeerState()) {
@@ -136,8 +160,8 @@ func (r *run) waitForSource(ctx context.Context) (*pb.LinkState, error) {
 
 // runPuller also prefetches open uploads, and follows the peer's object lock configuration.
 func (r *run) runPuller(ctx context.Context, puller *site.Puller, source peer.Source) (*pb.PullProgress, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
 	if !puller.IsPaused {
 		r.manager.Term.StartTask(func() {
 			(&site.Prefetcher{Replica: puller.Replica, Source: source, StartFetch: puller.StartFetch}).Run(ctx)
@@ -148,20 +172,40 @@ func (r *run) runPuller(ctx context.Context, puller *site.Puller, source peer.So
 			select {
 			case <-r.peerChanged:
 				if state := r.getPeerState(); hasCurrentFeed(r.getLink(), state) {
-					_ = r.followLockConfig(ctx, state) // The next exchange repeats it.
+					// The next exchange repeats a transient failure.
+					if err := r.followLockConfig(ctx, state); err != nil && !isTransient(err) {
+						cancel(err)
+					}
 				}
 			case <-ctx.Done():
 			}
 		}
 	})
-	return puller.Run(ctx)
+	progress, err := puller.Run(ctx)
+	if err != nil {
+		err = cmp.Or(context.Cause(ctx), err)
+	}
+	return progress, err
 }
 
-// followLockConfig never disables object lock. The default retention applies only after a promotion.
+// followLockConfig never disables object lock, or raises the maximum retention. The default retention applies only after a promotion.
 func (a *agent) followLockConfig(ctx context.Context, state *pb.LinkState) error {
 	bucket := a.getAssignment().bucket
 	if !state.IsLockEnabled || bucket.Config.IsLockEnabled && bucket.Config.DefaultRetention.EqualVT(state.DefaultRetention) {
 		return nil
+	}
+	maximum, followed := object.GetMaxRetention(bucket.Config), bucket.Config.CloneVT()
+	followed.DefaultRetention = state.DefaultRetention
+	if period := object.GetDefaultPeriod(followed); object.IsShorterPeriod(maximum, period) {
+		return object.NewError(object.AccessDenied, "the primary's default retention of %s is beyond the bucket's maximum retention of %s",
+			object.FormatPeriod(period), object.FormatPeriod(maximum))
+	}
+	// Without a setting, the maximum would follow the default.
+	if object.IsShorterPeriod(maximum, object.GetMaxRetention(followed)) {
+		change := &pb.BucketChange{Name: bucket.Name, Change: &pb.BucketChange_SetMaxRetention{SetMaxRetention: maximum}}
+		if _, err := a.manager.changeBucket(ctx, change); err != nil {
+			return err
+		}
 	}
 	lock := &pb.BucketChange_SetObjectLock{SetObjectLock: &pb.SetObjectLock{DefaultRetention: state.DefaultRetention}}
 	_, err := a.manager.changeBucket(ctx, &pb.BucketChange{Name: bucket.Name, Change: lock})
@@ -171,6 +215,9 @@ func (a *agent) followLockConfig(ctx context.Context, state *pb.LinkState) error
 // runSweeps executes the pending removals that are due, counts the diverged versions, and drops unused copies.
 func (r *run) runSweeps(ctx context.Context) {
 	replica := r.makeReplica(r.assignment)
+	if r.peer.GetIsPaused() {
+		replica.DeleteDelayUs = unknownDeleteDelay.Microseconds()
+	}
 	for {
 		startedAt := time.Now()
 		divergedCount, err := replica.ResolveDiverged(ctx, pb.Resolution_RESOLUTION_EXPIRE)

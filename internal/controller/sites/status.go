@@ -17,8 +17,11 @@ import (
 const (
 	// A failure that a retry may end blocks the link once it has lasted for transientTimeout.
 	transientTimeout = 30 * time.Second
-	// A failure has ended if the retries since have run for failureLifetime without another.
-	failureLifetime = 30 * time.Second
+	// A failure has ended if the retries since have run for failureLifetime without another. That exceeds an attempt which ends
+	// with the timeout of a metadata request.
+	failureLifetime = 45 * time.Second
+	// A bucket whose fence has not been published after fenceTimeout has an unavailable range.
+	fenceTimeout = 3 * time.Second
 )
 
 func isTransient(err error) bool {
@@ -53,6 +56,8 @@ func (f failure) describeBlock(progress progressMark) string {
 		return cause + "; run `rangestore bucket set --quota` at the secondary"
 	case errors.Is(f.err, object.StorageFull):
 		return cause + "; add storage at the secondary"
+	case strings.Contains(cause, "default retention"):
+		return cause + "; raise it with `rangestore bucket set --max-retention` at the secondary, or lower the default at the primary"
 	case strings.Contains(cause, "maximum"):
 		return cause + "; raise it with `rangestore bucket set --max-retention` at the secondary, or give the version up with `rangestore site skip`"
 	case strings.Contains(cause, " of key "):
@@ -69,13 +74,27 @@ func (a *agent) getPullStatus() *pb.PullStatus {
 	s := a.assignment
 	status.IsPaused, status.IsComplete = s.peer.GetIsPaused(), site.IsComplete(s.getLink(), s.recoveryNumber)
 	status.IsScanning = status.IsScanning || !status.IsComplete
-	status.DivergedCount, status.BlockingReason = a.divergedCount, a.failure.describeBlock(progress)
+	status.DivergedCount, status.BlockingReason = a.divergedCount, cmp.Or(a.failure.describeBlock(progress), a.stallReason)
+	if status.SkippedDigests = a.monitor.ListSkippedDigests(); !status.IsComplete {
+		status.Cut = nil // A recovery may have lost what it had.
+	}
 	return status
+}
+
+// isFenceStalled reports whether the fence has had the time to reach the available ranges.
+func (a *agent) isFenceStalled() bool {
+	startedAt := a.fenceStartedAt.Load()
+	return startedAt != nil && time.Since(*startedAt) > fenceTimeout
 }
 
 func (a *agent) getStatus() *pb.LinkStatus {
 	s, peerState := a.getAssignment(), a.getPeerState()
 	link := s.getLink()
+	// The fence is published only once every range has it.
+	if link.Role == pb.LinkRole_LINK_ROLE_PRIMARY && a.isFenceStalled() {
+		link = link.CloneVT()
+		link.Role = pb.LinkRole_LINK_ROLE_FENCED
+	}
 	status := &pb.LinkStatus{Bucket: s.bucket.Name, BucketId: s.bucket.Id, Link: link}
 	if object.IsReplica(link) {
 		status.Pull, status.LacksAccess = a.getPullStatus(), a.lacksAccess.Load()
@@ -89,8 +108,8 @@ func (a *agent) getStatus() *pb.LinkStatus {
 		status.Pull.BlockingReason = "site " + link.Peer + " answers: " + describeError(site.NewUnlinkedError(s.bucket.Name))
 	}
 	contact := a.manager.getContact(link.Peer)
-	if silence := time.Since(contact.succeededAt); silence > unreachableTimeout {
-		status.IsUnreachable, status.Pull.LagUs = true, max(status.Pull.LagUs, silence.Microseconds())
+	if contact.isUnreachable() {
+		status.IsUnreachable, status.Pull.LagUs = true, max(status.Pull.LagUs, time.Since(contact.succeededAt).Microseconds())
 		if contact.err != nil {
 			status.ContactError = describeError(contact.err)
 		}

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/metadataclient/feedclient"
 	"github.com/rangestore/rangestore/internal/object"
@@ -37,6 +38,7 @@ type Ranges interface {
 type Cluster interface {
 	GetReconciledTime() *pb.CommandTime
 	GetSettings() *pb.Settings
+	GetClusterVersion() clusterversion.Version
 }
 
 // Options are the dependencies of a Collector.

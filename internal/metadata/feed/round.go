@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -81,7 +82,11 @@ func (r *round) runRound(ctx context.Context) error {
 	}
 	// Commit times are rounded down to milliseconds.
 	resolvedTime := time.UnixMicro(stamp.EarliestWallUs).Truncate(time.Millisecond).Add(-time.Millisecond)
-	return r.appendSegment(ctx, &pb.FeedCut{Round: r.number, ResolvedTimeUs: resolvedTime.UnixMicro()})
+	cut := &pb.FeedCut{Round: r.number, ResolvedTimeUs: resolvedTime.UnixMicro()}
+	if r.Cluster.GetClusterVersion() >= clusterversion.Version6 {
+		cut.ResolvedUptimeUs = max(0, stamp.LatestUptimeUs-(stamp.LatestWallUs-cut.ResolvedTimeUs))
+	}
+	return r.appendSegment(ctx, cut)
 }
 
 func (r *round) visitSpans(ctx context.Context, visit func(context.Context, keys.Span) error) error {

@@ -46,6 +46,8 @@ func (c *testCluster) GetReconciledTime() *pb.CommandTime {
 	return &pb.CommandTime{WallUs: 1 << 50, UptimeUs: 1 << 30}
 }
 
+func (c *testCluster) GetClusterVersion() clusterversion.Version { return clusterversion.Latest }
+
 func (c *testCluster) GetSettings() *pb.Settings { return nil }
 
 func (c *testCluster) LookupRanges(key keys.RangeKey, _ int) []keys.Span {

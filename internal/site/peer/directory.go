@@ -32,6 +32,11 @@ func FindPeer(config *pb.SiteConfig, name string) *pb.Peer {
 	return nil
 }
 
+// IsRemoved reports whether a peer, which may be nil, has neither site key.
+func IsRemoved(config *pb.Peer) bool {
+	return len(config.GetSealedIssuedKey()) == 0 && len(config.GetSealedReceivedKey()) == 0
+}
+
 // Directory follows the peers of the cluster configuration. It is safe for concurrent use.
 type Directory struct {
 	// Both return nil until the node has a configuration.

@@ -38,6 +38,7 @@ type Metadata interface {
 type Objects interface {
 	GetBucket(ctx context.Context, name string) (*pb.Bucket, error)
 	ListOldUploads(ctx context.Context, bucket string, minAge time.Duration, maxCount int) ([]*pb.SourceContent, error)
+	GetTimeSample() *pb.TimeSample
 	// OpenStoredPart returns the bytes of a part, or with SSE-C its stored form, and their number.
 	OpenStoredPart(ctx context.Context, key keys.RangeKey, contentID []byte, part *pb.Part) (io.ReadCloser, int64)
 }
@@ -117,6 +118,7 @@ func (s *Server) answerRequest(ctx context.Context, peerName string, request *pb
 	switch operation := request.Operation.(type) {
 	case *pb.PeerRequest_GetState:
 		response.State = DescribeLink(bucket)
+		response.State.CustomerKeys, err = s.GetKey().ListCustomerSubkeys(s.GetConfig().GetSealedCustomerKeys())
 	case *pb.PeerRequest_WaitForCut:
 		response.Position, response.Cut, err = feed.WaitForCut(ctx, bucket.Id)
 	case *pb.PeerRequest_ReadChanges:
@@ -125,7 +127,10 @@ func (s *Server) answerRequest(ctx context.Context, peerName string, request *pb
 			timeout = changeWaitDuration
 		}
 		read := &pb.ReadSegments{Position: operation.ReadChanges.Position, MaxCount: site.MaxPageChangeCount}
+		now := s.objects.GetTimeSample()
 		response.ChangePage, err = feed.ReadChanges(ctx, bucket.Id, read, timeout)
+		response.TimeUs = now.GetWallUs()
+		addCorrectedLeads(response.ChangePage.GetCuts(), now)
 		for _, change := range response.ChangePage.GetChanges() {
 			change.AccessKeyId = ""
 		}

@@ -12,6 +12,8 @@ import (
 type Source struct {
 	Client *Client
 	Link   *pb.LinkName
+	// GetWall returns the wall time of this site. Only ReadChanges needs it.
+	GetWall func() int64
 }
 
 func (s Source) callPeer(ctx context.Context, request *pb.PeerRequest, isComplete func(*pb.PeerResponse) bool) (*pb.PeerResponse, error) {
@@ -40,7 +42,9 @@ func (s Source) WaitForCut(ctx context.Context) (*pb.FeedPosition, *pb.FeedCut, 
 // ReadChanges implements site.Source.
 func (s Source) ReadChanges(ctx context.Context, position *pb.FeedPosition, waits bool) (*pb.ChangePage, error) {
 	request := &pb.PeerRequest{Operation: &pb.PeerRequest_ReadChanges{ReadChanges: &pb.ReadChanges{Position: position, Waits: waits}}}
+	sentAtUs := s.GetWall()
 	response, err := s.callPeer(ctx, request, func(response *pb.PeerResponse) bool { return response.ChangePage != nil })
+	addPresentLeads(response.GetChangePage().GetCuts(), sentAtUs, response.GetTimeUs(), s.GetWall())
 	return response.GetChangePage(), err
 }
 
@@ -83,7 +87,7 @@ func DescribeLink(bucket *pb.Bucket) *pb.LinkState {
 	config, link := bucket.Config, bucket.Config.Link
 	return &pb.LinkState{
 		Name: &pb.LinkName{Bucket: bucket.Name, Id: link.Id, Epoch: link.Epoch}, Role: link.Role, HasOddEpochs: link.HasOddEpochs,
-		Promotion: link.Promotion, IsLockEnabled: config.IsLockEnabled, DefaultRetention: config.DefaultRetention, MaxRetention: config.MaxRetention,
-		HasForeignIds: config.HasForeignIds,
+		Promotion: link.Promotion, IsLockEnabled: config.IsLockEnabled, DefaultRetention: config.DefaultRetention,
+		MaxRetention: object.GetMaxRetention(config), HasForeignIds: config.HasForeignIds, DemotionId: link.DemotionId,
 	}
 }

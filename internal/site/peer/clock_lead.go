@@ -1,0 +1,32 @@
+package peer
+
+import (
+	"time"
+
+	"github.com/rangestore/rangestore/internal/clustertime"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// The resolved time of a cut is by the clocks of its source, which may have been ahead. An operator who repeats the
+// writes since that time would then miss some, so both sites add what they know of that error to FeedCut.ClockLeadUs.
+
+// maxIgnoredClockLead covers the uncertainty of two cluster times, and the way of a request.
+const maxIgnoredClockLead = time.Second
+
+// addCorrectedLeads bounds, at the source, the step back that has followed each cut. now may be nil.
+func addCorrectedLeads(cuts []*pb.FeedCut, now *pb.TimeSample) {
+	for _, cut := range cuts {
+		cut.ClockLeadUs = clustertime.GetLaterStepBack(now, cut.ResolvedTimeUs, cut.ResolvedUptimeUs)
+	}
+}
+
+// addPresentLeads adds, at the secondary, by how much the source is ahead now. sentAtUs and receivedAtUs are the secondary's wall times
+// around the request, and sourceWallUs is that of the source at its arrival, or 0 from an earlier release.
+func addPresentLeads(cuts []*pb.FeedCut, sentAtUs, sourceWallUs, receivedAtUs int64) {
+	for _, cut := range cuts {
+		lead := max(0, cut.ClockLeadUs) + max(0, sourceWallUs-sentAtUs)
+		if cut.ClockLeadUs = max(lead, cut.ResolvedTimeUs-receivedAtUs); cut.ClockLeadUs <= maxIgnoredClockLead.Microseconds() {
+			cut.ClockLeadUs = 0
+		}
+	}
+}

@@ -1,0 +1,32 @@
+package peer
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+func TestConfirmedTimeIsNotAheadWithTheClocksOfTheSource(t *testing.T) {
+	t.Parallel()
+	// The cut was opened at the true time 1000 s, and at uptime 40 s.
+	const second, openedAt = int64(1_000_000), 1000
+	corrected := &pb.DateLedger{Retired: []*pb.DateInterval{{FirstSecond: 1010, LastSecond: 1610, SharedFromUptimeUs: 50 * second}}}
+	for name, test := range map[string]struct {
+		resolvedTime, readAt, sourceWall int64
+		dates                            *pb.DateLedger
+		expectedTime                     int64
+	}{
+		"correct clocks":            {openedAt, 5000, 5000, nil, openedAt},
+		"clocks ahead":              {1600, 5000, 5600, nil, openedAt},
+		"corrected since the cut":   {1600, 5000, 5000, corrected, openedAt - 1},
+		"a source without its time": {1600, openedAt, 0, nil, openedAt},
+	} {
+		cuts := []*pb.FeedCut{{ResolvedTimeUs: test.resolvedTime * second, ResolvedUptimeUs: 40 * second}}
+		addCorrectedLeads(cuts, &pb.TimeSample{Dates: test.dates})
+		addPresentLeads(cuts, test.readAt*second, test.sourceWall*second, test.readAt*second)
+		require.Equal(t, test.expectedTime*second, object.GetConfirmedTime(cuts[0]), name)
+	}
+}
