@@ -21,6 +21,7 @@ import (
 	"github.com/rangestore/rangestore/internal/auth"
 	"github.com/rangestore/rangestore/internal/authorization"
 	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/httpserver"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -72,6 +73,7 @@ type Request struct {
 	Principal        *authorization.Principal
 	Conditions       *policy.Conditions
 	Now              time.Time
+	ClusterVersion   clusterversion.Version
 }
 
 // Response has CallName and AuditDetails also with an error.

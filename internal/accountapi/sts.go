@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/rangestore/rangestore/internal/authorization"
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -50,6 +51,7 @@ func (q *queryCall) assumeRole() (elements, error) {
 		return nil, object.NewError(object.AccessDenied, "RoleArn is %.128q, but the only roles of an account are self and provider.", arn)
 	}
 	session := &pb.Session{AccountId: match[1], Role: match[2], Name: q.parameters["RoleSessionName"]}
+	session.HasAccountScope = session.Role == authorization.ProviderRole && q.ClusterVersion >= clusterversion.Version6
 	credentials, err := q.issueSession(session, arn)
 	id, assumedARN := describeAssumedRole(session)
 	return elements{"Credentials", credentials, "AssumedRoleUser", elements{"AssumedRoleId", id, "Arn", assumedARN}}, err

@@ -214,3 +214,20 @@ func TestFinalizationEvictsTheBucketsThatChangedUnreported(t *testing.T) {
 		require.False(t, found)
 	})
 }
+
+func TestKeyWithTheIDOfAnAccountCannotChangeItsBucket(t *testing.T) {
+	for _, version := range []clusterversion.Version{clusterversion.Version5, clusterversion.Latest} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newClusterAtVersion(t, version)
+			c.createAccount()
+			changeBucket := func(requester *pb.BucketRequester, change *pb.BucketChange) error {
+				change.Name, change.RequestId = "bucket", []byte(rand.Text())
+				_, err := c.sendControlRequest(c.ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_ChangeBucket{ChangeBucket: change}, BucketRequester: requester})
+				return err
+			}
+			require.NoError(t, changeBucket(&pb.BucketRequester{AccountId: testAccountID}, &pb.BucketChange{Change: &pb.BucketChange_Create{Create: &pb.CreateBucket{}}}))
+			require.ErrorIs(t, changeBucket(&pb.BucketRequester{AccessKeyId: testAccountID, GrantedBucketId: new(uint64)},
+				&pb.BucketChange{Change: &pb.BucketChange_Delete{Delete: true}}), object.AccessDenied, "cluster version %d", version)
+		})
+	}
+}

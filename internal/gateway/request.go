@@ -24,6 +24,8 @@ const MaxPageSize = 1000
 // Caller identifies an authorized request. Only mutations use it.
 type Caller struct {
 	AccessKeyID string
+	// AssumedAccountID, if set, separates the request tokens of a key that acts in several accounts.
+	AssumedAccountID string
 	// SignedAt is the SigV4 date in microseconds.
 	SignedAt int64
 	// ClientToken is x-amz-client-token. InvocationID is amz-sdk-invocation-id, if no other call can have it. Both may

@@ -7,7 +7,11 @@ import (
 )
 
 func (c *Caller) getTokenBuilder() requesttoken.Builder {
-	return requesttoken.Builder{AccessKeyID: c.AccessKeyID, ClientToken: c.ClientToken, InvocationID: c.InvocationID}
+	scope := c.AccessKeyID
+	if c.AssumedAccountID != "" {
+		scope += "/" + c.AssumedAccountID // No key ID has a slash.
+	}
+	return requesttoken.Builder{AccessKeyID: scope, ClientToken: c.ClientToken, InvocationID: c.InvocationID}
 }
 
 // hasToken reports whether the client has supplied a request token.

@@ -38,6 +38,8 @@ type NamedGrant struct {
 	BucketID uint64
 	// ConfigVersion is that of the copy of the key. It is 0 for the stored key, and if the grants outlive their bucket.
 	ConfigVersion uint64
+	// PredatesVersion6 is for apply, which below that cluster version takes an account for the key with the same ID.
+	PredatesVersion6 bool
 }
 
 // GetNamedGrant describes the grants of key on name. The caller has checked that it has one.
@@ -60,13 +62,18 @@ func (g NamedGrant) CoversBucket(bucket *pb.Bucket) bool {
 	case g.AccountID != "":
 		return bucket.AccountId == g.AccountID && (g.BucketID == 0 || bucket.Id == g.BucketID)
 	case bucket.CreatorKeyId != "":
-		return bucket.Id == g.BucketID || bucket.CreatorKeyId == g.AccessKeyID
+		return bucket.Id == g.BucketID || IsCreatedByKey(bucket, g.AccessKeyID) || g.PredatesVersion6 && bucket.CreatorKeyId == g.AccessKeyID
 	case g.BucketID != 0:
 		return bucket.Id == g.BucketID
 	default:
 		// Both predate cluster version 3. Every later bucket has a creator, so this is the last one that the grants cover by name.
 		return g.ConfigVersion == 0 || g.ConfigVersion >= bucket.MinConfigVersion
 	}
+}
+
+// IsCreatedByKey is false if an account has created bucket. The creator is then its ID, which a key can have too.
+func IsCreatedByKey(bucket *pb.Bucket, keyID string) bool {
+	return bucket.CreatorKeyId == keyID && bucket.CreatorKeyId != bucket.AccountId
 }
 
 // CheckBucket returns AccessDenied unless the grants cover bucket, which must not be nil.

@@ -2179,12 +2179,14 @@ type Session struct {
 	ParentDisableCount uint32 `protobuf:"varint,3,opt,name=parent_disable_count,json=parentDisableCount,proto3" json:"parent_disable_count,omitempty"`
 	AccountId          string `protobuf:"bytes,4,opt,name=account_id,json=accountId,proto3" json:"account_id,omitempty"`
 	// Empty for GetSessionToken, and otherwise self or provider.
-	Role          string `protobuf:"bytes,5,opt,name=role,proto3" json:"role,omitempty"`
-	Name          string `protobuf:"bytes,6,opt,name=name,proto3" json:"name,omitempty"`
-	Policy        []byte `protobuf:"bytes,7,opt,name=policy,proto3" json:"policy,omitempty"`
-	ExpiresAtUs   int64  `protobuf:"varint,8,opt,name=expires_at_us,json=expiresAtUs,proto3" json:"expires_at_us,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Role        string `protobuf:"bytes,5,opt,name=role,proto3" json:"role,omitempty"`
+	Name        string `protobuf:"bytes,6,opt,name=name,proto3" json:"name,omitempty"`
+	Policy      []byte `protobuf:"bytes,7,opt,name=policy,proto3" json:"policy,omitempty"`
+	ExpiresAtUs int64  `protobuf:"varint,8,opt,name=expires_at_us,json=expiresAtUs,proto3" json:"expires_at_us,omitempty"`
+	// From cluster version 6, for the role provider: the scope of the session's request tokens includes its account.
+	HasAccountScope bool `protobuf:"varint,9,opt,name=has_account_scope,json=hasAccountScope,proto3" json:"has_account_scope,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Session) Reset() {
@@ -2271,6 +2273,13 @@ func (x *Session) GetExpiresAtUs() int64 {
 		return x.ExpiresAtUs
 	}
 	return 0
+}
+
+func (x *Session) GetHasAccountScope() bool {
+	if x != nil {
+		return x.HasAccountScope
+	}
+	return false
 }
 
 var File_access_proto protoreflect.FileDescriptor
@@ -2466,7 +2475,7 @@ const file_access_proto_rawDesc = "" +
 	"\x0econfig_version\x18\x02 \x01(\x04R\rconfigVersion\"Q\n" +
 	"\fAccessChange\x12%\n" +
 	"\x0econfig_version\x18\x01 \x01(\x04R\rconfigVersion\x12\x1a\n" +
-	"\bsubjects\x18\x02 \x03(\aR\bsubjects\"\xf9\x01\n" +
+	"\bsubjects\x18\x02 \x03(\aR\bsubjects\"\xa5\x02\n" +
 	"\aSession\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\tR\x05keyId\x12\"\n" +
 	"\rparent_key_id\x18\x02 \x01(\tR\vparentKeyId\x120\n" +
@@ -2476,7 +2485,8 @@ const file_access_proto_rawDesc = "" +
 	"\x04role\x18\x05 \x01(\tR\x04role\x12\x12\n" +
 	"\x04name\x18\x06 \x01(\tR\x04name\x12\x16\n" +
 	"\x06policy\x18\a \x01(\fR\x06policy\x12\"\n" +
-	"\rexpires_at_us\x18\b \x01(\x03R\vexpiresAtUsB.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
+	"\rexpires_at_us\x18\b \x01(\x03R\vexpiresAtUs\x12*\n" +
+	"\x11has_account_scope\x18\t \x01(\bR\x0fhasAccountScopeB.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
 
 var (
 	file_access_proto_rawDescOnce sync.Once

@@ -842,6 +842,7 @@ func (m *Session) CloneVT() *Session {
 	r.Role = m.Role
 	r.Name = m.Name
 	r.ExpiresAtUs = m.ExpiresAtUs
+	r.HasAccountScope = m.HasAccountScope
 	if rhs := m.Policy; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2279,6 +2280,9 @@ func (this *Session) EqualVT(that *Session) bool {
 		return false
 	}
 	if this.ExpiresAtUs != that.ExpiresAtUs {
+		return false
+	}
+	if this.HasAccountScope != that.HasAccountScope {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4317,6 +4321,16 @@ func (m *Session) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasAccountScope {
+		i--
+		if m.HasAccountScope {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.ExpiresAtUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiresAtUs))
 		i--
@@ -5280,6 +5294,9 @@ func (m *Session) SizeVT() (n int) {
 	}
 	if m.ExpiresAtUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExpiresAtUs))
+	}
+	if m.HasAccountScope {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10309,6 +10326,26 @@ func (m *Session) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasAccountScope", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasAccountScope = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

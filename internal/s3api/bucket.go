@@ -85,7 +85,7 @@ func (c *call) checkExistingBucket(create *pb.CreateBucket) error {
 		return object.NewError(object.BucketAlreadyOwnedByYou, "The bucket %q existed, and has been deleted during this request.", c.bucket)
 	case err != nil:
 		return err
-	case c.identity.Principal.Account == nil && bucket.CreatorKeyId != accessKey.Id && (bucket.CreatorKeyId != "" || !accessKey.IsRoot):
+	case c.identity.Principal.Account == nil && !object.IsCreatedByKey(bucket, accessKey.Id) && (bucket.CreatorKeyId != "" || !accessKey.IsRoot):
 		return object.NewError(object.BucketAlreadyOwnedByYou, "The bucket %q exists, and this access key is not its recorded creator.", c.bucket)
 	case create.IsLockEnabled && !bucket.Config.GetIsLockEnabled():
 		return object.NewError(object.BucketAlreadyOwnedByYou, "The bucket %q exists without object lock.", c.bucket)

@@ -137,8 +137,12 @@ func removePort(host string) string { return (&url.URL{Host: host}).Hostname() }
 // getCaller precedes every mutation, and sets c.minCommandVersion.
 func (c *call) getCaller() gateway.Caller {
 	c.minCommandVersion = c.server.cluster.GetClusterVersion()
+	assumedAccountID := ""
+	if session := c.identity.Principal.Session; session.GetHasAccountScope() {
+		assumedAccountID = session.AccountId
+	}
 	return gateway.Caller{
-		AccessKeyID: c.identity.AccessKey.Id, SignedAt: c.identity.SignedAt.UnixMicro(),
+		AccessKeyID: c.identity.AccessKey.Id, AssumedAccountID: assumedAccountID, SignedAt: c.identity.SignedAt.UnixMicro(),
 		ClientToken: c.Header.Get("x-amz-client-token"), InvocationID: getUniqueInvocationID(c.Header),
 		MayConfigureLock: c.mayConfigureLock, CustomerKey: c.customerKey, ArrivedAt: c.arrivedAt,
 	}

@@ -176,13 +176,15 @@ func (t *transaction) storeGrant(key *pb.AccessKey, added *pb.Grant) error {
 	if t.state.ClusterVersion < clusterversion.Version3 {
 		return addGrant(key, added)
 	}
-	return addBoundGrant(key, added, t.getBucket(added.GetBucket(), false))
+	return t.addBoundGrant(key, added, t.getBucket(added.GetBucket(), false))
 }
 
 // addBoundGrant adds a grant on bucket, which is nil if no bucket has the grant's name.
-func addBoundGrant(key *pb.AccessKey, added *pb.Grant, bucket *pb.Bucket) error {
+func (t *transaction) addBoundGrant(key *pb.AccessKey, added *pb.Grant, bucket *pb.Bucket) error {
 	name := added.GetBucket()
-	if bucket != nil && !object.GetNamedGrant(key, name).CoversBucket(bucket) {
+	named := object.GetNamedGrant(key, name)
+	named.PredatesVersion6 = t.state.ClusterVersion < clusterversion.Version6
+	if bucket != nil && !named.CoversBucket(bucket) {
 		// Otherwise the actions that were granted for another bucket of this name would be bound to this one.
 		key.Grants = slices.DeleteFunc(key.Grants, func(grant *pb.Grant) bool { return grant.Bucket == name })
 	}

@@ -75,7 +75,6 @@ func omitEmpty[Message interface{ SizeVT() int }](message Message) (result Messa
 // applyAccountLimits copies the limits of the account to target, which replaces published, and checks it against them.
 // It returns the account if the bucket is new to it.
 func (t *transaction) applyAccountLimits(published, target *pb.Bucket, request *pb.BeginBucketChange) (*pb.Account, error) {
-	t.recordPolicyOrigin(target, request)
 	// A change of the tags has not read the lifecycle, so it must leave the configuration as it is.
 	if target.AccountId == "" || request.Change.GetSetTags() != nil && t.state.ClusterVersion >= clusterversion.Version6 {
 		return nil, nil

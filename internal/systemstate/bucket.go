@@ -41,6 +41,7 @@ func (t *transaction) beginBucketChange(request *pb.BeginBucketChange) (*pb.Syst
 	target, rejection := t.makeTarget(published, request)
 	var newOwner *pb.Account
 	if rejection == nil {
+		t.recordPolicyOrigin(target, request)
 		newOwner, rejection = t.applyAccountLimits(published, target, request)
 	}
 	if rejection != nil {
@@ -171,7 +172,7 @@ func (t *transaction) publishChange(pending *pb.PendingBucketChange, hasNewConfi
 // makeTarget applies the S3 rules. The target keeps the generation of published, which may be nil.
 func (t *transaction) makeTarget(published *pb.Bucket, request *pb.BeginBucketChange) (*pb.Bucket, error) {
 	name := request.Change.Name
-	if err := checkRequester(published, request); err != nil {
+	if err := t.checkRequester(published, request); err != nil {
 		return nil, err
 	}
 	if create := request.Change.GetCreate(); create != nil {
@@ -236,8 +237,8 @@ func (t *transaction) makeTarget(published *pb.Bucket, request *pb.BeginBucketCh
 }
 
 // checkRequester refuses a change that relies on a grant for another bucket of this name.
-func checkRequester(published *pb.Bucket, request *pb.BeginBucketChange) error {
-	grant := object.NamedGrant{ConfigVersion: request.Change.ConfigVersion}
+func (t *transaction) checkRequester(published *pb.Bucket, request *pb.BeginBucketChange) error {
+	grant := object.NamedGrant{ConfigVersion: request.Change.ConfigVersion, PredatesVersion6: t.state.ClusterVersion < clusterversion.Version6}
 	switch requester := request.Requester; {
 	case published == nil:
 		return nil

@@ -235,3 +235,17 @@ func TestWrongExpectedOwnerDoesNotRevealTheAccount(t *testing.T) {
 	denied.requireDenial()
 	require.NotContains(t, denied.body, customer.id)
 }
+
+func TestKeyWithTheIDOfAnAccountIsNotTheCreatorOfItsBuckets(t *testing.T) {
+	t.Parallel()
+	customer, name, file := createAccount(t, ""), makeName("bucket"), filepath.Join(t.TempDir(), "credentials")
+	require.NoError(t, os.WriteFile(file, fmt.Appendf(nil, `{"access_key": %q, "secret_key": "migrated-secret"}`, customer.id), 0o600))
+	migrated := createKey(t, "migrated", "--credentials-file", file)
+	sharedCluster.RunCommand(t, "key", "grant", customer.id, "--bucket", name, "--actions", "all")
+	customer.callS3("PUT /"+name, "").requireSuccess()
+	migrated.callS3("GET /"+name, "").requireDenial()
+	migrated.callS3("DELETE /"+name, "").requireDenial()
+	sharedCluster.RunCommand(t, "key", "grant", customer.id, "--bucket", name, "--actions", "list")
+	waitForStatus(changeTimeout, 200, func() response { return migrated.callS3("GET /"+name, "") })
+	migrated.callS3("PUT /"+name+"/image", "").requireDenial()
+}

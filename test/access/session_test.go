@@ -81,3 +81,11 @@ func TestProviderSessionHasOnlyTheRightsOfOneAccount(t *testing.T) {
 	waitForStatus(changeTimeout, 403, func() response { return session.callS3("GET "+customer.bucket, "") }).requireError(403, "InvalidAccessKeyId")
 	agent.callS3("GET "+customer.bucket, "").requireSuccess()
 }
+
+func TestProviderSessionsOfTwoAccountsShareNoRequestToken(t *testing.T) {
+	t.Parallel()
+	creation, token := "PUT /"+makeName("bucket"), "X-Amz-Client-Token: create-bucket"
+	first, second := createAccount(t, ""), createAccount(t, "")
+	getProvider(t).assumeRole(first.id, "provider").useIssuedKey().callS3(creation, "", token).requireSuccess()
+	getProvider(t).assumeRole(second.id, "provider").useIssuedKey().callS3(creation, "", token).requireError(409, "BucketAlreadyExists")
+}

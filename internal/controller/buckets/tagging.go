@@ -21,6 +21,9 @@ func (c *Coordinator) ProposeAccountCommand(command *pb.SystemCommand) (*pb.Syst
 
 // proposeBucketChange may return another pending change of the bucket, after which the caller proposes begin again.
 func (c *Coordinator) proposeBucketChange(begin *pb.BeginBucketChange) (*pb.SystemResult, error) {
+	if err := c.omitAmbiguousRequester(begin); err != nil {
+		return nil, err
+	}
 	// The term can learn of version 5 later than the system range, so version 4 takes this path too.
 	if name := begin.Change.GetName(); begin.Change.GetSetTags() != nil && c.term.GetClusterVersion() < clusterversion.Version6 {
 		c.limitsMutex.Lock()
