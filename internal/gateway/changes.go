@@ -67,6 +67,7 @@ func (g *Gateway) ListChanges(ctx context.Context, request *ChangesRequest) (pag
 		if err := r.readPage(ctx); err != nil {
 			return clustercall.ConvertMetadataError(err)
 		}
+		r.cursor.ResolvedTimeUs = max(r.cursor.ResolvedTimeUs, r.page.Cut.GetResolvedTimeUs())
 		encoded, err := r.cursor.MarshalVT()
 		page, page.Cursor = r.page, formatContinuationToken(string(encoded))
 		return err
@@ -179,9 +180,14 @@ func (r *changeReader) followFeed(ctx context.Context) error {
 	}
 }
 
+// needsReset reports whether change is a gap, or belongs to a time that the consumer has closed, as after a step back.
+func (r *changeReader) needsReset(change *pb.Change) bool {
+	return lacksVersion(change) || change.TimeUs != 0 && change.TimeUs <= r.cursor.ResolvedTimeUs
+}
+
 func (r *changeReader) takeFeedPage(read *pb.ChangePage) {
 	r.page = ChangesPage{Changes: read.Changes, IsTruncated: read.IsTruncated}
-	if gapIndex := slices.IndexFunc(read.Changes, lacksVersion); gapIndex >= 0 || read.NextPosition == nil {
+	if gapIndex := slices.IndexFunc(read.Changes, r.needsReset); gapIndex >= 0 || read.NextPosition == nil {
 		r.page.Changes, r.page.IsTruncated, r.cursor.HasGap = read.Changes[:max(0, gapIndex)], true, true
 		return
 	}

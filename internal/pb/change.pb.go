@@ -504,9 +504,11 @@ type ChangeCursor struct {
 	// The next page starts a new scan.
 	HasGap bool `protobuf:"varint,5,opt,name=has_gap,json=hasGap,proto3" json:"has_gap,omitempty"`
 	// The last page has reported a cut.
-	IsAtCut       bool `protobuf:"varint,6,opt,name=is_at_cut,json=isAtCut,proto3" json:"is_at_cut,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsAtCut bool `protobuf:"varint,6,opt,name=is_at_cut,json=isAtCut,proto3" json:"is_at_cut,omitempty"`
+	// The highest resolved time that a page has reported.
+	ResolvedTimeUs int64 `protobuf:"varint,790,opt,name=resolved_time_us,json=resolvedTimeUs,proto3" json:"resolved_time_us,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ChangeCursor) Reset() {
@@ -581,6 +583,13 @@ func (x *ChangeCursor) GetIsAtCut() bool {
 	return false
 }
 
+func (x *ChangeCursor) GetResolvedTimeUs() int64 {
+	if x != nil {
+		return x.ResolvedTimeUs
+	}
+	return 0
+}
+
 var File_change_proto protoreflect.FileDescriptor
 
 const file_change_proto_rawDesc = "" +
@@ -622,14 +631,15 @@ const file_change_proto_rawDesc = "" +
 	"\bScanPage\x12,\n" +
 	"\achanges\x18\x01 \x03(\v2\x12.rangestore.ChangeR\achanges\x12=\n" +
 	"\rnext_position\x18\x02 \x01(\v2\x18.rangestore.ScanPositionR\fnextPosition\x12(\n" +
-	"\x0fholds_deletions\x18\x96\x06 \x01(\bR\x0eholdsDeletions\"\xe4\x01\n" +
+	"\x0fholds_deletions\x18\x96\x06 \x01(\bR\x0eholdsDeletions\"\x8f\x02\n" +
 	"\fChangeCursor\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x124\n" +
 	"\bposition\x18\x02 \x01(\v2\x18.rangestore.FeedPositionR\bposition\x12,\n" +
 	"\x04scan\x18\x03 \x01(\v2\x18.rangestore.ScanPositionR\x04scan\x12#\n" +
 	"\rscanned_round\x18\x04 \x01(\x04R\fscannedRound\x12\x17\n" +
 	"\ahas_gap\x18\x05 \x01(\bR\x06hasGap\x12\x1a\n" +
-	"\tis_at_cut\x18\x06 \x01(\bR\aisAtCut*\xb7\x02\n" +
+	"\tis_at_cut\x18\x06 \x01(\bR\aisAtCut\x12)\n" +
+	"\x10resolved_time_us\x18\x96\x06 \x01(\x03R\x0eresolvedTimeUs*\xb7\x02\n" +
 	"\n" +
 	"ChangeType\x12\x18\n" +
 	"\x14CHANGE_TYPE_EXISTING\x10\x00\x12\x17\n" +

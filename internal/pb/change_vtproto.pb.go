@@ -164,6 +164,7 @@ func (m *ChangeCursor) CloneVT() *ChangeCursor {
 	r.ScannedRound = m.ScannedRound
 	r.HasGap = m.HasGap
 	r.IsAtCut = m.IsAtCut
+	r.ResolvedTimeUs = m.ResolvedTimeUs
 	if rhs := m.Prefix; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -403,6 +404,9 @@ func (this *ChangeCursor) EqualVT(that *ChangeCursor) bool {
 		return false
 	}
 	if this.IsAtCut != that.IsAtCut {
+		return false
+	}
+	if this.ResolvedTimeUs != that.ResolvedTimeUs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -811,6 +815,13 @@ func (m *ChangeCursor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ResolvedTimeUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ResolvedTimeUs))
+		i--
+		dAtA[i] = 0x31
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.IsAtCut {
 		i--
 		if m.IsAtCut {
@@ -1037,6 +1048,9 @@ func (m *ChangeCursor) SizeVT() (n int) {
 	}
 	if m.IsAtCut {
 		n += 2
+	}
+	if m.ResolvedTimeUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ResolvedTimeUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2208,6 +2222,25 @@ func (m *ChangeCursor) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsAtCut = bool(v != 0)
+		case 790:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResolvedTimeUs", wireType)
+			}
+			m.ResolvedTimeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ResolvedTimeUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
