@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/knownissue"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/witness"
 )
@@ -283,6 +284,13 @@ func TestModelCheckProvesNoImageAfterKnownDecommissions(t *testing.T) {
 			assert.False(t, m.hasLostWrite, "%d of %d removed, hasMark %v, restoresWitness %v", removedCount, witnessCount, hasMark, restoresWitness)
 		}
 	}
+}
+
+// At cluster version 4, four of five witnesses are decommissioned behind a partition, and keep running.
+func TestKnownIssueUnawareDecommissionedWitnessesProveAnImage(t *testing.T) {
+	m := newBootModel(5)
+	m.runBootAfterDecommission(4, true, false)
+	knownissue.RequireSymptom(t, m.hasLostWrite, "decommissioned witnesses confirm an old metadata disk before finalization")
 }
 
 // Two witnesses of the previous release start with disks that had failed before the second boot, which the third has missed.
