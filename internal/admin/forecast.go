@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"net"
+	"slices"
 	"sort"
 
 	"github.com/rangestore/rangestore/internal/object"
@@ -33,7 +34,12 @@ func makeForecast(cluster *pb.ClusterStatus) *Forecast {
 	if forecast.SurvivesDomainLoss {
 		domainLimit = int64(code.ParityCount)
 	}
-	slotSize := computeSlotSize(listWritableBytes(cluster.Nodes), shardCount, domainLimit)
+	slotSize := computeSlotSize(listWritableBytes(cluster.Nodes, pb.NodeState_NODE_STATE_ACTIVE), shardCount, domainLimit)
+	if slotSize == 0 && code.DataCount == 1 {
+		// Copies also go to nodes that are not active, if the others are too few.
+		slotSize = computeSlotSize(listWritableBytes(cluster.Nodes,
+			pb.NodeState_NODE_STATE_ACTIVE, pb.NodeState_NODE_STATE_DRAINING, pb.NodeState_NODE_STATE_DECOMMISSIONING), shardCount, domainLimit)
+	}
 	forecast.UsableBytes = slotSize * int64(code.DataCount)
 	if growth := cluster.GetDailyGrowthBytes(); growth > 0 {
 		forecast.DaysUntilFull = new(float64(slotSize*shardCount) / float64(growth))
@@ -41,9 +47,9 @@ func makeForecast(cluster *pb.ClusterStatus) *Forecast {
 	return forecast
 }
 
-// listWritableBytes returns what clients can still write to each active node, by failure domain. Disks that share a file
+// listWritableBytes returns what clients can still write to each live node in states, by failure domain. Disks that share a file
 // system get equal parts of it.
-func listWritableBytes(nodes []*pb.NodeStatus) map[string][]int64 {
+func listWritableBytes(nodes []*pb.NodeStatus, states ...pb.NodeState) map[string][]int64 {
 	getFileSystem := func(node *pb.NodeStatus, disk *pb.DiskReport) fileSystem {
 		host, _, _ := net.SplitHostPort(node.Report.Address) // A node advertises only a valid address.
 		return fileSystem{host, disk.Device}
@@ -51,7 +57,8 @@ func listWritableBytes(nodes []*pb.NodeStatus) map[string][]int64 {
 	var active []*pb.NodeStatus
 	sharerCounts := map[fileSystem]int64{}
 	for _, node := range nodes {
-		if node.Report.Role == pb.NodeRole_NODE_ROLE_STORAGE && node.State == pb.NodeState_NODE_STATE_ACTIVE && node.IsLive {
+		if node.Report.Role == pb.NodeRole_NODE_ROLE_STORAGE && slices.Contains(states, node.State) && node.IsLive &&
+			node.Reachability.GetState() != pb.Reachability_STATE_UNREACHABLE {
 			active = append(active, node)
 			for _, disk := range node.Report.Disks {
 				if disk.Device != 0 && !disk.IsFailed {

@@ -55,3 +55,10 @@ func TestDaysUntilFullNeedGrowth(t *testing.T) {
 	status.DailyGrowthBytes = new(int64(-1))
 	require.Nil(t, makeForecast(status).DaysUntilFull)
 }
+
+func TestCopiesFitOnADrainingNodeThatTheyNeed(t *testing.T) {
+	status := makeForecastStatus(1, 1000, 1000, 1000)
+	status.Volumes.NewChunkCode = &pb.RedundancyCode{DataCount: 1, ParityCount: 2}
+	status.Nodes[0].State = pb.NodeState_NODE_STATE_DRAINING
+	require.EqualValues(t, 1000, makeForecast(status).UsableBytes)
+}

@@ -60,6 +60,8 @@ type disk struct {
 	unscrubbedCount atomic.Int64
 
 	monitorRoundCount atomic.Int64
+	// monitorStall is the time.Duration for which the watchdog has seen no round end.
+	monitorStall atomic.Int64
 	// identityFileMutex serializes the writers of the identity files. identityMutex is never held during I/O.
 	identityFileMutex, identityMutex sync.Mutex
 	identity                         diskIdentity
@@ -185,6 +187,10 @@ func (d *disk) getReport() *pb.DiskReport {
 	report.CapacityBytes, report.AvailableBytes = d.getSpace()
 	if !report.IsFailed {
 		report.Syncs = d.store.GetSyncTotals()
+		// Only the monitor touches an idle disk.
+		if stall := time.Duration(d.monitorStall.Load()); stall >= object.DiskStallTime {
+			report.Syncs.RunningUs = max(report.Syncs.RunningUs, stall.Microseconds())
+		}
 		summary := d.store.GetSummary()
 		report.StoredBytes, report.ArchiveBytes, report.OpenVolumeIds = summary.StoredBytes, summary.ArchiveBytes, summary.OpenVolumeIDs
 		report.DamagedVolumeIds = summary.DamagedVolumeIDs[:min(len(summary.DamagedVolumeIDs), maxReportedDamage)]
@@ -223,6 +229,7 @@ func (d *disk) runWatchdog(ctx context.Context) {
 		if roundCount := d.monitorRoundCount.Load(); roundCount != lastRoundCount {
 			stalledMonitorChecks, lastRoundCount = 0, roundCount
 		}
+		d.monitorStall.Store(int64(monitorInterval) * int64(stalledMonitorChecks))
 		if stalledChecks := max(stalledCommitChecks, stalledMonitorChecks); stalledChecks > maxStalledChecks {
 			_ = d.store.FailDisk(fmt.Errorf("an operation has not finished for %v", monitorInterval*time.Duration(stalledChecks)))
 		}

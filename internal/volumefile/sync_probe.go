@@ -8,7 +8,7 @@ import (
 )
 
 // GetSyncTotals returns the totals of the batches and probes since Open.
-func (s *Store) GetSyncTotals() *pb.SyncTotals { return s.syncs.GetTotals(s.GetCommitAge()) }
+func (s *Store) GetSyncTotals() *pb.SyncTotals { return s.syncs.GetTotals(s.GetWriteAge()) }
 
 // ProbeSync measures a disk that gets no writes: it syncs one block to a temporary file at path, as a batch would.
 func (s *Store) ProbeSync(path string) error {

@@ -354,6 +354,11 @@ func (l *checkList) checkNode(node *pb.NodeStatus, topology *rangeplanner.Topolo
 
 func (l *checkList) checkDisk(report *pb.NodeReport, disk *pb.DiskReport) {
 	nodeName := report.Name
+	if report.Role == pb.NodeRole_NODE_ROLE_STORAGE && object.IsDiskStalled(disk) {
+		l.addFinding(CodeNodesUnreachable, 1, "%s: disk %s has not finished an operation for %v",
+			nodeName, disk.Path, clock.ConvertMicroseconds(disk.Syncs.RunningUs).Truncate(time.Second))
+		l.isDegraded = true
+	}
 	switch fillPercent := 100 * (disk.CapacityBytes - disk.AvailableBytes) / max(1, disk.CapacityBytes); {
 	case disk.IsFailed:
 		l.addFinding(CodeDisksFailed, 1, "%s: %s", nodeName, disk.Path)

@@ -3,10 +3,12 @@ package nodes
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/starvation"
 )
@@ -137,7 +139,8 @@ func IsUnreachable(node *pb.NodeStatus) bool {
 }
 
 // HasCurrentEvidence reports whether the live node has sent a heartbeat within maxAge and, if it is a storage node,
-// has answered a call that began within maxAge or is known to be unreachable.
+// has answered a call that began within maxAge or is known to be unreachable. Each of its disks must have finished the operations
+// that began before that time, or be known to hang.
 func HasCurrentEvidence(node *pb.NodeStatus, maxAge time.Duration) bool {
 	if !node.HasReported || clock.ConvertMicroseconds(node.SilenceUs) >= maxAge {
 		return false
@@ -145,6 +148,9 @@ func HasCurrentEvidence(node *pb.NodeStatus, maxAge time.Duration) bool {
 	if node.Report.Role != pb.NodeRole_NODE_ROLE_STORAGE || IsUnreachable(node) {
 		return true
 	}
-	return node.Reachability.GetState() == pb.Reachability_STATE_REACHABLE &&
+	mayHang := func(disk *pb.DiskReport) bool {
+		return clock.ConvertMicroseconds(node.SilenceUs+disk.Syncs.GetRunningUs()) >= maxAge && !object.IsDiskStalled(disk)
+	}
+	return node.Reachability.GetState() == pb.Reachability_STATE_REACHABLE && !slices.ContainsFunc(node.Report.Disks, mayHang) &&
 		clock.ConvertMicroseconds(node.Reachability.AnswerAgeUs) < maxAge
 }

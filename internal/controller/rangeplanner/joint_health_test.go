@@ -22,3 +22,12 @@ func TestJointConfigurationWithALostVoterIsUnderReplicated(t *testing.T) {
 	lost.Role, added.Role = pb.ReplicaRole_REPLICA_ROLE_LEARNER, pb.ReplicaRole_REPLICA_ROLE_VOTER
 	require.True(t, s.getTopology().AssessRange(s.ranges[0]).IsFullyReplicated)
 }
+
+func TestRangeThatStillNeedsItsFirstVoterIsUnderReplicated(t *testing.T) {
+	s := newSimulation(t, 10, 3, 1)
+	replicas := s.ranges[0].Location.Range.Replicas
+	replicas[1].Role, replicas[2].Role = pb.ReplicaRole_REPLICA_ROLE_INCOMING_VOTER, pb.ReplicaRole_REPLICA_ROLE_INCOMING_VOTER
+	health := s.getTopology().AssessRange(s.ranges[0])
+	require.False(t, health.IsFullyReplicated)
+	require.Equal(t, []string{"a change of its voters still needs a quorum of the former 1"}, health.Causes)
+}

@@ -177,7 +177,10 @@ func (t *Topology) AssessRange(report *pb.RangeReport, stoppedStoreIDs ...uint64
 	}
 	health.SpareCount = max(0, min(outgoing.usable-outgoing.total/2, incoming.usable-incoming.total/2)-1)
 	health.HasQuorum = 2*outgoing.usable > outgoing.total && 2*incoming.usable > incoming.total
-	health.IsFullyReplicated = currentCount >= requiredCount && outgoing.usable >= min(outgoing.total, requiredCount)
+	health.IsFullyReplicated = currentCount >= requiredCount && health.HasQuorum && health.SpareCount >= (requiredCount-1)/2
+	if !health.IsFullyReplicated && len(health.Causes) == 0 {
+		health.Causes = append(health.Causes, fmt.Sprintf("a change of its voters still needs a quorum of the former %d", outgoing.total))
+	}
 	return health
 }
 

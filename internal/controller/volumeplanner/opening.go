@@ -3,7 +3,6 @@ package volumeplanner
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -15,20 +14,24 @@ import (
 
 // listPoolCandidates returns the nodes on which a volume of a pool may open. Coded volumes use only
 // active nodes, since a narrower code or copies are as safe.
-func (a *allocator) listPoolCandidates(kind poolKind, excluded map[*node]bool) []*node {
+func (s *state) listPoolCandidates(kind poolKind, excluded map[*node]bool) []*node {
 	if kind.getLayout() == poolCoded {
-		return filterNodes(a.listPoolNodes(kind, excluded), (*node).isActive)
+		return filterNodes(s.listPoolNodes(kind, excluded), (*node).isActive)
 	}
-	return a.listPoolNodes(kind, excluded)
+	return s.listPoolNodes(kind, excluded)
 }
 
 func (a *allocator) canOpen(kind poolKind, candidates []*node) bool {
-	dataCount, memberCount := a.getShape(kind)
-	if kind.getLayout() == poolCoded && (!a.isCodingEnabled() ||
-		a.eligibleCounts.CanPlace(memberCount, memberCount-dataCount) && a.getDomainLimit(kind, candidates) == noDomainLimit) {
+	return a.canPlaceVolume(kind, candidates) && a.openingCount < maxOpeningCount
+}
+
+func (s *state) canPlaceVolume(kind poolKind, candidates []*node) bool {
+	dataCount, memberCount := s.getShape(kind)
+	if kind.getLayout() == poolCoded && (!s.isCodingEnabled() ||
+		s.eligibleCounts.CanPlace(memberCount, memberCount-dataCount) && s.getDomainLimit(kind, candidates) == noDomainLimit) {
 		return false
 	}
-	return len(candidates) >= memberCount && a.openingCount < maxOpeningCount
+	return len(candidates) >= memberCount
 }
 
 // getPoolTarget returns the pool size that gives a node as many open members as there are copies,
@@ -228,24 +231,4 @@ func (n *node) countHomeVolumes(kind poolKind) (homeCount int) {
 		}
 	}
 	return homeCount
-}
-
-// describeWriteFailure returns why gateways get no volume for new chunks, or "".
-func (a *allocator) describeWriteFailure() string {
-	if !a.isLoaded || a.countNodes(conditionUnknown) > 0 {
-		return ""
-	}
-	usable := filterNodes(a.nodeList, func(n *node) bool { return slices.ContainsFunc(n.disks, (*disk).isReachable) })
-	isOpen := func(open *openVolume) bool { return open.record != nil }
-	switch liveCount := a.countNodes(conditionOnline); {
-	case liveCount < minCopyCount:
-		return fmt.Sprintf("too few storage nodes are live (%d, and a write needs %d)", liveCount, minCopyCount)
-	case len(usable) < minCopyCount:
-		return fmt.Sprintf("too few storage nodes have a usable disk (%d, and a write needs %d)", len(usable), minCopyCount)
-	case a.isOutOfSpace(nil), !a.isCodingEnabled() && a.isFreeSpaceLow():
-		return fmt.Sprintf("the storage disks are full (%d of %d nodes have space)", len(filterNodes(usable, (*node).hasSpace)), len(usable))
-	case a.openErr != nil && !slices.ContainsFunc(a.pools[poolReplicated], isOpen) && !slices.ContainsFunc(a.pools[poolReduced], isOpen):
-		return fmt.Sprintf("no volume can be opened (%v)", a.openErr)
-	}
-	return ""
 }

@@ -49,6 +49,8 @@ func (d *simulatedDisk) getUsedBytes() int64 {
 
 type simulatedNode struct {
 	schedulingDelay time.Duration
+	// writeAge is the age of the oldest unfinished write on each disk.
+	writeAge time.Duration
 
 	address, domain string
 	bootID          uint64
@@ -316,6 +318,7 @@ func (s *simulator) ListStorageNodes() (statuses []*pb.NodeStatus) {
 				SchedulingDelayUs: n.schedulingDelay.Microseconds()}
 			for _, id := range slices.Sorted(maps.Keys(n.disks)) {
 				report := &pb.DiskReport{DiskId: id, BootId: n.disks[id].bootID, CapacityBytes: simulatedCapacity, IsFailed: n.disks[id].isFailed}
+				report.Syncs = &pb.SyncTotals{RunningUs: n.writeAge.Microseconds()}
 				report.DamagedVolumeIds = n.disks[id].damagedVolumeIDs
 				for _, member := range n.disks[id].members {
 					report.StoredBytes += member.StoredBytes

@@ -34,8 +34,9 @@ func (p *Planner) GetStatus() *pb.VolumeStatus {
 		}
 		status.BlockingCause, status.DiskDrains = p.scheduler.getBlockingCause(), p.scheduler.listDrains()
 		status.ReencodingCount, status.ReencodedBytes = p.countPendingReencodings(), p.scheduler.reencodedBytes
-		status.WriteFailure, status.Redundancy = p.allocator.describeWriteFailure(), p.risks.getRedundancy()
-		status.NewChunkCode, status.IsDomainLossTolerated = p.describeNewChunks()
+		outlook := p.allocator.predictWrites(nil)
+		status.WriteFailure, status.Redundancy = p.allocator.describeWriteFailure(outlook), p.risks.getRedundancy()
+		status.NewChunkCode, status.IsDomainLossTolerated = outlook.code, outlook.isDomainLossTolerated
 		status.StoredCodes, status.Conversion = p.listStoredCodes(), p.scheduler.describeConversion()
 		isCounted := map[*volume]bool{}
 		for member, cause := range p.scheduler.keptMembers {
@@ -51,18 +52,6 @@ func (p *Planner) GetStatus() *pb.VolumeStatus {
 		}
 	})
 	return status
-}
-
-// describeNewChunks returns the code of new large chunks, and whether they survive the loss of a declared failure domain.
-func (s *state) describeNewChunks() (code *pb.RedundancyCode, isDomainLossTolerated bool) {
-	kind := poolReplicated
-	if s.isCodingEnabled() {
-		kind = poolCoded
-	}
-	dataCount, memberCount := s.getShape(kind)
-	parityCount := max(0, memberCount-dataCount)
-	return &pb.RedundancyCode{DataCount: uint32(dataCount), ParityCount: uint32(parityCount)},
-		s.declaredDomainCount > 1 && s.eligibleCounts.CanPlace(memberCount, parityCount)
 }
 
 func (s *scheduler) getBlockingCause() string {

@@ -9,21 +9,20 @@ import (
 )
 
 // CheckStop returns nil if the storage nodes at addresses can stop together for a while: all other members of their volumes
-// are usable, each volume keeps a spare member or loses only one, no volume needs one of their former members, and enough nodes
-// remain to accept writes. A volume that has no disk left does not depend on them.
+// are usable and answer, each volume keeps a spare member or loses only one, no volume needs one of their former members, and
+// the writes that succeed now still would. A volume that has no disk left does not depend on them.
 func (p *Planner) CheckStop(addresses ...string) error {
 	stopped := map[*node]bool{}
 	var disks []*disk
 	err := p.checkCluster(func() error {
-		takesWrites := false
 		for _, address := range addresses {
 			if n := p.nodes[address]; n != nil {
-				stopped[n], disks, takesWrites = true, append(disks, n.disks...), takesWrites || n.weight > 0
+				stopped[n], disks = true, append(disks, n.disks...)
 			}
 		}
-		if count := len(p.listWritableNodes(stopped)); count < minCopyCount && takesWrites {
-			return object.NewError(object.Conflict, "writes need %d storage nodes, and %d would remain without %s",
-				minCopyCount, count, strings.Join(addresses, ", "))
+		before, after := p.allocator.predictWrites(nil), p.allocator.predictWrites(stopped)
+		if after.failure != "" && before.failure == "" || after.refusesSmallChunks && !before.refusesSmallChunks {
+			return object.NewError(object.Conflict, "writes would fail without %s, because %s", strings.Join(addresses, ", "), after.failure)
 		}
 		return nil
 	})
@@ -45,9 +44,15 @@ func (s *state) checkDiskStop(d *disk, stopped map[*node]bool) error {
 	for _, v := range d.volumes {
 		assessment, requiredCount := v.assessState(), s.getRequiredSlotCount(v)
 		slots := v.selectSlots(func(held *disk) bool { return held != nil && stopped[held.node] })
+		stalledSlots := v.selectSlots((*disk).isStalled) &^ slots
+		assessment.Usable &^= stalledSlots
 		if !assessment.MayStopMembers(slots, requiredCount, int(v.dataCount)) && slices.ContainsFunc(v.disks, (*disk).mayServeAgain) {
-			return object.NewError(object.Conflict, "volume %d would have %d of %d members without %s",
-				v.id, (assessment.Usable &^ slots).GetCount(), requiredCount, d.node.address)
+			stall := ""
+			for slot := range stalledSlots.ListSlots() {
+				stall = ", because a disk of " + v.disks[slot].node.address + " hangs"
+			}
+			return object.NewError(object.Conflict, "volume %d would have %d of %d members without %s%s",
+				v.id, (assessment.Usable &^ slots).GetCount(), requiredCount, d.node.address, stall)
 		}
 	}
 	for id, member := range d.staleMembers {
