@@ -13,8 +13,9 @@ import (
 const (
 	// sequencesPerRecovery exceeds what a range allocates between two recoveries. The first sequence of a recovered range
 	// follows from the recovery's number, because two recoveries may start from the same archived state.
-	sequencesPerRecovery    = 1 << 44
-	maxInspectedBucketCount = 4096
+	sequencesPerRecovery = 1 << 44
+	// MaxInspectedBucketCount is the size of a page of InspectRange, in every release.
+	MaxInspectedBucketCount = 4096
 )
 
 // GetRecoverySequence returns a sequence above all that any range had allocated before the recovery with epoch.
@@ -117,7 +118,7 @@ func (r *reader) inspectRange(key keys.RangeKey, request *pb.InspectRange) *pb.R
 		key = bucketKey
 	}
 	for r.span.Contains(key) && r.err == nil {
-		if count := len(page.Copies); count == maxInspectedBucketCount || count == 1 && request.IncludesLifecycle {
+		if count := len(page.Copies); count == MaxInspectedBucketCount || count == 1 && request.IncludesLifecycle {
 			page.NextKey = key
 			break
 		}

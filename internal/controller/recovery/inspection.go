@@ -12,6 +12,7 @@ import (
 	"github.com/rangestore/rangestore/internal/controller/buckets"
 	"github.com/rangestore/rangestore/internal/controller/directory"
 	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/objectstate"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -26,7 +27,7 @@ type clusterInspection struct {
 	formatVersion clusterversion.Version
 	// quarantineEndUptime is the highest of any object range.
 	quarantineEndUptime int64
-	// ranges are the object ranges in key order.
+	// ranges are the pages of the object ranges in key order.
 	ranges  []inspectedRange
 	buckets map[uint64]*buckets.Copies
 }
@@ -36,6 +37,22 @@ type inspectedRange struct {
 	// recovery may be nil.
 	recovery      *pb.RangeRecovery
 	hasQuarantine bool
+	// isContinued means that the page is full, so the next one is taken to be of the same range.
+	isContinued bool
+}
+
+func countRanges(pages []inspectedRange) (rangeCount uint64) {
+	for _, page := range pages {
+		if !page.isContinued {
+			rangeCount++
+		}
+	}
+	return rangeCount
+}
+
+func isWithinBucket(boundary keys.RangeKey) bool {
+	_, objectKey, _ := boundary.ParseObjectKey()
+	return len(objectKey) > 0
 }
 
 func (i *clusterInspection) listRanges(isSelected func(*pb.RangeRecovery) bool) (selected []inspectedRange) {
@@ -53,11 +70,11 @@ func (i *clusterInspection) listRecountedRanges() (selected []inspectedRange) {
 	firstIndex, isAffected := 0, false
 	for index, inspected := range i.ranges {
 		isAffected = isAffected || inspected.recovery.GetIsUnreconciled()
-		if _, objectKey, _ := inspected.span.End.ParseObjectKey(); len(objectKey) > 0 {
+		if inspected.isContinued || isWithinBucket(inspected.span.End) {
 			continue
 		}
-		if isAffected && index > firstIndex {
-			selected = append(selected, i.ranges[firstIndex:index+1]...)
+		if run := i.ranges[firstIndex : index+1]; isAffected && countRanges(run) > 1 {
+			selected = append(selected, run...)
 		}
 		firstIndex, isAffected = index+1, false
 	}
@@ -92,7 +109,8 @@ func (r *Reconciler) inspectCluster() *clusterInspection {
 
 func (i *clusterInspection) addPage(span keys.Span, page *pb.RangeInspection) {
 	hasQuarantine := page.QuarantineEndUptimeUs != 0 || page.Recovery != nil && !page.Recovery.IsQuarantineEnded
-	i.epoch, i.ranges = max(i.epoch, page.Recovery.GetEpoch()), append(i.ranges, inspectedRange{span, page.Recovery, hasQuarantine})
+	isContinued := len(page.Copies) == objectstate.MaxInspectedBucketCount && !isWithinBucket(span.End)
+	i.epoch, i.ranges = max(i.epoch, page.Recovery.GetEpoch()), append(i.ranges, inspectedRange{span, page.Recovery, hasQuarantine, isContinued})
 	i.quarantineEndUptime = max(i.quarantineEndUptime, page.QuarantineEndUptimeUs)
 	i.formatVersion = max(i.formatVersion, page.FormatVersion)
 	if page.Sample.GetUptimeUs() > i.newestSample.GetUptimeUs() {

@@ -22,14 +22,14 @@ func (r *Reconciler) EndQuarantine(ctx context.Context) (*pb.Reconciliation, err
 		}
 		if held := inspection.listRanges((*pb.RangeRecovery).GetHoldsDeletions); len(held) > 0 {
 			return nil, object.NewError(object.InvalidRequest,
-				"%d recovered ranges hold their deletions; check the data, and run `rangestore range resume-deletions` first", len(held))
+				"%d recovered ranges hold their deletions; check the data, and run `rangestore range resume-deletions` first", countRanges(held))
 		}
 		quarantined := slices.DeleteFunc(inspection.ranges, func(inspected inspectedRange) bool { return !inspected.hasQuarantine })
-		r.term.LogAudit("quarantine ended", "range_count", len(quarantined), "quarantined_bytes", r.getVolumeStatus().GetQuarantinedBytes())
+		r.term.LogAudit("quarantine ended", "range_count", countRanges(quarantined), "quarantined_bytes", r.getVolumeStatus().GetQuarantinedBytes())
 		err := r.proposeToRanges(quarantined, func(rebuilt *pb.RangeRecovery) *pb.Command {
 			request := &pb.EndQuarantine{Epoch: rebuilt.GetEpoch(), EndUptimeUs: inspection.quarantineEndUptime}
 			return &pb.Command{RequiredVersion: clusterversion.Version5, Operation: &pb.Command_EndQuarantine{EndQuarantine: request}}
 		})
-		return &pb.Reconciliation{QuarantinedRangeCount: uint64(len(quarantined))}, err
+		return &pb.Reconciliation{QuarantinedRangeCount: countRanges(quarantined)}, err
 	})
 }

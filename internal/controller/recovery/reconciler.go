@@ -133,7 +133,7 @@ func (r *Reconciler) NeedsReconciliation() bool {
 // ReconcileCluster runs one pass, which continues if ctx ends.
 func (r *Reconciler) ReconcileCluster(ctx context.Context) (*pb.Reconciliation, error) {
 	return r.runInspectedPass(ctx, func(inspection *clusterInspection) (*pb.Reconciliation, error) {
-		result := &pb.Reconciliation{HeldRangeCount: uint64(len(inspection.listRanges((*pb.RangeRecovery).GetHoldsDeletions)))}
+		result := &pb.Reconciliation{HeldRangeCount: countRanges(inspection.listRanges((*pb.RangeRecovery).GetHoldsDeletions))}
 		if err := r.resolveDifferences(inspection); err != nil {
 			result.PendingCause = err.Error()
 		}
@@ -301,7 +301,7 @@ func (r *Reconciler) ResumeDeletions(ctx context.Context) (*pb.Reconciliation, e
 			return nil, object.NewError(object.InvalidRequest, "the reconciliation of the recovered ranges is not finished: %v", err)
 		}
 		held := inspection.listRanges((*pb.RangeRecovery).GetHoldsDeletions)
-		r.term.LogAudit("deletions resumed", "range_count", len(held))
+		r.term.LogAudit("deletions resumed", "range_count", countRanges(held))
 		err := r.proposeToRanges(held, func(rebuilt *pb.RangeRecovery) *pb.Command {
 			return &pb.Command{Operation: &pb.Command_ResumeDeletions{ResumeDeletions: rebuilt.GetEpoch()}}
 		})
@@ -309,6 +309,6 @@ func (r *Reconciler) ResumeDeletions(ctx context.Context) (*pb.Reconciliation, e
 			operation := &pb.SystemCommand_DeleteFindings{DeleteFindings: r.term.GetState().Recovery.GetEpoch()}
 			_, err = r.term.ProposeCommand(&pb.SystemCommand{Operation: operation})
 		}
-		return &pb.Reconciliation{HeldRangeCount: uint64(len(held))}, err
+		return &pb.Reconciliation{HeldRangeCount: countRanges(held)}, err
 	})
 }
