@@ -7,14 +7,19 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
+	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/controller/directory"
 	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
 const (
 	bucketPageSize      = 1000
 	maxNamedBucketCount = 3
+	rangeReportTimeout  = 5 * time.Second
 )
 
 // Range is one entry of `rangestore range list --json`.
@@ -35,8 +40,12 @@ type Range struct {
 	RequestsPerSecond uint32   `json:"requests_per_second"`
 }
 
-// ListRanges describes the ranges that overlap span.
+// ListRanges describes the ranges that overlap span. It fails unless they cover span within rangeReportTimeout.
 func ListRanges(ctx context.Context, metadata Reader, span keys.Span) ([]Range, error) {
+	reports, err := waitForRangeReports(ctx, metadata, span)
+	if err != nil {
+		return nil, err
+	}
 	status, err := GetStatus(ctx, metadata)
 	if err != nil {
 		return nil, err
@@ -54,7 +63,6 @@ func ListRanges(ctx context.Context, metadata Reader, span keys.Span) ([]Range, 
 	if err != nil {
 		return nil, err
 	}
-	reports, err := listRangeReports(ctx, metadata, span)
 	ranges := make([]Range, 0, len(reports))
 	for _, report := range reports {
 		descriptor := report.Location.Range
@@ -70,9 +78,30 @@ func ListRanges(ctx context.Context, metadata Reader, span keys.Span) ([]Range, 
 		}
 		ranges = append(ranges, entry)
 	}
-	return ranges, err
+	return ranges, nil
 }
 
+// waitForRangeReports waits for a new controller, which learns of the ranges from the next heartbeats.
+func waitForRangeReports(ctx context.Context, metadata Reader, span keys.Span) ([]*pb.RangeReport, error) {
+	for deadline := time.Now().Add(rangeReportTimeout); ; {
+		reports, err := listRangeReports(ctx, metadata, span)
+		if err != nil {
+			return nil, err
+		}
+		gaps := directory.FindGaps(reports)
+		index := slices.IndexFunc(gaps, span.Overlaps)
+		if index < 0 {
+			return reports, nil
+		}
+		if time.Now().After(deadline) || clock.WaitForDuration(ctx, ReconnectInterval) != nil {
+			return nil, object.NewError(object.ServiceUnavailable,
+				"no metadata node has reported the range of key %v to the controller; `rangestore status` names the cause",
+				slices.MaxFunc([]keys.RangeKey{gaps[index].Start, span.Start}, func(a, b keys.RangeKey) int { return bytes.Compare(a, b) }))
+		}
+	}
+}
+
+// listRangeReports omits the ranges that the controller does not know.
 func listRangeReports(ctx context.Context, metadata Reader, span keys.Span) (reports []*pb.RangeReport, err error) {
 	for key := span.Start; len(key) > 0 && bytes.Compare(key, span.End) < 0; {
 		response, err := metadata.CallController(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_ListRanges{ListRanges: &pb.ListRanges{Key: key}}})
