@@ -63,6 +63,8 @@ type testCluster struct {
 	interceptObject    atomic.Pointer[func(keys.RangeKey, *pb.Command) error]
 	failsObjectQueries atomic.Bool
 	isArchiveStalled   atomic.Bool
+	// partitionedReaders has the addresses of the storage nodes that can read every range.
+	partitionedReaders sync.Map
 	fakeListeners
 	// interceptSystem may change each command of the system range. It runs with the mutex.
 	interceptSystem atomic.Pointer[func(*pb.SystemCommand)]
@@ -152,7 +154,7 @@ func newUninitializedCluster(t *testing.T, storedCommands ...*pb.SystemCommand) 
 			return keys.SpaceObject.GetSpan().End, c.waitUntilArchived(ctx, nil)
 		}
 		node.controller.surveyStore = c.surveyStore
-		node.controller.probeNode = c.probeNode
+		node.controller.probeNode, node.controller.probeRanges = c.probeNode, c.probeRanges
 		node.controller.changeRange = func(context.Context, string, *pb.ChangeRangeRequest) error { return errors.ErrUnsupported }
 		node.controller.newVolumePlanner = func(*controllerTerm, *pb.ClusterRecovery) volumePlanner { return emptyVolumePlanner{} }
 		c.nodes = append(c.nodes, node)

@@ -19,6 +19,7 @@ import (
 	"github.com/rangestore/rangestore/internal/metadataclient"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/rangeprobe"
 	"github.com/rangestore/rangestore/internal/replica"
 	"github.com/rangestore/rangestore/internal/rpc"
 	"github.com/rangestore/rangestore/internal/slownode"
@@ -83,6 +84,7 @@ type Controller struct {
 	surveyStore       func(ctx context.Context, address string) (*pb.StoreInventory, error)
 	archiveRange      func(context.Context, keys.RangeKey) (endKey keys.RangeKey, err error)
 	probeNode         func(ctx context.Context, address string) (bootID uint64, err error)
+	probeRanges       func(context.Context, string, *pb.RangeProbeRequest) (*pb.RangeProbeResponse, error)
 	newVolumePlanner  func(*controllerTerm, *pb.ClusterRecovery) volumePlanner
 
 	grantLease             func(context.Context, string, *pb.TierLeaseRequest) (*pb.TierLease, error)
@@ -112,6 +114,11 @@ func New(options Options) *Controller {
 		},
 		probeNode: func(ctx context.Context, address string) (uint64, error) {
 			return slownode.ProbeAddress(ctx, options.Client, address)
+		},
+		probeRanges: func(ctx context.Context, address string, request *pb.RangeProbeRequest) (*pb.RangeProbeResponse, error) {
+			ctx, cancel := context.WithTimeout(ctx, rangeprobe.CallTimeout)
+			defer cancel()
+			return rangeprobe.Method.Call(ctx, options.Client, address, request)
 		},
 		newVolumePlanner: func(t *controllerTerm, recovery *pb.ClusterRecovery) volumePlanner {
 			return newVolumePlanner(options, t, recovery)

@@ -191,7 +191,7 @@ func (t *controllerTerm) createServices(clusterRecovery *pb.ClusterRecovery) {
 	t.health = health.New(health.Options{
 		Term: t.term, Clock: t.clock, Nodes: t.nodes, Timeline: t.timeline, Lease: t.lease, Keyring: t.keyring,
 		Reconciler: t.reconciler, NodeStates: t.nodeStates, SlowNodes: t.slowNodes, Ranges: t.ranges,
-		Sites: t.sites, Volumes: t.volumes, GetTopology: t.getTopology, Witnesses: t.witnesses,
+		Sites: t.sites, Volumes: t.volumes, GetTopology: t.getTopology, Witnesses: t.witnesses, ProbeRanges: t.probeRanges,
 	})
 }
 
@@ -232,6 +232,7 @@ func (t *controllerTerm) runPlanners() {
 		t.term.StartTask(t.sites.Run)
 	}
 	t.term.StartTask(t.runNodeMaintenance)
+	t.term.StartTask(t.health.RunRangeProbes)
 	t.term.StartTask(func() { t.keys.RunDataKeyRenewal(t.logger) })
 	t.term.StartTask(t.witnesses.Run)
 	t.term.StartTask(t.accounts.RunMonitor)

@@ -14,6 +14,7 @@ import (
 	"github.com/rangestore/rangestore/internal/metadata"
 	"github.com/rangestore/rangestore/internal/metadataclient"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/rangeprobe"
 	"github.com/rangestore/rangestore/internal/slownode"
 )
 
@@ -32,6 +33,9 @@ func (n *Node) startContactExchange(locateSystemRange func() *pb.RangeLocation) 
 	if n.server != nil {
 		recovery.RegisterDescription(n.server, n.describeNode)
 		metadata.RegisterTimeGrants(n.server, n.member.GrantTime)
+	}
+	if n.role == pb.NodeRole_NODE_ROLE_STORAGE {
+		rangeprobe.RegisterHandler(n.server, n.client, n.metadata)
 	}
 	if n.role != pb.NodeRole_NODE_ROLE_METADATA {
 		n.startWorker(func(ctx context.Context) {

@@ -458,9 +458,12 @@ type VolumeStatus struct {
 	// The coded volumes of object bytes, without those that a conversion has emptied in this term.
 	StoredCodes []*CodeUsage `protobuf:"bytes,627,rep,name=stored_codes,json=storedCodes,proto3" json:"stored_codes,omitempty"`
 	// Present while Settings.conversion is.
-	Conversion    *ConversionProgress `protobuf:"bytes,628,opt,name=conversion,proto3" json:"conversion,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Conversion *ConversionProgress `protobuf:"bytes,628,opt,name=conversion,proto3" json:"conversion,omitempty"`
+	// The part of degraded_count that waits for a reference scan, and what that scan does or waits for.
+	ScanWaitingCount uint64 `protobuf:"varint,518,opt,name=scan_waiting_count,json=scanWaitingCount,proto3" json:"scan_waiting_count,omitempty"`
+	ScanProgress     string `protobuf:"bytes,519,opt,name=scan_progress,json=scanProgress,proto3" json:"scan_progress,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *VolumeStatus) Reset() {
@@ -673,6 +676,20 @@ func (x *VolumeStatus) GetConversion() *ConversionProgress {
 		return x.Conversion
 	}
 	return nil
+}
+
+func (x *VolumeStatus) GetScanWaitingCount() uint64 {
+	if x != nil {
+		return x.ScanWaitingCount
+	}
+	return 0
+}
+
+func (x *VolumeStatus) GetScanProgress() string {
+	if x != nil {
+		return x.ScanProgress
+	}
+	return ""
 }
 
 // DiskDrain is the progress of a disk whose members are moving away.
@@ -966,7 +983,7 @@ const file_volume_control_proto_rawDesc = "" +
 	"\x04path\x18\x02 \x01(\tR\x04path\"|\n" +
 	"\x15VolumeControlResponse\x12:\n" +
 	"\fopen_volumes\x18\x01 \x01(\v2\x17.rangestore.OpenVolumesR\vopenVolumes\x12'\n" +
-	"\x0fis_disk_rebuilt\x18\x8a\x05 \x01(\bR\risDiskRebuilt\"\x8b\n" +
+	"\x0fis_disk_rebuilt\x18\x8a\x05 \x01(\bR\risDiskRebuilt\"\xe0\n" +
 	"\n" +
 	"\fVolumeStatus\x12\x1b\n" +
 	"\tis_loaded\x18\x01 \x01(\bR\bisLoaded\x12!\n" +
@@ -1002,7 +1019,9 @@ const file_volume_control_proto_rawDesc = "" +
 	"\fstored_codes\x18\xf3\x04 \x03(\v2\x15.rangestore.CodeUsageR\vstoredCodes\x12?\n" +
 	"\n" +
 	"conversion\x18\xf4\x04 \x01(\v2\x1e.rangestore.ConversionProgressR\n" +
-	"conversion\x1a?\n" +
+	"conversion\x12-\n" +
+	"\x12scan_waiting_count\x18\x86\x04 \x01(\x04R\x10scanWaitingCount\x12$\n" +
+	"\rscan_progress\x18\x87\x04 \x01(\tR\fscanProgress\x1a?\n" +
 	"\x11MemberCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa0\x01\n" +

@@ -207,6 +207,8 @@ func (m *VolumeStatus) CloneVT() *VolumeStatus {
 	r.NewChunkCode = m.NewChunkCode.CloneVT()
 	r.IsDomainLossTolerated = m.IsDomainLossTolerated
 	r.Conversion = m.Conversion.CloneVT()
+	r.ScanWaitingCount = m.ScanWaitingCount
+	r.ScanProgress = m.ScanProgress
 	if rhs := m.MemberCounts; rhs != nil {
 		tmpContainer := make(map[string]uint64, len(rhs))
 		for k, v := range rhs {
@@ -677,6 +679,12 @@ func (this *VolumeStatus) EqualVT(that *VolumeStatus) bool {
 		return false
 	}
 	if !this.Redundancy.EqualVT(that.Redundancy) {
+		return false
+	}
+	if this.ScanWaitingCount != that.ScanWaitingCount {
+		return false
+	}
+	if this.ScanProgress != that.ScanProgress {
 		return false
 	}
 	if !this.NewChunkCode.EqualVT(that.NewChunkCode) {
@@ -1314,6 +1322,22 @@ func (m *VolumeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x27
 		i--
 		dAtA[i] = 0x8a
+	}
+	if len(m.ScanProgress) > 0 {
+		i -= len(m.ScanProgress)
+		copy(dAtA[i:], m.ScanProgress)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ScanProgress)))
+		i--
+		dAtA[i] = 0x20
+		i--
+		dAtA[i] = 0xba
+	}
+	if m.ScanWaitingCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ScanWaitingCount))
+		i--
+		dAtA[i] = 0x20
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.Redundancy != nil {
 		size, err := m.Redundancy.MarshalToSizedBufferVT(dAtA[:i])
@@ -1953,6 +1977,13 @@ func (m *VolumeStatus) SizeVT() (n int) {
 	}
 	if m.Redundancy != nil {
 		l = m.Redundancy.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ScanWaitingCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ScanWaitingCount))
+	}
+	l = len(m.ScanProgress)
+	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.NewChunkCode != nil {
@@ -3656,6 +3687,57 @@ func (m *VolumeStatus) UnmarshalVT(dAtA []byte) error {
 			if err := m.Redundancy.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 518:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ScanWaitingCount", wireType)
+			}
+			m.ScanWaitingCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ScanWaitingCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 519:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ScanProgress", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ScanProgress = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		case 625:
 			if wireType != 2 {

@@ -10,7 +10,6 @@ import (
 
 	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/clustertime"
-	"github.com/rangestore/rangestore/internal/controller/directory"
 	"github.com/rangestore/rangestore/internal/controller/rangeplanner"
 	"github.com/rangestore/rangestore/internal/controller/term"
 	"github.com/rangestore/rangestore/internal/controller/timeline"
@@ -30,6 +29,7 @@ const (
 	CodeRangesUnavailable     = "ranges_unavailable"
 	CodeRangesElecting        = "ranges_electing"
 	CodeRangesUnreported      = "ranges_unreported"
+	CodeRangesPartitioned     = "ranges_partitioned"
 	CodeRangesUnderReplicated = "ranges_under_replicated"
 	CodeReplicasRecovering    = "replicas_recovering"
 	CodeReplicasDamaged       = "replicas_damaged"
@@ -88,6 +88,8 @@ func getCheckDefinition(code string) checkDefinition {
 			"This ends within seconds."},
 		CodeRangesUnreported: {warning, true, "Key spans that no metadata node has reported",
 			"This ends within seconds after a split or a controller failover. Otherwise start the dead metadata nodes. " + witness.RemedyRecover},
+		CodeRangesPartitioned: {warning, true, "Ranges that serve requests, but whose metadata nodes the controller does not hear",
+			"Restore the network between the metadata nodes. Leave the silent ones running, and do not decommission or erase them."},
 		CodeRangesUnderReplicated: {warning, true, "Ranges with too few current replicas",
 			"Start the silent nodes, or add metadata nodes, and leave the others running. Replicas are replaced automatically when a node is available."},
 		CodeReplicasRecovering: {warning, true, "Replicas in restart recovery",
@@ -109,8 +111,9 @@ func getCheckDefinition(code string) checkDefinition {
 			"Keep the other storage nodes running, and make state-dir on these nodes readable and writable. Their logs have the cause."},
 		CodeWritesFailing: {critical, false, "Causes for which new objects and parts are refused",
 			"Start or add storage nodes, replace failed disks, or add space, as the cause requires. Writes then resume by themselves."},
+		// checkVolumes sets the remedy by the cause.
 		CodeDataUnderReplicated: {warning, true, "Volumes with too few usable members",
-			"Start the dead storage nodes, or add storage nodes, and wait for the automatic repair."},
+			"Remove the named cause, or wait for the automatic repair."},
 		CodeRangesMisplaced: {warning, true, "Ranges that would lose their quorum with one failure domain",
 			"Start any dead metadata nodes, and wait: replicas move automatically."},
 		CodeDataMisplaced: {warning, true, "Volumes that would be unreadable without one failure domain",
@@ -189,6 +192,8 @@ type checkList struct {
 	isDegraded bool
 	// deadNodeNames has at most maxDetailCount entries.
 	deadNodeNames []string
+	// partitionedSpans serve storage nodes, whatever the heartbeats show.
+	partitionedSpans spanSet
 }
 
 func (l *checkList) addFinding(code string, count uint64, detailFormat string, arguments ...any) {
@@ -220,8 +225,12 @@ func (l *checkList) addRange(code string, report *pb.RangeReport, health rangepl
 }
 
 func (l *checkList) checkGaps(topology *rangeplanner.Topology) {
-	for _, gap := range directory.FindGaps(topology.Ranges) {
-		l.addFinding(CodeRangesUnreported, 1, "keys from %v to %v", gap.Start, gap.End)
+	for _, gap := range listGaps(topology.Ranges) {
+		code := CodeRangesUnreported
+		if l.partitionedSpans[makeSpanKey(gap.Start, gap.End)] {
+			code = CodeRangesPartitioned
+		}
+		l.addFinding(code, 1, "keys from %v to %v", gap.Start, gap.End)
 	}
 }
 
@@ -237,7 +246,11 @@ func (l *checkList) checkRanges(topology *rangeplanner.Topology, planner *rangep
 		case report.Suspension != pb.Suspension_SUSPENSION_NONE:
 			l.addSuspendedRange(report, nodes)
 		case planner.IsUnavailable(report, health):
-			l.addRange(CodeRangesUnavailable, report, health)
+			code, descriptor := CodeRangesUnavailable, report.Location.Range
+			if l.partitionedSpans[makeSpanKey(descriptor.StartKey, descriptor.EndKey)] {
+				code = CodeRangesPartitioned
+			}
+			l.addRange(code, report, health)
 		case !health.HasLeader:
 			l.addRange(CodeRangesElecting, report, health)
 		case !health.IsFullyReplicated:
@@ -274,7 +287,7 @@ func (l *checkList) checkLeaderSpace(nodes []*pb.NodeStatus, ranges []*pb.RangeR
 	}
 }
 
-func (l *checkList) checkVolumes(volumes *pb.VolumeStatus) {
+func (l *checkList) checkVolumes(volumes *pb.VolumeStatus, hasAbsentNodes bool) {
 	if !volumes.GetIsLoaded() {
 		l.addFinding(CodeControllerStarting, 1, "the volume records are not loaded")
 		return
@@ -291,10 +304,26 @@ func (l *checkList) checkVolumes(volumes *pb.VolumeStatus) {
 	if count := volumes.DegradedCount - volumes.MisplacedCount; count > 0 {
 		l.addFinding(CodeDataUnderReplicated, count, "%d of %d volumes, with %d repairs running",
 			count, volumes.VolumeCount, volumes.RunningRepairCount)
-		if volumes.BlockingCause != "" {
+		if volumes.BlockingCause != "" && volumes.BlockingCause != volumes.ScanProgress {
 			l.addFinding(CodeDataUnderReplicated, 0, "%s", volumes.BlockingCause)
 		}
+		var remedies []string
+		if hasAbsentNodes {
+			remedies = append(remedies, "Start the dead storage nodes, or add storage nodes, and wait for the automatic repair.")
+		} else if count > volumes.ScanWaitingCount {
+			remedies = append(remedies, "Wait for the automatic repair. If it is blocked, replace failed disks or add storage nodes, as the cause requires.")
+		}
+		if volumes.ScanWaitingCount > 0 {
+			l.addFinding(CodeDataUnderReplicated, 0, "%d volumes wait for their members to be verified; %s", volumes.ScanWaitingCount, volumes.ScanProgress)
+			remedies = append(remedies, "Wait for the reference scan, and end any delay that it names.")
+		}
+		l.byCode[CodeDataUnderReplicated].Remedy = strings.Join(remedies, " ")
 	}
+}
+
+func isAbsentStorageNode(node *pb.NodeStatus) bool {
+	return node.Report.Role == pb.NodeRole_NODE_ROLE_STORAGE && node.State != pb.NodeState_NODE_STATE_DECOMMISSIONED &&
+		(!node.IsLive || node.Reachability.GetState() == pb.Reachability_STATE_UNREACHABLE)
 }
 
 func (l *checkList) addDeadNode(node *pb.NodeStatus) {

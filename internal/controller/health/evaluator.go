@@ -1,6 +1,9 @@
 package health
 
 import (
+	"context"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/rangestore/rangestore/internal/clock"
@@ -19,6 +22,7 @@ import (
 type Term interface {
 	GetClusterID() uint64
 	GetClusterVersion() clusterversion.Version
+	GetContext() context.Context
 	GetState() *term.State
 	GetStoreID() uint64
 	ProposeCommand(command *pb.SystemCommand) (*pb.SystemResult, error)
@@ -54,6 +58,8 @@ type Options struct {
 	Volumes     VolumePlanner
 	Sites       Sites
 	GetTopology func() *rangeplanner.Topology
+	// ProbeRanges calls rangeprobe.Method.
+	ProbeRanges func(ctx context.Context, address string, request *pb.RangeProbeRequest) (*pb.RangeProbeResponse, error)
 }
 
 // Evaluator computes the cluster status, and whether a node is safe to stop.
@@ -72,8 +78,11 @@ type Evaluator struct {
 	volumes     VolumePlanner
 	sites       Sites
 	getTopology func() *rangeplanner.Topology
+	probeRanges func(context.Context, string, *pb.RangeProbeRequest) (*pb.RangeProbeResponse, error)
 
 	archive archiveMonitor
+	// partitionedSpans are those that storage nodes have read in the last round of RunRangeProbes, or nil before the first.
+	partitionedSpans atomic.Pointer[spanSet]
 }
 
 // New returns the Evaluator of one term.
@@ -93,6 +102,7 @@ func New(options Options) *Evaluator {
 		volumes:     options.Volumes,
 		sites:       options.Sites,
 		getTopology: options.GetTopology,
+		probeRanges: options.ProbeRanges,
 	}
 }
 
@@ -119,8 +129,11 @@ func (e *Evaluator) GetStatus() *pb.ClusterStatus {
 	localStoreID := e.term.GetStoreID()
 
 	var checks checkList
+	if spans := e.partitionedSpans.Load(); spans != nil {
+		checks.partitionedSpans = *spans
+	}
 	status.RangeRedundancy = checks.checkRanges(topology, e.ranges, status.Nodes)
-	checks.checkVolumes(status.Volumes)
+	checks.checkVolumes(status.Volumes, slices.ContainsFunc(status.Nodes, isAbsentStorageNode))
 	checks.checkTierLease(e.lease)
 	checks.addWitnessSetFinding(e.witnesses.CheckSet())
 	checks.checkLeaderSpace(status.Nodes, topology.Ranges)

@@ -9,6 +9,8 @@ import (
 // volumeRisk is one volume's term of riskTotals.
 type volumeRisk struct {
 	isCounted bool
+	// awaitsScan means that a reference scan is expected to give the volume more usable members.
+	awaitsScan bool
 	// spareCount is the number of usable members beyond those that a read needs.
 	spareCount uint8
 	// code is zero unless the volume counts in riskTotals.codeCounts.
@@ -21,13 +23,14 @@ type riskTotals struct {
 	// volumeCounts is indexed by volumeRisk.spareCount.
 	volumeCounts [64]int
 	// codeCounts has the coded object volumes that no conversion has emptied.
-	codeCounts    map[volumeCode]int
-	degradedBytes int64
+	codeCounts       map[volumeCode]int
+	degradedBytes    int64
+	scanWaitingCount int
 }
 
-func (t *riskTotals) updateVolume(v *volume, usable slotset.Set) {
+func (t *riskTotals) updateVolume(v *volume, usable slotset.Set, awaitsScan bool) {
 	t.addRisk(v.risk, -1)
-	v.risk = volumeRisk{isCounted: len(v.disks) > 0, spareCount: uint8(max(0, usable.GetCount()-int(v.dataCount)))}
+	v.risk = volumeRisk{isCounted: len(v.disks) > 0, awaitsScan: awaitsScan, spareCount: uint8(max(0, usable.GetCount()-int(v.dataCount)))}
 	if !v.isConverted {
 		v.risk.code = v.getConvertibleCode()
 	}
@@ -41,6 +44,7 @@ func (t *riskTotals) addRisk(risk volumeRisk, sign int) {
 	if risk.isCounted {
 		t.volumeCounts[risk.spareCount] += sign
 		t.degradedBytes += int64(sign) * risk.degradedBytes
+		t.scanWaitingCount += sign * convertBool(risk.awaitsScan)
 	}
 	if risk.code != (volumeCode{}) {
 		t.codeCounts[risk.code] += sign

@@ -38,6 +38,10 @@ func (p *Planner) GetStatus() *pb.VolumeStatus {
 		status.WriteFailure, status.Redundancy = p.allocator.describeWriteFailure(outlook), p.risks.getRedundancy()
 		status.NewChunkCode, status.IsDomainLossTolerated = outlook.code, outlook.isDomainLossTolerated
 		status.StoredCodes, status.Conversion = p.listStoredCodes(), p.scheduler.describeConversion()
+		if p.risks.scanWaitingCount > 0 {
+			status.ScanWaitingCount = uint64(p.risks.scanWaitingCount)
+			status.ScanProgress = cmp.Or(p.scheduler.scanner.GetProgress(), p.scheduler.holdCause, "the next reference scan has not begun")
+		}
 		isCounted := map[*volume]bool{}
 		for member, cause := range p.scheduler.keptMembers {
 			if v := p.volumes.getVolume(member.volumeID); v != nil {

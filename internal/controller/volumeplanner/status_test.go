@@ -198,3 +198,23 @@ func TestVolumeWithoutAnyDiskBlocksNoStopAfterANodeIsUnregistered(t *testing.T) 
 		s.requireRemovalAfterAcceptedLoss("storage-0")
 	})
 }
+
+func TestStatusNamesTheScanBesideAnAbsentNode(t *testing.T) {
+	runSimulation(t, 6, 1, func(s *simulator) {
+		s.addSealedVolume(1, 0, 1, 2)
+		s.addSealedVolume(1, 3, 4, 5)
+		s.extraScanTime.Store(int64(20 * time.Second))
+		for index := range s.nodes {
+			s.restartNode(index)
+		}
+		s.stopNode(5)
+		s.startPlanner()
+		advanceTime(15 * time.Second)
+		status := s.planner.GetStatus()
+		require.Contains(t, status.BlockingCause, "storage-5 is offline")
+		require.Equal(t, "the reference scan is running", status.ScanProgress)
+		require.EqualValues(t, 2, status.ScanWaitingCount)
+		advanceTime(time.Minute)
+		require.Zero(t, s.planner.GetStatus().ScanWaitingCount)
+	})
+}
