@@ -90,7 +90,7 @@ func (s *scheduler) describeBlocker(d *disk, blocker volumestate.Blocker) string
 				"quarantined chunk; restore its disks, run `rangestore range end-quarantine`, or repeat the command with --accept-loss", v.id, d.node.address)
 		}
 	}
-	switch delay := s.describeVerification(d.node); {
+	switch delay := s.describeVerification(d, blocker); {
 	case s.isNeededForWrites(d):
 		return fmt.Sprintf("new writes use %s, because fewer than %d other storage nodes have free space; add a node or disks",
 			d.node.address, s.redundancy.copyCount)
@@ -112,15 +112,28 @@ func (s *state) isNeededForWrites(d *disk) bool {
 		len(filterNodes(s.listWritableNodes(nil), (*node).isInService)) < s.redundancy.copyCount
 }
 
-// describeVerification returns what the verification of the volumes waits for, apart from the node leaving, or "".
-func (s *scheduler) describeVerification(leaving *node) string {
+// describeVerification returns what delays the verification of the volumes that keep leaving in use, apart from its node, or "".
+func (s *scheduler) describeVerification(leaving *disk, blocker volumestate.Blocker) string {
+	if blocker != volumestate.BlockerFormerMembers && blocker != volumestate.BlockerIncompleteVolumes {
+		return ""
+	}
+	hasBlockingVolume := func(d *disk) bool {
+		return slices.ContainsFunc(d.volumes, func(v *volume) bool {
+			return slices.Contains(v.formers, leaving) || blocker == volumestate.BlockerIncompleteVolumes && v.mayLackChunks
+		})
+	}
+	scan := s.describeScan()
 	for _, n := range s.nodeList {
 		isAbsent := n.condition == conditionOffline || n.condition == conditionOverdue
-		if isAbsent && n != leaving && !n.isEvacuating() && n.getMemberCount() > 0 {
-			return fmt.Sprintf("start storage node %s, or wait until its members are rebuilt", n.address)
+		if isAbsent && n != leaving.node && !n.isEvacuating() && slices.ContainsFunc(n.disks, hasBlockingVolume) {
+			advice := fmt.Sprintf("start storage node %s, or wait until its members are rebuilt", n.address)
+			if scan != "" {
+				advice += "; " + scan
+			}
+			return advice
 		}
 	}
-	return s.describeScan()
+	return scan
 }
 
 // listReleasedDisks returns the disks that the planner removes from the record of v. An online former member is left to

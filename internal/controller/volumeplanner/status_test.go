@@ -218,3 +218,19 @@ func TestStatusNamesTheScanBesideAnAbsentNode(t *testing.T) {
 		require.Zero(t, s.planner.GetStatus().ScanWaitingCount)
 	})
 }
+
+func TestRemovalBlamesNoUnrelatedNodeForTheScan(t *testing.T) {
+	runSimulation(t, 8, 1, func(s *simulator) {
+		s.setCode(1, 2)
+		s.addSealedVolume(1, 0, 1, 2)
+		s.addSealedVolume(1, 5, 6, 7)
+		s.changeNode(7, func(n *simulatedNode) { n.isLive, n.isUnreportedInTerm = false, true })
+		s.setState(pb.NodeState_NODE_STATE_DECOMMISSIONING, 0)
+		s.extraScanTime.Store(int64(time.Hour))
+		s.startPlanner()
+		advanceTime(2 * slowScanTime)
+		err := s.planner.CheckRemoval("storage-0")
+		require.ErrorContains(t, err, "the reference scan is running")
+		require.NotContains(t, err.Error(), "storage-7")
+	})
+}
