@@ -19,11 +19,11 @@ import (
 	"github.com/rangestore/rangestore/internal/metadataclient"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
-	"github.com/rangestore/rangestore/internal/rangeprobe"
 	"github.com/rangestore/rangestore/internal/replica"
 	"github.com/rangestore/rangestore/internal/rpc"
 	"github.com/rangestore/rangestore/internal/slownode"
 	"github.com/rangestore/rangestore/internal/starvation"
+	"github.com/rangestore/rangestore/internal/storage/rangeprobe"
 	"github.com/rangestore/rangestore/internal/wakeup"
 	"github.com/rangestore/rangestore/internal/witness"
 )

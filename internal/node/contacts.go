@@ -14,8 +14,8 @@ import (
 	"github.com/rangestore/rangestore/internal/metadata"
 	"github.com/rangestore/rangestore/internal/metadataclient"
 	"github.com/rangestore/rangestore/internal/pb"
-	"github.com/rangestore/rangestore/internal/rangeprobe"
 	"github.com/rangestore/rangestore/internal/slownode"
+	"github.com/rangestore/rangestore/internal/storage/rangeprobe"
 )
 
 const (

@@ -9,7 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/rangestore/rangestore/internal/admin"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/metadataclient"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -42,13 +41,19 @@ func RegisterHandler(server *rpc.Server, transport *rpc.Client, metadata *metada
 func canReachAnyNode(ctx context.Context, transport *rpc.Client, addresses []string) bool {
 	ctx, cancel := context.WithTimeout(ctx, contactTimeout)
 	defer cancel()
-	return slices.Contains(admin.CallConcurrently(ctx, addresses, func(ctx context.Context, address string) bool {
-		_, err := slownode.ProbeAddress(ctx, transport, address)
-		if err == nil {
-			cancel()
+	answers := make(chan bool, len(addresses))
+	for _, address := range addresses {
+		go func() {
+			_, err := slownode.ProbeAddress(ctx, transport, address)
+			answers <- err == nil
+		}()
+	}
+	for range addresses {
+		if <-answers {
+			return true
 		}
-		return err == nil
-	}), true)
+	}
+	return false
 }
 
 func listServedSpans(ctx context.Context, metadata *metadataclient.Client, probed []*pb.ProbedSpan) (indexes []uint32) {
