@@ -181,7 +181,7 @@ type keyCreateCommand struct {
 
 func (c *keyCreateCommand) Run(ctx context.Context) error {
 	created := systemstate.NewAccessKey(c.Name)
-	if created.IsProvider, created.IsRoot = c.Provider, c.Root; c.CredentialsFile != "" {
+	if created.IsProvider, created.ReplacesRoot = c.Provider, c.Root; c.CredentialsFile != "" {
 		imported, err := readCredentialsFile(c.CredentialsFile)
 		if err != nil {
 			return err

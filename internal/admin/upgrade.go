@@ -49,6 +49,10 @@ func (c *Client) FinalizeUpgrade(ctx context.Context, options *pb.UpgradeOptions
 	response, err := c.Metadata.CallController(ctx, &pb.ControlRequest{
 		Operation: &pb.ControlRequest_FinalizeUpgrade{FinalizeUpgrade: &pb.Empty{}}, UpgradeOptions: options,
 	})
+	if err == nil && response.ClusterVersion < clusterversion.Latest {
+		err = fmt.Errorf("the cluster has version %d, expected %d; its nodes run an earlier release, so restart them with this one first",
+			response.ClusterVersion, clusterversion.Latest)
+	}
 	return response.GetClusterVersion(), err
 }
 

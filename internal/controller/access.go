@@ -19,10 +19,6 @@ func checkAccessFeatures(request *pb.ControlRequest, version clusterversion.Vers
 		return object.NewError(object.NotImplemented, "accounts, policies, CORS and minimum retentions need cluster version %d, "+
 			"and the cluster has %d; run `rangestore upgrade finalize`", clusterversion.Version5, version)
 	}
-	if created.GetIsRoot() && version < clusterversion.Version6 {
-		return object.NewError(object.NotImplemented, "a new root key needs cluster version %d, and the cluster has %d; "+
-			"run `rangestore upgrade finalize`", clusterversion.Version6, version)
-	}
 	return nil
 }
 

@@ -155,13 +155,9 @@ func TestAccessFeaturesWaitForFinalization(t *testing.T) {
 		{Operation: &pb.ControlRequest_ChangeBucket{ChangeBucket: &pb.BucketChange{Change: &pb.BucketChange_SetPolicy{SetPolicy: &pb.BucketPolicy{}}}}},
 		{Operation: &pb.ControlRequest_ChangeAccessKey{ChangeAccessKey: &pb.AccessKeyChange{
 			Change: &pb.AccessKeyChange_Create{Create: &pb.AccessKey{IsProvider: true}}}}},
-		{Operation: &pb.ControlRequest_ChangeAccessKey{ChangeAccessKey: &pb.AccessKeyChange{
-			Change: &pb.AccessKeyChange_Create{Create: &pb.AccessKey{IsRoot: true}}}}},
 	} {
 		require.ErrorContains(t, checkAccessFeatures(request, clusterversion.Version4), "upgrade finalize")
-		require.NoError(t, checkAccessFeatures(request, clusterversion.Version6))
-		isRefused := checkAccessFeatures(request, clusterversion.Version5) != nil
-		require.Equal(t, request.GetChangeAccessKey().GetCreate().GetIsRoot(), isRefused)
+		require.NoError(t, checkAccessFeatures(request, clusterversion.Version5))
 	}
 }
 

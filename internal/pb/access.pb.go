@@ -117,8 +117,10 @@ type AccessKey struct {
 	SealedSecret []byte `protobuf:"bytes,15,opt,name=sealed_secret,json=sealedSecret,proto3" json:"sealed_secret,omitempty"`
 	// The version of the ClusterConfig at which this copy was read. It is not stored.
 	ConfigVersion uint64 `protobuf:"varint,12,opt,name=config_version,json=configVersion,proto3" json:"config_version,omitempty"`
-	// This is the root key of the cluster. It is not stored. From cluster version 6, a created key with it replaces the root key.
+	// This is the root key of the cluster. It is not stored.
 	IsRoot bool `protobuf:"varint,13,opt,name=is_root,json=isRoot,proto3" json:"is_root,omitempty"`
+	// Only in a creation: the key becomes the root key. From cluster version 6.
+	ReplacesRoot bool `protobuf:"varint,859,opt,name=replaces_root,json=replacesRoot,proto3" json:"replaces_root,omitempty"`
 	// The next three are from cluster version 3.
 	IsDisabled bool `protobuf:"varint,6,opt,name=is_disabled,json=isDisabled,proto3" json:"is_disabled,omitempty"`
 	// The cluster time from which the key is refused; 0 for never.
@@ -220,6 +222,13 @@ func (x *AccessKey) GetConfigVersion() uint64 {
 func (x *AccessKey) GetIsRoot() bool {
 	if x != nil {
 		return x.IsRoot
+	}
+	return false
+}
+
+func (x *AccessKey) GetReplacesRoot() bool {
+	if x != nil {
+		return x.ReplacesRoot
 	}
 	return false
 }
@@ -2294,7 +2303,7 @@ const file_access_proto_rawDesc = "" +
 	"\aactions\x18\x03 \x03(\tR\aactions\x12\x1b\n" +
 	"\tbucket_id\x18\x04 \x01(\x06R\bbucketId\x12\x1f\n" +
 	"\vis_inactive\x18\x05 \x01(\bR\n" +
-	"isInactive\"\xad\x04\n" +
+	"isInactive\"\xd3\x04\n" +
 	"\tAccessKey\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06secret\x18\x02 \x01(\tR\x06secret\x12\x12\n" +
@@ -2303,7 +2312,8 @@ const file_access_proto_rawDesc = "" +
 	"\rcreated_at_us\x18\x05 \x01(\x03R\vcreatedAtUs\x12#\n" +
 	"\rsealed_secret\x18\x0f \x01(\fR\fsealedSecret\x12%\n" +
 	"\x0econfig_version\x18\f \x01(\x04R\rconfigVersion\x12\x17\n" +
-	"\ais_root\x18\r \x01(\bR\x06isRoot\x12\x1f\n" +
+	"\ais_root\x18\r \x01(\bR\x06isRoot\x12$\n" +
+	"\rreplaces_root\x18\xdb\x06 \x01(\bR\freplacesRoot\x12\x1f\n" +
 	"\vis_disabled\x18\x06 \x01(\bR\n" +
 	"isDisabled\x12\"\n" +
 	"\rexpires_at_us\x18\a \x01(\x03R\vexpiresAtUs\x12%\n" +

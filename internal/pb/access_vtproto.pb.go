@@ -57,6 +57,7 @@ func (m *AccessKey) CloneVT() *AccessKey {
 	r.CreatedAtUs = m.CreatedAtUs
 	r.ConfigVersion = m.ConfigVersion
 	r.IsRoot = m.IsRoot
+	r.ReplacesRoot = m.ReplacesRoot
 	r.IsDisabled = m.IsDisabled
 	r.ExpiresAtUs = m.ExpiresAtUs
 	r.LastUsedAtUs = m.LastUsedAtUs
@@ -965,6 +966,9 @@ func (this *AccessKey) EqualVT(that *AccessKey) bool {
 		return false
 	}
 	if this.DisableCount != that.DisableCount {
+		return false
+	}
+	if this.ReplacesRoot != that.ReplacesRoot {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2396,6 +2400,18 @@ func (m *AccessKey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReplacesRoot {
+		i--
+		if m.ReplacesRoot {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x35
+		i--
+		dAtA[i] = 0xd8
 	}
 	if m.DisableCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DisableCount))
@@ -4484,6 +4500,9 @@ func (m *AccessKey) SizeVT() (n int) {
 	if m.DisableCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DisableCount))
 	}
+	if m.ReplacesRoot {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5955,6 +5974,26 @@ func (m *AccessKey) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 859:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacesRoot", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReplacesRoot = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

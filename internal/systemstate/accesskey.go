@@ -44,7 +44,7 @@ func ValidateSecret(key *pb.AccessKey) error {
 func (t *transaction) changeAccessKey(request *pb.AccessKeyChange) (*pb.SystemResult, error) {
 	key, err := request.GetCreate(), error(nil)
 	switch {
-	case key.GetIsRoot() && t.state.ClusterVersion >= clusterversion.Version6:
+	case key.GetReplacesRoot():
 		err = t.replaceRootKey(key)
 	case key != nil:
 		err = t.createAccessKey(key)
@@ -66,13 +66,21 @@ func (t *transaction) changeAccessKey(request *pb.AccessKeyChange) (*pb.SystemRe
 // ListRootGrants returns the grants with which a root key is created.
 func ListRootGrants() []*pb.Grant { return []*pb.Grant{{Bucket: "*", Actions: []string{"*"}}} }
 
-// replaceRootKey creates key as the root key. The former one keeps its grants, so that its clients can move before it is deleted.
+// replaceRootKey creates key as the root key, or promotes it if it exists. The former one keeps its grants, so that its clients can move before it is deleted.
 func (t *transaction) replaceRootKey(key *pb.AccessKey) error {
 	if key.IsProvider || key.AccountId != "" {
 		return object.NewError(object.InvalidArgument, "the root key %s cannot be a provider key or belong to an account", key.Id)
 	}
-	key.IsRoot, key.Grants = false, ListRootGrants()
+	key.ReplacesRoot, key.Grants = false, ListRootGrants()
 	if err := t.createAccessKey(key); err != nil {
+		return err
+	}
+	stored := &pb.AccessKey{}
+	if t.getRecord(makeRecordKey(kindAccessKey, key.Id), stored); stored.IsDisabled {
+		return object.NewError(object.Conflict, "access key %s is disabled, so it cannot become the root key", key.Id)
+	}
+	stored.Grants = key.Grants
+	if err := t.putAccessKey(stored); err != nil {
 		return err
 	}
 	t.raiseConfigVersion(accesscache.GetKeySubject(t.state.RootKeyId), accesscache.GetKeySubject(key.Id))

@@ -1,6 +1,8 @@
 package operator
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/aws/aws-sdk-go-v2/credentials"
@@ -31,4 +33,9 @@ func TestNewRootKeyReplacesTheFormerOne(t *testing.T) {
 	root = runJSON[map[string]string](t, cluster, "key", "create", "root", "--root")
 	require.Equal(t, "after-deletion", getTenant("after-deletion", root["access_key"], root["secret_key"]))
 	require.Equal(t, root["secret_key"], runJSON[map[string]string](t, cluster, "init")["secret_key"])
+
+	credentialsFile := filepath.Join(t.TempDir(), "credentials.json")
+	require.NoError(t, os.WriteFile(credentialsFile, cluster.RunCommand(t, "key", "create", "existing", "--json"), 0o600))
+	root = runJSON[map[string]string](t, cluster, "key", "create", "existing", "--root", "--credentials-file", credentialsFile)
+	require.Equal(t, "promoted", getTenant("promoted", root["access_key"], root["secret_key"]))
 }

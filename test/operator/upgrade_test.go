@@ -75,7 +75,10 @@ func testRollingUpgrade(t *testing.T, predecessorPath string, predecessorVersion
 		require.EqualValues(t, predecessorVersion, runJSON[admin.Status](t, cluster, "status").ClusterVersion)
 		if node != cluster.Nodes[0] {
 			requireFailure(t, node.Name, "upgrade", "finalize", "--dir", cluster.Directory)
+		} else {
+			requireFailure(t, "its nodes run an earlier release", "upgrade", "finalize", "--dir", cluster.Directory)
 		}
+		requireFailure(t, "cannot apply this change", "key", "create", "root", "--root", "--dir", cluster.Directory)
 		node.Arguments[0] = cluster.Executable
 		restartGracefully(t, node)
 	}

@@ -46,7 +46,7 @@ func (m *KeyManager) WaitForConfigExpiry(ctx context.Context, configVersion uint
 // isRevocation reports whether change can take a right away.
 func isRevocation(change *pb.AccessKeyChange) bool {
 	return change.GetDelete() || change.GetRevoke() != nil || change.GetSetDisabled() || change.GetSetExpiresAtUs() != 0 ||
-		change.GetCreate().GetIsRoot()
+		change.GetCreate().GetReplacesRoot()
 }
 
 func (m *KeyManager) commitChange(
@@ -67,7 +67,7 @@ func (m *KeyManager) commitChange(
 	}
 	key := result.AccessKey
 	m.term.LogAudit("access key changed", "access_key", key.Id, "name", key.Name, "is_created", change.GetCreate() != nil, "is_provider", key.IsProvider,
-		"is_new_root", change.GetCreate().GetIsRoot(), "granted", change.GetGrant(), "revoked", change.GetRevoke(),
+		"is_new_root", change.GetCreate().GetReplacesRoot(), "granted", change.GetGrant(), "revoked", change.GetRevoke(),
 		"is_deleted", change.GetDelete(), "is_disabled", key.IsDisabled, "expires_at_us", key.ExpiresAtUs)
 	if created := change.GetCreate(); created != nil {
 		key.Secret = created.Secret
