@@ -1165,8 +1165,10 @@ type RecallShardsResponse struct {
 	HasFullHistory bool `protobuf:"varint,2,opt,name=has_full_history,json=hasFullHistory,proto3" json:"has_full_history,omitempty"`
 	// The time since the node's start.
 	RunningTimeUs int64 `protobuf:"varint,3,opt,name=running_time_us,json=runningTimeUs,proto3" json:"running_time_us,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// One bit for the index of each write ID whose shard the member has, or may have, lost through damage.
+	DamagedIndexes uint64 `protobuf:"fixed64,4,opt,name=damaged_indexes,json=damagedIndexes,proto3" json:"damaged_indexes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RecallShardsResponse) Reset() {
@@ -1216,6 +1218,13 @@ func (x *RecallShardsResponse) GetHasFullHistory() bool {
 func (x *RecallShardsResponse) GetRunningTimeUs() int64 {
 	if x != nil {
 		return x.RunningTimeUs
+	}
+	return 0
+}
+
+func (x *RecallShardsResponse) GetDamagedIndexes() uint64 {
+	if x != nil {
+		return x.DamagedIndexes
 	}
 	return 0
 }
@@ -1861,11 +1870,12 @@ const file_storage_proto_rawDesc = "" +
 	"\rdelegation_id\x18\x02 \x01(\fR\fdelegationId\"Z\n" +
 	"\rRecalledShard\x12/\n" +
 	"\x06header\x18\x01 \x01(\v2\x17.rangestore.ShardHeaderR\x06header\x12\x18\n" +
-	"\acontent\x18\x02 \x01(\fR\acontent\"\x9b\x01\n" +
+	"\acontent\x18\x02 \x01(\fR\acontent\"\xc4\x01\n" +
 	"\x14RecallShardsResponse\x121\n" +
 	"\x06shards\x18\x01 \x03(\v2\x19.rangestore.RecalledShardR\x06shards\x12(\n" +
 	"\x10has_full_history\x18\x02 \x01(\bR\x0ehasFullHistory\x12&\n" +
-	"\x0frunning_time_us\x18\x03 \x01(\x03R\rrunningTimeUs\"\x85\x03\n" +
+	"\x0frunning_time_us\x18\x03 \x01(\x03R\rrunningTimeUs\x12'\n" +
+	"\x0fdamaged_indexes\x18\x04 \x01(\x06R\x0edamagedIndexes\"\x85\x03\n" +
 	"\n" +
 	"MemberInfo\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x04R\bvolumeId\x12\x12\n" +

@@ -404,6 +404,7 @@ func (m *RecallShardsResponse) CloneVT() *RecallShardsResponse {
 	r := new(RecallShardsResponse)
 	r.HasFullHistory = m.HasFullHistory
 	r.RunningTimeUs = m.RunningTimeUs
+	r.DamagedIndexes = m.DamagedIndexes
 	if rhs := m.Shards; rhs != nil {
 		tmpContainer := make([]*RecalledShard, len(rhs))
 		for k, v := range rhs {
@@ -1140,6 +1141,9 @@ func (this *RecallShardsResponse) EqualVT(that *RecallShardsResponse) bool {
 		return false
 	}
 	if this.RunningTimeUs != that.RunningTimeUs {
+		return false
+	}
+	if this.DamagedIndexes != that.DamagedIndexes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2524,6 +2528,12 @@ func (m *RecallShardsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DamagedIndexes != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.DamagedIndexes))
+		i--
+		dAtA[i] = 0x21
+	}
 	if m.RunningTimeUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RunningTimeUs))
 		i--
@@ -3471,6 +3481,9 @@ func (m *RecallShardsResponse) SizeVT() (n int) {
 	}
 	if m.RunningTimeUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RunningTimeUs))
+	}
+	if m.DamagedIndexes != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6276,6 +6289,16 @@ func (m *RecallShardsResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DamagedIndexes", wireType)
+			}
+			m.DamagedIndexes = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DamagedIndexes = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

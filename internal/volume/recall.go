@@ -68,6 +68,11 @@ type recallAnswer struct {
 	err      error
 }
 
+type readDisk struct {
+	nodeStartTime  time.Time
+	damagedIndexes uint64
+}
+
 // volumeRecall collects the answers of one volume's current and former members.
 type volumeRecall struct {
 	RecallRequest
@@ -75,10 +80,11 @@ type volumeRecall struct {
 	memberCount, diskCount int
 	// silentAddresses has the node of each disk that has neither been read, nor is known to be missing.
 	silentAddresses []string
-	// nodeStartTimes has one entry for each disk that has been read.
-	nodeStartTimes []time.Time
-	hasFullHistory bool
-	shards         map[object.WriteID]*pb.RecalledShard
+	readDisks       []readDisk
+	hasFullHistory  bool
+	// foundIndexes has the indexes of the write IDs in shards.
+	foundIndexes uint64
+	shards       map[object.WriteID]*pb.RecalledShard
 	// copyCounts counts the current members with each shard.
 	copyCounts map[object.WriteID]int
 	// unacknowledged has the indexes of the write IDs that a member with a full history lacks.
@@ -88,15 +94,17 @@ type volumeRecall struct {
 
 // isCovered reports whether the recall may end with the answers that it has.
 func (r *volumeRecall) isCovered() bool {
-	readCount, silentCount := len(r.nodeStartTimes), len(r.silentAddresses)
-	startingCount := 0
-	for _, startTime := range r.nodeStartTimes {
-		if silentCount > 0 && time.Since(startTime) < RecallStartupPeriod {
-			startingCount++
+	readCount, silentCount := len(r.readDisks), len(r.silentAddresses)
+	// These disks cannot outvote an unread one.
+	doubtfulCount := 0
+	for _, disk := range r.readDisks {
+		if silentCount > 0 && time.Since(disk.nodeStartTime) < RecallStartupPeriod ||
+			readCount < r.diskCount && disk.damagedIndexes&^r.foundIndexes != 0 {
+			doubtfulCount++
 		}
 	}
 	switch {
-	case r.hasFullHistory || delegation.HasReadQuorum(r.InitialMemberCount, r.diskCount, readCount-startingCount):
+	case r.hasFullHistory || delegation.HasReadQuorum(r.InitialMemberCount, r.diskCount, readCount-doubtfulCount):
 		return true
 	case r.Age == RecallAfterRepairDelay:
 		return readCount > 0 && silentCount <= r.InitialMemberCount/2
@@ -116,7 +124,8 @@ func (r *volumeRecall) addAnswer(answer recallAnswer) {
 		r.lastErr = answer.err
 		return
 	}
-	r.nodeStartTimes = append(r.nodeStartTimes, time.Now().Add(-time.Duration(answer.response.RunningTimeUs)*time.Microsecond))
+	startTime := time.Now().Add(-time.Duration(answer.response.RunningTimeUs) * time.Microsecond)
+	r.readDisks = append(r.readDisks, readDisk{startTime, answer.response.DamagedIndexes})
 	r.hasFullHistory = r.hasFullHistory || answer.response.HasFullHistory
 	missing := uint64(math.MaxUint64)
 	for _, shard := range answer.response.Shards {
@@ -126,7 +135,7 @@ func (r *volumeRecall) addAnswer(answer recallAnswer) {
 			}
 		}
 	}
-	if answer.response.HasFullHistory {
+	if r.foundIndexes |= ^missing; answer.response.HasFullHistory {
 		r.unacknowledged |= missing
 	}
 }
@@ -185,7 +194,7 @@ func (c *Client) recallFromMembers(ctx context.Context, volume *pb.Volume, reque
 	if !r.isCovered() {
 		return nil, object.NewError(object.ServiceUnavailable,
 			"volume %d may hold acknowledged parts, but %d of its %d disks have been read, and those on the nodes %v do not answer: %v",
-			volume.Id, len(r.nodeStartTimes), r.diskCount, r.silentAddresses, r.lastErr)
+			volume.Id, len(r.readDisks), r.diskCount, r.silentAddresses, r.lastErr)
 	}
 	return r.listChunks(), nil
 }

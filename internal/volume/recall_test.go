@@ -1,8 +1,10 @@
 package volume_test
 
 import (
+	"bytes"
 	"context"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -130,6 +132,44 @@ func TestRecallFromRestartedMembersNeedsHalfOfTheInitialOnes(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestDamagedMembersDoNotOutvoteAnAbsentOne(t *testing.T) {
+	runInSimulatedTime(t, 3, func(t *testing.T, cluster *testCluster) {
+		record, client, id := cluster.openVolume(1, 0, 1, 2), cluster.newClient(0), delegation.NewID(0)
+		var paths [3]atomic.Value
+		for index, fileSystem := range cluster.fileSystems {
+			fileSystem.SetInterceptor(func(_ volumefile.Operation, path string) error {
+				if strings.HasSuffix(path, ".member") {
+					paths[index].Store(path)
+				}
+				return nil
+			})
+		}
+		_, err := writeDelegatedChunk(t, client, id, 0)
+		require.NoError(t, err)
+		damageShard := func(index int) {
+			path := paths[index].Load().(string)
+			file, err := cluster.fileSystems[index].OpenFile(path)
+			require.NoError(t, err)
+			content := make([]byte, 4*volumefile.BlockSize)
+			_, _ = file.ReadAt(content, 0) // The file may be shorter.
+			require.NoError(t, file.Close())
+			cluster.fileSystems[index].FlipBit(path, int64(bytes.Index(content, []byte("record"))), 0)
+		}
+		time.Sleep(volume.RecallStartupPeriod)
+		damageShard(0)
+		damageShard(1)
+		cluster.silenceNodes(2)
+		_, err = client.RecallChunks(t.Context(), volume.RecallRequest{DelegationID: id, VolumeID: record.Id, InitialMemberCount: 3})
+		require.ErrorIs(t, err, object.ServiceUnavailable)
+		cluster.silenceNodes()
+		require.Equal(t, map[byte]uint64{0: 0}, recallVolumeIDs(t, client, record.Id, id))
+
+		// Once every disk has been read, waiting would gain nothing.
+		damageShard(2)
+		require.Empty(t, recallVolumeIDs(t, client, record.Id, id))
+	})
 }
 
 func TestCanceledRecallDoesNotSkipASlowMember(t *testing.T) {

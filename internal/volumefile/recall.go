@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"math"
 
 	"github.com/rangestore/rangestore/internal/delegation"
 	"github.com/rangestore/rangestore/internal/object"
@@ -45,7 +46,7 @@ func (m *Member) FenceDelegation(id delegation.ID) error {
 // ReadDelegatedShards returns the intact shards with a write ID of id. It fails if read errors may hide one.
 func (m *Member) ReadDelegatedShards(id delegation.ID) (*pb.RecallShardsResponse, error) {
 	m.checkPath()
-	response, hasDamage := &pb.RecallShardsResponse{}, false
+	response := &pb.RecallShardsResponse{}
 	for index := range delegation.MaxPartCount {
 		var chunkID ChunkID
 		writeID := id.MakeWriteID(index)
@@ -67,7 +68,7 @@ func (m *Member) ReadDelegatedShards(id delegation.ID) (*pb.RecallShardsResponse
 			response.Shards = append(response.Shards, shard)
 		case errors.Is(err, object.NoSuchShard):
 		case err == nil || errors.Is(err, errRecordDamaged) && !IsReadFailure(err):
-			hasDamage = true
+			response.DamagedIndexes |= 1 << index
 		default:
 			return nil, err
 		}
@@ -76,6 +77,9 @@ func (m *Member) ReadDelegatedShards(id delegation.ID) (*pb.RecallShardsResponse
 	if m.setHistoryFlags(&history); history.HasUnreadRecords {
 		return nil, object.NewError(object.ShardUnreadable, "read errors hide records of %q", m.path)
 	}
-	response.HasFullHistory = history.HasFullHistory && !history.HasLostRecords && !hasDamage
+	if history.HasLostRecords {
+		response.DamagedIndexes = math.MaxUint64
+	}
+	response.HasFullHistory = history.HasFullHistory && response.DamagedIndexes == 0
 	return response, nil
 }
