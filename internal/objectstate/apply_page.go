@@ -212,6 +212,10 @@ func (t *transaction) insertVersion(h *head, change incomingChange) (isDiverged 
 	if holder != nil {
 		t.yieldNullID(h, holder)
 	}
+	// A diverged record can have outlived an earlier copy of the version.
+	if t.version >= clusterversion.Version6 {
+		t.limitDivergence(h.key, v, divergenceNone)
+	}
 	t.addAlias(h.key, v, source.Id.ForeignId)
 	t.saveVersion(h.key, v)
 	if t.countVersion(h.key, v, 1); v.isNull {

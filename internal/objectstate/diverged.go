@@ -143,13 +143,9 @@ func (t *transaction) resolveVersion(key keys.RangeKey, v *version, request *pb.
 	}
 }
 
-func (r *reader) describeDiverged(record linkRecord) *pb.DivergedVersion {
+func (r *reader) describeDiverged(record linkRecord, v *version) *pb.DivergedVersion {
 	described := &pb.DivergedVersion{Version: record.version, Record: &pb.DivergedRecord{}}
 	r.decodeMessage(described.Record, record.value)
-	v := r.getVersion(record.key, record.version.Sequence)
-	if r.checkDecoded(v != nil, "diverged", record.value); v == nil {
-		return described
-	}
 	described.Version.ForeignId = v.details.ForeignId
 	described.IsNull, described.IsLatest = v.isNull, r.getHead(record.key).current.sequence == v.sequence
 	described.LockEndUptimeUs = getLockEnd(v)

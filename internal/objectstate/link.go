@@ -126,7 +126,10 @@ func (r *reader) answerLinkQuery(key keys.RangeKey, query *pb.LinkQuery) *pb.Lin
 		}
 	case *pb.LinkQuery_ListDiverged:
 		for _, record := range r.listLinkRecords(result, keys.ColumnDiverged, key, operation.ListDiverged) {
-			result.DivergedVersions = append(result.DivergedVersions, r.describeDiverged(record))
+			// If a recovery has lost an adoption, a client can have deleted the version since.
+			if v := r.getVersion(record.key, record.version.Sequence); v != nil {
+				result.DivergedVersions = append(result.DivergedVersions, r.describeDiverged(record, v))
+			}
 		}
 	case *pb.LinkQuery_ListSkips:
 		r.listSkips(result, key, operation.ListSkips)

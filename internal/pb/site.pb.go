@@ -1637,6 +1637,8 @@ type SiteRequest struct {
 	// The name of the bucket, and of the peer, that the operation needs.
 	Bucket string `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
 	Peer   string `protobuf:"bytes,2,opt,name=peer,proto3" json:"peer,omitempty"`
+	// For get_status without a bucket: unless 0, only that bucket. An earlier release ignores it.
+	BucketId uint64 `protobuf:"fixed64,795,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*SiteRequest_InvitePeer
@@ -1699,6 +1701,13 @@ func (x *SiteRequest) GetPeer() string {
 		return x.Peer
 	}
 	return ""
+}
+
+func (x *SiteRequest) GetBucketId() uint64 {
+	if x != nil {
+		return x.BucketId
+	}
+	return 0
 }
 
 func (x *SiteRequest) GetOperation() isSiteRequest_Operation {
@@ -2497,10 +2506,11 @@ const file_site_proto_rawDesc = "" +
 	"changePage\x121\n" +
 	"\tscan_page\x18\a \x01(\v2\x14.rangestore.ScanPageR\bscanPage\x126\n" +
 	"\bcontents\x18\b \x01(\v2\x1a.rangestore.SourceContentsR\bcontents\x12\x18\n" +
-	"\atime_us\x18\x96\x06 \x01(\x03R\x06timeUs\"\xdb\x05\n" +
+	"\atime_us\x18\x96\x06 \x01(\x03R\x06timeUs\"\xf9\x05\n" +
 	"\vSiteRequest\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x12\n" +
-	"\x04peer\x18\x02 \x01(\tR\x04peer\x129\n" +
+	"\x04peer\x18\x02 \x01(\tR\x04peer\x12\x1c\n" +
+	"\tbucket_id\x18\x9b\x06 \x01(\x06R\bbucketId\x129\n" +
 	"\vinvite_peer\x18\x03 \x01(\v2\x16.rangestore.InvitationH\x00R\n" +
 	"invitePeer\x123\n" +
 	"\badd_peer\x18\x04 \x01(\v2\x16.rangestore.InvitationH\x00R\aaddPeer\x125\n" +

@@ -606,6 +606,7 @@ func (m *SiteRequest) CloneVT() *SiteRequest {
 	r := new(SiteRequest)
 	r.Bucket = m.Bucket
 	r.Peer = m.Peer
+	r.BucketId = m.BucketId
 	if m.Operation != nil {
 		r.Operation = m.Operation.(interface {
 			CloneVT() isSiteRequest_Operation
@@ -1852,6 +1853,9 @@ func (this *SiteRequest) EqualVT(that *SiteRequest) bool {
 		return false
 	}
 	if this.Peer != that.Peer {
+		return false
+	}
+	if this.BucketId != that.BucketId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3991,6 +3995,14 @@ func (m *SiteRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.BucketId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.BucketId))
+		i--
+		dAtA[i] = 0x31
+		i--
+		dAtA[i] = 0xd9
+	}
 	if len(m.Peer) > 0 {
 		i -= len(m.Peer)
 		copy(dAtA[i:], m.Peer)
@@ -5334,6 +5346,9 @@ func (m *SiteRequest) SizeVT() (n int) {
 	}
 	if vtmsg, ok := m.Operation.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
+	}
+	if m.BucketId != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10158,6 +10173,16 @@ func (m *SiteRequest) UnmarshalVT(dAtA []byte) error {
 				m.Operation = &SiteRequest_Import{Import: v}
 			}
 			iNdEx = postIndex
+		case 795:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BucketId", wireType)
+			}
+			m.BucketId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BucketId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -310,7 +310,7 @@ func (l *testLink) pullChanges(addedChanges ...*pb.Change) error {
 	}
 	defer func() { l.secondary.observeCommand = nil }()
 	puller := &site.Puller{Replica: l.replica, Source: l.primary, StartFetch: l.startFetch, Link: link, Monitor: site.NewMonitor()}
-	for err := puller.PrepareInbox(ctx, link.Epoch, nil); ; {
+	for err := puller.PrepareInbox(ctx, link.Epoch, nil, false); ; {
 		var progress *pb.PullProgress
 		if err == nil {
 			progress, err = puller.Run(ctx)

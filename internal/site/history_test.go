@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/knownissue"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/objectstate/objectstatetest"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -190,7 +191,7 @@ func TestFollowerOfAPromotionReleasesNoCutFromDuringTheAdoption(t *testing.T) {
 			l.primary.appendCut()
 		}
 		puller := &site.Puller{Replica: l.replica, Source: l.primary, Link: link, Monitor: site.NewMonitor()}
-		require.NoError(t, puller.PrepareInbox(t.Context(), link.Epoch, &pb.FeedPosition{}))
+		require.NoError(t, puller.PrepareInbox(t.Context(), link.Epoch, &pb.FeedPosition{}, true))
 		var versionCounts []int
 		l.secondary.observeCommand = func(_ objectstatetest.Request, command *pb.Command, _ *pb.Outcome) error {
 			if command.GetLink().GetFinishPages() != 0 {
@@ -220,4 +221,36 @@ func TestSecondaryKeepsItsCutUntilTheLossOfARecoveryIsAccepted(t *testing.T) {
 	require.Nil(t, l.primary.sendCommand("", &pb.Command{Operation: &pb.Command_ResumeDeletions{ResumeDeletions: epoch}}).Error)
 	require.NoError(t, l.pullChanges())
 	require.Equal(t, l.primary.describeVersions(), l.secondary.describeVersions())
+}
+
+// A recovery that loses an adoption leaves such a record at a primary, where a client can then delete the version.
+func TestDivergedRecordThatOutlivesItsVersionIsIgnored(t *testing.T) {
+	l := newTestLink(t)
+	l.replica.DeleteDelayUs = day
+	version := l.primary.putVersion("key", nil)
+	require.NoError(t, l.pullChanges())
+	existing := l.primary.scanBucket()[0]
+	require.NoError(t, l.pullChanges(&pb.Change{Key: existing.Key, Type: pb.ChangeType_CHANGE_TYPE_REMOVED, Version: existing.Version}))
+	require.Len(t, l.listDiverged(), 1)
+	secondaryLink := l.secondary.config.Link
+	secondaryLink.Role = pb.LinkRole_LINK_ROLE_PRIMARY
+	l.secondary.publishConfig()
+	require.Nil(t, l.secondary.sendCommand("key", objectstatetest.NewDelete(nil, version.Id)).Error)
+	secondaryLink.Role = pb.LinkRole_LINK_ROLE_SECONDARY
+	l.secondary.publishConfig()
+	require.Empty(t, l.listDiverged())
+
+	require.NoError(t, l.pullChanges(existing))
+	require.Len(t, l.secondary.describeVersions(), 1)
+	require.Empty(t, l.listDiverged())
+}
+
+func TestKnownIssueLostWinnerChangesTheCurrentETagAtOneSite(t *testing.T) {
+	l, change := newLockedLink(t, nil)
+	lost := &pb.Change{Key: change.Key, Type: pb.ChangeType_CHANGE_TYPE_CONSUMED_ETAGS, ConsumedEtags: []*pb.ETag{change.Version.Etag}}
+	require.NoError(t, l.pullChanges(lost))
+	require.NoError(t, l.pullChanges(wholeGap))
+	require.Equal(t, l.primary.describeVersions(), l.secondary.describeVersions())
+	knownissue.RequireSymptom(t, !change.Version.Etag.EqualVT(l.secondary.getObject(lockedKey, nil).Version.Etag),
+		"a lost conditional write changes the ETag of a current version at one site")
 }

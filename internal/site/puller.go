@@ -46,21 +46,25 @@ func IsComplete(link *pb.Link, recoveryNumber uint64) bool {
 }
 
 // PrepareInbox resets the inbox unless it is of this epoch of the source, and no recovery has intervened. The bucket then
-// continues at startPosition, or without one by a scan.
-func (p *Puller) PrepareInbox(ctx context.Context, epoch uint32, startPosition *pb.FeedPosition) error {
+// continues at startPosition, or without one by a scan. hasAdoptions means that the promotion of the source has added
+// diverged versions to the feed after that position.
+func (p *Puller) PrepareInbox(ctx context.Context, epoch uint32, startPosition *pb.FeedPosition, hasAdoptions bool) error {
 	control, err := p.finishRelease(ctx)
 	if stored := control.cursor; err != nil || stored.Position != nil && stored.Epoch == epoch && stored.RecoveryNumber == p.RecoveryNumber {
 		return err
 	}
 	cursor := &pb.PullCursor{Position: startPosition, ScanId: p.Link.ScanId, Epoch: epoch, RecoveryNumber: p.RecoveryNumber}
-	position, cut, err := p.Source.WaitForCut(ctx)
-	if err != nil {
-		return err
-	}
 	if startPosition == nil || !IsComplete(p.Link, p.RecoveryNumber) {
-		cursor.Position, cursor.Scan, cursor.ScanId = position, &pb.ScanPosition{}, object.NewRandomID()
-	} else {
-		// The promotion has added the diverged versions to the feed in key order, so an earlier cut can have a manifest without its image.
+		if cursor.Position, _, err = p.Source.WaitForCut(ctx); err != nil {
+			return err
+		}
+		cursor.Scan, cursor.ScanId = &pb.ScanPosition{}, object.NewRandomID()
+	} else if hasAdoptions {
+		// They are in key order, so a cut from during the promotion can have a manifest without its image.
+		_, cut, err := p.Source.WaitForCut(ctx)
+		if err != nil {
+			return err
+		}
 		cursor.MinRound = cut.Round
 	}
 	return p.resetInbox(ctx, control, cursor)

@@ -38,7 +38,7 @@ func (s *distantSource) ReadChanges(ctx context.Context, position *pb.FeedPositi
 func newDistantPuller(l *testLink) (*site.Puller, *distantSource) {
 	source, link := &distantSource{testSource: l.primary}, l.secondary.config.Link
 	puller := &site.Puller{Replica: l.replica, Source: source, StartFetch: l.startFetch, Link: link, Monitor: site.NewMonitor()}
-	require.NoError(l.t, puller.PrepareInbox(l.t.Context(), link.Epoch, nil))
+	require.NoError(l.t, puller.PrepareInbox(l.t.Context(), link.Epoch, nil, false))
 	return puller, source
 }
 

@@ -2,7 +2,7 @@
 
 **Found by** an independent tester (failback), and by a review of the manual (recovery).
 
-**After a failback.** A promotion adds the diverged versions to the feed in key order, while the collector goes on cutting. The follower now releases no cut that was opened before it saw the finished promotion.
+**After a failback.** A promotion adds the diverged versions to the feed in key order, while the collector goes on cutting. If there were any, the follower now releases no cut that was opened before it saw the finished promotion.
 It asks for that round itself, so this works with a peer of the previous release. Its first release can be larger.
 
 **After `recover` at the primary.** Each range loses its own last seconds, so a manifest can outlive its image, and the scan for the gap copied that state over the last consistent one.

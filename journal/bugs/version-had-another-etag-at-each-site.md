@@ -9,7 +9,8 @@
 **Fix.** From cluster version 6, the diverged record keeps the pending ETag under the reason `lock`. The sweep stores it when the lock ends, as does a change that ends the lock.
 
 **What remains.** If a lost write has won against an ETag, its site never offers that ETag for the current version again, while the other site does. Reads by version ID agree.
-Equal answers would need that site to let a second write win against it.
+Equal answers would need that site to let a second write win against it, so it was left: `TestKnownIssueLostWinnerChangesTheCurrentETagAtOneSite`.
+Mirroring the consumed ETags would allow that second winner. Replacing the ETag only at the next conditional write would refuse a write that no other has preceded.
 
 **Tests.** `TestETagThatALockPostponesIsReportedAndArrivesAtItsEnd`. `TestSitesConvergeAfterRandomEvents` had stripped every ETag after a forced promotion, and stopped counting winners and images.
 It now exempts only those two cases, pairs of winners across a forced promotion, and the images from before a recovery.

@@ -226,6 +226,18 @@ func (m *Manager) findAgent(bucket string) *agent {
 	return m.agents[bucket]
 }
 
+// findAgentByID returns nil unless the bucket with bucketID is linked.
+func (m *Manager) findAgentByID(bucketID uint64) *agent {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, a := range m.agents {
+		if a.bucketID == bucketID {
+			return a
+		}
+	}
+	return nil
+}
+
 // listAgents returns the agents in the order of their buckets.
 func (m *Manager) listAgents() (agents []*agent) {
 	m.mutex.Lock()
@@ -262,7 +274,7 @@ func (m *Manager) HandleRequest(ctx context.Context, request *pb.SiteRequest) (r
 	case *pb.SiteRequest_Forward:
 		response.PeerResponse, err = m.answerPeer(ctx, request.Peer, operation.Forward)
 	case *pb.SiteRequest_GetStatus:
-		response, err = m.getStatus(request.Bucket)
+		response, err = m.getStatus(request.Bucket, request.BucketId)
 	case *pb.SiteRequest_Import:
 		response.Imports, err = m.handleImportRequest(ctx, request.Bucket, operation.Import)
 	case *pb.SiteRequest_Replicate:

@@ -112,7 +112,7 @@ func (r *run) pullChanges(ctx context.Context) error {
 		request.Link, request.Peer = source.Link, link.Peer
 		return r.manager.dispatcher.StartFetch(ctx, group, request, r.peer.GetBandwidth())
 	})
-	if err := puller.PrepareInbox(ctx, epoch, findStartPosition(link, state)); err != nil {
+	if err := puller.PrepareInbox(ctx, epoch, findStartPosition(link, state), state.Promotion.GetDivergedCount() > 0); err != nil {
 		return err
 	}
 	if epoch > link.Epoch {

@@ -154,7 +154,14 @@ func (m *Manager) SummarizeLinks(links []*pb.LinkStatus) []*pb.PeerSummary {
 	return slices.SortedFunc(maps.Values(summaries), func(left, right *pb.PeerSummary) int { return strings.Compare(left.Name, right.Name) })
 }
 
-func (m *Manager) getStatus(bucket string) (*pb.SiteResponse, error) {
+func (m *Manager) getStatus(bucket string, bucketID uint64) (*pb.SiteResponse, error) {
+	if bucket == "" && bucketID != 0 {
+		response := &pb.SiteResponse{}
+		if a := m.findAgentByID(bucketID); a != nil {
+			response.Links = append(response.Links, a.getStatus())
+		}
+		return response, nil
+	}
 	if bucket == "" {
 		return &pb.SiteResponse{Links: m.ListLinks()}, nil
 	}

@@ -78,7 +78,7 @@ func (w *Worker) findReplicatedUptime(ctx context.Context, bucketID uint64, requ
 
 // readSecondaryRound returns the round of the last cut of this site that a complete secondary has reported, or 0.
 func (w *Worker) readSecondaryRound(ctx context.Context, bucketID uint64) uint64 {
-	request := &pb.SiteRequest{Operation: &pb.SiteRequest_GetStatus{GetStatus: &pb.Empty{}}}
+	request := &pb.SiteRequest{BucketId: bucketID, Operation: &pb.SiteRequest_GetStatus{GetStatus: &pb.Empty{}}}
 	// Without an answer, the versions stay.
 	response, _ := w.options.Controller.CallController(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_Site{Site: request}})
 	for _, status := range response.GetSite().GetLinks() {

@@ -6,7 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/objectstate/objectstatetest"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -46,5 +48,18 @@ func TestLifecycleRemovesOnlyReplicatedVersions(t *testing.T) {
 		f.putObject("a")
 		requireVersionCount(2, &pb.PullStatus{IsComplete: true, CutEpoch: 2, Cut: laterCut})
 		requireVersionCount(1, &pb.PullStatus{IsComplete: true, CutEpoch: 2, Cut: f.openRound()})
+	})
+}
+
+func TestEmptyVersionOfALinkedBucketIsReclaimed(t *testing.T) {
+	runWithWorker(t, nil, func(t *testing.T, f *fixture) {
+		require.Nil(t, f.ConfigureBucket(bucketID, &pb.BucketConfig{Generation: 2, Versioning: pb.Versioning_VERSIONING_ENABLED, Link: primaryLink}))
+		part := objectstatetest.NewPart(1, 0, f.GetTime().UptimeUs, healthyVolumeID)
+		deletion := objectstatetest.NewDelete(f.GetTime(), f.applyCommand("a", objectstatetest.NewPut(f.GetTime(), part, nil)).Version.Id)
+		deletion.RequiredVersion = clusterversion.Version6
+		f.applyCommand("a", deletion)
+		require.Equal(t, 1, f.CountRecords(keys.ColumnPart))
+		advanceTime(3 * reclaimDelay)
+		require.Empty(t, f.DumpRecords(keys.ColumnPart, keys.ColumnGarbage))
 	})
 }
