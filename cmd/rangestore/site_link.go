@@ -201,9 +201,21 @@ func (c *siteSkipCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	skipped := &pb.VersionKey{ObjectKey: []byte(c.Key), Sequence: id.Sequence, Tag: id.Tag, ForeignId: []byte(c.VersionID)}
+	skipped := &pb.VersionKey{ObjectKey: []byte(c.Key), Sequence: id.Sequence, Tag: id.Tag}
 	flags := &linkFlags{Bucket: c.Bucket, adminFlags: c.adminFlags}
-	return flags.sendRequests(ctx, nil, "The link of bucket %s omits that version.", &pb.SiteRequest{Operation: &pb.SiteRequest_Skip{Skip: skipped}})
+	return flags.runCommand(ctx, nil, "The link of bucket %s omits that version.", func(client *admin.Client, name string) error {
+		bucket, err := client.GetBucket(ctx, name)
+		switch {
+		case err != nil:
+			return err
+		case bucket.Config.HasForeignIds: // Like the field, that needs cluster version 6.
+			skipped.ForeignId = []byte(c.VersionID)
+		case id.Sequence == 0 && !id.IsNull:
+			return object.NewMalformedIDError(c.VersionID)
+		}
+		_, err = client.CallSites(ctx, &pb.SiteRequest{Bucket: name, Operation: &pb.SiteRequest_Skip{Skip: skipped}})
+		return err
+	})
 }
 
 type sitePromoteCommand struct {

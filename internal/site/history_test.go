@@ -127,7 +127,7 @@ func TestSkipOfALockedNullVersionReportsItAndSparesItsSuccessors(t *testing.T) {
 	l.putNullVersion(newPut())
 	require.ErrorContains(t, l.pullChanges(wholeGap), "other content under that version ID")
 	for range 2 {
-		require.NoError(t, l.replica.SkipVersion(t.Context(), &pb.VersionKey{ObjectKey: []byte("key"), ForeignId: []byte(object.NullVersionID)}))
+		require.NoError(t, l.replica.SkipVersion(t.Context(), &pb.VersionKey{ObjectKey: []byte("key")}))
 		require.NoError(t, l.pullChanges())
 	}
 	require.Equal(t, map[string]pb.DivergenceReason{nameVersion([]byte("key"), first.Id.Sequence): absent}, l.listDiverged())

@@ -51,6 +51,9 @@ func (m *Monitor) ListSkippedDigests() (digests []uint64) {
 		if skipped.Sequence != 0 || len(skipped.ForeignId) == 0 {
 			ids = append(ids, ownID)
 		}
+		if mayNameNullVersion(skipped) {
+			ids = append(ids, object.NullVersionID)
+		}
 		for _, id := range slices.Compact(ids) {
 			if id != "" {
 				digests = append(digests, object.DigestVersionName(skipped.ObjectKey, id))

@@ -103,15 +103,20 @@ func (r Replica) changeControl(ctx context.Context, command *pb.LinkCommand) (co
 
 // SkipVersion makes the link omit a version. The ID null means the first such version that the inbox has for the key, and no later one.
 func (r Replica) SkipVersion(ctx context.Context, version *pb.VersionKey) error {
-	if string(version.ForeignId) == object.NullVersionID {
+	if version.Sequence == 0 && (len(version.ForeignId) == 0 || string(version.ForeignId) == object.NullVersionID) {
 		sequence, err := r.findNullSequence(ctx, version.ObjectKey)
 		if err != nil {
 			return err
 		}
-		version = &pb.VersionKey{ObjectKey: version.ObjectKey, Sequence: sequence, ForeignId: version.ForeignId}
+		version = &pb.VersionKey{ObjectKey: version.ObjectKey, Sequence: sequence}
 	}
 	_, err := r.changeControl(ctx, &pb.LinkCommand{Operation: &pb.LinkCommand_SkipVersion{SkipVersion: version}})
 	return err
+}
+
+// mayNameNullVersion is also true for an old version whose ID has no tag.
+func mayNameNullVersion(skipped *pb.VersionKey) bool {
+	return skipped.Tag == 0 && len(skipped.ForeignId) == 0
 }
 
 // findNullSequence returns the first null version of objectKey that can block the link, or else one that is skipped already.
@@ -131,7 +136,7 @@ func (r Replica) findNullSequence(ctx context.Context, objectKey []byte) (uint64
 		}
 	}
 	for _, skipped := range control.SkippedVersions {
-		if bytes.Equal(skipped.ObjectKey, objectKey) && string(skipped.ForeignId) == object.NullVersionID {
+		if bytes.Equal(skipped.ObjectKey, objectKey) && mayNameNullVersion(skipped) {
 			return skipped.Sequence, nil
 		}
 	}

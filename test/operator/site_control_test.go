@@ -12,6 +12,7 @@ import (
 
 	"github.com/rangestore/rangestore/internal/admin"
 	"github.com/rangestore/rangestore/internal/devcluster/devtest"
+	"github.com/rangestore/rangestore/test/release"
 )
 
 // startLinkedSites returns the primary and the complete secondary of an empty bucket.
@@ -105,6 +106,19 @@ func TestSkippedVersionIsReportedAsFailed(t *testing.T) {
 	waitUntil(t, "the primary reports both versions", func() bool {
 		return a.getHeader("copied", "x-amz-replication-status") == "COMPLETED" && a.getHeader("skipped", "x-amz-replication-status") == "FAILED"
 	})
+}
+
+func TestSkipWorksAtASecondaryOfClusterVersion5(t *testing.T) {
+	a, b := startSites(t, devtest.Options{NodeExecutable: release.BuildExecutable(t, release.Version5)})
+	createBucket(t, a.client)
+	a.runSite("replicate", bucket, "--to", "b")
+	b.cluster.RunCommand(t, "bucket", "set", bucket, "--max-retention", "1d")
+	skipped := a.putVersion("skipped", 10, withRetention(types.ObjectLockModeGovernance, 72*time.Hour))
+	copied := a.putVersion("copied", 10)
+	b.waitForBlock("maximum retention")
+	b.runSite("skip", bucket, "--key", "skipped", "--version-id", *skipped)
+	a.runSite("wait", bucket)
+	require.True(t, b.hasVersion("copied", copied))
 }
 
 func TestLagOutlastsAPauseAndAChangeOfController(t *testing.T) {
