@@ -311,6 +311,30 @@ func TestConcurrentRecoveriesRebuildEachRangeOnce(t *testing.T) {
 	d.requireRecovered()
 }
 
+// A run that is suspended there, while another one finishes, finds the same.
+func TestRecoverLeavesRangesAloneThatReturnDuringItsPreview(t *testing.T) {
+	d := startRecoveryFixture(t, devtest.Options{})
+	moveDirectories := func(sourceSuffix, targetSuffix string) {
+		killNodes(d.cluster, metadataNames...)
+		for _, name := range metadataNames {
+			directory := filepath.Join(d.cluster.Directory, name)
+			require.NoError(t, os.RemoveAll(directory+targetSuffix))
+			require.NoError(t, os.Rename(directory+sourceSuffix, directory+targetSuffix))
+		}
+		startNodes(t, d.cluster, metadataNames...)
+	}
+	moveDirectories("", ".original")
+	result, err := recovery.RecoverRanges(t.Context(), d.cluster.Admin, recovery.Options{OnProgress: func(text string) {
+		if strings.HasPrefix(text, "Reading the archive") {
+			moveDirectories(".original", "")
+			d.cluster.WaitUntilHealthy(t)
+		}
+	}})
+	require.NoError(t, err)
+	require.Empty(t, result.Ranges)
+	require.NotContains(t, readLogs(t, d.cluster.Nodes), fenceRecord)
+}
+
 func TestRecoverRefusesWithoutEnoughStorageNodes(t *testing.T) {
 	d := startRecoveryFixture(t, devtest.Options{})
 	killNodes(d.cluster, allNames...)

@@ -56,8 +56,8 @@ func makeChunkKey(chunk *pb.ChunkReference) chunkKey {
 // storedChunk is what the members of a volume have of one chunk.
 type storedChunk struct {
 	// reference has the owner as it is stored, unless no header is readable.
-	reference                 *pb.ChunkReference
-	presentCount, intactCount int
+	reference   *pb.ChunkReference
+	intactCount int
 }
 
 // relinkChunks does nothing unless a loss was accepted: otherwise the archive has every move whose source was reclaimed.
@@ -118,7 +118,8 @@ func (l *relinker) listTargets(ctx context.Context) (targets []*pb.Volume, _ err
 	return targets, err
 }
 
-// relinkVolume moves each chunk that target can supply, if the volume that its part names cannot and has deleted a copy.
+// relinkVolume moves each chunk that target can supply, if the volume that its part names cannot, and one of its members has no intact
+// shard. A failed read replaces a deleted shard by a damaged placeholder, so both count alike.
 func (l *relinker) relinkVolume(ctx context.Context, target *pb.Volume, now *pb.TimeSample) (chunkCount int, err error) {
 	bySource, err := l.findUnlinkedChunks(ctx, target)
 	if err != nil {
@@ -133,7 +134,7 @@ func (l *relinker) relinkVolume(ctx context.Context, target *pb.Volume, now *pb.
 		for _, chunk := range chunks {
 			stored := remaining[makeChunkKey(chunk)]
 			isDeleted := len(source.GetMembers()) == 0 ||
-				stored.intactCount < int(source.Code.GetDataCount()) && stored.presentCount < answerCount
+				stored.intactCount < int(source.Code.GetDataCount()) && stored.intactCount < answerCount
 			if !isDeleted {
 				continue
 			}
@@ -147,7 +148,7 @@ func (l *relinker) relinkVolume(ctx context.Context, target *pb.Volume, now *pb.
 	return chunkCount, nil
 }
 
-// listChunks skips the members that do not answer. A member that its node lacks counts as an answer. volume may be nil.
+// listChunks skips the members that do not answer. A member or disk that its node lacks counts as an answer. volume may be nil.
 func (l *relinker) listChunks(ctx context.Context, volume *pb.Volume) (chunks map[chunkKey]storedChunk, answerCount int) {
 	chunks = map[chunkKey]storedChunk{}
 	for _, member := range volume.GetMembers() {
@@ -157,12 +158,12 @@ func (l *relinker) listChunks(ctx context.Context, volume *pb.Volume) (chunks ma
 			for _, shard := range page.GetShards() {
 				reference := shard.Header.GetChunk()
 				stored := chunks[makeChunkKey(reference)]
-				if stored.presentCount++; !shard.IsDamaged {
+				if !shard.IsDamaged {
 					stored.reference, stored.intactCount = reference, stored.intactCount+1
 				}
 				chunks[makeChunkKey(reference)], request.After = stored, &pb.ChunkID{WriteId: reference.GetWriteId(), Index: reference.GetChunkIndex()}
 			}
-			if hasMore = page.GetHasMore(); !hasMore && (err == nil || errors.Is(err, object.NoSuchMember)) {
+			if hasMore = page.GetHasMore(); !hasMore && (err == nil || errors.Is(err, object.NoSuchMember) || errors.Is(err, object.NoSuchDisk)) {
 				answerCount++
 			}
 		}

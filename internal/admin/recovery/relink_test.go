@@ -18,8 +18,8 @@ import (
 type relinkCluster struct {
 	mutex sync.Mutex
 	store *objectstatetest.Store
-	// members has a letter for each member of a volume: "i" for an intact shard, "d" for a deleted one, "g" for a member that is
-	// gone, and "u" for an unreachable one. A volume without letters has no record.
+	// members has a letter for each member of a volume: "i" for an intact shard, "d" for a deleted one, "p" for a placeholder,
+	// "g" for a member that is gone, "r" for a replaced disk, and "u" for an unreachable one. A volume without letters has no record.
 	members map[uint64]string
 	// records are those of ScanVolumes.
 	records []*pb.Volume
@@ -62,6 +62,8 @@ func TestLostReencodingIsRepeatedOnlyIfItsSourceWasReclaimed(t *testing.T) {
 	}{
 		"the copies are deleted":            {"dd", "iii", 2},
 		"the members are gone":              {"gg", "iiu", 2},
+		"a read has left placeholders":      {"pp", "iii", 2},
+		"the disks are replaced":            {"rr", "iii", 2},
 		"the record is gone":                {"", "iii", 2},
 		"one copy is deleted and one away":  {"du", "iii", 2},
 		"a copy remains":                    {"di", "iii", 1},
@@ -84,10 +86,10 @@ func TestLostReencodingIsRepeatedOnlyIfItsSourceWasReclaimed(t *testing.T) {
 			chunk := &pb.ChunkReference{Owner: &pb.ChunkOwner{RangeKey: key, ContentId: part.WriteId, PartNumber: 1}, WriteId: part.WriteId}
 			linker := &relinker{metadata: c, spans: []keys.Span{keys.SpaceObject.GetSpan()},
 				listShards: func(_ context.Context, address string, _ *pb.ListShardsRequest) (*pb.ListShardsResponse, error) {
-					if address == "i" {
-						return &pb.ListShardsResponse{Shards: []*pb.ShardInfo{{Header: &pb.ShardHeader{Chunk: chunk}}}}, nil
+					if address == "i" || address == "p" {
+						return &pb.ListShardsResponse{Shards: []*pb.ShardInfo{{Header: &pb.ShardHeader{Chunk: chunk}, IsDamaged: address == "p"}}}, nil
 					}
-					return nil, map[string]error{"g": object.NoSuchMember, "u": object.ServiceUnavailable}[address]
+					return nil, map[string]error{"g": object.NoSuchMember, "r": object.NoSuchDisk, "u": object.ServiceUnavailable}[address]
 				}}
 			target, err := c.GetVolume(t.Context(), 2)
 			require.NoError(t, err)

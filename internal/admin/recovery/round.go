@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"reflect"
 	"slices"
 	"strings"
 	"time"
@@ -54,6 +55,9 @@ func (r *coordinator) runRound(ctx context.Context, spans []keys.Span) error {
 	if _, err := r.planAcceptedRanges(ctx, preview); err != nil {
 		return err
 	}
+	if err := r.confirmLoss(ctx, spans); err != nil {
+		return err
+	}
 	round, err := rebuild.FenceSpans(ctx, r.Transport, rebuild.FenceOptions{ClusterID: r.nodes.getClusterID(),
 		StorageAddresses: storageAddresses, IsMinority: !r.nodes.hasStorageMajority(),
 		SkipsMetadataNodes: r.SkipsAbsentNodes && r.tier.absentCount > 0, DestroyedAddresses: r.DestroyedAddresses,
@@ -76,6 +80,18 @@ func (r *coordinator) runRound(ctx context.Context, spans []keys.Span) error {
 		return err
 	}
 	return r.rebuildRanges(ctx, round, plans)
+}
+
+// confirmLoss fails unless spans still need a rebuild. The preview can take long, and meanwhile the disks may have returned, or
+// another run may have finished while this one was suspended. It keeps the former survey, on which the round's checks rest.
+func (r *coordinator) confirmLoss(ctx context.Context, spans []keys.Span) error {
+	nodes, tier, assessed := r.nodes, r.tier, r.spans
+	err := r.surveyCluster(ctx)
+	lost := mergeSpans(r.spans, assessedSpan.needsRebuild)
+	if r.nodes, r.tier, r.spans = nodes, tier, assessed; err == nil && !reflect.DeepEqual(lost, spans) {
+		return errors.New("the lost ranges have changed while the archive was read")
+	}
+	return err
 }
 
 // listFenceHolders returns the storage nodes of which a majority must store the fence.
