@@ -15,7 +15,7 @@ func changeLink(bucket *pb.Bucket, change *pb.LinkChange, request *pb.BeginBucke
 		return object.NewError(object.Conflict, "the link of bucket %q has changed meanwhile", bucket.Name)
 	case link == nil || link.Epoch < config.Link.GetEpoch() || link.Epoch > object.MaxEpoch:
 		return object.NewError(object.InvalidArgument, "the link of bucket %q cannot go from epoch %d to %d", bucket.Name, config.Link.GetEpoch(), link.GetEpoch())
-	case object.HasActiveImport(config.Link) || !object.IsLinked(link):
+	case object.HasActiveImport(config.Link) || config.Link.GetImport() != nil && !object.IsLinked(link):
 		config.Link = link // An import keeps the versioning of its source, and needs no feed.
 		return nil
 	case config.Versioning != pb.Versioning_VERSIONING_ENABLED:

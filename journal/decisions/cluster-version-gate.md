@@ -28,13 +28,14 @@ and costs nothing once a heartbeat has arrived. The one command that may require
 
 ## What the gate cannot see
 
-Reading the difference to the release found four changes without a new field in a command. Each would have made replicas or sites of the two releases disagree:
+Reading the difference to the release found five changes without a new field in a command. Each would have made replicas or sites of the two releases disagree:
 
 - A duplicate or rejected copy of a small version no longer extended the claim on its record.
 - A deleted bucket kept its former link, which raised the count of link changes.
+- A change of an unlinked bucket's link no longer needed versioning.
 - A scan replaced a unique ETag by the source's.
 - Every scanned version with a lock had a new field, for the import alone. A secondary of the older release refuses a change with an unknown field, so upgrading a primary would have blocked its links.
 
-The first two have their released effect again, the third needs version 6, and the field is sent only to an import.
+The first three have their released effect again, the fourth needs version 6, and the field is sent only to an import.
 
 A first test required each released list to be a subset of today's numbers, and failed: one enum had been renamed since version 4. The list now has the new name, and the test stays, so that a rename cannot turn off a check.
