@@ -159,7 +159,8 @@ func (c *importCancelCommand) Run(ctx context.Context) error {
 		return err
 	}
 	return c.printImports(func() {
-		fmt.Printf("The import is canceled. Bucket %s keeps %s versions, and accepts writes.\n", c.Bucket, humanize.Comma(status.Progress.VersionCount))
+		fmt.Printf("The import is canceled. Bucket %s keeps %s versions, and %s.\n", c.Bucket, humanize.Comma(status.Progress.VersionCount),
+			describeWriteAccess(admin.DescribeImport(status)))
 	}, status)
 }
 
@@ -214,9 +215,18 @@ func (c *importFinishCommand) Run(ctx context.Context) error {
 		return errors.Join(err, fmt.Errorf("the final pass has skipped %d versions, so bucket %q does not accept writes yet; "+
 			"remove the causes and repeat the command, or add --accept-skipped", output.SkippedCount, c.Bucket))
 	case output.SkippedCount > 0 && !c.AcceptSkipped:
-		return errors.Join(err, fmt.Errorf("bucket %q accepts writes, but %d versions are skipped; --accept-skipped accepts that", c.Bucket, output.SkippedCount))
+		return errors.Join(err, fmt.Errorf("bucket %q %s, but %d versions are skipped; --accept-skipped accepts that",
+			c.Bucket, describeWriteAccess(output), output.SkippedCount))
 	}
 	return err
+}
+
+// describeWriteAccess takes an import whose passes have ended.
+func describeWriteAccess(output admin.ImportOutput) string {
+	if output.Role != "primary" {
+		return "refuses writes as part of a link to a second site"
+	}
+	return "accepts writes"
 }
 
 func printFinishedImport(output admin.ImportOutput, report admin.ImportReport) {
@@ -229,7 +239,7 @@ func printFinishedImport(output admin.ImportOutput, report admin.ImportReport) {
 	if !output.IsComplete {
 		return
 	}
-	fmt.Printf("Bucket %s has %s imported versions, and accepts writes.\n", output.Name, humanize.Comma(output.VersionCount))
+	fmt.Printf("Bucket %s has %s imported versions, and %s.\n", output.Name, humanize.Comma(output.VersionCount), describeWriteAccess(output))
 	if output.State != "finished" {
 		fmt.Println("Keep the source until `rangestore import status` shows finished: its locks and tags are being read again.")
 	}

@@ -129,7 +129,7 @@ func DescribeImport(status *pb.ImportStatus) ImportOutput {
 		IsFinishing:  phase == pb.ImportPhase_IMPORT_PHASE_FINISHING || phase == pb.ImportPhase_IMPORT_PHASE_PROMOTING,
 		SkippedCount: progress.SkippedCount, RereadCount: progress.RereadCount, ReceivedBytes: status.ReceivedBytes,
 	}
-	if output.State, output.Reason = getImportState(status); output.IsComplete || phase == pb.ImportPhase_IMPORT_PHASE_CANCELED {
+	if output.State, output.Reason = getImportState(status); status.AcceptsWrites {
 		output.Role = "primary"
 	}
 	if progress.ResolvedTimeUs != 0 {

@@ -19,3 +19,9 @@ func IsRereading(link *pb.Link) bool {
 
 // HasPeer reports whether link, which may be nil, joins its bucket to one at another site.
 func HasPeer(link *pb.Link) bool { return IsLinked(link) && !HasActiveImport(link) }
+
+// IsReplacement reports whether first removes the version ID that second adds.
+func IsReplacement(first, second *pb.Change) bool {
+	return first.Type == pb.ChangeType_CHANGE_TYPE_REMOVED && AddsVersion(second) && second.Version != nil && string(first.Key) == string(second.Key) &&
+		FormatVersionID(first.Version.GetId()) == FormatVersionID(second.Version.Id)
+}

@@ -120,8 +120,8 @@ func (t *transaction) applyPage(bucket *pb.BucketConfig, slice *pb.PageSlice) (*
 	// A range with versions has a sequence above 0.
 	t.allocateSequence()
 	result := &pb.LinkResult{}
-	for _, change := range changes {
-		if validateChange(bucket, change.Change) == nil {
+	for index, change := range changes {
+		if validateChange(bucket, change.Change) == nil && !t.lacksReplacement(bucket, changes[index:]) {
 			if t.version >= clusterversion.Version6 && !isImporting(bucket) {
 				t.now.sourceCommit = change.TimeUs
 			}

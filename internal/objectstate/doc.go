@@ -70,7 +70,8 @@
 //     not include yet.
 //   - 1d share. Suffix: content ID. Value: Varint: the versions with this content, less one; absent for 0.
 //   - 1e trace. Suffix: as for a version. Value: VersionTrace of a version that was removed from a bucket with versioning, or
-//     whose date the next version of its key could get: a recent one, or one beside an open upload.
+//     whose date the next version of its key could get: a recent one, or one beside an open upload. Also of an imported version that
+//     was removed during the reread.
 //   - 1f delegation. Suffix: none. Value: Delegation; see package delegation. From version 6.
 //   - 21 outbox. Suffix: sequence (8 bytes). Value: Varint round, then the Change; see package metadata/feed.
 //   - 22 copy. Suffix: sequence and tag of the version (8 bytes each), or the ID of an open upload of the source. Value: CopyRecord.

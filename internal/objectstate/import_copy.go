@@ -91,3 +91,14 @@ func (t *transaction) noteImportedRemoval(removed map[versionName]bool, change i
 		removed[versionName{string(change.Key), v.sequence}] = true
 	}
 }
+
+// lacksReplacement reports whether the first of changes removes a version in favor of the second, which has the same ID and no
+// sealed copy. The removed version then stays, so that a key which the source rewrites does not vanish here.
+func (t *transaction) lacksReplacement(bucket *pb.BucketConfig, changes []incomingChange) bool {
+	if !isImporting(bucket) || len(changes) < 2 || !object.IsReplacement(changes[0].Change, changes[1].Change) {
+		return false
+	}
+	added := changes[1].Version
+	record := t.getCopy(changes[1].rangeKey, makeLinkSuffix(added.Id.GetSequence(), added.Id.GetTag()))
+	return !added.IsDeleteMarker && (!record.GetIsSealed() || !t.isCopyOf(record, added))
+}

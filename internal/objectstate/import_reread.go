@@ -1,6 +1,7 @@
 package objectstate
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
@@ -18,10 +19,38 @@ import (
 //  3. A merge only strengthens a lock.
 //  4. A merge keeps the tags that a client has set.
 
+// isComparedByReread reports whether v is imported, and the reread of its bucket has not ended.
+func isComparedByReread(bucket *pb.BucketConfig, v *version) bool {
+	epoch, _ := object.SplitVersionSequence(v.sequence)
+	return object.IsRereading(bucket.GetLink()) && epoch == 0
+}
+
 // awaitsReread reports whether the source of v may have another lock or other tags.
 func awaitsReread(bucket *pb.BucketConfig, v *version) bool {
-	epoch, _ := object.SplitVersionSequence(v.sequence)
-	return object.IsRereading(bucket.GetLink()) && epoch == 0 && !v.isDeleteMarker
+	return isComparedByReread(bucket, v) && !v.isDeleteMarker
+}
+
+// encodeListedVersion returns what identifies v in a listing of its source. By that, the reread tells a version that a client
+// has removed here from one that the source has accepted after the final pass.
+func (t *transaction) encodeListedVersion(v *version) []byte {
+	described := v.describeVersion()
+	listed := &pb.Version{Id: described.Id, IsDeleteMarker: v.isDeleteMarker, Size: v.size, Etag: described.Etag, LastModifiedUs: v.lastModified}
+	return t.appendMessage(nil, listed, listed.SizeVT())
+}
+
+func (r *reader) listRemovedImports(result *pb.LinkResult, key keys.RangeKey, request *pb.ListLinkRecords) {
+	prefix, upper := getKeyBounds(keys.ColumnTrace, key)
+	scannedCount := 0
+	for recordKey, value := range r.scanRecords(slices.Concat(prefix, request.StartSuffix), upper) {
+		if scannedCount++; scannedCount > maxLinkListCount {
+			result.NextSuffix = bytes.Clone(recordKey[len(prefix):])
+			return
+		}
+		trace := &pb.VersionTrace{}
+		if r.decodeMessage(trace, value); len(trace.RemovedImport) > 0 {
+			result.RemovedImports = append(result.RemovedImports, bytes.Clone(trace.RemovedImport))
+		}
+	}
 }
 
 // checkRereadHold exempts the null version of a bucket without object lock, because every write of its key can replace it.

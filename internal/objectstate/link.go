@@ -133,6 +133,8 @@ func (r *reader) answerLinkQuery(key keys.RangeKey, query *pb.LinkQuery) *pb.Lin
 		}
 	case *pb.LinkQuery_ListSkips:
 		r.listSkips(result, key, operation.ListSkips)
+	case *pb.LinkQuery_ListRemovedImports:
+		r.listRemovedImports(result, key, operation.ListRemovedImports)
 	case *pb.LinkQuery_ReadPageAfter:
 		result.Page = r.readPageAfter(key, operation.ReadPageAfter)
 	default:

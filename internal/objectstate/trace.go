@@ -37,7 +37,7 @@ func (t *transaction) getVersionedSince(stored, config *pb.BucketConfig) int64 {
 }
 
 func (t *transaction) addTrace(key keys.RangeKey, v *version) {
-	if t.keepsTraces() && t.getBucket().GetVersioning() != pb.Versioning_VERSIONING_NEVER_ENABLED {
+	if bucket := t.getBucket(); t.keepsTraces() && (bucket.GetVersioning() != pb.Versioning_VERSIONING_NEVER_ENABLED || isComparedByReread(bucket, v)) {
 		t.storeTrace(key, v, traceLifetime)
 	}
 }
@@ -53,6 +53,9 @@ func (t *transaction) storeTrace(key keys.RangeKey, v *version, lifetime int64) 
 	trace.SourceCreatedUs, trace.SourceRemovedUs = v.details.GetSourceCommitUs(), t.now.sourceCommit
 	if !v.isDeleteMarker {
 		trace.ContentId = v.contentID[:]
+	}
+	if isComparedByReread(t.getBucket(), v) {
+		trace.RemovedImport, trace.ExpiryUptimeUs = t.encodeListedVersion(v), t.now.latestUptime+traceLifetime
 	}
 	suffix := makeVersionSuffix(v.sequence)
 	t.setMessage(keys.ColumnTrace, key, suffix[:], trace)

@@ -231,8 +231,9 @@ func (t *transaction) promoteOlderVersion(h *head) promotion {
 		t.setCurrentVersion(h, &version{})
 		return promotion{}
 	}
-	// A locked version keeps its own ETag, and only the head gets the unique one.
-	hasNewRecord := t.replaceConsumedETag(h, older) && (t.predatesVersion4() || checkUnlocked(older.details, t.now, false) == nil)
+	// A locked version keeps its own ETag, and only the head gets the unique one. So does one whose lock may not have arrived.
+	hasNewRecord := t.replaceConsumedETag(h, older) && (t.predatesVersion4() || checkUnlocked(older.details, t.now, false) == nil) &&
+		!awaitsReread(t.getBucket(), older)
 	if hasNewRecord {
 		t.saveVersion(h.key, older)
 	}

@@ -203,8 +203,10 @@ type Import struct {
 	Result *ImportProgress `protobuf:"bytes,7,opt,name=result,proto3" json:"result,omitempty"`
 	// The skips that an operator has accepted. The reread can find more.
 	AcceptedSkipCount uint64 `protobuf:"varint,8,opt,name=accepted_skip_count,json=acceptedSkipCount,proto3" json:"accepted_skip_count,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// An encoded BucketConfig with the versioning and the object lock configuration that the source had when they were last followed.
+	FollowedConfig []byte `protobuf:"bytes,9,opt,name=followed_config,json=followedConfig,proto3" json:"followed_config,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Import) Reset() {
@@ -293,14 +295,19 @@ func (x *Import) GetAcceptedSkipCount() uint64 {
 	return 0
 }
 
+func (x *Import) GetFollowedConfig() []byte {
+	if x != nil {
+		return x.FollowedConfig
+	}
+	return nil
+}
+
 type FinishImport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Random. Only a pass that has begun under this ID is final.
 	Id             uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	AcceptsSkipped bool   `protobuf:"varint,2,opt,name=accepts_skipped,json=acceptsSkipped,proto3" json:"accepts_skipped,omitempty"`
 	SkipsReread    bool   `protobuf:"varint,3,opt,name=skips_reread,json=skipsReread,proto3" json:"skips_reread,omitempty"`
-	// The wall time of the request. The controller sets it.
-	TimeUs int64 `protobuf:"varint,4,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
 	// An operator has withdrawn the request.
 	IsAborted     bool `protobuf:"varint,5,opt,name=is_aborted,json=isAborted,proto3" json:"is_aborted,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -356,13 +363,6 @@ func (x *FinishImport) GetSkipsReread() bool {
 		return x.SkipsReread
 	}
 	return false
-}
-
-func (x *FinishImport) GetTimeUs() int64 {
-	if x != nil {
-		return x.TimeUs
-	}
-	return 0
 }
 
 func (x *FinishImport) GetIsAborted() bool {
@@ -976,7 +976,9 @@ type ImportStatus struct {
 	// The bytes that this controller has had fetched.
 	ReceivedBytes uint64 `protobuf:"varint,12,opt,name=received_bytes,json=receivedBytes,proto3" json:"received_bytes,omitempty"`
 	// While the passes go on: the age of progress.resolved_time_us, or without one that of the bucket.
-	LagUs         int64 `protobuf:"varint,13,opt,name=lag_us,json=lagUs,proto3" json:"lag_us,omitempty"`
+	LagUs int64 `protobuf:"varint,13,opt,name=lag_us,json=lagUs,proto3" json:"lag_us,omitempty"`
+	// A link to a second site can end that again.
+	AcceptsWrites bool `protobuf:"varint,14,opt,name=accepts_writes,json=acceptsWrites,proto3" json:"accepts_writes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1100,6 +1102,13 @@ func (x *ImportStatus) GetLagUs() int64 {
 		return x.LagUs
 	}
 	return 0
+}
+
+func (x *ImportStatus) GetAcceptsWrites() bool {
+	if x != nil {
+		return x.AcceptsWrites
+	}
+	return false
 }
 
 // ImportSettings has the fields that a request sets. The controller seals the secrets.
@@ -1434,7 +1443,7 @@ const file_import_proto_rawDesc = "" +
 	"access_key\x18\x04 \x01(\tR\taccessKey\x12#\n" +
 	"\rsealed_secret\x18\x05 \x01(\fR\fsealedSecret\x120\n" +
 	"\x14sealed_session_token\x18\x06 \x01(\fR\x12sealedSessionToken\x12'\n" +
-	"\x0fca_certificates\x18\a \x01(\fR\x0ecaCertificates\"\x89\x03\n" +
+	"\x0fca_certificates\x18\a \x01(\fR\x0ecaCertificates\"\xb2\x03\n" +
 	"\x06Import\x120\n" +
 	"\x06source\x18\x01 \x01(\v2\x18.rangestore.ImportSourceR\x06source\x12-\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x17.rangestore.ImportPhaseR\x05phase\x12\x1c\n" +
@@ -1444,12 +1453,12 @@ const file_import_proto_rawDesc = "" +
 	"\x06finish\x18\x05 \x01(\v2\x18.rangestore.FinishImportR\x06finish\x12I\n" +
 	"\x12abandoned_versions\x18\x06 \x03(\v2\x1a.rangestore.SkippedVersionR\x11abandonedVersions\x122\n" +
 	"\x06result\x18\a \x01(\v2\x1a.rangestore.ImportProgressR\x06result\x12.\n" +
-	"\x13accepted_skip_count\x18\b \x01(\x04R\x11acceptedSkipCount\"\xa2\x01\n" +
+	"\x13accepted_skip_count\x18\b \x01(\x04R\x11acceptedSkipCount\x12'\n" +
+	"\x0ffollowed_config\x18\t \x01(\fR\x0efollowedConfig\"\x89\x01\n" +
 	"\fFinishImport\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12'\n" +
 	"\x0faccepts_skipped\x18\x02 \x01(\bR\x0eacceptsSkipped\x12!\n" +
-	"\fskips_reread\x18\x03 \x01(\bR\vskipsReread\x12\x17\n" +
-	"\atime_us\x18\x04 \x01(\x03R\x06timeUs\x12\x1d\n" +
+	"\fskips_reread\x18\x03 \x01(\bR\vskipsReread\x12\x1d\n" +
 	"\n" +
 	"is_aborted\x18\x05 \x01(\bR\tisAborted\"r\n" +
 	"\x0eSkippedVersion\x12\x10\n" +
@@ -1506,7 +1515,7 @@ const file_import_proto_rawDesc = "" +
 	" \x01(\x04R\n" +
 	"passNumber\x12(\n" +
 	"\x10resolved_time_us\x18\v \x01(\x03R\x0eresolvedTimeUs\x12#\n" +
-	"\rfinished_size\x18\f \x01(\x03R\ffinishedSize\"\xdf\x03\n" +
+	"\rfinished_size\x18\f \x01(\x03R\ffinishedSize\"\x86\x04\n" +
 	"\fImportStatus\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x1b\n" +
 	"\tbucket_id\x18\x02 \x01(\x06R\bbucketId\x12*\n" +
@@ -1521,7 +1530,8 @@ const file_import_proto_rawDesc = "" +
 	" \x01(\x01R\bbyteRate\x12&\n" +
 	"\fremaining_us\x18\v \x01(\x03H\x00R\vremainingUs\x88\x01\x01\x12%\n" +
 	"\x0ereceived_bytes\x18\f \x01(\x04R\rreceivedBytes\x12\x15\n" +
-	"\x06lag_us\x18\r \x01(\x03R\x05lagUsB\x0f\n" +
+	"\x06lag_us\x18\r \x01(\x03R\x05lagUs\x12%\n" +
+	"\x0eaccepts_writes\x18\x0e \x01(\bR\racceptsWritesB\x0f\n" +
 	"\r_remaining_us\"\xf5\x02\n" +
 	"\x0eImportSettings\x12\x1f\n" +
 	"\bendpoint\x18\x01 \x01(\tH\x00R\bendpoint\x88\x01\x01\x12\x1b\n" +

@@ -33,7 +33,7 @@ const (
 	ImportStep_IMPORT_STEP_DESCRIBE_PARTS ImportStep = 2
 	// Stores one part in an open copy.
 	ImportStep_IMPORT_STEP_COPY_PART ImportStep = 3
-	// Returns version, with only the tags and the lock as its attributes.
+	// Returns version, with only the tags and the lock as its attributes, and the headers of a null version.
 	ImportStep_IMPORT_STEP_REREAD ImportStep = 4
 )
 

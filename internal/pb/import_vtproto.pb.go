@@ -75,6 +75,11 @@ func (m *Import) CloneVT() *Import {
 		}
 		r.AbandonedVersions = tmpContainer
 	}
+	if rhs := m.FollowedConfig; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.FollowedConfig = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -94,7 +99,6 @@ func (m *FinishImport) CloneVT() *FinishImport {
 	r.Id = m.Id
 	r.AcceptsSkipped = m.AcceptsSkipped
 	r.SkipsReread = m.SkipsReread
-	r.TimeUs = m.TimeUs
 	r.IsAborted = m.IsAborted
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -302,6 +306,7 @@ func (m *ImportStatus) CloneVT() *ImportStatus {
 	r.ByteRate = m.ByteRate
 	r.ReceivedBytes = m.ReceivedBytes
 	r.LagUs = m.LagUs
+	r.AcceptsWrites = m.AcceptsWrites
 	if rhs := m.RemainingUs; rhs != nil {
 		tmpVal := *rhs
 		r.RemainingUs = &tmpVal
@@ -540,6 +545,9 @@ func (this *Import) EqualVT(that *Import) bool {
 	if this.AcceptedSkipCount != that.AcceptedSkipCount {
 		return false
 	}
+	if string(this.FollowedConfig) != string(that.FollowedConfig) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -563,9 +571,6 @@ func (this *FinishImport) EqualVT(that *FinishImport) bool {
 		return false
 	}
 	if this.SkipsReread != that.SkipsReread {
-		return false
-	}
-	if this.TimeUs != that.TimeUs {
 		return false
 	}
 	if this.IsAborted != that.IsAborted {
@@ -878,6 +883,9 @@ func (this *ImportStatus) EqualVT(that *ImportStatus) bool {
 		return false
 	}
 	if this.LagUs != that.LagUs {
+		return false
+	}
+	if this.AcceptsWrites != that.AcceptsWrites {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1243,6 +1251,13 @@ func (m *Import) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.FollowedConfig) > 0 {
+		i -= len(m.FollowedConfig)
+		copy(dAtA[i:], m.FollowedConfig)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FollowedConfig)))
+		i--
+		dAtA[i] = 0x4a
+	}
 	if m.AcceptedSkipCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AcceptedSkipCount))
 		i--
@@ -1347,11 +1362,6 @@ func (m *FinishImport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i--
 		dAtA[i] = 0x28
-	}
-	if m.TimeUs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeUs))
-		i--
-		dAtA[i] = 0x20
 	}
 	if m.SkipsReread {
 		i--
@@ -1905,6 +1915,16 @@ func (m *ImportStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AcceptsWrites {
+		i--
+		if m.AcceptsWrites {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.LagUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LagUs))
 		i--
@@ -2375,6 +2395,10 @@ func (m *Import) SizeVT() (n int) {
 	if m.AcceptedSkipCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AcceptedSkipCount))
 	}
+	l = len(m.FollowedConfig)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2393,9 +2417,6 @@ func (m *FinishImport) SizeVT() (n int) {
 	}
 	if m.SkipsReread {
 		n += 2
-	}
-	if m.TimeUs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeUs))
 	}
 	if m.IsAborted {
 		n += 2
@@ -2655,6 +2676,9 @@ func (m *ImportStatus) SizeVT() (n int) {
 	}
 	if m.LagUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LagUs))
+	}
+	if m.AcceptsWrites {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3334,6 +3358,40 @@ func (m *Import) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FollowedConfig", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FollowedConfig = append(m.FollowedConfig[:0], dAtA[iNdEx:postIndex]...)
+			if m.FollowedConfig == nil {
+				m.FollowedConfig = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3435,25 +3493,6 @@ func (m *FinishImport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SkipsReread = bool(v != 0)
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TimeUs", wireType)
-			}
-			m.TimeUs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.TimeUs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 5:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsAborted", wireType)
@@ -5113,6 +5152,26 @@ func (m *ImportStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsWrites", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsWrites = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1889,6 +1889,7 @@ type LinkQuery struct {
 	//	*LinkQuery_ListCopies
 	//	*LinkQuery_ListDiverged
 	//	*LinkQuery_ListSkips
+	//	*LinkQuery_ListRemovedImports
 	Operation     isLinkQuery_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1976,6 +1977,15 @@ func (x *LinkQuery) GetListSkips() *ListSkips {
 	return nil
 }
 
+func (x *LinkQuery) GetListRemovedImports() *ListLinkRecords {
+	if x != nil {
+		if x, ok := x.Operation.(*LinkQuery_ListRemovedImports); ok {
+			return x.ListRemovedImports
+		}
+	}
+	return nil
+}
+
 type isLinkQuery_Operation interface {
 	isLinkQuery_Operation()
 }
@@ -2004,6 +2014,11 @@ type LinkQuery_ListSkips struct {
 	ListSkips *ListSkips `protobuf:"bytes,773,opt,name=list_skips,json=listSkips,proto3,oneof"`
 }
 
+type LinkQuery_ListRemovedImports struct {
+	// Lists the traces of the request's key alone, and returns removed_imports, and next_suffix unless they have ended.
+	ListRemovedImports *ListLinkRecords `protobuf:"bytes,776,opt,name=list_removed_imports,json=listRemovedImports,proto3,oneof"`
+}
+
 func (*LinkQuery_GetControl) isLinkQuery_Operation() {}
 
 func (*LinkQuery_ReadPageAfter) isLinkQuery_Operation() {}
@@ -2013,6 +2028,8 @@ func (*LinkQuery_ListCopies) isLinkQuery_Operation() {}
 func (*LinkQuery_ListDiverged) isLinkQuery_Operation() {}
 
 func (*LinkQuery_ListSkips) isLinkQuery_Operation() {}
+
+func (*LinkQuery_ListRemovedImports) isLinkQuery_Operation() {}
 
 type ListLinkRecords struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2273,8 +2290,10 @@ type LinkResult struct {
 	NextKey         []byte            `protobuf:"bytes,7,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
 	NextSuffix      []byte            `protobuf:"bytes,8,opt,name=next_suffix,json=nextSuffix,proto3" json:"next_suffix,omitempty"`
 	SkippedVersions []*SkippedVersion `protobuf:"bytes,773,rep,name=skipped_versions,json=skippedVersions,proto3" json:"skipped_versions,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Each is a VersionTrace.removed_import.
+	RemovedImports [][]byte `protobuf:"bytes,776,rep,name=removed_imports,json=removedImports,proto3" json:"removed_imports,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LinkResult) Reset() {
@@ -2366,6 +2385,13 @@ func (x *LinkResult) GetNextSuffix() []byte {
 func (x *LinkResult) GetSkippedVersions() []*SkippedVersion {
 	if x != nil {
 		return x.SkippedVersions
+	}
+	return nil
+}
+
+func (x *LinkResult) GetRemovedImports() [][]byte {
+	if x != nil {
+		return x.RemovedImports
 	}
 	return nil
 }
@@ -2655,7 +2681,7 @@ const file_link_proto_rawDesc = "" +
 	"\n" +
 	"resolution\x18\x02 \x01(\x0e2\x16.rangestore.ResolutionR\n" +
 	"resolution\x12&\n" +
-	"\x0fdelete_delay_us\x18\x03 \x01(\x03R\rdeleteDelayUs\"\xa2\x02\n" +
+	"\x0fdelete_delay_us\x18\x03 \x01(\x03R\rdeleteDelayUs\"\xf4\x02\n" +
 	"\tLinkQuery\x12!\n" +
 	"\vget_control\x18\x01 \x01(\bH\x00R\n" +
 	"getControl\x12(\n" +
@@ -2664,7 +2690,8 @@ const file_link_proto_rawDesc = "" +
 	"listCopies\x12B\n" +
 	"\rlist_diverged\x18\x04 \x01(\v2\x1b.rangestore.ListLinkRecordsH\x00R\flistDiverged\x127\n" +
 	"\n" +
-	"list_skips\x18\x85\x06 \x01(\v2\x15.rangestore.ListSkipsH\x00R\tlistSkipsB\v\n" +
+	"list_skips\x18\x85\x06 \x01(\v2\x15.rangestore.ListSkipsH\x00R\tlistSkips\x12P\n" +
+	"\x14list_removed_imports\x18\x88\x06 \x01(\v2\x1b.rangestore.ListLinkRecordsH\x00R\x12listRemovedImportsB\v\n" +
 	"\toperation\"M\n" +
 	"\x0fListLinkRecords\x12!\n" +
 	"\fstart_suffix\x18\x01 \x01(\fR\vstartSuffix\x12\x17\n" +
@@ -2683,7 +2710,7 @@ const file_link_proto_rawDesc = "" +
 	"\x06record\x18\x02 \x01(\v2\x1a.rangestore.DivergedRecordR\x06record\x12\x17\n" +
 	"\ais_null\x18\x03 \x01(\bR\x06isNull\x12\x1b\n" +
 	"\tis_latest\x18\x04 \x01(\bR\bisLatest\x12+\n" +
-	"\x12lock_end_uptime_us\x18\x05 \x01(\x03R\x0flockEndUptimeUs\"\xc3\x03\n" +
+	"\x12lock_end_uptime_us\x18\x05 \x01(\x03R\x0flockEndUptimeUs\"\xed\x03\n" +
 	"\n" +
 	"LinkResult\x121\n" +
 	"\acontrol\x18\x01 \x01(\v2\x17.rangestore.LinkControlR\acontrol\x12)\n" +
@@ -2696,7 +2723,8 @@ const file_link_proto_rawDesc = "" +
 	"\bnext_key\x18\a \x01(\fR\anextKey\x12\x1f\n" +
 	"\vnext_suffix\x18\b \x01(\fR\n" +
 	"nextSuffix\x12F\n" +
-	"\x10skipped_versions\x18\x85\x06 \x03(\v2\x1a.rangestore.SkippedVersionR\x0fskippedVersions\"\x93\x01\n" +
+	"\x10skipped_versions\x18\x85\x06 \x03(\v2\x1a.rangestore.SkippedVersionR\x0fskippedVersions\x12(\n" +
+	"\x0fremoved_imports\x18\x88\x06 \x03(\fR\x0eremovedImports\"\x93\x01\n" +
 	"\fPrimaryState\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12$\n" +
 	"\x0ecommit_time_us\x18\x02 \x01(\x03R\fcommitTimeUs\x12)\n" +
@@ -2806,21 +2834,22 @@ var file_link_proto_depIdxs = []int32{
 	24, // 26: rangestore.LinkQuery.list_copies:type_name -> rangestore.ListLinkRecords
 	24, // 27: rangestore.LinkQuery.list_diverged:type_name -> rangestore.ListLinkRecords
 	34, // 28: rangestore.LinkQuery.list_skips:type_name -> rangestore.ListSkips
-	7,  // 29: rangestore.ListedCopy.version:type_name -> rangestore.VersionKey
-	9,  // 30: rangestore.ListedCopy.record:type_name -> rangestore.CopyRecord
-	7,  // 31: rangestore.DivergedVersion.version:type_name -> rangestore.VersionKey
-	11, // 32: rangestore.DivergedVersion.record:type_name -> rangestore.DivergedRecord
-	6,  // 33: rangestore.LinkResult.control:type_name -> rangestore.LinkControl
-	8,  // 34: rangestore.LinkResult.page:type_name -> rangestore.InboxPage
-	25, // 35: rangestore.LinkResult.copy_states:type_name -> rangestore.CopyState
-	26, // 36: rangestore.LinkResult.copies:type_name -> rangestore.ListedCopy
-	27, // 37: rangestore.LinkResult.diverged_versions:type_name -> rangestore.DivergedVersion
-	35, // 38: rangestore.LinkResult.skipped_versions:type_name -> rangestore.SkippedVersion
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	24, // 29: rangestore.LinkQuery.list_removed_imports:type_name -> rangestore.ListLinkRecords
+	7,  // 30: rangestore.ListedCopy.version:type_name -> rangestore.VersionKey
+	9,  // 31: rangestore.ListedCopy.record:type_name -> rangestore.CopyRecord
+	7,  // 32: rangestore.DivergedVersion.version:type_name -> rangestore.VersionKey
+	11, // 33: rangestore.DivergedVersion.record:type_name -> rangestore.DivergedRecord
+	6,  // 34: rangestore.LinkResult.control:type_name -> rangestore.LinkControl
+	8,  // 35: rangestore.LinkResult.page:type_name -> rangestore.InboxPage
+	25, // 36: rangestore.LinkResult.copy_states:type_name -> rangestore.CopyState
+	26, // 37: rangestore.LinkResult.copies:type_name -> rangestore.ListedCopy
+	27, // 38: rangestore.LinkResult.diverged_versions:type_name -> rangestore.DivergedVersion
+	35, // 39: rangestore.LinkResult.skipped_versions:type_name -> rangestore.SkippedVersion
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_link_proto_init() }
@@ -2851,6 +2880,7 @@ func file_link_proto_init() {
 		(*LinkQuery_ListCopies)(nil),
 		(*LinkQuery_ListDiverged)(nil),
 		(*LinkQuery_ListSkips)(nil),
+		(*LinkQuery_ListRemovedImports)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

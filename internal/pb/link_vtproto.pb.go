@@ -732,6 +732,15 @@ func (m *LinkQuery_ListSkips) CloneVT() isLinkQuery_Operation {
 	return r
 }
 
+func (m *LinkQuery_ListRemovedImports) CloneVT() isLinkQuery_Operation {
+	if m == nil {
+		return (*LinkQuery_ListRemovedImports)(nil)
+	}
+	r := new(LinkQuery_ListRemovedImports)
+	r.ListRemovedImports = m.ListRemovedImports.CloneVT()
+	return r
+}
+
 func (m *ListLinkRecords) CloneVT() *ListLinkRecords {
 	if m == nil {
 		return (*ListLinkRecords)(nil)
@@ -865,6 +874,15 @@ func (m *LinkResult) CloneVT() *LinkResult {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.SkippedVersions = tmpContainer
+	}
+	if rhs := m.RemovedImports; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.RemovedImports = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -2040,6 +2058,31 @@ func (this *LinkQuery_ListSkips) EqualVT(thatIface isLinkQuery_Operation) bool {
 	return true
 }
 
+func (this *LinkQuery_ListRemovedImports) EqualVT(thatIface isLinkQuery_Operation) bool {
+	that, ok := thatIface.(*LinkQuery_ListRemovedImports)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.ListRemovedImports, that.ListRemovedImports; p != q {
+		if p == nil {
+			p = &ListLinkRecords{}
+		}
+		if q == nil {
+			q = &ListLinkRecords{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *ListLinkRecords) EqualVT(that *ListLinkRecords) bool {
 	if this == that {
 		return true
@@ -2227,6 +2270,15 @@ func (this *LinkResult) EqualVT(that *LinkResult) bool {
 			if !p.EqualVT(q) {
 				return false
 			}
+		}
+	}
+	if len(this.RemovedImports) != len(that.RemovedImports) {
+		return false
+	}
+	for i, vx := range this.RemovedImports {
+		vy := that.RemovedImports[i]
+		if string(vx) != string(vy) {
+			return false
 		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3961,6 +4013,27 @@ func (m *LinkQuery_ListSkips) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *LinkQuery_ListRemovedImports) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *LinkQuery_ListRemovedImports) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.ListRemovedImports != nil {
+		size, err := m.ListRemovedImports.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x30
+		i--
+		dAtA[i] = 0xc2
+	}
+	return len(dAtA) - i, nil
+}
 func (m *ListLinkRecords) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -4228,6 +4301,17 @@ func (m *LinkResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.RemovedImports) > 0 {
+		for iNdEx := len(m.RemovedImports) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.RemovedImports[iNdEx])
+			copy(dAtA[i:], m.RemovedImports[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RemovedImports[iNdEx])))
+			i--
+			dAtA[i] = 0x30
+			i--
+			dAtA[i] = 0xc2
+		}
 	}
 	if len(m.SkippedVersions) > 0 {
 		for iNdEx := len(m.SkippedVersions) - 1; iNdEx >= 0; iNdEx-- {
@@ -5172,6 +5256,18 @@ func (m *LinkQuery_ListSkips) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *LinkQuery_ListRemovedImports) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.ListRemovedImports != nil {
+		l = m.ListRemovedImports.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *ListLinkRecords) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -5301,6 +5397,12 @@ func (m *LinkResult) SizeVT() (n int) {
 	if len(m.SkippedVersions) > 0 {
 		for _, e := range m.SkippedVersions {
 			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.RemovedImports) > 0 {
+		for _, b := range m.RemovedImports {
+			l = len(b)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -9177,6 +9279,47 @@ func (m *LinkQuery) UnmarshalVT(dAtA []byte) error {
 				m.Operation = &LinkQuery_ListSkips{ListSkips: v}
 			}
 			iNdEx = postIndex
+		case 776:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ListRemovedImports", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*LinkQuery_ListRemovedImports); ok {
+				if err := oneof.ListRemovedImports.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &ListLinkRecords{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &LinkQuery_ListRemovedImports{ListRemovedImports: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10072,6 +10215,38 @@ func (m *LinkResult) UnmarshalVT(dAtA []byte) error {
 			if err := m.SkippedVersions[len(m.SkippedVersions)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 776:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemovedImports", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RemovedImports = append(m.RemovedImports, make([]byte, postIndex-iNdEx))
+			copy(m.RemovedImports[len(m.RemovedImports)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -446,6 +446,8 @@ type VersionTrace struct {
 	IsNull bool `protobuf:"varint,20,opt,name=is_null,json=isNull,proto3" json:"is_null,omitempty"`
 	// That of VersionID. From cluster version 6.
 	ForeignId []byte `protobuf:"bytes,743,opt,name=foreign_id,json=foreignId,proto3" json:"foreign_id,omitempty"`
+	// For an imported version that was removed during the reread: the encoded Version, with what a listing shows. From cluster version 6.
+	RemovedImport []byte `protobuf:"bytes,776,opt,name=removed_import,json=removedImport,proto3" json:"removed_import,omitempty"`
 	// Change.time_us of a creation and of a removal that have arrived from a peer. From cluster version 6.
 	SourceCreatedUs int64 `protobuf:"varint,790,opt,name=source_created_us,json=sourceCreatedUs,proto3" json:"source_created_us,omitempty"`
 	SourceRemovedUs int64 `protobuf:"varint,791,opt,name=source_removed_us,json=sourceRemovedUs,proto3" json:"source_removed_us,omitempty"`
@@ -546,6 +548,13 @@ func (x *VersionTrace) GetForeignId() []byte {
 	return nil
 }
 
+func (x *VersionTrace) GetRemovedImport() []byte {
+	if x != nil {
+		return x.RemovedImport
+	}
+	return nil
+}
+
 func (x *VersionTrace) GetSourceCreatedUs() int64 {
 	if x != nil {
 		return x.SourceCreatedUs
@@ -595,7 +604,7 @@ const file_rollback_proto_rawDesc = "" +
 	"\x04keys\x18\x02 \x01(\v2\x18.rangestore.RollBackKeysR\x04keys\x12\x1f\n" +
 	"\vbucket_name\x18\x03 \x01(\tR\n" +
 	"bucketName\x12\x17\n" +
-	"\atime_us\x18\x04 \x01(\x03R\x06timeUs\"\xc8\x03\n" +
+	"\atime_us\x18\x04 \x01(\x03R\x06timeUs\"\xf0\x03\n" +
 	"\fVersionTrace\x12(\n" +
 	"\x10expiry_uptime_us\x18\x01 \x01(\x03R\x0eexpiryUptimeUs\x12(\n" +
 	"\x10last_modified_us\x18\x02 \x01(\x03R\x0elastModifiedUs\x12\"\n" +
@@ -607,7 +616,8 @@ const file_rollback_proto_rawDesc = "" +
 	"\aremoved\x18\a \x01(\v2\x16.rangestore.CommitTimeR\aremoved\x12\x17\n" +
 	"\ais_null\x18\x14 \x01(\bR\x06isNull\x12\x1e\n" +
 	"\n" +
-	"foreign_id\x18\xe7\x05 \x01(\fR\tforeignId\x12+\n" +
+	"foreign_id\x18\xe7\x05 \x01(\fR\tforeignId\x12&\n" +
+	"\x0eremoved_import\x18\x88\x06 \x01(\fR\rremovedImport\x12+\n" +
 	"\x11source_created_us\x18\x96\x06 \x01(\x03R\x0fsourceCreatedUs\x12+\n" +
 	"\x11source_removed_us\x18\x97\x06 \x01(\x03R\x0fsourceRemovedUsB.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
 

@@ -201,6 +201,11 @@ func (m *VersionTrace) CloneVT() *VersionTrace {
 		copy(tmpBytes, rhs)
 		r.ForeignId = tmpBytes
 	}
+	if rhs := m.RemovedImport; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.RemovedImport = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -445,6 +450,9 @@ func (this *VersionTrace) EqualVT(that *VersionTrace) bool {
 		return false
 	}
 	if string(this.ForeignId) != string(that.ForeignId) {
+		return false
+	}
+	if string(this.RemovedImport) != string(that.RemovedImport) {
 		return false
 	}
 	if this.SourceCreatedUs != that.SourceCreatedUs {
@@ -865,6 +873,15 @@ func (m *VersionTrace) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
+	if len(m.RemovedImport) > 0 {
+		i -= len(m.RemovedImport)
+		copy(dAtA[i:], m.RemovedImport)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RemovedImport)))
+		i--
+		dAtA[i] = 0x30
+		i--
+		dAtA[i] = 0xc2
+	}
 	if len(m.ForeignId) > 0 {
 		i -= len(m.ForeignId)
 		copy(dAtA[i:], m.ForeignId)
@@ -1115,6 +1132,10 @@ func (m *VersionTrace) SizeVT() (n int) {
 		n += 3
 	}
 	l = len(m.ForeignId)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.RemovedImport)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -2281,6 +2302,40 @@ func (m *VersionTrace) UnmarshalVT(dAtA []byte) error {
 			m.ForeignId = append(m.ForeignId[:0], dAtA[iNdEx:postIndex]...)
 			if m.ForeignId == nil {
 				m.ForeignId = []byte{}
+			}
+			iNdEx = postIndex
+		case 776:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemovedImport", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RemovedImport = append(m.RemovedImport[:0], dAtA[iNdEx:postIndex]...)
+			if m.RemovedImport == nil {
+				m.RemovedImport = []byte{}
 			}
 			iNdEx = postIndex
 		case 790:

@@ -134,7 +134,7 @@ func (a *importAppender) appendComparison(ctx context.Context, passNumber uint64
 // with a preceding removal of its ID, so that no read misses a replaced null version.
 func measurePage(changes []*pb.Change) (length int, additionCount, size int64) {
 	for index, change := range changes {
-		if (index >= maxImportPageChangeCount || size >= maxImportPageContentSize) && !isReplacement(changes[index-1], change) {
+		if (index >= maxImportPageChangeCount || size >= maxImportPageContentSize) && !object.IsReplacement(changes[index-1], change) {
 			return index, additionCount, size
 		}
 		if object.AddsVersion(change) {
@@ -142,10 +142,6 @@ func measurePage(changes []*pb.Change) (length int, additionCount, size int64) {
 		}
 	}
 	return len(changes), additionCount, size
-}
-
-func isReplacement(first, second *pb.Change) bool {
-	return string(first.Key) == string(second.Key) && object.FormatVersionID(first.Version.Id) == object.FormatVersionID(second.Version.Id)
 }
 
 // appendPage stores changes together with the cursor, which changePass has modified. Without changes it may postpone that.

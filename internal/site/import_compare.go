@@ -1,6 +1,7 @@
 package site
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -13,7 +14,7 @@ import (
 	"github.com/rangestore/rangestore/internal/site/s3source"
 )
 
-// maxParallelPresenceChecks bounds the requests with which one span confirms its removals.
+// maxParallelPresenceChecks bounds the requests with which one span confirms its removals, or counts parts.
 const maxParallelPresenceChecks = 8
 
 const reasonUnlisted = "the source has it, but omits it from its listing, so other versions of its key may be missing here"
@@ -108,21 +109,68 @@ func (i *Importer) planChanges(ctx context.Context, compared comparison) (change
 			delete(removals, name)
 		}
 	}
-	for _, version := range plan.Additions {
+	additions, failures := i.makeAdditions(ctx, plan.Additions)
+	for index, version := range plan.Additions {
 		if i.Versioning == pb.Versioning_VERSIONING_NEVER_ENABLED && version.ID != object.NullVersionID {
 			return nil, nil, object.NewError(object.Conflict, "the source lists version %q of key %q, although it has reported no versioning", version.ID, version.Key)
 		}
-		if addition, err := s3source.MakeAddition(version); err != nil {
-			skipped = append(skipped, makeSkip(version.Version, err.Error()))
+		if err := failures[index]; err != nil {
+			// A version that it would replace stays.
+			delete(removals, foreignName{version.Key, version.ID})
+			skipped = append(skipped, makeSkip(version.Version, s3source.GetReason(err)))
 		} else {
 			takeRemoval(version)
-			changes = append(changes, addition)
+			changes = append(changes, additions[index])
 		}
 	}
 	for _, version := range plan.Removals {
 		takeRemoval(version)
 	}
-	return changes, skipped, nil
+	replacements, err := i.planETagReplacements(ctx, compared, plan.Additions)
+	return append(changes, replacements...), skipped, cmp.Or(err, ctx.Err())
+}
+
+// makeAdditions returns a change or a failure for each of versions.
+func (i *Importer) makeAdditions(ctx context.Context, versions []importscan.SequencedVersion) ([]*pb.Change, []error) {
+	additions, failures := make([]*pb.Change, len(versions)), make([]error, len(versions))
+	var group errgroup.Group
+	group.SetLimit(maxParallelPresenceChecks)
+	for index, version := range versions {
+		// A unique ETag ends in "-1" for any number of parts.
+		if additions[index], failures[index] = s3source.MakeAddition(version); additions[index].GetVersion().GetPartCount() == 1 {
+			group.Go(func() error {
+				additions[index].Version.PartCount, failures[index] = i.Source.CountParts(ctx, version.Version)
+				return nil
+			})
+		}
+	}
+	_ = group.Wait() // No task fails.
+	return additions, failures
+}
+
+// planETagReplacements returns a change for each version that is current at the source under a unique ETag, because a write has
+// consumed the listed one. The changes are idempotent, and follow the additions.
+func (i *Importer) planETagReplacements(ctx context.Context, compared comparison, additions []importscan.SequencedVersion) (changes []*pb.Change, _ error) {
+	replaced, err := i.Source.FindReplacedETags(ctx, compared.window)
+	if err != nil || len(replaced) == 0 {
+		return nil, err
+	}
+	sequences := map[importscan.Version]uint64{}
+	for _, version := range compared.local {
+		sequences[version.Version] = version.Sequence
+	}
+	for _, version := range additions {
+		sequences[version.Version] = version.Sequence
+	}
+	for _, version := range replaced {
+		if sequence := sequences[version.Version]; sequence != 0 {
+			changes = append(changes, &pb.Change{
+				Key: []byte(version.Key), Type: pb.ChangeType_CHANGE_TYPE_CONSUMED_ETAGS, ConsumedEtags: []*pb.ETag{version.Consumed},
+				CurrentId: &pb.VersionID{Sequence: sequence}, CurrentEtag: version.Current,
+			})
+		}
+	}
+	return changes, nil
 }
 
 // findHiddenVersions reports for each removal whether the source has its ID, although the window lacks it. MinIO lists no key

@@ -8,12 +8,14 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/rangestore/rangestore/internal/keys"
-	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/site/importscan"
 )
 
-const reasonLateWrite = "the final pass has not imported it; the source has probably accepted writes since"
+const (
+	reasonLateWrite   = "the final pass has not imported it; the source has probably accepted writes since"
+	reasonLateRemoval = "the source no longer lists it; it has probably accepted deletions since the final pass"
+)
 
 // WaitUntilArchived returns once the archive has what every range of the bucket has applied before the call.
 func (r Replica) WaitUntilArchived(ctx context.Context) (err error) {
@@ -56,7 +58,7 @@ func (i *Importer) beginReread(ctx context.Context, control controlRecord) (cont
 }
 
 // RunReread reads the locks and tags of the imported versions again, from the stored cursor to the end. It also records the
-// versions that the source has and the bucket lacks. After a recovery it begins again.
+// differences from the source that no client has made here. After a recovery it begins again.
 func (i *Importer) RunReread(ctx context.Context) error {
 	control, err := i.makePuller().finishRelease(ctx)
 	if err == nil && (!control.cursor.GetImport().GetIsReread() || control.cursor.RecoveryNumber != i.RecoveryNumber) {
@@ -91,21 +93,40 @@ func (i *Importer) RunReread(ctx context.Context) error {
 	})
 }
 
-func (i *Importer) rereadWindow(ctx context.Context, passNumber uint64, compared comparison) (rereadCount uint64, _ error) {
-	var skipped []*pb.SkippedVersion
-	for _, version := range importscan.Compare(compared.window.Versions, compared.local).Additions {
-		// Unless versioning is enabled, a client may have replaced or removed the null version here.
-		mayBeReplaced := version.ID == object.NullVersionID && i.Versioning != pb.Versioning_VERSIONING_ENABLED
-		if !mayBeReplaced || version.LastModifiedMs*1000 > i.Link.Import.Finish.GetTimeUs() {
+// findLateWrites returns the skips for those of additions that no client has removed here. It follows the scan that lacks them.
+func (i *Importer) findLateWrites(ctx context.Context, additions []importscan.SequencedVersion) (skipped []*pb.SkippedVersion, err error) {
+	var removed map[importscan.Version]bool
+	for index, version := range additions {
+		if index == 0 || version.Key != additions[index-1].Key {
+			if removed, err = i.Replica.readRemovedVersions(ctx, version.Key); err != nil {
+				return nil, err
+			}
+		}
+		if !removed[version.Version] {
 			skipped = append(skipped, makeSkip(version.Version, reasonLateWrite))
 		}
 	}
+	return skipped, nil
+}
+
+func (i *Importer) rereadWindow(ctx context.Context, passNumber uint64, compared comparison) (rereadCount uint64, _ error) {
+	plan := importscan.Compare(compared.window.Versions, compared.local)
+	skipped, err := i.findLateWrites(ctx, plan.Additions)
+	if err != nil {
+		return 0, err
+	}
 	for position := makeScanPosition(compared.window); position != nil && len(compared.local) > 0; {
-		next, count, omitted, err := i.Replica.RereadPage(ctx, i.StartImport, position)
+		next, count, omitted, err := i.RereadPage(ctx, position, compared.window.Versions)
 		if err != nil {
 			return 0, err
 		}
 		position, rereadCount, skipped = next, rereadCount+uint64(count), append(skipped, omitted...)
+	}
+	for _, version := range plan.Removals {
+		skipped = append(skipped, makeSkip(version.Version, reasonLateRemoval))
+	}
+	for _, skip := range plan.Skips {
+		skipped = append(skipped, makeSkip(skip.Version, string(skip.Reason)))
 	}
 	return rereadCount, i.Replica.recordSkips(ctx, passNumber, skipped)
 }

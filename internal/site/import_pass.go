@@ -9,6 +9,7 @@ import (
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/site/importscan"
+	"github.com/rangestore/rangestore/internal/site/s3source"
 )
 
 // maxImportSpanCount bounds the listings that one pass has in flight.
@@ -19,6 +20,10 @@ type ImportSource interface {
 	importscan.Lister
 	// HasVersion reports whether the source has a version or delete marker with the ID of listed, without a listing.
 	HasVersion(ctx context.Context, listed importscan.Version) (bool, error)
+	// CountParts returns the part count of a version whose ETag ends in "-1", or 0 for a PutObject.
+	CountParts(ctx context.Context, listed importscan.Version) (uint32, error)
+	// FindReplacedETags returns the versions of window that are current under another ETag than the listed one.
+	FindReplacedETags(ctx context.Context, window importscan.Window) ([]s3source.ReplacedETag, error)
 }
 
 // Importer copies an ImportSource into a Replica. Its fields do not change while it runs.
@@ -172,20 +177,24 @@ func (i *Importer) runSession(ctx context.Context, control controlRecord, listsS
 	return finished, err
 }
 
+// isAbandoned reports whether an operator has given up the version of change.
+func (i *Importer) isAbandoned(change *pb.Change) bool {
+	return slices.ContainsFunc(i.Link.Import.AbandonedVersions, func(named *pb.SkippedVersion) bool {
+		return string(named.Key) == string(change.Key) && named.VersionId == object.FormatVersionID(change.Version.Id)
+	})
+}
+
 // fetchPage seals the copies of a page, and records the versions that it omits before the page is released.
 func (i *Importer) fetchPage(ctx context.Context, pass *pb.ImportCursor, p *page) error {
 	var abandoned []*pb.SkippedVersion
-	p.changes = slices.DeleteFunc(p.changes, func(change *pb.Change) bool {
-		index := slices.IndexFunc(i.Link.Import.AbandonedVersions, func(named *pb.SkippedVersion) bool {
-			return object.HasContent(change) && string(named.Key) == string(change.Key) && named.VersionId == object.FormatVersionID(change.Version.Id)
-		})
-		if index >= 0 {
-			named := i.Link.Import.AbandonedVersions[index]
-			abandoned = append(abandoned, &pb.SkippedVersion{Key: named.Key, VersionId: named.VersionId, Reason: "an operator has given it up"})
+	fetched := &page{number: p.number, changes: slices.DeleteFunc(slices.Clone(p.changes), func(change *pb.Change) bool {
+		if !object.HasContent(change) || !i.isAbandoned(change) {
+			return false
 		}
-		return index >= 0
-	})
-	omitted, err := i.Replica.fetchImportedPage(ctx, i.StartImport, p)
+		abandoned = append(abandoned, makeSkip(s3source.MakeListedVersion(change), "an operator has given it up"))
+		return true
+	})}
+	omitted, err := i.Replica.fetchImportedPage(ctx, i.StartImport, fetched)
 	if err != nil {
 		return err
 	}

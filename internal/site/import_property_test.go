@@ -134,6 +134,14 @@ func (i *testImport) HasVersion(_ context.Context, listed importscan.Version) (b
 	return i.findVersion(listed.Key, listed.ID) >= 0, err
 }
 
+func (*testImport) CountParts(context.Context, importscan.Version) (uint32, error) {
+	return 0, errors.New("the source has no uploads")
+}
+
+func (*testImport) FindReplacedETags(context.Context, importscan.Window) ([]s3source.ReplacedETag, error) {
+	return nil, nil
+}
+
 // describeVersion returns the version of change with its attributes, or the reason to skip it.
 func (i *testImport) describeVersion(change *pb.Change) (*pb.ImportResult, error) {
 	err := i.beginCall()

@@ -200,7 +200,7 @@ func TestRangesFollowTheRereadModel(t *testing.T) {
 					switch state = state.takeStep(step, source, omitNoRule); {
 					case step == stepMerge:
 						position := &pb.ScanPosition{Key: []byte(key), EndKey: []byte(key + "\x00")}
-						_, _, skipped, err := b.replica.RereadPage(t.Context(), b.startImport, position)
+						_, _, skipped, err := b.makeImporter().RereadPage(t.Context(), position, nil)
 						require.Empty(t, skipped)
 						require.True(t, err == nil || state.hasEnded && object.GetCode(err) == object.Conflict, "%v: %v", history, err)
 					case step != stepEnd:
@@ -236,7 +236,7 @@ func TestRereadCoversAllRangesAndEntersTheFeed(t *testing.T) {
 	var skipped []*pb.SkippedVersion
 	totalCount := 0
 	for position := (&pb.ScanPosition{}); position != nil; {
-		next, versionCount, pageSkipped, err := b.replica.RereadPage(t.Context(), b.startImport, position)
+		next, versionCount, pageSkipped, err := b.makeImporter().RereadPage(t.Context(), position, nil)
 		require.NoError(t, err)
 		position, totalCount, skipped = next, totalCount+versionCount, append(skipped, pageSkipped...)
 	}

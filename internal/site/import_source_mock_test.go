@@ -211,6 +211,10 @@ func (b *mockBucket) startImport(ctx context.Context, group *errgroup.Group, req
 	return nil
 }
 
+func (b *mockBucket) makeImporter() *site.Importer {
+	return &site.Importer{Replica: b.replica, Link: b.config.Link, StartImport: b.startImport}
+}
+
 func (b *mockBucket) makeAdditions(versions ...*servedVersion) (changes []*pb.Change) {
 	for _, version := range versions {
 		change, err := s3source.MakeAddition(version.SequencedVersion)

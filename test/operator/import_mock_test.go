@@ -57,6 +57,8 @@ type mockSource struct {
 	// refusesTags answers GetObjectTagging with SlowDown.
 	refusesTags  bool
 	listingCount int
+	// intercept, unless nil, is called first for each request, with the mutex held. It returns whether it has answered.
+	intercept func(http.ResponseWriter, *http.Request) bool
 }
 
 // changeState calls change while no request is served.
@@ -105,6 +107,7 @@ func (s *mockSource) ServeHTTP(writer http.ResponseWriter, request *http.Request
 	defer s.mutex.Unlock()
 	name, key, _ := strings.Cut(request.URL.Path[1:], "/")
 	switch query := request.URL.Query(); {
+	case s.intercept != nil && s.intercept(writer, request):
 	case s.isDisconnected:
 		panic(http.ErrAbortHandler)
 	case s.throttledCount > 0, s.refusesTags && query.Has("tagging"):

@@ -290,6 +290,8 @@ func TestImportSurvivesRecoveriesAndGetsASecondSite(t *testing.T) {
 	a.requireEqualSecondary(b)
 	a.runSite("demote", bucket)
 	b.promoteBucket()
+	require.Equal(t, "secondary", m.runImport("finish").Role)
+	require.Contains(t, string(m.cluster.RunCommand(t, "import", "finish", bucket)), "refuses writes")
 	b.deleteVersion("image", new("v3"))
 	b.requireEqualSecondary(a)
 	requireObject(t, m.client, "image", "second")

@@ -1,6 +1,7 @@
 package sites
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"time"
@@ -95,10 +96,8 @@ func (r *run) runWithSource(ctx context.Context, slots *semaphore.Weighted, work
 	}
 	defer source.Close()
 	config := describeSourceConfig(source)
-	if !object.IsRereading(r.getLink()) {
-		if err := r.followSourceConfig(ctx, config); err != nil {
-			return err
-		}
+	if !object.IsRereading(r.getLink()) && !bytes.Equal(encodeConfig(config), settings.FollowedConfig) {
+		return r.followSourceConfig(ctx, config) // The pass runs under the changed link.
 	}
 	importer := r.makeImporter(r.assignment)
 	importer.Source, importer.Versioning = source, r.getAssignment().bucket.Config.Versioning
@@ -109,16 +108,34 @@ func (r *run) runWithSource(ctx context.Context, slots *semaphore.Weighted, work
 	return work(importer, ctx)
 }
 
-// followSourceConfig copies the versioning and the object lock configuration, except that neither can be turned off.
+func encodeConfig(config *pb.BucketConfig) []byte {
+	encoded, _ := config.MarshalVT() // It marshals into a buffer of the computed size.
+	return encoded
+}
+
+// followSourceConfig copies the versioning and the default retention, each unless a client has changed it here. Neither versioning
+// nor object lock can be turned off, and the object lock of the source enables both.
 func (r *run) followSourceConfig(ctx context.Context, source *pb.BucketConfig) error {
-	own := r.getAssignment().bucket.Config
-	if source.Versioning != own.Versioning && source.Versioning != pb.Versioning_VERSIONING_NEVER_ENABLED && !own.IsLockEnabled {
+	own, followed := r.getAssignment().bucket.Config, &pb.BucketConfig{}
+	if err := followed.UnmarshalVT(r.getLink().Import.FollowedConfig); err != nil {
+		return err
+	}
+	if source.Versioning != own.Versioning && source.Versioning != pb.Versioning_VERSIONING_NEVER_ENABLED && !own.IsLockEnabled &&
+		(own.Versioning == followed.Versioning || source.IsLockEnabled) {
 		change := &pb.BucketChange{Name: r.bucket.Name, Change: &pb.BucketChange_SetVersioning{SetVersioning: source.Versioning}}
 		if _, err := r.manager.changeBucket(ctx, change); err != nil {
 			return err
 		}
 	}
-	return r.followLockConfig(ctx, &pb.LinkState{IsLockEnabled: source.IsLockEnabled, DefaultRetention: source.DefaultRetention})
+	if r.getAssignment().bucket.Config.DefaultRetention.EqualVT(followed.DefaultRetention) {
+		if err := r.followLockConfig(ctx, &pb.LinkState{IsLockEnabled: source.IsLockEnabled, DefaultRetention: source.DefaultRetention}); err != nil {
+			return err
+		}
+	}
+	return r.manager.changeImport(ctx, r.assignment, "import source configuration changed", func(link *pb.Link) error {
+		link.Import.FollowedConfig = encodeConfig(source)
+		return nil
+	})
 }
 
 // beginImportPromotion stops the releases. Later versions get a higher epoch, and so are newer than all imported ones.

@@ -134,6 +134,8 @@ func (m *Manager) startImport(ctx context.Context, name string, settings *pb.Imp
 	if err != nil {
 		return err
 	}
+	// The first pass adds the default retention.
+	started.FollowedConfig = encodeConfig(&pb.BucketConfig{Versioning: config.Versioning, IsLockEnabled: config.IsLockEnabled})
 	// The promotion takes epoch 1, which a later link to a second site must find among this site's.
 	link := &pb.Link{Id: object.NewRandomID(), Role: pb.LinkRole_LINK_ROLE_SECONDARY, HasOddEpochs: true, Import: started}
 	create := &pb.CreateBucket{IsLockEnabled: config.IsLockEnabled, Link: link, Versioning: config.Versioning, HasForeignIds: true}
@@ -196,7 +198,6 @@ func (a *agent) requestFinish(ctx context.Context, request *pb.FinishImport) err
 	if request.Id == 0 {
 		return object.NewError(object.InvalidArgument, "the request to finish has no ID")
 	}
-	request.TimeUs = getLatestWall(a.manager.GetTime())
 	return a.serveChange(ctx, "import finish requested", func(link *pb.Link) error {
 		switch changed := link.Import; changed.Phase {
 		case pb.ImportPhase_IMPORT_PHASE_COPYING, pb.ImportPhase_IMPORT_PHASE_FINISHING:

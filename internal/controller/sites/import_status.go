@@ -76,7 +76,7 @@ func (a *agent) getImportStatus() *pb.ImportStatus {
 	progress, mark := a.monitor.GetImportProgress(link), a.getProgressMark(s.bucket.Name)
 	status := &pb.ImportStatus{Bucket: s.bucket.Name, BucketId: s.bucket.Id, Import: link.Import.CloneVT(), Progress: progress, Epoch: link.Epoch}
 	status.Import.Source, status.Import.AbandonedVersions = redactSource(link.Import.Source), nil
-	if !object.HasActiveImport(link) {
+	if status.AcceptsWrites = object.CheckPrimary(link) == nil; !object.HasActiveImport(link) {
 		status.Progress, status.Import.Result = status.Import.Result, nil
 		return status
 	}

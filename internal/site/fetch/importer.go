@@ -186,7 +186,7 @@ func (b *importBatch) describeParts(ctx context.Context, version *pb.Version, li
 	if err != nil {
 		return nil, err
 	}
-	parts, err := b.source.ListParts(ctx, listed)
+	parts, err := b.source.ListParts(ctx, listed, int(version.PartCount))
 	result := &pb.ImportResult{Version: description.CompleteVersion(version), HasOpaqueEtag: description.HasOpaqueETag}
 	for _, part := range parts {
 		result.PartSizes = append(result.PartSizes, part.Size)

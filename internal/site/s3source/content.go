@@ -23,18 +23,14 @@ const maxParallelHeads = 8
 // Part locates one part in the bytes of its version. S3 does not list the MD5 of a part.
 type Part struct{ Offset, Size int64 }
 
-// ListParts returns the parts of a version in order. A PutObject has one.
-func (s *Source) ListParts(ctx context.Context, listed importscan.Version) ([]Part, error) {
-	parts, err := s.listParts(ctx, listed)
+// ListParts returns the partCount parts of a version in order.
+func (s *Source) ListParts(ctx context.Context, listed importscan.Version, partCount int) ([]Part, error) {
+	parts, err := s.listParts(ctx, listed, partCount)
 	return parts, describeFailure(listed, err)
 }
 
-func (s *Source) listParts(ctx context.Context, listed importscan.Version) (parts []Part, _ error) {
-	etag, err := parseETag(listed.ETag)
-	if err != nil {
-		return nil, err
-	}
-	partCount, sizes := int(etag.PartCount), []int64{listed.Size}
+func (s *Source) listParts(ctx context.Context, listed importscan.Version, partCount int) (parts []Part, err error) {
+	sizes := []int64{listed.Size}
 	if partCount > 1 {
 		// AWS lists sizes only for an upload with a checksum, and MinIO misreads part numbers that have gaps, so both requests are needed.
 		// MinIO also lists the stored sizes of encrypted and compressed parts.
@@ -109,7 +105,7 @@ func (s *Source) headPartSizes(ctx context.Context, listed importscan.Version, p
 
 func quoteETag(listed importscan.Version) string { return `"` + listed.ETag + `"` }
 
-// OpenVersion returns the description and the stored bytes of a version. With trustsHeaders, the result of ProbeHeaders, that
+// OpenVersion returns the description and the stored bytes of a PutObject. With trustsHeaders, the result of ProbeHeaders, that
 // takes one request for a version without tags. The caller verifies the bytes, as for ReadPart.
 func (s *Source) OpenVersion(ctx context.Context, listed importscan.Version, trustsHeaders bool) (Description, io.ReadCloser, error) {
 	var attributes *pb.ObjectAttributes
@@ -134,7 +130,7 @@ func (s *Source) OpenVersion(ctx context.Context, listed importscan.Version, tru
 		}
 	}
 	if err == nil {
-		description, err = parseDescription(header, listed, attributes)
+		description, err = parseDescription(header, listed, false, attributes)
 	}
 	if err != nil {
 		response.Body.Close()

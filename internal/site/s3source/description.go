@@ -22,7 +22,7 @@ type Description struct {
 	Attributes *pb.ObjectAttributes
 	// Checksum may be nil.
 	Checksum *pb.Checksum
-	// HasOpaqueETag means that the ETag is no digest of the content.
+	// HasOpaqueETag means that the ETag may be no digest of the content.
 	HasOpaqueETag bool
 }
 
@@ -43,16 +43,18 @@ func (s *Source) DescribeVersion(ctx context.Context, listed importscan.Version)
 		header, err = s.readHeader(ctx, listed)
 	}
 	if err == nil {
-		description, err = parseDescription(header, listed, exact)
+		description, err = parseDescription(header, listed, strings.Contains(listed.ETag, "-"), exact)
 	}
 	return description, describeFailure(listed, err)
 }
 
-// RereadVersion returns the tags and the lock of a version.
+// RereadVersion returns the tags and the lock of a version, and for a null version, which can be rewritten, also its headers.
 func (s *Source) RereadVersion(ctx context.Context, listed importscan.Version) (*pb.ObjectAttributes, error) {
 	attributes, err := s.readLockAndTags(ctx, listed)
 	if err == nil && listed.ID == object.NullVersionID {
-		_, err = s.readHeader(ctx, listed)
+		var header http.Header
+		header, err = s.readHeader(ctx, listed)
+		attributes.Headers = parseStoredHeaders(header)
 	}
 	return attributes, describeFailure(listed, err)
 }
@@ -192,27 +194,32 @@ func checkIdentity(operation string, response *http.Response, listed importscan.
 }
 
 // parseDescription completes attributes, which have the lock and the tags, from the headers of a version.
-func parseDescription(header http.Header, listed importscan.Version, attributes *pb.ObjectAttributes) (description Description, err error) {
+func parseDescription(header http.Header, listed importscan.Version, hasParts bool, attributes *pb.ObjectAttributes) (description Description, err error) {
 	if count := header.Get("X-Amz-Missing-Meta"); count != "" && count != "0" {
 		return description, fmt.Errorf("%w: %s of its metadata entries are not valid headers", ErrUnsupported, count)
 	}
 	attributes.StorageClass, _ = object.ParseStorageClass(header.Get("X-Amz-Storage-Class"))
-	for name, values := range header {
-		if name = strings.ToLower(name); isStoredHeader(name) {
-			attributes.Headers = append(attributes.Headers, &pb.Attribute{Name: name, Value: []byte(strings.Join(values, ","))})
-		}
-	}
-	sortAttributes(attributes.Headers)
-	description = Description{Attributes: attributes, HasOpaqueETag: strings.HasPrefix(header.Get("X-Amz-Server-Side-Encryption"), "aws:kms")}
+	attributes.Headers = parseStoredHeaders(header)
+	description = Description{Attributes: attributes, HasOpaqueETag: strings.HasPrefix(header.Get("X-Amz-Server-Side-Encryption"), "aws:kms") ||
+		strings.HasSuffix(listed.ETag, uniqueETagSuffix) && resemblesRangestore(header)}
 	description.Checksum, err = parseChecksum(header)
 	// A checksum of another type than the parts produce, as a copy of an upload can inherit, describes no bytes.
 	if stored := description.Checksum; stored != nil {
-		combiner, hasParts := checksum.NewCombiner(stored), strings.Contains(listed.ETag, "-")
-		if stored.IsComposite != (hasParts && combiner.GetChecksum().IsComposite) {
+		if combiner := checksum.NewCombiner(stored); stored.IsComposite != (hasParts && combiner.GetChecksum().IsComposite) {
 			description.Checksum = nil
 		}
 	}
 	return description, err
+}
+
+func parseStoredHeaders(header http.Header) (stored []*pb.Attribute) {
+	for name, values := range header {
+		if name = strings.ToLower(name); isStoredHeader(name) {
+			stored = append(stored, &pb.Attribute{Name: name, Value: []byte(strings.Join(values, ","))})
+		}
+	}
+	sortAttributes(stored)
+	return stored
 }
 
 func isStoredHeader(name string) bool {

@@ -24,7 +24,7 @@ import (
 	"github.com/rangestore/rangestore/internal/site/importscan"
 )
 
-// maxAttemptCount bounds the attempts of one request. The SDK's backoff between them grows to 20 s.
+// maxAttemptCount bounds the attempts of one request. With the SDK's backoff they span at most 26 s.
 const maxAttemptCount = 10
 
 var (
@@ -55,6 +55,8 @@ type Source struct {
 	signer        *v4.Signer
 	retryer       *retry.Standard
 	hasObjectLock bool
+	// mayHaveUniqueETags is set only by OpenSource.
+	mayHaveUniqueETags bool
 	// Versioning is empty if it was never enabled.
 	Versioning types.BucketVersioningStatus
 	// ObjectLock is nil if the bucket had no object lock when it was opened. It can be enabled later, so open a Source for each pass.
@@ -107,7 +109,7 @@ func OpenSource(ctx context.Context, config Config) (*Source, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read the versioning of bucket %q: %w", config.Bucket, err)
 	}
-	source.Versioning = versioning.Status
+	source.Versioning, source.mayHaveUniqueETags = versioning.Status, resemblesRangestore(getResponseHeader(versioning.ResultMetadata))
 	lock, err := source.client.GetObjectLockConfiguration(ctx, &s3.GetObjectLockConfigurationInput{Bucket: &source.bucket})
 	if err == nil && lock.ObjectLockConfiguration == nil {
 		err = errEmptyResponse

@@ -285,7 +285,7 @@ func TestPartsAreListedAndRead(t *testing.T) {
 	} {
 		source, service := openMock(t, "attributes", handlers[0])
 		service["HEAD"] = handlers[1]
-		parts, err := source.ListParts(t.Context(), multipartVersion)
+		parts, err := source.ListParts(t.Context(), multipartVersion, 3)
 		require.NoError(t, err)
 		require.Equal(t, []Part{{0, 4}, {4, 6}, {10, 0}}, parts)
 		for index, expected := range []string{"0123", "456789", ""} {
@@ -297,7 +297,7 @@ func TestPartsAreListedAndRead(t *testing.T) {
 		}
 	}
 	source, _ := openMock(t, "attributes", sendParts(""))
-	_, err := source.ListParts(t.Context(), multipartVersion)
+	_, err := source.ListParts(t.Context(), multipartVersion, 3)
 	require.ErrorContains(t, err, "its parts have 30 bytes, expected 10")
 }
 
