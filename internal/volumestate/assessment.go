@@ -11,8 +11,6 @@ type Volume struct {
 	FormerCount int
 	// UnreadFormerCount is the number of those that are not online.
 	UnreadFormerCount int
-	// HolderCount is the result of CountHolders.
-	HolderCount int
 	// HasUncomparedFormer means that one of them was replaced without a complete member, under the rule for archive volumes.
 	HasUncomparedFormer bool
 	// Online slots have a working disk on a live node. The nodes of Unreported slots have not had the time to report.
@@ -110,15 +108,13 @@ func AssessVolume(v *Volume) Assessment {
 		result.MayReleaseFormerMembers = compared == all
 		return result
 	}
-	lacksSources := usable.GetCount() < v.DataCount && !v.Evidence.isUnreferenced
+	lacksSources := usable.GetCount() < v.DataCount && !v.Evidence.MayRebuildWithoutSource()
 	awaitsProof := v.Online&(v.Evidence.compared|v.Evidence.refuted) != 0
 	result.MayLackChunks = lacksSources || !v.Evidence.isTracked
 	result.NeedsFormerMembers = lacksSources || awaitsProof
 	result.MayReleaseFormerMembers = slots[MemberVerified] == all
-	// An online former member counts too, because it can fail before its comparison has removed it from the record.
-	exceedsParity := v.FormerCount > min(v.HolderCount, v.Online.GetCount())-v.DataCount
 	result.MayLackQuarantinedChunks = v.Evidence.isQuarantined && !v.Evidence.isQuarantineLossAccepted && v.UnreadFormerCount > 0 &&
-		(v.Evidence.fullHistory&v.Online).GetCount() < v.DataCount && (v.Evidence.isRecovered || exceedsParity)
+		(v.Evidence.fullHistory&v.Online).GetCount() < v.DataCount && v.Evidence.isRecovered
 	switch {
 	case v.Unreported != 0:
 	case v.Online&v.Evidence.compared != 0,

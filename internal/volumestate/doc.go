@@ -13,9 +13,9 @@
 //     more, so it is also kept while any volume may lack chunks.
 //  6. A volume is tracked if rule 3 has held for all its replacements, or a scan has since found its chunks readable. An
 //     untracked volume may lack chunks.
-//  7. A scan proves nothing about quarantined chunks. While a quarantine may cover a volume, its unread disks stay in the record unless
-//     enough members have run since it opened. In a cluster that was never recovered, it also suffices that the former members
-//     do not outnumber the parity with which it opened, because enough members have then supplied their successors.
+//  7. A scan proves nothing about quarantined chunks. While a quarantine may cover a volume, no member is rebuilt without a source,
+//     unless too few of its disks exist. After a recovery, its unread disks also stay in the record unless enough members have run
+//     since it opened, because the others may be old images.
 //  8. While a quarantine may cover an unreferenced volume, one scan must verify all members, and those that lack shards of another
 //     are first compared again.
 //

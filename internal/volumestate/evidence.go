@@ -27,6 +27,8 @@ type Evidence struct {
 	isUnreferenced bool
 	// isQuarantined and isRecovered are those of the last scan. isQuarantineLossAccepted is the operator's answer to it.
 	isQuarantined, isRecovered, isQuarantineLossAccepted bool
+	// hasTooFewDisks is that of the last scan.
+	hasTooFewDisks bool
 	// hasInvalidatedLagging means that a scan has invalidated the lagging members since the last return or replacement of a member.
 	// It limits that to one comparison, because the shards of an interrupted write can differ permanently.
 	hasInvalidatedLagging bool
@@ -50,6 +52,8 @@ type ScanResult struct {
 	IsQuarantined bool
 	// IsRecovered means that a recovery has rebuilt some range, so that quarantined chunks may hold acknowledged writes.
 	IsRecovered bool
+	// HasTooFewDisks means that fewer members and former members than a read needs still exist.
+	HasTooFewDisks bool
 }
 
 // GetUnprovenSlots returns the members that are not known to be complete.
@@ -66,6 +70,16 @@ func (e *Evidence) GetScanningSlots() slotset.Set { return e.scanning }
 
 // IsUnreferenced reports whether a scan has shown that no chunk of the volume is or can become referenced.
 func (e *Evidence) IsUnreferenced() bool { return e.isUnreferenced }
+
+// MayRebuildWithoutSource reports whether an empty member may replace one that does not answer.
+func (e *Evidence) MayRebuildWithoutSource() bool {
+	return e.isUnreferenced && (!e.isQuarantined || e.isQuarantineLossAccepted || e.hasTooFewDisks)
+}
+
+// AwaitsQuarantinedSource reports whether only a quarantine forbids a rebuild without a source.
+func (e *Evidence) AwaitsQuarantinedSource() bool {
+	return e.isUnreferenced && !e.MayRebuildWithoutSource()
+}
 
 // SetTracked records whether the record names every replaced disk that the volume may need.
 func (e *Evidence) SetTracked(isTracked bool) { e.isTracked = isTracked }
@@ -146,7 +160,7 @@ func (e *Evidence) RecordScan(result ScanResult, dataCount int) {
 	e.refuted &^= complete
 	proven := complete &^ (e.damaged | result.Damaged)
 	e.RecordCompleteMembers(proven)
-	e.fullHistory = result.FullHistory & proven
+	e.fullHistory, e.hasTooFewDisks = result.FullHistory&proven, result.HasTooFewDisks
 	e.scanning, e.isQuarantined, e.isRecovered = 0, result.IsQuarantined, result.IsRecovered
 	if result.IsProvisional {
 		e.verified, e.isTracked, e.isUnreferenced = 0, false, false

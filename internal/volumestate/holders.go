@@ -14,16 +14,3 @@ func CountMembers(record *pb.Volume) (memberCount int) {
 	}
 	return memberCount
 }
-
-// CountHolders returns a lower bound for the number of disks that have received each quarantined chunk of a volume: the members
-// with which it opened. A slot that was filled later may have had no source.
-func CountHolders(record *pb.Volume) int {
-	switch {
-	case record.InitialMemberCount > 0:
-		return int(record.InitialMemberCount)
-	case record.Code.GetDataCount() == 1:
-		return MinCopyCount
-	default:
-		return len(record.Members)
-	}
-}

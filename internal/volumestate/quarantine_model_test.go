@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/slotset"
 )
 
@@ -18,14 +17,9 @@ const (
 	quarantineStepCount    = 100
 	maxModelSlotCount      = 5
 
-	omitHolderCount  omission = "every slot counts as a holder"
-	omitLowestCount  omission = "a record without an initial member count is assumed to have had no vacant slot"
-	omitStoredCount  omission = "the initial member count is the slot count"
-	omitFormerCounts omission = "slots that are filled beside a former member count as holders"
-	omitAdoption     omission = "an adopted record is assumed to have had 2 members"
-	omitRestores     omission = "members that have restarted after a recovery are assumed to be no old images"
-	omitOnlineFormer omission = "an online former member does not count although it is not compared yet"
-	omitLaggingSlots omission = "an empty member is not compared with one that has returned"
+	omitSource   omission = "a member is rebuilt without a source"
+	omitAdoption omission = "the members of an adopted record are assumed to be no old images"
+	omitRestores omission = "members that have restarted after a recovery are assumed to be no old images"
 )
 
 type quarantineDisk struct{ isOnline, hasChunk, hasFullHistory bool }
@@ -37,7 +31,6 @@ type quarantineModel struct {
 	disks    []*quarantineDisk
 	// members has nil for a vacant slot.
 	members, formers       []*quarantineDisk
-	initialMemberCount     int
 	isAdopted, isRecovered bool
 	evidence               Evidence
 }
@@ -59,11 +52,6 @@ func newQuarantineModel(seed uint64, omitted omission) *quarantineModel {
 	for _, d := range m.disks[1:memberCount] {
 		d.hasChunk = d.hasFullHistory || !m.isRecovered || m.random.IntN(2) == 0
 	}
-	if seed%6 < 2 { // The other records are adopted, or of cluster version 4.
-		if m.initialMemberCount = memberCount; omitted == omitStoredCount {
-			m.initialMemberCount = modelSlotCount
-		}
-	}
 	return m
 }
 
@@ -78,18 +66,6 @@ func countDisks(disks []*quarantineDisk, isCounted func(*quarantineDisk) bool) (
 
 func (d *quarantineDisk) isSource() bool  { return d.isOnline && d.hasChunk }
 func (d *quarantineDisk) isPresent() bool { return d.isOnline }
-
-func (m *quarantineModel) countHolders() int {
-	record := &pb.Volume{Code: &pb.RedundancyCode{DataCount: 1}, InitialMemberCount: uint32(m.initialMemberCount)}
-	switch {
-	case m.omission == omitHolderCount, m.omission == omitLowestCount && m.initialMemberCount == 0:
-		return len(m.members)
-	case m.omission == omitFormerCounts:
-		return countDisks(m.members, func(*quarantineDisk) bool { return true })
-	default:
-		return CountHolders(record)
-	}
-}
 
 func (m *quarantineModel) selectSlots(isSelected func(*quarantineDisk) bool) (slots slotset.Set) {
 	for slot, d := range m.members {
@@ -108,7 +84,8 @@ func (m *quarantineModel) repairSlot(slot int, target *quarantineDisk) {
 		m.evidence.RecordCompleteMembers(1 << slot)
 		return
 	}
-	if !target.isOnline || slices.Contains(m.members, target) {
+	lacksSource := m.selectSlots((*quarantineDisk).isPresent) == 0 && !target.hasChunk
+	if !target.isOnline || slices.Contains(m.members, target) || lacksSource && !m.evidence.MayRebuildWithoutSource() && m.omission != omitSource {
 		return
 	}
 	target.hasChunk = target.hasChunk || m.selectSlots((*quarantineDisk).isSource) != 0
@@ -125,7 +102,7 @@ func (m *quarantineModel) scanMembers() {
 	result.IsRecovered = m.isRecovered && m.omission != map[bool]omission{true: omitAdoption, false: omitRestores}[m.isAdopted]
 	result.FullHistory = m.selectSlots(func(d *quarantineDisk) bool { return d.hasFullHistory })
 	sources := m.selectSlots((*quarantineDisk).isSource)
-	if result.Complete.GetCount() == len(m.members) && len(m.formers) > 0 && sources != 0 && m.omission != omitLaggingSlots {
+	if result.Complete.GetCount() == len(m.members) && len(m.formers) > 0 && sources != 0 {
 		result.Lagging = result.Complete &^ sources
 	}
 	m.evidence.BeginScan(len(m.members))
@@ -134,12 +111,9 @@ func (m *quarantineModel) scanMembers() {
 
 // releaseFormerMembers erases the unread former members that the assessment releases, and compared after its comparison.
 func (m *quarantineModel) releaseFormerMembers(compared *quarantineDisk) (isBlocked bool) {
-	volume := &Volume{SlotCount: len(m.members), DataCount: 1, IsSealed: true, HolderCount: m.countHolders(), Evidence: m.evidence,
+	volume := &Volume{SlotCount: len(m.members), DataCount: 1, IsSealed: true, Evidence: m.evidence,
 		Online:      m.selectSlots((*quarantineDisk).isPresent),
 		FormerCount: len(m.formers), UnreadFormerCount: len(m.formers) - countDisks(m.formers, (*quarantineDisk).isPresent)}
-	if m.omission == omitOnlineFormer {
-		volume.FormerCount = volume.UnreadFormerCount
-	}
 	assessment := AssessVolume(volume)
 	if !assessment.MayReleaseFormerMembers {
 		return false
@@ -202,8 +176,7 @@ func TestNoReleaseLosesAQuarantinedChunk(t *testing.T) {
 
 func TestQuarantineModelDetectsEachOmission(t *testing.T) {
 	t.Parallel()
-	for _, omitted := range []omission{omitHolderCount, omitLowestCount, omitStoredCount, omitFormerCounts,
-		omitAdoption, omitRestores, omitOnlineFormer, omitLaggingSlots} {
+	for _, omitted := range []omission{omitSource, omitAdoption, omitRestores} {
 		t.Run(string(omitted), func(t *testing.T) {
 			t.Parallel()
 			for seed := range uint64(quarantineHistoryCount) {

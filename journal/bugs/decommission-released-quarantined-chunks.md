@@ -7,14 +7,17 @@ In the known cases, a member that was rebuilt without a source counted as a copy
 
 **Cause.** No record lists quarantined chunks, so the release inferred the copies from the number of members, with five cases for that number.
 
-**Fix.** Two kinds of evidence remain. Members that have run since the volume opened have every acknowledged chunk. And in a cluster that was never recovered, the parity with which the volume opened counts;
-a record without that count is taken to have had the fewest members. The count that a term kept in memory, its exception for version 4, and the order of filling vacant slots are deleted.
+**Fix.** The counting is deleted. While a quarantine may cover a volume, no member is rebuilt without a source, so none can be empty by mistake. That ends both known cases.
+After a recovery, an absent disk is also kept unless enough members have run since the volume opened, because only those cannot be old images.
 
-**Rejected.** Only the first kind. Every power loss of a site starts a quarantine and restarts all members, so each later disk replacement would wait for an operator, although a power loss alone loses no commit.
-Refusing a rebuild without a source: empty volumes on erased disks would then keep the cluster unhealthy.
+**A wrong guess.** The first fix counted the members with which the volume opened, and took 2 for a record without that count. Its model passed. But no record before cluster version 6 has the count,
+so after a power loss, an erased disk and then a dead node blocked a decommission. `TestUpgradeWithFailuresBeforeFinalization` showed that.
 
-**Cost.** While a quarantine lasts, more releases need `range end-quarantine` or `--accept-loss`: after a recovery, any dead node whose peers have restarted; otherwise two dead nodes of a volume that opened with 2 copies or lacks the count.
-Tests that expected those releases now expect the wait.
+**Rejected.** Requiring members that have run since the volume opened in every cluster. Each power loss of a site starts a quarantine and restarts all members,
+so every later disk replacement would wait for an operator, although a power loss alone loses no commit.
 
-**Tests.** `TestNoReleaseLosesAQuarantinedChunk` has old images, and no longer excludes the known case. `TestQuarantineKeepsASingleDeadNodeOnlyAfterARecovery`,
-`TestFormerMemberInAVacantSlotHidesNoEmptyMember`, `TestLastCopyOfAQuarantinedChunkWithTwoCopiesIsKept`.
+**Cost.** Both waits need `range end-quarantine` or `--accept-loss`. An empty quarantined volume whose disks are all absent counts as unreadable until then.
+The tests of histories that began with an empty member are replaced by one which shows that no such member is created.
+
+**Tests.** `TestNoReleaseLosesAQuarantinedChunk` has old images, and no longer excludes the known case. `TestQuarantinedVolumeGetsNoMemberWithoutASource`,
+`TestQuarantineKeepsASingleDeadNodeOnlyAfterARecovery`.

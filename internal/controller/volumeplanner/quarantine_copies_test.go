@@ -25,7 +25,7 @@ func (s *simulator) addQuarantinedVolume(nodeIndexes ...int) uint64 {
 	return id
 }
 
-// The volume is rebuilt empty with 3 members. Its 2 former disks do not outnumber that parity, but were all that it had.
+// The 2 absent disks do not outnumber the parity of 3 slots, but are all that the volume has.
 func TestLastCopyOfAQuarantinedChunkWithTwoCopiesIsKept(t *testing.T) {
 	for name, failSecondNode := range map[string]func(*simulator){
 		"a lost disk":     func(s *simulator) { s.wipeNode(1) },
@@ -39,7 +39,6 @@ func TestLastCopyOfAQuarantinedChunkWithTwoCopiesIsKept(t *testing.T) {
 				for range 2 { // The second term has only the record.
 					s.startPlanner()
 					advanceTime(time.Minute)
-					s.requireFullRedundancy()
 					require.ErrorContains(s.t, s.planner.CheckRemoval("storage-0"), "quarantined chunk")
 				}
 				s.changeNode(0, func(*simulatedNode) { s.lastQuarantinedVolumeID = 0 })
@@ -50,8 +49,7 @@ func TestLastCopyOfAQuarantinedChunkWithTwoCopiesIsKept(t *testing.T) {
 	}
 }
 
-// A slot that was filled after the volume opened may have had no source.
-func TestTwoDeadNodesAreReleasedOnlyIfTheVolumeOpenedWithThreeMembers(t *testing.T) {
+func TestQuarantineKeepsNoNodeOfAVolumeWhoseThirdCopyHadASource(t *testing.T) {
 	for _, nodeIndexes := range [][]int{{0, 1}, {0, 1, 2}} {
 		runAtBothVersions(t, 6, func(s *simulator) {
 			s.addQuarantinedVolume(nodeIndexes...)
@@ -61,13 +59,13 @@ func TestTwoDeadNodesAreReleasedOnlyIfTheVolumeOpenedWithThreeMembers(t *testing
 			s.decommissionStoppedNode(1)
 			s.startPlanner()
 			advanceTime(time.Minute)
-			require.Equal(s.t, len(nodeIndexes) == 3 && !s.isUpgrading, s.planner.CheckRemoval("storage-0") == nil, "opened on nodes %v", nodeIndexes)
+			require.NoError(s.t, s.planner.CheckRemoval("storage-0"), "opened on nodes %v", nodeIndexes)
 		})
 	}
 }
 
-// The term changes between the rebuilds and the scan, so only the record can tell that the volume had 3 members.
-func TestInitialMemberCountReleasesTwoDeadNodesAfterAFailover(t *testing.T) {
+// The term changes between the rebuilds and the scan, so the second one has only the record.
+func TestQuarantineReleasesTwoDeadNodesAfterAFailover(t *testing.T) {
 	runAtBothVersions(t, 6, func(s *simulator) {
 		id := s.addQuarantinedVolume(0, 1, 2)
 		s.decommissionStoppedNode(0)
@@ -79,7 +77,7 @@ func TestInitialMemberCountReleasesTwoDeadNodesAfterAFailover(t *testing.T) {
 		s.extraScanTime.Store(0)
 		s.startPlanner()
 		advanceTime(time.Minute)
-		require.Equal(s.t, !s.isUpgrading, s.planner.CheckRemoval("storage-0") == nil)
+		require.NoError(s.t, s.planner.CheckRemoval("storage-0"))
 	})
 }
 

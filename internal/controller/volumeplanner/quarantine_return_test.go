@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -45,7 +44,6 @@ func TestOnlyDiskOfARecoveredVolumeIsKeptAfterAFailover(t *testing.T) {
 		for term := range 2 {
 			s.startPlanner()
 			advanceTime(time.Minute)
-			s.requireFullRedundancy()
 			require.ErrorContains(s.t, s.planner.CheckRemoval("storage-0"), "quarantined chunk", "term %d", term)
 		}
 		s.changeNode(0, func(*simulatedNode) { s.lastQuarantinedVolumeID = 0 })
@@ -81,105 +79,6 @@ func TestQuarantineKeepsASingleDeadNodeOnlyAfterARecovery(t *testing.T) {
 	}
 }
 
-func TestFormerMemberThatFailsBeforeItsComparisonIsKept(t *testing.T) {
-	runAtBothVersions(t, 6, func(s *simulator) {
-		id := s.addQuarantinedVolume(0, 1, 2)
-		s.addQuarantinedChunk(id, 0, 1, 2)
-		for index := range 3 {
-			s.decommissionStoppedNode(index)
-		}
-		s.startPlanner()
-		advanceTime(time.Minute)
-		require.Equal(s.t, []uint64{0, 0, 0}, s.listShardCounts(id))
-
-		s.changeNode(0, func(n *simulatedNode) { n.dropErr = object.ServiceUnavailable })
-		s.reconnectNode(0)
-		advanceTime(time.Minute)
-		require.Error(s.t, s.planner.CheckRemoval("storage-1"))
-		s.stopNode(0)
-		advanceTime(time.Minute)
-		require.Len(s.t, s.getRecord(id).FormerMembers, 3)
-		require.ErrorContains(s.t, s.planner.CheckRemoval("storage-0"), "quarantined chunk")
-
-		s.changeNode(0, func(n *simulatedNode) { n.dropErr = nil })
-		s.reconnectNode(0)
-		advanceTime(time.Minute)
-		require.Equal(s.t, []uint64{1, 1, 1}, s.listShardCounts(id))
-		s.requireReleaseIfOpenedWithThreeMembers(id)
-	})
-}
-
-// requireReleaseIfOpenedWithThreeMembers expects two dead former members to stay if the record lacks its initial member count.
-func (s *simulator) requireReleaseIfOpenedWithThreeMembers(volumeID uint64) {
-	require.Len(s.t, s.getRecord(volumeID).FormerMembers, 2*convertBool(s.isUpgrading))
-}
-
-// Only two slots can be rebuilt, and stay empty. The third member returns in the same boot, so it still counts as complete.
-func TestEmptyMembersAreComparedWithAReturnedOneBeforeARelease(t *testing.T) {
-	for name, isTermChanged := range map[string]bool{"same term": false, "next term": true} {
-		t.Run(name, func(t *testing.T) {
-			runAtBothVersions(t, 5, func(s *simulator) {
-				id := s.addQuarantinedVolume(0, 1, 2)
-				s.addQuarantinedChunk(id, 0, 1, 2)
-				for index := range 3 {
-					s.decommissionStoppedNode(index)
-				}
-				s.startPlanner()
-				advanceTime(time.Minute)
-				record := s.getRecord(id)
-				require.Len(s.t, record.FormerMembers, 2)
-				require.Equal(s.t, []uint64{0, 0, 0}, s.listShardCounts(id))
-
-				for index := range 3 {
-					if getAddresses(record)[s.nodes[index].address] {
-						s.changeNode(index, func(n *simulatedNode) { n.state = s.nodes[3].state })
-						s.reconnectNode(index)
-					}
-				}
-				if isTermChanged {
-					s.startPlanner()
-				}
-				advanceTime(time.Minute)
-				require.Equal(s.t, []uint64{1, 1, 1}, s.listShardCounts(id))
-				s.requireReleaseIfOpenedWithThreeMembers(id)
-				s.requireFullRedundancy()
-			})
-		})
-	}
-}
-
-// The record names no former member once the two original members have returned, although the third is empty.
-func TestFormerMemberInAVacantSlotHidesNoEmptyMember(t *testing.T) {
-	runSimulation(t, 3, 1, func(s *simulator) {
-		id := s.addQuarantinedVolume(0, 1)
-		s.addQuarantinedChunk(id, 0, 1)
-		s.decommissionStoppedNode(0)
-		s.decommissionStoppedNode(1)
-		s.startPlanner()
-		advanceTime(time.Minute)
-		require.True(t, getAddresses(s.getRecord(id))["storage-2"])
-
-		s.stopNode(2) // Its empty member misses the comparison.
-		for index := range 2 {
-			s.changeNode(index, func(n *simulatedNode) { n.state = s.nodes[2].state })
-			s.reconnectNode(index)
-		}
-		advanceTime(time.Minute)
-		require.Empty(t, s.getRecord(id).FormerMembers)
-
-		s.decommissionStoppedNode(0)
-		s.decommissionStoppedNode(1)
-		s.reconnectNode(2)
-		s.addNode(1)
-		s.addNode(1)
-		s.startPlanner()
-		advanceTime(time.Minute)
-		require.Equal(t, []uint64{0, 0, 0}, s.listShardCounts(id))
-		require.ErrorContains(t, s.planner.CheckRemoval("storage-0"), "quarantined chunk")
-		require.ErrorContains(t, s.planner.CheckRemoval("storage-1"), "quarantined chunk")
-	})
-}
-
 func TestMemberWithAFullHistoryReleasesADeadNodeAfterARecovery(t *testing.T) {
 	runAtBothVersions(t, 6, func(s *simulator) {
 		id := s.addQuarantinedVolume(0, 1, 2)
@@ -190,4 +89,33 @@ func TestMemberWithAFullHistoryReleasesADeadNodeAfterARecovery(t *testing.T) {
 		advanceTime(time.Minute)
 		require.NoError(s.t, s.planner.CheckRemoval("storage-0"))
 	})
+}
+
+// An empty member would later pass for a copy, whichever disks return, fill a slot or fail again, and in whichever term.
+func TestQuarantinedVolumeGetsNoMemberWithoutASource(t *testing.T) {
+	for name, nodeIndexes := range map[string][]int{"a vacant slot": {0, 1}, "no vacant slot": {0, 1, 2}} {
+		t.Run(name, func(t *testing.T) {
+			runAtBothVersions(t, 6, func(s *simulator) {
+				id := s.addQuarantinedVolume(nodeIndexes...)
+				s.addQuarantinedChunk(id, nodeIndexes...)
+				for _, index := range nodeIndexes {
+					s.decommissionStoppedNode(index)
+				}
+				generation := s.getRecord(id).Generation
+				for range 2 {
+					s.startPlanner()
+					advanceTime(time.Minute)
+					require.Equal(s.t, generation, s.getRecord(id).Generation)
+					for _, index := range nodeIndexes {
+						require.ErrorContains(s.t, s.planner.CheckRemoval(s.nodes[index].address), "quarantined chunk")
+					}
+				}
+				s.reconnectNode(0)
+				advanceTime(time.Minute)
+				require.Equal(s.t, []uint64{1, 1, 1}, s.listShardCounts(id))
+				require.Empty(s.t, s.getRecord(id).FormerMembers)
+				s.requireFullRedundancy()
+			})
+		})
+	}
 }

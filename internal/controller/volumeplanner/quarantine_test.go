@@ -9,7 +9,7 @@ import (
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
-// The volume has no references, so it is rebuilt without a source. Only its former disks can have its quarantined chunks.
+// The volume has no references, so it could be rebuilt without a source. Only its own disks can have its quarantined chunks.
 func TestDeadNodeIsKeptWhileItMayHaveTheLastCopyOfAQuarantinedChunk(t *testing.T) {
 	for name, applyRemedy := range map[string]func(*simulator){
 		"the quarantine ends": func(s *simulator) { s.changeNode(0, func(*simulatedNode) { s.lastQuarantinedVolumeID = 0 }) },
@@ -32,11 +32,11 @@ func TestDeadNodeIsKeptWhileItMayHaveTheLastCopyOfAQuarantinedChunk(t *testing.T
 				for _, duration := range []time.Duration{time.Minute, retirementAge + time.Minute} {
 					s.startPlanner()
 					advanceTime(duration)
-					s.requireFullRedundancy()
 					require.ErrorContains(t, s.planner.CheckRemoval("storage-0"), "quarantined chunk")
 				}
 				applyRemedy(s)
 				advanceTime(time.Minute)
+				s.requireFullRedundancy()
 				require.NoError(t, s.planner.CheckRemoval("storage-0"))
 			})
 		})
@@ -46,7 +46,7 @@ func TestDeadNodeIsKeptWhileItMayHaveTheLastCopyOfAQuarantinedChunk(t *testing.T
 func TestQuarantineKeepsNoNodeWithinTheParityCountOrOfALaterVolume(t *testing.T) {
 	for deadCount, lastQuarantinedVolumeID := range map[int]uint64{2: 1, 3: 0} {
 		runSimulation(t, 6, 1, func(s *simulator) {
-			s.addQuarantinedVolume(0, 1, 2)
+			s.addSealedVolume(0, 0, 1, 2)
 			s.lastQuarantinedVolumeID = lastQuarantinedVolumeID
 			for index := range deadCount {
 				s.decommissionStoppedNode(index)
@@ -63,6 +63,7 @@ func TestDecommissionFindsThatAQuarantineHasEnded(t *testing.T) {
 	runSimulation(t, 6, 1, func(s *simulator) {
 		id := s.addSealedVolume(0, 0, 1, 2)
 		s.lastQuarantinedVolumeID = id
+		s.recovery = &pb.ClusterRecovery{Epoch: 1}
 		for index := range 3 {
 			s.wipeNode(index)
 		}

@@ -78,6 +78,9 @@ func (s *scheduler) describeBlocker(d *disk, blocker volumestate.Blocker) string
 		}
 	}
 	for _, v := range slices.Concat(d.volumes, s.listFormerVolumes(d)) {
+		if v.lacksQuarantinedSource() {
+			return describeQuarantinedCopy(v, d)
+		}
 		if v.failureCount > 0 {
 			return fmt.Sprintf("volume %d is blocked: %s", v.id, s.blockingCauses[v])
 		}
@@ -86,8 +89,7 @@ func (s *scheduler) describeBlocker(d *disk, blocker volumestate.Blocker) string
 				return fmt.Sprintf("volume %d may lack a quarantined chunk, so an absent disk of %s is kept until the replaced member on %s "+
 					"has been compared", v.id, d.node.address, v.formers[index].node.address)
 			}
-			return fmt.Sprintf("the members of volume %d cannot prove that they are complete, so an absent disk of %s may have the last copy of a "+
-				"quarantined chunk; restore its disks, run `rangestore range end-quarantine`, or repeat the command with --accept-loss", v.id, d.node.address)
+			return describeQuarantinedCopy(v, d)
 		}
 	}
 	switch delay := s.describeVerification(d, blocker); {
@@ -103,6 +105,16 @@ func (s *scheduler) describeBlocker(d *disk, blocker volumestate.Blocker) string
 	default:
 		return ""
 	}
+}
+
+// lacksQuarantinedSource reports whether v could be rebuilt empty, if no quarantine covered it.
+func (v *volume) lacksQuarantinedSource() bool {
+	return v.isUnavailable && v.getEvidence().AwaitsQuarantinedSource()
+}
+
+func describeQuarantinedCopy(v *volume, d *disk) string {
+	return fmt.Sprintf("too few members of volume %d are known to be complete, so an absent disk of %s may have the last copy of a "+
+		"quarantined chunk; restore its disks, run `rangestore range end-quarantine`, or repeat the command with --accept-loss", v.id, d.node.address)
 }
 
 // isNeededForWrites reports whether d is on a decommissioning node, and has an open volume because other nodes are full.
@@ -285,10 +297,11 @@ func (p *Planner) AcceptLoss(address string, diskID uint64) (lost []referencesca
 
 // acceptQuarantineLoss gives up the quarantined chunks for which volumes keep d.
 func (s *scheduler) acceptQuarantineLoss(d *disk) {
-	for _, v := range s.listFormerVolumes(d) {
-		if v.assessState().MayLackQuarantinedChunks {
+	for _, v := range slices.Concat(d.volumes, s.listFormerVolumes(d)) {
+		if v.lacksQuarantinedSource() || v.assessState().MayLackQuarantinedChunks {
 			s.logger.Warn("the operator has accepted that a volume may lack quarantined chunks", "volume_id", v.id, "node", d.node.address)
 			v.getEvidence().AcceptQuarantineLoss()
+			v.retryAt = 0
 			s.evaluateVolume(v)
 		}
 	}

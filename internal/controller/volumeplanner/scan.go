@@ -284,6 +284,8 @@ func (s *scheduler) applyScanResult(v scannedVolume, result *referencescan.Resul
 		IsRecovered:    s.recovery.GetEpoch() != 0,
 		FullHistory:    result.FullHistorySlots,
 	}
+	existing := slices.DeleteFunc(slices.Concat(v.volume.disks, v.formers), func(d *disk) bool { return d == nil || !d.mayStillExist() })
+	verdict.HasTooFewDisks = len(existing) < int(v.dataCount)
 	if len(v.formers) > 0 && slices.Equal(v.disks, v.volume.disks) {
 		verdict.Lagging = findLaggingSlots(result.Infos)
 	}
@@ -364,7 +366,7 @@ func (s *scheduler) finishReferenceScan(v *volume, outcome *failedScan, duration
 		skipped.retryAt = 0
 		s.skippedChunks[v] = skipped
 	}
-	if v.getEvidence().IsUnreferenced() {
+	if v.getEvidence().MayRebuildWithoutSource() {
 		v.retryAt = 0
 	}
 	if assessment.MayReleaseFormerMembers || assessment.NeedsFormerMembers {

@@ -233,7 +233,7 @@ func (s *scheduler) listRepairs(v *volume) []action {
 		return nil
 	}
 	repairs := v.listReinstatements()
-	if online == 0 && !v.getEvidence().IsUnreferenced() {
+	if online == 0 && !v.getEvidence().MayRebuildWithoutSource() {
 		return repairs
 	}
 	spareCount := online.GetCount() - int(v.dataCount)

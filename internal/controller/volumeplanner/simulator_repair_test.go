@@ -34,6 +34,15 @@ func (s *simulator) findMember(record *pb.Volume, slot int) *pb.MemberInfo {
 	return d.members[record.Id]
 }
 
+func (s *simulator) hasSource(record *pb.Volume) bool {
+	for slot := range record.Members {
+		if s.findMember(record, slot) != nil {
+			return true
+		}
+	}
+	return false
+}
+
 func (s *simulator) RepairMember(ctx context.Context, address string, request *pb.RepairMemberRequest) (*pb.VolumeTaskResult, error) {
 	s.mutex.Lock()
 	s.repairs = append(s.repairs, request)
@@ -54,6 +63,9 @@ func (s *simulator) RepairMember(ctx context.Context, address string, request *p
 		record := s.records[request.Target.VolumeId].CloneVT()
 		if record.Generation != request.Generation {
 			return nil, object.Conflict
+		}
+		if !request.IsUnreferenced && target.members[record.Id] == nil && !s.hasSource(record) {
+			return nil, object.ServiceUnavailable
 		}
 		rebuilt := &pb.MemberInfo{VolumeId: record.Id, Slot: request.Slot, IsSealed: true}
 		rebuilt.ShardCount = target.members[record.Id].GetShardCount()

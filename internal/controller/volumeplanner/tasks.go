@@ -105,7 +105,7 @@ func (s *scheduler) makeRepairRequest(v *volume, next action) *pb.RepairMemberRe
 		OfflineSlots:    uint64(v.getOfflineSlots()),
 		CompleteBootIds: make([]uint64, len(v.disks)),
 		ReliesOnScan:    !object.IsArchiveVolume(v.id),
-		IsUnreferenced:  v.getEvidence().IsUnreferenced(),
+		IsUnreferenced:  v.getEvidence().MayRebuildWithoutSource(),
 	}
 	for slot := range v.assessState().Usable.ListSlots() {
 		request.CompleteBootIds[slot] = v.disks[slot].bootID

@@ -27,8 +27,6 @@ type volume struct {
 	// formers are the disks of pb.Volume.FormerMembers.
 	formers                              []*disk
 	hasUncomparedFormer, hasTrackingFlag bool
-	// holderCount is the result of volumestate.CountHolders.
-	holderCount uint8
 	// storedRefutedSlots is pb.Volume.RefutedSlots.
 	storedRefutedSlots slotset.Set
 
@@ -119,7 +117,7 @@ func (v *volume) assessState() volumestate.Assessment {
 	}
 	return volumestate.AssessVolume(&volumestate.Volume{
 		SlotCount: len(v.disks), DataCount: int(v.dataCount), IsSealed: v.isSealed, IsArchive: object.IsArchiveVolume(v.id),
-		FormerCount: len(v.formers), UnreadFormerCount: unreadFormerCount, HolderCount: int(v.holderCount), HasUncomparedFormer: v.hasUncomparedFormer,
+		FormerCount: len(v.formers), UnreadFormerCount: unreadFormerCount, HasUncomparedFormer: v.hasUncomparedFormer,
 		Online: v.getSlotsIn(conditionOnline), Unreported: v.getSlotsIn(conditionUnknown),
 		IsRepairBlocked: v.failureCount > 0, Evidence: *v.getEvidence(),
 	})
@@ -241,7 +239,6 @@ func (s *state) updateVolume(record *pb.Volume) (_ *volume, isChanged bool) {
 	v.generation, v.isSealed, v.isSwept = record.Generation, record.IsSealed, record.IsSwept
 	v.wasSwept, v.hasNoOrphans, v.isProvenEmpty = v.wasSwept || v.isSwept, false, false
 	v.hasTrackingFlag = record.TracksFormerMembers
-	v.holderCount = uint8(volumestate.CountHolders(record))
 	s.adoptFormerMembers(v, record)
 	if len(record.Members) == 0 && len(v.disks) > 0 {
 		s.retireVolume(v)
@@ -295,7 +292,7 @@ func (s *state) retireVolume(v *volume) {
 		s.replaceMember(v, slot, nil)
 	}
 	s.tombstoneCount, s.codedCount = s.tombstoneCount+1, s.codedCount-convertBool(v.hasCodedObjects())
-	v.disks, v.dataCount, v.holderCount, v.evidence, v.emptySince, v.wasSwept = nil, 0, 0, volumestate.Evidence{}, 0, false
+	v.disks, v.dataCount, v.evidence, v.emptySince, v.wasSwept = nil, 0, volumestate.Evidence{}, 0, false
 }
 
 func getBootIDs(disks []*disk) []uint64 {
