@@ -137,10 +137,11 @@ func (c *Cluster) GetCarriedTime() *pb.CarriedTime {
 	if latest == nil || latest.requestedAt.WasSuspended(c.local) {
 		return nil
 	}
-	sample, elapsed := latest.sample, c.local.GetRawMonotonic()-latest.receivedAt+latest.age
+	// The sample itself lags by the delay of its heartbeat, and the bounds only by the lowest recent delay.
+	sample, elapsed := latest.sample, c.local.GetRawMonotonic()-latest.receivedAt
 	// The controller rounds the age up by a microsecond.
 	return &pb.CarriedTime{
-		WallUs: sample.WallUs + elapsed.Microseconds() - 1, UnverifiedOffsetUs: sample.UnverifiedOffsetUs, Epoch: sample.Epoch,
-		UptimeUs: sample.UptimeUs,
+		WallUs: latest.bounds.earliest + elapsed.Microseconds() - 1, UnverifiedOffsetUs: sample.UnverifiedOffsetUs, Epoch: sample.Epoch,
+		UptimeUs: sample.UptimeUs, MaxLagUs: latest.bounds.latest - latest.bounds.earliest,
 	}
 }

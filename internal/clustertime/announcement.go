@@ -5,7 +5,7 @@ import (
 )
 
 // A node can miss a step for MaxTimeAge, while others already date versions and responses by the new time. So the
-// samples announce the dates that a confirmation puts in doubt, for that long before it takes effect.
+// heartbeat responses announce the dates that a confirmation puts in doubt, for that long before it takes effect.
 
 // MakeAnnouncement returns the AnnouncedDates for a confirmation that would now turn previous into confirmed, and
 // that is delayed. It returns nil if that is no step.

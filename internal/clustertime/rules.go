@@ -105,7 +105,7 @@ func CatchUpSample(sample *pb.TimeSample, carried *pb.CarriedTime, clockWall int
 
 // ResumeFromCarriedTimes adds the time without a controller, as the nodes that kept running measured
 // it. carriedTimes is not empty. Of the newest epoch it takes the lower median, so that one fast clock
-// among several adds nothing.
+// among several adds nothing to the verified time. The wall time is not below that of a node that may still issue dates.
 func ResumeFromCarriedTimes(sample *pb.TimeSample, carriedTimes []*pb.CarriedTime) {
 	epoch := slices.MaxFunc(carriedTimes, func(left, right *pb.CarriedTime) int {
 		return cmp.Compare(left.Epoch, right.Epoch)
@@ -122,6 +122,24 @@ func ResumeFromCarriedTimes(sample *pb.TimeSample, carriedTimes []*pb.CarriedTim
 		return
 	}
 	sample.WallUs += max(0, GetVerifiedWall(median)-GetVerifiedWall(sample))
+	// No heartbeat takes as long as the margin, so a greater lead is that of a wrong clock.
+	lead, margin := int64(0), PeriodMargin.Microseconds()
+	for _, carried := range carriedTimes {
+		if difference := GetVerifiedWall(carried) - GetVerifiedWall(sample); difference < margin && carried.UptimeUs+margin > median.UptimeUs {
+			lead = max(lead, difference)
+		}
+	}
+	moveWall(sample, sample.WallUs+lead)
+}
+
+// EndPeriodInDoubt follows ResumeFromCarriedTimes. If the upper bound of reference shows that the time of the former
+// controller can have been later, it records a step back from that bound.
+func EndPeriodInDoubt(sample *pb.TimeSample, reference *pb.CarriedTime) {
+	wall, maxLag := sample.WallUs, GetVerifiedWall(reference)+reference.MaxLagUs-GetVerifiedWall(sample)
+	if maxLag = min(maxLag, reference.MaxLagUs); maxLag > minCorrection.Microseconds() {
+		moveWall(sample, wall+maxLag)
+		endPeriod(sample, wall, &pb.DatePeriod{})
+	}
 }
 
 // ResumeAfterStop takes the wall time from the voters' clocks, because no node has measured the stop.
@@ -151,13 +169,11 @@ func BoundInheritedTime(sample *pb.TimeSample, latestVerifiedWall int64) {
 	sample.Epoch += FirstBoundedEpoch
 }
 
-// ConfirmSample sets the wall time to clockWall. The verified wall time follows it back, but forward only with
-// clearsOffset: clocks that are all ahead look exactly like a long stop.
+// ConfirmSample sets the wall time to clockWall, or leaves a difference up to minCorrection to slewing. The verified wall time
+// follows it back, but forward only with clearsOffset: clocks that are all ahead look exactly like a long stop.
 func ConfirmSample(sample *pb.TimeSample, clockWall int64, clearsOffset bool) {
 	if isStep(sample.WallUs, clockWall) {
 		endPeriod(sample, clockWall, &pb.DatePeriod{WasCorrected: true})
-	} else {
-		moveWall(sample, clockWall)
 	}
 	if clearsOffset || sample.UnverifiedOffsetUs < 0 {
 		sample.UnverifiedOffsetUs = 0
@@ -166,7 +182,7 @@ func ConfirmSample(sample *pb.TimeSample, clockWall int64, clearsOffset bool) {
 	sample.Epoch++
 }
 
-// isStep reports whether a confirmation that moves the time from wall to nextWall ends the period.
+// isStep reports whether a confirmation moves the time from wall to nextWall, which ends the period.
 func isStep(wall, nextWall int64) bool {
 	return clock.ConvertMicroseconds(nextWall-wall).Abs() > minCorrection
 }

@@ -56,3 +56,19 @@ func TestSampleOfFormat1IsNotTrustedOverTheClocks(t *testing.T) {
 	ResumeAfterStop(correct, tenYears.Microseconds())
 	require.EqualValues(t, 100, GetVerifiedWall(correct))
 }
+
+func TestResumedTimeIsNotBelowThatOfANodeThatIssuesDates(t *testing.T) {
+	const second, uptime = int64(1e6), int64(1e9)
+	for name, test := range map[string]struct{ lead, sampleAge, expectedLead int64 }{
+		"prompt heartbeats": {second, 0, second},
+		"fast clock":        {60 * second, 0, 0},
+		"expired sample":    {second, 60 * second, 0},
+	} {
+		sample := MakeInitialSample(0, uptime)
+		slow := &pb.CarriedTime{WallUs: 10 * second, Epoch: sample.Epoch, UptimeUs: uptime}
+		ahead := &pb.CarriedTime{WallUs: slow.WallUs + test.lead, Epoch: sample.Epoch, UptimeUs: uptime - test.sampleAge}
+		ResumeFromCarriedTimes(sample, []*pb.CarriedTime{slow, ahead, slow})
+		require.Equal(t, slow.WallUs+test.expectedLead, sample.WallUs, name)
+		require.Equal(t, slow.WallUs, GetVerifiedWall(sample), name)
+	}
+}

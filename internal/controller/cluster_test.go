@@ -108,6 +108,8 @@ type testNode struct {
 	controller *Controller
 	stop       context.CancelFunc
 	isCutOff   atomic.Bool
+	// responseDelay, a time.Duration, precedes the receipt of each response of the controller.
+	responseDelay atomic.Int64
 }
 
 // newTestCluster starts three metadata nodes, which hold every range, and initializes the cluster.
@@ -346,7 +348,9 @@ func (n *testNode) CallController(ctx context.Context, request *pb.ControlReques
 		<-ctx.Done()
 		return nil, object.ServiceUnavailable
 	}
-	return n.cluster.sendControlRequest(ctx, request)
+	response, err := n.cluster.sendControlRequest(ctx, request)
+	time.Sleep(time.Duration(n.responseDelay.Load()))
+	return response, err
 }
 
 // sendControlRequest retries on every controller, deposed ones too, as package metadataclient does.

@@ -37,6 +37,7 @@ func (t *controllerTerm) handleHeartbeat(ctx context.Context, heartbeat *pb.Hear
 			return nil, err
 		}
 	}
+	announcedDates := t.timeline.GetAnnouncedDates()
 	confirmed, err := t.term.ConfirmState(ctx)
 	if err != nil {
 		return nil, err
@@ -51,6 +52,10 @@ func (t *controllerTerm) handleHeartbeat(ctx context.Context, heartbeat *pb.Hear
 		ClusterId: t.term.GetClusterID(), ControllerId: t.term.GetID(), State: state,
 		Sample: confirmed.Sample, SampleAgeUs: t.timeline.GetTime(confirmed.Sample).ElapsedUs, TierLease: t.lease.ShareTierLease(),
 		IsTimeUnreconciled: t.term.IsTimeUnreconciled(),
+	}
+	if announcedDates != nil {
+		response.Sample = confirmed.Sample.CloneVT()
+		response.Sample.AnnouncedDates = announcedDates
 	}
 	response.Contacts = t.contactPublisher.GetChangedContacts(heartbeat)
 	response.NewerRanges = t.directory.ListNewerDescriptors(heartbeat.ChangedRanges)

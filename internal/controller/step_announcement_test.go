@@ -25,9 +25,17 @@ func (c *testCluster) startConfirmation(gateway *testNode, offset time.Duration)
 }
 
 func TestEverySampleThatIsValidAtAStepAnnouncesIt(t *testing.T) {
+	requireAnnouncedSteps(t, newTestCluster)
+}
+
+func TestStepIsAnnouncedAtClusterVersion4(t *testing.T) {
+	requireAnnouncedSteps(t, newVersion4Cluster)
+}
+
+func requireAnnouncedSteps(t *testing.T, newCluster func(*testing.T) *testCluster) {
 	for _, offset := range []time.Duration{-time.Hour, -time.Second, time.Hour} {
 		synctest.Test(t, func(t *testing.T) {
-			c := newTestCluster(t)
+			c := newCluster(t)
 			gateway := c.startGateway("gateway", "gateway:1")
 			result := c.startConfirmation(gateway, offset)
 			announcedAt, epoch := time.Now(), gateway.GetTimeSample().Epoch

@@ -14,11 +14,15 @@ import (
 	"github.com/rangestore/rangestore/internal/clustertime"
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/knownissue"
 	"github.com/rangestore/rangestore/internal/objectstate/objectstatetest"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
 var dateHistoryCount = flag.Int("date-histories", 1000, "number of random histories in TestChangedContentPassesNoDateCondition")
+
+// firstVersion6Seed is the seed from which the histories of a new cluster run at cluster version 6.
+const firstVersion6Seed = 1 << 30
 
 // dateOmission is a part of the date rules that a history leaves out.
 type dateOmission string
@@ -44,6 +48,9 @@ type dateObservation struct {
 	// isLastModified is false for the Date header.
 	isLastModified bool
 }
+
+// dateWrite has the seconds in which the write of a version began and was committed.
+type dateWrite struct{ start, commit int64 }
 
 // dateModel drives the real time rules, range state machine and date conditions through the history of one key.
 type dateModel struct {
@@ -73,11 +80,14 @@ type dateModel struct {
 	storedUptime int64
 	lastContent  int64
 	observations []dateObservation
+	// writes has the versions of the key by their content.
+	writes map[int64]dateWrite
 }
 
 func newDateModel(t *testing.T, version clusterversion.Version, versioning pb.Versioning) *dateModel {
 	start := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC).UnixMicro()
 	m := &dateModel{t: t, version: version, now: clustertime.MakeInitialSample(start, 1), store: objectstatetest.NewStore(t), bucketID: 1}
+	m.writes = map[int64]dateWrite{}
 	m.setVersioning(versioning)
 	m.advanceTime(time.Minute)
 	m.archiveRange()
@@ -237,17 +247,26 @@ func (m *dateModel) startPut() (commit func() int64) {
 	if m.version >= clusterversion.Version4 {
 		put.GetPutObject().StartedAtUs, put.GetPutObject().IsShortTransfer = m.now.WallUs, true
 	}
-	return func() int64 { return truncateDate(m.applyCommand(testName.Key, put).Version.GetLastModifiedUs()) }
+	return func() int64 { return m.commitVersion(put, put.GetPutObject().StartedAtUs) }
+}
+
+// commitVersion returns the LastModified in whole seconds.
+func (m *dateModel) commitVersion(command *pb.Command, startedAt int64) int64 {
+	version := m.applyCommand(testName.Key, command).Version
+	if _, isRepeated := m.writes[version.GetSize()]; m.version >= clusterversion.Version6 && !isRepeated {
+		m.writes[version.GetSize()] = dateWrite{truncateDate(startedAt), truncateDate(command.CommitTime.LatestWallUs)}
+	}
+	return truncateDate(version.GetLastModifiedUs())
 }
 
 // startUpload returns a function that completes a multipart upload which is created now.
 func (m *dateModel) startUpload() (complete func() int64) {
-	uploadID := m.applyCommand(testName.Key, objectstatetest.NewCreateUpload(nil, nil)).UploadId
+	creation := objectstatetest.NewCreateUpload(nil, nil)
+	uploadID := m.applyCommand(testName.Key, creation).UploadId
 	return func() int64 {
 		part := m.makePart()
 		m.applyCommand(testName.Key, objectstatetest.NewCommitPart(nil, uploadID, part))
-		outcome := m.applyCommand(testName.Key, objectstatetest.NewComplete(nil, uploadID, []*pb.Part{part}))
-		return truncateDate(outcome.Version.GetLastModifiedUs())
+		return m.commitVersion(objectstatetest.NewComplete(nil, uploadID, []*pb.Part{part}), creation.CommitTime.GetLatestWallUs())
 	}
 }
 
@@ -334,6 +353,9 @@ func (m *dateModel) findViolation() string {
 	for _, observed := range m.observations {
 		// No store can tell a Date header from an own date of the same second.
 		isAmbiguous := !observed.isLastModified && observed.date == getOwnDate(layout)
+		if write, isKnown := m.writes[layout.Version.Size]; isKnown {
+			isAmbiguous = isAmbiguous && (observed.date <= write.start || observed.date == write.commit)
+		}
 		if observed.content != layout.Version.Size && !isAmbiguous && evaluateDateCondition(observed.date, layout, sample) != dateMayBeModified {
 			return fmt.Sprintf("%+v passes for %v at %v", observed, layout, sample)
 		}
@@ -428,6 +450,9 @@ func runDateHistory(t *testing.T, seed int, omission dateOmission) string {
 	version := [...]clusterversion.Version{3, 4, 5, 5}[random.IntN(4)]
 	h := &randomDateHistory{dateModel: newDateModel(t, version, pb.Versioning(random.IntN(2))), random: random, initialVersion: version}
 	h.omission, h.carriesTime = omission, seed%3 == 1
+	if version == clusterversion.Version5 && omission == omitNothing && seed >= firstVersion6Seed {
+		h.version = clusterversion.Version6
+	}
 	// Each history lacks some kinds of events, so that the others meet more often.
 	var choices []dateEvent
 	for _, event := range h.listEvents() {
@@ -463,6 +488,37 @@ func findDateViolation(t *testing.T, startSeed, historyCount int, omission dateO
 func TestChangedContentPassesNoDateCondition(t *testing.T) {
 	t.Parallel()
 	require.Empty(t, findDateViolation(t, 0, *dateHistoryCount, omitNothing))
+}
+
+func TestChangedContentPassesNoDateConditionAtClusterVersion6(t *testing.T) {
+	t.Parallel()
+	require.Empty(t, findDateViolation(t, firstVersion6Seed, *dateHistoryCount, omitNothing))
+}
+
+func TestLateCompletionDoesNotTakeTheDateOfARead(t *testing.T) {
+	t.Parallel()
+	for _, uploadLead := range []time.Duration{0, 10 * time.Second} {
+		m := newDateModel(t, clusterversion.Version6, pb.Versioning_VERSIONING_NEVER_ENABLED)
+		complete := m.startUpload()
+		m.advanceTime(uploadLead)
+		m.putObject()
+		m.advanceTime(time.Second)
+		m.readObject()
+		m.advanceTime(4 * time.Second)
+		complete()
+		require.Empty(t, m.findViolation())
+	}
+}
+
+func TestKnownIssueDateHeaderFromTheStartOfAnUploadPasses(t *testing.T) {
+	t.Parallel()
+	m := newDateModel(t, clusterversion.Version6, pb.Versioning_VERSIONING_NEVER_ENABLED)
+	m.putObject()
+	m.advanceTime(time.Minute)
+	complete, readDate := m.startUpload(), truncateDate(m.now.WallUs)
+	m.advanceTime(4 * time.Second)
+	complete()
+	knownissue.RequireSymptom(t, m.evaluateDate(readDate) != dateMayBeModified, "a Date header from the second in which an upload began counts as unchanged")
 }
 
 func TestDateModelDetectsSeededOmissions(t *testing.T) {

@@ -61,6 +61,10 @@ func (t *transaction) dateVersion(h *head, v *version) {
 		v.lastModified = date
 	case v.commit.latest >= nextSecond:
 		v.lastModified = nextSecond
+		if t.version >= clusterversion.Version6 && roundDownToSecond(v.commit.latest) > nextSecond {
+			// The write has neither begun nor ended in that second, in which a client may have read the previous content.
+			v.dateUniqueness = dateShared
+		}
 	case t.advancesFutureDate(h, previous):
 		v.lastModified = previous + microsecondsPerSecond
 	default:

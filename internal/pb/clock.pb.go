@@ -30,7 +30,9 @@ type CarriedTime struct {
 	UnverifiedOffsetUs int64                  `protobuf:"varint,2,opt,name=unverified_offset_us,json=unverifiedOffsetUs,proto3" json:"unverified_offset_us,omitempty"`
 	Epoch              uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// That of the sample itself.
-	UptimeUs      int64 `protobuf:"varint,4,opt,name=uptime_us,json=uptimeUs,proto3" json:"uptime_us,omitempty"`
+	UptimeUs int64 `protobuf:"varint,4,opt,name=uptime_us,json=uptimeUs,proto3" json:"uptime_us,omitempty"`
+	// By how much wall_us may be behind the cluster time, because of slow heartbeats. Earlier releases omit it.
+	MaxLagUs      int64 `protobuf:"varint,5,opt,name=max_lag_us,json=maxLagUs,proto3" json:"max_lag_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -89,6 +91,13 @@ func (x *CarriedTime) GetEpoch() uint64 {
 func (x *CarriedTime) GetUptimeUs() int64 {
 	if x != nil {
 		return x.UptimeUs
+	}
+	return 0
+}
+
+func (x *CarriedTime) GetMaxLagUs() int64 {
+	if x != nil {
+		return x.MaxLagUs
 	}
 	return 0
 }
@@ -277,12 +286,14 @@ var File_clock_proto protoreflect.FileDescriptor
 const file_clock_proto_rawDesc = "" +
 	"\n" +
 	"\vclock.proto\x12\n" +
-	"rangestore\x1a\fcommon.proto\"\x8b\x01\n" +
+	"rangestore\x1a\fcommon.proto\"\xa9\x01\n" +
 	"\vCarriedTime\x12\x17\n" +
 	"\awall_us\x18\x01 \x01(\x03R\x06wallUs\x120\n" +
 	"\x14unverified_offset_us\x18\x02 \x01(\x03R\x12unverifiedOffsetUs\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1b\n" +
-	"\tuptime_us\x18\x04 \x01(\x03R\buptimeUs\"a\n" +
+	"\tuptime_us\x18\x04 \x01(\x03R\buptimeUs\x12\x1c\n" +
+	"\n" +
+	"max_lag_us\x18\x05 \x01(\x03R\bmaxLagUs\"a\n" +
 	"\fConfirmClock\x12\x17\n" +
 	"\awall_us\x18\x01 \x01(\x03R\x06wallUs\x128\n" +
 	"\x18clears_unverified_offset\x18\x02 \x01(\bR\x16clearsUnverifiedOffset\"\xba\x01\n" +

@@ -28,6 +28,7 @@ func (m *CarriedTime) CloneVT() *CarriedTime {
 	r.UnverifiedOffsetUs = m.UnverifiedOffsetUs
 	r.Epoch = m.Epoch
 	r.UptimeUs = m.UptimeUs
+	r.MaxLagUs = m.MaxLagUs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -111,6 +112,9 @@ func (this *CarriedTime) EqualVT(that *CarriedTime) bool {
 		return false
 	}
 	if this.UptimeUs != that.UptimeUs {
+		return false
+	}
+	if this.MaxLagUs != that.MaxLagUs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -224,6 +228,11 @@ func (m *CarriedTime) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MaxLagUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxLagUs))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.UptimeUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UptimeUs))
@@ -415,6 +424,9 @@ func (m *CarriedTime) SizeVT() (n int) {
 	if m.UptimeUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UptimeUs))
 	}
+	if m.MaxLagUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxLagUs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -575,6 +587,25 @@ func (m *CarriedTime) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UptimeUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxLagUs", wireType)
+			}
+			m.MaxLagUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxLagUs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -18,12 +18,13 @@ func (t *Timeline) ConfirmClock(ctx context.Context, request *pb.ConfirmClock) (
 	if !t.isConfirming.CompareAndSwap(false, true) {
 		return nil, object.NewError(object.ServiceUnavailable, "another confirmation of the clocks is in progress")
 	}
-	defer t.endConfirmation()
-	if err := t.prepareConfirmation(ctx, request); err != nil {
-		return nil, err
+	defer t.isConfirming.Store(false)
+	var confirmation *pb.ClockConfirmation
+	err := t.prepareConfirmation(ctx, request)
+	if err == nil {
+		confirmation, err = t.commitConfirmedSample(request)
 	}
-	confirmation, err := t.commitConfirmedSample(request)
-	if err != nil {
+	if t.announcedDates.Store(nil); err != nil {
 		return nil, err
 	}
 	t.term.LogAudit("clock confirmed", "wall", FormatWall(confirmation.WallUs), "step", clock.ConvertMicroseconds(confirmation.StepUs).String(),
@@ -34,47 +35,35 @@ func (t *Timeline) ConfirmClock(ctx context.Context, request *pb.ConfirmClock) (
 	return confirmation, nil
 }
 
-// endConfirmation withdraws the announcement of a failed confirmation, from the next sample on.
-func (t *Timeline) endConfirmation() {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.announcedDates = nil
-	t.isConfirming.Store(false)
+// GetAnnouncedDates returns the dates that the confirmation in progress puts in doubt. A heartbeat calls it before it reads
+// the sample, because the announcement ends once the step is committed.
+func (t *Timeline) GetAnnouncedDates() []*pb.DateInterval {
+	if dates := t.announcedDates.Load(); dates != nil {
+		return *dates
+	}
+	return nil
 }
 
 // prepareConfirmation announces a step to the nodes. It then has the witnesses sync the dates after the confirmation,
 // because leases from before it stay valid.
 func (t *Timeline) prepareConfirmation(ctx context.Context, request *pb.ConfirmClock) error {
-	if t.term.GetClusterVersion() < clusterversion.Version5 {
-		return nil
-	}
-	isStep, err := t.commitAnnouncement(request)
-	if err == nil && isStep {
-		err = clock.WaitForDuration(ctx, clustertime.MaxTimeAge)
-	}
+	present := t.GetPresent()
+	sample, err := t.makeConfirmedSample(present, request)
 	if err != nil {
 		return err
 	}
-	sample, err := t.makeConfirmedSample(t.GetPresent(), request)
-	if err == nil {
+	// Only this term can commit the step, so the announcement needs no command, and no cluster version.
+	if dates := clustertime.MakeAnnouncement(present, sample); dates != nil {
+		t.announcedDates.Store(&dates)
+		err = clock.WaitForDuration(ctx, clustertime.MaxTimeAge)
+	}
+	if err != nil || t.term.GetClusterVersion() < clusterversion.Version5 {
+		return err
+	}
+	if sample, err = t.makeConfirmedSample(t.GetPresent(), request); err == nil {
 		_, err = t.exchangeDates(ctx, clustertime.MakeReservation(sample))
 	}
 	return err
-}
-
-// commitAnnouncement commits nothing unless the confirmation is a step.
-func (t *Timeline) commitAnnouncement(request *pb.ConfirmClock) (isStep bool, _ error) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	present := clustertime.ExtrapolateSample(t.latest, t.GetUptime())
-	confirmed, err := t.makeConfirmedSample(present, request)
-	if err != nil {
-		return false, err
-	}
-	if t.announcedDates = clustertime.MakeAnnouncement(present, confirmed); t.announcedDates == nil {
-		return false, nil
-	}
-	return true, t.commitSample(present)
 }
 
 func (t *Timeline) commitConfirmedSample(request *pb.ConfirmClock) (*pb.ClockConfirmation, error) {
@@ -85,11 +74,10 @@ func (t *Timeline) commitConfirmedSample(request *pb.ConfirmClock) (*pb.ClockCon
 	if err != nil {
 		return nil, err
 	}
-	if previous.Dates != nil && !clustertime.IsStepAnnounced(t.announcedDates, previous, sample) {
+	if !clustertime.IsStepAnnounced(t.GetAnnouncedDates(), previous, sample) {
 		return nil, object.NewError(object.ServiceUnavailable,
 			"the clocks have moved to %s during the confirmation; repeat it", FormatWall(sample.WallUs))
 	}
-	t.announcedDates = nil
 	if err := t.commitSample(sample); err != nil {
 		return nil, err
 	}

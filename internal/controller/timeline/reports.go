@@ -77,6 +77,17 @@ func (r *clockReports) getWall(storeID uint64, uptime int64) (wall int64, isFres
 	return report.wall + uptime - report.receivedAt, report.getAge(uptime) < maxReadingAge
 }
 
+// getCarriedTime returns nil unless the node with storeID has reported one.
+func (r *clockReports) getCarriedTime(storeID uint64, uptime int64) (carried *pb.CarriedTime, hasReported bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	report := r.byStoreID[storeID]
+	if report == nil || report.carried == nil {
+		return nil, report != nil
+	}
+	return report.getCarriedTime(uptime), true
+}
+
 func (r *clockReports) getHighestUptime() int64 {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

@@ -1,9 +1,11 @@
 package timeline
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -80,13 +82,13 @@ type Timeline struct {
 	readingArrived chan struct{}
 	// isConfirming is set during ConfirmClock.
 	isConfirming atomic.Bool
+	// announcedDates, unless nil, are those of the confirmation in progress.
+	announcedDates atomic.Pointer[[]*pb.DateInterval]
 	// mutex is held from the computation of a sample until it is committed, and guards the fields below.
 	mutex  sync.Mutex
 	latest *pb.TimeSample
 	// isSkewed is set while the voters' clocks differ from the cluster time.
 	isSkewed bool
-	// announcedDates are those of the confirmation in progress.
-	announcedDates []*pb.DateInterval
 }
 
 // New returns the Timeline of one term.
@@ -170,7 +172,7 @@ func (t *Timeline) commitSample(sample *pb.TimeSample) error {
 	if t.term.GetClusterVersion() >= clusterversion.Version5 {
 		clustertime.StartLedger(sample)
 	}
-	sample.AnnouncedDates = t.announcedDates
+	sample.AnnouncedDates = nil // The previous release has committed its announcements.
 	command := &pb.SystemCommand{
 		RequiredVersion: clustertime.GetRequiredVersion(sample), Operation: &pb.SystemCommand_PutSample{PutSample: sample},
 	}
@@ -231,10 +233,16 @@ func (t *Timeline) chooseFirstSample(stored *pb.TimeSample) (sample *pb.TimeSamp
 	readings, voterCount := t.collectReadings(uptime)
 	clockWall, hasMajority := clustertime.ChooseWall(readings, voterCount, sample.WallUs)
 	if carriedTimes := t.reports.listCarriedTimes(sample.Epoch, uptime); len(carriedTimes) > 0 {
-		if !hasMajority && waited < reportTimeout {
+		// Only the report of this node has no unknown delay on its way to the controller.
+		reference, hasLocalReport := t.reports.getCarriedTime(t.term.GetStoreID(), uptime)
+		if (!hasMajority || !hasLocalReport) && waited < reportTimeout {
 			return nil, false
 		}
+		if reference == nil || reference.Epoch < sample.Epoch {
+			reference = slices.MinFunc(carriedTimes, func(left, right *pb.CarriedTime) int { return cmp.Compare(left.MaxLagUs, right.MaxLagUs) })
+		}
 		clustertime.ResumeFromCarriedTimes(sample, carriedTimes)
+		clustertime.EndPeriodInDoubt(sample, reference)
 		return sample, false
 	}
 	timeout := reportTimeout
