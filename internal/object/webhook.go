@@ -46,7 +46,7 @@ func FindWebhook(notifications *pb.Notifications, name string) int {
 // GetSigningKeyName returns the name to which the seal of a webhook's signing key is bound. No access key ID has a space.
 func GetSigningKeyName(webhook *pb.Webhook) string { return "webhook " + webhook.Name }
 
-// FindDelivery returns the progress of the webhook with name, or nil if no rule names it.
+// FindDelivery returns the progress of the webhook with name, or nil if it has no present or former rule.
 func FindDelivery(control *pb.FeedControl, name string) *pb.WebhookDelivery {
 	for _, delivery := range control.GetDeliveries() {
 		if delivery.WebhookName == name {
@@ -59,4 +59,14 @@ func FindDelivery(control *pb.FeedControl, name string) *pb.WebhookDelivery {
 // IsDeliveryBehind reports whether the feed has a change at or after the position of delivery, which may be nil.
 func IsDeliveryBehind(control *pb.FeedControl, delivery *pb.WebhookDelivery) bool {
 	return delivery != nil && delivery.Position.SegmentNumber <= control.LastChangeNumber
+}
+
+// SelectRules returns those of rules that name a webhook.
+func SelectRules(rules []*pb.NotificationRule, webhookName string) []*pb.NotificationRule {
+	return slices.DeleteFunc(slices.Clone(rules), func(rule *pb.NotificationRule) bool { return rule.WebhookName != webhookName })
+}
+
+// AreRulesEqual compares two lists of rules in order.
+func AreRulesEqual(left, right []*pb.NotificationRule) bool {
+	return slices.EqualFunc(left, right, (*pb.NotificationRule).EqualVT)
 }

@@ -125,7 +125,7 @@ func (t *transaction) applyFeedCommand(command *pb.FeedCommand) *pb.Outcome {
 	case *pb.FeedCommand_AppendSegment:
 		err = t.appendSegment(control, operation.AppendSegment)
 	case *pb.FeedCommand_AdvanceDelivery:
-		advanceDelivery(control, operation.AdvanceDelivery)
+		advanceDelivery(control, operation.AdvanceDelivery, t.getBucket().Notifications)
 	default:
 		err = object.NewError(object.NotImplemented, "feed operation %T is not implemented", operation)
 	}
@@ -252,7 +252,8 @@ func (r *reader) readSegments(result *pb.FeedResult, controlKey keys.RangeKey, r
 	result.NextPosition = next
 	for recordKey, value := range r.scanRecords(getSegmentBounds(controlKey, start.SegmentNumber)) {
 		next.SegmentNumber, next.Offset = parseSegmentNumber(recordKey), 0
-		if scannedSize >= maxScannedSegmentSize || len(result.Cuts) == maxChangePageCount {
+		if scannedSize >= maxScannedSegmentSize || len(result.Cuts) == maxChangePageCount ||
+			request.EndNumber != 0 && next.SegmentNumber >= request.EndNumber {
 			return
 		}
 		if scannedSize += len(value); next.SegmentNumber == start.SegmentNumber {

@@ -139,7 +139,7 @@ type TimeSample struct {
 	Dates *DateLedger `protobuf:"bytes,560,opt,name=dates,proto3" json:"dates,omitempty"`
 	// The wall time at which that ledger began.
 	LedgerStartWallUs int64 `protobuf:"varint,561,opt,name=ledger_start_wall_us,json=ledgerStartWallUs,proto3" json:"ledger_start_wall_us,omitempty"`
-	// The dates that an imminent `clock confirm` may retire. From cluster version 5.
+	// The dates that an imminent `clock confirm` may retire. Only heartbeat responses have them, and the log of the fifth release.
 	AnnouncedDates []*DateInterval `protobuf:"bytes,562,rep,name=announced_dates,json=announcedDates,proto3" json:"announced_dates,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache

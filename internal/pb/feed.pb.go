@@ -190,7 +190,7 @@ type FeedControl struct {
 	EmptyNumber uint64 `protobuf:"varint,9,opt,name=empty_number,json=emptyNumber,proto3" json:"empty_number,omitempty"`
 	// The number of the last segment with a change, or 0.
 	LastChangeNumber uint64 `protobuf:"varint,10,opt,name=last_change_number,json=lastChangeNumber,proto3" json:"last_change_number,omitempty"`
-	// One for each webhook that a notification rule names.
+	// One for each webhook that a notification rule names, or that has former rules.
 	Deliveries    []*WebhookDelivery `protobuf:"bytes,11,rep,name=deliveries,proto3" json:"deliveries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -305,9 +305,11 @@ func (x *FeedControl) GetDeliveries() []*WebhookDelivery {
 
 // WebhookDelivery is the position up to which a webhook has accepted its events.
 type WebhookDelivery struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	WebhookName   string                 `protobuf:"bytes,1,opt,name=webhook_name,json=webhookName,proto3" json:"webhook_name,omitempty"`
-	Position      *FeedPosition          `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	WebhookName string                 `protobuf:"bytes,1,opt,name=webhook_name,json=webhookName,proto3" json:"webhook_name,omitempty"`
+	Position    *FeedPosition          `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
+	// The rules of the changes from position on that preceded the present rules, oldest first. From cluster version 6.
+	FormerRules   []*FormerRules `protobuf:"bytes,3,rep,name=former_rules,json=formerRules,proto3" json:"former_rules,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -356,6 +358,75 @@ func (x *WebhookDelivery) GetPosition() *FeedPosition {
 	return nil
 }
 
+func (x *WebhookDelivery) GetFormerRules() []*FormerRules {
+	if x != nil {
+		return x.FormerRules
+	}
+	return nil
+}
+
+// FormerRules were those of one webhook until the segment with end_number.
+type FormerRules struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	EndNumber uint64                 `protobuf:"varint,1,opt,name=end_number,json=endNumber,proto3" json:"end_number,omitempty"`
+	Rules     []*NotificationRule    `protobuf:"bytes,2,rep,name=rules,proto3" json:"rules,omitempty"`
+	// The rules have been dropped, so the webhook gets a reset event instead.
+	AreLost       bool `protobuf:"varint,3,opt,name=are_lost,json=areLost,proto3" json:"are_lost,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FormerRules) Reset() {
+	*x = FormerRules{}
+	mi := &file_feed_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FormerRules) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FormerRules) ProtoMessage() {}
+
+func (x *FormerRules) ProtoReflect() protoreflect.Message {
+	mi := &file_feed_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FormerRules.ProtoReflect.Descriptor instead.
+func (*FormerRules) Descriptor() ([]byte, []int) {
+	return file_feed_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *FormerRules) GetEndNumber() uint64 {
+	if x != nil {
+		return x.EndNumber
+	}
+	return 0
+}
+
+func (x *FormerRules) GetRules() []*NotificationRule {
+	if x != nil {
+		return x.Rules
+	}
+	return nil
+}
+
+func (x *FormerRules) GetAreLost() bool {
+	if x != nil {
+		return x.AreLost
+	}
+	return false
+}
+
 // FeedSegment is a run of the changes of one round. The last segment of a round may end in a cut.
 type FeedSegment struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -370,7 +441,7 @@ type FeedSegment struct {
 
 func (x *FeedSegment) Reset() {
 	*x = FeedSegment{}
-	mi := &file_feed_proto_msgTypes[4]
+	mi := &file_feed_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -382,7 +453,7 @@ func (x *FeedSegment) String() string {
 func (*FeedSegment) ProtoMessage() {}
 
 func (x *FeedSegment) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[4]
+	mi := &file_feed_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -395,7 +466,7 @@ func (x *FeedSegment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedSegment.ProtoReflect.Descriptor instead.
 func (*FeedSegment) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{4}
+	return file_feed_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FeedSegment) GetCreatedUptimeUs() int64 {
@@ -430,7 +501,7 @@ type OutboxID struct {
 
 func (x *OutboxID) Reset() {
 	*x = OutboxID{}
-	mi := &file_feed_proto_msgTypes[5]
+	mi := &file_feed_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -442,7 +513,7 @@ func (x *OutboxID) String() string {
 func (*OutboxID) ProtoMessage() {}
 
 func (x *OutboxID) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[5]
+	mi := &file_feed_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -455,7 +526,7 @@ func (x *OutboxID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutboxID.ProtoReflect.Descriptor instead.
 func (*OutboxID) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{5}
+	return file_feed_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *OutboxID) GetObjectKey() []byte {
@@ -488,7 +559,7 @@ type FeedCommand struct {
 
 func (x *FeedCommand) Reset() {
 	*x = FeedCommand{}
-	mi := &file_feed_proto_msgTypes[6]
+	mi := &file_feed_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -500,7 +571,7 @@ func (x *FeedCommand) String() string {
 func (*FeedCommand) ProtoMessage() {}
 
 func (x *FeedCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[6]
+	mi := &file_feed_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -513,7 +584,7 @@ func (x *FeedCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedCommand.ProtoReflect.Descriptor instead.
 func (*FeedCommand) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{6}
+	return file_feed_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FeedCommand) GetOperation() isFeedCommand_Operation {
@@ -600,7 +671,7 @@ type FeedLimits struct {
 
 func (x *FeedLimits) Reset() {
 	*x = FeedLimits{}
-	mi := &file_feed_proto_msgTypes[7]
+	mi := &file_feed_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -612,7 +683,7 @@ func (x *FeedLimits) String() string {
 func (*FeedLimits) ProtoMessage() {}
 
 func (x *FeedLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[7]
+	mi := &file_feed_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -625,7 +696,7 @@ func (x *FeedLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedLimits.ProtoReflect.Descriptor instead.
 func (*FeedLimits) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{7}
+	return file_feed_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FeedLimits) GetRetentionUs() int64 {
@@ -656,7 +727,7 @@ type AppendSegment struct {
 
 func (x *AppendSegment) Reset() {
 	*x = AppendSegment{}
-	mi := &file_feed_proto_msgTypes[8]
+	mi := &file_feed_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -668,7 +739,7 @@ func (x *AppendSegment) String() string {
 func (*AppendSegment) ProtoMessage() {}
 
 func (x *AppendSegment) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[8]
+	mi := &file_feed_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -681,7 +752,7 @@ func (x *AppendSegment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendSegment.ProtoReflect.Descriptor instead.
 func (*AppendSegment) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{8}
+	return file_feed_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AppendSegment) GetRound() uint64 {
@@ -722,7 +793,7 @@ type TrimOutbox struct {
 
 func (x *TrimOutbox) Reset() {
 	*x = TrimOutbox{}
-	mi := &file_feed_proto_msgTypes[9]
+	mi := &file_feed_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -734,7 +805,7 @@ func (x *TrimOutbox) String() string {
 func (*TrimOutbox) ProtoMessage() {}
 
 func (x *TrimOutbox) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[9]
+	mi := &file_feed_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -747,7 +818,7 @@ func (x *TrimOutbox) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimOutbox.ProtoReflect.Descriptor instead.
 func (*TrimOutbox) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{9}
+	return file_feed_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TrimOutbox) GetRecords() []*OutboxID {
@@ -775,7 +846,7 @@ type FeedQuery struct {
 
 func (x *FeedQuery) Reset() {
 	*x = FeedQuery{}
-	mi := &file_feed_proto_msgTypes[10]
+	mi := &file_feed_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -787,7 +858,7 @@ func (x *FeedQuery) String() string {
 func (*FeedQuery) ProtoMessage() {}
 
 func (x *FeedQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[10]
+	mi := &file_feed_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -800,7 +871,7 @@ func (x *FeedQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedQuery.ProtoReflect.Descriptor instead.
 func (*FeedQuery) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{10}
+	return file_feed_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FeedQuery) GetOperation() isFeedQuery_Operation {
@@ -911,14 +982,16 @@ type ReadSegments struct {
 	Position *FeedPosition          `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
 	MaxCount uint32                 `protobuf:"varint,2,opt,name=max_count,json=maxCount,proto3" json:"max_count,omitempty"`
 	// Only changes of object keys with this prefix, and gaps that include such a key, are returned.
-	Prefix        []byte `protobuf:"bytes,3,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Prefix []byte `protobuf:"bytes,3,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// Unless 0, the page ends before the segment with this number. Earlier releases ignore it.
+	EndNumber     uint64 `protobuf:"varint,4,opt,name=end_number,json=endNumber,proto3" json:"end_number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadSegments) Reset() {
 	*x = ReadSegments{}
-	mi := &file_feed_proto_msgTypes[11]
+	mi := &file_feed_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -930,7 +1003,7 @@ func (x *ReadSegments) String() string {
 func (*ReadSegments) ProtoMessage() {}
 
 func (x *ReadSegments) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[11]
+	mi := &file_feed_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -943,7 +1016,7 @@ func (x *ReadSegments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadSegments.ProtoReflect.Descriptor instead.
 func (*ReadSegments) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{11}
+	return file_feed_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReadSegments) GetPosition() *FeedPosition {
@@ -967,6 +1040,13 @@ func (x *ReadSegments) GetPrefix() []byte {
 	return nil
 }
 
+func (x *ReadSegments) GetEndNumber() uint64 {
+	if x != nil {
+		return x.EndNumber
+	}
+	return 0
+}
+
 // ReadOutbox takes the changes of each key, from the request's key on, up to the first whose round is not below round.
 type ReadOutbox struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -981,7 +1061,7 @@ type ReadOutbox struct {
 
 func (x *ReadOutbox) Reset() {
 	*x = ReadOutbox{}
-	mi := &file_feed_proto_msgTypes[12]
+	mi := &file_feed_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -993,7 +1073,7 @@ func (x *ReadOutbox) String() string {
 func (*ReadOutbox) ProtoMessage() {}
 
 func (x *ReadOutbox) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[12]
+	mi := &file_feed_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1006,7 +1086,7 @@ func (x *ReadOutbox) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadOutbox.ProtoReflect.Descriptor instead.
 func (*ReadOutbox) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{12}
+	return file_feed_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReadOutbox) GetEndKey() []byte {
@@ -1044,7 +1124,7 @@ type ScanVersions struct {
 
 func (x *ScanVersions) Reset() {
 	*x = ScanVersions{}
-	mi := &file_feed_proto_msgTypes[13]
+	mi := &file_feed_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1056,7 +1136,7 @@ func (x *ScanVersions) String() string {
 func (*ScanVersions) ProtoMessage() {}
 
 func (x *ScanVersions) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[13]
+	mi := &file_feed_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1069,7 +1149,7 @@ func (x *ScanVersions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanVersions.ProtoReflect.Descriptor instead.
 func (*ScanVersions) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{13}
+	return file_feed_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ScanVersions) GetEndKey() []byte {
@@ -1116,7 +1196,7 @@ type FeedResult struct {
 
 func (x *FeedResult) Reset() {
 	*x = FeedResult{}
-	mi := &file_feed_proto_msgTypes[14]
+	mi := &file_feed_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1128,7 +1208,7 @@ func (x *FeedResult) String() string {
 func (*FeedResult) ProtoMessage() {}
 
 func (x *FeedResult) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[14]
+	mi := &file_feed_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1141,7 +1221,7 @@ func (x *FeedResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedResult.ProtoReflect.Descriptor instead.
 func (*FeedResult) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{14}
+	return file_feed_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FeedResult) GetControl() *FeedControl {
@@ -1240,10 +1320,16 @@ const file_feed_proto_rawDesc = "" +
 	" \x01(\x04R\x10lastChangeNumber\x12;\n" +
 	"\n" +
 	"deliveries\x18\v \x03(\v2\x1b.rangestore.WebhookDeliveryR\n" +
-	"deliveries\"j\n" +
+	"deliveries\"\xa6\x01\n" +
 	"\x0fWebhookDelivery\x12!\n" +
 	"\fwebhook_name\x18\x01 \x01(\tR\vwebhookName\x124\n" +
-	"\bposition\x18\x02 \x01(\v2\x18.rangestore.FeedPositionR\bposition\"z\n" +
+	"\bposition\x18\x02 \x01(\v2\x18.rangestore.FeedPositionR\bposition\x12:\n" +
+	"\fformer_rules\x18\x03 \x03(\v2\x17.rangestore.FormerRulesR\vformerRules\"{\n" +
+	"\vFormerRules\x12\x1d\n" +
+	"\n" +
+	"end_number\x18\x01 \x01(\x04R\tendNumber\x122\n" +
+	"\x05rules\x18\x02 \x03(\v2\x1c.rangestore.NotificationRuleR\x05rules\x12\x19\n" +
+	"\bare_lost\x18\x03 \x01(\bR\aareLost\"z\n" +
 	"\vFeedSegment\x12*\n" +
 	"\x11created_uptime_us\x18\x01 \x01(\x03R\x0fcreatedUptimeUs\x12%\n" +
 	"\x03cut\x18\x02 \x01(\v2\x13.rangestore.FeedCutR\x03cut\x12\x18\n" +
@@ -1281,11 +1367,13 @@ const file_feed_proto_rawDesc = "" +
 	"\vread_outbox\x18\x03 \x01(\v2\x16.rangestore.ReadOutboxH\x00R\n" +
 	"readOutbox\x12?\n" +
 	"\rscan_versions\x18\x04 \x01(\v2\x18.rangestore.ScanVersionsH\x00R\fscanVersionsB\v\n" +
-	"\toperation\"y\n" +
+	"\toperation\"\x98\x01\n" +
 	"\fReadSegments\x124\n" +
 	"\bposition\x18\x01 \x01(\v2\x18.rangestore.FeedPositionR\bposition\x12\x1b\n" +
 	"\tmax_count\x18\x02 \x01(\rR\bmaxCount\x12\x16\n" +
-	"\x06prefix\x18\x03 \x01(\fR\x06prefix\"^\n" +
+	"\x06prefix\x18\x03 \x01(\fR\x06prefix\x12\x1d\n" +
+	"\n" +
+	"end_number\x18\x04 \x01(\x04R\tendNumber\"^\n" +
 	"\n" +
 	"ReadOutbox\x12\x17\n" +
 	"\aend_key\x18\x01 \x01(\fR\x06endKey\x12\x14\n" +
@@ -1320,49 +1408,53 @@ func file_feed_proto_rawDescGZIP() []byte {
 	return file_feed_proto_rawDescData
 }
 
-var file_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_feed_proto_goTypes = []any{
-	(*FeedPosition)(nil),    // 0: rangestore.FeedPosition
-	(*FeedCut)(nil),         // 1: rangestore.FeedCut
-	(*FeedControl)(nil),     // 2: rangestore.FeedControl
-	(*WebhookDelivery)(nil), // 3: rangestore.WebhookDelivery
-	(*FeedSegment)(nil),     // 4: rangestore.FeedSegment
-	(*OutboxID)(nil),        // 5: rangestore.OutboxID
-	(*FeedCommand)(nil),     // 6: rangestore.FeedCommand
-	(*FeedLimits)(nil),      // 7: rangestore.FeedLimits
-	(*AppendSegment)(nil),   // 8: rangestore.AppendSegment
-	(*TrimOutbox)(nil),      // 9: rangestore.TrimOutbox
-	(*FeedQuery)(nil),       // 10: rangestore.FeedQuery
-	(*ReadSegments)(nil),    // 11: rangestore.ReadSegments
-	(*ReadOutbox)(nil),      // 12: rangestore.ReadOutbox
-	(*ScanVersions)(nil),    // 13: rangestore.ScanVersions
-	(*FeedResult)(nil),      // 14: rangestore.FeedResult
-	(*Notifications)(nil),   // 15: rangestore.Notifications
+	(*FeedPosition)(nil),     // 0: rangestore.FeedPosition
+	(*FeedCut)(nil),          // 1: rangestore.FeedCut
+	(*FeedControl)(nil),      // 2: rangestore.FeedControl
+	(*WebhookDelivery)(nil),  // 3: rangestore.WebhookDelivery
+	(*FormerRules)(nil),      // 4: rangestore.FormerRules
+	(*FeedSegment)(nil),      // 5: rangestore.FeedSegment
+	(*OutboxID)(nil),         // 6: rangestore.OutboxID
+	(*FeedCommand)(nil),      // 7: rangestore.FeedCommand
+	(*FeedLimits)(nil),       // 8: rangestore.FeedLimits
+	(*AppendSegment)(nil),    // 9: rangestore.AppendSegment
+	(*TrimOutbox)(nil),       // 10: rangestore.TrimOutbox
+	(*FeedQuery)(nil),        // 11: rangestore.FeedQuery
+	(*ReadSegments)(nil),     // 12: rangestore.ReadSegments
+	(*ReadOutbox)(nil),       // 13: rangestore.ReadOutbox
+	(*ScanVersions)(nil),     // 14: rangestore.ScanVersions
+	(*FeedResult)(nil),       // 15: rangestore.FeedResult
+	(*NotificationRule)(nil), // 16: rangestore.NotificationRule
+	(*Notifications)(nil),    // 17: rangestore.Notifications
 }
 var file_feed_proto_depIdxs = []int32{
 	1,  // 0: rangestore.FeedControl.last_cut:type_name -> rangestore.FeedCut
 	3,  // 1: rangestore.FeedControl.deliveries:type_name -> rangestore.WebhookDelivery
 	0,  // 2: rangestore.WebhookDelivery.position:type_name -> rangestore.FeedPosition
-	1,  // 3: rangestore.FeedSegment.cut:type_name -> rangestore.FeedCut
-	3,  // 4: rangestore.FeedCommand.advance_delivery:type_name -> rangestore.WebhookDelivery
-	8,  // 5: rangestore.FeedCommand.append_segment:type_name -> rangestore.AppendSegment
-	9,  // 6: rangestore.FeedCommand.trim_outbox:type_name -> rangestore.TrimOutbox
-	4,  // 7: rangestore.AppendSegment.segment:type_name -> rangestore.FeedSegment
-	7,  // 8: rangestore.AppendSegment.limits:type_name -> rangestore.FeedLimits
-	5,  // 9: rangestore.TrimOutbox.records:type_name -> rangestore.OutboxID
-	11, // 10: rangestore.FeedQuery.read_segments:type_name -> rangestore.ReadSegments
-	12, // 11: rangestore.FeedQuery.read_outbox:type_name -> rangestore.ReadOutbox
-	13, // 12: rangestore.FeedQuery.scan_versions:type_name -> rangestore.ScanVersions
-	0,  // 13: rangestore.ReadSegments.position:type_name -> rangestore.FeedPosition
-	2,  // 14: rangestore.FeedResult.control:type_name -> rangestore.FeedControl
-	0,  // 15: rangestore.FeedResult.next_position:type_name -> rangestore.FeedPosition
-	1,  // 16: rangestore.FeedResult.cuts:type_name -> rangestore.FeedCut
-	15, // 17: rangestore.FeedResult.notifications:type_name -> rangestore.Notifications
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	4,  // 3: rangestore.WebhookDelivery.former_rules:type_name -> rangestore.FormerRules
+	16, // 4: rangestore.FormerRules.rules:type_name -> rangestore.NotificationRule
+	1,  // 5: rangestore.FeedSegment.cut:type_name -> rangestore.FeedCut
+	3,  // 6: rangestore.FeedCommand.advance_delivery:type_name -> rangestore.WebhookDelivery
+	9,  // 7: rangestore.FeedCommand.append_segment:type_name -> rangestore.AppendSegment
+	10, // 8: rangestore.FeedCommand.trim_outbox:type_name -> rangestore.TrimOutbox
+	5,  // 9: rangestore.AppendSegment.segment:type_name -> rangestore.FeedSegment
+	8,  // 10: rangestore.AppendSegment.limits:type_name -> rangestore.FeedLimits
+	6,  // 11: rangestore.TrimOutbox.records:type_name -> rangestore.OutboxID
+	12, // 12: rangestore.FeedQuery.read_segments:type_name -> rangestore.ReadSegments
+	13, // 13: rangestore.FeedQuery.read_outbox:type_name -> rangestore.ReadOutbox
+	14, // 14: rangestore.FeedQuery.scan_versions:type_name -> rangestore.ScanVersions
+	0,  // 15: rangestore.ReadSegments.position:type_name -> rangestore.FeedPosition
+	2,  // 16: rangestore.FeedResult.control:type_name -> rangestore.FeedControl
+	0,  // 17: rangestore.FeedResult.next_position:type_name -> rangestore.FeedPosition
+	1,  // 18: rangestore.FeedResult.cuts:type_name -> rangestore.FeedCut
+	17, // 19: rangestore.FeedResult.notifications:type_name -> rangestore.Notifications
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_feed_proto_init() }
@@ -1371,13 +1463,13 @@ func file_feed_proto_init() {
 		return
 	}
 	file_webhook_proto_init()
-	file_feed_proto_msgTypes[6].OneofWrappers = []any{
+	file_feed_proto_msgTypes[7].OneofWrappers = []any{
 		(*FeedCommand_OpenRound)(nil),
 		(*FeedCommand_AdvanceDelivery)(nil),
 		(*FeedCommand_AppendSegment)(nil),
 		(*FeedCommand_TrimOutbox)(nil),
 	}
-	file_feed_proto_msgTypes[10].OneofWrappers = []any{
+	file_feed_proto_msgTypes[11].OneofWrappers = []any{
 		(*FeedQuery_GetControl)(nil),
 		(*FeedQuery_GetNotifications)(nil),
 		(*FeedQuery_RequestRound)(nil),
@@ -1391,7 +1483,7 @@ func file_feed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_feed_proto_rawDesc), len(file_feed_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -164,3 +164,70 @@ func TestWebhooksGetTheirEventsInOrder(t *testing.T) {
 	require.NoError(t, o.putNotifications())
 	o.cluster.RunCommand(t, "bucket", "set", bucket, "--feed", "off")
 }
+
+// startWebhookBucket creates an unversioned bucket whose webhook "catalog" gets the events of the keys with prefix.
+func startWebhookBucket(t *testing.T, prefix string) (*failureFixture, *receiver) {
+	o, catalog := startFailureFixture(t), startReceiver(t)
+	_, err := o.client.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: new(webhookBucket)})
+	require.NoError(t, err)
+	o.addWebhook("catalog", webhookBucket, catalog.URL)
+	o.selectPrefixes(prefix)
+	return o, catalog
+}
+
+const webhookBucket = "events"
+
+func (o *failureFixture) selectPrefixes(prefixes ...string) {
+	configuration := &types.NotificationConfiguration{}
+	for _, prefix := range prefixes {
+		queue := makeQueue("catalog", "s3:ObjectCreated:*", "s3:ObjectRemoved:*")
+		queue.Filter = &types.NotificationConfigurationFilter{Key: &types.S3KeyFilter{FilterRules: []types.FilterRule{{Name: "Prefix", Value: &prefix}}}}
+		configuration.QueueConfigurations = append(configuration.QueueConfigurations, queue)
+	}
+	_, err := o.client.PutBucketNotificationConfiguration(o.Context(),
+		&s3.PutBucketNotificationConfigurationInput{Bucket: new(webhookBucket), NotificationConfiguration: configuration})
+	require.NoError(o, err)
+}
+
+// putEventObject returns the event of the write.
+func (o *failureFixture) putEventObject(key string) string {
+	put, err := o.client.PutObject(o.Context(), &s3.PutObjectInput{Bucket: new(webhookBucket), Key: &key, Body: strings.NewReader("image")})
+	require.NoError(o, err)
+	return fmt.Sprintf("ObjectCreated:Put %s %s  5 %s", webhookBucket, key, strings.Trim(*put.ETag, `"`))
+}
+
+func TestEventsAreSelectedByTheRulesAtTheirCommit(t *testing.T) {
+	o, catalog := startWebhookBucket(t, "daily/")
+	catalog.status.Store(http.StatusServiceUnavailable)
+	o.putEventObject("weekly/1")
+	expected := []string{o.putEventObject("daily/1")}
+	o.selectPrefixes("weekly/")
+	o.putEventObject("daily/2")
+	expected = append(expected, o.putEventObject("weekly/2"))
+	o.selectPrefixes()
+	o.putEventObject("weekly/3")
+	catalog.status.Store(http.StatusOK)
+	o.selectPrefixes("monthly/")
+	catalog.waitForEvents(append(expected, o.putEventObject("monthly/1"))...)
+}
+
+func TestDeleteBucketWaitsForItsEvents(t *testing.T) {
+	o, catalog := startWebhookBucket(t, "")
+	deleteKeyAndBucket := func(key string) (event string, _ error) {
+		_, err := o.client.DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: new(webhookBucket), Key: &key})
+		require.NoError(t, err)
+		_, err = o.client.DeleteBucket(t.Context(), &s3.DeleteBucketInput{Bucket: new(webhookBucket)})
+		return fmt.Sprintf("ObjectRemoved:Delete %s %s  0 ", webhookBucket, key), err
+	}
+	catalog.status.Store(http.StatusServiceUnavailable)
+	expected := []string{o.putEventObject("first")}
+	event, err := deleteKeyAndBucket("first")
+	require.ErrorContains(t, err, "BucketNotEmpty")
+	require.ErrorContains(t, err, `webhook "catalog"`)
+	catalog.status.Store(http.StatusOK)
+	expected = append(expected, event, o.putEventObject("second"))
+	catalog.waitForEvents(expected...)
+	event, err = deleteKeyAndBucket("second")
+	require.NoError(t, err)
+	catalog.waitForEvents(append(expected, event)...)
+}

@@ -37,9 +37,18 @@ func (c *Coordinator) runBucketChange(ctx context.Context, change *pb.BucketChan
 		// The next bucket of this name inherits no dates, so those that a stop may repeat must have passed.
 		_ = clock.WaitForDuration(ctx, clustertime.GetRemainingOverlap(c.timeline.GetPresent()))
 	}
+	if rules := change.GetChangeNotifications().GetSetRules(); rules != nil {
+		if err := c.prepareRuleChange(ctx, change.Name, rules.Rules); err != nil {
+			return nil, err
+		}
+	}
+	var deliveryErr error
 	// A change is audited as soon as it has begun, because it then takes effect even if ctx or the term ends.
 	for hasBegun := false; ctx.Err() == nil; {
 		result, rejection := c.beginBucketChange(change, requester)
+		if hasBegun && errors.Is(rejection, object.BucketNotEmpty) {
+			rejection = cmp.Or(deliveryErr, rejection)
+		}
 		if rejection != nil {
 			return nil, rejection
 		}
@@ -52,7 +61,7 @@ func (c *Coordinator) runBucketChange(ctx context.Context, change *pb.BucketChan
 		if hasBegun = bytes.Equal(result.PendingChange.RequestId, change.RequestId); hasBegun {
 			c.auditBucketChange(change, result.PendingChange.Target)
 		}
-		c.finishPendingChange(result.PendingChange)
+		deliveryErr = c.finishPendingChange(result.PendingChange)
 	}
 	return nil, ctx.Err()
 }
@@ -147,8 +156,8 @@ func (c *Coordinator) waitForArchiveIfRequired(change *pb.BucketChange) error {
 	return c.waitUntilArchived(ctx, &pb.RangeDescriptor{StartKey: span.Start, EndKey: span.End})
 }
 
-// finishPendingChange returns when the change is published or the term has ended.
-func (c *Coordinator) finishPendingChange(pending *pb.PendingBucketChange) {
+// finishPendingChange returns when the change is published or the term has ended. deliveryErr, unless nil, has kept a bucket from being deleted.
+func (c *Coordinator) finishPendingChange(pending *pb.PendingBucketChange) (deliveryErr error) {
 	defer c.haveQuotasChanged.Store(true)
 	defer c.onAccountChange(pending.GetTarget().GetAccountId())
 	for pending != nil && c.term.GetContext().Err() == nil {
@@ -160,8 +169,12 @@ func (c *Coordinator) finishPendingChange(pending *pb.PendingBucketChange) {
 		if err == nil && pending.PredecessorId != 0 {
 			err = c.prepareSuccessor(pending.PredecessorId, target)
 		}
+		if err == nil && target.Config.State == pb.BucketState_BUCKET_STATE_FROZEN && pending.NonemptyFinding == "" {
+			err = c.drainWebhooks(target)
+			deliveryErr = err
+		}
 		if err != nil && !errors.Is(err, object.BucketNotEmpty) {
-			return
+			return nil
 		}
 		result, _ := c.term.ProposeCommand(&pb.SystemCommand{Operation: &pb.SystemCommand_AdvanceBucketChange{
 			AdvanceBucketChange: &pb.AdvanceBucketChange{
@@ -176,6 +189,7 @@ func (c *Coordinator) finishPendingChange(pending *pb.PendingBucketChange) {
 			c.StartInheritance(target)
 		}
 	}
+	return deliveryErr
 }
 
 // configureRanges writes the configuration to every range of the bucket. It fails only with

@@ -89,7 +89,7 @@ func (q *bucketQueues) getDepth() int {
 // ResumeBucketChanges finishes the changes that an earlier term has begun.
 func (c *Coordinator) ResumeBucketChanges(pendingChanges []*pb.PendingBucketChange) {
 	for _, pending := range pendingChanges {
-		c.enqueueBucketChange(pending.Target.Name, func() { c.finishPendingChange(pending) })
+		c.enqueueBucketChange(pending.Target.Name, func() { _ = c.finishPendingChange(pending) })
 	}
 }
 

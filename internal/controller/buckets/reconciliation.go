@@ -125,6 +125,6 @@ func (c *Coordinator) reconcileBucket(name string, id uint64) error {
 	if err != nil {
 		return err
 	}
-	c.finishPendingChange(result.PendingChange)
+	_ = c.finishPendingChange(result.PendingChange) // No request waits for the cause.
 	return c.term.GetContext().Err()
 }

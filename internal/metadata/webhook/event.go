@@ -13,40 +13,59 @@ import (
 // resetEventName tells the receiver that it has missed events.
 const resetEventName = "rangestore:FeedReset"
 
+// Parsers require some fields whose values the feed lacks, or shows only to root keys.
+const (
+	placeholderID      = "rangestore"
+	placeholderAddress = "0.0.0.0"
+)
+
+type eventIdentity struct {
+	PrincipalID string `json:"principalId"`
+}
+
 // eventMessage has the structure of an event message of S3.
 type eventMessage struct {
 	Records []eventRecord `json:"Records"`
 }
 
 type eventRecord struct {
-	EventVersion string `json:"eventVersion"`
-	EventSource  string `json:"eventSource"`
-	Region       string `json:"awsRegion"`
-	EventTime    string `json:"eventTime"`
-	EventName    string `json:"eventName"`
-	S3           struct {
+	EventVersion      string        `json:"eventVersion"`
+	EventSource       string        `json:"eventSource"`
+	Region            string        `json:"awsRegion"`
+	EventTime         string        `json:"eventTime"`
+	EventName         string        `json:"eventName"`
+	UserIdentity      eventIdentity `json:"userIdentity"`
+	RequestParameters struct {
+		SourceAddress string `json:"sourceIPAddress"`
+	} `json:"requestParameters"`
+	ResponseElements struct {
+		RequestID string `json:"x-amz-request-id"`
+		HostID    string `json:"x-amz-id-2"`
+	} `json:"responseElements"`
+	S3 struct {
 		SchemaVersion   string `json:"s3SchemaVersion"`
 		ConfigurationID string `json:"configurationId"`
 		Bucket          struct {
-			Name string `json:"name"`
-			ARN  string `json:"arn"`
+			Name  string        `json:"name"`
+			Owner eventIdentity `json:"ownerIdentity"`
+			ARN   string        `json:"arn"`
 		} `json:"bucket"`
 		Object eventObject `json:"object"`
 	} `json:"s3"`
 }
 
 type eventObject struct {
-	Key       string `json:"key"`
-	Size      *int64 `json:"size,omitempty"`
-	ETag      string `json:"eTag,omitempty"`
-	VersionID string `json:"versionId,omitempty"`
-	Sequencer string `json:"sequencer,omitempty"`
+	Key       string  `json:"key"`
+	Size      *int64  `json:"size,omitempty"`
+	ETag      *string `json:"eTag,omitempty"`
+	VersionID string  `json:"versionId,omitempty"`
+	Sequencer string  `json:"sequencer"`
 }
 
 // eventBuilder converts changes for one webhook.
 type eventBuilder struct {
-	notifications       *pb.Notifications
-	webhookName, region string
+	rules              []*pb.NotificationRule
+	bucketName, region string
 	// nowUs is the time of a reset.
 	nowUs int64
 }
@@ -61,7 +80,9 @@ func (b eventBuilder) buildMessage(changes []*pb.Change) (message eventMessage) 
 				message.Records = append(message.Records, record)
 			}
 		} else if count := len(message.Records); count == 0 || message.Records[count-1].EventName != resetEventName {
-			message.Records = append(message.Records, b.makeRecord(resetEventName, b.nowUs))
+			record := b.makeRecord(resetEventName, b.nowUs)
+			record.S3.Object = eventObject{Size: new(int64), ETag: new(string), Sequencer: formatSequencer(0)}
+			message.Records = append(message.Records, record)
 		}
 	}
 	return message
@@ -70,7 +91,10 @@ func (b eventBuilder) buildMessage(changes []*pb.Change) (message eventMessage) 
 func (b eventBuilder) makeRecord(name string, timeUs int64) eventRecord {
 	record := eventRecord{EventVersion: "2.1", EventSource: "aws:s3", Region: b.region, EventTime: object.FormatChangeTime(timeUs), EventName: name}
 	record.S3.SchemaVersion = "1.0"
-	record.S3.Bucket.Name, record.S3.Bucket.ARN = b.notifications.BucketName, "arn:aws:s3:::"+b.notifications.BucketName
+	record.S3.Bucket.Name, record.S3.Bucket.ARN = b.bucketName, "arn:aws:s3:::"+b.bucketName
+	record.UserIdentity.PrincipalID, record.S3.Bucket.Owner.PrincipalID = placeholderID, placeholderID
+	record.RequestParameters.SourceAddress = placeholderAddress
+	record.ResponseElements.RequestID, record.ResponseElements.HostID = placeholderID, placeholderID
 	return record
 }
 
@@ -78,14 +102,22 @@ func (b eventBuilder) makeRecord(name string, timeUs int64) eventRecord {
 func (b eventBuilder) findRule(change *pb.Change) *pb.NotificationRule {
 	isAdded := change.Type == pb.ChangeType_CHANGE_TYPE_CREATED
 	isRemoval := change.Type == pb.ChangeType_CHANGE_TYPE_REMOVED || isAdded && change.Version.IsDeleteMarker
-	for _, rule := range b.notifications.Rules {
-		if rule.WebhookName == b.webhookName && (isRemoval && rule.SelectsRemovals || isAdded && !isRemoval && rule.SelectsCreations) &&
-			bytes.HasPrefix(change.Key, []byte(rule.GetPrefix())) && bytes.HasSuffix(change.Key, []byte(rule.GetSuffix())) {
+	for _, rule := range b.rules {
+		if (isRemoval && rule.SelectsRemovals || isAdded && !isRemoval && rule.SelectsCreations) &&
+			matchesFilter(change.Key, rule.GetPrefix(), bytes.HasPrefix) && matchesFilter(change.Key, rule.GetSuffix(), bytes.HasSuffix) {
 			return rule
 		}
 	}
 	return nil
 }
+
+// matchesFilter accepts value in the URL encoding of S3, and literally, as the stored rules of earlier releases have it.
+func matchesFilter(key []byte, value string, hasAffix func(key, affix []byte) bool) bool {
+	decoded, err := url.QueryUnescape(value)
+	return hasAffix(key, []byte(value)) || err == nil && hasAffix(key, []byte(decoded))
+}
+
+func formatSequencer(sequence uint64) string { return fmt.Sprintf("%016X", sequence) }
 
 func getEventName(change *pb.Change) string {
 	switch {
@@ -105,13 +137,13 @@ func getEventName(change *pb.Change) string {
 func describeObject(change *pb.Change) eventObject {
 	version := change.Version
 	described := eventObject{
-		Key: strings.ReplaceAll(url.QueryEscape(string(change.Key)), "%2F", "/"), Sequencer: fmt.Sprintf("%016X", change.Sequence),
+		Key: strings.ReplaceAll(url.QueryEscape(string(change.Key)), "%2F", "/"), Sequencer: formatSequencer(change.Sequence),
 	}
 	if !version.Id.IsNull {
 		described.VersionID = object.FormatVersionID(version.Id)
 	}
 	if change.Type == pb.ChangeType_CHANGE_TYPE_CREATED && !version.IsDeleteMarker {
-		described.Size, described.ETag = &version.Size, string(object.AppendETag(nil, version.Etag.Digest, version.Etag.PartCount))
+		described.Size, described.ETag = &version.Size, new(string(object.AppendETag(nil, version.Etag.Digest, version.Etag.PartCount)))
 	}
 	return described
 }

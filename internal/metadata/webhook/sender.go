@@ -2,8 +2,8 @@
 //
 // Invariants:
 //
-//  1. A webhook's position in the control record passes a change only after the receiver has answered 2xx, or if no rule selects it.
-//     So each event arrives at least once, in the order of the feed, or is replaced by a reset event.
+//  1. A webhook's position in the control record passes a change only after the receiver has answered 2xx, or if no rule selected it
+//     at its commit. So each event arrives at least once, in the order of the feed, or is replaced by a reset event.
 //  2. Requests go only to the URL that an operator has registered. No redirect is followed.
 //  3. Only the leader of the control record starts a request, one at a time for each webhook. No webhook waits for another.
 package webhook
@@ -152,22 +152,31 @@ func (s *Sender) deliverPage(ctx context.Context, webhook target) (wasBehind boo
 	if err != nil || !object.IsDeliveryBehind(state.Control, delivery) {
 		return false, err
 	}
-	page, err := s.feeds.ReadChanges(ctx, webhook.bucketID, &pb.ReadSegments{Position: delivery.Position, MaxCount: maxRecordCount}, 0)
+	// The rules can change again before the segments are read.
+	selection := &pb.FormerRules{EndNumber: state.Control.NextNumber, Rules: object.SelectRules(state.Notifications.GetRules(), webhook.name)}
+	if len(delivery.FormerRules) > 0 {
+		selection = delivery.FormerRules[0]
+	}
+	request := &pb.ReadSegments{Position: delivery.Position, MaxCount: maxRecordCount, EndNumber: selection.EndNumber}
+	page, err := s.feeds.ReadChanges(ctx, webhook.bucketID, request, 0)
 	if err != nil {
 		return true, err
 	}
-	if page.NextPosition == nil {
+	if page.NextPosition == nil || selection.AreLost {
 		page.Changes = []*pb.Change{{Type: pb.ChangeType_CHANGE_TYPE_GAP}}
 		page.NextPosition = &pb.FeedPosition{FeedId: state.Control.FeedId, SegmentNumber: state.Control.FirstNumber}
+		if selection.AreLost {
+			page.NextPosition.SegmentNumber = max(state.Control.FirstNumber, selection.EndNumber)
+		}
 	}
-	builder := eventBuilder{notifications: state.Notifications, webhookName: webhook.name, region: s.Cluster.GetSettings().GetRegion()}
+	builder := eventBuilder{rules: selection.Rules, bucketName: state.Notifications.GetBucketName(), region: s.Cluster.GetSettings().GetRegion()}
 	builder.nowUs, _ = s.Cluster.GetWall()
 	if message := builder.buildMessage(page.Changes); len(message.Records) > 0 {
 		if err := s.postMessage(ctx, state.Notifications.Webhooks[object.FindWebhook(state.Notifications, webhook.name)], message); err != nil {
 			return true, err
 		}
 	}
-	delivery.Position = page.NextPosition
+	delivery = &pb.WebhookDelivery{WebhookName: webhook.name, Position: page.NextPosition}
 	command := &pb.FeedCommand{Operation: &pb.FeedCommand_AdvanceDelivery{AdvanceDelivery: delivery}}
 	_, err = s.Ranges.Propose(ctx, controlKey, &pb.Command{Operation: &pb.Command_Feed{Feed: command}})
 	return true, err
