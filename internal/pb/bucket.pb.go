@@ -1474,8 +1474,10 @@ type BucketChange struct {
 	TokenId []byte `protobuf:"bytes,11,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
 	// Unless 0, the change is refused for a bucket with a higher min_config_version.
 	ConfigVersion uint64 `protobuf:"varint,12,opt,name=config_version,json=configVersion,proto3" json:"config_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// From cluster version 6. If present, the change fails with Conflict unless the bucket has its versioning and its default retention.
+	ExpectedSettings *BucketConfig `protobuf:"bytes,776,opt,name=expected_settings,json=expectedSettings,proto3" json:"expected_settings,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *BucketChange) Reset() {
@@ -1735,6 +1737,13 @@ func (x *BucketChange) GetConfigVersion() uint64 {
 		return x.ConfigVersion
 	}
 	return 0
+}
+
+func (x *BucketChange) GetExpectedSettings() *BucketConfig {
+	if x != nil {
+		return x.ExpectedSettings
+	}
+	return nil
 }
 
 type isBucketChange_Change interface {
@@ -2194,8 +2203,7 @@ const file_bucket_proto_rawDesc = "" +
 	"\n" +
 	"account_id\x18\xa0\x06 \x01(\tR\taccountId\x121\n" +
 	"\x06access\x18\xa1\x06 \x01(\v2\x18.rangestore.BucketAccessR\x06access\x12(\n" +
-	"\x0fpredecessor_ids\x18\xbc\x05 \x03(\x06R\x0epredecessorIds\"\xdf\n" +
-	"\n" +
+	"\x0fpredecessor_ids\x18\xbc\x05 \x03(\x06R\x0epredecessorIds\"\xa7\v\n" +
 	"\fBucketChange\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -2228,7 +2236,8 @@ const file_bucket_proto_rawDesc = "" +
 	"signedAtUs\x12&\n" +
 	"\x0fclock_offset_us\x18\x0e \x01(\x12R\rclockOffsetUs\x12\x19\n" +
 	"\btoken_id\x18\v \x01(\fR\atokenId\x12%\n" +
-	"\x0econfig_version\x18\f \x01(\x04R\rconfigVersionB\b\n" +
+	"\x0econfig_version\x18\f \x01(\x04R\rconfigVersion\x12F\n" +
+	"\x11expected_settings\x18\x88\x06 \x01(\v2\x18.rangestore.BucketConfigR\x10expectedSettingsB\b\n" +
 	"\x06change\"\xcb\x01\n" +
 	"\x0fBucketRequester\x12\"\n" +
 	"\raccess_key_id\x18\x01 \x01(\tR\vaccessKeyId\x12/\n" +
@@ -2345,16 +2354,17 @@ var file_bucket_proto_depIdxs = []int32{
 	14, // 35: rangestore.BucketChange.set_cors:type_name -> rangestore.CorsRules
 	4,  // 36: rangestore.BucketChange.set_min_retention:type_name -> rangestore.RetentionPeriod
 	12, // 37: rangestore.BucketChange.set_feature_removal:type_name -> rangestore.FeatureRemoval
-	5,  // 38: rangestore.CreateBucket.tags:type_name -> rangestore.Attribute
-	25, // 39: rangestore.CreateBucket.link:type_name -> rangestore.Link
-	4,  // 40: rangestore.CreateBucket.max_retention:type_name -> rangestore.RetentionPeriod
-	0,  // 41: rangestore.CreateBucket.versioning:type_name -> rangestore.Versioning
-	3,  // 42: rangestore.SetObjectLock.default_retention:type_name -> rangestore.DefaultRetention
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	9,  // 38: rangestore.BucketChange.expected_settings:type_name -> rangestore.BucketConfig
+	5,  // 39: rangestore.CreateBucket.tags:type_name -> rangestore.Attribute
+	25, // 40: rangestore.CreateBucket.link:type_name -> rangestore.Link
+	4,  // 41: rangestore.CreateBucket.max_retention:type_name -> rangestore.RetentionPeriod
+	0,  // 42: rangestore.CreateBucket.versioning:type_name -> rangestore.Versioning
+	3,  // 43: rangestore.SetObjectLock.default_retention:type_name -> rangestore.DefaultRetention
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_bucket_proto_init() }

@@ -464,6 +464,7 @@ func (m *BucketChange) CloneVT() *BucketChange {
 	r.SignedAtUs = m.SignedAtUs
 	r.ClockOffsetUs = m.ClockOffsetUs
 	r.ConfigVersion = m.ConfigVersion
+	r.ExpectedSettings = m.ExpectedSettings.CloneVT()
 	if rhs := m.RequestId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1393,6 +1394,9 @@ func (this *BucketChange) EqualVT(that *BucketChange) bool {
 		return false
 	}
 	if this.ClockOffsetUs != that.ClockOffsetUs {
+		return false
+	}
+	if !this.ExpectedSettings.EqualVT(that.ExpectedSettings) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3183,6 +3187,18 @@ func (m *BucketChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.ExpectedSettings != nil {
+		size, err := m.ExpectedSettings.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x30
+		i--
+		dAtA[i] = 0xc2
+	}
 	if m.ClockOffsetUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.ClockOffsetUs)<<1)^uint64((m.ClockOffsetUs>>63))))
 		i--
@@ -4293,6 +4309,10 @@ func (m *BucketChange) SizeVT() (n int) {
 	}
 	if m.ClockOffsetUs != 0 {
 		n += 1 + protohelpers.SizeOfZigzag(uint64(m.ClockOffsetUs))
+	}
+	if m.ExpectedSettings != nil {
+		l = m.ExpectedSettings.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8188,6 +8208,42 @@ func (m *BucketChange) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Change = &BucketChange_ChangeLink{ChangeLink: v}
+			}
+			iNdEx = postIndex
+		case 776:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpectedSettings", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ExpectedSettings == nil {
+				m.ExpectedSettings = &BucketConfig{}
+			}
+			if err := m.ExpectedSettings.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 800:

@@ -199,6 +199,10 @@ func (t *transaction) makeTarget(published *pb.Bucket, request *pb.BeginBucketCh
 	if err := checkLinkedChange(published, request.Change); err != nil {
 		return nil, err
 	}
+	if expected := request.Change.ExpectedSettings; expected != nil &&
+		(expected.Versioning != published.Config.Versioning || !expected.DefaultRetention.EqualVT(published.Config.DefaultRetention)) {
+		return nil, object.NewError(object.Conflict, "the versioning or the default retention of bucket %q has changed meanwhile", name)
+	}
 	target := published.CloneVT()
 	switch change := request.Change.Change.(type) {
 	case *pb.BucketChange_Delete:

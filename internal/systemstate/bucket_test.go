@@ -195,3 +195,23 @@ func TestOutcomeQueryReturnsTheSignedDateOfAToken(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []int64{7, -3}, []int64{result.TokenSignedAtUs, result.TokenClockOffsetUs})
 }
+
+func TestBucketChangeNeedsItsExpectedSettings(t *testing.T) {
+	r, create := newTestRange(t), makeCreate("b")
+	create.Change.GetCreate().IsLockEnabled = true
+	_, err := r.runChange(create)
+	require.NoError(t, err)
+	setDefault := func(dayCount uint32, expected *pb.BucketConfig) error {
+		lock := &pb.SetObjectLock{DefaultRetention: &pb.DefaultRetention{Mode: pb.RetentionMode_RETENTION_MODE_COMPLIANCE, Days: dayCount}}
+		change := &pb.BucketChange{Name: "b", Change: &pb.BucketChange_SetObjectLock{SetObjectLock: lock}, ExpectedSettings: expected}
+		_, err := r.runChange(&pb.BeginBucketChange{Change: change})
+		return err
+	}
+	original := &pb.BucketConfig{Versioning: pb.Versioning_VERSIONING_ENABLED}
+	require.ErrorIs(t, setDefault(1, &pb.BucketConfig{Versioning: pb.Versioning_VERSIONING_SUSPENDED}), object.Conflict)
+	require.NoError(t, setDefault(2, original))
+	require.ErrorIs(t, setDefault(3, original), object.Conflict)
+	bucket, err := r.getBucket()
+	require.NoError(t, err)
+	require.EqualValues(t, 2, bucket.Config.DefaultRetention.Days)
+}

@@ -7,9 +7,10 @@
 **Fix.** The import stores the configuration that it last saw at the source. It acts only when that changes, and then only on a setting that still has the stored value here. Object lock at the source still enables
 versioning and object lock, because the locks of its versions need both.
 
-**Cost.** One more bucket change for each change at the source. The comparison and the change are two steps, so a client's change can still be lost if it is concurrent with the copy of a changed setting.
-The first such copy is that of the source's default retention, when the first pass begins.
+Each such change names the settings that it expects, and fails if a client's change came first. Without that, a client that sets its retention right after `import start` would race with the first pass, which copies the source's.
+
+**Cost.** One more bucket change for each change at the source.
 
 **Rejected.** Refusing these requests until the cutover would leave a moment in which the bucket accepts writes without the intended retention. Only ever strengthening would undo a removed default.
 
-**Test.** `TestImportKeepsTheConfigurationThatAClientHasSet`.
+**Tests.** `TestImportKeepsTheConfigurationThatAClientHasSet`, `TestBucketChangeNeedsItsExpectedSettings`.

@@ -122,13 +122,17 @@ func (r *run) followSourceConfig(ctx context.Context, source *pb.BucketConfig) e
 	}
 	if source.Versioning != own.Versioning && source.Versioning != pb.Versioning_VERSIONING_NEVER_ENABLED && !own.IsLockEnabled &&
 		(own.Versioning == followed.Versioning || source.IsLockEnabled) {
-		change := &pb.BucketChange{Name: r.bucket.Name, Change: &pb.BucketChange_SetVersioning{SetVersioning: source.Versioning}}
+		change := &pb.BucketChange{
+			Name: r.bucket.Name, Change: &pb.BucketChange_SetVersioning{SetVersioning: source.Versioning},
+			ExpectedSettings: &pb.BucketConfig{Versioning: own.Versioning, DefaultRetention: own.DefaultRetention},
+		}
 		if _, err := r.manager.changeBucket(ctx, change); err != nil {
 			return err
 		}
 	}
-	if r.getAssignment().bucket.Config.DefaultRetention.EqualVT(followed.DefaultRetention) {
-		if err := r.followLockConfig(ctx, &pb.LinkState{IsLockEnabled: source.IsLockEnabled, DefaultRetention: source.DefaultRetention}); err != nil {
+	if own.DefaultRetention.EqualVT(followed.DefaultRetention) {
+		expected := &pb.BucketConfig{Versioning: pb.Versioning_VERSIONING_ENABLED, DefaultRetention: own.DefaultRetention}
+		if err := r.copyLockConfig(ctx, &pb.LinkState{IsLockEnabled: source.IsLockEnabled, DefaultRetention: source.DefaultRetention}, expected); err != nil {
 			return err
 		}
 	}

@@ -190,6 +190,11 @@ func (r *run) runPuller(ctx context.Context, puller *site.Puller, source peer.So
 
 // followLockConfig never disables object lock, or raises the maximum retention. The default retention applies only after a promotion.
 func (a *agent) followLockConfig(ctx context.Context, state *pb.LinkState) error {
+	return a.copyLockConfig(ctx, state, nil)
+}
+
+// copyLockConfig is followLockConfig with the ExpectedSettings of its change.
+func (a *agent) copyLockConfig(ctx context.Context, state *pb.LinkState, expected *pb.BucketConfig) error {
 	bucket := a.getAssignment().bucket
 	if !state.IsLockEnabled || bucket.Config.IsLockEnabled && bucket.Config.DefaultRetention.EqualVT(state.DefaultRetention) {
 		return nil
@@ -208,7 +213,7 @@ func (a *agent) followLockConfig(ctx context.Context, state *pb.LinkState) error
 		}
 	}
 	lock := &pb.BucketChange_SetObjectLock{SetObjectLock: &pb.SetObjectLock{DefaultRetention: state.DefaultRetention}}
-	_, err := a.manager.changeBucket(ctx, &pb.BucketChange{Name: bucket.Name, Change: lock})
+	_, err := a.manager.changeBucket(ctx, &pb.BucketChange{Name: bucket.Name, Change: lock, ExpectedSettings: expected})
 	return err
 }
 
