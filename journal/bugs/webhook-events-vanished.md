@@ -9,4 +9,5 @@
 - **Rejected.** Selecting at the commit adds a field to every change, which a secondary of the previous release refuses. A boundary by time is inexact by the width of the commit bounds. Keeping the feed of a deleted bucket needs
   a second life cycle for its ranges, and a tenant could accumulate such feeds. A 503 for the refusals would store the change, and hold up the `webhook add` that corrects the URL.
 - **Cost.** Both requests take about a second longer in a bucket with webhooks, and a dead receiver blocks DeleteBucket until an operator removes it. `WebhookDelivery.former_rules` needs cluster version 6.
-- **Tests.** `TestEventsAreSelectedByTheRulesAtTheirCommit`, `TestDeleteBucketWaitsForItsEvents`, `TestFormerRulesAreBoundedAndEndWithTheirChanges`.
+- **Tests.** `TestEventsAreSelectedByTheRulesAtTheirCommit`, `TestDeleteBucketWaitsForItsEvents`, `TestFormerRulesAreBoundedAndEndWithTheirChanges`,
+  `TestResetReplacesTheEventsOfDroppedRules`, `TestRuleChangeAtClusterVersion5NeedsTheDeliveryOfItsWebhook`.

@@ -231,3 +231,18 @@ func TestDeleteBucketWaitsForItsEvents(t *testing.T) {
 	require.NoError(t, err)
 	catalog.waitForEvents(append(expected, event)...)
 }
+
+func TestResetReplacesTheEventsOfDroppedRules(t *testing.T) {
+	o, catalog := startWebhookBucket(t, "0/")
+	catalog.status.Store(http.StatusServiceUnavailable)
+	var events []string
+	for index := range 5 {
+		events = append(events, o.putEventObject(fmt.Sprint(index, "/image")))
+		o.selectPrefixes(fmt.Sprint(index+1, "/"))
+	}
+	refusalCount := catalog.refusalCount.Load()
+	// This request may have been built before the last change.
+	waitUntil(t, "the delivery is retried", func() bool { return catalog.refusalCount.Load() > refusalCount })
+	catalog.status.Store(http.StatusOK)
+	catalog.waitForEvents(append([]string{"rangestore:FeedReset " + webhookBucket + "   0 "}, events[2:]...)...)
+}
