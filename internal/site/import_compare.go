@@ -123,11 +123,31 @@ func (i *Importer) planChanges(ctx context.Context, compared comparison) (change
 			changes = append(changes, additions[index])
 		}
 	}
+	if i.getFinishID() == 0 {
+		postponeRemovals(removals, compared.local, plan.Additions)
+	}
 	for _, version := range plan.Removals {
 		takeRemoval(version)
 	}
 	replacements, err := i.planETagReplacements(ctx, compared, plan.Additions)
 	return append(changes, replacements...), skipped, cmp.Or(err, ctx.Err())
+}
+
+// postponeRemovals leaves the removal of a key's current version to the next pass if this one adds a newer version, which may
+// be gone before its copy. The key would otherwise vanish here, although the source has always had it.
+func postponeRemovals(removals map[foreignName]*pb.Change, local []importscan.LocalVersion, additions []importscan.SequencedVersion) {
+	if len(removals) == 0 {
+		return
+	}
+	current := map[string]importscan.SequencedVersion{}
+	for _, version := range local {
+		current[version.Key] = version.SequencedVersion
+	}
+	for _, added := range additions {
+		if version := current[added.Key]; added.Sequence > version.Sequence {
+			delete(removals, foreignName{version.Key, version.ID})
+		}
+	}
 }
 
 // makeAdditions returns a change or a failure for each of versions.

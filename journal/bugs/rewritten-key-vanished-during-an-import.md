@@ -10,6 +10,7 @@
 
 **Rejected.** Dropping the removal in the controller, because another controller applies a released page from the inbox.
 
-**Not covered.** With versioning, a pass still follows the source's deletion of a version whose successor, with another ID, it has not been able to copy.
+**The same mistake with versioning.** A writer that deletes each former version has the same effect with different IDs, whose changes can be in different pages. So a pass that adds a newer version leaves
+the removal of the current one to the next pass. The final pass does not, because it reports what it skips.
 
-**Test.** `TestImportKeepsAVersionUntilItsReplacementHasArrived`.
+**Tests.** `TestImportKeepsAVersionUntilItsReplacementHasArrived`, `TestImportKeepsARemovedVersionUntilItsSuccessorHasArrived`.

@@ -157,3 +157,20 @@ func TestImportKeepsAVersionUntilItsReplacementHasArrived(t *testing.T) {
 	m.waitForPass()
 	requireObject(t, m.client, "gone", "newer")
 }
+
+func TestImportKeepsARemovedVersionUntilItsSuccessorHasArrived(t *testing.T) {
+	m := newMockImport(t, &mockSource{versioning: "Enabled"})
+	m.source.addVersions(newMockVersion("manifest", "v1", "imported"))
+	m.startImport()
+	m.waitForPass()
+	successor := newMockVersion("manifest", "v2", "newer")
+	successor.errorCode = "NoSuchVersion"
+	m.source.changeState(func() { m.source.versions = []*mockVersion{successor} })
+	m.waitForPass()
+	requireObject(t, m.client, "manifest", "imported")
+
+	m.runImport("set", "--interval", "1h")
+	m.source.changeState(func() { m.source.versions = []*mockVersion{newMockVersion("manifest", "v3", "newest")} })
+	m.runImport("finish")
+	require.Equal(t, m.source.listHistory(), listHistory(t, m.client, bucket))
+}
