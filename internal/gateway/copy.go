@@ -130,19 +130,20 @@ func (r *CopyObjectRequest) describeExpectedSource(version *pb.Version) (*pb.Exp
 	}, nil
 }
 
-// checkKeptAttributes refuses the headers and tags of a request that the copy would lack, because it keeps those of its source.
+// checkKeptAttributes refuses the headers and tags of a request that the copy would lack, because it keeps those of its source
+// without having asked for them.
 func (r *CopyObjectRequest) checkKeptAttributes(source *pb.ObjectAttributes) error {
 	for _, header := range r.Attributes.GetHeaders() {
 		// HTTP libraries and caches add these two to any request.
 		isImplicit := header.Name == "content-type" || header.Name == "cache-control"
-		if !r.ReplaceHeaders && !isImplicit && !slices.ContainsFunc(source.GetHeaders(), header.EqualVT) {
+		if !r.ReplaceHeaders && !r.RequestsSourceHeaders && !isImplicit && !slices.ContainsFunc(source.GetHeaders(), header.EqualVT) {
 			return object.NewError(object.NotImplemented,
 				"the header %s differs from that of the source, which needs x-amz-metadata-directive REPLACE", header.Name)
 		}
 	}
 	for _, tag := range r.Attributes.GetTags() {
 		// A caller who may not read the source's tags must not learn them by comparison.
-		if !r.ReplaceTags && (r.TagRefusal != nil || !slices.ContainsFunc(source.GetTags(), tag.EqualVT)) {
+		if !r.ReplaceTags && !r.RequestsSourceTags && (r.TagRefusal != nil || !slices.ContainsFunc(source.GetTags(), tag.EqualVT)) {
 			return object.NewError(object.NotImplemented, "the tag %q of x-amz-tagging needs x-amz-tagging-directive REPLACE", tag.Name)
 		}
 	}

@@ -204,6 +204,8 @@ type CopyObjectRequest struct {
 	// Attributes supplies retention and legal hold, headers if ReplaceHeaders, and tags if ReplaceTags.
 	Attributes                  *pb.ObjectAttributes
 	ReplaceHeaders, ReplaceTags bool
+	// These mean that the request names the directive COPY, which overrides its own headers or tags.
+	RequestsSourceHeaders, RequestsSourceTags bool
 	// TagRefusal, if set, is the error of a copy that would inherit tags.
 	TagRefusal error
 	// Each of these permits a copy onto the source that changes nothing else.

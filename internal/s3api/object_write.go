@@ -47,10 +47,10 @@ func (c *call) copyObject() error {
 	if request.Precondition, err = c.parsePrecondition(); err != nil {
 		return err
 	}
-	if request.ReplaceHeaders, err = c.parseDirective("x-amz-metadata-directive"); err != nil {
+	if request.ReplaceHeaders, request.RequestsSourceHeaders, err = c.parseDirective("x-amz-metadata-directive"); err != nil {
 		return err
 	}
-	if request.ReplaceTags, err = c.parseDirective("x-amz-tagging-directive"); err != nil {
+	if request.ReplaceTags, request.RequestsSourceTags, err = c.parseDirective("x-amz-tagging-directive"); err != nil {
 		return err
 	}
 	if !request.ReplaceTags && request.Source.Refusal == nil {
@@ -98,13 +98,13 @@ func (c *call) sendCopyResult(result gateway.CopyObjectResult) error {
 	return c.sendDocument()
 }
 
-// parseDirective reports whether the header is REPLACE.
-func (c *call) parseDirective(name string) (bool, error) {
+// parseDirective reports whether the header is REPLACE or COPY. It is neither if it is absent.
+func (c *call) parseDirective(name string) (isReplace, isCopy bool, _ error) {
 	directive := strings.ToUpper(c.Header.Get(name))
 	if directive != "" && directive != "COPY" && directive != "REPLACE" {
-		return false, object.NewError(object.InvalidArgument, "%s must be COPY or REPLACE, not %.32q.", name, directive)
+		return false, false, object.NewError(object.InvalidArgument, "%s must be COPY or REPLACE, not %.32q.", name, directive)
 	}
-	return directive == "REPLACE", nil
+	return directive == "REPLACE", directive == "COPY", nil
 }
 
 // parseCopySource also checks that the access key may read the source.

@@ -4,7 +4,7 @@
 
 **Causes.** The copy followed S3, against the manual's rule that a request is honored or refused. The completion dropped the listed checksums because "the ETags cover them", which holds only for a part that has one.
 
-**Fix.** The copy gets 501 for a header or tag that it would lack. It may repeat those of its source, and `Content-Type` and `Cache-Control`, which libraries add, stay ignored. The completion reads the parts, and refuses a listed checksum unless the part was stored with one of that length.
+**Fix.** The copy gets 501 for a header or tag that it would lack. It may repeat those of its source, and `Content-Type` and `Cache-Control`, which libraries add, stay ignored. An explicit `COPY` directive was [exempted later](rclone-cannot-move-objects-of-other-clients.md). The completion reads the parts, and refuses a listed checksum unless the part was stored with one of that length.
 
 **Cost.** Such a completion makes one more query for each 1,000 parts.
 

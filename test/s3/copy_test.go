@@ -102,11 +102,28 @@ func TestCopyRefusesAttributesThatItWouldNotStore(t *testing.T) {
 		return f.writer.CopyObject(f.ctx, &input)
 	}
 	for _, input := range []s3.CopyObjectInput{
-		{Metadata: map[string]string{"night": "7"}}, {Metadata: map[string]string{"host": "a"}, MetadataDirective: "COPY"},
+		{Metadata: map[string]string{"night": "7"}}, {Metadata: map[string]string{"host": "a"}, TaggingDirective: "COPY"},
 		{ContentDisposition: new("inline")}, {Tagging: new("expire=no"), MetadataDirective: "REPLACE"},
+		{Tagging: new("expire=no"), MetadataDirective: "COPY"},
 	} {
 		f.expectError(501, "NotImplemented")(copyObject(input))
 	}
 	f.requireEntryCounts(1, 0)
 	f.requireSuccess(copyObject(s3.CopyObjectInput{Metadata: source.Metadata, Tagging: source.Tagging, ContentType: new("application/xml")}))
+}
+
+// rclone sends the directive COPY together with a modification time, also for a source that has none.
+func TestCopyDirectiveOverridesTheAttributesOfTheRequest(t *testing.T) {
+	f := newFixture(t, versionedBucket)
+	source := f.makePut("source", "content")
+	source.Metadata = map[string]string{"night": "6"}
+	f.requireSuccess(f.writer.PutObject(f.ctx, source))
+	f.requireSuccess(f.writer.CopyObject(f.ctx, &s3.CopyObjectInput{
+		Bucket: f.bucket, Key: new("copy"), CopySource: new(*f.bucket + "/source"),
+		MetadataDirective: "COPY", Metadata: map[string]string{"mtime": "1799596104"}, TaggingDirective: "COPY", Tagging: new("expire=no"),
+	}))
+	head, err := f.writer.HeadObject(f.ctx, &s3.HeadObjectInput{Bucket: f.bucket, Key: new("copy")})
+	require.NoError(t, err)
+	require.Equal(t, source.Metadata, head.Metadata)
+	require.Nil(t, head.TagCount)
 }
