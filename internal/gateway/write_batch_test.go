@@ -167,3 +167,38 @@ func TestCommandsOfABatchKeepTheirSignedDates(t *testing.T) {
 		recent = command.Time
 	}
 }
+
+// revocableBody refuses its commit from revokedAt.
+type revocableBody struct {
+	*bytes.Reader
+	revokedAt time.Time
+}
+
+func (b revocableBody) CheckCommit() error {
+	if time.Now().Before(b.revokedAt) {
+		return nil
+	}
+	return object.NewError(object.AccessDenied, "the access key has been revoked")
+}
+
+func TestSmallWriteIsCheckedAgainAfterSlowStorage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const writeCount = 40
+		cluster, g := newFakeCluster(t)
+		cluster.beforeWrite = func(int) { time.Sleep(6 * time.Second) }
+		var writes sync.WaitGroup
+		for index := range writeCount {
+			writes.Go(func() {
+				content := generateBytes([]int{100, upload.MaxGroupedChunkSize}[index/2%2])
+				reader := revocableBody{bytes.NewReader(content), time.Now().Add([]time.Duration{time.Second, time.Hour}[index%2])}
+				if err := putBulkObject(t.Context(), g, index, Body{Reader: reader, Size: reader.Size()}); index%2 == 0 {
+					assert.ErrorIs(t, err, object.AccessDenied)
+				} else {
+					assert.NoError(t, err)
+				}
+			})
+		}
+		writes.Wait()
+		require.Equal(t, writeCount/2, countVersions(t, g))
+	})
+}

@@ -23,6 +23,9 @@ const MaxGroupedChunkSize = 1 << 20
 // ChunkRetentionTimeout is how long a body stays in memory while its range has no leader. It outlasts an ordinary failover.
 const ChunkRetentionTimeout = time.Second
 
+// maxCallerCheckAge is how long a write may wait for admission and storage before its caller is checked again.
+const maxCallerCheckAge = time.Second
+
 // emptyOutcome is read-only.
 var emptyOutcome = &pb.Outcome{}
 
@@ -46,8 +49,8 @@ type chunkCommit struct {
 	round *feedclient.RoundRead
 
 	// These are set before partWrite.wakeup receives a value. With none of them, proposal is ready.
-	isLeader, awaitsRound, isAcknowledged bool
-	err                                   error
+	isLeader, awaitsRound, needsCallerCheck, isAcknowledged bool
+	err                                                     error
 
 	timeline writeTimeline
 	call     admission.PendingCall
@@ -88,7 +91,15 @@ func (c *chunkCommit) commitChunk() (*pb.Outcome, error) {
 		writer.stageTimes.recordWrite(&c.timeline)
 		return emptyOutcome, nil
 	}
-	if c.awaitsRound {
+	if c.needsCallerCheck {
+		// The check may wait for the system range or the client.
+		c.permit.FinishCall(true)
+		c.permit = admission.Permit{}
+		if err := c.checkCaller(c.ctx); err != nil {
+			return nil, err
+		}
+	}
+	if c.awaitsRound || c.needsCallerCheck {
 		c.command.FeedRound = c.round.WaitForRound()
 		writer.Ranges.StartProposals([]*metadataclient.Proposal{&c.proposal})
 		<-c.wakeup

@@ -147,6 +147,14 @@ func (w *partWrite) applyTransferDuration() error {
 
 // checkCommit runs once, after the body has been read, and fails if the write must not be committed.
 func (w *partWrite) checkCommit(ctx context.Context) error {
+	if err := w.checkCaller(ctx); err != nil {
+		return err
+	}
+	return w.applyTransferDuration()
+}
+
+// checkCaller fails if the caller has left or lost its rights. It may wait.
+func (w *partWrite) checkCaller(ctx context.Context) error {
 	if checker, isChecked := w.request.Body.Reader.(CommitChecker); isChecked {
 		if err := checker.CheckCommit(); err != nil {
 			return err
@@ -155,7 +163,7 @@ func (w *partWrite) checkCommit(ctx context.Context) error {
 	if ctx.Err() != nil {
 		return clustercall.ConvertMetadataError(context.Cause(ctx))
 	}
-	return w.applyTransferDuration()
+	return nil
 }
 
 // singleChunk is the state that the attempts of commitSingleChunk share.

@@ -90,8 +90,8 @@ type CopySource interface {
 
 // CommitChecker is a Body.Reader that can refuse its write.
 type CommitChecker interface {
-	// CheckCommit follows the last read and, for a body above MaxGroupedChunkSize, the last chunk write. It fails if the
-	// write must not be committed.
+	// CheckCommit follows the last read and, for a body above MaxGroupedChunkSize, the last chunk write. For a smaller one it is
+	// repeated after a slow chunk write. It fails if the write must not be committed.
 	CheckCommit() error
 }
 

@@ -139,10 +139,12 @@ func (b *writeBatch) proposeCommands() {
 	})
 	now, acknowledgedCount := time.Now(), int64(0)
 	for _, c := range b.writes {
+		// A recall can commit a delegated part once it is stored, so that must not be refused any more.
+		c.needsCallerCheck = c.delegated.delegation == nil && now.Sub(c.timeline.queuedAt) >= maxCallerCheckAge
 		if c.isAcknowledged = c.tryAcknowledge(b.isFenced, now); c.isAcknowledged {
 			acknowledgedCount++
 			c.wakeup <- struct{}{}
-		} else if c.awaitsRound = !c.round.IsDone(); c.awaitsRound {
+		} else if c.awaitsRound = !c.round.IsDone(); c.awaitsRound || c.needsCallerCheck {
 			c.wakeup <- struct{}{}
 		} else {
 			c.command.FeedRound, proposals = c.round.WaitForRound(), append(proposals, &c.proposal)
