@@ -46,7 +46,12 @@ func (c *call) authorizeCommit() error {
 		return err
 	}
 	attributes, err := current.parseAttributes()
-	if err == nil && attributes.Retention != nil && c.mayConfigureLock && !current.mayConfigureLock {
+	if err != nil || !c.mayConfigureLock || current.mayConfigureLock {
+		return err
+	}
+	// A minimum also applies to the default retention.
+	access, err := current.getBucketAccess(c.bucket, true)
+	if err == nil && (attributes.Retention != nil || object.GetMinRetention(access.bucket.GetRecord().GetConfig()) != nil) {
 		return object.NewError(object.AccessDenied, "The access key has lost its exemption from the retention bounds during the transfer.")
 	}
 	return err

@@ -116,3 +116,20 @@ func TestCompletionLosesARevokedExemption(t *testing.T) {
 		time.Sleep(propagationLimit)
 	}))
 }
+
+func TestUploadKeepsNoRevokedExemptionFromTheMinimum(t *testing.T) {
+	f := newRetentionFixture(t)
+	f.setDefault(governance, 1)
+	cluster.RunCommand(t, "bucket", "set", *f.bucket, "--min-retention", "2y")
+	key := createKey(t, *f.bucket, "", "read-write", "write-bucket-config")
+	client := key.newClient(0)
+	waitUntilGranted(t, client, *f.bucket)
+	require.Equal(t, "AccessDenied", sendWithHeldBody(t, func(option func(*s3.Options)) string {
+		return getErrorCode(client.PutObject(t.Context(), &s3.PutObjectInput{Bucket: f.bucket, Key: f.key, Body: strings.NewReader("content")}, option))
+	}, func() {
+		cluster.RunCommand(t, "key", "revoke", key.ID, "--bucket", *f.bucket, "--actions", "write-bucket-config")
+		time.Sleep(propagationLimit)
+	}))
+	putText(t, client, f.bucket, *f.key, "content")
+	f.requireLock(compliance, 2)
+}
