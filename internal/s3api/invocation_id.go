@@ -15,7 +15,7 @@ var (
 	// forkSafeProducts take the ID from the kernel, or have a runtime that does not fork.
 	forkSafeProducts = [...]string{
 		"aws-sdk-go-v2/", "aws-cli/", "Boto3/", "Botocore/", "botocore/", "aws-sdk-java/", "aws-sdk-js/", "aws-sdk-dotnet",
-		"aws-sdk-kotlin/", "aws-sdk-ruby3/", "aws-sdk-swift/", "rclone/", "Go-http-client/",
+		"aws-sdk-kotlin/", "aws-sdk-ruby3/", "aws-sdk-swift/", "rclone/",
 	}
 )
 
@@ -30,7 +30,18 @@ func getUniqueInvocationID(header httpserver.Fields) string {
 	isNamed := func(product string) bool {
 		return strings.Contains(userAgent, product) || strings.Contains(sdkAgent, product)
 	}
-	if slices.ContainsFunc(forkableProducts[:], isNamed) || userAgent != "" && !slices.ContainsFunc(forkSafeProducts[:], isNamed) {
+	switch {
+	case slices.ContainsFunc(forkableProducts[:], isNamed):
+		return ""
+	case slices.ContainsFunc(forkSafeProducts[:], isNamed):
+		return id
+	case userAgent != "" && !isNamed("Go-http-client/"):
+		return ""
+	}
+	// This is a program without an SDK, or a proxy has removed the User-Agent. The SDK for Rust then still has its second header,
+	// and that for C++ writes its UUID in upper case.
+	const uuidLength = 36
+	if len(id) == uuidLength && strings.ContainsAny(id, "ABCDEF") {
 		return ""
 	}
 	return id

@@ -38,3 +38,13 @@ func TestSDKIsAlsoRecognizedByItsOwnHeader(t *testing.T) {
 		require.Equal(t, test.expectedID, getUniqueInvocationID(header), test)
 	}
 }
+
+func TestInvocationIDOfTheSDKForCPlusPlusIsIgnoredWithoutItsUserAgent(t *testing.T) {
+	const id = "3F2504E0-4F89-41D3-9A0C-0305E82C3301"
+	for userAgent, expectedID := range map[string]string{"": "", "Go-http-client/1.1": "", "aws-sdk-swift/1.2.0": id} {
+		header := httpserver.Fields{{Name: "user-agent", Value: userAgent}, {Name: "amz-sdk-invocation-id", Value: id}}
+		require.Equal(t, expectedID, getUniqueInvocationID(header), userAgent)
+		header[1].Value = "3f2504e0-4f89-41d3-9a0c-0305e82c3301"
+		require.Equal(t, header[1].Value, getUniqueInvocationID(header), userAgent)
+	}
+}

@@ -6,8 +6,10 @@
 
 **Fix.** The ID counts only from known products, named in `User-Agent` or `x-amz-user-agent`. It also counts without any `User-Agent`, which both unsafe SDKs always send.
 
+Another tester showed that this still dropped the write behind a proxy that removes the header, or sends that of Go's HTTP client. The SDK for Rust then has `x-amz-user-agent`, and that for C++ writes its UUID in upper case, so such an ID no longer counts there. Distrusting all those requests would take the token from programs without an SDK.
+
 **Cost.** A safe SDK whose `User-Agent` is replaced loses its automatic token.
 
-**Left.** A program that removes the header, or names a safe SDK in it, is still trusted, and so is a JVM that is cloned from a memory snapshot. Distrusting the SDK for Java would take the token from all its users for a case that the manual names.
+**Left.** A program that names a safe SDK, or a Rust program that removes both headers, is still trusted, and so is a JVM that is cloned from a memory snapshot. Their calls have the bytes of a safe client's retry. Distrusting the SDK for Java would take the token from all its users for a case that the manual names.
 
-**Tests.** `TestInvocationIDThatAForkCanRepeatIsIgnored` and `TestSDKIsAlsoRecognizedByItsOwnHeader`.
+**Tests.** `TestInvocationIDThatAForkCanRepeatIsIgnored`, `TestInvocationIDOfTheSDKForCPlusPlusIsIgnoredWithoutItsUserAgent` and `TestSDKIsAlsoRecognizedByItsOwnHeader`.
