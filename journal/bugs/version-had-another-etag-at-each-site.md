@@ -14,3 +14,4 @@ Mirroring the consumed ETags would allow that second winner. Replacing the ETag 
 
 **Tests.** `TestETagThatALockPostponesIsReportedAndArrivesAtItsEnd`. `TestSitesConvergeAfterRandomEvents` had stripped every ETag after a forced promotion, and stopped counting winners and images.
 It now exempts only those two cases, pairs of winners across a forced promotion, and the images from before a recovery.
+A review found that its first exemption still covered every current version: where equal records have different heads, one head always differs from its record. It now requires a conditional write that may have been lost, with that very key and ETag.

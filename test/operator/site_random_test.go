@@ -34,7 +34,8 @@ type siteEvents struct {
 	primary, secondary *testSite
 	load               *siteLoad
 	unusedEndpoint     string
-	mayHaveLostWrites  bool
+	// losses has one predicate for each forced promotion and recovery of a primary. It selects the writes which that event may have lost.
+	losses []func(conditionalWrite) bool
 }
 
 func (e *siteEvents) chooseSite() *testSite {
@@ -85,14 +86,17 @@ func (e *siteEvents) switchOver() {
 func (e *siteEvents) forcePromotion() {
 	e.secondary.waitForLink("the secondary is complete", func(link admin.LinkOutput) bool { return link.IsComplete })
 	e.load.forcedEpochs.Store(e.primary.getLink().Epoch, nil)
-	e.mayHaveLostWrites = true
 	restoreLink := e.cutLink()
 	e.sleepRandomly()
-	e.secondary.promoteBucket("--force")
+	lostSince := *e.secondary.promoteBucket("--force").LostSince
 	e.sleepRandomly()
 	restoreLink()
 	e.primary.waitForLink("the former primary is fenced", func(link admin.LinkOutput) bool { return link.Role == "fenced" })
 	e.primary.runSite("demote", bucket)
+	client, demotedAt := e.primary.client, time.Now()
+	e.losses = append(e.losses, func(write conditionalWrite) bool {
+		return write.client == client && !write.hasFailedCondition && !write.endedAt.Before(lostSince) && write.startedAt.Before(demotedAt)
+	})
 	e.primary, e.secondary = e.secondary, e.primary
 }
 
@@ -112,9 +116,12 @@ func (e *siteEvents) rollBack() {
 func (e *siteEvents) recoverSite(site *testSite) {
 	o := &failureFixture{T: e.T, cluster: site.cluster}
 	if site == e.primary {
-		e.mayHaveLostWrites = true
 		e.load.isRecovering.Store(true)
-		defer e.load.excuseLostWrites()
+		defer func() {
+			e.load.excuseLostWrites()
+			recoveredAt := time.Now()
+			e.losses = append(e.losses, func(write conditionalWrite) bool { return write.startedAt.Before(recoveredAt) })
+		}()
 	}
 	e.sleepRandomly()
 	eraseNodes(e.T, site.cluster, "metadata-0")
@@ -124,12 +131,13 @@ func (e *siteEvents) recoverSite(site *testSite) {
 
 var etagPattern = regexp.MustCompile(`"[0-9a-f]{32}(-\d+)?"`)
 
-// hasReplacedHeadETag reports whether the current version of key shows another ETag without its version ID than with it.
-func (s *testSite) hasReplacedHeadETag(key string) bool {
-	versionID := s.getHeader(key, "x-amz-version-id")
-	output, err := s.client.HeadObject(s.Context(), &s3.HeadObjectInput{Bucket: new(bucket), Key: &key, VersionId: &versionID})
-	require.NoError(s, err)
-	return *output.ETag != s.getHeader(key, "etag")
+// mayHaveLostWinner reports whether a lost write may have won against the current ETag of key at one of the sites. The load has stopped.
+func (e *siteEvents) mayHaveLostWinner(key string) bool {
+	etags := []string{e.primary.getHeader(key, "etag"), e.secondary.getHeader(key, "etag")}
+	return slices.ContainsFunc(e.load.conditionalWrites, func(write conditionalWrite) bool {
+		return write.key == key && slices.Contains(etags, write.etag) &&
+			slices.ContainsFunc(e.losses, func(mayHaveLost func(conditionalWrite) bool) bool { return mayHaveLost(write) })
+	})
 }
 
 // requireEqualSites allows two differences of ETags, and only after a lost write; see docs/operate/site-failover.md. That write has
@@ -143,10 +151,10 @@ func (e *siteEvents) requireEqualSites() {
 		if !isCurrent {
 			key = fields[0]
 		}
-		if expected[index] == actual[index] || !e.mayHaveLostWrites {
+		if expected[index] == actual[index] || len(e.losses) == 0 {
 			continue
 		}
-		if isCurrent && (e.primary.hasReplacedHeadETag(key) || e.secondary.hasReplacedHeadETag(key) ||
+		if isCurrent && (e.mayHaveLostWinner(key) ||
 			diverged[e.secondary.getHeader(key, "x-amz-version-id")] == "lock") || !isCurrent && diverged[fields[1]] == "lock" {
 			e.Logf("a lost write has left two ETags: %.60s", expected[index])
 			delete(remainingDiverged, fields[1])
