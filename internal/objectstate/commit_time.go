@@ -99,6 +99,14 @@ func (v *version) getCommitWall() int64 {
 	return v.lastModified
 }
 
+// getLastCommit returns when v was committed or, if its details say so, brought back by a promotion.
+func (v *version) getLastCommit() commitTime {
+	if returned := v.details.GetReturned(); returned != nil {
+		return decodeCommitTime(returned)
+	}
+	return v.commit
+}
+
 // sourceTimeUncertainty is how long before its time a change of a peer may have taken effect. The feed has only the upper bound.
 const sourceTimeUncertainty = time.Second
 
@@ -175,7 +183,7 @@ func (c cutoff) includesSourceCreation(sequence uint64, sourceTime, date int64) 
 
 // includesVersion needs the details of v if c has a link.
 func (c cutoff) includesVersion(v *version) bool {
-	return c.includesChange(v.commit, v.lastModified, v.createdUptime) ||
+	return c.includesChange(v.getLastCommit(), v.lastModified, v.createdUptime) ||
 		c.includesSourceCreation(v.sequence, v.details.GetSourceCommitUs(), v.lastModified)
 }
 

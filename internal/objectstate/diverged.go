@@ -27,6 +27,9 @@ func (r *reader) getDivergence(key keys.RangeKey, v *version) *pb.DivergedRecord
 
 func (t *transaction) saveDivergence(key keys.RangeKey, v *version, reason pb.DivergenceReason, pendingETag *pb.PendingETag) {
 	record := &pb.DivergedRecord{Reason: reason, SinceUptimeUs: t.now.latestUptime, PendingEtag: pendingETag}
+	if reason == divergenceRemoved {
+		record.SourceRemovedUs = t.now.sourceCommit
+	}
 	t.setMessage(keys.ColumnDiverged, key, makeLinkSuffix(v.sequence, v.tag), record)
 }
 
@@ -121,10 +124,16 @@ func (t *transaction) resolveDiverged(link *pb.Link, request *pb.ResolveDiverged
 
 func (t *transaction) resolveVersion(key keys.RangeKey, v *version, request *pb.ResolveDiverged) {
 	h := t.getHead(key)
-	switch record := t.getDivergence(key, v); {
+	record := t.getDivergence(key, v)
+	switch t.now.sourceCommit = record.SourceRemovedUs; {
 	case record.Reason == divergenceNone:
 	case request.Resolution == pb.Resolution_RESOLUTION_ADOPT:
-		t.limitDivergence(key, v, divergenceNone)
+		if t.limitDivergence(key, v, divergenceNone); record.SourceRemovedUs != 0 {
+			// As at the peer, a rollback counts the version as absent from its removal until now.
+			t.addTrace(key, v)
+			v.details.SourceCommitUs, v.details.Returned = t.now.commit.latest, t.now.commit.describeTime()
+			t.saveVersion(key, v)
+		}
 		t.storeChange(&h, describeChangeOf(pb.ChangeType_CHANGE_TYPE_EXISTING, &h, v), lowestRound)
 	case request.Resolution == pb.Resolution_RESOLUTION_PRUNE:
 		if record.Reason == divergenceAbsent {

@@ -50,6 +50,18 @@ func (r *reader) checkRollbackAllowed(bucket *pb.BucketConfig) error {
 	return nil
 }
 
+// classifyTrace reports whether the version of trace existed at each cutoff, and whether it was both created and removed between them.
+func classifyTrace(sequence uint64, trace *pb.VersionTrace, cutoffs [2]cutoff) (existed [2]bool, isTransient bool) {
+	for _, traced := range append(trace.EarlierTraces, trace) {
+		for index, c := range cutoffs {
+			existed[index] = existed[index] || c.includesTracedVersion(sequence, traced)
+		}
+		isTransient = isTransient || cutoffs[1].includesUncertain && !cutoffs[0].includesCreation(sequence, traced) &&
+			!cutoffs[0].includesRemoval(traced) && cutoffs[1].includesRemoval(traced)
+	}
+	return existed, isTransient
+}
+
 // findTraces returns traces in key order, and the end of the keys that it has examined.
 func (r *reader) findTraces(span keys.Span, cutoffs [2]cutoff) (traces []keyTrace, end keys.RangeKey) {
 	var key, previousKey keys.RangeKey
@@ -67,9 +79,7 @@ func (r *reader) findTraces(span keys.Span, cutoffs [2]cutoff) (traces []keyTrac
 			continue
 		}
 		sequence := ^binary.BigEndian.Uint64(suffix)
-		existed := [2]bool{cutoffs[0].includesTracedVersion(sequence, &trace), cutoffs[1].includesTracedVersion(sequence, &trace)}
-		isTransient := cutoffs[1].includesUncertain && !cutoffs[0].includesCreation(sequence, &trace) &&
-			!cutoffs[0].includesRemoval(&trace) && cutoffs[1].includesRemoval(&trace)
+		existed, isTransient := classifyTrace(sequence, &trace, cutoffs)
 		if !existed[0] && !existed[1] && !isTransient {
 			continue
 		}

@@ -3,6 +3,7 @@ package objectstate
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/rangestore/rangestore/internal/clusterversion"
@@ -48,7 +49,7 @@ func (t *transaction) storeTrace(key keys.RangeKey, v *version, lifetime int64) 
 	}
 	trace.IsNull, trace.ForeignId = v.isNull && t.state.FormatVersion >= clusterversion.Version4, v.details.GetForeignId()
 	if t.usesCommitTime() {
-		trace.CreatedUptimeUs, trace.Created, trace.Removed = v.createdUptime, v.commit.describeTime(), t.now.commit.describeTime()
+		trace.CreatedUptimeUs, trace.Created, trace.Removed = v.createdUptime, v.getLastCommit().describeTime(), t.now.commit.describeTime()
 	}
 	trace.SourceCreatedUs, trace.SourceRemovedUs = v.details.GetSourceCommitUs(), t.now.sourceCommit
 	if !v.isDeleteMarker {
@@ -58,8 +59,25 @@ func (t *transaction) storeTrace(key keys.RangeKey, v *version, lifetime int64) 
 		trace.RemovedImport, trace.ExpiryUptimeUs = t.encodeListedVersion(v), t.now.latestUptime+traceLifetime
 	}
 	suffix := makeVersionSuffix(v.sequence)
+	// Only a version that has come back from a peer, or by a promotion, can have a trace already.
+	if trace.SourceCreatedUs != 0 {
+		trace.EarlierTraces = t.listUnexpiredTraces(key, suffix[:])
+	}
 	t.setMessage(keys.ColumnTrace, key, suffix[:], trace)
 	t.state.TraceWriteCount++
+}
+
+// listUnexpiredTraces returns one trace for each earlier removal of the version with suffix.
+func (t *transaction) listUnexpiredTraces(key keys.RangeKey, suffix []byte) []*pb.VersionTrace {
+	value, found := t.getRecord(keys.ColumnTrace, key, suffix)
+	if !found {
+		return nil
+	}
+	stored := &pb.VersionTrace{}
+	t.decodeMessage(stored, value)
+	traces := slices.Concat(stored.EarlierTraces, []*pb.VersionTrace{stored})
+	stored.EarlierTraces = nil
+	return slices.DeleteFunc(traces, func(trace *pb.VersionTrace) bool { return trace.ExpiryUptimeUs < t.now.uptime })
 }
 
 // traceOmittedVersion records the removal of a version that has never arrived, because the source had reclaimed it.

@@ -256,6 +256,7 @@ func (m *DivergedRecord) CloneVT() *DivergedRecord {
 	r.Reason = m.Reason
 	r.SinceUptimeUs = m.SinceUptimeUs
 	r.PendingEtag = m.PendingEtag.CloneVT()
+	r.SourceRemovedUs = m.SourceRemovedUs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1245,6 +1246,9 @@ func (this *DivergedRecord) EqualVT(that *DivergedRecord) bool {
 		return false
 	}
 	if !this.PendingEtag.EqualVT(that.PendingEtag) {
+		return false
+	}
+	if this.SourceRemovedUs != that.SourceRemovedUs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2997,6 +3001,13 @@ func (m *DivergedRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SourceRemovedUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SourceRemovedUs))
+		i--
+		dAtA[i] = 0x31
+		i--
+		dAtA[i] = 0xb8
 	}
 	if m.PendingEtag != nil {
 		size, err := m.PendingEtag.MarshalToSizedBufferVT(dAtA[:i])
@@ -4791,6 +4802,9 @@ func (m *DivergedRecord) SizeVT() (n int) {
 	if m.PendingEtag != nil {
 		l = m.PendingEtag.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SourceRemovedUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SourceRemovedUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7125,6 +7139,25 @@ func (m *DivergedRecord) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 791:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceRemovedUs", wireType)
+			}
+			m.SourceRemovedUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SourceRemovedUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

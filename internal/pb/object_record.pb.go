@@ -397,8 +397,10 @@ type VersionDetails struct {
 	HasClientTags bool `protobuf:"varint,744,opt,name=has_client_tags,json=hasClientTags,proto3" json:"has_client_tags,omitempty"`
 	// Change.time_us of a version that has arrived from a peer. From cluster version 6.
 	SourceCommitUs int64 `protobuf:"varint,790,opt,name=source_commit_us,json=sourceCommitUs,proto3" json:"source_commit_us,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// When a promotion has canceled the removal of the version by a peer. A trace has the time before. From cluster version 6.
+	Returned      *CommitTime `protobuf:"bytes,791,opt,name=returned,proto3" json:"returned,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *VersionDetails) Reset() {
@@ -485,6 +487,13 @@ func (x *VersionDetails) GetSourceCommitUs() int64 {
 		return x.SourceCommitUs
 	}
 	return 0
+}
+
+func (x *VersionDetails) GetReturned() *CommitTime {
+	if x != nil {
+		return x.Returned
+	}
+	return nil
 }
 
 type UploadRecord struct {
@@ -825,7 +834,7 @@ var File_object_record_proto protoreflect.FileDescriptor
 const file_object_record_proto_rawDesc = "" +
 	"\n" +
 	"\x13object_record.proto\x12\n" +
-	"rangestore\x1a\fobject.proto\x1a\x14reconciliation.proto\x1a\rwitness.proto\"\xbd\n" +
+	"rangestore\x1a\fcommon.proto\x1a\fobject.proto\x1a\x14reconciliation.proto\x1a\rwitness.proto\"\xbd\n" +
 	"\n" +
 	"\x10ObjectRangeState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
@@ -863,7 +872,7 @@ const file_object_record_proto_rawDesc = "" +
 	"\n" +
 	"key_hashes\x18\x01 \x03(\aR\tkeyHashes\x12\x19\n" +
 	"\bdates_us\x18\x02 \x03(\x03R\adatesUs\x12(\n" +
-	"\x10unlisted_date_us\x18\x03 \x01(\x03R\x0eunlistedDateUs\"\x94\x03\n" +
+	"\x10unlisted_date_us\x18\x03 \x01(\x03R\x0eunlistedDateUs\"\xc9\x03\n" +
 	"\x0eVersionDetails\x12<\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x1c.rangestore.ObjectAttributesR\n" +
@@ -876,7 +885,8 @@ const file_object_record_proto_rawDesc = "" +
 	"\n" +
 	"foreign_id\x18\xe7\x05 \x01(\fR\tforeignId\x12'\n" +
 	"\x0fhas_client_tags\x18\xe8\x05 \x01(\bR\rhasClientTags\x12)\n" +
-	"\x10source_commit_us\x18\x96\x06 \x01(\x03R\x0esourceCommitUs\"\xdb\x03\n" +
+	"\x10source_commit_us\x18\x96\x06 \x01(\x03R\x0esourceCommitUs\x123\n" +
+	"\breturned\x18\x97\x06 \x01(\v2\x16.rangestore.CommitTimeR\breturned\"\xdb\x03\n" +
 	"\fUploadRecord\x12&\n" +
 	"\x0finitiated_at_us\x18\x01 \x01(\x03R\rinitiatedAtUs\x12.\n" +
 	"\x13initiated_uptime_us\x18\x02 \x01(\x03R\x11initiatedUptimeUs\x124\n" +
@@ -933,10 +943,11 @@ var file_object_record_proto_goTypes = []any{
 	(*ObjectAttributes)(nil), // 9: rangestore.ObjectAttributes
 	(*Checksum)(nil),         // 10: rangestore.Checksum
 	(*Retention)(nil),        // 11: rangestore.Retention
-	(*Precondition)(nil),     // 12: rangestore.Precondition
-	(*ExpectedSource)(nil),   // 13: rangestore.ExpectedSource
-	(*Outcome)(nil),          // 14: rangestore.Outcome
-	(*SDKAttempt)(nil),       // 15: rangestore.SDKAttempt
+	(*CommitTime)(nil),       // 12: rangestore.CommitTime
+	(*Precondition)(nil),     // 13: rangestore.Precondition
+	(*ExpectedSource)(nil),   // 14: rangestore.ExpectedSource
+	(*Outcome)(nil),          // 15: rangestore.Outcome
+	(*SDKAttempt)(nil),       // 16: rangestore.SDKAttempt
 }
 var file_object_record_proto_depIdxs = []int32{
 	1,  // 0: rangestore.ObjectRangeState.deleted_dates:type_name -> rangestore.DeletedDates
@@ -945,17 +956,18 @@ var file_object_record_proto_depIdxs = []int32{
 	9,  // 3: rangestore.VersionDetails.attributes:type_name -> rangestore.ObjectAttributes
 	10, // 4: rangestore.VersionDetails.checksum:type_name -> rangestore.Checksum
 	11, // 5: rangestore.VersionDetails.requested_retention:type_name -> rangestore.Retention
-	2,  // 6: rangestore.UploadRecord.details:type_name -> rangestore.VersionDetails
-	12, // 7: rangestore.UploadRecord.precondition:type_name -> rangestore.Precondition
-	13, // 8: rangestore.UploadRecord.expected_source:type_name -> rangestore.ExpectedSource
-	14, // 9: rangestore.OutcomeRecord.outcome:type_name -> rangestore.Outcome
-	15, // 10: rangestore.OutcomeRecord.attempt:type_name -> rangestore.SDKAttempt
-	6,  // 11: rangestore.GarbageRecord.moved_chunk:type_name -> rangestore.MovedChunk
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	12, // 6: rangestore.VersionDetails.returned:type_name -> rangestore.CommitTime
+	2,  // 7: rangestore.UploadRecord.details:type_name -> rangestore.VersionDetails
+	13, // 8: rangestore.UploadRecord.precondition:type_name -> rangestore.Precondition
+	14, // 9: rangestore.UploadRecord.expected_source:type_name -> rangestore.ExpectedSource
+	15, // 10: rangestore.OutcomeRecord.outcome:type_name -> rangestore.Outcome
+	16, // 11: rangestore.OutcomeRecord.attempt:type_name -> rangestore.SDKAttempt
+	6,  // 12: rangestore.GarbageRecord.moved_chunk:type_name -> rangestore.MovedChunk
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_object_record_proto_init() }
@@ -963,6 +975,7 @@ func file_object_record_proto_init() {
 	if File_object_record_proto != nil {
 		return
 	}
+	file_common_proto_init()
 	file_object_proto_init()
 	file_reconciliation_proto_init()
 	file_witness_proto_init()

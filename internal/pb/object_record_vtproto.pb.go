@@ -114,6 +114,7 @@ func (m *VersionDetails) CloneVT() *VersionDetails {
 	r.IsRestored = m.IsRestored
 	r.HasClientTags = m.HasClientTags
 	r.SourceCommitUs = m.SourceCommitUs
+	r.Returned = m.Returned.CloneVT()
 	if rhs := m.ForeignId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -422,6 +423,9 @@ func (this *VersionDetails) EqualVT(that *VersionDetails) bool {
 		return false
 	}
 	if this.SourceCommitUs != that.SourceCommitUs {
+		return false
+	}
+	if !this.Returned.EqualVT(that.Returned) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -911,6 +915,18 @@ func (m *VersionDetails) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Returned != nil {
+		size, err := m.Returned.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x31
+		i--
+		dAtA[i] = 0xba
 	}
 	if m.SourceCommitUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SourceCommitUs))
@@ -1457,6 +1473,10 @@ func (m *VersionDetails) SizeVT() (n int) {
 	}
 	if m.SourceCommitUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SourceCommitUs))
+	}
+	if m.Returned != nil {
+		l = m.Returned.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2698,6 +2718,42 @@ func (m *VersionDetails) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 791:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Returned", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Returned == nil {
+				m.Returned = &CommitTime{}
+			}
+			if err := m.Returned.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -451,8 +451,10 @@ type VersionTrace struct {
 	// Change.time_us of a creation and of a removal that have arrived from a peer. From cluster version 6.
 	SourceCreatedUs int64 `protobuf:"varint,790,opt,name=source_created_us,json=sourceCreatedUs,proto3" json:"source_created_us,omitempty"`
 	SourceRemovedUs int64 `protobuf:"varint,791,opt,name=source_removed_us,json=sourceRemovedUs,proto3" json:"source_removed_us,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The unexpired traces from before a promotion has brought the version back. They have no such list. From cluster version 6.
+	EarlierTraces []*VersionTrace `protobuf:"bytes,792,rep,name=earlier_traces,json=earlierTraces,proto3" json:"earlier_traces,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *VersionTrace) Reset() {
@@ -569,6 +571,13 @@ func (x *VersionTrace) GetSourceRemovedUs() int64 {
 	return 0
 }
 
+func (x *VersionTrace) GetEarlierTraces() []*VersionTrace {
+	if x != nil {
+		return x.EarlierTraces
+	}
+	return nil
+}
+
 var File_rollback_proto protoreflect.FileDescriptor
 
 const file_rollback_proto_rawDesc = "" +
@@ -604,7 +613,7 @@ const file_rollback_proto_rawDesc = "" +
 	"\x04keys\x18\x02 \x01(\v2\x18.rangestore.RollBackKeysR\x04keys\x12\x1f\n" +
 	"\vbucket_name\x18\x03 \x01(\tR\n" +
 	"bucketName\x12\x17\n" +
-	"\atime_us\x18\x04 \x01(\x03R\x06timeUs\"\xf0\x03\n" +
+	"\atime_us\x18\x04 \x01(\x03R\x06timeUs\"\xb2\x04\n" +
 	"\fVersionTrace\x12(\n" +
 	"\x10expiry_uptime_us\x18\x01 \x01(\x03R\x0eexpiryUptimeUs\x12(\n" +
 	"\x10last_modified_us\x18\x02 \x01(\x03R\x0elastModifiedUs\x12\"\n" +
@@ -619,7 +628,8 @@ const file_rollback_proto_rawDesc = "" +
 	"foreign_id\x18\xe7\x05 \x01(\fR\tforeignId\x12&\n" +
 	"\x0eremoved_import\x18\x88\x06 \x01(\fR\rremovedImport\x12+\n" +
 	"\x11source_created_us\x18\x96\x06 \x01(\x03R\x0fsourceCreatedUs\x12+\n" +
-	"\x11source_removed_us\x18\x97\x06 \x01(\x03R\x0fsourceRemovedUsB.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
+	"\x11source_removed_us\x18\x97\x06 \x01(\x03R\x0fsourceRemovedUs\x12@\n" +
+	"\x0eearlier_traces\x18\x98\x06 \x03(\v2\x18.rangestore.VersionTraceR\rearlierTracesB.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
 
 var (
 	file_rollback_proto_rawDescOnce sync.Once
@@ -653,11 +663,12 @@ var file_rollback_proto_depIdxs = []int32{
 	3, // 4: rangestore.RollbackRequest.keys:type_name -> rangestore.RollBackKeys
 	8, // 5: rangestore.VersionTrace.created:type_name -> rangestore.CommitTime
 	8, // 6: rangestore.VersionTrace.removed:type_name -> rangestore.CommitTime
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	6, // 7: rangestore.VersionTrace.earlier_traces:type_name -> rangestore.VersionTrace
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_rollback_proto_init() }

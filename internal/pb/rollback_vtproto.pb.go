@@ -206,6 +206,13 @@ func (m *VersionTrace) CloneVT() *VersionTrace {
 		copy(tmpBytes, rhs)
 		r.RemovedImport = tmpBytes
 	}
+	if rhs := m.EarlierTraces; rhs != nil {
+		tmpContainer := make([]*VersionTrace, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.EarlierTraces = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -460,6 +467,23 @@ func (this *VersionTrace) EqualVT(that *VersionTrace) bool {
 	}
 	if this.SourceRemovedUs != that.SourceRemovedUs {
 		return false
+	}
+	if len(this.EarlierTraces) != len(that.EarlierTraces) {
+		return false
+	}
+	for i, vx := range this.EarlierTraces {
+		vy := that.EarlierTraces[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &VersionTrace{}
+			}
+			if q == nil {
+				q = &VersionTrace{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -859,6 +883,20 @@ func (m *VersionTrace) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.EarlierTraces) > 0 {
+		for iNdEx := len(m.EarlierTraces) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.EarlierTraces[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x31
+			i--
+			dAtA[i] = 0xc2
+		}
+	}
 	if m.SourceRemovedUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SourceRemovedUs))
 		i--
@@ -1144,6 +1182,12 @@ func (m *VersionTrace) SizeVT() (n int) {
 	}
 	if m.SourceRemovedUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SourceRemovedUs))
+	}
+	if len(m.EarlierTraces) > 0 {
+		for _, e := range m.EarlierTraces {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2376,6 +2420,40 @@ func (m *VersionTrace) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 792:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlierTraces", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EarlierTraces = append(m.EarlierTraces, &VersionTrace{})
+			if err := m.EarlierTraces[len(m.EarlierTraces)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -85,6 +85,74 @@ func TestRollbackFindsItsVersionAboveOnesThatHaveArrivedLater(t *testing.T) {
 	require.Equal(t, expected.Id.Sequence, l.secondary.planRollback(rollbackTime).Actions[0].SourceSequence)
 }
 
+// listRollbackSources returns the sequence that a rollback to timeUs would restore for each key, or 0 for a delete marker.
+func (r *testRanges) listRollbackSources(t *testing.T, timeUs int64) (sequences []uint64) {
+	plan := r.planRollback(timeUs)
+	require.Empty(t, plan.LostKeys)
+	require.Empty(t, plan.UncertainKeys)
+	for _, action := range plan.Actions {
+		sequences = append(sequences, action.SourceSequence)
+	}
+	return sequences
+}
+
+func TestRollbackCountsAPostponedRemovalFromItsCommitAtThePrimary(t *testing.T) {
+	for _, resolution := range []pb.Resolution{pb.Resolution_RESOLUTION_EXPIRE, pb.Resolution_RESOLUTION_ADOPT} {
+		t.Run(resolution.String(), func(t *testing.T) {
+			l := newTestLink(t)
+			l.replica.DeleteDelayUs = second
+			first, deleted := l.primary.putVersion("manifest", nil), l.primary.putVersion("manifest", nil)
+			require.NoError(t, l.pullChanges())
+			beforeRemoval := l.advanceTime()
+			l.primary.sendCommand("manifest", objectstatetest.NewDelete(nil, deleted.Id))
+			afterRemoval := l.advanceTime()
+			require.NoError(t, l.pullChanges())
+			l.advanceTime()
+			isAdopted := resolution == pb.Resolution_RESOLUTION_ADOPT
+			if isAdopted {
+				l.secondary.config.Link.Role = pb.LinkRole_LINK_ROLE_PROMOTING
+				l.secondary.publishConfig()
+			}
+			_, err := l.replica.ResolveDiverged(t.Context(), resolution)
+			require.NoError(t, err)
+			l.promoteSecondary()
+			afterPromotion := l.advanceTime()
+			l.secondary.putVersion("manifest", nil)
+
+			require.Equal(t, []uint64{first.Id.Sequence}, l.secondary.listRollbackSources(t, afterRemoval))
+			lostTimes := []int64{beforeRemoval}
+			if isAdopted {
+				lostTimes = append(lostTimes, afterPromotion)
+				for _, timeUs := range lostTimes {
+					require.Equal(t, []uint64{deleted.Id.Sequence}, l.secondary.listRollbackSources(t, timeUs))
+				}
+				l.advanceTime()
+				require.Nil(t, l.secondary.sendCommand("manifest", objectstatetest.NewDelete(nil, deleted.Id)).Error)
+				require.Equal(t, []uint64{first.Id.Sequence}, l.secondary.listRollbackSources(t, afterRemoval))
+			}
+			for _, timeUs := range lostTimes {
+				require.Len(t, l.secondary.planRollback(timeUs).LostKeys, 1)
+			}
+		})
+	}
+}
+
+func TestRollbackReportsAVersionAsLostThatHasReturnedAndBeenDeletedAgain(t *testing.T) {
+	l := newTestLink(t)
+	version := l.primary.putVersion("manifest", nil)
+	require.NoError(t, l.pullChanges())
+	change := l.primary.scanBucket()[0]
+	rollbackTime := l.advanceTime()
+	for _, changeType := range []pb.ChangeType{pb.ChangeType_CHANGE_TYPE_REMOVED, pb.ChangeType_CHANGE_TYPE_EXISTING} {
+		change.Type, change.TimeUs = changeType, l.advanceTime()
+		require.NoError(t, l.pullChanges(change.CloneVT()))
+	}
+	l.promoteSecondary()
+	require.Len(t, l.secondary.describeVersions(), 1)
+	require.Nil(t, l.secondary.sendCommand("manifest", objectstatetest.NewDelete(nil, version.Id)).Error)
+	require.Equal(t, [][]byte{[]byte("manifest")}, l.secondary.planRollback(rollbackTime).LostKeys)
+}
+
 // putNullVersion writes as a primary does while it is unlinked, so no change reaches the secondary.
 func (l *testLink) putNullVersion(command *pb.Command) *pb.Version {
 	l.primary.config.Versioning, l.primary.config.IsLockEnabled = pb.Versioning_VERSIONING_SUSPENDED, false
@@ -136,6 +204,15 @@ func TestSkipOfALockedNullVersionReportsItAndSparesItsSuccessors(t *testing.T) {
 	third := l.putNullVersion(newPut())
 	require.NoError(t, l.pullChanges(wholeGap))
 	require.Equal(t, third.Id.Sequence, l.secondary.getObject("key", nil).Version.Id.Sequence)
+}
+
+func TestSkipOfTheIDNullByThePreviousReleaseHidesNoLaterVersion(t *testing.T) {
+	l := newTestLink(t)
+	skip := &pb.LinkCommand{Operation: &pb.LinkCommand_SkipVersion{SkipVersion: &pb.VersionKey{ObjectKey: []byte("key")}}}
+	require.Nil(t, l.secondary.sendCommand("", &pb.Command{Operation: &pb.Command_Link{Link: skip}}).Error)
+	l.putNullVersion(objectstatetest.NewPut(nil, l.primary.newPart(1, 10), nil))
+	require.NoError(t, l.pullChanges())
+	require.Equal(t, l.primary.describeVersions(), l.secondary.describeVersions())
 }
 
 func TestSkippedVersionThatIsHereGetsItsHoldAndItsRemoval(t *testing.T) {

@@ -209,14 +209,13 @@ func (r Replica) readPageAfter(ctx context.Context, number uint64, control contr
 	return read, nil
 }
 
-// namesVersion takes sequence 0, which an earlier release has stored, for any null version.
+// namesVersion ignores sequence 0, which an earlier release has stored for the ID null, because it would hide the later null versions too.
 func namesVersion(version *pb.VersionKey, change *pb.Change) bool {
 	id := change.Version.GetId()
 	if len(id.GetForeignId()) > 0 {
 		return bytes.Equal(version.ObjectKey, change.Key) && bytes.Equal(version.ForeignId, id.ForeignId)
 	}
-	return bytes.Equal(version.ObjectKey, change.Key) && id != nil && version.Tag == id.Tag &&
-		(version.Sequence == id.Sequence || version.Sequence == 0 && id.IsNull)
+	return bytes.Equal(version.ObjectKey, change.Key) && id != nil && version.Tag == id.Tag && version.Sequence == id.Sequence
 }
 
 // sliceSender proposes the slice that begins with the change at index, to the range of key.
