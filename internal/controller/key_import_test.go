@@ -300,3 +300,145 @@ func TestSecondaryKeepsItsOwnDenyUntilTheFileHasIt(t *testing.T) {
 		require.True(t, c.mayRead("acme", "acme"))
 	})
 }
+
+func (c *testCluster) setClientPolicy(stored *pb.BucketPolicy) {
+	c.changeNamedBucket("acme", &pb.BucketChange{Change: &pb.BucketChange_SetPolicy{SetPolicy: stored}})
+}
+
+func TestImportWithoutChangedRightsKeepsThePolicyOfAPrimary(t *testing.T) {
+	for _, version := range []clusterversion.Version{clusterversion.Version5, clusterversion.Latest} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newImportingCluster(t, version)
+			c.createLinkedBucket("acme", pb.LinkRole_LINK_ROLE_PRIMARY)
+			export := exportedRights{policy.NoEffect, policy.Allow}.makeExport()
+			export.Accounts[0].Keys = append(export.Accounts[0].Keys, &pb.AccessKey{Id: "deleted", Secret: testImportedKey},
+				&pb.AccessKey{Id: "local", Secret: testImportedKey})
+			c.changeKey(&pb.AccessKeyChange{Change: &pb.AccessKeyChange_Create{Create: &pb.AccessKey{Id: "local", Secret: testImportedKey}}})
+			c.importKeys(export)
+			require.True(t, c.mayRead("acme", "acme"))
+			c.setClientPolicy(&pb.BucketPolicy{})
+			for _, id := range []string{"deleted", "granted"} {
+				c.changeKey(&pb.AccessKeyChange{Id: id, Change: &pb.AccessKeyChange_Delete{Delete: true}})
+			}
+			for range 2 {
+				require.Len(t, c.importKeys(export).Omissions, 4, "three keys and the policy")
+				require.False(t, c.mayRead("acme", "acme"), version)
+				require.NoError(t, c.finalizeUpgrade(nil))
+			}
+		})
+	}
+}
+
+func TestFormerPrimaryKeepsADenyWhileItsOwnKeyExceedsTheFile(t *testing.T) {
+	for _, version := range []clusterversion.Version{clusterversion.Version5, clusterversion.Latest} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newImportingCluster(t, version)
+			c.createLinkedBucket("acme", pb.LinkRole_LINK_ROLE_SECONDARY)
+			c.setClientPolicy(makeBucketPolicy("Deny", "*"))
+			key := &pb.AccessKey{Id: "own", Secret: testImportedKey, Grants: []*pb.Grant{{Bucket: "acme", Actions: []string{"read"}}}}
+			c.changeKey(&pb.AccessKeyChange{Change: &pb.AccessKeyChange_Create{Create: &pb.AccessKey{Id: key.Id, Secret: key.Secret}}})
+			c.changeKey(&pb.AccessKeyChange{Id: key.Id, Change: &pb.AccessKeyChange_Grant{Grant: key.Grants[0]}})
+			export := &pb.KeyExport{Keys: []*pb.AccessKey{key},
+				Buckets: []*pb.ExportedBucket{{Name: "acme", LinkId: testLinkID, Access: &pb.BucketAccess{Policy: makeBucketPolicy("Deny", "*")}}}}
+			c.importKeys(export)
+			export.Keys, export.Buckets[0].Access = nil, nil
+			require.Contains(t, fmt.Sprint(c.importKeys(export).Omissions), "keeps a policy")
+			require.False(t, c.mayRead("own", "acme"), version)
+			export.Keys = []*pb.AccessKey{key}
+			c.importKeys(export)
+			require.True(t, c.mayRead("own", "acme"), version)
+		})
+	}
+}
+
+func TestKeptDenyIsNotBoundToADeletedUser(t *testing.T) {
+	for _, effect := range []string{"Allow", "Deny"} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newImportingCluster(t, clusterversion.Latest)
+			c.createLinkedBucket("acme", pb.LinkRole_LINK_ROLE_SECONDARY)
+			export, imported := makeAccountExport(testAccountID, "acme"), makeBucketPolicy(effect, testUserARN)
+			imported.UserIds[0].Value, export.Buckets[0].Access = []byte("AIDADELETED"), &pb.BucketAccess{Policy: imported}
+			c.importKeys(export)
+			require.True(t, c.mayRead("acme", "acme"))
+			c.setClientPolicy(makeBucketPolicy("Deny", testUserARN))
+			for range 3 {
+				c.importKeys(export)
+				require.False(t, c.mayRead("acme", "acme"), effect)
+			}
+		})
+	}
+}
+
+func TestImportKeepsADenyThatIsSetWhileItRuns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newImportingCluster(t, clusterversion.Latest)
+		c.createLinkedBucket("acme", pb.LinkRole_LINK_ROLE_SECONDARY)
+		c.importKeys(exportedRights{policy.Allow, policy.NoEffect}.makeExport())
+		// The client's change precedes the import's one, which has been computed already.
+		var hasSetPolicy bool
+		setPolicy := func(command *pb.SystemCommand) {
+			if begin := command.GetBeginBucketChange(); begin.GetChange().GetSetPolicy() != nil && !hasSetPolicy {
+				hasSetPolicy = true
+				earlier := command.CloneVT()
+				earlier.GetBeginBucketChange().Requester = &pb.BucketRequester{AccessKeyId: "client"}
+				earlier.GetBeginBucketChange().Change = &pb.BucketChange{Name: "acme", RequestId: []byte("client"),
+					Change: &pb.BucketChange_SetPolicy{SetPolicy: makeBucketPolicy("Deny", "*")}}
+				encoded, _ := earlier.MarshalVT()
+				_, err := c.applyCommand(keys.MakeSystemKey(), encoded)
+				assert.NoError(t, err)
+			}
+		}
+		c.interceptSystem.Store(&setPolicy)
+		c.importKeys(exportedRights{policy.Allow, policy.Allow}.makeExport())
+		require.True(t, hasSetPolicy)
+		require.False(t, c.mayRead("acme", "acme"))
+	})
+}
+
+func TestExportHasThePolicyOfAnAccountsUnlinkedBucket(t *testing.T) {
+	var export *pb.KeyExport
+	synctest.Test(t, func(t *testing.T) {
+		c := newImportingCluster(t, clusterversion.Latest)
+		c.createAccount()
+		c.createLinkedBucket("linked", pb.LinkRole_LINK_ROLE_PRIMARY)
+		c.createLinkedBucket("acme", pb.LinkRole_LINK_ROLE_NONE)
+		for _, name := range []string{"linked", "acme"} {
+			c.changeNamedBucket(name, &pb.BucketChange{Change: &pb.BucketChange_SetAccountId{SetAccountId: testAccountID}})
+		}
+		c.setClientPolicy(makeBucketPolicy("Deny", testUserARN))
+		export = c.requireControlResponse(&pb.ControlRequest{Operation: &pb.ControlRequest_ExportKeys{ExportKeys: "a"}}).KeyExport
+	})
+	export.Accounts = makeAccountExport(testAccountID, "acme").Accounts
+	for _, role := range []pb.LinkRole{pb.LinkRole_LINK_ROLE_SECONDARY, pb.LinkRole_LINK_ROLE_NONE} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newImportingCluster(t, clusterversion.Latest)
+			c.createLinkedBucket("linked", pb.LinkRole_LINK_ROLE_SECONDARY)
+			c.createLinkedBucket("acme", role)
+			earlier := makeAccountExport(testAccountID, "linked")
+			earlier.Accounts[0].Users, earlier.Accounts[0].Keys = nil, nil
+			earlier.Accounts[0].Account.Settings.MaxBuckets = new(uint32(2))
+			c.importKeys(earlier)
+			c.changeNamedBucket("acme", &pb.BucketChange{Change: &pb.BucketChange_SetAccountId{SetAccountId: testAccountID}})
+			c.importKeys(export)
+			require.True(t, c.mayRead("acme", "linked"))
+			require.False(t, c.mayRead("acme", "acme"), role)
+		})
+	}
+}
+
+func TestImportedKeyThatBecomesTheRootKeyStaysInForce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newImportingCluster(t, clusterversion.Latest)
+		c.createLinkedBucket("acme", pb.LinkRole_LINK_ROLE_SECONDARY)
+		export := exportedRights{own: policy.Allow}.makeExport()
+		export.Keys[0].ExpiresAtUs = time.Now().Add(time.Hour).UnixMicro()
+		c.importKeys(export)
+		c.changeKey(&pb.AccessKeyChange{Change: &pb.AccessKeyChange_Create{Create: &pb.AccessKey{Id: "granted", Secret: testImportedKey, ReplacesRoot: true}}})
+		export.Keys = nil
+		c.importKeys(export)
+		require.True(t, c.mayRead("granted", "acme"))
+		principal, err := c.nodes[1].GetPrincipal(c.ctx, "granted", "")
+		require.NoError(t, err)
+		require.Zero(t, principal.Key.ExpiresAtUs)
+	})
+}

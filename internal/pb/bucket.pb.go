@@ -172,6 +172,58 @@ func (BucketState) EnumDescriptor() ([]byte, []int) {
 	return file_bucket_proto_rawDescGZIP(), []int{2}
 }
 
+// PolicyOrigin tells who has last set or deleted the policy of a bucket.
+type PolicyOrigin int32
+
+const (
+	// Nobody has since cluster version 6.
+	PolicyOrigin_POLICY_ORIGIN_UNKNOWN PolicyOrigin = 0
+	PolicyOrigin_POLICY_ORIGIN_CLIENT  PolicyOrigin = 1
+	// `key import`, or the creation of a secondary.
+	PolicyOrigin_POLICY_ORIGIN_IMPORT PolicyOrigin = 2
+)
+
+// Enum value maps for PolicyOrigin.
+var (
+	PolicyOrigin_name = map[int32]string{
+		0: "POLICY_ORIGIN_UNKNOWN",
+		1: "POLICY_ORIGIN_CLIENT",
+		2: "POLICY_ORIGIN_IMPORT",
+	}
+	PolicyOrigin_value = map[string]int32{
+		"POLICY_ORIGIN_UNKNOWN": 0,
+		"POLICY_ORIGIN_CLIENT":  1,
+		"POLICY_ORIGIN_IMPORT":  2,
+	}
+)
+
+func (x PolicyOrigin) Enum() *PolicyOrigin {
+	p := new(PolicyOrigin)
+	*p = x
+	return p
+}
+
+func (x PolicyOrigin) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (PolicyOrigin) Descriptor() protoreflect.EnumDescriptor {
+	return file_bucket_proto_enumTypes[3].Descriptor()
+}
+
+func (PolicyOrigin) Type() protoreflect.EnumType {
+	return &file_bucket_proto_enumTypes[3]
+}
+
+func (x PolicyOrigin) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use PolicyOrigin.Descriptor instead.
+func (PolicyOrigin) EnumDescriptor() ([]byte, []int) {
+	return file_bucket_proto_rawDescGZIP(), []int{3}
+}
+
 // DefaultRetention has exactly one of days and years.
 type DefaultRetention struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -839,8 +891,8 @@ type BucketAccess struct {
 	Cors   *CorsRules             `protobuf:"bytes,2,opt,name=cors,proto3" json:"cors,omitempty"`
 	// The subresources of the fixed features that are reported as not configured, in ascending order.
 	RemovedFeatures []string `protobuf:"bytes,3,rep,name=removed_features,json=removedFeatures,proto3" json:"removed_features,omitempty"`
-	// From cluster version 6: a client, and not `key import`, has last set or deleted the policy. It is not exported.
-	IsPolicyLocal bool `protobuf:"varint,800,opt,name=is_policy_local,json=isPolicyLocal,proto3" json:"is_policy_local,omitempty"`
+	// From cluster version 6. It is not exported.
+	PolicyOrigin  PolicyOrigin `protobuf:"varint,800,opt,name=policy_origin,json=policyOrigin,proto3,enum=rangestore.PolicyOrigin" json:"policy_origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -896,11 +948,11 @@ func (x *BucketAccess) GetRemovedFeatures() []string {
 	return nil
 }
 
-func (x *BucketAccess) GetIsPolicyLocal() bool {
+func (x *BucketAccess) GetPolicyOrigin() PolicyOrigin {
 	if x != nil {
-		return x.IsPolicyLocal
+		return x.PolicyOrigin
 	}
-	return false
+	return PolicyOrigin_POLICY_ORIGIN_UNKNOWN
 }
 
 type FeatureRemoval struct {
@@ -1887,10 +1939,12 @@ type BucketRequester struct {
 	GrantedBucketId *uint64 `protobuf:"fixed64,2,opt,name=granted_bucket_id,json=grantedBucketId,proto3,oneof" json:"granted_bucket_id,omitempty"`
 	// Set for a principal of an account. granted_bucket_id is then 0 unless the request relies on that bucket's policy.
 	AccountId string `protobuf:"bytes,800,opt,name=account_id,json=accountId,proto3" json:"account_id,omitempty"`
-	// From cluster version 6: an import sets a policy with statements of a client, so BucketAccess.is_policy_local stays.
-	KeepsPolicyLocal bool `protobuf:"varint,801,opt,name=keeps_policy_local,json=keepsPolicyLocal,proto3" json:"keeps_policy_local,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// From cluster version 6, like the next one: an import sets another policy than that of its file, so BucketAccess.policy_origin stays.
+	KeepsPolicyOrigin bool `protobuf:"varint,801,opt,name=keeps_policy_origin,json=keepsPolicyOrigin,proto3" json:"keeps_policy_origin,omitempty"`
+	// If present, a change of the policy fails with Conflict unless the bucket has this one, which is empty for none.
+	ExpectedPolicy *BucketPolicy `protobuf:"bytes,802,opt,name=expected_policy,json=expectedPolicy,proto3" json:"expected_policy,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *BucketRequester) Reset() {
@@ -1944,11 +1998,18 @@ func (x *BucketRequester) GetAccountId() string {
 	return ""
 }
 
-func (x *BucketRequester) GetKeepsPolicyLocal() bool {
+func (x *BucketRequester) GetKeepsPolicyOrigin() bool {
 	if x != nil {
-		return x.KeepsPolicyLocal
+		return x.KeepsPolicyOrigin
 	}
 	return false
+}
+
+func (x *BucketRequester) GetExpectedPolicy() *BucketPolicy {
+	if x != nil {
+		return x.ExpectedPolicy
+	}
+	return nil
 }
 
 type CreateBucket struct {
@@ -2155,12 +2216,12 @@ const file_bucket_proto_rawDesc = "" +
 	"\rAccountLimits\x12,\n" +
 	"\x12min_retention_days\x18\x01 \x01(\rR\x10minRetentionDays\x12,\n" +
 	"\x12max_retention_days\x18\x02 \x01(\rR\x10maxRetentionDays\x128\n" +
-	"\x0eexceeded_quota\x18\x03 \x01(\v2\x11.rangestore.QuotaR\rexceededQuota\"\xbf\x01\n" +
+	"\x0eexceeded_quota\x18\x03 \x01(\v2\x11.rangestore.QuotaR\rexceededQuota\"\xd6\x01\n" +
 	"\fBucketAccess\x120\n" +
 	"\x06policy\x18\x01 \x01(\v2\x18.rangestore.BucketPolicyR\x06policy\x12)\n" +
 	"\x04cors\x18\x02 \x01(\v2\x15.rangestore.CorsRulesR\x04cors\x12)\n" +
-	"\x10removed_features\x18\x03 \x03(\tR\x0fremovedFeatures\x12'\n" +
-	"\x0fis_policy_local\x18\xa0\x06 \x01(\bR\risPolicyLocal\"Q\n" +
+	"\x10removed_features\x18\x03 \x03(\tR\x0fremovedFeatures\x12>\n" +
+	"\rpolicy_origin\x18\xa0\x06 \x01(\x0e2\x18.rangestore.PolicyOriginR\fpolicyOrigin\"Q\n" +
 	"\x0eFeatureRemoval\x12 \n" +
 	"\vsubresource\x18\x01 \x01(\tR\vsubresource\x12\x1d\n" +
 	"\n" +
@@ -2238,13 +2299,14 @@ const file_bucket_proto_rawDesc = "" +
 	"\btoken_id\x18\v \x01(\fR\atokenId\x12%\n" +
 	"\x0econfig_version\x18\f \x01(\x04R\rconfigVersion\x12F\n" +
 	"\x11expected_settings\x18\x88\x06 \x01(\v2\x18.rangestore.BucketConfigR\x10expectedSettingsB\b\n" +
-	"\x06change\"\xcb\x01\n" +
+	"\x06change\"\x91\x02\n" +
 	"\x0fBucketRequester\x12\"\n" +
 	"\raccess_key_id\x18\x01 \x01(\tR\vaccessKeyId\x12/\n" +
 	"\x11granted_bucket_id\x18\x02 \x01(\x06H\x00R\x0fgrantedBucketId\x88\x01\x01\x12\x1e\n" +
 	"\n" +
-	"account_id\x18\xa0\x06 \x01(\tR\taccountId\x12-\n" +
-	"\x12keeps_policy_local\x18\xa1\x06 \x01(\bR\x10keepsPolicyLocalB\x14\n" +
+	"account_id\x18\xa0\x06 \x01(\tR\taccountId\x12/\n" +
+	"\x13keeps_policy_origin\x18\xa1\x06 \x01(\bR\x11keepsPolicyOrigin\x12B\n" +
+	"\x0fexpected_policy\x18\xa2\x06 \x01(\v2\x18.rangestore.BucketPolicyR\x0eexpectedPolicyB\x14\n" +
 	"\x12_granted_bucket_id\"\xad\x02\n" +
 	"\fCreateBucket\x12&\n" +
 	"\x0fis_lock_enabled\x18\x01 \x01(\bR\risLockEnabled\x12)\n" +
@@ -2269,7 +2331,11 @@ const file_bucket_proto_rawDesc = "" +
 	"\vBucketState\x12\x17\n" +
 	"\x13BUCKET_STATE_ACTIVE\x10\x00\x12\x17\n" +
 	"\x13BUCKET_STATE_FROZEN\x10\x01\x12\x18\n" +
-	"\x14BUCKET_STATE_DELETED\x10\x02B.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
+	"\x14BUCKET_STATE_DELETED\x10\x02*]\n" +
+	"\fPolicyOrigin\x12\x19\n" +
+	"\x15POLICY_ORIGIN_UNKNOWN\x10\x00\x12\x18\n" +
+	"\x14POLICY_ORIGIN_CLIENT\x10\x01\x12\x18\n" +
+	"\x14POLICY_ORIGIN_IMPORT\x10\x02B.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
 
 var (
 	file_bucket_proto_rawDescOnce sync.Once
@@ -2283,88 +2349,91 @@ func file_bucket_proto_rawDescGZIP() []byte {
 	return file_bucket_proto_rawDescData
 }
 
-var file_bucket_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_bucket_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
 var file_bucket_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_bucket_proto_goTypes = []any{
 	(Versioning)(0),            // 0: rangestore.Versioning
 	(RetentionMode)(0),         // 1: rangestore.RetentionMode
 	(BucketState)(0),           // 2: rangestore.BucketState
-	(*DefaultRetention)(nil),   // 3: rangestore.DefaultRetention
-	(*RetentionPeriod)(nil),    // 4: rangestore.RetentionPeriod
-	(*Attribute)(nil),          // 5: rangestore.Attribute
-	(*AttributeList)(nil),      // 6: rangestore.AttributeList
-	(*LifecycleRule)(nil),      // 7: rangestore.LifecycleRule
-	(*Lifecycle)(nil),          // 8: rangestore.Lifecycle
-	(*BucketConfig)(nil),       // 9: rangestore.BucketConfig
-	(*AccountLimits)(nil),      // 10: rangestore.AccountLimits
-	(*BucketAccess)(nil),       // 11: rangestore.BucketAccess
-	(*FeatureRemoval)(nil),     // 12: rangestore.FeatureRemoval
-	(*BucketPolicy)(nil),       // 13: rangestore.BucketPolicy
-	(*CorsRules)(nil),          // 14: rangestore.CorsRules
-	(*CorsRule)(nil),           // 15: rangestore.CorsRule
-	(*BucketEncryption)(nil),   // 16: rangestore.BucketEncryption
-	(*Quota)(nil),              // 17: rangestore.Quota
-	(*QuotaState)(nil),         // 18: rangestore.QuotaState
-	(*Bucket)(nil),             // 19: rangestore.Bucket
-	(*BucketChange)(nil),       // 20: rangestore.BucketChange
-	(*BucketRequester)(nil),    // 21: rangestore.BucketRequester
-	(*CreateBucket)(nil),       // 22: rangestore.CreateBucket
-	(*SetObjectLock)(nil),      // 23: rangestore.SetObjectLock
-	(*Notifications)(nil),      // 24: rangestore.Notifications
-	(*Link)(nil),               // 25: rangestore.Link
-	(*NotificationChange)(nil), // 26: rangestore.NotificationChange
-	(*LinkChange)(nil),         // 27: rangestore.LinkChange
+	(PolicyOrigin)(0),          // 3: rangestore.PolicyOrigin
+	(*DefaultRetention)(nil),   // 4: rangestore.DefaultRetention
+	(*RetentionPeriod)(nil),    // 5: rangestore.RetentionPeriod
+	(*Attribute)(nil),          // 6: rangestore.Attribute
+	(*AttributeList)(nil),      // 7: rangestore.AttributeList
+	(*LifecycleRule)(nil),      // 8: rangestore.LifecycleRule
+	(*Lifecycle)(nil),          // 9: rangestore.Lifecycle
+	(*BucketConfig)(nil),       // 10: rangestore.BucketConfig
+	(*AccountLimits)(nil),      // 11: rangestore.AccountLimits
+	(*BucketAccess)(nil),       // 12: rangestore.BucketAccess
+	(*FeatureRemoval)(nil),     // 13: rangestore.FeatureRemoval
+	(*BucketPolicy)(nil),       // 14: rangestore.BucketPolicy
+	(*CorsRules)(nil),          // 15: rangestore.CorsRules
+	(*CorsRule)(nil),           // 16: rangestore.CorsRule
+	(*BucketEncryption)(nil),   // 17: rangestore.BucketEncryption
+	(*Quota)(nil),              // 18: rangestore.Quota
+	(*QuotaState)(nil),         // 19: rangestore.QuotaState
+	(*Bucket)(nil),             // 20: rangestore.Bucket
+	(*BucketChange)(nil),       // 21: rangestore.BucketChange
+	(*BucketRequester)(nil),    // 22: rangestore.BucketRequester
+	(*CreateBucket)(nil),       // 23: rangestore.CreateBucket
+	(*SetObjectLock)(nil),      // 24: rangestore.SetObjectLock
+	(*Notifications)(nil),      // 25: rangestore.Notifications
+	(*Link)(nil),               // 26: rangestore.Link
+	(*NotificationChange)(nil), // 27: rangestore.NotificationChange
+	(*LinkChange)(nil),         // 28: rangestore.LinkChange
 }
 var file_bucket_proto_depIdxs = []int32{
 	1,  // 0: rangestore.DefaultRetention.mode:type_name -> rangestore.RetentionMode
-	5,  // 1: rangestore.AttributeList.attributes:type_name -> rangestore.Attribute
-	5,  // 2: rangestore.LifecycleRule.tags:type_name -> rangestore.Attribute
-	7,  // 3: rangestore.Lifecycle.rules:type_name -> rangestore.LifecycleRule
+	6,  // 1: rangestore.AttributeList.attributes:type_name -> rangestore.Attribute
+	6,  // 2: rangestore.LifecycleRule.tags:type_name -> rangestore.Attribute
+	8,  // 3: rangestore.Lifecycle.rules:type_name -> rangestore.LifecycleRule
 	2,  // 4: rangestore.BucketConfig.state:type_name -> rangestore.BucketState
 	0,  // 5: rangestore.BucketConfig.versioning:type_name -> rangestore.Versioning
-	3,  // 6: rangestore.BucketConfig.default_retention:type_name -> rangestore.DefaultRetention
-	8,  // 7: rangestore.BucketConfig.lifecycle:type_name -> rangestore.Lifecycle
-	4,  // 8: rangestore.BucketConfig.max_retention:type_name -> rangestore.RetentionPeriod
-	17, // 9: rangestore.BucketConfig.quota:type_name -> rangestore.Quota
-	16, // 10: rangestore.BucketConfig.encryption:type_name -> rangestore.BucketEncryption
-	24, // 11: rangestore.BucketConfig.notifications:type_name -> rangestore.Notifications
-	25, // 12: rangestore.BucketConfig.link:type_name -> rangestore.Link
-	4,  // 13: rangestore.BucketConfig.min_retention:type_name -> rangestore.RetentionPeriod
-	10, // 14: rangestore.BucketConfig.account_limits:type_name -> rangestore.AccountLimits
-	17, // 15: rangestore.AccountLimits.exceeded_quota:type_name -> rangestore.Quota
-	13, // 16: rangestore.BucketAccess.policy:type_name -> rangestore.BucketPolicy
-	14, // 17: rangestore.BucketAccess.cors:type_name -> rangestore.CorsRules
-	5,  // 18: rangestore.BucketPolicy.user_ids:type_name -> rangestore.Attribute
-	15, // 19: rangestore.CorsRules.rules:type_name -> rangestore.CorsRule
-	17, // 20: rangestore.QuotaState.quota:type_name -> rangestore.Quota
-	9,  // 21: rangestore.Bucket.config:type_name -> rangestore.BucketConfig
-	5,  // 22: rangestore.Bucket.tags:type_name -> rangestore.Attribute
-	11, // 23: rangestore.Bucket.access:type_name -> rangestore.BucketAccess
-	22, // 24: rangestore.BucketChange.create:type_name -> rangestore.CreateBucket
-	0,  // 25: rangestore.BucketChange.set_versioning:type_name -> rangestore.Versioning
-	23, // 26: rangestore.BucketChange.set_object_lock:type_name -> rangestore.SetObjectLock
-	8,  // 27: rangestore.BucketChange.set_lifecycle:type_name -> rangestore.Lifecycle
-	6,  // 28: rangestore.BucketChange.set_tags:type_name -> rangestore.AttributeList
-	4,  // 29: rangestore.BucketChange.set_max_retention:type_name -> rangestore.RetentionPeriod
-	18, // 30: rangestore.BucketChange.set_quota_state:type_name -> rangestore.QuotaState
-	16, // 31: rangestore.BucketChange.set_encryption:type_name -> rangestore.BucketEncryption
-	26, // 32: rangestore.BucketChange.change_notifications:type_name -> rangestore.NotificationChange
-	27, // 33: rangestore.BucketChange.change_link:type_name -> rangestore.LinkChange
-	13, // 34: rangestore.BucketChange.set_policy:type_name -> rangestore.BucketPolicy
-	14, // 35: rangestore.BucketChange.set_cors:type_name -> rangestore.CorsRules
-	4,  // 36: rangestore.BucketChange.set_min_retention:type_name -> rangestore.RetentionPeriod
-	12, // 37: rangestore.BucketChange.set_feature_removal:type_name -> rangestore.FeatureRemoval
-	9,  // 38: rangestore.BucketChange.expected_settings:type_name -> rangestore.BucketConfig
-	5,  // 39: rangestore.CreateBucket.tags:type_name -> rangestore.Attribute
-	25, // 40: rangestore.CreateBucket.link:type_name -> rangestore.Link
-	4,  // 41: rangestore.CreateBucket.max_retention:type_name -> rangestore.RetentionPeriod
-	0,  // 42: rangestore.CreateBucket.versioning:type_name -> rangestore.Versioning
-	3,  // 43: rangestore.SetObjectLock.default_retention:type_name -> rangestore.DefaultRetention
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	4,  // 6: rangestore.BucketConfig.default_retention:type_name -> rangestore.DefaultRetention
+	9,  // 7: rangestore.BucketConfig.lifecycle:type_name -> rangestore.Lifecycle
+	5,  // 8: rangestore.BucketConfig.max_retention:type_name -> rangestore.RetentionPeriod
+	18, // 9: rangestore.BucketConfig.quota:type_name -> rangestore.Quota
+	17, // 10: rangestore.BucketConfig.encryption:type_name -> rangestore.BucketEncryption
+	25, // 11: rangestore.BucketConfig.notifications:type_name -> rangestore.Notifications
+	26, // 12: rangestore.BucketConfig.link:type_name -> rangestore.Link
+	5,  // 13: rangestore.BucketConfig.min_retention:type_name -> rangestore.RetentionPeriod
+	11, // 14: rangestore.BucketConfig.account_limits:type_name -> rangestore.AccountLimits
+	18, // 15: rangestore.AccountLimits.exceeded_quota:type_name -> rangestore.Quota
+	14, // 16: rangestore.BucketAccess.policy:type_name -> rangestore.BucketPolicy
+	15, // 17: rangestore.BucketAccess.cors:type_name -> rangestore.CorsRules
+	3,  // 18: rangestore.BucketAccess.policy_origin:type_name -> rangestore.PolicyOrigin
+	6,  // 19: rangestore.BucketPolicy.user_ids:type_name -> rangestore.Attribute
+	16, // 20: rangestore.CorsRules.rules:type_name -> rangestore.CorsRule
+	18, // 21: rangestore.QuotaState.quota:type_name -> rangestore.Quota
+	10, // 22: rangestore.Bucket.config:type_name -> rangestore.BucketConfig
+	6,  // 23: rangestore.Bucket.tags:type_name -> rangestore.Attribute
+	12, // 24: rangestore.Bucket.access:type_name -> rangestore.BucketAccess
+	23, // 25: rangestore.BucketChange.create:type_name -> rangestore.CreateBucket
+	0,  // 26: rangestore.BucketChange.set_versioning:type_name -> rangestore.Versioning
+	24, // 27: rangestore.BucketChange.set_object_lock:type_name -> rangestore.SetObjectLock
+	9,  // 28: rangestore.BucketChange.set_lifecycle:type_name -> rangestore.Lifecycle
+	7,  // 29: rangestore.BucketChange.set_tags:type_name -> rangestore.AttributeList
+	5,  // 30: rangestore.BucketChange.set_max_retention:type_name -> rangestore.RetentionPeriod
+	19, // 31: rangestore.BucketChange.set_quota_state:type_name -> rangestore.QuotaState
+	17, // 32: rangestore.BucketChange.set_encryption:type_name -> rangestore.BucketEncryption
+	27, // 33: rangestore.BucketChange.change_notifications:type_name -> rangestore.NotificationChange
+	28, // 34: rangestore.BucketChange.change_link:type_name -> rangestore.LinkChange
+	14, // 35: rangestore.BucketChange.set_policy:type_name -> rangestore.BucketPolicy
+	15, // 36: rangestore.BucketChange.set_cors:type_name -> rangestore.CorsRules
+	5,  // 37: rangestore.BucketChange.set_min_retention:type_name -> rangestore.RetentionPeriod
+	13, // 38: rangestore.BucketChange.set_feature_removal:type_name -> rangestore.FeatureRemoval
+	10, // 39: rangestore.BucketChange.expected_settings:type_name -> rangestore.BucketConfig
+	14, // 40: rangestore.BucketRequester.expected_policy:type_name -> rangestore.BucketPolicy
+	6,  // 41: rangestore.CreateBucket.tags:type_name -> rangestore.Attribute
+	26, // 42: rangestore.CreateBucket.link:type_name -> rangestore.Link
+	5,  // 43: rangestore.CreateBucket.max_retention:type_name -> rangestore.RetentionPeriod
+	0,  // 44: rangestore.CreateBucket.versioning:type_name -> rangestore.Versioning
+	4,  // 45: rangestore.SetObjectLock.default_retention:type_name -> rangestore.DefaultRetention
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_bucket_proto_init() }
@@ -2405,7 +2474,7 @@ func file_bucket_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bucket_proto_rawDesc), len(file_bucket_proto_rawDesc)),
-			NumEnums:      3,
+			NumEnums:      4,
 			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,

@@ -233,7 +233,7 @@ func (m *BucketAccess) CloneVT() *BucketAccess {
 	r := new(BucketAccess)
 	r.Policy = m.Policy.CloneVT()
 	r.Cors = m.Cors.CloneVT()
-	r.IsPolicyLocal = m.IsPolicyLocal
+	r.PolicyOrigin = m.PolicyOrigin
 	if rhs := m.RemovedFeatures; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -676,7 +676,8 @@ func (m *BucketRequester) CloneVT() *BucketRequester {
 	r := new(BucketRequester)
 	r.AccessKeyId = m.AccessKeyId
 	r.AccountId = m.AccountId
-	r.KeepsPolicyLocal = m.KeepsPolicyLocal
+	r.KeepsPolicyOrigin = m.KeepsPolicyOrigin
+	r.ExpectedPolicy = m.ExpectedPolicy.CloneVT()
 	if rhs := m.GrantedBucketId; rhs != nil {
 		tmpVal := *rhs
 		r.GrantedBucketId = &tmpVal
@@ -1060,7 +1061,7 @@ func (this *BucketAccess) EqualVT(that *BucketAccess) bool {
 			return false
 		}
 	}
-	if this.IsPolicyLocal != that.IsPolicyLocal {
+	if this.PolicyOrigin != that.PolicyOrigin {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1868,7 +1869,10 @@ func (this *BucketRequester) EqualVT(that *BucketRequester) bool {
 	if this.AccountId != that.AccountId {
 		return false
 	}
-	if this.KeepsPolicyLocal != that.KeepsPolicyLocal {
+	if this.KeepsPolicyOrigin != that.KeepsPolicyOrigin {
+		return false
+	}
+	if !this.ExpectedPolicy.EqualVT(that.ExpectedPolicy) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2592,13 +2596,8 @@ func (m *BucketAccess) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.IsPolicyLocal {
-		i--
-		if m.IsPolicyLocal {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if m.PolicyOrigin != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PolicyOrigin))
 		i--
 		dAtA[i] = 0x32
 		i--
@@ -3642,9 +3641,21 @@ func (m *BucketRequester) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.KeepsPolicyLocal {
+	if m.ExpectedPolicy != nil {
+		size, err := m.ExpectedPolicy.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
-		if m.KeepsPolicyLocal {
+		dAtA[i] = 0x32
+		i--
+		dAtA[i] = 0x92
+	}
+	if m.KeepsPolicyOrigin {
+		i--
+		if m.KeepsPolicyOrigin {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -4075,8 +4086,8 @@ func (m *BucketAccess) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.IsPolicyLocal {
-		n += 3
+	if m.PolicyOrigin != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PolicyOrigin))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4556,8 +4567,12 @@ func (m *BucketRequester) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.KeepsPolicyLocal {
+	if m.KeepsPolicyOrigin {
 		n += 3
+	}
+	if m.ExpectedPolicy != nil {
+		l = m.ExpectedPolicy.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6259,9 +6274,9 @@ func (m *BucketAccess) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 800:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsPolicyLocal", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field PolicyOrigin", wireType)
 			}
-			var v int
+			m.PolicyOrigin = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -6271,12 +6286,11 @@ func (m *BucketAccess) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.PolicyOrigin |= PolicyOrigin(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.IsPolicyLocal = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8591,7 +8605,7 @@ func (m *BucketRequester) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 801:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field KeepsPolicyLocal", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsPolicyOrigin", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -8608,7 +8622,43 @@ func (m *BucketRequester) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.KeepsPolicyLocal = bool(v != 0)
+			m.KeepsPolicyOrigin = bool(v != 0)
+		case 802:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpectedPolicy", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ExpectedPolicy == nil {
+				m.ExpectedPolicy = &BucketPolicy{}
+			}
+			if err := m.ExpectedPolicy.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -87,12 +87,13 @@ func (x *KeyExport) GetAccounts() []*AccountRecords {
 }
 
 type ExportedBucket struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	LinkId        uint64                 `protobuf:"fixed64,2,opt,name=link_id,json=linkId,proto3" json:"link_id,omitempty"`
-	AccountId     string                 `protobuf:"bytes,3,opt,name=account_id,json=accountId,proto3" json:"account_id,omitempty"`
-	Access        *BucketAccess          `protobuf:"bytes,4,opt,name=access,proto3" json:"access,omitempty"`
-	MinRetention  *RetentionPeriod       `protobuf:"bytes,5,opt,name=min_retention,json=minRetention,proto3" json:"min_retention,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// 0 for a bucket of an exported account whose link has ended, because the users still reach its copy.
+	LinkId        uint64           `protobuf:"fixed64,2,opt,name=link_id,json=linkId,proto3" json:"link_id,omitempty"`
+	AccountId     string           `protobuf:"bytes,3,opt,name=account_id,json=accountId,proto3" json:"account_id,omitempty"`
+	Access        *BucketAccess    `protobuf:"bytes,4,opt,name=access,proto3" json:"access,omitempty"`
+	MinRetention  *RetentionPeriod `protobuf:"bytes,5,opt,name=min_retention,json=minRetention,proto3" json:"min_retention,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

@@ -79,7 +79,8 @@ func (t *transaction) replaceRootKey(key *pb.AccessKey) error {
 	if t.getRecord(makeRecordKey(kindAccessKey, key.Id), stored); stored.IsDisabled {
 		return object.NewError(object.Conflict, "access key %s is disabled, so it cannot become the root key", key.Id)
 	}
-	stored.Grants = key.Grants
+	// A later import must not replace or disable the root key.
+	stored.Grants, stored.ExpiresAtUs, stored.ImportedFrom = key.Grants, key.ExpiresAtUs, ""
 	if err := t.putAccessKey(stored); err != nil {
 		return err
 	}

@@ -58,10 +58,14 @@ func applyAccessChange(target *pb.Bucket, request *pb.BucketChange) error {
 
 // recordPolicyOrigin lets a later import tell a client's policy from its own.
 func (t *transaction) recordPolicyOrigin(target *pb.Bucket, request *pb.BeginBucketChange) {
-	if request.Change.GetSetPolicy() != nil && t.state.ClusterVersion >= clusterversion.Version6 {
-		access := cmp.Or(target.Access, &pb.BucketAccess{})
-		access.IsPolicyLocal = request.Requester.GetAccessKeyId() != "" || request.Requester.GetKeepsPolicyLocal()
-		target.Access = omitEmpty(access)
+	setsPolicy := request.Change.GetSetPolicy() != nil && !request.Requester.GetKeepsPolicyOrigin()
+	if t.state.ClusterVersion < clusterversion.Version6 || !setsPolicy && !object.HasPeer(request.Change.GetCreate().GetLink()) {
+		return
+	}
+	target.Access = cmp.Or(target.Access, &pb.BucketAccess{})
+	target.Access.PolicyOrigin = pb.PolicyOrigin_POLICY_ORIGIN_IMPORT
+	if setsPolicy && request.Requester.GetAccessKeyId() != "" {
+		target.Access.PolicyOrigin = pb.PolicyOrigin_POLICY_ORIGIN_CLIENT
 	}
 }
 

@@ -203,6 +203,9 @@ func (t *transaction) makeTarget(published *pb.Bucket, request *pb.BeginBucketCh
 		(expected.Versioning != published.Config.Versioning || !expected.DefaultRetention.EqualVT(published.Config.DefaultRetention)) {
 		return nil, object.NewError(object.Conflict, "the versioning or the default retention of bucket %q has changed meanwhile", name)
 	}
+	if expected := request.Requester.GetExpectedPolicy(); expected != nil && !omitEmpty(expected).EqualVT(published.Access.GetPolicy()) {
+		return nil, object.NewError(object.Conflict, "the policy of bucket %q has changed meanwhile", name)
+	}
 	target := published.CloneVT()
 	switch change := request.Change.Change.(type) {
 	case *pb.BucketChange_Delete:

@@ -25,19 +25,28 @@ func ReadKeyExport(view statemachine.View, peer string) (*pb.KeyExport, error) {
 		if !object.IsLinked(link) || link.Peer != peer {
 			continue
 		}
-		access, err := ReadBucketAccess(view, bucket.Name)
-		if id := bucket.AccountId; err == nil && id != "" && accounts[id] == nil {
-			accounts[id], err = ReadWholeAccount(view, id)
+		linked[bucket.Name] = bucket
+		if id := bucket.AccountId; id != "" && accounts[id] == nil {
+			records, err := ReadWholeAccount(view, id)
+			if accounts[id] = records; err != nil {
+				return nil, err
+			}
 		}
+	}
+	for _, bucket := range buckets {
+		// The users of an account also reach the copy that an ended link has left at the peer.
+		if linked[bucket.Name] == nil && (accounts[bucket.AccountId] == nil || bucket.Config.GetLink().GetPeer() != peer) {
+			continue
+		}
+		access, err := ReadBucketAccess(view, bucket.Name)
 		if err != nil {
 			return nil, err
 		}
 		if access != nil {
-			access.IsPolicyLocal = false
+			access.PolicyOrigin = pb.PolicyOrigin_POLICY_ORIGIN_UNKNOWN
 		}
-		linked[bucket.Name], export.Buckets = bucket, append(export.Buckets, &pb.ExportedBucket{
-			Name: bucket.Name, LinkId: link.Id, AccountId: bucket.AccountId, Access: access, MinRetention: bucket.Config.MinRetention,
-		})
+		export.Buckets = append(export.Buckets, &pb.ExportedBucket{Name: bucket.Name, LinkId: linked[bucket.Name].GetConfig().GetLink().GetId(),
+			AccountId: bucket.AccountId, Access: access, MinRetention: bucket.Config.MinRetention})
 	}
 	for _, key := range accessKeys {
 		stored := key.CloneVT()
@@ -67,6 +76,12 @@ func ListOmittedAccounts(export *pb.KeyExport) []string {
 		delete(ids, records.Account.GetId())
 	}
 	return slices.Sorted(maps.Keys(ids))
+}
+
+// IsAccessKeyDeleted reports whether a key with this ID has been deleted, so that none can have it again.
+func IsAccessKeyDeleted(view statemachine.View, id string) (bool, error) {
+	record, err := readRecord[pb.Empty](view, makeRecordKey(kindDeletedAccessKey, id))
+	return record != nil, err
 }
 
 // ReadBucketAccess returns the policy and the CORS rules of a bucket, or nil.

@@ -28,3 +28,4 @@ Neither order is safe. With the keys first, a new user lacks its `Deny`. With th
 | Suspend, wait for the gateways, set the policies, replace the account | Chosen. It needs no new command, and a failure leaves the account refused. The account is unavailable meanwhile, so this happens only if both it and a policy change |
 
 At a primary, the file is not the only author of a policy, and no common ancestor is stored. The import keeps the bucket's own `Deny` statements there: a surplus one is visible and can be removed, and a lost one is neither.
+From cluster version 6 a bucket records whether a client or an import has set its policy. An older policy has an unknown origin, which is not the same as an imported one.

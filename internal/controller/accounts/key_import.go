@@ -62,6 +62,7 @@ func (m *Manager) ImportKeys(ctx context.Context, export *pb.KeyExport) (*pb.Key
 		return nil, object.NewError(object.NotFound, "no bucket of the file is linked here; run `rangestore site replicate` first, or export the keys again")
 	}
 	i.prepareKeys()
+	i.findRevokedOwnKeys()
 	if err := i.prepareAccounts(); err != nil {
 		return nil, err
 	}
@@ -87,10 +88,10 @@ func (i *keyImport) readLocalState(view statemachine.View) error {
 		isLinked := object.IsLinked(link) && link.Id == exported.LinkId && link.Peer == cmp.Or(i.peer, link.Peer)
 		if isLinked {
 			i.peer = link.Peer
-		} else {
+		} else if exported.LinkId != 0 {
 			i.addOmission("no bucket here has the link of bucket %.64q", exported.Name)
 		}
-		// The users of an account also reach a bucket whose link has ended here.
+		// The users of an account also reach a bucket whose link has ended, here or at the peer.
 		if isLinked || exported.AccountId != "" && exported.AccountId == bucket.GetAccountId() {
 			i.buckets[bucket.Name] = &bucketImport{local: bucket, exported: exported, isLinked: isLinked}
 			bucket.Access, err = systemstate.ReadBucketAccess(view, bucket.Name)
@@ -107,7 +108,46 @@ func (i *keyImport) readLocalState(view statemachine.View) error {
 	for _, account := range accounts {
 		i.storedAccounts[account.Id] = account
 	}
-	return errors.Join(keysErr, accountsErr)
+	errs := []error{keysErr, accountsErr, i.omitDeletedKeys(view, &i.export.Keys)}
+	for _, records := range i.export.Accounts {
+		errs = append(errs, i.omitDeletedKeys(view, &records.Keys))
+	}
+	return errors.Join(errs...)
+}
+
+// omitDeletedKeys removes what apply would omit, and what would otherwise count as a change in every import.
+func (i *keyImport) omitDeletedKeys(view statemachine.View, accessKeys *[]*pb.AccessKey) (err error) {
+	*accessKeys = slices.DeleteFunc(*accessKeys, func(key *pb.AccessKey) (isDeleted bool) {
+		if err == nil && i.storedKeys[key.Id] == nil {
+			if isDeleted, err = systemstate.IsAccessKeyDeleted(view, key.Id); isDeleted {
+				i.addOmission("access key %s was deleted here", key.Id)
+			}
+		}
+		return isDeleted
+	})
+	return err
+}
+
+// findRevokedOwnKeys marks the buckets on which a key that the import leaves alone has a grant that the file does not give it.
+func (i *keyImport) findRevokedOwnKeys() {
+	exportedKeys := map[string]*pb.AccessKey{}
+	for _, key := range i.export.Keys {
+		exportedKeys[key.Id] = key
+	}
+	for id, stored := range i.storedKeys {
+		if stored.ImportedFrom == i.peer || stored.IsDisabled {
+			continue
+		}
+		exported := exportedKeys[id]
+		for _, grant := range stored.Grants {
+			isGranted := slices.ContainsFunc(exported.GetGrants(), func(other *pb.Grant) bool {
+				return other.Bucket == grant.Bucket && other.Prefix == grant.Prefix && slices.Equal(other.Actions, grant.Actions)
+			})
+			if bucket := i.buckets[grant.Bucket]; bucket != nil && (!isGranted || exported.IsDisabled || exported.ExpiresAtUs != stored.ExpiresAtUs) {
+				bucket.hasRevokedOwnKey = true
+			}
+		}
+	}
 }
 
 // prepareKeys seals the keys without an account, binds their grants to the linked buckets, and removes those that reach none.
@@ -192,7 +232,7 @@ func (i *keyImport) runSteps(ctx context.Context) error {
 			otherBuckets = append(otherBuckets, bucket)
 		}
 	}
-	if slices.ContainsFunc(buckets, func(bucket *bucketImport) bool { return len(bucket.restrictions) > 0 }) {
+	if slices.ContainsFunc(buckets, (*bucketImport).hasPendingRestrictions) {
 		if err := i.waitForGateways(ctx, i.options.Keys.WaitForConfigExpiry); err != nil {
 			return err
 		}

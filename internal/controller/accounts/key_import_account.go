@@ -30,6 +30,11 @@ type accountImport struct {
 
 func (a *accountImport) getID() string { return a.records.Account.Id }
 
+// hasUser is false for a nil account.
+func (a *accountImport) hasUser(id []byte) bool {
+	return a != nil && slices.ContainsFunc(a.records.Users, func(user *pb.User) bool { return user.Id == string(id) })
+}
+
 // prepareAccounts selects the accounts that own a linked bucket, and omits those that cannot be imported.
 func (i *keyImport) prepareAccounts() error {
 	bucketsByID, keyCounts := map[string][]*bucketImport{}, map[string]int{}
@@ -81,6 +86,14 @@ func (i *keyImport) sealAccount(records *pb.AccountRecords) (err error) {
 	// An absent setting would keep the suspension of an earlier step.
 	account.Settings = cmp.Or(account.Settings, &pb.AccountSettings{})
 	account.Settings.IsSuspended = new(account.Settings.GetIsSuspended())
+	records.Keys = slices.DeleteFunc(records.Keys, func(key *pb.AccessKey) bool {
+		stored := i.storedKeys[key.Id]
+		hasOtherOwner := stored != nil && stored.AccountId != account.Id
+		if hasOtherOwner {
+			i.addOmission("access key %s exists here, and was not imported from this peer", key.Id)
+		}
+		return hasOtherOwner
+	})
 	for index, key := range records.Keys {
 		key.AccountId = account.Id
 		if stored := i.storedKeys[key.Id]; stored.GetAccountId() == account.Id && stored.ImportedFrom != i.peer &&
@@ -99,7 +112,7 @@ func (i *keyImport) sealAccount(records *pb.AccountRecords) (err error) {
 func (i *keyImport) equalsStoredAccount(records *pb.AccountRecords) (bool, error) {
 	id := records.Account.Id
 	if !records.Account.Settings.EqualVT(i.storedAccounts[id].GetSettings()) ||
-		slices.ContainsFunc(records.Keys, func(key *pb.AccessKey) bool { return i.changesKey(key) || i.storedKeys[key.Id].AccountId != id }) {
+		slices.ContainsFunc(records.Keys, i.changesKey) {
 		return false, nil
 	}
 	var stored *pb.AccountRecords
