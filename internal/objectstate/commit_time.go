@@ -115,15 +115,13 @@ type cutoff struct {
 	*pb.TimePosition
 	// includesUncertain puts a change that may be on either side before that time.
 	includesUncertain bool
-	// timeUs is compared with the times of a peer, which belong to none of this cluster's periods.
-	timeUs int64
 	// link is nil unless the bucket has had a promotion.
 	link *pb.Link
 }
 
 // makeCutoffs returns the cutoffs of the changes that certainly, and that possibly, precede the time of request.
 func (r *reader) makeCutoffs(request *pb.PlanRollback, link *pb.Link) [2]cutoff {
-	certain := cutoff{TimePosition: request.FirstPosition, timeUs: request.TimeUs}
+	certain := cutoff{TimePosition: request.FirstPosition}
 	if link.GetEpoch() > 0 {
 		certain.link = link
 	}
@@ -133,7 +131,7 @@ func (r *reader) makeCutoffs(request *pb.PlanRollback, link *pb.Link) [2]cutoff 
 	if request.LastPosition == nil || request.AcceptsUncertainTime {
 		return [2]cutoff{certain, certain}
 	}
-	return [2]cutoff{certain, {request.LastPosition, true, certain.timeUs, certain.link}}
+	return [2]cutoff{certain, {request.LastPosition, true, certain.link}}
 }
 
 func (c cutoff) includesCommit(commit commitTime) bool {
@@ -168,8 +166,9 @@ func (c cutoff) includesChange(commit commitTime, date, uptime int64) bool {
 }
 
 // includesSourceTime reports whether a peer has made a change before the cutoff. sourceTime is 0 for any other change.
+// It has been converted to the clocks of this cluster, but belongs to none of its periods.
 func (c cutoff) includesSourceTime(sourceTime int64) bool {
-	return sourceTime != 0 && (sourceTime <= c.timeUs || c.includesUncertain && sourceTime <= c.timeUs+sourceTimeUncertainty.Microseconds())
+	return sourceTime != 0 && (sourceTime <= c.WallUs || c.includesUncertain && sourceTime <= c.WallUs+sourceTimeUncertainty.Microseconds())
 }
 
 // includesSourceCreation is includesSourceTime for a version. If that has arrived below cluster version 6, only its date

@@ -331,3 +331,20 @@ func TestKnownIssueLostWinnerChangesTheCurrentETagAtOneSite(t *testing.T) {
 	knownissue.RequireSymptom(t, !change.Version.Etag.EqualVT(l.secondary.getObject(lockedKey, nil).Version.Etag),
 		"a lost conditional write changes the ETag of a current version at one site")
 }
+
+// The clocks of the primary were behind at the commit, and were corrected before the secondary read the change.
+func TestKnownIssueRollbackMissesAStepOfTheFormerPrimary(t *testing.T) {
+	l := newTestLink(t)
+	first := l.primary.putVersion("manifest", nil)
+	require.NoError(t, l.pullChanges())
+	rollbackTime := l.advanceTime()
+	l.primary.putVersion("manifest", nil)
+	changes := l.primary.collectChanges()
+	require.Len(t, changes, 1)
+	changes[0].TimeUs = first.LastModifiedUs + second
+	require.NoError(t, l.pullChanges(changes...))
+	l.promoteSecondary()
+	plan := l.secondary.planRollback(rollbackTime)
+	knownissue.RequireSymptom(t, len(plan.Actions)+len(plan.UncertainKeys) == 0,
+		"a rollback at a former secondary keeps a later write that the primary has dated too early")
+}

@@ -30,3 +30,17 @@ func addPresentLeads(cuts []*pb.FeedCut, sentAtUs, sourceWallUs, receivedAtUs in
 		}
 	}
 }
+
+// convertChangeTimes gives changes their times on the clocks of the secondary, with which a rollback there compares them.
+// The other parameters are those of addPresentLeads. Only the lead that the duration of the request cannot explain counts.
+func convertChangeTimes(changes []*pb.Change, sentAtUs, sourceWallUs, receivedAtUs int64) {
+	lead := min(max(0, sourceWallUs-receivedAtUs), sourceWallUs-sentAtUs)
+	if sourceWallUs == 0 || max(lead, -lead) <= maxIgnoredClockLead.Microseconds() {
+		return
+	}
+	for _, change := range changes {
+		if change.TimeUs != 0 {
+			change.TimeUs -= lead
+		}
+	}
+}

@@ -30,3 +30,21 @@ func TestConfirmedTimeIsNotAheadWithTheClocksOfTheSource(t *testing.T) {
 		require.Equal(t, test.expectedTime*second, object.GetConfirmedTime(cuts[0]), name)
 	}
 }
+
+func TestChangeTimesAreOnTheClocksOfTheSecondary(t *testing.T) {
+	t.Parallel()
+	// The request is sent at 5000 s. The change was committed at 1000 s on the clocks of the source.
+	const second = int64(1_000_000)
+	for name, test := range map[string]struct{ sourceWall, receivedAt, expectedTime int64 }{
+		"correct clocks":            {5000, 5000, 1000},
+		"a slow request":            {5010, 5020, 1000},
+		"clocks ahead":              {5040, 5000, 960},
+		"clocks behind":             {4960, 5005, 1040},
+		"a source without its time": {0, 5000, 1000},
+	} {
+		changes := []*pb.Change{{TimeUs: 1000 * second}, {}}
+		convertChangeTimes(changes, 5000*second, test.sourceWall*second, test.receivedAt*second)
+		require.Equal(t, test.expectedTime*second, changes[0].TimeUs, name)
+		require.Zero(t, changes[1].TimeUs, name)
+	}
+}

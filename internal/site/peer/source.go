@@ -44,7 +44,9 @@ func (s Source) ReadChanges(ctx context.Context, position *pb.FeedPosition, wait
 	request := &pb.PeerRequest{Operation: &pb.PeerRequest_ReadChanges{ReadChanges: &pb.ReadChanges{Position: position, Waits: waits}}}
 	sentAtUs := s.GetWall()
 	response, err := s.callPeer(ctx, request, func(response *pb.PeerResponse) bool { return response.ChangePage != nil })
-	addPresentLeads(response.GetChangePage().GetCuts(), sentAtUs, response.GetTimeUs(), s.GetWall())
+	receivedAtUs := s.GetWall()
+	addPresentLeads(response.GetChangePage().GetCuts(), sentAtUs, response.GetTimeUs(), receivedAtUs)
+	convertChangeTimes(response.GetChangePage().GetChanges(), sentAtUs, response.GetTimeUs(), receivedAtUs)
 	return response.GetChangePage(), err
 }
 
