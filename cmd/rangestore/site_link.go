@@ -43,8 +43,20 @@ func (f *linkFlags) selectBuckets(ctx context.Context, isQualified func(*pb.Buck
 		return client, []string{f.Bucket}, err
 	}
 	buckets, err := admin.ListBuckets(ctx, client.Metadata)
+	var links []*pb.LinkStatus
+	if err == nil && f.changesRoles && slices.ContainsFunc(buckets, func(bucket *pb.Bucket) bool { return object.HasPeer(bucket.Config.Link) }) {
+		links, err = client.ListLinks(ctx, "")
+	}
+	// Only the status shows a fence that waits for an unavailable range.
+	fencedLinks := map[uint64]*pb.Link{}
+	for _, status := range links {
+		if object.IsFenced(status.Link) {
+			fencedLinks[status.BucketId] = status.Link
+		}
+	}
 	var names []string
 	for _, bucket := range buckets {
+		bucket.Config.Link = cmp.Or(fencedLinks[bucket.Id], bucket.Config.Link)
 		if isQualified(bucket.Config) && !object.HasActiveImport(bucket.Config.Link) {
 			names = append(names, bucket.Name)
 		}

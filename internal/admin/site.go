@@ -137,17 +137,24 @@ func (c *Client) WaitForSecondary(ctx context.Context, bucket string, timeout ti
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	feed := feedclient.Client{Query: c.Metadata.Query}
 	var cut *pb.FeedCut
 	for ; ctx.Err() == nil; _ = clock.WaitForDuration(ctx, linkPollInterval) {
 		if cut == nil {
-			_, cut, _ = feedclient.Client{Query: c.Metadata.Query}.WaitForCut(ctx, status.BucketId)
+			_, cut, _ = feed.WaitForCut(ctx, status.BucketId)
 		}
 		if links, err = c.ListLinks(ctx, bucket); err != nil {
 			continue
 		}
 		status = links[0]
 		if pull := status.Pull; cut != nil && pull.IsComplete && pull.CutEpoch == link.Epoch && pull.Cut.GetRound() >= cut.Round {
-			return nil
+			if object.CoversCut(pull.Cut, cut) {
+				return nil
+			}
+			// The time may have stepped back since the cut.
+			if _, later, err := feed.WaitForCut(ctx, status.BucketId); err == nil {
+				cut = later
+			}
 		}
 	}
 	state, reason := getLinkState(status)

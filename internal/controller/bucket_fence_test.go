@@ -69,3 +69,45 @@ func TestFenceReachesEveryAvailableRange(t *testing.T) {
 		})
 	}
 }
+
+func TestPartlyFencedBucketIsNotPromoted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t)
+		bucket := c.createBucket(2)
+		require.NoError(t, c.enableVersioning())
+		changeLink := func(expected, link *pb.Link) error {
+			change := &pb.LinkChange{BucketId: bucket.Id, Expected: expected, Link: link}
+			_, err := c.changeBucket(&pb.BucketChange{Change: &pb.BucketChange_ChangeLink{ChangeLink: change}})
+			return err
+		}
+		sendRequest := func(request *pb.SiteRequest) (*pb.SiteResponse, error) {
+			request.Bucket = bucket.Name
+			response, err := c.sendControlRequest(c.ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_Site{Site: request}})
+			return response.GetSite(), err
+		}
+		primary := &pb.Link{Id: 1, Peer: "b", Role: pb.LinkRole_LINK_ROLE_PRIMARY}
+		require.NoError(t, changeLink(nil, primary))
+		var isAvailable atomic.Bool
+		c.setInterceptor(func(key keys.RangeKey, _ *pb.BucketConfig) error {
+			if isAvailable.Load() || bytes.Compare(key, makeTestKey(bucket, 1)) >= 0 {
+				return nil
+			}
+			return object.NewError(object.ServiceUnavailable, "the range has no leader")
+		})
+		go func() {
+			_ = changeLink(primary, &pb.Link{Id: 1, Peer: "b", Role: pb.LinkRole_LINK_ROLE_FENCED, PeerEpoch: 1})
+		}()
+		time.Sleep(time.Second)
+		// The next controller has not heard from the peer.
+		c.setLeader(1)
+		time.Sleep(20 * time.Second)
+
+		response, err := sendRequest(&pb.SiteRequest{Operation: &pb.SiteRequest_GetStatus{GetStatus: &pb.Empty{}}})
+		require.NoError(t, err)
+		require.True(t, object.IsFenced(response.Links[0].Link))
+		_, err = sendRequest(&pb.SiteRequest{Operation: &pb.SiteRequest_Promote{Promote: &pb.Promote{IsForced: true, TimeoutUs: 1e6}}})
+		require.ErrorIs(t, err, object.OperationAborted)
+		isAvailable.Store(true)
+		time.Sleep(time.Minute)
+	})
+}

@@ -93,7 +93,7 @@ func evaluateReplication(status *pb.LinkStatus, result *ObjectResult, sample *pb
 		return ReplicationFailed
 	}
 	cut := pull.Cut
-	if !pull.IsComplete || pull.CutEpoch != version.Epoch || status.Link.Epoch != version.Epoch || cut.GetResolvedTimeUs() < version.CommitTimeUs {
+	if !pull.IsComplete || pull.MayLackSkips || pull.CutEpoch != version.Epoch || status.Link.Epoch != version.Epoch || cut.GetResolvedTimeUs() < version.CommitTimeUs {
 		return ReplicationPending
 	}
 	// After a step back, a version can follow a cut with a later wall time.

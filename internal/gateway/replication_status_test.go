@@ -49,3 +49,13 @@ func TestReportOfASecondaryExpires(t *testing.T) {
 		require.Nil(t, progress.getValidStatus())
 	})
 }
+
+func TestNoVersionIsCompletedOnceASkipMayBeForgotten(t *testing.T) {
+	t.Parallel()
+	pull := &pb.PullStatus{IsComplete: true, Cut: &pb.FeedCut{ResolvedTimeUs: 2, ResolvedUptimeUs: 2}}
+	status := &pb.LinkStatus{BucketId: 1, Link: &pb.Link{}, Pull: pull}
+	result := &ObjectResult{Primary: &pb.PrimaryState{CommitTimeUs: 1, CommitUptimeUs: 1}, key: keys.MakeObjectKey(1, "key")}
+	require.Equal(t, ReplicationCompleted, evaluateReplication(status, result, nil))
+	pull.MayLackSkips = true
+	require.Equal(t, ReplicationPending, evaluateReplication(status, result, nil))
+}

@@ -52,3 +52,9 @@ func NeedsFeedRound(command *pb.Command) bool {
 func FormatChangeTime(microseconds int64) string {
 	return time.UnixMicro(microseconds).UTC().Format("2006-01-02T15:04:05.000Z")
 }
+
+// CoversCut reports whether reported, which may be nil, has every change that precedes required. The rounds alone do not prove
+// that, because a site that is restored from older disks issues them again.
+func CoversCut(reported, required *pb.FeedCut) bool {
+	return reported.GetRound() >= required.Round && reported.GetResolvedTimeUs() >= required.ResolvedTimeUs
+}

@@ -2,6 +2,7 @@ package objectstate
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/binary"
 	"iter"
 
@@ -14,7 +15,8 @@ import (
 )
 
 // The control record and the segments of a feed are under the bucket's first key. Rounds and segment numbers come from the
-// range's sequence, so a range that has lost commands repeats none of them.
+// range's sequence, so a range that has lost commands repeats none of them. A whole site that is restored from older disks does;
+// see checkPredecessor.
 
 // Field numbers of Command.feed and Query.feed, of FeedSegment.changes and of Change.version.
 const (
@@ -248,7 +250,11 @@ func (r *reader) readSegments(result *pb.FeedResult, controlKey keys.RangeKey, r
 	if start.GetFeedId() != control.FeedId || start.SegmentNumber < control.FirstNumber || start.SegmentNumber > control.NextNumber {
 		return
 	}
-	next, scannedSize, maxCount := &pb.FeedPosition{FeedId: control.FeedId}, 0, min(int(request.MaxCount), maxChangePageCount)
+	predecessor, isValid := r.checkPredecessor(controlKey, control, start)
+	if !isValid {
+		return
+	}
+	next, scannedSize, maxCount := &pb.FeedPosition{FeedId: control.FeedId, Predecessor: predecessor}, 0, min(int(request.MaxCount), maxChangePageCount)
 	result.NextPosition = next
 	for recordKey, value := range r.scanRecords(getSegmentBounds(controlKey, start.SegmentNumber)) {
 		next.SegmentNumber, next.Offset = parseSegmentNumber(recordKey), 0
@@ -267,6 +273,9 @@ func (r *reader) readSegments(result *pb.FeedResult, controlKey keys.RangeKey, r
 				}
 				result.Changes = append(result.Changes, change)
 			}
+			if next.Predecessor.GetSegmentNumber() != next.SegmentNumber {
+				next.Predecessor = &pb.FeedPredecessor{SegmentNumber: next.SegmentNumber, Digest: digestSegment(value)}
+			}
 		}
 		if segment.Cut != nil {
 			segment.Cut.ChangeCount = uint32(len(result.Changes))
@@ -276,6 +285,45 @@ func (r *reader) readSegments(result *pb.FeedResult, controlKey keys.RangeKey, r
 	if next.SegmentNumber, next.Offset = control.NextNumber, 0; scannedSize == 0 && control.LastCut != nil {
 		result.Cuts = []*pb.FeedCut{control.LastCut}
 	}
+}
+
+// digestSegment covers the uptime of a segment's record, and the start of its first change.
+func digestSegment(value []byte) uint64 {
+	const maxDigestedSize = 2 << 10
+	digest := sha256.Sum256(value[:min(len(value), maxDigestedSize)])
+	return binary.BigEndian.Uint64(digest[:])
+}
+
+// checkPredecessor reports whether the changes before position are those that its reader has passed. It returns the predecessor
+// of position, or nil if that is unknown.
+func (r *reader) checkPredecessor(controlKey keys.RangeKey, control *pb.FeedControl, position *pb.FeedPosition) (_ *pb.FeedPredecessor, isValid bool) {
+	predecessor := position.Predecessor
+	if predecessor == nil {
+		if control.LastChangeNumber >= position.SegmentNumber {
+			return nil, true
+		}
+		predecessor = &pb.FeedPredecessor{SegmentNumber: control.LastChangeNumber}
+	}
+	number := predecessor.SegmentNumber
+	if number >= control.FirstNumber {
+		value, _ := r.getRecord(keys.ColumnFeed, controlKey, makeSegmentSuffix(number))
+		digest := digestSegment(value)
+		if !hasAnyField(value, segmentChangesField) || predecessor.Digest != 0 && predecessor.Digest != digest {
+			return nil, false
+		}
+		predecessor = &pb.FeedPredecessor{SegmentNumber: number, Digest: digest}
+	}
+	// A poll of an idle feed does not pay for this.
+	if number < control.LastChangeNumber && number < position.SegmentNumber {
+		lower, _ := getSegmentBounds(controlKey, max(number+1, control.FirstNumber))
+		upper, _ := getSegmentBounds(controlKey, position.SegmentNumber)
+		for _, value := range r.scanRecords(lower, upper) {
+			if hasAnyField(value, segmentChangesField) {
+				return nil, false
+			}
+		}
+	}
+	return predecessor, true
 }
 
 // concernsPrefix reports whether an encoded change is of a key with prefix, or is a gap that includes such a key.

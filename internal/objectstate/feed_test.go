@@ -197,6 +197,37 @@ func TestRangeThatMayHaveLostCommandsAddsAGap(t *testing.T) {
 	}
 }
 
+func TestPositionOfALostHistoryIsInvalid(t *testing.T) {
+	t.Parallel()
+	// Each letter of rounds is the key of a round's only change, and a dot is a round without one.
+	makeFeed := func(rounds string) (feedStore, *pb.FeedPosition) {
+		config := &pb.BucketConfig{Generation: 1, Versioning: pb.Versioning_VERSIONING_ENABLED, FeedId: testFeedID}
+		s := feedStore{configureBucket(t, objectstatetest.NewStore(t), config), t}
+		start := s.appendRound(0, object.GetFeedLimits(nil))
+		for _, key := range []byte(rounds) {
+			var changes []*pb.Change
+			if key != '.' {
+				changes = append(changes, &pb.Change{Key: []byte{key}, Version: &pb.Version{}})
+			}
+			s.appendRound(0, object.GetFeedLimits(nil), changes...)
+		}
+		result, _ := s.readSegments(start, "other prefix")
+		return s, result.NextPosition
+	}
+	for _, test := range []struct {
+		readRounds, presentRounds string
+		isValid                   bool
+	}{
+		{"ab", "ab", true}, {"ab..", "ab...c", true}, {"..", "...a", true}, {"a..", "a..b", true},
+		{"ab", "acd", false}, {"ab", "a..c", false}, {"a..", "a.bc", false}, {"..", "abc", false},
+	} {
+		_, position := makeFeed(test.readRounds)
+		present, _ := makeFeed(test.presentRounds)
+		result, _ := present.readSegments(position, "")
+		require.Equal(t, test.isValid, result.NextPosition != nil, "%+v", test)
+	}
+}
+
 func TestFeedThatReconciliationEnablesBeginsWithAGap(t *testing.T) {
 	s := newFeedStore(t, 0)
 	applySuccessfully(t, s.Store, "", &pb.Command{Operation: &pb.Command_MarkRecovered{MarkRecovered: &pb.MarkRecovered{Epoch: firstEpoch}}})

@@ -12,7 +12,8 @@ import (
 
 // The inbox of a secondary is a queue of pages after its control record, at the bucket's first key.
 
-const maxSkippedVersionCount = 1000
+// MaxSkippedVersionCount bounds LinkControl.SkippedVersions.
+const MaxSkippedVersionCount = 1000
 
 func makePageSuffix(number uint64) []byte { return binary.BigEndian.AppendUint64(nil, number) }
 
@@ -121,6 +122,6 @@ func (t *transaction) finishPages(control *pb.LinkControl) {
 // skipVersion forgets the oldest entry of a full list. Only a scan meets that version again, and then blocks on it once more.
 func skipVersion(control *pb.LinkControl, skipped *pb.VersionKey) {
 	if !slices.ContainsFunc(control.SkippedVersions, skipped.EqualVT) {
-		control.SkippedVersions = append(control.SkippedVersions[len(control.SkippedVersions)/maxSkippedVersionCount:], skipped)
+		control.SkippedVersions = append(control.SkippedVersions[len(control.SkippedVersions)/MaxSkippedVersionCount:], skipped)
 	}
 }

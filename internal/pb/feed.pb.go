@@ -31,7 +31,9 @@ type FeedPosition struct {
 	FeedId        uint64 `protobuf:"fixed64,1,opt,name=feed_id,json=feedId,proto3" json:"feed_id,omitempty"`
 	SegmentNumber uint64 `protobuf:"varint,2,opt,name=segment_number,json=segmentNumber,proto3" json:"segment_number,omitempty"`
 	// The index of the change in its segment.
-	Offset        uint32 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	Offset uint32 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	// Absent in a logged command, and from an earlier release.
+	Predecessor   *FeedPredecessor `protobuf:"bytes,795,opt,name=predecessor,proto3" json:"predecessor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -87,6 +89,69 @@ func (x *FeedPosition) GetOffset() uint32 {
 	return 0
 }
 
+func (x *FeedPosition) GetPredecessor() *FeedPredecessor {
+	if x != nil {
+		return x.Predecessor
+	}
+	return nil
+}
+
+// FeedPredecessor names the segment of the last change before a position. A site that is restored from older disks issues
+// segment numbers again, and may have no other evidence that a position is of its lost history.
+type FeedPredecessor struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 if no change precedes the position.
+	SegmentNumber uint64 `protobuf:"varint,1,opt,name=segment_number,json=segmentNumber,proto3" json:"segment_number,omitempty"`
+	// Of the start of the segment's record, or 0 if it is unknown.
+	Digest        uint64 `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedPredecessor) Reset() {
+	*x = FeedPredecessor{}
+	mi := &file_feed_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedPredecessor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedPredecessor) ProtoMessage() {}
+
+func (x *FeedPredecessor) ProtoReflect() protoreflect.Message {
+	mi := &file_feed_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedPredecessor.ProtoReflect.Descriptor instead.
+func (*FeedPredecessor) Descriptor() ([]byte, []int) {
+	return file_feed_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *FeedPredecessor) GetSegmentNumber() uint64 {
+	if x != nil {
+		return x.SegmentNumber
+	}
+	return 0
+}
+
+func (x *FeedPredecessor) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
 // FeedCut is a position before which the feed has every change that was committed before a round was opened.
 type FeedCut struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -106,7 +171,7 @@ type FeedCut struct {
 
 func (x *FeedCut) Reset() {
 	*x = FeedCut{}
-	mi := &file_feed_proto_msgTypes[1]
+	mi := &file_feed_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -118,7 +183,7 @@ func (x *FeedCut) String() string {
 func (*FeedCut) ProtoMessage() {}
 
 func (x *FeedCut) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[1]
+	mi := &file_feed_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -131,7 +196,7 @@ func (x *FeedCut) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedCut.ProtoReflect.Descriptor instead.
 func (*FeedCut) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{1}
+	return file_feed_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *FeedCut) GetRound() uint64 {
@@ -198,7 +263,7 @@ type FeedControl struct {
 
 func (x *FeedControl) Reset() {
 	*x = FeedControl{}
-	mi := &file_feed_proto_msgTypes[2]
+	mi := &file_feed_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -210,7 +275,7 @@ func (x *FeedControl) String() string {
 func (*FeedControl) ProtoMessage() {}
 
 func (x *FeedControl) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[2]
+	mi := &file_feed_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -223,7 +288,7 @@ func (x *FeedControl) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedControl.ProtoReflect.Descriptor instead.
 func (*FeedControl) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{2}
+	return file_feed_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *FeedControl) GetFeedId() uint64 {
@@ -316,7 +381,7 @@ type WebhookDelivery struct {
 
 func (x *WebhookDelivery) Reset() {
 	*x = WebhookDelivery{}
-	mi := &file_feed_proto_msgTypes[3]
+	mi := &file_feed_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -328,7 +393,7 @@ func (x *WebhookDelivery) String() string {
 func (*WebhookDelivery) ProtoMessage() {}
 
 func (x *WebhookDelivery) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[3]
+	mi := &file_feed_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -341,7 +406,7 @@ func (x *WebhookDelivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WebhookDelivery.ProtoReflect.Descriptor instead.
 func (*WebhookDelivery) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{3}
+	return file_feed_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *WebhookDelivery) GetWebhookName() string {
@@ -378,7 +443,7 @@ type FormerRules struct {
 
 func (x *FormerRules) Reset() {
 	*x = FormerRules{}
-	mi := &file_feed_proto_msgTypes[4]
+	mi := &file_feed_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -390,7 +455,7 @@ func (x *FormerRules) String() string {
 func (*FormerRules) ProtoMessage() {}
 
 func (x *FormerRules) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[4]
+	mi := &file_feed_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -403,7 +468,7 @@ func (x *FormerRules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerRules.ProtoReflect.Descriptor instead.
 func (*FormerRules) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{4}
+	return file_feed_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FormerRules) GetEndNumber() uint64 {
@@ -441,7 +506,7 @@ type FeedSegment struct {
 
 func (x *FeedSegment) Reset() {
 	*x = FeedSegment{}
-	mi := &file_feed_proto_msgTypes[5]
+	mi := &file_feed_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -453,7 +518,7 @@ func (x *FeedSegment) String() string {
 func (*FeedSegment) ProtoMessage() {}
 
 func (x *FeedSegment) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[5]
+	mi := &file_feed_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -466,7 +531,7 @@ func (x *FeedSegment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedSegment.ProtoReflect.Descriptor instead.
 func (*FeedSegment) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{5}
+	return file_feed_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FeedSegment) GetCreatedUptimeUs() int64 {
@@ -501,7 +566,7 @@ type OutboxID struct {
 
 func (x *OutboxID) Reset() {
 	*x = OutboxID{}
-	mi := &file_feed_proto_msgTypes[6]
+	mi := &file_feed_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -513,7 +578,7 @@ func (x *OutboxID) String() string {
 func (*OutboxID) ProtoMessage() {}
 
 func (x *OutboxID) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[6]
+	mi := &file_feed_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -526,7 +591,7 @@ func (x *OutboxID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutboxID.ProtoReflect.Descriptor instead.
 func (*OutboxID) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{6}
+	return file_feed_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *OutboxID) GetObjectKey() []byte {
@@ -559,7 +624,7 @@ type FeedCommand struct {
 
 func (x *FeedCommand) Reset() {
 	*x = FeedCommand{}
-	mi := &file_feed_proto_msgTypes[7]
+	mi := &file_feed_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -571,7 +636,7 @@ func (x *FeedCommand) String() string {
 func (*FeedCommand) ProtoMessage() {}
 
 func (x *FeedCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[7]
+	mi := &file_feed_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -584,7 +649,7 @@ func (x *FeedCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedCommand.ProtoReflect.Descriptor instead.
 func (*FeedCommand) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{7}
+	return file_feed_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FeedCommand) GetOperation() isFeedCommand_Operation {
@@ -671,7 +736,7 @@ type FeedLimits struct {
 
 func (x *FeedLimits) Reset() {
 	*x = FeedLimits{}
-	mi := &file_feed_proto_msgTypes[8]
+	mi := &file_feed_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -683,7 +748,7 @@ func (x *FeedLimits) String() string {
 func (*FeedLimits) ProtoMessage() {}
 
 func (x *FeedLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[8]
+	mi := &file_feed_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -696,7 +761,7 @@ func (x *FeedLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedLimits.ProtoReflect.Descriptor instead.
 func (*FeedLimits) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{8}
+	return file_feed_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FeedLimits) GetRetentionUs() int64 {
@@ -727,7 +792,7 @@ type AppendSegment struct {
 
 func (x *AppendSegment) Reset() {
 	*x = AppendSegment{}
-	mi := &file_feed_proto_msgTypes[9]
+	mi := &file_feed_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -739,7 +804,7 @@ func (x *AppendSegment) String() string {
 func (*AppendSegment) ProtoMessage() {}
 
 func (x *AppendSegment) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[9]
+	mi := &file_feed_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -752,7 +817,7 @@ func (x *AppendSegment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendSegment.ProtoReflect.Descriptor instead.
 func (*AppendSegment) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{9}
+	return file_feed_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AppendSegment) GetRound() uint64 {
@@ -793,7 +858,7 @@ type TrimOutbox struct {
 
 func (x *TrimOutbox) Reset() {
 	*x = TrimOutbox{}
-	mi := &file_feed_proto_msgTypes[10]
+	mi := &file_feed_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -805,7 +870,7 @@ func (x *TrimOutbox) String() string {
 func (*TrimOutbox) ProtoMessage() {}
 
 func (x *TrimOutbox) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[10]
+	mi := &file_feed_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -818,7 +883,7 @@ func (x *TrimOutbox) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimOutbox.ProtoReflect.Descriptor instead.
 func (*TrimOutbox) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{10}
+	return file_feed_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TrimOutbox) GetRecords() []*OutboxID {
@@ -846,7 +911,7 @@ type FeedQuery struct {
 
 func (x *FeedQuery) Reset() {
 	*x = FeedQuery{}
-	mi := &file_feed_proto_msgTypes[11]
+	mi := &file_feed_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -858,7 +923,7 @@ func (x *FeedQuery) String() string {
 func (*FeedQuery) ProtoMessage() {}
 
 func (x *FeedQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[11]
+	mi := &file_feed_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -871,7 +936,7 @@ func (x *FeedQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedQuery.ProtoReflect.Descriptor instead.
 func (*FeedQuery) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{11}
+	return file_feed_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FeedQuery) GetOperation() isFeedQuery_Operation {
@@ -991,7 +1056,7 @@ type ReadSegments struct {
 
 func (x *ReadSegments) Reset() {
 	*x = ReadSegments{}
-	mi := &file_feed_proto_msgTypes[12]
+	mi := &file_feed_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1003,7 +1068,7 @@ func (x *ReadSegments) String() string {
 func (*ReadSegments) ProtoMessage() {}
 
 func (x *ReadSegments) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[12]
+	mi := &file_feed_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1016,7 +1081,7 @@ func (x *ReadSegments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadSegments.ProtoReflect.Descriptor instead.
 func (*ReadSegments) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{12}
+	return file_feed_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReadSegments) GetPosition() *FeedPosition {
@@ -1061,7 +1126,7 @@ type ReadOutbox struct {
 
 func (x *ReadOutbox) Reset() {
 	*x = ReadOutbox{}
-	mi := &file_feed_proto_msgTypes[13]
+	mi := &file_feed_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1073,7 +1138,7 @@ func (x *ReadOutbox) String() string {
 func (*ReadOutbox) ProtoMessage() {}
 
 func (x *ReadOutbox) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[13]
+	mi := &file_feed_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1086,7 +1151,7 @@ func (x *ReadOutbox) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadOutbox.ProtoReflect.Descriptor instead.
 func (*ReadOutbox) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{13}
+	return file_feed_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReadOutbox) GetEndKey() []byte {
@@ -1124,7 +1189,7 @@ type ScanVersions struct {
 
 func (x *ScanVersions) Reset() {
 	*x = ScanVersions{}
-	mi := &file_feed_proto_msgTypes[14]
+	mi := &file_feed_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1136,7 +1201,7 @@ func (x *ScanVersions) String() string {
 func (*ScanVersions) ProtoMessage() {}
 
 func (x *ScanVersions) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[14]
+	mi := &file_feed_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1149,7 +1214,7 @@ func (x *ScanVersions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanVersions.ProtoReflect.Descriptor instead.
 func (*ScanVersions) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{14}
+	return file_feed_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ScanVersions) GetEndKey() []byte {
@@ -1196,7 +1261,7 @@ type FeedResult struct {
 
 func (x *FeedResult) Reset() {
 	*x = FeedResult{}
-	mi := &file_feed_proto_msgTypes[15]
+	mi := &file_feed_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1208,7 +1273,7 @@ func (x *FeedResult) String() string {
 func (*FeedResult) ProtoMessage() {}
 
 func (x *FeedResult) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[15]
+	mi := &file_feed_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1221,7 +1286,7 @@ func (x *FeedResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedResult.ProtoReflect.Descriptor instead.
 func (*FeedResult) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{15}
+	return file_feed_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FeedResult) GetControl() *FeedControl {
@@ -1293,11 +1358,15 @@ const file_feed_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"feed.proto\x12\n" +
-	"rangestore\x1a\rwebhook.proto\"f\n" +
+	"rangestore\x1a\rwebhook.proto\"\xa6\x01\n" +
 	"\fFeedPosition\x12\x17\n" +
 	"\afeed_id\x18\x01 \x01(\x06R\x06feedId\x12%\n" +
 	"\x0esegment_number\x18\x02 \x01(\x04R\rsegmentNumber\x12\x16\n" +
-	"\x06offset\x18\x03 \x01(\rR\x06offset\"\xc0\x01\n" +
+	"\x06offset\x18\x03 \x01(\rR\x06offset\x12>\n" +
+	"\vpredecessor\x18\x9b\x06 \x01(\v2\x1b.rangestore.FeedPredecessorR\vpredecessor\"P\n" +
+	"\x0fFeedPredecessor\x12%\n" +
+	"\x0esegment_number\x18\x01 \x01(\x04R\rsegmentNumber\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\xc0\x01\n" +
 	"\aFeedCut\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12(\n" +
 	"\x10resolved_time_us\x18\x02 \x01(\x03R\x0eresolvedTimeUs\x12!\n" +
@@ -1408,53 +1477,55 @@ func file_feed_proto_rawDescGZIP() []byte {
 	return file_feed_proto_rawDescData
 }
 
-var file_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_feed_proto_goTypes = []any{
 	(*FeedPosition)(nil),     // 0: rangestore.FeedPosition
-	(*FeedCut)(nil),          // 1: rangestore.FeedCut
-	(*FeedControl)(nil),      // 2: rangestore.FeedControl
-	(*WebhookDelivery)(nil),  // 3: rangestore.WebhookDelivery
-	(*FormerRules)(nil),      // 4: rangestore.FormerRules
-	(*FeedSegment)(nil),      // 5: rangestore.FeedSegment
-	(*OutboxID)(nil),         // 6: rangestore.OutboxID
-	(*FeedCommand)(nil),      // 7: rangestore.FeedCommand
-	(*FeedLimits)(nil),       // 8: rangestore.FeedLimits
-	(*AppendSegment)(nil),    // 9: rangestore.AppendSegment
-	(*TrimOutbox)(nil),       // 10: rangestore.TrimOutbox
-	(*FeedQuery)(nil),        // 11: rangestore.FeedQuery
-	(*ReadSegments)(nil),     // 12: rangestore.ReadSegments
-	(*ReadOutbox)(nil),       // 13: rangestore.ReadOutbox
-	(*ScanVersions)(nil),     // 14: rangestore.ScanVersions
-	(*FeedResult)(nil),       // 15: rangestore.FeedResult
-	(*NotificationRule)(nil), // 16: rangestore.NotificationRule
-	(*Notifications)(nil),    // 17: rangestore.Notifications
+	(*FeedPredecessor)(nil),  // 1: rangestore.FeedPredecessor
+	(*FeedCut)(nil),          // 2: rangestore.FeedCut
+	(*FeedControl)(nil),      // 3: rangestore.FeedControl
+	(*WebhookDelivery)(nil),  // 4: rangestore.WebhookDelivery
+	(*FormerRules)(nil),      // 5: rangestore.FormerRules
+	(*FeedSegment)(nil),      // 6: rangestore.FeedSegment
+	(*OutboxID)(nil),         // 7: rangestore.OutboxID
+	(*FeedCommand)(nil),      // 8: rangestore.FeedCommand
+	(*FeedLimits)(nil),       // 9: rangestore.FeedLimits
+	(*AppendSegment)(nil),    // 10: rangestore.AppendSegment
+	(*TrimOutbox)(nil),       // 11: rangestore.TrimOutbox
+	(*FeedQuery)(nil),        // 12: rangestore.FeedQuery
+	(*ReadSegments)(nil),     // 13: rangestore.ReadSegments
+	(*ReadOutbox)(nil),       // 14: rangestore.ReadOutbox
+	(*ScanVersions)(nil),     // 15: rangestore.ScanVersions
+	(*FeedResult)(nil),       // 16: rangestore.FeedResult
+	(*NotificationRule)(nil), // 17: rangestore.NotificationRule
+	(*Notifications)(nil),    // 18: rangestore.Notifications
 }
 var file_feed_proto_depIdxs = []int32{
-	1,  // 0: rangestore.FeedControl.last_cut:type_name -> rangestore.FeedCut
-	3,  // 1: rangestore.FeedControl.deliveries:type_name -> rangestore.WebhookDelivery
-	0,  // 2: rangestore.WebhookDelivery.position:type_name -> rangestore.FeedPosition
-	4,  // 3: rangestore.WebhookDelivery.former_rules:type_name -> rangestore.FormerRules
-	16, // 4: rangestore.FormerRules.rules:type_name -> rangestore.NotificationRule
-	1,  // 5: rangestore.FeedSegment.cut:type_name -> rangestore.FeedCut
-	3,  // 6: rangestore.FeedCommand.advance_delivery:type_name -> rangestore.WebhookDelivery
-	9,  // 7: rangestore.FeedCommand.append_segment:type_name -> rangestore.AppendSegment
-	10, // 8: rangestore.FeedCommand.trim_outbox:type_name -> rangestore.TrimOutbox
-	5,  // 9: rangestore.AppendSegment.segment:type_name -> rangestore.FeedSegment
-	8,  // 10: rangestore.AppendSegment.limits:type_name -> rangestore.FeedLimits
-	6,  // 11: rangestore.TrimOutbox.records:type_name -> rangestore.OutboxID
-	12, // 12: rangestore.FeedQuery.read_segments:type_name -> rangestore.ReadSegments
-	13, // 13: rangestore.FeedQuery.read_outbox:type_name -> rangestore.ReadOutbox
-	14, // 14: rangestore.FeedQuery.scan_versions:type_name -> rangestore.ScanVersions
-	0,  // 15: rangestore.ReadSegments.position:type_name -> rangestore.FeedPosition
-	2,  // 16: rangestore.FeedResult.control:type_name -> rangestore.FeedControl
-	0,  // 17: rangestore.FeedResult.next_position:type_name -> rangestore.FeedPosition
-	1,  // 18: rangestore.FeedResult.cuts:type_name -> rangestore.FeedCut
-	17, // 19: rangestore.FeedResult.notifications:type_name -> rangestore.Notifications
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	1,  // 0: rangestore.FeedPosition.predecessor:type_name -> rangestore.FeedPredecessor
+	2,  // 1: rangestore.FeedControl.last_cut:type_name -> rangestore.FeedCut
+	4,  // 2: rangestore.FeedControl.deliveries:type_name -> rangestore.WebhookDelivery
+	0,  // 3: rangestore.WebhookDelivery.position:type_name -> rangestore.FeedPosition
+	5,  // 4: rangestore.WebhookDelivery.former_rules:type_name -> rangestore.FormerRules
+	17, // 5: rangestore.FormerRules.rules:type_name -> rangestore.NotificationRule
+	2,  // 6: rangestore.FeedSegment.cut:type_name -> rangestore.FeedCut
+	4,  // 7: rangestore.FeedCommand.advance_delivery:type_name -> rangestore.WebhookDelivery
+	10, // 8: rangestore.FeedCommand.append_segment:type_name -> rangestore.AppendSegment
+	11, // 9: rangestore.FeedCommand.trim_outbox:type_name -> rangestore.TrimOutbox
+	6,  // 10: rangestore.AppendSegment.segment:type_name -> rangestore.FeedSegment
+	9,  // 11: rangestore.AppendSegment.limits:type_name -> rangestore.FeedLimits
+	7,  // 12: rangestore.TrimOutbox.records:type_name -> rangestore.OutboxID
+	13, // 13: rangestore.FeedQuery.read_segments:type_name -> rangestore.ReadSegments
+	14, // 14: rangestore.FeedQuery.read_outbox:type_name -> rangestore.ReadOutbox
+	15, // 15: rangestore.FeedQuery.scan_versions:type_name -> rangestore.ScanVersions
+	0,  // 16: rangestore.ReadSegments.position:type_name -> rangestore.FeedPosition
+	3,  // 17: rangestore.FeedResult.control:type_name -> rangestore.FeedControl
+	0,  // 18: rangestore.FeedResult.next_position:type_name -> rangestore.FeedPosition
+	2,  // 19: rangestore.FeedResult.cuts:type_name -> rangestore.FeedCut
+	18, // 20: rangestore.FeedResult.notifications:type_name -> rangestore.Notifications
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_feed_proto_init() }
@@ -1463,13 +1534,13 @@ func file_feed_proto_init() {
 		return
 	}
 	file_webhook_proto_init()
-	file_feed_proto_msgTypes[7].OneofWrappers = []any{
+	file_feed_proto_msgTypes[8].OneofWrappers = []any{
 		(*FeedCommand_OpenRound)(nil),
 		(*FeedCommand_AdvanceDelivery)(nil),
 		(*FeedCommand_AppendSegment)(nil),
 		(*FeedCommand_TrimOutbox)(nil),
 	}
-	file_feed_proto_msgTypes[11].OneofWrappers = []any{
+	file_feed_proto_msgTypes[12].OneofWrappers = []any{
 		(*FeedQuery_GetControl)(nil),
 		(*FeedQuery_GetNotifications)(nil),
 		(*FeedQuery_RequestRound)(nil),
@@ -1483,7 +1554,7 @@ func file_feed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_feed_proto_rawDesc), len(file_feed_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -346,6 +346,8 @@ type PullCursor struct {
 	// The round of the last cut in the inbox.
 	LastRound uint64        `protobuf:"varint,7,opt,name=last_round,json=lastRound,proto3" json:"last_round,omitempty"`
 	Offsets   *InboxOffsets `protobuf:"bytes,8,opt,name=offsets,proto3" json:"offsets,omitempty"`
+	// The oldest PageHeader.time_us of the pages that a gap has dropped, or 0. Their changes are missing until the scan has ended.
+	DroppedTimeUs int64 `protobuf:"varint,795,opt,name=dropped_time_us,json=droppedTimeUs,proto3" json:"dropped_time_us,omitempty"`
 	// An import has only this, recovery_number and offsets.
 	Import        *ImportCursor `protobuf:"bytes,773,opt,name=import,proto3" json:"import,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -443,6 +445,13 @@ func (x *PullCursor) GetOffsets() *InboxOffsets {
 		return x.Offsets
 	}
 	return nil
+}
+
+func (x *PullCursor) GetDroppedTimeUs() int64 {
+	if x != nil {
+		return x.DroppedTimeUs
+	}
+	return 0
 }
 
 func (x *PullCursor) GetImport() *ImportCursor {
@@ -1096,8 +1105,10 @@ type PullStatus struct {
 	DivergedCount uint64   `protobuf:"varint,9,opt,name=diverged_count,json=divergedCount,proto3" json:"diverged_count,omitempty"`
 	// The object.DigestVersionName of each version that an operator has given up.
 	SkippedDigests []uint64 `protobuf:"fixed64,790,rep,packed,name=skipped_digests,json=skippedDigests,proto3" json:"skipped_digests,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The list of skips is full, so skipped_digests may lack older ones.
+	MayLackSkips  bool `protobuf:"varint,795,opt,name=may_lack_skips,json=mayLackSkips,proto3" json:"may_lack_skips,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PullStatus) Reset() {
@@ -1198,6 +1209,13 @@ func (x *PullStatus) GetSkippedDigests() []uint64 {
 		return x.SkippedDigests
 	}
 	return nil
+}
+
+func (x *PullStatus) GetMayLackSkips() bool {
+	if x != nil {
+		return x.MayLackSkips
+	}
+	return false
 }
 
 type LinkStates struct {
@@ -2390,7 +2408,7 @@ const file_site_proto_rawDesc = "" +
 	"\tendpoints\x18\x02 \x03(\tR\tendpoints\x12'\n" +
 	"\x0fca_certificates\x18\x03 \x01(\fR\x0ecaCertificates\x12\x19\n" +
 	"\bsite_key\x18\x04 \x01(\tR\asiteKey\x12#\n" +
-	"\rcustomer_keys\x18\x05 \x03(\fR\fcustomerKeys\"\xa7\x03\n" +
+	"\rcustomer_keys\x18\x05 \x03(\fR\fcustomerKeys\"\xd0\x03\n" +
 	"\n" +
 	"PullCursor\x124\n" +
 	"\bposition\x18\x01 \x01(\v2\x18.rangestore.FeedPositionR\bposition\x12,\n" +
@@ -2403,7 +2421,8 @@ const file_site_proto_rawDesc = "" +
 	"\x0frecovery_number\x18\x06 \x01(\x04R\x0erecoveryNumber\x12\x1d\n" +
 	"\n" +
 	"last_round\x18\a \x01(\x04R\tlastRound\x122\n" +
-	"\aoffsets\x18\b \x01(\v2\x18.rangestore.InboxOffsetsR\aoffsets\x121\n" +
+	"\aoffsets\x18\b \x01(\v2\x18.rangestore.InboxOffsetsR\aoffsets\x12'\n" +
+	"\x0fdropped_time_us\x18\x9b\x06 \x01(\x03R\rdroppedTimeUs\x121\n" +
 	"\x06import\x18\x85\x06 \x01(\v2\x18.rangestore.ImportCursorR\x06import\"~\n" +
 	"\fInboxOffsets\x12!\n" +
 	"\fchange_bytes\x18\x01 \x01(\x03R\vchangeBytes\x12#\n" +
@@ -2457,7 +2476,7 @@ const file_site_proto_rawDesc = "" +
 	"\vdemotion_id\x18\x96\x06 \x01(\x06R\n" +
 	"demotionId\x12\x18\n" +
 	"\atime_us\x18\x97\x06 \x01(\x03R\x06timeUs\x12$\n" +
-	"\rcustomer_keys\x18\x98\x06 \x03(\fR\fcustomerKeys\"\xe5\x02\n" +
+	"\rcustomer_keys\x18\x98\x06 \x03(\fR\fcustomerKeys\"\x8c\x03\n" +
 	"\n" +
 	"PullStatus\x12\x1b\n" +
 	"\tis_paused\x18\x01 \x01(\bR\bisPaused\x12'\n" +
@@ -2471,7 +2490,8 @@ const file_site_proto_rawDesc = "" +
 	"\x06lag_us\x18\a \x01(\x03R\x05lagUs\x12#\n" +
 	"\rpending_bytes\x18\b \x01(\x03R\fpendingBytes\x12%\n" +
 	"\x0ediverged_count\x18\t \x01(\x04R\rdivergedCount\x12(\n" +
-	"\x0fskipped_digests\x18\x96\x06 \x03(\x06R\x0eskippedDigests\";\n" +
+	"\x0fskipped_digests\x18\x96\x06 \x03(\x06R\x0eskippedDigests\x12%\n" +
+	"\x0emay_lack_skips\x18\x9b\x06 \x01(\bR\fmayLackSkips\";\n" +
 	"\n" +
 	"LinkStates\x12-\n" +
 	"\x06states\x18\x01 \x03(\v2\x15.rangestore.LinkStateR\x06states\"\xa3\x05\n" +

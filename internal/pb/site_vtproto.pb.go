@@ -162,6 +162,7 @@ func (m *PullCursor) CloneVT() *PullCursor {
 	r.RecoveryNumber = m.RecoveryNumber
 	r.LastRound = m.LastRound
 	r.Offsets = m.Offsets.CloneVT()
+	r.DroppedTimeUs = m.DroppedTimeUs
 	r.Import = m.Import.CloneVT()
 	if rhs := m.LaterScans; rhs != nil {
 		tmpContainer := make([]*ScanPosition, len(rhs))
@@ -405,6 +406,7 @@ func (m *PullStatus) CloneVT() *PullStatus {
 	r.LagUs = m.LagUs
 	r.PendingBytes = m.PendingBytes
 	r.DivergedCount = m.DivergedCount
+	r.MayLackSkips = m.MayLackSkips
 	if rhs := m.SkippedDigests; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1088,6 +1090,9 @@ func (this *PullCursor) EqualVT(that *PullCursor) bool {
 			}
 		}
 	}
+	if this.DroppedTimeUs != that.DroppedTimeUs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1441,6 +1446,9 @@ func (this *PullStatus) EqualVT(that *PullStatus) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.MayLackSkips != that.MayLackSkips {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2711,6 +2719,13 @@ func (m *PullCursor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DroppedTimeUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DroppedTimeUs))
+		i--
+		dAtA[i] = 0x31
+		i--
+		dAtA[i] = 0xd8
+	}
 	if len(m.LaterScans) > 0 {
 		for iNdEx := len(m.LaterScans) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.LaterScans[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -3414,6 +3429,18 @@ func (m *PullStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MayLackSkips {
+		i--
+		if m.MayLackSkips {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x31
+		i--
+		dAtA[i] = 0xd8
 	}
 	if len(m.SkippedDigests) > 0 {
 		for iNdEx := len(m.SkippedDigests) - 1; iNdEx >= 0; iNdEx-- {
@@ -4840,6 +4867,9 @@ func (m *PullCursor) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.DroppedTimeUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DroppedTimeUs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5111,6 +5141,9 @@ func (m *PullStatus) SizeVT() (n int) {
 	}
 	if len(m.SkippedDigests) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.SkippedDigests)*8)) + len(m.SkippedDigests)*8
+	}
+	if m.MayLackSkips {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6728,6 +6761,25 @@ func (m *PullCursor) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 795:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DroppedTimeUs", wireType)
+			}
+			m.DroppedTimeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DroppedTimeUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8494,6 +8546,26 @@ func (m *PullStatus) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field SkippedDigests", wireType)
 			}
+		case 795:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayLackSkips", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayLackSkips = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -78,8 +78,16 @@ func (m *Monitor) GetStatus(nowUs int64) *pb.PullStatus {
 		Cut:        progress.GetCut(), CutEpoch: progress.GetEpoch(),
 		PendingBytes: max(0, cursor.GetOffsets().GetContentBytes()-progress.GetOffsets().GetContentBytes()),
 	}
-	if m.oldestChangeUs != 0 {
-		status.LagUs = max(0, nowUs-m.oldestChangeUs)
+	if oldestChangeUs := cmp.Or(m.control.getDroppedTime(), m.oldestChangeUs); oldestChangeUs != 0 {
+		status.LagUs = max(0, nowUs-oldestChangeUs)
 	}
 	return status
+}
+
+// getDroppedTime returns PullCursor.DroppedTimeUs until the scan that has replaced those pages has ended, and then 0.
+func (c controlRecord) getDroppedTime() int64 {
+	if c.progress.GetScanId() == c.cursor.GetScanId() {
+		return 0
+	}
+	return c.cursor.GetDroppedTimeUs()
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/objectstate"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -68,4 +69,11 @@ func (m *Monitor) HasControl() bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return m.control.LinkControl != nil
+}
+
+// MayLackSkips returns PullStatus.MayLackSkips.
+func (m *Monitor) MayLackSkips() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return len(m.control.GetSkippedVersions()) >= objectstate.MaxSkippedVersionCount
 }

@@ -141,6 +141,9 @@ func (p *Puller) beginGapScan(ctx context.Context, gap *gapError) error {
 		Position: gap.page.NextPosition, Scan: joinScans(control.cursor), ScanId: object.NewRandomID(),
 		Epoch: control.cursor.Epoch, RecoveryNumber: control.cursor.RecoveryNumber,
 	}
+	if cursor.DroppedTimeUs, err = p.findOldestChange(ctx, control); err != nil {
+		return err
+	}
 	if cursor.Position == nil {
 		if cursor.Position, _, err = p.Source.WaitForCut(ctx); err != nil {
 			return err
@@ -157,6 +160,19 @@ func (p *Puller) beginGapScan(ctx context.Context, gap *gapError) error {
 		}
 	}
 	return p.resetInbox(ctx, control, cursor)
+}
+
+// findOldestChange returns the time of the oldest change that is known to be missing, or 0.
+func (p *Puller) findOldestChange(ctx context.Context, control controlRecord) (timeUs int64, _ error) {
+	timeUs = control.getDroppedTime()
+	for number := control.FinishedPage; timeUs == 0; {
+		pending, err := p.Replica.readPageAfter(ctx, number, control)
+		if pending == nil || err != nil {
+			return 0, err
+		}
+		number, timeUs = pending.number, pending.header.TimeUs
+	}
+	return timeUs, nil
 }
 
 // extendScan returns the smallest span that has both scan, which may be nil, and the keys of change.

@@ -107,3 +107,32 @@ func TestDifferenceOfLongKeysFitsIntoCommands(t *testing.T) {
 	require.NoError(t, l.pullChanges(&pb.Change{Type: pb.ChangeType_CHANGE_TYPE_GAP}))
 	require.Empty(t, l.secondary.describeVersions())
 }
+
+func TestLagOutlastsGapsUntilTheirScanHasEnded(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		l := makeTestLink(t)
+		require.NoError(t, l.pullChanges())
+		getLag := func(isPaused bool) time.Duration {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			puller := &site.Puller{
+				Replica: l.replica, Source: l.primary, StartFetch: l.startFetch, Link: l.secondary.config.Link, IsPaused: isPaused, Monitor: site.NewMonitor(),
+			}
+			_, _ = puller.Run(ctx)
+			return time.Duration(puller.Monitor.GetStatus(l.replica.GetTime().GetWallUs()+1).LagUs) * time.Microsecond
+		}
+		const age = time.Hour
+		l.primary.putVersion("image", nil)
+		changes := l.primary.collectChanges()
+		changes[0].TimeUs = l.replica.GetTime().GetWallUs() - age.Microseconds()
+		l.primary.appendSegment(changes...)
+		require.Greater(t, getLag(true), age)
+		for range 2 {
+			l.primary.appendSegment(&pb.Change{Type: pb.ChangeType_CHANGE_TYPE_GAP})
+			require.Greater(t, getLag(true), age)
+		}
+		require.Zero(t, getLag(false))
+		require.Equal(t, l.primary.describeVersions(), l.secondary.describeVersions())
+	})
+}

@@ -7,6 +7,5 @@
   which `replicate` waits out when it has replaced a secondary. The secondary reports digests of its skips, which are `FAILED`. `lost_since` and `resolved_time` subtract what either site knows of the lead of the primary's clocks,
   and are unknown while the bucket is incomplete. `wait --all` fails for a fenced bucket, and a change of roles with `--all` waits for the archive even if no bucket is left to change.
 - **Rejected.** A round in each version record is the exact answer, but costs every write. Retired dates alone would report nothing as `COMPLETED` for as long as the step.
-- **Left.** A secondary remembers its last 1,000 skips, so an older one is `COMPLETED` again.
 - **Test.** `TestCutFromBeforeAStepBackCoversNoLaterVersion`, `TestReportOfASecondaryExpires`, `TestConfirmedTimeIsNotAheadWithTheClocksOfTheSource`, `TestSkippedVersionIsReportedAsFailed`, `TestFencedSiteAndPromotedSiteGiveNoStaleAnswer`.
 - **Cost.** A gateway asks the controller every 3 s about each linked bucket that it reads. That read waits for the answer, at most 500 ms.

@@ -90,6 +90,10 @@ func TestDefaultRetentionOfThePrimaryRaisesNoMaximumOfTheSecondary(t *testing.T)
 	setDefault(11)
 	version := a.putVersion("image", 10)
 	a.waitForBlock("default retention of 11y is beyond the bucket's maximum retention of 10y")
+	a.putVersion("later", 1000)
+	b.waitForLink("the blocked link records its backlog", func(link admin.LinkOutput) bool {
+		return link.State == "blocked" && link.LagSeconds > 0 && link.PendingBytes >= 1000
+	})
 	require.False(t, b.hasVersion("image", version))
 	b.cluster.RunCommand(t, "bucket", "set", bucket, "--max-retention", "12y")
 	a.requireEqualSecondary(b)
@@ -106,6 +110,19 @@ func TestSkippedVersionIsReportedAsFailed(t *testing.T) {
 	waitUntil(t, "the primary reports both versions", func() bool {
 		return a.getHeader("copied", "x-amz-replication-status") == "COMPLETED" && a.getHeader("skipped", "x-amz-replication-status") == "FAILED"
 	})
+}
+
+func TestVersionIsPendingForANewSecondary(t *testing.T) {
+	a, _ := startLinkedSites(t)
+	c := &testSite{T: t, name: "c", cluster: devtest.Start(t, devtest.Options{MetadataNodeCount: 1, StorageNodeCount: 3})}
+	a.inviteSite(c)
+	c.inviteSite(a)
+	c.runSite("set", "a", "--paused=true")
+	a.putVersion("image", 10)
+	waitUntil(t, "the first secondary has the version", func() bool { return a.getHeader("image", "x-amz-replication-status") == "COMPLETED" })
+	a.runSite("unlink", bucket)
+	a.runSite("replicate", bucket, "--to", "c")
+	require.Equal(t, "PENDING", a.getHeader("image", "x-amz-replication-status"))
 }
 
 func TestSkipWorksAtASecondaryOfClusterVersion5(t *testing.T) {

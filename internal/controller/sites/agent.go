@@ -50,8 +50,6 @@ type agent struct {
 	runsImport bool
 	// lacksAccess means that no key but the root key could read the secondary at the last check.
 	lacksAccess atomic.Bool
-	// fenceStartedAt is nil unless a primary has learned of a higher epoch.
-	fenceStartedAt atomic.Pointer[time.Time]
 
 	mutex      sync.Mutex
 	assignment assignment
@@ -63,6 +61,8 @@ type agent struct {
 	divergedCount uint64
 	failure       failure
 	stallReason   string
+	// isFenceStalled means that the fence of a primary has had the time to reach the available ranges, but is not published.
+	isFenceStalled bool
 	// These two are of an import.
 	activity      importActivity
 	sourceContact contact
@@ -108,7 +108,7 @@ func (a *agent) setAssignment(next assignment) {
 	if a.cancelRun != nil {
 		a.cancelRun()
 	}
-	a.fenceStartedAt.Store(nil)
+	a.isFenceStalled = false
 	// What a removed peer has claimed ends with it, and only a new contact fences a promoted bucket.
 	if peer.IsRemoved(next.peer) || next.getLink().Role == pb.LinkRole_LINK_ROLE_PROMOTING {
 		a.peerState = nil
@@ -160,6 +160,8 @@ type run struct {
 	peerChanged wakeup.Signal
 	scanSlot    site.ScanSlot
 	pull        pullActivity
+	// fenceWatch starts watchFence.
+	fenceWatch sync.Once
 }
 
 func (a *agent) makeReplica(s assignment) site.Replica {
@@ -224,10 +226,15 @@ func (r *run) recordFailure(err error) {
 
 // watchForPromotion fences a primary. After a forced promotion, it also notes when the former primary has stopped.
 func (r *run) watchForPromotion(ctx context.Context) error {
+	startFenceWatch := func() { r.manager.Term.StartTask(func() { r.watchFence(ctx) }) }
+	// An earlier run or controller may have begun the fence.
+	if r.manager.hasBegunFence(r.bucket.Name) {
+		r.fenceWatch.Do(startFenceWatch)
+	}
 	for {
 		state := r.getPeerState()
 		if epoch := state.GetName().GetEpoch(); epoch > r.getLink().Epoch {
-			r.fenceStartedAt.CompareAndSwap(nil, new(time.Now()))
+			r.fenceWatch.Do(startFenceWatch)
 			return r.manager.changeLink(ctx, r.bucket, func(link *pb.Link) {
 				link.Role, link.PeerEpoch = pb.LinkRole_LINK_ROLE_FENCED, limitPeerEpoch(link.Epoch, epoch)
 			})

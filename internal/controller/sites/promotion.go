@@ -55,6 +55,10 @@ func newPendingError(format string, arguments ...any) error {
 func (a *agent) promoteBucket(ctx context.Context, request *pb.Promote) error {
 	ctx, cancel := context.WithTimeout(ctx, min(clock.ConvertMicroseconds(request.TimeoutUs), maxRequestDuration))
 	defer cancel()
+	if bucket := a.getAssignment().bucket; bucket.Config.Link.Role == pb.LinkRole_LINK_ROLE_PRIMARY && a.manager.hasBegunFence(bucket.Name) {
+		_ = clock.WaitForDuration(ctx, promotionPollInterval)
+		return newPendingError("the fence of bucket %q has not reached every range yet; see `rangestore status`", bucket.Name)
+	}
 	if role := a.getAssignment().getLink().Role; role == pb.LinkRole_LINK_ROLE_SECONDARY || role == pb.LinkRole_LINK_ROLE_FENCED {
 		if err := a.beginPromotion(ctx, request); isTransient(err) {
 			return newPendingError("%s", describeError(err))
@@ -135,7 +139,7 @@ func (a *agent) waitForFinalCut(ctx context.Context, s assignment, promotion *pb
 		s = a.getAssignment()
 		if current := s.getLink(); current.Epoch != link.Epoch || current.Role != link.Role {
 			return s, newPendingError("the link of bucket %q has changed meanwhile", name)
-		} else if progress.Epoch == link.Epoch && progress.Cut.GetRound() >= cut.Round && progress.ScanId == current.ScanId &&
+		} else if progress.Epoch == link.Epoch && object.CoversCut(progress.Cut, cut) && progress.ScanId == current.ScanId &&
 			progress.RecoveryNumber == s.recoveryNumber {
 			return s, a.followLockConfig(ctx, state)
 		}
@@ -217,5 +221,6 @@ func (r *run) recordStartPosition(ctx context.Context, replica site.Replica) err
 	if promotion.StartPosition, _, err = (feedclient.Client{Query: r.manager.Metadata.Query}).WaitForCut(ctx, r.bucketID); err != nil {
 		return err
 	}
+	promotion.StartPosition.Predecessor = nil // The position is restored together with the feed.
 	return r.manager.changeLink(ctx, r.bucket, func(link *pb.Link) { link.Promotion = promotion })
 }

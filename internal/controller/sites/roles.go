@@ -88,10 +88,14 @@ func (m *Manager) replicateBucket(ctx context.Context, name, peerName string) er
 	if err != nil {
 		return makeFinal(err)
 	}
-	if a := m.findAgent(name); a != nil && response.IsCreated {
-		// The gateways may still rely on a report of the lost secondary.
-		a.observePeer(cmp.Or(response.State, &pb.LinkState{}))
-		err = clock.WaitForDuration(ctx, object.SecondaryReportLifetime)
+	if link.GetPeer() != "" && response.IsCreated {
+		if a := m.findAgent(name); a != nil {
+			a.observePeer(cmp.Or(response.State, &pb.LinkState{}))
+		}
+		// The gateways may still rely on a report of the former secondary.
+		if err := clock.WaitForDuration(ctx, object.SecondaryReportLifetime); err != nil {
+			return err
+		}
 	}
 	if !object.IsLinked(link) {
 		err = m.changeLink(ctx, bucket, func(link *pb.Link) {

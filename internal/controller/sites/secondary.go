@@ -3,6 +3,7 @@ package sites
 import (
 	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -85,7 +86,9 @@ func (m *Manager) getScanSlots(class scanClass) *semaphore.Weighted {
 	return m.scanSlots[class]
 }
 
-// pullChanges returns nil when it has changed the link.
+var errLockConfigFollowed = errors.New("the object lock configuration no longer blocks the link")
+
+// pullChanges returns nil when it has changed the link, or the object lock configuration has stopped blocking it.
 func (r *run) pullChanges(ctx context.Context) error {
 	link := r.getLink()
 	puller := &site.Puller{
@@ -101,6 +104,14 @@ func (r *run) pullChanges(ctx context.Context) error {
 	state, err := r.waitForSource(ctx)
 	if err != nil {
 		return err
+	}
+	lockErr := r.followLockConfig(ctx, state)
+	if isTransient(lockErr) {
+		return lockErr
+	} else if lockErr != nil {
+		// The link applies nothing, but records its backlog.
+		puller.IsPaused = true
+		r.recordFailure(lockErr)
 	}
 	epoch := state.Name.Epoch
 	source, err := r.manager.openSource(r.bucket, epoch)
@@ -118,8 +129,10 @@ func (r *run) pullChanges(ctx context.Context) error {
 	if epoch > link.Epoch {
 		return r.manager.changeLink(ctx, r.bucket, func(link *pb.Link) { link.Epoch, link.Promotion = epoch, nil })
 	}
-	progress, err := r.runPuller(ctx, puller, source)
-	if err != nil {
+	progress, err := r.runPuller(ctx, puller, source, lockErr != nil)
+	if errors.Is(err, errLockConfigFollowed) {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	return r.manager.changeLink(ctx, r.bucket, func(link *pb.Link) {
@@ -144,7 +157,7 @@ func (r *run) waitForSource(ctx context.Context) (*pb.LinkState, error) {
 			if err := checkPeerEpoch(r.getLink(), state.Name.Epoch); err != nil {
 				return nil, err
 			}
-			return state, cmp.Or(r.manager.learnSubkeys(ctx, r.getLink().Peer, state.CustomerKeys), r.followLockConfig(ctx, state))
+			return state, r.manager.learnSubkeys(ctx, r.getLink().Peer, state.CustomerKeys)
 		}
 		r.recordFailure(nil)
 		for isWaiting := true; isWaiting && err == nil; isWaiting = !hasCurrentFeed(r.getLink(), r.getPeerState()) {
@@ -158,8 +171,9 @@ func (r *run) waitForSource(ctx context.Context) (*pb.LinkState, error) {
 	return nil, err
 }
 
-// runPuller also prefetches open uploads, and follows the peer's object lock configuration.
-func (r *run) runPuller(ctx context.Context, puller *site.Puller, source peer.Source) (*pb.PullProgress, error) {
+// runPuller also prefetches open uploads, and follows the peer's object lock configuration. It ends when that
+// begins to block the link, or with isBlockedByLock when it stops doing so.
+func (r *run) runPuller(ctx context.Context, puller *site.Puller, source peer.Source, isBlockedByLock bool) (*pb.PullProgress, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	if !puller.IsPaused {
@@ -172,8 +186,13 @@ func (r *run) runPuller(ctx context.Context, puller *site.Puller, source peer.So
 			select {
 			case <-r.peerChanged:
 				if state := r.getPeerState(); hasCurrentFeed(r.getLink(), state) {
-					// The next exchange repeats a transient failure.
-					if err := r.followLockConfig(ctx, state); err != nil && !isTransient(err) {
+					switch err := r.followLockConfig(ctx, state); {
+					case isTransient(err) || ctx.Err() != nil: // The next exchange repeats it.
+					case err == nil && isBlockedByLock:
+						cancel(errLockConfigFollowed)
+					case isBlockedByLock:
+						r.recordFailure(err)
+					case err != nil:
 						cancel(err)
 					}
 				}

@@ -20,8 +20,6 @@ const (
 	// A failure has ended if the retries since have run for failureLifetime without another. That exceeds an attempt which ends
 	// with the timeout of a metadata request.
 	failureLifetime = 45 * time.Second
-	// A bucket whose fence has not been published after fenceTimeout has an unavailable range.
-	fenceTimeout = 3 * time.Second
 )
 
 func isTransient(err error) bool {
@@ -75,23 +73,17 @@ func (a *agent) getPullStatus() *pb.PullStatus {
 	status.IsPaused, status.IsComplete = s.peer.GetIsPaused(), site.IsComplete(s.getLink(), s.recoveryNumber)
 	status.IsScanning = status.IsScanning || !status.IsComplete
 	status.DivergedCount, status.BlockingReason = a.divergedCount, cmp.Or(a.failure.describeBlock(progress), a.stallReason)
-	if status.SkippedDigests = a.monitor.ListSkippedDigests(); !status.IsComplete {
+	if status.SkippedDigests, status.MayLackSkips = a.monitor.ListSkippedDigests(), a.monitor.MayLackSkips(); !status.IsComplete {
 		status.Cut = nil // A recovery may have lost what it had.
 	}
 	return status
-}
-
-// isFenceStalled reports whether the fence has had the time to reach the available ranges.
-func (a *agent) isFenceStalled() bool {
-	startedAt := a.fenceStartedAt.Load()
-	return startedAt != nil && time.Since(*startedAt) > fenceTimeout
 }
 
 func (a *agent) getStatus() *pb.LinkStatus {
 	s, peerState := a.getAssignment(), a.getPeerState()
 	link := s.getLink()
 	// The fence is published only once every range has it.
-	if link.Role == pb.LinkRole_LINK_ROLE_PRIMARY && a.isFenceStalled() {
+	if link.Role == pb.LinkRole_LINK_ROLE_PRIMARY && a.hasStalledFence() {
 		link = link.CloneVT()
 		link.Role = pb.LinkRole_LINK_ROLE_FENCED
 	}
@@ -104,6 +96,9 @@ func (a *agent) getStatus() *pb.LinkStatus {
 	switch {
 	case link.Role == pb.LinkRole_LINK_ROLE_FENCED:
 		status.Pull = &pb.PullStatus{BlockingReason: "site " + link.Peer + " has been promoted; run `rangestore site demote` here to follow it"}
+	case link.Role == pb.LinkRole_LINK_ROLE_PRIMARY && peerState.GetName().GetEpoch() > link.Epoch:
+		status.Pull = &pb.PullStatus{BlockingReason: "site " + link.Peer + " has been promoted, but the bucket is not fenced yet, and may accept writes; " +
+			"stop its clients, and see `rangestore status`"}
 	case peerState != nil && peerState.Role == pb.LinkRole_LINK_ROLE_NONE:
 		status.Pull.BlockingReason = "site " + link.Peer + " answers: " + describeError(site.NewUnlinkedError(s.bucket.Name))
 	}

@@ -176,6 +176,7 @@ func (s *Sender) deliverPage(ctx context.Context, webhook target) (wasBehind boo
 			return true, err
 		}
 	}
+	page.NextPosition.Predecessor = nil // The position is restored together with the feed.
 	delivery = &pb.WebhookDelivery{WebhookName: webhook.name, Position: page.NextPosition}
 	command := &pb.FeedCommand{Operation: &pb.FeedCommand_AdvanceDelivery{AdvanceDelivery: delivery}}
 	_, err = s.Ranges.Propose(ctx, controlKey, &pb.Command{Operation: &pb.Command_Feed{Feed: command}})

@@ -63,7 +63,8 @@ func (c Client) WaitForCut(ctx context.Context, bucketID uint64) (*pb.FeedPositi
 			firstRound = control.Round
 		}
 		if control.LastCut.GetRound() > firstRound {
-			return &pb.FeedPosition{FeedId: control.FeedId, SegmentNumber: control.NextNumber}, control.LastCut, nil
+			predecessor := &pb.FeedPredecessor{SegmentNumber: control.LastChangeNumber}
+			return &pb.FeedPosition{FeedId: control.FeedId, SegmentNumber: control.NextNumber, Predecessor: predecessor}, control.LastCut, nil
 		}
 		if clock.WaitForDuration(ctx, cutPollInterval) != nil {
 			return nil, nil, object.NewError(object.ServiceUnavailable,

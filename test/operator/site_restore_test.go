@@ -1,0 +1,87 @@
+package operator
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"syscall"
+	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/devcluster"
+)
+
+const (
+	diskImageSuffix = ".image"
+	lostWriteCount  = 100
+)
+
+// copyDisks copies all directories of the stopped site, and restarts it as after a reboot.
+func (s *testSite) copyDisks(sourceSuffix, destinationSuffix string) {
+	s.Helper()
+	for _, node := range s.cluster.Nodes {
+		node.SendSignal(syscall.SIGTERM)
+		node.WaitForExit()
+	}
+	markDirectory := devcluster.MakeTmpfsDirectory()
+	s.Cleanup(func() { _ = os.RemoveAll(markDirectory) })
+	for _, node := range s.cluster.Nodes {
+		for _, directory := range []string{node.DataDirectory, node.StateDirectory} {
+			if directory != "" {
+				require.NoError(s, os.RemoveAll(directory+destinationSuffix))
+				output, err := exec.Command("cp", "-a", directory+sourceSuffix, directory+destinationSuffix).CombinedOutput()
+				require.NoError(s, err, "%s", output)
+			}
+		}
+		arguments := node.Arguments
+		if node.StateDirectory == "" {
+			node.Arguments = append(node.Arguments, "--tmpfs-dir="+markDirectory)
+		}
+		require.NoError(s, node.Start())
+		node.Arguments = arguments
+	}
+	waitUntil(s.T, "the site accepts writes", func() bool {
+		_, err := s.client.PutObject(s.Context(), &s3.PutObjectInput{Bucket: new(bucket), Key: new("probe" + sourceSuffix), Body: makeRandomBody(10)})
+		return err == nil
+	})
+}
+
+// startRestoredPrimary returns a link whose primary has been restored from older disks, and so has lost writes that the secondary has.
+func startRestoredPrimary(t *testing.T, beforeRestore func(a, b *testSite)) (a, b *testSite) {
+	a, b = startLinkedSites(t)
+	a.copyDisks("", diskImageSuffix)
+	for index := range lostWriteCount {
+		a.putVersion(fmt.Sprint("lost-", index), 10)
+	}
+	a.runSite("wait", bucket)
+	beforeRestore(a, b)
+	a.copyDisks(diskImageSuffix, "")
+	return a, b
+}
+
+func TestCutOfALostHistoryCoversNoLaterWrite(t *testing.T) {
+	a, b := startRestoredPrimary(t, func(_, b *testSite) { b.runSite("set", "a", "--paused=true") })
+	a.putVersion("image", 10)
+	a.requireRefusal("does not have every write", "wait", bucket, "--timeout", "6s")
+	a.runSite("demote", bucket)
+	b.requireRefusal("does not have the last writes", "promote", bucket, "--timeout", "6s", "--accept-diverged")
+}
+
+func TestSecondaryOfARestoredPrimaryGetsEveryLaterWrite(t *testing.T) {
+	var reconnect func()
+	a, b := startRestoredPrimary(t, func(a, b *testSite) { reconnect = separateSites(a, b) })
+	// The feed passes the position that the secondary has from the lost history.
+	versions := map[string]*string{}
+	for index := range 3 * lostWriteCount {
+		key := fmt.Sprint("image-", index)
+		versions[key] = a.putVersion(key, 10)
+	}
+	a.requireRefusal("does not have every write", "wait", bucket, "--timeout", "3s")
+	reconnect()
+	a.runSite("wait", bucket)
+	for key, version := range versions {
+		require.True(t, b.hasVersion(key, version), key)
+	}
+}
