@@ -267,7 +267,7 @@ func makeTestLink(t *testing.T) *testLink {
 		},
 		observeCommand: func(objectstatetest.Request, *pb.PullProgress) error { return nil },
 	}
-	l.replica = site.Replica{Ranges: l.secondary, BucketID: testBucketID, GetTime: l.secondary.getTime}
+	l.replica = site.Replica{Ranges: l.secondary, BucketID: testBucketID, GetTime: l.secondary.getTime, ClusterVersion: clusterversion.Latest}
 	return l
 }
 

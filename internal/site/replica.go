@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/metadataclient/feedclient"
 	"github.com/rangestore/rangestore/internal/object"
@@ -33,6 +34,8 @@ type Replica struct {
 	GetTime func() *pb.CommandTime
 	// DeleteDelayUs postpones the removals of the source.
 	DeleteDelayUs int64
+	// ClusterVersion is a lower bound. The leader's gate does not see inside a cursor, so the proposer must omit newer fields.
+	ClusterVersion clusterversion.Version
 }
 
 func (r Replica) makeKey(objectKey []byte) keys.RangeKey {

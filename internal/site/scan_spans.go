@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -70,10 +71,14 @@ type scanStep struct {
 	densePrefix []byte
 }
 
-// splitScans returns the spans that continue steps, split up to maxScanSpanCount.
-func splitScans(steps []scanStep) (scans []*pb.ScanPosition) {
+// splitScans returns the spans that continue steps, split up to maxScanSpanCount. It splits none below cluster version 6,
+// because a controller of version 5 ends the scan with its first span.
+func splitScans(steps []scanStep, version clusterversion.Version) (scans []*pb.ScanPosition) {
 	steps = slices.DeleteFunc(steps, func(step scanStep) bool { return step.difference.NextPosition == nil })
-	freeCount := maxScanSpanCount - len(steps)
+	freeCount := 0
+	if version >= clusterversion.Version6 {
+		freeCount = maxScanSpanCount - len(steps)
+	}
 	for index, step := range steps {
 		// Each span gets an equal share of the free ones.
 		divided, share := []*pb.ScanPosition{step.difference.NextPosition}, (freeCount+len(steps)-index-1)/(len(steps)-index)
@@ -133,7 +138,7 @@ func (a *appender) appendScanPages(ctx context.Context) error {
 		changes, scans[index] = append(changes, step.difference.Changes...), step.difference.NextPosition
 	}
 	cursor := a.control.cursor.CloneVT()
-	setScans(cursor, splitScans(steps))
+	setScans(cursor, splitScans(steps, a.Replica.ClusterVersion))
 	last := a.makePage(cursor, changes, nil)
 	if cursor.Scan == nil {
 		a.releaseScanSlotIfIdle(cursor)

@@ -37,5 +37,6 @@ Reading the difference to the release found five changes without a new field in 
 - Every scanned version with a lock had a new field, for the import alone. A secondary of the older release refuses a change with an unknown field, so upgrading a primary would have blocked its links.
 
 The first three have their released effect again, the fourth needs version 6, and the field is sent only to an import.
+A tester later found a sixth, inside a `bytes` value: [the further spans of a scan](../bugs/previous-controller-dropped-scan-spans.md).
 
 A first test required each released list to be a subset of today's numbers, and failed: one enum had been renamed since version 4. The list now has the new name, and the test stays, so that a rename cannot turn off a check.

@@ -69,7 +69,7 @@ With that bound, a second run of the empty buckets took 16 s and 40 s, and had t
 | A slot for each session | Blocked links would take turns, and each fill its inbox |
 | **A slot until the scan's pages are finished** | It outlasts failures, so 16 blocked backfills stop the others. Scans for a gap have their own slots |
 
-**Spans.** One page for each round trip of 80 ms is at most 51,000 versions a second, or 6.5 hours for 1.2 billion. A scan now reads a page of up to 8 spans at once, and appends them before it reads the feed again, so the invariant holds unchanged.
+**Spans.** One page for each round trip of 80 ms is at most 51,000 versions a second, or 6.5 hours for 1.2 billion. From cluster version 6, a scan reads a page of up to 8 spans at once, and appends them before it reads the feed again, so the invariant holds unchanged.
 The import's search for a split key would cost a full page for each probe here. But this source accepts an end key, so an empty span costs only an empty page, and a span splits blindly, after the shortest prefix of its last page.
 In simulated time, 500 pages take 5.4 to 6.0 times fewer round trips, for 9 to 28% more requests (`TestScanReadsSpansInParallel`). It was not measured on processes. The backfill of 13,100 versions/s on 4 cores was far below the old limit, so it cannot gain there.
 A gap joins the spans, and compares the keys between them again.

@@ -166,6 +166,7 @@ type run struct {
 
 func (a *agent) makeReplica(s assignment) site.Replica {
 	replica := site.Replica{Ranges: a.manager.Metadata, BucketID: a.bucketID, GetTime: a.manager.GetTime, DeleteDelayUs: s.peer.GetDeleteDelayUs()}
+	replica.ClusterVersion = a.manager.Term.GetState().Config.GetClusterVersion()
 	if !a.runsImport && peer.IsRemoved(s.peer) {
 		replica.DeleteDelayUs = unknownDeleteDelay.Microseconds()
 	}
