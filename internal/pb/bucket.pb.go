@@ -1526,7 +1526,8 @@ type BucketChange struct {
 	TokenId []byte `protobuf:"bytes,11,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
 	// Unless 0, the change is refused for a bucket with a higher min_config_version.
 	ConfigVersion uint64 `protobuf:"varint,12,opt,name=config_version,json=configVersion,proto3" json:"config_version,omitempty"`
-	// From cluster version 6. If present, the change fails with Conflict unless the bucket has its versioning and its default retention.
+	// From cluster version 6. If present, the change fails with Conflict unless the bucket has its versioning and its default retention,
+	// and its maximum retention, if it names one, as the effective one.
 	ExpectedSettings *BucketConfig `protobuf:"bytes,776,opt,name=expected_settings,json=expectedSettings,proto3" json:"expected_settings,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache

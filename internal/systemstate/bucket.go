@@ -206,6 +206,9 @@ func (t *transaction) makeTarget(published *pb.Bucket, request *pb.BeginBucketCh
 	if expected := request.Requester.GetExpectedPolicy(); expected != nil && !omitEmpty(expected).EqualVT(published.Access.GetPolicy()) {
 		return nil, object.NewError(object.Conflict, "the policy of bucket %q has changed meanwhile", name)
 	}
+	if maximum := request.Change.ExpectedSettings.GetMaxRetention(); maximum != nil && !maximum.EqualVT(object.GetMaxRetention(published.Config)) {
+		return nil, object.NewError(object.Conflict, "the maximum retention of bucket %q has changed meanwhile", name)
+	}
 	target := published.CloneVT()
 	switch change := request.Change.Change.(type) {
 	case *pb.BucketChange_Delete:

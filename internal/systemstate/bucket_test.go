@@ -215,3 +215,21 @@ func TestBucketChangeNeedsItsExpectedSettings(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 2, bucket.Config.DefaultRetention.Days)
 }
+
+func TestBucketChangeNeedsItsExpectedMaximum(t *testing.T) {
+	r, create := newTestRange(t), makeCreate("b")
+	create.Change.GetCreate().IsLockEnabled = true
+	_, err := r.runChange(create)
+	require.NoError(t, err)
+	setMaximum := func(dayCount uint32, expected *pb.RetentionPeriod) error {
+		_, err := r.runChange(&pb.BeginBucketChange{Change: &pb.BucketChange{
+			Name: "b", Change: &pb.BucketChange_SetMaxRetention{SetMaxRetention: &pb.RetentionPeriod{Days: dayCount}},
+			ExpectedSettings: &pb.BucketConfig{Versioning: pb.Versioning_VERSIONING_ENABLED, MaxRetention: expected},
+		}})
+		return err
+	}
+	implicit := object.GetMaxRetention(nil)
+	require.NoError(t, setMaximum(1, implicit))
+	require.ErrorIs(t, setMaximum(2, implicit), object.Conflict)
+	require.NoError(t, setMaximum(3, &pb.RetentionPeriod{Days: 1}))
+}

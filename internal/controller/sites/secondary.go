@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/site"
@@ -224,9 +225,14 @@ func (a *agent) copyLockConfig(ctx context.Context, state *pb.LinkState, expecte
 		return object.NewError(object.AccessDenied, "the primary's default retention of %s is beyond the bucket's maximum retention of %s",
 			object.FormatPeriod(period), object.FormatPeriod(maximum))
 	}
+	// An operator may change the maximum meanwhile.
+	if a.manager.hasClusterVersion(clusterversion.Version6) {
+		expected = cmp.Or(expected, &pb.BucketConfig{Versioning: bucket.Config.Versioning, DefaultRetention: bucket.Config.DefaultRetention})
+		expected.MaxRetention = maximum
+	}
 	// Without a setting, the maximum would follow the default.
 	if object.IsShorterPeriod(maximum, object.GetMaxRetention(followed)) {
-		change := &pb.BucketChange{Name: bucket.Name, Change: &pb.BucketChange_SetMaxRetention{SetMaxRetention: maximum}}
+		change := &pb.BucketChange{Name: bucket.Name, Change: &pb.BucketChange_SetMaxRetention{SetMaxRetention: maximum}, ExpectedSettings: expected}
 		if _, err := a.manager.changeBucket(ctx, change); err != nil {
 			return err
 		}
