@@ -1,0 +1,114 @@
+package replica
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/knownissue"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// evaluateScript returns the result of script for 3 voters and 5 witnesses, of which the first domainSize share a failure domain.
+// Node 1 is the leader.
+func evaluateScript(t *testing.T, domainSize int, script func(*simulation, keys.RangeKey) bool) (result bool) {
+	t.Helper()
+	s, key := newSimulation(1, 3), makeTestKey(0)
+	s.failureDomains = map[string]string{}
+	for index := range domainSize {
+		s.failureDomains[getWitnessAddress(index)] = "rack-1"
+	}
+	require.Nil(t, s.runScript(func() {
+		s.bootstrapRanges(3, 1)
+		s.moveLeader(key, 1)
+		s.enableNumbering()
+		require.True(t, s.tryWriteAmong(key, s.listAll()...))
+		result = script(s, key)
+	}))
+	return result
+}
+
+func (s *simulation) restartNodeCleanly(index int) {
+	s.nodes[index].restartFrom(s.nodes[index].stopCleanly())
+	s.runTicks(recoveryTestTicks, s.listAll()...)
+}
+
+func TestKnownIssueDomainLossAfterARestartStopsAnIdleRange(t *testing.T) {
+	survivesDomainLoss := func(isIdle bool) bool {
+		return evaluateScript(t, 3, func(s *simulation, key keys.RangeKey) bool {
+			if s.restartNodeCleanly(0); !isIdle {
+				require.True(t, s.tryWriteAmong(key, s.listAll()...))
+			}
+			s.setWitnessesDown(0, 1, 2)
+			return s.tryWriteAmong(key, 0, 2)
+		})
+	}
+	require.True(t, survivesDomainLoss(false))
+	knownissue.RequireSymptom(t, !survivesDomainLoss(true), "an idle range awaits a majority of the witnesses after a restart and a failover")
+}
+
+// A resumption that is not intact resets the change feeds of the range.
+func TestKnownIssueTwoCleanRestartsCountAsLostWrites(t *testing.T) {
+	isIntactAfter := func(restartCount int) bool {
+		return evaluateScript(t, 0, func(s *simulation, key keys.RangeKey) bool {
+			for range restartCount {
+				s.restartNodeCleanly(0)
+			}
+			s.isLastEraIntact = true
+			require.True(t, s.tryWriteAmong(key, 0, 2))
+			return s.isLastEraIntact
+		})
+	}
+	require.True(t, isIntactAfter(1))
+	knownissue.RequireSymptom(t, !isIntactAfter(2), "a failover after two clean restarts of a follower counts as a possible rollback")
+}
+
+func TestKnownIssueOneFailureDomainMakesEveryWitnessRequired(t *testing.T) {
+	resumesWithoutOneWitness := func(domainSize int) bool {
+		return evaluateScript(t, domainSize, func(s *simulation, key keys.RangeKey) bool {
+			s.setWitnessesDown(0)
+			s.cutPower(s.listAll()...)
+			return s.tryWriteAmong(key, 0, 2)
+		})
+	}
+	require.True(t, resumesWithoutOneWitness(0))
+	knownissue.RequireSymptom(t, !resumesWithoutOneWitness(listedWitnessCount), "4 of 5 witnesses of one failure domain resume no range")
+}
+
+// This is figure 8 of the Raft paper. Node 2 keeps an uncommitted entry of a term above that of the last committed write.
+func TestKnownIssueUncommittedEntryMarksAnIntactDiskAsDiverged(t *testing.T) {
+	isDiverged := evaluateScript(t, 0, func(s *simulation, key keys.RangeKey) bool {
+		s.nodes[1].startWrite(key)
+		s.deliverAllBatches(1)
+		s.inFlight = nil
+		s.isMessageLost = func(_ int, m message) bool { return len(m.Entries) > 0 }
+		s.electLeader(key, 2, 0)
+		require.True(t, s.nodes[2].findReplica(key).isLeader())
+
+		s.isMessageLost = nil
+		s.restartNodes(nil, 1)
+		s.runTicks(2*recoveryTestTicks, 0, 1)
+		require.True(t, s.nodes[1].isLeaderOf(key))
+		s.restartNodes(nil, 2)
+		s.runTicks(recoveryTestTicks, s.listAll()...)
+		return s.nodes[2].boot.GetBlockReason() == pb.BootBlockReason_BOOT_BLOCK_REASON_DIVERGED_DISK && !s.tryWriteAmong(key, 0, 2)
+	})
+	knownissue.RequireSymptom(t, isDiverged, "an intact disk counts as diverged, and does not vote")
+}
+
+// Node 1 never stops, and has every write. The quarantine of a damaged store leaves an empty one, like eraseDisk.
+func TestKnownIssueLostStoreBlocksTheRecoveryOfARebootedOne(t *testing.T) {
+	isServing := evaluateScript(t, 0, func(s *simulation, key keys.RangeKey) bool {
+		require.True(t, s.writeAmong(key, 1, 2).isSuccess())
+		s.nodes[2].eraseDisk()
+		s.cutPower(0)
+		if s.tryWriteAmong(key, s.listAll()...) {
+			return true
+		}
+		s.nodes[0].confirmDisk()
+		require.True(t, s.tryWriteAmong(key, s.listAll()...))
+		return false
+	})
+	knownissue.RequireSymptom(t, !isServing, "a rebooted replica waits for a lost store until confirm-disk")
+}

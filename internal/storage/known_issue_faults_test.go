@@ -1,0 +1,65 @@
+package storage_test
+
+import (
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/knownissue"
+	"github.com/rangestore/rangestore/internal/storage"
+	"github.com/rangestore/rangestore/internal/storage/storagetest"
+	"github.com/rangestore/rangestore/internal/volumefile"
+)
+
+// hangMemberFiles blocks every hungOperation on a member file until the test ends, and counts the blocked calls.
+func hangMemberFiles(t *testing.T, fileSystem *volumefile.MemoryFS, hungOperation volumefile.Operation) *atomic.Int64 {
+	hungCount := &atomic.Int64{}
+	fileSystem.SetInterceptor(func(operation volumefile.Operation, path string) error {
+		if operation == hungOperation && strings.HasSuffix(path, ".member") {
+			hungCount.Add(1)
+			<-t.Context().Done()
+		}
+		return nil
+	})
+	return hungCount
+}
+
+func TestKnownIssueFailedDiskIsUnlockedDuringAHungWrite(t *testing.T) {
+	t.Parallel()
+	fileSystem := volumefile.NewMemoryFS()
+	node := storagetest.Start(t, storage.Options{FS: fileSystem, StallTimeout: 3 * time.Second, ProbeInterval: time.Hour})
+	member := node.OpenMember(t, 0, 1, 0, false)
+	mayLock := func(path string) bool {
+		lock, err := fileSystem.LockDirectory(path)
+		return err == nil && lock.Close() == nil
+	}
+	require.False(t, mayLock("/disk"))
+	hungCount := hangMemberFiles(t, fileSystem, volumefile.OperationWrite)
+	go func() { _ = writeShard(t, node, member, 1, 10, false) }()
+	waitUntil(t, func() bool { return hungCount.Load() > 0 && node.Service.ListDisks()[0].IsFailed })
+
+	isUnlocked := false
+	for deadline := time.Now().Add(time.Minute); !isUnlocked && time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+		isUnlocked = mayLock("/disk") && mayLock(fmt.Sprintf("/disk/members-%016x", member.DiskId))
+	}
+	knownissue.RequireSymptom(t, isUnlocked, "another process can lock a failed disk while a write to it is pending")
+}
+
+// A repair lists every member on a working disk, and fails as a whole if one listing times out.
+func TestKnownIssueHungReadDoesNotFailItsDisk(t *testing.T) {
+	t.Parallel()
+	const stallTimeout = 3 * time.Second
+	fileSystem := volumefile.NewMemoryFS()
+	node := storagetest.Start(t, storage.Options{FS: fileSystem, StallTimeout: stallTimeout, ProbeInterval: time.Hour})
+	member := node.OpenMember(t, 0, 1, 0, false)
+	require.NoError(t, writeShard(t, node, member, 1, 5000, false))
+	hungCount := hangMemberFiles(t, fileSystem, volumefile.OperationRead)
+	go func() { _ = readShard(t, node, member, 1, 5000) }()
+	waitUntil(t, func() bool { return hungCount.Load() > 0 })
+	time.Sleep(stallTimeout + 3*time.Second)
+	knownissue.RequireSymptom(t, !node.Service.ListDisks()[0].IsFailed, "a disk with a hung read is never failed")
+}
