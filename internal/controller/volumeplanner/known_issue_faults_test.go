@@ -110,6 +110,10 @@ func TestKnownIssueEmptyVolumeBlocksADecommissionAfterARestart(t *testing.T) {
 		s.setState(pb.NodeState_NODE_STATE_DECOMMISSIONING, 6)
 		advanceTime(10 * time.Minute)
 		knownissue.RequireSymptom(s.t, s.planner.CheckRemoval("storage-6") != nil && !s.isRetired(id), "an empty volume blocks an accepted decommission")
+
+		s.restartNode(1)
+		advanceTime(10 * time.Minute)
+		require.True(s.t, s.isRetired(id), "the inspection of a restarted disk measures the volume again")
 	})
 }
 
