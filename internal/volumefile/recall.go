@@ -77,7 +77,10 @@ func (m *Member) ReadDelegatedShards(id delegation.ID) (*pb.RecallShardsResponse
 	if m.setHistoryFlags(&history); history.HasUnreadRecords {
 		return nil, object.NewError(object.ShardUnreadable, "read errors hide records of %q", m.path)
 	}
-	if history.HasLostRecords {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	// A confirmed repair restores only what its sources had, and the unread members may have had more.
+	if m.lossCount > 0 {
 		response.DamagedIndexes = math.MaxUint64
 	}
 	response.HasFullHistory = history.HasFullHistory && response.DamagedIndexes == 0
