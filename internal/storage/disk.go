@@ -120,13 +120,24 @@ func (s *Service) openDisk(directory string, policy openPolicy) (_ *disk, err er
 	if err := s.claimDiskID(d.id, directory); err != nil {
 		return nil, err
 	}
+	unlockMembers := func() error { return nil }
 	d.closeDisk = sync.OnceValue(func() error {
 		if d.store != nil {
 			d.store.Close()
 		}
+		unlockErr := unlockMembers()
 		s.releaseDiskID(d.id)
-		return d.unlockDirectory()
+		return errors.Join(unlockErr, d.unlockDirectory())
 	})
+	// A failed disk unlocks its data directory at once. This lock excludes other processes until its pending writes have ended.
+	if err := options.FS.MakeDirectory(d.getMemberDirectory()); err != nil {
+		return nil, err
+	}
+	memberLock, err := options.FS.LockDirectory(d.getMemberDirectory())
+	if err != nil {
+		return nil, err
+	}
+	unlockMembers = memberLock.Close
 	if d.mountDistance, err = options.FS.GetMountDistance(directory); err != nil {
 		return nil, err
 	}

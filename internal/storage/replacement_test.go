@@ -239,6 +239,30 @@ func TestHungDiskIsReplacedButNotOpenedTwice(t *testing.T) {
 	require.NotEqual(t, member.DiskId, waitForWorkingDisk(t, node, 0).DiskId)
 }
 
+func TestSecondProcessCannotOpenAFailedDiskDuringAPendingWrite(t *testing.T) {
+	t.Parallel()
+	fileSystem, resumed := volumefile.NewMemoryFS(), make(chan struct{})
+	node := storagetest.Start(t, storage.Options{FS: fileSystem, StallTimeout: time.Second, ProbeInterval: time.Hour})
+	member := node.OpenMember(t, 0, 1, 0, false)
+	defer close(resumed)
+	fileSystem.SetInterceptor(func(operation volumefile.Operation, path string) error {
+		if operation == volumefile.OperationWrite && filepath.Ext(path) == ".member" {
+			<-resumed
+		}
+		return nil
+	})
+	go func() { _ = writeShard(t, node, member, 1, 10, false) }()
+	waitUntil(t, func() bool {
+		lock, err := fileSystem.LockDirectory(node.Options.Directories[0])
+		return err == nil && lock.Close() == nil
+	})
+	second, err := storage.Open(node.Options)
+	if err == nil {
+		second.Close()
+	}
+	require.ErrorContains(t, err, "is in use")
+}
+
 func TestFailedDiskIsClosedAndReturnsOnlyOnceItWorks(t *testing.T) {
 	fileSystem := volumefile.NewMemoryFS()
 	node := storagetest.Start(t, storage.Options{FS: fileSystem, ProbeInterval: time.Millisecond})
