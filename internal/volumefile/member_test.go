@@ -156,6 +156,7 @@ func TestMemberNeverReopensForClientWrites(t *testing.T) {
 		response, err := listed.ListShards(nil, 1)
 		require.NoError(t, err)
 		require.Equal(t, expected, response.HasFullHistory)
+		require.Equal(t, expected, getInfo(t, listed).HasFullHistory)
 	}
 }
 

@@ -113,8 +113,11 @@ func AssessVolume(v *Volume) Assessment {
 	result.MayLackChunks = lacksSources || !v.Evidence.isTracked
 	result.NeedsFormerMembers = lacksSources || awaitsProof
 	result.MayReleaseFormerMembers = slots[MemberVerified] == all
+	mayBeOldImages := v.Evidence.isRecovered && (v.Evidence.fullHistory&v.Online).GetCount() < v.DataCount
+	// An online former member counts too, because it can fail before its comparison has removed it from the record.
+	mayBeEmpty := v.Evidence.isUnreferenced && v.FormerCount > v.Online.GetCount()-v.DataCount
 	result.MayLackQuarantinedChunks = v.Evidence.isQuarantined && !v.Evidence.isQuarantineLossAccepted && v.UnreadFormerCount > 0 &&
-		(v.Evidence.fullHistory&v.Online).GetCount() < v.DataCount && v.Evidence.isRecovered
+		(mayBeOldImages || mayBeEmpty)
 	switch {
 	case v.Unreported != 0:
 	case v.Online&v.Evidence.compared != 0,

@@ -14,7 +14,8 @@
 //  6. A volume is tracked if rule 3 has held for all its replacements, or a scan has since found its chunks readable. An
 //     untracked volume may lack chunks.
 //  7. A scan proves nothing about quarantined chunks. While a quarantine may cover a volume, no member is rebuilt without a source,
-//     unless too few of its disks exist. After a recovery, its unread disks also stay in the record unless enough members have run
+//     unless too few of its members exist. Cluster version 5 lacked that rule, so the unread disks of an unreferenced volume stay in
+//     the record if its former members outnumber its parity. After a recovery, they also stay unless enough members have run
 //     since it opened, because the others may be old images.
 //  8. While a quarantine may cover an unreferenced volume, one scan must verify all members, and those that lack shards of another
 //     are first compared again.

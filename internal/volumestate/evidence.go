@@ -27,8 +27,8 @@ type Evidence struct {
 	isUnreferenced bool
 	// isQuarantined and isRecovered are those of the last scan. isQuarantineLossAccepted is the operator's answer to it.
 	isQuarantined, isRecovered, isQuarantineLossAccepted bool
-	// hasTooFewDisks is that of the last scan.
-	hasTooFewDisks bool
+	// hasTooFewDisks and hasTooFewSources are those of the last scan.
+	hasTooFewDisks, hasTooFewSources bool
 	// hasInvalidatedLagging means that a scan has invalidated the lagging members since the last return or replacement of a member.
 	// It limits that to one comparison, because the shards of an interrupted write can differ permanently.
 	hasInvalidatedLagging bool
@@ -52,7 +52,7 @@ type ScanResult struct {
 	IsQuarantined bool
 	// IsRecovered means that a recovery has rebuilt some range, so that quarantined chunks may hold acknowledged writes.
 	IsRecovered bool
-	// HasTooFewDisks means that fewer members and former members than a read needs still exist.
+	// HasTooFewDisks means that fewer members and former members than a read needs still exist. One whose disk lacks its file does not.
 	HasTooFewDisks bool
 }
 
@@ -77,8 +77,9 @@ func (e *Evidence) MayRebuildWithoutSource() bool {
 }
 
 // AwaitsQuarantinedSource reports whether only a quarantine forbids a rebuild without a source.
-func (e *Evidence) AwaitsQuarantinedSource() bool {
-	return e.isUnreferenced && !e.MayRebuildWithoutSource()
+// An online disk is no source if the last scan has found it without its member.
+func (e *Evidence) AwaitsQuarantinedSource(isUnavailable bool) bool {
+	return (isUnavailable || e.hasTooFewSources) && e.isUnreferenced && !e.MayRebuildWithoutSource()
 }
 
 // SetTracked records whether the record names every replaced disk that the volume may need.
@@ -161,6 +162,7 @@ func (e *Evidence) RecordScan(result ScanResult, dataCount int) {
 	proven := complete &^ (e.damaged | result.Damaged)
 	e.RecordCompleteMembers(proven)
 	e.fullHistory, e.hasTooFewDisks = result.FullHistory&proven, result.HasTooFewDisks
+	e.hasTooFewSources = result.Incomplete != 0 && result.Complete.GetCount() < dataCount
 	e.scanning, e.isQuarantined, e.isRecovered = 0, result.IsQuarantined, result.IsRecovered
 	if result.IsProvisional {
 		e.verified, e.isTracked, e.isUnreferenced = 0, false, false

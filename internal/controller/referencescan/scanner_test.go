@@ -200,3 +200,27 @@ func TestVolumesOfOneRangeAreLookedUpConcurrently(t *testing.T) {
 		require.Less(t, time.Since(startedAt), 2*lookupDelay)
 	})
 }
+
+// historyMembers reports the flags of infos, which is indexed by slot.
+type historyMembers struct {
+	Members
+	infos [slotCount]*pb.MemberInfo
+}
+
+func (m historyMembers) SealMember(ctx context.Context, address string, member *pb.MemberID) (*pb.MemberInfo, error) {
+	info, err := m.Members.SealMember(ctx, address, member)
+	if err == nil {
+		flags := m.infos[info.Slot]
+		info.HasFullHistory, info.IsDamaged = flags.GetHasFullHistory(), flags.GetIsDamaged()
+	}
+	return info, err
+}
+
+func TestOnlyAnUndamagedMemberCountsWithItsFullHistory(t *testing.T) {
+	runQuietModel(t, 3, func(t *testing.T, m *model, scanner *Scanner) {
+		scanner.options.Members = historyMembers{m, [slotCount]*pb.MemberInfo{{HasFullHistory: true}, {HasFullHistory: true, IsDamaged: true}}}
+		report, err := scanner.ScanVolumes(t.Context(), m.listRequests())
+		require.NoError(t, err)
+		require.Equal(t, slotset.Set(1), report.Results[0].FullHistorySlots)
+	})
+}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -118,4 +119,114 @@ func TestQuarantinedVolumeGetsNoMemberWithoutASource(t *testing.T) {
 			})
 		})
 	}
+}
+
+// rebuildWithoutSource runs a term that ignores the quarantine in its rebuilds, as the release of cluster version 5 does.
+// It ends before the scan that would release the former members.
+func (s *simulator) rebuildWithoutSource(volumeID uint64, formerCount int) {
+	s.changeNode(0, func(*simulatedNode) { s.lastQuarantinedVolumeID = 0 })
+	s.extraScanTime.Store(int64(10 * time.Second))
+	s.startPlanner()
+	for deadline := time.Now().Add(time.Minute); len(s.getRecord(volumeID).FormerMembers) < formerCount; advanceTime(100 * time.Millisecond) {
+		require.True(s.t, time.Now().Before(deadline), "fewer than %d members were replaced", formerCount)
+	}
+	s.extraScanTime.Store(0)
+	s.changeNode(0, func(*simulatedNode) { s.lastQuarantinedVolumeID = volumeID })
+	s.startPlanner()
+	advanceTime(time.Minute)
+	require.Len(s.t, s.getRecord(volumeID).FormerMembers, formerCount)
+	require.Equal(s.t, []uint64{0, 0, 0}, s.listShardCounts(volumeID))
+}
+
+func TestFormerMemberThatFailsBeforeItsComparisonIsKept(t *testing.T) {
+	runAtBothVersions(t, 6, func(s *simulator) {
+		id := s.addQuarantinedVolume(0, 1, 2)
+		s.addQuarantinedChunk(id, 0, 1, 2)
+		for index := range 3 {
+			s.decommissionStoppedNode(index)
+		}
+		s.rebuildWithoutSource(id, 3)
+
+		s.changeNode(0, func(n *simulatedNode) { n.dropErr = object.ServiceUnavailable })
+		s.reconnectNode(0)
+		advanceTime(time.Minute)
+		require.Error(s.t, s.planner.CheckRemoval("storage-1"))
+		s.stopNode(0)
+		advanceTime(time.Minute)
+		require.Len(s.t, s.getRecord(id).FormerMembers, 3)
+		require.ErrorContains(s.t, s.planner.CheckRemoval("storage-0"), "quarantined chunk")
+
+		s.changeNode(0, func(n *simulatedNode) { n.dropErr = nil })
+		s.reconnectNode(0)
+		advanceTime(time.Minute)
+		require.Equal(s.t, []uint64{1, 1, 1}, s.listShardCounts(id))
+		require.Empty(s.t, s.getRecord(id).FormerMembers)
+	})
+}
+
+// Only two slots can be rebuilt, and stay empty. The third member returns in the same boot, so it still counts as complete.
+func TestEmptyMembersAreComparedWithAReturnedOneBeforeARelease(t *testing.T) {
+	for name, isTermChanged := range map[string]bool{"same term": false, "next term": true} {
+		t.Run(name, func(t *testing.T) {
+			runAtBothVersions(t, 5, func(s *simulator) {
+				id := s.addQuarantinedVolume(0, 1, 2)
+				s.addQuarantinedChunk(id, 0, 1, 2)
+				for index := range 3 {
+					s.decommissionStoppedNode(index)
+				}
+				s.rebuildWithoutSource(id, 2)
+
+				record := s.getRecord(id)
+				for index := range 3 {
+					if getAddresses(record)[s.nodes[index].address] {
+						s.changeNode(index, func(n *simulatedNode) { n.state = s.nodes[3].state })
+						s.reconnectNode(index)
+					}
+				}
+				if isTermChanged {
+					s.startPlanner()
+				}
+				advanceTime(time.Minute)
+				require.Equal(s.t, []uint64{1, 1, 1}, s.listShardCounts(id))
+				require.Empty(s.t, s.getRecord(id).FormerMembers)
+			})
+		})
+	}
+}
+
+// removeMemberFiles makes the listed nodes old images from before volumeID was opened.
+func (s *simulator) removeMemberFiles(volumeID uint64, nodeIndexes ...int) {
+	for _, index := range nodeIndexes {
+		for _, d := range s.nodes[index].disks {
+			delete(d.members, volumeID)
+			d.comparedBoot = 0
+		}
+	}
+}
+
+func TestQuarantinedVolumeWithoutMemberFilesIsRebuiltEmpty(t *testing.T) {
+	runAtBothVersions(t, 6, func(s *simulator) {
+		id := s.addQuarantinedVolume(0, 1, 2)
+		s.removeMemberFiles(id, 0, 1, 2)
+		s.startPlanner()
+		advanceTime(2 * time.Minute)
+		s.requireFullRedundancy()
+	})
+}
+
+func TestAcceptedLossReleasesTheOnlyMemberFileOfAQuarantinedVolume(t *testing.T) {
+	runAtBothVersions(t, 6, func(s *simulator) {
+		id := s.addQuarantinedVolume(0, 1, 2)
+		s.addQuarantinedChunk(id, 0)
+		s.removeMemberFiles(id, 1, 2)
+		s.decommissionStoppedNode(0)
+		s.startPlanner()
+		advanceTime(2 * time.Minute)
+		require.ErrorContains(s.t, s.planner.CheckRemoval("storage-0"), "quarantined chunk")
+		_, _, err := s.planner.AcceptLoss("storage-0", 0)
+		require.NoError(s.t, err)
+		advanceTime(time.Minute)
+		require.NoError(s.t, s.planner.CheckRemoval("storage-0"))
+		s.requireFullRedundancy()
+	})
 }

@@ -63,7 +63,6 @@ func TestDecommissionFindsThatAQuarantineHasEnded(t *testing.T) {
 	runSimulation(t, 6, 1, func(s *simulator) {
 		id := s.addSealedVolume(0, 0, 1, 2)
 		s.lastQuarantinedVolumeID = id
-		s.recovery = &pb.ClusterRecovery{Epoch: 1}
 		for index := range 3 {
 			s.wipeNode(index)
 		}

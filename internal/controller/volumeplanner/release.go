@@ -109,7 +109,7 @@ func (s *scheduler) describeBlocker(d *disk, blocker volumestate.Blocker) string
 
 // lacksQuarantinedSource reports whether v could be rebuilt empty, if no quarantine covered it.
 func (v *volume) lacksQuarantinedSource() bool {
-	return v.isUnavailable && v.getEvidence().AwaitsQuarantinedSource()
+	return v.getEvidence().AwaitsQuarantinedSource(v.isUnavailable)
 }
 
 func describeQuarantinedCopy(v *volume, d *disk) string {

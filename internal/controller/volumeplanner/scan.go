@@ -285,6 +285,11 @@ func (s *scheduler) applyScanResult(v scannedVolume, result *referencescan.Resul
 		FullHistory:    result.FullHistorySlots,
 	}
 	existing := slices.DeleteFunc(slices.Concat(v.volume.disks, v.formers), func(d *disk) bool { return d == nil || !d.mayStillExist() })
+	if verdict.IsUnreferenced { // Its members are incomplete only if their files are missing.
+		for slot := range verdict.Incomplete.ListSlots() {
+			existing = slices.DeleteFunc(existing, func(d *disk) bool { return d == v.disks[slot] && d.condition == conditionOnline })
+		}
+	}
 	verdict.HasTooFewDisks = len(existing) < int(v.dataCount)
 	if len(v.formers) > 0 && slices.Equal(v.disks, v.volume.disks) {
 		verdict.Lagging = findLaggingSlots(result.Infos)

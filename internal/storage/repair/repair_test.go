@@ -261,6 +261,28 @@ func TestDamagedShardsAreRewrittenAndNeverCopied(t *testing.T) {
 	c.requireComplete(chunks...)
 }
 
+// The planner omits IsUnreferenced while a quarantine covers the volume, because an empty member would pass for a copy.
+func TestSlotIsFilledWithoutASourceOnlyIfTheRequestAllowsIt(t *testing.T) {
+	t.Parallel()
+	for name, slot := range map[string]uint32{"absent member": 0, "vacant slot": 2} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 3)
+			c.openVolume(1, 1)
+			record := c.getRecord().CloneVT()
+			record.Generation, record.Code.ParityCount, record.Members = 2, 2, append(record.Members, &pb.VolumeMember{})
+			require.NoError(t, c.PutVolume(t.Context(), record))
+			c.setUnreachable(0, 1)
+			request := &pb.RepairMemberRequest{Target: c.getMemberID(2), Generation: record.Generation, Slot: slot, OfflineSlots: 0b11, ReliesOnScan: true}
+			_, err := repair.RepairMember.Call(t.Context(), c.client, c.nodes[2].address, request)
+			require.ErrorContains(t, err, "none of the 3 members answers")
+			require.Equal(t, record.Generation, c.getRecord().Generation)
+			request.IsUnreferenced = true
+			_, err = repair.RepairMember.Call(t.Context(), c.client, c.nodes[2].address, request)
+			require.NoError(t, err)
+		})
+	}
+}
+
 func TestVacantSlotIsFilledOnADistinctNode(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3)
