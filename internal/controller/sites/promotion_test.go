@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/controller/term"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -31,6 +32,11 @@ func (r *pendingRemovalRange) Propose(context.Context, keys.RangeKey, *pb.Comman
 	return &pb.Outcome{RangeEndKey: r.endKey}, nil
 }
 
+// emptyTerm is a term whose state has no records.
+type emptyTerm struct{ Term }
+
+func (emptyTerm) GetState() *term.State { return &term.State{} }
+
 func TestPromotionExecutesNoRemovalBeforeTheDeleteDelay(t *testing.T) {
 	t.Parallel()
 	const bucketID = 1
@@ -47,7 +53,7 @@ func TestPromotionExecutesNoRemovalBeforeTheDeleteDelay(t *testing.T) {
 	} {
 		ranges := &pendingRemovalRange{endKey: keys.GetBucketSpan(bucketID).End}
 		getTime := func() *pb.CommandTime { return &pb.CommandTime{UptimeUs: time.Minute.Microseconds()} }
-		a := &agent{manager: &Manager{Options: Options{Metadata: ranges, GetTime: getTime}}, bucketID: bucketID}
+		a := &agent{manager: &Manager{Options: Options{Term: emptyTerm{}, Metadata: ranges, GetTime: getTime}}, bucketID: bucketID}
 		err := a.settleDiverged(t.Context(), assignment{bucket: &pb.Bucket{Name: "bucket"}, peer: test.peer}, false)
 		require.Equal(t, test.expectedCommandCount, ranges.commandCount, name)
 		require.ErrorIs(t, err, test.expectedErr, name)
