@@ -1,0 +1,247 @@
+package s3api
+
+import (
+	"bytes"
+	"context"
+	"encoding/xml"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/authorization"
+	"github.com/rangestore/rangestore/internal/clusterkey"
+	"github.com/rangestore/rangestore/internal/gateway"
+	"github.com/rangestore/rangestore/internal/httpserver"
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/knownissue"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/objectstate/objectstatetest"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/site/peer"
+)
+
+// objectMetadata has one versioned bucket for every name, in ranges without Raft. A request about unavailableKey waits for its context.
+type objectMetadata struct {
+	gateway.Metadata
+	bucket *pb.Bucket
+	mutex  sync.Mutex
+	store  *objectstatetest.Store
+}
+
+const unavailableKey, bucketAccountID = "unavailable", "123456789012"
+
+func (m *objectMetadata) QuerySystem(context.Context, keys.RangeKey, *pb.SystemQuery) (*pb.SystemResult, error) {
+	return &pb.SystemResult{Buckets: []*pb.Bucket{m.bucket.CloneVT()}}, nil
+}
+
+func (m *objectMetadata) waitForRange(ctx context.Context, key keys.RangeKey) error {
+	if bytes.Equal(key, keys.MakeObjectKey(m.bucket.Id, unavailableKey)) {
+		<-ctx.Done()
+	}
+	return ctx.Err()
+}
+
+func (m *objectMetadata) Propose(ctx context.Context, key keys.RangeKey, command *pb.Command) (*pb.Outcome, error) {
+	if err := m.waitForRange(ctx, key); err != nil {
+		return nil, err
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	outcome := m.store.ApplyCommand(key, command)
+	return outcome, object.DecodeError(outcome.Error)
+}
+
+func (m *objectMetadata) Query(ctx context.Context, key keys.RangeKey, query *pb.Query) (*pb.QueryResult, error) {
+	if err := m.waitForRange(ctx, key); err != nil {
+		return nil, err
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	result := m.store.RunQuery(key, query)
+	return result, object.DecodeError(result.Error)
+}
+
+// readyCluster adds the key "user", whose policy allows only reads.
+type readyCluster struct{ testCluster }
+
+func (readyCluster) IsReady() bool { return true }
+
+func (c readyCluster) GetPrincipal(ctx context.Context, id, accountID string) (*authorization.Principal, error) {
+	if id != "user" {
+		return c.testCluster.GetPrincipal(ctx, id, accountID)
+	}
+	return authorization.NewPrincipal(&pb.Principal{
+		Key: &pb.AccessKey{Id: id, Secret: testSecret, AccountId: bucketAccountID}, Account: &pb.Account{Id: bucketAccountID},
+		User: &pb.User{InlinePolicies: []*pb.PolicyDocument{{Content: authorization.GetBuiltinDocument("AmazonS3ReadOnlyAccess")}}},
+	})
+}
+
+type emptyVolumes struct{ gateway.Volumes }
+
+func (emptyVolumes) AreDisksFull() bool { return false }
+
+var localKey = func() *clusterkey.Key {
+	secret := clusterkey.Secret{}
+	key, _ := secret.UnwrapKey(secret.CreateWrappedKey())
+	return key
+}()
+
+// newLocalServer returns a server without a listener, so that it can run in a synctest bubble.
+func newLocalServer(t *testing.T, options Options) *Server {
+	config := &pb.BucketConfig{Generation: 1, Versioning: pb.Versioning_VERSIONING_ENABLED}
+	metadata := &objectMetadata{bucket: &pb.Bucket{Id: 1, Name: "bucket", AccountId: bucketAccountID, Config: config}, store: objectstatetest.NewStore(t)}
+	require.Nil(t, metadata.store.ConfigureBucket(metadata.bucket.Id, config))
+	cluster := readyCluster{testCluster{testTime}}
+	options.Cluster, options.Logger, options.GetKey = cluster, slog.New(slog.DiscardHandler), func() *clusterkey.Key { return localKey }
+	options.Gateway = gateway.New(gateway.Options{Metadata: metadata, Volumes: emptyVolumes{}, Cluster: cluster, GetKey: options.GetKey, Logger: options.Logger})
+	server, err := NewServer(options)
+	require.NoError(t, err)
+	return server
+}
+
+// localResponse adds the methods that a whole request needs.
+type localResponse struct{ recordedResponse }
+
+func newLocalResponse() *localResponse {
+	return &localResponse{recordedResponse{header: http.Header{}}}
+}
+
+func (*localResponse) ConfirmClient()                   {}
+func (*localResponse) GetTransfer() httpserver.Transfer { return httpserver.Transfer{} }
+
+// serveLocalRequest is sendRequest without a connection. ctx ends when the client has disconnected.
+func serveLocalRequest(ctx context.Context, t *testing.T, server *Server, accessKeyID, requestLine, body string, headers ...string) *localResponse {
+	method, target, _ := strings.Cut(requestLine, " ")
+	signed := httptest.NewRequest(method, "http://localhost"+target, strings.NewReader(body))
+	for _, header := range append(headers, "x-amz-content-sha256: UNSIGNED-PAYLOAD") {
+		name, value, _ := strings.Cut(header, ": ")
+		signed.Header.Set(name, value)
+	}
+	credentials := aws.Credentials{AccessKeyID: accessKeyID, SecretAccessKey: testSecret}
+	assert.NoError(t, v4.NewSigner().SignHTTP(t.Context(), credentials, signed, "UNSIGNED-PAYLOAD", "s3", "us-east-1", testTime))
+	request := &httpserver.Request{
+		Context: ctx, Method: method, Path: signed.URL.Path, RawQuery: signed.URL.RawQuery, RemoteAddress: "127.0.0.1:1",
+		ContentLength: signed.ContentLength, Body: signed.Body,
+		Header: httpserver.Fields{{Name: "host", Value: signed.Host}, {Name: "content-length", Value: fmt.Sprint(len(body))}},
+	}
+	for name := range signed.Header {
+		request.Header = append(request.Header, httpserver.Field{Name: strings.ToLower(name), Value: signed.Header.Get(name)})
+	}
+	response := newLocalResponse()
+	server.serveRequest(response, request)
+	return response
+}
+
+func makeDeleteDocument(objectKeys ...string) string {
+	return "<Delete><Object><Key>" + strings.Join(objectKeys, "</Key></Object><Object><Key>") + "</Key></Object></Delete>"
+}
+
+// The upload has no parts, so a completion that reaches its range gets InvalidPart.
+func TestKnownIssueUnavailableRangeBlocksOtherLargeCompletions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server, document := newLocalServer(t, Options{}), "<CompleteMultipartUpload>"
+		for number := range 1000 {
+			document += fmt.Sprintf("<Part><PartNumber>%d</PartNumber><ETag>%032x</ETag></Part>", number+1, number)
+		}
+		document += "</CompleteMultipartUpload>"
+		creation := serveLocalRequest(t.Context(), t, server, "root", "POST /bucket/key?uploads", "")
+		require.Equal(t, http.StatusOK, creation.status, creation.body.String())
+		var upload struct {
+			ID string `xml:"UploadId"`
+		}
+		require.NoError(t, xml.Unmarshal([]byte(creation.body.String()), &upload))
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+		var requests sync.WaitGroup
+		defer requests.Wait()
+		defer cancel()
+		completeUpload := func(key string) *localResponse {
+			return serveLocalRequest(ctx, t, server, "root", "POST /bucket/"+key+"?uploadId="+upload.ID, document)
+		}
+		for range maxLargeDocumentCount {
+			require.Contains(t, completeUpload("key").body.String(), "InvalidPart")
+			requests.Go(func() { completeUpload(unavailableKey) })
+			synctest.Wait()
+		}
+		knownissue.RequireSymptom(t, strings.Contains(completeUpload("key").body.String(), "SlowDown"),
+			"64 large completions that wait for a range make those of other ranges fail")
+	})
+}
+
+func TestKnownIssueDeleteObjectsEvaluatesPoliciesAfterADisconnect(t *testing.T) {
+	server := newLocalServer(t, Options{})
+	document := makeDeleteDocument(slices.Repeat([]string{"key"}, maxDeleteCount)...)
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	response := serveLocalRequest(ctx, t, server, "user", "POST /bucket?delete", document)
+	knownissue.RequireSymptom(t, strings.Count(response.body.String(), "<Code>AccessDenied</Code>") == maxDeleteCount,
+		"DeleteObjects evaluates the policies for each key after its client has disconnected")
+}
+
+func TestKnownIssueGrantOfFullControlToTheOwnerIsRefused(t *testing.T) {
+	server := newLocalServer(t, Options{})
+	createUpload := func(header string) int {
+		return serveLocalRequest(t.Context(), t, server, "root", "POST /bucket/key?uploads", "", header).status
+	}
+	require.Contains(t, serveLocalRequest(t.Context(), t, server, "root", "GET /bucket?acl", "").body.String(), "<ID>"+bucketAccountID+"</ID>")
+	require.Equal(t, http.StatusOK, createUpload("x-amz-acl: bucket-owner-full-control"))
+	knownissue.RequireSymptom(t, createUpload(`x-amz-grant-full-control: id="`+bucketAccountID+`"`) == http.StatusNotImplemented,
+		"a request that grants the owner full control by ID gets 501")
+}
+
+func TestKnownIssueDeleteObjectsAddsAMarkerToAGeneratedObject(t *testing.T) {
+	server := newLocalServer(t, Options{})
+	require.Equal(t, http.StatusForbidden, serveLocalRequest(t.Context(), t, server, "root", "DELETE /bucket/"+systemInfoKey, "").status)
+	response := serveLocalRequest(t.Context(), t, server, "root", "POST /bucket?delete", makeDeleteDocument(systemInfoKey))
+	require.Equal(t, http.StatusOK, response.status, response.body.String())
+	knownissue.RequireSymptom(t, strings.Contains(response.body.String(), "<DeleteMarker>true</DeleteMarker>"),
+		"DeleteObjects writes a delete marker for a generated object")
+}
+
+// idleFeed is a linked bucket whose feed has no change, so a read waits for as long as it may.
+type idleFeed struct {
+	peer.Metadata
+	peer.Objects
+}
+
+func (idleFeed) GetBucket(_ context.Context, name string) (*pb.Bucket, error) {
+	return &pb.Bucket{Id: 1, Name: name, Config: &pb.BucketConfig{Link: &pb.Link{Id: 1, Peer: "secondary", Role: pb.LinkRole_LINK_ROLE_PRIMARY}}}, nil
+}
+
+func (idleFeed) GetTimeSample() *pb.TimeSample { return &pb.TimeSample{} }
+
+func (idleFeed) Query(context.Context, keys.RangeKey, *pb.Query) (*pb.QueryResult, error) {
+	control := &pb.FeedControl{LastCut: &pb.FeedCut{}}
+	return &pb.QueryResult{Feed: &pb.FeedResult{Control: control, NextPosition: &pb.FeedPosition{FeedId: 1}}}, nil
+}
+
+func TestKnownIssueWaitOfASecondaryCountsAsLatency(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		config := &pb.SiteConfig{Peers: []*pb.Peer{{Name: "secondary", SealedIssuedKey: peer.SealSiteKey(localKey, "site-key")}}}
+		directory := &peer.Directory{GetConfig: func() *pb.SiteConfig { return config }, GetKey: func() *clusterkey.Key { return localKey }}
+		server := newLocalServer(t, Options{Peers: peer.NewServer(directory, idleFeed{}, idleFeed{})})
+		read := &pb.PeerRequest_ReadChanges{ReadChanges: &pb.ReadChanges{Position: &pb.FeedPosition{FeedId: 1}, Waits: true}}
+		body, err := (&pb.PeerRequest{Link: &pb.LinkName{Bucket: "bucket", Id: 1}, Operation: read}).MarshalVT()
+		require.NoError(t, err)
+		response := newLocalResponse()
+		server.serveRequest(response, &httpserver.Request{
+			Context: t.Context(), Method: http.MethodPost, Path: "/", RawQuery: peer.QueryParameter, Body: bytes.NewReader(body),
+			Header: httpserver.Fields{{Name: "authorization", Value: bearerPrefix + "site-key"}},
+		})
+		require.Equal(t, http.StatusOK, response.status, response.body.String())
+		firstSlowIndex, _ := slices.BinarySearch(GetDurationBounds(), 4)
+		knownissue.RequireSymptom(t, slices.Contains(server.MakeTrafficReport().RequestCounts[firstSlowIndex:], 1),
+			"the latency of the console includes the 5 s for which a secondary waits for changes")
+	})
+}
