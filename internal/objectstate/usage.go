@@ -174,7 +174,8 @@ func (t *transaction) deleteUsage(bucketKey keys.RangeKey) {
 // getUsage reads the totals and the log, and no record of an object.
 func (r *reader) getUsage(key keys.RangeKey, request *pb.GetUsage) *pb.QueryResult {
 	span := keys.Span{Start: key, End: selectLesser(request.EndKey, r.span.End)}
-	page := &pb.UsagePage{IsIncomplete: NeedsUsageBackfill(r.state)}
+	// A rebuilt range may have lost a split that its neighbor has, which only the recount before its reconciliation corrects.
+	page := &pb.UsagePage{IsIncomplete: NeedsUsageBackfill(r.state) || r.state.Recovery.GetIsUnreconciled()}
 	for recordKey, value := range r.scanRecords(span.GetBounds(keys.ColumnUsage)) {
 		if len(page.Terms) == maxUsagePageCount {
 			span.End, _ = r.parseRecordKey(nil, recordKey)

@@ -11,3 +11,10 @@
 **Cost.** None. Counters that are already wrong stay so, until another recovery recounts their ranges.
 
 **Test.** `TestRecountPassesThroughARangeOfSeveralPages`.
+
+**Before the recount.** A second tester read that a rebuilt range answered as `complete` until the recount reached it, although it may have lost a split that its neighbor has. That lasts as long as
+the reconciliation waits for any other range. Such a range now counts as incomplete until it is reconciled (`TestUsageOfARebuiltRangeIsIncompleteUntilItsReconciliation`). It was not shown on processes.
+
+**Still open.** Two ranges of a run that were not rebuilt get their recounts in parallel. If one has finished its backfill before the other has got the command, their bucket is wrong and `complete` until then
+(`TestKnownIssueUsageIsWrongBetweenTheRecountsOfTwoRanges`). That needs a failure of the second range, or of the controller, just after the inspection, and was not shown on processes either.
+Comparing the epochs of a bucket's ranges in each query would close it, but would leave the buckets that an earlier `recover` has miscounted incomplete for good, unless they are recounted too. That was not built.
