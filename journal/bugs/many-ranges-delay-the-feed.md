@@ -1,0 +1,9 @@
+# The feed of a bucket with many ranges was late
+
+**Found by** an independent tester.
+
+**Symptom.** The feed of a bucket with over 2,500 ranges is late. Changes appear after more than 5 s even on an idle cluster, at 2 ms for each range. Webhooks and a second site are as late.
+
+**Cause.** A round reads the outbox of every range, so the collector waits 2 ms for each between rounds.
+
+**Open.** No fix has been tried. Shown by `TestKnownIssueManyRangesDelayTheFeed`.
