@@ -255,3 +255,30 @@ func TestRecreatedBucketSharesNoSecondThatAStopMayRepeat(t *testing.T) {
 		require.False(t, isRetired())
 	})
 }
+
+// The recovery loses only the copy. The token is older than the archive of every range.
+func TestInheritedTokenSurvivesARecoveryBeforeItsCopyIsArchived(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t)
+		require.ErrorIs(t, c.proposeRejection(makeTestKey(c.createBucket(1), 0), 0, object.NoSuchKey), object.NoSuchKey)
+		require.NoError(t, c.deleteBucket())
+		mayCopy := make(chan struct{})
+		c.interceptObject.Store(new(func(_ keys.RangeKey, command *pb.Command) error {
+			if command.GetInheritTokens() != nil {
+				<-mayCopy
+			}
+			return c.ctx.Err()
+		}))
+		key := makeTestKey(c.createBucket(1), 0)
+		archived := c.archiveRange(key)
+		c.isArchiveStalled.Store(true)
+		close(mayCopy)
+		time.Sleep(10 * time.Second)
+
+		c.recoverRanges(archived)
+		c.isArchiveStalled.Store(false)
+		c.waitForReconciliation()
+		c.waitForInheritance()
+		require.ErrorIs(t, c.proposeRejection(key, 0, object.InvalidRequest), object.NoSuchKey)
+	})
+}

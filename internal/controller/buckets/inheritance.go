@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/rangestore/rangestore/internal/clock"
@@ -45,11 +46,15 @@ func (c *Coordinator) StartInheritance(bucket *pb.Bucket) {
 	}
 	c.term.StartTask(func() {
 		defer c.inheritingIDs.Delete(bucket.Id)
-		// A copy replaces no record, so that of the newest predecessor prevails.
-		for _, predecessorID := range bucket.PredecessorIds {
-			if !c.copyTokens(predecessorID, bucket, isInheriting) {
-				return
+		for isArchived := false; !isArchived; {
+			recoveryEpoch := c.term.GetState().Recovery.GetEpoch()
+			// A copy replaces no record, so that of the newest predecessor prevails.
+			for _, predecessorID := range bucket.PredecessorIds {
+				if !c.copyTokens(predecessorID, bucket, isInheriting) {
+					return
+				}
 			}
+			isArchived = c.archiveTokens(bucket, recoveryEpoch, isInheriting)
 		}
 		for isInheriting() {
 			operation := &pb.SystemCommand_EndInheritance{EndInheritance: &pb.Bucket{Name: bucket.Name, Id: bucket.Id}}
@@ -58,6 +63,32 @@ func (c *Coordinator) StartInheritance(bucket *pb.Bucket) {
 			}
 		}
 	})
+}
+
+// archiveTokens waits until the archive has the copied tokens, which can be older than the time until which a recovery is complete.
+// It returns false if isNeeded has ended the wait, or if a recovery after recoveryEpoch may have lost a part of the copy.
+func (c *Coordinator) archiveTokens(bucket *pb.Bucket, recoveryEpoch uint64, isNeeded func() bool) (isArchived bool) {
+	for span := keys.GetBucketSpan(bucket.Id); isNeeded(); {
+		var wasRecovered atomic.Bool
+		err := c.visitor.VisitRanges(span, func(ctx context.Context, remaining keys.Span) (keys.RangeKey, error) {
+			endKey, err := c.archiveRange(ctx, remaining.Start)
+			if err != nil {
+				return nil, err
+			}
+			inspection, err := c.visitor.InspectRange(ctx, remaining.Start, &pb.InspectRange{})
+			if inspection.GetRecovery().GetEpoch() > recoveryEpoch {
+				wasRecovered.Store(true)
+			}
+			return endKey, err
+		})
+		if err == nil && !wasRecovered.Load() {
+			return true
+		}
+		if c.term.SleepFor(bucketRetryDelay); wasRecovered.Load() {
+			break
+		}
+	}
+	return false
 }
 
 // waitForFewPredecessors precedes the deletion of a bucket, whose successor would have one predecessor more.
