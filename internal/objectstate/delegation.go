@@ -44,10 +44,10 @@ func (r *reader) scanDelegations(yield func(keys.RangeKey, *pb.Delegation) bool)
 	}
 }
 
-// listDelegations returns pb.UsagePage.delegations.
-func (r *reader) listDelegations(span keys.Span, includesRevoked bool) (delegations [][]byte) {
+// listDelegations returns pb.UsagePage.delegations. The holder of a recovered delegation acknowledges no more parts.
+func (r *reader) listDelegations(span keys.Span, includesRecovered bool) (delegations [][]byte) {
 	for key, record := range r.scanDelegations {
-		if span.Contains(key) && (includesRevoked || !record.IsRevoked) {
+		if span.Contains(key) && (includesRecovered || !record.IsRecovered) {
 			delegations = append(delegations, append(record.Id, key...))
 		}
 	}

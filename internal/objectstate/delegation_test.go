@@ -258,3 +258,13 @@ func TestMalformedListLeavesTheDelegationOpen(t *testing.T) {
 	u.applyRecall(u.makeEnd())
 	u.requireParts()
 }
+
+// A holder does not learn of a resumption. After a recovery it acknowledges nothing, and the range can recall only once it is configured.
+func TestQuotaWaitsForARevokedDelegationUnlessTheRangeWasRecovered(t *testing.T) {
+	u := startDelegatedUpload(t)
+	quota := &pb.Command{Operation: &pb.Command_ConfigureBucket{ConfigureBucket: &pb.BucketConfig{Generation: 2, Quota: &pb.Quota{MaxBytes: 1 << 30}}}}
+	applySuccessfully(t, u.store, "", &pb.Command{Operation: &pb.Command_ResumeRange{ResumeRange: &pb.ResumeRange{}}})
+	require.Len(t, applySuccessfully(t, u.store, "", quota).Delegations, 1)
+	applySuccessfully(t, u.store, "", &pb.Command{Operation: &pb.Command_MarkRecovered{MarkRecovered: &pb.MarkRecovered{Epoch: 1 << 40}}})
+	require.Empty(t, applySuccessfully(t, u.store, "", quota).Delegations)
+}
