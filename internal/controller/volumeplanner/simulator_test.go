@@ -479,7 +479,12 @@ func (s *simulator) SweepVolume(_ context.Context, _ string, request *pb.SweepVo
 	return result, s.storeRecord(record)
 }
 
-// AdoptMember is tested on real disks, in package repair.
-func (*simulator) AdoptMember(context.Context, string, *pb.AdoptMemberRequest) (*pb.VolumeTaskResult, error) {
-	panic("no volume range was recovered")
+// AdoptMember handles only an empty member without a record. The rest is tested on real disks, in package repair.
+func (s *simulator) AdoptMember(_ context.Context, address string, request *pb.AdoptMemberRequest) (*pb.VolumeTaskResult, error) {
+	return serveRequest(s, address, request.Member.DiskId, func(d *simulatedDisk) (*pb.VolumeTaskResult, error) {
+		if id := request.Member.VolumeId; s.records[id] != nil || d.members[id].GetShardCount() > 0 {
+			panic("the simulator cannot adopt a member")
+		}
+		return &pb.VolumeTaskResult{}, nil
+	})
 }
