@@ -95,10 +95,15 @@ func SlewSample(sample *pb.TimeSample, clockWall, elapsed int64) {
 }
 
 // CatchUpSample adds the time that the controller's monotonic clock has missed, as in a frozen virtual
-// machine. Another node's monotonic clock and the voters' wall clocks must both show it.
+// machine. Another node's monotonic clock and the voters' wall clocks must both show it. The nodes disagree about the
+// time until all have the sample, so it retires the dates that one can issue while another commits versions with earlier ones.
 func CatchUpSample(sample *pb.TimeSample, carried *pb.CarriedTime, clockWall int64) {
 	lag := min(GetVerifiedWall(carried)-GetVerifiedWall(sample), clockWall-sample.WallUs)
 	if carried.GetEpoch() == sample.Epoch && clock.ConvertMicroseconds(lag) > minCatchUp {
+		if sample.Dates != nil {
+			retired := makeInterval(sample.WallUs, sample.WallUs+lag+PeriodMargin.Microseconds(), neverShared)
+			sample.Dates = MergeLedgers(sample.Dates, &pb.DateLedger{Retired: retired})
+		}
 		sample.WallUs += lag
 	}
 }
