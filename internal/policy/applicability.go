@@ -15,6 +15,8 @@ var (
 	// lockingActions are checked for requests that can set a retention.
 	lockingActions   = makeActionSet("PutObject PutObjectRetention PutObjectLegalHold PutObjectTagging BypassGovernanceRetention")
 	listAllMyBuckets = MustFindAction("s3:ListAllMyBuckets")
+	headBucket       = MustFindAction("s3:HeadBucket")
+	listBucket       = MustFindAction("s3:ListBucket")
 
 	// regionalResourceTypes begin the resources of S3 whose ARNs have a region and an account. None exists here.
 	regionalResourceTypes = []string{"accesspoint", "job", "storage-lens", "async-request", "access-grants"}
@@ -50,7 +52,11 @@ func checkARN(text string) error {
 }
 
 // checkApplicability requires of a statement of a bucket policy that one of its actions can match. In a Deny, each must.
+// No request has the action s3:HeadBucket, so no policy may rely on it in a Deny.
 func (c *compiler) checkApplicability(s *statement, members map[string]any) error {
+	if c.isNew && s.effect == Deny && s.actions.hasAction(headBucket) && !s.actions.hasAction(listBucket) {
+		return errors.New("a Deny of the Action s3:HeadBucket has no effect, because HeadBucket requests have the action s3:ListBucket")
+	}
 	if !c.isNew || c.bucket == "" {
 		return nil
 	}

@@ -57,3 +57,22 @@ func TestNewResourceWithAnImpossibleFieldIsRefused(t *testing.T) {
 		require.NoError(t, err, "a stored policy keeps working")
 	}
 }
+
+func TestNewDenyOfHeadBucketNeedsListBucket(t *testing.T) {
+	t.Parallel()
+	for elements, isAccepted := range map[string]bool{
+		`"Effect": "Deny", "Action": "s3:HeadBucket"`:                       false,
+		`"Effect": "Deny", "Action": ["s3:head*", "s3:DeleteBucket"]`:       false,
+		`"Effect": "Deny", "Action": ["s3:HeadBucket", "s3:ListBucket"]`:    true,
+		`"Effect": "Deny", "Action": "s3:*Bucket"`:                          true,
+		`"Effect": "Allow", "Action": ["s3:HeadBucket", "s3:DeleteBucket"]`: true,
+	} {
+		elements += `, "Resource": "arn:aws:s3:::acme"`
+		identityDocument := makeDocument(`{` + elements + `}`)
+		bucketDocument := makeDocument(`{"Principal": {"AWS": "arn:aws:iam::1:user/a"}, ` + elements + `}`)
+		require.Equal(t, isAccepted, CheckNewIdentityPolicy(identityDocument) == nil, elements)
+		require.Equal(t, isAccepted, CheckNewBucketPolicy(bucketDocument, "acme", resolveTestUser) == nil, elements)
+		_, err := CompileBucketPolicy(bucketDocument, "acme", resolveTestUser)
+		require.NoError(t, err, "a stored policy keeps working")
+	}
+}
