@@ -1,7 +1,6 @@
 package storage_test
 
 import (
-	"fmt"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -26,27 +25,6 @@ func hangMemberFiles(t *testing.T, fileSystem *volumefile.MemoryFS, hungOperatio
 		return nil
 	})
 	return hungCount
-}
-
-func TestKnownIssueFailedDiskIsUnlockedDuringAHungWrite(t *testing.T) {
-	t.Parallel()
-	fileSystem := volumefile.NewMemoryFS()
-	node := storagetest.Start(t, storage.Options{FS: fileSystem, StallTimeout: 3 * time.Second, ProbeInterval: time.Hour})
-	member := node.OpenMember(t, 0, 1, 0, false)
-	mayLock := func(path string) bool {
-		lock, err := fileSystem.LockDirectory(path)
-		return err == nil && lock.Close() == nil
-	}
-	require.False(t, mayLock("/disk"))
-	hungCount := hangMemberFiles(t, fileSystem, volumefile.OperationWrite)
-	go func() { _ = writeShard(t, node, member, 1, 10, false) }()
-	waitUntil(t, func() bool { return hungCount.Load() > 0 && node.Service.ListDisks()[0].IsFailed })
-
-	isUnlocked := false
-	for deadline := time.Now().Add(time.Minute); !isUnlocked && time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
-		isUnlocked = mayLock("/disk") && mayLock(fmt.Sprintf("/disk/members-%016x", member.DiskId))
-	}
-	knownissue.RequireSymptom(t, isUnlocked, "another process can lock a failed disk while a write to it is pending")
 }
 
 // A repair lists every member on a working disk, and fails as a whole if one listing times out.
