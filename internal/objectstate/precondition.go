@@ -4,7 +4,9 @@ import (
 	"crypto/md5"
 	"encoding/binary"
 	"slices"
+	"sort"
 
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -55,10 +57,29 @@ func (t *transaction) isConsumed(h *head, value etag) bool {
 // The multipart form keeps clients from comparing it with an MD5.
 func (t *transaction) replaceConsumedETag(h *head, v *version) (isReplaced bool) {
 	for !v.isDeleteMarker && t.isConsumed(h, v.etag) {
-		seed := binary.BigEndian.AppendUint64(makeETagSuffix(v.etag), t.allocateSequence())
-		v.etag, v.hasUniqueETag, isReplaced = etag{digest: md5.Sum(seed), partCount: 1}, true, true
+		if v.hasUniqueETag, isReplaced = true, true; t.version >= clusterversion.Version6 {
+			v.etag = t.findUnconsumedETag(h, v)
+		} else {
+			v.etag = deriveETag(v.etag, t.allocateSequence())
+		}
 	}
 	return isReplaced
+}
+
+func deriveETag(base etag, number uint64) etag {
+	return etag{digest: md5.Sum(binary.BigEndian.AppendUint64(makeETagSuffix(base), number)), partCount: 1}
+}
+
+// findUnconsumedETag depends only on what both sites of a link have, because a secondary may make v current on its own.
+// The candidates are consumed in order, so the number of reads is logarithmic.
+func (t *transaction) findUnconsumedETag(h *head, v *version) etag {
+	base := deriveETag(v.etag, v.sequence)
+	isUnconsumed := func(index int) bool { return !t.isConsumed(h, deriveETag(base, uint64(index))) }
+	limit := 0
+	for !isUnconsumed(limit) {
+		limit = 2*limit + 1
+	}
+	return deriveETag(base, uint64(sort.Search(limit, isUnconsumed)))
 }
 
 // predictPut returns the recorded outcome or the rejection that a PutObject with the command's token
