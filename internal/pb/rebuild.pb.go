@@ -134,9 +134,11 @@ type WitnessFenceResponse struct {
 	// After this time, every lease that the node has granted before the request has expired.
 	LeaseExpiryDelayUs int64 `protobuf:"varint,4,opt,name=lease_expiry_delay_us,json=leaseExpiryDelayUs,proto3" json:"lease_expiry_delay_us,omitempty"`
 	// Contacts.has_gateways.
-	HasGateways   bool          `protobuf:"varint,5,opt,name=has_gateways,json=hasGateways,proto3" json:"has_gateways,omitempty"`
-	Stamp         *WitnessStamp `protobuf:"bytes,540,opt,name=stamp,proto3" json:"stamp,omitempty"`
-	Dates         *DateLedger   `protobuf:"bytes,560,opt,name=dates,proto3" json:"dates,omitempty"`
+	HasGateways bool          `protobuf:"varint,5,opt,name=has_gateways,json=hasGateways,proto3" json:"has_gateways,omitempty"`
+	Stamp       *WitnessStamp `protobuf:"bytes,540,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	Dates       *DateLedger   `protobuf:"bytes,560,opt,name=dates,proto3" json:"dates,omitempty"`
+	// The latest boot of every metadata store. Releases before cluster version 6 do not set it.
+	Boots         []*BootEntry `protobuf:"bytes,561,rep,name=boots,proto3" json:"boots,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -216,6 +218,13 @@ func (x *WitnessFenceResponse) GetStamp() *WitnessStamp {
 func (x *WitnessFenceResponse) GetDates() *DateLedger {
 	if x != nil {
 		return x.Dates
+	}
+	return nil
+}
+
+func (x *WitnessFenceResponse) GetBoots() []*BootEntry {
+	if x != nil {
+		return x.Boots
 	}
 	return nil
 }
@@ -1164,7 +1173,7 @@ const file_rebuild_proto_rawDesc = "" +
 	"witnessSet\x12B\n" +
 	"\x0ecurrent_ranges\x18\x15 \x03(\v2\x1b.rangestore.RangeDescriptorR\rcurrentRanges\x12%\n" +
 	"\x0ecaller_version\x18\x16 \x01(\rR\rcallerVersion\x12-\n" +
-	"\x05dates\x18\xb0\x04 \x01(\v2\x16.rangestore.DateLedgerR\x05dates\"\xd4\x02\n" +
+	"\x05dates\x18\xb0\x04 \x01(\v2\x16.rangestore.DateLedgerR\x05dates\"\x82\x03\n" +
 	"\x14WitnessFenceResponse\x12#\n" +
 	"\rhighest_epoch\x18\x01 \x01(\x04R\fhighestEpoch\x12&\n" +
 	"\x05marks\x18\x02 \x03(\v2\x10.rangestore.MarkR\x05marks\x129\n" +
@@ -1172,7 +1181,8 @@ const file_rebuild_proto_rawDesc = "" +
 	"\x15lease_expiry_delay_us\x18\x04 \x01(\x03R\x12leaseExpiryDelayUs\x12!\n" +
 	"\fhas_gateways\x18\x05 \x01(\bR\vhasGateways\x12/\n" +
 	"\x05stamp\x18\x9c\x04 \x01(\v2\x18.rangestore.WitnessStampR\x05stamp\x12-\n" +
-	"\x05dates\x18\xb0\x04 \x01(\v2\x16.rangestore.DateLedgerR\x05dates\"7\n" +
+	"\x05dates\x18\xb0\x04 \x01(\v2\x16.rangestore.DateLedgerR\x05dates\x12,\n" +
+	"\x05boots\x18\xb1\x04 \x03(\v2\x15.rangestore.BootEntryR\x05boots\"7\n" +
 	"\vFenceRecord\x12(\n" +
 	"\x06fences\x18\x01 \x03(\v2\x10.rangestore.MarkR\x06fences\"\x83\x03\n" +
 	"\x13FencedReplicaRecord\x121\n" +
@@ -1288,14 +1298,15 @@ var file_rebuild_proto_goTypes = []any{
 	(*DateLedger)(nil),           // 16: rangestore.DateLedger
 	(*StorageSet)(nil),           // 17: rangestore.StorageSet
 	(*WitnessStamp)(nil),         // 18: rangestore.WitnessStamp
-	(*AppliedRecord)(nil),        // 19: rangestore.AppliedRecord
-	(*History)(nil),              // 20: rangestore.History
-	(*StoreIdentity)(nil),        // 21: rangestore.StoreIdentity
-	(BootBlockReason)(0),         // 22: rangestore.BootBlockReason
-	(*RangeReport)(nil),          // 23: rangestore.RangeReport
-	(*ArchivePosition)(nil),      // 24: rangestore.ArchivePosition
-	(*RangeLoss)(nil),            // 25: rangestore.RangeLoss
-	(*TimeSample)(nil),           // 26: rangestore.TimeSample
+	(*BootEntry)(nil),            // 19: rangestore.BootEntry
+	(*AppliedRecord)(nil),        // 20: rangestore.AppliedRecord
+	(*History)(nil),              // 21: rangestore.History
+	(*StoreIdentity)(nil),        // 22: rangestore.StoreIdentity
+	(BootBlockReason)(0),         // 23: rangestore.BootBlockReason
+	(*RangeReport)(nil),          // 24: rangestore.RangeReport
+	(*ArchivePosition)(nil),      // 25: rangestore.ArchivePosition
+	(*RangeLoss)(nil),            // 26: rangestore.RangeLoss
+	(*TimeSample)(nil),           // 27: rangestore.TimeSample
 }
 var file_rebuild_proto_depIdxs = []int32{
 	13, // 0: rangestore.FenceRequest.fences:type_name -> rangestore.Mark
@@ -1306,32 +1317,33 @@ var file_rebuild_proto_depIdxs = []int32{
 	17, // 5: rangestore.WitnessFenceResponse.storage_sets:type_name -> rangestore.StorageSet
 	18, // 6: rangestore.WitnessFenceResponse.stamp:type_name -> rangestore.WitnessStamp
 	16, // 7: rangestore.WitnessFenceResponse.dates:type_name -> rangestore.DateLedger
-	13, // 8: rangestore.FenceRecord.fences:type_name -> rangestore.Mark
-	15, // 9: rangestore.FencedReplicaRecord.range:type_name -> rangestore.RangeDescriptor
-	19, // 10: rangestore.FencedReplicaRecord.applied:type_name -> rangestore.AppliedRecord
-	15, // 11: rangestore.SurvivingReplica.range:type_name -> rangestore.RangeDescriptor
-	20, // 12: rangestore.SurvivingReplica.history:type_name -> rangestore.History
-	5,  // 13: rangestore.SurvivingReplica.splits:type_name -> rangestore.UnappliedSplit
-	21, // 14: rangestore.StoreInventory.identity:type_name -> rangestore.StoreIdentity
-	22, // 15: rangestore.StoreInventory.obstacle:type_name -> rangestore.BootBlockReason
-	23, // 16: rangestore.StoreInventory.reports:type_name -> rangestore.RangeReport
-	4,  // 17: rangestore.StoreInventory.replicas:type_name -> rangestore.SurvivingReplica
-	24, // 18: rangestore.RebuildSource.position:type_name -> rangestore.ArchivePosition
-	13, // 19: rangestore.PlanRequest.spans:type_name -> rangestore.Mark
-	6,  // 20: rangestore.PlanRequest.stores:type_name -> rangestore.StoreInventory
-	7,  // 21: rangestore.PlanRequest.failed_sources:type_name -> rangestore.RebuildSource
-	7,  // 22: rangestore.RangePlan.source:type_name -> rangestore.RebuildSource
-	25, // 23: rangestore.RangePlan.earlier_loss:type_name -> rangestore.RangeLoss
-	26, // 24: rangestore.RangePlan.newest_sample:type_name -> rangestore.TimeSample
-	9,  // 25: rangestore.PlanResponse.ranges:type_name -> rangestore.RangePlan
-	9,  // 26: rangestore.RebuildRequest.plan:type_name -> rangestore.RangePlan
-	6,  // 27: rangestore.RebuildRequest.targets:type_name -> rangestore.StoreInventory
-	15, // 28: rangestore.RebuildResponse.range:type_name -> rangestore.RangeDescriptor
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	19, // 8: rangestore.WitnessFenceResponse.boots:type_name -> rangestore.BootEntry
+	13, // 9: rangestore.FenceRecord.fences:type_name -> rangestore.Mark
+	15, // 10: rangestore.FencedReplicaRecord.range:type_name -> rangestore.RangeDescriptor
+	20, // 11: rangestore.FencedReplicaRecord.applied:type_name -> rangestore.AppliedRecord
+	15, // 12: rangestore.SurvivingReplica.range:type_name -> rangestore.RangeDescriptor
+	21, // 13: rangestore.SurvivingReplica.history:type_name -> rangestore.History
+	5,  // 14: rangestore.SurvivingReplica.splits:type_name -> rangestore.UnappliedSplit
+	22, // 15: rangestore.StoreInventory.identity:type_name -> rangestore.StoreIdentity
+	23, // 16: rangestore.StoreInventory.obstacle:type_name -> rangestore.BootBlockReason
+	24, // 17: rangestore.StoreInventory.reports:type_name -> rangestore.RangeReport
+	4,  // 18: rangestore.StoreInventory.replicas:type_name -> rangestore.SurvivingReplica
+	25, // 19: rangestore.RebuildSource.position:type_name -> rangestore.ArchivePosition
+	13, // 20: rangestore.PlanRequest.spans:type_name -> rangestore.Mark
+	6,  // 21: rangestore.PlanRequest.stores:type_name -> rangestore.StoreInventory
+	7,  // 22: rangestore.PlanRequest.failed_sources:type_name -> rangestore.RebuildSource
+	7,  // 23: rangestore.RangePlan.source:type_name -> rangestore.RebuildSource
+	26, // 24: rangestore.RangePlan.earlier_loss:type_name -> rangestore.RangeLoss
+	27, // 25: rangestore.RangePlan.newest_sample:type_name -> rangestore.TimeSample
+	9,  // 26: rangestore.PlanResponse.ranges:type_name -> rangestore.RangePlan
+	9,  // 27: rangestore.RebuildRequest.plan:type_name -> rangestore.RangePlan
+	6,  // 28: rangestore.RebuildRequest.targets:type_name -> rangestore.StoreInventory
+	15, // 29: rangestore.RebuildResponse.range:type_name -> rangestore.RangeDescriptor
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_rebuild_proto_init() }

@@ -83,6 +83,13 @@ func (m *WitnessFenceResponse) CloneVT() *WitnessFenceResponse {
 		}
 		r.StorageSets = tmpContainer
 	}
+	if rhs := m.Boots; rhs != nil {
+		tmpContainer := make([]*BootEntry, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Boots = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -543,6 +550,23 @@ func (this *WitnessFenceResponse) EqualVT(that *WitnessFenceResponse) bool {
 	}
 	if !this.Dates.EqualVT(that.Dates) {
 		return false
+	}
+	if len(this.Boots) != len(that.Boots) {
+		return false
+	}
+	for i, vx := range this.Boots {
+		vy := that.Boots[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &BootEntry{}
+			}
+			if q == nil {
+				q = &BootEntry{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1202,6 +1226,20 @@ func (m *WitnessFenceResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Boots) > 0 {
+		for iNdEx := len(m.Boots) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Boots[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x23
+			i--
+			dAtA[i] = 0x8a
+		}
 	}
 	if m.Dates != nil {
 		size, err := m.Dates.MarshalToSizedBufferVT(dAtA[:i])
@@ -2214,6 +2252,12 @@ func (m *WitnessFenceResponse) SizeVT() (n int) {
 		l = m.Dates.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if len(m.Boots) > 0 {
+		for _, e := range m.Boots {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3045,6 +3089,40 @@ func (m *WitnessFenceResponse) UnmarshalVT(dAtA []byte) error {
 				m.Dates = &DateLedger{}
 			}
 			if err := m.Dates.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 561:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Boots", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Boots = append(m.Boots, &BootEntry{})
+			if err := m.Boots[len(m.Boots)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

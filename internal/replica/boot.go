@@ -85,8 +85,6 @@ type Boot struct {
 	// request applies to suspended ranges until requestExpiryTick.
 	request           *pb.StoreRequest
 	requestExpiryTick uint64
-	// hostPage is nil until the boot is numbered.
-	hostPage *evidence.Page
 }
 
 // BootRound is one request for several witnesses.
@@ -132,9 +130,7 @@ func (b *Boot) closeEvidence(hasFailed bool) (err error) {
 		// The sequence stays, because the disk has every acknowledged write without this record too.
 		err = errors.Join(engine.PutRecord(batch, bootRecordKey, record), batch.Commit(pebble.Sync))
 	}
-	err = errors.Join(err, b.store.syncs.page.Close(), b.hostPage.Close())
-	b.hostPage = nil
-	return err
+	return errors.Join(err, b.store.syncs.page.Close())
 }
 
 func (b *Boot) getVerdict() *evidence.Verdict { return b.verdict.Load() }
@@ -225,7 +221,6 @@ func (b *Boot) PlanRound() (*BootRound, error) {
 			s.failStore(fmt.Errorf("record the boot: %w", err))
 			return nil, err
 		}
-		b.writeHostMark()
 		b.advanceRegistration(func(tracker *evidence.Tracker) { tracker.SetSyncedRecord(record) })
 	}
 	if round == nil {

@@ -1,46 +1,37 @@
 package replica
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
-	"errors"
-	"fmt"
+	"slices"
 
+	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/replica/evidence"
 )
 
-// openHostPage returns the host memory of this node's address in a cluster, or nil. Unlike the page of a store, it outlasts an
-// erased directory. It fails while another process has it open.
-func (s *Store) openHostPage(clusterID uint64) (*evidence.Page, error) {
+// SelectLocalBoots returns those of entries that are this store's boot, or that have run on this host and ended. Any other
+// may still run behind a partition. The mark of a store outlasts its erased directory, but no reboot.
+func (s *Store) SelectLocalBoots(entries []*pb.BootEntry) []*pb.BootEntry {
+	return slices.DeleteFunc(slices.Clone(entries), func(entry *pb.BootEntry) bool { return !s.isLocalBoot(entry) })
+}
+
+func (s *Store) isLocalBoot(entry *pb.BootEntry) bool {
+	if s.beginUse() == nil {
+		defer s.endUse()
+		if entry.StoreId == s.storeID {
+			return entry.BootId == s.bootID || coversBoot(s.syncs.page.ReadMark(), entry)
+		}
+	}
 	if s.options.OpenMarkPage == nil {
-		return nil, nil
+		return false
 	}
-	digest := sha256.Sum256(fmt.Appendf(nil, "%016x %s", clusterID, s.options.Address))
-	return s.options.OpenMarkPage(binary.BigEndian.Uint64(digest[:]))
+	page, err := s.options.OpenMarkPage(entry.StoreId) // It fails while a process uses that store.
+	if err != nil {
+		return false
+	}
+	defer page.Close()
+	return coversBoot(page.ReadMark(), entry)
 }
 
-// writeHostMark follows the numbering of the boot, and locks the page until the store closes.
-func (b *Boot) writeHostMark() {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if b.hostPage == nil {
-		// Without a page, CheckHost fails, which is safe.
-		b.hostPage, _ = b.store.openHostPage(b.store.clusterID.Load())
-		b.hostPage.WriteMark(evidence.Mark{BootID: b.store.bootID})
-	}
-}
-
-// CheckHost returns nil if a numbered boot in that cluster has had this node's address on this host, and no other process here
-// has it now. Otherwise the host may have taken the address of a node that still runs behind a partition.
-func (s *Store) CheckHost(clusterID uint64) error {
-	s.boot.mutex.Lock()
-	defer s.boot.mutex.Unlock()
-	if s.boot.hostPage != nil && s.clusterID.Load() == clusterID {
-		return nil
-	}
-	page, err := s.openHostPage(clusterID)
-	if err == nil && page.ReadMark().BootID == 0 {
-		err = fmt.Errorf("no node of cluster %016x has had the address %s on this host since its last reboot", clusterID, s.options.Address)
-	}
-	return errors.Join(err, page.Close())
+// coversBoot also accepts the mark of a later boot, which may have ended before any witness heard of it.
+func coversBoot(mark evidence.Mark, entry *pb.BootEntry) bool {
+	return mark.BootID == entry.BootId || mark.Number > entry.Number
 }

@@ -36,7 +36,7 @@ func isFence(mark *pb.Mark) bool {
 
 // StoreFences answers request from memory, and reports whether it has stored the fences.
 func (t *Table) StoreFences(request *pb.FenceRequest) (response *pb.WitnessFenceResponse, isStored bool) {
-	response = &pb.WitnessFenceResponse{Marks: t.marks.ListMarks(), Stamp: t.MakeStamp()}
+	response = &pb.WitnessFenceResponse{Marks: t.marks.ListMarks(), Stamp: t.MakeStamp(), Boots: t.ListBoots()}
 	for _, mark := range t.ListMarks() {
 		response.HighestEpoch = max(response.HighestEpoch, mark.Epoch)
 	}

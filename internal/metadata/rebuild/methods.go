@@ -11,8 +11,8 @@ var (
 	SurveyStore = rpc.NewMethod[pb.Empty, pb.StoreInventory](191, rpc.LaneBackground)
 	// fenceStore answers once the fenced replicas have durably stopped.
 	fenceStore = rpc.NewMethod[pb.FenceRequest, pb.StoreInventory](192, rpc.LaneBackground)
-	// checkHost calls replica.Store.CheckHost with the request's cluster ID. Releases before cluster version 6 lack it.
-	checkHost = rpc.NewMethod[pb.FenceRequest, pb.Empty](199, rpc.LaneBackground)
+	// selectLocalBoots calls replica.Store.SelectLocalBoots. Its messages have only boots. Releases before cluster version 6 lack it.
+	selectLocalBoots = rpc.NewMethod[pb.WitnessState, pb.WitnessState](199, rpc.LaneBackground)
 	// PlanRanges lists the archive and chooses the source of every key. It changes nothing.
 	PlanRanges = rpc.NewMethod[pb.PlanRequest, pb.PlanResponse](193, rpc.LaneBackground)
 	// RebuildRange fails with object.NotFound if the source is unreadable, and with object.Conflict if a later round has fenced

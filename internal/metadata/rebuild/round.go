@@ -18,7 +18,7 @@
 //     report depends on no response and no run.
 //  7. A round fences a member of every serving quorum; see witness.Lease. It does so even if every metadata address answers,
 //     because new hosts may have taken the addresses of nodes that still run behind a partition. It does so although any one
-//     fenced witness is restored later, unless every metadata node answers and shows that its address has not changed hosts.
+//     fenced witness is restored later, unless the latest boot of every metadata store has run on a host that answers.
 //  8. Before any rebuild, a member of every serving quorum has all dates that the former tier has reserved.
 //  9. Of two histories, all ranges keep the same one; see historyRule.
 package rebuild
@@ -92,7 +92,7 @@ type Round struct {
 
 // FenceSpans durably stops the ranges in options.Spans. Even after an error they may serve no more until a later round has rebuilt them.
 func FenceSpans(ctx context.Context, client *rpc.Client, options FenceOptions) (*Round, error) {
-	round := &Round{options: options, margin: chooseMargin(ctx, client, options)}
+	round := &Round{options: options}
 	if err := round.chooseEpoch(ctx, client); err != nil {
 		return nil, err
 	}
@@ -130,11 +130,30 @@ func FenceSpans(ctx context.Context, client *rpc.Client, options FenceOptions) (
 	return round, nil
 }
 
-// chooseMargin returns MarginNone only with evidence that no former metadata node runs.
-func chooseMargin(ctx context.Context, client *rpc.Client, options FenceOptions) witness.Margin {
-	_, err := callNodes(ctx, client, checkHost, options.MetadataAddresses, &pb.FenceRequest{ClusterId: options.ClusterID}, witnessTimeout)
-	if err != nil || options.SkipsMetadataNodes {
+// chooseMargin returns MarginNone only with evidence that no former metadata node runs: responses meet every majority of
+// the witnesses, and each store's latest boot in them is that of an answering node, or has ended on the host of one.
+func (r *Round) chooseMargin(ctx context.Context, client *rpc.Client, responses map[string]*pb.WitnessFenceResponse) witness.Margin {
+	responses = maps.Clone(responses)
+	maps.DeleteFunc(responses, func(_ string, response *pb.WitnessFenceResponse) bool { return len(response.Boots) == 0 })
+	mayMissBoot := r.checkMajority(len(responses), nil) != nil
+	if r.witnessSet != nil {
+		quorum := witness.NewQuorum(r.witnessSet)
+		mayMissBoot = quorum.ListAbsentQuorum(witness.RuleMajority, witness.CollectAnswers(responses).HasMember, witness.MarginNone) != nil
+	}
+	if mayMissBoot || r.options.SkipsMetadataNodes {
 		return witness.MarginOneRestored
+	}
+	var table witness.Table
+	for _, response := range responses {
+		table.MergeState(&pb.WitnessState{Boots: response.Boots})
+	}
+	boots := table.ListBoots()
+	// A node that fails to answer only leaves its boots unaccounted for.
+	hosts, _ := callNodes(ctx, client, selectLocalBoots, r.options.MetadataAddresses, &pb.WitnessState{Boots: boots}, witnessTimeout)
+	for _, boot := range boots {
+		if !slices.ContainsFunc(hosts, func(host *pb.WitnessState) bool { return slices.ContainsFunc(host.Boots, boot.EqualVT) }) {
+			return witness.MarginOneRestored
+		}
 	}
 	return witness.MarginNone
 }
@@ -189,7 +208,7 @@ func (r *Round) chooseEpoch(ctx context.Context, client *rpc.Client) error {
 	for _, response := range responses {
 		highestEpoch = max(highestEpoch, response.HighestEpoch)
 	}
-	r.Epoch = witness.GetNextRebuildEpoch(highestEpoch)
+	r.Epoch, r.margin = witness.GetNextRebuildEpoch(highestEpoch), r.chooseMargin(ctx, client, responses)
 	if r.options.IsMinority || !witness.NewQuorum(r.witnessSet).IsMet(witness.RuleMajority, witness.CollectAnswers(responses).HasMember) {
 		r.Epoch += (minSkippedEpochCount + rand.Uint64N(minSkippedEpochCount)) * witness.GetNextRebuildEpoch(0)
 	}

@@ -69,8 +69,8 @@ func NewService(options Options) *Service {
 	s := &Service{Options: options, builders: semaphore.NewWeighted(int64(min(maxBuilderCount, runtime.GOMAXPROCS(0))))}
 	SurveyStore.Handle(s.Server, s.surveyStore)
 	fenceStore.Handle(s.Server, s.fenceSpans)
-	checkHost.Handle(s.Server, func(_ context.Context, request *pb.FenceRequest) (*pb.Empty, error) {
-		return &pb.Empty{}, s.Store.CheckHost(request.ClusterId)
+	selectLocalBoots.Handle(s.Server, func(_ context.Context, request *pb.WitnessState) (*pb.WitnessState, error) {
+		return &pb.WitnessState{Boots: s.Store.SelectLocalBoots(request.Boots)}, nil
 	})
 	PlanRanges.Handle(s.Server, s.planRanges)
 	RebuildRange.Handle(s.Server, s.rebuildRange)

@@ -64,6 +64,14 @@ func (c *testCluster) openMarkPage(uint64) (*evidence.Page, error) {
 	return page, nil
 }
 
+// formerStoreID is that of a lost store, whose boot 1 all witnesses know.
+const formerStoreID = 7
+
+func (c *testCluster) registerBoot(address string, entry *pb.BootEntry) {
+	_, err := witness.RegisterBoot.Call(c.Context(), c.services[0].Client, address, &pb.BootRequest{Entry: entry})
+	require.NoError(c, err)
+}
+
 type witnessDisk string
 
 func (witnessDisk) GetClusterID() uint64          { return testClusterID }
@@ -88,6 +96,9 @@ func startCluster(t testing.TB, nodeCount int) *testCluster {
 		c.services = append(c.services, NewService(Options{Store: store, Server: endpoint.Server, Client: endpoint.Client,
 			Credentials: endpoint.Credentials, Controller: c, Logger: discardLogger, AuditLogger: discardLogger,
 			OpenArchive: func(context.Context, []string) (archivestore.Reader, error) { return &c.blobs, nil }}))
+	}
+	for _, address := range c.options.StorageAddresses {
+		c.registerBoot(address, &pb.BootEntry{StoreId: formerStoreID, Number: 1, BootId: 1})
 	}
 	return c
 }

@@ -67,6 +67,24 @@ func TestRoundOnNewHostsFencesOneWitnessBeyondAMajority(t *testing.T) {
 	require.NoError(t, err)
 }
 
+// The hosts have the marks of earlier boots. A later one ran elsewhere, and only one witness knows it.
+func TestRoundAfterAFailbackFencesOneWitnessBeyondAMajority(t *testing.T) {
+	for name, later := range map[string]*pb.BootEntry{
+		"moved disk": {StoreId: formerStoreID, Number: 2, BootId: 2},
+		"new disk":   {StoreId: formerStoreID + 1, Number: 1, BootId: 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, 1)
+			c.exchangeState(c.options.StorageAddresses[0], c.makeWitnessSet())
+			c.registerBoot(c.options.StorageAddresses[1], later)
+			c.stopWitnesses[2]()
+			_, err := c.fenceSpans(keys.GetFullSpan())
+			require.ErrorIs(t, err, ErrUnfencedQuorum)
+			c.requireNoFence()
+		})
+	}
+}
+
 // Most storage nodes answer, but one is no member and one has another state. No rebuilt range could resume.
 func TestRoundChecksTheWitnessSetBeforeItFences(t *testing.T) {
 	c := startCluster(t, 1)
