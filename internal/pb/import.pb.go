@@ -203,10 +203,11 @@ type Import struct {
 	Result *ImportProgress `protobuf:"bytes,7,opt,name=result,proto3" json:"result,omitempty"`
 	// The skips that an operator has accepted. The reread can find more.
 	AcceptedSkipCount uint64 `protobuf:"varint,8,opt,name=accepted_skip_count,json=acceptedSkipCount,proto3" json:"accepted_skip_count,omitempty"`
-	// An encoded BucketConfig with the versioning and the object lock configuration that the source had when they were last followed.
-	FollowedConfig []byte `protobuf:"bytes,9,opt,name=followed_config,json=followedConfig,proto3" json:"followed_config,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// A client has set the versioning, or the object lock configuration, so the passes no longer copy that of the source.
+	HasClientVersioning bool `protobuf:"varint,10,opt,name=has_client_versioning,json=hasClientVersioning,proto3" json:"has_client_versioning,omitempty"`
+	HasClientRetention  bool `protobuf:"varint,11,opt,name=has_client_retention,json=hasClientRetention,proto3" json:"has_client_retention,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Import) Reset() {
@@ -295,11 +296,18 @@ func (x *Import) GetAcceptedSkipCount() uint64 {
 	return 0
 }
 
-func (x *Import) GetFollowedConfig() []byte {
+func (x *Import) GetHasClientVersioning() bool {
 	if x != nil {
-		return x.FollowedConfig
+		return x.HasClientVersioning
 	}
-	return nil
+	return false
+}
+
+func (x *Import) GetHasClientRetention() bool {
+	if x != nil {
+		return x.HasClientRetention
+	}
+	return false
 }
 
 type FinishImport struct {
@@ -1443,7 +1451,7 @@ const file_import_proto_rawDesc = "" +
 	"access_key\x18\x04 \x01(\tR\taccessKey\x12#\n" +
 	"\rsealed_secret\x18\x05 \x01(\fR\fsealedSecret\x120\n" +
 	"\x14sealed_session_token\x18\x06 \x01(\fR\x12sealedSessionToken\x12'\n" +
-	"\x0fca_certificates\x18\a \x01(\fR\x0ecaCertificates\"\xb2\x03\n" +
+	"\x0fca_certificates\x18\a \x01(\fR\x0ecaCertificates\"\xef\x03\n" +
 	"\x06Import\x120\n" +
 	"\x06source\x18\x01 \x01(\v2\x18.rangestore.ImportSourceR\x06source\x12-\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x17.rangestore.ImportPhaseR\x05phase\x12\x1c\n" +
@@ -1453,8 +1461,10 @@ const file_import_proto_rawDesc = "" +
 	"\x06finish\x18\x05 \x01(\v2\x18.rangestore.FinishImportR\x06finish\x12I\n" +
 	"\x12abandoned_versions\x18\x06 \x03(\v2\x1a.rangestore.SkippedVersionR\x11abandonedVersions\x122\n" +
 	"\x06result\x18\a \x01(\v2\x1a.rangestore.ImportProgressR\x06result\x12.\n" +
-	"\x13accepted_skip_count\x18\b \x01(\x04R\x11acceptedSkipCount\x12'\n" +
-	"\x0ffollowed_config\x18\t \x01(\fR\x0efollowedConfig\"\x89\x01\n" +
+	"\x13accepted_skip_count\x18\b \x01(\x04R\x11acceptedSkipCount\x122\n" +
+	"\x15has_client_versioning\x18\n" +
+	" \x01(\bR\x13hasClientVersioning\x120\n" +
+	"\x14has_client_retention\x18\v \x01(\bR\x12hasClientRetention\"\x89\x01\n" +
 	"\fFinishImport\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12'\n" +
 	"\x0faccepts_skipped\x18\x02 \x01(\bR\x0eacceptsSkipped\x12!\n" +

@@ -68,17 +68,14 @@ func (m *Import) CloneVT() *Import {
 	r.Finish = m.Finish.CloneVT()
 	r.Result = m.Result.CloneVT()
 	r.AcceptedSkipCount = m.AcceptedSkipCount
+	r.HasClientVersioning = m.HasClientVersioning
+	r.HasClientRetention = m.HasClientRetention
 	if rhs := m.AbandonedVersions; rhs != nil {
 		tmpContainer := make([]*SkippedVersion, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.AbandonedVersions = tmpContainer
-	}
-	if rhs := m.FollowedConfig; rhs != nil {
-		tmpBytes := make([]byte, len(rhs))
-		copy(tmpBytes, rhs)
-		r.FollowedConfig = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -545,7 +542,10 @@ func (this *Import) EqualVT(that *Import) bool {
 	if this.AcceptedSkipCount != that.AcceptedSkipCount {
 		return false
 	}
-	if string(this.FollowedConfig) != string(that.FollowedConfig) {
+	if this.HasClientVersioning != that.HasClientVersioning {
+		return false
+	}
+	if this.HasClientRetention != that.HasClientRetention {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1251,12 +1251,25 @@ func (m *Import) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.FollowedConfig) > 0 {
-		i -= len(m.FollowedConfig)
-		copy(dAtA[i:], m.FollowedConfig)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FollowedConfig)))
+	if m.HasClientRetention {
 		i--
-		dAtA[i] = 0x4a
+		if m.HasClientRetention {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.HasClientVersioning {
+		i--
+		if m.HasClientVersioning {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.AcceptedSkipCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AcceptedSkipCount))
@@ -2395,9 +2408,11 @@ func (m *Import) SizeVT() (n int) {
 	if m.AcceptedSkipCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AcceptedSkipCount))
 	}
-	l = len(m.FollowedConfig)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	if m.HasClientVersioning {
+		n += 2
+	}
+	if m.HasClientRetention {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3358,11 +3373,11 @@ func (m *Import) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 9:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FollowedConfig", wireType)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasClientVersioning", wireType)
 			}
-			var byteLen int
+			var v int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3372,26 +3387,32 @@ func (m *Import) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				byteLen |= int(b&0x7F) << shift
+				v |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
+			m.HasClientVersioning = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasClientRetention", wireType)
 			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.FollowedConfig = append(m.FollowedConfig[:0], dAtA[iNdEx:postIndex]...)
-			if m.FollowedConfig == nil {
-				m.FollowedConfig = []byte{}
-			}
-			iNdEx = postIndex
+			m.HasClientRetention = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

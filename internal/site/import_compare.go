@@ -3,6 +3,7 @@ package site
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	"golang.org/x/sync/errgroup"
@@ -109,7 +110,10 @@ func (i *Importer) planChanges(ctx context.Context, compared comparison) (change
 			delete(removals, name)
 		}
 	}
-	additions, failures := i.makeAdditions(ctx, plan.Additions)
+	additions, failures, err := i.makeAdditions(ctx, plan.Additions)
+	if err != nil {
+		return nil, nil, err
+	}
 	for index, version := range plan.Additions {
 		if i.Versioning == pb.Versioning_VERSIONING_NEVER_ENABLED && version.ID != object.NullVersionID {
 			return nil, nil, object.NewError(object.Conflict, "the source lists version %q of key %q, although it has reported no versioning", version.ID, version.Key)
@@ -117,7 +121,10 @@ func (i *Importer) planChanges(ctx context.Context, compared comparison) (change
 		if err := failures[index]; err != nil {
 			// A version that it would replace stays.
 			delete(removals, foreignName{version.Key, version.ID})
-			skipped = append(skipped, makeSkip(version.Version, s3source.GetReason(err)))
+			// The next pass finds the successor of a version that is gone. A final pass has none.
+			if i.getFinishID() != 0 || !errors.Is(err, s3source.ErrVersionGone) {
+				skipped = append(skipped, makeSkip(version.Version, s3source.GetReason(err)))
+			}
 		} else {
 			takeRemoval(version)
 			changes = append(changes, additions[index])
@@ -150,22 +157,26 @@ func postponeRemovals(removals map[foreignName]*pb.Change, local []importscan.Lo
 	}
 }
 
-// makeAdditions returns a change or a failure for each of versions.
-func (i *Importer) makeAdditions(ctx context.Context, versions []importscan.SequencedVersion) ([]*pb.Change, []error) {
+// makeAdditions returns a change or a failure for each of versions. It fails unless every failure concerns only its version.
+func (i *Importer) makeAdditions(ctx context.Context, versions []importscan.SequencedVersion) ([]*pb.Change, []error, error) {
 	additions, failures := make([]*pb.Change, len(versions)), make([]error, len(versions))
-	var group errgroup.Group
+	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxParallelPresenceChecks)
 	for index, version := range versions {
+		additions[index], failures[index] = s3source.MakeAddition(version)
 		// A unique ETag ends in "-1" for any number of parts.
-		if additions[index], failures[index] = s3source.MakeAddition(version); additions[index].GetVersion().GetPartCount() == 1 {
-			group.Go(func() error {
-				additions[index].Version.PartCount, failures[index] = i.Source.CountParts(ctx, version.Version)
-				return nil
-			})
+		if additions[index].GetVersion().GetPartCount() != 1 || i.isAbandoned(additions[index]) {
+			continue
 		}
+		group.Go(func() (err error) {
+			additions[index].Version.PartCount, err = i.Source.CountParts(ctx, version.Version)
+			if errors.Is(err, s3source.ErrVersionGone) || errors.Is(err, s3source.ErrUnsupported) {
+				failures[index], err = err, nil
+			}
+			return err
+		})
 	}
-	_ = group.Wait() // No task fails.
-	return additions, failures
+	return additions, failures, group.Wait()
 }
 
 // planETagReplacements returns a change for each version that is current at the source under a unique ETag, because a write has

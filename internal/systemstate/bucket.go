@@ -199,8 +199,7 @@ func (t *transaction) makeTarget(published *pb.Bucket, request *pb.BeginBucketCh
 	if err := checkLinkedChange(published, request.Change); err != nil {
 		return nil, err
 	}
-	if expected := request.Change.ExpectedSettings; expected != nil &&
-		(expected.Versioning != published.Config.Versioning || !expected.DefaultRetention.EqualVT(published.Config.DefaultRetention)) {
+	if expected := request.Change.ExpectedSettings; expected != nil && !hasExpectedSettings(published.Config, expected) {
 		return nil, object.NewError(object.Conflict, "the versioning or the default retention of bucket %q has changed meanwhile", name)
 	}
 	if expected := request.Requester.GetExpectedPolicy(); expected != nil && !omitEmpty(expected).EqualVT(published.Access.GetPolicy()) {
@@ -210,6 +209,7 @@ func (t *transaction) makeTarget(published *pb.Bucket, request *pb.BeginBucketCh
 		return nil, object.NewError(object.Conflict, "the maximum retention of bucket %q has changed meanwhile", name)
 	}
 	target := published.CloneVT()
+	markClientSetting(target.Config.Link, request.Change)
 	switch change := request.Change.Change.(type) {
 	case *pb.BucketChange_Delete:
 		target.Config.State = pb.BucketState_BUCKET_STATE_FROZEN
@@ -244,6 +244,26 @@ func (t *transaction) makeTarget(published *pb.Bucket, request *pb.BeginBucketCh
 		return nil, object.NewError(object.InvalidArgument, "the request for bucket %q names no change", name)
 	}
 	return target, nil
+}
+
+// hasExpectedSettings compares the versioning and the default retention, and if expected has an import, whether a client has set them.
+func hasExpectedSettings(config, expected *pb.BucketConfig) bool {
+	own, assumed := config.Link.GetImport(), expected.Link.GetImport()
+	return expected.Versioning == config.Versioning && expected.DefaultRetention.EqualVT(config.DefaultRetention) &&
+		(assumed == nil || assumed.HasClientVersioning == own.GetHasClientVersioning() && assumed.HasClientRetention == own.GetHasClientRetention())
+}
+
+// markClientSetting keeps the passes of an import from overwriting what change sets. Their own changes have ExpectedSettings.
+func markClientSetting(link *pb.Link, change *pb.BucketChange) {
+	if !object.HasActiveImport(link) || object.IsRereading(link) || change.ExpectedSettings != nil {
+		return
+	}
+	switch change.Change.(type) {
+	case *pb.BucketChange_SetVersioning:
+		link.Import.HasClientVersioning = true
+	case *pb.BucketChange_SetObjectLock:
+		link.Import.HasClientRetention = true
+	}
 }
 
 // checkRequester refuses a change that relies on a grant for another bucket of this name.

@@ -9,6 +9,8 @@ versioning and object lock, because the locks of its versions need both.
 
 Each such change names the settings that it expects, and fails if a client's change came first. Without that, a client that sets its retention right after `import start` would race with the first pass, which copies the source's.
 
+That comparison [forgot some changes](import-forgot-a-clients-setting.md), and two flags have replaced it.
+
 **Cost.** One more bucket change for each change at the source.
 
 **Rejected.** Refusing these requests until the cutover would leave a moment in which the bucket accepts writes without the intended retention. Only ever strengthening would undo a removed default.

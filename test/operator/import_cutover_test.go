@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"io"
 	"net/http"
 	"path/filepath"
 	"strings"
@@ -173,4 +174,74 @@ func TestImportKeepsARemovedVersionUntilItsSuccessorHasArrived(t *testing.T) {
 	m.source.changeState(func() { m.source.versions = []*mockVersion{newMockVersion("manifest", "v3", "newest")} })
 	m.runImport("finish")
 	require.Equal(t, m.source.listHistory(), listHistory(t, m.client, bucket))
+}
+
+func TestImportKeepsASettingThatEqualsThatOfTheSource(t *testing.T) {
+	m := newMockImport(t, &mockSource{versioning: "Enabled"})
+	m.startImport()
+	_, err := m.client.PutBucketVersioning(t.Context(), &s3.PutBucketVersioningInput{
+		Bucket: new(bucket), VersioningConfiguration: &types.VersioningConfiguration{Status: types.BucketVersioningStatusEnabled},
+	})
+	require.NoError(t, err)
+	m.source.changeState(func() { m.source.versioning = "Suspended" })
+	m.waitForPass()
+	versioning, err := m.client.GetBucketVersioning(t.Context(), &s3.GetBucketVersioningInput{Bucket: new(bucket)})
+	require.NoError(t, err)
+	require.Equal(t, types.BucketVersioningStatusEnabled, versioning.Status)
+
+	rule := &types.ObjectLockRule{DefaultRetention: &types.DefaultRetention{Mode: types.ObjectLockRetentionModeCompliance, Days: new(int32(7))}}
+	_, err = m.client.PutObjectLockConfiguration(t.Context(), &s3.PutObjectLockConfigurationInput{
+		Bucket: new(bucket), ObjectLockConfiguration: &types.ObjectLockConfiguration{ObjectLockEnabled: types.ObjectLockEnabledEnabled, Rule: rule},
+	})
+	require.NoError(t, err)
+	m.setInterceptor(func(writer http.ResponseWriter, request *http.Request) bool {
+		isAnswered := request.URL.Query().Has("object-lock")
+		if isAnswered {
+			_, _ = io.WriteString(writer, "<ObjectLockConfiguration><ObjectLockEnabled>Enabled</ObjectLockEnabled>"+
+				"<Rule><DefaultRetention><Mode>COMPLIANCE</Mode><Days>7</Days></DefaultRetention></Rule></ObjectLockConfiguration>")
+		}
+		return isAnswered
+	})
+	m.waitForPass()
+	m.source.changeState(func() { m.source.hasObjectLock, m.source.intercept = true, nil })
+	m.runImport("finish")
+	lock, err := m.client.GetObjectLockConfiguration(t.Context(), &s3.GetObjectLockConfigurationInput{Bucket: new(bucket)})
+	require.NoError(t, err)
+	require.Equal(t, rule, lock.ObjectLockConfiguration.Rule)
+}
+
+func TestImportSkipsNoVersionWhosePartsItCannotCount(t *testing.T) {
+	m := newMockImport(t, &mockSource{versioning: "Enabled"})
+	// With refusesBucket, the requests for the bucket fail too, from the first refused HeadObject on.
+	refusePartCounts := func(statusCode int, refusesBucket bool) {
+		isOutage := false
+		m.setInterceptor(func(writer http.ResponseWriter, request *http.Request) bool {
+			writer.Header().Set("X-Amz-Request-Id", "0123456789abcdef")
+			isCount := request.URL.Query().Has("partNumber")
+			isRefused := statusCode != http.StatusOK && (isCount || isOutage)
+			if isOutage = isOutage || isCount && refusesBucket; isRefused {
+				writer.WriteHeader(statusCode)
+			}
+			return isRefused
+		})
+	}
+	refusePartCounts(http.StatusForbidden, false)
+	manifest := newMockVersion("manifest", "v1", "content")
+	manifest.ETag += "-1"
+	m.source.addVersions(manifest)
+	m.startImport()
+	require.Contains(t, m.waitForState("blocked", `version v1 of key "manifest"`).Reason, "import skip")
+	refusePartCounts(http.StatusBadRequest, true)
+	require.Zero(t, m.waitForState("blocked", "StatusCode: 400").SkippedCount)
+	refusePartCounts(http.StatusOK, false)
+	m.waitForPass()
+	requireObject(t, m.client, "manifest", "content")
+
+	refusePartCounts(http.StatusForbidden, false)
+	abandoned := newMockVersion("abandoned", "v1", "content")
+	abandoned.ETag += "-1"
+	m.source.addVersions(abandoned)
+	m.runImport("skip", "--key", "abandoned", "--version-id", "v1")
+	m.runImport("finish", "--accept-skipped", "--skip-reread")
+	m.requireSkips(map[string]string{"abandoned v1": "given it up"})
 }

@@ -16,6 +16,8 @@ import (
 const (
 	// deliveryStallTimeout exceeds the pause between two attempts of a delivery, and the timeout of each.
 	deliveryStallTimeout = 12 * time.Second
+	// maxDeliveryWait is below bucketChangeTimeout. The wait holds up the bucket's other changes, and in a deletion its writes.
+	maxDeliveryWait      = 24 * time.Second
 	deliveryPollInterval = 100 * time.Millisecond
 )
 
@@ -47,12 +49,12 @@ func (c *Coordinator) drainWebhooks(bucket *pb.Bucket) error {
 }
 
 // waitForDeliveries returns once the feed has every change from before the call, and each webhook for which isAwaited is true has
-// accepted their events. It fails after deliveryStallTimeout without progress. bucket may be nil.
+// accepted their events. It fails after deliveryStallTimeout without progress, and after maxDeliveryWait. bucket may be nil.
 func (c *Coordinator) waitForDeliveries(ctx context.Context, bucket *pb.Bucket, isAwaited func(webhookName string) bool) error {
 	if config := bucket.GetConfig(); config.GetNotifications() == nil || config.FeedId == 0 {
 		return nil
 	}
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithTimeout(ctx, maxDeliveryWait)
 	defer cancel()
 	stallTimer := time.AfterFunc(deliveryStallTimeout, cancel)
 	defer stallTimer.Stop()
@@ -78,7 +80,7 @@ func (c *Coordinator) waitForDeliveries(ctx context.Context, bucket *pb.Bucket, 
 	case errors.Is(err, object.FeedNotEnabled), errors.Is(err, object.NoSuchBucket):
 		return nil
 	case len(pending) > 0:
-		return fmt.Errorf("webhook %q has not accepted its events; repair its receiver, or have an operator remove it", pending[0].WebhookName)
+		return fmt.Errorf("webhook %q has not accepted its events yet; retry later, repair its receiver, or have an operator remove it", pending[0].WebhookName)
 	}
 	return err
 }

@@ -1,7 +1,6 @@
 package sites
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"time"
@@ -96,8 +95,10 @@ func (r *run) runWithSource(ctx context.Context, slots *semaphore.Weighted, work
 	}
 	defer source.Close()
 	config := describeSourceConfig(source)
-	if !object.IsRereading(r.getLink()) && !bytes.Equal(encodeConfig(config), settings.FollowedConfig) {
-		return r.followSourceConfig(ctx, config) // The pass runs under the changed link.
+	if !object.IsRereading(r.getLink()) {
+		if err := r.followSourceConfig(ctx, config); err != nil {
+			return err
+		}
 	}
 	importer := r.makeImporter(r.assignment)
 	importer.Source, importer.Versioning = source, r.getAssignment().bucket.Config.Versioning
@@ -108,38 +109,28 @@ func (r *run) runWithSource(ctx context.Context, slots *semaphore.Weighted, work
 	return work(importer, ctx)
 }
 
-func encodeConfig(config *pb.BucketConfig) []byte {
-	encoded, _ := config.MarshalVT() // It marshals into a buffer of the computed size.
-	return encoded
-}
-
-// followSourceConfig copies the versioning and the default retention, each unless a client has changed it here. Neither versioning
+// followSourceConfig copies the versioning and the default retention, each unless a client has set it here. Neither versioning
 // nor object lock can be turned off, and the object lock of the source enables both.
 func (r *run) followSourceConfig(ctx context.Context, source *pb.BucketConfig) error {
-	own, followed := r.getAssignment().bucket.Config, &pb.BucketConfig{}
-	if err := followed.UnmarshalVT(r.getLink().Import.FollowedConfig); err != nil {
-		return err
-	}
+	own := r.getAssignment().bucket.Config
+	settings := own.Link.GetImport()
+	// The assignment can lag behind a client's request.
+	expectedLink := &pb.Link{Import: &pb.Import{HasClientVersioning: settings.GetHasClientVersioning(), HasClientRetention: settings.GetHasClientRetention()}}
 	if source.Versioning != own.Versioning && source.Versioning != pb.Versioning_VERSIONING_NEVER_ENABLED && !own.IsLockEnabled &&
-		(own.Versioning == followed.Versioning || source.IsLockEnabled) {
+		(!settings.GetHasClientVersioning() || source.IsLockEnabled) {
 		change := &pb.BucketChange{
 			Name: r.bucket.Name, Change: &pb.BucketChange_SetVersioning{SetVersioning: source.Versioning},
-			ExpectedSettings: &pb.BucketConfig{Versioning: own.Versioning, DefaultRetention: own.DefaultRetention},
+			ExpectedSettings: &pb.BucketConfig{Versioning: own.Versioning, DefaultRetention: own.DefaultRetention, Link: expectedLink},
 		}
 		if _, err := r.manager.changeBucket(ctx, change); err != nil {
 			return err
 		}
 	}
-	if own.DefaultRetention.EqualVT(followed.DefaultRetention) {
-		expected := &pb.BucketConfig{Versioning: pb.Versioning_VERSIONING_ENABLED, DefaultRetention: own.DefaultRetention}
-		if err := r.copyLockConfig(ctx, &pb.LinkState{IsLockEnabled: source.IsLockEnabled, DefaultRetention: source.DefaultRetention}, expected); err != nil {
-			return err
-		}
-	}
-	return r.manager.changeImport(ctx, r.assignment, "import source configuration changed", func(link *pb.Link) error {
-		link.Import.FollowedConfig = encodeConfig(source)
+	if settings.GetHasClientRetention() {
 		return nil
-	})
+	}
+	expected := &pb.BucketConfig{Versioning: pb.Versioning_VERSIONING_ENABLED, DefaultRetention: own.DefaultRetention, Link: expectedLink}
+	return r.copyLockConfig(ctx, &pb.LinkState{IsLockEnabled: source.IsLockEnabled, DefaultRetention: source.DefaultRetention}, expected)
 }
 
 // beginImportPromotion stops the releases. Later versions get a higher epoch, and so are newer than all imported ones.

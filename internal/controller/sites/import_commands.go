@@ -134,8 +134,6 @@ func (m *Manager) startImport(ctx context.Context, name string, settings *pb.Imp
 	if err != nil {
 		return err
 	}
-	// The first pass adds the default retention.
-	started.FollowedConfig = encodeConfig(&pb.BucketConfig{Versioning: config.Versioning, IsLockEnabled: config.IsLockEnabled})
 	// The promotion takes epoch 1, which a later link to a second site must find among this site's.
 	link := &pb.Link{Id: object.NewRandomID(), Role: pb.LinkRole_LINK_ROLE_SECONDARY, HasOddEpochs: true, Import: started}
 	create := &pb.CreateBucket{IsLockEnabled: config.IsLockEnabled, Link: link, Versioning: config.Versioning, HasForeignIds: true}

@@ -3,7 +3,6 @@ package s3source
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -42,20 +41,22 @@ func getResponseHeader(metadata middleware.Metadata) http.Header {
 	return nil
 }
 
-// CountParts returns the part count of a version whose ETag ends in "-1", or 0 for a PutObject. For a version that is gone it
-// returns 1, and leaves that finding to the copy.
+// CountParts returns the part count of a version whose ETag ends in "-1", or 0 for a PutObject. Only ErrVersionGone and
+// ErrUnsupported concern the version alone.
 func (s *Source) CountParts(ctx context.Context, listed importscan.Version) (uint32, error) {
 	if !s.mayHaveUniqueETags {
 		return 1, nil
 	}
 	response, err := s.sendRequest(ctx, listed, versionRequest{operation: "HeadObject", method: http.MethodHead, parameter: "partNumber=1"})
-	if hasErrorCode(err, "BadRequest") {
-		err = fmt.Errorf("%w: HeadObject is refused, as for SSE-C: %w", ErrUnsupported, err)
-	}
-	if err = describeFailure(listed, err); errors.Is(err, ErrVersionGone) {
-		return 1, nil
-	} else if err != nil {
-		return 0, err
+	if err != nil {
+		// The response has no body, so expired credentials and a balancer without backends look like a failure of the version.
+		if bucketErr := s.CheckBucket(ctx); bucketErr != nil {
+			return 0, fmt.Errorf("read from the source: %w", bucketErr)
+		}
+		if hasErrorCode(err, "BadRequest") {
+			err = fmt.Errorf("%w: HeadObject is refused, as for SSE-C: %w", ErrUnsupported, err)
+		}
+		return 0, describeFailure(listed, err)
 	}
 	defer response.Body.Close()
 	text := cmp.Or(response.Header.Get("X-Amz-Mp-Parts-Count"), "0")
