@@ -1551,9 +1551,11 @@ type PeerResponse struct {
 	ScanPage   *ScanPage              `protobuf:"bytes,7,opt,name=scan_page,json=scanPage,proto3" json:"scan_page,omitempty"`
 	Contents   *SourceContents        `protobuf:"bytes,8,opt,name=contents,proto3" json:"contents,omitempty"`
 	// With change_page: the wall time of the site at the arrival of the request.
-	TimeUs        int64 `protobuf:"varint,790,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TimeUs int64 `protobuf:"varint,790,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
+	// With change_page: its wall time after the wait for a change.
+	ResponseTimeUs int64 `protobuf:"varint,791,opt,name=response_time_us,json=responseTimeUs,proto3" json:"response_time_us,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PeerResponse) Reset() {
@@ -1645,6 +1647,13 @@ func (x *PeerResponse) GetContents() *SourceContents {
 func (x *PeerResponse) GetTimeUs() int64 {
 	if x != nil {
 		return x.TimeUs
+	}
+	return 0
+}
+
+func (x *PeerResponse) GetResponseTimeUs() int64 {
+	if x != nil {
+		return x.ResponseTimeUs
 	}
 	return 0
 }
@@ -2514,7 +2523,7 @@ const file_site_proto_rawDesc = "" +
 	"\toperation\"Y\n" +
 	"\vReadChanges\x124\n" +
 	"\bposition\x18\x01 \x01(\v2\x18.rangestore.FeedPositionR\bposition\x12\x14\n" +
-	"\x05waits\x18\x02 \x01(\bR\x05waits\"\xa5\x03\n" +
+	"\x05waits\x18\x02 \x01(\bR\x05waits\"\xd0\x03\n" +
 	"\fPeerResponse\x12.\n" +
 	"\x06states\x18\x01 \x01(\v2\x16.rangestore.LinkStatesR\x06states\x12+\n" +
 	"\x05state\x18\x02 \x01(\v2\x15.rangestore.LinkStateR\x05state\x12\x1d\n" +
@@ -2526,7 +2535,8 @@ const file_site_proto_rawDesc = "" +
 	"changePage\x121\n" +
 	"\tscan_page\x18\a \x01(\v2\x14.rangestore.ScanPageR\bscanPage\x126\n" +
 	"\bcontents\x18\b \x01(\v2\x1a.rangestore.SourceContentsR\bcontents\x12\x18\n" +
-	"\atime_us\x18\x96\x06 \x01(\x03R\x06timeUs\"\xf9\x05\n" +
+	"\atime_us\x18\x96\x06 \x01(\x03R\x06timeUs\x12)\n" +
+	"\x10response_time_us\x18\x97\x06 \x01(\x03R\x0eresponseTimeUs\"\xf9\x05\n" +
 	"\vSiteRequest\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x12\n" +
 	"\x04peer\x18\x02 \x01(\tR\x04peer\x12\x1c\n" +

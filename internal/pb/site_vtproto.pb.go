@@ -590,6 +590,7 @@ func (m *PeerResponse) CloneVT() *PeerResponse {
 	r.ScanPage = m.ScanPage.CloneVT()
 	r.Contents = m.Contents.CloneVT()
 	r.TimeUs = m.TimeUs
+	r.ResponseTimeUs = m.ResponseTimeUs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1827,6 +1828,9 @@ func (this *PeerResponse) EqualVT(that *PeerResponse) bool {
 		return false
 	}
 	if this.TimeUs != that.TimeUs {
+		return false
+	}
+	if this.ResponseTimeUs != that.ResponseTimeUs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3893,6 +3897,13 @@ func (m *PeerResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ResponseTimeUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ResponseTimeUs))
+		i--
+		dAtA[i] = 0x31
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.TimeUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeUs))
 		i--
@@ -5358,6 +5369,9 @@ func (m *PeerResponse) SizeVT() (n int) {
 	}
 	if m.TimeUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TimeUs))
+	}
+	if m.ResponseTimeUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ResponseTimeUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9593,6 +9607,25 @@ func (m *PeerResponse) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TimeUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 791:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResponseTimeUs", wireType)
+			}
+			m.ResponseTimeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ResponseTimeUs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -32,9 +32,10 @@ func addPresentLeads(cuts []*pb.FeedCut, sentAtUs, sourceWallUs, receivedAtUs in
 }
 
 // convertChangeTimes gives changes their times on the clocks of the secondary, with which a rollback there compares them.
-// The other parameters are those of addPresentLeads. Only the lead that the duration of the request cannot explain counts.
-func convertChangeTimes(changes []*pb.Change, sentAtUs, sourceWallUs, receivedAtUs int64) {
-	lead := min(max(0, sourceWallUs-receivedAtUs), sourceWallUs-sentAtUs)
+// responseWallUs is the wall time of the source after its wait for a change, or 0. The other parameters are those of addPresentLeads.
+// Only the lead that the transfer of the request and the response cannot explain counts.
+func convertChangeTimes(changes []*pb.Change, sentAtUs, sourceWallUs, responseWallUs, receivedAtUs int64) {
+	lead := min(max(0, max(sourceWallUs, responseWallUs)-receivedAtUs), sourceWallUs-sentAtUs)
 	if sourceWallUs == 0 || max(lead, -lead) <= maxIgnoredClockLead.Microseconds() {
 		return
 	}

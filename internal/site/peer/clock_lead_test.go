@@ -35,15 +35,17 @@ func TestChangeTimesAreOnTheClocksOfTheSecondary(t *testing.T) {
 	t.Parallel()
 	// The request is sent at 5000 s. The change was committed at 1000 s on the clocks of the source.
 	const second = int64(1_000_000)
-	for name, test := range map[string]struct{ sourceWall, receivedAt, expectedTime int64 }{
-		"correct clocks":            {5000, 5000, 1000},
-		"a slow request":            {5010, 5020, 1000},
-		"clocks ahead":              {5040, 5000, 960},
-		"clocks behind":             {4960, 5005, 1040},
-		"a source without its time": {0, 5000, 1000},
+	for name, test := range map[string]struct{ sourceWall, responseWall, receivedAt, expectedTime int64 }{
+		"correct clocks":            {5000, 5000, 5000, 1000},
+		"a slow request":            {5010, 5010, 5020, 1000},
+		"clocks ahead":              {5040, 5040, 5000, 960},
+		"clocks behind":             {4960, 4965, 5005, 1040},
+		"a source without its time": {0, 0, 5000, 1000},
+		"a wait for the change":     {5000, 5005, 5005, 1000},
+		"a wait with clocks ahead":  {5004, 5009, 5005, 996},
 	} {
 		changes := []*pb.Change{{TimeUs: 1000 * second}, {}}
-		convertChangeTimes(changes, 5000*second, test.sourceWall*second, test.receivedAt*second)
+		convertChangeTimes(changes, 5000*second, test.sourceWall*second, test.responseWall*second, test.receivedAt*second)
 		require.Equal(t, test.expectedTime*second, changes[0].TimeUs, name)
 		require.Zero(t, changes[1].TimeUs, name)
 	}

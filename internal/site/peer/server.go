@@ -129,7 +129,7 @@ func (s *Server) answerRequest(ctx context.Context, peerName string, request *pb
 		read := &pb.ReadSegments{Position: operation.ReadChanges.Position, MaxCount: site.MaxPageChangeCount}
 		now := s.objects.GetTimeSample()
 		response.ChangePage, err = feed.ReadChanges(ctx, bucket.Id, read, timeout)
-		response.TimeUs = now.GetWallUs()
+		response.TimeUs, response.ResponseTimeUs = now.GetWallUs(), s.objects.GetTimeSample().GetWallUs()
 		addCorrectedLeads(response.ChangePage.GetCuts(), now)
 		for _, change := range response.ChangePage.GetChanges() {
 			change.AccessKeyId = ""
