@@ -351,6 +351,22 @@ func TestFormerPrimaryKeepsADenyWhileItsOwnKeyExceedsTheFile(t *testing.T) {
 	}
 }
 
+func TestFormerPrimaryKeepsADenyWhileItsOwnKeyHasAGrantOnEveryBucket(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newImportingCluster(t, clusterversion.Latest)
+		c.createLinkedBucket("acme", pb.LinkRole_LINK_ROLE_SECONDARY)
+		c.changeKey(&pb.AccessKeyChange{Change: &pb.AccessKeyChange_Create{Create: &pb.AccessKey{Id: "own", Secret: testImportedKey}}})
+		c.changeKey(&pb.AccessKeyChange{Id: "own", Change: &pb.AccessKeyChange_Grant{Grant: &pb.Grant{Bucket: "*", Actions: []string{"read"}}}})
+		require.True(t, c.mayRead("own", "acme"))
+		export := &pb.KeyExport{
+			Buckets: []*pb.ExportedBucket{{Name: "acme", LinkId: testLinkID, Access: &pb.BucketAccess{Policy: makeBucketPolicy("Deny", "*")}}}}
+		c.importKeys(export)
+		export.Buckets[0].Access = nil
+		require.Contains(t, fmt.Sprint(c.importKeys(export).Omissions), "keeps a policy")
+		require.False(t, c.mayRead("own", "acme"))
+	})
+}
+
 func TestKeptDenyIsNotBoundToADeletedUser(t *testing.T) {
 	for _, effect := range []string{"Allow", "Deny"} {
 		synctest.Test(t, func(t *testing.T) {

@@ -130,7 +130,7 @@ func (i *keyImport) omitDeletedKeys(view statemachine.View, accessKeys *[]*pb.Ac
 
 // findRevokedOwnKeys marks the buckets on which a key that the import leaves alone has a grant that the file does not give it.
 func (i *keyImport) findRevokedOwnKeys() {
-	exportedKeys := map[string]*pb.AccessKey{}
+	exportedKeys, rootKeyID := map[string]*pb.AccessKey{}, i.options.Term.GetState().Config.GetRootKeyId()
 	for _, key := range i.export.Keys {
 		exportedKeys[key.Id] = key
 	}
@@ -140,6 +140,12 @@ func (i *keyImport) findRevokedOwnKeys() {
 		}
 		exported := exportedKeys[id]
 		for _, grant := range stored.Grants {
+			// No file has such a grant. That of the root key does not count, because no Deny could then be removed.
+			if grant.Bucket == "*" && id != rootKeyID {
+				for _, bucket := range i.buckets {
+					bucket.hasRevokedOwnKey = true
+				}
+			}
 			isGranted := slices.ContainsFunc(exported.GetGrants(), func(other *pb.Grant) bool {
 				return other.Bucket == grant.Bucket && other.Prefix == grant.Prefix && slices.Equal(other.Actions, grant.Actions)
 			})
