@@ -348,3 +348,15 @@ func TestKnownIssueRollbackMissesAStepOfTheFormerPrimary(t *testing.T) {
 	knownissue.RequireSymptom(t, len(plan.Actions)+len(plan.UncertainKeys) == 0,
 		"a rollback at a former secondary keeps a later write that the primary has dated too early")
 }
+
+func TestKnownIssueRepeatedSequenceOfARestoredPrimaryBlocksTheLink(t *testing.T) {
+	l := newTestLink(t)
+	l.primary.putVersion("manifest", nil)
+	require.NoError(t, l.pullChanges())
+	// The restored primary gives another version of the key the same sequence.
+	later := l.primary.scanBucket()[0]
+	later.Version.Id.Tag++
+	err := l.pullChanges(later)
+	knownissue.RequireSymptom(t, err != nil, "a version of a restored primary blocks the link if a lost version of its key has its sequence")
+	require.ErrorContains(t, err, "other content under that version ID")
+}
