@@ -233,3 +233,21 @@ func TestBucketChangeNeedsItsExpectedMaximum(t *testing.T) {
 	require.ErrorIs(t, setMaximum(2, implicit), object.Conflict)
 	require.NoError(t, setMaximum(3, &pb.RetentionPeriod{Days: 1}))
 }
+
+func TestPassOfAnImportMustKnowOfAClientsSetting(t *testing.T) {
+	r, create := newTestRange(t), makeCreate("b")
+	create.Change.GetCreate().Versioning = pb.Versioning_VERSIONING_ENABLED
+	create.Change.GetCreate().Link = &pb.Link{Id: 1, Role: pb.LinkRole_LINK_ROLE_SECONDARY, Import: &pb.Import{Phase: pb.ImportPhase_IMPORT_PHASE_COPYING}}
+	_, err := r.runChange(create)
+	require.NoError(t, err)
+	enableVersioning := func(expected *pb.BucketConfig) error {
+		change := &pb.BucketChange_SetVersioning{SetVersioning: pb.Versioning_VERSIONING_ENABLED}
+		_, err := r.runChange(&pb.BeginBucketChange{Change: &pb.BucketChange{Name: "b", Change: change, ExpectedSettings: expected}})
+		return err
+	}
+	expected := &pb.BucketConfig{Versioning: pb.Versioning_VERSIONING_ENABLED, Link: &pb.Link{Import: &pb.Import{}}}
+	require.NoError(t, enableVersioning(expected))
+	require.NoError(t, enableVersioning(expected), "a pass is no client")
+	require.NoError(t, enableVersioning(nil))
+	require.ErrorIs(t, enableVersioning(expected), object.Conflict)
+}

@@ -6,4 +6,4 @@
 - **Fix.** The command that sets the versioning or the object lock configuration records that in the import, unless it comes from a pass. These two flags replace the stored configuration of the source.
 - **Wrong guess.** Comparing only the values in a pass's change seemed enough. The test failed 3 times in 25, because a pass can act before it sees the flag. Its change now expects the flags too.
 - **Cost.** The first such request changes the link, so the pass under way resumes from its cursor. A change at the source needs one bucket change less.
-- **Test.** `TestImportKeepsASettingThatEqualsThatOfTheSource`.
+- **Tests.** `TestImportKeepsASettingThatEqualsThatOfTheSource`, `TestPassOfAnImportMustKnowOfAClientsSetting`.
