@@ -31,6 +31,7 @@ The entries call the nightly backup benchmark the *main job*. Their independent 
 - [Settings of the Go runtime](decisions/runtime-tuning.md)
 - [A memory limit that follows the live heap](decisions/memory-limit.md)
 - [What the fixes of cluster version 4 cost](decisions/cost-of-version-4.md)
+- [The main job after the fixes of cluster version 6](decisions/cost-of-version-6.md)
 
 ## Large objects and slow clients
 
@@ -168,6 +169,7 @@ The entries call the nightly backup benchmark the *main job*. Their independent 
 ## Operations and upgrades
 
 - [The cluster version, and format 2](decisions/cluster-version.md)
+- [One gate for commands of a newer cluster version](decisions/cluster-version-gate.md)
 - [Rolling upgrades only from the previous release](decisions/one-predecessor.md)
 - [Refusing settings that could be misread](decisions/misread-settings.md)
 - [A console that stays right during failures](decisions/console.md)
@@ -203,6 +205,7 @@ The entries call the nightly backup benchmark the *main job*. Their independent 
 - [Running the steps of CI in parallel](decisions/ci-steps-side-by-side.md)
 - [Tracing tests that had failed without a known cause](decisions/untraced-test-failures.md)
 - [Whether changed tests are as strict as before](decisions/review-of-changed-tests.md)
+- [Suspected losses of cluster version 6, reproduced or refuted](decisions/suspected-losses-of-version-6.md)
 - [Suspected faults that have not been reproduced](decisions/unreproduced-leads.md)
 
 ## Independent checks
