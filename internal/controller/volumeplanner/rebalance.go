@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/object"
 )
 
@@ -62,10 +63,14 @@ func (s *scheduler) awaitSizeReport(d *disk) { d.sizeReportedAt = s.now + sizeRe
 
 // planMoves adds moves from the fullest disks to the emptiest. It does not wait for earlier moves, one of which may be slow.
 func (s *scheduler) planMoves() {
-	if s.now < s.rebalanceAt || s.runningRepairCount > s.optionalRepairCount {
+	if s.now < s.rebalanceAt || s.hasRunningRepairs() {
 		return
 	}
 	s.rebalanceAt = s.now + rebalanceInterval
+	// A move to a node of cluster version 4 makes its volume untracked, so the release of an unread disk would need a further scan.
+	if s.version < clusterversion.Version5 && s.needsTracking() {
+		return
+	}
 	projections, mean := s.projectDisks()
 	isUrgent := func(t projection) bool { return t.fill >= urgentFill }
 	if isGrowing := s.measureGrowth(); isGrowing && !s.isForced && !slices.ContainsFunc(projections, isUrgent) {
@@ -179,6 +184,10 @@ func isImbalanced(source, target *projection, mean float64) bool {
 func (s *scheduler) planMove(v *volume, source *projection, targets []*projection, mean float64) []*projection {
 	if _, isPlanned := s.moves[v]; isPlanned || !v.isSealed || v.isDegraded || v.isMisplaced || v.isBusy || v.memberSize == 0 ||
 		object.IsArchiveVolume(v.id) { // A disk's fill does not count blobs.
+		return targets
+	}
+	// The new member would be unverified, so the release of the leaving disk would need a further scan.
+	if slices.ContainsFunc(v.formers, (*disk).isEvacuating) {
 		return targets
 	}
 	slot := slices.Index(v.disks, source.disk)

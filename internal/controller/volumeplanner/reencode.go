@@ -60,8 +60,8 @@ func (s *scheduler) canReencode() bool {
 		s.allocator.canOpen(poolCoded, s.listReencodingCandidates())
 }
 
-// hasRunningRepairs ignores those that add copies, because they wait for re-encoding.
-func (s *scheduler) hasRunningRepairs() bool { return s.runningRepairCount > len(s.wideningTargets) }
+// hasRunningRepairs ignores those that add copies or even out the fill. A degraded volume may wait for re-encoding, so they must not delay it.
+func (s *scheduler) hasRunningRepairs() bool { return s.runningRepairCount > s.optionalRepairCount }
 
 func (s *scheduler) listReencodingCandidates() []*node {
 	return filterNodes(s.allocator.listPoolCandidates(poolCoded, nil), func(n *node) bool { return n.space.takesReencodings })

@@ -238,7 +238,7 @@ func (s *scheduler) runReferenceScan(ctx context.Context, queued []*volume) {
 					s.holdCause, s.lastQuarantinedVolumeID = describeHold(report), report.LastQuarantinedVolumeID
 					outcome = s.applyScanResult(v, &report.Results[index], lostChunks[v.id], records[index], withdrawals)
 				}
-				s.finishReferenceScan(v.volume, outcome, duration)
+				s.finishReferenceScan(v, outcome, duration)
 			}
 		})
 	}
@@ -352,7 +352,8 @@ func findLaggingSlots(infos []*pb.MemberInfo) (slots slotset.Set) {
 	return slots
 }
 
-func (s *scheduler) finishReferenceScan(v *volume, outcome *failedScan, duration time.Duration) {
+func (s *scheduler) finishReferenceScan(scanned scannedVolume, outcome *failedScan, duration time.Duration) {
+	v := scanned.volume
 	v.isScanning = false
 	assessment := v.assessState()
 	s.clearSkippedChunks(v, assessment.Usable)
@@ -363,7 +364,10 @@ func (s *scheduler) finishReferenceScan(v *volume, outcome *failedScan, duration
 		s.setFailedScan(v, nil)
 	} else {
 		policy := backoff.Policy[time.Duration]{Min: minRescanDelay, Max: max(maxRetryDelay, scanIdleFactor*duration)}
-		outcome.delay = policy.GetNextDelay(outcome.delay)
+		// A scan that a replacement has outdated has not failed. After any delay the volume could miss the next scan.
+		if slices.Equal(scanned.disks, v.disks) {
+			outcome.delay = policy.GetNextDelay(outcome.delay)
+		}
 		outcome.retryAt = s.now + outcome.delay
 		s.setFailedScan(v, outcome)
 	}
