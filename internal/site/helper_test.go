@@ -163,9 +163,10 @@ type testSource struct {
 	segments     [][]*pb.Change
 	// firstSegment is the oldest that has not expired.
 	firstSegment int
-	// snapshots has the result of describeVersions at the cut of each segment.
-	snapshots   []map[string]string
-	isCollected map[string]bool
+	// keepsSnapshots makes each segment add the result of describeVersions at its cut to snapshots.
+	keepsSnapshots bool
+	snapshots      []map[string]string
+	isCollected    map[string]bool
 }
 
 func (s *testSource) beginCall() {
@@ -193,7 +194,9 @@ func (s *testSource) collectChanges() (changes []*pb.Change) {
 
 // appendSegment returns the round of the cut after changes.
 func (s *testSource) appendSegment(changes ...*pb.Change) uint64 {
-	s.segments, s.snapshots = append(s.segments, changes), append(s.snapshots, s.describeVersions())
+	if s.segments = append(s.segments, changes); s.keepsSnapshots {
+		s.snapshots = append(s.snapshots, s.describeVersions())
+	}
 	return uint64(len(s.segments))
 }
 

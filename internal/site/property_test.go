@@ -101,7 +101,7 @@ func TestSecondaryIsAlwaysAtACut(t *testing.T) {
 func runRandomLink(l *testLink, seed uint64) {
 	writer, random := primaryWriter{l.primary, rand.New(rand.NewPCG(seed, 1))}, rand.New(rand.NewPCG(seed, 2))
 	remainingWriteCount := 0
-	l.primary.maxScanCount = 1 + random.IntN(8)
+	l.primary.maxScanCount, l.primary.keepsSnapshots = 1+random.IntN(8), true
 	l.primary.prepareCall = func() {
 		for ; remainingWriteCount > 0 && writer.random.IntN(3) > 0; remainingWriteCount-- {
 			writer.writeRandomly()
