@@ -2,6 +2,7 @@ package verify
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 
@@ -19,17 +20,18 @@ import (
 
 // fakeMetadata has one bucket, whose versions have one part of one byte. No volume range answers.
 type fakeMetadata struct {
-	bucketID            uint64
+	// bucketID is also read for the background requests of the volume client.
+	bucketID            atomic.Uint64
 	isObjectRangeAbsent bool
 }
 
 func (m *fakeMetadata) answerRequest(request *pb.RangeRequest) (interface{ MarshalVT() ([]byte, error) }, error) {
 	switch key := keys.RangeKey(request.Key); {
 	case key.GetSpace() == keys.SpaceSystem:
-		return &pb.SystemResult{Buckets: []*pb.Bucket{{Name: "bucket", Id: m.bucketID, Config: &pb.BucketConfig{}}}}, nil
+		return &pb.SystemResult{Buckets: []*pb.Bucket{{Name: "bucket", Id: m.bucketID.Load(), Config: &pb.BucketConfig{}}}}, nil
 	case key.GetSpace() == keys.SpaceVolume, m.isObjectRangeAbsent:
 		return nil, object.NewError(object.ServiceUnavailable, "the range has no leader")
-	case !keys.GetBucketSpan(m.bucketID).Contains(key):
+	case !keys.GetBucketSpan(m.bucketID.Load()).Contains(key):
 		return &pb.QueryResult{Error: object.EncodeError(object.NewError(object.NoSuchVersion, "the version does not exist"))}, nil
 	}
 	id := make([]byte, object.IDSize)
@@ -65,7 +67,9 @@ func TestUnavailableMetadataIsNoFailureOfAVersion(t *testing.T) {
 	t.Parallel()
 	for expected, isObjectRangeAbsent := range map[string]bool{"look up version": true, "volume 1: the lookup failed": false} {
 		synctest.Test(t, func(t *testing.T) {
-			_, err := checkFirstVersion(t.Context(), startChecker(t, &fakeMetadata{bucketID: 1, isObjectRangeAbsent: isObjectRangeAbsent}), 1, 1)
+			metadata := &fakeMetadata{isObjectRangeAbsent: isObjectRangeAbsent}
+			metadata.bucketID.Store(1)
+			_, err := checkFirstVersion(t.Context(), startChecker(t, metadata), 1, 1)
 			require.ErrorContains(t, err, expected)
 		})
 	}
@@ -78,7 +82,7 @@ func TestCheckerReadsOnlyTheListedBucket(t *testing.T) {
 		metadata := &fakeMetadata{}
 		c := startChecker(t, metadata)
 		for bucketID := uint64(1); bucketID <= 2; bucketID++ {
-			metadata.bucketID = bucketID
+			metadata.bucketID.Store(bucketID)
 			response, err := checkFirstVersion(t.Context(), c, bucketID, 0)
 			require.NoError(t, err)
 			require.NotNil(t, response.Results[0].Version)
