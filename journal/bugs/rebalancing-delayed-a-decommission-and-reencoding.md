@@ -16,6 +16,7 @@
 3. Re-encoding paused while any repair ran, and rebalancing moves counted as repairs. So optional work delayed work for which degraded volumes waited.
 
 CPU starvation also changed the controller several times in both runs, and made the gateway write new copies. The logs do not record re-encoding tasks, so they do not show how much of the second delay was due to cause 3.
+On a memory file system the same history became healthy after 29 s without the fix and 33 s with it, so that delay was probably due mostly to the load. A cluster of under 16 nodes re-encodes one volume at a time.
 
 **Fix**
 
