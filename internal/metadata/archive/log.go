@@ -38,9 +38,9 @@ func (w *Writer) selectLogRange() *trackedRange {
 			maxAge += logAgePerRange
 		}
 	}
-	oldestAllowed := time.Now().Add(-min(max(maxAge, minLogAge), maxLogAge))
+	now := time.Now()
 	r := w.selectRange(func(r *trackedRange) bool {
-		return !r.pending.since.IsZero() && !r.isWritingLog && (r.isLogUrgent() || !r.pending.since.After(oldestAllowed) ||
+		return !r.pending.since.IsZero() && !r.isWritingLog && (r.isLogUrgent() || now.Sub(r.pending.since) >= r.limitLogAge(maxAge) ||
 			r.pending.size >= w.limits.segmentSize/2 || w.tailSize-r.pending.tailOffset >= w.limits.tailWindowSize ||
 			r.tail.Position.Progress-r.checkpoint.Cursor.Position.Progress >= maxPendingStepCount)
 	}, func(left, right *trackedRange) bool {
@@ -53,6 +53,14 @@ func (w *Writer) selectLogRange() *trackedRange {
 		r.isWritingLog = true
 	}
 	return r
+}
+
+// limitLogAge returns minLogAge for the system range, whose followers wait for a log to purge a secret and cannot request one.
+func (r *trackedRange) limitLogAge(age time.Duration) time.Duration {
+	if r.isSystemRange() {
+		return minLogAge
+	}
+	return min(max(age, minLogAge), maxLogAge)
 }
 
 // isLogUrgent is also true after a split, because the leader of the right side may be waiting for the checkpoint.

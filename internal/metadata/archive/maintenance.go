@@ -7,7 +7,6 @@ import (
 
 	"github.com/rangestore/rangestore/internal/archivestore"
 	"github.com/rangestore/rangestore/internal/clock"
-	"github.com/rangestore/rangestore/internal/keys"
 )
 
 const (
@@ -42,7 +41,7 @@ func (w *Writer) runMaintenance(ctx context.Context) {
 // leadsSystemRange requires the mutex.
 func (w *Writer) leadsSystemRange() bool {
 	for _, r := range w.ranges {
-		if keys.RangeKey(r.state.Range.StartKey).GetSpace() == keys.SpaceSystem {
+		if r.isSystemRange() {
 			return true
 		}
 	}

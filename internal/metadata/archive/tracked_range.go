@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/replica"
 	"github.com/rangestore/rangestore/internal/wakeup"
@@ -58,6 +59,10 @@ func (p *pendingSteps) addSteps(steps frame, limits limits) {
 }
 
 func (r *trackedRange) isActive() bool { return r.checkpoint != nil && r.gapIndex == 0 }
+
+func (r *trackedRange) isSystemRange() bool {
+	return keys.RangeKey(r.state.Range.StartKey).GetSpace() == keys.SpaceSystem
+}
 
 func (r *trackedRange) isRestorable() bool { return r.isActive() && r.checkpoint.IsRestorable }
 

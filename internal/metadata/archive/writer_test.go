@@ -17,6 +17,7 @@ import (
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/replica"
+	"github.com/rangestore/rangestore/internal/statemachine"
 )
 
 func (c *testCluster) getStatus(key keys.RangeKey) *pb.ArchiveStatus {
@@ -167,6 +168,31 @@ func TestLogIsHeldForTheArchive(t *testing.T) {
 		c.waitForLeader(makeTestKey(0))
 		time.Sleep(maxExpectedLag)
 		c.verifyLag(0)
+	})
+}
+
+// Only the purge of a leader requests a checkpoint. A follower that begins later depends on the age limit of the logs.
+func TestPurgeOfAFollowerDoesNotDependOnTheRangeCount(t *testing.T) {
+	runCluster(t, clusterversion.Latest, func(c *testCluster) {
+		leader, _ := c.waitForLeader(keys.MakeSystemKey())
+		if objectLeader, _ := c.waitForLeader(makeTestKey(0)); objectLeader != leader {
+			require.NoError(c, c.changeRange(makeTestKey(0), &pb.ChangeRangeRequest{TransferToStoreId: leader.makeVoter().StoreId}))
+		}
+		for index := 1; index < testKeyCount; index++ {
+			c.writeCommand(makeTestKey(index), nil)
+			require.NoError(c, c.changeRange(makeTestKey(index), &pb.ChangeRangeRequest{SplitKey: makeTestKey(index)}))
+		}
+		time.Sleep(time.Minute)
+		for _, key := range listTestKeys() {
+			c.writeCommand(key, nil)
+		}
+		require.EqualValues(c, testKeyCount+1, leader.writer.GetStatus().RangeCount)
+
+		follower := c.nodes[(slices.Index(c.nodes, leader)+1)%3].store.Load()
+		time.Sleep(tailInterval) // The follower applies the command.
+		ctx, cancel := context.WithTimeout(c.Context(), minLogAge+maxExpectedLag)
+		defer cancel()
+		require.NoError(c, follower.PurgeSystemValues(ctx, func(statemachine.View) (bool, error) { return true, nil }))
 	})
 }
 
