@@ -70,9 +70,9 @@ type silentLogger struct{ pebble.Logger }
 func (silentLogger) Infof(string, ...any) {}
 
 func (s *Store) openDB() {
-	options := &pebble.Options{FS: s.fs, Logger: silentLogger{pebble.DefaultLogger}}
+	options := &pebble.Options{CacheSize: 256 << 20, FS: s.fs, Logger: silentLogger{pebble.DefaultLogger}}
 	if s.directory != "" {
-		options.CacheSize, options.MemTableSize = 256<<20, 64<<20
+		options.MemTableSize = 64 << 20
 		options.L0StopWritesThreshold = 200
 		options.CompactionConcurrencyRange = func() (lower, upper int) { return 1, 4 }
 	}
