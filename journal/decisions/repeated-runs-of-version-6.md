@@ -1,0 +1,36 @@
+# Repeated runs of the tests of cluster version 6
+
+**Problem.** CI had twice refused everything for one rare race, and most of the new code had never run under the race detector.
+
+**Method.** The tests that were added or changed since 2c684eed ran on three saturated cores, beside up to a dozen other test processes and clusters.
+Most unit tests ran 50 times without the race detector. About half of them also ran 20 or 50 times with it, and most others once.
+Models and tests that take several seconds ran once.
+
+| Kind | Tests | Runs | Failures |
+|---|---|---|---|
+| Unit tests | 224 | 10,755 | 2 |
+| Unit tests with the race detector | about 200 | about 7,900 | 7 |
+| Real clusters and the console: 50 runs each in `test/access` and `test/s3`, 11 in `test/clients`, 4 to 8 in `test/operator` | 48 | 917 | 1 |
+| `test/operator`, with nodes built with the race detector | 25 | 25 | 0, and no report from a node |
+
+## Failures
+
+| Test | Failed runs | Cause | Change |
+|---|---|---|---|
+| `TestSitesConvergeAfterRandomEvents` | 1 of 9, then 0 of 10 | [The product](../bugs/locked-version-had-two-unique-etags.md) | Fixed there. The test is unchanged |
+| `TestCheckerReadsOnlyTheListedBucket` | 1 of 50 with the race detector, then 0 of 1,000 | It wrote a field of its fake that a background request read. Two parallel tests failed with it | The field is atomic |
+| `TestDifferenceOfLongKeysFitsIntoCommands` | 3 of 5 with the race detector | A pull of 9,000 keys has one minute, and needed about that much CPU time | See below |
+| `TestPromotionExecutesNoRemovalBeforeTheDeleteDelay` | Every run | A later change read the cluster version from a term, which its fixture lacked | The fixture has one |
+| `TestKnownIssueFailedDiskIsUnlockedDuringAHungWrite` | Every run | Its bug had been fixed meanwhile | Removed. The fix has its own test |
+
+The timeout and the workload of the test of long keys are unchanged. Its fixture took snapshots that only another test reads, for 12 s each, and its store decompressed the same blocks for each key.
+Without the snapshots the whole test took 125 s of CPU time with the race detector, and with a larger block cache 88 s. It can still time out if it gets well under one core.
+
+## Wrong guess
+
+`GOFLAGS=-race` does not instrument the nodes of a test, because `go tool` ignores it. `go version -m` showed that after a whole run.
+The run in the table used a binary from `go build -race`, and a temporary edit of `devtest.BuildExecutable`. CI has no such run.
+
+## Not repeated
+
+The changed tests of `test/fault` and `test/scale`, and almost all unchanged tests. `TestConcurrentChangesAreNotDamage` passed four times, two of them with the race detector.
