@@ -84,6 +84,7 @@ func limitPeriods(periods []*pb.DatePeriod) []*pb.DatePeriod {
 		}
 		older, newer := periods[bestIndex], periods[bestIndex+1]
 		newer.MergedCorrectionUs += older.MergedCorrectionUs + max(0, -getStep(bestIndex))
+		newer.EndsInDoubt = false // It now holds a stop or a step.
 		newer.FirstWallUs = min(older.FirstWallUs, newer.FirstWallUs)
 		newer.LastWallUs = max(older.LastWallUs, newer.LastWallUs)
 		periods = slices.Delete(periods, bestIndex, bestIndex+1)

@@ -139,11 +139,11 @@ func ResumeFromCarriedTimes(sample *pb.TimeSample, carriedTimes []*pb.CarriedTim
 
 // EndPeriodInDoubt follows ResumeFromCarriedTimes. If the upper bound of reference shows that the time of the former
 // controller can have been later, it records a step back from that bound.
-func EndPeriodInDoubt(sample *pb.TimeSample, reference *pb.CarriedTime) {
+func EndPeriodInDoubt(sample *pb.TimeSample, reference *pb.CarriedTime, version clusterversion.Version) {
 	wall, maxLag := sample.WallUs, GetVerifiedWall(reference)+reference.MaxLagUs-GetVerifiedWall(sample)
 	if maxLag = min(maxLag, reference.MaxLagUs); maxLag > minCorrection.Microseconds() {
 		moveWall(sample, wall+maxLag)
-		endPeriod(sample, wall, &pb.DatePeriod{})
+		endPeriod(sample, wall, &pb.DatePeriod{EndsInDoubt: version >= clusterversion.Version6 && sample.Dates != nil})
 	}
 }
 

@@ -25,6 +25,8 @@ type period struct {
 	startUptime, endUptime int64
 	// hasRepeatedTimes means that the period was joined across a step back, or that a recovery has lost one.
 	hasRepeatedTimes bool
+	// endsInDoubt means that the time to the next period was measured, with an error of at most their overlap.
+	endsInDoubt bool
 }
 
 func (p period) containsWall(wall int64, margin time.Duration) bool {
@@ -41,6 +43,7 @@ func NewTimeline(now *pb.TimeSample) *Timeline {
 		t.periods = append(t.periods, period{
 			firstWall: past.FirstWallUs, lastWall: getMeasuredLastWall(past),
 			startUptime: startUptime, endUptime: getEndUptime(past), hasRepeatedTimes: past.MergedCorrectionUs != 0,
+			endsInDoubt: past.EndsInDoubt && past.MergedCorrectionUs == 0,
 		})
 		startUptime = getEndUptime(past)
 	}
@@ -91,7 +94,7 @@ func FormatWall(wall int64) string {
 
 // LocateOperatorTime returns the first and the last moment at which a clock can have shown wall, if the cluster time
 // is now ahead of that clock by lead. They also enclose the moment at which the cluster time was wall.
-// It fails unless all of them follow the last stop or step.
+// It fails unless all of them follow the last stop or step. A failover in doubt is neither, and only adds to their distance.
 func (t *Timeline) LocateOperatorTime(wall, lead int64) (first, last *pb.TimePosition, err error) {
 	firstWall, lastWall := wall+min(0, lead), wall+max(0, lead)
 	// Slews have changed the lead since then.
@@ -101,7 +104,13 @@ func (t *Timeline) LocateOperatorTime(wall, lead int64) (first, last *pb.TimePos
 	firstWall -= min(totals.GetForwardUs(), maxSlew)
 	lastWall += min(totals.GetBackwardUs(), maxSlew)
 
-	index := len(t.periods) - 1
+	index, lastIndex := len(t.periods)-1, len(t.periods)-1
+	for ; index > 0 && t.periods[index-1].endsInDoubt && firstWall <= t.periods[index-1].lastWall; index-- {
+		lastWall += t.periods[index-1].lastWall - t.periods[index].firstWall
+	}
+	for lastIndex > index && lastWall < t.periods[lastIndex].firstWall {
+		lastIndex--
+	}
 	switch {
 	case hasUnlistedSteps(t.now):
 		return nil, nil, t.makeRefusal("may precede a stop or a step that an earlier release has not recorded")
@@ -114,7 +123,7 @@ func (t *Timeline) LocateOperatorTime(wall, lead int64) (first, last *pb.TimePos
 	case slices.ContainsFunc(t.periods[:index], func(p period) bool { return p.containsWall(wall, 0) }):
 		return nil, nil, t.makeRefusal("has also occurred before the cluster time stepped back")
 	}
-	return t.makePosition(index, firstWall), t.makePosition(index, lastWall), nil
+	return t.makePosition(index, firstWall), t.makePosition(lastIndex, lastWall), nil
 }
 
 // LocateClusterTime returns the moment at which the cluster time was wall. periodNumber counts from 1, and may be 0

@@ -60,6 +60,33 @@ func TestFailoverWithAnUncertainTimeEndsThePeriod(t *testing.T) {
 	})
 }
 
+func TestOperatorTimeIsLocatedAcrossAFailoverInDoubt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t)
+		time.Sleep(time.Minute)
+		trueTime, moment := time.Now(), c.nodes[0].GetTime()
+		c.runSlowFailover(10*time.Second, true)
+		time.Sleep(time.Minute)
+		sample := c.getStatus().Time
+		require.Len(t, sample.PastPeriods, 1)
+		first, last, err := c.locateTrueTime(trueTime, 0)
+		require.NoError(t, err)
+		require.Zero(t, last.StartUptimeUs)
+		require.LessOrEqual(t, first.WallUs, moment.WallUs+moment.ElapsedUs)
+		require.GreaterOrEqual(t, last.WallUs, moment.WallUs+moment.ElapsedUs)
+		require.Less(t, last.WallUs-first.WallUs, (3 * slowResponseDelay).Microseconds())
+
+		// A time that both periods have is anywhere between them.
+		first, last, err = clustertime.NewTimeline(sample).LocateOperatorTime(sample.PeriodStartWallUs+1, 0)
+		require.NoError(t, err)
+		require.Less(t, first.StartUptimeUs, last.StartUptimeUs)
+
+		c.restartNodes(time.Minute)
+		_, _, err = c.locateTrueTime(trueTime, 0)
+		require.ErrorContains(t, err, "precedes the last stop")
+	})
+}
+
 func TestSmallConfirmationDoesNotMoveTheTime(t *testing.T) {
 	for _, offset := range []time.Duration{-45 * time.Millisecond, 45 * time.Millisecond} {
 		synctest.Test(t, func(t *testing.T) {

@@ -354,8 +354,10 @@ type DatePeriod struct {
 	ShortStepsUs int64 `protobuf:"varint,8,opt,name=short_steps_us,json=shortStepsUs,proto3" json:"short_steps_us,omitempty"`
 	// Unused, but present in samples that the fourth release logged.
 	RemainingLeadUs int64 `protobuf:"varint,9,opt,name=remaining_lead_us,json=remainingLeadUs,proto3" json:"remaining_lead_us,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// A failover ended the period, so the next one is behind it by at most their overlap. From cluster version 6.
+	EndsInDoubt   bool `protobuf:"varint,579,opt,name=ends_in_doubt,json=endsInDoubt,proto3" json:"ends_in_doubt,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DatePeriod) Reset() {
@@ -449,6 +451,13 @@ func (x *DatePeriod) GetRemainingLeadUs() int64 {
 		return x.RemainingLeadUs
 	}
 	return 0
+}
+
+func (x *DatePeriod) GetEndsInDoubt() bool {
+	if x != nil {
+		return x.EndsInDoubt
+	}
+	return false
 }
 
 // CommandTime is the time that a command carries. wall_us and uptime_us are a committed sample: a
@@ -1021,7 +1030,7 @@ const file_common_proto_rawDesc = "" +
 	"forward_us\x18\x01 \x01(\x03R\tforwardUs\x12\x1f\n" +
 	"\vbackward_us\x18\x02 \x01(\x03R\n" +
 	"backwardUs\x12$\n" +
-	"\x0elast_uptime_us\x18\x03 \x01(\x03R\flastUptimeUs\"\x88\x03\n" +
+	"\x0elast_uptime_us\x18\x03 \x01(\x03R\flastUptimeUs\"\xad\x03\n" +
 	"\n" +
 	"DatePeriod\x12\"\n" +
 	"\rfirst_wall_us\x18\x01 \x01(\x03R\vfirstWallUs\x12 \n" +
@@ -1033,7 +1042,8 @@ const file_common_proto_rawDesc = "" +
 	"\x14merged_correction_us\x18\x06 \x01(\x03R\x12mergedCorrectionUs\x126\n" +
 	"\x17has_unmeasured_downtime\x18\a \x01(\bR\x15hasUnmeasuredDowntime\x12$\n" +
 	"\x0eshort_steps_us\x18\b \x01(\x03R\fshortStepsUs\x12*\n" +
-	"\x11remaining_lead_us\x18\t \x01(\x03R\x0fremainingLeadUs\"\xe2\x01\n" +
+	"\x11remaining_lead_us\x18\t \x01(\x03R\x0fremainingLeadUs\x12#\n" +
+	"\rends_in_doubt\x18\xc3\x04 \x01(\bR\vendsInDoubt\"\xe2\x01\n" +
 	"\vCommandTime\x12\x17\n" +
 	"\awall_us\x18\x01 \x01(\x03R\x06wallUs\x12\x1b\n" +
 	"\tuptime_us\x18\x02 \x01(\x03R\buptimeUs\x12\x1d\n" +

@@ -128,6 +128,7 @@ func (m *DatePeriod) CloneVT() *DatePeriod {
 	r.HasUnmeasuredDowntime = m.HasUnmeasuredDowntime
 	r.ShortStepsUs = m.ShortStepsUs
 	r.RemainingLeadUs = m.RemainingLeadUs
+	r.EndsInDoubt = m.EndsInDoubt
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -456,6 +457,9 @@ func (this *DatePeriod) EqualVT(that *DatePeriod) bool {
 		return false
 	}
 	if this.RemainingLeadUs != that.RemainingLeadUs {
+		return false
+	}
+	if this.EndsInDoubt != that.EndsInDoubt {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -973,6 +977,18 @@ func (m *DatePeriod) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EndsInDoubt {
+		i--
+		if m.EndsInDoubt {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x24
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.RemainingLeadUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RemainingLeadUs))
@@ -1595,6 +1611,9 @@ func (m *DatePeriod) SizeVT() (n int) {
 	}
 	if m.RemainingLeadUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RemainingLeadUs))
+	}
+	if m.EndsInDoubt {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2635,6 +2654,26 @@ func (m *DatePeriod) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 579:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndsInDoubt", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.EndsInDoubt = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -242,7 +242,7 @@ func (t *Timeline) chooseFirstSample(stored *pb.TimeSample) (sample *pb.TimeSamp
 			reference = slices.MinFunc(carriedTimes, func(left, right *pb.CarriedTime) int { return cmp.Compare(left.MaxLagUs, right.MaxLagUs) })
 		}
 		clustertime.ResumeFromCarriedTimes(sample, carriedTimes)
-		clustertime.EndPeriodInDoubt(sample, reference)
+		clustertime.EndPeriodInDoubt(sample, reference, t.term.GetClusterVersion())
 		return sample, false
 	}
 	timeout := reportTimeout
