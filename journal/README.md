@@ -204,6 +204,7 @@ The entries call the nightly backup benchmark the *main job*. Their independent 
 - [Faults on separate machines](decisions/separate-machine-faults.md)
 - [Running the steps of CI in parallel](decisions/ci-steps-side-by-side.md)
 - [Tracing tests that had failed without a known cause](decisions/untraced-test-failures.md)
+- [Repeated runs of the tests of cluster version 6](decisions/repeated-runs-of-version-6.md)
 - [Whether changed tests are as strict as before](decisions/review-of-changed-tests.md)
 - [Suspected losses of cluster version 6, reproduced or refuted](decisions/suspected-losses-of-version-6.md)
 - [Suspected faults that have not been reproduced](decisions/unreproduced-leads.md)

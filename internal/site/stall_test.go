@@ -90,8 +90,14 @@ func TestOmissionInAFormerFeedDoesNotDelayTheNextFeed(t *testing.T) {
 	}
 }
 
+// In simulated time, the pull's timeout does not count the minute of CPU time that the race detector needs.
 func TestDifferenceOfLongKeysFitsIntoCommands(t *testing.T) {
-	l := newTestLink(t)
+	t.Parallel()
+	synctest.Test(t, testDifferenceOfLongKeys)
+}
+
+func testDifferenceOfLongKeys(t *testing.T) {
+	l := makeTestLink(t)
 	for index := range 9000 {
 		l.primary.sendCommand(fmt.Sprintf("%04d%s", index, strings.Repeat("k", 1020)), objectstatetest.NewDelete(nil, nil))
 	}

@@ -19,7 +19,7 @@ Models and tests that take several seconds ran once.
 |---|---|---|---|
 | `TestSitesConvergeAfterRandomEvents` | 1 of 9, then 0 of 10 | [The product](../bugs/locked-version-had-two-unique-etags.md) | Fixed there. The test is unchanged |
 | `TestCheckerReadsOnlyTheListedBucket` | 1 of 50 with the race detector, then 0 of 1,000 | It wrote a field of its fake that a background request read. Two parallel tests failed with it | The field is atomic |
-| `TestDifferenceOfLongKeysFitsIntoCommands` | 3 of 5 with the race detector | A pull of 9,000 keys has one minute, and needed about that much CPU time | See below |
+| `TestDifferenceOfLongKeysFitsIntoCommands` | 3 of 5 with the race detector | A pull of 9,000 keys has one minute, and needed about that much CPU time | A cheaper fixture (below), and then simulated time, in which that minute counts only waits |
 | `TestPromotionExecutesNoRemovalBeforeTheDeleteDelay` | Every run | A later change read the cluster version from a term, which its fixture lacked | The fixture has one |
 | `TestKnownIssueFailedDiskIsUnlockedDuringAHungWrite` | Every run | Its bug had been fixed meanwhile | Removed. The fix has its own test |
 
@@ -34,3 +34,18 @@ The run in the table used a binary from `go build -race`, and a temporary edit o
 ## Not repeated
 
 The changed tests of `test/fault` and `test/scale`, and almost all unchanged tests. `TestConcurrentChangesAreNotDamage` passed four times, two of them with the race detector.
+
+## A run of CI on a saturated disk
+
+One whole run of the tests shared the machine with these repetitions. A sync took up to 380 ms, the load average exceeded 400, and even new clusters stayed unhealthy for 90 s. Nine tests failed.
+
+| Tests | Cause |
+|---|---|
+| `TestKnownIssueFailedDiskIsUnlockedDuringAHungWrite` | Its bug had just been fixed |
+| `TestBucketRollback` | [A product bug](../bugs/failover-in-doubt-refused-a-rollback.md), which slow heartbeats expose |
+| `TestDecommissionOfADeadNodeRestoresRedundancy`, `TestImportFromRangestore`, `TestUpgradeFromFormat2` | The system range had no quorum for over 8 s, or requests got 503 |
+| `TestRecoveryOfSomeRanges` | Two running metadata nodes did not answer `recover` in time |
+| `TestWideCodes`, `TestLiveCopyOfRetriedPutIsRepaired` | A conversion and a repair had not ended after 3 minutes |
+| `TestServiceResumesAfterPowerLossesWithDeadMachines` | It resumed in 31 and 34 s, with a limit of 30. On 5 cores beside less load it took 6 to 8 s, 12 times |
+
+The last seven are attributed to the load by their symptoms and their time. Their node logs were not traced one by one.
