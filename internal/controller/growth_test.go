@@ -16,7 +16,9 @@ func TestGrowthSpansAWeekAndSurvivesAFailover(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t)
 		require.Nil(t, c.getStatus().DailyGrowthBytes)
+		c.mutex.Lock()
 		view, err := c.openView(keys.MakeSystemKey())
+		c.mutex.Unlock()
 		require.NoError(t, err)
 		state, err := systemstate.ReadState(view)
 		require.NoError(t, err)
@@ -27,7 +29,9 @@ func TestGrowthSpansAWeekAndSurvivesAFailover(t *testing.T) {
 			command := &pb.SystemCommand{ControllerId: state.ControllerId, Operation: &pb.SystemCommand_AddGrowthSample{AddGrowthSample: sample}}
 			encoded, err := command.MarshalVT()
 			require.NoError(t, err)
+			c.mutex.Lock()
 			_, err = c.applyCommand(keys.MakeSystemKey(), encoded)
+			c.mutex.Unlock()
 			require.NoError(t, err)
 		}
 		c.setLeader(1)

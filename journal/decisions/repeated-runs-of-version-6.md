@@ -49,3 +49,6 @@ One whole run of the tests shared the machine with these repetitions. A sync too
 | `TestServiceResumesAfterPowerLossesWithDeadMachines` | It resumed in 31 and 34 s, with a limit of 30. On 5 cores beside less load it took 6 to 8 s, 12 times |
 
 The last seven are attributed to the load by their symptoms and their time. Their node logs were not traced one by one.
+
+A second run, with less load on the disk, passed all of those but the simulation, which took 40 and 43 s. Its log shows 12 to 17 s for the start of nodes that have no real disk, at a load average of about 500.
+That run also found a data race in `TestGrowthSpansAWeekAndSurvivesAFailover`, which applied commands without the mutex of its fake cluster. It now takes that.
