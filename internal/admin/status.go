@@ -104,6 +104,7 @@ type ArchiveStatus struct {
 	// Lag is the age from which every acknowledged write is archived, unless its range is incomplete.
 	Lag float64 `json:"lag_seconds"`
 	// IncompleteRangeCount counts the ranges that await a snapshot, and UnreportedRangeCount those that no leader reports on.
+	// A span whose ranges the controller does not know counts as one.
 	IncompleteRangeCount uint64 `json:"incomplete_range_count"`
 	UnreportedRangeCount uint64 `json:"unreported_range_count"`
 }
@@ -138,7 +139,8 @@ func GetStatus(ctx context.Context, metadata Reader) (*Status, error) {
 	status.ClusterTime = time.UnixMicro(cluster.Time.GetWallUs()).UTC()
 	status.UnverifiedOffset = float64(max(0, cluster.Time.GetUnverifiedOffsetUs())) / 1e6
 	if archive := cluster.Archive; archive != nil {
-		status.Archive = &ArchiveStatus{float64(archive.LagUs) / 1e6, archive.IncompleteRangeCount, cluster.RangeCount - archive.RangeCount}
+		status.Archive = &ArchiveStatus{float64(archive.LagUs) / 1e6, archive.IncompleteRangeCount,
+			cluster.RangeCount - archive.RangeCount + archive.UnknownSpanCount}
 	}
 	volumes := cluster.Volumes
 	status.Controller, status.Progress = cluster.ControllerName, []NodeProgress{}

@@ -716,9 +716,11 @@ type ArchiveStatus struct {
 	// The last error of the storage tier, while it persists.
 	Error string `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
 	// The ranges that a live, serving leader archives.
-	RangeCount    uint64 `protobuf:"varint,4,opt,name=range_count,json=rangeCount,proto3" json:"range_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RangeCount uint64 `protobuf:"varint,4,opt,name=range_count,json=rangeCount,proto3" json:"range_count,omitempty"`
+	// Only for the cluster: the spans whose ranges the controller does not know, as just after it has started.
+	UnknownSpanCount uint64 `protobuf:"varint,519,opt,name=unknown_span_count,json=unknownSpanCount,proto3" json:"unknown_span_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ArchiveStatus) Reset() {
@@ -775,6 +777,13 @@ func (x *ArchiveStatus) GetError() string {
 func (x *ArchiveStatus) GetRangeCount() uint64 {
 	if x != nil {
 		return x.RangeCount
+	}
+	return 0
+}
+
+func (x *ArchiveStatus) GetUnknownSpanCount() uint64 {
+	if x != nil {
+		return x.UnknownSpanCount
 	}
 	return 0
 }
@@ -977,13 +986,14 @@ const file_archive_proto_rawDesc = "" +
 	"\tbase_size\x18\x05 \x01(\x03R\bbaseSize\x12\x19\n" +
 	"\blog_size\x18\x06 \x01(\x03R\alogSize\x12\x1b\n" +
 	"\tuptime_us\x18\a \x01(\x03R\buptimeUs\x12)\n" +
-	"\x10required_version\x18\x1f \x01(\rR\x0frequiredVersion\"\x93\x01\n" +
+	"\x10required_version\x18\x1f \x01(\rR\x0frequiredVersion\"\xc2\x01\n" +
 	"\rArchiveStatus\x12\x15\n" +
 	"\x06lag_us\x18\x01 \x01(\x03R\x05lagUs\x124\n" +
 	"\x16incomplete_range_count\x18\x02 \x01(\x04R\x14incompleteRangeCount\x12\x14\n" +
 	"\x05error\x18\x03 \x01(\tR\x05error\x12\x1f\n" +
 	"\vrange_count\x18\x04 \x01(\x04R\n" +
-	"rangeCount\"G\n" +
+	"rangeCount\x12-\n" +
+	"\x12unknown_span_count\x18\x87\x04 \x01(\x04R\x10unknownSpanCount\"G\n" +
 	"\x13ArchiveAuditRequest\x120\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x18.rangestore.AuditedRangeR\x06ranges\"p\n" +
 	"\fAuditedRange\x12;\n" +

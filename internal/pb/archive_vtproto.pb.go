@@ -242,6 +242,7 @@ func (m *ArchiveStatus) CloneVT() *ArchiveStatus {
 	r.IncompleteRangeCount = m.IncompleteRangeCount
 	r.Error = m.Error
 	r.RangeCount = m.RangeCount
+	r.UnknownSpanCount = m.UnknownSpanCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -618,6 +619,9 @@ func (this *ArchiveStatus) EqualVT(that *ArchiveStatus) bool {
 		return false
 	}
 	if this.RangeCount != that.RangeCount {
+		return false
+	}
+	if this.UnknownSpanCount != that.UnknownSpanCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1286,6 +1290,13 @@ func (m *ArchiveStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnknownSpanCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnknownSpanCount))
+		i--
+		dAtA[i] = 0x20
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.RangeCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RangeCount))
 		i--
@@ -1697,6 +1708,9 @@ func (m *ArchiveStatus) SizeVT() (n int) {
 	}
 	if m.RangeCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RangeCount))
+	}
+	if m.UnknownSpanCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnknownSpanCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3257,6 +3271,25 @@ func (m *ArchiveStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RangeCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 519:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnknownSpanCount", wireType)
+			}
+			m.UnknownSpanCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnknownSpanCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

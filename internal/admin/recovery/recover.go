@@ -110,7 +110,7 @@ func (r *coordinator) waitForArchive(ctx context.Context) error {
 			pendingCount := status.Archive.IncompleteRangeCount + status.Archive.UnreportedRangeCount
 			if pendingCount == 0 {
 				return nil
-			} else if pendingCount < minPendingCount {
+			} else if pendingCount < minPendingCount && status.Cluster.Archive.UnknownSpanCount == 0 { // One span can hold many ranges.
 				minPendingCount, changedAt = pendingCount, time.Now()
 			}
 			cause = fmt.Sprintf("%d ranges have no archive", pendingCount)

@@ -56,6 +56,7 @@ func (m *archiveMonitor) observeCluster(nodes []*pb.NodeStatus, topology *rangep
 	status.RangeCount = min(status.RangeCount, uint64(len(topology.Ranges)-len(unreported)))
 	for _, gap := range directory.FindGaps(topology.Ranges) {
 		addUnreported(gap.Start)
+		status.UnknownSpanCount++
 	}
 	m.reportedAt, m.unreported, status.LagUs = now-reportedLag, unreported, lag.Microseconds()
 	return status

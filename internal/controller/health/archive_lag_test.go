@@ -38,3 +38,9 @@ func TestArchiveLagCoversRefusedWritesAndRangesWithoutLeader(t *testing.T) {
 	reported.LagUs, reported.Error = time.Minute.Microseconds(), "no volume is open"
 	requireLag(200, 60, "a: 1m0s behind, with 0 of 1 ranges incomplete: no volume is open")
 }
+
+// Its lag is 0, which `recover` would otherwise take for a current archive.
+func TestNewControllerWithoutReportsKnowsNoSpanOfTheArchive(t *testing.T) {
+	status := new(archiveMonitor).observeCluster(nil, &rangeplanner.Topology{}, time.Second)
+	require.EqualValues(t, 1, status.UnknownSpanCount)
+}
