@@ -15,6 +15,7 @@
 package starvation
 
 import (
+	"cmp"
 	"context"
 	"runtime"
 	"slices"
@@ -45,11 +46,15 @@ type Meter struct {
 	delay     atomic.Int64
 
 	mutex       sync.Mutex
-	samples     [windowSize]time.Duration
+	samples     [windowSize]sample
 	sampleCount int
-	// sampledAt is the real time of the last sample since startedAt, and responsiveTime the responsive time then.
-	sampledAt, responsiveTime time.Duration
+	last        sample
+	// responsiveTime is that at the end of the last sample.
+	responsiveTime time.Duration
 }
+
+// sample is one wait for a CPU. endedAt is a real time since startedAt.
+type sample struct{ delay, endedAt time.Duration }
 
 // NewMeter returns a Meter whose responsive time advances only while Run is running.
 func NewMeter() *Meter { return &Meter{startedAt: time.Now()} }
@@ -76,17 +81,35 @@ func (m *Meter) RecordDelay(delay time.Duration) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	now := time.Since(m.startedAt)
-	m.responsiveTime, m.sampledAt = m.computeResponsiveTime(now), now
-	m.samples[m.sampleCount%windowSize] = delay
+	m.responsiveTime, m.last = m.computeResponsiveTime(now), sample{delay, now}
+	m.samples[m.sampleCount%windowSize] = m.last
 	m.sampleCount++
 	sorted := m.samples
-	slices.Sort(sorted[:])
-	m.delay.Store(int64(sorted[windowSize-2]))
+	slices.SortFunc(sorted[:], func(left, right sample) int { return cmp.Compare(left.delay, right.delay) })
+	m.delay.Store(int64(sorted[windowSize-2].delay))
 }
 
 // computeResponsiveTime stops at an overdue sample, so starvation counts before it has been measured.
+// After a late sample, the next one counts as little more than toleratedDelay, although one sample does not raise the delay.
 func (m *Meter) computeResponsiveTime(now time.Duration) time.Duration {
-	return m.responsiveTime + min(time.Duration(float64(now-m.sampledAt)/GetSlowdown(m.GetDelay())), sampleInterval+toleratedDelay)
+	limit := time.Duration(float64(sampleInterval)/GetSlowdown(m.last.delay)) + toleratedDelay
+	return m.responsiveTime + min(time.Duration(float64(now-m.last.endedAt)/GetSlowdown(m.GetDelay())), limit)
+}
+
+// SubtractUnreportedDelay shortens age, a real duration that ends now, by the part of each wait for a CPU in it that exceeds GetDelay.
+// A peer that extends its timeout by GetDelay does not allow for those parts, which a pause or the start of a starvation causes.
+func (m *Meter) SubtractUnreportedDelay(age time.Duration) time.Duration {
+	if m == nil || age == 0 {
+		return age
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	now, reported := time.Since(m.startedAt), max(m.GetDelay(), toleratedDelay)
+	unreported := max(0, now-m.last.endedAt-sampleInterval-reported)
+	for _, wait := range m.samples {
+		unreported += max(0, min(wait.delay-reported, wait.endedAt-(now-age)))
+	}
+	return max(0, age-unreported)
 }
 
 // GetDelay returns how long goroutines have recently waited for a CPU.

@@ -76,3 +76,14 @@ func TestThrottlingWithTheSamplePeriodIsMeasured(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyAPauseWithinAnAgeIsSubtracted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := NewMeter()
+		countTicks(m, time.Minute, time.Minute)
+		countTicks(m, time.Second, 0)
+		require.Equal(t, time.Second, m.SubtractUnreportedDelay(time.Second))
+		require.Equal(t, time.Second, m.SubtractUnreportedDelay(2*time.Second))
+		require.Equal(t, time.Hour-time.Minute+toleratedDelay, m.SubtractUnreportedDelay(time.Hour))
+	})
+}
