@@ -316,6 +316,11 @@ func (n *testNode) LocateRange(keys.RangeKey) (*pb.RangeLocation, bool) {
 	return n.cluster.getLocation(n.cluster.ranges[0]), n.cluster.leaderIndex == n.index
 }
 
+func (n *testNode) HoldsLeadership(key keys.RangeKey) bool {
+	_, isLeader := n.LocateRange(key)
+	return isLeader
+}
+
 func (n *testNode) Propose(key keys.RangeKey, command []byte, done func([]byte, error)) {
 	n.cluster.mutex.Lock()
 	defer n.cluster.mutex.Unlock()

@@ -131,20 +131,19 @@ func New(options Options) *Controller {
 // NotifyLeadershipChange makes Run check who leads the system range. It never blocks.
 func (c *Controller) NotifyLeadershipChange() { wakeup.NotifyWaiter(c.leadershipChanged) }
 
-// Run begins a term whenever the store leads the system range, until ctx ends.
+// Run begins a term whenever the store leads the system range, until ctx ends. A term outlasts a reelection of the store.
 func (c *Controller) Run(ctx context.Context) {
 	ticker := time.NewTicker(leadershipPollInterval)
 	defer ticker.Stop()
 	for {
-		_, isLeader := c.store.LocateRange(keys.MakeSystemKey())
-		if current := c.current.Load(); current != nil && (!isLeader || current.term.GetContext().Err() != nil) {
+		if current := c.current.Load(); current != nil && (!c.store.HoldsLeadership(keys.MakeSystemKey()) || current.term.GetContext().Err() != nil) {
 			c.current.Store(nil)
 			current.term.End()
 		}
 		if ctx.Err() != nil && c.current.Load() == nil {
 			return
 		}
-		if isLeader && c.current.Load() == nil {
+		if _, isLeader := c.store.LocateRange(keys.MakeSystemKey()); isLeader && c.current.Load() == nil {
 			c.current.Store(startTerm(ctx, c))
 		}
 		select {

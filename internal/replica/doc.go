@@ -136,7 +136,7 @@
 // that has failed for 2 s, if the witnesses show that no commit has depended on that one; see recovery_resumption.go.
 //
 // This tolerates a minority of restored or erased disks at once, in every configuration since the images were taken. It costs
-// one election per range, and can wait for an absent node.
+// one election per range, and can wait for an absent node. The deposed leader keeps its requests meanwhile; see reelection.go.
 //
 // # Rolled-back majorities
 //

@@ -110,7 +110,9 @@ func (r *replica) runFollowerStep() (hasStepped bool) {
 		r.redirectQueuedRequests(tick)
 		return false
 	}
-	r.redirectQueuedRequests(tick - min(tick, requestHoldTicks))
+	if !r.isAwaitingReelection() {
+		r.redirectQueuedRequests(tick - min(tick, requestHoldTicks))
+	}
 	return r.campaignIfDue(tick)
 }
 

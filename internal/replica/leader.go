@@ -68,11 +68,17 @@ func (r *replica) handleLeadershipChange() {
 		m.follower = follower{}
 	}
 	r.publishStatus()
-	r.abortProposedEntries()
+	if !r.isAwaitingReelection() {
+		r.abortProposedEntries()
+	}
 	r.requests.requeueReads()
 	if control != nil {
 		control.done(r.makeRedirectError())
 	}
+	r.notifyLeadershipChange()
+}
+
+func (r *replica) notifyLeadershipChange() {
 	if notify := r.store.options.OnLeadershipChange; notify != nil {
 		notify(r.span, r.isLeader())
 	}
@@ -194,7 +200,10 @@ func (r *replica) runLeaderStep() (hasStepped bool) {
 	r.yieldLeadership()
 	r.redirectIfNotIntact()
 	hasStepped = r.checkContinuity() || hasStepped
-	hasStepped = r.isServing() && r.serveReads() || hasStepped
+	if r.isServing() {
+		r.endReelection()
+		hasStepped = r.serveReads() || hasStepped
+	}
 	if transfer := r.leadership.transfer; transfer != nil {
 		hasStepped = r.continueTransfer(transfer) || hasStepped
 	}

@@ -32,9 +32,12 @@ func (r *replica) handleReady() {
 		r.role, r.leaderID = ready.RaftState, ready.Lead
 	}
 	if wasLeader != r.isLeader() {
+		shouldCampaign := wasLeader && r.isDeposedWithoutCandidate()
+		if shouldCampaign {
+			r.beginReelection()
+		}
 		r.handleLeadershipChange()
-		// A leader deposed by a term without a candidate, as in recovery, has the best log.
-		r.election.shouldCampaign = wasLeader && r.leaderID == raft.None && r.log.vote == raft.None
+		r.election.shouldCampaign = shouldCampaign
 	}
 	if r.isLeader() {
 		r.refreshFollowers()

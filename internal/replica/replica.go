@@ -78,6 +78,8 @@ type replica struct {
 	purgeIndex uint64
 	// sentSnapshotIndex is the index of the last snapshot that the replica has sent. Its recipient lacks the earlier entries.
 	sentSnapshotIndex uint64
+	// reelectionDeadlineTick is 0 unless the replica awaits its reelection.
+	reelectionDeadlineTick uint64
 	// isQuiescent is set while the leader sends no heartbeats.
 	isQuiescent            bool
 	isAppliedReportPending bool
@@ -315,6 +317,7 @@ func (r *replica) runReadyLoop() error {
 // takeDecisions starts whatever the current state allows, and reports whether that produced a Ready.
 func (r *replica) takeDecisions() bool {
 	r.sendRecoveryReports()
+	r.endFailedReelection()
 	switch {
 	case r.continueRecovery():
 		return r.node.HasReady()
@@ -327,7 +330,7 @@ func (r *replica) takeDecisions() bool {
 
 func (r *replica) needsTicks() bool {
 	switch {
-	case r.requests.hasQueued() || r.hasPendingApply() || r.isRecovering() || r.needsFloorQuery():
+	case r.requests.hasQueued() || r.hasPendingApply() || r.isRecovering() || r.needsFloorQuery() || r.isAwaitingReelection():
 		return true
 	case r.isLeader():
 		return !r.isQuiescent
@@ -375,5 +378,6 @@ func (r *replica) abandonLeadership() {
 	if wasLeader {
 		r.handleLeadershipChange()
 	}
+	r.endReelection()
 	r.publishStatus()
 }

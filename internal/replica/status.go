@@ -15,6 +15,7 @@ type status struct {
 	term                          uint64
 	applied                       position
 	isLeader, isRecovering        bool
+	isAwaitingReelection          bool
 	canProbe                      bool
 	hasExemption, awaitsExemption bool
 	hasFinishedRounds             bool
@@ -54,7 +55,7 @@ func (r *replica) publishStatus() {
 		machineState: r.applied.MachineState, size: r.applied.Size, requestRate: r.load.rate, rateTick: r.load.windowStartTick,
 		condition: r.getCondition(), isDiverged: r.confirmation.isDiverged && !r.isAwaitingChecksums(), checkedAtUs: r.applied.CheckedAtUs,
 	}
-	next.applied = position{r.applied.Term, r.applied.Index}
+	next.applied, next.isAwaitingReelection = position{r.applied.Term, r.applied.Index}, r.isAwaitingReelection()
 	next.hasDamage = r.applied.IsDamaged || r.repair.isSuspect
 	next.floor, next.hasFinishedRounds = r.getFloorStatus(), !r.recovery.isBlocking
 	next.archive = r.getArchiveStatus()

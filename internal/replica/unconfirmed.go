@@ -86,9 +86,9 @@ func (r *replica) setUnconfirmed(isUnconfirmed bool) {
 	}
 	if r.publishStatus(); r.isLeader() {
 		r.publishHistoryChange()
-		r.abortProposedEntries()
-		r.requests.requeueReads()
 	}
+	r.abortProposedEntries()
+	r.requests.requeueReads()
 	r.sendIntegrityReports()
 	if err := r.commitAppliedState(r.store.db.NewBatch(), options); err != nil {
 		r.store.failStore(fmt.Errorf("record the comparison of range %x: %w", r.rangeID, err))

@@ -21,6 +21,7 @@ import (
 type Store interface {
 	GetIdentity() *pb.StoreIdentity
 	LocateRange(key keys.RangeKey) (location *pb.RangeLocation, isLeader bool)
+	HoldsLeadership(key keys.RangeKey) bool
 	Propose(key keys.RangeKey, command []byte, done func(result []byte, err error))
 	Read(key keys.RangeKey, done func(statemachine.View, error))
 }
