@@ -288,3 +288,23 @@ func TestDeposedControllerIsHarmless(t *testing.T) {
 		require.Len(t, s.listOpenRecords(), int(s.planner.GetStatus().OpenCount))
 	})
 }
+
+func TestEveryGatewayHasAVolumeWithoutEachRack(t *testing.T) {
+	runSimulation(t, 1000, 1, func(s *simulator) {
+		const rackCount = 5
+		for index, n := range s.nodes {
+			n.domain = fmt.Sprintf("rack-%d", index%rackCount)
+		}
+		s.startPlanner()
+		s.requireFullRedundancy()
+		for index := range s.nodes {
+			volumes, volumeCounts := s.getVolumes(index), map[string]int{}
+			records := slices.Concat(volumes.Replicated, volumes.Alternatives)
+			for address, memberCount := range countMembersByAddress(records) {
+				volumeCounts[s.byAddress[address].domain] += memberCount
+			}
+			require.Less(t, slices.Max(slices.Collect(maps.Values(volumeCounts))), len(records), "gateway %d: %v", index, volumeCounts)
+			require.LessOrEqual(t, len(volumes.Alternatives), minAlternativeCount+rackCount)
+		}
+	})
+}

@@ -27,6 +27,8 @@ const (
 	// A gateway also gets alternatives: totalAlternativeCount for all nodes together, within these limits for each.
 	minAlternativeCount, maxAlternativeCount = 8, 96
 	totalAlternativeCount                    = 8192
+	// maxDomainSearchCount bounds the further volumes that are examined for one without a failure domain. None may exist.
+	maxDomainSearchCount = 64
 	// extraVolumeCount bounds how far volumes opened on demand grow a pool beyond twice its target.
 	extraVolumeCount = 8
 )
@@ -214,15 +216,25 @@ func findGatewayPosition(pool []*openVolume, nodeName string) int {
 	return findPosition(pool, binary.BigEndian.Uint64(nameHash[:]))
 }
 
-// selectAlternatives returns replicated volumes besides selected, in an order that differs between gateways.
+// selectAlternatives returns replicated volumes besides selected, in an order that differs between gateways. As far as the pool
+// allows, the gateway then has for every failure domain a volume without it, and needs no controller to survive the domain's loss.
 func (a *allocator) selectAlternatives(nodeName string, avoided map[*node]bool, selected []*pb.Volume) (records []*pb.Volume) {
-	pool := a.pools[poolReplicated]
+	common := slices.Clone(a.openVolumes[selected[0].Id].disks) // Members in the domains that every volume of the gateway uses.
+	for _, record := range selected[1:] {
+		common = slices.DeleteFunc(common, a.openVolumes[record.Id].lacksDomainOf)
+	}
+	pool, minCount := a.pools[poolReplicated], min(max(totalAlternativeCount/len(a.nodeList), minAlternativeCount), maxAlternativeCount)
 	start := findGatewayPosition(pool, nodeName)
-	for offset := range min(len(pool), max(totalAlternativeCount/len(a.nodeList), minAlternativeCount), maxAlternativeCount) {
+	for offset := 0; offset < min(len(pool), minCount+maxDomainSearchCount) && (offset < minCount || len(common) > 0); offset++ {
 		open := pool[(start+offset)%len(pool)]
-		if open.record != nil && open.avoidsNodes(avoided) && !open.hasSlowMember() && !slices.Contains(selected, open.record) {
-			records = append(records, open.record)
+		if open.record != nil && (offset < minCount || slices.ContainsFunc(common, open.lacksDomainOf)) &&
+			open.avoidsNodes(avoided) && !open.hasSlowMember() && !slices.Contains(selected, open.record) {
+			records, common = append(records, open.record), slices.DeleteFunc(common, open.lacksDomainOf)
 		}
 	}
 	return records
+}
+
+func (o *openVolume) lacksDomainOf(other *disk) bool {
+	return !slices.ContainsFunc(o.disks, func(d *disk) bool { return d.node.domainKey == other.node.domainKey })
 }
