@@ -33,6 +33,8 @@ const (
 	omitCarriedEnd      omission = "a part passes its own delegation without ending it"
 	omitRevocation      omission = "a recovered range accepts the holder's list"
 	omitLeaseCheck      omission = "the holder acknowledges after a recovery"
+	omitTombstoneSearch omission = "a recall takes a tombstone for the absence of parts"
+	omitRebuiltSearch   omission = "a recall reads only the disks of a rebuilt record"
 )
 
 const (
@@ -62,7 +64,7 @@ type scenario struct {
 	name     string
 	requests []modelRequest
 	// These enable steps.
-	hasUnnamedVolume, hasDiskFaults, hasWidening, hasSweeper, hasRecovery, hasQuota bool
+	hasUnnamedVolume, hasDiskFaults, hasWidening, hasSweeper, hasRecovery, hasQuota, hasRecordLoss bool
 }
 
 // countMembers returns 2 unless disks fail, since any member then answers a recall by itself.
@@ -143,6 +145,9 @@ type modelState struct {
 	addedDiskCount uint8
 	// isReleased means that the volume record no longer lists the erased disk.
 	hasFailedDisk, isErased, isReleased, isRecovered bool
+	// Once the volume record is lost, it lists only adoptedDisks and the disks that a repair has added.
+	isRecordLost, hasTombstone bool
+	adoptedDisks               uint8
 	// excused writes were acknowledged before a recovery that lost commands.
 	excused, swept writeSet
 }
@@ -432,13 +437,28 @@ func (c *modelChecker) takeRecallSteps() {
 		if s.isReleased {
 			listedDisks &^= 1 << failingDisk
 		}
+		silentCount := bits.OnesCount8(listedDisks &^ s.answeredDisks)
+		if s.isErased && listedDisks&^s.answeredDisks&(1<<failingDisk) != 0 {
+			silentCount-- // Its node answers that it has no member.
+		}
+		isSearched := s.hasFullAnswer || silentCount <= c.countMembers()/2 && (s.answeredDisks != 0 || s.hasTombstone)
+		if s.isRecordLost {
+			listedDisks &= s.adoptedDisks | ^c.getMemberMask()
+		}
 		initialCount, listedCount, readCount := c.countMembers(), bits.OnesCount8(listedDisks), bits.OnesCount8(listedDisks&s.answeredDisks)
 		if c.omitted == omitInitialCount {
 			initialCount = listedCount
 		}
-		isCovered := !s.isRecallReady &&
-			(s.hasFullAnswer || HasReadQuorum(initialCount, listedCount, readCount) || c.omitted == omitMajority && readCount > 0)
-		if s.missed &= s.found; readCount < listedCount || s.current.isRevoked && c.omitted != omitRevokedRewrite {
+		isCovered := s.hasFullAnswer || HasReadQuorum(initialCount, listedCount, readCount) || c.omitted == omitMajority && readCount > 0
+		switch {
+		case !s.isRecordLost:
+		case s.adoptedDisks == 0:
+			isCovered = isSearched || s.hasTombstone && c.omitted == omitTombstoneSearch
+		case c.omitted != omitRebuiltSearch:
+			isCovered = isCovered && isSearched
+		}
+		isCovered = isCovered && !s.isRecallReady
+		if s.missed &= s.found; readCount < listedCount || s.isRecordLost || s.current.isRevoked && c.omitted != omitRevokedRewrite {
 			s.missed = s.found
 		}
 		s.isRecallReady, s.answeredDisks, s.hasFullAnswer = true, 0, false
@@ -478,13 +498,34 @@ func (c *modelChecker) takeDiskSteps() {
 	for source := 1; source < modelMemberCount; source++ {
 		c.takeStep("copy one member to a further disk", func(s *modelState) bool {
 			target := modelMemberCount + s.addedDiskCount
-			if target == modelDiskCount || target > modelMemberCount && !c.hasWidening || source == failingDisk && s.isErased {
+			if target == modelDiskCount || target > modelMemberCount && !c.hasWidening || source == failingDisk && s.isErased ||
+				s.isRecordLost && s.adoptedDisks&(1<<source) == 0 {
 				return false
 			}
 			s.disks[source].isRestarted = true // A repair seals its sources.
 			s.disks[target] = modelDisk{shards: s.disks[source].shards, isRestarted: true}
 			s.addedDiskCount++
 			return true
+		})
+	}
+}
+
+// takeRecordSteps follows a recovery of the volume range. The disks that take no step are on nodes that are down.
+func (c *modelChecker) takeRecordSteps() {
+	c.takeStep("lose the volume record", func(s *modelState) bool {
+		// A recall that has begun has the original record.
+		s.isRecordLost = true
+		return s.addedDiskCount == 0 && s.recalled == 0 && s.pending != 0
+	})
+	for index := range modelMemberCount {
+		c.takeStep("adopt a member", func(s *modelState) bool {
+			// It may have shards of other uploads.
+			s.adoptedDisks, s.hasTombstone, s.disks[index].isRestarted = s.adoptedDisks|1<<index, false, true
+			return s.isRecordLost && (index != failingDisk || !s.isErased)
+		})
+		c.takeStep("drop an empty member", func(s *modelState) bool {
+			s.hasTombstone, s.disks[index].isRestarted = true, true
+			return s.isRecordLost && s.adoptedDisks == 0 && s.disks[index].shards == 0 && (index != failingDisk || !s.isErased)
 		})
 	}
 }
@@ -554,6 +595,9 @@ func checkModel(tested scenario, omitted omission) *modelChecker {
 		if c.hasDiskFaults {
 			c.takeDiskSteps()
 		}
+		if c.hasRecordLoss {
+			c.takeRecordSteps()
+		}
 		if c.hasSweeper {
 			c.takeSweepSteps()
 		}
@@ -575,11 +619,12 @@ var (
 	sweeping       = scenario{name: "sweeping", requests: []modelRequest{firstPart, {0, 1, false}}, hasSweeper: true}
 	recovery       = scenario{name: "recovery", requests: []modelRequest{firstPart}, hasSweeper: true, hasRecovery: true}
 	lostRenewal    = scenario{name: "lost renewal", requests: []modelRequest{firstPart, secondPart}, hasRecovery: true}
+	lostRecord     = scenario{name: "lost record", requests: []modelRequest{firstPart}, hasDiskFaults: true, hasWidening: true, hasRecordLoss: true}
 )
 
 func TestModelCheckDelegation(t *testing.T) {
 	t.Parallel()
-	for _, tested := range []scenario{twoNumbers, repeatedNumber, otherGateway, diskFaults, widening, sweeping, recovery, lostRenewal} {
+	for _, tested := range []scenario{twoNumbers, repeatedNumber, otherGateway, diskFaults, widening, sweeping, recovery, lostRenewal, lostRecord} {
 		t.Run(tested.name, func(t *testing.T) {
 			t.Parallel()
 			c := checkModel(tested, "")
@@ -601,7 +646,7 @@ func TestModelCheckDetectsOmissions(t *testing.T) {
 		omitFirstWriteCheck: repeatedNumber, omitVolumeCheck: twoNumbers, omitEndCheck: twoNumbers, omitFence: twoNumbers,
 		omitMajority: diskFaults, omitInitialCount: widening, omitFormerMembers: diskFaults, omitRewrite: twoNumbers,
 		omitIDCheck: twoNumbers, omitChainCheck: otherGateway, omitCarriedEnd: twoNumbers, omitRevocation: recovery,
-		omitRevokedRewrite: recovery, omitLeaseCheck: lostRenewal,
+		omitRevokedRewrite: recovery, omitLeaseCheck: lostRenewal, omitTombstoneSearch: lostRecord, omitRebuiltSearch: lostRecord,
 	} {
 		t.Run(string(omitted), func(t *testing.T) {
 			t.Parallel()

@@ -78,6 +78,7 @@ func (c *testCluster) openVolume(dataCount int, nodeIndexes ...int) *pb.Volume {
 	for slot, index := range nodeIndexes {
 		member := &pb.VolumeMember{}
 		if index >= 0 {
+			record.InitialMemberCount++
 			member.DiskId, member.Address = c.nodes[index].OpenMember(c.t, 0, record.Id, slot, false).DiskId, c.nodes[index].Address
 		}
 		record.Members = append(record.Members, member)
@@ -95,6 +96,15 @@ func (c *testCluster) CallController(_ context.Context, request *pb.ControlReque
 	defer c.mutex.Unlock()
 	if c.isControllerDown {
 		return nil, object.ServiceUnavailable
+	}
+	if request.GetGetStatus() != nil {
+		status := &pb.ClusterStatus{}
+		for _, node := range c.nodes {
+			status.Nodes = append(status.Nodes, &pb.NodeStatus{Report: &pb.NodeReport{
+				Role: pb.NodeRole_NODE_ROLE_STORAGE, Address: node.Address, Disks: node.Service.ListDisks(),
+			}})
+		}
+		return &pb.ControlResponse{Status: status}, nil
 	}
 	c.closedIDs = append(c.closedIDs, request.GetVolume().GetGetOpenVolumes().ClosedVolumeIds...)
 	return &pb.ControlResponse{Volume: &pb.VolumeControlResponse{OpenVolumes: c.offered.CloneVT()}}, nil

@@ -3,6 +3,7 @@ package volume
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -82,6 +83,8 @@ type volumeRecall struct {
 	silentAddresses []string
 	readDisks       []readDisk
 	hasFullHistory  bool
+	// needsNoMember lets a search end although it has read no member.
+	needsNoMember bool
 	// foundIndexes has the indexes of the write IDs in shards.
 	foundIndexes uint64
 	shards       map[object.WriteID]*pb.RecalledShard
@@ -94,7 +97,9 @@ type volumeRecall struct {
 
 // isCovered reports whether the recall may end with the answers that it has.
 func (r *volumeRecall) isCovered() bool {
-	readCount, silentCount := len(r.readDisks), len(r.silentAddresses)
+	// A node has at most one initial member.
+	readCount, silentCount := len(r.readDisks), len(slices.Compact(slices.Sorted(slices.Values(r.silentAddresses))))
+	hasMember := readCount > 0 || r.needsNoMember
 	// These disks cannot outvote an unread one.
 	doubtfulCount := 0
 	for _, disk := range r.readDisks {
@@ -107,9 +112,9 @@ func (r *volumeRecall) isCovered() bool {
 	case r.hasFullHistory || delegation.HasReadQuorum(r.InitialMemberCount, r.diskCount, readCount-doubtfulCount):
 		return true
 	case r.Age == RecallAfterRepairDelay:
-		return readCount > 0 && silentCount <= r.InitialMemberCount/2
+		return hasMember && silentCount <= r.InitialMemberCount/2
 	case r.Age == RecallAfterCommitFloor:
-		return readCount > 0 || silentCount == 0
+		return hasMember || silentCount == 0
 	default:
 		return false
 	}
@@ -144,23 +149,59 @@ func (r *volumeRecall) addAnswer(answer recallAnswer) {
 // It may return others too.
 func (c *Client) RecallChunks(ctx context.Context, request RecallRequest) ([]RecalledChunk, error) {
 	if cached, ok := c.records.getValue(request.VolumeID); ok && request.Age == RecallBeforeRepairDelay {
-		if chunks, err := c.recallFromMembers(ctx, cached.Volume, request); err == nil {
+		if chunks, err := c.recallFromRecord(ctx, cached.Volume, request); err == nil {
 			return chunks, nil
 		}
 	}
 	record, err := c.fetchRecord(ctx, request.VolumeID)
-	if errors.Is(err, errTombstone) || request.Age == RecallAfterCommitFloor && errors.Is(err, errNoRecord) {
-		return nil, nil // No reference scan passes an open delegation, so the volume was sealed before it.
+	if isTombstone := errors.Is(err, errTombstone); isTombstone || errors.Is(err, errNoRecord) {
+		// A tombstone stands for an empty member that was dropped, which may have been an old image.
+		return c.searchAllDisks(ctx, &volumeRecall{RecallRequest: request, needsNoMember: isTombstone || request.Age == RecallAfterCommitFloor})
 	} else if err != nil {
 		return nil, err
 	}
-	return c.recallFromMembers(ctx, record.Volume, request)
+	return c.recallFromRecord(ctx, record.Volume, request)
 }
 
-func (c *Client) recallFromMembers(ctx context.Context, volume *pb.Volume, request RecallRequest) ([]RecalledChunk, error) {
+func (c *Client) recallFromRecord(ctx context.Context, volume *pb.Volume, request RecallRequest) ([]RecalledChunk, error) {
+	r := &volumeRecall{RecallRequest: request}
+	chunks, err := c.recallFromMembers(ctx, volume, r)
+	if err != nil || r.hasFullHistory || volume.InitialMemberCount != 0 {
+		return chunks, err
+	}
+	// The record may have been rebuilt from an old image, and then omits the initial members that are away.
+	found, err := c.searchAllDisks(ctx, &volumeRecall{RecallRequest: request, needsNoMember: true})
+	if err != nil {
+		return nil, err
+	}
+	return append(chunks, slices.DeleteFunc(found, func(chunk RecalledChunk) bool {
+		return r.shards[object.WriteID(chunk.Header.Chunk.WriteId)] != nil
+	})...), nil
+}
+
+// searchAllDisks treats every storage disk as a former member, because a recovery may have lost the record that named the members.
+// Like that recovery, it does not wait for erased or failed disks.
+func (c *Client) searchAllDisks(ctx context.Context, r *volumeRecall) ([]RecalledChunk, error) {
+	response, err := c.options.Metadata.CallController(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_GetStatus{GetStatus: &pb.Empty{}}})
+	if err != nil {
+		return nil, fmt.Errorf("list the disks that may have volume %d: %w", r.VolumeID, err)
+	}
+	searched := &pb.Volume{Id: r.VolumeID}
+	for _, node := range response.Status.Nodes {
+		if node.Report.Role == pb.NodeRole_NODE_ROLE_STORAGE && node.State != pb.NodeState_NODE_STATE_DECOMMISSIONED {
+			for _, disk := range node.Report.Disks {
+				searched.FormerMembers = append(searched.FormerMembers, &pb.VolumeMember{DiskId: disk.DiskId, Address: node.Report.Address})
+			}
+		}
+	}
+	r.Age = max(r.Age, RecallAfterRepairDelay)
+	return c.recallFromMembers(ctx, searched, r)
+}
+
+func (c *Client) recallFromMembers(ctx context.Context, volume *pb.Volume, r *volumeRecall) ([]RecalledChunk, error) {
 	callContext, cancel := context.WithTimeout(ctx, recallTimeout)
 	defer cancel()
-	r := volumeRecall{RecallRequest: request, shards: map[object.WriteID]*pb.RecalledShard{}, copyCounts: map[object.WriteID]int{}}
+	r.shards, r.copyCounts = map[object.WriteID]*pb.RecalledShard{}, map[object.WriteID]int{}
 	answers := make(chan recallAnswer, len(volume.Members)+len(volume.FormerMembers))
 	for index, member := range slices.Concat(volume.Members, volume.FormerMembers) {
 		if member.GetDiskId() == 0 {
@@ -172,7 +213,7 @@ func (c *Client) recallFromMembers(ctx context.Context, volume *pb.Volume, reque
 		}
 		go func() {
 			response, err := RecallShards.Call(callContext, c.options.Client, member.Address, &pb.RecallShardsRequest{
-				Member: &pb.MemberID{DiskId: member.DiskId, VolumeId: volume.Id}, DelegationId: request.DelegationID[:],
+				Member: &pb.MemberID{DiskId: member.DiskId, VolumeId: volume.Id}, DelegationId: r.DelegationID[:],
 			})
 			answers <- recallAnswer{response, member.Address, isFormer, err}
 		}()
@@ -205,7 +246,7 @@ func (r *volumeRecall) listChunks() (chunks []RecalledChunk) {
 			continue
 		}
 		chunk := RecalledChunk{RecalledShard: shard, silentAddresses: r.silentAddresses}
-		if r.copyCounts[writeID] == r.memberCount {
+		if r.memberCount > 0 && r.copyCounts[writeID] == r.memberCount {
 			chunk.VolumeID = r.VolumeID
 		}
 		chunks = append(chunks, chunk)

@@ -134,6 +134,42 @@ func TestRecallFromRestartedMembersNeedsHalfOfTheInitialOnes(t *testing.T) {
 	}
 }
 
+// A recovery has lost the record. The old image then leaves a tombstone, or is adopted and copied to the rebuilt disks.
+func TestRecallAfterTheLossOfAVolumeRecordSearchesAllNodes(t *testing.T) {
+	for disks, isCovered := range map[string]bool{
+		"oii": true, "oia": true, "ooa": true, "oaa": false, "orrii": true, "orria": true, "orraa": false,
+	} {
+		t.Run(disks, func(t *testing.T) {
+			runInSimulatedTime(t, len(disks), func(t *testing.T, cluster *testCluster) {
+				request := volume.RecallRequest{DelegationID: delegation.NewID(0), Age: volume.RecallAfterRepairDelay, InitialMemberCount: 3}
+				original := prepareRestartedVolume(t, cluster, disks, request.DelegationID)
+				record := &pb.Volume{Id: original.Id, IsSealed: true}
+				if strings.Contains(disks, "r") {
+					record.Members, record.Code = original.Members[:3], &pb.RedundancyCode{DataCount: 1, ParityCount: 2}
+				} else {
+					_, err := rpc.DropMember.Call(t.Context(), cluster.nodes[0].Client, original.Members[0].Address, cluster.getMemberID(original, 0))
+					require.NoError(t, err)
+				}
+				request.VolumeID = record.Id
+				cluster.updateUnderMutex(func() { cluster.records[record.Id] = record })
+				chunks, err := cluster.newClient(0).RecallChunks(t.Context(), request)
+				if !isCovered {
+					require.ErrorIs(t, err, object.ServiceUnavailable)
+					cluster.silenceNodes()
+					chunks, err = cluster.newClient(0).RecallChunks(t.Context(), request)
+				}
+				require.NoError(t, err)
+				if disks == "ooa" {
+					require.Empty(t, chunks, "an empty volume beside one dead node answers alike, and must not block")
+					return
+				}
+				require.Len(t, chunks, 1)
+				require.Zero(t, chunks[0].VolumeID, "the record lists no disk with the chunk")
+			})
+		})
+	}
+}
+
 func TestDamagedMembersDoNotOutvoteAnAbsentOne(t *testing.T) {
 	runInSimulatedTime(t, 3, func(t *testing.T, cluster *testCluster) {
 		record, client, id := cluster.openVolume(1, 0, 1, 2), cluster.newClient(0), delegation.NewID(0)

@@ -46,9 +46,9 @@ The invariants are in [`delegation`](../../internal/delegation/doc.go).
 
 ## The model
 
-`TestModelCheckDelegation` visits every interleaving of up to three parts, two delegations, a recall that may begin at any time, and commands that are delayed, repeated or unanswered. Its eight scenarios have 2.4 million states.
-They add another gateway, repeated numbers and tokens, a quota, an unnamed volume, restarts of all members, an old or erased disk, a repair and a widening from that image, sweeping and a recovery.
-A read is checked in every state that permits one. It detects each of 18 omitted rules.
+`TestModelCheckDelegation` visits every interleaving of up to three parts, two delegations, a recall that may begin at any time, and commands that are delayed, repeated or unanswered. Its nine scenarios have 3.6 million states.
+They add another gateway, repeated numbers and tokens, a quota, an unnamed volume, restarts of all members, an old or erased disk, a repair and a widening from that image, sweeping, a recovery and a lost volume record.
+A read is checked in every state that permits one. It detects each of 20 omitted rules.
 
 It does not model splits, caches, or two recalls at once; apply's tests cover those. Its recall calls the code's `HasReadQuorum`. It omits the waits, the later steps that give up more disks, and full disks; see below.
 

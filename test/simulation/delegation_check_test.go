@@ -89,6 +89,25 @@ func TestDelegatedPartsSurviveOnTheDiskThatStartsLast(t *testing.T) {
 	u.requireCompletion(otherIndex)
 }
 
+// After a recovery, the drop of an old image's empty member writes such a tombstone.
+func TestDelegatedPartsSurviveATombstoneOfTheirVolume(t *testing.T) {
+	r := startRollback(t, smallTopologySeed, useLongDelays)
+	r.network.blockedMethod.Store(uint32(volume.RecallShards.ID))
+	u, _, _ := r.startLocatedUpload()
+	r.waitUntil(func() (err error) {
+		for _, record := range r.listObjectVolumes(0) {
+			tombstone := &pb.Volume{Id: record.Id, Generation: record.Generation + 1, IsSealed: true, IsSwept: true}
+			err = errors.Join(err, r.admin.Metadata.PutVolume(t.Context(), tombstone))
+		}
+		return err
+	})
+	r.stopMachines(r.listMachines()...)
+	r.network.blockedMethod.Store(0)
+	r.startMachines(r.listMachines()...)
+	u.uploadParts(otherIndex, 3, 4)
+	u.requireCompletion(otherIndex)
+}
+
 // fillDisk makes the disk of a storage machine 96% full.
 func (r *rollback) fillDisk(m *machine) {
 	file, err := m.disk.storage.CreateFile("/filler")

@@ -54,16 +54,6 @@ func (s *scheduler) awaitsAdoption(volumeID uint64) bool {
 	return slices.ContainsFunc(s.candidates[volumeID], func(d *disk) bool { return d.condition == conditionOnline })
 }
 
-// mayAdoptMembers reports whether a running node may still have an unrecorded member of the volume. A disk that is loading fails its inspection.
-func (s *scheduler) mayAdoptMembers(volumeID uint64) bool {
-	for _, d := range s.disks {
-		if d.condition == conditionOnline && d.inspection == inspectionPending {
-			return true
-		}
-	}
-	return s.awaitsAdoption(volumeID) || s.countNodes(conditionUnknown) > 0
-}
-
 func (s *scheduler) areMembersAdopted() bool {
 	for volumeID := range s.candidates {
 		if s.awaitsAdoption(volumeID) {

@@ -130,10 +130,6 @@ func (s *scheduler) planStaleMember(member *staleMember, v *volume) (action pb.S
 		open != nil && open.record == nil || s.recovery.GetVolumeEpoch() != 0 && d.isAwaitingInspection() {
 		return 0, false
 	}
-	if v == nil && s.areComparisonsInvalid() && s.mayAdoptMembers(member.volumeID) {
-		// This member may be an old image. Its tombstone would end a recall before the members with the parts are adopted.
-		return 0, false
-	}
 	if v == nil || len(v.disks) == 0 {
 		return pb.StaleMemberAction_STALE_MEMBER_ACTION_KEEP, true
 	}
