@@ -23,10 +23,12 @@ const (
 // UsageSums are the usages of buckets by ID.
 type UsageSums struct {
 	Buckets map[uint64]*pb.Usage
-	// IncompleteSpans are those whose counters await their backfill.
+	// IncompleteSpans are those whose counters await their backfill, and the buckets of which only some ranges have recounted.
 	IncompleteSpans []keys.Span
 	// FailedSpans are those whose query has failed. The sums of the buckets that overlap them are wrong.
 	FailedSpans []keys.Span
+	// usageEpochs has, by ID, that of the first page of each bucket that a page begins or ends in.
+	usageEpochs map[uint64]uint64
 }
 
 // QueryFunction is Client.Query.
@@ -35,7 +37,7 @@ type QueryFunction func(ctx context.Context, key keys.RangeKey, query *pb.Query)
 // SumUsage reads disjoint spans in parallel. Each starts at the first key of a bucket or of a range.
 // It also returns the sums with an error.
 func SumUsage(ctx context.Context, runQuery QueryFunction, spans []keys.Span) (*UsageSums, error) {
-	sums := &UsageSums{Buckets: map[uint64]*pb.Usage{}}
+	sums := &UsageSums{Buckets: map[uint64]*pb.Usage{}, usageEpochs: map[uint64]uint64{}}
 	var mutex sync.Mutex
 	var group errgroup.Group
 	slots := make(chan struct{}, usageConcurrency)
@@ -68,6 +70,17 @@ func SumUsage(ctx context.Context, runQuery QueryFunction, spans []keys.Span) (*
 func (s *UsageSums) addPage(startKey keys.RangeKey, page *pb.UsagePage) {
 	if page.IsIncomplete {
 		s.IncompleteSpans = append(s.IncompleteSpans, keys.Span{Start: startKey, End: page.NextKey})
+	}
+	for _, boundary := range []keys.RangeKey{startKey, page.NextKey} {
+		bucketID, objectKey, _ := boundary.ParseObjectKey()
+		if len(objectKey) == 0 || page.UsageEpoch == nil {
+			continue
+		}
+		if epoch, found := s.usageEpochs[bucketID]; !found {
+			s.usageEpochs[bucketID] = *page.UsageEpoch
+		} else if epoch != *page.UsageEpoch {
+			s.IncompleteSpans = append(s.IncompleteSpans, keys.GetBucketSpan(bucketID))
+		}
 	}
 	for _, term := range page.Terms {
 		if sum := s.Buckets[term.BucketId]; sum != nil {

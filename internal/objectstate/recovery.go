@@ -109,7 +109,7 @@ func (r *reader) mayHaveLostCompletion(uploadID []byte) bool {
 func (r *reader) inspectRange(key keys.RangeKey, request *pb.InspectRange) *pb.RangeInspection {
 	page := &pb.RangeInspection{
 		Recovery: r.state.Recovery, Sample: &pb.TimeSample{WallUs: r.state.WallUs, UptimeUs: r.state.UptimeUs}, NextKey: r.span.End,
-		FormatVersion: r.state.FormatVersion,
+		FormatVersion: r.state.FormatVersion, UsageEpoch: new(r.state.UsageEpoch),
 	}
 	for _, interval := range r.state.Quarantines {
 		page.QuarantineEndUptimeUs = max(page.QuarantineEndUptimeUs, interval.EndUs)

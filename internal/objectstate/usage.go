@@ -175,7 +175,7 @@ func (t *transaction) deleteUsage(bucketKey keys.RangeKey) {
 func (r *reader) getUsage(key keys.RangeKey, request *pb.GetUsage) *pb.QueryResult {
 	span := keys.Span{Start: key, End: selectLesser(request.EndKey, r.span.End)}
 	// A rebuilt range may have lost a split that its neighbor has, which only the recount before its reconciliation corrects.
-	page := &pb.UsagePage{IsIncomplete: NeedsUsageBackfill(r.state) || r.state.Recovery.GetIsUnreconciled()}
+	page := &pb.UsagePage{IsIncomplete: NeedsUsageBackfill(r.state) || r.state.Recovery.GetIsUnreconciled(), UsageEpoch: new(r.state.UsageEpoch)}
 	for recordKey, value := range r.scanRecords(span.GetBounds(keys.ColumnUsage)) {
 		if len(page.Terms) == maxUsagePageCount {
 			span.End, _ = r.parseRecordKey(nil, recordKey)

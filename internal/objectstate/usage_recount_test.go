@@ -5,8 +5,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rangestore/rangestore/internal/keys"
-	"github.com/rangestore/rangestore/internal/knownissue"
 	"github.com/rangestore/rangestore/internal/objectstate/objectstatetest"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -33,16 +31,15 @@ func TestUsageOfARebuiltRangeIsIncompleteUntilItsReconciliation(t *testing.T) {
 }
 
 // Neither range was rebuilt. They are recounted because another divided bucket connects one of them to a rebuilt range.
-func TestKnownIssueUsageIsWrongBetweenTheRecountsOfTwoRanges(t *testing.T) {
-	store := newDividedBucket(t)
-	recountRange := func(name string) {
-		applySuccessfully(t, store, name, &pb.Command{Time: makeTime(0), Operation: &pb.Command_RecountUsage{RecountUsage: firstEpoch}})
-		backfillUsage(t, store, makeKey(name))
+func TestUsageIsIncompleteBetweenTheRecountsOfTwoRanges(t *testing.T) {
+	for _, names := range [][]string{{"a", "z"}, {"z", "a"}} {
+		store := newDividedBucket(t)
+		for index, name := range names {
+			applySuccessfully(t, store, name, &pb.Command{Time: makeTime(0), Operation: &pb.Command_RecountUsage{RecountUsage: firstEpoch}})
+			backfillUsage(t, store, makeKey(name))
+			require.Equal(t, index == 1, requireListedUsage(t, store, testBucketID))
+		}
+		store.SplitRange(makeKey("x"))
+		require.True(t, requireListedUsage(t, store, testBucketID), "both sides of a split inherit the epoch")
 	}
-	recountRange("a")
-	sums := sumUsage(t, store, keys.GetBucketSpan(testBucketID))
-	knownissue.RequireSymptom(t, len(sums.IncompleteSpans) == 0 && sums.Buckets[testBucketID].ObjectCount != 2,
-		"usage is wrong and complete between the recounts of two ranges")
-	recountRange("z")
-	require.True(t, requireListedUsage(t, store, testBucketID))
 }

@@ -406,8 +406,10 @@ type RangeInspection struct {
 	FormatVersion uint32 `protobuf:"varint,5,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	// The end of the last interval of RangeState.quarantines, or 0.
 	QuarantineEndUptimeUs int64 `protobuf:"varint,500,opt,name=quarantine_end_uptime_us,json=quarantineEndUptimeUs,proto3" json:"quarantine_end_uptime_us,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// As in UsagePage.
+	UsageEpoch    *uint64 `protobuf:"varint,662,opt,name=usage_epoch,json=usageEpoch,proto3,oneof" json:"usage_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RangeInspection) Reset() {
@@ -478,6 +480,13 @@ func (x *RangeInspection) GetFormatVersion() uint32 {
 func (x *RangeInspection) GetQuarantineEndUptimeUs() int64 {
 	if x != nil {
 		return x.QuarantineEndUptimeUs
+	}
+	return 0
+}
+
+func (x *RangeInspection) GetUsageEpoch() uint64 {
+	if x != nil && x.UsageEpoch != nil {
+		return *x.UsageEpoch
 	}
 	return 0
 }
@@ -1085,14 +1094,17 @@ const file_reconciliation_proto_rawDesc = "" +
 	"\frecords_time\x18\x04 \x01(\bR\vrecordsTime\x12>\n" +
 	"\rretired_dates\x18\xb0\x04 \x03(\v2\x18.rangestore.DateIntervalR\fretiredDates\"=\n" +
 	"\fInspectRange\x12-\n" +
-	"\x12includes_lifecycle\x18\x01 \x01(\bR\x11includesLifecycle\"\xa4\x02\n" +
+	"\x12includes_lifecycle\x18\x01 \x01(\bR\x11includesLifecycle\"\xdb\x02\n" +
 	"\x0fRangeInspection\x125\n" +
 	"\brecovery\x18\x01 \x01(\v2\x19.rangestore.RangeRecoveryR\brecovery\x12.\n" +
 	"\x06sample\x18\x02 \x01(\v2\x16.rangestore.TimeSampleR\x06sample\x12.\n" +
 	"\x06copies\x18\x03 \x03(\v2\x16.rangestore.BucketCopyR\x06copies\x12\x19\n" +
 	"\bnext_key\x18\x04 \x01(\fR\anextKey\x12%\n" +
 	"\x0eformat_version\x18\x05 \x01(\rR\rformatVersion\x128\n" +
-	"\x18quarantine_end_uptime_us\x18\xf4\x03 \x01(\x03R\x15quarantineEndUptimeUs\"[\n" +
+	"\x18quarantine_end_uptime_us\x18\xf4\x03 \x01(\x03R\x15quarantineEndUptimeUs\x12%\n" +
+	"\vusage_epoch\x18\x96\x05 \x01(\x04H\x00R\n" +
+	"usageEpoch\x88\x01\x01B\x0e\n" +
+	"\f_usage_epoch\"[\n" +
 	"\n" +
 	"BucketCopy\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x06R\bbucketId\x120\n" +
@@ -1192,6 +1204,7 @@ func file_reconciliation_proto_init() {
 	file_bucket_proto_init()
 	file_common_proto_init()
 	file_dates_proto_init()
+	file_reconciliation_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

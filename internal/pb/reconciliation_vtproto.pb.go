@@ -154,6 +154,10 @@ func (m *RangeInspection) CloneVT() *RangeInspection {
 		copy(tmpBytes, rhs)
 		r.NextKey = tmpBytes
 	}
+	if rhs := m.UsageEpoch; rhs != nil {
+		tmpVal := *rhs
+		r.UsageEpoch = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -550,6 +554,9 @@ func (this *RangeInspection) EqualVT(that *RangeInspection) bool {
 		return false
 	}
 	if this.QuarantineEndUptimeUs != that.QuarantineEndUptimeUs {
+		return false
+	}
+	if p, q := this.UsageEpoch, that.UsageEpoch; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1150,6 +1157,13 @@ func (m *RangeInspection) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UsageEpoch != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.UsageEpoch))
+		i--
+		dAtA[i] = 0x29
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.QuarantineEndUptimeUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QuarantineEndUptimeUs))
@@ -1837,6 +1851,9 @@ func (m *RangeInspection) SizeVT() (n int) {
 	}
 	if m.QuarantineEndUptimeUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.QuarantineEndUptimeUs))
+	}
+	if m.UsageEpoch != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.UsageEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2921,6 +2938,26 @@ func (m *RangeInspection) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 662:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UsageEpoch", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.UsageEpoch = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -245,7 +245,9 @@ type UsagePage struct {
 	// The range has records that its counters do not include yet.
 	IsIncomplete bool `protobuf:"varint,3,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
 	// With recalls_parts: the delegations in the page, as their IDs followed by their range keys.
-	Delegations   [][]byte `protobuf:"bytes,661,rep,name=delegations,proto3" json:"delegations,omitempty"`
+	Delegations [][]byte `protobuf:"bytes,661,rep,name=delegations,proto3" json:"delegations,omitempty"`
+	// ObjectRangeState.usage_epoch. The terms of a bucket add up only if its ranges agree on it. Absent from a leader of an earlier release.
+	UsageEpoch    *uint64 `protobuf:"varint,662,opt,name=usage_epoch,json=usageEpoch,proto3,oneof" json:"usage_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -306,6 +308,13 @@ func (x *UsagePage) GetDelegations() [][]byte {
 		return x.Delegations
 	}
 	return nil
+}
+
+func (x *UsagePage) GetUsageEpoch() uint64 {
+	if x != nil && x.UsageEpoch != nil {
+		return *x.UsageEpoch
+	}
+	return 0
 }
 
 // BucketHour counts the S3 requests for one bucket that have ended in one hour.
@@ -568,12 +577,15 @@ const file_usage_proto_rawDesc = "" +
 	"\achanges\x18\x02 \x03(\v2\x11.rangestore.UsageR\achanges\"I\n" +
 	"\bGetUsage\x12\x17\n" +
 	"\aend_key\x18\x01 \x01(\fR\x06endKey\x12$\n" +
-	"\rrecalls_parts\x18\x95\x05 \x01(\bR\frecallsParts\"\x97\x01\n" +
+	"\rrecalls_parts\x18\x95\x05 \x01(\bR\frecallsParts\"\xce\x01\n" +
 	"\tUsagePage\x12'\n" +
 	"\x05terms\x18\x01 \x03(\v2\x11.rangestore.UsageR\x05terms\x12\x19\n" +
 	"\bnext_key\x18\x02 \x01(\fR\anextKey\x12#\n" +
 	"\ris_incomplete\x18\x03 \x01(\bR\fisIncomplete\x12!\n" +
-	"\vdelegations\x18\x95\x05 \x03(\fR\vdelegations\"\xd9\x01\n" +
+	"\vdelegations\x18\x95\x05 \x03(\fR\vdelegations\x12%\n" +
+	"\vusage_epoch\x18\x96\x05 \x01(\x04H\x00R\n" +
+	"usageEpoch\x88\x01\x01B\x0e\n" +
+	"\f_usage_epoch\"\xd9\x01\n" +
 	"\n" +
 	"BucketHour\x12\x12\n" +
 	"\x04hour\x18\x01 \x01(\rR\x04hour\x12#\n" +
@@ -632,6 +644,7 @@ func file_usage_proto_init() {
 	if File_usage_proto != nil {
 		return
 	}
+	file_usage_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -117,6 +117,10 @@ func (m *UsagePage) CloneVT() *UsagePage {
 		}
 		r.Delegations = tmpContainer
 	}
+	if rhs := m.UsageEpoch; rhs != nil {
+		tmpVal := *rhs
+		r.UsageEpoch = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -350,6 +354,9 @@ func (this *UsagePage) EqualVT(that *UsagePage) bool {
 		if string(vx) != string(vy) {
 			return false
 		}
+	}
+	if p, q := this.UsageEpoch, that.UsageEpoch; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -691,6 +698,13 @@ func (m *UsagePage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UsageEpoch != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.UsageEpoch))
+		i--
+		dAtA[i] = 0x29
+		i--
+		dAtA[i] = 0xb0
 	}
 	if len(m.Delegations) > 0 {
 		for iNdEx := len(m.Delegations) - 1; iNdEx >= 0; iNdEx-- {
@@ -1036,6 +1050,9 @@ func (m *UsagePage) SizeVT() (n int) {
 			l = len(b)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.UsageEpoch != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.UsageEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1687,6 +1704,26 @@ func (m *UsagePage) UnmarshalVT(dAtA []byte) error {
 			m.Delegations = append(m.Delegations, make([]byte, postIndex-iNdEx))
 			copy(m.Delegations[len(m.Delegations)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 662:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UsageEpoch", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.UsageEpoch = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -39,6 +39,8 @@ type inspectedRange struct {
 	hasQuarantine bool
 	// isContinued means that the page is full, so the next one is taken to be of the same range.
 	isContinued bool
+	// usageEpoch is nil if the leader has not reported it.
+	usageEpoch *uint64
 }
 
 func countRanges(pages []inspectedRange) (rangeCount uint64) {
@@ -66,10 +68,12 @@ func (i *clusterInspection) listRanges(isSelected func(*pb.RangeRecovery) bool) 
 
 // listRecountedRanges returns each run of ranges that is connected by divided buckets and includes an unreconciled range. A split
 // leaves the usage of the divided bucket on its left side, so the terms add up only if both sides have the same split.
+// It also returns a run of which only a part has recounted, as an earlier release can have left it.
 func (i *clusterInspection) listRecountedRanges() (selected []inspectedRange) {
 	firstIndex, isAffected := 0, false
 	for index, inspected := range i.ranges {
-		isAffected = isAffected || inspected.recovery.GetIsUnreconciled()
+		first := i.ranges[firstIndex].usageEpoch
+		isAffected = isAffected || inspected.recovery.GetIsUnreconciled() || first != nil && inspected.usageEpoch != nil && *first != *inspected.usageEpoch
 		if inspected.isContinued || isWithinBucket(inspected.span.End) {
 			continue
 		}
@@ -110,7 +114,8 @@ func (r *Reconciler) inspectCluster() *clusterInspection {
 func (i *clusterInspection) addPage(span keys.Span, page *pb.RangeInspection) {
 	hasQuarantine := page.QuarantineEndUptimeUs != 0 || page.Recovery != nil && !page.Recovery.IsQuarantineEnded
 	isContinued := len(page.Copies) == objectstate.MaxInspectedBucketCount && !isWithinBucket(span.End)
-	i.epoch, i.ranges = max(i.epoch, page.Recovery.GetEpoch()), append(i.ranges, inspectedRange{span, page.Recovery, hasQuarantine, isContinued})
+	inspected := inspectedRange{span, page.Recovery, hasQuarantine, isContinued, page.UsageEpoch}
+	i.epoch, i.ranges = max(i.epoch, page.Recovery.GetEpoch()), append(i.ranges, inspected)
 	i.quarantineEndUptime = max(i.quarantineEndUptime, page.QuarantineEndUptimeUs)
 	i.formatVersion = max(i.formatVersion, page.FormatVersion)
 	if page.Sample.GetUptimeUs() > i.newestSample.GetUptimeUs() {

@@ -32,3 +32,13 @@ func TestRecountPassesThroughARangeOfSeveralPages(t *testing.T) {
 	require.Equal(t, inspection.ranges[:4], inspection.listRecountedRanges())
 	require.EqualValues(t, 4, countRanges(inspection.ranges))
 }
+
+func TestRunWithDifferentUsageEpochsIsRecounted(t *testing.T) {
+	inspection := &clusterInspection{buckets: map[uint64]*buckets.Copies{}}
+	for index, epochs := range [][2]*uint64{{new(uint64(1)), new(uint64(0))}, {new(uint64(1)), new(uint64(1))}, {new(uint64(1)), nil}} {
+		span, boundary := keys.GetBucketSpan(uint64(1+index)), keys.MakeObjectKey(uint64(1+index), "m")
+		inspection.addPage(keys.Span{Start: span.Start, End: boundary}, &pb.RangeInspection{UsageEpoch: epochs[0]})
+		inspection.addPage(keys.Span{Start: boundary, End: span.End}, &pb.RangeInspection{UsageEpoch: epochs[1]})
+	}
+	require.Equal(t, inspection.ranges[:2], inspection.listRecountedRanges())
+}
