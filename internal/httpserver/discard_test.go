@@ -57,5 +57,8 @@ func TestLateDiscardSlotShowsSaturation(t *testing.T) {
 		require.Zero(t, gate.closesUntil.Load())
 		time.Sleep(2 * maxSlotDuration)
 		require.NotZero(t, gate.closesUntil.Load())
+		require.False(t, gate.keepsConnections())
+		time.Sleep(closingDuration)
+		require.True(t, gate.keepsConnections())
 	})
 }

@@ -3,6 +3,8 @@ package site_test
 import (
 	"context"
 	"fmt"
+	"runtime/debug"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -90,10 +92,14 @@ func TestOmissionInAFormerFeedDoesNotDelayTheNextFeed(t *testing.T) {
 	}
 }
 
-// In simulated time, the pull's timeout does not count the minute of CPU time that the race detector needs.
+// The pull's timeout also bounds its CPU time, except under the race detector, which alone needs about that minute.
 func TestDifferenceOfLongKeysFitsIntoCommands(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, testDifferenceOfLongKeys)
+	if build, _ := debug.ReadBuildInfo(); slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		synctest.Test(t, testDifferenceOfLongKeys)
+	} else {
+		testDifferenceOfLongKeys(t)
+	}
 }
 
 func testDifferenceOfLongKeys(t *testing.T) {

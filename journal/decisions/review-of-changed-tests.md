@@ -77,3 +77,11 @@ A second review confirmed these:
 | The long operator histories run in parallel | As strict. Their names, and so their seeds, are unchanged, and each still holds the lock that keeps it apart from the measured scenario |
 | The first five steps of `.ci/run` run at once | As strict. With stubs for the commands, a failure of each of the nine steps failed the script, in both layouts of the cores |
 | `TestMemoryLimitLeavesSpaceForGarbage` | As exact: 256 + 4,096 + 4,096 MiB |
+
+A reader who had written none of them checked three later changes:
+
+| Test | Verdict |
+|---|---|
+| `TestRefusedHTTPSUploadKeepsItsConnectionUnlessTheCPUsAreSaturated` | As strict as its predecessor, together with `TestLateDiscardSlotShowsSaturation`. That one now also asserts that a late slot closes connections, and that the closing ends |
+| `TestRoundsNeedQueueingDelayAndSeveralArrivalsEach` | It had lost the bulk commands, and a duration between the two limits. Both are back. Its other cases changed with the rule |
+| `TestDifferenceOfLongKeysFitsIntoCommands` | Simulated time had removed the bound on the pull's CPU time. It is back for builds without the race detector, where the test takes 3 s of its 60 |
