@@ -170,6 +170,8 @@ func (c *testCluster) restartNode(address string, fileSystem *volumefile.MemoryF
 func (c *testCluster) GetTime() *pb.CommandTime  { return &pb.CommandTime{} }
 func (c *testCluster) GetSettings() *pb.Settings { return systemstate.GetDefaultSettings() }
 
+func (*testCluster) GetTimeSample() *pb.TimeSample { return nil }
+
 func (c *testCluster) GetClusterVersion() clusterversion.Version {
 	return clusterversion.Latest
 }

@@ -27,6 +27,9 @@ const (
 	// batches large; see journal/decisions/group-commit.md.
 	commitSlotCount = 2
 	maxSpareGroups  = 6
+	// directorySlotCount is the number of members that one disk creates or removes concurrently. In sequence, the syncs for a
+	// pool of new volumes would exceed the controller's timeout on a slow disk, and so would those for each retry.
+	directorySlotCount = 32
 )
 
 // Options configures a Store. A zero limit selects the default.
@@ -66,9 +69,7 @@ type Store struct {
 	commitSlots slotPool
 	// commitStarts holds for each slot the time since openedAt at which it was acquired, or 0.
 	commitStarts [commitSlotCount]atomic.Int64
-	// creationStart is the same for the creation of a member.
-	creationStart atomic.Int64
-	syncs         syncmeter.Meter
+	syncs        syncmeter.Meter
 
 	// pathCheckStarts holds the time since openedAt at which each running Member.isLockedFileChanged began.
 	pathCheckMutex  sync.Mutex
@@ -79,14 +80,25 @@ type Store struct {
 	// spareGroups keeps staging buffers for reuse.
 	spareGroups chan *commitGroup
 
-	// directoryMutex serializes the creation and removal of members.
-	directoryMutex sync.Mutex
-	isClosed       bool
+	directorySlots [directorySlotCount]directorySlot
+	// isClosed changes only with the mutexes of all directorySlots.
+	isClosed bool
 
 	members *memberTable
 
 	mutex  sync.RWMutex
 	loaded map[*Member]struct{}
+}
+
+// directorySlot serializes the creation and removal of the members whose volume IDs select it.
+type directorySlot struct {
+	mutex sync.Mutex
+	// creationStart is the time since Store.openedAt at which the running creation began, or 0.
+	creationStart atomic.Int64
+}
+
+func (s *Store) getDirectorySlot(volumeID uint64) *directorySlot {
+	return &s.directorySlots[volumeID%directorySlotCount]
 }
 
 // Open lists the members in a directory, which it creates if necessary. Each is recovered on first use.
@@ -208,8 +220,9 @@ func (s *Store) syncDirectory() error {
 // slot. It never unseals: asking for an open member where a sealed one exists is object.MemberSealed.
 // A sealed member replaces one whose file is missing or unreadable, and has lost records until ConfirmRepair.
 func (s *Store) CreateMember(volumeID uint64, slot uint32, isSealed bool) (*Member, error) {
-	s.directoryMutex.Lock()
-	defer s.directoryMutex.Unlock()
+	directoryMutex := &s.getDirectorySlot(volumeID).mutex
+	directoryMutex.Lock()
+	defer directoryMutex.Unlock()
 	if s.isClosed {
 		return nil, s.newClosedError()
 	}
@@ -237,10 +250,11 @@ func (s *Store) CreateMember(volumeID uint64, slot uint32, isSealed bool) (*Memb
 	return member, nil
 }
 
-// createMemberFile durably creates and loads the file of a new member. It needs directoryMutex and the member's commitMutex.
+// createMemberFile durably creates and loads the file of a new member. It needs the member's directorySlot and commitMutex.
 func (s *Store) createMemberFile(member *Member) error {
-	s.creationStart.Store(int64(max(time.Since(s.openedAt), 1)))
-	defer s.creationStart.Store(0)
+	creationStart := &s.getDirectorySlot(member.volumeID).creationStart
+	creationStart.Store(int64(max(time.Since(s.openedAt), 1)))
+	defer creationStart.Store(0)
 	created, err := s.createFile(member.path, member.seed)
 	if err != nil {
 		return err
@@ -271,8 +285,9 @@ func (s *Store) newClosedError() error {
 
 // RemoveMember durably deletes a member and its shards. An absent member is no error.
 func (s *Store) RemoveMember(volumeID uint64) error {
-	s.directoryMutex.Lock()
-	defer s.directoryMutex.Unlock()
+	directoryMutex := &s.getDirectorySlot(volumeID).mutex
+	directoryMutex.Lock()
+	defer directoryMutex.Unlock()
 	if s.isClosed {
 		return s.newClosedError()
 	}
@@ -372,10 +387,13 @@ func (s *Store) GetCommitAge() (age time.Duration) {
 
 // GetWriteAge is GetCommitAge that also covers the creation of a member, which is the first write to an idle disk.
 func (s *Store) GetWriteAge() time.Duration {
-	if start := s.creationStart.Load(); start != 0 {
-		return max(s.GetCommitAge(), time.Since(s.openedAt)-time.Duration(start))
+	age := s.GetCommitAge()
+	for index := range s.directorySlots {
+		if start := s.directorySlots[index].creationStart.Load(); start != 0 {
+			age = max(age, time.Since(s.openedAt)-time.Duration(start))
+		}
 	}
-	return s.GetCommitAge()
+	return age
 }
 
 // GetQueuedBytes returns the size of the writes that wait for the disk or are in progress.
@@ -407,8 +425,10 @@ func (s *Store) GetFailure() error {
 
 // Close completes the queued writes, seals every member and closes its file.
 func (s *Store) Close() {
-	s.directoryMutex.Lock()
-	defer s.directoryMutex.Unlock()
+	for index := range s.directorySlots {
+		s.directorySlots[index].mutex.Lock()
+		defer s.directorySlots[index].mutex.Unlock()
+	}
 	s.isClosed = true
 	for _, member := range s.ListMembers() {
 		member.closeFile(s.newClosedError())

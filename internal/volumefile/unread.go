@@ -28,7 +28,7 @@ func (m *Member) markRecordsLost(hasFormerFile bool) *Member {
 }
 
 // replaceLostMember gives a member whose file is missing or unreadable an empty one. An unreadable file becomes its
-// former file. It needs directoryMutex.
+// former file. It needs the member's directorySlot.
 func (s *Store) replaceLostMember(lost *Member, slot uint32) (*Member, error) {
 	lost.mutex.Lock()
 	hasFormerFile, isUnreadable := lost.hasFormerFile, errors.Is(lost.loadErr, errFileUnreadable)

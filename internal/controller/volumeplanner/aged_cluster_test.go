@@ -145,6 +145,7 @@ func (n *agedNode) restartNode() {
 }
 
 func (c *agedCluster) GetSettings() *pb.Settings               { return c.settings }
+func (*agedCluster) GetTimeSample() *pb.TimeSample             { return nil }
 func (*agedCluster) GetClusterVersion() clusterversion.Version { return clusterversion.Latest }
 
 func (c *agedCluster) ListStorageNodes() (statuses []*pb.NodeStatus) {

@@ -55,6 +55,8 @@ const (
 type allocator struct {
 	*state
 	*runner
+	// getTimeSample is called without the mutex.
+	getTimeSample func() *pb.TimeSample
 
 	openVolumes map[uint64]*openVolume
 	// pools hold the volumes that gateways may get, including those still opening, in position order.
@@ -73,9 +75,9 @@ type allocator struct {
 	lacksVolumeSince map[string]time.Duration
 }
 
-func newAllocator(state *state, runner *runner) *allocator {
+func newAllocator(state *state, runner *runner, getTimeSample func() *pb.TimeSample) *allocator {
 	return &allocator{
-		state: state, runner: runner, openVolumes: map[uint64]*openVolume{}, isPoolStale: true,
+		state: state, runner: runner, getTimeSample: getTimeSample, openVolumes: map[uint64]*openVolume{}, isPoolStale: true,
 		poolChanged: make(chan struct{}), lacksVolumeSince: map[string]time.Duration{},
 	}
 }

@@ -188,8 +188,11 @@ func (s *scheduler) startConversionScan(v *volume, state *reencoding) {
 		s.setMemberSize(v, result.MemberSize) // An empty volume is retired.
 		s.setConverted(v, result.CopiedBytes == 0)
 		if !v.isConverted && s.isConversionOrdered(v.getConvertibleCode()) && s.describeConversionPause() == "" {
-			s.startConversionMove(v, result, finish)
+			s.startConversionMove(v, state, finish)
 			return
+		}
+		if !v.isConverted {
+			state.resetBackoff()
 		}
 		if finish(false); v.isConverted && !result.HasUndecidedCopies {
 			delete(s.conversions, v)
@@ -197,7 +200,7 @@ func (s *scheduler) startConversionScan(v *volume, state *reencoding) {
 	})
 }
 
-func (s *scheduler) startConversionMove(v *volume, scanned *pb.VolumeTaskResult, finish func(hasProgress bool)) {
+func (s *scheduler) startConversionMove(v *volume, state *reencoding, finish func(hasProgress bool)) {
 	moveChunks := func(target *conversionTarget) {
 		s.startReencodingTask(v, target.id, func(result *pb.VolumeTaskResult) {
 			s.convertedBytes += result.GetReencodedBytes()
@@ -216,8 +219,9 @@ func (s *scheduler) startConversionMove(v *volume, scanned *pb.VolumeTaskResult,
 		moveChunks(target)
 		return
 	}
-	s.openReencodingTarget(scanned.UptimeUs, func(opened *openVolume) {
+	s.openReencodingTarget(func(opened *openVolume) {
 		if opened == nil {
+			state.resetBackoff()
 			finish(false)
 		} else {
 			moveChunks(&conversionTarget{openVolume: opened})

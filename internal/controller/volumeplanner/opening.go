@@ -120,12 +120,7 @@ func (a *allocator) omitUbiquitousNodes(kind poolKind, candidates []*node) []*no
 
 // startOpening creates the members of a new volume and then its record. If either step fails, the
 // ID is skipped, and the members that exist become stale members.
-func (a *allocator) startOpening(kind poolKind, disks []*disk) {
-	a.startOpeningWithUptime(kind, disks, 0)
-}
-
-// startOpeningWithUptime is startOpening with a value for pb.Volume.ReencodingUptimeUs.
-func (a *allocator) startOpeningWithUptime(kind poolKind, disks []*disk, reencodingUptime int64) *openVolume {
+func (a *allocator) startOpening(kind poolKind, disks []*disk) *openVolume {
 	dataCount, slotCount := a.getShape(kind)
 	if kind.getLayout() == poolReduced {
 		slotCount = a.redundancy.copyCount
@@ -133,7 +128,6 @@ func (a *allocator) startOpeningWithUptime(kind poolKind, disks []*disk, reencod
 	open := a.addOpenVolume(a.allocateVolumeID(kind, dataCount, slotCount), kind, disks)
 	a.openingCount++
 	record := makeRecord(open.id, 1, dataCount, slotCount, disks)
-	record.ReencodingUptimeUs = reencodingUptime
 	a.setInitialMemberCount(record)
 	bootIDs := getBootIDs(disks)
 	a.startTask(func(ctx context.Context) func() {
@@ -148,6 +142,10 @@ func (a *allocator) startOpeningWithUptime(kind poolKind, disks []*disk, reencod
 			})
 		}
 		err := group.Wait()
+		if kind == poolReencoding {
+			// The moves must commit within the commit floor from this uptime, so it is read as late as possible.
+			record.ReencodingUptimeUs = max(1, a.getTimeSample().GetUptimeUs())
+		}
 		if err == nil {
 			err = a.records.PutVolume(ctx, record)
 		}

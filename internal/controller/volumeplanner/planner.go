@@ -28,6 +28,8 @@ type Cluster interface {
 	// GetSettings returns nil before the cluster is initialized.
 	GetSettings() *pb.Settings
 	GetClusterVersion() clusterversion.Version
+	// GetTimeSample returns the latest committed sample, or nil.
+	GetTimeSample() *pb.TimeSample
 }
 
 // Options are the dependencies of a Planner.
@@ -71,7 +73,7 @@ func newPlanner(options Options, storage storageClient, seed uint64) *Planner {
 		records: options.Metadata, storage: storage, logger: options.Logger, wakeups: make(chan struct{}, 1),
 		onLock: func() { p.now = options.Clock.GetMonotonic() },
 	}
-	p.allocator = newAllocator(p.state, p.runner)
+	p.allocator = newAllocator(p.state, p.runner, options.Cluster.GetTimeSample)
 	p.scheduler = newScheduler(p.state, p.runner, p.allocator, options.Scanner)
 	p.loader = &loader{state: p.state, runner: p.runner, mergeRecord: p.scheduler.mergeRecord}
 	return p

@@ -122,7 +122,10 @@ func (s *scheduler) finishScan(v *volume, result *pb.VolumeTaskResult) {
 	}
 	switch {
 	case result.GetCopiedBytes() > 0 && s.canReencode():
-		s.startMove(v, result.UptimeUs)
+		s.startMove(v)
+	case result.GetCopiedBytes() > 0:
+		state.resetBackoff()
+		s.finishReencoding(v, false)
 	case result != nil && state.isWatched && !result.HasUndecidedCopies:
 		s.finishReencoding(v, true)
 		delete(s.copiedVolumes, v)
@@ -139,9 +142,9 @@ func (s *scheduler) finishScan(v *volume, result *pb.VolumeTaskResult) {
 
 // openReencodingTarget calls finish with nil after a failure. A volume that gateways write to may hold an abandoned shard of
 // the same chunk, whose deletion could arrive after the move.
-func (s *scheduler) openReencodingTarget(uptime int64, finish func(*openVolume)) {
+func (s *scheduler) openReencodingTarget(finish func(*openVolume)) {
 	members := s.allocator.chooseMembers(poolReencoding, s.listReencodingCandidates(), nil)
-	target := s.allocator.startOpeningWithUptime(poolReencoding, members, max(1, uptime))
+	target := s.allocator.startOpening(poolReencoding, members)
 	target.afterOpening = func(err error) {
 		if err != nil {
 			finish(nil)
@@ -152,9 +155,10 @@ func (s *scheduler) openReencodingTarget(uptime int64, finish func(*openVolume))
 }
 
 // startMove opens a target for one task.
-func (s *scheduler) startMove(v *volume, uptime int64) {
-	s.openReencodingTarget(uptime, func(target *openVolume) {
+func (s *scheduler) startMove(v *volume) {
+	s.openReencodingTarget(func(target *openVolume) {
 		if target == nil {
+			s.copiedVolumes[v].resetBackoff()
 			s.finishReencoding(v, false)
 			return
 		}
@@ -170,6 +174,9 @@ func (s *scheduler) finishReencoding(v *volume, hasProgress bool) {
 	s.copiedVolumes[v].scheduleNextTask(s.now, hasProgress)
 	s.runningReencodingCount--
 }
+
+// resetBackoff is for an attempt that got no target. The volume is not at fault, and must not wait long after the cause has ended.
+func (r *reencoding) resetBackoff() { r.delay = 0 }
 
 func (r *reencoding) scheduleNextTask(now time.Duration, hasProgress bool) {
 	r.delay = backoff.Policy[time.Duration]{Min: minReencodingDelay, Max: maxReencodingDelay}.GetNextDelay(r.delay)

@@ -3,6 +3,7 @@ package volumeplanner
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -24,6 +25,10 @@ func (s *simulator) GetClusterVersion() clusterversion.Version {
 	return clusterversion.Latest
 }
 
+func (s *simulator) GetTimeSample() *pb.TimeSample {
+	return &pb.TimeSample{UptimeUs: s.GetMonotonic().Microseconds()}
+}
+
 func (s *simulator) ReencodeVolume(ctx context.Context, _ string, request *pb.ReencodeVolumeRequest) (*pb.VolumeTaskResult, error) {
 	if request.TargetVolumeId != 0 {
 		if err := clock.WaitForDuration(ctx, simulatedMoveTime); err != nil {
@@ -33,7 +38,7 @@ func (s *simulator) ReencodeVolume(ctx context.Context, _ string, request *pb.Re
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	record := s.records[request.VolumeId].CloneVT()
-	result := &pb.VolumeTaskResult{Volume: record, CopiedBytes: s.copiedBytes[record.Id], UptimeUs: s.GetMonotonic().Microseconds()}
+	result := &pb.VolumeTaskResult{Volume: record, CopiedBytes: s.copiedBytes[record.Id]}
 	if request.TargetVolumeId != 0 {
 		if s.moveChunks != nil {
 			if err := s.moveChunks(record.Id, request.TargetVolumeId); err != nil {
@@ -90,4 +95,57 @@ func TestReencodingFollowsTheOutageAndSurvivesAFailover(t *testing.T) {
 		require.Equal(t, first.ReencodingUptimeUs, targets[0].ReencodingUptimeUs)
 		require.Empty(t, s.listRecords((*pb.Volume).GetHasLargeCopies))
 	})
+}
+
+// addCopiedVolume adds a sealed volume of copies with a large chunk.
+func (s *simulator) addCopiedVolume() {
+	id := s.addSealedVolume(1<<20, 0, 1, 2, 3)
+	s.records[id].HasLargeCopies, s.copiedBytes[id] = true, 1<<20
+}
+
+func TestTargetStartsAfterItsMembersHaveOpened(t *testing.T) {
+	const openingTime = 4 * time.Second
+	runSimulation(t, 8, 1, func(s *simulator) {
+		s.addCopiedVolume()
+		s.beforeOpenMember = func() error {
+			time.Sleep(openingTime)
+			return nil
+		}
+		s.startPlanner()
+		for len(s.listTargets()) == 0 {
+			require.Less(t, s.GetMonotonic(), time.Minute)
+			advanceTime(time.Second)
+		}
+		require.LessOrEqual(t, s.GetMonotonic()-clock.ConvertMicroseconds(s.listTargets()[0].ReencodingUptimeUs), time.Second)
+	})
+}
+
+func TestMovesResumePromptlyOnceTargetsOpen(t *testing.T) {
+	for name, addSource := range map[string]func(*simulator){
+		"re-encoding": (*simulator).addCopiedVolume,
+		"conversion": func(s *simulator) {
+			id := s.addSealedVolume(1<<20, 0, 1, 2, 3, 4)
+			s.records[id].Code, s.copiedBytes[id] = &pb.RedundancyCode{DataCount: 2, ParityCount: 3}, 1<<20
+			s.settings.Conversion = &pb.Conversion{Code: s.settings.ErasureCode}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSimulation(t, 8, 1, func(s *simulator) {
+				addSource(s)
+				var hasRecovered atomic.Bool
+				s.beforeOpenMember = func() error {
+					if hasRecovered.Load() {
+						return nil
+					}
+					return context.DeadlineExceeded
+				}
+				s.startPlanner()
+				advanceTime(10 * time.Minute)
+				require.Empty(t, s.listTargets())
+				hasRecovered.Store(true)
+				advanceTime(suspensionTime + minReencodingDelay + 2*reencodingPlanInterval)
+				require.NotEmpty(t, s.listTargets())
+			})
+		})
+	}
 }

@@ -118,6 +118,8 @@ type simulator struct {
 	extraScanTime atomic.Int64
 	// beforeLoad, if set, is called without the mutex before a scan of the records visits one. Its error ends the scan.
 	beforeLoad func(*pb.Volume) error
+	// beforeOpenMember, if set, is called without the mutex for each OpenMember request. Its error is the answer.
+	beforeOpenMember func() error
 }
 
 func runSimulation(t *testing.T, nodeCount, diskCount int, run func(*simulator)) {
@@ -410,6 +412,11 @@ func serveRequest[Response any](s *simulator, address string, diskID uint64, han
 }
 
 func (s *simulator) OpenMember(_ context.Context, address string, request *pb.OpenMemberRequest) error {
+	if s.beforeOpenMember != nil {
+		if err := s.beforeOpenMember(); err != nil {
+			return err
+		}
+	}
 	_, err := serveRequest(s, address, request.Member.DiskId, func(d *simulatedDisk) (*pb.Empty, error) {
 		if err := s.byAddress[address].openErr; err != nil {
 			return nil, err

@@ -65,6 +65,10 @@ func (*metadata) GetSettings() *pb.Settings {
 	}
 }
 
+func (m *metadata) GetTimeSample() *pb.TimeSample {
+	return &pb.TimeSample{UptimeUs: m.GetTime().UptimeUs}
+}
+
 func (*metadata) GetClusterVersion() clusterversion.Version { return clusterversion.Latest }
 
 func (m *metadata) GetVolume(_ context.Context, id uint64) (record *pb.Volume, err error) {

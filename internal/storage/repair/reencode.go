@@ -43,7 +43,7 @@ func (w *Worker) reencodeVolume(ctx context.Context, request *pb.ReencodeVolumeR
 	if err != nil {
 		return nil, err
 	}
-	result.UptimeUs = w.options.Cluster.GetTime().GetUptimeUs()
+	result.UptimeUs = w.options.Cluster.GetTime().GetUptimeUs() // A controller of an earlier release needs it.
 	return result, nil
 }
 
@@ -82,7 +82,7 @@ func (w *Worker) listMovableChunks(ctx context.Context, source *pb.Volume, resul
 }
 
 // moveChunks returns the size of the chunks that have moved, and an error only if none has. It leaves the others to another target
-// once this one is full or fails, half of its time before the commit floor has passed, or a reference scan has raised the floor.
+// once this one is full or fails, or the commit floor of an owner range has passed its start.
 func (w *Worker) moveChunks(ctx context.Context, source *pb.Volume, targetID uint64, chunks []*listedChunk) (int64, error) {
 	target, err := w.options.Metadata.GetVolume(ctx, targetID)
 	if err != nil {
@@ -97,8 +97,7 @@ func (w *Worker) moveChunks(ctx context.Context, source *pb.Volume, targetID uin
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(maxMoveCount)
 	for index, chunk := range chunks {
-		floor, err := w.getCommitFloor()
-		if err != nil || floor.uptime+floor.lag/2 > target.ReencodingUptimeUs || groupContext.Err() != nil {
+		if groupContext.Err() != nil {
 			break
 		}
 		group.Go(func() error {

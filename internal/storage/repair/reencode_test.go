@@ -134,6 +134,17 @@ func TestRaisedFloorEndsTheMovesToATarget(t *testing.T) {
 	c.requireReferencedIn(volumeID, chunks)
 }
 
+// Slow disks delay the start of a task, and would do so in each attempt.
+func TestLateTaskMovesChunksWhileTheirRangesAcceptThem(t *testing.T) {
+	t.Parallel()
+	c, chunks := startReencoding(t, 12)
+	c.advanceUptime(commitFloor * 9 / 10)
+	result, err := c.reencodeVolume(targetVolumeID)
+	require.NoError(t, err)
+	require.Equal(t, result.CopiedBytes, result.ReencodedBytes)
+	c.requireReferencedIn(targetVolumeID, chunks)
+}
+
 func TestCodedChunksMoveToAnotherCode(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 5)
