@@ -14,8 +14,8 @@ import (
 // readForQuery calls done with a view in which query has the result that it has after the commands that were stamped before
 // this call. A listing of objects does not wait for commands that leave the objects as they are, or that add keys under common
 // prefixes which it already has. See journal/bugs/listing-overtook-a-stamped-write.md.
-func (s *service) readForQuery(label admission.Label, key keys.RangeKey, query []byte, done replica.Reader) {
-	readAfterCommands := func() { s.Store.ReadSpan(label, key, objectstate.GetListedSpan(key, query), done) }
+func (s *service) readForQuery(label admission.Label, key keys.RangeKey, query []byte, caller *replica.CallerProbe, done replica.Reader) {
+	readAfterCommands := func() { s.Store.ReadSpan(label, key, objectstate.GetListedSpan(key, query), caller, done) }
 	listing := objectstate.ParseObjectListing(key, query)
 	if listing == nil || s.Stamper == nil {
 		readAfterCommands()
@@ -26,7 +26,7 @@ func (s *service) readForQuery(label admission.Label, key keys.RangeKey, query [
 		readAfterCommands()
 		return
 	}
-	s.Store.ReadSpan(label, key, &keys.Span{Start: key, End: key}, func(view statemachine.View, err error) {
+	s.Store.ReadSpan(label, key, &keys.Span{Start: key, End: key}, caller, func(view statemachine.View, err error) {
 		if err != nil {
 			done(view, err)
 		} else if hasPrefixes, err := listing.HasCommonPrefixes(view, prefixes); hasPrefixes && err == nil {

@@ -485,6 +485,8 @@ type RangeRequest struct {
 	Body  []byte                 `protobuf:"bytes,3,opt,name=body,proto3" json:"body,omitempty"`
 	// The highest cluster version that the caller of a query supports, or 0 if that is below 6.
 	CallerVersion uint32 `protobuf:"varint,4,opt,name=caller_version,json=callerVersion,proto3" json:"caller_version,omitempty"`
+	// Set if the caller of a query has sent a TermRequest to the other voters since the query began.
+	CallerProbe   *CallerProbe `protobuf:"bytes,5,opt,name=caller_probe,json=callerProbe,proto3" json:"caller_probe,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -547,6 +549,188 @@ func (x *RangeRequest) GetCallerVersion() uint32 {
 	return 0
 }
 
+func (x *RangeRequest) GetCallerProbe() *CallerProbe {
+	if x != nil {
+		return x.CallerProbe
+	}
+	return nil
+}
+
+// CallerProbe names the voters among which the caller of a query looks for a majority in the leader's term.
+type CallerProbe struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	RangeId         uint64                 `protobuf:"varint,1,opt,name=range_id,json=rangeId,proto3" json:"range_id,omitempty"`
+	LeaderReplicaId uint64                 `protobuf:"varint,2,opt,name=leader_replica_id,json=leaderReplicaId,proto3" json:"leader_replica_id,omitempty"`
+	// In the order of the descriptor. It includes leader_replica_id.
+	VoterIds      []uint64 `protobuf:"varint,3,rep,packed,name=voter_ids,json=voterIds,proto3" json:"voter_ids,omitempty"`
+	Generation    uint64   `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CallerProbe) Reset() {
+	*x = CallerProbe{}
+	mi := &file_range_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CallerProbe) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CallerProbe) ProtoMessage() {}
+
+func (x *CallerProbe) ProtoReflect() protoreflect.Message {
+	mi := &file_range_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CallerProbe.ProtoReflect.Descriptor instead.
+func (*CallerProbe) Descriptor() ([]byte, []int) {
+	return file_range_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *CallerProbe) GetRangeId() uint64 {
+	if x != nil {
+		return x.RangeId
+	}
+	return 0
+}
+
+func (x *CallerProbe) GetLeaderReplicaId() uint64 {
+	if x != nil {
+		return x.LeaderReplicaId
+	}
+	return 0
+}
+
+func (x *CallerProbe) GetVoterIds() []uint64 {
+	if x != nil {
+		return x.VoterIds
+	}
+	return nil
+}
+
+func (x *CallerProbe) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+type TermRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RangeId       uint64                 `protobuf:"varint,1,opt,name=range_id,json=rangeId,proto3" json:"range_id,omitempty"`
+	ReplicaId     uint64                 `protobuf:"varint,2,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	StoreId       uint64                 `protobuf:"varint,3,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TermRequest) Reset() {
+	*x = TermRequest{}
+	mi := &file_range_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TermRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TermRequest) ProtoMessage() {}
+
+func (x *TermRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_range_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TermRequest.ProtoReflect.Descriptor instead.
+func (*TermRequest) Descriptor() ([]byte, []int) {
+	return file_range_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *TermRequest) GetRangeId() uint64 {
+	if x != nil {
+		return x.RangeId
+	}
+	return 0
+}
+
+func (x *TermRequest) GetReplicaId() uint64 {
+	if x != nil {
+		return x.ReplicaId
+	}
+	return 0
+}
+
+func (x *TermRequest) GetStoreId() uint64 {
+	if x != nil {
+		return x.StoreId
+	}
+	return 0
+}
+
+type TermResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 unless the replica has recovered, and follows a leader in this term.
+	Term          uint64 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TermResponse) Reset() {
+	*x = TermResponse{}
+	mi := &file_range_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TermResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TermResponse) ProtoMessage() {}
+
+func (x *TermResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_range_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TermResponse.ProtoReflect.Descriptor instead.
+func (*TermResponse) Descriptor() ([]byte, []int) {
+	return file_range_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *TermResponse) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
 type RangeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Body  []byte                 `protobuf:"bytes,1,opt,name=body,proto3" json:"body,omitempty"`
@@ -556,14 +740,16 @@ type RangeResponse struct {
 	// With is_redirect: the live replicas differ and form no majority, so a prompt retry cannot succeed.
 	IsDiverged bool `protobuf:"varint,15,opt,name=is_diverged,json=isDiverged,proto3" json:"is_diverged,omitempty"`
 	// With body: the generation of the range at the answering node. Callers rely on it from cluster version 4.
-	Generation    uint64 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Generation uint64 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
+	// Unless 0, body is valid only if a majority of caller_probe.voter_ids, the leader included, has reported this term.
+	UnconfirmedTerm uint64 `protobuf:"varint,5,opt,name=unconfirmed_term,json=unconfirmedTerm,proto3" json:"unconfirmed_term,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RangeResponse) Reset() {
 	*x = RangeResponse{}
-	mi := &file_range_proto_msgTypes[5]
+	mi := &file_range_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -575,7 +761,7 @@ func (x *RangeResponse) String() string {
 func (*RangeResponse) ProtoMessage() {}
 
 func (x *RangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_range_proto_msgTypes[5]
+	mi := &file_range_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -588,7 +774,7 @@ func (x *RangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeResponse.ProtoReflect.Descriptor instead.
 func (*RangeResponse) Descriptor() ([]byte, []int) {
-	return file_range_proto_rawDescGZIP(), []int{5}
+	return file_range_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RangeResponse) GetBody() []byte {
@@ -626,6 +812,13 @@ func (x *RangeResponse) GetGeneration() uint64 {
 	return 0
 }
 
+func (x *RangeResponse) GetUnconfirmedTerm() uint64 {
+	if x != nil {
+		return x.UnconfirmedTerm
+	}
+	return 0
+}
+
 // CommandBatch is the commands of one class that a caller has for one node. It requires cluster version 3.
 type CommandBatch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -638,7 +831,7 @@ type CommandBatch struct {
 
 func (x *CommandBatch) Reset() {
 	*x = CommandBatch{}
-	mi := &file_range_proto_msgTypes[6]
+	mi := &file_range_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -650,7 +843,7 @@ func (x *CommandBatch) String() string {
 func (*CommandBatch) ProtoMessage() {}
 
 func (x *CommandBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_range_proto_msgTypes[6]
+	mi := &file_range_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -663,7 +856,7 @@ func (x *CommandBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandBatch.ProtoReflect.Descriptor instead.
 func (*CommandBatch) Descriptor() ([]byte, []int) {
-	return file_range_proto_rawDescGZIP(), []int{6}
+	return file_range_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CommandBatch) GetCommands() []byte {
@@ -687,7 +880,7 @@ type CommandResults struct {
 
 func (x *CommandResults) Reset() {
 	*x = CommandResults{}
-	mi := &file_range_proto_msgTypes[7]
+	mi := &file_range_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -699,7 +892,7 @@ func (x *CommandResults) String() string {
 func (*CommandResults) ProtoMessage() {}
 
 func (x *CommandResults) ProtoReflect() protoreflect.Message {
-	mi := &file_range_proto_msgTypes[7]
+	mi := &file_range_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -712,7 +905,7 @@ func (x *CommandResults) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandResults.ProtoReflect.Descriptor instead.
 func (*CommandResults) Descriptor() ([]byte, []int) {
-	return file_range_proto_rawDescGZIP(), []int{7}
+	return file_range_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CommandResults) GetResults() []byte {
@@ -748,7 +941,7 @@ type CommandFailure struct {
 
 func (x *CommandFailure) Reset() {
 	*x = CommandFailure{}
-	mi := &file_range_proto_msgTypes[8]
+	mi := &file_range_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -760,7 +953,7 @@ func (x *CommandFailure) String() string {
 func (*CommandFailure) ProtoMessage() {}
 
 func (x *CommandFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_range_proto_msgTypes[8]
+	mi := &file_range_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -773,7 +966,7 @@ func (x *CommandFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandFailure.ProtoReflect.Descriptor instead.
 func (*CommandFailure) Descriptor() ([]byte, []int) {
-	return file_range_proto_rawDescGZIP(), []int{8}
+	return file_range_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CommandFailure) GetIndex() uint32 {
@@ -815,7 +1008,7 @@ type ChangeRangeRequest struct {
 
 func (x *ChangeRangeRequest) Reset() {
 	*x = ChangeRangeRequest{}
-	mi := &file_range_proto_msgTypes[9]
+	mi := &file_range_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -827,7 +1020,7 @@ func (x *ChangeRangeRequest) String() string {
 func (*ChangeRangeRequest) ProtoMessage() {}
 
 func (x *ChangeRangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_range_proto_msgTypes[9]
+	mi := &file_range_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -840,7 +1033,7 @@ func (x *ChangeRangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRangeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeRangeRequest) Descriptor() ([]byte, []int) {
-	return file_range_proto_rawDescGZIP(), []int{9}
+	return file_range_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ChangeRangeRequest) GetRangeId() uint64 {
@@ -896,7 +1089,7 @@ type BootstrapPlan struct {
 
 func (x *BootstrapPlan) Reset() {
 	*x = BootstrapPlan{}
-	mi := &file_range_proto_msgTypes[10]
+	mi := &file_range_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -908,7 +1101,7 @@ func (x *BootstrapPlan) String() string {
 func (*BootstrapPlan) ProtoMessage() {}
 
 func (x *BootstrapPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_range_proto_msgTypes[10]
+	mi := &file_range_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -921,7 +1114,7 @@ func (x *BootstrapPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootstrapPlan.ProtoReflect.Descriptor instead.
 func (*BootstrapPlan) Descriptor() ([]byte, []int) {
-	return file_range_proto_rawDescGZIP(), []int{10}
+	return file_range_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *BootstrapPlan) GetClusterId() uint64 {
@@ -952,7 +1145,7 @@ type StoreIdentity struct {
 
 func (x *StoreIdentity) Reset() {
 	*x = StoreIdentity{}
-	mi := &file_range_proto_msgTypes[11]
+	mi := &file_range_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -964,7 +1157,7 @@ func (x *StoreIdentity) String() string {
 func (*StoreIdentity) ProtoMessage() {}
 
 func (x *StoreIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_range_proto_msgTypes[11]
+	mi := &file_range_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -977,7 +1170,7 @@ func (x *StoreIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreIdentity.ProtoReflect.Descriptor instead.
 func (*StoreIdentity) Descriptor() ([]byte, []int) {
-	return file_range_proto_rawDescGZIP(), []int{11}
+	return file_range_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *StoreIdentity) GetStoreId() uint64 {
@@ -1035,7 +1228,7 @@ type StoreRequest struct {
 
 func (x *StoreRequest) Reset() {
 	*x = StoreRequest{}
-	mi := &file_range_proto_msgTypes[12]
+	mi := &file_range_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1047,7 +1240,7 @@ func (x *StoreRequest) String() string {
 func (*StoreRequest) ProtoMessage() {}
 
 func (x *StoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_range_proto_msgTypes[12]
+	mi := &file_range_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1060,7 +1253,7 @@ func (x *StoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreRequest.ProtoReflect.Descriptor instead.
 func (*StoreRequest) Descriptor() ([]byte, []int) {
-	return file_range_proto_rawDescGZIP(), []int{12}
+	return file_range_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StoreRequest) GetBootstrap() *BootstrapPlan {
@@ -1141,12 +1334,27 @@ const file_range_proto_rawDesc = "" +
 	"suspension\x12\x1f\n" +
 	"\vis_diverged\x183 \x01(\bR\n" +
 	"isDiverged\x12(\n" +
-	"\x10failed_store_ids\x18\x06 \x03(\x04R\x0efailedStoreIds\"\x88\x01\n" +
+	"\x10failed_store_ids\x18\x06 \x03(\x04R\x0efailedStoreIds\"\xc4\x01\n" +
 	"\fRangeRequest\x12+\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x17.rangestore.RequestKindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x12\n" +
 	"\x04body\x18\x03 \x01(\fR\x04body\x12%\n" +
-	"\x0ecaller_version\x18\x04 \x01(\rR\rcallerVersion\"\xb6\x01\n" +
+	"\x0ecaller_version\x18\x04 \x01(\rR\rcallerVersion\x12:\n" +
+	"\fcaller_probe\x18\x05 \x01(\v2\x17.rangestore.CallerProbeR\vcallerProbe\"\x91\x01\n" +
+	"\vCallerProbe\x12\x19\n" +
+	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12*\n" +
+	"\x11leader_replica_id\x18\x02 \x01(\x04R\x0fleaderReplicaId\x12\x1b\n" +
+	"\tvoter_ids\x18\x03 \x03(\x04R\bvoterIds\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x04 \x01(\x04R\n" +
+	"generation\"b\n" +
+	"\vTermRequest\x12\x19\n" +
+	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12\x1d\n" +
+	"\n" +
+	"replica_id\x18\x02 \x01(\x04R\treplicaId\x12\x19\n" +
+	"\bstore_id\x18\x03 \x01(\x04R\astoreId\"\"\n" +
+	"\fTermResponse\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\"\xe1\x01\n" +
 	"\rRangeResponse\x12\x12\n" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12\x1f\n" +
 	"\vis_redirect\x18\x02 \x01(\bR\n" +
@@ -1156,7 +1364,8 @@ const file_range_proto_rawDesc = "" +
 	"isDiverged\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x04 \x01(\x04R\n" +
-	"generation\"*\n" +
+	"generation\x12)\n" +
+	"\x10unconfirmed_term\x18\x05 \x01(\x04R\x0funconfirmedTerm\"*\n" +
 	"\fCommandBatch\x12\x1a\n" +
 	"\bcommands\x18\x01 \x01(\fR\bcommands\"\x84\x01\n" +
 	"\x0eCommandResults\x12\x18\n" +
@@ -1225,7 +1434,7 @@ func file_range_proto_rawDescGZIP() []byte {
 }
 
 var file_range_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_range_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_range_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_range_proto_goTypes = []any{
 	(ReplicaRole)(0),           // 0: rangestore.ReplicaRole
 	(RequestKind)(0),           // 1: rangestore.RequestKind
@@ -1234,37 +1443,41 @@ var file_range_proto_goTypes = []any{
 	(*RangeLocation)(nil),      // 4: rangestore.RangeLocation
 	(*RangeReport)(nil),        // 5: rangestore.RangeReport
 	(*RangeRequest)(nil),       // 6: rangestore.RangeRequest
-	(*RangeResponse)(nil),      // 7: rangestore.RangeResponse
-	(*CommandBatch)(nil),       // 8: rangestore.CommandBatch
-	(*CommandResults)(nil),     // 9: rangestore.CommandResults
-	(*CommandFailure)(nil),     // 10: rangestore.CommandFailure
-	(*ChangeRangeRequest)(nil), // 11: rangestore.ChangeRangeRequest
-	(*BootstrapPlan)(nil),      // 12: rangestore.BootstrapPlan
-	(*StoreIdentity)(nil),      // 13: rangestore.StoreIdentity
-	(*StoreRequest)(nil),       // 14: rangestore.StoreRequest
-	(Suspension)(0),            // 15: rangestore.Suspension
-	(*Error)(nil),              // 16: rangestore.Error
+	(*CallerProbe)(nil),        // 7: rangestore.CallerProbe
+	(*TermRequest)(nil),        // 8: rangestore.TermRequest
+	(*TermResponse)(nil),       // 9: rangestore.TermResponse
+	(*RangeResponse)(nil),      // 10: rangestore.RangeResponse
+	(*CommandBatch)(nil),       // 11: rangestore.CommandBatch
+	(*CommandResults)(nil),     // 12: rangestore.CommandResults
+	(*CommandFailure)(nil),     // 13: rangestore.CommandFailure
+	(*ChangeRangeRequest)(nil), // 14: rangestore.ChangeRangeRequest
+	(*BootstrapPlan)(nil),      // 15: rangestore.BootstrapPlan
+	(*StoreIdentity)(nil),      // 16: rangestore.StoreIdentity
+	(*StoreRequest)(nil),       // 17: rangestore.StoreRequest
+	(Suspension)(0),            // 18: rangestore.Suspension
+	(*Error)(nil),              // 19: rangestore.Error
 }
 var file_range_proto_depIdxs = []int32{
 	0,  // 0: rangestore.ReplicaDescriptor.role:type_name -> rangestore.ReplicaRole
 	2,  // 1: rangestore.RangeDescriptor.replicas:type_name -> rangestore.ReplicaDescriptor
 	3,  // 2: rangestore.RangeLocation.range:type_name -> rangestore.RangeDescriptor
 	4,  // 3: rangestore.RangeReport.location:type_name -> rangestore.RangeLocation
-	15, // 4: rangestore.RangeReport.suspension:type_name -> rangestore.Suspension
+	18, // 4: rangestore.RangeReport.suspension:type_name -> rangestore.Suspension
 	1,  // 5: rangestore.RangeRequest.kind:type_name -> rangestore.RequestKind
-	4,  // 6: rangestore.RangeResponse.hints:type_name -> rangestore.RangeLocation
-	10, // 7: rangestore.CommandResults.failures:type_name -> rangestore.CommandFailure
-	7,  // 8: rangestore.CommandFailure.redirect:type_name -> rangestore.RangeResponse
-	16, // 9: rangestore.CommandFailure.error:type_name -> rangestore.Error
-	2,  // 10: rangestore.ChangeRangeRequest.voters:type_name -> rangestore.ReplicaDescriptor
-	3,  // 11: rangestore.BootstrapPlan.ranges:type_name -> rangestore.RangeDescriptor
-	12, // 12: rangestore.StoreIdentity.plan:type_name -> rangestore.BootstrapPlan
-	12, // 13: rangestore.StoreRequest.bootstrap:type_name -> rangestore.BootstrapPlan
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	7,  // 6: rangestore.RangeRequest.caller_probe:type_name -> rangestore.CallerProbe
+	4,  // 7: rangestore.RangeResponse.hints:type_name -> rangestore.RangeLocation
+	13, // 8: rangestore.CommandResults.failures:type_name -> rangestore.CommandFailure
+	10, // 9: rangestore.CommandFailure.redirect:type_name -> rangestore.RangeResponse
+	19, // 10: rangestore.CommandFailure.error:type_name -> rangestore.Error
+	2,  // 11: rangestore.ChangeRangeRequest.voters:type_name -> rangestore.ReplicaDescriptor
+	3,  // 12: rangestore.BootstrapPlan.ranges:type_name -> rangestore.RangeDescriptor
+	15, // 13: rangestore.StoreIdentity.plan:type_name -> rangestore.BootstrapPlan
+	15, // 14: rangestore.StoreRequest.bootstrap:type_name -> rangestore.BootstrapPlan
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_range_proto_init() }
@@ -1280,7 +1493,7 @@ func file_range_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_range_proto_rawDesc), len(file_range_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   13,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -41,7 +41,7 @@
 //   - Read: The leader asks the voters for their terms, on connections that carry no entries. When a majority is still in its
 //     term, the bounds are checked and an iterator is opened on the applied state in one step. During a split or membership
 //     change, and after a refusal or 300 ms, it uses Raft's ReadIndex instead. No clock or lease is
-//     involved.
+//     involved. A caller that has asked the voters itself gets the leader's term instead; see CallerProbe.
 //   - Read of a key that conditional writers compete for: It waits, for 100 ms at most, until the current writer has committed,
 //     and so returns the ETag that the next writer needs.
 //

@@ -49,12 +49,16 @@ type modelRun struct {
 	// weights differ between schedules, so that each stresses a few kinds of event.
 	weights  []int
 	coverage *modelCoverage
+	// callerReads are in progress, and formerDescriptors are what their callers may have cached.
+	callerReads       []*callerRead
+	formerDescriptors []*pb.RangeDescriptor
 }
 
 // modelCoverage counts what the schedules reached.
 type modelCoverage struct {
 	writes, snapshots, splits, membershipChanges, jointRestores, victimChanges, erasures atomic.Int64
 	refusedRollbacks, witnessChanges, provenBoots, resumptions, refusedResumptions       atomic.Int64
+	confirmedCallerReads, refutedCallerReads                                             atomic.Int64
 }
 
 func runSchedule(seed uint64, defect recoveryDefect, coverage *modelCoverage) any {
@@ -116,6 +120,7 @@ func (m *modelRun) runPhase(startEvent func(*simulatedNode, keys.RangeKey)) {
 		m.chooseRequestPaths(other)
 	}
 	m.connected = m.chooseGroup(node.index)
+	m.advanceCallerReads(node, key)
 	startEvent(node, key)
 	limit := 300
 	if m.random.IntN(3) == 0 {
@@ -128,6 +133,7 @@ func (m *modelRun) runPhase(startEvent func(*simulatedNode, keys.RangeKey)) {
 		}
 	}
 	m.deliverSome(limit, m.random.IntN(2) == 0, m.connected...)
+	m.advanceCallerReads(node, key)
 	if m.resumptionRandom.IntN(4) > 0 && m.expireWideQuorums(m.connected...) {
 		m.deliverSome(limit, true, m.connected...)
 	}
@@ -346,7 +352,9 @@ func TestModelCheck(t *testing.T) {
 		coverage.jointRestores.Load(), coverage.victimChanges.Load(), coverage.erasures.Load(), coverage.refusedRollbacks.Load())
 	t.Logf("%d replaced witnesses, %d crashes of proven boots", coverage.witnessChanges.Load(), coverage.provenBoots.Load())
 	t.Logf("%d power losses resumed without a voter, %d did not", coverage.resumptions.Load(), coverage.refusedResumptions.Load())
+	t.Logf("%d reads confirmed by their callers, %d stale ones refuted", coverage.confirmedCallerReads.Load(), coverage.refutedCallerReads.Load())
 	if *scheduleCount >= defaultScheduleCount {
+		require.Positive(t, min(coverage.confirmedCallerReads.Load(), coverage.refutedCallerReads.Load()))
 		require.Positive(t, min(coverage.resumptions.Load(), coverage.refusedResumptions.Load()))
 		require.Positive(t, min(coverage.witnessChanges.Load(), coverage.provenBoots.Load()))
 		require.Positive(t, min(coverage.jointRestores.Load(), coverage.victimChanges.Load(), coverage.erasures.Load(), coverage.refusedRollbacks.Load()))

@@ -32,6 +32,8 @@ type simulation struct {
 	pathRandom *rand.Rand
 	// resumptionRandom selects the phases that end with an exemption or a power loss.
 	resumptionRandom *rand.Rand
+	// callerRandom orders the steps of the reads whose callers probe the terms.
+	callerRandom *rand.Rand
 
 	inFlight []simulatedBatch
 	// connected are the nodes that exchange batches and snapshots now. Other batches stay delayed.
@@ -172,6 +174,7 @@ func newSimulation(seed uint64, nodeCount int) *simulation {
 	}
 	s.witnessTier = newWitnessTier(seed)
 	s.pathRandom, s.resumptionRandom = rand.New(rand.NewPCG(seed, 2)), rand.New(rand.NewPCG(seed, 3))
+	s.callerRandom = rand.New(rand.NewPCG(seed, 4))
 	for index := range nodeCount {
 		node := &simulatedNode{simulation: s, index: index, fs: crashfs.NewFS(), host: simulatedHost{}, otherHost: simulatedHost{}}
 		s.nodes = append(s.nodes, node)

@@ -22,8 +22,47 @@ import (
 //     could apply that first, and answer commands for the right side or count another quorum.
 //
 // In every other case, and after a refusal or a timeout, the reads go through ReadIndex. See journal/decisions/term-probes.md.
+//
+// The argument needs only that each term is read after the read began. So the caller can ask the followers while its query travels
+// to the leader, which saves a round trip. See journal/decisions/read-tail.md.
 
 const probeTimeoutTicks = 3
+
+// CallerProbe is a term probe that the caller of a read has sent, and evaluates.
+type CallerProbe struct {
+	Request *pb.CallerProbe
+	// UnconfirmedTerm is set before the read gets a view. Unless it is 0, the caller must confirm that term before it uses the result.
+	UnconfirmedTerm uint64
+}
+
+// trySkipProbe reports whether a majority of the caller's voters would confirm the leadership of r. p may be nil.
+func (p *CallerProbe) trySkipProbe(r *replica) bool {
+	if p == nil {
+		return false
+	}
+	p.UnconfirmedTerm = 0
+	current := r.getStatus()
+	isSameVoter := func(listed *pb.ReplicaDescriptor, id uint64) bool {
+		return listed.ReplicaId == id && listed.Role == roleVoter
+	}
+	if !current.canProbe || p.Request.RangeId != r.rangeID || p.Request.LeaderReplicaId != r.replicaID ||
+		p.Request.Generation != current.descriptor.Generation || !slices.EqualFunc(current.descriptor.Replicas, p.Request.VoterIds, isSameVoter) {
+		return false
+	}
+	p.UnconfirmedTerm = current.term
+	return true
+}
+
+// GetFollowedTerm returns the term of a follower that may confirm a leader, or else 0. It takes no replica's mutex.
+func (s *Store) GetFollowedTerm(storeID, rangeID, replicaID uint64) uint64 {
+	if r := s.registry.findByID(rangeID); r != nil && r.replicaID == replicaID && s.storeID == storeID && !s.isStopped() {
+		// A known leader proves that the term is not that of a restored disk.
+		if current := r.getStatus(); current.leaderPeer != nil && !current.isRecovering {
+			return current.term
+		}
+	}
+	return 0
+}
 
 // probeTracker holds the reads of one range that wait for a term probe. One probe is in flight at a time.
 type probeTracker struct {
@@ -53,13 +92,17 @@ func (t *probeTracker) recordConfirmation(replicaID uint64) bool {
 // finishProbe passes each confirmed read to serve.
 func (t *probeTracker) finishProbe(serve func(read)) {
 	for _, request := range t.probed {
-		if t.samplePhase = (t.samplePhase + 1) % readsPerCommand; t.samplePhase == 0 {
-			t.sampledKeys = append(t.sampledKeys, bytes.Clone(request.key))
-		}
+		t.countRead(request.key)
 		serve(request)
 	}
-	t.servedCount += len(t.probed)
 	t.probed = recycleSlice(t.probed)
+}
+
+func (t *probeTracker) countRead(key keys.RangeKey) {
+	if t.samplePhase = (t.samplePhase + 1) % readsPerCommand; t.samplePhase == 0 {
+		t.sampledKeys = append(t.sampledKeys, bytes.Clone(key))
+	}
+	t.servedCount++
 }
 
 func (t *probeTracker) takeAllReads() []read {
@@ -85,8 +128,8 @@ type termProber struct {
 	due []*replica
 }
 
-// tryAddRead fails if the store has stopped.
-func (p *termProber) tryAddRead(r *replica, request read) bool {
+// tryAddRead fails if the store has stopped. caller may be nil.
+func (p *termProber) tryAddRead(r *replica, request read, caller *CallerProbe) bool {
 	t := &r.probes
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -94,7 +137,11 @@ func (p *termProber) tryAddRead(r *replica, request read) bool {
 	if p.store.isStopped() {
 		return false
 	}
-	if t.waiting = append(t.waiting, request); len(t.waiting) == 1 && len(t.probed) == 0 {
+	if caller.trySkipProbe(r) {
+		t.isActive.Store(true)
+		t.countRead(request.key)
+		p.store.queueRead(confirmedRead{read: request, replica: r})
+	} else if t.waiting = append(t.waiting, request); len(t.waiting) == 1 && len(t.probed) == 0 {
 		t.isActive.Store(true)
 		p.scheduleProbe(r)
 	}
@@ -185,21 +232,16 @@ func hasProbes(batch *pb.RaftBatch) bool { return len(batch.TermProbes)+len(batc
 
 // receiveBatch runs on a connection's reader, and takes no replica's mutex.
 func (p *termProber) receiveBatch(batch *pb.RaftBatch) {
-	registry := &p.store.registry
 	if len(batch.TermProbes) > 0 {
 		answers := make([]*pb.TermProbe, len(batch.TermProbes))
 		for index, probe := range batch.TermProbes {
 			answers[index] = probe.CloneVT()
-			if r := registry.findByID(probe.RangeId); r != nil && r.replicaID == probe.ReplicaId {
-				current := r.getStatus()
-				// A known leader proves that the term is not that of a restored disk.
-				answers[index].IsConfirmed = current.term == probe.Term && current.leaderPeer != nil && !current.isRecovering
-			}
+			answers[index].IsConfirmed = p.store.GetFollowedTerm(p.store.storeID, probe.RangeId, probe.ReplicaId) == probe.Term
 		}
 		p.sendBatch(batch.FromStoreId, batch.FromAddress, &pb.RaftBatch{TermAnswers: answers})
 	}
 	for _, answer := range batch.TermAnswers {
-		if r := registry.findByID(answer.RangeId); r != nil {
+		if r := p.store.registry.findByID(answer.RangeId); r != nil {
 			p.recordAnswer(r, answer)
 		}
 	}

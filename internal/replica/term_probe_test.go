@@ -52,6 +52,7 @@ func TestDeposedLeaderGetsNoProbeConfirmed(t *testing.T) {
 	requireScriptPasses(t, 3, 3, func(s *simulation, key keys.RangeKey) {
 		s.electLeader(key, 2, 0)
 		require.True(t, s.writeAmong(key, 2, 0).isSuccess())
+		require.True(t, s.startCallerRead(s.nodes[1], key, getLocalDescriptor(s.nodes[1], key)).askAllVoters().isRefuted)
 		outcome := s.nodes[1].startRead(key)
 		s.exchangeProbes(0, 1, 2)
 		require.False(t, outcome.isAnswered)
@@ -68,6 +69,7 @@ func TestRestoredDiskConfirmsNoProbe(t *testing.T) {
 		s.electLeader(key, 2, 0)
 		require.True(t, s.writeAmong(key, 2, 0).isSuccess())
 		s.nodes[0].restartFrom(image)
+		require.True(t, s.startCallerRead(s.nodes[1], key, getLocalDescriptor(s.nodes[1], key)).askAllVoters().isRefuted)
 		outcome := s.nodes[1].startRead(key)
 		s.exchangeProbes(0, 1)
 		require.False(t, outcome.isAnswered)
@@ -84,6 +86,7 @@ func TestLeaderWithUnappliedSplitSendsNoProbe(t *testing.T) {
 		s.electLeader(key, 0, 2)
 		s.runTicks(silenceTicks/2, 0, 1, 2)
 		require.True(t, slices.ContainsFunc([][]int{{0, 2}, {2, 0}}, func(group []int) bool { return s.writeAmong(key, group...).isSuccess() }))
+		require.Nil(t, s.startCallerRead(s.nodes[1], key, getLocalDescriptor(s.nodes[1], key)).askAllVoters().result)
 		outcome := s.nodes[1].startRead(key)
 		s.exchangeProbes(0, 1, 2)
 		require.False(t, outcome.isAnswered)
@@ -148,5 +151,6 @@ func (m *modelRun) probeOldLeader(key keys.RangeKey) {
 	m.electLeader(key, others[0], others[1:]...)
 	m.writeAmong(key, others...)
 	old.startRead(key)
+	m.countCallerRead(m.startCallerRead(old, key, getLocalDescriptor(old, key)).askAllVoters())
 	m.exchangeProbes(m.listAll()...)
 }

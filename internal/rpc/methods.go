@@ -7,7 +7,9 @@ var (
 	ExecuteRange = NewMethod[pb.RangeRequest, pb.RangeResponse](1, LaneCommand)
 	// ExecuteCommands has partial responses. It requires cluster version 3.
 	ExecuteCommands = NewMethod[pb.CommandBatch, pb.CommandResults](40, LaneCommand)
-	ChangeRange     = NewMethod[pb.ChangeRangeRequest, pb.RangeLocation](2, LaneBackground)
+	// GetTerm requires cluster version 6.
+	GetTerm     = NewMethod[pb.TermRequest, pb.TermResponse](41, LaneCommand)
+	ChangeRange = NewMethod[pb.ChangeRangeRequest, pb.RangeLocation](2, LaneBackground)
 	// ManageStore with an empty request only returns the identity.
 	ManageStore = NewMethod[pb.StoreRequest, pb.StoreIdentity](3, LaneBackground)
 	// AcceptReplicas is an operator's command. A node of cluster version 2 refuses it as unknown.
