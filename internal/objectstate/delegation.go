@@ -13,6 +13,10 @@ import (
 
 // This file is the range's side of package delegation.
 
+// minUnloggedPartCount is the number of listed parts from which rewriting their packs costs less than logging them. It is part of
+// the format.
+const minUnloggedPartCount = 32
+
 var errKeyDelegated = object.NewError(object.KeyDelegated, "a gateway may have acknowledged parts of the key that the range lacks")
 
 func (r *reader) decodeDelegation(value []byte) *pb.Delegation {
@@ -142,13 +146,17 @@ func (t *transaction) endDelegation(current *pb.Delegation, change *pb.Delegatio
 	if t.checkDecoded(upload != nil, "delegation", current.UploadId); upload == nil {
 		return t.err
 	}
-	areValid := true
+	areValid, partCount := true, 0
 	isWellFormed := delegation.VisitListedParts(id, change.Parts, func(part *pb.Part, token *pb.RequestToken) {
+		partCount++
 		areValid = areValid && validatePart(part) == nil && checkPartAccepted(upload, part) == nil &&
 			(token == nil || upload.acceptsPackedToken(token)) && !t.hasPart(upload, part.Number)
 	})
 	if !isWellFormed || !areValid {
 		return object.NewError(object.InternalError, "delegation %x lists a part that is malformed or not new", current.Id)
+	}
+	if partCount >= minUnloggedPartCount || t.command.GetCompleteUpload() != nil || t.command.GetAbortUpload() != nil {
+		t.getPartLog().bypassLog(upload)
 	}
 	delegation.VisitListedParts(id, change.Parts, func(part *pb.Part, token *pb.RequestToken) { t.saveUploadPart(upload, part, token) })
 	if !current.IsLast && !current.IsRevoked && t.command.GetCommitPart() != nil && t.grantDelegation(current.UploadId) {

@@ -1,6 +1,8 @@
 package objectstate_test
 
 import (
+	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -24,6 +26,11 @@ type delegatedUpload struct {
 	// parts are all that the holder has acknowledged, and list has those of the current delegation.
 	parts []*pb.Part
 	list  []byte
+	// writeCount is the number of parts in list.
+	writeCount       int
+	hasRenewalTokens bool
+	// restarted, if set, applies each command too, without the caches of the earlier ones.
+	restarted *objectstatetest.Store
 }
 
 func makeDelegation(id delegation.ID) *pb.Delegation {
@@ -62,7 +69,8 @@ func (u *delegatedUpload) makeNextPart() *pb.Part {
 }
 
 func (u *delegatedUpload) acknowledgePart() {
-	writeID, part := u.id.MakeWriteID(len(u.parts)), u.makeNextPart()
+	writeID, part := u.id.MakeWriteID(u.writeCount), u.makeNextPart()
+	u.writeCount++
 	part.WriteId = writeID[:]
 	u.list = delegation.AppendListedPart(u.list, writeID, testVolumeID, delegation.AppendRecord(nil, part, u.makeToken(part.Number)))
 }
@@ -73,7 +81,12 @@ func (u *delegatedUpload) makeEnd() *pb.DelegationChange {
 
 func (u *delegatedUpload) applyCommand(command *pb.Command, change *pb.DelegationChange) *pb.Outcome {
 	command.Delegation, command.RequiredVersion = change, clusterversion.Version6
-	return u.store.ApplyCommand(makeKey(delegatedKey), command)
+	outcome := u.store.ApplyCommand(makeKey(delegatedKey), command)
+	if u.restarted != nil {
+		u.restarted.RecreateMachines()
+		require.True(u, outcome.EqualVT(u.restarted.ApplyCommand(makeKey(delegatedKey), command)))
+	}
+	return outcome
 }
 
 func (u *delegatedUpload) applyRecall(change *pb.DelegationChange) {
@@ -84,8 +97,11 @@ func (u *delegatedUpload) applyRecall(change *pb.DelegationChange) {
 // renewDelegation returns the command, which has committed one more part.
 func (u *delegatedUpload) renewDelegation() (command *pb.Command, isGranted bool) {
 	change := u.makeEnd()
-	u.id, u.list = delegation.NewID(startUptime), nil
+	u.id, u.list, u.writeCount = delegation.NewID(startUptime), nil, 0
 	change.Next, command = makeDelegation(u.id), objectstatetest.NewCommitPart(makeTime(0), u.uploadID, u.makeNextPart())
+	if u.hasRenewalTokens {
+		command.Token = u.makeToken(uint32(len(u.parts)))
+	}
 	outcome := u.applyCommand(command, change)
 	require.Nil(u, outcome.Error)
 	return command, outcome.Grant != nil
@@ -267,4 +283,43 @@ func TestQuotaWaitsForARevokedDelegationUnlessTheRangeWasRecovered(t *testing.T)
 	require.Len(t, applySuccessfully(t, u.store, "", quota).Delegations, 1)
 	applySuccessfully(t, u.store, "", &pb.Command{Operation: &pb.Command_MarkRecovered{MarkRecovered: &pb.MarkRecovered{Epoch: 1 << 40}}})
 	require.Empty(t, applySuccessfully(t, u.store, "", quota).Delegations)
+}
+
+// Lists of every length follow each other, so parts reach their packs both through the part log and past it.
+func TestDelegatedPartsAreEqualOnAReplicaWithoutCaches(t *testing.T) {
+	for seed := range uint64(20) {
+		random, u := rand.New(rand.NewPCG(seed, 0)), &delegatedUpload{T: t, id: delegation.NewID(startUptime), hasRenewalTokens: true}
+		u.store, u.restarted = newLockedBucket(t, objectstatetest.NewStore(t)), newLockedBucket(t, objectstatetest.NewStore(t))
+		u.uploadID = u.applyCommand(objectstatetest.NewCreateUpload(makeTime(0), nil), &pb.DelegationChange{Next: makeDelegation(u.id)}).UploadId
+		for range 8 {
+			for range random.IntN(delegation.MaxPartCount - 1) {
+				u.acknowledgePart()
+			}
+			_, isGranted := u.renewDelegation()
+			require.True(t, isGranted)
+		}
+		u.acknowledgePart()
+		listed := slices.Delete(slices.Clone(u.parts), 1, 1+random.IntN(2))
+		require.Nil(t, u.applyCommand(objectstatetest.NewComplete(makeTime(0), u.uploadID, listed), u.makeEnd()).Error)
+		for _, part := range u.parts {
+			retry := objectstatetest.NewCommitPart(makeTime(0), u.uploadID, objectstatetest.NewPart(part.Number, 100, startUptime, testVolumeID))
+			retry.Token = u.makeToken(part.Number)
+			require.Equal(t, part.Md5, u.applyCommand(retry, nil).Part.GetMd5(), "part %d", part.Number)
+		}
+		u.parts = listed
+		u.requireParts()
+		columns := keys.SpaceObject.GetColumns()
+		require.Equal(t, u.store.DumpRecords(columns...), u.restarted.DumpRecords(columns...))
+	}
+}
+
+func TestFullDelegationsLeaveNoPartInTheLog(t *testing.T) {
+	u := startDelegatedUpload(t)
+	for range 3 {
+		for range delegation.MaxPartCount - 2 {
+			u.acknowledgePart()
+		}
+		u.renewDelegation()
+		require.Zero(t, u.store.CountRecords(keys.ColumnPartLog))
+	}
 }

@@ -119,7 +119,8 @@
 //
 // An upload created from cluster version 3 is packed. Each Raft entry stores its parts as one segment, which supersedes the
 // packs. Complete and Abort move an upload's parts to packs. All move at a split, or once the log exceeds 8 KiB per open
-// upload, within 64 KiB to 4 MiB. The log is replicated like any record, but does not count toward the range's size.
+// upload, within 64 KiB to 4 MiB. The log is replicated like any record, but does not count toward the range's size. The parts of
+// a delegation bypass it if they are 32 or more, or if a Complete or an Abort lists them.
 //
 // # Range state
 //

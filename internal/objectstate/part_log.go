@@ -37,6 +37,8 @@ const (
 	itemKindBits = 2
 )
 
+const noSlot = -1
+
 // partLog is the result of replaying the segments of a range, and then openSegment.
 type partLog struct {
 	buffers map[identifier]*partBuffer
@@ -49,6 +51,10 @@ type partLog struct {
 	segmentCount, size int
 	// openSegment holds the items of the entry that is being applied.
 	openSegment []byte
+	// unlogged is nil between commands. Its new parts have no items, because the command ends by writing it to packs.
+	unlogged *partBuffer
+	// spare holds the slices of a former unlogged buffer, without content.
+	spare partBuffer
 }
 
 // partBuffer holds the part records of one upload that supersede those in its packs.
@@ -56,7 +62,8 @@ type partBuffer struct {
 	// parts ascend by number. They are nil once the buffer has left the log.
 	parts []bufferedPart
 	data  []byte
-	slot  int
+	// slot is noSlot if no item refers to the buffer.
+	slot int
 	// No pack has a part number above storedNumber.
 	storedNumber uint32
 	// highestNumber is that of the last of parts.
@@ -105,9 +112,14 @@ func (l *partLog) addToken(buffer *partBuffer, d *packed.Decoder) {
 	recordEnd := start + len(encoded) - len(fields.Data)
 	readPackedToken(d)
 	buffer.data = append(buffer.data, encoded[:len(encoded)-len(d.Data)]...)
+	l.indexToken(buffer, number, start, recordEnd-len(record), recordEnd)
+}
+
+// indexToken registers the packedToken from tokenStart to the end of buffer.data.
+func (l *partLog) indexToken(buffer *partBuffer, number uint32, tokenStart, recordStart, recordEnd int) {
 	buffer.insertPart(bufferedPart{
-		number: number, start: uint32(recordEnd - len(record)), end: uint32(recordEnd),
-		tokenStart: uint32(start), tokenEnd: uint32(len(buffer.data)),
+		number: number, start: uint32(recordStart), end: uint32(recordEnd),
+		tokenStart: uint32(tokenStart), tokenEnd: uint32(len(buffer.data)),
 	})
 	if !buffer.hasTokens {
 		key := string(buffer.key)
@@ -137,7 +149,33 @@ func (l *partLog) removeBuffer(buffer *partBuffer) {
 			l.tokenBuffers[string(buffer.key)] = others
 		}
 	}
-	l.slots[buffer.slot], buffer.parts, buffer.data = nil, nil, nil
+	if buffer.slot == noSlot {
+		l.spare.parts, l.spare.data = buffer.parts[:0], buffer.data[:0]
+	} else {
+		l.slots[buffer.slot] = nil
+	}
+	buffer.parts, buffer.data = nil, nil
+	if l.unlogged == buffer {
+		l.unlogged = nil
+	}
+}
+
+// bypassLog keeps the parts that the command adds to upload out of the log. writeOutUnloggedParts must end the command.
+func (l *partLog) bypassLog(upload *openUpload) {
+	if l.unlogged = l.buffers[upload.id]; l.unlogged == nil {
+		l.unlogged = &partBuffer{
+			key: upload.key, uploadID: upload.id, slot: noSlot, storedNumber: upload.highestNumber, parts: l.spare.parts, data: l.spare.data,
+		}
+		l.buffers[upload.id] = l.unlogged
+	}
+}
+
+// writeOutUnloggedParts does nothing if the command has closed their upload.
+func (t *transaction) writeOutUnloggedParts() {
+	if l := t.partLog; l != nil && l.unlogged != nil {
+		t.writePacks(l.unlogged)
+		l.logClose(l.unlogged)
+	}
 }
 
 func (l *partLog) beginItem(kind int, buffer *partBuffer) []byte {
@@ -155,18 +193,23 @@ func (l *partLog) logPart(key keys.RangeKey, upload *openUpload, number uint32, 
 		l.openSegment = packed.AppendField(append(l.beginItem(itemOpen, buffer), upload.id[:]...), key)
 	}
 	if upload.buffer = buffer; token == nil {
-		l.openSegment = appendNumberedPart(l.beginItem(itemPart, buffer), number, record)
-		buffer.setPart(number, record)
+		if buffer.setPart(number, record); buffer != l.unlogged {
+			l.openSegment = appendNumberedPart(l.beginItem(itemPart, buffer), number, record)
+		}
 		return
 	}
-	header := l.beginItem(itemToken, buffer)
-	l.openSegment = appendTokenFields(appendNumberedPart(header, number, record), token)
-	l.addToken(buffer, &packed.Decoder{Data: l.openSegment[len(header):]})
+	tokenStart, numberedPart := len(buffer.data), appendNumberedPart(buffer.data, number, record)
+	buffer.data = appendTokenFields(numberedPart, token)
+	if l.indexToken(buffer, number, tokenStart, len(numberedPart)-len(record), len(numberedPart)); buffer != l.unlogged {
+		l.openSegment = append(l.beginItem(itemToken, buffer), buffer.data[tokenStart:]...)
+	}
 }
 
 // logClose drops buffer, whose parts the caller has written to packs.
 func (l *partLog) logClose(buffer *partBuffer) {
-	l.openSegment = l.beginItem(itemClose, buffer)
+	if buffer.slot != noSlot {
+		l.openSegment = l.beginItem(itemClose, buffer)
+	}
 	l.removeBuffer(buffer)
 }
 

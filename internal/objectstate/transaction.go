@@ -95,7 +95,9 @@ func (t *transaction) applyCommand(command *pb.Command) *pb.Outcome {
 	if err := t.changeDelegation(); err != nil {
 		return makeRejection(err)
 	}
-	return t.addGrant(t.applyOperation(command))
+	outcome := t.applyOperation(command)
+	t.writeOutUnloggedParts()
+	return t.addGrant(outcome)
 }
 
 func (t *transaction) applyOperation(command *pb.Command) *pb.Outcome {
