@@ -216,7 +216,10 @@ func SetTableOptions(options *pebble.Options) {
 // endTableAtColumn keeps each table within one column or local prefix, so that the columns compact
 // independently, and a short-lived Raft log entry is never rewritten together with records.
 func endTableAtColumn(startKey []byte) (_ pebble.SpanPolicy, endKey []byte, _ error) {
-	return pebble.SpanPolicy{}, keys.GetPrefixEnd(startKey[:min(1, len(startKey))]), nil
+	prefix := startKey[:min(1, len(startKey))]
+	// Log entries and tokens are short-lived, and mostly digests.
+	isShortLived := len(prefix) > 0 && (keys.Column(prefix[0]) < keys.FirstColumn || keys.Column(prefix[0]) == keys.ColumnToken)
+	return pebble.SpanPolicy{PreferFastCompression: isShortLived}, keys.GetPrefixEnd(prefix), nil
 }
 
 // GetPath returns a path in Options.Directory.
