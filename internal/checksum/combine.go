@@ -56,11 +56,18 @@ func CombineCRC(algorithm pb.ChecksumAlgorithm, left, right []byte, rightSize in
 	if ring == nil {
 		return nil
 	}
+	return ring.appendCombined(nil, left, right, rightSize)
+}
+
+// appendCombined appends the result of CombineCRC. It reads left first, so destination may overlap it.
+func (r *crcRing) appendCombined(destination, left, right []byte, rightSize int64) []byte {
 	combined := decodeCRC(left)
 	for position, remainder := 0, uint64(rightSize); remainder != 0; position, remainder = position+1, remainder>>8 {
-		combined = ring.multiplyPolynomials(ring.shifts[position][byte(remainder)], combined)
+		combined = r.multiplyPolynomials(r.shifts[position][byte(remainder)], combined)
 	}
-	return binary.BigEndian.AppendUint64(nil, combined^decodeCRC(right))[8-ring.width/8:]
+	var digest [8]byte
+	binary.BigEndian.PutUint64(digest[:], combined^decodeCRC(right))
+	return append(destination, digest[8-r.width/8:]...)
 }
 
 func decodeCRC(digest []byte) uint64 {

@@ -30,7 +30,7 @@ func (c *Combiner) AddPart(algorithm pb.ChecksumAlgorithm, value []byte, size in
 	case c.isComposite || c.value == nil:
 		c.value = append(c.value, value...)
 	default:
-		c.value = CombineCRC(c.algorithm, c.value, value, size)
+		c.value = crcRings[c.algorithm].appendCombined(c.value[:0], c.value, value, size)
 	}
 }
 

@@ -17,6 +17,9 @@ import (
 // the format.
 const minUnloggedPartCount = 32
 
+// delegationField is the number of pb.Command.delegation.
+const delegationField = 662
+
 var errKeyDelegated = object.NewError(object.KeyDelegated, "a gateway may have acknowledged parts of the key that the range lacks")
 
 func (r *reader) decodeDelegation(value []byte) *pb.Delegation {

@@ -23,6 +23,8 @@ type transaction struct {
 	usageLog *usageLog
 	// writeBuffer holds the value that is being encoded.
 	writeBuffer []byte
+	// listBuffer holds pb.DelegationChange.parts of the command.
+	listBuffer []byte
 	// lacksFeedRound is pb.Outcome.lacks_feed_round.
 	lacksFeedRound bool
 }
@@ -76,8 +78,14 @@ func (t *transaction) beginCommand(version clusterversion.Version, sample *pb.Co
 // applyEncodedCommand returns nil after a failure.
 func (t *transaction) applyEncodedCommand(encoded []byte) *pb.Outcome {
 	command := &pb.Command{}
+	if hasAnyField(encoded, delegationField) {
+		command.Delegation = &pb.DelegationChange{Parts: t.listBuffer[:0]} // Decoding appends to it.
+	}
 	if t.recordFailure(CommandSchema.DecodeCommand(encoded, command)); t.err != nil {
 		return nil
+	}
+	if command.Delegation != nil {
+		t.listBuffer = command.Delegation.Parts
 	}
 	t.lacksFeedRound = false
 	outcome := t.applyCommand(command)

@@ -49,7 +49,8 @@ func (c *Codec) makeFrame(input, compressed []byte) frame {
 }
 
 // compressWithFrames is CompressFields, but copies those of frames whose inputs, in order, are a prefix of fields.
-func (c *Codec) compressWithFrames(fields []byte, frames []frame) (compressed []byte) {
+func (c *Codec) compressWithFrames(fields []byte, frames []frame) []byte {
+	compressed := make([]byte, 0, len(fields)*3/4) // Digests and IDs keep most steps above half of their size.
 	for _, f := range frames {
 		if f.inputSize > len(fields) || f.inputHash != maphash.Bytes(c.seed, fields[:f.inputSize]) {
 			break

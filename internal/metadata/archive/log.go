@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"slices"
 	"sync"
 	"time"
 
@@ -83,6 +84,7 @@ func (w *Writer) writeLogs(r *trackedRange, buffer *[]byte) (err error) {
 			r.pending = pending
 		}
 	}()
+	*buffer = slices.Grow((*buffer)[:0], min(pending.size, w.limits.segmentSize))
 	for !hasReached(cursor, target) {
 		encoded, err := w.encodeSegment(cursor, target, pending.frames, buffer)
 		if err != nil {
