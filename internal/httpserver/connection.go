@@ -12,7 +12,11 @@ import (
 
 	"github.com/rangestore/rangestore/internal/admission"
 	"github.com/rangestore/rangestore/internal/buffer"
+	"github.com/rangestore/rangestore/internal/prefetch"
 )
+
+// These are the usual sizes of the stack frames of a small upload, and of a read.
+const handlerStackSize, readStackSize = 6 << 10, 1 << 10
 
 // tlsSource is the inputSource of a connection with TLS.
 type tlsSource struct{ *tls.Conn }
@@ -42,19 +46,40 @@ type connection struct {
 	request  Request
 	body     requestBody
 	response response
+	// parentContext is the parent of request.Context. socketStorage is *socket, so that one prefetch covers both.
+	parentContext context.Context
+	socketStorage socket
 }
 
 func newConnection(server *Server, accepted net.Conn) *connection {
-	socket := newSocket(accepted, server.options.Timeouts.Header)
-	c := &connection{server: server, socket: socket, stream: socket, input: input{source: socket}}
+	c := &connection{server: server}
+	socket := &c.socketStorage
+	socket.attachSocket(accepted, server.options.Timeouts.Header, c.prefetchForRequest)
+	c.socket, c.stream, c.input.source = socket, socket, socket
 	if server.options.TLS != nil {
 		stream := tls.Server(socket, server.options.TLS)
 		c.stream, c.input.source = stream, tlsSource{stream}
 	}
-	c.request.Context, c.cancel = context.WithCancel(admission.WithInputEndedFlag(context.Background(), &c.hasInputEnded))
+	c.parentContext = admission.WithInputEndedFlag(context.Background(), &c.hasInputEnded)
+	c.request.Context, c.cancel = context.WithCancel(c.parentContext)
 	c.request.RemoteAddress, c.request.Body = socket.RemoteAddr().String(), &c.body
 	c.response.connection, c.input.startHeaderWait = c, c.startUnfinishedHeader
 	return c
+}
+
+// prefetchForRequest runs when input has ended a wait.
+func (c *connection) prefetchForRequest() {
+	prefetch.LoadValue(c)
+	prefetch.LoadStack(handlerStackSize, readStackSize)
+	prefetch.LoadSlice(c.request.Header)
+	prefetch.LoadTarget(c.request.Context)
+	prefetch.LoadTarget(c.parentContext)
+}
+
+// prefetchForResponse runs when the handler, which has usually waited, begins its response.
+func (c *connection) prefetchForResponse() {
+	prefetch.LoadValue(c)
+	c.socketStorage.PrefetchState()
 }
 
 func (c *connection) closeSocket() {

@@ -54,6 +54,7 @@ func (r *response) startResponse(discardsBody, closesConnection bool) {
 
 func (r *response) acquireBuffers() {
 	if r.responseBuffers == nil {
+		r.connection.prefetchForResponse()
 		r.responseBuffers = responseBufferPool.Get().(*responseBuffers)
 	}
 }

@@ -32,7 +32,7 @@ var clockOrigin = time.Now()
 // bytes that the client has acknowledged: the kernel wakes a writer only once much of the send buffer is free.
 // A write deadline is set only while a write waits.
 type socket struct {
-	*rawsocket.Conn
+	rawsocket.Conn
 	// readTimeout applies to each read if renewsReadDeadline is set, and otherwise to all together.
 	readTimeout                         time.Duration
 	renewsReadDeadline, hasReadDeadline bool
@@ -57,12 +57,12 @@ type socket struct {
 	unsent       []byte
 }
 
-func newSocket(accepted net.Conn, controlTimeout time.Duration) *socket {
-	s := &socket{Conn: rawsocket.WrapConnection(accepted), controlTimeout: controlTimeout}
+func (s *socket) attachSocket(accepted net.Conn, controlTimeout time.Duration, prefetchReader func()) {
+	s.AttachConnection(accepted, prefetchReader)
+	s.controlTimeout = controlTimeout
 	s.useDescriptor(func(descriptor int) {
 		_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentSize) // It affects only memory.
 	})
-	return s
 }
 
 func (s *socket) setResetOnClose(isEnabled bool) {

@@ -14,11 +14,13 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/rangestore/rangestore/internal/buffer"
+	"github.com/rangestore/rangestore/internal/prefetch"
 )
 
 // Conn is a net.Conn that is safe for concurrent use.
 type Conn struct {
-	*net.TCPConn
+	// TCPConn is only a pointer to the shared state of the socket, so a copy is the same connection.
+	net.TCPConn
 	descriptor       syscall.RawConn
 	reading, writing transfer
 }
@@ -34,18 +36,39 @@ type transfer struct {
 	// A read without head takes a buffer of bufferSize bytes, and leaves it in received.
 	bufferSize int
 	received   *buffer.Buffer
+	// hasTried means that the current read has made a system call, so the next one follows a wait.
+	hasTried       bool
+	prefetchReader func()
 }
 
 // WrapConnection takes over a TCP connection.
 func WrapConnection(connection net.Conn) *Conn {
-	c := &Conn{TCPConn: connection.(*net.TCPConn)}
-	c.descriptor, _ = c.SyscallConn() // It fails only for a nil connection.
-	c.reading.run, c.writing.run = c.reading.tryRead, c.writing.writeRest
+	c := new(Conn)
+	c.AttachConnection(connection, nil)
 	return c
 }
 
+// AttachConnection is WrapConnection for a zero Conn that is part of a larger allocation. prefetchReader, unless it is nil,
+// runs on the goroutine of a read that has waited, before the system call that its prefetches then overlap.
+func (c *Conn) AttachConnection(connection net.Conn, prefetchReader func()) {
+	c.TCPConn, c.reading.prefetchReader = *connection.(*net.TCPConn), prefetchReader
+	c.descriptor, _ = c.SyscallConn() // It fails only for a nil connection.
+	c.reading.run, c.writing.run = c.reading.tryRead, c.writing.writeRest
+}
+
+// PrefetchState prefetches what a write and the next read need besides *c.
+func (c *Conn) PrefetchState() {
+	prefetch.LoadTarget(c.TCPConn)
+	prefetch.LoadTarget(c.descriptor)
+	prefetch.LoadTarget(c.writing.run)
+	prefetch.LoadTarget(c.reading.run)
+}
+
 func (t *transfer) tryRead(descriptor uintptr) (isDone bool) {
-	if t.head != nil {
+	if t.hasTried && t.prefetchReader != nil {
+		t.prefetchReader()
+	}
+	if t.hasTried = true; t.head != nil {
 		return t.readOnce(descriptor, t.head)
 	}
 	received := buffer.GetBuffer(t.bufferSize)
@@ -143,6 +166,7 @@ func (c *Conn) ReadBuffer(size int) (received *buffer.Buffer, _ error) {
 }
 
 func (c *Conn) readLocked() (int, error) {
+	c.reading.hasTried = false
 	count, err := c.reading.takeResult("read", c.descriptor.Read(c.reading.run))
 	if count == 0 && err == nil {
 		return 0, io.EOF

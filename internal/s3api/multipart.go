@@ -11,6 +11,7 @@ import (
 	"github.com/rangestore/rangestore/internal/httpserver"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/prefetch"
 )
 
 func (c *call) createUpload() error {
@@ -79,8 +80,10 @@ func (c *call) uploadPart() error {
 	if err := c.checkRepeatedMetadata(); err != nil {
 		return err
 	}
+	response := c.response // Reading it after the wait would be a cache miss before its prefetch.
 	part, err := c.server.gateway.UploadPart(c.Context, &request)
-	if err != nil {
+	prefetch.LoadTarget(response)
+	if prefetch.LoadValue(c); err != nil {
 		return err
 	}
 	c.addETagHeader(part.MD5[:], 0)

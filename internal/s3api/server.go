@@ -38,6 +38,7 @@ import (
 	"github.com/rangestore/rangestore/internal/httpserver"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/prefetch"
 	"github.com/rangestore/rangestore/internal/site/peer"
 )
 
@@ -168,6 +169,7 @@ func (s *Server) Shutdown(ctx context.Context) error {
 func (s *Server) serveRequest(response httpserver.ResponseWriter, request *httpserver.Request) {
 	start := time.Since(s.startedAt)
 	c := s.calls.Get().(*call)
+	prefetch.LoadValue(c)
 	defer c.releaseCall()
 	c.startCall(s, response, request)
 	c.Context, c.arrivedAt = request.Context, s.startedAt.Add(start)

@@ -7,6 +7,7 @@ import (
 	"github.com/rangestore/rangestore/internal/buffer"
 	"github.com/rangestore/rangestore/internal/crc32c"
 	"github.com/rangestore/rangestore/internal/packed"
+	"github.com/rangestore/rangestore/internal/prefetch"
 )
 
 // batch collects records for one write call, before their file offset is known. It copies headers
@@ -124,6 +125,9 @@ func (b *batch) addIDs(kind recordKind, descriptor []byte, ids []ChunkID) {
 // batch ends with padding, and then with last unless that is nil. It may be encoded again.
 func (b *batch) encodeSegments(seed checksumSeed, start int64, last *trailer) (segments [][]byte, end int64) {
 	b.reserveCapacity(0)
+	for _, record := range b.records {
+		prefetch.LoadSlice(b.staging[record.position:][:record.headerSize])
+	}
 	for _, record := range b.records {
 		header := b.staging[record.position:][:record.headerSize]
 		header[7] = record.flags & flagBatchEnd

@@ -9,6 +9,7 @@ import (
 	"github.com/rangestore/rangestore/internal/buffer"
 	"github.com/rangestore/rangestore/internal/gateway/memorybudget"
 	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/prefetch"
 	"github.com/rangestore/rangestore/internal/spool"
 )
 
@@ -94,6 +95,7 @@ func (r *bodyReader) readChunk(
 
 func (r *bodyReader) readDirectly(capacity int, memory memorybudget.Reservation) (memorybudget.Buffer, error) {
 	data := memorybudget.NewBuffer(capacity, memory)
+	prefetch.LoadSlice(data.Bytes[:min(capacity, MaxUnreservedSize)])
 	count, err := r.readBytes(data.Bytes)
 	if data.Bytes = data.Bytes[:count]; err != nil {
 		data.ReleaseBuffer()

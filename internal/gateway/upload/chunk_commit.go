@@ -14,6 +14,7 @@ import (
 	"github.com/rangestore/rangestore/internal/metadataclient/feedclient"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/prefetch"
 )
 
 // MaxGroupedChunkSize bounds the bodies that gain from sharing the syncs of disks and ranges, and so get the longer
@@ -25,6 +26,9 @@ const ChunkRetentionTimeout = time.Second
 
 // maxCallerCheckAge is how long a write may wait for admission and storage before its caller is checked again.
 const maxCallerCheckAge = time.Second
+
+// callerStackSize is the usual size of the stack frames from a connection's goroutine to commitChunk.
+const callerStackSize = 6 << 10
 
 // emptyOutcome is read-only.
 var emptyOutcome = &pb.Outcome{}
@@ -79,9 +83,9 @@ func (c *chunkCommit) commitChunk() (*pb.Outcome, error) {
 	defer c.memory.ReleaseMemory()
 	c.round, c.timeline.queuedAt = writer.Rounds.StartRead(c.bucketID, &c.command), time.Now()
 	writer.Gate.Limiter.StartCall(c.ctx, &c.call, admission.OperationChunkCommit, c.storedSize, c)
-	if <-c.wakeup; c.isLeader {
+	if c.waitForWakeup(); c.isLeader {
 		c.leadBatch()
-		<-c.wakeup
+		c.waitForWakeup()
 	}
 	if c.err != nil {
 		return nil, c.err
@@ -118,6 +122,15 @@ func (c *chunkCommit) commitChunk() (*pb.Outcome, error) {
 		writer.stageTimes.recordWrite(&c.timeline)
 	}
 	return outcome, clustercall.ConvertMetadataError(err)
+}
+
+// waitForWakeup also prefetches what the request needs to return. Thousands of others may have run meanwhile.
+func (w *partWrite) waitForWakeup() {
+	<-w.wakeup
+	prefetch.LoadStack(0, callerStackSize)
+	prefetch.LoadValue(w)
+	prefetch.LoadValue(w.onlyChunk.Buffer)
+	prefetch.LoadTarget(w.attempt.ctx)
 }
 
 // releaseChunkAfter releases the body after delay. Once stop has returned, that has either happened or never will.

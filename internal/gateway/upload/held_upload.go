@@ -9,12 +9,17 @@ import (
 	"github.com/rangestore/rangestore/internal/delegation"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/prefetch"
 )
+
+// recordSize fits the usual result of delegation.AppendRecord.
+const recordSize = 96
 
 // heldDelegation is the holder's state of one delegation. The mutex of its upload guards it.
 type heldDelegation struct {
-	// request names its ID and volumes, and is read-only.
-	request *pb.Delegation
+	// request names id and the volumes. Both are read-only.
+	request pb.Delegation
+	id      delegation.ID
 	// sampleUptime is a lower bound of its start, which many delegations share.
 	sampleUptime int64
 	// requestedAt precedes the grant, which is nil until the range has answered.
@@ -36,8 +41,9 @@ func (d *heldDelegation) isUsable(now time.Time) bool {
 
 // heldUpload is an upload that has had a delegation at every instant since its creation; see package delegation.
 type heldUpload struct {
-	id          [object.IDSize]byte
-	bucket, key string
+	id     [object.IDSize]byte
+	bucket string
+	key    []byte
 
 	mutex   sync.Mutex
 	current *heldDelegation
@@ -45,6 +51,10 @@ type heldUpload struct {
 	isReleased bool
 	// numbers has one bit for each part number that a write has used.
 	numbers []uint64
+
+	// These hold key and numbers unless those are larger, which spares a part two cache misses.
+	numberStorage [2]uint64
+	keyStorage    [96]byte
 }
 
 // delegatedWrite is the first write of a part number. Its zero value is any other write.
@@ -55,7 +65,7 @@ type delegatedWrite struct {
 	record  []byte
 
 	writeIDStorage object.WriteID
-	recordStorage  [96]byte
+	recordStorage  [recordSize]byte
 }
 
 // getCountedUptime returns a lower bound of the write IDs that u gives from now on.
@@ -63,6 +73,26 @@ func (u *heldUpload) getCountedUptime() int64 {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	return u.current.sampleUptime
+}
+
+// prefetchDelegation does nothing if u is nil.
+func (u *heldUpload) prefetchDelegation() {
+	if u != nil {
+		u.mutex.Lock()
+		defer u.mutex.Unlock()
+		prefetch.LoadValue(u.current)
+	}
+}
+
+// prefetchMessages is prefetchDelegation for the next level of pointers.
+func (u *heldUpload) prefetchMessages() {
+	if u != nil {
+		u.mutex.Lock()
+		defer u.mutex.Unlock()
+		d := u.current
+		prefetch.LoadValue(d.grant)
+		prefetch.LoadSlice(d.parts[len(d.parts):min(cap(d.parts), len(d.parts)+recordSize)])
+	}
 }
 
 // startWrite fills write, unless the part needs an ordinary command, which must then carry the result.
@@ -79,7 +109,7 @@ func (u *heldUpload) startWrite(write *delegatedWrite, bucketID uint64, part *pb
 	}
 	u.numbers[index] |= mask
 	if write.delegation = d; d.isUsable(now) && d.writeCount < delegation.MaxPartCount && d.size+int(part.Size) <= delegation.MaxSize {
-		write.writeIDStorage, write.writeID = delegation.ID(d.request.Id).MakeWriteID(d.writeCount), &write.writeIDStorage
+		write.writeIDStorage, write.writeID = d.id.MakeWriteID(d.writeCount), &write.writeIDStorage
 		d.writeCount, d.size = d.writeCount+1, d.size+int(part.Size)
 	}
 	return nil
@@ -102,7 +132,7 @@ func (u *heldUpload) finishWrite(
 	}
 	if d.end == nil {
 		d.next = makeNext()
-		d.end = &pb.DelegationChange{EndedId: d.request.Id, Parts: d.parts, Next: d.next.request}
+		d.end = &pb.DelegationChange{EndedId: d.request.Id, Parts: d.parts, Next: &d.next.request}
 	}
 	return d.end
 }

@@ -2,7 +2,6 @@ package upload
 
 import (
 	"maps"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,6 +13,7 @@ import (
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/prefetch"
 )
 
 // A gateway asks for delegations only while they save commands. A recall costs several, so behind a load balancer that
@@ -68,17 +68,18 @@ func (h *holder) trySpendCredit() bool {
 
 // makeDelegation requires that now was read after a write was counted in Writer.writes.
 func (writer *Writer) makeDelegation(now *pb.CommandTime) *heldDelegation {
-	id := delegation.NewID(getWriteUptime(now))
-	request := &pb.Delegation{Id: id[:]}
-	request.VolumeIds, request.MemberCounts = writer.Delegations.PinVolumes()
-	return &heldDelegation{request: request, sampleUptime: now.UptimeUs, requestedAt: time.Now()}
+	d := &heldDelegation{id: delegation.NewID(getWriteUptime(now)), sampleUptime: now.UptimeUs}
+	d.request.VolumeIds, d.request.MemberCounts = writer.Delegations.PinVolumes()
+	d.request.Id, d.requestedAt = d.id[:], time.Now()
+	return d
 }
 
 // findUpload returns nil unless the gateway holds the upload.
 func (h *holder) findUpload(bucket, key string, id [object.IDSize]byte) *heldUpload {
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
-	if u := h.uploads[id]; u != nil && u.bucket == bucket && u.key == key {
+	u := h.uploads[id]
+	if prefetch.LoadValue(u); u != nil && u.bucket == bucket && string(u.key) == key {
 		return u
 	}
 	return nil
@@ -126,10 +127,11 @@ func (writer *Writer) CreateUpload(bucket *pb.Bucket, key string, command *pb.Co
 		return nil, err
 	}
 	d := writer.makeDelegation(now)
-	command.Delegation = &pb.DelegationChange{Next: d.request}
+	command.Delegation = &pb.DelegationChange{Next: &d.request}
 	outcome, err := propose()
 	if d.grant = outcome.GetGrant(); err == nil && d.grant.GetBucketId() == bucket.Id {
-		u := &heldUpload{id: [object.IDSize]byte(outcome.UploadId), bucket: bucket.Name, key: strings.Clone(key), current: d}
+		u := &heldUpload{id: [object.IDSize]byte(outcome.UploadId), bucket: bucket.Name, current: d}
+		u.key, u.numbers = append(u.keyStorage[:0], key...), u.numberStorage[:]
 		h.mutex.Lock()
 		defer h.mutex.Unlock()
 		h.uploads[u.id] = u

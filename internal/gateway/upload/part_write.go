@@ -206,11 +206,12 @@ func (w *partWrite) commitInBucket(bucketID uint64) (err error) {
 		w.command.Delegation = w.held.releaseUpload() // The first attempt has used the part number.
 	}
 	if content := w.onlyChunk.Bytes; len(content) > 0 {
-		w.attempt = chunkCommit{
-			partWrite: w, ctx: single.ctx, bucketID: bucketID, content: content,
-			hashing: single.hashing, digests: single.digests,
-		}
-		single.outcome, err = w.attempt.commitChunk()
+		// A literal with fields would be built on the stack, and then copied.
+		c := &w.attempt
+		*c = chunkCommit{}
+		c.partWrite, c.ctx, c.bucketID, c.content = w, single.ctx, bucketID, content
+		c.hashing, c.digests = single.hashing, single.digests
+		single.outcome, err = c.commitChunk()
 		return err
 	}
 	if err := w.finishDigests(newDigester(w.request.Body.ChecksumAlgorithm)); err != nil {

@@ -13,6 +13,7 @@ import (
 	"github.com/rangestore/rangestore/internal/metadataclient"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/prefetch"
 )
 
 // writeBatch is the writes that one leader stores together. Each has its own outcome.
@@ -67,6 +68,31 @@ func (b *writeBatch) runStep(step func(*chunkCommit) error) {
 	b.writes = slices.DeleteFunc(b.writes, func(c *chunkCommit) bool { return c == nil })
 }
 
+// prefetchWrites has one pass for each level of pointers, so that the cache misses of all writes overlap.
+func (b *writeBatch) prefetchWrites() {
+	for _, c := range b.writes {
+		prefetch.LoadValue(c)
+	}
+	for _, c := range b.writes {
+		prefetch.LoadValue(c.partWrite)
+	}
+	for _, c := range b.writes {
+		prefetch.LoadValue(c.held)
+		prefetch.LoadValue(c.command.Token)
+		prefetch.LoadTarget(c.ctx)
+		prefetch.LoadTarget(c.wakeup)
+	}
+	for _, c := range b.writes {
+		c.held.prefetchDelegation()
+	}
+	for _, c := range b.writes {
+		_ = c.ctx.Err() // It loads the parents of the context.
+	}
+	for _, c := range b.writes {
+		c.held.prefetchMessages()
+	}
+}
+
 // hashSmallChunks computes the MD5 of the chunks without a hashTask, and returns the stored size of all chunks.
 func (b *writeBatch) hashSmallChunks() (storedSize int) {
 	messages := make([]md5lanes.Message, 0, len(b.writes))
@@ -82,6 +108,7 @@ func (b *writeBatch) hashSmallChunks() (storedSize int) {
 // storeChunks encrypts the chunks into one buffer and writes them to one volume. Only the writes that are durable remain.
 func (b *writeBatch) storeChunks() {
 	writer, takenAt := b.writer, time.Now()
+	b.prefetchWrites()
 	stored, headers := buffer.GetBuffer(b.hashSmallChunks()), make([]*pb.ShardHeader, 0, len(b.writes))
 	defer stored.Release()
 	stored.Bytes = stored.Bytes[:0]
@@ -107,6 +134,7 @@ func (b *writeBatch) storeChunks() {
 	}
 	volumeID, err := writer.Volumes.WriteChunks(ctx, headers, stored)
 	remaining, storedAt := stored.Bytes, time.Now()
+	b.prefetchWrites()
 	if b.isFenced = errors.Is(err, object.ShardFenced); b.isFenced {
 		err = nil
 	}

@@ -31,6 +31,7 @@ import (
 	"github.com/rangestore/rangestore/internal/metadataclient/feedclient"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/prefetch"
 	"github.com/rangestore/rangestore/internal/spool"
 	"github.com/rangestore/rangestore/internal/volume"
 )
@@ -169,6 +170,9 @@ func (writer *Writer) takeWrite(request *Request) *partWrite {
 		w = &partWrite{wakeup: make(chan struct{}, 1)}
 		w.runAttempt = w.commitInBucket
 	}
+	prefetch.LoadValue(w)
+	prefetch.LoadTarget(w.wakeup)
+	prefetch.LoadTarget(w.runAttempt)
 	w.writer, w.request = writer, *request
 	w.command.Token, w.command.SourceVersionId = request.Token, request.SourceVersionID
 	return w
@@ -176,8 +180,9 @@ func (writer *Writer) takeWrite(request *Request) *partWrite {
 
 // releaseWrite must not be deferred: after a panic, a queue may still refer to w.
 func (w *partWrite) releaseWrite() {
-	writer := w.writer
-	*w = partWrite{wakeup: w.wakeup, runAttempt: w.runAttempt}
+	writer, wakeup, runAttempt := w.writer, w.wakeup, w.runAttempt
+	*w = partWrite{}
+	w.wakeup, w.runAttempt = wakeup, runAttempt
 	writer.spareWrites.Put(w)
 }
 

@@ -1,0 +1,10 @@
+//go:build !purego
+
+package prefetch
+
+import "unsafe"
+
+//go:noescape
+func loadRange(start unsafe.Pointer, size uintptr)
+
+func loadStack(calleeSize, callerSize uintptr)
