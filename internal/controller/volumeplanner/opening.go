@@ -3,6 +3,7 @@ package volumeplanner
 import (
 	"context"
 	"errors"
+	"github.com/rangestore/rangestore/internal/experiment"
 	"slices"
 	"time"
 
@@ -47,7 +48,7 @@ func (a *allocator) getPoolTarget(kind poolKind, candidates []*node) int {
 	for _, n := range candidates {
 		diskCount := n.space.diskCount
 		if len(candidates) > memberCount {
-			diskCount = max(copyCount, diskCount*3/2)
+			diskCount = max(experiment.Get("pool", copyCount), diskCount*3/2)
 		}
 		totalCount += diskCount
 	}
