@@ -1,7 +1,6 @@
 package volume
 
 import (
-	"github.com/rangestore/rangestore/internal/experiment"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -42,7 +41,7 @@ func (c *latencyClock) startWrite(disk *diskLatency, now time.Time) {
 func (c *latencyClock) finishWrite(disk *diskLatency, startedAt time.Time) {
 	now := time.Since(c.origin)
 	sample, average := now-startedAt.Sub(c.origin), c.getAverage(disk, now)
-	disk.average.Store(int64(average + (sample-average)/time.Duration(experiment.Get("ewma", diskSampleDivisor))))
+	disk.average.Store(int64(average + (sample-average)/diskSampleDivisor))
 	disk.sampledAt.Store(int64(now))
 	disk.waitingSince.Store(int64(now))
 	disk.pendingCount.Add(-1)
@@ -80,7 +79,7 @@ func (c *latencyClock) estimateVolumeLatency(volume *openVolume, now time.Durati
 }
 
 func isLatencyHigh(latency, lowest time.Duration) bool {
-	return latency > lowest+lowest*time.Duration(experiment.Get("tol", latencyTolerancePercent))/100+latencyMargin
+	return latency > lowest+lowest*latencyTolerancePercent/100+latencyMargin
 }
 
 // avoidHighLatency returns preferred unless its latency is high, and otherwise the first healthy one of candidates whose latency

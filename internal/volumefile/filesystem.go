@@ -3,7 +3,6 @@ package volumefile
 import (
 	"errors"
 	"fmt"
-	"github.com/rangestore/rangestore/internal/experiment"
 	"io"
 	"io/fs"
 	"os"
@@ -230,7 +229,7 @@ func (f *osFile) WriteAt(segments [][]byte, offset int64) error {
 	segments = slices.DeleteFunc(slices.Clone(segments), func(segment []byte) bool { return len(segment) == 0 })
 	return f.callDirect("pwritev", func(descriptor int) error {
 		for len(segments) > 0 {
-			count, err := unix.Pwritev2(descriptor, segments, offset, unix.RWF_DSYNC*experiment.Get("dsync", 0))
+			count, err := unix.Pwritev(descriptor, segments, offset)
 			if err != nil {
 				return err
 			}

@@ -1,7 +1,6 @@
 package volumefile
 
 import (
-	"github.com/rangestore/rangestore/internal/experiment"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -24,7 +23,7 @@ type slotWaiter struct {
 
 func (p *slotPool) acquireSlot(isUrgent *atomic.Bool) (slot int) {
 	p.mutex.Lock()
-	if last := len(p.freeSlots) - 1; last >= commitSlotCount-experiment.Get("slots", 2) {
+	if last := len(p.freeSlots) - 1; last >= 0 {
 		defer p.mutex.Unlock()
 		slot, p.freeSlots = p.freeSlots[last], p.freeSlots[:last]
 		return slot
@@ -38,7 +37,7 @@ func (p *slotPool) acquireSlot(isUrgent *atomic.Bool) (slot int) {
 func (p *slotPool) releaseSlot(slot int) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if len(p.waiters) == 0 || len(p.freeSlots) < commitSlotCount-experiment.Get("slots", 2) {
+	if len(p.waiters) == 0 {
 		p.freeSlots = append(p.freeSlots, slot)
 		return
 	}

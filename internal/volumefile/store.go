@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"github.com/rangestore/rangestore/internal/experiment"
 	"io/fs"
 	"log/slog"
 	"maps"
@@ -26,7 +25,7 @@ const (
 	unreadableSuffix = ".unreadable"
 	// commitSlotCount is the number of batches that one disk writes concurrently. A low count makes
 	// batches large; see journal/decisions/group-commit.md.
-	commitSlotCount = 6
+	commitSlotCount = 2
 	maxSpareGroups  = 6
 	// directorySlotCount is the number of members that one disk creates or removes concurrently. In sequence, the syncs for a
 	// pool of new volumes would exceed the controller's timeout on a slow disk, and so would those for each retry.
@@ -360,10 +359,7 @@ func (s *Store) recycleGroup(group *commitGroup) {
 }
 
 func (s *Store) acquireCommitSlot(isUrgent *atomic.Bool) int {
-	start := time.Now()
 	slot := s.commitSlots.acquireSlot(isUrgent)
-	slotSum.Add(time.Since(start))
-	_ = experiment.Get
 	s.commitStarts[slot].Store(int64(max(time.Since(s.openedAt), 1)))
 	return slot
 }

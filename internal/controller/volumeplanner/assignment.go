@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
-	"github.com/rangestore/rangestore/internal/experiment"
 	"slices"
 	"time"
 
@@ -190,9 +189,9 @@ func (a *allocator) selectMatchingVolumes(
 			}
 		}
 		// Several home volumes already spread the writes, and adding to them would load the pool unevenly.
-		hasFewHomes := len(records) < experiment.Get("homes", 2)
+		hasFewHomes := len(records) < 2
 		for _, open := range local.poolVolumes[kind] {
-			if hasFewHomes && len(records) < experiment.Get("local", minLocalCount) {
+			if hasFewHomes && len(records) < minLocalCount {
 				addVolume(open)
 			}
 		}

@@ -3,7 +3,6 @@ package volumeplanner
 import (
 	"context"
 	"errors"
-	"github.com/rangestore/rangestore/internal/experiment"
 	"slices"
 	"time"
 
@@ -48,7 +47,7 @@ func (a *allocator) getPoolTarget(kind poolKind, candidates []*node) int {
 	for _, n := range candidates {
 		diskCount := n.space.diskCount
 		if len(candidates) > memberCount {
-			diskCount = max(experiment.Get("pool", copyCount), diskCount*3/2)
+			diskCount = max(copyCount, diskCount*3/2)
 		}
 		totalCount += diskCount
 	}

@@ -1,7 +1,6 @@
 package upload
 
 import (
-	"github.com/rangestore/rangestore/internal/experiment"
 	"sync/atomic"
 	"time"
 
@@ -16,9 +15,6 @@ type stageTimes struct{ writeCount, queue, store, commit atomic.Int64 }
 
 func (s *stageTimes) recordWrite(timeline *writeTimeline) {
 	s.writeCount.Add(1)
-	queueSum.Add(timeline.takenAt.Sub(timeline.queuedAt))
-	storeSum.Add(timeline.storedAt.Sub(timeline.takenAt))
-	commitSum.Add(time.Since(timeline.storedAt))
 	s.queue.Add(int64(timeline.takenAt.Sub(timeline.queuedAt)))
 	s.store.Add(int64(timeline.storedAt.Sub(timeline.takenAt)))
 	s.commit.Add(int64(time.Since(timeline.storedAt)))
@@ -36,5 +32,3 @@ func (s *stageTimes) listCounters() []prometheus.Collector {
 	}
 	return counters
 }
-
-var queueSum, storeSum, commitSum = experiment.NewSum("queue"), experiment.NewSum("store"), experiment.NewSum("commit")

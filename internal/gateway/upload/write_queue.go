@@ -1,7 +1,6 @@
 package upload
 
 import (
-	"github.com/rangestore/rangestore/internal/experiment"
 	"slices"
 	"sync"
 	"time"
@@ -44,7 +43,7 @@ func (q *writeQueue) addWrite(write *chunkCommit) {
 func (q *writeQueue) wakeLeaderIfDue() {
 	switch {
 	case q.hasLeader || len(q.waiting) == 0:
-	case len(q.waiting)*experiment.Get("div", batchDivisor) >= q.runningCount || q.waitingSize >= maxBatchSize:
+	case len(q.waiting)*batchDivisor >= q.runningCount || q.waitingSize >= maxBatchSize:
 		q.wakeLeader()
 	case q.timer == nil:
 		q.isLingering, q.timer = true, time.AfterFunc(MaxBatchDelay, q.endLingering)
@@ -79,7 +78,6 @@ func (q *writeQueue) takeBatch() []*chunkCommit {
 	for ; count < len(q.waiting) && size+q.waiting[count].storedSize <= maxBatchSize; count++ {
 		size += q.waiting[count].storedSize
 	}
-	batchSum.Add(time.Duration(count) * time.Millisecond)
 	batch := slices.Clone(q.waiting[:count])
 	q.waiting, q.waitingSize = slices.Delete(q.waiting, 0, count), q.waitingSize-size
 	q.hasLeader, q.runningCount = false, q.runningCount+count
@@ -93,5 +91,3 @@ func (q *writeQueue) finishBatch(writeCount int) {
 	q.runningCount -= writeCount
 	q.wakeLeaderIfDue()
 }
-
-var batchSum = experiment.NewSum("batch")
