@@ -8,3 +8,95 @@ One machine has no round trips, and its nodes share their cores and their disk. 
 2. Storing a part's copies takes 85% of its time. How much of that is the network, the disk's queue, the sync, and the wait for the slowest of four?
 3. Which machines do the slowest 1% of the listings and restores wait for?
 4. What does the loss of a rack, and its return, cost now that uploads are delegated?
+
+## Method
+
+The machines and the load are those of [where-the-time-goes.md](where-the-time-goes.md): 60 storage and 15 metadata machines of 4 cores, now in 5 racks, and 15 drivers with 9,000 agents, 105 buckets, parts of 4 KiB and SDK headers.
+Each load lasts 25 s in a new cluster, after a warm-up of 4 s in other buckets. Gates are the p99 in ms of listings, restores and manifests, over the samples of all drivers; their limits are 100, 100 and 500.
+The job is a closed loop of fixed length, so it has requests in place of phases. Three values are the median, the 90th percentile and the maximum of the machines.
+
+## First table, before the speed work
+
+One run each. "Before" is the build with all fixes up to "Record that a suddenly starved node can avoid a storage node".
+
+| | 74021cf7 | Before |
+|---|---|---|
+| **Parts/s** | 132,100 | **272,000** |
+| Limit | 750,000 | 750,000 as computed for 74021cf7, see below |
+| Gates | 94 / 93 / 303 | **143 / 116** / 411 |
+| A part's p50; p99 by driver, ms | 59 / 66 / 67; 134 / 147 / 155 | 27 / 29 / 32; 87 / 93 / 96 |
+| A Create's p50; p99, ms | 46; 301 | 40; 488 |
+| A part's mean in the gateway, ms: batch; copies; commit | Not counted | 1.7; 18.0; 1.5 |
+| Storage machine, median cores: node; tunnel and kernel; idle | 0.75; 1.33; 1.64 | 0.91; 1.48; 1.45 |
+| Metadata machine, the same | 1.51; 1.27; 1.03 | 1.52; 1.05; 1.10 |
+| Driver machine: s3bench; tunnel and kernel; idle | 0.74; 1.33; 1.72 | 1.14; 1.33; 1.37 |
+| Cores that the host took from a storage machine | 0.16 / 0.63 / 2.46 | 0.06 / 0.44 / 2.41 |
+| From a metadata machine | 0.15 / 0.48 / 0.64 | 0.10 / 0.54 / 1.66 |
+| Written MB/s of a storage; a metadata machine | 58; 63 | 109; 77 |
+| Sent MB/s and thousand packets/s of a storage machine | 38; 9.4 | 76; 10.0 |
+| CPU time per part, µs: storage; metadata | 335; 171 | 203; 83 |
+
+**The limit** of 750,000 is 9,000 agents divided by four round trips of 2.5 ms and two syncs of 1 ms. A delegated part needs half of each, which would allow 1.5 million.
+Both assume that packets cost nothing. A bare program that only writes 4 synced copies [made 324,000 and 490,000](where-the-time-goes.md#the-measured-limit) on such machines.
+
+Idle cores mislead here. Measured from outside, with the host's own work for their devices, the median machine was 84% busy during a load with parts of 1 KiB.
+
+**Why the last were last.**
+
+- 65 of the 75 slowest listings were in the first 4 s of the load, when 9,000 uploads begin in new buckets. The first second had half the rate.
+- 168 of the 333 slowest restores went through two of the 60 gateways. One of those had lost 2.4 cores to its host, and stored a part in 56 ms instead of 18. 143 were in seconds 1 to 3.
+
+## What a part's copies wait for
+
+A measurement build ("Switch the write path's settings once a second, for a measurement") timed each step, and changed one setting on all nodes every second, in shuffled rounds. Means in ms, of a load at 308,000 parts/s:
+
+| Step | ms |
+|---|---|
+| Outside the gateway's write: the client's round trip, the driver, and a fiftieth of a Create and a Complete | 10.3 |
+| Waiting for the gateway's batch | 1.5 |
+| A member's round trip. It is 2 ms without load | 6.4 |
+| Waiting for the member's running sync; for a commit slot | 1.7; 0.7 |
+| Its write; its sync | 0.8; 1.8 |
+| The slowest of four, beyond the mean member | 4.8 |
+| The commits that remain, per part | 1.2 |
+| **One turn of an agent** | **29.2** |
+
+Each row below is the change of the rate against the unchanged settings of the same load, from 3 to 7 turns. Its standard error is 1 to 2 points.
+
+| Setting | Change in each load, % | Verdict |
+|---|---|---|
+| No sync at all, as a bound | +17 | Even that reaches only 2.4 times 74021cf7 |
+| A volume's latency may exceed the lowest by 60% instead of 25% | -1, +2, +3 | **Kept.** Also +3, +3 and 0 with the other pool sizes. Three quarters of the batches keep a local copy instead of two fifths, so fewer bytes are sent |
+| By 100% | 0, +2, +2 | The same within the noise |
+| By 10% | -2 | |
+| No choice by latency | -12 | The choice is worth keeping |
+| A slower average of the latencies | 0 | |
+| A batch starts at a tenth of the running writes instead of a quarter | +1 | Half the wait, but twice the messages |
+| At an eighth, against 60% alone | +4, 0, -1 | Inside the noise |
+| At as many as are running | -2 | Half the messages, but twice the wait |
+| 4 commit slots per disk instead of 2; 1 slot | -1; +1 | The wait moves between the slot and the sync |
+| `RWF_DSYNC` in place of a separate sync | +1; against 60% alone +3, +1, -1 | Inside the noise |
+| 8 processors per storage node | 0 | |
+| A late batch is repeated on another volume after the typical latency | -15 | Three quarters of the batches were repeated |
+| After 2 times that; 2.5 times | +1, -3, -2; +2 | The repeat costs what it saves |
+
+The size of the pool of open volumes needs a load of its own. With 1, 2 and 8 members per disk instead of 4, single loads made 299,000, 277,000 and 270,000 parts/s, beside 276,000 to 289,000 in four loads with 4.
+Their syncs took 1.7, 2.0 and 2.2 ms, so the hosts may explain all of it. A smaller pool also leaves a gateway fewer volumes after a failure, so it stays.
+
+Wrong guesses:
+
+- I expected the disk's queue to be the largest step, since four members share two commit slots. It is 0.7 ms.
+- I expected a repeated batch to cut the wait for the slowest of four. That wait is not a rare stall but the ordinary spread of four loaded machines, so no threshold separates it.
+
+Not built:
+
+| Design | Bound | Why not |
+|---|---|---|
+| Acknowledge after 3 of 4 copies | About that of no sync | An acknowledged part would survive two lost disks instead of three, and members would no longer be complete |
+| Zeros ahead of a member's end, so that a sync needs no journal commit | Under 1 ms of the sync | It doubles the written bytes, and the previous release finds a member's end by its size |
+| A member writes its next batch during a sync | 1.7 ms | A crash could leave a torn batch before a whole one, which reads as damage |
+
+## A load that fills the disks
+
+In a load of 52 s the rate fell from 270,000 to 210,000 parts/s after 26 s. By then a disk of 8 GB was half full, the choice by latency had filled the fast machines first, and 55 members were moving, one shard of 4 KiB per request.
+It is left as it is: disks of real size fill over months, and with large shards.
