@@ -127,12 +127,15 @@ func (s *CommitStamper) TryDeferRead(scope replica.ReadScope, startRead func()) 
 	return true
 }
 
-// listConflictingCommands returns the last command of each key in scope, and the multi-key commands of its range.
+// listConflictingCommands returns the last conflicting command of each key in scope, and the multi-key commands of its range.
 func (s *CommitStamper) listConflictingCommands(scope replica.ReadScope) (conflicting []*stampedCommand) {
 	for _, command := range s.multiKeyCommands {
 		if scope.Range.Contains(keys.RangeKey(command.key)) {
 			conflicting = append(conflicting, command)
 		}
+	}
+	if scope.Listed != nil {
+		return s.appendListedCommands(conflicting, scope)
 	}
 	if scope.Scanned == nil {
 		if commands := s.commands[string(scope.Key)]; len(commands) > 0 {

@@ -3,6 +3,7 @@ package metadata
 import (
 	"bytes"
 	"slices"
+	"sort"
 
 	"github.com/rangestore/rangestore/internal/admission"
 	"github.com/rangestore/rangestore/internal/keys"
@@ -15,30 +16,59 @@ import (
 // this call. A listing of objects does not wait for commands that leave the objects as they are, or that add keys under common
 // prefixes which it already has. See journal/bugs/listing-overtook-a-stamped-write.md.
 func (s *service) readForQuery(label admission.Label, key keys.RangeKey, query []byte, caller *replica.CallerProbe, done replica.Reader) {
-	readAfterCommands := func() { s.Store.ReadSpan(label, key, objectstate.GetListedSpan(key, query), caller, done) }
 	listing := objectstate.ParseObjectListing(key, query)
 	if listing == nil || s.Stamper == nil {
-		readAfterCommands()
+		s.Store.ReadSpan(label, replica.ReadScope{Key: key, Scanned: objectstate.GetListedSpan(key, query)}, caller, done)
 		return
+	}
+	readAfterCommands := func(spans []keys.Span, done replica.Reader) {
+		s.Store.ReadSpan(label, replica.ReadScope{Key: key, Listed: spans}, caller, done)
 	}
 	prefixes, isGrouped := s.Stamper.listGrowingPrefixes(listing)
 	if !isGrouped {
-		readAfterCommands()
+		readAfterCommands([]keys.Span{listing.Span}, done)
 		return
 	}
-	s.Store.ReadSpan(label, key, &keys.Span{Start: key, End: key}, caller, func(view statemachine.View, err error) {
+	readAfterCommands([]keys.Span{}, func(view statemachine.View, err error) {
 		if err != nil {
 			done(view, err)
-		} else if hasPrefixes, err := listing.HasCommonPrefixes(view, prefixes); hasPrefixes && err == nil {
-			done(view, nil)
-		} else {
-			_ = view.Iterator.Close() // The next read reports a lasting failure.
-			readAfterCommands()
+			return
 		}
+		missing, err := listing.ListMissingPrefixes(view, prefixes)
+		if len(missing) == 0 && err == nil {
+			done(view, nil)
+			return
+		}
+		if _ = view.Iterator.Close(); err != nil { // The next read reports a lasting failure.
+			missing = prefixes
+		}
+		spans := make([]keys.Span, len(missing))
+		for index, prefix := range missing {
+			spans[index] = keys.Span{Start: prefix, End: keys.GetPrefixEnd(prefix)}
+		}
+		readAfterCommands(spans, done)
 	})
 }
 
-// listGrowingPrefixes returns the common prefixes of listing under which stamped commands may add keys. isGrouped is false
+// appendListedCommands appends, for each key in scope.Listed, the last command that can change its current object. It requires the mutex.
+func (s *CommitStamper) appendListedCommands(conflicting []*stampedCommand, scope replica.ReadScope) []*stampedCommand {
+	spans := scope.Listed
+	for key, commands := range s.commands {
+		index := sort.Search(len(spans), func(index int) bool { return string(spans[index].End) > key })
+		if index == len(spans) || key < string(spans[index].Start) || !scope.Range.Contains(keys.RangeKey(key)) {
+			continue
+		}
+		for _, command := range slices.Backward(commands) {
+			if command.listingEffect != objectstate.ListingUnchanged {
+				conflicting = append(conflicting, command)
+				break
+			}
+		}
+	}
+	return conflicting
+}
+
+// listGrowingPrefixes returns, in order, the common prefixes of listing under which stamped commands may add keys. isGrouped is false
 // if those commands can change it in any other way.
 func (s *CommitStamper) listGrowingPrefixes(listing *objectstate.ObjectListing) (prefixes []keys.RangeKey, isGrouped bool) {
 	s.mutex.Lock()

@@ -70,16 +70,16 @@ func (l *ObjectListing) GetCommonPrefix(key keys.RangeKey) keys.RangeKey {
 	return key[:l.prefixSize+index+len(l.delimiter)]
 }
 
-// HasCommonPrefixes reports whether the listing of view has each of prefixes that its range overlaps. It does not close view.
-func (l *ObjectListing) HasCommonPrefixes(view statemachine.View, prefixes []keys.RangeKey) (bool, error) {
+// ListMissingPrefixes returns those of prefixes that the range of view overlaps, and its listing lacks. It does not close view.
+func (l *ObjectListing) ListMissingPrefixes(view statemachine.View, prefixes []keys.RangeKey) (missing []keys.RangeKey, _ error) {
 	r := &reader{span: view.Span, iterator: view.Iterator}
 	for _, prefix := range prefixes {
 		start := selectGreater(prefix, selectGreater(l.Span.Start, view.Span.Start))
 		end := selectLesser(keys.RangeKey(keys.GetPrefixEnd(prefix)), view.Span.End)
 		if bytes.Compare(start, end) < 0 &&
 			r.findFirstRecordKey(makeRecordKey(keys.ColumnLive, start, nil), makeRecordKey(keys.ColumnLive, end, nil)) == nil {
-			return false, r.releaseView()
+			missing = append(missing, prefix)
 		}
 	}
-	return true, r.releaseView()
+	return missing, r.releaseView()
 }

@@ -53,7 +53,7 @@ func (c *callerRead) askVoter(index int) {
 		case listed.ReplicaId != c.probe.Request.LeaderReplicaId:
 			c.terms = append(c.terms, node.GetFollowedTerm(listed.StoreId, c.probe.Request.RangeId, listed.ReplicaId))
 		default:
-			node.ReadSpan(admission.Label{}, c.key, nil, &c.probe, makeReader(c.key, func(result listResult) { c.result = &result }))
+			node.ReadSpan(admission.Label{}, ReadScope{Key: c.key}, &c.probe, makeReader(c.key, func(result listResult) { c.result = &result }))
 			if !node.areReadersBusy {
 				node.readQueue.drainItems()
 			}
@@ -138,7 +138,7 @@ func TestLeaderConfirmsTheReadOfACallerWithOtherVoters(t *testing.T) {
 		requireScriptPasses(t, 3, 3, func(s *simulation, key keys.RangeKey) {
 			c := s.startCallerRead(s.nodes[1], key, getLocalDescriptor(s.nodes[1], key))
 			change(c.probe.Request)
-			s.nodes[1].ReadSpan(admission.Label{}, key, nil, &c.probe, makeReader(key, func(result listResult) { c.result = &result }))
+			s.nodes[1].ReadSpan(admission.Label{}, ReadScope{Key: key}, &c.probe, makeReader(key, func(result listResult) { c.result = &result }))
 			s.nodes[1].readQueue.drainItems()
 			require.Nil(t, c.result, name)
 			s.exchangeProbes(0, 1, 2)
