@@ -1,9 +1,17 @@
 package accesscache
 
-import "sync"
+import (
+	"context"
+	"sync"
+	"time"
+)
 
-// entryOverhead is added to the size of each entry.
-const entryOverhead = 512
+const (
+	// entryOverhead is added to the size of each entry.
+	entryOverhead = 512
+	// maxLoadWait bounds the time that a failing load adds to the callers that wait for it.
+	maxLoadWait = 500 * time.Millisecond
+)
 
 // Entry is the result of one load.
 type Entry[Value any] struct {
@@ -23,6 +31,13 @@ type Cache[Key comparable, Value any] struct {
 	mutex   sync.RWMutex
 	entries map[Key]*Entry[Value]
 	size    int
+	// loads maps each loadKey in progress to a channel that closes at its end.
+	loads sync.Map
+}
+
+type loadKey[Key comparable] struct {
+	key   Key
+	group any
 }
 
 // NewCache returns a cache that holds about maxSize bytes.
@@ -39,6 +54,26 @@ func (c *Cache[Key, Value]) GetValue(key Key) (value Value, found bool) {
 		return value, false
 	}
 	return entry.Value, true
+}
+
+// GetOrLoadValue follows a miss of GetValue. load may put the entry. A caller first waits for a running load of key
+// in the same group, which is comparable. It uses no result of that load but a current entry.
+func (c *Cache[Key, Value]) GetOrLoadValue(ctx context.Context, key Key, group any, load func() (Value, error)) (Value, error) {
+	ended, id := make(chan struct{}), loadKey[Key]{key, group}
+	if running, isRunning := c.loads.LoadOrStore(id, ended); isRunning {
+		select {
+		case <-running.(chan struct{}):
+		case <-time.After(maxLoadWait):
+		case <-ctx.Done():
+		}
+	} else {
+		defer close(ended)
+		defer c.loads.Delete(id)
+	}
+	if value, found := c.GetValue(key); found {
+		return value, nil
+	}
+	return load()
 }
 
 // PutEntry drops random entries to make room. key must not alias a large buffer.

@@ -2,7 +2,10 @@ package accesscache
 
 import (
 	"math/rand/v2"
+	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -57,4 +60,47 @@ func TestCacheStaysWithinItsSize(t *testing.T) {
 		require.Equal(t, key, value)
 	}
 	require.Len(t, cache.entries, 10)
+}
+
+func TestCallerSharesOnlyTheCurrentEntryOfALoadInItsGroup(t *testing.T) {
+	const duration = maxLoadWait / 5
+	for name, test := range map[string]struct {
+		firstDuration       time.Duration
+		isEvicted, isAbsent bool
+		secondGroup         string
+		expectedValue       int
+		expectedWait        time.Duration
+	}{
+		"same group":             {firstDuration: duration, expectedValue: 1, expectedWait: duration},
+		"other group":            {firstDuration: duration, secondGroup: "other", expectedValue: 2},
+		"change during the load": {firstDuration: duration, isEvicted: true, expectedValue: 2, expectedWait: duration},
+		"absent record":          {firstDuration: duration, isAbsent: true, expectedValue: 2, expectedWait: duration},
+		"slow load":              {firstDuration: time.Minute, expectedValue: 2, expectedWait: maxLoadWait},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			tracker, start := &Tracker{}, time.Now()
+			cache := NewCache[string, int](tracker, 1<<20)
+			var first sync.WaitGroup
+			first.Go(func() {
+				_, _ = cache.GetOrLoadValue(t.Context(), "key", "", func() (int, error) {
+					stamp := tracker.TakeStamp()
+					if time.Sleep(test.firstDuration); !test.isAbsent {
+						cache.PutEntry("key", Entry[int]{Value: 1, Stamp: stamp})
+					}
+					return 1, nil
+				})
+			})
+			if synctest.Wait(); test.isEvicted {
+				tracker.EvictAll()
+			}
+			value, err := cache.GetOrLoadValue(t.Context(), "key", test.secondGroup, func() (int, error) { return 2, nil })
+			require.NoError(t, err, name)
+			require.Equal(t, test.expectedValue, value, name)
+			require.Equal(t, test.expectedWait, time.Since(start), name)
+			first.Wait()
+			for id := range cache.loads.Range {
+				t.Errorf("%s: load %v remains", name, id)
+			}
+		})
+	}
 }

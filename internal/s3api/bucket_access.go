@@ -34,15 +34,29 @@ func (c *call) getBucketAccess(name string, mustLoad bool) (access bucketAccess,
 		return c.bucketAccess, nil
 	}
 	if access.bucket, access.isKnown = c.server.buckets.GetValue(name); !access.isKnown || mustLoad {
-		if access.bucket, err = c.loadBucketAccess(name); err != nil {
+		if access, err = c.fetchBucketAccess(name, mustLoad); err != nil {
 			return bucketAccess{}, err
 		}
-		access.isKnown, access.isLoaded = true, true
 	}
 	if name == c.bucket {
 		c.bucketAccess = access
 	}
 	return access, nil
+}
+
+// fetchBucketAccess shares a lookup only within a tenant and a class, so that no call waits in the queue of another.
+func (c *call) fetchBucketAccess(name string, mustLoad bool) (access bucketAccess, err error) {
+	load := func() (*authorization.Bucket, error) {
+		access.isLoaded = true
+		return c.loadBucketAccess(name)
+	}
+	if access.isKnown = true; mustLoad {
+		access.bucket, err = load()
+	} else {
+		group := admission.Label{Tenant: admission.GetTenant(c.getCallerTenant()), Class: c.getClass()}
+		access.bucket, err = c.server.buckets.GetOrLoadValue(c.Request.Context, name, group, load)
+	}
+	return access, err
 }
 
 // loadBucketAccess charges the lookup to the caller, so that nobody can use up the share of a tenant without a right on its buckets.
