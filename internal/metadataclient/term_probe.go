@@ -62,10 +62,10 @@ func (c *Client) sendConfirmedRequest(ctx context.Context, request *pb.RangeRequ
 	return c.sendRequest(ctx, request)
 }
 
-// startProbe returns nil unless request is a client's read of an object range.
+// startProbe returns nil unless request is a client's read.
 func (c *Client) startProbe(ctx context.Context, request *pb.RangeRequest) *termProbe {
 	key, label := keys.RangeKey(request.Key), admission.GetLabel(ctx)
-	if request.Kind != pb.RequestKind_REQUEST_KIND_QUERY || label.Class != admission.ClassInteractive || key.GetSpace() != keys.SpaceObject ||
+	if request.Kind != pb.RequestKind_REQUEST_KIND_QUERY || label.Class != admission.ClassInteractive ||
 		c.clusterVersion.Load() < clusterversion.Version6 || !c.probeBudget.tryTakeProbe() {
 		return nil
 	}

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/admission"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -66,7 +67,13 @@ func (c *Client) getRecord(ctx context.Context, volumeID uint64) (*volumeRecord,
 	if record, ok := c.records.getValue(volumeID); ok {
 		return record, nil
 	}
-	lookup := c.recordLookups.DoChan(strconv.FormatUint(volumeID, 10), func() (any, error) { return c.fetchRecord(c.ctx, volumeID) })
+	lookup := c.recordLookups.DoChan(strconv.FormatUint(volumeID, 10), func() (any, error) {
+		if admission.GetLabel(ctx).Class == admission.ClassInteractive {
+			// The lookup then takes one round trip instead of two.
+			return c.fetchRecord(admission.WithRequest(c.ctx, admission.GetOwner(ctx), admission.ClassInteractive), volumeID)
+		}
+		return c.fetchRecord(c.ctx, volumeID)
+	})
 	select {
 	case result := <-lookup:
 		return result.Val.(*volumeRecord), result.Err
