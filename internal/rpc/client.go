@@ -77,6 +77,19 @@ func (c *Client) GetConnectionCount() (count int) {
 	return count
 }
 
+// PrepareConnection reports whether a call could be sent at once. If not, it opens the connection in the background.
+func (c *Client) PrepareConnection(address string, lane Lane, class admission.Class) (isReady bool) {
+	if c.isLocal(address) {
+		return true
+	}
+	connection := c.getConnection(address, lane, class)
+	if isReady = connection.isEstablished.Load(); !isReady {
+		// A handshake that hangs then times out like a call.
+		connection.hasSent.Store(true)
+	}
+	return isReady
+}
+
 func (c *Client) isLocal(address string) bool {
 	return c.local.server != nil && address == c.local.server.address
 }

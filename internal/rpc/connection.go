@@ -34,7 +34,7 @@ type clientConnection struct {
 	// stop receives the first cause of failure.
 	stop chan error
 
-	hasSent, hasReceived atomic.Bool
+	hasSent, hasReceived, isEstablished atomic.Bool
 	// Only the monitor uses these two.
 	silentIntervals, idleIntervals int
 }
@@ -94,6 +94,8 @@ func (c *clientConnection) exchangeFrames(ctx context.Context) error {
 		return err
 	}
 	defer authenticated.closeSession()
+	c.isEstablished.Store(true)
+	defer c.isEstablished.Store(false)
 	reader := frameReader{secured: secured, raw: raw}
 	for {
 		header, message, payload, err := reader.readFrame()

@@ -45,6 +45,8 @@ type shardFetch struct {
 	// prefersLocal is false if the fetch should use the copy that other gateways use too.
 	prefersLocal               bool
 	isSequential, isUnverified bool
+	// preparesConnections opens a connection to each healthy member, so that neither a hedge nor a later read waits for a handshake.
+	preparesConnections bool
 	// With refreshesRecord, a failed or stalled member has the record looked up meanwhile. The fetch fails if that has changed.
 	refreshesRecord bool
 
@@ -104,6 +106,10 @@ func (f *shardFetch) selectSlot() int {
 			continue
 		}
 		rank, readCount := 1, disk.reads.started.Load()
+		isReady := readCount > 0
+		if f.preparesConnections && !disk.isNodeStalled() && !disk.isSlow() {
+			isReady = f.client.options.Client.PrepareConnection(disk.address, rpc.LaneShard, f.label.Class)
+		}
 		switch {
 		case disk.isNodeStalled():
 			rank = 6
@@ -115,8 +121,8 @@ func (f *shardFetch) selectSlot() int {
 			rank = 0
 		case f.prefersLocal && f.client.latencies.isDiskLagging(&disk.latency):
 			rank = 3
-		case f.prefersLocal && (readCount == 0 || readCount != disk.reads.finished.Load()):
-			// The first read from a node waits for a new connection, so an idle one that has served reads comes first.
+		case f.prefersLocal && (!isReady || readCount != disk.reads.finished.Load()):
+			// The first read from a node waits for a new connection, so an idle one that has a connection comes first.
 			rank = 2
 		}
 		if best < 0 || rank < bestRank {

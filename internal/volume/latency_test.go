@@ -1,12 +1,17 @@
 package volume_test
 
 import (
+	"context"
+	"log/slog"
+	"net"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/admission"
 	"github.com/rangestore/rangestore/internal/rpc"
+	"github.com/rangestore/rangestore/internal/volume"
 )
 
 func (c *testCluster) delayNodes(delays ...time.Duration) {
@@ -83,5 +88,30 @@ func TestSequentialSmallReadsUseOneConnection(t *testing.T) {
 			require.NoError(t, readRange(t, client, writeChunk(t, client, 100), 0, 100))
 		}
 		cluster.updateUnderMutex(func() { require.Len(t, addresses, 1) })
+	})
+}
+
+func TestSmallReadOfAClientConnectsToEveryMember(t *testing.T) {
+	const dialDelay = 10 * time.Millisecond
+	runInSimulatedTime(t, 4, func(t *testing.T, cluster *testCluster) {
+		writer := cluster.newClient(0)
+		cluster.openVolume(1, 1, 2, 3)
+		chunk := writeChunk(t, writer, 100)
+		dial := func(ctx context.Context, address string) (net.Conn, error) {
+			time.Sleep(dialDelay)
+			return cluster.network.DialAddress(ctx, address)
+		}
+		transport := rpc.NewClient(rpc.ClientOptions{Credentials: cluster.nodes[0].Credentials, Dial: dial})
+		defer transport.Close()
+		reader := volume.NewClient(volume.Options{Client: transport, Metadata: cluster, Logger: slog.New(slog.DiscardHandler)})
+		defer reader.Close()
+		pieces, err := reader.ReadChunk(admission.WithRequest(t.Context(), admission.Owner{}, admission.ClassInteractive), chunk.address, 0, 100)
+		require.NoError(t, err)
+		pieces[0].Release()
+		time.Sleep(dialDelay / 2)
+		for _, node := range cluster.nodes[1:] {
+			require.True(t, transport.PrepareConnection(node.Address, rpc.LaneShard, admission.ClassInteractive), node.Address)
+		}
+		require.False(t, transport.PrepareConnection(cluster.nodes[0].Address, rpc.LaneShard, admission.ClassInteractive))
 	})
 }

@@ -98,6 +98,7 @@ func (c *Client) readRange(ctx context.Context, key readKey) ([]buffer.Slice, er
 		fetch := c.newFetch(source, chunk, false)
 		fetch.prefersLocal, fetch.isSequential, fetch.isUnverified = prefersLocal, ctx.Value(sequentialKey{}) != nil, key.isUnverified
 		fetch.label = admission.GetLabel(ctx).ForRead(key.length).WithDeadline(time.Now().Add(fetchTimeout))
+		fetch.preparesConnections = object.IsSmallChunk(key.address.Size) && fetch.label.Class == admission.ClassInteractive
 		fetch.addChunkRange(key.address.Size, key.offset, key.length)
 		return fetch
 	}
