@@ -195,7 +195,7 @@ func (n *Node) joinAsMetadataNode(m *metadataComponents) {
 		report.StalledFeeds = m.maintainer.GetStalledFeeds()
 		report.Disks, report.Integrity = []*pb.DiskReport{store.DescribeDisk()}, store.DescribeIntegrity()
 		report.BootBlockReason, report.Latency.Isolation = store.GetBoot().GetBlockReason(), store.GetIsolation()
-		report.RecoveredRanges = m.maintainer.GetRecoveredRanges()
+		report.RecoveredRanges, report.UnreplacedWitnesses = m.maintainer.GetRecoveredRanges(), store.GetBoot().ListUnreplacedWitnesses()
 		report.Secret.HasSupersededKey = !m.keyCopy.isPurged(n.config.Load())
 		report.Archive = m.archiver.GetStatus()
 		report.RefusesNewData = store.UpdateSpace(report.Disks[0])

@@ -220,7 +220,9 @@ type NodeReport struct {
 	// Gateways and storage nodes: no write that the node may still commit began before this uptime. 0 if unknown.
 	OldestWriteUptimeUs int64           `protobuf:"varint,50,opt,name=oldest_write_uptime_us,json=oldestWriteUptimeUs,proto3" json:"oldest_write_uptime_us,omitempty"`
 	BootBlockReason     BootBlockReason `protobuf:"varint,51,opt,name=boot_block_reason,json=bootBlockReason,proto3,enum=rangestore.BootBlockReason" json:"boot_block_reason,omitempty"`
-	Secret              *SecretReport   `protobuf:"bytes,230,opt,name=secret,proto3" json:"secret,omitempty"`
+	// Before the first witness set: decommissioned witnesses that could still confirm an old image of the store.
+	UnreplacedWitnesses []string      `protobuf:"bytes,662,rep,name=unreplaced_witnesses,json=unreplacedWitnesses,proto3" json:"unreplaced_witnesses,omitempty"`
+	Secret              *SecretReport `protobuf:"bytes,230,opt,name=secret,proto3" json:"secret,omitempty"`
 	// In the registration of a storage node only, from cluster version 4: the uptime of its last heartbeat, if it has been silent since.
 	SilentSinceUptimeUs int64 `protobuf:"varint,240,opt,name=silent_since_uptime_us,json=silentSinceUptimeUs,proto3" json:"silent_since_uptime_us,omitempty"`
 	// In a registration only, from cluster version 5: the permanent ID of the node. See systemstate.GetNodeID.
@@ -467,6 +469,13 @@ func (x *NodeReport) GetBootBlockReason() BootBlockReason {
 		return x.BootBlockReason
 	}
 	return BootBlockReason_BOOT_BLOCK_REASON_NONE
+}
+
+func (x *NodeReport) GetUnreplacedWitnesses() []string {
+	if x != nil {
+		return x.UnreplacedWitnesses
+	}
+	return nil
 }
 
 func (x *NodeReport) GetSecret() *SecretReport {
@@ -4460,7 +4469,7 @@ const file_system_proto_rawDesc = "" +
 	"\n" +
 	"\fsystem.proto\x12\n" +
 	"rangestore\x1a\faccess.proto\x1a\rarchive.proto\x1a\fbucket.proto\x1a\vclock.proto\x1a\fcommon.proto\x1a\fimport.proto\x1a\x13node_identity.proto\x1a\x0econtacts.proto\x1a\x0eevidence.proto\x1a\x0fintegrity.proto\x1a\x10key_export.proto\x1a\vrange.proto\x1a\x11lost_chunks.proto\x1a\x14reconciliation.proto\x1a\x0erollback.proto\x1a\fsecret.proto\x1a\n" +
-	"site.proto\x1a\x0fslow_node.proto\x1a\rstorage.proto\x1a\x10tier_lease.proto\x1a\x14volume_control.proto\x1a\rwitness.proto\x1a\rupgrade.proto\x1a\vusage.proto\x1a\x11witness_set.proto\"\xab\v\n" +
+	"site.proto\x1a\x0fslow_node.proto\x1a\rstorage.proto\x1a\x10tier_lease.proto\x1a\x14volume_control.proto\x1a\rwitness.proto\x1a\rupgrade.proto\x1a\vusage.proto\x1a\x11witness_set.proto\"\xdf\v\n" +
 	"\n" +
 	"NodeReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
@@ -4496,7 +4505,8 @@ const file_system_proto_rawDesc = "" +
 	"\x10foreign_clusters\x18# \x03(\v2\x1a.rangestore.ForeignClusterR\x0fforeignClusters\x124\n" +
 	"\alatency\x18\x82\x01 \x01(\v2\x19.rangestore.LatencyReportR\alatency\x123\n" +
 	"\x16oldest_write_uptime_us\x182 \x01(\x03R\x13oldestWriteUptimeUs\x12G\n" +
-	"\x11boot_block_reason\x183 \x01(\x0e2\x1b.rangestore.BootBlockReasonR\x0fbootBlockReason\x121\n" +
+	"\x11boot_block_reason\x183 \x01(\x0e2\x1b.rangestore.BootBlockReasonR\x0fbootBlockReason\x122\n" +
+	"\x14unreplaced_witnesses\x18\x96\x05 \x03(\tR\x13unreplacedWitnesses\x121\n" +
 	"\x06secret\x18\xe6\x01 \x01(\v2\x18.rangestore.SecretReportR\x06secret\x124\n" +
 	"\x16silent_since_uptime_us\x18\xf0\x01 \x01(\x03R\x13silentSinceUptimeUs\x12\x18\n" +
 	"\anode_id\x18\x88\x04 \x01(\x06R\x06nodeId\"C\n" +

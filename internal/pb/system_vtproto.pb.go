@@ -71,6 +71,11 @@ func (m *NodeReport) CloneVT() *NodeReport {
 		}
 		r.ForeignClusters = tmpContainer
 	}
+	if rhs := m.UnreplacedWitnesses; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.UnreplacedWitnesses = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1766,6 +1771,15 @@ func (this *NodeReport) EqualVT(that *NodeReport) bool {
 	}
 	if this.WitnessId != that.WitnessId {
 		return false
+	}
+	if len(this.UnreplacedWitnesses) != len(that.UnreplacedWitnesses) {
+		return false
+	}
+	for i, vx := range this.UnreplacedWitnesses {
+		vy := that.UnreplacedWitnesses[i]
+		if vx != vy {
+			return false
+		}
 	}
 	if !this.StalledFeeds.EqualVT(that.StalledFeeds) {
 		return false
@@ -4988,6 +5002,17 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x30
 		i--
 		dAtA[i] = 0xaa
+	}
+	if len(m.UnreplacedWitnesses) > 0 {
+		for iNdEx := len(m.UnreplacedWitnesses) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.UnreplacedWitnesses[iNdEx])
+			copy(dAtA[i:], m.UnreplacedWitnesses[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnreplacedWitnesses[iNdEx])))
+			i--
+			dAtA[i] = 0x29
+			i--
+			dAtA[i] = 0xb2
+		}
 	}
 	if m.WitnessId != 0 {
 		i -= 8
@@ -9513,6 +9538,12 @@ func (m *NodeReport) SizeVT() (n int) {
 	if m.WitnessId != 0 {
 		n += 10
 	}
+	if len(m.UnreplacedWitnesses) > 0 {
+		for _, s := range m.UnreplacedWitnesses {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	if m.StalledFeeds != nil {
 		l = m.StalledFeeds.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -12220,6 +12251,38 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 			}
 			m.WitnessId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 662:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreplacedWitnesses", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnreplacedWitnesses = append(m.UnreplacedWitnesses, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		case 773:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field StalledFeeds", wireType)

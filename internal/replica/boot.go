@@ -160,6 +160,9 @@ func (b *Boot) SetWitnesses(addresses []string) {
 	b.updateTracker(func(tracker *evidence.Tracker) { tracker.SetWitnesses(addresses) })
 }
 
+// ListUnreplacedWitnesses returns pb.NodeReport.UnreplacedWitnesses, which is immutable.
+func (b *Boot) ListUnreplacedWitnesses() []string { return b.getVerdict().UnreplacedAddresses }
+
 // GetWitnessSet returns the newest set that the store knows, or nil. It is immutable.
 func (b *Boot) GetWitnessSet() *pb.WitnessSet { return b.getVerdict().WitnessSet }
 

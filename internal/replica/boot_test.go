@@ -588,7 +588,13 @@ func TestDecommissionedWitnessesProveNoImage(t *testing.T) {
 		s.setWitnessesDown(0, 1, 2, 3, 4)
 		s.isControllerUp = true
 		s.nodes[0].restartFrom(image)
+		if boot := s.nodes[0].GetBoot(); s.isVersion4 {
+			require.False(t, s.tryWriteAmong(key, 0, 1))
+			require.Len(t, boot.ListUnreplacedWitnesses(), listedWitnessCount)
+			s.applyRequest(&pb.StoreRequest{DestroyedWitnessAddresses: boot.ListUnreplacedWitnesses()}, 0)
+		}
 		s.commitOnTwoNodes(t, key)
+		require.Empty(t, s.nodes[0].boot.ListUnreplacedWitnesses())
 
 		s.reconnectWitnesses()
 		s.nodes[0].host, s.inFlight, s.isControllerUp = simulatedHost{}, nil, false

@@ -5,14 +5,23 @@
   started from an image of its earlier shutdown. It skipped restart recovery, and elected a replica without that write.
 - **Cause.** A boot does not wait for decommissioned witnesses, so they keep an entry that no later one replaces.
 - **Fix.** A witness names the witnesses of the entry that its last contacts omit. If those, with one restored witness, would suffice for a proof, confirmations prove nothing, and the replicas recover.
-- **Rejected.** Waiting for the decommissioned witnesses would keep the node from voting after every replacement of the storage tier. A flag that a witness stores at its own decommission misses the dead ones.
+- **Rejected at first.** Waiting for the decommissioned witnesses would keep the node from voting after every replacement of the storage tier. A flag that a witness stores at its own decommission misses the dead ones.
 - **Tests.** `TestDecommissionedWitnessesProveNoImage`, `TestBootResponseNamesDecommissionedWitnesses`.
 - **Cost.** A node that was down while that many witnesses were decommissioned recovers its replicas, also if they still run.
 - **That fix was incomplete,** as a lead from reading suspected and the model check showed. Witnesses that had not restarted were exempt, although a partition can hide a boot on another host from them.
   And the remaining witnesses have a smaller majority: after 2 of 5 have left, a boot needs only 2. A proof must now also hold in every majority of the remaining ones:
   `TestModelCheckProvesNoImageAfterKnownDecommissions`. A restart soon after a decommission can thus need one more running witness to skip recovery.
-- **Open: no confirming witness knows of the decommissions.** That takes a majority of the witnesses that is partitioned, is decommissioned and keeps running, a boot on another host, and an old image on the former host
-  that reaches only them. The image sees what a restarted node sees while a minority of the storage nodes is down, and that node must vote if its range has lost another replica.
-  Only the later boot can tell the difference, and waiting there was rejected above. `TestKnownIssueWitnessesUnawareOfTheirDecommissionProveAnImage`.
+- **No confirming witness may know of the decommissions.** That takes a majority of the witnesses that is partitioned, is decommissioned and keeps running, a boot on another host, and an old image on the former host
+  that reaches only them. The image sees what a restarted node sees while a minority of the storage nodes is down, and that node must vote if its range has lost another replica. So only the later boot can prevent it.
 
-**Closed later** by [the explicit witness set](../decisions/witness-set.md).
+From cluster version 5, [the explicit witness set](../decisions/witness-set.md) closes that.
+
+## At cluster version 4
+
+- **Fix.** The option that was rejected above: a boot waits for a majority of the witnesses that its record names, decommissioned or not, and a running one keeps naming them. `--destroyed-storage-nodes` ends the wait.
+  That deletes the separate count of version 4. `upgrade finalize` refuses meanwhile, because the first set would forget those witnesses.
+- **Cost.** The statement is needed if half or more of a metadata node's witnesses leave before it has registered at their successors. Replacing storage nodes one at a time, while the metadata nodes run, needs none.
+- **Tests.** `TestModelCheckProvesNoImageAfterUnknownDecommissions`, `TestUnreplacedWitnessesBlockTheFinalization`. `TestDecommissionedWitnessesProveNoImage` now requires the wait, and makes the statement.
+  The model of known decommissions now gives the later boot the former rule explicitly, and requires that it writes.
+- **What remains.** A later boot by the previous release does not wait, and erases the names of the former witnesses. Nothing that the image can reach then differs from an ordinary restart, so no later release can refuse it.
+  The same holds for a metadata node that is down during `upgrade finalize --skip-absent-nodes`: it could still wait, but then needs the former list beside the set, which was not built.

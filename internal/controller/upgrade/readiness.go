@@ -2,6 +2,7 @@ package upgrade
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/rangestore/rangestore/internal/clusterversion"
@@ -18,7 +19,7 @@ func isRequired(node *pb.NodeStatus) bool {
 
 // listBlockers returns a sentence for each cause that keeps the nodes from a release of the cluster version target.
 func listBlockers(nodes []*pb.NodeStatus, target clusterversion.Version, options *pb.UpgradeOptions) []string {
-	var outdatedNames, absentNames, failedDisks []string
+	var outdatedNames, absentNames, failedDisks, unreplacedAddresses []string
 	for _, node := range nodes {
 		switch report := node.Report; {
 		case !isRequired(node):
@@ -28,6 +29,7 @@ func listBlockers(nodes []*pb.NodeStatus, target clusterversion.Version, options
 			outdatedNames = append(outdatedNames, report.Name)
 		default:
 			failedDisks = append(failedDisks, listFailedDisks(report)...)
+			unreplacedAddresses = append(unreplacedAddresses, report.UnreplacedWitnesses...)
 		}
 	}
 	var blockers []string
@@ -42,6 +44,10 @@ func listBlockers(nodes []*pb.NodeStatus, target clusterversion.Version, options
 	if len(failedDisks) > 0 && !options.GetSkipsFailedDisks() {
 		blockers = append(blockers, fmt.Sprintf("disks have failed (%s): mount or replace them, "+
 			"or add --skip-failed-disks", strings.Join(failedDisks, ", ")))
+	}
+	if addresses := slices.Compact(slices.Sorted(slices.Values(unreplacedAddresses))); len(addresses) > 0 {
+		blockers = append(blockers, "decommissioned storage nodes could still confirm an old metadata disk: let them reach the cluster, or stop "+
+			"them for good and run `rangestore node confirm-disk --all --destroyed-storage-nodes "+strings.Join(addresses, ",")+"`")
 	}
 	return blockers
 }

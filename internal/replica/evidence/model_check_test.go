@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/rangestore/rangestore/internal/knownissue"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/witness"
 )
@@ -263,6 +262,11 @@ func (m *bootModel) runBootAfterDecommission(removedCount int, hasMark, restores
 	image, witnessImage, remaining := m.disk, reloadTable(m.tables[last]), m.addresses[removedCount:]
 	missedCount := len(m.addresses) - min(len(remaining), witness.RuleMajority.GetMinCount(len(remaining)))
 	m.tables["added"] = &witness.Table{}
+	if len(m.removed) > 0 {
+		// The previous release does not wait for decommissioned witnesses.
+		m.disk.record = m.disk.record.CloneVT()
+		m.disk.record.WitnessAddresses = remaining
+	}
 	m.runBoot(modelBoot{hostIndex: 1, listedAddresses: append([]string{"added"}, remaining...), canRecover: true,
 		rounds: repeatRounds(append([]string{"added"}, m.addresses[missedCount:]...))})
 	reachable := slices.Clone(m.addresses[:missedCount])
@@ -281,16 +285,21 @@ func TestModelCheckProvesNoImageAfterKnownDecommissions(t *testing.T) {
 			m, removedCount, hasMark, restoresWitness := newBootModel(witnessCount), variant/4, variant&1 != 0, variant&2 != 0
 			m.removed = m.addresses[:removedCount]
 			m.runBootAfterDecommission(removedCount, hasMark, restoresWitness)
+			require.Greater(t, m.lastWriteID, uint64(1), "the boot on the second host has not written")
 			assert.False(t, m.hasLostWrite, "%d of %d removed, hasMark %v, restoresWitness %v", removedCount, witnessCount, hasMark, restoresWitness)
 		}
 	}
 }
 
-// At cluster version 4, four of five witnesses are decommissioned behind a partition, and keep running.
-func TestKnownIssueUnawareDecommissionedWitnessesProveAnImage(t *testing.T) {
-	m := newBootModel(5)
-	m.runBootAfterDecommission(4, true, false)
-	knownissue.RequireSymptom(t, m.hasLostWrite, "decommissioned witnesses confirm an old metadata disk before finalization")
+// At cluster version 4, witnesses are decommissioned behind a partition, and keep running.
+func TestModelCheckProvesNoImageAfterUnknownDecommissions(t *testing.T) {
+	for witnessCount := 2; witnessCount <= 9; witnessCount++ {
+		for variant := range 4 * (witnessCount + 1) {
+			m, removedCount, hasMark, restoresWitness := newBootModel(witnessCount), variant/4, variant&1 != 0, variant&2 != 0
+			m.runBootAfterDecommission(removedCount, hasMark, restoresWitness)
+			assert.False(t, m.hasLostWrite, "%d of %d removed, hasMark %v, restoresWitness %v", removedCount, witnessCount, hasMark, restoresWitness)
+		}
+	}
 }
 
 // Two witnesses of the previous release start with disks that had failed before the second boot, which the third has missed.

@@ -93,6 +93,8 @@ type Verdict struct {
 	ProvenBootIDs []uint64
 	// WitnessAddresses are those that the record names or will name.
 	WitnessAddresses []string
+	// UnreplacedAddresses is pb.NodeReport.UnreplacedWitnesses. The first set would forget them.
+	UnreplacedAddresses []string
 	// WitnessSet is the newest known set, or nil.
 	WitnessSet *pb.WitnessSet
 	// Destroyed are the members that an Override has named, and that have neither answered with their states nor left since.
@@ -263,9 +265,6 @@ func (t *Tracker) getQuorum() witness.Quorum {
 }
 
 func (t *Tracker) hasMajorities(answers witness.Answers) bool {
-	if t.set == nil {
-		return t.lists.hasMajorities(answers)
-	}
 	return t.getQuorum().WithDestroyed(t.destroyed).IsMet(witness.RuleMajority, answers.HasMember)
 }
 
@@ -505,7 +504,9 @@ func (t *Tracker) GetVerdict() *Verdict {
 		WitnessAddresses: t.listNamedAddresses(), WitnessSet: t.set}
 	verdict.IsTrusted = verdict.MayVote && (t.IsFormatted || t.override.IsConfirmed && !t.wasStale)
 	verdict.AwaitsWitnesses = !verdict.MayVote && (!t.isChecked || t.entry != nil)
-	verdict.Destroyed = slices.Clone(t.destroyed)
+	if verdict.Destroyed = slices.Clone(t.destroyed); t.set == nil {
+		verdict.UnreplacedAddresses = t.lists.listUnreplacedAddresses()
+	}
 	if verdict.MayVote {
 		verdict.ProvenBootIDs = t.record.GetProvenBootIds()
 	}

@@ -3,6 +3,7 @@ package evidence
 import (
 	"slices"
 
+	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/witness"
 )
 
@@ -10,7 +11,8 @@ import (
 // version 4, whose records the previous release reads and writes:
 //
 //  1. A record names other witnesses only after a majority of the former ones points to them.
-//  2. A boot does not wait for decommissioned witnesses, so a proof must also hold in every majority of the others.
+//  2. A boot of the previous release does not wait for decommissioned witnesses, so a proof must also hold in every majority of
+//     the others. A boot of this release does wait, because they may run on without knowing of their decommission.
 type addressLists struct {
 	// named are the witnesses that the record names. required holds them, and those that entries point to.
 	named    []string
@@ -53,14 +55,13 @@ func (l *addressLists) listGroups() [][]string {
 	return append(slices.Clone(l.required), l.getTarget())
 }
 
-func (l *addressLists) hasMajorities(answers witness.Answers) bool {
-	groups := l.listGroups()
-	for index, addresses := range groups {
-		groups[index] = slices.DeleteFunc(slices.Clone(addresses), func(address string) bool {
-			return l.listed != nil && !slices.Contains(l.listed, address)
-		})
+// listUnreplacedAddresses returns the decommissioned witnesses among the required ones, unless the others are a majority.
+func (l *addressLists) listUnreplacedAddresses() []string {
+	isListed := func(member *pb.WitnessMember) bool { return l.listed == nil || slices.Contains(l.listed, member.Address) }
+	if quorum := witness.NewAddressQuorum(l.required...); !quorum.IsMet(witness.RuleMajority, isListed) {
+		return quorum.ListAbsentAddresses(isListed)
 	}
-	return witness.NewAddressQuorum(groups...).IsMet(witness.RuleMajority, answers.HasMember)
+	return nil
 }
 
 func (l *addressLists) isConfirmed(named []string, rule witness.Rule, confirmed witness.Answers) bool {
