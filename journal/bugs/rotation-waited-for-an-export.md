@@ -12,4 +12,7 @@
 
 **Cost.** One flag in a local record, which the previous release ignores. A rotation still waits for the export of a whole replica that has missed its recovery, because that has the key.
 
+**The flag needs no cluster version,** as a reading of the release of cluster version 5 showed; no downgrade was run with it set. That release checks for unknown fields only in commands, and decodes this record without a check.
+It then exports the whole log under the `system-` name, and a rotation waits as it did. It may rewrite the record with the flag, which stays true, because a fenced log never changes. An export that exists already has no key, so it rightly does not wait for it.
+
 **Tests.** `TestExportOfASurveyedSystemReplicaDelaysARotationOnlyWithAnUnappliedKey`, `TestCommandsWithAWrappedKeyAreRecognized`.
