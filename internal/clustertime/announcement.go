@@ -19,6 +19,31 @@ func IsStepAnnounced(announced []*pb.DateInterval, previous, confirmed *pb.TimeS
 	return coversIntervals(announced, listDoubtfulDates(previous, confirmed, PeriodMargin.Microseconds()))
 }
 
+// maxLeadingSpan exceeds both the time for which Date runs on without a sample, and the age of a report of a carried time.
+const maxLeadingSpan = 2 * PeriodMargin
+
+// listLeadingDates returns the dates that a node with the time carried can have issued early, if that is ahead of present.
+// It is so after the controller's machine was frozen: the nodes then adopt the earlier time one after the other. carried may be nil.
+func listLeadingDates(present *pb.TimeSample, carried *pb.CarriedTime) []*pb.DateInterval {
+	lead, span := carried.GetWallUs()-present.GetWallUs(), maxLeadingSpan.Microseconds()
+	if carried == nil || carried.Epoch != present.GetEpoch() || lead <= minCorrection.Microseconds() {
+		return nil
+	}
+	return makeInterval(present.WallUs-span, present.WallUs+min(lead, span)+PeriodMargin.Microseconds(), neverShared)
+}
+
+// RetireLeadingDates adds listLeadingDates to the ledger of sample, if it has one. A catch-up may follow later, or never.
+func RetireLeadingDates(sample *pb.TimeSample, carried *pb.CarriedTime) {
+	if leading := listLeadingDates(sample, carried); leading != nil && sample.Dates != nil {
+		sample.Dates = MergeLedgers(sample.Dates, &pb.DateLedger{Retired: leading})
+	}
+}
+
+// AnnounceLeadingDates returns the union of announced and listLeadingDates.
+func AnnounceLeadingDates(announced []*pb.DateInterval, present *pb.TimeSample, carried *pb.CarriedTime) []*pb.DateInterval {
+	return overlayIntervals(announced, listLeadingDates(present, carried))
+}
+
 func listDoubtfulDates(previous, confirmed *pb.TimeSample, margin int64) []*pb.DateInterval {
 	switch {
 	case !isStep(previous.WallUs, confirmed.WallUs):

@@ -254,6 +254,27 @@ func TestTimeCatchesUpAfterAFrozenNodeHasCarriedIt(t *testing.T) {
 	})
 }
 
+// The gateway issues dates by the later time until its next heartbeat, and others may commit versions by the earlier one.
+func TestDatesAreInDoubtFromTheFirstHeartbeatAfterTheControllerWasFrozen(t *testing.T) {
+	for _, lag := range []time.Duration{0, 200 * time.Millisecond, 3 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newTestCluster(t)
+			gateway := c.startGateway("gateway", "gateway:1")
+			time.Sleep(settleDuration + 100*time.Millisecond)
+			gateway.clock.missed.Add(-int64(lag))
+			date, _ := gateway.GetWall()
+			require.NoError(t, gateway.ConfirmTime(t.Context()))
+			require.Equal(t, lag != 0, clustertime.MayHaveIssued(gateway.GetTimeSample().AnnouncedDates, date, clustertime.AnyUptime))
+			time.Sleep(time.Minute)
+			require.Empty(t, gateway.GetTimeSample().AnnouncedDates)
+			require.Equal(t, lag != 0, clustertime.MayHaveIssued(gateway.GetTimeSample().Dates.Retired, date, clustertime.AnyUptime))
+
+			gateway.isCutOff.Store(true)
+			require.ErrorIs(t, gateway.ConfirmTime(t.Context()), object.ServiceUnavailable)
+		})
+	}
+}
+
 // storeSample replaces the sample as an earlier release would have left it, and stops the controller.
 func (c *testCluster) storeSample(t *testing.T, sample *pb.TimeSample) {
 	c.setLeader(-1)

@@ -8,7 +8,6 @@ import (
 
 	"github.com/rangestore/rangestore/internal/clustertime"
 	"github.com/rangestore/rangestore/internal/clusterversion"
-	"github.com/rangestore/rangestore/internal/knownissue"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -42,15 +41,19 @@ func TestDateFromACatchUpPassesNoCondition(t *testing.T) {
 	}
 }
 
-// A catch-up is not announced, because nodes issue the later dates before the controller knows of its lag.
-func TestKnownIssueGatewayThatLacksACatchUpPassesALaterDate(t *testing.T) {
-	t.Parallel()
-	m := newDateModel(t, clusterversion.Latest, unversioned)
-	m.putObject()
-	m.advanceTime(time.Minute)
-	m.catchUpTime(time.Minute)
-	responseDate := truncateDate(m.now.WallUs)
-	m.putObject()
-	isUnchanged := evaluateDateCondition(responseDate, m.queryObject(), m.staleTime) == dateFollowsChange
-	knownissue.RequireSymptom(t, isUnchanged, "changed content passes a date condition until the gateway learns of a catch-up")
+// The gateway's sample is from before the controller's machine was frozen, and the write has the earlier time from after it.
+func TestGatewayThatLacksACatchUpPassesNoLaterDate(t *testing.T) {
+	cluster, g := newFakeCluster(t)
+	written := putBytes(t, g, testName.Key, []byte("written by the earlier time"))
+	present := &pb.TimeSample{WallUs: cluster.GetTime().WallUs}
+	carried := &pb.CarriedTime{WallUs: present.WallUs + 3*time.Second.Microseconds()}
+	isNotModified := func(date int64) bool {
+		result, err := g.HeadObject(t.Context(), &GetObjectRequest{VersionName: currentTestVersion, Conditions: ReadConditions{IfModifiedSince: date}})
+		require.NoError(t, err)
+		return result.IsNotModified
+	}
+	cluster.nextAnnouncedDates = clustertime.AnnounceLeadingDates(nil, present, carried)
+	require.True(t, isNotModified(truncateDate(written.Version.LastModifiedUs)))
+	require.Empty(t, cluster.announcedDates, "the version's own date has waited for a heartbeat")
+	require.False(t, isNotModified(truncateDate(carried.WallUs)))
 }

@@ -27,11 +27,7 @@ func evaluateDateCondition(date int64, layout *pb.QueryResult, sample *pb.TimeSa
 			clustertime.MayHaveIssued(clustertime.GetLedger(sample).Retired, date, uptime) ||
 			clustertime.MayHaveIssued(sample.GetAnnouncedDates(), date, uptime)
 	}
-	ownDate := getOwnDate(layout)
-	changedAt := max(ownDate, layout.ChangedAtUs)
-	if layout.LacksChangeTime {
-		changedAt = max(changedAt, sample.GetLedgerStartWallUs())
-	}
+	ownDate, changedAt := getOwnDate(layout), getChangeTime(layout, sample)
 	switch {
 	case date != ownDate && (date <= changedAt || mayHaveIssued(clustertime.AnyUptime)):
 		return dateMayBeModified
@@ -47,6 +43,25 @@ func evaluateDateCondition(date int64, layout *pb.QueryResult, sample *pb.TimeSa
 		return dateFollowsChange
 	}
 	return dateNamesVersion
+}
+
+func getChangeTime(layout *pb.QueryResult, sample *pb.TimeSample) int64 {
+	changedAt := max(getOwnDate(layout), layout.ChangedAtUs)
+	if layout.LacksChangeTime {
+		return max(changedAt, sample.GetLedgerStartWallUs())
+	}
+	return changedAt
+}
+
+// needsNewerSample reports whether a date counts as following a change that may be later than sample. The controller may have lost
+// time since, so that the change has an earlier time than a date that another node had issued before it.
+func (c *ReadConditions) needsNewerSample(layout *pb.QueryResult, sample *pb.TimeSample) bool {
+	followsChange := func(date int64) bool {
+		return date != 0 && date != getOwnDate(layout) && evaluateDateCondition(date, layout, sample) == dateFollowsChange
+	}
+	// The heartbeat may have begun that long before the sample.
+	return (followsChange(c.IfModifiedSince) || followsChange(c.IfUnmodifiedSince)) &&
+		getChangeTime(layout, sample) >= sample.GetWallUs()-clustertime.MaxTimeAge.Microseconds()
 }
 
 // getConfirmedSample returns a sample that lists or announces every step before the call. It returns nil if the node

@@ -14,7 +14,6 @@ import (
 	"github.com/rangestore/rangestore/internal/clustertime"
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
-	"github.com/rangestore/rangestore/internal/knownissue"
 	"github.com/rangestore/rangestore/internal/objectstate/objectstatetest"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -510,7 +509,8 @@ func TestLateCompletionDoesNotTakeTheDateOfARead(t *testing.T) {
 	}
 }
 
-func TestKnownIssueDateHeaderFromTheStartOfAnUploadPasses(t *testing.T) {
+// The two clients send one request, so it has one answer; see "Limits" in docs/internals/dates.md.
+func TestDateHeaderFromTheStartOfAnUploadEqualsItsOwnDate(t *testing.T) {
 	t.Parallel()
 	m := newDateModel(t, clusterversion.Version6, pb.Versioning_VERSIONING_NEVER_ENABLED)
 	m.putObject()
@@ -518,7 +518,11 @@ func TestKnownIssueDateHeaderFromTheStartOfAnUploadPasses(t *testing.T) {
 	complete, readDate := m.startUpload(), truncateDate(m.now.WallUs)
 	m.advanceTime(4 * time.Second)
 	complete()
-	knownissue.RequireSymptom(t, m.evaluateDate(readDate) != dateMayBeModified, "a Date header from the second in which an upload began counts as unchanged")
+	require.Equal(t, getOwnDate(m.queryObject()), readDate)
+	m.requireMatch(dateNamesVersion, readDate)
+	for second := int64(1); second <= 4; second++ {
+		m.requireMatch(dateMayBeModified, readDate+second*time.Second.Microseconds())
+	}
 }
 
 func TestDateModelDetectsSeededOmissions(t *testing.T) {

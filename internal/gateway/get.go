@@ -90,6 +90,12 @@ func (g *Gateway) lookUpVersion(ctx context.Context, request *GetObjectRequest, 
 	}
 	result := ObjectResult{VersionResult: describeVersion(version, layout.Versioning), IsLockEnabled: layout.IsLockEnabled, Primary: layout.Primary, key: key}
 	sample := g.getConfirmedSample()
+	if sample != nil && request.Conditions.needsNewerSample(layout, sample) {
+		if err := g.cluster.ConfirmTime(ctx); err != nil {
+			return ObjectResult{}, nil, err
+		}
+		sample = g.getConfirmedSample()
+	}
 	if sample == nil && (request.Conditions.IfModifiedSince != 0 || request.Conditions.IfUnmodifiedSince != 0) {
 		return ObjectResult{}, nil, object.NewError(object.ServiceUnavailable,
 			"the node evaluates no date condition until the controller has confirmed its time")

@@ -24,6 +24,7 @@ import (
 	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/clustertime"
 	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/starvation"
 	"github.com/rangestore/rangestore/internal/wakeup"
@@ -330,6 +331,18 @@ func (m *Member) WaitUntilReady(ctx context.Context) error {
 func (m *Member) IsReady() bool {
 	latest := m.latest.Load()
 	return latest.config != nil && m.options.Clock.GetMonotonic()-latest.confirmedAt < maxConfigAge
+}
+
+// ConfirmTime waits for the answer to a heartbeat that starts after this call, so that GetTimeSample has every date that is in doubt by then.
+func (m *Member) ConfirmTime(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
+	defer cancel()
+	calledAt := m.options.Clock.GetMonotonic()
+	m.SendHeartbeatSoon()
+	if _, err := m.waitForSnapshot(ctx, func(s *snapshot) bool { return s.confirmedAt > calledAt }); err != nil {
+		return object.NewError(object.ServiceUnavailable, "the controller has not confirmed the time: %v", err)
+	}
+	return nil
 }
 
 // GetTime returns the time for a new command, or nil until the Member is ready.

@@ -58,6 +58,8 @@ func (testCluster) GetPrincipal(_ context.Context, id, _ string) (*authorization
 
 func (testCluster) ConfirmAccessRecords(context.Context) error { return nil }
 
+func (testCluster) ConfirmTime(context.Context) error { return nil }
+
 func (testCluster) GetAccessTracker() *accesscache.Tracker { return &accesscache.Tracker{} }
 
 func (c testCluster) GetTime() *pb.CommandTime { return &pb.CommandTime{WallUs: c.now.UnixMicro()} }

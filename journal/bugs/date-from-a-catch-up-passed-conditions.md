@@ -5,5 +5,12 @@
 - **Cause.** `CatchUpSample` moved the time forward without retiring any date.
 - **Fix.** It retires the skipped dates and 5 s more. Versions keep their own dates. This needs the ledger of cluster version 5.
 - **Cost.** A condition with such a date counts as modified. Each catch-up uses one of the 24 intervals.
-- **Still open.** A gateway that lacks the new sample can answer wrongly until it has it. An announcement as for `clock confirm` does not close that: nodes that have carried the time issue the later dates before the controller knows of its lag.
-- **Tests.** `TestDateFromACatchUpPassesNoCondition`, `TestKnownIssueGatewayThatLacksACatchUpPassesALaterDate`.
+- **That fix was incomplete.** A gateway that lacked the new sample answered wrongly until it had it. The retired dates also began only at the catch-up, which can be seconds after the freeze, and a lag of under 1 s has no catch-up at all.
+- **Second fix.** Once any heartbeat carries a time over 50 ms ahead, the controller announces the dates around it in every response, and retires them with its next sample. An announcement alone fails, because a gateway may not have had
+  a heartbeat since the freeze. So before a date passes as later than a recent change, the gateway sends one, which carries its own later time.
+- **Its cost.** Such a request waits for a heartbeat: a round trip and up to 20 ms, or `503` after 3 s without a controller. Conditions with `LastModified`, and those on older changes, do not wait.
+  A node whose monotonic clock runs over 10% fast keeps the present dates retired.
+- **Rejected.** Treating future dates as modified misses a short lag, and S3 lets `If-Unmodified-Since` pass with them. Capping `Date` at the last sample would put it before the `LastModified` of a new object.
+  Calling every date within 7 s of a change modified would fail clients that send `LastModified` plus a second.
+- **What remains.** If the gateway and the leader were frozen together with the controller, nobody knows of the lag until another node's heartbeat arrives.
+- **Tests.** `TestDateFromACatchUpPassesNoCondition`, `TestGatewayThatLacksACatchUpPassesNoLaterDate`, `TestDatesAreInDoubtFromTheFirstHeartbeatAfterTheControllerWasFrozen`. No real machine was frozen.

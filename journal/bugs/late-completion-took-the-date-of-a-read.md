@@ -7,6 +7,10 @@
 - **Fix.** From cluster version 6, such a raised date is shared if the commit is in a later second.
 - **Rejected.** Dating it at the commit makes `aws s3 sync` skip a file that has changed during the upload.
 - **Cost.** Date conditions treat such a version as modified until the key is written again.
-- **Left open.** A `Date` header from the very second in which a slow write began equals its `LastModified`, and passes. Sharing that date would make every multipart overwrite fail `If-Unmodified-Since` and `If-Range` with
-  its own date. Telling the two apart needs a record of the seconds in which a key was read, which a leader could keep in memory and stamp into the commit; that was not built.
-- **Tests.** `TestLateCompletionDoesNotTakeTheDateOfARead`, `TestChangedContentPassesNoDateConditionAtClusterVersion6`, and `TestKnownIssueDateHeaderFromTheStartOfAnUploadPasses` for the open case.
+- **No fix is possible** for a `Date` header from the very second in which a slow write began. It equals the write's `LastModified`, so a client with the old content and one with the new send the same request, and one of them gets a wrong answer.
+  - Another date between the start and the commit only moves that second. One after the commit avoids it, but makes `aws s3 sync` skip changed files, and is later than the response's `Date`.
+  - Sharing the date of every overwrite makes each fail `If-Unmodified-Since` and `If-Range` with its own `LastModified`, which is the common and correct use.
+  - Sharing it only if the leader has seen a read of the key in that second still fails the second client, and misses a `Date` from a listing or from another key's response.
+
+  It is the same limit as for a quick write in the second of a read, and the manual states both together.
+- **Tests.** `TestLateCompletionDoesNotTakeTheDateOfARead`, `TestChangedContentPassesNoDateConditionAtClusterVersion6`, and `TestDateHeaderFromTheStartOfAnUploadEqualsItsOwnDate` for the limit.

@@ -35,9 +35,19 @@ func (t *Timeline) ConfirmClock(ctx context.Context, request *pb.ConfirmClock) (
 	return confirmation, nil
 }
 
-// GetAnnouncedDates returns the dates that the confirmation in progress puts in doubt. A heartbeat calls it before it reads
-// the sample, because the announcement ends once the step is committed.
+// GetAnnouncedDates returns the dates that the confirmation in progress puts in doubt, or a node whose time is ahead. A heartbeat
+// calls it before it reads the sample, because the announcement ends once the step is committed.
 func (t *Timeline) GetAnnouncedDates() []*pb.DateInterval {
+	sample := t.term.GetState().Sample
+	if !t.term.IsSampled() || sample == nil {
+		return t.getConfirmationDates()
+	}
+	uptime := t.GetUptime()
+	present := &pb.TimeSample{WallUs: sample.WallUs + uptime - sample.UptimeUs, Epoch: sample.Epoch}
+	return clustertime.AnnounceLeadingDates(t.getConfirmationDates(), present, t.reports.getFurthestCarriedTime(uptime))
+}
+
+func (t *Timeline) getConfirmationDates() []*pb.DateInterval {
 	if dates := t.announcedDates.Load(); dates != nil {
 		return *dates
 	}
@@ -74,7 +84,7 @@ func (t *Timeline) commitConfirmedSample(request *pb.ConfirmClock) (*pb.ClockCon
 	if err != nil {
 		return nil, err
 	}
-	if !clustertime.IsStepAnnounced(t.GetAnnouncedDates(), previous, sample) {
+	if !clustertime.IsStepAnnounced(t.getConfirmationDates(), previous, sample) {
 		return nil, object.NewError(object.ServiceUnavailable,
 			"the clocks have moved to %s during the confirmation; repeat it", FormatWall(sample.WallUs))
 	}

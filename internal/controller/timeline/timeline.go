@@ -267,8 +267,10 @@ func (t *Timeline) commitNextSample() {
 	defer t.mutex.Unlock()
 	sample := clustertime.ExtrapolateSample(t.latest, t.GetUptime())
 	readings, voterCount := t.collectReadings(sample.UptimeUs)
+	carried := t.reports.getFurthestCarriedTime(sample.UptimeUs)
+	clustertime.RetireLeadingDates(sample, carried)
 	if clockWall, hasMajority := clustertime.ChooseWall(readings, voterCount, sample.WallUs); hasMajority {
-		clustertime.CatchUpSample(sample, t.reports.getFurthestCarriedTime(sample.UptimeUs), clockWall)
+		clustertime.CatchUpSample(sample, carried, clockWall)
 		clustertime.SlewSample(sample, clockWall, sample.UptimeUs-t.latest.UptimeUs)
 		isSkewed := clock.ConvertMicroseconds(clockWall-sample.WallUs).Abs() > clustertime.MaxClockSkew
 		if isSkewed && !t.isSkewed {
