@@ -57,7 +57,9 @@ func (l *addressLists) listGroups() [][]string {
 
 // listUnreplacedAddresses returns the decommissioned witnesses among the required ones, unless the others are a majority.
 func (l *addressLists) listUnreplacedAddresses() []string {
-	isListed := func(member *pb.WitnessMember) bool { return l.listed == nil || slices.Contains(l.listed, member.Address) }
+	isListed := func(member *pb.WitnessMember) bool {
+		return l.listed == nil || slices.Contains(l.listed, member.Address)
+	}
 	if quorum := witness.NewAddressQuorum(l.required...); !quorum.IsMet(witness.RuleMajority, isListed) {
 		return quorum.ListAbsentAddresses(isListed)
 	}
