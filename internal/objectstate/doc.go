@@ -109,7 +109,8 @@
 //     with its length. 2: closes it. 3: a packed token, with its part.
 //   - Packed token: A part as in a pack, the token ID, the expiry uptime in microseconds, and the fingerprint and the declared
 //     body with their lengths.
-//   - Token pack: 08, the latest expiry, and packed tokens from among the numbers of one pack.
+//   - Token pack: 08, the latest expiry, and packed tokens from among the numbers of one pack. From version 6, an empty part
+//     record stands for the one in that pack of the upload, and is filled in before that is replaced or deleted.
 //   - Offset index: Sequence of the version, then runs of parts with consecutive numbers and one size: size << 1, or size << 1
 //     | 1 with the count of skipped part numbers and the part count.
 //

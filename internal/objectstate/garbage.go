@@ -98,10 +98,13 @@ func (t *transaction) removeGarbage(request *pb.RemoveGarbage) {
 		quarantinedWrites := t.listQuarantinedWrites(target, record)
 		t.deleteRecord(keys.ColumnGarbage, target.RangeKey, target.Id)
 		if len(record.Part) == 0 && record.MovedChunk == nil {
-			if request.TombstoneLifetimeUs > 0 && !t.predatesVersion4() {
-				t.addUploadTombstone(target.RangeKey, identifier(target.Id), request.TombstoneLifetimeUs)
+			contentID := identifier(target.Id)
+			first, found := t.openParts(target.RangeKey, contentID).getPart(1)
+			isPut := found && first.writeID == contentID
+			if request.TombstoneLifetimeUs > 0 && !t.predatesVersion4() && !isPut {
+				t.addUploadTombstone(target.RangeKey, contentID, request.TombstoneLifetimeUs)
 			}
-			t.deleteContent(target.RangeKey, identifier(target.Id))
+			t.deleteContent(target.RangeKey, contentID, isPut)
 		}
 		for _, writeID := range quarantinedWrites {
 			t.markReclaimed(target.RangeKey, writeID)
@@ -110,11 +113,9 @@ func (t *transaction) removeGarbage(request *pb.RemoveGarbage) {
 }
 
 // addUploadTombstone keeps reclaimed parts from looking like writes in progress, which repair would copy back from a member
-// that has missed their deletion. It skips the contentID of a PutObject, which has a fence.
+// that has missed their deletion. A PutObject has a fence instead.
 func (t *transaction) addUploadTombstone(key keys.RangeKey, contentID identifier, lifetime int64) {
-	if part, found := t.openParts(key, contentID).getPart(1); !found || part.writeID != contentID {
-		t.setOutcomeRecord(key, kindTombstone, contentID[:], &pb.OutcomeRecord{ExpiryUptimeUs: t.now.latestUptime + lifetime})
-	}
+	t.setOutcomeRecord(key, kindTombstone, contentID[:], &pb.OutcomeRecord{ExpiryUptimeUs: t.now.latestUptime + lifetime})
 }
 
 // ChunkAddress locates the bytes of one chunk.

@@ -12,6 +12,8 @@ const (
 	maxTokenScanCount = 2048
 	// maxTokenPageSize ends a TokenPage early, because it must fit into a command.
 	maxTokenPageSize = 1 << 20
+	// maxPartOutcomeSize bounds what expandToken adds to an entry of a token pack.
+	maxPartOutcomeSize = 128
 )
 
 // scanTokens reads one page of the unexpired token outcomes in the bucket of key. It leaves out the
@@ -29,6 +31,7 @@ func (r *reader) scanTokens(key keys.RangeKey, request *pb.ScanTokens) *pb.Query
 		page.NextKey = span.End
 	}
 	_, upper := span.GetBounds(keys.ColumnToken)
+	var records recordList
 	scannedCount, pageSize := 0, 0
 	for recordKey, value := range r.scanRecords(makeRecordKey(keys.ColumnToken, key, request.StartSuffix), upper) {
 		owner, suffix := r.parseRecordKey(nil, recordKey)
@@ -36,23 +39,32 @@ func (r *reader) scanTokens(key keys.RangeKey, request *pb.ScanTokens) *pb.Query
 			page.NextKey, page.NextSuffix = owner, bytes.Clone(suffix)
 			break
 		}
-		addToken := func(id, record []byte) {
-			if parseTokenExpiry(record) >= r.state.UptimeUs {
-				_, objectKey, _ := owner.ParseObjectKey()
-				page.Records = append(page.Records, &pb.TokenRecord{ObjectKey: objectKey, TokenId: bytes.Clone(id), Record: record})
-				pageSize += len(recordKey) + len(record)
-			}
+		_, isPack := parseTokenPackOwner(suffix)
+		if (isPack || len(suffix) > 0 && suffix[0] == kindToken) && parseTokenExpiry(value) >= r.state.UptimeUs {
+			records.addRecord(recordKey, value)
+			pageSize += len(recordKey) + len(value)
 		}
-		if len(suffix) > 0 && suffix[0] == kindToken {
-			addToken(suffix[1:], bytes.Clone(value))
-		} else if _, isPack := parseTokenPackOwner(suffix); isPack {
-			// An ordinary record of the same token sorts earlier, and so takes precedence.
-			r.visitTokenPack(value, func(token packedToken) {
+		if isPack {
+			r.visitTokenPack(value, func(packedToken) { scannedCount, pageSize = scannedCount+1, pageSize+len(recordKey)+maxPartOutcomeSize })
+		}
+	}
+	for recordKey, value := range records.iterateRecords {
+		owner, suffix := r.parseRecordKey(nil, recordKey)
+		_, objectKey, _ := owner.ParseObjectKey()
+		addToken := func(id, record []byte) {
+			page.Records = append(page.Records, &pb.TokenRecord{ObjectKey: objectKey, TokenId: id, Record: record})
+		}
+		if suffix[0] == kindToken {
+			addToken(suffix[1:], value)
+			continue
+		}
+		// An ordinary record of the same token sorts earlier, and so takes precedence.
+		r.visitTokenPack(r.completeTokenPack(recordKey, value), func(token packedToken) {
+			if token.expiry >= r.state.UptimeUs {
 				record := r.expandToken(token)
 				addToken(token.id, r.appendMessage(nil, record, record.SizeVT()))
-				scannedCount++
-			})
-		}
+			}
+		})
 	}
 	return &pb.QueryResult{TokenPage: page}
 }

@@ -344,28 +344,39 @@ func (t *transaction) sealParts(key keys.RangeKey, uploadID identifier, isPacked
 
 // writePacks merges the parts of buffer into their packs, and stores its tokens.
 func (t *transaction) writePacks(buffer *partBuffer) {
-	t.writeTokenPacks(buffer)
 	stored := partSet{reader: &t.reader, key: buffer.key, contentID: buffer.uploadID}
 	for start := 0; start < len(buffer.parts); {
-		packNumber, wasStored := getPackNumber(buffer.parts[start].number), false
+		packNumber, wasStored, replacesPart := getPackNumber(buffer.parts[start].number), false, false
 		end, _ := buffer.searchParts(packNumber + 1)
 		t.writeBuffer = append(t.writeBuffer[:0], packHeader)
 		mergeParts(buffer, buffer.parts[start:end], func(visit partVisitor) {
-			wasStored = packNumber <= getPackNumber(buffer.storedNumber) && stored.visitRecord(packNumber, visit)
+			wasStored = packNumber <= getPackNumber(buffer.storedNumber) && stored.visitRecord(packNumber, func(number uint32, record []byte) bool {
+				if number >= buffer.parts[start].number && !replacesPart {
+					_, replacesPart = buffer.searchParts(number)
+				}
+				return visit(number, record)
+			})
 		}, func(number uint32, record []byte) bool {
 			t.writeBuffer = appendNumberedPart(t.writeBuffer, number, record)
 			return true
 		})
+		if replacesPart {
+			t.inlineTokenRecords(buffer.key, buffer.uploadID, packNumber)
+		}
 		if start = end; len(t.writeBuffer) > 1 {
 			t.setPartRecord(buffer.key, buffer.uploadID, packNumber, t.writeBuffer)
 		} else if wasStored {
 			t.deletePartRecord(buffer.key, buffer.uploadID, packNumber)
 		}
 	}
+	t.writeTokenPacks(buffer)
 }
 
 // deleteContent deletes the parts and the offset index of a content whose upload, if any, is closed.
-func (t *transaction) deleteContent(key keys.RangeKey, contentID identifier) {
+func (t *transaction) deleteContent(key keys.RangeKey, contentID identifier, isPut bool) {
+	if !isPut {
+		t.inlineTokenRecords(key, contentID, anyPartNumber)
+	}
 	t.deleteRecords(getPartBounds(key, contentID, indexPartNumber))
 }
 

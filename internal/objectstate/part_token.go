@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/packed"
@@ -14,8 +15,11 @@ import (
 )
 
 // The request token of an UploadPart that adds a part number needs no record of its own. It enters the part log with its
-// part, and leaves it for a token pack. Each entry repeats the part record, so it outlives the part and the upload. Any other
+// part, and leaves it for a token pack. An entry has the part record, so it outlives the part and the upload. Any other
 // outcome, and a later expiry, is an ordinary token record, which takes precedence. See journal/decisions/token-of-a-part.md.
+//
+// From cluster version 6 an entry of a token pack has an empty record while the upload's pack of parts has that record. Only
+// writePacks and deleteContent change a pack of parts, and both call inlineTokenRecords first.
 
 // These select the packed tokens that a lookup examines. Any other value is a part number, which a token ID implies.
 const (
@@ -31,6 +35,8 @@ type packedToken struct {
 	number                                uint32
 	record, id, fingerprint, declaredBody []byte
 	expiry                                int64
+	// fields is the encoding of all that follows the record.
+	fields []byte
 }
 
 // appendTokenFields appends what follows the numbered part in a packedToken.
@@ -41,8 +47,10 @@ func appendTokenFields(destination []byte, token *pb.RequestToken) []byte {
 
 func readPackedToken(d *packed.Decoder) (token packedToken) {
 	token.number, token.record = readNumberedPart(d)
+	fields := d.Data
 	token.id, token.expiry = d.ReadBytes(object.IDSize), int64(d.ReadVarint())
 	token.fingerprint, token.declaredBody = d.ReadField(), d.ReadField()
+	token.fields = fields[:len(fields)-len(d.Data)]
 	return token
 }
 
@@ -55,7 +63,7 @@ func (b *partBuffer) getToken(part bufferedPart) (token packedToken, encoded []b
 	return readPackedToken(&packed.Decoder{Data: encoded}), encoded
 }
 
-// expandToken returns the ordinary record that equals token.
+// expandToken returns the ordinary record that equals token, whose record is not empty.
 func (r *reader) expandToken(token packedToken) *pb.OutcomeRecord {
 	var part partRecord
 	r.decodePart(&part, token.number, token.record)
@@ -81,6 +89,60 @@ func (r *reader) visitTokenPack(pack []byte, visit func(packedToken)) {
 	r.checkDecoded(!d.IsMalformed, "token pack", pack)
 }
 
+// completeTokenPack returns pack with a record in every entry. It must not be called during a scan, nor with the result of a read.
+func (r *reader) completeTokenPack(recordKey, pack []byte) []byte {
+	key, suffix := r.parseRecordKey(nil, recordKey)
+	uploadID, _ := parseTokenPackOwner(suffix)
+	var stored *partBuffer
+	completed := appendPackExpiry(nil, parseTokenExpiry(pack))
+	r.visitTokenPack(pack, func(token packedToken) {
+		if len(token.record) == 0 {
+			if stored == nil {
+				stored = &partBuffer{}
+				partSet{reader: r, key: key, contentID: uploadID}.visitRecord(getPackNumber(token.number), func(number uint32, record []byte) bool {
+					stored.setPart(number, record)
+					return true
+				})
+			}
+			index, found := stored.searchParts(token.number)
+			if r.checkDecoded(found, "token pack", pack); !found {
+				return
+			}
+			token.record = stored.getRecord(stored.parts[index])
+		}
+		completed = append(appendNumberedPart(completed, token.number, token.record), token.fields...)
+	})
+	return completed
+}
+
+// listTokenPacks returns the accepted token packs of key that can have partNumber, which may be anyPartNumber.
+func (r *reader) listTokenPacks(key keys.RangeKey, partNumber uint32, accept func(uploadID identifier, pack []byte) bool) (packs recordList) {
+	prefix := makeRecordKey(keys.ColumnToken, key, []byte{kindTokenPack})
+	suffixStart := len(prefix) - 1
+	if partNumber != anyPartNumber {
+		prefix = binary.BigEndian.AppendUint16(prefix, uint16(getPackNumber(partNumber)))
+	}
+	for recordKey, pack := range r.scanRecords(prefix, keys.GetPrefixEnd(prefix)) {
+		if uploadID, _ := parseTokenPackOwner(recordKey[suffixStart:]); accept(uploadID, pack) {
+			packs.addRecord(recordKey, pack)
+		}
+	}
+	return packs
+}
+
+// inlineTokenRecords makes the tokens of an upload independent of its pack with partNumber, which may be anyPartNumber.
+func (t *transaction) inlineTokenRecords(key keys.RangeKey, uploadID identifier, partNumber uint32) {
+	if t.state.FormatVersion < clusterversion.Version6 {
+		return
+	}
+	packs := t.listTokenPacks(key, partNumber, func(owner identifier, _ []byte) bool { return owner == uploadID })
+	for recordKey, pack := range packs.iterateRecords {
+		if completed := t.completeTokenPack(recordKey, pack); len(completed) != len(pack) {
+			t.setRecord(keys.ColumnToken, key, recordKey[len(recordKey)-tokenPackSuffixSize:], completed)
+		}
+	}
+}
+
 // findPackedToken returns the packed token with id that expires last, or nil.
 func (r *reader) findPackedToken(key keys.RangeKey, id []byte, partNumber uint32) (record *pb.OutcomeRecord) {
 	compareToken := func(token packedToken) {
@@ -88,12 +150,12 @@ func (r *reader) findPackedToken(key keys.RangeKey, id []byte, partNumber uint32
 			record = r.expandToken(token)
 		}
 	}
-	prefix := makeRecordKey(keys.ColumnToken, key, []byte{kindTokenPack})
-	if partNumber != anyPartNumber {
-		prefix = binary.BigEndian.AppendUint16(prefix, uint16(getPackNumber(partNumber)))
-	}
-	for _, pack := range r.scanRecords(prefix, keys.GetPrefixEnd(prefix)) {
-		r.visitTokenPack(pack, compareToken)
+	packs := r.listTokenPacks(key, partNumber, func(_ identifier, pack []byte) (hasID bool) {
+		r.visitTokenPack(pack, func(token packedToken) { hasID = hasID || bytes.Equal(token.id, id) })
+		return hasID
+	})
+	for recordKey, pack := range packs.iterateRecords {
+		r.visitTokenPack(r.completeTokenPack(recordKey, pack), compareToken)
 	}
 	// Only an open upload has tokens in the log, so most queries need not replay it.
 	if r.batch == nil && r.findFirstRecordKey(getKeyBounds(keys.ColumnUpload, key)) == nil {
@@ -114,7 +176,11 @@ func (r *reader) findPackedToken(key keys.RangeKey, id []byte, partNumber uint32
 	return record
 }
 
-// writeTokenPacks stores the tokens of buffer in new records, one for each pack number.
+func appendPackExpiry(destination []byte, expiry int64) []byte {
+	return binary.AppendUvarint(protowire.AppendTag(destination, outcomeExpiryField, protowire.VarintType), uint64(expiry))
+}
+
+// writeTokenPacks stores the tokens of buffer in new records, one for each pack number. The packs already have its parts.
 func (t *transaction) writeTokenPacks(buffer *partBuffer) {
 	for start, end := 0, 0; buffer.hasTokens && start < len(buffer.parts); start = end {
 		packNumber := getPackNumber(buffer.parts[start].number)
@@ -129,10 +195,14 @@ func (t *transaction) writeTokenPacks(buffer *partBuffer) {
 			token, _ := buffer.getToken(part)
 			expiry = max(expiry, token.expiry)
 		}
-		t.writeBuffer = protowire.AppendTag(t.writeBuffer[:0], outcomeExpiryField, protowire.VarintType)
-		t.writeBuffer = binary.AppendUvarint(t.writeBuffer, uint64(expiry))
+		t.writeBuffer = appendPackExpiry(t.writeBuffer[:0], expiry)
 		for _, part := range parts {
-			t.writeBuffer = append(t.writeBuffer, buffer.data[part.tokenStart:part.tokenEnd]...)
+			// The record of a replaced or removed part follows the token.
+			if part.start < part.tokenEnd && t.state.FormatVersion >= clusterversion.Version6 {
+				t.writeBuffer = append(appendNumberedPart(t.writeBuffer, part.number, nil), buffer.data[part.end:part.tokenEnd]...)
+			} else {
+				t.writeBuffer = append(t.writeBuffer, buffer.data[part.tokenStart:part.tokenEnd]...)
+			}
 		}
 		suffix := binary.BigEndian.AppendUint16(append(make([]byte, 0, tokenPackSuffixSize), kindTokenPack), uint16(packNumber))
 		suffix = binary.BigEndian.AppendUint16(append(suffix, buffer.uploadID[:]...), uint16(parts[firstIndex].number))

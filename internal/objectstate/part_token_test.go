@@ -4,6 +4,7 @@ import (
 	"crypto/md5"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -42,6 +43,7 @@ type tokenHistory struct {
 	t                         *testing.T
 	random                    *rand.Rand
 	ordinary, packed, general *objectstatetest.Store
+	version                   clusterversion.Version
 	offset                    int64
 	uploads                   []*tokenUpload
 	sent                      []sentPart
@@ -66,7 +68,7 @@ func normalizeOutcome(outcome *pb.Outcome, part *pb.Part) string {
 }
 
 func (h *tokenHistory) applyCommand(key string, command *pb.Command) *pb.Outcome {
-	command.RequiredVersion = clusterversion.Version5
+	command.RequiredVersion = h.version
 	ordinary, general := command.CloneVT(), command.CloneVT()
 	if command.GetCreateUpload() != nil {
 		ordinary.RequiredVersion = clusterversion.Version4
@@ -263,15 +265,19 @@ func (h *tokenHistory) checkFinalState() {
 func TestPackedTokensEqualOrdinaryRecords(t *testing.T) {
 	t.Parallel()
 	outcomeCounts, allColumns := map[string]int{}, keys.SpaceObject.GetColumns()
-	for seed := range uint64(60) {
+	for seed := range uint64(120) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			h := &tokenHistory{t: t, random: rand.New(rand.NewPCG(seed, 0)), generation: 1, outcomeCounts: outcomeCounts}
+			h.version = clusterversion.Version5
 			h.ordinary, h.packed, h.general = objectstatetest.NewStore(t), objectstatetest.NewStore(t), objectstatetest.NewStore(t)
 			for _, store := range h.listStores() {
 				configureBucket(t, store, &pb.BucketConfig{Generation: 1})
 			}
 			h.createUploads()
-			for range 150 {
+			for step := range 150 {
+				if seed >= 60 && step == int(seed%3)*30 {
+					h.version = clusterversion.Version6
+				}
 				h.runStep()
 				require.Equal(t, h.general.DumpRecords(allColumns...), h.packed.DumpRecords(allColumns...))
 			}
@@ -296,4 +302,52 @@ func TestTokensOfNewPartsShareRecords(t *testing.T) {
 	}
 	applySuccessfully(t, store, "image", objectstatetest.NewComplete(makeTime(0), uploadID, parts))
 	require.Equal(t, 2, store.CountRecords(keys.ColumnToken))
+}
+
+// Each case changes a pack of parts to which stored tokens refer.
+func TestTokensOutliveTheirStoredParts(t *testing.T) {
+	t.Parallel()
+	now := makeTime(0)
+	for name, makeCommands := range map[string]func(uploadID []byte, parts []*pb.Part) []*pb.Command{
+		"replacement": func(uploadID []byte, parts []*pb.Part) []*pb.Command {
+			replacement := objectstatetest.NewPart(2, 7, startUptime, testVolumeID)
+			return []*pb.Command{objectstatetest.NewCommitPart(now, uploadID, replacement), objectstatetest.NewComplete(now, uploadID,
+				slices.Concat(parts[:1], []*pb.Part{replacement}, parts[2:]))}
+		},
+		"omission": func(uploadID []byte, parts []*pb.Part) []*pb.Command {
+			return []*pb.Command{objectstatetest.NewComplete(now, uploadID, parts[1:64])}
+		},
+		"abort": func(uploadID []byte, _ []*pb.Part) []*pb.Command {
+			return []*pb.Command{objectstatetest.NewAbort(now, uploadID)}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			store := configureBucket(t, objectstatetest.NewStore(t), &pb.BucketConfig{Generation: 1})
+			create := objectstatetest.NewCreateUpload(now, nil)
+			create.RequiredVersion = clusterversion.Version6
+			uploadID := applySuccessfully(t, store, "image", create).UploadId
+			var parts []*pb.Part
+			for number := uint32(1); number <= 70; number++ {
+				parts = append(parts, objectstatetest.NewPart(number, 1, startUptime, testVolumeID))
+				command := objectstatetest.NewCommitPart(now, uploadID, parts[number-1])
+				command.Token = makePartToken("token", number, uploadID, startUptime)
+				applySuccessfully(t, store, "image", command)
+			}
+			store.WriteOutPartLogs()
+			for _, pack := range store.DumpRecords(keys.ColumnToken) {
+				require.NotContains(t, pack, string(parts[0].Md5))
+			}
+			for _, command := range makeCommands(uploadID, parts) {
+				applySuccessfully(t, store, "image", command)
+			}
+			reclaimGarbage(t, store, startUptime+hour)
+			require.Zero(t, store.CountRecords(keys.ColumnGarbage))
+			for _, holder := range []*objectstatetest.Store{store, copyTokens(t, store)} {
+				for _, part := range parts {
+					find := &pb.Query_FindOutcome{FindOutcome: makePartToken("token", part.Number, uploadID, startUptime)}
+					require.Equal(t, part.Md5, holder.RunQuery(makeKey("image"), &pb.Query{Operation: find}).Outcome.GetPart().GetMd5())
+				}
+			}
+		})
+	}
 }
