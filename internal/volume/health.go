@@ -35,6 +35,8 @@ const (
 	// maxStalledTicks ends the probing of a node that may have left the cluster.
 	maxStalledTicks = 6000
 	broadcastTicks  = 10
+	// A probe is overdue after 1/overdueDivisor of the stall timeout.
+	overdueDivisor = 4
 	// A stalled disk is unreachable once a probe fails or is unanswered for unreachableTicks, or once
 	// its batch has run for hungTicks. Until then it is only slow, and lowers the copies of no write.
 	unreachableTicks = 40
@@ -53,8 +55,11 @@ type healthMonitor struct {
 	// periodically, so that they need no timers of their own.
 	changed atomic.Pointer[chan struct{}]
 	// listOpenDisks returns the disks that are probed after a stall, because failures are correlated.
-	listOpenDisks    func() []*diskHealth
-	stalledDiskCount atomic.Int32
+	listOpenDisks func() []*diskHealth
+	// listCandidateDisks returns the disks that a survey probes. An overdue probe starts a survey, which has shown the volumes
+	// that a failure has spared by the time that the first writes stall.
+	listCandidateDisks func() []*diskHealth
+	stalledDiskCount   atomic.Int32
 	// stallCount counts the calls of markStalled that had an effect.
 	stallCount atomic.Int64
 	// stallTicks is the current stall timeout.
@@ -63,6 +68,7 @@ type healthMonitor struct {
 	// Only the monitor uses these.
 	tickCount      int
 	lastStallCount int64
+	nextSurveyTick int
 
 	mutex      sync.Mutex
 	nodes      map[string]*nodeHealth
@@ -77,7 +83,7 @@ type diskKey struct {
 }
 
 type nodeHealth struct {
-	stalledDiskCount, recoveringDiskCount atomic.Int32
+	stalledDiskCount, recoveringDiskCount, probeCount atomic.Int32
 }
 
 type diskHealth struct {
@@ -126,9 +132,9 @@ func (c *callCounter) sampleSilence() bool {
 	return isUnresponsive
 }
 
-func newHealthMonitor(client *rpc.Client, logger *slog.Logger, listOpenDisks func() []*diskHealth) *healthMonitor {
+func newHealthMonitor(client *rpc.Client, logger *slog.Logger, listOpenDisks, listCandidateDisks func() []*diskHealth) *healthMonitor {
 	h := &healthMonitor{
-		client: client, logger: logger, listOpenDisks: listOpenDisks,
+		client: client, logger: logger, listOpenDisks: listOpenDisks, listCandidateDisks: listCandidateDisks,
 		nodes: map[string]*nodeHealth{}, disks: map[diskKey]*diskHealth{},
 	}
 	h.stallTicks.Store(minStallTicks)
@@ -175,6 +181,9 @@ func (h *healthMonitor) listStalledAddresses(openDisks []*diskHealth) (stalled, 
 
 func (d *diskHealth) isNodeStalled() bool { return d.node.stalledDiskCount.Load() > 0 }
 
+// isNodeSuspect reports whether the node has not yet answered a probe.
+func (d *diskHealth) isNodeSuspect() bool { return d.node.probeCount.Load() > 0 }
+
 func (d *diskHealth) isNodeRecovering() bool { return d.node.recoveringDiskCount.Load() > 0 }
 
 // markStalled avoids the disk's node until a probe succeeds. It does not block.
@@ -212,13 +221,19 @@ func (h *healthMonitor) runTick() {
 	h.stallTicks.Store(int64(computeStallTicks(disks)))
 	if count := h.stallCount.Load(); count != h.lastStallCount {
 		h.lastStallCount = count
-		for _, disk := range h.listOpenDisks() {
-			h.startProbe(disk)
-		}
+		h.startProbes(h.listOpenDisks())
+	}
+	if h.tickCount >= h.nextSurveyTick && slices.ContainsFunc(disks, h.hasOverdueProbe) {
+		h.nextSurveyTick = h.tickCount + 2*int(h.stallTicks.Load())
+		h.startProbes(h.listCandidateDisks())
 	}
 	if h.tickCount%broadcastTicks == 0 {
 		h.broadcastChange()
 	}
+}
+
+func (h *healthMonitor) hasOverdueProbe(disk *diskHealth) bool {
+	return disk.probingTicks >= h.getStallTicks(disk)/overdueDivisor && !disk.isStalled.Load()
 }
 
 func computeStallTicks(disks []*diskHealth) int {
@@ -322,10 +337,17 @@ func (h *healthMonitor) markRecovering(disk *diskHealth) {
 	h.broadcastChange()
 }
 
+func (h *healthMonitor) startProbes(disks []*diskHealth) {
+	for _, disk := range disks {
+		h.startProbe(disk)
+	}
+}
+
 func (h *healthMonitor) startProbe(disk *diskHealth) {
 	if !disk.isProbing.CompareAndSwap(false, true) {
 		return
 	}
+	disk.node.probeCount.Add(1)
 	ProbeDisk.Start(h.client, disk.address, &pb.MemberID{DiskId: disk.diskID}, buffer.Slice{}, func(progress *pb.DiskProgress, _ buffer.Slice, err error) {
 		// A node that reports a failed disk is healthy: requests for that disk fail at once.
 		if isNodeFailure(err) || h.client.IsStalled(disk.address) {
@@ -334,6 +356,7 @@ func (h *healthMonitor) startProbe(disk *diskHealth) {
 			disk.schedulingDelay.Store(progress.GetSchedulingDelayUs() * int64(time.Microsecond))
 			disk.probeResult.Store(1 + progress.GetCommitAgeUs()/tickInterval.Microseconds())
 		}
+		disk.node.probeCount.Add(-1)
 		disk.isProbing.Store(false)
 	})
 }

@@ -38,7 +38,8 @@ func simulateDisks(monitor *healthMonitor, tickCount int, batchTicks ...int) []i
 }
 
 func newSimulatedMonitor() *healthMonitor {
-	return newHealthMonitor(nil, slog.New(slog.DiscardHandler), func() []*diskHealth { return nil })
+	listNoDisks := func() []*diskHealth { return nil }
+	return newHealthMonitor(nil, slog.New(slog.DiscardHandler), listNoDisks, listNoDisks)
 }
 
 func TestStallTimeoutFollowsTheMedianDisk(t *testing.T) {
@@ -119,7 +120,8 @@ func TestOtherDiskOfAStalledNodeIsTheLastChoice(t *testing.T) {
 	stalled, sibling, other := makeVolume(1, "first"), makeVolume(2, "first"), makeVolume(3, "second")
 	monitor.markStalled(stalled.disks[0], errNoProgress)
 	write := &chunkWrite{client: &Client{}}
-	write.client.openVolumes.Store(&openVolumeSet{replicated: []*openVolume{stalled, sibling, other}})
+	volumes := []*openVolume{stalled, sibling, other}
+	write.client.openVolumes.Store(&openVolumeSet{replicated: volumes, candidates: volumes})
 	require.Same(t, other, write.selectVolume(time.Now()))
 	write.running = []*writeAttempt{{volume: other}}
 	require.Same(t, sibling, write.selectVolume(time.Now()))

@@ -85,7 +85,9 @@ func isLatencyHigh(latency, lowest time.Duration) bool {
 // avoidHighLatency returns preferred unless its latency is high, and otherwise the first healthy one of candidates whose latency
 // is not. Each gateway has its own order of candidates, so that they do not all move to the fastest volume.
 func (c *latencyClock) avoidHighLatency(preferred *openVolume, candidates []*openVolume, at time.Time) *openVolume {
-	isImpaired := func(disk *diskHealth) bool { return disk.isNodeStalled() || disk.isSlow() || disk.isNodeRecovering() }
+	isImpaired := func(disk *diskHealth) bool {
+		return disk.isNodeStalled() || disk.isSlow() || disk.isNodeSuspect() || disk.isNodeRecovering()
+	}
 	isHealthy := func(volume *openVolume) bool { return !volume.isClosed.Load() && !volume.hasMember(isImpaired) }
 	now := at.Sub(c.origin)
 	preferredLatency := c.estimateVolumeLatency(preferred, now)

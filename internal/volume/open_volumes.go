@@ -147,6 +147,10 @@ func (c *Client) refreshOpenVolumes() error {
 		next.pinnedIDs = append(next.pinnedIDs, volume.Id)
 		next.pinnedMemberCounts = append(next.pinnedMemberCounts, byte(volume.countMembers()))
 	}
+	if len(request.AvoidedAddresses) > 0 {
+		// The controller may not have noticed the other nodes of that failure.
+		c.health.startProbes(listDisks(slices.DeleteFunc(slices.Clone(next.candidates), func(volume *openVolume) bool { return known[volume.Id] != nil })))
+	}
 	c.openVolumes.Store(next)
 	if !slices.Equal(next.replicated, previous.replicated) || !slices.Equal(next.coded, previous.coded) || next.isFull != previous.isFull {
 		c.health.broadcastChange()
@@ -165,9 +169,17 @@ func (c *Client) cancelOnStall(ctx context.Context, cancel context.CancelFunc, s
 	}
 }
 
-func (c *Client) listOpenDisks() (disks []*diskHealth) {
+func (c *Client) listOpenDisks() []*diskHealth {
 	volumes := c.openVolumes.Load()
-	for _, volume := range slices.Concat(volumes.replicated, volumes.coded) {
+	return listDisks(slices.Concat(volumes.replicated, volumes.coded))
+}
+
+func (c *Client) listCandidateDisks() []*diskHealth {
+	return listDisks(c.openVolumes.Load().candidates)
+}
+
+func listDisks(volumes []*openVolume) (disks []*diskHealth) {
+	for _, volume := range volumes {
 		disks = append(disks, volume.disks...)
 	}
 	return slices.DeleteFunc(disks, func(disk *diskHealth) bool { return disk == nil })
@@ -216,7 +228,7 @@ func (v *openVolume) getTransferCost() int64 {
 }
 
 // chooseVolume returns the best usable volume that is not excluded, or nil. It prefers, in order:
-// no stalled node, no slow disk, no recovering node, a short queue, a local member, and round-robin order.
+// no stalled node, no slow disk, no suspect node, no recovering node, a short queue, a local member, and round-robin order.
 func chooseVolume(volumes []*openVolume, rotation int64, isExcluded func(*openVolume) bool) *openVolume {
 	var storage [16]*openVolume
 	best, bestRank := storage[:0], [3]int64{}
@@ -227,8 +239,10 @@ func chooseVolume(volumes []*openVolume, rotation int64, isExcluded func(*openVo
 		rank := [3]int64{0, volume.pendingBytes.Load() / rotationSize, volume.getTransferCost()}
 		switch {
 		case volume.hasMember((*diskHealth).isNodeStalled):
-			rank[0] = 3
+			rank[0] = 4
 		case volume.hasMember((*diskHealth).isSlow):
+			rank[0] = 3
+		case volume.hasMember((*diskHealth).isNodeSuspect):
 			rank[0] = 2
 		case volume.hasMember((*diskHealth).isNodeRecovering):
 			rank[0] = 1
