@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/md5"
+	"slices"
 
 	"github.com/rangestore/rangestore/internal/checksum"
 	"github.com/rangestore/rangestore/internal/clusterversion"
@@ -19,6 +20,9 @@ var ChangeSchema = clusterversion.NewSchema(&pb.Change{})
 
 // maxIncomingDateUs is the start of the year 10000.
 const maxIncomingDateUs = 253402300800 * microsecondsPerSecond
+
+// MaxOmittedVersionCount bounds pb.OmittedVersions.
+const MaxOmittedVersionCount = 1000
 
 type incomingChange struct {
 	*pb.Change
@@ -121,6 +125,9 @@ func (t *transaction) applyPage(bucket *pb.BucketConfig, slice *pb.PageSlice) (*
 	t.allocateSequence()
 	result := &pb.LinkResult{}
 	for index, change := range changes {
+		if omitted := slice.OmittedVersions; omitted != nil && !t.hasLostCopy(change, omitted) {
+			bucket.AppliedChangeCount++
+		}
 		if validateChange(bucket, change.Change) == nil && !t.lacksReplacement(bucket, changes[index:]) {
 			if t.version >= clusterversion.Version6 && !isImporting(bucket) {
 				t.now.sourceCommit = change.TimeUs
@@ -134,6 +141,14 @@ func (t *transaction) applyPage(bucket *pb.BucketConfig, slice *pb.PageSlice) (*
 	bucketKey, _ := t.getBucketKey(t.key)
 	t.setMessage(keys.ColumnBucket, bucketKey, nil, bucket)
 	return result, nil
+}
+
+// hasLostCopy reports whether change adds a version whose content was fetched, but is not here.
+func (t *transaction) hasLostCopy(change incomingChange, omitted *pb.OmittedVersions) bool {
+	id := change.Version.GetId()
+	return object.HasContent(change.Change) && !t.getCopy(change.rangeKey, makeLinkSuffix(id.GetSequence(), id.GetTag())).GetIsSealed() &&
+		t.getVersion(change.rangeKey, id.GetSequence()) == nil &&
+		len(omitted.Sequences) < MaxOmittedVersionCount && !slices.Contains(omitted.Sequences, id.GetSequence())
 }
 
 func (t *transaction) applyChange(change incomingChange, slice *pb.PageSlice) (isDiverged bool) {

@@ -90,6 +90,10 @@ func (t *transaction) copyBucket() {
 	for recordKey, value := range t.scanRecords(lower, upper) {
 		t.setRecord(keys.ColumnBucket, t.key, recordKey[len(lower):], value)
 	}
+	if bucket := t.readBucket(bucketKey); bucket.GetAppliedChangeCount() != 0 {
+		bucket.AppliedChangeCount = 0
+		t.setMessage(keys.ColumnBucket, t.key, nil, bucket)
+	}
 }
 
 // getBucket is readBucket for the command's key, through the cache.
@@ -139,7 +143,7 @@ func (t *transaction) replaceBucket(config *pb.BucketConfig) error {
 	}
 	lifecycle, rules := config.Lifecycle, config.Lifecycle.GetRules()
 	config.Lifecycle, config.VersionedSinceUs = nil, t.getVersionedSince(t.getBucket(), config)
-	config.AppliedPage = t.getBucket().GetAppliedPage()
+	config.AppliedPage, config.AppliedChangeCount = t.getBucket().GetAppliedPage(), t.getBucket().GetAppliedChangeCount()
 	if stored := t.getBucket(); stored.EqualVT(config) && t.hasLifecycleRules(rules) {
 		return nil
 	} else if stored != nil && config.Generation <= stored.Generation {

@@ -135,6 +135,9 @@ func (r *reader) answerLinkQuery(key keys.RangeKey, query *pb.LinkQuery) *pb.Lin
 		r.listSkips(result, key, operation.ListSkips)
 	case *pb.LinkQuery_ListRemovedImports:
 		r.listRemovedImports(result, key, operation.ListRemovedImports)
+	case *pb.LinkQuery_GetAppliedState:
+		bucket := r.readBucket(key)
+		result.AppliedPage, result.AppliedChangeCount, result.NextKey = bucket.GetAppliedPage(), bucket.GetAppliedChangeCount(), r.span.End
 	case *pb.LinkQuery_ReadPageAfter:
 		result.Page = r.readPageAfter(key, operation.ReadPageAfter)
 	default:

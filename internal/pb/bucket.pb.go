@@ -663,6 +663,8 @@ type BucketConfig struct {
 	Link *Link `protobuf:"bytes,770,opt,name=link,proto3" json:"link,omitempty"`
 	// Only in the copy of a range, which sets it: the last page of the inbox that it has applied.
 	AppliedPage uint64 `protobuf:"varint,771,opt,name=applied_page,json=appliedPage,proto3" json:"applied_page,omitempty"`
+	// Like applied_page: the counted changes that it has applied. The right half of a split begins at 0. From cluster version 6.
+	AppliedChangeCount int64 `protobuf:"varint,810,opt,name=applied_change_count,json=appliedChangeCount,proto3" json:"applied_change_count,omitempty"`
 	// The bucket was created by an import, or as the secondary of such a bucket. From cluster version 6.
 	HasForeignIds bool `protobuf:"varint,743,opt,name=has_foreign_ids,json=hasForeignIds,proto3" json:"has_foreign_ids,omitempty"`
 	// From cluster version 5, like the next one. Absent for none; see object.GetMinRetention.
@@ -797,6 +799,13 @@ func (x *BucketConfig) GetLink() *Link {
 func (x *BucketConfig) GetAppliedPage() uint64 {
 	if x != nil {
 		return x.AppliedPage
+	}
+	return 0
+}
+
+func (x *BucketConfig) GetAppliedChangeCount() int64 {
+	if x != nil {
+		return x.AppliedChangeCount
 	}
 	return 0
 }
@@ -2189,7 +2198,7 @@ const file_bucket_proto_rawDesc = "" +
 	"\x1d_expired_object_delete_marker\"|\n" +
 	"\tLifecycle\x12/\n" +
 	"\x05rules\x18\x01 \x03(\v2\x19.rangestore.LifecycleRuleR\x05rules\x12>\n" +
-	"\x1chas_transition_size_by_class\x18\x02 \x01(\bR\x18hasTransitionSizeByClass\"\xeb\x06\n" +
+	"\x1chas_transition_size_by_class\x18\x02 \x01(\bR\x18hasTransitionSizeByClass\"\x9e\a\n" +
 	"\fBucketConfig\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -2210,7 +2219,8 @@ const file_bucket_proto_rawDesc = "" +
 	"\afeed_id\x18\xe4\x05 \x01(\x06R\x06feedId\x12@\n" +
 	"\rnotifications\x18\xe5\x05 \x01(\v2\x19.rangestore.NotificationsR\rnotifications\x12%\n" +
 	"\x04link\x18\x82\x06 \x01(\v2\x10.rangestore.LinkR\x04link\x12\"\n" +
-	"\fapplied_page\x18\x83\x06 \x01(\x04R\vappliedPage\x12'\n" +
+	"\fapplied_page\x18\x83\x06 \x01(\x04R\vappliedPage\x121\n" +
+	"\x14applied_change_count\x18\xaa\x06 \x01(\x03R\x12appliedChangeCount\x12'\n" +
 	"\x0fhas_foreign_ids\x18\xe7\x05 \x01(\bR\rhasForeignIds\x12A\n" +
 	"\rmin_retention\x18\xa0\x06 \x01(\v2\x1b.rangestore.RetentionPeriodR\fminRetention\x12A\n" +
 	"\x0eaccount_limits\x18\xa1\x06 \x01(\v2\x19.rangestore.AccountLimitsR\raccountLimits\"\xa5\x01\n" +

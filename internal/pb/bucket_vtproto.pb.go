@@ -193,6 +193,7 @@ func (m *BucketConfig) CloneVT() *BucketConfig {
 	r.Notifications = m.Notifications.CloneVT()
 	r.Link = m.Link.CloneVT()
 	r.AppliedPage = m.AppliedPage
+	r.AppliedChangeCount = m.AppliedChangeCount
 	r.HasForeignIds = m.HasForeignIds
 	r.MinRetention = m.MinRetention.CloneVT()
 	r.AccountLimits = m.AccountLimits.CloneVT()
@@ -1003,6 +1004,9 @@ func (this *BucketConfig) EqualVT(that *BucketConfig) bool {
 		return false
 	}
 	if !this.AccountLimits.EqualVT(that.AccountLimits) {
+		return false
+	}
+	if this.AppliedChangeCount != that.AppliedChangeCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2348,6 +2352,13 @@ func (m *BucketConfig) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AppliedChangeCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AppliedChangeCount))
+		i--
+		dAtA[i] = 0x32
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.AccountLimits != nil {
 		size, err := m.AccountLimits.MarshalToSizedBufferVT(dAtA[:i])
@@ -4041,6 +4052,9 @@ func (m *BucketConfig) SizeVT() (n int) {
 	if m.AccountLimits != nil {
 		l = m.AccountLimits.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.AppliedChangeCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AppliedChangeCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5992,6 +6006,25 @@ func (m *BucketConfig) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 810:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AppliedChangeCount", wireType)
+			}
+			m.AppliedChangeCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AppliedChangeCount |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1440,8 +1440,10 @@ type PageSlice struct {
 	Nonce uint64 `protobuf:"fixed64,4,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// apply_page: a removal waits for this long.
 	DeleteDelayUs int64 `protobuf:"varint,5,opt,name=delete_delay_us,json=deleteDelayUs,proto3" json:"delete_delay_us,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// apply_page: unless absent, the changes are added to BucketConfig.applied_change_count. From cluster version 6.
+	OmittedVersions *OmittedVersions `protobuf:"bytes,810,opt,name=omitted_versions,json=omittedVersions,proto3" json:"omitted_versions,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PageSlice) Reset() {
@@ -1516,6 +1518,60 @@ func (x *PageSlice) GetDeleteDelayUs() int64 {
 	return 0
 }
 
+func (x *PageSlice) GetOmittedVersions() *OmittedVersions {
+	if x != nil {
+		return x.OmittedVersions
+	}
+	return nil
+}
+
+// OmittedVersions are those of a release whose content the source could not deliver. Any other version that lacks its copy
+// has lost it, and is not counted.
+type OmittedVersions struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A full list stands for all versions; see objectstate.MaxOmittedVersionCount.
+	Sequences     []uint64 `protobuf:"varint,1,rep,packed,name=sequences,proto3" json:"sequences,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OmittedVersions) Reset() {
+	*x = OmittedVersions{}
+	mi := &file_link_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OmittedVersions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OmittedVersions) ProtoMessage() {}
+
+func (x *OmittedVersions) ProtoReflect() protoreflect.Message {
+	mi := &file_link_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OmittedVersions.ProtoReflect.Descriptor instead.
+func (*OmittedVersions) Descriptor() ([]byte, []int) {
+	return file_link_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *OmittedVersions) GetSequences() []uint64 {
+	if x != nil {
+		return x.Sequences
+	}
+	return nil
+}
+
 // OpenPrefetch opens the copy of an upload that is open at the source, or renews its lease.
 type OpenPrefetch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1529,7 +1585,7 @@ type OpenPrefetch struct {
 
 func (x *OpenPrefetch) Reset() {
 	*x = OpenPrefetch{}
-	mi := &file_link_proto_msgTypes[14]
+	mi := &file_link_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1541,7 +1597,7 @@ func (x *OpenPrefetch) String() string {
 func (*OpenPrefetch) ProtoMessage() {}
 
 func (x *OpenPrefetch) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[14]
+	mi := &file_link_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1554,7 +1610,7 @@ func (x *OpenPrefetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenPrefetch.ProtoReflect.Descriptor instead.
 func (*OpenPrefetch) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{14}
+	return file_link_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *OpenPrefetch) GetContentId() []byte {
@@ -1592,7 +1648,7 @@ type CopyTarget struct {
 
 func (x *CopyTarget) Reset() {
 	*x = CopyTarget{}
-	mi := &file_link_proto_msgTypes[15]
+	mi := &file_link_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1604,7 +1660,7 @@ func (x *CopyTarget) String() string {
 func (*CopyTarget) ProtoMessage() {}
 
 func (x *CopyTarget) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[15]
+	mi := &file_link_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1617,7 +1673,7 @@ func (x *CopyTarget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyTarget.ProtoReflect.Descriptor instead.
 func (*CopyTarget) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{15}
+	return file_link_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CopyTarget) GetPage() uint64 {
@@ -1660,7 +1716,7 @@ type MergeRereads struct {
 
 func (x *MergeRereads) Reset() {
 	*x = MergeRereads{}
-	mi := &file_link_proto_msgTypes[16]
+	mi := &file_link_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1672,7 +1728,7 @@ func (x *MergeRereads) String() string {
 func (*MergeRereads) ProtoMessage() {}
 
 func (x *MergeRereads) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[16]
+	mi := &file_link_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1685,7 +1741,7 @@ func (x *MergeRereads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeRereads.ProtoReflect.Descriptor instead.
 func (*MergeRereads) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{16}
+	return file_link_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *MergeRereads) GetChanges() [][]byte {
@@ -1711,7 +1767,7 @@ type SealCopy struct {
 
 func (x *SealCopy) Reset() {
 	*x = SealCopy{}
-	mi := &file_link_proto_msgTypes[17]
+	mi := &file_link_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1723,7 +1779,7 @@ func (x *SealCopy) String() string {
 func (*SealCopy) ProtoMessage() {}
 
 func (x *SealCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[17]
+	mi := &file_link_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1736,7 +1792,7 @@ func (x *SealCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealCopy.ProtoReflect.Descriptor instead.
 func (*SealCopy) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{17}
+	return file_link_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SealCopy) GetTarget() *CopyTarget {
@@ -1786,7 +1842,7 @@ type DropCopies struct {
 
 func (x *DropCopies) Reset() {
 	*x = DropCopies{}
-	mi := &file_link_proto_msgTypes[18]
+	mi := &file_link_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1798,7 +1854,7 @@ func (x *DropCopies) String() string {
 func (*DropCopies) ProtoMessage() {}
 
 func (x *DropCopies) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[18]
+	mi := &file_link_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1811,7 +1867,7 @@ func (x *DropCopies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropCopies.ProtoReflect.Descriptor instead.
 func (*DropCopies) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{18}
+	return file_link_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DropCopies) GetVersions() []*VersionKey {
@@ -1840,7 +1896,7 @@ type ResolveDiverged struct {
 
 func (x *ResolveDiverged) Reset() {
 	*x = ResolveDiverged{}
-	mi := &file_link_proto_msgTypes[19]
+	mi := &file_link_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1852,7 +1908,7 @@ func (x *ResolveDiverged) String() string {
 func (*ResolveDiverged) ProtoMessage() {}
 
 func (x *ResolveDiverged) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[19]
+	mi := &file_link_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1865,7 +1921,7 @@ func (x *ResolveDiverged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveDiverged.ProtoReflect.Descriptor instead.
 func (*ResolveDiverged) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{19}
+	return file_link_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ResolveDiverged) GetVersions() []*VersionKey {
@@ -1899,6 +1955,7 @@ type LinkQuery struct {
 	//	*LinkQuery_ListDiverged
 	//	*LinkQuery_ListSkips
 	//	*LinkQuery_ListRemovedImports
+	//	*LinkQuery_GetAppliedState
 	Operation     isLinkQuery_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1906,7 +1963,7 @@ type LinkQuery struct {
 
 func (x *LinkQuery) Reset() {
 	*x = LinkQuery{}
-	mi := &file_link_proto_msgTypes[20]
+	mi := &file_link_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1918,7 +1975,7 @@ func (x *LinkQuery) String() string {
 func (*LinkQuery) ProtoMessage() {}
 
 func (x *LinkQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[20]
+	mi := &file_link_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1931,7 +1988,7 @@ func (x *LinkQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkQuery.ProtoReflect.Descriptor instead.
 func (*LinkQuery) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{20}
+	return file_link_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LinkQuery) GetOperation() isLinkQuery_Operation {
@@ -1995,6 +2052,15 @@ func (x *LinkQuery) GetListRemovedImports() *ListLinkRecords {
 	return nil
 }
 
+func (x *LinkQuery) GetGetAppliedState() *ListLinkRecords {
+	if x != nil {
+		if x, ok := x.Operation.(*LinkQuery_GetAppliedState); ok {
+			return x.GetAppliedState
+		}
+	}
+	return nil
+}
+
 type isLinkQuery_Operation interface {
 	isLinkQuery_Operation()
 }
@@ -2028,6 +2094,11 @@ type LinkQuery_ListRemovedImports struct {
 	ListRemovedImports *ListLinkRecords `protobuf:"bytes,776,opt,name=list_removed_imports,json=listRemovedImports,proto3,oneof"`
 }
 
+type LinkQuery_GetAppliedState struct {
+	// Returns applied_page, applied_change_count and next_key. From cluster version 6.
+	GetAppliedState *ListLinkRecords `protobuf:"bytes,810,opt,name=get_applied_state,json=getAppliedState,proto3,oneof"`
+}
+
 func (*LinkQuery_GetControl) isLinkQuery_Operation() {}
 
 func (*LinkQuery_ReadPageAfter) isLinkQuery_Operation() {}
@@ -2039,6 +2110,8 @@ func (*LinkQuery_ListDiverged) isLinkQuery_Operation() {}
 func (*LinkQuery_ListSkips) isLinkQuery_Operation() {}
 
 func (*LinkQuery_ListRemovedImports) isLinkQuery_Operation() {}
+
+func (*LinkQuery_GetAppliedState) isLinkQuery_Operation() {}
 
 type ListLinkRecords struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2052,7 +2125,7 @@ type ListLinkRecords struct {
 
 func (x *ListLinkRecords) Reset() {
 	*x = ListLinkRecords{}
-	mi := &file_link_proto_msgTypes[21]
+	mi := &file_link_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2064,7 +2137,7 @@ func (x *ListLinkRecords) String() string {
 func (*ListLinkRecords) ProtoMessage() {}
 
 func (x *ListLinkRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[21]
+	mi := &file_link_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2077,7 +2150,7 @@ func (x *ListLinkRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLinkRecords.ProtoReflect.Descriptor instead.
 func (*ListLinkRecords) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{21}
+	return file_link_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListLinkRecords) GetStartSuffix() []byte {
@@ -2107,7 +2180,7 @@ type CopyState struct {
 
 func (x *CopyState) Reset() {
 	*x = CopyState{}
-	mi := &file_link_proto_msgTypes[22]
+	mi := &file_link_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2119,7 +2192,7 @@ func (x *CopyState) String() string {
 func (*CopyState) ProtoMessage() {}
 
 func (x *CopyState) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[22]
+	mi := &file_link_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2132,7 +2205,7 @@ func (x *CopyState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyState.ProtoReflect.Descriptor instead.
 func (*CopyState) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{22}
+	return file_link_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CopyState) GetNeedsContent() bool {
@@ -2166,7 +2239,7 @@ type ListedCopy struct {
 
 func (x *ListedCopy) Reset() {
 	*x = ListedCopy{}
-	mi := &file_link_proto_msgTypes[23]
+	mi := &file_link_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2178,7 +2251,7 @@ func (x *ListedCopy) String() string {
 func (*ListedCopy) ProtoMessage() {}
 
 func (x *ListedCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[23]
+	mi := &file_link_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2191,7 +2264,7 @@ func (x *ListedCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedCopy.ProtoReflect.Descriptor instead.
 func (*ListedCopy) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{23}
+	return file_link_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListedCopy) GetVersion() *VersionKey {
@@ -2222,7 +2295,7 @@ type DivergedVersion struct {
 
 func (x *DivergedVersion) Reset() {
 	*x = DivergedVersion{}
-	mi := &file_link_proto_msgTypes[24]
+	mi := &file_link_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2234,7 +2307,7 @@ func (x *DivergedVersion) String() string {
 func (*DivergedVersion) ProtoMessage() {}
 
 func (x *DivergedVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[24]
+	mi := &file_link_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2247,7 +2320,7 @@ func (x *DivergedVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DivergedVersion.ProtoReflect.Descriptor instead.
 func (*DivergedVersion) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{24}
+	return file_link_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *DivergedVersion) GetVersion() *VersionKey {
@@ -2301,13 +2374,16 @@ type LinkResult struct {
 	SkippedVersions []*SkippedVersion `protobuf:"bytes,773,rep,name=skipped_versions,json=skippedVersions,proto3" json:"skipped_versions,omitempty"`
 	// Each is a VersionTrace.removed_import.
 	RemovedImports [][]byte `protobuf:"bytes,776,rep,name=removed_imports,json=removedImports,proto3" json:"removed_imports,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in the range's BucketConfig.
+	AppliedPage        uint64 `protobuf:"varint,810,opt,name=applied_page,json=appliedPage,proto3" json:"applied_page,omitempty"`
+	AppliedChangeCount int64  `protobuf:"varint,811,opt,name=applied_change_count,json=appliedChangeCount,proto3" json:"applied_change_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *LinkResult) Reset() {
 	*x = LinkResult{}
-	mi := &file_link_proto_msgTypes[25]
+	mi := &file_link_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2319,7 +2395,7 @@ func (x *LinkResult) String() string {
 func (*LinkResult) ProtoMessage() {}
 
 func (x *LinkResult) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[25]
+	mi := &file_link_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2332,7 +2408,7 @@ func (x *LinkResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkResult.ProtoReflect.Descriptor instead.
 func (*LinkResult) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{25}
+	return file_link_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LinkResult) GetControl() *LinkControl {
@@ -2405,6 +2481,20 @@ func (x *LinkResult) GetRemovedImports() [][]byte {
 	return nil
 }
 
+func (x *LinkResult) GetAppliedPage() uint64 {
+	if x != nil {
+		return x.AppliedPage
+	}
+	return 0
+}
+
+func (x *LinkResult) GetAppliedChangeCount() int64 {
+	if x != nil {
+		return x.AppliedChangeCount
+	}
+	return 0
+}
+
 // PrimaryState accompanies a version of a primary.
 type PrimaryState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2421,7 +2511,7 @@ type PrimaryState struct {
 
 func (x *PrimaryState) Reset() {
 	*x = PrimaryState{}
-	mi := &file_link_proto_msgTypes[26]
+	mi := &file_link_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2433,7 +2523,7 @@ func (x *PrimaryState) String() string {
 func (*PrimaryState) ProtoMessage() {}
 
 func (x *PrimaryState) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[26]
+	mi := &file_link_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2446,7 +2536,7 @@ func (x *PrimaryState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrimaryState.ProtoReflect.Descriptor instead.
 func (*PrimaryState) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{26}
+	return file_link_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *PrimaryState) GetEpoch() uint32 {
@@ -2490,7 +2580,7 @@ type ReplicaState struct {
 
 func (x *ReplicaState) Reset() {
 	*x = ReplicaState{}
-	mi := &file_link_proto_msgTypes[27]
+	mi := &file_link_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2502,7 +2592,7 @@ func (x *ReplicaState) String() string {
 func (*ReplicaState) ProtoMessage() {}
 
 func (x *ReplicaState) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[27]
+	mi := &file_link_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2515,7 +2605,7 @@ func (x *ReplicaState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaState.ProtoReflect.Descriptor instead.
 func (*ReplicaState) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{27}
+	return file_link_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ReplicaState) GetAppliedPage() uint64 {
@@ -2654,14 +2744,17 @@ const file_link_proto_rawDesc = "" +
 	"\fReleasePages\x12#\n" +
 	"\rfinished_page\x18\x01 \x01(\x04R\ffinishedPage\x12\x12\n" +
 	"\x04page\x18\x02 \x01(\x04R\x04page\x12\x1a\n" +
-	"\bprogress\x18\x03 \x01(\fR\bprogress\"\xad\x01\n" +
+	"\bprogress\x18\x03 \x01(\fR\bprogress\"\xf6\x01\n" +
 	"\tPageSlice\x12\x12\n" +
 	"\x04page\x18\x01 \x01(\x04R\x04page\x12\x1b\n" +
 	"\tstart_key\x18\x06 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x02 \x01(\fR\x06endKey\x12\x18\n" +
 	"\achanges\x18\x03 \x03(\fR\achanges\x12\x14\n" +
 	"\x05nonce\x18\x04 \x01(\x06R\x05nonce\x12&\n" +
-	"\x0fdelete_delay_us\x18\x05 \x01(\x03R\rdeleteDelayUs\"^\n" +
+	"\x0fdelete_delay_us\x18\x05 \x01(\x03R\rdeleteDelayUs\x12G\n" +
+	"\x10omitted_versions\x18\xaa\x06 \x01(\v2\x1b.rangestore.OmittedVersionsR\x0fomittedVersions\"/\n" +
+	"\x0fOmittedVersions\x12\x1c\n" +
+	"\tsequences\x18\x01 \x03(\x04R\tsequences\"^\n" +
 	"\fOpenPrefetch\x12\x1d\n" +
 	"\n" +
 	"content_id\x18\x01 \x01(\fR\tcontentId\x12\x14\n" +
@@ -2691,7 +2784,7 @@ const file_link_proto_rawDesc = "" +
 	"\n" +
 	"resolution\x18\x02 \x01(\x0e2\x16.rangestore.ResolutionR\n" +
 	"resolution\x12&\n" +
-	"\x0fdelete_delay_us\x18\x03 \x01(\x03R\rdeleteDelayUs\"\xf4\x02\n" +
+	"\x0fdelete_delay_us\x18\x03 \x01(\x03R\rdeleteDelayUs\"\xc0\x03\n" +
 	"\tLinkQuery\x12!\n" +
 	"\vget_control\x18\x01 \x01(\bH\x00R\n" +
 	"getControl\x12(\n" +
@@ -2701,7 +2794,8 @@ const file_link_proto_rawDesc = "" +
 	"\rlist_diverged\x18\x04 \x01(\v2\x1b.rangestore.ListLinkRecordsH\x00R\flistDiverged\x127\n" +
 	"\n" +
 	"list_skips\x18\x85\x06 \x01(\v2\x15.rangestore.ListSkipsH\x00R\tlistSkips\x12P\n" +
-	"\x14list_removed_imports\x18\x88\x06 \x01(\v2\x1b.rangestore.ListLinkRecordsH\x00R\x12listRemovedImportsB\v\n" +
+	"\x14list_removed_imports\x18\x88\x06 \x01(\v2\x1b.rangestore.ListLinkRecordsH\x00R\x12listRemovedImports\x12J\n" +
+	"\x11get_applied_state\x18\xaa\x06 \x01(\v2\x1b.rangestore.ListLinkRecordsH\x00R\x0fgetAppliedStateB\v\n" +
 	"\toperation\"M\n" +
 	"\x0fListLinkRecords\x12!\n" +
 	"\fstart_suffix\x18\x01 \x01(\fR\vstartSuffix\x12\x17\n" +
@@ -2720,7 +2814,7 @@ const file_link_proto_rawDesc = "" +
 	"\x06record\x18\x02 \x01(\v2\x1a.rangestore.DivergedRecordR\x06record\x12\x17\n" +
 	"\ais_null\x18\x03 \x01(\bR\x06isNull\x12\x1b\n" +
 	"\tis_latest\x18\x04 \x01(\bR\bisLatest\x12+\n" +
-	"\x12lock_end_uptime_us\x18\x05 \x01(\x03R\x0flockEndUptimeUs\"\xed\x03\n" +
+	"\x12lock_end_uptime_us\x18\x05 \x01(\x03R\x0flockEndUptimeUs\"\xc4\x04\n" +
 	"\n" +
 	"LinkResult\x121\n" +
 	"\acontrol\x18\x01 \x01(\v2\x17.rangestore.LinkControlR\acontrol\x12)\n" +
@@ -2734,7 +2828,9 @@ const file_link_proto_rawDesc = "" +
 	"\vnext_suffix\x18\b \x01(\fR\n" +
 	"nextSuffix\x12F\n" +
 	"\x10skipped_versions\x18\x85\x06 \x03(\v2\x1a.rangestore.SkippedVersionR\x0fskippedVersions\x12(\n" +
-	"\x0fremoved_imports\x18\x88\x06 \x03(\fR\x0eremovedImports\"\x93\x01\n" +
+	"\x0fremoved_imports\x18\x88\x06 \x03(\fR\x0eremovedImports\x12\"\n" +
+	"\fapplied_page\x18\xaa\x06 \x01(\x04R\vappliedPage\x121\n" +
+	"\x14applied_change_count\x18\xab\x06 \x01(\x03R\x12appliedChangeCount\"\x93\x01\n" +
 	"\fPrimaryState\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12$\n" +
 	"\x0ecommit_time_us\x18\x02 \x01(\x03R\fcommitTimeUs\x12)\n" +
@@ -2775,7 +2871,7 @@ func file_link_proto_rawDescGZIP() []byte {
 }
 
 var file_link_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_link_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_link_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_link_proto_goTypes = []any{
 	(LinkRole)(0),           // 0: rangestore.LinkRole
 	(DivergenceReason)(0),   // 1: rangestore.DivergenceReason
@@ -2794,33 +2890,34 @@ var file_link_proto_goTypes = []any{
 	(*ResetInbox)(nil),      // 14: rangestore.ResetInbox
 	(*ReleasePages)(nil),    // 15: rangestore.ReleasePages
 	(*PageSlice)(nil),       // 16: rangestore.PageSlice
-	(*OpenPrefetch)(nil),    // 17: rangestore.OpenPrefetch
-	(*CopyTarget)(nil),      // 18: rangestore.CopyTarget
-	(*MergeRereads)(nil),    // 19: rangestore.MergeRereads
-	(*SealCopy)(nil),        // 20: rangestore.SealCopy
-	(*DropCopies)(nil),      // 21: rangestore.DropCopies
-	(*ResolveDiverged)(nil), // 22: rangestore.ResolveDiverged
-	(*LinkQuery)(nil),       // 23: rangestore.LinkQuery
-	(*ListLinkRecords)(nil), // 24: rangestore.ListLinkRecords
-	(*CopyState)(nil),       // 25: rangestore.CopyState
-	(*ListedCopy)(nil),      // 26: rangestore.ListedCopy
-	(*DivergedVersion)(nil), // 27: rangestore.DivergedVersion
-	(*LinkResult)(nil),      // 28: rangestore.LinkResult
-	(*PrimaryState)(nil),    // 29: rangestore.PrimaryState
-	(*ReplicaState)(nil),    // 30: rangestore.ReplicaState
-	(*Import)(nil),          // 31: rangestore.Import
-	(*FeedPosition)(nil),    // 32: rangestore.FeedPosition
-	(*RecordSkips)(nil),     // 33: rangestore.RecordSkips
-	(*ListSkips)(nil),       // 34: rangestore.ListSkips
-	(*SkippedVersion)(nil),  // 35: rangestore.SkippedVersion
+	(*OmittedVersions)(nil), // 17: rangestore.OmittedVersions
+	(*OpenPrefetch)(nil),    // 18: rangestore.OpenPrefetch
+	(*CopyTarget)(nil),      // 19: rangestore.CopyTarget
+	(*MergeRereads)(nil),    // 20: rangestore.MergeRereads
+	(*SealCopy)(nil),        // 21: rangestore.SealCopy
+	(*DropCopies)(nil),      // 22: rangestore.DropCopies
+	(*ResolveDiverged)(nil), // 23: rangestore.ResolveDiverged
+	(*LinkQuery)(nil),       // 24: rangestore.LinkQuery
+	(*ListLinkRecords)(nil), // 25: rangestore.ListLinkRecords
+	(*CopyState)(nil),       // 26: rangestore.CopyState
+	(*ListedCopy)(nil),      // 27: rangestore.ListedCopy
+	(*DivergedVersion)(nil), // 28: rangestore.DivergedVersion
+	(*LinkResult)(nil),      // 29: rangestore.LinkResult
+	(*PrimaryState)(nil),    // 30: rangestore.PrimaryState
+	(*ReplicaState)(nil),    // 31: rangestore.ReplicaState
+	(*Import)(nil),          // 32: rangestore.Import
+	(*FeedPosition)(nil),    // 33: rangestore.FeedPosition
+	(*RecordSkips)(nil),     // 34: rangestore.RecordSkips
+	(*ListSkips)(nil),       // 35: rangestore.ListSkips
+	(*SkippedVersion)(nil),  // 36: rangestore.SkippedVersion
 }
 var file_link_proto_depIdxs = []int32{
 	0,  // 0: rangestore.Link.role:type_name -> rangestore.LinkRole
 	5,  // 1: rangestore.Link.promotion:type_name -> rangestore.Promotion
-	31, // 2: rangestore.Link.import:type_name -> rangestore.Import
+	32, // 2: rangestore.Link.import:type_name -> rangestore.Import
 	3,  // 3: rangestore.LinkChange.expected:type_name -> rangestore.Link
 	3,  // 4: rangestore.LinkChange.link:type_name -> rangestore.Link
-	32, // 5: rangestore.Promotion.start_position:type_name -> rangestore.FeedPosition
+	33, // 5: rangestore.Promotion.start_position:type_name -> rangestore.FeedPosition
 	7,  // 6: rangestore.LinkControl.skipped_versions:type_name -> rangestore.VersionKey
 	1,  // 7: rangestore.DivergedRecord.reason:type_name -> rangestore.DivergenceReason
 	10, // 8: rangestore.DivergedRecord.pending_etag:type_name -> rangestore.PendingETag
@@ -2829,37 +2926,39 @@ var file_link_proto_depIdxs = []int32{
 	15, // 11: rangestore.LinkCommand.release_pages:type_name -> rangestore.ReleasePages
 	7,  // 12: rangestore.LinkCommand.skip_version:type_name -> rangestore.VersionKey
 	16, // 13: rangestore.LinkCommand.prepare_page:type_name -> rangestore.PageSlice
-	20, // 14: rangestore.LinkCommand.seal_copy:type_name -> rangestore.SealCopy
+	21, // 14: rangestore.LinkCommand.seal_copy:type_name -> rangestore.SealCopy
 	16, // 15: rangestore.LinkCommand.apply_page:type_name -> rangestore.PageSlice
-	21, // 16: rangestore.LinkCommand.drop_copies:type_name -> rangestore.DropCopies
-	22, // 17: rangestore.LinkCommand.resolve_diverged:type_name -> rangestore.ResolveDiverged
-	17, // 18: rangestore.LinkCommand.open_prefetch:type_name -> rangestore.OpenPrefetch
-	19, // 19: rangestore.LinkCommand.merge_rereads:type_name -> rangestore.MergeRereads
-	33, // 20: rangestore.LinkCommand.record_skips:type_name -> rangestore.RecordSkips
+	22, // 16: rangestore.LinkCommand.drop_copies:type_name -> rangestore.DropCopies
+	23, // 17: rangestore.LinkCommand.resolve_diverged:type_name -> rangestore.ResolveDiverged
+	18, // 18: rangestore.LinkCommand.open_prefetch:type_name -> rangestore.OpenPrefetch
+	20, // 19: rangestore.LinkCommand.merge_rereads:type_name -> rangestore.MergeRereads
+	34, // 20: rangestore.LinkCommand.record_skips:type_name -> rangestore.RecordSkips
 	8,  // 21: rangestore.AppendPages.pages:type_name -> rangestore.InboxPage
-	18, // 22: rangestore.SealCopy.target:type_name -> rangestore.CopyTarget
-	7,  // 23: rangestore.DropCopies.versions:type_name -> rangestore.VersionKey
-	7,  // 24: rangestore.ResolveDiverged.versions:type_name -> rangestore.VersionKey
-	2,  // 25: rangestore.ResolveDiverged.resolution:type_name -> rangestore.Resolution
-	24, // 26: rangestore.LinkQuery.list_copies:type_name -> rangestore.ListLinkRecords
-	24, // 27: rangestore.LinkQuery.list_diverged:type_name -> rangestore.ListLinkRecords
-	34, // 28: rangestore.LinkQuery.list_skips:type_name -> rangestore.ListSkips
-	24, // 29: rangestore.LinkQuery.list_removed_imports:type_name -> rangestore.ListLinkRecords
-	7,  // 30: rangestore.ListedCopy.version:type_name -> rangestore.VersionKey
-	9,  // 31: rangestore.ListedCopy.record:type_name -> rangestore.CopyRecord
-	7,  // 32: rangestore.DivergedVersion.version:type_name -> rangestore.VersionKey
-	11, // 33: rangestore.DivergedVersion.record:type_name -> rangestore.DivergedRecord
-	6,  // 34: rangestore.LinkResult.control:type_name -> rangestore.LinkControl
-	8,  // 35: rangestore.LinkResult.page:type_name -> rangestore.InboxPage
-	25, // 36: rangestore.LinkResult.copy_states:type_name -> rangestore.CopyState
-	26, // 37: rangestore.LinkResult.copies:type_name -> rangestore.ListedCopy
-	27, // 38: rangestore.LinkResult.diverged_versions:type_name -> rangestore.DivergedVersion
-	35, // 39: rangestore.LinkResult.skipped_versions:type_name -> rangestore.SkippedVersion
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	17, // 22: rangestore.PageSlice.omitted_versions:type_name -> rangestore.OmittedVersions
+	19, // 23: rangestore.SealCopy.target:type_name -> rangestore.CopyTarget
+	7,  // 24: rangestore.DropCopies.versions:type_name -> rangestore.VersionKey
+	7,  // 25: rangestore.ResolveDiverged.versions:type_name -> rangestore.VersionKey
+	2,  // 26: rangestore.ResolveDiverged.resolution:type_name -> rangestore.Resolution
+	25, // 27: rangestore.LinkQuery.list_copies:type_name -> rangestore.ListLinkRecords
+	25, // 28: rangestore.LinkQuery.list_diverged:type_name -> rangestore.ListLinkRecords
+	35, // 29: rangestore.LinkQuery.list_skips:type_name -> rangestore.ListSkips
+	25, // 30: rangestore.LinkQuery.list_removed_imports:type_name -> rangestore.ListLinkRecords
+	25, // 31: rangestore.LinkQuery.get_applied_state:type_name -> rangestore.ListLinkRecords
+	7,  // 32: rangestore.ListedCopy.version:type_name -> rangestore.VersionKey
+	9,  // 33: rangestore.ListedCopy.record:type_name -> rangestore.CopyRecord
+	7,  // 34: rangestore.DivergedVersion.version:type_name -> rangestore.VersionKey
+	11, // 35: rangestore.DivergedVersion.record:type_name -> rangestore.DivergedRecord
+	6,  // 36: rangestore.LinkResult.control:type_name -> rangestore.LinkControl
+	8,  // 37: rangestore.LinkResult.page:type_name -> rangestore.InboxPage
+	26, // 38: rangestore.LinkResult.copy_states:type_name -> rangestore.CopyState
+	27, // 39: rangestore.LinkResult.copies:type_name -> rangestore.ListedCopy
+	28, // 40: rangestore.LinkResult.diverged_versions:type_name -> rangestore.DivergedVersion
+	36, // 41: rangestore.LinkResult.skipped_versions:type_name -> rangestore.SkippedVersion
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_link_proto_init() }
@@ -2884,13 +2983,14 @@ func file_link_proto_init() {
 		(*LinkCommand_MergeRereads)(nil),
 		(*LinkCommand_RecordSkips)(nil),
 	}
-	file_link_proto_msgTypes[20].OneofWrappers = []any{
+	file_link_proto_msgTypes[21].OneofWrappers = []any{
 		(*LinkQuery_GetControl)(nil),
 		(*LinkQuery_ReadPageAfter)(nil),
 		(*LinkQuery_ListCopies)(nil),
 		(*LinkQuery_ListDiverged)(nil),
 		(*LinkQuery_ListSkips)(nil),
 		(*LinkQuery_ListRemovedImports)(nil),
+		(*LinkQuery_GetAppliedState)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2898,7 +2998,7 @@ func file_link_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_link_proto_rawDesc), len(file_link_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

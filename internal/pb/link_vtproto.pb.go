@@ -489,6 +489,7 @@ func (m *PageSlice) CloneVT() *PageSlice {
 	r.Page = m.Page
 	r.Nonce = m.Nonce
 	r.DeleteDelayUs = m.DeleteDelayUs
+	r.OmittedVersions = m.OmittedVersions.CloneVT()
 	if rhs := m.StartKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -516,6 +517,27 @@ func (m *PageSlice) CloneVT() *PageSlice {
 }
 
 func (m *PageSlice) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *OmittedVersions) CloneVT() *OmittedVersions {
+	if m == nil {
+		return (*OmittedVersions)(nil)
+	}
+	r := new(OmittedVersions)
+	if rhs := m.Sequences; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Sequences = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *OmittedVersions) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -742,6 +764,15 @@ func (m *LinkQuery_ListRemovedImports) CloneVT() isLinkQuery_Operation {
 	return r
 }
 
+func (m *LinkQuery_GetAppliedState) CloneVT() isLinkQuery_Operation {
+	if m == nil {
+		return (*LinkQuery_GetAppliedState)(nil)
+	}
+	r := new(LinkQuery_GetAppliedState)
+	r.GetAppliedState = m.GetAppliedState.CloneVT()
+	return r
+}
+
 func (m *ListLinkRecords) CloneVT() *ListLinkRecords {
 	if m == nil {
 		return (*ListLinkRecords)(nil)
@@ -838,6 +869,8 @@ func (m *LinkResult) CloneVT() *LinkResult {
 	r.Control = m.Control.CloneVT()
 	r.Page = m.Page.CloneVT()
 	r.HasDiverged = m.HasDiverged
+	r.AppliedPage = m.AppliedPage
+	r.AppliedChangeCount = m.AppliedChangeCount
 	if rhs := m.CopyStates; rhs != nil {
 		tmpContainer := make([]*CopyState, len(rhs))
 		for k, v := range rhs {
@@ -1725,11 +1758,39 @@ func (this *PageSlice) EqualVT(that *PageSlice) bool {
 	if string(this.StartKey) != string(that.StartKey) {
 		return false
 	}
+	if !this.OmittedVersions.EqualVT(that.OmittedVersions) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *PageSlice) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*PageSlice)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *OmittedVersions) EqualVT(that *OmittedVersions) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if len(this.Sequences) != len(that.Sequences) {
+		return false
+	}
+	for i, vx := range this.Sequences {
+		vy := that.Sequences[i]
+		if vx != vy {
+			return false
+		}
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *OmittedVersions) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*OmittedVersions)
 	if !ok {
 		return false
 	}
@@ -2087,6 +2148,31 @@ func (this *LinkQuery_ListRemovedImports) EqualVT(thatIface isLinkQuery_Operatio
 	return true
 }
 
+func (this *LinkQuery_GetAppliedState) EqualVT(thatIface isLinkQuery_Operation) bool {
+	that, ok := thatIface.(*LinkQuery_GetAppliedState)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.GetAppliedState, that.GetAppliedState; p != q {
+		if p == nil {
+			p = &ListLinkRecords{}
+		}
+		if q == nil {
+			q = &ListLinkRecords{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *ListLinkRecords) EqualVT(that *ListLinkRecords) bool {
 	if this == that {
 		return true
@@ -2284,6 +2370,12 @@ func (this *LinkResult) EqualVT(that *LinkResult) bool {
 		if string(vx) != string(vy) {
 			return false
 		}
+	}
+	if this.AppliedPage != that.AppliedPage {
+		return false
+	}
+	if this.AppliedChangeCount != that.AppliedChangeCount {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3509,6 +3601,18 @@ func (m *PageSlice) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OmittedVersions != nil {
+		size, err := m.OmittedVersions.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x32
+		i--
+		dAtA[i] = 0xd2
+	}
 	if len(m.StartKey) > 0 {
 		i -= len(m.StartKey)
 		copy(dAtA[i:], m.StartKey)
@@ -3547,6 +3651,59 @@ func (m *PageSlice) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Page))
 		i--
 		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *OmittedVersions) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *OmittedVersions) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *OmittedVersions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Sequences) > 0 {
+		var pksize2 int
+		for _, num := range m.Sequences {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.Sequences {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0xa
 	}
 	return len(dAtA) - i, nil
 }
@@ -4045,6 +4202,27 @@ func (m *LinkQuery_ListRemovedImports) MarshalToSizedBufferVT(dAtA []byte) (int,
 	}
 	return len(dAtA) - i, nil
 }
+func (m *LinkQuery_GetAppliedState) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *LinkQuery_GetAppliedState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.GetAppliedState != nil {
+		size, err := m.GetAppliedState.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x32
+		i--
+		dAtA[i] = 0xd2
+	}
+	return len(dAtA) - i, nil
+}
 func (m *ListLinkRecords) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -4312,6 +4490,20 @@ func (m *LinkResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AppliedChangeCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AppliedChangeCount))
+		i--
+		dAtA[i] = 0x32
+		i--
+		dAtA[i] = 0xd8
+	}
+	if m.AppliedPage != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AppliedPage))
+		i--
+		dAtA[i] = 0x32
+		i--
+		dAtA[i] = 0xd0
 	}
 	if len(m.RemovedImports) > 0 {
 		for iNdEx := len(m.RemovedImports) - 1; iNdEx >= 0; iNdEx-- {
@@ -5068,6 +5260,27 @@ func (m *PageSlice) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.OmittedVersions != nil {
+		l = m.OmittedVersions.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *OmittedVersions) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if len(m.Sequences) > 0 {
+		l = 0
+		for _, e := range m.Sequences {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5282,6 +5495,18 @@ func (m *LinkQuery_ListRemovedImports) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *LinkQuery_GetAppliedState) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.GetAppliedState != nil {
+		l = m.GetAppliedState.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *ListLinkRecords) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -5419,6 +5644,12 @@ func (m *LinkResult) SizeVT() (n int) {
 			l = len(b)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.AppliedPage != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AppliedPage))
+	}
+	if m.AppliedChangeCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AppliedChangeCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8304,6 +8535,169 @@ func (m *PageSlice) UnmarshalVT(dAtA []byte) error {
 				m.StartKey = []byte{}
 			}
 			iNdEx = postIndex
+		case 810:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmittedVersions", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.OmittedVersions == nil {
+				m.OmittedVersions = &OmittedVersions{}
+			}
+			if err := m.OmittedVersions.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *OmittedVersions) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: OmittedVersions: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: OmittedVersions: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType == 0 {
+				var v uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.Sequences = append(m.Sequences, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.Sequences) == 0 {
+					m.Sequences = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.Sequences = append(m.Sequences, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Sequences", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9353,6 +9747,47 @@ func (m *LinkQuery) UnmarshalVT(dAtA []byte) error {
 				m.Operation = &LinkQuery_ListRemovedImports{ListRemovedImports: v}
 			}
 			iNdEx = postIndex
+		case 810:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GetAppliedState", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*LinkQuery_GetAppliedState); ok {
+				if err := oneof.GetAppliedState.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &ListLinkRecords{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &LinkQuery_GetAppliedState{GetAppliedState: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10281,6 +10716,44 @@ func (m *LinkResult) UnmarshalVT(dAtA []byte) error {
 			m.RemovedImports = append(m.RemovedImports, make([]byte, postIndex-iNdEx))
 			copy(m.RemovedImports[len(m.RemovedImports)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 810:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AppliedPage", wireType)
+			}
+			m.AppliedPage = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AppliedPage |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 811:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AppliedChangeCount", wireType)
+			}
+			m.AppliedChangeCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AppliedChangeCount |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

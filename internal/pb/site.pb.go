@@ -348,6 +348,8 @@ type PullCursor struct {
 	Offsets   *InboxOffsets `protobuf:"bytes,8,opt,name=offsets,proto3" json:"offsets,omitempty"`
 	// The oldest PageHeader.time_us of the pages that a gap has dropped, or 0. Their changes are missing until the scan has ended.
 	DroppedTimeUs int64 `protobuf:"varint,795,opt,name=dropped_time_us,json=droppedTimeUs,proto3" json:"dropped_time_us,omitempty"`
+	// By how much the sum of BucketConfig.applied_change_count exceeds PullProgress.change_count. From cluster version 6.
+	ChangeCountOffset int64 `protobuf:"varint,810,opt,name=change_count_offset,json=changeCountOffset,proto3" json:"change_count_offset,omitempty"`
 	// An import has only this, recovery_number and offsets.
 	Import        *ImportCursor `protobuf:"bytes,773,opt,name=import,proto3" json:"import,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -450,6 +452,13 @@ func (x *PullCursor) GetOffsets() *InboxOffsets {
 func (x *PullCursor) GetDroppedTimeUs() int64 {
 	if x != nil {
 		return x.DroppedTimeUs
+	}
+	return 0
+}
+
+func (x *PullCursor) GetChangeCountOffset() int64 {
+	if x != nil {
+		return x.ChangeCountOffset
 	}
 	return 0
 }
@@ -595,10 +604,14 @@ type PullProgress struct {
 	Epoch          uint32   `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	RecoveryNumber uint64   `protobuf:"varint,4,opt,name=recovery_number,json=recoveryNumber,proto3" json:"recovery_number,omitempty"`
 	// A version was omitted that the cuts below this round still have.
-	MinRound      uint64        `protobuf:"varint,5,opt,name=min_round,json=minRound,proto3" json:"min_round,omitempty"`
-	Offsets       *InboxOffsets `protobuf:"bytes,6,opt,name=offsets,proto3" json:"offsets,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MinRound uint64        `protobuf:"varint,5,opt,name=min_round,json=minRound,proto3" json:"min_round,omitempty"`
+	Offsets  *InboxOffsets `protobuf:"bytes,6,opt,name=offsets,proto3" json:"offsets,omitempty"`
+	// The changes of all releases since the cluster has had version 6. The next field needs that version too.
+	ChangeCount int64 `protobuf:"varint,810,opt,name=change_count,json=changeCount,proto3" json:"change_count,omitempty"`
+	// Those of this release alone.
+	OmittedVersions *OmittedVersions `protobuf:"bytes,811,opt,name=omitted_versions,json=omittedVersions,proto3" json:"omitted_versions,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PullProgress) Reset() {
@@ -669,6 +682,20 @@ func (x *PullProgress) GetMinRound() uint64 {
 func (x *PullProgress) GetOffsets() *InboxOffsets {
 	if x != nil {
 		return x.Offsets
+	}
+	return nil
+}
+
+func (x *PullProgress) GetChangeCount() int64 {
+	if x != nil {
+		return x.ChangeCount
+	}
+	return 0
+}
+
+func (x *PullProgress) GetOmittedVersions() *OmittedVersions {
+	if x != nil {
+		return x.OmittedVersions
 	}
 	return nil
 }
@@ -2417,7 +2444,7 @@ const file_site_proto_rawDesc = "" +
 	"\tendpoints\x18\x02 \x03(\tR\tendpoints\x12'\n" +
 	"\x0fca_certificates\x18\x03 \x01(\fR\x0ecaCertificates\x12\x19\n" +
 	"\bsite_key\x18\x04 \x01(\tR\asiteKey\x12#\n" +
-	"\rcustomer_keys\x18\x05 \x03(\fR\fcustomerKeys\"\xd0\x03\n" +
+	"\rcustomer_keys\x18\x05 \x03(\fR\fcustomerKeys\"\x81\x04\n" +
 	"\n" +
 	"PullCursor\x124\n" +
 	"\bposition\x18\x01 \x01(\v2\x18.rangestore.FeedPositionR\bposition\x12,\n" +
@@ -2431,7 +2458,8 @@ const file_site_proto_rawDesc = "" +
 	"\n" +
 	"last_round\x18\a \x01(\x04R\tlastRound\x122\n" +
 	"\aoffsets\x18\b \x01(\v2\x18.rangestore.InboxOffsetsR\aoffsets\x12'\n" +
-	"\x0fdropped_time_us\x18\x9b\x06 \x01(\x03R\rdroppedTimeUs\x121\n" +
+	"\x0fdropped_time_us\x18\x9b\x06 \x01(\x03R\rdroppedTimeUs\x12/\n" +
+	"\x13change_count_offset\x18\xaa\x06 \x01(\x03R\x11changeCountOffset\x121\n" +
 	"\x06import\x18\x85\x06 \x01(\v2\x18.rangestore.ImportCursorR\x06import\"~\n" +
 	"\fInboxOffsets\x12!\n" +
 	"\fchange_bytes\x18\x01 \x01(\x03R\vchangeBytes\x12#\n" +
@@ -2441,14 +2469,16 @@ const file_site_proto_rawDesc = "" +
 	"PageHeader\x12%\n" +
 	"\x03cut\x18\x01 \x01(\v2\x13.rangestore.FeedCutR\x03cut\x122\n" +
 	"\aoffsets\x18\x02 \x01(\v2\x18.rangestore.InboxOffsetsR\aoffsets\x12\x17\n" +
-	"\atime_us\x18\x03 \x01(\x03R\x06timeUs\"\xde\x01\n" +
+	"\atime_us\x18\x03 \x01(\x03R\x06timeUs\"\xcb\x02\n" +
 	"\fPullProgress\x12%\n" +
 	"\x03cut\x18\x01 \x01(\v2\x13.rangestore.FeedCutR\x03cut\x12\x17\n" +
 	"\ascan_id\x18\x02 \x01(\x06R\x06scanId\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\rR\x05epoch\x12'\n" +
 	"\x0frecovery_number\x18\x04 \x01(\x04R\x0erecoveryNumber\x12\x1b\n" +
 	"\tmin_round\x18\x05 \x01(\x04R\bminRound\x122\n" +
-	"\aoffsets\x18\x06 \x01(\v2\x18.rangestore.InboxOffsetsR\aoffsets\"\xdb\x01\n" +
+	"\aoffsets\x18\x06 \x01(\v2\x18.rangestore.InboxOffsetsR\aoffsets\x12\"\n" +
+	"\fchange_count\x18\xaa\x06 \x01(\x03R\vchangeCount\x12G\n" +
+	"\x10omitted_versions\x18\xab\x06 \x01(\v2\x1b.rangestore.OmittedVersionsR\x0fomittedVersions\"\xdb\x01\n" +
 	"\rSourceContent\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12/\n" +
 	"\aversion\x18\x02 \x01(\v2\x15.rangestore.VersionIDR\aversion\x12\x1d\n" +
@@ -2651,19 +2681,20 @@ var file_site_proto_goTypes = []any{
 	(*ScanPosition)(nil),     // 25: rangestore.ScanPosition
 	(*ImportCursor)(nil),     // 26: rangestore.ImportCursor
 	(*FeedCut)(nil),          // 27: rangestore.FeedCut
-	(*VersionID)(nil),        // 28: rangestore.VersionID
-	(*Part)(nil),             // 29: rangestore.Part
-	(LinkRole)(0),            // 30: rangestore.LinkRole
-	(*Promotion)(nil),        // 31: rangestore.Promotion
-	(*DefaultRetention)(nil), // 32: rangestore.DefaultRetention
-	(*RetentionPeriod)(nil),  // 33: rangestore.RetentionPeriod
-	(*Empty)(nil),            // 34: rangestore.Empty
-	(*ChangePage)(nil),       // 35: rangestore.ChangePage
-	(*ScanPage)(nil),         // 36: rangestore.ScanPage
-	(*VersionKey)(nil),       // 37: rangestore.VersionKey
-	(*ImportOperation)(nil),  // 38: rangestore.ImportOperation
-	(*Link)(nil),             // 39: rangestore.Link
-	(*ImportStatus)(nil),     // 40: rangestore.ImportStatus
+	(*OmittedVersions)(nil),  // 28: rangestore.OmittedVersions
+	(*VersionID)(nil),        // 29: rangestore.VersionID
+	(*Part)(nil),             // 30: rangestore.Part
+	(LinkRole)(0),            // 31: rangestore.LinkRole
+	(*Promotion)(nil),        // 32: rangestore.Promotion
+	(*DefaultRetention)(nil), // 33: rangestore.DefaultRetention
+	(*RetentionPeriod)(nil),  // 34: rangestore.RetentionPeriod
+	(*Empty)(nil),            // 35: rangestore.Empty
+	(*ChangePage)(nil),       // 36: rangestore.ChangePage
+	(*ScanPage)(nil),         // 37: rangestore.ScanPage
+	(*VersionKey)(nil),       // 38: rangestore.VersionKey
+	(*ImportOperation)(nil),  // 39: rangestore.ImportOperation
+	(*Link)(nil),             // 40: rangestore.Link
+	(*ImportStatus)(nil),     // 41: rangestore.ImportStatus
 }
 var file_site_proto_depIdxs = []int32{
 	0,  // 0: rangestore.SiteConfig.peers:type_name -> rangestore.Peer
@@ -2678,62 +2709,63 @@ var file_site_proto_depIdxs = []int32{
 	5,  // 9: rangestore.PageHeader.offsets:type_name -> rangestore.InboxOffsets
 	27, // 10: rangestore.PullProgress.cut:type_name -> rangestore.FeedCut
 	5,  // 11: rangestore.PullProgress.offsets:type_name -> rangestore.InboxOffsets
-	28, // 12: rangestore.SourceContent.version:type_name -> rangestore.VersionID
-	29, // 13: rangestore.SourceContent.parts:type_name -> rangestore.Part
-	8,  // 14: rangestore.SourceContents.contents:type_name -> rangestore.SourceContent
-	11, // 15: rangestore.FetchRequest.link:type_name -> rangestore.LinkName
-	8,  // 16: rangestore.FetchRequest.contents:type_name -> rangestore.SourceContent
-	11, // 17: rangestore.LinkState.name:type_name -> rangestore.LinkName
-	30, // 18: rangestore.LinkState.role:type_name -> rangestore.LinkRole
-	31, // 19: rangestore.LinkState.promotion:type_name -> rangestore.Promotion
-	32, // 20: rangestore.LinkState.default_retention:type_name -> rangestore.DefaultRetention
-	33, // 21: rangestore.LinkState.max_retention:type_name -> rangestore.RetentionPeriod
-	13, // 22: rangestore.LinkState.pull:type_name -> rangestore.PullStatus
-	27, // 23: rangestore.PullStatus.cut:type_name -> rangestore.FeedCut
-	12, // 24: rangestore.LinkStates.states:type_name -> rangestore.LinkState
-	11, // 25: rangestore.PeerRequest.link:type_name -> rangestore.LinkName
-	14, // 26: rangestore.PeerRequest.exchange_states:type_name -> rangestore.LinkStates
-	12, // 27: rangestore.PeerRequest.offer_bucket:type_name -> rangestore.LinkState
-	34, // 28: rangestore.PeerRequest.get_state:type_name -> rangestore.Empty
-	34, // 29: rangestore.PeerRequest.wait_for_cut:type_name -> rangestore.Empty
-	16, // 30: rangestore.PeerRequest.read_changes:type_name -> rangestore.ReadChanges
-	25, // 31: rangestore.PeerRequest.scan_versions:type_name -> rangestore.ScanPosition
-	9,  // 32: rangestore.PeerRequest.list_parts:type_name -> rangestore.SourceContents
-	9,  // 33: rangestore.PeerRequest.read_parts:type_name -> rangestore.SourceContents
-	34, // 34: rangestore.PeerRequest.list_uploads:type_name -> rangestore.Empty
-	9,  // 35: rangestore.PeerRequest.list_open_parts:type_name -> rangestore.SourceContents
-	24, // 36: rangestore.ReadChanges.position:type_name -> rangestore.FeedPosition
-	14, // 37: rangestore.PeerResponse.states:type_name -> rangestore.LinkStates
-	12, // 38: rangestore.PeerResponse.state:type_name -> rangestore.LinkState
-	24, // 39: rangestore.PeerResponse.position:type_name -> rangestore.FeedPosition
-	27, // 40: rangestore.PeerResponse.cut:type_name -> rangestore.FeedCut
-	35, // 41: rangestore.PeerResponse.change_page:type_name -> rangestore.ChangePage
-	36, // 42: rangestore.PeerResponse.scan_page:type_name -> rangestore.ScanPage
-	9,  // 43: rangestore.PeerResponse.contents:type_name -> rangestore.SourceContents
-	3,  // 44: rangestore.SiteRequest.invite_peer:type_name -> rangestore.Invitation
-	3,  // 45: rangestore.SiteRequest.add_peer:type_name -> rangestore.Invitation
-	19, // 46: rangestore.SiteRequest.set_peer:type_name -> rangestore.PeerSettings
-	34, // 47: rangestore.SiteRequest.remove_peer:type_name -> rangestore.Empty
-	15, // 48: rangestore.SiteRequest.forward:type_name -> rangestore.PeerRequest
-	34, // 49: rangestore.SiteRequest.get_status:type_name -> rangestore.Empty
-	34, // 50: rangestore.SiteRequest.replicate:type_name -> rangestore.Empty
-	34, // 51: rangestore.SiteRequest.demote:type_name -> rangestore.Empty
-	20, // 52: rangestore.SiteRequest.promote:type_name -> rangestore.Promote
-	34, // 53: rangestore.SiteRequest.unlink:type_name -> rangestore.Empty
-	34, // 54: rangestore.SiteRequest.prune:type_name -> rangestore.Empty
-	37, // 55: rangestore.SiteRequest.skip:type_name -> rangestore.VersionKey
-	38, // 56: rangestore.SiteRequest.import:type_name -> rangestore.ImportOperation
-	39, // 57: rangestore.LinkStatus.link:type_name -> rangestore.Link
-	13, // 58: rangestore.LinkStatus.pull:type_name -> rangestore.PullStatus
-	3,  // 59: rangestore.SiteResponse.invitation:type_name -> rangestore.Invitation
-	17, // 60: rangestore.SiteResponse.peer_response:type_name -> rangestore.PeerResponse
-	21, // 61: rangestore.SiteResponse.links:type_name -> rangestore.LinkStatus
-	40, // 62: rangestore.SiteResponse.imports:type_name -> rangestore.ImportStatus
-	63, // [63:63] is the sub-list for method output_type
-	63, // [63:63] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	28, // 12: rangestore.PullProgress.omitted_versions:type_name -> rangestore.OmittedVersions
+	29, // 13: rangestore.SourceContent.version:type_name -> rangestore.VersionID
+	30, // 14: rangestore.SourceContent.parts:type_name -> rangestore.Part
+	8,  // 15: rangestore.SourceContents.contents:type_name -> rangestore.SourceContent
+	11, // 16: rangestore.FetchRequest.link:type_name -> rangestore.LinkName
+	8,  // 17: rangestore.FetchRequest.contents:type_name -> rangestore.SourceContent
+	11, // 18: rangestore.LinkState.name:type_name -> rangestore.LinkName
+	31, // 19: rangestore.LinkState.role:type_name -> rangestore.LinkRole
+	32, // 20: rangestore.LinkState.promotion:type_name -> rangestore.Promotion
+	33, // 21: rangestore.LinkState.default_retention:type_name -> rangestore.DefaultRetention
+	34, // 22: rangestore.LinkState.max_retention:type_name -> rangestore.RetentionPeriod
+	13, // 23: rangestore.LinkState.pull:type_name -> rangestore.PullStatus
+	27, // 24: rangestore.PullStatus.cut:type_name -> rangestore.FeedCut
+	12, // 25: rangestore.LinkStates.states:type_name -> rangestore.LinkState
+	11, // 26: rangestore.PeerRequest.link:type_name -> rangestore.LinkName
+	14, // 27: rangestore.PeerRequest.exchange_states:type_name -> rangestore.LinkStates
+	12, // 28: rangestore.PeerRequest.offer_bucket:type_name -> rangestore.LinkState
+	35, // 29: rangestore.PeerRequest.get_state:type_name -> rangestore.Empty
+	35, // 30: rangestore.PeerRequest.wait_for_cut:type_name -> rangestore.Empty
+	16, // 31: rangestore.PeerRequest.read_changes:type_name -> rangestore.ReadChanges
+	25, // 32: rangestore.PeerRequest.scan_versions:type_name -> rangestore.ScanPosition
+	9,  // 33: rangestore.PeerRequest.list_parts:type_name -> rangestore.SourceContents
+	9,  // 34: rangestore.PeerRequest.read_parts:type_name -> rangestore.SourceContents
+	35, // 35: rangestore.PeerRequest.list_uploads:type_name -> rangestore.Empty
+	9,  // 36: rangestore.PeerRequest.list_open_parts:type_name -> rangestore.SourceContents
+	24, // 37: rangestore.ReadChanges.position:type_name -> rangestore.FeedPosition
+	14, // 38: rangestore.PeerResponse.states:type_name -> rangestore.LinkStates
+	12, // 39: rangestore.PeerResponse.state:type_name -> rangestore.LinkState
+	24, // 40: rangestore.PeerResponse.position:type_name -> rangestore.FeedPosition
+	27, // 41: rangestore.PeerResponse.cut:type_name -> rangestore.FeedCut
+	36, // 42: rangestore.PeerResponse.change_page:type_name -> rangestore.ChangePage
+	37, // 43: rangestore.PeerResponse.scan_page:type_name -> rangestore.ScanPage
+	9,  // 44: rangestore.PeerResponse.contents:type_name -> rangestore.SourceContents
+	3,  // 45: rangestore.SiteRequest.invite_peer:type_name -> rangestore.Invitation
+	3,  // 46: rangestore.SiteRequest.add_peer:type_name -> rangestore.Invitation
+	19, // 47: rangestore.SiteRequest.set_peer:type_name -> rangestore.PeerSettings
+	35, // 48: rangestore.SiteRequest.remove_peer:type_name -> rangestore.Empty
+	15, // 49: rangestore.SiteRequest.forward:type_name -> rangestore.PeerRequest
+	35, // 50: rangestore.SiteRequest.get_status:type_name -> rangestore.Empty
+	35, // 51: rangestore.SiteRequest.replicate:type_name -> rangestore.Empty
+	35, // 52: rangestore.SiteRequest.demote:type_name -> rangestore.Empty
+	20, // 53: rangestore.SiteRequest.promote:type_name -> rangestore.Promote
+	35, // 54: rangestore.SiteRequest.unlink:type_name -> rangestore.Empty
+	35, // 55: rangestore.SiteRequest.prune:type_name -> rangestore.Empty
+	38, // 56: rangestore.SiteRequest.skip:type_name -> rangestore.VersionKey
+	39, // 57: rangestore.SiteRequest.import:type_name -> rangestore.ImportOperation
+	40, // 58: rangestore.LinkStatus.link:type_name -> rangestore.Link
+	13, // 59: rangestore.LinkStatus.pull:type_name -> rangestore.PullStatus
+	3,  // 60: rangestore.SiteResponse.invitation:type_name -> rangestore.Invitation
+	17, // 61: rangestore.SiteResponse.peer_response:type_name -> rangestore.PeerResponse
+	21, // 62: rangestore.SiteResponse.links:type_name -> rangestore.LinkStatus
+	41, // 63: rangestore.SiteResponse.imports:type_name -> rangestore.ImportStatus
+	64, // [64:64] is the sub-list for method output_type
+	64, // [64:64] is the sub-list for method input_type
+	64, // [64:64] is the sub-list for extension type_name
+	64, // [64:64] is the sub-list for extension extendee
+	0,  // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_site_proto_init() }

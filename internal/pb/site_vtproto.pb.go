@@ -163,6 +163,7 @@ func (m *PullCursor) CloneVT() *PullCursor {
 	r.LastRound = m.LastRound
 	r.Offsets = m.Offsets.CloneVT()
 	r.DroppedTimeUs = m.DroppedTimeUs
+	r.ChangeCountOffset = m.ChangeCountOffset
 	r.Import = m.Import.CloneVT()
 	if rhs := m.LaterScans; rhs != nil {
 		tmpContainer := make([]*ScanPosition, len(rhs))
@@ -231,6 +232,8 @@ func (m *PullProgress) CloneVT() *PullProgress {
 	r.RecoveryNumber = m.RecoveryNumber
 	r.MinRound = m.MinRound
 	r.Offsets = m.Offsets.CloneVT()
+	r.ChangeCount = m.ChangeCount
+	r.OmittedVersions = m.OmittedVersions.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1094,6 +1097,9 @@ func (this *PullCursor) EqualVT(that *PullCursor) bool {
 	if this.DroppedTimeUs != that.DroppedTimeUs {
 		return false
 	}
+	if this.ChangeCountOffset != that.ChangeCountOffset {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1176,6 +1182,12 @@ func (this *PullProgress) EqualVT(that *PullProgress) bool {
 		return false
 	}
 	if !this.Offsets.EqualVT(that.Offsets) {
+		return false
+	}
+	if this.ChangeCount != that.ChangeCount {
+		return false
+	}
+	if !this.OmittedVersions.EqualVT(that.OmittedVersions) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2723,6 +2735,13 @@ func (m *PullCursor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ChangeCountOffset != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChangeCountOffset))
+		i--
+		dAtA[i] = 0x32
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.DroppedTimeUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DroppedTimeUs))
 		i--
@@ -2952,6 +2971,25 @@ func (m *PullProgress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OmittedVersions != nil {
+		size, err := m.OmittedVersions.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x32
+		i--
+		dAtA[i] = 0xda
+	}
+	if m.ChangeCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChangeCount))
+		i--
+		dAtA[i] = 0x32
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.Offsets != nil {
 		size, err := m.Offsets.MarshalToSizedBufferVT(dAtA[:i])
@@ -4881,6 +4919,9 @@ func (m *PullCursor) SizeVT() (n int) {
 	if m.DroppedTimeUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DroppedTimeUs))
 	}
+	if m.ChangeCountOffset != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ChangeCountOffset))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4950,6 +4991,13 @@ func (m *PullProgress) SizeVT() (n int) {
 	if m.Offsets != nil {
 		l = m.Offsets.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ChangeCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ChangeCount))
+	}
+	if m.OmittedVersions != nil {
+		l = m.OmittedVersions.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6794,6 +6842,25 @@ func (m *PullCursor) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 810:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangeCountOffset", wireType)
+			}
+			m.ChangeCountOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ChangeCountOffset |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7231,6 +7298,61 @@ func (m *PullProgress) UnmarshalVT(dAtA []byte) error {
 				m.Offsets = &InboxOffsets{}
 			}
 			if err := m.Offsets.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 810:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangeCount", wireType)
+			}
+			m.ChangeCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ChangeCount |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 811:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmittedVersions", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.OmittedVersions == nil {
+				m.OmittedVersions = &OmittedVersions{}
+			}
+			if err := m.OmittedVersions.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

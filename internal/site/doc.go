@@ -26,6 +26,9 @@
 //     removal in the feed, or one that was opened after the fetch.
 //  5. An incomplete bucket releases each page by itself. It becomes complete at the cut that ends a scan of all keys.
 //
+// A range can lose its last commands without a recovery. So the ranges count the changes that they apply, and the control record
+// those that it releases. If the counts disagree, the bucket becomes incomplete, and is scanned; see Replica.HasLostChanges.
+//
 // # Imports
 //
 // An Importer uses the same steps for a bucket at any S3 service, which has no feed. It repeats a comparison of all keys, a pass,

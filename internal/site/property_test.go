@@ -116,6 +116,9 @@ func runRandomLink(l *testLink, seed uint64) {
 		if progress != nil && l.secondary.config.Link.IsComplete {
 			verifyCut(l, progress.Cut.Round)
 		}
+		hasLoss, err := l.replica.HasLostChanges(l.t.Context(), 0)
+		assert.NoError(l.t, err)
+		assert.False(l.t, hasLoss, "no range has lost a command")
 		switch requests = append(requests, request); random.IntN(40) {
 		case 0:
 			l.secondary.SplitRange(makeKey(objectKeys[random.IntN(len(objectKeys))]))

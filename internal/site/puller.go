@@ -67,6 +67,11 @@ func (p *Puller) PrepareInbox(ctx context.Context, epoch uint32, startPosition *
 		}
 		cursor.MinRound = cut.Round
 	}
+	applied, err := p.Replica.sumAppliedStates(ctx)
+	if err != nil {
+		return err
+	}
+	cursor.ChangeCountOffset = applied.changeCount - control.progress.ChangeCount
 	return p.resetInbox(ctx, control, cursor)
 }
 
@@ -102,7 +107,7 @@ func (p *Puller) Run(ctx context.Context) (*pb.PullProgress, error) {
 			return nil, err
 		case control.cursor.Position == nil || control.cursor.Epoch != p.Link.Epoch || control.cursor.RecoveryNumber != p.RecoveryNumber:
 			return nil, object.NewError(object.Conflict, "another puller has reset the inbox")
-		case p.endsScan(control.progress):
+		case p.endsScan(control.cursor, control.progress):
 			return control.progress, nil
 		}
 		err = p.runSession(ctx, control)
@@ -115,8 +120,9 @@ func (p *Puller) Run(ctx context.Context) (*pb.PullProgress, error) {
 	}
 }
 
-func (p *Puller) endsScan(progress *pb.PullProgress) bool {
-	return progress.Cut != nil && progress.ScanId != p.Link.ScanId && progress.Epoch == p.Link.Epoch && progress.RecoveryNumber == p.RecoveryNumber
+func (p *Puller) endsScan(cursor *pb.PullCursor, progress *pb.PullProgress) bool {
+	return progress.Cut != nil && progress.ScanId == cursor.ScanId && progress.ScanId != p.Link.ScanId &&
+		progress.Epoch == p.Link.Epoch && progress.RecoveryNumber == p.RecoveryNumber
 }
 
 var errScanEnded = errors.New("the scan has ended")
@@ -134,12 +140,12 @@ func (*gapError) Error() string { return "the feed of the source has a gap" }
 // beginGapScan replaces the inbox by a scan of every key that it, the gap or the previous scan has.
 func (p *Puller) beginGapScan(ctx context.Context, gap *gapError) error {
 	control, err := p.finishRelease(ctx)
-	if err != nil || control.LastPage != gap.lastPage || p.endsScan(control.progress) {
+	if err != nil || control.LastPage != gap.lastPage || p.endsScan(control.cursor, control.progress) {
 		return err // The next session meets the gap again.
 	}
 	cursor := &pb.PullCursor{
 		Position: gap.page.NextPosition, Scan: joinScans(control.cursor), ScanId: object.NewRandomID(),
-		Epoch: control.cursor.Epoch, RecoveryNumber: control.cursor.RecoveryNumber,
+		Epoch: control.cursor.Epoch, RecoveryNumber: control.cursor.RecoveryNumber, ChangeCountOffset: control.cursor.ChangeCountOffset,
 	}
 	if cursor.DroppedTimeUs, err = p.findOldestChange(ctx, control); err != nil {
 		return err
@@ -214,11 +220,12 @@ type session struct {
 
 // pageFetch is the fetching of the copies of one page. The other fields are valid once done is closed.
 type pageFetch struct {
-	number    uint64
-	header    *pb.PageHeader
-	done      chan struct{}
-	omissions []omission
-	err       error
+	number      uint64
+	header      *pb.PageHeader
+	changeCount int
+	done        chan struct{}
+	omissions   []omission
+	err         error
 }
 
 func (f *pageFetch) hasSucceeded() bool {
@@ -279,7 +286,7 @@ func (s *session) runFetches(ctx context.Context, group *errgroup.Group, fetches
 			}
 			continue
 		}
-		fetch := &pageFetch{number: p.number, header: p.header, done: make(chan struct{})}
+		fetch := &pageFetch{number: p.number, header: p.header, changeCount: len(p.changes), done: make(chan struct{})}
 		select {
 		case fetches <- fetch:
 		case <-ctx.Done():
@@ -308,15 +315,17 @@ func receiveValue[Value any](ctx context.Context, channel <-chan Value) (value V
 func (s *session) runReleases(ctx context.Context, fetches <-chan *pageFetch) (err error) {
 	release := &pb.ReleasePages{FinishedPage: s.start.FinishedPage}
 	progress, pageCount := s.start.progress, 0
+	counter := changeCounter{changeCount: progress.ChangeCount}
 	for next := (*pageFetch)(nil); ; next = nil {
 		if len(fetches) > 0 {
 			next = <-fetches
 		}
-		if release.Page != 0 && (next == nil || !next.hasSucceeded() || pageCount >= maxReleasePageCount || s.endsScan(progress)) {
+		if release.Page != 0 && (next == nil || !next.hasSucceeded() || pageCount >= maxReleasePageCount || s.endsScan(s.start.cursor, progress)) {
 			if err := s.releasePages(ctx, release); err != nil {
 				return err
 			}
 			release, pageCount = &pb.ReleasePages{FinishedPage: release.Page}, 0
+			counter.dropReleasedOmissions()
 		}
 		if next == nil {
 			if next, err = receiveValue(ctx, fetches); err != nil {
@@ -330,7 +339,11 @@ func (s *session) runReleases(ctx context.Context, fetches <-chan *pageFetch) (e
 		if pageCount++; next.err != nil {
 			return next.err
 		}
+		if s.Replica.countsChanges() && !object.HasActiveImport(s.Link) {
+			counter.addPage(next)
+		}
 		if fetched := s.makeProgress(progress, next); fetched != nil {
+			counter.completeProgress(fetched)
 			progress, release.Page, release.Progress = fetched, next.number, encodeMessage(fetched)
 		}
 	}
@@ -366,7 +379,7 @@ func (s *session) releasePages(ctx context.Context, release *pb.ReleasePages) er
 	s.progress, s.finishedPage = control.progress, control.FinishedPage
 	s.mutex.Unlock()
 	s.Monitor.observeFinish(control, hasDiverged)
-	if s.finished.NotifyWaiter(); s.endsScan(control.progress) {
+	if s.finished.NotifyWaiter(); s.endsScan(control.cursor, control.progress) {
 		return errScanEnded
 	}
 	return nil

@@ -2,6 +2,7 @@ package site
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -56,19 +57,20 @@ func (r Replica) runQuery(ctx context.Context, key keys.RangeKey, query *pb.Link
 // controlRecord is a control record with its opaque fields decoded.
 type controlRecord struct {
 	*pb.LinkControl
-	cursor   *pb.PullCursor
-	progress *pb.PullProgress
+	cursor *pb.PullCursor
+	// progress is that of the finished page, and released that of the released page.
+	progress, released *pb.PullProgress
 }
 
 func decodeControl(control *pb.LinkControl, err error) (controlRecord, error) {
-	record := controlRecord{control, &pb.PullCursor{}, &pb.PullProgress{}}
+	record := controlRecord{control, &pb.PullCursor{}, &pb.PullProgress{}, &pb.PullProgress{}}
 	if err != nil {
 		return record, err
 	}
 	if err := record.cursor.UnmarshalVT(control.Cursor); err != nil {
 		return record, fmt.Errorf("decode the cursor of the inbox: %w", err)
 	}
-	if err := record.progress.UnmarshalVT(control.FinishedProgress); err != nil {
+	if err := cmp.Or(record.progress.UnmarshalVT(control.FinishedProgress), record.released.UnmarshalVT(control.ReleasedProgress)); err != nil {
 		return record, fmt.Errorf("decode the progress of the inbox: %w", err)
 	}
 	return record, nil
@@ -295,7 +297,9 @@ func (r Replica) applyRelease(ctx context.Context, control controlRecord) (_ con
 		}
 		isDiverged := make([]bool, len(p.changes))
 		if err := r.visitSlices(p, func(key keys.RangeKey, slice *pb.PageSlice, index int) (*pb.Outcome, error) {
-			slice.DeleteDelayUs = r.DeleteDelayUs
+			if slice.DeleteDelayUs = r.DeleteDelayUs; control.released.ChangeCount != control.progress.ChangeCount {
+				slice.OmittedVersions = cmp.Or(control.released.OmittedVersions, &pb.OmittedVersions{})
+			}
 			outcome, err := r.proposeCommand(ctx, key, &pb.LinkCommand{Operation: &pb.LinkCommand_ApplyPage{ApplyPage: slice}})
 			isDiverged[index] = outcome.GetLink().GetHasDiverged()
 			return outcome, err

@@ -1,9 +1,16 @@
-# A secondary does not scan after one of its ranges has lost a page (open)
+# A secondary did not scan after one of its ranges had lost a page
 
 - **Found by** an independent tester, by reading. A test of the puller on the real state machines then reproduced it.
-- **Symptom.** A majority of a range's replicas returns to a state from the last seconds, which no witness has recorded. The range of the inbox has finished the page. The bucket stays complete without those versions.
-- **Cause.** `resumeRange` records a gap only in a feed. A puller learns of a recovery, but not of a resumption.
-- **Not fixed.** These options were only reasoned through:
-  - Treating a resumption as a recovery makes every secondary incomplete, and so unreadable, after each power loss, although that loses nothing on disks that honor fsync.
-  - A scan that keeps the bucket complete needs a new count of resumptions in each range, a copy in the cursor, a poll of every range of every secondary, and a check in the promotion. That protocol change needs a model check.
-- **Test.** `TestKnownIssueSecondaryDoesNotScanAfterItsRangeHasLostAPage`.
+- **Symptom.** A majority of a range's replicas returns to a state from the last seconds, which no witness has recorded. The range of the inbox has finished the page. The bucket stayed complete without those versions.
+- **Cause.** `resumeRange` records a gap only in a feed, and a secondary has none. A puller learned of a recovery, but not of a resumption.
+- **Fix.** From cluster version 6, each range counts the changes that it applies, and the control record those that it releases. The sum of the ranges must lie between the finished and the released count, and no range may have a page beyond the released one.
+  The controller checks that every 5 s without the peer, and twice in a promotion. A mismatch makes the bucket incomplete, and a scan follows.
+- **Rejected.**
+  - Treating a resumption as a recovery makes every secondary incomplete after each power loss, although that loses nothing on disks that honor fsync. `promote --force` would then refuse after a regional outage.
+  - A scan after each resumption that keeps the bucket complete lets a forced promotion keep the hole. It also ends the history of a rollback, and turns dropped removals into `absent` versions.
+  - A list of the last page of each range in the control record grows with the number of ranges.
+- **Wrong guess.** Counting every applied change is not enough. A range can lose a sealed copy between the release and its apply, which then skips the version like one that the source has reclaimed. So a release names its omitted versions, and a range does not count any other version without a copy.
+- **Cost.** Two queries for each secondary and one for each of its ranges, every 5 s or at most 5% of the time. `promote --force` waits for every range before it begins, and no longer only before it ends.
+- **What remains.** Reads count as complete until the next check. A release that omits 1,000 versions or more hides a lost copy. Imports are not counted.
+- **Tests.** `TestSecondaryScansAfterARangeHasLostAPage`, `TestCopyThatIsLostBeforeItsPageIsAppliedCountsAsALoss`, `TestEveryRollbackOfRangesIsHarmlessOrFound` and `TestSecondaryIsIncompleteFromALossOfChangesUntilItsScan`.
+  `TestSecondaryIsAlwaysAtACut` now also requires after every command that no loss is reported. These run on the real state machines; the abstract model was not extended.

@@ -10,7 +10,11 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/admin"
 	"github.com/rangestore/rangestore/internal/devcluster"
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
 )
 
 const (
@@ -83,5 +87,40 @@ func TestSecondaryOfARestoredPrimaryGetsEveryLaterWrite(t *testing.T) {
 	a.runSite("wait", bucket)
 	for key, version := range versions {
 		require.True(t, b.hasVersion(key, version), key)
+	}
+}
+
+// applyUnreleasedRemoval removes a version by a page that the inbox does not have, as if the inbox had lost its last commands.
+func (s *testSite) applyUnreleasedRemoval(key string) {
+	links, err := s.cluster.Admin.ListLinks(s.Context(), bucket)
+	require.NoError(s, err)
+	metadata, span, rangeKey := s.cluster.Admin.Metadata, keys.GetBucketSpan(links[0].BucketId), keys.MakeObjectKey(links[0].BucketId, key)
+	result, err := metadata.Query(s.Context(), rangeKey, &pb.Query{Operation: &pb.Query_GetObject{GetObject: &pb.GetObject{}}})
+	require.NoError(s, err)
+	removal, err := (&pb.Change{Key: []byte(key), Type: pb.ChangeType_CHANGE_TYPE_REMOVED, Version: result.Version}).MarshalVT()
+	require.NoError(s, err)
+	slice := &pb.PageSlice{
+		Page: result.Replica.AppliedPage + 1, StartKey: span.Start, EndKey: span.End, Changes: [][]byte{removal}, OmittedVersions: &pb.OmittedVersions{},
+	}
+	command := &pb.LinkCommand{Operation: &pb.LinkCommand_ApplyPage{ApplyPage: slice}}
+	_, err = metadata.Propose(s.Context(), rangeKey, &pb.Command{Operation: &pb.Command_Link{Link: command}})
+	require.NoError(s, err)
+	_, err = metadata.Query(s.Context(), rangeKey, &pb.Query{Operation: &pb.Query_GetObject{GetObject: &pb.GetObject{}}})
+	require.ErrorIs(s, err, object.NoSuchKey)
+}
+
+func TestSecondaryIsIncompleteFromALossOfChangesUntilItsScan(t *testing.T) {
+	a, b := startLinkedSites(t)
+	version := a.putVersion("image", 10)
+	a.runSite("wait", bucket)
+	for _, isFoundByPromotion := range []bool{true, false} {
+		reconnect := separateSites(a, b)
+		if b.applyUnreleasedRemoval("image"); isFoundByPromotion {
+			b.requireRefusal("--accept-incomplete", "promote", bucket, "--force")
+		}
+		b.waitForLink("the secondary is incomplete", func(link admin.LinkOutput) bool { return !link.IsComplete })
+		reconnect()
+		b.waitForLink("the secondary is complete", func(link admin.LinkOutput) bool { return link.IsComplete })
+		require.True(t, b.hasVersion("image", version))
 	}
 }

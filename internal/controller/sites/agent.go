@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/rangestore/rangestore/internal/backoff"
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/site"
@@ -23,12 +24,14 @@ type assignment struct {
 	// peer is nil for an import, and if an earlier release has removed it.
 	peer           *pb.Peer
 	recoveryNumber uint64
+	clusterVersion clusterversion.Version
 }
 
 func (s assignment) getLink() *pb.Link { return s.bucket.Config.Link }
 
 func (s assignment) isEqual(other assignment) bool {
-	return s.getLink().EqualVT(other.getLink()) && isSamePeer(s.peer, other.peer) && s.recoveryNumber == other.recoveryNumber
+	return s.getLink().EqualVT(other.getLink()) && isSamePeer(s.peer, other.peer) && s.recoveryNumber == other.recoveryNumber &&
+		s.clusterVersion == other.clusterVersion
 }
 
 // isSamePeer ignores the time of the last contact.
@@ -183,12 +186,17 @@ func (r *run) runRole(ctx context.Context) {
 	case role == pb.LinkRole_LINK_ROLE_PRIMARY:
 		work = r.watchForPromotion
 	case role == pb.LinkRole_LINK_ROLE_SECONDARY:
-		work = r.pullChanges
+		work = r.pullUntilLoss
 		r.manager.Term.StartTask(func() { r.runSweeps(ctx) })
 		r.manager.Term.StartTask(func() { r.runStallChecks(ctx) })
 	case role == pb.LinkRole_LINK_ROLE_PROMOTING:
 		work = r.finishPromotion
 	}
+	r.repeatWork(ctx, work)
+}
+
+// repeatWork returns when ctx ends, or at once if work is nil.
+func (r *run) repeatWork(ctx context.Context, work func(context.Context) error) {
 	for delay := time.Duration(0); work != nil && ctx.Err() == nil; {
 		startedAt := time.Now()
 		if err := work(ctx); ctx.Err() == nil {

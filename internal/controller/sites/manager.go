@@ -205,7 +205,7 @@ func (m *Manager) replaceAgents(previous map[string]*agent, buckets []*pb.Bucket
 			a = &agent{manager: m, bucketID: bucket.Id, monitor: site.NewMonitor(), runsImport: runsImports}
 		}
 		agents[bucket.Name] = a
-		a.setAssignment(assignment{bucket, peer.FindPeer(m.getSiteConfig(), link.Peer), m.getRecoveryNumber()})
+		a.setAssignment(assignment{bucket, peer.FindPeer(m.getSiteConfig(), link.Peer), m.getRecoveryNumber(), m.Term.GetState().Config.GetClusterVersion()})
 		if !runsImports && m.contacts[link.Peer] == nil {
 			m.contacts[link.Peer] = m.loadContact(link.Peer)
 			m.Term.StartTask(func() { m.runExchanges(link.Peer) })

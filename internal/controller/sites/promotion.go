@@ -86,6 +86,9 @@ func (a *agent) beginPromotion(ctx context.Context, request *pb.Promote) error {
 			return err
 		}
 	}
+	if err := a.checkCompleteness(ctx, s); err != nil {
+		return err
+	}
 	if link := s.getLink(); link.Role == pb.LinkRole_LINK_ROLE_SECONDARY && !site.IsComplete(link, s.recoveryNumber) && !request.AcceptsIncomplete {
 		return object.NewError(object.InvalidBucketState, "bucket %q is incomplete, so a manifest may name an image that it lacks; "+
 			"to promote it anyway, add --accept-incomplete", s.bucket.Name)
@@ -140,7 +143,7 @@ func (a *agent) waitForFinalCut(ctx context.Context, s assignment, promotion *pb
 		if current := s.getLink(); current.Epoch != link.Epoch || current.Role != link.Role {
 			return s, newPendingError("the link of bucket %q has changed meanwhile", name)
 		} else if progress.Epoch == link.Epoch && object.CoversCut(progress.Cut, cut) && progress.ScanId == current.ScanId &&
-			progress.RecoveryNumber == s.recoveryNumber {
+			progress.RecoveryNumber == s.recoveryNumber && current.IsComplete {
 			return s, a.followLockConfig(ctx, state)
 		}
 		err = clock.WaitForDuration(ctx, promotionPollInterval)
@@ -204,6 +207,13 @@ func (r *run) finishPromotion(ctx context.Context) error {
 
 func (r *run) recordStartPosition(ctx context.Context, replica site.Replica) error {
 	promotion := r.getLink().Promotion.CloneVT()
+	// A release in progress can have hidden a loss from beginPromotion.
+	if err := (&site.Puller{Replica: replica, Monitor: r.monitor}).FinishRelease(ctx); err != nil {
+		return err
+	}
+	if err := r.checkCompleteness(ctx, r.assignment); err != nil {
+		return err
+	}
 	progress, err := replica.CloseInbox(ctx)
 	if err != nil {
 		return err

@@ -1,0 +1,88 @@
+package site
+
+import (
+	"context"
+	"slices"
+
+	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/objectstate"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+func (r Replica) countsChanges() bool { return r.ClusterVersion >= clusterversion.Version6 }
+
+// changeCounter follows the fetched pages of a session.
+type changeCounter struct {
+	changeCount int64
+	// omittedSequences are those since the last release. The last progress has the first coveredCount of them.
+	omittedSequences []uint64
+	coveredCount     int
+}
+
+func (c *changeCounter) addPage(fetch *pageFetch) {
+	c.changeCount += int64(fetch.changeCount)
+	for _, omitted := range fetch.omissions {
+		if omitted.minRound != 0 && len(c.omittedSequences) < c.coveredCount+objectstate.MaxOmittedVersionCount {
+			c.omittedSequences = append(c.omittedSequences, omitted.version.sequence)
+		}
+	}
+}
+
+// completeProgress takes the progress of a release that would end at the last added page.
+func (c *changeCounter) completeProgress(progress *pb.PullProgress) {
+	c.coveredCount = min(len(c.omittedSequences), objectstate.MaxOmittedVersionCount)
+	c.omittedSequences = c.omittedSequences[:c.coveredCount]
+	if progress.ChangeCount, progress.OmittedVersions = c.changeCount, nil; c.coveredCount > 0 {
+		progress.OmittedVersions = &pb.OmittedVersions{Sequences: slices.Clone(c.omittedSequences)}
+	}
+}
+
+// dropReleasedOmissions follows the release of the last progress.
+func (c *changeCounter) dropReleasedOmissions() {
+	c.omittedSequences, c.coveredCount = c.omittedSequences[c.coveredCount:], 0
+}
+
+// appliedState describes all ranges of a bucket.
+type appliedState struct {
+	highestPage uint64
+	changeCount int64
+}
+
+// sumAppliedStates returns the zero value below cluster version 6.
+func (r Replica) sumAppliedStates(ctx context.Context) (sum appliedState, _ error) {
+	if !r.countsChanges() {
+		return sum, nil
+	}
+	makeQuery := func(request *pb.ListLinkRecords) *pb.LinkQuery {
+		return &pb.LinkQuery{Operation: &pb.LinkQuery_GetAppliedState{GetAppliedState: request}}
+	}
+	err := r.visitRecords(ctx, keys.GetBucketSpan(r.BucketID), makeQuery, func(result *pb.LinkResult) error {
+		sum.highestPage, sum.changeCount = max(sum.highestPage, result.AppliedPage), sum.changeCount+result.AppliedChangeCount
+		return nil
+	})
+	return sum, err
+}
+
+// HasLostChanges reports whether the ranges lack a change that the inbox has finished, or have one that it has not released.
+// A concurrent release can hide that, but not cause it. It stays true until the inbox is closed. The result is false for an inbox
+// that PrepareInbox is going to reset under recoveryNumber.
+func (r Replica) HasLostChanges(ctx context.Context, recoveryNumber uint64) (bool, error) {
+	if !r.countsChanges() {
+		return false, nil
+	}
+	before, err := r.readControl(ctx)
+	if err != nil || before.cursor.Position == nil || before.cursor.RecoveryNumber != recoveryNumber {
+		return false, err
+	}
+	applied, err := r.sumAppliedStates(ctx)
+	if err != nil {
+		return false, err
+	}
+	after, err := r.readControl(ctx)
+	if err != nil || after.cursor.Position == nil || after.cursor.ChangeCountOffset != before.cursor.ChangeCountOffset {
+		return false, err
+	}
+	changeCount := applied.changeCount - before.cursor.ChangeCountOffset
+	return changeCount < before.progress.ChangeCount || changeCount > after.released.ChangeCount || applied.highestPage > after.ReleasedPage, nil
+}
