@@ -85,7 +85,11 @@ func (p *Puller) resetInbox(ctx context.Context, control controlRecord, cursor *
 
 // FinishRelease applies the released pages. It needs no source.
 func (p *Puller) FinishRelease(ctx context.Context) error {
-	_, err := p.finishRelease(ctx)
+	control, err := p.finishRelease(ctx)
+	if err == nil && control.LastPage == 0 {
+		// An unlink deletes the control record, but the ranges keep their applied pages, and reads wait until those are finished.
+		return p.resetInbox(ctx, control, &pb.PullCursor{})
+	}
 	return err
 }
 

@@ -26,6 +26,23 @@ func GetAccountLimits(account *pb.Account) *pb.AccountLimits {
 	return limits
 }
 
+// getBucketLimits is GetAccountLimits for a bucket with link. The primary enforces the quota of an imported account. At its
+// secondary, that quota would refuse a version that precedes the deletions which end the excess.
+func getBucketLimits(account *pb.Account, link *pb.Link) *pb.AccountLimits {
+	limits := GetAccountLimits(account)
+	if account.ImportedFrom != "" && object.HasPeer(link) && object.IsReplica(link) {
+		limits.ExceededQuota = nil
+	}
+	return limits
+}
+
+// HasAccountLimits reports whether config, which may be nil, has the limits of account. A change below cluster version 6
+// stores those of GetAccountLimits at a secondary too.
+func HasAccountLimits(config *pb.BucketConfig, account *pb.Account) bool {
+	stored := config.GetAccountLimits()
+	return stored.EqualVT(GetAccountLimits(account)) || stored.EqualVT(getBucketLimits(account, config.GetLink()))
+}
+
 // applyAccessChange applies a change of the access settings, the minimum retention or the account.
 func applyAccessChange(target *pb.Bucket, request *pb.BucketChange) error {
 	access := cmp.Or(target.Access, &pb.BucketAccess{})
@@ -87,7 +104,9 @@ func (t *transaction) applyAccountLimits(published, target *pb.Bucket, request *
 	if err != nil {
 		return nil, err
 	}
-	target.Config.AccountLimits = GetAccountLimits(account)
+	if target.Config.AccountLimits = GetAccountLimits(account); t.state.ClusterVersion >= clusterversion.Version6 {
+		target.Config.AccountLimits = getBucketLimits(account, target.Config.Link)
+	}
 	if request.Change.GetSetObjectLock() != nil && request.Requester.GetAccountId() != "" {
 		return nil, object.CheckDefaultRetention(target.Config)
 	}

@@ -153,7 +153,7 @@ func ListOutdatedBuckets(view statemachine.View, accountID string) (outdated []s
 	for _, name := range names {
 		bucket, bucketErr := ReadBucketHeader(view, name)
 		pending, pendingErr := readRecord[pb.PendingBucketChange](view, makeRecordKey(kindPendingChange, name))
-		if err = errors.Join(err, bucketErr, pendingErr); pending != nil || !GetAccountLimits(account).EqualVT(bucket.GetConfig().GetAccountLimits()) {
+		if err = errors.Join(err, bucketErr, pendingErr); pending != nil || !HasAccountLimits(bucket.GetConfig(), account) {
 			outdated = append(outdated, name)
 		}
 	}
@@ -167,7 +167,7 @@ func HasOutdatedLimits(view statemachine.View, name string) (bool, error) {
 		return false, err
 	}
 	account, err := ReadAccount(view, bucket.AccountId)
-	return account != nil && !GetAccountLimits(account).EqualVT(bucket.Config.AccountLimits), err
+	return account != nil && !HasAccountLimits(bucket.Config, account), err
 }
 
 // listAccountBucketNames returns the names, ascending, of the account's buckets. Some may not be published yet.

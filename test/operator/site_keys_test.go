@@ -16,6 +16,7 @@ import (
 
 	"github.com/rangestore/rangestore/internal/devcluster"
 	"github.com/rangestore/rangestore/internal/devcluster/devtest"
+	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/systemstate"
 )
@@ -197,4 +198,32 @@ func TestImportAfterAPromotionBringsThePolicyAndTheAccount(t *testing.T) {
 	require.NoError(t, err)
 	a.copyKeys(b, unchanged)
 	waitUntil(t, "the agent and the user can list", func() bool { return b.readWithKey(agent, bucket) == nil && b.readWithKey(user, bucket) == nil })
+}
+
+func TestQuotaOfAnImportedAccountAppliesOnlyAtThePrimary(t *testing.T) {
+	a, b := startLinkedSites(t)
+	a.changeAccount(&pb.AccountChange{Change: &pb.AccountChange_Create{Create: &pb.Account{Name: "customer"}}})
+	a.cluster.RunCommand(t, "bucket", "set", bucket, "--account", "111122223333")
+	setQuota := func(size int64) {
+		a.changeAccount(&pb.AccountChange{Change: &pb.AccountChange_UpdateSettings{UpdateSettings: &pb.AccountSettings{QuotaBytes: &size}}})
+	}
+	setQuota(1000)
+	a.copyKeys(b, func(content string) string { return content })
+	// Only the secondary keeps the quota, so it is the first to exceed it.
+	setQuota(0)
+	a.putVersion("former", 2000)
+	waitUntil(t, "the account has reached its quota at the secondary", func() bool {
+		query := &pb.AccountQuery{AccountId: "111122223333", Query: &pb.AccountQuery_GetUser{}}
+		result, err := b.cluster.Admin.Metadata.QuerySystem(t.Context(), keys.MakeSystemKey(), &pb.SystemQuery{Operation: &pb.SystemQuery_QueryAccount{QueryAccount: query}})
+		return err == nil && result.AccountRecords.GetAccount().GetIsQuotaExceeded()
+	})
+	// Any change of the bucket stores the limits of its account.
+	b.cluster.RunCommand(t, "bucket", "set", bucket, "--quota", "1TiB")
+	a.putVersion("latest", 10)
+	a.runSite("wait", bucket, "--timeout", testTimeout.String())
+
+	a.runSite("demote", bucket)
+	b.promoteBucket()
+	_, err := b.client.PutObject(t.Context(), &s3.PutObjectInput{Bucket: new(bucket), Key: new("refused"), Body: makeRandomBody(10)})
+	requireErrorCode(t, "QuotaExceeded", err)
 }

@@ -119,10 +119,10 @@ func readEntry(view statemachine.View, id string) (*entry, error) {
 	if account == nil {
 		return nil, err
 	}
-	loaded, limits := &entry{account: account}, systemstate.GetAccountLimits(account)
+	loaded := &entry{account: account}
 	published, err := systemstate.ReadBucketPage(view, &pb.ListBuckets{AccountId: id})
 	for _, bucket := range published {
-		loaded.bucketIDs, loaded.isOutdated = append(loaded.bucketIDs, bucket.Id), loaded.isOutdated || !limits.EqualVT(bucket.Config.AccountLimits)
+		loaded.bucketIDs, loaded.isOutdated = append(loaded.bucketIDs, bucket.Id), loaded.isOutdated || !systemstate.HasAccountLimits(bucket.Config, account)
 	}
 	return loaded, err
 }
