@@ -21,7 +21,9 @@ const (
 // resumeRange makes the loss of commands that no witness has seen harmless: their version and
 // upload IDs are not issued again, and their chunks are not swept.
 func (t *transaction) resumeRange(request *pb.ResumeRange) {
-	t.state.Sequence += skippedSequenceCount
+	if t.state.Sequence += skippedSequenceCount; t.state.FormatVersion >= clusterversion.Version6 {
+		t.state.ResumptionCount++
+	}
 	t.recordLostCommands()
 	t.revokeDelegations(revocationByResumption)
 	requested := request.GetQuarantine()

@@ -52,6 +52,7 @@ func (m *ObjectRangeState) CloneVT() *ObjectRangeState {
 	r.OutboxWriteCount = m.OutboxWriteCount
 	r.FeedWriteCount = m.FeedWriteCount
 	r.DeliveryWriteCount = m.DeliveryWriteCount
+	r.ResumptionCount = m.ResumptionCount
 	if rhs := m.UsageCursor; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -348,6 +349,9 @@ func (this *ObjectRangeState) EqualVT(that *ObjectRangeState) bool {
 	if this.HasNonprimaryBuckets != that.HasNonprimaryBuckets {
 		return false
 	}
+	if this.ResumptionCount != that.ResumptionCount {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -597,6 +601,13 @@ func (m *ObjectRangeState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ResumptionCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ResumptionCount))
+		i--
+		dAtA[i] = 0x32
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.HasNonprimaryBuckets {
 		i--
@@ -1412,6 +1423,9 @@ func (m *ObjectRangeState) SizeVT() (n int) {
 	}
 	if m.HasNonprimaryBuckets {
 		n += 3
+	}
+	if m.ResumptionCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ResumptionCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2249,6 +2263,25 @@ func (m *ObjectRangeState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasNonprimaryBuckets = bool(v != 0)
+		case 810:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResumptionCount", wireType)
+			}
+			m.ResumptionCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ResumptionCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

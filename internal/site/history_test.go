@@ -1,6 +1,7 @@
 package site_test
 
 import (
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -349,14 +350,58 @@ func TestKnownIssueRollbackMissesAStepOfTheFormerPrimary(t *testing.T) {
 		"a rollback at a former secondary keeps a later write that the primary has dated too early")
 }
 
-func TestKnownIssueRepeatedSequenceOfARestoredPrimaryBlocksTheLink(t *testing.T) {
+func TestVersionWithTheSequenceOfAnotherBlocksTheLink(t *testing.T) {
 	l := newTestLink(t)
 	l.primary.putVersion("manifest", nil)
 	require.NoError(t, l.pullChanges())
-	// The restored primary gives another version of the key the same sequence.
 	later := l.primary.scanBucket()[0]
 	later.Version.Id.Tag++
-	err := l.pullChanges(later)
-	knownissue.RequireSymptom(t, err != nil, "a version of a restored primary blocks the link if a lost version of its key has its sequence")
-	require.ErrorContains(t, err, "other content under that version ID")
+	require.ErrorContains(t, l.pullChanges(later), "other content under that version ID")
+}
+
+// A gateway answers a read of a secondary only once FinishedPage has reached AppliedPage.
+func TestRelinkedSecondaryIsReadableWithoutItsPeer(t *testing.T) {
+	l := newTestLink(t)
+	l.primary.putVersion("image", nil)
+	require.NoError(t, l.pullChanges())
+	isReadable := func() bool {
+		query := &pb.Query{Operation: &pb.Query_Link{Link: &pb.LinkQuery{Operation: &pb.LinkQuery_GetControl{GetControl: true}}}}
+		replica := l.secondary.getObject("image", nil).Replica
+		require.True(t, replica.GetIsComplete())
+		return l.secondary.RunQuery(makeKey(""), query).Link.GetControl().GetFinishedPage() >= replica.AppliedPage
+	}
+	require.True(t, isReadable())
+	for _, link := range []*pb.Link{
+		{Role: pb.LinkRole_LINK_ROLE_PRIMARY, Epoch: 3},
+		{Epoch: 3},
+		{Role: pb.LinkRole_LINK_ROLE_PRIMARY, Epoch: 3},
+		{Role: pb.LinkRole_LINK_ROLE_SECONDARY, Epoch: 3, IsComplete: true},
+	} {
+		l.secondary.config.Link = link
+		l.secondary.publishConfig()
+	}
+	require.NoError(t, (&site.Puller{Replica: l.replica, Monitor: site.NewMonitor()}).FinishRelease(t.Context()))
+	require.True(t, isReadable())
+}
+
+// The second primary has the disks of the first from before its writes.
+func TestRestoredPrimaryIssuesHigherSequencesThanItsLostHistory(t *testing.T) {
+	for resumptionCount := range 2 {
+		t.Run(fmt.Sprint(resumptionCount, " resumptions"), func(t *testing.T) {
+			l := newTestLink(t)
+			restored := newTestRanges(t, 1, l.primary.config.Link)
+			for _, primary := range []*testRanges{l.primary.testRanges, restored} {
+				primary.putVersion("earlier", nil)
+				for range resumptionCount {
+					primary.resumeRanges()
+				}
+			}
+			var lost *pb.Version
+			for range 40 {
+				lost = l.primary.putVersion("manifest", nil)
+			}
+			restored.elapsedUs.Store(l.primary.elapsedUs.Load() + second)
+			require.Greater(t, restored.putVersion("manifest", nil).Id.Sequence, lost.Id.Sequence)
+		})
+	}
 }

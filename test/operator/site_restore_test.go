@@ -23,10 +23,10 @@ const (
 )
 
 // copyDisks copies all directories of the stopped site, and restarts it as after a reboot.
-func (s *testSite) copyDisks(sourceSuffix, destinationSuffix string) {
+func (s *testSite) copyDisks(signal syscall.Signal, sourceSuffix, destinationSuffix string) {
 	s.Helper()
 	for _, node := range s.cluster.Nodes {
-		node.SendSignal(syscall.SIGTERM)
+		node.SendSignal(signal)
 		node.WaitForExit()
 	}
 	markDirectory := devcluster.MakeTmpfsDirectory()
@@ -55,13 +55,13 @@ func (s *testSite) copyDisks(sourceSuffix, destinationSuffix string) {
 // startRestoredPrimary returns a link whose primary has been restored from older disks, and so has lost writes that the secondary has.
 func startRestoredPrimary(t *testing.T, beforeRestore func(a, b *testSite)) (a, b *testSite) {
 	a, b = startLinkedSites(t)
-	a.copyDisks("", diskImageSuffix)
+	a.copyDisks(syscall.SIGTERM, "", diskImageSuffix)
 	for index := range lostWriteCount {
 		a.putVersion(fmt.Sprint("lost-", index), 10)
 	}
 	a.runSite("wait", bucket)
 	beforeRestore(a, b)
-	a.copyDisks(diskImageSuffix, "")
+	a.copyDisks(syscall.SIGTERM, diskImageSuffix, "")
 	return a, b
 }
 
@@ -122,5 +122,29 @@ func TestSecondaryIsIncompleteFromALossOfChangesUntilItsScan(t *testing.T) {
 		reconnect()
 		b.waitForLink("the secondary is complete", func(link admin.LinkOutput) bool { return link.IsComplete })
 		require.True(t, b.hasVersion("image", version))
+	}
+}
+
+// Both histories begin with the same state of the range, and write the same key. After a power loss, both skip the same sequences.
+func TestKeyThatARestoredPrimaryWritesAgainIsCurrentAtItsSecondary(t *testing.T) {
+	for _, signal := range []syscall.Signal{syscall.SIGTERM, syscall.SIGKILL} {
+		t.Run(signal.String(), func(t *testing.T) {
+			a, b := startLinkedSites(t)
+			a.copyDisks(signal, "", diskImageSuffix)
+			var versions []*string
+			for range 40 {
+				versions = append(versions, a.putVersion("manifest", 10))
+			}
+			a.runSite("wait", bucket)
+			a.copyDisks(syscall.SIGTERM, diskImageSuffix, "")
+			for range 20 {
+				versions = append(versions, a.putVersion("manifest", 10))
+			}
+			a.runSite("wait", bucket, "--timeout", testTimeout.String())
+			for _, version := range versions {
+				require.True(t, b.hasVersion("manifest", version))
+			}
+			require.Equal(t, *versions[len(versions)-1], b.getHeader("manifest", "x-amz-version-id"))
+		})
 	}
 }
