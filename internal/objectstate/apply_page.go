@@ -171,6 +171,9 @@ func (t *transaction) applyChange(change incomingChange, slice *pb.PageSlice) (i
 		t.setRecord(keys.ColumnETag, h.key, makeETagSuffix(decodeETag(consumed)), nil)
 		h.hasConsumedETags = true
 	}
+	if t.version >= clusterversion.Version6 {
+		t.markAbsentETags(&h, change.AbsentEtags)
+	}
 	currentID := change.CurrentId
 	if change.IsLatest {
 		currentID = source.GetId()
@@ -269,12 +272,14 @@ func (t *transaction) mergeVersion(h *head, v *version, change *pb.Change) (isDi
 func (t *transaction) mergeETag(h *head, v *version, change *pb.Change) (pending *pb.PendingETag) {
 	source := change.Version.Etag
 	isUnique := change.HasUniqueEtag || change.Type == pb.ChangeType_CHANGE_TYPE_ETAG_REPLACED
-	if isUnique && v.sequence == h.current.sequence {
-		h.current.etag, h.current.hasUniqueETag = decodeETag(source), true
-	}
 	keepsPending := t.version >= clusterversion.Version6
-	switch isScanned := keepsPending && change.Type == pb.ChangeType_CHANGE_TYPE_EXISTING; {
-	// In the second case the source has lost the deletion that replaced the ETag. The head keeps its own, because the original stays consumed.
+	isScanned := keepsPending && change.Type == pb.ChangeType_CHANGE_TYPE_EXISTING
+	// An adoption has a sequence, and no current ETag. The caller replaces the ETag of the head again if it is consumed.
+	if (isUnique || isScanned && change.Sequence == 0 && !isImporting(t.getBucket())) && v.sequence == h.current.sequence {
+		h.current.etag, h.current.hasUniqueETag = decodeETag(source), isUnique
+	}
+	switch {
+	// In the second case the source has lost the deletion that replaced the ETag.
 	case isUnique, isScanned && v.hasUniqueETag:
 		pending = &pb.PendingETag{Digest: source.Digest, PartCount: source.PartCount, IsUnique: isUnique}
 	case keepsPending && !isScanned:

@@ -114,15 +114,17 @@ func (t *transaction) resolveDiverged(link *pb.Link, request *pb.ResolveDiverged
 	if err := checkRole(link, role); err != nil {
 		return err
 	}
+	// restoredKeys keeps a command from passing over the deleted records of one key for each of its versions.
+	restoredKeys := map[string]bool{}
 	t.visitOwnVersions(request.Versions, func(key keys.RangeKey, named *pb.VersionKey) {
 		if v := t.getVersion(key, named.Sequence); v != nil && v.tag == named.Tag {
-			t.resolveVersion(key, v, request)
+			t.resolveVersion(key, v, request, restoredKeys)
 		}
 	})
 	return nil
 }
 
-func (t *transaction) resolveVersion(key keys.RangeKey, v *version, request *pb.ResolveDiverged) {
+func (t *transaction) resolveVersion(key keys.RangeKey, v *version, request *pb.ResolveDiverged, restoredKeys map[string]bool) {
 	h := t.getHead(key)
 	record := t.getDivergence(key, v)
 	switch t.now.sourceCommit = record.SourceRemovedUs; {
@@ -134,15 +136,23 @@ func (t *transaction) resolveVersion(key keys.RangeKey, v *version, request *pb.
 			v.details.SourceCommitUs, v.details.Returned = t.now.commit.latest, t.now.commit.describeTime()
 			t.saveVersion(key, v)
 		}
-		t.storeChange(&h, describeChangeOf(pb.ChangeType_CHANGE_TYPE_EXISTING, &h, v), lowestRound)
+		change := describeChangeOf(pb.ChangeType_CHANGE_TYPE_EXISTING, &h, v)
+		if record.Reason != divergenceLock && !restoredKeys[string(key)] {
+			change.ConsumedEtags, restoredKeys[string(key)] = t.restoreAbsentETags(&h), true
+		}
+		t.storeChange(&h, change, lowestRound)
 	case request.Resolution == pb.Resolution_RESOLUTION_PRUNE:
 		if record.Reason == divergenceAbsent {
 			t.saveDivergence(key, v, divergenceRemoved, nil)
 		}
 	case record.Reason == divergenceLock && checkUnlocked(v.details, t.now, false) == nil:
 		if record.PendingEtag != nil {
+			isInHead := v.sequence == h.current.sequence && v.etag == h.current.etag
 			t.replaceETag(v, record.PendingEtag)
-			t.saveVersion(key, v)
+			if t.saveVersion(key, v); isInHead {
+				h.current.etag, h.current.hasUniqueETag = v.etag, v.hasUniqueETag
+				t.saveReplicaHead(&h)
+			}
 		}
 		t.limitDivergence(key, v, divergenceNone)
 	case record.Reason == divergenceRemoved && (v.isDeleteMarker || t.now.uptime >= record.SinceUptimeUs+request.DeleteDelayUs):

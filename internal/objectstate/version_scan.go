@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/md5"
-	"encoding/binary"
 	"math"
 	"slices"
 
@@ -108,8 +107,8 @@ func (s *versionScan) scanKey(key keys.RangeKey, position []byte) (next []byte) 
 func (s *versionScan) scanConsumedETags(key keys.RangeKey, startSuffix []byte) (next []byte) {
 	_, objectKey, _ := key.ParseObjectKey()
 	change := &pb.Change{Key: objectKey, Type: pb.ChangeType_CHANGE_TYPE_CONSUMED_ETAGS}
-	prefix, upper := getKeyBounds(keys.ColumnETag, key)
-	for recordKey := range s.scanRecords(slices.Concat(prefix, startSuffix), upper) {
+	prefix := makeRecordKey(keys.ColumnETag, key, nil)
+	for recordKey := range s.scanRecords(slices.Concat(prefix, startSuffix), slices.Concat(prefix, absentETagPrefix)) {
 		suffix := bytes.Clone(recordKey[len(prefix):])
 		if len(suffix) <= md5.Size {
 			continue // The head record.
@@ -117,7 +116,7 @@ func (s *versionScan) scanConsumedETags(key keys.RangeKey, startSuffix []byte) (
 		if s.isFull() {
 			return slices.Concat([]byte{byte(keys.ColumnETag)}, suffix)
 		}
-		consumed := &pb.ETag{Digest: suffix[:md5.Size], PartCount: uint32(binary.BigEndian.Uint16(suffix[md5.Size:]))}
+		consumed := decodeETagSuffix(suffix).describeETag()
 		if change.ConsumedEtags = append(change.ConsumedEtags, consumed); len(change.ConsumedEtags) == maxETagsPerChange {
 			s.addChange(change)
 			change.ConsumedEtags = nil

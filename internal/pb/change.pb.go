@@ -138,8 +138,10 @@ type Change struct {
 	GapEndKey []byte `protobuf:"bytes,15,opt,name=gap_end_key,json=gapEndKey,proto3" json:"gap_end_key,omitempty"`
 	// Only in a scan: the uptime of the scanned cluster before which the version cannot be removed.
 	LockEndUptimeUs int64 `protobuf:"varint,773,opt,name=lock_end_uptime_us,json=lockEndUptimeUs,proto3" json:"lock_end_uptime_us,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Only in an inbox, with CONSUMED_ETAGS: consumed ETags of the secondary that a scan of the source has not found. From cluster version 6.
+	AbsentEtags   []*ETag `protobuf:"bytes,810,rep,name=absent_etags,json=absentEtags,proto3" json:"absent_etags,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Change) Reset() {
@@ -282,6 +284,13 @@ func (x *Change) GetLockEndUptimeUs() int64 {
 		return x.LockEndUptimeUs
 	}
 	return 0
+}
+
+func (x *Change) GetAbsentEtags() []*ETag {
+	if x != nil {
+		return x.AbsentEtags
+	}
+	return nil
 }
 
 // ChangePage is a run of a feed.
@@ -596,7 +605,7 @@ const file_change_proto_rawDesc = "" +
 	"\n" +
 	"\fchange.proto\x12\n" +
 	"rangestore\x1a\n" +
-	"feed.proto\x1a\fobject.proto\"\xb3\x05\n" +
+	"feed.proto\x1a\fobject.proto\"\xe9\x05\n" +
 	"\x06Change\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12*\n" +
 	"\x04type\x18\x02 \x01(\x0e2\x16.rangestore.ChangeTypeR\x04type\x12-\n" +
@@ -616,7 +625,8 @@ const file_change_proto_rawDesc = "" +
 	"\raccess_key_id\x18\r \x01(\tR\vaccessKeyId\x12\x1a\n" +
 	"\bsequence\x18\x0e \x01(\x04R\bsequence\x12\x1e\n" +
 	"\vgap_end_key\x18\x0f \x01(\fR\tgapEndKey\x12,\n" +
-	"\x12lock_end_uptime_us\x18\x85\x06 \x01(\x03R\x0flockEndUptimeUs\"\xdb\x01\n" +
+	"\x12lock_end_uptime_us\x18\x85\x06 \x01(\x03R\x0flockEndUptimeUs\x124\n" +
+	"\fabsent_etags\x18\xaa\x06 \x03(\v2\x10.rangestore.ETagR\vabsentEtags\"\xdb\x01\n" +
 	"\n" +
 	"ChangePage\x12,\n" +
 	"\achanges\x18\x01 \x03(\v2\x12.rangestore.ChangeR\achanges\x12'\n" +
@@ -691,18 +701,19 @@ var file_change_proto_depIdxs = []int32{
 	9,  // 4: rangestore.Change.current_id:type_name -> rangestore.VersionID
 	10, // 5: rangestore.Change.current_etag:type_name -> rangestore.ETag
 	10, // 6: rangestore.Change.consumed_etags:type_name -> rangestore.ETag
-	1,  // 7: rangestore.ChangePage.changes:type_name -> rangestore.Change
-	11, // 8: rangestore.ChangePage.cuts:type_name -> rangestore.FeedCut
-	12, // 9: rangestore.ChangePage.next_position:type_name -> rangestore.FeedPosition
-	1,  // 10: rangestore.ScanPage.changes:type_name -> rangestore.Change
-	3,  // 11: rangestore.ScanPage.next_position:type_name -> rangestore.ScanPosition
-	12, // 12: rangestore.ChangeCursor.position:type_name -> rangestore.FeedPosition
-	3,  // 13: rangestore.ChangeCursor.scan:type_name -> rangestore.ScanPosition
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	10, // 7: rangestore.Change.absent_etags:type_name -> rangestore.ETag
+	1,  // 8: rangestore.ChangePage.changes:type_name -> rangestore.Change
+	11, // 9: rangestore.ChangePage.cuts:type_name -> rangestore.FeedCut
+	12, // 10: rangestore.ChangePage.next_position:type_name -> rangestore.FeedPosition
+	1,  // 11: rangestore.ScanPage.changes:type_name -> rangestore.Change
+	3,  // 12: rangestore.ScanPage.next_position:type_name -> rangestore.ScanPosition
+	12, // 13: rangestore.ChangeCursor.position:type_name -> rangestore.FeedPosition
+	3,  // 14: rangestore.ChangeCursor.scan:type_name -> rangestore.ScanPosition
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_change_proto_init() }

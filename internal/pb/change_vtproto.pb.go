@@ -54,6 +54,13 @@ func (m *Change) CloneVT() *Change {
 		copy(tmpBytes, rhs)
 		r.GapEndKey = tmpBytes
 	}
+	if rhs := m.AbsentEtags; rhs != nil {
+		tmpContainer := make([]*ETag, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.AbsentEtags = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -248,6 +255,23 @@ func (this *Change) EqualVT(that *Change) bool {
 	}
 	if this.LockEndUptimeUs != that.LockEndUptimeUs {
 		return false
+	}
+	if len(this.AbsentEtags) != len(that.AbsentEtags) {
+		return false
+	}
+	for i, vx := range this.AbsentEtags {
+		vy := that.AbsentEtags[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &ETag{}
+			}
+			if q == nil {
+				q = &ETag{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -448,6 +472,20 @@ func (m *Change) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.AbsentEtags) > 0 {
+		for iNdEx := len(m.AbsentEtags) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.AbsentEtags[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x32
+			i--
+			dAtA[i] = 0xd2
+		}
 	}
 	if m.LockEndUptimeUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LockEndUptimeUs))
@@ -940,6 +978,12 @@ func (m *Change) SizeVT() (n int) {
 	}
 	if m.LockEndUptimeUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LockEndUptimeUs))
+	}
+	if len(m.AbsentEtags) > 0 {
+		for _, e := range m.AbsentEtags {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1518,6 +1562,40 @@ func (m *Change) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 810:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AbsentEtags", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AbsentEtags = append(m.AbsentEtags, &ETag{})
+			if err := m.AbsentEtags[len(m.AbsentEtags)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -323,16 +323,6 @@ func TestDivergedRecordThatOutlivesItsVersionIsIgnored(t *testing.T) {
 	require.Empty(t, l.listDiverged())
 }
 
-func TestKnownIssueLostWinnerChangesTheCurrentETagAtOneSite(t *testing.T) {
-	l, change := newLockedLink(t, nil)
-	lost := &pb.Change{Key: change.Key, Type: pb.ChangeType_CHANGE_TYPE_CONSUMED_ETAGS, ConsumedEtags: []*pb.ETag{change.Version.Etag}}
-	require.NoError(t, l.pullChanges(lost))
-	require.NoError(t, l.pullChanges(wholeGap))
-	require.Equal(t, l.primary.describeVersions(), l.secondary.describeVersions())
-	knownissue.RequireSymptom(t, !change.Version.Etag.EqualVT(l.secondary.getObject(lockedKey, nil).Version.Etag),
-		"a lost conditional write changes the ETag of a current version at one site")
-}
-
 // The clocks of the primary were behind at the commit, and were corrected before the secondary read the change.
 func TestKnownIssueRollbackMissesAStepOfTheFormerPrimary(t *testing.T) {
 	l := newTestLink(t)

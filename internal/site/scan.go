@@ -4,10 +4,11 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/binary"
 	"slices"
 
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
-	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -23,6 +24,8 @@ const (
 type scanPoint struct {
 	key      []byte
 	sequence uint64
+	// etagEnd, unless nil, excludes the consumed ETags of key from that record suffix on.
+	etagEnd []byte
 	// isBeforeKey marks the point that precedes everything of key. isEnd marks the one after all keys.
 	isBeforeKey, isEnd bool
 }
@@ -38,7 +41,11 @@ func getPageEnd(scanned *pb.ScanPage) scanPoint {
 		return scanPoint{isEnd: true}
 	}
 	if count := len(scanned.Changes); count > 0 && bytes.Equal(scanned.Changes[count-1].Key, next.Key) {
-		return getScanPoint(scanned.Changes[count-1])
+		point := getScanPoint(scanned.Changes[count-1])
+		if suffix, isAmongETags := bytes.CutPrefix(next.Suffix, []byte{byte(keys.ColumnETag)}); isAmongETags {
+			point.etagEnd = suffix
+		}
+		return point
 	}
 	return scanPoint{key: next.Key, isBeforeKey: true}
 }
@@ -56,7 +63,32 @@ func compareBooleans(left, right bool) int {
 
 func compareScanPoints(left, right scanPoint) int {
 	return cmp.Or(compareBooleans(left.isEnd, right.isEnd), bytes.Compare(left.key, right.key),
-		compareBooleans(right.isBeforeKey, left.isBeforeKey), cmp.Compare(left.sequence, right.sequence))
+		compareBooleans(right.isBeforeKey, left.isBeforeKey), cmp.Compare(left.sequence, right.sequence),
+		compareBooleans(left.etagEnd == nil, right.etagEnd == nil), bytes.Compare(left.etagEnd, right.etagEnd))
+}
+
+// subtractETags returns a change for the consumed ETags of changes that others lacks, up to end.
+func subtractETags(changes, others []*pb.Change, end scanPoint) (difference []*pb.Change) {
+	makeSuffix := func(etag *pb.ETag) []byte {
+		return binary.BigEndian.AppendUint16(bytes.Clone(etag.GetDigest()), uint16(etag.GetPartCount()))
+	}
+	isInOthers := map[[2]string]bool{}
+	for _, other := range others {
+		key := string(other.Key)
+		for _, etag := range other.ConsumedEtags {
+			isInOthers[[2]string{key, string(makeSuffix(etag))}] = true
+		}
+	}
+	for _, change := range changes {
+		etags := slices.DeleteFunc(slices.Clone(change.ConsumedEtags), func(etag *pb.ETag) bool {
+			suffix := makeSuffix(etag)
+			return isInOthers[[2]string{string(change.Key), string(suffix)}] || compareScanPoints(scanPoint{key: change.Key, etagEnd: suffix}, end) >= 0
+		})
+		if len(etags) > 0 {
+			difference = append(difference, &pb.Change{Key: change.Key, Type: pb.ChangeType_CHANGE_TYPE_CONSUMED_ETAGS, ConsumedEtags: etags})
+		}
+	}
+	return difference
 }
 
 // limitScanPage ends a page at the first key before which it has maxContentSize.
@@ -88,13 +120,22 @@ func (r Replica) compareScanPage(ctx context.Context, position *pb.ScanPosition,
 	if localEnd := getPageEnd(local); compareScanPoints(localEnd, end) < 0 {
 		end, difference.NextPosition = localEnd, local.NextPosition
 	}
-	isBeyondEnd := func(change *pb.Change) bool { return compareScanPoints(getScanPoint(change), end) > 0 }
-	remaining := slices.DeleteFunc(local.Changes, isBeyondEnd)
+	// A page is applied by key, so the ETags still precede the versions of their key.
+	if difference.Changes = subtractETags(source.Changes, local.Changes, end); r.ClusterVersion >= clusterversion.Version6 {
+		for _, absent := range subtractETags(local.Changes, source.Changes, end) {
+			absent.AbsentEtags, absent.ConsumedEtags = absent.ConsumedEtags, nil
+			difference.Changes = append(difference.Changes, absent)
+		}
+	}
+	isExcluded := func(change *pb.Change) bool {
+		return change.Type == pb.ChangeType_CHANGE_TYPE_CONSUMED_ETAGS || compareScanPoints(getScanPoint(change), end) > 0
+	}
+	remaining := slices.DeleteFunc(local.Changes, isExcluded)
 	diverged, err := r.findDiverged(ctx, remaining)
 	if err != nil {
 		return nil, err
 	}
-	for _, change := range slices.DeleteFunc(source.Changes, isBeyondEnd) {
+	for _, change := range slices.DeleteFunc(source.Changes, isExcluded) {
 		point := getScanPoint(change)
 		for ; len(remaining) > 0 && compareScanPoints(getScanPoint(remaining[0]), point) < 0; remaining = remaining[1:] {
 			difference.Changes = appendAbsence(difference.Changes, remaining[0])
@@ -136,11 +177,8 @@ func (r Replica) findDiverged(ctx context.Context, changes []*pb.Change) (map[ve
 	})
 }
 
-// appendAbsence adds the change for a local version that the source lacks. Consumed ETags stay.
+// appendAbsence adds the change for a local version that the source lacks.
 func appendAbsence(changes []*pb.Change, local *pb.Change) []*pb.Change {
-	if !object.AddsVersion(local) {
-		return changes
-	}
 	version := &pb.Version{Id: local.Version.Id, IsDeleteMarker: local.Version.IsDeleteMarker, Etag: local.Version.Etag}
 	return append(changes, &pb.Change{Key: local.Key, Type: pb.ChangeType_CHANGE_TYPE_ABSENT, Version: version})
 }
@@ -148,7 +186,7 @@ func appendAbsence(changes []*pb.Change, local *pb.Change) []*pb.Change {
 // isEqualChange compares what replication preserves.
 func isEqualChange(local, source *pb.Change) bool {
 	normalize := func(change *pb.Change) *pb.Change {
-		normalized := &pb.Change{Version: change.Version.CloneVT(), CurrentEtag: change.CurrentEtag, ConsumedEtags: change.ConsumedEtags}
+		normalized := &pb.Change{Version: change.Version.CloneVT(), CurrentEtag: change.CurrentEtag}
 		if version := normalized.Version; version != nil {
 			version.ContentId, version.Attributes = nil, cmp.Or(version.Attributes, &pb.ObjectAttributes{})
 		}

@@ -8,10 +8,14 @@
 
 **Fix.** From cluster version 6, the diverged record keeps the pending ETag under the reason `lock`. The sweep stores it when the lock ends, as does a change that ends the lock.
 
-**What remains.** If a lost write has won against an ETag, its site never offers that ETag for the current version again, while the other site does. Reads by version ID agree.
-Equal answers would need that site to let a second write win against it, so it was left: `TestKnownIssueLostWinnerChangesTheCurrentETagAtOneSite`.
-Mirroring the consumed ETags would allow that second winner. Replacing the ETag only at the next conditional write would refuse a write that no other has preceded.
+**A second cause.** If a lost write had won against an ETag, its site never offered that ETag for the current version again, while the other site did. After a planned switchover, a client's condition then failed although nothing had changed.
 
-**Tests.** `TestETagThatALockPostponesIsReportedAndArrivesAtItsEnd`. `TestSitesConvergeAfterRandomEvents` had stripped every ETag after a forced promotion, and stopped counting winners and images.
-It now exempts only those two cases, pairs of winners across a forced promotion, and the images from before a recovery.
-A review found that its first exemption still covered every current version: where equal records have different heads, one head always differs from its record. It now requires a conditional write that may have been lost, with that very key and ETag.
+The first attempt left that open, because mirroring the consumed ETags allows a second winner. But the primary has offered that ETag all along, so the guarantees already allow it, and the refusal protected nothing.
+From cluster version 6, a scan marks the consumed ETags that the source lacks as absent, and the head follows the source's. Deleting them was rejected: if a promotion keeps the lost winner, it is no longer lost.
+The adoption therefore consumes them again, up to 4,096 for each command and key, and sends them to the peer. Replacing the ETag only at the next conditional write would refuse a write that no other has preceded.
+
+The scan had compared chunks of 256 ETags, which only worked because a difference meant "add them all". It now compares single ETags, up to the position at which the shorter page ends.
+
+**Tests.** `TestETagThatALockPostponesIsReportedAndArrivesAtItsEnd`, `TestCurrentVersionHasOneETagAfterALostWinner`, `TestAdoptedWinnerKeepsItsETagConsumedAtBothSites` and `TestScanMakesTheConsumedETagsEqual`.
+`TestSitesConvergeAfterRandomEvents` had stripped every ETag after a forced promotion, and stopped counting winners and images.
+It now exempts only locked diverged versions, pairs of winners across a forced promotion, and the images from before a recovery.

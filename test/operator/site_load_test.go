@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"net/http"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -38,30 +37,6 @@ type siteLoad struct {
 	images, winners sync.Map
 	// doubtfulImages has the version IDs of the images that a recovery may have lost, and forcedEpochs the epochs that a forced promotion has ended.
 	doubtfulImages, forcedEpochs sync.Map
-
-	mutex             sync.Mutex
-	conditionalWrites []conditionalWrite
-}
-
-// conditionalWrite is a PutObject with If-Match and any outcome.
-type conditionalWrite struct {
-	client             *s3.Client
-	key, etag          string
-	startedAt, endedAt time.Time
-	hasFailedCondition bool
-}
-
-func (l *siteLoad) putObject(ctx context.Context, client *s3.Client, input *s3.PutObjectInput) (*s3.PutObjectOutput, error) {
-	startedAt := time.Now()
-	output, err := client.PutObject(ctx, input)
-	if input.IfMatch != nil {
-		failure, hasResponse := errors.AsType[*smithyhttp.ResponseError](err)
-		hasFailedCondition := hasResponse && failure.HTTPStatusCode() == http.StatusPreconditionFailed
-		l.mutex.Lock()
-		defer l.mutex.Unlock()
-		l.conditionalWrites = append(l.conditionalWrites, conditionalWrite{client, *input.Key, *input.IfMatch, startedAt, time.Now(), hasFailedCondition})
-	}
-	return output, err
 }
 
 // excuseLostWrites follows a recovery of the primary. Every promise holds again for the later writes.
@@ -132,7 +107,7 @@ func (l *siteLoad) backUpImage(ctx context.Context, client *s3.Client) {
 	if current, err := client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: new(bucket), Key: update.Key}); err == nil {
 		update.IfMatch, update.IfNoneMatch = current.ETag, nil
 	}
-	manifest, err := l.putObject(ctx, client, update)
+	manifest, err := client.PutObject(ctx, update)
 	if err != nil || update.IfMatch == nil {
 		return
 	}
@@ -185,7 +160,7 @@ func (l *siteLoad) mutateObject(ctx context.Context, client *s3.Client) {
 	case 0, 1:
 		_, err = client.PutObject(ctx, &s3.PutObjectInput{Bucket: name, Key: key, Body: body})
 	case 2, 3:
-		_, err = l.putObject(ctx, client, &s3.PutObjectInput{Bucket: name, Key: key, Body: body, IfMatch: chosen.ETag})
+		_, err = client.PutObject(ctx, &s3.PutObjectInput{Bucket: name, Key: key, Body: body, IfMatch: chosen.ETag})
 	case 4:
 		_, err = client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: name, Key: key})
 	case 5:

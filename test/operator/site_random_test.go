@@ -34,8 +34,8 @@ type siteEvents struct {
 	primary, secondary *testSite
 	load               *siteLoad
 	unusedEndpoint     string
-	// losses has one predicate for each forced promotion and recovery of a primary. It selects the writes which that event may have lost.
-	losses []func(conditionalWrite) bool
+	// mayHaveLostWrites is set by a forced promotion and by a recovery of a primary.
+	mayHaveLostWrites bool
 }
 
 func (e *siteEvents) chooseSite() *testSite {
@@ -88,15 +88,12 @@ func (e *siteEvents) forcePromotion() {
 	e.load.forcedEpochs.Store(e.primary.getLink().Epoch, nil)
 	restoreLink := e.cutLink()
 	e.sleepRandomly()
-	lostSince := *e.secondary.promoteBucket("--force").LostSince
+	e.secondary.promoteBucket("--force")
 	e.sleepRandomly()
 	restoreLink()
 	e.primary.waitForLink("the former primary is fenced", func(link admin.LinkOutput) bool { return link.Role == "fenced" })
 	e.primary.runSite("demote", bucket)
-	client, demotedAt := e.primary.client, time.Now()
-	e.losses = append(e.losses, func(write conditionalWrite) bool {
-		return write.client == client && !write.hasFailedCondition && !write.endedAt.Before(lostSince) && write.startedAt.Before(demotedAt)
-	})
+	e.mayHaveLostWrites = true
 	e.primary, e.secondary = e.secondary, e.primary
 }
 
@@ -117,11 +114,8 @@ func (e *siteEvents) recoverSite(site *testSite) {
 	o := &failureFixture{T: e.T, cluster: site.cluster}
 	if site == e.primary {
 		e.load.isRecovering.Store(true)
-		defer func() {
-			e.load.excuseLostWrites()
-			recoveredAt := time.Now()
-			e.losses = append(e.losses, func(write conditionalWrite) bool { return write.startedAt.Before(recoveredAt) })
-		}()
+		e.mayHaveLostWrites = true
+		defer e.load.excuseLostWrites()
 	}
 	e.sleepRandomly()
 	eraseNodes(e.T, site.cluster, "metadata-0")
@@ -131,17 +125,8 @@ func (e *siteEvents) recoverSite(site *testSite) {
 
 var etagPattern = regexp.MustCompile(`"[0-9a-f]{32}(-\d+)?"`)
 
-// mayHaveLostWinner reports whether a lost write may have won against the current ETag of key at one of the sites. The load has stopped.
-func (e *siteEvents) mayHaveLostWinner(key string) bool {
-	etags := []string{e.primary.getHeader(key, "etag"), e.secondary.getHeader(key, "etag")}
-	return slices.ContainsFunc(e.load.conditionalWrites, func(write conditionalWrite) bool {
-		return write.key == key && slices.Contains(etags, write.etag) &&
-			slices.ContainsFunc(e.losses, func(mayHaveLost func(conditionalWrite) bool) bool { return mayHaveLost(write) })
-	})
-}
-
-// requireEqualSites allows two differences of ETags, and only after a lost write; see docs/operate/site-failover.md. That write has
-// replaced the ETag of a version that is now locked and diverged, or has won at one site against that of a current version.
+// requireEqualSites allows one difference of ETags, and only after a lost write; see docs/operate/site-failover.md. That write has
+// replaced the ETag of a version that is now locked and diverged.
 func (e *siteEvents) requireEqualSites() {
 	expected, actual, diverged := e.primary.describeBucket(), e.secondary.describeBucket(), e.secondary.listDiverged()
 	remainingDiverged, key := maps.Clone(diverged), ""
@@ -151,11 +136,10 @@ func (e *siteEvents) requireEqualSites() {
 		if !isCurrent {
 			key = fields[0]
 		}
-		if expected[index] == actual[index] || len(e.losses) == 0 {
+		if expected[index] == actual[index] || !e.mayHaveLostWrites {
 			continue
 		}
-		if isCurrent && (e.mayHaveLostWinner(key) ||
-			diverged[e.secondary.getHeader(key, "x-amz-version-id")] == "lock") || !isCurrent && diverged[fields[1]] == "lock" {
+		if isCurrent && diverged[e.secondary.getHeader(key, "x-amz-version-id")] == "lock" || !isCurrent && diverged[fields[1]] == "lock" {
 			e.Logf("a lost write has left two ETags: %.60s", expected[index])
 			delete(remainingDiverged, fields[1])
 			expected[index], actual[index] = etagPattern.ReplaceAllString(expected[index], ""), etagPattern.ReplaceAllString(actual[index], "")
