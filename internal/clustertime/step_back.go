@@ -17,3 +17,24 @@ func GetLaterStepBack(now *pb.TimeSample, wall, uptime int64) int64 {
 	}
 	return 0
 }
+
+// ListCorrections returns the steps that may have followed wall, except those that only skip a downtime.
+func ListCorrections(now *pb.TimeSample, wall int64) (corrections []*pb.TimeCorrection) {
+	periods := listPastPeriods(now)
+	mayFollowWall, mayBeBehind := false, false
+	for index, period := range periods {
+		nextWall := getPeriodStart(now)
+		if index+1 < len(periods) {
+			nextWall = periods[index+1].FirstWallUs
+		}
+		step, size := nextWall-getMeasuredLastWall(period), period.MergedCorrectionUs
+		if period.WasCorrected || mayBeBehind || step < 0 {
+			size += max(step, -step)
+		}
+		if mayFollowWall = mayFollowWall || wall <= period.LastWallUs; mayFollowWall && size > 0 {
+			corrections = append(corrections, &pb.TimeCorrection{UptimeUs: getEndUptime(period) + PeriodMargin.Microseconds(), SizeUs: size})
+		}
+		mayBeBehind = period.HasUnmeasuredDowntime
+	}
+	return corrections
+}

@@ -130,7 +130,7 @@ func (t *transaction) applyPage(bucket *pb.BucketConfig, slice *pb.PageSlice) (*
 		}
 		if validateChange(bucket, change.Change) == nil && !t.lacksReplacement(bucket, changes[index:]) {
 			if t.version >= clusterversion.Version6 && !isImporting(bucket) {
-				t.now.sourceCommit = change.TimeUs
+				t.now.sourceCommit, t.now.sourceUncertainty = change.TimeUs, change.TimeUncertaintyUs
 			}
 			isDiverged := t.applyChange(change, slice)
 			result.HasDiverged = result.HasDiverged || isDiverged
@@ -158,7 +158,7 @@ func (t *transaction) applyChange(change incomingChange, slice *pb.PageSlice) (i
 	case v == nil && object.AddsVersion(change.Change):
 		isDiverged = t.insertVersion(&h, change)
 	case v == nil && change.Type == pb.ChangeType_CHANGE_TYPE_REMOVED:
-		t.traceOmittedVersion(h.key, source)
+		t.traceOmittedVersion(h.key, source, change.TimeShiftUs)
 	case v == nil || !hasVersionID(v, source.Id):
 	case removesVersion(change.Change):
 		isDiverged = !t.applyRemoval(&h, v, change.Type, slice.DeleteDelayUs)
@@ -225,7 +225,7 @@ func (t *transaction) insertVersion(h *head, change incomingChange) (isDiverged 
 	}
 	if t.now.sourceCommit != 0 {
 		v.details = cmp.Or(v.details, &pb.VersionDetails{})
-		v.details.SourceCommitUs = t.now.sourceCommit
+		v.details.SourceCommitUs, v.details.SourceUncertaintyUs = t.now.sourceCommit, t.now.sourceUncertainty
 	}
 	if holder != nil {
 		t.yieldNullID(h, holder)

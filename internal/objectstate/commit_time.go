@@ -166,24 +166,24 @@ func (c cutoff) includesChange(commit commitTime, date, uptime int64) bool {
 }
 
 // includesSourceTime reports whether a peer has made a change before the cutoff. sourceTime is 0 for any other change.
-// It has been converted to the clocks of this cluster, but belongs to none of its periods.
-func (c cutoff) includesSourceTime(sourceTime int64) bool {
-	return sourceTime != 0 && (sourceTime <= c.WallUs || c.includesUncertain && sourceTime <= c.WallUs+sourceTimeUncertainty.Microseconds())
+// It has been converted to the clocks of this cluster, but belongs to none of its periods. That may have made it too late by uncertainty.
+func (c cutoff) includesSourceTime(sourceTime, uncertainty int64) bool {
+	return sourceTime != 0 && (sourceTime <= c.WallUs || c.includesUncertain && sourceTime-uncertainty <= c.WallUs+sourceTimeUncertainty.Microseconds())
 }
 
 // includesSourceCreation is includesSourceTime for a version. If that has arrived below cluster version 6, only its date
 // bounds the time of its creation.
-func (c cutoff) includesSourceCreation(sequence uint64, sourceTime, date int64) bool {
+func (c cutoff) includesSourceCreation(sequence uint64, sourceTime, uncertainty, date int64) bool {
 	if epoch, _ := object.SplitVersionSequence(sequence); sourceTime == 0 && c.includesUncertain && c.link != nil && (epoch%2 == 1) != c.link.HasOddEpochs {
 		sourceTime = date
 	}
-	return c.includesSourceTime(sourceTime)
+	return c.includesSourceTime(sourceTime, uncertainty)
 }
 
 // includesVersion needs the details of v if c has a link.
 func (c cutoff) includesVersion(v *version) bool {
 	return c.includesChange(v.getLastCommit(), v.lastModified, v.createdUptime) ||
-		c.includesSourceCreation(v.sequence, v.details.GetSourceCommitUs(), v.lastModified)
+		c.includesSourceCreation(v.sequence, v.details.GetSourceCommitUs(), v.details.GetSourceUncertaintyUs(), v.lastModified)
 }
 
 // includesTracedVersion reports whether the version of trace had been created and not removed.
@@ -193,7 +193,7 @@ func (c cutoff) includesTracedVersion(sequence uint64, trace *pb.VersionTrace) b
 
 func (c cutoff) includesRemoval(trace *pb.VersionTrace) bool {
 	return c.includesChange(decodeCommitTime(trace.Removed), trace.RemovedAtUs, trace.ExpiryUptimeUs-traceLifetime) ||
-		c.includesSourceTime(trace.SourceRemovedUs)
+		c.includesSourceTime(trace.SourceRemovedUs, trace.SourceRemovedUncertaintyUs)
 }
 
 func (c cutoff) includesCreation(sequence uint64, trace *pb.VersionTrace) bool {
@@ -202,5 +202,5 @@ func (c cutoff) includesCreation(sequence uint64, trace *pb.VersionTrace) bool {
 		return trace.LastModifiedUs <= c.WallUs
 	}
 	return c.includesChange(decodeCommitTime(trace.Created), trace.LastModifiedUs, trace.CreatedUptimeUs) ||
-		c.includesSourceCreation(sequence, trace.SourceCreatedUs, trace.LastModifiedUs)
+		c.includesSourceCreation(sequence, trace.SourceCreatedUs, trace.SourceCreatedUncertaintyUs, trace.LastModifiedUs)
 }

@@ -28,7 +28,7 @@ func (r *reader) getDivergence(key keys.RangeKey, v *version) *pb.DivergedRecord
 func (t *transaction) saveDivergence(key keys.RangeKey, v *version, reason pb.DivergenceReason, pendingETag *pb.PendingETag) {
 	record := &pb.DivergedRecord{Reason: reason, SinceUptimeUs: t.now.latestUptime, PendingEtag: pendingETag}
 	if reason == divergenceRemoved {
-		record.SourceRemovedUs = t.now.sourceCommit
+		record.SourceRemovedUs, record.SourceUncertaintyUs = t.now.sourceCommit, t.now.sourceUncertainty
 	}
 	t.setMessage(keys.ColumnDiverged, key, makeLinkSuffix(v.sequence, v.tag), record)
 }
@@ -127,13 +127,13 @@ func (t *transaction) resolveDiverged(link *pb.Link, request *pb.ResolveDiverged
 func (t *transaction) resolveVersion(key keys.RangeKey, v *version, request *pb.ResolveDiverged, restoredKeys map[string]bool) {
 	h := t.getHead(key)
 	record := t.getDivergence(key, v)
-	switch t.now.sourceCommit = record.SourceRemovedUs; {
+	switch t.now.sourceCommit, t.now.sourceUncertainty = record.SourceRemovedUs, record.SourceUncertaintyUs; {
 	case record.Reason == divergenceNone:
 	case request.Resolution == pb.Resolution_RESOLUTION_ADOPT:
 		if t.limitDivergence(key, v, divergenceNone); record.SourceRemovedUs != 0 {
 			// As at the peer, a rollback counts the version as absent from its removal until now.
 			t.addTrace(key, v)
-			v.details.SourceCommitUs, v.details.Returned = t.now.commit.latest, t.now.commit.describeTime()
+			v.details.SourceCommitUs, v.details.SourceUncertaintyUs, v.details.Returned = t.now.commit.latest, 0, t.now.commit.describeTime()
 			t.saveVersion(key, v)
 		}
 		change := describeChangeOf(pb.ChangeType_CHANGE_TYPE_EXISTING, &h, v)

@@ -20,6 +20,8 @@ type commandTime struct {
 	commit       commitTime
 	// sourceCommit is the time at which a peer has committed the change that is being applied, or 0.
 	sourceCommit int64
+	// sourceUncertainty is by how much that may be too late.
+	sourceUncertainty int64
 }
 
 // getPeriodStart returns the date from which the default and the maximum retention count.

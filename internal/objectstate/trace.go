@@ -52,6 +52,7 @@ func (t *transaction) storeTrace(key keys.RangeKey, v *version, lifetime int64) 
 		trace.CreatedUptimeUs, trace.Created, trace.Removed = v.createdUptime, v.getLastCommit().describeTime(), t.now.commit.describeTime()
 	}
 	trace.SourceCreatedUs, trace.SourceRemovedUs = v.details.GetSourceCommitUs(), t.now.sourceCommit
+	trace.SourceCreatedUncertaintyUs, trace.SourceRemovedUncertaintyUs = v.details.GetSourceUncertaintyUs(), t.now.sourceUncertainty
 	if !v.isDeleteMarker {
 		trace.ContentId = v.contentID[:]
 	}
@@ -81,15 +82,16 @@ func (t *transaction) listUnexpiredTraces(key keys.RangeKey, suffix []byte) []*p
 }
 
 // traceOmittedVersion records the removal of a version that has never arrived, because the source had reclaimed it.
-// Its date is the only bound of its creation.
-func (t *transaction) traceOmittedVersion(key keys.RangeKey, source *pb.Version) {
+// Its date is the only bound of its creation. timeShift converts that to the clocks of this cluster.
+func (t *transaction) traceOmittedVersion(key keys.RangeKey, source *pb.Version, timeShift int64) {
 	if suffix := makeVersionSuffix(source.Id.Sequence); t.now.sourceCommit != 0 && !t.hasRecord(keys.ColumnTrace, key, suffix[:]) {
 		t.addTrace(key, &version{
 			summary: summary{
 				sequence: source.Id.Sequence, isNull: source.Id.IsNull, isDeleteMarker: source.IsDeleteMarker,
 				lastModified: roundDownToMillisecond(source.LastModifiedUs),
 			},
-			createdUptime: t.now.latestUptime, commit: t.now.commit, details: &pb.VersionDetails{SourceCommitUs: source.LastModifiedUs},
+			createdUptime: t.now.latestUptime, commit: t.now.commit,
+			details: &pb.VersionDetails{SourceCommitUs: source.LastModifiedUs + timeShift, SourceUncertaintyUs: t.now.sourceUncertainty},
 		})
 	}
 }

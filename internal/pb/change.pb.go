@@ -139,7 +139,12 @@ type Change struct {
 	// Only in a scan: the uptime of the scanned cluster before which the version cannot be removed.
 	LockEndUptimeUs int64 `protobuf:"varint,773,opt,name=lock_end_uptime_us,json=lockEndUptimeUs,proto3" json:"lock_end_uptime_us,omitempty"`
 	// Only in an inbox, with CONSUMED_ETAGS: consumed ETags of the secondary that a scan of the source has not found. From cluster version 6.
-	AbsentEtags   []*ETag `protobuf:"bytes,810,rep,name=absent_etags,json=absentEtags,proto3" json:"absent_etags,omitempty"`
+	AbsentEtags []*ETag `protobuf:"bytes,810,rep,name=absent_etags,json=absentEtags,proto3" json:"absent_etags,omitempty"`
+	// Only in an inbox: by how much time_us may be too late, because the difference of the two sites' clocks at the commit is
+	// not known. From cluster version 6, like the next one.
+	TimeUncertaintyUs int64 `protobuf:"varint,811,opt,name=time_uncertainty_us,json=timeUncertaintyUs,proto3" json:"time_uncertainty_us,omitempty"`
+	// Only in an inbox: what the secondary has added to time_us.
+	TimeShiftUs   int64 `protobuf:"varint,812,opt,name=time_shift_us,json=timeShiftUs,proto3" json:"time_shift_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -293,6 +298,20 @@ func (x *Change) GetAbsentEtags() []*ETag {
 	return nil
 }
 
+func (x *Change) GetTimeUncertaintyUs() int64 {
+	if x != nil {
+		return x.TimeUncertaintyUs
+	}
+	return 0
+}
+
+func (x *Change) GetTimeShiftUs() int64 {
+	if x != nil {
+		return x.TimeShiftUs
+	}
+	return 0
+}
+
 // ChangePage is a run of a feed.
 type ChangePage struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -304,7 +323,9 @@ type ChangePage struct {
 	// The feed has more changes or cuts.
 	IsTruncated bool `protobuf:"varint,4,opt,name=is_truncated,json=isTruncated,proto3" json:"is_truncated,omitempty"`
 	// The round that was open at the read. A cut with a higher one was opened afterward.
-	Round         uint64 `protobuf:"varint,5,opt,name=round,proto3" json:"round,omitempty"`
+	Round uint64 `protobuf:"varint,5,opt,name=round,proto3" json:"round,omitempty"`
+	// Only from a peer, unless that runs a release before cluster version 6.
+	SourceClock   *SourceClock `protobuf:"bytes,810,opt,name=source_clock,json=sourceClock,proto3" json:"source_clock,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -374,6 +395,131 @@ func (x *ChangePage) GetRound() uint64 {
 	return 0
 }
 
+func (x *ChangePage) GetSourceClock() *SourceClock {
+	if x != nil {
+		return x.SourceClock
+	}
+	return nil
+}
+
+// SourceClock describes the time of a primary to its secondary.
+type SourceClock struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The steps that may have followed a change of the page.
+	Corrections []*TimeCorrection `protobuf:"bytes,1,rep,name=corrections,proto3" json:"corrections,omitempty"`
+	// The secondary sets these two: by how much the request proves the primary to be ahead, and what it has subtracted from each Change.time_us.
+	LeadUs           int64 `protobuf:"varint,2,opt,name=lead_us,json=leadUs,proto3" json:"lead_us,omitempty"`
+	SubtractedLeadUs int64 `protobuf:"varint,3,opt,name=subtracted_lead_us,json=subtractedLeadUs,proto3" json:"subtracted_lead_us,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *SourceClock) Reset() {
+	*x = SourceClock{}
+	mi := &file_change_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SourceClock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SourceClock) ProtoMessage() {}
+
+func (x *SourceClock) ProtoReflect() protoreflect.Message {
+	mi := &file_change_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SourceClock.ProtoReflect.Descriptor instead.
+func (*SourceClock) Descriptor() ([]byte, []int) {
+	return file_change_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SourceClock) GetCorrections() []*TimeCorrection {
+	if x != nil {
+		return x.Corrections
+	}
+	return nil
+}
+
+func (x *SourceClock) GetLeadUs() int64 {
+	if x != nil {
+		return x.LeadUs
+	}
+	return 0
+}
+
+func (x *SourceClock) GetSubtractedLeadUs() int64 {
+	if x != nil {
+		return x.SubtractedLeadUs
+	}
+	return 0
+}
+
+// TimeCorrection is a step of the cluster time that is no downtime.
+type TimeCorrection struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From this uptime, no node uses the time from before the step.
+	UptimeUs int64 `protobuf:"varint,1,opt,name=uptime_us,json=uptimeUs,proto3" json:"uptime_us,omitempty"`
+	// A bound of its absolute value.
+	SizeUs        int64 `protobuf:"varint,2,opt,name=size_us,json=sizeUs,proto3" json:"size_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TimeCorrection) Reset() {
+	*x = TimeCorrection{}
+	mi := &file_change_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TimeCorrection) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TimeCorrection) ProtoMessage() {}
+
+func (x *TimeCorrection) ProtoReflect() protoreflect.Message {
+	mi := &file_change_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TimeCorrection.ProtoReflect.Descriptor instead.
+func (*TimeCorrection) Descriptor() ([]byte, []int) {
+	return file_change_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *TimeCorrection) GetUptimeUs() int64 {
+	if x != nil {
+		return x.UptimeUs
+	}
+	return 0
+}
+
+func (x *TimeCorrection) GetSizeUs() int64 {
+	if x != nil {
+		return x.SizeUs
+	}
+	return 0
+}
+
 // ScanPosition is the remainder of a scan of one span of object keys.
 type ScanPosition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -388,7 +534,7 @@ type ScanPosition struct {
 
 func (x *ScanPosition) Reset() {
 	*x = ScanPosition{}
-	mi := &file_change_proto_msgTypes[2]
+	mi := &file_change_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -400,7 +546,7 @@ func (x *ScanPosition) String() string {
 func (*ScanPosition) ProtoMessage() {}
 
 func (x *ScanPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_change_proto_msgTypes[2]
+	mi := &file_change_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -413,7 +559,7 @@ func (x *ScanPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanPosition.ProtoReflect.Descriptor instead.
 func (*ScanPosition) Descriptor() ([]byte, []int) {
-	return file_change_proto_rawDescGZIP(), []int{2}
+	return file_change_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ScanPosition) GetKey() []byte {
@@ -452,7 +598,7 @@ type ScanPage struct {
 
 func (x *ScanPage) Reset() {
 	*x = ScanPage{}
-	mi := &file_change_proto_msgTypes[3]
+	mi := &file_change_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -464,7 +610,7 @@ func (x *ScanPage) String() string {
 func (*ScanPage) ProtoMessage() {}
 
 func (x *ScanPage) ProtoReflect() protoreflect.Message {
-	mi := &file_change_proto_msgTypes[3]
+	mi := &file_change_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -477,7 +623,7 @@ func (x *ScanPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanPage.ProtoReflect.Descriptor instead.
 func (*ScanPage) Descriptor() ([]byte, []int) {
-	return file_change_proto_rawDescGZIP(), []int{3}
+	return file_change_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ScanPage) GetChanges() []*Change {
@@ -522,7 +668,7 @@ type ChangeCursor struct {
 
 func (x *ChangeCursor) Reset() {
 	*x = ChangeCursor{}
-	mi := &file_change_proto_msgTypes[4]
+	mi := &file_change_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -534,7 +680,7 @@ func (x *ChangeCursor) String() string {
 func (*ChangeCursor) ProtoMessage() {}
 
 func (x *ChangeCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_change_proto_msgTypes[4]
+	mi := &file_change_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -547,7 +693,7 @@ func (x *ChangeCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeCursor.ProtoReflect.Descriptor instead.
 func (*ChangeCursor) Descriptor() ([]byte, []int) {
-	return file_change_proto_rawDescGZIP(), []int{4}
+	return file_change_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ChangeCursor) GetPrefix() []byte {
@@ -605,7 +751,7 @@ const file_change_proto_rawDesc = "" +
 	"\n" +
 	"\fchange.proto\x12\n" +
 	"rangestore\x1a\n" +
-	"feed.proto\x1a\fobject.proto\"\xe9\x05\n" +
+	"feed.proto\x1a\fobject.proto\"\xbf\x06\n" +
 	"\x06Change\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12*\n" +
 	"\x04type\x18\x02 \x01(\x0e2\x16.rangestore.ChangeTypeR\x04type\x12-\n" +
@@ -626,14 +772,24 @@ const file_change_proto_rawDesc = "" +
 	"\bsequence\x18\x0e \x01(\x04R\bsequence\x12\x1e\n" +
 	"\vgap_end_key\x18\x0f \x01(\fR\tgapEndKey\x12,\n" +
 	"\x12lock_end_uptime_us\x18\x85\x06 \x01(\x03R\x0flockEndUptimeUs\x124\n" +
-	"\fabsent_etags\x18\xaa\x06 \x03(\v2\x10.rangestore.ETagR\vabsentEtags\"\xdb\x01\n" +
+	"\fabsent_etags\x18\xaa\x06 \x03(\v2\x10.rangestore.ETagR\vabsentEtags\x12/\n" +
+	"\x13time_uncertainty_us\x18\xab\x06 \x01(\x03R\x11timeUncertaintyUs\x12#\n" +
+	"\rtime_shift_us\x18\xac\x06 \x01(\x03R\vtimeShiftUs\"\x98\x02\n" +
 	"\n" +
 	"ChangePage\x12,\n" +
 	"\achanges\x18\x01 \x03(\v2\x12.rangestore.ChangeR\achanges\x12'\n" +
 	"\x04cuts\x18\x02 \x03(\v2\x13.rangestore.FeedCutR\x04cuts\x12=\n" +
 	"\rnext_position\x18\x03 \x01(\v2\x18.rangestore.FeedPositionR\fnextPosition\x12!\n" +
 	"\fis_truncated\x18\x04 \x01(\bR\visTruncated\x12\x14\n" +
-	"\x05round\x18\x05 \x01(\x04R\x05round\"Q\n" +
+	"\x05round\x18\x05 \x01(\x04R\x05round\x12;\n" +
+	"\fsource_clock\x18\xaa\x06 \x01(\v2\x17.rangestore.SourceClockR\vsourceClock\"\x92\x01\n" +
+	"\vSourceClock\x12<\n" +
+	"\vcorrections\x18\x01 \x03(\v2\x1a.rangestore.TimeCorrectionR\vcorrections\x12\x17\n" +
+	"\alead_us\x18\x02 \x01(\x03R\x06leadUs\x12,\n" +
+	"\x12subtracted_lead_us\x18\x03 \x01(\x03R\x10subtractedLeadUs\"F\n" +
+	"\x0eTimeCorrection\x12\x1b\n" +
+	"\tuptime_us\x18\x01 \x01(\x03R\buptimeUs\x12\x17\n" +
+	"\asize_us\x18\x02 \x01(\x03R\x06sizeUs\"Q\n" +
 	"\fScanPosition\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
 	"\x06suffix\x18\x02 \x01(\fR\x06suffix\x12\x17\n" +
@@ -677,43 +833,47 @@ func file_change_proto_rawDescGZIP() []byte {
 }
 
 var file_change_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_change_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_change_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_change_proto_goTypes = []any{
-	(ChangeType)(0),      // 0: rangestore.ChangeType
-	(*Change)(nil),       // 1: rangestore.Change
-	(*ChangePage)(nil),   // 2: rangestore.ChangePage
-	(*ScanPosition)(nil), // 3: rangestore.ScanPosition
-	(*ScanPage)(nil),     // 4: rangestore.ScanPage
-	(*ChangeCursor)(nil), // 5: rangestore.ChangeCursor
-	(*Version)(nil),      // 6: rangestore.Version
-	(DateUniqueness)(0),  // 7: rangestore.DateUniqueness
-	(*Retention)(nil),    // 8: rangestore.Retention
-	(*VersionID)(nil),    // 9: rangestore.VersionID
-	(*ETag)(nil),         // 10: rangestore.ETag
-	(*FeedCut)(nil),      // 11: rangestore.FeedCut
-	(*FeedPosition)(nil), // 12: rangestore.FeedPosition
+	(ChangeType)(0),        // 0: rangestore.ChangeType
+	(*Change)(nil),         // 1: rangestore.Change
+	(*ChangePage)(nil),     // 2: rangestore.ChangePage
+	(*SourceClock)(nil),    // 3: rangestore.SourceClock
+	(*TimeCorrection)(nil), // 4: rangestore.TimeCorrection
+	(*ScanPosition)(nil),   // 5: rangestore.ScanPosition
+	(*ScanPage)(nil),       // 6: rangestore.ScanPage
+	(*ChangeCursor)(nil),   // 7: rangestore.ChangeCursor
+	(*Version)(nil),        // 8: rangestore.Version
+	(DateUniqueness)(0),    // 9: rangestore.DateUniqueness
+	(*Retention)(nil),      // 10: rangestore.Retention
+	(*VersionID)(nil),      // 11: rangestore.VersionID
+	(*ETag)(nil),           // 12: rangestore.ETag
+	(*FeedCut)(nil),        // 13: rangestore.FeedCut
+	(*FeedPosition)(nil),   // 14: rangestore.FeedPosition
 }
 var file_change_proto_depIdxs = []int32{
 	0,  // 0: rangestore.Change.type:type_name -> rangestore.ChangeType
-	6,  // 1: rangestore.Change.version:type_name -> rangestore.Version
-	7,  // 2: rangestore.Change.date_uniqueness:type_name -> rangestore.DateUniqueness
-	8,  // 3: rangestore.Change.requested_retention:type_name -> rangestore.Retention
-	9,  // 4: rangestore.Change.current_id:type_name -> rangestore.VersionID
-	10, // 5: rangestore.Change.current_etag:type_name -> rangestore.ETag
-	10, // 6: rangestore.Change.consumed_etags:type_name -> rangestore.ETag
-	10, // 7: rangestore.Change.absent_etags:type_name -> rangestore.ETag
+	8,  // 1: rangestore.Change.version:type_name -> rangestore.Version
+	9,  // 2: rangestore.Change.date_uniqueness:type_name -> rangestore.DateUniqueness
+	10, // 3: rangestore.Change.requested_retention:type_name -> rangestore.Retention
+	11, // 4: rangestore.Change.current_id:type_name -> rangestore.VersionID
+	12, // 5: rangestore.Change.current_etag:type_name -> rangestore.ETag
+	12, // 6: rangestore.Change.consumed_etags:type_name -> rangestore.ETag
+	12, // 7: rangestore.Change.absent_etags:type_name -> rangestore.ETag
 	1,  // 8: rangestore.ChangePage.changes:type_name -> rangestore.Change
-	11, // 9: rangestore.ChangePage.cuts:type_name -> rangestore.FeedCut
-	12, // 10: rangestore.ChangePage.next_position:type_name -> rangestore.FeedPosition
-	1,  // 11: rangestore.ScanPage.changes:type_name -> rangestore.Change
-	3,  // 12: rangestore.ScanPage.next_position:type_name -> rangestore.ScanPosition
-	12, // 13: rangestore.ChangeCursor.position:type_name -> rangestore.FeedPosition
-	3,  // 14: rangestore.ChangeCursor.scan:type_name -> rangestore.ScanPosition
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	13, // 9: rangestore.ChangePage.cuts:type_name -> rangestore.FeedCut
+	14, // 10: rangestore.ChangePage.next_position:type_name -> rangestore.FeedPosition
+	3,  // 11: rangestore.ChangePage.source_clock:type_name -> rangestore.SourceClock
+	4,  // 12: rangestore.SourceClock.corrections:type_name -> rangestore.TimeCorrection
+	1,  // 13: rangestore.ScanPage.changes:type_name -> rangestore.Change
+	5,  // 14: rangestore.ScanPage.next_position:type_name -> rangestore.ScanPosition
+	14, // 15: rangestore.ChangeCursor.position:type_name -> rangestore.FeedPosition
+	5,  // 16: rangestore.ChangeCursor.scan:type_name -> rangestore.ScanPosition
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_change_proto_init() }
@@ -729,7 +889,7 @@ func file_change_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_change_proto_rawDesc), len(file_change_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

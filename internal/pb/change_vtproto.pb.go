@@ -37,6 +37,8 @@ func (m *Change) CloneVT() *Change {
 	r.AccessKeyId = m.AccessKeyId
 	r.Sequence = m.Sequence
 	r.LockEndUptimeUs = m.LockEndUptimeUs
+	r.TimeUncertaintyUs = m.TimeUncertaintyUs
+	r.TimeShiftUs = m.TimeShiftUs
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -80,6 +82,7 @@ func (m *ChangePage) CloneVT() *ChangePage {
 	r.NextPosition = m.NextPosition.CloneVT()
 	r.IsTruncated = m.IsTruncated
 	r.Round = m.Round
+	r.SourceClock = m.SourceClock.CloneVT()
 	if rhs := m.Changes; rhs != nil {
 		tmpContainer := make([]*Change, len(rhs))
 		for k, v := range rhs {
@@ -102,6 +105,49 @@ func (m *ChangePage) CloneVT() *ChangePage {
 }
 
 func (m *ChangePage) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *SourceClock) CloneVT() *SourceClock {
+	if m == nil {
+		return (*SourceClock)(nil)
+	}
+	r := new(SourceClock)
+	r.LeadUs = m.LeadUs
+	r.SubtractedLeadUs = m.SubtractedLeadUs
+	if rhs := m.Corrections; rhs != nil {
+		tmpContainer := make([]*TimeCorrection, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Corrections = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *SourceClock) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *TimeCorrection) CloneVT() *TimeCorrection {
+	if m == nil {
+		return (*TimeCorrection)(nil)
+	}
+	r := new(TimeCorrection)
+	r.UptimeUs = m.UptimeUs
+	r.SizeUs = m.SizeUs
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *TimeCorrection) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -273,6 +319,12 @@ func (this *Change) EqualVT(that *Change) bool {
 			}
 		}
 	}
+	if this.TimeUncertaintyUs != that.TimeUncertaintyUs {
+		return false
+	}
+	if this.TimeShiftUs != that.TimeShiftUs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -332,11 +384,75 @@ func (this *ChangePage) EqualVT(that *ChangePage) bool {
 	if this.Round != that.Round {
 		return false
 	}
+	if !this.SourceClock.EqualVT(that.SourceClock) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *ChangePage) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*ChangePage)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *SourceClock) EqualVT(that *SourceClock) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if len(this.Corrections) != len(that.Corrections) {
+		return false
+	}
+	for i, vx := range this.Corrections {
+		vy := that.Corrections[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &TimeCorrection{}
+			}
+			if q == nil {
+				q = &TimeCorrection{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if this.LeadUs != that.LeadUs {
+		return false
+	}
+	if this.SubtractedLeadUs != that.SubtractedLeadUs {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *SourceClock) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*SourceClock)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *TimeCorrection) EqualVT(that *TimeCorrection) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.UptimeUs != that.UptimeUs {
+		return false
+	}
+	if this.SizeUs != that.SizeUs {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *TimeCorrection) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*TimeCorrection)
 	if !ok {
 		return false
 	}
@@ -472,6 +588,20 @@ func (m *Change) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TimeShiftUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeShiftUs))
+		i--
+		dAtA[i] = 0x32
+		i--
+		dAtA[i] = 0xe0
+	}
+	if m.TimeUncertaintyUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeUncertaintyUs))
+		i--
+		dAtA[i] = 0x32
+		i--
+		dAtA[i] = 0xd8
 	}
 	if len(m.AbsentEtags) > 0 {
 		for iNdEx := len(m.AbsentEtags) - 1; iNdEx >= 0; iNdEx-- {
@@ -650,6 +780,18 @@ func (m *ChangePage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SourceClock != nil {
+		size, err := m.SourceClock.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x32
+		i--
+		dAtA[i] = 0xd2
+	}
 	if m.Round != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Round))
 		i--
@@ -698,6 +840,104 @@ func (m *ChangePage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xa
 		}
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *SourceClock) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *SourceClock) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *SourceClock) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SubtractedLeadUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SubtractedLeadUs))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.LeadUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeadUs))
+		i--
+		dAtA[i] = 0x10
+	}
+	if len(m.Corrections) > 0 {
+		for iNdEx := len(m.Corrections) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Corrections[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0xa
+		}
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *TimeCorrection) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *TimeCorrection) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *TimeCorrection) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SizeUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SizeUs))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.UptimeUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UptimeUs))
+		i--
+		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -985,6 +1225,12 @@ func (m *Change) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.TimeUncertaintyUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TimeUncertaintyUs))
+	}
+	if m.TimeShiftUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TimeShiftUs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1016,6 +1262,48 @@ func (m *ChangePage) SizeVT() (n int) {
 	}
 	if m.Round != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Round))
+	}
+	if m.SourceClock != nil {
+		l = m.SourceClock.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *SourceClock) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if len(m.Corrections) > 0 {
+		for _, e := range m.Corrections {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.LeadUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeadUs))
+	}
+	if m.SubtractedLeadUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SubtractedLeadUs))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *TimeCorrection) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.UptimeUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UptimeUs))
+	}
+	if m.SizeUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SizeUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1596,6 +1884,44 @@ func (m *Change) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 811:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeUncertaintyUs", wireType)
+			}
+			m.TimeUncertaintyUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimeUncertaintyUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 812:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeShiftUs", wireType)
+			}
+			m.TimeShiftUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimeShiftUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1786,6 +2112,254 @@ func (m *ChangePage) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Round |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 810:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceClock", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.SourceClock == nil {
+				m.SourceClock = &SourceClock{}
+			}
+			if err := m.SourceClock.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *SourceClock) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: SourceClock: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: SourceClock: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Corrections", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Corrections = append(m.Corrections, &TimeCorrection{})
+			if err := m.Corrections[len(m.Corrections)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeadUs", wireType)
+			}
+			m.LeadUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeadUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SubtractedLeadUs", wireType)
+			}
+			m.SubtractedLeadUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SubtractedLeadUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *TimeCorrection) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: TimeCorrection: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: TimeCorrection: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UptimeUs", wireType)
+			}
+			m.UptimeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UptimeUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SizeUs", wireType)
+			}
+			m.SizeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SizeUs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

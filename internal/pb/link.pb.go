@@ -917,8 +917,10 @@ type DivergedRecord struct {
 	PendingEtag *PendingETag `protobuf:"bytes,790,opt,name=pending_etag,json=pendingEtag,proto3" json:"pending_etag,omitempty"`
 	// With the reason REMOVED: Change.time_us of that removal, or 0. From cluster version 6.
 	SourceRemovedUs int64 `protobuf:"varint,791,opt,name=source_removed_us,json=sourceRemovedUs,proto3" json:"source_removed_us,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Its Change.time_uncertainty_us.
+	SourceUncertaintyUs int64 `protobuf:"varint,810,opt,name=source_uncertainty_us,json=sourceUncertaintyUs,proto3" json:"source_uncertainty_us,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *DivergedRecord) Reset() {
@@ -975,6 +977,13 @@ func (x *DivergedRecord) GetPendingEtag() *PendingETag {
 func (x *DivergedRecord) GetSourceRemovedUs() int64 {
 	if x != nil {
 		return x.SourceRemovedUs
+	}
+	return 0
+}
+
+func (x *DivergedRecord) GetSourceUncertaintyUs() int64 {
+	if x != nil {
+		return x.SourceUncertaintyUs
 	}
 	return 0
 }
@@ -2707,12 +2716,13 @@ const file_link_proto_rawDesc = "" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x1d\n" +
 	"\n" +
 	"part_count\x18\x02 \x01(\rR\tpartCount\x12\x1b\n" +
-	"\tis_unique\x18\x03 \x01(\bR\bisUnique\"\xd8\x01\n" +
+	"\tis_unique\x18\x03 \x01(\bR\bisUnique\"\x8d\x02\n" +
 	"\x0eDivergedRecord\x124\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1c.rangestore.DivergenceReasonR\x06reason\x12&\n" +
 	"\x0fsince_uptime_us\x18\x02 \x01(\x03R\rsinceUptimeUs\x12;\n" +
 	"\fpending_etag\x18\x96\x06 \x01(\v2\x17.rangestore.PendingETagR\vpendingEtag\x12+\n" +
-	"\x11source_removed_us\x18\x97\x06 \x01(\x03R\x0fsourceRemovedUs\"\xa6\x06\n" +
+	"\x11source_removed_us\x18\x97\x06 \x01(\x03R\x0fsourceRemovedUs\x123\n" +
+	"\x15source_uncertainty_us\x18\xaa\x06 \x01(\x03R\x13sourceUncertaintyUs\"\xa6\x06\n" +
 	"\vLinkCommand\x12<\n" +
 	"\fappend_pages\x18\x01 \x01(\v2\x17.rangestore.AppendPagesH\x00R\vappendPages\x129\n" +
 	"\vreset_inbox\x18\x02 \x01(\v2\x16.rangestore.ResetInboxH\x00R\n" +

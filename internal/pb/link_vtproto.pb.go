@@ -257,6 +257,7 @@ func (m *DivergedRecord) CloneVT() *DivergedRecord {
 	r.SinceUptimeUs = m.SinceUptimeUs
 	r.PendingEtag = m.PendingEtag.CloneVT()
 	r.SourceRemovedUs = m.SourceRemovedUs
+	r.SourceUncertaintyUs = m.SourceUncertaintyUs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1282,6 +1283,9 @@ func (this *DivergedRecord) EqualVT(that *DivergedRecord) bool {
 		return false
 	}
 	if this.SourceRemovedUs != that.SourceRemovedUs {
+		return false
+	}
+	if this.SourceUncertaintyUs != that.SourceUncertaintyUs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3093,6 +3097,13 @@ func (m *DivergedRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SourceUncertaintyUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SourceUncertaintyUs))
+		i--
+		dAtA[i] = 0x32
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.SourceRemovedUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SourceRemovedUs))
@@ -4997,6 +5008,9 @@ func (m *DivergedRecord) SizeVT() (n int) {
 	}
 	if m.SourceRemovedUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SourceRemovedUs))
+	}
+	if m.SourceUncertaintyUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SourceUncertaintyUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7385,6 +7399,25 @@ func (m *DivergedRecord) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SourceRemovedUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 810:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceUncertaintyUs", wireType)
+			}
+			m.SourceUncertaintyUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SourceUncertaintyUs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

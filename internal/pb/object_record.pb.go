@@ -406,6 +406,8 @@ type VersionDetails struct {
 	HasClientTags bool `protobuf:"varint,744,opt,name=has_client_tags,json=hasClientTags,proto3" json:"has_client_tags,omitempty"`
 	// Change.time_us of a version that has arrived from a peer. From cluster version 6.
 	SourceCommitUs int64 `protobuf:"varint,790,opt,name=source_commit_us,json=sourceCommitUs,proto3" json:"source_commit_us,omitempty"`
+	// Its Change.time_uncertainty_us.
+	SourceUncertaintyUs int64 `protobuf:"varint,810,opt,name=source_uncertainty_us,json=sourceUncertaintyUs,proto3" json:"source_uncertainty_us,omitempty"`
 	// When a promotion has canceled the removal of the version by a peer. A trace has the time before. From cluster version 6.
 	Returned      *CommitTime `protobuf:"bytes,791,opt,name=returned,proto3" json:"returned,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -494,6 +496,13 @@ func (x *VersionDetails) GetHasClientTags() bool {
 func (x *VersionDetails) GetSourceCommitUs() int64 {
 	if x != nil {
 		return x.SourceCommitUs
+	}
+	return 0
+}
+
+func (x *VersionDetails) GetSourceUncertaintyUs() int64 {
+	if x != nil {
+		return x.SourceUncertaintyUs
 	}
 	return 0
 }
@@ -882,7 +891,7 @@ const file_object_record_proto_rawDesc = "" +
 	"\n" +
 	"key_hashes\x18\x01 \x03(\aR\tkeyHashes\x12\x19\n" +
 	"\bdates_us\x18\x02 \x03(\x03R\adatesUs\x12(\n" +
-	"\x10unlisted_date_us\x18\x03 \x01(\x03R\x0eunlistedDateUs\"\xc9\x03\n" +
+	"\x10unlisted_date_us\x18\x03 \x01(\x03R\x0eunlistedDateUs\"\xfe\x03\n" +
 	"\x0eVersionDetails\x12<\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x1c.rangestore.ObjectAttributesR\n" +
@@ -896,6 +905,7 @@ const file_object_record_proto_rawDesc = "" +
 	"foreign_id\x18\xe7\x05 \x01(\fR\tforeignId\x12'\n" +
 	"\x0fhas_client_tags\x18\xe8\x05 \x01(\bR\rhasClientTags\x12)\n" +
 	"\x10source_commit_us\x18\x96\x06 \x01(\x03R\x0esourceCommitUs\x123\n" +
+	"\x15source_uncertainty_us\x18\xaa\x06 \x01(\x03R\x13sourceUncertaintyUs\x123\n" +
 	"\breturned\x18\x97\x06 \x01(\v2\x16.rangestore.CommitTimeR\breturned\"\xdb\x03\n" +
 	"\fUploadRecord\x12&\n" +
 	"\x0finitiated_at_us\x18\x01 \x01(\x03R\rinitiatedAtUs\x12.\n" +

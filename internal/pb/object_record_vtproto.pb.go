@@ -115,6 +115,7 @@ func (m *VersionDetails) CloneVT() *VersionDetails {
 	r.IsRestored = m.IsRestored
 	r.HasClientTags = m.HasClientTags
 	r.SourceCommitUs = m.SourceCommitUs
+	r.SourceUncertaintyUs = m.SourceUncertaintyUs
 	r.Returned = m.Returned.CloneVT()
 	if rhs := m.ForeignId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -430,6 +431,9 @@ func (this *VersionDetails) EqualVT(that *VersionDetails) bool {
 		return false
 	}
 	if !this.Returned.EqualVT(that.Returned) {
+		return false
+	}
+	if this.SourceUncertaintyUs != that.SourceUncertaintyUs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -926,6 +930,13 @@ func (m *VersionDetails) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SourceUncertaintyUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SourceUncertaintyUs))
+		i--
+		dAtA[i] = 0x32
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.Returned != nil {
 		size, err := m.Returned.MarshalToSizedBufferVT(dAtA[:i])
@@ -1491,6 +1502,9 @@ func (m *VersionDetails) SizeVT() (n int) {
 	if m.Returned != nil {
 		l = m.Returned.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SourceUncertaintyUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SourceUncertaintyUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2787,6 +2801,25 @@ func (m *VersionDetails) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 810:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceUncertaintyUs", wireType)
+			}
+			m.SourceUncertaintyUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SourceUncertaintyUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

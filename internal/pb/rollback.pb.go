@@ -451,6 +451,9 @@ type VersionTrace struct {
 	// Change.time_us of a creation and of a removal that have arrived from a peer. From cluster version 6.
 	SourceCreatedUs int64 `protobuf:"varint,790,opt,name=source_created_us,json=sourceCreatedUs,proto3" json:"source_created_us,omitempty"`
 	SourceRemovedUs int64 `protobuf:"varint,791,opt,name=source_removed_us,json=sourceRemovedUs,proto3" json:"source_removed_us,omitempty"`
+	// Their Change.time_uncertainty_us.
+	SourceCreatedUncertaintyUs int64 `protobuf:"varint,810,opt,name=source_created_uncertainty_us,json=sourceCreatedUncertaintyUs,proto3" json:"source_created_uncertainty_us,omitempty"`
+	SourceRemovedUncertaintyUs int64 `protobuf:"varint,811,opt,name=source_removed_uncertainty_us,json=sourceRemovedUncertaintyUs,proto3" json:"source_removed_uncertainty_us,omitempty"`
 	// The unexpired traces from before a promotion has brought the version back. They have no such list. From cluster version 6.
 	EarlierTraces []*VersionTrace `protobuf:"bytes,792,rep,name=earlier_traces,json=earlierTraces,proto3" json:"earlier_traces,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -571,6 +574,20 @@ func (x *VersionTrace) GetSourceRemovedUs() int64 {
 	return 0
 }
 
+func (x *VersionTrace) GetSourceCreatedUncertaintyUs() int64 {
+	if x != nil {
+		return x.SourceCreatedUncertaintyUs
+	}
+	return 0
+}
+
+func (x *VersionTrace) GetSourceRemovedUncertaintyUs() int64 {
+	if x != nil {
+		return x.SourceRemovedUncertaintyUs
+	}
+	return 0
+}
+
 func (x *VersionTrace) GetEarlierTraces() []*VersionTrace {
 	if x != nil {
 		return x.EarlierTraces
@@ -613,7 +630,7 @@ const file_rollback_proto_rawDesc = "" +
 	"\x04keys\x18\x02 \x01(\v2\x18.rangestore.RollBackKeysR\x04keys\x12\x1f\n" +
 	"\vbucket_name\x18\x03 \x01(\tR\n" +
 	"bucketName\x12\x17\n" +
-	"\atime_us\x18\x04 \x01(\x03R\x06timeUs\"\xb2\x04\n" +
+	"\atime_us\x18\x04 \x01(\x03R\x06timeUs\"\xba\x05\n" +
 	"\fVersionTrace\x12(\n" +
 	"\x10expiry_uptime_us\x18\x01 \x01(\x03R\x0eexpiryUptimeUs\x12(\n" +
 	"\x10last_modified_us\x18\x02 \x01(\x03R\x0elastModifiedUs\x12\"\n" +
@@ -628,7 +645,9 @@ const file_rollback_proto_rawDesc = "" +
 	"foreign_id\x18\xe7\x05 \x01(\fR\tforeignId\x12&\n" +
 	"\x0eremoved_import\x18\x88\x06 \x01(\fR\rremovedImport\x12+\n" +
 	"\x11source_created_us\x18\x96\x06 \x01(\x03R\x0fsourceCreatedUs\x12+\n" +
-	"\x11source_removed_us\x18\x97\x06 \x01(\x03R\x0fsourceRemovedUs\x12@\n" +
+	"\x11source_removed_us\x18\x97\x06 \x01(\x03R\x0fsourceRemovedUs\x12B\n" +
+	"\x1dsource_created_uncertainty_us\x18\xaa\x06 \x01(\x03R\x1asourceCreatedUncertaintyUs\x12B\n" +
+	"\x1dsource_removed_uncertainty_us\x18\xab\x06 \x01(\x03R\x1asourceRemovedUncertaintyUs\x12@\n" +
 	"\x0eearlier_traces\x18\x98\x06 \x03(\v2\x18.rangestore.VersionTraceR\rearlierTracesB.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
 
 var (

@@ -191,6 +191,8 @@ func (m *VersionTrace) CloneVT() *VersionTrace {
 	r.IsNull = m.IsNull
 	r.SourceCreatedUs = m.SourceCreatedUs
 	r.SourceRemovedUs = m.SourceRemovedUs
+	r.SourceCreatedUncertaintyUs = m.SourceCreatedUncertaintyUs
+	r.SourceRemovedUncertaintyUs = m.SourceRemovedUncertaintyUs
 	if rhs := m.ContentId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -484,6 +486,12 @@ func (this *VersionTrace) EqualVT(that *VersionTrace) bool {
 				return false
 			}
 		}
+	}
+	if this.SourceCreatedUncertaintyUs != that.SourceCreatedUncertaintyUs {
+		return false
+	}
+	if this.SourceRemovedUncertaintyUs != that.SourceRemovedUncertaintyUs {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -883,6 +891,20 @@ func (m *VersionTrace) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SourceRemovedUncertaintyUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SourceRemovedUncertaintyUs))
+		i--
+		dAtA[i] = 0x32
+		i--
+		dAtA[i] = 0xd8
+	}
+	if m.SourceCreatedUncertaintyUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SourceCreatedUncertaintyUs))
+		i--
+		dAtA[i] = 0x32
+		i--
+		dAtA[i] = 0xd0
+	}
 	if len(m.EarlierTraces) > 0 {
 		for iNdEx := len(m.EarlierTraces) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.EarlierTraces[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1188,6 +1210,12 @@ func (m *VersionTrace) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.SourceCreatedUncertaintyUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SourceCreatedUncertaintyUs))
+	}
+	if m.SourceRemovedUncertaintyUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SourceRemovedUncertaintyUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2454,6 +2482,44 @@ func (m *VersionTrace) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 810:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceCreatedUncertaintyUs", wireType)
+			}
+			m.SourceCreatedUncertaintyUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SourceCreatedUncertaintyUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 811:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceRemovedUncertaintyUs", wireType)
+			}
+			m.SourceRemovedUncertaintyUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SourceRemovedUncertaintyUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

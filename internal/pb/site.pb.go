@@ -350,6 +350,8 @@ type PullCursor struct {
 	DroppedTimeUs int64 `protobuf:"varint,795,opt,name=dropped_time_us,json=droppedTimeUs,proto3" json:"dropped_time_us,omitempty"`
 	// By how much the sum of BucketConfig.applied_change_count exceeds PullProgress.change_count. From cluster version 6.
 	ChangeCountOffset int64 `protobuf:"varint,810,opt,name=change_count_offset,json=changeCountOffset,proto3" json:"change_count_offset,omitempty"`
+	// From cluster version 6.
+	LeadBounds *LeadBounds `protobuf:"bytes,811,opt,name=lead_bounds,json=leadBounds,proto3" json:"lead_bounds,omitempty"`
 	// An import has only this, recovery_number and offsets.
 	Import        *ImportCursor `protobuf:"bytes,773,opt,name=import,proto3" json:"import,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -463,11 +465,89 @@ func (x *PullCursor) GetChangeCountOffset() int64 {
 	return 0
 }
 
+func (x *PullCursor) GetLeadBounds() *LeadBounds {
+	if x != nil {
+		return x.LeadBounds
+	}
+	return nil
+}
+
 func (x *PullCursor) GetImport() *ImportCursor {
 	if x != nil {
 		return x.Import
 	}
 	return nil
+}
+
+// LeadBounds covers each SourceClock.lead_us under which the source may have committed a change after the cursor.
+type LeadBounds struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	MinUs int64                  `protobuf:"varint,1,opt,name=min_us,json=minUs,proto3" json:"min_us,omitempty"`
+	MaxUs int64                  `protobuf:"varint,2,opt,name=max_us,json=maxUs,proto3" json:"max_us,omitempty"`
+	// The round that was open when the lead last changed.
+	Round uint64 `protobuf:"varint,3,opt,name=round,proto3" json:"round,omitempty"`
+	// FeedCut.resolved_uptime_us of the last cut.
+	ResolvedUptimeUs int64 `protobuf:"varint,4,opt,name=resolved_uptime_us,json=resolvedUptimeUs,proto3" json:"resolved_uptime_us,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *LeadBounds) Reset() {
+	*x = LeadBounds{}
+	mi := &file_site_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeadBounds) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeadBounds) ProtoMessage() {}
+
+func (x *LeadBounds) ProtoReflect() protoreflect.Message {
+	mi := &file_site_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeadBounds.ProtoReflect.Descriptor instead.
+func (*LeadBounds) Descriptor() ([]byte, []int) {
+	return file_site_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *LeadBounds) GetMinUs() int64 {
+	if x != nil {
+		return x.MinUs
+	}
+	return 0
+}
+
+func (x *LeadBounds) GetMaxUs() int64 {
+	if x != nil {
+		return x.MaxUs
+	}
+	return 0
+}
+
+func (x *LeadBounds) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *LeadBounds) GetResolvedUptimeUs() int64 {
+	if x != nil {
+		return x.ResolvedUptimeUs
+	}
+	return 0
 }
 
 // InboxOffsets are sums over all pages so far.
@@ -483,7 +563,7 @@ type InboxOffsets struct {
 
 func (x *InboxOffsets) Reset() {
 	*x = InboxOffsets{}
-	mi := &file_site_proto_msgTypes[5]
+	mi := &file_site_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -495,7 +575,7 @@ func (x *InboxOffsets) String() string {
 func (*InboxOffsets) ProtoMessage() {}
 
 func (x *InboxOffsets) ProtoReflect() protoreflect.Message {
-	mi := &file_site_proto_msgTypes[5]
+	mi := &file_site_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -508,7 +588,7 @@ func (x *InboxOffsets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InboxOffsets.ProtoReflect.Descriptor instead.
 func (*InboxOffsets) Descriptor() ([]byte, []int) {
-	return file_site_proto_rawDescGZIP(), []int{5}
+	return file_site_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *InboxOffsets) GetChangeBytes() int64 {
@@ -546,7 +626,7 @@ type PageHeader struct {
 
 func (x *PageHeader) Reset() {
 	*x = PageHeader{}
-	mi := &file_site_proto_msgTypes[6]
+	mi := &file_site_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -558,7 +638,7 @@ func (x *PageHeader) String() string {
 func (*PageHeader) ProtoMessage() {}
 
 func (x *PageHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_site_proto_msgTypes[6]
+	mi := &file_site_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -571,7 +651,7 @@ func (x *PageHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageHeader.ProtoReflect.Descriptor instead.
 func (*PageHeader) Descriptor() ([]byte, []int) {
-	return file_site_proto_rawDescGZIP(), []int{6}
+	return file_site_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PageHeader) GetCut() *FeedCut {
@@ -616,7 +696,7 @@ type PullProgress struct {
 
 func (x *PullProgress) Reset() {
 	*x = PullProgress{}
-	mi := &file_site_proto_msgTypes[7]
+	mi := &file_site_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -628,7 +708,7 @@ func (x *PullProgress) String() string {
 func (*PullProgress) ProtoMessage() {}
 
 func (x *PullProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_site_proto_msgTypes[7]
+	mi := &file_site_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -641,7 +721,7 @@ func (x *PullProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PullProgress.ProtoReflect.Descriptor instead.
 func (*PullProgress) Descriptor() ([]byte, []int) {
-	return file_site_proto_rawDescGZIP(), []int{7}
+	return file_site_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PullProgress) GetCut() *FeedCut {
@@ -718,7 +798,7 @@ type SourceContent struct {
 
 func (x *SourceContent) Reset() {
 	*x = SourceContent{}
-	mi := &file_site_proto_msgTypes[8]
+	mi := &file_site_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -730,7 +810,7 @@ func (x *SourceContent) String() string {
 func (*SourceContent) ProtoMessage() {}
 
 func (x *SourceContent) ProtoReflect() protoreflect.Message {
-	mi := &file_site_proto_msgTypes[8]
+	mi := &file_site_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -743,7 +823,7 @@ func (x *SourceContent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceContent.ProtoReflect.Descriptor instead.
 func (*SourceContent) Descriptor() ([]byte, []int) {
-	return file_site_proto_rawDescGZIP(), []int{8}
+	return file_site_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SourceContent) GetKey() []byte {
@@ -799,7 +879,7 @@ type SourceContents struct {
 
 func (x *SourceContents) Reset() {
 	*x = SourceContents{}
-	mi := &file_site_proto_msgTypes[9]
+	mi := &file_site_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -811,7 +891,7 @@ func (x *SourceContents) String() string {
 func (*SourceContents) ProtoMessage() {}
 
 func (x *SourceContents) ProtoReflect() protoreflect.Message {
-	mi := &file_site_proto_msgTypes[9]
+	mi := &file_site_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -824,7 +904,7 @@ func (x *SourceContents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceContents.ProtoReflect.Descriptor instead.
 func (*SourceContents) Descriptor() ([]byte, []int) {
-	return file_site_proto_rawDescGZIP(), []int{9}
+	return file_site_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SourceContents) GetContents() []*SourceContent {
@@ -856,7 +936,7 @@ type FetchRequest struct {
 
 func (x *FetchRequest) Reset() {
 	*x = FetchRequest{}
-	mi := &file_site_proto_msgTypes[10]
+	mi := &file_site_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -868,7 +948,7 @@ func (x *FetchRequest) String() string {
 func (*FetchRequest) ProtoMessage() {}
 
 func (x *FetchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_site_proto_msgTypes[10]
+	mi := &file_site_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -881,7 +961,7 @@ func (x *FetchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchRequest.ProtoReflect.Descriptor instead.
 func (*FetchRequest) Descriptor() ([]byte, []int) {
-	return file_site_proto_rawDescGZIP(), []int{10}
+	return file_site_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FetchRequest) GetLink() *LinkName {
@@ -931,7 +1011,7 @@ type LinkName struct {
 
 func (x *LinkName) Reset() {
 	*x = LinkName{}
-	mi := &file_site_proto_msgTypes[11]
+	mi := &file_site_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -943,7 +1023,7 @@ func (x *LinkName) String() string {
 func (*LinkName) ProtoMessage() {}
 
 func (x *LinkName) ProtoReflect() protoreflect.Message {
-	mi := &file_site_proto_msgTypes[11]
+	mi := &file_site_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -956,7 +1036,7 @@ func (x *LinkName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkName.ProtoReflect.Descriptor instead.
 func (*LinkName) Descriptor() ([]byte, []int) {
-	return file_site_proto_rawDescGZIP(), []int{11}
+	return file_site_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LinkName) GetBucket() string {
@@ -1005,7 +1085,7 @@ type LinkState struct {
 
 func (x *LinkState) Reset() {
 	*x = LinkState{}
-	mi := &file_site_proto_msgTypes[12]
+	mi := &file_site_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1017,7 +1097,7 @@ func (x *LinkState) String() string {
 func (*LinkState) ProtoMessage() {}
 
 func (x *LinkState) ProtoReflect() protoreflect.Message {
-	mi := &file_site_proto_msgTypes[12]
+	mi := &file_site_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1030,7 +1110,7 @@ func (x *LinkState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkState.ProtoReflect.Descriptor instead.
 func (*LinkState) Descriptor() ([]byte, []int) {
-	return file_site_proto_rawDescGZIP(), []int{12}
+	return file_site_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LinkState) GetName() *LinkName {
@@ -1140,7 +1220,7 @@ type PullStatus struct {
 
 func (x *PullStatus) Reset() {
 	*x = PullStatus{}
-	mi := &file_site_proto_msgTypes[13]
+	mi := &file_site_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1152,7 +1232,7 @@ func (x *PullStatus) String() string {
 func (*PullStatus) ProtoMessage() {}
 
 func (x *PullStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_site_proto_msgTypes[13]
+	mi := &file_site_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1165,7 +1245,7 @@ func (x *PullStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PullStatus.ProtoReflect.Descriptor instead.
 func (*PullStatus) Descriptor() ([]byte, []int) {
-	return file_site_proto_rawDescGZIP(), []int{13}
+	return file_site_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PullStatus) GetIsPaused() bool {
@@ -1254,7 +1334,7 @@ type LinkStates struct {
 
 func (x *LinkStates) Reset() {
 	*x = LinkStates{}
-	mi := &file_site_proto_msgTypes[14]
+	mi := &file_site_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1266,7 +1346,7 @@ func (x *LinkStates) String() string {
 func (*LinkStates) ProtoMessage() {}
 
 func (x *LinkStates) ProtoReflect() protoreflect.Message {
-	mi := &file_site_proto_msgTypes[14]
+	mi := &file_site_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1279,7 +1359,7 @@ func (x *LinkStates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkStates.ProtoReflect.Descriptor instead.
 func (*LinkStates) Descriptor() ([]byte, []int) {
-	return file_site_proto_rawDescGZIP(), []int{14}
+	return file_site_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LinkStates) GetStates() []*LinkState {
@@ -1313,7 +1393,7 @@ type PeerRequest struct {
 
 func (x *PeerRequest) Reset() {
 	*x = PeerRequest{}
-	mi := &file_site_proto_msgTypes[15]
+	mi := &file_site_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1325,7 +1405,7 @@ func (x *PeerRequest) String() string {
 func (*PeerRequest) ProtoMessage() {}
 
 func (x *PeerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_site_proto_msgTypes[15]
+	mi := &file_site_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1338,7 +1418,7 @@ func (x *PeerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerRequest.ProtoReflect.Descriptor instead.
 func (*PeerRequest) Descriptor() ([]byte, []int) {
-	return file_site_proto_rawDescGZIP(), []int{15}
+	return file_site_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PeerRequest) GetLink() *LinkName {
@@ -1525,7 +1605,7 @@ type ReadChanges struct {
 
 func (x *ReadChanges) Reset() {
 	*x = ReadChanges{}
-	mi := &file_site_proto_msgTypes[16]
+	mi := &file_site_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1537,7 +1617,7 @@ func (x *ReadChanges) String() string {
 func (*ReadChanges) ProtoMessage() {}
 
 func (x *ReadChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_site_proto_msgTypes[16]
+	mi := &file_site_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1550,7 +1630,7 @@ func (x *ReadChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadChanges.ProtoReflect.Descriptor instead.
 func (*ReadChanges) Descriptor() ([]byte, []int) {
-	return file_site_proto_rawDescGZIP(), []int{16}
+	return file_site_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReadChanges) GetPosition() *FeedPosition {
@@ -1587,7 +1667,7 @@ type PeerResponse struct {
 
 func (x *PeerResponse) Reset() {
 	*x = PeerResponse{}
-	mi := &file_site_proto_msgTypes[17]
+	mi := &file_site_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1599,7 +1679,7 @@ func (x *PeerResponse) String() string {
 func (*PeerResponse) ProtoMessage() {}
 
 func (x *PeerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_site_proto_msgTypes[17]
+	mi := &file_site_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1612,7 +1692,7 @@ func (x *PeerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerResponse.ProtoReflect.Descriptor instead.
 func (*PeerResponse) Descriptor() ([]byte, []int) {
-	return file_site_proto_rawDescGZIP(), []int{17}
+	return file_site_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PeerResponse) GetStates() *LinkStates {
@@ -1715,7 +1795,7 @@ type SiteRequest struct {
 
 func (x *SiteRequest) Reset() {
 	*x = SiteRequest{}
-	mi := &file_site_proto_msgTypes[18]
+	mi := &file_site_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1727,7 +1807,7 @@ func (x *SiteRequest) String() string {
 func (*SiteRequest) ProtoMessage() {}
 
 func (x *SiteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_site_proto_msgTypes[18]
+	mi := &file_site_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1740,7 +1820,7 @@ func (x *SiteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteRequest.ProtoReflect.Descriptor instead.
 func (*SiteRequest) Descriptor() ([]byte, []int) {
-	return file_site_proto_rawDescGZIP(), []int{18}
+	return file_site_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SiteRequest) GetBucket() string {
@@ -1989,7 +2069,7 @@ type PeerSettings struct {
 
 func (x *PeerSettings) Reset() {
 	*x = PeerSettings{}
-	mi := &file_site_proto_msgTypes[19]
+	mi := &file_site_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2001,7 +2081,7 @@ func (x *PeerSettings) String() string {
 func (*PeerSettings) ProtoMessage() {}
 
 func (x *PeerSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_site_proto_msgTypes[19]
+	mi := &file_site_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2014,7 +2094,7 @@ func (x *PeerSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerSettings.ProtoReflect.Descriptor instead.
 func (*PeerSettings) Descriptor() ([]byte, []int) {
-	return file_site_proto_rawDescGZIP(), []int{19}
+	return file_site_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PeerSettings) GetEndpoints() []string {
@@ -2064,7 +2144,7 @@ type Promote struct {
 
 func (x *Promote) Reset() {
 	*x = Promote{}
-	mi := &file_site_proto_msgTypes[20]
+	mi := &file_site_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2076,7 +2156,7 @@ func (x *Promote) String() string {
 func (*Promote) ProtoMessage() {}
 
 func (x *Promote) ProtoReflect() protoreflect.Message {
-	mi := &file_site_proto_msgTypes[20]
+	mi := &file_site_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2089,7 +2169,7 @@ func (x *Promote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promote.ProtoReflect.Descriptor instead.
 func (*Promote) Descriptor() ([]byte, []int) {
-	return file_site_proto_rawDescGZIP(), []int{20}
+	return file_site_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Promote) GetIsForced() bool {
@@ -2139,7 +2219,7 @@ type LinkStatus struct {
 
 func (x *LinkStatus) Reset() {
 	*x = LinkStatus{}
-	mi := &file_site_proto_msgTypes[21]
+	mi := &file_site_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2151,7 +2231,7 @@ func (x *LinkStatus) String() string {
 func (*LinkStatus) ProtoMessage() {}
 
 func (x *LinkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_site_proto_msgTypes[21]
+	mi := &file_site_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2164,7 +2244,7 @@ func (x *LinkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkStatus.ProtoReflect.Descriptor instead.
 func (*LinkStatus) Descriptor() ([]byte, []int) {
-	return file_site_proto_rawDescGZIP(), []int{21}
+	return file_site_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LinkStatus) GetBucket() string {
@@ -2244,7 +2324,7 @@ type PeerSummary struct {
 
 func (x *PeerSummary) Reset() {
 	*x = PeerSummary{}
-	mi := &file_site_proto_msgTypes[22]
+	mi := &file_site_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2256,7 +2336,7 @@ func (x *PeerSummary) String() string {
 func (*PeerSummary) ProtoMessage() {}
 
 func (x *PeerSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_site_proto_msgTypes[22]
+	mi := &file_site_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2269,7 +2349,7 @@ func (x *PeerSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerSummary.ProtoReflect.Descriptor instead.
 func (*PeerSummary) Descriptor() ([]byte, []int) {
-	return file_site_proto_rawDescGZIP(), []int{22}
+	return file_site_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PeerSummary) GetName() string {
@@ -2354,7 +2434,7 @@ type SiteResponse struct {
 
 func (x *SiteResponse) Reset() {
 	*x = SiteResponse{}
-	mi := &file_site_proto_msgTypes[23]
+	mi := &file_site_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2366,7 +2446,7 @@ func (x *SiteResponse) String() string {
 func (*SiteResponse) ProtoMessage() {}
 
 func (x *SiteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_site_proto_msgTypes[23]
+	mi := &file_site_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2379,7 +2459,7 @@ func (x *SiteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteResponse.ProtoReflect.Descriptor instead.
 func (*SiteResponse) Descriptor() ([]byte, []int) {
-	return file_site_proto_rawDescGZIP(), []int{23}
+	return file_site_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SiteResponse) GetInvitation() *Invitation {
@@ -2444,7 +2524,7 @@ const file_site_proto_rawDesc = "" +
 	"\tendpoints\x18\x02 \x03(\tR\tendpoints\x12'\n" +
 	"\x0fca_certificates\x18\x03 \x01(\fR\x0ecaCertificates\x12\x19\n" +
 	"\bsite_key\x18\x04 \x01(\tR\asiteKey\x12#\n" +
-	"\rcustomer_keys\x18\x05 \x03(\fR\fcustomerKeys\"\x81\x04\n" +
+	"\rcustomer_keys\x18\x05 \x03(\fR\fcustomerKeys\"\xbb\x04\n" +
 	"\n" +
 	"PullCursor\x124\n" +
 	"\bposition\x18\x01 \x01(\v2\x18.rangestore.FeedPositionR\bposition\x12,\n" +
@@ -2459,8 +2539,16 @@ const file_site_proto_rawDesc = "" +
 	"last_round\x18\a \x01(\x04R\tlastRound\x122\n" +
 	"\aoffsets\x18\b \x01(\v2\x18.rangestore.InboxOffsetsR\aoffsets\x12'\n" +
 	"\x0fdropped_time_us\x18\x9b\x06 \x01(\x03R\rdroppedTimeUs\x12/\n" +
-	"\x13change_count_offset\x18\xaa\x06 \x01(\x03R\x11changeCountOffset\x121\n" +
+	"\x13change_count_offset\x18\xaa\x06 \x01(\x03R\x11changeCountOffset\x128\n" +
+	"\vlead_bounds\x18\xab\x06 \x01(\v2\x16.rangestore.LeadBoundsR\n" +
+	"leadBounds\x121\n" +
 	"\x06import\x18\x85\x06 \x01(\v2\x18.rangestore.ImportCursorR\x06import\"~\n" +
+	"\n" +
+	"LeadBounds\x12\x15\n" +
+	"\x06min_us\x18\x01 \x01(\x03R\x05minUs\x12\x15\n" +
+	"\x06max_us\x18\x02 \x01(\x03R\x05maxUs\x12\x14\n" +
+	"\x05round\x18\x03 \x01(\x04R\x05round\x12,\n" +
+	"\x12resolved_uptime_us\x18\x04 \x01(\x03R\x10resolvedUptimeUs\"~\n" +
 	"\fInboxOffsets\x12!\n" +
 	"\fchange_bytes\x18\x01 \x01(\x03R\vchangeBytes\x12#\n" +
 	"\rcontent_bytes\x18\x02 \x01(\x03R\fcontentBytes\x12&\n" +
@@ -2651,121 +2739,123 @@ func file_site_proto_rawDescGZIP() []byte {
 	return file_site_proto_rawDescData
 }
 
-var file_site_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_site_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_site_proto_goTypes = []any{
 	(*Peer)(nil),             // 0: rangestore.Peer
 	(*SiteConfig)(nil),       // 1: rangestore.SiteConfig
 	(*SiteConfigChange)(nil), // 2: rangestore.SiteConfigChange
 	(*Invitation)(nil),       // 3: rangestore.Invitation
 	(*PullCursor)(nil),       // 4: rangestore.PullCursor
-	(*InboxOffsets)(nil),     // 5: rangestore.InboxOffsets
-	(*PageHeader)(nil),       // 6: rangestore.PageHeader
-	(*PullProgress)(nil),     // 7: rangestore.PullProgress
-	(*SourceContent)(nil),    // 8: rangestore.SourceContent
-	(*SourceContents)(nil),   // 9: rangestore.SourceContents
-	(*FetchRequest)(nil),     // 10: rangestore.FetchRequest
-	(*LinkName)(nil),         // 11: rangestore.LinkName
-	(*LinkState)(nil),        // 12: rangestore.LinkState
-	(*PullStatus)(nil),       // 13: rangestore.PullStatus
-	(*LinkStates)(nil),       // 14: rangestore.LinkStates
-	(*PeerRequest)(nil),      // 15: rangestore.PeerRequest
-	(*ReadChanges)(nil),      // 16: rangestore.ReadChanges
-	(*PeerResponse)(nil),     // 17: rangestore.PeerResponse
-	(*SiteRequest)(nil),      // 18: rangestore.SiteRequest
-	(*PeerSettings)(nil),     // 19: rangestore.PeerSettings
-	(*Promote)(nil),          // 20: rangestore.Promote
-	(*LinkStatus)(nil),       // 21: rangestore.LinkStatus
-	(*PeerSummary)(nil),      // 22: rangestore.PeerSummary
-	(*SiteResponse)(nil),     // 23: rangestore.SiteResponse
-	(*FeedPosition)(nil),     // 24: rangestore.FeedPosition
-	(*ScanPosition)(nil),     // 25: rangestore.ScanPosition
-	(*ImportCursor)(nil),     // 26: rangestore.ImportCursor
-	(*FeedCut)(nil),          // 27: rangestore.FeedCut
-	(*OmittedVersions)(nil),  // 28: rangestore.OmittedVersions
-	(*VersionID)(nil),        // 29: rangestore.VersionID
-	(*Part)(nil),             // 30: rangestore.Part
-	(LinkRole)(0),            // 31: rangestore.LinkRole
-	(*Promotion)(nil),        // 32: rangestore.Promotion
-	(*DefaultRetention)(nil), // 33: rangestore.DefaultRetention
-	(*RetentionPeriod)(nil),  // 34: rangestore.RetentionPeriod
-	(*Empty)(nil),            // 35: rangestore.Empty
-	(*ChangePage)(nil),       // 36: rangestore.ChangePage
-	(*ScanPage)(nil),         // 37: rangestore.ScanPage
-	(*VersionKey)(nil),       // 38: rangestore.VersionKey
-	(*ImportOperation)(nil),  // 39: rangestore.ImportOperation
-	(*Link)(nil),             // 40: rangestore.Link
-	(*ImportStatus)(nil),     // 41: rangestore.ImportStatus
+	(*LeadBounds)(nil),       // 5: rangestore.LeadBounds
+	(*InboxOffsets)(nil),     // 6: rangestore.InboxOffsets
+	(*PageHeader)(nil),       // 7: rangestore.PageHeader
+	(*PullProgress)(nil),     // 8: rangestore.PullProgress
+	(*SourceContent)(nil),    // 9: rangestore.SourceContent
+	(*SourceContents)(nil),   // 10: rangestore.SourceContents
+	(*FetchRequest)(nil),     // 11: rangestore.FetchRequest
+	(*LinkName)(nil),         // 12: rangestore.LinkName
+	(*LinkState)(nil),        // 13: rangestore.LinkState
+	(*PullStatus)(nil),       // 14: rangestore.PullStatus
+	(*LinkStates)(nil),       // 15: rangestore.LinkStates
+	(*PeerRequest)(nil),      // 16: rangestore.PeerRequest
+	(*ReadChanges)(nil),      // 17: rangestore.ReadChanges
+	(*PeerResponse)(nil),     // 18: rangestore.PeerResponse
+	(*SiteRequest)(nil),      // 19: rangestore.SiteRequest
+	(*PeerSettings)(nil),     // 20: rangestore.PeerSettings
+	(*Promote)(nil),          // 21: rangestore.Promote
+	(*LinkStatus)(nil),       // 22: rangestore.LinkStatus
+	(*PeerSummary)(nil),      // 23: rangestore.PeerSummary
+	(*SiteResponse)(nil),     // 24: rangestore.SiteResponse
+	(*FeedPosition)(nil),     // 25: rangestore.FeedPosition
+	(*ScanPosition)(nil),     // 26: rangestore.ScanPosition
+	(*ImportCursor)(nil),     // 27: rangestore.ImportCursor
+	(*FeedCut)(nil),          // 28: rangestore.FeedCut
+	(*OmittedVersions)(nil),  // 29: rangestore.OmittedVersions
+	(*VersionID)(nil),        // 30: rangestore.VersionID
+	(*Part)(nil),             // 31: rangestore.Part
+	(LinkRole)(0),            // 32: rangestore.LinkRole
+	(*Promotion)(nil),        // 33: rangestore.Promotion
+	(*DefaultRetention)(nil), // 34: rangestore.DefaultRetention
+	(*RetentionPeriod)(nil),  // 35: rangestore.RetentionPeriod
+	(*Empty)(nil),            // 36: rangestore.Empty
+	(*ChangePage)(nil),       // 37: rangestore.ChangePage
+	(*ScanPage)(nil),         // 38: rangestore.ScanPage
+	(*VersionKey)(nil),       // 39: rangestore.VersionKey
+	(*ImportOperation)(nil),  // 40: rangestore.ImportOperation
+	(*Link)(nil),             // 41: rangestore.Link
+	(*ImportStatus)(nil),     // 42: rangestore.ImportStatus
 }
 var file_site_proto_depIdxs = []int32{
 	0,  // 0: rangestore.SiteConfig.peers:type_name -> rangestore.Peer
 	1,  // 1: rangestore.SiteConfigChange.expected:type_name -> rangestore.SiteConfig
 	1,  // 2: rangestore.SiteConfigChange.config:type_name -> rangestore.SiteConfig
-	24, // 3: rangestore.PullCursor.position:type_name -> rangestore.FeedPosition
-	25, // 4: rangestore.PullCursor.scan:type_name -> rangestore.ScanPosition
-	25, // 5: rangestore.PullCursor.later_scans:type_name -> rangestore.ScanPosition
-	5,  // 6: rangestore.PullCursor.offsets:type_name -> rangestore.InboxOffsets
-	26, // 7: rangestore.PullCursor.import:type_name -> rangestore.ImportCursor
-	27, // 8: rangestore.PageHeader.cut:type_name -> rangestore.FeedCut
-	5,  // 9: rangestore.PageHeader.offsets:type_name -> rangestore.InboxOffsets
-	27, // 10: rangestore.PullProgress.cut:type_name -> rangestore.FeedCut
-	5,  // 11: rangestore.PullProgress.offsets:type_name -> rangestore.InboxOffsets
-	28, // 12: rangestore.PullProgress.omitted_versions:type_name -> rangestore.OmittedVersions
-	29, // 13: rangestore.SourceContent.version:type_name -> rangestore.VersionID
-	30, // 14: rangestore.SourceContent.parts:type_name -> rangestore.Part
-	8,  // 15: rangestore.SourceContents.contents:type_name -> rangestore.SourceContent
-	11, // 16: rangestore.FetchRequest.link:type_name -> rangestore.LinkName
-	8,  // 17: rangestore.FetchRequest.contents:type_name -> rangestore.SourceContent
-	11, // 18: rangestore.LinkState.name:type_name -> rangestore.LinkName
-	31, // 19: rangestore.LinkState.role:type_name -> rangestore.LinkRole
-	32, // 20: rangestore.LinkState.promotion:type_name -> rangestore.Promotion
-	33, // 21: rangestore.LinkState.default_retention:type_name -> rangestore.DefaultRetention
-	34, // 22: rangestore.LinkState.max_retention:type_name -> rangestore.RetentionPeriod
-	13, // 23: rangestore.LinkState.pull:type_name -> rangestore.PullStatus
-	27, // 24: rangestore.PullStatus.cut:type_name -> rangestore.FeedCut
-	12, // 25: rangestore.LinkStates.states:type_name -> rangestore.LinkState
-	11, // 26: rangestore.PeerRequest.link:type_name -> rangestore.LinkName
-	14, // 27: rangestore.PeerRequest.exchange_states:type_name -> rangestore.LinkStates
-	12, // 28: rangestore.PeerRequest.offer_bucket:type_name -> rangestore.LinkState
-	35, // 29: rangestore.PeerRequest.get_state:type_name -> rangestore.Empty
-	35, // 30: rangestore.PeerRequest.wait_for_cut:type_name -> rangestore.Empty
-	16, // 31: rangestore.PeerRequest.read_changes:type_name -> rangestore.ReadChanges
-	25, // 32: rangestore.PeerRequest.scan_versions:type_name -> rangestore.ScanPosition
-	9,  // 33: rangestore.PeerRequest.list_parts:type_name -> rangestore.SourceContents
-	9,  // 34: rangestore.PeerRequest.read_parts:type_name -> rangestore.SourceContents
-	35, // 35: rangestore.PeerRequest.list_uploads:type_name -> rangestore.Empty
-	9,  // 36: rangestore.PeerRequest.list_open_parts:type_name -> rangestore.SourceContents
-	24, // 37: rangestore.ReadChanges.position:type_name -> rangestore.FeedPosition
-	14, // 38: rangestore.PeerResponse.states:type_name -> rangestore.LinkStates
-	12, // 39: rangestore.PeerResponse.state:type_name -> rangestore.LinkState
-	24, // 40: rangestore.PeerResponse.position:type_name -> rangestore.FeedPosition
-	27, // 41: rangestore.PeerResponse.cut:type_name -> rangestore.FeedCut
-	36, // 42: rangestore.PeerResponse.change_page:type_name -> rangestore.ChangePage
-	37, // 43: rangestore.PeerResponse.scan_page:type_name -> rangestore.ScanPage
-	9,  // 44: rangestore.PeerResponse.contents:type_name -> rangestore.SourceContents
-	3,  // 45: rangestore.SiteRequest.invite_peer:type_name -> rangestore.Invitation
-	3,  // 46: rangestore.SiteRequest.add_peer:type_name -> rangestore.Invitation
-	19, // 47: rangestore.SiteRequest.set_peer:type_name -> rangestore.PeerSettings
-	35, // 48: rangestore.SiteRequest.remove_peer:type_name -> rangestore.Empty
-	15, // 49: rangestore.SiteRequest.forward:type_name -> rangestore.PeerRequest
-	35, // 50: rangestore.SiteRequest.get_status:type_name -> rangestore.Empty
-	35, // 51: rangestore.SiteRequest.replicate:type_name -> rangestore.Empty
-	35, // 52: rangestore.SiteRequest.demote:type_name -> rangestore.Empty
-	20, // 53: rangestore.SiteRequest.promote:type_name -> rangestore.Promote
-	35, // 54: rangestore.SiteRequest.unlink:type_name -> rangestore.Empty
-	35, // 55: rangestore.SiteRequest.prune:type_name -> rangestore.Empty
-	38, // 56: rangestore.SiteRequest.skip:type_name -> rangestore.VersionKey
-	39, // 57: rangestore.SiteRequest.import:type_name -> rangestore.ImportOperation
-	40, // 58: rangestore.LinkStatus.link:type_name -> rangestore.Link
-	13, // 59: rangestore.LinkStatus.pull:type_name -> rangestore.PullStatus
-	3,  // 60: rangestore.SiteResponse.invitation:type_name -> rangestore.Invitation
-	17, // 61: rangestore.SiteResponse.peer_response:type_name -> rangestore.PeerResponse
-	21, // 62: rangestore.SiteResponse.links:type_name -> rangestore.LinkStatus
-	41, // 63: rangestore.SiteResponse.imports:type_name -> rangestore.ImportStatus
-	64, // [64:64] is the sub-list for method output_type
-	64, // [64:64] is the sub-list for method input_type
-	64, // [64:64] is the sub-list for extension type_name
-	64, // [64:64] is the sub-list for extension extendee
-	0,  // [0:64] is the sub-list for field type_name
+	25, // 3: rangestore.PullCursor.position:type_name -> rangestore.FeedPosition
+	26, // 4: rangestore.PullCursor.scan:type_name -> rangestore.ScanPosition
+	26, // 5: rangestore.PullCursor.later_scans:type_name -> rangestore.ScanPosition
+	6,  // 6: rangestore.PullCursor.offsets:type_name -> rangestore.InboxOffsets
+	5,  // 7: rangestore.PullCursor.lead_bounds:type_name -> rangestore.LeadBounds
+	27, // 8: rangestore.PullCursor.import:type_name -> rangestore.ImportCursor
+	28, // 9: rangestore.PageHeader.cut:type_name -> rangestore.FeedCut
+	6,  // 10: rangestore.PageHeader.offsets:type_name -> rangestore.InboxOffsets
+	28, // 11: rangestore.PullProgress.cut:type_name -> rangestore.FeedCut
+	6,  // 12: rangestore.PullProgress.offsets:type_name -> rangestore.InboxOffsets
+	29, // 13: rangestore.PullProgress.omitted_versions:type_name -> rangestore.OmittedVersions
+	30, // 14: rangestore.SourceContent.version:type_name -> rangestore.VersionID
+	31, // 15: rangestore.SourceContent.parts:type_name -> rangestore.Part
+	9,  // 16: rangestore.SourceContents.contents:type_name -> rangestore.SourceContent
+	12, // 17: rangestore.FetchRequest.link:type_name -> rangestore.LinkName
+	9,  // 18: rangestore.FetchRequest.contents:type_name -> rangestore.SourceContent
+	12, // 19: rangestore.LinkState.name:type_name -> rangestore.LinkName
+	32, // 20: rangestore.LinkState.role:type_name -> rangestore.LinkRole
+	33, // 21: rangestore.LinkState.promotion:type_name -> rangestore.Promotion
+	34, // 22: rangestore.LinkState.default_retention:type_name -> rangestore.DefaultRetention
+	35, // 23: rangestore.LinkState.max_retention:type_name -> rangestore.RetentionPeriod
+	14, // 24: rangestore.LinkState.pull:type_name -> rangestore.PullStatus
+	28, // 25: rangestore.PullStatus.cut:type_name -> rangestore.FeedCut
+	13, // 26: rangestore.LinkStates.states:type_name -> rangestore.LinkState
+	12, // 27: rangestore.PeerRequest.link:type_name -> rangestore.LinkName
+	15, // 28: rangestore.PeerRequest.exchange_states:type_name -> rangestore.LinkStates
+	13, // 29: rangestore.PeerRequest.offer_bucket:type_name -> rangestore.LinkState
+	36, // 30: rangestore.PeerRequest.get_state:type_name -> rangestore.Empty
+	36, // 31: rangestore.PeerRequest.wait_for_cut:type_name -> rangestore.Empty
+	17, // 32: rangestore.PeerRequest.read_changes:type_name -> rangestore.ReadChanges
+	26, // 33: rangestore.PeerRequest.scan_versions:type_name -> rangestore.ScanPosition
+	10, // 34: rangestore.PeerRequest.list_parts:type_name -> rangestore.SourceContents
+	10, // 35: rangestore.PeerRequest.read_parts:type_name -> rangestore.SourceContents
+	36, // 36: rangestore.PeerRequest.list_uploads:type_name -> rangestore.Empty
+	10, // 37: rangestore.PeerRequest.list_open_parts:type_name -> rangestore.SourceContents
+	25, // 38: rangestore.ReadChanges.position:type_name -> rangestore.FeedPosition
+	15, // 39: rangestore.PeerResponse.states:type_name -> rangestore.LinkStates
+	13, // 40: rangestore.PeerResponse.state:type_name -> rangestore.LinkState
+	25, // 41: rangestore.PeerResponse.position:type_name -> rangestore.FeedPosition
+	28, // 42: rangestore.PeerResponse.cut:type_name -> rangestore.FeedCut
+	37, // 43: rangestore.PeerResponse.change_page:type_name -> rangestore.ChangePage
+	38, // 44: rangestore.PeerResponse.scan_page:type_name -> rangestore.ScanPage
+	10, // 45: rangestore.PeerResponse.contents:type_name -> rangestore.SourceContents
+	3,  // 46: rangestore.SiteRequest.invite_peer:type_name -> rangestore.Invitation
+	3,  // 47: rangestore.SiteRequest.add_peer:type_name -> rangestore.Invitation
+	20, // 48: rangestore.SiteRequest.set_peer:type_name -> rangestore.PeerSettings
+	36, // 49: rangestore.SiteRequest.remove_peer:type_name -> rangestore.Empty
+	16, // 50: rangestore.SiteRequest.forward:type_name -> rangestore.PeerRequest
+	36, // 51: rangestore.SiteRequest.get_status:type_name -> rangestore.Empty
+	36, // 52: rangestore.SiteRequest.replicate:type_name -> rangestore.Empty
+	36, // 53: rangestore.SiteRequest.demote:type_name -> rangestore.Empty
+	21, // 54: rangestore.SiteRequest.promote:type_name -> rangestore.Promote
+	36, // 55: rangestore.SiteRequest.unlink:type_name -> rangestore.Empty
+	36, // 56: rangestore.SiteRequest.prune:type_name -> rangestore.Empty
+	39, // 57: rangestore.SiteRequest.skip:type_name -> rangestore.VersionKey
+	40, // 58: rangestore.SiteRequest.import:type_name -> rangestore.ImportOperation
+	41, // 59: rangestore.LinkStatus.link:type_name -> rangestore.Link
+	14, // 60: rangestore.LinkStatus.pull:type_name -> rangestore.PullStatus
+	3,  // 61: rangestore.SiteResponse.invitation:type_name -> rangestore.Invitation
+	18, // 62: rangestore.SiteResponse.peer_response:type_name -> rangestore.PeerResponse
+	22, // 63: rangestore.SiteResponse.links:type_name -> rangestore.LinkStatus
+	42, // 64: rangestore.SiteResponse.imports:type_name -> rangestore.ImportStatus
+	65, // [65:65] is the sub-list for method output_type
+	65, // [65:65] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_site_proto_init() }
@@ -2780,7 +2870,7 @@ func file_site_proto_init() {
 	file_import_proto_init()
 	file_link_proto_init()
 	file_object_proto_init()
-	file_site_proto_msgTypes[15].OneofWrappers = []any{
+	file_site_proto_msgTypes[16].OneofWrappers = []any{
 		(*PeerRequest_ExchangeStates)(nil),
 		(*PeerRequest_OfferBucket)(nil),
 		(*PeerRequest_GetState)(nil),
@@ -2792,7 +2882,7 @@ func file_site_proto_init() {
 		(*PeerRequest_ListUploads)(nil),
 		(*PeerRequest_ListOpenParts)(nil),
 	}
-	file_site_proto_msgTypes[18].OneofWrappers = []any{
+	file_site_proto_msgTypes[19].OneofWrappers = []any{
 		(*SiteRequest_InvitePeer)(nil),
 		(*SiteRequest_AddPeer)(nil),
 		(*SiteRequest_SetPeer)(nil),
@@ -2807,14 +2897,14 @@ func file_site_proto_init() {
 		(*SiteRequest_Skip)(nil),
 		(*SiteRequest_Import)(nil),
 	}
-	file_site_proto_msgTypes[19].OneofWrappers = []any{}
+	file_site_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_site_proto_rawDesc), len(file_site_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

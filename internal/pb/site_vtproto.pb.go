@@ -164,6 +164,7 @@ func (m *PullCursor) CloneVT() *PullCursor {
 	r.Offsets = m.Offsets.CloneVT()
 	r.DroppedTimeUs = m.DroppedTimeUs
 	r.ChangeCountOffset = m.ChangeCountOffset
+	r.LeadBounds = m.LeadBounds.CloneVT()
 	r.Import = m.Import.CloneVT()
 	if rhs := m.LaterScans; rhs != nil {
 		tmpContainer := make([]*ScanPosition, len(rhs))
@@ -180,6 +181,26 @@ func (m *PullCursor) CloneVT() *PullCursor {
 }
 
 func (m *PullCursor) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *LeadBounds) CloneVT() *LeadBounds {
+	if m == nil {
+		return (*LeadBounds)(nil)
+	}
+	r := new(LeadBounds)
+	r.MinUs = m.MinUs
+	r.MaxUs = m.MaxUs
+	r.Round = m.Round
+	r.ResolvedUptimeUs = m.ResolvedUptimeUs
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *LeadBounds) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -1100,11 +1121,42 @@ func (this *PullCursor) EqualVT(that *PullCursor) bool {
 	if this.ChangeCountOffset != that.ChangeCountOffset {
 		return false
 	}
+	if !this.LeadBounds.EqualVT(that.LeadBounds) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *PullCursor) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*PullCursor)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *LeadBounds) EqualVT(that *LeadBounds) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.MinUs != that.MinUs {
+		return false
+	}
+	if this.MaxUs != that.MaxUs {
+		return false
+	}
+	if this.Round != that.Round {
+		return false
+	}
+	if this.ResolvedUptimeUs != that.ResolvedUptimeUs {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *LeadBounds) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*LeadBounds)
 	if !ok {
 		return false
 	}
@@ -2735,6 +2787,18 @@ func (m *PullCursor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LeadBounds != nil {
+		size, err := m.LeadBounds.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x32
+		i--
+		dAtA[i] = 0xda
+	}
 	if m.ChangeCountOffset != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChangeCountOffset))
 		i--
@@ -2830,6 +2894,59 @@ func (m *PullCursor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *LeadBounds) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *LeadBounds) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *LeadBounds) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ResolvedUptimeUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ResolvedUptimeUs))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.Round != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Round))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.MaxUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxUs))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.MinUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinUs))
+		i--
+		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -4922,6 +5039,32 @@ func (m *PullCursor) SizeVT() (n int) {
 	if m.ChangeCountOffset != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ChangeCountOffset))
 	}
+	if m.LeadBounds != nil {
+		l = m.LeadBounds.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *LeadBounds) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.MinUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinUs))
+	}
+	if m.MaxUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxUs))
+	}
+	if m.Round != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Round))
+	}
+	if m.ResolvedUptimeUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ResolvedUptimeUs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6857,6 +7000,169 @@ func (m *PullCursor) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ChangeCountOffset |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 811:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeadBounds", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.LeadBounds == nil {
+				m.LeadBounds = &LeadBounds{}
+			}
+			if err := m.LeadBounds.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *LeadBounds) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: LeadBounds: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: LeadBounds: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinUs", wireType)
+			}
+			m.MinUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxUs", wireType)
+			}
+			m.MaxUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Round", wireType)
+			}
+			m.Round = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Round |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResolvedUptimeUs", wireType)
+			}
+			m.ResolvedUptimeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ResolvedUptimeUs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

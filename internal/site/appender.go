@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/objectstate"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -27,6 +28,8 @@ type appender struct {
 	control controlRecord
 	// feedReadAt is when the appender last reached the end of the feed.
 	feedReadAt time.Time
+	// leadBounds is that of the last read, which may have appended nothing.
+	leadBounds *pb.LeadBounds
 }
 
 func (a *appender) runAppends(ctx context.Context) (err error) {
@@ -80,8 +83,11 @@ func (a *appender) appendChanges(ctx context.Context, waits bool) error {
 	if !read.IsTruncated {
 		a.feedReadAt = time.Now()
 	}
+	if a.Replica.ClusterVersion >= clusterversion.Version6 {
+		a.leadBounds = boundChangeTimes(read, cmp.Or(a.leadBounds, a.control.cursor.LeadBounds))
+	}
 	cursor, changes := a.control.cursor.CloneVT(), read.Changes
-	cursor.Position = read.NextPosition
+	cursor.Position, cursor.LeadBounds = read.NextPosition, a.leadBounds
 	var pages []*pb.InboxPage
 	if len(read.Cuts) > 0 && cursor.Scan == nil {
 		if cut := read.Cuts[len(read.Cuts)-1]; cut.Round >= cursor.MinRound && cut.Round > cursor.LastRound && int(cut.ChangeCount) <= len(changes) {

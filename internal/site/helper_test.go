@@ -167,6 +167,8 @@ type testSource struct {
 	keepsSnapshots bool
 	snapshots      []map[string]string
 	isCollected    map[string]bool
+	// clock accompanies each segment.
+	clock *pb.SourceClock
 }
 
 func (s *testSource) beginCall() {
@@ -219,10 +221,11 @@ func (s *testSource) ReadChanges(ctx context.Context, position *pb.FeedPosition,
 		return &pb.ChangePage{NextPosition: position, Cuts: []*pb.FeedCut{{Round: uint64(number)}}}, ctx.Err()
 	}
 	changes := s.segments[number]
-	return &pb.ChangePage{
+	return (&pb.ChangePage{
+		SourceClock: s.clock, Round: uint64(len(s.segments)),
 		Changes: changes, Cuts: []*pb.FeedCut{{Round: uint64(number + 1), ChangeCount: uint32(len(changes))}},
 		NextPosition: &pb.FeedPosition{SegmentNumber: uint64(number + 1)}, IsTruncated: number+1 < len(s.segments),
-	}, nil
+	}).CloneVT(), nil
 }
 
 func (s *testSource) ScanVersions(ctx context.Context, position *pb.ScanPosition) (*pb.ScanPage, error) {

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/keys"
-	"github.com/rangestore/rangestore/internal/knownissue"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/objectstate/objectstatetest"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -323,21 +322,67 @@ func TestDivergedRecordThatOutlivesItsVersionIsIgnored(t *testing.T) {
 	require.Empty(t, l.listDiverged())
 }
 
-// The clocks of the primary were behind at the commit, and were corrected before the secondary read the change.
-func TestKnownIssueRollbackMissesAStepOfTheFormerPrimary(t *testing.T) {
+// The link is down from before --to. The times of the primary are wrong at the commits, and right at the next read.
+func TestRollbackIsUncertainAcrossAStepOfTheFormerPrimary(t *testing.T) {
+	for name, test := range map[string]struct {
+		commitLeadUs, previousLeadUs int64
+		corrections                  []*pb.TimeCorrection
+	}{
+		"behind since the last read": {commitLeadUs: -12 * second, previousLeadUs: -12 * second},
+		"ahead since the last read":  {commitLeadUs: 12 * second, previousLeadUs: 12 * second},
+		"behind within the outage":   {commitLeadUs: -12 * second, corrections: []*pb.TimeCorrection{{UptimeUs: 1, SizeUs: 12 * second}}},
+		"ahead within the outage":    {commitLeadUs: 12 * second, corrections: []*pb.TimeCorrection{{UptimeUs: 1, SizeUs: 12 * second}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := newTestLink(t)
+			l.primary.clock = &pb.SourceClock{LeadUs: test.previousLeadUs, SubtractedLeadUs: test.previousLeadUs}
+			first, deleted := l.primary.putVersion("overwritten", nil), l.primary.putVersion("deleted", nil)
+			require.NoError(t, l.pullChanges())
+			l.advanceTime()
+			l.advanceTime()
+			earlyTime := l.advanceTime()
+			l.advanceTime()
+			l.advanceTime()
+			beforeChanges := l.advanceTime()
+			l.primary.putVersion("overwritten", nil)
+			l.primary.sendCommand("deleted", objectstatetest.NewDelete(nil, deleted.Id))
+			afterChanges := l.advanceTime()
+			changes := l.primary.collectChanges()
+			for _, change := range changes {
+				change.TimeUs += test.commitLeadUs
+			}
+			l.advanceTime()
+			l.primary.clock = &pb.SourceClock{Corrections: test.corrections}
+			require.NoError(t, l.pullChanges(changes...))
+			l.promoteSecondary()
+
+			// The plain conversion puts the changes on the wrong side of one of these times.
+			wrongTime := beforeChanges
+			if test.commitLeadUs > 0 {
+				wrongTime = afterChanges
+			}
+			require.Equal(t, [][]byte{[]byte("deleted"), []byte("overwritten")}, l.secondary.planRollback(wrongTime).UncertainKeys)
+			plan := l.secondary.planRollback(earlyTime)
+			require.Empty(t, plan.UncertainKeys)
+			require.Equal(t, first.Id.Sequence, plan.Actions[0].SourceSequence)
+		})
+	}
+}
+
+func TestChangeAfterTheCutThatFollowsAStepHasAnExactTime(t *testing.T) {
 	l := newTestLink(t)
+	l.primary.clock = &pb.SourceClock{LeadUs: 60 * second, SubtractedLeadUs: 60 * second}
 	first := l.primary.putVersion("manifest", nil)
 	require.NoError(t, l.pullChanges())
+	l.primary.clock = &pb.SourceClock{}
+	for range 2 {
+		require.NoError(t, l.pullChanges())
+	}
 	rollbackTime := l.advanceTime()
 	l.primary.putVersion("manifest", nil)
-	changes := l.primary.collectChanges()
-	require.Len(t, changes, 1)
-	changes[0].TimeUs = first.LastModifiedUs + second
-	require.NoError(t, l.pullChanges(changes...))
+	require.NoError(t, l.pullChanges())
 	l.promoteSecondary()
-	plan := l.secondary.planRollback(rollbackTime)
-	knownissue.RequireSymptom(t, len(plan.Actions)+len(plan.UncertainKeys) == 0,
-		"a rollback at a former secondary keeps a later write that the primary has dated too early")
+	require.Equal(t, []uint64{first.Id.Sequence}, l.secondary.listRollbackSources(t, rollbackTime))
 }
 
 func TestVersionWithTheSequenceOfAnotherBlocksTheLink(t *testing.T) {

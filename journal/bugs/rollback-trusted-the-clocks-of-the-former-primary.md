@@ -11,6 +11,15 @@ With clocks that were ahead and a link that lagged, the rollback gave an earlier
 
 A second tester found that this fix underestimated a lead by up to 5 s, the time for which a request waits for a change. The rollback then hid 4 of 6 writes from 2 s before `--to`. The response now also has the primary's time after that wait.
 
-**What remains.** The difference is that at the read. A step of the primary's time between a commit and its read is not corrected, and a primary of the previous release does not report its time. Correcting a step needs the uptime of each change, which the feed lacks.
+That difference is the one at the read, so a step of either time since the commit still gave a wrong result. The first plan was to store the uptime of each change, and correct it exactly.
+That cannot work: a restart with corrected clocks looks like a downtime, and a correction does not say since when the time was wrong.
 
-**Tests.** `TestChangeTimesAreOnTheClocksOfTheSecondary` and `TestKnownIssueRollbackMissesAStepOfTheFormerPrimary`.
+So a change now gets an interval, and a rollback reports its key as `uncertain` within it. The cursor keeps the lowest and the highest lead since the last cut, which covers any one step, slewing, and a lead under a second.
+Two opposite steps within one outage leave the lead as it was, so the primary also lists its corrections, and each widens the interval in both directions.
+Refusing every rollback to before such a read was rejected, because one `clock confirm` would end the history of all keys.
+
+**Cost.** After a step, the changes up to the next cut are uncertain by its size, even if they are later. Each stores that size.
+
+**What remains.** A primary of the previous release does not report its time. A lead of under 50 ms, or one that the transfer of a request hides, is ignored.
+
+**Tests.** `TestChangeTimesAreOnTheClocksOfTheSecondary`, `TestPageNamesTheCorrectionsThatMayFollowItsChanges`, `TestRollbackIsUncertainAcrossAStepOfTheFormerPrimary` and `TestChangeAfterTheCutThatFollowsAStepHasAnExactTime`.

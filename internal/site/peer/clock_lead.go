@@ -1,6 +1,8 @@
 package peer
 
 import (
+	"cmp"
+	"math"
 	"time"
 
 	"github.com/rangestore/rangestore/internal/clustertime"
@@ -31,15 +33,32 @@ func addPresentLeads(cuts []*pb.FeedCut, sentAtUs, sourceWallUs, receivedAtUs in
 	}
 }
 
-// convertChangeTimes gives changes their times on the clocks of the secondary, with which a rollback there compares them.
+// addCorrections lists, at the source, the steps of its time that may have followed a change of page. Both may be nil.
+func addCorrections(page *pb.ChangePage, now *pb.TimeSample) {
+	oldestTimeUs := int64(math.MaxInt64)
+	for _, change := range page.GetChanges() {
+		oldestTimeUs = min(oldestTimeUs, cmp.Or(change.TimeUs, oldestTimeUs))
+	}
+	if corrections := clustertime.ListCorrections(now, oldestTimeUs); len(corrections) > 0 {
+		page.SourceClock = &pb.SourceClock{Corrections: corrections}
+	}
+}
+
+// convertChangeTimes gives the changes of page, which may be nil, their times on the clocks of the secondary, with which a rollback there
+// compares them. It completes the page's SourceClock, from which the puller bounds the error of that conversion.
 // responseWallUs is the wall time of the source after its wait for a change, or 0. The other parameters are those of addPresentLeads.
 // Only the lead that the transfer of the request and the response cannot explain counts.
-func convertChangeTimes(changes []*pb.Change, sentAtUs, sourceWallUs, responseWallUs, receivedAtUs int64) {
+func convertChangeTimes(page *pb.ChangePage, sentAtUs, sourceWallUs, responseWallUs, receivedAtUs int64) {
 	lead := min(max(0, max(sourceWallUs, responseWallUs)-receivedAtUs), sourceWallUs-sentAtUs)
-	if sourceWallUs == 0 || max(lead, -lead) <= maxIgnoredClockLead.Microseconds() {
+	if page == nil || sourceWallUs == 0 {
 		return
 	}
-	for _, change := range changes {
+	page.SourceClock = &pb.SourceClock{Corrections: page.SourceClock.GetCorrections(), LeadUs: lead}
+	if max(lead, -lead) <= maxIgnoredClockLead.Microseconds() {
+		return
+	}
+	page.SourceClock.SubtractedLeadUs = lead
+	for _, change := range page.Changes {
 		if change.TimeUs != 0 {
 			change.TimeUs -= lead
 		}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/clustertime"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -45,8 +46,28 @@ func TestChangeTimesAreOnTheClocksOfTheSecondary(t *testing.T) {
 		"a wait with clocks ahead":  {5004, 5009, 5005, 996},
 	} {
 		changes := []*pb.Change{{TimeUs: 1000 * second}, {}}
-		convertChangeTimes(changes, 5000*second, test.sourceWall*second, test.responseWall*second, test.receivedAt*second)
+		convertChangeTimes(&pb.ChangePage{Changes: changes}, 5000*second, test.sourceWall*second, test.responseWall*second, test.receivedAt*second)
 		require.Equal(t, test.expectedTime*second, changes[0].TimeUs, name)
 		require.Zero(t, changes[1].TimeUs, name)
+	}
+}
+
+func TestPageNamesTheCorrectionsThatMayFollowItsChanges(t *testing.T) {
+	t.Parallel()
+	const second = int64(1_000_000)
+	now := &pb.TimeSample{WallUs: 1000 * second, UptimeUs: 100 * second, Epoch: 1}
+	clustertime.StartLedger(now)
+	clustertime.ResumeAfterStop(now, 2000*second)
+	clustertime.ConfirmSample(now, 2040*second, false)
+	for changeTime, expectedSizes := range map[int64][]int64{990: {40 * second}, 2000: {40 * second}, 2050: nil} {
+		page := &pb.ChangePage{Changes: []*pb.Change{{}, {TimeUs: changeTime * second}}}
+		addCorrections(page, now)
+		convertChangeTimes(page, 3000*second, 3000*second-second/2, 0, 3000*second)
+		var sizes []int64
+		for _, correction := range page.SourceClock.Corrections {
+			sizes = append(sizes, correction.SizeUs)
+		}
+		require.Equal(t, expectedSizes, sizes, "a change at %d s", changeTime)
+		require.Equal(t, -second/2, page.SourceClock.LeadUs)
 	}
 }

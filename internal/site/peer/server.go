@@ -131,6 +131,7 @@ func (s *Server) answerRequest(ctx context.Context, peerName string, request *pb
 		response.ChangePage, err = feed.ReadChanges(ctx, bucket.Id, read, timeout)
 		response.TimeUs, response.ResponseTimeUs = now.GetWallUs(), s.objects.GetTimeSample().GetWallUs()
 		addCorrectedLeads(response.ChangePage.GetCuts(), now)
+		addCorrections(response.ChangePage, s.objects.GetTimeSample())
 		for _, change := range response.ChangePage.GetChanges() {
 			change.AccessKeyId = ""
 		}

@@ -46,7 +46,7 @@ func (s Source) ReadChanges(ctx context.Context, position *pb.FeedPosition, wait
 	response, err := s.callPeer(ctx, request, func(response *pb.PeerResponse) bool { return response.ChangePage != nil })
 	receivedAtUs := s.GetWall()
 	addPresentLeads(response.GetChangePage().GetCuts(), sentAtUs, response.GetTimeUs(), receivedAtUs)
-	convertChangeTimes(response.GetChangePage().GetChanges(), sentAtUs, response.GetTimeUs(), response.GetResponseTimeUs(), receivedAtUs)
+	convertChangeTimes(response.GetChangePage(), sentAtUs, response.GetTimeUs(), response.GetResponseTimeUs(), receivedAtUs)
 	return response.GetChangePage(), err
 }
 
