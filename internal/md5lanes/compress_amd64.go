@@ -4,7 +4,8 @@ package md5lanes
 
 import "golang.org/x/sys/cpu"
 
-var hasLanes = cpu.X86.HasAVX512F && cpu.X86.HasBMI1
+// hasPairs allows compressPair, and hasLanes also compressLanes.
+var hasPairs, hasLanes = cpu.X86.HasBMI1, cpu.X86.HasBMI1 && cpu.X86.HasAVX512F
 
 // compressLanes adds size bytes of each source to its lane. size is a positive multiple of md5.BlockSize.
 //

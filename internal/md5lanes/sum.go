@@ -22,7 +22,7 @@ type messageLane struct {
 
 // SumMessages computes the digests of messages of any sizes. A lane whose message ends takes the next one.
 func SumMessages(messages []Message) {
-	if !hasLanes || len(messages) == 1 {
+	if !hasPairs || len(messages) == 1 {
 		for _, message := range messages {
 			*message.Digest = md5.Sum(message.Content)
 		}

@@ -30,3 +30,9 @@ The prefetches themselves take 1.5% of the samples. Step 2 is at the edge of wha
 
 2c684eed against b5cc108c, in one pair with equal rates: 159.1 and 157.8 µs in the storage nodes, and 88.3 and 88.5 in the metadata nodes. The second authorization costs a quick write one reading of the clock (0.04%),
 the probe two uncontended locks (0.15%), and all checks of headers together 0.4%. So nothing was changed there.
+
+## MD5 without AVX-512
+
+Profiles of two storage nodes among 60 machines had 4 to 5% in `crypto/md5`: their CPUs lack AVX-512, and `md5lanes` then did nothing. Its routine for two streams needs only BMI1, and now runs there too.
+With `GODEBUG=cpu.avx512f=off`, one core hashes parts of 4 KiB at 1,416 and 1,435 MB/s instead of 760 and 768, and chunks of 8 MiB at 1,474 to 1,547 instead of 747 to 759.
+2 GiB of 8 MiB parts took 13.4, 15.9 and 12.4 CPU-seconds instead of 15.5, 13.4 and 16.2, on a busy host. Eight lanes of AVX2 could save another 1.5% of a small part, for a third routine in assembly; they were not built.
