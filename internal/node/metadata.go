@@ -64,6 +64,7 @@ type metadataComponents struct {
 	maintainer      *maintenance.Worker
 	witnessed       *continuity.Worker
 	stamper         metadata.CommitStamper
+	stolenTime      slownode.StolenTimeMeter
 	historyChanges  wakeup.Signal
 	archiveRequests chan struct{}
 	// control is nil at first, because the store reports leadership changes from the moment that it opens.
@@ -197,6 +198,7 @@ func (n *Node) joinAsMetadataNode(m *metadataComponents) {
 		report.BootBlockReason, report.Latency.Isolation = store.GetBoot().GetBlockReason(), store.GetIsolation()
 		report.RecoveredRanges, report.UnreplacedWitnesses = m.maintainer.GetRecoveredRanges(), store.GetBoot().ListUnreplacedWitnesses()
 		report.Secret.HasSupersededKey = !m.keyCopy.isPurged(n.config.Load())
+		report.Latency.StolenPercent = m.stolenTime.GetPeakPercent()
 		report.Archive = m.archiver.GetStatus()
 		report.RefusesNewData = store.UpdateSpace(report.Disks[0])
 		store.SetEvacuated(object.IsMetadataDiskFull(report.Disks[0]) || n.member.GetState() == pb.NodeState_NODE_STATE_DECOMMISSIONING)

@@ -354,8 +354,10 @@ type LatencyReport struct {
 	// The metadata nodes that have not answered the probes of a storage node or gateway, from cluster version 4. Also the
 	// nodes of any role that answer no large probe.
 	UnreachableAddresses []string `protobuf:"bytes,7,rep,name=unreachable_addresses,json=unreachableAddresses,proto3" json:"unreachable_addresses,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Of a metadata node: the recent peak of the share of its machine's processor time that the hypervisor has withheld.
+	StolenPercent uint32 `protobuf:"varint,8,opt,name=stolen_percent,json=stolenPercent,proto3" json:"stolen_percent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LatencyReport) Reset() {
@@ -435,6 +437,13 @@ func (x *LatencyReport) GetUnreachableAddresses() []string {
 		return x.UnreachableAddresses
 	}
 	return nil
+}
+
+func (x *LatencyReport) GetStolenPercent() uint32 {
+	if x != nil {
+		return x.StolenPercent
+	}
+	return 0
 }
 
 // Isolation compares the storage nodes and gateways that are in contact with a metadata node, and with its best peer.
@@ -601,7 +610,7 @@ const file_slow_node_proto_rawDesc = "" +
 	"exclusions\"K\n" +
 	"\vPeerLatency\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\"\n" +
-	"\rround_trip_us\x18\x02 \x01(\x03R\vroundTripUs\"\xe0\x02\n" +
+	"\rround_trip_us\x18\x02 \x01(\x03R\vroundTripUs\"\x87\x03\n" +
 	"\rLatencyReport\x12!\n" +
 	"\fheartbeat_us\x18\x01 \x01(\x03R\vheartbeatUs\x12(\n" +
 	"\x10is_cpu_saturated\x18\x02 \x01(\bR\x0eisCpuSaturated\x12-\n" +
@@ -609,7 +618,8 @@ const file_slow_node_proto_rawDesc = "" +
 	"\x11exclusion_version\x18\x04 \x01(\x06R\x10exclusionVersion\x12<\n" +
 	"\x0eown_exclusions\x18\x05 \x03(\v2\x15.rangestore.ExclusionR\rownExclusions\x123\n" +
 	"\tisolation\x18\x06 \x01(\v2\x15.rangestore.IsolationR\tisolation\x123\n" +
-	"\x15unreachable_addresses\x18\a \x03(\tR\x14unreachableAddresses\"\xe2\x01\n" +
+	"\x15unreachable_addresses\x18\a \x03(\tR\x14unreachableAddresses\x12%\n" +
+	"\x0estolen_percent\x18\b \x01(\rR\rstolenPercent\"\xe2\x01\n" +
 	"\tIsolation\x12!\n" +
 	"\fclient_count\x18\x01 \x01(\rR\vclientCount\x12*\n" +
 	"\x11peer_client_count\x18\x02 \x01(\rR\x0fpeerClientCount\x12+\n" +

@@ -113,6 +113,7 @@ func (m *LatencyReport) CloneVT() *LatencyReport {
 	r.IsCpuSaturated = m.IsCpuSaturated
 	r.ExclusionVersion = m.ExclusionVersion
 	r.Isolation = m.Isolation.CloneVT()
+	r.StolenPercent = m.StolenPercent
 	if rhs := m.Peers; rhs != nil {
 		tmpContainer := make([]*PeerLatency, len(rhs))
 		for k, v := range rhs {
@@ -362,6 +363,9 @@ func (this *LatencyReport) EqualVT(that *LatencyReport) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.StolenPercent != that.StolenPercent {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -671,6 +675,11 @@ func (m *LatencyReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.StolenPercent != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StolenPercent))
+		i--
+		dAtA[i] = 0x40
 	}
 	if len(m.UnreachableAddresses) > 0 {
 		for iNdEx := len(m.UnreachableAddresses) - 1; iNdEx >= 0; iNdEx-- {
@@ -982,6 +991,9 @@ func (m *LatencyReport) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.StolenPercent != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StolenPercent))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1728,6 +1740,25 @@ func (m *LatencyReport) UnmarshalVT(dAtA []byte) error {
 			}
 			m.UnreachableAddresses = append(m.UnreachableAddresses, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StolenPercent", wireType)
+			}
+			m.StolenPercent = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StolenPercent |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -118,6 +118,9 @@ func (p *pass) planBalancing() {
 		if source.isFull {
 			p.moveReplicasFromFullStore(source)
 		}
+		if source.isThrottled {
+			p.moveLeadersFromThrottledStore(source)
+		}
 	}
 	loadAge := p.computeLoadAge()
 	for _, b := range []*balancer{{

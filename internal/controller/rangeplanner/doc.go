@@ -39,6 +39,7 @@
 //   - Sends heartbeats, but a range's leader cannot reach it or its disk hangs: That replica is replaced like one on a dead node.
 //   - Was the target of a failed move: It is the last choice for repair, and none for balancing, for 2 s to 1 minute or twice
 //     the duration of that move.
+//   - Loses 30% of its processor time to its hypervisor, and twice the median: Its leaderships move, except that of the system range.
 //   - Has a full disk: Its leaderships move to replicas with space, and its replicas to stores whose disks are not filling,
 //     whatever the counts. It gets a replica only to repair or grow a range that no other node can take, and only
 //     if that does not make its disk critical.

@@ -75,6 +75,21 @@ func (p *pass) transferToDrainingStore(placed *placement) bool {
 	return target != nil
 }
 
+// moveLeadersFromThrottledStore leaves the replicas, since a quorum does not wait for its slowest voter.
+func (p *pass) moveLeadersFromThrottledStore(source *store) {
+	for _, placed := range source.leaders.movable {
+		var candidates []*pb.ReplicaDescriptor
+		for _, voter := range placed.voters {
+			if voter.canBalanceLeaders() {
+				candidates = append(candidates, voter.getDescriptor())
+			}
+		}
+		if p.canStartChange(placed) {
+			p.evacuateLeader(placed, candidates, "stolen processor time")
+		}
+	}
+}
+
 func (s *store) canBalanceLeaders() bool {
-	return s.isStable && s.acceptsLeadership && !isPartiallyIsolated(s.node)
+	return s.isStable && s.acceptsLeadership && !s.isThrottled && !isPartiallyIsolated(s.node)
 }

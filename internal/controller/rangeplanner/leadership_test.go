@@ -1,6 +1,7 @@
 package rangeplanner
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -106,4 +107,37 @@ func TestDrainingStoreKeepsLeadershipWhileTheOthersArePartiallyIsolated(t *testi
 	s.nodes[1].Report.Latency = nil
 	s.runUntilIdle()
 	require.Zero(t, s.getTotals(s.nodes[0]).leaderCount)
+}
+
+func TestThrottledStoreLeadsOnlyTheSystemRange(t *testing.T) {
+	s := newSimulation(t, 4, 7, 210)
+	s.runUntilIdle()
+	setStolenPercents := func(percents ...uint32) {
+		for index, node := range s.nodes {
+			node.Report.Latency = &pb.LatencyReport{StolenPercent: percents[index]}
+		}
+		s.runFor(2 * time.Second)
+	}
+	setStolenPercents(29, 0, 0, 0, 0, 0, 0)
+	s.requireEvenCounts()
+	setStolenPercents(60, 55, 40, 40, 0, 0, 0)
+	s.requireEvenCounts()
+
+	controllerID := s.ranges[0].Location.LeaderStoreId
+	controller := slices.IndexFunc(s.nodes, func(node *pb.NodeStatus) bool { return node.Report.StoreId == controllerID })
+	other, percents := (controller+1)%len(s.nodes), slices.Repeat([]uint32{10}, len(s.nodes))
+	replicaCount := s.getTotals(s.nodes[other]).replicaCount
+	percents[controller], percents[other] = 50, 30
+	setStolenPercents(percents...)
+	for range 2 {
+		require.Equal(t, controllerID, s.ranges[0].Location.LeaderStoreId)
+		require.EqualValues(t, 1, s.getTotals(s.nodes[controller]).leaderCount)
+		require.Zero(t, s.getTotals(s.nodes[other]).leaderCount)
+		require.Equal(t, replicaCount, s.getTotals(s.nodes[other]).replicaCount)
+		s.runUntilIdle()
+	}
+
+	setStolenPercents(make([]uint32, len(s.nodes))...)
+	s.runUntilIdle()
+	s.requireEvenCounts()
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/slownode"
 )
 
 const (
@@ -33,6 +34,8 @@ type store struct {
 	isStable, isFilling, isFull bool
 	// hasFailed is set after a move to the store has failed, and while a leader reports it as failed.
 	hasFailed bool
+	// isThrottled means that the store's hypervisor withholds much more processor time than those of the others.
+	isThrottled bool
 	// acceptsLeadership means eligible, not slow, not full, and not suspended after refused transfers.
 	acceptsLeadership                         bool
 	replicas, leaders                         assignment
@@ -107,11 +110,13 @@ func newPass(planner *Planner, topology *Topology, now time.Duration) *pass {
 func (p *pass) loadStores() {
 	domains, eligibleDomains := make(map[string]int), make(map[int]bool)
 	responsiveSince := make(map[uint64]time.Duration, len(p.topology.nodes))
+	throttledPercent := slownode.GetThrottledPercent(p.topology.nodes)
 	for index, node := range p.topology.nodes {
 		report := node.Report
 		loaded := &store{node: node, domain: index + 1, isFull: slices.ContainsFunc(report.Disks, object.IsMetadataDiskFull)}
 		loaded.acceptsLeadership = isEligible(node) && !isSlow(node) && !loaded.isFull && !p.refusals[report.StoreId].isSuspended(p.now)
 		loaded.isFilling = slices.ContainsFunc(report.Disks, object.IsMetadataDiskFilling)
+		loaded.isThrottled = report.GetLatency().GetStolenPercent() >= throttledPercent
 		loaded.hasFailed = p.now < p.targetFailures[report.BootId].retryAt
 		if report.FailureDomain != "" {
 			loaded.domain = cmp.Or(domains[report.FailureDomain], loaded.domain)
