@@ -41,6 +41,8 @@ type Client struct {
 	cancel  context.CancelFunc
 	peers   sync.Map // address to *peer
 	local   localResponder
+	// probeRoundDelay is the number of intervals until checkPaths may probe all peers again. Only the monitor uses it.
+	probeRoundDelay int
 }
 
 // peer has, for each class, one connection per lane and bulkConnectionCount for LaneBulk. A class thus

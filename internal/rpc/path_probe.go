@@ -13,6 +13,9 @@ import (
 const (
 	// stallIntervals is the silence after which a connection's ping is overdue.
 	stallIntervals = 3
+	// probeRoundIntervals is the time from the failure of a call to the stall of its probe. A stall that appears so soon after a
+	// round of probes has a cause that the round has already met.
+	probeRoundIntervals = 2 * stallIntervals
 	// pathProbeSize exceeds a jumbo frame.
 	pathProbeSize = 32 << 10
 )
@@ -75,9 +78,10 @@ func (c *Client) checkPaths() {
 			c.startPathProbe(address.(string), &p.path)
 		}
 	}
-	if !hasNewStall {
+	if c.probeRoundDelay = max(0, c.probeRoundDelay-1); !hasNewStall || c.probeRoundDelay > 0 {
 		return
 	}
+	c.probeRoundDelay = probeRoundIntervals
 	for address, target := range c.peers.Range {
 		if isInUse, _, _ := target.(*peer).inspectConnections(); isInUse {
 			c.startPathProbe(address.(string), &target.(*peer).path)

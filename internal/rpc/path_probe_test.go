@@ -39,17 +39,18 @@ func (c *narrowConnection) TryWritePair(head, tail []byte) (int, error) {
 	return c.WritePair(head, tail)
 }
 
-// startPathTest returns a client that pings the addresses first and second, and the switches of their paths.
-func startPathTest(t *testing.T) (*rpc.Client, map[string]*atomic.Bool) {
-	network, paths := new(rpctest.MemoryNetwork), map[string]*atomic.Bool{"first": {}, "second": {}}
+// startPathTest returns a client that pings the addresses first, second and third, and the switches of their paths.
+func startPathTest(t *testing.T, chooseFault func(string, rpc.MethodID) rpc.Fault) (*rpc.Client, map[string]*atomic.Bool) {
+	network, paths := new(rpctest.MemoryNetwork), map[string]*atomic.Bool{"first": {}, "second": {}, "third": {}}
 	var credentials *rpc.Credentials
 	for address := range paths {
 		credentials = network.StartEndpoint(t, address).Credentials
 	}
-	client := rpc.NewClient(rpc.ClientOptions{Credentials: credentials, Dial: func(ctx context.Context, address string) (net.Conn, error) {
+	dial := func(ctx context.Context, address string) (net.Conn, error) {
 		connection, err := network.DialAddress(ctx, address)
 		return &narrowConnection{Conn: connection, isNarrow: paths[address]}, err
-	}})
+	}
+	client := rpc.NewClient(rpc.ClientOptions{Credentials: credentials, Dial: dial, ChooseFault: chooseFault})
 	t.Cleanup(client.Close)
 	go func() {
 		for {
@@ -74,7 +75,7 @@ func startLargeCall(client *rpc.Client, address string) {
 func TestPeerStaysStalledUntilALargeProbeSucceeds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		t.Cleanup(func() { time.Sleep(time.Second) })
-		client, paths := startPathTest(t)
+		client, paths := startPathTest(t, nil)
 		paths["first"].Store(true)
 		time.Sleep(time.Minute)
 		require.Empty(t, client.ListStalledAddresses(), "no real call has failed")
@@ -94,11 +95,40 @@ func TestPeerStaysStalledUntilALargeProbeSucceeds(t *testing.T) {
 func TestClientWithANarrowLinkFindsAllPeersStalled(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		t.Cleanup(func() { time.Sleep(time.Second) })
-		client, paths := startPathTest(t)
+		client, paths := startPathTest(t, nil)
 		paths["first"].Store(true)
 		paths["second"].Store(true)
 		startLargeCall(client, "first")
 		time.Sleep(6100 * time.Millisecond)
 		require.Equal(t, []string{"first", "second"}, client.ListStalledAddresses())
+	})
+}
+
+func TestPeersThatFailTogetherCauseOneProbeOfTheOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		t.Cleanup(func() { time.Sleep(time.Second) })
+		var probeCount atomic.Int32
+		client, paths := startPathTest(t, func(address string, method rpc.MethodID) rpc.Fault {
+			if address == "third" && method != rpc.DescribeStorage.ID {
+				probeCount.Add(1)
+			}
+			return rpc.Fault{}
+		})
+		paths["first"].Store(true)
+		paths["second"].Store(true)
+		startLargeCall(client, "first")
+		time.Sleep(time.Second)
+		startLargeCall(client, "second")
+		time.Sleep(10 * time.Second)
+		require.Equal(t, []string{"first", "second"}, client.ListStalledAddresses())
+		require.EqualValues(t, 1, probeCount.Load())
+
+		paths["second"].Store(false)
+		time.Sleep(7 * time.Second)
+		paths["second"].Store(true)
+		paths["third"].Store(true)
+		startLargeCall(client, "second")
+		time.Sleep(6100 * time.Millisecond)
+		require.True(t, client.IsStalled("third"), "a later stall has the others probed again")
 	})
 }
