@@ -21,7 +21,7 @@
 //
 // A gateway refreshes its open volumes every second while it writes, and keeps using them while the controller is unavailable.
 // It prefers volumes with a local member, and sends 4 MiB to one volume before it moves to the next, so that small chunks share
-// batches. If its slowest member answers 25% and 1 ms later than that of another volume, small chunks go to the other.
+// batches. If its slowest member answers 60% and 1 ms later than that of another volume, small chunks go to the other.
 // A gateway that holds delegations compares only the volumes that those name.
 //
 //   - A member is sealed, full, missing or on a failed disk: Writes to another volume, and reports this one as closed.

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// journal/decisions/scale.md has the measurements behind these values.
+// journal/decisions/scale.md and main-job-of-version-6.md have the measurements behind these values.
 const (
 	// A disk's average weighs a new sample by 1/diskSampleDivisor, and the client's by 1/typicalSampleDivisor.
 	diskSampleDivisor    = 8
@@ -14,7 +14,7 @@ const (
 	// Over latencyLifetime without a sample, a disk's latency returns to the typical one. The disk is then tried again.
 	latencyLifetime = 4 * time.Second
 	// A latency is high if it exceeds the lowest by latencyTolerancePercent and latencyMargin.
-	latencyTolerancePercent = 25
+	latencyTolerancePercent = 60
 	latencyMargin           = time.Millisecond
 )
 
