@@ -24,7 +24,7 @@ const (
 	startupTimeout = time.Minute
 )
 
-var errNoMetadataNode = errors.New("no metadata node of this release answers. admin.Check --join and --secret-file, and start " +
+var errNoMetadataNode = errors.New("no metadata node of this release answers. Check --join and --secret-file, and start " +
 	"the metadata nodes, with empty directories if their disks are lost")
 
 // foundNode is one node's answer to describeNode. After an error, the description has what other nodes know of it.
