@@ -23,5 +23,6 @@ From cluster version 5, [the explicit witness set](../decisions/witness-set.md) 
 - **Cost.** The statement is needed if half or more of a metadata node's witnesses leave before it has registered at their successors. Replacing storage nodes one at a time, while the metadata nodes run, needs none.
 - **Tests.** `TestModelCheckProvesNoImageAfterUnknownDecommissions`, `TestUnreplacedWitnessesBlockTheFinalization`. `TestDecommissionedWitnessesProveNoImage` now requires the wait, and makes the statement.
   The model of known decommissions now gives the later boot the former rule explicitly, and requires that it writes.
+  One run on processes replaced 2 of 3 storage nodes of an upgraded cluster while a metadata node was stopped. That node waited, the finalization refused, and the command that it printed ended both.
 - **What remains.** A later boot by the previous release does not wait, and erases the names of the former witnesses. Nothing that the image can reach then differs from an ordinary restart, so no later release can refuse it.
   The same holds for a metadata node that is down during `upgrade finalize --skip-absent-nodes`: it could still wait, but then needs the former list beside the set, which was not built.
