@@ -76,13 +76,13 @@ func (r Replica) HasLostChanges(ctx context.Context, recoveryNumber uint64) (boo
 		return false, err
 	}
 	applied, err := r.sumAppliedStates(ctx)
-	if err != nil {
+	changeCount := applied.changeCount - before.cursor.ChangeCountOffset
+	if err != nil || changeCount == before.progress.ChangeCount && applied.highestPage <= before.ReleasedPage {
 		return false, err
 	}
 	after, err := r.readControl(ctx)
 	if err != nil || after.cursor.Position == nil || after.cursor.ChangeCountOffset != before.cursor.ChangeCountOffset {
 		return false, err
 	}
-	changeCount := applied.changeCount - before.cursor.ChangeCountOffset
 	return changeCount < before.progress.ChangeCount || changeCount > after.released.ChangeCount || applied.highestPage > after.ReleasedPage, nil
 }
