@@ -21,9 +21,7 @@ const (
 // resumeRange makes the loss of commands that no witness has seen harmless: their version and
 // upload IDs are not issued again, and their chunks are not swept.
 func (t *transaction) resumeRange(request *pb.ResumeRange) {
-	if t.state.Sequence += skippedSequenceCount; t.state.FormatVersion >= clusterversion.Version6 {
-		t.state.ResumptionCount++
-	}
+	t.state.Sequence += skippedSequenceCount
 	t.recordLostCommands()
 	t.revokeDelegations(revocationByResumption)
 	requested := request.GetQuarantine()

@@ -162,7 +162,7 @@ func (r *reader) planKey(plan *pb.RollbackPlan, link *pb.Link, current *version,
 	case target.isRemoved && len(target.contentID) > 0:
 		plan.LostKeys = append(plan.LostKeys, objectKey)
 	default:
-		action := &pb.RollbackAction{ObjectKey: objectKey, CurrentSequence: current.sequence, PlanSequence: object.MakeVersionSequence(link, r.state.Sequence)}
+		action := &pb.RollbackAction{ObjectKey: objectKey, CurrentSequence: current.sequence, PlanSequence: r.getLastVersionSequence(link)}
 		if len(target.contentID) > 0 {
 			action.SourceSequence = target.sequence
 		}

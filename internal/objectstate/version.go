@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 
-	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/packed"
@@ -146,10 +145,7 @@ func (t *transaction) addVersion(bucket *pb.BucketConfig, h *head, v *version, c
 		t.consumeETag(h)
 	}
 	t.shareDate(h, v)
-	if t.version >= clusterversion.Version6 && object.HasPeer(bucket.Link) {
-		t.raiseSequenceToTime()
-	}
-	v.sequence, v.tag = object.MakeVersionSequence(bucket.Link, t.allocateSequence()), t.command.VersionTag
+	v.sequence, v.tag = t.allocateVersionSequence(bucket.Link), t.command.VersionTag
 	if v.isNull {
 		v.tag = 0
 	}

@@ -80,10 +80,10 @@ type ObjectRangeState struct {
 	FeedWriteCount   uint64 `protobuf:"varint,741,opt,name=feed_write_count,json=feedWriteCount,proto3" json:"feed_write_count,omitempty"`
 	// Likewise for the control records with a webhook that is behind.
 	DeliveryWriteCount uint64 `protobuf:"varint,742,opt,name=delivery_write_count,json=deliveryWriteCount,proto3" json:"delivery_write_count,omitempty"`
-	// The resume_range commands of the range and its ancestors, from format version 6.
-	ResumptionCount uint64 `protobuf:"varint,810,opt,name=resumption_count,json=resumptionCount,proto3" json:"resumption_count,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The last sequence given to a version of a bucket that has had a peer, which follows the wall time. From format version 6.
+	TimedSequence uint64 `protobuf:"varint,811,opt,name=timed_sequence,json=timedSequence,proto3" json:"timed_sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ObjectRangeState) Reset() {
@@ -319,9 +319,9 @@ func (x *ObjectRangeState) GetDeliveryWriteCount() uint64 {
 	return 0
 }
 
-func (x *ObjectRangeState) GetResumptionCount() uint64 {
+func (x *ObjectRangeState) GetTimedSequence() uint64 {
 	if x != nil {
-		return x.ResumptionCount
+		return x.TimedSequence
 	}
 	return 0
 }
@@ -852,7 +852,7 @@ var File_object_record_proto protoreflect.FileDescriptor
 const file_object_record_proto_rawDesc = "" +
 	"\n" +
 	"\x13object_record.proto\x12\n" +
-	"rangestore\x1a\fcommon.proto\x1a\fobject.proto\x1a\x14reconciliation.proto\x1a\rwitness.proto\"\xe9\n" +
+	"rangestore\x1a\fcommon.proto\x1a\fobject.proto\x1a\x14reconciliation.proto\x1a\rwitness.proto\"\xe5\n" +
 	"\n" +
 	"\x10ObjectRangeState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
@@ -885,8 +885,8 @@ const file_object_record_proto_rawDesc = "" +
 	"\x16has_nonprimary_buckets\x18\x82\x06 \x01(\bR\x14hasNonprimaryBuckets\x12-\n" +
 	"\x12outbox_write_count\x18\xe4\x05 \x01(\x04R\x10outboxWriteCount\x12)\n" +
 	"\x10feed_write_count\x18\xe5\x05 \x01(\x04R\x0efeedWriteCount\x121\n" +
-	"\x14delivery_write_count\x18\xe6\x05 \x01(\x04R\x12deliveryWriteCount\x12*\n" +
-	"\x10resumption_count\x18\xaa\x06 \x01(\x04R\x0fresumptionCount\"r\n" +
+	"\x14delivery_write_count\x18\xe6\x05 \x01(\x04R\x12deliveryWriteCount\x12&\n" +
+	"\x0etimed_sequence\x18\xab\x06 \x01(\x04R\rtimedSequence\"r\n" +
 	"\fDeletedDates\x12\x1d\n" +
 	"\n" +
 	"key_hashes\x18\x01 \x03(\aR\tkeyHashes\x12\x19\n" +

@@ -52,7 +52,7 @@ func (m *ObjectRangeState) CloneVT() *ObjectRangeState {
 	r.OutboxWriteCount = m.OutboxWriteCount
 	r.FeedWriteCount = m.FeedWriteCount
 	r.DeliveryWriteCount = m.DeliveryWriteCount
-	r.ResumptionCount = m.ResumptionCount
+	r.TimedSequence = m.TimedSequence
 	if rhs := m.UsageCursor; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -350,7 +350,7 @@ func (this *ObjectRangeState) EqualVT(that *ObjectRangeState) bool {
 	if this.HasNonprimaryBuckets != that.HasNonprimaryBuckets {
 		return false
 	}
-	if this.ResumptionCount != that.ResumptionCount {
+	if this.TimedSequence != that.TimedSequence {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -606,12 +606,12 @@ func (m *ObjectRangeState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.ResumptionCount != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ResumptionCount))
+	if m.TimedSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimedSequence))
 		i--
 		dAtA[i] = 0x32
 		i--
-		dAtA[i] = 0xd0
+		dAtA[i] = 0xd8
 	}
 	if m.HasNonprimaryBuckets {
 		i--
@@ -1435,8 +1435,8 @@ func (m *ObjectRangeState) SizeVT() (n int) {
 	if m.HasNonprimaryBuckets {
 		n += 3
 	}
-	if m.ResumptionCount != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.ResumptionCount))
+	if m.TimedSequence != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TimedSequence))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2277,11 +2277,11 @@ func (m *ObjectRangeState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasNonprimaryBuckets = bool(v != 0)
-		case 810:
+		case 811:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ResumptionCount", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field TimedSequence", wireType)
 			}
-			m.ResumptionCount = 0
+			m.TimedSequence = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2291,7 +2291,7 @@ func (m *ObjectRangeState) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.ResumptionCount |= uint64(b&0x7F) << shift
+				m.TimedSequence |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

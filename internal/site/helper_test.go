@@ -268,7 +268,7 @@ func makeTestLink(t *testing.T) *testLink {
 	l := &testLink{
 		t: t, secondary: newTestRanges(t, 0, &pb.Link{Role: pb.LinkRole_LINK_ROLE_SECONDARY, Epoch: 2}),
 		primary: &testSource{
-			testRanges:  newTestRanges(t, 1, &pb.Link{Role: pb.LinkRole_LINK_ROLE_PRIMARY, Epoch: 2}),
+			testRanges:  newTestRanges(t, 1, &pb.Link{Role: pb.LinkRole_LINK_ROLE_PRIMARY, Epoch: 2, Peer: "secondary"}),
 			prepareCall: func() {}, maxScanCount: site.MaxPageChangeCount, isCollected: map[string]bool{},
 		},
 		observeCommand: func(objectstatetest.Request, *pb.PullProgress) error { return nil },

@@ -419,15 +419,15 @@ func TestRelinkedSecondaryIsReadableWithoutItsPeer(t *testing.T) {
 	require.True(t, isReadable())
 }
 
-// The second primary has the disks of the first from before its writes.
+// The second primary has the disks of the first from before its writes. Either may have skipped sequences after a power loss.
 func TestRestoredPrimaryIssuesHigherSequencesThanItsLostHistory(t *testing.T) {
-	for resumptionCount := range 2 {
-		t.Run(fmt.Sprint(resumptionCount, " resumptions"), func(t *testing.T) {
+	for _, resumptionCounts := range [][2]int{{0, 0}, {1, 1}, {1, 0}} {
+		t.Run(fmt.Sprint("resumptions ", resumptionCounts), func(t *testing.T) {
 			l := newTestLink(t)
 			restored := newTestRanges(t, 1, l.primary.config.Link)
-			for _, primary := range []*testRanges{l.primary.testRanges, restored} {
+			for index, primary := range []*testRanges{l.primary.testRanges, restored} {
 				primary.putVersion("earlier", nil)
-				for range resumptionCount {
+				for range resumptionCounts[index] {
 					primary.resumeRanges()
 				}
 			}
@@ -439,4 +439,23 @@ func TestRestoredPrimaryIssuesHigherSequencesThanItsLostHistory(t *testing.T) {
 			require.Greater(t, restored.putVersion("manifest", nil).Id.Sequence, lost.Id.Sequence)
 		})
 	}
+}
+
+// The numbers of a feed and of an inbox come from the same sequence as upload IDs.
+func TestResumptionSkipsTheSequencesAfterALostWriteToAnIdlePrimary(t *testing.T) {
+	l := newTestLink(t)
+	resumed := newTestRanges(t, 1, l.primary.config.Link)
+	l.primary.elapsedUs.Store(day)
+	l.primary.putVersion("lost", nil)
+	lostID := l.primary.sendCommand("image", objectstatetest.NewCreateUpload(nil, nil)).UploadId
+	resumed.resumeRanges()
+	require.Greater(t, resumed.sendCommand("image", objectstatetest.NewCreateUpload(nil, nil)).UploadId[:8], lostID[:8])
+}
+
+func TestVersionAfterAnUnlinkIsTheNewestOfItsKey(t *testing.T) {
+	l := newTestLink(t)
+	linked := l.primary.putVersion("manifest", nil)
+	l.primary.config.Link.Role = pb.LinkRole_LINK_ROLE_NONE
+	l.primary.publishConfig()
+	require.Greater(t, l.primary.putVersion("manifest", nil).Id.Sequence, linked.Id.Sequence)
 }
