@@ -144,8 +144,10 @@ func LockDirectory(options Options, fail func(error)) (*Engine, error) {
 	}
 	// Every read pays for each L0 sublevel. By default a second compaction starts only at 10 of them,
 	// so that sustained writes settle above that; see journal/decisions/listing-at-scale.md.
-	e.options.Experimental.L0CompactionConcurrency = 2
-	e.options.Experimental.CompactionDebtConcurrency = 256 << 20
+	// On few processors, concurrent compactions delay requests more than sublevels do; see journal/decisions/metadata-cost-of-a-part.md.
+	processorCount := min(max(runtime.GOMAXPROCS(0), 4), 16)
+	e.options.Experimental.L0CompactionConcurrency = max(2, 24/processorCount)
+	e.options.Experimental.CompactionDebtConcurrency = 4 << 30 / uint64(processorCount)
 	// A flush would have to read the tables under such an ingestion, and cannot give up.
 	e.options.Experimental.DisableIngestAsFlushable = func() bool { return !e.Damage.IsEmpty() }
 	SetTableOptions(e.options)
