@@ -32,7 +32,7 @@ lookup of the fence, 6.9 for that of the token, 3.4 for decoding, and about 5 fo
 | A Bloom filter of all tokens of a range | Must be loaded from hours of records after each restart, split or move |
 | **The token in the part log, then in a pack of the token column; a summary of the key's records in the cache** | Chosen |
 
-A packed token repeats its part record, so replacing, completing, aborting and reclaiming need no rule. A pack begins with an expiry like any token record, so expiry, snapshots and
+A packed token repeats its part record ([until cluster version 6](metadata-cost-of-a-part.md)), so replacing, completing, aborting and reclaiming need no rule. A pack begins with an expiry like any token record, so expiry, snapshots and
 splits need none either. Only inheritance expands packs. Rejections and extended expiries stay ordinary records, which take precedence.
 
 The summary has the IDs of up to 6 ordinary records of one key, and the one upload that has packed tokens there. CreateMultipartUpload fills it with one scan, which replaces its own
