@@ -439,3 +439,5 @@ func TestNewStoredValuesWaitForFinalization(t *testing.T) {
 		require.Contains(t, response.Message, "upgrade finalize", test)
 	}
 }
+
+func (testCluster) GetLatestUptime() (int64, bool) { return 0, true }

@@ -78,7 +78,11 @@ func checkDigests(body *Body, part *pb.Part, sum hash.Hash) error {
 	if sum == nil {
 		return nil
 	}
-	part.Checksum = &pb.Checksum{Algorithm: body.ChecksumAlgorithm, Value: sum.Sum(nil)}
+	stored := new(struct {
+		message pb.Checksum
+		value   [8]byte
+	})
+	part.Checksum, stored.message.Algorithm, stored.message.Value = &stored.message, body.ChecksumAlgorithm, sum.Sum(stored.value[:0])
 	expected := body.ExpectedChecksum
 	if body.Trailer != nil {
 		expected = body.Trailer.GetChecksum()

@@ -66,6 +66,7 @@ type Volumes interface {
 
 // Cluster is the part of *membership.Member that a Writer uses.
 type Cluster interface {
+	GetLatestUptime() (microseconds int64, isKnown bool)
 	GetTimeSample() *pb.TimeSample
 	GetSettings() *pb.Settings
 	GetClusterVersion() clusterversion.Version
