@@ -110,15 +110,6 @@ func (c *Cluster) GetTime() *pb.CommandTime {
 	return MakeCommandTime(latest.sample, c.getElapsed(latest))
 }
 
-// GetLatestUptime returns the sum of UptimeUs and ElapsedUs of GetTime, without its allocation.
-func (c *Cluster) GetLatestUptime() (microseconds int64, isKnown bool) {
-	latest := c.latest.Load()
-	if latest == nil {
-		return 0, false
-	}
-	return latest.sample.GetUptimeUs() + c.getElapsed(latest), true
-}
-
 func (c *Cluster) getElapsed(latest *receivedSample) (microseconds int64) {
 	return (c.local.GetMonotonic() - latest.requestedAt.Monotonic + latest.age).Microseconds()
 }

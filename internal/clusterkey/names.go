@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -37,12 +36,9 @@ func appendPartName(destination []byte, owner *pb.ChunkOwner) []byte {
 }
 
 // SealOwner replaces the range key of owner by its encrypted form. partCipher is NewPartCipher of the chunk's write ID.
-func SealOwner(partCipher cipher.AEAD, owner *pb.ChunkOwner) { SealOwnerInto(nil, partCipher, owner) }
-
-// SealOwnerInto is SealOwner that uses the capacity of storage.
-func SealOwnerInto(storage []byte, partCipher cipher.AEAD, owner *pb.ChunkOwner) {
+func SealOwner(partCipher cipher.AEAD, owner *pb.ChunkOwner) {
 	size := 4 + len(owner.ContentId) + partCipher.NonceSize() + len(owner.RangeKey) + partCipher.Overhead()
-	owner.SealedRangeKey = sealName(partCipher, appendPartName(slices.Grow(storage, size), owner), owner.RangeKey)
+	owner.SealedRangeKey = sealName(partCipher, appendPartName(make([]byte, 0, size), owner), owner.RangeKey)
 	owner.RangeKey = nil
 }
 
@@ -61,9 +57,9 @@ func (k *Key) OpenOwner(writeID []byte, sealed *pb.ChunkOwner) (*pb.ChunkOwner, 
 const partRecordPurpose = "part record"
 
 // SealPartRecord returns pb.ShardHeader.sealed_part. partCipher is NewPartCipher of the part's write ID.
-func SealPartRecord(storage []byte, partCipher cipher.AEAD, record []byte) []byte {
+func SealPartRecord(partCipher cipher.AEAD, record []byte) []byte {
 	size := len(partRecordPurpose) + partCipher.NonceSize() + len(record) + partCipher.Overhead()
-	return sealName(partCipher, append(slices.Grow(storage, size), partRecordPurpose...), record)
+	return sealName(partCipher, append(make([]byte, 0, size), partRecordPurpose...), record)
 }
 
 // OpenPartRecord reverses SealPartRecord.

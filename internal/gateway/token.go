@@ -21,16 +21,15 @@ func (c *Caller) hasToken() bool { return c.getTokenBuilder().HasToken() }
 func (g *Gateway) newToken(
 	caller *Caller, itemIndex int, command *pb.Command, description string,
 ) (*pb.RequestToken, error) {
-	uptime, isKnown := g.cluster.GetLatestUptime()
-	if !isKnown {
-		_, err := g.getTime(0)
+	now, err := g.getTime(caller.SignedAt)
+	if err != nil {
 		return nil, err
 	}
 	parameters := requesttoken.Parameters{
 		ItemIndex: itemIndex, Command: command, Description: description,
 		Secret: caller.CustomerKey.getFingerprintText(caller),
 	}
-	return caller.getTokenBuilder().BuildToken(parameters, uptime), nil
+	return caller.getTokenBuilder().BuildToken(parameters, getLatestUptime(now)), nil
 }
 
 // newBodyToken is newToken for a request with a body, which an attempt that gets a recorded rejection does not read.

@@ -348,11 +348,6 @@ func (m *Member) ConfirmTime(ctx context.Context) error {
 // GetTime returns the time for a new command, or nil until the Member is ready.
 func (m *Member) GetTime() *pb.CommandTime { return m.clusterTime.GetTime() }
 
-// GetLatestUptime returns the upper bound of the cluster uptime, which is known whenever GetTime is.
-func (m *Member) GetLatestUptime() (microseconds int64, isKnown bool) {
-	return m.clusterTime.GetLatestUptime()
-}
-
 // GetReconciledTime is GetTime, but also returns nil until the controller has reconciled the time of a rebuilt system range.
 func (m *Member) GetReconciledTime() *pb.CommandTime {
 	m.sampleMutex.Lock()

@@ -152,10 +152,10 @@ func getChecksumType(value *pb.Checksum) string {
 	return fullObjectType
 }
 
-func appendChecksum(destination []byte, value *pb.Checksum, partCount uint32) []byte {
-	text := base64.StdEncoding.AppendEncode(destination, value.Value)
+func formatChecksum(value *pb.Checksum, partCount uint32) string {
+	text := base64.StdEncoding.EncodeToString(value.Value)
 	if value.IsComposite && partCount > 0 {
-		return strconv.AppendInt(append(text, '-'), int64(partCount), 10)
+		return text + "-" + strconv.Itoa(int(partCount))
 	}
 	return text
 }
@@ -165,8 +165,7 @@ func (c *call) addChecksumHeader(value *pb.Checksum, partCount uint32) bool {
 	if len(value.GetValue()) == 0 {
 		return false
 	}
-	field := append(append(c.fieldStorage[:0], getChecksumKind(value.Algorithm).header...), ": "...)
-	c.response.AddFields(append(appendChecksum(field, value, partCount), "\r\n"...))
+	c.response.AddHeader(getChecksumKind(value.Algorithm).header, formatChecksum(value, partCount))
 	return true
 }
 
@@ -180,7 +179,7 @@ func (w *xmlWriter) writeChecksum(value *pb.Checksum, partCount uint32) bool {
 	if len(value.GetValue()) == 0 {
 		return false
 	}
-	w.writeText(getChecksumKind(value.Algorithm).element, string(appendChecksum(nil, value, partCount)))
+	w.writeText(getChecksumKind(value.Algorithm).element, formatChecksum(value, partCount))
 	return true
 }
 

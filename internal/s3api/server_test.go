@@ -439,5 +439,3 @@ func TestNewStoredValuesWaitForFinalization(t *testing.T) {
 		require.Contains(t, response.Message, "upgrade finalize", test)
 	}
 }
-
-func (testCluster) GetLatestUptime() (int64, bool) { return 0, true }

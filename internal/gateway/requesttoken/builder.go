@@ -70,9 +70,8 @@ func (b Builder) getWindow() time.Duration {
 
 // storedToken holds a token and its digests in one allocation.
 type storedToken struct {
-	message     pb.RequestToken
-	id          [idSize]byte
-	fingerprint [fingerprintSize]byte
+	message         pb.RequestToken
+	id, fingerprint [sha256.Size]byte
 }
 
 // BuildToken returns the token of an attempt that starts at uptime. Without a token of the client it generates one.
@@ -81,9 +80,8 @@ func (b Builder) BuildToken(parameters Parameters, uptime int64) *pb.RequestToke
 		id := object.NewWriteID(uptime)
 		return &pb.RequestToken{Id: id[:], WindowUs: GeneratedTokenWindow.Microseconds(), IsGenerated: true}
 	}
-	command, id := parameters.Command, b.digestScope(parameters.ItemIndex, parameters.Command)
-	fingerprint := sumFields(encodeStableFields(command), parameters.Description+parameters.Secret)
-	stored := &storedToken{id: [idSize]byte(id[:]), fingerprint: [fingerprintSize]byte(fingerprint[:])}
+	command, stored := parameters.Command, &storedToken{id: b.digestScope(parameters.ItemIndex, parameters.Command)}
+	stored.fingerprint = sumFields(encodeStableFields(command), parameters.Description+parameters.Secret)
 	token := &stored.message
 	token.Id, token.Fingerprint = stored.id[:idSize:idSize], stored.fingerprint[:fingerprintSize:fingerprintSize]
 	token.WindowUs, token.StartedUptimeUs = b.getWindow().Microseconds(), uptime

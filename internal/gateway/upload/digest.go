@@ -78,11 +78,7 @@ func checkDigests(body *Body, part *pb.Part, sum hash.Hash) error {
 	if sum == nil {
 		return nil
 	}
-	stored := new(struct {
-		message pb.Checksum
-		value   [8]byte
-	})
-	part.Checksum, stored.message.Algorithm, stored.message.Value = &stored.message, body.ChecksumAlgorithm, sum.Sum(stored.value[:0])
+	part.Checksum = &pb.Checksum{Algorithm: body.ChecksumAlgorithm, Value: sum.Sum(nil)}
 	expected := body.ExpectedChecksum
 	if body.Trailer != nil {
 		expected = body.Trailer.GetChecksum()

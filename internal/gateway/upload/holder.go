@@ -179,7 +179,7 @@ func (c *chunkCommit) sealPartRecord() []byte {
 		return nil
 	}
 	write.record = delegation.AppendRecord(write.recordStorage[:0], &c.part, c.command.Token)
-	return clusterkey.SealPartRecord(c.recordStorage[:0], c.aead, write.record)
+	return clusterkey.SealPartRecord(c.aead, write.record)
 }
 
 // tryAcknowledge reports whether the stored part is committed without a command. Otherwise it completes that command.

@@ -45,12 +45,11 @@ type partWrite struct {
 	aead     cipher.AEAD
 
 	// The remaining fields are memory for the messages of CommitPart, and for an attempt with one chunk.
-	uploadID                    [object.IDSize]byte
-	operation                   pb.Command_CommitPart
-	commitPart                  pb.CommitPart
-	ownerStorage, recordStorage [160]byte
-	single                      singleChunk
-	attempt                     chunkCommit
+	uploadID   [object.IDSize]byte
+	operation  pb.Command_CommitPart
+	commitPart pb.CommitPart
+	single     singleChunk
+	attempt    chunkCommit
 	// runAttempt is commitInBucket. Binding it once spares each write an allocation.
 	runAttempt func(bucketID uint64) error
 	// wakeup has capacity 1, and is empty between attempts.
@@ -79,13 +78,12 @@ func (w *partWrite) storeAndCommitPart(ctx context.Context) (*pb.Outcome, error)
 	if err != nil {
 		return nil, err
 	}
-	w.reader.writer, w.reader.body = w.writer, w.request.Body
-	var isKnown bool
-	if w.startedUptime, isKnown = w.writer.Cluster.GetLatestUptime(); !isKnown || w.command.GetPutObject() != nil {
-		now, err := w.writer.Ranges.GetTime(0)
-		if err != nil {
-			return nil, err
-		}
+	now, err := w.writer.Ranges.GetTime(0)
+	if err != nil {
+		return nil, err
+	}
+	w.reader, w.startedUptime = bodyReader{writer: w.writer, body: w.request.Body}, now.UptimeUs+now.ElapsedUs
+	if w.command.GetPutObject() != nil {
 		w.datedStart = w.getPutStart(now, bucketID)
 	}
 	w.enableTokenRenewal(ctx)
@@ -349,7 +347,7 @@ func (w *partWrite) startAttemptWithID(bucketID uint64, writeID object.WriteID) 
 		return err
 	}
 	w.aead, w.part.DataKeyIndex = key.GetActiveKey().NewPartCipher(w.writeID), key.GetActiveIndex()
-	clusterkey.SealOwnerInto(w.ownerStorage[:0], w.aead, &w.owner)
+	clusterkey.SealOwner(w.aead, &w.owner)
 	if customer := w.request.CustomerKey; customer != nil {
 		w.aead, w.part.Encryption = customer.NewPartCipher(w.part.WriteId), pb.PartEncryption_PART_ENCRYPTION_CUSTOMER_KEY
 		w.part.DataKeyIndex = 0

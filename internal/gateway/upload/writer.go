@@ -66,7 +66,6 @@ type Volumes interface {
 
 // Cluster is the part of *membership.Member that a Writer uses.
 type Cluster interface {
-	GetLatestUptime() (microseconds int64, isKnown bool)
 	GetTimeSample() *pb.TimeSample
 	GetSettings() *pb.Settings
 	GetClusterVersion() clusterversion.Version
