@@ -53,13 +53,22 @@ func fillFileSystem(t *testing.T, path string, availableBytes int64) {
 	file, err := os.OpenFile(path, os.O_CREATE|os.O_WRONLY, 0o600)
 	require.NoError(t, err)
 	defer file.Close()
+	// tmpfs undoes a whole call if the node takes a block meanwhile, so one large call could fail again and again.
+	const maxStepSize = 4 << 20
 	waitUntil(t, "the file system is filled", func() bool {
-		var usage syscall.Statfs_t
-		require.NoError(t, syscall.Statfs(path, &usage))
-		info, err := file.Stat()
-		require.NoError(t, err)
-		excess := int64(usage.Bavail)*usage.Bsize - availableBytes
-		return excess <= 0 || syscall.Fallocate(int(file.Fd()), 0, info.Size(), excess) == nil
+		for {
+			var usage syscall.Statfs_t
+			require.NoError(t, syscall.Statfs(path, &usage))
+			info, err := file.Stat()
+			require.NoError(t, err)
+			excess := int64(usage.Bavail)*usage.Bsize - availableBytes
+			if excess <= 0 {
+				return true
+			}
+			if err := syscall.Fallocate(int(file.Fd()), 0, info.Size(), min(excess, maxStepSize)); err != nil || excess <= maxStepSize {
+				return err == nil
+			}
+		}
 	})
 }
 
