@@ -76,7 +76,12 @@ func TestConsoleShowsTrafficAndBuckets(t *testing.T) {
 	page.waitForText("#buckets", `leader\ncustomer-69\t0 B\tnever\t.*`+expectedRange.RangeID+` on metadata-\d\s*$`)
 	page.runActions(chromedp.SendKeys("#range-search", "<img"))
 	page.waitForText("#ranges", regexp.QuoteMeta(markup))
-	require.Equal(t, "Healthy - Rangestore, 0 images", page.evaluateScript("`${document.title}, ${document.images.length} images`"))
+	var summary string
+	waitUntil(t, "no overview is overdue", func() bool {
+		summary = page.evaluateScript("`${document.title}, ${document.images.length} images`")
+		return summary != "Waiting for this node - Rangestore, 0 images"
+	})
+	require.Equal(t, "Healthy - Rangestore, 0 images", summary)
 
 	address := page.getText("#nodes tr:nth-child(2) td:nth-child(3)")
 	page.evaluateScript(`getSelection().selectAllChildren(document.querySelector("#nodes tr:nth-child(2) td:nth-child(3)"))`)
