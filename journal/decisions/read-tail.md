@@ -48,6 +48,8 @@ The p99 gains less than the mean, because one long delay on the remaining round 
 | Reads at followers | Impossible: only the leader knows which commands have a [stamp](../bugs/listing-overtook-a-stamped-write.md) |
 | A probe for every read | A leader's probe serves all waiting reads of its range, and a gateway's only one. So a gateway sends at most 500 a second |
 
+With 128 clients on 2 cores, 4 KiB GETs made 9,600, 11,100 and 17,200 a second with it, and 10,900, 11,800 and 12,100 without. That noise would hide a cost of 10%.
+
 The model check starts such reads in every phase, with current and former descriptors, and delivers each voter's request at a time of its own. In 100 schedules callers confirmed 2,969 reads, and refuted 35 stale answers.
 
 ## The start of a load
