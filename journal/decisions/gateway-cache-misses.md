@@ -55,6 +55,20 @@ The vCPUs waited 236 s for the host in the first run, and 3 to 22 s in the other
 
 We had expected hand-offs, allocation and the new checks to be the largest costs. Allocation has 5% with its collection, and two fifths of its bytes are the standard library's AES and GCM state for each part's own key.
 
+## Against 74021cf7
+
+The commit "Record the storage nodes' CPU time per part on 8 cores" has these changes and those in the metadata nodes. It alternated with 74021cf7, alone on 8 cores, for 30 s on tmpfs. The first pair is the warm-up of a new machine.
+The vCPUs waited under 1 s for the host in the first two pairs, and 72 to 153 s in the others. Every run held the gates, with no wrong answer.
+
+| Figure | 74021cf7 | That commit |
+|---|---|---|
+| Parts/s | 30,011; 44,978; 42,705; 36,933 | 48,086; 58,066; 49,426; 48,576 |
+| **µs per part** | 259; 176; 186; 202 | 163; **136**; 155; 157 |
+| Storage nodes | 167; 111; 117; 128 | 120; 102; 114; 116 |
+| Metadata nodes | 92; 65; 68; 74 | 43; 34; 41; 41 |
+
+The quiet pair gives 1.30 times, against the target of 1.65. With 34 µs in the metadata nodes, the storage nodes would have to fall from 102 to 72.
+
 ## What stands in the way
 
 Shares of the storage nodes' samples after step 1, on 4 cores, where a part cost them about 110 µs:
