@@ -2,8 +2,8 @@
 
 **Found by** CI: `TestReencodingOfSharedContent` moved no chunk for over two minutes in a healthy cluster, while other tests saturated the disk. No data was at risk.
 
-**How it showed.** The node logs were gone, and ten runs on 5 contended cores passed. It repeated with a build that sleeps before each sync.
-At a mean of 500 or 700 ms, five of five clusters moved nothing until they were stopped, after about 2 to 4 minutes. They logged "volume was not opened" without end.
+**How it showed.** The node logs were gone, so the cause in CI is inferred. Ten runs on 5 contended cores passed. It repeated with a build that sleeps before each sync.
+At a mean of 500 or 700 ms, five of five clusters were stalled when they were stopped, after 3 to 6 minutes. Those whose logs were read had logged "volume was not opened" without end.
 
 **Causes.** All three are older than cluster version 6.
 
@@ -21,6 +21,8 @@ At a mean of 500 or 700 ms, five of five clusters moved nothing until they were 
 3. An attempt without a target resets the backoff, also in a conversion.
 
 With syncs of 700 ms, openings no longer time out, and three of three clusters moved chunks steadily between the elections that such a disk causes.
+They did not become healthy within the test's 3 minutes, because such syncs count as stalls. At 500 ms the test passed twice.
+With directory syncs of 1 s and data syncs of 60 ms, it passed twice in about 100 s, and failed twice without the fix, because no volume opened for its writes.
 
 **Cost:** a task that outlasts the floor leaves up to 8 chunks in its target for the sweep. While no target opens, a source is scanned every 2 s.
 

@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"runtime/debug"
 	"strings"
 	"sync"
@@ -42,6 +43,8 @@ const (
 	commitFloor   = 10 * time.Second
 	scrubInterval = 5 * time.Second
 	partSize      = 8 << 10
+	// threadsPerCore is the GOMAXPROCS of this process for each core.
+	threadsPerCore = 4
 )
 
 func TestMain(m *testing.M) {
@@ -51,6 +54,9 @@ func TestMain(m *testing.M) {
 	}
 	// The histories only grow, so frequent collections would free little.
 	debug.SetGCPercent(300)
+	// This process relays the traffic of all clusters, and competes for the cores by thread with hundreds of nodes. With one
+	// thread per core the relays stall, which the nodes take for failures of their peers. The default of -parallel is not affected.
+	runtime.GOMAXPROCS(threadsPerCore * runtime.GOMAXPROCS(0))
 	os.Exit(runTests(m))
 }
 

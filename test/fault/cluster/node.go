@@ -21,6 +21,9 @@ const (
 	maxThreadCount = 4
 )
 
+// nodeThreadCount is computed before a test can raise its own GOMAXPROCS.
+var nodeThreadCount = min(runtime.GOMAXPROCS(0), maxThreadCount)
+
 // Node is one rangestore process and its files.
 type Node struct {
 	Name string
@@ -77,7 +80,7 @@ func (n *Node) Start() error {
 		// The process keeps the read end open, so that its writes block and do not fail.
 		command.Stderr, command.ExtraFiles = writer, []*os.File{reader}
 	}
-	command.Env = append(os.Environ(), fmt.Sprintf("GOMAXPROCS=%d", min(runtime.GOMAXPROCS(0), maxThreadCount)))
+	command.Env = append(os.Environ(), fmt.Sprintf("GOMAXPROCS=%d", nodeThreadCount))
 	// The scenarios check the memory against fixed sizes, and must reach the spool's files.
 	command.Env = append(command.Env, "RANGESTORE_SPOOL_MEMORY=64MiB")
 	command.Env = append(command.Env, n.environment...)
