@@ -12,5 +12,7 @@
   A node whose monotonic clock runs over 10% fast keeps the present dates retired.
 - **Rejected.** Treating future dates as modified misses a short lag, and S3 lets `If-Unmodified-Since` pass with them. Capping `Date` at the last sample would put it before the `LastModified` of a new object.
   Calling every date within 7 s of a change modified would fail clients that send `LastModified` plus a second.
-- **What remains.** If the gateway and the leader were frozen together with the controller, nobody knows of the lag until another node's heartbeat arrives.
+- **Still open.** If the gateway and the leader were frozen together with the controller, nobody knows of the lag until another node's heartbeat arrives (`TestKnownIssueFrozenGatewayHasNoDoubtAboutALaterDate`).
+  The manual called that unavoidable, but an independent tester noted that the controller could wait for a new heartbeat of every live node. That was not built: each such request would take a heartbeat interval,
+  and get `503` for seconds after the failure of any node.
 - **Tests.** `TestDateFromACatchUpPassesNoCondition`, `TestGatewayThatLacksACatchUpPassesNoLaterDate`, `TestDatesAreInDoubtFromTheFirstHeartbeatAfterTheControllerWasFrozen`. No real machine was frozen.

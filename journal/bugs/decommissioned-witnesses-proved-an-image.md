@@ -25,4 +25,13 @@ From cluster version 5, [the explicit witness set](../decisions/witness-set.md) 
   The model of known decommissions now gives the later boot the former rule explicitly, and requires that it writes.
   One run on processes replaced 2 of 3 storage nodes of an upgraded cluster while a metadata node was stopped. That node waited, the finalization refused, and the command that it printed ended both.
 - **What remains.** A later boot by the previous release does not wait, and erases the names of the former witnesses. Nothing that the image can reach then differs from an ordinary restart, so no later release can refuse it.
-  The same holds for a metadata node that is down during `upgrade finalize --skip-absent-nodes`: it could still wait, but then needs the former list beside the set, which was not built.
+
+## Still open: a metadata node that the finalization has skipped
+
+- **Found by** an independent tester, who checked whether this case, which the manual listed as a limit, is unavoidable. It is not, and it needs no decommission: in the model, a store names 3 witnesses and is down while the cluster
+  grows to 7, and 2 of the 3 miss the first set. Its next boot registers at the other 5, and the 2 confirm its image. With only 1 that misses the set, the image learns of it.
+- **Designed, not built.** While its latest record has no set, a boot neither records one nor registers until a majority of the record's witnesses has answered with a set, or is named as destroyed. Those never confirm the image.
+  The rule also applies to any store that was numbered before a new cluster's first set, and the statement must resolve an address in both lists. That needs the whole fault suite, for which there was no time.
+- **Rejected.** Refusing `--skip-absent-nodes` for metadata nodes removes the only way to finalize without one. Ignoring the set until the boot has registered by the former rules also hides it from an image.
+- **Not reproduced.** A node that has just started reports no unreplaced witnesses until it has the controller's list. On processes, 81 finalizations around 4 starts were all refused.
+- **Test.** `TestKnownIssueWitnessesThatMissedTheFirstSetProveAnImage`.

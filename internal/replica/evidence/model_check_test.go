@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/knownissue"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/witness"
 )
@@ -298,6 +299,32 @@ func TestModelCheckProvesNoImageAfterUnknownDecommissions(t *testing.T) {
 			m, removedCount, hasMark, restoresWitness := newBootModel(witnessCount), variant/4, variant&1 != 0, variant&2 != 0
 			m.runBootAfterDecommission(removedCount, hasMark, restoresWitness)
 			assert.False(t, m.hasLostWrite, "%d of %d removed, hasMark %v, restoresWitness %v", removedCount, witnessCount, hasMark, restoresWitness)
+		}
+	}
+}
+
+// A store that names 3 witnesses is down while the cluster grows to 7 and gets its first set, which 2 of the 3 miss.
+func TestKnownIssueWitnessesThatMissedTheFirstSetProveAnImage(t *testing.T) {
+	for _, missedCount := range []int{1, 2} {
+		m := newBootModel(3)
+		image := m.disk
+		m.set = &pb.WitnessSet{}
+		for index := range 7 {
+			address := fmt.Sprint("witness-", index)
+			if m.tables[address] == nil {
+				m.addresses, m.tables[address] = append(m.addresses, address), &witness.Table{}
+			}
+			m.tables[address].ID, m.set.Members = uint64(index+1), append(m.set.Members, &pb.WitnessMember{Address: address})
+		}
+		reachable := m.addresses[missedCount:]
+		require.NoError(t, m.changeSet(reachable, func() []string { return reachable }))
+		m.runBoot(modelBoot{hostIndex: 1, set: m.set, rounds: repeatRounds(reachable), canRecover: true})
+		m.disk = image
+		m.runBoot(modelBoot{rounds: repeatRounds(m.addresses[:2])})
+		if missedCount == 1 {
+			require.False(t, m.hasLostWrite)
+		} else {
+			knownissue.RequireSymptom(t, m.hasLostWrite, "witnesses that have missed the first set confirm an old image of a skipped store")
 		}
 	}
 }
