@@ -264,8 +264,18 @@ func (h *tokenHistory) checkFinalState() {
 
 func TestPackedTokensEqualOrdinaryRecords(t *testing.T) {
 	t.Parallel()
+	for _, version := range []clusterversion.Version{clusterversion.Version5, clusterversion.Version6} {
+		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
+			t.Parallel()
+			compareTokenHistories(t, version)
+		})
+	}
+}
+
+// compareTokenHistories begins each history at cluster version 5, and continues at finalVersion.
+func compareTokenHistories(t *testing.T, finalVersion clusterversion.Version) {
 	outcomeCounts, allColumns := map[string]int{}, keys.SpaceObject.GetColumns()
-	for seed := range uint64(120) {
+	for seed := range uint64(60) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			h := &tokenHistory{t: t, random: rand.New(rand.NewPCG(seed, 0)), generation: 1, outcomeCounts: outcomeCounts}
 			h.version = clusterversion.Version5
@@ -275,8 +285,8 @@ func TestPackedTokensEqualOrdinaryRecords(t *testing.T) {
 			}
 			h.createUploads()
 			for step := range 150 {
-				if seed >= 60 && step == int(seed%3)*30 {
-					h.version = clusterversion.Version6
+				if step == int(seed%3)*30 {
+					h.version = finalVersion
 				}
 				h.runStep()
 				require.Equal(t, h.general.DumpRecords(allColumns...), h.packed.DumpRecords(allColumns...))
