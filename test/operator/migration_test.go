@@ -87,6 +87,23 @@ func findFilesWithText(t *testing.T, nodes []*devcluster.Node, texts ...string) 
 	return paths
 }
 
+// hasProcessWithArgument reads the threads of a process only if its first one has exited, because parallel tests have thousands.
+func hasProcessWithArgument(t *testing.T, argument string) bool {
+	processes, err := filepath.Glob("/proc/[0-9]*")
+	require.NoError(t, err)
+	return slices.ContainsFunc(processes, func(process string) bool {
+		if content, _ := os.ReadFile(process + "/cmdline"); len(content) > 0 {
+			return bytes.Contains(content, []byte(argument))
+		}
+		commandLines, err := filepath.Glob(process + "/task/*/cmdline")
+		require.NoError(t, err)
+		return slices.ContainsFunc(commandLines, func(path string) bool {
+			content, _ := os.ReadFile(path)
+			return bytes.Contains(content, []byte(argument))
+		})
+	})
+}
+
 // interruptStarts kills the cluster in directory ever later in its start, until a start finishes.
 func interruptStarts(t *testing.T, directory string) {
 	basePort := fmt.Sprint(reservePorts(t))
@@ -95,14 +112,7 @@ func interruptStarts(t *testing.T, directory string) {
 		time.Sleep(delay)
 		require.NoError(t, p.Process.Kill())
 		require.Equal(t, -1, p.waitForExitCode(), "%s", &p.diagnostics)
-		waitUntil(t, "the nodes have exited", func() bool {
-			commandLines, err := filepath.Glob("/proc/[0-9]*/task/*/cmdline")
-			require.NoError(t, err)
-			return !slices.ContainsFunc(commandLines, func(path string) bool {
-				content, _ := os.ReadFile(path)
-				return bytes.Contains(content, []byte(directory))
-			})
-		})
+		waitUntil(t, "the nodes have exited", func() bool { return !hasProcessWithArgument(t, directory) })
 		if _, err := os.Stat(filepath.Join(directory, devcluster.DescriptionFileName)); err == nil {
 			return
 		}
