@@ -36,11 +36,11 @@ func getBucketLimits(account *pb.Account, link *pb.Link) *pb.AccountLimits {
 	return limits
 }
 
-// HasAccountLimits reports whether config, which may be nil, has the limits of account. A change below cluster version 6
-// stores those of GetAccountLimits at a secondary too.
-func HasAccountLimits(config *pb.BucketConfig, account *pb.Account) bool {
+// HasAccountLimits reports whether config, which may be nil, needs no refresh of the limits of account. Below cluster version 6,
+// a refresh stores those of GetAccountLimits at a secondary too.
+func HasAccountLimits(config *pb.BucketConfig, account *pb.Account, version clusterversion.Version) bool {
 	stored := config.GetAccountLimits()
-	return stored.EqualVT(GetAccountLimits(account)) || stored.EqualVT(getBucketLimits(account, config.GetLink()))
+	return stored.EqualVT(getBucketLimits(account, config.GetLink())) || version < clusterversion.Version6 && stored.EqualVT(GetAccountLimits(account))
 }
 
 // applyAccessChange applies a change of the access settings, the minimum retention or the account.

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/statemachine"
@@ -144,7 +145,7 @@ func addAttachedDocuments(view statemachine.View, accountID string, user *pb.Use
 }
 
 // ListOutdatedBuckets returns the names of the account's buckets that may lack its limits.
-func ListOutdatedBuckets(view statemachine.View, accountID string) (outdated []string, _ error) {
+func ListOutdatedBuckets(view statemachine.View, accountID string, version clusterversion.Version) (outdated []string, _ error) {
 	account, err := ReadAccount(view, accountID)
 	if account == nil {
 		return nil, err
@@ -153,21 +154,22 @@ func ListOutdatedBuckets(view statemachine.View, accountID string) (outdated []s
 	for _, name := range names {
 		bucket, bucketErr := ReadBucketHeader(view, name)
 		pending, pendingErr := readRecord[pb.PendingBucketChange](view, makeRecordKey(kindPendingChange, name))
-		if err = errors.Join(err, bucketErr, pendingErr); pending != nil || !HasAccountLimits(bucket.GetConfig(), account) {
+		if err = errors.Join(err, bucketErr, pendingErr); pending != nil || !HasAccountLimits(bucket.GetConfig(), account, version) {
 			outdated = append(outdated, name)
 		}
 	}
 	return outdated, err
 }
 
-// HasOutdatedLimits reports whether the published bucket with this name belongs to an account, and lacks its limits.
+// HasOutdatedLimits reports whether the published bucket with this name belongs to an account, and a change below cluster
+// version 6 would replace its limits.
 func HasOutdatedLimits(view statemachine.View, name string) (bool, error) {
 	bucket, err := ReadBucketHeader(view, name)
 	if bucket.GetAccountId() == "" {
 		return false, err
 	}
 	account, err := ReadAccount(view, bucket.AccountId)
-	return account != nil && !HasAccountLimits(bucket.Config, account), err
+	return account != nil && !GetAccountLimits(account).EqualVT(bucket.Config.AccountLimits), err
 }
 
 // listAccountBucketNames returns the names, ascending, of the account's buckets. Some may not be published yet.

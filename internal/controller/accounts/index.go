@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/controller/buckets"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/statemachine"
@@ -34,9 +35,10 @@ func (e *entry) sumUsedBytes(measured map[uint64]buckets.UsedBytes) (sum buckets
 type Index struct {
 	term Term
 
-	// loadMutex orders the loads, and guards entries, which is nil before the first.
-	loadMutex sync.Mutex
-	entries   map[string]*entry
+	// loadMutex orders the loads, and guards entries, which is nil before the first, and the cluster version for which they hold.
+	loadMutex      sync.Mutex
+	entries        map[string]*entry
+	clusterVersion clusterversion.Version
 	// changedIDs has the accounts to load again.
 	changedIDs sync.Map
 }
@@ -55,11 +57,11 @@ func (x *Index) InvalidateAccount(id string) {
 func (x *Index) listEntries(isSelected func(*entry) bool) ([]*entry, error) {
 	x.loadMutex.Lock()
 	defer x.loadMutex.Unlock()
-	if x.entries == nil {
+	if version := x.term.GetClusterVersion(); x.entries == nil || version != x.clusterVersion {
 		if err := x.term.ReadView(x.invalidateAll); err != nil {
 			return nil, err
 		}
-		x.entries = map[string]*entry{}
+		x.entries, x.clusterVersion = map[string]*entry{}, version
 	}
 	var changedIDs []string
 	for id := range x.changedIDs.Range {
@@ -94,7 +96,7 @@ func (x *Index) loadEntries(ids []string) error {
 	}
 	err := x.term.ReadView(func(view statemachine.View) error {
 		for _, id := range ids {
-			if next, err := readEntry(view, id); err != nil {
+			if next, err := readEntry(view, id, x.clusterVersion); err != nil {
 				return err
 			} else if next != nil {
 				loaded[id] = next
@@ -114,7 +116,7 @@ func (x *Index) loadEntries(ids []string) error {
 }
 
 // readEntry returns nil if no account has the ID.
-func readEntry(view statemachine.View, id string) (*entry, error) {
+func readEntry(view statemachine.View, id string, version clusterversion.Version) (*entry, error) {
 	account, err := systemstate.ReadAccount(view, id)
 	if account == nil {
 		return nil, err
@@ -122,7 +124,8 @@ func readEntry(view statemachine.View, id string) (*entry, error) {
 	loaded := &entry{account: account}
 	published, err := systemstate.ReadBucketPage(view, &pb.ListBuckets{AccountId: id})
 	for _, bucket := range published {
-		loaded.bucketIDs, loaded.isOutdated = append(loaded.bucketIDs, bucket.Id), loaded.isOutdated || !systemstate.HasAccountLimits(bucket.Config, account)
+		loaded.bucketIDs = append(loaded.bucketIDs, bucket.Id)
+		loaded.isOutdated = loaded.isOutdated || !systemstate.HasAccountLimits(bucket.Config, account, version)
 	}
 	return loaded, err
 }

@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/controller/buckets"
 	"github.com/rangestore/rangestore/internal/controller/credentials"
 	"github.com/rangestore/rangestore/internal/controller/term"
@@ -30,6 +31,7 @@ const maxParallelRefreshCount = 16
 
 // Term is the part of *term.Term that this package uses.
 type Term interface {
+	GetClusterVersion() clusterversion.Version
 	GetContext() context.Context
 	GetID() uint64
 	GetState() *term.State
@@ -103,7 +105,7 @@ func isAddition(change *pb.AccountChange) bool {
 func (m *Manager) refreshBuckets(ctx context.Context, accountID string) error {
 	var names []string
 	if err := m.options.Term.ReadView(func(view statemachine.View) (err error) {
-		names, err = systemstate.ListOutdatedBuckets(view, accountID)
+		names, err = systemstate.ListOutdatedBuckets(view, accountID, m.options.Term.GetClusterVersion())
 		return err
 	}); err != nil {
 		return err
