@@ -58,6 +58,19 @@ func (l *testLink) scanAfterLoss() {
 	require.False(l.t, l.hasLostChanges())
 }
 
+// pullUntilRelease stops the puller once it has released pages, before it applies them.
+func (l *testLink) pullUntilRelease() {
+	l.observeCommand = func(objectstatetest.Request, *pb.PullProgress) error {
+		query := &pb.Query{Operation: &pb.Query_Link{Link: &pb.LinkQuery{Operation: &pb.LinkQuery_GetControl{GetControl: true}}}}
+		if control := l.secondary.RunQuery(makeKey(""), query).Link.Control; control.ReleasedPage != control.FinishedPage {
+			return errOutcomeLost
+		}
+		return nil
+	}
+	require.ErrorIs(l.t, l.pullChanges(), errOutcomeLost)
+	l.observeCommand = func(objectstatetest.Request, *pb.PullProgress) error { return nil }
+}
+
 // The first range has the inbox.
 func TestSecondaryScansAfterARangeHasLostAPage(t *testing.T) {
 	for rangeIndex := range 2 {
@@ -93,15 +106,7 @@ func TestCopyThatIsLostBeforeItsPageIsAppliedCountsAsALoss(t *testing.T) {
 	// The same release omits a version.
 	l.primary.sendCommand("omitted", objectstatetest.NewDelete(nil, l.primary.putVersion("omitted", nil).Id))
 	l.primary.putVersion("unwitnessed", nil)
-	l.observeCommand = func(objectstatetest.Request, *pb.PullProgress) error {
-		query := &pb.Query{Operation: &pb.Query_Link{Link: &pb.LinkQuery{Operation: &pb.LinkQuery_GetControl{GetControl: true}}}}
-		if control := l.secondary.RunQuery(makeKey(""), query).Link.Control; control.ReleasedPage != control.FinishedPage {
-			return errOutcomeLost
-		}
-		return nil
-	}
-	require.ErrorIs(t, l.pullChanges(), errOutcomeLost)
-	l.observeCommand = func(objectstatetest.Request, *pb.PullProgress) error { return nil }
+	l.pullUntilRelease()
 	restoreRecords()
 	l.secondary.resumeRanges()
 	require.NoError(t, l.pullChanges())
