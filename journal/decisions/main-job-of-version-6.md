@@ -100,3 +100,9 @@ Not built:
 
 In a load of 52 s the rate fell from 270,000 to 210,000 parts/s after 26 s. By then a disk of 8 GB was half full, the choice by latency had filled the fast machines first, and 55 members were moving, one shard of 4 KiB per request.
 It is left as it is: disks of real size fill over months, and with large shards.
+
+## Questions for the second set of machines
+
+1. Do the changes to reads, leaderships and the metadata nodes hold the gates at 9,000 agents?
+2. How much of the 10 ms outside the gateway is the drivers'? The same agents run on 30 drivers.
+3. What do the start of a load, and a rack's loss and return, cost at 975 nodes?
