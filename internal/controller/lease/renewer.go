@@ -68,6 +68,10 @@ type Renewer struct {
 	// silentAddresses is nil unless the last renewal lacked a serving quorum.
 	silentAddresses atomic.Pointer[[]string]
 	renewalDue      wakeup.Signal
+	// changeSlot is held by the one ChangeStorageSet that waits for roundSlot or holds it. So the registrations of a large
+	// cluster delay neither a renewal nor the first witness set, which ends their need for rounds.
+	changeSlot chan struct{}
+
 	// roundSlot is held from reading the witnesses until the round, and any commit that depends on it, has ended.
 	// It guards the next fields.
 	roundSlot chan struct{}
@@ -85,6 +89,7 @@ func New(options Options) *Renewer {
 		makeReservation:        options.MakeReservation,
 		getReservedDuration:    options.GetReservedDuration,
 		renewalDue:             wakeup.NewSignal(),
+		changeSlot:             make(chan struct{}, 1),
 		roundSlot:              make(chan struct{}, 1),
 	}
 }

@@ -64,6 +64,16 @@ func (r *Renewer) ChangeStorageSet(ctx context.Context, update func([]*pb.NodeRe
 	if !r.UsesTierLease() || r.GetWitnessSet() != nil {
 		return commit()
 	}
+	select {
+	case r.changeSlot <- struct{}{}:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if r.GetWitnessSet() != nil {
+		<-r.changeSlot
+		return commit()
+	}
+	defer func() { <-r.changeSlot }()
 	return r.runRound(ctx, func(round *leaseRound) error {
 		records := update(round.records)
 		next := MakeStorageSet(records)
@@ -79,7 +89,6 @@ func (r *Renewer) ChangeStorageSet(ctx context.Context, update func([]*pb.NodeRe
 		if granted.GetDurationUs() == 0 {
 			return makeStorageSetError(silentAddresses)
 		}
-		// A renewal may be queued behind many changes, each of which waits for disks.
 		r.current.Store(witness.NewLease(r.clock, start, granted))
 		if len(granted.Fences) > 0 {
 			operation := &pb.SystemCommand_PutFences{PutFences: &pb.FenceList{Fences: granted.Fences}}
