@@ -3,10 +3,13 @@ package lease
 import (
 	"context"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/clusterversion"
@@ -68,5 +71,27 @@ func TestRoundSizeIsIndependentOfTheNodeCount(t *testing.T) {
 		require.EqualValues(t, witness.MaxCount, callCount.Load())
 		t.Logf("%d bytes per witness", totalSize.Load()/witness.MaxCount)
 		require.Less(t, totalSize.Load(), int64(witness.MaxCount*maxSizePerWitness))
+	})
+}
+
+// Before the first witness set, each registration needs a round of its own.
+func TestQueuedRegistrationsDoNotDelayTheFirstWitnessSet(t *testing.T) {
+	const registrationCount, commitDuration = 1000, 100 * time.Millisecond
+	runTier(t, clusterversion.Version4, "abc", func(tier *testTier) {
+		startedAt := time.Now()
+		var registrations sync.WaitGroup
+		for range registrationCount {
+			registrations.Go(func() {
+				keepRecords := func(records []*pb.NodeRecord) []*pb.NodeRecord { return records }
+				assert.NoError(t, tier.renewer.ChangeStorageSet(tier.ctx, keepRecords, func() error { time.Sleep(commitDuration); return nil }))
+			})
+		}
+		synctest.Wait()
+		tier.mutex.Lock()
+		tier.version = clusterversion.Version5
+		tier.mutex.Unlock()
+		registrations.Wait()
+		require.NotNil(t, tier.GetState().WitnessSet)
+		require.Less(t, time.Since(startedAt), 20*commitDuration)
 	})
 }
