@@ -24,6 +24,7 @@ const (
 	minStallTicks = 10
 	maxStallTicks = 80
 	probeTicks    = 3
+	maxProbeTicks = 20
 	// decayTicks is how often a disk's peak delay falls by one tick.
 	decayTicks = 10
 	// maxStarvedTicks limits how far a node's own starvation extends the stall timeout for it.
@@ -294,7 +295,7 @@ func (h *healthMonitor) checkDisk(disk *diskHealth) {
 		disk.stalledTicks++
 		if probeResult > 0 && disk.delayTicks < h.getStallTicks(disk) && disk.stalledTicks > 1 || disk.stalledTicks > maxStalledTicks {
 			h.markRecovering(disk)
-		} else if disk.stalledTicks%probeTicks == 1 {
+		} else if disk.stalledTicks%h.getProbeInterval() == 1 {
 			h.startProbe(disk)
 		}
 	case probeResult == probeFailed || disk.delayTicks >= h.getStallTicks(disk):
@@ -302,6 +303,12 @@ func (h *healthMonitor) checkDisk(disk *diskHealth) {
 	case disk.delayTicks >= probeTicks-1:
 		h.startProbe(disk)
 	}
+}
+
+// getProbeInterval returns the ticks between the probes of a stalled disk. It grows with their count, because each probe of a dead
+// node is a connection attempt, and every gateway makes them after the loss of a rack.
+func (h *healthMonitor) getProbeInterval() int {
+	return min(max(probeTicks, int(h.stalledDiskCount.Load())), maxProbeTicks)
 }
 
 func (h *healthMonitor) updateReachability(disk *diskHealth, isProbing bool, probeResult int64) {

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
+	"github.com/rangestore/rangestore/internal/volume"
 )
 
 const rackCount, rackSize = 5, 8
@@ -73,5 +75,37 @@ func TestWritesStallOnceAfterTheSilentLossOfARack(t *testing.T) {
 		writers.Wait()
 		t.Logf("stalled for %v", stalledTimes)
 		require.Less(t, slices.Max(stalledTimes), 700*time.Millisecond)
+	})
+}
+
+// Each probe of a dead node is a connection attempt, and every gateway of the cluster makes them.
+func TestProbesOfALostRackHaveABoundedRate(t *testing.T) {
+	const measuredSeconds, maxProbesPerSecond = 10, 21
+	runInSimulatedTime(t, rackCount*rackSize, func(t *testing.T, cluster *testCluster) {
+		records := cluster.openRackVolumes(rand.New(rand.NewPCG(1, 1)), 60)
+		cluster.updateUnderMutex(func() { cluster.offered.Replicated = records })
+		client := cluster.newClient(0)
+		writeChunk(t, client, 100)
+		deadAddresses := map[string]bool{}
+		for _, node := range cluster.nodes[(rackCount-1)*rackSize:] {
+			deadAddresses[node.Address] = true
+		}
+		var probeCount atomic.Int64
+		cluster.updateUnderMutex(func() {
+			cluster.chooseFault = func(address string, method rpc.MethodID) rpc.Fault {
+				if deadAddresses[address] && method == volume.ProbeDisk.ID {
+					probeCount.Add(1)
+				}
+				return rpc.Fault{DropRequest: deadAddresses[address]}
+			}
+		})
+		for range 4 * rackCount {
+			writeChunk(t, client, 1<<20)
+		}
+		time.Sleep(time.Second)
+		probeCount.Store(0)
+		time.Sleep(measuredSeconds * time.Second)
+		require.GreaterOrEqual(t, probeCount.Load(), int64(rackSize*measuredSeconds), "each dead node is probed at least once a second")
+		require.LessOrEqual(t, probeCount.Load(), int64(maxProbesPerSecond*measuredSeconds))
 	})
 }

@@ -64,9 +64,25 @@ Measured on idle clusters of 15 metadata nodes with 10 and with 40 storage nodes
 That is about 20 cores, so it explains only a small part of the eightfold CPU time per part at 975 nodes. The likely rest is that 9,000 agents give each of 960 gateways 9, whose parts form almost no batches.
 That was not measured, nor were the first 3 s of that run. Of its 304 exclusions as slow, 195 would be the nodes of the lost rack, since `unresponsive` is such an exclusion.
 
+## At 975 nodes
+
+The machines are those of [the second set](main-job-of-version-6.md), with 16 storage nodes on each of 60, 9,000 agents and parts of 1 KiB. The storage machines are saturated before the fault, at about 100,000 parts/s; 74021cf7 made 65,000.
+Thousands of parts per second from the power loss on, in one run each:
+
+| Build | The first 10 s | The next 10 s | When the rack returns |
+|---|---|---|---|
+| Without the survey | 66, 8, 16, 9, 10, 25, 18, 13, 10, 8 | 5 to 42 | Down to 6 |
+| With it | 63, 28, 59, 28, 12, 7, 18, 26, 23, 37 | 36 to 53 | Down to 27 |
+| Also fewer probes of stalled disks, and no round of path probes | 46, 21, 18, 6, 11, 36, 31, 24, 49, 61 | 65 to 72 | Down to 49 |
+
+- **The survey helps there too,** although it had hurt on 3 shared cores.
+- **Probes of dead nodes were a load of their own.** A gateway knew about 40, and tried to connect to each every 150 ms. By arithmetic that is 200,000 attempts a second in the cluster; dialing was 14% of a storage node's profile. The interval now grows with the count, up to 1 s.
+- **The rounds of path probes stay.** Growing the buffers for their 32 KiB was 9% of that profile, so I expected them to cause the dip. It is as long without them.
+- **The dip is TLS handshakes,** 29% of the profile of its 8 s, beside the kernel's and the tunnels' work for those connections. Every gateway moves to volumes on nodes that it has never called, and 16 gateways share 4 cores.
+
 ## What stands in the way
 
 - The stall timeout of 0.5 s, and the election of about as long, which run side by side. Only a shorter timeout would gain more.
 - With at most 4 racks, every volume of 4 copies uses every rack, and so does every volume of 4+3 with 5 racks. Those writes still wait for a new volume, or store copies.
 - A restarted gateway accepts connections before it has joined, and answers `503` meanwhile: 268 CreateMultipartUploads at the rack's return. Its readiness probe fails during that time.
-- The changes have not run at 975 nodes.
+- At 975 nodes on 75 machines, the handshakes with the members of other volumes; see above.
