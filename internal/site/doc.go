@@ -37,5 +37,5 @@
 //  6. A comparison sees the result of every earlier page of its keys: spans are disjoint, and a pass begins or resumes only with
 //     an empty inbox.
 //  7. A difference that a pass leaves is in its list of skips before the cursor passes its key, or before its page is released.
-//  8. A final pass has begun after the request to finish, and no recovery has followed.
+//  8. A final pass has begun after the request to finish, and neither a recovery nor a loss of its changes has followed.
 package site

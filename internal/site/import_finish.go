@@ -26,6 +26,21 @@ func (r Replica) WaitUntilArchived(ctx context.Context) (err error) {
 	return err
 }
 
+// ConfirmFinalPass waits until the result of a final pass is archived. It returns false if a range has lost some of it, so that
+// the pass must be repeated.
+func (i *Importer) ConfirmFinalPass(ctx context.Context) (isIntact bool, _ error) {
+	// No pass follows that would repair what a recovery loses.
+	if err := i.Replica.WaitUntilArchived(ctx); err != nil {
+		return false, err
+	}
+	if hasLoss, err := i.Replica.HasLostChanges(ctx, i.RecoveryNumber); hasLoss || err != nil {
+		return false, err
+	}
+	// All ranges can have returned to an earlier point of the pass.
+	state, err := i.ReadPassState(ctx)
+	return state.HasEnded && state.IsFinal, err
+}
+
 // EndPasses finishes the released pages of a bucket with the role promoting, and drops the other pages and their copies.
 // With rereads, the cursor is then at the start of the reread.
 func (i *Importer) EndPasses(ctx context.Context, rereads bool) error {

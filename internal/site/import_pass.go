@@ -138,12 +138,18 @@ func (i *Importer) beginPass(ctx context.Context, control controlRecord) (contro
 		pass.EndedCount, pass.EndedPassNumber, pass.EndedSkippedCount = previous.EndedCount+1, previous.PassNumber, control.getSkippedCount()
 		pass.EndedStartedAtUs = previous.StartedAtUs
 	}
+	offset, err := i.Replica.measureCountOffset(ctx, control)
+	if err != nil {
+		return control, err
+	}
+	control.cursor = &pb.PullCursor{ChangeCountOffset: offset}
 	return i.resetCursor(ctx, control, pass, cmp.Or(pass.EndedPassNumber, pass.PassNumber))
 }
 
-// resetCursor takes keptPassNumber as pb.ResetInbox does.
+// resetCursor keeps the ChangeCountOffset of control, and takes keptPassNumber as pb.ResetInbox does.
 func (i *Importer) resetCursor(ctx context.Context, control controlRecord, pass *pb.ImportCursor, keptPassNumber uint64) (controlRecord, error) {
-	control, err := i.Replica.resetInbox(ctx, control, &pb.PullCursor{Import: pass, RecoveryNumber: i.RecoveryNumber}, keptPassNumber)
+	cursor := &pb.PullCursor{Import: pass, RecoveryNumber: i.RecoveryNumber, ChangeCountOffset: control.cursor.ChangeCountOffset}
+	control, err := i.Replica.resetInbox(ctx, control, cursor, keptPassNumber)
 	if err == nil {
 		i.Monitor.observeFinish(control, false)
 	}
@@ -156,7 +162,7 @@ var errInboxEmpty = errors.New("the last page is finished")
 func (i *Importer) runSession(ctx context.Context, control controlRecord, listsSource bool) (controlRecord, error) {
 	s := i.makePuller().newSession(control)
 	s.sealCopies = func(ctx context.Context, p *page) ([]omission, error) {
-		return nil, i.fetchPage(ctx, control.cursor.Import, p)
+		return i.fetchPage(ctx, control.cursor.Import, p)
 	}
 	a := newImportAppender(i, s, control)
 	err := s.runPipeline(ctx, func(ctx context.Context) error {
@@ -185,7 +191,7 @@ func (i *Importer) isAbandoned(change *pb.Change) bool {
 }
 
 // fetchPage seals the copies of a page, and records the versions that it omits before the page is released.
-func (i *Importer) fetchPage(ctx context.Context, pass *pb.ImportCursor, p *page) error {
+func (i *Importer) fetchPage(ctx context.Context, pass *pb.ImportCursor, p *page) ([]omission, error) {
 	var abandoned []*pb.SkippedVersion
 	fetched := &page{number: p.number, changes: slices.DeleteFunc(slices.Clone(p.changes), func(change *pb.Change) bool {
 		if !object.HasContent(change) || !i.isAbandoned(change) {
@@ -196,11 +202,12 @@ func (i *Importer) fetchPage(ctx context.Context, pass *pb.ImportCursor, p *page
 	})}
 	omitted, err := i.Replica.fetchImportedPage(ctx, i.StartImport, fetched)
 	if err != nil {
-		return err
+		return nil, err
 	}
+	omissions := listSkippedAdditions(p.changes, slices.Concat(omitted, abandoned))
 	// The next pass finds what has taken the place of a version that is gone. A final pass has none.
 	omitted = slices.DeleteFunc(omitted, func(skipped *pb.SkippedVersion) bool { return skipped.IsGone && pass.FinishId == 0 })
-	return i.Replica.recordSkips(ctx, pass.PassNumber, append(omitted, abandoned...))
+	return omissions, i.Replica.recordSkips(ctx, pass.PassNumber, append(omitted, abandoned...))
 }
 
 func (i *Importer) walkSource(ctx context.Context, intervals []*pb.KeyInterval, visit func(context.Context, importscan.Window) error) error {

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/objectstate/objectstatetest"
@@ -182,8 +183,9 @@ func (i *testImport) startImport(ctx context.Context, group *errgroup.Group, req
 // newImporter returns that of a new controller, for the current link.
 func (i *testImport) newImporter(pageSize int32) *site.Importer {
 	return &site.Importer{
-		Replica: site.Replica{Ranges: i.ranges, BucketID: testBucketID, GetTime: i.ranges.getTime}, Link: i.ranges.config.Link.CloneVT(),
-		Monitor: site.NewMonitor(), Source: i, StartImport: i.startImport, Versioning: pb.Versioning_VERSIONING_ENABLED, PageSize: pageSize,
+		Replica: site.Replica{Ranges: i.ranges, BucketID: testBucketID, GetTime: i.ranges.getTime, ClusterVersion: clusterversion.Latest},
+		Link:    i.ranges.config.Link.CloneVT(), Monitor: site.NewMonitor(), Source: i, StartImport: i.startImport,
+		Versioning: pb.Versioning_VERSIONING_ENABLED, PageSize: pageSize,
 	}
 }
 
@@ -284,6 +286,9 @@ func checkImportHistory(t *testing.T, seed uint64) {
 		i.isRetried(i.newImporter(pageSize).RunPass(ctx))
 		cancel()
 		_ = former.Wait()
+		hasLoss, err := i.newImporter(pageSize).Replica.HasLostChanges(ctx, 0)
+		require.NoError(t, err)
+		require.False(t, hasLoss)
 	}
 	for range 5 {
 		i.changeSource()
@@ -300,6 +305,9 @@ func checkImportHistory(t *testing.T, seed uint64) {
 		}
 	}
 	i.requireEqualHistory(importer, false)
+	isIntact, err := importer.ConfirmFinalPass(ctx)
+	require.NoError(t, err)
+	require.True(t, isIntact, "no range has lost a change")
 
 	i.setPhase(pb.LinkRole_LINK_ROLE_PROMOTING, pb.ImportPhase_IMPORT_PHASE_PROMOTING, 1)
 	for i.isRetried(i.newImporter(pageSize).EndPasses(ctx, true)) {
@@ -338,4 +346,51 @@ func TestImportNoticesThatAnotherControllerHasFinishedItsLastPage(t *testing.T) 
 	// The first controller may also have read the page in time, and have finished it itself.
 	i.isRetried(i.newImporter(1).RunPass(ctx))
 	require.NoError(t, ctx.Err())
+}
+
+// The first range has the inbox.
+func TestFinalPassIsRepeatedAfterARangeHasLostItsWrites(t *testing.T) {
+	t.Parallel()
+	for _, lostRanges := range [][]int{{0}, {1}, {0, 1}} {
+		for _, losesCopies := range []bool{false, true} {
+			t.Run(fmt.Sprint("ranges ", lostRanges, ", before the apply ", losesCopies), func(t *testing.T) {
+				finishing := &pb.Import{Phase: pb.ImportPhase_IMPORT_PHASE_FINISHING, Finish: &pb.FinishImport{Id: 1}}
+				link := &pb.Link{Role: pb.LinkRole_LINK_ROLE_SECONDARY, Import: finishing}
+				i := &testImport{t: t, ranges: newTestRanges(t, 0, link), random: rand.New(rand.NewPCG(1, 0)), isFrozen: true}
+				i.ranges.config.HasForeignIds = true
+				i.ranges.publishConfig()
+				i.ranges.SplitRange(makeKey("m"))
+				for _, key := range []string{"image", "manifest"} {
+					listed := importscan.Version{Key: key, ID: "v1", Size: 10, ETag: fmt.Sprintf("%x", md5.Sum(nil)), LastModifiedMs: 1000}
+					i.versions = append(i.versions, &foreignVersion{Version: listed, attributes: &pb.ObjectAttributes{}})
+				}
+				var restores []func()
+				for _, index := range lostRanges {
+					restores = append(restores, i.ranges.saveRecords(i.ranges.ListSpans()[index]))
+				}
+				i.ranges.observeCommand = func(_ objectstatetest.Request, command *pb.Command, _ *pb.Outcome) error {
+					if losesCopies && command.GetLink().GetReleasePages() != nil {
+						return errImportFault
+					}
+					return nil
+				}
+				importer := i.newImporter(1000)
+				require.Equal(t, losesCopies, i.isRetried(importer.RunPass(t.Context())))
+				i.ranges.observeCommand = nil
+				for _, restoreRecords := range restores {
+					restoreRecords()
+				}
+				i.ranges.resumeRanges()
+				_, err := importer.ReadPassState(t.Context())
+				require.NoError(t, err)
+				for _, isExpectedIntact := range []bool{false, true} {
+					isIntact, err := importer.ConfirmFinalPass(t.Context())
+					require.NoError(t, err)
+					require.Equal(t, isExpectedIntact, isIntact)
+					require.NoError(t, importer.RunPass(t.Context()))
+				}
+				i.requireEqualHistory(importer, false)
+			})
+		}
+	}
 }

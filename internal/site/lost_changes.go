@@ -23,7 +23,7 @@ type changeCounter struct {
 func (c *changeCounter) addPage(fetch *pageFetch) {
 	c.changeCount += int64(fetch.changeCount)
 	for _, omitted := range fetch.omissions {
-		if omitted.minRound != 0 && len(c.omittedSequences) < c.coveredCount+objectstate.MaxOmittedVersionCount {
+		if (omitted.minRound != 0 || omitted.isSkipped) && len(c.omittedSequences) < c.coveredCount+objectstate.MaxOmittedVersionCount {
 			c.omittedSequences = append(c.omittedSequences, omitted.version.sequence)
 		}
 	}
@@ -64,15 +64,26 @@ func (r Replica) sumAppliedStates(ctx context.Context) (sum appliedState, _ erro
 	return sum, err
 }
 
+// measureCountOffset returns the ChangeCountOffset of a cursor that replaces that of control, which has no unfinished release.
+func (r Replica) measureCountOffset(ctx context.Context, control controlRecord) (int64, error) {
+	applied, err := r.sumAppliedStates(ctx)
+	return applied.changeCount - control.progress.ChangeCount, err
+}
+
+// hasCountOffset is false for a closed inbox, and for a reread.
+func (c controlRecord) hasCountOffset() bool {
+	return c.cursor.Position != nil || c.cursor.Import != nil && !c.cursor.Import.IsReread
+}
+
 // HasLostChanges reports whether the ranges lack a change that the inbox has finished, or have one that it has not released.
-// A concurrent release can hide that, but not cause it. It stays true until the inbox is closed. The result is false for an inbox
-// that PrepareInbox is going to reset under recoveryNumber.
+// A concurrent release can hide that, but not cause it. It stays true until the inbox is closed, or an import begins a pass. The result is
+// false for an inbox that PrepareInbox is going to reset under recoveryNumber.
 func (r Replica) HasLostChanges(ctx context.Context, recoveryNumber uint64) (bool, error) {
 	if !r.countsChanges() {
 		return false, nil
 	}
 	before, err := r.readControl(ctx)
-	if err != nil || before.cursor.Position == nil || before.cursor.RecoveryNumber != recoveryNumber {
+	if err != nil || !before.hasCountOffset() || before.cursor.RecoveryNumber != recoveryNumber {
 		return false, err
 	}
 	applied, err := r.sumAppliedStates(ctx)
@@ -81,7 +92,7 @@ func (r Replica) HasLostChanges(ctx context.Context, recoveryNumber uint64) (boo
 		return false, err
 	}
 	after, err := r.readControl(ctx)
-	if err != nil || after.cursor.Position == nil || after.cursor.ChangeCountOffset != before.cursor.ChangeCountOffset {
+	if err != nil || !after.hasCountOffset() || after.cursor.ChangeCountOffset != before.cursor.ChangeCountOffset {
 		return false, err
 	}
 	return changeCount < before.progress.ChangeCount || changeCount > after.released.ChangeCount || applied.highestPage > after.ReleasedPage, nil

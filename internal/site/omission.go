@@ -13,6 +13,8 @@ type omission struct {
 	version versionName
 	// minRound is that of a cut that certainly lacks the version, or 0 for the change that removes it.
 	minRound uint64
+	// isSkipped marks an addition that an import has omitted. It has no round.
+	isSkipped bool
 }
 
 func getVersionName(change *pb.Change) versionName {
@@ -23,9 +25,23 @@ func getVersionName(change *pb.Change) versionName {
 func listOmissions(changes []*pb.Change, missing map[versionName]bool, minRound uint64) (omissions []omission) {
 	for _, change := range changes {
 		if change.Type == pb.ChangeType_CHANGE_TYPE_REMOVED {
-			omissions = append(omissions, omission{getVersionName(change), 0})
+			omissions = append(omissions, omission{version: getVersionName(change)})
 		} else if object.AddsVersion(change) && missing[getVersionName(change)] {
-			omissions = append(omissions, omission{getVersionName(change), minRound})
+			omissions = append(omissions, omission{version: getVersionName(change), minRound: minRound})
+		}
+	}
+	return omissions
+}
+
+// listSkippedAdditions returns those of changes that add one of the skipped versions of an import.
+func listSkippedAdditions(changes []*pb.Change, skipped []*pb.SkippedVersion) (omissions []omission) {
+	isSkipped := make(map[foreignName]bool, len(skipped))
+	for _, version := range skipped {
+		isSkipped[foreignName{string(version.Key), version.VersionId}] = true
+	}
+	for _, change := range changes {
+		if object.HasContent(change) && isSkipped[foreignName{string(change.Key), object.FormatVersionID(change.Version.Id)}] {
+			omissions = append(omissions, omission{version: getVersionName(change), isSkipped: true})
 		}
 	}
 	return omissions

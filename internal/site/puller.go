@@ -67,11 +67,9 @@ func (p *Puller) PrepareInbox(ctx context.Context, epoch uint32, startPosition *
 		}
 		cursor.MinRound = cut.Round
 	}
-	applied, err := p.Replica.sumAppliedStates(ctx)
-	if err != nil {
+	if cursor.ChangeCountOffset, err = p.Replica.measureCountOffset(ctx, control); err != nil {
 		return err
 	}
-	cursor.ChangeCountOffset = applied.changeCount - control.progress.ChangeCount
 	return p.resetInbox(ctx, control, cursor)
 }
 
@@ -343,7 +341,7 @@ func (s *session) runReleases(ctx context.Context, fetches <-chan *pageFetch) (e
 		if pageCount++; next.err != nil {
 			return next.err
 		}
-		if s.Replica.countsChanges() && !object.HasActiveImport(s.Link) {
+		if s.Replica.countsChanges() {
 			counter.addPage(next)
 		}
 		if fetched := s.makeProgress(progress, next); fetched != nil {

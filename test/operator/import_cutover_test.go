@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -244,4 +245,28 @@ func TestImportSkipsNoVersionWhosePartsItCannotCount(t *testing.T) {
 	m.runImport("skip", "--key", "abandoned", "--version-id", "v1")
 	m.runImport("finish", "--accept-skipped", "--skip-reread")
 	m.requireSkips(map[string]string{"abandoned v1": "given it up"})
+}
+
+func TestImportRepeatsAFinalPassAfterALossOfChanges(t *testing.T) {
+	m := newMockImport(t, &mockSource{})
+	m.source.addVersions(newMockVersion("image", "null", "imported"))
+	m.startImport()
+	m.waitForPass()
+	m.runImport("set", "--interval", "1h")
+	var isFetching atomic.Bool
+	m.setInterceptor(func(writer http.ResponseWriter, request *http.Request) bool {
+		if !strings.HasSuffix(request.URL.Path, "/manifest") {
+			return false
+		}
+		isFetching.Store(true)
+		writeS3Error(writer, http.StatusServiceUnavailable, "SlowDown")
+		return true
+	})
+	m.source.addVersions(newMockVersion("manifest", "null", "imported"))
+	finish := startProcess(t, m.makeArguments("finish", "--skip-reread")...)
+	waitUntil(t, "the pass has compared both keys", isFetching.Load)
+	applyUnreleasedRemoval(t, m.cluster, "image")
+	m.setInterceptor(nil)
+	finish.requireSuccess(t)
+	require.Equal(t, m.source.listHistory(), listHistory(t, m.client, bucket))
 }

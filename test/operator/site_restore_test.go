@@ -12,6 +12,7 @@ import (
 
 	"github.com/rangestore/rangestore/internal/admin"
 	"github.com/rangestore/rangestore/internal/devcluster"
+	"github.com/rangestore/rangestore/internal/devcluster/devtest"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -91,22 +92,23 @@ func TestSecondaryOfARestoredPrimaryGetsEveryLaterWrite(t *testing.T) {
 }
 
 // applyUnreleasedRemoval removes a version by a page that the inbox does not have, as if the inbox had lost its last commands.
-func (s *testSite) applyUnreleasedRemoval(key string) {
-	links, err := s.cluster.Admin.ListLinks(s.Context(), bucket)
-	require.NoError(s, err)
-	metadata, span, rangeKey := s.cluster.Admin.Metadata, keys.GetBucketSpan(links[0].BucketId), keys.MakeObjectKey(links[0].BucketId, key)
-	result, err := metadata.Query(s.Context(), rangeKey, &pb.Query{Operation: &pb.Query_GetObject{GetObject: &pb.GetObject{}}})
-	require.NoError(s, err)
+func applyUnreleasedRemoval(t *testing.T, cluster *devtest.Cluster, key string) {
+	metadata := cluster.Admin.Metadata
+	found, err := metadata.QuerySystem(t.Context(), keys.MakeSystemKey(), &pb.SystemQuery{Operation: &pb.SystemQuery_GetBucket{GetBucket: bucket}})
+	require.NoError(t, err)
+	span, rangeKey := keys.GetBucketSpan(found.Buckets[0].Id), keys.MakeObjectKey(found.Buckets[0].Id, key)
+	result, err := metadata.Query(t.Context(), rangeKey, &pb.Query{Operation: &pb.Query_GetObject{GetObject: &pb.GetObject{}}})
+	require.NoError(t, err)
 	removal, err := (&pb.Change{Key: []byte(key), Type: pb.ChangeType_CHANGE_TYPE_REMOVED, Version: result.Version}).MarshalVT()
-	require.NoError(s, err)
+	require.NoError(t, err)
 	slice := &pb.PageSlice{
 		Page: result.Replica.AppliedPage + 1, StartKey: span.Start, EndKey: span.End, Changes: [][]byte{removal}, OmittedVersions: &pb.OmittedVersions{},
 	}
 	command := &pb.LinkCommand{Operation: &pb.LinkCommand_ApplyPage{ApplyPage: slice}}
-	_, err = metadata.Propose(s.Context(), rangeKey, &pb.Command{Operation: &pb.Command_Link{Link: command}})
-	require.NoError(s, err)
-	_, err = metadata.Query(s.Context(), rangeKey, &pb.Query{Operation: &pb.Query_GetObject{GetObject: &pb.GetObject{}}})
-	require.ErrorIs(s, err, object.NoSuchKey)
+	_, err = metadata.Propose(t.Context(), rangeKey, &pb.Command{Operation: &pb.Command_Link{Link: command}})
+	require.NoError(t, err)
+	_, err = metadata.Query(t.Context(), rangeKey, &pb.Query{Operation: &pb.Query_GetObject{GetObject: &pb.GetObject{}}})
+	require.ErrorIs(t, err, object.NoSuchKey)
 }
 
 func TestSecondaryIsIncompleteFromALossOfChangesUntilItsScan(t *testing.T) {
@@ -115,7 +117,7 @@ func TestSecondaryIsIncompleteFromALossOfChangesUntilItsScan(t *testing.T) {
 	a.runSite("wait", bucket)
 	for _, isFoundByPromotion := range []bool{true, false} {
 		reconnect := separateSites(a, b)
-		if b.applyUnreleasedRemoval("image"); isFoundByPromotion {
+		if applyUnreleasedRemoval(t, b.cluster, "image"); isFoundByPromotion {
 			b.requireRefusal("--accept-incomplete", "promote", bucket, "--force")
 		}
 		b.waitForLink("the secondary is incomplete", func(link admin.LinkOutput) bool { return !link.IsComplete })

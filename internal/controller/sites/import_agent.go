@@ -44,7 +44,7 @@ func (a *agent) makeImporter(s assignment) *site.Importer {
 	}
 }
 
-// runPasses returns nil when it has changed the link.
+// runPasses returns nil when it has changed the link, or repeated a final pass.
 func (r *run) runPasses(ctx context.Context) error {
 	importer, settings := r.makeImporter(r.assignment), r.getLink().Import
 	for {
@@ -55,7 +55,7 @@ func (r *run) runPasses(ctx context.Context) error {
 		slots := r.manager.finalPassSlots
 		if state.HasEnded {
 			if state.IsFinal {
-				return r.concludeFinalPass(ctx, importer.Replica, state)
+				return r.concludeFinalPass(ctx, importer, state)
 			}
 			if err := cmp.Or(importer.RefreshProgress(ctx), importer.Replica.DropUnusedCopies(ctx, false)); err != nil {
 				return err
@@ -140,16 +140,18 @@ func beginImportPromotion(link *pb.Link, phase pb.ImportPhase) {
 }
 
 // concludeFinalPass begins the promotion, or returns to the passes if the request does not accept the skips.
-func (r *run) concludeFinalPass(ctx context.Context, replica site.Replica, state site.PassState) error {
+func (r *run) concludeFinalPass(ctx context.Context, importer *site.Importer, state site.PassState) error {
 	if state.SkippedCount > 0 && !r.getLink().Import.Finish.AcceptsSkipped {
 		return r.manager.changeImport(ctx, r.assignment, "import finish refused", func(link *pb.Link) error {
 			link.Import.Phase = pb.ImportPhase_IMPORT_PHASE_COPYING
 			return nil
 		}, "skipped_count", state.SkippedCount)
 	}
-	// No pass follows that would repair what a recovery loses.
-	if err := replica.WaitUntilArchived(ctx); err != nil {
+	if isIntact, err := importer.ConfirmFinalPass(ctx); err != nil {
 		return err
+	} else if !isIntact {
+		r.manager.Logger.Warn("a range has lost changes of the final pass of an import, so that is repeated", "bucket", r.bucket.Name)
+		return r.runWithSource(ctx, r.manager.finalPassSlots, (*site.Importer).RunPass)
 	}
 	return r.manager.changeImport(ctx, r.assignment, "import promoted", func(link *pb.Link) error {
 		beginImportPromotion(link, pb.ImportPhase_IMPORT_PHASE_PROMOTING)
