@@ -1,0 +1,59 @@
+package site_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/knownissue"
+	"github.com/rangestore/rangestore/internal/objectstate"
+	"github.com/rangestore/rangestore/internal/objectstate/objectstatetest"
+)
+
+func TestKnownIssueLostVersionFromAheadOfTheTimeStaysCurrent(t *testing.T) {
+	isLaterWriteCurrent := func(leadUs int64) bool {
+		l := makeTestLink(t)
+		restored := newTestRanges(t, 1, l.primary.config.Link)
+		l.primary.elapsedUs.Store(leadUs)
+		l.primary.putVersion("manifest", nil)
+		require.NoError(t, l.pullChanges())
+		l.primary.testRanges = restored
+		restored.elapsedUs.Store(60 * second)
+		later := restored.putVersion("manifest", nil)
+		require.NoError(t, l.pullChanges(wholeGap))
+		return l.secondary.getObject("manifest", nil).Version.Id.EqualVT(later.Id)
+	}
+	require.True(t, isLaterWriteCurrent(0))
+	knownissue.RequireSymptom(t, !isLaterWriteCurrent(120*second), "a secondary prefers a lost version to a later write of its restored primary")
+}
+
+func TestKnownIssueSecondaryIsReadableUntilItFindsALoss(t *testing.T) {
+	l := newTestLink(t)
+	l.secondary.SplitRange(makeKey("m"))
+	require.NoError(t, l.pullChanges())
+	restoreRecords := l.secondary.saveRecords(l.secondary.ListSpans()[1])
+	l.primary.putVersion("unwitnessed", nil)
+	require.NoError(t, l.pullChanges())
+	restoreRecords()
+	l.secondary.resumeRanges()
+	result := l.secondary.getObject("unwitnessed", nil)
+	knownissue.RequireSymptom(t, result.Version == nil && result.Replica.GetIsComplete(), "a range that has lost a version answers as a complete secondary")
+}
+
+func TestKnownIssueManyOmissionsHideALostCopy(t *testing.T) {
+	l := newTestLink(t)
+	l.secondary.SplitRange(makeKey("m"))
+	require.NoError(t, l.pullChanges())
+	restoreRecords := l.secondary.saveRecords(l.secondary.ListSpans()[1])
+	for index := range objectstate.MaxOmittedVersionCount {
+		key := fmt.Sprint("deleted-", index)
+		l.primary.sendCommand(key, objectstatetest.NewDelete(nil, l.primary.putVersion(key, nil).Id))
+	}
+	l.primary.putVersion("unwitnessed", nil)
+	l.pullUntilRelease()
+	restoreRecords()
+	l.secondary.resumeRanges()
+	require.NoError(t, l.pullChanges())
+	knownissue.RequireSymptom(t, l.secondary.getObject("unwitnessed", nil).Version == nil && !l.hasLostChanges(), "a secondary does not notice a lost copy")
+}
