@@ -109,7 +109,10 @@ func TestInvalidChangeBlocksTheLinkAndChangesNothing(t *testing.T) {
 }
 
 func TestScanFindsTheVersionsBetweenThePagesOfTheSecondary(t *testing.T) {
-	l := newTestLink(t)
+	runLongPulls(t, testScanBetweenPages)
+}
+
+func testScanBetweenPages(t *testing.T, l *testLink) {
 	var removed, added []*pb.Version
 	for range 2*site.MaxPageChangeCount + 100 {
 		removed = append(removed, l.primary.sendCommand("key", objectstatetest.NewDelete(nil, nil)).Version)

@@ -92,18 +92,21 @@ func TestOmissionInAFormerFeedDoesNotDelayTheNextFeed(t *testing.T) {
 	}
 }
 
-// The pull's timeout also bounds its CPU time, except under the race detector, which alone needs about that minute.
-func TestDifferenceOfLongKeysFitsIntoCommands(t *testing.T) {
+// runLongPulls lets the timeout of a pull bound its CPU time, except under the race detector, which alone can need that minute.
+func runLongPulls(t *testing.T, test func(*testing.T, *testLink)) {
 	t.Parallel()
 	if build, _ := debug.ReadBuildInfo(); slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
-		synctest.Test(t, testDifferenceOfLongKeys)
+		synctest.Test(t, func(t *testing.T) { test(t, makeTestLink(t)) })
 	} else {
-		testDifferenceOfLongKeys(t)
+		test(t, makeTestLink(t))
 	}
 }
 
-func testDifferenceOfLongKeys(t *testing.T) {
-	l := makeTestLink(t)
+func TestDifferenceOfLongKeysFitsIntoCommands(t *testing.T) {
+	runLongPulls(t, testDifferenceOfLongKeys)
+}
+
+func testDifferenceOfLongKeys(t *testing.T, l *testLink) {
 	for index := range 9000 {
 		l.primary.sendCommand(fmt.Sprintf("%04d%s", index, strings.Repeat("k", 1020)), objectstatetest.NewDelete(nil, nil))
 	}

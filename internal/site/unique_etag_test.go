@@ -108,7 +108,12 @@ func TestAdoptedWinnerKeepsItsETagConsumedAtBothSites(t *testing.T) {
 
 // The ETags of one key take several pages at each site, and those end at different ETags.
 func TestScanMakesTheConsumedETagsEqual(t *testing.T) {
-	l, _ := newLockedLink(t, nil)
+	runLongPulls(t, testScanOfConsumedETags)
+}
+
+func testScanOfConsumedETags(t *testing.T, l *testLink) {
+	l.primary.putVersion(lockedKey, nil)
+	require.NoError(t, l.pullChanges())
 	for range 700 {
 		command := objectstatetest.NewPut(nil, l.primary.newPart(1, 10), nil)
 		command.Precondition = &pb.Precondition{IfMatch: []string{l.primary.getCurrentETag()}}

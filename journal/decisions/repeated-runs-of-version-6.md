@@ -52,3 +52,24 @@ The last seven are attributed to the load by their symptoms and their time. Thei
 
 A second run, with less load on the disk, passed all of those but the simulation, which took 40 and 43 s. Its log shows 12 to 17 s for the start of nodes that have no real disk, at a load average of about 500.
 That run also found a data race in `TestGrowthSpansAWeekAndSurvivesAFailover`, which applied commands without the mutex of its fake cluster. It now takes that.
+
+## Later runs, with a record of long waits
+
+These ran on four oversubscribed cores, with temporary files in memory, while changes for speed landed. In a copy of the tests, the polling helpers and `context.WithTimeout` logged each wait that used over a third of its timeout.
+
+| Test | Observation | Cause | Change |
+|---|---|---|---|
+| `TestStarvationCausesNoFailoverOrRepair` | An earlier failure | [The product](../bugs/sudden-starvation-avoided-a-storage-node.md) | Fixed there |
+| `TestKeyThatARestoredPrimaryWritesAgainIsCurrentAtItsSecondary` | Failed once | [The product](../bugs/restored-primary-blocks-its-link.md) | Fixed there by its author. 8 of 8 then passed |
+| `TestConsoleShowsTrafficAndBuckets` | Failed once | It read the title while an overview was overdue, which takes 4 s | It reads again while the title says so. 15 of 15 then passed |
+| `fillFileSystem` | 62 s of 120 | Probably: tmpfs undoes a whole `fallocate` if the node takes a block meanwhile. Three traced runs showed no retry | It allocates 4 MiB at a time |
+| `TestMigrationFromFormat1` | 55 s of 120 | Each check read the command line of every thread of the host | It reads the threads only of a process whose first thread has exited |
+| `TestScanMakesTheConsumedETagsEqual`, `TestScanFindsTheVersionsBetweenThePagesOfTheSecondary` | 52 and 26 s of 60, with the race detector | CPU time | Simulated time under the race detector, and real time without it |
+| `checkLiveImport` | 44 s of 120 for the first versions after a restart | Not traced. The whole test took six times as long as usual | None |
+| Four tests of `internal/node`, with the race detector | No leader 30 s after `init`, once | Attributed to the load: one of those clusters alone uses 0.7 cores, and the four shared the cores with about ten others and two builds | None |
+| `TestFormatFixture` | No leader 30 s after a start, with up to 330 nodes on the four cores | The load: a start took 5 to 7 s with 66 nodes, and 26 to 31 s with 198 | None |
+
+The resumption simulation took 5 to 13 s of its 30.
+
+**Open.** One [failure while `TestFormatFixture` wrote its fixture](metadata-cost-of-a-part.md) did not recur in 74 runs. The suspect, from reading, is its bound on the stored bytes: it has 299,839 of 393,216,
+so one stall of 500 ms during its one large write, which then rightly gets a second attempt, would exceed it.
