@@ -96,11 +96,12 @@ func TestClientWithANarrowLinkFindsAllPeersStalled(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		t.Cleanup(func() { time.Sleep(time.Second) })
 		client, paths := startPathTest(t, nil)
-		paths["first"].Store(true)
-		paths["second"].Store(true)
+		for _, isNarrow := range paths {
+			isNarrow.Store(true)
+		}
 		startLargeCall(client, "first")
 		time.Sleep(6100 * time.Millisecond)
-		require.Equal(t, []string{"first", "second"}, client.ListStalledAddresses())
+		require.Equal(t, []string{"first", "second", "third"}, client.ListStalledAddresses())
 	})
 }
 
