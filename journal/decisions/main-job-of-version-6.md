@@ -106,3 +106,24 @@ It is left as it is: disks of real size fill over months, and with large shards.
 1. Do the changes to reads, leaderships and the metadata nodes hold the gates at 9,000 agents?
 2. How much of the 10 ms outside the gateway is the drivers'? The same agents run on 30 drivers.
 3. What do the start of a load, and a rack's loss and return, cost at 975 nodes?
+
+The hosts of that set were busy: a tenth of the storage machines lost over 1.5 cores. The loads are in their order.
+
+| Build | Drivers | Parts/s | Gates | Median listing; restore, ms | Metadata machine: µs per part; written MB/s |
+|---|---|---|---|---|---|
+| With the changes to reads and metadata nodes | 15 | 223,000 | 97 / **104** / 374 | 15; 19 | 84; 47 |
+| Before | 15 | 203,200 | **107 / 113** / 380 | 20; 25 | 93; 57 |
+| With them | 15 | 226,600 | 80 / 88 / 323 | 15; 20 | 79; 52 |
+| With them | 30 | 229,900 | 69 / 83 / 308 | 13; 20 | 82; 48 |
+
+1. The slowest listings have left the start of the load. Half of the slowest restores of the first load went through one gateway, whose machine had lost 2.6 cores.
+2. The drivers are not the limit.
+3. The cluster of 975 nodes [did not start](../bugs/large-new-cluster-never-becomes-healthy.md). With that fixed, [rack-loss.md](rack-loss.md#at-975-nodes) has the faults.
+
+At 975 nodes a part costs the storage nodes about 1,000 µs, and 1,550 with 74021cf7, against 200 at 75 nodes. A gateway has 9 agents there, so its parts hardly form batches, and a storage machine sends 10 packets a part instead of 2.
+That is the emulation's: 16 nodes share the 4 cores and the tunnel of one machine. The first 2 s of a load complete almost nothing in both builds, probably for the same handshakes as after a rack's loss.
+
+## Questions for the third set of machines
+
+1. On the finished code, in three runs alternating with 74021cf7: the rate and the gates.
+2. Does a checker find anything lost across the power loss of a rack, its return, and a silent partition?
