@@ -127,3 +127,60 @@ That is the emulation's: 16 nodes share the 4 cores and the tunnel of one machin
 
 1. On the finished code, in three runs alternating with 74021cf7: the rate and the gates.
 2. Does a checker find anything lost across the power loss of a rack, its return, and a silent partition?
+
+## Second table: the finished code on the third set
+
+The build is that of "Renew the profile for the compiler". The loads are in their order. No load had a wrong answer or a failed request.
+
+| Build | Parts/s | Gates | Worst driver's gates |
+|---|---|---|---|
+| 74021cf7 | 137,600 | **109** / 97 / 363 | 197 / 192 / 606 |
+| Version 6 | **292,800** | 53 / 57 / 237 | 86 / 76 / 287 |
+| 74021cf7 | 133,200 | **163 / 124** / 480 | 257 / 176 / 662 |
+| Version 6 | **288,300** | 54 / 57 / 252 | 71 / 69 / 283 |
+| 74021cf7 | 145,800 | 74 / 68 / 256 | 84 / 79 / 340 |
+| Version 6 | **258,900** | 84 / 88 / 304 | 155 / 163 / 485 |
+
+**The medians give 2.1 times 74021cf7, and all three loads hold the gates. The target of 375,000 parts/s, or 2.7 times, is missed.** In the third load one driver's machine had lost 2.6 cores, and had 88% of the slowest listings and restores.
+Its rate also fell by a sixth for the last 5 s, probably for the [moves](#a-load-that-fills-the-disks) from a half-full disk.
+
+Where the time went in the first pair:
+
+| | 74021cf7 | Version 6 |
+|---|---|---|
+| Distance from the limit of 750,000 | 5.5 times | 2.6 times |
+| A part's p50; p99 by driver, ms | 56 / 68 / 73; 133 / 176 / 277 | 26 / 33 / 33; 68 / 86 / 88 |
+| A Create's; a listing's; a restore's p50, ms | 43; 21; 22 | 27; 11; 16 |
+| A part's mean in the gateway, ms: batch; copies; commit | Not counted | 1.6; 17.6; 1.3 |
+| Storage machine, median cores: node; tunnel and kernel; idle | 0.73; 1.28; 1.66 | 0.86; 1.41; 1.46 |
+| Metadata machine, the same | 1.47; 1.29; 0.97 | 1.33; 1.05; 1.32 |
+| Cores that the host took from a storage machine | 0.22 / 1.07 / 1.56 | 0.21 / 0.80 / 1.50 |
+| Share of the time that the disk is busy: storage; metadata | 0.39; 0.18 | 0.36; 0.14 |
+| Written MB/s of a storage; a metadata machine | 57; 61 | 110; 61 |
+| Sent MB/s of a storage machine | 40 | 76 |
+| CPU time per part, µs: storage; metadata | 317; 161 | 176; 68 |
+
+The last ones have slower machines: 241 of the 343 slowest restores went through five gateways, four of which were among the six whose hosts took the most.
+
+Most of the gain in rate is [upload delegation](upload-delegation.md). The later changes gave about a tenth in rate on the second set, and took the gates from mostly missed to held.
+Their own gains are in [read-tail.md](read-tail.md), [metadata-cost-of-a-part.md](metadata-cost-of-a-part.md) and [gateway-cache-misses.md](gateway-cache-misses.md). The bug fixes of version 6 cost no measurable CPU time there.
+
+## A rack fails
+
+One load of 70 s with parts of 1 KiB. Three further clients ran `promisecheck` beside it. **They found no violation in 372,700 operations with 38,800 versions,** and no driver had a wrong answer.
+
+| Event | Thousand parts/s before | In the following seconds | The third second |
+|---|---|---|---|
+| A rack with the controller loses power | 315 | 150, 215, 275, 287 | 87% |
+| It returns; the controller's term continues | 290 | 295, 245, 246, 265, 283, and then about 235 | 85% |
+| Another rack is cut off silently. A fifth or more of the agents hang on its gateways | 235 | 118, 141, 189, 174, 208 | 80% |
+| That partition ends after 12 s | 175 | 121, 97, 122, 136, 132, 140, 157, 187 | **70% of the rate during the partition, and 52% of that before it** |
+
+The build before the speed work had no dip at the end of the partition, in [its one run](rack-loss.md). This run differs in that about 100 members were moving: the new controller had not known the dead rack's disks, so by the code their return counts as added disks, and starts a rebalancing.
+That is the likely cause of the 235, and may be that of the dip. Neither was isolated.
+
+## What stands in the way
+
+- **The network's round trips, under load.** Of an agent's 29 ms, 15 are the two round trips and the driver, and 5 more the spread among four machines. Without load the round trips take 4 ms. The tunnels and the kernel use 1.6 times the CPU time of the store.
+- **The sync is the only large step that is the product's to remove, and it must stay.** Without it the rate rose by 17%, to about 2.4 times 74021cf7. No other setting changed the rate by more than 3%.
+- **At 975 nodes on 75 machines, a rack's loss takes 8 s** instead of 3, for the [handshakes](rack-loss.md#at-975-nodes). The committed code differs from that run by its rounds of path probes, and did not run at that size.
