@@ -55,7 +55,9 @@ func TestKnownIssueStorageNodeIsReadyBeforeItIsAWitness(t *testing.T) {
 	require.NoError(t, err)
 	hasFormerSet := func() bool {
 		response, _ := witness.RegisterBoot.Call(t.Context(), client.Transport, getAddress(1, 0), &pb.BootRequest{IsReadOnly: true})
-		return len(response.GetStamp().GetSet().GetMembers()) == formerCount
+		// During the first change, the members are all storage nodes, and their successors may be fewer.
+		set := response.GetStamp().GetSet()
+		return len(set.GetMembers()) == formerCount && !witness.IsChanging(set)
 	}
 	require.Eventually(t, hasFormerSet, discoveryTimeout, 50*time.Millisecond)
 

@@ -62,6 +62,7 @@ These ran on four oversubscribed cores, with temporary files in memory, while ch
 | `TestStarvationCausesNoFailoverOrRepair` | An earlier failure | [The product](../bugs/sudden-starvation-avoided-a-storage-node.md) | Fixed there |
 | `TestKeyThatARestoredPrimaryWritesAgainIsCurrentAtItsSecondary` | Failed once | [The product](../bugs/restored-primary-blocks-its-link.md) | Fixed there by its author. 8 of 8 then passed |
 | `TestConsoleShowsTrafficAndBuckets` | Failed once | It read the title while an overview was overdue, which takes 4 s | It reads again while the title says so. 15 of 15 then passed |
+| `TestKnownIssueStorageNodeIsReadyBeforeItIsAWitness` | Failed once, with the race detector | It took the first change of the witness set, from three members to the two that had a state, for the set of three. It then blocked the next change. 13 of 68 runs passed through such a state | It waits for a set that is not changing. All 68 passed |
 | `fillFileSystem` | 62 s of 120 | Probably: tmpfs undoes a whole `fallocate` if the node takes a block meanwhile. Three traced runs showed no retry | It allocates 4 MiB at a time |
 | `TestMigrationFromFormat1` | 55 s of 120 | Each check read the command line of every thread of the host | It reads the threads only of a process whose first thread has exited |
 | `TestScanMakesTheConsumedETagsEqual`, `TestScanFindsTheVersionsBetweenThePagesOfTheSecondary` | 52 and 26 s of 60, with the race detector | CPU time | Simulated time under the race detector, and real time without it |
