@@ -32,6 +32,8 @@ The entries call the nightly backup benchmark the *main job*. Their independent 
 - [A memory limit that follows the live heap](decisions/memory-limit.md)
 - [What the fixes of cluster version 4 cost](decisions/cost-of-version-4.md)
 - [The main job after the fixes of cluster version 6](decisions/cost-of-version-6.md)
+- [The storage nodes' CPU time per part: cache misses](decisions/gateway-cache-misses.md)
+- [What a delegated part costs the metadata nodes](decisions/metadata-cost-of-a-part.md)
 
 ## Large objects and slow clients
 
@@ -49,6 +51,7 @@ The entries call the nightly backup benchmark the *main job*. Their independent 
 - [Bounding the cost of deleted keys in listings](decisions/tombstone-rewrite.md)
 - [Listings of very large buckets, through Raft and S3](decisions/listing-at-scale.md)
 - [Confirming reads outside the Raft log](decisions/term-probes.md)
+- [The slowest listings and restores](decisions/read-tail.md)
 
 ## Overload, slow nodes and partial failures
 
@@ -61,6 +64,7 @@ The entries call the nightly backup benchmark the *main job*. Their independent 
 - [Serving with a low limit of file descriptors](decisions/descriptor-limit.md)
 - [Excluding slow nodes and disks](decisions/slow-nodes.md)
 - [Links that pass small messages and drop large ones](decisions/gray-failures.md)
+- [The seconds after the loss and the return of a rack](decisions/rack-loss.md)
 - [Excluding nodes whose hypervisor withholds CPU time: built and removed](decisions/stolen-time.md)
 
 ## Raft and ranges
@@ -186,7 +190,9 @@ The entries call the nightly backup benchmark the *main job*. Their independent 
 ## Measurements of the whole system
 
 - [The HTTP client of the benchmark](decisions/bench-client.md)
-- [Every load on one machine, against the previous release](decisions/speed-on-one-machine.md)
+- [Every load on one machine, against cluster version 4](decisions/speed-on-one-machine.md)
+- [Every load on one machine, at cluster version 6](decisions/one-machine-at-version-6.md)
+- [The main job of cluster version 6 on 60 + 15 machines](decisions/main-job-of-version-6.md)
 - [Single features, timed through S3](decisions/feature-timings.md)
 - [A night of realistic backups](decisions/real-night.md)
 - [The measurements before a release](decisions/final-measurements.md)
