@@ -70,7 +70,7 @@ These ran on four oversubscribed cores, with temporary files in memory, while ch
 | Four tests of `internal/node`, with the race detector | No leader 30 s after `init`, once | Attributed to the load: one of those clusters alone uses 0.7 cores, and the four shared the cores with about ten others and two builds | None |
 | `TestFormatFixture` | No leader 30 s after a start, with up to 330 nodes on the four cores | The load: a start took 5 to 7 s with 66 nodes, and 26 to 31 s with 198 | None |
 
-The resumption simulation took 5 to 13 s of its 30.
+The resumption simulation took 5 to 17 s of its 30, in 8 runs. What it waits for was not traced here.
 
 **Open.** One [failure while `TestFormatFixture` wrote its fixture](metadata-cost-of-a-part.md) did not recur in 74 runs. The suspect, from reading, is its bound on the stored bytes: it has 299,839 of 393,216,
 so one stall of 500 ms during its one large write, which then rightly gets a second attempt, would exceed it.
