@@ -21,6 +21,8 @@ const (
 	setRetryInterval = 500 * time.Millisecond
 	// copyTimeout allows for the marks of all ranges.
 	copyTimeout = 20 * time.Second
+	// minTolerantMemberCount is the size of the smallest set that keeps a majority when one member fails.
+	minTolerantMemberCount = 3
 )
 
 var errChangeInProgress = errors.New("the change is in progress")
@@ -77,6 +79,15 @@ func (m *SetManager) planChange(set *pb.WitnessSet, nodes []*pb.NodeStatus) []*p
 	return next
 }
 
+// lacksWitnessState reports whether node should be a witness, but has not reported a witness ID.
+func lacksWitnessState(node *pb.NodeStatus) bool {
+	return node.IsLive && node.HasReported && node.Report.WitnessId == 0 && node.State == pb.NodeState_NODE_STATE_ACTIVE
+}
+
+func isCreatingWitnessState(node *pb.NodeStatus) bool {
+	return lacksWitnessState(node) && !node.Report.IsWitnessUnavailable
+}
+
 func (m *SetManager) updateSet(ctx context.Context, nodes []*pb.NodeStatus) error {
 	if !m.isEnabled() {
 		return nil
@@ -88,6 +99,9 @@ func (m *SetManager) updateSet(ctx context.Context, nodes []*pb.NodeStatus) erro
 	case next == nil && witness.IsNewerSet(set, m.Term.GetState().WitnessSet):
 		return r.commitSet(ctx, set, nil)
 	case next == nil || slices.ContainsFunc(nodes, func(node *pb.NodeStatus) bool { return node.IsLive && !node.HasReported }):
+		return nil
+	case set == nil && len(next) < minTolerantMemberCount && slices.ContainsFunc(nodes, isCreatingWitnessState):
+		// Until the first set, the lease counts all storage nodes, and so tolerates a failure that next would not.
 		return nil
 	case set == nil:
 		// Only this lease tells an erased node from the one that it has replaced.
@@ -140,7 +154,7 @@ func (m *SetManager) CheckSet() error {
 		return nil
 	}
 	for _, node := range m.ListStorageNodes() {
-		if node.IsLive && node.HasReported && node.Report.WitnessId == 0 && node.State == pb.NodeState_NODE_STATE_ACTIVE {
+		if lacksWitnessState(node) {
 			return fmt.Errorf("%s has no witness state yet", node.Report.Name)
 		}
 	}

@@ -219,6 +219,47 @@ func TestFirstSetFollowsTheFinalization(t *testing.T) {
 	})
 }
 
+// runJoiningTier enables the witness set while only the first reportedCount storage nodes have reported a witness ID.
+func runJoiningTier(t *testing.T, domains string, reportedCount int, test func(*testTier)) {
+	runTier(t, clusterversion.Version4, domains, func(tier *testTier) {
+		tier.applyChange(func() {
+			for _, node := range tier.nodes[reportedCount:] {
+				node.Report.WitnessId = 0
+			}
+			tier.version = clusterversion.Version5
+		})
+		test(tier)
+	})
+}
+
+func TestNewClusterToleratesTheFailureOfTheFirstNodeWithAWitnessID(t *testing.T) {
+	for _, reportedCount := range []int{1, 2} {
+		runJoiningTier(t, "abc", reportedCount, func(tier *testTier) {
+			tier.applyChange(func() {
+				tier.nodes[0].IsLive = false
+				tier.nodes[1].Report.WitnessId, tier.nodes[2].Report.WitnessId = 2, 3
+			})
+			require.True(tier, tier.hasLease())
+			tier.requireMembers(2, 3)
+		})
+	}
+}
+
+func TestFirstSetWaitsOnlyForNodesThatItNeedsAndThatCanJoin(t *testing.T) {
+	runJoiningTier(t, "abcd", 3, func(tier *testTier) { tier.requireMembers(1, 2, 3) })
+	for _, excludeNode := range []func(*pb.NodeStatus){
+		func(node *pb.NodeStatus) { node.IsLive = false },
+		func(node *pb.NodeStatus) { node.Report.IsWitnessUnavailable = true },
+		func(node *pb.NodeStatus) { node.State = pb.NodeState_NODE_STATE_DECOMMISSIONING },
+	} {
+		runJoiningTier(t, "abc", 2, func(tier *testTier) {
+			tier.requireMembers()
+			tier.applyChange(func() { excludeNode(tier.nodes[2]) })
+			tier.requireMembers(1, 2)
+		})
+	}
+}
+
 // The former states may run behind a partition, and hold the fence of a recovery there.
 func TestErasedMajorityStopsServiceUntilItIsNamedAsDestroyed(t *testing.T) {
 	runTier(t, clusterversion.Version5, "abc", func(tier *testTier) {
