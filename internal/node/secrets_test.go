@@ -12,6 +12,7 @@ import (
 
 	"github.com/rangestore/rangestore/internal/keyring"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/witness"
 )
 
 func TestNodesThatMissedARotationReturnWithoutTheJoinNodes(t *testing.T) {
@@ -25,6 +26,12 @@ func TestNodesThatMissedARotationReturnWithoutTheJoinNodes(t *testing.T) {
 			return err == nil && strings.Contains(string(contacts), c.metadata[1].address)
 		}, discoveryTimeout, 50*time.Millisecond)
 	}
+	// If the other storage nodes have registered late, c.storage is the only witness until the set has changed.
+	require.Eventually(t, func() bool {
+		response, _ := client.Metadata.CallController(t.Context(),
+			&pb.ControlRequest{Operation: &pb.ControlRequest_ListWitnesses{ListWitnesses: witness.MaxCount}})
+		return len(response.GetWitnesses().GetSet().GetMembers()) == 3
+	}, discoveryTimeout, 50*time.Millisecond)
 	c.stopNodes(absentNodes...)
 
 	c.secret = []byte(rand.Text() + rand.Text())
