@@ -62,6 +62,21 @@ func startLargeNodes(tb testing.TB, executable string) *agedCluster {
 	return c
 }
 
+// waitForSecondRecordScan waits until the controller has read the volume records for the second time, one minute after the first.
+// The third scan follows after an hour. A scan during addVolumes has the new members compared with their peers, which livelocks
+// the storage nodes of cluster version 4 as their restart does.
+func (c *agedCluster) waitForSecondRecordScan() {
+	const secondScanDelay, maxScanDuration = time.Minute, 5 * time.Second
+	controllerName, loadedAt := "", time.Now()
+	require.Eventually(c.tb, func() bool {
+		status, _ := GetClusterStatus(c.tb.Context(), c.Admin)
+		if !status.GetVolumes().GetIsLoaded() || status.ControllerName != controllerName {
+			controllerName, loadedAt = status.GetControllerName(), time.Now()
+		}
+		return time.Since(loadedAt) > secondScanDelay+maxScanDuration
+	}, agingTimeout, time.Second, "no controller kept its term until its second scan")
+}
+
 func (c *agedCluster) addVolumes() {
 	volumes := AgedVolumes{FirstID: firstAgedVolumeID, DataCount: 1, ParityCount: 2, ChunksPerVolume: 1}
 	if *agedNodeCount >= 8 {
@@ -143,6 +158,7 @@ func (c *agedCluster) recoverMetadata() {
 func TestStorageNodesWithManyMembersRejoin(t *testing.T) {
 	t.Parallel()
 	c := startLargeNodes(t, release.BuildExecutable(t, release.Version4))
+	c.waitForSecondRecordScan()
 	c.runEvent("aging", func() {
 		c.addVolumes()
 		c.WaitUntilHealthy(t) // On 2 cores the previous release needs longer to load them than a client retries.
