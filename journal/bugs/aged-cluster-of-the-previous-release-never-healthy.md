@@ -23,7 +23,7 @@ Six clusters shared 5 cores, and ran only the aging.
 
 | Start of the aging | Result |
 |---|---|
-| 45, 50 and 55 s after the cluster's start | Up to 4,608 comparisons began at 65 s, and three or four storage nodes went offline in each cluster. Two clusters recovered after the metadata nodes' restart. In the third, one node kept going offline with 903 comparisons, which left about 25,400 volumes degraded, as in CI |
+| 45, 50 and 55 s after the cluster's start | Up to 4,608 comparisons began at 65 s, and three or four storage nodes went offline in each cluster. Two clusters recovered after the metadata nodes' restart. In the third, one node kept going offline with 903 comparisons, which left about 25,400 volumes degraded, as in CI. It recovered after 2 minutes, so the timeout itself was not reproduced |
 | After the second scan, 3 clusters | No comparison ran, and no node went offline |
 
 ## Fix
