@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"go.etcd.io/raft/v3"
 
 	"github.com/rangestore/rangestore/internal/pb"
@@ -8,7 +10,8 @@ import (
 )
 
 const (
-	// absenceTicks is how long a recovery waits for a failed voter before it tries to do without.
+	// absenceTicks is how long a recovery waits for a failed voter before it tries to do without. It counts real time, because the
+	// detection of the failure has already allowed for a starved process. Safety does not depend on it.
 	absenceTicks = 2 * ticksPerSecond
 	// refusalTicks is the pause after the witnesses have shown that the absent voter is needed.
 	refusalTicks = ticksPerSecond
@@ -46,7 +49,7 @@ func (r *replica) findAbsentVoter() uint64 {
 		return raft.None
 	}
 	p, isPresent := r.store.getPeer(absent), func(replicaID uint64) bool { return replicaID != absent.ReplicaId }
-	if !p.isFailed() || p.impairedTickCount.Load() < absenceTicks || !hasQuorum(r.newest, isPresent) {
+	if !p.isFailed() || p.getImpairedDuration() < time.Duration(absenceTicks)*tickInterval || !hasQuorum(r.newest, isPresent) {
 		return raft.None
 	}
 	return absent.ReplicaId

@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -11,6 +13,7 @@ import (
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/slownode"
+	"github.com/rangestore/rangestore/internal/starvation"
 	"github.com/rangestore/rangestore/internal/witness"
 )
 
@@ -378,4 +381,27 @@ func TestLeaderOvertakesAnExemptionOfAnotherHistory(t *testing.T) {
 		require.True(t, s.tryWriteAmong(key, 0, 1))
 		require.Equal(t, 1, s.countExemptVoters(key))
 	})
+}
+
+// A meter that takes no samples loses all time, as that of a starved process loses most.
+func TestStarvedStoresCountTheWaitForADeadNodeInRealTime(t *testing.T) {
+	const remainingTickCount = int(absenceTicks / 2)
+	for lostTime, expectsResumption := range map[time.Duration]bool{0: false, 2 * time.Second: true} {
+		synctest.Test(t, func(t *testing.T) {
+			requireResumptionScriptPasses(t, 5, 5, func(s *simulation, key keys.RangeKey) {
+				present := s.listAllExcept(4)
+				require.True(t, s.writeAmong(key, append([]int{1}, s.listAllExcept(1)...)...).isSuccess())
+				s.cutPower(s.listAll()...)
+				for _, node := range s.nodes {
+					node.options.Meter = starvation.NewMeter()
+				}
+				time.Sleep(time.Minute) // Time that is lost before the failure does not count.
+				s.runTicks(silenceTicks+1, present...)
+				time.Sleep(lostTime)
+				s.runTicks(remainingTickCount, present...)
+				hasLeader := slices.ContainsFunc(present, func(index int) bool { return s.nodes[index].findReplica(key).isLeader() })
+				require.Equal(t, expectsResumption, hasLeader, "after a starvation of %v", lostTime)
+			})
+		})
+	}
 }
