@@ -126,3 +126,17 @@ None of these was traced to a commit.
 ## Not measured again
 
 The other stores, the main job without the headers of SDKs, slow agents over HTTPS, lock extensions, accounts, and the loads with a second customer.
+
+## The speed work by itself
+
+To see whether it caused those losses, the build before it ("Record that a suddenly starved node can avoid a storage node") alternated with the finished one, on 16 cores of a third host.
+
+| Figure | Before | After |
+|---|---|---|
+| Manifest wins a second | 236; 232; 247 | 237; 225; 262 |
+| CPU µs per attempt | 1,307; 1,347; 1,324 | 1,401; 1,418; 1,355 |
+| Page among 18,000 dead entries, ms | 4.64; 3.95; 4.28 | 4.34; 3.85; 3.67 |
+| 32 MiB PUT, MiB/s | 928; 1,504; 1,296 | 1,472; 1,504; 1,664 |
+| 4 KiB PUT/s | 13,700; 14,400; 14,000 | 12,500; 13,100; 14,600 |
+
+Only the CPU time of a manifest attempt is worse in every pair, by 2 to 7%. Pages and large PUTs lose nothing to the speed work, so any loss there is older, or noise.
