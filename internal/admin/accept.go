@@ -11,7 +11,7 @@ import (
 // AcceptReplicas tells a metadata node, given by name or address, that its unconfirmed replica of rangeID, or every one if that is 0,
 // is intact. It returns their range IDs. It needs no controller, because the system range may be among them.
 func (c *Client) AcceptReplicas(ctx context.Context, node string, rangeID uint64) (rangeIDs []string, err error) {
-	if err := c.WaitForNodes(ctx, 1, ConnectTimeout); err != nil {
+	if err := c.waitForAnyNode(ctx); err != nil {
 		return nil, err
 	}
 	target, err := c.findMetadataNode(ctx, c.probeCluster(ctx), node)

@@ -35,7 +35,7 @@ type ConfirmOptions struct {
 // It fails if one of their ranges lacks a majority regardless, and then confirms only if that lets another range resume.
 // The result lists the confirmed nodes also after an error.
 func (c *Client) ConfirmDisks(ctx context.Context, node string, options ConfirmOptions) (result Confirmation, err error) {
-	if err := c.WaitForNodes(ctx, 1, ConnectTimeout); err != nil {
+	if err := c.waitForAnyNode(ctx); err != nil {
 		return result, err
 	}
 	probes := c.probeCluster(ctx)

@@ -31,6 +31,20 @@ var GetLocalStatus = rpc.NewMethod[pb.Empty, pb.LocalStatus](160, rpc.LaneBackgr
 // WaitForNodes returns once requiredCount of the join addresses have answered. After timeout, the
 // error has the cause for each of the others.
 func (c *Client) WaitForNodes(ctx context.Context, requiredCount int, timeout time.Duration) error {
+	_, err := c.waitForNodes(ctx, requiredCount, timeout)
+	return err
+}
+
+// waitForAnyNode waits longer if a node has answered without serving, as one does that is still opening its store.
+func (c *Client) waitForAnyNode(ctx context.Context) error {
+	mayBeStarting, err := c.waitForNodes(ctx, 1, ConnectTimeout)
+	if mayBeStarting {
+		return c.WaitForNodes(ctx, 1, ControllerTimeout)
+	}
+	return err
+}
+
+func (c *Client) waitForNodes(ctx context.Context, requiredCount int, timeout time.Duration) (mayBeStarting bool, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	results := make(chan error, len(c.JoinAddresses))
@@ -41,12 +55,13 @@ func (c *Client) WaitForNodes(ctx context.Context, requiredCount int, timeout ti
 	for range c.JoinAddresses {
 		if err := <-results; err != nil {
 			causes = append(causes, err.Error())
+			mayBeStarting = mayBeStarting || errors.Is(err, object.ServiceUnavailable) && !errors.Is(err, rpc.ErrUnreachable)
 		} else if requiredCount--; requiredCount == 0 {
-			return nil
+			return false, nil
 		}
 	}
 	slices.Sort(causes)
-	return fmt.Errorf("cannot reach the metadata nodes:\n%s", strings.Join(causes, "\n"))
+	return mayBeStarting, fmt.Errorf("cannot reach the metadata nodes:\n%s", strings.Join(causes, "\n"))
 }
 
 func (c *Client) waitForNode(ctx context.Context, address string) error {
@@ -69,7 +84,7 @@ func describeSilence(address string) error { return fmt.Errorf("%s does not answ
 
 // CheckController fails within seconds, and with the cause, unless the controller answers.
 func (c *Client) CheckController(ctx context.Context) error {
-	if err := c.WaitForNodes(ctx, 1, ConnectTimeout); err != nil {
+	if err := c.waitForAnyNode(ctx); err != nil {
 		return err
 	}
 	controllerContext, cancel := context.WithTimeout(ctx, ControllerTimeout)
