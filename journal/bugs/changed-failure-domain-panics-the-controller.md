@@ -1,11 +1,13 @@
-# A changed `failure-domain` can crash the controller
+# A changed `failure-domain` crashed the controller
 
-**Found by** an independent tester. **Open:** no fix has been tried.
+**Found by** an independent tester, in about half of the runs.
 
-**Symptom.** While misplaced volumes wait for their moves, a storage node with thousands of members restarts in another domain. The controller's process can exit with `index out of range [-1]`.
+**Symptom.** While misplaced volumes waited for their moves, a storage node with thousands of members restarted in another domain. The controller's process exited with `index out of range [-1]`.
 
-**Cause.** A volume that has not been evaluated again still counts as misplaced, and has no member to move.
+**Cause.** A volume that the backlog had not evaluated again still counted as misplaced, and had no member to move.
 
-**Test.** `TestKnownIssueChangedFailureDomainPanicsThePlanner`.
+**Fix.** A move is planned only for a slot that is in excess now. No other reader of the cached flags derives an index from them. There is no cost.
 
-It is a race in a real cluster, in about half of the tester's runs. The test stops the planner, and dispatches the volume before its evaluation.
+**Rejected.** Evaluating the volume in the dispatch: `listRepairs` has other callers.
+
+**Test.** `TestChangedFailureDomainCancelsAWaitingMove` stops the planner, and dispatches the volume before its evaluation.

@@ -1,11 +1,13 @@
-# An empty volume can block a decommission after a restart
+# An empty volume blocked a decommission after a restart
 
-**Found by** an independent tester. **Open:** no fix has been tried.
+**Found by** an independent tester.
 
-**Symptom.** A decommission that begins right after storage nodes have restarted is accepted, and then waits for an empty volume that is wider than the remaining cluster.
+**Symptom.** A decommission that began right after storage nodes had restarted was accepted, and then waited for an empty volume that was wider than the remaining cluster.
 
-**Cause.** A reference scan that a restarting member has missed makes the controller forget that the volume is empty, until it next inspects one of its disks, within a day. That was shown in the simulator only.
+**Cause.** A scan that did not prove the volume empty counted as proof of the opposite, even if a member had only missed it. The controller then forgot that the volume was empty until its next inspection, within a day.
 
-**Test.** `TestKnownIssueEmptyVolumeBlocksADecommissionAfterARestart`.
+**Fix.** Only a reference, or a member that has answered with shards, ends the emptiness. Otherwise the scan is repeated. Retirement needs the same proof as before.
 
-The tester's case depends on timing, and did not repeat when the test was written. So its cause may differ from that of the test.
+**Cost.** A member that never answers repeats the scan, at the usual growing intervals.
+
+**Test.** `TestEmptyVolumeIsRetiredAfterAMemberHasMissedAScan`. The tester's case depends on timing, so its cause is inferred from the simulator.

@@ -13,33 +13,6 @@ import (
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
-// The planner is stopped, so the test dispatches the volume before the backlog has reached it.
-func TestKnownIssueChangedFailureDomainPanicsThePlanner(t *testing.T) {
-	runSimulation(t, 0, 1, func(s *simulator) {
-		s.addRacks(3, 1, 1)
-		id := s.addSealedVolume(1, 0, 1, 2)
-		s.stallRepairs(func(*pb.RepairMemberRequest) bool { return true })
-		s.startPlanner()
-		advanceTime(time.Minute)
-		s.stop()
-		v := s.planner.volumes.getVolume(id)
-		require.True(s.t, v.isMisplaced)
-		v.isBusy, v.retryAt = false, 0 // The volume waits for its move.
-
-		s.setEvaluationLimit(0)
-		s.changeNode(0, func(n *simulatedNode) { n.domain = "rack-3" })
-		s.restartNode(0)
-		s.planner.observeCluster()
-		var failure any
-		func() {
-			defer func() { failure = recover() }()
-			s.planner.scheduler.dispatchVolume(v)
-		}()
-		knownissue.RequireSymptom(s.t, strings.Contains(fmt.Sprint(failure), "index out of range [-1]"),
-			"the move of a volume that is no longer misplaced panics")
-	})
-}
-
 // No shard is reclaimed during the test, as within reclaim-delay.
 func TestKnownIssueConversionFillsTheDisks(t *testing.T) {
 	const shardBytes = simulatedCapacity / 25
@@ -88,32 +61,6 @@ func TestKnownIssueConversionSkipsArchiveVolumes(t *testing.T) {
 		isConverted := s.planner.GetStatus().Conversion.RemainingVolumeCount == 0
 		isRefused := strings.Contains(fmt.Sprint(s.planner.CheckDecommission("storage-0")), "need 9 storage nodes")
 		knownissue.RequireSymptom(s.t, isConverted && isRefused, "an archive volume of the former code blocks a decommission after the conversion")
-	})
-}
-
-// A member that returns during a scan has not answered it. The scan's result then discards the later measurement of its disk.
-func TestKnownIssueEmptyVolumeBlocksADecommissionAfterARestart(t *testing.T) {
-	runSimulation(t, 7, 1, func(s *simulator) {
-		id := s.addSealedVolume(0, 0, 1, 2, 3, 4, 5, 6)
-		s.records[id].Code = s.settings.ErasureCode
-		s.extraScanTime.Store(int64(10 * time.Second))
-		s.startPlanner()
-		advanceTime(time.Minute)
-		for index := range s.nodes {
-			s.restartNode(index)
-		}
-		s.stopNode(0)
-		advanceTime(5 * time.Second)
-		s.restartNode(0)
-		advanceTime(time.Second)
-		require.NoError(s.t, s.planner.CheckDecommission("storage-6"))
-		s.setState(pb.NodeState_NODE_STATE_DECOMMISSIONING, 6)
-		advanceTime(10 * time.Minute)
-		knownissue.RequireSymptom(s.t, s.planner.CheckRemoval("storage-6") != nil && !s.isRetired(id), "an empty volume blocks an accepted decommission")
-
-		s.restartNode(1)
-		advanceTime(10 * time.Minute)
-		require.True(s.t, s.isRetired(id), "the inspection of a restarted disk measures the volume again")
 	})
 }
 

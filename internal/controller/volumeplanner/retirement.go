@@ -56,15 +56,15 @@ func (s *state) getScanNeed(v *volume, assessment volumestate.Assessment) volume
 	return max(need, assessment.Scan)
 }
 
-// recordEmptiness applies the result of a scan that may release disks.
+// recordEmptiness applies the result of a scan that may release disks. A member that has not answered disproves nothing.
 func (s *state) recordEmptiness(v scannedVolume, result *referencescan.Result) {
 	if need, _ := s.getRetirementNeed(v.volume); need == volumestate.ScanNotNeeded || v.generation != v.volume.generation {
 		return
 	}
 	if v.getEvidence().IsUnreferenced() && v.getSlotsIn(conditionOnline)&^result.ExactSlots == 0 {
 		v.isProvenEmpty = true
-	} else {
-		v.emptySince = 0 // The next inspection measures it again.
+	} else if result.ReferencedCount > 0 || result.CompleteSlots&^result.ExactSlots != 0 {
+		v.emptySince = 0 // The next sweep or inspection measures it again.
 	}
 }
 

@@ -39,3 +39,26 @@ func TestEmptyVolumeIsRetiredOnlyOnceAScanAllowsIt(t *testing.T) {
 		})
 	}
 }
+
+// A member that returns during a scan has not answered it.
+func TestEmptyVolumeIsRetiredAfterAMemberHasMissedAScan(t *testing.T) {
+	runSimulation(t, 7, 1, func(s *simulator) {
+		id := s.addSealedVolume(0, 0, 1, 2, 3, 4, 5, 6)
+		s.records[id].Code = s.settings.ErasureCode
+		s.extraScanTime.Store(int64(10 * time.Second))
+		s.startPlanner()
+		advanceTime(time.Minute)
+		for index := range s.nodes {
+			s.restartNode(index)
+		}
+		s.stopNode(0)
+		advanceTime(5 * time.Second)
+		s.restartNode(0)
+		advanceTime(time.Second)
+		require.NoError(s.t, s.planner.CheckDecommission("storage-6"))
+		s.setState(pb.NodeState_NODE_STATE_DECOMMISSIONING, 6)
+		advanceTime(10 * time.Minute)
+		require.True(s.t, s.isRetired(id))
+		require.NoError(s.t, s.planner.CheckRemoval("storage-6"))
+	})
+}

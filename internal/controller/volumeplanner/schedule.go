@@ -261,7 +261,9 @@ func (s *scheduler) listRepairs(v *volume) []action {
 		repairs = append(repairs, action{kind: actionReplace, priority: priorityMove, slot: slot, isMove: true})
 	}
 	if v.isMisplaced && len(repairs) == 0 {
-		repairs = append(repairs, action{kind: actionReplace, priority: priorityMove, slot: v.chooseExcessSlot(), isMove: true})
+		if slot := v.chooseExcessSlot(); slot >= 0 { // isMisplaced is outdated while v is in the backlog.
+			repairs = append(repairs, action{kind: actionReplace, priority: priorityMove, slot: slot, isMove: true})
+		}
 	}
 	if planned, isPlanned := s.moves[v]; isPlanned {
 		repairs = append(repairs, action{kind: actionReplace, priority: priorityMove, slot: planned.slot, target: planned.target, isBalancing: true})

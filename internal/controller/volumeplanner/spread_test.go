@@ -499,3 +499,25 @@ func TestChosenCodeKeepsItsParityOnASmallCluster(t *testing.T) {
 		})
 	}
 }
+
+// The planner is stopped, so the test dispatches the volume before the backlog has reached it.
+func TestChangedFailureDomainCancelsAWaitingMove(t *testing.T) {
+	runSimulation(t, 0, 1, func(s *simulator) {
+		s.addRacks(3, 1, 1)
+		id := s.addSealedVolume(1, 0, 1, 2)
+		s.stallRepairs(func(*pb.RepairMemberRequest) bool { return true })
+		s.startPlanner()
+		advanceTime(time.Minute)
+		s.stop()
+		v := s.planner.volumes.getVolume(id)
+		require.True(s.t, v.isMisplaced)
+		v.isBusy, v.retryAt = false, 0 // The volume waits for its move.
+
+		s.setEvaluationLimit(0)
+		s.changeNode(0, func(n *simulatedNode) { n.domain = "rack-3" })
+		s.restartNode(0)
+		s.planner.observeCluster()
+		require.NotPanics(s.t, func() { s.planner.scheduler.dispatchVolume(v) })
+		require.False(s.t, v.isMisplaced || v.isBusy)
+	})
+}
