@@ -31,7 +31,7 @@ Six clusters shared 5 cores, and ran only the aging.
 The test starts the aging only after one controller has had its records loaded for 65 s. The third scan follows after an hour.
 That costs 65 idle seconds. The workload, timeouts and assertions are unchanged. The product needs no change, because it no longer has the livelock.
 
-A change of controller during the aging can still start comparisons on the earlier release. None was observed.
+A change of controller during the aging can still start comparisons on the earlier release. That happened later, and showed [a bug of the controller](tasks-stalled-their-node-without-end.md).
 
 ## Wrong guesses and rejected options
 

@@ -216,3 +216,30 @@ func TestFailureDomainMayStopIfEveryVolumeKeepsASpareMember(t *testing.T) {
 		require.Error(t, s.planner.CheckStop(listAddresses(racks[1])...))
 	})
 }
+
+// The storage nodes of cluster version 4 miss their heartbeats while they compare hundreds of members at once.
+func TestNodeThatStallsUnderItsTasksFinishesThem(t *testing.T) {
+	const stallingTaskCount, stallDuration = 150, 8 * time.Second
+	runSimulation(t, 3, 36, func(s *simulator) {
+		for range 3000 {
+			s.addSealedVolume(1, 0, 1, 2)
+		}
+		s.startPlanner()
+		restarted := s.nodes[0]
+		var startTimes []time.Time
+		s.stallRepairs(func(request *pb.RepairMemberRequest) bool {
+			if restarted.disks[request.Target.DiskId] == nil {
+				return false
+			}
+			startTimes = slices.DeleteFunc(startTimes, func(start time.Time) bool { return time.Since(start) >= simulatedRepairTime })
+			if startTimes = append(startTimes, time.Now()); len(startTimes) >= stallingTaskCount && restarted.isLive {
+				restarted.isLive = false
+				time.AfterFunc(stallDuration, func() { s.changeNode(0, func(n *simulatedNode) { n.isLive = true }) })
+			}
+			return !restarted.isLive
+		})
+		s.restartNode(0)
+		advanceTime(2 * time.Minute)
+		s.requireFullRedundancy()
+	})
+}

@@ -82,6 +82,8 @@ type node struct {
 
 	taskLoads   priorityCounts
 	taskCancels map[*context.CancelFunc]struct{}
+	// withheldTaskLoad is subtracted from the capacity for tasks.
+	withheldTaskLoad int
 	// waiting holds volumes whose next task found the node saturated.
 	waiting volumeQueue
 	// isReleased means that the node is in scheduler.releasedNodes.
@@ -260,7 +262,8 @@ func (s *state) observeNode(n *node, status *pb.NodeStatus, changes []diskChange
 		n.domainKey = unique.Make(n.failureDomain)
 	}
 	isNewReport := status.GetHasReported() && status.Report != n.report
-	if n.condition != conditionOnline || isNewReport && n.report != nil && n.report.BootId != status.Report.BootId {
+	hasRestarted := isNewReport && n.report != nil && n.report.BootId != status.Report.BootId
+	if n.adjustTaskCapacity(previousCondition, hasRestarted); n.condition != conditionOnline || hasRestarted {
 		for cancel := range n.taskCancels {
 			(*cancel)()
 		}
