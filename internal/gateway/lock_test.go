@@ -1,8 +1,10 @@
 package gateway
 
 import (
+	"io"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -153,4 +155,39 @@ func TestLockRaisedBeforeVersion3RefusesAnEarlierDate(t *testing.T) {
 	require.ErrorIs(t, err, object.AccessDenied)
 	_, err = g.PutRetention(t.Context(), Caller{}, currentTestVersion, makeRetention(31), false)
 	require.NoError(t, err)
+}
+
+type delayedReader struct {
+	io.Reader
+	beforeRead func()
+	once       sync.Once
+}
+
+func (r *delayedReader) Read(content []byte) (int, error) {
+	r.once.Do(r.beforeRead)
+	return r.Reader.Read(content)
+}
+
+func TestMinimumRetentionCountsFromTheStartOfAPut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, g := newFakeCluster(t)
+		minimum := &pb.RetentionPeriod{Days: 30}
+		c.changeConfig(func(config *pb.BucketConfig) { config.IsLockEnabled, config.MinRetention = true, minimum })
+		putLockedObject := func(transferDuration, shortfall time.Duration) error {
+			body := makeBody(generateBytes(1 << 20))
+			body.Reader = &delayedReader{Reader: body.Reader, beforeRead: func() {
+				time.Sleep(transferDuration)
+				c.uptime.Add(transferDuration.Microseconds())
+			}}
+			retainUntil := object.AddPeriod(c.GetTime().WallUs, minimum) - shortfall.Microseconds()
+			retention := &pb.Retention{Mode: pb.RetentionMode_RETENTION_MODE_COMPLIANCE, RetainUntilUs: retainUntil}
+			_, err := g.PutObject(t.Context(), &PutObjectRequest{
+				Caller: Caller{ArrivedAt: time.Now()}, ObjectName: testName, Attributes: &pb.ObjectAttributes{Retention: retention}, Body: body,
+			})
+			return err
+		}
+		require.NoError(t, putLockedObject(time.Hour, 0))
+		require.ErrorIs(t, putLockedObject(time.Hour, 16*time.Minute), object.AccessDenied)
+		require.ErrorIs(t, putLockedObject(0, 16*time.Minute), object.AccessDenied)
+	})
 }

@@ -4,6 +4,7 @@ import (
 	"crypto/md5"
 	"slices"
 
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -80,7 +81,11 @@ func (t *transaction) addPutVersion(bucket *pb.BucketConfig, request *pb.PutObje
 	if request.ExpectedSource != nil && !t.hasExpectedSource(request.ExpectedSource, request.Attributes.GetTags()) {
 		return nil, errSourceChanged
 	}
-	if err := t.lockNewVersion(bucket, details, t.command.IsRetentionBounded, 0); err != nil {
+	var createdAt int64
+	if t.version >= clusterversion.Version6 {
+		createdAt = min(request.StartedAtUs, t.now.getPeriodStart())
+	}
+	if err := t.lockNewVersion(bucket, details, t.command.IsRetentionBounded, createdAt); err != nil {
 		return nil, err
 	}
 	v := &version{

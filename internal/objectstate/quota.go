@@ -1,6 +1,9 @@
 package objectstate
 
 import (
+	"regexp"
+
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -19,18 +22,27 @@ func checkQuota(bucket *pb.BucketConfig) error {
 	return nil
 }
 
-// maxAllowedPutSize bounds a write that may use the allowance of a quota.
-const maxAllowedPutSize = 8 << 20
+// These bound the writes that may use the allowance of a quota.
+const maxAllowedPutSize, maxLockFileSize = 8 << 20, 4 << 10
+
+// lockFilePattern matches the key of the file that restic writes before it restores or prunes.
+var lockFilePattern = regexp.MustCompile(`(^|/)locks/[0-9a-f]{64}$`)
 
 // checkPutQuota is checkQuota, but admits a small write with If-Match while every exceeded quota has its allowance. An upload
-// can be completed at the quota, and is of no use unless its manifest is updated too.
+// can be completed at the quota, and is of no use unless its manifest is updated too. The same holds for a lock file, without
+// which a client can neither read its repository nor delete from it.
 func (t *transaction) checkPutQuota(bucket *pb.BucketConfig, size int64) error {
 	isAdmitted := func(quota *pb.Quota) bool { return !quota.GetIsExceeded() || quota.HasAllowance }
-	if len(t.command.Precondition.GetIfMatch()) > 0 && size <= maxAllowedPutSize &&
-		isAdmitted(bucket.GetQuota()) && isAdmitted(bucket.GetAccountLimits().GetExceededQuota()) {
+	err := checkQuota(bucket)
+	if err == nil || !isAdmitted(bucket.GetQuota()) || !isAdmitted(bucket.GetAccountLimits().GetExceededQuota()) {
+		return err
+	}
+	_, objectKey, _ := t.key.ParseObjectKey()
+	if len(t.command.Precondition.GetIfMatch()) > 0 && size <= maxAllowedPutSize ||
+		t.version >= clusterversion.Version6 && size <= maxLockFileSize && lockFilePattern.Match(objectKey) {
 		return nil
 	}
-	return checkQuota(bucket)
+	return err
 }
 
 // checkPartQuota is checkQuota for the command's key. It reads nothing in a range in which no quota was ever exceeded.

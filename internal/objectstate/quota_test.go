@@ -1,10 +1,12 @@
 package objectstate_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/objectstate/objectstatetest"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -57,5 +59,31 @@ func TestSmallWriteWithIfMatchUsesTheAllowanceOfAQuota(t *testing.T) {
 		update := newPut(test.size)
 		update.Precondition = test.precondition
 		require.EqualValues(t, test.expected, store.ApplyCommand(makeKey("manifest"), update).Error.GetCode(), name)
+	}
+}
+
+// restic writes a lock file of about 200 bytes without a precondition before it reads or prunes a repository.
+func TestLockFileUsesTheAllowanceOfAQuota(t *testing.T) {
+	name := strings.Repeat("0a", 32)
+	for _, test := range []struct {
+		key          string
+		size         int64
+		hasAllowance bool
+		version      clusterversion.Version
+		expected     object.Code
+	}{
+		{"restic/locks/" + name, 200, true, clusterversion.Version6, ""},
+		{"locks/" + name, 4 << 10, true, clusterversion.Version6, ""},
+		{"locks/" + name, 4<<10 + 1, true, clusterversion.Version6, object.QuotaExceeded},
+		{"restic/index/" + name, 200, true, clusterversion.Version6, object.QuotaExceeded},
+		{"blocks/" + name, 200, true, clusterversion.Version6, object.QuotaExceeded},
+		{"locks/" + name, 200, false, clusterversion.Version6, object.QuotaExceeded},
+		{"locks/" + name, 200, true, clusterversion.Version5, object.QuotaExceeded},
+	} {
+		quota := &pb.Quota{MaxBytes: 5, IsExceeded: true, HasAllowance: test.hasAllowance}
+		store := configureBucket(t, objectstatetest.NewStore(t), &pb.BucketConfig{Generation: 1, Quota: quota})
+		put := objectstatetest.NewPut(makeTime(0), objectstatetest.NewPart(1, test.size, startUptime, testVolumeID), nil)
+		put.RequiredVersion = test.version
+		require.EqualValues(t, test.expected, store.ApplyCommand(makeKey(test.key), put).Error.GetCode(), "%+v", test)
 	}
 }

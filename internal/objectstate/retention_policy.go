@@ -45,7 +45,7 @@ func (t *transaction) checkUploadRetention(bucket *pb.BucketConfig, requested *p
 	return cmp.Or(t.checkMaxRetention(bucket, requested), checkMinRetention(bucket, final, t.now.getPeriodStart()))
 }
 
-// lockNewVersion sets the final retention of a version that is being committed. createdAt is the initiation of its upload, or 0.
+// lockNewVersion sets the final retention of a version that is being committed. createdAt is the start of its upload or PUT, or 0.
 func (t *transaction) lockNewVersion(bucket *pb.BucketConfig, details *pb.VersionDetails, isBounded bool, createdAt int64) error {
 	requested := details.Attributes.GetRetention()
 	if requested == nil || !isBounded {

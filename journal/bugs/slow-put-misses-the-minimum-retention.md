@@ -6,4 +6,8 @@
 
 **Cause.** The minimum is counted from the commit of a PUT, with a margin of 15 minutes, and not from its start.
 
-**Open.** No fix has been tried. Shown by `TestKnownIssueSlowPutMissesTheMinimumRetention`.
+**Fix.** From cluster version 6, apply counts from the start that the gateway already sends to date the version. A CopyObject takes the same path.
+
+**Cost.** A client that delays its body gets a lock that ends earlier than the minimum after the commit, by the time of the transfer. A multipart upload always had that property.
+
+**Test.** `TestMinimumRetentionCountsFromTheStartOfAPut`. It also requires that the transfer time is no excuse for a shorter lock.
