@@ -2,12 +2,15 @@ package s3api
 
 import (
 	"net/http"
+	"strings"
 
 	"github.com/rangestore/rangestore/internal/object"
 )
 
 // Every bucket and object has the same ACL: full control for the bucket's owner. Grants and policies
 // decide access, so the operations here only report that ACL and accept requests to set it again.
+
+const fullControlHeader = "x-amz-grant-full-control"
 
 func (c *call) getBucketACL() error {
 	_, err := c.getBucket()
@@ -50,8 +53,19 @@ func (c *call) sendOwnerACL(err error) error {
 	return c.sendDocument()
 }
 
+// checkOwnerGrant accepts fullControlHeader if its only grantee is the owner.
+func (c *call) checkOwnerGrant() error {
+	for grantee := range strings.SplitSeq(c.Header.Join(fullControlHeader), ",") {
+		kind, id, _ := strings.Cut(grantee, "=")
+		if !strings.EqualFold(strings.TrimSpace(kind), "id") || strings.Trim(id, ` "`) != c.document.ownerID {
+			return object.NewError(object.NotImplemented, "%s may name only the ID of the bucket's owner; use grants or policies.", fullControlHeader)
+		}
+	}
+	return nil
+}
+
 func (c *call) checkOwnerACL() error {
-	if c.identity.Payload.Size == 0 && c.Header.HasField("x-amz-acl") {
+	if c.identity.Payload.Size == 0 && (c.Header.HasField("x-amz-acl") || c.namesGrant) {
 		return nil
 	}
 	root, err := c.readDocument("AccessControlPolicy")

@@ -47,6 +47,8 @@ type call struct {
 	mayConfigureLock bool
 	// mayCopyTags is set only for a CopyObject that keeps the tags of its source.
 	mayCopyTags bool
+	// namesGrant means that the request has fullControlHeader.
+	namesGrant bool
 	// namesEncryption means that a header begins with encryptionHeader. customerKey is nil without SSE-C.
 	namesEncryption bool
 	customerKey     *gateway.CustomerKey

@@ -29,7 +29,6 @@ import (
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/objectstate/objectstatetest"
 	"github.com/rangestore/rangestore/internal/pb"
-	"github.com/rangestore/rangestore/internal/site/peer"
 )
 
 // objectMetadata has one versioned bucket for every name, in ranges without Raft. A request about unavailableKey waits for its context.
@@ -187,61 +186,4 @@ func TestKnownIssueDeleteObjectsEvaluatesPoliciesAfterADisconnect(t *testing.T) 
 	response := serveLocalRequest(ctx, t, server, "user", "POST /bucket?delete", document)
 	knownissue.RequireSymptom(t, strings.Count(response.body.String(), "<Code>AccessDenied</Code>") == maxDeleteCount,
 		"DeleteObjects evaluates the policies for each key after its client has disconnected")
-}
-
-func TestKnownIssueGrantOfFullControlToTheOwnerIsRefused(t *testing.T) {
-	server := newLocalServer(t, Options{})
-	createUpload := func(header string) int {
-		return serveLocalRequest(t.Context(), t, server, "root", "POST /bucket/key?uploads", "", header).status
-	}
-	require.Contains(t, serveLocalRequest(t.Context(), t, server, "root", "GET /bucket?acl", "").body.String(), "<ID>"+bucketAccountID+"</ID>")
-	require.Equal(t, http.StatusOK, createUpload("x-amz-acl: bucket-owner-full-control"))
-	knownissue.RequireSymptom(t, createUpload(`x-amz-grant-full-control: id="`+bucketAccountID+`"`) == http.StatusNotImplemented,
-		"a request that grants the owner full control by ID gets 501")
-}
-
-func TestKnownIssueDeleteObjectsAddsAMarkerToAGeneratedObject(t *testing.T) {
-	server := newLocalServer(t, Options{})
-	require.Equal(t, http.StatusForbidden, serveLocalRequest(t.Context(), t, server, "root", "DELETE /bucket/"+systemInfoKey, "").status)
-	response := serveLocalRequest(t.Context(), t, server, "root", "POST /bucket?delete", makeDeleteDocument(systemInfoKey))
-	require.Equal(t, http.StatusOK, response.status, response.body.String())
-	knownissue.RequireSymptom(t, strings.Contains(response.body.String(), "<DeleteMarker>true</DeleteMarker>"),
-		"DeleteObjects writes a delete marker for a generated object")
-}
-
-// idleFeed is a linked bucket whose feed has no change, so a read waits for as long as it may.
-type idleFeed struct {
-	peer.Metadata
-	peer.Objects
-}
-
-func (idleFeed) GetBucket(_ context.Context, name string) (*pb.Bucket, error) {
-	return &pb.Bucket{Id: 1, Name: name, Config: &pb.BucketConfig{Link: &pb.Link{Id: 1, Peer: "secondary", Role: pb.LinkRole_LINK_ROLE_PRIMARY}}}, nil
-}
-
-func (idleFeed) GetTimeSample() *pb.TimeSample { return &pb.TimeSample{} }
-
-func (idleFeed) Query(context.Context, keys.RangeKey, *pb.Query) (*pb.QueryResult, error) {
-	control := &pb.FeedControl{LastCut: &pb.FeedCut{}}
-	return &pb.QueryResult{Feed: &pb.FeedResult{Control: control, NextPosition: &pb.FeedPosition{FeedId: 1}}}, nil
-}
-
-func TestKnownIssueWaitOfASecondaryCountsAsLatency(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		config := &pb.SiteConfig{Peers: []*pb.Peer{{Name: "secondary", SealedIssuedKey: peer.SealSiteKey(localKey, "site-key")}}}
-		directory := &peer.Directory{GetConfig: func() *pb.SiteConfig { return config }, GetKey: func() *clusterkey.Key { return localKey }}
-		server := newLocalServer(t, Options{Peers: peer.NewServer(directory, idleFeed{}, idleFeed{})})
-		read := &pb.PeerRequest_ReadChanges{ReadChanges: &pb.ReadChanges{Position: &pb.FeedPosition{FeedId: 1}, Waits: true}}
-		body, err := (&pb.PeerRequest{Link: &pb.LinkName{Bucket: "bucket", Id: 1}, Operation: read}).MarshalVT()
-		require.NoError(t, err)
-		response := newLocalResponse()
-		server.serveRequest(response, &httpserver.Request{
-			Context: t.Context(), Method: http.MethodPost, Path: "/", RawQuery: peer.QueryParameter, Body: bytes.NewReader(body),
-			Header: httpserver.Fields{{Name: "authorization", Value: bearerPrefix + "site-key"}},
-		})
-		require.Equal(t, http.StatusOK, response.status, response.body.String())
-		firstSlowIndex, _ := slices.BinarySearch(GetDurationBounds(), 4)
-		knownissue.RequireSymptom(t, slices.Contains(server.MakeTrafficReport().RequestCounts[firstSlowIndex:], 1),
-			"the latency of the console includes the 5 s for which a secondary waits for changes")
-	})
 }

@@ -68,12 +68,17 @@ func (m *metrics) recordTransfer(duration time.Duration) {
 }
 
 func (m *metrics) recordRequest(selected *operation, err error, duration time.Duration) {
-	selected.metrics.durations.Observe(duration.Seconds())
-	m.totals.requests.addDuration(duration)
 	if err == nil {
 		selected.metrics.successes.Inc()
 	} else {
 		m.requests.WithLabelValues(selected.name, getResultName(err)).Inc()
+	}
+	if selected.name == peerOperationName {
+		return // Its requests wait for changes, or transfer whole parts.
+	}
+	selected.metrics.durations.Observe(duration.Seconds())
+	m.totals.requests.addDuration(duration)
+	if err != nil {
 		m.totals.countError(getResultName(err))
 	}
 }

@@ -106,6 +106,9 @@ func parseDeleteItems(root *xmlElement, allowsEmptyVersionID bool) (items []gate
 		if item.VersionID == "" && entry.getChild("VersionId") != nil && !allowsEmptyVersionID {
 			item.Refusal = object.NewError(object.InvalidArgument, "The element VersionId is empty.")
 		}
+		if item.VersionID == "" && isSystemKey(item.Key) {
+			item.Refusal = newSystemObjectError(item.Key)
+		}
 		if etag := entry.getChild("ETag"); len(etag.getText()) > maxETagTextSize {
 			entry.recordError(malformedXML, "An ETag may have at most %d bytes.", maxETagTextSize)
 		} else if etag != nil {

@@ -30,7 +30,7 @@ type router struct {
 func newRouter(metrics *metrics) *router {
 	newPlaceholder := func(name string) *operation { return &operation{name: name, metrics: metrics.bindOperation(name)} }
 	r := &router{operations: map[route][]*operation{}, unknown: newPlaceholder("Unknown"), preflight: newPlaceholder("Preflight"),
-		management: newPlaceholder("Management"), peer: newPlaceholder("Site")}
+		management: newPlaceholder("Management"), peer: newPlaceholder(peerOperationName)}
 	for _, candidate := range listOperations() {
 		var key route
 		var target string
@@ -95,6 +95,7 @@ func (r *router) selectOperation(c *call) error {
 		check := checkStandardHeader
 		if strings.HasPrefix(field.Name, "x-amz-") {
 			check = checkHeader
+			c.namesGrant = c.namesGrant || field.Name == fullControlHeader
 			c.namesEncryption = c.namesEncryption || strings.HasPrefix(field.Name, encryptionHeader) && slices.Contains(c.operation.headers, field.Name)
 		}
 		if err := check(field.Name, field.Value, c.operation); err != nil {
@@ -182,7 +183,7 @@ func checkHeader(name, value string, selected *operation) error {
 		if !slices.Contains(selected.headers, name) {
 			return object.NewError(object.InvalidArgument, "The header %s does not apply to %s.", name, selected.name)
 		}
-	case "x-amz-security-token", "x-amz-expected-bucket-owner":
+	case "x-amz-security-token", "x-amz-expected-bucket-owner", fullControlHeader:
 		return nil
 	case sourceOwnerHeader:
 		if !selected.isCopy && value != "" {

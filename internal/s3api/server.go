@@ -235,6 +235,11 @@ func (c *call) executeOperation() error {
 	if err := c.authorizeOperation(); err != nil {
 		return err
 	}
+	if c.namesGrant {
+		if err := c.checkOwnerGrant(); err != nil {
+			return err
+		}
+	}
 	if c.namesEncryption {
 		if err := c.parseEncryption(); err != nil {
 			return err

@@ -12,6 +12,7 @@ import (
 )
 
 const (
+	peerOperationName       = "Site"
 	bearerPrefix            = "Bearer "
 	replicationStatusHeader = "x-amz-replication-status"
 )

@@ -27,15 +27,19 @@ type cachedCapacity struct {
 }
 
 // namesSystemObject is false with a version ID, so that a version stored under such a key stays reachable.
-func (c *call) namesSystemObject() bool {
-	return (c.key == systemInfoKey || c.key == capacityInfoKey) && !c.Query.HasField("versionId")
+func (c *call) namesSystemObject() bool { return isSystemKey(c.key) && !c.Query.HasField("versionId") }
+
+func isSystemKey(key string) bool { return key == systemInfoKey || key == capacityInfoKey }
+
+func newSystemObjectError(key string) error {
+	return object.NewError(object.AccessDenied, "The object %q is generated, and cannot be changed.", key)
 }
 
 // serveSystemObject replaces the handler of an authorized request.
 func (c *call) serveSystemObject() error {
 	switch {
 	case !isRead(c.Method):
-		return object.NewError(object.AccessDenied, "The object %q is generated, and cannot be changed.", c.key)
+		return newSystemObjectError(c.key)
 	case c.operation.selector != "":
 		return c.operation.handle(c)
 	case c.Header.HasField("if-match") || c.Header.HasField("if-unmodified-since") || c.Query.HasField("partNumber"):

@@ -8,7 +8,7 @@
 
 **Cause.** The secondary's waits for changes count as requests.
 
-**Open.** No fix has been tried. Shown by `TestKnownIssueWaitOfASecondaryCountsAsLatency`.
+**Fix.** A peer's requests count only in `rangestore_s3_requests_total`. Subtracting the wait, as for a client's change listing, would have added latencies of zero. Test: `TestWaitOfASecondaryIsNotLatency`.
 
 ## A bucket's history loses the requests of an outage
 

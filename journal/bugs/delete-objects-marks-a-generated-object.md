@@ -6,4 +6,6 @@
 
 **Cause.** Only the key in a request's path is compared with the generated names, and not the keys in its body.
 
-**Open.** No fix has been tried. Shown by `TestKnownIssueDeleteObjectsAddsAMarkerToAGeneratedObject`.
+**Fix.** Such an item without a version ID gets `AccessDenied`, as DeleteObject does. The other items of the request are executed. It costs nothing measurable.
+
+**Test.** `TestDeleteObjectsRefusesOnlyTheGeneratedObjects`.

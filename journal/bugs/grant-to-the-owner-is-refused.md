@@ -6,4 +6,8 @@
 
 **Cause.** Every `x-amz-grant-` header is refused, whatever its value.
 
-**Open.** No fix has been tried. Shown by `TestKnownIssueGrantOfFullControlToTheOwnerIsRefused`.
+**Fix.** The header is accepted if every grantee is the owner's ID. That is checked after the authorization, which determines the owner. Other grants still get 501.
+
+**Cost.** One comparison for each `x-amz-` header.
+
+**Test.** `TestOnlyTheOwnerCanBeGrantedFullControl`.
