@@ -148,43 +148,56 @@ func (q *queryCall) getPolicy() (elements, error) {
 
 // countBuiltinAttachments reads all users, because a built-in policy has no record.
 func (q *queryCall) countBuiltinAttachments(builtins []*managedPolicy) error {
-	records, err := q.queryAccount(&pb.AccountQuery{Query: &pb.AccountQuery_ListUsers{ListUsers: allNames}})
-	for _, user := range records.GetUsers() {
+	return visitRecords("", q.readUserPage, func(user *pb.User) bool {
 		for _, builtin := range builtins {
 			if slices.ContainsFunc(user.Attachments, func(attachment *pb.PolicyAttachment) bool { return attachment.Arn == builtin.arn }) {
 				builtin.AttachmentCount++
 			}
 		}
-	}
-	return err
+		return true
+	})
 }
 
+func (q *queryCall) readPolicyPage(page *pb.NamePage) ([]*pb.ManagedPolicy, error) {
+	records, err := q.queryAccount(&pb.AccountQuery{Query: &pb.AccountQuery_ListPolicies{ListPolicies: page}})
+	return records.GetPolicies(), err
+}
+
+// listPolicies lists the stored policies by name, and then the built-in ones. A marker is the ARN of a policy in lower case.
 func (q *queryCall) listPolicies() (elements, error) {
 	if err := q.authorizeListing("policy"); err != nil {
 		return nil, err
 	}
 	var policies []*managedPolicy
-	if q.parameters["Scope"] != "Local" {
+	addPolicy := func(managed *managedPolicy) (needsMore bool) {
+		if strings.HasPrefix(managed.Path, q.getPath("PathPrefix")) && (q.parameters["OnlyAttached"] != "true" || managed.AttachmentCount > 0) {
+			policies = append(policies, managed)
+		}
+		return len(policies) <= q.getPageSize()
+	}
+	marker := q.parameters["Marker"]
+	if q.parameters["Scope"] != "AWS" && !strings.HasPrefix(marker, authorization.FormatARN(builtinAccountID, "")) {
+		if err := visitRecords(marker[strings.LastIndexByte(marker, '/')+1:], q.readPolicyPage, func(record *pb.ManagedPolicy) bool {
+			return addPolicy(wrapPolicy(q.getAccountID(), record))
+		}); err != nil {
+			return nil, err
+		}
+	}
+	if q.parameters["Scope"] != "Local" && len(policies) <= q.getPageSize() {
+		var builtins []*managedPolicy
 		for _, name := range authorization.ListBuiltinPolicies() {
-			policies = append(policies, makeBuiltinPolicy(name))
+			if builtin := makeBuiltinPolicy(name); strings.ToLower(builtin.arn) > marker {
+				builtins = append(builtins, builtin)
+			}
 		}
-		if err := q.countBuiltinAttachments(policies); err != nil {
+		if err := q.countBuiltinAttachments(builtins); err != nil {
 			return nil, err
 		}
-	}
-	if q.parameters["Scope"] != "AWS" {
-		records, err := q.queryAccount(&pb.AccountQuery{Query: &pb.AccountQuery_ListPolicies{ListPolicies: allNames}})
-		if err != nil {
-			return nil, err
-		}
-		for _, record := range records.Policies {
-			policies = append(policies, wrapPolicy(q.getAccountID(), record))
+		for _, builtin := range builtins {
+			addPolicy(builtin)
 		}
 	}
-	policies = slices.DeleteFunc(policies, func(managed *managedPolicy) bool {
-		return !strings.HasPrefix(managed.Path, q.getPath("PathPrefix")) || q.parameters["OnlyAttached"] == "true" && managed.AttachmentCount == 0
-	})
-	return makePage(q, "Policies", policies, func(managed *managedPolicy) string { return managed.arn }, (*managedPolicy).describePolicy), nil
+	return formatPage(q, "Policies", policies, func(managed *managedPolicy) string { return managed.arn }, (*managedPolicy).describePolicy), nil
 }
 
 func (q *queryCall) deletePolicy() (elements, error) {

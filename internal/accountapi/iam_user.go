@@ -3,7 +3,6 @@ package accountapi
 import (
 	"cmp"
 	"crypto/rand"
-	"math"
 	"slices"
 	"strings"
 
@@ -92,16 +91,23 @@ func (q *queryCall) getUser() (elements, error) {
 	}
 }
 
-// allNames selects all users or policies, which the limits of an account bound.
-var allNames = &pb.NamePage{Limit: math.MaxInt32}
+func (q *queryCall) readUserPage(page *pb.NamePage) ([]*pb.User, error) {
+	records, err := q.queryAccount(&pb.AccountQuery{Query: &pb.AccountQuery_ListUsers{ListUsers: page}})
+	return records.GetUsers(), err
+}
 
 func (q *queryCall) listUsers() (elements, error) {
 	if err := q.authorizeListing("user"); err != nil {
 		return nil, err
 	}
-	records, err := q.queryAccount(&pb.AccountQuery{Query: &pb.AccountQuery_ListUsers{ListUsers: allNames}})
-	users := slices.DeleteFunc(records.GetUsers(), func(user *pb.User) bool { return !strings.HasPrefix(user.Path, q.getPath("PathPrefix")) })
-	return makePage(q, "Users", users, (*pb.User).GetName, q.describeUser), err
+	var users []*pb.User
+	err := visitRecords(q.parameters["Marker"], q.readUserPage, func(user *pb.User) bool {
+		if user.Attachments = nil; strings.HasPrefix(user.Path, q.getPath("PathPrefix")) {
+			users = append(users, user)
+		}
+		return len(users) <= q.getPageSize()
+	})
+	return formatPage(q, "Users", users, (*pb.User).GetName, q.describeUser), err
 }
 
 func (q *queryCall) deleteUser() (elements, error) {

@@ -20,6 +20,8 @@ import (
 const (
 	defaultPageSize = 100
 	maxPageSize     = 1000
+	// maxQueryRecordCount exceeds defaultPageSize, so that a default page needs one query.
+	maxQueryRecordCount = 128
 )
 
 // queryOperation is one call of the query protocol, which IAM and STS use.
@@ -199,10 +201,35 @@ func makePage[Item any](q *queryCall, listName string, items []Item, getKey func
 	getLowerKey := func(item Item) string { return strings.ToLower(getKey(item)) }
 	items = slices.DeleteFunc(items, func(item Item) bool { return getLowerKey(item) <= q.parameters["Marker"] })
 	slices.SortFunc(items, func(left, right Item) int { return strings.Compare(getLowerKey(left), getLowerKey(right)) })
-	pageSize, _ := strconv.Atoi(q.parameters["MaxItems"]) // It is valid or absent.
-	pageSize, marker := cmp.Or(pageSize, defaultPageSize), ""
+	return formatPage(q, listName, items, getKey, describe)
+}
+
+// formatPage returns the page that begins with the first of items. It is truncated only if items has more than a page.
+func formatPage[Item any](q *queryCall, listName string, items []Item, getKey func(Item) string, describe func(Item) any) elements {
+	pageSize, marker := q.getPageSize(), ""
 	if len(items) > pageSize {
-		items, marker = items[:pageSize], getLowerKey(items[pageSize-1])
+		items, marker = items[:pageSize], strings.ToLower(getKey(items[pageSize-1]))
 	}
 	return elements{listName, makeMembers(items, describe), "IsTruncated", marker != "", "Marker", omitEmpty(marker)}
+}
+
+func (q *queryCall) getPageSize() int {
+	pageSize, _ := strconv.Atoi(q.parameters["MaxItems"]) // It is valid or absent.
+	return cmp.Or(pageSize, defaultPageSize)
+}
+
+// visitRecords calls visit with the records whose names follow afterName, until it returns false. Each query reads at most
+// maxQueryRecordCount of them, so that neither a result nor a reader's turn in the system range grows with the account.
+func visitRecords[Record interface{ GetName() string }](afterName string, readPage func(*pb.NamePage) ([]Record, error), visit func(Record) bool) error {
+	for {
+		records, err := readPage(&pb.NamePage{AfterName: afterName, Limit: maxQueryRecordCount})
+		for _, record := range records {
+			if afterName = record.GetName(); !visit(record) {
+				return err
+			}
+		}
+		if err != nil || len(records) < maxQueryRecordCount {
+			return err
+		}
+	}
 }

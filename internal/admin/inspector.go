@@ -24,9 +24,24 @@ func (i Inspector) GetSettings(ctx context.Context) (*pb.Settings, error) {
 }
 
 // ListAccessKeys returns all keys without their secrets.
-func (i Inspector) ListAccessKeys(ctx context.Context) ([]*pb.AccessKey, error) {
-	response, err := i.CallController(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_ListAccessKeys{ListAccessKeys: &pb.Empty{}}})
-	return response.GetAccessKeys(), err
+func (i Inspector) ListAccessKeys(ctx context.Context) (accessKeys []*pb.AccessKey, _ error) {
+	const pageSize = 1000
+	for afterID := ""; ; {
+		page := &pb.NamePage{AfterName: afterID, Limit: pageSize}
+		response, err := i.CallController(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_ListAccessKeys{ListAccessKeys: page}})
+		if err != nil {
+			return nil, err
+		}
+		for _, key := range response.AccessKeys {
+			// A controller of cluster version 5 ignores the page.
+			if key.Id > afterID {
+				accessKeys = append(accessKeys, key)
+			}
+		}
+		if afterID = string(response.NextKey); afterID == "" {
+			return accessKeys, nil
+		}
+	}
 }
 
 // GetBucket returns the record of a bucket, without its tags and lifecycle.

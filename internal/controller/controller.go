@@ -263,7 +263,7 @@ func (t *controllerTerm) handleConfirmedRequest(ctx context.Context, request *pb
 	case *pb.ControlRequest_RecordKeyUses:
 		err = t.keys.RecordKeyUses(operation.RecordKeyUses)
 	case *pb.ControlRequest_ListAccessKeys:
-		response.AccessKeys, err = t.keys.ListAccessKeys()
+		response.AccessKeys, response.NextKey, err = t.keys.ListAccessKeys(operation.ListAccessKeys)
 	case *pb.ControlRequest_ListWitnesses:
 		response.Witnesses = witness.ListWitnesses(t.lease.GetWitnessSet(), t.ListStorageNodes(), int(operation.ListWitnesses))
 	case *pb.ControlRequest_GetStatus:

@@ -182,16 +182,3 @@ func TestKnownIssueRecreatedBucketGetsTheHistoryOfItsPredecessor(t *testing.T) {
 		knownissue.RequireSymptom(t, c.hasStoredHistory(), "a bucket's history has the last requests of the deleted bucket with its name")
 	})
 }
-
-// The request cannot select a page, so enough keys exceed the size of a message.
-func TestKnownIssueOneResponseHoldsAllAccessKeys(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const keyCount = 2000
-		c := newTestCluster(t)
-		for range keyCount {
-			c.changeKey(&pb.AccessKeyChange{Change: &pb.AccessKeyChange_Create{Create: systemstate.NewAccessKey("agent")}})
-		}
-		response := c.requireControlResponse(&pb.ControlRequest{Operation: &pb.ControlRequest_ListAccessKeys{ListAccessKeys: &pb.Empty{}}})
-		knownissue.RequireSymptom(t, len(response.AccessKeys) >= keyCount, "the listing of access keys has no pages")
-	})
-}

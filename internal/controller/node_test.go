@@ -205,7 +205,7 @@ func TestKeyChangesReachEveryNode(t *testing.T) {
 		found, err := connected.getAccessKey(c.ctx, key.Id)
 		require.NoError(t, err)
 		require.Len(t, found.Grants, 1)
-		listed := c.requireControlResponse(&pb.ControlRequest{Operation: &pb.ControlRequest_ListAccessKeys{ListAccessKeys: &pb.Empty{}}})
+		listed := c.requireControlResponse(&pb.ControlRequest{Operation: &pb.ControlRequest_ListAccessKeys{ListAccessKeys: &pb.NamePage{}}})
 		require.Len(t, listed.AccessKeys, 2)
 		require.NotContains(t, listed.String(), key.Secret)
 

@@ -1459,7 +1459,7 @@ func (x *ControlRequest) GetChangeAccessKey() *AccessKeyChange {
 	return nil
 }
 
-func (x *ControlRequest) GetListAccessKeys() *Empty {
+func (x *ControlRequest) GetListAccessKeys() *NamePage {
 	if x != nil {
 		if x, ok := x.Operation.(*ControlRequest_ListAccessKeys); ok {
 			return x.ListAccessKeys
@@ -1747,8 +1747,9 @@ type ControlRequest_ChangeAccessKey struct {
 }
 
 type ControlRequest_ListAccessKeys struct {
-	// Returns access_keys, without secrets.
-	ListAccessKeys *Empty `protobuf:"bytes,9,opt,name=list_access_keys,json=listAccessKeys,proto3,oneof"`
+	// Returns access_keys in ID order, without secrets, and as next_key the after_name of the next page. A limit of 0 selects
+	// all keys, and so does any limit at a controller of cluster version 5.
+	ListAccessKeys *NamePage `protobuf:"bytes,9,opt,name=list_access_keys,json=listAccessKeys,proto3,oneof"`
 }
 
 type ControlRequest_GetStatus struct {
@@ -4591,7 +4592,7 @@ const file_system_proto_rawDesc = "" +
 	"\raccess_change\x18\xa0\x06 \x01(\v2\x18.rangestore.AccessChangeR\faccessChange\"6\n" +
 	"\fLookupRanges\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\rR\x05limit\"\xad\x11\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\"\xb0\x11\n" +
 	"\x0eControlRequest\x125\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x15.rangestore.HeartbeatH\x00R\theartbeat\x12?\n" +
 	"\rlookup_ranges\x18\x02 \x01(\v2\x18.rangestore.LookupRangesH\x00R\flookupRanges\x12?\n" +
@@ -4604,8 +4605,8 @@ const file_system_proto_rawDesc = "" +
 	"\fmigrate_data\x18\xd8\x04 \x01(\v2\x11.rangestore.EmptyH\x00R\vmigrateData\x126\n" +
 	"\fget_settings\x18\x06 \x01(\v2\x11.rangestore.EmptyH\x00R\vgetSettings\x12?\n" +
 	"\x0fupdate_settings\x18\a \x01(\v2\x14.rangestore.SettingsH\x00R\x0eupdateSettings\x12I\n" +
-	"\x11change_access_key\x18\b \x01(\v2\x1b.rangestore.AccessKeyChangeH\x00R\x0fchangeAccessKey\x12=\n" +
-	"\x10list_access_keys\x18\t \x01(\v2\x11.rangestore.EmptyH\x00R\x0elistAccessKeys\x122\n" +
+	"\x11change_access_key\x18\b \x01(\v2\x1b.rangestore.AccessKeyChangeH\x00R\x0fchangeAccessKey\x12@\n" +
+	"\x10list_access_keys\x18\t \x01(\v2\x14.rangestore.NamePageH\x00R\x0elistAccessKeys\x122\n" +
 	"\n" +
 	"get_status\x18\n" +
 	" \x01(\v2\x11.rangestore.EmptyH\x00R\tgetStatus\x129\n" +
@@ -4960,54 +4961,55 @@ var file_system_proto_goTypes = []any{
 	(*VolumeControlRequest)(nil),  // 54: rangestore.VolumeControlRequest
 	(*Empty)(nil),                 // 55: rangestore.Empty
 	(*AccessKeyChange)(nil),       // 56: rangestore.AccessKeyChange
-	(*AcceptLoss)(nil),            // 57: rangestore.AcceptLoss
-	(*ConfirmClock)(nil),          // 58: rangestore.ConfirmClock
-	(*RollbackRequest)(nil),       // 59: rangestore.RollbackRequest
-	(*KeyUses)(nil),               // 60: rangestore.KeyUses
-	(*RotateSecret)(nil),          // 61: rangestore.RotateSecret
-	(*SiteRequest)(nil),           // 62: rangestore.SiteRequest
-	(*KeyExport)(nil),             // 63: rangestore.KeyExport
-	(*PrincipalNames)(nil),        // 64: rangestore.PrincipalNames
-	(*AccountChange)(nil),         // 65: rangestore.AccountChange
-	(*UsageReport)(nil),           // 66: rangestore.UsageReport
-	(*Bucket)(nil),                // 67: rangestore.Bucket
-	(*BucketRequester)(nil),       // 68: rangestore.BucketRequester
-	(*UpgradeOptions)(nil),        // 69: rangestore.UpgradeOptions
-	(*VolumeStatus)(nil),          // 70: rangestore.VolumeStatus
-	(*Redundancy)(nil),            // 71: rangestore.Redundancy
-	(*PeerSummary)(nil),           // 72: rangestore.PeerSummary
-	(*ImportStatus)(nil),          // 73: rangestore.ImportStatus
-	(*Error)(nil),                 // 74: rangestore.Error
-	(*RangeLocation)(nil),         // 75: rangestore.RangeLocation
-	(*VolumeControlResponse)(nil), // 76: rangestore.VolumeControlResponse
-	(*AcceptedLoss)(nil),          // 77: rangestore.AcceptedLoss
-	(*WitnessList)(nil),           // 78: rangestore.WitnessList
-	(*RollbackOutcome)(nil),       // 79: rangestore.RollbackOutcome
-	(*ClockConfirmation)(nil),     // 80: rangestore.ClockConfirmation
-	(*Reconciliation)(nil),        // 81: rangestore.Reconciliation
-	(*SiteResponse)(nil),          // 82: rangestore.SiteResponse
-	(*KeyImportResult)(nil),       // 83: rangestore.KeyImportResult
-	(*Principals)(nil),            // 84: rangestore.Principals
-	(*Account)(nil),               // 85: rangestore.Account
-	(*Capacity)(nil),              // 86: rangestore.Capacity
-	(*ClusterRecovery)(nil),       // 87: rangestore.ClusterRecovery
-	(*Mark)(nil),                  // 88: rangestore.Mark
-	(*WitnessSet)(nil),            // 89: rangestore.WitnessSet
-	(*CommandTime)(nil),           // 90: rangestore.CommandTime
-	(*Volume)(nil),                // 91: rangestore.Volume
-	(*MarkRecovered)(nil),         // 92: rangestore.MarkRecovered
-	(*AdvanceRecovery)(nil),       // 93: rangestore.AdvanceRecovery
-	(*ReconcileBucket)(nil),       // 94: rangestore.ReconcileBucket
-	(*FenceList)(nil),             // 95: rangestore.FenceList
-	(*PutWitnessSet)(nil),         // 96: rangestore.PutWitnessSet
-	(*SiteConfigChange)(nil),      // 97: rangestore.SiteConfigChange
-	(*ImportAccess)(nil),          // 98: rangestore.ImportAccess
-	(*UsageDays)(nil),             // 99: rangestore.UsageDays
-	(*BucketHistories)(nil),       // 100: rangestore.BucketHistories
-	(*AccountQuery)(nil),          // 101: rangestore.AccountQuery
-	(*ListBucketHistories)(nil),   // 102: rangestore.ListBucketHistories
-	(*AccountRecords)(nil),        // 103: rangestore.AccountRecords
-	(*BucketHistory)(nil),         // 104: rangestore.BucketHistory
+	(*NamePage)(nil),              // 57: rangestore.NamePage
+	(*AcceptLoss)(nil),            // 58: rangestore.AcceptLoss
+	(*ConfirmClock)(nil),          // 59: rangestore.ConfirmClock
+	(*RollbackRequest)(nil),       // 60: rangestore.RollbackRequest
+	(*KeyUses)(nil),               // 61: rangestore.KeyUses
+	(*RotateSecret)(nil),          // 62: rangestore.RotateSecret
+	(*SiteRequest)(nil),           // 63: rangestore.SiteRequest
+	(*KeyExport)(nil),             // 64: rangestore.KeyExport
+	(*PrincipalNames)(nil),        // 65: rangestore.PrincipalNames
+	(*AccountChange)(nil),         // 66: rangestore.AccountChange
+	(*UsageReport)(nil),           // 67: rangestore.UsageReport
+	(*Bucket)(nil),                // 68: rangestore.Bucket
+	(*BucketRequester)(nil),       // 69: rangestore.BucketRequester
+	(*UpgradeOptions)(nil),        // 70: rangestore.UpgradeOptions
+	(*VolumeStatus)(nil),          // 71: rangestore.VolumeStatus
+	(*Redundancy)(nil),            // 72: rangestore.Redundancy
+	(*PeerSummary)(nil),           // 73: rangestore.PeerSummary
+	(*ImportStatus)(nil),          // 74: rangestore.ImportStatus
+	(*Error)(nil),                 // 75: rangestore.Error
+	(*RangeLocation)(nil),         // 76: rangestore.RangeLocation
+	(*VolumeControlResponse)(nil), // 77: rangestore.VolumeControlResponse
+	(*AcceptedLoss)(nil),          // 78: rangestore.AcceptedLoss
+	(*WitnessList)(nil),           // 79: rangestore.WitnessList
+	(*RollbackOutcome)(nil),       // 80: rangestore.RollbackOutcome
+	(*ClockConfirmation)(nil),     // 81: rangestore.ClockConfirmation
+	(*Reconciliation)(nil),        // 82: rangestore.Reconciliation
+	(*SiteResponse)(nil),          // 83: rangestore.SiteResponse
+	(*KeyImportResult)(nil),       // 84: rangestore.KeyImportResult
+	(*Principals)(nil),            // 85: rangestore.Principals
+	(*Account)(nil),               // 86: rangestore.Account
+	(*Capacity)(nil),              // 87: rangestore.Capacity
+	(*ClusterRecovery)(nil),       // 88: rangestore.ClusterRecovery
+	(*Mark)(nil),                  // 89: rangestore.Mark
+	(*WitnessSet)(nil),            // 90: rangestore.WitnessSet
+	(*CommandTime)(nil),           // 91: rangestore.CommandTime
+	(*Volume)(nil),                // 92: rangestore.Volume
+	(*MarkRecovered)(nil),         // 93: rangestore.MarkRecovered
+	(*AdvanceRecovery)(nil),       // 94: rangestore.AdvanceRecovery
+	(*ReconcileBucket)(nil),       // 95: rangestore.ReconcileBucket
+	(*FenceList)(nil),             // 96: rangestore.FenceList
+	(*PutWitnessSet)(nil),         // 97: rangestore.PutWitnessSet
+	(*SiteConfigChange)(nil),      // 98: rangestore.SiteConfigChange
+	(*ImportAccess)(nil),          // 99: rangestore.ImportAccess
+	(*UsageDays)(nil),             // 100: rangestore.UsageDays
+	(*BucketHistories)(nil),       // 101: rangestore.BucketHistories
+	(*AccountQuery)(nil),          // 102: rangestore.AccountQuery
+	(*ListBucketHistories)(nil),   // 103: rangestore.ListBucketHistories
+	(*AccountRecords)(nil),        // 104: rangestore.AccountRecords
+	(*BucketHistory)(nil),         // 105: rangestore.BucketHistory
 }
 var file_system_proto_depIdxs = []int32{
 	0,   // 0: rangestore.NodeReport.role:type_name -> rangestore.NodeRole
@@ -5051,26 +5053,26 @@ var file_system_proto_depIdxs = []int32{
 	55,  // 38: rangestore.ControlRequest.get_settings:type_name -> rangestore.Empty
 	44,  // 39: rangestore.ControlRequest.update_settings:type_name -> rangestore.Settings
 	56,  // 40: rangestore.ControlRequest.change_access_key:type_name -> rangestore.AccessKeyChange
-	55,  // 41: rangestore.ControlRequest.list_access_keys:type_name -> rangestore.Empty
+	57,  // 41: rangestore.ControlRequest.list_access_keys:type_name -> rangestore.NamePage
 	55,  // 42: rangestore.ControlRequest.get_status:type_name -> rangestore.Empty
 	14,  // 43: rangestore.ControlRequest.list_ranges:type_name -> rangestore.ListRanges
 	15,  // 44: rangestore.ControlRequest.set_node_state:type_name -> rangestore.SetNodeState
-	57,  // 45: rangestore.ControlRequest.accept_loss:type_name -> rangestore.AcceptLoss
-	58,  // 46: rangestore.ControlRequest.confirm_clock:type_name -> rangestore.ConfirmClock
-	59,  // 47: rangestore.ControlRequest.roll_back_keys:type_name -> rangestore.RollbackRequest
-	60,  // 48: rangestore.ControlRequest.record_key_uses:type_name -> rangestore.KeyUses
+	58,  // 45: rangestore.ControlRequest.accept_loss:type_name -> rangestore.AcceptLoss
+	59,  // 46: rangestore.ControlRequest.confirm_clock:type_name -> rangestore.ConfirmClock
+	60,  // 47: rangestore.ControlRequest.roll_back_keys:type_name -> rangestore.RollbackRequest
+	61,  // 48: rangestore.ControlRequest.record_key_uses:type_name -> rangestore.KeyUses
 	55,  // 49: rangestore.ControlRequest.reconcile:type_name -> rangestore.Empty
 	55,  // 50: rangestore.ControlRequest.resume_deletions:type_name -> rangestore.Empty
 	55,  // 51: rangestore.ControlRequest.end_quarantine:type_name -> rangestore.Empty
-	61,  // 52: rangestore.ControlRequest.rotate_secret:type_name -> rangestore.RotateSecret
-	62,  // 53: rangestore.ControlRequest.site:type_name -> rangestore.SiteRequest
-	63,  // 54: rangestore.ControlRequest.import_keys:type_name -> rangestore.KeyExport
-	64,  // 55: rangestore.ControlRequest.load_principals:type_name -> rangestore.PrincipalNames
-	65,  // 56: rangestore.ControlRequest.change_account:type_name -> rangestore.AccountChange
-	66,  // 57: rangestore.ControlRequest.report_usage:type_name -> rangestore.UsageReport
-	67,  // 58: rangestore.ControlRequest.get_capacity:type_name -> rangestore.Bucket
-	68,  // 59: rangestore.ControlRequest.bucket_requester:type_name -> rangestore.BucketRequester
-	69,  // 60: rangestore.ControlRequest.upgrade_options:type_name -> rangestore.UpgradeOptions
+	62,  // 52: rangestore.ControlRequest.rotate_secret:type_name -> rangestore.RotateSecret
+	63,  // 53: rangestore.ControlRequest.site:type_name -> rangestore.SiteRequest
+	64,  // 54: rangestore.ControlRequest.import_keys:type_name -> rangestore.KeyExport
+	65,  // 55: rangestore.ControlRequest.load_principals:type_name -> rangestore.PrincipalNames
+	66,  // 56: rangestore.ControlRequest.change_account:type_name -> rangestore.AccountChange
+	67,  // 57: rangestore.ControlRequest.report_usage:type_name -> rangestore.UsageReport
+	68,  // 58: rangestore.ControlRequest.get_capacity:type_name -> rangestore.Bucket
+	69,  // 59: rangestore.ControlRequest.bucket_requester:type_name -> rangestore.BucketRequester
+	70,  // 60: rangestore.ControlRequest.upgrade_options:type_name -> rangestore.UpgradeOptions
 	44,  // 61: rangestore.Initialize.settings:type_name -> rangestore.Settings
 	45,  // 62: rangestore.Initialize.root_key:type_name -> rangestore.AccessKey
 	1,   // 63: rangestore.SetNodeState.state:type_name -> rangestore.NodeState
@@ -5079,52 +5081,52 @@ var file_system_proto_depIdxs = []int32{
 	2,   // 66: rangestore.ClusterStatus.severity:type_name -> rangestore.Severity
 	16,  // 67: rangestore.ClusterStatus.checks:type_name -> rangestore.HealthCheck
 	7,   // 68: rangestore.ClusterStatus.nodes:type_name -> rangestore.NodeStatus
-	70,  // 69: rangestore.ClusterStatus.volumes:type_name -> rangestore.VolumeStatus
+	71,  // 69: rangestore.ClusterStatus.volumes:type_name -> rangestore.VolumeStatus
 	17,  // 70: rangestore.ClusterStatus.progress:type_name -> rangestore.NodeProgress
 	47,  // 71: rangestore.ClusterStatus.time:type_name -> rangestore.TimeSample
-	71,  // 72: rangestore.ClusterStatus.range_redundancy:type_name -> rangestore.Redundancy
+	72,  // 72: rangestore.ClusterStatus.range_redundancy:type_name -> rangestore.Redundancy
 	34,  // 73: rangestore.ClusterStatus.archive:type_name -> rangestore.ArchiveStatus
-	72,  // 74: rangestore.ClusterStatus.peers:type_name -> rangestore.PeerSummary
-	73,  // 75: rangestore.ClusterStatus.imports:type_name -> rangestore.ImportStatus
+	73,  // 74: rangestore.ClusterStatus.peers:type_name -> rangestore.PeerSummary
+	74,  // 75: rangestore.ClusterStatus.imports:type_name -> rangestore.ImportStatus
 	16,  // 76: rangestore.StopSafety.checks:type_name -> rangestore.HealthCheck
-	74,  // 77: rangestore.ControlResponse.error:type_name -> rangestore.Error
+	75,  // 77: rangestore.ControlResponse.error:type_name -> rangestore.Error
 	10,  // 78: rangestore.ControlResponse.heartbeat:type_name -> rangestore.HeartbeatResponse
-	75,  // 79: rangestore.ControlResponse.ranges:type_name -> rangestore.RangeLocation
-	67,  // 80: rangestore.ControlResponse.bucket:type_name -> rangestore.Bucket
-	76,  // 81: rangestore.ControlResponse.volume:type_name -> rangestore.VolumeControlResponse
+	76,  // 79: rangestore.ControlResponse.ranges:type_name -> rangestore.RangeLocation
+	68,  // 80: rangestore.ControlResponse.bucket:type_name -> rangestore.Bucket
+	77,  // 81: rangestore.ControlResponse.volume:type_name -> rangestore.VolumeControlResponse
 	44,  // 82: rangestore.ControlResponse.settings:type_name -> rangestore.Settings
 	45,  // 83: rangestore.ControlResponse.access_keys:type_name -> rangestore.AccessKey
 	18,  // 84: rangestore.ControlResponse.status:type_name -> rangestore.ClusterStatus
 	42,  // 85: rangestore.ControlResponse.range_reports:type_name -> rangestore.RangeReport
 	19,  // 86: rangestore.ControlResponse.stop_safety:type_name -> rangestore.StopSafety
-	77,  // 87: rangestore.ControlResponse.accepted_loss:type_name -> rangestore.AcceptedLoss
+	78,  // 87: rangestore.ControlResponse.accepted_loss:type_name -> rangestore.AcceptedLoss
 	23,  // 88: rangestore.ControlResponse.node_tombstone:type_name -> rangestore.NodeRecord
-	78,  // 89: rangestore.ControlResponse.witnesses:type_name -> rangestore.WitnessList
-	79,  // 90: rangestore.ControlResponse.rollback:type_name -> rangestore.RollbackOutcome
-	80,  // 91: rangestore.ControlResponse.clock_confirmation:type_name -> rangestore.ClockConfirmation
-	81,  // 92: rangestore.ControlResponse.reconciliation:type_name -> rangestore.Reconciliation
-	82,  // 93: rangestore.ControlResponse.site:type_name -> rangestore.SiteResponse
-	63,  // 94: rangestore.ControlResponse.key_export:type_name -> rangestore.KeyExport
-	83,  // 95: rangestore.ControlResponse.key_import:type_name -> rangestore.KeyImportResult
-	84,  // 96: rangestore.ControlResponse.principals:type_name -> rangestore.Principals
-	85,  // 97: rangestore.ControlResponse.account:type_name -> rangestore.Account
-	86,  // 98: rangestore.ControlResponse.capacity:type_name -> rangestore.Capacity
+	79,  // 89: rangestore.ControlResponse.witnesses:type_name -> rangestore.WitnessList
+	80,  // 90: rangestore.ControlResponse.rollback:type_name -> rangestore.RollbackOutcome
+	81,  // 91: rangestore.ControlResponse.clock_confirmation:type_name -> rangestore.ClockConfirmation
+	82,  // 92: rangestore.ControlResponse.reconciliation:type_name -> rangestore.Reconciliation
+	83,  // 93: rangestore.ControlResponse.site:type_name -> rangestore.SiteResponse
+	64,  // 94: rangestore.ControlResponse.key_export:type_name -> rangestore.KeyExport
+	84,  // 95: rangestore.ControlResponse.key_import:type_name -> rangestore.KeyImportResult
+	85,  // 96: rangestore.ControlResponse.principals:type_name -> rangestore.Principals
+	86,  // 97: rangestore.ControlResponse.account:type_name -> rangestore.Account
+	87,  // 98: rangestore.ControlResponse.capacity:type_name -> rangestore.Capacity
 	47,  // 99: rangestore.SystemState.sample:type_name -> rangestore.TimeSample
 	44,  // 100: rangestore.SystemState.settings:type_name -> rangestore.Settings
-	87,  // 101: rangestore.SystemState.recovery:type_name -> rangestore.ClusterRecovery
-	88,  // 102: rangestore.SystemState.fences:type_name -> rangestore.Mark
-	89,  // 103: rangestore.SystemState.witness_set:type_name -> rangestore.WitnessSet
+	88,  // 101: rangestore.SystemState.recovery:type_name -> rangestore.ClusterRecovery
+	89,  // 102: rangestore.SystemState.fences:type_name -> rangestore.Mark
+	90,  // 103: rangestore.SystemState.witness_set:type_name -> rangestore.WitnessSet
 	46,  // 104: rangestore.SystemState.sites:type_name -> rangestore.SiteConfig
 	22,  // 105: rangestore.SystemState.growth_samples:type_name -> rangestore.GrowthSample
 	3,   // 106: rangestore.NodeRecord.report:type_name -> rangestore.NodeReport
 	1,   // 107: rangestore.NodeRecord.state:type_name -> rangestore.NodeState
-	67,  // 108: rangestore.PendingBucketChange.target:type_name -> rangestore.Bucket
-	74,  // 109: rangestore.PendingBucketChange.error:type_name -> rangestore.Error
+	68,  // 108: rangestore.PendingBucketChange.target:type_name -> rangestore.Bucket
+	75,  // 109: rangestore.PendingBucketChange.error:type_name -> rangestore.Error
 	53,  // 110: rangestore.BeginBucketChange.change:type_name -> rangestore.BucketChange
-	90,  // 111: rangestore.BeginBucketChange.time:type_name -> rangestore.CommandTime
-	68,  // 112: rangestore.BeginBucketChange.requester:type_name -> rangestore.BucketRequester
+	91,  // 111: rangestore.BeginBucketChange.time:type_name -> rangestore.CommandTime
+	69,  // 112: rangestore.BeginBucketChange.requester:type_name -> rangestore.BucketRequester
 	45,  // 113: rangestore.SealAccessSecrets.keys:type_name -> rangestore.AccessKey
-	91,  // 114: rangestore.SystemCommand.put_volume:type_name -> rangestore.Volume
+	92,  // 114: rangestore.SystemCommand.put_volume:type_name -> rangestore.Volume
 	55,  // 115: rangestore.SystemCommand.begin_term:type_name -> rangestore.Empty
 	47,  // 116: rangestore.SystemCommand.put_sample:type_name -> rangestore.TimeSample
 	13,  // 117: rangestore.SystemCommand.initialize:type_name -> rangestore.Initialize
@@ -5135,37 +5137,37 @@ var file_system_proto_depIdxs = []int32{
 	15,  // 122: rangestore.SystemCommand.set_node_state:type_name -> rangestore.SetNodeState
 	25,  // 123: rangestore.SystemCommand.begin_bucket_change:type_name -> rangestore.BeginBucketChange
 	26,  // 124: rangestore.SystemCommand.advance_bucket_change:type_name -> rangestore.AdvanceBucketChange
-	67,  // 125: rangestore.SystemCommand.end_inheritance:type_name -> rangestore.Bucket
-	60,  // 126: rangestore.SystemCommand.record_key_uses:type_name -> rangestore.KeyUses
-	92,  // 127: rangestore.SystemCommand.mark_recovered:type_name -> rangestore.MarkRecovered
-	93,  // 128: rangestore.SystemCommand.advance_recovery:type_name -> rangestore.AdvanceRecovery
-	94,  // 129: rangestore.SystemCommand.reconcile_bucket:type_name -> rangestore.ReconcileBucket
+	68,  // 125: rangestore.SystemCommand.end_inheritance:type_name -> rangestore.Bucket
+	61,  // 126: rangestore.SystemCommand.record_key_uses:type_name -> rangestore.KeyUses
+	93,  // 127: rangestore.SystemCommand.mark_recovered:type_name -> rangestore.MarkRecovered
+	94,  // 128: rangestore.SystemCommand.advance_recovery:type_name -> rangestore.AdvanceRecovery
+	95,  // 129: rangestore.SystemCommand.reconcile_bucket:type_name -> rangestore.ReconcileBucket
 	25,  // 130: rangestore.SystemCommand.queue_bucket_change:type_name -> rangestore.BeginBucketChange
 	53,  // 131: rangestore.SystemCommand.dequeue_bucket_change:type_name -> rangestore.BucketChange
-	95,  // 132: rangestore.SystemCommand.put_fences:type_name -> rangestore.FenceList
-	96,  // 133: rangestore.SystemCommand.put_witness_set:type_name -> rangestore.PutWitnessSet
-	97,  // 134: rangestore.SystemCommand.change_sites:type_name -> rangestore.SiteConfigChange
-	98,  // 135: rangestore.SystemCommand.import_access:type_name -> rangestore.ImportAccess
-	65,  // 136: rangestore.SystemCommand.change_account:type_name -> rangestore.AccountChange
-	99,  // 137: rangestore.SystemCommand.put_usage:type_name -> rangestore.UsageDays
-	100, // 138: rangestore.SystemCommand.add_bucket_histories:type_name -> rangestore.BucketHistories
+	96,  // 132: rangestore.SystemCommand.put_fences:type_name -> rangestore.FenceList
+	97,  // 133: rangestore.SystemCommand.put_witness_set:type_name -> rangestore.PutWitnessSet
+	98,  // 134: rangestore.SystemCommand.change_sites:type_name -> rangestore.SiteConfigChange
+	99,  // 135: rangestore.SystemCommand.import_access:type_name -> rangestore.ImportAccess
+	66,  // 136: rangestore.SystemCommand.change_account:type_name -> rangestore.AccountChange
+	100, // 137: rangestore.SystemCommand.put_usage:type_name -> rangestore.UsageDays
+	101, // 138: rangestore.SystemCommand.add_bucket_histories:type_name -> rangestore.BucketHistories
 	22,  // 139: rangestore.SystemCommand.add_growth_sample:type_name -> rangestore.GrowthSample
 	30,  // 140: rangestore.SystemQuery.list_buckets:type_name -> rangestore.ListBuckets
 	55,  // 141: rangestore.SystemQuery.get_wrapped_cluster_key:type_name -> rangestore.Empty
 	55,  // 142: rangestore.SystemQuery.get_recovery_epoch:type_name -> rangestore.Empty
 	55,  // 143: rangestore.SystemQuery.get_cluster_version:type_name -> rangestore.Empty
-	101, // 144: rangestore.SystemQuery.query_account:type_name -> rangestore.AccountQuery
-	102, // 145: rangestore.SystemQuery.list_bucket_histories:type_name -> rangestore.ListBucketHistories
-	74,  // 146: rangestore.SystemResult.error:type_name -> rangestore.Error
-	67,  // 147: rangestore.SystemResult.buckets:type_name -> rangestore.Bucket
-	91,  // 148: rangestore.SystemResult.volumes:type_name -> rangestore.Volume
+	102, // 144: rangestore.SystemQuery.query_account:type_name -> rangestore.AccountQuery
+	103, // 145: rangestore.SystemQuery.list_bucket_histories:type_name -> rangestore.ListBucketHistories
+	75,  // 146: rangestore.SystemResult.error:type_name -> rangestore.Error
+	68,  // 147: rangestore.SystemResult.buckets:type_name -> rangestore.Bucket
+	92,  // 148: rangestore.SystemResult.volumes:type_name -> rangestore.Volume
 	21,  // 149: rangestore.SystemResult.state:type_name -> rangestore.SystemState
 	45,  // 150: rangestore.SystemResult.access_key:type_name -> rangestore.AccessKey
 	23,  // 151: rangestore.SystemResult.node:type_name -> rangestore.NodeRecord
 	24,  // 152: rangestore.SystemResult.pending_change:type_name -> rangestore.PendingBucketChange
-	103, // 153: rangestore.SystemResult.account_records:type_name -> rangestore.AccountRecords
-	104, // 154: rangestore.SystemResult.bucket_histories:type_name -> rangestore.BucketHistory
-	83,  // 155: rangestore.SystemResult.key_import:type_name -> rangestore.KeyImportResult
+	104, // 153: rangestore.SystemResult.account_records:type_name -> rangestore.AccountRecords
+	105, // 154: rangestore.SystemResult.bucket_histories:type_name -> rangestore.BucketHistory
+	84,  // 155: rangestore.SystemResult.key_import:type_name -> rangestore.KeyImportResult
 	156, // [156:156] is the sub-list for method output_type
 	156, // [156:156] is the sub-list for method input_type
 	156, // [156:156] is the sub-list for extension type_name

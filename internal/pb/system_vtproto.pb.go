@@ -2461,10 +2461,10 @@ func (this *ControlRequest_ListAccessKeys) EqualVT(thatIface isControlRequest_Op
 	}
 	if p, q := this.ListAccessKeys, that.ListAccessKeys; p != q {
 		if p == nil {
-			p = &Empty{}
+			p = &NamePage{}
 		}
 		if q == nil {
-			q = &Empty{}
+			q = &NamePage{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -14777,7 +14777,7 @@ func (m *ControlRequest) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 			} else {
-				v := &Empty{}
+				v := &NamePage{}
 				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}

@@ -150,6 +150,7 @@ func (t *transaction) updateAccessKey(request *pb.AccessKeyChange) (*pb.AccessKe
 }
 
 func (t *transaction) deleteAccessKey(id string) {
+	t.updateGrantIndex(id, nil)
 	t.deleteRecord(makeRecordKey(kindAccessKey, id))
 	t.putRecord(makeRecordKey(kindDeletedAccessKey, id), &pb.Empty{})
 }
@@ -173,6 +174,7 @@ func (t *transaction) putAccessKey(key *pb.AccessKey) error {
 		return object.NewError(object.InvalidArgument,
 			"access key %s would take %d bytes with its grants, expected at most %d", key.Id, size, maxAccessKeySize)
 	}
+	t.updateGrantIndex(key.Id, key.Grants)
 	t.putRecord(makeRecordKey(kindAccessKey, key.Id), key)
 	return nil
 }

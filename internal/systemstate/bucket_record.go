@@ -2,6 +2,7 @@ package systemstate
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"strings"
@@ -38,18 +39,36 @@ func visitRecords[Record any, Pointer messagePointer[Record]](t *transaction, ki
 }
 
 func visitBounds[Record any, Pointer messagePointer[Record]](t *transaction, lower, upper []byte, visit func(*Record)) {
-	iterator, err := t.batch.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
-	if err != nil {
-		t.recordFailure("scan from", lower, err)
-		return
-	}
-	for isValid := iterator.First(); isValid && err == nil; isValid = iterator.Next() {
-		var record *Record
-		if record, err = decodeRecord[Record, Pointer](iterator); err == nil {
+	t.visitValues(lower, upper, func(_, value []byte) error {
+		record := new(Record)
+		err := Pointer(record).UnmarshalVT(value)
+		if err == nil {
 			visit(record)
 		}
+		return err
+	})
+}
+
+// visitValues is visitBounds without decoding. The arguments of visit are valid only during its call.
+func (t *transaction) visitValues(lower, upper []byte, visit func(key, value []byte) error) {
+	iterator, err := t.batch.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	if err == nil {
+		err = errors.Join(visitIterator(iterator, visit), iterator.Close())
 	}
-	t.recordFailure("scan from", lower, errors.Join(err, iterator.Close()))
+	t.recordFailure("scan from", lower, err)
+}
+
+func visitIterator(iterator *pebble.Iterator, visit func(key, value []byte) error) error {
+	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
+		value, err := iterator.ValueAndErr()
+		if err == nil {
+			err = visit(iterator.Key(), value)
+		}
+		if err != nil {
+			return fmt.Errorf("read record %x: %w", iterator.Key(), err)
+		}
+	}
+	return iterator.Error()
 }
 
 // buildBucketHeaders converts the buckets of format 1. It copies no lifecycle, so the batch stays small.
@@ -118,10 +137,11 @@ func (t *transaction) deleteBucket(bucket *pb.Bucket) {
 // cluster configuration without them. It raises the version only if a key changes, because every node fetches each one.
 func (t *transaction) endGrants(name string) (configVersion uint64) {
 	var changedKeys []accesscache.Subject
-	visitRecords(t, kindAccessKey, func(key *pb.AccessKey) {
+	t.visitGrantees(name, func(key *pb.AccessKey) {
 		if isEnded := func(grant *pb.Grant) bool { return grant.Bucket == name }; slices.ContainsFunc(key.Grants, isEnded) &&
 			!object.MayCreateBucket(key, name) {
 			key.Grants, changedKeys = slices.DeleteFunc(key.Grants, isEnded), append(changedKeys, accesscache.GetKeySubject(key.Id))
+			t.updateGrantIndex(key.Id, key.Grants)
 			t.putRecord(makeRecordKey(kindAccessKey, key.Id), key)
 		}
 	})

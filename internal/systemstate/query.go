@@ -100,6 +100,23 @@ func ReadAccessKeys(view statemachine.View) ([]*pb.AccessKey, error) {
 	return scanKind[pb.AccessKey](view, kindAccessKey)
 }
 
+// ReadAccessKeyPage returns the keys whose ID follows page.AfterName, until they are page.Limit or have maxKeyPageSize bytes.
+// hasMore reports whether another key follows.
+func ReadAccessKeyPage(view statemachine.View, page *pb.NamePage) (accessKeys []*pb.AccessKey, hasMore bool, _ error) {
+	const maxKeyPageSize = 1 << 20
+	iterator := view.Iterator
+	iterator.SetBounds(makeRecordKey(kindAccessKey, page.AfterName+"\x00"), makeRecordKey(kindAccessKey+1, ""))
+	hasMore = iterator.First()
+	for size := 0; hasMore && len(accessKeys) < int(page.Limit) && size < maxKeyPageSize; hasMore = iterator.Next() {
+		key, err := decodeRecord[pb.AccessKey](iterator)
+		if err != nil {
+			return nil, false, err
+		}
+		accessKeys, size = append(accessKeys, key), size+key.SizeVT()
+	}
+	return accessKeys, hasMore, iterator.Error()
+}
+
 // ReadEarliestCreation returns the earliest creation date of an access key or bucket, or limit if that is earlier.
 func ReadEarliestCreation(view statemachine.View, limit int64) (int64, error) {
 	accessKeys, err := ReadAccessKeys(view)

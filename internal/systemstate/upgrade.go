@@ -1,9 +1,15 @@
 package systemstate
 
-import "github.com/rangestore/rangestore/internal/pb"
+import (
+	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/pb"
+)
 
 // raiseClusterVersion never lowers the version. The controller has checked that every node supports it.
 func (t *transaction) raiseClusterVersion(version uint32) *pb.SystemResult {
+	if t.state.ClusterVersion < clusterversion.Version6 && version >= clusterversion.Version6 {
+		t.buildGrantIndex()
+	}
 	t.state.ClusterVersion = max(t.state.ClusterVersion, version)
 	return t.putChangedConfig()
 }

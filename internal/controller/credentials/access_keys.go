@@ -86,19 +86,28 @@ func (m *KeyManager) RecordKeyUses(uses *pb.KeyUses) error {
 	return err
 }
 
-// ListAccessKeys returns the keys without their secrets.
-func (m *KeyManager) ListAccessKeys() ([]*pb.AccessKey, error) {
+// ListAccessKeys returns a page of keys without their secrets, and the AfterName of the next page, or nil.
+func (m *KeyManager) ListAccessKeys(page *pb.NamePage) ([]*pb.AccessKey, []byte, error) {
 	var accessKeys []*pb.AccessKey
+	var hasMore bool
 	if err := m.term.ReadView(func(view statemachine.View) (err error) {
-		if accessKeys, err = systemstate.ReadAccessKeys(view); err != nil {
+		if page.GetLimit() == 0 {
+			accessKeys, err = systemstate.ReadAccessKeys(view)
+		} else {
+			accessKeys, hasMore, err = systemstate.ReadAccessKeyPage(view, page)
+		}
+		if err != nil {
 			return err
 		}
 		return systemstate.MarkInactiveGrants(view, accessKeys)
 	}); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	for _, key := range accessKeys {
 		key.Secret, key.SealedSecret = "", nil
 	}
-	return accessKeys, nil
+	if !hasMore {
+		return accessKeys, nil, nil
+	}
+	return accessKeys, []byte(accessKeys[len(accessKeys)-1].Id), nil
 }
