@@ -65,6 +65,7 @@ func startTerm(ctx context.Context, controller *Controller) *controllerTerm {
 		ranges:    rangeplanner.New(),
 	}
 	t.nodes = nodes.NewRegistry(t.clock, t.meter, t.term.GetClusterVersion)
+	t.term.SetSpaceSource(t.findFullestDisk)
 	t.configWaiter = nodes.NewConfigWaiter(nodes.ConfigWaiterOptions{Term: t.term, Nodes: t.nodes})
 	t.keys = credentials.New(credentials.Options{
 		Term: t.term, Nodes: t.nodes, Keyring: t.keyring, ConfigWaiter: t.configWaiter,

@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -90,5 +91,28 @@ func TestLowDiskStoresNoFurtherTokenRecords(t *testing.T) {
 		require.ErrorIs(t, n.deleteVersion(nil), object.StorageFull)
 		n.reportSpace(lowMebibytes)
 		require.NoError(t, n.deleteVersion(nil))
+	})
+}
+
+func TestCriticalDiskStopsALinkButNotItsPromotion(t *testing.T) {
+	runWithSingleNode(t, func(t *testing.T, n *singleNode) {
+		isRefused := func(command *pb.LinkCommand) bool {
+			body, err := (&pb.Command{Operation: &pb.Command_Link{Link: command}}).MarshalVT()
+			require.NoError(t, err)
+			s := &service{Options: Options{Store: n.store, FindFullStore: n.store.FindFullStore}}
+			err = s.checkSpace(keys.GetBucketSpan(testBucketID).Start, body)
+			return errors.Is(err, object.StorageFull)
+		}
+		appendPages := &pb.LinkCommand{Operation: &pb.LinkCommand_AppendPages{AppendPages: &pb.AppendPages{}}}
+		applyPage := &pb.LinkCommand{Operation: &pb.LinkCommand_ApplyPage{ApplyPage: &pb.PageSlice{}}}
+		n.reportSpace(fullMebibytes)
+		require.False(t, isRefused(appendPages))
+		n.reportSpace(criticalMebibytes)
+		require.True(t, isRefused(appendPages))
+		require.True(t, isRefused(&pb.LinkCommand{Operation: &pb.LinkCommand_ReleasePages{ReleasePages: &pb.ReleasePages{}}}))
+		require.False(t, isRefused(applyPage), "reads wait for the end of a release")
+		n.reportSpace(1)
+		require.True(t, isRefused(applyPage))
+		require.False(t, isRefused(&pb.LinkCommand{Operation: &pb.LinkCommand_ResetInbox{ResetInbox: &pb.ResetInbox{}}}))
 	})
 }

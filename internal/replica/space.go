@@ -155,8 +155,18 @@ const (
 const lowSpaceSize, exhaustedSpaceSize = 160 << 20, 32 << 20
 
 func (s *spaceState) getLevel() SpaceLevel {
-	switch availableBytes := s.availableBytes.Load(); {
-	case !s.isCritical.Load():
+	return computeSpaceLevel(s.isCritical.Load(), s.availableBytes.Load())
+}
+
+// GetDiskSpaceLevel returns the level of a store whose metadata disk has this report.
+func GetDiskSpaceLevel(disk *pb.DiskReport) SpaceLevel {
+	return computeSpaceLevel(object.IsMetadataDiskCritical(disk), new(disk.GetAvailableBytes()))
+}
+
+// computeSpaceLevel takes nil for availableBytes that a store has not announced.
+func computeSpaceLevel(isCritical bool, availableBytes *int64) SpaceLevel {
+	switch {
+	case !isCritical:
 		return SpaceNotCritical
 	case availableBytes == nil || *availableBytes > lowSpaceSize:
 		return SpaceCritical

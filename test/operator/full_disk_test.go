@@ -13,13 +13,13 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
-	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/admin"
 	"github.com/rangestore/rangestore/internal/devcluster"
 	"github.com/rangestore/rangestore/internal/devcluster/devtest"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/systemstate"
 )
 
 // requireMount takes the error of a mount at directory. It skips the test of a user without that privilege, but fails in CI.
@@ -117,16 +117,19 @@ func TestFullMetadataDiskRefusesWritesThenStopsAndRecovers(t *testing.T) {
 	require.ErrorContains(t, err, "InsufficientStorage")
 	requireObject(t, client, "kept", "content")
 
-	// The system range still accepts changes, which make Pebble create files.
+	_, err = client.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: new("refused")})
+	require.ErrorContains(t, err, "InsufficientStorage")
+
+	// The system range still accepts the operator's changes, which make Pebble create files.
 	fillFileSystem(t, filler, 0)
 	ctx, cancel := context.WithCancel(t.Context())
 	go func() { node.WaitForExit(); cancel() }()
-	tagging := &types.Tagging{}
-	for index := range 50 {
-		tagging.TagSet = append(tagging.TagSet, types.Tag{Key: new(fmt.Sprint(index)), Value: new(strings.Repeat("v", 256))})
-	}
 	for ctx.Err() == nil {
-		_, _ = client.PutBucketTagging(ctx, &s3.PutBucketTaggingInput{Bucket: new(bucket), Tagging: tagging})
+		key := systemstate.NewAccessKey("large")
+		for index := range 50 {
+			key.Grants = append(key.Grants, &pb.Grant{Bucket: bucket, Prefix: fmt.Sprintf("%0256d", index), Actions: []string{"*"}})
+		}
+		_, _ = cluster.Admin.ChangeAccessKey(ctx, &pb.AccessKeyChange{Change: &pb.AccessKeyChange_Create{Create: key}})
 	}
 	log := string(readFile(t, node.LogFile))
 	require.NotContains(t, log, "goroutine ")

@@ -36,6 +36,8 @@ type Term struct {
 	cancel    context.CancelCauseFunc
 	// sampled is closed once the term has committed a time sample.
 	sampled chan struct{}
+	// findFullestDisk may be nil.
+	findFullestDisk SpaceSource
 
 	// These are set by Begin.
 	clusterID          uint64
@@ -163,6 +165,9 @@ func (t *Term) waitForStore(done <-chan error) error {
 // A term that has ended proposes nothing: its state is outdated, and the range accepts its ID until the next one begins.
 func (t *Term) ProposeCommand(command *pb.SystemCommand) (*pb.SystemResult, error) {
 	if err := t.ctx.Err(); err != nil {
+		return nil, err
+	}
+	if err := t.checkSpace(command); err != nil {
 		return nil, err
 	}
 	command.ControllerId = t.id
